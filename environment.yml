@@ -1,0 +1,46 @@
+name: flashvec
+channels:
+  - conda-forge
+dependencies:
+  - cxx-compiler
+  - cmake
+  - ninja
+  - ccache
+  - mold
+  - clang-tools
+  - libgrpc
+  - libprotobuf
+  - libarrow
+  - libparquet
+  - liburing
+  - libaio
+  - libhwy
+  - libcrc32c
+  - asio
+  - openssl
+  - prometheus-cpp
+  - spdlog
+  - cli11
+  - xxhash
+  - gtest
+  - gmock
+  - benchmark
+  - nlohmann_json
+  - tomlplusplus
+  - cpp-httplib
+  - eigen
+  - metis
+  - hdrhistogram-c
+  - etcd
+  - minio-server
+  - grpcurl
+  - python=3.12
+  - numpy
+  - pyarrow
+  - grpcio
+  - protobuf
+  - pytest
+  - pytest-xdist
+  - ruff
+  - mypy
+  - pip

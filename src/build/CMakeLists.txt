@@ -1,0 +1,1 @@
+flashvec_add_module(build flashvec_rpc flashvec_storage)

@@ -1,0 +1,7 @@
+find_package(CLI11 CONFIG REQUIRED)
+find_package(nlohmann_json CONFIG REQUIRED)
+find_package(tomlplusplus CONFIG REQUIRED)
+
+flashvec_add_module(cli
+  flashvec_bench flashvec_control flashvec_serve CLI11::CLI11 nlohmann_json::nlohmann_json
+  tomlplusplus::tomlplusplus)

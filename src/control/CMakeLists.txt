@@ -1,0 +1,1 @@
+flashvec_add_module(control flashvec_build flashvec_catalog)

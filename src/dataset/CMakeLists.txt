@@ -1,0 +1,4 @@
+find_package(Arrow CONFIG REQUIRED)
+find_package(Parquet CONFIG REQUIRED)
+
+flashvec_add_module(dataset flashvec_index Arrow::arrow_shared Parquet::parquet_shared)

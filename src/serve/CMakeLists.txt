@@ -1,0 +1,3 @@
+find_package(prometheus-cpp CONFIG REQUIRED)
+
+flashvec_add_module(serve flashvec_catalog flashvec_storage prometheus-cpp::core)

@@ -1,0 +1,6 @@
+find_package(spdlog CONFIG REQUIRED)
+find_library(XXHASH_LIBRARY xxhash REQUIRED)
+
+flashvec_add_module(util
+  absl::check absl::cleanup absl::flat_hash_map absl::flat_hash_set absl::status absl::statusor
+  absl::str_format absl::strings spdlog::spdlog ${XXHASH_LIBRARY})

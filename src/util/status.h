@@ -1,0 +1,12 @@
+#pragma once
+
+#include <string_view>
+
+#include <absl/status/status.h>
+
+namespace flashvec {
+
+// Returns `status` with the message "<context>: <message>", or OK if `status` is OK.
+absl::Status AddContext(const absl::Status& status, std::string_view context);
+
+}  // namespace flashvec
