@@ -1,46 +1,53 @@
 name: flashvec
 channels:
   - conda-forge
+  - nodefaults
 dependencies:
-  - cxx-compiler
-  - cmake
-  - ninja
+  # Toolchain
   - ccache
+  - clang-22
+  - clang-tools=22
+  - cmake>=3.29
+  - gxx=15
   - mold
-  - clang-tools
-  - libgrpc
-  - libprotobuf
-  - libarrow
-  - libparquet
-  - liburing
+  - ninja
+  # Libraries
+  - asio=1.36
+  - cli11
+  - cpp-httplib
+  - eigen=5
+  - hdrhistogram-c
   - libaio
-  - libhwy
+  - libarrow=24
   - libcrc32c
-  - asio
+  - libgrpc=1.78
+  - libhwy=1.4
+  - libparquet=24
+  - libprotobuf=6.33
+  - liburing
+  - metis
+  - nlohmann_json
   - openssl
   - prometheus-cpp
   - spdlog
-  - cli11
-  - xxhash
-  - gtest
-  - gmock
-  - benchmark
-  - nlohmann_json
   - tomlplusplus
-  - cpp-httplib
-  - eigen
-  - metis
-  - hdrhistogram-c
+  - xxhash
+  # Servers and tools that the local cluster and the tests run
   - etcd
-  - minio-server
   - grpcurl
-  - python=3.12
-  - numpy
-  - pyarrow
-  - grpcio
-  - protobuf
+  - minio-server
+  # Tests and linters
+  - benchmark
+  - gmock
+  - gtest
+  - mypy
   - pytest
   - pytest-xdist
   - ruff
-  - mypy
+  # Python client
+  - grpcio
+  - numpy
   - pip
+  - protobuf
+  - pyarrow
+  - python=3.12
