@@ -1,0 +1,132 @@
+// A blocking client of etcd's v3 gRPC API. See also etcd_lease.h and etcd_watcher.h.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/status/status.h>
+#include <absl/status/statusor.h>
+
+#include "util/clock.h"
+
+namespace flashvec {
+
+class EtcdEndpoints;
+
+struct EtcdOptions {
+  // "host:port" of the members' client listeners.
+  std::vector<std::string> endpoints;
+  // Prepended to every key and removed from every result, so that clusters can share one etcd.
+  std::string key_prefix = "/flashvec/";
+  // PEM files. TLS is on if `ca_file` is set; the other two are the client's certificate and key.
+  std::string ca_file;
+  std::string certificate_file;
+  std::string key_file;
+  // Limit for one request to one member. A call tries each member at most once.
+  Duration request_timeout = std::chrono::seconds(3);
+};
+
+using EtcdRevision = int64_t;
+using EtcdLeaseId = int64_t;
+
+struct EtcdEntry {
+  std::string key;
+  std::string value;
+  EtcdRevision create_revision = 0;
+  EtcdRevision mod_revision = 0;
+};
+
+// The entries of a key range as of one revision, sorted by key.
+struct EtcdRange {
+  EtcdRevision revision = 0;
+  std::vector<EtcdEntry> entries;
+};
+
+// Identifies one term of leadership: it lasts while `key` exists with this `create_revision`.
+struct LeaderFence {
+  std::string key;
+  EtcdRevision create_revision = 0;
+};
+
+// Writes that are applied atomically if all conditions hold. etcd's default limits are 128
+// conditions, 128 writes and 1.5 MiB, and a key may be written only once.
+class EtcdTransaction {
+ public:
+  // `mod_revision` 0 requires that `key` does not exist.
+  EtcdTransaction& IfModRevision(std::string key, EtcdRevision mod_revision);
+  EtcdTransaction& IfAbsent(std::string key) { return IfModRevision(std::move(key), 0); }
+  // Makes Commit fail with PERMISSION_DENIED once the term of `fence` has ended.
+  EtcdTransaction& IfLeader(LeaderFence fence);
+
+  // A key with a nonzero `lease` is deleted when that lease ends.
+  EtcdTransaction& Put(std::string key, std::string value, EtcdLeaseId lease = 0);
+  EtcdTransaction& Delete(std::string key);
+  EtcdTransaction& DeletePrefix(std::string prefix);
+
+ private:
+  friend class EtcdClient;
+
+  struct Condition {
+    std::string key;
+    EtcdRevision mod_revision = 0;
+  };
+  struct Write {
+    enum class Kind { kPut, kDelete, kDeletePrefix };
+    Kind kind = Kind::kPut;
+    std::string key;
+    std::string value;
+    EtcdLeaseId lease = 0;
+  };
+
+  std::optional<LeaderFence> fence_;
+  std::vector<Condition> conditions_;
+  std::vector<Write> writes_;
+};
+
+// Thread-safe. Reads are linearizable. Every call fails with UNAVAILABLE if no member with a
+// quorum answers in time.
+class EtcdClient {
+ public:
+  // Does not contact etcd. Fails if there is no endpoint or a PEM file is unreadable.
+  static absl::StatusOr<std::unique_ptr<EtcdClient>> Create(const EtcdOptions& options);
+  ~EtcdClient();
+
+  // Returns nullopt if `key` does not exist.
+  absl::StatusOr<std::optional<EtcdEntry>> Get(std::string_view key);
+
+  // Returns every key that starts with `prefix`, read in pages at one revision.
+  absl::StatusOr<EtcdRange> GetPrefix(std::string_view prefix);
+
+  // Returns the revision of the writes, which is the mod_revision of each key put. Errors:
+  //   ABORTED            a condition does not hold; nothing was written
+  //   PERMISSION_DENIED  the term given to IfLeader has ended; nothing was written
+  //   NOT_FOUND          a lease given to Put has ended; nothing was written
+  //   UNAVAILABLE        the outcome is unknown, and the writes may still be applied later
+  // A transaction is never sent twice, so the first three are definite. After UNAVAILABLE the
+  // next call goes to another member.
+  absl::StatusOr<EtcdRevision> Commit(const EtcdTransaction& transaction);
+
+  // etcd rounds `ttl` up to its minimum, which is 2 s with default election settings.
+  absl::StatusOr<EtcdLeaseId> GrantLease(std::chrono::seconds ttl);
+  // Restarts the lease's TTL. NOT_FOUND if the lease has ended.
+  absl::Status RefreshLease(EtcdLeaseId lease);
+  absl::Status RevokeLease(EtcdLeaseId lease);
+
+  // Discards the history before `revision`, of all keys in etcd. OK if already discarded.
+  absl::Status Compact(EtcdRevision revision);
+
+ private:
+  friend class EtcdWatcher;
+
+  EtcdClient(std::string key_prefix, std::unique_ptr<EtcdEndpoints> endpoints);
+
+  const std::string key_prefix_;
+  const std::unique_ptr<EtcdEndpoints> endpoints_;
+};
+
+}  // namespace flashvec

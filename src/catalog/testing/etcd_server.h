@@ -1,0 +1,45 @@
+// Real etcd processes for tests.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstddef>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "catalog/etcd_client.h"
+#include "util/testing/temporary_directory.h"
+
+namespace flashvec {
+
+// Runs `member_count` etcd members (the binary is found on PATH) on free loopback ports. The
+// constructor returns once they serve requests, and the destructor kills them. Starting takes
+// about 0.2 s; tests that share a server stay independent by using different key prefixes.
+class EtcdServer {
+ public:
+  explicit EtcdServer(size_t member_count = 1);
+  ~EtcdServer();
+  EtcdServer(const EtcdServer&) = delete;
+  EtcdServer& operator=(const EtcdServer&) = delete;
+
+  EtcdOptions GetOptions(std::string key_prefix = "/flashvec/") const;
+  std::unique_ptr<EtcdClient> CreateClient(std::string key_prefix = "/flashvec/") const;
+
+  void KillMember(size_t member_index);
+  // Starts a killed member on its previous ports and data directory, without waiting for it.
+  void StartMember(size_t member_index);
+  void SignalMember(size_t member_index, int signal_number);
+
+ private:
+  struct Member {
+    std::string client_address;
+    std::string peer_address;
+    pid_t pid = 0;
+  };
+
+  TemporaryDirectory directory_;
+  std::vector<Member> members_;
+};
+
+}  // namespace flashvec
