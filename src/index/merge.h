@@ -1,0 +1,52 @@
+// Combines the shards' results into the answer, and proves that no shard's cutoff changed it.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include <absl/functional/function_ref.h>
+
+namespace flashvec {
+
+// The nearest ids that one shard found: distinct, and in no particular order. The arrays are
+// parallel, and copy directly into `repeated fixed64` and `repeated float` fields.
+struct ShardResult {
+  std::vector<uint64_t> ids;
+  std::vector<float> distances;
+  // Whether the shard may have omitted ids. Every omitted id follows every returned one in
+  // (distance, id) order, so the largest returned pair bounds all of them.
+  bool is_truncated = false;
+};
+
+// A ShardResult that is stored elsewhere, for example in a reply message.
+struct ShardResultView {
+  std::span<const uint64_t> ids;
+  std::span<const float> distances;  // As many as `ids`.
+  bool is_truncated = false;
+
+  static ShardResultView Of(const ShardResult& result) {
+    return {result.ids, result.distances, result.is_truncated};
+  }
+};
+
+struct MergedResult {
+  // At most k distinct ids in (distance, id) order, each with its smallest distance on any shard.
+  std::vector<uint64_t> ids;
+  std::vector<float> distances;
+  // The distinct excluded ids that precede the k-th result, or all of them if there is no k-th.
+  size_t excluded_count = 0;
+  // The indices of the truncated results whose omitted ids could belong to the answer. The answer
+  // is final only if this is empty; otherwise scan those shards with a larger limit and merge
+  // again.
+  std::vector<size_t> unproven_shards;
+};
+
+// Overwrites `merged`, reusing its capacity. Ids for which `is_excluded` is true are skipped; it is
+// called at most once per id, nearest first. The answer does not depend on the order of `results`.
+// Thread-safe: scratch memory is thread-local.
+void MergeShardResults(std::span<const ShardResultView> results, size_t k,
+                       absl::FunctionRef<bool(uint64_t)> is_excluded, MergedResult& merged);
+
+}  // namespace flashvec
