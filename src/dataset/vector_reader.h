@@ -1,0 +1,89 @@
+// Reads vectors and ids from the files that users supply:
+//   .fbin .u8bin .i8bin   big-ann-benchmarks matrices
+//   .npy                  two-dimensional arrays of either byte order and either memory order
+//   .fvecs .bvecs         TEXMEX records
+//   .parquet              an embedding column (any list type) and an optional id column
+//   .jsonl .ndjson        one object per line, with an embedding field and an optional id field
+//
+// Malformed content is INVALID_ARGUMENT, and the message names the file and, where there is one,
+// the row (counted from 0). A missing file is NOT_FOUND and a failed read is UNAVAILABLE.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <limits>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "dataset/input_file.h"
+#include "index/metric.h"
+#include "util/matrix.h"
+
+namespace flashvec {
+
+// How a file stores components. Readers convert all of them to float32.
+enum class ElementType { kFloat32, kFloat16, kFloat64, kUint8, kInt8 };
+
+struct VectorReaderOptions {
+  // Rows are returned in the canonical form for this metric (see CanonicalizeVector); kL2 leaves
+  // the values as they are.
+  Metric metric = kL2;
+  // Parquet and JSON Lines. Empty selects the only list of numbers in a row.
+  std::string embedding_column;
+  // Parquet and JSON Lines. Empty selects "id" if the file has it. Negative ids are stored as
+  // their 64-bit two's complement.
+  std::string id_column;
+};
+
+struct VectorSchema {
+  ElementType element_type = ElementType::kFloat32;
+  // 1 to kMaxDimension; 0 only for a file without rows whose format does not state it.
+  size_t dimension = 0;
+  bool has_ids = false;
+};
+
+// Consecutive rows of one file, which another process can read without the rows before them.
+struct RowRange {
+  uint64_t first_row = 0;
+  uint64_t row_count = 0;
+  // Where `first_row` starts in a JSON Lines file; 0 in the other formats.
+  uint64_t byte_offset = 0;
+
+  bool operator==(const RowRange&) const = default;
+};
+
+struct VectorBatch {
+  Matrix vectors;             // [row_count, dimension]
+  std::vector<uint64_t> ids;  // [row_count] if the schema has ids, otherwise empty
+};
+
+// Not thread-safe; open one reader per thread.
+class VectorReader {
+ public:
+  // Reads and validates only the header, footer or first row, and checks the file size against it.
+  static absl::StatusOr<std::unique_ptr<VectorReader>> Open(const InputFile& file,
+                                                            const VectorReaderOptions& options);
+  virtual ~VectorReader() = default;
+
+  virtual const VectorSchema& schema() const = 0;
+
+  // Returns non-empty ranges of at most `max_row_count` rows that cover the file in order. Parquet
+  // ranges end at row group boundaries where possible. Scans the whole of a JSON Lines file.
+  virtual absl::StatusOr<std::vector<RowRange>> SplitRows(uint64_t max_row_count) = 0;
+
+  // Reads a range that SplitRows returned for this file, or a prefix of one. In every format but
+  // JSON Lines, any other range within the file is also valid.
+  virtual absl::StatusOr<VectorBatch> ReadRows(const RowRange& range) = 0;
+};
+
+// Reads the first `max_row_count` rows of the files that `pattern` names (see ExpandInputPattern),
+// concatenated. They must agree in dimension and in whether they have ids.
+absl::StatusOr<VectorBatch> ReadVectors(
+    const InputFile& pattern, const VectorReaderOptions& options = {},
+    uint64_t max_row_count = std::numeric_limits<uint64_t>::max());
+
+}  // namespace flashvec

@@ -1,0 +1,50 @@
+// Chooses how many lists a query reads, from centroid scores alone, before any read.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include <absl/status/statusor.h>
+
+#include "flashvec/internal/probe_model.pb.h"
+
+namespace flashvec {
+
+struct ScoredList;  // index/group_block.h
+
+// In every method, `k` is the number of results that the scan must yield: the request's k plus
+// any excluded ids. Outside the calibrated range, counts are extrapolated conservatively.
+//
+// Immutable and thread-safe. Results are identical on every CPU, and nothing allocates.
+class ProbeModel {
+ public:
+  // Returns INVALID_ARGUMENT for a malformed model.
+  static absl::StatusOr<ProbeModel> FromProto(const pb::ProbeModel& proto);
+
+  // A model that reads the best `list_count` lists of the best `group_count` groups for every query
+  // and k: for deep probes, tests and the fixed-count baseline. Both counts must be at least 1.
+  static ProbeModel CreateFixed(uint32_t group_count, uint32_t list_count);
+
+  const pb::ProbeModel& proto() const { return proto_; }
+
+  // How many groups the router must find. May exceed the number that exist.
+  size_t GetGroupCount(size_t k) const;
+
+  // How many of those groups' best lists CountLists needs. May exceed the number that exist.
+  size_t GetCandidateLimit(size_t k) const;
+
+  // Returns how many of the first `candidates` to read: at least 1 unless there is none.
+  // `candidates` are the best GetCandidateLimit(k) lists, or all if there are fewer, best first.
+  // The count is chosen for recall. In rare cases its lists hold fewer than k distinct ids, and the
+  // caller must then read more.
+  size_t CountLists(std::span<const float> query, size_t k,
+                    std::span<const ScoredList> candidates) const;
+
+ private:
+  explicit ProbeModel(pb::ProbeModel proto) : proto_(std::move(proto)) {}
+
+  pb::ProbeModel proto_;
+};
+
+}  // namespace flashvec
