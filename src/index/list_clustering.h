@@ -1,0 +1,91 @@
+// Decides which vectors go to which lists, in steps that each work on one partition:
+//
+//   1. ClusterPartition    own vectors                       -> model
+//   2. RefinePartition     own vectors, neighbors' models    -> model, GetRefinementRoundCount
+//   times
+//   3. ProposeListEntries  own vectors, neighbors' models    -> proposals, sent to the lists'
+//   owners
+//   4. FillLists           received proposals, their vectors -> list members and routing data
+//
+// A step starts when the previous step or round has finished for all partitions. All functions are
+// single-threaded and deterministic. Steps 1 to 3 must get the partition's canonical vectors in the
+// same order, for example by ascending id. A partition without vectors has no lists.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "flashvec/internal/routing.pb.h"
+#include "index/metric.h"
+#include "index/partition_tree.h"
+#include "index/types.h"
+#include "util/matrix.h"
+
+namespace flashvec {
+
+struct ClusteringOptions {
+  Metric metric = kL2;
+  // The number of entries that fit in a list, from 1 to 65,535.
+  uint32_t list_capacity = 200;
+  // The mean number of entries for each vector, the primary included. With 1, nothing is spilled.
+  uint32_t copies = 8;
+  // The range of k that the lists are optimized for.
+  uint32_t min_k = 1;
+  uint32_t max_k = 10'000;
+  // Bounds the models that a task reads and the partitions that it sends entries to.
+  uint32_t max_neighbor_partitions = 96;
+  uint64_t seed = 0;
+};
+
+// The models, all from the same round, of a partition and of the partitions in `own.neighbors()`,
+// in that order.
+struct PartitionNeighborhood {
+  const pb::PartitionModel& own;
+  std::span<const pb::PartitionModel* const> neighbors;
+};
+
+// An offer of one vector to one list.
+struct EntryProposal {
+  uint32_t row = 0;  // Index into the vectors that accompany the proposals.
+  ListId list;
+  float utility = 0;  // A full list keeps the proposals with the highest utility.
+  bool is_primary = false;
+};
+
+// The contents of a partition's lists and the data that routes queries to them.
+struct PartitionLayout {
+  // For each list, the indices of the accepted proposals in ascending order: all primaries, and at
+  // most `list_capacity` in total.
+  std::vector<std::vector<uint32_t>> list_members;
+  // For each group, the bytes of its GroupBlock.
+  std::vector<std::string> group_blocks;
+  // This partition's input to Router::Build.
+  std::string router_section;
+};
+
+pb::PartitionModel ClusterPartition(const ClusteringOptions& options, const PartitionTree& tree,
+                                    uint32_t partition, MatrixView vectors);
+
+// May be zero.
+uint32_t GetRefinementRoundCount(const ClusteringOptions& options);
+
+// `round` counts from 0. The partition's neighbors and its number of lists do not change.
+pb::PartitionModel RefinePartition(const ClusteringOptions& options, uint32_t round,
+                                   const PartitionNeighborhood& neighborhood, MatrixView vectors);
+
+// Returns proposals by ascending row, about 1.3 * `options.copies` for each vector and at most one
+// for each vector and list. Every vector has exactly one primary proposal. It names a list of the
+// vector's own partition, and no list gets more primaries than fit.
+std::vector<EntryProposal> ProposeListEntries(const ClusteringOptions& options,
+                                              const PartitionNeighborhood& neighborhood,
+                                              MatrixView vectors);
+
+// `proposals` are all those for the lists of `model`, in a reproducible order, with `row`
+// renumbered to index `vectors`. `model` is from the last round.
+PartitionLayout FillLists(const ClusteringOptions& options, const pb::PartitionModel& model,
+                          std::span<const EntryProposal> proposals, MatrixView vectors);
+
+}  // namespace flashvec

@@ -1,0 +1,69 @@
+// The first step of a query: from the query vector to the groups whose lists are worth scoring.
+#pragma once
+
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "index/metric.h"
+
+namespace flashvec {
+
+// Names one group of a version. Groups are numbered from 0 within their partition.
+struct GroupId {
+  uint32_t partition = 0;
+  uint32_t index = 0;
+
+  auto operator<=>(const GroupId&) const = default;
+};
+
+struct ScoredGroup {
+  float score = 0;  // Lower is better. Not comparable with the scores of lists.
+  GroupId id;
+
+  auto operator<=>(const ScoredGroup&) const = default;
+};
+
+// The levels of the centroid tree down to the group centroids. Every node holds it. Immutable,
+// cheap to copy and thread-safe. Results are bit-identical on every CPU model.
+class Router {
+ public:
+  // `sections` has PartitionLayout::router_section of every partition, in order. Returns DATA_LOSS
+  // for a malformed section.
+  static absl::StatusOr<Router> Build(Metric metric, size_t dimension,
+                                      std::span<const std::string> sections);
+
+  // Returns DATA_LOSS if `bytes` are not a result of Serialize. Safe on arbitrary input.
+  static absl::StatusOr<Router> Parse(std::string_view bytes);
+  std::string Serialize() const;
+
+  Metric metric() const;
+  size_t dimension() const;
+  uint32_t partition_count() const;
+  uint32_t GetGroupCount(uint32_t partition) const;
+  size_t GetMemoryBytes() const;
+
+  // Replaces `groups` with the groups to score for the `k` nearest neighbors of the canonical
+  // `query`, best first. Their lists hold at least min(k, vector count) primaries, so add the
+  // number of excluded ids to `k`. `effort` multiplies the number of centroids scanned at every
+  // level, for recall targets near 1 and for audits. Returns the bytes of centroids scanned. Uses
+  // thread-local buffers and does not allocate once they and `groups` have grown.
+  size_t FindGroups(std::span<const float> query, size_t k, std::vector<ScoredGroup>& groups,
+                    float effort = 1) const;
+
+ private:
+  struct Levels;
+
+  explicit Router(std::shared_ptr<const Levels> levels);
+
+  std::shared_ptr<const Levels> levels_;
+};
+
+}  // namespace flashvec
