@@ -47,16 +47,16 @@ class Router {
   Metric metric() const;
   size_t dimension() const;
   uint32_t partition_count() const;
+  uint64_t group_count() const;
   uint32_t GetGroupCount(uint32_t partition) const;
   size_t GetMemoryBytes() const;
 
-  // Replaces `groups` with the groups to score for the `k` nearest neighbors of the canonical
-  // `query`, best first. Their lists hold at least min(k, vector count) primaries, so add the
-  // number of excluded ids to `k`. `effort` multiplies the number of centroids scanned at every
-  // level, for recall targets near 1 and for audits. Returns the bytes of centroids scanned. Uses
+  // Replaces `groups` with the `group_count` best groups for the canonical `query`, best first,
+  // and more if their lists hold fewer than min(`min_primary_count`, vector count) primaries. The
+  // search widens with `group_count` at every level. Returns the bytes of centroids scanned. Uses
   // thread-local buffers and does not allocate once they and `groups` have grown.
-  size_t FindGroups(std::span<const float> query, size_t k, std::vector<ScoredGroup>& groups,
-                    float effort = 1) const;
+  size_t FindGroups(std::span<const float> query, size_t group_count, size_t min_primary_count,
+                    std::vector<ScoredGroup>& groups) const;
 
  private:
   struct Levels;
