@@ -1,14 +1,15 @@
 // Real etcd processes for tests.
 #pragma once
 
-#include <sys/types.h>
-
 #include <cstddef>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "catalog/etcd_client.h"
+#include "util/testing/child_process.h"
+#include "util/testing/reserved_port.h"
 #include "util/testing/temporary_directory.h"
 
 namespace flashvec {
@@ -19,9 +20,6 @@ namespace flashvec {
 class EtcdServer {
  public:
   explicit EtcdServer(size_t member_count = 1);
-  ~EtcdServer();
-  EtcdServer(const EtcdServer&) = delete;
-  EtcdServer& operator=(const EtcdServer&) = delete;
 
   EtcdOptions GetOptions(std::string key_prefix = "/flashvec/") const;
   std::unique_ptr<EtcdClient> CreateClient(std::string key_prefix = "/flashvec/") const;
@@ -33,9 +31,9 @@ class EtcdServer {
 
  private:
   struct Member {
-    std::string client_address;
-    std::string peer_address;
-    pid_t pid = 0;
+    ReservedPort client_port;
+    ReservedPort peer_port;
+    std::optional<ChildProcess> process;
   };
 
   TemporaryDirectory directory_;

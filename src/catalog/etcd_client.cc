@@ -1,0 +1,191 @@
+#include "catalog/etcd_client.h"
+
+#include <utility>
+
+#include <absl/strings/str_cat.h>
+
+#include "catalog/etcd_endpoints.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+namespace etcd = etcdserverpb;
+using Retry = EtcdEndpoints::Retry;
+
+constexpr int64_t kEntriesPerPage = 2000;
+
+absl::StatusOr<etcd::RangeResponse> ReadRange(EtcdEndpoints& endpoints,
+                                              const etcd::RangeRequest& request) {
+  etcd::RangeResponse response;
+  RETURN_IF_ERROR(endpoints.Call(Retry::kAlways, [&](const EtcdMember& member, auto& context) {
+    return member.kv->Range(&context, request, &response);
+  }));
+  return response;
+}
+
+// Also reads the fence's key on failure, to tell a lost term from another failed condition.
+void AddFence(const std::string& key, EtcdRevision create_revision, etcd::TxnRequest& request) {
+  etcd::Comparison& comparison = *request.add_comparisons();
+  comparison.set_key(key);
+  comparison.set_target(etcd::Comparison::TARGET_CREATE_REVISION);
+  comparison.set_create_revision(create_revision);
+  request.add_on_failure()->mutable_range()->set_key(key);
+}
+
+bool HasTermEnded(const LeaderFence& fence, const etcd::TxnResponse& failed_response) {
+  const etcd::RangeResponse& range = failed_response.responses(0).range();
+  return range.entries().empty() || range.entries(0).create_revision() != fence.create_revision;
+}
+
+}  // namespace
+
+EtcdTransaction& EtcdTransaction::IfModRevision(std::string key, EtcdRevision mod_revision) {
+  conditions_.push_back({std::move(key), mod_revision});
+  return *this;
+}
+
+EtcdTransaction& EtcdTransaction::IfLeader(LeaderFence fence) {
+  fence_ = std::move(fence);
+  return *this;
+}
+
+EtcdTransaction& EtcdTransaction::Put(std::string key, std::string value, EtcdLeaseId lease) {
+  writes_.push_back({Write::Kind::kPut, std::move(key), std::move(value), lease});
+  return *this;
+}
+
+EtcdTransaction& EtcdTransaction::Delete(std::string key) {
+  writes_.push_back({Write::Kind::kDelete, std::move(key)});
+  return *this;
+}
+
+EtcdTransaction& EtcdTransaction::DeletePrefix(std::string prefix) {
+  writes_.push_back({Write::Kind::kDeletePrefix, std::move(prefix)});
+  return *this;
+}
+
+absl::StatusOr<std::unique_ptr<EtcdClient>> EtcdClient::Create(const EtcdOptions& options) {
+  ASSIGN_OR_RETURN(auto endpoints, EtcdEndpoints::Create(options));
+  return std::unique_ptr<EtcdClient>(new EtcdClient(options.key_prefix, std::move(endpoints)));
+}
+
+EtcdClient::EtcdClient(std::string key_prefix, std::unique_ptr<EtcdEndpoints> endpoints)
+    : key_prefix_(std::move(key_prefix)), endpoints_(std::move(endpoints)) {}
+
+EtcdClient::~EtcdClient() = default;
+
+absl::StatusOr<std::optional<EtcdEntry>> EtcdClient::Get(std::string_view key) {
+  etcd::RangeRequest request;
+  request.set_key(absl::StrCat(key_prefix_, key));
+  ASSIGN_OR_RETURN(etcd::RangeResponse response, ReadRange(*endpoints_, request));
+  if (response.entries().empty()) return std::nullopt;
+  return ToEntry(std::move(*response.mutable_entries(0)), key_prefix_);
+}
+
+absl::StatusOr<EtcdRange> EtcdClient::GetPrefix(std::string_view prefix) {
+  etcd::RangeRequest request;
+  request.set_key(absl::StrCat(key_prefix_, prefix));
+  request.set_range_end(GetPrefixEnd(request.key()));
+  request.set_limit(kEntriesPerPage);
+  EtcdRange range;
+  while (true) {
+    absl::StatusOr<etcd::RangeResponse> page = ReadRange(*endpoints_, request);
+    if (absl::IsOutOfRange(page.status())) {
+      return absl::UnavailableError(
+          absl::StrCat("etcd compacted revision ", range.revision, " during a paged read"));
+    }
+    RETURN_IF_ERROR(page.status());
+    if (range.revision == 0) range.revision = page->header().revision();
+    for (etcd::KeyValue& key_value : *page->mutable_entries()) {
+      range.entries.push_back(ToEntry(std::move(key_value), key_prefix_));
+    }
+    if (!page->has_more()) return range;
+    request.set_key(key_prefix_ + range.entries.back().key + '\0');
+    request.set_revision(range.revision);
+  }
+}
+
+absl::StatusOr<EtcdRevision> EtcdClient::Commit(const EtcdTransaction& transaction) {
+  etcd::TxnRequest request;
+  const std::optional<LeaderFence>& fence = transaction.fence_;
+  if (fence) AddFence(key_prefix_ + fence->key, fence->create_revision, request);
+  for (const EtcdTransaction::Condition& condition : transaction.conditions_) {
+    etcd::Comparison& comparison = *request.add_comparisons();
+    comparison.set_key(key_prefix_ + condition.key);
+    comparison.set_target(etcd::Comparison::TARGET_MOD_REVISION);
+    comparison.set_mod_revision(condition.mod_revision);
+  }
+  using Kind = EtcdTransaction::Write::Kind;
+  for (const EtcdTransaction::Write& write : transaction.writes_) {
+    if (write.kind == Kind::kPut) {
+      etcd::PutRequest& put = *request.add_on_success()->mutable_put();
+      put.set_key(key_prefix_ + write.key);
+      put.set_value(write.value);
+      put.set_lease(write.lease);
+    } else {
+      etcd::DeleteRangeRequest& deletion = *request.add_on_success()->mutable_delete_range();
+      deletion.set_key(key_prefix_ + write.key);
+      if (write.kind == Kind::kDeletePrefix) deletion.set_range_end(GetPrefixEnd(deletion.key()));
+    }
+  }
+
+  etcd::TxnResponse response;
+  RETURN_IF_ERROR(
+      endpoints_->Call(Retry::kUnlessSent, [&](const EtcdMember& member, auto& context) {
+        return member.kv->Txn(&context, request, &response);
+      }));
+  if (response.succeeded()) return response.header().revision();
+  if (fence && HasTermEnded(*fence, response)) {
+    return absl::PermissionDeniedError("this controller is no longer the leader");
+  }
+  return absl::AbortedError("a condition of the etcd transaction does not hold");
+}
+
+absl::StatusOr<EtcdLeaseId> EtcdClient::GrantLease(std::chrono::seconds ttl) {
+  etcd::LeaseGrantRequest request;
+  request.set_ttl_seconds(ttl.count());
+  etcd::LeaseResponse response;
+  RETURN_IF_ERROR(endpoints_->Call(Retry::kAlways, [&](const EtcdMember& member, auto& context) {
+    return member.lease->LeaseGrant(&context, request, &response);
+  }));
+  return response.id();
+}
+
+absl::Status EtcdClient::RefreshLease(EtcdLeaseId lease) {
+  etcd::LeaseRequest request;
+  request.set_id(lease);
+  etcd::LeaseResponse response;
+  RETURN_IF_ERROR(endpoints_->Call(Retry::kAlways, [&](const EtcdMember& member, auto& context) {
+    const auto stream = member.lease->LeaseKeepAlive(&context);
+    const bool is_answered =
+        stream->Write(request) && stream->Read(&response) && stream->WritesDone();
+    const grpc::Status status = stream->Finish();
+    if (is_answered) return grpc::Status::OK;
+    return grpc::Status(grpc::UNAVAILABLE, "no keepalive response: " + status.error_message());
+  }));
+  if (response.ttl_seconds() > 0) return absl::OkStatus();
+  return absl::NotFoundError(absl::StrCat("etcd lease ", lease, " has ended"));
+}
+
+absl::Status EtcdClient::RevokeLease(EtcdLeaseId lease) {
+  etcd::LeaseRequest request;
+  request.set_id(lease);
+  etcd::IgnoredResponse response;
+  return endpoints_->Call(Retry::kAlways, [&](const EtcdMember& member, auto& context) {
+    return member.lease->LeaseRevoke(&context, request, &response);
+  });
+}
+
+absl::Status EtcdClient::Compact(EtcdRevision revision) {
+  etcd::CompactRequest request;
+  request.set_revision(revision);
+  etcd::IgnoredResponse response;
+  const absl::Status status =
+      endpoints_->Call(Retry::kAlways, [&](const EtcdMember& member, auto& context) {
+        return member.kv->Compact(&context, request, &response);
+      });
+  return absl::IsOutOfRange(status) ? absl::OkStatus() : status;
+}
+
+}  // namespace flashvec

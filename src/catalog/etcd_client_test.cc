@@ -1,0 +1,161 @@
+#include "catalog/etcd_client.h"
+
+#include <csignal>
+#include <map>
+#include <mutex>
+
+#include <absl/strings/str_format.h>
+
+#include "catalog/etcd_lease.h"
+#include "catalog/etcd_watcher.h"
+#include "catalog/leader_election.h"
+#include "catalog/testing/etcd_server.h"
+#include "util/testing/status_assertions.h"
+#include "util/testing/wait_until.h"
+
+namespace flashvec {
+namespace {
+
+using absl::StatusCode;
+using Entries = std::map<std::string, std::string>;
+constexpr std::chrono::seconds kLongTtl(600);
+
+// The state that a watcher's updates describe.
+class WatchedEntries {
+ public:
+  WatchedEntries(EtcdClient& client, const std::string& prefix)
+      : watcher_(client, prefix, [this](const EtcdUpdate& update) { ApplyUpdate(update); }) {}
+
+  bool WaitUntilEqual(const Entries& expected) {
+    return WaitUntil([&] {
+      const std::lock_guard lock(mutex_);
+      return entries_ == expected;
+    });
+  }
+
+ private:
+  void ApplyUpdate(const EtcdUpdate& update) {
+    const std::lock_guard lock(mutex_);
+    if (update.is_snapshot) entries_.clear();
+    for (const EtcdEvent& event : update.events) {
+      entries_[event.entry.key] = event.entry.value;
+      if (event.is_delete) entries_.erase(event.entry.key);
+    }
+  }
+
+  std::mutex mutex_;
+  Entries entries_;
+  EtcdWatcher watcher_;
+};
+
+class EtcdClientTest : public testing::Test {
+ protected:
+  EtcdServer server_;
+  std::unique_ptr<EtcdClient> client_ = server_.CreateClient();
+};
+
+TEST_F(EtcdClientTest, CommitsOnlyIfConditionsHold) {
+  ASSERT_OK_AND_ASSIGN(const EtcdRevision revision,
+                       client_->Commit(EtcdTransaction().IfAbsent("key").Put("key", "first")));
+  EXPECT_THAT(client_->Commit(EtcdTransaction().IfAbsent("key").Put("key", "second")),
+              IsError(StatusCode::kAborted, "condition"));
+  const EtcdEntry entry = client_->Get("key").value().value();
+  EXPECT_EQ(entry.value, "first");
+  EXPECT_EQ(entry.mod_revision, revision);
+  EXPECT_EQ(server_.CreateClient("/other/")->Get("key").value(), std::nullopt);
+
+  ASSERT_OK(client_->Commit(EtcdTransaction().IfModRevision("key", revision).Delete("key")));
+  EXPECT_EQ(client_->Get("key").value(), std::nullopt);
+}
+
+TEST_F(EtcdClientTest, ReadsAndDeletesPrefixOfSeveralPages) {
+  constexpr int kKeyCount = 4500;
+  for (int first = 0; first < kKeyCount; first += 100) {
+    EtcdTransaction transaction;
+    for (int index = first; index < first + 100; ++index) {
+      transaction.Put(absl::StrFormat("a/%05d", index), "value");
+    }
+    ASSERT_OK(client_->Commit(transaction));
+  }
+  ASSERT_OK(client_->Commit(EtcdTransaction().Put("a0", "outside")));
+
+  ASSERT_OK_AND_ASSIGN(const EtcdRange range, client_->GetPrefix("a/"));
+  ASSERT_EQ(range.entries.size(), kKeyCount);
+  for (int index = 0; index < kKeyCount; ++index) {
+    ASSERT_EQ(range.entries[index].key, absl::StrFormat("a/%05d", index));
+  }
+  ASSERT_OK(client_->Commit(EtcdTransaction().DeletePrefix("a/")));
+  EXPECT_EQ(client_->GetPrefix("").value().entries.size(), 1);
+}
+
+TEST_F(EtcdClientTest, LeaseReportsItsEnd) {
+  ASSERT_OK_AND_ASSIGN(const auto lease, EtcdLease::Grant(*client_, std::chrono::seconds(6)));
+  client_->RevokeLease(lease->id()).IgnoreError();
+  ASSERT_TRUE(WaitUntil([&] { return lease->HasExpired(); }));
+  EXPECT_FALSE(lease->IsConfirmed());
+  EXPECT_THAT(client_->Commit(EtcdTransaction().Put("key", "value", lease->id())),
+              IsError(StatusCode::kNotFound, "lease"));
+}
+
+TEST_F(EtcdClientTest, FenceRejectsWritesOfAnEndedTerm) {
+  ASSERT_OK_AND_ASSIGN(auto first, Leadership::TryAcquire(*client_, "first", kLongTtl));
+  EXPECT_TRUE(first->IsHeld());
+  EXPECT_THAT(Leadership::TryAcquire(*client_, "second", kLongTtl),
+              IsError(StatusCode::kAborted, "the leader is first"));
+  const auto write = EtcdTransaction().IfLeader(first->fence()).IfAbsent("key").Put("key", "value");
+  ASSERT_OK(client_->Commit(write));
+  EXPECT_THAT(client_->Commit(write), IsError(StatusCode::kAborted, "condition"));
+
+  first.reset();
+  EXPECT_THAT(client_->Commit(write), IsError(StatusCode::kPermissionDenied, "leader"));
+  ASSERT_OK_AND_ASSIGN(const auto second, Leadership::TryAcquire(*client_, "second", kLongTtl));
+  EXPECT_THAT(client_->Commit(write), IsError(StatusCode::kPermissionDenied, "leader"));
+}
+
+TEST_F(EtcdClientTest, WatcherSurvivesCompactionOfUndeliveredChanges) {
+  ASSERT_OK(client_->Commit(EtcdTransaction().Put("key", "value")));
+  std::atomic<int> snapshot_count = 0;
+  std::atomic<bool> has_seen_deletion = false;
+  const EtcdWatcher watcher(*client_, "", [&](const EtcdUpdate& update) {
+    if (update.is_snapshot && snapshot_count++ == 0) {
+      ASSERT_OK(client_->Compact(client_->Commit(EtcdTransaction().Delete("key")).value()));
+    } else if (update.is_snapshot && update.events.empty()) {
+      has_seen_deletion = true;
+    }
+  });
+  EXPECT_TRUE(WaitUntil([&] { return has_seen_deletion.load(); }));
+}
+
+TEST(EtcdFailoverTest, CallsAndWatchesSurviveKilledAndPausedMembers) {
+  EtcdServer server(3);
+  EtcdOptions options = server.GetOptions();
+  options.request_timeout = std::chrono::seconds(1);
+  ASSERT_OK_AND_ASSIGN(const auto client, EtcdClient::Create(options));
+  const auto commit_with_retries = [&](const EtcdTransaction& transaction) {
+    return WaitUntil([&] { return client->Commit(transaction).ok(); });
+  };
+  WatchedEntries watched(*client, "w/");
+  ASSERT_TRUE(commit_with_retries(EtcdTransaction().Put("w/a", "1").Put("x", "unwatched")));
+  EXPECT_TRUE(watched.WaitUntilEqual({{"w/a", "1"}}));
+
+  server.KillMember(0);
+  ASSERT_TRUE(commit_with_retries(EtcdTransaction().Put("w/b", "2")));
+  EXPECT_TRUE(watched.WaitUntilEqual({{"w/a", "1"}, {"w/b", "2"}}));
+
+  server.StartMember(0);
+  server.SignalMember(1, SIGSTOP);
+  ASSERT_TRUE(commit_with_retries(EtcdTransaction().Delete("w/a")));
+  EXPECT_TRUE(watched.WaitUntilEqual({{"w/b", "2"}}));
+}
+
+TEST(EtcdOptionsTest, RejectsInvalidOptions) {
+  EXPECT_THAT(EtcdClient::Create({}), IsError(StatusCode::kInvalidArgument, "endpoints"));
+  const TemporaryDirectory directory;
+  const ReservedPort port;
+  EXPECT_THAT(EtcdClient::Create(
+                  {.endpoints = {port.GetAddress()}, .ca_file = directory.path() / "missing.pem"}),
+              IsError(StatusCode::kNotFound, "missing.pem"));
+}
+
+}  // namespace
+}  // namespace flashvec

@@ -1,0 +1,138 @@
+#include "catalog/etcd_endpoints.h"
+
+#include <fstream>
+#include <iterator>
+#include <utility>
+
+#include <absl/strings/str_cat.h>
+#include <grpcpp/grpcpp.h>
+
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+// etcd closes a connection that pings more often than every 5 s.
+constexpr int kKeepaliveIntervalMs = 6000;
+constexpr int kKeepaliveTimeoutMs = 3000;
+
+absl::StatusOr<std::string> ReadPemFile(const std::string& path) {
+  if (path.empty()) return "";
+  std::ifstream file(path);
+  if (!file) return absl::NotFoundError(absl::StrCat("cannot read the etcd PEM file ", path));
+  return std::string(std::istreambuf_iterator<char>(file), {});
+}
+
+absl::StatusOr<std::shared_ptr<grpc::ChannelCredentials>> LoadCredentials(
+    const EtcdOptions& options) {
+  if (options.ca_file.empty()) {
+    if (!options.certificate_file.empty()) {
+      return absl::InvalidArgumentError("etcd certificate_file is set but ca_file is not");
+    }
+    return grpc::InsecureChannelCredentials();
+  }
+  grpc::SslCredentialsOptions tls;
+  ASSIGN_OR_RETURN(tls.pem_root_certs, ReadPemFile(options.ca_file));
+  ASSIGN_OR_RETURN(tls.pem_cert_chain, ReadPemFile(options.certificate_file));
+  ASSIGN_OR_RETURN(tls.pem_private_key, ReadPemFile(options.key_file));
+  return grpc::SslCredentials(tls);
+}
+
+grpc::ChannelArguments GetChannelArguments() {
+  grpc::ChannelArguments arguments;
+  arguments.SetMaxReceiveMessageSize(-1);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 500);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveIntervalMs);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveTimeoutMs);
+  arguments.SetInt("grpc.http2.ping_timeout_ms", kKeepaliveTimeoutMs);
+  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  return arguments;
+}
+
+gpr_timespec GetDeadline(Duration timeout) {
+  return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
+                      gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN));
+}
+
+// Unlike Channel::WaitForConnected, returns at once if the connection is refused.
+bool WaitUntilConnected(grpc::Channel& channel, gpr_timespec deadline) {
+  while (true) {
+    const grpc_connectivity_state state = channel.GetState(/*try_to_connect=*/true);
+    if (state == GRPC_CHANNEL_READY) return true;
+    if (state == GRPC_CHANNEL_TRANSIENT_FAILURE) return false;
+    if (!channel.WaitForStateChange(state, deadline)) return false;
+  }
+}
+
+// Whether every member would have given the same answer.
+bool IsDefinite(grpc::StatusCode code) {
+  return code == grpc::OK || code == grpc::NOT_FOUND || code == grpc::OUT_OF_RANGE ||
+         code == grpc::INVALID_ARGUMENT || code == grpc::RESOURCE_EXHAUSTED;
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<EtcdEndpoints>> EtcdEndpoints::Create(const EtcdOptions& options) {
+  if (options.endpoints.empty()) return absl::InvalidArgumentError("no etcd endpoints are set");
+  ASSIGN_OR_RETURN(const auto credentials, LoadCredentials(options));
+  auto endpoints = std::make_unique<EtcdEndpoints>();
+  endpoints->request_timeout_ = options.request_timeout;
+  for (const std::string& address : options.endpoints) {
+    const auto channel = grpc::CreateCustomChannel(address, credentials, GetChannelArguments());
+    endpoints->members_.push_back({address, channel, etcdserverpb::KV::NewStub(channel),
+                                   etcdserverpb::Watch::NewStub(channel),
+                                   etcdserverpb::Lease::NewStub(channel)});
+  }
+  return endpoints;
+}
+
+absl::Status EtcdEndpoints::Call(Retry retry, Request request) {
+  std::string failure;
+  const size_t first_index = preferred_index_;
+  for (size_t offset = 0; offset < members_.size(); ++offset) {
+    const EtcdMember& member = members_[(first_index + offset) % members_.size()];
+    const gpr_timespec deadline = GetDeadline(request_timeout_);
+    if (!WaitUntilConnected(*member.channel, deadline)) {
+      failure = absl::StrCat("cannot connect to etcd at ", member.address);
+      ReportFailure(member);
+      continue;
+    }
+    grpc::ClientContext context;
+    context.set_deadline(deadline);
+    RequireQuorum(context);
+    const grpc::Status status = request(member, context);
+    if (IsDefinite(status.error_code())) {
+      return {static_cast<absl::StatusCode>(status.error_code()), status.error_message()};
+    }
+    failure = absl::StrCat("etcd at ", member.address, ": ", status.error_message());
+    ReportFailure(member);
+    if (retry == Retry::kUnlessSent) break;
+  }
+  return absl::UnavailableError(failure);
+}
+
+void EtcdEndpoints::ReportFailure(const EtcdMember& member) {
+  size_t failed_index = &member - members_.data();
+  preferred_index_.compare_exchange_strong(failed_index, (failed_index + 1) % members_.size());
+}
+
+void RequireQuorum(grpc::ClientContext& context) { context.AddMetadata("hasleader", "true"); }
+
+std::string GetPrefixEnd(std::string prefix) {
+  while (!prefix.empty() && prefix.back() == '\xff') prefix.pop_back();
+  // A single zero byte means that the range has no upper bound.
+  if (prefix.empty()) return std::string(1, '\0');
+  ++prefix.back();
+  return prefix;
+}
+
+EtcdEntry ToEntry(etcdserverpb::KeyValue&& key_value, std::string_view key_prefix) {
+  return {.key = key_value.key().substr(key_prefix.size()),
+          .value = std::move(*key_value.mutable_value()),
+          .create_revision = key_value.create_revision(),
+          .mod_revision = key_value.mod_revision()};
+}
+
+}  // namespace flashvec

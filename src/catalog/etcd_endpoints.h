@@ -1,0 +1,55 @@
+// Internal to the etcd client: connections to the members, and helpers for etcd's messages.
+#pragma once
+
+#include <atomic>
+#include <cstddef>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/functional/function_ref.h>
+#include <absl/status/statusor.h>
+
+#include "catalog/etcd_client.h"
+#include "etcd/etcd.grpc.pb.h"
+
+namespace flashvec {
+
+struct EtcdMember {
+  std::string address;
+  std::shared_ptr<grpc::Channel> channel;
+  std::unique_ptr<etcdserverpb::KV::Stub> kv;
+  std::unique_ptr<etcdserverpb::Watch::Stub> watch;
+  std::unique_ptr<etcdserverpb::Lease::Stub> lease;
+};
+
+// Sends all calls to one member until it fails, then to the next. Thread-safe.
+class EtcdEndpoints {
+ public:
+  enum class Retry { kAlways, kUnlessSent };
+  using Request = absl::FunctionRef<grpc::Status(const EtcdMember&, grpc::ClientContext&)>;
+
+  static absl::StatusOr<std::unique_ptr<EtcdEndpoints>> Create(const EtcdOptions& options);
+
+  // Runs `request` with a deadline on each member in turn until one gives a definite answer.
+  absl::Status Call(Retry retry, Request request);
+
+  const EtcdMember& GetPreferredMember() const { return members_[preferred_index_]; }
+  void ReportFailure(const EtcdMember& member);
+
+ private:
+  std::vector<EtcdMember> members_;
+  Duration request_timeout_{};
+  std::atomic<size_t> preferred_index_ = 0;
+};
+
+// Makes a member that has lost its quorum fail the call instead of serving stale data or hanging.
+void RequireQuorum(grpc::ClientContext& context);
+
+// Returns the range_end that selects all keys starting with `prefix`.
+std::string GetPrefixEnd(std::string prefix);
+
+EtcdEntry ToEntry(etcdserverpb::KeyValue&& key_value, std::string_view key_prefix);
+
+}  // namespace flashvec

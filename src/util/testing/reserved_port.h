@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace flashvec {
+
+// A loopback TCP port that the kernel assigns to nobody else while this object exists. A server
+// that sets SO_REUSEADDR, as gRPC, Asio and Go do, can listen on it, also after a restart.
+class ReservedPort {
+ public:
+  ReservedPort();
+  ~ReservedPort();
+  ReservedPort(const ReservedPort&) = delete;
+  ReservedPort& operator=(const ReservedPort&) = delete;
+
+  uint16_t port() const { return port_; }
+  std::string GetAddress() const { return "127.0.0.1:" + std::to_string(port_); }
+
+ private:
+  int socket_;
+  uint16_t port_ = 0;
+};
+
+}  // namespace flashvec
