@@ -1,0 +1,84 @@
+// The shared store of build outputs and published versions: a directory or an S3 bucket.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/status/status.h>
+#include <absl/status/statusor.h>
+
+#include "dataset/input_file.h"
+
+namespace flashvec {
+
+// Needed if the store or a build input is an s3:// URI. Nothing is taken from the environment.
+struct S3Options {
+  // "https://host[:port]" or "http://host[:port]".
+  std::string endpoint;
+  std::string region = "us-east-1";
+  std::string access_key;
+  std::string secret_key;
+  // A request fails once its connection has stalled for this long.
+  double timeout_seconds = 20;
+  // Attempts per request, with exponential backoff, before an error is returned.
+  int max_attempts = 5;
+};
+
+struct ObjectStoreOptions {
+  // A directory, which is created if missing, or s3://bucket[/prefix] of an existing bucket.
+  std::string uri;
+  S3Options s3;
+};
+
+struct ObjectInfo {
+  std::string key;
+  uint64_t size = 0;
+};
+
+// Streams one object. Destroying it before Commit has succeeded discards the object.
+class ObjectWriter {
+ public:
+  virtual ~ObjectWriter() = default;
+
+  virtual absl::Status Append(std::string_view bytes) = 0;
+
+  // Makes the whole object visible at once. On success it survives a power loss.
+  virtual absl::Status Commit() = 0;
+};
+
+// A key is a sequence of non-empty components separated by '/', none of them "." or ".."; any other
+// is INVALID_ARGUMENT. A missing object is NOT_FOUND, and any other failure is UNAVAILABLE and may
+// be retried. Calls block. Thread-safe.
+class ObjectStore {
+ public:
+  static absl::StatusOr<std::shared_ptr<ObjectStore>> Open(const ObjectStoreOptions& options);
+  virtual ~ObjectStore() = default;
+
+  // The object replaces any other with its key when it is committed.
+  virtual absl::StatusOr<std::unique_ptr<ObjectWriter>> Create(std::string_view key) = 0;
+
+  // One request. Returns DATA_LOSS if the object ends before the range does.
+  virtual absl::StatusOr<std::string> ReadRange(std::string_view key, uint64_t offset,
+                                                uint64_t size) = 0;
+
+  virtual absl::StatusOr<std::string> Read(std::string_view key) = 0;
+
+  // Every object below `prefix`, which is a key or empty, sorted by key. In a directory, this
+  // includes the temporary files of unfinished writes.
+  virtual absl::StatusOr<std::vector<ObjectInfo>> List(std::string_view prefix) = 0;
+
+  // Deleting a missing object succeeds.
+  virtual absl::Status Delete(std::string_view key) = 0;
+
+  // Resolves the location of a build input, an absolute path or s3://bucket/key, with this store's
+  // S3 options. The input need not be inside the store. Does no I/O.
+  virtual absl::StatusOr<InputFile> ResolveInput(std::string_view uri) = 0;
+
+  // Create, Append and Commit.
+  absl::Status Write(std::string_view key, std::string_view bytes);
+};
+
+}  // namespace flashvec
