@@ -1,0 +1,118 @@
+// The C++ client. This header depends only on the standard library.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace flashvec {
+
+// The values are gRPC's status codes.
+enum class ErrorCode {
+  kOk = 0,
+  // The client was destroyed first.
+  kCancelled = 1,
+  kInvalidArgument = 3,
+  kDeadlineExceeded = 4,
+  kNotFound = 5,
+  kPermissionDenied = 7,
+  // The cluster is overloaded and did not admit the query.
+  kResourceExhausted = 8,
+  // The model tag is not served.
+  kFailedPrecondition = 9,
+  kInternal = 13,
+  kUnavailable = 14,
+  kUnauthenticated = 16,
+};
+
+// Returns a name such as "DEADLINE_EXCEEDED".
+std::string GetErrorCodeName(ErrorCode code);
+
+struct ClientOptions {
+  // The native "host:port" addresses of the nodes. Any node answers any query.
+  std::vector<std::string> addresses;
+  std::string token;
+  // PEM certificates that sign the nodes' certificates. If set, connections use TLS.
+  std::filesystem::path tls_ca_file;
+  // Permits plaintext connections to addresses other than loopback.
+  bool allow_insecure = false;
+  // Each thread has one connection to every node, and a node serves a connection on one core.
+  size_t thread_count = 1;
+  // Further queries fail with kResourceExhausted.
+  size_t max_pending_query_count = 65536;
+};
+
+// The views need to be valid only during the call that takes the query.
+struct SearchQuery {
+  std::string_view index;
+  std::span<const float> vector;
+  uint32_t k = 0;
+  // Counted from the call, over all attempts.
+  std::chrono::microseconds timeout = std::chrono::seconds(1);
+  // The embedding model of `vector`. Empty selects the index's untagged or only version.
+  std::string_view model_tag;
+  // Ids that the answer must not contain; they do not count toward `k`.
+  std::span<const uint64_t> exclude_ids;
+};
+
+// A complete answer or an error, never part of an answer.
+struct SearchResult {
+  ErrorCode code = ErrorCode::kOk;
+  std::string error_message;
+
+  // Nearest first.
+  std::vector<uint64_t> ids;
+  std::vector<float> distances;
+  // The published version that the whole answer came from.
+  uint64_t version = 0;
+  // At least the epoch of every answer for the index that this client returned before the call.
+  uint64_t epoch = 0;
+  uint64_t denylist_revision = 0;
+
+  // What the answer cost the cluster.
+  uint32_t lists_scanned = 0;
+  uint32_t drive_reads = 0;
+  uint64_t drive_bytes_read = 0;
+  uint32_t node_count = 0;
+
+  // Requests sent for this query, including retries and hedges. Also set for errors.
+  uint32_t attempt_count = 0;
+
+  bool ok() const { return code == ErrorCode::kOk; }
+};
+
+// Spreads queries over the nodes, and repeats a query on another node when its node disconnects,
+// falls silent or is unavailable. Thread-safe; share one client in a process.
+class Client {
+ public:
+  // Starts to connect in the background. Throws std::invalid_argument for invalid options; no other
+  // method throws.
+  explicit Client(const ClientOptions& options);
+
+  // Finishes pending queries with kCancelled. Must not run in a callback.
+  ~Client();
+
+  // Waits until every connection is established, and returns false if `timeout` passes first.
+  // Optional: it keeps connection set-up out of the first queries' timeouts.
+  bool WaitUntilConnected(std::chrono::milliseconds timeout);
+
+  // Blocks until the answer, an error or the timeout. Must not be called in a callback.
+  SearchResult Search(const SearchQuery& query);
+
+  // Runs `on_result` exactly once, on a thread of the client, which it must not block. An answer
+  // that arrives after the timeout is reported as kDeadlineExceeded.
+  void SearchAsync(const SearchQuery& query, std::function<void(SearchResult)> on_result);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,100 @@
+// The wire format of the native transport. A connection carries frames in both directions, each a
+// little-endian header followed by its payload:
+//
+//   offset  0  u32  payload bytes
+//           4  u8   FrameType
+//           5  u8   absl::StatusCode of a reply
+//           6  u16  method of a request
+//           8  u64  call id
+//          16  u32  load word of the server
+//
+// The client's first frame is kHello. It may send requests without waiting for the answer.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include <absl/status/status.h>
+#include <absl/status/statusor.h>
+
+namespace flashvec {
+
+using MethodNumber = uint16_t;
+
+// Chosen by the client, unique on its connection.
+using CallId = uint64_t;
+inline constexpr CallId kNoCallId = 0;
+
+enum class FrameType : uint8_t {
+  // Payload: kProtocolName, then the token. Answered with kPong or kReject.
+  kHello = 1,
+  // Payload: the request message. With kNoCallId it is a one-way message.
+  kRequest = 2,
+  // Payload: the response message if the status is OK, otherwise the error message.
+  kReply = 3,
+  kCancel = 4,
+  kPing = 5,
+  kPong = 6,
+  // The server ignores all further frames. Status and payload as in a failed kReply.
+  kReject = 7,
+};
+
+inline constexpr std::string_view kProtocolName = "flashvec/1 ";
+inline constexpr size_t kFrameHeaderBytes = 20;
+
+struct ConnectionLimits {
+  // Of one payload, in either direction. Sending a larger one fails that call with
+  // RESOURCE_EXHAUSTED, and receiving its header ends the connection.
+  size_t max_message_bytes = size_t{16} << 20;
+  // A connection whose peer leaves more output than this unread is closed.
+  size_t max_pending_output_bytes = size_t{64} << 20;
+};
+
+struct FrameHeader {
+  FrameType type = FrameType::kPing;
+  absl::StatusCode status_code = absl::StatusCode::kOk;
+  MethodNumber method = 0;
+  CallId call_id = kNoCallId;
+  uint32_t load = 0;
+
+  bool operator==(const FrameHeader&) const = default;
+};
+
+struct Frame {
+  FrameHeader header;
+  std::string_view payload;
+};
+
+// Writes kFrameHeaderBytes to `output`.
+void EncodeFrameHeader(const FrameHeader& header, uint32_t payload_bytes, char* output);
+
+// Splits a byte stream into frames in place. Its buffer grows with the bytes received, not with the
+// size that a header announces.
+class FrameParser {
+ public:
+  explicit FrameParser(size_t max_payload_bytes) : max_payload_bytes_(max_payload_bytes) {}
+
+  void set_max_payload_bytes(size_t bytes) { max_payload_bytes_ = bytes; }
+
+  // Returns non-empty space for the next bytes of the stream, and invalidates earlier payloads.
+  std::span<char> PrepareInput();
+  // Declares the first `byte_count` bytes of that space as filled.
+  void CommitInput(size_t byte_count) { end_ += byte_count; }
+
+  // Returns the next frame, or std::nullopt if it is incomplete. Returns RESOURCE_EXHAUSTED for a
+  // payload over the limit and INVALID_ARGUMENT for an invalid header; both are permanent.
+  absl::StatusOr<std::optional<Frame>> ParseFrame();
+
+ private:
+  size_t max_payload_bytes_;
+  std::vector<char> buffer_;
+  // The unparsed bytes are [begin_, end_).
+  size_t begin_ = 0;
+  size_t end_ = 0;
+};
+
+}  // namespace flashvec

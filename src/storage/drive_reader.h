@@ -1,0 +1,97 @@
+// Asynchronous batches of direct reads for one serving thread.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include <absl/functional/any_invocable.h>
+#include <absl/status/statusor.h>
+#include <asio/io_context.hpp>
+
+#include "storage/drive_array.h"
+#include "storage/drive_location.h"
+#include "util/clock.h"
+
+namespace flashvec {
+
+inline constexpr size_t kMaxReadBytes = size_t{1} << 20;
+
+enum class IoInterface {
+  // io_uring or, where the kernel refuses it, Linux AIO with a logged warning.
+  kPreferIoUring,
+  kLinuxAio,
+};
+
+struct DriveReaderOptions {
+  IoInterface io_interface = IoInterface::kPreferIoUring;
+  // Memory for reads in flight; at least kMaxReadBytes. It counts against RLIMIT_MEMLOCK.
+  size_t buffer_bytes = size_t{4} << 20;
+  // Bound on the unfinished reads of all batches.
+  size_t max_pending_read_count = 65536;
+  // Lets concurrent batches share one transfer of the same location.
+  bool coalesce_reads = true;
+};
+
+struct ReadBatch {
+  // Copied by Submit. The extents must stay allocated until the batch finishes or is cancelled.
+  std::span<const DriveLocation> locations;
+  // The size of every read: a multiple of kDrivePageBytes, at most kMaxReadBytes.
+  size_t read_bytes = 0;
+  // Waiting reads are issued to each drive in order of their deadlines.
+  TimePoint deadline = TimePoint::max();
+  // Called once for each element of `locations`, in completion order. `data` is page-aligned and
+  // valid until the callback returns. An I/O error or a short read gives DATA_LOSS for that read
+  // only, and the batch continues.
+  absl::AnyInvocable<void(size_t index, const absl::StatusOr<std::string_view>& data)> on_read;
+  // Called last: with OK after every `on_read`, or with DEADLINE_EXCEEDED shortly after the
+  // deadline, in which case the remaining reads are dropped.
+  absl::AnyInvocable<void(absl::Status status)> on_done;
+};
+
+// Not thread-safe: use it on the one thread that runs `context`; it may be created and destroyed
+// on another while the context is not running. Callbacks run from the context, never inside Submit
+// or Cancel, and may call both, but must not destroy the reader. An idle reader gives the context
+// no work.
+class DriveReader {
+ public:
+  // Never 0.
+  using BatchId = uint64_t;
+
+  // `context` and `drives` must outlive the reader.
+  static absl::StatusOr<std::unique_ptr<DriveReader>> Create(
+      asio::io_context& context, DriveArray& drives, const DriveReaderOptions& options = {});
+
+  // Waits for the reads in flight and runs no callbacks.
+  ~DriveReader();
+
+  // Returns RESOURCE_EXHAUSTED, and runs no callback, if the batch would exceed
+  // `max_pending_read_count`. An empty batch is valid.
+  absl::StatusOr<BatchId> Submit(ReadBatch batch);
+
+  // No callback of the batch starts after this, and its reads that have not been issued use no
+  // drive time. Does nothing for a finished batch.
+  void Cancel(BatchId id);
+
+  // Estimates how long a read submitted now would wait, from the backlog of all threads and the
+  // measured latency of this thread's reads. A stalled drive's estimate grows with the stall.
+  Duration EstimateQueueDelay(uint32_t drive) const;
+
+  // The mean of EstimateQueueDelay over the drives.
+  Duration EstimateMeanQueueDelay() const;
+
+  // Estimates the time until the last read of such a batch would complete.
+  Duration EstimateBatchLatency(std::span<const DriveLocation> locations, size_t read_bytes) const;
+
+  // "io_uring" or "aio".
+  std::string_view GetInterfaceName() const;
+
+ private:
+  class Scheduler;
+  explicit DriveReader(std::shared_ptr<Scheduler> scheduler);
+
+  std::shared_ptr<Scheduler> scheduler_;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,88 @@
+// A bounded cache for the few lists and group blocks that a traffic spike concentrates on.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "util/clock.h"
+
+namespace flashvec {
+
+// Names immutable bytes, so entries need no invalidation.
+struct CacheKey {
+  // For example a version's list_set_id, hashed with the kind of block.
+  uint64_t space = 0;
+  // For example a packed ListId.
+  uint64_t block = 0;
+
+  bool operator==(const CacheKey&) const = default;
+
+  template <typename State>
+  friend State AbslHashValue(State state, const CacheKey& key) {
+    return State::combine(std::move(state), key.space, key.block);
+  }
+};
+
+struct ListCacheOptions {
+  // 0 stores nothing, but still counts accesses.
+  size_t capacity_bytes = size_t{64} << 20;
+  // Access counts halve once per period, so a key accessed r times a second has a count between
+  // r and 2r times this period.
+  Duration decay_period = std::chrono::milliseconds(100);
+  // The access count from which a key is hot, and may be admitted.
+  uint32_t hot_access_count = 4;
+};
+
+struct ListCacheStatistics {
+  uint64_t hit_count = 0;
+  uint64_t miss_count = 0;
+  uint64_t insertion_count = 0;
+  uint64_t eviction_count = 0;
+  uint64_t size_bytes = 0;
+};
+
+// Thread-safe. Methods take the current time so that a query reads the clock once.
+class ListCache {
+ public:
+  // Stays valid after eviction. Its address has no particular alignment.
+  using Block = std::shared_ptr<const std::string>;
+
+  explicit ListCache(const ListCacheOptions& options = {});
+  ~ListCache();
+
+  // Counts an access to `key` and returns its block, or null.
+  Block Lookup(const CacheKey& key, TimePoint now);
+
+  // Counts an access without a lookup, and returns whether `key` is now hot. Lock-free.
+  bool RecordAccess(const CacheKey& key, TimePoint now);
+
+  // Lock-free. The counts are a sketch, which rarely overestimates.
+  bool IsHot(const CacheKey& key, TimePoint now) const;
+
+  // Counts no access.
+  bool Contains(const CacheKey& key) const;
+
+  // Copies `bytes` into the cache if `key` is hot and accessed more often than the entries that it
+  // would evict. Returns whether the key is cached afterwards. Cheap for a key that is not hot, so
+  // it may be called after every verified read.
+  bool Offer(const CacheKey& key, std::string_view bytes, TimePoint now);
+
+  ListCacheStatistics GetStatistics() const;
+
+ private:
+  class FrequencySketch;
+  struct Segment;
+
+  Segment& GetSegment(const CacheKey& key) const;
+
+  const ListCacheOptions options_;
+  std::unique_ptr<FrequencySketch> sketch_;
+  std::vector<std::unique_ptr<Segment>> segments_;
+};
+
+}  // namespace flashvec
