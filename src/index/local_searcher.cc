@@ -1,0 +1,69 @@
+#include "index/local_searcher.h"
+
+#include <utility>
+
+#include "util/status_macros.h"
+
+namespace flashvec {
+
+LocalSearcher::LocalSearcher(Codec codec, const Router& router,
+                             std::span<const uint32_t> partition_shards, uint64_t vector_count,
+                             IndexSource& source)
+    : codec_(std::move(codec)),
+      routing_{
+          .router = &router, .partition_shards = partition_shards, .vector_count = vector_count},
+      source_(source) {}
+
+absl::StatusOr<LocalAnswer> LocalSearcher::Search(const ProbeModel& model, const QuerySpec& query) {
+  RoutingData routing = routing_;
+  routing.probe_model = &model;
+  plan_.Start(routing, query);
+  return RunPlan(query.vector);
+}
+
+absl::StatusOr<std::vector<ScoredList>> LocalSearcher::FindCandidates(std::span<const float> query,
+                                                                      size_t group_count,
+                                                                      size_t limit) {
+  std::vector<ScoredGroup> groups;
+  routing_.router->FindGroups(query, group_count, /*min_primary_count=*/1, groups);
+  // The best lists do not depend on how the groups are divided among shards.
+  ShardTask task{.limit = limit};
+  for (const ScoredGroup& group : groups) task.groups.push_back(group.id);
+  RETURN_IF_ERROR(RunScoreTask(query, task));
+  return std::move(task.candidates);
+}
+
+absl::StatusOr<LocalAnswer> LocalSearcher::SearchLists(const QuerySpec& query,
+                                                       std::span<const ScoredList> lists) {
+  plan_.StartWithLists(routing_, query, lists);
+  return RunPlan(query.vector);
+}
+
+absl::StatusOr<LocalAnswer> LocalSearcher::RunPlan(std::span<const float> query) {
+  for (; plan_.step() != QueryPlan::Step::kDone; plan_.Advance()) {
+    for (ShardTask* task : plan_.tasks()) {
+      RETURN_IF_ERROR(plan_.step() == QueryPlan::Step::kScoreGroups ? RunScoreTask(query, *task)
+                                                                    : RunScanTask(query, *task));
+    }
+  }
+  return LocalAnswer{.ids = plan_.answer().ids,
+                     .distances = plan_.answer().distances,
+                     .scanned_list_count = plan_.scanned_list_count(),
+                     .scan_step_count = plan_.scan_step_count()};
+}
+
+absl::Status LocalSearcher::RunScoreTask(std::span<const float> query, ShardTask& task) {
+  ASSIGN_OR_RETURN(const auto blocks, source_.GetGroupBlocks(task.groups));
+  ScoreGroups(codec_.metric(), query, blocks, task.limit, task.candidates);
+  return absl::OkStatus();
+}
+
+absl::Status LocalSearcher::RunScanTask(std::span<const float> query, ShardTask& task) {
+  ASSIGN_OR_RETURN(const auto lists, source_.GetLists(task.lists));
+  scanner_.Reset(codec_, query, task.limit);
+  for (const std::string_view list : lists) scanner_.Scan(list);
+  scanner_.Finish(task.result);
+  return absl::OkStatus();
+}
+
+}  // namespace flashvec

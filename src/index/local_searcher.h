@@ -1,0 +1,68 @@
+// Answers queries synchronously, in one process, with exactly the answers that a cluster serving
+// the same version gives. Calibration and tests use it.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "index/codec.h"
+#include "index/query_plan.h"
+#include "index/shard_scanner.h"
+
+namespace flashvec {
+
+// Supplies a version's data. Results are in the order of the request and must stay valid until the
+// next call of the same method.
+class IndexSource {
+ public:
+  virtual ~IndexSource() = default;
+
+  virtual absl::StatusOr<std::vector<const GroupBlock*>> GetGroupBlocks(
+      std::span<const GroupId> groups) = 0;
+
+  // Every list must have passed VerifyList.
+  virtual absl::StatusOr<std::vector<std::string_view>> GetLists(std::span<const ListId> lists) = 0;
+};
+
+struct LocalAnswer {
+  std::vector<uint64_t> ids;
+  std::vector<float> distances;
+  size_t scanned_list_count = 0;
+  size_t scan_step_count = 0;
+};
+
+// Not thread-safe; use one per thread. Errors are those of the source.
+class LocalSearcher {
+ public:
+  // `router`, `partition_shards` and `source` must outlive the searcher.
+  LocalSearcher(Codec codec, const Router& router, std::span<const uint32_t> partition_shards,
+                uint64_t vector_count, IndexSource& source);
+
+  absl::StatusOr<LocalAnswer> Search(const ProbeModel& model, const QuerySpec& query);
+
+  // The first half of Search: the best `limit` lists of the best `group_count` groups, ascending.
+  absl::StatusOr<std::vector<ScoredList>> FindCandidates(std::span<const float> query,
+                                                         size_t group_count, size_t limit);
+
+  // The second half: answers from exactly `lists`, a non-empty prefix of the candidates.
+  absl::StatusOr<LocalAnswer> SearchLists(const QuerySpec& query,
+                                          std::span<const ScoredList> lists);
+
+ private:
+  absl::StatusOr<LocalAnswer> RunPlan(std::span<const float> query);
+  absl::Status RunScoreTask(std::span<const float> query, ShardTask& task);
+  absl::Status RunScanTask(std::span<const float> query, ShardTask& task);
+
+  Codec codec_;
+  RoutingData routing_;
+  IndexSource& source_;
+  QueryPlan plan_;
+  ShardScanner scanner_;
+};
+
+}  // namespace flashvec
