@@ -1,0 +1,73 @@
+// Keeps a node's ServingView current: registers the node, follows the catalog, and loads, verifies
+// and repairs what the placement assigns to it. While etcd, the controller or the object store is
+// unreachable, the last view stays in effect.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "flashvec/v1/admin_service.pb.h"
+#include "index/types.h"
+#include "serve/state/serving_view.h"
+#include "util/clock.h"
+
+namespace flashvec {
+
+class DriveArray;
+class EtcdClient;
+class ObjectStore;
+
+struct NodeStateOptions {
+  // Unique in the cluster and the same after a restart; see ValidateName.
+  std::string node_id;
+  // Where other processes reach this node's listeners.
+  v1::NodeAddresses addresses;
+  // Records which shards are on the drives, so that a restart verifies them instead of downloading
+  // them. It is created if missing, and losing it costs only time.
+  std::filesystem::path state_directory;
+  // A node that has not reached etcd for this long no longer delays a publication.
+  std::chrono::seconds lease_ttl{5};
+  // How long a replaced version or a moved shard stays loaded for other nodes' queries.
+  Duration unload_grace_period = std::chrono::seconds(5);
+  // Partitions that are loaded at a time. DriveArray throttles them while queries are running.
+  size_t loader_thread_count = 4;
+  // Called on a background thread after each new view is installed. It must not block.
+  std::function<void()> on_view_change;
+};
+
+// Thread-safe.
+class NodeState {
+ public:
+  // Returns at once, with a view that has no catalog; it does not wait for etcd. The references
+  // must outlive the result.
+  static absl::StatusOr<std::unique_ptr<NodeState>> Start(NodeStateOptions options,
+                                                          EtcdClient& etcd, ObjectStore& store,
+                                                          DriveArray& drives);
+  virtual ~NodeState() = default;
+
+  // Never null. Takes a mutex, so serving threads should keep the result until on_view_change. An
+  // idle thread must also let go of an old view, whose extents cannot be reused until it does.
+  virtual std::shared_ptr<const ServingView> GetView() const = 0;
+
+  // Reports a list of a local shard that failed VerifyList or could not be read. It is rewritten
+  // from the object store, and many reports start a check of the whole shard. Does no I/O. Failed
+  // and slow drives need no report: they are detected from DriveArray::GetStatistics.
+  virtual void ReportDamagedList(const VersionData& version, ListId list_id) = 0;
+
+  // Indices of the drives that are out of service.
+  virtual std::vector<uint32_t> GetFailedDrives() const = 0;
+
+  // Begins a graceful shutdown: marks the node unavailable, so that other nodes stop choosing it,
+  // and waits until they have had time to notice (under a second if etcd is reachable). The node
+  // should answer until then, and afterwards finish its running queries.
+  virtual void Withdraw() = 0;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,89 @@
+// What a node knows about the cluster and holds of it, as one immutable snapshot. A query keeps the
+// shared_ptr of its view until it ends: everything reachable from the view stays valid until then,
+// including the drive extents of its local shards.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/status/statusor.h>
+
+#include "catalog/denylist.h"
+
+namespace flashvec {
+
+class LocalShard;   // serve/state/local_shard.h
+class VersionData;  // serve/state/version_data.h
+
+// A position in ServingView::members. It names the same node in every view of one process.
+using MemberIndex = uint32_t;
+inline constexpr MemberIndex kLocalMember = 0;
+
+struct Member {
+  std::string id;
+  // Empty once the node has been removed from the cluster.
+  std::string peer_address;
+  // Changes when the node's process restarts.
+  uint64_t incarnation = 0;
+  // Holds its lease and is not shutting down. This lags a failure by seconds, and is also false
+  // for a working node that cannot reach etcd.
+  bool is_available = false;
+};
+
+struct ShardRoute {
+  // Available nodes that have loaded and verified the shard, possibly including kLocalMember.
+  std::vector<MemberIndex> replicas;
+  // To be tried only when no node in `replicas` answers: nodes that last reported holding the
+  // shard, but are unavailable or are repairing it.
+  std::vector<MemberIndex> fallback_replicas;
+  // Null unless this node holds the shard. A shard that has moved to another node stays here for
+  // a grace period, for the queries of coordinators with an older view.
+  std::shared_ptr<const LocalShard> local;
+};
+
+struct LoadedVersion {
+  std::shared_ptr<const VersionData> data;
+  // Indexed by shard number.
+  std::vector<ShardRoute> shards;
+};
+
+struct IndexView {
+  // Returns the version that a new query must use. An empty `model_tag` selects the untagged
+  // version or, if there is exactly one tag, that tag. Errors:
+  //   NOT_FOUND            no version of the index is published
+  //   FAILED_PRECONDITION  `model_tag` is not served
+  //   UNAVAILABLE          this node has not yet loaded the version or the denylist
+  absl::StatusOr<const LoadedVersion*> FindCurrentVersion(std::string_view model_tag) const;
+
+  // Returns the version that a sub-request names, or null if this node lacks it.
+  const LoadedVersion* FindVersion(uint64_t version) const;
+
+  std::string name;
+  // Never decreases. `current_versions` and `denylist` are those of this epoch.
+  uint64_t epoch = 0;
+  uint64_t denylist_revision = 0;
+  // Not null if FindCurrentVersion succeeds.
+  std::shared_ptr<const Denylist> denylist;
+  // By model tag.
+  std::map<std::string, uint64_t, std::less<>> current_versions;
+  // By version number: current, standby, about to be published, or recently replaced.
+  std::map<uint64_t, LoadedVersion> versions;
+};
+
+struct ServingView {
+  // Returns NOT_FOUND for an unknown index, and UNAVAILABLE if the catalog has not been read yet.
+  absl::StatusOr<const IndexView*> FindIndex(std::string_view name) const;
+
+  // Increases with every view.
+  uint64_t generation = 0;
+  bool has_catalog = false;
+  std::vector<Member> members;
+  absl::flat_hash_map<std::string, IndexView> indexes;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,57 @@
+// The part of a version that every node holds in RAM.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "flashvec/internal/manifest.pb.h"
+#include "index/codec.h"
+#include "index/probe_model.h"
+#include "index/router.h"
+#include "storage/object_store.h"
+
+namespace flashvec {
+
+// Immutable apart from the load counters. Thread-safe.
+class VersionData {
+ public:
+  // Returns the errors of src/storage/version_files.h.
+  static absl::StatusOr<std::shared_ptr<const VersionData>> Load(ObjectStore& store,
+                                                                 const pb::ObjectRef& manifest_ref);
+
+  VersionData(pb::VersionManifest manifest, Codec codec, Router router, ProbeModel probe_model);
+
+  const pb::VersionManifest& manifest() const { return manifest_; }
+  uint64_t version() const { return manifest_.version(); }
+  uint64_t list_set_id() const { return manifest_.list_set_id(); }
+  const Codec& codec() const { return codec_; }
+  const Router& router() const { return router_; }
+  const ProbeModel& probe_model() const { return probe_model_; }
+
+  // Indexed by partition.
+  std::span<const uint32_t> shard_of_partition() const { return shard_of_partition_; }
+
+  // The coordinator of a query calls this once for each shard that the query reads, whichever node
+  // does the reading. The controller balances the placement by these counts.
+  void RecordShardLoad(uint32_t shard, uint32_t list_count) const {
+    shard_loads_[shard].fetch_add(list_count, std::memory_order_relaxed);
+  }
+  // Returns the lists recorded for `shard` since the previous call.
+  uint64_t TakeShardLoad(uint32_t shard) const { return shard_loads_[shard].exchange(0); }
+
+ private:
+  const pb::VersionManifest manifest_;
+  const Codec codec_;
+  const Router router_;
+  const ProbeModel probe_model_;
+  std::vector<uint32_t> shard_of_partition_;
+  mutable std::vector<std::atomic<uint64_t>> shard_loads_;
+};
+
+}  // namespace flashvec
