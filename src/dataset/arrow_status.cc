@@ -1,0 +1,20 @@
+#include "dataset/arrow_status.h"
+
+#include <cerrno>
+
+#include <arrow/util/io_util.h>
+
+namespace flashvec {
+
+absl::Status FromArrow(const arrow::Status& status) {
+  if (status.ok()) return absl::OkStatus();
+  if (status.IsOutOfMemory()) return absl::ResourceExhaustedError(status.message());
+  if (!status.IsIOError()) return absl::InvalidArgumentError(status.message());
+  const int error_number = arrow::internal::ErrnoFromStatus(status);
+  if (error_number == ENOENT || error_number == ENOTDIR) {
+    return absl::NotFoundError(status.message());
+  }
+  return absl::UnavailableError(status.message());
+}
+
+}  // namespace flashvec

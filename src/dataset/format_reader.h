@@ -1,0 +1,56 @@
+// The per-format implementations behind VectorReader::Open, and what they share. Their errors name
+// the row but not the file, and their vectors are not yet validated or canonical.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "dataset/byte_source.h"
+#include "dataset/file_format.h"
+#include "dataset/vector_reader.h"
+
+namespace flashvec {
+
+absl::StatusOr<std::unique_ptr<VectorReader>> OpenDenseReader(const ByteSource& source,
+                                                              FileFormat format);
+absl::StatusOr<std::unique_ptr<VectorReader>> OpenParquetReader(const ByteSource& source,
+                                                                const VectorReaderOptions& options);
+absl::StatusOr<std::unique_ptr<VectorReader>> OpenJsonLinesReader(
+    const ByteSource& source, const VectorReaderOptions& options);
+
+absl::Status ValidateDimension(uint64_t dimension);
+
+absl::Status ValidateRowRange(const RowRange& range, uint64_t file_row_count);
+
+// INVALID_ARGUMENT with the message "row <row>: <problem>".
+absl::Status MakeRowError(uint64_t row, std::string_view problem);
+absl::Status MakeRowDimensionError(uint64_t row, uint64_t actual, size_t expected);
+
+// Appends the fewest ranges of at most `max_row_count` rows, of nearly equal size, that cover
+// `rows`.
+void AppendEvenRanges(const RowRange& rows, uint64_t max_row_count, std::vector<RowRange>& ranges);
+
+// A top-level column of a Parquet file, or a field of the first row of a JSON Lines file.
+struct ColumnDescription {
+  std::string name;
+  bool is_number_list = false;
+};
+
+struct ColumnSelection {
+  size_t embedding_index = 0;
+  std::optional<size_t> id_index;
+};
+
+// Applies the column rules of VectorReaderOptions. Errors list the available columns.
+absl::StatusOr<ColumnSelection> SelectColumns(std::span<const ColumnDescription> columns,
+                                              const VectorReaderOptions& options);
+
+}  // namespace flashvec

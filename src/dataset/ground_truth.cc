@@ -1,0 +1,110 @@
+#include "dataset/ground_truth.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <fstream>
+#include <limits>
+
+#include <absl/log/check.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+
+#include "dataset/byte_source.h"
+#include "dataset/scalar_type.h"
+#include "util/status.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+struct Header {
+  uint32_t query_count = 0;
+  uint32_t k = 0;
+};
+
+absl::StatusOr<GroundTruth> ReadNeighbors(const InputFile& file) {
+  ASSIGN_OR_RETURN(const ByteSource source, ByteSource::Open(file));
+  Header header;
+  RETURN_IF_ERROR(source.ReadInto(0, {reinterpret_cast<char*>(&header), sizeof(header)}));
+  const uint64_t entry_count = uint64_t{header.query_count} * header.k;
+  const uint64_t data_bytes = source.size() - sizeof(header);
+  const uint64_t entry_bytes = entry_count == 0 ? 0 : data_bytes / entry_count;
+  if ((entry_bytes != 8 && entry_bytes != 12) || entry_bytes * entry_count != data_bytes) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "the header declares %d queries with %d neighbors, which does not match %d bytes of ids "
+        "and distances",
+        header.query_count, header.k, data_bytes));
+  }
+  const ScalarType id_type{ScalarType::Kind::kUnsigned, entry_bytes - sizeof(float)};
+  ASSIGN_OR_RETURN(const std::string data, source.ReadString(sizeof(header), data_bytes));
+  const char* distance_bytes = data.data() + entry_count * id_type.byte_count;
+
+  GroundTruth ground_truth(header.query_count, std::vector<Neighbor>(header.k));
+  std::vector<uint64_t> ids(header.k);
+  std::vector<float> distances(header.k);
+  for (size_t query = 0; query < header.query_count; ++query) {
+    DecodeIds(id_type, data.data() + query * header.k * id_type.byte_count, ids);
+    DecodeComponents(ElementType::kFloat32, distance_bytes + query * header.k * sizeof(float),
+                     distances);
+    for (size_t i = 0; i < header.k; ++i) ground_truth[query][i] = {distances[i], ids[i]};
+  }
+  return ground_truth;
+}
+
+}  // namespace
+
+absl::StatusOr<GroundTruth> ReadGroundTruth(const InputFile& file) {
+  absl::StatusOr<GroundTruth> ground_truth = ReadNeighbors(file);
+  if (!ground_truth.ok()) return AddContext(ground_truth.status(), file.path);
+  return ground_truth;
+}
+
+absl::Status WriteGroundTruth(const std::filesystem::path& path, const GroundTruth& ground_truth) {
+  const Header header{static_cast<uint32_t>(ground_truth.size()),
+                      ground_truth.empty() ? 0 : static_cast<uint32_t>(ground_truth[0].size())};
+  uint64_t max_id = 0;
+  for (const std::vector<Neighbor>& neighbors : ground_truth) {
+    CHECK_EQ(neighbors.size(), header.k);
+    for (const Neighbor& neighbor : neighbors) max_id = std::max(max_id, neighbor.id);
+  }
+  // The first four bytes of a little-endian uint64 are its uint32 value.
+  const size_t id_bytes = max_id <= std::numeric_limits<uint32_t>::max() ? 4 : 8;
+
+  std::ofstream stream(path, std::ios::binary);
+  const auto write_bytes = [&](const void* data, size_t byte_count) {
+    stream.write(static_cast<const char*>(data), byte_count);
+  };
+  write_bytes(&header, sizeof(header));
+  for (const std::vector<Neighbor>& neighbors : ground_truth) {
+    for (const Neighbor& neighbor : neighbors) write_bytes(&neighbor.id, id_bytes);
+  }
+  for (const std::vector<Neighbor>& neighbors : ground_truth) {
+    for (const Neighbor& neighbor : neighbors) write_bytes(&neighbor.distance, sizeof(float));
+  }
+  stream.close();
+  if (stream.good()) return absl::OkStatus();
+  return absl::ErrnoToStatus(errno != 0 ? errno : EIO,
+                             absl::StrCat("cannot write ", path.string()));
+}
+
+RecallScorer::RecallScorer(std::span<const Neighbor> exact_neighbors) {
+  rank_by_id_.reserve(exact_neighbors.size());
+  uint32_t rank = 0;
+  for (uint32_t i = 0; i < exact_neighbors.size(); ++i) {
+    if (exact_neighbors[i].distance != exact_neighbors[rank].distance) rank = i;
+    rank_by_id_.emplace(exact_neighbors[i].id, rank);
+  }
+}
+
+double RecallScorer::ComputeRecall(std::span<const uint64_t> ids, size_t k) const {
+  k = std::min(k, rank_by_id_.size());
+  if (k == 0) return 1;
+  size_t hit_count = 0;
+  for (const uint64_t id : ids.first(std::min(k, ids.size()))) {
+    const auto entry = rank_by_id_.find(id);
+    hit_count += entry != rank_by_id_.end() && entry->second < k ? 1 : 0;
+  }
+  return static_cast<double>(hit_count) / static_cast<double>(k);
+}
+
+}  // namespace flashvec

@@ -1,0 +1,207 @@
+// Reads JSON Lines through simdjson. Blank lines are not rows.
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
+#include <simdjson.h>
+
+#include "dataset/format_reader.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+// Also the size of one read.
+constexpr size_t kMaxLineBytes = size_t{4} << 20;
+
+// Iterates over the non-blank lines of a file from a byte offset.
+class LineCursor {
+ public:
+  LineCursor(const ByteSource& source, uint64_t offset) : source_(source), chunk_offset_(offset) {}
+
+  // Returns an empty line at the end of the file. A line is valid until the next call, and is
+  // followed by the padding that simdjson requires.
+  absl::StatusOr<std::string_view> ReadLine() {
+    while (true) {
+      size_t end = chunk_.find('\n', position_);
+      if (end == std::string_view::npos && chunk_offset_ + chunk_.size() < source_.size()) {
+        RETURN_IF_ERROR(ReadChunk());
+        continue;
+      }
+      if (position_ >= chunk_.size()) return std::string_view();
+      end = std::min(end, chunk_.size());
+      line_offset_ = chunk_offset_ + position_;
+      const std::string_view line = chunk_.substr(position_, end - position_);
+      position_ = end + 1;
+      if (!absl::StripAsciiWhitespace(line).empty()) return line;
+    }
+  }
+
+  // The byte offset of the line that ReadLine returned last.
+  uint64_t line_offset() const { return line_offset_; }
+
+ private:
+  // Reads again from the start of the incomplete line.
+  absl::Status ReadChunk() {
+    if (position_ == 0 && !chunk_.empty()) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("the line at byte ", chunk_offset_, " exceeds ", kMaxLineBytes, " bytes"));
+    }
+    chunk_offset_ += std::exchange(position_, 0);
+    const size_t byte_count = std::min(kMaxLineBytes, source_.size() - chunk_offset_);
+    buffer_.resize(byte_count + simdjson::SIMDJSON_PADDING);
+    chunk_ = {buffer_.data(), byte_count};
+    return source_.ReadInto(chunk_offset_, {buffer_.data(), byte_count});
+  }
+
+  const ByteSource& source_;
+  std::vector<char> buffer_;
+  std::string_view chunk_;
+  uint64_t chunk_offset_;
+  size_t position_ = 0;
+  uint64_t line_offset_ = 0;
+};
+
+// Producers that have no 64-bit integers, such as JavaScript, write ids as decimal strings.
+std::optional<uint64_t> ParseId(simdjson::dom::element element) {
+  uint64_t unsigned_id = 0;
+  int64_t signed_id = 0;
+  std::string_view text;
+  if (element.get(text) == simdjson::SUCCESS) {
+    if (absl::SimpleAtoi(text, &unsigned_id)) return unsigned_id;
+    if (absl::SimpleAtoi(text, &signed_id)) return signed_id;
+  }
+  if (element.get(unsigned_id) == simdjson::SUCCESS) return unsigned_id;
+  if (element.get(signed_id) == simdjson::SUCCESS) return signed_id;
+  return std::nullopt;
+}
+
+class JsonLinesReader final : public VectorReader {
+ public:
+  explicit JsonLinesReader(ByteSource source) : source_(std::move(source)) {}
+
+  // Infers the schema from the first row.
+  absl::Status Initialize(const VectorReaderOptions& options) {
+    LineCursor cursor(source_, 0);
+    ASSIGN_OR_RETURN(const std::string_view line, cursor.ReadLine());
+    if (line.empty()) return absl::OkStatus();
+    ASSIGN_OR_RETURN(const simdjson::dom::object object, ParseObject(0, line));
+
+    std::vector<ColumnDescription> columns;
+    for (const auto [name, value] : object) {
+      columns.push_back({std::string(name), value.is_array() && value.at(0).is_number()});
+    }
+    ASSIGN_OR_RETURN(const ColumnSelection selection, SelectColumns(columns, options));
+    embedding_field_ = columns[selection.embedding_index].name;
+    schema_.has_ids = selection.id_index.has_value();
+    if (schema_.has_ids) id_field_ = columns[*selection.id_index].name;
+    ASSIGN_OR_RETURN(const simdjson::dom::array embedding, GetEmbedding(0, object));
+    schema_.dimension = embedding.size();
+    return ValidateDimension(schema_.dimension);
+  }
+
+  const VectorSchema& schema() const override { return schema_; }
+
+  absl::StatusOr<std::vector<RowRange>> SplitRows(uint64_t max_row_count) override {
+    std::vector<RowRange> ranges;
+    LineCursor cursor(source_, 0);
+    for (uint64_t row = 0;; ++row) {
+      ASSIGN_OR_RETURN(const std::string_view line, cursor.ReadLine());
+      if (line.empty()) return ranges;
+      if (row % max_row_count == 0) ranges.push_back({row, 0, cursor.line_offset()});
+      ++ranges.back().row_count;
+    }
+  }
+
+  absl::StatusOr<VectorBatch> ReadRows(const RowRange& range) override {
+    VectorBatch batch{Matrix(0, schema_.dimension)};
+    // A component takes at least two bytes, which bounds the reservation by the file size.
+    batch.vectors.ReserveRows(
+        std::min(range.row_count, source_.size() / (2 * schema_.dimension + 1)));
+    LineCursor cursor(source_, range.byte_offset);
+    for (uint64_t row = range.first_row; row < range.first_row + range.row_count; ++row) {
+      ASSIGN_OR_RETURN(const std::string_view line, cursor.ReadLine());
+      if (line.empty()) return MakeRowError(row, "the file ends before this row");
+      ASSIGN_OR_RETURN(const simdjson::dom::object object, ParseObject(row, line));
+      RETURN_IF_ERROR(AppendEmbedding(row, object, batch.vectors));
+      RETURN_IF_ERROR(AppendId(row, object, batch.ids));
+    }
+    return batch;
+  }
+
+ private:
+  // The result is valid until the next call.
+  absl::StatusOr<simdjson::dom::object> ParseObject(uint64_t row, std::string_view line) {
+    simdjson::dom::object object;
+    const simdjson::error_code error =
+        parser_.parse(line.data(), line.size(), /*realloc_if_needed=*/false).get(object);
+    if (error == simdjson::SUCCESS) return object;
+    return MakeRowError(row, absl::StrCat("expected one JSON object on the line, in UTF-8 and "
+                                          "without NaN or Infinity (",
+                                          simdjson::error_message(error), ")"));
+  }
+
+  absl::StatusOr<simdjson::dom::array> GetEmbedding(uint64_t row,
+                                                    simdjson::dom::object object) const {
+    simdjson::dom::array embedding;
+    if (object[embedding_field_].get(embedding) == simdjson::SUCCESS) return embedding;
+    return MakeRowError(row,
+                        absl::StrCat("field '", embedding_field_, "' is missing or not an array"));
+  }
+
+  absl::Status AppendEmbedding(uint64_t row, simdjson::dom::object object, Matrix& vectors) const {
+    ASSIGN_OR_RETURN(const simdjson::dom::array embedding, GetEmbedding(row, object));
+    if (embedding.size() != schema_.dimension) {
+      return MakeRowDimensionError(row, embedding.size(), schema_.dimension);
+    }
+    vectors.ResizeRows(vectors.row_count() + 1);
+    const std::span<float> output = vectors.row(vectors.row_count() - 1);
+    size_t index = 0;
+    for (const simdjson::dom::element element : embedding) {
+      double value = 0;
+      if (element.get(value) != simdjson::SUCCESS) {
+        return MakeRowError(row, absl::StrCat("component ", index, " is not a number"));
+      }
+      output[index++] = static_cast<float>(value);
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status AppendId(uint64_t row, simdjson::dom::object object,
+                        std::vector<uint64_t>& ids) const {
+    simdjson::dom::element element;
+    const bool has_id = object[id_field_].get(element) == simdjson::SUCCESS;
+    if (has_id != schema_.has_ids) {
+      return MakeRowError(has_id ? 0 : row, absl::StrCat("field '", id_field_, "' is missing"));
+    }
+    if (!has_id) return absl::OkStatus();
+    const std::optional<uint64_t> id = ParseId(element);
+    if (!id) {
+      return MakeRowError(
+          row, absl::StrCat("field '", id_field_, "' is ", simdjson::minify(element).substr(0, 64),
+                            "; expected a 64-bit integer"));
+    }
+    ids.push_back(*id);
+    return absl::OkStatus();
+  }
+
+  const ByteSource source_;
+  simdjson::dom::parser parser_;
+  VectorSchema schema_{.element_type = ElementType::kFloat64};
+  std::string embedding_field_;
+  std::string id_field_ = "id";
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<VectorReader>> OpenJsonLinesReader(
+    const ByteSource& source, const VectorReaderOptions& options) {
+  auto reader = std::make_unique<JsonLinesReader>(source);
+  RETURN_IF_ERROR(reader->Initialize(options));
+  return reader;
+}
+
+}  // namespace flashvec

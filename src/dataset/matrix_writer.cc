@@ -1,0 +1,89 @@
+#include "dataset/matrix_writer.h"
+
+#include <array>
+#include <cerrno>
+#include <limits>
+
+#include <absl/log/check.h>
+#include <absl/strings/str_cat.h>
+
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+using Header = std::array<uint32_t, 2>;
+
+template <typename Element>
+void WriteValues(std::ofstream& stream, std::span<const Element> values) {
+  stream.write(reinterpret_cast<const char*>(values.data()), values.size_bytes());
+}
+
+template <typename Element>
+absl::Status WriteMatrix(const std::filesystem::path& path, size_t column_count,
+                         std::span<const Element> values) {
+  ASSIGN_OR_RETURN(auto writer, MatrixWriter<Element>::Create(path, column_count));
+  RETURN_IF_ERROR(writer.AppendRows(values));
+  return writer.Finish();
+}
+
+}  // namespace
+
+template <typename Element>
+MatrixWriter<Element>::MatrixWriter(const std::filesystem::path& path, size_t column_count)
+    : path_(path), stream_(path, std::ios::binary), column_count_(column_count) {}
+
+template <typename Element>
+absl::StatusOr<MatrixWriter<Element>> MatrixWriter<Element>::Create(
+    const std::filesystem::path& path, size_t column_count) {
+  CHECK_GE(column_count, 1U);
+  MatrixWriter writer(path, column_count);
+  // A column count of 0 marks the file as unfinished.
+  WriteValues<uint32_t>(writer.stream_, Header{0, 0});
+  RETURN_IF_ERROR(writer.GetStreamStatus());
+  return writer;
+}
+
+template <typename Element>
+absl::Status MatrixWriter<Element>::AppendRows(std::span<const Element> values) {
+  CHECK_EQ(values.size() % column_count_, 0U);
+  row_count_ += values.size() / column_count_;
+  if (row_count_ > std::numeric_limits<uint32_t>::max()) {
+    return absl::OutOfRangeError(
+        absl::StrCat(path_.string(), ": the format holds at most 4294967295 rows"));
+  }
+  WriteValues(stream_, values);
+  return GetStreamStatus();
+}
+
+template <typename Element>
+absl::Status MatrixWriter<Element>::Finish() {
+  stream_.seekp(0);
+  WriteValues<uint32_t>(
+      stream_, Header{static_cast<uint32_t>(row_count_), static_cast<uint32_t>(column_count_)});
+  stream_.close();
+  return GetStreamStatus();
+}
+
+template <typename Element>
+absl::Status MatrixWriter<Element>::GetStreamStatus() const {
+  if (stream_.good()) return absl::OkStatus();
+  return absl::ErrnoToStatus(errno != 0 ? errno : EIO,
+                             absl::StrCat("cannot write ", path_.string()));
+}
+
+template class MatrixWriter<float>;
+template class MatrixWriter<uint8_t>;
+template class MatrixWriter<int8_t>;
+template class MatrixWriter<uint64_t>;
+
+absl::Status WriteVectors(const std::filesystem::path& path, MatrixView vectors) {
+  return WriteMatrix<float>(path, vectors.dimension(),
+                            {vectors.data(), vectors.row_count() * vectors.dimension()});
+}
+
+absl::Status WriteIds(const std::filesystem::path& path, std::span<const uint64_t> ids) {
+  return WriteMatrix(path, 1, ids);
+}
+
+}  // namespace flashvec

@@ -1,0 +1,111 @@
+#include "dataset/vector_reader.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <absl/strings/str_format.h>
+
+#include "dataset/format_reader.h"
+#include "util/status.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr uint64_t kWholeFileBatchRowCount = 1 << 16;
+
+template <typename T>
+absl::StatusOr<T> AddPathToError(absl::StatusOr<T> result, std::string_view path) {
+  if (!result.ok()) return AddContext(result.status(), path);
+  return result;
+}
+
+absl::StatusOr<std::unique_ptr<VectorReader>> OpenFormatReader(const InputFile& file,
+                                                               const VectorReaderOptions& options) {
+  ASSIGN_OR_RETURN(const FileFormat format, GetFileFormat(file.path));
+  ASSIGN_OR_RETURN(const ByteSource source, ByteSource::Open(file));
+  if (format == FileFormat::kParquet) return OpenParquetReader(source, options);
+  if (format == FileFormat::kJsonLines) return OpenJsonLinesReader(source, options);
+  return OpenDenseReader(source, format);
+}
+
+// Adds what is common to all formats: canonical vectors, and the file's path in every error.
+class CanonicalizingReader final : public VectorReader {
+ public:
+  CanonicalizingReader(std::unique_ptr<VectorReader> reader, std::string path, Metric metric)
+      : reader_(std::move(reader)), path_(std::move(path)), metric_(metric) {}
+
+  const VectorSchema& schema() const override { return reader_->schema(); }
+
+  absl::StatusOr<std::vector<RowRange>> SplitRows(uint64_t max_row_count) override {
+    return AddPathToError(reader_->SplitRows(max_row_count), path_);
+  }
+
+  absl::StatusOr<VectorBatch> ReadRows(const RowRange& range) override {
+    return AddPathToError(ReadCanonicalRows(range), path_);
+  }
+
+ private:
+  absl::StatusOr<VectorBatch> ReadCanonicalRows(const RowRange& range) {
+    ASSIGN_OR_RETURN(VectorBatch batch, reader_->ReadRows(range));
+    for (size_t row = 0; row < batch.vectors.row_count(); ++row) {
+      const absl::Status status = CanonicalizeVector(metric_, batch.vectors.row(row));
+      if (status.ok()) continue;
+      const bool was_narrowed = schema().element_type == ElementType::kFloat64;
+      return MakeRowError(
+          range.first_row + row,
+          absl::StrFormat("%s%s", was_narrowed ? "converted to float32, " : "", status.message()));
+    }
+    return batch;
+  }
+
+  const std::unique_ptr<VectorReader> reader_;
+  const std::string path_;
+  const Metric metric_;
+};
+
+absl::Status AppendBatch(const VectorBatch& batch, VectorBatch& result) {
+  if (result.vectors.row_count() == 0) {
+    result = batch;
+    return absl::OkStatus();
+  }
+  if (batch.vectors.dimension() != result.vectors.dimension()) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("the dimension is %d, but that of the preceding files is %d",
+                        batch.vectors.dimension(), result.vectors.dimension()));
+  }
+  if (batch.ids.empty() != result.ids.empty()) {
+    return absl::InvalidArgumentError("only some of the files have an id column");
+  }
+  result.vectors.AppendRows(batch.vectors);
+  result.ids.insert(result.ids.end(), batch.ids.begin(), batch.ids.end());
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<VectorReader>> VectorReader::Open(
+    const InputFile& file, const VectorReaderOptions& options) {
+  ASSIGN_OR_RETURN(auto reader, AddPathToError(OpenFormatReader(file, options), file.path));
+  return std::make_unique<CanonicalizingReader>(std::move(reader), file.path, options.metric);
+}
+
+absl::StatusOr<VectorBatch> ReadVectors(const InputFile& pattern,
+                                        const VectorReaderOptions& options,
+                                        uint64_t max_row_count) {
+  ASSIGN_OR_RETURN(const std::vector<InputFile> files, ExpandInputPattern(pattern));
+  VectorBatch result;
+  for (const InputFile& file : files) {
+    ASSIGN_OR_RETURN(const auto reader, VectorReader::Open(file, options));
+    ASSIGN_OR_RETURN(const auto ranges, reader->SplitRows(kWholeFileBatchRowCount));
+    for (RowRange range : ranges) {
+      range.row_count = std::min(range.row_count, max_row_count - result.vectors.row_count());
+      ASSIGN_OR_RETURN(const VectorBatch batch, reader->ReadRows(range));
+      RETURN_IF_ERROR(AddContext(AppendBatch(batch, result), file.path));
+      if (result.vectors.row_count() == max_row_count) return result;
+    }
+  }
+  return result;
+}
+
+}  // namespace flashvec
