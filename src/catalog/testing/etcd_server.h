@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "catalog/etcd_client.h"
+#include "util/reserved_port.h"
 #include "util/testing/child_process.h"
-#include "util/testing/reserved_port.h"
 #include "util/testing/temporary_directory.h"
 
 namespace flashvec {

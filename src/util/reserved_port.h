@@ -15,6 +15,8 @@ class ReservedPort {
   ReservedPort& operator=(const ReservedPort&) = delete;
 
   uint16_t port() const { return port_; }
+  // Close-on-exec. A child process that inherits a duplicate keeps the port reserved.
+  int descriptor() const { return socket_; }
   std::string GetAddress() const { return "127.0.0.1:" + std::to_string(port_); }
 
  private:

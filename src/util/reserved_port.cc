@@ -1,4 +1,4 @@
-#include "util/testing/reserved_port.h"
+#include "util/reserved_port.h"
 
 #include <netinet/in.h>
 #include <sys/socket.h>
