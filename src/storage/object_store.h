@@ -60,7 +60,9 @@ class ObjectStore {
   // The object replaces any other with its key when it is committed.
   virtual absl::StatusOr<std::unique_ptr<ObjectWriter>> Create(std::string_view key) = 0;
 
-  // One request. Returns DATA_LOSS if the object ends before the range does.
+  // One request. Returns DATA_LOSS if the object ends before the range starts. If it ends inside
+  // the range, the result is DATA_LOSS or, since Arrow does not report a short S3 response, is
+  // padded with zeros: verify a checksum, as ReadObjectRef does.
   virtual absl::StatusOr<std::string> ReadRange(std::string_view key, uint64_t offset,
                                                 uint64_t size) = 0;
 
@@ -72,6 +74,9 @@ class ObjectStore {
 
   // Deleting a missing object succeeds.
   virtual absl::Status Delete(std::string_view key) = 0;
+
+  // Deletes every object below the key `prefix`, in S3 with one request per 1,000 objects.
+  virtual absl::Status DeleteAll(std::string_view prefix) = 0;
 
   // Resolves the location of a build input, an absolute path or s3://bucket/key, with this store's
   // S3 options. The input need not be inside the store. Does no I/O.

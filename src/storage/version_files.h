@@ -12,6 +12,7 @@
 #include "flashvec/internal/manifest.pb.h"
 #include "index/codec.h"
 #include "index/types.h"
+#include "storage/object_ref.h"
 #include "storage/object_store.h"
 
 namespace flashvec {
@@ -19,8 +20,6 @@ namespace flashvec {
 class Router;
 
 inline constexpr uint32_t kFormatVersion = 1;
-
-absl::StatusOr<std::string> ReadObjectRef(ObjectStore& store, const pb::ObjectRef& ref);
 
 // Returns FAILED_PRECONDITION for another format version. In the result, every partition is in
 // exactly one shard and the size of its lists agrees with its list count.
