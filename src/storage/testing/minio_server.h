@@ -3,8 +3,8 @@
 #include <string>
 
 #include "storage/object_store.h"
+#include "util/reserved_port.h"
 #include "util/testing/child_process.h"
-#include "util/testing/reserved_port.h"
 #include "util/testing/temporary_directory.h"
 
 namespace flashvec {
