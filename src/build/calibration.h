@@ -1,17 +1,17 @@
 // Fits a version's probe model and decides whether the version keeps its recall promise.
 //
-// The sample queries are split into three disjoint ranges, one for each round: the fit of the
-// model, the calibration of its margin, and the publication gate. A round is measured in parallel,
-// in blocks of queries, and then reduced in a fraction of a second:
+// The sample queries are split into three disjoint ranges, one for each round: a pilot, the fit
+// of the model and its margin, and the publication gate. A round is measured in parallel,
+// in blocks of queries, and then reduced in about a second:
 //
-//   pb::CalibrationState state = StartCalibration(promise, source, query_count);
+//   pb::CalibrationState state = StartCalibration(promise, source, query_count, vector_count);
 //   while (state.round() != pb::CALIBRATION_ROUND_DONE) {
 //     for each block of [state.first_query(), + state.query_count()):    // one task each
 //       samples[block] = MeasureCalibrationQueries(state, index, queries of the block);
 //     state = FinishCalibrationRound(state, samples);
 //   }
 //
-// The result does not depend on how a round is divided into blocks.
+// Blocks must start at multiples of kCalibrationBlockSize; their sizes do not change the result.
 #pragma once
 
 #include <cstddef>
@@ -48,7 +48,7 @@ size_t GetGroundTruthDepth(const pb::RecallPromise& promise, uint64_t vector_cou
 
 // The `query_count` >= kMinCalibrationQueryCount sample queries must be in random order.
 pb::CalibrationState StartCalibration(const pb::RecallPromise& promise, pb::QuerySource source,
-                                      size_t query_count);
+                                      size_t query_count, uint64_t vector_count);
 
 struct CalibrationQueries {
   MatrixView vectors;  // Canonical.

@@ -4,17 +4,18 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <utility>
 
 #include <absl/status/statusor.h>
 
 #include "flashvec/internal/probe_model.pb.h"
+#include "index/group_block.h"
 
 namespace flashvec {
 
-struct ScoredList;  // index/group_block.h
-
 // In every method, `k` is the number of results that the scan must yield: the request's k plus
-// any excluded ids. Outside the calibrated range, counts are extrapolated conservatively.
+// any excluded ids. Above the calibrated range, counts grow in proportion to `k`, which is
+// conservative.
 //
 // Immutable and thread-safe. Results are identical on every CPU, and nothing allocates.
 class ProbeModel {
@@ -38,13 +39,17 @@ class ProbeModel {
   // `candidates` are the best GetCandidateLimit(k) lists, or all if there are fewer, best first.
   // The count is chosen for recall. In rare cases its lists hold fewer than k distinct ids, and the
   // caller must then read more.
-  size_t CountLists(std::span<const float> query, size_t k,
-                    std::span<const ScoredList> candidates) const;
+  size_t CountLists(size_t k, std::span<const ScoredList> candidates) const;
 
  private:
   explicit ProbeModel(pb::ProbeModel proto) : proto_(std::move(proto)) {}
 
   pb::ProbeModel proto_;
 };
+
+// The arithmetic of CountLists, which the fit of a model must reproduce. `features` has one value
+// for each weight of `regression`, and `log_count` is a base-2 logarithm.
+double EvaluateRegression(const pb::ProbeRegression& regression, std::span<const float> features);
+size_t RoundListCount(double log_count);
 
 }  // namespace flashvec

@@ -96,8 +96,7 @@ void QueryPlan::MergeCandidates() {
 size_t QueryPlan::CountListsToScan() const {
   const ProbeModel& model = *routing_.probe_model;
   const size_t model_limit = std::min(candidates_.size(), model.GetCandidateLimit(probe_k_));
-  const size_t model_count =
-      model.CountLists(query_.vector, probe_k_, candidates().first(model_limit));
+  const size_t model_count = model.CountLists(probe_k_, candidates().first(model_limit));
   size_t count = 0;
   for (size_t primary_count = 0;
        primary_count < min_primary_count_ && count < candidates_.size();) {

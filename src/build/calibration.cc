@@ -1,0 +1,227 @@
+#include "build/calibration.h"
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+#include <absl/log/check.h>
+#include <absl/strings/str_format.h>
+
+#include "build/calibration/knot_fit.h"
+#include "build/calibration/query_evaluator.h"
+#include "build/calibration/recall_curve.h"
+#include "build/calibration/recall_gate.h"
+#include "index/recall_promise.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr size_t kMaxQueryCount = 6000;
+
+// The logarithm of the list count is convex in log k, so interpolation between knots errs toward
+// more lists. Knots are denser where queries are expensive.
+constexpr uint32_t kKnotGrid[] = {3,    10,   30,     100,    300,    kTailRuleMinK, 1700,
+                                  3000, 5500, 10'000, 18'000, 32'000, 56'000};
+
+// From this k, recall varies so little between queries that a small index needs few of them.
+constexpr uint32_t kMinSubsampledK = 100;
+
+size_t RoundDownToBlocks(size_t query_count) {
+  return std::max<size_t>(query_count / kCalibrationBlockSize, 1) * kCalibrationBlockSize;
+}
+
+// A k above the vector count has the answer of that count, so no knot lies beyond it.
+std::vector<uint32_t> GetKnotKs(const pb::RecallPromise& promise, uint64_t vector_count) {
+  const auto max_k = static_cast<uint32_t>(std::clamp<uint64_t>(vector_count, 1, promise.max_k()));
+  std::vector<uint32_t> ks = {std::min(promise.min_k(), max_k)};
+  for (const uint32_t k : kKnotGrid) {
+    if (k > ks.back() && k < max_k) ks.push_back(k);
+  }
+  if (max_k > ks.back()) ks.push_back(max_k);
+  return ks;
+}
+
+// The knots, and the points between them where interpolation is least accurate.
+std::vector<uint32_t> GetGateKs(const pb::ProbeModel& model) {
+  std::vector<uint32_t> ks;
+  for (const pb::ProbeKnot& knot : model.knots()) {
+    if (!ks.empty() && knot.k() - ks.back() > 1) {
+      ks.push_back(std::lround(std::sqrt(static_cast<double>(ks.back()) * knot.k())));
+    }
+    ks.push_back(knot.k());
+  }
+  return ks;
+}
+
+// The pilot gets a tenth of the queries, the gate the last sixth, and the fit the rest.
+void EnterRound(pb::CalibrationRound round, pb::CalibrationState& state) {
+  const size_t total_count = state.total_query_count();
+  const size_t round_starts[] = {
+      0, RoundDownToBlocks(total_count / 10),
+      RoundDownToBlocks(total_count) - RoundDownToBlocks(total_count / 6), total_count,
+      total_count};
+  state.set_round(round);
+  state.set_first_query(round_starts[round]);
+  state.set_query_count(round_starts[round + 1] - round_starts[round]);
+}
+
+// Limits the cost of calibrating a small index, where a wider margin costs little.
+bool IsMeasuredAtLargeK(const pb::CalibrationState& state, size_t query_index) {
+  const uint64_t sampled_count = std::max<uint64_t>(400, state.vector_count() / 200);
+  return query_index % kCalibrationBlockSize * state.query_count() / kCalibrationBlockSize <
+         sampled_count;
+}
+
+absl::Status MeasureFitCurves(const pb::CalibrationState& state, const ProbeModel& model,
+                              bool includes_large_k, QueryEvaluator& evaluator,
+                              pb::QuerySample& sample) {
+  for (int i = 0; i < state.model().knots_size(); ++i) sample.add_curves();
+  // The largest k comes first, so that most lists are fetched in one batch.
+  for (int i = state.model().knots_size() - 1; i >= 0; --i) {
+    const pb::ProbeKnot& knot = state.model().knots(i);
+    if (knot.k() >= kMinSubsampledK && !includes_large_k) continue;
+    ASSIGN_OR_RETURN(*sample.mutable_curves(i),
+                     MeasureFitCurve(state.report().promise(), model, knot, evaluator));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status MeasureGateOutcomes(const ProbeModel& model, QueryEvaluator& evaluator,
+                                 pb::QuerySample& sample) {
+  for (const uint32_t k : GetGateKs(model.proto())) {
+    ASSIGN_OR_RETURN(const SearchOutcome outcome, evaluator.EvaluateModel(k, model));
+    pb::RecallCurve& curve = *sample.add_curves();
+    curve.add_list_counts(outcome.list_count);
+    curve.add_recalls(outcome.recall);
+  }
+  return absl::OkStatus();
+}
+
+// The non-empty curves that the queries have at their `curve_index`-th value of k.
+std::vector<const pb::RecallCurve*> CollectCurves(std::span<const pb::CalibrationSamples> blocks,
+                                                  int curve_index) {
+  std::vector<const pb::RecallCurve*> curves;
+  for (const pb::CalibrationSamples& block : blocks) {
+    for (const pb::QuerySample& query : block.queries()) {
+      const pb::RecallCurve& curve = query.curves(curve_index);
+      if (!curve.recalls().empty()) curves.push_back(&curve);
+    }
+  }
+  return curves;
+}
+
+absl::Status FitKnots(std::span<const pb::CalibrationSamples> blocks, pb::CalibrationState& state) {
+  const pb::RecallPromise& promise = state.report().promise();
+  uint32_t min_group_count = 1;
+  for (int i = 0; i < state.model().knots_size(); ++i) {
+    pb::ProbeKnot& knot = *state.mutable_model()->mutable_knots(i);
+    if (state.round() == pb::CALIBRATION_ROUND_FIT) {
+      RETURN_IF_ERROR(FitFinalKnot(promise, CollectCurves(blocks, i), knot));
+      continue;
+    }
+    FitPilotKnot(promise, CollectCurves(blocks, i), knot);
+    min_group_count = std::max(min_group_count, knot.group_count());
+    knot.set_group_count(min_group_count);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ApplyGate(std::span<const pb::CalibrationSamples> blocks,
+                       pb::CalibrationState& state) {
+  pb::RecallReport& report = *state.mutable_report();
+  report.set_query_count(state.query_count());
+  for (const uint32_t k : GetGateKs(state.model())) {
+    std::vector<SearchOutcome> outcomes;
+    for (const pb::RecallCurve* curve : CollectCurves(blocks, report.results_size())) {
+      outcomes.push_back({curve->list_counts(0), curve->recalls(0)});
+    }
+    ASSIGN_OR_RETURN(*report.add_results(), CheckRecallAtK(report.promise(), k, outcomes));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status ValidateRecallPromise(const pb::RecallPromise& promise) {
+  if (!(promise.target() >= 0.5 && promise.target() <= 0.99)) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("the recall target is %g; expected 0.5 to 0.99", promise.target()));
+  }
+  if (promise.quantile() != 0 && !(promise.quantile() >= 0.01 && promise.quantile() <= 0.99)) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("the recall quantile is %g; expected 0.01 to 0.99", promise.quantile()));
+  }
+  if (promise.min_k() < 1 || promise.min_k() > promise.max_k() || promise.max_k() > kMaxK) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("the k range is %d:%d; expected an ascending range within 1:%d",
+                        promise.min_k(), promise.max_k(), kMaxK));
+  }
+  return absl::OkStatus();
+}
+
+size_t GetCalibrationQueryCount(uint64_t vector_count) {
+  const size_t min_count = std::clamp<uint64_t>(vector_count / 4, kMinCalibrationQueryCount, 2000);
+  return RoundDownToBlocks(std::clamp<uint64_t>(vector_count / 50, min_count, kMaxQueryCount));
+}
+
+size_t GetGroundTruthDepth(const pb::RecallPromise& promise, uint64_t vector_count) {
+  constexpr size_t kTieAllowance = 256;
+  return std::min<uint64_t>(vector_count, promise.max_k() + kTieAllowance);
+}
+
+pb::CalibrationState StartCalibration(const pb::RecallPromise& promise, pb::QuerySource source,
+                                      size_t query_count, uint64_t vector_count) {
+  CHECK_GE(query_count, kMinCalibrationQueryCount);
+  pb::CalibrationState state;
+  state.set_total_query_count(query_count);
+  state.set_vector_count(vector_count);
+  *state.mutable_report()->mutable_promise() = promise;
+  state.mutable_report()->set_query_source(source);
+  for (const uint32_t k : GetKnotKs(promise, vector_count)) {
+    pb::ProbeKnot& knot = *state.mutable_model()->add_knots();
+    knot.set_k(k);
+    knot.set_feature_list_count(64 + k / 6);
+    knot.set_group_count(1);
+    knot.set_max_list_count(1);
+  }
+  EnterRound(pb::CALIBRATION_ROUND_PILOT, state);
+  return state;
+}
+
+absl::StatusOr<pb::CalibrationSamples> MeasureCalibrationQueries(
+    const pb::CalibrationState& state, LocalSearcher& searcher, const CalibrationQueries& queries,
+    const std::stop_token& stop_token) {
+  ASSIGN_OR_RETURN(const ProbeModel model, ProbeModel::FromProto(state.model()));
+  pb::CalibrationSamples samples;
+  for (size_t i = 0; i < queries.vectors.row_count(); ++i) {
+    if (stop_token.stop_requested()) return absl::CancelledError("calibration was cancelled");
+    const std::span<const float> query = queries.vectors.row(i);
+    QueryEvaluator evaluator(
+        searcher, state.vector_count(), query, queries.exact_neighbors[i],
+        queries.own_ids.empty() ? std::nullopt : std::optional(queries.own_ids[i]));
+    pb::QuerySample& sample = *samples.add_queries();
+    if (state.round() == pb::CALIBRATION_ROUND_PILOT) {
+      RETURN_IF_ERROR(
+          MeasurePilotCurves(state.report().promise(), state.model(), evaluator, sample));
+    } else if (state.round() == pb::CALIBRATION_ROUND_FIT) {
+      RETURN_IF_ERROR(
+          MeasureFitCurves(state, model, IsMeasuredAtLargeK(state, i), evaluator, sample));
+    } else {
+      RETURN_IF_ERROR(MeasureGateOutcomes(model, evaluator, sample));
+    }
+  }
+  return samples;
+}
+
+absl::StatusOr<pb::CalibrationState> FinishCalibrationRound(
+    const pb::CalibrationState& state, std::span<const pb::CalibrationSamples> blocks) {
+  CHECK_NE(state.round(), pb::CALIBRATION_ROUND_DONE);
+  pb::CalibrationState next = state;
+  RETURN_IF_ERROR(state.round() == pb::CALIBRATION_ROUND_GATE ? ApplyGate(blocks, next)
+                                                              : FitKnots(blocks, next));
+  EnterRound(static_cast<pb::CalibrationRound>(state.round() + 1), next);
+  return next;
+}
+
+}  // namespace flashvec

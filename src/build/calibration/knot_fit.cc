@@ -1,0 +1,119 @@
+#include "build/calibration/knot_fit.h"
+
+#include <algorithm>
+#include <limits>
+
+#include <absl/log/check.h>
+#include <absl/strings/str_format.h>
+
+#include "build/calibration/difficulty_regression.h"
+#include "build/calibration/probe_policy.h"
+#include "build/calibration/recall_curve.h"
+#include "index/probe_model.h"
+#include "index/recall_promise.h"
+#include "util/portable_math.h"
+#include "util/sample_statistics.h"
+
+namespace flashvec {
+namespace {
+
+using Curves = std::span<const pb::RecallCurve* const>;
+
+// The usual margin lets a check on 2,000 fresh queries pass 99 times in 100. Where quantization
+// leaves no room for it, the margin is the 95% confidence that the promise requires.
+constexpr double kUsualStandardErrorCount = 2.33;
+constexpr double kFreshQueryCount = 2000;
+constexpr double kMinStandardErrorCount = 1.645;
+
+// Scoring a group takes RAM bandwidth and CPU; reading a list takes flash bandwidth too.
+constexpr double kListsPerGroupCost = 0.03;
+
+double GetMaxMeanRecall(Curves curves) {
+  SampleMoments recalls;
+  for (const pb::RecallCurve* curve : curves) recalls.AddValue(*curve->recalls().rbegin());
+  return recalls.GetMean();
+}
+
+std::vector<ShareRequirement> GetShareRequirements(const pb::RecallPromise& promise, uint32_t k) {
+  std::vector<ShareRequirement> shares;
+  if (k >= kTailRuleMinK) shares.push_back({promise.target() - kTailRecallGap, 1 - kMaxTailShare});
+  if (promise.quantile() > 0) shares.push_back({promise.target(), promise.quantile()});
+  return shares;
+}
+
+void AddScaledRegression(const pb::ProbeRegression& difficulty, double slope, double offset,
+                         pb::ProbeKnot& knot) {
+  pb::ProbeRegression& regression = *knot.add_regressions();
+  regression.set_intercept(static_cast<float>(offset + slope * difficulty.intercept()));
+  for (const float weight : difficulty.weights()) {
+    regression.add_weights(static_cast<float>(slope * weight));
+  }
+}
+
+void SetListCounts(const pb::ProbeRegression& difficulty, const ProbePolicy& policy,
+                   pb::ProbeKnot& knot) {
+  knot.set_max_list_count(RoundListCount(policy.max_log_count));
+  knot.clear_regressions();
+  AddScaledRegression(difficulty, policy.mean_slope, policy.mean_offset, knot);
+  if (policy.floor_offset) AddScaledRegression(difficulty, 1, *policy.floor_offset, knot);
+}
+
+// Minimizes the cost of the groups plus that of the lists that make up for the recall they lose.
+uint32_t ChooseGroupCount(double target, Curves curves, std::span<const double> difficulties) {
+  // Near the target, the miss rate is about inversely proportional to the list count.
+  const double miss_rate = 1 - target;
+  uint32_t best_group_count = 0;
+  double best_cost = std::numeric_limits<double>::infinity();
+  for (size_t budget = 0; budget < kPilotGroupCounts.size(); ++budget) {
+    SampleMoments losses;
+    SampleMoments extra_lists;
+    for (size_t i = 0; i < curves.size(); ++i) {
+      const double loss = curves[i]->routing_losses(budget);
+      losses.AddValue(loss);
+      extra_lists.AddValue(PortableExp2(difficulties[i]) * loss / miss_rate);
+    }
+    // More lists cannot make up for a large loss, since it is mostly outside the scored groups.
+    if (losses.GetMean() + losses.GetStandardError() > miss_rate / 16) continue;
+    const double cost = extra_lists.GetMean() + kListsPerGroupCost * kPilotGroupCounts[budget];
+    if (cost >= best_cost) continue;
+    best_cost = cost;
+    best_group_count = kPilotGroupCounts[budget];
+  }
+  return best_group_count;
+}
+
+}  // namespace
+
+void FitPilotKnot(const pb::RecallPromise& promise, Curves curves, pb::ProbeKnot& knot) {
+  const DifficultyRegression fit = FitDifficultyRegression(curves, promise.target());
+  knot.set_group_count(ChooseGroupCount(promise.target(), curves, fit.held_out_predictions));
+
+  // The pilot has too few queries to judge the promise. It aims slightly above the target, or as
+  // high as its curves go, and leaves the verdict to the next round.
+  const double miss_rate = (1 - promise.target()) * (promise.quantile() > 0 ? 0.7 : 0.95);
+  const RecallRequirements requirements{
+      .mean_recall = std::min(1 - miss_rate, 0.995 * GetMaxMeanRecall(curves))};
+  const std::optional<ProbePolicy> policy =
+      ChooseProbePolicy(curves, fit.held_out_predictions, requirements);
+  CHECK(policy.has_value());
+  SetListCounts(fit.regression, *policy, knot);
+}
+
+absl::Status FitFinalKnot(const pb::RecallPromise& promise, Curves curves, pb::ProbeKnot& knot) {
+  const DifficultyRegression fit = FitDifficultyRegression(curves, promise.target());
+  const std::vector<ShareRequirement> shares = GetShareRequirements(promise, knot.k());
+  for (const RecallRequirements& requirements :
+       {RecallRequirements{promise.target(), shares, kUsualStandardErrorCount, kFreshQueryCount},
+        RecallRequirements{promise.target(), shares, kMinStandardErrorCount}}) {
+    if (const auto policy = ChooseProbePolicy(curves, fit.held_out_predictions, requirements)) {
+      SetListCounts(fit.regression, *policy, knot);
+      return absl::OkStatus();
+    }
+  }
+  return absl::OutOfRangeError(absl::StrFormat(
+      "no list count keeps the recall promise with target %g at k=%d; with the most lists tried, "
+      "%d sample queries have a mean recall of %.3f",
+      promise.target(), knot.k(), curves.size(), GetMaxMeanRecall(curves)));
+}
+
+}  // namespace flashvec

@@ -1,0 +1,197 @@
+#include "build/calibration/probe_policy.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "index/probe_model.h"
+#include "index/recall_promise.h"
+#include "util/portable_math.h"
+#include "util/sample_statistics.h"
+
+namespace flashvec {
+namespace {
+
+constexpr double kMeanSlopes[] = {0, 0.3, 0.45, 0.6, 0.8};
+// The candidate limits of the list count, as quantiles of the unlimited counts.
+constexpr double kLimitQuantiles[] = {0.97, 0.99, 0.997, 1};
+// The largest count sets the tail latency and the size of the candidate messages. A policy may read
+// one more list on average for every 1 / kLimitCostWeight lists that it takes off the limit.
+constexpr double kLimitCostWeight = 0.02;
+
+// An offset moves a count by at most a factor of 2^kOffsetRange, and is found to 0.1%.
+constexpr double kOffsetRange = 20;
+constexpr double kOffsetTolerance = 0.0015;
+
+// A recall curve, linear in the logarithm of the list count between its points. That is below a
+// real curve, as are the proportional start and the flat end.
+class InterpolatedCurve {
+ public:
+  explicit InterpolatedCurve(const pb::RecallCurve& curve) : curve_(&curve) {
+    for (const uint32_t count : curve.list_counts()) log_counts_.push_back(PortableLog2(count));
+  }
+
+  double GetRecall(size_t list_count) const {
+    const auto& counts = curve_->list_counts();
+    const auto& recalls = curve_->recalls();
+    const auto upper = std::ranges::lower_bound(counts, list_count) - counts.begin();
+    if (upper == counts.size()) return recalls[upper - 1];
+    if (upper == 0) return recalls[0] * static_cast<double>(list_count) / counts[0];
+    const double lower_weight = (log_counts_[upper] - PortableLog2(list_count)) /
+                                (log_counts_[upper] - log_counts_[upper - 1]);
+    return recalls[upper] + lower_weight * (recalls[upper - 1] - recalls[upper]);
+  }
+
+ private:
+  const pb::RecallCurve* curve_;
+  std::vector<double> log_counts_;
+};
+
+// The smallest value within kOffsetRange of `center` for which the monotonic `is_sufficient` holds.
+template <typename Predicate>
+std::optional<double> FindSmallestOffset(double center, Predicate is_sufficient) {
+  double low = center - kOffsetRange;
+  double high = center + kOffsetRange;
+  if (!is_sufficient(high)) return std::nullopt;
+  while (high - low > kOffsetTolerance) {
+    const double middle = (low + high) / 2;
+    (is_sufficient(middle) ? high : low) = middle;
+  }
+  return high;
+}
+
+class PolicySearch {
+ public:
+  PolicySearch(std::span<const pb::RecallCurve* const> curves, std::span<const double> difficulties,
+               const RecallRequirements& requirements)
+      : difficulties_(difficulties.begin(), difficulties.end()),
+        median_difficulty_(GetQuantile(difficulties_, 0.5)),
+        requirements_(requirements) {
+    for (const pb::RecallCurve* curve : curves) {
+      curves_.emplace_back(*curve);
+      max_log_count_ = std::max(max_log_count_, PortableLog2(*curve->list_counts().rbegin()));
+    }
+  }
+
+  // The slope and the limit interact little, so they are chosen one after the other.
+  std::optional<ProbePolicy> FindCheapestPolicy() {
+    for (const double slope : kMeanSlopes) ConsiderShape(slope, max_log_count_);
+    if (!best_policy_) return std::nullopt;
+    const ProbePolicy unlimited = *best_policy_;
+    for (const double quantile : kLimitQuantiles) {
+      ConsiderShape(unlimited.mean_slope,
+                    unlimited.GetLogCount(GetQuantile(difficulties_, quantile)));
+    }
+    return best_policy_;
+  }
+
+ private:
+  void ConsiderShape(double mean_slope, double max_log_count) {
+    ProbePolicy policy{.mean_slope = mean_slope, .max_log_count = max_log_count};
+    if (!FitMeanOffset(policy)) return;
+    // The floor adds recall, which lets the mean offset fall, which calls for a higher floor. Each
+    // step keeps the requirement that the other step established.
+    for (int iteration = 0; iteration < 3 && !requirements_.shares.empty(); ++iteration) {
+      if ((iteration > 0 && !FitMeanOffset(policy)) || !FitFloorOffset(policy)) return;
+    }
+    const double cost = ComputeCost(policy);
+    if (cost >= best_cost_ || !MeetsMean(policy)) return;
+    best_cost_ = cost;
+    best_policy_ = policy;
+  }
+
+  bool FitMeanOffset(ProbePolicy& policy) const {
+    const std::optional<double> offset =
+        FindSmallestOffset((1 - policy.mean_slope) * median_difficulty_, [&](double candidate) {
+          policy.mean_offset = candidate;
+          return MeetsMean(policy);
+        });
+    policy.mean_offset = offset.value_or(0);
+    return offset.has_value();
+  }
+
+  bool FitFloorOffset(ProbePolicy& policy) const {
+    policy.floor_offset = FindSmallestOffset(0, [&](double candidate) {
+      policy.floor_offset = candidate;
+      const std::vector<double> recalls = GetRecalls(policy);
+      return std::ranges::all_of(requirements_.shares, [&](const ShareRequirement& requirement) {
+        return MeetsShare(recalls, requirement);
+      });
+    });
+    return policy.floor_offset.has_value();
+  }
+
+  std::vector<double> GetRecalls(const ProbePolicy& policy) const {
+    std::vector<double> recalls(curves_.size());
+    for (size_t i = 0; i < curves_.size(); ++i) {
+      recalls[i] = curves_[i].GetRecall(RoundListCount(policy.GetLogCount(difficulties_[i])));
+    }
+    return recalls;
+  }
+
+  bool MeetsMean(const ProbePolicy& policy) const {
+    const std::vector<double> recalls = GetRecalls(policy);
+    SampleMoments moments;
+    for (const double recall : recalls) moments.AddValue(recall);
+    return GetLowerBound(moments) >= requirements_.mean_recall ||
+           AreAllWellAbove(recalls, requirements_.mean_recall);
+  }
+
+  bool MeetsShare(std::span<const double> recalls, const ShareRequirement& requirement) const {
+    SampleMoments moments;
+    for (const double recall : recalls) {
+      moments.AddValue(IsRecallBelow(recall, requirement.recall_level) ? 0 : 1);
+    }
+    return GetLowerBound(moments) >= requirement.share ||
+           AreAllWellAbove(recalls, requirement.recall_level);
+  }
+
+  // A few hundred queries cannot bound a rate of 1% however good they are, so a sample in which
+  // every query exceeds the level by a third of the remaining recall is also accepted.
+  static bool AreAllWellAbove(std::span<const double> recalls, double level) {
+    return !IsRecallBelow(std::ranges::min(recalls), level + (1 - level) / 3);
+  }
+
+  double GetLowerBound(SampleMoments moments) const {
+    if (requirements_.standard_error_count == 0) return moments.GetMean();
+    // One more query, with no recall, stands for the rare failures that the sample may lack.
+    moments.AddValue(0);
+    const double inverse_count =
+        1 / static_cast<double>(moments.count()) + 1 / requirements_.fresh_query_count;
+    return moments.GetMean() -
+           requirements_.standard_error_count * std::sqrt(moments.GetVariance() * inverse_count);
+  }
+
+  double ComputeCost(const ProbePolicy& policy) const {
+    SampleMoments list_counts;
+    for (const double difficulty : difficulties_) {
+      list_counts.AddValue(PortableExp2(policy.GetLogCount(difficulty)));
+    }
+    return list_counts.GetMean() + kLimitCostWeight * PortableExp2(policy.max_log_count);
+  }
+
+  const std::vector<double> difficulties_;
+  const double median_difficulty_;
+  const RecallRequirements& requirements_;
+  std::vector<InterpolatedCurve> curves_;
+  double max_log_count_ = 0;
+
+  std::optional<ProbePolicy> best_policy_;
+  double best_cost_ = std::numeric_limits<double>::infinity();
+};
+
+}  // namespace
+
+double ProbePolicy::GetLogCount(double difficulty) const {
+  double log_count = mean_offset + mean_slope * difficulty;
+  if (floor_offset) log_count = std::max(log_count, *floor_offset + difficulty);
+  return std::min(log_count, max_log_count);
+}
+
+std::optional<ProbePolicy> ChooseProbePolicy(std::span<const pb::RecallCurve* const> curves,
+                                             std::span<const double> difficulties,
+                                             const RecallRequirements& requirements) {
+  return PolicySearch(curves, difficulties, requirements).FindCheapestPolicy();
+}
+
+}  // namespace flashvec

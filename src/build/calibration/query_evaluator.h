@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "dataset/ground_truth.h"
+#include "index/local_searcher.h"
+
+namespace flashvec {
+
+struct SearchOutcome {
+  uint32_t list_count = 0;
+  float recall = 0;
+};
+
+// Answers one query in several ways with the serving code, and scores each answer. Errors are
+// those of the searcher. Not thread-safe.
+class QueryEvaluator {
+ public:
+  // `searcher` and `query` must outlive the evaluator. `own_id` is the id of a query that is an
+  // indexed vector, and is left out of the answers and of `exact_neighbors`.
+  QueryEvaluator(LocalSearcher& searcher, uint64_t vector_count, std::span<const float> query,
+                 std::span<const Neighbor> exact_neighbors, std::optional<uint64_t> own_id);
+
+  absl::StatusOr<std::vector<ScoredList>> FindCandidates(size_t group_count, size_t limit) {
+    return searcher_.FindCandidates(query_, group_count, limit);
+  }
+
+  // Reads exactly `lists`, a non-empty prefix of the candidates.
+  absl::StatusOr<SearchOutcome> EvaluateLists(size_t k, std::span<const ScoredList> lists);
+
+  // Reads the lists that a node serving with `model` reads.
+  absl::StatusOr<SearchOutcome> EvaluateModel(size_t k, const ProbeModel& model);
+
+ private:
+  SearchOutcome ScoreAnswer(size_t k, const LocalAnswer& answer) const;
+
+  LocalSearcher& searcher_;
+  const std::span<const float> query_;
+  const std::vector<uint64_t> own_ids_;
+  const std::vector<Neighbor> exact_neighbors_;
+  const RecallScorer scorer_;
+  // From this rank, the exact neighbors tie with an unknown number of vectors beyond them.
+  size_t open_tie_rank_;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,168 @@
+#include "build/calibration/recall_curve.h"
+
+#include <algorithm>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "index/probe_features.h"
+#include "index/recall_promise.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+// Below this k, the recall of one query is too coarse to show whether more lists would help.
+constexpr uint32_t kMinSmoothK = 100;
+
+// No query reads more lists than this, whatever the target.
+size_t GetListLimit(size_t k) { return 4096 + k; }
+
+// Adds points to the curve of one query at one k.
+class CurveBuilder {
+ public:
+  // `candidates` must not be empty.
+  CurveBuilder(QueryEvaluator& evaluator, const pb::ProbeKnot& knot,
+               std::span<const ScoredList> candidates)
+      : evaluator_(evaluator), knot_(knot), candidates_(candidates) {}
+
+  absl::Status AddPoint(size_t list_count) {
+    list_count = std::clamp<size_t>(list_count, 1, candidates_.size());
+    ASSIGN_OR_RETURN(const SearchOutcome outcome,
+                     evaluator_.EvaluateLists(knot_.k(), candidates_.first(list_count)));
+    recall_by_list_count_[list_count] = outcome.recall;
+    return absl::OkStatus();
+  }
+
+  // Each step adds 1 / `step_divisor` to the count, until `is_done(highest point)`.
+  template <typename Predicate>
+  absl::Status ExtendUpward(size_t step_divisor, Predicate is_done) {
+    while (true) {
+      const auto [list_count, recall] = *recall_by_list_count_.rbegin();
+      if (list_count == candidates_.size() || is_done(list_count, recall)) return absl::OkStatus();
+      RETURN_IF_ERROR(AddPoint(list_count + std::max<size_t>(1, list_count / step_divisor)));
+    }
+  }
+
+  // The inverse steps of ExtendUpward, until `is_done(lowest point)`.
+  template <typename Predicate>
+  absl::Status ExtendDownward(size_t step_divisor, Predicate is_done) {
+    while (true) {
+      const auto [list_count, recall] = *recall_by_list_count_.begin();
+      if (list_count == 1 || is_done(list_count, recall)) return absl::OkStatus();
+      RETURN_IF_ERROR(AddPoint(list_count - std::max<size_t>(1, list_count / (step_divisor + 1))));
+    }
+  }
+
+  // The recall of the highest point with at most `list_count` lists, or 0.
+  float GetRecallAt(size_t list_count) const {
+    const auto next = recall_by_list_count_.upper_bound(list_count);
+    return next == recall_by_list_count_.begin() ? 0 : std::prev(next)->second;
+  }
+
+  pb::RecallCurve ToProto() const {
+    pb::RecallCurve curve;
+    const ProbeFeatures features = ComputeProbeFeatures(
+        candidates_.first(std::min<size_t>(candidates_.size(), knot_.feature_list_count())));
+    curve.mutable_features()->Assign(features.begin(), features.end());
+    for (const auto& [list_count, recall] : recall_by_list_count_) {
+      curve.add_list_counts(list_count);
+      curve.add_recalls(recall);
+    }
+    return curve;
+  }
+
+ private:
+  QueryEvaluator& evaluator_;
+  const pb::ProbeKnot& knot_;
+  const std::span<const ScoredList> candidates_;
+  std::map<size_t, float> recall_by_list_count_;
+};
+
+// `previous_list_count` is the highest count of the curve at the next larger k, or 0.
+absl::StatusOr<pb::RecallCurve> MeasurePilotCurve(const pb::RecallPromise& promise,
+                                                  const pb::ProbeKnot& knot,
+                                                  std::span<const ScoredList> candidates,
+                                                  size_t previous_list_count,
+                                                  QueryEvaluator& evaluator) {
+  CurveBuilder builder(evaluator, knot, candidates);
+  RETURN_IF_ERROR(builder.AddPoint(knot.k() / 128));
+  // Quantization keeps some neighbors out of reach, so the first condition may never hold.
+  const double sufficient_recall = (1 + promise.target()) / 2;
+  const size_t min_plateau_list_count =
+      knot.k() >= kMinSmoothK ? 16 : std::clamp<size_t>(previous_list_count, 256, 1024);
+  RETURN_IF_ERROR(builder.ExtendUpward(2, [&](size_t list_count, float recall) {
+    return recall >= sufficient_recall ||
+           (list_count >= min_plateau_list_count &&
+            recall - builder.GetRecallAt(list_count / 3) < (1 - promise.target()) / 16);
+  }));
+  return builder.ToProto();
+}
+
+// Compares the routing budgets at the first point that reaches the target, or else the last point.
+absl::Status MeasureRoutingLosses(double target, uint32_t k,
+                                  std::span<const std::vector<ScoredList>> candidates_by_budget,
+                                  QueryEvaluator& evaluator, pb::RecallCurve& curve) {
+  int point = 0;
+  while (point + 1 < curve.recalls_size() && IsRecallBelow(curve.recalls(point), target)) ++point;
+  const auto get_prefix = [&](std::span<const ScoredList> candidates) {
+    return candidates.first(std::min<size_t>(candidates.size(), curve.list_counts(point)));
+  };
+  for (const std::vector<ScoredList>& candidates : candidates_by_budget) {
+    SearchOutcome outcome{.recall = curve.recalls(point)};
+    if (!std::ranges::equal(get_prefix(candidates), get_prefix(candidates_by_budget.back()))) {
+      ASSIGN_OR_RETURN(outcome, evaluator.EvaluateLists(k, get_prefix(candidates)));
+    }
+    curve.add_routing_losses(curve.recalls(point) - outcome.recall);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status MeasurePilotCurves(const pb::RecallPromise& promise, const pb::ProbeModel& model,
+                                QueryEvaluator& evaluator, pb::QuerySample& sample) {
+  std::vector<std::vector<ScoredList>> candidates_by_budget;
+  for (const uint32_t group_count : kPilotGroupCounts) {
+    ASSIGN_OR_RETURN(candidates_by_budget.emplace_back(),
+                     evaluator.FindCandidates(group_count, GetListLimit(promise.max_k())));
+  }
+  std::vector<pb::RecallCurve> curves(model.knots_size());
+  size_t previous_list_count = 0;
+  for (int i = model.knots_size() - 1; i >= 0; --i) {
+    const pb::ProbeKnot& knot = model.knots(i);
+    ASSIGN_OR_RETURN(curves[i], MeasurePilotCurve(promise, knot, candidates_by_budget.back(),
+                                                  previous_list_count, evaluator));
+    RETURN_IF_ERROR(MeasureRoutingLosses(promise.target(), knot.k(), candidates_by_budget,
+                                         evaluator, curves[i]));
+    previous_list_count = *curves[i].list_counts().rbegin();
+  }
+  sample.mutable_curves()->Add(curves.begin(), curves.end());
+  return absl::OkStatus();
+}
+
+absl::StatusOr<pb::RecallCurve> MeasureFitCurve(const pb::RecallPromise& promise,
+                                                const ProbeModel& model, const pb::ProbeKnot& knot,
+                                                QueryEvaluator& evaluator) {
+  const uint32_t k = knot.k();
+  const size_t limit = std::min(GetListLimit(k), 4 * model.GetCandidateLimit(k));
+  ASSIGN_OR_RETURN(const std::vector<ScoredList> candidates,
+                   evaluator.FindCandidates(knot.group_count(), limit));
+  const size_t pilot_count = model.CountLists(k, candidates);
+
+  // Steps of a quarter keep the error of interpolation, which is conservative, near 0.0005.
+  constexpr size_t kStepDivisor = 4;
+  CurveBuilder builder(evaluator, knot, candidates);
+  RETURN_IF_ERROR(builder.AddPoint(pilot_count));
+  const size_t min_upper_count = k < kMinSmoothK ? 8 * pilot_count : pilot_count * 3 / 2;
+  RETURN_IF_ERROR(builder.ExtendUpward(kStepDivisor, [&](size_t list_count, float recall) {
+    return recall == 1 || list_count >= 8 * pilot_count ||
+           (list_count >= min_upper_count && !IsRecallBelow(recall, promise.target()));
+  }));
+  RETURN_IF_ERROR(builder.ExtendDownward(kStepDivisor, [&](size_t list_count, float recall) {
+    return list_count <= pilot_count * 2 / 3 && IsRecallBelow(recall, promise.target());
+  }));
+  return builder.ToProto();
+}
+
+}  // namespace flashvec

@@ -1,0 +1,29 @@
+// Measures how the recall of one query grows with the number of lists that it reads.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include <absl/status/statusor.h>
+
+#include "build/calibration/query_evaluator.h"
+#include "flashvec/internal/calibration.pb.h"
+
+namespace flashvec {
+
+// The routing budgets that the pilot compares. The last is its reference.
+inline constexpr std::array<uint32_t, 10> kPilotGroupCounts = {8,   16,  32,  64,  96,
+                                                               144, 216, 324, 512, 1024};
+
+// Appends to `sample` one curve for each knot of `model`, of which only k and the feature list
+// count are set. A curve extends until recall is well above the target or has stopped growing.
+absl::Status MeasurePilotCurves(const pb::RecallPromise& promise, const pb::ProbeModel& model,
+                                QueryEvaluator& evaluator, pb::QuerySample& sample);
+
+// Measures around the list count of the pilot's `model`, with that model's routing budget, far
+// enough in both directions for the fit to choose another count.
+absl::StatusOr<pb::RecallCurve> MeasureFitCurve(const pb::RecallPromise& promise,
+                                                const ProbeModel& model, const pb::ProbeKnot& knot,
+                                                QueryEvaluator& evaluator);
+
+}  // namespace flashvec

@@ -1,0 +1,20 @@
+// The publication gate: judges a version by the answers to queries that calibration did not see.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include <absl/status/statusor.h>
+
+#include "build/calibration/query_evaluator.h"
+#include "flashvec/internal/probe_model.pb.h"
+
+namespace flashvec {
+
+// Returns the report's row for `k`, or FAILED_PRECONDITION if `outcomes`, which must not be empty,
+// contradict `promise`. For a version that keeps the promise, that happens with a probability of
+// at most 3 in 100,000, which is below 1 in 1,000 over all values of k that a build checks.
+absl::StatusOr<pb::RecallAtK> CheckRecallAtK(const pb::RecallPromise& promise, uint32_t k,
+                                             std::span<const SearchOutcome> outcomes);
+
+}  // namespace flashvec

@@ -1,0 +1,17 @@
+// The terms of the recall promise, shared by the build's calibration and the nodes' audit.
+#pragma once
+
+#include <cstdint>
+
+namespace flashvec {
+
+// From k = kTailRuleMinK, at most kMaxTailShare of queries fall more than kTailRecallGap below the
+// target.
+inline constexpr uint32_t kTailRuleMinK = 1000;
+inline constexpr double kTailRecallGap = 0.10;
+inline constexpr double kMaxTailShare = 0.01;
+
+// Tolerates the rounding of a recall to float32, so that 9 hits of 10 reach a level of 0.9.
+inline bool IsRecallBelow(double recall, double level) { return recall < level - 1e-6; }
+
+}  // namespace flashvec
