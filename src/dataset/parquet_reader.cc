@@ -118,6 +118,9 @@ class ParquetReader final : public VectorReader {
       pending.row_count += row_count;
     }
     AppendEvenRanges(pending, max_row_count, ranges);
+    for (RowRange& range : ranges) {
+      range.continues_row_group = !std::ranges::binary_search(row_group_starts_, range.first_row);
+    }
     return ranges;
   }
 

@@ -52,6 +52,9 @@ struct RowRange {
   uint64_t row_count = 0;
   // Where `first_row` starts in a JSON Lines file; 0 in the other formats.
   uint64_t byte_offset = 0;
+  // Whether `first_row` is inside a Parquet row group. A reader that has not just read the range
+  // before must then decode the group from its start.
+  bool continues_row_group = false;
 
   bool operator==(const RowRange&) const = default;
 };
