@@ -39,6 +39,11 @@ bool IsHidden(const FileInfo& entry) {
   return name.starts_with('.') || name.starts_with('_');
 }
 
+bool IsVectorFile(const FileInfo& entry) {
+  const absl::StatusOr<FileFormat> format = GetFileFormat(entry.path());
+  return format.ok() && *format != FileFormat::kU64bin;
+}
+
 absl::Status CollectVectorFiles(FileSystem& filesystem, const std::string& directory, int depth,
                                 std::vector<std::string>& paths) {
   if (depth > kMaxDirectoryDepth) {
@@ -50,8 +55,7 @@ absl::Status CollectVectorFiles(FileSystem& filesystem, const std::string& direc
     if (IsHidden(entry)) continue;
     if (entry.IsDirectory()) {
       RETURN_IF_ERROR(CollectVectorFiles(filesystem, entry.path(), depth + 1, paths));
-    } else if (const auto format = GetFileFormat(entry.path());
-               format.ok() && *format != FileFormat::kU64bin) {
+    } else if (IsVectorFile(entry)) {
       paths.push_back(entry.path());
     }
   }
@@ -105,13 +109,13 @@ absl::StatusOr<std::vector<InputFile>> ExpandInputPattern(const InputFile& patte
   for (const FileInfo& match : matches) {
     if (match.IsDirectory()) {
       RETURN_IF_ERROR(CollectVectorFiles(filesystem, match.path(), 0, paths));
-    } else {
+    } else if (literal.IsFile() || IsVectorFile(match)) {
       paths.push_back(match.path());
     }
   }
   if (paths.empty()) {
     return absl::NotFoundError(
-        absl::StrCat(pattern.path, ": no file in the directory has a vector file extension"));
+        absl::StrCat(pattern.path, ": contains no file with a vector file extension"));
   }
   std::ranges::sort(paths);
   std::vector<InputFile> files;

@@ -27,7 +27,7 @@ InputFile MakeLocalFile(std::string_view path);
 // Returns the files that `pattern.path` names, sorted by path. It may be
 //   - a file, whatever characters its name contains;
 //   - a directory: every vector file below it, except names that start with '.' or '_';
-//   - a glob with *, ? or [...] in any component, whose matches are files or directories.
+//   - a glob with *, ? or [...] in any component, whose matches are such files or directories.
 // Returns NOT_FOUND if that leaves no file.
 absl::StatusOr<std::vector<InputFile>> ExpandInputPattern(const InputFile& pattern);
 

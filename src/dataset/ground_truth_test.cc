@@ -1,0 +1,43 @@
+#include "dataset/ground_truth.h"
+
+#include "dataset/testing/reader_fixture.h"
+
+namespace flashvec {
+namespace {
+
+using GroundTruthTest = ReaderFixture;
+using Ids = std::vector<uint64_t>;
+
+TEST_F(GroundTruthTest, ReadsTheBigAnnLayout) {
+  const std::string bytes = EncodeValues<uint32_t>({2, 1, 7, 9}) + EncodeValues<float>({0.5, 1.5});
+  EXPECT_EQ(ReadGroundTruth(WriteFile("a.bin", bytes)).value(),
+            (GroundTruth{{{0.5, 7}}, {{1.5, 9}}}));
+  EXPECT_THAT(ReadGroundTruth(WriteFile("a.bin", bytes + "x")), IsInvalid("a.bin: the header"));
+}
+
+TEST_F(GroundTruthTest, WidensIdsOnlyIfNeeded) {
+  const std::filesystem::path path = directory_.path() / "a.bin";
+  for (const auto [id, file_bytes] :
+       {std::pair<uint64_t, size_t>{UINT32_MAX, 24}, {UINT64_MAX, 32}}) {
+    const GroundTruth ground_truth = {{{1, 3}, {2, id}}};
+    ASSERT_OK(WriteGroundTruth(path, ground_truth));
+    EXPECT_EQ(std::filesystem::file_size(path), file_bytes);
+    EXPECT_EQ(ReadGroundTruth(MakeLocalFile(path.string())).value(), ground_truth);
+  }
+}
+
+TEST(RecallScorerTest, CountsTiesWithTheKthDistanceAsHits) {
+  const RecallScorer scorer(std::vector<Neighbor>{{1, 10}, {2, 11}, {2, 12}, {3, 13}});
+  EXPECT_EQ(scorer.ComputeRecall(Ids{10, 12}, 2), 1);
+  EXPECT_EQ(scorer.ComputeRecall(Ids{10, 13}, 2), 0.5);
+  EXPECT_EQ(scorer.ComputeRecall(Ids{11, 10}, 1), 0);
+  EXPECT_EQ(scorer.ComputeRecall(Ids{10}, 2), 0.5);
+}
+
+TEST(RecallScorerTest, LimitsKToTheExactNeighbors) {
+  EXPECT_EQ(RecallScorer(std::vector<Neighbor>{{1, 10}}).ComputeRecall(Ids{10}, 1000), 1);
+  EXPECT_EQ(RecallScorer({}).ComputeRecall({}, 5), 1);
+}
+
+}  // namespace
+}  // namespace flashvec

@@ -1,0 +1,68 @@
+#include "dataset/input_file.h"
+
+#include "dataset/testing/reader_fixture.h"
+
+namespace flashvec {
+namespace {
+
+using testing::ElementsAre;
+
+class InputFileTest : public ReaderFixture {
+ protected:
+  InputFile MakePattern(std::string_view pattern) const {
+    return MakeLocalFile((directory_.path() / pattern).string());
+  }
+
+  std::vector<std::string> ExpandToNames(std::string_view pattern) const {
+    const std::vector<InputFile> files = ExpandInputPattern(MakePattern(pattern)).value();
+    std::vector<std::string> names;
+    names.reserve(files.size());
+    for (const InputFile& file : files) {
+      names.push_back(std::filesystem::relative(file.path, directory_.path()));
+    }
+    return names;
+  }
+};
+
+TEST_F(InputFileTest, ExpandsDirectoriesAndGlobs) {
+  for (const char* name : {"d/day=2/b.parquet", "d/day=1/a.parquet", "d/c.npy", "d/_SUCCESS",
+                           "d/_temporary/x.parquet", "d/.c.npy", "d/README.md", "d/ids.u64bin"}) {
+    WriteFile(name, "");
+  }
+  const auto is_every_file = ElementsAre("d/c.npy", "d/day=1/a.parquet", "d/day=2/b.parquet");
+  EXPECT_THAT(ExpandToNames("d"), is_every_file);
+  EXPECT_THAT(ExpandToNames("d/"), is_every_file);
+  EXPECT_THAT(ExpandToNames("d/*"), is_every_file);
+  EXPECT_THAT(ExpandToNames("d/*/?.parquet"),
+              ElementsAre("d/day=1/a.parquet", "d/day=2/b.parquet"));
+  EXPECT_THAT(ExpandToNames("d/day=[2-9]"), ElementsAre("d/day=2/b.parquet"));
+}
+
+TEST_F(InputFileTest, PrefersAFileWithTheLiteralName) {
+  WriteFile("a[1] é.npy", "");
+  WriteFile("a1 é.npy", "");
+  EXPECT_THAT(ExpandToNames("a[1] é.npy"), ElementsAre("a[1] é.npy"));
+}
+
+TEST_F(InputFileTest, ReportsPatternsWithoutFiles) {
+  WriteFile("d/README.md", "");
+  for (const char* pattern : {"a.npy", "*.npy", "missing/*.npy", "d"}) {
+    EXPECT_THAT(ExpandInputPattern(MakePattern(pattern)),
+                IsError(absl::StatusCode::kNotFound, pattern));
+  }
+}
+
+TEST_F(InputFileTest, ConcatenatesFilesThatAgree) {
+  WriteFile("1.jsonl", "{\"v\": [1]}\n{\"v\": [2]}");
+  WriteFile("2.jsonl", "");
+  WriteFile("3.npy", EncodeNpy("<f4", "(2, 1)", EncodeValues<float>({3, 4})));
+  EXPECT_THAT(GetValues(ReadVectors(MakePattern(""))->vectors), ElementsAre(1, 2, 3, 4));
+  EXPECT_THAT(GetValues(ReadVectors(MakePattern(""), {}, 3)->vectors), ElementsAre(1, 2, 3));
+  WriteFile("4.jsonl", R"({"v": [1, 2]})");
+  EXPECT_THAT(ReadVectors(MakePattern("")), IsInvalid("4.jsonl: the dimension is 2"));
+  WriteFile("4.jsonl", R"({"id": 1, "v": [1]})");
+  EXPECT_THAT(ReadVectors(MakePattern("")), IsInvalid("only some of the files have an id"));
+}
+
+}  // namespace
+}  // namespace flashvec

@@ -1,0 +1,62 @@
+#include <absl/strings/str_format.h>
+
+#include "dataset/testing/reader_fixture.h"
+
+namespace flashvec {
+namespace {
+
+using testing::ElementsAre;
+using JsonLinesReaderTest = ReaderFixture;
+
+TEST_F(JsonLinesReaderTest, AcceptsCommonSpellings) {
+  const InputFile file =
+      WriteFile("a.jsonl",
+                "\xef\xbb\xbf{\"id\": 18446744073709551615, \"tags\": [\"a\"], \"v\": [1, 2.5]}\r\n"
+                "\r\n"
+                "{\"v\": [-3e0, 4], \"id\": -2}\n"
+                "  {\"id\": \"9007199254740993\", \"v\": [5, 6]}");
+  ASSERT_OK_AND_ASSIGN(const VectorBatch batch, ReadInRanges(file, 1));
+  EXPECT_THAT(GetValues(batch.vectors), ElementsAre(1, 2.5, -3, 4, 5, 6));
+  EXPECT_THAT(batch.ids, ElementsAre(UINT64_MAX, UINT64_MAX - 1, (1ULL << 53) + 1));
+}
+
+TEST_F(JsonLinesReaderTest, ReadsLinesThatSpanChunks) {
+  std::string text;
+  for (int row = 0; row < 100; ++row) {
+    absl::StrAppendFormat(&text, "{\"id\": %d, \"text\": \"%s\", \"v\": [%d]}\n", row,
+                          std::string(100'000, 'x'), row);
+  }
+  ASSERT_OK_AND_ASSIGN(const VectorBatch batch, ReadInRanges(WriteFile("a.ndjson", text), 60));
+  ASSERT_EQ(batch.ids.size(), 100U);
+  for (size_t row = 0; row < 100; ++row) {
+    EXPECT_EQ(batch.ids[row], row);
+    EXPECT_EQ(batch.vectors.row(row)[0], row);
+  }
+}
+
+TEST_F(JsonLinesReaderTest, NamesInvalidRows) {
+  const std::pair<std::string, const char*> second_lines[] = {
+      {R"({"id": 2, "v": [1]})", "a.jsonl: row 1: the dimension is 1, but that of row 0 is 2"},
+      {R"({"id": 2, "v": null})", "row 1: field 'v' is missing or not an array"},
+      {R"({"id": 2, "v": [1, "2"]})", "row 1: component 1 is not a number"},
+      {R"({"id": 2, "v": [1, NaN]})", "row 1: expected one JSON object"},
+      {R"({"id": 2, "v": [1, 1e300]})", "row 1: converted to float32, component 1"},
+      {R"({"id": 2, "v": [1, 2)", "row 1: expected one JSON object"},
+      {R"({"v": [1, 2]})", "row 1: field 'id' is missing"},
+      {R"({"id": 2.5, "v": [1, 2]})", "row 1: field 'id' is 2.5"},
+      {std::string(5 << 20, 'x'), "exceeds 4194304 bytes"},
+  };
+  for (const auto& [line, message] : second_lines) {
+    EXPECT_THAT(ReadBytes("a.jsonl", "{\"id\": 1, \"v\": [1, 2]}\n" + line), IsInvalid(message));
+  }
+  EXPECT_THAT(ReadBytes("a.jsonl", "{\"v\": [1]}\n{\"id\": 2, \"v\": [1]}"),
+              IsInvalid("row 0: field 'id' is missing"));
+}
+
+TEST_F(JsonLinesReaderTest, ReadsAFileWithoutRows) {
+  EXPECT_EQ(ReadBytes("a.jsonl", "")->vectors.row_count(), 0U);
+  EXPECT_EQ(ReadBytes("a.jsonl", "\n \n")->vectors.row_count(), 0U);
+}
+
+}  // namespace
+}  // namespace flashvec
