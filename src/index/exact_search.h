@@ -21,6 +21,9 @@ class ExactSearch {
   // `queries` are canonical and must outlive this object. `k` is positive.
   ExactSearch(Metric metric, MatrixView queries, size_t k);
 
+  // Discards the neighbors that sort after `bounds`, one for each query. Call before AddVectors.
+  void SetBounds(std::span<const Neighbor> bounds);
+
   // `vectors` are canonical, with one id each. Blocks of 1,000 rows or more are efficient.
   void AddVectors(MatrixView vectors, std::span<const uint64_t> ids);
   // The same with the ids first_id, first_id + 1, ...
@@ -36,7 +39,7 @@ class ExactSearch {
   MatrixView queries_;
   size_t k_;
   std::vector<std::vector<Neighbor>> candidates_;  // For each query, unordered.
-  std::vector<float> thresholds_;                  // Upper bounds of the k-th distances.
+  std::vector<Neighbor> bounds_;                   // No later neighbor is among the k nearest.
 };
 
 // Searches all of `vectors`, whose ids are their row indices.

@@ -47,6 +47,9 @@ struct PartitionNeighborhood {
   std::span<const pb::PartitionModel* const> neighbors;
 };
 
+// The largest number of lists that can hold one vector.
+uint32_t GetMaxCopies(const ClusteringOptions& options);
+
 // An offer of one vector to one list.
 struct EntryProposal {
   uint32_t row = 0;  // Index into the vectors that accompany the proposals.
@@ -58,7 +61,8 @@ struct EntryProposal {
 // The contents of a partition's lists and the data that routes queries to them.
 struct PartitionLayout {
   // For each list, the indices of the accepted proposals in ascending order: all primaries, and at
-  // most `list_capacity` in total.
+  // most `list_capacity` in total. Lists without entries are omitted, so the index here, not that
+  // of the model or the proposals, is the list's index in the version.
   std::vector<std::vector<uint32_t>> list_members;
   // For each group, the bytes of its GroupBlock.
   std::vector<std::string> group_blocks;

@@ -60,9 +60,10 @@ class PartitionTree {
                                                size_t limit) const;
 
  private:
-  PartitionTree(Metric metric, std::shared_ptr<const CentroidTree> tree);
+  PartitionTree(Metric metric, size_t dimension, std::shared_ptr<const CentroidTree> tree);
 
   Metric metric_;
+  size_t dimension_;  // Of the centroids.
   std::shared_ptr<const CentroidTree> tree_;
 };
 

@@ -31,6 +31,13 @@ struct ScoredGroup {
   auto operator<=>(const ScoredGroup&) const = default;
 };
 
+struct Cells;
+
+// Returns a partition's input to Router::Build: the cell and the number of primaries of each of
+// its groups, of which there may be none.
+std::string EncodeRouterSection(Metric metric, const Cells& groups,
+                                std::span<const uint32_t> primary_counts);
+
 // The levels of the centroid tree down to the group centroids. Every node holds it. Immutable,
 // cheap to copy and thread-safe. Results are bit-identical on every CPU model.
 class Router {

@@ -1,0 +1,32 @@
+// SIMD selection of the smallest scores. Ties go to the lower index, so results are unique.
+// Scores must not be NaN, and there are fewer than 2^31 of them.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+namespace flashvec {
+
+// Returns the index of the smallest of the non-empty `scores`.
+uint32_t FindMinimum(std::span<const float> scores);
+
+// Reusable buffers for selections. A result is valid until the next call. Not thread-safe.
+class Selector {
+ public:
+  // Returns the indices of the scores that are at most `threshold`, in ascending order.
+  std::span<const uint32_t> SelectAtMost(std::span<const float> scores, float threshold);
+
+  // Returns the indices of the min(count, scores.size()) smallest scores by ascending score.
+  std::span<const uint32_t> SelectSmallest(std::span<const float> scores, size_t count);
+
+ private:
+  float EstimateThreshold(std::span<const float> scores, size_t count);
+
+  std::vector<uint32_t> indices_;
+  std::vector<uint64_t> keys_;
+  std::vector<float> sample_;
+};
+
+}  // namespace flashvec
