@@ -36,6 +36,7 @@ enum class FrameType : uint8_t {
   kRequest = 2,
   // Payload: the response message if the status is OK, otherwise the error message.
   kReply = 3,
+  // Both are answered with kPong.
   kCancel = 4,
   kPing = 5,
   kPong = 6,

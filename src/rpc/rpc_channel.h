@@ -27,7 +27,7 @@ struct RpcChannelOptions {
   Duration min_reconnect_delay = std::chrono::milliseconds(10);
   Duration max_reconnect_delay = std::chrono::milliseconds(250);
   // A server that has sent nothing for this long is pinged, and its connection is replaced after
-  // twice as long, so that a healed partition does not wait for TCP's retransmission backoff.
+  // four times as long, so that a healed partition does not wait for TCP's retransmission backoff.
   Duration keepalive_interval = std::chrono::seconds(1);
 };
 
@@ -61,7 +61,7 @@ class RpcChannel {
   // Discards the call's callback and tells the server. Does nothing for a finished call.
   void Cancel(CallId id);
 
-  // Sends a one-way message, which is lost if the connection fails.
+  // Sends a one-way message, which is lost if the connection fails or it exceeds the size limit.
   void Send(MethodNumber method, const google::protobuf::MessageLite& message);
 
   // Asks the server's event loop for a pong, which updates the load word and the receive time.
@@ -74,9 +74,9 @@ class RpcChannel {
   // The time at which the last byte arrived, or TimePoint{} if none has.
   TimePoint GetLastReceiveTime() const;
 
-  // How long the server has sent nothing although a call or ping was sent to it since its last
-  // byte; zero if none was. A slow call does not imply a dead server, but an unanswered ping does,
-  // so call Ping when this exceeds a round trip and suspect the server if it keeps growing.
+  // How long the server has sent nothing while it owed an answer to a call, a cancellation or a
+  // ping; zero if it owes none. A slow call does not imply a dead server, but an unanswered ping
+  // does, so call Ping when this exceeds a round trip and suspect the server if it keeps growing.
   Duration GetSilenceDuration(TimePoint now) const;
 
   // The load word of the latest reply or pong.

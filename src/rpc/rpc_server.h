@@ -21,6 +21,7 @@
 namespace flashvec {
 
 class ServerSession;
+struct ServerState;
 
 // The obligation to answer one request. It may be kept after the handler returns, and must be used
 // and destroyed on the handler's thread. Only the first answer is sent. Answers to a one-way
@@ -64,6 +65,8 @@ struct RpcServerOptions {
   size_t max_calls_per_connection = 16384;
   // A connection that has not presented a valid token by then is closed.
   Duration handshake_timeout = std::chrono::seconds(5);
+  // A connection is closed after one to two such periods without input. Idle channels send pings.
+  Duration idle_timeout = std::chrono::seconds(60);
 };
 
 struct RpcService {
@@ -77,16 +80,15 @@ class RpcServer {
   // Listens and assigns each connection to the element of `contexts` that has the fewest. Each
   // context must be run by one thread and outlive the server. Fails if
   // Security::CheckListenAddress does or the address is in use.
-  static absl::StatusOr<std::unique_ptr<RpcServer>> Start(const RpcServerOptions& options,
-                                                          std::shared_ptr<const Security> security,
-                                                          RpcService service,
-                                                          std::vector<asio::io_context*> contexts);
+  static absl::StatusOr<std::unique_ptr<RpcServer>> Start(
+      const RpcServerOptions& options, std::shared_ptr<const Security> security, RpcService service,
+      const std::vector<asio::io_context*>& contexts);
 
   // Calls Stop.
   ~RpcServer();
 
   // "host:port" with the bound port.
-  const std::string& address() const;
+  const std::string& address() const { return address_; }
 
   size_t GetConnectionCount() const;
 
@@ -97,9 +99,13 @@ class RpcServer {
 
  private:
   class Listener;
-  explicit RpcServer(std::shared_ptr<Listener> listener);
+  RpcServer(std::shared_ptr<ServerState> state, std::weak_ptr<Listener> listener,
+            std::string address);
 
-  std::shared_ptr<Listener> listener_;
+  std::shared_ptr<ServerState> state_;
+  // Owned by its pending operation, so that it is destroyed by its context.
+  std::weak_ptr<Listener> listener_;
+  std::string address_;
 };
 
 }  // namespace flashvec

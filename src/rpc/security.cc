@@ -1,0 +1,178 @@
+#include "rpc/security.h"
+
+#include <algorithm>
+#include <array>
+#include <fstream>
+#include <sstream>
+#include <utility>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_cat.h>
+#include <openssl/crypto.h>
+#include <openssl/sha.h>
+
+#include "rpc/address.h"
+#include "rpc/tls_material.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr std::array kRoles = {Role::kQuery, Role::kAdmin, Role::kCluster};
+
+const std::string& GetOwnToken(const SecurityOptions& options, Role role) {
+  if (role == Role::kQuery) return options.query_token;
+  return role == Role::kAdmin ? options.admin_token : options.cluster_token;
+}
+
+// Compares digests, so that the time reveals neither a common prefix nor an equal length.
+bool AreTokensEqual(std::string_view left, std::string_view right) {
+  const auto compute_digest = [](std::string_view token) {
+    std::array<unsigned char, SHA256_DIGEST_LENGTH> digest;
+    SHA256(reinterpret_cast<const unsigned char*>(token.data()), token.size(), digest.data());
+    return digest;
+  };
+  return CRYPTO_memcmp(compute_digest(left).data(), compute_digest(right).data(),
+                       SHA256_DIGEST_LENGTH) == 0;
+}
+
+absl::Status ValidateToken(const SecurityOptions& options, Role role) {
+  const std::string& token = GetOwnToken(options, role);
+  if (token.empty()) return absl::OkStatus();
+  if (token.size() < kMinTokenBytes || token.size() > kMaxTokenBytes ||
+      !std::ranges::all_of(token, absl::ascii_isgraph)) {
+    return absl::InvalidArgumentError(absl::StrCat(GetRoleName(role), "_token must have ",
+                                                   kMinTokenBytes, " to ", kMaxTokenBytes,
+                                                   " printable ASCII characters and no spaces"));
+  }
+  for (const Role other : kRoles) {
+    if (other != role && GetOwnToken(options, other) == token) {
+      return absl::InvalidArgumentError(
+          absl::StrCat(GetRoleName(role), "_token and ", GetRoleName(other), "_token must differ"));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::string> ReadPemFile(std::string_view option_name,
+                                        const std::filesystem::path& path) {
+  if (path.empty()) return std::string();
+  std::ostringstream contents;
+  if (!(contents << std::ifstream(path).rdbuf())) {
+    return absl::InvalidArgumentError(
+        absl::StrCat(option_name, " ", path.string(), " is missing, unreadable or empty"));
+  }
+  return contents.str();
+}
+
+absl::Status CreateTlsContexts(const SecurityOptions& options, Security::TlsMaterial& tls) {
+  std::string subject;
+  try {
+    if (!tls.ca_pem.empty()) {
+      subject = absl::StrCat("tls_ca_file ", options.tls_ca_file.string());
+      asio::ssl::context& context = tls.client_context.emplace(asio::ssl::context::tlsv13_client);
+      context.add_certificate_authority(asio::buffer(tls.ca_pem));
+      context.set_verify_mode(asio::ssl::verify_peer);
+    }
+    if (!tls.certificate_pem.empty()) {
+      subject = absl::StrCat("tls_certificate_file ", options.tls_certificate_file.string());
+      asio::ssl::context& context = tls.server_context.emplace(asio::ssl::context::tlsv13_server);
+      context.use_certificate_chain(asio::buffer(tls.certificate_pem));
+      subject = absl::StrCat("tls_key_file ", options.tls_key_file.string());
+      // Without a callback, OpenSSL would prompt on the terminal for an encrypted key.
+      context.set_password_callback([](size_t, auto) { return std::string(); });
+      context.use_private_key(asio::buffer(tls.key_pem), asio::ssl::context::pem);
+    }
+  } catch (const std::system_error& error) {
+    return absl::InvalidArgumentError(absl::StrCat(subject, " is invalid: ", error.what()));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+std::string_view GetRoleName(Role role) {
+  if (role == Role::kQuery) return "query";
+  return role == Role::kAdmin ? "admin" : "cluster";
+}
+
+absl::Status RoleSet::Require(Role role) const {
+  if ((bits_ >> static_cast<unsigned>(role) & 1U) != 0) return absl::OkStatus();
+  return absl::PermissionDeniedError(
+      absl::StrCat("the method requires the ", GetRoleName(role), " token"));
+}
+
+absl::StatusOr<std::shared_ptr<const Security>> Security::Load(const SecurityOptions& options) {
+  for (const Role role : kRoles) RETURN_IF_ERROR(ValidateToken(options, role));
+  if (options.tls_certificate_file.empty() != options.tls_key_file.empty()) {
+    return absl::InvalidArgumentError("tls_certificate_file and tls_key_file must be set together");
+  }
+  auto tls = std::make_unique<TlsMaterial>();
+  ASSIGN_OR_RETURN(tls->ca_pem, ReadPemFile("tls_ca_file", options.tls_ca_file));
+  ASSIGN_OR_RETURN(tls->certificate_pem,
+                   ReadPemFile("tls_certificate_file", options.tls_certificate_file));
+  ASSIGN_OR_RETURN(tls->key_pem, ReadPemFile("tls_key_file", options.tls_key_file));
+  RETURN_IF_ERROR(CreateTlsContexts(options, *tls));
+  return std::shared_ptr<const Security>(new Security(options, std::move(tls)));
+}
+
+std::shared_ptr<const Security> Security::CreateLoopbackOnly() { return Load({}).value(); }
+
+Security::Security(SecurityOptions options, std::unique_ptr<TlsMaterial> tls)
+    : options_(std::move(options)), tls_(std::move(tls)) {}
+
+Security::~Security() = default;
+
+absl::Status Security::CheckListenAddress(std::string_view address) const {
+  ASSIGN_OR_RETURN(const HostPort host_port, ParseHostPort(address));
+  if (host_port.IsLoopback() || options_.allow_insecure || (tls_->server_context && HasTokens())) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(
+      absl::StrCat("listening on the non-loopback address ", address,
+                   " requires tls_certificate_file, tls_key_file and tokens, or allow_insecure"));
+}
+
+absl::Status Security::CheckConnectAddress(std::string_view address) const {
+  ASSIGN_OR_RETURN(const HostPort host_port, ParseHostPort(address));
+  if (host_port.IsLoopback() || options_.allow_insecure || tls_->client_context) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(absl::StrCat("connecting to the non-loopback address ",
+                                                    address,
+                                                    " requires tls_ca_file or allow_insecure"));
+}
+
+absl::StatusOr<RoleSet> Security::Authenticate(std::string_view token) const {
+  RoleSet roles;
+  bool is_known = false;
+  for (const Role role : kRoles) {
+    if (!HasTokens() || (!token.empty() && AreTokensEqual(token, GetOwnToken(options_, role)))) {
+      roles.Add(role);
+      is_known = true;
+    }
+  }
+  if (!is_known) {
+    return absl::UnauthenticatedError(token.empty() ? "a token is required" : "invalid token");
+  }
+  roles.Add(Role::kQuery);
+  return roles;
+}
+
+absl::Status Security::AuthorizeHeader(std::string_view authorization, Role required_role) const {
+  constexpr std::string_view kScheme = "Bearer ";
+  const bool has_scheme = absl::StartsWithIgnoreCase(authorization, kScheme);
+  ASSIGN_OR_RETURN(const RoleSet roles,
+                   Authenticate(has_scheme ? authorization.substr(kScheme.size()) : ""));
+  return roles.Require(required_role);
+}
+
+const std::string& Security::GetToken(Role role) const {
+  if (role != Role::kQuery || !options_.query_token.empty()) return GetOwnToken(options_, role);
+  return options_.cluster_token.empty() ? options_.admin_token : options_.cluster_token;
+}
+
+bool Security::HasTokens() const { return !GetToken(Role::kQuery).empty(); }
+
+}  // namespace flashvec
