@@ -1,0 +1,149 @@
+#include "build/worker.h"
+
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <climits>
+#include <thread>
+#include <utility>
+
+#include <absl/strings/str_cat.h>
+#include <spdlog/spdlog.h>
+
+#include "build/running_attempts.h"
+#include "flashvec/internal/worker_service.grpc.pb.h"
+#include "rpc/leader_channel.h"
+#include "util/periodic_thread.h"
+#include "util/random_id.h"
+
+namespace flashvec {
+namespace {
+
+using Stub = pb::WorkerService::Stub;
+
+// Twice the controller's longest poll.
+constexpr std::chrono::seconds kRequestTimeout(6);
+constexpr std::chrono::seconds kShutdownReportTimeout(1);
+constexpr std::chrono::seconds kErrorDelay(1);
+// Applies until the controller's first response.
+constexpr std::chrono::milliseconds kInitialHeartbeatInterval(50);
+
+pb::WorkerIdentity CreateIdentity(const std::string& id) {
+  std::array<char, HOST_NAME_MAX + 1> host{};
+  gethostname(host.data(), HOST_NAME_MAX);
+  pb::WorkerIdentity identity;
+  identity.set_session_id(GenerateRandomId());
+  identity.set_host(host.data());
+  identity.set_pid(getpid());
+  identity.set_id(id.empty() ? absl::StrCat(identity.host(), "-", identity.pid()) : id);
+  return identity;
+}
+
+class PollingWorker final : public Worker {
+ public:
+  PollingWorker(WorkerOptions options, std::unique_ptr<LeaderChannel> controller,
+                std::shared_ptr<ObjectStore> store)
+      : options_(std::move(options)),
+        identity_(CreateIdentity(options_.id)),
+        controller_(std::move(controller)),
+        store_(std::move(store)) {
+    threads_.emplace_back([this] { SendHeartbeats(); });
+    for (size_t index = 0; index < options_.thread_count; ++index) {
+      threads_.emplace_back([this] { RunTasks(); });
+    }
+  }
+
+  ~PollingWorker() override { shutdown_.request_stop(); }
+
+ private:
+  LeaderCallOptions GetCallOptions() const {
+    return {.request_timeout = kRequestTimeout, .stop_token = shutdown_.get_token()};
+  }
+
+  void RunTasks() {
+    pb::AcquireTaskRequest request;
+    *request.mutable_worker() = identity_;
+    while (!shutdown_.stop_requested()) {
+      const auto response = controller_->Call(&Stub::AcquireTask, request, GetCallOptions());
+      if (response.ok()) {
+        heartbeat_interval_ = FromSeconds(response->heartbeat_interval_seconds());
+        if (response->has_assignment()) RunAttempt(response->assignment());
+      } else if (SleepUnlessStopped(kErrorDelay, shutdown_.get_token())) {
+        spdlog::warn("cannot acquire a task: {}", response.status().ToString());
+      }
+    }
+  }
+
+  void RunAttempt(const pb::Assignment& assignment) {
+    std::stop_source attempt_stop = attempts_.Add(assignment.attempt_id());
+    const std::stop_callback stop_on_shutdown(shutdown_.get_token(),
+                                              [&] { attempt_stop.request_stop(); });
+    absl::StatusOr<pb::TaskResult> result = options_.run_task(
+        assignment.task(), assignment.attempt_prefix(), *store_, attempt_stop.get_token());
+
+    pb::AttemptReport report;
+    report.set_attempt_id(assignment.attempt_id());
+    report.set_cpu_seconds(attempts_.GetCpuSeconds(assignment.attempt_id()));
+    if (result.ok()) {
+      *report.mutable_result() = *std::move(result);
+    } else if (attempt_stop.stop_requested()) {
+      report.set_error_code(static_cast<int>(absl::StatusCode::kCancelled));
+    } else {
+      spdlog::warn("{} failed: {}", assignment.attempt_prefix(), result.status().ToString());
+      report.set_error_code(result.status().raw_code());
+      report.set_error(result.status().message());
+    }
+    // Heartbeats continue until the report is delivered.
+    SendReport(report);
+    attempts_.Remove(assignment.attempt_id());
+  }
+
+  // An undelivered report costs only time: the attempt's lease expires.
+  void SendReport(const pb::AttemptReport& report) {
+    if (controller_->Call(&Stub::ReportAttempt, report, GetCallOptions()).ok()) return;
+    controller_
+        ->Call(&Stub::ReportAttempt, report,
+               {.request_timeout = kShutdownReportTimeout, .retry_timeout = {}})
+        .IgnoreError();
+  }
+
+  void SendHeartbeats() {
+    while (SleepUnlessStopped(heartbeat_interval_, shutdown_.get_token())) {
+      pb::HeartbeatRequest request = attempts_.CreateHeartbeat();
+      // The polls of an idle worker show that it is alive.
+      if (request.attempts().empty()) continue;
+      *request.mutable_worker() = identity_;
+      LeaderCallOptions call_options = GetCallOptions();
+      call_options.retry_timeout = {};
+      const auto response = controller_->Call(&Stub::Heartbeat, request, call_options);
+      if (!response.ok()) continue;
+      for (const uint64_t attempt_id : response->revoked_attempt_ids()) attempts_.Stop(attempt_id);
+    }
+  }
+
+  const WorkerOptions options_;
+  const pb::WorkerIdentity identity_;
+  const std::unique_ptr<LeaderChannel> controller_;
+  const std::shared_ptr<ObjectStore> store_;
+  std::atomic<Duration> heartbeat_interval_{kInitialHeartbeatInterval};
+  RunningAttempts attempts_;
+  std::stop_source shutdown_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Worker>> Worker::Start(WorkerOptions options,
+                                                      const Security& security,
+                                                      std::shared_ptr<ObjectStore> store) {
+  if (options.thread_count == 0) {
+    return absl::InvalidArgumentError("a worker's thread_count must be at least 1");
+  }
+  ASSIGN_OR_RETURN(auto controller,
+                   LeaderChannel::Create(options.controller_addresses, security, Role::kCluster));
+  return std::make_unique<PollingWorker>(std::move(options), std::move(controller),
+                                         std::move(store));
+}
+
+}  // namespace flashvec

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <functional>
+
+#include "catalog/build_catalog.h"
+#include "control/build_options.h"
+#include "control/fleet_manager.h"
+#include "control/scheduling/task_dispatcher.h"
+#include "storage/object_store.h"
+
+namespace flashvec {
+
+// What the builds of one term of leadership share. The references outlive every build's thread.
+struct BuildContext {
+  BuildControlOptions options;
+  const BuildCatalog& catalog;
+  ObjectStore& store;
+  FleetManager& fleet;
+  TaskDispatcher& dispatcher;
+  // Called when a build changes state, since objects may then be garbage.
+  std::function<void()> request_garbage_collection;
+};
+
+}  // namespace flashvec

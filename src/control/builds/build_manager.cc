@@ -1,0 +1,277 @@
+#include "control/builds/build_manager.h"
+
+#include <algorithm>
+#include <ctime>
+#include <ranges>
+#include <utility>
+
+#include <absl/strings/str_format.h>
+
+#include "control/builds/build_spec.h"
+#include "storage/version_files.h"
+#include "util/name.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+// etcd refuses transactions above 1.5 MiB.
+constexpr size_t kMaxRequestBytes = 1 << 20;
+constexpr size_t kMaxRequestIdBytes = 128;
+// Each has a thread.
+constexpr size_t kMaxUnfinishedBuilds = 256;
+constexpr double kMaxWaitSeconds = 10;
+constexpr std::chrono::seconds kSaveTimeout(10);
+
+absl::Status ValidateRequest(const v1::StartBuildRequest& request) {
+  RETURN_IF_ERROR(ValidateName("index", request.index()));
+  if (!request.model_tag().empty()) RETURN_IF_ERROR(ValidateName("model_tag", request.model_tag()));
+  if (request.request_id().size() > kMaxRequestIdBytes) {
+    return absl::InvalidArgumentError(absl::StrFormat("request_id has %d bytes; the limit is %d",
+                                                      request.request_id().size(),
+                                                      kMaxRequestIdBytes));
+  }
+  if (request.ByteSizeLong() > kMaxRequestBytes) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "the request has %d bytes and the limit is %d; give the inputs as directories or globs",
+        request.ByteSizeLong(), kMaxRequestBytes));
+  }
+  return absl::OkStatus();
+}
+
+void SetVersion(uint64_t version, pb::BuildRecord& record) {
+  record.mutable_info()->set_version(version);
+  record.set_object_prefix(CreateObjectPrefix(record.info().index(), version));
+}
+
+absl::StatusOr<v1::BuildInfo> RequireSaved(std::optional<v1::BuildInfo> info) {
+  if (!info) return absl::UnavailableError("the build has not been written to etcd yet");
+  return *std::move(info);
+}
+
+bool HasEnded(const BuildRunner& runner) {
+  const std::optional<v1::BuildInfo> info = runner.build().WaitUntilSaved({});
+  return info && IsFinal(info->state());
+}
+
+bool MustPublishBefore(const pb::BuildRecord& earlier, const pb::BuildRecord& later) {
+  // A recalibration can replace only its base version, so it needs no place in the order.
+  if (earlier.has_base_manifest() || later.has_base_manifest()) return false;
+  return earlier.should_publish() && later.should_publish() &&
+         earlier.info().index() == later.info().index() &&
+         earlier.info().model_tag() == later.info().model_tag();
+}
+
+}  // namespace
+
+absl::StatusOr<std::shared_ptr<BuildManager>> BuildManager::Start(
+    const BuildControlOptions& options, EtcdClient& etcd, const LeaderFence& fence,
+    ObjectStore& store, std::shared_ptr<FleetManager> fleet) {
+  std::shared_ptr<BuildManager> manager(
+      new BuildManager(options, etcd, fence, store, std::move(fleet)));
+  ASSIGN_OR_RETURN(std::vector<StoredBuild> builds, manager->catalog_.ListBuilds());
+  // Two builds that were started together may have been written in the other order.
+  std::ranges::stable_sort(builds, {},
+                           [](const StoredBuild& build) { return build.record.info().version(); });
+  for (StoredBuild& build : builds) {
+    if (IsFinal(build.record.info().state())) continue;
+    RETURN_IF_ERROR(manager->AddRunner(std::move(build), std::nullopt).status());
+  }
+  return manager;
+}
+
+BuildManager::BuildManager(const BuildControlOptions& options, EtcdClient& etcd,
+                           const LeaderFence& fence, ObjectStore& store,
+                           std::shared_ptr<FleetManager> fleet)
+    : fleet_(std::move(fleet)),
+      catalog_(etcd, fence),
+      dispatcher_(options),
+      garbage_collector_(options.garbage_collection_interval, catalog_, store, *fleet_),
+      context_{options, catalog_,    store,
+               *fleet_, dispatcher_, [this] { garbage_collector_.RequestCollection(); }} {}
+
+void BuildManager::Stop() {
+  term_stop_.request_stop();
+  dispatcher_.Stop();
+  const std::lock_guard lock(runners_mutex_);
+  for (const RunnerPointer& runner : runners_) runner->RequestStop();
+  for (const RunnerPointer& runner : runners_) runner->JoinThread();
+  runners_.clear();
+  garbage_collector_.Stop();
+}
+
+absl::StatusOr<v1::BuildInfo> BuildManager::StartBuild(const v1::StartBuildRequest& request) {
+  RETURN_IF_ERROR(ValidateRequest(request));
+  const auto is_same_request = [&](const pb::BuildRecord& record) {
+    return !request.request_id().empty() && record.request_id() == request.request_id() &&
+           record.info().index() == request.index();
+  };
+  std::unique_lock lock(start_mutex_);
+  RunnerPointer runner = FindRunner(is_same_request);
+  if (runner == nullptr) {
+    ASSIGN_OR_RETURN(const std::vector<StoredBuild> builds, catalog_.ListBuilds(request.index()));
+    const auto previous = std::ranges::find_if(builds, is_same_request, &StoredBuild::record);
+    if (previous != builds.end()) return previous->record.info();
+    ASSIGN_OR_RETURN(runner, CreateBuild(request));
+  }
+  lock.unlock();
+  return RequireSaved(runner->build().WaitUntilSaved(kSaveTimeout));
+}
+
+absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
+    v1::StartBuildRequest request) {
+  pb::BuildRecord record;
+  record.set_request_id(request.request_id());
+  record.set_should_publish(!request.no_publish());
+  v1::BuildInfo& info = *record.mutable_info();
+  info.set_index(request.index());
+  info.set_model_tag(request.model_tag());
+  info.set_state(v1::BUILD_STATE_RUNNING);
+  info.set_start_unix_seconds(std::time(nullptr));
+  ASSIGN_OR_RETURN(const uint32_t fleet_shard_count, fleet_->ChooseShardCount());
+  record.set_shard_count(request.shard_count() != 0 ? request.shard_count() : fleet_shard_count);
+  if (request.recalibrate()) {
+    RETURN_IF_ERROR(SelectBaseVersion(request, record));
+  } else if (!request.no_publish() && !request.allow_shrink()) {
+    ASSIGN_OR_RETURN(const uint64_t min_vector_count,
+                     GetMinVectorCount(context_, request.index(), request.model_tag()));
+    record.set_min_vector_count(min_vector_count);
+  }
+
+  // Validation uses a placeholder version, since an invalid request must not create the index.
+  SetVersion(1, record);
+  RETURN_IF_ERROR(CreateBuildSpec(request, record).status());
+  ASSIGN_OR_RETURN(const uint64_t version, fleet_->ReserveVersion(request.index()));
+  SetVersion(version, record);
+  return AddRunner({std::move(record)}, std::move(request));
+}
+
+absl::Status BuildManager::SelectBaseVersion(v1::StartBuildRequest& request,
+                                             pb::BuildRecord& record) {
+  ASSIGN_OR_RETURN(const std::optional<pb::ObjectRef> base_ref,
+                   fleet_->FindServedManifest(request.index(), request.model_tag()));
+  if (!base_ref) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("index %s serves no version with model_tag '%s' to recalibrate",
+                        request.index(), request.model_tag()));
+  }
+  ASSIGN_OR_RETURN(const pb::VersionManifest base, ReadManifest(context_.store, *base_ref));
+  InheritSettings(base, request);
+  *record.mutable_base_manifest() = *base_ref;
+  record.set_base_version(base.version());
+  return absl::OkStatus();
+}
+
+absl::StatusOr<BuildManager::RunnerPointer> BuildManager::AddRunner(
+    StoredBuild build, std::optional<v1::StartBuildRequest> request) {
+  const std::lock_guard lock(runners_mutex_);
+  if (term_stop_.stop_requested()) return absl::UnavailableError("the leader's term has ended");
+  std::erase_if(runners_, [](const RunnerPointer& runner) {
+    if (!HasEnded(*runner)) return false;
+    runner->JoinThread();
+    return true;
+  });
+  if (request && runners_.size() >= kMaxUnfinishedBuilds) {
+    return absl::ResourceExhaustedError(
+        absl::StrFormat("%d builds are unfinished, which is the limit", runners_.size()));
+  }
+  std::vector<std::weak_ptr<const BuildRunner>> predecessors;
+  for (const RunnerPointer& runner : runners_) {
+    if (MustPublishBefore(runner->initial_record(), build.record)) predecessors.push_back(runner);
+  }
+  return runners_.emplace_back(std::make_shared<BuildRunner>(
+      context_, std::move(build), std::move(request), std::move(predecessors)));
+}
+
+BuildManager::RunnerPointer BuildManager::FindRunner(
+    absl::FunctionRef<bool(const pb::BuildRecord&)> matches) {
+  const std::lock_guard lock(runners_mutex_);
+  for (const RunnerPointer& runner : std::views::reverse(runners_)) {
+    if (matches(runner->initial_record())) return runner;
+  }
+  return nullptr;
+}
+
+BuildManager::RunnerPointer BuildManager::FindRunner(const std::string& index, uint64_t version) {
+  return FindRunner([&](const pb::BuildRecord& record) {
+    return record.info().index() == index && record.info().version() == version;
+  });
+}
+
+absl::StatusOr<pb::BuildRecord> BuildManager::FindRecord(const std::string& index,
+                                                         uint64_t version) {
+  RETURN_IF_ERROR(ValidateName("index", index));
+  ASSIGN_OR_RETURN(std::vector<StoredBuild> builds, catalog_.ListBuilds(index));
+  for (StoredBuild& build : std::views::reverse(builds)) {
+    if (version == 0 || build.record.info().version() == version) return std::move(build.record);
+  }
+  return absl::NotFoundError(version == 0
+                                 ? absl::StrFormat("index %s has no build", index)
+                                 : absl::StrFormat("index %s has no build %d", index, version));
+}
+
+absl::StatusOr<v1::BuildInfo> BuildManager::GetBuild(const v1::GetBuildRequest& request) {
+  if (!(request.wait_seconds() >= 0 && request.wait_seconds() <= kMaxWaitSeconds)) {
+    return absl::InvalidArgumentError(absl::StrFormat("wait_seconds is %g; it must be in [0, %g]",
+                                                      request.wait_seconds(), kMaxWaitSeconds));
+  }
+  RunnerPointer runner = FindRunner(request.index(), request.version());
+  if (runner == nullptr) {
+    ASSIGN_OR_RETURN(const pb::BuildRecord record, FindRecord(request.index(), request.version()));
+    runner = FindRunner(request.index(), record.info().version());
+    if (runner == nullptr) return record.info();
+  }
+  return RequireSaved(
+      runner->build().WaitUntilFinal(FromSeconds(request.wait_seconds()), term_stop_.get_token()));
+}
+
+absl::StatusOr<v1::StartBuildRequest> BuildManager::GetBuildSettings(
+    const v1::GetBuildRequest& request) {
+  ASSIGN_OR_RETURN(const pb::BuildRecord record, FindRecord(request.index(), request.version()));
+  return catalog_.ReadRequest(record.object_prefix());
+}
+
+absl::StatusOr<v1::ListBuildsResponse> BuildManager::ListBuilds(
+    const v1::ListBuildsRequest& request) {
+  if (!request.index().empty()) RETURN_IF_ERROR(ValidateName("index", request.index()));
+  ASSIGN_OR_RETURN(const std::vector<StoredBuild> builds, catalog_.ListBuilds(request.index()));
+  v1::ListBuildsResponse response;
+  for (const StoredBuild& build : builds) {
+    const RunnerPointer runner = FindRunner([&](const pb::BuildRecord& record) {
+      return record.object_prefix() == build.record.object_prefix();
+    });
+    const auto live_info = runner ? runner->build().WaitUntilSaved({}) : std::nullopt;
+    *response.add_builds() = live_info.value_or(build.record.info());
+  }
+  return response;
+}
+
+absl::StatusOr<v1::BuildInfo> BuildManager::CancelBuild(const v1::CancelBuildRequest& request) {
+  if (request.version() == 0) return absl::InvalidArgumentError("version is required");
+  if (const RunnerPointer runner = FindRunner(request.index(), request.version())) {
+    runner->RequestCancellation();
+  }
+  v1::GetBuildRequest get_request;
+  get_request.set_index(request.index());
+  get_request.set_version(request.version());
+  get_request.set_wait_seconds(1);
+  ASSIGN_OR_RETURN(v1::BuildInfo info, GetBuild(get_request));
+  if (info.state() == v1::BUILD_STATE_CANCELLED) return info;
+  if (info.state() < v1::BUILD_STATE_PUBLISHING) {
+    return absl::UnavailableError("the cancellation has not taken effect yet");
+  }
+  return absl::FailedPreconditionError(
+      absl::StrFormat("build %d of index %s is in state %s and cannot be cancelled",
+                      request.version(), request.index(), v1::BuildState_Name(info.state())));
+}
+
+absl::StatusOr<v1::ListWorkersResponse> BuildManager::ListWorkers(
+    const v1::ListWorkersRequest& /*request*/) {
+  v1::ListWorkersResponse response;
+  for (v1::WorkerInfo& worker : dispatcher_.ListWorkers()) {
+    *response.add_workers() = std::move(worker);
+  }
+  return response;
+}
+
+}  // namespace flashvec

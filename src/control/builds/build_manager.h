@@ -1,0 +1,73 @@
+// The leading controller's authority over builds.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "control/builds/build_context.h"
+#include "control/builds/build_runner.h"
+#include "control/builds/garbage_collector.h"
+
+namespace flashvec {
+
+// Exists for one term of leadership. Thread-safe. A method returns UNAVAILABLE if etcd is
+// unreachable or the term has ended, and may then be repeated, also on the next leader.
+class BuildManager {
+ public:
+  // Resumes every unfinished build. `etcd` and `store` must outlive the result.
+  static absl::StatusOr<std::shared_ptr<BuildManager>> Start(const BuildControlOptions& options,
+                                                             EtcdClient& etcd,
+                                                             const LeaderFence& fence,
+                                                             ObjectStore& store,
+                                                             std::shared_ptr<FleetManager> fleet);
+
+  // Ends all background work and leaves the builds to the next leader. It must be called before
+  // destruction.
+  void Stop();
+
+  TaskDispatcher& dispatcher() { return dispatcher_; }
+
+  // The methods of BuildService; see proto/flashvec/v1/build_service.proto.
+  absl::StatusOr<v1::BuildInfo> StartBuild(const v1::StartBuildRequest& request);
+  absl::StatusOr<v1::BuildInfo> GetBuild(const v1::GetBuildRequest& request);
+  absl::StatusOr<v1::StartBuildRequest> GetBuildSettings(const v1::GetBuildRequest& request);
+  absl::StatusOr<v1::ListBuildsResponse> ListBuilds(const v1::ListBuildsRequest& request);
+  absl::StatusOr<v1::BuildInfo> CancelBuild(const v1::CancelBuildRequest& request);
+  absl::StatusOr<v1::ListWorkersResponse> ListWorkers(const v1::ListWorkersRequest& request);
+
+ private:
+  using RunnerPointer = std::shared_ptr<BuildRunner>;
+
+  BuildManager(const BuildControlOptions& options, EtcdClient& etcd, const LeaderFence& fence,
+               ObjectStore& store, std::shared_ptr<FleetManager> fleet);
+
+  absl::StatusOr<RunnerPointer> CreateBuild(v1::StartBuildRequest request);
+  absl::Status SelectBaseVersion(v1::StartBuildRequest& request, pb::BuildRecord& record);
+  absl::StatusOr<RunnerPointer> AddRunner(StoredBuild build,
+                                          std::optional<v1::StartBuildRequest> request);
+  // Returns null if no runner's initial record matches.
+  RunnerPointer FindRunner(absl::FunctionRef<bool(const pb::BuildRecord&)> matches);
+  RunnerPointer FindRunner(const std::string& index, uint64_t version);
+  // `version` 0 selects the newest build.
+  absl::StatusOr<pb::BuildRecord> FindRecord(const std::string& index, uint64_t version);
+
+  const std::shared_ptr<FleetManager> fleet_;
+  const BuildCatalog catalog_;
+  TaskDispatcher dispatcher_;
+  GarbageCollector garbage_collector_;
+  const BuildContext context_;
+  std::stop_source term_stop_;
+
+  // Held while a build is created, so that `runners_` is in version order.
+  std::mutex start_mutex_;
+  std::mutex runners_mutex_;
+  // All unfinished builds, and those that have ended since the last one was started.
+  std::vector<RunnerPointer> runners_;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,168 @@
+#include "control/builds/build_runner.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <absl/strings/str_format.h>
+#include <spdlog/spdlog.h>
+
+#include "control/builds/build_spec.h"
+#include "control/builds/stage_runner.h"
+#include "storage/version_files.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr std::chrono::milliseconds kRetryDelay(500);
+// A partial export looks like a smaller snapshot.
+constexpr uint64_t kMaxShrinkPercent = 5;
+
+// Repeats `operation` while it returns UNAVAILABLE, until `stop_token` is triggered.
+absl::Status RetryWhileUnavailable(const std::stop_token& stop_token,
+                                   absl::FunctionRef<absl::Status()> operation) {
+  while (true) {
+    absl::Status status = operation();
+    if (!absl::IsUnavailable(status) || !SleepUnlessStopped(kRetryDelay, stop_token)) return status;
+    spdlog::warn("retrying a step of a build: {}", status.message());
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<uint64_t> GetMinVectorCount(const BuildContext& context, const std::string& index,
+                                           const std::string& model_tag) {
+  ASSIGN_OR_RETURN(const auto manifest_ref, context.fleet.FindServedManifest(index, model_tag));
+  if (!manifest_ref) return 0;
+  ASSIGN_OR_RETURN(const pb::VersionManifest served, ReadManifest(context.store, *manifest_ref));
+  return served.vector_count() - served.vector_count() * kMaxShrinkPercent / 100;
+}
+
+BuildRunner::BuildRunner(const BuildContext& context, StoredBuild build,
+                         std::optional<v1::StartBuildRequest> request,
+                         std::vector<std::weak_ptr<const BuildRunner>> predecessors)
+    : context_(context),
+      initial_record_(build.record),
+      request_(std::move(request)),
+      predecessors_(std::move(predecessors)),
+      build_(context.catalog, std::move(build), term_stop_.get_token()),
+      thread_([this] { RunBuild(); }) {}
+
+void BuildRunner::RequestStop() {
+  term_stop_.request_stop();
+  work_stop_.request_stop();
+}
+
+void BuildRunner::RunBuild() {
+  const absl::Status status = AdvanceToFinalState();
+  if (status.ok() || term_stop_.stop_requested() || build_.has_lost_ownership()) return;
+  if (work_stop_.stop_requested() && build_.info().state() != v1::BUILD_STATE_PUBLISHING) {
+    SaveState(v1::BUILD_STATE_CANCELLED, absl::CancelledError("the build was cancelled"))
+        .IgnoreError();
+  } else {
+    SaveState(v1::BUILD_STATE_FAILED, status).IgnoreError();
+  }
+}
+
+absl::Status BuildRunner::AdvanceToFinalState() {
+  if (request_) {
+    RETURN_IF_ERROR(build_.Save({.request = &*request_}));
+  } else {
+    RETURN_IF_ERROR(RetryWhileUnavailable(term_stop_.get_token(), [&]() -> absl::Status {
+      ASSIGN_OR_RETURN(request_, context_.catalog.ReadRequest(initial_record_.object_prefix()));
+      return absl::OkStatus();
+    }));
+  }
+  if (build_.info().state() == v1::BUILD_STATE_RUNNING) RETURN_IF_ERROR(ProduceVersion());
+  if (build_.info().state() == v1::BUILD_STATE_WAITING) RETURN_IF_ERROR(WaitForPredecessors());
+  return PublishVersion();
+}
+
+absl::Status BuildRunner::ProduceVersion() {
+  const std::stop_token stop_token = work_stop_.get_token();
+  ASSIGN_OR_RETURN(const pb::BuildSpec spec, CreateBuildSpec(*request_, build_.record()));
+  std::vector<pb::TaskResult> results;
+  RETURN_IF_ERROR(RetryWhileUnavailable(stop_token, [&]() -> absl::Status {
+    ASSIGN_OR_RETURN(results, context_.catalog.ListResults(spec.object_prefix()));
+    return CheckBaseIsRetained();
+  }));
+  ASSIGN_OR_RETURN(const pb::ObjectRef manifest_ref,
+                   RunStages(context_, spec, results, build_, stop_token));
+  RETURN_IF_ERROR(RetryWhileUnavailable(stop_token, [&]() -> absl::Status {
+    ASSIGN_OR_RETURN(const auto manifest, ReadManifest(context_.store, manifest_ref));
+    build_.info().set_vector_count(manifest.vector_count());
+    return absl::OkStatus();
+  }));
+  *build_.record().mutable_manifest() = manifest_ref;
+  build_.info().set_progress(1);
+  return SaveState(v1::BUILD_STATE_WAITING);
+}
+
+// The saved record protects the base version's objects, unless that version expired first.
+absl::Status BuildRunner::CheckBaseIsRetained() {
+  if (!initial_record_.has_base_manifest()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const auto manifests, context_.fleet.ListRetainedManifests());
+  if (std::ranges::count(manifests, initial_record_.base_manifest().key(), &pb::ObjectRef::key)) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "version %d expired before its recalibration", initial_record_.base_version()));
+}
+
+absl::Status BuildRunner::WaitForPredecessors() {
+  for (const std::weak_ptr<const BuildRunner>& weak_predecessor : predecessors_) {
+    const std::shared_ptr<const BuildRunner> predecessor = weak_predecessor.lock();
+    while (predecessor != nullptr && !work_stop_.stop_requested()) {
+      const auto info =
+          predecessor->build().WaitUntilFinal(std::chrono::seconds(1), work_stop_.get_token());
+      if (info && IsFinal(info->state())) break;
+      build_.Share();
+    }
+  }
+  if (work_stop_.stop_requested()) return absl::CancelledError("the build was stopped");
+  return SaveState(v1::BUILD_STATE_PUBLISHING);
+}
+
+absl::Status BuildRunner::PublishVersion() {
+  const TimePoint start_time = Clock::now();
+  const std::stop_token stop_token = term_stop_.get_token();
+  RETURN_IF_ERROR(RetryWhileUnavailable(stop_token, [&] {
+    return context_.fleet.RegisterVersion(build_.record().manifest(),
+                                          initial_record_.base_version());
+  }));
+  if (request_->no_publish()) return SaveState(v1::BUILD_STATE_STORED);
+
+  const absl::Status status = RetryWhileUnavailable(stop_token, [&] {
+    RETURN_IF_ERROR(CheckVectorCount());
+    return context_.fleet.PublishAutomatically(request_->index(), build_.info().version(),
+                                               stop_token);
+  });
+  if (stop_token.stop_requested()) return absl::CancelledError("the term has ended");
+  build_.info().set_publication_seconds(ToSeconds(Clock::now() - start_time));
+  return SaveState(status.ok() ? v1::BUILD_STATE_PUBLISHED : v1::BUILD_STATE_STORED, status);
+}
+
+// The first stage has made the same check, but the served version may have changed since.
+absl::Status BuildRunner::CheckVectorCount() {
+  if (request_->allow_shrink()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const uint64_t min_vector_count,
+                   GetMinVectorCount(context_, request_->index(), request_->model_tag()));
+  if (build_.info().vector_count() >= min_vector_count) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "version %d has %d vectors, over %d%% fewer than the served version; publish it with "
+      "--allow-shrink if that is intended",
+      build_.info().version(), build_.info().vector_count(), kMaxShrinkPercent));
+}
+
+absl::Status BuildRunner::SaveState(v1::BuildState state, const absl::Status& error) {
+  build_.info().set_state(state);
+  build_.info().set_error_code(error.raw_code());
+  build_.info().set_error(error.message());
+  RETURN_IF_ERROR(build_.Save());
+  spdlog::info("{}: {} {}", initial_record_.object_prefix(), v1::BuildState_Name(state),
+               error.message());
+  context_.request_garbage_collection();
+  return absl::OkStatus();
+}
+
+}  // namespace flashvec

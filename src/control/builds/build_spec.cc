@@ -1,0 +1,52 @@
+#include "control/builds/build_spec.h"
+
+#include <utility>
+
+#include "build/planner.h"
+
+namespace flashvec {
+
+absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& request,
+                                              const pb::BuildRecord& record) {
+  pb::BuildSpec spec;
+  spec.set_version(record.info().version());
+  spec.set_object_prefix(record.object_prefix());
+  spec.set_shard_count(record.shard_count());
+  spec.set_min_vector_count(record.min_vector_count());
+  if (record.has_base_manifest()) *spec.mutable_base_manifest() = record.base_manifest();
+
+  spec.set_index(request.index());
+  spec.set_model_tag(request.model_tag());
+  *spec.mutable_inputs() = request.inputs();
+  spec.set_ids_file(request.ids_file());
+  spec.set_queries_file(request.queries_file());
+  spec.set_embedding_column(request.embedding_column());
+  spec.set_id_column(request.id_column());
+  spec.set_metric(request.metric());
+  pb::RecallPromise& promise = *spec.mutable_promise();
+  promise.set_target(request.recall_target());
+  promise.set_quantile(request.recall_quantile());
+  promise.set_min_k(request.min_k());
+  promise.set_max_k(request.max_k());
+  spec.set_encoding(request.use_raw_encoding() ? pb::ENCODING_RAW : pb::ENCODING_RESIDUAL);
+  spec.set_copies(request.copies());
+  spec.set_list_bytes(request.list_bytes());
+  spec.set_bits_per_dimension(request.bits_per_dimension());
+  spec.set_partition_vector_count(request.partition_vector_count());
+  spec.set_worker_memory_bytes(request.worker_memory_bytes());
+  return NormalizeBuildSpec(std::move(spec));
+}
+
+void InheritSettings(const pb::VersionManifest& base, v1::StartBuildRequest& request) {
+  *request.mutable_inputs() = base.source().inputs();
+  request.set_ids_file(base.source().ids_file());
+  request.set_embedding_column(base.source().embedding_column());
+  request.set_id_column(base.source().id_column());
+  request.set_metric(base.metric());
+  request.set_recall_target(base.promise().target());
+  request.set_recall_quantile(base.promise().quantile());
+  request.set_min_k(base.promise().min_k());
+  request.set_max_k(base.promise().max_k());
+}
+
+}  // namespace flashvec

@@ -1,0 +1,193 @@
+#include "control/builds/garbage_collector.h"
+
+#include <algorithm>
+#include <ctime>
+#include <utility>
+
+#include <spdlog/spdlog.h>
+
+#include "storage/version_files.h"
+#include "util/parallel.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr size_t kDeletionThreadCount = 8;
+// Also the longest pause after which a worker's late output is still collected.
+constexpr int64_t kRecordRetentionSeconds = 7 * 24 * 3600;
+constexpr Duration kMaxScanInterval = std::chrono::hours(6);
+
+bool HasKeyBelow(const std::set<std::string>& keys, const std::string& prefix) {
+  const auto position = keys.lower_bound(prefix + "/");
+  return position != keys.end() && position->starts_with(prefix + "/");
+}
+
+// Returns the shortest prefix of `key`, no shorter than `object_prefix`, with no live key below
+// it. That is `key` itself if a live key has the same parent.
+std::string FindDeletablePrefix(const std::string& key, const std::string& object_prefix,
+                                const std::set<std::string>& live_keys) {
+  for (size_t end = object_prefix.size(); end != std::string::npos; end = key.find('/', end + 1)) {
+    if (!HasKeyBelow(live_keys, key.substr(0, end))) return key.substr(0, end);
+  }
+  return key;
+}
+
+// Deletes whole prefixes where possible, which takes far fewer requests.
+absl::Status DeleteUnusedObjects(ObjectStore& store, const std::string& object_prefix,
+                                 const std::set<std::string>& live_keys) {
+  ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects, store.List(object_prefix));
+  // The second element tells an object from a prefix.
+  std::vector<std::pair<std::string, bool>> targets;
+  uint64_t garbage_bytes = 0;
+  for (const ObjectInfo& object : objects) {
+    if (live_keys.contains(object.key)) continue;
+    garbage_bytes += object.size;
+    std::string target = FindDeletablePrefix(object.key, object_prefix, live_keys);
+    const bool is_object = target == object.key;
+    if (targets.empty() || targets.back().first != target) {
+      targets.emplace_back(std::move(target), is_object);
+    }
+  }
+  std::vector<absl::Status> statuses(targets.size());
+  RunInParallel(targets.size(), kDeletionThreadCount, [&](size_t index) {
+    const auto& [target, is_object] = targets[index];
+    statuses[index] = is_object ? store.Delete(target) : store.DeleteAll(target);
+  });
+  for (const absl::Status& status : statuses) RETURN_IF_ERROR(status);
+  if (!targets.empty()) spdlog::info("{}: deleted {} bytes", object_prefix, garbage_bytes);
+  return absl::OkStatus();
+}
+
+bool HasRecordExpired(const v1::BuildInfo& build) {
+  return IsFinal(build.state()) && std::time(nullptr) > build.start_unix_seconds() +
+                                                            build.elapsed_seconds() +
+                                                            kRecordRetentionSeconds;
+}
+
+}  // namespace
+
+GarbageCollector::GarbageCollector(Duration interval, const BuildCatalog& catalog,
+                                   ObjectStore& store, FleetManager& fleet)
+    : interval_(interval),
+      catalog_(catalog),
+      store_(store),
+      fleet_(fleet),
+      thread_([this](const std::stop_token& stop_token) { CollectUntilStopped(stop_token); }) {}
+
+void GarbageCollector::RequestCollection() {
+  const std::lock_guard lock(mutex_);
+  is_collection_requested_ = true;
+  collection_requested_.notify_one();
+}
+
+void GarbageCollector::Stop() {
+  thread_.request_stop();
+  thread_.join();
+}
+
+void GarbageCollector::CollectUntilStopped(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    const absl::Status status = CollectGarbage(stop_token);
+    if (!status.ok() && !stop_token.stop_requested()) {
+      spdlog::warn("garbage collection is incomplete: {}", status.ToString());
+    }
+    std::unique_lock lock(mutex_);
+    collection_requested_.wait_for(lock, stop_token, interval_,
+                                   [&] { return is_collection_requested_; });
+    is_collection_requested_ = false;
+  }
+}
+
+// A manifest's protection passes from a version to the record of a recalibration, and from a
+// record to a version, with an overlap. Reading versions, records, and versions again therefore
+// sees every manifest that is still needed at least once.
+absl::Status GarbageCollector::CollectGarbage(const std::stop_token& stop_token) {
+  ASSIGN_OR_RETURN(std::vector<pb::ObjectRef> refs, fleet_.ListRetainedManifests());
+  ASSIGN_OR_RETURN(const std::vector<StoredBuild> builds, catalog_.ListBuilds());
+  ASSIGN_OR_RETURN(const std::vector<pb::ObjectRef> later_refs, fleet_.ListRetainedManifests());
+  refs.insert(refs.end(), later_refs.begin(), later_refs.end());
+  for (const auto& [record, revision] : builds) {
+    if (IsFinal(record.info().state())) continue;
+    if (record.has_manifest()) refs.push_back(record.manifest());
+    if (record.has_base_manifest()) refs.push_back(record.base_manifest());
+  }
+  RETURN_IF_ERROR(UpdateLiveManifests(refs));
+
+  absl::Status status = AdoptUnrecordedPrefixes(builds);
+  for (const auto& [record, revision] : builds) {
+    if (stop_token.stop_requested()) break;
+    if (record.info().state() != v1::BUILD_STATE_RUNNING) status.Update(ScanBuild(record));
+  }
+  return status;
+}
+
+// An unreadable manifest may refer to any prefix, so it stops the whole collection.
+absl::Status GarbageCollector::UpdateLiveManifests(const std::vector<pb::ObjectRef>& refs) {
+  std::erase_if(live_manifests_, [&](const auto& entry) {
+    return std::ranges::find(refs, entry.first, &pb::ObjectRef::key) == refs.end();
+  });
+  for (const pb::ObjectRef& ref : refs) {
+    if (live_manifests_.contains(ref.key())) continue;
+    ASSIGN_OR_RETURN(const pb::VersionManifest manifest, ReadManifest(store_, ref));
+    LiveManifest& live = live_manifests_[ref.key()];
+    live.ref = ref;
+    live.version.set_index(manifest.index());
+    live.version.set_version(manifest.version());
+    live.version.set_model_tag(manifest.model_tag());
+    live.version.set_vector_count(manifest.vector_count());
+    live.object_prefixes.emplace(GetObjectPrefix(ref.key()));
+    for (const std::string& key : ListVersionKeys(manifest)) {
+      live.object_prefixes.emplace(GetObjectPrefix(key));
+    }
+    live.object_prefixes.erase("");
+  }
+  return absl::OkStatus();
+}
+
+// A catalog that was restored from the object store has versions but no build records.
+absl::Status GarbageCollector::AdoptUnrecordedPrefixes(const std::vector<StoredBuild>& builds) {
+  std::set<std::string> recorded_prefixes;
+  for (const StoredBuild& build : builds) recorded_prefixes.insert(build.record.object_prefix());
+  for (const auto& [key, manifest] : live_manifests_) {
+    for (const std::string& object_prefix : manifest.object_prefixes) {
+      if (!recorded_prefixes.insert(object_prefix).second) continue;
+      StoredBuild build;
+      build.record.set_object_prefix(object_prefix);
+      v1::BuildInfo& info = *build.record.mutable_info();
+      info = manifest.version;
+      info.set_state(v1::BUILD_STATE_STORED);
+      // ABORTED means that the build was started after `builds` was read.
+      const absl::Status status = catalog_.WriteBuild(build);
+      if (!absl::IsAborted(status)) RETURN_IF_ERROR(status);
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status GarbageCollector::ScanBuild(const pb::BuildRecord& record) {
+  const std::string& object_prefix = record.object_prefix();
+  std::vector<std::string> manifest_keys;
+  for (const auto& [key, manifest] : live_manifests_) {
+    if (manifest.object_prefixes.contains(object_prefix)) manifest_keys.push_back(key);
+  }
+  const TimePoint now = Clock::now();
+  const auto [position, is_new] = scans_.try_emplace(object_prefix);
+  Scan& scan = position->second;
+  if (is_new || scan.manifest_keys != manifest_keys) scan = {manifest_keys, now, now};
+  if (now < scan.next_time) return absl::OkStatus();
+
+  std::set<std::string> live_keys(manifest_keys.begin(), manifest_keys.end());
+  for (const std::string& key : manifest_keys) {
+    ASSIGN_OR_RETURN(const auto manifest, ReadManifest(store_, live_manifests_.at(key).ref));
+    std::ranges::move(ListVersionKeys(manifest), std::inserter(live_keys, live_keys.end()));
+  }
+  RETURN_IF_ERROR(DeleteUnusedObjects(store_, object_prefix, live_keys));
+  scan.next_time = now + std::min(std::max(now - scan.first_time, interval_), kMaxScanInterval);
+
+  if (!manifest_keys.empty() || !HasRecordExpired(record.info())) return absl::OkStatus();
+  scans_.erase(position);
+  return catalog_.DeleteBuild(object_prefix);
+}
+
+}  // namespace flashvec

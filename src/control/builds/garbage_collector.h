@@ -1,0 +1,77 @@
+// Deletes the objects that no retained version and no unfinished build needs: shuffle data and
+// losing attempts once a build's last stage has ended, and the rest once its versions have expired.
+//
+// It touches only the prefixes of builds that etcd has a record of, so an empty or foreign catalog
+// cannot make it delete anything. An object that is garbage never becomes live again, so a decision
+// stays right if this process is paused or deposed before it acts.
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <set>
+#include <stop_token>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "catalog/build_catalog.h"
+#include "control/fleet_manager.h"
+#include "storage/object_store.h"
+#include "util/clock.h"
+
+namespace flashvec {
+
+class GarbageCollector {
+ public:
+  // Starts a thread that collects every `interval`. The references must outlive the collector.
+  GarbageCollector(Duration interval, const BuildCatalog& catalog, ObjectStore& store,
+                   FleetManager& fleet);
+
+  // Thread-safe; does not wait.
+  void RequestCollection();
+
+  // Waits for the thread.
+  void Stop();
+
+ private:
+  struct LiveManifest {
+    pb::ObjectRef ref;
+    v1::BuildInfo version;
+    // Of the builds that wrote the manifest and the objects that it refers to.
+    std::set<std::string> object_prefixes;
+  };
+
+  void CollectUntilStopped(const std::stop_token& stop_token);
+  absl::Status CollectGarbage(const std::stop_token& stop_token);
+  absl::Status UpdateLiveManifests(const std::vector<pb::ObjectRef>& refs);
+  absl::Status AdoptUnrecordedPrefixes(const std::vector<StoredBuild>& builds);
+  absl::Status ScanBuild(const pb::BuildRecord& record);
+
+  const Duration interval_;
+  const BuildCatalog& catalog_;
+  ObjectStore& store_;
+  FleetManager& fleet_;
+
+  // By manifest key.
+  std::map<std::string, LiveManifest> live_manifests_;
+
+  // While the same manifests use a prefix, only an attempt that has lost its lease can add garbage
+  // to it, so the prefix is listed again at doubling intervals.
+  struct Scan {
+    std::vector<std::string> manifest_keys;
+    TimePoint first_time;
+    TimePoint next_time;
+  };
+  // By object prefix.
+  std::map<std::string, Scan> scans_;
+
+  std::mutex mutex_;
+  std::condition_variable_any collection_requested_;
+  bool is_collection_requested_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <stop_token>
+
+#include "catalog/build_catalog.h"
+#include "util/clock.h"
+
+namespace flashvec {
+
+// The record of an unfinished build. One thread, the owner, changes and saves it, and any thread
+// may read the copy that the owner last shared.
+class LiveBuild {
+ public:
+  // `term_stop` is triggered when this controller stops being the leader.
+  LiveBuild(const BuildCatalog& catalog, StoredBuild build, std::stop_token term_stop);
+
+  // For the owner.
+  pb::BuildRecord& record() { return build_.record; }
+  v1::BuildInfo& info() { return *build_.record.mutable_info(); }
+  bool has_lost_ownership() const { return has_lost_ownership_; }
+  // Writes the record to etcd, retrying for as long as the term lasts, and then shares it. After an
+  // error, which sets has_lost_ownership, the owner must abandon the build.
+  absl::Status Save(const BuildChanges& changes = {});
+  // Shares changes that need not be durable, such as statistics.
+  void Share();
+
+  // For any thread. Both return nullopt while the build has never been saved.
+  std::optional<v1::BuildInfo> WaitUntilSaved(Duration timeout) const;
+  // Returns early once the build is in a final state or `stop_token` is triggered.
+  std::optional<v1::BuildInfo> WaitUntilFinal(Duration timeout,
+                                              const std::stop_token& stop_token) const;
+
+ private:
+  void UpdateTotals();
+  void CopyToSharedInfo();
+
+  const BuildCatalog& catalog_;
+  const std::stop_token term_stop_;
+  StoredBuild build_;
+  bool has_lost_ownership_ = false;
+  TimePoint last_update_time_ = Clock::now();
+
+  mutable std::mutex mutex_;
+  mutable std::condition_variable_any shared_info_changed_;
+  std::optional<v1::BuildInfo> shared_info_;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,181 @@
+#include "control/builds/stage_runner.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <utility>
+#include <vector>
+
+#include <absl/strings/str_format.h>
+#include <spdlog/spdlog.h>
+
+#include "build/build_error.h"
+#include "build/planner.h"
+#include "control/builds/committed_results.h"
+#include "util/status.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr int kMaxRecomputationsPerTask = 3;
+
+class StageRunner {
+ public:
+  StageRunner(const BuildContext& context, const pb::BuildSpec& spec, CommittedResults results,
+              LiveBuild& build, std::stop_token stop_token)
+      : context_(context),
+        spec_(spec),
+        results_(std::move(results)),
+        build_(build),
+        stop_token_(std::move(stop_token)) {}
+
+  absl::StatusOr<pb::ObjectRef> RunAllStages() {
+    while (!stop_token_.stop_requested()) {
+      last_update_time_ = Clock::now();
+      absl::StatusOr<StagePlan> plan =
+          PlanNextStage(spec_, results_.GetCompleteStages(), context_.store);
+      if (!plan.ok()) {
+        RETURN_IF_ERROR(HandlePlanningError(plan.status()));
+        continue;
+      }
+      planning_failure_count_ = 0;
+      if (plan->manifest) return *std::move(plan->manifest);
+      RETURN_IF_ERROR(RunStage(*std::move(plan)));
+    }
+    return absl::CancelledError("the build was stopped");
+  }
+
+ private:
+  absl::Status HandlePlanningError(const absl::Status& error) {
+    const BuildErrorAction action = ClassifyBuildError(error).action;
+    if (action == BuildErrorAction::kFail) return error;
+    if (action == BuildErrorAction::kRecompute) return DiscardDamagedResult(error);
+    if (++planning_failure_count_ >= context_.options.max_task_failures) {
+      return AddContext(error,
+                        absl::StrFormat("planning failed %d times", planning_failure_count_));
+    }
+    spdlog::warn("cannot plan {}: {}", spec_.object_prefix(), error.ToString());
+    SleepUnlessStopped(GetRetryDelay(context_.options, planning_failure_count_), stop_token_);
+    return absl::OkStatus();
+  }
+
+  absl::Status RunStage(StagePlan plan) {
+    const int stage_index = results_.GetCompleteStages().size();
+    RETURN_IF_ERROR(RecordPlan(stage_index, plan));
+    std::erase_if(plan.tasks, [&](const pb::Task& task) { return results_.Contains(task.id()); });
+    StageSchedule schedule(context_.options,
+                           absl::StrFormat("%s/attempts/%d", spec_.object_prefix(), stage_index),
+                           std::move(plan.tasks), build_.info().stages(stage_index));
+
+    std::vector<absl::Status> damage_errors;
+    RETURN_IF_ERROR(
+        context_.dispatcher.RunStage(std::move(schedule), stop_token_, [&](StageUpdate update) {
+          std::ranges::move(update.damage_errors, std::back_inserter(damage_errors));
+          RecordStatistics(stage_index, std::move(update.statistics));
+          return CommitResults(stage_index, plan, update.results);
+        }));
+    const v1::BuildStage& stage = build_.info().stages(stage_index);
+    spdlog::info("{}: stage {} committed {} of {} tasks in {:.2f} s with {} attempts",
+                 spec_.object_prefix(), stage.name(), stage.committed_task_count(),
+                 stage.task_count(), stage.elapsed_seconds(), stage.attempt_count());
+    return DiscardDamagedResults(damage_errors);
+  }
+
+  absl::Status RecordPlan(int stage_index, const StagePlan& plan) {
+    if (stage_index == build_.info().stages_size()) {
+      v1::BuildStage& new_stage = *build_.info().add_stages();
+      new_stage.set_name(plan.name);
+      new_stage.set_task_count(plan.tasks.size());
+      results_.AddStage(plan.tasks.size());
+    }
+    v1::BuildStage& stage = *build_.info().mutable_stages(stage_index);
+    if (stage.name() != plan.name || stage.task_count() != plan.tasks.size()) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "stage %d was planned as %d %s tasks and is now %d %s tasks; the input or the release "
+          "of flashvec changed during the build",
+          stage_index, stage.task_count(), stage.name(), plan.tasks.size(), plan.name));
+    }
+    stage.set_planning_seconds(stage.planning_seconds() +
+                               ToSeconds(Clock::now() - last_update_time_));
+    // The stage is saved with its first result, so workers do not wait for etcd.
+    return absl::OkStatus();
+  }
+
+  void RecordStatistics(int stage_index, v1::BuildStage statistics) {
+    v1::BuildStage& stage = *build_.info().mutable_stages(stage_index);
+    const TimePoint now = Clock::now();
+    statistics.set_elapsed_seconds(stage.elapsed_seconds() +
+                                   ToSeconds(now - std::exchange(last_update_time_, now)));
+    statistics.set_committed_task_count(stage.committed_task_count());
+    stage = std::move(statistics);
+    build_.Share();
+  }
+
+  absl::Status CommitResults(int stage_index, const StagePlan& plan,
+                             std::span<const pb::TaskResult> results) {
+    v1::BuildStage& stage = *build_.info().mutable_stages(stage_index);
+    while (!results.empty()) {
+      const auto batch = results.first(std::min(results.size(), kMaxResultChangesPerWrite));
+      results = results.subspan(batch.size());
+      stage.set_committed_task_count(stage.committed_task_count() + batch.size());
+      const double progress =
+          std::lerp(plan.progress_begin, plan.progress_end,
+                    static_cast<double>(stage.committed_task_count()) / stage.task_count());
+      build_.info().set_progress(std::max(progress, build_.info().progress()));
+      RETURN_IF_ERROR(build_.Save({.added_results = batch}));
+      for (const pb::TaskResult& result : batch) results_.Add(result);
+    }
+    return absl::OkStatus();
+  }
+
+  // Many tasks may have found the same damaged output.
+  absl::Status DiscardDamagedResults(const std::vector<absl::Status>& errors) {
+    std::map<std::pair<uint32_t, uint32_t>, absl::Status> error_by_task;
+    for (const absl::Status& error : errors) {
+      const pb::TaskId task = ClassifyBuildError(error).damaged_task;
+      error_by_task.try_emplace({task.stage(), task.index()}, error);
+    }
+    for (const auto& [task, error] : error_by_task) RETURN_IF_ERROR(DiscardDamagedResult(error));
+    return absl::OkStatus();
+  }
+
+  absl::Status DiscardDamagedResult(const absl::Status& error) {
+    const pb::TaskId task = ClassifyBuildError(error).damaged_task;
+    if (!results_.Contains(task)) return AddContext(error, "cannot recompute an uncommitted task");
+    if (++recomputation_counts_[{task.stage(), task.index()}] > kMaxRecomputationsPerTask) {
+      return AddContext(error,
+                        absl::StrFormat("the output is still damaged after %d recomputations",
+                                        kMaxRecomputationsPerTask));
+    }
+    spdlog::warn("{}: recomputing a task: {}", spec_.object_prefix(), error.message());
+    v1::BuildStage& stage = *build_.info().mutable_stages(task.stage());
+    stage.set_committed_task_count(stage.committed_task_count() - 1);
+    stage.set_recomputed_task_count(stage.recomputed_task_count() + 1);
+    stage.set_last_error(error.message());
+    results_.Discard(task);
+    return build_.Save({.discarded_results = {&task, 1}});
+  }
+
+  const BuildContext& context_;
+  const pb::BuildSpec& spec_;
+  CommittedResults results_;
+  LiveBuild& build_;
+  const std::stop_token stop_token_;
+  TimePoint last_update_time_;
+  uint32_t planning_failure_count_ = 0;
+  // By stage and task index.
+  std::map<std::pair<uint32_t, uint32_t>, int> recomputation_counts_;
+};
+
+}  // namespace
+
+absl::StatusOr<pb::ObjectRef> RunStages(const BuildContext& context, const pb::BuildSpec& spec,
+                                        std::span<const pb::TaskResult> committed_results,
+                                        LiveBuild& build, const std::stop_token& stop_token) {
+  ASSIGN_OR_RETURN(CommittedResults results,
+                   CommittedResults::Create(build.info(), committed_results));
+  return StageRunner(context, spec, std::move(results), build, stop_token).RunAllStages();
+}
+
+}  // namespace flashvec

@@ -1,0 +1,144 @@
+#include "control/controller.h"
+
+#include <thread>
+#include <utility>
+
+#include <spdlog/spdlog.h>
+
+#include "catalog/leader_election.h"
+#include "control/admin_service.h"
+#include "control/builds/build_manager.h"
+#include "control/builds/services.h"
+#include "control/leader_scoped.h"
+#include "rpc/grpc_server.h"
+#include "util/periodic_thread.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr std::chrono::milliseconds kCampaignInterval(250);
+constexpr std::chrono::seconds kTermCheckInterval(1);
+constexpr std::chrono::milliseconds kShutdownGracePeriod(200);
+// Every worker process has a connection.
+constexpr int kMaxConnectionCount = 50000;
+
+absl::Status ValidateOptions(const ControllerOptions& options) {
+  const BuildControlOptions& build = options.build;
+  if (options.leader_ttl < std::chrono::seconds(2)) {
+    return absl::InvalidArgumentError("leader_ttl must be at least 2 s");
+  }
+  if (build.task_lease < std::chrono::milliseconds(500)) {
+    return absl::InvalidArgumentError("task_lease must be at least 0.5 s");
+  }
+  if (build.garbage_collection_interval <= Duration::zero() || build.max_task_failures == 0) {
+    return absl::InvalidArgumentError(
+        "garbage_collection_interval and max_task_failures must be positive");
+  }
+  return absl::OkStatus();
+}
+
+class ElectedController final : public Controller {
+ public:
+  ElectedController(ControllerOptions options, std::shared_ptr<const Security> security,
+                    EtcdClient& etcd, std::shared_ptr<ObjectStore> store)
+      : options_(std::move(options)),
+        security_(std::move(security)),
+        etcd_(etcd),
+        store_(std::move(store)),
+        admin_service_(CreateAdminService(fleet_, *security_)),
+        build_service_(CreateBuildService(builds_, *security_)),
+        worker_service_(CreateWorkerService(builds_, *security_)) {}
+
+  ~ElectedController() override {
+    campaign_thread_ = {};
+    if (server_ != nullptr) server_->Shutdown(kShutdownGracePeriod);
+  }
+
+  absl::Status StartListeningAndCampaigning() {
+    ASSIGN_OR_RETURN(
+        server_,
+        GrpcServer::Start(
+            {.address = options_.address, .max_connection_count = kMaxConnectionCount}, *security_,
+            {admin_service_.get(), build_service_.get(), worker_service_.get()}));
+    campaign_thread_ = std::jthread([this](const std::stop_token& stop) { RunCampaigns(stop); });
+    return absl::OkStatus();
+  }
+
+  const std::string& address() const override { return server_->address(); }
+
+ private:
+  void RunCampaigns(const std::stop_token& stop_token) {
+    absl::Status previous_status;
+    do {
+      const auto leadership = Leadership::TryAcquire(etcd_, address(), options_.leader_ttl);
+      const absl::Status status =
+          leadership.ok() ? RunTerm(**leadership, stop_token) : leadership.status();
+      if (std::exchange(previous_status, status) != status) {
+        spdlog::info("controller {} is not the leader: {}", address(), status.message());
+      }
+    } while (SleepUnlessStopped(kCampaignInterval, stop_token));
+  }
+
+  // Returns the reason why the term ended.
+  absl::Status RunTerm(const Leadership& leadership, const std::stop_token& stop_token) {
+    spdlog::info("controller {} is the leader", address());
+    const auto fleet = FleetManager::Start(options_.fleet, etcd_, leadership.fence(), *store_);
+    fleet_.Exchange(fleet);
+    const auto builds =
+        BuildManager::Start(options_.build, etcd_, leadership.fence(), *store_, fleet);
+    absl::Status status = builds.status();
+    if (builds.ok()) {
+      builds_.Exchange(*builds);
+      status = MaintainEtcdUntilTermEnds(leadership, stop_token);
+    }
+    fleet_.Exchange(nullptr);
+    if (builds.ok()) builds_.Exchange(nullptr)->Stop();
+    fleet->Stop();
+    return status;
+  }
+
+  absl::Status MaintainEtcdUntilTermEnds(const Leadership& leadership,
+                                         const std::stop_token& stop_token) {
+    EtcdRevision retained_revision = leadership.fence().create_revision;
+    TimePoint retained_time = Clock::now();
+    while (SleepUnlessStopped(kTermCheckInterval, stop_token)) {
+      if (!leadership.IsHeld()) return absl::UnavailableError("etcd has not confirmed its lease");
+      const absl::StatusOr<EtcdRevision> revision =
+          etcd_.Commit(EtcdTransaction().IfLeader(leadership.fence()));
+      if (absl::IsPermissionDenied(revision.status())) return revision.status();
+      if (revision.ok() && Clock::now() - retained_time >= options_.etcd_history_retention &&
+          etcd_.Compact(retained_revision).ok()) {
+        retained_revision = *revision;
+        retained_time = Clock::now();
+      }
+    }
+    return absl::CancelledError("it is shutting down");
+  }
+
+  const ControllerOptions options_;
+  const std::shared_ptr<const Security> security_;
+  EtcdClient& etcd_;
+  const std::shared_ptr<ObjectStore> store_;
+  LeaderScoped<FleetManager> fleet_;
+  LeaderScoped<BuildManager> builds_;
+  const std::unique_ptr<grpc::Service> admin_service_;
+  const std::unique_ptr<grpc::Service> build_service_;
+  const std::unique_ptr<grpc::Service> worker_service_;
+  std::unique_ptr<GrpcServer> server_;
+  std::jthread campaign_thread_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Controller>> Controller::Start(
+    const ControllerOptions& options, std::shared_ptr<const Security> security, EtcdClient& etcd,
+    std::shared_ptr<ObjectStore> store) {
+  RETURN_IF_ERROR(ValidateOptions(options));
+  auto controller =
+      std::make_unique<ElectedController>(options, std::move(security), etcd, std::move(store));
+  RETURN_IF_ERROR(controller->StartListeningAndCampaigning());
+  return controller;
+}
+
+}  // namespace flashvec

@@ -1,0 +1,267 @@
+#include "control/scheduling/stage_schedule.h"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+
+#include "build/build_error.h"
+#include "util/random_id.h"
+#include "util/status.h"
+
+namespace flashvec {
+namespace {
+
+constexpr Duration kMaxRetryDelay = std::chrono::seconds(30);
+// One worker's permanent error may be its own, such as a missing mount, so it must be repeated.
+constexpr uint32_t kMaxPermanentFailures = 2;
+// Preemption alone is unlikely to hit one task this often; a task that crashes its worker does.
+constexpr uint32_t kMaxLosses = 25;
+
+constexpr size_t kMaxAttemptsPerTask = 3;
+constexpr int kMissedHeartbeatsForBackup = 3;
+// An overloaded store makes every attempt slow, and unlimited backups would add to its load.
+constexpr size_t kTasksPerSlowBackup = 20;
+
+absl::Status GetAttemptStatus(const pb::AttemptReport& report, const pb::Task& task,
+                              const std::string& attempt_prefix) {
+  if (report.error_code() != 0) {
+    return {static_cast<absl::StatusCode>(report.error_code()), report.error()};
+  }
+  const pb::TaskResult& result = report.result();
+  if (result.id().stage() != task.id().stage() || result.id().index() != task.id().index() ||
+      !result.summary().key().starts_with(attempt_prefix + "/")) {
+    return absl::UnavailableError(
+        absl::StrCat("the reported result does not belong to the attempt ", attempt_prefix));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+Duration GetRetryDelay(const BuildControlOptions& options, uint32_t failure_count) {
+  return std::min(options.retry_delay * (1 << std::min(failure_count - 1, 16U)), kMaxRetryDelay);
+}
+
+StageSchedule::StageSchedule(const BuildControlOptions& options, std::string stage_prefix,
+                             std::vector<pb::Task> tasks, v1::BuildStage statistics)
+    : options_(options),
+      stage_prefix_(std::move(stage_prefix)),
+      unfinished_task_count_(tasks.size()),
+      pending_tasks_(tasks.size()),
+      update_{.statistics = std::move(statistics)} {
+  for (pb::Task& task : tasks) tasks_.push_back({.task = std::move(task)});
+  std::iota(pending_tasks_.begin(), pending_tasks_.end(), 0);
+}
+
+bool StageSchedule::HasAssignableTask() const {
+  return !IsFinished() && !(pending_tasks_.empty() && straggler_tasks_.empty());
+}
+
+std::optional<pb::Assignment> StageSchedule::StartAttempt(uint64_t session_id,
+                                                          bool allow_failed_task, TimePoint now) {
+  if (IsFinished()) return std::nullopt;
+  std::optional<size_t> task_index = TakePendingTask(allow_failed_task);
+  if (!task_index) task_index = TakeStragglerTask(session_id);
+  if (!task_index) return std::nullopt;
+
+  TaskState& state = tasks_[*task_index];
+  pb::Assignment assignment;
+  assignment.set_attempt_id(GenerateRandomId());
+  assignment.set_attempt_prefix(absl::StrFormat("%s/%d-%016x", stage_prefix_,
+                                                state.task.id().index(), assignment.attempt_id()));
+  *assignment.mutable_task() = state.task;
+
+  const bool is_backup = !state.attempt_ids.empty();
+  state.attempt_ids.push_back(assignment.attempt_id());
+  attempts_[assignment.attempt_id()] = {.task_index = *task_index,
+                                        .session_id = session_id,
+                                        .prefix = assignment.attempt_prefix(),
+                                        .start_time = now,
+                                        .heartbeat_time = now};
+  v1::BuildStage& statistics = update_.statistics;
+  statistics.set_attempt_count(statistics.attempt_count() + 1);
+  statistics.set_backup_attempt_count(statistics.backup_attempt_count() + (is_backup ? 1 : 0));
+  return assignment;
+}
+
+std::optional<size_t> StageSchedule::TakePendingTask(bool allow_failed_task) {
+  const auto position = std::ranges::find_if(pending_tasks_, [&](size_t task_index) {
+    return allow_failed_task || tasks_[task_index].failure_count == 0;
+  });
+  if (position == pending_tasks_.end()) return std::nullopt;
+  const size_t task_index = *position;
+  pending_tasks_.erase(position);
+  return task_index;
+}
+
+std::optional<size_t> StageSchedule::TakeStragglerTask(uint64_t session_id) {
+  const auto position = std::ranges::find_if(straggler_tasks_, [&](size_t task_index) {
+    return std::ranges::none_of(tasks_[task_index].attempt_ids, [&](uint64_t attempt_id) {
+      return attempts_.at(attempt_id).session_id == session_id;
+    });
+  });
+  if (position == straggler_tasks_.end()) return std::nullopt;
+  const size_t task_index = *position;
+  straggler_tasks_.erase(position);
+  return task_index;
+}
+
+void StageSchedule::RenewLease(uint64_t attempt_id, double cpu_seconds, TimePoint now) {
+  Attempt& attempt = attempts_.at(attempt_id);
+  attempt.heartbeat_time = now;
+  attempt.cpu_seconds = cpu_seconds;
+}
+
+StageSchedule::Outcome StageSchedule::EndAttempt(const pb::AttemptReport& report, TimePoint now) {
+  Attempt& attempt = attempts_.at(report.attempt_id());
+  attempt.cpu_seconds = report.cpu_seconds();
+  const size_t task_index = attempt.task_index;
+  const absl::Status status = GetAttemptStatus(report, tasks_[task_index].task, attempt.prefix);
+  if (status.ok()) winning_durations_.push_back(now - attempt.start_time);
+  RemoveAttempt(report.attempt_id(), /*has_won=*/status.ok(), now);
+  if (!status.ok()) return HandleError(task_index, status, now);
+  update_.results.push_back(report.result());
+  FinishTask(task_index, now);
+  return Outcome::kSucceeded;
+}
+
+void StageSchedule::RemoveAttempt(uint64_t attempt_id, bool has_won, TimePoint now) {
+  const Attempt attempt = std::move(attempts_.extract(attempt_id).mapped());
+  std::erase(tasks_[attempt.task_index].attempt_ids, attempt_id);
+  std::erase(straggler_tasks_, attempt.task_index);
+  v1::BuildStage& statistics = update_.statistics;
+  statistics.set_attempt_seconds(statistics.attempt_seconds() +
+                                 ToSeconds(now - attempt.start_time));
+  statistics.set_cpu_seconds(statistics.cpu_seconds() + attempt.cpu_seconds);
+  if (!has_won) {
+    statistics.set_wasted_cpu_seconds(statistics.wasted_cpu_seconds() + attempt.cpu_seconds);
+  }
+}
+
+void StageSchedule::FinishTask(size_t task_index, TimePoint now) {
+  const std::vector<uint64_t>& attempt_ids = tasks_[task_index].attempt_ids;
+  while (!attempt_ids.empty()) RemoveAttempt(attempt_ids.back(), /*has_won=*/false, now);
+  --unfinished_task_count_;
+}
+
+StageSchedule::Outcome StageSchedule::HandleError(size_t task_index, const absl::Status& error,
+                                                  TimePoint now) {
+  if (absl::IsCancelled(error)) {
+    HandleLoss(task_index);
+    return Outcome::kNotWorkerFault;
+  }
+  update_.statistics.set_failed_attempt_count(update_.statistics.failed_attempt_count() + 1);
+  update_.statistics.set_last_error(error.message());
+  const BuildErrorAction action = ClassifyBuildError(error).action;
+  if (action == BuildErrorAction::kRecompute) {
+    update_.damage_errors.push_back(error);
+    FinishTask(task_index, now);
+    return Outcome::kNotWorkerFault;
+  }
+
+  TaskState& state = tasks_[task_index];
+  ++state.failure_count;
+  const bool is_permanent = action == BuildErrorAction::kFail;
+  if (is_permanent && ++state.permanent_failure_count >= kMaxPermanentFailures) {
+    failure_.Update(error);
+  } else if (state.failure_count >= options_.max_task_failures) {
+    failure_.Update(AddContext(
+        error, absl::StrFormat("task %d of stage %s failed %d times", state.task.id().index(),
+                               update_.statistics.name(), state.failure_count)));
+  } else if (state.attempt_ids.empty() && is_permanent) {
+    pending_tasks_.push_front(task_index);
+  } else if (state.attempt_ids.empty()) {
+    delayed_tasks_.emplace(now + GetRetryDelay(options_, state.failure_count), task_index);
+  }
+  return Outcome::kFailed;
+}
+
+void StageSchedule::HandleLoss(size_t task_index) {
+  update_.statistics.set_lost_attempt_count(update_.statistics.lost_attempt_count() + 1);
+  TaskState& state = tasks_[task_index];
+  if (++state.loss_count >= kMaxLosses) {
+    failure_.Update(absl::AbortedError(absl::StrFormat(
+        "task %d of stage %s lost its worker %d times; check whether workers crash or run out of "
+        "memory",
+        state.task.id().index(), update_.statistics.name(), state.loss_count)));
+  }
+  if (state.attempt_ids.empty()) pending_tasks_.push_front(task_index);
+}
+
+void StageSchedule::AdvanceTime(TimePoint now) {
+  std::vector<uint64_t> expired_ids;
+  for (const auto& [attempt_id, attempt] : attempts_) {
+    if (now - attempt.heartbeat_time > options_.task_lease) expired_ids.push_back(attempt_id);
+  }
+  for (const uint64_t attempt_id : expired_ids) {
+    const size_t task_index = attempts_.at(attempt_id).task_index;
+    RemoveAttempt(attempt_id, /*has_won=*/false, now);
+    HandleLoss(task_index);
+  }
+  while (!delayed_tasks_.empty() && delayed_tasks_.begin()->first <= now) {
+    pending_tasks_.push_front(delayed_tasks_.extract(delayed_tasks_.begin()).value().second);
+  }
+  FindStragglers(now);
+}
+
+// A backup starts from the beginning, so it can overtake only an attempt that is not computing.
+// An attempt is therefore judged by its time without a CPU, and a large task gets no backup.
+void StageSchedule::FindStragglers(TimePoint now) {
+  const Duration silence_limit =
+      options_.task_lease * kMissedHeartbeatsForBackup / kHeartbeatsPerLease;
+  const Duration straggler_delay = GetStragglerDelay();
+  const auto is_silent = [&](uint64_t attempt_id) {
+    return now - attempts_.at(attempt_id).heartbeat_time > silence_limit;
+  };
+  const auto is_silent_or_slow = [&](uint64_t attempt_id) {
+    const Attempt& attempt = attempts_.at(attempt_id);
+    return is_silent(attempt_id) ||
+           attempt.heartbeat_time - attempt.start_time - FromSeconds(attempt.cpu_seconds) >
+               straggler_delay;
+  };
+
+  size_t backup_count = 0;
+  for (const auto& [attempt_id, attempt] : attempts_) {
+    const uint64_t oldest_id = tasks_[attempt.task_index].attempt_ids.front();
+    if (attempt_id != oldest_id && !is_silent(oldest_id)) ++backup_count;
+  }
+  // Two, so that a single task whose first backup is stuck too gets another.
+  const size_t backup_limit = std::max<size_t>(2, tasks_.size() / kTasksPerSlowBackup);
+
+  straggler_tasks_.clear();
+  for (const auto& [attempt_id, attempt] : attempts_) {
+    const std::vector<uint64_t>& attempt_ids = tasks_[attempt.task_index].attempt_ids;
+    if (attempt_id != attempt_ids.front() || attempt_ids.size() >= kMaxAttemptsPerTask) continue;
+    if (std::ranges::all_of(attempt_ids, is_silent) ||
+        (std::ranges::all_of(attempt_ids, is_silent_or_slow) && backup_count++ < backup_limit)) {
+      straggler_tasks_.push_back(attempt.task_index);
+    }
+  }
+}
+
+Duration StageSchedule::GetStragglerDelay() {
+  if (winning_durations_.empty()) {
+    // With no typical duration to compare with, slowness may be normal for the stage.
+    return tasks_.size() == 1 ? options_.min_straggler_delay
+                              : std::max(options_.min_straggler_delay, 3 * options_.task_lease);
+  }
+  const auto median = winning_durations_.begin() + winning_durations_.size() / 2;
+  std::ranges::nth_element(winning_durations_, median);
+  return std::max(options_.min_straggler_delay, 2 * *median);
+}
+
+void StageSchedule::RevokeAllAttempts(TimePoint now) {
+  while (!attempts_.empty()) RemoveAttempt(attempts_.begin()->first, /*has_won=*/false, now);
+}
+
+StageUpdate StageSchedule::TakeUpdate() {
+  update_.statistics.set_running_attempt_count(attempts_.size());
+  return {.results = std::exchange(update_.results, {}),
+          .damage_errors = std::exchange(update_.damage_errors, {}),
+          .statistics = update_.statistics};
+}
+
+}  // namespace flashvec

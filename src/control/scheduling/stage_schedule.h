@@ -1,0 +1,115 @@
+// The attempts of one stage's tasks: leases, retries and backups. It does no I/O and reads no
+// clock, so tests can drive it through any timing.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/status/status.h>
+
+#include "control/build_options.h"
+#include "flashvec/internal/worker_service.pb.h"
+#include "flashvec/v1/build_service.pb.h"
+#include "util/clock.h"
+
+namespace flashvec {
+
+inline constexpr int kHeartbeatsPerLease = 10;
+
+// What has happened since the previous StageSchedule::TakeUpdate.
+struct StageUpdate {
+  // The winning results. No task has two.
+  std::vector<pb::TaskResult> results;
+  // Errors that ClassifyBuildError maps to kRecompute. Their tasks do not run again in this
+  // schedule, and the other tasks continue.
+  std::vector<absl::Status> damage_errors;
+  // Cumulative.
+  v1::BuildStage statistics;
+};
+
+// The delay before the next try after `failure_count` >= 1 errors.
+Duration GetRetryDelay(const BuildControlOptions& options, uint32_t failure_count);
+
+// An attempt can win only while it holds its lease. It loses the lease when its heartbeats stop,
+// when another attempt of its task wins, or when the schedule ends. Not thread-safe.
+class StageSchedule {
+ public:
+  struct Attempt {
+    size_t task_index = 0;
+    uint64_t session_id = 0;
+    std::string prefix;
+    TimePoint start_time;
+    TimePoint heartbeat_time;
+    double cpu_seconds = 0;
+  };
+
+  enum class Outcome { kSucceeded, kFailed, kNotWorkerFault };
+
+  // Attempts write below `stage_prefix`. The counters continue from `statistics`.
+  StageSchedule(const BuildControlOptions& options, std::string stage_prefix,
+                std::vector<pb::Task> tasks, v1::BuildStage statistics);
+
+  // If false, StartAttempt returns nullopt for every worker.
+  bool HasAssignableTask() const;
+
+  // Assigns a task without a running attempt, or else a backup of a straggler on another worker.
+  // Tasks that have failed before are skipped unless `allow_failed_task`.
+  std::optional<pb::Assignment> StartAttempt(uint64_t session_id, bool allow_failed_task,
+                                             TimePoint now);
+
+  // In these two, the attempt must be in `attempts()`.
+  void RenewLease(uint64_t attempt_id, double cpu_seconds, TimePoint now);
+  Outcome EndAttempt(const pb::AttemptReport& report, TimePoint now);
+
+  // Expires leases, releases delayed retries and finds stragglers.
+  void AdvanceTime(TimePoint now);
+
+  void RevokeAllAttempts(TimePoint now);
+
+  // True once every task has a result or a damaged input, or `failure()` is not OK.
+  bool IsFinished() const { return unfinished_task_count_ == 0 || !failure_.ok(); }
+  const absl::Status& failure() const { return failure_; }
+  const absl::flat_hash_map<uint64_t, Attempt>& attempts() const { return attempts_; }
+
+  StageUpdate TakeUpdate();
+
+ private:
+  struct TaskState {
+    pb::Task task;
+    std::vector<uint64_t> attempt_ids;
+    uint32_t failure_count = 0;
+    uint32_t permanent_failure_count = 0;
+    uint32_t loss_count = 0;
+  };
+
+  std::optional<size_t> TakePendingTask(bool allow_failed_task);
+  std::optional<size_t> TakeStragglerTask(uint64_t session_id);
+  void RemoveAttempt(uint64_t attempt_id, bool has_won, TimePoint now);
+  void FinishTask(size_t task_index, TimePoint now);
+  Outcome HandleError(size_t task_index, const absl::Status& error, TimePoint now);
+  void HandleLoss(size_t task_index);
+  void FindStragglers(TimePoint now);
+  Duration GetStragglerDelay();
+
+  const BuildControlOptions options_;
+  const std::string stage_prefix_;
+  std::vector<TaskState> tasks_;
+  size_t unfinished_task_count_;
+  // An unfinished task is in exactly one of these three.
+  std::deque<size_t> pending_tasks_;
+  std::set<std::pair<TimePoint, size_t>> delayed_tasks_;
+  absl::flat_hash_map<uint64_t, Attempt> attempts_;
+
+  std::vector<size_t> straggler_tasks_;
+  std::vector<Duration> winning_durations_;
+  absl::Status failure_;
+  StageUpdate update_;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,209 @@
+#include "control/scheduling/task_dispatcher.h"
+
+#include <algorithm>
+#include <string_view>
+#include <tuple>
+#include <utility>
+
+#include <absl/container/node_hash_map.h>
+
+namespace flashvec {
+namespace {
+
+constexpr Duration kTickInterval = std::chrono::milliseconds(50);
+constexpr Duration kMaxTimeStep = 4 * kTickInterval;
+// Bounds the rate of a build's etcd transactions, whatever the number of workers.
+constexpr Duration kUpdateInterval = std::chrono::milliseconds(100);
+constexpr Duration kMaxPollDuration = std::chrono::seconds(3);
+
+struct IdleWorker {
+  uint64_t poll_id = 0;
+  uint64_t session_id = 0;
+  uint32_t failure_count = 0;
+  // Shared by the workers of one host.
+  uint32_t* host_attempt_count = nullptr;
+};
+
+// Workers on one host share its CPUs and its network link, so a small stage is spread over hosts.
+bool IsPreferred(const IdleWorker& left, const IdleWorker& right) {
+  return std::tie(left.failure_count, *left.host_attempt_count) <
+         std::tie(right.failure_count, *right.host_attempt_count);
+}
+
+}  // namespace
+
+TaskDispatcher::TaskDispatcher(const BuildControlOptions& options)
+    : options_(options), workers_(options), tick_thread_(kTickInterval, [this] { HandleTick(); }) {}
+
+absl::Status TaskDispatcher::RunStage(StageSchedule schedule, const std::stop_token& stop_token,
+                                      absl::FunctionRef<absl::Status(StageUpdate)> on_update) {
+  std::unique_lock lock(mutex_);
+  schedules_.push_back(&schedule);
+  UpdateTime();
+  AssignTasks();
+  absl::Status status;
+  for (bool is_last_update = false; !is_last_update;) {
+    const bool is_finished = stage_finished_.wait_for(lock, stop_token, kUpdateInterval,
+                                                      [&] { return schedule.IsFinished(); });
+    status.Update(schedule.failure());
+    if (stop_token.stop_requested()) status.Update(absl::CancelledError("the stage was stopped"));
+    is_last_update = is_finished || !status.ok();
+    if (is_last_update) {
+      schedule.RevokeAllAttempts(UpdateTime());
+      std::erase(schedules_, &schedule);
+      if (!schedule.failure().ok()) workers_.ClearFailures();
+    }
+    StageUpdate update = schedule.TakeUpdate();
+    lock.unlock();
+    status.Update(on_update(std::move(update)));
+    lock.lock();
+  }
+  return status;
+}
+
+uint64_t TaskDispatcher::StartPoll(const pb::WorkerIdentity& worker, PollCallback callback) {
+  const std::lock_guard lock(mutex_);
+  workers_.RecordContact(worker, UpdateTime());
+  const uint64_t poll_id = next_poll_id_++;
+  polls_[poll_id] = {.session_id = worker.session_id(),
+                     .end_time = now_ + std::min(options_.task_lease / 3, kMaxPollDuration),
+                     .callback = std::move(callback)};
+  if (is_stopped_) EndPoll(poll_id, std::nullopt);
+  AssignTasks();
+  return poll_id;
+}
+
+void TaskDispatcher::CancelPoll(uint64_t poll_id) {
+  const std::lock_guard lock(mutex_);
+  const auto poll = polls_.find(poll_id);
+  if (poll == polls_.end()) return;
+  workers_.RecordDisconnect(poll->second.session_id, UpdateTime());
+  EndPoll(poll_id, std::nullopt);
+}
+
+pb::HeartbeatResponse TaskDispatcher::HandleHeartbeat(const pb::HeartbeatRequest& request) {
+  const std::lock_guard lock(mutex_);
+  workers_.RecordContact(request.worker(), UpdateTime());
+  pb::HeartbeatResponse response;
+  for (const pb::HeartbeatRequest::Attempt& attempt : request.attempts()) {
+    if (StageSchedule* schedule = FindSchedule(attempt.attempt_id())) {
+      schedule->RenewLease(attempt.attempt_id(), attempt.cpu_seconds(), now_);
+    } else {
+      response.add_revoked_attempt_ids(attempt.attempt_id());
+    }
+  }
+  return response;
+}
+
+void TaskDispatcher::HandleReport(const pb::AttemptReport& report) {
+  const std::lock_guard lock(mutex_);
+  StageSchedule* schedule = FindSchedule(report.attempt_id());
+  if (schedule == nullptr) return;
+  const uint64_t session_id = schedule->attempts().at(report.attempt_id()).session_id;
+  const StageSchedule::Outcome outcome = schedule->EndAttempt(report, UpdateTime());
+  if (outcome == StageSchedule::Outcome::kSucceeded) workers_.RecordSuccess(session_id);
+  if (outcome == StageSchedule::Outcome::kFailed) {
+    workers_.RecordFailure(session_id, report.error(), now_);
+  }
+  if (schedule->IsFinished()) stage_finished_.notify_all();
+  AssignTasks();
+}
+
+std::vector<v1::WorkerInfo> TaskDispatcher::ListWorkers() {
+  const std::lock_guard lock(mutex_);
+  return workers_.ListWorkers(CountAttemptsBySession(), UpdateTime());
+}
+
+void TaskDispatcher::Stop() {
+  const std::lock_guard lock(mutex_);
+  is_stopped_ = true;
+  while (!polls_.empty()) EndPoll(polls_.begin()->first, std::nullopt);
+}
+
+void TaskDispatcher::HandleTick() {
+  const std::lock_guard lock(mutex_);
+  UpdateTime();
+  for (StageSchedule* schedule : schedules_) schedule->AdvanceTime(now_);
+  AssignTasks();
+  while (!polls_.empty() && polls_.begin()->second.end_time <= now_) {
+    EndPoll(polls_.begin()->first, std::nullopt);
+  }
+  workers_.RemoveDownWorkers(now_);
+}
+
+TimePoint TaskDispatcher::UpdateTime() {
+  const TimePoint clock_reading = Clock::now();
+  now_ += std::min(clock_reading - std::exchange(last_clock_reading_, clock_reading), kMaxTimeStep);
+  return now_;
+}
+
+void TaskDispatcher::AssignTasks() {
+  if (polls_.empty() || !HasAssignableTask()) return;
+  absl::node_hash_map<std::string_view, uint32_t> host_attempt_counts;
+  if (polls_.size() > 1) {
+    for (const auto& [session_id, attempt_count] : CountAttemptsBySession()) {
+      host_attempt_counts[workers_.GetEntry(session_id).info.host()] += attempt_count;
+    }
+  }
+  std::vector<IdleWorker> idle_workers;
+  for (const auto& [poll_id, poll] : polls_) {
+    const WorkerRegistry::Entry& entry = workers_.GetEntry(poll.session_id);
+    if (now_ < entry.quarantine_end_time) continue;
+    idle_workers.push_back({poll_id, poll.session_id, entry.consecutive_failure_count,
+                            &host_attempt_counts[entry.info.host()]});
+  }
+
+  while (!idle_workers.empty() && HasAssignableTask()) {
+    const auto position = std::ranges::min_element(idle_workers, IsPreferred);
+    const IdleWorker worker = *position;
+    idle_workers.erase(position);
+    // Faulty workers fail quickly and are always idle, so they could use up a task's retries.
+    const bool allow_failed_task = worker.failure_count == 0 || !workers_.HasHealthyWorker(now_);
+    if (auto assignment = StartAttempt(worker.session_id, allow_failed_task)) {
+      ++*worker.host_attempt_count;
+      EndPoll(worker.poll_id, std::move(assignment));
+    }
+  }
+}
+
+bool TaskDispatcher::HasAssignableTask() const {
+  return std::ranges::any_of(schedules_, &StageSchedule::HasAssignableTask);
+}
+
+std::optional<pb::Assignment> TaskDispatcher::StartAttempt(uint64_t session_id,
+                                                           bool allow_failed_task) {
+  std::ranges::stable_sort(
+      schedules_, {}, [](const StageSchedule* schedule) { return schedule->attempts().size(); });
+  for (auto position = schedules_.begin(); position != schedules_.end(); ++position) {
+    if (auto assignment = (*position)->StartAttempt(session_id, allow_failed_task, now_)) {
+      // Stages with equally many attempts take turns, which matters with a single worker.
+      std::rotate(position, position + 1, schedules_.end());
+      return assignment;
+    }
+  }
+  return std::nullopt;
+}
+
+void TaskDispatcher::EndPoll(uint64_t poll_id, std::optional<pb::Assignment> assignment) {
+  pb::AcquireTaskResponse response;
+  response.set_heartbeat_interval_seconds(ToSeconds(options_.task_lease) / kHeartbeatsPerLease);
+  if (assignment) *response.mutable_assignment() = *std::move(assignment);
+  polls_.extract(poll_id).mapped().callback(std::move(response));
+}
+
+StageSchedule* TaskDispatcher::FindSchedule(uint64_t attempt_id) const {
+  for (StageSchedule* schedule : schedules_) {
+    if (schedule->attempts().contains(attempt_id)) return schedule;
+  }
+  return nullptr;
+}
+
+absl::flat_hash_map<uint64_t, uint32_t> TaskDispatcher::CountAttemptsBySession() const {
+  absl::flat_hash_map<uint64_t, uint32_t> counts;
+  for (const StageSchedule* schedule : schedules_) {
+    for (const auto& [attempt_id, attempt] : schedule->attempts()) ++counts[attempt.session_id];
+  }
+  return counts;
+}
+
+}  // namespace flashvec

@@ -1,0 +1,98 @@
+#include "control/scheduling/worker_registry.h"
+
+#include <algorithm>
+#include <string>
+
+#include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
+
+namespace flashvec {
+namespace {
+
+constexpr uint32_t kFailuresBeforeQuarantine = 3;
+constexpr uint32_t kMaxQuarantineDoublings = 5;
+constexpr std::chrono::minutes kDownWorkerRetention(5);
+
+v1::WorkerState GetState(const WorkerRegistry::Entry& entry, uint32_t attempt_count,
+                         TimePoint now) {
+  if (now >= entry.down_time) return v1::WORKER_STATE_DOWN;
+  if (now < entry.quarantine_end_time) return v1::WORKER_STATE_QUARANTINED;
+  return attempt_count > 0 ? v1::WORKER_STATE_BUSY : v1::WORKER_STATE_IDLE;
+}
+
+}  // namespace
+
+void WorkerRegistry::RecordContact(const pb::WorkerIdentity& worker, TimePoint now) {
+  const auto [position, is_new] = entries_.try_emplace(worker.session_id());
+  Entry& entry = position->second;
+  entry.down_time = now + options_.task_lease;
+  if (!is_new) return;
+  entry.info.set_id(worker.id());
+  entry.info.set_host(worker.host());
+  entry.info.set_pid(worker.pid());
+}
+
+void WorkerRegistry::RecordDisconnect(uint64_t session_id, TimePoint now) {
+  entries_.at(session_id).down_time = now;
+}
+
+void WorkerRegistry::RecordSuccess(uint64_t session_id) {
+  Entry& entry = entries_.at(session_id);
+  entry.info.set_succeeded_attempt_count(entry.info.succeeded_attempt_count() + 1);
+  entry.consecutive_failure_count = 0;
+}
+
+void WorkerRegistry::RecordFailure(uint64_t session_id, std::string_view error, TimePoint now) {
+  Entry& entry = entries_.at(session_id);
+  entry.info.set_failed_attempt_count(entry.info.failed_attempt_count() + 1);
+  entry.info.set_last_error(error);
+  if (++entry.consecutive_failure_count < kFailuresBeforeQuarantine) return;
+  const uint32_t doublings = std::min(entry.consecutive_failure_count - kFailuresBeforeQuarantine,
+                                      kMaxQuarantineDoublings);
+  const Duration duration = options_.quarantine_duration * (1 << doublings);
+  entry.quarantine_end_time = now + duration;
+  spdlog::warn("worker {} is quarantined for {:.0f} s after {} failed attempts: {}",
+               entry.info.id(), ToSeconds(duration), entry.consecutive_failure_count, error);
+}
+
+void WorkerRegistry::ClearFailures() {
+  for (auto& [session_id, entry] : entries_) {
+    entry.consecutive_failure_count = 0;
+    entry.quarantine_end_time = {};
+  }
+}
+
+bool WorkerRegistry::HasHealthyWorker(TimePoint now) const {
+  return std::ranges::any_of(entries_, [&](const auto& session_and_entry) {
+    const Entry& entry = session_and_entry.second;
+    return now < entry.down_time && now >= entry.quarantine_end_time &&
+           entry.consecutive_failure_count == 0;
+  });
+}
+
+void WorkerRegistry::RemoveDownWorkers(TimePoint now) {
+  // Adding the lease keeps an entry for longer than any attempt that refers to it.
+  absl::erase_if(entries_, [&](const auto& session_and_entry) {
+    return now > session_and_entry.second.down_time + options_.task_lease + kDownWorkerRetention;
+  });
+}
+
+std::vector<v1::WorkerInfo> WorkerRegistry::ListWorkers(
+    const absl::flat_hash_map<uint64_t, uint32_t>& attempt_counts, TimePoint now) const {
+  absl::flat_hash_set<std::string> live_ids;
+  for (const auto& [session_id, entry] : entries_) {
+    if (now < entry.down_time) live_ids.insert(entry.info.id());
+  }
+  std::vector<v1::WorkerInfo> workers;
+  for (const auto& [session_id, entry] : entries_) {
+    if (now >= entry.down_time && live_ids.contains(entry.info.id())) continue;
+    v1::WorkerInfo& info = workers.emplace_back(entry.info);
+    const auto count = attempt_counts.find(session_id);
+    info.set_running_attempt_count(count == attempt_counts.end() ? 0 : count->second);
+    info.set_state(GetState(entry, info.running_attempt_count(), now));
+  }
+  std::ranges::sort(workers, {}, &v1::WorkerInfo::id);
+  return workers;
+}
+
+}  // namespace flashvec

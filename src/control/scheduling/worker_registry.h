@@ -1,0 +1,56 @@
+// The workers that have contacted this leader, and their quarantine.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "control/build_options.h"
+#include "flashvec/internal/worker_service.pb.h"
+#include "flashvec/v1/build_service.pb.h"
+#include "util/clock.h"
+
+namespace flashvec {
+
+// A worker joins with its first call and needs no other registration. Not thread-safe.
+class WorkerRegistry {
+ public:
+  struct Entry {
+    v1::WorkerInfo info;
+    TimePoint down_time;
+    TimePoint quarantine_end_time;
+    uint32_t consecutive_failure_count = 0;
+  };
+
+  explicit WorkerRegistry(const BuildControlOptions& options) : options_(options) {}
+
+  void RecordContact(const pb::WorkerIdentity& worker, TimePoint now);
+
+  // In the methods below, `session_id` must have made contact within the last few minutes.
+  const Entry& GetEntry(uint64_t session_id) const { return entries_.at(session_id); }
+  // Marks the worker DOWN until its next contact.
+  void RecordDisconnect(uint64_t session_id, TimePoint now);
+  void RecordSuccess(uint64_t session_id);
+  void RecordFailure(uint64_t session_id, std::string_view error, TimePoint now);
+
+  // Ends every quarantine. A failed build shows that the errors were not the workers' fault.
+  void ClearFailures();
+
+  // Whether there is a live worker whose last attempt did not fail.
+  bool HasHealthyWorker(TimePoint now) const;
+
+  // Forgets workers that have been down for minutes.
+  void RemoveDownWorkers(TimePoint now);
+
+  // Sorted by id. Omits a down worker that has been restarted under the same id.
+  std::vector<v1::WorkerInfo> ListWorkers(
+      const absl::flat_hash_map<uint64_t, uint32_t>& attempt_counts, TimePoint now) const;
+
+ private:
+  const BuildControlOptions options_;
+  absl::flat_hash_map<uint64_t, Entry> entries_;
+};
+
+}  // namespace flashvec
