@@ -29,6 +29,7 @@ dependencies:
   - nlohmann_json
   - openssl
   - prometheus-cpp
+  - simdjson
   - spdlog
   - tomlplusplus
   - xxhash
