@@ -1,0 +1,63 @@
+// What a serving thread counts.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include <absl/status/status.h>
+
+#include "flashvec/v1/node_service.pb.h"
+#include "util/clock.h"
+
+namespace flashvec {
+
+// docs/monitoring.md describes each.
+enum class Event {
+  kRepeatedScan,
+  kHedge,
+  kFailover,
+  kPeerSuspected,
+  kShardRefusal,
+  kListScanned,
+  kListCacheHit,
+  kDamagedList,
+  kTakeover,
+  kBlockFetched,
+  kCount,
+};
+
+// Written by one thread and readable by any.
+class ThreadCounters {
+ public:
+  void RecordEvent(Event event, uint64_t count = 1) {
+    Increase(event_counts_[static_cast<size_t>(event)], count);
+  }
+  void RecordAnswer(Duration latency);
+  void RecordRefusal(absl::StatusCode code);
+
+  // Adds the counts to those in `stats`.
+  void AddTo(v1::NodeStats& stats) const;
+
+ private:
+  using Counter = std::atomic<uint64_t>;
+
+  static constexpr std::array kLatencyBoundsMs = {0.5,  1.0,  2.0,  3.0,  4.0,  6.0,   8.0,
+                                                  12.0, 16.0, 20.0, 30.0, 50.0, 100.0, 1000.0};
+  static constexpr size_t kStatusCodeCount =
+      static_cast<size_t>(absl::StatusCode::kUnauthenticated) + 1;
+
+  // With a single writer, no atomic read-modify-write is needed.
+  static void Increase(Counter& counter, uint64_t count) {
+    counter.store(counter.load(std::memory_order_relaxed) + count, std::memory_order_relaxed);
+  }
+
+  std::array<Counter, static_cast<size_t>(Event::kCount)> event_counts_{};
+  std::array<Counter, kStatusCodeCount> refusal_counts_{};
+  std::array<Counter, kLatencyBoundsMs.size() + 1> latency_counts_{};
+  Counter latency_sum_ns_ = 0;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,185 @@
+#include "serve/node.h"
+
+#include <algorithm>
+#include <atomic>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <utility>
+#include <vector>
+
+#include <absl/strings/str_format.h>
+
+#include "rpc/address.h"
+#include "rpc/grpc_server.h"
+#include "rpc/rpc_server.h"
+#include "serve/grpc_services.h"
+#include "serve/native_service.h"
+#include "serve/node_stats.h"
+#include "serve/serving_thread.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr size_t kMaxThreadCount = 1024;
+constexpr Duration kDrainTimeout = std::chrono::seconds(1);
+
+// Remote blocks count as hot from about five uses a second. With 40 coordinators, that is well
+// before their replicas saturate; see journal/hot-spots.md.
+constexpr Duration kCacheDecayPeriod = std::chrono::milliseconds(500);
+constexpr uint32_t kCacheHotAccessCount = 3;
+
+absl::StatusOr<std::string> GetAdvertisedAddress(const std::string& bound_address,
+                                                 const std::string& advertised_host) {
+  ASSIGN_OR_RETURN(HostPort address, ParseHostPort(bound_address));
+  if (!advertised_host.empty()) address.host = advertised_host;
+  if (address.host == "0.0.0.0" || address.host == "::") {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "other nodes cannot connect to %s; set advertised_host", address.ToString()));
+  }
+  return address.ToString();
+}
+
+class NodeImpl final : public Node {
+ public:
+  NodeImpl(NodeOptions options, std::shared_ptr<const Security> security)
+      : options_(std::move(options)), security_(std::move(security)) {}
+
+  ~NodeImpl() override {
+    if (grpc_server_ != nullptr) grpc_server_->SetServing(false);
+    if (state_ != nullptr) state_->Withdraw();
+    if (grpc_server_ != nullptr) grpc_server_->Shutdown(kDrainTimeout);
+    WaitUntilIdle();
+    if (native_server_ != nullptr) native_server_->Stop();
+    for (const auto& thread : threads_) thread->Stop();
+    // The state outlives the threads, whose views hold its extents, and must not post to them.
+    const std::lock_guard lock(view_mutex_);
+    published_state_ = nullptr;
+  }
+
+  absl::Status Start(EtcdClient& etcd, ObjectStore& store) {
+    ASSIGN_OR_RETURN(drives_, DriveArray::Open(options_.drives));
+    RETURN_IF_ERROR(StartThreads());
+    RETURN_IF_ERROR(StartListeners());
+    options_.state.on_view_change = [this] { PublishView(); };
+    ASSIGN_OR_RETURN(state_, NodeState::Start(options_.state, etcd, store, *drives_));
+    published_state_ = state_.get();
+    PublishView();
+    return absl::OkStatus();
+  }
+
+  const v1::NodeAddresses& addresses() const override { return options_.state.addresses; }
+
+  v1::NodeStats GetStats() const override {
+    v1::NodeStats stats;
+    stats.set_node_id(options_.state.node_id);
+    stats.set_uptime_seconds(ToSeconds(Clock::now() - start_time_));
+    stats.set_thread_count(threads_.size());
+    AddProcessStats(stats);
+    for (const auto& thread : threads_) thread->counters().AddTo(stats);
+    const NodeState* state = published_state_;
+    AddDriveStats(*drives_, state ? state->GetFailedDrives() : std::vector<uint32_t>(), stats);
+    return stats;
+  }
+
+ private:
+  absl::Status StartThreads() {
+    if (options_.thread_count < 1 || options_.thread_count > kMaxThreadCount) {
+      return absl::InvalidArgumentError(absl::StrFormat("thread_count is %d; expected 1 to %d",
+                                                        options_.thread_count, kMaxThreadCount));
+    }
+    if (options_.list_cache_bytes > 0) {
+      cache_ =
+          std::make_unique<ListCache>(ListCacheOptions{.capacity_bytes = options_.list_cache_bytes,
+                                                       .decay_period = kCacheDecayPeriod,
+                                                       .hot_access_count = kCacheHotAccessCount});
+    }
+    const ServingThreadOptions thread_options = {
+        .security = security_,
+        .drives = drives_.get(),
+        .drive_reader = options_.drive_reader,
+        .cache = cache_.get(),
+        .report_damaged_list = [this](const VersionData& version, ListId list) {
+          if (NodeState* state = published_state_) state->ReportDamagedList(version, list);
+        }};
+    for (size_t i = 0; i < options_.thread_count; ++i) {
+      ASSIGN_OR_RETURN(auto thread, ServingThread::Start(thread_options));
+      threads_.push_back(std::move(thread));
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status StartListeners() {
+    std::vector<asio::io_context*> contexts;
+    contexts.reserve(threads_.size());
+    for (const auto& thread : threads_) contexts.push_back(&thread->io());
+    ASSIGN_OR_RETURN(native_server_,
+                     RpcServer::Start({.address = options_.native_address}, security_,
+                                      CreateNativeService(threads_), std::move(contexts)));
+
+    search_service_ = CreateGrpcSearchService(*security_, std::bind_front(&NodeImpl::Search, this));
+    node_service_ = CreateGrpcNodeService(*security_, [this] { return GetStats(); });
+    ASSIGN_OR_RETURN(grpc_server_, GrpcServer::Start({.address = options_.grpc_address}, *security_,
+                                                     {search_service_.get(), node_service_.get()}));
+
+    v1::NodeAddresses& addresses = options_.state.addresses;
+    ASSIGN_OR_RETURN(*addresses.mutable_native(),
+                     GetAdvertisedAddress(native_server_->address(), options_.advertised_host));
+    ASSIGN_OR_RETURN(*addresses.mutable_grpc(),
+                     GetAdvertisedAddress(grpc_server_->address(), options_.advertised_host));
+    addresses.set_peer(addresses.native());
+    return absl::OkStatus();
+  }
+
+  void Search(v1::SearchRequest request, SearchOptions options, SearchCallback on_done) {
+    const size_t index = next_thread_index_.fetch_add(1, std::memory_order_relaxed);
+    threads_[index % threads_.size()]->PostSearch(std::move(request), std::move(options),
+                                                  std::move(on_done));
+  }
+
+  void PublishView() {
+    const std::lock_guard lock(view_mutex_);
+    const NodeState* state = published_state_;
+    if (state == nullptr) return;
+    const std::shared_ptr<const ServingView> view = state->GetView();
+    for (const auto& thread : threads_) thread->PostView(view);
+  }
+
+  void WaitUntilIdle() {
+    const TimePoint deadline = Clock::now() + kDrainTimeout;
+    while (!std::ranges::all_of(threads_, &ServingThread::IsIdle) && Clock::now() < deadline) {
+      std::this_thread::sleep_for(kTickInterval);
+    }
+  }
+
+  NodeOptions options_;
+  const std::shared_ptr<const Security> security_;
+  const TimePoint start_time_ = Clock::now();
+
+  std::unique_ptr<DriveArray> drives_;
+  std::unique_ptr<ListCache> cache_;
+  std::mutex view_mutex_;
+  // `state_` for other threads: the listeners must be bound before the state can register them.
+  std::atomic<NodeState*> published_state_ = nullptr;
+  std::unique_ptr<NodeState> state_;
+  std::vector<std::unique_ptr<ServingThread>> threads_;
+  std::atomic<size_t> next_thread_index_ = 0;
+
+  std::unique_ptr<RpcServer> native_server_;
+  std::unique_ptr<grpc::Service> search_service_;
+  std::unique_ptr<grpc::Service> node_service_;
+  std::unique_ptr<GrpcServer> grpc_server_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Node>> Node::Start(NodeOptions options,
+                                                  std::shared_ptr<const Security> security,
+                                                  EtcdClient& etcd, ObjectStore& store) {
+  auto node = std::make_unique<NodeImpl>(std::move(options), std::move(security));
+  RETURN_IF_ERROR(node->Start(etcd, store));
+  return node;
+}
+
+}  // namespace flashvec

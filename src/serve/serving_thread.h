@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <thread>
+
+#include <absl/status/statusor.h>
+#include <asio/executor_work_guard.hpp>
+
+#include "rpc/security.h"
+#include "serve/coordinator.h"
+#include "serve/shard_service.h"
+#include "serve/thread_context.h"
+
+namespace flashvec {
+
+struct ServingThreadOptions {
+  std::shared_ptr<const Security> security;
+  DriveArray* drives = nullptr;
+  DriveReaderOptions drive_reader;
+  ListCache* cache = nullptr;
+  std::function<void(const VersionData&, ListId)> report_damaged_list;
+  QueryObserver query_observer;
+};
+
+// One event loop with its own connections, drive queue and buffers. A query stays on the thread
+// that received it, and threads share only the drives, the list cache and immutable views.
+class ServingThread {
+ public:
+  // What `options` points to must outlive the thread.
+  static absl::StatusOr<std::unique_ptr<ServingThread>> Start(ServingThreadOptions options);
+
+  ~ServingThread();
+
+  // Thread-safe.
+  void PostView(std::shared_ptr<const ServingView> view);
+  void PostSearch(v1::SearchRequest request, SearchOptions options, SearchCallback on_done);
+  // Blocks for one turn of the event loop.
+  bool IsIdle();
+  // Fails the running queries and joins the thread. Nothing may be posted afterwards.
+  void Stop();
+  asio::io_context& io() { return context_.io; }
+  const ThreadCounters& counters() const { return context_.counters; }
+
+  // For handlers that run on this thread.
+  Coordinator& coordinator() { return coordinator_; }
+  ShardService& shard_service() { return shard_service_; }
+  Duration GetLoad() const { return context_.backlog.GetLoad(Clock::now()); }
+
+ private:
+  explicit ServingThread(ServingThreadOptions options);
+
+  void InstallView(std::shared_ptr<const ServingView> view);
+
+  const std::shared_ptr<const Security> security_;
+  ThreadContext context_;
+  ShardService shard_service_{context_};
+  Coordinator coordinator_;
+  std::jthread thread_;
+};
+
+}  // namespace flashvec

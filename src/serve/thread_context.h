@@ -1,0 +1,66 @@
+// The state that the components of one serving thread share. Only that thread may use it, except
+// that any thread may post to `io` and read `counters`.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include <asio/io_context.hpp>
+
+#include "index/types.h"
+#include "serve/backlog.h"
+#include "serve/counters.h"
+#include "serve/hedge_budget.h"
+#include "serve/peer.h"
+#include "serve/peer_epochs.h"
+#include "serve/state/serving_view.h"
+#include "serve/state/version_data.h"
+#include "serve/ticker.h"
+#include "storage/drive_reader.h"
+#include "storage/list_cache.h"
+#include "util/random.h"
+
+namespace flashvec {
+
+struct ThreadContext {
+  asio::io_context io{/*concurrency_hint=*/1};
+  Ticker ticker{io};
+  std::unique_ptr<DriveReader> drive_reader;
+  ListCache* cache = nullptr;  // Shared by all threads. Null if it is off.
+
+  std::shared_ptr<const ServingView> view = std::make_shared<ServingView>();
+  // Indexed by MemberIndex. Null for kLocalMember and for a node without a usable address. A call
+  // in progress shares ownership, because the node's address may change.
+  std::vector<std::shared_ptr<Peer>> peers;
+  ShardEndpoint* local_endpoint = nullptr;
+  std::function<void(const VersionData&, ListId)> report_damaged_list;
+
+  Backlog backlog;
+  HedgeBudget hedge_budget;
+  PeerEpochs peer_epochs;
+  ThreadCounters counters;
+  Random random{0};
+};
+
+// A version that stays loaded, drive extents included, for as long as this exists.
+struct PinnedVersion {
+  const VersionData& data() const { return *version->data; }
+
+  std::shared_ptr<const ServingView> view;
+  const IndexView* index = nullptr;
+  const LoadedVersion* version = nullptr;
+};
+
+// Where, and by when, work on one shard is done.
+struct ShardScope {
+  const ShardRoute& route() const { return pinned.version->shards[shard]; }
+  const VersionData& data() const { return pinned.data(); }
+
+  PinnedVersion pinned;
+  uint32_t shard = 0;
+  TimePoint deadline;
+  bool is_background = false;
+};
+
+}  // namespace flashvec
