@@ -1,0 +1,148 @@
+#include "control/scheduling/task_dispatcher.h"
+
+#include <atomic>
+#include <future>
+#include <set>
+
+#include "control/testing/fake_tasks.h"
+#include "util/testing/status_assertions.h"
+#include "util/testing/wait_until.h"
+
+namespace flashvec {
+namespace {
+
+// No lease expires and no quarantine ends during a test.
+constexpr BuildControlOptions kOptions = {.task_lease = std::chrono::hours(1),
+                                          .min_straggler_delay = std::chrono::hours(1),
+                                          .retry_delay = {},
+                                          .quarantine_duration = std::chrono::hours(1)};
+
+pb::WorkerIdentity CreateWorker(uint64_t session_id, const std::string& id) {
+  pb::WorkerIdentity worker;
+  worker.set_session_id(session_id);
+  worker.set_id(id);
+  return worker;
+}
+
+// Runs a stage on its own thread. The constructor returns once workers can get its tasks.
+class BackgroundStage {
+ public:
+  BackgroundStage(TaskDispatcher& dispatcher, const std::string& prefix, size_t task_count)
+      : thread_([=, this, &dispatcher](const std::stop_token& stop_token) {
+          StageSchedule schedule(kOptions, prefix, CreateFakeTasks(task_count), {});
+          status_ = dispatcher.RunStage(std::move(schedule), stop_token, [&](StageUpdate update) {
+            std::ranges::move(update.results, std::back_inserter(results_));
+            has_started_ = true;
+            return absl::OkStatus();
+          });
+        }) {
+    EXPECT_TRUE(WaitUntil([&] { return has_started_.load(); }));
+  }
+
+  absl::StatusOr<size_t> WaitForResultCount() {
+    thread_.join();
+    RETURN_IF_ERROR(status_);
+    return results_.size();
+  }
+
+ private:
+  std::atomic<bool> has_started_ = false;
+  absl::Status status_;
+  std::vector<pb::TaskResult> results_;
+  std::jthread thread_;
+};
+
+class TaskDispatcherTest : public testing::Test {
+ protected:
+  std::future<pb::AcquireTaskResponse> StartPoll(const pb::WorkerIdentity& worker) {
+    auto promise = std::make_shared<std::promise<pb::AcquireTaskResponse>>();
+    last_poll_id_ = dispatcher_.StartPoll(worker, [promise](pb::AcquireTaskResponse response) {
+      promise->set_value(std::move(response));
+    });
+    return promise->get_future();
+  }
+
+  pb::Assignment AcquireTask(const pb::WorkerIdentity& worker) {
+    return StartPoll(worker).get().assignment();
+  }
+
+  bool IsRevoked(const pb::WorkerIdentity& worker, const pb::Assignment& assignment) {
+    pb::HeartbeatRequest request;
+    *request.mutable_worker() = worker;
+    request.add_attempts()->set_attempt_id(assignment.attempt_id());
+    return !dispatcher_.HandleHeartbeat(request).revoked_attempt_ids().empty();
+  }
+
+  TaskDispatcher dispatcher_{kOptions};
+  uint64_t last_poll_id_ = 0;
+};
+
+TEST_F(TaskDispatcherTest, IgnoresDuplicateReportsAndSeparatesWorkersWithOneId) {
+  BackgroundStage stage(dispatcher_, "stage", 2);
+  const pb::Assignment first = AcquireTask(CreateWorker(1, "clone"));
+  const pb::Assignment second = AcquireTask(CreateWorker(2, "clone"));
+  EXPECT_EQ(dispatcher_.ListWorkers().size(), 2);
+  for (const auto& assignment : {first, first, second, second}) {
+    dispatcher_.HandleReport(CreateFakeReport(assignment));
+  }
+  EXPECT_EQ(stage.WaitForResultCount().value(), 2);
+}
+
+TEST_F(TaskDispatcherTest, StoppedStageRevokesItsAttempts) {
+  std::optional<BackgroundStage> stage(std::in_place, dispatcher_, "stage", 1);
+  const pb::WorkerIdentity worker = CreateWorker(1, "worker");
+  const pb::Assignment assignment = AcquireTask(worker);
+  EXPECT_FALSE(IsRevoked(worker, assignment));
+  stage.reset();
+  EXPECT_TRUE(IsRevoked(worker, assignment));
+}
+
+TEST_F(TaskDispatcherTest, QuarantinesFailingWorkerWithoutFailingTheStage) {
+  BackgroundStage stage(dispatcher_, "stage", 5);
+  const pb::WorkerIdentity faulty = CreateWorker(1, "faulty");
+  const pb::WorkerIdentity healthy = CreateWorker(2, "healthy");
+  const pb::Assignment running = AcquireTask(healthy);
+  std::set<uint32_t> failed_tasks;
+  for (int failure = 0; failure < 3; ++failure) {
+    const pb::Assignment assignment = AcquireTask(faulty);
+    failed_tasks.insert(assignment.task().id().index());
+    dispatcher_.HandleReport(CreateFakeReport(assignment, absl::NotFoundError("no such mount")));
+  }
+  EXPECT_EQ(failed_tasks.size(), 3);
+  EXPECT_EQ(dispatcher_.ListWorkers()[0].state(), v1::WORKER_STATE_QUARANTINED);
+  EXPECT_EQ(dispatcher_.ListWorkers()[0].last_error(), "no such mount");
+
+  auto quarantined_poll = StartPoll(faulty);
+  dispatcher_.HandleReport(CreateFakeReport(running));
+  for (int task = 0; task < 4; ++task) {
+    dispatcher_.HandleReport(CreateFakeReport(AcquireTask(healthy)));
+  }
+  EXPECT_EQ(stage.WaitForResultCount().value(), 5);
+  dispatcher_.Stop();
+  EXPECT_FALSE(quarantined_poll.get().has_assignment());
+}
+
+TEST_F(TaskDispatcherTest, SharesWorkersEquallyBetweenBuilds) {
+  const BackgroundStage large(dispatcher_, "large", 1000);
+  const BackgroundStage small(dispatcher_, "small", 10);
+  int small_count = 0;
+  for (uint64_t session_id = 0; session_id < 10; ++session_id) {
+    small_count += AcquireTask(CreateWorker(session_id, "worker")).attempt_prefix()[0] == 's';
+  }
+  EXPECT_EQ(small_count, 5);
+}
+
+TEST_F(TaskDispatcherTest, ListsWorkerAsDownAfterDisconnectUntilItIsReplaced) {
+  auto poll = StartPoll(CreateWorker(1, "worker"));
+  EXPECT_EQ(dispatcher_.ListWorkers()[0].state(), v1::WORKER_STATE_IDLE);
+  dispatcher_.CancelPoll(last_poll_id_);
+  EXPECT_FALSE(poll.get().has_assignment());
+  EXPECT_EQ(dispatcher_.ListWorkers()[0].state(), v1::WORKER_STATE_DOWN);
+
+  StartPoll(CreateWorker(2, "worker"));
+  ASSERT_EQ(dispatcher_.ListWorkers().size(), 1);
+  EXPECT_EQ(dispatcher_.ListWorkers()[0].state(), v1::WORKER_STATE_IDLE);
+}
+
+}  // namespace
+}  // namespace flashvec
