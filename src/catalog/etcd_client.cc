@@ -65,8 +65,9 @@ EtcdTransaction& EtcdTransaction::DeletePrefix(std::string prefix) {
   return *this;
 }
 
-absl::StatusOr<std::unique_ptr<EtcdClient>> EtcdClient::Create(const EtcdOptions& options) {
-  ASSIGN_OR_RETURN(auto endpoints, EtcdEndpoints::Create(options));
+absl::StatusOr<std::unique_ptr<EtcdClient>> EtcdClient::Create(const EtcdOptions& options,
+                                                               const Security& security) {
+  ASSIGN_OR_RETURN(auto endpoints, EtcdEndpoints::Create(options, security));
   return std::unique_ptr<EtcdClient>(new EtcdClient(options.key_prefix, std::move(endpoints)));
 }
 

@@ -12,6 +12,7 @@
 #include <absl/status/status.h>
 #include <absl/status/statusor.h>
 
+#include "rpc/security.h"
 #include "util/clock.h"
 
 namespace flashvec {
@@ -23,10 +24,6 @@ struct EtcdOptions {
   std::vector<std::string> endpoints;
   // Prepended to every key and removed from every result, so that clusters can share one etcd.
   std::string key_prefix = "/flashvec/";
-  // PEM files. TLS is on if `ca_file` is set; the other two are the client's certificate and key.
-  std::string ca_file;
-  std::string certificate_file;
-  std::string key_file;
   // Limit for one request to one member. A call tries each member at most once.
   Duration request_timeout = std::chrono::seconds(3);
 };
@@ -92,8 +89,10 @@ class EtcdTransaction {
 // quorum answers in time.
 class EtcdClient {
  public:
-  // Does not contact etcd. Fails if there is no endpoint or a PEM file is unreadable.
-  static absl::StatusOr<std::unique_ptr<EtcdClient>> Create(const EtcdOptions& options);
+  // Does not contact etcd. TLS, including the client certificate, follows `security`. Fails if
+  // there is no endpoint or Security::CheckConnectAddress rejects one.
+  static absl::StatusOr<std::unique_ptr<EtcdClient>> Create(const EtcdOptions& options,
+                                                            const Security& security);
   ~EtcdClient();
 
   // Returns nullopt if `key` does not exist.

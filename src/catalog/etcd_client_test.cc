@@ -130,7 +130,8 @@ TEST(EtcdFailoverTest, CallsAndWatchesSurviveKilledAndPausedMembers) {
   EtcdServer server(3);
   EtcdOptions options = server.GetOptions();
   options.request_timeout = std::chrono::seconds(1);
-  ASSERT_OK_AND_ASSIGN(const auto client, EtcdClient::Create(options));
+  ASSERT_OK_AND_ASSIGN(const auto client,
+                       EtcdClient::Create(options, *Security::CreateLoopbackOnly()));
   const auto commit_with_retries = [&](const EtcdTransaction& transaction) {
     return WaitUntil([&] { return client->Commit(transaction).ok(); });
   };
@@ -148,13 +149,9 @@ TEST(EtcdFailoverTest, CallsAndWatchesSurviveKilledAndPausedMembers) {
   EXPECT_TRUE(watched.WaitUntilEqual({{"w/b", "2"}}));
 }
 
-TEST(EtcdOptionsTest, RejectsInvalidOptions) {
-  EXPECT_THAT(EtcdClient::Create({}), IsError(StatusCode::kInvalidArgument, "endpoints"));
-  const TemporaryDirectory directory;
-  const ReservedPort port;
-  EXPECT_THAT(EtcdClient::Create(
-                  {.endpoints = {port.GetAddress()}, .ca_file = directory.path() / "missing.pem"}),
-              IsError(StatusCode::kNotFound, "missing.pem"));
+TEST(EtcdOptionsTest, RejectsEmptyEndpointList) {
+  EXPECT_THAT(EtcdClient::Create({}, *Security::CreateLoopbackOnly()),
+              IsError(StatusCode::kInvalidArgument, "endpoints"));
 }
 
 }  // namespace

@@ -1,55 +1,15 @@
 #include "catalog/etcd_endpoints.h"
 
-#include <fstream>
-#include <iterator>
 #include <utility>
 
 #include <absl/strings/str_cat.h>
-#include <grpcpp/grpcpp.h>
 
+#include "rpc/grpc_channel.h"
+#include "rpc/grpc_status.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
-
-// etcd closes a connection that pings more often than every 5 s.
-constexpr int kKeepaliveIntervalMs = 6000;
-constexpr int kKeepaliveTimeoutMs = 3000;
-
-absl::StatusOr<std::string> ReadPemFile(const std::string& path) {
-  if (path.empty()) return "";
-  std::ifstream file(path);
-  if (!file) return absl::NotFoundError(absl::StrCat("cannot read the etcd PEM file ", path));
-  return std::string(std::istreambuf_iterator<char>(file), {});
-}
-
-absl::StatusOr<std::shared_ptr<grpc::ChannelCredentials>> LoadCredentials(
-    const EtcdOptions& options) {
-  if (options.ca_file.empty()) {
-    if (!options.certificate_file.empty()) {
-      return absl::InvalidArgumentError("etcd certificate_file is set but ca_file is not");
-    }
-    return grpc::InsecureChannelCredentials();
-  }
-  grpc::SslCredentialsOptions tls;
-  ASSIGN_OR_RETURN(tls.pem_root_certs, ReadPemFile(options.ca_file));
-  ASSIGN_OR_RETURN(tls.pem_cert_chain, ReadPemFile(options.certificate_file));
-  ASSIGN_OR_RETURN(tls.pem_private_key, ReadPemFile(options.key_file));
-  return grpc::SslCredentials(tls);
-}
-
-grpc::ChannelArguments GetChannelArguments() {
-  grpc::ChannelArguments arguments;
-  arguments.SetMaxReceiveMessageSize(-1);
-  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
-  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
-  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 500);
-  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveIntervalMs);
-  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveTimeoutMs);
-  arguments.SetInt("grpc.http2.ping_timeout_ms", kKeepaliveTimeoutMs);
-  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
-  return arguments;
-}
 
 gpr_timespec GetDeadline(Duration timeout) {
   return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
@@ -74,13 +34,13 @@ bool IsDefinite(grpc::StatusCode code) {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<EtcdEndpoints>> EtcdEndpoints::Create(const EtcdOptions& options) {
+absl::StatusOr<std::unique_ptr<EtcdEndpoints>> EtcdEndpoints::Create(const EtcdOptions& options,
+                                                                     const Security& security) {
   if (options.endpoints.empty()) return absl::InvalidArgumentError("no etcd endpoints are set");
-  ASSIGN_OR_RETURN(const auto credentials, LoadCredentials(options));
   auto endpoints = std::make_unique<EtcdEndpoints>();
   endpoints->request_timeout_ = options.request_timeout;
   for (const std::string& address : options.endpoints) {
-    const auto channel = grpc::CreateCustomChannel(address, credentials, GetChannelArguments());
+    ASSIGN_OR_RETURN(const auto channel, CreateGrpcChannel(address, security, std::nullopt));
     endpoints->members_.push_back({address, channel, etcdserverpb::KV::NewStub(channel),
                                    etcdserverpb::Watch::NewStub(channel),
                                    etcdserverpb::Lease::NewStub(channel)});
@@ -103,9 +63,7 @@ absl::Status EtcdEndpoints::Call(Retry retry, Request request) {
     context.set_deadline(deadline);
     RequireQuorum(context);
     const grpc::Status status = request(member, context);
-    if (IsDefinite(status.error_code())) {
-      return {static_cast<absl::StatusCode>(status.error_code()), status.error_message()};
-    }
+    if (IsDefinite(status.error_code())) return FromGrpcStatus(status);
     failure = absl::StrCat("etcd at ", member.address, ": ", status.error_message());
     ReportFailure(member);
     if (retry == Retry::kUnlessSent) break;

@@ -30,7 +30,8 @@ class EtcdEndpoints {
   enum class Retry { kAlways, kUnlessSent };
   using Request = absl::FunctionRef<grpc::Status(const EtcdMember&, grpc::ClientContext&)>;
 
-  static absl::StatusOr<std::unique_ptr<EtcdEndpoints>> Create(const EtcdOptions& options);
+  static absl::StatusOr<std::unique_ptr<EtcdEndpoints>> Create(const EtcdOptions& options,
+                                                               const Security& security);
 
   // Runs `request` with a deadline on each member in turn until one gives a definite answer.
   absl::Status Call(Retry retry, Request request);

@@ -20,7 +20,8 @@ std::string GetUrl(const ReservedPort& port) { return "http://" + port.GetAddres
 EtcdServer::EtcdServer(size_t member_count) : members_(member_count) {
   for (size_t index = 0; index < member_count; ++index) StartMember(index);
   for (const Member& member : members_) {
-    const auto client = EtcdClient::Create({.endpoints = {member.client_port.GetAddress()}});
+    const auto client = EtcdClient::Create({.endpoints = {member.client_port.GetAddress()}},
+                                           *Security::CreateLoopbackOnly());
     CHECK(WaitUntil([&] { return (*client)->Get("readiness").ok(); }))
         << "etcd did not start; see the logs in " << directory_.path();
   }
@@ -36,7 +37,8 @@ EtcdOptions EtcdServer::GetOptions(std::string key_prefix) const {
 }
 
 std::unique_ptr<EtcdClient> EtcdServer::CreateClient(std::string key_prefix) const {
-  return EtcdClient::Create(GetOptions(std::move(key_prefix))).value();
+  return EtcdClient::Create(GetOptions(std::move(key_prefix)), *Security::CreateLoopbackOnly())
+      .value();
 }
 
 void EtcdServer::KillMember(size_t member_index) { members_[member_index].process.reset(); }
