@@ -11,7 +11,9 @@
 #include "build/calibration/query_evaluator.h"
 #include "build/calibration/recall_curve.h"
 #include "build/calibration/recall_gate.h"
+#include "index/deep_probe.h"
 #include "index/recall_promise.h"
+#include "util/sample_statistics.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -89,12 +91,19 @@ absl::Status MeasureFitCurves(const pb::CalibrationState& state, const ProbeMode
 
 absl::Status MeasureGateOutcomes(const ProbeModel& model, QueryEvaluator& evaluator,
                                  pb::QuerySample& sample) {
-  for (const uint32_t k : GetGateKs(model.proto())) {
-    ASSIGN_OR_RETURN(const SearchOutcome outcome, evaluator.EvaluateModel(k, model));
-    pb::RecallCurve& curve = *sample.add_curves();
-    curve.add_list_counts(outcome.list_count);
-    curve.add_recalls(outcome.recall);
+  const std::vector<uint32_t> ks = GetGateKs(model.proto());
+  std::vector<pb::RecallCurve> curves(ks.size());
+  for (size_t i = ks.size(); i-- > 0;) {
+    ASSIGN_OR_RETURN(const LocalAnswer answer, evaluator.SearchWithModel(ks[i], model));
+    const SearchOutcome outcome = evaluator.ScoreAnswer(ks[i], answer);
+    curves[i].add_list_counts(outcome.list_count);
+    curves[i].add_recalls(outcome.recall);
+    if (std::ranges::count(model.proto().knots(), ks[i], &pb::ProbeKnot::k) == 0) continue;
+    const ProbeModel deep_model = CreateDeepProbeModel(model, ks[i], outcome.list_count);
+    ASSIGN_OR_RETURN(const LocalAnswer deep_answer, evaluator.SearchWithModel(ks[i], deep_model));
+    curves[i].set_deep_overlap(ComputeOverlap(answer.ids, deep_answer.ids));
   }
+  sample.mutable_curves()->Add(curves.begin(), curves.end());
   return absl::OkStatus();
 }
 
@@ -133,10 +142,14 @@ absl::Status ApplyGate(std::span<const pb::CalibrationSamples> blocks,
   report.set_query_count(state.query_count());
   for (const uint32_t k : GetGateKs(state.model())) {
     std::vector<SearchOutcome> outcomes;
+    SampleMoments overlaps;
     for (const pb::RecallCurve* curve : CollectCurves(blocks, report.results_size())) {
       outcomes.push_back({curve->list_counts(0), curve->recalls(0)});
+      if (curve->has_deep_overlap()) overlaps.AddValue(curve->deep_overlap());
     }
-    ASSIGN_OR_RETURN(*report.add_results(), CheckRecallAtK(report.promise(), k, outcomes));
+    ASSIGN_OR_RETURN(pb::RecallAtK result, CheckRecallAtK(report.promise(), k, outcomes));
+    if (overlaps.count() > 0) result.set_deep_overlap_mean(overlaps.GetMean());
+    *report.add_results() = std::move(result);
   }
   return absl::OkStatus();
 }

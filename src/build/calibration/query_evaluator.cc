@@ -42,15 +42,13 @@ absl::StatusOr<SearchOutcome> QueryEvaluator::EvaluateLists(size_t k,
   return outcome;
 }
 
-absl::StatusOr<SearchOutcome> QueryEvaluator::EvaluateModel(size_t k, const ProbeModel& model) {
-  if (own_ids_.empty()) {
-    ASSIGN_OR_RETURN(const LocalAnswer answer, searcher_.Search(model, {query_, k}));
-    return ScoreAnswer(k, answer);
-  }
+absl::StatusOr<LocalAnswer> QueryEvaluator::SearchWithModel(size_t k, const ProbeModel& model) {
+  if (own_ids_.empty()) return searcher_.Search(model, {query_, k});
   // Search reads more lists for a request with an excluded id, which would overstate the recall.
   ASSIGN_OR_RETURN(const std::vector<ScoredList> candidates,
                    FindCandidates(model.GetGroupCount(k), model.GetCandidateLimit(k)));
-  return EvaluateLists(k, std::span(candidates).first(model.CountLists(k, candidates)));
+  return searcher_.SearchLists({query_, k, own_ids_},
+                               std::span(candidates).first(model.CountLists(k, candidates)));
 }
 
 SearchOutcome QueryEvaluator::ScoreAnswer(size_t k, const LocalAnswer& answer) const {

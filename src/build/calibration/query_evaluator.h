@@ -35,11 +35,11 @@ class QueryEvaluator {
   absl::StatusOr<SearchOutcome> EvaluateLists(size_t k, std::span<const ScoredList> lists);
 
   // Reads the lists that a node serving with `model` reads.
-  absl::StatusOr<SearchOutcome> EvaluateModel(size_t k, const ProbeModel& model);
+  absl::StatusOr<LocalAnswer> SearchWithModel(size_t k, const ProbeModel& model);
 
- private:
   SearchOutcome ScoreAnswer(size_t k, const LocalAnswer& answer) const;
 
+ private:
   LocalSearcher& searcher_;
   const std::span<const float> query_;
   const std::vector<uint64_t> own_ids_;
