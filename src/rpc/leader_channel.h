@@ -7,6 +7,7 @@
 #include <memory>
 #include <stop_token>
 #include <string>
+#include <type_traits>
 #include <vector>
 
 #include <absl/functional/function_ref.h>
@@ -44,7 +45,8 @@ class LeaderChannel {
   template <typename Stub, typename Request, typename Response>
   absl::StatusOr<Response> Call(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&,
                                                              Response*),
-                                const Request& request, const LeaderCallOptions& options = {}) {
+                                const std::type_identity_t<Request>& request,
+                                const LeaderCallOptions& options = {}) {
     Response response;
     RETURN_IF_ERROR(SendUntilAnswered(options, [&](const auto& channel, auto& context) {
       return (Stub(channel).*method)(&context, request, &response);
