@@ -1,0 +1,66 @@
+// Sends a workload and records the outcome of every request.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "bench/search_transport.h"
+#include "bench/workload.h"
+#include "util/clock.h"
+
+namespace flashvec {
+
+struct LoadOptions {
+  std::string index;
+  std::string model_tag;
+  Duration timeout = std::chrono::milliseconds(20);
+  // Threads that send an open-loop schedule.
+  size_t thread_count = 1;
+  // An answer is kept for each query with a lower index, for scoring after the run.
+  size_t scored_query_count = 0;
+};
+
+struct RequestOutcome {
+  BenchRequest request;
+  // Both count from the scheduled send time, so that a slow generator cannot hide queueing.
+  Duration send_delay{0};
+  Duration latency{0};
+  ErrorCode code = ErrorCode::kOk;
+  uint32_t version = 0;
+  uint32_t lists_scanned = 0;
+  uint16_t node_count = 0;
+  uint16_t attempt_count = 0;
+};
+
+struct KeptAnswer {
+  // 0 if the query was not answered.
+  uint32_t k = 0;
+  std::vector<uint64_t> ids;
+};
+
+struct LoadRecord {
+  // The period in which requests were sent.
+  Duration duration{0};
+  // In order of scheduled time.
+  std::vector<RequestOutcome> outcomes;
+  // The first answer to each scored query, by query index.
+  std::vector<KeptAnswer> answers;
+  // The message of the first refusal.
+  std::string first_error;
+};
+
+// Sends each request at its scheduled time, however many are outstanding, and returns when all
+// have finished.
+LoadRecord RunOpenLoop(SearchTransport& transport, const Workload& workload,
+                       std::span<const BenchRequest> schedule, Duration duration,
+                       const LoadOptions& options);
+
+// Keeps `concurrency` requests outstanding for `duration`, which measures the saturation rate.
+LoadRecord RunClosedLoop(SearchTransport& transport, const Workload& workload, size_t concurrency,
+                         Duration duration, const LoadOptions& options);
+
+}  // namespace flashvec

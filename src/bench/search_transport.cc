@@ -1,0 +1,120 @@
+#include "bench/search_transport.h"
+
+#include <atomic>
+#include <chrono>
+#include <stdexcept>
+#include <utility>
+
+#include "flashvec/v1/search.grpc.pb.h"
+#include "rpc/grpc_channel.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr auto kConnectTimeout = std::chrono::seconds(2);
+
+class NativeTransport final : public SearchTransport {
+ public:
+  explicit NativeTransport(const ClientOptions& options) : client_(options) {
+    client_.WaitUntilConnected(kConnectTimeout);
+  }
+
+  void SearchAsync(const SearchQuery& query, std::function<void(SearchResult)> on_result) override {
+    client_.SearchAsync(query, std::move(on_result));
+  }
+
+ private:
+  Client client_;
+};
+
+class GrpcTransport final : public SearchTransport {
+ public:
+  explicit GrpcTransport(std::vector<std::shared_ptr<grpc::Channel>> channels)
+      : channels_(std::move(channels)) {
+    const auto deadline = std::chrono::system_clock::now() + kConnectTimeout;
+    for (const auto& channel : channels_) channel->GetState(/*try_to_connect=*/true);
+    for (const auto& channel : channels_) {
+      channel->WaitForConnected(deadline);
+      stubs_.push_back(v1::SearchService::NewStub(channel));
+    }
+  }
+
+  void SearchAsync(const SearchQuery& query, std::function<void(SearchResult)> on_result) override {
+    struct Call {
+      grpc::ClientContext context;
+      v1::SearchRequest request;
+      v1::SearchResponse response;
+    };
+    const auto call = std::make_shared<Call>();
+    call->request.set_index(query.index);
+    call->request.mutable_query()->Assign(query.vector.begin(), query.vector.end());
+    call->request.set_k(query.k);
+    call->request.set_timeout_us(query.timeout.count());
+    call->request.set_model_tag(query.model_tag);
+    call->request.mutable_exclude_ids()->Assign(query.exclude_ids.begin(), query.exclude_ids.end());
+    SetCallTimeout(call->context, query.timeout);
+    SelectStub().async()->Search(
+        &call->context, &call->request, &call->response,
+        [call, on_result = std::move(on_result)](const grpc::Status& status) {
+          on_result(MakeResult(status, call->response));
+        });
+  }
+
+ private:
+  static SearchResult MakeResult(const grpc::Status& status, const v1::SearchResponse& response) {
+    return {.code = static_cast<ErrorCode>(status.error_code()),
+            .error_message = status.error_message(),
+            .ids = {response.ids().begin(), response.ids().end()},
+            .distances = {response.distances().begin(), response.distances().end()},
+            .version = response.version(),
+            .epoch = response.epoch(),
+            .denylist_revision = response.denylist_revision(),
+            .lists_scanned = response.cost().lists_scanned(),
+            .drive_reads = response.cost().drive_reads(),
+            .drive_bytes_read = response.cost().drive_bytes_read(),
+            .node_count = response.cost().node_count(),
+            .attempt_count = 1};
+  }
+
+  v1::SearchService::Stub& SelectStub() {
+    size_t index = 0;
+    for (size_t attempt = 0; attempt < channels_.size(); ++attempt) {
+      index = next_index_++ % channels_.size();
+      if (channels_[index]->GetState(/*try_to_connect=*/true) == GRPC_CHANNEL_READY) break;
+    }
+    return *stubs_[index];
+  }
+
+  const std::vector<std::shared_ptr<grpc::Channel>> channels_;
+  std::vector<std::unique_ptr<v1::SearchService::Stub>> stubs_;
+  std::atomic<size_t> next_index_ = 0;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<SearchTransport>> ConnectNative(
+    const std::vector<std::string>& addresses, const Security& security, size_t thread_count) {
+  try {
+    return std::make_unique<NativeTransport>(
+        ClientOptions{.addresses = addresses,
+                      .token = security.GetToken(Role::kQuery),
+                      .tls_ca_file = security.options().tls_ca_file,
+                      .allow_insecure = security.options().allow_insecure,
+                      .thread_count = thread_count});
+  } catch (const std::invalid_argument& error) {
+    return absl::InvalidArgumentError(error.what());
+  }
+}
+
+absl::StatusOr<std::unique_ptr<SearchTransport>> ConnectGrpc(
+    const std::vector<std::string>& addresses, const Security& security) {
+  if (addresses.empty()) return absl::InvalidArgumentError("the list of node addresses is empty");
+  std::vector<std::shared_ptr<grpc::Channel>> channels;
+  for (const std::string& address : addresses) {
+    ASSIGN_OR_RETURN(channels.emplace_back(), CreateGrpcChannel(address, security, Role::kQuery));
+  }
+  return std::make_unique<GrpcTransport>(std::move(channels));
+}
+
+}  // namespace flashvec

@@ -1,0 +1,36 @@
+// The two front ends behind one interface.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "client/client.h"
+#include "rpc/security.h"
+
+namespace flashvec {
+
+// Thread-safe.
+class SearchTransport {
+ public:
+  virtual ~SearchTransport() = default;
+
+  // Has the contract of Client::SearchAsync.
+  virtual void SearchAsync(const SearchQuery& query,
+                           std::function<void(SearchResult)> on_result) = 0;
+};
+
+// Both functions wait a few seconds for their connections, and succeed even if nodes are down.
+
+// The C++ client, with its failover, on `thread_count` threads.
+absl::StatusOr<std::unique_ptr<SearchTransport>> ConnectNative(
+    const std::vector<std::string>& addresses, const Security& security, size_t thread_count);
+
+// Plain gRPC calls, round-robin over the connected nodes, without retries.
+absl::StatusOr<std::unique_ptr<SearchTransport>> ConnectGrpc(
+    const std::vector<std::string>& addresses, const Security& security);
+
+}  // namespace flashvec
