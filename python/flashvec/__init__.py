@@ -1,0 +1,42 @@
+"""Client of flashvec, a sharded vector search engine that keeps its index on flash.
+
+with flashvec.Client.from_config("cluster.toml") as client:
+    result = client.search("items", query, k=2000, timeout=0.02)
+    result.ids, result.distances, result.version
+"""
+
+from flashvec._admin import AdminClient
+from flashvec._async_client import AsyncClient
+from flashvec._client import Client
+from flashvec._errors import (
+    CancelledError,
+    DataLossError,
+    DeadlineExceededError,
+    FailedPreconditionError,
+    FlashvecError,
+    InvalidArgumentError,
+    NotFoundError,
+    PermissionDeniedError,
+    ResourceExhaustedError,
+    UnauthenticatedError,
+    UnavailableError,
+)
+from flashvec._messages import SearchResult
+
+__all__ = [
+    "AdminClient",
+    "AsyncClient",
+    "CancelledError",
+    "Client",
+    "DataLossError",
+    "DeadlineExceededError",
+    "FailedPreconditionError",
+    "FlashvecError",
+    "InvalidArgumentError",
+    "NotFoundError",
+    "PermissionDeniedError",
+    "ResourceExhaustedError",
+    "SearchResult",
+    "UnauthenticatedError",
+    "UnavailableError",
+]

@@ -1,0 +1,242 @@
+"""Builds and version management."""
+
+import os
+import time
+import uuid
+from collections.abc import Callable, Sequence
+from typing import Any, Literal, Self, TypeVar
+
+import grpc
+from google.protobuf.message import Message
+
+from flashvec._connection import (
+    Credentials,
+    PathLike,
+    get_security_arguments,
+    list_addresses,
+    read_config,
+)
+from flashvec._errors import InvalidArgumentError, make_error
+from flashvec._messages import Ids, convert_ids
+from flashvec.v1 import admin_service_pb2 as admin_pb
+from flashvec.v1 import build_service_pb2 as build_pb
+from flashvec.v1 import metric_pb2
+
+Response = TypeVar("Response", bound=Message)
+
+_METRICS = {
+    "l2": metric_pb2.METRIC_L2,
+    "ip": metric_pb2.METRIC_INNER_PRODUCT,
+    "cosine": metric_pb2.METRIC_COSINE,
+}
+_STATUS_CODES = {code.value[0]: code for code in grpc.StatusCode}
+_FAILOVER_CODES = (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED)
+_REQUEST_TIMEOUT_SECONDS = 15.0
+# Publish answers only when the nodes have loaded the version.
+_PUBLISH_TIMEOUT_SECONDS = 24 * 3600.0
+_RETRY_DELAY_SECONDS = 0.1
+
+
+def _resolve_location(location: PathLike | None) -> str:
+    """Workers do not share this process's working directory."""
+    text = os.fspath(location or "")
+    return os.path.abspath(text) if text and "://" not in text else text
+
+
+class AdminClient:
+    """Calls the leading controller. Results are the messages of `flashvec.v1`. Thread-safe.
+
+    Calls block; under asyncio, run them with `asyncio.to_thread`.
+    """
+
+    def __init__(
+        self,
+        controllers: str | Sequence[str],
+        *,
+        token: str | None = None,
+        tls_ca_file: PathLike | None = None,
+        allow_insecure: bool = False,
+        failover_timeout: float = 30.0,
+    ) -> None:
+        """A call raises UnavailableError after `failover_timeout` seconds without a leader."""
+        credentials = Credentials(token, tls_ca_file, allow_insecure)
+        self._metadata = credentials.get_metadata()
+        self._channels = [
+            credentials.open_channel(grpc, address) for address in list_addresses(controllers)
+        ]
+        self._leader_index = 0
+        self._failover_timeout = failover_timeout
+
+    @classmethod
+    def from_config(cls, *paths: PathLike) -> Self:
+        """Reads `cluster.controllers` and `[security]` from TOML files or FLASHVEC_CONFIG."""
+        settings = read_config(paths)
+        if not settings.get("cluster.controllers"):
+            raise InvalidArgumentError("the configuration must set cluster.controllers")
+        security = get_security_arguments(settings, ("admin", "query", "cluster"))
+        return cls(settings["cluster.controllers"], **security)
+
+    def start_build(
+        self,
+        index: str,
+        inputs: PathLike | Sequence[PathLike],
+        metric: Literal["l2", "ip", "cosine"],
+        *,
+        ids: PathLike | None = None,
+        queries: PathLike | None = None,
+        model_tag: str = "",
+        recall_target: float = 0.9,
+        k_range: tuple[int, int] = (1, 10_000),
+        publish: bool = True,
+        **options: Any,
+    ) -> build_pb.BuildInfo:
+        """Starts a build, which continues without this client.
+
+        `inputs` are files, directories, globs or s3:// URIs that the workers can read. `queries`
+        is a sample of the query log. `options` are other fields of StartBuildRequest.
+        """
+        if metric not in _METRICS:
+            raise InvalidArgumentError(f"metric is {metric!r}; expected l2, ip or cosine")
+        locations = [inputs] if isinstance(inputs, str | os.PathLike) else inputs
+        request = build_pb.StartBuildRequest(
+            index=index,
+            request_id=uuid.uuid4().hex,
+            inputs=map(_resolve_location, locations),
+            metric=_METRICS[metric],
+            ids_file=_resolve_location(ids),
+            queries_file=_resolve_location(queries),
+            model_tag=model_tag,
+            recall_target=recall_target,
+            min_k=k_range[0],
+            max_k=k_range[1],
+            no_publish=not publish,
+            **options,
+        )
+        return self._call("BuildService/StartBuild", request, build_pb.BuildInfo)
+
+    def wait_for_build(
+        self,
+        index: str,
+        version: int = 0,
+        on_progress: Callable[[build_pb.BuildInfo], object] | None = None,
+    ) -> build_pb.BuildInfo:
+        """Returns the finished build or raises its error. Version 0 selects the newest build."""
+        request = build_pb.GetBuildRequest(index=index, version=version, wait_seconds=1)
+        while True:
+            build = self._call("BuildService/GetBuild", request, build_pb.BuildInfo)
+            request.version = build.version
+            if on_progress is not None:
+                on_progress(build)
+            if build.state >= build_pb.BUILD_STATE_PUBLISHED:
+                if build.error_code:
+                    raise make_error(_STATUS_CODES[build.error_code], build.error)
+                return build
+
+    def build(
+        self,
+        index: str,
+        inputs: PathLike | Sequence[PathLike],
+        metric: Literal["l2", "ip", "cosine"],
+        **options: Any,
+    ) -> build_pb.BuildInfo:
+        """Calls `start_build` with these arguments, and then `wait_for_build`."""
+        started_build = self.start_build(index, inputs, metric, **options)
+        return self.wait_for_build(index, started_build.version)
+
+    def list_builds(self, index: str = "") -> list[build_pb.BuildInfo]:
+        request = build_pb.ListBuildsRequest(index=index)
+        response = self._call("BuildService/ListBuilds", request, build_pb.ListBuildsResponse)
+        return list(response.builds)
+
+    def cancel_build(self, index: str, version: int) -> build_pb.BuildInfo:
+        request = build_pb.CancelBuildRequest(index=index, version=version)
+        return self._call("BuildService/CancelBuild", request, build_pb.BuildInfo)
+
+    def get_status(self) -> admin_pb.ClusterStatus:
+        request = admin_pb.GetClusterStatusRequest()
+        return self._call("AdminService/GetClusterStatus", request, admin_pb.ClusterStatus)
+
+    def get_index(self, index: str) -> admin_pb.IndexInfo:
+        """Returns the versions of `index` with their states and measured recall."""
+        return self._call_index("GetIndex", admin_pb.GetIndexRequest(index=index))
+
+    def publish(
+        self,
+        index: str,
+        version: int,
+        *,
+        allow_shrink: bool = False,
+        discard_rollback_version: bool = False,
+    ) -> admin_pb.IndexInfo:
+        """Returns when the stored `version` is served."""
+        request = admin_pb.PublishRequest(
+            index=index,
+            version=version,
+            allow_shrink=allow_shrink,
+            discard_rollback_version=discard_rollback_version,
+        )
+        return self._call_index("Publish", request, _PUBLISH_TIMEOUT_SECONDS)
+
+    def rollback(self, index: str, model_tag: str = "") -> admin_pb.IndexInfo:
+        """Serves the previous version, and holds automatic publication until `release`."""
+        request = admin_pb.RollbackRequest(index=index, model_tag=model_tag)
+        return self._call_index("Rollback", request)
+
+    def release(self, index: str) -> admin_pb.IndexInfo:
+        return self._call_index("Release", admin_pb.ReleaseRequest(index=index))
+
+    def unpublish(self, index: str, model_tag: str = "") -> admin_pb.IndexInfo:
+        """Stops serving one model tag. Its versions stay stored."""
+        request = admin_pb.UnpublishRequest(index=index, model_tag=model_tag)
+        return self._call_index("Unpublish", request)
+
+    def drop_index(self, index: str) -> admin_pb.IndexInfo:
+        """Deletes the index with all of its versions and its denylist."""
+        return self._call_index("DropIndex", admin_pb.DropIndexRequest(index=index))
+
+    def deny_ids(self, index: str, ids: Ids) -> admin_pb.IndexInfo:
+        """Removes `ids` from every answer whose epoch is at least that of the result."""
+        request = admin_pb.UpdateDenylistRequest(index=index, deny_ids=convert_ids(ids).tolist())
+        return self._call_index("UpdateDenylist", request)
+
+    def allow_ids(self, index: str, ids: Ids) -> admin_pb.IndexInfo:
+        request = admin_pb.UpdateDenylistRequest(index=index, allow_ids=convert_ids(ids).tolist())
+        return self._call_index("UpdateDenylist", request)
+
+    def close(self) -> None:
+        for channel in self._channels:
+            channel.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def _call_index(
+        self, method: str, request: Message, timeout: float = _REQUEST_TIMEOUT_SECONDS
+    ) -> admin_pb.IndexInfo:
+        return self._call(f"AdminService/{method}", request, admin_pb.IndexInfo, timeout)
+
+    def _call(
+        self,
+        method: str,
+        request: Message,
+        response_type: type[Response],
+        timeout: float = _REQUEST_TIMEOUT_SECONDS,
+    ) -> Response:
+        """Followers answer UNAVAILABLE, and every method is safe to repeat."""
+        deadline = None
+        while True:
+            leader_index = self._leader_index
+            send = self._channels[leader_index].unary_unary(f"/flashvec.v1.{method}")
+            try:
+                return response_type.FromString(
+                    send(request.SerializeToString(), timeout=timeout, metadata=self._metadata)
+                )
+            except grpc.RpcError as error:
+                deadline = deadline or time.monotonic() + self._failover_timeout
+                if error.code() not in _FAILOVER_CODES or time.monotonic() >= deadline:
+                    raise make_error(error.code(), error.details()) from None
+            self._leader_index = (leader_index + 1) % len(self._channels)
+            time.sleep(_RETRY_DELAY_SECONDS)

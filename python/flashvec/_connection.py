@@ -1,0 +1,89 @@
+"""Configuration files, credentials and channels."""
+
+import ipaddress
+import os
+import tomllib
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import grpc
+
+from flashvec._errors import InvalidArgumentError
+
+PathLike = str | os.PathLike[str]
+
+_CHANNEL_OPTIONS = (
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.enable_retries", 0),
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 1000),
+    ("grpc.max_receive_message_length", 64 << 20),
+    ("grpc.use_local_subchannel_pool", 1),
+)
+
+
+def read_config(paths: Sequence[PathLike]) -> dict[str, Any]:
+    """Returns the values of the TOML files, or of those in FLASHVEC_CONFIG, by "section.key"."""
+    paths = paths or [path for path in os.environ.get("FLASHVEC_CONFIG", "").split(":") if path]
+    if not paths:
+        raise InvalidArgumentError("no configuration: pass a path or set FLASHVEC_CONFIG")
+    settings: dict[str, Any] = {}
+    for path in map(Path, paths):
+        for section_name, section in tomllib.loads(path.read_text(encoding="utf-8")).items():
+            if not isinstance(section, dict):
+                raise InvalidArgumentError(f"{path}: key {section_name} is outside of any section")
+            for name, value in section.items():
+                is_path = name.endswith("_file") and value
+                settings[f"{section_name}.{name}"] = path.parent / value if is_path else value
+    return settings
+
+
+def get_security_arguments(settings: dict[str, Any], roles: Sequence[str]) -> dict[str, Any]:
+    """Returns the keyword arguments of a client, with the token of the first role that has one."""
+    tokens = (settings.get(f"security.{role}_token") for role in roles)
+    return {
+        "token": next(filter(None, tokens), None),
+        "tls_ca_file": settings.get("security.tls_ca_file") or None,
+        "allow_insecure": settings.get("security.allow_insecure", False),
+    }
+
+
+def list_addresses(addresses: str | Sequence[str]) -> list[str]:
+    result = addresses.split(",") if isinstance(addresses, str) else list(addresses)
+    if not result:
+        raise InvalidArgumentError("the list of addresses is empty")
+    return result
+
+
+def _is_loopback(address: str) -> bool:
+    host, _, port = address.rpartition(":")
+    if not host or not port.isdigit():
+        raise InvalidArgumentError(f'address {address!r} is not of the form "host:port"')
+    try:
+        return ipaddress.ip_address(host.strip("[]")).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+@dataclass(frozen=True)
+class Credentials:
+    token: str | None = field(repr=False)
+    tls_ca_file: PathLike | None
+    allow_insecure: bool
+
+    def get_metadata(self) -> tuple[tuple[str, str], ...]:
+        return (("authorization", f"Bearer {self.token}"),) if self.token else ()
+
+    def open_channel(self, api: Any, address: str) -> Any:
+        """`api` is the module `grpc` or `grpc.aio`, whose Channel is returned."""
+        is_loopback = _is_loopback(address)
+        if self.tls_ca_file is not None:
+            tls = grpc.ssl_channel_credentials(Path(self.tls_ca_file).read_bytes())
+            return api.secure_channel(address, tls, _CHANNEL_OPTIONS)
+        if not is_loopback and not self.allow_insecure:
+            raise InvalidArgumentError(
+                f"{address} is not a loopback address; pass tls_ca_file, or allow_insecure=True"
+            )
+        return api.insecure_channel(address, _CHANNEL_OPTIONS)

@@ -1,0 +1,78 @@
+"""One exception type for each status code of the API."""
+
+import grpc
+
+
+class FlashvecError(Exception):
+    """The base of all errors. `code` is the name of the gRPC status code."""
+
+    code = "UNKNOWN"
+
+
+class InvalidArgumentError(FlashvecError, ValueError):
+    """The message names the field and its value. Repeating the call cannot succeed."""
+
+    code = "INVALID_ARGUMENT"
+
+
+class NotFoundError(FlashvecError):
+    """The index, version or input file does not exist."""
+
+    code = "NOT_FOUND"
+
+
+class FailedPreconditionError(FlashvecError):
+    """The model tag or version is not served, or a publication was refused."""
+
+    code = "FAILED_PRECONDITION"
+
+
+class ResourceExhaustedError(FlashvecError):
+    """The cluster is overloaded and did not admit the query, or its drives are full."""
+
+    code = "RESOURCE_EXHAUSTED"
+
+
+class DeadlineExceededError(FlashvecError, TimeoutError):
+    """There was no complete answer within the timeout."""
+
+    code = "DEADLINE_EXCEEDED"
+
+
+class UnavailableError(FlashvecError):
+    """No node, replica or controller could be reached."""
+
+    code = "UNAVAILABLE"
+
+
+class UnauthenticatedError(FlashvecError):
+    """The token is missing or unknown."""
+
+    code = "UNAUTHENTICATED"
+
+
+class PermissionDeniedError(FlashvecError):
+    """The token does not grant this call."""
+
+    code = "PERMISSION_DENIED"
+
+
+class DataLossError(FlashvecError):
+    """A stored object is missing or corrupt."""
+
+    code = "DATA_LOSS"
+
+
+class CancelledError(FlashvecError):
+    """The build or call was cancelled."""
+
+    code = "CANCELLED"
+
+
+_ERROR_TYPES = {error_type.code: error_type for error_type in FlashvecError.__subclasses__()}
+
+
+def make_error(code: grpc.StatusCode, message: str | None) -> FlashvecError:
+    error = _ERROR_TYPES.get(code.name, FlashvecError)(message)
+    error.code = code.name
+    return error

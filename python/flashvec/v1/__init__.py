@@ -1,0 +1,1 @@
+"""The messages of the public API, generated from proto/flashvec/v1."""
