@@ -1,0 +1,1 @@
+"""Benchmark datasets and scripts; see README.md."""

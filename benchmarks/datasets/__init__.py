@@ -1,0 +1,1 @@
+"""Builds benchmark datasets from real photographs and English text; see README.md."""
