@@ -1,0 +1,33 @@
+"""Lists the conda packages that an archive bundles, and copies their license texts into it.
+
+Usage: collect_licenses.py ENVIRONMENT ARCHIVE_ROOT
+"""
+
+import json
+import shutil
+import sys
+from pathlib import Path
+
+# Static and header-only libraries, whose code is inside the binary.
+COMPILED_IN_PACKAGES = {"asio", "cli11", "cpp-httplib", "eigen", "libhwy", "nlohmann_json"}
+
+
+def collect_licenses(environment: Path, root: Path) -> None:
+    bundled_files = {str(path.relative_to(root)) for path in root.glob("*/*")}
+    output_directory = root / "third_party"
+    output_directory.mkdir()
+    lines = []
+    for path in sorted(environment.glob("conda-meta/*.json")):
+        package = json.loads(path.read_text())
+        name = package["name"]
+        if name not in COMPILED_IN_PACKAGES and bundled_files.isdisjoint(package["files"]):
+            continue
+        lines.append(f"{name} {package['version']} (conda-forge): {package.get('license')}\n")
+        license_directory = Path(package.get("extracted_package_dir", ""), "info/licenses")
+        if license_directory.is_dir():
+            shutil.copytree(license_directory, output_directory / name)
+    (output_directory / "PACKAGES.txt").write_text("".join(lines))
+
+
+if __name__ == "__main__":
+    collect_licenses(*map(Path, sys.argv[1:]))

@@ -1,0 +1,37 @@
+#!/usr/bin/env bash
+# ./run exec scripts/package.sh [OUTPUT_DIRECTORY]
+#
+# Writes to OUTPUT_DIRECTORY (default dist/) the Python wheel and a relocatable archive with
+# flashvec, etcd, their libraries, the deployment files and the manual. The archive needs only the
+# glibc of the machine that it runs on.
+set -euo pipefail
+
+repository=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
+binary=${FLASHVEC_BINARY:-$repository/out/release/bin/flashvec}
+environment=$(realpath "$CMAKE_PREFIX_PATH")
+mkdir -p "${1:-$repository/dist}"
+output_directory=$(realpath "${1:-$repository/dist}")
+name=$("$binary" --version | tr ' ' -)-linux-$(uname -m)
+
+staging=$(mktemp -d)
+trap 'rm -rf "$staging"' EXIT
+root=$staging/$name
+mkdir -p "$root"/{bin,lib}
+
+cp "$environment"/bin/{etcd,etcdctl} "$root/bin/"
+strip --strip-debug -o "$root/bin/flashvec" "$binary"
+# RPATH, unlike RUNPATH, takes precedence over LD_LIBRARY_PATH.
+patchelf --force-rpath --set-rpath '$ORIGIN/../lib' "$root/bin/flashvec"
+# The environment's libraries already find each other through $ORIGIN.
+ldd "$binary" | awk '$2 == "=>" { print $3 }' | while read -r library; do
+  if [[ $(realpath "$library") == "$environment"/* ]]; then cp -L "$library" "$root/lib/"; fi
+done
+cp -r "$repository"/{LICENSE,README.md,CHANGELOG.md,docs,deploy} "$root/"
+python "$repository/scripts/collect_licenses.py" "$environment" "$root"
+tar --create --gzip --owner=0 --group=0 --directory "$staging" \
+  --file "$output_directory/$name.tar.gz" "$name"
+
+# A copy keeps setuptools from writing into the checkout.
+cp -r "$repository"/{python,proto} "$staging/"
+pip wheel --quiet --no-deps --no-build-isolation --wheel-dir "$output_directory" "$staging/python"
+ls "$output_directory/$name.tar.gz" "$output_directory"/flashvec-*.whl

@@ -1,0 +1,26 @@
+"""Runs the flashvec binary and local clusters for tests."""
+
+from harness.cluster import Cluster
+from harness.command import BINARY, REPOSITORY, run_flashvec, wait_until
+from harness.datasets import (
+    Dataset,
+    compute_recall,
+    generate_dataset,
+    read_matrix,
+    search_exactly,
+    write_matrix,
+)
+
+__all__ = [
+    "BINARY",
+    "REPOSITORY",
+    "Cluster",
+    "Dataset",
+    "compute_recall",
+    "generate_dataset",
+    "read_matrix",
+    "run_flashvec",
+    "search_exactly",
+    "wait_until",
+    "write_matrix",
+]
