@@ -1,0 +1,154 @@
+// The commands that change what is served, and where.
+#include <thread>
+
+#include <absl/strings/str_cat.h>
+
+#include "cli/cluster_connection.h"
+#include "cli/command.h"
+#include "cli/id_arguments.h"
+#include "cli/proto_json.h"
+#include "cli/status_text.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+using Admin = v1::AdminService::Stub;
+
+constexpr auto kDrainPollInterval = std::chrono::milliseconds(200);
+// Publish answers only when the nodes have loaded the version.
+constexpr auto kPublishTimeout = std::chrono::hours(24);
+
+struct DenylistArguments {
+  std::string index;
+  std::vector<std::string> ids;
+  std::string ids_file;
+};
+
+struct DrainArguments {
+  std::string node_id;
+  bool cancel = false;
+  bool detach = false;
+};
+
+// Runs a command that is one call and shows the resulting index.
+template <auto kMethod, typename Request>
+absl::StatusOr<CommandResult> RunIndexCall(const GlobalOptions& global, const Request& request) {
+  ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
+  LeaderCallOptions options;
+  if (std::is_same_v<Request, v1::PublishRequest>) options.request_timeout = kPublishTimeout;
+  ASSIGN_OR_RETURN(const v1::IndexInfo index, cluster.Call(kMethod, request, options));
+  return CommandResult{.json = ConvertToJson(index), .text = FormatIndex(index)};
+}
+
+template <auto kMethod, typename Request>
+std::pair<CLI::App&, Request&> AddIndexCall(CommandLine& command_line, const std::string& name,
+                                            const std::string& description) {
+  const auto entry = command_line.AddCommand(name, description, RunIndexCall<kMethod, Request>);
+  entry.first.add_option("INDEX", *entry.second.mutable_index())->required();
+  return entry;
+}
+
+template <bool kIsDeny>
+absl::StatusOr<CommandResult> RunDenylistUpdate(const GlobalOptions& global,
+                                                const DenylistArguments& arguments) {
+  if (arguments.ids.empty() && arguments.ids_file.empty()) {
+    return absl::InvalidArgumentError("expected ids or --ids FILE");
+  }
+  ASSIGN_OR_RETURN(const auto ids, ReadIdArguments(arguments.ids, arguments.ids_file));
+  v1::UpdateDenylistRequest request;
+  request.set_index(arguments.index);
+  (kIsDeny ? request.mutable_deny_ids() : request.mutable_allow_ids())->Add(ids.begin(), ids.end());
+  return RunIndexCall<&Admin::UpdateDenylist>(global, request);
+}
+
+absl::StatusOr<CommandResult> RunDrain(const GlobalOptions& global,
+                                       const DrainArguments& arguments) {
+  ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
+  v1::DrainNodeRequest request;
+  request.set_node_id(arguments.node_id);
+  request.set_cancel(arguments.cancel);
+  ASSIGN_OR_RETURN(v1::NodeInfo node, cluster.Call(&Admin::DrainNode, request));
+  while (!arguments.detach && !arguments.cancel && node.state() == v1::NODE_STATE_DRAINING) {
+    std::this_thread::sleep_for(kDrainPollInterval);
+    ASSIGN_OR_RETURN(const v1::ClusterStatus status, cluster.GetClusterStatus());
+    const auto match = std::ranges::find(status.nodes(), arguments.node_id, &v1::NodeInfo::id);
+    if (match == status.nodes().end()) return absl::NotFoundError("the node has been removed");
+    node = *match;
+  }
+  CommandResult result{
+      .json = ConvertToJson(node),
+      .text = absl::StrCat("Node ", node.id(), " is ", GetEnumName(node.state()), ".\n")};
+  if (!arguments.detach && !arguments.cancel && node.state() != v1::NODE_STATE_DRAINED) {
+    result.status = absl::AbortedError("the node is " + GetEnumName(node.state()));
+  }
+  return result;
+}
+
+absl::StatusOr<CommandResult> RunRemoveNode(const GlobalOptions& global,
+                                            const v1::RemoveNodeRequest& request) {
+  ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
+  RETURN_IF_ERROR(cluster.Call(&Admin::RemoveNode, request).status());
+  return CommandResult{.text = absl::StrCat("Removed node ", request.node_id(), ".\n")};
+}
+
+void AddPublishCommand(CommandLine& command_line) {
+  auto [command, request] = AddIndexCall<&Admin::Publish, v1::PublishRequest>(
+      command_line, "publish", "Serve a stored version");
+  command
+      .add_option_function<uint64_t>("VERSION",
+                                     [&request](uint64_t version) { request.set_version(version); })
+      ->required();
+  command.add_flag_callback(
+      "--allow-shrink", [&request] { request.set_allow_shrink(true); },
+      "Accept over 5% fewer vectors than the served version has");
+  command.add_flag_callback(
+      "--discard-rollback-version", [&request] { request.set_discard_rollback_version(true); },
+      "Unload the rollback version first, if the drives cannot hold three versions");
+}
+
+void AddVersionCommands(CommandLine& command_line) {
+  AddPublishCommand(command_line);
+  auto [rollback, rollback_request] = AddIndexCall<&Admin::Rollback, v1::RollbackRequest>(
+      command_line, "rollback", "Serve the previous version, and hold automatic publication");
+  rollback.add_option("--model-tag", *rollback_request.mutable_model_tag());
+  AddIndexCall<&Admin::Release, v1::ReleaseRequest>(
+      command_line, "release", "Resume automatic publication after a rollback");
+  auto [unpublish, unpublish_request] = AddIndexCall<&Admin::Unpublish, v1::UnpublishRequest>(
+      command_line, "unpublish", "Stop serving one model tag and keep its versions");
+  unpublish.add_option("--model-tag", *unpublish_request.mutable_model_tag());
+  AddIndexCall<&Admin::DropIndex, v1::DropIndexRequest>(
+      command_line, "drop", "Delete an index with all of its versions and its denylist");
+}
+
+void AddDenylistCommands(CommandLine& command_line) {
+  for (auto [command, arguments] :
+       {command_line.AddCommand("deny", "Remove ids from all answers of an index",
+                                RunDenylistUpdate<true>),
+        command_line.AddCommand("allow", "Undo deny", RunDenylistUpdate<false>)}) {
+    command.add_option("INDEX", arguments.index)->required();
+    command.add_option("ID", arguments.ids)->default_str("");
+    command.add_option("--ids", arguments.ids_file, "A .u64bin or .npy file of ids");
+  }
+}
+
+void AddNodeCommands(CommandLine& command_line) {
+  auto [drain, arguments] =
+      command_line.AddCommand("drain", "Move every replica off a node", RunDrain);
+  drain.add_option("NODE", arguments.node_id)->required();
+  drain.add_flag("--cancel", arguments.cancel, "Let the node hold replicas again");
+  drain.add_flag("--detach", arguments.detach, "Do not wait until the node is drained");
+  auto [remove, request] = command_line.AddCommand(
+      "remove-node", "Forget a stopped node and replace its replicas now", RunRemoveNode);
+  remove.add_option("NODE", *request.mutable_node_id())->required();
+}
+
+}  // namespace
+
+void AddAdminCommands(CommandLine& command_line) {
+  AddVersionCommands(command_line);
+  AddDenylistCommands(command_line);
+  AddNodeCommands(command_line);
+}
+
+}  // namespace flashvec

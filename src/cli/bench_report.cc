@@ -1,0 +1,111 @@
+#include "cli/bench_report.h"
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+#include <absl/strings/str_join.h>
+
+namespace flashvec {
+namespace {
+
+using absl::StrFormat;
+
+// Refused queries also cost something, which is charged to the answered ones.
+double DivideByAnswers(double total, const BenchReport& report) {
+  return report.latency.answered_count == 0 ? 0 : total / report.latency.answered_count;
+}
+
+double ComputeOfferedRate(const BenchReport& report) {
+  return (report.latency.answered_count + report.latency.refused_count) / report.duration_seconds;
+}
+
+Json ConvertNodes(const ClusterUsage& usage) {
+  Json nodes = Json::array();
+  for (const NodeUsage& node : usage.nodes) {
+    nodes.push_back({{"id", node.node_id},
+                     {"cpu_seconds", node.cpu_seconds},
+                     {"cpu_cores", node.cpu_cores},
+                     {"bytes_read", node.bytes_read},
+                     {"read_count", node.read_count},
+                     {"resident_bytes", node.resident_bytes},
+                     {"drive_utilizations", node.drive_utilizations}});
+  }
+  return nodes;
+}
+
+Json ConvertReport(const BenchReport& report) {
+  const LatencySummary& latency = report.latency;
+  const ClusterUsage& usage = report.usage;
+  return {{"answered", latency.answered_count},
+          {"refused", latency.refused_count},
+          {"refused_by_code", latency.refused_counts},
+          {"first_error", report.first_error},
+          {"duration_s", report.duration_seconds},
+          {"offered_qps", ComputeOfferedRate(report)},
+          {"answered_qps", report.GetAnsweredRate()},
+          {"goodput_qps", report.goodput_qps},
+          {"meets_service_level", report.MeetsServiceLevel()},
+          {"late", latency.answered_count - latency.on_time_count},
+          {"latency_mean_ms", latency.mean_ms},
+          {"latency_p50_ms", latency.p50_ms},
+          {"latency_p99_ms", latency.p99_ms},
+          {"latency_p999_ms", latency.p999_ms},
+          {"latency_max_ms", latency.max_ms},
+          {"send_delay_p999_ms", latency.send_delay_p999_ms},
+          {"recall_mean", report.recall ? Json(report.recall->mean) : Json()},
+          {"recall_p01", report.recall ? Json(report.recall->p01) : Json()},
+          {"recall_query_count", report.recall ? report.recall->query_count : 0},
+          {"bytes_read_per_query", DivideByAnswers(usage.bytes_read, report)},
+          {"reads_per_query", DivideByAnswers(usage.read_count, report)},
+          {"cpu_ms_per_query", DivideByAnswers(usage.cpu_seconds * 1e3, report)},
+          {"lists_per_query", latency.lists_per_query},
+          {"nodes_per_query", latency.nodes_per_query},
+          {"attempts_per_query", latency.attempts_per_query},
+          {"drive_utilization_mean", usage.drive_utilization_mean},
+          {"drive_utilization_max", usage.drive_utilization_max},
+          {"event_counts", usage.event_counts},
+          {"nodes", ConvertNodes(usage)},
+          {"unmeasured_nodes", usage.unmeasured_nodes}};
+}
+
+std::string FormatText(const BenchReport& report) {
+  const LatencySummary& latency = report.latency;
+  const ClusterUsage& usage = report.usage;
+  std::vector<std::vector<std::string>> rows = {
+      {"Requests",
+       StrFormat("%d answered, %d refused in %.1f s (%.0f/s offered)", latency.answered_count,
+                 latency.refused_count, report.duration_seconds, ComputeOfferedRate(report))},
+      {"Goodput", StrFormat("%.0f queries/s; service level %s", report.goodput_qps,
+                            report.MeetsServiceLevel() ? "held" : "missed")},
+      {"Latency",
+       StrFormat("mean %.2f ms, p50 %.2f, p99 %.2f, p99.9 %.2f, max %.2f", latency.mean_ms,
+                 latency.p50_ms, latency.p99_ms, latency.p999_ms, latency.max_ms)},
+      {"Recall",
+       report.recall
+           ? StrFormat("mean %.3f, 1st percentile %.3f over %d distinct queries",
+                       report.recall->mean, report.recall->p01, report.recall->query_count)
+           : "not scored"},
+      {"Per query",
+       StrFormat("%.2f MB in %.0f reads, %.2f ms of CPU, %.1f nodes",
+                 DivideByAnswers(usage.bytes_read / 1e6, report),
+                 DivideByAnswers(usage.read_count, report),
+                 DivideByAnswers(usage.cpu_seconds * 1e3, report), latency.nodes_per_query)},
+      {"Drives", StrFormat("%.0f%% busy on average, %.0f%% at most",
+                           100 * usage.drive_utilization_mean, 100 * usage.drive_utilization_max)}};
+  if (latency.refused_count > 0) {
+    rows.push_back({"Refusals", absl::StrCat(absl::StrJoin(latency.refused_counts, ", ",
+                                                           absl::PairFormatter(" ")),
+                                             "; the first: ", report.first_error)});
+  }
+  if (!usage.unmeasured_nodes.empty()) {
+    rows.push_back({"Costs omit", absl::StrJoin(usage.unmeasured_nodes, ", ")});
+  }
+  return FormatTable(rows);
+}
+
+}  // namespace
+
+CommandResult FormatBenchReport(const BenchReport& report) {
+  return {.json = ConvertReport(report), .text = FormatText(report)};
+}
+
+}  // namespace flashvec

@@ -1,0 +1,171 @@
+#include "cli/bench_session.h"
+
+#include <algorithm>
+#include <iostream>
+#include <utility>
+
+#include <absl/strings/str_format.h>
+
+#include "bench/exact_neighbors.h"
+#include "util/parallel.h"
+#include "util/status.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr size_t kDefaultExactQueryCount = 1000;
+// Exact neighbors beyond the largest k, so that ties at the k-th distance are found.
+constexpr size_t kTieMargin = 256;
+constexpr size_t kConcurrencyPerServingThread = 8;
+constexpr auto kClosedLoopTimeout = std::chrono::seconds(5);
+
+absl::Status CheckWorkload(const v1::VersionSummary& version, MatrixView queries,
+                           const WorkloadOptions& workload) {
+  if (queries.dimension() != version.dimension()) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("the queries have dimension %d, but the index has dimension %d",
+                        queries.dimension(), version.dimension()));
+  }
+  if (workload.min_k < version.min_k() || workload.max_k > version.max_k()) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("k %d:%d is outside the index's k range %d:%d", workload.min_k,
+                        workload.max_k, version.min_k(), version.max_k()));
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<GroundTruth> SearchBuildInput(const StoredVersion& version, MatrixView queries,
+                                             size_t k) {
+  const auto& source = version.manifest.source();
+  BaseVectors base{.reader_options = {.metric = version.manifest.metric(),
+                                      .embedding_column = source.embedding_column(),
+                                      .id_column = source.id_column()}};
+  for (const std::string& input : source.inputs()) {
+    ASSIGN_OR_RETURN(base.patterns.emplace_back(), version.store->ResolveInput(input));
+  }
+  if (!source.ids_file().empty()) {
+    ASSIGN_OR_RETURN(base.ids_file, version.store->ResolveInput(source.ids_file()));
+  }
+  std::cerr << absl::StreamFormat("Computing the exact neighbors of %d queries among %d vectors\n",
+                                  queries.row_count(), version.manifest.vector_count());
+  return ComputeExactNeighbors(base, queries, k, GetAvailableCpuCount());
+}
+
+}  // namespace
+
+BenchSession::BenchSession(MatrixView queries, BenchOptions options, NodeStatsCollector collector)
+    : queries_(queries), options_(std::move(options)), collector_(std::move(collector)) {}
+
+absl::StatusOr<BenchSession> BenchSession::Create(const ClusterConnection& cluster,
+                                                  MatrixView queries, BenchOptions options) {
+  ASSIGN_OR_RETURN(
+      const v1::VersionInfo version,
+      cluster.FindVersion({.index = options.query.index, .model_tag = options.query.model_tag}));
+  RETURN_IF_ERROR(CheckWorkload(version.summary(), queries, options.workload));
+  ASSIGN_OR_RETURN(const auto addresses, cluster.ListNodeAddresses(FrontEnd::kGrpc));
+  ASSIGN_OR_RETURN(auto collector, NodeStatsCollector::Create(addresses, cluster.security()));
+
+  BenchSession session(queries, std::move(options), std::move(collector));
+  session.recall_target_ = version.summary().recall().target();
+  RETURN_IF_ERROR(session.LoadGroundTruth(cluster, version));
+  ASSIGN_OR_RETURN(session.transport_, cluster.ConnectToNodes(session.options_.query.front_end,
+                                                              session.options_.thread_count));
+  return session;
+}
+
+absl::Status BenchSession::LoadGroundTruth(const ClusterConnection& cluster,
+                                           const v1::VersionInfo& version) {
+  const bool has_file = !options_.ground_truth_file.empty();
+  const size_t query_count =
+      std::min(queries_.row_count(),
+               options_.scored_query_count.value_or(has_file ? SIZE_MAX : kDefaultExactQueryCount));
+  if (query_count == 0) return absl::OkStatus();
+  const size_t max_k = options_.workload.max_k;
+
+  if (!has_file) {
+    ASSIGN_OR_RETURN(const StoredVersion stored,
+                     cluster.OpenVersion({options_.query.index, version.version()}));
+    auto exact = SearchBuildInput(stored, queries_.SliceRows(0, query_count), max_k + kTieMargin);
+    RETURN_IF_ERROR(AddContext(exact.status(),
+                               "cannot compute ground truth from the build's input (pass "
+                               "--groundtruth, or --recall-queries 0)"));
+    ground_truth_ = *std::move(exact);
+    return absl::OkStatus();
+  }
+  ASSIGN_OR_RETURN(ground_truth_, ReadGroundTruth(MakeLocalFile(options_.ground_truth_file)));
+  ground_truth_.resize(std::min(ground_truth_.size(), query_count));
+  const size_t neighbor_count = ground_truth_.empty() ? 0 : ground_truth_.front().size();
+  if (neighbor_count < std::min<uint64_t>(max_k, version.summary().vector_count())) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("%s has %d neighbors per query, but k is up to %d",
+                        options_.ground_truth_file, neighbor_count, max_k));
+  }
+  return absl::OkStatus();
+}
+
+LoadOptions BenchSession::GetLoadOptions(Duration default_timeout) const {
+  return {.index = options_.query.index,
+          .model_tag = options_.query.model_tag,
+          .timeout = options_.timeout.value_or(default_timeout),
+          .thread_count = options_.thread_count,
+          .scored_query_count = ground_truth_.size()};
+}
+
+absl::StatusOr<BenchReport> BenchSession::RunPoisson(double rate_qps, Duration duration) {
+  const Workload workload(queries_, options_.workload);
+  ++options_.workload.seed;
+  ASSIGN_OR_RETURN(const auto schedule, workload.DrawSchedule(rate_qps, duration));
+  return Measure([&] {
+    return RunOpenLoop(*transport_, workload, schedule, duration,
+                       GetLoadOptions(options_.service_level.tail_latency));
+  });
+}
+
+absl::StatusOr<BenchReport> BenchSession::RunTrace(std::span<const BenchRequest> schedule) {
+  const Workload workload(queries_, options_.workload);
+  const Duration duration =
+      std::max<Duration>(schedule.back().offset, std::chrono::milliseconds(1));
+  return Measure([&] {
+    return RunOpenLoop(*transport_, workload, schedule, duration,
+                       GetLoadOptions(options_.service_level.tail_latency));
+  });
+}
+
+absl::StatusOr<BenchReport> BenchSession::RunSaturation(size_t concurrency, Duration duration) {
+  if (concurrency == 0) {
+    for (const auto& [node_id, stats] : collector_.Collect()) {
+      concurrency += kConcurrencyPerServingThread * stats.thread_count();
+    }
+    if (concurrency == 0) return absl::UnavailableError("no node reports its statistics");
+  }
+  const Workload workload(queries_, options_.workload);
+  return Measure([&] {
+    return RunClosedLoop(*transport_, workload, concurrency, duration,
+                         GetLoadOptions(kClosedLoopTimeout));
+  });
+}
+
+absl::StatusOr<BenchReport> BenchSession::Measure(absl::FunctionRef<LoadRecord()> send_load) const {
+  const ClusterStats stats_before = collector_.Collect();
+  const LoadRecord record = send_load();
+  BenchReport report;
+  report.usage = ComputeUsage(stats_before, collector_.Collect());
+  report.duration_seconds = ToSeconds(record.duration);
+  report.first_error = record.first_error;
+  report.latency = SummarizeLatency(record.outcomes, options_.service_level);
+  report.goodput_qps = report.latency.on_time_count / report.duration_seconds;
+  if (!ground_truth_.empty()) {
+    report.recall = SummarizeRecall(record.answers, ground_truth_, recall_target_);
+  }
+  if (!options_.timeline_file.empty()) {
+    RETURN_IF_ERROR(WriteTimeline(options_.timeline_file, record, options_.timeline_interval,
+                                  options_.service_level));
+  }
+  if (!options_.request_log_file.empty()) {
+    RETURN_IF_ERROR(WriteRequestLog(options_.request_log_file, record));
+  }
+  return report;
+}
+
+}  // namespace flashvec

@@ -1,0 +1,68 @@
+// The runs of one `bench` command against one index.
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include <absl/functional/function_ref.h>
+#include <absl/status/statusor.h>
+
+#include "bench/load_generator.h"
+#include "cli/bench_report.h"
+#include "cli/cluster_connection.h"
+#include "cli/query_arguments.h"
+
+namespace flashvec {
+
+struct BenchOptions {
+  QueryArguments query;
+  WorkloadOptions workload;
+  ServiceLevel service_level;
+  // Default: the tail latency of the service level, or 5 s in a closed loop.
+  std::optional<Duration> timeout;
+  // Sending threads, and as many client threads.
+  size_t thread_count = 1;
+  // Without it, the first `scored_query_count` queries are searched exactly in the build's input.
+  std::string ground_truth_file;
+  // 0 disables scoring.
+  std::optional<size_t> scored_query_count;
+  // Each run replaces these files, unless their paths are empty.
+  std::filesystem::path timeline_file;
+  Duration timeline_interval = std::chrono::seconds(1);
+  std::filesystem::path request_log_file;
+};
+
+class BenchSession {
+ public:
+  // Checks `queries` and the range of k against the served version, and obtains the ground truth.
+  // `cluster` and `queries` must outlive the result.
+  static absl::StatusOr<BenchSession> Create(const ClusterConnection& cluster, MatrixView queries,
+                                             BenchOptions options);
+
+  // Each Poisson run draws its own requests.
+  absl::StatusOr<BenchReport> RunPoisson(double rate_qps, Duration duration);
+  absl::StatusOr<BenchReport> RunTrace(std::span<const BenchRequest> schedule);
+  // `concurrency` 0 selects enough to saturate every serving thread.
+  absl::StatusOr<BenchReport> RunSaturation(size_t concurrency, Duration duration);
+
+ private:
+  BenchSession(MatrixView queries, BenchOptions options, NodeStatsCollector collector);
+
+  absl::Status LoadGroundTruth(const ClusterConnection& cluster, const v1::VersionInfo& version);
+  LoadOptions GetLoadOptions(Duration default_timeout) const;
+  absl::StatusOr<BenchReport> Measure(absl::FunctionRef<LoadRecord()> send_load) const;
+
+  MatrixView queries_;
+  BenchOptions options_;
+  NodeStatsCollector collector_;
+  std::unique_ptr<SearchTransport> transport_;
+  GroundTruth ground_truth_;
+  double recall_target_ = 0;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,230 @@
+// build, attach and cancel.
+#include <iostream>
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+
+#include "cli/cluster_connection.h"
+#include "cli/command.h"
+#include "cli/proto_json.h"
+#include "cli/status_text.h"
+#include "index/metric.h"
+#include "util/random_id.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr double kPollSeconds = 0.5;
+constexpr auto kProgressInterval = std::chrono::seconds(5);
+// A build survives an outage of all controllers, so the command that follows it does too.
+constexpr auto kControllerOutageTimeout = std::chrono::minutes(10);
+
+struct BuildArguments {
+  // The fields that need no conversion.
+  v1::StartBuildRequest request;
+  std::vector<std::string> inputs;
+  std::string metric;
+  KRange k_range;
+  bool detach = false;
+};
+
+struct VersionArguments {
+  std::string index;
+  uint64_t version = 0;
+};
+
+// Workers do not share this process's working directory.
+std::string ResolveLocation(const std::string& location) {
+  if (location.empty() || location.find("://") != std::string::npos) return location;
+  return std::filesystem::absolute(location).lexically_normal();
+}
+
+bool HasEnded(const v1::BuildInfo& build) { return build.state() >= v1::BUILD_STATE_PUBLISHED; }
+
+// Prints progress on stderr until the build has ended.
+absl::StatusOr<v1::BuildInfo> WaitForBuild(const ClusterConnection& cluster, v1::BuildInfo build) {
+  v1::GetBuildRequest request;
+  request.set_index(build.index());
+  request.set_version(build.version());
+  request.set_wait_seconds(kPollSeconds);
+  TimePoint next_print_time = Clock::now();
+  while (!HasEnded(build)) {
+    const int stage_count = build.stages_size();
+    const v1::BuildState state = build.state();
+    ASSIGN_OR_RETURN(build, cluster.Call(&v1::BuildService::Stub::GetBuild, request,
+                                         {.retry_timeout = kControllerOutageTimeout}));
+    if (build.stages_size() != stage_count || build.state() != state ||
+        Clock::now() >= next_print_time) {
+      std::cerr << FormatBuildProgress(build) << '\n';
+      next_print_time = Clock::now() + kProgressInterval;
+    }
+  }
+  return build;
+}
+
+absl::StatusOr<CommandResult> FollowBuild(const ClusterConnection& cluster,
+                                          const v1::BuildInfo& started_build) {
+  ASSIGN_OR_RETURN(const v1::BuildInfo build, WaitForBuild(cluster, started_build));
+  CommandResult result{
+      .json = ConvertToJson(build),
+      .status = {static_cast<absl::StatusCode>(build.error_code()), build.error()}};
+  if (!result.status.ok()) return result;
+  result.text = absl::StrFormat("Index %s version %d is %s: %d vectors in %.1f s, %.1f CPU s.\n",
+                                build.index(), build.version(), GetEnumName(build.state()),
+                                build.vector_count(), build.elapsed_seconds(), build.cpu_seconds());
+  // The version of an old build may have expired.
+  if (const auto version = cluster.FindVersion({build.index(), build.version()}); version.ok()) {
+    result.json["summary"] = ConvertToJson(version->summary());
+    result.text += FormatRecall(version->summary().recall());
+  }
+  return result;
+}
+
+absl::StatusOr<CommandResult> RunBuild(const GlobalOptions& global,
+                                       const BuildArguments& arguments) {
+  v1::StartBuildRequest request = arguments.request;
+  request.set_request_id(absl::StrCat(GenerateRandomId()));
+  for (const std::string& input : arguments.inputs) request.add_inputs(ResolveLocation(input));
+  request.set_ids_file(ResolveLocation(request.ids_file()));
+  request.set_queries_file(ResolveLocation(request.queries_file()));
+  ASSIGN_OR_RETURN(const Metric metric, ParseMetric(arguments.metric));
+  request.set_metric(metric);
+  request.set_min_k(arguments.k_range.min);
+  request.set_max_k(arguments.k_range.max);
+
+  ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
+  ASSIGN_OR_RETURN(const v1::BuildInfo build,
+                   cluster.Call(&v1::BuildService::Stub::StartBuild, request));
+  const std::string notice = absl::StrFormat(
+      "Building %1$s version %2$d in the cluster; see `flashvec attach|cancel %1$s %2$d`.\n",
+      build.index(), build.version());
+  if (arguments.detach) return CommandResult{.json = ConvertToJson(build), .text = notice};
+  std::cerr << notice;
+  return FollowBuild(cluster, build);
+}
+
+absl::StatusOr<CommandResult> RunAttach(const GlobalOptions& global,
+                                        const VersionArguments& arguments) {
+  ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
+  v1::GetBuildRequest request;
+  request.set_index(arguments.index);
+  request.set_version(arguments.version);
+  ASSIGN_OR_RETURN(const v1::BuildInfo build,
+                   cluster.Call(&v1::BuildService::Stub::GetBuild, request));
+  return FollowBuild(cluster, build);
+}
+
+absl::StatusOr<CommandResult> RunCancel(const GlobalOptions& global,
+                                        const VersionArguments& arguments) {
+  ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
+  v1::CancelBuildRequest request;
+  request.set_index(arguments.index);
+  request.set_version(arguments.version);
+  ASSIGN_OR_RETURN(const v1::BuildInfo build,
+                   cluster.Call(&v1::BuildService::Stub::CancelBuild, request));
+  return CommandResult{
+      .json = ConvertToJson(build),
+      .text = absl::StrCat("Cancelled ", build.index(), " version ", build.version(), ".\n")};
+}
+
+// Adds an option that calls a setter of `request`. The request treats 0 as "default", so the
+// ranges of these options exclude it.
+template <typename Value>
+CLI::Option* AddField(CLI::App& command, const std::string& name, v1::StartBuildRequest& request,
+                      void (v1::StartBuildRequest::*setter)(Value),
+                      const std::string& description) {
+  return command.add_option_function<Value>(
+      name, [&request, setter](const Value& value) { (request.*setter)(value); }, description);
+}
+
+void AddInputOptions(CLI::App& command, BuildArguments& arguments) {
+  v1::StartBuildRequest& request = arguments.request;
+  command.add_option("INDEX", *request.mutable_index())->required();
+  command.add_option("--input", arguments.inputs, "Files, directories, globs or s3:// URIs")
+      ->required()
+      ->default_str("");
+  command.add_option("--metric", arguments.metric, "l2, ip or cosine")->required();
+  command.add_option("--ids", *request.mutable_ids_file(),
+                     "One id per row, as .u64bin or .npy (default: the id column or row index)");
+  command.add_option("--queries", *request.mutable_queries_file(),
+                     "A sample of the query log, on which recall is calibrated and checked");
+  command.add_option("--embedding-column", *request.mutable_embedding_column(),
+                     "Parquet and JSON Lines (default: the only list of numbers)");
+  command.add_option("--id-column", *request.mutable_id_column(),
+                     "Parquet and JSON Lines (default: id)");
+  command.add_option("--model-tag", *request.mutable_model_tag(), "Names the embedding model");
+}
+
+void AddIndexOptions(CLI::App& command, BuildArguments& arguments) {
+  using Request = v1::StartBuildRequest;
+  Request& request = arguments.request;
+  AddField(command, "--recall-target", request, &Request::set_recall_target,
+           "The promised mean recall (default 0.9)")
+      ->check(MakeRangeValidator(0.5, 0.99));
+  AddField(command, "--recall-quantile", request, &Request::set_recall_quantile,
+           "The share of queries that must reach the target individually")
+      ->check(MakeRangeValidator(0.01, 0.99));
+  AddKRangeOption(command, "--k-range", arguments.k_range,
+                  "The values of k that queries may use (default 1:10000)");
+  command
+      .add_option_function<std::string>(
+          "--encoding",
+          [&request](const std::string& name) { request.set_use_raw_encoding(name == "raw"); },
+          "raw stores the original values, for exact distances (default residual)")
+      ->check(CLI::IsMember({"residual", "raw"}));
+  const CLI::Validator is_positive = MakeRangeValidator(1, 1e9);
+  AddField(command, "--copies", request, &Request::set_copies,
+           "The largest number of lists that hold one vector")
+      ->check(is_positive);
+  AddField(command, "--list-bytes", request, &Request::set_list_bytes,
+           "A multiple of 4096 (default: chosen on a sample)")
+      ->check(is_positive);
+  AddField(command, "--bits-per-dimension", request, &Request::set_bits_per_dimension,
+           "Default: chosen on a sample")
+      ->check(MakeRangeValidator(0.01, 32));
+  AddField(command, "--shards", request, &Request::set_shard_count,
+           "Default: chosen from the number of nodes")
+      ->check(is_positive);
+  AddField(command, "--partition-vectors", request, &Request::set_partition_vector_count,
+           "The mean number of vectors in a partition")
+      ->check(is_positive);
+}
+
+void AddExecutionOptions(CLI::App& command, BuildArguments& arguments) {
+  v1::StartBuildRequest& request = arguments.request;
+  command
+      .add_option_function<uint64_t>(
+          "--worker-memory-mb",
+          [&request](uint64_t size_mb) { request.set_worker_memory_bytes(size_mb << 20); },
+          "The peak memory of one task (default 2048)")
+      ->check(MakeRangeValidator(1, 1e9));
+  command.add_flag_callback(
+      "--no-publish", [&request] { request.set_no_publish(true); },
+      "Store the version without serving it");
+  command.add_flag_callback(
+      "--allow-shrink", [&request] { request.set_allow_shrink(true); },
+      "Accept over 5% fewer vectors than the served version has");
+  command.add_flag("--detach", arguments.detach, "Return once the build has started");
+}
+
+}  // namespace
+
+void AddBuildCommands(CommandLine& command_line) {
+  auto [build, build_arguments] =
+      command_line.AddCommand("build", "Build a version of an index and publish it", RunBuild);
+  AddInputOptions(build, build_arguments);
+  AddIndexOptions(build, build_arguments);
+  AddExecutionOptions(build, build_arguments);
+
+  auto [attach, attach_arguments] =
+      command_line.AddCommand("attach", "Follow a build until it ends", RunAttach);
+  attach.add_option("INDEX", attach_arguments.index)->required();
+  attach.add_option("VERSION", attach_arguments.version, "0 selects the newest build");
+
+  auto [cancel, cancel_arguments] = command_line.AddCommand("cancel", "Cancel a build", RunCancel);
+  cancel.add_option("INDEX", cancel_arguments.index)->required();
+  cancel.add_option("VERSION", cancel_arguments.version)->required()->default_str("");
+}
+
+}  // namespace flashvec

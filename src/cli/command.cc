@@ -1,0 +1,126 @@
+#include "cli/command.h"
+
+#include <algorithm>
+#include <cstdlib>
+#include <iostream>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_split.h>
+
+#include "index/types.h"
+
+namespace flashvec {
+namespace {
+
+constexpr int kUsageExitCode = 2;
+
+absl::Status PrintResult(const absl::StatusOr<CommandResult>& result, bool print_json) {
+  if (!result.ok()) return result.status();
+  if (print_json) {
+    std::cout << result->json.dump(2, ' ', false, Json::error_handler_t::replace) << '\n';
+  } else {
+    std::cout << result->text;
+  }
+  if (!std::cout.flush()) return absl::ErrnoToStatus(errno, "cannot write to stdout");
+  return result->status;
+}
+
+}  // namespace
+
+CommandLine::CommandLine()
+    : root_("A sharded vector search engine that keeps its index on flash.", "flashvec") {
+  root_.set_version_flag("--version", "flashvec " FLASHVEC_VERSION);
+  root_.require_subcommand(1);
+  root_.fallthrough();
+  root_.option_defaults()->always_capture_default();
+  root_
+      .add_option("--config", global_.config_files,
+                  "TOML configuration; repeat it to apply several files in order "
+                  "(default: the colon-separated paths in FLASHVEC_CONFIG)")
+      ->allow_extra_args(false)
+      ->type_name("FILE")
+      ->default_str("");
+  root_.add_option("--set", global_.assignments, "Override one configuration key")
+      ->allow_extra_args(false)
+      ->type_name("SECTION.KEY=VALUE")
+      ->default_str("");
+  root_.add_flag("--json", global_.print_json, "Print the result as one JSON object");
+}
+
+CLI::App& CommandLine::AddSubcommand(CLI::App& parent, std::string name, std::string description,
+                                     CommandFunction run) {
+  CLI::App& command = *parent.add_subcommand(std::move(name), std::move(description));
+  command.footer("Every command also accepts --config FILE, --set SECTION.KEY=VALUE and --json.");
+  command.callback([this, run = std::move(run)] { selected_command_ = run; });
+  return command;
+}
+
+int CommandLine::Run(int argc, const char* const* argv) {
+  try {
+    root_.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return root_.exit(error) == 0 ? EXIT_SUCCESS : kUsageExitCode;
+  }
+  if (const char* paths = std::getenv("FLASHVEC_CONFIG");
+      paths != nullptr && global_.config_files.empty()) {
+    for (const std::string_view path : absl::StrSplit(paths, ':', absl::SkipEmpty())) {
+      global_.config_files.emplace_back(path);
+    }
+  }
+
+  absl::Status status;
+  try {
+    status = PrintResult(selected_command_(global_), global_.print_json);
+  } catch (const std::filesystem::filesystem_error& error) {
+    status = absl::Status(absl::ErrnoToStatusCode(error.code().value()), error.what());
+  }
+  if (status.ok()) return EXIT_SUCCESS;
+  std::cerr << "flashvec: " << status << '\n';
+  return EXIT_FAILURE;
+}
+
+CLI::Option* AddKRangeOption(CLI::App& command, const std::string& name, KRange& range,
+                             const std::string& description) {
+  const auto parse_range = [name, &range](const std::string& text) {
+    const std::vector<std::string_view> bounds = absl::StrSplit(text, ':');
+    if (bounds.size() > 2 || !absl::SimpleAtoi(bounds.front(), &range.min) ||
+        !absl::SimpleAtoi(bounds.back(), &range.max) || range.min < 1 || range.min > range.max ||
+        range.max > kMaxK) {
+      throw CLI::ValidationError(
+          name, absl::StrCat("expected K or MIN:MAX from 1 to ", kMaxK, ", got ", text));
+    }
+  };
+  return command.add_option_function<std::string>(name, parse_range, description)
+      ->type_name("MIN:MAX");
+}
+
+CLI::Validator MakeRangeValidator(double min, double max) {
+  const auto check_range = [min, max](const std::string& text) {
+    double value = 0;
+    if (absl::SimpleAtod(text, &value) && value >= min && value <= max) return std::string();
+    return absl::StrCat("expected a number from ", min, " to ", max, ", got ", text);
+  };
+  return {check_range, ""};
+}
+
+std::string FormatTable(const std::vector<std::vector<std::string>>& rows) {
+  std::vector<size_t> widths(rows.front().size());
+  for (const auto& row : rows) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  std::string text;
+  for (const auto& row : rows) {
+    std::string line;
+    for (size_t column = 0; column < row.size(); ++column) {
+      line += row[column] + std::string(widths[column] - row[column].size() + 2, ' ');
+    }
+    absl::StrAppend(&text, absl::StripTrailingAsciiWhitespace(line), "\n");
+  }
+  return text;
+}
+
+}  // namespace flashvec

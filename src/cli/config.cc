@@ -1,0 +1,176 @@
+#include "cli/config.h"
+
+#include <sched.h>
+
+#include <map>
+
+#include <absl/strings/str_cat.h>
+
+#include "cli/config_document.h"
+#include "cli/setting_parsers.h"
+#include "util/status.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr int64_t kMaxThreadCount = 1024;
+constexpr int64_t kMaxLeaseSeconds = 3600;
+
+// Keyed by "section.key".
+using Settings = std::map<std::string, SettingParser>;
+
+Settings BindSharedSettings(Config& config) {
+  S3Options& s3 = config.store.s3;
+  SecurityOptions& security = config.security;
+  return {
+      {"cluster.controllers", BindArray(config.controller_addresses, BindAddress)},
+      {"cluster.native_addresses", BindArray(config.native_addresses, BindAddress)},
+      {"cluster.grpc_addresses", BindArray(config.grpc_addresses, BindAddress)},
+      {"etcd.endpoints", BindArray(config.etcd.endpoints, BindAddress)},
+      {"etcd.key_prefix", BindString(config.etcd.key_prefix)},
+      {"etcd.request_timeout_s", BindSeconds(config.etcd.request_timeout)},
+      {"store.uri", BindPath(config.store.uri)},
+      {"store.s3_endpoint", BindString(s3.endpoint)},
+      {"store.s3_region", BindString(s3.region)},
+      {"store.s3_access_key", BindString(s3.access_key)},
+      {"store.s3_secret_key", BindString(s3.secret_key)},
+      {"store.s3_timeout_s", BindNumber(s3.timeout_seconds, 0.1, 3600)},
+      {"store.s3_max_attempts", BindInteger(s3.max_attempts, 1, 100)},
+      {"security.tls_ca_file", BindPath(security.tls_ca_file)},
+      {"security.tls_certificate_file", BindPath(security.tls_certificate_file)},
+      {"security.tls_key_file", BindPath(security.tls_key_file)},
+      {"security.query_token", BindString(security.query_token)},
+      {"security.admin_token", BindString(security.admin_token)},
+      {"security.cluster_token", BindString(security.cluster_token)},
+      {"security.allow_insecure", BindBool(security.allow_insecure)},
+      {"log.level",
+       BindChoice(
+           config.log_level,
+           {{"debug", "debug"}, {"info", "info"}, {"warning", "warning"}, {"error", "error"}})},
+  };
+}
+
+Settings BindNodeSettings(Config& config) {
+  NodeOptions& node = config.node;
+  return {
+      {"node.id", BindString(node.state.node_id)},
+      {"node.native_address", BindAddress(node.native_address)},
+      {"node.grpc_address", BindAddress(node.grpc_address)},
+      {"node.http_address", BindAddress(config.node_http_address)},
+      {"node.advertised_host", BindString(node.advertised_host)},
+      {"node.threads", BindInteger(node.thread_count, 1, kMaxThreadCount)},
+      {"node.list_cache_mb", BindMebibytes(node.list_cache_bytes)},
+      {"node.state_directory", BindPath(node.state.state_directory)},
+      {"node.drives", BindArray(node.drives.paths, BindPath<std::filesystem::path>)},
+      {"node.drive_size_mb", BindMebibytes(node.drives.capacity_bytes)},
+      {"node.drive_profile", BindChoice(node.drives.profile, {{"reference", kReferenceDriveProfile},
+                                                              {"unlimited", DriveProfile{}}})},
+      {"node.background_mb_per_s",
+       BindNumber(node.drives.background_bytes_per_second, 0.01, 1e6, 1 << 20)},
+      {"node.io_interface",
+       BindChoice(node.drive_reader.io_interface,
+                  {{"io_uring", IoInterface::kPreferIoUring}, {"aio", IoInterface::kLinuxAio}})},
+      {"node.read_buffer_mb", BindMebibytes(node.drive_reader.buffer_bytes, 1)},
+      {"node.coalesce_reads", BindBool(node.drive_reader.coalesce_reads)},
+      {"node.lease_ttl_s", BindInteger(node.state.lease_ttl, 1, kMaxLeaseSeconds)},
+      {"node.unload_grace_period_s", BindSeconds(node.state.unload_grace_period, 0)},
+      {"node.loader_threads", BindInteger(node.state.loader_thread_count, 1, kMaxThreadCount)},
+  };
+}
+
+Settings BindControllerSettings(Config& config) {
+  ControllerOptions& controller = config.controller;
+  BuildControlOptions& build = controller.build;
+  FleetOptions& fleet = controller.fleet;
+  return {
+      {"controller.address", BindAddress(controller.address)},
+      {"controller.http_address", BindAddress(config.controller_http_address)},
+      {"controller.leader_ttl_s", BindInteger(controller.leader_ttl, 1, kMaxLeaseSeconds)},
+      {"controller.etcd_history_retention_s", BindSeconds(controller.etcd_history_retention)},
+      {"controller.task_lease_s", BindSeconds(build.task_lease)},
+      {"controller.min_straggler_delay_s", BindSeconds(build.min_straggler_delay)},
+      {"controller.max_task_failures", BindInteger(build.max_task_failures, 1, 1000)},
+      {"controller.retry_delay_s", BindSeconds(build.retry_delay)},
+      {"controller.quarantine_duration_s", BindSeconds(build.quarantine_duration)},
+      {"controller.garbage_collection_interval_s", BindSeconds(build.garbage_collection_interval)},
+      {"controller.replicas", BindInteger(fleet.replica_count, 1, 64)},
+      {"controller.node_replacement_delay_s", BindSeconds(fleet.node_replacement_delay, 0)},
+      {"controller.publication_straggler_timeout_s", BindSeconds(fleet.straggler_timeout, 0)},
+      {"controller.stored_versions", BindInteger(fleet.stored_version_count, 0, 1000)},
+      {"controller.load_averaging_time_s", BindSeconds(fleet.load_averaging_time)},
+      {"worker.id", BindString(config.worker.id)},
+      {"worker.threads", BindInteger(config.worker.thread_count, 1, kMaxThreadCount)},
+  };
+}
+
+Settings BindLocalClusterSettings(LocalClusterConfig& local) {
+  const auto bind_cpu = [](uint32_t& cpu) { return BindInteger(cpu, 0, CPU_SETSIZE - 1); };
+  return {
+      {"local_cluster.etcd_peer_addresses", BindArray(local.etcd_peer_addresses, BindAddress)},
+      {"local_cluster.workers", BindInteger(local.worker_count, 0, 10'000)},
+      {"local_cluster.drive_directory", BindPath(local.drive_directory)},
+      {"local_cluster.node_cpus", BindArray(local.node_cpus, bind_cpu)},
+      {"local_cluster.worker_cpus", BindArray(local.worker_cpus, bind_cpu)},
+  };
+}
+
+Settings BindSettings(Config& config) {
+  Settings settings = BindSharedSettings(config);
+  settings.merge(BindNodeSettings(config));
+  settings.merge(BindControllerSettings(config));
+  settings.merge(BindLocalClusterSettings(config.local_cluster));
+  return settings;
+}
+
+absl::Status ApplyDocument(const toml::table& document, const std::filesystem::path& directory,
+                           const Settings& settings) {
+  for (const auto& [section_name, section] : document) {
+    if (!section.is_table()) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("key ", section_name.str(), " is outside of any [section]"));
+    }
+    for (const auto& [name, value] : *section.as_table()) {
+      const std::string key = absl::StrCat(section_name.str(), ".", name.str());
+      const auto setting = settings.find(key);
+      if (setting == settings.end()) return absl::InvalidArgumentError("unknown key " + key);
+      RETURN_IF_ERROR(AddContext(setting->second(value, directory), key));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<Config> LoadConfig(const std::vector<std::filesystem::path>& files,
+                                  const std::vector<std::string>& assignments) {
+  Config config;
+  const Settings settings = BindSettings(config);
+  for (const std::filesystem::path& file : files) {
+    ASSIGN_OR_RETURN(const toml::table document, ReadTomlFile(file));
+    const std::filesystem::path directory = std::filesystem::absolute(file).parent_path();
+    RETURN_IF_ERROR(AddContext(ApplyDocument(document, directory, settings), file.string()));
+  }
+  toml::table overrides;
+  for (const std::string& assignment : assignments) {
+    RETURN_IF_ERROR(ApplyAssignment(assignment, overrides));
+  }
+  RETURN_IF_ERROR(
+      AddContext(ApplyDocument(overrides, std::filesystem::current_path(), settings), "--set"));
+  config.worker.controller_addresses = config.controller_addresses;
+  return config;
+}
+
+std::vector<std::string> ListConfigKeys() {
+  Config config;
+  std::vector<std::string> keys;
+  for (const auto& [key, parser] : BindSettings(config)) keys.push_back(key);
+  return keys;
+}
+
+absl::Status RequireSetting(bool is_set, std::string_view key) {
+  if (is_set) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrCat("the configuration must set ", key));
+}
+
+}  // namespace flashvec

@@ -1,0 +1,101 @@
+#include "cli/daemon_process.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/file.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <deque>
+#include <fstream>
+#include <string_view>
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_join.h>
+
+namespace flashvec {
+namespace {
+
+constexpr size_t kLogTailLineCount = 5;
+
+// Runs between fork and exec in a process that had threads, so it may only make system calls.
+[[noreturn]] void ExecuteChild(const LaunchOptions& options, char* const* argv, int log) {
+  setsid();
+  dup2(open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
+  dup2(log, STDOUT_FILENO);
+  dup2(log, STDERR_FILENO);
+  for (const int descriptor : options.inherited_descriptors) fcntl(descriptor, F_SETFD, 0);
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + options.niceness);
+
+  cpu_set_t cpus;
+  CPU_ZERO(&cpus);
+  for (const uint32_t cpu : options.cpus) CPU_SET(cpu, &cpus);
+  std::string_view error = "none of the requested CPUs is available\n";
+  if (options.cpus.empty() || sched_setaffinity(0, sizeof(cpus), &cpus) == 0) {
+    execv(argv[0], argv);
+    error = "cannot execute the program\n";
+  }
+  [[maybe_unused]] const ssize_t size = write(STDERR_FILENO, error.data(), error.size());
+  _exit(EXIT_FAILURE);
+}
+
+}  // namespace
+
+std::optional<pid_t> DaemonProcess::FindPid() const {
+  const int pid_file = open((directory_ / "pid").c_str(), O_RDONLY | O_CLOEXEC);
+  if (pid_file < 0) return std::nullopt;
+  const bool is_locked = flock(pid_file, LOCK_SH | LOCK_NB) != 0;
+  close(pid_file);
+  pid_t pid = 0;
+  if (!is_locked || !(std::ifstream(directory_ / "pid") >> pid) || pid <= 0) return std::nullopt;
+  return pid;
+}
+
+absl::Status DaemonProcess::Start(LaunchOptions options) const {
+  std::filesystem::create_directories(directory_);
+  const std::string context = "cannot start the process of " + directory_.string();
+  const int pid_file = open((directory_ / "pid").c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644);
+  if (pid_file < 0) return absl::ErrnoToStatus(errno, context);
+  const absl::Cleanup close_pid_file = [pid_file] { close(pid_file); };
+  if (flock(pid_file, LOCK_EX | LOCK_NB) != 0) {
+    return absl::AlreadyExistsError(context + ": it is running");
+  }
+  if (ftruncate(pid_file, 0) != 0) return absl::ErrnoToStatus(errno, context);
+  options.inherited_descriptors.push_back(pid_file);
+
+  const int log = open(GetLogPath().c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
+  if (log < 0) return absl::ErrnoToStatus(errno, context);
+  const absl::Cleanup close_log = [log] { close(log); };
+
+  std::vector<char*> argv;
+  argv.reserve(options.arguments.size() + 1);
+  for (std::string& argument : options.arguments) argv.push_back(argument.data());
+  argv.push_back(nullptr);
+  const pid_t pid = fork();
+  if (pid < 0) return absl::ErrnoToStatus(errno, context);
+  if (pid == 0) ExecuteChild(options, argv.data(), log);
+
+  if (dprintf(pid_file, "%d\n", pid) < 0) {
+    const absl::Status error = absl::ErrnoToStatus(errno, context);
+    kill(pid, SIGKILL);
+    return error;
+  }
+  return absl::OkStatus();
+}
+
+void DaemonProcess::SendSignal(int signal_number) const {
+  if (const std::optional<pid_t> pid = FindPid()) kill(*pid, signal_number);
+}
+
+std::string DaemonProcess::ReadLogTail() const {
+  std::deque<std::string> lines;
+  std::ifstream log(GetLogPath());
+  for (std::string line; std::getline(log, line);) {
+    lines.push_back(line);
+    if (lines.size() > kLogTailLineCount) lines.pop_front();
+  }
+  return absl::StrJoin(lines, "\n");
+}
+
+}  // namespace flashvec

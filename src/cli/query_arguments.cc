@@ -1,0 +1,37 @@
+#include "cli/query_arguments.h"
+
+#include <utility>
+
+#include "dataset/vector_reader.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+
+void AddQueryOptions(CLI::App& command, QueryArguments& arguments) {
+  command.add_option("INDEX", arguments.index)->required();
+  command.add_option("--queries", arguments.queries_file, "A file, directory or glob of vectors")
+      ->required();
+  command.add_option("--embedding-column", arguments.embedding_column,
+                     "Parquet and JSON Lines (default: the only list of numbers)");
+  command.add_option("--limit", arguments.max_query_count, "Use only this many first rows")
+      ->check(MakeRangeValidator(1, std::numeric_limits<uint32_t>::max()))
+      ->default_str("");
+  command.add_option("--model-tag", arguments.model_tag, "The embedding model of the queries");
+  command
+      .add_option_function<std::string>(
+          "--front-end",
+          [&arguments](const std::string& name) {
+            arguments.front_end = name == "grpc" ? FrontEnd::kGrpc : FrontEnd::kNative;
+          },
+          "Default: native")
+      ->check(CLI::IsMember({"native", "grpc"}));
+}
+
+absl::StatusOr<Matrix> ReadQueries(const QueryArguments& arguments) {
+  ASSIGN_OR_RETURN(VectorBatch batch, ReadVectors(MakeLocalFile(arguments.queries_file),
+                                                  {.embedding_column = arguments.embedding_column},
+                                                  arguments.max_query_count));
+  return std::move(batch.vectors);
+}
+
+}  // namespace flashvec

@@ -1,0 +1,29 @@
+// The options that `search` and `bench` share.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <string>
+
+#include <absl/status/statusor.h>
+
+#include "cli/cluster_connection.h"
+#include "cli/command.h"
+#include "util/matrix.h"
+
+namespace flashvec {
+
+struct QueryArguments {
+  std::string index;
+  std::string model_tag;
+  std::string queries_file;
+  std::string embedding_column;
+  uint64_t max_query_count = std::numeric_limits<uint32_t>::max();
+  FrontEnd front_end = FrontEnd::kNative;
+};
+
+void AddQueryOptions(CLI::App& command, QueryArguments& arguments);
+
+absl::StatusOr<Matrix> ReadQueries(const QueryArguments& arguments);
+
+}  // namespace flashvec

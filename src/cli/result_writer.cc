@@ -1,0 +1,158 @@
+#include "cli/result_writer.h"
+
+#include <array>
+#include <charconv>
+#include <fstream>
+#include <string>
+#include <utility>
+
+#include <absl/strings/str_cat.h>
+#include <arrow/array/builder_binary.h>
+#include <arrow/array/builder_nested.h>
+#include <arrow/array/builder_primitive.h>
+#include <arrow/io/file.h>
+#include <arrow/record_batch.h>
+#include <arrow/table.h>
+#include <arrow/table_builder.h>
+#include <parquet/arrow/writer.h>
+#include <nlohmann/json.hpp>
+
+#include "dataset/arrow_status.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+std::string FormatError(const SearchResult& result) {
+  return absl::StrCat(GetErrorCodeName(result.code), ": ", result.error_message);
+}
+
+// Numbers have the shortest form that converts back to the same value.
+template <typename Number>
+void AppendJsonArray(const std::vector<Number>& values, std::string& line) {
+  line += '[';
+  std::array<char, 32> buffer;
+  for (const Number& value : values) {
+    if (&value != values.data()) line += ',';
+    line.append(buffer.data(), std::to_chars(buffer.begin(), buffer.end(), value).ptr);
+  }
+  line += ']';
+}
+
+class JsonLinesWriter final : public ResultWriter {
+ public:
+  explicit JsonLinesWriter(const std::filesystem::path& path) : path_(path), file_(path) {}
+
+  absl::Status Append(uint64_t query_index, const SearchResult& result) override {
+    std::string line = absl::StrCat(R"({"query_index":)", query_index);
+    if (result.ok()) {
+      absl::StrAppend(&line, R"(,"version":)", result.version, R"(,"ids":)");
+      AppendJsonArray(result.ids, line);
+      line += R"(,"distances":)";
+      AppendJsonArray(result.distances, line);
+    } else {
+      absl::StrAppend(&line, R"(,"error":)",
+                      nlohmann::json(FormatError(result))
+                          .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+    }
+    file_ << line << "}\n";
+    return GetStreamStatus();
+  }
+
+  absl::Status Finish() override {
+    file_.close();
+    return GetStreamStatus();
+  }
+
+  absl::Status GetStreamStatus() const {
+    return file_ ? absl::OkStatus() : absl::ErrnoToStatus(errno, "cannot write " + path_.string());
+  }
+
+ private:
+  const std::filesystem::path path_;
+  std::ofstream file_;
+};
+
+class ParquetWriter final : public ResultWriter {
+ public:
+  arrow::Status Open(const std::filesystem::path& path) {
+    const auto schema = arrow::schema({{"query_index", arrow::uint64()},
+                                       {"version", arrow::uint64()},
+                                       {"ids", arrow::list(arrow::uint64())},
+                                       {"distances", arrow::list(arrow::float32())},
+                                       {"error", arrow::utf8()}});
+    arrow::MemoryPool* pool = arrow::default_memory_pool();
+    ARROW_ASSIGN_OR_RAISE(rows_, arrow::RecordBatchBuilder::Make(schema, pool));
+    ARROW_ASSIGN_OR_RAISE(file_, arrow::io::FileOutputStream::Open(path));
+    const auto properties = parquet::WriterProperties::Builder().disable_dictionary()->build();
+    ARROW_ASSIGN_OR_RAISE(writer_,
+                          parquet::arrow::FileWriter::Open(*schema, pool, file_, properties));
+    return arrow::Status::OK();
+  }
+
+  absl::Status Append(uint64_t query_index, const SearchResult& result) override {
+    RETURN_IF_ERROR(FromArrow(AppendRow(query_index, result)));
+    buffered_value_count_ += result.ids.size() + 1;
+    if (buffered_value_count_ < kRowGroupValueCount) return absl::OkStatus();
+    return FromArrow(WriteRowGroup());
+  }
+
+  absl::Status Finish() override {
+    if (buffered_value_count_ > 0) RETURN_IF_ERROR(FromArrow(WriteRowGroup()));
+    RETURN_IF_ERROR(FromArrow(writer_->Close()));
+    return FromArrow(file_->Close());
+  }
+
+ private:
+  enum Column { kQueryIndex, kVersion, kIds, kDistances, kError };
+  static constexpr size_t kRowGroupValueCount = size_t{4} << 20;
+
+  template <typename ValueBuilder, typename Value>
+  arrow::Status AppendList(Column column, const std::vector<Value>& values) {
+    auto* lists = rows_->GetFieldAs<arrow::ListBuilder>(column);
+    ARROW_RETURN_NOT_OK(lists->Append());
+    return static_cast<ValueBuilder*>(lists->value_builder())->AppendValues(values);
+  }
+
+  arrow::Status AppendRow(uint64_t query_index, const SearchResult& result) {
+    ARROW_RETURN_NOT_OK(rows_->GetFieldAs<arrow::UInt64Builder>(kQueryIndex)->Append(query_index));
+    if (!result.ok()) {
+      for (const Column column : {kVersion, kIds, kDistances}) {
+        ARROW_RETURN_NOT_OK(rows_->GetField(column)->AppendNull());
+      }
+      return rows_->GetFieldAs<arrow::StringBuilder>(kError)->Append(FormatError(result));
+    }
+    ARROW_RETURN_NOT_OK(rows_->GetFieldAs<arrow::UInt64Builder>(kVersion)->Append(result.version));
+    ARROW_RETURN_NOT_OK(AppendList<arrow::UInt64Builder>(kIds, result.ids));
+    ARROW_RETURN_NOT_OK(AppendList<arrow::FloatBuilder>(kDistances, result.distances));
+    return rows_->GetField(kError)->AppendNull();
+  }
+
+  arrow::Status WriteRowGroup() {
+    buffered_value_count_ = 0;
+    ARROW_ASSIGN_OR_RAISE(const auto batch, rows_->Flush());
+    ARROW_ASSIGN_OR_RAISE(const auto table, arrow::Table::FromRecordBatches({batch}));
+    return writer_->WriteTable(*table, table->num_rows());
+  }
+
+  std::unique_ptr<arrow::RecordBatchBuilder> rows_;
+  std::shared_ptr<arrow::io::FileOutputStream> file_;
+  std::unique_ptr<parquet::arrow::FileWriter> writer_;
+  size_t buffered_value_count_ = 0;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<ResultWriter>> ResultWriter::Create(
+    const std::filesystem::path& path) {
+  if (path.extension() == ".parquet") {
+    auto writer = std::make_unique<ParquetWriter>();
+    RETURN_IF_ERROR(FromArrow(writer->Open(path)));
+    return writer;
+  }
+  auto writer = std::make_unique<JsonLinesWriter>(path);
+  RETURN_IF_ERROR(writer->GetStreamStatus());
+  return writer;
+}
+
+}  // namespace flashvec

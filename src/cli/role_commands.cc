@@ -1,0 +1,99 @@
+// serve, worker and controller: the long-running processes.
+#include <semaphore.h>
+
+#include <csignal>
+#include <memory>
+#include <utility>
+
+#include <spdlog/spdlog.h>
+
+#include "cli/cluster_connection.h"
+#include "cli/command.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+sem_t shutdown_requests;
+
+// The first SIGTERM or SIGINT ends WaitForShutdownSignal, and a repetition kills the process.
+void InstallShutdownHandler() {
+  sem_init(&shutdown_requests, 0, 0);
+  struct sigaction action{};
+  action.sa_handler = [](int) { sem_post(&shutdown_requests); };
+  action.sa_flags = SA_RESTART | SA_RESETHAND;
+  sigaction(SIGTERM, &action, nullptr);
+  sigaction(SIGINT, &action, nullptr);
+}
+
+void WaitForShutdownSignal() {
+  while (sem_wait(&shutdown_requests) != 0) {
+  }
+  spdlog::info("shutting down");
+}
+
+// What every role needs.
+struct RoleContext {
+  Config config;
+  std::shared_ptr<const Security> security;
+  std::shared_ptr<ObjectStore> store;
+};
+
+absl::StatusOr<RoleContext> PrepareRole(const GlobalOptions& global) {
+  RoleContext role;
+  ASSIGN_OR_RETURN(role.config, LoadCommandConfig(global));
+  RETURN_IF_ERROR(RequireSetting(!role.config.store.uri.empty(), "store.uri"));
+  ASSIGN_OR_RETURN(role.security, Security::Load(role.config.security));
+  ASSIGN_OR_RETURN(role.store, ObjectStore::Open(role.config.store));
+  InstallShutdownHandler();
+  return role;
+}
+
+absl::StatusOr<std::unique_ptr<EtcdClient>> CreateEtcdClient(const RoleContext& role) {
+  RETURN_IF_ERROR(RequireSetting(!role.config.etcd.endpoints.empty(), "etcd.endpoints"));
+  return EtcdClient::Create(role.config.etcd, *role.security);
+}
+
+absl::StatusOr<CommandResult> RunNode(const GlobalOptions& global, const NoArguments&) {
+  ASSIGN_OR_RETURN(const RoleContext role, PrepareRole(global));
+  const NodeOptions& options = role.config.node;
+  RETURN_IF_ERROR(RequireSetting(!options.state.node_id.empty(), "node.id"));
+  RETURN_IF_ERROR(RequireSetting(!options.state.state_directory.empty(), "node.state_directory"));
+  RETURN_IF_ERROR(RequireSetting(!options.drives.paths.empty(), "node.drives"));
+  ASSIGN_OR_RETURN(const auto etcd, CreateEtcdClient(role));
+  ASSIGN_OR_RETURN(const auto node, Node::Start(options, role.security, *etcd, *role.store));
+  spdlog::info("node {} listens on {} (native) and {} (gRPC)", options.state.node_id,
+               node->addresses().native(), node->addresses().grpc());
+  WaitForShutdownSignal();
+  return CommandResult{};
+}
+
+absl::StatusOr<CommandResult> RunController(const GlobalOptions& global, const NoArguments&) {
+  ASSIGN_OR_RETURN(const RoleContext role, PrepareRole(global));
+  ASSIGN_OR_RETURN(const auto etcd, CreateEtcdClient(role));
+  ASSIGN_OR_RETURN(const auto controller,
+                   Controller::Start(role.config.controller, role.security, *etcd, role.store));
+  spdlog::info("controller listens on {}", controller->address());
+  WaitForShutdownSignal();
+  return CommandResult{};
+}
+
+absl::StatusOr<CommandResult> RunWorker(const GlobalOptions& global, const NoArguments&) {
+  ASSIGN_OR_RETURN(const RoleContext role, PrepareRole(global));
+  RETURN_IF_ERROR(RequireSetting(!role.config.controller_addresses.empty(), "cluster.controllers"));
+  ASSIGN_OR_RETURN(const auto worker,
+                   Worker::Start(role.config.worker, *role.security, role.store));
+  spdlog::info("worker runs {} tasks at a time", role.config.worker.thread_count);
+  WaitForShutdownSignal();
+  return CommandResult{};
+}
+
+}  // namespace
+
+void AddRoleCommands(CommandLine& command_line) {
+  command_line.AddCommand("serve", "Run a serving node until SIGTERM", RunNode);
+  command_line.AddCommand("controller", "Run a controller until SIGTERM", RunController);
+  command_line.AddCommand("worker", "Run a build worker until SIGTERM", RunWorker);
+}
+
+}  // namespace flashvec

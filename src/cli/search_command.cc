@@ -1,0 +1,93 @@
+// search: answers a file of queries.
+#include <deque>
+#include <future>
+
+#include <absl/strings/str_format.h>
+
+#include "cli/cluster_connection.h"
+#include "cli/command.h"
+#include "cli/id_arguments.h"
+#include "cli/query_arguments.h"
+#include "cli/result_writer.h"
+#include "util/status.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+struct SearchArguments {
+  QueryArguments query;
+  uint32_t k = 0;
+  double timeout_ms = 5000;
+  size_t concurrency = 8;
+  std::string exclude_ids_file;
+  std::filesystem::path output;
+};
+
+std::future<SearchResult> StartSearch(SearchTransport& transport, const SearchQuery& query) {
+  const auto promise = std::make_shared<std::promise<SearchResult>>();
+  std::future<SearchResult> future = promise->get_future();
+  transport.SearchAsync(query,
+                        [promise](SearchResult result) { promise->set_value(std::move(result)); });
+  return future;
+}
+
+CommandResult MakeResult(const SearchArguments& arguments, size_t query_count, size_t failed_count,
+                         const absl::Status& first_error) {
+  return {.json = {{"answered", query_count - failed_count}, {"failed", failed_count}},
+          .text = absl::StrFormat("Wrote the results of %d queries to %s.\n", query_count,
+                                  arguments.output),
+          .status = AddContext(first_error, absl::StrFormat("%d of %d queries failed; the first",
+                                                            failed_count, query_count))};
+}
+
+absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
+                                        const SearchArguments& arguments) {
+  ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
+  ASSIGN_OR_RETURN(const Matrix queries, ReadQueries(arguments.query));
+  ASSIGN_OR_RETURN(const auto exclude_ids, ReadIdArguments({}, arguments.exclude_ids_file));
+  ASSIGN_OR_RETURN(const auto transport, cluster.ConnectToNodes(arguments.query.front_end, 1));
+  ASSIGN_OR_RETURN(const auto writer, ResultWriter::Create(arguments.output));
+
+  SearchQuery query{
+      .index = arguments.query.index,
+      .k = arguments.k,
+      .timeout = std::chrono::microseconds(static_cast<int64_t>(arguments.timeout_ms * 1e3)),
+      .model_tag = arguments.query.model_tag,
+      .exclude_ids = exclude_ids};
+  std::deque<std::future<SearchResult>> pending_results;
+  size_t failed_count = 0;
+  absl::Status first_error;
+  for (size_t query_index = 0; query_index < queries.row_count(); ++query_index) {
+    while (pending_results.size() < arguments.concurrency &&
+           query_index + pending_results.size() < queries.row_count()) {
+      query.vector = queries.row(query_index + pending_results.size());
+      pending_results.push_back(StartSearch(*transport, query));
+    }
+    const SearchResult result = pending_results.front().get();
+    pending_results.pop_front();
+    failed_count += !result.ok();
+    first_error.Update({static_cast<absl::StatusCode>(result.code), result.error_message});
+    RETURN_IF_ERROR(writer->Append(query_index, result));
+  }
+  RETURN_IF_ERROR(writer->Finish());
+  return MakeResult(arguments, queries.row_count(), failed_count, first_error);
+}
+
+}  // namespace
+
+void AddSearchCommand(CommandLine& command_line) {
+  auto [command, arguments] = command_line.AddCommand(
+      "search", "Write one result or error per query; exits with 1 if any query failed", RunSearch);
+  AddQueryOptions(command, arguments.query);
+  command.add_option("-k", arguments.k, "Neighbors per query")->required()->default_str("");
+  command.add_option("--output", arguments.output, "A .jsonl or .parquet file")->required();
+  command.add_option("--timeout-ms", arguments.timeout_ms, "The deadline of each query")
+      ->check(MakeRangeValidator(0.001, 3.6e6));
+  command.add_option("--exclude-ids", arguments.exclude_ids_file,
+                     "A .u64bin or .npy file of ids that no answer may contain");
+  command.add_option("--concurrency", arguments.concurrency, "Queries in flight")
+      ->check(CLI::Range(1, 4096));
+}
+
+}  // namespace flashvec

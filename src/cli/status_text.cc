@@ -1,0 +1,125 @@
+#include "cli/status_text.h"
+
+#include <vector>
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+#include <absl/strings/str_join.h>
+#include <absl/time/time.h>
+
+#include "cli/command.h"
+#include "cli/proto_json.h"
+
+namespace flashvec {
+namespace {
+
+using absl::StrCat;
+using absl::StrFormat;
+using Rows = std::vector<std::vector<std::string>>;
+
+std::string FormatBytes(uint64_t byte_count) {
+  return byte_count < 1e9 ? StrFormat("%.1f MB", byte_count / 1e6)
+                          : StrFormat("%.1f GB", byte_count / 1e9);
+}
+
+std::string FormatTime(int64_t unix_seconds) {
+  return absl::FormatTime("%Y-%m-%d %H:%M", absl::FromUnixSeconds(unix_seconds),
+                          absl::UTCTimeZone());
+}
+
+}  // namespace
+
+std::string FormatNodes(const v1::ClusterStatus& status) {
+  Rows rows = {{"NODE", "PID", "STATE", "GRPC", "SHARDS", "USED", "CAPACITY", "ERRORS"}};
+  for (const v1::NodeInfo& node : status.nodes()) {
+    std::vector<std::string> errors(node.errors().begin(), node.errors().end());
+    for (const uint32_t drive : node.failed_drives()) {
+      errors.push_back(StrCat("drive ", drive, " failed"));
+    }
+    rows.push_back({node.id(), StrCat(node.pid()), GetEnumName(node.state()),
+                    node.addresses().grpc(),
+                    StrCat(node.ready_shard_count(), "/", node.assigned_shard_count()),
+                    FormatBytes(node.drive_assigned_bytes()),
+                    FormatBytes(node.drive_capacity_bytes()), absl::StrJoin(errors, "; ")});
+  }
+  return FormatTable(rows);
+}
+
+std::string FormatWorkers(const v1::ListWorkersResponse& workers) {
+  Rows rows = {{"WORKER", "PID", "STATE", "HOST", "RUNNING", "SUCCEEDED", "FAILED", "LAST ERROR"}};
+  for (const v1::WorkerInfo& worker : workers.workers()) {
+    rows.push_back({worker.id(), StrCat(worker.pid()), GetEnumName(worker.state()), worker.host(),
+                    StrCat(worker.running_attempt_count()),
+                    StrCat(worker.succeeded_attempt_count()), StrCat(worker.failed_attempt_count()),
+                    worker.last_error()});
+  }
+  return FormatTable(rows);
+}
+
+std::string FormatIndex(const v1::IndexInfo& index) {
+  Rows rows = {{"VERSION", "STATE", "TAG", "VECTORS", "DIM", "METRIC", "K", "RECALL", "LISTS",
+                "CREATED (UTC)", "NOTES"}};
+  for (const v1::VersionInfo& version : index.versions()) {
+    const v1::VersionSummary& summary = version.summary();
+    std::vector<std::string> notes;
+    if (!version.refusal().empty()) notes.push_back(version.refusal());
+    if (summary.recall().is_verified_on_base_vectors_only()) {
+      notes.emplace_back("recall verified on base vectors only");
+    }
+    rows.push_back({StrCat(version.version()), GetEnumName(version.state()), summary.model_tag(),
+                    StrCat(summary.vector_count()), StrCat(summary.dimension()),
+                    GetEnumName(summary.metric()), StrCat(summary.min_k(), ":", summary.max_k()),
+                    StrCat(">=", summary.recall().target()), FormatBytes(summary.list_bytes()),
+                    FormatTime(summary.creation_unix_seconds()), absl::StrJoin(notes, "; ")});
+  }
+  return StrFormat("Index %s: epoch %d, %d denied ids%s\n%s", index.name(), index.epoch(),
+                   index.denied_id_count(),
+                   index.is_publication_held() ? ", publication held until `flashvec release`" : "",
+                   FormatTable(rows));
+}
+
+std::string FormatRecall(const v1::RecallSummary& recall) {
+  Rows rows = {{"K", "MEAN", "95% INTERVAL", "P01", "READS"}};
+  for (const v1::RecallSummary::Result& result : recall.results()) {
+    rows.push_back({StrCat(result.k()), StrFormat("%.3f", result.recall_mean()),
+                    StrFormat("%.3f-%.3f", result.recall_mean_lower(), result.recall_mean_upper()),
+                    StrFormat("%.3f", result.recall_p01()),
+                    StrFormat("%.1f", result.reads_mean())});
+  }
+  return StrFormat("Recall on %d held-out %s:\n%s", recall.query_count(),
+                   recall.is_verified_on_base_vectors_only()
+                       ? "base vectors only (real queries may be harder; see --queries)"
+                       : "queries",
+                   FormatTable(rows));
+}
+
+std::string FormatBuilds(const v1::ListBuildsResponse& builds) {
+  Rows rows = {
+      {"INDEX", "VERSION", "STATE", "PROGRESS", "STARTED (UTC)", "ELAPSED", "CPU", "ERROR"}};
+  for (const v1::BuildInfo& build : builds.builds()) {
+    rows.push_back({build.index(), StrCat(build.version()), GetEnumName(build.state()),
+                    StrFormat("%.0f%%", 100 * build.progress()),
+                    FormatTime(build.start_unix_seconds()),
+                    StrFormat("%.0f s", build.elapsed_seconds()),
+                    StrFormat("%.0f s", build.cpu_seconds()), build.error()});
+  }
+  return FormatTable(rows);
+}
+
+std::string FormatBuildProgress(const v1::BuildInfo& build) {
+  std::string line = StrFormat("%5.0f s %3.0f%% ", build.elapsed_seconds(), 100 * build.progress());
+  if (build.state() != v1::BUILD_STATE_RUNNING || build.stages().empty()) {
+    return line + GetEnumName(build.state());
+  }
+  const v1::BuildStage& stage = *build.stages().rbegin();
+  absl::StrAppendFormat(&line, "%s: %d/%d tasks, %d running", stage.name(),
+                        stage.committed_task_count(), stage.task_count(),
+                        stage.running_attempt_count());
+  if (build.has_remaining_seconds()) {
+    absl::StrAppendFormat(&line, ", about %.0f s left", build.remaining_seconds());
+  }
+  if (!stage.last_error().empty()) absl::StrAppend(&line, "; last error: ", stage.last_error());
+  return line;
+}
+
+}  // namespace flashvec
