@@ -1,8 +1,15 @@
-find_package(Crc32c CONFIG REQUIRED)
 find_package(Eigen3 CONFIG REQUIRED)
 find_package(hwy CONFIG REQUIRED)
 find_library(METIS_LIBRARY metis REQUIRED)
 
 flashvec_add_module(index
-  flashvec_proto flashvec_util Crc32c::crc32c Eigen3::Eigen hwy::hwy hwy::hwy_contrib
+  flashvec_proto flashvec_util absl::crc32c Eigen3::Eigen hwy::hwy hwy::hwy_contrib
   ${METIS_LIBRARY})
+
+# Eigen would otherwise derive its blocking, and so its order of summation, from the CPU's caches.
+target_compile_definitions(flashvec_index PUBLIC EIGEN_NO_CPUID)
+
+# The kernels keep vectors in arrays, which rules out the targets with scalable vectors. The other
+# targets listed add instructions that no kernel uses.
+target_compile_definitions(flashvec_index PUBLIC
+  "HWY_DISABLED_TARGETS=(HWY_ALL_SVE|HWY_RVV|HWY_SSSE3|HWY_AVX3_SPR|HWY_AVX10_2)")

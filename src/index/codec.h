@@ -4,6 +4,8 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <span>
+#include <utility>
 
 #include <absl/status/statusor.h>
 
@@ -19,6 +21,12 @@ inline constexpr Encoding kRawEncoding = pb::ENCODING_RAW;
 
 // The size of a list is a multiple of this, the alignment of a direct read.
 inline constexpr size_t kListAlignment = 4096;
+inline constexpr size_t kMaxListBytes = size_t{1} << 20;
+inline constexpr size_t kMaxListCapacity = 65'535;
+inline constexpr double kMaxBitsPerDimension = 12;
+
+struct ListLayout;
+class Transform;
 
 // Immutable, cheap to copy and safe to share between threads.
 class Codec {
@@ -35,9 +43,12 @@ class Codec {
   // The largest number of entries in a list, primaries and spill copies together.
   size_t list_capacity() const { return ToProto().list_capacity(); }
   size_t id_bits() const { return ToProto().id_bits(); }
-  size_t max_copies() const { return ToProto().max_copies(); }
   // The mean size of one component's code, without ids and factors.
   double GetBitsPerDimension() const;
+
+  // For the encoders and scorers in index/encoding.
+  const ListLayout& layout() const;
+  std::span<const Transform> transforms() const;
 
  private:
   struct State;
@@ -51,11 +62,11 @@ struct CodecOptions {
   Encoding encoding = kResidualEncoding;
   // The largest id that will be encoded. Ids are packed to its width.
   uint64_t max_id = UINT64_MAX;
-  // The largest number of lists that hold one id. A scan relies on it to keep enough entries.
-  size_t max_copies = 8;
-  // A positive multiple of kListAlignment, or 0 for a size that holds 200-300 entries.
+  // Raw encoding only. An integer type requires that it represents every canonical vector exactly.
+  pb::RawType raw_type = pb::RAW_TYPE_FLOAT32;
+  // A positive multiple of kListAlignment, or 0 for the smallest that holds about 200 entries.
   size_t list_bytes = 0;
-  // Residual encoding only. Rounded so that a whole number of entry blocks fills the list.
+  // Residual encoding only. At most kMaxBitsPerDimension; rounded to 32-bit words per entry.
   double bits_per_dimension = 4;
   uint64_t seed = 0;
   size_t thread_count = 1;
@@ -65,5 +76,9 @@ struct CodecOptions {
 // not depend on `thread_count` or on the CPU. Returns INVALID_ARGUMENT, naming the option, for an
 // option out of range.
 absl::StatusOr<Codec> TrainCodec(MatrixView sample, const CodecOptions& options);
+
+// Like TrainCodec, but keeps the transforms of `trained`, which has the metric of `options`. They
+// do not depend on the precision or the list size, and take nearly all of the training time.
+absl::StatusOr<Codec> ResizeCodec(const Codec& trained, const CodecOptions& options);
 
 }  // namespace flashvec

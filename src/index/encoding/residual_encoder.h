@@ -1,0 +1,13 @@
+#pragma once
+
+#include "index/codec.h"
+#include "index/encoding/list_layout.h"
+#include "util/matrix.h"
+
+namespace flashvec {
+
+// Writes the codes, factors, reference point and quad descriptors for 1 to codec.list_capacity()
+// `vectors` into the zeroed `list`, and returns their header. See residual_format.h.
+ResidualHeader EncodeResidualEntries(const Codec& codec, MatrixView vectors, char* list);
+
+}  // namespace flashvec

@@ -1,0 +1,53 @@
+// Estimates the distances from one query to the entries of residual-encoded lists.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "index/codec.h"
+#include "index/encoding/list_layout.h"
+
+namespace flashvec {
+
+// Not thread-safe. Allocates only while its buffers grow.
+class ResidualScorer {
+ public:
+  // How the kernel extracts and weights one field.
+  struct FieldPlan {
+    // The offsets of the code's word columns, which are equal unless the code is split.
+    uint32_t low_offset;
+    uint32_t high_offset;
+    // 4 * (first bit % 8) + width - 1.
+    uint32_t shape;
+  };
+
+  // The buffers that scoring one list overwrites.
+  struct Scratch {
+    std::vector<float> query_residual;
+    std::vector<FieldPlan> fields;
+    std::vector<float> weights;
+    std::vector<int8_t> high_weights;
+    std::vector<int8_t> low_weights;
+  };
+
+  // `codec` and the canonical `query` must stay alive until the last call of ScoreList.
+  void Reset(const Codec& codec, std::span<const float> query);
+
+  // Writes an estimate for each entry of the verified `list`, the same on every CPU. May overwrite
+  // `distances` up to the next multiple of kMaxLaneCount.
+  void ScoreList(const ListHeader& header, const char* list, float* distances);
+
+ private:
+  // Transforms the query on first use. A query's lists use only a few of the transforms.
+  const float* GetTransformedQuery(size_t transform_index);
+
+  const Codec* codec_ = nullptr;
+  std::span<const float> query_;
+  std::vector<bool> is_transformed_;
+  std::vector<float> transformed_queries_;  // [transform count, padded dimension]
+  Scratch scratch_;
+};
+
+}  // namespace flashvec
