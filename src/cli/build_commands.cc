@@ -1,4 +1,4 @@
-// build, attach and cancel.
+// build, recalibrate, attach and cancel.
 #include <iostream>
 
 #include <absl/strings/str_cat.h>
@@ -81,27 +81,38 @@ absl::StatusOr<CommandResult> FollowBuild(const ClusterConnection& cluster,
   return result;
 }
 
-absl::StatusOr<CommandResult> RunBuild(const GlobalOptions& global,
-                                       const BuildArguments& arguments) {
-  v1::StartBuildRequest request = arguments.request;
+absl::StatusOr<CommandResult> StartAndFollowBuild(const GlobalOptions& global,
+                                                  v1::StartBuildRequest request, bool detach) {
   request.set_request_id(absl::StrCat(GenerateRandomId()));
-  for (const std::string& input : arguments.inputs) request.add_inputs(ResolveLocation(input));
-  request.set_ids_file(ResolveLocation(request.ids_file()));
   request.set_queries_file(ResolveLocation(request.queries_file()));
-  ASSIGN_OR_RETURN(const Metric metric, ParseMetric(arguments.metric));
-  request.set_metric(metric);
-  request.set_min_k(arguments.k_range.min);
-  request.set_max_k(arguments.k_range.max);
-
   ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
   ASSIGN_OR_RETURN(const v1::BuildInfo build,
                    cluster.Call(&v1::BuildService::Stub::StartBuild, request));
   const std::string notice = absl::StrFormat(
       "Building %1$s version %2$d in the cluster; see `flashvec attach|cancel %1$s %2$d`.\n",
       build.index(), build.version());
-  if (arguments.detach) return CommandResult{.json = ConvertToJson(build), .text = notice};
+  if (detach) return CommandResult{.json = ConvertToJson(build), .text = notice};
   std::cerr << notice;
   return FollowBuild(cluster, build);
+}
+
+absl::StatusOr<CommandResult> RunBuild(const GlobalOptions& global,
+                                       const BuildArguments& arguments) {
+  v1::StartBuildRequest request = arguments.request;
+  for (const std::string& input : arguments.inputs) request.add_inputs(ResolveLocation(input));
+  request.set_ids_file(ResolveLocation(request.ids_file()));
+  ASSIGN_OR_RETURN(const Metric metric, ParseMetric(arguments.metric));
+  request.set_metric(metric);
+  request.set_min_k(arguments.k_range.min);
+  request.set_max_k(arguments.k_range.max);
+  return StartAndFollowBuild(global, std::move(request), arguments.detach);
+}
+
+absl::StatusOr<CommandResult> RunRecalibrate(const GlobalOptions& global,
+                                             const BuildArguments& arguments) {
+  v1::StartBuildRequest request = arguments.request;
+  request.set_recalibrate(true);
+  return StartAndFollowBuild(global, std::move(request), arguments.detach);
 }
 
 absl::StatusOr<CommandResult> RunAttach(const GlobalOptions& global,
@@ -216,6 +227,14 @@ void AddBuildCommands(CommandLine& command_line) {
   AddInputOptions(build, build_arguments);
   AddIndexOptions(build, build_arguments);
   AddExecutionOptions(build, build_arguments);
+
+  auto [recalibrate, recalibrate_arguments] = command_line.AddCommand(
+      "recalibrate", "Publish the served lists again with a new probe model", RunRecalibrate);
+  v1::StartBuildRequest& request = recalibrate_arguments.request;
+  recalibrate.add_option("INDEX", *request.mutable_index())->required();
+  recalibrate.add_option("--queries", *request.mutable_queries_file(), "A sample of the query log");
+  recalibrate.add_option("--model-tag", *request.mutable_model_tag());
+  recalibrate.add_flag("--detach", recalibrate_arguments.detach, "Return once it has started");
 
   auto [attach, attach_arguments] =
       command_line.AddCommand("attach", "Follow a build until it ends", RunAttach);
