@@ -16,10 +16,8 @@ dependencies:
   - cli11
   - cpp-httplib
   - eigen=5
-  - hdrhistogram-c
   - libaio
   - libarrow=24
-  - libcrc32c
   - libgrpc=1.78
   - libhwy=1.4
   - libparquet=24
@@ -47,8 +45,12 @@ dependencies:
   - ruff
   # Python client
   - grpcio
+  - grpcio-tools=1.78
   - numpy
+  - patchelf
   - pip
   - protobuf
   - pyarrow
   - python=3.12
+  - setuptools
+  - types-protobuf

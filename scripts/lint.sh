@@ -16,6 +16,7 @@ fi
 clang-format --dry-run --Werror "${formatted_files[@]}"
 ruff format --check
 ruff check
+python python/generate_stubs.py
 mypy
 
 # clang-tidy reads GCC's compile commands, which leave the environment's paths implicit.
