@@ -5,9 +5,9 @@
 #include <cstring>
 #include <utility>
 
-#include <absl/crc/crc32c.h>
 #include <absl/log/check.h>
 #include <absl/strings/str_format.h>
+#include <isa-l/crc.h>
 
 #include "index/encoding/list_layout.h"
 #include "index/encoding/packed_ids.h"
@@ -20,7 +20,9 @@ namespace {
 
 uint32_t ComputeChecksum(std::span<const char> list) {
   const std::span<const char> covered = list.subspan(sizeof(ListHeader::checksum));
-  return static_cast<uint32_t>(absl::ComputeCrc32c({covered.data(), covered.size()}));
+  // ISA-L only reads the buffer, and leaves the two inversions of CRC32C to the caller.
+  auto* bytes = reinterpret_cast<unsigned char*>(const_cast<char*>(covered.data()));
+  return ~crc32_iscsi(bytes, static_cast<int>(covered.size()), ~0U);
 }
 
 void WriteIds(const Codec& codec, std::span<const ListEntry> entries, std::span<char> list) {
