@@ -64,6 +64,7 @@ Settings BindNodeSettings(Config& config) {
       {"node.state_directory", BindPath(node.state.state_directory)},
       {"node.drives", BindArray(node.drives.paths, BindPath<std::filesystem::path>)},
       {"node.drive_size_mb", BindMebibytes(node.drives.capacity_bytes)},
+      {"node.preallocate_drives", BindBool(node.drives.preallocate)},
       {"node.drive_profile", BindChoice(node.drives.profile, {{"reference", kReferenceDriveProfile},
                                                               {"unlimited", DriveProfile{}}})},
       {"node.background_mb_per_s",

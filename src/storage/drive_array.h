@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
 #include "storage/drive_limiter.h"
@@ -26,6 +27,9 @@ struct DriveArrayOptions {
   // Bytes to use on each drive, rounded down to whole pages. A file is preallocated to this size
   // and keeps its contents. 0 selects the size of the existing file or device.
   uint64_t capacity_bytes = 0;
+  // False leaves files sparse, for development clusters. Writes can then fail for lack of space,
+  // and they block reads of the same file while the file system allocates.
+  bool preallocate = true;
   DriveProfile profile;
   // Limit on WriteBlocks and ReadBlocks, for each drive, while queries are reading the array.
   double background_bytes_per_second = 4e6;
@@ -68,7 +72,8 @@ class DriveArray {
   // Writes block i of `blocks`, which holds locations.size() blocks of one size (a multiple of
   // kDrivePageBytes), to locations[i]. `blocks` needs no alignment. The drives work in parallel and
   // blocks that are adjacent on a drive share a transfer, so pass a megabyte or more at a time.
-  // An error names the drive and increases its `error_count`.
+  // An error names the drive and increases its `error_count`, except RESOURCE_EXHAUSTED from a
+  // full file system.
   absl::Status WriteBlocks(std::span<const DriveLocation> locations, std::string_view blocks);
 
   // The inverse of WriteBlocks.
@@ -77,6 +82,9 @@ class DriveArray {
   // Makes completed writes durable.
   absl::Status Sync();
 
+  // See DriveLimiter::SetExtraLatency.
+  void SetExtraLatency(uint32_t drive, Duration latency);
+
   // For DriveReader.
   Drive& GetDrive(uint32_t index) const { return *drives_[index]; }
   void RecordQueryActivity(TimePoint now);
@@ -84,8 +92,18 @@ class DriveArray {
  private:
   DriveArray(DriveArrayOptions options, std::vector<std::unique_ptr<Drive>> drives);
 
+  // Adjacent blocks of one drive that are read or written together.
+  struct Transfer;
+
+  bool AreQueriesActive() const;
+  std::vector<Transfer> PlanTransfers(std::span<const DriveLocation> locations,
+                                      size_t block_bytes) const;
   // Blocks until a background transfer of `byte_count` bytes may start on `drive`.
   void WaitForBackgroundTurn(Drive& drive, size_t byte_count) const;
+  // Calls `execute` for each planned transfer in its turn, with an aligned buffer of its size.
+  absl::Status RunTransfers(
+      std::span<const DriveLocation> locations, size_t total_bytes,
+      absl::FunctionRef<absl::Status(const Transfer&, std::span<char> buffer)> execute);
 
   const DriveArrayOptions options_;
   const std::vector<std::unique_ptr<Drive>> drives_;

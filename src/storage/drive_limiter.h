@@ -41,8 +41,12 @@ class DriveLimiter {
   // Returns how long a transfer that arrives at `now` would wait for its turn.
   Duration GetBacklog(TimePoint now) const;
 
+  // Simulates a degraded drive: adds `latency` to the completion time of later transfers.
+  void SetExtraLatency(Duration latency) { extra_latency_ = latency; }
+
  private:
   const DriveProfile profile_;
+  std::atomic<Duration> extra_latency_{};
   std::atomic<TimePoint> busy_until_{};
 };
 

@@ -9,12 +9,15 @@
 #include <absl/functional/any_invocable.h>
 #include <absl/status/statusor.h>
 #include <asio/io_context.hpp>
+#include <asio/steady_timer.hpp>
 
 #include "storage/drive_array.h"
 #include "storage/drive_location.h"
 #include "util/clock.h"
 
 namespace flashvec {
+
+class ReadScheduler;
 
 inline constexpr size_t kMaxReadBytes = size_t{1} << 20;
 
@@ -50,10 +53,10 @@ struct ReadBatch {
   absl::AnyInvocable<void(absl::Status status)> on_done;
 };
 
-// Not thread-safe: use it on the one thread that runs `context`; it may be created and destroyed
-// on another while the context is not running. Callbacks run from the context, never inside Submit
-// or Cancel, and may call both, but must not destroy the reader. An idle reader gives the context
-// no work.
+// Not thread-safe: use it on the one thread that ever runs `context`; it may be created and
+// destroyed on another while the context is not running. Callbacks run from the context, never
+// inside Submit or Cancel, and may call both, but must not destroy the reader. An idle reader gives
+// the context no work.
 class DriveReader {
  public:
   // Never 0.
@@ -63,7 +66,7 @@ class DriveReader {
   static absl::StatusOr<std::unique_ptr<DriveReader>> Create(
       asio::io_context& context, DriveArray& drives, const DriveReaderOptions& options = {});
 
-  // Waits for the reads in flight and runs no callbacks.
+  // Runs no callbacks.
   ~DriveReader();
 
   // Returns RESOURCE_EXHAUSTED, and runs no callback, if the batch would exceed
@@ -88,10 +91,16 @@ class DriveReader {
   std::string_view GetInterfaceName() const;
 
  private:
-  class Scheduler;
-  explicit DriveReader(std::shared_ptr<Scheduler> scheduler);
+  DriveReader(asio::io_context& context, std::shared_ptr<ReadScheduler> scheduler);
 
-  std::shared_ptr<Scheduler> scheduler_;
+  void PostPoll();
+  // Polls the scheduler and arranges the next poll.
+  void Poll();
+
+  // Pending handlers hold a weak_ptr to detect the reader's destruction.
+  std::shared_ptr<ReadScheduler> scheduler_;
+  asio::steady_timer timer_;
+  bool is_poll_posted_ = false;
 };
 
 }  // namespace flashvec

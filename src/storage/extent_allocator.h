@@ -25,6 +25,10 @@ class StripedExtent {
   ~StripedExtent();
 
   uint64_t block_count() const { return block_count_; }
+  uint64_t block_bytes() const { return block_bytes_; }
+
+  // The start of one contiguous range on each drive used.
+  std::span<const DriveLocation> stripes() const { return stripes_; }
 
   // Requires block_index < block_count().
   DriveLocation Locate(uint64_t block_index) const {
@@ -40,12 +44,13 @@ class StripedExtent {
  private:
   friend class ExtentAllocator;
 
+  StripedExtent(std::shared_ptr<FreeSpaceMap> free_space, std::vector<DriveLocation> stripes,
+                uint64_t block_count, uint64_t block_bytes);
+
   void Release();
 
   std::shared_ptr<FreeSpaceMap> free_space_;
-  // The start of one contiguous range on each drive used.
   std::vector<DriveLocation> stripes_;
-  uint64_t stripe_bytes_ = 0;
   uint64_t block_count_ = 0;
   uint64_t block_bytes_ = 0;
 };
@@ -61,6 +66,12 @@ class ExtentAllocator {
   // range for its share, so allocate a partition at a time, not a shard. Returns
   // RESOURCE_EXHAUSTED, with the bytes needed and free, and then allocates nothing.
   absl::StatusOr<StripedExtent> Allocate(uint64_t block_count, uint64_t block_bytes);
+
+  // Takes back the space of an earlier process's extent, given its `stripes()`. The arguments may
+  // be arbitrary: unless every stripe is aligned and free on an enabled drive, it returns
+  // FAILED_PRECONDITION and allocates nothing.
+  absl::StatusOr<StripedExtent> Reserve(std::span<const DriveLocation> stripes,
+                                        uint64_t block_count, uint64_t block_bytes);
 
   // A disabled drive gets no new extents and counts as having no free bytes.
   void SetDriveEnabled(uint32_t drive, bool is_enabled);

@@ -1,7 +1,6 @@
 // A bounded cache for the few lists and group blocks that a traffic spike concentrates on.
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -68,9 +67,13 @@ class ListCache {
   bool Contains(const CacheKey& key) const;
 
   // Copies `bytes` into the cache if `key` is hot and accessed more often than the entries that it
-  // would evict. Returns whether the key is cached afterwards. Cheap for a key that is not hot, so
+  // would evict. Returns true if `key` is hot and now cached. Cheap for a key that is not hot, so
   // it may be called after every verified read.
   bool Offer(const CacheKey& key, std::string_view bytes, TimePoint now);
+
+  // Like Offer, but admits the block whatever its access count, unless it exceeds the capacity of
+  // one of the cache's segments (a sixteenth of the whole).
+  bool Insert(const CacheKey& key, std::string_view bytes, TimePoint now);
 
   ListCacheStatistics GetStatistics() const;
 
@@ -79,6 +82,8 @@ class ListCache {
   struct Segment;
 
   Segment& GetSegment(const CacheKey& key) const;
+  // Evicts only entries whose access count is below `priority`.
+  bool Admit(const CacheKey& key, std::string_view bytes, uint32_t priority, TimePoint now);
 
   const ListCacheOptions options_;
   std::unique_ptr<FrequencySketch> sketch_;

@@ -1,0 +1,188 @@
+#include "storage/list_cache.h"
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <bit>
+#include <limits>
+#include <list>
+#include <mutex>
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/log/check.h>
+
+#include "util/hash.h"
+
+namespace flashvec {
+namespace {
+
+constexpr size_t kSegmentCount = 16;
+// An estimate of the list node, the map slot and the string's control block.
+constexpr size_t kEntryOverheadBytes = 160;
+// A saturated reference node reads about 30,000 lists in the two default periods that a count
+// covers, which leaves most counters at 0. Larger nodes have larger caches, and more counters.
+constexpr size_t kMinCounterCount = size_t{1} << 17;
+constexpr size_t kCapacityBytesPerCounter = 4096;
+
+uint64_t HashKey(const CacheKey& key) { return CombineHashes(key.space, key.block); }
+
+}  // namespace
+
+// A count-min sketch with conservative update. A counter holds the period of its last update in its
+// upper bits and decays when it is read, so no thread ever sweeps the table. Racing updates may
+// lose an increment.
+class ListCache::FrequencySketch {
+ public:
+  FrequencySketch(size_t counter_count, Duration period)
+      : period_(period), counters_(std::bit_ceil(counter_count)) {}
+
+  uint32_t GetCount(const CacheKey& key, TimePoint now) const {
+    const auto [first, second] = GetIndices(key);
+    const uint32_t period = GetPeriod(now);
+    return std::min(ReadCounter(first, period), ReadCounter(second, period));
+  }
+
+  // Returns the new count.
+  uint32_t Increment(const CacheKey& key, TimePoint now) {
+    const uint32_t count = std::min(GetCount(key, now) + 1, kCountMask);
+    const uint32_t period = GetPeriod(now);
+    for (const size_t index : GetIndices(key)) {
+      if (ReadCounter(index, period) < count) {
+        counters_[index].store(period << kCountBits | count, std::memory_order_relaxed);
+      }
+    }
+    return count;
+  }
+
+ private:
+  static constexpr uint32_t kCountBits = 12;
+  static constexpr uint32_t kCountMask = (1U << kCountBits) - 1;
+  static constexpr uint32_t kPeriodMask = ~0U >> kCountBits;
+
+  uint32_t GetPeriod(TimePoint now) const { return now.time_since_epoch() / period_ & kPeriodMask; }
+
+  std::array<size_t, 2> GetIndices(const CacheKey& key) const {
+    const uint64_t hash = HashKey(key);
+    return {hash & (counters_.size() - 1), hash >> 32 & (counters_.size() - 1)};
+  }
+
+  uint32_t ReadCounter(size_t index, uint32_t period) const {
+    const uint32_t counter = counters_[index].load(std::memory_order_relaxed);
+    const uint32_t age = (period - (counter >> kCountBits)) & kPeriodMask;
+    // An age of -1 means that another thread's `now` is already in the next period.
+    if (age == kPeriodMask) return counter & kCountMask;
+    return (counter & kCountMask) >> std::min(age, kCountBits);
+  }
+
+  const Duration period_;
+  std::vector<std::atomic<uint32_t>> counters_;
+};
+
+struct ListCache::Segment {
+  struct Entry {
+    CacheKey key;
+    Block block;
+  };
+
+  std::mutex mutex;
+  // Least recently used first.
+  std::list<Entry> entries;
+  absl::flat_hash_map<CacheKey, std::list<Entry>::iterator> index;
+  ListCacheStatistics statistics;
+};
+
+ListCache::ListCache(const ListCacheOptions& options)
+    : options_(options),
+      sketch_(std::make_unique<FrequencySketch>(
+          std::max(kMinCounterCount, options.capacity_bytes / kCapacityBytesPerCounter),
+          options.decay_period)),
+      segments_(kSegmentCount) {
+  CHECK(options.decay_period > Duration::zero());
+  for (auto& segment : segments_) segment = std::make_unique<Segment>();
+}
+
+ListCache::~ListCache() = default;
+
+ListCache::Segment& ListCache::GetSegment(const CacheKey& key) const {
+  return *segments_[(HashKey(key) >> 60) % kSegmentCount];
+}
+
+ListCache::Block ListCache::Lookup(const CacheKey& key, TimePoint now) {
+  sketch_->Increment(key, now);
+  if (options_.capacity_bytes == 0) return nullptr;
+  Segment& segment = GetSegment(key);
+  const std::lock_guard lock(segment.mutex);
+  const auto found = segment.index.find(key);
+  if (found == segment.index.end()) {
+    ++segment.statistics.miss_count;
+    return nullptr;
+  }
+  ++segment.statistics.hit_count;
+  segment.entries.splice(segment.entries.end(), segment.entries, found->second);
+  return found->second->block;
+}
+
+bool ListCache::RecordAccess(const CacheKey& key, TimePoint now) {
+  return sketch_->Increment(key, now) >= options_.hot_access_count;
+}
+
+bool ListCache::IsHot(const CacheKey& key, TimePoint now) const {
+  return sketch_->GetCount(key, now) >= options_.hot_access_count;
+}
+
+bool ListCache::Contains(const CacheKey& key) const {
+  Segment& segment = GetSegment(key);
+  const std::lock_guard lock(segment.mutex);
+  return segment.index.contains(key);
+}
+
+bool ListCache::Offer(const CacheKey& key, std::string_view bytes, TimePoint now) {
+  if (options_.capacity_bytes == 0) return false;
+  const uint32_t count = sketch_->GetCount(key, now);
+  return count >= options_.hot_access_count && Admit(key, bytes, count, now);
+}
+
+bool ListCache::Insert(const CacheKey& key, std::string_view bytes, TimePoint now) {
+  return Admit(key, bytes, std::numeric_limits<uint32_t>::max(), now);
+}
+
+bool ListCache::Admit(const CacheKey& key, std::string_view bytes, uint32_t priority,
+                      TimePoint now) {
+  const size_t capacity = options_.capacity_bytes / kSegmentCount;
+  if (bytes.size() + kEntryOverheadBytes > capacity) return false;
+  Segment& segment = GetSegment(key);
+  const std::lock_guard lock(segment.mutex);
+  if (segment.index.contains(key)) return true;
+
+  size_t size = segment.statistics.size_bytes + bytes.size() + kEntryOverheadBytes;
+  auto first_kept = segment.entries.begin();
+  for (; size > capacity; ++first_kept) {
+    if (sketch_->GetCount(first_kept->key, now) >= priority) return false;
+    size -= first_kept->block->size() + kEntryOverheadBytes;
+  }
+  while (segment.entries.begin() != first_kept) {
+    segment.index.erase(segment.entries.front().key);
+    segment.entries.pop_front();
+    ++segment.statistics.eviction_count;
+  }
+  segment.index[key] = segment.entries.insert(segment.entries.end(),
+                                              {key, std::make_shared<const std::string>(bytes)});
+  segment.statistics.size_bytes = size;
+  ++segment.statistics.insertion_count;
+  return true;
+}
+
+ListCacheStatistics ListCache::GetStatistics() const {
+  ListCacheStatistics total;
+  for (const auto& segment : segments_) {
+    const std::lock_guard lock(segment->mutex);
+    total.hit_count += segment->statistics.hit_count;
+    total.miss_count += segment->statistics.miss_count;
+    total.insertion_count += segment->statistics.insertion_count;
+    total.eviction_count += segment->statistics.eviction_count;
+    total.size_bytes += segment->statistics.size_bytes;
+  }
+  return total;
+}
+
+}  // namespace flashvec
