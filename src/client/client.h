@@ -96,7 +96,8 @@ class Client {
   // method throws.
   explicit Client(const ClientOptions& options);
 
-  // Finishes pending queries with kCancelled. Must not run in a callback.
+  // Finishes pending queries with kCancelled. Must not run in a callback, and a callback that
+  // receives kCancelled must not start a query.
   ~Client();
 
   // Waits until every connection is established, and returns false if `timeout` passes first.

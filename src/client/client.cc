@@ -1,0 +1,106 @@
+#include "client/client.h"
+
+#include <algorithm>
+#include <atomic>
+#include <future>
+#include <stdexcept>
+#include <thread>
+#include <utility>
+
+#include <absl/status/status.h>
+
+#include "client/client_thread.h"
+#include "client/epoch_table.h"
+#include "rpc/security.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+// The longest timeout that a request can carry is 71 minutes.
+constexpr std::chrono::microseconds kMaxTimeout = std::chrono::hours(1);
+
+TimePoint GetDeadline(const SearchQuery& query) {
+  return Clock::now() + std::clamp(query.timeout, std::chrono::microseconds(0), kMaxTimeout);
+}
+
+}  // namespace
+
+struct Client::State {
+  absl::Status StartThreads(const ClientOptions& options) {
+    if (options.addresses.empty()) return absl::InvalidArgumentError("addresses is empty");
+    if (options.thread_count == 0 || options.thread_count > options.max_pending_query_count) {
+      return absl::InvalidArgumentError("thread_count must be from 1 to max_pending_query_count");
+    }
+    ASSIGN_OR_RETURN(const auto security,
+                     Security::Load({.tls_ca_file = options.tls_ca_file,
+                                     .query_token = options.token,
+                                     .allow_insecure = options.allow_insecure}));
+    while (threads.size() < options.thread_count) {
+      ASSIGN_OR_RETURN(
+          auto thread,
+          ClientThread::Start(options.addresses, security,
+                              options.max_pending_query_count / options.thread_count, epochs));
+      threads.push_back(std::move(thread));
+    }
+    return absl::OkStatus();
+  }
+
+  // A callback may start a query on any thread, so none may exit before all have cancelled theirs.
+  ~State() {
+    for (const auto& thread : threads) thread->CancelQueries();
+  }
+
+  EpochTable epochs;
+  std::vector<std::unique_ptr<ClientThread>> threads;
+  std::atomic<size_t> next_thread = 0;
+};
+
+std::string GetErrorCodeName(ErrorCode code) {
+  return absl::StatusCodeToString(static_cast<absl::StatusCode>(code));
+}
+
+Client::Client(const ClientOptions& options) : state_(std::make_unique<State>()) {
+  const absl::Status status = state_->StartThreads(options);
+  if (!status.ok()) throw std::invalid_argument(std::string(status.message()));
+}
+
+Client::~Client() = default;
+
+bool Client::WaitUntilConnected(std::chrono::milliseconds timeout) {
+  const TimePoint start = Clock::now();
+  while (!std::ranges::all_of(state_->threads, &ClientThread::IsFullyConnected)) {
+    if (std::chrono::floor<std::chrono::milliseconds>(Clock::now() - start) >= timeout)
+      return false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  return true;
+}
+
+SearchResult Client::Search(const SearchQuery& query) {
+  const TimePoint deadline = GetDeadline(query);
+  const auto promise = std::make_shared<std::promise<SearchResult>>();
+  std::future<SearchResult> future = promise->get_future();
+  SearchAsync(query, [promise](SearchResult result) { promise->set_value(std::move(result)); });
+  SearchResult result = future.get();
+  // This thread may have been woken late.
+  if (!result.ok() || Clock::now() <= deadline) return result;
+  return {.code = ErrorCode::kDeadlineExceeded,
+          .error_message = "no answer within the timeout",
+          .attempt_count = result.attempt_count};
+}
+
+void Client::SearchAsync(const SearchQuery& query, std::function<void(SearchResult)> on_result) {
+  const TimePoint deadline = GetDeadline(query);
+  v1::SearchRequest request;
+  request.set_index(query.index);
+  request.mutable_query()->Add(query.vector.begin(), query.vector.end());
+  request.set_k(query.k);
+  request.set_model_tag(query.model_tag);
+  request.mutable_exclude_ids()->Add(query.exclude_ids.begin(), query.exclude_ids.end());
+  request.set_min_epoch(state_->epochs.GetEpoch(query.index));
+  const size_t thread = state_->next_thread++ % state_->threads.size();
+  state_->threads[thread]->Search(std::move(request), deadline, std::move(on_result));
+}
+
+}  // namespace flashvec
