@@ -7,6 +7,7 @@
 #include <utility>
 
 #include <absl/strings/str_cat.h>
+#include <asio/packaged_task.hpp>
 #include <asio/post.hpp>
 
 #include "flashvec/internal/peer.pb.h"
