@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <utility>
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/status/statusor.h>
+
+#include "flashvec/internal/build_task.pb.h"
+#include "storage/object_store.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+
+// Reads blobs from the objects of committed attempts. Damage is DATA_LOSS that names the producer
+// for ClassifyBuildError. The const methods are thread-safe.
+class BlobReader {
+ public:
+  explicit BlobReader(ObjectStore& store) : store_(store) {}
+
+  // Must be called for the producer of every blob that is passed to the other methods.
+  void AddProducer(const pb::TaskResult& result);
+
+  const pb::TaskResult& GetProducer(const pb::Blob& blob) const;
+  pb::ObjectRef GetObjectRef(const pb::Blob& blob) const;
+
+  absl::StatusOr<std::string> Read(const pb::Blob& blob) const;
+
+  template <typename Message>
+  absl::StatusOr<Message> ReadMessage(const pb::Blob& blob) const {
+    Message message;
+    RETURN_IF_ERROR(Parse(blob, message));
+    return message;
+  }
+
+  // If `status` is DATA_LOSS that mentions a producer's object, attributes it to that producer.
+  absl::Status AttributeByObjectKey(const absl::Status& status) const;
+
+ private:
+  absl::Status Parse(const pb::Blob& blob, google::protobuf::MessageLite& message) const;
+
+  ObjectStore& store_;
+  absl::flat_hash_map<std::pair<uint32_t, uint32_t>, pb::TaskResult> producers_;
+};
+
+}  // namespace flashvec

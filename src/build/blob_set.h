@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <tuple>
+#include <vector>
+
+#include "flashvec/internal/build_task.pb.h"
+
+namespace flashvec {
+
+using BlobSpan = std::span<const pb::Blob>;
+
+// Blobs of the same group have the same kind and cover the same keys.
+inline std::tuple<pb::BlobKind, uint32_t, uint32_t> GetBlobGroup(const pb::Blob& blob) {
+  return {blob.kind(), blob.key(), blob.key_shift()};
+}
+
+uint64_t SumBlobBytes(BlobSpan blobs);
+uint64_t SumRecordCounts(BlobSpan blobs);
+
+// An immutable set of blobs, ordered by group and then by producer and offset.
+class BlobSet {
+ public:
+  BlobSet() = default;
+  explicit BlobSet(std::vector<pb::Blob> blobs);
+
+  BlobSpan GetAll() const { return blobs_; }
+  BlobSpan Find(pb::BlobKind kind) const { return Find(kind, 0, UINT32_MAX); }
+  // The blobs whose first key is in [first_key, first_key + key_count).
+  BlobSpan Find(pb::BlobKind kind, uint32_t first_key, uint32_t key_count = 1) const;
+  // There must be exactly one such blob.
+  const pb::Blob& Get(pb::BlobKind kind, uint32_t key = 0) const;
+
+ private:
+  std::vector<pb::Blob> blobs_;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstddef>
+#include <initializer_list>
+#include <map>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "build/blob_reader.h"
+#include "build/blob_set.h"
+#include "build/planner.h"
+#include "flashvec/internal/build_task.pb.h"
+
+namespace flashvec {
+
+struct StageOutput {
+  // In task order. Their blobs have moved to `blobs`.
+  std::vector<pb::TaskSummary> summaries;
+  // What the complete shuffle passes after the stage have made of its blobs.
+  BlobSet blobs;
+};
+
+// The planner's view of the complete stages of a build. Reads summaries on demand and keeps them.
+// Not thread-safe.
+class BuildHistory {
+ public:
+  // `stages` and `store` must outlive the history, and `spec` is normalized.
+  BuildHistory(pb::BuildSpec spec, std::span<const StageResults> stages, ObjectStore& store);
+
+  // Checks that every result belongs where it is and reads the layout. Must succeed before any
+  // other method is called.
+  absl::Status Initialize();
+
+  const pb::BuildSpec& spec() const { return spec_; }
+  // Empty until the first stage is complete.
+  const pb::BuildLayout& layout() const { return layout_; }
+  const BlobReader& reader() const { return reader_; }
+  ObjectStore& store() const { return store_; }
+  size_t stage_count() const { return stages_.size(); }
+
+  // Skips shuffle passes. STAGE_UNSPECIFIED before the first stage.
+  pb::StageKind GetLastStageKind() const;
+
+  // Counts the stages of `kind` after the last one of kind `since`, or all if there is none.
+  size_t CountStages(pb::StageKind kind, pb::StageKind since = pb::STAGE_UNSPECIFIED) const;
+
+  // The output of the last stage of any of `kinds`, which must exist. Valid as long as the history.
+  absl::StatusOr<const StageOutput*> GetOutput(std::initializer_list<pb::StageKind> kinds);
+  absl::StatusOr<const StageOutput*> GetOutput(pb::StageKind kind) { return GetOutput({kind}); }
+
+  // Writes an object whose key is derived from `name` and its contents.
+  absl::StatusOr<pb::ObjectRef> WritePlanObject(std::string_view name,
+                                                std::string_view bytes) const;
+
+ private:
+  pb::StageKind GetStageKind(size_t stage) const;
+  absl::StatusOr<StageOutput> ReadOutput(size_t stage) const;
+  // Moves the blobs of the summaries to `blobs`.
+  absl::StatusOr<std::vector<pb::TaskSummary>> ReadSummaries(size_t stage,
+                                                             std::vector<pb::Blob>& blobs) const;
+
+  const pb::BuildSpec spec_;
+  const std::span<const StageResults> stages_;
+  ObjectStore& store_;
+  BlobReader reader_;
+  pb::BuildLayout layout_;
+  std::map<size_t, StageOutput> outputs_;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,127 @@
+#include "build/build_layout.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include <absl/strings/str_cat.h>
+
+#include "build/calibration.h"
+#include "index/partition_tree.h"
+
+namespace flashvec {
+namespace {
+
+constexpr uint64_t kMebibyte = 1 << 20;
+
+// The core sample trains the codec and the top of the partition tree in one task each.
+constexpr uint64_t kMaxCoreSampleRows = 160'000;
+constexpr uint64_t kMaxCoreSampleValues = 20'000'000;
+
+// Partitions get fewer vectors above 256 dimensions, so that memory does not grow further.
+constexpr uint64_t kMaxPartitionValues = 10'240'000;
+
+// A small input gets up to this many partitions, so that its build is still parallel.
+constexpr uint64_t kParallelPartitionCount = 32;
+constexpr uint64_t kMinParallelPartitionRows = 8192;
+
+constexpr uint64_t kIdBucketRows = 2'000'000;
+
+// Above this size, a calibration task fetches lists for each query instead of loading all of them,
+// so smaller tasks cost no extra reads.
+constexpr uint64_t kSmallIndexRows = 4'000'000;
+
+uint32_t CountPartitions(const pb::BuildSpec& spec, const pb::Snapshot& snapshot) {
+  const uint64_t vector_count = snapshot.vector_count();
+  if (spec.partition_vector_count() > 0) {
+    return DivideRoundingUp(vector_count, spec.partition_vector_count());
+  }
+  return std::max<uint64_t>(
+      {ChoosePartitionCount(vector_count, spec.shard_count()),
+       DivideRoundingUp(vector_count * snapshot.dimension(), kMaxPartitionValues),
+       std::min(kParallelPartitionCount, vector_count / kMinParallelPartitionRows)});
+}
+
+}  // namespace
+
+pb::BuildLayout ChooseBuildLayout(const pb::BuildSpec& spec, const pb::Snapshot& snapshot) {
+  const uint64_t vector_count = snapshot.vector_count();
+  const bool builds_lists = !spec.has_base_manifest();
+  pb::BuildLayout layout;
+  layout.set_vector_count(vector_count);
+  layout.set_dimension(snapshot.dimension());
+  layout.set_element_type(snapshot.element_type());
+  layout.set_partition_count(CountPartitions(spec, snapshot));
+  layout.set_core_sample_count(
+      std::min({vector_count, kMaxCoreSampleRows, kMaxCoreSampleValues / snapshot.dimension()}));
+
+  layout.set_region_count(1);
+  const uint64_t tree_sample_count =
+      std::min(vector_count, uint64_t{layout.partition_count()} * kSampleRowsPerPartition);
+  if (builds_lists && tree_sample_count > layout.core_sample_count()) {
+    layout.set_region_count(static_cast<uint32_t>(std::ceil(std::sqrt(layout.partition_count()))));
+    layout.set_region_sample_count(tree_sample_count);
+  }
+  if (builds_lists && snapshot.has_ids()) {
+    layout.set_id_bucket_count(DivideRoundingUp(vector_count, kIdBucketRows));
+  }
+
+  layout.set_query_source(pb::QUERY_SOURCE_BASE_VECTORS);
+  layout.set_query_count(GetCalibrationQueryCount(vector_count));
+  layout.set_queries_per_task(vector_count > kSmallIndexRows ? kCalibrationBlockSize / 4
+                                                             : kCalibrationBlockSize);
+  return layout;
+}
+
+uint64_t GetRangeRowCount(size_t dimension) {
+  return std::min<uint64_t>(16'384, 8 * kMebibyte / (dimension * sizeof(float)));
+}
+
+uint64_t GetInputTaskRowCount(uint64_t vector_count) {
+  // Two tasks for each of 1,000 workers, and more once a task would take minutes.
+  constexpr uint64_t kTaskCount = 2'000;
+  constexpr uint64_t kMinRowCount = 15'000;
+  constexpr uint64_t kMaxRowCount = 4'000'000;
+  return std::max(std::clamp(vector_count / kTaskCount, kMinRowCount, kMaxRowCount),
+                  DivideRoundingUp(vector_count, kMaxStageTaskCount));
+}
+
+size_t GetShuffleBufferBytes(const pb::BuildSpec& spec) {
+  return std::min(spec.worker_memory_bytes() / 8, 1024 * kMebibyte);
+}
+
+size_t GetListCacheBytes(const pb::BuildSpec& spec) { return spec.worker_memory_bytes() / 8 * 3; }
+
+uint64_t GetLoadedRowBytes(size_t dimension) {
+  return dimension * sizeof(float) + sizeof(uint64_t) + sizeof(std::string_view);
+}
+
+uint64_t EstimateWorkerMemory(const pb::BuildSpec& spec, const pb::BuildLayout& layout) {
+  // The process, the store's buffers, a batch of input and the exact search of a query block.
+  constexpr uint64_t kFixedBytes = 192 * kMebibyte;
+  // A pack task holds the vectors of about four partitions, as records and as a matrix, and lists
+  // that are at worst raw. The largest partition is about 1.5 times the mean.
+  const uint64_t partition_copies = (8 + spec.copies()) * 3 / 2;
+  // Records, matrix and the trainer's working copies.
+  constexpr uint64_t kSampleCopies = 4;
+  // The Router has one byte per dimension for about 900 vectors, and is serialized from a copy.
+  constexpr uint64_t kVectorsPerRouterRow = 300;
+
+  const uint64_t row_bytes = GetLoadedRowBytes(layout.dimension());
+  const uint64_t partition_rows = layout.vector_count() / layout.partition_count();
+  const uint64_t sample_rows =
+      std::max({layout.core_sample_count(), uint64_t{layout.partition_count()},
+                2 * layout.region_sample_count() / layout.region_count()});
+  const uint64_t router_bytes = layout.vector_count() / kVectorsPerRouterRow * layout.dimension();
+  return kFixedBytes + std::max({partition_copies * partition_rows * row_bytes,
+                                 kSampleCopies * sample_rows * row_bytes, router_bytes});
+}
+
+absl::Status RequireWorkerMemory(const pb::BuildSpec& spec, uint64_t bytes,
+                                 std::string_view purpose) {
+  if (bytes <= spec.worker_memory_bytes()) return absl::OkStatus();
+  return absl::ResourceExhaustedError(absl::StrCat(
+      "a worker needs ", DivideRoundingUp(bytes, kMebibyte), " MiB for ", purpose,
+      ", but the worker memory limit is ", spec.worker_memory_bytes() / kMebibyte, " MiB"));
+}
+
+}  // namespace flashvec

@@ -1,0 +1,151 @@
+#include "build/exact_neighbors.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <string>
+#include <utility>
+
+#include "build/build_layout.h"
+#include "build/calibration.h"
+#include "build/float_matrix.h"
+#include "index/exact_search.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+size_t GetDepth(const TaskContext& context) {
+  return GetGroundTruthDepth(context.spec().promise(), context.layout().vector_count());
+}
+
+// The number of sample rows among a query's first `depth` neighbors is binomial, plus one for a
+// query that is itself in the sample. It reaches the result with a probability below 10^-9.
+size_t GetBoundRank(size_t depth, uint64_t sample_count, uint64_t vector_count) {
+  const double mean = static_cast<double>(depth * sample_count) / static_cast<double>(vector_count);
+  return std::min(depth, static_cast<size_t>(mean + 6 * std::sqrt(mean)) + 8);
+}
+
+// Copies the task's queries from the real ones, or from `sample`, which repeats if it is too small.
+absl::StatusOr<pb::QueryBlock> SelectQueries(const TaskContext& context,
+                                             const VectorRecords& sample) {
+  const uint32_t first_query = context.input().first_key();
+  const uint32_t query_count = context.input().key_count();
+  pb::QueryBlock block;
+  if (context.layout().query_source() != pb::QUERY_SOURCE_BASE_VECTORS) {
+    ASSIGN_OR_RETURN(const auto queries,
+                     context.ReadMessage<pb::FloatMatrix>(pb::BLOB_QUERY_SAMPLE));
+    *block.mutable_vectors() =
+        ToFloatMatrix(ViewFloatMatrix(queries).SliceRows(first_query, query_count));
+    return block;
+  }
+  std::vector<size_t> rows;
+  for (uint32_t query = first_query; query < first_query + query_count; ++query) {
+    rows.push_back(query % sample.ids.size());
+    block.add_own_ids(sample.ids[rows.back()]);
+  }
+  *block.mutable_vectors() = ToFloatMatrix(GatherRows(sample.vectors, rows));
+  return block;
+}
+
+void KeepNearest(size_t count, std::vector<Neighbor>& neighbors) {
+  if (neighbors.size() <= count) return;
+  std::ranges::nth_element(neighbors, neighbors.begin() + static_cast<ptrdiff_t>(count));
+  neighbors.resize(count);
+}
+
+}  // namespace
+
+absl::Status RunBoundQueriesTask(TaskContext& context) {
+  ASSIGN_OR_RETURN(const VectorRecords sample, context.ReadVectors(pb::BLOB_CORE_SAMPLE));
+  ASSIGN_OR_RETURN(pb::QueryBlock block, SelectQueries(context, sample));
+  const size_t rank =
+      GetBoundRank(GetDepth(context), sample.ids.size(), context.layout().vector_count());
+  const MatrixView queries = ViewFloatMatrix(block.vectors());
+  // A search holds up to twice `rank` neighbors for each query.
+  const size_t step = std::max<size_t>(1, 1'000'000 / rank);
+  for (size_t first = 0; first < queries.row_count(); first += step) {
+    RETURN_IF_ERROR(context.CheckCancelled());
+    ExactSearch search(context.spec().metric(),
+                       queries.SliceRows(first, std::min(step, queries.row_count() - first)), rank);
+    search.AddVectors(sample.vectors, sample.ids);
+    for (const std::vector<Neighbor>& neighbors : std::move(search).Finish()) {
+      constexpr Neighbor kNoBound = {std::numeric_limits<float>::infinity(), UINT64_MAX};
+      const Neighbor bound = neighbors.size() == rank ? neighbors.back() : kNoBound;
+      block.add_bound_distances(bound.distance);
+      block.add_bound_ids(bound.id);
+    }
+  }
+  return context.WriteBlob(pb::BLOB_QUERY_BLOCK, context.input().first_key(),
+                           block.SerializeAsString());
+}
+
+absl::StatusOr<NeighborCandidateWriter> NeighborCandidateWriter::Create(TaskContext& context) {
+  NeighborCandidateWriter writer(context);
+  ASSIGN_OR_RETURN(writer.blocks_, context.ReadMessages<pb::QueryBlock>(pb::BLOB_QUERY_BLOCK));
+  return writer;
+}
+
+absl::Status NeighborCandidateWriter::AddBatch(const InputBatch& batch) {
+  for (size_t index = 0; index < blocks_.size(); ++index) {
+    RETURN_IF_ERROR(context_.CheckCancelled());
+    RETURN_IF_ERROR(SearchBlock(blocks_[index], index * kQueryBlockSize, batch));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status NeighborCandidateWriter::SearchBlock(const pb::QueryBlock& block, uint32_t first_query,
+                                                  const InputBatch& batch) {
+  std::vector<Neighbor> bounds;
+  bounds.reserve(block.bound_ids().size());
+  for (int index = 0; index < block.bound_ids().size(); ++index) {
+    bounds.push_back({block.bound_distances(index), block.bound_ids(index)});
+  }
+  ExactSearch search(context_.spec().metric(), ViewFloatMatrix(block.vectors()),
+                     GetDepth(context_));
+  search.SetBounds(bounds);
+  search.AddVectors(batch.canonical_vectors, batch.ids);
+  const GroundTruth candidates = std::move(search).Finish();
+
+  std::string payload;
+  for (uint32_t index = 0; index < candidates.size(); ++index) {
+    if (candidates[index].empty()) continue;
+    const uint32_t query = first_query + index;
+    payload.clear();
+    AppendVarint(query, payload);
+    for (const Neighbor& neighbor : candidates[index]) {
+      AppendValue(neighbor.distance, payload);
+      AppendVarint(neighbor.id, payload);
+    }
+    RETURN_IF_ERROR(writer_.Add(GetNeighborKey(context_.layout(), query), payload));
+  }
+  return absl::OkStatus();
+}
+
+uint32_t GetNeighborKey(const pb::BuildLayout& layout, uint32_t query) {
+  return query / layout.queries_per_task();
+}
+
+absl::StatusOr<GroundTruth> ReadExactNeighbors(const TaskContext& context) {
+  const size_t depth = GetDepth(context);
+  GroundTruth exact_neighbors(context.input().key_count());
+  RETURN_IF_ERROR(context.ReadRecords(context.blobs().Find(pb::BLOB_NEIGHBORS), [&](Record record) {
+    const uint64_t index = ConsumeVarint(record.payload) - context.input().first_key();
+    // The last block of a round may end before the queries of its key do.
+    if (index >= exact_neighbors.size()) return absl::OkStatus();
+    std::vector<Neighbor>& neighbors = exact_neighbors[index];
+    while (!record.payload.empty()) {
+      const auto distance = ConsumeValue<float>(record.payload);
+      neighbors.push_back({distance, ConsumeVarint(record.payload)});
+    }
+    if (neighbors.size() > 2 * depth) KeepNearest(depth, neighbors);
+    return absl::OkStatus();
+  }));
+  for (std::vector<Neighbor>& neighbors : exact_neighbors) {
+    KeepNearest(depth, neighbors);
+    std::ranges::sort(neighbors);
+  }
+  return exact_neighbors;
+}
+
+}  // namespace flashvec

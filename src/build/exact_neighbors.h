@@ -1,0 +1,51 @@
+// Finds the exact neighbors of the calibration queries in the assign stage's pass over the input.
+//
+// The top k of every task would be tasks x queries x k entries. Instead, each query first gets a
+// bound from the core sample: the neighbor at the rank that the sample reaches, with near
+// certainty, only beyond the query's true top k. All tasks together then send a small multiple of k
+// candidates per query through the shuffle, whatever the order of the input.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "build/shuffle.h"
+#include "build/snapshot.h"
+#include "build/task_context.h"
+#include "dataset/ground_truth.h"
+
+namespace flashvec {
+
+// Writes the BLOB_QUERY_BLOCK that starts at the task's first key.
+absl::Status RunBoundQueriesTask(TaskContext& context);
+
+// Writes BLOB_NEIGHBORS for the task's query blocks.
+class NeighborCandidateWriter {
+ public:
+  // `context` must outlive the writer.
+  static absl::StatusOr<NeighborCandidateWriter> Create(TaskContext& context);
+
+  absl::Status AddBatch(const InputBatch& batch);
+  absl::Status Flush() { return writer_.Flush(); }
+
+ private:
+  explicit NeighborCandidateWriter(TaskContext& context)
+      : context_(context), writer_(context, pb::BLOB_NEIGHBORS) {}
+
+  absl::Status SearchBlock(const pb::QueryBlock& block, uint32_t first_query,
+                           const InputBatch& batch);
+
+  TaskContext& context_;
+  ShuffleWriter writer_;
+  std::vector<pb::QueryBlock> blocks_;
+};
+
+// The key of the BLOB_NEIGHBORS that hold the candidates of `query`.
+uint32_t GetNeighborKey(const pb::BuildLayout& layout, uint32_t query);
+
+// Reduces the candidates of the queries that are the task's keys.
+absl::StatusOr<GroundTruth> ReadExactNeighbors(const TaskContext& context);
+
+}  // namespace flashvec

@@ -1,0 +1,69 @@
+#include "build/list_audit.h"
+
+#include <algorithm>
+#include <iterator>
+#include <span>
+#include <string>
+
+#include <absl/strings/str_cat.h>
+
+#include "build/multiset_digest.h"
+#include "index/group_block.h"
+#include "index/list_format.h"
+#include "storage/object_ref.h"
+#include "util/status.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+absl::Status CheckGroupBlocks(const pb::GroupBlocks& blocks, size_t dimension, uint32_t partition,
+                              const std::vector<uint16_t>& primary_counts) {
+  std::vector<uint16_t> routed_counts;
+  for (const std::string& bytes : blocks.blocks()) {
+    ASSIGN_OR_RETURN(const GroupBlock block, GroupBlock::Parse(dimension, bytes));
+    if (block.first_list() != ListId{partition, static_cast<uint32_t>(routed_counts.size())}) {
+      return absl::DataLossError(absl::StrCat("no group block of partition ", partition,
+                                              " starts at list ", routed_counts.size()));
+    }
+    std::ranges::copy(block.primary_counts(), std::back_inserter(routed_counts));
+  }
+  if (routed_counts == primary_counts) return absl::OkStatus();
+  return absl::DataLossError(absl::StrCat("the group blocks of partition ", partition,
+                                          " disagree with the primary counts of its lists"));
+}
+
+}  // namespace
+
+absl::StatusOr<PartitionAudit> AuditPartition(ObjectStore& store, const Codec& codec,
+                                              uint64_t list_set_id, uint32_t partition,
+                                              const pb::ObjectRef& lists,
+                                              const pb::ObjectRef& group_blocks) {
+  ASSIGN_OR_RETURN(const std::string bytes, ReadObjectRef(store, lists));
+  PartitionAudit audit;
+  std::vector<uint16_t> primary_counts;
+  for (uint32_t index = 0; index < bytes.size() / codec.list_bytes(); ++index) {
+    const auto list = std::span(bytes).subspan(index * codec.list_bytes(), codec.list_bytes());
+    const absl::Status status = VerifyList(codec, list_set_id, {partition, index}, list);
+    if (!status.ok()) return AddContext(status, absl::StrCat("object ", lists.key()));
+    const ListIds ids = DecodeListIds(codec, list);
+    std::ranges::copy(ids.primaries(), std::back_inserter(audit.primary_ids));
+    audit.entry_count += ids.ids.size();
+    primary_counts.push_back(ids.primary_count);
+  }
+  pb::GroupBlocks blocks;
+  RETURN_IF_ERROR(ReadMessage(store, group_blocks, blocks));
+  RETURN_IF_ERROR(AddContext(CheckGroupBlocks(blocks, codec.dimension(), partition, primary_counts),
+                             absl::StrCat("object ", group_blocks.key())));
+  return audit;
+}
+
+absl::Status CheckExactlyOnce(const pb::MultisetDigest& primary_ids,
+                              const pb::MultisetDigest& snapshot_ids) {
+  if (AreDigestsEqual(primary_ids, snapshot_ids)) return absl::OkStatus();
+  return absl::DataLossError(absl::StrCat("the ", primary_ids.count(),
+                                          " primary ids in the lists are not the ",
+                                          snapshot_ids.count(), " ids of the input snapshot"));
+}
+
+}  // namespace flashvec

@@ -1,0 +1,30 @@
+// Order-independent digests, with which a build proves that it lost and repeated nothing. Two
+// different multisets that were not constructed to collide have equal digests with a probability of
+// about 2^-128.
+#pragma once
+
+#include <cstdint>
+
+#include "flashvec/internal/manifest.pb.h"
+#include "util/hash.h"
+
+namespace flashvec {
+
+inline void AddToDigest(uint64_t value, pb::MultisetDigest& digest) {
+  digest.set_count(digest.count() + 1);
+  digest.set_first_sum(digest.first_sum() + CombineHashes(1, value));
+  digest.set_second_sum(digest.second_sum() + CombineHashes(2, value));
+}
+
+inline void MergeDigest(const pb::MultisetDigest& part, pb::MultisetDigest& digest) {
+  digest.set_count(digest.count() + part.count());
+  digest.set_first_sum(digest.first_sum() + part.first_sum());
+  digest.set_second_sum(digest.second_sum() + part.second_sum());
+}
+
+inline bool AreDigestsEqual(const pb::MultisetDigest& left, const pb::MultisetDigest& right) {
+  return left.count() == right.count() && left.first_sum() == right.first_sum() &&
+         left.second_sum() == right.second_sum();
+}
+
+}  // namespace flashvec

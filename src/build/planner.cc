@@ -1,0 +1,134 @@
+#include "build/planner.h"
+
+#include <cmath>
+#include <utility>
+
+#include <absl/strings/str_cat.h>
+
+#include "build/build_history.h"
+#include "build/calibration.h"
+#include "build/shuffle.h"
+#include "build/stage_builder.h"
+#include "build/stages/stages.h"
+#include "index/codec.h"
+#include "index/list_clustering.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr uint32_t kMaxCopies = 32;
+constexpr uint32_t kMaxShardCount = 65'536;
+
+absl::Status CheckRange(std::string_view field, uint64_t value, uint64_t min, uint64_t max) {
+  if (value >= min && value <= max) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      absl::StrCat(field, " is ", value, ", but must be from ", min, " to ", max));
+}
+
+void FillDefaults(pb::BuildSpec& spec) {
+  pb::RecallPromise& promise = *spec.mutable_promise();
+  if (promise.target() == 0) promise.set_target(0.9);
+  if (promise.min_k() == 0) promise.set_min_k(1);
+  if (promise.max_k() == 0) promise.set_max_k(10'000);
+  if (spec.copies() == 0) spec.set_copies(ClusteringOptions().copies);
+  if (spec.shard_count() == 0) spec.set_shard_count(1);
+  if (spec.worker_memory_bytes() == 0) spec.set_worker_memory_bytes(uint64_t{2} << 30);
+  if (spec.shuffle_fan_out() == 0) spec.set_shuffle_fan_out(128);
+}
+
+absl::Status ValidateListOptions(const pb::BuildSpec& spec) {
+  if (!pb::Encoding_IsValid(spec.encoding())) {
+    return absl::InvalidArgumentError(absl::StrCat("encoding ", spec.encoding(), " is unknown"));
+  }
+  if (spec.list_bytes() % kListAlignment != 0) {
+    return absl::InvalidArgumentError(absl::StrCat("list_bytes is ", spec.list_bytes(),
+                                                   ", but must be a multiple of ", kListAlignment));
+  }
+  if (!std::isfinite(spec.bits_per_dimension()) || spec.bits_per_dimension() < 0) {
+    return absl::InvalidArgumentError(absl::StrCat(
+        "bits_per_dimension is ", spec.bits_per_dimension(), ", but must be positive"));
+  }
+  RETURN_IF_ERROR(CheckRange("copies", spec.copies(), 1, kMaxCopies));
+  RETURN_IF_ERROR(CheckRange("shard_count", spec.shard_count(), 1, kMaxShardCount));
+  return CheckRange("shuffle_fan_out", spec.shuffle_fan_out(), 2, 4096);
+}
+
+// Empty if the last stage left nothing to shuffle.
+absl::StatusOr<StagePlan> PlanShuffleStage(BuildHistory& history) {
+  StageBuilder stage(history, pb::STAGE_SHUFFLE);
+  ASSIGN_OR_RETURN(const StageOutput* output, history.GetOutput(history.GetLastStageKind()));
+  const ShufflePass pass = PlanShufflePass(output->blobs, history.spec().shuffle_fan_out());
+  for (const std::vector<pb::Blob>& segments : pass.task_inputs) {
+    AddBlobs(segments, stage.AddTask(pb::TASK_SHUFFLE));
+  }
+  return stage.Finish();
+}
+
+absl::StatusOr<StagePlan> PlanSuccessor(BuildHistory& history) {
+  const pb::BuildLayout& layout = history.layout();
+  switch (history.GetLastStageKind()) {
+    case pb::STAGE_PIN:
+      return PlanScanStage(history);
+    case pb::STAGE_SCAN:
+      return layout.id_bucket_count() > 0 ? PlanCheckIdsStage(history) : PlanTrainStage(history);
+    case pb::STAGE_CHECK_IDS:
+      return PlanTrainStage(history);
+    case pb::STAGE_TRAIN:
+      return layout.region_count() > 1 ? PlanRouteSampleStage(history) : PlanAssignStage(history);
+    case pb::STAGE_ROUTE_SAMPLE:
+      return PlanTrainRegionsStage(history);
+    case pb::STAGE_TRAIN_REGIONS:
+      return PlanJoinRegionsStage(history);
+    case pb::STAGE_JOIN_REGIONS:
+      return PlanAssignStage(history);
+    case pb::STAGE_ASSIGN:
+      return history.spec().has_base_manifest() ? PlanMeasureStage(history)
+                                                : PlanClusterStage(history);
+    case pb::STAGE_RAISE_PRECISION:
+      return PlanClusterStage(history);
+    case pb::STAGE_CLUSTER:
+    case pb::STAGE_REFINE:
+      return PlanRefineOrSpillStage(history);
+    case pb::STAGE_SPILL:
+      return PlanPackStage(history);
+    case pb::STAGE_PACK:
+      return PlanVerifyStage(history);
+    case pb::STAGE_VERIFY:
+      return PlanMeasureStage(history);
+    case pb::STAGE_MEASURE:
+      return PlanCalibrateStage(history);
+    case pb::STAGE_CALIBRATE:
+      return PlanAfterCalibrateStage(history);
+    default:
+      return absl::FailedPreconditionError("the build was started by another release");
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<pb::BuildSpec> NormalizeBuildSpec(pb::BuildSpec spec) {
+  FillDefaults(spec);
+  if (spec.inputs().empty() && !spec.has_base_manifest()) {
+    return absl::InvalidArgumentError("inputs is empty");
+  }
+  if (spec.metric() == v1::METRIC_UNSPECIFIED || !v1::Metric_IsValid(spec.metric())) {
+    return absl::InvalidArgumentError("metric must be l2, ip or cosine");
+  }
+  RETURN_IF_ERROR(ValidateRecallPromise(spec.promise()));
+  RETURN_IF_ERROR(ValidateListOptions(spec));
+  return spec;
+}
+
+absl::StatusOr<StagePlan> PlanNextStage(const pb::BuildSpec& spec,
+                                        std::span<const StageResults> complete_stages,
+                                        ObjectStore& store) {
+  ASSIGN_OR_RETURN(pb::BuildSpec normalized_spec, NormalizeBuildSpec(spec));
+  BuildHistory history(std::move(normalized_spec), complete_stages, store);
+  RETURN_IF_ERROR(history.Initialize());
+  if (complete_stages.empty()) return PlanPinStage(history);
+  ASSIGN_OR_RETURN(StagePlan shuffle, PlanShuffleStage(history));
+  return shuffle.tasks.empty() ? PlanSuccessor(history) : std::move(shuffle);
+}
+
+}  // namespace flashvec

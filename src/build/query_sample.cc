@@ -1,0 +1,106 @@
+#include "build/query_sample.h"
+
+#include <cstdint>
+#include <iterator>
+#include <map>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include <absl/strings/str_cat.h>
+#include <spdlog/spdlog.h>
+
+#include "build/build_layout.h"
+#include "build/calibration.h"
+#include "dataset/vector_reader.h"
+#include "flashvec/internal/audit_service.pb.h"
+#include "storage/object_ref.h"
+#include "util/hash.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+// Keeps the rows with the lowest hashes: a uniform sample of the distinct rows. A repeated query
+// could otherwise be both in the fit and in the gate.
+class DistinctRowSampler {
+ public:
+  DistinctRowSampler(size_t dimension, size_t max_count)
+      : dimension_(dimension), max_count_(max_count) {}
+
+  size_t dimension() const { return dimension_; }
+
+  void Add(std::span<const float> row) {
+    const std::string_view bytes(reinterpret_cast<const char*>(row.data()), row.size_bytes());
+    rows_by_hash_.try_emplace(HashBytes(bytes), row.begin(), row.end());
+    if (rows_by_hash_.size() > max_count_) rows_by_hash_.erase(std::prev(rows_by_hash_.end()));
+  }
+
+  Matrix GetRows() const {
+    Matrix rows(0, dimension_);
+    for (const auto& [hash, row] : rows_by_hash_) rows.AppendRow(row);
+    return rows;
+  }
+
+ private:
+  const size_t dimension_;
+  const size_t max_count_;
+  std::map<uint64_t, std::vector<float>> rows_by_hash_;
+};
+
+absl::Status AddQueryFile(const InputFile& file, Metric metric, DistinctRowSampler& sampler) {
+  ASSIGN_OR_RETURN(const auto reader, VectorReader::Open(file, {.metric = metric}));
+  const size_t dimension = reader->schema().dimension;
+  if (dimension != 0 && dimension != sampler.dimension()) {
+    return absl::InvalidArgumentError(absl::StrCat("query file ", file.path, " has dimension ",
+                                                   dimension, ", but the input has dimension ",
+                                                   sampler.dimension()));
+  }
+  ASSIGN_OR_RETURN(const auto ranges, reader->SplitRows(GetRangeRowCount(sampler.dimension())));
+  for (const RowRange& range : ranges) {
+    ASSIGN_OR_RETURN(const VectorBatch batch, reader->ReadRows(range));
+    for (size_t row = 0; row < range.row_count; ++row) sampler.Add(batch.vectors.row(row));
+  }
+  return absl::OkStatus();
+}
+
+void AddLiveQueries(const pb::LiveQueries& queries, Metric metric, DistinctRowSampler& sampler) {
+  if (queries.dimension() != sampler.dimension()) return;
+  Matrix rows(MatrixView(queries.values().data(), queries.values().size() / queries.dimension(),
+                         queries.dimension()));
+  for (size_t row = 0; row < rows.row_count(); ++row) {
+    if (CanonicalizeVector(metric, rows.row(row)).ok()) sampler.Add(rows.row(row));
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<QuerySample> SampleQueries(const pb::BuildSpec& spec, size_t dimension,
+                                          size_t max_count, ObjectStore& store) {
+  DistinctRowSampler sampler(dimension, max_count);
+  QuerySample sample;
+  if (!spec.queries_file().empty()) {
+    sample.source = pb::QUERY_SOURCE_FILE;
+    ASSIGN_OR_RETURN(const InputFile pattern, store.ResolveInput(spec.queries_file()));
+    ASSIGN_OR_RETURN(const std::vector<InputFile> files, ExpandInputPattern(pattern));
+    for (const InputFile& file : files) RETURN_IF_ERROR(AddQueryFile(file, spec.metric(), sampler));
+  } else if (spec.has_live_queries()) {
+    sample.source = pb::QUERY_SOURCE_LIVE_SAMPLE;
+    pb::LiveQueries queries;
+    RETURN_IF_ERROR(ReadMessage(store, spec.live_queries(), queries));
+    AddLiveQueries(queries, spec.metric(), sampler);
+  } else {
+    return sample;
+  }
+
+  sample.vectors = sampler.GetRows();
+  if (sample.vectors.row_count() >= kMinCalibrationQueryCount) return sample;
+  const std::string shortage =
+      absl::StrCat("the query sample has ", sample.vectors.row_count(),
+                   " distinct valid queries, and calibration needs ", kMinCalibrationQueryCount);
+  if (spec.has_base_manifest()) return absl::FailedPreconditionError(shortage);
+  spdlog::warn("index {}: {}; calibrating on base vectors", spec.index(), shortage);
+  return QuerySample();
+}
+
+}  // namespace flashvec

@@ -1,0 +1,65 @@
+#include "build/run_task.h"
+
+#include <string>
+#include <utility>
+
+#include <absl/strings/str_cat.h>
+
+#include "build/exact_neighbors.h"
+#include "build/shuffle.h"
+#include "build/stages/stages.h"
+#include "build/task_context.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+using TaskFunction = absl::Status (*)(TaskContext&);
+
+constexpr std::pair<pb::TaskKind, TaskFunction> kTaskFunctions[] = {
+    {pb::TASK_PIN, RunPinTask},
+    {pb::TASK_SCAN, RunScanTask},
+    {pb::TASK_CHECK_IDS, RunCheckIdsTask},
+    {pb::TASK_TRAIN_TREE, RunTrainTreeTask},
+    {pb::TASK_TRAIN_CODEC, RunTrainCodecTask},
+    {pb::TASK_BOUND_QUERIES, RunBoundQueriesTask},
+    {pb::TASK_ROUTE_SAMPLE, RunRouteSampleTask},
+    {pb::TASK_TRAIN_REGIONS, RunTrainRegionsTask},
+    {pb::TASK_JOIN_REGIONS, RunJoinRegionsTask},
+    {pb::TASK_ASSIGN, RunAssignTask},
+    {pb::TASK_CLUSTER, RunClusterTask},
+    {pb::TASK_REFINE, RunRefineTask},
+    {pb::TASK_SPILL, RunSpillTask},
+    {pb::TASK_PACK, RunPackTask},
+    {pb::TASK_VERIFY, RunVerifyTask},
+    {pb::TASK_BUILD_ROUTER, RunBuildRouterTask},
+    {pb::TASK_CUT_SHARDS, RunCutShardsTask},
+    {pb::TASK_MEASURE, RunMeasureTask},
+    {pb::TASK_CALIBRATE, RunCalibrateTask},
+    {pb::TASK_CHECK_INPUTS, RunCheckInputsTask},
+    {pb::TASK_SHUFFLE, RunShuffleTask},
+};
+
+absl::StatusOr<TaskFunction> FindTaskFunction(pb::TaskKind kind) {
+  for (const auto& [known_kind, function] : kTaskFunctions) {
+    if (known_kind == kind) return function;
+  }
+  return absl::UnimplementedError(absl::StrCat("this release has no task kind ", kind));
+}
+
+}  // namespace
+
+absl::StatusOr<pb::TaskResult> RunTask(const pb::Task& task, std::string_view attempt_prefix,
+                                       ObjectStore& store, std::stop_token stop_token) {
+  pb::TaskInput input;
+  if (!input.ParseFromString(task.input())) return absl::InternalError("malformed task input");
+  ASSIGN_OR_RETURN(const TaskFunction run, FindTaskFunction(input.kind()));
+  std::string output_key = absl::StrCat(attempt_prefix, "/output");
+  ASSIGN_OR_RETURN(std::unique_ptr<ObjectWriter> output, store.Create(output_key));
+  TaskContext context(task.id(), std::move(input), store, std::move(output_key), std::move(output),
+                      std::move(stop_token));
+  RETURN_IF_ERROR(run(context));
+  return context.Commit();
+}
+
+}  // namespace flashvec

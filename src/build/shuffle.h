@@ -1,0 +1,68 @@
+// Delivers keyed records from the tasks of one stage to those of a later one, as a most significant
+// digit first radix distribution with a bounded fan-out F (BuildSpec.shuffle_fan_out).
+//
+// A writer flushes its buffer as the segments of at most F aligned key ranges, the narrowest that
+// suffice. Shuffle passes then split segments that span several keys, and concatenate those of a
+// key that has more than F small ones, until neither is left. So the number of objects is the
+// number of tasks, a pass takes about F requests for each buffer of data, there are about log_F of
+// the key count passes, and memory is one buffer however the keys are distributed. Records with few
+// distinct keys, such as those of neighboring partitions, need no pass at all.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/status/status.h>
+
+#include "build/blob_set.h"
+#include "build/task_context.h"
+
+namespace flashvec {
+
+class ShuffleWriter {
+ public:
+  // `context` must outlive the writer.
+  ShuffleWriter(TaskContext& context, pb::BlobKind kind);
+
+  // Copies `payload`, and flushes first if the buffer is full.
+  absl::Status Add(uint32_t key, std::string_view payload);
+
+  // Must be called after the last Add.
+  absl::Status Flush();
+
+ private:
+  struct BufferedRecord {
+    uint32_t key;
+    uint32_t offset;
+    uint32_t size;
+  };
+
+  uint32_t ChooseKeyShift() const;
+  // Writes a prefix of `records` as one segment and returns the rest.
+  absl::StatusOr<std::span<const BufferedRecord>> WriteSegment(
+      std::span<const BufferedRecord> records, uint32_t key_shift);
+
+  TaskContext& context_;
+  const pb::BlobKind kind_;
+  const size_t buffer_limit_;
+  std::string buffer_;
+  std::vector<BufferedRecord> records_;
+};
+
+struct ShufflePass {
+  // The inputs of each task. Empty if the shuffle is finished.
+  std::vector<std::vector<pb::Blob>> task_inputs;
+  // The blobs that the pass does not replace.
+  std::vector<pb::Blob> remaining_blobs;
+};
+
+// Plans at most kMaxStageTaskCount tasks. `blobs` may have any kinds; only segments are shuffled.
+ShufflePass PlanShufflePass(const BlobSet& blobs, size_t fan_out);
+
+absl::Status RunShuffleTask(TaskContext& context);
+
+}  // namespace flashvec

@@ -1,0 +1,48 @@
+// Pins the input files of a build and reads them. A file that differs from its pinned state is
+// FAILED_PRECONDITION. Other errors are those of VectorReader.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include <absl/functional/function_ref.h>
+#include <absl/status/statusor.h>
+
+#include "flashvec/internal/build.pb.h"
+#include "flashvec/internal/snapshot.pb.h"
+#include "index/metric.h"
+#include "storage/object_store.h"
+#include "util/matrix.h"
+
+namespace flashvec {
+
+// Expands the inputs of `spec` and reads their headers. Returns INVALID_ARGUMENT, naming the files,
+// unless they agree with each other and with the id file and have at least one row.
+absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore& store);
+
+absl::Status CheckSnapshotUnchanged(const pb::Snapshot& snapshot, ObjectStore& store);
+
+// Cuts `snapshot` into consecutive parts, all but the last of at least `min_row_count` rows. Does
+// not cut inside a Parquet row group, which can only be decoded from its start.
+std::vector<pb::Snapshot> SplitSnapshot(const pb::Snapshot& snapshot, uint64_t min_row_count);
+
+// Returns "<file>, row <index within the file>" for an index into the concatenated files.
+std::string DescribeRow(const pb::Snapshot& snapshot, uint64_t row);
+
+struct InputBatch {
+  // An index into the concatenated files.
+  uint64_t first_row = 0;
+  std::vector<uint64_t> ids;
+  Matrix stored_vectors;
+  Matrix canonical_vectors;
+};
+
+// Adds a hash of each row's id and stored values.
+void AddRowsToDigest(const InputBatch& batch, pb::MultisetDigest& digest);
+
+// Passes each range of `snapshot` to `consume` and returns the first error.
+absl::Status ReadSnapshot(const pb::Snapshot& snapshot, Metric metric, ObjectStore& store,
+                          absl::FunctionRef<absl::Status(const InputBatch&)> consume);
+
+}  // namespace flashvec

@@ -1,0 +1,88 @@
+#include <optional>
+#include <string>
+#include <utility>
+
+#include <absl/strings/str_cat.h>
+
+#include "build/exact_neighbors.h"
+#include "build/multiset_digest.h"
+#include "build/shuffle.h"
+#include "build/snapshot.h"
+#include "build/stage_builder.h"
+#include "build/stages/stage_products.h"
+#include "build/stages/stages.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+absl::Status AssignBatch(const InputBatch& batch, const PartitionTree& tree,
+                         const VectorFormat& format, ShuffleWriter& writer) {
+  const std::vector<uint32_t> partitions =
+      tree.AssignPartitions(batch.canonical_vectors, batch.ids);
+  std::string payload;
+  for (size_t row = 0; row < partitions.size(); ++row) {
+    payload.clear();
+    format.Append(batch.ids[row], batch.stored_vectors.row(row), payload);
+    RETURN_IF_ERROR(writer.Add(partitions[row], payload));
+  }
+  return absl::OkStatus();
+}
+
+// Catches a change that kept the size and the modification time of a file.
+absl::Status CheckRowDigest(const pb::TaskInput& input, const pb::MultisetDigest& digest) {
+  if (AreDigestsEqual(digest, input.row_digest())) return absl::OkStatus();
+  const auto& files = input.snapshot().files();
+  return absl::FailedPreconditionError(
+      absl::StrCat("the rows of input file ", files.begin()->file().uri(),
+                   files.size() > 1 ? absl::StrCat(" to ", files.rbegin()->file().uri()) : "",
+                   " changed after the build read them"));
+}
+
+}  // namespace
+
+absl::StatusOr<StagePlan> PlanAssignStage(BuildHistory& history) {
+  ASSIGN_OR_RETURN(std::vector<pb::Snapshot> parts, ReadSnapshotParts(history));
+  ASSIGN_OR_RETURN(const StageOutput* scan, history.GetOutput(pb::STAGE_SCAN));
+  ASSIGN_OR_RETURN(const StageOutput* train, history.GetOutput(pb::STAGE_TRAIN));
+  std::optional<PartitionTreeBlob> tree;
+  if (!history.spec().has_base_manifest()) {
+    ASSIGN_OR_RETURN(tree, GetTreeBlob(history));
+  }
+  if (parts.size() != scan->summaries.size()) {
+    return absl::FailedPreconditionError("the input changed after the build read it");
+  }
+  StageBuilder stage(history, pb::STAGE_ASSIGN);
+  for (size_t index = 0; index < parts.size(); ++index) {
+    pb::TaskInput& task = stage.AddTask(pb::TASK_ASSIGN);
+    *task.mutable_snapshot() = std::move(parts[index]);
+    *task.mutable_row_digest() = scan->summaries[index].row_digest();
+    AddBlobs(train->blobs.Find(pb::BLOB_QUERY_BLOCK), task);
+    if (tree) AddBlob(tree->blob, task);
+  }
+  return stage.Finish();
+}
+
+absl::Status RunAssignTask(TaskContext& context) {
+  // A recalibration needs only the exact neighbors.
+  std::optional<PartitionTree> tree;
+  if (!context.spec().has_base_manifest()) {
+    ASSIGN_OR_RETURN(tree, ReadPartitionTree(context));
+  }
+  ASSIGN_OR_RETURN(NeighborCandidateWriter neighbors, NeighborCandidateWriter::Create(context));
+  ShuffleWriter vectors(context, pb::BLOB_VECTORS);
+  const VectorFormat format = context.GetVectorFormat();
+  pb::MultisetDigest digest;
+  RETURN_IF_ERROR(ReadSnapshot(context.input().snapshot(), context.spec().metric(), context.store(),
+                               [&](const InputBatch& batch) {
+                                 AddRowsToDigest(batch, digest);
+                                 if (tree)
+                                   RETURN_IF_ERROR(AssignBatch(batch, *tree, format, vectors));
+                                 return neighbors.AddBatch(batch);
+                               }));
+  RETURN_IF_ERROR(CheckRowDigest(context.input(), digest));
+  RETURN_IF_ERROR(vectors.Flush());
+  return neighbors.Flush();
+}
+
+}  // namespace flashvec

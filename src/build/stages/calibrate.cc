@@ -1,0 +1,170 @@
+#include <algorithm>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "build/build_layout.h"
+#include "build/calibration.h"
+#include "build/exact_neighbors.h"
+#include "build/float_matrix.h"
+#include "build/stage_builder.h"
+#include "build/stages/draft_manifest.h"
+#include "build/stages/stage_products.h"
+#include "build/stages/stages.h"
+#include "index/codec_pilot.h"
+#include "storage/store_index_source.h"
+#include "storage/version_files.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+// The state after the last calibrate stage of the current lists; empty before the first.
+absl::StatusOr<BlobSpan> FindStateBlob(BuildHistory& history) {
+  if (history.CountStages(pb::STAGE_CALIBRATE, pb::STAGE_VERIFY) == 0) return BlobSpan();
+  ASSIGN_OR_RETURN(const StageOutput* output, history.GetOutput(pb::STAGE_CALIBRATE));
+  return output->blobs.Find(pb::BLOB_CALIBRATION_STATE);
+}
+
+absl::StatusOr<pb::CalibrationState> ReadState(const BlobReader& reader, BlobSpan state,
+                                               const pb::BuildSpec& spec,
+                                               const pb::BuildLayout& layout) {
+  if (!state.empty()) return reader.ReadMessage<pb::CalibrationState>(state[0]);
+  return StartCalibration(spec.promise(), layout.query_source(), layout.query_count(),
+                          layout.vector_count());
+}
+
+absl::StatusOr<pb::CalibrationState> ReadState(const TaskContext& context) {
+  return ReadState(context.reader(), context.blobs().Find(pb::BLOB_CALIBRATION_STATE),
+                   context.spec(), context.layout());
+}
+
+// Lets a measure task name the producer of a damaged list, group block or router.
+absl::StatusOr<std::vector<pb::Blob>> FindVersionObjects(BuildHistory& history) {
+  if (history.spec().has_base_manifest()) return std::vector<pb::Blob>();
+  ASSIGN_OR_RETURN(const StageOutput* pack, history.GetOutput(pb::STAGE_PACK));
+  ASSIGN_OR_RETURN(const StageOutput* verify, history.GetOutput(pb::STAGE_VERIFY));
+  std::vector<pb::Blob> blobs = {verify->blobs.Get(pb::BLOB_ROUTER)};
+  for (const pb::TaskSummary& summary : pack->summaries) {
+    blobs.push_back(pack->blobs.Get(pb::BLOB_LISTS, summary.partitions(0).partition()));
+  }
+  return blobs;
+}
+
+absl::StatusOr<pb::CalibrationSamples> MeasureQueries(const TaskContext& context,
+                                                      const pb::CalibrationState& state,
+                                                      const CalibrationQueries& queries) {
+  ASSIGN_OR_RETURN(const auto manifest, ReadManifest(context.store(), context.input().manifest()));
+  ASSIGN_OR_RETURN(const auto source, StoreIndexSource::Open(context.store(), manifest,
+                                                             GetListCacheBytes(context.spec())));
+  LocalSearcher searcher = source->CreateSearcher();
+  return MeasureCalibrationQueries(state, searcher, queries, context.stop_token());
+}
+
+absl::StatusOr<bool> CanRaisePrecision(BuildHistory& history) {
+  const pb::BuildSpec& spec = history.spec();
+  if (spec.has_base_manifest() || spec.bits_per_dimension() > 0) return false;
+  ASSIGN_OR_RETURN(const pb::Blob blob, GetCodecBlob(history));
+  ASSIGN_OR_RETURN(const auto codec, history.reader().ReadMessage<pb::Codec>(blob));
+  return codec.encoding() != kRawEncoding &&
+         history.CountStages(pb::STAGE_RAISE_PRECISION) < kMaxPrecisionStep;
+}
+
+absl::StatusOr<StagePlan> FinishBuild(BuildHistory& history, const pb::CalibrationState& state) {
+  ASSIGN_OR_RETURN(pb::VersionManifest manifest, AssembleDraftManifest(history));
+  *manifest.mutable_probe_model() = state.model();
+  *manifest.mutable_recall_report() = state.report();
+  StagePlan plan{.name = "done", .progress_begin = 1, .progress_end = 1};
+  ASSIGN_OR_RETURN(plan.manifest,
+                   history.WritePlanObject("manifest", manifest.SerializeAsString()));
+  return plan;
+}
+
+}  // namespace
+
+absl::StatusOr<StagePlan> PlanMeasureStage(BuildHistory& history) {
+  const pb::BuildLayout& layout = history.layout();
+  ASSIGN_OR_RETURN(const pb::VersionManifest draft, AssembleDraftManifest(history));
+  ASSIGN_OR_RETURN(const pb::ObjectRef manifest,
+                   history.WritePlanObject("draft-manifest", draft.SerializeAsString()));
+  ASSIGN_OR_RETURN(const std::vector<pb::Blob> version_objects, FindVersionObjects(history));
+  ASSIGN_OR_RETURN(const StageOutput* train, history.GetOutput(pb::STAGE_TRAIN));
+  ASSIGN_OR_RETURN(const StageOutput* assign, history.GetOutput(pb::STAGE_ASSIGN));
+  ASSIGN_OR_RETURN(const BlobSpan state_blob, FindStateBlob(history));
+  ASSIGN_OR_RETURN(const auto state,
+                   ReadState(history.reader(), state_blob, history.spec(), layout));
+
+  StageBuilder stage(history, pb::STAGE_MEASURE);
+  const uint32_t end_query = state.first_query() + state.query_count();
+  for (uint32_t query = state.first_query(); query < end_query;
+       query += layout.queries_per_task()) {
+    pb::TaskInput& task = stage.AddTask(pb::TASK_MEASURE);
+    task.set_first_key(query);
+    task.set_key_count(std::min(layout.queries_per_task(), end_query - query));
+    *task.mutable_manifest() = manifest;
+    AddBlobs(state_blob, task);
+    AddBlobs(version_objects, task);
+    AddBlob(train->blobs.Get(pb::BLOB_QUERY_BLOCK, query - query % kQueryBlockSize), task);
+    AddBlobs(assign->blobs.Find(pb::BLOB_NEIGHBORS, GetNeighborKey(layout, query)), task);
+  }
+  return stage.Finish();
+}
+
+absl::Status RunMeasureTask(TaskContext& context) {
+  const uint32_t first_query = context.input().first_key();
+  const uint32_t query_count = context.input().key_count();
+  const uint32_t offset = first_query % kQueryBlockSize;
+  ASSIGN_OR_RETURN(const pb::CalibrationState state, ReadState(context));
+  ASSIGN_OR_RETURN(const auto block,
+                   context.ReadMessage<pb::QueryBlock>(pb::BLOB_QUERY_BLOCK, first_query - offset));
+  ASSIGN_OR_RETURN(const GroundTruth exact_neighbors, ReadExactNeighbors(context));
+  CalibrationQueries queries{ViewFloatMatrix(block.vectors()).SliceRows(offset, query_count),
+                             exact_neighbors};
+  if (!block.own_ids().empty()) queries.own_ids = {block.own_ids().data() + offset, query_count};
+
+  const absl::StatusOr<pb::CalibrationSamples> samples = MeasureQueries(context, state, queries);
+  RETURN_IF_ERROR(context.reader().AttributeByObjectKey(samples.status()));
+  return context.WriteBlob(pb::BLOB_RECALL_SAMPLES, first_query, samples->SerializeAsString());
+}
+
+absl::StatusOr<StagePlan> PlanCalibrateStage(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const StageOutput* measure, history.GetOutput(pb::STAGE_MEASURE));
+  ASSIGN_OR_RETURN(const BlobSpan state_blob, FindStateBlob(history));
+  ASSIGN_OR_RETURN(const pb::Blob snapshot, GetSnapshotBlob(history));
+  StageBuilder stage(history, pb::STAGE_CALIBRATE);
+  pb::TaskInput& task = stage.AddTask(pb::TASK_CALIBRATE);
+  AddBlobs(state_blob, task);
+  AddBlobs(measure->blobs.Find(pb::BLOB_RECALL_SAMPLES), task);
+  // This may be the last stage of the build.
+  AddBlob(snapshot, stage.AddTask(pb::TASK_CHECK_INPUTS));
+  return stage.Finish();
+}
+
+absl::Status RunCalibrateTask(TaskContext& context) {
+  ASSIGN_OR_RETURN(const pb::CalibrationState state, ReadState(context));
+  ASSIGN_OR_RETURN(const auto samples,
+                   context.ReadMessages<pb::CalibrationSamples>(pb::BLOB_RECALL_SAMPLES));
+  const absl::StatusOr<pb::CalibrationState> next = FinishCalibrationRound(state, samples);
+  if (absl::IsOutOfRange(next.status())) {
+    context.summary().set_unreachable_target(next.status().message());
+    return absl::OkStatus();
+  }
+  RETURN_IF_ERROR(next.status());
+  return context.WriteBlob(pb::BLOB_CALIBRATION_STATE, 0, next->SerializeAsString());
+}
+
+absl::StatusOr<StagePlan> PlanAfterCalibrateStage(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const StageOutput* output, history.GetOutput(pb::STAGE_CALIBRATE));
+  const BlobSpan state_blob = output->blobs.Find(pb::BLOB_CALIBRATION_STATE);
+  if (state_blob.empty()) {
+    ASSIGN_OR_RETURN(const bool can_raise_precision, CanRaisePrecision(history));
+    if (can_raise_precision) return PlanRaisePrecisionStage(history);
+    return absl::OutOfRangeError(output->summaries[0].unreachable_target());
+  }
+  ASSIGN_OR_RETURN(const auto state,
+                   history.reader().ReadMessage<pb::CalibrationState>(state_blob[0]));
+  return state.round() == pb::CALIBRATION_ROUND_DONE ? FinishBuild(history, state)
+                                                     : PlanMeasureStage(history);
+}
+
+}  // namespace flashvec

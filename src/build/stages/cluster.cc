@@ -1,0 +1,160 @@
+#include <map>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include <absl/log/check.h>
+
+#include "build/shuffle.h"
+#include "build/stage_builder.h"
+#include "build/stages/proposal_records.h"
+#include "build/stages/stage_products.h"
+#include "build/stages/stages.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+absl::StatusOr<ClusteringOptions> ReadClusteringOptions(const TaskContext& context) {
+  ASSIGN_OR_RETURN(const auto codec, context.ReadMessage<pb::Codec>(pb::BLOB_CODEC));
+  return GetClusteringOptions(context.spec(), codec);
+}
+
+// Later stages then read a partition with a few requests instead of one per shuffle segment.
+absl::Status RewriteVectors(const VectorRecords& records, uint32_t partition,
+                            TaskContext& context) {
+  ShuffleWriter writer(context, pb::BLOB_VECTORS);
+  for (const std::string_view payload : records.payloads) {
+    RETURN_IF_ERROR(writer.Add(partition, payload));
+  }
+  return writer.Flush();
+}
+
+// Holds the models of one partition and its neighbors. Consecutive partitions are close to each
+// other, so the next one needs most of the same models.
+class NeighborhoodLoader {
+ public:
+  explicit NeighborhoodLoader(const TaskContext& context) : context_(context) {}
+
+  // The result is valid until the next call.
+  absl::StatusOr<PartitionNeighborhood> Load(uint32_t partition) {
+    RETURN_IF_ERROR(LoadMissing({partition}));
+    const pb::PartitionModel& own = models_.at(partition);
+    std::set<uint32_t> needed = {partition};
+    for (const pb::PartitionEdge& edge : own.neighbors()) needed.insert(edge.partition());
+    std::erase_if(models_, [&](const auto& entry) { return !needed.contains(entry.first); });
+    RETURN_IF_ERROR(LoadMissing(needed));
+    neighbors_.clear();
+    for (const pb::PartitionEdge& edge : own.neighbors()) {
+      neighbors_.push_back(&models_.at(edge.partition()));
+    }
+    return PartitionNeighborhood{own, neighbors_};
+  }
+
+ private:
+  absl::Status LoadMissing(const std::set<uint32_t>& partitions) {
+    std::vector<pb::Blob> blobs;
+    for (const uint32_t partition : partitions) {
+      if (!models_.contains(partition))
+        blobs.push_back(context_.blobs().Get(pb::BLOB_MODEL, partition));
+    }
+    return context_.ReadBlobs(blobs, [&](const pb::Blob& blob, const std::string& bytes) {
+      CHECK(models_[blob.key()].ParseFromString(bytes));
+      return absl::OkStatus();
+    });
+  }
+
+  const TaskContext& context_;
+  std::map<uint32_t, pb::PartitionModel> models_;
+  std::vector<const pb::PartitionModel*> neighbors_;
+};
+
+void AddNeighborhoodModels(std::span<const pb::PartitionSummary> partitions, const BlobSet& models,
+                           pb::TaskInput& task) {
+  std::set<uint32_t> needed;
+  for (const pb::PartitionSummary& partition :
+       partitions.subspan(task.first_key(), task.key_count())) {
+    needed.insert(partition.partition());
+    for (const pb::PartitionEdge& edge : partition.neighbors()) needed.insert(edge.partition());
+  }
+  for (const uint32_t partition : needed) AddBlob(models.Get(pb::BLOB_MODEL, partition), task);
+}
+
+}  // namespace
+
+absl::StatusOr<StagePlan> PlanClusterStage(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
+  ASSIGN_OR_RETURN(const PartitionTreeBlob tree, GetTreeBlob(history));
+  ASSIGN_OR_RETURN(const StageOutput* vectors,
+                   history.GetOutput({pb::STAGE_ASSIGN, pb::STAGE_CLUSTER}));
+  StageBuilder stage(history, pb::STAGE_CLUSTER);
+  stage.AddKeyedTasks(pb::TASK_CLUSTER, tree.partition_count, [&](pb::TaskInput& task) {
+    AddBlob(codec, task);
+    AddBlob(tree.blob, task);
+    AddKeyedBlobs(vectors->blobs, pb::BLOB_VECTORS, task);
+  });
+  return stage.Finish();
+}
+
+absl::Status RunClusterTask(TaskContext& context) {
+  ASSIGN_OR_RETURN(const ClusteringOptions options, ReadClusteringOptions(context));
+  ASSIGN_OR_RETURN(const PartitionTree tree, ReadPartitionTree(context));
+  return context.ForEachKey([&](uint32_t partition) -> absl::Status {
+    ASSIGN_OR_RETURN(const VectorRecords records, context.ReadVectors(pb::BLOB_VECTORS, partition));
+    const pb::PartitionModel model = ClusterPartition(options, tree, partition, records.vectors);
+    pb::PartitionSummary& summary = *context.summary().add_partitions();
+    summary.set_partition(partition);
+    *summary.mutable_neighbors() = model.neighbors();
+    RETURN_IF_ERROR(context.WriteBlob(pb::BLOB_MODEL, partition, model.SerializeAsString()));
+    return RewriteVectors(records, partition, context);
+  });
+}
+
+absl::StatusOr<StagePlan> PlanRefineOrSpillStage(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const pb::Blob codec_blob, GetCodecBlob(history));
+  ASSIGN_OR_RETURN(const auto codec, history.reader().ReadMessage<pb::Codec>(codec_blob));
+  ASSIGN_OR_RETURN(const StageOutput* cluster, history.GetOutput(pb::STAGE_CLUSTER));
+  ASSIGN_OR_RETURN(const StageOutput* models,
+                   history.GetOutput({pb::STAGE_CLUSTER, pb::STAGE_REFINE}));
+  ASSIGN_OR_RETURN(const auto partitions, GetPartitionSummaries(history, pb::STAGE_CLUSTER));
+  const size_t round = history.CountStages(pb::STAGE_REFINE, pb::STAGE_CLUSTER);
+  const bool refines = round < GetRefinementRoundCount(GetClusteringOptions(history.spec(), codec));
+
+  StageBuilder stage(history, refines ? pb::STAGE_REFINE : pb::STAGE_SPILL);
+  stage.AddKeyedTasks(refines ? pb::TASK_REFINE : pb::TASK_SPILL, partitions.size(),
+                      [&](pb::TaskInput& task) {
+                        task.set_round(round);
+                        AddBlob(codec_blob, task);
+                        AddKeyedBlobs(cluster->blobs, pb::BLOB_VECTORS, task);
+                        AddNeighborhoodModels(partitions, models->blobs, task);
+                      });
+  return stage.Finish();
+}
+
+absl::Status RunRefineTask(TaskContext& context) {
+  ASSIGN_OR_RETURN(const ClusteringOptions options, ReadClusteringOptions(context));
+  NeighborhoodLoader loader(context);
+  return context.ForEachKey([&](uint32_t partition) -> absl::Status {
+    ASSIGN_OR_RETURN(const PartitionNeighborhood neighborhood, loader.Load(partition));
+    ASSIGN_OR_RETURN(const VectorRecords records, context.ReadVectors(pb::BLOB_VECTORS, partition));
+    const pb::PartitionModel model =
+        RefinePartition(options, context.input().round(), neighborhood, records.vectors);
+    return context.WriteBlob(pb::BLOB_MODEL, partition, model.SerializeAsString());
+  });
+}
+
+absl::Status RunSpillTask(TaskContext& context) {
+  ASSIGN_OR_RETURN(const ClusteringOptions options, ReadClusteringOptions(context));
+  NeighborhoodLoader loader(context);
+  ShuffleWriter writer(context, pb::BLOB_PROPOSALS);
+  RETURN_IF_ERROR(context.ForEachKey([&](uint32_t partition) -> absl::Status {
+    ASSIGN_OR_RETURN(const PartitionNeighborhood neighborhood, loader.Load(partition));
+    ASSIGN_OR_RETURN(const VectorRecords records, context.ReadVectors(pb::BLOB_VECTORS, partition));
+    return WriteProposals(records, ProposeListEntries(options, neighborhood, records.vectors),
+                          writer);
+  }));
+  return writer.Flush();
+}
+
+}  // namespace flashvec

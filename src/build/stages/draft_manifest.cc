@@ -1,0 +1,91 @@
+#include "build/stages/draft_manifest.h"
+
+#include <absl/strings/str_cat.h>
+
+#include "build/list_audit.h"
+#include "build/multiset_digest.h"
+#include "build/stages/stage_products.h"
+#include "storage/version_files.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+absl::Status AddPartitions(BuildHistory& history, pb::VersionManifest& manifest) {
+  ASSIGN_OR_RETURN(const StageOutput* pack, history.GetOutput(pb::STAGE_PACK));
+  ASSIGN_OR_RETURN(const auto summaries, GetPartitionSummaries(history, pb::STAGE_PACK));
+  manifest.set_list_set_id(pack->summaries[0].list_set_id());
+  for (const pb::PartitionSummary& summary : summaries) {
+    pb::PartitionManifest& partition = *manifest.add_partitions();
+    partition.set_list_count(summary.list_count());
+    partition.set_primary_count(summary.primary_count());
+    partition.set_entry_count(summary.entry_count());
+    *partition.mutable_lists() =
+        history.reader().GetObjectRef(pack->blobs.Get(pb::BLOB_LISTS, summary.partition()));
+    *partition.mutable_group_blocks() =
+        history.reader().GetObjectRef(pack->blobs.Get(pb::BLOB_GROUP_BLOCKS, summary.partition()));
+  }
+  return absl::OkStatus();
+}
+
+void AddInputSource(const pb::BuildSpec& spec, pb::InputSource& source) {
+  *source.mutable_inputs() = spec.inputs();
+  source.set_ids_file(spec.ids_file());
+  source.set_embedding_column(spec.embedding_column());
+  source.set_id_column(spec.id_column());
+}
+
+// The id digest of the result is that of the primaries that the verify stage read back.
+absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history) {
+  const BlobReader& reader = history.reader();
+  pb::VersionManifest manifest;
+  manifest.set_format_version(kFormatVersion);
+  manifest.set_metric(history.spec().metric());
+  manifest.set_dimension(history.layout().dimension());
+  manifest.set_vector_count(history.layout().vector_count());
+  AddInputSource(history.spec(), *manifest.mutable_source());
+  RETURN_IF_ERROR(AddPartitions(history, manifest));
+
+  ASSIGN_OR_RETURN(const pb::Blob snapshot, GetSnapshotBlob(history));
+  *manifest.mutable_snapshot() = reader.GetObjectRef(snapshot);
+  ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
+  ASSIGN_OR_RETURN(*manifest.mutable_codec(), reader.ReadMessage<pb::Codec>(codec));
+
+  ASSIGN_OR_RETURN(const StageOutput* verify, history.GetOutput(pb::STAGE_VERIFY));
+  *manifest.mutable_router() = reader.GetObjectRef(verify->blobs.Get(pb::BLOB_ROUTER));
+  ASSIGN_OR_RETURN(const auto cut,
+                   reader.ReadMessage<pb::ShardCut>(verify->blobs.Get(pb::BLOB_SHARDS)));
+  *manifest.mutable_shards() = cut.shards();
+  for (const pb::TaskSummary& summary : verify->summaries) {
+    MergeDigest(summary.id_digest(), *manifest.mutable_id_digest());
+  }
+  return manifest;
+}
+
+}  // namespace
+
+absl::StatusOr<pb::VersionManifest> AssembleDraftManifest(BuildHistory& history) {
+  const pb::BuildSpec& spec = history.spec();
+  ASSIGN_OR_RETURN(pb::VersionManifest manifest,
+                   spec.has_base_manifest() ? ReadManifest(history.store(), spec.base_manifest())
+                                            : DescribeVerifiedLists(history));
+  ASSIGN_OR_RETURN(const pb::TaskSummary scan, SumScanSummaries(history));
+  if (const absl::Status status = CheckExactlyOnce(manifest.id_digest(), scan.id_digest());
+      !status.ok()) {
+    return absl::FailedPreconditionError(status.message());
+  }
+  if (scan.id_digest().count() != manifest.vector_count()) {
+    return absl::FailedPreconditionError(absl::StrCat("the build read ", scan.id_digest().count(),
+                                                      " rows, but the input snapshot has ",
+                                                      manifest.vector_count()));
+  }
+  manifest.set_index(spec.index());
+  manifest.set_version(spec.version());
+  manifest.set_model_tag(spec.model_tag());
+  *manifest.mutable_promise() = spec.promise();
+  manifest.clear_probe_model();
+  manifest.clear_recall_report();
+  return manifest;
+}
+
+}  // namespace flashvec

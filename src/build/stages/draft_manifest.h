@@ -1,0 +1,18 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include "build/build_history.h"
+#include "flashvec/internal/manifest.pb.h"
+
+namespace flashvec {
+
+// Returns the manifest of the latest verified lists, or of the base version in a recalibration,
+// without a probe model or a recall report. Every manifest of a build comes from here, and there is
+// none (FAILED_PRECONDITION) unless the lists have each id of the snapshot exactly once.
+//
+// The planner assembles it, rather than a task, because it holds object keys, which change when a
+// damaged output is recomputed.
+absl::StatusOr<pb::VersionManifest> AssembleDraftManifest(BuildHistory& history);
+
+}  // namespace flashvec

@@ -1,0 +1,111 @@
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "build/shuffle.h"
+#include "build/stage_builder.h"
+#include "build/stages/proposal_records.h"
+#include "build/stages/stage_products.h"
+#include "build/stages/stages.h"
+#include "index/list_format.h"
+#include "storage/version_files.h"
+#include "util/hash.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+// Covers everything that the bytes of the lists depend on, and nothing else: not the index name,
+// the version, the object keys or the worker memory.
+uint64_t ComputeListSetId(const pb::BuildSpec& spec, const pb::MultisetDigest& row_digest,
+                          const pb::Blob& codec, BlobSpan models) {
+  uint64_t hash = kFormatVersion;
+  for (const uint64_t value :
+       {row_digest.first_sum(), row_digest.second_sum(), codec.checksum(), uint64_t{spec.copies()},
+        uint64_t{spec.promise().min_k()}, uint64_t{spec.promise().max_k()}}) {
+    hash = CombineHashes(hash, value);
+  }
+  for (const pb::Blob& model : models) hash = CombineHashes(hash, model.checksum());
+  return hash;
+}
+
+// Returns the partition's lists and counts their entries in `summary`.
+std::string EncodeLists(const Codec& codec, uint64_t list_set_id, const VectorRecords& records,
+                        std::span<const EntryProposal> proposals, const PartitionLayout& layout,
+                        pb::PartitionSummary& summary) {
+  std::string lists(layout.list_members.size() * codec.list_bytes(), '\0');
+  std::vector<ListEntry> entries;
+  for (uint32_t index = 0; index < layout.list_members.size(); ++index) {
+    entries.clear();
+    for (const uint32_t member : layout.list_members[index]) {
+      const EntryProposal& proposal = proposals[member];
+      entries.push_back({records.ids[proposal.row], proposal.row, proposal.is_primary});
+      if (proposal.is_primary) summary.set_primary_count(summary.primary_count() + 1);
+    }
+    summary.set_entry_count(summary.entry_count() + entries.size());
+    EncodeList(codec, list_set_id, {summary.partition(), index}, entries, records.vectors,
+               std::span(lists).subspan(index * codec.list_bytes(), codec.list_bytes()));
+  }
+  summary.set_list_count(layout.list_members.size());
+  return lists;
+}
+
+absl::Status PackPartition(const Codec& codec, uint32_t partition, TaskContext& context,
+                           ShuffleWriter& router_sections) {
+  ASSIGN_OR_RETURN(const auto model,
+                   context.ReadMessage<pb::PartitionModel>(pb::BLOB_MODEL, partition));
+  ASSIGN_OR_RETURN(const VectorRecords records, context.ReadVectors(pb::BLOB_PROPOSALS, partition));
+  const std::vector<EntryProposal> proposals =
+      ParseProposals(records, context.GetVectorFormat(), partition);
+  PartitionLayout layout = FillLists(GetClusteringOptions(context.spec(), codec.ToProto()), model,
+                                     proposals, records.vectors);
+  RETURN_IF_ERROR(context.CheckCancelled());
+
+  pb::PartitionSummary& summary = *context.summary().add_partitions();
+  summary.set_partition(partition);
+  RETURN_IF_ERROR(context.WriteBlob(
+      pb::BLOB_LISTS, partition,
+      EncodeLists(codec, context.input().list_set_id(), records, proposals, layout, summary)));
+
+  pb::GroupBlocks group_blocks;
+  for (std::string& block : layout.group_blocks) group_blocks.add_blocks(std::move(block));
+  RETURN_IF_ERROR(
+      context.WriteBlob(pb::BLOB_GROUP_BLOCKS, partition, group_blocks.SerializeAsString()));
+
+  std::string payload;
+  AppendVarint(partition, payload);
+  return router_sections.Add(0, payload + layout.router_section);
+}
+
+}  // namespace
+
+absl::StatusOr<StagePlan> PlanPackStage(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
+  ASSIGN_OR_RETURN(const pb::TaskSummary scan, SumScanSummaries(history));
+  ASSIGN_OR_RETURN(const StageOutput* models,
+                   history.GetOutput({pb::STAGE_CLUSTER, pb::STAGE_REFINE}));
+  ASSIGN_OR_RETURN(const StageOutput* spill, history.GetOutput(pb::STAGE_SPILL));
+  const BlobSpan model_blobs = models->blobs.Find(pb::BLOB_MODEL);
+  const uint64_t list_set_id =
+      ComputeListSetId(history.spec(), scan.row_digest(), codec, model_blobs);
+  StageBuilder stage(history, pb::STAGE_PACK);
+  stage.AddKeyedTasks(pb::TASK_PACK, model_blobs.size(), [&](pb::TaskInput& task) {
+    task.set_list_set_id(list_set_id);
+    AddBlob(codec, task);
+    AddKeyedBlobs(models->blobs, pb::BLOB_MODEL, task);
+    AddKeyedBlobs(spill->blobs, pb::BLOB_PROPOSALS, task);
+  });
+  return stage.Finish();
+}
+
+absl::Status RunPackTask(TaskContext& context) {
+  ASSIGN_OR_RETURN(const Codec codec, ReadCodec(context));
+  context.summary().set_list_set_id(context.input().list_set_id());
+  ShuffleWriter router_sections(context, pb::BLOB_ROUTER_SECTIONS);
+  RETURN_IF_ERROR(context.ForEachKey([&](uint32_t partition) {
+    return PackPartition(codec, partition, context, router_sections);
+  }));
+  return router_sections.Flush();
+}
+
+}  // namespace flashvec

@@ -1,0 +1,203 @@
+#include <algorithm>
+#include <string>
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/str_cat.h>
+
+#include "build/build_layout.h"
+#include "build/float_matrix.h"
+#include "build/multiset_digest.h"
+#include "build/query_sample.h"
+#include "build/shuffle.h"
+#include "build/snapshot.h"
+#include "build/stage_builder.h"
+#include "build/stages/stage_products.h"
+#include "build/stages/stages.h"
+#include "storage/version_files.h"
+#include "util/hash.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+// Seeds of the independent hashes of an id.
+constexpr uint64_t kSampleSeed = 11;
+constexpr uint64_t kBucketSeed = 12;
+
+absl::StatusOr<pb::Snapshot> ReadBaseSnapshot(const pb::BuildSpec& spec, ObjectStore& store) {
+  ASSIGN_OR_RETURN(const pb::VersionManifest base, ReadManifest(store, spec.base_manifest()));
+  if (base.metric() != spec.metric()) {
+    return absl::InvalidArgumentError(absl::StrCat("metric is ", GetMetricName(spec.metric()),
+                                                   ", but version ", base.version(), " has ",
+                                                   GetMetricName(base.metric())));
+  }
+  pb::Snapshot snapshot;
+  RETURN_IF_ERROR(ReadMessage(store, base.snapshot(), snapshot));
+  RETURN_IF_ERROR(CheckSnapshotUnchanged(snapshot, store));
+  return snapshot;
+}
+
+// Sampling by id makes the samples, and so the lists, independent of the order of the rows and of
+// their division into files.
+bool IsSampled(uint64_t id, uint64_t sample_count, uint64_t vector_count) {
+  return CombineHashes(kSampleSeed, id) % vector_count < sample_count;
+}
+
+uint32_t GetBucket(uint64_t id, uint32_t bucket_count) {
+  return CombineHashes(kBucketSeed, id) % bucket_count;
+}
+
+class RowScanner {
+ public:
+  explicit RowScanner(TaskContext& context)
+      : context_(context),
+        layout_(context.layout()),
+        format_(context.GetVectorFormat()),
+        ids_(context, pb::BLOB_IDS),
+        core_sample_(context, pb::BLOB_CORE_SAMPLE),
+        region_sample_(context, pb::BLOB_REGION_SAMPLE) {}
+
+  absl::Status AddBatch(const InputBatch& batch) {
+    pb::TaskSummary& summary = context_.summary();
+    AddRowsToDigest(batch, *summary.mutable_row_digest());
+    for (size_t row = 0; row < batch.ids.size(); ++row) {
+      const uint64_t id = batch.ids[row];
+      AddToDigest(id, *summary.mutable_id_digest());
+      summary.set_max_id(std::max(summary.max_id(), id));
+      RETURN_IF_ERROR(AddId(id, batch.first_row + row));
+      RETURN_IF_ERROR(AddToSamples(id, batch.stored_vectors.row(row)));
+    }
+    return context_.CheckCancelled();
+  }
+
+  absl::Status Flush() {
+    RETURN_IF_ERROR(ids_.Flush());
+    RETURN_IF_ERROR(core_sample_.Flush());
+    return region_sample_.Flush();
+  }
+
+ private:
+  absl::Status AddId(uint64_t id, uint64_t row) {
+    if (layout_.id_bucket_count() == 0) return absl::OkStatus();
+    payload_.clear();
+    AppendVarint(id, payload_);
+    AppendVarint(row, payload_);
+    return ids_.Add(GetBucket(id, layout_.id_bucket_count()), payload_);
+  }
+
+  absl::Status AddToSamples(uint64_t id, std::span<const float> vector) {
+    const bool is_core = IsSampled(id, layout_.core_sample_count(), layout_.vector_count());
+    const bool is_regional = IsSampled(id, layout_.region_sample_count(), layout_.vector_count());
+    if (!is_core && !is_regional) return absl::OkStatus();
+    payload_.clear();
+    format_.Append(id, vector, payload_);
+    if (is_core) RETURN_IF_ERROR(core_sample_.Add(0, payload_));
+    if (!is_regional) return absl::OkStatus();
+    // A bucket only divides the work of routing the sample, and one per task saves requests.
+    return region_sample_.Add(context_.summary().id().index() % layout_.region_count(), payload_);
+  }
+
+  TaskContext& context_;
+  const pb::BuildLayout& layout_;
+  const VectorFormat format_;
+  ShuffleWriter ids_;
+  ShuffleWriter core_sample_;
+  ShuffleWriter region_sample_;
+  std::string payload_;
+};
+
+absl::Status MakeRepeatedIdError(const TaskContext& context, uint64_t id, uint64_t first_row,
+                                 uint64_t second_row) {
+  ASSIGN_OR_RETURN(const auto snapshot, context.ReadMessage<pb::Snapshot>(pb::BLOB_SNAPSHOT));
+  const auto [lower_row, upper_row] = std::minmax(first_row, second_row);
+  return absl::InvalidArgumentError(absl::StrCat(
+      "id ", id, " is repeated",
+      snapshot.has_ids_file() ? absl::StrCat(" in ", snapshot.ids_file().uri()) : "", ": ",
+      DescribeRow(snapshot, lower_row), " and ", DescribeRow(snapshot, upper_row)));
+}
+
+}  // namespace
+
+absl::StatusOr<StagePlan> PlanPinStage(BuildHistory& history) {
+  StageBuilder stage(history, pb::STAGE_PIN);
+  stage.AddTask(pb::TASK_PIN);
+  return stage.Finish();
+}
+
+absl::Status RunPinTask(TaskContext& context) {
+  const pb::BuildSpec& spec = context.spec();
+  ASSIGN_OR_RETURN(const pb::Snapshot snapshot, spec.has_base_manifest()
+                                                    ? ReadBaseSnapshot(spec, context.store())
+                                                    : PinSnapshot(spec, context.store()));
+  if (snapshot.vector_count() < spec.min_vector_count()) {
+    return absl::FailedPreconditionError(
+        absl::StrCat("the input has ", snapshot.vector_count(), " rows, fewer than the required ",
+                     spec.min_vector_count(), "; it may be a partial export"));
+  }
+  pb::BuildLayout& layout = *context.summary().mutable_layout();
+  layout = ChooseBuildLayout(spec, snapshot);
+  RETURN_IF_ERROR(RequireWorkerMemory(
+      spec, EstimateWorkerMemory(spec, layout),
+      absl::StrCat(layout.vector_count(), " vectors of dimension ", layout.dimension())));
+
+  ASSIGN_OR_RETURN(const QuerySample queries,
+                   SampleQueries(spec, layout.dimension(), layout.query_count(), context.store()));
+  if (queries.source != pb::QUERY_SOURCE_BASE_VECTORS) {
+    layout.set_query_source(queries.source);
+    layout.set_query_count(queries.vectors.row_count());
+    RETURN_IF_ERROR(context.WriteBlob(pb::BLOB_QUERY_SAMPLE, 0,
+                                      ToFloatMatrix(queries.vectors).SerializeAsString()));
+  }
+  return context.WriteBlob(pb::BLOB_SNAPSHOT, 0, snapshot.SerializeAsString());
+}
+
+absl::StatusOr<StagePlan> PlanScanStage(BuildHistory& history) {
+  ASSIGN_OR_RETURN(std::vector<pb::Snapshot> parts, ReadSnapshotParts(history));
+  StageBuilder stage(history, pb::STAGE_SCAN);
+  for (pb::Snapshot& part : parts)
+    *stage.AddTask(pb::TASK_SCAN).mutable_snapshot() = std::move(part);
+  return stage.Finish();
+}
+
+absl::Status RunScanTask(TaskContext& context) {
+  RowScanner scanner(context);
+  RETURN_IF_ERROR(ReadSnapshot(context.input().snapshot(), context.spec().metric(), context.store(),
+                               [&](const InputBatch& batch) { return scanner.AddBatch(batch); }));
+  return scanner.Flush();
+}
+
+absl::StatusOr<StagePlan> PlanCheckIdsStage(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const pb::Blob snapshot, GetSnapshotBlob(history));
+  ASSIGN_OR_RETURN(const StageOutput* scan, history.GetOutput(pb::STAGE_SCAN));
+  const uint64_t id_count = SumRecordCounts(scan->blobs.Find(pb::BLOB_IDS));
+  if (id_count != history.layout().vector_count()) {
+    return absl::FailedPreconditionError(absl::StrCat(
+        "the shuffle delivered ", id_count, " ids, expected ", history.layout().vector_count()));
+  }
+  StageBuilder stage(history, pb::STAGE_CHECK_IDS);
+  stage.AddKeyedTasks(pb::TASK_CHECK_IDS, history.layout().id_bucket_count(),
+                      [&](pb::TaskInput& task) {
+                        AddBlob(snapshot, task);
+                        AddKeyedBlobs(scan->blobs, pb::BLOB_IDS, task);
+                      });
+  return stage.Finish();
+}
+
+absl::Status RunCheckIdsTask(TaskContext& context) {
+  return context.ForEachKey([&](uint32_t bucket) {
+    absl::flat_hash_map<uint64_t, uint64_t> row_by_id;
+    return context.ReadRecords(context.blobs().Find(pb::BLOB_IDS, bucket), [&](Record record) {
+      const uint64_t id = ConsumeVarint(record.payload);
+      const uint64_t row = ConsumeVarint(record.payload);
+      const auto [entry, is_new] = row_by_id.emplace(id, row);
+      return is_new ? absl::OkStatus() : MakeRepeatedIdError(context, id, entry->second, row);
+    });
+  });
+}
+
+absl::Status RunCheckInputsTask(TaskContext& context) {
+  ASSIGN_OR_RETURN(const auto snapshot, context.ReadMessage<pb::Snapshot>(pb::BLOB_SNAPSHOT));
+  return CheckSnapshotUnchanged(snapshot, context.store());
+}
+
+}  // namespace flashvec

@@ -1,0 +1,83 @@
+#include "build/stages/stage_products.h"
+
+#include <algorithm>
+#include <iterator>
+#include <string>
+
+#include "build/build_layout.h"
+#include "build/multiset_digest.h"
+#include "build/snapshot.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+
+absl::StatusOr<pb::Blob> GetSnapshotBlob(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const StageOutput* pin, history.GetOutput(pb::STAGE_PIN));
+  return pin->blobs.Get(pb::BLOB_SNAPSHOT);
+}
+
+absl::StatusOr<std::vector<pb::Snapshot>> ReadSnapshotParts(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const pb::Blob blob, GetSnapshotBlob(history));
+  ASSIGN_OR_RETURN(const auto snapshot, history.reader().ReadMessage<pb::Snapshot>(blob));
+  return SplitSnapshot(snapshot, GetInputTaskRowCount(snapshot.vector_count()));
+}
+
+absl::StatusOr<pb::TaskSummary> SumScanSummaries(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const StageOutput* scan, history.GetOutput(pb::STAGE_SCAN));
+  pb::TaskSummary total;
+  for (const pb::TaskSummary& summary : scan->summaries) {
+    MergeDigest(summary.id_digest(), *total.mutable_id_digest());
+    MergeDigest(summary.row_digest(), *total.mutable_row_digest());
+    total.set_max_id(std::max(total.max_id(), summary.max_id()));
+  }
+  return total;
+}
+
+absl::StatusOr<pb::Blob> GetCodecBlob(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const StageOutput* output,
+                   history.GetOutput({pb::STAGE_TRAIN, pb::STAGE_RAISE_PRECISION}));
+  return output->blobs.Get(pb::BLOB_CODEC);
+}
+
+absl::StatusOr<PartitionTreeBlob> GetTreeBlob(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const StageOutput* output,
+                   history.GetOutput({pb::STAGE_TRAIN, pb::STAGE_JOIN_REGIONS}));
+  const pb::Blob& blob = output->blobs.Get(pb::BLOB_TREE);
+  return PartitionTreeBlob{blob, output->summaries[blob.producer_index()].partition_count()};
+}
+
+absl::StatusOr<std::vector<pb::PartitionSummary>> GetPartitionSummaries(BuildHistory& history,
+                                                                        pb::StageKind kind) {
+  ASSIGN_OR_RETURN(const StageOutput* output, history.GetOutput(kind));
+  std::vector<pb::PartitionSummary> partitions;
+  for (const pb::TaskSummary& summary : output->summaries) {
+    std::ranges::copy(summary.partitions(), std::back_inserter(partitions));
+  }
+  return partitions;
+}
+
+absl::StatusOr<Codec> ReadCodec(const TaskContext& context) {
+  ASSIGN_OR_RETURN(const auto codec, context.ReadMessage<pb::Codec>(pb::BLOB_CODEC));
+  return Codec::FromProto(codec);
+}
+
+absl::StatusOr<PartitionTree> ReadPartitionTree(const TaskContext& context) {
+  ASSIGN_OR_RETURN(const std::string bytes,
+                   context.reader().Read(context.blobs().Get(pb::BLOB_TREE)));
+  return PartitionTree::Parse(context.spec().metric(), bytes);
+}
+
+ClusteringOptions GetClusteringOptions(const pb::BuildSpec& spec) {
+  return {.metric = spec.metric(),
+          .copies = spec.copies(),
+          .min_k = spec.promise().min_k(),
+          .max_k = spec.promise().max_k()};
+}
+
+ClusteringOptions GetClusteringOptions(const pb::BuildSpec& spec, const pb::Codec& codec) {
+  ClusteringOptions options = GetClusteringOptions(spec);
+  options.list_capacity = codec.list_capacity();
+  return options;
+}
+
+}  // namespace flashvec

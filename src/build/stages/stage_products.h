@@ -1,0 +1,51 @@
+// Products of one stage that several later stages use.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "build/build_history.h"
+#include "build/task_context.h"
+#include "index/codec.h"
+#include "index/list_clustering.h"
+#include "index/partition_tree.h"
+
+namespace flashvec {
+
+// For the planner. Each needs the stage that makes the product to be complete.
+
+absl::StatusOr<pb::Blob> GetSnapshotBlob(BuildHistory& history);
+
+// The part of the snapshot that each scan task and each assign task reads.
+absl::StatusOr<std::vector<pb::Snapshot>> ReadSnapshotParts(BuildHistory& history);
+
+// The digests and the largest id of the whole input.
+absl::StatusOr<pb::TaskSummary> SumScanSummaries(BuildHistory& history);
+
+// Of the latest precision step.
+absl::StatusOr<pb::Blob> GetCodecBlob(BuildHistory& history);
+
+struct PartitionTreeBlob {
+  pb::Blob blob;
+  uint32_t partition_count = 0;
+};
+
+// The tree of the partitions, or of the regions while that is the latest.
+absl::StatusOr<PartitionTreeBlob> GetTreeBlob(BuildHistory& history);
+
+// What the cluster or the pack stage reports about each partition, in order.
+absl::StatusOr<std::vector<pb::PartitionSummary>> GetPartitionSummaries(BuildHistory& history,
+                                                                        pb::StageKind kind);
+
+// For tasks that have the blob among their inputs.
+
+absl::StatusOr<Codec> ReadCodec(const TaskContext& context);
+absl::StatusOr<PartitionTree> ReadPartitionTree(const TaskContext& context);
+
+// Without the list capacity, which depends on the codec.
+ClusteringOptions GetClusteringOptions(const pb::BuildSpec& spec);
+ClusteringOptions GetClusteringOptions(const pb::BuildSpec& spec, const pb::Codec& codec);
+
+}  // namespace flashvec

@@ -1,0 +1,65 @@
+// The stages of a build, in order; see docs/building.md. A Plan function runs in the controller and
+// hands each task the blobs that it needs. A Run function runs in a worker.
+#pragma once
+
+#include <absl/status/status.h>
+#include <absl/status/statusor.h>
+
+#include "build/build_history.h"
+#include "build/planner.h"
+#include "build/task_context.h"
+
+namespace flashvec {
+
+// scan.cc: pins the input, validates every row, and computes the digests and the samples.
+absl::StatusOr<StagePlan> PlanPinStage(BuildHistory& history);
+absl::StatusOr<StagePlan> PlanScanStage(BuildHistory& history);
+absl::StatusOr<StagePlan> PlanCheckIdsStage(BuildHistory& history);
+absl::Status RunPinTask(TaskContext& context);
+absl::Status RunScanTask(TaskContext& context);
+absl::Status RunCheckIdsTask(TaskContext& context);
+absl::Status RunCheckInputsTask(TaskContext& context);
+
+// train.cc: the partition tree, the codec and the query bounds, from the samples.
+absl::StatusOr<StagePlan> PlanTrainStage(BuildHistory& history);
+absl::StatusOr<StagePlan> PlanRouteSampleStage(BuildHistory& history);
+absl::StatusOr<StagePlan> PlanTrainRegionsStage(BuildHistory& history);
+absl::StatusOr<StagePlan> PlanJoinRegionsStage(BuildHistory& history);
+absl::StatusOr<StagePlan> PlanRaisePrecisionStage(BuildHistory& history);
+absl::Status RunTrainTreeTask(TaskContext& context);
+absl::Status RunTrainCodecTask(TaskContext& context);
+absl::Status RunRouteSampleTask(TaskContext& context);
+absl::Status RunTrainRegionsTask(TaskContext& context);
+absl::Status RunJoinRegionsTask(TaskContext& context);
+
+// assign.cc: sends each vector to its partition.
+absl::StatusOr<StagePlan> PlanAssignStage(BuildHistory& history);
+absl::Status RunAssignTask(TaskContext& context);
+
+// cluster.cc: finds each partition's lists and proposes each vector to the lists near it.
+absl::StatusOr<StagePlan> PlanClusterStage(BuildHistory& history);
+// A refinement round, or the spill stage after the last one.
+absl::StatusOr<StagePlan> PlanRefineOrSpillStage(BuildHistory& history);
+absl::Status RunClusterTask(TaskContext& context);
+absl::Status RunRefineTask(TaskContext& context);
+absl::Status RunSpillTask(TaskContext& context);
+
+// pack.cc: fills and encodes the lists.
+absl::StatusOr<StagePlan> PlanPackStage(BuildHistory& history);
+absl::Status RunPackTask(TaskContext& context);
+
+// verify.cc: reads the lists back, and builds the router and the shards meanwhile.
+absl::StatusOr<StagePlan> PlanVerifyStage(BuildHistory& history);
+absl::Status RunVerifyTask(TaskContext& context);
+absl::Status RunBuildRouterTask(TaskContext& context);
+absl::Status RunCutShardsTask(TaskContext& context);
+
+// calibrate.cc: alternates between measuring a round of queries and reducing it.
+absl::StatusOr<StagePlan> PlanMeasureStage(BuildHistory& history);
+absl::StatusOr<StagePlan> PlanCalibrateStage(BuildHistory& history);
+// The next round, another attempt with more precision, or the finished manifest.
+absl::StatusOr<StagePlan> PlanAfterCalibrateStage(BuildHistory& history);
+absl::Status RunMeasureTask(TaskContext& context);
+absl::Status RunCalibrateTask(TaskContext& context);
+
+}  // namespace flashvec

@@ -1,0 +1,171 @@
+#include <algorithm>
+#include <string>
+
+#include "build/build_layout.h"
+#include "build/float_matrix.h"
+#include "build/shuffle.h"
+#include "build/stage_builder.h"
+#include "build/stages/stage_products.h"
+#include "build/stages/stages.h"
+#include "index/codec_pilot.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+absl::Status AddSampleBlobs(BuildHistory& history, pb::TaskInput& task) {
+  ASSIGN_OR_RETURN(const StageOutput* pin, history.GetOutput(pb::STAGE_PIN));
+  ASSIGN_OR_RETURN(const StageOutput* scan, history.GetOutput(pb::STAGE_SCAN));
+  AddBlobs(pin->blobs.Find(pb::BLOB_QUERY_SAMPLE), task);
+  AddBlobs(scan->blobs.Find(pb::BLOB_CORE_SAMPLE), task);
+  return absl::OkStatus();
+}
+
+absl::Status AddCodecTask(BuildHistory& history, uint32_t precision_step, StageBuilder& stage) {
+  ASSIGN_OR_RETURN(const pb::TaskSummary scan, SumScanSummaries(history));
+  pb::TaskInput& task = stage.AddTask(pb::TASK_TRAIN_CODEC);
+  task.set_round(precision_step);
+  task.set_max_id(scan.max_id());
+  return AddSampleBlobs(history, task);
+}
+
+absl::Status WriteTree(MatrixView centroids, TaskContext& context) {
+  const PartitionTree tree = PartitionTree::Build(context.spec().metric(), centroids);
+  context.summary().set_partition_count(tree.partition_count());
+  return context.WriteBlob(pb::BLOB_TREE, 0, tree.Serialize());
+}
+
+absl::StatusOr<Codec> FitCodec(const TaskContext& context, MatrixView sample) {
+  const pb::BuildSpec& spec = context.spec();
+  CodecOptions options{.metric = spec.metric(),
+                       .encoding = spec.encoding(),
+                       .max_id = context.input().max_id(),
+                       .max_copies = GetMaxCopies(GetClusteringOptions(spec)),
+                       .list_bytes = spec.list_bytes()};
+  if (spec.bits_per_dimension() > 0) {
+    options.bits_per_dimension = spec.bits_per_dimension();
+    return TrainCodec(sample, options);
+  }
+  Matrix queries(0, sample.dimension());
+  if (context.layout().query_source() != pb::QUERY_SOURCE_BASE_VECTORS) {
+    ASSIGN_OR_RETURN(const auto all, context.ReadMessage<pb::FloatMatrix>(pb::BLOB_QUERY_SAMPLE));
+    // The gate uses the last third.
+    const MatrixView rows = ViewFloatMatrix(all);
+    queries.AppendRows(rows.SliceRows(0, rows.row_count() / 3));
+  }
+  return ChooseCodec(sample, queries, options,
+                     {.vector_count = context.layout().vector_count(),
+                      .min_k = spec.promise().min_k(),
+                      .max_k = spec.promise().max_k(),
+                      .recall_target = spec.promise().target(),
+                      .precision_step = context.input().round()});
+}
+
+}  // namespace
+
+absl::StatusOr<StagePlan> PlanTrainStage(BuildHistory& history) {
+  StageBuilder stage(history, pb::STAGE_TRAIN);
+  if (!history.spec().has_base_manifest()) {
+    RETURN_IF_ERROR(AddCodecTask(history, 0, stage));
+    RETURN_IF_ERROR(AddSampleBlobs(history, stage.AddTask(pb::TASK_TRAIN_TREE)));
+  }
+  const uint32_t query_count = history.layout().query_count();
+  for (uint32_t first_query = 0; first_query < query_count; first_query += kQueryBlockSize) {
+    pb::TaskInput& task = stage.AddTask(pb::TASK_BOUND_QUERIES);
+    task.set_first_key(first_query);
+    task.set_key_count(std::min(kQueryBlockSize, query_count - first_query));
+    RETURN_IF_ERROR(AddSampleBlobs(history, task));
+  }
+  return stage.Finish();
+}
+
+absl::StatusOr<StagePlan> PlanRaisePrecisionStage(BuildHistory& history) {
+  StageBuilder stage(history, pb::STAGE_RAISE_PRECISION);
+  RETURN_IF_ERROR(AddCodecTask(history, history.CountStages(pb::STAGE_RAISE_PRECISION) + 1, stage));
+  return stage.Finish();
+}
+
+absl::Status RunTrainCodecTask(TaskContext& context) {
+  ASSIGN_OR_RETURN(const VectorRecords sample, context.ReadVectors(pb::BLOB_CORE_SAMPLE));
+  ASSIGN_OR_RETURN(const Codec codec, FitCodec(context, sample.vectors));
+  return context.WriteBlob(pb::BLOB_CODEC, 0, codec.ToProto().SerializeAsString());
+}
+
+absl::Status RunTrainTreeTask(TaskContext& context) {
+  const pb::BuildLayout& layout = context.layout();
+  ASSIGN_OR_RETURN(const VectorRecords sample, context.ReadVectors(pb::BLOB_CORE_SAMPLE));
+  const uint32_t count =
+      layout.region_count() > 1 ? layout.region_count() : layout.partition_count();
+  return WriteTree(TrainPartitionCentroids(context.spec().metric(), sample.vectors, count, 0),
+                   context);
+}
+
+absl::StatusOr<StagePlan> PlanRouteSampleStage(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const PartitionTreeBlob regions, GetTreeBlob(history));
+  ASSIGN_OR_RETURN(const StageOutput* scan, history.GetOutput(pb::STAGE_SCAN));
+  StageBuilder stage(history, pb::STAGE_ROUTE_SAMPLE);
+  const size_t bucket_count =
+      std::min<size_t>(history.layout().region_count(), scan->summaries.size());
+  stage.AddKeyedTasks(pb::TASK_ROUTE_SAMPLE, bucket_count, [&](pb::TaskInput& task) {
+    AddBlob(regions.blob, task);
+    AddKeyedBlobs(scan->blobs, pb::BLOB_REGION_SAMPLE, task);
+  });
+  return stage.Finish();
+}
+
+absl::Status RunRouteSampleTask(TaskContext& context) {
+  ASSIGN_OR_RETURN(const PartitionTree regions, ReadPartitionTree(context));
+  ShuffleWriter writer(context, pb::BLOB_REGION_SAMPLE);
+  const VectorFormat format = context.GetVectorFormat();
+  Matrix vector(1, format.dimension());
+  RETURN_IF_ERROR(
+      context.ReadRecords(context.blobs().Find(pb::BLOB_REGION_SAMPLE), [&](Record record) {
+        std::string_view payload = record.payload;
+        const uint64_t id = format.Consume(payload, vector.row(0));
+        return writer.Add(regions.AssignPartitions(vector, {&id, 1})[0], record.payload);
+      }));
+  return writer.Flush();
+}
+
+absl::StatusOr<StagePlan> PlanTrainRegionsStage(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const PartitionTreeBlob regions, GetTreeBlob(history));
+  ASSIGN_OR_RETURN(const StageOutput* sample, history.GetOutput(pb::STAGE_ROUTE_SAMPLE));
+  StageBuilder stage(history, pb::STAGE_TRAIN_REGIONS);
+  stage.AddKeyedTasks(pb::TASK_TRAIN_REGIONS, regions.partition_count, [&](pb::TaskInput& task) {
+    AddKeyedBlobs(sample->blobs, pb::BLOB_REGION_SAMPLE, task);
+  });
+  return stage.Finish();
+}
+
+absl::Status RunTrainRegionsTask(TaskContext& context) {
+  const pb::BuildLayout& layout = context.layout();
+  return context.ForEachKey([&](uint32_t region) -> absl::Status {
+    ASSIGN_OR_RETURN(const VectorRecords sample,
+                     context.ReadVectors(pb::BLOB_REGION_SAMPLE, region));
+    if (sample.ids.empty()) return absl::OkStatus();
+    const uint64_t share =
+        (sample.ids.size() * layout.partition_count() + layout.region_sample_count() / 2) /
+        layout.region_sample_count();
+    const Matrix centroids = TrainPartitionCentroids(context.spec().metric(), sample.vectors,
+                                                     std::max<uint64_t>(share, 1), region);
+    return context.WriteBlob(pb::BLOB_REGION_CENTROIDS, region,
+                             ToFloatMatrix(centroids).SerializeAsString());
+  });
+}
+
+absl::StatusOr<StagePlan> PlanJoinRegionsStage(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const StageOutput* regions, history.GetOutput(pb::STAGE_TRAIN_REGIONS));
+  StageBuilder stage(history, pb::STAGE_JOIN_REGIONS);
+  AddBlobs(regions->blobs.Find(pb::BLOB_REGION_CENTROIDS), stage.AddTask(pb::TASK_JOIN_REGIONS));
+  return stage.Finish();
+}
+
+absl::Status RunJoinRegionsTask(TaskContext& context) {
+  ASSIGN_OR_RETURN(auto regions, context.ReadMessages<pb::FloatMatrix>(pb::BLOB_REGION_CENTROIDS));
+  Matrix centroids(0, regions.at(0).dimension());
+  for (const pb::FloatMatrix& region : regions) centroids.AppendRows(ViewFloatMatrix(region));
+  regions.clear();
+  return WriteTree(centroids, context);
+}
+
+}  // namespace flashvec

@@ -1,0 +1,103 @@
+#include <algorithm>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "build/list_audit.h"
+#include "build/multiset_digest.h"
+#include "build/stage_builder.h"
+#include "build/stages/stage_products.h"
+#include "build/stages/stages.h"
+#include "index/router.h"
+#include "index/shard_cut.h"
+#include "storage/object_ref.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+// The graph is too large for a task message, and its summaries too many for one task to read.
+absl::StatusOr<pb::ObjectRef> WritePartitionGraph(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const auto clustered, GetPartitionSummaries(history, pb::STAGE_CLUSTER));
+  ASSIGN_OR_RETURN(const auto packed, GetPartitionSummaries(history, pb::STAGE_PACK));
+  pb::ShardCutInput graph;
+  for (size_t partition = 0; partition < packed.size(); ++partition) {
+    pb::PartitionSummary& vertex = *graph.add_partitions();
+    vertex.set_list_count(packed[partition].list_count());
+    const auto& edges = clustered[partition].neighbors();
+    vertex.mutable_neighbors()->Add(edges.begin(),
+                                    edges.begin() + std::min(edges.size(), kShardCutEdgeCount));
+  }
+  return history.WritePlanObject("partition-graph", graph.SerializeAsString());
+}
+
+}  // namespace
+
+absl::StatusOr<StagePlan> PlanVerifyStage(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
+  ASSIGN_OR_RETURN(const StageOutput* pack, history.GetOutput(pb::STAGE_PACK));
+  const size_t partition_count = pack->blobs.Find(pb::BLOB_LISTS).size();
+  StageBuilder stage(history, pb::STAGE_VERIFY);
+  // The two longest tasks start first.
+  pb::TaskInput& router = stage.AddTask(pb::TASK_BUILD_ROUTER);
+  router.set_key_count(partition_count);
+  AddBlobs(pack->blobs.Find(pb::BLOB_ROUTER_SECTIONS), router);
+  ASSIGN_OR_RETURN(*stage.AddTask(pb::TASK_CUT_SHARDS).mutable_partition_graph(),
+                   WritePartitionGraph(history));
+  stage.AddKeyedTasks(pb::TASK_VERIFY, partition_count, [&](pb::TaskInput& task) {
+    task.set_list_set_id(pack->summaries[0].list_set_id());
+    AddBlob(codec, task);
+    AddKeyedBlobs(pack->blobs, pb::BLOB_LISTS, task);
+    AddKeyedBlobs(pack->blobs, pb::BLOB_GROUP_BLOCKS, task);
+  });
+  return stage.Finish();
+}
+
+absl::Status RunVerifyTask(TaskContext& context) {
+  ASSIGN_OR_RETURN(const Codec codec, ReadCodec(context));
+  return context.ForEachKey([&](uint32_t partition) -> absl::Status {
+    const BlobReader& reader = context.reader();
+    const absl::StatusOr<PartitionAudit> audit =
+        AuditPartition(context.store(), codec, context.input().list_set_id(), partition,
+                       reader.GetObjectRef(context.blobs().Get(pb::BLOB_LISTS, partition)),
+                       reader.GetObjectRef(context.blobs().Get(pb::BLOB_GROUP_BLOCKS, partition)));
+    RETURN_IF_ERROR(reader.AttributeByObjectKey(audit.status()));
+    for (const uint64_t id : audit->primary_ids) {
+      AddToDigest(id, *context.summary().mutable_id_digest());
+    }
+    return absl::OkStatus();
+  });
+}
+
+absl::Status RunBuildRouterTask(TaskContext& context) {
+  std::vector<std::string> sections(context.input().key_count());
+  RETURN_IF_ERROR(context.ReadRecords(context.blobs().GetAll(), [&](Record record) {
+    const uint64_t partition = ConsumeVarint(record.payload);
+    sections.at(partition) = record.payload;
+    return absl::OkStatus();
+  }));
+  ASSIGN_OR_RETURN(const Router router,
+                   Router::Build(context.spec().metric(), context.layout().dimension(), sections));
+  sections.clear();
+  return context.WriteBlob(pb::BLOB_ROUTER, 0, router.Serialize());
+}
+
+absl::Status RunCutShardsTask(TaskContext& context) {
+  pb::ShardCutInput graph;
+  RETURN_IF_ERROR(ReadMessage(context.store(), context.input().partition_graph(), graph));
+  std::vector<PartitionVertex> vertices;
+  for (const pb::PartitionSummary& partition : graph.partitions()) {
+    vertices.push_back(
+        {partition.list_count(), {partition.neighbors().begin(), partition.neighbors().end()}});
+  }
+  const uint32_t shard_count = context.spec().shard_count();
+  ASSIGN_OR_RETURN(const std::vector<uint32_t> shards, CutShards(vertices, shard_count));
+  pb::ShardCut cut;
+  for (uint32_t shard = 0; shard < shard_count; ++shard) cut.add_shards();
+  for (uint32_t partition = 0; partition < shards.size(); ++partition) {
+    cut.mutable_shards(static_cast<int>(shards[partition]))->add_partitions(partition);
+  }
+  return context.WriteBlob(pb::BLOB_SHARDS, 0, cut.SerializeAsString());
+}
+
+}  // namespace flashvec

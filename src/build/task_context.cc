@@ -1,0 +1,167 @@
+#include "build/task_context.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include <absl/strings/str_cat.h>
+
+#include "build/build_layout.h"
+#include "util/hash.h"
+#include "util/parallel.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr size_t kReadThreadCount = 8;
+constexpr size_t kReadAheadBlobCount = 128;
+constexpr uint64_t kReadAheadBytes = 16 << 20;
+
+// How many of the first `blobs` to read together; at least one.
+size_t CountReadAheadBlobs(BlobSpan blobs) {
+  size_t count = 1;
+  for (uint64_t bytes = blobs[0].size(); count < std::min(blobs.size(), kReadAheadBlobCount);
+       ++count) {
+    bytes += blobs[count].size();
+    if (bytes > kReadAheadBytes) break;
+  }
+  return count;
+}
+
+void SortByIdHash(std::vector<std::string_view>& payloads) {
+  std::vector<std::pair<uint64_t, std::string_view>> sorted;
+  sorted.reserve(payloads.size());
+  for (const std::string_view payload : payloads) {
+    std::string_view prefix = payload;
+    sorted.emplace_back(MixBits(ConsumeValue<uint64_t>(prefix)), payload);
+  }
+  std::ranges::sort(sorted);
+  for (size_t row = 0; row < sorted.size(); ++row) payloads[row] = sorted[row].second;
+}
+
+}  // namespace
+
+TaskContext::TaskContext(const pb::TaskId& id, pb::TaskInput input, ObjectStore& store,
+                         std::string output_key, std::unique_ptr<ObjectWriter> output,
+                         std::stop_token stop_token)
+    : input_(std::move(input)),
+      blobs_({input_.blobs().begin(), input_.blobs().end()}),
+      store_(store),
+      reader_(store),
+      output_key_(std::move(output_key)),
+      output_(std::move(output)),
+      stop_token_(std::move(stop_token)) {
+  for (const pb::TaskResult& producer : input_.producers()) reader_.AddProducer(producer);
+  *summary_.mutable_id() = id;
+}
+
+VectorFormat TaskContext::GetVectorFormat() const {
+  return {spec().metric(), layout().dimension(), static_cast<ElementType>(layout().element_type())};
+}
+
+absl::Status TaskContext::CheckCancelled() const {
+  return stop_token_.stop_requested() ? absl::CancelledError("the task attempt was cancelled")
+                                      : absl::OkStatus();
+}
+
+absl::Status TaskContext::ForEachKey(absl::FunctionRef<absl::Status(uint32_t)> process) const {
+  for (uint32_t index = 0; index < input_.key_count(); ++index) {
+    RETURN_IF_ERROR(CheckCancelled());
+    RETURN_IF_ERROR(process(input_.first_key() + index));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status TaskContext::ReadBlobs(
+    BlobSpan blobs, absl::FunctionRef<absl::Status(const pb::Blob&, std::string)> consume) const {
+  while (!blobs.empty()) {
+    RETURN_IF_ERROR(CheckCancelled());
+    std::vector<absl::StatusOr<std::string>> contents(CountReadAheadBlobs(blobs));
+    RunInParallel(contents.size(), kReadThreadCount,
+                  [&](size_t index) { contents[index] = reader_.Read(blobs[index]); });
+    for (size_t index = 0; index < contents.size(); ++index) {
+      RETURN_IF_ERROR(contents[index].status());
+      RETURN_IF_ERROR(consume(blobs[index], *std::move(contents[index])));
+    }
+    blobs = blobs.subspan(contents.size());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status TaskContext::ReadRecords(BlobSpan segments,
+                                      absl::FunctionRef<absl::Status(Record)> consume) const {
+  return ReadBlobs(segments, [&](const pb::Blob&, const std::string& segment) {
+    for (std::string_view rest = segment; !rest.empty();) {
+      RETURN_IF_ERROR(consume(ConsumeRecord(rest)));
+    }
+    return absl::OkStatus();
+  });
+}
+
+absl::StatusOr<VectorRecords> TaskContext::ReadVectors(pb::BlobKind kind, uint32_t key) const {
+  const BlobSpan segments = blobs_.Find(kind, key);
+  const uint64_t row_count = SumRecordCounts(segments);
+  const VectorFormat format = GetVectorFormat();
+  const uint64_t bytes = SumBlobBytes(segments) + row_count * GetLoadedRowBytes(format.dimension());
+  RETURN_IF_ERROR(RequireWorkerMemory(
+      spec(), 2 * bytes,
+      absl::StrCat("the ", row_count, " vectors of ", pb::BlobKind_Name(kind), " ", key)));
+
+  VectorRecords records;
+  records.payloads.reserve(row_count);
+  RETURN_IF_ERROR(ReadBlobs(segments, [&](const pb::Blob&, std::string segment) {
+    records.segments.push_back(std::make_unique<const std::string>(std::move(segment)));
+    for (std::string_view rest = *records.segments.back(); !rest.empty();) {
+      records.payloads.push_back(ConsumeRecord(rest).payload);
+    }
+    return absl::OkStatus();
+  }));
+  SortByIdHash(records.payloads);
+  records.vectors = Matrix(row_count, format.dimension());
+  records.ids.resize(row_count);
+  for (size_t row = 0; row < row_count; ++row) {
+    std::string_view payload = records.payloads[row];
+    records.ids[row] = format.Consume(payload, records.vectors.row(row));
+  }
+  return records;
+}
+
+absl::Status TaskContext::WriteBlob(pb::Blob blob, std::string_view bytes) {
+  RETURN_IF_ERROR(CheckCancelled());
+  blob.set_producer_stage(summary_.id().stage());
+  blob.set_producer_index(summary_.id().index());
+  blob.set_offset(output_size_);
+  blob.set_size(bytes.size());
+  blob.set_checksum(HashBytes(bytes));
+  summary_.mutable_blobs()->Add(std::move(blob));
+  output_size_ += bytes.size();
+  return output_->Append(bytes);
+}
+
+absl::Status TaskContext::WriteBlob(pb::BlobKind kind, uint32_t key, std::string_view bytes) {
+  pb::Blob blob;
+  blob.set_kind(kind);
+  blob.set_key(key);
+  return WriteBlob(std::move(blob), bytes);
+}
+
+absl::StatusOr<pb::TaskResult> TaskContext::Commit() {
+  RETURN_IF_ERROR(CheckCancelled());
+  const std::string summary = summary_.SerializeAsString();
+  RETURN_IF_ERROR(output_->Append(summary));
+  RETURN_IF_ERROR(output_->Commit());
+
+  pb::TaskResult result;
+  *result.mutable_id() = summary_.id();
+  result.set_stage_kind(input_.stage_kind());
+  result.set_stage_task_count(input_.stage_task_count());
+  pb::ObjectRef& ref = *result.mutable_summary();
+  ref.set_key(output_key_);
+  ref.set_offset(output_size_);
+  ref.set_size(summary.size());
+  ref.set_checksum(HashBytes(summary));
+  return result;
+}
+
+}  // namespace flashvec

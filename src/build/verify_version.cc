@@ -1,0 +1,78 @@
+#include "build/verify_version.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include <absl/strings/str_cat.h>
+
+#include "build/list_audit.h"
+#include "build/multiset_digest.h"
+#include "index/codec.h"
+#include "index/router.h"
+#include "storage/version_files.h"
+#include "util/parallel.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+// Passes the audit of every partition to `consume`, in order.
+absl::Status AuditPartitions(ObjectStore& store, const pb::VersionManifest& manifest,
+                             size_t thread_count,
+                             absl::FunctionRef<absl::Status(const PartitionAudit&)> consume) {
+  ASSIGN_OR_RETURN(const Codec codec, Codec::FromProto(manifest.codec()));
+  const size_t partition_count = manifest.partitions().size();
+  const size_t batch_size = 8 * std::max<size_t>(thread_count, 1);
+  for (size_t first = 0; first < partition_count; first += batch_size) {
+    std::vector<absl::StatusOr<PartitionAudit>> audits(
+        std::min(batch_size, partition_count - first));
+    RunInParallel(audits.size(), thread_count, [&](size_t index) {
+      const pb::PartitionManifest& partition = manifest.partitions(static_cast<int>(first + index));
+      audits[index] = AuditPartition(store, codec, manifest.list_set_id(), first + index,
+                                     partition.lists(), partition.group_blocks());
+    });
+    for (const absl::StatusOr<PartitionAudit>& audit : audits) {
+      RETURN_IF_ERROR(audit.status());
+      RETURN_IF_ERROR(consume(*audit));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status ExportPrimaryIds(ObjectStore& store, const pb::VersionManifest& manifest,
+                              size_t thread_count,
+                              absl::FunctionRef<absl::Status(std::span<const uint64_t>)> consume) {
+  return AuditPartitions(store, manifest, thread_count,
+                         [&](const PartitionAudit& audit) { return consume(audit.primary_ids); });
+}
+
+absl::StatusOr<VerificationReport> VerifyVersion(ObjectStore& store,
+                                                 const pb::VersionManifest& manifest,
+                                                 size_t thread_count) {
+  RETURN_IF_ERROR(ReadObjectRef(store, manifest.snapshot()).status());
+  ASSIGN_OR_RETURN(const Router router, ReadRouter(store, manifest));
+  if (std::cmp_not_equal(router.partition_count(), manifest.partitions().size())) {
+    return absl::DataLossError(absl::StrCat("the router has ", router.partition_count(),
+                                            " partitions, expected ",
+                                            manifest.partitions().size()));
+  }
+  VerificationReport report;
+  pb::MultisetDigest digest;
+  RETURN_IF_ERROR(AuditPartitions(store, manifest, thread_count, [&](const PartitionAudit& audit) {
+    for (const uint64_t id : audit.primary_ids) AddToDigest(id, digest);
+    report.entry_count += audit.entry_count;
+    return absl::OkStatus();
+  }));
+  RETURN_IF_ERROR(CheckExactlyOnce(digest, manifest.id_digest()));
+  report.primary_count = digest.count();
+  for (const pb::PartitionManifest& partition : manifest.partitions()) {
+    report.list_count += partition.list_count();
+    report.list_bytes += partition.lists().size();
+  }
+  return report;
+}
+
+}  // namespace flashvec
