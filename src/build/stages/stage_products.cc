@@ -67,17 +67,12 @@ absl::StatusOr<PartitionTree> ReadPartitionTree(const TaskContext& context) {
   return PartitionTree::Parse(context.spec().metric(), bytes);
 }
 
-ClusteringOptions GetClusteringOptions(const pb::BuildSpec& spec) {
+ClusteringOptions GetClusteringOptions(const pb::BuildSpec& spec, const pb::Codec& codec) {
   return {.metric = spec.metric(),
+          .list_capacity = codec.list_capacity(),
           .copies = spec.copies(),
           .min_k = spec.promise().min_k(),
           .max_k = spec.promise().max_k()};
-}
-
-ClusteringOptions GetClusteringOptions(const pb::BuildSpec& spec, const pb::Codec& codec) {
-  ClusteringOptions options = GetClusteringOptions(spec);
-  options.list_capacity = codec.list_capacity();
-  return options;
 }
 
 }  // namespace flashvec

@@ -44,8 +44,6 @@ absl::StatusOr<std::vector<pb::PartitionSummary>> GetPartitionSummaries(BuildHis
 absl::StatusOr<Codec> ReadCodec(const TaskContext& context);
 absl::StatusOr<PartitionTree> ReadPartitionTree(const TaskContext& context);
 
-// Without the list capacity, which depends on the codec.
-ClusteringOptions GetClusteringOptions(const pb::BuildSpec& spec);
 ClusteringOptions GetClusteringOptions(const pb::BuildSpec& spec, const pb::Codec& codec);
 
 }  // namespace flashvec

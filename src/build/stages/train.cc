@@ -35,13 +35,21 @@ absl::Status WriteTree(MatrixView centroids, TaskContext& context) {
   return context.WriteBlob(pb::BLOB_TREE, 0, tree.Serialize());
 }
 
+// Normalized vectors are no longer integers.
+pb::RawType GetRawType(Metric metric, ElementType element_type) {
+  if (metric != kCosine && element_type == ElementType::kUint8) return pb::RAW_TYPE_UINT8;
+  if (metric != kCosine && element_type == ElementType::kInt8) return pb::RAW_TYPE_INT8;
+  return pb::RAW_TYPE_FLOAT32;
+}
+
 absl::StatusOr<Codec> FitCodec(const TaskContext& context, MatrixView sample) {
   const pb::BuildSpec& spec = context.spec();
   CodecOptions options{.metric = spec.metric(),
                        .encoding = spec.encoding(),
                        .max_id = context.input().max_id(),
-                       .max_copies = GetMaxCopies(GetClusteringOptions(spec)),
                        .list_bytes = spec.list_bytes()};
+  options.raw_type =
+      GetRawType(spec.metric(), static_cast<ElementType>(context.layout().element_type()));
   if (spec.bits_per_dimension() > 0) {
     options.bits_per_dimension = spec.bits_per_dimension();
     return TrainCodec(sample, options);
