@@ -8,6 +8,9 @@
 
 #include <absl/strings/str_format.h>
 
+#include "storage/version_files.h"
+#include "util/status_macros.h"
+
 namespace flashvec {
 namespace {
 
@@ -44,6 +47,12 @@ absl::StatusOr<Denylist> Denylist::Parse(std::string_view bytes) {
     return absl::DataLossError("denylist ids are not ascending");
   }
   return Denylist(std::move(ids));
+}
+
+absl::StatusOr<Denylist> Denylist::Read(ObjectStore& store, const pb::ObjectRef& ref) {
+  if (ref.size() == 0) return Denylist();
+  ASSIGN_OR_RETURN(const std::string bytes, ReadObjectRef(store, ref));
+  return Parse(bytes);
 }
 
 std::string Denylist::Serialize() const {

@@ -13,6 +13,12 @@
 
 namespace flashvec {
 
+class ObjectStore;
+
+namespace pb {
+class ObjectRef;
+}  // namespace pb
+
 inline constexpr size_t kMaxDenylistSize = 1'000'000;
 
 // The ids that no answer of an index may contain. Immutable, and safe to share between threads.
@@ -24,6 +30,9 @@ class Denylist {
   // anything else.
   static absl::StatusOr<Denylist> Parse(std::string_view bytes);
   std::string Serialize() const;
+
+  // Reads the serialized form. A `ref` of size 0 is the empty denylist, and needs no object.
+  static absl::StatusOr<Denylist> Read(ObjectStore& store, const pb::ObjectRef& ref);
 
   // Returns a copy with `deny_ids` added and `allow_ids` removed. Returns INVALID_ARGUMENT if an id
   // is in both, or if the result has more than kMaxDenylistSize ids.

@@ -2,7 +2,6 @@
 // placement, denylists and the backup of the catalog. See docs/operations.md.
 #pragma once
 
-#include <chrono>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -14,26 +13,12 @@
 #include <absl/status/statusor.h>
 
 #include "catalog/etcd_client.h"
+#include "control/fleet_options.h"
 #include "flashvec/internal/manifest.pb.h"
 #include "flashvec/v1/admin_service.pb.h"
 #include "storage/object_store.h"
-#include "util/clock.h"
 
 namespace flashvec {
-
-struct FleetOptions {
-  // Replicas of each shard, or the number of nodes if that is smaller.
-  uint32_t replica_count = 2;
-  // How long a node may be down before its replicas are recreated on other nodes.
-  Duration node_replacement_delay = std::chrono::minutes(5);
-  // How long a publication waits for the remaining live nodes once every shard has one replica.
-  // It waits at least as long again as that took.
-  Duration straggler_timeout = std::chrono::seconds(30);
-  // Unloaded versions of each model tag that stay in the object store.
-  uint32_t stored_version_count = 2;
-  // Time constant of the moving average of shard load; placement ignores shorter bursts.
-  Duration load_averaging_time = std::chrono::minutes(2);
-};
 
 // Exists for one term of leadership. Thread-safe. Any method returns UNAVAILABLE if etcd or the
 // store is unreachable or the term has ended, and may then be repeated, also on the next leader.
@@ -79,6 +64,17 @@ class FleetManager {
 
   // The methods of AdminService; see proto/flashvec/v1/admin_service.proto.
   virtual absl::StatusOr<v1::ClusterStatus> GetClusterStatus() = 0;
+  virtual absl::StatusOr<v1::IndexInfo> GetIndex(std::string_view index) = 0;
+  virtual absl::StatusOr<v1::IndexInfo> Publish(const v1::PublishRequest& request,
+                                                std::stop_token stop_token) = 0;
+  virtual absl::StatusOr<v1::IndexInfo> Rollback(const v1::RollbackRequest& request) = 0;
+  virtual absl::StatusOr<v1::IndexInfo> Release(std::string_view index) = 0;
+  virtual absl::StatusOr<v1::IndexInfo> Unpublish(const v1::UnpublishRequest& request) = 0;
+  virtual absl::StatusOr<v1::IndexInfo> DropIndex(std::string_view index) = 0;
+  virtual absl::StatusOr<v1::IndexInfo> UpdateDenylist(
+      const v1::UpdateDenylistRequest& request) = 0;
+  virtual absl::StatusOr<v1::NodeInfo> DrainNode(const v1::DrainNodeRequest& request) = 0;
+  virtual absl::Status RemoveNode(std::string_view node_id) = 0;
 };
 
 }  // namespace flashvec

@@ -1,0 +1,125 @@
+#include "catalog/catalog.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/strip.h>
+#include <spdlog/spdlog.h>
+
+#include "catalog/records.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr char kServingPrefix[] = "serving/";
+constexpr std::string_view kIndexPrefix = "serving/indexes/";
+constexpr std::string_view kNodePrefix = "serving/nodes/";
+constexpr std::string_view kNodeLeasePrefix = "serving/leases/";
+
+template <typename Record>
+absl::StatusOr<CatalogEntry<Record>> ParseEntry(const EtcdEntry& entry) {
+  auto record = std::make_shared<Record>();
+  if (!record->ParseFromString(entry.value)) {
+    return absl::DataLossError(
+        absl::StrCat("etcd key ", entry.key, " does not hold a ", record->GetTypeName()));
+  }
+  return CatalogEntry<Record>{std::move(record), entry.mod_revision};
+}
+
+template <typename Record>
+absl::Status ApplyToMap(const EtcdEvent& event, std::string_view name,
+                        std::map<std::string, CatalogEntry<Record>, std::less<>>& entries) {
+  if (event.is_delete) {
+    entries.erase(std::string(name));
+    return absl::OkStatus();
+  }
+  ASSIGN_OR_RETURN(CatalogEntry<Record> entry, ParseEntry<Record>(event.entry));
+  entries.insert_or_assign(std::string(name), std::move(entry));
+  return absl::OkStatus();
+}
+
+absl::Status ApplyEvent(const EtcdEvent& event, Catalog& catalog) {
+  std::string_view key = event.entry.key;
+  if (absl::ConsumePrefix(&key, kIndexPrefix)) return ApplyToMap(event, key, catalog.indexes);
+  if (absl::ConsumePrefix(&key, kNodePrefix)) return ApplyToMap(event, key, catalog.nodes);
+  if (absl::ConsumePrefix(&key, kNodeLeasePrefix)) {
+    if (event.is_delete) {
+      catalog.leased_nodes.erase(std::string(key));
+    } else {
+      catalog.leased_nodes.emplace(key);
+    }
+  } else if (key == kClusterKey) {
+    // A deletion has an empty value.
+    ASSIGN_OR_RETURN(catalog.cluster, ParseEntry<pb::ClusterRecord>(event.entry));
+    if (event.is_delete) catalog.cluster.mod_revision = 0;
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+std::string GetIndexKey(std::string_view index) { return absl::StrCat(kIndexPrefix, index); }
+
+std::string GetNodeKey(std::string_view node_id) { return absl::StrCat(kNodePrefix, node_id); }
+
+std::string GetNodeLeaseKey(std::string_view node_id) {
+  return absl::StrCat(kNodeLeasePrefix, node_id);
+}
+
+std::string GetLoadReportKey(std::string_view node_id) {
+  return absl::StrCat(kLoadReportPrefix, node_id);
+}
+
+const pb::IndexRecord* Catalog::FindIndex(std::string_view name) const {
+  const auto entry = indexes.find(name);
+  return entry == indexes.end() ? nullptr : entry->second.record.get();
+}
+
+const pb::NodeRecord* Catalog::FindNode(std::string_view node_id) const {
+  const auto entry = nodes.find(node_id);
+  return entry == nodes.end() ? nullptr : entry->second.record.get();
+}
+
+bool Catalog::IsNodeAvailable(std::string_view node_id) const {
+  const pb::NodeRecord* node = FindNode(node_id);
+  return node != nullptr && !node->is_withdrawn() && leased_nodes.contains(node_id);
+}
+
+bool Catalog::IsNodeDraining(std::string_view node_id) const {
+  return ContainsNode(cluster->draining_nodes(), node_id);
+}
+
+bool Catalog::IsReplicaReady(std::string_view node_id, uint64_t shard_id) const {
+  if (!IsNodeAvailable(node_id)) return false;
+  const pb::NodeRecord& node = *FindNode(node_id);
+  return HasLoadedItem(node, shard_id) &&
+         !std::ranges::binary_search(node.degraded_shards(), shard_id);
+}
+
+absl::StatusOr<Catalog> ReadCatalog(EtcdClient& etcd) {
+  ASSIGN_OR_RETURN(EtcdRange range, etcd.GetPrefix(kServingPrefix));
+  Catalog catalog{.revision = range.revision};
+  for (EtcdEntry& entry : range.entries) {
+    RETURN_IF_ERROR(ApplyEvent({.entry = std::move(entry)}, catalog));
+  }
+  return catalog;
+}
+
+std::unique_ptr<EtcdWatcher> WatchCatalog(EtcdClient& etcd,
+                                          std::function<void(const Catalog&)> callback) {
+  auto apply_update = [callback = std::move(callback),
+                       catalog = Catalog()](const EtcdUpdate& update) mutable {
+    if (update.is_snapshot) catalog = Catalog();
+    catalog.revision = update.revision;
+    for (const EtcdEvent& event : update.events) {
+      const absl::Status status = ApplyEvent(event, catalog);
+      if (!status.ok()) spdlog::error("ignoring a catalog change: {}", status.message());
+    }
+    callback(catalog);
+  };
+  return std::make_unique<EtcdWatcher>(etcd, kServingPrefix, std::move(apply_update));
+}
+
+}  // namespace flashvec

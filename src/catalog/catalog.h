@@ -1,0 +1,74 @@
+// The typed view of the etcd keys that describe serving:
+//
+//   serving/cluster        pb::ClusterRecord
+//   serving/indexes/NAME   pb::IndexRecord
+//   serving/nodes/ID       pb::NodeRecord
+//   serving/leases/ID      empty; exists while the node's lease does
+//   load/ID                pb::LoadReport; changes often, so nodes do not watch it
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <string_view>
+
+#include <absl/status/statusor.h>
+
+#include "catalog/etcd_client.h"
+#include "catalog/etcd_watcher.h"
+#include "flashvec/internal/catalog.pb.h"
+
+namespace flashvec {
+
+inline constexpr char kClusterKey[] = "serving/cluster";
+inline constexpr std::string_view kLoadReportPrefix = "load/";
+
+// Each argument must have passed ValidateName.
+std::string GetIndexKey(std::string_view index);
+std::string GetNodeKey(std::string_view node_id);
+std::string GetNodeLeaseKey(std::string_view node_id);
+std::string GetLoadReportKey(std::string_view node_id);
+
+// An immutable record and the revision that a compare-and-swap on its key must name.
+template <typename Record>
+struct CatalogEntry {
+  const Record& operator*() const { return *record; }
+  const Record* operator->() const { return record.get(); }
+
+  std::shared_ptr<const Record> record = std::make_shared<const Record>();
+  // 0 if the key does not exist.
+  EtcdRevision mod_revision = 0;
+};
+
+// The keys under "serving/" at one revision. A copy shares the records.
+struct Catalog {
+  // False for an etcd that is new or has lost its data, until the controller has restored it.
+  bool IsInitialized() const { return cluster.mod_revision != 0; }
+
+  // Both return null if there is no such record.
+  const pb::IndexRecord* FindIndex(std::string_view name) const;
+  const pb::NodeRecord* FindNode(std::string_view node_id) const;
+
+  // True if the node holds its lease and is not shutting down.
+  bool IsNodeAvailable(std::string_view node_id) const;
+  bool IsNodeDraining(std::string_view node_id) const;
+  // True if the node is available and holds an intact copy of the shard.
+  bool IsReplicaReady(std::string_view node_id, uint64_t shard_id) const;
+
+  EtcdRevision revision = 0;
+  CatalogEntry<pb::ClusterRecord> cluster;
+  std::map<std::string, CatalogEntry<pb::IndexRecord>, std::less<>> indexes;
+  std::map<std::string, CatalogEntry<pb::NodeRecord>, std::less<>> nodes;
+  std::set<std::string, std::less<>> leased_nodes;
+};
+
+// A linearizable read.
+absl::StatusOr<Catalog> ReadCatalog(EtcdClient& etcd);
+
+// Calls `callback` on the watcher's thread with the whole catalog, first and after every change.
+std::unique_ptr<EtcdWatcher> WatchCatalog(EtcdClient& etcd,
+                                          std::function<void(const Catalog&)> callback);
+
+}  // namespace flashvec

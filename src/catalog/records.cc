@@ -1,0 +1,82 @@
+#include "catalog/records.h"
+
+#include <algorithm>
+
+namespace flashvec {
+
+bool ContainsNode(const NodeIdList& nodes, std::string_view node_id) {
+  return std::find(nodes.begin(), nodes.end(), node_id) != nodes.end();
+}
+
+void EraseNode(NodeIdList& nodes, std::string_view node_id) {
+  const auto position = std::find(nodes.begin(), nodes.end(), node_id);
+  if (position != nodes.end()) nodes.erase(position);
+}
+
+std::vector<std::string> ListReplicaNodes(const pb::ShardPlacement& placement) {
+  std::vector<std::string> nodes(placement.nodes().begin(), placement.nodes().end());
+  nodes.insert(nodes.end(), placement.retiring_nodes().begin(), placement.retiring_nodes().end());
+  return nodes;
+}
+
+bool HasReplicaOn(const pb::ShardPlacement& placement, std::string_view node_id) {
+  return ContainsNode(placement.nodes(), node_id) ||
+         ContainsNode(placement.retiring_nodes(), node_id);
+}
+
+bool IsDropped(const pb::IndexRecord& index) {
+  return index.last_dropped_version() == index.last_reserved_version();
+}
+
+std::vector<uint64_t> ListLoadedVersions(const pb::IndexRecord& index) {
+  std::vector<uint64_t> versions;
+  for (const auto get_version : {&pb::TagRecord::current_version, &pb::TagRecord::previous_version,
+                                 &pb::TagRecord::pending_version}) {
+    const size_t rank_start = versions.size();
+    for (const auto& [model_tag, tag] : index.tags()) {
+      const uint64_t version = (tag.*get_version)();
+      if (version != 0 && std::ranges::count(versions, version) == 0) versions.push_back(version);
+    }
+    // The iteration order of a protobuf map differs between processes.
+    std::sort(versions.begin() + rank_start, versions.end());
+  }
+  return versions;
+}
+
+pb::ObjectRef GetManifestRef(const pb::VersionRecord& version) {
+  pb::ObjectRef ref;
+  ref.set_key(version.summary().manifest_key());
+  ref.set_size(version.summary().manifest_size());
+  ref.set_checksum(version.summary().manifest_checksum());
+  return ref;
+}
+
+bool HasLoadedItem(const pb::NodeRecord& node, uint64_t item_id) {
+  return std::ranges::binary_search(node.loaded_items(), item_id);
+}
+
+std::vector<uint64_t> ListRequiredItems(const pb::IndexRecord& index, uint64_t version,
+                                        std::string_view node_id) {
+  const pb::VersionRecord& record = index.versions().at(version);
+  std::vector<uint64_t> items = {record.summary().manifest_checksum()};
+  for (const pb::ShardRecord& shard : record.shards()) {
+    const auto placement = index.placements().find(shard.id());
+    if (placement != index.placements().end() && ContainsNode(placement->second.nodes(), node_id)) {
+      items.push_back(shard.id());
+    }
+  }
+  return items;
+}
+
+pb::ErrorRecord ToErrorRecord(const absl::Status& status) {
+  pb::ErrorRecord error;
+  error.set_code(status.raw_code());
+  error.set_message(status.message());
+  return error;
+}
+
+absl::Status FromErrorRecord(const pb::ErrorRecord& error) {
+  return {static_cast<absl::StatusCode>(error.code()), error.message()};
+}
+
+}  // namespace flashvec

@@ -1,0 +1,43 @@
+// Queries on catalog records that both nodes and the controller need.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/status/status.h>
+
+#include "flashvec/internal/catalog.pb.h"
+
+namespace flashvec {
+
+using NodeIdList = google::protobuf::RepeatedPtrField<std::string>;
+
+bool ContainsNode(const NodeIdList& nodes, std::string_view node_id);
+void EraseNode(NodeIdList& nodes, std::string_view node_id);
+
+// `nodes`, then `retiring_nodes`.
+std::vector<std::string> ListReplicaNodes(const pb::ShardPlacement& placement);
+bool HasReplicaOn(const pb::ShardPlacement& placement, std::string_view node_id);
+
+// True until the first build after a drop reserves a version.
+bool IsDropped(const pb::IndexRecord& index);
+
+// The versions that nodes must load, most urgent first: current, previous, pending.
+std::vector<uint64_t> ListLoadedVersions(const pb::IndexRecord& index);
+
+pb::ObjectRef GetManifestRef(const pb::VersionRecord& version);
+
+// `item_id` is a shard id, or the checksum of a manifest or denylist.
+bool HasLoadedItem(const pb::NodeRecord& node, uint64_t item_id);
+
+// What `node_id` must load for `version`, which ListLoadedVersions returned: the manifest and the
+// shards whose `nodes` include it.
+std::vector<uint64_t> ListRequiredItems(const pb::IndexRecord& index, uint64_t version,
+                                        std::string_view node_id);
+
+pb::ErrorRecord ToErrorRecord(const absl::Status& status);
+absl::Status FromErrorRecord(const pb::ErrorRecord& error);
+
+}  // namespace flashvec

@@ -1,0 +1,56 @@
+// Keeps a copy of every index record in the object store, and restores etcd from the copies.
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <string>
+#include <thread>
+
+#include <absl/status/status.h>
+
+#include "control/fleet/catalog_editor.h"
+#include "storage/object_store.h"
+
+namespace flashvec {
+
+// A background thread first restores each index whose backup is ahead of etcd, then marks the
+// catalog initialized, and from then on saves every changed record. Thread-safe.
+class CatalogBackup {
+ public:
+  // A backup may lack the last changes before etcd was lost, which clients may have seen. A restore
+  // therefore advances the epoch, the denylist revision and the version number by this much.
+  static constexpr uint64_t kRestoreGap = 1000;
+
+  // The arguments must outlive the object.
+  CatalogBackup(CatalogEditor& editor, ObjectStore& store);
+
+  // Waits a few seconds for the restore; until then, etcd may lack versions that are being served.
+  absl::Status WaitForRestore();
+
+  // Returns once `index`, or a later record of that index, is durable in the store.
+  absl::Status SaveIndex(const pb::IndexRecord& index);
+
+ private:
+  void RunUntilStopped(const std::stop_token& stop_token);
+  absl::Status RestoreCatalog();
+  absl::Status SaveChanges(const std::stop_token& stop_token);
+
+  CatalogEditor& editor_;
+  ObjectStore& store_;
+
+  std::mutex restore_mutex_;
+  std::condition_variable restore_finished_;
+  bool is_restored_ = false;
+
+  std::mutex save_mutex_;
+  // By index name: the change_count of the last record saved.
+  std::map<std::string, uint64_t> saved_change_counts_;
+  // The catalog revision up to which the thread has saved every index.
+  EtcdRevision saved_revision_ = 0;
+
+  std::jthread thread_;
+};
+
+}  // namespace flashvec

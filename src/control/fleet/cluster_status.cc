@@ -1,0 +1,184 @@
+#include "control/fleet/cluster_status.h"
+
+#include <algorithm>
+#include <chrono>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "catalog/records.h"
+#include "util/hash.h"
+
+namespace flashvec {
+namespace {
+
+v1::RecallSummary SummarizeRecall(const pb::VersionManifest& manifest) {
+  const pb::RecallReport& report = manifest.recall_report();
+  v1::RecallSummary summary;
+  summary.set_target(manifest.promise().target());
+  summary.set_quantile(manifest.promise().quantile());
+  summary.set_is_verified_on_base_vectors_only(report.query_source() ==
+                                               pb::QUERY_SOURCE_BASE_VECTORS);
+  summary.set_query_count(report.query_count());
+  for (const pb::RecallAtK& measured : report.results()) {
+    v1::RecallSummary::Result& result = *summary.add_results();
+    result.set_k(measured.k());
+    result.set_recall_mean(measured.recall_mean());
+    result.set_recall_mean_lower(measured.recall_mean_lower());
+    result.set_recall_mean_upper(measured.recall_mean_upper());
+    result.set_recall_p01(measured.recall_p01());
+    result.set_reads_mean(measured.reads_mean());
+  }
+  return summary;
+}
+
+std::vector<pb::ShardRecord> CreateShardRecords(const pb::VersionManifest& manifest) {
+  std::vector<pb::ShardRecord> shards(manifest.shards_size());
+  // Two versions share either all of their shards or none.
+  uint64_t content_hash = HashBytes(manifest.index(), manifest.list_set_id());
+  for (int shard = 0; shard < manifest.shards_size(); ++shard) {
+    uint64_t list_bytes = 0;
+    for (const uint32_t partition : manifest.shards(shard).partitions()) {
+      const pb::PartitionManifest& contents = manifest.partitions(partition);
+      list_bytes += contents.lists().size();
+      for (const uint64_t value :
+           {uint64_t{partition}, static_cast<uint64_t>(shard), contents.lists().checksum(),
+            contents.group_blocks().checksum()}) {
+        content_hash = CombineHashes(content_hash, value);
+      }
+    }
+    shards[shard].set_list_bytes(list_bytes);
+  }
+  for (size_t shard = 0; shard < shards.size(); ++shard) {
+    shards[shard].set_id(CombineHashes(content_hash, shard));
+  }
+  return shards;
+}
+
+v1::VersionState GetVersionState(const pb::IndexRecord& index, uint64_t version) {
+  for (const auto& [model_tag, tag] : index.tags()) {
+    if (version == tag.current_version()) return v1::VERSION_STATE_SERVING;
+    if (version == tag.pending_version()) return v1::VERSION_STATE_LOADING;
+    if (version == tag.previous_version()) {
+      return tag.is_rolled_back() ? v1::VERSION_STATE_ROLLED_BACK : v1::VERSION_STATE_STANDBY;
+    }
+  }
+  return v1::VERSION_STATE_STORED;
+}
+
+v1::ShardInfo DescribeShard(const pb::IndexRecord& index, const pb::ShardRecord& shard,
+                            const Catalog& catalog) {
+  v1::ShardInfo info;
+  info.set_list_bytes(shard.list_bytes());
+  const auto placement = index.placements().find(shard.id());
+  if (placement == index.placements().end()) return info;
+  *info.mutable_assigned_nodes() = placement->second.nodes();
+  for (const std::string& node_id : ListReplicaNodes(placement->second)) {
+    if (catalog.IsReplicaReady(node_id, shard.id())) info.add_ready_nodes(node_id);
+  }
+  return info;
+}
+
+bool HasLoadedEverything(const pb::NodeRecord& node, const pb::IndexRecord& index) {
+  if (index.has_denylist() && !HasLoadedItem(node, index.denylist().checksum())) return false;
+  return std::ranges::all_of(ListLoadedVersions(index), [&](uint64_t version) {
+    return std::ranges::all_of(ListRequiredItems(index, version, node.id()),
+                               [&](uint64_t item_id) { return HasLoadedItem(node, item_id); });
+  });
+}
+
+v1::NodeState GetNodeState(const pb::NodeRecord& node, const Catalog& catalog, bool has_replicas) {
+  if (!catalog.IsNodeAvailable(node.id())) return v1::NODE_STATE_DOWN;
+  if (catalog.IsNodeDraining(node.id())) {
+    return has_replicas ? v1::NODE_STATE_DRAINING : v1::NODE_STATE_DRAINED;
+  }
+  const bool is_ready = node.degraded_shards().empty() &&
+                        std::ranges::all_of(catalog.indexes, [&](const auto& index) {
+                          return HasLoadedEverything(node, *index.second);
+                        });
+  return is_ready ? v1::NODE_STATE_READY : v1::NODE_STATE_LOADING;
+}
+
+}  // namespace
+
+pb::VersionRecord CreateVersionRecord(const pb::VersionManifest& manifest,
+                                      const pb::ObjectRef& manifest_ref) {
+  pb::VersionRecord record;
+  v1::VersionSummary& summary = *record.mutable_summary();
+  summary.set_model_tag(manifest.model_tag());
+  summary.set_metric(manifest.metric());
+  summary.set_dimension(manifest.dimension());
+  summary.set_vector_count(manifest.vector_count());
+  summary.set_min_k(manifest.promise().min_k());
+  summary.set_max_k(manifest.promise().max_k());
+  summary.set_manifest_key(manifest_ref.key());
+  summary.set_manifest_size(manifest_ref.size());
+  summary.set_manifest_checksum(manifest_ref.checksum());
+  summary.set_creation_unix_seconds(
+      std::chrono::system_clock::to_time_t(std::chrono::system_clock::now()));
+  *summary.mutable_recall() = SummarizeRecall(manifest);
+  for (const pb::ShardRecord& shard : CreateShardRecords(manifest)) {
+    summary.set_list_bytes(summary.list_bytes() + shard.list_bytes());
+    *record.add_shards() = shard;
+  }
+  return record;
+}
+
+v1::NodeInfo DescribeNode(const pb::NodeRecord& node, const Catalog& catalog) {
+  v1::NodeInfo info;
+  info.set_id(node.id());
+  info.set_pid(node.pid());
+  *info.mutable_addresses() = node.addresses();
+  info.set_drive_capacity_bytes(node.drive_capacity_bytes());
+  *info.mutable_failed_drives() = node.failed_drives();
+  for (const pb::LoadFailure& failure : node.failures()) info.add_errors(failure.error().message());
+  for (const auto& [name, index] : catalog.indexes) {
+    for (const auto& [shard_id, placement] : index->placements()) {
+      if (!HasReplicaOn(placement, node.id())) continue;
+      info.set_assigned_shard_count(info.assigned_shard_count() + 1);
+      info.set_drive_assigned_bytes(info.drive_assigned_bytes() + placement.list_bytes());
+      if (catalog.IsReplicaReady(node.id(), shard_id)) {
+        info.set_ready_shard_count(info.ready_shard_count() + 1);
+      }
+    }
+  }
+  info.set_state(GetNodeState(node, catalog, info.assigned_shard_count() > 0));
+  return info;
+}
+
+v1::IndexInfo DescribeIndex(const pb::IndexRecord& index, const Catalog& catalog) {
+  v1::IndexInfo info;
+  info.set_name(index.name());
+  info.set_epoch(index.epoch());
+  info.set_is_publication_held(index.is_publication_held());
+  info.set_denylist_revision(index.denylist_revision());
+  info.set_denied_id_count(index.denylist().size() / sizeof(uint64_t));
+  std::set<uint64_t> versions;
+  for (const auto& [version, record] : index.versions()) versions.insert(version);
+  for (const uint64_t version : versions) {
+    const pb::VersionRecord& record = index.versions().at(version);
+    v1::VersionInfo& version_info = *info.add_versions();
+    version_info.set_version(version);
+    version_info.set_state(GetVersionState(index, version));
+    version_info.set_refusal(record.refusal().message());
+    *version_info.mutable_summary() = record.summary();
+    if (version_info.state() == v1::VERSION_STATE_STORED) continue;
+    for (const pb::ShardRecord& shard : record.shards()) {
+      *version_info.add_shards() = DescribeShard(index, shard, catalog);
+    }
+  }
+  return info;
+}
+
+v1::ClusterStatus DescribeCluster(const Catalog& catalog) {
+  v1::ClusterStatus status;
+  for (const auto& [node_id, node] : catalog.nodes) {
+    *status.add_nodes() = DescribeNode(*node, catalog);
+  }
+  for (const auto& [name, index] : catalog.indexes) {
+    if (!IsDropped(*index)) *status.add_indexes() = DescribeIndex(*index, catalog);
+  }
+  return status;
+}
+
+}  // namespace flashvec

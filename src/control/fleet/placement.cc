@@ -1,0 +1,256 @@
+#include "control/fleet/placement.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include <absl/strings/str_format.h>
+
+#include "catalog/records.h"
+
+namespace flashvec {
+namespace {
+
+// Striping rounds each partition up to a multiple of the drive count, about 0.5% on average.
+constexpr double kMaxFillRatio = 0.98;
+// Extra replicas must leave room for a third version next to the current and the previous one.
+constexpr double kMaxFillRatioForExtraReplicas = 2.0 / 3;
+// A move copies a whole shard, so it must narrow a gap of at least this share of a node's mean
+// load or bytes.
+constexpr double kMinGapRatio = 0.1;
+
+double GetReplicaLoad(const pb::ShardPlacement& shard) {
+  return shard.load_share() / std::max(shard.nodes_size(), 1);
+}
+
+uint64_t SumListBytes(ShardSet shards) {
+  uint64_t list_bytes = 0;
+  for (const pb::ShardPlacement* shard : shards) list_bytes += shard->list_bytes();
+  return list_bytes;
+}
+
+// Chained declustering. Each further lap of shards around the ring uses another stride, so that
+// a node with more shards also has more neighbors.
+size_t GetRingPosition(size_t shard, size_t replica, size_t shard_count, size_t node_count) {
+  const size_t first = shard_count < node_count ? shard * node_count / shard_count : shard;
+  const size_t stride = 1 + shard / node_count % std::max<size_t>(node_count - 1, 1);
+  return (first + replica * stride) % node_count;
+}
+
+// How many other shards `node_id` has in common with the nodes of `shard`.
+size_t CountSharedShards(ShardSet shards, const pb::ShardPlacement& shard,
+                         const std::string& node_id) {
+  return std::ranges::count_if(shards, [&](const pb::ShardPlacement* other) {
+    return ContainsNode(other->nodes(), node_id) &&
+           std::ranges::find_first_of(other->nodes(), shard.nodes()) != other->nodes().end();
+  });
+}
+
+}  // namespace
+
+absl::Status Placer::PlaceShards(ShardSet shards) {
+  std::vector<std::string> ring;
+  for (const auto& [node_id, node] : nodes_) {
+    if (node.AcceptsReplicas()) ring.push_back(node_id);
+  }
+  if (ring.empty()) return absl::UnavailableError("no serving node is available");
+  // A version with few shards uses only the start of the ring.
+  std::ranges::stable_sort(
+      ring, {}, [this](const std::string& node_id) { return nodes_.at(node_id).assigned_bytes; });
+
+  const PlacementNodes original_nodes = nodes_;
+  const size_t replica_count = std::min<size_t>(replica_count_, ring.size());
+  const double total_bytes = SumListBytes(shards);
+  for (size_t shard_index = 0; shard_index < shards.size(); ++shard_index) {
+    pb::ShardPlacement& shard = *shards[shard_index];
+    shard.set_load_share(shard.list_bytes() / total_bytes);
+    for (size_t replica = 0; replica < replica_count; ++replica) {
+      std::string node_id = ring[GetRingPosition(shard_index, replica, shards.size(), ring.size())];
+      if (!CanAccept(shard, node_id, kMaxFillRatio)) {
+        node_id = ChooseNode(shards, shard, kMaxFillRatio);
+      }
+      if (node_id.empty()) {
+        nodes_ = original_nodes;
+        return CreateNoSpaceError(shards, replica_count);
+      }
+      AddReplica(shard, node_id);
+    }
+  }
+  return absl::OkStatus();
+}
+
+void Placer::RestoreReplicas(ShardSet shards, bool is_loading) {
+  for (pb::ShardPlacement* shard : shards) RestoreShard(shards, *shard, is_loading);
+}
+
+void Placer::BalanceReplicas(ShardSet shards) {
+  while (MoveBestReplica(shards)) {
+  }
+}
+
+size_t Placer::CountAcceptingNodes() const {
+  return std::ranges::count_if(nodes_,
+                               [](const auto& entry) { return entry.second.AcceptsReplicas(); });
+}
+
+Placer::NodeLoads Placer::ComputeNodeLoads(ShardSet shards) const {
+  NodeLoads loads;
+  for (const auto& [node_id, node] : nodes_) loads[node_id] = 0;
+  for (const pb::ShardPlacement* shard : shards) {
+    for (const std::string& node_id : shard->nodes()) loads[node_id] += GetReplicaLoad(*shard);
+  }
+  return loads;
+}
+
+bool Placer::CanAccept(const pb::ShardPlacement& shard, const std::string& node_id,
+                       double max_fill_ratio) const {
+  const PlacementNode& node = nodes_.at(node_id);
+  if (!node.AcceptsReplicas() || ContainsNode(shard.nodes(), node_id)) return false;
+  return ContainsNode(shard.retiring_nodes(), node_id) ||
+         node.assigned_bytes + node.retiring_bytes + shard.list_bytes() <=
+             max_fill_ratio * node.capacity_bytes;
+}
+
+std::string Placer::ChooseNode(ShardSet shards, const pb::ShardPlacement& shard,
+                               double max_fill_ratio) const {
+  const NodeLoads loads = ComputeNodeLoads(shards);
+  // Loads within half of an average replica count as equal.
+  const double load_step = 1.0 / (shards.size() * replica_count_);
+  const auto get_cost = [&](const std::string& node_id) {
+    return std::tuple(!ContainsNode(shard.retiring_nodes(), node_id),
+                      static_cast<int64_t>(loads.at(node_id) / load_step + 0.5),
+                      CountSharedShards(shards, shard, node_id), nodes_.at(node_id).assigned_bytes);
+  };
+  std::string best_id;
+  for (const auto& [node_id, node] : nodes_) {
+    if (!CanAccept(shard, node_id, max_fill_ratio)) continue;
+    if (best_id.empty() || get_cost(node_id) < get_cost(best_id)) best_id = node_id;
+  }
+  return best_id;
+}
+
+absl::Status Placer::CreateNoSpaceError(ShardSet shards, size_t replica_count) const {
+  double free_bytes = 0;
+  for (const auto& [node_id, node] : nodes_) {
+    if (!node.AcceptsReplicas()) continue;
+    free_bytes += std::max(
+        0.0, kMaxFillRatio * node.capacity_bytes - node.assigned_bytes - node.retiring_bytes);
+  }
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "too little drive space: %d replicas of %d shards need %.1f MB, and %d available nodes have "
+      "%.1f MB free; add nodes, or publish with --discard-rollback-version",
+      replica_count, shards.size(), replica_count * SumListBytes(shards) / 1e6,
+      CountAcceptingNodes(), free_bytes / 1e6));
+}
+
+void Placer::RestoreShard(ShardSet shards, pb::ShardPlacement& shard, bool is_loading) {
+  std::vector<std::string> staying_nodes;
+  std::vector<std::string> leaving_nodes;
+  bool has_available_node = false;
+  for (const std::string& node_id : shard.nodes()) {
+    const auto node = nodes_.find(node_id);
+    const bool is_staying = node != nodes_.end() && !node->second.is_leaving;
+    (is_staying ? staying_nodes : leaving_nodes).push_back(node_id);
+    has_available_node |= is_staying && node->second.is_available;
+  }
+  const size_t staying_node_count =
+      std::ranges::count_if(nodes_, [](const auto& entry) { return !entry.second.is_leaving; });
+  const size_t required_count = std::min<size_t>(replica_count_, staying_node_count);
+  size_t target_count = replica_count_ + shard.extra_replica_count();
+  const bool needs_available_node = is_loading && !has_available_node;
+  if (needs_available_node) target_count = std::max(target_count, staying_nodes.size() + 1);
+
+  while (staying_nodes.size() < target_count) {
+    const bool is_extra = staying_nodes.size() >= replica_count_ && !needs_available_node;
+    std::string node_id =
+        ChooseNode(shards, shard, is_extra ? kMaxFillRatioForExtraReplicas : kMaxFillRatio);
+    if (node_id.empty()) break;
+    AddReplica(shard, node_id);
+    staying_nodes.push_back(std::move(node_id));
+  }
+  // Without a replacement, a draining node keeps its replica.
+  if (!staying_nodes.empty() && staying_nodes.size() >= required_count) {
+    for (const std::string& node_id : leaving_nodes) RetireReplica(shard, node_id);
+  }
+  if (staying_nodes.size() > target_count) {
+    const NodeLoads loads = ComputeNodeLoads(shards);
+    RetireReplica(shard, std::ranges::max(staying_nodes, {}, [&](const std::string& node_id) {
+                    return std::pair(!nodes_.at(node_id).is_available, loads.at(node_id));
+                  }));
+  }
+}
+
+bool Placer::MoveBestReplica(ShardSet shards) {
+  const size_t node_count = CountAcceptingNodes();
+  if (node_count == 0) return false;
+  const NodeLoads loads = ComputeNodeLoads(shards);
+  const double mean_replica_load = 1.0 / (shards.size() * replica_count_);
+  const double min_load_gap = std::max(mean_replica_load / 2, kMinGapRatio / node_count);
+  double mean_bytes = 0;
+  for (const auto& [node_id, node] : nodes_) mean_bytes += 1.0 * node.assigned_bytes / node_count;
+
+  // A move lowers the sum of squared loads, or leaves it and lowers the sum of squared bytes, so
+  // no sequence of moves returns to an earlier placement.
+  std::pair<double, double> best_gain;
+  std::tuple<pb::ShardPlacement*, std::string, std::string> best_move;
+  for (pb::ShardPlacement* shard : shards) {
+    if (!shard->retiring_nodes().empty()) continue;
+    const std::string target_id = ChooseNode(shards, *shard, kMaxFillRatio);
+    if (target_id.empty()) continue;
+    const double load = GetReplicaLoad(*shard);
+    const double bytes = shard->list_bytes();
+    for (const std::string& source_id : shard->nodes()) {
+      const auto source = nodes_.find(source_id);
+      if (source == nodes_.end()) continue;
+      const double load_gap = loads.at(source_id) - loads.at(target_id) - load;
+      const double byte_gap =
+          1.0 * source->second.assigned_bytes - nodes_.at(target_id).assigned_bytes - bytes;
+      std::pair<double, double> gain;
+      if (load_gap > min_load_gap && load > mean_replica_load / 4) {
+        gain.first = load * load_gap;
+      } else if (loads.at(target_id) == 0 &&
+                 byte_gap > std::max(bytes / 2, kMinGapRatio * mean_bytes)) {
+        gain.second = bytes * byte_gap;
+      }
+      if (gain > best_gain) {
+        best_gain = gain;
+        best_move = {shard, source_id, target_id};
+      }
+    }
+  }
+  const auto& [shard, source_id, target_id] = best_move;
+  if (shard == nullptr) return false;
+  AddReplica(*shard, target_id);
+  RetireReplica(*shard, source_id);
+  return true;
+}
+
+void Placer::AddReplica(pb::ShardPlacement& shard, const std::string& node_id) {
+  PlacementNode& node = nodes_.at(node_id);
+  if (ContainsNode(shard.retiring_nodes(), node_id)) {
+    EraseNode(*shard.mutable_retiring_nodes(), node_id);
+    node.retiring_bytes -= shard.list_bytes();
+  }
+  shard.add_nodes(node_id);
+  node.assigned_bytes += shard.list_bytes();
+}
+
+void Placer::RetireReplica(pb::ShardPlacement& shard, std::string node_id) {
+  EraseNode(*shard.mutable_nodes(), node_id);
+  if (const auto node = nodes_.find(node_id); node != nodes_.end()) {
+    node->second.assigned_bytes -= shard.list_bytes();
+    node->second.retiring_bytes += shard.list_bytes();
+    shard.add_retiring_nodes(std::move(node_id));
+  }
+}
+
+void AddReplicaBytes(const pb::IndexRecord& index, PlacementNodes& nodes) {
+  for (const auto& [shard_id, shard] : index.placements()) {
+    for (auto& [node_id, node] : nodes) {
+      if (ContainsNode(shard.nodes(), node_id)) node.assigned_bytes += shard.list_bytes();
+      if (ContainsNode(shard.retiring_nodes(), node_id)) node.retiring_bytes += shard.list_bytes();
+    }
+  }
+}
+
+}  // namespace flashvec

@@ -1,0 +1,80 @@
+// Decides which nodes hold each shard; see journal/placement.md. Deterministic, and does no I/O.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include <absl/status/status.h>
+
+#include "flashvec/internal/catalog.pb.h"
+
+namespace flashvec {
+
+struct PlacementNode {
+  // New replicas go only to nodes that are available and not leaving.
+  bool AcceptsReplicas() const { return is_available && !is_leaving; }
+
+  bool is_available = false;
+  // Draining, or down for longer than the replacement delay.
+  bool is_leaving = false;
+  uint64_t capacity_bytes = 0;
+  // Of the replicas of all indexes.
+  uint64_t assigned_bytes = 0;
+  uint64_t retiring_bytes = 0;
+};
+
+// By node id. A node that a placement names but this map lacks has been removed.
+using PlacementNodes = std::map<std::string, PlacementNode, std::less<>>;
+
+// The placements of the non-empty shards of one version, in shard order.
+using ShardSet = std::span<pb::ShardPlacement* const>;
+
+// Edits placements, and keeps the byte counts of `nodes` in step.
+class Placer {
+ public:
+  // `nodes` must outlive the placer.
+  Placer(uint32_t replica_count, PlacementNodes& nodes)
+      : replica_count_(replica_count), nodes_(nodes) {}
+
+  // Assigns `shards`, which have only their list_bytes set, along a ring of nodes. Each node then
+  // shares shards with both neighbors, so load-aware routing can pass a failed node's load around
+  // the whole ring. On an error, no space is taken and `shards` must be discarded:
+  //   UNAVAILABLE         no node accepts replicas
+  //   RESOURCE_EXHAUSTED  too little drive space
+  absl::Status PlaceShards(ShardSet shards);
+
+  // Replaces the replicas on leaving and removed nodes, and brings each shard to its replica count.
+  // With `is_loading`, a shard whose nodes are all unavailable also gets a replica elsewhere.
+  void RestoreReplicas(ShardSet shards, bool is_loading);
+
+  // Moves at most one replica of each shard, if that evens out the version's load or, at no cost
+  // to that, the bytes of all indexes.
+  void BalanceReplicas(ShardSet shards);
+
+ private:
+  using NodeLoads = std::map<std::string, double, std::less<>>;
+
+  size_t CountAcceptingNodes() const;
+  NodeLoads ComputeNodeLoads(ShardSet shards) const;
+  bool CanAccept(const pb::ShardPlacement& shard, const std::string& node_id,
+                 double max_fill_ratio) const;
+  // Returns the least loaded node that can accept `shard`, or an empty string.
+  std::string ChooseNode(ShardSet shards, const pb::ShardPlacement& shard,
+                         double max_fill_ratio) const;
+  absl::Status CreateNoSpaceError(ShardSet shards, size_t replica_count) const;
+  void RestoreShard(ShardSet shards, pb::ShardPlacement& shard, bool is_loading);
+  bool MoveBestReplica(ShardSet shards);
+  void AddReplica(pb::ShardPlacement& shard, const std::string& node_id);
+  void RetireReplica(pb::ShardPlacement& shard, std::string node_id);
+
+  const uint32_t replica_count_;
+  PlacementNodes& nodes_;
+};
+
+// Adds the replicas of `index` to the byte counts of `nodes`.
+void AddReplicaBytes(const pb::IndexRecord& index, PlacementNodes& nodes);
+
+}  // namespace flashvec

@@ -1,0 +1,293 @@
+#include "control/fleet/publication.h"
+
+#include <algorithm>
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+
+#include "catalog/records.h"
+#include "util/status.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr double kMinVectorCountRatio = 0.95;
+
+absl::Status CheckVersionExists(const pb::IndexRecord& index, uint64_t version) {
+  if (index.versions().contains(version)) return absl::OkStatus();
+  return absl::NotFoundError(
+      absl::StrFormat("index \"%s\" has no version %d", index.name(), version));
+}
+
+const v1::VersionSummary& GetSummary(const pb::IndexRecord& index, uint64_t version) {
+  return index.versions().at(version).summary();
+}
+
+// An empty record if the tag of `version` is not served.
+const pb::TagRecord& GetTag(const pb::IndexRecord& index, uint64_t version) {
+  const auto tag = index.tags().find(GetSummary(index, version).model_tag());
+  return tag == index.tags().end() ? pb::TagRecord::default_instance() : tag->second;
+}
+
+pb::TagRecord& GetMutableTag(pb::IndexRecord& index, uint64_t version) {
+  return (*index.mutable_tags())[GetSummary(index, version).model_tag()];
+}
+
+void RecordRefusal(pb::IndexRecord& index, uint64_t version, const absl::Status& reason) {
+  *index.mutable_versions()->at(version).mutable_refusal() = ToErrorRecord(AddContext(
+      reason, absl::StrFormat("version %d of \"%s\" was not published", version, index.name())));
+}
+
+void CancelPendingVersion(pb::IndexRecord& index, pb::TagRecord& tag, std::string_view reason) {
+  if (tag.pending_version() == 0) return;
+  RecordRefusal(index, tag.pending_version(), absl::FailedPreconditionError(reason));
+  tag.clear_pending_version();
+}
+
+void StartPublication(pb::IndexRecord& index, uint64_t version) {
+  pb::TagRecord& tag = GetMutableTag(index, version);
+  CancelPendingVersion(index, tag, absl::StrFormat("version %d superseded it", version));
+  if (tag.current_version() != version) tag.set_pending_version(version);
+  pb::VersionRecord& record = index.mutable_versions()->at(version);
+  record.set_was_publication_requested(true);
+  record.clear_refusal();
+}
+
+absl::Status CheckVectorCount(const pb::IndexRecord& index, uint64_t version) {
+  const uint64_t current_version = GetTag(index, version).current_version();
+  if (current_version == 0) return absl::OkStatus();
+  const uint64_t vector_count = GetSummary(index, version).vector_count();
+  const uint64_t served_count = GetSummary(index, current_version).vector_count();
+  if (vector_count >= kMinVectorCountRatio * served_count) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "version %d has %d vectors, over 5%% fewer than the %d of the served version %d; pass "
+      "--allow-shrink to publish it",
+      version, vector_count, served_count, current_version));
+}
+
+absl::Status CheckAutomaticPublication(const pb::IndexRecord& index, uint64_t version) {
+  if (index.is_publication_held()) {
+    return absl::FailedPreconditionError(
+        "a rollback holds automatic publication until `flashvec release`; `flashvec publish` "
+        "overrides it");
+  }
+  const pb::TagRecord& tag = GetTag(index, version);
+  if (const uint64_t base = index.versions().at(version).recalibrated_version(); base != 0) {
+    if (tag.current_version() == base && tag.pending_version() == 0) return absl::OkStatus();
+    return absl::FailedPreconditionError(
+        absl::StrFormat("it recalibrates version %d, which another version replaces", base));
+  }
+  uint64_t newest_build = tag.newest_build_version();
+  if (tag.pending_version() != 0) {
+    newest_build = std::max(newest_build, GetSummary(index, tag.pending_version()).build_version());
+  }
+  if (newest_build <= version) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrFormat("the later build of version %d was published first", newest_build));
+}
+
+absl::Status CreateUnknownTagError(const pb::IndexRecord& index, std::string_view model_tag) {
+  return absl::FailedPreconditionError(
+      absl::StrFormat("index \"%s\" does not serve model_tag \"%s\"", index.name(), model_tag));
+}
+
+// The first persistent failure of `node` among `item_ids`, or OK.
+absl::Status FindPersistentFailure(const pb::NodeRecord& node,
+                                   const std::vector<uint64_t>& item_ids) {
+  for (const pb::LoadFailure& failure : node.failures()) {
+    if (failure.is_persistent() && std::ranges::count(item_ids, failure.item_id()) != 0) {
+      return AddContext(FromErrorRecord(failure.error()), absl::StrCat("node ", node.id()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+// Returns whether a replica of the shard can serve it, or an error if all have failed to load it.
+absl::StatusOr<bool> CheckShardLoaded(uint64_t manifest_id, uint64_t shard_id,
+                                      const pb::ShardPlacement& placement, const Catalog& catalog) {
+  absl::Status failure;
+  bool may_become_ready = false;
+  for (const std::string& node_id : ListReplicaNodes(placement)) {
+    const pb::NodeRecord* node = catalog.FindNode(node_id);
+    if (node == nullptr) continue;
+    if (catalog.IsReplicaReady(node_id, shard_id) && HasLoadedItem(*node, manifest_id)) return true;
+    const absl::Status node_failure = FindPersistentFailure(*node, {manifest_id, shard_id});
+    may_become_ready |= node_failure.ok();
+    failure.Update(node_failure);
+  }
+  if (may_become_ready || failure.ok()) return false;
+  return absl::FailedPreconditionError(absl::StrCat("no replica can load it: ", failure.message()));
+}
+
+}  // namespace
+
+absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRecord record) {
+  if (index.versions().contains(version)) return absl::OkStatus();
+  if (version <= index.last_dropped_version() || version > index.last_reserved_version()) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "version %d was not reserved since index \"%s\" was created", version, index.name()));
+  }
+  uint64_t build_version = version;
+  if (record.recalibrated_version() != 0) {
+    RETURN_IF_ERROR(CheckVersionExists(index, record.recalibrated_version()));
+    build_version = GetSummary(index, record.recalibrated_version()).build_version();
+  }
+  record.mutable_summary()->set_build_version(build_version);
+  record.set_registration_change_count(index.change_count());
+  (*index.mutable_versions())[version] = std::move(record);
+  return absl::OkStatus();
+}
+
+absl::Status RequestAutomaticPublication(pb::IndexRecord& index, uint64_t version) {
+  RETURN_IF_ERROR(CheckVersionExists(index, version));
+  pb::VersionRecord& record = index.mutable_versions()->at(version);
+  if (record.was_publication_requested()) return absl::OkStatus();
+  record.set_was_publication_requested(true);
+  if (const absl::Status status = CheckAutomaticPublication(index, version); status.ok()) {
+    StartPublication(index, version);
+  } else {
+    RecordRefusal(index, version, status);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest& request) {
+  const uint64_t version = request.version();
+  RETURN_IF_ERROR(CheckVersionExists(index, version));
+  // The previous version has been served, so its size is not that of a partial export.
+  const bool is_previous = GetTag(index, version).previous_version() == version;
+  if (!request.allow_shrink() && !is_previous) RETURN_IF_ERROR(CheckVectorCount(index, version));
+  StartPublication(index, version);
+  if (request.discard_rollback_version() && IsPending(index, version)) {
+    GetMutableTag(index, version).clear_previous_version();
+  }
+  return absl::OkStatus();
+}
+
+void CompletePublication(pb::IndexRecord& index, uint64_t version) {
+  pb::TagRecord& tag = GetMutableTag(index, version);
+  const uint64_t build_version = GetSummary(index, version).build_version();
+  // Another probe model for the same lists does not displace the rollback version.
+  if (tag.current_version() != 0 &&
+      GetSummary(index, tag.current_version()).build_version() != build_version) {
+    tag.set_previous_version(tag.current_version());
+    tag.set_is_rolled_back(false);
+  }
+  tag.set_current_version(version);
+  tag.clear_pending_version();
+  tag.set_newest_build_version(std::max(tag.newest_build_version(), build_version));
+  index.set_epoch(index.epoch() + 1);
+}
+
+void RefusePublication(pb::IndexRecord& index, uint64_t version, const absl::Status& reason) {
+  RecordRefusal(index, version, reason);
+  GetMutableTag(index, version).clear_pending_version();
+  if (GetTag(index, version).current_version() == 0) {
+    index.mutable_tags()->erase(GetSummary(index, version).model_tag());
+  }
+}
+
+bool IsPending(const pb::IndexRecord& index, uint64_t version) {
+  return index.versions().contains(version) && GetTag(index, version).pending_version() == version;
+}
+
+absl::Status GetPublicationResult(const pb::IndexRecord& index, uint64_t version) {
+  RETURN_IF_ERROR(CheckVersionExists(index, version));
+  return FromErrorRecord(index.versions().at(version).refusal());
+}
+
+LoadingProgress GetLoadingProgress(const pb::IndexRecord& index, uint64_t version,
+                                   const Catalog& catalog) {
+  LoadingProgress progress{.has_every_shard = true, .has_every_node = true};
+  for (const auto& [node_id, node] : catalog.nodes) {
+    if (!catalog.IsNodeAvailable(node_id)) continue;
+    const std::vector<uint64_t> item_ids = ListRequiredItems(index, version, node_id);
+    const absl::Status failure = FindPersistentFailure(*node, item_ids);
+    // A lack of space does not go away by itself, so the replica count would stay reduced.
+    if (absl::IsResourceExhausted(failure)) return {.failure = failure};
+    const auto is_loaded = [&](uint64_t item_id) { return HasLoadedItem(*node, item_id); };
+    progress.has_every_node &= !failure.ok() || std::ranges::all_of(item_ids, is_loaded);
+  }
+  const pb::VersionRecord& record = index.versions().at(version);
+  for (const pb::ShardRecord& shard : record.shards()) {
+    if (shard.list_bytes() == 0) continue;
+    const absl::StatusOr<bool> is_loaded =
+        CheckShardLoaded(record.summary().manifest_checksum(), shard.id(),
+                         index.placements().at(shard.id()), catalog);
+    if (!is_loaded.ok()) return {.failure = is_loaded.status()};
+    progress.has_every_shard &= *is_loaded;
+  }
+  return progress;
+}
+
+absl::Status RollBackVersion(pb::IndexRecord& index, std::string_view model_tag) {
+  auto& tags = *index.mutable_tags();
+  const auto entry = model_tag.empty() && tags.size() == 1 ? tags.begin() : tags.find(model_tag);
+  if (entry == tags.end()) return CreateUnknownTagError(index, model_tag);
+  pb::TagRecord& tag = entry->second;
+  if (tag.previous_version() == 0) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("index \"%s\" has no previous version to roll back to", index.name()));
+  }
+  // A repeated request must not bring back the version that the first one withdrew.
+  if (tag.is_rolled_back()) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "index \"%s\" is already rolled back from version %d to version %d; use `flashvec "
+        "publish` to serve another version",
+        index.name(), tag.previous_version(), tag.current_version()));
+  }
+  CancelPendingVersion(index, tag, "a rollback cancelled it");
+  const uint64_t withdrawn_version = tag.current_version();
+  tag.set_current_version(tag.previous_version());
+  tag.set_previous_version(withdrawn_version);
+  tag.set_is_rolled_back(true);
+  index.set_is_publication_held(true);
+  index.set_epoch(index.epoch() + 1);
+  return absl::OkStatus();
+}
+
+absl::Status UnpublishTag(pb::IndexRecord& index, std::string_view model_tag) {
+  const auto entry = index.mutable_tags()->find(model_tag);
+  if (entry == index.mutable_tags()->end()) return CreateUnknownTagError(index, model_tag);
+  CancelPendingVersion(index, entry->second, "its model tag was unpublished");
+  index.mutable_tags()->erase(entry);
+  index.set_epoch(index.epoch() + 1);
+  return absl::OkStatus();
+}
+
+void ClearIndex(pb::IndexRecord& index) {
+  index.set_last_dropped_version(index.last_reserved_version());
+  index.set_epoch(index.epoch() + 1);
+  index.set_denylist_revision(index.denylist_revision() + 1);
+  index.clear_is_publication_held();
+  index.clear_denylist();
+  index.clear_staged_denylist();
+  index.clear_tags();
+  index.clear_versions();
+  index.clear_placements();
+}
+
+void ExpireVersions(pb::IndexRecord& index, uint32_t stored_version_count) {
+  const std::vector<uint64_t> loaded_versions = ListLoadedVersions(index);
+  std::map<std::string, std::vector<std::pair<uint64_t, uint64_t>>> stored_versions_by_tag;
+  for (const auto& [version, record] : index.versions()) {
+    if (std::ranges::count(loaded_versions, version) != 0) continue;
+    stored_versions_by_tag[record.summary().model_tag()].emplace_back(
+        record.registration_change_count(), version);
+  }
+  // A version is unloaded between its registration and its publication.
+  const size_t kept_count = std::max(stored_version_count, 1U);
+  for (auto& [model_tag, stored_versions] : stored_versions_by_tag) {
+    std::ranges::sort(stored_versions, std::greater<>());
+    for (size_t rank = kept_count; rank < stored_versions.size(); ++rank) {
+      index.mutable_versions()->erase(stored_versions[rank].second);
+    }
+  }
+}
+
+}  // namespace flashvec

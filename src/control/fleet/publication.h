@@ -1,0 +1,56 @@
+// The life cycle of an index's versions, as pure functions of catalog records. A function that
+// returns an error may have changed `index`, which the caller must then discard.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include <absl/status/status.h>
+
+#include "catalog/catalog.h"
+#include "flashvec/internal/catalog.pb.h"
+#include "flashvec/v1/admin_service.pb.h"
+
+namespace flashvec {
+
+// Does nothing if `version` is already recorded. Fails if the index was dropped after the number
+// was reserved, or if record.recalibrated_version() does not exist.
+absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRecord record);
+
+// Makes `version` pending or records why not, unless its publication was requested before.
+absl::Status RequestAutomaticPublication(pb::IndexRecord& index, uint64_t version);
+
+// Makes request.version() pending, unless it is current.
+absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest& request);
+
+// Ends the publication of the pending `version`. RefusePublication leaves serving as it is.
+void CompletePublication(pb::IndexRecord& index, uint64_t version);
+void RefusePublication(pb::IndexRecord& index, uint64_t version, const absl::Status& reason);
+
+bool IsPending(const pb::IndexRecord& index, uint64_t version);
+
+// For a version that is no longer pending: OK if its publication completed, else the refusal.
+absl::Status GetPublicationResult(const pb::IndexRecord& index, uint64_t version);
+
+struct LoadingProgress {
+  // Not OK if waiting will not help.
+  absl::Status failure;
+  // Every shard has a ready replica on a node that has also loaded the manifest.
+  bool has_every_shard = false;
+  // Every available node has loaded its part or has failed persistently.
+  bool has_every_node = false;
+};
+
+// Requires that the shards of `version` have placements.
+LoadingProgress GetLoadingProgress(const pb::IndexRecord& index, uint64_t version,
+                                   const Catalog& catalog);
+
+// See AdminService. An empty `model_tag` selects the only tag in RollBackVersion.
+absl::Status RollBackVersion(pb::IndexRecord& index, std::string_view model_tag);
+absl::Status UnpublishTag(pb::IndexRecord& index, std::string_view model_tag);
+void ClearIndex(pb::IndexRecord& index);
+
+// Forgets all but the `stored_version_count` last registered unloaded versions of each tag.
+void ExpireVersions(pb::IndexRecord& index, uint32_t stored_version_count);
+
+}  // namespace flashvec

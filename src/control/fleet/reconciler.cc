@@ -1,0 +1,175 @@
+#include "control/fleet/reconciler.h"
+
+#include <algorithm>
+#include <set>
+
+#include "catalog/records.h"
+#include "control/fleet/publication.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+std::vector<uint64_t> ListShardIds(const pb::IndexRecord& index, uint64_t version) {
+  std::vector<uint64_t> shard_ids;
+  for (const pb::ShardRecord& shard : index.versions().at(version).shards()) {
+    if (shard.list_bytes() != 0) shard_ids.push_back(shard.id());
+  }
+  return shard_ids;
+}
+
+// Returns an empty vector unless every shard of `version` has a placement.
+std::vector<pb::ShardPlacement*> FindPlacements(pb::IndexRecord& index, uint64_t version) {
+  std::vector<pb::ShardPlacement*> placements;
+  for (const uint64_t shard_id : ListShardIds(index, version)) {
+    if (!index.placements().contains(shard_id)) return {};
+    placements.push_back(&index.mutable_placements()->at(shard_id));
+  }
+  return placements;
+}
+
+absl::Status PlaceVersion(pb::IndexRecord& index, uint64_t version, Placer& placer) {
+  std::map<uint64_t, pb::ShardPlacement> placements;
+  std::vector<pb::ShardPlacement*> shards;
+  for (const pb::ShardRecord& shard : index.versions().at(version).shards()) {
+    if (shard.list_bytes() == 0) continue;
+    shards.push_back(&placements[shard.id()]);
+    shards.back()->set_list_bytes(shard.list_bytes());
+  }
+  RETURN_IF_ERROR(placer.PlaceShards(shards));
+  index.mutable_placements()->insert(placements.begin(), placements.end());
+  return absl::OkStatus();
+}
+
+void DeleteUnusedPlacements(pb::IndexRecord& index) {
+  std::set<uint64_t> used_ids;
+  for (const uint64_t version : ListLoadedVersions(index)) {
+    for (const uint64_t shard_id : ListShardIds(index, version)) used_ids.insert(shard_id);
+  }
+  auto& placements = *index.mutable_placements();
+  for (auto entry = placements.begin(); entry != placements.end();) {
+    entry = used_ids.contains(entry->first) ? std::next(entry) : placements.erase(entry);
+  }
+}
+
+bool AreReplicasReady(uint64_t shard_id, const pb::ShardPlacement& placement,
+                      const Catalog& catalog) {
+  return !placement.nodes().empty() &&
+         std::ranges::all_of(placement.nodes(), [&](const std::string& node_id) {
+           return catalog.IsReplicaReady(node_id, shard_id);
+         });
+}
+
+}  // namespace
+
+Reconciler::Reconciler(const FleetOptions& options)
+    : options_(options),
+      load_tracker_({.averaging_time = options.load_averaging_time,
+                     .min_lists_per_second = options.min_balanced_lists_per_second,
+                     .replica_count = options.replica_count}) {}
+
+std::vector<pb::IndexRecord> Reconciler::ReconcileIndexes(const Catalog& catalog, TimePoint now) {
+  std::vector<pb::IndexRecord> indexes;
+  PlacementNodes nodes = CollectNodes(catalog, now);
+  for (const auto& [name, entry] : catalog.indexes) {
+    pb::IndexRecord& index = indexes.emplace_back(*entry);
+    DeleteUnusedPlacements(index);
+    AddReplicaBytes(index, nodes);
+  }
+
+  Placer placer(options_.replica_count, nodes);
+  const PublicationTimers old_timers = std::exchange(publication_timers_, {});
+  for (pb::IndexRecord& index : indexes) {
+    for (const uint64_t version : ListLoadedVersions(index)) {
+      MaintainReplicas(index, version, catalog, nodes, placer);
+      if (!IsPending(index, version)) continue;
+      const std::pair key(index.name(), version);
+      PublicationTimer& timer = publication_timers_[key];
+      timer = old_timers.contains(key) ? old_timers.at(key) : PublicationTimer{.start_time = now};
+      AdvancePublication(index, version, catalog, placer, timer, now);
+    }
+    DeleteUnusedPlacements(index);
+    ExpireVersions(index, options_.stored_version_count);
+  }
+  return indexes;
+}
+
+PlacementNodes Reconciler::CollectNodes(const Catalog& catalog, TimePoint now) {
+  std::set<std::string> node_ids;
+  for (const auto& [node_id, node] : catalog.nodes) node_ids.insert(node_id);
+  // After a restore, placements name nodes that have not yet registered again.
+  for (const auto& [name, index] : catalog.indexes) {
+    for (const auto& [shard_id, placement] : index->placements()) {
+      node_ids.insert(placement.nodes().begin(), placement.nodes().end());
+    }
+  }
+  std::erase_if(down_times_, [&](const auto& entry) {
+    return catalog.IsNodeAvailable(entry.first) || !node_ids.contains(entry.first);
+  });
+
+  PlacementNodes nodes;
+  for (const std::string& node_id : node_ids) {
+    PlacementNode& node = nodes[node_id];
+    node.is_available = catalog.IsNodeAvailable(node_id);
+    node.is_leaving = catalog.IsNodeDraining(node_id);
+    if (node.is_available) {
+      node.capacity_bytes = catalog.FindNode(node_id)->drive_capacity_bytes();
+    } else {
+      const TimePoint down_time = down_times_.try_emplace(node_id, now).first->second;
+      node.is_leaving |= now - down_time >= options_.node_replacement_delay;
+    }
+  }
+  return nodes;
+}
+
+void Reconciler::AdvancePublication(pb::IndexRecord& index, uint64_t version,
+                                    const Catalog& catalog, Placer& placer, PublicationTimer& timer,
+                                    TimePoint now) const {
+  if (FindPlacements(index, version).empty()) {
+    const absl::Status status = PlaceVersion(index, version, placer);
+    if (absl::IsResourceExhausted(status)) {
+      RefusePublication(index, version, status);
+    } else if (!status.ok() && now - timer.start_time >= options_.straggler_timeout) {
+      RefusePublication(index, version, absl::FailedPreconditionError(status.message()));
+    }
+    return;
+  }
+  const LoadingProgress progress = GetLoadingProgress(index, version, catalog);
+  if (!progress.failure.ok()) {
+    RefusePublication(index, version, progress.failure);
+  } else if (progress.has_every_shard) {
+    timer.deadline = std::min(timer.deadline,
+                              now + std::max(options_.straggler_timeout, now - timer.start_time));
+    if (progress.has_every_node || now >= timer.deadline) CompletePublication(index, version);
+  }
+}
+
+void Reconciler::MaintainReplicas(pb::IndexRecord& index, uint64_t version, const Catalog& catalog,
+                                  const PlacementNodes& nodes, Placer& placer) const {
+  const std::vector<pb::ShardPlacement*> shards = FindPlacements(index, version);
+  if (shards.empty()) return;
+  const size_t node_count =
+      std::ranges::count_if(nodes, [](const auto& node) { return !node.second.is_leaving; });
+  load_tracker_.UpdatePlacements(index, version, node_count);
+
+  // Only a version with shards of its own may add replicas for the sake of its publication.
+  const std::string& model_tag = index.versions().at(version).summary().model_tag();
+  const uint64_t current_version = index.tags().at(model_tag).current_version();
+  const bool is_loading = IsPending(index, version) &&
+                          (current_version == 0 ||
+                           ListShardIds(index, current_version) != ListShardIds(index, version));
+  placer.RestoreReplicas(shards, is_loading);
+
+  bool is_settled = true;
+  for (const uint64_t shard_id : ListShardIds(index, version)) {
+    pb::ShardPlacement& placement = index.mutable_placements()->at(shard_id);
+    if (AreReplicasReady(shard_id, placement, catalog)) {
+      placement.clear_retiring_nodes();
+    } else {
+      is_settled = false;
+    }
+  }
+  if (is_settled && !IsPending(index, version)) placer.BalanceReplicas(shards);
+}
+
+}  // namespace flashvec
