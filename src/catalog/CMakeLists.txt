@@ -1,1 +1,1 @@
-flashvec_add_module(catalog flashvec_rpc)
+flashvec_add_module(catalog flashvec_rpc flashvec_storage)

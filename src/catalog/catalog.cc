@@ -1,6 +1,5 @@
 #include "catalog/catalog.h"
 
-#include <algorithm>
 #include <utility>
 
 #include <absl/strings/str_cat.h>
@@ -94,8 +93,7 @@ bool Catalog::IsNodeDraining(std::string_view node_id) const {
 bool Catalog::IsReplicaReady(std::string_view node_id, uint64_t shard_id) const {
   if (!IsNodeAvailable(node_id)) return false;
   const pb::NodeRecord& node = *FindNode(node_id);
-  return HasLoadedItem(node, shard_id) &&
-         !std::ranges::binary_search(node.degraded_shards(), shard_id);
+  return HasLoadedItem(node, shard_id) && !IsShardDegraded(node, shard_id);
 }
 
 absl::StatusOr<Catalog> ReadCatalog(EtcdClient& etcd) {

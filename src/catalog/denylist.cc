@@ -8,7 +8,7 @@
 
 #include <absl/strings/str_format.h>
 
-#include "storage/version_files.h"
+#include "storage/object_ref.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

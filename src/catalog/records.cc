@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "util/hash.h"
+
 namespace flashvec {
 
 bool ContainsNode(const NodeIdList& nodes, std::string_view node_id) {
@@ -43,6 +45,29 @@ std::vector<uint64_t> ListLoadedVersions(const pb::IndexRecord& index) {
   return versions;
 }
 
+std::vector<pb::ShardRecord> CreateShardRecords(const pb::VersionManifest& manifest) {
+  std::vector<pb::ShardRecord> shards(manifest.shards_size());
+  // Two versions share either all of their shards or none.
+  uint64_t content_hash = HashBytes(manifest.index(), manifest.list_set_id());
+  for (int shard = 0; shard < manifest.shards_size(); ++shard) {
+    uint64_t list_bytes = 0;
+    for (const uint32_t partition : manifest.shards(shard).partitions()) {
+      const pb::PartitionManifest& contents = manifest.partitions(partition);
+      list_bytes += contents.lists().size();
+      for (const uint64_t value :
+           {uint64_t{partition}, static_cast<uint64_t>(shard), contents.lists().checksum(),
+            contents.group_blocks().checksum()}) {
+        content_hash = CombineHashes(content_hash, value);
+      }
+    }
+    shards[shard].set_list_bytes(list_bytes);
+  }
+  for (size_t shard = 0; shard < shards.size(); ++shard) {
+    shards[shard].set_id(CombineHashes(content_hash, shard));
+  }
+  return shards;
+}
+
 pb::ObjectRef GetManifestRef(const pb::VersionRecord& version) {
   pb::ObjectRef ref;
   ref.set_key(version.summary().manifest_key());
@@ -53,6 +78,10 @@ pb::ObjectRef GetManifestRef(const pb::VersionRecord& version) {
 
 bool HasLoadedItem(const pb::NodeRecord& node, uint64_t item_id) {
   return std::ranges::binary_search(node.loaded_items(), item_id);
+}
+
+bool IsShardDegraded(const pb::NodeRecord& node, uint64_t shard_id) {
+  return std::ranges::binary_search(node.degraded_shards(), shard_id);
 }
 
 std::vector<uint64_t> ListRequiredItems(const pb::IndexRecord& index, uint64_t version,

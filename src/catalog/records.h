@@ -27,10 +27,14 @@ bool IsDropped(const pb::IndexRecord& index);
 // The versions that nodes must load, most urgent first: current, previous, pending.
 std::vector<uint64_t> ListLoadedVersions(const pb::IndexRecord& index);
 
+// Indexed by shard number.
+std::vector<pb::ShardRecord> CreateShardRecords(const pb::VersionManifest& manifest);
+
 pb::ObjectRef GetManifestRef(const pb::VersionRecord& version);
 
 // `item_id` is a shard id, or the checksum of a manifest or denylist.
 bool HasLoadedItem(const pb::NodeRecord& node, uint64_t item_id);
+bool IsShardDegraded(const pb::NodeRecord& node, uint64_t shard_id);
 
 // What `node_id` must load for `version`, which ListLoadedVersions returned: the manifest and the
 // shards whose `nodes` include it.

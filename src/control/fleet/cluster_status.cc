@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "catalog/records.h"
-#include "util/hash.h"
 
 namespace flashvec {
 namespace {
@@ -30,29 +29,6 @@ v1::RecallSummary SummarizeRecall(const pb::VersionManifest& manifest) {
     result.set_reads_mean(measured.reads_mean());
   }
   return summary;
-}
-
-std::vector<pb::ShardRecord> CreateShardRecords(const pb::VersionManifest& manifest) {
-  std::vector<pb::ShardRecord> shards(manifest.shards_size());
-  // Two versions share either all of their shards or none.
-  uint64_t content_hash = HashBytes(manifest.index(), manifest.list_set_id());
-  for (int shard = 0; shard < manifest.shards_size(); ++shard) {
-    uint64_t list_bytes = 0;
-    for (const uint32_t partition : manifest.shards(shard).partitions()) {
-      const pb::PartitionManifest& contents = manifest.partitions(partition);
-      list_bytes += contents.lists().size();
-      for (const uint64_t value :
-           {uint64_t{partition}, static_cast<uint64_t>(shard), contents.lists().checksum(),
-            contents.group_blocks().checksum()}) {
-        content_hash = CombineHashes(content_hash, value);
-      }
-    }
-    shards[shard].set_list_bytes(list_bytes);
-  }
-  for (size_t shard = 0; shard < shards.size(); ++shard) {
-    shards[shard].set_id(CombineHashes(content_hash, shard));
-  }
-  return shards;
 }
 
 v1::VersionState GetVersionState(const pb::IndexRecord& index, uint64_t version) {

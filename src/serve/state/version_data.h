@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <memory>
 #include <span>
-#include <string>
 #include <vector>
 
 #include <absl/status/statusor.h>
@@ -36,6 +35,8 @@ class VersionData {
 
   // Indexed by partition.
   std::span<const uint32_t> shard_of_partition() const { return shard_of_partition_; }
+  // The catalog's ids of the shards, indexed by shard number.
+  std::span<const uint64_t> shard_ids() const { return shard_ids_; }
 
   // The coordinator of a query calls this once for each shard that the query reads, whichever node
   // does the reading. The controller balances the placement by these counts.
@@ -51,6 +52,7 @@ class VersionData {
   const Router router_;
   const ProbeModel probe_model_;
   std::vector<uint32_t> shard_of_partition_;
+  std::vector<uint64_t> shard_ids_;
   mutable std::vector<std::atomic<uint64_t>> shard_loads_;
 };
 

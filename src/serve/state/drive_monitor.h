@@ -1,0 +1,46 @@
+// Decides which drives are out of service, by comparing each drive with the others. Striping gives
+// all drives the same work, so one that behaves differently is at fault.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "storage/drive_array.h"
+#include "util/clock.h"
+
+namespace flashvec {
+
+// Not thread-safe.
+class DriveMonitor {
+ public:
+  // After this long, a failed drive receives new data again; a lasting fault is then detected anew.
+  static constexpr std::chrono::minutes kExclusionTime{30};
+
+  // Takes the statistics of all drives, at any interval. Returns whether the failed drives changed.
+  bool AddSample(std::span<const DriveStatistics> statistics, TimePoint now);
+
+  // Ascending. At most a third of the drives: if more misbehave, the cause is not in the drives.
+  std::vector<uint32_t> GetFailedDrives() const;
+
+ private:
+  struct DriveHealth {
+    // At the start of the current window of each detector.
+    uint64_t error_count = 0;
+    DriveStatistics statistics;
+    int slow_window_count = 0;
+    std::optional<TimePoint> failure_time;
+  };
+
+  std::vector<uint32_t> FindDrivesWithErrors(std::span<const DriveStatistics> statistics,
+                                             TimePoint now);
+  std::vector<uint32_t> FindSlowDrives(std::span<const DriveStatistics> statistics, TimePoint now);
+
+  std::vector<DriveHealth> drives_;
+  TimePoint error_window_start_;
+  TimePoint latency_window_start_;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,80 @@
+#include "serve/state/node_registration.h"
+
+#include <string>
+#include <utility>
+
+#include <google/protobuf/util/message_differencer.h>
+
+#include "serve/state/retry_state.h"
+#include "util/status.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+using google::protobuf::util::MessageDifferencer;
+
+constexpr std::chrono::milliseconds kPollInterval(250);
+constexpr std::chrono::seconds kReportInterval(1);
+// A record that the watch has not shown after this long was lost or overwritten by a late write.
+constexpr std::chrono::seconds kRewriteInterval(1);
+
+}  // namespace
+
+NodeRegistration::NodeRegistration(EtcdClient& etcd, std::chrono::seconds lease_ttl,
+                                   std::function<pb::LoadReport(Duration)> take_load_report)
+    : etcd_(etcd),
+      lease_ttl_(lease_ttl),
+      take_load_report_(std::move(take_load_report)),
+      thread_([this](const std::stop_token& stop_token) {
+        RetryState retry;
+        while (work_signal_.WaitForNotification(kPollInterval, stop_token)) {
+          retry.RecordAttempt(AddContext(WriteChanges(), "cannot register the node"), Clock::now());
+        }
+      }) {}
+
+bool NodeRegistration::SetRecord(const pb::NodeRecord& record, const Catalog& catalog) {
+  const pb::NodeRecord* registered = catalog.FindNode(record.id());
+  const std::lock_guard lock(mutex_);
+  record_ = record;
+  is_in_catalog_ = registered != nullptr && MessageDifferencer::Equals(*registered, record) &&
+                   catalog.leased_nodes.contains(record.id());
+  if (!is_in_catalog_) work_signal_.Notify();
+  return is_in_catalog_;
+}
+
+absl::Status NodeRegistration::WriteChanges() {
+  std::unique_lock lock(mutex_);
+  if (!record_) return absl::OkStatus();
+  const pb::NodeRecord record = *record_;
+  const bool is_in_catalog = is_in_catalog_;
+  lock.unlock();
+
+  if (lease_ == nullptr || lease_->HasExpired()) {
+    written_record_.reset();
+    written_report_.Clear();
+    ASSIGN_OR_RETURN(lease_, EtcdLease::Grant(etcd_, lease_ttl_));
+  }
+  const TimePoint now = Clock::now();
+  if (!written_record_ || !MessageDifferencer::Equals(*written_record_, record) ||
+      (!is_in_catalog && now - record_time_ >= kRewriteInterval)) {
+    written_record_.reset();
+    RETURN_IF_ERROR(etcd_
+                        .Commit(EtcdTransaction()
+                                    .Put(GetNodeKey(record.id()), record.SerializeAsString())
+                                    .Put(GetNodeLeaseKey(record.id()), "", lease_->id()))
+                        .status());
+    written_record_ = record;
+    record_time_ = Clock::now();
+  }
+  if (now - report_time_ < kReportInterval) return absl::OkStatus();
+  pb::LoadReport report = take_load_report_(now - std::exchange(report_time_, now));
+  if (MessageDifferencer::Equals(report, written_report_)) return absl::OkStatus();
+  const EtcdTransaction transaction = EtcdTransaction().Put(
+      GetLoadReportKey(record.id()), report.SerializeAsString(), lease_->id());
+  RETURN_IF_ERROR(etcd_.Commit(transaction).status());
+  written_report_ = std::move(report);
+  return absl::OkStatus();
+}
+
+}  // namespace flashvec

@@ -1,0 +1,230 @@
+#include "serve/state/node_state.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <mutex>
+#include <random>
+#include <system_error>
+#include <thread>
+#include <utility>
+
+#include <absl/strings/str_format.h>
+
+#include "catalog/catalog.h"
+#include "serve/state/drive_monitor.h"
+#include "serve/state/node_registration.h"
+#include "serve/state/view_builder.h"
+#include "util/name.h"
+#include "util/periodic_thread.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr std::chrono::milliseconds kDriveSampleInterval(250);
+constexpr std::chrono::seconds kWithdrawalTimeout(2);
+// Other nodes learn of a withdrawal at about the same time as this one; this covers the spread.
+constexpr std::chrono::milliseconds kWithdrawalMargin(200);
+// A lack of space can last for the grace period of the shards that the new ones replace.
+constexpr std::chrono::seconds kPersistentFailureMargin(2);
+
+pb::NodeRecord CreateIdentity(const NodeStateOptions& options) {
+  pb::NodeRecord record;
+  record.set_id(options.node_id);
+  record.set_pid(getpid());
+  std::random_device random_device;
+  record.set_incarnation(std::uniform_int_distribution<uint64_t>(1)(random_device));
+  *record.mutable_addresses() = options.addresses;
+  return record;
+}
+
+absl::StatusOr<std::shared_ptr<const Denylist>> LoadDenylist(ObjectStore& store,
+                                                             const pb::ObjectRef& ref) {
+  ASSIGN_OR_RETURN(Denylist denylist, Denylist::Read(store, ref));
+  return std::make_shared<const Denylist>(std::move(denylist));
+}
+
+// The watcher and the loaders only signal a change. One thread, which never waits for I/O, turns
+// their state into the view and the node record, so a pointer switch is applied at once.
+class CatalogNodeState final : public NodeState {
+ public:
+  CatalogNodeState(NodeStateOptions options, EtcdClient& etcd, ObjectStore& store,
+                   DriveArray& drives)
+      : options_(std::move(options)),
+        identity_(CreateIdentity(options_)),
+        drives_(drives),
+        view_(std::make_shared<const ServingView>(
+            ServingView{.members = {{.id = options_.node_id, .is_available = true}}})),
+        denylist_loader_([&store](const pb::ObjectRef& ref) { return LoadDenylist(store, ref); },
+                         Duration::zero(), change_signal_),
+        version_loader_(
+            [&store](const pb::ObjectRef& ref) { return VersionData::Load(store, ref); },
+            options_.unload_grace_period, change_signal_),
+        shard_loader_(
+            {options_.state_directory, options_.unload_grace_period, options_.loader_thread_count},
+            store, drives, change_signal_),
+        registration_(etcd, options_.lease_ttl,
+                      [this](Duration interval) { return TakeLoadReport(interval); }),
+        watcher_(WatchCatalog(etcd, [this](const Catalog& catalog) { AcceptCatalog(catalog); })),
+        drive_monitor_thread_(kDriveSampleInterval, [this] { SampleDrives(); }),
+        refresh_thread_([this](const std::stop_token& stop_token) {
+          while (change_signal_.WaitForNotification(std::chrono::hours(1), stop_token)) Refresh();
+        }) {}
+
+  std::shared_ptr<const ServingView> GetView() const override {
+    const std::lock_guard lock(mutex_);
+    return view_;
+  }
+
+  void ReportDamagedList(const VersionData& version, ListId list_id) override {
+    if (list_id.partition >= version.shard_of_partition().size()) return;
+    const uint32_t shard = version.shard_of_partition()[list_id.partition];
+    shard_loader_.ReportDamagedList(version.shard_ids()[shard], list_id);
+  }
+
+  std::vector<uint32_t> GetFailedDrives() const override {
+    const std::lock_guard lock(mutex_);
+    return failed_drives_;
+  }
+
+  void Withdraw() override {
+    std::unique_lock lock(mutex_);
+    is_withdrawing_ = true;
+    change_signal_.Notify();
+    if (!latest_catalog_) return;
+    withdrawal_registered_.wait_for(lock, kWithdrawalTimeout, [this] { return is_withdrawn_; });
+    lock.unlock();
+    std::this_thread::sleep_for(kWithdrawalMargin);
+  }
+
+ private:
+  void AcceptCatalog(const Catalog& catalog) {
+    auto copy = std::make_shared<const Catalog>(catalog);
+    const std::lock_guard lock(mutex_);
+    latest_catalog_.swap(copy);
+    change_signal_.Notify();
+  }
+
+  void SampleDrives() {
+    if (!drive_monitor_.AddSample(drives_.GetStatistics(), Clock::now())) return;
+    shard_loader_.SetFailedDrives(drive_monitor_.GetFailedDrives());
+    const std::lock_guard lock(mutex_);
+    failed_drives_ = drive_monitor_.GetFailedDrives();
+    change_signal_.Notify();
+  }
+
+  void Refresh() {
+    std::unique_lock lock(mutex_);
+    const std::shared_ptr<const Catalog> update = latest_catalog_;
+    pb::NodeRecord record = CreateRecord();
+    lock.unlock();
+    if (update == nullptr) return;
+
+    catalog_ = MergeCatalogs(catalog_, *update);
+    if (catalog_.IsInitialized()) {
+      const LoadedState state = UpdateLoaders();
+      RecordLoadedState(catalog_, state, options_.unload_grace_period + kPersistentFailureMargin,
+                        record);
+      InstallView(BuildView(*GetView(), catalog_, state, record));
+    }
+    // Only now, so that no node sends a sub-request for something that the view lacks.
+    const bool is_registered = registration_.SetRecord(record, *update);
+    lock.lock();
+    is_withdrawn_ = is_registered && record.is_withdrawn();
+    withdrawal_registered_.notify_all();
+  }
+
+  // Requires `mutex_`.
+  pb::NodeRecord CreateRecord() const {
+    pb::NodeRecord record = identity_;
+    record.set_is_withdrawn(is_withdrawing_);
+    record.mutable_failed_drives()->Assign(failed_drives_.begin(), failed_drives_.end());
+    const std::vector<uint64_t> capacities = drives_.GetCapacities();
+    for (uint32_t drive = 0; drive < capacities.size(); ++drive) {
+      if (std::ranges::count(failed_drives_, drive) != 0) continue;
+      record.set_drive_capacity_bytes(record.drive_capacity_bytes() + capacities[drive]);
+    }
+    return record;
+  }
+
+  LoadedState UpdateLoaders() {
+    LoadedState state;
+    state.denylists = denylist_loader_.AssignObjects(ListRequiredDenylists(catalog_));
+    state.versions = version_loader_.AssignObjects(ListRequiredManifests(catalog_));
+    state.assignments = ListAssignedShards(catalog_, options_.node_id, state.versions);
+    state.shards = shard_loader_.AssignShards(state.assignments);
+    return state;
+  }
+
+  void InstallView(ServingView contents) {
+    auto view = std::make_shared<const ServingView>(std::move(contents));
+    {
+      const std::lock_guard lock(mutex_);
+      view_.swap(view);
+    }
+    if (options_.on_view_change) options_.on_view_change();
+  }
+
+  pb::LoadReport TakeLoadReport(Duration interval) const {
+    pb::LoadReport report;
+    const std::shared_ptr<const ServingView> view = GetView();
+    for (const auto& [name, index] : view->indexes) {
+      for (const auto& [number, version] : index.versions) {
+        for (uint32_t shard = 0; shard < version.shards.size(); ++shard) {
+          (*report.mutable_list_rates())[version.data->shard_ids()[shard]] +=
+              version.data->TakeShardLoad(shard) / ToSeconds(interval);
+        }
+      }
+    }
+    return report;
+  }
+
+  const NodeStateOptions options_;
+  const pb::NodeRecord identity_;
+  DriveArray& drives_;
+  WakeSignal change_signal_;
+
+  mutable std::mutex mutex_;
+  std::shared_ptr<const ServingView> view_;
+  // As etcd last delivered it; null before the first contact.
+  std::shared_ptr<const Catalog> latest_catalog_;
+  std::vector<uint32_t> failed_drives_;
+  bool is_withdrawing_ = false;
+  bool is_withdrawn_ = false;
+  std::condition_variable withdrawal_registered_;
+
+  // Used only by `refresh_thread_` and `drive_monitor_thread_`, respectively.
+  Catalog catalog_;
+  DriveMonitor drive_monitor_;
+
+  ObjectLoader<Denylist> denylist_loader_;
+  ObjectLoader<VersionData> version_loader_;
+  ShardLoader shard_loader_;
+  NodeRegistration registration_;
+  std::unique_ptr<EtcdWatcher> watcher_;
+  PeriodicThread drive_monitor_thread_;
+  std::jthread refresh_thread_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<NodeState>> NodeState::Start(NodeStateOptions options,
+                                                            EtcdClient& etcd, ObjectStore& store,
+                                                            DriveArray& drives) {
+  RETURN_IF_ERROR(ValidateName("node_id", options.node_id));
+  if (options.loader_thread_count == 0) {
+    return absl::InvalidArgumentError("loader_thread_count must be at least 1");
+  }
+  std::error_code error;
+  std::filesystem::create_directories(options.state_directory, error);
+  if (error) {
+    return absl::InvalidArgumentError(absl::StrFormat("cannot create state_directory \"%s\": %s",
+                                                      options.state_directory.string(),
+                                                      error.message()));
+  }
+  return std::make_unique<CatalogNodeState>(std::move(options), etcd, store, drives);
+}
+
+}  // namespace flashvec

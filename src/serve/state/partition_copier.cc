@@ -1,0 +1,83 @@
+#include "serve/state/partition_copier.h"
+
+#include <algorithm>
+#include <string>
+
+#include <spdlog/spdlog.h>
+
+#include "index/list_format.h"
+#include "storage/version_files.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+// Large enough for efficient requests to the store, and small enough that copying and checking one
+// batch takes the CPU from a serving thread for only about a millisecond.
+constexpr size_t kBatchBytes = size_t{2} << 20;
+
+}  // namespace
+
+absl::StatusOr<std::vector<GroupBlock>> PartitionCopier::LoadGroupBlocks(uint32_t partition) const {
+  ASSIGN_OR_RETURN(const std::vector<std::string> serialized_blocks,
+                   ReadGroupBlocks(store_, version_.manifest(), partition));
+  std::vector<GroupBlock> blocks;
+  blocks.reserve(serialized_blocks.size());
+  for (const std::string& bytes : serialized_blocks) {
+    ASSIGN_OR_RETURN(GroupBlock block, GroupBlock::Parse(version_.codec().dimension(), bytes));
+    blocks.push_back(std::move(block));
+  }
+  return blocks;
+}
+
+absl::Status PartitionCopier::CopyLists(uint32_t partition, const StripedExtent& extent) const {
+  return TransferLists({partition, 0}, extent.block_count(), extent, /*may_be_intact=*/false);
+}
+
+absl::Status PartitionCopier::RepairLists(ListId first_list, uint32_t list_count,
+                                          const StripedExtent& extent) const {
+  return TransferLists(first_list, list_count, extent, /*may_be_intact=*/true);
+}
+
+absl::Status PartitionCopier::TransferLists(ListId first_list, uint32_t list_count,
+                                            const StripedExtent& extent, bool may_be_intact) const {
+  const size_t list_bytes = version_.codec().list_bytes();
+  const uint32_t max_batch_size = std::max<size_t>(kBatchBytes / list_bytes, 1);
+  std::string buffer;
+  bool is_damage_logged = false;
+  for (uint32_t done_count = 0; done_count < list_count; done_count += max_batch_size) {
+    if (stop_token_.stop_requested()) return absl::CancelledError("the node is stopping");
+    const ListId batch_start{first_list.partition, first_list.index + done_count};
+    const uint32_t batch_size = std::min(max_batch_size, list_count - done_count);
+    const std::vector<DriveLocation> locations = extent.LocateRange(batch_start.index, batch_size);
+    if (may_be_intact) {
+      buffer.resize(batch_size * list_bytes);
+      const absl::Status status = VerifyBatch(batch_start, locations, buffer);
+      if (status.ok()) continue;
+      if (!std::exchange(is_damage_logged, true)) {
+        spdlog::warn("repairing version {} of index {}: {}", version_.version(),
+                     version_.manifest().index(), status.message());
+      }
+    }
+    ASSIGN_OR_RETURN(
+        buffer, ReadLists(store_, version_.manifest(), version_.codec(), batch_start, batch_size));
+    RETURN_IF_ERROR(drives_.WriteBlocks(locations, buffer));
+    RETURN_IF_ERROR(VerifyBatch(batch_start, locations, buffer));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status PartitionCopier::VerifyBatch(ListId first_list,
+                                          std::span<const DriveLocation> locations,
+                                          std::span<char> buffer) const {
+  RETURN_IF_ERROR(drives_.ReadBlocks(locations, buffer));
+  const size_t list_bytes = version_.codec().list_bytes();
+  for (uint32_t position = 0; position < locations.size(); ++position) {
+    RETURN_IF_ERROR(VerifyList(version_.codec(), version_.list_set_id(),
+                               {first_list.partition, first_list.index + position},
+                               buffer.subspan(position * list_bytes, list_bytes)));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace flashvec

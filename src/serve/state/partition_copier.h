@@ -1,0 +1,52 @@
+// Copies a partition's lists from the object store to the drives, and checks and repairs them
+// there.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <stop_token>
+#include <utility>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "serve/state/local_shard.h"
+#include "serve/state/version_data.h"
+#include "storage/drive_array.h"
+#include "storage/extent_allocator.h"
+#include "storage/object_store.h"
+
+namespace flashvec {
+
+// All methods block and are thread-safe. Every list that is written is read back and verified. They
+// return CANCELLED after a stop request, and otherwise the errors of the store and the drives.
+class PartitionCopier {
+ public:
+  // The references must outlive the copier.
+  PartitionCopier(const VersionData& version, ObjectStore& store, DriveArray& drives,
+                  std::stop_token stop_token)
+      : version_(version), store_(store), drives_(drives), stop_token_(std::move(stop_token)) {}
+
+  absl::StatusOr<std::vector<GroupBlock>> LoadGroupBlocks(uint32_t partition) const;
+
+  // Writes every list of `partition` to `extent`.
+  absl::Status CopyLists(uint32_t partition, const StripedExtent& extent) const;
+
+  // Verifies `list_count` lists from `first_list`, and rewrites the damaged ones in place. Queries
+  // may read the extent meanwhile: an intact list is only ever overwritten with the same bytes.
+  absl::Status RepairLists(ListId first_list, uint32_t list_count,
+                           const StripedExtent& extent) const;
+
+ private:
+  absl::Status TransferLists(ListId first_list, uint32_t list_count, const StripedExtent& extent,
+                             bool may_be_intact) const;
+  absl::Status VerifyBatch(ListId first_list, std::span<const DriveLocation> locations,
+                           std::span<char> buffer) const;
+
+  const VersionData& version_;
+  ObjectStore& store_;
+  DriveArray& drives_;
+  const std::stop_token stop_token_;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,210 @@
+#include "serve/state/view_builder.h"
+
+#include <algorithm>
+#include <memory>
+#include <string>
+
+#include "catalog/records.h"
+
+namespace flashvec {
+namespace {
+
+bool IsCurrentVersion(const pb::IndexRecord& index, uint64_t version) {
+  return std::any_of(index.tags().begin(), index.tags().end(),
+                     [&](const auto& tag) { return tag.second.current_version() == version; });
+}
+
+bool HoldsAnyReplica(const Catalog& catalog, std::string_view node_id) {
+  return std::ranges::any_of(catalog.indexes, [&](const auto& index) {
+    const auto& placements = index.second->placements();
+    return std::any_of(placements.begin(), placements.end(),
+                       [&](const auto& entry) { return HasReplicaOn(entry.second, node_id); });
+  });
+}
+
+class ViewBuilder {
+ public:
+  ViewBuilder(const Catalog& catalog, const LoadedState& state, const pb::NodeRecord& local_record)
+      : catalog_(catalog), state_(state), local_record_(local_record) {}
+
+  ServingView Build(const ServingView& previous) {
+    ServingView view{.generation = previous.generation + 1, .has_catalog = true};
+    view.members = BuildMembers(previous.members);
+    for (const auto& [name, index] : catalog_.indexes) {
+      if (!IsDropped(*index)) view.indexes.emplace(name, BuildIndex(*index));
+    }
+    for (const auto& [checksum, entry] : state_.versions) {
+      if (entry.value == nullptr) continue;
+      const std::string& name = entry.value->manifest().index();
+      if (const auto index = view.indexes.find(name); index != view.indexes.end()) {
+        index->second.versions[entry.value->version()] =
+            BuildVersion(*catalog_.FindIndex(name), entry.value, checksum);
+      }
+    }
+    return view;
+  }
+
+ private:
+  const pb::NodeRecord* FindNode(const std::string& node_id) const {
+    return node_id == local_record_.id() ? &local_record_ : catalog_.FindNode(node_id);
+  }
+
+  bool IsAvailable(const std::string& node_id) const {
+    return node_id == local_record_.id() ? !local_record_.is_withdrawn()
+                                         : catalog_.IsNodeAvailable(node_id);
+  }
+
+  std::vector<Member> BuildMembers(const std::vector<Member>& previous_members) {
+    std::vector<Member> members;
+    const auto add_member = [&](const std::string& node_id) {
+      if (!member_indices_.emplace(node_id, members.size()).second) return;
+      Member& member = members.emplace_back(Member{.id = node_id});
+      if (const pb::NodeRecord* node = FindNode(node_id)) {
+        member.peer_address = node->addresses().peer();
+        member.incarnation = node->incarnation();
+        member.is_available = IsAvailable(node_id);
+      }
+    };
+    for (const Member& member : previous_members) add_member(member.id);
+    for (const auto& [node_id, node] : catalog_.nodes) add_member(node_id);
+    return members;
+  }
+
+  IndexView BuildIndex(const pb::IndexRecord& index) const {
+    IndexView view{.name = index.name(),
+                   .epoch = index.epoch(),
+                   .denylist_revision = index.denylist_revision()};
+    view.denylist = index.has_denylist() ? state_.denylists.at(index.denylist().checksum()).value
+                                         : std::make_shared<const Denylist>();
+    for (const auto& [model_tag, tag] : index.tags()) {
+      if (tag.current_version() != 0) view.current_versions[model_tag] = tag.current_version();
+    }
+    return view;
+  }
+
+  LoadedVersion BuildVersion(const pb::IndexRecord& index, std::shared_ptr<const VersionData> data,
+                             uint64_t manifest_checksum) const {
+    LoadedVersion version{.data = std::move(data)};
+    for (const uint64_t shard_id : version.data->shard_ids()) {
+      ShardRoute& route = version.shards.emplace_back();
+      if (const auto status = state_.shards.find(shard_id); status != state_.shards.end()) {
+        route.local = status->second.local_shard;
+      }
+      const auto placement = index.placements().find(shard_id);
+      if (placement == index.placements().end()) continue;
+      for (const std::string& node_id : ListReplicaNodes(placement->second)) {
+        const pb::NodeRecord* node = FindNode(node_id);
+        if (node == nullptr || !HasLoadedItem(*node, shard_id) ||
+            !HasLoadedItem(*node, manifest_checksum)) {
+          continue;
+        }
+        const bool is_preferred = IsAvailable(node_id) && !IsShardDegraded(*node, shard_id);
+        (is_preferred ? route.replicas : route.fallback_replicas)
+            .push_back(member_indices_.at(node_id));
+      }
+    }
+    return version;
+  }
+
+  const Catalog& catalog_;
+  const LoadedState& state_;
+  const pb::NodeRecord& local_record_;
+  absl::flat_hash_map<std::string, MemberIndex> member_indices_;
+};
+
+}  // namespace
+
+Catalog MergeCatalogs(const Catalog& previous, Catalog update) {
+  if (!update.IsInitialized()) update.cluster = previous.cluster;
+  for (const auto& [name, index] : previous.indexes) {
+    const pb::IndexRecord* updated = update.FindIndex(name);
+    if (updated == nullptr || updated->change_count() < index->change_count() ||
+        updated->epoch() < index->epoch()) {
+      update.indexes[name] = index;
+    }
+  }
+  for (const auto& [node_id, node] : previous.nodes) {
+    if (!update.nodes.contains(node_id) && HoldsAnyReplica(update, node_id)) {
+      update.nodes[node_id] = node;
+    }
+  }
+  return update;
+}
+
+std::vector<pb::ObjectRef> ListRequiredDenylists(const Catalog& catalog) {
+  std::vector<pb::ObjectRef> refs;
+  for (const auto& [name, index] : catalog.indexes) {
+    if (index->has_denylist()) refs.push_back(index->denylist());
+    if (index->has_staged_denylist()) refs.push_back(index->staged_denylist());
+  }
+  return refs;
+}
+
+std::vector<pb::ObjectRef> ListRequiredManifests(const Catalog& catalog) {
+  std::vector<pb::ObjectRef> refs;
+  for (const bool is_current : {true, false}) {
+    for (const auto& [name, index] : catalog.indexes) {
+      for (const uint64_t version : ListLoadedVersions(*index)) {
+        if (IsCurrentVersion(*index, version) != is_current) continue;
+        refs.push_back(GetManifestRef(index->versions().at(version)));
+      }
+    }
+  }
+  return refs;
+}
+
+ShardAssignments ListAssignedShards(const Catalog& catalog, std::string_view node_id,
+                                    const ObjectLoader<VersionData>::Entries& versions) {
+  ShardAssignments assignments;
+  for (const auto& [name, index] : catalog.indexes) {
+    for (const uint64_t version : ListLoadedVersions(*index)) {
+      const pb::VersionRecord& record = index->versions().at(version);
+      for (int shard = 0; shard < record.shards_size(); ++shard) {
+        const auto placement = index->placements().find(record.shards(shard).id());
+        if (placement == index->placements().end() || !HasReplicaOn(placement->second, node_id)) {
+          continue;
+        }
+        // Of the versions that share a shard, the most urgent comes first.
+        assignments.try_emplace(placement->first,
+                                versions.at(record.summary().manifest_checksum()).value, shard,
+                                IsCurrentVersion(*index, version));
+      }
+    }
+  }
+  return assignments;
+}
+
+void RecordLoadedState(const Catalog& catalog, const LoadedState& state,
+                       Duration persistent_failure_time, pb::NodeRecord& record) {
+  const auto record_item = [&](uint64_t item_id, bool is_loaded, const RetryState& retry) {
+    if (is_loaded) record.add_loaded_items(item_id);
+    if (retry.error.ok()) return;
+    pb::LoadFailure& failure = *record.add_failures();
+    failure.set_item_id(item_id);
+    *failure.mutable_error() = ToErrorRecord(retry.error);
+    failure.set_is_persistent(!absl::IsUnavailable(retry.error) &&
+                              retry.failure_duration >= persistent_failure_time);
+  };
+  const auto record_objects = [&](const auto& entries) {
+    for (const auto& [checksum, entry] : entries) {
+      if (!entry.unload_time) record_item(checksum, entry.value != nullptr, entry.retry);
+    }
+  };
+  record_objects(state.denylists);
+  record_objects(state.versions);
+  for (const auto& [shard_id, status] : state.shards) {
+    if (!state.assignments.contains(shard_id)) continue;
+    record_item(shard_id, status.local_shard != nullptr, status.retry);
+    if (status.is_degraded) record.add_degraded_shards(shard_id);
+  }
+  std::ranges::sort(*record.mutable_loaded_items());
+  for (const auto& [name, index] : catalog.indexes)
+    (*record.mutable_epochs())[name] = index->epoch();
+}
+
+ServingView BuildView(const ServingView& previous, const Catalog& catalog, const LoadedState& state,
+                      const pb::NodeRecord& local_record) {
+  return ViewBuilder(catalog, state, local_record).Build(previous);
+}
+
+}  // namespace flashvec
