@@ -1,0 +1,235 @@
+#include "control/fleet/placement.h"
+
+#include <algorithm>
+#include <deque>
+#include <set>
+
+#include <absl/strings/str_format.h>
+#include <gtest/gtest.h>
+
+#include "catalog/records.h"
+#include "util/random.h"
+#include "util/testing/status_assertions.h"
+
+namespace flashvec {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+constexpr uint64_t kShardBytes = 1000;
+
+class PlacementTest : public ::testing::Test {
+ protected:
+  using Shards = std::vector<pb::ShardPlacement*>;
+
+  void AddNodes(size_t count, uint64_t capacity_bytes = 1000 * kShardBytes) {
+    for (size_t added = 0; added < count; ++added) {
+      const std::string node_id = absl::StrFormat("n%02d", nodes_.size());
+      nodes_[node_id] = {.is_available = true, .capacity_bytes = capacity_bytes};
+    }
+  }
+
+  Shards CreateShards(size_t count) {
+    Shards shards;
+    while (shards.size() < count) {
+      shards.push_back(&storage_.emplace_back());
+      shards.back()->set_list_bytes(kShardBytes);
+    }
+    return shards;
+  }
+
+  Shards PlaceShards(size_t count) {
+    Shards shards = CreateShards(count);
+    EXPECT_OK(placer_.PlaceShards(shards));
+    return shards;
+  }
+
+  // Returns the number of replicas that had been retiring.
+  size_t FinishMoves(const Shards& shards) {
+    size_t move_count = 0;
+    for (pb::ShardPlacement* shard : shards) {
+      for (const std::string& node_id : shard->retiring_nodes()) {
+        nodes_.at(node_id).retiring_bytes -= shard->list_bytes();
+        ++move_count;
+      }
+      shard->clear_retiring_nodes();
+    }
+    return move_count;
+  }
+
+  size_t BalanceUntilStable(const Shards& shards) {
+    size_t move_count = 0;
+    for (int round = 0; round < 100; ++round) {
+      placer_.RestoreReplicas(shards, /*is_loading=*/false);
+      placer_.BalanceReplicas(shards);
+      const size_t round_move_count = FinishMoves(shards);
+      if (round_move_count == 0) return move_count;
+      move_count += round_move_count;
+    }
+    ADD_FAILURE() << "the placement does not converge";
+    return move_count;
+  }
+
+  // The smallest and largest number of replicas on a node that accepts replicas.
+  std::pair<uint64_t, uint64_t> GetReplicaCountRange() const {
+    std::set<uint64_t> counts;
+    for (const auto& [node_id, node] : nodes_) {
+      if (node.AcceptsReplicas()) counts.insert(node.assigned_bytes / kShardBytes);
+    }
+    return {*counts.begin(), *counts.rbegin()};
+  }
+
+  static std::set<std::string> FindPartners(const Shards& shards, const std::string& node_id) {
+    std::set<std::string> partners;
+    for (const pb::ShardPlacement* shard : shards) {
+      if (ContainsNode(shard->nodes(), node_id)) {
+        partners.insert(shard->nodes().begin(), shard->nodes().end());
+      }
+    }
+    partners.erase(node_id);
+    return partners;
+  }
+
+  PlacementNodes nodes_;
+  Placer placer_{2, nodes_};
+  std::deque<pb::ShardPlacement> storage_;
+};
+
+TEST_F(PlacementTest, GivesEveryNodeEqualBytesAndSeveralPartners) {
+  AddNodes(40);
+  const Shards shards = PlaceShards(40);
+  EXPECT_EQ(GetReplicaCountRange(), std::pair(2UL, 2UL));
+  for (const auto& [node_id, node] : nodes_) EXPECT_THAT(FindPartners(shards, node_id), SizeIs(2));
+  EXPECT_EQ(BalanceUntilStable(shards), 0);
+
+  const Shards small_shards = PlaceShards(120);
+  for (const auto& [node_id, node] : nodes_) {
+    EXPECT_THAT(FindPartners(small_shards, node_id), SizeIs(6));
+  }
+}
+
+TEST_F(PlacementTest, SpreadsSmallIndexesOverAllNodes) {
+  AddNodes(8);
+  for (int index = 0; index < 12; ++index) PlaceShards(1);
+  EXPECT_EQ(GetReplicaCountRange(), std::pair(3UL, 3UL));
+}
+
+TEST_F(PlacementTest, AddsTheSecondReplicaWhenASecondNodeJoins) {
+  AddNodes(1);
+  const Shards shards = PlaceShards(1);
+  EXPECT_THAT(shards[0]->nodes(), ElementsAre("n00"));
+  AddNodes(1);
+  placer_.RestoreReplicas(shards, /*is_loading=*/false);
+  EXPECT_THAT(shards[0]->nodes(), ElementsAre("n00", "n01"));
+}
+
+TEST_F(PlacementTest, RefusesWithoutSpaceAndTakesNone) {
+  AddNodes(3, 3 * kShardBytes + kShardBytes / 2);
+  PlaceShards(3);
+  EXPECT_THAT(placer_.PlaceShards(CreateShards(3)),
+              IsError(absl::StatusCode::kResourceExhausted, "too little drive space"));
+  EXPECT_EQ(GetReplicaCountRange(), std::pair(2UL, 2UL));
+}
+
+TEST_F(PlacementTest, AvoidsANodeWithoutSpace) {
+  AddNodes(3);
+  AddNodes(1, kShardBytes / 2);
+  EXPECT_THAT(FindPartners(PlaceShards(4), "n03"), IsEmpty());
+}
+
+TEST_F(PlacementTest, KeepsTheReplicasOfANodeThatIsBrieflyDown) {
+  AddNodes(4);
+  const Shards shards = PlaceShards(4);
+  nodes_.at("n01").is_available = false;
+  placer_.RestoreReplicas(shards, /*is_loading=*/false);
+  EXPECT_EQ(FinishMoves(shards), 0);
+}
+
+TEST_F(PlacementTest, MovesTheReplicasOfALeavingNodeToDifferentNodes) {
+  AddNodes(8);
+  const Shards shards = PlaceShards(8);
+  nodes_.at("n03").is_leaving = true;
+  EXPECT_EQ(BalanceUntilStable(shards), 2);
+  EXPECT_EQ(nodes_.at("n03").assigned_bytes, 0);
+  EXPECT_EQ(GetReplicaCountRange(), std::pair(2UL, 3UL));
+  for (const pb::ShardPlacement* shard : shards) EXPECT_THAT(shard->nodes(), SizeIs(2));
+}
+
+TEST_F(PlacementTest, KeepsADrainingReplicaThatHasNoReplacement) {
+  AddNodes(2);
+  AddNodes(1, kShardBytes / 2);
+  const Shards shards = PlaceShards(1);
+  nodes_.at("n00").is_leaving = true;
+  EXPECT_EQ(BalanceUntilStable(shards), 0);
+  EXPECT_THAT(shards[0]->nodes(), ElementsAre("n00", "n01"));
+}
+
+TEST_F(PlacementTest, GivesALoadingShardWhoseNodesAreDownAnotherReplica) {
+  AddNodes(3);
+  const Shards shards = PlaceShards(1);
+  nodes_.at("n00").is_available = nodes_.at("n01").is_available = false;
+  placer_.RestoreReplicas(shards, /*is_loading=*/true);
+  EXPECT_TRUE(ContainsNode(shards[0]->nodes(), "n02"));
+}
+
+TEST_F(PlacementTest, MovesOnlyWhatNewNodesNeed) {
+  AddNodes(8);
+  const Shards shards = PlaceShards(8);
+  AddNodes(3);
+  EXPECT_EQ(BalanceUntilStable(shards), 3);
+  EXPECT_EQ(GetReplicaCountRange(), std::pair(1UL, 2UL));
+}
+
+TEST_F(PlacementTest, MovesWholeSmallIndexesToNewNodes) {
+  AddNodes(2);
+  std::vector<Shards> indexes(6);
+  for (Shards& shards : indexes) shards = PlaceShards(1);
+  AddNodes(2);
+  for (const Shards& shards : indexes) BalanceUntilStable(shards);
+  EXPECT_EQ(GetReplicaCountRange(), std::pair(3UL, 3UL));
+}
+
+TEST_F(PlacementTest, LeavesAHotShardAloneOnItsNodes) {
+  AddNodes(8);
+  const Shards shards = PlaceShards(8);
+  for (pb::ShardPlacement* shard : shards) shard->set_load_share(0.5 / 7);
+  shards[2]->set_load_share(0.5);
+  shards[2]->set_extra_replica_count(2);
+  BalanceUntilStable(shards);
+  ASSERT_THAT(shards[2]->nodes(), SizeIs(4));
+  size_t colocated_count = 0;
+  for (const std::string& node_id : shards[2]->nodes()) {
+    colocated_count += nodes_.at(node_id).assigned_bytes / kShardBytes - 1;
+  }
+  EXPECT_LE(colocated_count, 2);
+
+  shards[2]->set_extra_replica_count(0);
+  BalanceUntilStable(shards);
+  EXPECT_THAT(shards[2]->nodes(), SizeIs(2));
+}
+
+TEST_F(PlacementTest, ConvergesWithDistinctReplicasAfterRandomChanges) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    nodes_.clear();
+    AddNodes(3 + random.NextBelow(10));
+    const Shards shards = PlaceShards(1 + random.NextBelow(24));
+    for (pb::ShardPlacement* shard : shards) {
+      shard->set_load_share(2 * random.NextUniform() / shards.size());
+    }
+    nodes_.at("n01").is_leaving = true;
+    AddNodes(random.NextBelow(4));
+    BalanceUntilStable(shards);
+    for (const pb::ShardPlacement* shard : shards) {
+      ASSERT_THAT(shard->nodes(), SizeIs(2));
+      EXPECT_NE(shard->nodes(0), shard->nodes(1));
+      EXPECT_FALSE(ContainsNode(shard->nodes(), "n01"));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace flashvec

@@ -1,0 +1,354 @@
+// Runs publications and placement changes against simulated nodes and a simulated clock.
+#include "control/fleet/reconciler.h"
+
+#include <algorithm>
+#include <set>
+
+#include <gtest/gtest.h>
+
+#include "catalog/records.h"
+#include "control/fleet/cluster_status.h"
+#include "control/fleet/publication.h"
+#include "util/testing/status_assertions.h"
+
+namespace flashvec {
+namespace {
+
+using std::chrono::seconds;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+using ::testing::UnorderedElementsAre;
+
+constexpr uint64_t kShardBytes = 1000;
+constexpr auto kFailedPrecondition = absl::StatusCode::kFailedPrecondition;
+
+struct VersionSpec {
+  std::string model_tag;
+  uint64_t vector_count = 100;
+  uint64_t recalibrated_version = 0;
+};
+
+class ReconcilerTest : public ::testing::Test {
+ protected:
+  ReconcilerTest() {
+    index_.set_name("items");
+    catalog_.cluster.mod_revision = 1;
+    for (const char* node_id : {"a", "b", "c", "d"}) AddNode(node_id);
+  }
+
+  void AddNode(const std::string& node_id) {
+    nodes_[node_id].set_id(node_id);
+    nodes_[node_id].set_drive_capacity_bytes(100 * kShardBytes);
+    catalog_.leased_nodes.insert(node_id);
+  }
+
+  void KillNode(const std::string& node_id) {
+    catalog_.leased_nodes.erase(node_id);
+    stalled_nodes_.insert(node_id);
+  }
+
+  // The manifest checksum is the version number, and the shard ids follow 100 times the build's.
+  uint64_t RegisterVersion(const VersionSpec& spec = {}) {
+    const uint64_t version = index_.last_reserved_version() + 1;
+    index_.set_last_reserved_version(version);
+    index_.set_change_count(index_.change_count() + 1);
+    pb::VersionRecord record;
+    record.mutable_summary()->set_model_tag(spec.model_tag);
+    record.mutable_summary()->set_vector_count(spec.vector_count);
+    record.mutable_summary()->set_manifest_checksum(version);
+    record.set_recalibrated_version(spec.recalibrated_version);
+    for (uint64_t shard = 0; shard < 4; ++shard) {
+      pb::ShardRecord& shard_record = *record.add_shards();
+      shard_record.set_id(100 * (spec.recalibrated_version ? spec.recalibrated_version : version) +
+                          shard);
+      shard_record.set_list_bytes(kShardBytes);
+    }
+    EXPECT_OK(AddVersion(index_, version, record));
+    return version;
+  }
+
+  // One pass of the controller, after which every node that is not stalled loads its assignment.
+  void RunRound(Duration elapsed = {}) {
+    now_ += elapsed;
+    for (const auto& [node_id, node] : nodes_) {
+      catalog_.nodes[node_id].record = std::make_shared<pb::NodeRecord>(node);
+    }
+    catalog_.indexes["items"].record = std::make_shared<pb::IndexRecord>(index_);
+    index_ = reconciler_.ReconcileIndexes(catalog_, now_).front();
+    for (auto& [node_id, node] : nodes_) {
+      if (stalled_nodes_.contains(node_id)) continue;
+      std::set<uint64_t> item_ids;
+      for (const uint64_t version : ListLoadedVersions(index_)) item_ids.insert(version);
+      for (const auto& [shard_id, placement] : index_.placements()) {
+        if (HasReplicaOn(placement, node_id)) item_ids.insert(shard_id);
+      }
+      node.mutable_loaded_items()->Assign(item_ids.begin(), item_ids.end());
+    }
+  }
+
+  void RunRounds() {
+    for (int round = 0; round < 6; ++round) RunRound();
+  }
+
+  absl::Status PublishAutomatically(uint64_t version) {
+    RETURN_IF_ERROR(RequestAutomaticPublication(index_, version));
+    RunRounds();
+    if (IsPending(index_, version)) return absl::DeadlineExceededError("still pending");
+    return GetPublicationResult(index_, version);
+  }
+
+  absl::Status PublishManually(uint64_t version, v1::PublishRequest request = {}) {
+    request.set_version(version);
+    RETURN_IF_ERROR(RequestPublication(index_, request));
+    RunRounds();
+    return GetPublicationResult(index_, version);
+  }
+
+  void PublishVersions(int count) {
+    for (int published = 0; published < count; ++published) {
+      ASSERT_OK(PublishAutomatically(RegisterVersion()));
+    }
+  }
+
+  void FailItem(const std::string& node_id, uint64_t item_id, const absl::Status& error) {
+    stalled_nodes_.insert(node_id);
+    pb::LoadFailure& failure = *nodes_.at(node_id).add_failures();
+    failure.set_item_id(item_id);
+    failure.set_is_persistent(true);
+    *failure.mutable_error() = ToErrorRecord(error);
+  }
+
+  void RunLoad(const std::vector<double>& rates, int duration_seconds) {
+    pb::LoadReport report;
+    for (size_t shard = 0; shard < rates.size(); ++shard) {
+      (*report.mutable_list_rates())[100 + shard] = rates[shard];
+    }
+    for (int second = 0; second < duration_seconds; ++second) {
+      reconciler_.AddLoadSample({&report, 1}, now_);
+      RunRound(seconds(1));
+    }
+  }
+
+  uint64_t GetCurrentVersion(const std::string& model_tag = "") const {
+    return index_.tags().contains(model_tag) ? index_.tags().at(model_tag).current_version() : 0;
+  }
+
+  uint32_t CountReplicas(const std::string& node_id) const {
+    return DescribeNode(nodes_.at(node_id), catalog_).assigned_shard_count();
+  }
+
+  const FleetOptions options_;
+  Reconciler reconciler_{options_};
+  Catalog catalog_;
+  pb::IndexRecord index_;
+  std::map<std::string, pb::NodeRecord> nodes_;
+  std::set<std::string> stalled_nodes_;
+  TimePoint now_ = Clock::now();
+};
+
+TEST_F(ReconcilerTest, SwitchesOnlyAfterEveryLiveNodeHasLoaded) {
+  stalled_nodes_ = {"c"};
+  EXPECT_FALSE(PublishAutomatically(RegisterVersion()).ok());
+  EXPECT_EQ(index_.epoch(), 0);
+  stalled_nodes_.clear();
+  RunRounds();
+  EXPECT_EQ(GetCurrentVersion(), 1);
+  EXPECT_EQ(index_.epoch(), 1);
+}
+
+TEST_F(ReconcilerTest, DoesNotWaitForANodeThatDiesWhileLoading) {
+  stalled_nodes_ = {"c"};
+  EXPECT_FALSE(PublishAutomatically(RegisterVersion()).ok());
+  KillNode("c");
+  RunRound();
+  EXPECT_EQ(GetCurrentVersion(), 1);
+}
+
+TEST_F(ReconcilerTest, StopsWaitingForAStragglerButNeverForAShard) {
+  stalled_nodes_ = {"a", "b"};
+  EXPECT_FALSE(PublishAutomatically(RegisterVersion()).ok());
+  RunRound(seconds(100));
+  RunRound(seconds(100));
+  EXPECT_EQ(GetCurrentVersion(), 0);
+  stalled_nodes_ = {"a"};
+  RunRounds();
+  RunRound(seconds(199));
+  EXPECT_EQ(GetCurrentVersion(), 0);
+  RunRound(seconds(1));
+  EXPECT_EQ(GetCurrentVersion(), 1);
+}
+
+TEST_F(ReconcilerTest, RefusesAVersionThatNoReplicaCanLoad) {
+  PublishVersions(1);
+  const uint64_t version = RegisterVersion();
+  for (const auto& [node_id, node] : nodes_)
+    FailItem(node_id, 201, absl::DataLossError("bad list"));
+  EXPECT_THAT(PublishAutomatically(version), IsError(kFailedPrecondition, "bad list"));
+  EXPECT_EQ(GetCurrentVersion(), 1);
+  EXPECT_THAT(index_.placements(), SizeIs(4));
+}
+
+TEST_F(ReconcilerTest, RefusesWhenANodeReportsAFullDrive) {
+  const uint64_t version = RegisterVersion();
+  FailItem("a", 100, absl::ResourceExhaustedError("no space left"));
+  EXPECT_THAT(PublishAutomatically(version),
+              IsError(absl::StatusCode::kResourceExhausted, "node a"));
+  EXPECT_THAT(index_.tags(), IsEmpty());
+}
+
+TEST_F(ReconcilerTest, RefusesAThirdVersionThatFitsOnlyWithoutTheRollbackVersion) {
+  for (auto& [node_id, node] : nodes_) node.set_drive_capacity_bytes(5 * kShardBytes);
+  PublishVersions(2);
+  EXPECT_THAT(PublishAutomatically(RegisterVersion()),
+              IsError(absl::StatusCode::kResourceExhausted, "too little drive space"));
+  EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(2, 1));
+  v1::PublishRequest request;
+  request.set_discard_rollback_version(true);
+  EXPECT_OK(PublishManually(3, request));
+  EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(3, 2));
+}
+
+TEST_F(ReconcilerTest, RefusesWithoutNodes) {
+  for (const auto& [node_id, node] : nodes_) KillNode(node_id);
+  EXPECT_FALSE(PublishAutomatically(RegisterVersion()).ok());
+  RunRound(options_.straggler_timeout);
+  EXPECT_THAT(GetPublicationResult(index_, 1), IsError(kFailedPrecondition, "no serving node"));
+}
+
+TEST_F(ReconcilerTest, RollbackHoldsAutomaticPublicationAndCannotBeUndoneByARepeat) {
+  PublishVersions(2);
+  ASSERT_OK(RollBackVersion(index_, ""));
+  EXPECT_EQ(GetCurrentVersion(), 1);
+  EXPECT_EQ(index_.epoch(), 3);
+  EXPECT_THAT(RollBackVersion(index_, ""), IsError(kFailedPrecondition, "already rolled back"));
+  EXPECT_OK(PublishAutomatically(2));
+  EXPECT_THAT(PublishAutomatically(RegisterVersion()), IsError(kFailedPrecondition, "holds"));
+  EXPECT_EQ(GetCurrentVersion(), 1);
+
+  index_.clear_is_publication_held();
+  PublishVersions(1);
+  EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(4, 1));
+}
+
+TEST_F(ReconcilerTest, RollbackCancelsAPendingVersion) {
+  PublishVersions(2);
+  ASSERT_OK(RequestAutomaticPublication(index_, RegisterVersion()));
+  ASSERT_OK(RollBackVersion(index_, ""));
+  RunRounds();
+  EXPECT_EQ(GetCurrentVersion(), 1);
+  EXPECT_THAT(GetPublicationResult(index_, 3), IsError(kFailedPrecondition, "rollback"));
+}
+
+TEST_F(ReconcilerTest, PublishesBuildsInOrder) {
+  const uint64_t older_version = RegisterVersion();
+  PublishVersions(1);
+  EXPECT_THAT(PublishAutomatically(older_version), IsError(kFailedPrecondition, "later build"));
+  EXPECT_OK(PublishManually(older_version));
+  EXPECT_EQ(GetCurrentVersion(), older_version);
+}
+
+TEST_F(ReconcilerTest, ManualPublicationOfAMuchSmallerVersionNeedsAFlag) {
+  PublishVersions(1);
+  const uint64_t version = RegisterVersion({.vector_count = 94});
+  EXPECT_THAT(PublishManually(version), IsError(kFailedPrecondition, "--allow-shrink"));
+  v1::PublishRequest request;
+  request.set_allow_shrink(true);
+  EXPECT_OK(PublishManually(version, request));
+}
+
+TEST_F(ReconcilerTest, RecalibrationSharesShardsAndKeepsTheRollbackVersion) {
+  PublishVersions(2);
+  const uint64_t slow_build = RegisterVersion();
+  ASSERT_OK(PublishAutomatically(RegisterVersion({.recalibrated_version = 2})));
+  EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(4, 1));
+  EXPECT_THAT(index_.placements(), SizeIs(8));
+
+  ASSERT_OK(PublishAutomatically(slow_build));
+  EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(3, 4));
+  EXPECT_THAT(PublishAutomatically(RegisterVersion({.recalibrated_version = 2})),
+              IsError(kFailedPrecondition, "recalibrates version 2"));
+}
+
+TEST_F(ReconcilerTest, KeepsOnePointerPerModelTag) {
+  for (const char* model_tag : {"old", "new", "new"}) {
+    ASSERT_OK(PublishAutomatically(RegisterVersion({.model_tag = model_tag})));
+  }
+  EXPECT_THAT(RollBackVersion(index_, ""), IsError(kFailedPrecondition, "model_tag"));
+  ASSERT_OK(RollBackVersion(index_, "new"));
+  EXPECT_EQ(GetCurrentVersion("old"), 1);
+  EXPECT_EQ(GetCurrentVersion("new"), 2);
+  ASSERT_OK(UnpublishTag(index_, "old"));
+  RunRound();
+  EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(2, 3));
+  EXPECT_THAT(index_.placements(), SizeIs(8));
+}
+
+TEST_F(ReconcilerTest, ExpiresTheOldestUnloadedVersions) {
+  PublishVersions(7);
+  std::vector<uint64_t> versions;
+  for (const auto& [version, record] : index_.versions()) versions.push_back(version);
+  EXPECT_THAT(versions, UnorderedElementsAre(3, 4, 5, 6, 7));
+}
+
+TEST_F(ReconcilerTest, ADroppedIndexRefusesEarlierBuildsAndKeepsItsCounters) {
+  PublishVersions(1);
+  index_.set_last_reserved_version(2);
+  ClearIndex(index_);
+  EXPECT_TRUE(IsDropped(index_));
+  EXPECT_THAT(AddVersion(index_, 2, {}), IsError(kFailedPrecondition, "not reserved"));
+  PublishVersions(1);
+  EXPECT_EQ(GetCurrentVersion(), 3);
+  EXPECT_EQ(index_.epoch(), 3);
+}
+
+TEST_F(ReconcilerTest, ReplacesALostNodeOnlyAfterTheDelay) {
+  PublishVersions(1);
+  KillNode("b");
+  RunRounds();
+  RunRound(options_.node_replacement_delay - seconds(1));
+  RunRounds();
+  EXPECT_EQ(CountReplicas("b"), 2);
+  RunRound(seconds(1));
+  RunRounds();
+  EXPECT_EQ(CountReplicas("b"), 0);
+  EXPECT_EQ(CountReplicas("a") + CountReplicas("c") + CountReplicas("d"), 8);
+}
+
+TEST_F(ReconcilerTest, ADrainingNodeServesUntilItsReplacementsAreReady) {
+  PublishVersions(1);
+  auto cluster = std::make_shared<pb::ClusterRecord>();
+  cluster->add_draining_nodes("b");
+  catalog_.cluster.record = cluster;
+  stalled_nodes_ = {"a", "c", "d"};
+  RunRounds();
+  EXPECT_EQ(CountReplicas("b"), 2);
+  EXPECT_EQ(DescribeNode(nodes_.at("b"), catalog_).state(), v1::NODE_STATE_DRAINING);
+  stalled_nodes_.clear();
+  RunRounds();
+  EXPECT_EQ(DescribeNode(nodes_.at("b"), catalog_).state(), v1::NODE_STATE_DRAINED);
+}
+
+TEST_F(ReconcilerTest, AddsReplicasForLastingLoadOnly) {
+  PublishVersions(1);
+  const std::vector<double> even_rates(4, 25e3);
+  const std::vector<double> skewed_rates = {70e3, 10e3, 10e3, 10e3};
+  RunLoad(even_rates, 300);
+  RunLoad(skewed_rates, 20);
+  RunLoad(even_rates, 300);
+  for (const auto& [node_id, node] : nodes_) EXPECT_EQ(CountReplicas(node_id), 2);
+
+  RunLoad(skewed_rates, 600);
+  EXPECT_THAT(index_.placements().at(100).nodes(), SizeIs(3));
+  RunLoad(even_rates, 600);
+  EXPECT_THAT(index_.placements().at(100).nodes(), SizeIs(2));
+}
+
+TEST_F(ReconcilerTest, IgnoresTheSkewOfLightLoad) {
+  PublishVersions(1);
+  RunLoad({1000, 0, 0, 0}, 600);
+  for (const auto& [node_id, node] : nodes_) EXPECT_EQ(CountReplicas(node_id), 2);
+}
+
+}  // namespace
+}  // namespace flashvec

@@ -1,0 +1,83 @@
+#include "serve/state/drive_monitor.h"
+
+#include <gmock/gmock.h>
+
+namespace flashvec {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+class DriveMonitorTest : public ::testing::Test {
+ protected:
+  struct Activity {
+    uint64_t read_count = 1000;
+    Duration latency = microseconds(500);
+    uint64_t dropped_read_count = 0;
+    uint64_t error_count = 0;
+  };
+
+  // For `sample_count` seconds, the drives below `drive_count` have `activity` in each second and
+  // the others the default.
+  void AddSamples(int sample_count, uint32_t drive_count, const Activity& activity) {
+    for (int sample = 0; sample < sample_count; ++sample) {
+      for (uint32_t drive = 0; drive < statistics_.size(); ++drive) {
+        const Activity added = drive < drive_count ? activity : Activity();
+        statistics_[drive].read_count += added.read_count;
+        statistics_[drive].total_read_latency += added.latency * added.read_count;
+        statistics_[drive].dropped_read_count += added.dropped_read_count;
+        statistics_[drive].error_count += added.error_count;
+      }
+      now_ += std::chrono::seconds(1);
+      monitor_.AddSample(statistics_, now_);
+    }
+  }
+
+  std::vector<DriveStatistics> statistics_{12};
+  TimePoint now_ = Clock::now();
+  DriveMonitor monitor_;
+};
+
+TEST_F(DriveMonitorTest, ExcludesADriveWithRepeatedErrorsForALimitedTime) {
+  AddSamples(2, 1, {.error_count = 1});
+  EXPECT_THAT(monitor_.GetFailedDrives(), IsEmpty());
+  AddSamples(1, 1, {.error_count = 10});
+  EXPECT_THAT(monitor_.GetFailedDrives(), ElementsAre(0));
+  AddSamples(29 * 60, 1, {.read_count = 0});
+  EXPECT_THAT(monitor_.GetFailedDrives(), ElementsAre(0));
+  AddSamples(60, 1, {.read_count = 0});
+  EXPECT_THAT(monitor_.GetFailedDrives(), IsEmpty());
+}
+
+TEST_F(DriveMonitorTest, ExcludesALastinglySlowDriveButNotAfterOneSpike) {
+  AddSamples(2, 1, {.latency = milliseconds(50)});
+  AddSamples(1, 0, {});
+  AddSamples(2, 1, {.latency = milliseconds(50)});
+  EXPECT_THAT(monitor_.GetFailedDrives(), IsEmpty());
+  AddSamples(2, 1, {.latency = milliseconds(50)});
+  EXPECT_THAT(monitor_.GetFailedDrives(), ElementsAre(0));
+}
+
+TEST_F(DriveMonitorTest, ExcludesADriveThatCompletesNothing) {
+  AddSamples(4, 1, {.read_count = 0, .dropped_read_count = 1000});
+  EXPECT_THAT(monitor_.GetFailedDrives(), ElementsAre(0));
+}
+
+TEST_F(DriveMonitorTest, KeepsAHotDriveAndAnIdleDrive) {
+  AddSamples(10, 1, {.read_count = 5000, .latency = milliseconds(50)});
+  AddSamples(10, 1, {.read_count = 0});
+  EXPECT_THAT(monitor_.GetFailedDrives(), IsEmpty());
+}
+
+TEST_F(DriveMonitorTest, KeepsAllDrivesWhenMostMisbehave) {
+  AddSamples(10, 12, {.latency = milliseconds(50)});
+  AddSamples(10, 5, {.latency = milliseconds(50)});
+  AddSamples(1, 12, {.error_count = 1});
+  AddSamples(1, 2, {.error_count = 10});
+  EXPECT_THAT(monitor_.GetFailedDrives(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace flashvec
