@@ -98,8 +98,10 @@ Settings BindControllerSettings(Config& config) {
       {"controller.replicas", BindInteger(fleet.replica_count, 1, 64)},
       {"controller.node_replacement_delay_s", BindSeconds(fleet.node_replacement_delay, 0)},
       {"controller.publication_straggler_timeout_s", BindSeconds(fleet.straggler_timeout, 0)},
-      {"controller.stored_versions", BindInteger(fleet.stored_version_count, 0, 1000)},
+      {"controller.stored_versions", BindInteger(fleet.stored_version_count, 1, 1000)},
       {"controller.load_averaging_time_s", BindSeconds(fleet.load_averaging_time)},
+      {"controller.min_balanced_lists_per_s",
+       BindNumber(fleet.min_balanced_lists_per_second, 1, 1e12)},
       {"worker.id", BindString(config.worker.id)},
       {"worker.threads", BindInteger(config.worker.thread_count, 1, kMaxThreadCount)},
   };
