@@ -16,6 +16,8 @@ QUERY_COUNT = 40
 QUERY_TIMEOUT_SECONDS = 60
 # The ids of a version are in [n, n + 1) times this, where n counts the builds of the index.
 ID_STRIDE = 1_000_000
+# Small partitions give every node several, even with few vectors.
+BUILD_OPTIONS = {"k_range": (K, K), "recall_target": 0.8, "partition_vector_count": 500}
 
 
 class ServedIndex:
@@ -38,7 +40,7 @@ class ServedIndex:
         first_id = self._build_count * ID_STRIDE
         ids_path = self.cluster.directory / f"{self.name}-{first_id}.u64bin"
         write_matrix(ids_path, first_id + np.arange(self._row_count, dtype=np.uint64)[:, None])
-        options = {"ids": ids_path, "k_range": (K, K), "recall_target": 0.8} | options
+        options = {"ids": ids_path, **BUILD_OPTIONS, **options}
         version = self.admin.start_build(self.name, self._dataset.base_path, "l2", **options).version
         self._first_ids[version] = first_id
         self.admin.wait_for_build(self.name, version)

@@ -1,0 +1,106 @@
+"""Serving while etcd, the controller or the object store is down, and restoring the catalog."""
+
+import shutil
+
+import numpy as np
+import pytest
+
+import flashvec
+from harness import generate_dataset, wait_until
+from harness.served_index import QueryLoad, ServedIndex
+
+NODE_NAMES = ("node0", "node1", "node2")
+SETTINGS = {"node.lease_ttl_s": 2, "controller.leader_ttl_s": 2, "node.list_cache_mb": 0}
+
+
+@pytest.fixture
+def index(start_cluster, tmp_path):
+    """Serves version 2, with version 1 on standby."""
+    cluster = start_cluster(nodes=len(NODE_NAMES), settings=SETTINGS)
+    index = ServedIndex(cluster, generate_dataset(tmp_path, 10_000, dimension=16))
+    for _ in range(2):
+        index.build_version()
+        index.check_queries()
+    return index
+
+
+def test_nodes_serve_without_etcd_controller_and_store(index):
+    cluster = index.cluster
+    with QueryLoad(index, NODE_NAMES[:2]) as load:
+        cluster.kill("controller0")
+        cluster.kill("etcd0")
+        (cluster.directory / "store").rename(cluster.directory / "unreachable")
+        load.wait_for_answers(2, count=1000)
+        cluster.kill("node2")
+        load.wait_for_answers(2, count=200)
+
+        (cluster.directory / "unreachable").rename(cluster.directory / "store")
+        cluster.start()
+        index.admin.rollback(index.name)
+        load.wait_for_answers(1)
+    assert index.check_queries("node2") == 1
+
+
+def test_rollback_needs_no_object_store(index):
+    store = index.cluster.directory / "store"
+    store.rename(index.cluster.directory / "unreachable")
+    store.write_text("A file in place of the directory fails every request.")
+    index.admin.rollback(index.name)
+    assert index.check_queries() == 1
+
+
+def test_node_that_missed_a_rollback_does_not_undo_it_for_a_client(index):
+    index.cluster.pause("node0")
+    epoch = index.admin.rollback(index.name).epoch
+    index.wait_for_node_state("node0", "DOWN")
+    index.cluster.pause("etcd0")
+    index.cluster.resume("node0")
+    client = index.cluster.connect("node0")
+
+    def is_rolled_back():
+        try:
+            result = client.search(index.name, index.queries[0], 50, timeout=1, min_epoch=epoch)
+        except (flashvec.UnavailableError, flashvec.DeadlineExceededError):
+            return False
+        assert (result.version, result.epoch) == (1, epoch)
+        return True
+
+    is_rolled_back()
+    index.cluster.resume("etcd0")
+    wait_until(is_rolled_back)
+    index.wait_for_node_state("node0", "READY")
+
+
+def test_catalog_is_restored_from_the_store_after_etcd_loses_its_data(index):
+    cluster = index.cluster
+    client = cluster.connect()
+    index.admin.rollback(index.name)
+    denied_ids = index.check_query(client, 0).ids[:5]
+    old_epoch = index.admin.deny_ids(index.name, denied_ids).epoch
+
+    with QueryLoad(index, NODE_NAMES) as load:
+        cluster.kill("controller0")
+        cluster.kill("etcd0")
+        shutil.rmtree(cluster.directory / "etcd0" / "data")
+        # The nodes first see an empty catalog.
+        cluster.restart("etcd0", wait=False)
+        load.wait_for_answers(1, count=1000)
+        cluster.start()
+        info = index.admin.get_index(index.name)
+        assert info.epoch > old_epoch
+        assert info.is_publication_held
+        assert index.get_version_states() == {1: "SERVING", 2: "ROLLED_BACK"}
+        assert not np.isin(index.check_query(client, 0, min_epoch=info.epoch).ids, denied_ids).any()
+
+        index.admin.release(index.name)
+        version = index.build_version()
+        assert version > 2
+        load.wait_for_answers(version)
+
+
+def test_stopped_cluster_resumes_with_its_versions(index):
+    index.cluster.stop()
+    index.cluster.start()
+    assert index.check_queries() == 2
+    index.admin.rollback(index.name)
+    assert index.check_queries() == 1
