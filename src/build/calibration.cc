@@ -19,8 +19,6 @@
 namespace flashvec {
 namespace {
 
-constexpr size_t kMaxQueryCount = 6000;
-
 // The logarithm of the list count is convex in log k, so interpolation between knots errs toward
 // more lists. Knots are denser where queries are expensive.
 constexpr uint32_t kKnotGrid[] = {3,    10,   30,     100,    300,    kTailRuleMinK, 1700,
@@ -175,7 +173,8 @@ absl::Status ValidateRecallPromise(const pb::RecallPromise& promise) {
 
 size_t GetCalibrationQueryCount(uint64_t vector_count) {
   const size_t min_count = std::clamp<uint64_t>(vector_count / 4, kMinCalibrationQueryCount, 2000);
-  return RoundDownToBlocks(std::clamp<uint64_t>(vector_count / 50, min_count, kMaxQueryCount));
+  return RoundDownToBlocks(
+      std::clamp<uint64_t>(vector_count / 50, min_count, kMaxCalibrationQueryCount));
 }
 
 size_t GetGroundTruthDepth(const pb::RecallPromise& promise, uint64_t vector_count) {

@@ -35,11 +35,12 @@ inline constexpr size_t kCalibrationBlockSize = 100;
 
 // One block for each round.
 inline constexpr size_t kMinCalibrationQueryCount = 3 * kCalibrationBlockSize;
+inline constexpr size_t kMaxCalibrationQueryCount = 6000;
 
 // Returns INVALID_ARGUMENT, naming the field, for a promise outside the supported ranges.
 absl::Status ValidateRecallPromise(const pb::RecallPromise& promise);
 
-// How many sample queries to use for an index of `vector_count` vectors: at most 6,000. Fewer
+// How many sample queries to use for an index of `vector_count` vectors. Fewer
 // queries, down to kMinCalibrationQueryCount, keep the promise with a larger margin.
 size_t GetCalibrationQueryCount(uint64_t vector_count);
 

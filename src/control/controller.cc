@@ -9,6 +9,7 @@
 #include "control/admin_service.h"
 #include "control/builds/build_manager.h"
 #include "control/builds/services.h"
+#include "control/drift/live_traffic.h"
 #include "control/leader_scoped.h"
 #include "rpc/grpc_server.h"
 #include "util/periodic_thread.h"
@@ -85,11 +86,13 @@ class ElectedController final : public Controller {
     spdlog::info("controller {} is the leader", address());
     const auto fleet = FleetManager::Start(options_.fleet, etcd_, leadership.fence(), *store_);
     fleet_.Exchange(fleet);
+    const auto traffic = std::make_shared<LiveTraffic>(security_, fleet);
     const auto builds =
-        BuildManager::Start(options_.build, etcd_, leadership.fence(), *store_, fleet);
+        BuildManager::Start(options_.build, etcd_, leadership.fence(), *store_, fleet, traffic);
     absl::Status status = builds.status();
     if (builds.ok()) {
       builds_.Exchange(*builds);
+      const DriftMonitor drift_monitor(options_.drift, *fleet, **builds, *traffic);
       status = MaintainEtcdUntilTermEnds(leadership, stop_token);
     }
     fleet_.Exchange(nullptr);

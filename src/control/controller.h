@@ -10,6 +10,7 @@
 
 #include "catalog/etcd_client.h"
 #include "control/build_options.h"
+#include "control/drift/drift_monitor.h"
 #include "control/fleet_manager.h"
 #include "rpc/security.h"
 #include "storage/object_store.h"
@@ -25,6 +26,7 @@ struct ControllerOptions {
   Duration etcd_history_retention = std::chrono::minutes(2);
   BuildControlOptions build;
   FleetOptions fleet;
+  DriftOptions drift;
 };
 
 // Serves BuildService, WorkerService and AdminService. Callers find the leader with LeaderChannel.

@@ -13,6 +13,7 @@
 #include "rpc/address.h"
 #include "rpc/grpc_server.h"
 #include "rpc/rpc_server.h"
+#include "serve/audit/audit_service.h"
 #include "serve/grpc_services.h"
 #include "serve/native_service.h"
 #include "serve/node_stats.h"
@@ -41,12 +42,19 @@ absl::StatusOr<std::string> GetAdvertisedAddress(const std::string& bound_addres
   return address.ToString();
 }
 
+// Returns bytes per second. A drive without a limit is assumed to be as fast as a reference drive.
+double GetDriveBandwidth(const DriveArray& drives) {
+  const double limit = drives.profile().bytes_per_second;
+  return drives.drive_count() * (limit > 0 ? limit : kReferenceDriveProfile.bytes_per_second);
+}
+
 class NodeImpl final : public Node {
  public:
   NodeImpl(NodeOptions options, std::shared_ptr<const Security> security)
       : options_(std::move(options)), security_(std::move(security)) {}
 
   ~NodeImpl() override {
+    if (auditor_ != nullptr) auditor_->Stop();
     if (grpc_server_ != nullptr) grpc_server_->SetServing(false);
     if (state_ != nullptr) state_->Withdraw();
     if (grpc_server_ != nullptr) grpc_server_->Shutdown(kDrainTimeout);
@@ -60,6 +68,8 @@ class NodeImpl final : public Node {
 
   absl::Status Start(EtcdClient& etcd, ObjectStore& store) {
     ASSIGN_OR_RETURN(drives_, DriveArray::Open(options_.drives));
+    auditor_ = std::make_unique<RecallAuditor>(options_.audit, GetDriveBandwidth(*drives_),
+                                               std::bind_front(&NodeImpl::Search, this));
     RETURN_IF_ERROR(StartThreads());
     RETURN_IF_ERROR(StartListeners());
     options_.state.on_view_change = [this] { PublishView(); };
@@ -80,6 +90,8 @@ class NodeImpl final : public Node {
     for (const auto& thread : threads_) thread->counters().AddTo(stats);
     const NodeState* state = published_state_;
     AddDriveStats(*drives_, state ? state->GetFailedDrives() : std::vector<uint32_t>(), stats);
+    for (v1::RecallAudit& audit : auditor_->GetAudits())
+      *stats.add_recall_audits() = std::move(audit);
     return stats;
   }
 
@@ -100,9 +112,14 @@ class NodeImpl final : public Node {
         .drives = drives_.get(),
         .drive_reader = options_.drive_reader,
         .cache = cache_.get(),
-        .report_damaged_list = [this](const VersionData& version, ListId list) {
-          if (NodeState* state = published_state_) state->ReportDamagedList(version, list);
-        }};
+        .report_damaged_list =
+            [this](const VersionData& version, ListId list) {
+              if (NodeState* state = published_state_) state->ReportDamagedList(version, list);
+            },
+        .query_observer =
+            [this](const VersionData& version, const v1::SearchRequest& request) {
+              auditor_->ObserveQuery(version.manifest(), request);
+            }};
     for (size_t i = 0; i < options_.thread_count; ++i) {
       ASSIGN_OR_RETURN(auto thread, ServingThread::Start(thread_options));
       threads_.push_back(std::move(thread));
@@ -120,8 +137,10 @@ class NodeImpl final : public Node {
 
     search_service_ = CreateGrpcSearchService(*security_, std::bind_front(&NodeImpl::Search, this));
     node_service_ = CreateGrpcNodeService(*security_, [this] { return GetStats(); });
+    audit_service_ = CreateAuditService(*security_, *auditor_);
     ASSIGN_OR_RETURN(grpc_server_, GrpcServer::Start({.address = options_.grpc_address}, *security_,
-                                                     {search_service_.get(), node_service_.get()}));
+                                                     {search_service_.get(), node_service_.get(),
+                                                      audit_service_.get()}));
 
     v1::NodeAddresses& addresses = options_.state.addresses;
     ASSIGN_OR_RETURN(*addresses.mutable_native(),
@@ -159,6 +178,7 @@ class NodeImpl final : public Node {
 
   std::unique_ptr<DriveArray> drives_;
   std::unique_ptr<ListCache> cache_;
+  std::unique_ptr<RecallAuditor> auditor_;
   std::mutex view_mutex_;
   // `state_` for other threads: the listeners must be bound before the state can register them.
   std::atomic<NodeState*> published_state_ = nullptr;
@@ -169,6 +189,7 @@ class NodeImpl final : public Node {
   std::unique_ptr<RpcServer> native_server_;
   std::unique_ptr<grpc::Service> search_service_;
   std::unique_ptr<grpc::Service> node_service_;
+  std::unique_ptr<grpc::Service> audit_service_;
   std::unique_ptr<GrpcServer> grpc_server_;
 };
 

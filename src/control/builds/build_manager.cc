@@ -66,9 +66,9 @@ bool MustPublishBefore(const pb::BuildRecord& earlier, const pb::BuildRecord& la
 
 absl::StatusOr<std::shared_ptr<BuildManager>> BuildManager::Start(
     const BuildControlOptions& options, EtcdClient& etcd, const LeaderFence& fence,
-    ObjectStore& store, std::shared_ptr<FleetManager> fleet) {
+    ObjectStore& store, std::shared_ptr<FleetManager> fleet, std::shared_ptr<LiveTraffic> traffic) {
   std::shared_ptr<BuildManager> manager(
-      new BuildManager(options, etcd, fence, store, std::move(fleet)));
+      new BuildManager(options, etcd, fence, store, std::move(fleet), std::move(traffic)));
   ASSIGN_OR_RETURN(std::vector<StoredBuild> builds, manager->catalog_.ListBuilds());
   // Two builds that were started together may have been written in the other order.
   std::ranges::stable_sort(builds, {},
@@ -82,8 +82,10 @@ absl::StatusOr<std::shared_ptr<BuildManager>> BuildManager::Start(
 
 BuildManager::BuildManager(const BuildControlOptions& options, EtcdClient& etcd,
                            const LeaderFence& fence, ObjectStore& store,
-                           std::shared_ptr<FleetManager> fleet)
+                           std::shared_ptr<FleetManager> fleet,
+                           std::shared_ptr<LiveTraffic> traffic)
     : fleet_(std::move(fleet)),
+      traffic_(std::move(traffic)),
       catalog_(etcd, fence),
       dispatcher_(options),
       garbage_collector_(options.garbage_collection_interval, catalog_, store, *fleet_),
@@ -101,6 +103,15 @@ void BuildManager::Stop() {
 }
 
 absl::StatusOr<v1::BuildInfo> BuildManager::StartBuild(const v1::StartBuildRequest& request) {
+  pb::LiveQueries live_queries;
+  if (request.queries_file().empty()) {
+    ASSIGN_OR_RETURN(live_queries, traffic_->FetchQueries(request.index(), request.model_tag()));
+  }
+  return StartBuildWithQueries(request, live_queries);
+}
+
+absl::StatusOr<v1::BuildInfo> BuildManager::StartBuildWithQueries(
+    const v1::StartBuildRequest& request, const pb::LiveQueries& live_queries) {
   RETURN_IF_ERROR(ValidateRequest(request));
   const auto is_same_request = [&](const pb::BuildRecord& record) {
     return !request.request_id().empty() && record.request_id() == request.request_id() &&
@@ -112,14 +123,14 @@ absl::StatusOr<v1::BuildInfo> BuildManager::StartBuild(const v1::StartBuildReque
     ASSIGN_OR_RETURN(const std::vector<StoredBuild> builds, catalog_.ListBuilds(request.index()));
     const auto previous = std::ranges::find_if(builds, is_same_request, &StoredBuild::record);
     if (previous != builds.end()) return previous->record.info();
-    ASSIGN_OR_RETURN(runner, CreateBuild(request));
+    ASSIGN_OR_RETURN(runner, CreateBuild(request, live_queries));
   }
   lock.unlock();
   return RequireSaved(runner->build().WaitUntilSaved(kSaveTimeout));
 }
 
 absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
-    v1::StartBuildRequest request) {
+    v1::StartBuildRequest request, const pb::LiveQueries& live_queries) {
   pb::BuildRecord record;
   record.set_request_id(request.request_id());
   record.set_should_publish(!request.no_publish());
@@ -143,6 +154,11 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
   RETURN_IF_ERROR(CreateBuildSpec(request, record).status());
   ASSIGN_OR_RETURN(const uint64_t version, fleet_->ReserveVersion(request.index()));
   SetVersion(version, record);
+  if (CountLiveQueries(live_queries) > 0) {
+    ASSIGN_OR_RETURN(*record.mutable_live_queries(),
+                     WriteObject(context_.store, record.object_prefix() + "/live-queries",
+                                 live_queries.SerializeAsString()));
+  }
   return AddRunner({std::move(record)}, std::move(request));
 }
 

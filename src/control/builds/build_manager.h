@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -12,6 +13,7 @@
 #include "control/builds/build_context.h"
 #include "control/builds/build_runner.h"
 #include "control/builds/garbage_collector.h"
+#include "control/drift/live_traffic.h"
 
 namespace flashvec {
 
@@ -24,13 +26,18 @@ class BuildManager {
                                                              EtcdClient& etcd,
                                                              const LeaderFence& fence,
                                                              ObjectStore& store,
-                                                             std::shared_ptr<FleetManager> fleet);
+                                                             std::shared_ptr<FleetManager> fleet,
+                                                             std::shared_ptr<LiveTraffic> traffic);
 
   // Ends all background work and leaves the builds to the next leader. It must be called before
   // destruction.
   void Stop();
 
   TaskDispatcher& dispatcher() { return dispatcher_; }
+
+  // Starts a build that, without `request.queries_file`, calibrates on `live_queries`.
+  absl::StatusOr<v1::BuildInfo> StartBuildWithQueries(const v1::StartBuildRequest& request,
+                                                      const pb::LiveQueries& live_queries);
 
   // The methods of BuildService; see proto/flashvec/v1/build_service.proto.
   absl::StatusOr<v1::BuildInfo> StartBuild(const v1::StartBuildRequest& request);
@@ -44,9 +51,11 @@ class BuildManager {
   using RunnerPointer = std::shared_ptr<BuildRunner>;
 
   BuildManager(const BuildControlOptions& options, EtcdClient& etcd, const LeaderFence& fence,
-               ObjectStore& store, std::shared_ptr<FleetManager> fleet);
+               ObjectStore& store, std::shared_ptr<FleetManager> fleet,
+               std::shared_ptr<LiveTraffic> traffic);
 
-  absl::StatusOr<RunnerPointer> CreateBuild(v1::StartBuildRequest request);
+  absl::StatusOr<RunnerPointer> CreateBuild(v1::StartBuildRequest request,
+                                            const pb::LiveQueries& live_queries);
   absl::Status SelectBaseVersion(v1::StartBuildRequest& request, pb::BuildRecord& record);
   absl::StatusOr<RunnerPointer> AddRunner(StoredBuild build,
                                           std::optional<v1::StartBuildRequest> request);
@@ -57,6 +66,7 @@ class BuildManager {
   absl::StatusOr<pb::BuildRecord> FindRecord(const std::string& index, uint64_t version);
 
   const std::shared_ptr<FleetManager> fleet_;
+  const std::shared_ptr<LiveTraffic> traffic_;
   const BuildCatalog catalog_;
   TaskDispatcher dispatcher_;
   GarbageCollector garbage_collector_;

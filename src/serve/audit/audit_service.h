@@ -1,0 +1,16 @@
+#pragma once
+
+#include <memory>
+
+#include <grpcpp/impl/service_type.h>
+
+#include "rpc/security.h"
+#include "serve/audit/recall_auditor.h"
+
+namespace flashvec {
+
+// Implements proto/flashvec/internal/audit_service.proto. Both arguments must outlive the result.
+std::unique_ptr<grpc::Service> CreateAuditService(const Security& security,
+                                                  const RecallAuditor& auditor);
+
+}  // namespace flashvec
