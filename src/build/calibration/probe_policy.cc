@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 
+#include "build/calibration/interpolated_curve.h"
 #include "index/probe_model.h"
 #include "index/recall_promise.h"
 #include "util/portable_math.h"
@@ -22,30 +23,6 @@ constexpr double kLimitCostWeight = 0.02;
 // An offset moves a count by at most a factor of 2^kOffsetRange, and is found to 0.1%.
 constexpr double kOffsetRange = 20;
 constexpr double kOffsetTolerance = 0.0015;
-
-// A recall curve, linear in the logarithm of the list count between its points. That is below a
-// real curve, as are the proportional start and the flat end.
-class InterpolatedCurve {
- public:
-  explicit InterpolatedCurve(const pb::RecallCurve& curve) : curve_(&curve) {
-    for (const uint32_t count : curve.list_counts()) log_counts_.push_back(PortableLog2(count));
-  }
-
-  double GetRecall(size_t list_count) const {
-    const auto& counts = curve_->list_counts();
-    const auto& recalls = curve_->recalls();
-    const auto upper = std::ranges::lower_bound(counts, list_count) - counts.begin();
-    if (upper == counts.size()) return recalls[upper - 1];
-    if (upper == 0) return recalls[0] * static_cast<double>(list_count) / counts[0];
-    const double lower_weight = (log_counts_[upper] - PortableLog2(list_count)) /
-                                (log_counts_[upper] - log_counts_[upper - 1]);
-    return recalls[upper] + lower_weight * (recalls[upper - 1] - recalls[upper]);
-  }
-
- private:
-  const pb::RecallCurve* curve_;
-  std::vector<double> log_counts_;
-};
 
 // The smallest value within kOffsetRange of `center` for which the monotonic `is_sufficient` holds.
 template <typename Predicate>

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "flashvec/internal/calibration.pb.h"
+#include "util/portable_math.h"
+
+namespace flashvec {
+
+// A recall curve, linear in the logarithm of the list count between its points. That is below a
+// real curve, as are the proportional start and the flat end.
+class InterpolatedCurve {
+ public:
+  // `curve` must not be empty, and must outlive this object.
+  explicit InterpolatedCurve(const pb::RecallCurve& curve) : curve_(&curve) {
+    for (const uint32_t count : curve.list_counts()) log_counts_.push_back(PortableLog2(count));
+  }
+
+  double GetRecall(size_t list_count) const {
+    const auto& counts = curve_->list_counts();
+    const auto& recalls = curve_->recalls();
+    const auto upper = std::ranges::lower_bound(counts, list_count) - counts.begin();
+    if (upper == counts.size()) return recalls[upper - 1];
+    if (upper == 0) return recalls[0] * static_cast<double>(list_count) / counts[0];
+    const double lower_weight = (log_counts_[upper] - PortableLog2(list_count)) /
+                                (log_counts_[upper] - log_counts_[upper - 1]);
+    return recalls[upper] + lower_weight * (recalls[upper - 1] - recalls[upper]);
+  }
+
+ private:
+  const pb::RecallCurve* curve_;
+  std::vector<double> log_counts_;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,114 @@
+#include "build/calibration/knot_fit.h"
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+#include "index/probe_features.h"
+#include "index/probe_model.h"
+#include "index/recall_promise.h"
+#include "util/random.h"
+#include "util/testing/status_assertions.h"
+
+namespace flashvec {
+namespace {
+
+// A query whose miss rate is inversely proportional to its list count. Its first feature is a noisy
+// view of the count that it needs, and the others are noise.
+class SimulatedQuery {
+ public:
+  SimulatedQuery(Random& random, double max_recall) : max_recall_(max_recall) {
+    const double log_need = 7 + random.NextGaussian();
+    need_ = std::exp2(log_need);
+    curve_.add_features(static_cast<float>(log_need + 0.25 * random.NextGaussian()));
+    while (curve_.features_size() < static_cast<int>(kProbeFeatureCount)) {
+      curve_.add_features(random.NextGaussian());
+    }
+    for (uint32_t count = 4; count < 20'000; count += count / 4) {
+      curve_.add_list_counts(count);
+      curve_.add_recalls(static_cast<float>(GetRecall(count)));
+    }
+  }
+
+  double GetRecall(double list_count) const {
+    return max_recall_ * list_count / (list_count + need_ / 9);
+  }
+  const pb::RecallCurve& curve() const { return curve_; }
+
+ private:
+  double max_recall_;
+  double need_;
+  pb::RecallCurve curve_;
+};
+
+struct FreshResult {
+  double list_count = 0;
+  double recall = 0;
+  double tail_share = 0;
+  double on_target_share = 0;
+};
+
+// Fits a knot with target 0.9 to `query_count` queries, and applies it to 10,000 others.
+absl::StatusOr<FreshResult> FitAndApply(uint32_t k, size_t query_count, double quantile = 0,
+                                        double max_recall = 1, uint64_t seed = 1) {
+  Random random(seed);
+  std::vector<SimulatedQuery> queries;
+  queries.reserve(query_count);
+  std::vector<const pb::RecallCurve*> curves(query_count);
+  for (auto& curve : curves) curve = &queries.emplace_back(random, max_recall).curve();
+  pb::RecallPromise promise;
+  promise.set_target(0.9);
+  promise.set_quantile(quantile);
+  pb::ProbeKnot knot;
+  knot.set_k(k);
+  RETURN_IF_ERROR(FitFinalKnot(promise, curves, knot));
+
+  constexpr int kFreshCount = 10'000;
+  FreshResult result;
+  for (int i = 0; i < kFreshCount; ++i) {
+    const SimulatedQuery query(random, max_recall);
+    double list_count = 0;
+    for (const pb::ProbeRegression& regression : knot.regressions()) {
+      list_count = std::max<double>(
+          list_count, RoundListCount(EvaluateRegression(regression, query.curve().features())));
+    }
+    list_count = std::min<double>(list_count, knot.max_list_count());
+    const double recall = query.GetRecall(list_count);
+    result.list_count += list_count / kFreshCount;
+    result.recall += recall / kFreshCount;
+    result.tail_share += recall < 0.8 ? 1.0 / kFreshCount : 0;
+    result.on_target_share += recall >= 0.9 ? 1.0 / kFreshCount : 0;
+  }
+  return result;
+}
+
+TEST(KnotFitTest, KeepsThePromiseWithASmallMargin) {
+  ASSERT_OK_AND_ASSIGN(const FreshResult result, FitAndApply(kTailRuleMinK, 4400));
+  EXPECT_GE(result.recall, 0.9);
+  EXPECT_LE(result.recall, 0.905);
+  EXPECT_LE(result.tail_share, kMaxTailShare);
+  // The mean need is 128 * exp(ln(2)^2 / 2) = 163, and a fixed count needs 285 for the tail rule.
+  EXPECT_LE(result.list_count, 150);
+}
+
+TEST(KnotFitTest, KeepsThePromiseWithFewQueries) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    ASSERT_OK_AND_ASSIGN(const FreshResult result, FitAndApply(kTailRuleMinK, 100, 0, 1, seed));
+    EXPECT_GE(result.recall, 0.9);
+    EXPECT_LE(result.tail_share, kMaxTailShare);
+  }
+}
+
+TEST(KnotFitTest, BringsTheQuantileOfQueriesToTheTarget) {
+  ASSERT_OK_AND_ASSIGN(const FreshResult result, FitAndApply(100, 4400, /*quantile=*/0.9));
+  EXPECT_GE(result.on_target_share, 0.9);
+  EXPECT_LE(result.on_target_share, 0.94);
+}
+
+TEST(KnotFitTest, ReportsATargetBeyondTheCodesPrecision) {
+  EXPECT_THAT(FitAndApply(10, 400, 0, /*max_recall=*/0.89),
+              IsError(absl::StatusCode::kOutOfRange, "at k=10"));
+}
+
+}  // namespace
+}  // namespace flashvec

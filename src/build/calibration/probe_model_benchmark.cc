@@ -1,0 +1,270 @@
+// Builds an index in this process and checks its recall promise on queries that the build never
+// saw. With --baselines, also compares the probe model's list counts with a fixed count and with
+// SPANN's distance-ratio rule. docs/recall.md has the command lines.
+#include <algorithm>
+#include <cstdio>
+#include <functional>
+#include <numeric>
+#include <string>
+#include <vector>
+
+#include <absl/flags/flag.h>
+#include <absl/flags/parse.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_format.h>
+
+#include "build/calibration/interpolated_curve.h"
+#include "build/calibration/query_evaluator.h"
+#include "build/testing/local_build.h"
+#include "dataset/vector_reader.h"
+#include "index/exact_search.h"
+#include "index/recall_promise.h"
+#include "storage/store_index_source.h"
+#include "storage/version_files.h"
+#include "util/parallel.h"
+#include "util/sample_statistics.h"
+#include "util/status_macros.h"
+
+ABSL_FLAG(std::string, base, "", "The vectors to index");
+ABSL_FLAG(std::string, learn, "", "The build's sample queries; empty for base vectors");
+ABSL_FLAG(std::string, queries, "", "The unseen queries");
+ABSL_FLAG(std::string, metric, "l2", "l2, ip or cosine");
+ABSL_FLAG(std::string, directory, "", "The object store, which the caller deletes afterward");
+ABSL_FLAG(bool, recalibrate, false, "Keep the lists of the previous run in --directory");
+ABSL_FLAG(double, target, 0.9, "The recall target");
+ABSL_FLAG(double, quantile, 0, "The share of queries that must reach the target");
+ABSL_FLAG(std::vector<std::string>, k,
+          (std::vector<std::string>{"1", "10", "100", "1000", "1537", "3000", "10000"}),
+          "Ascending values of k to check; the first and last are the index's range");
+ABSL_FLAG(uint32_t, query_count, 2000, "How many of the unseen queries to use");
+ABSL_FLAG(bool, baselines, false, "Also tune the two baseline rules on the unseen queries");
+ABSL_FLAG(uint32_t, threads, 4, "The number of threads");
+
+namespace flashvec {
+namespace {
+
+constexpr std::string_view kManifestKey = "manifest";
+
+// One query at one k.
+struct Measurement {
+  SearchOutcome outcome;
+  // Only with --baselines.
+  pb::RecallCurve curve;
+  std::vector<float> scores;
+};
+
+struct Summary {
+  double list_count = 0;
+  double recall = 0;
+  double tail_share = 0;
+  double on_target_share = 0;
+};
+
+absl::StatusOr<pb::VersionManifest> BuildIndex(ObjectStore& store, Metric metric,
+                                               std::span<const uint32_t> ks) {
+  pb::BuildSpec spec;
+  spec.set_index("benchmark");
+  spec.set_version(1);
+  spec.set_object_prefix(absl::GetFlag(FLAGS_recalibrate) ? "recalibration" : "build");
+  spec.add_inputs(MakeLocalFile(absl::GetFlag(FLAGS_base)).path);
+  const std::string learn = absl::GetFlag(FLAGS_learn);
+  if (!learn.empty()) spec.set_queries_file(MakeLocalFile(learn).path);
+  spec.set_metric(metric);
+  spec.mutable_promise()->set_target(absl::GetFlag(FLAGS_target));
+  spec.mutable_promise()->set_quantile(absl::GetFlag(FLAGS_quantile));
+  spec.mutable_promise()->set_min_k(ks.front());
+  spec.mutable_promise()->set_max_k(ks.back());
+  if (absl::GetFlag(FLAGS_recalibrate)) {
+    ASSIGN_OR_RETURN(const std::string bytes, store.Read(kManifestKey));
+    if (!spec.mutable_base_manifest()->ParseFromString(bytes)) {
+      return absl::DataLossError("--directory holds no previous run");
+    }
+  }
+  RETURN_IF_ERROR(store.DeleteAll(spec.object_prefix()));
+  ASSIGN_OR_RETURN(const LocalBuild build,
+                   RunLocalBuild(spec, store, {.thread_count = absl::GetFlag(FLAGS_threads)}));
+  if (!spec.has_base_manifest()) {
+    RETURN_IF_ERROR(store.Write(kManifestKey, build.manifest_ref.SerializeAsString()));
+  }
+  for (const LocalStageStats& stage : build.stages) {
+    absl::FPrintF(stderr, "%s %.1f s; ", stage.name, stage.cpu_seconds);
+  }
+  ASSIGN_OR_RETURN(const Codec codec, Codec::FromProto(build.manifest.codec()));
+  absl::PrintF("\n%d vectors, lists of %d bytes and %d entries, %.2f bits per dimension\n",
+               build.manifest.vector_count(), codec.list_bytes(), codec.list_capacity(),
+               codec.GetBitsPerDimension());
+  return build.manifest;
+}
+
+absl::StatusOr<GroundTruth> ComputeGroundTruth(Metric metric, MatrixView queries, size_t depth) {
+  ASSIGN_OR_RETURN(const auto reader,
+                   VectorReader::Open(MakeLocalFile(absl::GetFlag(FLAGS_base)), {metric}));
+  ASSIGN_OR_RETURN(const std::vector<RowRange> ranges, reader->SplitRows(1 << 14));
+  ExactSearch search(metric, queries, depth);
+  for (const RowRange& range : ranges) {
+    ASSIGN_OR_RETURN(const VectorBatch batch, reader->ReadRows(range));
+    search.AddVectors(batch.vectors, range.first_row);
+  }
+  return std::move(search).Finish();
+}
+
+// The curve has the model's routing budget, and extends to twice the model's largest count.
+absl::Status MeasureCurve(const ProbeModel& model, uint32_t k, QueryEvaluator& evaluator,
+                          Measurement& measurement) {
+  ASSIGN_OR_RETURN(
+      const std::vector<ScoredList> candidates,
+      evaluator.FindCandidates(model.GetGroupCount(k), 2 * model.GetCandidateLimit(k)));
+  for (const ScoredList& list : candidates) measurement.scores.push_back(list.score);
+  for (size_t count = 1 + k / 256; count <= candidates.size(); count += 1 + count / 4) {
+    ASSIGN_OR_RETURN(const SearchOutcome outcome,
+                     evaluator.EvaluateLists(k, std::span(candidates).first(count)));
+    measurement.curve.add_list_counts(count);
+    measurement.curve.add_recalls(outcome.recall);
+  }
+  return absl::OkStatus();
+}
+
+// Fills measurements[k index][first_query + i] for each query i.
+absl::Status MeasureQueries(ObjectStore& store, const pb::VersionManifest& manifest,
+                            std::span<const uint32_t> ks, MatrixView queries, size_t first_query,
+                            std::vector<std::vector<Measurement>>& measurements) {
+  ASSIGN_OR_RETURN(const GroundTruth ground_truth,
+                   ComputeGroundTruth(manifest.metric(), queries, ks.back() + 256));
+  ASSIGN_OR_RETURN(const ProbeModel model, ProbeModel::FromProto(manifest.probe_model()));
+  ASSIGN_OR_RETURN(const auto source, StoreIndexSource::Open(store, manifest));
+  LocalSearcher searcher = source->CreateSearcher();
+  for (size_t i = 0; i < queries.row_count(); ++i) {
+    QueryEvaluator evaluator(searcher, manifest.vector_count(), queries.row(i), ground_truth[i],
+                             std::nullopt);
+    for (size_t k_index = 0; k_index < ks.size(); ++k_index) {
+      Measurement& measurement = measurements[k_index][first_query + i];
+      ASSIGN_OR_RETURN(const LocalAnswer answer, evaluator.SearchWithModel(ks[k_index], model));
+      measurement.outcome = evaluator.ScoreAnswer(ks[k_index], answer);
+      if (!absl::GetFlag(FLAGS_baselines)) continue;
+      RETURN_IF_ERROR(MeasureCurve(model, ks[k_index], evaluator, measurement));
+    }
+  }
+  return absl::OkStatus();
+}
+
+Summary SummarizeRule(std::span<const Measurement> measurements, double target,
+                      const std::function<SearchOutcome(const Measurement&)>& apply_rule) {
+  Summary summary;
+  const double weight = 1 / static_cast<double>(measurements.size());
+  for (const Measurement& measurement : measurements) {
+    const SearchOutcome outcome = apply_rule(measurement);
+    summary.list_count += weight * outcome.list_count;
+    summary.recall += weight * outcome.recall;
+    summary.tail_share += IsRecallBelow(outcome.recall, target - kTailRecallGap) ? weight : 0;
+    summary.on_target_share += IsRecallBelow(outcome.recall, target) ? 0 : weight;
+  }
+  return summary;
+}
+
+bool KeepsPromise(const pb::RecallPromise& promise, uint32_t k, const Summary& summary) {
+  return summary.recall >= promise.target() && summary.on_target_share >= promise.quantile() &&
+         (k < kTailRuleMinK || summary.tail_share <= kMaxTailShare + 1e-9);
+}
+
+// SPANN reads at most `max_list_count` lists, and only those within a ratio of the best score. An
+// infinite `excess_ratio` gives the fixed count.
+SearchOutcome ApplyRatioRule(const Measurement& measurement, double max_list_count,
+                             double excess_ratio) {
+  const std::vector<float>& scores = measurement.scores;
+  const double max_score = scores[0] + excess_ratio * std::max(std::abs(scores[0]), 1e-30F);
+  const auto list_count = static_cast<uint32_t>(std::clamp<double>(
+      std::ranges::upper_bound(scores, max_score) - scores.begin(), 1, max_list_count));
+  return {list_count,
+          static_cast<float>(InterpolatedCurve(measurement.curve).GetRecall(list_count))};
+}
+
+// The fewest mean lists with which the rule keeps the promise on these very queries, with no
+// margin, or infinity.
+double TuneRatioRule(const pb::RecallPromise& promise, uint32_t k,
+                     std::span<const Measurement> measurements, double excess_ratio) {
+  double best_list_count = std::numeric_limits<double>::infinity();
+  for (double low = 1, high = 1 << 16; high > 1.002 * low;) {
+    const double middle = std::sqrt(low * high);
+    const Summary summary = SummarizeRule(measurements, promise.target(), [&](const auto& query) {
+      return ApplyRatioRule(query, middle, excess_ratio);
+    });
+    const bool is_sufficient = KeepsPromise(promise, k, summary);
+    if (is_sufficient) best_list_count = summary.list_count;
+    (is_sufficient ? high : low) = middle;
+  }
+  return best_list_count;
+}
+
+void PrintRow(const pb::VersionManifest& manifest, uint32_t k,
+              std::span<const Measurement> measurements) {
+  const pb::RecallPromise& promise = manifest.promise();
+  const Summary summary = SummarizeRule(measurements, promise.target(), &Measurement::outcome);
+  std::vector<double> recalls;
+  uint32_t max_list_count = 0;
+  for (const Measurement& measurement : measurements) {
+    recalls.push_back(measurement.outcome.recall);
+    max_list_count = std::max(max_list_count, measurement.outcome.list_count);
+  }
+  absl::PrintF("%6d %7.4f %6.3f %6.2f%% %8.1f%% %7s %7d %8.1f %6d", k, summary.recall,
+               GetQuantile(recalls, kMaxTailShare), 100 * summary.tail_share,
+               100 * summary.on_target_share, KeepsPromise(promise, k, summary) ? "yes" : "NO",
+               ProbeModel::FromProto(manifest.probe_model())->GetGroupCount(k), summary.list_count,
+               max_list_count);
+  if (absl::GetFlag(FLAGS_baselines)) {
+    const double fixed_count =
+        TuneRatioRule(promise, k, measurements, std::numeric_limits<double>::infinity());
+    double ratio_count = fixed_count;
+    for (double excess_ratio = 0.05; excess_ratio < 20; excess_ratio *= 1.15) {
+      ratio_count = std::min(ratio_count, TuneRatioRule(promise, k, measurements, excess_ratio));
+    }
+    absl::PrintF(" %8.1f %8.1f", fixed_count, ratio_count);
+  }
+  absl::PrintF("\n");
+}
+
+absl::StatusOr<std::vector<uint32_t>> ParseKs() {
+  std::vector<uint32_t> ks;
+  for (const std::string& text : absl::GetFlag(FLAGS_k)) {
+    if (!absl::SimpleAtoi(text, &ks.emplace_back())) ks.back() = 0;
+  }
+  if (!ks.empty() && ks.front() > 0 && std::ranges::is_sorted(ks)) return ks;
+  return absl::InvalidArgumentError("--k must be an ascending list of positive integers");
+}
+
+absl::Status RunBenchmark() {
+  ASSIGN_OR_RETURN(const std::vector<uint32_t> ks, ParseKs());
+  ASSIGN_OR_RETURN(const Metric metric, ParseMetric(absl::GetFlag(FLAGS_metric)));
+  ASSIGN_OR_RETURN(const VectorBatch queries,
+                   ReadVectors(MakeLocalFile(absl::GetFlag(FLAGS_queries)), {metric},
+                               absl::GetFlag(FLAGS_query_count)));
+  ASSIGN_OR_RETURN(const auto store, ObjectStore::Open({absl::GetFlag(FLAGS_directory)}));
+  ASSIGN_OR_RETURN(const pb::VersionManifest manifest, BuildIndex(*store, metric, ks));
+
+  const size_t query_count = queries.vectors.row_count();
+  const size_t thread_count = absl::GetFlag(FLAGS_threads);
+  std::vector measurements(ks.size(), std::vector<Measurement>(query_count));
+  std::vector<absl::Status> statuses(thread_count);
+  RunInParallel(thread_count, thread_count, [&](size_t i) {
+    const size_t begin = query_count * i / thread_count;
+    const size_t end = query_count * (i + 1) / thread_count;
+    statuses[i] =
+        MeasureQueries(*store, manifest, ks, queries.vectors.view().SliceRows(begin, end - begin),
+                       begin, measurements);
+  });
+  for (const absl::Status& status : statuses) RETURN_IF_ERROR(status);
+
+  absl::PrintF("     k  recall    p01    tail on_target promise  groups    lists    max%s\n",
+               absl::GetFlag(FLAGS_baselines) ? "    fixed    ratio" : "");
+  for (size_t i = 0; i < ks.size(); ++i) PrintRow(manifest, ks[i], measurements[i]);
+  return absl::OkStatus();
+}
+
+}  // namespace
+}  // namespace flashvec
+
+int main(int argc, char** argv) {
+  absl::ParseCommandLine(argc, argv);
+  const absl::Status status = flashvec::RunBenchmark();
+  if (!status.ok()) absl::FPrintF(stderr, "%s\n", status.ToString());
+  return status.ok() ? 0 : 1;
+}

@@ -1,0 +1,67 @@
+#include "build/calibration/recall_gate.h"
+
+#include <vector>
+
+#include "util/random.h"
+#include "util/testing/status_assertions.h"
+
+namespace flashvec {
+namespace {
+
+pb::RecallPromise MakePromise(double quantile = 0) {
+  pb::RecallPromise promise;
+  promise.set_target(0.9);
+  promise.set_quantile(quantile);
+  return promise;
+}
+
+// 1,000 outcomes, of which `low_count` have `low_recall` and the others `high_recall`.
+std::vector<SearchOutcome> MakeOutcomes(size_t low_count, float low_recall, float high_recall) {
+  std::vector<SearchOutcome> outcomes(low_count, {200, low_recall});
+  outcomes.resize(1000, {100, high_recall});
+  return outcomes;
+}
+
+auto IsRefusal(const char* text) { return IsError(absl::StatusCode::kFailedPrecondition, text); }
+
+TEST(RecallGateTest, ReportsRecallAndReadsWithIntervals) {
+  ASSERT_OK_AND_ASSIGN(const pb::RecallAtK result,
+                       CheckRecallAtK(MakePromise(), 10, MakeOutcomes(500, 0.9F, 1)));
+  EXPECT_NEAR(result.recall_mean(), 0.95, 1e-6);
+  EXPECT_NEAR(result.recall_mean_lower(), 0.9469, 1e-4);
+  EXPECT_NEAR(result.recall_p01(), 0.9, 1e-6);
+  EXPECT_EQ(result.on_target_share(), 1);
+  EXPECT_EQ(result.reads_mean(), 150);
+  EXPECT_NEAR(result.reads_mean_upper(), 153.1, 0.1);
+  EXPECT_EQ(result.reads_max(), 200U);
+}
+
+TEST(RecallGateTest, RefusesEachKindOfShortfall) {
+  EXPECT_THAT(CheckRecallAtK(MakePromise(), 10, MakeOutcomes(500, 0.85F, 0.93F)),
+              IsRefusal("k=10: 1000 held-out queries have a mean recall of 0.8900"));
+  const std::vector<SearchOutcome> heavy_tail = MakeOutcomes(40, 0.7F, 0.95F);
+  EXPECT_OK(CheckRecallAtK(MakePromise(), 999, heavy_tail));
+  EXPECT_THAT(CheckRecallAtK(MakePromise(), 1000, heavy_tail), IsRefusal("recall below 0.8"));
+  EXPECT_THAT(CheckRecallAtK(MakePromise(0.9), 10, MakeOutcomes(200, 0.85F, 1)),
+              IsRefusal("recall below 0.9"));
+}
+
+// The worst healthy version has a mean recall and a tail share exactly at their limits.
+TEST(RecallGateTest, RarelyRefusesAVersionThatJustKeepsThePromise) {
+  constexpr int kCheckCount = 20'000;
+  Random random(1);
+  int refusal_count = 0;
+  std::vector<SearchOutcome> outcomes(400);
+  for (int check = 0; check < kCheckCount; ++check) {
+    for (SearchOutcome& outcome : outcomes) {
+      const double draw = random.NextUniform();
+      outcome.recall = draw < 0.01 ? 0.702F : static_cast<float>(0.902 + 0.18 * (draw - 0.505));
+    }
+    refusal_count += CheckRecallAtK(MakePromise(), 1000, outcomes).ok() ? 0 : 1;
+  }
+  // A build checks at most 29 values of k.
+  EXPECT_LE(29.0 * refusal_count / kCheckCount, 0.001);
+}
+
+}  // namespace
+}  // namespace flashvec
