@@ -79,6 +79,16 @@ std::optional<uint64_t> ParseId(simdjson::dom::element element) {
   return std::nullopt;
 }
 
+// One number suffices, so that an invalid component is reported as such.
+bool ContainsNumbers(simdjson::dom::element element) {
+  simdjson::dom::array array;
+  if (element.get(array) != simdjson::SUCCESS) return false;
+  for (const simdjson::dom::element value : array) {
+    if (value.is_number()) return true;
+  }
+  return false;
+}
+
 class JsonLinesReader final : public VectorReader {
  public:
   explicit JsonLinesReader(ByteSource source) : source_(std::move(source)) {}
@@ -92,7 +102,7 @@ class JsonLinesReader final : public VectorReader {
 
     std::vector<ColumnDescription> columns;
     for (const auto [name, value] : object) {
-      columns.push_back({std::string(name), value.is_array() && value.at(0).is_number()});
+      columns.push_back({std::string(name), ContainsNumbers(value)});
     }
     ASSIGN_OR_RETURN(const ColumnSelection selection, SelectColumns(columns, options));
     embedding_field_ = columns[selection.embedding_index].name;

@@ -49,6 +49,7 @@ TEST_F(JsonLinesReaderTest, NamesInvalidRows) {
   for (const auto& [line, message] : second_lines) {
     EXPECT_THAT(ReadBytes("a.jsonl", "{\"id\": 1, \"v\": [1, 2]}\n" + line), IsInvalid(message));
   }
+  EXPECT_THAT(ReadBytes("a.jsonl", R"({"v": [null, 1]})"), IsInvalid("row 0: component 0"));
   EXPECT_THAT(ReadBytes("a.jsonl", "{\"v\": [1]}\n{\"id\": 2, \"v\": [1]}"),
               IsInvalid("row 0: field 'id' is missing"));
 }
