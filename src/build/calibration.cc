@@ -217,8 +217,8 @@ absl::StatusOr<pb::CalibrationSamples> MeasureCalibrationQueries(
       RETURN_IF_ERROR(
           MeasurePilotCurves(state.report().promise(), state.model(), evaluator, sample));
     } else if (state.round() == pb::CALIBRATION_ROUND_FIT) {
-      RETURN_IF_ERROR(
-          MeasureFitCurves(state, model, IsMeasuredAtLargeK(state, i), evaluator, sample));
+      RETURN_IF_ERROR(MeasureFitCurves(
+          state, model, IsMeasuredAtLargeK(state, queries.first_query + i), evaluator, sample));
     } else {
       RETURN_IF_ERROR(MeasureGateOutcomes(model, evaluator, sample));
     }

@@ -11,7 +11,7 @@
 //     state = FinishCalibrationRound(state, samples);
 //   }
 //
-// Blocks must start at multiples of kCalibrationBlockSize; their sizes do not change the result.
+// The result does not depend on how a round is divided into blocks.
 #pragma once
 
 #include <cstddef>
@@ -52,7 +52,8 @@ pb::CalibrationState StartCalibration(const pb::RecallPromise& promise, pb::Quer
                                       size_t query_count, uint64_t vector_count);
 
 struct CalibrationQueries {
-  MatrixView vectors;  // Canonical.
+  size_t first_query = 0;  // The index of the first row among all sample queries.
+  MatrixView vectors;      // Canonical.
   // For each query, its GetGroundTruthDepth nearest neighbors among all indexed vectors.
   std::span<const std::vector<Neighbor>> exact_neighbors;
   // For QUERY_SOURCE_BASE_VECTORS, the id of each query, which is left out of its exact neighbors

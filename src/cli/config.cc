@@ -74,6 +74,7 @@ Settings BindNodeSettings(Config& config) {
                   {{"io_uring", IoInterface::kPreferIoUring}, {"aio", IoInterface::kLinuxAio}})},
       {"node.read_buffer_mb", BindMebibytes(node.drive_reader.buffer_bytes, 1)},
       {"node.coalesce_reads", BindBool(node.drive_reader.coalesce_reads)},
+      {"node.queries_per_recall_audit", BindInteger(node.audit.queries_per_audit, 0, 1'000'000)},
       {"node.lease_ttl_s", BindInteger(node.state.lease_ttl, 1, kMaxLeaseSeconds)},
       {"node.unload_grace_period_s", BindSeconds(node.state.unload_grace_period, 0)},
       {"node.loader_threads", BindInteger(node.state.loader_thread_count, 1, kMaxThreadCount)},

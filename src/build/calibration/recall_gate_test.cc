@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "util/random.h"
+#include "util/sample_statistics.h"
 #include "util/testing/status_assertions.h"
 
 namespace flashvec {
@@ -46,21 +46,22 @@ TEST(RecallGateTest, RefusesEachKindOfShortfall) {
               IsRefusal("recall below 0.9"));
 }
 
-// The worst healthy version has a mean recall and a tail share exactly at their limits.
-TEST(RecallGateTest, RarelyRefusesAVersionThatJustKeepsThePromise) {
-  constexpr int kCheckCount = 20'000;
-  Random random(1);
-  int refusal_count = 0;
-  std::vector<SearchOutcome> outcomes(400);
-  for (int check = 0; check < kCheckCount; ++check) {
-    for (SearchOutcome& outcome : outcomes) {
-      const double draw = random.NextUniform();
-      outcome.recall = draw < 0.01 ? 0.702F : static_cast<float>(0.902 + 0.18 * (draw - 0.505));
-    }
-    refusal_count += CheckRecallAtK(MakePromise(), 1000, outcomes).ok() ? 0 : 1;
-  }
-  // A build checks at most 29 values of k.
-  EXPECT_LE(29.0 * refusal_count / kCheckCount, 0.001);
+// The exact probability of a refusal if each query has `low_recall` with `low_probability`, and
+// otherwise a recall of 1.
+double GetRefusalProbability(const pb::RecallPromise& promise, uint32_t k, float low_recall,
+                             double low_probability) {
+  size_t low_count = 0;
+  while (CheckRecallAtK(promise, k, MakeOutcomes(low_count, low_recall, 1)).ok()) ++low_count;
+  return GetBinomialTailProbability(low_count, 1000, low_probability);
+}
+
+// The worst healthy version is exactly at the limit of all three rules.
+TEST(RecallGateTest, RefusesAtMostOneHealthyVersionInAThousand) {
+  constexpr int kMaxCheckedKCount = 29;
+  const double probability = GetRefusalProbability(MakePromise(), 1, 0, 0.1) +
+                             GetRefusalProbability(MakePromise(), 1000, 0.7F, 0.01) +
+                             GetRefusalProbability(MakePromise(0.9), 10, 0.8F, 0.1);
+  EXPECT_LE(kMaxCheckedKCount * probability, 0.001);
 }
 
 }  // namespace

@@ -118,7 +118,8 @@ absl::Status RunMeasureTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const auto block,
                    context.ReadMessage<pb::QueryBlock>(pb::BLOB_QUERY_BLOCK, first_query - offset));
   ASSIGN_OR_RETURN(const GroundTruth exact_neighbors, ReadExactNeighbors(context));
-  CalibrationQueries queries{ViewFloatMatrix(block.vectors()).SliceRows(offset, query_count),
+  CalibrationQueries queries{first_query,
+                             ViewFloatMatrix(block.vectors()).SliceRows(offset, query_count),
                              exact_neighbors};
   if (!block.own_ids().empty()) queries.own_ids = {block.own_ids().data() + offset, query_count};
 
