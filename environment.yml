@@ -16,6 +16,7 @@ dependencies:
   - cli11
   - cpp-httplib
   - eigen=5
+  - isa-l
   - libaio
   - libarrow=24
   - libgrpc=1.78

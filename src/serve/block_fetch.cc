@@ -40,7 +40,7 @@ absl::Status BlockFetch::AcceptBlocks(const Blocks& blocks) {
                                  ListId::Unpack(block_ids_[i]), blocks[i]));
     }
     if (context_.cache != nullptr) {
-      context_.cache->Offer(MakeCacheKey(*version_, kind_, block_ids_[i]), blocks[i], now);
+      context_.cache->Insert(MakeCacheKey(*version_, kind_, block_ids_[i]), blocks[i], now);
     }
   }
   context_.counters.RecordEvent(Event::kBlockFetched, blocks.size());
