@@ -43,6 +43,7 @@ LatencySummary SummarizeLatency(std::span<const RequestOutcome> outcomes,
     ++summary.answered_count;
     summary.on_time_count += outcome.latency <= service_level.tail_latency;
     latencies_ms.push_back(ToMilliseconds(outcome.latency));
+    summary.k_mean += outcome.request.k;
     summary.lists_per_query += outcome.lists_scanned;
     summary.nodes_per_query += outcome.node_count;
     summary.attempts_per_query += outcome.attempt_count;
@@ -55,6 +56,7 @@ LatencySummary SummarizeLatency(std::span<const RequestOutcome> outcomes,
   summary.p99_ms = GetQuantile(latencies_ms, 0.99);
   summary.p999_ms = GetQuantile(latencies_ms, 0.999);
   summary.max_ms = std::ranges::max(latencies_ms);
+  summary.k_mean /= summary.answered_count;
   summary.lists_per_query /= summary.answered_count;
   summary.nodes_per_query /= summary.answered_count;
   summary.attempts_per_query /= summary.answered_count;

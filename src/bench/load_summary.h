@@ -38,6 +38,7 @@ struct LatencySummary {
   double max_ms = 0;
   // How late the generator sent. It is part of the latency.
   double send_delay_p999_ms = 0;
+  double k_mean = 0;
   double lists_per_query = 0;
   double nodes_per_query = 0;
   double attempts_per_query = 0;

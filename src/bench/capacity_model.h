@@ -1,0 +1,100 @@
+// Extrapolates measured costs per query to another index size, k and fleet; see docs/capacity.md.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+namespace flashvec {
+
+// One `bench` run. Every value is positive.
+struct CostMeasurement {
+  double vector_count = 0;
+  double dimension = 0;
+  double mean_k = 0;
+  double shard_count = 0;
+  // Of one replica of all lists.
+  double list_bytes = 0;
+  double reads_per_query = 0;
+  double bytes_per_query = 0;
+  double cpu_ms_per_query = 0;
+  double nodes_per_query = 0;
+};
+
+// How costs change away from a measurement; journal/capacity-model.md derives the defaults.
+struct GrowthModel {
+  // Reads are proportional to vector_count^size_exponent * k^k_exponent.
+  double size_exponent = 0.3;
+  double k_exponent = 0.55;
+  // Nodes per query are proportional to shard_count^fan_out_exponent.
+  double fan_out_exponent = 0.5;
+  // The messages to and from each node but the first. Other CPU time is proportional to bytes.
+  double cpu_ms_per_remote_node = 0.1;
+};
+
+// Replaces the exponents of `defaults` that `measurements` determine by least-squares fits: the
+// size exponent if vector counts differ, and the fan-out exponent if shard counts above 1 do.
+GrowthModel FitGrowthModel(std::span<const CostMeasurement> measurements, GrowthModel defaults);
+
+struct ServerHardware {
+  double core_count = 96;
+  double ram_bytes = 1e12;
+  double ram_bytes_per_second = 320e9;
+  double drive_count = 12;
+  double drive_bytes = 1.92e12;
+  double drive_bytes_per_second = 12e9;
+  double drive_reads_per_second = 2.5e6;
+};
+
+struct FleetRequirements {
+  double vector_count = 0;
+  double dimension = 0;
+  double mean_k = 0;
+  double rate_qps = 0;
+  // The share of a throughput limit that can be used within the latency targets.
+  double max_utilization = 0.7;
+  uint32_t replica_count = 2;
+  // The served version, its rollback version and the one being loaded.
+  uint32_t version_count = 3;
+  // Servers that may be down.
+  uint32_t spare_server_count = 1;
+};
+
+struct ResourceDemand {
+  std::string_view name;
+  // The servers that this resource alone requires, without spares.
+  double server_count = 0;
+  // False for a resource whose demand does not depend on the rate.
+  bool is_throughput = false;
+};
+
+struct FleetEstimate {
+  // Includes the spares.
+  uint32_t server_count = 0;
+  double reads_per_query = 0;
+  double bytes_per_query = 0;
+  double cpu_ms_per_query = 0;
+  double nodes_per_query = 0;
+  // Descending, so the first is the binding resource.
+  std::vector<ResourceDemand> demands;
+  // The highest rate with the spares down, or 0 if the index does not fit.
+  double goodput_qps = 0;
+};
+
+struct CapacityModel {
+  CostMeasurement reference;
+  GrowthModel growth;
+  ServerHardware hardware;
+  FleetRequirements requirements;
+
+  // `server_count` must exceed the spare count.
+  FleetEstimate EstimateFleet(uint32_t server_count) const;
+
+  // Returns the smallest fleet that sustains the rate, or OUT_OF_RANGE beyond a million servers.
+  absl::StatusOr<FleetEstimate> FindSmallestFleet() const;
+};
+
+}  // namespace flashvec

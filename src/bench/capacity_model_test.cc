@@ -1,0 +1,83 @@
+#include "bench/capacity_model.h"
+
+#include <gmock/gmock.h>
+
+#include "util/testing/status_assertions.h"
+
+namespace flashvec {
+namespace {
+
+constexpr CostMeasurement kMeasurement{.vector_count = 1e6,
+                                       .dimension = 64,
+                                       .mean_k = 2000,
+                                       .shard_count = 4,
+                                       .list_bytes = 3e8,
+                                       .reads_per_query = 100,
+                                       .bytes_per_query = 1e6,
+                                       .cpu_ms_per_query = 1.1,
+                                       .nodes_per_query = 2};
+
+CapacityModel MakeModel() {
+  return {.reference = kMeasurement,
+          .growth = {0.25, 0.5, 0.5, 0.1},
+          .hardware = {.core_count = 1},
+          .requirements = {.vector_count = 1e6,
+                           .dimension = 64,
+                           .mean_k = 2000,
+                           .rate_qps = 10'000,
+                           .max_utilization = 0.5}};
+}
+
+TEST(CapacityModelTest, ReproducesItsMeasurement) {
+  const FleetEstimate estimate = MakeModel().EstimateFleet(4);
+  EXPECT_DOUBLE_EQ(estimate.bytes_per_query, 1e6);
+  EXPECT_DOUBLE_EQ(estimate.cpu_ms_per_query, 1.1);
+  EXPECT_DOUBLE_EQ(estimate.goodput_qps, 3 * 0.5 / 1.1e-3);
+}
+
+TEST(CapacityModelTest, ExtrapolatesSizeKDimensionAndFanOut) {
+  CapacityModel model = MakeModel();
+  model.requirements.vector_count *= 16;
+  model.requirements.mean_k *= 4;
+  model.requirements.dimension *= 2;
+  const FleetEstimate estimate = model.EstimateFleet(16);
+  EXPECT_DOUBLE_EQ(estimate.reads_per_query, 400);
+  EXPECT_DOUBLE_EQ(estimate.bytes_per_query, 8e6);
+  EXPECT_DOUBLE_EQ(estimate.nodes_per_query, 4);
+  EXPECT_DOUBLE_EQ(estimate.cpu_ms_per_query, 8 + 3 * 0.1);
+}
+
+TEST(CapacityModelTest, FindsTheSmallestFleetAndItsBindingResource) {
+  CapacityModel model = MakeModel();
+  ASSERT_OK_AND_ASSIGN(FleetEstimate fleet, model.FindSmallestFleet());
+  EXPECT_EQ(fleet.demands.front().name, "cpu");
+  EXPECT_GE(fleet.goodput_qps, 10'000);
+  EXPECT_LT(model.EstimateFleet(fleet.server_count - 1).goodput_qps, 10'000);
+
+  // 2 replicas of 3 versions of 300 MB, on 12 MB per server, and one spare.
+  model.hardware.drive_bytes = 1.001e6;
+  ASSERT_OK_AND_ASSIGN(fleet, model.FindSmallestFleet());
+  EXPECT_EQ(fleet.demands.front().name, "drive_capacity");
+  EXPECT_EQ(fleet.server_count, 151);
+  EXPECT_EQ(model.EstimateFleet(150).goodput_qps, 0);
+
+  model.requirements.rate_qps = 1e12;
+  EXPECT_THAT(model.FindSmallestFleet(), IsError(absl::StatusCode::kOutOfRange, "more than"));
+}
+
+TEST(CapacityModelTest, FitsOnlyTheExponentsThatTheMeasurementsDetermine) {
+  CostMeasurement larger = kMeasurement;
+  larger.vector_count *= 100;
+  larger.reads_per_query *= 10;
+  GrowthModel growth = FitGrowthModel(std::array{kMeasurement, larger}, {.fan_out_exponent = 0.7});
+  EXPECT_NEAR(growth.size_exponent, 0.5, 1e-9);
+  EXPECT_EQ(growth.fan_out_exponent, 0.7);
+
+  larger.shard_count *= 16;
+  larger.nodes_per_query *= 2;
+  growth = FitGrowthModel(std::array{kMeasurement, larger}, {});
+  EXPECT_NEAR(growth.fan_out_exponent, 0.25, 1e-9);
+}
+
+}  // namespace
+}  // namespace flashvec

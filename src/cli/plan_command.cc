@@ -1,0 +1,173 @@
+// plan: the servers that a workload needs.
+#include <algorithm>
+#include <fstream>
+#include <optional>
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+
+#include "bench/capacity_model.h"
+#include "cli/command.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+struct PlanArguments {
+  std::vector<std::filesystem::path> measurement_files;
+  // A dimension or mean_k of 0 selects that of the measurement.
+  FleetRequirements requirements;
+  KRange k_range;
+  ServerHardware hardware;
+  std::optional<uint32_t> server_count;
+  GrowthModel growth;
+  std::optional<double> size_exponent;
+  std::optional<double> fan_out_exponent;
+};
+
+absl::StatusOr<CostMeasurement> ReadMeasurement(const std::filesystem::path& path) {
+  const Json report = Json::parse(std::ifstream(path), nullptr, /*allow_exceptions=*/false);
+  CostMeasurement measurement;
+  const std::pair<const char*, double*> fields[] = {
+      {"/index/vector_count", &measurement.vector_count},
+      {"/index/dimension", &measurement.dimension},
+      {"/index/shard_count", &measurement.shard_count},
+      {"/index/list_bytes", &measurement.list_bytes},
+      {"/k_mean", &measurement.mean_k},
+      {"/reads_per_query", &measurement.reads_per_query},
+      {"/bytes_read_per_query", &measurement.bytes_per_query},
+      {"/cpu_ms_per_query", &measurement.cpu_ms_per_query},
+      {"/nodes_per_query", &measurement.nodes_per_query}};
+  for (const auto& [name, field] : fields) {
+    const Json::json_pointer pointer(name);
+    if (!report.contains(pointer) || !report[pointer].is_number() || report[pointer] <= 0) {
+      return absl::InvalidArgumentError(absl::StrCat(path.string(), " has no positive ", name,
+                                                     "; expected the output of bench --json"));
+    }
+    *field = report[pointer];
+  }
+  return measurement;
+}
+
+absl::StatusOr<CapacityModel> BuildModel(const PlanArguments& arguments) {
+  std::vector<CostMeasurement> measurements;
+  for (const std::filesystem::path& path : arguments.measurement_files) {
+    ASSIGN_OR_RETURN(measurements.emplace_back(), ReadMeasurement(path));
+  }
+  const auto get_scale = [](const auto& run) {
+    return std::pair(run.vector_count, run.shard_count);
+  };
+  CapacityModel model{.reference = std::ranges::max(measurements, {}, get_scale),
+                      .growth = FitGrowthModel(measurements, arguments.growth),
+                      .hardware = arguments.hardware,
+                      .requirements = arguments.requirements};
+  GrowthModel& growth = model.growth;
+  growth.size_exponent = arguments.size_exponent.value_or(growth.size_exponent);
+  growth.fan_out_exponent = arguments.fan_out_exponent.value_or(growth.fan_out_exponent);
+  const KRange k = arguments.k_range;
+  model.requirements.mean_k = k.max == 0 ? model.reference.mean_k : (k.min + k.max) / 2.0;
+  if (model.requirements.dimension == 0) model.requirements.dimension = model.reference.dimension;
+  return model;
+}
+
+CommandResult FormatPlan(const CapacityModel& model, const FleetEstimate& fleet) {
+  const double size_ratio = model.requirements.vector_count / model.reference.vector_count;
+  CommandResult result{.json = {{"servers", fleet.server_count},
+                                {"binding_resource", fleet.demands.front().name},
+                                {"goodput_qps", fleet.goodput_qps},
+                                {"reads_per_query", fleet.reads_per_query},
+                                {"bytes_read_per_query", fleet.bytes_per_query},
+                                {"cpu_ms_per_query", fleet.cpu_ms_per_query},
+                                {"nodes_per_query", fleet.nodes_per_query},
+                                {"size_ratio", size_ratio},
+                                {"size_exponent", model.growth.size_exponent},
+                                {"fan_out_exponent", model.growth.fan_out_exponent}}};
+  std::vector<std::vector<std::string>> rows = {{"RESOURCE", "SERVERS NEEDED, WITHOUT SPARES"}};
+  for (const ResourceDemand& demand : fleet.demands) {
+    result.json["servers_by_resource"][demand.name] = demand.server_count;
+    rows.push_back({std::string(demand.name), absl::StrFormat("%.1f", demand.server_count)});
+  }
+  result.text = absl::StrFormat(
+      "%d servers sustain %.0f queries/s with %d down. The binding resource is %s.\n"
+      "Per query: %.2f MB in %.0f reads, %.2f ms of CPU, %.1f nodes.\n"
+      "This is an extrapolation to %.3g times the measured size, with reads growing as size^%.3f.\n"
+      "\n%s",
+      fleet.server_count, fleet.goodput_qps, model.requirements.spare_server_count,
+      fleet.demands.front().name, fleet.bytes_per_query / 1e6, fleet.reads_per_query,
+      fleet.cpu_ms_per_query, fleet.nodes_per_query, size_ratio, model.growth.size_exponent,
+      FormatTable(rows));
+  return result;
+}
+
+absl::StatusOr<CommandResult> RunPlan(const GlobalOptions&, const PlanArguments& arguments) {
+  ASSIGN_OR_RETURN(const CapacityModel model, BuildModel(arguments));
+  if (!arguments.server_count) {
+    ASSIGN_OR_RETURN(const FleetEstimate fleet, model.FindSmallestFleet());
+    return FormatPlan(model, fleet);
+  }
+  if (*arguments.server_count <= model.requirements.spare_server_count) {
+    return absl::InvalidArgumentError("--servers must exceed --spare-servers");
+  }
+  return FormatPlan(model, model.EstimateFleet(*arguments.server_count));
+}
+
+CLI::Option* AddQuantity(CLI::App& command, const std::string& name, double& field,
+                         const std::string& description) {
+  return command.add_option(name, field, description)->check(MakeRangeValidator(1e-3, 1e18));
+}
+
+void AddRequirementOptions(CLI::App& command, PlanArguments& arguments) {
+  FleetRequirements& requirements = arguments.requirements;
+  AddQuantity(command, "--vectors", requirements.vector_count, "Such as 200e9")->required();
+  AddQuantity(command, "--rate", requirements.rate_qps, "Queries per second")->required();
+  AddQuantity(command, "--dimension", requirements.dimension, "Default: as measured");
+  AddKRangeOption(command, "-k", arguments.k_range, "Default: as measured");
+  command.add_option("--servers", arguments.server_count, "Predict the goodput of this fleet");
+  command.add_option("--utilization", requirements.max_utilization, "Goodput / saturation rate")
+      ->check(MakeRangeValidator(0.01, 1));
+  command.add_option("--replicas", requirements.replica_count)->check(CLI::Range(1, 64));
+  command.add_option("--versions", requirements.version_count, "Loaded at one time")
+      ->check(CLI::Range(1, 64));
+  command
+      .add_option("--spare-servers", requirements.spare_server_count, "Servers that may be down")
+      ->check(CLI::Range(0, 10'000));
+}
+
+void AddHardwareOptions(CLI::App& command, ServerHardware& hardware) {
+  AddQuantity(command, "--cores", hardware.core_count, "Per server, as fast as those measured");
+  AddQuantity(command, "--ram-bytes", hardware.ram_bytes, "Per server");
+  AddQuantity(command, "--ram-bytes-per-s", hardware.ram_bytes_per_second, "Per server");
+  AddQuantity(command, "--drives", hardware.drive_count, "Per server");
+  AddQuantity(command, "--drive-bytes", hardware.drive_bytes, "Per drive");
+  AddQuantity(command, "--drive-bytes-per-s", hardware.drive_bytes_per_second, "Per drive");
+  AddQuantity(command, "--drive-reads-per-s", hardware.drive_reads_per_second, "Per drive");
+}
+
+}  // namespace
+
+void AddPlanCommand(CommandLine& command_line) {
+  auto [command, arguments] = command_line.AddCommand(
+      "plan", "Estimate the servers that a workload needs, from measured costs", RunPlan);
+  command
+      .add_option("--measurement", arguments.measurement_files,
+                  "Outputs of bench --json with the list cache off. The largest index is the "
+                  "reference, and several sizes or shard counts determine the exponents")
+      ->required()
+      ->check(CLI::ExistingFile)
+      ->default_str("");
+  AddRequirementOptions(command, arguments);
+  AddHardwareOptions(command, arguments.hardware);
+  const CLI::Validator is_exponent = MakeRangeValidator(0, 1);
+  command.add_option("--size-exponent", arguments.size_exponent, "Reads grow as vectors^this")
+      ->check(is_exponent);
+  command.add_option("--k-exponent", arguments.growth.k_exponent, "Reads grow as k^this")
+      ->check(is_exponent);
+  command
+      .add_option("--fan-out-exponent", arguments.fan_out_exponent,
+                  "Nodes per query grow as servers^this")
+      ->check(is_exponent);
+  command.add_option("--cpu-ms-per-remote-node", arguments.growth.cpu_ms_per_remote_node)
+      ->check(MakeRangeValidator(0, 100));
+}
+
+}  // namespace flashvec
