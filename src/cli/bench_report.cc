@@ -18,6 +18,14 @@ double ComputeOfferedRate(const BenchReport& report) {
   return (report.latency.answered_count + report.latency.refused_count) / report.duration_seconds;
 }
 
+Json ConvertVersion(const v1::VersionInfo& version) {
+  return {{"version", version.version()},
+          {"vector_count", version.summary().vector_count()},
+          {"dimension", version.summary().dimension()},
+          {"shard_count", version.shards_size()},
+          {"list_bytes", version.summary().list_bytes()}};
+}
+
 Json ConvertNodes(const ClusterUsage& usage) {
   Json nodes = Json::array();
   for (const NodeUsage& node : usage.nodes) {
@@ -63,6 +71,8 @@ Json ConvertReport(const BenchReport& report) {
           {"drive_utilization_mean", usage.drive_utilization_mean},
           {"drive_utilization_max", usage.drive_utilization_max},
           {"event_counts", usage.event_counts},
+          {"k_mean", latency.k_mean},
+          {"index", ConvertVersion(report.version)},
           {"nodes", ConvertNodes(usage)},
           {"unmeasured_nodes", usage.unmeasured_nodes}};
 }

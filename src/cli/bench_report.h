@@ -7,10 +7,13 @@
 #include "bench/cluster_usage.h"
 #include "bench/load_summary.h"
 #include "cli/command.h"
+#include "flashvec/v1/admin_service.pb.h"
 
 namespace flashvec {
 
 struct BenchReport {
+  // The version that was served when the command began.
+  v1::VersionInfo version;
   double duration_seconds = 0;
   LatencySummary latency;
   // Absent if the run was not scored.

@@ -67,15 +67,14 @@ absl::StatusOr<BenchSession> BenchSession::Create(const ClusterConnection& clust
   ASSIGN_OR_RETURN(auto collector, NodeStatsCollector::Create(addresses, cluster.security()));
 
   BenchSession session(queries, std::move(options), std::move(collector));
-  session.recall_target_ = version.summary().recall().target();
-  RETURN_IF_ERROR(session.LoadGroundTruth(cluster, version));
+  session.version_ = version;
+  RETURN_IF_ERROR(session.LoadGroundTruth(cluster));
   ASSIGN_OR_RETURN(session.transport_, cluster.ConnectToNodes(session.options_.query.front_end,
                                                               session.options_.thread_count));
   return session;
 }
 
-absl::Status BenchSession::LoadGroundTruth(const ClusterConnection& cluster,
-                                           const v1::VersionInfo& version) {
+absl::Status BenchSession::LoadGroundTruth(const ClusterConnection& cluster) {
   const bool has_file = !options_.ground_truth_file.empty();
   const size_t query_count =
       std::min(queries_.row_count(),
@@ -85,7 +84,7 @@ absl::Status BenchSession::LoadGroundTruth(const ClusterConnection& cluster,
 
   if (!has_file) {
     ASSIGN_OR_RETURN(const StoredVersion stored,
-                     cluster.OpenVersion({options_.query.index, version.version()}));
+                     cluster.OpenVersion({options_.query.index, version_.version()}));
     auto exact = SearchBuildInput(stored, queries_.SliceRows(0, query_count), max_k + kTieMargin);
     RETURN_IF_ERROR(AddContext(exact.status(),
                                "cannot compute ground truth from the build's input (pass "
@@ -96,7 +95,7 @@ absl::Status BenchSession::LoadGroundTruth(const ClusterConnection& cluster,
   ASSIGN_OR_RETURN(ground_truth_, ReadGroundTruth(MakeLocalFile(options_.ground_truth_file)));
   ground_truth_.resize(std::min(ground_truth_.size(), query_count));
   const size_t neighbor_count = ground_truth_.empty() ? 0 : ground_truth_.front().size();
-  if (neighbor_count < std::min<uint64_t>(max_k, version.summary().vector_count())) {
+  if (neighbor_count < std::min<uint64_t>(max_k, version_.summary().vector_count())) {
     return absl::InvalidArgumentError(
         absl::StrFormat("%s has %d neighbors per query, but k is up to %d",
                         options_.ground_truth_file, neighbor_count, max_k));
@@ -151,12 +150,14 @@ absl::StatusOr<BenchReport> BenchSession::Measure(absl::FunctionRef<LoadRecord()
   const LoadRecord record = send_load();
   BenchReport report;
   report.usage = ComputeUsage(stats_before, collector_.Collect());
+  report.version = version_;
   report.duration_seconds = ToSeconds(record.duration);
   report.first_error = record.first_error;
   report.latency = SummarizeLatency(record.outcomes, options_.service_level);
   report.goodput_qps = report.latency.on_time_count / report.duration_seconds;
   if (!ground_truth_.empty()) {
-    report.recall = SummarizeRecall(record.answers, ground_truth_, recall_target_);
+    report.recall =
+        SummarizeRecall(record.answers, ground_truth_, version_.summary().recall().target());
   }
   if (!options_.timeline_file.empty()) {
     RETURN_IF_ERROR(WriteTimeline(options_.timeline_file, record, options_.timeline_interval,

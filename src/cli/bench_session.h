@@ -53,7 +53,7 @@ class BenchSession {
  private:
   BenchSession(MatrixView queries, BenchOptions options, NodeStatsCollector collector);
 
-  absl::Status LoadGroundTruth(const ClusterConnection& cluster, const v1::VersionInfo& version);
+  absl::Status LoadGroundTruth(const ClusterConnection& cluster);
   LoadOptions GetLoadOptions(Duration default_timeout) const;
   absl::StatusOr<BenchReport> Measure(absl::FunctionRef<LoadRecord()> send_load) const;
 
@@ -62,7 +62,7 @@ class BenchSession {
   NodeStatsCollector collector_;
   std::unique_ptr<SearchTransport> transport_;
   GroundTruth ground_truth_;
-  double recall_target_ = 0;
+  v1::VersionInfo version_;
 };
 
 }  // namespace flashvec

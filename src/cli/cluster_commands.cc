@@ -30,15 +30,18 @@ absl::StatusOr<CommandResult> RunUp(const GlobalOptions& global, const UpArgumen
 
   const std::string config_path =
       GetClusterConfigPath(std::filesystem::canonical(arguments.directory));
-  CommandResult result{.json = {{"config", config_path}, {"processes", Json::array()}}};
+  ASSIGN_OR_RETURN(const std::string status_url, GetStatusPageUrl(arguments.directory));
+  CommandResult result{
+      .json = {{"config", config_path}, {"status_url", status_url}, {"processes", Json::array()}}};
   for (const LocalProcessState& process : processes) {
     result.json["processes"].push_back(
         {{"name", process.name}, {"pid", process.pid}, {"started", process.was_started}});
   }
   result.text = absl::StrFormat(
-      "Started %d of %d processes. To use the cluster:\n  export FLASHVEC_CONFIG=%s\n",
+      "Started %d of %d processes. Status page: %s\nTo use the cluster:\n  export "
+      "FLASHVEC_CONFIG=%s\n",
       std::ranges::count(processes, true, &LocalProcessState::was_started), processes.size(),
-      config_path);
+      status_url, config_path);
   return result;
 }
 

@@ -48,6 +48,13 @@ absl::StatusOr<v1::ListWorkersResponse> ClusterConnection::ListWorkers(
   return Call(&v1::BuildService::Stub::ListWorkers, v1::ListWorkersRequest(), options);
 }
 
+absl::StatusOr<v1::ListBuildsResponse> ClusterConnection::ListBuilds(
+    const std::string& index, const LeaderCallOptions& options) const {
+  v1::ListBuildsRequest request;
+  request.set_index(index);
+  return Call(&v1::BuildService::Stub::ListBuilds, request, options);
+}
+
 absl::StatusOr<v1::IndexInfo> ClusterConnection::GetIndex(const std::string& index) const {
   v1::GetIndexRequest request;
   request.set_index(index);

@@ -62,6 +62,9 @@ class ClusterConnection {
 
   absl::StatusOr<v1::ClusterStatus> GetClusterStatus(const LeaderCallOptions& options = {}) const;
   absl::StatusOr<v1::ListWorkersResponse> ListWorkers(const LeaderCallOptions& options = {}) const;
+  // An empty `index` selects all.
+  absl::StatusOr<v1::ListBuildsResponse> ListBuilds(const std::string& index,
+                                                    const LeaderCallOptions& options = {}) const;
   absl::StatusOr<v1::IndexInfo> GetIndex(const std::string& index) const;
   absl::StatusOr<v1::VersionInfo> FindVersion(const VersionSelector& selector) const;
   absl::StatusOr<StoredVersion> OpenVersion(const VersionSelector& selector) const;

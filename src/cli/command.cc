@@ -9,6 +9,7 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
 
+#include "index/simd_target.h"
 #include "index/types.h"
 
 namespace flashvec {
@@ -70,9 +71,9 @@ int CommandLine::Run(int argc, const char* const* argv) {
     }
   }
 
-  absl::Status status;
+  absl::Status status = SetSimdTargetFromEnvironment();
   try {
-    status = PrintResult(selected_command_(global_), global_.print_json);
+    if (status.ok()) status = PrintResult(selected_command_(global_), global_.print_json);
   } catch (const std::filesystem::filesystem_error& error) {
     status = absl::Status(absl::ErrnoToStatusCode(error.code().value()), error.what());
   }

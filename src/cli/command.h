@@ -94,5 +94,6 @@ void AddVerifyCommands(CommandLine& command_line);
 void AddSearchCommand(CommandLine& command_line);
 void AddGenerateCommand(CommandLine& command_line);
 void AddBenchCommand(CommandLine& command_line);
+void AddPlanCommand(CommandLine& command_line);
 
 }  // namespace flashvec

@@ -32,6 +32,10 @@ std::string GetProcessName(ProcessRole role, size_t index) {
   return absl::StrCat(kPrefixes[static_cast<size_t>(role)], index);
 }
 
+fs::path GetProcessConfigPath(const fs::path& directory, const std::string& name) {
+  return directory / name / "config.toml";
+}
+
 toml::table MakeInitialDocument() {
   return toml::table{{"store", toml::table{{"uri", "store"}}},
                      {"node", toml::table{{"drive_profile", "reference"},
@@ -88,7 +92,7 @@ class LayoutBuilder {
   absl::Status WriteProcessConfig(const std::string& name, std::string_view section,
                                   const toml::table& settings) {
     fs::create_directories(directory_ / name);
-    return WriteTomlFile(directory_ / name / "config.toml", toml::table{{section, settings}});
+    return WriteTomlFile(GetProcessConfigPath(directory_, name), toml::table{{section, settings}});
   }
 
   const fs::path& directory_;
@@ -249,12 +253,21 @@ std::vector<LocalProcess> ListProcesses(const fs::path& directory, const Config&
   return processes;
 }
 
+absl::StatusOr<std::string> GetStatusPageUrl(const fs::path& directory) {
+  const std::string name = GetProcessName(ProcessRole::kController, 0);
+  ASSIGN_OR_RETURN(const Config config, LoadConfig({GetClusterConfigPath(directory),
+                                                    GetProcessConfigPath(directory, name)}));
+  return absl::StrCat(config.security.tls_certificate_file.empty() ? "http://" : "https://",
+                      config.controller_http_address, "/");
+}
+
 absl::StatusOr<LaunchOptions> GetLaunchOptions(const fs::path& directory, const Config& config,
                                                const LocalProcess& process) {
   const auto make_arguments = [&](std::string command) {
-    return std::vector<std::string>{GetExecutablePath(), std::move(command),
-                                    "--config",          GetClusterConfigPath(directory),
-                                    "--config",          directory / process.name / "config.toml"};
+    return std::vector<std::string>{
+        GetExecutablePath(), std::move(command),
+        "--config",          GetClusterConfigPath(directory),
+        "--config",          GetProcessConfigPath(directory, process.name)};
   };
   switch (process.role) {
     case ProcessRole::kController:

@@ -55,6 +55,9 @@ absl::StatusOr<Config> UpdateLayout(const std::filesystem::path& directory,
 std::vector<LocalProcess> ListProcesses(const std::filesystem::path& directory,
                                         const Config& config);
 
+// The status page of the first controller.
+absl::StatusOr<std::string> GetStatusPageUrl(const std::filesystem::path& directory);
+
 // Returns NOT_FOUND if `process` is etcd and that is neither beside this binary nor on PATH.
 absl::StatusOr<LaunchOptions> GetLaunchOptions(const std::filesystem::path& directory,
                                                const Config& config, const LocalProcess& process);

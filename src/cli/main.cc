@@ -24,5 +24,6 @@ int main(int argc, char** argv) {
   flashvec::AddSearchCommand(command_line);
   flashvec::AddGenerateCommand(command_line);
   flashvec::AddBenchCommand(command_line);
+  flashvec::AddPlanCommand(command_line);
   return command_line.Run(argc, argv);
 }

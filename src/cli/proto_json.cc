@@ -51,9 +51,14 @@ ordered_json ConvertField(const Message& message, const FieldDescriptor* field) 
     if (field->has_presence() && !reflection.HasField(message, field)) return nullptr;
     return ConvertValue(message, field, 0);
   }
-  ordered_json elements = ordered_json::array();
+  ordered_json elements = field->is_map() ? ordered_json::object() : ordered_json::array();
   for (int index = 0; index < reflection.FieldSize(message, field); ++index) {
-    elements.push_back(ConvertValue(message, field, index));
+    ordered_json element = ConvertValue(message, field, index);
+    if (field->is_map()) {
+      elements[element["key"].get<std::string>()] = element["value"];
+    } else {
+      elements.push_back(std::move(element));
+    }
   }
   return elements;
 }

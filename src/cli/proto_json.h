@@ -11,7 +11,8 @@
 
 namespace flashvec {
 
-// Has every field under its proto name. An absent message or optional field is null.
+// Has every field under its proto name. An absent message or optional field is null. The keys of
+// maps must be strings.
 nlohmann::ordered_json ConvertToJson(const google::protobuf::Message& message);
 
 // Returns "ready" for NODE_STATE_READY. The first value of `type` must be PREFIX_UNSPECIFIED.

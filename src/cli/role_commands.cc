@@ -9,6 +9,7 @@
 
 #include "cli/cluster_connection.h"
 #include "cli/command.h"
+#include "cli/monitoring/endpoints.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -54,6 +55,14 @@ absl::StatusOr<std::unique_ptr<EtcdClient>> CreateEtcdClient(const RoleContext& 
   return EtcdClient::Create(role.config.etcd, *role.security);
 }
 
+// Returns null for an empty `address`.
+absl::StatusOr<std::unique_ptr<HttpServer>> StartHttpServer(
+    const std::string& address, std::shared_ptr<const Security> security,
+    const std::vector<HttpRoute>& routes) {
+  if (address.empty()) return nullptr;
+  return HttpServer::Start(address, std::move(security), routes);
+}
+
 absl::StatusOr<CommandResult> RunNode(const GlobalOptions& global, const NoArguments&) {
   ASSIGN_OR_RETURN(const RoleContext role, PrepareRole(global));
   const NodeOptions& options = role.config.node;
@@ -62,6 +71,8 @@ absl::StatusOr<CommandResult> RunNode(const GlobalOptions& global, const NoArgum
   RETURN_IF_ERROR(RequireSetting(!options.drives.paths.empty(), "node.drives"));
   ASSIGN_OR_RETURN(const auto etcd, CreateEtcdClient(role));
   ASSIGN_OR_RETURN(const auto node, Node::Start(options, role.security, *etcd, *role.store));
+  ASSIGN_OR_RETURN(const auto http_server, StartHttpServer(role.config.node_http_address,
+                                                           role.security, MakeNodeRoutes(*node)));
   spdlog::info("node {} listens on {} (native) and {} (gRPC)", options.state.node_id,
                node->addresses().native(), node->addresses().grpc());
   WaitForShutdownSignal();
@@ -73,6 +84,14 @@ absl::StatusOr<CommandResult> RunController(const GlobalOptions& global, const N
   ASSIGN_OR_RETURN(const auto etcd, CreateEtcdClient(role));
   ASSIGN_OR_RETURN(const auto controller,
                    Controller::Start(role.config.controller, role.security, *etcd, role.store));
+  Config client_config = role.config;
+  if (client_config.controller_addresses.empty()) {
+    client_config.controller_addresses = {controller->address()};
+  }
+  ASSIGN_OR_RETURN(const auto cluster, ClusterConnection::Create(std::move(client_config)));
+  ASSIGN_OR_RETURN(const auto http_server,
+                   StartHttpServer(role.config.controller_http_address, role.security,
+                                   MakeControllerRoutes(cluster)));
   spdlog::info("controller listens on {}", controller->address());
   WaitForShutdownSignal();
   return CommandResult{};

@@ -14,18 +14,11 @@ struct IndexArguments {
   std::string index;
 };
 
-absl::StatusOr<v1::ListBuildsResponse> ListBuilds(const ClusterConnection& cluster,
-                                                  const std::string& index) {
-  v1::ListBuildsRequest request;
-  request.set_index(index);
-  return cluster.Call(&v1::BuildService::Stub::ListBuilds, request);
-}
-
 absl::StatusOr<CommandResult> RunStatus(const GlobalOptions& global, const NoArguments&) {
   ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
   ASSIGN_OR_RETURN(const v1::ClusterStatus status, cluster.GetClusterStatus());
   ASSIGN_OR_RETURN(const v1::ListWorkersResponse workers, cluster.ListWorkers());
-  ASSIGN_OR_RETURN(const v1::ListBuildsResponse builds, ListBuilds(cluster, ""));
+  ASSIGN_OR_RETURN(const v1::ListBuildsResponse builds, cluster.ListBuilds(""));
 
   CommandResult result{.json = ConvertToJson(status),
                        .text = absl::StrCat(FormatNodes(status), "\n", FormatWorkers(workers))};
@@ -58,7 +51,7 @@ absl::StatusOr<CommandResult> RunVersions(const GlobalOptions& global,
 absl::StatusOr<CommandResult> RunBuilds(const GlobalOptions& global,
                                         const IndexArguments& arguments) {
   ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
-  ASSIGN_OR_RETURN(const v1::ListBuildsResponse builds, ListBuilds(cluster, arguments.index));
+  ASSIGN_OR_RETURN(const v1::ListBuildsResponse builds, cluster.ListBuilds(arguments.index));
   return CommandResult{.json = ConvertToJson(builds), .text = FormatBuilds(builds)};
 }
 

@@ -1,0 +1,103 @@
+# Every controller exports the same cluster metrics, so the rules take their maximum.
+groups:
+  - name: flashvec-serving
+    rules:
+      - alert: FlashvecQueriesMissDeadline
+        expr: |
+          1 - sum(rate(flashvec_answer_latency_seconds_bucket{le="0.02"}[5m]))
+            / sum(rate(flashvec_queries_total{code=~"OK|DEADLINE_EXCEEDED|RESOURCE_EXHAUSTED|UNAVAILABLE|INTERNAL"}[5m]))
+            > 0.001
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of valid queries are refused or take over 20 ms"
+
+      - alert: FlashvecMeanLatencyHigh
+        expr: |
+          sum(rate(flashvec_answer_latency_seconds_sum[5m]))
+            / sum(rate(flashvec_answer_latency_seconds_count[5m])) > 0.008
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Mean latency is {{ $value | humanizeDuration }}"
+
+      - alert: FlashvecRecallBelowTarget
+        expr: |
+          sum by (index, model_tag) (flashvec_audited_recall * flashvec_audited_queries)
+            / sum by (index, model_tag) (flashvec_audited_queries)
+            < max by (index, model_tag) (flashvec_recall_target)
+          and sum by (index, model_tag) (flashvec_audited_queries) >= 200
+        for: 15m
+        labels: { severity: critical }
+        annotations:
+          summary: "Audited recall of {{ $labels.index }} is {{ $value | humanize }}"
+
+      - alert: FlashvecShardUnavailable
+        expr: max by (index, model_tag) (flashvec_shards_unavailable) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} shards of {{ $labels.index }} have no ready replica"
+
+      - alert: FlashvecShardDegraded
+        expr: max by (index, model_tag) (flashvec_shards_degraded) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} shards of {{ $labels.index }} lack a replica"
+
+  - name: flashvec-fleet
+    rules:
+      - alert: FlashvecNodeDown
+        expr: up{job="flashvec-node"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Node {{ $labels.instance }} is down"
+
+      - alert: FlashvecNoLeadingController
+        expr: max(up{job="flashvec-controller"}) == 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "No controller leads: serving continues, but builds, repairs and rollbacks do not"
+
+      - alert: FlashvecDriveFailed
+        expr: flashvec_drive_failed == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "Drive {{ $labels.drive }} of {{ $labels.instance }} is out of service"
+
+      - alert: FlashvecDriveSaturated
+        expr: max by (instance) (rate(flashvec_drive_busy_seconds_total[5m])) > 0.85
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "A drive of {{ $labels.instance }} is {{ $value | humanizePercentage }} busy"
+
+      - alert: FlashvecDrivesNearlyFull
+        expr: max by (node) (flashvec_node_assigned_bytes / flashvec_node_capacity_bytes) > 0.66
+        for: 6h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has no space for a third version"
+
+  - name: flashvec-builds
+    rules:
+      - alert: FlashvecBuildFailed
+        expr: max by (index, model_tag) (flashvec_build_failed) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "The newest build of {{ $labels.index }} was not published; see `flashvec builds`"
+
+      - alert: FlashvecVersionStale
+        expr: time() - max by (index, model_tag) (flashvec_served_version_timestamp_seconds) > 36 * 3600
+        labels: { severity: warning }
+        annotations:
+          summary: "The served version of {{ $labels.index }} is {{ $value | humanizeDuration }} old"
+
+      - alert: FlashvecPublicationHeld
+        expr: max by (index) (flashvec_publication_held) == 1
+        for: 12h
+        labels: { severity: warning }
+        annotations:
+          summary: "Builds of {{ $labels.index }} are not published until `flashvec release`"

@@ -1,0 +1,48 @@
+// A read-only HTTP listener under the same rules as the other listeners: TLS if a certificate is
+// configured, a bearer token if tokens are, and only loopback otherwise.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "rpc/security.h"
+
+namespace httplib {
+class Server;
+}
+
+namespace flashvec {
+
+struct HttpRoute {
+  std::string path;
+  std::string content_type;
+  // Runs on any of the server's threads. An error is sent with status 503.
+  std::function<absl::StatusOr<std::string>()> get_body;
+  // False only for a body that is the same in every cluster.
+  bool requires_token = true;
+};
+
+class HttpServer {
+ public:
+  // Answers GET requests for `routes`. Fails if Security::CheckListenAddress does or `address`
+  // ("host:port") is in use.
+  static absl::StatusOr<std::unique_ptr<HttpServer>> Start(const std::string& address,
+                                                           std::shared_ptr<const Security> security,
+                                                           const std::vector<HttpRoute>& routes);
+
+  // Waits for the running requests.
+  ~HttpServer();
+
+ private:
+  explicit HttpServer(std::unique_ptr<httplib::Server> server);
+
+  std::unique_ptr<httplib::Server> server_;
+  std::jthread thread_;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,183 @@
+#include "cli/monitoring/metrics.h"
+
+#include <algorithm>
+#include <limits>
+#include <map>
+#include <utility>
+#include <vector>
+
+#include <absl/strings/str_cat.h>
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include "cli/proto_json.h"
+
+namespace flashvec {
+namespace {
+
+using prometheus::MetricType;
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+class MetricSet {
+ public:
+  // `name` gets the prefix "flashvec_". It names a counter if it ends in _total, or else a gauge.
+  void AddValue(const std::string& name, const std::string& help, double value,
+                Labels labels = {}) {
+    prometheus::ClientMetric& metric =
+        AddMetric(name, help, name.ends_with("_total") ? MetricType::Counter : MetricType::Gauge);
+    metric.label = std::move(labels);
+    metric.counter.value = metric.gauge.value = value;
+  }
+
+  void AddHistogram(const std::string& name, const std::string& help,
+                    const v1::LatencyHistogram& source) {
+    auto& histogram = AddMetric(name, help, MetricType::Histogram).histogram;
+    histogram.sample_sum = source.sum_seconds();
+    for (int bucket = 0; bucket < source.counts_size(); ++bucket) {
+      histogram.sample_count += source.counts(bucket);
+      histogram.bucket.push_back(
+          {histogram.sample_count, bucket < source.upper_bounds_seconds_size()
+                                       ? source.upper_bounds_seconds(bucket)
+                                       : std::numeric_limits<double>::infinity()});
+    }
+  }
+
+  std::string Serialize() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  prometheus::ClientMetric& AddMetric(const std::string& name, const std::string& help,
+                                      MetricType type) {
+    const std::string full_name = "flashvec_" + name;
+    auto family = std::ranges::find(families_, full_name, &prometheus::MetricFamily::name);
+    if (family == families_.end()) family = families_.insert(family, {full_name, help, type, {}});
+    return family->metric.emplace_back();
+  }
+
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+void AddQueryMetrics(const v1::NodeStats& stats, MetricSet& metrics) {
+  // rate() misses the first increase of a series that did not exist before.
+  std::map<std::string, uint64_t> counts_by_code = {{"OK", stats.answered_count()},
+                                                    {"DEADLINE_EXCEEDED", 0},
+                                                    {"RESOURCE_EXHAUSTED", 0},
+                                                    {"UNAVAILABLE", 0}};
+  for (const auto& [code, count] : stats.refused_counts()) counts_by_code[code] = count;
+  for (const auto& [code, count] : counts_by_code) {
+    metrics.AddValue("queries_total", "Queries that this node coordinated, by status code.", count,
+                     {{"code", code}});
+  }
+  metrics.AddHistogram("answer_latency_seconds", "Time from arrival to answer.",
+                       stats.answer_latency());
+  for (const auto& [event, count] : stats.event_counts()) {
+    metrics.AddValue("events_total", "Events on the query path.", count, {{"event", event}});
+  }
+  for (const v1::RecallAudit& audit : stats.recall_audits()) {
+    const Labels labels = {{"index", audit.index()}, {"model_tag", audit.model_tag()}};
+    metrics.AddValue("audited_recall", "Mean recall of a sample of recent live queries.",
+                     audit.recall_mean(), labels);
+    metrics.AddValue("audited_queries", "The size of that sample.", audit.query_count(), labels);
+  }
+}
+
+void AddDriveMetrics(const v1::DriveStats& drive, const Labels& labels, MetricSet& metrics) {
+  metrics.AddValue("drive_reads_total", "Reads by queries.", drive.read_count(), labels);
+  metrics.AddValue("drive_read_bytes_total", "Bytes read by queries.", drive.bytes_read(), labels);
+  metrics.AddValue("drive_written_bytes_total", "Bytes written.", drive.bytes_written(), labels);
+  metrics.AddValue("drive_busy_seconds_total", "Its rate is the drive's utilization.",
+                   drive.busy_seconds(), labels);
+  metrics.AddValue("drive_failed", "1 if the drive is out of service.", drive.failed(), labels);
+}
+
+// Has a series for every state, also for those that no member is in.
+template <typename Member>
+void AddStateCounts(const std::string& name, const std::string& help,
+                    const google::protobuf::RepeatedPtrField<Member>& members, MetricSet& metrics) {
+  using State = decltype(Member().state());
+  const auto& type = *google::protobuf::GetEnumDescriptor<State>();
+  for (int index = 1; index < type.value_count(); ++index) {
+    const auto state = static_cast<State>(type.value(index)->number());
+    metrics.AddValue(name, help, std::ranges::count(members, state, &Member::state),
+                     {{"state", GetEnumName(state)}});
+  }
+}
+
+void AddServedVersionMetrics(const std::string& index, const v1::VersionInfo& version,
+                             MetricSet& metrics) {
+  const v1::VersionSummary& summary = version.summary();
+  const Labels labels = {{"index", index}, {"model_tag", summary.model_tag()}};
+  metrics.AddValue("served_version", "The version that queries reach.", version.version(), labels);
+  metrics.AddValue("served_version_timestamp_seconds", "When that version was created.",
+                   summary.creation_unix_seconds(), labels);
+  metrics.AddValue("served_vectors", "Vectors in that version.", summary.vector_count(), labels);
+  metrics.AddValue("recall_target", "The promised mean recall.", summary.recall().target(), labels);
+  const auto& shards = version.shards();
+  metrics.AddValue("shards_unavailable", "Shards without a ready replica.",
+                   std::ranges::count(shards, 0, &v1::ShardInfo::ready_nodes_size), labels);
+  const auto lacks_replicas = [](const v1::ShardInfo& shard) {
+    return shard.ready_nodes_size() < shard.assigned_nodes_size();
+  };
+  metrics.AddValue("shards_degraded", "Shards with fewer ready than assigned replicas.",
+                   std::ranges::count_if(shards, lacks_replicas), labels);
+}
+
+void AddIndexMetrics(const v1::IndexInfo& index, MetricSet& metrics) {
+  const Labels labels = {{"index", index.name()}};
+  metrics.AddValue("publication_held", "1 from a rollback until the release.",
+                   index.is_publication_held(), labels);
+  metrics.AddValue("denied_ids", "The size of the denylist.", index.denied_id_count(), labels);
+  for (const v1::VersionInfo& version : index.versions()) {
+    if (version.state() == v1::VERSION_STATE_SERVING) {
+      AddServedVersionMetrics(index.name(), version, metrics);
+    }
+  }
+}
+
+void AddBuildMetrics(const v1::ListBuildsResponse& builds, MetricSet& metrics) {
+  std::map<std::pair<std::string, std::string>, const v1::BuildInfo*> newest_builds;
+  for (const v1::BuildInfo& build : builds.builds()) {
+    newest_builds[{build.index(), build.model_tag()}] = &build;
+  }
+  for (const auto& [key, build] : newest_builds) {
+    const Labels labels = {{"index", key.first}, {"model_tag", key.second}};
+    const bool has_ended = build->state() >= v1::BUILD_STATE_PUBLISHED;
+    metrics.AddValue("build_running", "1 until the newest build ends.", !has_ended, labels);
+    metrics.AddValue("build_failed", "1 if it failed or its publication was refused.",
+                     build->error_code() != 0 && build->state() != v1::BUILD_STATE_CANCELLED,
+                     labels);
+    metrics.AddValue("build_progress_ratio", "From 0 to 1.", build->progress(), labels);
+    metrics.AddValue("build_elapsed_seconds", "Its duration.", build->elapsed_seconds(), labels);
+    metrics.AddValue("build_cpu_seconds", "Its worker CPU time.", build->cpu_seconds(), labels);
+  }
+}
+
+}  // namespace
+
+std::string FormatNodeMetrics(const v1::NodeStats& stats) {
+  MetricSet metrics;
+  metrics.AddValue("cpu_seconds_total", "User plus system time.", stats.cpu_seconds());
+  metrics.AddValue("serving_threads", "Event loops.", stats.thread_count());
+  metrics.AddValue("resident_bytes", "Resident memory.", stats.resident_bytes());
+  AddQueryMetrics(stats, metrics);
+  for (int index = 0; index < stats.drives_size(); ++index) {
+    AddDriveMetrics(stats.drives(index), {{"drive", absl::StrCat(index)}}, metrics);
+  }
+  return metrics.Serialize();
+}
+
+std::string FormatControllerMetrics(const ControllerSnapshot& snapshot) {
+  MetricSet metrics;
+  AddStateCounts("nodes", "Nodes by state.", snapshot.status.nodes(), metrics);
+  AddStateCounts("workers", "Build workers by state.", snapshot.workers.workers(), metrics);
+  for (const v1::NodeInfo& node : snapshot.status.nodes()) {
+    const Labels labels = {{"node", node.id()}};
+    metrics.AddValue("node_capacity_bytes", "Drive space.", node.drive_capacity_bytes(), labels);
+    metrics.AddValue("node_assigned_bytes", "Drive space of the assigned replicas.",
+                     node.drive_assigned_bytes(), labels);
+  }
+  for (const v1::IndexInfo& index : snapshot.status.indexes()) AddIndexMetrics(index, metrics);
+  AddBuildMetrics(snapshot.builds, metrics);
+  return metrics.Serialize();
+}
+
+}  // namespace flashvec

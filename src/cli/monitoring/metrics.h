@@ -1,0 +1,22 @@
+// Prometheus text exposition; docs/monitoring.md lists the metrics.
+#pragma once
+
+#include <string>
+
+#include "flashvec/v1/admin_service.pb.h"
+#include "flashvec/v1/build_service.pb.h"
+#include "flashvec/v1/node_service.pb.h"
+
+namespace flashvec {
+
+// What the leading controller knows.
+struct ControllerSnapshot {
+  v1::ClusterStatus status;
+  v1::ListWorkersResponse workers;
+  v1::ListBuildsResponse builds;
+};
+
+std::string FormatNodeMetrics(const v1::NodeStats& stats);
+std::string FormatControllerMetrics(const ControllerSnapshot& snapshot);
+
+}  // namespace flashvec
