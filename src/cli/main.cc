@@ -12,7 +12,7 @@ int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
   absl::InitializeLog();
   absl::SetStderrThreshold(absl::LogSeverityAtLeast::kError);
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(""));
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("flashvec"));
 
   flashvec::CommandLine command_line;
   flashvec::AddClusterCommands(command_line);
