@@ -1,0 +1,150 @@
+"""The Python package against a real cluster."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+import flashvec
+from flashvec.v1 import admin_service_pb2, build_service_pb2
+from harness import search_exactly, wait_until
+
+ROW_COUNT = 2000
+TIMEOUT = 60
+VECTORS = np.random.default_rng(1).normal(size=(ROW_COUNT, 12)).astype(np.float32)
+IDS = np.array([0, 2**32, 2**53 + 1, 2**63, 2**64 - 1, *range(5, ROW_COUNT)], np.uint64)
+BUILD_OPTIONS = {"k_range": (1, 3000), "use_raw_encoding": True}
+
+
+@pytest.fixture(scope="module")
+def input_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("input")
+    np.save(directory / "vectors.npy", VECTORS)
+    np.save(directory / "ids.npy", IDS)
+    return directory
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster, input_directory):
+    cluster = start_module_cluster()
+    paths = input_directory / "vectors.npy", input_directory / "ids.npy"
+    cluster.connect_admin().build("items", paths[0], "l2", ids=paths[1], **BUILD_OPTIONS)
+    return cluster
+
+
+def test_search_returns_numpy_arrays_with_exact_ids(cluster):
+    result = cluster.connect().search("items", VECTORS[4], k=3000, timeout=TIMEOUT)
+    rows, distances = search_exactly(VECTORS, VECTORS[4:5], ROW_COUNT)
+    assert (result.ids.dtype, result.distances.dtype, result.version) == (np.uint64, np.float32, 1)
+    assert result.ids[0] == 2**64 - 1
+    assert np.array_equal(np.sort(result.ids), np.sort(IDS[rows[0]]))
+    assert np.allclose(result.distances, distances[0], atol=1e-3)
+
+
+def test_queries_may_have_any_real_type_and_layout(cluster):
+    client = cluster.connect()
+    expected_ids = client.search("items", VECTORS[0], 50, timeout=TIMEOUT).ids
+    for query in (VECTORS[0].astype(">f8"), np.asfortranarray(VECTORS)[0], VECTORS[0].tolist()):
+        assert np.array_equal(client.search("items", query, 50, timeout=TIMEOUT).ids, expected_ids)
+
+
+def test_exclusions_accept_signed_and_unsigned_ids(cluster):
+    client = cluster.connect()
+    for excluded in ([-1, 2**63], np.array([-1, -(2**63)]), {2**64 - 1, 2**63}):
+        result = client.search("items", VECTORS[4], 3000, exclude_ids=excluded, timeout=TIMEOUT)
+        assert set(IDS.tolist()) - set(result.ids.tolist()) == {2**64 - 1, 2**63}
+
+
+def test_batches_match_single_queries_in_both_clients(cluster):
+    client = cluster.connect()
+    queries = VECTORS[:30]
+    expected = [client.search("items", query, 20, timeout=TIMEOUT).ids for query in queries]
+
+    async def search_asynchronously():
+        async with flashvec.AsyncClient.from_config(cluster.config_path) as async_client:
+            with pytest.raises(flashvec.NotFoundError):
+                await async_client.search_batch("missing", queries, 20, timeout=TIMEOUT)
+            return await async_client.search_batch("items", queries, 20, timeout=TIMEOUT)
+
+    batch = client.search_batch("items", queries, 20, timeout=TIMEOUT)
+    for results in (batch, asyncio.run(search_asynchronously())):
+        assert np.array_equal([result.ids for result in results], expected)
+    assert client.search_batch("items", queries[:0], 20) == []
+
+
+@pytest.mark.parametrize(
+    ("arguments", "error_type", "message"),
+    [
+        ({"index": "missing"}, flashvec.NotFoundError, "missing"),
+        ({"query": VECTORS[0, :5]}, flashvec.InvalidArgumentError, "dimension"),
+        ({"query": VECTORS[:2]}, flashvec.InvalidArgumentError, r"shape \(2, 12\)"),
+        ({"query": [1e300] * 12}, flashvec.InvalidArgumentError, r"query\[0\] is 1e\+300"),
+        ({"query": ["a"] * 12}, flashvec.InvalidArgumentError, "dtype"),
+        ({"k": 3001}, flashvec.InvalidArgumentError, "3001"),
+        ({"k": -1}, flashvec.InvalidArgumentError, "k is -1"),
+        ({"exclude_ids": [2**64]}, flashvec.InvalidArgumentError, "64-bit"),
+        ({"model_tag": "other"}, flashvec.FailedPreconditionError, "other"),
+        ({"timeout": 0}, flashvec.InvalidArgumentError, "timeout"),
+        ({"timeout": 1e-6}, flashvec.DeadlineExceededError, None),
+    ],
+)
+def test_each_error_has_its_type(cluster, arguments, error_type, message):
+    defaults = {"index": "items", "query": VECTORS[0], "k": 10, "timeout": TIMEOUT}
+    with pytest.raises(error_type, match=message):
+        cluster.connect().search(**(defaults | arguments))
+
+
+def test_batch_names_the_row_that_overflows(cluster):
+    queries = VECTORS[:5].astype(np.float64)
+    queries[3, 7] = 1e300
+    with pytest.raises(flashvec.InvalidArgumentError, match=r"queries\[3, 7\]"):
+        cluster.connect().search_batch("items", queries, 10)
+
+
+def test_plaintext_is_refused_beyond_loopback():
+    with pytest.raises(flashvec.InvalidArgumentError, match="tls_ca_file"):
+        flashvec.Client("node.invalid:7001")
+
+
+def test_admin_client_manages_versions_and_the_denylist(cluster, input_directory):
+    admin, client = cluster.connect_admin(), cluster.connect()
+    path = input_directory / "vectors.npy"
+
+    def search_after(index_info):
+        return client.search("daily", VECTORS[7], 10, min_epoch=index_info.epoch, timeout=TIMEOUT)
+
+    assert admin.build("daily", path, "l2", **BUILD_OPTIONS).vector_count == ROW_COUNT
+    stored = admin.build("daily", path, "l2", publish=False, **BUILD_OPTIONS)
+    assert stored.state == build_service_pb2.BUILD_STATE_STORED
+    assert search_after(admin.get_index("daily")).version == 1
+    assert search_after(admin.publish("daily", stored.version)).version == 2
+    assert search_after(admin.rollback("daily")).version == 1
+    assert not admin.release("daily").is_publication_held
+    assert 7 not in search_after(admin.deny_ids("daily", [7])).ids
+    assert 7 in search_after(admin.allow_ids("daily", [7])).ids
+    assert [build.version for build in admin.list_builds("daily")] == [1, 2]
+    with pytest.raises(flashvec.NotFoundError, match=r"absent\.npy"):
+        admin.build("daily", input_directory / "absent.npy", "l2")
+
+    states = [version.state for version in admin.unpublish("daily").versions]
+    assert admin_service_pb2.VERSION_STATE_SERVING not in states
+    admin.drop_index("daily")
+    wait_until(lambda: [index.name for index in admin.get_status().indexes] == ["items"])
+
+
+def test_client_fails_over_from_paused_and_dead_nodes(cluster):
+    client = cluster.connect()
+    expected_ids = client.search("items", VECTORS[0], 10, timeout=TIMEOUT).ids
+
+    def check_answers(timeout):
+        for result in client.search_batch("items", VECTORS[[0] * 4], 10, timeout=timeout):
+            assert np.array_equal(result.ids, expected_ids)
+
+    cluster.pause("node0")
+    check_answers(timeout=10)
+    cluster.kill("node0")
+    check_answers(TIMEOUT)
+    cluster.kill("node1")
+    with pytest.raises(flashvec.UnavailableError):
+        check_answers(TIMEOUT)
+    cluster.start()
