@@ -1,0 +1,102 @@
+#include "storage/list_cache.h"
+
+#include <string>
+#include <thread>
+#include <vector>
+
+#include <gtest/gtest.h>
+
+#include "util/random.h"
+
+namespace flashvec {
+namespace {
+
+constexpr TimePoint kNow{std::chrono::seconds(100)};
+constexpr TimePoint kLater = kNow + std::chrono::seconds(5);
+constexpr size_t kCapacity = size_t{1} << 20;
+
+std::string CreateBlock(uint64_t number) { return std::string(4096, 'x') + std::to_string(number); }
+
+// Accesses a block as the query path does, and returns whether it was cached.
+bool AccessBlock(ListCache& cache, uint64_t number, TimePoint now) {
+  const ListCache::Block block = cache.Lookup({1, number}, now);
+  if (block) {
+    EXPECT_EQ(*block, CreateBlock(number));
+  } else {
+    cache.Offer({1, number}, CreateBlock(number), now);
+  }
+  return block != nullptr;
+}
+
+void AccessRange(ListCache& cache, uint64_t first, uint64_t count, int repetitions, TimePoint now) {
+  for (int repetition = 0; repetition < repetitions; ++repetition) {
+    for (uint64_t number = first; number < first + count; ++number) AccessBlock(cache, number, now);
+  }
+}
+
+TEST(ListCacheTest, AdmitsAKeyOnceItIsHot) {
+  ListCache cache({.hot_access_count = 3});
+  for (int i = 0; i < 3; ++i) EXPECT_FALSE(AccessBlock(cache, 7, kNow));
+  EXPECT_TRUE(AccessBlock(cache, 7, kNow));
+  EXPECT_FALSE(cache.Contains({2, 7}));
+  EXPECT_EQ(cache.GetStatistics().hit_count, 1U);
+  EXPECT_EQ(cache.GetStatistics().miss_count, 3U);
+}
+
+TEST(ListCacheTest, CountsHalveEachPeriodEvenWithoutCapacity) {
+  const ListCacheOptions options{.capacity_bytes = 0};
+  ListCache cache(options);
+  AccessRange(cache, 7, 1, 8, kNow);
+  EXPECT_FALSE(cache.Contains({1, 7}));
+  EXPECT_TRUE(cache.IsHot({1, 7}, kNow - options.decay_period));
+  EXPECT_TRUE(cache.IsHot({1, 7}, kNow + options.decay_period));
+  EXPECT_FALSE(cache.IsHot({1, 7}, kNow + 2 * options.decay_period));
+}
+
+TEST(ListCacheTest, UniformTrafficIsNotHot) {
+  ListCache cache;
+  int hot_count = 0;
+  for (uint64_t number = 0; number < 50'000; ++number)
+    hot_count += cache.RecordAccess({1, number}, kNow);
+  EXPECT_LT(hot_count, 50);
+}
+
+TEST(ListCacheTest, KeepsHotterEntriesUntilTheirTrafficMoves) {
+  ListCache cache({.capacity_bytes = kCapacity});
+  AccessRange(cache, 0, 50, 20, kNow);
+  AccessRange(cache, 1000, 1000, 5, kNow);
+  for (uint64_t number = 0; number < 50; ++number) EXPECT_TRUE(cache.Contains({1, number}));
+
+  AccessRange(cache, 5000, 50, 5, kLater);
+  for (uint64_t number = 5000; number < 5050; ++number) EXPECT_TRUE(cache.Contains({1, number}));
+  EXPECT_LE(cache.GetStatistics().size_bytes, kCapacity);
+}
+
+TEST(ListCacheTest, InsertEvictsRegardlessOfCountsButBlocksStayValid) {
+  ListCache cache({.capacity_bytes = kCapacity});
+  AccessRange(cache, 0, 1, 100, kNow);
+  const ListCache::Block block = cache.Lookup({1, 0}, kNow);
+  for (uint64_t number = 1; number < 1000; ++number) {
+    EXPECT_TRUE(cache.Insert({1, number}, CreateBlock(number), kNow));
+  }
+  EXPECT_FALSE(cache.Contains({1, 0}));
+  EXPECT_EQ(*block, CreateBlock(0));
+  EXPECT_FALSE(cache.Insert({2, 0}, std::string(kCapacity, 'x'), kNow));
+}
+
+TEST(ListCacheTest, ConcurrentAccessesReturnTheRightBytes) {
+  ListCache cache({.capacity_bytes = kCapacity});
+  {
+    std::vector<std::jthread> threads(4);
+    for (size_t i = 0; i < threads.size(); ++i) {
+      threads[i] = std::jthread([&cache, random = Random(i)]() mutable {
+        for (int step = 0; step < 10'000; ++step) AccessBlock(cache, random.NextBelow(500), kNow);
+      });
+    }
+  }
+  EXPECT_GT(cache.GetStatistics().hit_count, 0U);
+  EXPECT_LE(cache.GetStatistics().size_bytes, kCapacity);
+}
+
+}  // namespace
+}  // namespace flashvec
