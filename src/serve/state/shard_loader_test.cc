@@ -1,0 +1,213 @@
+#include "serve/state/shard_loader.h"
+
+#include <filesystem>
+#include <string>
+
+#include <gtest/gtest.h>
+
+#include "build/testing/local_build.h"
+#include "index/list_format.h"
+#include "storage/testing/test_drives.h"
+#include "util/random.h"
+#include "util/testing/status_assertions.h"
+#include "util/testing/temporary_directory.h"
+#include "util/testing/wait_until.h"
+
+namespace flashvec {
+namespace {
+
+constexpr uint32_t kDriveCount = 4;
+
+// A version with two shards of several partitions each.
+struct BuiltVersion {
+  BuiltVersion() {
+    Matrix vectors(4000, 8);
+    Random random(1);
+    for (size_t row = 0; row < vectors.row_count(); ++row) {
+      for (float& component : vectors[row]) component = random.NextGaussian();
+    }
+    store = ObjectStore::Open({.uri = directory.path() / "store"}).value();
+    pb::BuildSpec spec = WriteBuildInput(directory.path(), kL2, vectors);
+    spec.set_shard_count(2);
+    spec.set_partition_vector_count(500);
+    spec.mutable_promise()->set_min_k(10);
+    spec.mutable_promise()->set_max_k(10);
+    data = VersionData::Load(*store, RunLocalBuild(spec, *store).value().manifest_ref).value();
+  }
+
+  TemporaryDirectory directory;
+  std::shared_ptr<ObjectStore> store;
+  std::shared_ptr<const VersionData> data;
+};
+
+class ShardLoaderTest : public ::testing::Test {
+ protected:
+  static const BuiltVersion& GetVersion() {
+    static const BuiltVersion version;
+    return version;
+  }
+
+  static uint64_t GetShardId(uint32_t shard) { return GetVersion().data->shard_ids()[shard]; }
+
+  // Creates drives with room for `size_ratio` times shard 0, unless they exist.
+  void StartLoader(double size_ratio, Duration unload_grace_period = Duration::zero()) {
+    const pb::VersionManifest& manifest = GetVersion().data->manifest();
+    const uint64_t list_bytes = GetVersion().data->codec().list_bytes();
+    uint64_t drive_bytes = 0;
+    for (const uint32_t partition : manifest.shards(0).partitions()) {
+      drive_bytes += (manifest.partitions(partition).list_count() / kDriveCount + 1) * list_bytes;
+    }
+    if (!drives_) {
+      const auto page_count = static_cast<size_t>(size_ratio * drive_bytes / kDrivePageBytes);
+      drives_.emplace(kDriveCount, page_count * kDrivePageBytes);
+    }
+    loader_.emplace(ShardLoader::Options{layout_directory_.path(), unload_grace_period, 2},
+                    *GetVersion().store, drives_->array(), change_signal_);
+  }
+
+  ShardStatuses AssignShard(uint32_t shard) {
+    return loader_->AssignShards({{GetShardId(shard), {GetVersion().data, shard}}});
+  }
+
+  std::shared_ptr<const LocalShard> LoadShard(uint32_t shard) {
+    ShardStatus status;
+    EXPECT_TRUE(WaitUntil([&] {
+      status = AssignShard(shard)[GetShardId(shard)];
+      return status.local_shard != nullptr && !status.is_degraded;
+    }));
+    return status.local_shard;
+  }
+
+  static std::vector<ListId> ListListIds(const LocalShard& shard) {
+    std::vector<ListId> list_ids;
+    for (const auto& [partition, contents] : shard.partitions()) {
+      for (uint32_t index = 0; index < contents->lists.block_count(); ++index) {
+        list_ids.push_back({partition, index});
+      }
+    }
+    return list_ids;
+  }
+
+  size_t CountDamagedLists(const LocalShard& shard) {
+    const VersionData& version = *GetVersion().data;
+    std::string list(version.codec().list_bytes(), 0);
+    return std::ranges::count_if(ListListIds(shard), [&](ListId list_id) {
+      const DriveLocation location = *shard.FindList(list_id);
+      return !drives_->array().ReadBlocks({&location, 1}, list).ok() ||
+             !VerifyList(version.codec(), version.list_set_id(), list_id, list).ok();
+    });
+  }
+
+  void DamageList(const LocalShard& shard, ListId list_id) {
+    const DriveLocation location = *shard.FindList(list_id);
+    ASSERT_OK(drives_->array().WriteBlocks({&location, 1}, std::string(kDrivePageBytes, 'x')));
+  }
+
+  uint64_t CountBytesWritten() {
+    uint64_t byte_count = 0;
+    for (const DriveStatistics& drive : drives_->array().GetStatistics()) {
+      byte_count += drive.bytes_written;
+    }
+    return byte_count;
+  }
+
+  TemporaryDirectory layout_directory_;
+  std::optional<TestDrives> drives_;
+  WakeSignal change_signal_;
+  std::optional<ShardLoader> loader_;
+};
+
+TEST_F(ShardLoaderTest, PutsNeighboringListsOnDifferentDrives) {
+  StartLoader(1);
+  const std::shared_ptr<const LocalShard> shard = LoadShard(0);
+  EXPECT_EQ(CountDamagedLists(*shard), 0);
+  for (const ListId list_id : ListListIds(*shard)) {
+    if (const auto next = shard->FindList({list_id.partition, list_id.index + 1})) {
+      EXPECT_NE(shard->FindList(list_id)->drive, next->drive);
+    }
+  }
+  const uint32_t other_partition = GetVersion().data->manifest().shards(1).partitions(0);
+  EXPECT_EQ(shard->FindList({other_partition, 0}), std::nullopt);
+  EXPECT_EQ(shard->FindGroupBlock({other_partition, 0}), nullptr);
+}
+
+TEST_F(ShardLoaderTest, ReusesExtentsOnlyAfterTheirLastReader) {
+  StartLoader(1.6);
+  std::shared_ptr<const LocalShard> reader = LoadShard(0);
+  ASSERT_TRUE(
+      WaitUntil([&] { return absl::IsResourceExhausted(AssignShard(1)[GetShardId(1)].retry.error); }));
+  EXPECT_EQ(CountDamagedLists(*reader), 0);
+  reader.reset();
+  EXPECT_EQ(CountDamagedLists(*LoadShard(1)), 0);
+}
+
+TEST_F(ShardLoaderTest, KeepsAnUnassignedShardDuringTheGracePeriod) {
+  StartLoader(3, std::chrono::hours(1));
+  const std::shared_ptr<const LocalShard> shard = LoadShard(0);
+  LoadShard(1);
+  EXPECT_EQ(AssignShard(1)[GetShardId(0)].local_shard, shard);
+}
+
+TEST_F(ShardLoaderTest, RewritesOnlyAReportedList) {
+  StartLoader(1);
+  const std::shared_ptr<const LocalShard> shard = LoadShard(0);
+  const ListId list_id = ListListIds(*shard)[3];
+  DamageList(*shard, list_id);
+  const uint64_t expected_bytes = CountBytesWritten() + GetVersion().data->codec().list_bytes();
+  loader_->ReportDamagedList(GetShardId(0), list_id);
+  ASSERT_TRUE(WaitUntil([&] { return CountDamagedLists(*shard) == 0; }));
+  loader_.reset();
+  EXPECT_EQ(CountBytesWritten(), expected_bytes);
+}
+
+TEST_F(ShardLoaderTest, ScrubsTheWholeShardAfterManyReports) {
+  StartLoader(1);
+  const std::shared_ptr<const LocalShard> shard = LoadShard(0);
+  const std::vector<ListId> list_ids = ListListIds(*shard);
+  for (const ListId list_id : list_ids) DamageList(*shard, list_id);
+  for (size_t position = 0; position < ShardReplica::kDamagedListsPerScrub; ++position) {
+    loader_->ReportDamagedList(GetShardId(0), list_ids[position]);
+  }
+  EXPECT_TRUE(WaitUntil([&] { return CountDamagedLists(*shard) == 0; }));
+}
+
+TEST_F(ShardLoaderTest, MovesEveryListOffAFailedDriveWithoutRoomForASecondCopy) {
+  StartLoader(2);
+  LoadShard(0);
+  loader_->SetFailedDrives({2});
+  std::shared_ptr<const LocalShard> shard;
+  ASSERT_TRUE(WaitUntil([&] {
+    shard.reset();
+    shard = LoadShard(0);
+    return std::ranges::none_of(ListListIds(*shard),
+                                [&](ListId list_id) { return shard->FindList(list_id)->drive == 2; });
+  }));
+  EXPECT_EQ(CountDamagedLists(*shard), 0);
+}
+
+TEST_F(ShardLoaderTest, ARestartWritesNothingUnlessListsAreDamaged) {
+  StartLoader(1);
+  LoadShard(0);
+  const uint64_t initial_bytes = CountBytesWritten();
+  StartLoader(1);
+  std::shared_ptr<const LocalShard> shard = LoadShard(0);
+  EXPECT_EQ(CountBytesWritten(), initial_bytes);
+
+  DamageList(*shard, ListListIds(*shard).back());
+  StartLoader(1);
+  shard = LoadShard(0);
+  EXPECT_EQ(CountDamagedLists(*shard), 0);
+  EXPECT_LT(CountBytesWritten(), 2 * initial_bytes);
+}
+
+TEST_F(ShardLoaderTest, ARestartReleasesShardsThatAreNoLongerAssigned) {
+  StartLoader(1.6);
+  LoadShard(0);
+  StartLoader(1.6);
+  EXPECT_EQ(CountDamagedLists(*LoadShard(1)), 0);
+  loader_.reset();
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(layout_directory_.path()), {}), 1);
+}
+
+}  // namespace
+}  // namespace flashvec
