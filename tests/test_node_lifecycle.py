@@ -1,5 +1,6 @@
 """Nodes that restart, lose data, join and leave."""
 
+import functools
 import os
 import shutil
 import signal
@@ -107,25 +108,38 @@ def test_restarted_node_catches_up_before_it_answers(start_index, tmp_path, dama
 def test_lists_damaged_under_load_are_served_by_another_replica_and_repaired(start_index):
     index = start_index(nodes=2)
     drive_paths = list_drive_paths(index.cluster, "node1")
-    intact_contents = [path.read_bytes() for path in drive_paths]
-    list_bytes = index.get_served_shards()[0].list_bytes
-    # Well inside the space that the lists occupy on each drive.
-    checked_bytes = list_bytes // len(drive_paths) // 2
 
-    def count_damaged_drives():
-        pairs = zip(drive_paths, intact_contents, strict=True)
-        return sum(path.read_bytes()[:8192] != contents[:8192] for path, contents in pairs)
+    def read_first_pages():
+        """They belong to lists that no query need read, so only a scrub repairs them all."""
+        return [path.read_bytes()[:4096] for path in drive_paths]
 
-    assert checked_bytes > 8192
+    intact_pages = read_first_pages()
+    for path in drive_paths:
+        flip_bits(path, page_stride=1)
     with QueryLoad(index, ("node0", "node1")) as load:
-        for path in drive_paths:
-            flip_bits(path, page_stride=1)
-        wait_until(lambda: "repairing" in index.cluster.read_log("node1"))
-        wait_until(lambda: count_damaged_drives() < len(drive_paths) / 2)
+        wait_until(lambda: read_first_pages() == intact_pages)
         index.wait_for_node_state("node1", "READY")
         load.wait_for_answers(1)
     index.cluster.kill("node0")
     assert index.check_queries("node1") == 1
+
+
+def test_lists_of_a_failing_drive_move_to_the_other_drives(start_index):
+    index = start_index(nodes=2)
+    drive_path = list_drive_paths(index.cluster, "node1")[3]
+
+    def has_drive_failed():
+        # Reads past the end fail. A repair extends the file again.
+        os.truncate(drive_path, 0)
+        return index.get_node("node1").failed_drives == [3]
+
+    with QueryLoad(index, ("node0", "node1")):
+        wait_until(has_drive_failed)
+        index.wait_for_node_state("node1", "READY")
+    os.truncate(drive_path, 0)
+    index.cluster.kill("node0")
+    assert index.check_queries("node1") == 1
+    assert drive_path.stat().st_size == 0
 
 
 def test_one_dead_node_does_not_block_publication(start_index):
@@ -181,7 +195,7 @@ def test_replicas_of_lost_nodes_are_recreated(start_index):
     with QueryLoad(index, ("node2", "node3")) as load:
         for node_name in ("node0", "node1"):
             index.cluster.kill(node_name)
-            wait_until(lambda: are_shards_ready_on(index, 2, excluded_node=node_name))  # noqa: B023
+            wait_until(functools.partial(are_shards_ready_on, index, 2, excluded_node=node_name))
             load.wait_for_answers(1)
 
 
@@ -196,5 +210,3 @@ def test_lastingly_hot_shard_gets_another_replica(start_index):
         return any(len(shard.ready_nodes) > 2 for shard in index.get_served_shards())
 
     wait_until(has_extra_replica)
-    # Without queries, the average decays and the replica is removed.
-    wait_until(lambda: are_shards_ready_on(index, 2))

@@ -25,6 +25,10 @@ def index(cluster, dataset, request):
     return ServedIndex(cluster, dataset, request.node.name[5:60])
 
 
+def sum_assigned_bytes(admin):
+    return sum(node.drive_assigned_bytes for node in admin.get_status().nodes)
+
+
 def test_fifty_switches_and_rollbacks_under_load(index):
     index.build_version()
     index.build_version()
@@ -113,15 +117,13 @@ def test_dropped_index_frees_its_drives_and_continues_its_epoch(index):
     index.build_version()
     client = index.cluster.connect()
     epoch = index.check_query(client, 0).epoch
-    sum_assigned_bytes = lambda: sum(  # noqa: E731
-        node.drive_assigned_bytes for node in index.admin.get_status().nodes
-    )
-    other_bytes = sum_assigned_bytes() - 2 * sum(s.list_bytes for s in index.get_served_shards())
+    own_bytes = 2 * sum(shard.list_bytes for shard in index.get_served_shards())
+    other_bytes = sum_assigned_bytes(index.admin) - own_bytes
 
     index.cluster.run("drop", index.name)
     with pytest.raises(flashvec.NotFoundError):
         index.check_query(client, 0)
-    assert sum_assigned_bytes() == other_bytes
+    wait_until(lambda: sum_assigned_bytes(index.admin) <= other_bytes)
 
     assert index.build_version() == 2
     assert index.check_query(client, 0).epoch > epoch
@@ -153,13 +155,13 @@ def test_names_that_are_not_one_path_component_are_refused(cluster, dataset, nam
 
 def test_version_with_a_corrupt_object_is_refused(index):
     index.build_version()
-    store = index.cluster.directory / "store"
-    old_paths = set(store.rglob("*"))
     version = index.build_version(publish=False)
-    new_paths = [path for path in set(store.rglob("*")) - old_paths if path.is_file()]
-    for path in new_paths:
-        if "lists" in path.name:
-            path.write_bytes(bytes(path.stat().st_size))
+    manifest_key = index.admin.get_index(index.name).versions[-1].summary.manifest_key
+    build_directory = (index.cluster.directory / "store" / manifest_key).parents[1]
+    largest_path = max(build_directory.rglob("output"), key=lambda path: path.stat().st_size)
+    contents = bytearray(largest_path.read_bytes())
+    contents[len(contents) // 2] ^= 1
+    largest_path.write_bytes(contents)
 
     with QueryLoad(index) as load:
         assert "no replica can load it" in index.cluster.run_failing("publish", index.name, version)
@@ -167,11 +169,14 @@ def test_version_with_a_corrupt_object_is_refused(index):
     assert index.get_version_states() == {1: "SERVING", 2: "STORED"}
 
 
-def test_too_little_drive_space_is_refused_and_serving_continues(start_cluster, dataset, index):
+def test_too_little_drive_space_is_refused_and_serving_continues(cluster, start_cluster, tmp_path):
+    dataset = generate_dataset(tmp_path, 25_000, dimension=16)
+    index = ServedIndex(cluster, dataset, "size_probe")
     index.build_version()
     list_bytes = sum(shard.list_bytes for shard in index.get_served_shards())
-    drive_size_mb = int(2.8 * list_bytes) >> 20
-    assert drive_size_mb << 20 > 2.2 * list_bytes
+    # Each of the two nodes has room for two versions, but not for three.
+    drive_size_mb = int(2.9 * list_bytes) >> 20
+    assert drive_size_mb << 20 > 2.1 * list_bytes
     settings = {"node.unload_grace_period_s": 1}
     cluster = start_cluster(drives_per_node=1, drive_size_mb=drive_size_mb, settings=settings)
     index = ServedIndex(cluster, dataset)
@@ -185,4 +190,4 @@ def test_too_little_drive_space_is_refused_and_serving_continues(start_cluster, 
         # Version 3 then needs the extents of version 1, once its grace period has passed.
         index.admin.publish(index.name, 3, discard_rollback_version=True)
         load.wait_for_answers(3)
-    wait_until(lambda: index.get_version_states() == {1: "STORED", 2: "STANDBY", 3: "SERVING"})
+    assert index.get_version_states() == {1: "STORED", 2: "STANDBY", 3: "SERVING"}

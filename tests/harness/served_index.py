@@ -41,7 +41,9 @@ class ServedIndex:
         ids_path = self.cluster.directory / f"{self.name}-{first_id}.u64bin"
         write_matrix(ids_path, first_id + np.arange(self._row_count, dtype=np.uint64)[:, None])
         options = {"ids": ids_path, **BUILD_OPTIONS, **options}
-        version = self.admin.start_build(self.name, self._dataset.base_path, "l2", **options).version
+        version = self.admin.start_build(
+            self.name, self._dataset.base_path, "l2", **options
+        ).version
         self._first_ids[version] = first_id
         self.admin.wait_for_build(self.name, version)
         return version
@@ -67,7 +69,9 @@ class ServedIndex:
     def get_version_states(self):
         """Returns, for example, {1: "STANDBY", 2: "SERVING"}."""
         return {
-            version.version: admin_pb.VersionState.Name(version.state).removeprefix("VERSION_STATE_")
+            version.version: admin_pb.VersionState.Name(version.state).removeprefix(
+                "VERSION_STATE_"
+            )
             for version in self.admin.get_index(self.name).versions
         }
 

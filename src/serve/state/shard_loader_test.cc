@@ -24,7 +24,7 @@ struct BuiltVersion {
     Matrix vectors(4000, 8);
     Random random(1);
     for (size_t row = 0; row < vectors.row_count(); ++row) {
-      for (float& component : vectors[row]) component = random.NextGaussian();
+      for (float& component : vectors.row(row)) component = random.NextGaussian();
     }
     store = ObjectStore::Open({.uri = directory.path() / "store"}).value();
     pb::BuildSpec spec = WriteBuildInput(directory.path(), kL2, vectors);
@@ -134,8 +134,8 @@ TEST_F(ShardLoaderTest, PutsNeighboringListsOnDifferentDrives) {
 TEST_F(ShardLoaderTest, ReusesExtentsOnlyAfterTheirLastReader) {
   StartLoader(1.6);
   std::shared_ptr<const LocalShard> reader = LoadShard(0);
-  ASSERT_TRUE(
-      WaitUntil([&] { return absl::IsResourceExhausted(AssignShard(1)[GetShardId(1)].retry.error); }));
+  ASSERT_TRUE(WaitUntil(
+      [&] { return absl::IsResourceExhausted(AssignShard(1)[GetShardId(1)].retry.error); }));
   EXPECT_EQ(CountDamagedLists(*reader), 0);
   reader.reset();
   EXPECT_EQ(CountDamagedLists(*LoadShard(1)), 0);
@@ -179,8 +179,8 @@ TEST_F(ShardLoaderTest, MovesEveryListOffAFailedDriveWithoutRoomForASecondCopy) 
   ASSERT_TRUE(WaitUntil([&] {
     shard.reset();
     shard = LoadShard(0);
-    return std::ranges::none_of(ListListIds(*shard),
-                                [&](ListId list_id) { return shard->FindList(list_id)->drive == 2; });
+    return std::ranges::none_of(
+        ListListIds(*shard), [&](ListId list_id) { return shard->FindList(list_id)->drive == 2; });
   }));
   EXPECT_EQ(CountDamagedLists(*shard), 0);
 }
