@@ -1,5 +1,8 @@
 """Publication, rollback, model tags and the denylist, on a running cluster."""
 
+import os
+import re
+
 import numpy as np
 import pytest
 
@@ -157,8 +160,10 @@ def test_version_with_a_corrupt_object_is_refused(index):
     index.build_version()
     version = index.build_version(publish=False)
     manifest_key = index.admin.get_index(index.name).versions[-1].summary.manifest_key
-    build_directory = (index.cluster.directory / "store" / manifest_key).parents[1]
-    largest_path = max(build_directory.rglob("output"), key=lambda path: path.stat().st_size)
+    store = index.cluster.directory / "store"
+    manifest = (store / manifest_key).read_bytes()
+    keys = re.findall(rb"builds/[\w/-]+/output", manifest)
+    largest_path = max((store / key.decode() for key in keys), key=os.path.getsize)
     contents = bytearray(largest_path.read_bytes())
     contents[len(contents) // 2] ^= 1
     largest_path.write_bytes(contents)
