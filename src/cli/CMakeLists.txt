@@ -8,6 +8,8 @@ flashvec_add_module(cli
   flashvec_bench flashvec_control flashvec_serve CLI11::CLI11 httplib::httplib
   nlohmann_json::nlohmann_json prometheus-cpp::core tomlplusplus::tomlplusplus)
 target_compile_definitions(flashvec_cli PRIVATE FLASHVEC_VERSION="${PROJECT_VERSION}")
+target_compile_definitions(cli_test PRIVATE
+  FLASHVEC_CONFIGURATION_MANUAL="${PROJECT_SOURCE_DIR}/docs/configuration.md")
 
 add_executable(flashvec main.cc)
 target_link_libraries(flashvec PRIVATE flashvec_cli)

@@ -1,6 +1,7 @@
 #include "cli/config.h"
 
 #include <fstream>
+#include <sstream>
 
 #include <gmock/gmock.h>
 
@@ -76,6 +77,16 @@ TEST_F(ConfigTest, ErrorsDoNotRepeatCredentials) {
     const absl::Status status = LoadConfig({WriteFile("security.admin_token = " + value)}).status();
     EXPECT_EQ(status.code(), kInvalid);
     EXPECT_THAT(status.message(), Not(HasSubstr("top")));
+  }
+}
+
+TEST_F(ConfigTest, ManualListsEveryKey) {
+  std::stringstream manual;
+  manual << std::ifstream(FLASHVEC_CONFIGURATION_MANUAL).rdbuf();
+  for (const std::string& key : ListConfigKeys()) {
+    if (key.starts_with("local_cluster.")) continue;
+    EXPECT_NE(manual.str().find('`' + key + '`'), std::string::npos)
+        << key << " is missing from docs/configuration.md";
   }
 }
 

@@ -1,0 +1,54 @@
+"""Runs the demo and the commands of the tutorial, and checks the manual against the program."""
+
+import os
+import re
+import subprocess
+import sys
+
+from harness import BINARY, REPOSITORY, run_flashvec
+from harness.command import COMMAND_TIMEOUT_SECONDS, ENVIRONMENT
+
+
+def run_script(arguments, directory):
+    environment = ENVIRONMENT | {
+        "PATH": f"{BINARY.parent}:{os.environ['PATH']}",
+        "PYTHONPATH": str(REPOSITORY / "python"),
+        "TMPDIR": str(directory),
+    }
+    process = subprocess.run(
+        arguments,
+        cwd=directory,
+        env=environment,
+        capture_output=True,
+        text=True,
+        timeout=COMMAND_TIMEOUT_SECONDS,
+    )
+    assert process.returncode == 0, process.stderr
+    return process.stdout
+
+
+def test_demo_prints_recall_and_latency_and_cleans_up(tmp_path):
+    output = run_script([REPOSITORY / "scripts/demo.sh"], tmp_path)
+    assert re.search(r"Latency +mean .*\nRecall +mean .*Stopped \d+ processes", output, re.S)
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_tutorial_runs_as_written(tmp_path):
+    text = (REPOSITORY / "docs/tutorial.md").read_text()
+    commands = [
+        code if language == "sh" else f"{sys.executable} - <<'END'\n{code}END\n"
+        for language, code in re.findall(r"```(sh|python)\n(.*?)```", text, re.S)
+    ]
+    try:
+        output = run_script(["bash", "-euc", "".join(commands)], tmp_path)
+    finally:
+        run_flashvec("cluster", "down", directory=tmp_path / "cluster", check=False)
+    assert re.search(r"\n1 +serving.*\n2 +rolled_back", output)
+    assert (tmp_path / "results.parquet").exists()
+
+
+def test_every_command_is_in_the_manual():
+    commands = re.findall(r"^  ([a-z][a-z-]+) ", run_flashvec("--help").stdout, re.M)
+    manual = (REPOSITORY / "docs/cli.md").read_text()
+    assert "export-ids" in commands
+    assert [command for command in commands if not re.search(f"`{command}[ `]", manual)] == []
