@@ -15,8 +15,6 @@ namespace flashvec {
 inline constexpr uint32_t kMaxPrecisionStep = 3;
 
 struct PilotOptions {
-  // The rows of the whole input, of which the pilot sees a sample.
-  uint64_t vector_count = 0;
   uint32_t min_k = 1;
   uint32_t max_k = 10'000;
   double recall_target = 0.9;

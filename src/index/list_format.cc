@@ -7,7 +7,6 @@
 
 #include <absl/log/check.h>
 #include <absl/strings/str_format.h>
-#include <isa-l/crc.h>
 
 #include "index/encoding/list_layout.h"
 #include "index/encoding/packed_ids.h"
@@ -17,13 +16,6 @@
 
 namespace flashvec {
 namespace {
-
-uint32_t ComputeChecksum(std::span<const char> list) {
-  const std::span<const char> covered = list.subspan(sizeof(ListHeader::checksum));
-  // ISA-L only reads the buffer, and leaves the two inversions of CRC32C to the caller.
-  auto* bytes = reinterpret_cast<unsigned char*>(const_cast<char*>(covered.data()));
-  return ~crc32_iscsi(bytes, static_cast<int>(covered.size()), ~0U);
-}
 
 void WriteIds(const Codec& codec, std::span<const ListEntry> entries, std::span<char> list) {
   const size_t byte_count = GetPackedIdBytes(entries.size(), codec.id_bits());
@@ -39,7 +31,7 @@ void WriteIds(const Codec& codec, std::span<const ListEntry> entries, std::span<
 absl::Status CheckContents(const Codec& codec, uint64_t list_set_id, ListId list_id,
                            std::span<const char> list) {
   const auto header = LoadUnaligned<ListHeader>(list.data());
-  if (const uint32_t checksum = ComputeChecksum(list); checksum != header.checksum) {
+  if (const uint32_t checksum = ComputeListChecksum(list); checksum != header.checksum) {
     return absl::DataLossError(
         absl::StrFormat("checksum is %08x; the header has %08x", checksum, header.checksum));
   }
@@ -94,7 +86,7 @@ void EncodeList(const Codec& codec, uint64_t list_set_id, ListId list_id,
   }
   WriteIds(codec, sorted, list);
   StoreUnaligned(header, list.data());
-  StoreUnaligned(ComputeChecksum(list), list.data());
+  StoreUnaligned(ComputeListChecksum(list), list.data());
 }
 
 absl::Status VerifyList(const Codec& codec, uint64_t list_set_id, ListId list_id,

@@ -62,8 +62,7 @@ absl::StatusOr<Codec> FitCodec(const TaskContext& context, MatrixView sample) {
     queries.AppendRows(rows.SliceRows(0, rows.row_count() / 3));
   }
   return ChooseCodec(sample, queries, options,
-                     {.vector_count = context.layout().vector_count(),
-                      .min_k = spec.promise().min_k(),
+                     {.min_k = spec.promise().min_k(),
                       .max_k = spec.promise().max_k(),
                       .recall_target = spec.promise().target(),
                       .precision_step = context.input().round()});

@@ -64,7 +64,7 @@ std::vector<Quad> MeasureQuads(Metric metric, const QuadMatrix& values, size_t e
     quads[i].variance = std::max(variance, 1e-12F * mean_variance);
     // Under L2, a query that reads the list is distributed around it like the entries, plus an
     // isotropic part. An inner-product query need not resemble the entries at all.
-    quads[i].importance = metric == kInnerProduct ? 1 : variance / mean_variance + 0.1F;
+    quads[i].importance = metric == kInnerProduct ? 1 : variance / mean_variance + 0.3F;
   }
   return quads;
 }

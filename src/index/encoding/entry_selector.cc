@@ -105,7 +105,7 @@ void EntrySelector::Select(size_t limit, ShardResult& result) {
 
   // The threshold must lie beyond the limit-th id by more than the estimates' errors. Otherwise the
   // means near the cutoff would include only the copies that are underestimated.
-  const double target_id_count = static_cast<double>(limit) * 1.25 + 16;
+  const double target_id_count = static_cast<double>(limit) * 1.3 + 100;
   // Starts with a low guess of the copies per id, since a further round repeats little work.
   double entry_count = 3 * target_id_count;
   for (float threshold = -kInfinity; threshold < kMaxDistance;) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <isa-l/crc.h>
+
 #include "index/encoding/packed_ids.h"
 
 namespace flashvec {
@@ -25,6 +27,13 @@ ListLayout ComputeListLayout(const pb::Codec& codec) {
   layout.required_bytes = std::max(layout.ids_offset + GetPackedIdBytes(capacity, codec.id_bits()),
                                    layout.reference_offset + kMaxLaneCount * sizeof(uint32_t));
   return layout;
+}
+
+uint32_t ComputeListChecksum(std::span<const char> list) {
+  const std::span<const char> covered = list.subspan(sizeof(ListHeader::checksum));
+  // ISA-L only reads the buffer, and leaves the two inversions of CRC32C to the caller.
+  auto* bytes = reinterpret_cast<unsigned char*>(const_cast<char*>(covered.data()));
+  return ~crc32_iscsi(bytes, static_cast<int>(covered.size()), ~0U);
 }
 
 }  // namespace flashvec

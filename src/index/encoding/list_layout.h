@@ -78,6 +78,9 @@ size_t GetCodeBytes(const pb::Codec& codec);
 // Ignores `list_bytes` and `transforms`.
 ListLayout ComputeListLayout(const pb::Codec& codec);
 
+// The value of ListHeader::checksum for an intact `list`.
+uint32_t ComputeListChecksum(std::span<const char> list);
+
 template <typename T>
 T LoadUnaligned(const char* bytes) {
   T value;

@@ -7,13 +7,21 @@
 #include <vector>
 
 #include "index/codec.h"
+#include "index/types.h"
 #include "util/matrix.h"
 
 namespace flashvec {
 
+// 1 - mean recall, if all lists near the neighbors are read.
+struct MissRates {
+  double at_k_1 = 0;
+  double at_k_10 = 0;
+};
+
 // The sample is much sparser than the input, but the lists hold as many vectors as real ones. Both
 // the quantization error and the gaps between neighbors' distances scale with the lists' radius, so
-// the loss at a given k carries over. Results depend neither on the thread count nor on the CPU.
+// the loss carries over, as long as k is a tiny share of the sample. Results depend neither on the
+// thread count nor on the CPU.
 class PilotIndex {
  public:
   // The smallest sample that gives a useful measurement.
@@ -21,34 +29,27 @@ class PilotIndex {
 
   // Copies what it needs of `sample` and `queries`. If there are few or no queries, it holds out
   // rows of `sample`. Uses the metric, seed and thread count of `options`.
-  PilotIndex(MatrixView sample, MatrixView queries, const CodecOptions& options, size_t min_k,
-             size_t max_k);
+  PilotIndex(MatrixView sample, MatrixView queries, const CodecOptions& options);
 
-  // Ascending values that span the range of k, as far as the sample's size allows.
-  std::span<const size_t> k_values() const { return k_values_; }
-
-  // Returns 1 - mean recall for each of k_values(), if all lists near the neighbors are read.
-  std::vector<double> MeasureMissRates(const Codec& codec) const;
+  // `codec` has ids of at least 32 bits.
+  MissRates MeasureMissRates(const Codec& codec) const;
 
  private:
-  struct Query {
-    // For each of k_values(), the exact k-th distance.
-    std::vector<float> distance_bounds;
-    std::vector<uint32_t> cells;
-  };
+  using List = std::vector<char>;
 
   void BuildCells(uint64_t seed);
-  void FindNeighbors();
+  double MeasureMissRate(const Codec& codec, std::span<const std::vector<List>> cell_lists,
+                         size_t k) const;
 
   Metric metric_;
   size_t thread_count_;
   Matrix vectors_;
   Matrix query_vectors_;
-  std::vector<size_t> k_values_;
+  // For each query, its exact neighbors up to some distance beyond the largest k.
+  std::vector<std::vector<Neighbor>> neighbors_;
   // Several independent partitions of the vectors, which stand in for spilled copies.
   std::vector<std::vector<uint32_t>> cell_rows_;
   std::vector<std::vector<uint32_t>> row_cells_;
-  std::vector<Query> queries_;
 };
 
 }  // namespace flashvec

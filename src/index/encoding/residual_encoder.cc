@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
-#include <cstring>
+#include <numeric>
 #include <span>
 #include <vector>
 
@@ -16,33 +16,43 @@
 namespace flashvec {
 namespace {
 
-using Eigen::VectorXd;
+using Eigen::VectorXf;
 
-Eigen::Map<const Eigen::VectorXf> MapVector(std::span<const float> values) {
+Eigen::Map<const VectorXf> MapVector(std::span<const float> values) {
   return {values.data(), std::ssize(values)};
 }
 
-VectorXd ComputeMean(MatrixView vectors) {
-  VectorXd sum = VectorXd::Zero(static_cast<Eigen::Index>(vectors.dimension()));
-  for (size_t row = 0; row < vectors.row_count(); ++row) {
-    sum += MapVector(vectors.row(row)).cast<double>();
-  }
-  return sum / static_cast<double>(vectors.row_count());
+// Single precision suffices, since residuals are taken to the reference point as it is stored.
+VectorXf AverageRows(MatrixView vectors) {
+  VectorXf sum = MapVector(vectors.row(0));
+  for (size_t row = 1; row < vectors.row_count(); ++row) sum += MapVector(vectors.row(row));
+  return sum / static_cast<float>(vectors.row_count());
 }
 
-uint32_t FindNearestTransform(std::span<const Transform> transforms, const VectorXd& point) {
-  std::vector<double> distances;
+// Scales `vector` to unit length without underflow and returns its length, or 0 if that is too
+// small to invert.
+float Normalize(VectorXf& vector) {
+  const float max_component = vector.cwiseAbs().maxCoeff();
+  if (!std::isnormal(max_component)) return 0;
+  vector *= 1 / max_component;
+  const float norm = vector.norm();
+  vector *= 1 / norm;
+  return max_component * norm;
+}
+
+uint32_t FindNearestTransform(std::span<const Transform> transforms, const VectorXf& point) {
+  std::vector<float> distances;
   distances.reserve(transforms.size());
   for (const Transform& transform : transforms) {
-    distances.push_back((MapVector(transform.center()).cast<double>() - point).squaredNorm());
+    distances.push_back((MapVector(transform.center()) - point).squaredNorm());
   }
   return std::ranges::min_element(distances) - distances.begin();
 }
 
 // Writes `mean` as int16 components, and returns the point that a scorer will decode.
-VectorXd WriteReference(const VectorXd& mean, ResidualHeader& header, char* output) {
-  header.reference_scale = static_cast<float>(mean.cwiseAbs().maxCoeff() / INT16_MAX);
-  VectorXd reference = VectorXd::Zero(mean.size());
+VectorXf WriteReference(const VectorXf& mean, ResidualHeader& header, char* output) {
+  header.reference_scale = mean.cwiseAbs().maxCoeff() / INT16_MAX;
+  VectorXf reference = VectorXf::Zero(mean.size());
   if (!std::isnormal(header.reference_scale)) return reference;
   for (Eigen::Index i = 0; i < mean.size(); ++i) {
     const auto code = static_cast<int16_t>(std::lround(mean[i] / header.reference_scale));
@@ -53,27 +63,28 @@ VectorXd WriteReference(const VectorXd& mean, ResidualHeader& header, char* outp
 }
 
 struct Residuals {
-  // Unit vectors, or zero where the norm is zero.
+  // Unit vectors, except where the norm is zero.
   Matrix directions;
   std::vector<double> norms;
   // Inner product only: the components along the reference point, which `directions` exclude.
   std::vector<double> radial_components;
 };
 
-Residuals ComputeResiduals(Metric metric, Matrix transformed, const VectorXd& reference) {
+Residuals ComputeResiduals(Metric metric, Matrix transformed, const VectorXf& reference) {
   Residuals residuals{.directions = std::move(transformed)};
-  const VectorXd radial_axis = reference.normalized();
-  VectorXd residual(reference.size());
+  VectorXf radial_axis = reference;
+  Normalize(radial_axis);
+  VectorXf residual(reference.size());
   for (size_t row = 0; row < residuals.directions.row_count(); ++row) {
-    Eigen::Map<Eigen::VectorXf> direction(residuals.directions.row(row).data(), reference.size());
-    residual = direction.cast<double>() - reference;
+    const std::span<float> direction = residuals.directions.row(row);
+    residual = MapVector(direction) - reference;
     if (metric == kInnerProduct) {
-      residuals.radial_components.push_back(residual.dot(radial_axis));
-      residual -= residuals.radial_components.back() * radial_axis;
+      const float radial_component = residual.dot(radial_axis);
+      residual -= radial_component * radial_axis;
+      residuals.radial_components.push_back(radial_component);
     }
-    const double norm = residual.norm();
-    direction = (residual * (norm > 0 ? 1 / norm : 0)).cast<float>();
-    residuals.norms.push_back(norm);
+    residuals.norms.push_back(Normalize(residual));
+    std::copy_n(residual.data(), direction.size(), direction.data());
   }
   return residuals;
 }
@@ -82,13 +93,13 @@ Residuals ComputeResiduals(Metric metric, Matrix transformed, const VectorXd& re
 // scale, it keeps its precision for typical entries in a list that also holds an outlier.
 std::vector<uint32_t> QuantizeMagnitudes(std::span<const double> magnitudes, size_t bits,
                                          ResidualHeader& header) {
-  const Eigen::Map<const VectorXd> values(magnitudes.data(), std::ssize(magnitudes));
-  header.magnitude_offset = static_cast<float>(values.mean());
+  const double sum = std::accumulate(magnitudes.begin(), magnitudes.end(), 0.0);
+  header.magnitude_offset = static_cast<float>(sum / static_cast<double>(magnitudes.size()));
   const auto get_position = [&header](double magnitude) {
     return std::bit_cast<uint32_t>(static_cast<float>(magnitude) + header.magnitude_offset) -
            std::bit_cast<uint32_t>(header.magnitude_offset);
   };
-  header.magnitude_step = get_position(values.maxCoeff()) / ((1U << bits) - 1) + 1;
+  header.magnitude_step = get_position(std::ranges::max(magnitudes)) / ((1U << bits) - 1) + 1;
   std::vector<uint32_t> codes;
   codes.reserve(magnitudes.size());
   for (const double magnitude : magnitudes) {
@@ -141,12 +152,12 @@ void WriteFactors(const Codec& codec, const Residuals& residuals, std::span<cons
 ResidualHeader EncodeResidualEntries(const Codec& codec, MatrixView vectors, char* list) {
   const ListLayout& layout = codec.layout();
   ResidualHeader header;
-  header.transform_index = FindNearestTransform(codec.transforms(), ComputeMean(vectors));
+  header.transform_index = FindNearestTransform(codec.transforms(), AverageRows(vectors));
   Matrix transformed(vectors.row_count(), RoundUp(codec.dimension(), kQuadSize));
   codec.transforms()[header.transform_index].Apply(vectors, transformed.data());
 
-  const VectorXd reference =
-      WriteReference(ComputeMean(transformed), header, list + layout.reference_offset);
+  const VectorXf reference =
+      WriteReference(AverageRows(transformed), header, list + layout.reference_offset);
   const Residuals residuals = ComputeResiduals(codec.metric(), std::move(transformed), reference);
   const std::vector<double> gains = QuantizeDirections(codec, residuals.directions, list);
   WriteFactors(codec, residuals, gains, header, list + layout.factors_offset);

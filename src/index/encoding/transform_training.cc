@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 #include <string>
 
 #include <Eigen/Core>
@@ -12,12 +11,11 @@
 #include "index/encoding/transform.h"
 #include "index/kmeans.h"
 #include "util/parallel.h"
-#include "util/random.h"
+#include "util/sampling.h"
 
 namespace flashvec {
 namespace {
 
-using Eigen::Index;
 using Eigen::MatrixXd;
 
 // Every node holds all transforms, and a query multiplies by those that its lists use.
@@ -28,18 +26,12 @@ constexpr size_t kMaxTotalBasisBytes = size_t{4} << 20;
 constexpr size_t kMinRowsPerDimension = 10;
 constexpr size_t kMaxRowsPerDimension = 32;
 
-constexpr Index kMixedAxisCount = 8;
-
-// Applies an orthonormal Walsh-Hadamard transform to groups of columns. It equalizes the variances
-// within a quad, which has one set of levels, and brings the coefficients nearer to Gaussian.
+// Applies an orthonormal Hadamard transform to each quad of columns. It equalizes the variances
+// within the quad, which has one set of levels, and brings the coefficients nearer to Gaussian.
 void MixAxes(MatrixXd& axes) {
-  for (Index stride = 1; stride < kMixedAxisCount; stride *= 2) {
-    for (Index column = 0; column + stride < axes.cols(); ++column) {
-      if ((column & stride) != 0) continue;
-      const Eigen::VectorXd sum = axes.col(column) + axes.col(column + stride);
-      axes.col(column + stride) = (axes.col(column) - axes.col(column + stride)) * std::sqrt(0.5);
-      axes.col(column) = sum * std::sqrt(0.5);
-    }
+  const Eigen::Matrix4d hadamard{{1, 1, 1, 1}, {1, -1, 1, -1}, {1, 1, -1, -1}, {1, -1, -1, 1}};
+  for (Eigen::Index first = 0; first < axes.cols(); first += kQuadSize) {
+    axes.middleCols<kQuadSize>(first) *= hadamard / 2;
   }
 }
 
@@ -75,14 +67,6 @@ pb::Transform FitTransform(MatrixView points, std::span<const float> center) {
                                       block.size() * sizeof(int16_t));
   }
   return transform;
-}
-
-Matrix SampleRows(MatrixView rows, size_t max_row_count, uint64_t seed) {
-  std::vector<uint32_t> indices(rows.row_count());
-  std::iota(indices.begin(), indices.end(), 0);
-  Random(seed).Shuffle(indices);
-  indices.resize(std::min(indices.size(), max_row_count));
-  return GatherRows(rows, indices);
 }
 
 }  // namespace
