@@ -3,4 +3,4 @@ find_library(XXHASH_LIBRARY xxhash REQUIRED)
 
 flashvec_add_module(util
   absl::check absl::cleanup absl::flat_hash_map absl::flat_hash_set absl::status absl::statusor
-  absl::str_format absl::strings spdlog::spdlog ${XXHASH_LIBRARY})
+  absl::str_format absl::strings absl::synchronization spdlog::spdlog ${XXHASH_LIBRARY})

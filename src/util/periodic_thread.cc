@@ -1,15 +1,18 @@
 #include "util/periodic_thread.h"
 
-#include <condition_variable>
-#include <mutex>
 #include <utility>
+
+#include <absl/synchronization/notification.h>
+#include <absl/time/time.h>
 
 namespace flashvec {
 
 bool SleepUnlessStopped(Duration duration, const std::stop_token& stop_token) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
+  // With glibc older than 2.30, std::condition_variable waits on the wall clock, and setting that
+  // clock back would suspend heartbeats and lease refreshes.
+  absl::Notification stopped;
+  const std::stop_callback notify_on_stop(stop_token, [&] { stopped.Notify(); });
+  stopped.WaitForNotificationWithTimeout(absl::FromChrono(duration));
   return !stop_token.stop_requested();
 }
 
