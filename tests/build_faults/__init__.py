@@ -1,0 +1,1 @@
+"""Injects faults into builds at exact protocol steps, through gRPC proxies."""

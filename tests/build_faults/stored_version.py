@@ -1,0 +1,66 @@
+"""Reads a stored version as docs/format.md specifies it, with none of the engine's code."""
+
+import struct
+from dataclasses import dataclass
+from pathlib import Path
+
+from build_faults.messages import parse_message
+
+LIST_HEADER = struct.Struct("<I4sQQII32x")
+
+
+@dataclass(frozen=True)
+class StoredVersion:
+    # The lists of each partition.
+    partition_bytes: list[bytes]
+    primary_ids: list[int]
+    # The manifest and every object that it refers to.
+    keys: set[str]
+
+
+def get_store_directory(cluster):
+    return cluster.directory / cluster.read_config()["store"]["uri"]
+
+
+def list_build_keys(cluster):
+    store = get_store_directory(cluster)
+    walk = Path(store / "builds").walk()
+    return {str((parent / name).relative_to(store)) for parent, _, names in walk for name in names}
+
+
+def read_stored_version(cluster, build):
+    """`build` is the JSON of `flashvec build`."""
+    store = get_store_directory(cluster)
+    manifest_key = build["summary"]["manifest_key"]
+    manifest = parse_message("flashvec.pb.VersionManifest", (store / manifest_key).read_bytes())
+    partition_bytes, primary_ids = [], []
+    for partition in manifest.partitions:
+        lists = partition.lists
+        data = (store / lists.key).read_bytes()[lists.offset : lists.offset + lists.size]
+        partition_bytes.append(data)
+        list_bytes = manifest.codec.list_bytes
+        for offset in range(0, partition.list_count * list_bytes, list_bytes):
+            primary_ids += decode_primary_ids(manifest, data[offset : offset + list_bytes])
+    return StoredVersion(partition_bytes, primary_ids, {manifest_key, *find_object_keys(manifest)})
+
+
+def decode_primary_ids(manifest, data):
+    """Supports the residual encoding only."""
+    _, magic, list_set_id, _, _, primary_count = LIST_HEADER.unpack_from(data)
+    assert (magic, list_set_id) == (b"FVL\x01", manifest.list_set_id)
+    codec = manifest.codec
+    entry_bytes = 4 * codec.code_words + codec.factor_bytes
+    # Four int16 components of the reference point and one uint16 of code parameters per quad.
+    quad_bytes = 10 * ((codec.dimension + 3) // 4)
+    ids_offset = LIST_HEADER.size + codec.list_capacity * entry_bytes + quad_bytes
+    packed_ids = int.from_bytes(data[ids_offset:], "little")
+    return [(packed_ids >> (i * codec.id_bits)) % 2**codec.id_bits for i in range(primary_count)]
+
+
+def find_object_keys(message):
+    if message.DESCRIPTOR.name == "ObjectRef":
+        yield message.key
+    for field, value in message.ListFields():
+        if field.message_type is not None:
+            for child in value if field.is_repeated else [value]:
+                yield from find_object_keys(child)
