@@ -10,9 +10,10 @@ import numpy as np
 import pytest
 
 from build_faults.controllers import CONTROLLER_FAULTS, INDEX_WRITE_COUNT, FaultyControllers
+from build_faults.proxy import open_channel
 from build_faults.stored_version import list_build_keys, read_stored_version
 from build_faults.workers import LEASE_SECONDS, PROTOCOL_STEPS, WORKER_FAULTS, FaultyWorkers
-from harness import generate_dataset, wait_until, write_matrix
+from harness import generate_dataset, read_matrix, wait_until, write_matrix
 from harness.command import COMMAND_TIMEOUT_SECONDS
 
 SEED = int(os.environ.get("FLASHVEC_FAULT_SEED", "1"))
@@ -102,3 +103,27 @@ def test_follower_takes_over_when_the_leaders_lease_expires(
         wait_until(lambda: "is not the leader" in cluster.read_log("controller0"))
     assert output, errors
     check_published_version(cluster, json.loads(output), reference)
+
+
+def test_worker_faults_change_no_answer_of_the_served_version(
+    start_cluster, build_options, reference
+):
+    cluster = start_cluster(nodes=1, workers=1, settings=SETTINGS)
+    cluster.run("build", "items", **build_options)
+    cluster.kill("worker0")
+    client, queries = cluster.connect(), read_matrix(build_options["input"])[:20]
+
+    def search_all():
+        results = [client.search("items", query, k=20, timeout=30) for query in queries]
+        return [(result.version, result.ids.tolist()) for result in results]
+
+    expected = search_all()
+    task_counts = [stage["task_count"] for stage in reference[0]["stages"]]
+    with contextlib.ExitStack() as cleanup:
+        address = cluster.read_config()["cluster"]["controllers"][0]
+        channel = cleanup.enter_context(open_channel(address))
+        FaultyWorkers(cluster, cleanup, "kill", random.Random(SEED), task_counts, lambda: channel)
+        build = cluster.spawn("build", "items", no_publish=True, **build_options)
+        while build.poll() is None:
+            assert search_all() == expected
+    assert build.returncode == 0, build.stderr.read()
