@@ -1,0 +1,84 @@
+#include "serve/testing/in_process_node.h"
+
+#include <utility>
+
+#include <absl/log/check.h>
+#include <asio/post.hpp>
+
+#include "serve/native_service.h"
+#include "util/testing/wait_until.h"
+
+namespace flashvec {
+
+InProcessNode::InProcessNode(ObjectStore& store, const std::shared_ptr<const VersionData>& version,
+                             const std::vector<uint32_t>& shards, size_t cache_bytes)
+    : drives_(/*drive_count=*/2, /*capacity_bytes=*/size_t{4} << 20),
+      loader_({.layout_directory = layout_directory_.path()}, store, drives_.array(),
+              change_signal_) {
+  ShardAssignments assignments;
+  for (const uint32_t shard : shards) assignments[version->shard_ids()[shard]] = {version, shard};
+  for (const uint32_t shard : shards) {
+    CHECK(WaitUntil([&] {
+      shards_[shard] = loader_.AssignShards(assignments)[version->shard_ids()[shard]].local_shard;
+      return shards_[shard] != nullptr;
+    }));
+  }
+
+  if (cache_bytes > 0) {
+    cache_.emplace(
+        ListCacheOptions{.capacity_bytes = cache_bytes, .decay_period = std::chrono::hours(1)});
+  }
+  const auto security = Security::CreateLoopbackOnly();
+  threads_.push_back(
+      ServingThread::Start({.security = security,
+                            .drives = &drives(),
+                            .cache = cache_ ? &*cache_ : nullptr,
+                            .report_damaged_list = [this](auto&&...) { ++damage_report_count_; }})
+          .value());
+  server_ = RpcServer::Start({}, security, CreateNativeService(threads_), {&thread().io()}).value();
+  address_ = server_->address();
+}
+
+InProcessNode::~InProcessNode() {
+  Resume();
+  StopListening();
+  thread().Stop();
+}
+
+std::shared_ptr<const LocalShard> InProcessNode::GetShard(uint32_t shard) const {
+  return shards_.contains(shard) ? shards_.at(shard) : nullptr;
+}
+
+std::future<absl::StatusOr<v1::SearchResponse>> InProcessNode::StartSearch(
+    v1::SearchRequest request) {
+  std::promise<absl::StatusOr<v1::SearchResponse>> promise;
+  auto future = promise.get_future();
+  thread().PostSearch(std::move(request), {},
+                      [promise = std::move(promise)](const auto& response) mutable {
+                        if (response.ok()) {
+                          promise.set_value(**response);
+                        } else {
+                          promise.set_value(response.status());
+                        }
+                      });
+  return future;
+}
+
+uint64_t InProcessNode::GetEventCount(const std::string& name) const {
+  v1::NodeStats stats;
+  threads_.front()->counters().AddTo(stats);
+  return stats.event_counts().at(name);
+}
+
+void InProcessNode::Pause() {
+  std::promise<void> paused;
+  const std::future<void> is_paused = paused.get_future();
+  asio::post(thread().io(), [paused = std::move(paused),
+                             resumed = resume_promise_.emplace().get_future()]() mutable {
+    paused.set_value();
+    resumed.wait();
+  });
+  is_paused.wait();
+}
+
+}  // namespace flashvec
