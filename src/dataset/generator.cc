@@ -24,7 +24,7 @@ namespace {
 constexpr size_t kCategoryCount = 16;
 constexpr size_t kTopicCount = 512;
 constexpr size_t kDirectionCount = 512;
-constexpr size_t kTopicRank = 24;
+constexpr size_t kTopicRank = 20;
 constexpr float kCategoryWeight = 0.6F;
 constexpr float kTopicWeight = 0.8F;
 constexpr float kTopicRadius = 1.0F;
@@ -33,8 +33,8 @@ constexpr float kNoiseRadius = 0.15F;
 constexpr double kZipfOffset = 4;
 
 // A query adds a second topic and an offset common to all queries, and has its own popularity.
-constexpr float kSecondInterestWeight = 0.5F;
-constexpr float kQueryOffsetWeight = 0.3F;
+constexpr float kSecondInterestWeight = 0.35F;
+constexpr float kQueryOffsetWeight = 0.25F;
 constexpr double kQueryPopularitySigma = 1.0;
 constexpr double kQueryNormSigma = 0.5;
 constexpr size_t kHardInterestCount = 6;

@@ -60,6 +60,16 @@ struct Summary {
   double on_target_share = 0;
 };
 
+absl::Status DeleteIntermediateObjects(ObjectStore& store, const LocalBuild& build) {
+  const std::vector<std::string> version_keys = ListVersionKeys(build.manifest);
+  ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects, store.List("build"));
+  for (const ObjectInfo& object : objects) {
+    if (object.key == build.manifest_ref.key()) continue;
+    if (!std::ranges::binary_search(version_keys, object.key)) RETURN_IF_ERROR(store.Delete(object.key));
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<pb::VersionManifest> BuildIndex(ObjectStore& store, Metric metric,
                                                std::span<const uint32_t> ks) {
   pb::BuildSpec spec;
@@ -84,6 +94,7 @@ absl::StatusOr<pb::VersionManifest> BuildIndex(ObjectStore& store, Metric metric
   ASSIGN_OR_RETURN(const LocalBuild build,
                    RunLocalBuild(spec, store, {.thread_count = absl::GetFlag(FLAGS_threads)}));
   if (!spec.has_base_manifest()) {
+    RETURN_IF_ERROR(DeleteIntermediateObjects(store, build));
     RETURN_IF_ERROR(store.Write(kManifestKey, build.manifest_ref.SerializeAsString()));
   }
   for (const LocalStageStats& stage : build.stages) {
