@@ -65,7 +65,8 @@ absl::Status DeleteIntermediateObjects(ObjectStore& store, const LocalBuild& bui
   ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects, store.List("build"));
   for (const ObjectInfo& object : objects) {
     if (object.key == build.manifest_ref.key()) continue;
-    if (!std::ranges::binary_search(version_keys, object.key)) RETURN_IF_ERROR(store.Delete(object.key));
+    if (!std::ranges::binary_search(version_keys, object.key))
+      RETURN_IF_ERROR(store.Delete(object.key));
   }
   return absl::OkStatus();
 }
