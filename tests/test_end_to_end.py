@@ -154,6 +154,14 @@ def test_bench_replays_a_trace_and_scores_like_brute_force(cluster, dataset, ids
     )
 
 
+def test_bench_does_not_score_hot_spot_vectors(cluster, dataset):
+    hot_spot = {"hot_items": 1, "hot_share": 1, "hot_start_s": 0, "hot_ramp_s": 0}
+    report = run_bench(cluster, dataset, rate=50, duration_s=1, recall_queries=10, **hot_spot)
+    assert report["answered"] > 0
+    assert (report["recall_query_count"], report["recall_mean"]) == (0, None)
+    assert report["meets_service_level"]
+
+
 def test_bench_counts_refusals_as_misses(cluster, dataset):
     report = run_bench(cluster, dataset, rate=50, duration_s=1, timeout_ms=0.001, recall_queries=0)
     assert (report["answered"], report["goodput_qps"]) == (0, 0)

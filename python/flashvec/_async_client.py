@@ -12,8 +12,8 @@ from flashvec._base_client import (
     DEFAULT_TIMEOUT_SECONDS,
     BaseClient,
     Node,
+    check_concurrency,
 )
-from flashvec._errors import InvalidArgumentError
 from flashvec._messages import Ids, SearchResult, convert_ids, convert_queries
 
 
@@ -36,9 +36,8 @@ class AsyncClient(BaseClient):
         """See Client.search."""
         vector = convert_queries(query, axis_count=1)
         call = self._prepare_call(index, vector, k, timeout, model_tag, exclude_ids, min_epoch)
-        attempts = call.iterate_attempts()
         while True:
-            node, attempt_timeout = next(attempts)
+            node, attempt_timeout = call.start_attempt()
             try:
                 response = await node.search(
                     call.request, timeout=attempt_timeout, metadata=self._metadata
@@ -61,8 +60,7 @@ class AsyncClient(BaseClient):
         concurrency: int = DEFAULT_BATCH_CONCURRENCY,
     ) -> list[SearchResult]:
         """See Client.search_batch."""
-        if concurrency < 1:
-            raise InvalidArgumentError(f"concurrency is {concurrency}; expected at least 1")
+        check_concurrency(concurrency)
         rows = enumerate(convert_queries(queries, axis_count=2))
         shared_ids = None if exclude_ids is None else convert_ids(exclude_ids)
         results: dict[int, SearchResult] = {}

@@ -4,7 +4,7 @@ import itertools
 import random
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, ClassVar, Self
 
@@ -43,6 +43,11 @@ _FAILOVER_CODES = (
     grpc.StatusCode.DEADLINE_EXCEEDED,
     grpc.StatusCode.CANCELLED,
 )
+
+
+def check_concurrency(concurrency: int) -> None:
+    if concurrency < 1:
+        raise InvalidArgumentError(f"concurrency is {concurrency}; expected at least 1")
 
 
 class Node:
@@ -87,24 +92,24 @@ class SearchCall:
     """One query on its way through the nodes."""
 
     request: Any
-    nodes: Sequence[Node]
+    untried_nodes: list[Node]
     deadline: float
     epochs: Epochs
     last_error: Exception | None = None
 
-    def iterate_attempts(self) -> Iterator[tuple[Node, float]]:
-        """Yields each node with its timeout, and raises the last error instead of ending."""
-        for node in self.nodes:
-            timeout = self.deadline - time.monotonic()
-            if timeout <= 0:
-                raise DeadlineExceededError("no answer within the timeout") from self.last_error
-            if timeout > _MAX_UNDIVIDED_TIMEOUT_SECONDS and node is not self.nodes[-1]:
-                timeout /= 2
-            # Without it, the node would apply its default timeout.
-            self.request.timeout_us = max(1, int(timeout * 1e6))
-            yield node, timeout
-        assert self.last_error is not None
-        raise self.last_error
+    def start_attempt(self) -> tuple[Node, float]:
+        """Returns the next node and its timeout, or raises if no node or no time is left."""
+        if not self.untried_nodes:
+            assert self.last_error is not None
+            raise self.last_error
+        timeout = self.deadline - time.monotonic()
+        if timeout <= 0:
+            raise DeadlineExceededError("no answer within the timeout") from self.last_error
+        node = self.untried_nodes.pop(0)
+        if timeout > _MAX_UNDIVIDED_TIMEOUT_SECONDS and self.untried_nodes:
+            timeout /= 2
+        self.request.timeout_us = max(1, int(timeout * 1e6))
+        return node, timeout
 
     def handle_error(self, node: Node, error: Any) -> None:
         """Raises unless another node may answer. `error` is a grpc.RpcError."""

@@ -1,8 +1,8 @@
 """The synchronous search client."""
 
+from collections import deque
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
-from typing import Self
+from typing import Any, Self
 
 import grpc
 import numpy.typing as npt
@@ -12,9 +12,12 @@ from flashvec._base_client import (
     DEFAULT_BATCH_CONCURRENCY,
     DEFAULT_TIMEOUT_SECONDS,
     BaseClient,
+    Node,
+    SearchCall,
+    check_concurrency,
 )
 from flashvec._connection import PathLike
-from flashvec._messages import Ids, SearchResult, Vectors, convert_ids, convert_queries
+from flashvec._messages import Ids, SearchResult, convert_ids, convert_queries
 
 
 class Client(BaseClient):
@@ -61,17 +64,7 @@ class Client(BaseClient):
         """
         vector = convert_queries(query, axis_count=1)
         call = self._prepare_call(index, vector, k, timeout, model_tag, exclude_ids, min_epoch)
-        attempts = call.iterate_attempts()
-        while True:
-            node, attempt_timeout = next(attempts)
-            try:
-                response = node.search(
-                    call.request, timeout=attempt_timeout, metadata=self._metadata
-                )
-            except grpc.RpcError as error:
-                call.handle_error(node, error)
-            else:
-                return call.handle_response(node, response)
+        return self._run_attempts(call)
 
     def search_batch(
         self,
@@ -85,27 +78,26 @@ class Client(BaseClient):
         min_epoch: int = 0,
         concurrency: int = DEFAULT_BATCH_CONCURRENCY,
     ) -> list[SearchResult]:
-        """Calls `search` for each row of `queries`, `concurrency` at a time.
+        """Is like `search` for each row of `queries`, `concurrency` at a time.
 
         `timeout` applies to each query, and each answer names its own version. Raises the error of
         the first row that fails, without sending the rest.
         """
+        check_concurrency(concurrency)
         vectors = convert_queries(queries, axis_count=2)
         shared_ids = None if exclude_ids is None else convert_ids(exclude_ids)
-
-        def search_row(vector: Vectors) -> SearchResult:
-            return self.search(
-                index,
-                vector,
-                k,
-                timeout=timeout,
-                model_tag=model_tag,
-                exclude_ids=shared_ids,
-                min_epoch=min_epoch,
+        results = []
+        pending: deque[tuple[SearchCall, Node, Any]] = deque()
+        for vector in vectors:
+            if len(pending) == concurrency:
+                results.append(self._finish_call(*pending.popleft()))
+            call = self._prepare_call(index, vector, k, timeout, model_tag, shared_ids, min_epoch)
+            node, attempt_timeout = call.start_attempt()
+            future = node.search.future(
+                call.request, timeout=attempt_timeout, metadata=self._metadata
             )
-
-        with ThreadPoolExecutor(concurrency) as executor:
-            return list(executor.map(search_row, vectors))
+            pending.append((call, node, future))
+        return results + [self._finish_call(*attempt) for attempt in pending]
 
     def close(self) -> None:
         for node in self._nodes:
@@ -116,3 +108,21 @@ class Client(BaseClient):
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+    def _run_attempts(self, call: SearchCall) -> SearchResult:
+        while True:
+            node, timeout = call.start_attempt()
+            try:
+                response = node.search(call.request, timeout=timeout, metadata=self._metadata)
+            except grpc.RpcError as error:
+                call.handle_error(node, error)
+            else:
+                return call.handle_response(node, response)
+
+    def _finish_call(self, call: SearchCall, node: Node, future: Any) -> SearchResult:
+        """Waits for the first attempt of `call`, and makes further ones if it fails."""
+        try:
+            return call.handle_response(node, future.result())
+        except grpc.RpcError as error:
+            call.handle_error(node, error)
+        return self._run_attempts(call)

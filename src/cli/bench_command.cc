@@ -138,8 +138,10 @@ void AddModeOptions(CLI::App& command, BenchArguments& arguments) {
       .add_option("--concurrency", arguments.concurrency,
                   "Requests in flight in a closed loop; 0 is 8 per serving thread")
       ->check(CLI::Range(0, 65536));
-  command.add_option("--threads", arguments.options.thread_count, "Load generator threads")
-      ->check(CLI::Range(1, 256));
+  command
+      .add_option("--threads", arguments.options.thread_count,
+                  "Load generator threads; 0 selects enough to reach every serving thread")
+      ->check(CLI::Range(0, 1024));
 }
 
 void AddWorkloadOptions(CLI::App& command, BenchArguments& arguments) {

@@ -18,6 +18,7 @@ constexpr size_t kDefaultExactQueryCount = 1000;
 // Exact neighbors beyond the largest k, so that ties at the k-th distance are found.
 constexpr size_t kTieMargin = 256;
 constexpr size_t kConcurrencyPerServingThread = 8;
+constexpr size_t kServingThreadsPerSender = 10;
 constexpr auto kClosedLoopTimeout = std::chrono::seconds(5);
 
 absl::Status CheckWorkload(const v1::VersionSummary& version, MatrixView queries,
@@ -68,10 +69,26 @@ absl::StatusOr<BenchSession> BenchSession::Create(const ClusterConnection& clust
 
   BenchSession session(queries, std::move(options), std::move(collector));
   session.version_ = version;
+  RETURN_IF_ERROR(session.CountThreads());
   RETURN_IF_ERROR(session.LoadGroundTruth(cluster));
   ASSIGN_OR_RETURN(session.transport_, cluster.ConnectToNodes(session.options_.query.front_end,
                                                               session.options_.thread_count));
   return session;
+}
+
+absl::Status BenchSession::CountThreads() {
+  // A node serves a connection on one thread, and each client thread has one connection to it.
+  size_t max_threads_per_node = 0;
+  for (const auto& [node_id, stats] : collector_.Collect()) {
+    serving_thread_count_ += stats.thread_count();
+    max_threads_per_node = std::max<size_t>(max_threads_per_node, stats.thread_count());
+  }
+  if (serving_thread_count_ == 0) return absl::UnavailableError("no node reports its statistics");
+  if (options_.thread_count == 0) {
+    options_.thread_count =
+        std::max(max_threads_per_node, serving_thread_count_ / kServingThreadsPerSender);
+  }
+  return absl::OkStatus();
 }
 
 absl::Status BenchSession::LoadGroundTruth(const ClusterConnection& cluster) {
@@ -132,12 +149,7 @@ absl::StatusOr<BenchReport> BenchSession::RunTrace(std::span<const BenchRequest>
 }
 
 absl::StatusOr<BenchReport> BenchSession::RunSaturation(size_t concurrency, Duration duration) {
-  if (concurrency == 0) {
-    for (const auto& [node_id, stats] : collector_.Collect()) {
-      concurrency += kConcurrencyPerServingThread * stats.thread_count();
-    }
-    if (concurrency == 0) return absl::UnavailableError("no node reports its statistics");
-  }
+  if (concurrency == 0) concurrency = kConcurrencyPerServingThread * serving_thread_count_;
   const Workload workload(queries_, options_.workload);
   return Measure([&] {
     return RunClosedLoop(*transport_, workload, concurrency, duration,
@@ -155,7 +167,7 @@ absl::StatusOr<BenchReport> BenchSession::Measure(absl::FunctionRef<LoadRecord()
   report.first_error = record.first_error;
   report.latency = SummarizeLatency(record.outcomes, options_.service_level);
   report.goodput_qps = report.latency.on_time_count / report.duration_seconds;
-  if (!ground_truth_.empty()) {
+  if (std::ranges::any_of(record.answers, [](const KeptAnswer& answer) { return answer.k != 0; })) {
     report.recall =
         SummarizeRecall(record.answers, ground_truth_, version_.summary().recall().target());
   }

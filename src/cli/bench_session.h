@@ -25,8 +25,8 @@ struct BenchOptions {
   ServiceLevel service_level;
   // Default: the tail latency of the service level, or 5 s in a closed loop.
   std::optional<Duration> timeout;
-  // Sending threads, and as many client threads.
-  size_t thread_count = 1;
+  // Sending threads, and as many client threads. 0 selects enough for the serving threads.
+  size_t thread_count = 0;
   // Without it, the first `scored_query_count` queries are searched exactly in the build's input.
   std::string ground_truth_file;
   // 0 disables scoring.
@@ -53,6 +53,7 @@ class BenchSession {
  private:
   BenchSession(MatrixView queries, BenchOptions options, NodeStatsCollector collector);
 
+  absl::Status CountThreads();
   absl::Status LoadGroundTruth(const ClusterConnection& cluster);
   LoadOptions GetLoadOptions(Duration default_timeout) const;
   absl::StatusOr<BenchReport> Measure(absl::FunctionRef<LoadRecord()> send_load) const;
@@ -63,6 +64,7 @@ class BenchSession {
   std::unique_ptr<SearchTransport> transport_;
   GroundTruth ground_truth_;
   v1::VersionInfo version_;
+  size_t serving_thread_count_ = 0;
 };
 
 }  // namespace flashvec
