@@ -5,11 +5,9 @@
 #include <span>
 #include <string>
 #include <string_view>
-#include <vector>
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/status/statusor.h>
-
-#include "util/hash.h"
 
 namespace flashvec {
 
@@ -24,8 +22,6 @@ inline constexpr size_t kMaxDenylistSize = 1'000'000;
 // The ids that no answer of an index may contain. Immutable, and safe to share between threads.
 class Denylist {
  public:
-  Denylist() : Denylist(std::vector<uint64_t>()) {}
-
   // The serialized form is the ascending ids, as little-endian uint64. Parse returns DATA_LOSS for
   // anything else.
   static absl::StatusOr<Denylist> Parse(std::string_view bytes);
@@ -39,31 +35,14 @@ class Denylist {
   absl::StatusOr<Denylist> Update(std::span<const uint64_t> deny_ids,
                                   std::span<const uint64_t> allow_ids) const;
 
-  // A query tests thousands of ids, nearly all absent. The filter rejects over 99% of those with
-  // one load from a table of 2 to 4 bytes per id.
-  bool Contains(uint64_t id) const {
-    const uint64_t hash = MixBits(id);
-    const uint64_t mask = GetFilterMask(hash);
-    return (filter_[hash & (filter_.size() - 1)] & mask) == mask && SearchSortedIds(id);
-  }
+  bool Contains(uint64_t id) const { return ids_.contains(id); }
+  size_t size() const { return ids_.size(); }
+  bool empty() const { return ids_.empty(); }
 
-  size_t size() const { return sorted_ids_.size(); }
-  bool empty() const { return sorted_ids_.empty(); }
-
-  bool operator==(const Denylist& other) const { return sorted_ids_ == other.sorted_ids_; }
+  bool operator==(const Denylist&) const = default;
 
  private:
-  explicit Denylist(std::vector<uint64_t> sorted_ids);
-
-  static uint64_t GetFilterMask(uint64_t hash) {
-    const auto get_bit = [hash](int shift) { return uint64_t{1} << (hash >> shift & 63); };
-    return get_bit(40) | get_bit(46) | get_bit(52) | get_bit(58);
-  }
-  bool SearchSortedIds(uint64_t id) const;
-
-  std::vector<uint64_t> sorted_ids_;
-  // A Bloom filter whose blocks are single words. The size is a power of two.
-  std::vector<uint64_t> filter_;
+  absl::flat_hash_set<uint64_t> ids_;
 };
 
 }  // namespace flashvec
