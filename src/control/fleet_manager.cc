@@ -142,10 +142,15 @@ class EtcdFleetManager final : public FleetManager {
   }
 
   absl::StatusOr<v1::IndexInfo> DropIndex(std::string_view index) override {
-    return RunCommand("drop", index, [](pb::IndexRecord& record) {
+    ASSIGN_OR_RETURN(const auto entry, editor_.EditIndex(index, [](pb::IndexRecord& record) {
       ClearIndex(record);
       return absl::OkStatus();
-    });
+    }));
+    spdlog::info("drop of index {}: epoch {}", index, entry->epoch());
+    if (backup_.SaveIndex(*entry).ok()) {
+      denylist_updater_.DeleteRevisionsBefore(index, entry->denylist_revision());
+    }
+    return AwaitEpoch(entry);
   }
 
   absl::StatusOr<v1::IndexInfo> UpdateDenylist(const v1::UpdateDenylistRequest& request) override {

@@ -36,14 +36,14 @@ absl::StatusOr<CatalogEntry<pb::IndexRecord>> DenylistUpdater::UpdateDenylist(
                    old_denylist.Update(request.deny_ids(), request.allow_ids()));
 
   CatalogEntry<pb::IndexRecord> index = catalog.indexes.at(request.index());
-  if (denylist != old_denylist) {
+  const bool has_changed = denylist != old_denylist;
+  if (has_changed) {
     ASSIGN_OR_RETURN(index, InstallDenylist(*old_index, denylist));
   }
   // Also for an unchanged denylist: the request may repeat one that failed at this step.
   RETURN_IF_ERROR(backup_.SaveIndex(*index));
-  if (const absl::Status status = DeleteOldRevisions(*old_index); !status.ok()) {
-    spdlog::warn("cannot delete old denylists of index {}: {}", request.index(), status.message());
-  }
+  // The previous revision stays, for nodes that are still loading it.
+  if (has_changed) DeleteRevisionsBefore(request.index(), old_index->denylist_revision());
   return index;
 }
 
@@ -79,14 +79,16 @@ absl::StatusOr<CatalogEntry<pb::IndexRecord>> DenylistUpdater::InstallDenylist(
   });
 }
 
-absl::Status DenylistUpdater::DeleteOldRevisions(const pb::IndexRecord& old_index) {
-  // The previous revision stays, for nodes that are still loading it and for the older backups.
-  ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects,
-                   store_.List(GetRevisionPrefix(old_index.name())));
-  for (const ObjectInfo& object : objects) {
-    if (object.key < old_index.denylist().key()) RETURN_IF_ERROR(store_.Delete(object.key));
-  }
-  return absl::OkStatus();
+void DenylistUpdater::DeleteRevisionsBefore(std::string_view index, uint64_t revision) {
+  const absl::Status status = [&] {
+    ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects, store_.List(GetRevisionPrefix(index)));
+    for (const ObjectInfo& object : objects) {
+      if (object.key < GetRevisionKey(index, revision, 0))
+        RETURN_IF_ERROR(store_.Delete(object.key));
+    }
+    return absl::OkStatus();
+  }();
+  if (!status.ok()) spdlog::warn("cannot delete old denylists of {}: {}", index, status.message());
 }
 
 }  // namespace flashvec

@@ -25,10 +25,13 @@ class DenylistUpdater {
   absl::StatusOr<CatalogEntry<pb::IndexRecord>> UpdateDenylist(
       const v1::UpdateDenylistRequest& request);
 
+  // Deletes the objects of the revisions before `revision`, which no record or backup in use may
+  // refer to. Failures are logged.
+  void DeleteRevisionsBefore(std::string_view index, uint64_t revision);
+
  private:
   absl::StatusOr<CatalogEntry<pb::IndexRecord>> InstallDenylist(const pb::IndexRecord& index,
                                                                 const Denylist& denylist);
-  absl::Status DeleteOldRevisions(const pb::IndexRecord& old_index);
 
   CatalogEditor& editor_;
   CatalogBackup& backup_;

@@ -148,10 +148,11 @@ void Placer::RestoreShard(ShardSet shards, pb::ShardPlacement& shard, bool is_lo
   std::vector<std::string> leaving_nodes;
   bool has_available_node = false;
   for (const std::string& node_id : shard.nodes()) {
-    const auto node = nodes_.find(node_id);
-    const bool is_staying = node != nodes_.end() && !node->second.is_leaving;
-    (is_staying ? staying_nodes : leaving_nodes).push_back(node_id);
-    has_available_node |= is_staying && node->second.is_available;
+    const PlacementNode& node = nodes_.at(node_id);
+    // Failed drives can leave a node with less capacity than it has been assigned.
+    const bool is_overfull = node.is_available && node.assigned_bytes > node.capacity_bytes;
+    (node.is_leaving || is_overfull ? leaving_nodes : staying_nodes).push_back(node_id);
+    has_available_node |= node.is_available;
   }
   const size_t staying_node_count =
       std::ranges::count_if(nodes_, [](const auto& entry) { return !entry.second.is_leaving; });
@@ -200,11 +201,9 @@ bool Placer::MoveBestReplica(ShardSet shards) {
     const double load = GetReplicaLoad(*shard);
     const double bytes = shard->list_bytes();
     for (const std::string& source_id : shard->nodes()) {
-      const auto source = nodes_.find(source_id);
-      if (source == nodes_.end()) continue;
       const double load_gap = loads.at(source_id) - loads.at(target_id) - load;
       const double byte_gap =
-          1.0 * source->second.assigned_bytes - nodes_.at(target_id).assigned_bytes - bytes;
+          1.0 * nodes_.at(source_id).assigned_bytes - nodes_.at(target_id).assigned_bytes - bytes;
       std::pair<double, double> gain;
       if (load_gap > min_load_gap && load > mean_replica_load / 4) {
         gain.first = load * load_gap;
@@ -235,13 +234,12 @@ void Placer::AddReplica(pb::ShardPlacement& shard, const std::string& node_id) {
   node.assigned_bytes += shard.list_bytes();
 }
 
-void Placer::RetireReplica(pb::ShardPlacement& shard, std::string node_id) {
+void Placer::RetireReplica(pb::ShardPlacement& shard, const std::string& node_id) {
   EraseNode(*shard.mutable_nodes(), node_id);
-  if (const auto node = nodes_.find(node_id); node != nodes_.end()) {
-    node->second.assigned_bytes -= shard.list_bytes();
-    node->second.retiring_bytes += shard.list_bytes();
-    shard.add_retiring_nodes(std::move(node_id));
-  }
+  PlacementNode& node = nodes_.at(node_id);
+  node.assigned_bytes -= shard.list_bytes();
+  node.retiring_bytes += shard.list_bytes();
+  shard.add_retiring_nodes(node_id);
 }
 
 void AddReplicaBytes(const pb::IndexRecord& index, PlacementNodes& nodes) {

@@ -26,7 +26,7 @@ struct PlacementNode {
   uint64_t retiring_bytes = 0;
 };
 
-// By node id. A node that a placement names but this map lacks has been removed.
+// By node id. It must include the `nodes` of every placement that a Placer is given.
 using PlacementNodes = std::map<std::string, PlacementNode, std::less<>>;
 
 // The placements of the non-empty shards of one version, in shard order.
@@ -46,8 +46,9 @@ class Placer {
   //   RESOURCE_EXHAUSTED  too little drive space
   absl::Status PlaceShards(ShardSet shards);
 
-  // Replaces the replicas on leaving and removed nodes, and brings each shard to its replica count.
-  // With `is_loading`, a shard whose nodes are all unavailable also gets a replica elsewhere.
+  // Replaces the replicas on leaving and overfull nodes, and brings each shard to its replica
+  // count. With `is_loading`, a shard whose nodes are all unavailable also gets a replica
+  // elsewhere.
   void RestoreReplicas(ShardSet shards, bool is_loading);
 
   // Moves at most one replica of each shard, if that evens out the version's load or, at no cost
@@ -68,7 +69,7 @@ class Placer {
   void RestoreShard(ShardSet shards, pb::ShardPlacement& shard, bool is_loading);
   bool MoveBestReplica(ShardSet shards);
   void AddReplica(pb::ShardPlacement& shard, const std::string& node_id);
-  void RetireReplica(pb::ShardPlacement& shard, std::string node_id);
+  void RetireReplica(pb::ShardPlacement& shard, const std::string& node_id);
 
   const uint32_t replica_count_;
   PlacementNodes& nodes_;

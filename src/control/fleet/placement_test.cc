@@ -157,6 +157,14 @@ TEST_F(PlacementTest, MovesTheReplicasOfALeavingNodeToDifferentNodes) {
   for (const pb::ShardPlacement* shard : shards) EXPECT_THAT(shard->nodes(), SizeIs(2));
 }
 
+TEST_F(PlacementTest, MovesOnlyTheExcessOffANodeThatLostCapacity) {
+  AddNodes(4);
+  const Shards shards = PlaceShards(4);
+  nodes_.at("n01").capacity_bytes = kShardBytes + kShardBytes / 2;
+  EXPECT_EQ(BalanceUntilStable(shards), 1);
+  EXPECT_EQ(nodes_.at("n01").assigned_bytes, kShardBytes);
+}
+
 TEST_F(PlacementTest, KeepsADrainingReplicaThatHasNoReplacement) {
   AddNodes(2);
   AddNodes(1, kShardBytes / 2);
