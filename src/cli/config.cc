@@ -97,6 +97,7 @@ Settings BindControllerSettings(Config& config) {
       {"controller.quarantine_duration_s", BindSeconds(build.quarantine_duration)},
       {"controller.garbage_collection_interval_s", BindSeconds(build.garbage_collection_interval)},
       {"controller.replicas", BindInteger(fleet.replica_count, 1, 64)},
+      {"controller.shards_per_node", BindInteger(fleet.shards_per_node, 1, 16)},
       {"controller.node_replacement_delay_s", BindSeconds(fleet.node_replacement_delay, 0)},
       {"controller.publication_straggler_timeout_s", BindSeconds(fleet.straggler_timeout, 0)},
       {"controller.stored_versions", BindInteger(fleet.stored_version_count, 1, 1000)},

@@ -55,7 +55,7 @@ class EtcdFleetManager final : public FleetManager {
     // A node that is down now will probably be back while the version is served.
     const uint32_t node_count = std::ranges::count_if(
         catalog.nodes, [&](const auto& node) { return !catalog.IsNodeDraining(node.first); });
-    return node_count <= options_.replica_count ? 1 : node_count;
+    return node_count <= options_.replica_count ? 1 : node_count * options_.shards_per_node;
   }
 
   absl::StatusOr<std::optional<pb::ObjectRef>> FindServedManifest(

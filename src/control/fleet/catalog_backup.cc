@@ -17,7 +17,7 @@ namespace flashvec {
 namespace {
 
 constexpr std::string_view kBackupPrefix = "catalog/indexes";
-constexpr std::chrono::seconds kRestoreTimeout(10);
+constexpr absl::Duration kRestoreTimeout = absl::Seconds(10);
 constexpr std::chrono::seconds kRetryInterval(1);
 // The older copies stand in if the newest is corrupt.
 constexpr size_t kKeptBackupCount = 3;
@@ -64,10 +64,7 @@ CatalogBackup::CatalogBackup(CatalogEditor& editor, ObjectStore& store)
       thread_([this](const std::stop_token& stop_token) { RunUntilStopped(stop_token); }) {}
 
 absl::Status CatalogBackup::WaitForRestore() {
-  std::unique_lock lock(restore_mutex_);
-  if (restore_finished_.wait_for(lock, kRestoreTimeout, [this] { return is_restored_; })) {
-    return absl::OkStatus();
-  }
+  if (restored_.WaitForNotificationWithTimeout(kRestoreTimeout)) return absl::OkStatus();
   return absl::UnavailableError(
       "the controller cannot read the catalog backup in the object store");
 }
@@ -91,10 +88,9 @@ absl::Status CatalogBackup::SaveIndex(const pb::IndexRecord& index) {
 }
 
 void CatalogBackup::RunUntilStopped(const std::stop_token& stop_token) {
-  bool is_restored = false;
   while (!stop_token.stop_requested()) {
+    const bool is_restored = restored_.HasBeenNotified();
     const absl::Status status = is_restored ? SaveChanges(stop_token) : RestoreCatalog();
-    is_restored |= status.ok();
     if (!status.ok() && SleepUnlessStopped(kRetryInterval, stop_token)) {
       spdlog::warn("cannot {} the catalog: {}", is_restored ? "back up" : "restore",
                    status.message());
@@ -118,9 +114,7 @@ absl::Status CatalogBackup::RestoreCatalog() {
     RETURN_IF_ERROR(
         editor_.Commit(EtcdTransaction().IfAbsent(kClusterKey).Put(kClusterKey, "")).status());
   }
-  const std::lock_guard lock(restore_mutex_);
-  is_restored_ = true;
-  restore_finished_.notify_all();
+  restored_.Notify();
   return absl::OkStatus();
 }
 

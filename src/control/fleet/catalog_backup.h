@@ -1,7 +1,6 @@
 // Keeps a copy of every index record in the object store, and restores etcd from the copies.
 #pragma once
 
-#include <condition_variable>
 #include <cstdint>
 #include <map>
 #include <mutex>
@@ -9,6 +8,7 @@
 #include <thread>
 
 #include <absl/status/status.h>
+#include <absl/synchronization/notification.h>
 
 #include "control/fleet/catalog_editor.h"
 #include "storage/object_store.h"
@@ -40,9 +40,7 @@ class CatalogBackup {
   CatalogEditor& editor_;
   ObjectStore& store_;
 
-  std::mutex restore_mutex_;
-  std::condition_variable restore_finished_;
-  bool is_restored_ = false;
+  absl::Notification restored_;
 
   std::mutex save_mutex_;
   // By index name: the change_count of the last record saved.

@@ -16,17 +16,20 @@ namespace {
 
 constexpr std::chrono::seconds kInitializationTimeout(3);
 constexpr std::chrono::seconds kNodeTimeout(3);
+constexpr std::chrono::milliseconds kDeadlineResolution(100);
 
 }  // namespace
 
 CatalogEditor::CatalogEditor(EtcdClient& etcd, LeaderFence fence)
     : etcd_(etcd),
       fence_(std::move(fence)),
-      watcher_(WatchCatalog(etcd, [this](const Catalog& catalog) {
-        const std::lock_guard lock(mutex_);
-        catalog_ = catalog;
-        catalog_changed_.notify_all();
-      })) {}
+      watcher_(WatchCatalog(etcd,
+                            [this](const Catalog& catalog) {
+                              const std::lock_guard lock(mutex_);
+                              catalog_ = catalog;
+                              catalog_changed_.notify_all();
+                            })),
+      deadline_thread_(kDeadlineResolution, [this] { catalog_changed_.notify_all(); }) {}
 
 void CatalogEditor::Stop() {
   const std::lock_guard lock(mutex_);
@@ -49,10 +52,13 @@ absl::StatusOr<Catalog> CatalogEditor::WaitUntil(absl::FunctionRef<bool(const Ca
                                                  TimePoint deadline,
                                                  const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
-  const bool has_ended = catalog_changed_.wait_until(
-      lock, stop_token, deadline, [&] { return is_stopped_ || condition(catalog_); });
+  bool is_satisfied = false;
+  catalog_changed_.wait(lock, stop_token, [&] {
+    is_satisfied = condition(catalog_);
+    return is_satisfied || is_stopped_ || Clock::now() >= deadline;
+  });
   if (is_stopped_) return absl::UnavailableError("this controller is no longer the leader");
-  if (has_ended) return catalog_;
+  if (is_satisfied) return catalog_;
   if (stop_token.stop_requested()) return absl::CancelledError("the wait was cancelled");
   return absl::DeadlineExceededError("the catalog did not change in time");
 }

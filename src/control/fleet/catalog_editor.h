@@ -14,6 +14,7 @@
 #include "catalog/catalog.h"
 #include "catalog/etcd_client.h"
 #include "util/clock.h"
+#include "util/periodic_thread.h"
 
 namespace flashvec {
 
@@ -65,6 +66,9 @@ class CatalogEditor {
   bool is_stopped_ = false;
 
   std::unique_ptr<EtcdWatcher> watcher_;
+  // Wakes the waiters to check their deadlines. A timed wait would follow the wall clock with glibc
+  // older than 2.30.
+  PeriodicThread deadline_thread_;
 };
 
 // Returns INVALID_ARGUMENT for an invalid `name`, and NOT_FOUND for a missing or dropped index.

@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <condition_variable>
 #include <mutex>
 #include <random>
 #include <system_error>
@@ -11,6 +10,7 @@
 #include <utility>
 
 #include <absl/strings/str_format.h>
+#include <absl/synchronization/notification.h>
 
 #include "catalog/catalog.h"
 #include "serve/state/drive_monitor.h"
@@ -24,7 +24,7 @@ namespace flashvec {
 namespace {
 
 constexpr std::chrono::milliseconds kDriveSampleInterval(250);
-constexpr std::chrono::seconds kWithdrawalTimeout(2);
+constexpr absl::Duration kWithdrawalTimeout = absl::Seconds(2);
 // Other nodes learn of a withdrawal at about the same time as this one; this covers the spread.
 constexpr std::chrono::milliseconds kWithdrawalMargin(200);
 // A lack of space can last for the grace period of the shards that the new ones replace.
@@ -94,8 +94,8 @@ class CatalogNodeState final : public NodeState {
     is_withdrawing_ = true;
     change_signal_.Notify();
     if (!latest_catalog_) return;
-    withdrawal_registered_.wait_for(lock, kWithdrawalTimeout, [this] { return is_withdrawn_; });
     lock.unlock();
+    withdrawal_registered_.WaitForNotificationWithTimeout(kWithdrawalTimeout);
     std::this_thread::sleep_for(kWithdrawalMargin);
   }
 
@@ -131,9 +131,9 @@ class CatalogNodeState final : public NodeState {
     }
     // Only now, so that no node sends a sub-request for something that the view lacks.
     const bool is_registered = registration_.SetRecord(record, *update);
-    lock.lock();
-    is_withdrawn_ = is_registered && record.is_withdrawn();
-    withdrawal_registered_.notify_all();
+    if (is_registered && record.is_withdrawn() && !withdrawal_registered_.HasBeenNotified()) {
+      withdrawal_registered_.Notify();
+    }
   }
 
   // Requires `mutex_`.
@@ -185,6 +185,7 @@ class CatalogNodeState final : public NodeState {
   const pb::NodeRecord identity_;
   DriveArray& drives_;
   WakeSignal change_signal_;
+  absl::Notification withdrawal_registered_;
 
   mutable std::mutex mutex_;
   std::shared_ptr<const ServingView> view_;
@@ -192,8 +193,6 @@ class CatalogNodeState final : public NodeState {
   std::shared_ptr<const Catalog> latest_catalog_;
   std::vector<uint32_t> failed_drives_;
   bool is_withdrawing_ = false;
-  bool is_withdrawn_ = false;
-  std::condition_variable withdrawal_registered_;
 
   // Used only by `refresh_thread_` and `drive_monitor_thread_`, respectively.
   Catalog catalog_;

@@ -1,35 +1,26 @@
 #pragma once
 
-#include <condition_variable>
-#include <mutex>
+#include <chrono>
 #include <stop_token>
 
-#include "util/clock.h"
+#include "util/file_descriptor.h"
 
 namespace flashvec {
 
-// An auto-reset event for one background thread. Thread-safe.
+// An auto-reset event for one background thread. Unlike a std::condition_variable with glibc older
+// than 2.30, it times out on the monotonic clock. Thread-safe.
 class WakeSignal {
  public:
-  void Notify() {
-    const std::lock_guard lock(mutex_);
-    is_notified_ = true;
-    condition_.notify_one();
-  }
+  WakeSignal();
+
+  void Notify();
 
   // Waits for a Notify since the previous call, or for `timeout`. Returns false once a stop has
   // been requested.
-  bool WaitForNotification(Duration timeout, const std::stop_token& stop_token) {
-    std::unique_lock lock(mutex_);
-    condition_.wait_for(lock, stop_token, timeout, [this] { return is_notified_; });
-    is_notified_ = false;
-    return !stop_token.stop_requested();
-  }
+  bool WaitForNotification(std::chrono::milliseconds timeout, const std::stop_token& stop_token);
 
  private:
-  std::mutex mutex_;
-  std::condition_variable_any condition_;
-  bool is_notified_ = false;
+  const FileDescriptor event_;
 };
 
 }  // namespace flashvec
