@@ -86,7 +86,8 @@ uint64_t GetInputTaskRowCount(uint64_t vector_count) {
 }
 
 size_t GetShuffleBufferBytes(const pb::BuildSpec& spec) {
-  return std::min(spec.worker_memory_bytes() / 8, 1024 * kMebibyte);
+  // A full buffer must not yield a small segment, or shuffle passes would never end.
+  return std::clamp(spec.worker_memory_bytes() / 8, 16 * kMebibyte, 1024 * kMebibyte);
 }
 
 size_t GetListCacheBytes(const pb::BuildSpec& spec) { return spec.worker_memory_bytes() / 8 * 3; }

@@ -124,6 +124,11 @@ absl::StatusOr<VectorRecords> TaskContext::ReadVectors(pb::BlobKind kind, uint32
     std::string_view payload = records.payloads[row];
     records.ids[row] = format.Consume(payload, records.vectors.row(row));
   }
+  if (const auto repeated = std::ranges::adjacent_find(records.ids);
+      repeated != records.ids.end()) {
+    return absl::FailedPreconditionError(absl::StrCat(
+        "the shuffle delivered id ", *repeated, " twice to ", pb::BlobKind_Name(kind), " ", key));
+  }
   return records;
 }
 

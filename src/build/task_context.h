@@ -78,7 +78,7 @@ class TaskContext {
                            absl::FunctionRef<absl::Status(Record)> consume) const;
 
   // Loads all vector records of one key. Returns RESOURCE_EXHAUSTED if they would take more than
-  // half of the worker's memory.
+  // half of the worker's memory, and FAILED_PRECONDITION if two have the same id.
   absl::StatusOr<VectorRecords> ReadVectors(pb::BlobKind kind, uint32_t key = 0) const;
 
   // Appends `bytes` to the output. The caller sets the kind, keys and record count of `blob`.

@@ -1,0 +1,235 @@
+// Builds whose task outputs are damaged after they were committed.
+#include <functional>
+#include <stop_token>
+#include <string>
+#include <utility>
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "build/build_error.h"
+#include "build/run_task.h"
+#include "build/testing/build_fixture.h"
+#include "build/verify_version.h"
+#include "flashvec/internal/build_task.pb.h"
+#include "storage/version_files.h"
+#include "util/hash.h"
+
+namespace flashvec {
+namespace {
+
+using absl::StatusCode;
+
+constexpr size_t kRowCount = 1'500;
+
+// Damages the output or the result of `task`. `other` is another committed result.
+using Damage = std::function<void(ObjectStore& store, pb::TaskResult& task, pb::TaskResult& other)>;
+
+std::string ReadOutput(ObjectStore& store, const pb::TaskResult& result) {
+  return store.Read(result.summary().key()).value();
+}
+
+void WriteOutput(ObjectStore& store, const pb::TaskResult& result, std::string_view bytes) {
+  ASSERT_OK(store.Write(result.summary().key(), bytes));
+}
+
+void DropOutput(ObjectStore& store, pb::TaskResult& task, pb::TaskResult&) {
+  ASSERT_OK(store.Delete(task.summary().key()));
+}
+
+void TruncateOutput(ObjectStore& store, pb::TaskResult& task, pb::TaskResult&) {
+  const std::string bytes = ReadOutput(store, task);
+  WriteOutput(store, task, bytes.substr(0, bytes.size() / 2));
+}
+
+void FlipFirstBit(ObjectStore& store, pb::TaskResult& task, pb::TaskResult&) {
+  std::string bytes = ReadOutput(store, task);
+  bytes.front() ^= 1;
+  WriteOutput(store, task, bytes);
+}
+
+void FlipSummaryBit(ObjectStore& store, pb::TaskResult& task, pb::TaskResult&) {
+  std::string bytes = ReadOutput(store, task);
+  bytes.back() ^= 1;
+  WriteOutput(store, task, bytes);
+}
+
+void DuplicateOutput(ObjectStore& store, pb::TaskResult& task, pb::TaskResult& other) {
+  WriteOutput(store, task, ReadOutput(store, other));
+}
+
+void SwapOutputs(ObjectStore& store, pb::TaskResult& task, pb::TaskResult& other) {
+  const std::string bytes = ReadOutput(store, task);
+  DuplicateOutput(store, task, other);
+  WriteOutput(store, other, bytes);
+}
+
+void DuplicateResult(ObjectStore&, pb::TaskResult& task, pb::TaskResult& other) { task = other; }
+
+void SwapResults(ObjectStore&, pb::TaskResult& task, pb::TaskResult& other) {
+  std::swap(*task.mutable_summary(), *other.mutable_summary());
+}
+
+// Changes the blobs of a summary and repairs its checksum, as a faulty worker would.
+void ForgeSummary(ObjectStore& store, pb::TaskResult& result,
+                  const std::function<void(pb::TaskSummary&)>& change) {
+  pb::TaskSummary summary;
+  ASSERT_OK(ReadMessage(store, result.summary(), summary));
+  change(summary);
+  const std::string bytes = summary.SerializeAsString();
+  WriteOutput(store, result,
+              ReadOutput(store, result).substr(0, result.summary().offset()) + bytes);
+  result.mutable_summary()->set_size(bytes.size());
+  result.mutable_summary()->set_checksum(HashBytes(bytes));
+}
+
+class BuildFaultTest : public BuildFixture {
+ protected:
+  // Two shuffle passes, an id check and several tasks in most stages.
+  BuildFaultTest()
+      : spec_(MakeSpec(kL2, MakeGaussianMatrix(kRowCount, 4), MakeRowIndices(kRowCount))) {
+    spec_.set_partition_vector_count(300);
+    spec_.set_shuffle_fan_out(3);
+  }
+
+  absl::StatusOr<LocalBuild> BuildWithFault(const std::string& stage,
+                                            const std::function<void(StageResults&)>& fault) {
+    return Build(spec_, {.on_stage_complete = [&](const StagePlan& plan, StageResults& results) {
+                   if (plan.name == stage) fault(results);
+                 }});
+  }
+
+  pb::BuildSpec spec_;
+};
+
+struct NamedDamage {
+  const char* name;
+  Damage apply;
+};
+
+class DamagedOutputTest : public BuildFaultTest,
+                          public ::testing::WithParamInterface<NamedDamage> {};
+
+INSTANTIATE_TEST_SUITE_P(Damages, DamagedOutputTest,
+                         ::testing::ValuesIn<NamedDamage>({{"Dropped", DropOutput},
+                                                           {"Truncated", TruncateOutput},
+                                                           {"BitFlipped", FlipFirstBit},
+                                                           {"SummaryBitFlipped", FlipSummaryBit},
+                                                           {"Duplicated", DuplicateOutput},
+                                                           {"Swapped", SwapOutputs},
+                                                           {"ResultDuplicated", DuplicateResult},
+                                                           {"ResultsSwapped", SwapResults}}),
+                         [](const auto& info) { return info.param.name; });
+
+TEST_P(DamagedOutputTest, IsRecomputedAtEveryStage) {
+  ASSERT_OK_AND_ASSIGN(const LocalBuild expected, Build(spec_));
+  // The last result of a fault-free build stands in where a stage has only one task.
+  pb::TaskResult foreign_result;
+  ASSERT_OK(
+      BuildWithFault("calibrate", [&](StageResults& results) { foreign_result = results.back(); }));
+
+  size_t damaged_stage_count = 0;
+  const auto damage_stage = [&](const StagePlan&, StageResults& results) {
+    GetParam().apply(*store_, results.front(),
+                     results.size() > 1 ? results.back() : foreign_result);
+    ++damaged_stage_count;
+  };
+  ASSERT_OK_AND_ASSIGN(const LocalBuild build, Build(spec_, {.on_stage_complete = damage_stage}));
+  EXPECT_EQ(damaged_stage_count, expected.stages.size());
+  EXPECT_GE(build.recomputed_task_count, damaged_stage_count);
+  EXPECT_EQ(DescribeContents(build.manifest), DescribeContents(expected.manifest));
+  EXPECT_EQ(ReadPrimaryIds(build.manifest), MakeRowIndices(kRowCount));
+  EXPECT_OK(VerifyVersion(*store_, build.manifest, 2));
+}
+
+TEST_F(BuildFaultTest, ListsLostAfterVerificationAreRecomputedFromLostInputs) {
+  ASSERT_OK_AND_ASSIGN(const LocalBuild expected, Build(spec_));
+  std::vector<pb::TaskResult> earlier_results;
+  const auto damage_stages = [&](const StagePlan& plan, StageResults& results) {
+    if (plan.name == "verify") {
+      for (pb::TaskResult& result : earlier_results) FlipFirstBit(*store_, result, result);
+    }
+    earlier_results.insert(earlier_results.end(), results.begin(), results.end());
+  };
+  ASSERT_OK_AND_ASSIGN(const LocalBuild build, Build(spec_, {.on_stage_complete = damage_stages}));
+  EXPECT_EQ(DescribeContents(build.manifest), DescribeContents(expected.manifest));
+  EXPECT_OK(VerifyVersion(*store_, build.manifest, 2));
+}
+
+TEST_F(BuildFaultTest, MissingResultBlocksPublication) {
+  EXPECT_THAT(BuildWithFault("pack", [](StageResults& results) { results.pop_back(); }),
+              IsError(StatusCode::kFailedPrecondition, "not its task count"));
+}
+
+TEST_F(BuildFaultTest, RowsLostOrRepeatedUnderValidChecksumsBlockPublication) {
+  const auto forge = [&](const std::string& stage,
+                         const std::function<void(pb::TaskSummary&)>& change) {
+    return BuildWithFault(
+        stage, [&](StageResults& results) { ForgeSummary(*store_, results[0], change); });
+  };
+  const auto drop_segment = [](pb::TaskSummary& summary) {
+    summary.mutable_blobs()->DeleteSubrange(0, 1);
+  };
+  const auto repeat_segment = [](pb::TaskSummary& summary) {
+    *summary.add_blobs() = summary.blobs(0);
+  };
+  spec_.clear_shuffle_fan_out();
+  EXPECT_THAT(forge("scan", drop_segment),
+              IsError(StatusCode::kFailedPrecondition, "delivered 0 ids"));
+  for (const char* stage : {"assign", "spill"}) {
+    EXPECT_THAT(forge(stage, drop_segment),
+                IsError(StatusCode::kFailedPrecondition, "not the 1500 ids"));
+    EXPECT_THAT(forge(stage, repeat_segment), IsError(StatusCode::kFailedPrecondition, "twice"));
+  }
+}
+
+TEST_F(BuildFaultTest, VerifyNamesDamageToAFinishedVersion) {
+  ASSERT_OK_AND_ASSIGN(const LocalBuild build, Build(spec_));
+  for (const std::string& key : ListVersionKeys(build.manifest)) {
+    const std::string bytes = store_->Read(key).value();
+    for (const std::string& damaged : {"x" + bytes.substr(1), bytes.substr(0, 10)}) {
+      ASSERT_OK(store_->Write(key, damaged));
+      EXPECT_THAT(VerifyVersion(*store_, build.manifest, 2), IsError(StatusCode::kDataLoss, key));
+    }
+    ASSERT_OK(store_->Write(key, bytes));
+  }
+  ASSERT_OK(VerifyVersion(*store_, build.manifest, 2));
+
+  pb::VersionManifest manifest = build.manifest;
+  manifest.mutable_partitions()->SwapElements(0, 1);
+  EXPECT_THAT(VerifyVersion(*store_, manifest, 2), IsError(StatusCode::kDataLoss, "list"));
+  manifest = build.manifest;
+  manifest.mutable_id_digest()->set_first_sum(0);
+  EXPECT_THAT(VerifyVersion(*store_, manifest, 2), IsError(StatusCode::kDataLoss, "primary ids"));
+}
+
+TEST_F(BuildFaultTest, AttemptsWriteIdenticalBytesAndCancelledOnesWriteNothing) {
+  std::stop_source cancelled;
+  cancelled.request_stop();
+  ASSERT_OK(Build(spec_, {.on_stage_complete = [&](const StagePlan& plan, StageResults& results) {
+                    ASSERT_OK_AND_ASSIGN(const pb::TaskResult repeat,
+                                         RunTask(plan.tasks[0], "repeat", *store_));
+                    EXPECT_TRUE(ReadOutput(*store_, repeat) == ReadOutput(*store_, results[0]))
+                        << plan.name;
+                    EXPECT_THAT(RunTask(plan.tasks[0], "cancelled", *store_, cancelled.get_token()),
+                                IsError(StatusCode::kCancelled, ""));
+                  }}));
+  EXPECT_TRUE(store_->List("cancelled").value().empty());
+}
+
+TEST(ClassifyBuildErrorTest, SurvivesAddedContext) {
+  pb::TaskId producer;
+  producer.set_stage(12);
+  producer.set_index(345);
+  const absl::Status error = AttributeDataLoss(absl::DataLossError("checksum mismatch"), producer);
+  const BuildErrorClass result =
+      ClassifyBuildError(absl::DataLossError("worker 1.2: " + std::string(error.message())));
+  EXPECT_EQ(result.action, BuildErrorAction::kRecompute);
+  EXPECT_EQ(result.damaged_task.stage(), 12);
+  EXPECT_EQ(result.damaged_task.index(), 345);
+  EXPECT_EQ(ClassifyBuildError(absl::DataLossError("other")).action, BuildErrorAction::kRetry);
+  EXPECT_EQ(ClassifyBuildError(absl::UnavailableError("")).action, BuildErrorAction::kRetry);
+}
+
+}  // namespace
+}  // namespace flashvec

@@ -1,0 +1,198 @@
+// Builds of bad, changing and remote input.
+#include <filesystem>
+#include <limits>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+#include <arrow/api.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "build/build_error.h"
+#include "build/snapshot.h"
+#include "build/testing/build_fixture.h"
+#include "dataset/matrix_writer.h"
+#include "dataset/testing/dataset_files.h"
+#include "storage/testing/minio_server.h"
+
+namespace flashvec {
+namespace {
+
+using absl::StatusCode;
+using ::testing::AllOf;
+
+auto IsInvalid(const std::string& text) { return IsError(StatusCode::kInvalidArgument, text); }
+
+// The ids are first_id, first_id + 1, ...
+std::string EncodeEmbeddingTable(MatrixView vectors, uint64_t first_id, int64_t row_group_size) {
+  arrow::UInt64Builder ids;
+  const auto values = std::make_shared<arrow::FloatBuilder>();
+  arrow::ListBuilder embeddings(arrow::default_memory_pool(), values);
+  for (size_t row = 0; row < vectors.row_count(); ++row) {
+    EXPECT_TRUE(ids.Append(first_id + row).ok());
+    EXPECT_TRUE(embeddings.Append().ok());
+    EXPECT_TRUE(values->AppendValues(vectors.row(row).begin(), vectors.row(row).end()).ok());
+  }
+  const auto schema = arrow::schema({{"id", ids.type()}, {"embedding", embeddings.type()}});
+  return EncodeParquet(*arrow::Table::Make(schema, {*ids.Finish(), *embeddings.Finish()}),
+                       row_group_size);
+}
+
+class BuildInputTest : public BuildFixture {
+ protected:
+  // Fails the test if a stage completes.
+  static LocalBuildOptions ExpectEarlyRefusal() {
+    return {.on_stage_complete = [](const StagePlan& plan, StageResults&) {
+      ADD_FAILURE() << "stage " << plan.name << " ran";
+    }};
+  }
+
+  static LocalBuildOptions RunAfterStage(const std::string& name,
+                                         const std::function<void()>& action) {
+    return {.on_stage_complete = [=](const StagePlan& plan, StageResults&) {
+      if (plan.name == name) action();
+    }};
+  }
+
+  Matrix vectors_ = MakeGaussianMatrix(1'000, 4);
+};
+
+TEST_F(BuildInputTest, SpecErrorsNameTheField) {
+  const auto normalize = [&](const std::function<void(pb::BuildSpec&)>& change) {
+    pb::BuildSpec spec = MakeSpec(kL2, vectors_);
+    change(spec);
+    return NormalizeBuildSpec(spec);
+  };
+  EXPECT_THAT(normalize([](auto& spec) { spec.clear_inputs(); }), IsInvalid("inputs"));
+  EXPECT_THAT(normalize([](auto& spec) { spec.clear_metric(); }), IsInvalid("metric"));
+  EXPECT_THAT(normalize([](auto& spec) { spec.set_copies(99); }), IsInvalid("copies is 99"));
+  EXPECT_THAT(normalize([](auto& spec) { spec.set_list_bytes(99); }),
+              IsInvalid("list_bytes is 99"));
+  EXPECT_THAT(normalize([](auto& spec) { spec.set_shuffle_fan_out(1); }),
+              IsInvalid("fan_out is 1"));
+}
+
+TEST_F(BuildInputTest, RepeatedIdNamesBothFiles) {
+  pb::BuildSpec spec = MakeSpec(kL2, vectors_);
+  spec.set_inputs(0, GetPath("parts").string());
+  WriteInputFile(GetPath("parts/a.parquet"),
+                 EncodeEmbeddingTable(vectors_.view().SliceRows(0, 8), 0, 3));
+  WriteInputFile(GetPath("parts/b.parquet"), EncodeEmbeddingTable(vectors_, 7, 100));
+  EXPECT_THAT(Build(spec), AllOf(IsInvalid("id 7 is repeated"), IsInvalid("a.parquet, row 7"),
+                                 IsInvalid("b.parquet, row 0")));
+}
+
+TEST_F(BuildInputTest, BadRowsAreNamed) {
+  std::ranges::fill(vectors_.row(9), 0);
+  EXPECT_THAT(Build(MakeSpec(kCosine, vectors_)), IsInvalid("vectors.fbin, row 9"));
+  for (const Metric metric : {kL2, kInnerProduct}) {
+    ASSERT_OK_AND_ASSIGN(const LocalBuild build, Build(MakeSpec(metric, vectors_)));
+    const LocalAnswer answer = Search(build.manifest, Matrix(1, 4), 10)[0];
+    ASSERT_EQ(answer.ids.size(), 10);
+    EXPECT_EQ(answer.distances[0], 0);
+    EXPECT_TRUE(std::isfinite(answer.distances[9]));
+  }
+  vectors_.row(3)[1] = std::numeric_limits<float>::quiet_NaN();
+  EXPECT_THAT(Build(MakeSpec(kL2, vectors_)), AllOf(IsInvalid("vectors.fbin"), IsInvalid("row 3")));
+}
+
+TEST_F(BuildInputTest, InconsistentFilesAreRefusedEarly) {
+  const pb::BuildSpec valid = MakeSpec(kL2, vectors_);
+  const std::string wider_file = MakeSpec(kL2, Matrix(400, 5)).inputs(0);
+  pb::BuildSpec spec = valid;
+  spec.add_inputs(wider_file);
+  EXPECT_THAT(Build(spec, ExpectEarlyRefusal()), IsInvalid("has dimension 5"));
+  spec = valid;
+  spec.set_queries_file(wider_file);
+  EXPECT_THAT(Build(spec, ExpectEarlyRefusal()), IsInvalid("has dimension 5"));
+  spec = valid;
+  spec.add_inputs(
+      WriteInputFile(GetPath("a.parquet"), EncodeEmbeddingTable(vectors_, 0, 100)).path);
+  EXPECT_THAT(Build(spec, ExpectEarlyRefusal()), IsInvalid("has an id column"));
+  EXPECT_THAT(Build(MakeSpec(kL2, vectors_, MakeRowIndices(999)), ExpectEarlyRefusal()),
+              IsInvalid("999 ids, but the input has 1000 rows"));
+  EXPECT_THAT(Build(MakeSpec(kL2, Matrix(0, 4)), ExpectEarlyRefusal()), IsInvalid("no rows"));
+  spec = valid;
+  spec.set_min_vector_count(1'001);
+  EXPECT_THAT(Build(spec, ExpectEarlyRefusal()),
+              IsError(StatusCode::kFailedPrecondition, "partial export"));
+  std::filesystem::resize_file(valid.inputs(0), 100);
+  EXPECT_THAT(Build(valid, ExpectEarlyRefusal()), IsInvalid("vectors.fbin"));
+}
+
+TEST_F(BuildInputTest, TooLittleMemoryIsRefusedEarlyWithTheRequirement) {
+  // A sparse file of 1 GiB.
+  constexpr uint32_t kRowCount = 1 << 21;
+  pb::BuildSpec spec = MakeSpec(kL2, vectors_);
+  WriteInputFile(spec.inputs(0), EncodeValues<uint32_t>({kRowCount, 128}));
+  std::filesystem::resize_file(spec.inputs(0), 8 + uint64_t{kRowCount} * 128 * sizeof(float));
+  spec.clear_partition_vector_count();
+  spec.set_worker_memory_bytes(256 << 20);
+  const absl::Status status = Build(spec, ExpectEarlyRefusal()).status();
+  EXPECT_THAT(std::string(status.message()),
+              ::testing::MatchesRegex("a worker needs [0-9]+ MiB .* limit is 256 MiB"));
+  EXPECT_EQ(ClassifyBuildError(status).action, BuildErrorAction::kFail);
+}
+
+TEST_F(BuildInputTest, ChangeAfterAnyStageFailsTheBuild) {
+  for (const char* stage : {"pin", "scan", "assign", "pack", "measure"}) {
+    const pb::BuildSpec spec = MakeSpec(kL2, vectors_);
+    const auto truncate = [&] { std::filesystem::resize_file(spec.inputs(0), 100); };
+    EXPECT_THAT(Build(spec, RunAfterStage(stage, truncate)),
+                IsError(StatusCode::kFailedPrecondition, "vectors.fbin changed"))
+        << stage;
+  }
+}
+
+TEST_F(BuildInputTest, ChangeThatKeepsSizeAndTimeFailsTheBuild) {
+  const pb::BuildSpec spec = MakeSpec(kL2, vectors_);
+  const auto change_one_value = [&] {
+    const auto modification_time = std::filesystem::last_write_time(spec.inputs(0));
+    vectors_.row(500)[0] += 1;
+    ASSERT_OK(WriteVectors(spec.inputs(0), vectors_));
+    std::filesystem::last_write_time(spec.inputs(0), modification_time);
+  };
+  EXPECT_THAT(Build(spec, RunAfterStage("scan", change_one_value)),
+              IsError(StatusCode::kFailedPrecondition, "vectors.fbin changed"));
+}
+
+TEST_F(BuildInputTest, TasksStartAtParquetRowGroups) {
+  pb::BuildSpec spec;
+  spec.add_inputs(
+      WriteInputFile(GetPath("a.parquet"), EncodeEmbeddingTable(Matrix(100'000, 1), 0, 40'000))
+          .path);
+  ASSERT_OK_AND_ASSIGN(const pb::Snapshot snapshot, PinSnapshot(spec, *store_));
+  std::vector<uint64_t> first_rows;
+  for (const pb::Snapshot& part : SplitSnapshot(snapshot, 1)) {
+    first_rows.push_back(part.files(0).ranges(0).first_row());
+  }
+  EXPECT_THAT(first_rows, ::testing::ElementsAre(0, 40'000, 80'000));
+}
+
+TEST_F(BuildInputTest, ParquetInS3BuildsTheSameVersionAsALocalFile) {
+  pb::BuildSpec spec = MakeSpec(kL2, vectors_);
+  ASSERT_OK_AND_ASSIGN(const LocalBuild local, Build(spec));
+
+  const MinioServer minio;
+  ASSERT_OK_AND_ASSIGN(store_, ObjectStore::Open(minio.GetStoreOptions("root")));
+  for (size_t first_row = 0; first_row < vectors_.row_count(); first_row += 100) {
+    ASSERT_OK(store_->Write(
+        absl::StrFormat("export/part-%04d.parquet", first_row),
+        EncodeEmbeddingTable(vectors_.view().SliceRows(first_row, 100), first_row, 7)));
+  }
+  ASSERT_OK(store_->Write("export/_SUCCESS", ""));
+  spec.set_inputs(0, absl::StrCat("s3://", MinioServer::kBucket, "/root/export/"));
+  ASSERT_OK_AND_ASSIGN(const LocalBuild remote, Build(spec));
+  EXPECT_EQ(DescribeContents(remote.manifest), DescribeContents(local.manifest));
+  EXPECT_EQ(ReadPrimaryIds(remote.manifest), MakeRowIndices(1'000));
+
+  const auto delete_part = [&] { ASSERT_OK(store_->Delete("export/part-0300.parquet")); };
+  EXPECT_THAT(Build(spec, RunAfterStage("scan", delete_part)),
+              IsError(StatusCode::kFailedPrecondition, "part-0300.parquet was deleted"));
+}
+
+}  // namespace
+}  // namespace flashvec

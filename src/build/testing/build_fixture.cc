@@ -1,0 +1,95 @@
+#include "build/testing/build_fixture.h"
+
+#include <algorithm>
+#include <iterator>
+#include <numeric>
+
+#include <absl/strings/str_cat.h>
+
+#include "index/list_format.h"
+#include "index/probe_model.h"
+#include "storage/store_index_source.h"
+#include "storage/version_files.h"
+#include "util/random.h"
+
+namespace flashvec {
+namespace {
+
+void ClearLocation(pb::ObjectRef& ref) {
+  ref.clear_key();
+  ref.clear_offset();
+}
+
+}  // namespace
+
+Matrix MakeGaussianMatrix(size_t row_count, size_t dimension, uint64_t seed) {
+  Random random(seed);
+  Matrix matrix(row_count, dimension);
+  std::generate_n(matrix.data(), row_count * dimension, [&] { return random.NextGaussian(); });
+  return matrix;
+}
+
+std::vector<uint64_t> MakeRowIndices(size_t count) {
+  std::vector<uint64_t> indices(count);
+  std::iota(indices.begin(), indices.end(), 0);
+  return indices;
+}
+
+BuildFixture::BuildFixture() : store_(ObjectStore::Open({.uri = GetPath("store")}).value()) {}
+
+pb::BuildSpec BuildFixture::MakeSpec(Metric metric, MatrixView vectors,
+                                     std::span<const uint64_t> ids) {
+  pb::BuildSpec spec =
+      WriteBuildInput(GetPath(absl::StrCat("input", input_count_++)), metric, vectors, ids);
+  spec.set_encoding(kRawEncoding);
+  spec.mutable_promise()->set_max_k(10);
+  spec.set_partition_vector_count(500);
+  return spec;
+}
+
+absl::StatusOr<LocalBuild> BuildFixture::Build(const pb::BuildSpec& spec,
+                                               const LocalBuildOptions& options) {
+  return RunLocalBuild(spec, *store_, options);
+}
+
+std::vector<uint64_t> BuildFixture::ReadPrimaryIds(const pb::VersionManifest& manifest) {
+  const Codec codec = Codec::FromProto(manifest.codec()).value();
+  std::vector<uint64_t> ids;
+  for (const pb::PartitionManifest& partition : manifest.partitions()) {
+    const std::string lists = ReadObjectRef(*store_, partition.lists()).value();
+    for (size_t offset = 0; offset < lists.size(); offset += codec.list_bytes()) {
+      const ListIds list =
+          DecodeListIds(codec, std::span(lists).subspan(offset, codec.list_bytes()));
+      EXPECT_FALSE(list.ids.empty());
+      std::ranges::copy(list.primaries(), std::back_inserter(ids));
+    }
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
+std::string BuildFixture::DescribeContents(pb::VersionManifest manifest) {
+  manifest.clear_source();
+  manifest.clear_snapshot();
+  ClearLocation(*manifest.mutable_router());
+  for (pb::PartitionManifest& partition : *manifest.mutable_partitions()) {
+    ClearLocation(*partition.mutable_lists());
+    ClearLocation(*partition.mutable_group_blocks());
+  }
+  return manifest.DebugString();
+}
+
+std::vector<LocalAnswer> BuildFixture::Search(const pb::VersionManifest& manifest,
+                                              MatrixView queries, size_t k) {
+  const auto source = StoreIndexSource::Open(*store_, manifest).value();
+  const ProbeModel model = ProbeModel::FromProto(manifest.probe_model()).value();
+  LocalSearcher searcher = source->CreateSearcher();
+  std::vector<LocalAnswer> answers;
+  answers.reserve(queries.row_count());
+  for (size_t row = 0; row < queries.row_count(); ++row) {
+    answers.push_back(searcher.Search(model, {.vector = queries.row(row), .k = k}).value());
+  }
+  return answers;
+}
+
+}  // namespace flashvec
