@@ -26,9 +26,12 @@ constexpr uint64_t kMinParallelPartitionRows = 8192;
 
 constexpr uint64_t kIdBucketRows = 2'000'000;
 
-// Above this size, a calibration task fetches lists for each query instead of loading all of them,
+// A measure task loads all lists of a small index. It fetches those of a large one for each query,
 // so smaller tasks cost no extra reads.
-constexpr uint64_t kSmallIndexRows = 4'000'000;
+uint32_t ChooseQueriesPerTask(uint64_t vector_count) {
+  if (vector_count <= 2'000'000) return kCalibrationBlockSize;
+  return vector_count <= 30'000'000 ? kCalibrationBlockSize / 4 : kCalibrationBlockSize / 10;
+}
 
 uint32_t CountPartitions(const pb::BuildSpec& spec, const pb::Snapshot& snapshot) {
   const uint64_t vector_count = snapshot.vector_count();
@@ -67,8 +70,7 @@ pb::BuildLayout ChooseBuildLayout(const pb::BuildSpec& spec, const pb::Snapshot&
 
   layout.set_query_source(pb::QUERY_SOURCE_BASE_VECTORS);
   layout.set_query_count(GetCalibrationQueryCount(vector_count));
-  layout.set_queries_per_task(vector_count > kSmallIndexRows ? kCalibrationBlockSize / 4
-                                                             : kCalibrationBlockSize);
+  layout.set_queries_per_task(ChooseQueriesPerTask(vector_count));
   return layout;
 }
 

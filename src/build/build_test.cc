@@ -206,6 +206,25 @@ TEST_F(BuildTest, FixedPrecisionThatMissesTheTargetFails) {
   EXPECT_THAT(Build(spec), IsError(StatusCode::kOutOfRange, "recall"));
 }
 
+TEST_F(BuildTest, UnreachableTargetIsRetriedWithMorePrecision) {
+  pb::BuildSpec spec = MakeSpec(kL2, MakeGaussianMatrix(1'000, 32));
+  spec.set_encoding(kResidualEncoding);
+  // The pilot's choice is normally sufficient, so this replaces its codec by that of a 1-bit build.
+  pb::BuildSpec coarse_spec = spec;
+  coarse_spec.set_bits_per_dimension(1);
+  pb::TaskResult coarse_codec;
+  const auto keep_codec = [&](const StagePlan& plan, StageResults& results) {
+    if (plan.name == "train") coarse_codec = results[0];
+  };
+  ASSERT_FALSE(Build(coarse_spec, {.on_stage_complete = keep_codec}).ok());
+  const auto replace_codec = [&](const StagePlan& plan, StageResults& results) {
+    if (plan.name == "train") results[0] = coarse_codec;
+  };
+  ASSERT_OK_AND_ASSIGN(const LocalBuild build, Build(spec, {.on_stage_complete = replace_codec}));
+  EXPECT_THAT(build.stages, HasStage("raise-precision"));
+  EXPECT_EQ(ReadPrimaryIds(build.manifest), MakeRowIndices(1'000));
+}
+
 TEST_F(BuildTest, RecalibrationSharesTheListsOfItsBase) {
   const pb::BuildSpec base_spec = MakeSpec(kCosine, MakeGaussianMatrix(2'000, 8));
   ASSERT_OK_AND_ASSIGN(const LocalBuild base, Build(base_spec));

@@ -35,6 +35,7 @@ Settings BindSharedSettings(Config& config) {
       {"store.s3_region", BindString(s3.region)},
       {"store.s3_access_key", BindString(s3.access_key)},
       {"store.s3_secret_key", BindString(s3.secret_key)},
+      {"store.s3_ca_file", BindPath(s3.ca_file)},
       {"store.s3_timeout_s", BindNumber(s3.timeout_seconds, 0.1, 3600)},
       {"store.s3_max_attempts", BindInteger(s3.max_attempts, 1, 100)},
       {"security.tls_ca_file", BindPath(security.tls_ca_file)},

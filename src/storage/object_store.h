@@ -21,6 +21,8 @@ struct S3Options {
   std::string region = "us-east-1";
   std::string access_key;
   std::string secret_key;
+  // A PEM bundle that signs the certificate of an https endpoint.
+  std::string ca_file = "/etc/ssl/certs/ca-certificates.crt";
   // A request fails once its connection has stalled for this long.
   double timeout_seconds = 20;
   // Attempts per request, with exponential backoff, before an error is returned.

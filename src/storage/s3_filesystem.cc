@@ -48,6 +48,7 @@ absl::StatusOr<std::shared_ptr<arrow::fs::FileSystem>> MakeS3FileSystem(const S3
   s3.scheme = scheme;
   s3.endpoint_override = host;
   s3.region = options.region;
+  if (scheme == "https") s3.tls_ca_file_path = options.ca_file;
   s3.connect_timeout = options.timeout_seconds;
   s3.request_timeout = options.timeout_seconds;
   s3.retry_strategy =

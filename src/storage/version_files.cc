@@ -14,7 +14,6 @@
 #include "util/status_macros.h"
 
 namespace flashvec {
-namespace {
 
 absl::Status ValidateManifest(const pb::VersionManifest& manifest) {
   std::vector<uint32_t> sharded_partitions;
@@ -39,8 +38,6 @@ absl::Status ValidateManifest(const pb::VersionManifest& manifest) {
   }
   return absl::OkStatus();
 }
-
-}  // namespace
 
 absl::StatusOr<pb::VersionManifest> ReadManifest(ObjectStore& store, const pb::ObjectRef& ref) {
   pb::VersionManifest manifest;

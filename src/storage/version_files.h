@@ -21,8 +21,11 @@ class Router;
 
 inline constexpr uint32_t kFormatVersion = 1;
 
-// Returns FAILED_PRECONDITION for another format version. In the result, every partition is in
-// exactly one shard and the size of its lists agrees with its list count.
+// Returns DATA_LOSS unless every partition is in exactly one shard and the size of its lists agrees
+// with its list count.
+absl::Status ValidateManifest(const pb::VersionManifest& manifest);
+
+// Returns FAILED_PRECONDITION for another format version. Applies ValidateManifest.
 absl::StatusOr<pb::VersionManifest> ReadManifest(ObjectStore& store, const pb::ObjectRef& ref);
 
 // Writes `manifest` as the whole object `key`.

@@ -130,9 +130,9 @@ absl::Status RunPinTask(TaskContext& context) {
                                                     ? ReadBaseSnapshot(spec, context.store())
                                                     : PinSnapshot(spec, context.store()));
   if (snapshot.vector_count() < spec.min_vector_count()) {
-    return absl::FailedPreconditionError(
-        absl::StrCat("the input has ", snapshot.vector_count(), " rows, fewer than the required ",
-                     spec.min_vector_count(), "; it may be a partial export"));
+    return absl::FailedPreconditionError(absl::StrCat(
+        "the input has ", snapshot.vector_count(), " rows, fewer than the required ",
+        spec.min_vector_count(), "; it may be a partial export, so it needs --allow-shrink"));
   }
   pb::BuildLayout& layout = *context.summary().mutable_layout();
   layout = ChooseBuildLayout(spec, snapshot);
