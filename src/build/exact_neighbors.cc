@@ -87,25 +87,23 @@ absl::StatusOr<NeighborCandidateWriter> NeighborCandidateWriter::Create(TaskCont
 }
 
 absl::Status NeighborCandidateWriter::AddBatch(const InputBatch& batch) {
+  const BoundedSearch search(context_.spec().metric(), batch.canonical_vectors, batch.ids);
   for (size_t index = 0; index < blocks_.size(); ++index) {
     RETURN_IF_ERROR(context_.CheckCancelled());
-    RETURN_IF_ERROR(SearchBlock(blocks_[index], index * kQueryBlockSize, batch));
+    RETURN_IF_ERROR(SearchBlock(blocks_[index], index * kQueryBlockSize, search));
   }
   return absl::OkStatus();
 }
 
 absl::Status NeighborCandidateWriter::SearchBlock(const pb::QueryBlock& block, uint32_t first_query,
-                                                  const InputBatch& batch) {
+                                                  const BoundedSearch& search) {
   std::vector<Neighbor> bounds;
   bounds.reserve(block.bound_ids().size());
   for (int index = 0; index < block.bound_ids().size(); ++index) {
     bounds.push_back({block.bound_distances(index), block.bound_ids(index)});
   }
-  ExactSearch search(context_.spec().metric(), ViewFloatMatrix(block.vectors()),
-                     GetDepth(context_));
-  search.SetBounds(bounds);
-  search.AddVectors(batch.canonical_vectors, batch.ids);
-  const GroundTruth candidates = std::move(search).Finish();
+  const GroundTruth candidates =
+      search.Search(ViewFloatMatrix(block.vectors()), bounds, GetDepth(context_));
 
   std::string payload;
   for (uint32_t index = 0; index < candidates.size(); ++index) {

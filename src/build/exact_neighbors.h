@@ -15,6 +15,7 @@
 #include "build/snapshot.h"
 #include "build/task_context.h"
 #include "dataset/ground_truth.h"
+#include "index/bounded_search.h"
 
 namespace flashvec {
 
@@ -35,7 +36,7 @@ class NeighborCandidateWriter {
       : context_(context), writer_(context, pb::BLOB_NEIGHBORS) {}
 
   absl::Status SearchBlock(const pb::QueryBlock& block, uint32_t first_query,
-                           const InputBatch& batch);
+                           const BoundedSearch& search);
 
   TaskContext& context_;
   ShuffleWriter writer_;
