@@ -1,6 +1,7 @@
 #include "storage/s3_filesystem.h"
 
 #include <cstdlib>
+#include <mutex>
 #include <string>
 #include <utility>
 
@@ -13,21 +14,15 @@
 namespace flashvec {
 namespace {
 
-// The AWS SDK can be initialized once per process and must be shut down before the process exits.
-class AwsSdk {
- public:
-  AwsSdk() {
-    // Otherwise the SDK queries the instance metadata service for defaults.
-    setenv("AWS_EC2_METADATA_DISABLED", "true", 1);  // NOLINT(concurrency-mt-unsafe)
-    arrow::fs::S3GlobalOptions options{.log_level = arrow::fs::S3LogLevel::Off,
-                                       .install_sigpipe_handler = true};
-    const arrow::Status status = arrow::fs::InitializeS3(options);
-    CHECK(status.ok()) << status.ToString();
-  }
-  ~AwsSdk() { ARROW_WARN_NOT_OK(arrow::fs::EnsureS3Finalized(), "cannot shut down S3"); }
-  AwsSdk(const AwsSdk&) = delete;
-  AwsSdk& operator=(const AwsSdk&) = delete;
-};
+void InitializeAwsSdk() {
+  // Otherwise the SDK queries the instance metadata service for defaults.
+  setenv("AWS_EC2_METADATA_DISABLED", "true", 1);  // NOLINT(concurrency-mt-unsafe)
+  const arrow::Status status = arrow::fs::InitializeS3(
+      {.log_level = arrow::fs::S3LogLevel::Off, .install_sigpipe_handler = true});
+  CHECK(status.ok()) << status.ToString();
+}
+
+void FinalizeAwsSdk() { ARROW_WARN_NOT_OK(arrow::fs::EnsureS3Finalized(), "cannot shut down S3"); }
 
 }  // namespace
 
@@ -43,7 +38,8 @@ absl::StatusOr<std::shared_ptr<arrow::fs::FileSystem>> MakeS3FileSystem(const S3
     return absl::InvalidArgumentError("an s3:// URI needs an S3 region, access_key and secret_key");
   }
 
-  static const AwsSdk aws_sdk;
+  static std::once_flag initialization;
+  std::call_once(initialization, InitializeAwsSdk);
   auto s3 = arrow::fs::S3Options::FromAccessKey(options.access_key, options.secret_key);
   s3.scheme = scheme;
   s3.endpoint_override = host;
@@ -58,6 +54,10 @@ absl::StatusOr<std::shared_ptr<arrow::fs::FileSystem>> MakeS3FileSystem(const S3
   // An object smaller than one part then takes one request instead of three.
   s3.allow_delayed_open = true;
   auto filesystem = arrow::fs::S3FileSystem::Make(s3);
+  // The shutdown uses static objects that the first filesystem creates, and exit handlers run
+  // before the destructors of only those objects that were created before their registration.
+  static std::once_flag registration;
+  std::call_once(registration, [] { CHECK_EQ(std::atexit(FinalizeAwsSdk), 0); });
   if (!filesystem.ok()) return absl::InvalidArgumentError(filesystem.status().message());
   return *std::move(filesystem);
 }
