@@ -6,6 +6,7 @@
 
 #include <absl/log/check.h>
 #include <benchmark/benchmark.h>
+#include <hwy/aligned_allocator.h>
 
 #include "index/list_format.h"
 #include "index/merge.h"
@@ -52,13 +53,17 @@ void RunQuery(benchmark::State& state) {
   const Workload& workload = GetWorkload();
   const Codec& codec = workload.codec;
   const int64_t last_stage = state.range(0);
-  const std::vector<std::string> copies(state.range(1), workload.lists);
+  const size_t copy_count = state.range(1);
+  const size_t copy_bytes = workload.lists.size();
+  // Aligned like the buffers of direct reads, so that no SIMD load spans two cache lines.
+  const auto copies = hwy::AllocateAligned<char>(copy_count * copy_bytes);
+  for (size_t i = 0; i < copy_count; ++i) workload.lists.copy(&copies[i * copy_bytes], copy_bytes);
   ShardScanner scanner;
   ShardResult result;
   MergedResult merged;
   size_t query = 0;
   for ([[maybe_unused]] auto iteration : state) {
-    const std::span<const char> lists = copies[++query % copies.size()];
+    const std::span<const char> lists(&copies[++query % copy_count * copy_bytes], copy_bytes);
     scanner.Reset(codec, workload.queries.row(query % workload.queries.row_count()), kK);
     for (uint32_t i = 0; i < kListCount; ++i) {
       // Not in address order, which would let the hardware prefetch the next list.
