@@ -22,15 +22,18 @@ double ComputeFourthRoot(double value) { return std::sqrt(std::sqrt(value)); }
 
 // Returns the share of neighbors that routing may miss at `k`, given what quantization alone
 // misses. Zero if too little is left.
-double GetRoutingMissRate(size_t k, double recall_target, const MissRates& code_miss_rates) {
+double GetRoutingMissRate(size_t k, const PilotOptions& pilot, const MissRates& code_miss_rates) {
   // Calibration aims above the target, for its confidence interval and for the hardest queries.
-  const double budget = 0.9 * (1 - recall_target);
+  double budget = 0.9 * (1 - pilot.recall_target);
+  // Single queries miss up to two or three times as much as the mean.
+  if (pilot.recall_quantile > 0) budget /= pilot.recall_quantile > 0.95 ? 3 : 2;
   // A real index at k = 100 to 3,000 loses about what the sample loses at k = 10.
   const double code_miss_rate = k < 10 ? code_miss_rates.at_k_1 : code_miss_rates.at_k_10;
   // For a few neighbors the losses add up, and the confidence interval is wide.
   if (k < 100) return code_miss_rate <= 0.55 * budget ? budget - code_miss_rate : 0;
   // For many, neighbors that routing misses leave room for those that quantization ranks too low.
-  if (code_miss_rate > 0.75 * budget) return 0;
+  // The limit leaves recall for a recalibration to gain if queries get harder.
+  if (code_miss_rate > 0.65 * budget) return 0;
   return std::sqrt(budget * budget - code_miss_rate * code_miss_rate);
 }
 
@@ -42,7 +45,7 @@ double EstimateCost(const Codec& codec, const PilotOptions& pilot,
   const auto capacity = static_cast<double>(codec.list_capacity());
   double entry_count = 0;
   for (size_t k = pilot.min_k; k <= pilot.max_k; k *= 10) {
-    const double miss_rate = GetRoutingMissRate(k, pilot.recall_target, code_miss_rates);
+    const double miss_rate = GetRoutingMissRate(k, pilot, code_miss_rates);
     if (miss_rate == 0) return kInfiniteCost;
     entry_count += ComputeFourthRoot(capacity / (miss_rate * miss_rate * miss_rate));
   }

@@ -18,6 +18,8 @@ struct PilotOptions {
   uint32_t min_k = 1;
   uint32_t max_k = 10'000;
   double recall_target = 0.9;
+  // The share of queries that must reach the target individually, or 0 if only the mean must.
+  double recall_quantile = 0;
   // 0 for the first build. A build that cannot reach `recall_target` with any probe count is
   // repeated with the next step.
   uint32_t precision_step = 0;

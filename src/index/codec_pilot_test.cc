@@ -22,6 +22,7 @@ TEST_F(CodecPilotTest, HigherTargetsAndSmallerKGetMoreBits) {
   EXPECT_LT(bits, 5);
   EXPECT_GT(ChooseBits({.min_k = 1, .max_k = 100}), bits);
   EXPECT_GT(ChooseBits({.min_k = 100, .max_k = 100, .recall_target = 0.99}), bits);
+  EXPECT_GT(ChooseBits({.min_k = 100, .max_k = 100, .recall_quantile = 0.9}), bits);
   EXPECT_LT(ChooseBits({.min_k = 100, .max_k = 100, .recall_target = 0.5}), bits);
 }
 

@@ -25,7 +25,7 @@ TEST(CodecTest, FitsTwoHundredEntriesOf128DimensionsIn12KiB) {
   EXPECT_EQ(codec.id_bits(), 24);
   EXPECT_EQ(codec.GetBitsPerDimension(), 3);
   EXPECT_EQ(codec.list_bytes(), 12'288);
-  EXPECT_EQ(codec.list_capacity(), 224);
+  EXPECT_EQ(codec.list_capacity(), 223);
 }
 
 TEST(CodecTest, HoldsFewerEntriesPerListIfTheyAreLong) {

@@ -52,11 +52,11 @@ TEST_P(EstimateTest, ErrorFallsWithEveryBit) {
   // Axes fitted to fewer rows than dimensions would be a perfect basis for exactly those rows.
   const Matrix sample = MakeAnisotropicVectors(metric_, 300, dimension_, 3);
   ASSERT_OK_AND_ASSIGN(const Codec trained, TrainCodec(sample, {.metric = metric_}));
-  for (const double bits : {2, 3, 4, 6, 8, 12}) {
+  for (const auto& [bits, max_error] :
+       {std::pair(2.0, 0.6), {3, 0.33}, {4, 0.18}, {6, 0.06}, {8, 0.018}, {12, 0.004}}) {
     ASSERT_OK_AND_ASSIGN(const Codec codec,
                          ResizeCodec(trained, {.metric = metric_, .bits_per_dimension = bits}));
-    EXPECT_LT(MeasureRelativeError(codec, vectors_, queries_), 2 * std::pow(2, -0.85 * bits))
-        << bits << " bits";
+    EXPECT_LT(MeasureRelativeError(codec, vectors_, queries_), max_error) << bits << " bits";
   }
 }
 

@@ -50,9 +50,11 @@ def decode_primary_ids(manifest, data):
     assert (magic, list_set_id) == (b"FVL\x01", manifest.list_set_id)
     codec = manifest.codec
     entry_bytes = 4 * codec.code_words + codec.factor_bytes
-    # Four int16 components of the reference point and one uint16 of code parameters per quad.
-    quad_bytes = 10 * ((codec.dimension + 3) // 4)
-    ids_offset = LIST_HEADER.size + codec.list_capacity * entry_bytes + quad_bytes
+    quad_count = (codec.dimension + 3) // 4
+    field_count = min(max(3 * codec.code_words, quad_count), 3 * quad_count)
+    # The reference point and the field table.
+    shared_bytes = 8 * quad_count + 4 * field_count
+    ids_offset = LIST_HEADER.size + codec.list_capacity * entry_bytes + shared_bytes
     packed_ids = int.from_bytes(data[ids_offset:], "little")
     return [(packed_ids >> (i * codec.id_bits)) % 2**codec.id_bits for i in range(primary_count)]
 

@@ -65,6 +65,7 @@ absl::StatusOr<Codec> FitCodec(const TaskContext& context, MatrixView sample) {
                      {.min_k = spec.promise().min_k(),
                       .max_k = spec.promise().max_k(),
                       .recall_target = spec.promise().target(),
+                      .recall_quantile = spec.promise().quantile(),
                       .precision_step = context.input().round()});
 }
 

@@ -1,37 +1,25 @@
 #include "index/encoding/direction_quantizer.h"
 
 #include <algorithm>
-#include <array>
-#include <cmath>
-#include <queue>
+#include <cstring>
 #include <span>
-#include <utility>
 
 #include <Eigen/Core>
 
-#include "index/encoding/list_layout.h"
+#include "index/encoding/field_allocation.h"
 #include "index/encoding/residual_format.h"
 #include "index/encoding/trellis.h"
 
 namespace flashvec {
 namespace {
 
-// The measured squared error of a dimension of unit variance, by quad width.
-constexpr std::array<float, kMaxQuadWidth + 1> kDistortions = {
-    1,     0.32F, 0.089F,  0.024F, 0.0064F, 0.0021F, 6.5e-4F,
-    2e-4F, 6e-5F, 2.2e-5F, 7e-6F,  2.2e-6F, 7e-7F};
+// With a wider quad, rounding the query to int8 weights would add noticeably to the code's error.
+constexpr size_t kMaxWidthForByteWeights = 6;
 
 // One row for each quad, in which element 4 * entry + i is the quad's dimension i. This is both the
 // order of trellis chains and the order of bytes in a column of code words.
 using QuadMatrix = Eigen::Array<float, Eigen::Dynamic, Eigen::Dynamic, Eigen::RowMajor>;
 using Eigen::ArrayXf;
-
-struct Quad {
-  size_t width = 0;
-  float variance = 0;
-  // The expected square of the query's component, which multiplies this quad's errors.
-  float importance = 0;
-};
 
 QuadMatrix ArrangeByQuad(MatrixView directions) {
   const size_t quad_count = directions.dimension() / kQuadSize;
@@ -55,9 +43,10 @@ ArrayXf RepeatByEntry(const ArrayXf& values) {
   return values.transpose().replicate<kQuadSize, 1>().reshaped();
 }
 
-std::vector<Quad> MeasureQuads(Metric metric, const QuadMatrix& values, size_t entry_count) {
+std::vector<QuadStatistics> MeasureQuads(Metric metric, const QuadMatrix& values,
+                                         size_t entry_count) {
   const float mean_variance = 1 / static_cast<float>(values.rows() * kQuadSize);
-  std::vector<Quad> quads(values.rows());
+  std::vector<QuadStatistics> quads(values.rows());
   for (size_t i = 0; i < quads.size(); ++i) {
     const float variance =
         values.row(i).square().sum() / static_cast<float>(entry_count * kQuadSize);
@@ -69,77 +58,57 @@ std::vector<Quad> MeasureQuads(Metric metric, const QuadMatrix& values, size_t e
   return quads;
 }
 
-// Gives each of `bit_count` bits to the quad where it removes the most error.
-void AllocateBits(size_t bit_count, std::span<Quad> quads) {
-  std::priority_queue<std::pair<float, size_t>> reductions;
-  const auto offer_next_bit = [&](size_t i) {
-    const Quad& quad = quads[i];
-    if (quad.width == kMaxQuadWidth) return;
-    const float reduction = kDistortions[quad.width] - kDistortions[quad.width + 1];
-    reductions.emplace(quad.importance * quad.variance * reduction, i);
-  };
-  for (size_t i = 0; i < quads.size(); ++i) offer_next_bit(i);
-  for (; bit_count > 0 && !reductions.empty(); --bit_count) {
-    const size_t best = reductions.top().second;
-    reductions.pop();
-    ++quads[best].width;
-    offer_next_bit(best);
-  }
-}
-
-// Returns the factor for each entry that gives its coded dimensions the list's variances on
-// average, since the levels are fixed multiples of those.
-ArrayXf ComputeEntryScales(std::span<const Quad> quads, const QuadMatrix& values) {
+// Returns the factor for each entry that gives its coded dimensions, on average, the variances for
+// which the fields' scales were chosen.
+ArrayXf ComputeEntryScales(std::span<const QuadStatistics> quads, const FieldAllocation& allocation,
+                           const QuadMatrix& values) {
   ArrayXf energies = ArrayXf::Zero(values.cols());
   float total_weight = 0;
-  for (size_t i = 0; i < quads.size(); ++i) {
-    const auto weight = static_cast<float>(quads[i].width);
-    energies += values.row(i).square().transpose() * (weight / quads[i].variance);
+  for (const Field field : allocation.fields) {
+    const auto weight = static_cast<float>(field.width());
+    energies +=
+        values.row(field.quad()).square().transpose() * (weight / quads[field.quad()].variance);
     total_weight += weight * kQuadSize;
   }
-  return 1 / (SumByEntry(energies) / total_weight).max(1e-12F).sqrt();
+  return allocation.value_scale / (SumByEntry(energies) / total_weight).max(1e-12F).sqrt();
 }
 
 // Returns [field count, chain count] codes, and replaces `values` by their quantization errors.
-std::vector<uint8_t> QuantizeFields(std::span<const Quad> quads, std::span<const Field> fields,
-                                    QuadMatrix& values) {
+std::vector<uint8_t> QuantizeFields(std::span<const QuadStatistics> quads,
+                                    const FieldAllocation& allocation, QuadMatrix& values) {
   const size_t chain_count = values.cols();
-  std::vector<uint8_t> codes(fields.size() * chain_count);
+  std::vector<uint8_t> codes(allocation.fields.size() * chain_count);
   std::vector<TrellisStep> steps;
-  steps.reserve(fields.size());
-  for (const Field& field : fields) {
-    steps.push_back({field.width, field.scale, quads[field.quad].importance, &values(field.quad, 0),
-                     &codes[steps.size() * chain_count]});
+  steps.reserve(allocation.fields.size());
+  for (const Field field : allocation.fields) {
+    steps.push_back({field.width(), field.scale(), quads[field.quad()].importance,
+                     &values(field.quad(), 0), &codes[steps.size() * chain_count]});
   }
-  for (size_t begin = 0, end = 0; begin < fields.size(); begin = end) {
-    while (end < fields.size() && fields[end].layer == fields[begin].layer) ++end;
-    const std::span<const TrellisStep> layer(&steps[begin], end - begin);
+  size_t begin = 0;
+  for (const size_t layer_size : allocation.layer_sizes) {
+    const auto layer = std::span(steps).subspan(begin, layer_size);
     if (begin == 0) {
       QuantizeCyclicChains(layer, chain_count);
-    } else {
+    } else if (layer_size > 0) {
       ExtendChains(layer, chain_count, steps[begin - 1].codes,
                    steps[begin == 1 ? 0 : begin - 2].codes);
     }
+    begin += layer_size;
   }
   return codes;
 }
 
 void PackCodes(std::span<const Field> fields, std::span<const uint8_t> codes, size_t entry_count,
-               size_t column_bytes, uint8_t* words) {
+               size_t column_bytes, char* words) {
   const size_t chain_count = codes.size() / fields.size();
   for (size_t i = 0; i < fields.size(); ++i) {
-    const uint8_t* field_codes = &codes[i * chain_count];
-    uint8_t* column = words + fields[i].first_bit / 8 * column_bytes;
-    const size_t shift = fields[i].first_bit % 8;
-    const bool is_split = shift + fields[i].width > 8;
-    // Codes do not carry into the neighboring byte once masked, so whole words shift at once.
-    const uint32_t low_mask = 0x01010101U * (0xff >> shift);
+    const auto* field_codes = reinterpret_cast<const char*>(&codes[i * chain_count]);
+    char* column = words + fields[i].word() * column_bytes;
+    const uint32_t shift = fields[i].shift();
+    // No code crosses into the next byte, so an entry's four codes shift as one word.
     for (size_t offset = 0; offset < entry_count * kQuadSize; offset += kQuadSize) {
-      const auto word =
-          LoadUnaligned<uint32_t>(reinterpret_cast<const char*>(field_codes + offset));
-      char* low = reinterpret_cast<char*>(column + offset);
-      StoreUnaligned(LoadUnaligned<uint32_t>(low) | (word & low_mask) << shift, low);
-      if (is_split) StoreUnaligned((word & ~low_mask) >> (8 - shift), low + column_bytes);
+      const uint32_t shifted = LoadUnaligned<uint32_t>(field_codes + offset) << shift;
+      StoreUnaligned(LoadUnaligned<uint32_t>(column + offset) | shifted, column + offset);
     }
   }
 }
@@ -159,26 +128,25 @@ std::vector<double> ComputeGains(const QuadMatrix& directions, const QuadMatrix&
 
 }  // namespace
 
-std::vector<double> QuantizeDirections(const Codec& codec, MatrixView directions, char* list) {
+std::vector<double> QuantizeDirections(const Codec& codec, MatrixView directions,
+                                       ResidualHeader& header, char* list) {
   const size_t entry_count = directions.row_count();
   const QuadMatrix values = ArrangeByQuad(directions);
-  std::vector<Quad> quads = MeasureQuads(codec.metric(), values, entry_count);
-  AllocateBits(size_t{8} * codec.ToProto().code_words(), quads);
+  const std::vector<QuadStatistics> quads = MeasureQuads(codec.metric(), values, entry_count);
+  const FieldAllocation allocation =
+      AllocateFields(quads, codec.ToProto().code_words(), GetMaxFieldCount(codec.ToProto()));
+  header.field_count = allocation.fields.size();
+  header.first_layer_size = allocation.layer_sizes[0];
+  header.needs_wide_weights = allocation.max_quad_width > kMaxWidthForByteWeights ? 1 : 0;
+  std::memcpy(list + codec.layout().fields_offset, allocation.fields.data(),
+              allocation.fields.size() * sizeof(Field));
 
-  char* descriptors = list + codec.layout().quads_offset;
-  for (size_t i = 0; i < quads.size(); ++i) {
-    StoreUnaligned(QuadDescriptor(quads[i].width, std::sqrt(quads[i].variance)),
-                   descriptors + i * sizeof(QuadDescriptor));
-  }
-  std::vector<Field> fields;
-  ForEachField(descriptors, quads.size(), [&](const Field& field) { fields.push_back(field); });
-
-  const ArrayXf scales = RepeatByEntry(ComputeEntryScales(quads, values));
+  const ArrayXf scales = RepeatByEntry(ComputeEntryScales(quads, allocation, values));
   const QuadMatrix targets = values.rowwise() * scales.transpose();
   QuadMatrix errors = targets;
-  const std::vector<uint8_t> codes = QuantizeFields(quads, fields, errors);
-  PackCodes(fields, codes, entry_count, codec.list_capacity() * kQuadSize,
-            reinterpret_cast<uint8_t*>(list + ListLayout::kCodesOffset));
+  const std::vector<uint8_t> codes = QuantizeFields(quads, allocation, errors);
+  PackCodes(allocation.fields, codes, entry_count, codec.list_capacity() * kQuadSize,
+            list + ListLayout::kCodesOffset);
   return ComputeGains(values, targets - errors, entry_count);
 }
 

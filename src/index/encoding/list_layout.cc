@@ -5,6 +5,7 @@
 #include <isa-l/crc.h>
 
 #include "index/encoding/packed_ids.h"
+#include "index/encoding/residual_format.h"
 
 namespace flashvec {
 
@@ -17,13 +18,14 @@ ListLayout ComputeListLayout(const pb::Codec& codec) {
   const size_t capacity = codec.list_capacity();
   const bool is_residual = codec.encoding() == pb::ENCODING_RESIDUAL;
   const size_t quad_count = is_residual ? GetQuadCount(codec.dimension()) : 0;
+  const size_t field_count = is_residual ? GetMaxFieldCount(codec) : 0;
   const size_t factor_bytes = is_residual ? codec.factor_bytes() : 0;
 
   ListLayout layout;
   layout.factors_offset = ListLayout::kCodesOffset + capacity * GetCodeBytes(codec);
   layout.reference_offset = layout.factors_offset + capacity * factor_bytes;
-  layout.quads_offset = layout.reference_offset + quad_count * kQuadSize * sizeof(int16_t);
-  layout.ids_offset = layout.quads_offset + quad_count * sizeof(uint16_t);
+  layout.fields_offset = layout.reference_offset + quad_count * kQuadSize * sizeof(int16_t);
+  layout.ids_offset = layout.fields_offset + field_count * sizeof(Field);
   layout.required_bytes = std::max(layout.ids_offset + GetPackedIdBytes(capacity, codec.id_bits()),
                                    layout.reference_offset + kMaxLaneCount * sizeof(uint32_t));
   return layout;

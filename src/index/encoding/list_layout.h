@@ -16,7 +16,7 @@ static_assert(std::endian::native == std::endian::little, "lists are little-endi
 // "FVL" and the format version.
 inline constexpr uint32_t kListMagic = 0x014c5646;
 
-// The four consecutive transformed dimensions that share a code width and a deviation.
+// The four consecutive transformed dimensions that share a code width and a scale.
 inline constexpr size_t kQuadSize = 4;
 
 // Kernels process this many 32-bit lanes at most, and round entry counts up to their lane count.
@@ -37,6 +37,11 @@ struct ResidualHeader {
   // coefficient = coefficient_min + code * coefficient_step.
   float coefficient_min = 0;
   float coefficient_step = 0;
+  // The used elements of the field table, and how many of them form the first layer.
+  uint16_t field_count = 0;
+  uint16_t first_layer_size = 0;
+  // Nonzero if the codes are so precise that a scorer must round its weights to 14 bits, not 7.
+  uint32_t needs_wide_weights = 0;
 };
 
 struct ListHeader {
@@ -48,7 +53,6 @@ struct ListHeader {
   uint32_t entry_count = 0;
   uint32_t primary_count = 0;
   ResidualHeader residual;
-  uint64_t reserved = 0;
 };
 static_assert(sizeof(ListHeader) == 64);
 
@@ -58,7 +62,7 @@ struct ListLayout {
   static constexpr size_t kCodesOffset = sizeof(ListHeader);
   size_t factors_offset = 0;
   size_t reference_offset = 0;
-  size_t quads_offset = 0;
+  size_t fields_offset = 0;
   size_t ids_offset = 0;
   // The smallest valid `list_bytes`, which covers a full SIMD load at the end of any column.
   size_t required_bytes = 0;

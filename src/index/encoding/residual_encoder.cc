@@ -159,7 +159,7 @@ ResidualHeader EncodeResidualEntries(const Codec& codec, MatrixView vectors, cha
   const VectorXf reference =
       WriteReference(AverageRows(transformed), header, list + layout.reference_offset);
   const Residuals residuals = ComputeResiduals(codec.metric(), std::move(transformed), reference);
-  const std::vector<double> gains = QuantizeDirections(codec, residuals.directions, list);
+  const std::vector<double> gains = QuantizeDirections(codec, residuals.directions, header, list);
   WriteFactors(codec, residuals, gains, header, list + layout.factors_offset);
   return header;
 }

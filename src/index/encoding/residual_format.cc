@@ -11,20 +11,22 @@ absl::Status CheckResidualList(const Codec& codec, const ResidualHeader& header,
     return absl::DataLossError(absl::StrFormat("transform_index is %d; the codec has %d transforms",
                                                header.transform_index, codec.transforms().size()));
   }
-  const char* quads = list + codec.layout().quads_offset;
-  const size_t quad_count = GetQuadCount(codec.dimension());
-  size_t total_width = 0;
-  size_t max_width = 0;
-  for (size_t quad = 0; quad < quad_count; ++quad) {
-    const size_t width = LoadQuadDescriptor(quads, quad).width();
-    total_width += width;
-    max_width = std::max(max_width, width);
-  }
-  const size_t chain_bits = size_t{8} * codec.ToProto().code_words();
-  if (max_width == 0 || max_width > kMaxQuadWidth || total_width > chain_bits) {
+  const pb::Codec& proto = codec.ToProto();
+  if (header.first_layer_size == 0 || header.first_layer_size > header.field_count ||
+      header.field_count > GetMaxFieldCount(proto)) {
     return absl::DataLossError(
-        absl::StrFormat("quad widths reach %d and sum to %d; expected 1 to %d and at most %d",
-                        max_width, total_width, kMaxQuadWidth, chain_bits));
+        absl::StrFormat("first_layer_size is %d and field_count is %d; the table has %d fields",
+                        header.first_layer_size, header.field_count, GetMaxFieldCount(proto)));
+  }
+  const char* field_table = list + codec.layout().fields_offset;
+  const size_t quad_count = GetQuadCount(proto.dimension());
+  for (size_t i = 0; i < header.field_count; ++i) {
+    const Field field = LoadField(field_table, i);
+    if (field.quad() >= quad_count || field.word() >= proto.code_words()) {
+      return absl::DataLossError(absl::StrFormat("field %d has quad %d of %d and word %d of %d", i,
+                                                 field.quad(), quad_count, field.word(),
+                                                 proto.code_words()));
+    }
   }
   return absl::OkStatus();
 }

@@ -6,14 +6,14 @@
 //   L2, cosine     |q - c|^2 + magnitude * (magnitude - coefficient * <q - c, y>)
 //   inner product  -<q, c> - <q, n> * coefficient - magnitude * <q - <q, n> n, y>
 //
-// for query q, reference point c and n = c / |c|. Each list chooses a width for every quad. A quad
-// of more than 4 bits has several layers, and each layer encodes the error of the previous one. One
-// layer of one quad is a field. The i-th dimensions of all fields form one trellis chain, whose
-// codes are packed into the i-th bytes of the entry's code words.
+// for query q, reference point c and n = c / |c|. The list's field table describes y.
+// A field is a code of 1 to 4 bits for each dimension of one quad, and y is the sum of all fields'
+// levels times their scales. A quad gets more than 4 bits through further layers: fields that
+// encode the error of its earlier ones. The i-th dimensions of all fields form one trellis chain,
+// whose codes lie in the i-th bytes of the entry's code words.
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
@@ -23,6 +23,7 @@
 #include "index/codec.h"
 #include "index/encoding/list_layout.h"
 #include "index/encoding/trellis.h"
+#include "index/types.h"
 
 namespace flashvec {
 
@@ -41,74 +42,41 @@ constexpr size_t GetMagnitudeBits(Metric metric, size_t factor_bytes) {
   return metric == kInnerProduct ? 4 * factor_bytes - 1 : 4 * factor_bytes + 2;
 }
 
-// The bits per dimension of a quad and the standard deviation of its dimensions, in 16 bits.
-class QuadDescriptor {
- public:
-  QuadDescriptor() = default;
-  // Rounds `deviation`, which is not negative, to 4 mantissa bits.
-  QuadDescriptor(size_t width, float deviation)
-      : bits_((std::bit_cast<uint32_t>(deviation) + (1 << 18)) >> 19 << 4 | width) {}
-
-  size_t width() const { return bits_ % 16; }
-  float deviation() const { return std::bit_cast<float>(uint32_t{bits_} >> 4 << 19); }
-
- private:
-  uint16_t bits_ = 0;
-};
-
-inline QuadDescriptor LoadQuadDescriptor(const char* quads, size_t quad) {
-  return LoadUnaligned<QuadDescriptor>(quads + quad * sizeof(QuadDescriptor));
+// The size of the field table. More fields would rarely be used, and each one costs scan time.
+inline size_t GetMaxFieldCount(const pb::Codec& codec) {
+  const size_t quad_count = GetQuadCount(codec.dimension());
+  return std::clamp(size_t{3} * codec.code_words(), quad_count, kMaxLayerCount * quad_count);
 }
 
-// kLevelScales[quad width][layer] is the distance between adjacent 7-bit levels, in deviations.
-// A layer that is followed by another spreads its levels more widely than it would alone, because
-// the next layer cannot correct a clipped value.
-inline constexpr std::array<std::array<float, kMaxLayerCount>, kMaxQuadWidth + 1> kLevelScales = {{
-    {},
-    {0.0185F},
-    {0.0300F},
-    {0.0390F},
-    {0.0460F},
-    {0.049F, 0.0016F},
-    {0.051F, 0.0023F},
-    {0.054F, 0.0034F},
-    {0.058F, 0.0041F},
-    {0.062F, 0.0050F, 0.00015F},
-    {0.064F, 0.0056F, 0.00025F},
-    {0.068F, 0.0062F, 0.00036F},
-    {0.072F, 0.0070F, 0.00050F},
-}};
+// One element of the field table.
+class Field {
+ public:
+  static constexpr uint32_t kScaleCodeCount = 64;
 
-struct Field {
-  size_t quad = 0;
-  size_t layer = 0;
-  size_t width = 0;
-  // The position of the code within its chain: bit `first_bit % 8` of word `first_bit / 8`. A code
-  // may continue in the next word.
-  size_t first_bit = 0;
-  float scale = 0;
-};
+  Field() = default;
+  Field(uint32_t quad, uint32_t word, uint32_t shift, uint32_t width, uint32_t scale_code)
+      : bits_(quad | word << 10 | shift << 21 | (width - 1) << 24 | scale_code << 26) {}
 
-// Calls `visit(field)` in chain order: by layer, then by quad. The first layer is a cyclic chain,
-// and the other layers extend it.
-template <typename Visitor>
-void ForEachField(const char* quads, size_t quad_count, Visitor visit) {
-  size_t first_bit = 0;
-  for (size_t layer = 0; quad_count > 0; ++layer) {
-    const size_t earlier_width = layer * kMaxFieldWidth;
-    size_t next_quad_count = 0;
-    for (size_t quad = 0; quad < quad_count; ++quad) {
-      const QuadDescriptor descriptor = LoadQuadDescriptor(quads, quad);
-      if (descriptor.width() <= earlier_width) continue;
-      const size_t remaining_width = descriptor.width() - earlier_width;
-      const size_t width = std::min(remaining_width, kMaxFieldWidth);
-      visit(Field{quad, layer, width, first_bit,
-                  descriptor.deviation() * kLevelScales[descriptor.width()][layer]});
-      first_bit += width;
-      next_quad_count = remaining_width > width ? quad + 1 : next_quad_count;
-    }
-    quad_count = next_quad_count;
+  // 2^-16 to 7/8, in four steps per octave.
+  static float DecodeScale(uint32_t scale_code) {
+    return std::bit_cast<float>(std::bit_cast<uint32_t>(0x1p-16F) + (scale_code << 21));
   }
+
+  uint32_t quad() const { return bits_ % 1024; }
+  // The code of the quad's i-th dimension is `width` bits from bit `shift` of byte i of this word.
+  uint32_t word() const { return (bits_ >> 10) % 2048; }
+  uint32_t shift() const { return (bits_ >> 21) % 8; }
+  uint32_t width() const { return (bits_ >> 24) % 4 + 1; }
+  // The value of one unit of a level.
+  float scale() const { return DecodeScale(bits_ >> 26); }
+
+ private:
+  uint32_t bits_ = 0;
+};
+static_assert(GetQuadCount(kMaxDimension) <= 1024 && GetMaxCodeWords(kMaxDimension) <= 2048);
+
+inline Field LoadField(const char* field_table, size_t index) {
+  return LoadUnaligned<Field>(field_table + index * sizeof(Field));
 }
 
 // Returns DATA_LOSS if scoring `list` would access memory out of bounds.

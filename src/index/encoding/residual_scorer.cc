@@ -24,6 +24,7 @@ namespace hn = hwy::HWY_NAMESPACE;
 using FloatTag = hn::CappedTag<float, kMaxLaneCount>;
 using IntTag = hn::RebindToSigned<FloatTag>;
 using WordTag = hn::RebindToUnsigned<FloatTag>;
+using ByteTag = hn::Repartition<uint8_t, FloatTag>;
 using Floats = hn::Vec<FloatTag>;
 using Ints = hn::Vec<IntTag>;
 using Words = hn::Vec<WordTag>;
@@ -36,31 +37,8 @@ using QuadVector = hn::Vec<QuadTag>;
 using FieldPlan = ResidualScorer::FieldPlan;
 using Scratch = ResidualScorer::Scratch;
 
-// The rounding error of int8 weights matters for a list with a quad wider than this. Such a list
-// takes a second product with 7 more bits of each weight.
-constexpr size_t kMaxWidthForByteWeights = 6;
+// A wide weight is two int8 values, and takes two products.
 constexpr int kLowWeightBits = 7;
-
-struct FieldShape {
-  std::array<uint8_t, 16> levels;
-  uint32_t low_shift;
-  uint32_t high_shift;
-  uint32_t low_mask;
-  uint32_t high_mask;
-};
-
-// Indexed by FieldPlan::shape.
-constexpr auto kFieldShapes = [] {
-  std::array<FieldShape, 8 * kMaxFieldWidth> shapes{};
-  for (uint32_t i = 0; i < shapes.size(); ++i) {
-    const uint32_t shift = i / kMaxFieldWidth;
-    const uint32_t mask = (2U << i % kMaxFieldWidth) - 1;
-    const uint32_t low_mask = mask & 0xffU >> shift;
-    shapes[i] = {kLevelTables[i % kMaxFieldWidth], shift, 8 - shift, 0x01010101 * low_mask,
-                 0x01010101 * (mask ^ low_mask)};
-  }
-  return shapes;
-}();
 
 // Everything that the kernel needs about one list and the query.
 struct ListPlan {
@@ -73,8 +51,6 @@ struct ListPlan {
   ResidualHeader header;
 
   std::span<const FieldPlan> fields;
-  size_t first_layer_size = 0;
-  bool has_low_weights = false;
   const int8_t* high_weights = nullptr;
   const int8_t* low_weights = nullptr;
   int32_t high_weight_sum = 0;
@@ -138,34 +114,26 @@ void SubtractProjection(const float* query, const char* reference, std::span<flo
 }
 
 // Fills scratch.fields and scratch.weights, and returns the largest magnitude of a weight.
-float PlanFields(const char* quads, Scratch& scratch, ListPlan& plan) {
+float PlanFields(const char* field_table, Scratch& scratch, ListPlan& plan) {
   const QuadTag tag;
   const float* residual = scratch.query_residual.data();
-  FieldPlan* fields = scratch.fields.data();
+  const std::span<FieldPlan> fields(scratch.fields.data(), plan.header.field_count);
   float* weights = scratch.weights.data();
-  const size_t column_bytes = plan.capacity * sizeof(uint32_t);
-  size_t field_count = 0;
-  size_t first_layer_size = 0;
-  size_t max_width = 0;
+  const uint32_t column_bytes = plan.capacity * sizeof(uint32_t);
   QuadVector max_weights = hn::Zero(tag);
-  const auto add_field = [&](const Field& field) HWY_ATTR {
-    fields[field_count] = {
-        static_cast<uint32_t>(field.first_bit / 8 * column_bytes),
-        static_cast<uint32_t>((field.first_bit + field.width - 1) / 8 * column_bytes),
-        static_cast<uint32_t>(field.first_bit % 8 * kMaxFieldWidth + field.width - 1)};
+  for (size_t i = 0; i < fields.size(); ++i) {
+    const Field field = LoadField(field_table, i);
+    fields[i] = {field.word() * column_bytes, field.shift(),
+                 kLevelTables[field.width() - 1].data()};
     const QuadVector weight =
-        hn::Mul(hn::LoadU(tag, residual + field.quad * kQuadSize), hn::Set(tag, field.scale));
-    hn::StoreU(weight, tag, weights + field_count * kQuadSize);
+        hn::Mul(hn::LoadU(tag, residual + field.quad() * kQuadSize), hn::Set(tag, field.scale()));
+    hn::StoreU(weight, tag, weights + i * kQuadSize);
     max_weights = hn::Max(max_weights, hn::Abs(weight));
-    ++field_count;
-    first_layer_size += field.layer == 0 ? 1 : 0;
-    max_width = std::max(max_width, field.layer * kMaxFieldWidth + field.width);
-  };
-  ForEachField(quads, scratch.query_residual.size() / kQuadSize, add_field);
-  hn::StoreU(hn::Zero(FloatTag()), FloatTag(), weights + field_count * kQuadSize);
-  plan.fields = {fields, field_count};
-  plan.first_layer_size = first_layer_size;
-  plan.has_low_weights = max_width > kMaxWidthForByteWeights;
+  }
+  hn::StoreU(hn::Zero(FloatTag()), FloatTag(), weights + fields.size() * kQuadSize);
+  // The kernel takes fields in pairs. The added one has zero weights.
+  scratch.fields[fields.size()] = fields[0];
+  plan.fields = {fields.data(), RoundUp(fields.size(), 2)};
   return hn::ReduceMax(tag, max_weights);
 }
 
@@ -195,21 +163,13 @@ void QuantizeWeights(float max_weight, Scratch& scratch, ListPlan& plan) {
   plan.product_scale = max_weight / (2 * INT8_MAX);
 }
 
-HWY_INLINE Words LoadWords(const char* bytes) {
-  const hn::Repartition<uint8_t, WordTag> byte_tag;
-  return hn::BitCast(WordTag(), hn::LoadU(byte_tag, reinterpret_cast<const uint8_t*>(bytes)));
-}
-
-HWY_INLINE Words LoadTable(const std::array<uint8_t, 16>& table) {
-  return hn::BitCast(WordTag(), hn::LoadDup128(hn::Repartition<uint8_t, WordTag>(), table.data()));
-}
-
-// Has no branch for split codes, since their positions differ from list to list.
-HWY_INLINE Words ExtractCodes(const char* words, const FieldPlan& field, const FieldShape& shape) {
+// Returns the field's codes in the low bits of each byte. Up to three higher bits belong to other
+// fields, and the level tables ignore them.
+HWY_INLINE Words ExtractCodes(const char* words, const FieldPlan& field) {
   const WordTag tag;
-  const Words low = hn::Shr(LoadWords(words + field.low_offset), hn::Set(tag, shape.low_shift));
-  const Words high = hn::Shl(LoadWords(words + field.high_offset), hn::Set(tag, shape.high_shift));
-  return hn::OrAnd(hn::And(low, hn::Set(tag, shape.low_mask)), high, hn::Set(tag, shape.high_mask));
+  const auto bytes = hn::LoadU(ByteTag(), reinterpret_cast<const uint8_t*>(words + field.offset));
+  return hn::And(hn::Shr(hn::BitCast(tag, bytes), hn::Set(tag, field.shift)),
+                 hn::Set(tag, 0x0f0f0f0fU));
 }
 
 // Uses the low 4 bits of each index, whose high bit is clear.
@@ -227,7 +187,7 @@ HWY_INLINE Words ExpandLowBits(Words codes) {
 }
 
 HWY_INLINE Ints AddProducts(Words levels, const int8_t* weights, Ints sums) {
-  const auto unsigned_bytes = hn::BitCast(hn::Repartition<uint8_t, IntTag>(), levels);
+  const auto unsigned_bytes = hn::BitCast(ByteTag(), levels);
   const auto signed_bytes = hn::BitCast(
       hn::Repartition<int8_t, IntTag>(),
       hn::Set(IntTag(), LoadUnaligned<int32_t>(reinterpret_cast<const char*>(weights))));
@@ -281,68 +241,67 @@ HWY_INLINE Floats EstimateDistances(const ListPlan& plan, size_t first_entry, Fl
   return hn::IfThenElse(hn::Lt(hn::Abs(distances), max_distance), distances, max_distance);
 }
 
-// Scores kVectorCount * kLanes entries. A field costs each vector 9 AVX-512 instructions, and its 6
-// constants are loaded once for the tile.
-template <size_t kVectorCount, bool kHasLowWeights>
-HWY_INLINE void ScoreTile(const ListPlan& plan, size_t first_entry, float* distances) {
-  const auto get_words = [&](size_t v) {
-    return plan.codes + (first_entry + v * kLanes) * sizeof(uint32_t);
-  };
+// Writes the inner products of the query and the codes of kVectorCount * kLanes entries. A field
+// costs each vector 8 AVX-512 instructions, and its constants are loaded once for the tile.
+template <size_t kVectorCount, bool kHasWideWeights>
+HWY_NOINLINE void MultiplyTile(const ListPlan& plan, size_t first_entry, float* products) {
+  constexpr size_t kVectorBytes = kLanes * sizeof(uint32_t);
+  const char* words = plan.codes + first_entry * sizeof(uint32_t);
   Ints high_sums[kVectorCount];
   Ints low_sums[kVectorCount];
+  // The trellis state, which starts as that at the end of the cyclic first layer.
   Words previous[kVectorCount];
   Words second_previous[kVectorCount];
-  const FieldPlan& last = plan.fields[plan.first_layer_size - 1];
-  const FieldPlan& second_last = plan.fields[std::max<size_t>(plan.first_layer_size, 2) - 2];
-  HWY_UNROLL(4)
+  const size_t last = plan.header.first_layer_size - 1;
+  HWY_UNROLL(8)
   for (size_t v = 0; v < kVectorCount; ++v) {
     high_sums[v] = low_sums[v] = hn::Zero(IntTag());
-    previous[v] = ExpandLowBits(ExtractCodes(get_words(v), last, kFieldShapes[last.shape]));
-    second_previous[v] =
-        ExpandLowBits(ExtractCodes(get_words(v), second_last, kFieldShapes[second_last.shape]));
+    previous[v] = ExpandLowBits(ExtractCodes(words + v * kVectorBytes, plan.fields[last]));
+    second_previous[v] = ExpandLowBits(
+        ExtractCodes(words + v * kVectorBytes, plan.fields[last == 0 ? 0 : last - 1]));
   }
-  HWY_UNROLL(2)
-  for (size_t i = 0; i < plan.fields.size(); ++i) {
-    const FieldPlan& field = plan.fields[i];
-    const FieldShape& shape = kFieldShapes[field.shape];
-    const Words table = LoadTable(shape.levels);
-    HWY_UNROLL(4)
-    for (size_t v = 0; v < kVectorCount; ++v) {
-      const Words codes = ExtractCodes(get_words(v), field, shape);
-      const Words levels =
-          hn::Xor(LookUpBytes(table, hn::Xor(codes, second_previous[v])), previous[v]);
-      second_previous[v] = previous[v];
-      previous[v] = ExpandLowBits(codes);
-      high_sums[v] = AddProducts(levels, plan.high_weights + i * kQuadSize, high_sums[v]);
-      if constexpr (kHasLowWeights) {
-        low_sums[v] = AddProducts(levels, plan.low_weights + i * kQuadSize, low_sums[v]);
-      }
-    }
+  // Replaces `older` by the low bits of field i, so that the two arrays alternate without moves.
+  const auto add_field = [&](size_t i, const Words* newer, Words* older) HWY_ATTR
+      __attribute__((always_inline)) {
+        const FieldPlan& field = plan.fields[i];
+        const Words table = hn::BitCast(WordTag(), hn::LoadDup128(ByteTag(), field.levels));
+        HWY_UNROLL(8)
+        for (size_t v = 0; v < kVectorCount; ++v) {
+          const Words codes = ExtractCodes(words + v * kVectorBytes, field);
+          const Words levels = hn::Xor(LookUpBytes(table, hn::Xor(codes, older[v])), newer[v]);
+          older[v] = ExpandLowBits(codes);
+          high_sums[v] = AddProducts(levels, plan.high_weights + i * kQuadSize, high_sums[v]);
+          if constexpr (kHasWideWeights) {
+            low_sums[v] = AddProducts(levels, plan.low_weights + i * kQuadSize, low_sums[v]);
+          }
+        }
+      };
+  for (size_t i = 0; i < plan.fields.size(); i += 2) {
+    add_field(i, previous, second_previous);
+    add_field(i + 1, second_previous, previous);
   }
-  HWY_UNROLL(4)
+  HWY_UNROLL(8)
   for (size_t v = 0; v < kVectorCount; ++v) {
     const FloatTag tag;
-    Floats products = CenterProducts(high_sums[v], plan.high_weight_sum);
-    if constexpr (kHasLowWeights) {
+    Floats sums = CenterProducts(high_sums[v], plan.high_weight_sum);
+    if constexpr (kHasWideWeights) {
       const Floats unit = hn::Set(tag, 1.0F / (1 << kLowWeightBits));
-      products = hn::Add(products, hn::Mul(CenterProducts(low_sums[v], plan.low_weight_sum), unit));
+      sums = hn::Add(sums, hn::Mul(CenterProducts(low_sums[v], plan.low_weight_sum), unit));
     }
-    products = hn::Mul(products, hn::Set(tag, plan.product_scale));
-    const size_t entry = first_entry + v * kLanes;
-    hn::StoreU(EstimateDistances(plan, entry, products), tag, distances + entry);
+    hn::StoreU(hn::Mul(sums, hn::Set(tag, plan.product_scale)), tag,
+               products + first_entry + v * kLanes);
   }
 }
 
-template <bool kHasLowWeights>
-void ScoreEntries(const ListPlan& plan, size_t entry_count, float* distances) {
-  // A vector of a tile occupies three or four registers throughout.
-  constexpr size_t kTileVectorCount = HWY_MAX_BYTES >= 64 ? 4 : 2;
-  const size_t end = RoundUp(entry_count, kLanes);
-  size_t entry = 0;
-  for (; entry + kTileVectorCount * kLanes <= end; entry += kTileVectorCount * kLanes) {
-    ScoreTile<kTileVectorCount, kHasLowWeights>(plan, entry, distances);
+// Covers the entries in [first_entry, end) with full tiles and one smaller tile.
+template <size_t kVectorCount, bool kHasWideWeights>
+void MultiplyTiles(const ListPlan& plan, size_t first_entry, size_t end, float* products) {
+  for (; first_entry + kVectorCount * kLanes <= end; first_entry += kVectorCount * kLanes) {
+    MultiplyTile<kVectorCount, kHasWideWeights>(plan, first_entry, products);
   }
-  for (; entry < end; entry += kLanes) ScoreTile<1, kHasLowWeights>(plan, entry, distances);
+  if constexpr (kVectorCount > 1) {
+    MultiplyTiles<kVectorCount - 1, kHasWideWeights>(plan, first_entry, end, products);
+  }
 }
 
 void ScoreResidualList(const Codec& codec, const ListHeader& header, const char* list,
@@ -362,11 +321,18 @@ void ScoreResidualList(const Codec& codec, const ListHeader& header, const char*
   } else {
     SubtractReference(query, list + layout.reference_offset, scratch.query_residual, plan);
   }
-  QuantizeWeights(PlanFields(list + layout.quads_offset, scratch, plan), scratch, plan);
-  if (plan.has_low_weights) {
-    ScoreEntries<true>(plan, header.entry_count, distances);
+  QuantizeWeights(PlanFields(list + layout.fields_offset, scratch, plan), scratch, plan);
+  // Each vector of a tile occupies three registers, or four with wide weights.
+  constexpr bool kHas32Registers = HWY_MAX_BYTES >= 64;
+  const size_t end = RoundUp(header.entry_count, kLanes);
+  if (plan.header.needs_wide_weights != 0) {
+    MultiplyTiles<kHas32Registers ? 5 : 2, true>(plan, 0, end, distances);
   } else {
-    ScoreEntries<false>(plan, header.entry_count, distances);
+    MultiplyTiles<kHas32Registers ? 7 : 3, false>(plan, 0, end, distances);
+  }
+  for (size_t entry = 0; entry < end; entry += kLanes) {
+    const Floats products = hn::LoadU(FloatTag(), distances + entry);
+    hn::StoreU(EstimateDistances(plan, entry, products), FloatTag(), distances + entry);
   }
 }
 

@@ -16,11 +16,11 @@ class ResidualScorer {
  public:
   // How the kernel extracts and weights one field.
   struct FieldPlan {
-    // The offsets of the code's word columns, which are equal unless the code is split.
-    uint32_t low_offset;
-    uint32_t high_offset;
-    // 4 * (first bit % 8) + width - 1.
-    uint32_t shape;
+    // From the first code word to the field's column.
+    uint32_t offset;
+    uint32_t shift;
+    // A row of kLevelTables.
+    const uint8_t* levels;
   };
 
   // The buffers that scoring one list overwrites.

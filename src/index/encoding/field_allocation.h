@@ -1,0 +1,34 @@
+// Divides the code words of a list's entries among its quads.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <span>
+#include <vector>
+
+#include "index/encoding/residual_format.h"
+
+namespace flashvec {
+
+struct QuadStatistics {
+  // Of each dimension, over the list's entries. Positive.
+  float variance = 0;
+  // The expected square of the query's component, which multiplies the quad's errors. Positive.
+  float importance = 0;
+};
+
+struct FieldAllocation {
+  // In chain order: by layer, then by quad. No field crosses a byte boundary, which nearly halves
+  // the instructions of a scan and costs little precision (journal/scan-kernel.md).
+  std::vector<Field> fields;
+  std::array<size_t, kMaxLayerCount> layer_sizes{};
+  size_t max_quad_width = 0;
+  // The fields' scales suit values that have been multiplied by this.
+  float value_scale = 0;
+};
+
+// Greedily minimizes the sum of importance * squared error. All three sizes are positive.
+FieldAllocation AllocateFields(std::span<const QuadStatistics> quads, size_t word_count,
+                               size_t max_field_count);
+
+}  // namespace flashvec
