@@ -29,7 +29,7 @@ class AioQueue : public IoQueue {
   void Poll(std::vector<IoCompletion>& completions) override {
     SubmitRequests(completions);
     timespec no_wait{};
-    const int count = io_getevents(context_, 0, kIoQueueDepth, events_.data(), &no_wait);
+    const int count = io_getevents(context_, 0, kMaxIoQueueDepth, events_.data(), &no_wait);
     CHECK(count >= 0 || count == -EINTR) << "io_getevents returned " << count;
     for (int i = 0; i < count; ++i) {
       completions.push_back({events_[i].data, static_cast<int64_t>(events_[i].res)});
@@ -55,15 +55,15 @@ class AioQueue : public IoQueue {
   io_context_t context_;
   const std::vector<int> descriptors_;
   std::vector<iocb> requests_;
-  std::array<iocb*, kIoQueueDepth> pointers_{};
-  std::array<io_event, kIoQueueDepth> events_{};
+  std::array<iocb*, kMaxIoQueueDepth> pointers_{};
+  std::array<io_event, kMaxIoQueueDepth> events_{};
 };
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<IoQueue>> CreateAioQueue(std::span<const int> descriptors) {
   io_context_t context = nullptr;
-  const int result = io_setup(kIoQueueDepth, &context);
+  const int result = io_setup(kMaxIoQueueDepth, &context);
   if (result < 0) return absl::ErrnoToStatus(-result, "io_setup (see fs.aio-max-nr)");
   return std::make_unique<AioQueue>(context, descriptors);
 }

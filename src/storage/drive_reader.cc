@@ -38,6 +38,10 @@ absl::StatusOr<std::unique_ptr<DriveReader>> DriveReader::Create(
     return absl::InvalidArgumentError(
         absl::StrCat("buffer_bytes is ", options.buffer_bytes, "; the minimum is ", kMaxReadBytes));
   }
+  if (options.queue_depth == 0 || options.queue_depth > kMaxIoQueueDepth) {
+    return absl::InvalidArgumentError(absl::StrCat("queue_depth is ", options.queue_depth,
+                                                   "; the range is 1 to ", kMaxIoQueueDepth));
+  }
   auto buffers = std::make_unique<ReadBufferPool>(options.buffer_bytes);
   ASSIGN_OR_RETURN(std::unique_ptr<IoQueue> io_queue,
                    CreateIoQueue(drives, options.io_interface, buffers->memory()));

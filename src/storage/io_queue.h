@@ -14,7 +14,7 @@
 namespace flashvec {
 
 // The caller keeps at most this many reads between AddRead and their completion.
-inline constexpr size_t kIoQueueDepth = 512;
+inline constexpr size_t kMaxIoQueueDepth = 512;
 
 struct IoCompletion {
   void* tag = nullptr;

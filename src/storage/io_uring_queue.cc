@@ -25,7 +25,7 @@ class IoUringQueue : public IoQueue {
     constexpr unsigned kFlags = IORING_SETUP_DEFER_TASKRUN | IORING_SETUP_SINGLE_ISSUER |
                                 IORING_SETUP_R_DISABLED | IORING_SETUP_TASKRUN_FLAG |
                                 IORING_SETUP_SUBMIT_ALL;
-    int result = io_uring_queue_init(kIoQueueDepth, &ring_, kFlags);
+    int result = io_uring_queue_init(kMaxIoQueueDepth, &ring_, kFlags);
     if (result < 0) return absl::ErrnoToStatus(-result, "io_uring_setup");
     is_initialized_ = true;
     result = io_uring_register_files(&ring_, descriptors.data(), descriptors.size());

@@ -31,7 +31,7 @@ ReadScheduler::ReadScheduler(DriveArray& drives, const DriveReaderOptions& optio
       buffers_(std::move(buffers)),
       io_queue_(std::move(io_queue)),
       max_issued_bytes_(buffers_->memory().size() / drives.drive_count()),
-      max_issued_count_(std::max<size_t>(kIoQueueDepth / drives.drive_count(), 1)),
+      max_in_flight_count_(std::max<size_t>(options.queue_depth / drives.drive_count(), 1)),
       queues_(drives.drive_count()) {}
 
 void ReadScheduler::CancelAll() {
@@ -135,11 +135,9 @@ void ReadScheduler::StopSharing(const Read& read) {
 std::optional<TimePoint> ReadScheduler::Poll(TimePoint now) {
   is_polling_ = true;
   FinishExpiredAndEmptyBatches(now);
+  PollKernel();
   IssueLimit limit = IssueReads(now);
-
-  io_queue_->Poll(completions_);
-  for (const auto& [tag, result] : completions_) static_cast<Read*>(tag)->result = result;
-  completions_.clear();
+  PollKernel();
 
   for (uint32_t drive = 0; drive < queues_.size(); ++drive) CollectFinishedReads(drive, now);
   if (limit == IssueLimit::kBuffers && !finished_reads_.empty()) limit = IssueLimit::kRoundSize;
@@ -150,6 +148,18 @@ std::optional<TimePoint> ReadScheduler::Poll(TimePoint now) {
   retired_batches_.clear();
   if (batches_.empty() && issued_count_ == 0) return std::nullopt;
   return GetNextPollTime(now, limit);
+}
+
+void ReadScheduler::PollKernel() {
+  if (in_flight_count_ == 0) return;
+  io_queue_->Poll(completions_);
+  for (const auto& [tag, result] : completions_) {
+    Read& read = *static_cast<Read*>(tag);
+    read.result = result;
+    --queues_[read.drive].in_flight_count;
+  }
+  in_flight_count_ -= completions_.size();
+  completions_.clear();
 }
 
 // Takes one read from each drive in turn, so that all drives start together.
@@ -175,10 +185,11 @@ ReadScheduler::IssueLimit ReadScheduler::IssueRead(uint32_t drive, TimePoint now
   DriveQueue& queue = queues_[drive];
   DriveLimiter& limiter = drives_.GetDrive(drive).limiter();
   if (limiter.GetBacklog(now) >= kMaxDriveBacklog) return IssueLimit::kDriveBacklog;
+  if (queue.in_flight_count == max_in_flight_count_ || in_flight_count_ == options_.queue_depth) {
+    return IssueLimit::kQueueDepth;
+  }
   Read& read = *queue.waiting.begin()->second;
-  const bool exceeds_share = queue.issued.size() == max_issued_count_ ||
-                             queue.issued_bytes + read.byte_count > max_issued_bytes_;
-  if ((exceeds_share && !queue.issued.empty()) || issued_count_ == kIoQueueDepth) {
+  if (queue.issued_bytes + read.byte_count > max_issued_bytes_ && !queue.issued.empty()) {
     return IssueLimit::kBuffers;
   }
   read.buffer = buffers_->Allocate(read.byte_count);
@@ -189,6 +200,8 @@ ReadScheduler::IssueLimit ReadScheduler::IssueRead(uint32_t drive, TimePoint now
   RemoveFromQueue(read);
   queue.issued.push_back(&read);
   queue.issued_bytes += read.byte_count;
+  ++queue.in_flight_count;
+  ++in_flight_count_;
   ++issued_count_;
   for (const Waiter& waiter : read.waiters) {
     --waiter.batch->unissued_count;
@@ -269,7 +282,14 @@ void ReadScheduler::FinishBatch(BatchId id, const absl::Status& status) {
 
 TimePoint ReadScheduler::GetNextPollTime(TimePoint now, IssueLimit limit) const {
   if (limit == IssueLimit::kRoundSize) return now;
-  TimePoint time = now + (limit == IssueLimit::kBuffers ? 2 * kMinPollInterval : kMaxPollInterval);
+  Duration interval = kMaxPollInterval;
+  if (limit >= IssueLimit::kQueueDepth) {
+    // Refills a drive's queue before much more than a quarter of it has drained.
+    for (const DriveQueue& queue : queues_) {
+      if (!queue.waiting.empty()) interval = std::min(interval, queue.mean_latency / 4);
+    }
+  }
+  TimePoint time = now + std::max(interval, kMinPollInterval);
   for (const auto& [id, batch] : batches_) {
     time = std::min(time, batch->request.deadline);
     if (batch->unissued_count > 0) continue;

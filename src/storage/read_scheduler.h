@@ -95,6 +95,8 @@ class ReadScheduler {
     absl::flat_hash_map<uint64_t, Read*> shareable;
     size_t waiting_bytes = 0;
     size_t issued_bytes = 0;
+    // The issued reads that the kernel has not completed.
+    size_t in_flight_count = 0;
     // A moving average of the time from issue to delivery.
     Duration mean_latency{0};
     // The age of the oldest issued read at the last poll.
@@ -102,12 +104,13 @@ class ReadScheduler {
   };
 
   // Why IssueReads left reads waiting, in increasing order of urgency.
-  enum class IssueLimit { kNone, kDriveBacklog, kBuffers, kRoundSize };
+  enum class IssueLimit { kNone, kDriveBacklog, kQueueDepth, kBuffers, kRoundSize };
 
   Read* FindOrQueueRead(const DriveLocation& location, const ReadBatch& request, TimePoint now);
   void RemoveFromQueue(Read& read);
   void StopSharing(const Read& read);
 
+  void PollKernel();
   IssueLimit IssueReads(TimePoint now);
   // Issues the first waiting read of `drive`, or returns what prevents that.
   IssueLimit IssueRead(uint32_t drive, TimePoint now);
@@ -125,7 +128,7 @@ class ReadScheduler {
   // Each drive's share of the buffers and of the queue depth, so that a stalled drive cannot block
   // the others.
   const size_t max_issued_bytes_;
-  const size_t max_issued_count_;
+  const size_t max_in_flight_count_;
 
   std::vector<DriveQueue> queues_;
   absl::flat_hash_map<BatchId, std::unique_ptr<Batch>> batches_;
@@ -133,6 +136,7 @@ class ReadScheduler {
   uint64_t last_sequence_number_ = 0;
   size_t pending_read_count_ = 0;
   size_t issued_count_ = 0;
+  size_t in_flight_count_ = 0;
   uint32_t next_drive_ = 0;
 
   std::deque<Read> read_storage_;
