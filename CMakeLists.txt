@@ -10,12 +10,7 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 # multiplications and additions on the targets that have FMA.
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffp-contract=off)
 
-set(FLASHVEC_SANITIZERS "" CACHE STRING "Value of -fsanitize; empty for none")
-if(FLASHVEC_SANITIZERS)
-  add_compile_options(-fsanitize=${FLASHVEC_SANITIZERS} -fno-sanitize-recover=all
-                      -fno-omit-frame-pointer)
-  add_link_options(-fsanitize=${FLASHVEC_SANITIZERS})
-endif()
+include(cmake/sanitizers.cmake)
 
 find_package(GTest CONFIG REQUIRED)
 find_package(benchmark CONFIG REQUIRED)

@@ -5,12 +5,14 @@
 #   flashvec_NAME_testing  library of the test fixtures in testing/
 #   NAME_test              GoogleTest executable of every *_test.cc
 #   FILE_benchmark         one Google Benchmark executable for each FILE_benchmark.cc
-# *_fuzzer.cc files belong to none of them.
+#   FILE_fuzzer            for each FILE_fuzzer.cc, a libFuzzer executable in the fuzz preset; in the
+#                          others only an object file, so that it keeps compiling
 function(flashvec_add_module name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc *.h)
   file(GLOB_RECURSE fixtures CONFIGURE_DEPENDS testing/*.cc)
   file(GLOB_RECURSE tests CONFIGURE_DEPENDS *_test.cc)
   file(GLOB_RECURSE benchmarks CONFIGURE_DEPENDS *_benchmark.cc)
+  file(GLOB_RECURSE fuzzers CONFIGURE_DEPENDS *_fuzzer.cc)
   list(FILTER sources EXCLUDE REGEX
        "(_test|_benchmark|_fuzzer|/main)\\.cc$|/src/${name}/testing/")
 
@@ -49,5 +51,16 @@ function(flashvec_add_module name)
     cmake_path(GET source STEM target)
     add_executable(${target} ${source})
     target_link_libraries(${target} PRIVATE flashvec_${name}_testing benchmark::benchmark_main)
+  endforeach()
+
+  foreach(source ${fuzzers})
+    cmake_path(GET source STEM target)
+    if(FLASHVEC_SANITIZERS MATCHES "fuzzer")
+      add_executable(${target} ${source})
+      target_link_options(${target} PRIVATE -fsanitize=fuzzer)
+    else()
+      add_library(${target} OBJECT ${source})
+    endif()
+    target_link_libraries(${target} PRIVATE flashvec_${name}_testing)
   endforeach()
 endfunction()
