@@ -1,1 +1,30 @@
 flashvec_add_module(client flashvec_rpc)
+
+# The installable library, flashvec::client. It hides its dependencies, so a program that uses it
+# needs none of their headers. It compiles its own position-independent copy of the few sources that
+# it needs, which keeps gRPC and the server's message descriptors out of it.
+find_package(OpenSSL REQUIRED)
+add_library(flashvec_client_shared SHARED
+  client.cc client_thread.cc node_selector.cc
+  ../rpc/address.cc ../rpc/connection.cc ../rpc/frame.cc ../rpc/rpc_channel.cc ../rpc/security.cc
+  ../util/status.cc ${PROJECT_BINARY_DIR}/proto/flashvec/v1/search.pb.cc)
+set_source_files_properties(${PROJECT_BINARY_DIR}/proto/flashvec/v1/search.pb.cc
+                            PROPERTIES GENERATED ON)
+add_dependencies(flashvec_client_shared flashvec_proto)
+target_include_directories(flashvec_client_shared PRIVATE .. INTERFACE $<INSTALL_INTERFACE:include>)
+target_include_directories(flashvec_client_shared SYSTEM PRIVATE ${PROJECT_BINARY_DIR}/proto)
+target_compile_features(flashvec_client_shared PUBLIC cxx_std_20)
+target_link_libraries(flashvec_client_shared PRIVATE protobuf::libprotobuf OpenSSL::SSL)
+target_link_options(flashvec_client_shared PRIVATE
+                    LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+set_target_properties(flashvec_client_shared PROPERTIES
+  OUTPUT_NAME flashvec_client EXPORT_NAME client EXPORT_COMPILE_COMMANDS OFF
+  VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR}
+  INSTALL_RPATH $ORIGIN INSTALL_RPATH_USE_LINK_PATH ON)
+
+include(CMakePackageConfigHelpers)
+write_basic_package_version_file(flashvecConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+install(TARGETS flashvec_client_shared EXPORT flashvec LIBRARY DESTINATION lib)
+install(FILES client.h DESTINATION include/flashvec)
+install(EXPORT flashvec NAMESPACE flashvec:: FILE flashvecConfig.cmake DESTINATION lib/cmake/flashvec)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/flashvecConfigVersion.cmake DESTINATION lib/cmake/flashvec)
