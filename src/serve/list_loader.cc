@@ -1,5 +1,7 @@
 #include "serve/list_loader.h"
 
+#include <functional>
+
 #include <absl/strings/str_format.h>
 
 #include "index/list_format.h"
@@ -41,7 +43,7 @@ absl::Status ListLoader::Start(std::span<const uint64_t> list_ids, bool may_fetc
                      .deadline = scope_.deadline,
                      .on_read = [this](size_t read,
                                        const auto& data) { HandleRead(read_indices_[read], data); },
-                     .on_done = [this](absl::Status status) { HandleBatchEnd(std::move(status)); },
+                     .on_done = std::bind_front(&ListLoader::HandleBatchEnd, this),
                  }));
   if (!scope_.is_background) {
     backlog_bytes_ = list_ids.size() * list_bytes;
@@ -68,7 +70,8 @@ void ListLoader::HandleRead(size_t index, const absl::StatusOr<std::string_view>
   Deliver(index, *data, now);
 }
 
-void ListLoader::HandleBatchEnd(absl::Status status) {
+void ListLoader::HandleBatchEnd(absl::Status status, const ReadCost& cost) {
+  read_cost_ = cost;
   batch_id_.reset();
   if (status.ok() && !missing_indices_.empty()) status = FetchMissingLists();
   if (status.ok()) {

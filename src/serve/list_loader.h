@@ -44,13 +44,13 @@ class ListLoader {
   // same damaged list would ask each other.
   absl::Status Start(std::span<const uint64_t> list_ids, bool may_fetch);
 
-  size_t drive_read_count() const { return read_indices_.size(); }
+  const ReadCost& read_cost() const { return read_cost_; }
 
  private:
   ListCache* GetCache() const { return scope_.is_background ? nullptr : context_.cache; }
   CacheKey GetCacheKey(size_t index) const;
   void HandleRead(size_t index, const absl::StatusOr<std::string_view>& data);
-  void HandleBatchEnd(absl::Status status);
+  void HandleBatchEnd(absl::Status status, const ReadCost& cost);
   absl::Status FetchMissingLists();
   void Deliver(size_t index, std::string_view list, TimePoint now);
 
@@ -67,6 +67,7 @@ class ListLoader {
 
   std::optional<DriveReader::BatchId> batch_id_;
   std::optional<BlockFetch> fetch_;
+  ReadCost read_cost_;
   // This loader's part of the thread's backlog.
   size_t backlog_bytes_ = 0;
 };

@@ -13,6 +13,7 @@ void QueryExecution::Start(AdmittedQuery query) {
   query_ = std::move(query);
   involved_members_ = {kLocalMember};
   drive_read_count_ = 0;
+  drive_byte_count_ = 0;
 
   const VersionData& version = query_.pinned.data();
   const Denylist* denylist = query_.pinned.index->denylist.get();
@@ -94,6 +95,7 @@ absl::Status QueryExecution::AcceptResponse(ShardTask& task,
     task.result.distances.assign(message.distances().begin(), message.distances().end());
     task.result.is_truncated = message.is_truncated();
     drive_read_count_ += message.drive_reads();
+    drive_byte_count_ += message.drive_bytes_read();
     return absl::OkStatus();
   }
   task.candidates.resize(message.ids_size());
@@ -129,7 +131,7 @@ void QueryExecution::WriteResponse(v1::SearchResponse& response) const {
   v1::SearchCost& cost = *response.mutable_cost();
   cost.set_lists_scanned(plan_.scanned_list_count());
   cost.set_drive_reads(drive_read_count_);
-  cost.set_drive_bytes_read(drive_read_count_ * query_.pinned.data().codec().list_bytes());
+  cost.set_drive_bytes_read(drive_byte_count_);
   cost.set_node_count(involved_members_.size());
 }
 

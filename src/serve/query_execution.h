@@ -65,6 +65,7 @@ class QueryExecution {
   size_t running_call_count_ = 0;
   absl::InlinedVector<MemberIndex, 16> involved_members_;
   size_t drive_read_count_ = 0;
+  size_t drive_byte_count_ = 0;
 };
 
 }  // namespace flashvec

@@ -145,7 +145,8 @@ class ScanListsJob final : public JobBase, private ListConsumer {
       response.mutable_ids()->Assign(result.ids.begin(), result.ids.end());
       response.mutable_distances()->Assign(result.distances.begin(), result.distances.end());
       response.set_is_truncated(result.is_truncated);
-      response.set_drive_reads(loader_.drive_read_count());
+      response.set_drive_reads(loader_.read_cost().read_count);
+      response.set_drive_bytes_read(loader_.read_cost().byte_count);
       context.counters.RecordEvent(Event::kListScanned, request.block_ids_size());
     }
     Finish(std::move(status));

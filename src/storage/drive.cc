@@ -41,8 +41,10 @@ absl::StatusOr<FileDescriptor> OpenExclusively(const std::filesystem::path& path
   // If this fails, so does open.
   std::error_code ignored;
   std::filesystem::create_directories(path.parent_path(), ignored);
-  FileDescriptor file(
-      ::open(path.c_str(), O_RDWR | O_CREAT | O_DIRECT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  // With O_NONBLOCK, io_uring reads a tmpfs file inline instead of on a worker thread, at half the
+  // CPU time. It has no effect on blocking calls for files and block devices.
+  FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_DIRECT | O_NONBLOCK | O_CLOEXEC,
+                             S_IRUSR | S_IWUSR));
   if (file.get() < 0) return absl::ErrnoToStatus(errno, "cannot open for direct I/O");
   // Unlike flock, a record lock ends with its process, although the kernel may release an io_uring
   // and its files much later. So a node can restart immediately after a crash.

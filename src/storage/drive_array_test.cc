@@ -1,5 +1,6 @@
 #include "storage/drive_array.h"
 
+#include <algorithm>
 #include <filesystem>
 #include <string>
 
@@ -28,7 +29,9 @@ TEST(DriveArrayTest, StripedBlocksSurviveReopening) {
     const std::string blocks = TestDrives::GetInitialBytes({}, 200 * 3 * kPage);
     ASSERT_OK(drives->WriteBlocks(extent.LocateRange(0, 200), blocks));
     ASSERT_OK(drives->Sync());
-    EXPECT_EQ(drives->GetStatistics()[0].bytes_written, 67 * 3 * kPage);
+    const auto block_count =
+        std::ranges::count(extent.LocateRange(0, 200), 0, &DriveLocation::drive);
+    EXPECT_EQ(drives->GetStatistics()[0].bytes_written, block_count * 3 * kPage);
 
     drives.reset();
     options.capacity_bytes = 0;

@@ -40,20 +40,27 @@ struct DriveReaderOptions {
   bool coalesce_reads = true;
 };
 
+// The transfers issued for one batch. Adjacent locations share a transfer, and a location that
+// another batch reads needs none.
+struct ReadCost {
+  uint32_t read_count = 0;
+  uint64_t byte_count = 0;
+};
+
 struct ReadBatch {
   // Copied by Submit. The extents must stay allocated until the batch finishes or is cancelled.
   std::span<const DriveLocation> locations;
   // The size of every read: a multiple of kDrivePageBytes, at most kMaxReadBytes.
   size_t read_bytes = 0;
-  // Waiting reads are issued to each drive in order of their deadlines.
+  // Batches are issued in the order of their deadlines, as far as their drives permit.
   TimePoint deadline = TimePoint::max();
   // Called once for each element of `locations`, in completion order. `data` is page-aligned and
-  // valid until the callback returns. An I/O error or a short read gives DATA_LOSS for that read
-  // only, and the batch continues.
+  // valid until the callback returns. An I/O error or a short read gives DATA_LOSS for the
+  // locations that it affects, and the batch continues.
   absl::AnyInvocable<void(size_t index, const absl::StatusOr<std::string_view>& data)> on_read;
   // Called last: with OK after every `on_read`, or with DEADLINE_EXCEEDED shortly after the
   // deadline, in which case the remaining reads are dropped.
-  absl::AnyInvocable<void(absl::Status status)> on_done;
+  absl::AnyInvocable<void(absl::Status status, const ReadCost& cost)> on_done;
 };
 
 // Not thread-safe: use it on the one thread that ever runs `context`; it may be created and
@@ -77,7 +84,7 @@ class DriveReader {
   absl::StatusOr<BatchId> Submit(ReadBatch batch);
 
   // No callback of the batch starts after this, and its reads that have not been issued use no
-  // drive time. Does nothing for a finished batch.
+  // drive time. The callbacks may be destroyed later. Does nothing for a finished batch.
   void Cancel(BatchId id);
 
   // Estimates how long a read submitted now would wait, from the backlog of all threads and the

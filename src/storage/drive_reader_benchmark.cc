@@ -44,7 +44,7 @@ void ReadBatches(benchmark::State& state) {
         ->Submit({.locations = locations,
                   .read_bytes = kReadBytes,
                   .on_read = [](size_t, const auto& data) { data.value(); },
-                  .on_done = [&](const absl::Status&) { --pending_count; }})
+                  .on_done = [&](const auto&...) { --pending_count; }})
         .value();
     context.restart();
     while (pending_count == concurrency) handler_count += context.run_one();

@@ -26,6 +26,13 @@ using Locations = std::vector<DriveLocation>;
 constexpr size_t kPage = kDrivePageBytes;
 constexpr size_t kCapacity = size_t{2} << 20;
 
+// Returns every other page, so that no two locations share a transfer.
+Locations GetScatteredLocations(uint32_t drive, size_t first_page, size_t count) {
+  Locations locations(count);
+  for (size_t i = 0; i < count; ++i) locations[i] = {drive, (first_page + 2 * i) * kPage};
+  return locations;
+}
+
 Locations GetConsecutiveLocations(uint32_t drive, size_t first_page, size_t count,
                                   size_t read_bytes = kPage) {
   Locations locations(count);
@@ -48,6 +55,7 @@ class DriveReaderTest : public testing::TestWithParam<IoInterface> {
     size_t success_count = 0;
     std::vector<size_t> failed_indices;
     std::optional<absl::Status> status;
+    ReadCost cost;
     TimePoint finish_time;
   };
 
@@ -68,7 +76,8 @@ class DriveReaderTest : public testing::TestWithParam<IoInterface> {
       EXPECT_TRUE(*data == TestDrives::GetInitialBytes(locations[index], read_bytes));
       ++outcome.success_count;
     };
-    const auto on_done = [&outcome](const absl::Status& status) {
+    const auto on_done = [&outcome](const absl::Status& status, const ReadCost& cost) {
+      outcome.cost = cost;
       EXPECT_FALSE(outcome.status.has_value());
       outcome.status = status;
       outcome.finish_time = Clock::now();
@@ -126,13 +135,12 @@ TEST_P(DriveReaderTest, CountedBytesEqualTheKernelsCount) {
   RunUntilIdle();
   EXPECT_EQ(GetProcessReadBytes() - before, 300 * kPage);
   EXPECT_EQ(GetStatistics(0).bytes_read, 300 * kPage);
-  EXPECT_EQ(GetStatistics(0).read_count, 100U);
 }
 
 TEST_P(DriveReaderTest, NeverExceedsEitherLimitOfTheProfile) {
   Open(2, {.bytes_per_second = 4000.0 * kPage, .operations_per_second = 2000});
   const TimePoint start = Clock::now();
-  const Locations small_reads = GetConsecutiveLocations(0, 0, 100);
+  const Locations small_reads = GetScatteredLocations(0, 0, 100);
   EXPECT_EQ(reader_->EstimateBatchLatency(small_reads, kPage), milliseconds(50));
   const Outcome& small = Submit(small_reads);
   const Outcome& large = Submit(GetConsecutiveLocations(1, 0, 40, 10 * kPage), 10 * kPage);
@@ -168,7 +176,8 @@ TEST_P(DriveReaderTest, CallbackMayCancelItsBatchAndSubmitAnother) {
     Submit(locations);
     ++callback_count;
   };
-  id = reader_->Submit({locations, kPage, TimePoint::max(), on_read, [](auto) { FAIL(); }}).value();
+  id = reader_->Submit({locations, kPage, TimePoint::max(), on_read, [](auto...) { FAIL(); }})
+           .value();
   RunUntilIdle();
   EXPECT_EQ(callback_count, 1);
   EXPECT_EQ(outcomes_[0].success_count, 50U);
@@ -176,7 +185,7 @@ TEST_P(DriveReaderTest, CallbackMayCancelItsBatchAndSubmitAnother) {
 
 TEST_P(DriveReaderTest, CoalescedReadsSurviveTheCancellationOfOneBatch) {
   Open(1);
-  const Locations locations = GetConsecutiveLocations(0, 0, 20);
+  const Locations locations = GetScatteredLocations(0, 0, 20);
   for (int i = 0; i < 3; ++i) Submit(locations);
   reader_->Cancel(outcomes_[0].id);
   RunUntilIdle();
@@ -185,6 +194,45 @@ TEST_P(DriveReaderTest, CoalescedReadsSurviveTheCancellationOfOneBatch) {
   EXPECT_EQ(outcomes_[2].success_count, 20U);
   EXPECT_EQ(GetStatistics(0).read_count, 20U);
   EXPECT_EQ(GetStatistics(0).coalesced_read_count, 40U);
+}
+
+TEST_P(DriveReaderTest, AdjacentLocationsShareATransfer) {
+  Open(2);
+  const Outcome& outcome =
+      Submit({{0, 4 * kPage}, {1, 6 * kPage}, {0, 0}, {0, 8 * kPage}, {0, 2 * kPage}}, 2 * kPage);
+  RunUntilIdle();
+  EXPECT_EQ(outcome.success_count, 5U);
+  EXPECT_EQ(outcome.cost.read_count, 3U);
+  EXPECT_EQ(outcome.cost.byte_count, 10 * kPage);
+  EXPECT_EQ(GetStatistics(0).read_count, 2U);
+}
+
+TEST_P(DriveReaderTest, OverlappingBatchesCompleteUnderRandomCancellations) {
+  Open(2, kReferenceDriveProfile);
+  Random random(2);
+  std::vector<std::optional<size_t>> expected_counts;
+  for (int step = 0; step < 1500; ++step) {
+    Locations locations(random.NextBelow(60));
+    for (DriveLocation& location : locations) {
+      location = {static_cast<uint32_t>(random.NextBelow(2)), random.NextBelow(80) * kPage};
+    }
+    Submit(locations, kPage, Clock::now() + std::chrono::minutes(60 + random.NextBelow(3)));
+    expected_counts.emplace_back(locations.size());
+    const size_t victim = outcomes_.size() - 1 - random.NextBelow(std::min(step + 1, 8));
+    if (random.NextBelow(2) == 0 && !outcomes_[victim].status) {
+      reader_->Cancel(outcomes_[victim].id);
+      expected_counts[victim].reset();
+    }
+    context_.restart();
+    for (uint64_t i = random.NextBelow(3); i > 0; --i) context_.run_one();
+  }
+  RunUntilIdle();
+  for (size_t i = 0; i < outcomes_.size(); ++i) {
+    ASSERT_EQ(outcomes_[i].status.has_value(), expected_counts[i].has_value());
+    ASSERT_EQ(outcomes_[i].success_count, expected_counts[i].value_or(outcomes_[i].success_count));
+  }
+  EXPECT_GT(GetStatistics(0).coalesced_read_count, 0U);
+  EXPECT_EQ(reader_->EstimateMeanQueueDelay(), Duration::zero());
 }
 
 // Its extent may be rewritten as soon as the batch is cancelled.
@@ -233,7 +281,7 @@ TEST_P(DriveReaderTest, ShortReadFailsOnlyThatRead) {
   EXPECT_EQ(outcome.status, absl::OkStatus());
   EXPECT_EQ(outcome.success_count, 2U);
   EXPECT_THAT(outcome.failed_indices, testing::UnorderedElementsAre(2, 3));
-  EXPECT_EQ(GetStatistics(0).error_count, 2U);
+  EXPECT_EQ(GetStatistics(0).error_count, 1U);
 }
 
 TEST_P(DriveReaderTest, BoundsThePendingReads) {

@@ -61,10 +61,17 @@ struct ExtentShape {
   uint64_t block_count = 0;
   uint64_t block_bytes = 0;
 
-  // Stripe i holds the blocks i, i + stripe_count, and so on.
+  uint64_t GetUnitCount() const {
+    return (block_count + kStripeUnitBlocks - 1) / kStripeUnitBlocks;
+  }
+
+  // Stripe i holds the units i, i + stripe_count, and so on. The last unit may be short.
   uint64_t GetStripeBytes(size_t stripe_index, size_t stripe_count) const {
-    const uint64_t extra_block = stripe_index < block_count % stripe_count ? 1 : 0;
-    return (block_count / stripe_count + extra_block) * block_bytes;
+    const uint64_t row_blocks = stripe_count * kStripeUnitBlocks;
+    const uint64_t remainder = block_count % row_blocks;
+    const uint64_t extra_blocks = std::min(
+        remainder - std::min(remainder, stripe_index * kStripeUnitBlocks), kStripeUnitBlocks);
+    return (block_count / row_blocks * kStripeUnitBlocks + extra_blocks) * block_bytes;
   }
 
   bool IsValid() const {
@@ -92,7 +99,7 @@ class FreeSpaceMap {
     std::ranges::stable_sort(stripes, std::greater(), [&](const DriveLocation& stripe) {
       return drives_[stripe.drive].ranges.free_bytes();
     });
-    stripes.resize(std::min<uint64_t>(stripes.size(), shape.block_count));
+    stripes.resize(std::min<uint64_t>(stripes.size(), shape.GetUnitCount()));
 
     for (size_t i = 0; i < stripes.size(); ++i) {
       const FreeRanges& ranges = drives_[stripes[i].drive].ranges;
@@ -213,7 +220,8 @@ absl::StatusOr<StripedExtent> ExtentAllocator::Allocate(uint64_t block_count,
 absl::StatusOr<StripedExtent> ExtentAllocator::Reserve(std::span<const DriveLocation> stripes,
                                                        uint64_t block_count, uint64_t block_bytes) {
   const ExtentShape shape{block_count, block_bytes};
-  if (!shape.IsValid() || stripes.size() > block_count || (stripes.empty() && block_count > 0)) {
+  if (!shape.IsValid() || stripes.size() > shape.GetUnitCount() ||
+      (stripes.empty() && block_count > 0)) {
     return absl::FailedPreconditionError(absl::StrCat(stripes.size(), " stripes cannot hold ",
                                                       block_count, " blocks of ", block_bytes,
                                                       " bytes"));

@@ -15,7 +15,11 @@ namespace flashvec {
 
 class FreeSpaceMap;
 
-// Space for an array of equal blocks, striped so that consecutive blocks are on different drives.
+// Consecutive blocks that stay adjacent on one drive. A longer unit lets more of a query's lists
+// share a read, but spreads them less evenly over the drives (journal/drive-reads.md).
+inline constexpr uint64_t kStripeUnitBlocks = 4;
+
+// Space for an array of equal blocks, striped so that consecutive units are on different drives.
 // Destruction frees the space. It may outlive its allocator.
 class StripedExtent {
  public:
@@ -32,8 +36,11 @@ class StripedExtent {
 
   // Requires block_index < block_count().
   DriveLocation Locate(uint64_t block_index) const {
-    const DriveLocation& stripe = stripes_[block_index % stripes_.size()];
-    return {stripe.drive, stripe.offset + block_index / stripes_.size() * block_bytes_};
+    const uint64_t unit = block_index / kStripeUnitBlocks;
+    const DriveLocation& stripe = stripes_[unit % stripes_.size()];
+    const uint64_t position =
+        unit / stripes_.size() * kStripeUnitBlocks + block_index % kStripeUnitBlocks;
+    return {stripe.drive, stripe.offset + position * block_bytes_};
   }
 
   // Returns the locations of `count` blocks from `first_index`, as DriveArray::WriteBlocks takes.
@@ -62,7 +69,7 @@ class ExtentAllocator {
   explicit ExtentAllocator(std::span<const uint64_t> capacities);
 
   // Stripes `block_count` blocks of `block_bytes` (a multiple of kDrivePageBytes) over all enabled
-  // drives; with fewer blocks than drives, over the emptiest. Each drive must have one contiguous
+  // drives; with fewer units than drives, over the emptiest. Each drive must have one contiguous
   // range for its share, so allocate a partition at a time, not a shard. Returns
   // RESOURCE_EXHAUSTED, with the bytes needed and free, and then allocates nothing.
   absl::StatusOr<StripedExtent> Allocate(uint64_t block_count, uint64_t block_bytes);

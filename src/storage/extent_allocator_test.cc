@@ -38,15 +38,16 @@ TEST(ExtentAllocatorTest, LiveExtentsNeverOverlapAndFreedSpaceMerges) {
   EXPECT_OK(allocator.Allocate(300, kPage));
 }
 
-TEST(ExtentAllocatorTest, StripesConsecutiveBlocksOverEnabledDrives) {
+TEST(ExtentAllocatorTest, StripesConsecutiveUnitsOverEnabledDrives) {
+  constexpr uint64_t kUnit = kStripeUnitBlocks;
   ExtentAllocator allocator(kCapacities);
   allocator.SetDriveEnabled(1, false);
-  ASSERT_OK_AND_ASSIGN(const StripedExtent extent, allocator.Allocate(3, 2 * kPage));
-  EXPECT_THAT(
-      extent.LocateRange(0, 3),
-      testing::ElementsAre(DriveLocation{0, 0}, DriveLocation{2, 0}, DriveLocation{0, 2 * kPage}));
+  ASSERT_OK_AND_ASSIGN(const StripedExtent extent, allocator.Allocate(2 * kUnit + 1, kPage));
+  EXPECT_EQ(extent.Locate(kUnit - 1), (DriveLocation{0, (kUnit - 1) * kPage}));
+  EXPECT_EQ(extent.Locate(kUnit), (DriveLocation{2, 0}));
+  EXPECT_EQ(extent.Locate(2 * kUnit), (DriveLocation{0, kUnit * kPage}));
   EXPECT_FALSE(extent.UsesDrive(1));
-  EXPECT_EQ(allocator.GetFreeBytes(), 194 * kPage);
+  EXPECT_EQ(allocator.GetFreeBytes(), (199 - 2 * kUnit) * kPage);
 }
 
 TEST(ExtentAllocatorTest, FailedAllocationChangesNothing) {

@@ -1,21 +1,24 @@
 // The state machine behind DriveReader.
 //
-// A read waits in its drive's queue, is issued to the kernel and the drive's limiter together, and
-// is delivered when both have completed it. Nothing wakes the thread for a completion: a wake-up
-// costs as much CPU as several reads, so the scheduler says when to poll next, which is when a
-// batch can finish or enough reads have accumulated (journal/drive-reads.md).
+// Each location of a batch is a block. Batches take turns in the order of their deadlines, skipping
+// the drives that are busy. A run of adjacent blocks is issued as one transfer to the kernel and
+// the drive's limiter together, and is delivered when both have completed it. A block that another
+// batch is about to read follows that batch's block instead of waiting.
+//
+// Nothing wakes the thread for a completion: a wake-up costs as much CPU as several reads, so the
+// scheduler says when to poll next, which is when a batch can finish or enough reads have
+// accumulated. The lists that pass through evict everything else from the L2 cache, so the state of
+// a block is 16 bytes in one array per batch. See journal/drive-reads.md.
 #pragma once
 
 #include <cstdint>
 #include <deque>
 #include <memory>
 #include <optional>
-#include <utility>
+#include <span>
 #include <vector>
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
 
 #include "storage/drive_array.h"
 #include "storage/drive_reader.h"
@@ -48,77 +51,96 @@ class ReadScheduler {
   const IoQueue& io_queue() const { return *io_queue_; }
 
  private:
-  struct Batch;
+  static constexpr uint32_t kNoBlock = UINT32_MAX;
 
-  // Orders a drive's queue: the deadline, then a sequence number.
-  using Priority = std::pair<TimePoint, uint64_t>;
+  enum class BlockState : uint8_t { kWaiting, kFollowing, kIssued, kDone };
 
-  struct Waiter {
-    Batch* batch = nullptr;
+  struct Block {
+    // The drive in the upper bits and the offset in the lower.
+    uint64_t address = 0;
+    // Into ReadBatch::locations.
     uint32_t index = 0;
-  };
-
-  // One transfer, shared by every batch that needs its location.
-  struct Read {
-    uint64_t offset = 0;
-    uint32_t drive = 0;
-    uint32_t byte_count = 0;
-    absl::InlinedVector<Waiter, 1> waiters;
-    Priority priority;
-    TimePoint submit_time;
-    // The rest is set when the read is issued.
-    char* buffer = nullptr;
-    TimePoint issue_time;
-    // When the limiter completes it.
-    TimePoint ready_time;
-    // Set when the kernel completes it.
-    std::optional<int64_t> result;
+    BlockState state = BlockState::kWaiting;
+    bool has_followers = false;
   };
 
   struct Batch {
     BatchId id = 0;
     ReadBatch request;
-    // Null for the reads that have been delivered.
-    std::vector<Read*> reads;
+    // Sorted by address.
+    std::vector<Block> blocks;
+    // For each drive, the index of its first waiting block, or kNoBlock.
+    std::vector<uint32_t> first_waiting;
+    TimePoint submit_time;
+    // Of one block.
+    Duration service_time{0};
     size_t undelivered_count = 0;
-    size_t unissued_count = 0;
-    // The latest among the issued reads.
+    size_t waiting_count = 0;
+    // The latest among the issued transfers.
     TimePoint ready_time;
+    ReadCost cost;
+    // A finished or cancelled batch lives on while transfers or followed blocks refer to it.
+    bool is_finished = false;
+
+    // Returns the adjacent waiting blocks that the next transfer on `drive` may read.
+    std::span<Block> GetNextRun(uint32_t drive);
+    void AdvanceFirstWaiting(uint32_t drive);
+  };
+
+  struct Follower {
+    std::shared_ptr<Batch> batch;
+    Block* block = nullptr;
+  };
+
+  struct Transfer {
+    std::shared_ptr<Batch> batch;
+    std::span<Block> blocks;
+    std::span<char> buffer;
+    TimePoint issue_time;
+    // When the limiter completes it.
+    TimePoint ready_time;
+    uint32_t drive = 0;
+    // Set when the kernel completes it: the bytes read, or a negated errno.
+    std::optional<int32_t> result;
   };
 
   struct DriveQueue {
-    absl::btree_map<Priority, Read*> waiting;
     // In the order of issue.
-    std::vector<Read*> issued;
-    // The reads that have a waiter, by offset. One without must not be shared, because its extent
-    // may have been freed and rewritten since it was issued.
-    absl::flat_hash_map<uint64_t, Read*> shareable;
+    std::vector<Transfer*> issued;
     size_t waiting_bytes = 0;
     size_t issued_bytes = 0;
-    // The issued reads that the kernel has not completed.
+    // The issued transfers that the kernel has not completed.
     size_t in_flight_count = 0;
     // A moving average of the time from issue to delivery.
     Duration mean_latency{0};
-    // The age of the oldest issued read at the last poll.
+    // The age of the oldest issued transfer at the last poll.
     Duration oldest_age{0};
+    // Whether IssueTransfers has found the drive at a limit in the current poll.
+    bool is_blocked = false;
   };
 
-  // Why IssueReads left reads waiting, in increasing order of urgency.
+  // Why IssueTransfers left blocks waiting, in increasing order of urgency.
   enum class IssueLimit { kNone, kDriveBacklog, kQueueDepth, kBuffers, kRoundSize };
 
-  Read* FindOrQueueRead(const DriveLocation& location, const ReadBatch& request, TimePoint now);
-  void RemoveFromQueue(Read& read);
-  void StopSharing(const Read& read);
+  void FollowSharedBlocks(const std::shared_ptr<Batch>& batch, Batch& leader);
+  void QueueWaitingBlocks(Batch& batch);
+  // Accounts for `count` more, or if negative fewer, waiting blocks.
+  void AddWaitingBlocks(Batch& batch, uint32_t drive, int64_t count);
+  void DropWaitingBlocks(Batch& batch);
+  // Makes the first unfinished follower of a dropped block wait in its stead. Returns false if
+  // there is none.
+  bool PromoteFollower(const Block& block);
 
   void PollKernel();
-  IssueLimit IssueReads(TimePoint now);
-  // Issues the first waiting read of `drive`, or returns what prevents that.
-  IssueLimit IssueRead(uint32_t drive, TimePoint now);
-  // Moves the finished reads of `drive` to `finished_reads_`, and counts them.
-  void CollectFinishedReads(uint32_t drive, TimePoint now);
-  void DeliverRead(Read& read);
+  IssueLimit IssueTransfers(TimePoint now);
+  // Issues the next run of `batch` on `drive`, or returns what prevents that.
+  IssueLimit IssueTransfer(const std::shared_ptr<Batch>& batch, uint32_t drive, TimePoint now);
+  // Moves the finished transfers of `drive` to `finished_transfers_`, and counts them.
+  void CollectFinishedTransfers(uint32_t drive, TimePoint now);
+  void DeliverTransfer(Transfer& transfer);
+  void DeliverBlock(Batch& batch, Block& block, const absl::StatusOr<std::string_view>& data);
   void FinishExpiredAndEmptyBatches(TimePoint now);
-  void FinishBatch(BatchId id, const absl::Status& status);
+  void FinishBatch(Batch& batch, const absl::Status& status);
   TimePoint GetNextPollTime(TimePoint now, IssueLimit limit) const;
 
   DriveArray& drives_;
@@ -131,22 +153,18 @@ class ReadScheduler {
   const size_t max_in_flight_count_;
 
   std::vector<DriveQueue> queues_;
-  absl::flat_hash_map<BatchId, std::unique_ptr<Batch>> batches_;
+  // The unfinished batches, in the order of their deadlines.
+  std::vector<std::shared_ptr<Batch>> batches_;
+  absl::flat_hash_map<const Block*, std::vector<Follower>> followers_;
   BatchId last_batch_id_ = 0;
-  uint64_t last_sequence_number_ = 0;
   size_t pending_read_count_ = 0;
-  size_t issued_count_ = 0;
   size_t in_flight_count_ = 0;
-  uint32_t next_drive_ = 0;
 
-  std::deque<Read> read_storage_;
-  std::vector<Read*> free_reads_;
-  // Finished batches, kept until the end of Poll because one of their callbacks may be running.
-  std::vector<std::unique_ptr<Batch>> retired_batches_;
-  bool is_polling_ = false;
+  std::deque<Transfer> transfer_storage_;
+  std::vector<Transfer*> free_transfers_;
   // Scratch space of Poll.
   std::vector<IoCompletion> completions_;
-  std::vector<Read*> finished_reads_;
+  std::vector<Transfer*> finished_transfers_;
 };
 
 }  // namespace flashvec
