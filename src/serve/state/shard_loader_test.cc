@@ -117,12 +117,13 @@ class ShardLoaderTest : public ::testing::Test {
   std::optional<ShardLoader> loader_;
 };
 
-TEST_F(ShardLoaderTest, PutsNeighboringListsOnDifferentDrives) {
+TEST_F(ShardLoaderTest, PutsNeighboringStripeUnitsOnDifferentDrives) {
   StartLoader(1);
   const std::shared_ptr<const LocalShard> shard = LoadShard(0);
   EXPECT_EQ(CountDamagedLists(*shard), 0);
   for (const ListId list_id : ListListIds(*shard)) {
-    if (const auto next = shard->FindList({list_id.partition, list_id.index + 1})) {
+    const auto next_index = static_cast<uint32_t>(list_id.index + kStripeUnitBlocks);
+    if (const auto next = shard->FindList({list_id.partition, next_index})) {
       EXPECT_NE(shard->FindList(list_id)->drive, next->drive);
     }
   }
