@@ -54,11 +54,11 @@ std::vector<uint32_t> GetGateKs(const pb::ProbeModel& model) {
   return ks;
 }
 
-// The pilot gets a tenth of the queries, the gate the last sixth, and the fit the rest.
+// The pilot gets a fifteenth of the queries, the gate the last sixth, and the fit the rest.
 void EnterRound(pb::CalibrationRound round, pb::CalibrationState& state) {
   const size_t total_count = state.total_query_count();
   const size_t round_starts[] = {
-      0, RoundDownToBlocks(total_count / 10),
+      0, RoundDownToBlocks(total_count / 15),
       RoundDownToBlocks(total_count) - RoundDownToBlocks(total_count / 6), total_count,
       total_count};
   state.set_round(round);

@@ -15,6 +15,10 @@ namespace {
 // Reading this many unneeded lists between two needed ones is cheaper than another request.
 constexpr uint32_t kMaxListGap = 4;
 
+// Holds the lists of one deep query. Different queries share few lists, so a larger cache costs
+// more in page faults than it saves in reads.
+constexpr size_t kMaxListCacheBytes = size_t{64} << 20;
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<StoreIndexSource>> StoreIndexSource::Open(
@@ -31,8 +35,8 @@ StoreIndexSource::StoreIndexSource(ObjectStore& store, const pb::VersionManifest
       manifest_(manifest),
       codec_(std::move(codec)),
       router_(std::move(router)),
-      max_block_bytes_(cache_bytes / 8),
-      max_list_bytes_(cache_bytes - max_block_bytes_),
+      max_list_bytes_(std::min(cache_bytes / 2, kMaxListCacheBytes)),
+      max_block_bytes_(cache_bytes - max_list_bytes_),
       partition_shards_(manifest.partitions_size()) {
   for (int shard = 0; shard < manifest.shards_size(); ++shard) {
     for (const uint32_t partition : manifest.shards(shard).partitions()) {
@@ -86,8 +90,6 @@ absl::Status StoreIndexSource::LoadGroupBlocks(uint32_t partition) {
 
 absl::StatusOr<std::vector<std::string_view>> StoreIndexSource::GetLists(
     std::span<const ListId> lists) {
-  // Calibration reuses lists within a query and hardly at all between queries, so a finer eviction
-  // policy would gain nothing.
   if (list_bytes_ > max_list_bytes_) {
     lists_.clear();
     list_runs_.clear();

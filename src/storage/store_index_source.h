@@ -26,7 +26,7 @@ class StoreIndexSource final : public IndexSource {
   static constexpr size_t kDefaultCacheBytes = size_t{768} << 20;
 
   // `store` and `manifest` must outlive the source. The manifest needs no probe model. The caches
-  // exceed `cache_bytes` by at most the data of one call. If all lists fit, each partition is read
+  // exceed `cache_bytes` by at most the data of one call. In a small index, each partition is read
   // once, with one request; otherwise a request covers a run of nearby lists.
   static absl::StatusOr<std::unique_ptr<StoreIndexSource>> Open(
       ObjectStore& store, const pb::VersionManifest& manifest,
@@ -52,8 +52,8 @@ class StoreIndexSource final : public IndexSource {
   const pb::VersionManifest& manifest_;
   const Codec codec_;
   const Router router_;
-  const size_t max_block_bytes_;
   const size_t max_list_bytes_;
+  const size_t max_block_bytes_;
   std::vector<uint32_t> partition_shards_;
   bool all_lists_fit_ = false;
 

@@ -106,6 +106,7 @@ absl::Status FitFinalKnot(const pb::RecallPromise& promise, Curves curves, pb::P
        {RecallRequirements{promise.target(), shares, kUsualStandardErrorCount, kFreshQueryCount},
         RecallRequirements{promise.target(), shares, kMinStandardErrorCount}}) {
     if (const auto policy = ChooseProbePolicy(curves, fit.held_out_predictions, requirements)) {
+      knot.set_feature_list_count(GetFinalFeatureListCount(knot));
       SetListCounts(fit.regression, *policy, knot);
       return absl::OkStatus();
     }

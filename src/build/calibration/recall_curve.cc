@@ -22,14 +22,17 @@ size_t GetListLimit(size_t k) { return 4096 + k; }
 class CurveBuilder {
  public:
   // `candidates` must not be empty.
-  CurveBuilder(QueryEvaluator& evaluator, const pb::ProbeKnot& knot,
+  CurveBuilder(QueryEvaluator& evaluator, uint32_t k, size_t feature_list_count,
                std::span<const ScoredList> candidates)
-      : evaluator_(evaluator), knot_(knot), candidates_(candidates) {}
+      : evaluator_(evaluator),
+        k_(k),
+        feature_list_count_(feature_list_count),
+        candidates_(candidates) {}
 
   absl::Status AddPoint(size_t list_count) {
     list_count = std::clamp<size_t>(list_count, 1, candidates_.size());
     ASSIGN_OR_RETURN(const SearchOutcome outcome,
-                     evaluator_.EvaluateLists(knot_.k(), candidates_.first(list_count)));
+                     evaluator_.EvaluateLists(k_, candidates_.first(list_count)));
     recall_by_list_count_[list_count] = outcome.recall;
     return absl::OkStatus();
   }
@@ -54,16 +57,18 @@ class CurveBuilder {
     }
   }
 
-  // The recall of the highest point with at most `list_count` lists, or 0.
-  float GetRecallAt(size_t list_count) const {
-    const auto next = recall_by_list_count_.upper_bound(list_count);
-    return next == recall_by_list_count_.begin() ? 0 : std::prev(next)->second;
+  // Whether the second half of the lists of the highest point added a negligible recall.
+  bool HasStoppedGrowing(double target) const {
+    const auto [list_count, recall] = *recall_by_list_count_.rbegin();
+    const auto next = recall_by_list_count_.upper_bound(list_count / 2);
+    return next != recall_by_list_count_.begin() &&
+           recall - std::prev(next)->second < (1 - target) / 20;
   }
 
   pb::RecallCurve ToProto() const {
     pb::RecallCurve curve;
-    const ProbeFeatures features = ComputeProbeFeatures(
-        candidates_.first(std::min<size_t>(candidates_.size(), knot_.feature_list_count())));
+    const ProbeFeatures features =
+        ComputeProbeFeatures(candidates_.first(std::min(candidates_.size(), feature_list_count_)));
     curve.mutable_features()->Assign(features.begin(), features.end());
     for (const auto& [list_count, recall] : recall_by_list_count_) {
       curve.add_list_counts(list_count);
@@ -74,7 +79,8 @@ class CurveBuilder {
 
  private:
   QueryEvaluator& evaluator_;
-  const pb::ProbeKnot& knot_;
+  const uint32_t k_;
+  const size_t feature_list_count_;
   const std::span<const ScoredList> candidates_;
   std::map<size_t, float> recall_by_list_count_;
 };
@@ -85,7 +91,7 @@ absl::StatusOr<pb::RecallCurve> MeasurePilotCurve(const pb::RecallPromise& promi
                                                   std::span<const ScoredList> candidates,
                                                   size_t previous_list_count,
                                                   QueryEvaluator& evaluator) {
-  CurveBuilder builder(evaluator, knot, candidates);
+  CurveBuilder builder(evaluator, knot.k(), knot.feature_list_count(), candidates);
   RETURN_IF_ERROR(builder.AddPoint(knot.k() / 128));
   // Quantization keeps some neighbors out of reach, so the first condition may never hold.
   const double sufficient_recall = (1 + promise.target()) / 2;
@@ -93,8 +99,7 @@ absl::StatusOr<pb::RecallCurve> MeasurePilotCurve(const pb::RecallPromise& promi
       knot.k() >= kMinSmoothK ? 16 : std::clamp<size_t>(previous_list_count, 256, 1024);
   RETURN_IF_ERROR(builder.ExtendUpward(2, [&](size_t list_count, float recall) {
     return recall >= sufficient_recall ||
-           (list_count >= min_plateau_list_count &&
-            recall - builder.GetRecallAt(list_count / 3) < (1 - promise.target()) / 16);
+           (list_count >= min_plateau_list_count && builder.HasStoppedGrowing(promise.target()));
   }));
   return builder.ToProto();
 }
@@ -141,6 +146,10 @@ absl::Status MeasurePilotCurves(const pb::RecallPromise& promise, const pb::Prob
   return absl::OkStatus();
 }
 
+uint32_t GetFinalFeatureListCount(const pb::ProbeKnot& pilot_knot) {
+  return std::clamp<size_t>(pilot_knot.max_list_count() * 5 / 4, 64, GetListLimit(pilot_knot.k()));
+}
+
 absl::StatusOr<pb::RecallCurve> MeasureFitCurve(const pb::RecallPromise& promise,
                                                 const ProbeModel& model, const pb::ProbeKnot& knot,
                                                 QueryEvaluator& evaluator) {
@@ -150,16 +159,21 @@ absl::StatusOr<pb::RecallCurve> MeasureFitCurve(const pb::RecallPromise& promise
                    evaluator.FindCandidates(knot.group_count(), limit));
   const size_t pilot_count = model.CountLists(k, candidates);
 
-  // Steps of a quarter keep the error of interpolation, which is conservative, near 0.0005.
-  constexpr size_t kStepDivisor = 4;
-  CurveBuilder builder(evaluator, knot, candidates);
+  // Near the pilot's count, steps of a quarter keep the error of interpolation, which is
+  // conservative, at about 0.0005. Elsewhere, and at a small k, the sampling error is far larger.
+  const bool is_smooth = k >= kMinSmoothK;
+  const size_t step_divisor = is_smooth ? 4 : 2;
+  CurveBuilder builder(evaluator, k, GetFinalFeatureListCount(knot), candidates);
   RETURN_IF_ERROR(builder.AddPoint(pilot_count));
-  const size_t min_upper_count = k < kMinSmoothK ? 8 * pilot_count : pilot_count * 3 / 2;
-  RETURN_IF_ERROR(builder.ExtendUpward(kStepDivisor, [&](size_t list_count, float recall) {
-    return recall == 1 || list_count >= 8 * pilot_count ||
-           (list_count >= min_upper_count && !IsRecallBelow(recall, promise.target()));
+  RETURN_IF_ERROR(builder.ExtendUpward(step_divisor, [&](size_t list_count, float recall) {
+    return recall == 1 || list_count >= pilot_count * 3 / 2;
   }));
-  RETURN_IF_ERROR(builder.ExtendDownward(kStepDivisor, [&](size_t list_count, float recall) {
+  RETURN_IF_ERROR(builder.ExtendUpward(1, [&](size_t list_count, float recall) {
+    if (recall == 1 || list_count >= 8 * pilot_count) return true;
+    return is_smooth && (!IsRecallBelow(recall, promise.target()) ||
+                         builder.HasStoppedGrowing(promise.target()));
+  }));
+  RETURN_IF_ERROR(builder.ExtendDownward(step_divisor, [&](size_t list_count, float recall) {
     return list_count <= pilot_count * 2 / 3 && IsRecallBelow(recall, promise.target());
   }));
   return builder.ToProto();

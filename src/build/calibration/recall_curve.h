@@ -20,6 +20,10 @@ inline constexpr std::array<uint32_t, 10> kPilotGroupCounts = {8,   16,  32,  64
 absl::Status MeasurePilotCurves(const pb::RecallPromise& promise, const pb::ProbeModel& model,
                                 QueryEvaluator& evaluator, pb::QuerySample& sample);
 
+// The number of candidates that the features of MeasureFitCurve describe. It is about the largest
+// list count: fewer predict less well, and more would have to be selected and sent for every query.
+uint32_t GetFinalFeatureListCount(const pb::ProbeKnot& pilot_knot);
+
 // Measures around the list count of the pilot's `model`, with that model's routing budget, far
 // enough in both directions for the fit to choose another count.
 absl::StatusOr<pb::RecallCurve> MeasureFitCurve(const pb::RecallPromise& promise,
