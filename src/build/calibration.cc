@@ -68,7 +68,7 @@ void EnterRound(pb::CalibrationRound round, pb::CalibrationState& state) {
 
 // Limits the cost of calibrating a small index, where a wider margin costs little.
 bool IsMeasuredAtLargeK(const pb::CalibrationState& state, size_t query_index) {
-  const uint64_t sampled_count = std::max<uint64_t>(400, state.vector_count() / 200);
+  const uint64_t sampled_count = std::max<uint64_t>(400, state.vector_count() / 100);
   return query_index % kCalibrationBlockSize * state.query_count() / kCalibrationBlockSize <
          sampled_count;
 }

@@ -76,6 +76,8 @@ class ArrowStore : public ObjectStore {
     return ReadRange(key, 0, size);
   }
 
+  bool is_remote() const override { return filesystem_->type_name() == "s3"; }
+
   absl::StatusOr<std::vector<ObjectInfo>> List(std::string_view prefix) override {
     arrow::fs::FileSelector selector;
     selector.base_dir = root_;

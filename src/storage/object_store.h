@@ -84,6 +84,9 @@ class ObjectStore {
   // S3 options. The input need not be inside the store. Does no I/O.
   virtual absl::StatusOr<InputFile> ResolveInput(std::string_view uri) = 0;
 
+  // Whether a request crosses a network.
+  virtual bool is_remote() const { return false; }
+
   // Create, Append and Commit.
   absl::Status Write(std::string_view key, std::string_view bytes);
 };

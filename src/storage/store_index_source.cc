@@ -7,13 +7,18 @@
 #include <absl/strings/str_cat.h>
 
 #include "storage/version_files.h"
+#include "util/parallel.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
 
+// A request to a remote store costs milliseconds, which threads overlap. A local one costs about as
+// much as starting a thread.
+size_t GetReadThreadCount(const ObjectStore& store) { return store.is_remote() ? 16 : 1; }
+
 // Reading this many unneeded lists between two needed ones is cheaper than another request.
-constexpr uint32_t kMaxListGap = 4;
+uint32_t GetMaxListGap(const ObjectStore& store) { return store.is_remote() ? 16 : 2; }
 
 // Holds the lists of one deep query. Different queries share few lists, so a larger cache costs
 // more in page faults than it saves in reads.
@@ -60,19 +65,34 @@ absl::StatusOr<std::vector<const GroupBlock*>> StoreIndexSource::GetGroupBlocks(
     blocks_by_partition_.clear();
     block_bytes_ = 0;
   }
+  RETURN_IF_ERROR(LoadGroupBlocks(groups));
   std::vector<const GroupBlock*> blocks;
   blocks.reserve(groups.size());
   for (const GroupId& group : groups) {
-    if (!blocks_by_partition_.contains(group.partition)) {
-      RETURN_IF_ERROR(LoadGroupBlocks(group.partition));
-    }
     blocks.push_back(&blocks_by_partition_.at(group.partition)[group.index]);
   }
   return blocks;
 }
 
-absl::Status StoreIndexSource::LoadGroupBlocks(uint32_t partition) {
-  ASSIGN_OR_RETURN(const auto serialized_blocks, ReadGroupBlocks(store_, manifest_, partition));
+absl::Status StoreIndexSource::LoadGroupBlocks(std::span<const GroupId> groups) {
+  std::vector<uint32_t> partitions;
+  for (const GroupId& group : groups) {
+    if (!blocks_by_partition_.contains(group.partition)) partitions.push_back(group.partition);
+  }
+  std::ranges::sort(partitions);
+  partitions.erase(std::ranges::unique(partitions).begin(), partitions.end());
+  std::vector<absl::StatusOr<std::vector<std::string>>> contents(partitions.size());
+  RunInParallel(partitions.size(), GetReadThreadCount(store_),
+                [&](size_t i) { contents[i] = ReadGroupBlocks(store_, manifest_, partitions[i]); });
+  for (size_t i = 0; i < partitions.size(); ++i) {
+    RETURN_IF_ERROR(contents[i].status());
+    RETURN_IF_ERROR(CacheGroupBlocks(partitions[i], *contents[i]));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status StoreIndexSource::CacheGroupBlocks(uint32_t partition,
+                                                std::span<const std::string> serialized_blocks) {
   if (serialized_blocks.size() != router_.GetGroupCount(partition)) {
     return absl::DataLossError(absl::StrCat("partition ", partition, " has ",
                                             serialized_blocks.size(), " group blocks instead of ",
@@ -108,32 +128,45 @@ absl::StatusOr<std::vector<std::string_view>> StoreIndexSource::GetLists(
 }
 
 absl::Status StoreIndexSource::LoadLists(std::span<const ListId> lists) {
-  while (!lists.empty()) {
-    const ListId first = lists.front();
-    size_t run_length = 1;
-    while (run_length < lists.size() && lists[run_length].partition == first.partition &&
-           (all_lists_fit_ ||
-            lists[run_length].index - lists[run_length - 1].index <= kMaxListGap + 1)) {
-      ++run_length;
-    }
-    RETURN_IF_ERROR(
-        all_lists_fit_
-            ? LoadListRun({first.partition, 0}, manifest_.partitions(first.partition).list_count())
-            : LoadListRun(first, lists[run_length - 1].index - first.index + 1));
-    lists = lists.subspan(run_length);
+  const std::vector<ListRun> runs = PlanListRuns(lists);
+  std::vector<absl::StatusOr<std::string>> contents(runs.size());
+  RunInParallel(runs.size(), GetReadThreadCount(store_), [&](size_t i) {
+    contents[i] = ReadLists(store_, manifest_, codec_, runs[i].first_list, runs[i].list_count);
+  });
+  for (size_t i = 0; i < runs.size(); ++i) {
+    RETURN_IF_ERROR(contents[i].status());
+    CacheListRun(runs[i], *std::move(contents[i]));
   }
   return absl::OkStatus();
 }
 
-absl::Status StoreIndexSource::LoadListRun(ListId first_list, uint32_t list_count) {
-  ASSIGN_OR_RETURN(std::string bytes, ReadLists(store_, manifest_, codec_, first_list, list_count));
-  const std::string_view run = list_runs_.emplace_back(std::move(bytes));
-  list_bytes_ += run.size();
-  for (uint32_t i = 0; i < list_count; ++i) {
-    lists_.emplace(ListId{first_list.partition, first_list.index + i},
-                   run.substr(i * codec_.list_bytes(), codec_.list_bytes()));
+std::vector<StoreIndexSource::ListRun> StoreIndexSource::PlanListRuns(
+    std::span<const ListId> lists) const {
+  std::vector<ListRun> runs;
+  for (const ListId list : lists) {
+    const bool is_same_partition =
+        !runs.empty() && runs.back().first_list.partition == list.partition;
+    if (all_lists_fit_) {
+      if (is_same_partition) continue;
+      runs.push_back({{list.partition, 0}, manifest_.partitions(list.partition).list_count()});
+    } else if (is_same_partition && list.index <= runs.back().first_list.index +
+                                                      runs.back().list_count +
+                                                      GetMaxListGap(store_)) {
+      runs.back().list_count = list.index - runs.back().first_list.index + 1;
+    } else {
+      runs.push_back({list, 1});
+    }
   }
-  return absl::OkStatus();
+  return runs;
+}
+
+void StoreIndexSource::CacheListRun(ListRun run, std::string bytes) {
+  const std::string_view lists = list_runs_.emplace_back(std::move(bytes));
+  list_bytes_ += lists.size();
+  for (uint32_t i = 0; i < run.list_count; ++i) {
+    lists_.emplace(ListId{run.first_list.partition, run.first_list.index + i},
+                   lists.substr(i * codec_.list_bytes(), codec_.list_bytes()));
+  }
 }
 
 }  // namespace flashvec

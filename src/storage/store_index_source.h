@@ -43,10 +43,17 @@ class StoreIndexSource final : public IndexSource {
   StoreIndexSource(ObjectStore& store, const pb::VersionManifest& manifest, Codec codec,
                    Router router, size_t cache_bytes);
 
-  absl::Status LoadGroupBlocks(uint32_t partition);
+  struct ListRun {
+    ListId first_list;
+    uint32_t list_count = 0;
+  };
+
+  absl::Status LoadGroupBlocks(std::span<const GroupId> groups);
+  absl::Status CacheGroupBlocks(uint32_t partition, std::span<const std::string> serialized_blocks);
   // `lists` are ascending.
   absl::Status LoadLists(std::span<const ListId> lists);
-  absl::Status LoadListRun(ListId first_list, uint32_t list_count);
+  std::vector<ListRun> PlanListRuns(std::span<const ListId> lists) const;
+  void CacheListRun(ListRun run, std::string bytes);
 
   ObjectStore& store_;
   const pb::VersionManifest& manifest_;

@@ -55,6 +55,7 @@ void SetListCounts(const pb::ProbeRegression& difficulty, const ProbePolicy& pol
   knot.set_max_list_count(RoundListCount(policy.max_log_count));
   knot.clear_regressions();
   AddScaledRegression(difficulty, policy.mean_slope, policy.mean_offset, knot);
+  AddScaledRegression(difficulty, 0, ProbePolicy::kMinLogCount, knot);
   if (policy.floor_offset) AddScaledRegression(difficulty, 1, *policy.floor_offset, knot);
 }
 

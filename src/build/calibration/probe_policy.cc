@@ -151,7 +151,7 @@ class PolicySearch {
   const double median_difficulty_;
   const RecallRequirements& requirements_;
   std::vector<InterpolatedCurve> curves_;
-  double max_log_count_ = 0;
+  double max_log_count_ = ProbePolicy::kMinLogCount;
 
   std::optional<ProbePolicy> best_policy_;
   double best_cost_ = std::numeric_limits<double>::infinity();
@@ -160,7 +160,7 @@ class PolicySearch {
 }  // namespace
 
 double ProbePolicy::GetLogCount(double difficulty) const {
-  double log_count = mean_offset + mean_slope * difficulty;
+  double log_count = std::max(kMinLogCount, mean_offset + mean_slope * difficulty);
   if (floor_offset) log_count = std::max(log_count, *floor_offset + difficulty);
   return std::min(log_count, max_log_count);
 }

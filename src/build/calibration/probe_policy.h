@@ -11,12 +11,16 @@ namespace flashvec {
 
 // In base-2 logarithms, a query of difficulty d reads
 //
-//   min(max_log_count, max(mean_offset + mean_slope * d, floor_offset + d))
+//   min(max_log_count, max(mean_offset + mean_slope * d, floor_offset + d, kMinLogCount))
 //
 // lists. The first term reaches the mean recall cheaply: its slope is below 1 because a list adds
 // more recall to an easy query than to a hard one. The second keeps hard queries above the levels
 // that individual queries must reach.
 struct ProbePolicy {
+  // With fewer lists, recall moves in steps too large to interpolate between values of k, and the
+  // saving is negligible.
+  static constexpr double kMinLogCount = 3;
+
   double mean_slope = 0;
   double mean_offset = 0;
   std::optional<double> floor_offset;
