@@ -33,16 +33,28 @@ def test_demo_prints_recall_and_latency_and_cleans_up(tmp_path):
     assert list(tmp_path.iterdir()) == []
 
 
+def run_session(commands, directory):
+    """Runs shell commands that start a cluster in the subdirectory `cluster`."""
+    try:
+        return run_script(["bash", "-euc", commands], directory)
+    finally:
+        run_flashvec("cluster", "down", directory=directory / "cluster", check=False)
+
+
+def test_readme_commands_run_as_written(tmp_path):
+    blocks = re.findall(r"```sh\n(.*?)```", (REPOSITORY / "README.md").read_text(), re.S)
+    (commands,) = (block for block in blocks if "cluster up" in block)
+    run_session(commands.replace("./run flashvec", "flashvec"), tmp_path)
+    assert '"ids"' in (tmp_path / "results.jsonl").read_text()
+
+
 def test_tutorial_runs_as_written(tmp_path):
     text = (REPOSITORY / "docs/tutorial.md").read_text()
     commands = [
         code if language == "sh" else f"{sys.executable} - <<'END'\n{code}END\n"
         for language, code in re.findall(r"```(sh|python)\n(.*?)```", text, re.S)
     ]
-    try:
-        output = run_script(["bash", "-euc", "".join(commands)], tmp_path)
-    finally:
-        run_flashvec("cluster", "down", directory=tmp_path / "cluster", check=False)
+    output = run_session("".join(commands), tmp_path)
     assert re.search(r"\n1 +serving.*\n2 +rolled_back", output)
     assert (tmp_path / "results.parquet").exists()
 

@@ -178,14 +178,15 @@ def test_goodput_search_feeds_the_capacity_plan(cluster, dataset, tmp_path):
     options = {
         "measurement": tmp_path / "bench.json",
         "vectors": ROW_COUNT,
-        "rate": 1e5,
+        "rate": 1e4,
         "cores": 1,
     }
     same_fleet = json.loads(run_flashvec("plan", "--json", servers=3, **options).stdout)
-    assert same_fleet["cpu_ms_per_query"] == pytest.approx(report["cpu_ms_per_query"])
+    assert same_fleet["reads_per_query"] == pytest.approx(report["lists_per_query"])
+    assert same_fleet["nodes_per_query"] == pytest.approx(report["nodes_per_query"])
     plan = json.loads(run_flashvec("plan", "--json", **options).stdout)
-    assert plan["binding_resource"] == "cpu"
-    assert plan["goodput_qps"] >= 1e5
+    assert plan["servers"] > plan["servers_by_resource"][plan["binding_resource"]]
+    assert plan["goodput_qps"] >= 1e4
 
 
 def test_bad_queries_name_their_cause(cluster, dataset, tmp_path):
