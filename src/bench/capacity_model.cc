@@ -38,19 +38,22 @@ std::optional<double> FitExponent(std::span<const std::pair<double, double>> poi
 // Sets the costs per query of `estimate`.
 void ExtrapolateCosts(const CapacityModel& model, FleetEstimate& estimate) {
   const auto& [reference, growth, hardware, requirements] = model;
-  const double read_growth =
-      std::pow(requirements.vector_count / reference.vector_count, growth.size_exponent) *
-      std::pow(requirements.mean_k / reference.mean_k, growth.k_exponent);
+  const double size_ratio = requirements.vector_count / reference.vector_count;
+  const double read_growth = std::pow(size_ratio, growth.size_exponent) *
+                             std::pow(requirements.mean_k / reference.mean_k, growth.k_exponent);
   const double byte_growth = read_growth * requirements.dimension / reference.dimension;
   estimate.reads_per_query = reference.reads_per_query * read_growth;
   estimate.bytes_per_query = reference.bytes_per_query * byte_growth;
 
   const double shard_count =
       estimate.server_count <= requirements.replica_count ? 1 : estimate.server_count;
+  const double fan_out_growth =
+      std::pow(shard_count / reference.shard_count, growth.fan_out_exponent) *
+      std::pow(size_ratio, growth.fan_out_size_exponent);
+  // At most, each read is on its own node, and the coordinator is on another.
+  const double max_node_count = std::min(shard_count, estimate.reads_per_query + 1);
   estimate.nodes_per_query =
-      std::clamp(reference.nodes_per_query *
-                     std::pow(shard_count / reference.shard_count, growth.fan_out_exponent),
-                 1.0, shard_count);
+      std::clamp(reference.nodes_per_query * fan_out_growth, 1.0, max_node_count);
   const double local_cpu_ms =
       std::max(0.0, reference.cpu_ms_per_query -
                         growth.cpu_ms_per_remote_node * (reference.nodes_per_query - 1));
@@ -84,17 +87,31 @@ std::vector<ResourceDemand> ComputeDemands(const CapacityModel& model, const Fle
 }  // namespace
 
 GrowthModel FitGrowthModel(std::span<const CostMeasurement> measurements, GrowthModel defaults) {
+  const double max_shard_count =
+      std::ranges::max(measurements, {}, &CostMeasurement::shard_count).shard_count;
   std::vector<std::pair<double, double>> reads_by_size;
-  std::vector<std::pair<double, double>> nodes_by_shard_count;
+  std::vector<std::pair<double, double>> nodes_by_size;
   for (const CostMeasurement& run : measurements) {
     reads_by_size.emplace_back(run.vector_count,
                                run.reads_per_query / std::pow(run.mean_k, defaults.k_exponent));
-    if (run.shard_count > 1)
-      nodes_by_shard_count.emplace_back(run.shard_count, run.nodes_per_query);
+    if (run.shard_count > 1 && run.shard_count == max_shard_count) {
+      nodes_by_size.emplace_back(run.vector_count, run.nodes_per_query);
+    }
   }
   GrowthModel model = defaults;
   model.size_exponent = FitExponent(reads_by_size).value_or(defaults.size_exponent);
-  model.fan_out_exponent = FitExponent(nodes_by_shard_count).value_or(defaults.fan_out_exponent);
+  model.fan_out_size_exponent = FitExponent(nodes_by_size).value_or(defaults.fan_out_size_exponent);
+
+  std::vector<std::pair<double, double>> nodes_by_shard_count;
+  for (const CostMeasurement& run : measurements) {
+    if (run.shard_count == 1) continue;
+    nodes_by_shard_count.emplace_back(
+        run.shard_count,
+        run.nodes_per_query / std::pow(run.vector_count, model.fan_out_size_exponent));
+  }
+  // In a fleet of a few nodes, one replica serves several shards, which exaggerates the growth.
+  model.fan_out_exponent =
+      std::min(1.0, FitExponent(nodes_by_shard_count).value_or(defaults.fan_out_exponent));
   return model;
 }
 

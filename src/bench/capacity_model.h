@@ -29,14 +29,17 @@ struct GrowthModel {
   // Reads are proportional to vector_count^size_exponent * k^k_exponent.
   double size_exponent = 0.3;
   double k_exponent = 0.55;
-  // Nodes per query are proportional to shard_count^fan_out_exponent.
-  double fan_out_exponent = 0.5;
+  // Nodes per query are proportional to
+  // shard_count^fan_out_exponent * vector_count^fan_out_size_exponent.
+  double fan_out_exponent = 0.85;
+  double fan_out_size_exponent = -0.07;
   // The messages to and from each node but the first. Other CPU time is proportional to bytes.
-  double cpu_ms_per_remote_node = 0.1;
+  double cpu_ms_per_remote_node = 0.12;
 };
 
-// Replaces the exponents of `defaults` that `measurements` determine by least-squares fits: the
-// size exponent if vector counts differ, and the fan-out exponent if shard counts above 1 do.
+// Replaces the exponents of `defaults` that `measurements` determine by least-squares fits:
+// size_exponent if vector counts differ, fan_out_size_exponent if they do at the largest shard
+// count, and fan_out_exponent if shard counts above 1 differ. `measurements` must not be empty.
 GrowthModel FitGrowthModel(std::span<const CostMeasurement> measurements, GrowthModel defaults);
 
 struct ServerHardware {

@@ -19,7 +19,11 @@ constexpr CostMeasurement kMeasurement{.vector_count = 1e6,
 
 CapacityModel MakeModel() {
   return {.reference = kMeasurement,
-          .growth = {0.25, 0.5, 0.5, 0.1},
+          .growth = {.size_exponent = 0.25,
+                     .k_exponent = 0.5,
+                     .fan_out_exponent = 0.5,
+                     .fan_out_size_exponent = -0.125,
+                     .cpu_ms_per_remote_node = 0.1},
           .hardware = {.core_count = 1},
           .requirements = {.vector_count = 1e6,
                            .dimension = 64,
@@ -40,11 +44,11 @@ TEST(CapacityModelTest, ExtrapolatesSizeKDimensionAndFanOut) {
   model.requirements.vector_count *= 16;
   model.requirements.mean_k *= 4;
   model.requirements.dimension *= 2;
-  const FleetEstimate estimate = model.EstimateFleet(16);
+  const FleetEstimate estimate = model.EstimateFleet(32);
   EXPECT_DOUBLE_EQ(estimate.reads_per_query, 400);
   EXPECT_DOUBLE_EQ(estimate.bytes_per_query, 8e6);
-  EXPECT_DOUBLE_EQ(estimate.nodes_per_query, 4);
-  EXPECT_DOUBLE_EQ(estimate.cpu_ms_per_query, 8 + 3 * 0.1);
+  EXPECT_NEAR(estimate.nodes_per_query, 4, 1e-9);
+  EXPECT_NEAR(estimate.cpu_ms_per_query, 8 + 3 * 0.1, 1e-9);
 }
 
 TEST(CapacityModelTest, FindsTheSmallestFleetAndItsBindingResource) {
@@ -71,11 +75,13 @@ TEST(CapacityModelTest, FitsOnlyTheExponentsThatTheMeasurementsDetermine) {
   larger.reads_per_query *= 10;
   GrowthModel growth = FitGrowthModel(std::array{kMeasurement, larger}, {.fan_out_exponent = 0.7});
   EXPECT_NEAR(growth.size_exponent, 0.5, 1e-9);
+  EXPECT_NEAR(growth.fan_out_size_exponent, 0, 1e-9);
   EXPECT_EQ(growth.fan_out_exponent, 0.7);
 
   larger.shard_count *= 16;
-  larger.nodes_per_query *= 2;
-  growth = FitGrowthModel(std::array{kMeasurement, larger}, {});
+  larger.nodes_per_query *= 2.0 / 10;
+  growth = FitGrowthModel(std::array{kMeasurement, larger}, {.fan_out_size_exponent = -0.5});
+  EXPECT_EQ(growth.fan_out_size_exponent, -0.5);
   EXPECT_NEAR(growth.fan_out_exponent, 0.25, 1e-9);
 }
 

@@ -23,17 +23,20 @@ struct PlanArguments {
   GrowthModel growth;
   std::optional<double> size_exponent;
   std::optional<double> fan_out_exponent;
+  std::optional<double> fan_out_size_exponent;
 };
 
 absl::StatusOr<CostMeasurement> ReadMeasurement(const std::filesystem::path& path) {
   const Json report = Json::parse(std::ifstream(path), nullptr, /*allow_exceptions=*/false);
   CostMeasurement measurement;
+  double list_count = 0;
   const std::pair<const char*, double*> fields[] = {
       {"/index/vector_count", &measurement.vector_count},
       {"/index/dimension", &measurement.dimension},
       {"/index/shard_count", &measurement.shard_count},
       {"/index/list_bytes", &measurement.list_bytes},
       {"/k_mean", &measurement.mean_k},
+      {"/lists_per_query", &list_count},
       {"/reads_per_query", &measurement.reads_per_query},
       {"/bytes_read_per_query", &measurement.bytes_per_query},
       {"/cpu_ms_per_query", &measurement.cpu_ms_per_query},
@@ -46,6 +49,9 @@ absl::StatusOr<CostMeasurement> ReadMeasurement(const std::filesystem::path& pat
     }
     *field = report[pointer];
   }
+  // Queries share many reads of a small index, and almost none of a large one.
+  measurement.bytes_per_query *= list_count / measurement.reads_per_query;
+  measurement.reads_per_query = list_count;
   return measurement;
 }
 
@@ -64,6 +70,8 @@ absl::StatusOr<CapacityModel> BuildModel(const PlanArguments& arguments) {
   GrowthModel& growth = model.growth;
   growth.size_exponent = arguments.size_exponent.value_or(growth.size_exponent);
   growth.fan_out_exponent = arguments.fan_out_exponent.value_or(growth.fan_out_exponent);
+  growth.fan_out_size_exponent =
+      arguments.fan_out_size_exponent.value_or(growth.fan_out_size_exponent);
   const KRange k = arguments.k_range;
   model.requirements.mean_k = k.max == 0 ? model.reference.mean_k : (k.min + k.max) / 2.0;
   if (model.requirements.dimension == 0) model.requirements.dimension = model.reference.dimension;
@@ -81,7 +89,8 @@ CommandResult FormatPlan(const CapacityModel& model, const FleetEstimate& fleet)
                                 {"nodes_per_query", fleet.nodes_per_query},
                                 {"size_ratio", size_ratio},
                                 {"size_exponent", model.growth.size_exponent},
-                                {"fan_out_exponent", model.growth.fan_out_exponent}}};
+                                {"fan_out_exponent", model.growth.fan_out_exponent},
+                                {"fan_out_size_exponent", model.growth.fan_out_size_exponent}}};
   std::vector<std::vector<std::string>> rows = {{"RESOURCE", "SERVERS NEEDED, WITHOUT SPARES"}};
   for (const ResourceDemand& demand : fleet.demands) {
     result.json["servers_by_resource"][demand.name] = demand.server_count;
@@ -166,6 +175,10 @@ void AddPlanCommand(CommandLine& command_line) {
       .add_option("--fan-out-exponent", arguments.fan_out_exponent,
                   "Nodes per query grow as servers^this")
       ->check(is_exponent);
+  command
+      .add_option("--fan-out-size-exponent", arguments.fan_out_size_exponent,
+                  "Nodes per query change as vectors^this")
+      ->check(MakeRangeValidator(-1, 1));
   command.add_option("--cpu-ms-per-remote-node", arguments.growth.cpu_ms_per_remote_node)
       ->check(MakeRangeValidator(0, 100));
 }

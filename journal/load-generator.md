@@ -1,0 +1,29 @@
+# The load generator
+
+**Problem.** Goodput is defined by the 99.9th percentile under open-loop load. A generator that waits
+for answers, drops samples or scores recall on its sending threads would distort exactly that figure.
+
+| Decision | Alternative | Reason |
+| --- | --- | --- |
+| Record every request, 56 bytes each | An HDR histogram per thread | Exact percentiles, and a timeline at any interval after the run. A minute at 30,000 queries/s is about 100 MB. |
+| Keep the first answer of each query, and score after the run | Score each answer in its callback | A callback would look up 3,000 ids while other replies wait. Each distinct query counts once anyway. |
+| An affine permutation of the ranks, seeded by the second | A shuffled table per second | Threads need no shared state, and memory does not grow with the run. |
+| Bisect with 6 s trials, repeat a failed one, confirm for 60 s | Bisect with 60 s trials | One stall of the machine fails a trial, and bisection never returns to the range above it. Only a full-length run is reported. |
+
+## Cost
+
+On a 32-core machine with a load average of 60-75, one 5 s run each, against two nodes with three
+threads:
+
+| Load | Generator CPU per request | Answered |
+| --- | --- | --- |
+| 30,000 queries/s, k=100, native, 3 threads | 37 µs | All 149,492 |
+| 5,000 queries/s, k=1,000-3,000, native, 1 thread | 69 µs | 98% |
+| 3,000 queries/s, k=1,000-3,000, gRPC | 268 µs | All |
+
+## A wrong default
+
+The generator first defaulted to one thread. At 30,000 queries/s, 37% of the requests were then
+refused although the generator used only 0.7 cores: a client thread has one connection to each node,
+and a node serves a connection on one thread, so four of the six serving threads were idle. The second
+row above has the same cause. The default is now the largest thread count of any node.
