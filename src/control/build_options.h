@@ -12,7 +12,7 @@ struct BuildControlOptions {
   // An attempt without a heartbeat for this long can no longer commit, and its task is reassigned.
   // Workers send 10 heartbeats per lease.
   Duration task_lease = std::chrono::seconds(10);
-  // A running attempt gets a backup only after this much time without using a CPU.
+  // A running attempt gets a backup only once it lags the other attempts by this much.
   Duration min_straggler_delay = std::chrono::seconds(3);
 
   // A build fails once a task, or the planning of a stage, has had this many errors.

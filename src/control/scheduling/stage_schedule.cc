@@ -120,7 +120,11 @@ StageSchedule::Outcome StageSchedule::EndAttempt(const pb::AttemptReport& report
   attempt.cpu_seconds = report.cpu_seconds();
   const size_t task_index = attempt.task_index;
   const absl::Status status = GetAttemptStatus(report, tasks_[task_index].task, attempt.prefix);
-  if (status.ok()) winning_durations_.push_back(now - attempt.start_time);
+  if (status.ok()) {
+    winning_durations_.push_back(now - attempt.start_time);
+    winning_seconds_ += ToSeconds(winning_durations_.back());
+    winning_cpu_seconds_ += attempt.cpu_seconds;
+  }
   RemoveAttempt(report.attempt_id(), /*has_won=*/status.ok(), now);
   if (!status.ok()) return HandleError(task_index, status, now);
   update_.results.push_back(report.result());
@@ -208,18 +212,22 @@ void StageSchedule::AdvanceTime(TimePoint now) {
 }
 
 // A backup starts from the beginning, so it can overtake only an attempt that is not computing.
-// An attempt is therefore judged by its time without a CPU, and a large task gets no backup.
+// An attempt is therefore judged by how much longer it has run than the stage's winners needed for
+// the same CPU time, and a large task gets no backup, even on busy machines.
 void StageSchedule::FindStragglers(TimePoint now) {
   const Duration silence_limit =
       options_.task_lease * kMissedHeartbeatsForBackup / kHeartbeatsPerLease;
   const Duration straggler_delay = GetStragglerDelay();
+  const double seconds_per_cpu_second =
+      winning_cpu_seconds_ > 0 ? winning_seconds_ / winning_cpu_seconds_ : 1;
   const auto is_silent = [&](uint64_t attempt_id) {
     return now - attempts_.at(attempt_id).heartbeat_time > silence_limit;
   };
   const auto is_silent_or_slow = [&](uint64_t attempt_id) {
     const Attempt& attempt = attempts_.at(attempt_id);
     return is_silent(attempt_id) ||
-           attempt.heartbeat_time - attempt.start_time - FromSeconds(attempt.cpu_seconds) >
+           attempt.heartbeat_time - attempt.start_time -
+                   FromSeconds(attempt.cpu_seconds * seconds_per_cpu_second) >
                straggler_delay;
   };
 

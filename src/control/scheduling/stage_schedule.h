@@ -108,6 +108,8 @@ class StageSchedule {
 
   std::vector<size_t> straggler_tasks_;
   std::vector<Duration> winning_durations_;
+  double winning_seconds_ = 0;
+  double winning_cpu_seconds_ = 0;
   absl::Status failure_;
   StageUpdate update_;
 };

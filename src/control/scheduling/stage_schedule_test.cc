@@ -96,10 +96,13 @@ TEST_F(StageScheduleTest, LongAttemptGetsBackupOnlyIfItIsNotComputing) {
   CreateSchedule(2);
   const pb::Assignment short_attempt = StartAttempt().value();
   ASSERT_TRUE(StartAttempt());
-  RunWithHeartbeats(1, 1);
-  EndAttempt(short_attempt);
+  // The machines are oversubscribed.
+  RunWithHeartbeats(1, 0.25);
+  pb::AttemptReport report = CreateFakeReport(short_attempt);
+  report.set_cpu_seconds(0.25);
+  schedule_->EndAttempt(report, now_);
 
-  RunWithHeartbeats(100, 1);
+  RunWithHeartbeats(100, 0.25);
   EXPECT_FALSE(StartAttempt());
   RunWithHeartbeats(5, 0);
   EXPECT_TRUE(StartAttempt());
