@@ -34,8 +34,8 @@ absl::Status CheckTaskId(const pb::TaskId& actual, size_t stage, size_t index) {
 }  // namespace
 
 BuildHistory::BuildHistory(pb::BuildSpec spec, std::span<const StageResults> stages,
-                           ObjectStore& store)
-    : spec_(std::move(spec)), stages_(stages), store_(store), reader_(store) {}
+                           ObjectStore& store, SummaryCache& cache)
+    : spec_(std::move(spec)), stages_(stages), store_(store), cache_(cache), reader_(store) {}
 
 absl::Status BuildHistory::Initialize() {
   for (size_t stage = 0; stage < stages_.size(); ++stage) {
@@ -105,7 +105,11 @@ absl::StatusOr<std::vector<pb::TaskSummary>> BuildHistory::ReadSummaries(
   std::vector<pb::TaskSummary> summaries(results.size());
   std::vector<absl::Status> statuses(results.size());
   RunInParallel(results.size(), kSummaryReadThreadCount, [&](size_t index) {
-    statuses[index] = ReadMessage(store_, results[index].summary(), summaries[index]);
+    const absl::StatusOr<std::string> bytes = cache_.Read(store_, results[index].summary());
+    statuses[index] = bytes.status();
+    if (bytes.ok() && !summaries[index].ParseFromString(*bytes)) {
+      statuses[index] = absl::DataLossError("its summary is malformed");
+    }
   });
   for (size_t index = 0; index < results.size(); ++index) {
     RETURN_IF_ERROR(AttributeDataLoss(statuses[index], results[index].id()));

@@ -27,8 +27,9 @@ struct StageOutput {
 // Not thread-safe.
 class BuildHistory {
  public:
-  // `stages` and `store` must outlive the history, and `spec` is normalized.
-  BuildHistory(pb::BuildSpec spec, std::span<const StageResults> stages, ObjectStore& store);
+  // `stages`, `store` and `cache` must outlive the history, and `spec` is normalized.
+  BuildHistory(pb::BuildSpec spec, std::span<const StageResults> stages, ObjectStore& store,
+               SummaryCache& cache);
 
   // Checks that every result belongs where it is and reads the layout. Must succeed before any
   // other method is called.
@@ -65,6 +66,7 @@ class BuildHistory {
   const pb::BuildSpec spec_;
   const std::span<const StageResults> stages_;
   ObjectStore& store_;
+  SummaryCache& cache_;
   BlobReader reader_;
   pb::BuildLayout layout_;
   std::map<size_t, StageOutput> outputs_;

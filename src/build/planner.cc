@@ -122,9 +122,11 @@ absl::StatusOr<pb::BuildSpec> NormalizeBuildSpec(pb::BuildSpec spec) {
 
 absl::StatusOr<StagePlan> PlanNextStage(const pb::BuildSpec& spec,
                                         std::span<const StageResults> complete_stages,
-                                        ObjectStore& store) {
+                                        ObjectStore& store, SummaryCache* cache) {
+  SummaryCache local_cache;
   ASSIGN_OR_RETURN(pb::BuildSpec normalized_spec, NormalizeBuildSpec(spec));
-  BuildHistory history(std::move(normalized_spec), complete_stages, store);
+  BuildHistory history(std::move(normalized_spec), complete_stages, store,
+                       cache != nullptr ? *cache : local_cache);
   RETURN_IF_ERROR(history.Initialize());
   if (complete_stages.empty()) return PlanPinStage(history);
   ASSIGN_OR_RETURN(StagePlan shuffle, PlanShuffleStage(history));

@@ -16,6 +16,7 @@
 
 #include <absl/status/statusor.h>
 
+#include "build/summary_cache.h"
 #include "flashvec/internal/build.pb.h"
 #include "storage/object_store.h"
 
@@ -41,10 +42,11 @@ absl::StatusOr<pb::BuildSpec> NormalizeBuildSpec(pb::BuildSpec spec);
 
 // The same arguments give the same plan, in any process. A recomputed result changes only the
 // object keys in later tasks, so their committed results stay valid. Reads task summaries from
-// `store`, which can take seconds, and writes content-addressed objects below
+// `store` unless `cache` has them, which can take seconds, and writes content-addressed objects
+// below
 // `<object_prefix>/plan/`, so concurrent calls are harmless.
 absl::StatusOr<StagePlan> PlanNextStage(const pb::BuildSpec& spec,
                                         std::span<const StageResults> complete_stages,
-                                        ObjectStore& store);
+                                        ObjectStore& store, SummaryCache* cache = nullptr);
 
 }  // namespace flashvec

@@ -35,7 +35,8 @@ class LocalScheduler {
 
   absl::StatusOr<LocalBuild> Run() {
     while (true) {
-      const absl::StatusOr<StagePlan> plan = PlanNextStage(spec_, GetCompleteStages(), store_);
+      const absl::StatusOr<StagePlan> plan =
+          PlanNextStage(spec_, GetCompleteStages(), store_, &summary_cache_);
       if (!plan.ok()) {
         RETURN_IF_ERROR(HandleErrors({plan.status()}));
       } else if (plan->manifest) {
@@ -125,6 +126,7 @@ class LocalScheduler {
   ObjectStore& store_;
   const LocalBuildOptions& options_;
   std::vector<Stage> stages_;
+  SummaryCache summary_cache_;
   LocalBuild build_;
   int error_count_ = 0;
 };

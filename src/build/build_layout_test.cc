@@ -1,0 +1,49 @@
+#include "build/build_layout.h"
+
+#include <gtest/gtest.h>
+
+#include "build/planner.h"
+#include "util/testing/status_assertions.h"
+
+namespace flashvec {
+namespace {
+
+pb::BuildSpec MakeDefaultSpec() {
+  pb::BuildSpec spec;
+  spec.add_inputs("/input");
+  spec.set_metric(v1::METRIC_L2);
+  return NormalizeBuildSpec(spec).value();
+}
+
+pb::BuildLayout ChooseLayout(uint64_t vector_count, uint32_t dimension) {
+  pb::Snapshot snapshot;
+  snapshot.set_vector_count(vector_count);
+  snapshot.set_dimension(dimension);
+  return ChooseBuildLayout(MakeDefaultSpec(), snapshot);
+}
+
+uint64_t CountInputTasks(uint64_t vector_count) {
+  return DivideRoundingUp(vector_count, GetInputTaskRowCount(vector_count));
+}
+
+TEST(BuildLayoutTest, TasksOccupyTheWorkersAndStayBounded) {
+  EXPECT_GE(CountInputTasks(1'000'000), 32);
+  EXPECT_GE(ChooseLayout(1'000'000, 128).partition_count(), 32);
+  EXPECT_GE(CountInputTasks(100'000'000), 2'000);
+  EXPECT_GE(ChooseLayout(100'000'000, 128).partition_count(), 2'000);
+  EXPECT_LE(CountInputTasks(200'000'000'000), kMaxStageTaskCount);
+}
+
+TEST(BuildLayoutTest, DefaultMemorySufficesFor100MillionVectorsUpTo1024Dimensions) {
+  const pb::BuildSpec spec = MakeDefaultSpec();
+  for (const uint32_t dimension : {1, 64, 128, 256, 1'024}) {
+    for (const uint64_t vector_count : {1, 1'000'000, 100'000'000}) {
+      EXPECT_OK(RequireWorkerMemory(
+          spec, EstimateWorkerMemory(spec, ChooseLayout(vector_count, dimension)), "the test"))
+          << vector_count << " vectors of dimension " << dimension;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace flashvec
