@@ -34,6 +34,7 @@ class CountingStore : public ObjectStore {
     return store_.Create(key);
   }
   absl::StatusOr<std::string> Read(std::string_view key) override { return store_.Read(key); }
+  bool is_remote() const override { return store_.is_remote(); }
   absl::StatusOr<std::vector<ObjectInfo>> List(std::string_view prefix) override {
     return store_.List(prefix);
   }
