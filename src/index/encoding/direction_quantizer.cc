@@ -51,9 +51,9 @@ std::vector<QuadStatistics> MeasureQuads(Metric metric, const QuadMatrix& values
     const float variance =
         values.row(i).square().sum() / static_cast<float>(entry_count * kQuadSize);
     quads[i].variance = std::max(variance, 1e-12F * mean_variance);
-    // Under L2, a query that reads the list is distributed around it like the entries, plus an
-    // isotropic part. An inner-product query need not resemble the entries at all.
-    quads[i].importance = metric == kInnerProduct ? 1 : variance / mean_variance + 0.3F;
+    // A query that reads the list is distributed partly like its entries and partly isotropically,
+    // more so under inner product, where it need not lie near them.
+    quads[i].importance = variance / mean_variance + (metric == kInnerProduct ? 1 : 0.3F);
   }
   return quads;
 }
