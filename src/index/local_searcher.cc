@@ -2,17 +2,10 @@
 
 #include <utility>
 
+#include "index/minor_shards.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
-
-LocalSearcher::LocalSearcher(Codec codec, const Router& router,
-                             std::span<const uint32_t> partition_shards, uint64_t vector_count,
-                             IndexSource& source)
-    : codec_(std::move(codec)),
-      routing_{
-          .router = &router, .partition_shards = partition_shards, .vector_count = vector_count},
-      source_(source) {}
 
 absl::StatusOr<LocalAnswer> LocalSearcher::Search(const ProbeModel& model, const QuerySpec& query) {
   RoutingData routing = routing_;
@@ -26,6 +19,7 @@ absl::StatusOr<std::vector<ScoredList>> LocalSearcher::FindCandidates(std::span<
                                                                       size_t limit) {
   std::vector<ScoredGroup> groups;
   routing_.router->FindGroups(query, group_count, /*min_primary_count=*/1, groups);
+  RemoveMinorShards(routing_.partition_shards, routing_.recall_target, groups);
   // The best lists do not depend on how the groups are divided among shards.
   ShardTask task{.limit = limit};
   for (const ScoredGroup& group : groups) task.groups.push_back(group.id);

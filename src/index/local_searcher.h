@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <span>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include <absl/status/statusor.h>
@@ -39,9 +40,9 @@ struct LocalAnswer {
 // Not thread-safe; use one per thread. Errors are those of the source.
 class LocalSearcher {
  public:
-  // `router`, `partition_shards` and `source` must outlive the searcher.
-  LocalSearcher(Codec codec, const Router& router, std::span<const uint32_t> partition_shards,
-                uint64_t vector_count, IndexSource& source);
+  // `routing` needs no probe model. What it points to, and `source`, must outlive the searcher.
+  LocalSearcher(Codec codec, const RoutingData& routing, IndexSource& source)
+      : codec_(std::move(codec)), routing_(routing), source_(source) {}
 
   absl::StatusOr<LocalAnswer> Search(const ProbeModel& model, const QuerySpec& query);
 

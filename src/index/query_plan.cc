@@ -7,6 +7,8 @@
 
 #include <absl/log/check.h>
 
+#include "index/minor_shards.h"
+
 namespace flashvec {
 namespace {
 
@@ -25,12 +27,6 @@ constexpr size_t kProbeWeightOfExclusion = 3;
 size_t EstimateDeniedResults(size_t k, size_t denied_count, uint64_t vector_count) {
   const uint64_t expected_count = k * denied_count / std::max<uint64_t>(vector_count, 1);
   return std::min<uint64_t>(denied_count, 2 * std::min<uint64_t>(expected_count, k) + k / 50 + 8);
-}
-
-// A list's expected number of results, in arbitrary units: the best of `list_count` lists holds
-// about nine times as many as the last.
-uint64_t GetRankWeight(size_t rank, size_t list_count) {
-  return (uint64_t{list_count} << 16) / (8 * rank + list_count);
 }
 
 }  // namespace
@@ -75,6 +71,8 @@ void QueryPlan::Reset(const RoutingData& routing, QuerySpec query) {
 void QueryPlan::PlanScoring() {
   const ProbeModel& model = *routing_.probe_model;
   routing_.router->FindGroups(query_.vector, model.GetGroupCount(probe_k_), result_count_, groups_);
+  if (min_primary_count_ == 0)
+    RemoveMinorShards(routing_.partition_shards, routing_.recall_target, groups_);
   active_task_count_ = 0;
   for (const ScoredGroup& group : groups_) GetTask(group.id.partition).groups.push_back(group.id);
   const size_t limit = min_primary_count_ > 0 ? std::numeric_limits<uint32_t>::max()

@@ -23,6 +23,7 @@ struct RoutingData {
   const ProbeModel* probe_model = nullptr;
   std::span<const uint32_t> partition_shards;  // The shard of each partition.
   uint64_t vector_count = 0;
+  double recall_target = 0;
 };
 
 struct QuerySpec {

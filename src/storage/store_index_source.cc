@@ -56,7 +56,12 @@ StoreIndexSource::StoreIndexSource(ObjectStore& store, const pb::VersionManifest
 }
 
 LocalSearcher StoreIndexSource::CreateSearcher() {
-  return {codec_, router_, partition_shards_, manifest_.vector_count(), *this};
+  return {codec_,
+          {.router = &router_,
+           .partition_shards = partition_shards_,
+           .vector_count = manifest_.vector_count(),
+           .recall_target = manifest_.promise().target()},
+          *this};
 }
 
 absl::StatusOr<std::vector<const GroupBlock*>> StoreIndexSource::GetGroupBlocks(
