@@ -11,6 +11,7 @@
 
 #include "build/build_error.h"
 #include "build/planner.h"
+#include "build/summary_cache.h"
 #include "control/builds/committed_results.h"
 #include "util/status.h"
 #include "util/status_macros.h"
@@ -34,7 +35,7 @@ class StageRunner {
     while (!stop_token_.stop_requested()) {
       last_update_time_ = Clock::now();
       absl::StatusOr<StagePlan> plan =
-          PlanNextStage(spec_, results_.GetCompleteStages(), context_.store);
+          PlanNextStage(spec_, results_.GetCompleteStages(), context_.store, &summary_cache_);
       if (!plan.ok()) {
         RETURN_IF_ERROR(HandlePlanningError(plan.status()));
         continue;
@@ -160,6 +161,7 @@ class StageRunner {
   const BuildContext& context_;
   const pb::BuildSpec& spec_;
   CommittedResults results_;
+  SummaryCache summary_cache_;
   LiveBuild& build_;
   const std::stop_token stop_token_;
   TimePoint last_update_time_;
