@@ -72,9 +72,9 @@ class ElectedController final : public Controller {
   void RunCampaigns(const std::stop_token& stop_token) {
     absl::Status previous_status;
     do {
-      const auto leadership = Leadership::TryAcquire(etcd_, address(), options_.leader_ttl);
+      auto leadership = Leadership::TryAcquire(etcd_, address(), options_.leader_ttl);
       const absl::Status status =
-          leadership.ok() ? RunTerm(**leadership, stop_token) : leadership.status();
+          leadership.ok() ? RunTerm(*std::move(leadership), stop_token) : leadership.status();
       if (std::exchange(previous_status, status) != status) {
         spdlog::info("controller {} is not the leader: {}", address(), status.message());
       }
@@ -82,21 +82,24 @@ class ElectedController final : public Controller {
   }
 
   // Returns the reason why the term ended.
-  absl::Status RunTerm(const Leadership& leadership, const std::stop_token& stop_token) {
+  absl::Status RunTerm(std::unique_ptr<Leadership> leadership, const std::stop_token& stop_token) {
     spdlog::info("controller {} is the leader", address());
-    const auto fleet = FleetManager::Start(options_.fleet, etcd_, leadership.fence(), *store_);
+    const auto fleet = FleetManager::Start(options_.fleet, etcd_, leadership->fence(), *store_);
     fleet_.Exchange(fleet);
     const auto traffic = std::make_shared<LiveTraffic>(security_, fleet);
     const auto builds =
-        BuildManager::Start(options_.build, etcd_, leadership.fence(), *store_, fleet, traffic);
+        BuildManager::Start(options_.build, etcd_, leadership->fence(), *store_, fleet, traffic);
     absl::Status status = builds.status();
     if (builds.ok()) {
       builds_.Exchange(*builds);
       const DriftMonitor drift_monitor(options_.drift, *fleet, **builds, *traffic);
-      status = MaintainEtcdUntilTermEnds(leadership, stop_token);
+      status = MaintainEtcdUntilTermEnds(*leadership, stop_token);
     }
     fleet_.Exchange(nullptr);
-    if (builds.ok()) builds_.Exchange(nullptr)->Stop();
+    builds_.Exchange(nullptr);
+    // Stopping waits for calls to the object store, and a successor need not.
+    leadership.reset();
+    if (builds.ok()) (*builds)->Stop();
     fleet->Stop();
     return status;
   }

@@ -35,7 +35,8 @@ std::string FindDeletablePrefix(const std::string& key, const std::string& objec
 
 // Deletes whole prefixes where possible, which takes far fewer requests.
 absl::Status DeleteUnusedObjects(ObjectStore& store, const std::string& object_prefix,
-                                 const std::set<std::string>& live_keys) {
+                                 const std::set<std::string>& live_keys,
+                                 const std::stop_token& stop_token) {
   ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects, store.List(object_prefix));
   // The second element tells an object from a prefix.
   std::vector<std::pair<std::string, bool>> targets;
@@ -52,7 +53,11 @@ absl::Status DeleteUnusedObjects(ObjectStore& store, const std::string& object_p
   std::vector<absl::Status> statuses(targets.size());
   RunInParallel(targets.size(), kDeletionThreadCount, [&](size_t index) {
     const auto& [target, is_object] = targets[index];
-    statuses[index] = is_object ? store.Delete(target) : store.DeleteAll(target);
+    if (stop_token.stop_requested()) {
+      statuses[index] = absl::CancelledError("garbage collection was stopped");
+    } else {
+      statuses[index] = is_object ? store.Delete(target) : store.DeleteAll(target);
+    }
   });
   for (const absl::Status& status : statuses) RETURN_IF_ERROR(status);
   if (!targets.empty()) spdlog::info("{}: deleted {} bytes", object_prefix, garbage_bytes);
@@ -117,7 +122,8 @@ absl::Status GarbageCollector::CollectGarbage(const std::stop_token& stop_token)
   absl::Status status = AdoptUnrecordedPrefixes(builds);
   for (const auto& [record, revision] : builds) {
     if (stop_token.stop_requested()) break;
-    if (record.info().state() != v1::BUILD_STATE_RUNNING) status.Update(ScanBuild(record));
+    if (record.info().state() != v1::BUILD_STATE_RUNNING)
+      status.Update(ScanBuild(record, stop_token));
   }
   return status;
 }
@@ -165,7 +171,8 @@ absl::Status GarbageCollector::AdoptUnrecordedPrefixes(const std::vector<StoredB
   return absl::OkStatus();
 }
 
-absl::Status GarbageCollector::ScanBuild(const pb::BuildRecord& record) {
+absl::Status GarbageCollector::ScanBuild(const pb::BuildRecord& record,
+                                         const std::stop_token& stop_token) {
   const std::string& object_prefix = record.object_prefix();
   std::vector<std::string> manifest_keys;
   for (const auto& [key, manifest] : live_manifests_) {
@@ -182,7 +189,7 @@ absl::Status GarbageCollector::ScanBuild(const pb::BuildRecord& record) {
     ASSIGN_OR_RETURN(const auto manifest, ReadManifest(store_, live_manifests_.at(key).ref));
     std::ranges::move(ListVersionKeys(manifest), std::inserter(live_keys, live_keys.end()));
   }
-  RETURN_IF_ERROR(DeleteUnusedObjects(store_, object_prefix, live_keys));
+  RETURN_IF_ERROR(DeleteUnusedObjects(store_, object_prefix, live_keys, stop_token));
   scan.next_time = now + std::min(std::max(now - scan.first_time, interval_), kMaxScanInterval);
 
   if (!manifest_keys.empty() || !HasRecordExpired(record.info())) return absl::OkStatus();
