@@ -1,6 +1,7 @@
 #include "index/shard_scanner.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <map>
 #include <numeric>
@@ -124,6 +125,28 @@ TEST_P(ScanTest, ToleratesWidelyVaryingNorms) {
   EXPECT_LT(MeasureRelativeError(codec, vectors, MakeAnisotropicVectors(metric_, 4, 32, 2)), 0.1);
 }
 
+TEST_P(ScanTest, ExtremeAndSparseComponentsGiveFiniteEstimates) {
+  const std::array values = {0.0F, 0.0F, 0.0F, 1e-45F, -1e-38F, 1e-20F, 1.0F, -1e15F, 1e15F};
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    Random random(seed);
+    Matrix vectors(1 + random.NextBelow(300), 1 + random.NextBelow(20));
+    const size_t value_count = 1 + seed % values.size();
+    for (size_t row = 0; row < vectors.row_count(); ++row) {
+      for (float& value : vectors.row(row)) value = values[random.NextBelow(value_count)];
+      if (!CanonicalizeVector(metric_, vectors.row(row)).ok()) vectors.row(row)[0] = 1;
+    }
+    ASSERT_OK_AND_ASSIGN(const Codec codec, TrainCodec(vectors, {.metric = metric_}));
+    const std::vector<std::string> lists = EncodeRows(codec, vectors);
+    const std::vector<Neighbor> neighbors = ScanLists(codec, vectors.row(0), lists, 300);
+    ASSERT_EQ(neighbors.size(), vectors.row_count()) << "seed " << seed;
+    EXPECT_LT(neighbors.back().distance, 1e33) << "seed " << seed;
+    ForEachSimdTarget([&] {
+      EXPECT_TRUE(EncodeRows(codec, vectors) == lists) << "seed " << seed;
+      EXPECT_EQ(ScanLists(codec, vectors.row(0), lists, 300), neighbors) << "seed " << seed;
+    });
+  }
+}
+
 TEST_P(ScanTest, IdenticalVectorsGetTheirDistanceAndTieById) {
   const Matrix distinct = MakeAnisotropicVectors(metric_, 2, 10, 1);
   const Matrix vectors = GatherRows(distinct, std::vector<size_t>(5000));
@@ -161,6 +184,18 @@ TEST_P(ScanTest, ListsAndResultsAreIdenticalOnEverySimdTarget) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Metrics, ScanTest, Values(kL2, kInnerProduct, kCosine));
+
+TEST(ShardScannerTest, OutlierDoesNotSpoilTheOtherEntriesOfItsList) {
+  Matrix vectors = MakeAnisotropicVectors(kL2, 200, 32, 1);
+  for (float& value : vectors.row(0)) value *= 1e4;
+  const Matrix sample = MakeAnisotropicVectors(kL2, 200, 32, 2);
+  ASSERT_OK_AND_ASSIGN(const Codec codec, TrainCodec(sample, {}));
+  for (const auto [estimate, id] :
+       ScanLists(codec, sample.row(0), EncodeRows(codec, vectors), 200)) {
+    const float distance = ComputeDistance(kL2, sample.row(0), vectors.row(id));
+    EXPECT_NEAR(estimate, distance, 0.1 * distance) << "id " << id;
+  }
+}
 
 TEST(ShardScannerTest, ScoresRawIntegerComponents) {
   for (const auto& [type, min] : {std::pair(pb::RAW_TYPE_UINT8, 0), {pb::RAW_TYPE_INT8, -128}}) {

@@ -40,7 +40,7 @@ struct ResidualHeader {
   // The used elements of the field table, and how many of them form the first layer.
   uint16_t field_count = 0;
   uint16_t first_layer_size = 0;
-  // Nonzero if the codes are so precise that a scorer must round its weights to 14 bits, not 7.
+  // Nonzero if the codes are so precise that a scorer must round its weights to 15 bits, not 8.
   uint32_t needs_wide_weights = 0;
 };
 

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numeric>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include <Eigen/Core>
@@ -22,11 +23,35 @@ Eigen::Map<const VectorXf> MapVector(std::span<const float> values) {
   return {values.data(), std::ssize(values)};
 }
 
-// Single precision suffices, since residuals are taken to the reference point as it is stored.
-VectorXf AverageRows(MatrixView vectors) {
-  VectorXf sum = MapVector(vectors.row(0));
-  for (size_t row = 1; row < vectors.row_count(); ++row) sum += MapVector(vectors.row(row));
-  return sum / static_cast<float>(vectors.row_count());
+template <typename T>
+T FindMedian(std::vector<T> values) {
+  std::ranges::nth_element(values, values.begin() + values.size() / 2);
+  return values[values.size() / 2];
+}
+
+// Returns the mean of the vectors without outliers, one of which would otherwise lengthen every
+// residual. Single precision suffices, since residuals are taken to the point as it is stored.
+VectorXf ComputeTrimmedMean(MatrixView vectors) {
+  constexpr float kMaxSquaredDistanceInMedians = 64;
+  std::vector<size_t> rows(vectors.row_count());
+  std::iota(rows.begin(), rows.end(), 0);
+  for (;;) {
+    VectorXf mean = VectorXf::Zero(std::ssize(vectors.row(0)));
+    for (const size_t row : rows) mean += MapVector(vectors.row(row));
+    mean /= static_cast<float>(rows.size());
+    std::vector<float> distances;
+    distances.reserve(rows.size());
+    for (const size_t row : rows) {
+      distances.push_back((MapVector(vectors.row(row)) - mean).squaredNorm());
+    }
+    const float max_distance = kMaxSquaredDistanceInMedians * FindMedian(distances);
+    std::vector<size_t> inliers;
+    for (size_t i = 0; i < rows.size(); ++i) {
+      if (distances[i] <= max_distance) inliers.push_back(rows[i]);
+    }
+    if (inliers.size() == rows.size()) return mean;
+    rows = std::move(inliers);
+  }
 }
 
 // Scales `vector` to unit length without underflow and returns its length, or 0 if that is too
@@ -89,17 +114,19 @@ Residuals ComputeResiduals(Metric metric, Matrix transformed, const VectorXf& re
   return residuals;
 }
 
-// Quantizes the bit pattern of magnitude + mean, which is nearly logarithmic. Unlike a linear
+// Quantizes the bit pattern of magnitude + median, which is nearly logarithmic. Unlike a linear
 // scale, it keeps its precision for typical entries in a list that also holds an outlier.
-std::vector<uint32_t> QuantizeMagnitudes(std::span<const double> magnitudes, size_t bits,
+std::vector<uint32_t> QuantizeMagnitudes(const std::vector<double>& magnitudes, size_t bits,
                                          ResidualHeader& header) {
-  const double sum = std::accumulate(magnitudes.begin(), magnitudes.end(), 0.0);
-  header.magnitude_offset = static_cast<float>(sum / static_cast<double>(magnitudes.size()));
+  // The lower bound limits the range to 16 octaves if most magnitudes are zero.
+  const double max_magnitude = std::ranges::max(magnitudes);
+  header.magnitude_offset =
+      static_cast<float>(std::max(FindMedian(magnitudes), max_magnitude / 65536));
   const auto get_position = [&header](double magnitude) {
     return std::bit_cast<uint32_t>(static_cast<float>(magnitude) + header.magnitude_offset) -
            std::bit_cast<uint32_t>(header.magnitude_offset);
   };
-  header.magnitude_step = get_position(std::ranges::max(magnitudes)) / ((1U << bits) - 1) + 1;
+  header.magnitude_step = get_position(max_magnitude) / ((1U << bits) - 1) + 1;
   std::vector<uint32_t> codes;
   codes.reserve(magnitudes.size());
   for (const double magnitude : magnitudes) {
@@ -152,12 +179,16 @@ void WriteFactors(const Codec& codec, const Residuals& residuals, std::span<cons
 ResidualHeader EncodeResidualEntries(const Codec& codec, MatrixView vectors, char* list) {
   const ListLayout& layout = codec.layout();
   ResidualHeader header;
-  header.transform_index = FindNearestTransform(codec.transforms(), AverageRows(vectors));
+  const VectorXf mean = ComputeTrimmedMean(vectors);
+  header.transform_index = FindNearestTransform(codec.transforms(), mean);
+  const Transform& transform = codec.transforms()[header.transform_index];
   Matrix transformed(vectors.row_count(), RoundUp(codec.dimension(), kQuadSize));
-  codec.transforms()[header.transform_index].Apply(vectors, transformed.data());
+  transform.Apply(vectors, transformed.data());
+  VectorXf transformed_mean(transformed.dimension());
+  transform.Apply({mean.data(), 1, codec.dimension()}, transformed_mean.data());
 
   const VectorXf reference =
-      WriteReference(AverageRows(transformed), header, list + layout.reference_offset);
+      WriteReference(transformed_mean, header, list + layout.reference_offset);
   const Residuals residuals = ComputeResiduals(codec.metric(), std::move(transformed), reference);
   const std::vector<double> gains = QuantizeDirections(codec, residuals.directions, header, list);
   WriteFactors(codec, residuals, gains, header, list + layout.factors_offset);
