@@ -68,7 +68,8 @@ pb::StageKind BuildHistory::GetLastStageKind() const {
 
 size_t BuildHistory::CountStages(pb::StageKind kind, pb::StageKind since) const {
   size_t count = 0;
-  for (size_t stage = stages_.size(); stage-- > 0 && GetStageKind(stage) != since;) {
+  for (size_t stage = stages_.size(); stage-- > 0;) {
+    if (GetStageKind(stage) == since) break;
     if (GetStageKind(stage) == kind) ++count;
   }
   return count;
@@ -91,7 +92,7 @@ absl::StatusOr<StageOutput> BuildHistory::ReadOutput(size_t stage) const {
   StageOutput output;
   std::vector<pb::Blob> blobs;
   ASSIGN_OR_RETURN(output.summaries, ReadSummaries(stage, blobs));
-  while (++stage < stages_.size() && GetStageKind(stage) == pb::STAGE_SHUFFLE) {
+  for (++stage; stage < stages_.size() && GetStageKind(stage) == pb::STAGE_SHUFFLE; ++stage) {
     blobs = PlanShufflePass(BlobSet(std::move(blobs)), spec_.shuffle_fan_out()).remaining_blobs;
     RETURN_IF_ERROR(ReadSummaries(stage, blobs).status());
   }

@@ -172,6 +172,19 @@ TEST_F(BuildTest, LargeKReturnsDistinctSortedIdsUpToTheRowCount) {
   }
 }
 
+TEST_F(BuildTest, SpillCopiesInSeveralShardsNeverRepeatAnId) {
+  pb::BuildSpec spec = MakeSpec(kL2, MakeGaussianMatrix(20'000, 4));
+  spec.set_copies(8);
+  spec.set_shard_count(2);
+  spec.set_partition_vector_count(2'000);
+  ASSERT_OK_AND_ASSIGN(const LocalBuild build, Build(spec));
+  for (const LocalAnswer& answer : Search(build.manifest, MakeGaussianMatrix(3, 4, 2), 10'000)) {
+    EXPECT_EQ(answer.ids.size(), 10'000);
+    EXPECT_EQ(std::set(answer.ids.begin(), answer.ids.end()).size(), 10'000);
+    EXPECT_TRUE(std::ranges::is_sorted(answer.distances));
+  }
+}
+
 TEST_F(BuildTest, IdenticalVectorsAreSpreadAndRetrievable) {
   Matrix vectors = MakeGaussianMatrix(10'000, 8);
   for (size_t row = 1; row < 9'000; ++row)

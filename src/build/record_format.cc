@@ -81,7 +81,7 @@ void VectorFormat::Append(uint64_t id, std::span<const float> stored, std::strin
 uint64_t VectorFormat::Consume(std::string_view& input, std::span<float> canonical) const {
   const auto id = ConsumeValue<uint64_t>(input);
   const std::string_view components = ConsumeBytes(dimension_ * element_bytes_, input);
-  DecodeComponents(element_type_, components.data(), canonical);
+  DecodeComponents(element_type_, &components.front(), canonical);
   // Under the other metrics, a valid vector is already canonical.
   if (metric_ == kCosine) CHECK_OK(CanonicalizeVector(metric_, canonical));
   return id;

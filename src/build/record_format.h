@@ -30,7 +30,7 @@ template <typename T>
   requires std::is_arithmetic_v<T>
 T ConsumeValue(std::string_view& input) {
   T value;
-  std::memcpy(&value, ConsumeBytes(sizeof(value), input).data(), sizeof(value));
+  std::memcpy(&value, &ConsumeBytes(sizeof(value), input).front(), sizeof(value));
   return value;
 }
 

@@ -246,7 +246,7 @@ void AddRowsToDigest(const InputBatch& batch, pb::MultisetDigest& digest) {
 
 absl::Status ReadSnapshot(const pb::Snapshot& snapshot, Metric metric, ObjectStore& store,
                           absl::FunctionRef<absl::Status(const InputBatch&)> consume) {
-  const absl::Status status = ReadFiles(snapshot, metric, store, consume);
+  absl::Status status = ReadFiles(snapshot, metric, store, consume);
   // Afterward, so that it covers a change during the read and explains an error that it caused.
   RETURN_IF_ERROR(CheckSnapshotUnchanged(snapshot, store));
   return status;
