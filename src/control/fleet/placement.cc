@@ -11,8 +11,8 @@
 namespace flashvec {
 namespace {
 
-// Striping rounds each partition up to a multiple of the drive count, about 0.5% on average.
-constexpr double kMaxFillRatio = 0.98;
+// Striping rounds each partition up to whole rows of stripe units, by about 2% on 12 drives.
+constexpr double kMaxFillRatio = 0.96;
 // Extra replicas must leave room for a third version next to the current and the previous one.
 constexpr double kMaxFillRatioForExtraReplicas = 2.0 / 3;
 // A move copies a whole shard, so it must narrow a gap of at least this share of a node's mean
