@@ -42,8 +42,8 @@ The load columns give the busiest node with one node down: the mean and the wors
 
 A move copies a whole shard, so the balancer prefers stability. It moves a replica only if that lowers
 the sum of squared node loads by a margin, which rules out cycles. Measured shares are stored in the
-catalog and rewritten only after a change of 20%. The first design recomputed them from live load, and
-would have fallen back to byte shares, and moved shards, whenever traffic paused or the leader changed.
+catalog and rewritten only after a change of 20%. Computing them from live load alone would fall
+back to byte shares, and move shards, whenever traffic paused or the leader changed.
 
 Repairs and moves are greedy and do not restore the ring. The next daily version does.
 

@@ -5,10 +5,9 @@
 
 #include <gtest/gtest.h>
 
-#include "build/testing/local_build.h"
 #include "index/list_format.h"
+#include "serve/testing/built_version.h"
 #include "storage/testing/test_drives.h"
-#include "util/random.h"
 #include "util/testing/status_assertions.h"
 #include "util/testing/temporary_directory.h"
 #include "util/testing/wait_until.h"
@@ -18,49 +17,28 @@ namespace {
 
 constexpr uint32_t kDriveCount = 4;
 
-// A version with two shards of several partitions each.
-struct BuiltVersion {
-  BuiltVersion() {
-    Matrix vectors(4000, 8);
-    Random random(1);
-    for (size_t row = 0; row < vectors.row_count(); ++row) {
-      for (float& component : vectors.row(row)) component = random.NextGaussian();
-    }
-    store = ObjectStore::Open({.uri = directory.path() / "store"}).value();
-    pb::BuildSpec spec = WriteBuildInput(directory.path(), kL2, vectors);
-    spec.set_shard_count(2);
-    spec.set_partition_vector_count(500);
-    spec.mutable_promise()->set_min_k(10);
-    spec.mutable_promise()->set_max_k(10);
-    data = VersionData::Load(*store, RunLocalBuild(spec, *store).value().manifest_ref).value();
-  }
-
-  TemporaryDirectory directory;
-  std::shared_ptr<ObjectStore> store;
-  std::shared_ptr<const VersionData> data;
-};
-
 class ShardLoaderTest : public ::testing::Test {
  protected:
-  static const BuiltVersion& GetVersion() {
-    static const BuiltVersion version;
-    return version;
-  }
-
   static uint64_t GetShardId(uint32_t shard) { return GetVersion().data->shard_ids()[shard]; }
 
-  // Creates drives with room for `size_ratio` times shard 0, unless they exist.
-  void StartLoader(double size_ratio, Duration unload_grace_period = Duration::zero()) {
+  // The most that `shard` can need on one of `drive_count` drives.
+  static size_t GetBytesPerDrive(uint32_t shard, uint32_t drive_count) {
     const pb::VersionManifest& manifest = GetVersion().data->manifest();
-    const uint64_t list_bytes = GetVersion().data->codec().list_bytes();
-    uint64_t drive_bytes = 0;
-    for (const uint32_t partition : manifest.shards(0).partitions()) {
-      drive_bytes += (manifest.partitions(partition).list_count() / kDriveCount + 1) * list_bytes;
+    const size_t row_size = drive_count * kStripeUnitBlocks;
+    size_t row_count = 0;
+    for (const uint32_t partition : manifest.shards(shard).partitions()) {
+      row_count += (manifest.partitions(partition).list_count() + row_size - 1) / row_size;
     }
-    if (!drives_) {
-      const auto page_count = static_cast<size_t>(size_ratio * drive_bytes / kDrivePageBytes);
-      drives_.emplace(kDriveCount, page_count * kDrivePageBytes);
-    }
+    return row_count * kStripeUnitBlocks * GetVersion().data->codec().list_bytes();
+  }
+
+  void CreateDriveForOneShard() {
+    drives_.emplace(1, std::max(GetBytesPerDrive(0, 1), GetBytesPerDrive(1, 1)));
+  }
+
+  // Replaces the loader, as a restart does. By default, the drives have room for several shards.
+  void StartLoader(Duration unload_grace_period = Duration::zero()) {
+    if (!drives_) drives_.emplace(kDriveCount, 4 * GetBytesPerDrive(0, kDriveCount));
     loader_.emplace(ShardLoader::Options{layout_directory_.path(), unload_grace_period, 2},
                     *GetVersion().store, drives_->array(), change_signal_);
   }
@@ -118,7 +96,7 @@ class ShardLoaderTest : public ::testing::Test {
 };
 
 TEST_F(ShardLoaderTest, PutsNeighboringStripeUnitsOnDifferentDrives) {
-  StartLoader(1);
+  StartLoader();
   const std::shared_ptr<const LocalShard> shard = LoadShard(0);
   EXPECT_EQ(CountDamagedLists(*shard), 0);
   for (const ListId list_id : ListListIds(*shard)) {
@@ -133,7 +111,8 @@ TEST_F(ShardLoaderTest, PutsNeighboringStripeUnitsOnDifferentDrives) {
 }
 
 TEST_F(ShardLoaderTest, ReusesExtentsOnlyAfterTheirLastReader) {
-  StartLoader(1.6);
+  CreateDriveForOneShard();
+  StartLoader();
   std::shared_ptr<const LocalShard> reader = LoadShard(0);
   ASSERT_TRUE(WaitUntil(
       [&] { return absl::IsResourceExhausted(AssignShard(1)[GetShardId(1)].retry.error); }));
@@ -143,14 +122,14 @@ TEST_F(ShardLoaderTest, ReusesExtentsOnlyAfterTheirLastReader) {
 }
 
 TEST_F(ShardLoaderTest, KeepsAnUnassignedShardDuringTheGracePeriod) {
-  StartLoader(3, std::chrono::hours(1));
+  StartLoader(std::chrono::hours(1));
   const std::shared_ptr<const LocalShard> shard = LoadShard(0);
   LoadShard(1);
   EXPECT_EQ(AssignShard(1)[GetShardId(0)].local_shard, shard);
 }
 
 TEST_F(ShardLoaderTest, RewritesOnlyAReportedList) {
-  StartLoader(1);
+  StartLoader();
   const std::shared_ptr<const LocalShard> shard = LoadShard(0);
   const ListId list_id = ListListIds(*shard)[3];
   DamageList(*shard, list_id);
@@ -162,7 +141,7 @@ TEST_F(ShardLoaderTest, RewritesOnlyAReportedList) {
 }
 
 TEST_F(ShardLoaderTest, ScrubsTheWholeShardAfterManyReports) {
-  StartLoader(1);
+  StartLoader();
   const std::shared_ptr<const LocalShard> shard = LoadShard(0);
   const std::vector<ListId> list_ids = ListListIds(*shard);
   for (const ListId list_id : list_ids) DamageList(*shard, list_id);
@@ -173,7 +152,8 @@ TEST_F(ShardLoaderTest, ScrubsTheWholeShardAfterManyReports) {
 }
 
 TEST_F(ShardLoaderTest, MovesEveryListOffAFailedDriveWithoutRoomForASecondCopy) {
-  StartLoader(2);
+  drives_.emplace(kDriveCount, GetBytesPerDrive(0, kDriveCount - 1) * 3 / 2);
+  StartLoader();
   LoadShard(0);
   loader_->SetFailedDrives({2});
   std::shared_ptr<const LocalShard> shard;
@@ -187,24 +167,25 @@ TEST_F(ShardLoaderTest, MovesEveryListOffAFailedDriveWithoutRoomForASecondCopy) 
 }
 
 TEST_F(ShardLoaderTest, ARestartWritesNothingUnlessListsAreDamaged) {
-  StartLoader(1);
+  StartLoader();
   LoadShard(0);
   const uint64_t initial_bytes = CountBytesWritten();
-  StartLoader(1);
+  StartLoader();
   std::shared_ptr<const LocalShard> shard = LoadShard(0);
   EXPECT_EQ(CountBytesWritten(), initial_bytes);
 
   DamageList(*shard, ListListIds(*shard).back());
-  StartLoader(1);
+  StartLoader();
   shard = LoadShard(0);
   EXPECT_EQ(CountDamagedLists(*shard), 0);
   EXPECT_LT(CountBytesWritten(), 2 * initial_bytes);
 }
 
 TEST_F(ShardLoaderTest, ARestartReleasesShardsThatAreNoLongerAssigned) {
-  StartLoader(1.6);
+  CreateDriveForOneShard();
+  StartLoader();
   LoadShard(0);
-  StartLoader(1.6);
+  StartLoader();
   EXPECT_EQ(CountDamagedLists(*LoadShard(1)), 0);
   loader_.reset();
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(layout_directory_.path()), {}), 1);
