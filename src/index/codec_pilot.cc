@@ -136,7 +136,7 @@ absl::StatusOr<Codec> ChooseCodec(MatrixView sample, MatrixView queries, CodecOp
     options.encoding = kRawEncoding;
   }
   options.bits_per_dimension = kMinBits;
-  ASSIGN_OR_RETURN(const Codec trained, TrainCodec(sample, options));
+  ASSIGN_OR_RETURN(Codec trained, TrainCodec(sample, options));
   if (options.encoding == kRawEncoding) return trained;
 
   const PilotIndex index(sample, queries, options);

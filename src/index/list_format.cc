@@ -91,11 +91,10 @@ void EncodeList(const Codec& codec, uint64_t list_set_id, ListId list_id,
 
 absl::Status VerifyList(const Codec& codec, uint64_t list_set_id, ListId list_id,
                         std::span<const char> list) {
-  const absl::Status status =
-      list.size() == codec.list_bytes()
-          ? CheckContents(codec, list_set_id, list_id, list)
-          : absl::DataLossError(
-                absl::StrFormat("size is %d bytes; expected %d", list.size(), codec.list_bytes()));
+  absl::Status status = list.size() == codec.list_bytes()
+                            ? CheckContents(codec, list_set_id, list_id, list)
+                            : absl::DataLossError(absl::StrFormat("size is %d bytes; expected %d",
+                                                                  list.size(), codec.list_bytes()));
   if (status.ok()) return status;
   return absl::DataLossError(
       absl::StrFormat("list %d:%d: %s", list_id.partition, list_id.index, status.message()));

@@ -48,7 +48,7 @@ void CollectEntries(std::span<const ShardResultView> results, MergeScratch& scra
   }
 }
 
-// Sorts 64-bit keys by distance, which is twice as fast as sorting (distance, id) pairs, and then
+// Sorts 64-bit keys by distance, half the size of (distance, id) pairs, and then
 // the rare runs of equal distances by id.
 void SortEntries(MergeScratch& scratch) {
   const std::span<const uint64_t> ids = scratch.id_table.ids();

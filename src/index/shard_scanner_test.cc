@@ -49,7 +49,7 @@ class EstimateTest : public testing::TestWithParam<std::tuple<Metric, size_t>> {
   const Matrix queries_ = MakeAnisotropicVectors(metric_, 4, dimension_, 2);
 };
 
-TEST_P(EstimateTest, ErrorFallsWithEveryBit) {
+TEST_P(EstimateTest, ErrorFallsWithPrecision) {
   // Axes fitted to fewer rows than dimensions would be a perfect basis for exactly those rows.
   const Matrix sample = MakeAnisotropicVectors(metric_, 300, dimension_, 3);
   ASSERT_OK_AND_ASSIGN(const Codec trained, TrainCodec(sample, {.metric = metric_}));
@@ -240,6 +240,7 @@ TEST_F(CopiesTest, ReturnsTheIdsWithTheSmallestMeans) {
     }
   }
   std::vector<Neighbor> expected;
+  expected.reserve(means.size());
   for (const auto [id, mean] : means) expected.push_back({static_cast<float>(mean), id});
   std::ranges::sort(expected);
   expected.resize(2900);

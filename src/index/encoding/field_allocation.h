@@ -18,8 +18,8 @@ struct QuadStatistics {
 };
 
 struct FieldAllocation {
-  // In chain order: by layer, then by quad. No field crosses a byte boundary, which nearly halves
-  // the instructions of a scan and costs little precision (journal/scan-kernel.md).
+  // In chain order: by layer, then by quad. No field crosses a byte boundary, which saves a
+  // quarter of the scan time and costs 0.02 bits of precision (journal/scan-kernel.md).
   std::vector<Field> fields;
   std::array<size_t, kMaxLayerCount> layer_sizes{};
   size_t max_quad_width = 0;

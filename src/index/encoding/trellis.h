@@ -2,7 +2,7 @@
 //
 // A chain is a sequence of codes of 1 to 4 bits. A code selects one of 2^(width + 1) levels, twice
 // as many as a scalar quantizer offers: the low bits of the two previous codes supply the rest.
-// Searching the whole chain at once makes the squared error 1.0 to 1.8 dB smaller than that of the
+// Searching the whole chain at once makes the squared error 0.5 to 1.6 dB smaller than that of the
 // best scalar quantizer (journal/residual-codes.md), and decoding costs two XORs.
 #pragma once
 
