@@ -10,7 +10,14 @@ namespace flashvec {
 namespace {
 
 // The best of a cell's inner products lies about this many standard deviations above their mean.
-constexpr float kOptimism = 4;
+constexpr float kPrimaryOptimism = 2;
+constexpr float kListOptimism = 3;
+constexpr float kParentOptimism = 4;
+// A wide list has fewer entries near a query than its centroid suggests. Its squared distance is
+// raised by this share of its variance.
+constexpr float kVarianceWeight = 0.4F;
+// Copies were placed for the centroid of the primaries, so they may move it only part of the way.
+constexpr float kRefitWeight = 0.3F;
 
 double ComputeMeanSquaredDistance(MatrixView points, std::span<const float> center) {
   double sum = 0;
@@ -20,9 +27,8 @@ double ComputeMeanSquaredDistance(MatrixView points, std::span<const float> cent
   return sum / points.row_count();
 }
 
-float GetBias(PairFunction function, float radius, size_t dimension) {
-  if (function == PairFunction::kSquaredDistance) return 0;
-  return -kOptimism * radius / std::sqrt(static_cast<float>(dimension));
+float GetOptimisticBias(float optimism, float radius, size_t dimension) {
+  return -optimism * radius / std::sqrt(static_cast<float>(dimension));
 }
 
 }  // namespace
@@ -39,11 +45,29 @@ std::span<const float> PrepareRoutingQuery(Metric metric, std::span<const float>
   return buffer;
 }
 
-void AppendListCell(PairFunction function, MatrixView entries, Cells& cells) {
-  std::vector<float> centroid(entries.dimension());
-  ComputeMean(entries, centroid);
-  const auto radius = static_cast<float>(std::sqrt(ComputeMeanSquaredDistance(entries, centroid)));
-  cells.Append(centroid, radius, GetBias(function, radius, centroid.size()));
+void AppendPrimaryCell(PairFunction function, MatrixView primaries, Cells& cells) {
+  std::vector<float> centroid(primaries.dimension());
+  ComputeMean(primaries, centroid);
+  const double squared_radius = ComputeMeanSquaredDistance(primaries, centroid);
+  const auto radius = static_cast<float>(std::sqrt(squared_radius));
+  const double count = primaries.row_count();
+  cells.Append(centroid, radius,
+               function == PairFunction::kSquaredDistance
+                   ? kVarianceWeight * squared_radius * count / std::max(1.0, count - 1)
+                   : GetOptimisticBias(kPrimaryOptimism, radius, centroid.size()));
+}
+
+void AppendListCell(PairFunction function, MatrixView primaries, MatrixView entries, Cells& cells) {
+  AppendPrimaryCell(function, primaries, cells);
+  const std::span<float> centroid = cells.centroids.row(cells.size() - 1);
+  std::vector<float> mean(centroid.size());
+  ComputeMean(entries, mean);
+  for (size_t i = 0; i < mean.size(); ++i) centroid[i] += kRefitWeight * (mean[i] - centroid[i]);
+  const double squared_radius = ComputeMeanSquaredDistance(entries, centroid);
+  cells.radii.back() = static_cast<float>(std::sqrt(squared_radius));
+  cells.biases.back() = function == PairFunction::kSquaredDistance
+                            ? (cells.biases.back() + kVarianceWeight * squared_radius) / 2
+                            : GetOptimisticBias(kListOptimism, cells.radii.back(), mean.size());
 }
 
 void AppendParentCell(PairFunction function, const Cells& children, Cells& parents) {
@@ -52,7 +76,10 @@ void AppendParentCell(PairFunction function, const Cells& children, Cells& paren
   double squared_radius = ComputeMeanSquaredDistance(children.centroids, centroid);
   for (const double radius : children.radii) squared_radius += radius * radius / children.size();
   const auto radius = static_cast<float>(std::sqrt(squared_radius));
-  parents.Append(centroid, radius, GetBias(function, radius, centroid.size()));
+  parents.Append(centroid, radius,
+                 function == PairFunction::kSquaredDistance
+                     ? 0
+                     : GetOptimisticBias(kParentOptimism, radius, centroid.size()));
 }
 
 }  // namespace flashvec

@@ -11,12 +11,14 @@
 #include "index/group_block.h"
 #include "index/kmeans.h"
 #include "index/router.h"
+#include "index/spill_inputs.h"
 #include "util/hash.h"
 
 namespace flashvec {
 namespace {
 
 constexpr size_t kMeanGroupSize = 48;
+constexpr int kPathPassCount = 6;
 // Without copies to fill them, lists need slack so that most primaries get their nearest one.
 constexpr double kMaxPrimaryShare = 0.85;
 
@@ -24,6 +26,65 @@ size_t ChooseListCount(const ClusteringOptions& options, size_t vector_count) {
   const double primaries_per_list =
       options.list_capacity * std::min(kMaxPrimaryShare, 1.0 / options.copies);
   return std::min(vector_count, static_cast<size_t>(std::ceil(vector_count / primaries_per_list)));
+}
+
+// Moves the last members of each overfull list to the nearest list that has room.
+void LimitPrimaries(MatrixView points, size_t list_capacity, Clustering& lists) {
+  std::vector<size_t> sizes(lists.centroids.row_count());
+  std::vector<uint32_t> overflow_rows;
+  for (uint32_t row = 0; row < points.row_count(); ++row) {
+    if (++sizes[lists.assignments[row]] > list_capacity) overflow_rows.push_back(row);
+  }
+  const PackedVectors centroids(lists.centroids);
+  std::vector<float> distances(sizes.size());
+  for (const uint32_t row : overflow_rows) {
+    ComputePairs(PairFunction::kSquaredDistance, points.SliceRows(row, 1), centroids, distances);
+    for (size_t i = 0; i < sizes.size(); ++i) {
+      if (sizes[i] >= list_capacity) distances[i] = HUGE_VALF;
+    }
+    lists.assignments[row] = FindMinimum(distances);
+    ++sizes[lists.assignments[row]];
+  }
+}
+
+// Orders `lists` along a short path through their centroids, by 2-opt. Lists that one query reads
+// are then often adjacent, and a reader can merge their reads.
+void OrderAlongPath(MatrixView centroids, std::vector<uint32_t>& lists) {
+  const Matrix points = GatherRows(centroids, lists);
+  const Matrix distances =
+      ComputePairs(PairFunction::kSquaredDistance, points, PackedVectors(points));
+  std::vector<uint32_t> path(lists.size());
+  std::iota(path.begin(), path.end(), 0);
+  // Positions beyond either end of the path cost nothing.
+  const auto get_cost = [&](size_t from, size_t to) -> double {
+    return from < path.size() && to < path.size() ? distances.row(path[from])[path[to]] : 0;
+  };
+  for (int pass = 0; pass < kPathPassCount; ++pass) {
+    for (size_t first = 0; first < path.size(); ++first) {
+      for (size_t last = first + 1; last < path.size(); ++last) {
+        if (get_cost(first - 1, last) + get_cost(first, last + 1) <
+            get_cost(first - 1, first) + get_cost(last, last + 1)) {
+          std::reverse(path.begin() + first, path.begin() + last + 1);
+        }
+      }
+    }
+  }
+  for (uint32_t& position : path) position = lists[position];
+  lists = std::move(path);
+}
+
+// Sets the groups and primary lists of `model`, numbering the lists group by group.
+void GroupLists(const Clustering& lists, uint64_t seed, pb::PartitionModel& model) {
+  const size_t group_count = (lists.centroids.row_count() + kMeanGroupSize - 1) / kMeanGroupSize;
+  const Clustering groups = RunKMeans(lists.centroids, group_count, seed);
+  std::vector<uint32_t> indices(lists.centroids.row_count());
+  uint32_t next_index = 0;
+  for (auto& members : ListClusterMembers(groups.assignments, group_count)) {
+    OrderAlongPath(lists.centroids, members);
+    model.add_group_sizes(members.size());
+    for (const uint32_t list : members) indices[list] = next_index++;
+  }
+  for (const uint32_t list : lists.assignments) model.add_primary_lists(indices[list]);
 }
 
 // Returns the indices of the proposals that each list accepts.
@@ -55,32 +116,17 @@ pb::PartitionModel ClusterPartition(const ClusteringOptions& options, const Part
   }
 
   const uint64_t seed = CombineHashes(options.seed, partition);
-  const size_t list_count = ChooseListCount(options, vectors.row_count());
-  const Matrix centroids = RunKMeans(vectors, list_count, seed).centroids;
-  const size_t group_count = (list_count + kMeanGroupSize - 1) / kMeanGroupSize;
-  for (const auto& lists :
-       ListClusterMembers(RunKMeans(centroids, group_count, seed).assignments, group_count)) {
-    model.add_group_sizes(lists.size());
-    for (const uint32_t list : lists) {
-      model.mutable_list_centroids()->Add(centroids.row(list).begin(), centroids.row(list).end());
-    }
-  }
+  Clustering lists = RunKMeans(vectors, ChooseListCount(options, vectors.row_count()), seed);
+  LimitPrimaries(vectors, options.list_capacity, lists);
+  GroupLists(lists, seed, model);
+  if (options.copies > 1) AddSpillInputs(options, vectors, model);
   return model;
-}
-
-uint32_t GetRefinementRoundCount(const ClusteringOptions& /*options*/) { return 0; }
-
-pb::PartitionModel RefinePartition(const ClusteringOptions& /*options*/, uint32_t /*round*/,
-                                   const PartitionNeighborhood& neighborhood,
-                                   MatrixView /*vectors*/) {
-  return neighborhood.own;
 }
 
 PartitionLayout FillLists(const ClusteringOptions& options, const pb::PartitionModel& model,
                           std::span<const EntryProposal> proposals, MatrixView vectors) {
   const PairFunction function = GetPairFunction(options.metric);
-  const size_t list_count = std::reduce(model.group_sizes().begin(), model.group_sizes().end());
-  auto members = AcceptProposals(proposals, list_count, options.list_capacity);
+  auto members = AcceptProposals(proposals, CountLists(model), options.list_capacity);
 
   PartitionLayout layout;
   Cells groups(vectors.dimension());
@@ -91,19 +137,16 @@ PartitionLayout FillLists(const ClusteringOptions& options, const pb::PartitionM
     Cells lists(vectors.dimension());
     std::vector<uint16_t> primary_counts;
     for (const size_t end = list + group_size; list < end; ++list) {
-      if (members[list].empty()) continue;
+      Matrix primaries(0, vectors.dimension());
       Matrix entries(0, vectors.dimension());
-      primary_counts.push_back(0);
       for (const uint32_t index : members[list]) {
         entries.AppendRow(vectors.row(proposals[index].row));
-        primary_counts.back() += proposals[index].is_primary;
+        if (proposals[index].is_primary) primaries.AppendRow(vectors.row(proposals[index].row));
       }
-      AppendListCell(function, entries, lists);
-      std::copy_n(&model.list_centroids()[list * vectors.dimension()], vectors.dimension(),
-                  lists.centroids.row(lists.size() - 1).begin());
+      AppendListCell(function, primaries, entries, lists);
+      primary_counts.push_back(primaries.row_count());
       layout.list_members.push_back(std::move(members[list]));
     }
-    if (lists.size() == 0) continue;
     AppendParentCell(function, lists, groups);
     group_primary_counts.push_back(std::reduce(primary_counts.begin(), primary_counts.end(), 0U));
     layout.group_blocks.push_back(

@@ -1,15 +1,18 @@
 // Decides which vectors go to which lists, in steps that each work on one partition:
 //
-//   1. ClusterPartition    own vectors                       -> model
-//   2. RefinePartition     own vectors, neighbors' models    -> model, GetRefinementRoundCount
-//   times
-//   3. ProposeListEntries  own vectors, neighbors' models    -> proposals, sent to the lists'
-//   owners
+//   1. ClusterPartition    vectors                           -> model: lists and their primaries
+//   2. RefineSpillState    vectors, nearby models and states -> state, for each refinement round
+//   3. ProposeListEntries  vectors, nearby models and states -> proposals, for the lists' owners
 //   4. FillLists           received proposals, their vectors -> list members and routing data
+//
+// Steps 2 and 3 place copies where they raise the recall of a sample of the vectors, used as
+// training queries, and set a price for each list at which its demand just exceeds its capacity.
+// journal/spilling.md has the measurements.
 //
 // A step starts when the previous step or round has finished for all partitions. All functions are
 // single-threaded and deterministic. Steps 1 to 3 must get the partition's canonical vectors in the
-// same order, for example by ascending id. A partition without vectors has no lists.
+// same, random order, such as that of a hash of their ids. A partition without vectors has no
+// lists.
 #pragma once
 
 #include <cstddef>
@@ -32,23 +35,16 @@ struct ClusteringOptions {
   uint32_t list_capacity = 200;
   // The mean number of entries for each vector, the primary included. With 1, nothing is spilled.
   uint32_t copies = 8;
-  // The range of k that the lists are optimized for.
-  uint32_t min_k = 1;
-  uint32_t max_k = 10'000;
   // Bounds the models that a task reads and the partitions that it sends entries to.
   uint32_t max_neighbor_partitions = 96;
   uint64_t seed = 0;
 };
 
-// The models, all from the same round, of a partition and of the partitions in `own.neighbors()`,
-// in that order.
+// The data of a partition, first, and then of the partitions in its model's `neighbors`.
 struct PartitionNeighborhood {
-  const pb::PartitionModel& own;
-  std::span<const pb::PartitionModel* const> neighbors;
+  std::vector<const pb::PartitionModel*> models;
+  std::vector<const pb::SpillState*> states;  // From the previous round; none in round 0.
 };
-
-// The largest number of lists that can hold one vector.
-uint32_t GetMaxCopies(const ClusteringOptions& options);
 
 // An offer of one vector to one list.
 struct EntryProposal {
@@ -61,8 +57,7 @@ struct EntryProposal {
 // The contents of a partition's lists and the data that routes queries to them.
 struct PartitionLayout {
   // For each list, the indices of the accepted proposals in ascending order: all primaries, and at
-  // most `list_capacity` in total. Lists without entries are omitted, so the index here, not that
-  // of the model or the proposals, is the list's index in the version.
+  // most `list_capacity` in total.
   std::vector<std::vector<uint32_t>> list_members;
   // For each group, the bytes of its GroupBlock.
   std::vector<std::string> group_blocks;
@@ -73,22 +68,24 @@ struct PartitionLayout {
 pb::PartitionModel ClusterPartition(const ClusteringOptions& options, const PartitionTree& tree,
                                     uint32_t partition, MatrixView vectors);
 
-// May be zero.
+// Zero if nothing is spilled.
 uint32_t GetRefinementRoundCount(const ClusteringOptions& options);
 
-// `round` counts from 0. The partition's neighbors and its number of lists do not change.
-pb::PartitionModel RefinePartition(const ClusteringOptions& options, uint32_t round,
-                                   const PartitionNeighborhood& neighborhood, MatrixView vectors);
+// Whether `round`, counted from 0, needs only states, which are small: no models and no vectors.
+bool IsPriceRound(uint32_t round);
 
-// Returns proposals by ascending row, about 1.3 * `options.copies` for each vector and at most one
-// for each vector and list. Every vector has exactly one primary proposal. It names a list of the
-// vector's own partition, and no list gets more primaries than fit.
+pb::SpillState RefineSpillState(const ClusteringOptions& options, uint32_t round,
+                                const PartitionNeighborhood& neighborhood, MatrixView vectors);
+
+// Returns proposals by ascending row, on average up to 1.1 * `options.copies` for each vector and
+// at most one for each vector and list. Every vector has exactly one primary proposal. It names a
+// list of the vector's own partition, and no list gets more primaries than fit.
 std::vector<EntryProposal> ProposeListEntries(const ClusteringOptions& options,
                                               const PartitionNeighborhood& neighborhood,
                                               MatrixView vectors);
 
 // `proposals` are all those for the lists of `model`, in a reproducible order, with `row`
-// renumbered to index `vectors`. `model` is from the last round.
+// renumbered to index `vectors`.
 PartitionLayout FillLists(const ClusteringOptions& options, const pb::PartitionModel& model,
                           std::span<const EntryProposal> proposals, MatrixView vectors);
 

@@ -53,7 +53,7 @@ void ScaleByLogNormal(Matrix& vectors, float sigma) {
 TEST(ListClusteringTest, SpillingFillsListsAndRaisesRecall) {
   const Matrix vectors = MakeAnisotropicVectors(kL2, 20'000, 16, 1);
   const Matrix queries = MakeAnisotropicVectors(kL2, 100, 16, 2);
-  ClusteringOptions options{.list_capacity = 100, .copies = 6, .min_k = 50, .max_k = 200};
+  ClusteringOptions options{.list_capacity = 100, .copies = 6};
   const ClusteredIndex spilled = BuildClusteredIndex(options, vectors, 10);
   EXPECT_GT(CheckLists(spilled, vectors.row_count(), 100), 0.93);
 
@@ -95,8 +95,7 @@ TEST(ListClusteringTest, DegenerateInputKeepsInvariants) {
 TEST(ListClusteringTest, RoutesWithinTightClustersThatAreFarApart) {
   const Matrix vectors = MakeClusteredVectors(12'000, 8, 12, 1e-4F, 1);
   const Matrix queries = MakeClusteredVectors(100, 8, 12, 1e-4F, 2);
-  const ClusteredIndex index =
-      BuildClusteredIndex({.list_capacity = 64, .copies = 4, .max_k = 30}, vectors, 3);
+  const ClusteredIndex index = BuildClusteredIndex({.list_capacity = 64, .copies = 4}, vectors, 3);
   // A cluster has about 60 lists.
   EXPECT_GT(index.MeasureRecall(vectors, queries, 10, 8), 0.9);
 }
@@ -106,8 +105,8 @@ TEST(ListClusteringTest, RoutesInnerProductWithVaryingNorms) {
   Matrix queries = MakeAnisotropicVectors(kL2, 100, 16, 2);
   ScaleByLogNormal(vectors, 1);
   ScaleByLogNormal(queries, 3);
-  const ClusteredIndex index = BuildClusteredIndex(
-      {.metric = kInnerProduct, .list_capacity = 100, .copies = 4, .max_k = 300}, vectors, 6);
+  const ClusteredIndex index =
+      BuildClusteredIndex({.metric = kInnerProduct, .list_capacity = 100, .copies = 4}, vectors, 6);
   EXPECT_GT(index.MeasureRecall(vectors, queries, 100, 20), 0.9);  // Of 800 lists.
 }
 
@@ -117,16 +116,15 @@ TEST(ListClusteringTest, RoutesInnerProductWithOnlyNegativeScores) {
   for (size_t i = 0; i < vectors.row_count() * 16; ++i) vectors.data()[i] += 5;
   for (size_t i = 0; i < queries.row_count() * 16; ++i) queries.data()[i] -= 5;
   ScaleByLogNormal(vectors, 1);
-  const ClusteredIndex index = BuildClusteredIndex(
-      {.metric = kInnerProduct, .list_capacity = 100, .copies = 4, .max_k = 300}, vectors, 4);
+  const ClusteredIndex index =
+      BuildClusteredIndex({.metric = kInnerProduct, .list_capacity = 100, .copies = 4}, vectors, 4);
   EXPECT_GT(index.MeasureRecall(vectors, queries, 100, 20), 0.9);  // Of 400 lists.
 }
 
 TEST(ListClusteringTest, IsIdenticalOnEveryTarget) {
   const Matrix vectors = MakeAnisotropicVectors(kL2, 1500, 19, 1);
   for (const Metric metric : {kL2, kInnerProduct}) {
-    const ClusteringOptions options{
-        .metric = metric, .list_capacity = 48, .copies = 4, .max_k = 99};
+    const ClusteringOptions options{.metric = metric, .list_capacity = 48, .copies = 4};
     const ClusteredIndex expected = BuildClusteredIndex(options, vectors, 3);
     ForEachSimdTarget([&] {
       const ClusteredIndex index = BuildClusteredIndex(options, vectors, 3);

@@ -32,7 +32,7 @@ class RouterTest : public ::testing::TestWithParam<Metric> {
   const Metric metric_ = GetParam();
   const Matrix queries_ = MakeAnisotropicVectors(metric_, 5, kDimension, 2);
   const ClusteredIndex index_ =
-      BuildClusteredIndex({.metric = metric_, .list_capacity = 16, .copies = 2, .max_k = 20},
+      BuildClusteredIndex({.metric = metric_, .list_capacity = 16, .copies = 2},
                           MakeAnisotropicVectors(metric_, kVectorCount, kDimension, 1), 12);
 };
 

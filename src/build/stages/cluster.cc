@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
 #include <absl/log/check.h>
 
 #include "build/shuffle.h"
@@ -31,54 +32,75 @@ absl::Status RewriteVectors(const VectorRecords& records, uint32_t partition,
   return writer.Flush();
 }
 
-// Holds the models of one partition and its neighbors. Consecutive partitions are close to each
-// other, so the next one needs most of the same models.
-class NeighborhoodLoader {
+// Holds one kind of message for a partition and its neighbors. Consecutive partitions are close to
+// each other, so the next one needs most of the same messages.
+template <typename Message>
+class NeighborhoodCache {
  public:
-  explicit NeighborhoodLoader(const TaskContext& context) : context_(context) {}
+  NeighborhoodCache(const TaskContext& context, pb::BlobKind kind)
+      : context_(context), kind_(kind) {}
 
-  // The result is valid until the next call.
-  absl::StatusOr<PartitionNeighborhood> Load(uint32_t partition) {
+  // Returns the messages of `partition` and then of its neighbors, valid until the next call.
+  absl::StatusOr<std::vector<const Message*>> Load(uint32_t partition) {
     RETURN_IF_ERROR(LoadMissing({partition}));
-    const pb::PartitionModel& own = models_.at(partition);
+    const Message& own = messages_.at(partition);
     std::set<uint32_t> needed = {partition};
     for (const pb::PartitionEdge& edge : own.neighbors()) needed.insert(edge.partition());
-    std::erase_if(models_, [&](const auto& entry) { return !needed.contains(entry.first); });
+    std::erase_if(messages_, [&](const auto& entry) { return !needed.contains(entry.first); });
     RETURN_IF_ERROR(LoadMissing(needed));
-    neighbors_.clear();
+    std::vector<const Message*> result = {&own};
     for (const pb::PartitionEdge& edge : own.neighbors()) {
-      neighbors_.push_back(&models_.at(edge.partition()));
+      result.push_back(&messages_.at(edge.partition()));
     }
-    return PartitionNeighborhood{own, neighbors_};
+    return result;
   }
 
  private:
   absl::Status LoadMissing(const std::set<uint32_t>& partitions) {
     std::vector<pb::Blob> blobs;
     for (const uint32_t partition : partitions) {
-      if (!models_.contains(partition))
-        blobs.push_back(context_.blobs().Get(pb::BLOB_MODEL, partition));
+      if (!messages_.contains(partition)) blobs.push_back(context_.blobs().Get(kind_, partition));
     }
     return context_.ReadBlobs(blobs, [&](const pb::Blob& blob, const std::string& bytes) {
-      CHECK(models_[blob.key()].ParseFromString(bytes));
+      CHECK(messages_[blob.key()].ParseFromString(bytes));
       return absl::OkStatus();
     });
   }
 
   const TaskContext& context_;
-  std::map<uint32_t, pb::PartitionModel> models_;
-  std::vector<const pb::PartitionModel*> neighbors_;
+  pb::BlobKind kind_;
+  std::map<uint32_t, Message> messages_;
 };
 
-void AddNeighborhoodModels(std::span<const pb::PartitionSummary> partitions, const BlobSet& models,
-                           pb::TaskInput& task) {
+// Calls `visit` for each partition of a refine or spill task with the inputs of the task's round.
+absl::Status ForEachNeighborhood(
+    TaskContext& context,
+    absl::FunctionRef<absl::Status(uint32_t, const PartitionNeighborhood&, const VectorRecords&)>
+        visit) {
+  NeighborhoodCache<pb::PartitionModel> models(context, pb::BLOB_MODEL);
+  NeighborhoodCache<pb::SpillState> states(context, pb::BLOB_SPILL_STATE);
+  const uint32_t round = context.input().round();
+  return context.ForEachKey([&](uint32_t partition) -> absl::Status {
+    PartitionNeighborhood neighborhood;
+    if (round > 0) {
+      ASSIGN_OR_RETURN(neighborhood.states, states.Load(partition));
+    }
+    if (IsPriceRound(round)) return visit(partition, neighborhood, VectorRecords());
+    ASSIGN_OR_RETURN(neighborhood.models, models.Load(partition));
+    ASSIGN_OR_RETURN(const VectorRecords records, context.ReadVectors(pb::BLOB_VECTORS, partition));
+    return visit(partition, neighborhood, records);
+  });
+}
+
+void AddNeighborhoodBlobs(std::span<const pb::PartitionSummary> partitions, const BlobSet& blobs,
+                          pb::BlobKind kind, pb::TaskInput& task) {
   std::set<uint32_t> needed;
   for (const pb::PartitionSummary& partition :
        partitions.subspan(task.first_key(), task.key_count())) {
     needed.insert(partition.partition());
     for (const pb::PartitionEdge& edge : partition.neighbors()) needed.insert(edge.partition());
   }
-  for (const uint32_t partition : needed) AddBlob(models.Get(pb::BLOB_MODEL, partition), task);
+  for (const uint32_t partition : needed) AddBlob(blobs.Get(kind, partition), task);
 }
 
 }  // namespace
@@ -115,45 +137,47 @@ absl::StatusOr<StagePlan> PlanRefineOrSpillStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const pb::Blob codec_blob, GetCodecBlob(history));
   ASSIGN_OR_RETURN(const auto codec, history.reader().ReadMessage<pb::Codec>(codec_blob));
   ASSIGN_OR_RETURN(const StageOutput* cluster, history.GetOutput(pb::STAGE_CLUSTER));
-  ASSIGN_OR_RETURN(const StageOutput* models,
+  ASSIGN_OR_RETURN(const StageOutput* previous,
                    history.GetOutput({pb::STAGE_CLUSTER, pb::STAGE_REFINE}));
   ASSIGN_OR_RETURN(const auto partitions, GetPartitionSummaries(history, pb::STAGE_CLUSTER));
   const size_t round = history.CountStages(pb::STAGE_REFINE, pb::STAGE_CLUSTER);
   const bool refines = round < GetRefinementRoundCount(GetClusteringOptions(history.spec(), codec));
 
   StageBuilder stage(history, refines ? pb::STAGE_REFINE : pb::STAGE_SPILL);
-  stage.AddKeyedTasks(refines ? pb::TASK_REFINE : pb::TASK_SPILL, partitions.size(),
-                      [&](pb::TaskInput& task) {
-                        task.set_round(round);
-                        AddBlob(codec_blob, task);
-                        AddKeyedBlobs(cluster->blobs, pb::BLOB_VECTORS, task);
-                        AddNeighborhoodModels(partitions, models->blobs, task);
-                      });
+  stage.AddKeyedTasks(
+      refines ? pb::TASK_REFINE : pb::TASK_SPILL, partitions.size(), [&](pb::TaskInput& task) {
+        task.set_round(round);
+        AddBlob(codec_blob, task);
+        if (round > 0) {
+          AddNeighborhoodBlobs(partitions, previous->blobs, pb::BLOB_SPILL_STATE, task);
+        }
+        if (IsPriceRound(round)) return;
+        AddKeyedBlobs(cluster->blobs, pb::BLOB_VECTORS, task);
+        AddNeighborhoodBlobs(partitions, cluster->blobs, pb::BLOB_MODEL, task);
+      });
   return stage.Finish();
 }
 
 absl::Status RunRefineTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const ClusteringOptions options, ReadClusteringOptions(context));
-  NeighborhoodLoader loader(context);
-  return context.ForEachKey([&](uint32_t partition) -> absl::Status {
-    ASSIGN_OR_RETURN(const PartitionNeighborhood neighborhood, loader.Load(partition));
-    ASSIGN_OR_RETURN(const VectorRecords records, context.ReadVectors(pb::BLOB_VECTORS, partition));
-    const pb::PartitionModel model =
-        RefinePartition(options, context.input().round(), neighborhood, records.vectors);
-    return context.WriteBlob(pb::BLOB_MODEL, partition, model.SerializeAsString());
-  });
+  return ForEachNeighborhood(
+      context, [&](uint32_t partition, const PartitionNeighborhood& neighborhood,
+                   const VectorRecords& records) {
+        const pb::SpillState state =
+            RefineSpillState(options, context.input().round(), neighborhood, records.vectors);
+        return context.WriteBlob(pb::BLOB_SPILL_STATE, partition, state.SerializeAsString());
+      });
 }
 
 absl::Status RunSpillTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const ClusteringOptions options, ReadClusteringOptions(context));
-  NeighborhoodLoader loader(context);
   ShuffleWriter writer(context, pb::BLOB_PROPOSALS);
-  RETURN_IF_ERROR(context.ForEachKey([&](uint32_t partition) -> absl::Status {
-    ASSIGN_OR_RETURN(const PartitionNeighborhood neighborhood, loader.Load(partition));
-    ASSIGN_OR_RETURN(const VectorRecords records, context.ReadVectors(pb::BLOB_VECTORS, partition));
-    return WriteProposals(records, ProposeListEntries(options, neighborhood, records.vectors),
-                          writer);
-  }));
+  RETURN_IF_ERROR(ForEachNeighborhood(
+      context, [&](uint32_t /*partition*/, const PartitionNeighborhood& neighborhood,
+                   const VectorRecords& records) {
+        return WriteProposals(records, ProposeListEntries(options, neighborhood, records.vectors),
+                              writer);
+      }));
   return writer.Flush();
 }
 

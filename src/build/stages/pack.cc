@@ -82,8 +82,7 @@ absl::Status PackPartition(const Codec& codec, uint32_t partition, TaskContext& 
 absl::StatusOr<StagePlan> PlanPackStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
   ASSIGN_OR_RETURN(const pb::TaskSummary scan, SumScanSummaries(history));
-  ASSIGN_OR_RETURN(const StageOutput* models,
-                   history.GetOutput({pb::STAGE_CLUSTER, pb::STAGE_REFINE}));
+  ASSIGN_OR_RETURN(const StageOutput* models, history.GetOutput(pb::STAGE_CLUSTER));
   ASSIGN_OR_RETURN(const StageOutput* spill, history.GetOutput(pb::STAGE_SPILL));
   const BlobSpan model_blobs = models->blobs.Find(pb::BLOB_MODEL);
   const uint64_t list_set_id =

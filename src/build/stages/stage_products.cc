@@ -68,11 +68,7 @@ absl::StatusOr<PartitionTree> ReadPartitionTree(const TaskContext& context) {
 }
 
 ClusteringOptions GetClusteringOptions(const pb::BuildSpec& spec, const pb::Codec& codec) {
-  return {.metric = spec.metric(),
-          .list_capacity = codec.list_capacity(),
-          .copies = spec.copies(),
-          .min_k = spec.promise().min_k(),
-          .max_k = spec.promise().max_k()};
+  return {.metric = spec.metric(), .list_capacity = codec.list_capacity(), .copies = spec.copies()};
 }
 
 }  // namespace flashvec

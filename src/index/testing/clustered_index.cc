@@ -12,31 +12,33 @@
 namespace flashvec {
 namespace {
 
+using States = std::vector<pb::SpillState>;
 using Models = std::vector<pb::PartitionModel>;
 
-std::vector<const pb::PartitionModel*> GetNeighbors(const Models& models, uint32_t partition) {
-  std::vector<const pb::PartitionModel*> neighbors;
-  for (const auto& edge : models[partition].neighbors()) {
-    neighbors.push_back(&models[edge.partition()]);
-  }
-  return neighbors;
+PartitionNeighborhood GetNeighborhood(const Models& models, const States& states,
+                                      uint32_t partition) {
+  PartitionNeighborhood neighborhood;
+  const auto add_partition = [&](uint32_t index) {
+    neighborhood.models.push_back(&models[index]);
+    if (!states.empty()) neighborhood.states.push_back(&states[index]);
+  };
+  add_partition(partition);
+  for (const auto& edge : models[partition].neighbors()) add_partition(edge.partition());
+  return neighborhood;
 }
 
-Models TrainModels(const ClusteringOptions& options, const PartitionTree& tree,
-                   std::span<const Matrix> partitions) {
-  Models models;
-  for (uint32_t i = 0; i < partitions.size(); ++i) {
-    models.push_back(ClusterPartition(options, tree, i, partitions[i]));
-  }
+States RunRefinementRounds(const ClusteringOptions& options, const Models& models,
+                           std::span<const Matrix> partitions) {
+  States states;
   for (uint32_t round = 0; round < GetRefinementRoundCount(options); ++round) {
-    Models refined;
+    States refined;
     for (uint32_t i = 0; i < partitions.size(); ++i) {
       refined.push_back(
-          RefinePartition(options, round, {models[i], GetNeighbors(models, i)}, partitions[i]));
+          RefineSpillState(options, round, GetNeighborhood(models, states, i), partitions[i]));
     }
-    models = std::move(refined);
+    states = std::move(refined);
   }
-  return models;
+  return states;
 }
 
 }  // namespace
@@ -81,12 +83,16 @@ ClusteredIndex BuildClusteredIndex(const ClusteringOptions& options, MatrixView 
   std::vector<Matrix> partitions;
   partitions.reserve(rows.size());
   for (const auto& members : rows) partitions.push_back(GatherRows(vectors, members));
-  const Models models = TrainModels(options, tree, partitions);
+  Models models;
+  for (uint32_t i = 0; i < partitions.size(); ++i) {
+    models.push_back(ClusterPartition(options, tree, i, partitions[i]));
+  }
+  const States states = RunRefinementRounds(options, models, partitions);
 
   std::vector<std::vector<EntryProposal>> received(models.size());
   for (uint32_t i = 0; i < models.size(); ++i) {
     for (EntryProposal proposal :
-         ProposeListEntries(options, {models[i], GetNeighbors(models, i)}, partitions[i])) {
+         ProposeListEntries(options, GetNeighborhood(models, states, i), partitions[i])) {
       proposal.row = rows[i][proposal.row];
       received[proposal.list.partition].push_back(proposal);
     }
