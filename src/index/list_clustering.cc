@@ -143,10 +143,13 @@ PartitionLayout FillLists(const ClusteringOptions& options, const pb::PartitionM
         entries.AppendRow(vectors.row(proposals[index].row));
         if (proposals[index].is_primary) primaries.AppendRow(vectors.row(proposals[index].row));
       }
+      // Only lost proposals leave a list without primaries. Verification reports them.
+      if (primaries.row_count() == 0) continue;
       AppendListCell(function, primaries, entries, lists);
       primary_counts.push_back(primaries.row_count());
       layout.list_members.push_back(std::move(members[list]));
     }
+    if (lists.size() == 0) continue;
     AppendParentCell(function, lists, groups);
     group_primary_counts.push_back(std::reduce(primary_counts.begin(), primary_counts.end(), 0U));
     layout.group_blocks.push_back(
