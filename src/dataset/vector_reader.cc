@@ -12,7 +12,8 @@
 namespace flashvec {
 namespace {
 
-constexpr uint64_t kWholeFileBatchRowCount = 1 << 16;
+// Most files are one batch and need no copy. The limit bounds what a corrupt row count allocates.
+constexpr uint64_t kMaxBatchValueCount = uint64_t{1} << 27;
 
 template <typename T>
 absl::StatusOr<T> AddPathToError(absl::StatusOr<T> result, std::string_view path) {
@@ -64,9 +65,9 @@ class CanonicalizingReader final : public VectorReader {
   const Metric metric_;
 };
 
-absl::Status AppendBatch(const VectorBatch& batch, VectorBatch& result) {
+absl::Status AppendBatch(VectorBatch batch, VectorBatch& result) {
   if (result.vectors.row_count() == 0) {
-    result = batch;
+    result = std::move(batch);
     return absl::OkStatus();
   }
   if (batch.vectors.dimension() != result.vectors.dimension()) {
@@ -97,11 +98,13 @@ absl::StatusOr<VectorBatch> ReadVectors(const InputFile& pattern,
   VectorBatch result;
   for (const InputFile& file : files) {
     ASSIGN_OR_RETURN(const auto reader, VectorReader::Open(file, options));
-    ASSIGN_OR_RETURN(const auto ranges, reader->SplitRows(kWholeFileBatchRowCount));
+    ASSIGN_OR_RETURN(
+        const auto ranges,
+        reader->SplitRows(kMaxBatchValueCount / std::max<size_t>(reader->schema().dimension, 1)));
     for (RowRange range : ranges) {
       range.row_count = std::min(range.row_count, max_row_count - result.vectors.row_count());
-      ASSIGN_OR_RETURN(const VectorBatch batch, reader->ReadRows(range));
-      RETURN_IF_ERROR(AddContext(AppendBatch(batch, result), file.path));
+      ASSIGN_OR_RETURN(VectorBatch batch, reader->ReadRows(range));
+      RETURN_IF_ERROR(AddContext(AppendBatch(std::move(batch), result), file.path));
       if (result.vectors.row_count() == max_row_count) return result;
     }
   }

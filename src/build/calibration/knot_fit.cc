@@ -27,6 +27,9 @@ constexpr double kMinStandardErrorCount = 1.645;
 
 // Scoring a group takes RAM bandwidth and CPU; reading a list takes flash bandwidth too.
 constexpr double kListsPerGroupCost = 0.03;
+// With fewer, routing fails a few queries in a thousand: too few for the pilot to see, but enough
+// to make the tail rule raise every query's list count.
+constexpr uint32_t kMinTailRuleGroupCount = 64;
 
 double GetMaxMeanRecall(Curves curves) {
   SampleMoments recalls;
@@ -87,7 +90,9 @@ uint32_t ChooseGroupCount(double target, Curves curves, std::span<const double> 
 
 void FitPilotKnot(const pb::RecallPromise& promise, Curves curves, pb::ProbeKnot& knot) {
   const DifficultyRegression fit = FitDifficultyRegression(curves, promise.target());
-  knot.set_group_count(ChooseGroupCount(promise.target(), curves, fit.held_out_predictions));
+  knot.set_group_count(
+      std::max(ChooseGroupCount(promise.target(), curves, fit.held_out_predictions),
+               knot.k() >= kTailRuleMinK ? kMinTailRuleGroupCount : 1));
 
   // The pilot has too few queries to judge the promise. It aims slightly above the target, or as
   // high as its curves go, and leaves the verdict to the next round.

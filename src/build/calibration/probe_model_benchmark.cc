@@ -17,6 +17,7 @@
 #include "build/calibration/query_evaluator.h"
 #include "build/testing/local_build.h"
 #include "dataset/vector_reader.h"
+#include "index/deep_probe.h"
 #include "index/exact_search.h"
 #include "index/recall_promise.h"
 #include "storage/store_index_source.h"
@@ -30,7 +31,8 @@ ABSL_FLAG(std::string, learn, "", "The build's sample queries; empty for base ve
 ABSL_FLAG(std::string, queries, "", "The unseen queries");
 ABSL_FLAG(std::string, metric, "l2", "l2, ip or cosine");
 ABSL_FLAG(std::string, directory, "", "The object store, which the caller deletes afterward");
-ABSL_FLAG(bool, recalibrate, false, "Keep the lists of the previous run in --directory");
+ABSL_FLAG(std::string, mode, "build",
+          "build; or recalibrate or evaluate the last build in --directory");
 ABSL_FLAG(double, target, 0.9, "The recall target");
 ABSL_FLAG(double, quantile, 0, "The share of queries that must reach the target");
 ABSL_FLAG(std::vector<std::string>, k,
@@ -48,6 +50,7 @@ constexpr std::string_view kManifestKey = "manifest";
 // One query at one k.
 struct Measurement {
   SearchOutcome outcome;
+  double audited_recall = 0;
   // Only with --baselines.
   pb::RecallCurve curve;
   std::vector<float> scores;
@@ -73,10 +76,14 @@ absl::Status DeleteIntermediateObjects(ObjectStore& store, const LocalBuild& bui
 
 absl::StatusOr<pb::VersionManifest> BuildIndex(ObjectStore& store, Metric metric,
                                                std::span<const uint32_t> ks) {
+  const std::string mode = absl::GetFlag(FLAGS_mode);
+  if (mode != "build" && mode != "recalibrate" && mode != "evaluate") {
+    return absl::InvalidArgumentError("--mode must be build, recalibrate or evaluate");
+  }
   pb::BuildSpec spec;
   spec.set_index("benchmark");
   spec.set_version(1);
-  spec.set_object_prefix(absl::GetFlag(FLAGS_recalibrate) ? "recalibration" : "build");
+  spec.set_object_prefix(mode);
   spec.add_inputs(MakeLocalFile(absl::GetFlag(FLAGS_base)).path);
   const std::string learn = absl::GetFlag(FLAGS_learn);
   if (!learn.empty()) spec.set_queries_file(MakeLocalFile(learn).path);
@@ -85,12 +92,13 @@ absl::StatusOr<pb::VersionManifest> BuildIndex(ObjectStore& store, Metric metric
   spec.mutable_promise()->set_quantile(absl::GetFlag(FLAGS_quantile));
   spec.mutable_promise()->set_min_k(ks.front());
   spec.mutable_promise()->set_max_k(ks.back());
-  if (absl::GetFlag(FLAGS_recalibrate)) {
+  if (mode != "build") {
     ASSIGN_OR_RETURN(const std::string bytes, store.Read(kManifestKey));
     if (!spec.mutable_base_manifest()->ParseFromString(bytes)) {
       return absl::DataLossError("--directory holds no previous run");
     }
   }
+  if (mode == "evaluate") return ReadManifest(store, spec.base_manifest());
   RETURN_IF_ERROR(store.DeleteAll(spec.object_prefix()));
   ASSIGN_OR_RETURN(const LocalBuild build,
                    RunLocalBuild(spec, store, {.thread_count = absl::GetFlag(FLAGS_threads)}));
@@ -149,11 +157,16 @@ absl::Status MeasureQueries(ObjectStore& store, const pb::VersionManifest& manif
     QueryEvaluator evaluator(searcher, manifest.vector_count(), queries.row(i), ground_truth[i],
                              std::nullopt);
     for (size_t k_index = 0; k_index < ks.size(); ++k_index) {
+      const uint32_t k = ks[k_index];
       Measurement& measurement = measurements[k_index][first_query + i];
-      ASSIGN_OR_RETURN(const LocalAnswer answer, evaluator.SearchWithModel(ks[k_index], model));
-      measurement.outcome = evaluator.ScoreAnswer(ks[k_index], answer);
+      ASSIGN_OR_RETURN(const LocalAnswer answer, evaluator.SearchWithModel(k, model));
+      measurement.outcome = evaluator.ScoreAnswer(k, answer);
+      const ProbeModel deep_model = CreateDeepProbeModel(model, k, answer.scanned_list_count);
+      ASSIGN_OR_RETURN(const LocalAnswer deep_answer, evaluator.SearchWithModel(k, deep_model));
+      measurement.audited_recall =
+          EstimateRecall(manifest.recall_report(), k, ComputeOverlap(answer.ids, deep_answer.ids));
       if (!absl::GetFlag(FLAGS_baselines)) continue;
-      RETURN_IF_ERROR(MeasureCurve(model, ks[k_index], evaluator, measurement));
+      RETURN_IF_ERROR(MeasureCurve(model, k, evaluator, measurement));
     }
   }
   return absl::OkStatus();
@@ -212,14 +225,17 @@ void PrintRow(const pb::VersionManifest& manifest, uint32_t k,
   const pb::RecallPromise& promise = manifest.promise();
   const Summary summary = SummarizeRule(measurements, promise.target(), &Measurement::outcome);
   std::vector<double> recalls;
+  SampleMoments audited_recalls;
   uint32_t max_list_count = 0;
   for (const Measurement& measurement : measurements) {
     recalls.push_back(measurement.outcome.recall);
+    audited_recalls.AddValue(measurement.audited_recall);
     max_list_count = std::max(max_list_count, measurement.outcome.list_count);
   }
-  absl::PrintF("%6d %7.4f %6.3f %6.2f%% %8.1f%% %7s %7d %8.1f %6d", k, summary.recall,
-               GetQuantile(recalls, kMaxTailShare), 100 * summary.tail_share,
-               100 * summary.on_target_share, KeepsPromise(promise, k, summary) ? "yes" : "NO",
+  absl::PrintF("%6d %7.4f %7.4f %6.3f %6.2f%% %8.1f%% %7s %7d %8.1f %6d", k, summary.recall,
+               audited_recalls.GetMean(), GetQuantile(recalls, kMaxTailShare),
+               100 * summary.tail_share, 100 * summary.on_target_share,
+               KeepsPromise(promise, k, summary) ? "yes" : "NO",
                ProbeModel::FromProto(manifest.probe_model())->GetGroupCount(k), summary.list_count,
                max_list_count);
   if (absl::GetFlag(FLAGS_baselines)) {
@@ -265,8 +281,9 @@ absl::Status RunBenchmark() {
   });
   for (const absl::Status& status : statuses) RETURN_IF_ERROR(status);
 
-  absl::PrintF("     k  recall    p01    tail on_target promise  groups    lists    max%s\n",
-               absl::GetFlag(FLAGS_baselines) ? "    fixed    ratio" : "");
+  absl::PrintF(
+      "     k  recall audited    p01    tail on_target promise  groups    lists    max%s\n",
+      absl::GetFlag(FLAGS_baselines) ? "    fixed    ratio" : "");
   for (size_t i = 0; i < ks.size(); ++i) PrintRow(manifest, ks[i], measurements[i]);
   return absl::OkStatus();
 }

@@ -165,13 +165,18 @@ absl::StatusOr<pb::RecallCurve> MeasureFitCurve(const pb::RecallPromise& promise
   const size_t step_divisor = is_smooth ? 4 : 2;
   CurveBuilder builder(evaluator, k, GetFinalFeatureListCount(knot), candidates);
   RETURN_IF_ERROR(builder.AddPoint(pilot_count));
+  // The few queries in the tail decide the count of many, and their curves often stay flat and then
+  // jump, so they get small steps throughout.
+  const double tail_level = k >= kTailRuleMinK ? promise.target() - kTailRecallGap : 0;
+  const size_t max_list_count = 8 * pilot_count;
   RETURN_IF_ERROR(builder.ExtendUpward(step_divisor, [&](size_t list_count, float recall) {
-    return recall == 1 || list_count >= pilot_count * 3 / 2;
+    return recall == 1 || list_count >= max_list_count ||
+           (list_count >= pilot_count * 3 / 2 && !IsRecallBelow(recall, tail_level));
   }));
   RETURN_IF_ERROR(builder.ExtendUpward(1, [&](size_t list_count, float recall) {
-    if (recall == 1 || list_count >= 8 * pilot_count) return true;
-    return is_smooth && (!IsRecallBelow(recall, promise.target()) ||
-                         builder.HasStoppedGrowing(promise.target()));
+    return recall == 1 || list_count >= max_list_count ||
+           (is_smooth && (!IsRecallBelow(recall, promise.target()) ||
+                          builder.HasStoppedGrowing(promise.target())));
   }));
   RETURN_IF_ERROR(builder.ExtendDownward(step_divisor, [&](size_t list_count, float recall) {
     return list_count <= pilot_count * 2 / 3 && IsRecallBelow(recall, promise.target());
