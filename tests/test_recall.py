@@ -1,6 +1,7 @@
 """The recall promise on a running cluster: across k, versions and changes in traffic."""
 
 import itertools
+import time
 
 import numpy as np
 import pytest
@@ -106,4 +107,38 @@ def test_recalibration_restores_recall_after_queries_get_harder(start_cluster, t
     wait_until(lambda: client.search_batch("items", next(batches), k=30, timeout=60)[0].version > 2)
     recalls, versions = measure_recalls(client, dataset.base, hard.queries, 30)
     assert_promise_holds(recalls, 30)
-    print(cluster.run("versions", "items").stdout, cluster.read_log("controller0"))
+    versions = get_versions(cluster)
+    assert versions["serving"]["build_version"] == 2
+    assert versions["standby"]["version"] == 1
+
+
+def test_build_without_queries_uses_the_live_sample_of_its_model_tag(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, workers=4)
+    dataset = generate_dataset(tmp_path, 3000)
+    warning = "base vectors only"
+
+    def build_and_describe(model_tag):
+        options = {"input": dataset.base_path, "metric": "ip", "k_range": "10:10"}
+        process = cluster.run("build", "items", model_tag=model_tag, **options)
+        return process.stdout + process.stderr
+
+    assert warning in build_and_describe("a")
+    assert warning in cluster.run("status").stdout
+    client = cluster.connect()
+    # A node samples at most one query in 5 ms.
+    for query in read_matrix(dataset.learn_path)[:400]:
+        client.search("items", query, k=10, timeout=60)
+        time.sleep(0.006)
+    assert warning not in build_and_describe("a")
+    assert warning not in cluster.run("status").stdout
+    assert warning in build_and_describe("b")
+
+
+def test_version_with_too_coarse_codes_is_refused_while_the_old_one_serves(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, workers=4)
+    dataset = generate_dataset(tmp_path, 10_000)
+    options = {"input": dataset.base_path, "metric": "ip", "k_range": "10:10"}
+    cluster.run("build", "items", **options)
+    error = cluster.run_failing("build", "items", bits_per_dimension=1, **options)
+    assert "no list count keeps the recall promise with target 0.9 at k=10" in error
+    assert {row["version"] for row in cluster.search("items", dataset.query_path, 10)} == {1}

@@ -24,9 +24,6 @@ namespace {
 constexpr uint32_t kKnotGrid[] = {3,    10,   30,     100,    300,    kTailRuleMinK, 1700,
                                   3000, 5500, 10'000, 18'000, 32'000, 56'000};
 
-// From this k, recall varies so little between queries that a small index needs few of them.
-constexpr uint32_t kMinSubsampledK = 100;
-
 size_t RoundDownToBlocks(size_t query_count) {
   return std::max<size_t>(query_count / kCalibrationBlockSize, 1) * kCalibrationBlockSize;
 }
@@ -66,21 +63,24 @@ void EnterRound(pb::CalibrationRound round, pb::CalibrationState& state) {
   state.set_query_count(round_starts[round + 1] - round_starts[round]);
 }
 
-// Limits the cost of calibrating a small index, where a wider margin costs little.
-bool IsMeasuredAtLargeK(const pb::CalibrationState& state, size_t query_index) {
-  const uint64_t sampled_count = std::max<uint64_t>(400, state.vector_count() / 100);
+// The cost of a curve grows with k while its noise falls, so the fit skips queries at a large k,
+// above all in a small index, where a wider margin costs little.
+bool IsQueryMeasured(const pb::CalibrationState& state, size_t query_index, uint32_t k) {
+  if (k < 100) return true;
+  const uint64_t sampled_count = std::clamp<uint64_t>(state.vector_count() / 100, 400,
+                                                      k > 3000 ? 1500 : kMaxCalibrationQueryCount);
   return query_index % kCalibrationBlockSize * state.query_count() / kCalibrationBlockSize <
          sampled_count;
 }
 
 absl::Status MeasureFitCurves(const pb::CalibrationState& state, const ProbeModel& model,
-                              bool includes_large_k, QueryEvaluator& evaluator,
+                              size_t query_index, QueryEvaluator& evaluator,
                               pb::QuerySample& sample) {
   for (int i = 0; i < state.model().knots_size(); ++i) sample.add_curves();
   // The largest k comes first, so that most lists are fetched in one batch.
   for (int i = state.model().knots_size() - 1; i >= 0; --i) {
     const pb::ProbeKnot& knot = state.model().knots(i);
-    if (knot.k() >= kMinSubsampledK && !includes_large_k) continue;
+    if (!IsQueryMeasured(state, query_index, knot.k())) continue;
     ASSIGN_OR_RETURN(*sample.mutable_curves(i),
                      MeasureFitCurve(state.report().promise(), model, knot, evaluator));
   }
@@ -217,8 +217,7 @@ absl::StatusOr<pb::CalibrationSamples> MeasureCalibrationQueries(
       RETURN_IF_ERROR(
           MeasurePilotCurves(state.report().promise(), state.model(), evaluator, sample));
     } else if (state.round() == pb::CALIBRATION_ROUND_FIT) {
-      RETURN_IF_ERROR(MeasureFitCurves(
-          state, model, IsMeasuredAtLargeK(state, queries.first_query + i), evaluator, sample));
+      RETURN_IF_ERROR(MeasureFitCurves(state, model, queries.first_query + i, evaluator, sample));
     } else {
       RETURN_IF_ERROR(MeasureGateOutcomes(model, evaluator, sample));
     }

@@ -9,15 +9,19 @@ namespace {
 constexpr uint64_t kMinQueryCount = 30;
 constexpr double kStandardErrorCount = 3;
 
+// Every estimate is anchored to the gate's results, so their error does not average out. It is that
+// of a paired difference, assumed to have this share of the variance of an estimate.
+constexpr double kGateVarianceShare = 0.25;
+
 }  // namespace
 
 AuditVerdict JudgeAudits(std::span<const v1::RecallAudit> audits, std::string_view index,
-                         uint64_t version, double recall_target) {
+                         const v1::VersionInfo& version) {
   AuditVerdict verdict;
   double sum = 0;
   double squared_sum = 0;
   for (const v1::RecallAudit& audit : audits) {
-    if (audit.index() != index || audit.version() != version) continue;
+    if (audit.index() != index || audit.version() != version.version()) continue;
     const double count = audit.query_count();
     verdict.query_count += audit.query_count();
     sum += count * audit.recall_mean();
@@ -29,10 +33,12 @@ AuditVerdict JudgeAudits(std::span<const v1::RecallAudit> audits, std::string_vi
   const auto count = static_cast<double>(verdict.query_count);
   verdict.recall_mean = sum / count;
   const double variance = std::max(0.0, squared_sum - sum * verdict.recall_mean) / (count - 1);
-  const double shortfall = recall_target - verdict.recall_mean;
+  const v1::RecallSummary& gate = version.summary().recall();
+  const double inverse_count = 1 / count + kGateVarianceShare / std::max(gate.query_count(), 1U);
+  const double shortfall = gate.target() - verdict.recall_mean;
   if (shortfall <= 0) {
     verdict.kind = AuditVerdict::Kind::kOnTarget;
-  } else if (shortfall > kStandardErrorCount * std::sqrt(variance / count)) {
+  } else if (shortfall > kStandardErrorCount * std::sqrt(variance * inverse_count)) {
     verdict.kind = AuditVerdict::Kind::kBelowTarget;
   }
   return verdict;

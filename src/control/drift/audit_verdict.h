@@ -4,6 +4,7 @@
 #include <span>
 #include <string_view>
 
+#include "flashvec/v1/admin_service.pb.h"
 #include "flashvec/v1/node_service.pb.h"
 
 namespace flashvec {
@@ -22,6 +23,6 @@ struct AuditVerdict {
 
 // Pools those of the nodes' `audits` that are of `version` of `index`.
 AuditVerdict JudgeAudits(std::span<const v1::RecallAudit> audits, std::string_view index,
-                         uint64_t version, double recall_target);
+                         const v1::VersionInfo& version);
 
 }  // namespace flashvec

@@ -19,7 +19,11 @@ v1::RecallAudit MakeAudit(uint32_t query_count, double recall_mean, uint64_t ver
 }
 
 Kind JudgeVersionOne(const std::vector<v1::RecallAudit>& audits) {
-  return JudgeAudits(audits, "items", 1, 0.9).kind;
+  v1::VersionInfo version;
+  version.set_version(1);
+  version.mutable_summary()->mutable_recall()->set_target(0.9);
+  version.mutable_summary()->mutable_recall()->set_query_count(1000);
+  return JudgeAudits(audits, "items", version).kind;
 }
 
 TEST(AuditVerdictTest, RequiresAShortfallBeyondNoise) {
@@ -27,6 +31,7 @@ TEST(AuditVerdictTest, RequiresAShortfallBeyondNoise) {
   EXPECT_EQ(JudgeVersionOne({MakeAudit(29, 0.5)}), Kind::kUndecided);
   EXPECT_EQ(JudgeVersionOne({MakeAudit(100, 0.89)}), Kind::kUndecided);
   EXPECT_EQ(JudgeVersionOne({MakeAudit(100, 0.88)}), Kind::kBelowTarget);
+  EXPECT_EQ(JudgeVersionOne({MakeAudit(1'000'000, 0.899)}), Kind::kUndecided);
   EXPECT_EQ(JudgeVersionOne({MakeAudit(100, 0.9)}), Kind::kOnTarget);
 }
 

@@ -68,7 +68,7 @@ absl::Status DriftMonitor::CheckVersion(const std::string& index, const v1::Vers
     episode.detection_time.reset();
   }
   const double target = version.summary().recall().target();
-  const AuditVerdict verdict = JudgeAudits(audits, index, version.version(), target);
+  const AuditVerdict verdict = JudgeAudits(audits, index, version);
   if (verdict.kind == AuditVerdict::Kind::kOnTarget) {
     episode.detection_time.reset();
     episode.interval = Duration::zero();
