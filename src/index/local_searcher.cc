@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "index/minor_shards.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -18,8 +17,7 @@ absl::StatusOr<std::vector<ScoredList>> LocalSearcher::FindCandidates(std::span<
                                                                       size_t group_count,
                                                                       size_t limit) {
   std::vector<ScoredGroup> groups;
-  routing_.router->FindGroups(query, group_count, /*min_primary_count=*/1, groups);
-  RemoveMinorShards(routing_.partition_shards, routing_.recall_target, groups);
+  FindCandidateGroups(routing_, query, group_count, /*min_primary_count=*/1, groups);
   // The best lists do not depend on how the groups are divided among shards.
   ShardTask task{.limit = limit};
   for (const ScoredGroup& group : groups) task.groups.push_back(group.id);

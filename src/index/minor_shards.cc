@@ -17,7 +17,7 @@ struct WeightedShard {
 
 }  // namespace
 
-void RemoveMinorShards(std::span<const uint32_t> partition_shards, double recall_target,
+void RemoveMinorShards(std::span<const uint32_t> partition_shards, double max_skipped_share,
                        std::vector<ScoredGroup>& groups) {
   absl::InlinedVector<WeightedShard, 64> shards;
   uint64_t total_weight = 0;
@@ -32,7 +32,7 @@ void RemoveMinorShards(std::span<const uint32_t> partition_shards, double recall
   }
 
   std::ranges::sort(shards);
-  auto budget = static_cast<uint64_t>(static_cast<double>(total_weight) * (1 - recall_target) / 2);
+  auto budget = static_cast<uint64_t>(static_cast<double>(total_weight) * max_skipped_share);
   auto minor_end = shards.begin();
   for (; minor_end != shards.end() && minor_end->weight <= budget; ++minor_end) {
     budget -= minor_end->weight;

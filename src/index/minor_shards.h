@@ -12,10 +12,9 @@
 namespace flashvec {
 
 // Removes the groups of the least important shards from `groups`, which are best first. The shards
-// removed hold together at most (1 - `recall_target`) / 2 of the groups' rank-weighted total, so a
-// higher target removes less and the most important shard always stays. Probe models are calibrated
-// with this rule, so it is part of the index format.
-void RemoveMinorShards(std::span<const uint32_t> partition_shards, double recall_target,
+// removed hold together at most `max_skipped_share` < 1 of the groups' rank-weighted total. Probe
+// models are calibrated with this rule, so it is part of the index format.
+void RemoveMinorShards(std::span<const uint32_t> partition_shards, double max_skipped_share,
                        std::vector<ScoredGroup>& groups);
 
 // Proportional to the expected number of results from the element at `rank` among the `count` best

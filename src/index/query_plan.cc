@@ -31,6 +31,15 @@ size_t EstimateDeniedResults(size_t k, size_t denied_count, uint64_t vector_coun
 
 }  // namespace
 
+void FindCandidateGroups(const RoutingData& routing, std::span<const float> query,
+                         size_t group_count, size_t min_primary_count,
+                         std::vector<ScoredGroup>& groups) {
+  routing.router->FindGroups(query, group_count, min_primary_count, groups);
+  if (groups.size() < routing.router->group_count()) {
+    RemoveMinorShards(routing.partition_shards, routing.max_skipped_share, groups);
+  }
+}
+
 void QueryPlan::Start(const RoutingData& routing, QuerySpec query) {
   Reset(routing, std::move(query));
   PlanScoring();
@@ -70,9 +79,8 @@ void QueryPlan::Reset(const RoutingData& routing, QuerySpec query) {
 
 void QueryPlan::PlanScoring() {
   const ProbeModel& model = *routing_.probe_model;
-  routing_.router->FindGroups(query_.vector, model.GetGroupCount(probe_k_), result_count_, groups_);
-  if (min_primary_count_ == 0)
-    RemoveMinorShards(routing_.partition_shards, routing_.recall_target, groups_);
+  FindCandidateGroups(routing_, query_.vector, model.GetGroupCount(probe_k_), result_count_,
+                      groups_);
   active_task_count_ = 0;
   for (const ScoredGroup& group : groups_) GetTask(group.id.partition).groups.push_back(group.id);
   const size_t limit = min_primary_count_ > 0 ? std::numeric_limits<uint32_t>::max()
@@ -163,6 +171,7 @@ void QueryPlan::MergeResults() {
   // Lists with result_count_ primaries cannot be short unless the count was underestimated, which
   // at least doubles it, so the plan terminates.
   min_primary_count_ = result_count_;
+  routing_.max_skipped_share = 0;
   PlanScoring();
 }
 

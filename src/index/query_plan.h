@@ -23,8 +23,14 @@ struct RoutingData {
   const ProbeModel* probe_model = nullptr;
   std::span<const uint32_t> partition_shards;  // The shard of each partition.
   uint64_t vector_count = 0;
-  double recall_target = 0;
+  double max_skipped_share = 0;  // See RemoveMinorShards.
 };
+
+// Replaces `groups` with the best `group_count` groups outside minor shards, best first. A search
+// that reaches every group is exhaustive, and keeps all shards.
+void FindCandidateGroups(const RoutingData& routing, std::span<const float> query,
+                         size_t group_count, size_t min_primary_count,
+                         std::vector<ScoredGroup>& groups);
 
 struct QuerySpec {
   std::span<const float> vector;  // Canonical.

@@ -21,7 +21,7 @@ void QueryExecution::Start(AdmittedQuery query) {
                .probe_model = query_.probe_model,
                .partition_shards = version.shard_of_partition(),
                .vector_count = version.manifest().vector_count(),
-               .recall_target = version.manifest().promise().target()},
+               .max_skipped_share = version.manifest().max_skipped_share()},
               {.vector = query_.request->query(),
                .k = query_.request->k(),
                .exclude_ids = query_.request->exclude_ids(),

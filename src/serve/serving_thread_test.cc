@@ -7,7 +7,7 @@
 
 #include <gmock/gmock.h>
 
-#include "build/testing/local_build.h"
+#include "serve/testing/built_version.h"
 #include "serve/testing/in_process_node.h"
 #include "storage/store_index_source.h"
 #include "util/testing/status_assertions.h"
@@ -19,35 +19,9 @@ namespace {
 using absl::StatusCode;
 using ::testing::ElementsAreArray;
 
-constexpr uint32_t kNodeCount = 3;
-constexpr size_t kRowCount = 6000;
-constexpr size_t kDimension = 12;
+constexpr uint32_t kNodeCount = BuiltVersion::kShardCount;
 constexpr uint64_t kEpoch = 7;
 constexpr uint32_t kLongTimeoutUs = 60'000'000;
-
-struct BuiltVersion {
-  BuiltVersion() {
-    Random random(1);
-    std::generate_n(vectors.data(), kRowCount * kDimension, [&] { return random.NextGaussian(); });
-    store = ObjectStore::Open({.uri = directory.path() / "store"}).value();
-    pb::BuildSpec spec = WriteBuildInput(directory.path(), kL2, vectors);
-    spec.set_shard_count(kNodeCount);
-    spec.set_partition_vector_count(500);
-    spec.mutable_promise()->set_min_k(10);
-    spec.mutable_promise()->set_max_k(10'000);
-    data = VersionData::Load(*store, RunLocalBuild(spec, *store).value().manifest_ref).value();
-  }
-
-  Matrix vectors{kRowCount, kDimension};
-  TemporaryDirectory directory;
-  std::shared_ptr<ObjectStore> store;
-  std::shared_ptr<const VersionData> data;
-};
-
-const BuiltVersion& GetVersion() {
-  static const BuiltVersion version;
-  return version;
-}
 
 v1::SearchRequest MakeRequest(size_t row, uint32_t k, uint32_t timeout_us = kLongTimeoutUs) {
   v1::SearchRequest request;
@@ -137,7 +111,7 @@ TEST_F(QueryPathTest, ReturnsEveryEligibleRowIfKIsLarger) {
   v1::SearchRequest request = MakeRequest(0, 10'000);
   request.add_exclude_ids(5);
   ASSERT_OK_AND_ASSIGN(const v1::SearchResponse response, Search(request));
-  std::vector<uint64_t> expected_ids(kRowCount);
+  std::vector<uint64_t> expected_ids(BuiltVersion::kRowCount);
   std::iota(expected_ids.begin(), expected_ids.end(), 0);
   std::erase(expected_ids, 5);
   EXPECT_EQ(std::multiset(response.ids().begin(), response.ids().end()),

@@ -60,7 +60,7 @@ LocalSearcher StoreIndexSource::CreateSearcher() {
           {.router = &router_,
            .partition_shards = partition_shards_,
            .vector_count = manifest_.vector_count(),
-           .recall_target = manifest_.promise().target()},
+           .max_skipped_share = manifest_.max_skipped_share()},
           *this};
 }
 

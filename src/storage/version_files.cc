@@ -16,6 +16,10 @@
 namespace flashvec {
 
 absl::Status ValidateManifest(const pb::VersionManifest& manifest) {
+  if (!(manifest.max_skipped_share() >= 0 && manifest.max_skipped_share() <= 0.25)) {
+    return absl::DataLossError(absl::StrCat("max_skipped_share is ", manifest.max_skipped_share(),
+                                            "; expected 0 to 0.25"));
+  }
   std::vector<uint32_t> sharded_partitions;
   for (const pb::ShardManifest& shard : manifest.shards()) {
     std::ranges::copy(shard.partitions(), std::back_inserter(sharded_partitions));

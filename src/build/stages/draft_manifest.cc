@@ -62,6 +62,15 @@ absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history)
   return manifest;
 }
 
+// Skipping minor shards limits the recall that any list count can reach. A build therefore skips
+// only on its first attempt, and only if it can make another.
+double ChooseSkippedShare(const BuildHistory& history) {
+  const pb::BuildSpec& spec = history.spec();
+  const bool can_retry = spec.bits_per_dimension() == 0 && spec.encoding() != pb::ENCODING_RAW;
+  const bool is_first_attempt = history.CountStages(pb::STAGE_RAISE_PRECISION) == 0;
+  return can_retry && is_first_attempt ? (1 - spec.promise().target()) / 2 : 0;
+}
+
 }  // namespace
 
 absl::StatusOr<pb::VersionManifest> AssembleDraftManifest(BuildHistory& history) {
@@ -83,6 +92,7 @@ absl::StatusOr<pb::VersionManifest> AssembleDraftManifest(BuildHistory& history)
   manifest.set_version(spec.version());
   manifest.set_model_tag(spec.model_tag());
   *manifest.mutable_promise() = spec.promise();
+  if (!spec.has_base_manifest()) manifest.set_max_skipped_share(ChooseSkippedShare(history));
   manifest.clear_probe_model();
   manifest.clear_recall_report();
   return manifest;
