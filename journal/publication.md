@@ -1,0 +1,87 @@
+# Publishing, loading and switching versions
+
+## Problem
+
+A version must become current on all nodes without a mixed answer or a refusal, while nodes, etcd, the
+controller and the store may each be down, and loading it must leave the tail latency nearly unchanged.
+
+All timings are from one node pinned to one core of a shared machine with a load average of 25-70, with
+memory-backed reference drives, the list cache off, and 1M `text` vectors (270 MB of lists).
+
+## Decisions
+
+| Decision | Alternative | Reason |
+| --- | --- | --- |
+| One etcd record per index holds pointers, epoch, denylist reference and placements | A key for each | One compare-and-swap is the whole transition, so it is a pure function that tests run with a simulated clock. The backup is that record |
+| A node's record has no lease; only a separate liveness key does | One leased record | An expired lease would remove the routes of a node that is cut off only from etcd. Now it demotes them |
+| Shards are named by a hash of their contents | By version and number | A recalibrated version shares placements and extents with no special case |
+| A node never accepts an older or missing index record | Mirror etcd | An etcd that returns empty would unload every index |
+| The drive layout is an unsynced hint, and a restart verifies every list | A journaled allocator | Old, empty and corrupt disks become one case |
+| A second rollback is refused | It toggles | A retried request would bring back the bad version |
+| A denylist is staged and loaded before its epoch | One step | Nodes would refuse queries while they parse it |
+
+A rollback takes 6.5 ms at the median and 16 ms at most over 20, until the node has applied it. Denying
+1,000,000 ids takes 0.44 s, and one more id 0.35 s, because each revision is a whole object.
+
+## The denylist's data structure
+
+The guess was that a hash set of a million ids would miss the CPU cache and that a Bloom filter over a
+sorted array (commit f32027b, removed by cad7f2b) would beat it. It did not. CPU time per absent id:
+
+| Structure | 1,000 ids | 1,000,000 ids | Memory at 1,000,000 |
+| --- | --- | --- | --- |
+| Binary search | 68 ns | 253 ns | 8 MB |
+| Bloom filter, then binary search | 5.1 ns | 15.5 ns | 10 MB |
+| **`absl::flat_hash_set`** | 4.8 ns | 12.5 ns | 19 MB |
+
+A miss in that set reads only its 2 MB of control bytes, which is the size of the filter.
+
+## Loading under load
+
+An idle node loads the 270 MB in 0.5 s. Under load the drive throttle stretches that to 12-16 s.
+`benchmarks/version_switch.py` compares the publication with the period before it. Each cell is before,
+then during:
+
+| Loader | Queries/s | Mean, ms | p99.9, ms | Refused |
+| --- | --- | --- | --- | --- |
+| 2 MiB batches | 1,400 (goodput 2,026) | 1.8, 2.1 | 8.8, 16.7 | 0, 4 |
+| | | 1.8, 2.0 | 13.2, 13.5 | 0, 0 |
+| | | 2.7, 3.2 | 19.5, 19.4 | 241, 248 |
+| 2 MiB batches | 900 | 3.0, 3.1 | 16.9, 16.8 | 2, 10 |
+| | | 2.8, 4.0 | 16.0, 18.2 | 1, 3 |
+| | | 3.0, 4.7 | 17.2, 19.5 | 0, 117 |
+| The same under `SCHED_IDLE` | 900 | 3.0, 2.7 | 16.9, 13.9 | 0, 0 |
+| | | 3.3, 3.2 | 17.6, 16.2 | 10, 1 |
+| | | 2.7, 3.6 | 17.8, 15.7 | 17, 48 |
+| 384 KiB batches | 900 | 3.8, 5.2 | 16.7, 19.2 | 0, 106 |
+| | | 3.8, 4.6 | 19.2, 19.1 | 70, 154 |
+| | | 5.0, 5.5 | 19.5, 19.6 | 315, 293 |
+
+Other processes on the core dominate these tails: the saturation rate varied between 1,128 and 2,355
+queries/s, and the 20 ms timeout caps p99.9. They neither show nor refute the goal of at most +20%, which
+needs a quiet machine. They do suggest that the loader's CPU time matters more than its drive time.
+
+A scheduler trace (`perf record -e sched:sched_switch`) isolates that: how long the loader's threads hold
+the core while the serving thread is runnable. Two alternating runs of 9 s each, at 800 queries/s:
+
+| Batch | Longest stall | Stalls over 1 ms | Loader's share of the core |
+| --- | --- | --- | --- |
+| 2 MiB | 8.0, 7.7 ms | 54, 30 | 9.5%, 6.7% |
+| **384 KiB** | 2.2, 2.2 ms | 5, 4 | 7.7%, 9.5% |
+
+The loader therefore uses 384 KiB while queries run. `SCHED_IDLE` was not adopted although it looks best
+above: a busy core would starve loading and repairs without limit. It remains the next thing to try on a
+one-core node.
+
+## A slow drive
+
+With 30 ms added to one drive on one of two nodes, at 600 queries/s, the node excluded the drive after
+2.2 s and had reloaded its 81 MB shard 0.4 s later. 139 queries missed their 20 ms deadline until then,
+and none afterwards. Faster detection would avoid most of them, but a false alarm reloads the whole node,
+and a healthy SSD can pause for garbage collection.
+
+## A failure: waiting on the wall clock
+
+With the toolchain's glibc, `std::condition_variable` converts deadlines to the wall clock.
+`TimePoint::max()` overflowed, and the leading controller spun on one core with every test passing. A
+clock step would also have suspended retries. Timed waits now use `poll` or Abseil (commit 6437692).
