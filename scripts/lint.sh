@@ -1,10 +1,13 @@
 #!/usr/bin/env bash
-# scripts/lint.sh BUILD_DIRECTORY   Checks the format and runs the linters.
-# scripts/lint.sh --fix             Rewrites the files in the project's format.
+# scripts/lint.sh BUILD_DIRECTORY [FILE.cc...]
+#   Checks the format and runs the linters. FILE.cc, relative to the repository, restricts
+#   clang-tidy, which takes nearly all of the time.
+# scripts/lint.sh --fix
+#   Rewrites the files in the project's format.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
-mapfile -t formatted_files < <(find src proto tests examples -type f \
+mapfile -t formatted_files < <(find cmake examples proto src -type f \
   \( -name '*.cc' -o -name '*.h' -o -name '*.proto' \))
 
 if [[ $1 == --fix ]]; then
@@ -13,6 +16,11 @@ if [[ $1 == --fix ]]; then
   exit
 fi
 
+build_directory=$1
+shift
+sources=("$@")
+(($# > 0)) || mapfile -t sources < <(find examples src -name '*.cc')
+
 clang-format --dry-run --Werror "${formatted_files[@]}"
 ruff format --check
 ruff check
@@ -20,8 +28,9 @@ python python/generate_stubs.py
 mypy
 
 # clang-tidy reads GCC's compile commands, which leave the environment's paths implicit.
-sysroot=$(g++ -print-sysroot)
-run-clang-tidy -quiet -hide-progress -p "$1" -j "$(nproc)" \
-  -extra-arg="--target=$(g++ -dumpmachine)" -extra-arg="--gcc-toolchain=$CMAKE_PREFIX_PATH" \
-  -extra-arg="--sysroot=$sysroot" -extra-arg="-idirafter$CMAKE_PREFIX_PATH/include" \
-  -extra-arg=-w "^$PWD/src/" 2>&1 | sed '/^[0-9]* warnings\? generated\.$/d; /^$/d'
+printf '%s\0' "${sources[@]}" |
+  xargs --null --max-args=1 --max-procs="$(nproc)" clang-tidy --quiet -p "$build_directory" \
+    --extra-arg="--target=$(g++ -dumpmachine)" --extra-arg="--gcc-toolchain=$CMAKE_PREFIX_PATH" \
+    --extra-arg="--sysroot=$(g++ -print-sysroot)" \
+    --extra-arg="-idirafter$CMAKE_PREFIX_PATH/include" --extra-arg=-w 2>&1 |
+  sed '/^[0-9]* warnings\? generated\.$/d'

@@ -28,3 +28,8 @@ install(TARGETS flashvec_client_shared EXPORT flashvec LIBRARY DESTINATION lib)
 install(FILES client.h DESTINATION include/flashvec)
 install(EXPORT flashvec NAMESPACE flashvec:: FILE flashvecConfig.cmake DESTINATION lib/cmake/flashvec)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/flashvecConfigVersion.cmake DESTINATION lib/cmake/flashvec)
+
+# The example is a project of its own. This target gives the linter a compile command for it.
+configure_file(client.h include/flashvec/client.h COPYONLY)
+add_library(search_example OBJECT ${PROJECT_SOURCE_DIR}/examples/cpp/search_example.cc)
+target_include_directories(search_example SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/include)

@@ -34,9 +34,9 @@ absl::Status CanonicalizeVector(Metric metric, std::span<float> vector) {
       return absl::InvalidArgumentError(
           absl::StrFormat("component %d is not finite (%g)", i, vector[i]));
     }
-    return absl::InvalidArgumentError(absl::StrFormat(
-        "component %d is %g; the largest supported magnitude is %g", i, vector[i],
-        kMaxComponentMagnitude));
+    return absl::InvalidArgumentError(
+        absl::StrFormat("component %d is %g; the largest supported magnitude is %g", i, vector[i],
+                        kMaxComponentMagnitude));
   }
   if (metric != kCosine) return absl::OkStatus();
 

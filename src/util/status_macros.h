@@ -7,11 +7,11 @@
 #include <absl/status/statusor.h>
 
 // Returns the status of `expression` from the enclosing function unless it is OK.
-#define RETURN_IF_ERROR(expression)                                         \
-  do {                                                                      \
-    if (absl::Status macro_status = (expression); !macro_status.ok()) {     \
-      return macro_status;                                                  \
-    }                                                                       \
+#define RETURN_IF_ERROR(expression)                                     \
+  do {                                                                  \
+    if (absl::Status macro_status = (expression); !macro_status.ok()) { \
+      return macro_status;                                              \
+    }                                                                   \
   } while (false)
 
 // Moves the value of the absl::StatusOr `expression` into `target`, which may be a declaration,
