@@ -1,0 +1,1 @@
+"""Records what clients send and receive, and checks the record against docs/guarantees.md."""

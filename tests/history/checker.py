@@ -1,0 +1,211 @@
+"""Checks a history against each promise. Needs no cluster."""
+
+import collections
+import itertools
+import math
+import statistics
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from history import events
+from history.events import History, Search
+from history.workload import ID_STRIDE
+
+# The errors that docs/api.md allows for a valid request.
+TRANSIENT_CODES = ("DEADLINE_EXCEEDED", "RESOURCE_EXHAUSTED", "UNAVAILABLE")
+# A correct index fails the recall check with a probability of about 0.00003.
+RECALL_STANDARD_ERRORS = 4
+
+
+@dataclass(frozen=True)
+class Violation:
+    promise: str
+    description: str
+
+
+class Checker:
+    """`deadline_tolerance` is the seconds by which the recorder may see an outcome late."""
+
+    def __init__(self, history: History, deadline_tolerance: float) -> None:
+        self._history = history
+        self._deadline_tolerance = deadline_tolerance
+        self._searches = history.get_events(Search)
+        self._answered = [search for search in self._searches if search.code == "OK"]
+        self._operations = history.get_events(events.Operation)
+        self._denials = history.get_events(events.Denial)
+        self._snapshots = {
+            build.version: build.snapshot for build in history.get_events(events.Build)
+        }
+        self._answers = {answer.number: answer for answer in history.get_events(events.Answer)}
+
+    def find_violations(self) -> list[Violation]:
+        checks = {
+            "published version": self._check_publications,
+            "one version": self._check_id_ranges,
+            "exact answer": self._check_answers,
+            "denylist": self._check_denied_ids,
+            "deadline": self._check_deadlines,
+            "explicit error": self._check_error_codes,
+            "monotonic epoch": self._check_client_epochs,
+            "one state per epoch": self._check_epoch_states,
+            "durability": self._check_operations,
+            "exactly once": self._check_exports,
+            "recall": self._check_recall,
+            "recovery": self._check_recovery,
+        }
+        return [Violation(promise, text) for promise, check in checks.items() for text in check()]
+
+    def _get_denial_counts(self, search: Search) -> range:
+        """Returns the numbers of denials that may have been in effect for an answer."""
+        started_count = sum(denial.start_time < search.end_time for denial in self._denials)
+        if search.epoch is None:
+            return range(started_count + 1)
+        # A denial that was retried took effect at some epoch up to that of its acknowledgement.
+        required_count = sum(denial.epoch <= search.epoch for denial in self._denials)
+        return range(required_count, min(required_count + 1, started_count) + 1)
+
+    def _check_publications(self) -> Iterator[str]:
+        first_times: dict[int | None, float] = {}
+        for publication in self._history.get_events(events.Publication):
+            first_times.setdefault(publication.version, publication.start_time)
+        for search in self._answered:
+            if search.end_time < first_times.get(search.version, math.inf):
+                yield f"nobody had published the version of {search}"
+
+    def _check_id_ranges(self) -> Iterator[str]:
+        id_snapshots = {
+            number: {id // ID_STRIDE for id in answer.ids}
+            for number, answer in self._answers.items()
+        }
+        for search in self._answered:
+            assert search.answer is not None and search.version is not None
+            if id_snapshots[search.answer] != {self._snapshots.get(search.version)}:
+                yield f"ids of the snapshots {id_snapshots[search.answer]} in {search}"
+
+    def _check_answers(self) -> Iterator[str]:
+        references = {
+            (reference.snapshot, reference.denial_count, reference.request): reference.answer
+            for reference in self._history.get_events(events.ReferenceAnswer)
+        }
+        first_answers: dict[tuple[object, ...], int | None] = {}
+        for search in self._answered:
+            snapshot = self._snapshots.get(search.version or 0, -1)
+            expected_answers = {
+                references.get((snapshot, denial_count, search.request))
+                for denial_count in self._get_denial_counts(search)
+            }
+            if search.answer not in expected_answers:
+                yield f"expected one of the answers {expected_answers} in {search}"
+            elif search.denylist_revision is not None:
+                key = (search.version, search.denylist_revision, search.request)
+                if first_answers.setdefault(key, search.answer) != search.answer:
+                    yield f"the same version and revision gave {first_answers[key]} before {search}"
+
+    def _check_denied_ids(self) -> Iterator[str]:
+        denial_epochs = {id: denial.epoch for denial in self._denials[::-1] for id in denial.ids}
+        first_denial_epochs = {
+            number: min((denial_epochs.get(id, math.inf) for id in answer.ids), default=math.inf)
+            for number, answer in self._answers.items()
+        }
+        for search in self._answered:
+            assert search.answer is not None
+            if search.epoch is not None and search.epoch >= first_denial_epochs[search.answer]:
+                yield f"an id denied at epoch {first_denial_epochs[search.answer]} in {search}"
+
+    def _check_deadlines(self) -> Iterator[str]:
+        stalls = self._history.get_events(events.Stall)
+        for search in self._searches:
+            deadline = search.start_time + (search.timeout or math.inf)
+            if search.end_time <= deadline + self._deadline_tolerance:
+                continue
+            stalled_seconds = sum(
+                max(
+                    0,
+                    min(stall.end_time, search.end_time) - max(stall.start_time, search.start_time),
+                )
+                for stall in stalls
+            )
+            if search.end_time > deadline + self._deadline_tolerance + stalled_seconds:
+                yield f"{search.end_time - deadline:.3f} s after its deadline: {search}"
+
+    def _check_error_codes(self) -> Iterator[str]:
+        for search in self._searches:
+            if search.code not in ("OK", *TRANSIENT_CODES):
+                yield f"a valid request failed permanently: {search}"
+
+    def _check_client_epochs(self) -> Iterator[str]:
+        """A client has one request in flight, so its events are in the order of its requests."""
+        session_epochs: dict[str, int] = collections.defaultdict(int)
+        for search in self._answered:
+            if search.epoch is None:
+                continue
+            min_epoch = max(search.min_epoch, session_epochs[search.client])
+            if search.epoch < min_epoch:
+                yield f"expected epoch {min_epoch} or later in {search}"
+            if search.has_session:
+                session_epochs[search.client] = max(min_epoch, search.epoch)
+
+    def _check_epoch_states(self) -> Iterator[str]:
+        states = {
+            (operation.epoch, operation.served_version, operation.denylist_revision)
+            for operation in self._operations
+        } | {
+            (search.epoch, search.version or 0, search.denylist_revision or 0)
+            for search in self._answered
+            if search.epoch is not None
+        }
+        for earlier, later in itertools.pairwise(sorted(states)):
+            if earlier[0] == later[0] or earlier[2] > later[2]:
+                yield f"(epoch, version, denylist revision) was both {earlier} and {later}"
+
+    def _check_operations(self) -> Iterator[str]:
+        for earlier, later in itertools.pairwise(self._operations):
+            if later.epoch < earlier.epoch:
+                yield f"epoch {earlier.epoch} was reported before {later}"
+        for operation in self._operations:
+            denials = (denial for denial in self._denials if denial.start_time < operation.end_time)
+            id_count = len({id for denial in denials for id in denial.ids})
+            if operation.denied_id_count != id_count:
+                yield f"{id_count} denied ids were acknowledged before {operation}"
+
+    def _check_exports(self) -> Iterator[str]:
+        for export in self._history.get_events(events.Export):
+            if export.missing_id_count or export.surplus_id_count:
+                yield str(export)
+
+    def _check_recall(self) -> Iterator[str]:
+        for reference in self._history.get_events(events.ReferenceRecall):
+            mean = statistics.mean(reference.recalls)
+            standard_error = statistics.stdev(reference.recalls) / math.sqrt(len(reference.recalls))
+            if mean + RECALL_STANDARD_ERRORS * standard_error < reference.target:
+                yield f"snapshot {reference.snapshot} has recall {mean:.3f} < {reference.target}"
+
+    def _check_recovery(self) -> Iterator[str]:
+        last_answer_times = {search.client: search.start_time for search in self._answered}
+        recoveries = self._history.get_events(events.Recovery)
+        if not recoveries:
+            yield "the history does not reach the end of the faults"
+        for recovery in recoveries:
+            for client in recovery.clients:
+                if last_answer_times.get(client, -math.inf) < recovery.start_time:
+                    yield f"client {client} had no answer after {recovery.start_time}"
+
+
+def summarize_history(history: History) -> dict[str, object]:
+    """Returns how much a history covers, since an empty one violates little."""
+    searches, operations = history.get_events(Search), history.get_events(events.Operation)
+    return {
+        "searches": collections.Counter(
+            f"{search.client.split()[0]} {search.code}" for search in searches
+        ),
+        "operations": collections.Counter(
+            f"{operation.name} {operation.error.partition(':')[0] or 'OK'}"
+            for operation in operations
+        ),
+        "answering_versions": len({search.version for search in searches} - {None}),
+        "exported_versions": len(history.get_events(events.Export)),
+        "recall": [
+            round(statistics.mean(reference.recalls), 4)
+            for reference in history.get_events(events.ReferenceRecall)
+        ],
+    }

@@ -1,0 +1,164 @@
+"""The three ways to send a query. Each call of `send_requests` adds Search events."""
+
+import json
+import random
+import subprocess
+import tempfile
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import Any, Protocol
+
+import grpc
+
+import flashvec
+from flashvec._connection import Credentials, get_security_arguments, read_config
+from flashvec._messages import RawSearchRequest, RawSearchResponse, SearchResult, convert_response
+from history.events import History, Search, get_time
+from history.workload import QUERY_COUNT, Workload
+
+# With the first, many deadlines expire while a query is running. The last allows a failover.
+TIMEOUTS_SECONDS = (0.005, 0.05, 0.5)
+
+
+@dataclass(frozen=True)
+class Target:
+    """An index of a running cluster, with the workload that it is built from."""
+
+    config_paths: list[Path]
+    index: str
+    workload: Workload
+
+    def run_command(self, *arguments: object) -> subprocess.CompletedProcess[str]:
+        configs = [f"--config={path}" for path in self.config_paths]
+        command = [str(self.workload.binary), *map(str, arguments), *configs]
+        return subprocess.run(command, capture_output=True, text=True)
+
+
+class RecordingClient(Protocol):
+    name: str
+
+    def send_requests(self, generator: random.Random) -> None: ...
+
+    def close(self) -> None: ...
+
+
+def record_result(history: History, search: Search, result: SearchResult) -> None:
+    history.add_event(
+        replace(
+            search,
+            end_time=get_time(),
+            answer=history.add_answer(result.ids, result.distances),
+            version=result.version,
+            epoch=result.epoch,
+            denylist_revision=result.denylist_revision,
+        )
+    )
+
+
+def record_error(history: History, search: Search, code: str, message: str) -> None:
+    history.add_event(replace(search, end_time=get_time(), code=code, message=message))
+
+
+class NodeClient:
+    """Raw gRPC to one node, with no retry. Half of its requests carry `get_min_epoch()`."""
+
+    def __init__(
+        self, target: Target, history: History, address: str, get_min_epoch: Callable[[], int]
+    ) -> None:
+        self.name = f"grpc {address}"
+        self._target = target
+        self._history = history
+        self._get_min_epoch = get_min_epoch
+        settings = read_config(target.config_paths)
+        credentials = Credentials(**get_security_arguments(settings, ("query",)))
+        self._metadata = credentials.get_metadata()
+        self._channel = credentials.open_channel(grpc, address)
+        self._search = self._channel.unary_unary(
+            "/flashvec.v1.SearchService/Search",
+            RawSearchRequest.SerializeToString,
+            RawSearchResponse.FromString,
+        )
+
+    def send_requests(self, generator: random.Random) -> None:
+        request = generator.randrange(len(self._target.workload.requests))
+        query, k = self._target.workload.requests[request]
+        timeout = generator.choice(TIMEOUTS_SECONDS)
+        min_epoch = generator.choice((0, self._get_min_epoch()))
+        message = RawSearchRequest(
+            index=self._target.index, query=query.tobytes(), k=k, min_epoch=min_epoch
+        )
+        search = Search(self.name, request, get_time(), 0, "OK", "", timeout, min_epoch)
+        try:
+            response = self._search(message, timeout=timeout, metadata=self._metadata)
+        except grpc.RpcError as error:
+            record_error(self._history, search, error.code().name, error.details())
+        else:
+            record_result(self._history, search, convert_response(response))
+
+    def close(self) -> None:
+        self._channel.close()
+
+
+class PythonClient:
+    """flashvec.Client, which rotates over all nodes and tracks the epoch itself."""
+
+    def __init__(self, target: Target, history: History, name: str) -> None:
+        self.name = name
+        self._target = target
+        self._history = history
+        self._client = flashvec.Client.from_config(*target.config_paths)
+
+    def send_requests(self, generator: random.Random) -> None:
+        request = generator.randrange(len(self._target.workload.requests))
+        query, k = self._target.workload.requests[request]
+        timeout = generator.choice(TIMEOUTS_SECONDS[1:])
+        search = Search(self.name, request, get_time(), 0, "OK", timeout=timeout, has_session=True)
+        try:
+            result = self._client.search(self._target.index, query, k, timeout=timeout)
+        except flashvec.FlashvecError as error:
+            record_error(self._history, search, error.code, str(error))
+        else:
+            record_result(self._history, search, result)
+
+    def close(self) -> None:
+        self._client.close()
+
+
+class NativeClient:
+    """The C++ client, through `flashvec search`, whose rows have no epoch and no time."""
+
+    name = "native"
+
+    def __init__(self, target: Target, history: History) -> None:
+        self._target = target
+        self._history = history
+
+    def send_requests(self, generator: random.Random) -> None:
+        workload = self._target.workload
+        k_index = generator.randrange(len(workload.k_range))
+        start_time = get_time()
+        with tempfile.TemporaryDirectory() as directory:
+            output_path = Path(directory, "rows.jsonl")
+            process = self._target.run_command(
+                "search", self._target.index, "--queries", workload.queries_path,
+                "-k", workload.k_range[k_index], "--output", output_path,
+                "--timeout-ms", 1000 * generator.choice(TIMEOUTS_SECONDS),
+            )  # fmt: skip
+            lines = output_path.read_text().splitlines() if output_path.exists() else []
+        search = Search(self.name, k_index * QUERY_COUNT, start_time, get_time(), "OK")
+        if len(lines) != QUERY_COUNT:
+            record_error(self._history, search, f"EXIT_{process.returncode}", process.stderr)
+        for row in map(json.loads, lines):
+            self._record_row(replace(search, request=search.request + row["query_index"]), row)
+
+    def close(self) -> None:
+        pass
+
+    def _record_row(self, search: Search, row: dict[str, Any]) -> None:
+        if "error" in row:
+            code, _, message = row["error"].partition(": ")
+            record_error(self._history, search, code, message)
+        else:
+            answer = self._history.add_answer(row["ids"], row["distances"])
+            self._history.add_event(replace(search, answer=answer, version=row["version"]))

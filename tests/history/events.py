@@ -1,0 +1,189 @@
+"""The history: what clients and the operator observed, stored as JSON Lines.
+
+Times are Unix seconds, extrapolated with the monotonic clock of the one recording process.
+"""
+
+import json
+import threading
+import time
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TypeVar
+
+import numpy as np
+import numpy.typing as npt
+
+_CLOCK_OFFSET = time.time() - time.monotonic()
+
+
+def get_time() -> float:
+    return time.monotonic() + _CLOCK_OFFSET
+
+
+@dataclass(frozen=True)
+class Answer:
+    """The contents of a response. Equal answers are stored once and share their number."""
+
+    number: int
+    ids: list[int]
+    distances: list[float]
+
+
+@dataclass(frozen=True)
+class Search:
+    """One request and its outcome. Fields that a client does not report are None."""
+
+    client: str
+    # An index into Workload.requests.
+    request: int
+    start_time: float
+    end_time: float
+    # The name of the status code.
+    code: str
+    message: str = ""
+    timeout: float | None = None
+    min_epoch: int = 0
+    # The client sends the highest epoch that it has seen.
+    has_session: bool = False
+    answer: int | None = None
+    version: int | None = None
+    epoch: int | None = None
+    denylist_revision: int | None = None
+
+
+@dataclass(frozen=True)
+class Build:
+    """A version was assigned to the build of a snapshot."""
+
+    version: int
+    snapshot: int
+
+
+@dataclass(frozen=True)
+class Publication:
+    """From `start_time` on, the operator had asked for `version` to be served."""
+
+    version: int
+    start_time: float
+
+
+@dataclass(frozen=True)
+class Denial:
+    """An acknowledged addition to the denylist, with the epoch of the acknowledgement."""
+
+    ids: list[int]
+    start_time: float
+    epoch: int
+
+
+@dataclass(frozen=True)
+class Operation:
+    """An operator's action, and the state of the index that the controller reported after it."""
+
+    name: str
+    start_time: float
+    end_time: float
+    error: str
+    epoch: int
+    # 0 if no version is served.
+    served_version: int
+    denylist_revision: int
+    denied_id_count: int
+
+
+@dataclass(frozen=True)
+class Export:
+    """How the output of `flashvec export-ids` differs from the version's snapshot."""
+
+    version: int
+    missing_id_count: int
+    surplus_id_count: int
+
+
+@dataclass(frozen=True)
+class Stall:
+    """The recording process itself did not run."""
+
+    start_time: float
+    end_time: float
+
+
+@dataclass(frozen=True)
+class Recovery:
+    """All faults had ended at `start_time`, and `clients` were given time to get answers."""
+
+    start_time: float
+    clients: list[str]
+
+
+@dataclass(frozen=True)
+class ReferenceAnswer:
+    """The fault-free answer to a request, after the first `denial_count` denials."""
+
+    snapshot: int
+    denial_count: int
+    request: int
+    answer: int
+
+
+@dataclass(frozen=True)
+class ReferenceRecall:
+    """The recall of each reference answer of a snapshot, against exact search."""
+
+    snapshot: int
+    target: float
+    recalls: list[float]
+
+
+Event = (
+    Answer
+    | Search
+    | Build
+    | Publication
+    | Denial
+    | Operation
+    | Export
+    | Stall
+    | Recovery
+    | ReferenceAnswer
+    | ReferenceRecall
+)
+EventType = TypeVar("EventType", bound=Event)
+_EVENT_TYPES = {event_type.__name__: event_type for event_type in Event.__args__}
+
+
+class History:
+    """An append-only list of events. Thread-safe."""
+
+    def __init__(self, events: Iterable[Event] = ()) -> None:
+        self.events = list(events)
+        self._lock = threading.Lock()
+        self._answer_numbers: dict[bytes, int] = {}
+
+    def add_event(self, event: Event) -> None:
+        self.events.append(event)
+
+    def add_answer(self, ids: npt.ArrayLike, distances: npt.ArrayLike) -> int:
+        """Returns the number of the Answer, which is shared only by bitwise equal ones."""
+        id_array, distance_array = np.array(ids, np.uint64), np.array(distances, np.float32)
+        key = id_array.tobytes() + distance_array.tobytes()
+        with self._lock:
+            if key not in self._answer_numbers:
+                number = self._answer_numbers[key] = len(self._answer_numbers)
+                self.add_event(Answer(number, id_array.tolist(), distance_array.tolist()))
+            return self._answer_numbers[key]
+
+    def get_events(self, event_type: type[EventType], first_index: int = 0) -> list[EventType]:
+        return [event for event in self.events[first_index:] if isinstance(event, event_type)]
+
+    def write_file(self, path: Path) -> None:
+        with path.open("w") as output:
+            for event in self.events:
+                output.write(json.dumps({"type": type(event).__name__, **vars(event)}) + "\n")
+
+    @classmethod
+    def read_file(cls, path: Path) -> "History":
+        with path.open() as lines:
+            rows: Iterable[dict[str, Any]] = map(json.loads, lines)
+            return cls(_EVENT_TYPES[row.pop("type")](**row) for row in rows)

@@ -1,0 +1,1 @@
+"""Fault injection into a local cluster while a history is recorded."""

@@ -1,0 +1,60 @@
+"""A schedule is a list of rounds. No round affects two nodes, so every shard keeps a replica."""
+
+from dataclasses import dataclass
+
+from serving_faults import faults
+from serving_faults.cluster import CONTROLLERS, ETCD_MEMBERS, NODES, WORKERS
+
+
+@dataclass(frozen=True)
+class Round:
+    # Concurrent pairs of a fault and a function that selects its target processes.
+    faults: list
+    # Otherwise, the faults last until the operator has changed the index.
+    blocks_operator: bool = False
+
+
+def select_any(names):
+    return lambda generator: [generator.choice(names)]
+
+
+def select_all(names):
+    return lambda generator: names
+
+
+ANY_NODE = select_any(NODES)
+ANY_MEMBER = select_any(ETCD_MEMBERS)
+ANY_CONTROLLER = select_any(CONTROLLERS)
+ANY_WORKER = select_any(WORKERS)
+
+SCHEDULES = {
+    "processes": [
+        Round([(faults.kill_process, ANY_NODE), (faults.kill_process, ANY_WORKER)]),
+        Round([(faults.pause_process, ANY_NODE), (faults.kill_process, ANY_MEMBER)]),
+        Round(
+            [(faults.terminate_process, ANY_NODE), (faults.pause_process, ANY_CONTROLLER)],
+            blocks_operator=True,
+        ),
+        Round(
+            [(faults.wipe_disk, ANY_NODE), (faults.kill_process, select_all(CONTROLLERS))],
+            blocks_operator=True,
+        ),
+        Round([(faults.restore_old_disk, ANY_NODE), (faults.pause_process, ANY_WORKER)]),
+        Round([(faults.flip_bits, ANY_NODE), (faults.pause_process, ANY_MEMBER)]),
+        Round([(faults.lose_etcd_quorum, ANY_MEMBER)], blocks_operator=True),
+    ],
+    "network": [
+        Round([(faults.partition_from_all, ANY_NODE), (faults.partition_from_all, ANY_WORKER)]),
+        Round([(faults.partition_from_etcd, ANY_NODE)]),
+        Round(
+            [(faults.partition_from_nodes, ANY_NODE), (faults.partition_from_etcd, ANY_CONTROLLER)]
+        ),
+        Round([(faults.partition_one_way, ANY_NODE), (faults.partition_one_way, ANY_MEMBER)]),
+        Round([(faults.lose_packets, ANY_NODE), (faults.lose_packets, ANY_CONTROLLER)]),
+        Round([(faults.fill_disk, ANY_NODE)]),
+    ],
+    "clocks": [
+        Round([(faults.skew_clocks, ANY_NODE), (faults.skew_clocks, ANY_WORKER)]),
+        Round([(faults.skew_clocks, ANY_NODE), (faults.skew_clocks, select_all(CONTROLLERS))]),
+    ],
+}

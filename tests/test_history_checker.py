@@ -1,0 +1,159 @@
+"""The checker accepts a correct history, and reports each planted fault."""
+
+from dataclasses import replace
+
+import pytest
+
+from history import events
+from history.checker import Checker
+from history.events import History
+from history.workload import ID_STRIDE
+
+K = 4
+# The entries of each list, as (row, distance). Shard 0 has lists 0 and 1, and shard 1 has list 2.
+LISTS = ([(0, 0.0), (3, 3.0)], [(1, 1.0), (5, 5.0)], [(2, 2.0), (4, 4.0), (6, 6.0)])
+DENIED_ID = ID_STRIDE + 1
+
+
+def scan_lists(snapshot, list_indices=(0, 1, 2)):
+    entries = [entry for list_index in list_indices for entry in LISTS[list_index]]
+    return [(distance, snapshot * ID_STRIDE + row) for row, distance in entries]
+
+
+def add_answer(history, entries):
+    distances, ids = zip(*sorted(entries)[:K], strict=True)
+    return history.add_answer(ids, distances)
+
+
+def add_search(history, entries, **fields):
+    """By default it is at time 20, when version 2 is served and nothing is denied."""
+    search = events.Search("client", 0, 20, 20.01, "OK", timeout=0.1, has_session=True)
+    search = replace(search, version=2, epoch=2, denylist_revision=0)
+    history.add_event(replace(search, answer=add_answer(history, entries), **fields))
+
+
+def remove_denied_id(entries):
+    return [entry for entry in entries if entry[1] != DENIED_ID]
+
+
+@pytest.fixture
+def history():
+    """Publishes version 1 at time 0 and version 2 at 10, and denies an id at 30."""
+    history = History([events.Build(1, 0), events.Build(2, 1), events.Build(3, 2)])
+    history.events += [
+        events.Publication(1, 0),
+        events.Operation("publish", 0, 1, "", 1, 1, 0, 0),
+        events.Publication(2, 10),
+        events.Operation("publish", 10, 11, "", 2, 2, 0, 0),
+        events.Denial([DENIED_ID], 30, 3),
+        events.Operation("deny", 30, 31, "", 3, 2, 1, 1),
+        events.Export(2, 0, 0),
+        events.Recovery(5, ["client"]),
+        events.ReferenceRecall(0, 0.9, [0.85, 0.9, 0.95]),
+    ]
+    for snapshot in range(3):
+        entries = scan_lists(snapshot)
+        for denial_count, remaining_entries in enumerate([entries, remove_denied_id(entries)]):
+            answer = add_answer(history, remaining_entries)
+            history.add_event(events.ReferenceAnswer(snapshot, denial_count, 0, answer))
+    add_search(history, scan_lists(0), start_time=5, end_time=5.01, version=1, epoch=1)
+    add_search(history, scan_lists(1))
+    return history
+
+
+def find_violated_promises(history):
+    return {violation.promise for violation in Checker(history, 0.05).find_violations()}
+
+
+def test_correct_history_passes_also_after_a_round_trip_through_a_file(history, tmp_path):
+    late_times = {"start_time": 40, "end_time": 40.01}
+    add_search(history, remove_denied_id(scan_lists(1)), epoch=3, denylist_revision=1, **late_times)
+    # A client without a session may reach a node that has missed the denial or the switch.
+    add_search(history, scan_lists(0), client="raw", version=1, epoch=1, **late_times)
+    history.add_event(events.Search("client", 0, 41, 41.1, "DEADLINE_EXCEEDED", timeout=0.1))
+    history.write_file(tmp_path / "history.jsonl")
+    assert History.read_file(tmp_path / "history.jsonl").events == history.events
+    assert find_violated_promises(history) == set()
+
+
+def test_mixed_version_answer(history):
+    add_search(history, scan_lists(1, (0, 1)) + scan_lists(0, (2,)))
+    assert find_violated_promises(history) == {"one version", "exact answer"}
+
+
+def test_answer_that_names_the_wrong_version(history):
+    add_search(history, scan_lists(0))
+    assert find_violated_promises(history) == {"one version", "exact answer"}
+
+
+@pytest.mark.parametrize(
+    "entries",
+    [
+        pytest.param(scan_lists(1, (0, 1)), id="dropped_shard"),
+        pytest.param(scan_lists(1, (0, 2)), id="skipped_list"),
+        pytest.param(sorted(scan_lists(1))[: K - 1], id="truncated"),
+        pytest.param(scan_lists(1, (0, 0, 1, 2)), id="repeated_id"),
+        pytest.param([(distance + 1e-6, id) for distance, id in scan_lists(1)], id="distances"),
+    ],
+)
+@pytest.mark.parametrize("fields", [{}, {"epoch": None, "denylist_revision": None}])
+def test_inexact_answer(history, entries, fields):
+    add_search(history, entries, **fields)
+    assert find_violated_promises(history) == {"exact answer"}
+
+
+def test_late_success_is_excused_only_by_a_stall_of_the_recorder(history):
+    add_search(history, scan_lists(1), end_time=20.5)
+    assert find_violated_promises(history) == {"deadline"}
+    history.add_event(events.Stall(20.05, 20.1))
+    assert find_violated_promises(history) == {"deadline"}
+    history.add_event(events.Stall(20.1, 20.5))
+    assert find_violated_promises(history) == set()
+
+
+def test_unpublished_version(history):
+    add_search(history, scan_lists(2), version=3, epoch=None, denylist_revision=None)
+    assert find_violated_promises(history) == {"published version"}
+
+
+def test_version_that_is_served_before_its_publication(history):
+    add_search(history, scan_lists(1), start_time=6, end_time=6.01)
+    assert find_violated_promises(history) == {"published version"}
+
+
+@pytest.mark.parametrize("fields", [{}, {"client": "raw", "has_session": False, "min_epoch": 2}])
+def test_epoch_that_goes_backward_for_one_client(history, fields):
+    add_search(history, scan_lists(0), version=1, epoch=1, **fields)
+    assert find_violated_promises(history) == {"monotonic epoch"}
+
+
+def test_old_version_under_the_new_epoch(history):
+    add_search(history, scan_lists(0), version=1)
+    assert find_violated_promises(history) == {"one state per epoch"}
+
+
+def test_denied_id(history):
+    add_search(history, scan_lists(1), start_time=40, end_time=40.01, epoch=3, denylist_revision=1)
+    assert find_violated_promises(history) == {"denylist", "exact answer"}
+
+
+@pytest.mark.parametrize(
+    ("event", "promise"),
+    [
+        (events.Search("client", 0, 41, 41, "NOT_FOUND"), "explicit error"),
+        (events.Search("client", 0, 41, 42, "UNAVAILABLE", timeout=0.1), "deadline"),
+        (events.Operation("rollback", 40, 41, "", 4, 1, 1, 0), "durability"),
+        (events.Operation("rollback", 40, 41, "", 2, 2, 0, 1), "durability"),
+        (events.Export(1, 1, 0), "exactly once"),
+        (events.Export(1, 0, 1), "exactly once"),
+        (events.ReferenceRecall(1, 0.9, [0.79, 0.8, 0.81]), "recall"),
+        (events.Recovery(50, ["client"]), "recovery"),
+    ],
+)
+def test_other_violation(history, event, promise):
+    history.add_event(event)
+    assert find_violated_promises(history) == {promise}
+
+
+def test_empty_history():
+    assert find_violated_promises(History()) == {"recovery"}
