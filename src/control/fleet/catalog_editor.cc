@@ -38,7 +38,7 @@ void CatalogEditor::Stop() {
 }
 
 absl::StatusOr<Catalog> CatalogEditor::Read() {
-  const absl::Status status =
+  absl::Status status =
       WaitUntil(&Catalog::IsInitialized, Clock::now() + kInitializationTimeout).status();
   if (absl::IsUnavailable(status)) return status;
   ASSIGN_OR_RETURN(Catalog catalog, ReadCatalog(etcd_));

@@ -1,6 +1,7 @@
 #include "control/fleet/placement.h"
 
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 #include <utility>
 
@@ -118,7 +119,7 @@ std::string Placer::ChooseNode(ShardSet shards, const pb::ShardPlacement& shard,
   const double load_step = 1.0 / (shards.size() * replica_count_);
   const auto get_cost = [&](const std::string& node_id) {
     return std::tuple(!ContainsNode(shard.retiring_nodes(), node_id),
-                      static_cast<int64_t>(loads.at(node_id) / load_step + 0.5),
+                      std::lround(loads.at(node_id) / load_step),
                       CountSharedShards(shards, shard, node_id), nodes_.at(node_id).assigned_bytes);
   };
   std::string best_id;

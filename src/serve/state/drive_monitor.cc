@@ -93,6 +93,7 @@ std::vector<uint32_t> DriveMonitor::FindSlowDrives(std::span<const DriveStatisti
                                                    TimePoint now) {
   if (now - latency_window_start_ < kMinLatencyWindow) return {};
   std::vector<Activity> activities;
+  activities.reserve(drives_.size());
   for (uint32_t drive = 0; drive < drives_.size(); ++drive) {
     activities.push_back(ComputeActivity(drives_[drive].statistics, statistics[drive]));
   }

@@ -19,7 +19,7 @@ namespace flashvec {
 struct LocalPartition {
   // In group order.
   std::vector<GroupBlock> group_blocks;
-  // Block i is list i, so the lists of a group are on different drives.
+  // Block i is list i, so the lists of a group are spread over the drives.
   StripedExtent lists;
 };
 

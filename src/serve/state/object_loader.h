@@ -74,6 +74,7 @@ class ObjectLoader {
       return entry.value == nullptr && entry.retry.IsAttemptDue(Clock::now());
     });
     if (next == refs_.end()) return false;
+    // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): `refs_` may change meanwhile.
     const pb::ObjectRef ref = *next;
     lock.unlock();
     const absl::StatusOr<std::shared_ptr<const T>> value = load_(ref);
