@@ -18,6 +18,10 @@ namespace flashvec {
 namespace {
 
 constexpr size_t kMeanGroupSize = 48;
+// These bound the memory of a task and the number of partitions that it reads and writes.
+constexpr size_t kNeighborhoodValueCount = 32'000'000;
+constexpr size_t kMinNeighborCount = 8;
+constexpr size_t kMaxNeighborCount = 96;
 constexpr int kPathPassCount = 6;
 // Without copies to fill them, lists need slack so that most primaries get their nearest one.
 constexpr double kMaxPrimaryShare = 0.85;
@@ -26,6 +30,14 @@ size_t ChooseListCount(const ClusteringOptions& options, size_t vector_count) {
   const double primaries_per_list =
       options.list_capacity * std::min(kMaxPrimaryShare, 1.0 / options.copies);
   return std::min(vector_count, static_cast<size_t>(std::ceil(vector_count / primaries_per_list)));
+}
+
+// A spill task decodes the list centroids and training queries of all neighbors.
+size_t GetNeighborLimit(const ClusteringOptions& options, MatrixView vectors) {
+  const size_t row_count = ChooseListCount(options, vectors.row_count()) +
+                           vectors.row_count() / GetTrainingQueryStride(options);
+  return std::clamp(kNeighborhoodValueCount / (row_count * vectors.dimension()), kMinNeighborCount,
+                    kMaxNeighborCount);
 }
 
 // Moves the last members of each overfull list to the nearest list that has room.
@@ -111,7 +123,7 @@ pb::PartitionModel ClusterPartition(const ClusteringOptions& options, const Part
   pb::PartitionModel model;
   model.set_partition(partition);
   if (vectors.row_count() == 0) return model;
-  for (auto& edge : tree.FindNeighbors(partition, vectors, options.max_neighbor_partitions)) {
+  for (auto& edge : tree.FindNeighbors(partition, vectors, GetNeighborLimit(options, vectors))) {
     *model.add_neighbors() = std::move(edge);
   }
 

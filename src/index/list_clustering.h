@@ -35,8 +35,6 @@ struct ClusteringOptions {
   uint32_t list_capacity = 200;
   // The mean number of entries for each vector, the primary included. With 1, nothing is spilled.
   uint32_t copies = 8;
-  // Bounds the models that a task reads and the partitions that it sends entries to.
-  uint32_t max_neighbor_partitions = 96;
   uint64_t seed = 0;
 };
 

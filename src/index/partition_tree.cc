@@ -61,8 +61,7 @@ uint32_t ChoosePartitionCount(uint64_t vector_count, uint32_t shard_count) {
   return std::max({for_size, shard_count > 1 ? for_balance : 1, uint64_t{1}});
 }
 
-Matrix TrainPartitionCentroids(Metric /*metric*/, MatrixView sample, uint32_t partition_count,
-                               uint64_t seed) {
+Matrix TrainPartitionCentroids(MatrixView sample, uint32_t partition_count, uint64_t seed) {
   const size_t count = std::min<size_t>(partition_count, sample.row_count());
   CHECK_GT(count, 0U);
   Matrix centroids(0, sample.dimension());
@@ -75,27 +74,26 @@ Matrix TrainPartitionCentroids(Metric /*metric*/, MatrixView sample, uint32_t pa
   return centroids;
 }
 
-PartitionTree::PartitionTree(Metric metric, size_t dimension,
-                             std::shared_ptr<const CentroidTree> tree)
-    : metric_(metric), dimension_(dimension), tree_(std::move(tree)) {}
+PartitionTree::PartitionTree(size_t dimension, std::shared_ptr<const CentroidTree> tree)
+    : dimension_(dimension), tree_(std::move(tree)) {}
 
-PartitionTree PartitionTree::Build(Metric metric, MatrixView centroids) {
+PartitionTree PartitionTree::Build(MatrixView centroids) {
   CHECK_GT(centroids.row_count(), 0U);
   Cells cells(centroids.dimension());
   cells.centroids.ReserveRows(centroids.row_count());
   for (size_t i = 0; i < centroids.row_count(); ++i) cells.Append(centroids.row(i), 0, 0);
-  return {metric, centroids.dimension(),
+  return {centroids.dimension(),
           std::make_shared<CentroidTree>(PairFunction::kSquaredDistance, cells)};
 }
 
-absl::StatusOr<PartitionTree> PartitionTree::Parse(Metric metric, std::string_view bytes) {
+absl::StatusOr<PartitionTree> PartitionTree::Parse(std::string_view bytes) {
   ByteReader reader(bytes);
   ASSIGN_OR_RETURN(const uint16_t dimension, reader.ReadValue<uint16_t>());
   ASSIGN_OR_RETURN(CentroidTree tree,
                    CentroidTree::Read(PairFunction::kSquaredDistance, dimension, reader));
   RETURN_IF_ERROR(reader.ExpectEnd());
   if (tree.leaf_count() == 0) return absl::DataLossError("partition tree has no partitions");
-  return PartitionTree(metric, dimension, std::make_shared<CentroidTree>(std::move(tree)));
+  return PartitionTree(dimension, std::make_shared<CentroidTree>(std::move(tree)));
 }
 
 std::string PartitionTree::Serialize() const {

@@ -1,4 +1,5 @@
-// Divides a snapshot into partitions, the units of build work and of sharding.
+// Divides a snapshot into partitions, the units of build work and of sharding. Partitions are
+// Euclidean clusters under every metric; for inner product, that also separates norms.
 #pragma once
 
 #include <cstddef>
@@ -12,7 +13,6 @@
 #include <absl/status/statusor.h>
 
 #include "flashvec/internal/routing.pb.h"
-#include "index/metric.h"
 #include "util/matrix.h"
 
 namespace flashvec {
@@ -27,24 +27,22 @@ inline constexpr size_t kSampleRowsPerPartition = 256;
 uint32_t ChoosePartitionCount(uint64_t vector_count, uint32_t shard_count);
 
 // Returns min(partition_count, sample rows) centroids that divide the canonical, non-empty `sample`
-// into parts of similar size. Their dimension may differ from that of the sample; they are only
-// meant for PartitionTree::Build.
+// into parts of similar size.
 //
 // If the sample for all partitions is too large for one process, train a coarse tree of regions,
 // distribute the sample with its AssignPartitions, train each region's share of the partitions
 // separately, and concatenate the centroids. Consecutive partitions are then close to each other.
-Matrix TrainPartitionCentroids(Metric metric, MatrixView sample, uint32_t partition_count,
-                               uint64_t seed);
+Matrix TrainPartitionCentroids(MatrixView sample, uint32_t partition_count, uint64_t seed);
 
 // Finds the partitions nearest to a base vector in time logarithmic in their number. Takes about
 // dimension / 2 + 20 bytes for each partition. Immutable, cheap to copy and thread-safe.
 class PartitionTree {
  public:
   // Partition i is row i of `centroids`, which come from TrainPartitionCentroids.
-  static PartitionTree Build(Metric metric, MatrixView centroids);
+  static PartitionTree Build(MatrixView centroids);
 
   // Returns DATA_LOSS if `bytes` are not a result of Serialize.
-  static absl::StatusOr<PartitionTree> Parse(Metric metric, std::string_view bytes);
+  static absl::StatusOr<PartitionTree> Parse(std::string_view bytes);
   std::string Serialize() const;
 
   uint32_t partition_count() const;
@@ -60,9 +58,8 @@ class PartitionTree {
                                                size_t limit) const;
 
  private:
-  PartitionTree(Metric metric, size_t dimension, std::shared_ptr<const CentroidTree> tree);
+  PartitionTree(size_t dimension, std::shared_ptr<const CentroidTree> tree);
 
-  Metric metric_;
   size_t dimension_;  // Of the centroids.
   std::shared_ptr<const CentroidTree> tree_;
 };

@@ -22,8 +22,8 @@ std::vector<std::vector<uint32_t>> ListPartitionRows(const PartitionTree& tree,
   return ListClusterMembers(tree.AssignPartitions(vectors, ids), tree.partition_count());
 }
 
-PartitionTree TrainTree(Metric metric, MatrixView sample, uint32_t partition_count) {
-  return PartitionTree::Build(metric, TrainPartitionCentroids(metric, sample, partition_count, 1));
+PartitionTree TrainTree(MatrixView sample, uint32_t partition_count) {
+  return PartitionTree::Build(TrainPartitionCentroids(sample, partition_count, 1));
 }
 
 TEST(PartitionTreeTest, ChoosesEnoughPartitionsForShards) {
@@ -35,24 +35,22 @@ TEST(PartitionTreeTest, ChoosesEnoughPartitionsForShards) {
 }
 
 TEST(PartitionTreeTest, BalancesUnseenVectorsAfterReload) {
-  for (const Metric metric : {kL2, kInnerProduct}) {
-    const PartitionTree tree = TrainTree(metric, MakeClusteredVectors(5000, 16, 3, 0.2F, 1), 20);
-    ASSERT_OK_AND_ASSIGN(const auto reloaded, PartitionTree::Parse(metric, tree.Serialize()));
-    const Matrix vectors = MakeClusteredVectors(10'000, 16, 3, 0.2F, 2);
-    EXPECT_THAT(ListPartitionRows(tree, vectors), Each(SizeIs(Le(1000))));
-    EXPECT_EQ(ListPartitionRows(reloaded, vectors), ListPartitionRows(tree, vectors));
-  }
+  const PartitionTree tree = TrainTree(MakeClusteredVectors(5000, 16, 3, 0.2F, 1), 20);
+  ASSERT_OK_AND_ASSIGN(const auto reloaded, PartitionTree::Parse(tree.Serialize()));
+  const Matrix vectors = MakeClusteredVectors(10'000, 16, 3, 0.2F, 2);
+  EXPECT_THAT(ListPartitionRows(tree, vectors), Each(SizeIs(Le(1000))));
+  EXPECT_EQ(ListPartitionRows(reloaded, vectors), ListPartitionRows(tree, vectors));
 }
 
 TEST(PartitionTreeTest, SpreadsIdenticalVectors) {
   Matrix vectors = MakeClusteredVectors(2000, 16, 5, 0.5F, 1);
   vectors.AppendRows(MakeClusteredVectors(8000, 16, 1, 0, 1));
-  EXPECT_THAT(ListPartitionRows(TrainTree(kL2, vectors, 20), vectors), Each(SizeIs(Le(1200))));
+  EXPECT_THAT(ListPartitionRows(TrainTree(vectors, 20), vectors), Each(SizeIs(Le(1200))));
 }
 
 TEST(PartitionTreeTest, HeaviestNeighborsAreInTheSameCluster) {
   const Matrix vectors = MakeClusteredVectors(6000, 16, 4, 0.01F, 1);
-  const PartitionTree tree = TrainTree(kL2, vectors, 24);
+  const PartitionTree tree = TrainTree(vectors, 24);
   const auto rows = ListPartitionRows(tree, vectors);
   const auto edges = tree.FindNeighbors(0, GatherRows(vectors, rows[0]), 3);
   ASSERT_EQ(edges.size(), 3U);
@@ -64,9 +62,9 @@ TEST(PartitionTreeTest, HeaviestNeighborsAreInTheSameCluster) {
 }
 
 TEST(PartitionTreeTest, RejectsTruncatedBytes) {
-  const std::string bytes = TrainTree(kL2, MakeClusteredVectors(50, 4, 2, 1, 1), 3).Serialize();
+  const std::string bytes = TrainTree(MakeClusteredVectors(50, 4, 2, 1, 1), 3).Serialize();
   for (size_t size = 0; size < bytes.size(); ++size) {
-    EXPECT_THAT(PartitionTree::Parse(kL2, bytes.substr(0, size)),
+    EXPECT_THAT(PartitionTree::Parse(bytes.substr(0, size)),
                 IsError(absl::StatusCode::kDataLoss, ""));
   }
 }

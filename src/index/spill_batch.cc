@@ -15,6 +15,7 @@ namespace flashvec {
 namespace {
 
 constexpr size_t kMeanBatchSize = 512;
+constexpr size_t kCenterChunkSize = 48;
 // A vector's best lists are often far from the center of its batch.
 constexpr size_t kCandidateListCount = 6144;
 constexpr size_t kCandidateQueryCount = 6144;
@@ -22,19 +23,21 @@ constexpr size_t kCandidateQueryCount = 6144;
 // How far a query's reach counts against its distance from the batch, for squared distances.
 constexpr float kReachWeight = 0.7F;
 
-// Returns `function` of all pairs, [centers, vectors], packing few vectors at a time.
-Matrix ScoreAgainstCenters(PairFunction function, MatrixView centers, MatrixView vectors) {
-  constexpr size_t kBlockSize = 256;
-  Matrix scores(centers.row_count(), vectors.row_count());
+// Sets `scores`, [centers, vectors], to `function` of all pairs, packing few vectors at a time.
+void ScoreAllPairs(PairFunction function, MatrixView centers, MatrixView vectors,
+                   std::vector<float>& scores) {
+  constexpr size_t kBlockSize = 64;
+  scores.resize(centers.row_count() * vectors.row_count());
   PackedVectors packed;
+  std::vector<float> block(centers.row_count() * kBlockSize);
   for (size_t first = 0; first < vectors.row_count(); first += kBlockSize) {
     packed.Assign(vectors.SliceRows(first, std::min(kBlockSize, vectors.row_count() - first)));
-    const Matrix block = ComputePairs(function, centers, packed);
+    ComputePairs(function, centers, packed, block);
     for (size_t i = 0; i < centers.row_count(); ++i) {
-      std::ranges::copy(block.row(i), &scores.row(i)[first]);
+      std::copy_n(&block[i * packed.size()], packed.size(),
+                  &scores[i * vectors.row_count() + first]);
     }
   }
-  return scores;
 }
 
 Matrix PrepareRoutingQueries(Metric metric, MatrixView queries) {
@@ -54,38 +57,32 @@ class Operands {
 
   // `vectors` must outlive this object.
   Operands(Metric metric, Role role, MatrixView vectors, MatrixView centers)
-      : is_inner_product_(metric == kInnerProduct),
-        role_(role),
-        vectors_(vectors),
-        centers_(centers) {
-    if (is_inner_product_ && role == kQuery) {
+      : metric_(metric), role_(role), vectors_(vectors), centers_(centers) {
+    if (metric_ == kInnerProduct && role == kQuery) {
       unit_queries_ = PrepareRoutingQueries(metric, vectors);
       vectors_ = unit_queries_;
     }
-    center_scores_ = ScoreAgainstCenters(
-        GetPairFunction(metric),
-        role == kQuery ? Matrix(centers) : PrepareRoutingQueries(metric, centers), vectors_);
   }
 
   // For inner product, -q.x = -q.center - 2 (q / 2).(x - center).
-  void Quantize(size_t batch, std::span<const uint32_t> indices, ByteVectors& result) const {
-    if (is_inner_product_ && role_ == kQuery) {
+  void Quantize(size_t batch, std::span<const uint32_t> indices, ByteVectors& result) {
+    if (metric_ == kInnerProduct && role_ == kQuery) {
       result.Assign(vectors_, indices, std::vector<float>(vectors_.dimension()));
       for (size_t i = 0; i < indices.size(); ++i) {
         result.scales[i] /= 2;
-        result.constants[i] = center_scores_.row(batch)[indices[i]];
+        result.constants[i] = GetCenterScores(batch)[indices[i]];
       }
       return;
     }
     result.Assign(vectors_, indices, centers_.row(batch));
-    if (is_inner_product_) std::ranges::fill(result.constants, 0);
+    if (metric_ == kInnerProduct) std::ranges::fill(result.constants, 0);
   }
 
   // Chooses `required` and those with the best score plus `bias_weight` * bias, `count` in all.
   void ChooseCandidates(size_t batch, std::span<const float> biases, float bias_weight,
                         std::span<const uint32_t> required, size_t count,
                         SpillBatch::Candidates& candidates) {
-    const std::span<const float> scores = center_scores_.row(batch);
+    const std::span<const float> scores = GetCenterScores(batch);
     ranking_.resize(scores.size());
     for (size_t i = 0; i < scores.size(); ++i) ranking_[i] = scores[i] + bias_weight * biases[i];
     for (const uint32_t index : required) ranking_[index] = -HUGE_VALF;
@@ -102,12 +99,28 @@ class Operands {
   }
 
  private:
-  bool is_inner_product_;
+  // Scores kCenterChunkSize centers at a time, which amortizes packing and bounds the memory.
+  std::span<const float> GetCenterScores(size_t batch) {
+    const size_t first = batch - batch % kCenterChunkSize;
+    if (first != first_scored_batch_) {
+      first_scored_batch_ = first;
+      const MatrixView centers =
+          centers_.SliceRows(first, std::min(kCenterChunkSize, centers_.row_count() - first));
+      ScoreAllPairs(GetPairFunction(metric_),
+                    role_ == kQuery ? Matrix(centers) : PrepareRoutingQueries(metric_, centers),
+                    vectors_, center_scores_);
+    }
+    return std::span(center_scores_)
+        .subspan((batch - first) * vectors_.row_count(), vectors_.row_count());
+  }
+
+  Metric metric_;
   Role role_;
   MatrixView vectors_;
   MatrixView centers_;
   Matrix unit_queries_;
-  Matrix center_scores_;  // [batch, vector]
+  size_t first_scored_batch_ = SIZE_MAX;
+  std::vector<float> center_scores_;  // [batch - first_scored_batch_, vector]
   std::vector<float> ranking_;
   Selector selector_;
 };
@@ -128,8 +141,8 @@ void ForEachSpillBatch(const SpillBatchOptions& options, const pb::PartitionMode
   }
 
   const Metric metric = options.metric;
-  const Operands own_queries(metric, Operands::kQuery, vectors, centers);
-  const Operands own_targets(metric, Operands::kTarget, vectors, centers);
+  Operands own_queries(metric, Operands::kQuery, vectors, centers);
+  Operands own_targets(metric, Operands::kTarget, vectors, centers);
   Operands lists(metric, Operands::kTarget, inputs.list_centroids, centers);
   Operands queries(metric, options.queries_are_targets ? Operands::kTarget : Operands::kQuery,
                    inputs.queries, centers);

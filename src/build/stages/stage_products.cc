@@ -64,7 +64,7 @@ absl::StatusOr<Codec> ReadCodec(const TaskContext& context) {
 absl::StatusOr<PartitionTree> ReadPartitionTree(const TaskContext& context) {
   ASSIGN_OR_RETURN(const std::string bytes,
                    context.reader().Read(context.blobs().Get(pb::BLOB_TREE)));
-  return PartitionTree::Parse(context.spec().metric(), bytes);
+  return PartitionTree::Parse(bytes);
 }
 
 ClusteringOptions GetClusteringOptions(const pb::BuildSpec& spec, const pb::Codec& codec) {

@@ -30,7 +30,7 @@ absl::Status AddCodecTask(BuildHistory& history, uint32_t precision_step, StageB
 }
 
 absl::Status WriteTree(MatrixView centroids, TaskContext& context) {
-  const PartitionTree tree = PartitionTree::Build(context.spec().metric(), centroids);
+  const PartitionTree tree = PartitionTree::Build(centroids);
   context.summary().set_partition_count(tree.partition_count());
   return context.WriteBlob(pb::BLOB_TREE, 0, tree.Serialize());
 }
@@ -104,8 +104,7 @@ absl::Status RunTrainTreeTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const VectorRecords sample, context.ReadVectors(pb::BLOB_CORE_SAMPLE));
   const uint32_t count =
       layout.region_count() > 1 ? layout.region_count() : layout.partition_count();
-  return WriteTree(TrainPartitionCentroids(context.spec().metric(), sample.vectors, count, 0),
-                   context);
+  return WriteTree(TrainPartitionCentroids(sample.vectors, count, 0), context);
 }
 
 absl::StatusOr<StagePlan> PlanRouteSampleStage(BuildHistory& history) {
@@ -154,8 +153,8 @@ absl::Status RunTrainRegionsTask(TaskContext& context) {
     const uint64_t share =
         (sample.ids.size() * layout.partition_count() + layout.region_sample_count() / 2) /
         layout.region_sample_count();
-    const Matrix centroids = TrainPartitionCentroids(context.spec().metric(), sample.vectors,
-                                                     std::max<uint64_t>(share, 1), region);
+    const Matrix centroids =
+        TrainPartitionCentroids(sample.vectors, std::max<uint64_t>(share, 1), region);
     return context.WriteBlob(pb::BLOB_REGION_CENTROIDS, region,
                              ToFloatMatrix(centroids).SerializeAsString());
   });

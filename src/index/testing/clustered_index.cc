@@ -75,8 +75,7 @@ double ClusteredIndex::MeasureRecall(MatrixView vectors, MatrixView queries, siz
 
 ClusteredIndex BuildClusteredIndex(const ClusteringOptions& options, MatrixView vectors,
                                    uint32_t partition_count) {
-  const auto tree = PartitionTree::Build(
-      options.metric, TrainPartitionCentroids(options.metric, vectors, partition_count, 1));
+  const auto tree = PartitionTree::Build(TrainPartitionCentroids(vectors, partition_count, 1));
   std::vector<uint64_t> ids(vectors.row_count());
   std::iota(ids.begin(), ids.end(), 0);
   const auto rows = ListClusterMembers(tree.AssignPartitions(vectors, ids), tree.partition_count());
