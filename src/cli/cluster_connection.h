@@ -10,7 +10,7 @@
 #include <absl/status/statusor.h>
 
 #include "bench/search_transport.h"
-#include "cli/config.h"
+#include "cli/config/config.h"
 #include "flashvec/internal/manifest.pb.h"
 #include "flashvec/v1/admin_service.grpc.pb.h"
 #include "flashvec/v1/build_service.grpc.pb.h"

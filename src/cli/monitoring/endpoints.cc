@@ -10,7 +10,7 @@
 
 #include "bench/cluster_usage.h"
 #include "cli/monitoring/metrics.h"
-#include "cli/proto_json.h"
+#include "cli/output/proto_json.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

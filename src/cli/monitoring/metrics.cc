@@ -10,7 +10,7 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
-#include "cli/proto_json.h"
+#include "cli/output/proto_json.h"
 
 namespace flashvec {
 namespace {

@@ -10,7 +10,7 @@
 
 #include <absl/status/statusor.h>
 
-#include "cli/local_cluster_layout.h"
+#include "cli/local_cluster/local_cluster_layout.h"
 #include "util/clock.h"
 
 namespace flashvec {

@@ -1,4 +1,4 @@
-#include "cli/proto_json.h"
+#include "cli/output/proto_json.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>

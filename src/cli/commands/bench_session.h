@@ -13,9 +13,9 @@
 #include <absl/status/statusor.h>
 
 #include "bench/load_generator.h"
-#include "cli/bench_report.h"
 #include "cli/cluster_connection.h"
-#include "cli/query_arguments.h"
+#include "cli/commands/query_arguments.h"
+#include "cli/output/bench_report.h"
 
 namespace flashvec {
 

@@ -6,8 +6,8 @@
 
 #include "cli/cluster_connection.h"
 #include "cli/command.h"
-#include "cli/proto_json.h"
-#include "cli/status_text.h"
+#include "cli/output/proto_json.h"
+#include "cli/output/status_text.h"
 #include "index/metric.h"
 #include "util/random_id.h"
 #include "util/status_macros.h"

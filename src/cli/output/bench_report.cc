@@ -1,4 +1,4 @@
-#include "cli/bench_report.h"
+#include "cli/output/bench_report.h"
 
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>

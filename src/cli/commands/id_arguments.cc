@@ -1,4 +1,4 @@
-#include "cli/id_arguments.h"
+#include "cli/commands/id_arguments.h"
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>

@@ -1,4 +1,4 @@
-#include "cli/local_cluster.h"
+#include "cli/local_cluster/local_cluster.h"
 
 #include <fcntl.h>
 #include <sys/file.h>
@@ -15,7 +15,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "cli/cluster_connection.h"
-#include "cli/proto_json.h"
+#include "cli/output/proto_json.h"
 #include "flashvec/v1/node_service.grpc.pb.h"
 #include "rpc/grpc_channel.h"
 #include "rpc/grpc_status.h"

@@ -1,4 +1,4 @@
-#include "cli/config.h"
+#include "cli/config/config.h"
 
 #include <sched.h>
 
@@ -6,8 +6,8 @@
 
 #include <absl/strings/str_cat.h>
 
-#include "cli/config_document.h"
-#include "cli/setting_parsers.h"
+#include "cli/config/config_document.h"
+#include "cli/config/setting_parsers.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 

@@ -15,8 +15,8 @@
 
 #include <absl/status/statusor.h>
 
-#include "cli/config.h"
-#include "cli/daemon_process.h"
+#include "cli/config/config.h"
+#include "cli/local_cluster/daemon_process.h"
 #include "util/reserved_port.h"
 
 namespace flashvec {

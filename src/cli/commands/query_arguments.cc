@@ -1,4 +1,4 @@
-#include "cli/query_arguments.h"
+#include "cli/commands/query_arguments.h"
 
 #include <utility>
 

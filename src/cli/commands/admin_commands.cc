@@ -5,9 +5,9 @@
 
 #include "cli/cluster_connection.h"
 #include "cli/command.h"
-#include "cli/id_arguments.h"
-#include "cli/proto_json.h"
-#include "cli/status_text.h"
+#include "cli/commands/id_arguments.h"
+#include "cli/output/proto_json.h"
+#include "cli/output/status_text.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

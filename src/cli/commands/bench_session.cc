@@ -1,4 +1,4 @@
-#include "cli/bench_session.h"
+#include "cli/commands/bench_session.h"
 
 #include <algorithm>
 #include <iostream>

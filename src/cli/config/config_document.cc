@@ -1,4 +1,4 @@
-#include "cli/config_document.h"
+#include "cli/config/config_document.h"
 
 #include <fstream>
 #include <string>

@@ -1,4 +1,4 @@
-#include "cli/local_cluster_layout.h"
+#include "cli/local_cluster/local_cluster_layout.h"
 
 #include <unistd.h>
 
@@ -11,7 +11,7 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
-#include "cli/config_document.h"
+#include "cli/config/config_document.h"
 #include "util/parallel.h"
 #include "util/status_macros.h"
 

@@ -5,8 +5,8 @@
 #include <absl/strings/str_format.h>
 
 #include "bench/goodput_search.h"
-#include "cli/bench_session.h"
 #include "cli/command.h"
+#include "cli/commands/bench_session.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

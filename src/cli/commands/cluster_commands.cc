@@ -6,7 +6,7 @@
 #include <absl/strings/str_split.h>
 
 #include "cli/command.h"
-#include "cli/local_cluster.h"
+#include "cli/local_cluster/local_cluster.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

@@ -1,4 +1,4 @@
-#include "cli/result_writer.h"
+#include "cli/output/result_writer.h"
 
 #include <array>
 #include <charconv>

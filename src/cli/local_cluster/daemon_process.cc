@@ -1,4 +1,4 @@
-#include "cli/daemon_process.h"
+#include "cli/local_cluster/daemon_process.h"
 
 #include <fcntl.h>
 #include <sched.h>

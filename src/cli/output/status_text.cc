@@ -1,4 +1,4 @@
-#include "cli/status_text.h"
+#include "cli/output/status_text.h"
 
 #include <vector>
 
@@ -8,7 +8,7 @@
 #include <absl/time/time.h>
 
 #include "cli/command.h"
-#include "cli/proto_json.h"
+#include "cli/output/proto_json.h"
 
 namespace flashvec {
 namespace {

@@ -6,9 +6,9 @@
 
 #include "cli/cluster_connection.h"
 #include "cli/command.h"
-#include "cli/id_arguments.h"
-#include "cli/query_arguments.h"
-#include "cli/result_writer.h"
+#include "cli/commands/id_arguments.h"
+#include "cli/commands/query_arguments.h"
+#include "cli/output/result_writer.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 
