@@ -14,8 +14,11 @@
 #include "catalog/build_catalog.h"
 #include "catalog/testing/etcd_server.h"
 #include "dataset/generator.h"
+#include "etcd/etcd.grpc.pb.h"
+#include "flashvec/internal/worker_service.grpc.pb.h"
 #include "flashvec/v1/admin_service.grpc.pb.h"
 #include "flashvec/v1/build_service.grpc.pb.h"
+#include "rpc/grpc_channel.h"
 #include "rpc/leader_channel.h"
 #include "storage/version_files.h"
 #include "util/periodic_thread.h"
@@ -55,6 +58,7 @@ class ControllerTest : public testing::Test {
     const ControllerOptions options{
         .address = port_.GetAddress(),
         .leader_ttl = std::chrono::seconds(60),
+        .etcd_history_retention = etcd_history_retention_,
         .build = {.retry_delay = std::chrono::milliseconds(1),
                   .quarantine_duration = std::chrono::milliseconds(1),
                   .garbage_collection_interval = std::chrono::milliseconds(100)}};
@@ -70,7 +74,7 @@ class ControllerTest : public testing::Test {
 
   // Attempts of kMiddleStage wait until they are stopped. Returns once one is waiting.
   void StartWorkerAndWaitForMiddleStage() {
-    StartWorker([this](const pb::Task& task, auto prefix, auto& store, std::stop_token stop_token) {
+    StartWorker([this](const pb::Task& task, auto prefix, auto& store, const auto& stop_token) {
       if (task.id().stage() == kMiddleStage) {
         has_reached_middle_stage_ = true;
         SleepUnlessStopped(std::chrono::hours(1), stop_token);
@@ -138,6 +142,7 @@ class ControllerTest : public testing::Test {
   std::unique_ptr<LeaderChannel> channel_ =
       LeaderChannel::Create({port_.GetAddress()}, *security_, Role::kAdmin).value();
   v1::StartBuildRequest request_;
+  Duration etcd_history_retention_ = std::chrono::hours(1);
   std::atomic<bool> has_reached_middle_stage_ = false;
   std::unique_ptr<Controller> controller_;
   std::unique_ptr<Worker> worker_;
@@ -160,7 +165,7 @@ TEST_F(ControllerTest, NextLeaderContinuesFromCommittedWork) {
   StartController();
   EXPECT_EQ(StartBuild(), version);
   worker_.reset();
-  StartWorker([](const pb::Task& task, auto prefix, auto& store, std::stop_token stop_token) {
+  StartWorker([](const pb::Task& task, auto prefix, auto& store, const auto& stop_token) {
     EXPECT_GE(task.id().stage(), kMiddleStage);
     return RunTask(task, prefix, store, stop_token);
   });
@@ -175,7 +180,7 @@ TEST_F(ControllerTest, RecomputesOutputsThatAreLostAfterTheirCommit) {
 
   // The first task of a later stage deletes the outputs of all earlier stages.
   StartWorker([has_deleted = std::make_shared<std::atomic<bool>>(false)](
-                  const pb::Task& task, auto prefix, auto& store, std::stop_token stop_token) {
+                  const pb::Task& task, auto prefix, auto& store, const auto& stop_token) {
     if (task.id().stage() == kMiddleStage + 2 && !has_deleted->exchange(true)) {
       for (uint32_t stage = 0; stage < task.id().stage(); ++stage) {
         EXPECT_OK(store.DeleteAll(absl::StrCat(GetObjectPrefix(prefix), "/attempts/", stage)));
@@ -189,7 +194,7 @@ TEST_F(ControllerTest, RecomputesOutputsThatAreLostAfterTheirCommit) {
 }
 
 TEST_F(ControllerTest, OutputThatIsAlwaysDamagedFailsTheBuild) {
-  StartWorker([](const pb::Task& task, auto prefix, auto& store, std::stop_token stop_token) {
+  StartWorker([](const pb::Task& task, auto prefix, auto& store, const auto& stop_token) {
     absl::StatusOr<pb::TaskResult> result = RunTask(task, prefix, store, stop_token);
     EXPECT_OK(store.Write(result.value().summary().key(), "truncated"));
     return result;
@@ -266,6 +271,49 @@ TEST_F(ControllerTest, CollectsLateOutputAndDroppedIndexButNoUnknownPrefix) {
   drop.set_index(request_.index());
   ASSERT_OK(channel_->Call(&v1::AdminService::Stub::DropIndex, drop));
   EXPECT_TRUE(WaitUntilBuildObjectsAre({foreign_key}));
+}
+
+TEST_F(ControllerTest, DeletesOldRecordsAndCompactsEtcdHistory) {
+  etcd_history_retention_ = {};
+  StartController();
+  pb::BuildRecord old_record;
+  old_record.set_object_prefix(CreateObjectPrefix("items", 1));
+  old_record.mutable_info()->set_state(v1::BUILD_STATE_FAILED);
+  ASSERT_OK_AND_ASSIGN(const EtcdRevision revision,
+                       etcd_->Commit(EtcdTransaction().Put(old_record.object_prefix(),
+                                                           old_record.SerializeAsString())));
+  ASSERT_TRUE(WaitUntil([&] { return etcd_->GetPrefix("builds/")->entries.empty(); }));
+
+  etcdserverpb::KV::Stub etcd(
+      CreateGrpcChannel(etcd_server_.GetOptions().endpoints[0], *security_, std::nullopt).value());
+  etcdserverpb::RangeRequest request;
+  request.set_key("key");
+  request.set_revision(revision);
+  EXPECT_TRUE(WaitUntil([&] {
+    grpc::ClientContext context;
+    etcdserverpb::RangeResponse response;
+    return etcd.Range(&context, request, &response).error_code() == grpc::OUT_OF_RANGE;
+  }));
+}
+
+TEST_F(ControllerTest, EachMethodRequiresItsRole) {
+  security_ = Security::Load({.query_token = "query-token-for-tests",
+                              .admin_token = "admin-token-for-tests",
+                              .cluster_token = "cluster-token-for-tests"})
+                  .value();
+  controller_ = Controller::Start({}, security_, *etcd_, store_).value();
+  const auto connect = [&](Role role) {
+    return LeaderChannel::Create({controller_->address()}, *security_, role).value();
+  };
+  const auto is_denied = IsError(StatusCode::kPermissionDenied, "");
+  using WorkerStub = pb::WorkerService::Stub;
+  EXPECT_OK(connect(Role::kQuery)->Call(&Stub::ListBuilds, {}));
+  EXPECT_THAT(connect(Role::kCluster)->Call(&Stub::StartBuild, request_), is_denied);
+  EXPECT_THAT(connect(Role::kQuery)->Call(&Stub::CancelBuild, {}), is_denied);
+  EXPECT_THAT(connect(Role::kQuery)->Call(&Stub::GetBuildSettings, {}), is_denied);
+  EXPECT_THAT(connect(Role::kAdmin)->Call(&WorkerStub::AcquireTask, {}), is_denied);
+  EXPECT_THAT(connect(Role::kAdmin)->Call(&WorkerStub::Heartbeat, {}), is_denied);
+  EXPECT_THAT(connect(Role::kAdmin)->Call(&WorkerStub::ReportAttempt, {}), is_denied);
 }
 
 }  // namespace
