@@ -74,3 +74,20 @@ one input both ways and compares all checksums.
 
 Intermediate objects stay until the build ends, since the planner rereads the summaries in them. Deleting
 them earlier would cut the peak storage at 200 billion by more than half.
+
+## Cost and memory
+
+CPU µs per vector on 1M `sift` rows, one run each on a shared machine. The load changes these figures by
+up to a factor of two, so only the microbenchmark in `exact-neighbors.md` isolates a gain.
+
+| State | Total | `assign` | `cluster` to `spill` | `pack` | Calibration |
+| --- | --- | --- | --- | --- | --- |
+| First complete build | 394 | 58 | 142 | 38 | 132 |
+| 8-bit filter, faster encoder, less load | 140 | 8 | 69 | 13 | 39 |
+| Learned spilling with seven refinement rounds (`bd1496f`), load about 50 | 364 | 16 | 219 | 26 | 82 |
+
+The last row misses the goal of 150, even if the load doubled it. Refinement and spilling are 200 of it.
+A run of that commit on all of `sift` reached its time limit before it finished.
+
+Peak resident memory of a whole single-threaded build with a limit of 640 MiB, before learned spilling:
+353 MiB for 1M rows sorted by topic, and 320 MiB for 1M identical rows plus 100,000 others.

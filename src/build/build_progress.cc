@@ -5,19 +5,19 @@
 namespace flashvec {
 namespace {
 
-// The progress at the start of each group of stages, from a build of 10 million vectors.
+// The progress at the start of each group of stages, rounded from the costs in docs/building.md.
 constexpr double kTrainProgress = 0.01;
 constexpr double kAssignProgress = 0.03;
-constexpr double kClusterProgress = 0.2;
-constexpr double kRefineProgress = 0.3;
-constexpr double kSpillProgress = 0.45;
-constexpr double kPackProgress = 0.6;
-constexpr double kVerifyProgress = 0.85;
-constexpr double kMeasureProgress = 0.87;
+constexpr double kClusterProgress = 0.08;
+constexpr double kRefineProgress = 0.14;
+constexpr double kSpillProgress = 0.48;
+constexpr double kPackProgress = 0.78;
+constexpr double kVerifyProgress = 0.87;
+constexpr double kMeasureProgress = 0.88;
 
-// Of a stage that repeats an unknown number of times, each round takes 40% of what is left.
+// Of a stage that repeats an unknown number of times, each round takes 30% of what is left.
 double GetRoundProgress(ProgressRange range, size_t round) {
-  return range.end - (range.end - range.begin) * std::pow(0.6, round);
+  return range.end - (range.end - range.begin) * std::pow(0.7, round);
 }
 
 ProgressRange GetStageRange(const BuildHistory& history, pb::StageKind kind, size_t rounds_back) {
