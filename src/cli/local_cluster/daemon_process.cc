@@ -11,8 +11,9 @@
 #include <fstream>
 #include <string_view>
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_join.h>
+
+#include "util/file_descriptor.h"
 
 namespace flashvec {
 namespace {
@@ -43,10 +44,9 @@ constexpr size_t kLogTailLineCount = 5;
 }  // namespace
 
 std::optional<pid_t> DaemonProcess::FindPid() const {
-  const int pid_file = open((directory_ / "pid").c_str(), O_RDONLY | O_CLOEXEC);
-  if (pid_file < 0) return std::nullopt;
-  const bool is_locked = flock(pid_file, LOCK_SH | LOCK_NB) != 0;
-  close(pid_file);
+  const FileDescriptor pid_file(open((directory_ / "pid").c_str(), O_RDONLY | O_CLOEXEC));
+  if (pid_file.get() < 0) return std::nullopt;
+  const bool is_locked = flock(pid_file.get(), LOCK_SH | LOCK_NB) != 0;
   pid_t pid = 0;
   if (!is_locked || !(std::ifstream(directory_ / "pid") >> pid) || pid <= 0) return std::nullopt;
   return pid;
@@ -55,18 +55,18 @@ std::optional<pid_t> DaemonProcess::FindPid() const {
 absl::Status DaemonProcess::Start(LaunchOptions options) const {
   std::filesystem::create_directories(directory_);
   const std::string context = "cannot start the process of " + directory_.string();
-  const int pid_file = open((directory_ / "pid").c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644);
-  if (pid_file < 0) return absl::ErrnoToStatus(errno, context);
-  const absl::Cleanup close_pid_file = [pid_file] { close(pid_file); };
-  if (flock(pid_file, LOCK_EX | LOCK_NB) != 0) {
+  const FileDescriptor pid_file(
+      open((directory_ / "pid").c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
+  if (pid_file.get() < 0) return absl::ErrnoToStatus(errno, context);
+  if (flock(pid_file.get(), LOCK_EX | LOCK_NB) != 0) {
     return absl::AlreadyExistsError(context + ": it is running");
   }
-  if (ftruncate(pid_file, 0) != 0) return absl::ErrnoToStatus(errno, context);
-  options.inherited_descriptors.push_back(pid_file);
+  if (ftruncate(pid_file.get(), 0) != 0) return absl::ErrnoToStatus(errno, context);
+  options.inherited_descriptors.push_back(pid_file.get());
 
-  const int log = open(GetLogPath().c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
-  if (log < 0) return absl::ErrnoToStatus(errno, context);
-  const absl::Cleanup close_log = [log] { close(log); };
+  const FileDescriptor log(
+      open(GetLogPath().c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  if (log.get() < 0) return absl::ErrnoToStatus(errno, context);
 
   std::vector<char*> argv;
   argv.reserve(options.arguments.size() + 1);
@@ -74,9 +74,9 @@ absl::Status DaemonProcess::Start(LaunchOptions options) const {
   argv.push_back(nullptr);
   const pid_t pid = fork();
   if (pid < 0) return absl::ErrnoToStatus(errno, context);
-  if (pid == 0) ExecuteChild(options, argv.data(), log);
+  if (pid == 0) ExecuteChild(options, argv.data(), log.get());
 
-  if (dprintf(pid_file, "%d\n", pid) < 0) {
+  if (dprintf(pid_file.get(), "%d\n", pid) < 0) {
     const absl::Status error = absl::ErrnoToStatus(errno, context);
     kill(pid, SIGKILL);
     return error;

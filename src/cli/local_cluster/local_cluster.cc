@@ -11,7 +11,6 @@
 #include <thread>
 #include <utility>
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_cat.h>
 
 #include "cli/cluster_connection.h"
@@ -19,6 +18,7 @@
 #include "flashvec/v1/node_service.grpc.pb.h"
 #include "rpc/grpc_channel.h"
 #include "rpc/grpc_status.h"
+#include "util/file_descriptor.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 
@@ -33,10 +33,10 @@ constexpr auto kGracefulStopTimeout = std::chrono::seconds(10);
 constexpr auto kKillTimeout = std::chrono::seconds(60);
 
 // Serializes commands on one cluster. Returns the descriptor that holds the lock.
-absl::StatusOr<int> LockDirectory(const fs::path& directory) {
-  const int descriptor = open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (descriptor < 0) return absl::ErrnoToStatus(errno, "cannot open " + directory.string());
-  flock(descriptor, LOCK_EX);
+absl::StatusOr<FileDescriptor> LockDirectory(const fs::path& directory) {
+  FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (descriptor.get() < 0) return absl::ErrnoToStatus(errno, "cannot open " + directory.string());
+  flock(descriptor.get(), LOCK_EX);
   return descriptor;
 }
 
@@ -192,8 +192,7 @@ absl::StatusOr<std::vector<LocalProcessState>> StartLocalCluster(
     const fs::path& directory, const LocalClusterOptions& options) {
   fs::create_directories(directory);
   const fs::path absolute_directory = fs::canonical(directory);
-  ASSIGN_OR_RETURN(const int lock, LockDirectory(absolute_directory));
-  const absl::Cleanup unlock = [lock] { close(lock); };
+  ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(absolute_directory));
 
   std::deque<ReservedPort> ports;
   ASSIGN_OR_RETURN(const Config config, UpdateLayout(absolute_directory, options.layout, ports));
@@ -208,8 +207,7 @@ absl::StatusOr<std::vector<LocalProcessState>> StartLocalCluster(
 }
 
 absl::StatusOr<size_t> StopLocalCluster(const fs::path& directory) {
-  ASSIGN_OR_RETURN(const int lock, LockDirectory(directory));
-  const absl::Cleanup unlock = [lock] { close(lock); };
+  ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(directory));
   ASSIGN_OR_RETURN(const Config config, LoadConfig({GetClusterConfigPath(directory)}));
   const std::vector<LocalProcess> processes = ListProcesses(directory, config);
   const size_t running_count = CountRunning(processes);
