@@ -7,14 +7,12 @@
 
 #include <absl/strings/str_format.h>
 
+#include "index/recall_promise.h"
 #include "util/sample_statistics.h"
 
 namespace flashvec {
 namespace {
 
-constexpr uint32_t kMinKOfTailPromise = 1000;
-constexpr double kTailRecallMargin = 0.10;
-constexpr double kMaxTailShare = 0.01;
 constexpr double kSignificanceLevel = 0.05;
 
 double ComputeMean(std::span<const double> values) {
@@ -75,9 +73,9 @@ RecallSummary SummarizeRecall(std::span<const KeptAnswer> answers, const GroundT
     const KeptAnswer& answer = answers[query_index];
     if (answer.k == 0) continue;
     recalls.push_back(RecallScorer(ground_truth[query_index]).ComputeRecall(answer.ids, answer.k));
-    if (answer.k >= kMinKOfTailPromise) {
+    if (answer.k >= kTailRuleMinK) {
       ++large_k_count;
-      tail_count += recalls.back() < recall_target - kTailRecallMargin;
+      tail_count += IsRecallBelow(recalls.back(), recall_target - kTailRecallGap);
     }
   }
   if (recalls.empty()) return {};

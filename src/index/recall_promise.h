@@ -1,4 +1,4 @@
-// The terms of the recall promise, shared by the build's calibration and the nodes' audit.
+// The terms of the recall promise, shared by the build's calibration, the nodes' audit and `bench`.
 #pragma once
 
 #include <cstdint>

@@ -4,6 +4,7 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 
+#include "catalog/build_catalog.h"
 #include "cli/cluster_connection.h"
 #include "cli/command.h"
 #include "cli/output/proto_json.h"
@@ -40,8 +41,6 @@ std::string ResolveLocation(const std::string& location) {
   return std::filesystem::absolute(location).lexically_normal();
 }
 
-bool HasEnded(const v1::BuildInfo& build) { return build.state() >= v1::BUILD_STATE_PUBLISHED; }
-
 // Prints progress on stderr until the build has ended.
 absl::StatusOr<v1::BuildInfo> WaitForBuild(const ClusterConnection& cluster, v1::BuildInfo build) {
   v1::GetBuildRequest request;
@@ -49,7 +48,7 @@ absl::StatusOr<v1::BuildInfo> WaitForBuild(const ClusterConnection& cluster, v1:
   request.set_version(build.version());
   request.set_wait_seconds(kPollSeconds);
   TimePoint next_print_time = Clock::now();
-  while (!HasEnded(build)) {
+  while (!IsFinal(build.state())) {
     const int stage_count = build.stages_size();
     const v1::BuildState state = build.state();
     ASSIGN_OR_RETURN(build, cluster.Call(&v1::BuildService::Stub::GetBuild, request,
