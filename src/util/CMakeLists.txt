@@ -1,6 +1,8 @@
 find_package(spdlog CONFIG REQUIRED)
+find_package(utf8_range CONFIG REQUIRED)  # Part of libprotobuf.
 find_library(XXHASH_LIBRARY xxhash REQUIRED)
 
 flashvec_add_module(util
   absl::check absl::cleanup absl::flat_hash_map absl::flat_hash_set absl::status absl::statusor
-  absl::str_format absl::strings absl::synchronization spdlog::spdlog ${XXHASH_LIBRARY})
+  absl::str_format absl::strings absl::synchronization spdlog::spdlog utf8_range::utf8_validity
+  ${XXHASH_LIBRARY})

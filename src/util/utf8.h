@@ -1,0 +1,21 @@
+// Protobuf refuses to parse a message in which a string field is not valid UTF-8, and file names
+// and error messages can hold any bytes.
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <string_view>
+
+namespace flashvec {
+
+// gRPC percent-encodes a status message, which can triple its size, and by default refuses
+// metadata above 8 KiB.
+inline constexpr size_t kMaxSanitizedMessageBytes = 2048;
+
+bool IsValidUtf8(std::string_view text);
+
+// Returns `message` as valid UTF-8 of at most kMaxSanitizedMessageBytes. An invalid byte becomes
+// "\xHH", and a truncated message ends in "...".
+std::string SanitizeMessage(std::string_view message);
+
+}  // namespace flashvec
