@@ -99,7 +99,7 @@ absl::StatusOr<std::vector<BenchRequest>> Workload::DrawSchedule(double rate_qps
         absl::StrFormat("%g queries/s for %g s exceed the limit of %d requests per run", rate_qps,
                         ToSeconds(duration), kMaxRequestCount));
   }
-  Random random(options_.seed);
+  Random random(options_.seed + MixBits(options_.generator_index));
   std::vector<BenchRequest> schedule;
   for (double seconds = 0;;) {
     seconds -= std::log1p(-random.NextUniform()) / rate_qps;

@@ -51,6 +51,9 @@ struct WorkloadOptions {
   // reassigned every second.
   double zipf_exponent = 0.9;
   uint64_t seed = 1;
+  // Generators with one seed and different indices agree on which queries are popular, and draw
+  // their requests independently.
+  uint64_t generator_index = 0;
   HotSpotOptions hot_spot;
 };
 

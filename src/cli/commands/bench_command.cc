@@ -152,6 +152,9 @@ void AddWorkloadOptions(CLI::App& command, BenchArguments& arguments) {
   command.add_option("--zipf", workload.zipf_exponent, "Skew of query popularity; 0 is uniform")
       ->check(MakeRangeValidator(0, 10));
   command.add_option("--seed", workload.seed);
+  command.add_option(
+      "--generator-index", workload.generator_index,
+      "With --rate from several machines: a different number on each, and the same seed");
 
   HotSpotOptions& hot_spot = workload.hot_spot;
   command.add_option("--hot-items", hot_spot.item_count,
