@@ -16,6 +16,7 @@
 #include "rpc/leader_channel.h"
 #include "util/periodic_thread.h"
 #include "util/random_id.h"
+#include "util/utf8.h"
 
 namespace flashvec {
 namespace {
@@ -92,7 +93,7 @@ class PollingWorker final : public Worker {
     } else {
       spdlog::warn("{} failed: {}", assignment.attempt_prefix(), result.status().ToString());
       report.set_error_code(result.status().raw_code());
-      report.set_error(result.status().message());
+      report.set_error(SanitizeMessage(result.status().message()));
     }
     // Heartbeats continue until the report is delivered.
     SendReport(report);

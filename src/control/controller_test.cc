@@ -222,6 +222,11 @@ TEST_F(ControllerTest, BadInputFailsTheBuildAndLeavesNothing) {
   EXPECT_TRUE(WaitUntilBuildObjectsAre({}));
 }
 
+TEST_F(ControllerTest, ErrorThatIsNotUtf8ReachesTheOperator) {
+  StartWorker([](auto&&...) { return absl::InvalidArgumentError("caf\xe9"); });
+  EXPECT_THAT(RunBuild().error(), testing::HasSubstr(R"(caf\xe9)"));
+}
+
 TEST_F(ControllerTest, InvalidRequestCreatesNoIndex) {
   request_.set_recall_target(2);
   EXPECT_THAT(channel_->Call(&Stub::StartBuild, request_),

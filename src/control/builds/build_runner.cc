@@ -10,6 +10,7 @@
 #include "control/builds/stage_runner.h"
 #include "storage/version_files.h"
 #include "util/status_macros.h"
+#include "util/utf8.h"
 
 namespace flashvec {
 namespace {
@@ -157,7 +158,7 @@ absl::Status BuildRunner::CheckVectorCount() {
 absl::Status BuildRunner::SaveState(v1::BuildState state, const absl::Status& error) {
   build_.info().set_state(state);
   build_.info().set_error_code(error.raw_code());
-  build_.info().set_error(error.message());
+  build_.info().set_error(SanitizeMessage(error.message()));
   RETURN_IF_ERROR(build_.Save());
   spdlog::info("{}: {} {}", initial_record_.object_prefix(), v1::BuildState_Name(state),
                error.message());

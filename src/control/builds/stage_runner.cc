@@ -15,6 +15,7 @@
 #include "control/builds/committed_results.h"
 #include "util/status.h"
 #include "util/status_macros.h"
+#include "util/utf8.h"
 
 namespace flashvec {
 namespace {
@@ -153,7 +154,7 @@ class StageRunner {
     v1::BuildStage& stage = *build_.info().mutable_stages(task.stage());
     stage.set_committed_task_count(stage.committed_task_count() - 1);
     stage.set_recomputed_task_count(stage.recomputed_task_count() + 1);
-    stage.set_last_error(error.message());
+    stage.set_last_error(SanitizeMessage(error.message()));
     results_.Discard(task);
     return build_.Save({.discarded_results = {&task, 1}});
   }
