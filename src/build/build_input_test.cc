@@ -85,6 +85,13 @@ TEST_F(BuildInputTest, RepeatedIdNamesBothFiles) {
                                  IsInvalid("b.parquet, row 0")));
 }
 
+TEST_F(BuildInputTest, FileNameMustBeUtf8) {
+  pb::BuildSpec spec = MakeSpec(kL2, vectors_);
+  spec.set_inputs(0, GetPath("parts").string());
+  WriteInputFile(GetPath("parts/caf\xe9.parquet"), EncodeEmbeddingTable(vectors_, 0, 100));
+  EXPECT_THAT(Build(spec), IsInvalid(".parquet: the path is not UTF-8"));
+}
+
 TEST_F(BuildInputTest, BadRowsAreNamed) {
   std::ranges::fill(vectors_.row(9), 0);
   EXPECT_THAT(Build(MakeSpec(kCosine, vectors_)), IsInvalid("vectors.fbin, row 9"));

@@ -15,6 +15,7 @@
 #include "util/parallel.h"
 #include "util/status.h"
 #include "util/status_macros.h"
+#include "util/utf8.h"
 
 namespace flashvec {
 namespace {
@@ -32,6 +33,7 @@ absl::Status ForEachFile(size_t file_count, absl::FunctionRef<absl::Status(size_
 }
 
 absl::StatusOr<pb::PinnedFile> PinFile(const std::string& uri, ObjectStore& store) {
+  if (!IsValidUtf8(uri)) return absl::InvalidArgumentError(uri + ": the path is not UTF-8");
   ASSIGN_OR_RETURN(const InputFile file, store.ResolveInput(uri));
   ASSIGN_OR_RETURN(const auto info, FromArrow(file.filesystem->GetFileInfo(file.path)));
   if (!info.IsFile()) return absl::NotFoundError(absl::StrCat(uri, ": no such file"));

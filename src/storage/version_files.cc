@@ -55,11 +55,6 @@ absl::StatusOr<pb::VersionManifest> ReadManifest(ObjectStore& store, const pb::O
   return manifest;
 }
 
-absl::StatusOr<pb::ObjectRef> WriteManifest(ObjectStore& store, std::string_view key,
-                                            const pb::VersionManifest& manifest) {
-  return WriteObject(store, key, manifest.SerializeAsString());
-}
-
 absl::StatusOr<Router> ReadRouter(ObjectStore& store, const pb::VersionManifest& manifest) {
   ASSIGN_OR_RETURN(const std::string bytes, ReadObjectRef(store, manifest.router()));
   absl::StatusOr<Router> router = Router::Parse(bytes);

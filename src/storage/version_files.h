@@ -28,10 +28,6 @@ absl::Status ValidateManifest(const pb::VersionManifest& manifest);
 // Returns FAILED_PRECONDITION for another format version. Applies ValidateManifest.
 absl::StatusOr<pb::VersionManifest> ReadManifest(ObjectStore& store, const pb::ObjectRef& ref);
 
-// Writes `manifest` as the whole object `key`.
-absl::StatusOr<pb::ObjectRef> WriteManifest(ObjectStore& store, std::string_view key,
-                                            const pb::VersionManifest& manifest);
-
 absl::StatusOr<Router> ReadRouter(ObjectStore& store, const pb::VersionManifest& manifest);
 
 // The blocks of `partition` in group order.
