@@ -20,6 +20,10 @@ constexpr double kLimitQuantiles[] = {0.97, 0.99, 0.997, 1};
 // one more list on average for every 1 / kLimitCostWeight lists that it takes off the limit.
 constexpr double kLimitCostWeight = 0.02;
 
+// The floor offsets that are tried, in steps of 7% of the list count.
+constexpr double kFloorStep = 0.1;
+constexpr int kFloorStepCount = 12;
+
 // An offset moves a count by at most a factor of 2^kOffsetRange, and is found to 0.1%.
 constexpr double kOffsetRange = 20;
 constexpr double kOffsetTolerance = 0.0015;
@@ -63,39 +67,44 @@ class PolicySearch {
   }
 
  private:
+  // Either term can meet the requirements alone, and the cheapest policy usually lies between the
+  // two, so the floor is lowered in steps from where it suffices alone.
   void ConsiderShape(double mean_slope, double max_log_count) {
     ProbePolicy policy{.mean_slope = mean_slope, .max_log_count = max_log_count};
-    if (!FitMeanOffset(policy)) return;
-    // The floor adds recall, which lets the mean offset fall, which calls for a higher floor. Each
-    // step keeps the requirement that the other step established.
-    for (int iteration = 0; iteration < 3 && !requirements_.shares.empty(); ++iteration) {
-      if ((iteration > 0 && !FitMeanOffset(policy)) || !FitFloorOffset(policy)) return;
+    ConsiderFloor(policy);
+    if (requirements_.shares.empty()) return;
+    policy.mean_offset = -2 * kOffsetRange;
+    const std::optional<double> sufficient_floor = FindSmallestOffset(0, [&](double offset) {
+      policy.floor_offset = offset;
+      return MeetsRequirements(policy);
+    });
+    for (int step = 0; sufficient_floor && step < kFloorStepCount; ++step) {
+      policy.floor_offset = *sufficient_floor - step * kFloorStep;
+      ConsiderFloor(policy);
     }
+  }
+
+  // Completes `policy` with the smallest sufficient mean offset.
+  void ConsiderFloor(ProbePolicy policy) {
+    const std::optional<double> mean_offset =
+        FindSmallestOffset((1 - policy.mean_slope) * median_difficulty_, [&](double offset) {
+          policy.mean_offset = offset;
+          return MeetsRequirements(policy);
+        });
+    if (!mean_offset) return;
+    policy.mean_offset = *mean_offset;
     const double cost = ComputeCost(policy);
-    if (cost >= best_cost_ || !MeetsMean(policy)) return;
+    if (cost >= best_cost_) return;
     best_cost_ = cost;
     best_policy_ = policy;
   }
 
-  bool FitMeanOffset(ProbePolicy& policy) const {
-    const std::optional<double> offset =
-        FindSmallestOffset((1 - policy.mean_slope) * median_difficulty_, [&](double candidate) {
-          policy.mean_offset = candidate;
-          return MeetsMean(policy);
-        });
-    policy.mean_offset = offset.value_or(0);
-    return offset.has_value();
-  }
-
-  bool FitFloorOffset(ProbePolicy& policy) const {
-    policy.floor_offset = FindSmallestOffset(0, [&](double candidate) {
-      policy.floor_offset = candidate;
-      const std::vector<double> recalls = GetRecalls(policy);
-      return std::ranges::all_of(requirements_.shares, [&](const ShareRequirement& requirement) {
-        return MeetsShare(recalls, requirement);
-      });
-    });
-    return policy.floor_offset.has_value();
+  bool MeetsRequirements(const ProbePolicy& policy) const {
+    const std::vector<double> recalls = GetRecalls(policy);
+    return MeetsMean(recalls) &&
+           std::ranges::all_of(requirements_.shares, [&](const ShareRequirement& requirement) {
+             return MeetsShare(recalls, requirement);
+           });
   }
 
   std::vector<double> GetRecalls(const ProbePolicy& policy) const {
@@ -106,8 +115,7 @@ class PolicySearch {
     return recalls;
   }
 
-  bool MeetsMean(const ProbePolicy& policy) const {
-    const std::vector<double> recalls = GetRecalls(policy);
+  bool MeetsMean(std::span<const double> recalls) const {
     SampleMoments moments;
     for (const double recall : recalls) moments.AddValue(recall);
     return GetLowerBound(moments) >= requirements_.mean_recall ||
