@@ -2,7 +2,7 @@
 //
 // The sample queries are split into three disjoint ranges, one for each round: a pilot, the fit
 // of the model and its margin, and the publication gate. A round is measured in parallel,
-// in blocks of queries, and then reduced in about a second:
+// in blocks of queries, and then reduced in a few seconds:
 //
 //   pb::CalibrationState state = StartCalibration(promise, source, query_count, vector_count);
 //   while (state.round() != pb::CALIBRATION_ROUND_DONE) {

@@ -20,9 +20,11 @@ size_t GetReadThreadCount(const ObjectStore& store) { return store.is_remote() ?
 // Reading this many unneeded lists between two needed ones is cheaper than another request.
 uint32_t GetMaxListGap(const ObjectStore& store) { return store.is_remote() ? 16 : 2; }
 
-// Holds the lists of one deep query. Different queries share few lists, so a larger cache costs
-// more in page faults than it saves in reads.
-constexpr size_t kMaxListCacheBytes = size_t{64} << 20;
+// Different queries share few lists, so with a local store, a cache beyond the lists of one deep
+// query costs more in page faults than it saves in reads.
+size_t GetMaxListBytes(const ObjectStore& store, size_t cache_bytes) {
+  return store.is_remote() ? cache_bytes / 8 * 7 : std::min(cache_bytes / 2, size_t{64} << 20);
+}
 
 }  // namespace
 
@@ -40,7 +42,7 @@ StoreIndexSource::StoreIndexSource(ObjectStore& store, const pb::VersionManifest
       manifest_(manifest),
       codec_(std::move(codec)),
       router_(std::move(router)),
-      max_list_bytes_(std::min(cache_bytes / 2, kMaxListCacheBytes)),
+      max_list_bytes_(GetMaxListBytes(store, cache_bytes)),
       max_block_bytes_(cache_bytes - max_list_bytes_),
       partition_shards_(manifest.partitions_size()) {
   for (int shard = 0; shard < manifest.shards_size(); ++shard) {

@@ -147,7 +147,7 @@ absl::Status MeasurePilotCurves(const pb::RecallPromise& promise, const pb::Prob
 }
 
 uint32_t GetFinalFeatureListCount(const pb::ProbeKnot& pilot_knot) {
-  return std::clamp<size_t>(pilot_knot.max_list_count() * 5 / 4, 64, GetListLimit(pilot_knot.k()));
+  return std::clamp<size_t>(pilot_knot.max_list_count() * 2, 64, GetListLimit(pilot_knot.k()));
 }
 
 absl::StatusOr<pb::RecallCurve> MeasureFitCurve(const pb::RecallPromise& promise,
