@@ -22,8 +22,9 @@ struct GrpcServerOptions {
   int max_connection_count = 4096;
   // Bounds the threads of synchronous services; further calls fail with RESOURCE_EXHAUSTED.
   int max_thread_count = 256;
-  // gRPC cancels calls and closes connections when its buffers exceed this size.
-  size_t max_buffer_bytes = size_t{512} << 20;
+  // gRPC checks the size of a request only after receiving all of it, so this is what bounds its
+  // memory: it cancels calls and closes connections when its buffers exceed this size.
+  size_t max_buffer_bytes = size_t{128} << 20;
 };
 
 // A gRPC listener with the health and reflection services, which need no token. Thread-safe.

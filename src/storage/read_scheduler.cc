@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include <absl/base/optimization.h>
 #include <absl/log/check.h>
 #include <absl/strings/str_cat.h>
 
@@ -29,6 +30,13 @@ constexpr int kLatencyAveragingCount = 16;
 constexpr int kOffsetBits = 52;
 uint32_t GetDriveIndex(uint64_t address) { return address >> kOffsetBits; }
 uint64_t GetOffset(uint64_t address) { return address & ((uint64_t{1} << kOffsetBits) - 1); }
+
+// A device writes to memory, not to this core's cache. The hardware prefetcher covers later pages.
+void PrefetchFirstPage(std::span<const char> buffer) {
+  for (size_t offset = 0; offset < kDrivePageBytes; offset += ABSL_CACHELINE_SIZE) {
+    __builtin_prefetch(&buffer[offset], /*rw=*/0, /*locality=*/2);
+  }
+}
 
 }  // namespace
 
@@ -175,7 +183,10 @@ std::optional<TimePoint> ReadScheduler::Poll(TimePoint now) {
 
   for (uint32_t drive = 0; drive < queues_.size(); ++drive) CollectFinishedTransfers(drive, now);
   if (limit == IssueLimit::kBuffers && !finished_transfers_.empty()) limit = IssueLimit::kRoundSize;
-  for (Transfer* transfer : finished_transfers_) DeliverTransfer(*transfer);
+  for (size_t i = 0; i < finished_transfers_.size(); ++i) {
+    if (i + 1 < finished_transfers_.size()) PrefetchFirstPage(finished_transfers_[i + 1]->buffer);
+    DeliverTransfer(*finished_transfers_[i]);
+  }
   finished_transfers_.clear();
 
   if (batches_.empty() && free_transfers_.size() == transfer_storage_.size()) return std::nullopt;

@@ -1,0 +1,261 @@
+"""Every listener of a cluster with TLS and tokens, and its behavior on oversized input."""
+
+import contextlib
+import http.client
+import socket
+import ssl
+import struct
+import subprocess
+import types
+from pathlib import Path
+
+import grpc
+import pytest
+
+import flashvec
+from harness import generate_dataset
+from harness.command import BINARY
+
+TOKENS = {role: f"{role}-secret-5f1c9a7e3b" for role in ("query", "admin", "cluster")}
+WRONG_TOKEN = "wrong-secret-5f1c9a7e3b"
+TIMEOUT_SECONDS = 60
+
+# Every other public method requires the admin token, and every internal one the cluster token.
+QUERY_METHODS = {
+    "Search",
+    "GetNodeStats",
+    "GetClusterStatus",
+    "GetIndex",
+    "GetBuild",
+    "ListBuilds",
+    "ListWorkers",
+}
+
+FRAME_HEADER = struct.Struct("<IBBHQI")
+HELLO, REQUEST, REPLY, PONG, REJECT = 1, 2, 3, 6, 7
+SEARCH_METHOD, PEER_METHODS = 1, range(2, 6)
+
+
+def create_certificate(directory):
+    certificate_path, key_path = directory / "certificate.pem", directory / "key.pem"
+    command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2"
+    options = ["-subj", "/CN=flashvec", "-addext", "subjectAltName=IP:127.0.0.1"]
+    paths = ["-out", certificate_path, "-keyout", key_path]
+    subprocess.run([*command.split(), *options, *paths], check=True, capture_output=True)
+    return certificate_path, key_path
+
+
+@pytest.fixture(scope="module")
+def secured(start_module_cluster, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("security")
+    certificate_path, key_path = create_certificate(directory)
+    settings = {f"security.{role}_token": token for role, token in TOKENS.items()} | {
+        "security.tls_ca_file": certificate_path,
+        "security.tls_certificate_file": certificate_path,
+        "security.tls_key_file": key_path,
+        "log.level": "debug",
+    }
+    cluster = start_module_cluster(nodes=2, settings=settings)
+    dataset = generate_dataset(directory)
+    cluster.build("items", dataset.base_path, k_range="1:10")
+    return types.SimpleNamespace(
+        cluster=cluster,
+        dataset=dataset,
+        certificate_path=certificate_path,
+        key_path=key_path,
+        node=cluster.read_config("node0")["node"],
+        controller=cluster.read_config("controller0")["controller"],
+        tls_context=ssl.create_default_context(cafile=certificate_path),
+    )
+
+
+def connect_socket(address, tls_context=None):
+    host, port = address.rsplit(":", 1)
+    connection = socket.create_connection((host, int(port)), timeout=TIMEOUT_SECONDS)
+    return tls_context.wrap_socket(connection, server_hostname=host) if tls_context else connection
+
+
+def open_grpc_channel(secured, address):
+    credentials = grpc.ssl_channel_credentials(secured.certificate_path.read_bytes())
+    return grpc.secure_channel(address, credentials, [("grpc.enable_http_proxy", 0)])
+
+
+def call_grpc(channel, method, token, request=b"", **options):
+    metadata = [("authorization", f"Bearer {token}")] if token else []
+    try:
+        channel.unary_unary(method)(request, metadata=metadata, timeout=TIMEOUT_SECONDS, **options)
+    except grpc.RpcError as error:
+        return error.code()
+    return grpc.StatusCode.OK
+
+
+def list_grpc_methods(secured, address):
+    """Uses reflection, so that a new method is tested without a change here."""
+
+    def list_names(*service):
+        command = ["grpcurl", "-cacert", secured.certificate_path, address, "list", *service]
+        return subprocess.run(command, check=True, capture_output=True, text=True).stdout.split()
+
+    services = [service for service in list_names() if service.startswith("flashvec.")]
+    return [name.rsplit(".", 1) for service in services for name in list_names(service)]
+
+
+def encode_frame(frame_type, payload=b"", method=0, size=None):
+    return FRAME_HEADER.pack(size or len(payload), frame_type, 0, method, 1, 0) + payload
+
+
+def encode_hello(token):
+    return encode_frame(HELLO, f"flashvec/1 {token}".encode())
+
+
+def exchange_frames(secured, frames):
+    """Returns the status code of the first reply or rejection."""
+    with connect_socket(secured.node["native_address"], secured.tls_context) as connection:
+        connection.sendall(frames)
+        with connection.makefile("rb") as stream:
+            _, frame_type, code, *_ = FRAME_HEADER.unpack(stream.read(FRAME_HEADER.size))
+            if frame_type == PONG:
+                _, frame_type, code, *_ = FRAME_HEADER.unpack(stream.read(FRAME_HEADER.size))
+    assert frame_type in (REPLY, REJECT)
+    return next(status for status in grpc.StatusCode if status.value[0] == code)
+
+
+def get_http_status(address, path, tls_context, token=None):
+    connection = http.client.HTTPSConnection(address, context=tls_context, timeout=TIMEOUT_SECONDS)
+    with contextlib.closing(connection):
+        headers = {"Authorization": f"Bearer {token}"} if token else {}
+        connection.request("GET", path, headers=headers)
+        return connection.getresponse().status
+
+
+def get_peak_memory_bytes(pid):
+    fields = dict(line.split(":", 1) for line in Path(f"/proc/{pid}/status").open())
+    return int(fields["VmHWM"].split()[0]) * 1024
+
+
+def test_both_clients_search_with_the_query_token(secured):
+    rows = secured.cluster.search("items", secured.dataset.query_path, 10, limit=1)
+    result = secured.cluster.connect("node1").search(
+        "items", secured.dataset.queries[0], k=10, timeout=TIMEOUT_SECONDS
+    )
+    assert rows[0]["ids"] == result.ids.tolist()
+
+
+@pytest.mark.parametrize("process", ["node", "controller"])
+def test_every_grpc_method_requires_its_role(secured, process):
+    address = secured.node["grpc_address"] if process == "node" else secured.controller["address"]
+    methods = list_grpc_methods(secured, address)
+    assert len(methods) >= 2
+    with open_grpc_channel(secured, address) as channel:
+        for service, name in methods:
+            path = f"/{service}/{name}"
+            for token in (None, WRONG_TOKEN):
+                assert call_grpc(channel, path, token) == grpc.StatusCode.UNAUTHENTICATED, path
+            if name in QUERY_METHODS:
+                continue
+            required_role = "admin" if service.startswith("flashvec.v1.") else "cluster"
+            for role in TOKENS.keys() - {required_role}:
+                code = call_grpc(channel, path, TOKENS[role])
+                assert code == grpc.StatusCode.PERMISSION_DENIED, f"{path} with the {role} token"
+        assert call_grpc(channel, "/grpc.health.v1.Health/Check", None) == grpc.StatusCode.OK
+
+
+def test_native_listener_requires_the_role_of_each_method(secured):
+    def call(token, method):
+        return exchange_frames(secured, encode_hello(token) + encode_frame(REQUEST, method=method))
+
+    for token in ("", WRONG_TOKEN):
+        assert call(token, SEARCH_METHOD) == grpc.StatusCode.UNAUTHENTICATED
+    for method in PEER_METHODS:
+        for role in ("query", "admin"):
+            assert call(TOKENS[role], method) == grpc.StatusCode.PERMISSION_DENIED
+        assert call(TOKENS["cluster"], method) != grpc.StatusCode.PERMISSION_DENIED
+
+
+def test_http_listeners_require_a_token_for_data(secured):
+    for address, path in [
+        (secured.node["http_address"], "/metrics"),
+        (secured.controller["http_address"], "/metrics"),
+        (secured.controller["http_address"], "/status.json"),
+    ]:
+        statuses = [
+            get_http_status(address, path, secured.tls_context, token)
+            for token in (None, WRONG_TOKEN, TOKENS["query"])
+        ]
+        assert statuses == [401, 401, 200], path
+
+
+def test_etcd_requires_a_client_certificate(secured):
+    config = secured.cluster.read_config()
+    with_certificate = ssl.create_default_context(cafile=secured.certificate_path)
+    with_certificate.load_cert_chain(secured.certificate_path, secured.key_path)
+    for address in config["etcd"]["endpoints"] + config["local_cluster"]["etcd_peer_addresses"]:
+        assert get_http_status(address, "/version", with_certificate) == 200
+        with pytest.raises(OSError):
+            get_http_status(address, "/version", secured.tls_context)
+
+
+def test_no_listener_answers_in_plaintext(secured):
+    for address in (secured.node["grpc_address"], secured.controller["address"]):
+        with grpc.insecure_channel(address, [("grpc.enable_http_proxy", 0)]) as channel:
+            code = call_grpc(channel, "/grpc.health.v1.Health/Check", None)
+            assert code == grpc.StatusCode.UNAVAILABLE
+    http_request = b"GET /metrics HTTP/1.0\r\n\r\n"
+    for address, request in [
+        (secured.node["native_address"], encode_hello(TOKENS["query"])),
+        (secured.node["http_address"], http_request),
+        (secured.controller["http_address"], http_request),
+    ]:
+        with connect_socket(address) as connection, contextlib.suppress(ConnectionResetError):
+            connection.sendall(request)
+            # The connection is closed, at most after a TLS alert record.
+            assert connection.recv(1) in (b"", b"\x15")
+
+
+def test_oversized_requests_are_refused_in_bounded_memory(secured):
+    pid = secured.cluster.get_pid("node0")
+    peak_before = get_peak_memory_bytes(pid)
+    body = bytes(512 << 20)
+    exhausted = grpc.StatusCode.RESOURCE_EXHAUSTED
+
+    # The header alone is refused, with or without a token.
+    header = encode_frame(REQUEST, method=SEARCH_METHOD, size=2**32 - 1)
+    assert exchange_frames(secured, encode_hello(TOKENS["query"]) + header) == exhausted
+    assert exchange_frames(secured, encode_frame(HELLO, size=1 << 20)) == exhausted
+    with contextlib.suppress(OSError):
+        assert exchange_frames(secured, header + body) == exhausted
+
+    with open_grpc_channel(secured, secured.node["grpc_address"]) as channel:
+        search = "/flashvec.v1.SearchService/Search"
+        assert call_grpc(channel, search, None, body) == exhausted
+        code = call_grpc(channel, search, None, body, compression=grpc.Compression.Gzip)
+        assert code in (exhausted, grpc.StatusCode.UNIMPLEMENTED)
+
+    for start in (b"GET /", b"GET / HTTP/1.1\r\nA: ", b"POST / HTTP/1.1\r\n\r\n"):
+        with connect_socket(secured.node["http_address"], secured.tls_context) as connection:
+            with contextlib.suppress(OSError):
+                connection.sendall(start + body)
+
+    # gRPC buffers up to its quota of 128 MiB, plus overhead. A sanitizer multiplies that.
+    if BINARY.parents[1].name == "release":
+        assert get_peak_memory_bytes(pid) - peak_before < 384 << 20
+    client = secured.cluster.connect("node0")
+    query = secured.dataset.queries[0]
+    with pytest.raises(flashvec.InvalidArgumentError):
+        client.search("items", query, k=2**32 - 1, timeout=TIMEOUT_SECONDS)
+    assert len(client.search("items", query, k=10, timeout=TIMEOUT_SECONDS).ids) == 10
+
+
+def test_logs_status_and_command_lines_contain_no_secret(secured):
+    cluster = secured.cluster
+    exchange_frames(secured, encode_hello(WRONG_TOKEN))
+    names = [path.parent.name for path in cluster.directory.glob("*/log")]
+    texts = [cluster.read_log(name) for name in names]
+    texts += [Path(f"/proc/{cluster.get_pid(name)}/cmdline").read_text() for name in names]
+    texts += [cluster.run("status").stdout, cluster.run("--json", "status").stdout]
+    key_line = secured.key_path.read_text().splitlines()[1]
+    for secret in (*TOKENS.values(), WRONG_TOKEN, key_line):
+        assert not any(secret in text for text in texts)
+    for path in cluster.directory.rglob("*.toml"):
+        if TOKENS["admin"] in path.read_text():
+            assert path.stat().st_mode & 0o077 == 0, path
