@@ -51,10 +51,17 @@ class LoopbackServer {
 
   void SendStream(std::string_view stream) {
     asio::ip::tcp::socket socket(context_);
-    socket.connect({asio::ip::address_v4::loopback(), ParseHostPort(server_->address())->port});
+    // libFuzzer's alarm signal would interrupt a blocking connect.
+    bool is_connected = false;
+    socket.async_connect(
+        {asio::ip::address_v4::loopback(), ParseHostPort(server_->address())->port},
+        [&](const asio::error_code& error) {
+          CHECK(!error) << error.message();
+          is_connected = true;
+        });
     // A reset leaves no port in TIME_WAIT.
     socket.set_option(asio::socket_base::linger(true, 0));
-    while (server_->GetConnectionCount() == 0) context_.run_one();
+    while (!is_connected || server_->GetConnectionCount() == 0) context_.run_one();
     asio::write(socket, asio::buffer(stream));
     context_.poll();
     socket.close();
