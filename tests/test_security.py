@@ -13,7 +13,7 @@ import grpc
 import pytest
 
 import flashvec
-from harness import generate_dataset
+from harness import generate_dataset, wait_until
 from harness.command import BINARY
 
 TOKENS = {role: f"{role}-secret-5f1c9a7e3b" for role in ("query", "admin", "cluster")}
@@ -239,6 +239,13 @@ def test_oversized_requests_are_refused_in_bounded_memory(secured):
     # gRPC buffers up to its quota of 128 MiB, plus overhead. A sanitizer multiplies that.
     if BINARY.parents[1].name == "release":
         assert get_peak_memory_bytes(pid) - peak_before < 384 << 20
+
+    # gRPC closes connections until it has released the request's buffers.
+    def is_healthy():
+        with open_grpc_channel(secured, secured.node["grpc_address"]) as channel:
+            return call_grpc(channel, "/grpc.health.v1.Health/Check", None) == grpc.StatusCode.OK
+
+    wait_until(is_healthy)
     client = secured.cluster.connect("node0")
     query = secured.dataset.queries[0]
     with pytest.raises(flashvec.InvalidArgumentError):

@@ -6,11 +6,10 @@
 #include <atomic>
 #include <deque>
 #include <functional>
+#include <latch>
 #include <mutex>
 #include <thread>
 #include <utility>
-
-#include <absl/synchronization/blocking_counter.h>
 
 #include "util/hash.h"
 
@@ -93,7 +92,7 @@ LoadRecord RunOpenLoop(SearchTransport& transport, const Workload& workload,
                        std::span<const BenchRequest> schedule, Duration duration,
                        const LoadOptions& options) {
   std::vector<RequestOutcome> outcomes(schedule.size());
-  absl::BlockingCounter pending_requests(static_cast<int>(schedule.size()));
+  std::latch pending_requests(std::ssize(schedule));
   LoadRun run(transport, workload, options, Clock::now() + kStartDelay);
 
   const auto send_share = [&](size_t first_index) {
@@ -102,7 +101,7 @@ LoadRecord RunOpenLoop(SearchTransport& transport, const Workload& workload,
     for (size_t index = first_index; index < schedule.size(); index += options.thread_count) {
       outcomes[index].request = schedule[index];
       std::this_thread::sleep_until(run.start_time() + schedule[index].offset);
-      run.Send(outcomes[index], [&] { pending_requests.DecrementCount(); });
+      run.Send(outcomes[index], [&] { pending_requests.count_down(); });
     }
   };
   std::vector<std::jthread> threads;
@@ -111,7 +110,7 @@ LoadRecord RunOpenLoop(SearchTransport& transport, const Workload& workload,
     threads.emplace_back(send_share, index);
   }
   threads.clear();
-  pending_requests.Wait();
+  pending_requests.wait();
   return run.Finish(duration, std::move(outcomes));
 }
 
@@ -123,13 +122,13 @@ LoadRecord RunClosedLoop(SearchTransport& transport, const Workload& workload, s
     std::deque<RequestOutcome> outcomes;
   };
   std::deque<Caller> callers;
-  absl::BlockingCounter active_callers(static_cast<int>(concurrency));
+  std::latch active_callers(static_cast<ptrdiff_t>(concurrency));
   LoadRun run(transport, workload, options, Clock::now());
 
   const std::function<void(Caller&)> send_next = [&](Caller& caller) {
     const Duration offset = Clock::now() - run.start_time();
     if (offset >= duration || caller.outcomes.size() >= kMaxRequestCount / concurrency) {
-      active_callers.DecrementCount();
+      active_callers.count_down();
       return;
     }
     caller.outcomes.push_back({.request = workload.DrawRequest(offset, caller.random)});
@@ -138,7 +137,7 @@ LoadRecord RunClosedLoop(SearchTransport& transport, const Workload& workload, s
   for (size_t index = 0; index < concurrency; ++index) {
     send_next(callers.emplace_back(Random(CombineHashes(workload.options().seed, index))));
   }
-  active_callers.Wait();
+  active_callers.wait();
 
   // The requests that were outstanding at the end count, and so does the time that they took.
   const Duration elapsed = Clock::now() - run.start_time();

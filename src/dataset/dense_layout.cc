@@ -63,7 +63,8 @@ absl::Status ParseNpyDescriptor(std::string_view value, DenseLayout& layout) {
   if (!is_any_of(0, "'\"") || !is_any_of(1, "<>|=") || !is_any_of(2, kKindCodes) ||
       !is_any_of(3, "1248") || !is_any_of(4, "'\"")) {
     return absl::InvalidArgumentError(absl::StrCat(
-        "unsupported NumPy dtype ", absl::CHexEscape(value.substr(1, value.find(',') - 2)),
+        "unsupported NumPy dtype ",
+        absl::CHexEscape(absl::ClippedSubstr(value, 1, value.find(',') - 2)),
         "; save a rectangular numeric array, for example numpy.stack(rows).astype('float32')"));
   }
   layout.is_big_endian = value[1] == '>';
