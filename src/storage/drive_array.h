@@ -82,6 +82,9 @@ class DriveArray {
   // Makes completed writes durable.
   absl::Status Sync();
 
+  // True if a query read the array within the last 200 ms.
+  bool AreQueriesActive() const;
+
   // See DriveLimiter::SetExtraLatency.
   void SetExtraLatency(uint32_t drive, Duration latency);
 
@@ -95,7 +98,6 @@ class DriveArray {
   // Adjacent blocks of one drive that are read or written together.
   struct Transfer;
 
-  bool AreQueriesActive() const;
   std::vector<Transfer> PlanTransfers(std::span<const DriveLocation> locations,
                                       size_t block_bytes) const;
   // Blocks until a background transfer of `byte_count` bytes may start on `drive`.
