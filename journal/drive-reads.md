@@ -51,7 +51,7 @@ Issuing 512 KiB between scans rather than 4 MiB gave 3.6 against 3.9 µs.
 
 ## The scheduler's own cost
 
-The first scheduler (@@OLD@@) kept an object for each read, in a B-tree by deadline and a hash map for
+The first scheduler (commit f76528b) kept an object for each read, in a B-tree by deadline and a hash map for
 coalescing. That was invisible in the microbenchmark, but 7.5% of a node's CPU, as much as the scan kernel:
 each query streams more list data than the L2 cache holds, so every access missed. It also issued reads
 round-robin over the drives, which let the queues drift apart when the CPU was the limit.
@@ -72,7 +72,17 @@ to 332 µs in a separate experiment; prefetching all 12 KiB gave 352 µs.
 
 ## Stripe unit
 
-@@STRIPE@@
+Lists merge only if they are adjacent on one drive, and a long run on one drive delays the query. Same
+data and node, memory-backed drives:
+
+| Lists in a stripe unit | 1 | 2 | 4 | 8 | 16 |
+| --- | --- | --- | --- | --- | --- |
+| Reads for 128 lists, lists in clustering order | 110 | 109 | 107 | 104 | |
+| Mean latency in ms at 450 queries/s, one run each | 2.95 | 2.90 | 3.19 | 3.37 | |
+| Reads for 105 lists, neighboring lists ordered along a path | 93 | 84 | 79 | 76 | 74 |
+
+A unit of 1 also merges, since lists 12 apart are adjacent. The unit is 4: it has three quarters of the
+gain of 16. The machine was too busy to compare latencies for the last row.
 
 ## Coalescing
 
@@ -92,4 +102,5 @@ A drive serves in order, so a query waits for any write ahead of it. While queri
 therefore uses transfers of 64 KiB (0.5 ms of a reference drive), starts each when its drive is idle, and
 is capped at 4 MB/s for each drive. It waits at most 25 ms, so saturation cannot stop a repair.
 
-@@BG@@
+With queries using half of the drives' bandwidth, this loaded 22-37 MB/s over 12 drives. Its effect on
+the tail could not be measured on this machine: p99 without any writes varied from 35 to 79 ms.

@@ -19,14 +19,27 @@ times would take far longer than the project's own build.
 | --- | --- |
 | None | 3,959 |
 | `called_from_lib` for gRPC's three libraries | 1,104 |
-@@TSAN@@
+| Also for Abseil, OpenSSL and c-ares, plus the annotations below | 3, all caused by a suppression for Arrow that was then dropped |
 
 `race:grpc` would have been one line, but it matches any frame of either stack, and so hides every race
 in a request handler. `called_from_lib` ignores only the library's own calls to `malloc` and `memcpy`.
+
+Suppressions cannot help with gRPC's callback API, whose inline code is instrumented but whose hand-offs
+between threads are not. `cmake/tsan_annotations.cc` interposes `absl::Mutex` and
+`grpc_call_start_batch` to report that ordering, which took five test programs from 521 reports to 31, all
+in library code. The ordering is coarser than the real one, so it can hide a race between two threads
+that both use gRPC.
 
 Cluster tests survive the death of a process by design, so a report would not fail them.
 `scripts/sanitize.sh` sends all reports to files and fails if there is one.
 
 ## Findings
 
-@@FIND@@
+| Tool | Finding |
+| --- | --- |
+| `vector_reader_fuzzer` | An `.npy` header with an empty `descr` threw `std::out_of_range` while its error message was formatted |
+| TSan | 46 false reports in the load generator, from the prebuilt `absl::BlockingCounter`; it now uses `std::latch` |
+| ASan, by slowing the node | After an oversized request, gRPC also closes unrelated connections until it has freed the buffers |
+
+In 10 minutes each, without seed corpora, the frame, list, manifest and routing fuzzers ran 1.7, 2.1, 7.0
+and 13.3 million inputs and found nothing.

@@ -17,11 +17,17 @@ everything else.
 - Every reply carries the node's backlog, so choosing a replica needs no extra message.
 
 `client_benchmark` sends a 128-d query and receives 24 KB over loopback. CPU is the sum of the caller,
-one client thread and the servers. One run, on a 32-core VM with a load average near 100:
+one client thread and the servers. Two runs, on a 32-core VM with a load average of 80-100:
 
 | | In flight | CPU µs per call | Calls/s |
 | --- | --- | --- | --- |
-@@CLIENT@@
+| Plaintext | 1 | 70, 88 | 12,900, 8,900 |
+| TLS 1.3 | 1 | 104, 76 | 9,100, 12,500 |
+| Plaintext | 64 | 34, 26 | 28,700, 37,500 |
+| TLS 1.3 | 64 | 57, 41 | 18,400, 23,400 |
+
+With one call in flight, wake-ups dominate and the noise exceeds the difference. Under load, TLS adds
+15-23 µs to a call.
 
 ## Detecting a dead node
 

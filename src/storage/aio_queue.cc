@@ -17,8 +17,6 @@ class AioQueue : public IoQueue {
 
   ~AioQueue() override { io_destroy(context_); }
 
-  std::string_view GetName() const override { return "aio"; }
-
   void AddRead(const DriveLocation& location, std::span<char> buffer, void* tag) override {
     iocb& request = requests_.emplace_back();
     io_prep_pread(&request, descriptors_[location.drive], buffer.data(), buffer.size(),

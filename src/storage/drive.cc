@@ -1,7 +1,9 @@
 #include "storage/drive.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -16,7 +18,16 @@
 namespace flashvec {
 namespace {
 
-// Sizes a regular file, or checks a device's size, and returns the usable bytes.
+// With O_NONBLOCK, io_uring reads a tmpfs file inline instead of on a worker thread, at half the
+// CPU time. On a device, some kernels would fail the reads with EAGAIN instead.
+void EnableInlineReadsOnTmpfs(int descriptor) {
+  struct statfs file_system{};
+  if (::fstatfs(descriptor, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC) {
+    ::fcntl(descriptor, F_SETFL, ::fcntl(descriptor, F_GETFL) | O_NONBLOCK);
+  }
+}
+
+// Prepares and sizes a regular file, or checks a device's size, and returns the usable bytes.
 absl::StatusOr<uint64_t> PrepareCapacity(int descriptor, const DriveArrayOptions& options) {
   struct stat file_status{};
   const off_t size = ::lseek(descriptor, 0, SEEK_END);
@@ -30,6 +41,7 @@ absl::StatusOr<uint64_t> PrepareCapacity(int descriptor, const DriveArrayOptions
                                                    " and the current size is ", size, " bytes"));
   }
   if (!S_ISREG(file_status.st_mode)) return capacity;
+  EnableInlineReadsOnTmpfs(descriptor);
   if (options.preallocate ? ::fallocate(descriptor, 0, 0, capacity) != 0
                           : size < capacity && ::ftruncate(descriptor, capacity) != 0) {
     return absl::ErrnoToStatus(errno, absl::StrCat("cannot allocate ", capacity, " bytes"));
@@ -41,10 +53,8 @@ absl::StatusOr<FileDescriptor> OpenExclusively(const std::filesystem::path& path
   // If this fails, so does open.
   std::error_code ignored;
   std::filesystem::create_directories(path.parent_path(), ignored);
-  // With O_NONBLOCK, io_uring reads a tmpfs file inline instead of on a worker thread, at half the
-  // CPU time. It has no effect on blocking calls for files and block devices.
-  FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_DIRECT | O_NONBLOCK | O_CLOEXEC,
-                             S_IRUSR | S_IWUSR));
+  FileDescriptor file(
+      ::open(path.c_str(), O_RDWR | O_CREAT | O_DIRECT | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (file.get() < 0) return absl::ErrnoToStatus(errno, "cannot open for direct I/O");
   // Unlike flock, a record lock ends with its process, although the kernel may release an io_uring
   // and its files much later. So a node can restart immediately after a crash.

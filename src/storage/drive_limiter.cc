@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include <absl/strings/str_cat.h>
-
 namespace flashvec {
 
 Duration DriveProfile::GetServiceTime(size_t byte_count) const {
@@ -11,13 +9,6 @@ Duration DriveProfile::GetServiceTime(size_t byte_count) const {
   if (bytes_per_second > 0) seconds = static_cast<double>(byte_count) / bytes_per_second;
   if (operations_per_second > 0) seconds = std::max(seconds, 1 / operations_per_second);
   return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
-}
-
-absl::StatusOr<DriveProfile> ParseDriveProfile(std::string_view name) {
-  if (name == "reference") return kReferenceDriveProfile;
-  if (name == "unlimited") return DriveProfile{};
-  return absl::InvalidArgumentError(
-      absl::StrCat("drive profile \"", name, "\" is neither \"reference\" nor \"unlimited\""));
 }
 
 TimePoint DriveLimiter::Reserve(TimePoint now, size_t byte_count) {

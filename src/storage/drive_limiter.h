@@ -3,9 +3,6 @@
 
 #include <atomic>
 #include <cstddef>
-#include <string_view>
-
-#include <absl/status/statusor.h>
 
 #include "util/clock.h"
 
@@ -25,9 +22,6 @@ struct DriveProfile {
 
 // 1/96 of a PCIe 5 drive.
 inline constexpr DriveProfile kReferenceDriveProfile{125e6, 26'000, std::chrono::microseconds(80)};
-
-// Accepts "reference" and "unlimited"; returns INVALID_ARGUMENT otherwise.
-absl::StatusOr<DriveProfile> ParseDriveProfile(std::string_view name);
 
 // Thread-safe and lock-free. Idle time earns no credit, so there are no bursts above the rates.
 class DriveLimiter {

@@ -5,8 +5,6 @@
 
 #include <gtest/gtest.h>
 
-#include "util/testing/status_assertions.h"
-
 namespace flashvec {
 namespace {
 
@@ -58,9 +56,8 @@ TEST(DriveLimiterTest, ThreadsShareTheLimits) {
 }
 
 TEST(DriveLimiterTest, UnlimitedProfileAddsNoDelay) {
-  DriveLimiter limiter(ParseDriveProfile("unlimited").value());
+  DriveLimiter limiter(DriveProfile{});
   EXPECT_EQ(ReserveMany(limiter, 1000, 1 << 20), kStart);
-  EXPECT_THAT(ParseDriveProfile("fast"), IsError(absl::StatusCode::kInvalidArgument, "fast"));
 }
 
 }  // namespace

@@ -1,10 +1,8 @@
 #include "storage/drive_reader.h"
 
-#include <algorithm>
 #include <utility>
 #include <vector>
 
-#include <absl/container/inlined_vector.h>
 #include <absl/strings/str_cat.h>
 #include <spdlog/spdlog.h>
 #include <asio/post.hpp>
@@ -85,37 +83,5 @@ void DriveReader::Poll() {
     });
   }
 }
-
-Duration DriveReader::EstimateQueueDelay(uint32_t drive) const {
-  return scheduler_->EstimateQueueDelay(drive, Clock::now());
-}
-
-Duration DriveReader::EstimateMeanQueueDelay() const {
-  const TimePoint now = Clock::now();
-  const uint32_t drive_count = scheduler_->drives().drive_count();
-  Duration sum{0};
-  for (uint32_t i = 0; i < drive_count; ++i) sum += scheduler_->EstimateQueueDelay(i, now);
-  return sum / drive_count;
-}
-
-Duration DriveReader::EstimateBatchLatency(std::span<const DriveLocation> locations,
-                                           size_t read_bytes) const {
-  const DriveArray& drives = scheduler_->drives();
-  absl::InlinedVector<uint32_t, 32> read_counts(drives.drive_count());
-  for (const DriveLocation& location : locations) ++read_counts[location.drive];
-
-  const TimePoint now = Clock::now();
-  const Duration service_time = drives.profile().GetServiceTime(read_bytes);
-  Duration latency{0};
-  for (uint32_t drive = 0; drive < read_counts.size(); ++drive) {
-    if (read_counts[drive] == 0) continue;
-    latency =
-        std::max(latency, scheduler_->EstimateQueueDelay(drive, now) +
-                              read_counts[drive] * service_time + drives.profile().base_latency);
-  }
-  return latency;
-}
-
-std::string_view DriveReader::GetInterfaceName() const { return scheduler_->io_queue().GetName(); }
 
 }  // namespace flashvec

@@ -87,19 +87,6 @@ class DriveReader {
   // drive time. The callbacks may be destroyed later. Does nothing for a finished batch.
   void Cancel(BatchId id);
 
-  // Estimates how long a read submitted now would wait, from the backlog of all threads and the
-  // measured latency of this thread's reads. A stalled drive's estimate grows with the stall.
-  Duration EstimateQueueDelay(uint32_t drive) const;
-
-  // The mean of EstimateQueueDelay over the drives.
-  Duration EstimateMeanQueueDelay() const;
-
-  // Estimates the time until the last read of such a batch would complete.
-  Duration EstimateBatchLatency(std::span<const DriveLocation> locations, size_t read_bytes) const;
-
-  // "io_uring" or "aio".
-  std::string_view GetInterfaceName() const;
-
  private:
   DriveReader(asio::io_context& context, std::shared_ptr<ReadScheduler> scheduler);
 

@@ -13,6 +13,7 @@
 
 #include <gtest/gtest.h>
 
+#include "storage/drive.h"
 #include "storage/testing/test_drives.h"
 #include "util/random.h"
 #include "util/testing/status_assertions.h"
@@ -91,6 +92,10 @@ class DriveReaderTest : public testing::TestWithParam<IoInterface> {
     context_.run();
   }
 
+  Duration GetQueueDelay(uint32_t drive) {
+    return drives_->array().GetDrive(drive).GetQueueDelay(Clock::now());
+  }
+
   DriveStatistics GetStatistics(uint32_t drive) { return drives_->array().GetStatistics()[drive]; }
 
   asio::io_context context_;
@@ -141,16 +146,15 @@ TEST_P(DriveReaderTest, NeverExceedsEitherLimitOfTheProfile) {
   Open(2, {.bytes_per_second = 4000.0 * kPage, .operations_per_second = 2000});
   const TimePoint start = Clock::now();
   const Locations small_reads = GetScatteredLocations(0, 0, 100);
-  EXPECT_EQ(reader_->EstimateBatchLatency(small_reads, kPage), milliseconds(50));
   const Outcome& small = Submit(small_reads);
   const Outcome& large = Submit(GetConsecutiveLocations(1, 0, 40, 10 * kPage), 10 * kPage);
-  EXPECT_EQ(reader_->EstimateQueueDelay(1), milliseconds(100));
-  EXPECT_EQ(reader_->EstimateMeanQueueDelay(), milliseconds(75));
+  EXPECT_EQ(GetQueueDelay(1), milliseconds(100));
+  EXPECT_EQ(GetQueueDelay(0), milliseconds(50));
   RunUntilIdle();
   EXPECT_GE(small.finish_time - start, milliseconds(50));
   EXPECT_GE(large.finish_time - start, milliseconds(100));
   EXPECT_EQ(GetStatistics(1).busy_time, milliseconds(100));
-  EXPECT_EQ(reader_->EstimateMeanQueueDelay(), Duration::zero());
+  EXPECT_EQ(GetQueueDelay(0) + GetQueueDelay(1), Duration::zero());
 }
 
 TEST_P(DriveReaderTest, CancelledAndExpiredBatchesUseNoDriveTime) {
@@ -163,7 +167,7 @@ TEST_P(DriveReaderTest, CancelledAndExpiredBatchesUseNoDriveTime) {
   EXPECT_THAT(*expired.status, IsError(absl::StatusCode::kDeadlineExceeded, "100 of 100 reads"));
   EXPECT_EQ(GetStatistics(0).dropped_read_count, 200U);
   EXPECT_EQ(GetStatistics(0).busy_time, Duration::zero());
-  EXPECT_EQ(reader_->EstimateQueueDelay(0), Duration::zero());
+  EXPECT_EQ(GetQueueDelay(0), Duration::zero());
 }
 
 TEST_P(DriveReaderTest, CallbackMayCancelItsBatchAndSubmitAnother) {
@@ -232,7 +236,7 @@ TEST_P(DriveReaderTest, OverlappingBatchesCompleteUnderRandomCancellations) {
     ASSERT_EQ(outcomes_[i].success_count, expected_counts[i].value_or(outcomes_[i].success_count));
   }
   EXPECT_GT(GetStatistics(0).coalesced_read_count, 0U);
-  EXPECT_EQ(reader_->EstimateMeanQueueDelay(), Duration::zero());
+  EXPECT_EQ(GetQueueDelay(0) + GetQueueDelay(1), Duration::zero());
 }
 
 // Its extent may be rewritten as soon as the batch is cancelled.
@@ -252,12 +256,11 @@ TEST_P(DriveReaderTest, StalledDriveDelaysOnlyItsOwnReads) {
   const Outcome& stalled = Submit(GetConsecutiveLocations(0, 0, 400));
   const Outcome& expiring = Submit({{0, 500 * kPage}}, kPage, Clock::now() + milliseconds(30));
   const Outcome& healthy = Submit(GetConsecutiveLocations(1, 0, 500));
-  while (!healthy.status || !expiring.status || reader_->EstimateQueueDelay(0) < milliseconds(50)) {
+  while (!healthy.status || !expiring.status) {
     context_.run_one();
   }
   EXPECT_EQ(healthy.success_count, 500U);
   EXPECT_EQ(expiring.status->code(), absl::StatusCode::kDeadlineExceeded);
-  EXPECT_EQ(reader_->EstimateQueueDelay(1), Duration::zero());
   reader_.reset();
   RunUntilIdle();
   EXPECT_FALSE(stalled.status.has_value());

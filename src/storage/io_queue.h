@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <memory>
 #include <span>
-#include <string_view>
 #include <vector>
 
 #include <absl/status/statusor.h>
@@ -26,8 +25,6 @@ struct IoCompletion {
 class IoQueue {
  public:
   virtual ~IoQueue() = default;
-
-  virtual std::string_view GetName() const = 0;
 
   // `buffer` lies in the memory that the queue was created with.
   virtual void AddRead(const DriveLocation& location, std::span<char> buffer, void* tag) = 0;

@@ -43,8 +43,6 @@ class IoUringQueue : public IoQueue {
     return absl::OkStatus();
   }
 
-  std::string_view GetName() const override { return "io_uring"; }
-
   void AddRead(const DriveLocation& location, std::span<char> buffer, void* tag) override {
     io_uring_sqe* entry = io_uring_get_sqe(&ring_);
     CHECK(entry != nullptr);

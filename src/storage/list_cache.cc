@@ -126,10 +126,6 @@ bool ListCache::RecordAccess(const CacheKey& key, TimePoint now) {
   return sketch_->Increment(key, now) >= options_.hot_access_count;
 }
 
-bool ListCache::IsHot(const CacheKey& key, TimePoint now) const {
-  return sketch_->GetCount(key, now) >= options_.hot_access_count;
-}
-
 bool ListCache::Contains(const CacheKey& key) const {
   Segment& segment = GetSegment(key);
   const std::lock_guard lock(segment.mutex);

@@ -57,11 +57,9 @@ class ListCache {
   // Counts an access to `key` and returns its block, or null.
   Block Lookup(const CacheKey& key, TimePoint now);
 
-  // Counts an access without a lookup, and returns whether `key` is now hot. Lock-free.
+  // Counts an access without a lookup, and returns whether `key` is now hot. Lock-free. The
+  // counts are a sketch, which rarely overestimates.
   bool RecordAccess(const CacheKey& key, TimePoint now);
-
-  // Lock-free. The counts are a sketch, which rarely overestimates.
-  bool IsHot(const CacheKey& key, TimePoint now) const;
 
   // Counts no access.
   bool Contains(const CacheKey& key) const;

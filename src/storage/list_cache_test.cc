@@ -48,9 +48,10 @@ TEST(ListCacheTest, CountsHalveEachPeriodEvenWithoutCapacity) {
   ListCache cache(options);
   AccessRange(cache, 7, 1, 8, kNow);
   EXPECT_FALSE(cache.Contains({1, 7}));
-  EXPECT_TRUE(cache.IsHot({1, 7}, kNow - options.decay_period));
-  EXPECT_TRUE(cache.IsHot({1, 7}, kNow + options.decay_period));
-  EXPECT_FALSE(cache.IsHot({1, 7}, kNow + 2 * options.decay_period));
+  // The counts are 8 + 1, then 9 / 2 + 1, then 5 / 2 + 1.
+  EXPECT_TRUE(cache.RecordAccess({1, 7}, kNow));
+  EXPECT_TRUE(cache.RecordAccess({1, 7}, kNow + options.decay_period));
+  EXPECT_FALSE(cache.RecordAccess({1, 7}, kNow + 2 * options.decay_period));
 }
 
 TEST(ListCacheTest, UniformTrafficIsNotHot) {

@@ -129,7 +129,7 @@ void ReadScheduler::QueueWaitingBlocks(Batch& batch) {
 
 void ReadScheduler::AddWaitingBlocks(Batch& batch, uint32_t drive, int64_t count) {
   batch.waiting_count += count;
-  queues_[drive].waiting_bytes += count * batch.request.read_bytes;
+  queues_[drive].waiting_count += count;
   drives_.GetDrive(drive).AddQueuedTime(count * batch.service_time);
 }
 
@@ -302,7 +302,6 @@ void ReadScheduler::CollectFinishedTransfers(uint32_t drive, TimePoint now) {
     finished_transfers_.push_back(*next);
   }
   queue.issued.erase(kept_end, next);
-  queue.oldest_age = queue.issued.empty() ? Duration::zero() : now - queue.issued[0]->issue_time;
   if (increase.read_count == 0) return;
 
   drives_.GetDrive(drive).AddStatistics(increase);
@@ -372,7 +371,7 @@ TimePoint ReadScheduler::GetNextPollTime(TimePoint now, IssueLimit limit) const 
   if (limit >= IssueLimit::kQueueDepth) {
     // Refills a drive's queue before much more than a quarter of it has drained.
     for (const DriveQueue& queue : queues_) {
-      if (queue.waiting_bytes > 0) interval = std::min(interval, queue.mean_latency / 4);
+      if (queue.waiting_count > 0) interval = std::min(interval, queue.mean_latency / 4);
     }
   }
   TimePoint time = now + std::max(interval, kMinPollInterval);
@@ -384,16 +383,6 @@ TimePoint ReadScheduler::GetNextPollTime(TimePoint now, IssueLimit limit) const 
     time = std::min(time, batch->ready_time > now ? batch->ready_time : now + backoff);
   }
   return time;
-}
-
-Duration ReadScheduler::EstimateQueueDelay(uint32_t drive, TimePoint now) const {
-  const DriveQueue& queue = queues_[drive];
-  // By Little's law, the drive completes one share of buffers per mean latency.
-  const double shares = static_cast<double>(queue.waiting_bytes + queue.issued_bytes) /
-                        static_cast<double>(max_issued_bytes_);
-  const auto measured = std::chrono::duration_cast<Duration>(queue.mean_latency * shares);
-  const Duration stall = queue.oldest_age - kMaxDriveBacklog;
-  return std::max({drives_.GetDrive(drive).GetQueueDelay(now), measured, stall});
 }
 
 }  // namespace flashvec

@@ -45,11 +45,6 @@ class ReadScheduler {
   // pending. A Submit also calls for a poll.
   std::optional<TimePoint> Poll(TimePoint now);
 
-  Duration EstimateQueueDelay(uint32_t drive, TimePoint now) const;
-
-  const DriveArray& drives() const { return drives_; }
-  const IoQueue& io_queue() const { return *io_queue_; }
-
  private:
   static constexpr uint32_t kNoBlock = UINT32_MAX;
 
@@ -107,14 +102,12 @@ class ReadScheduler {
   struct DriveQueue {
     // In the order of issue.
     std::vector<Transfer*> issued;
-    size_t waiting_bytes = 0;
+    size_t waiting_count = 0;
     size_t issued_bytes = 0;
     // The issued transfers that the kernel has not completed.
     size_t in_flight_count = 0;
     // A moving average of the time from issue to delivery.
     Duration mean_latency{0};
-    // The age of the oldest issued transfer at the last poll.
-    Duration oldest_age{0};
     // Whether IssueTransfers has found the drive at a limit in the current poll.
     bool is_blocked = false;
   };
