@@ -12,6 +12,8 @@ rm -rf "$report_directory"
 mkdir -p "$report_directory"
 
 export FLASHVEC_BINARY=$PWD/out/$preset/bin/flashvec
+# The sanitizers cannot see the allocations of Arrow's bundled allocators.
+export ARROW_DEFAULT_MEMORY_POOL=system
 export ASAN_OPTIONS="log_path=$report_directory/report"
 export UBSAN_OPTIONS="$ASAN_OPTIONS print_stacktrace=1"
 export TSAN_OPTIONS="$ASAN_OPTIONS suppressions=$PWD/scripts/tsan_suppressions.txt"
