@@ -1,4 +1,6 @@
 #include <csignal>
+#include <cstdio>
+#include <cstdlib>
 
 #include <absl/log/globals.h>
 #include <absl/log/initialize.h>
@@ -6,6 +8,23 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/command.h"
+
+#ifdef __SANITIZE_ADDRESS__
+#include <sanitizer/lsan_interface.h>
+#endif
+
+namespace {
+
+// gRPC's threads are detached and outlive every channel. OpenSSL's exit handler would free their
+// thread-local state while they free it too, and OpenSSL registers that handler before main().
+[[noreturn]] void ExitWithoutHandlers(int exit_code) {
+#ifdef __SANITIZE_ADDRESS__
+  __lsan_do_leak_check();
+#endif
+  std::_Exit(std::fflush(nullptr) == 0 ? exit_code : EXIT_FAILURE);
+}
+
+}  // namespace
 
 int main(int argc, char** argv) {
   // A closed connection or pipe is reported by the write that meets it.
@@ -25,5 +44,5 @@ int main(int argc, char** argv) {
   flashvec::AddGenerateCommand(command_line);
   flashvec::AddBenchCommand(command_line);
   flashvec::AddPlanCommand(command_line);
-  return command_line.Run(argc, argv);
+  ExitWithoutHandlers(command_line.Run(argc, argv));
 }
