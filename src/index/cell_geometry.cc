@@ -16,6 +16,7 @@ constexpr float kParentOptimism = 4;
 // A wide list has fewer entries near a query than its centroid suggests. Its squared distance is
 // raised by this share of its variance.
 constexpr float kVarianceWeight = 0.4F;
+constexpr float kParentVarianceWeight = 0.25F;
 // Copies were placed for the centroid of the primaries, so they may move it only part of the way.
 constexpr float kRefitWeight = 0.3F;
 
@@ -78,7 +79,7 @@ void AppendParentCell(PairFunction function, const Cells& children, Cells& paren
   const auto radius = static_cast<float>(std::sqrt(squared_radius));
   parents.Append(centroid, radius,
                  function == PairFunction::kSquaredDistance
-                     ? 0
+                     ? kParentVarianceWeight * squared_radius
                      : GetOptimisticBias(kParentOptimism, radius, centroid.size()));
 }
 

@@ -20,6 +20,7 @@ TEST_P(ExactSearchTest, MatchesReferenceDistances) {
   const auto results = SearchExactly(metric_, vectors_, queries_, 40);
   for (size_t query = 0; query < queries_.row_count(); ++query) {
     std::vector<float> distances;
+    distances.reserve(vectors_.row_count());
     for (size_t row = 0; row < vectors_.row_count(); ++row) {
       distances.push_back(ComputeDistance(metric_, queries_.row(query), vectors_.row(row)));
     }
@@ -49,6 +50,7 @@ TEST_P(ExactSearchTest, MergedBlocksEqualOneSearch) {
 TEST_P(ExactSearchTest, BoundsAreInclusive) {
   const auto expected = SearchExactly(metric_, vectors_, queries_, 7);
   std::vector<Neighbor> bounds;
+  bounds.reserve(expected.size());
   for (const auto& neighbors : expected) bounds.push_back(neighbors.back());
   ExactSearch search(metric_, queries_, 100);
   search.SetBounds(bounds);

@@ -77,6 +77,7 @@ std::vector<uint32_t> SplitInHalf(MatrixView points, std::vector<uint32_t>& rows
 // cluster belong to none afterwards. If `only_empty` is set, no points are affected that way.
 void Rebalance(MatrixView points, bool only_empty, Members& members, Random& random) {
   std::vector<std::pair<size_t, uint32_t>> sizes;
+  sizes.reserve(members.size());
   for (uint32_t i = 0; i < members.size(); ++i) sizes.emplace_back(members[i].size(), i);
   std::priority_queue largest(sizes.begin(), sizes.end());
   std::ranges::sort(sizes);

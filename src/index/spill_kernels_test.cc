@@ -1,6 +1,7 @@
 #include "index/spill_kernels.h"
 
 #include <algorithm>
+#include <array>
 
 #include <gmock/gmock.h>
 
@@ -10,7 +11,7 @@
 namespace flashvec {
 namespace {
 
-const std::vector<uint32_t> kIndices = {6, 0, 3, 2, 5};
+constexpr std::array<uint32_t, 5> kIndices = {6, 0, 3, 2, 5};
 
 // Returns [kIndices.size(), kPanelWidth] scores of rows kIndices against themselves, with bias 2.
 std::vector<float> ScoreSelectedRows(MatrixView vectors) {

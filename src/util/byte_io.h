@@ -3,7 +3,6 @@
 
 #include <bit>
 #include <cstddef>
-#include <cstring>
 #include <span>
 #include <string>
 #include <string_view>
@@ -52,7 +51,7 @@ class ByteReader {
   absl::StatusOr<T> ReadValue() {
     ASSIGN_OR_RETURN(const std::string_view bytes, ReadBytes(sizeof(T)));
     T value;
-    std::memcpy(&value, bytes.data(), sizeof(T));
+    bytes.copy(reinterpret_cast<char*>(&value), sizeof(T));
     return value;
   }
 
