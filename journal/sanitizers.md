@@ -39,7 +39,8 @@ Cluster tests survive the death of a process by design, so a report would not fa
 | --- | --- |
 | `vector_reader_fuzzer` | An `.npy` header with an empty `descr` threw `std::out_of_range` while its error message was formatted |
 | TSan | 46 false reports in the load generator, from the prebuilt `absl::BlockingCounter`; it now uses `std::latch` |
+| TSan | False reports on buffers reused by Arrow's bundled allocator; the script selects the system allocator |
 | ASan, by slowing the node | After an oversized request, gRPC also closes unrelated connections until it has freed the buffers |
 
 In 10 minutes each, without seed corpora, the frame, list, manifest and routing fuzzers ran 1.7, 2.1, 7.0
-and 13.3 million inputs and found nothing.
+and 13.3 million inputs and found nothing. After the fix, the file reader fuzzer ran 3.2 million clean.

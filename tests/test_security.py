@@ -129,7 +129,9 @@ def get_http_status(address, path, tls_context, token=None):
 
 
 def get_peak_memory_bytes(pid):
-    fields = dict(line.split(":", 1) for line in Path(f"/proc/{pid}/status").open())
+    fields = dict(
+        line.split(":", 1) for line in Path(f"/proc/{pid}/status").read_text().splitlines()
+    )
     return int(fields["VmHWM"].split()[0]) * 1024
 
 
@@ -232,9 +234,9 @@ def test_oversized_requests_are_refused_in_bounded_memory(secured):
         assert code in (exhausted, grpc.StatusCode.UNIMPLEMENTED)
 
     for start in (b"GET /", b"GET / HTTP/1.1\r\nA: ", b"POST / HTTP/1.1\r\n\r\n"):
-        with connect_socket(secured.node["http_address"], secured.tls_context) as connection:
-            with contextlib.suppress(OSError):
-                connection.sendall(start + body)
+        connection = connect_socket(secured.node["http_address"], secured.tls_context)
+        with connection, contextlib.suppress(OSError):
+            connection.sendall(start + body)
 
     # gRPC buffers up to its quota of 128 MiB, plus overhead. A sanitizer multiplies that.
     if BINARY.parents[1].name == "release":
