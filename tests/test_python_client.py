@@ -148,3 +148,13 @@ def test_client_fails_over_from_paused_and_dead_nodes(cluster):
     with pytest.raises(flashvec.UnavailableError):
         check_answers(TIMEOUT)
     cluster.start()
+
+
+def test_publish_fails_over_from_a_paused_leader(start_cluster, input_directory):
+    cluster = start_cluster(nodes=1, workers=1, controllers=1)
+    cluster.start(controllers=2)
+    admin = cluster.connect_admin()
+    admin.build("items", input_directory / "vectors.npy", "l2", publish=False, **BUILD_OPTIONS)
+    cluster.pause("controller0")
+    (version,) = admin.publish("items", 1).versions
+    assert version.state == admin_service_pb2.VERSION_STATE_SERVING
