@@ -22,6 +22,11 @@ The gain holds at small k, for which nothing is trained: at recall 0.92, k = 10 
 instead of 17.9, and k = 100 needs 33.1 instead of 36.8. Inner product gains far more; see
 [inner-product-routing.md](inner-product-routing.md).
 
+On all of `text` the count falls from 66.1 / 132.7 to 60.7 / 123.9. The gain there goes to typical
+queries: the mean of the lists that each query needs to reach 0.92 by itself *rises* from 80.6 / 159.2
+to 83.3 / 161.0. On `sift` that mean falls from 104.1 / 196.5 to 93.6 / 174.4. Giving hard training
+queries more weight is untried. The learned design was not measured this way on all of `sift`.
+
 ## The method
 
 One vector in 24 is a training query. Each has two linear ramps: the probability that a vector at a
@@ -61,6 +66,25 @@ From a single-process prototype. Rows of one table differ only as stated.
 | The same with 8,192 instead of 4,096 queries for each batch | 81.3 / 152.4 |
 | The same with 7 instead of 3 price updates | 81.9 / 153.6 |
 
+The final code with 260 entries for each list:
+
+| Variant | Lists | Note |
+| --- | --- | --- |
+| Defaults | 60.6 / 112.5 | 2.8 bytes of RAM for each vector |
+| 5 copies | 66.1 / 118.0 | 1.7 bytes, 0.6 times the flash |
+| 12 copies | 59.2 / 112.7 | 4.1 bytes, 1.5 times the flash |
+| Demand 1.25 times the capacity | 60.9 / 113.0 | Lists are 99% full, but more first choices are dropped |
+| Training queries read 40% more lists | 61.0 / 112.9 | |
+| Training results reach 16 instead of 24 list capacities | 61.4 / 114.0 | |
+| 2 price updates instead of 3 | 61.6 / 113.9 | Saves about 13% of the CPU |
+| Demand from one vector in 8, smaller price steps | 62.1 / 114.7 | Saves about 15% |
+| 2 updates, one vector in 6, 4,096 lists and queries for each batch | 63.8 / 118.1 | Saves about 35% |
+
+The cheaper settings were rejected because a list is read far more often than it is built.
+
+With two million vectors in 270 small partitions, 56 neighbor partitions instead of 96 cost 2% (99.4 /
+186.1 against 97.4 / 182.8). A task takes as many as fit in 128 MB, about 76 for `sift`.
+
 ## Wrong guesses
 
 - **The sample size would limit the gain.** Three times the queries gave 2%. Wide ramps regularize
@@ -76,8 +100,9 @@ From a single-process prototype. Rows of one table differ only as stated.
 ## Cost and limits
 
 - Distances in the inner loop use 7-bit residuals from the batch's center. The float32 prototype
-  took 1,240 µs for each vector, and all refinement rounds and the final pass now take about 100 µs
-  on the loaded machine, against 60-70 µs for SOAR.
+  took 1,240 µs for each vector, and all refinement rounds and the final pass now take 100-120 µs
+  on the loaded machine (200 µs in one run of the whole build), against 60-70 µs for SOAR. That is
+  over the share that the build's budget of 150 µs leaves. An idle machine was not measured.
 - Training queries are base vectors. The query log is not used, so traffic that needs vectors which no
   base vector needs finds them in their primary lists only. Calibration then raises the probe count.
 - The ramps suit k from 1,000 to 3,000 whatever the index's range of k.
