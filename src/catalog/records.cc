@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "util/hash.h"
+#include "util/utf8.h"
 
 namespace flashvec {
 
@@ -100,7 +101,7 @@ std::vector<uint64_t> ListRequiredItems(const pb::IndexRecord& index, uint64_t v
 pb::ErrorRecord ToErrorRecord(const absl::Status& status) {
   pb::ErrorRecord error;
   error.set_code(status.raw_code());
-  error.set_message(status.message());
+  error.set_message(SanitizeMessage(status.message()));
   return error;
 }
 
