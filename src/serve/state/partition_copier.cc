@@ -12,9 +12,10 @@
 namespace flashvec {
 namespace {
 
-// Large enough for efficient requests to the store, and small enough that copying and checking one
-// batch takes the CPU from a serving thread for only about a millisecond.
-constexpr size_t kBatchBytes = size_t{2} << 20;
+// Large batches make efficient requests to the store. Copying and checking one can hold a serving
+// thread's core for milliseconds, so they are smaller under load (journal/publication.md).
+constexpr size_t kBatchBytesWhenIdle = size_t{2} << 20;
+constexpr size_t kBatchBytesUnderLoad = size_t{384} << 10;
 
 }  // namespace
 
@@ -42,7 +43,9 @@ absl::Status PartitionCopier::RepairLists(ListId first_list, uint32_t list_count
 absl::Status PartitionCopier::TransferLists(ListId first_list, uint32_t list_count,
                                             const StripedExtent& extent, bool may_be_intact) const {
   const size_t list_bytes = version_.codec().list_bytes();
-  const uint32_t max_batch_size = std::max<size_t>(kBatchBytes / list_bytes, 1);
+  const size_t batch_bytes =
+      drives_.AreQueriesActive() ? kBatchBytesUnderLoad : kBatchBytesWhenIdle;
+  const uint32_t max_batch_size = std::max<size_t>(batch_bytes / list_bytes, 1);
   std::string buffer;
   bool is_damage_logged = false;
   for (uint32_t done_count = 0; done_count < list_count; done_count += max_batch_size) {
