@@ -34,7 +34,12 @@ class Cluster:
         self._cleanup = contextlib.ExitStack()
 
     def __enter__(self):
-        self.start(self._settings, **self._options)
+        try:
+            self.start(self._settings, **self._options)
+        except BaseException:
+            # A failed `cluster up` may have started some of the processes.
+            run_flashvec("cluster", "down", directory=self.directory, check=False)
+            raise
         return self
 
     def __exit__(self, *exception):
