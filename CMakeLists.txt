@@ -19,6 +19,7 @@ find_package(Protobuf CONFIG REQUIRED)
 find_package(gRPC CONFIG REQUIRED)
 
 enable_testing()
+include(cmake/precompiled_header.cmake)
 include(cmake/module.cmake)
 
 add_subdirectory(proto)

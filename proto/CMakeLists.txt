@@ -15,3 +15,4 @@ protobuf_generate(
   PLUGIN "protoc-gen-grpc=\$<TARGET_FILE:gRPC::grpc_cpp_plugin>")
 target_include_directories(flashvec_proto SYSTEM PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_BINARY_DIR}>)
 target_link_libraries(flashvec_proto PUBLIC protobuf::libprotobuf gRPC::grpc++)
+flashvec_use_precompiled_header(flashvec_proto)

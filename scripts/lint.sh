@@ -27,9 +27,13 @@ ruff check
 python python/generate_stubs.py
 mypy
 
-# clang-tidy reads GCC's compile commands, which leave the environment's paths implicit.
+# clang-tidy reads GCC's compile commands, which leave the environment's paths implicit, and cannot
+# use GCC's precompiled header.
+mkdir -p "$build_directory/lint"
+sed -E 's/ -include [^ ]*cmake_pch\.hxx//' "$build_directory/compile_commands.json" \
+  >"$build_directory/lint/compile_commands.json"
 printf '%s\0' "${sources[@]}" |
-  xargs --null --max-args=1 --max-procs="$(nproc)" clang-tidy --quiet -p "$build_directory" \
+  xargs --null --max-args=1 --max-procs="$(nproc)" clang-tidy --quiet -p "$build_directory/lint" \
     --extra-arg="--target=$(g++ -dumpmachine)" --extra-arg="--gcc-toolchain=$CMAKE_PREFIX_PATH" \
     --extra-arg="--sysroot=$(g++ -print-sysroot)" \
     --extra-arg="-idirafter$CMAKE_PREFIX_PATH/include" --extra-arg=-w 2>&1 |
