@@ -18,12 +18,14 @@ find_package_manager() {
 }
 
 create_environment() {
-  local package_manager
+  local package_manager packages
   package_manager=$(find_package_manager)
   echo "Creating the environment in $environment_directory" >&2
   rm -rf "$environment_directory"
-  "$package_manager" env create --yes --quiet --prefix "$environment_directory" \
-    --file environment.yml >&2
+  # `env create` would add the user's channels, and conda 26.7 takes `nodefaults` for a channel.
+  mapfile -t packages < <(sed -n '/^dependencies:/,$ s/^  - //p' environment.yml)
+  "$package_manager" create --yes --quiet --prefix "$environment_directory" \
+    --override-channels --channel conda-forge "${packages[@]}" >&2
   cp environment.yml "$environment_directory/environment.yml"
 }
 
