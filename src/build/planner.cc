@@ -12,6 +12,7 @@
 #include "build/stages/stages.h"
 #include "index/codec.h"
 #include "index/list_clustering.h"
+#include "util/check_range.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -19,12 +20,6 @@ namespace {
 
 constexpr uint32_t kMaxCopies = 32;
 constexpr uint32_t kMaxShardCount = 65'536;
-
-absl::Status CheckRange(std::string_view field, uint64_t value, uint64_t min, uint64_t max) {
-  if (value >= min && value <= max) return absl::OkStatus();
-  return absl::InvalidArgumentError(
-      absl::StrCat(field, " is ", value, ", but must be from ", min, " to ", max));
-}
 
 void FillDefaults(pb::BuildSpec& spec) {
   pb::RecallPromise& promise = *spec.mutable_promise();

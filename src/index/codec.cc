@@ -12,6 +12,7 @@
 #include "index/encoding/transform.h"
 #include "index/encoding/transform_training.h"
 #include "index/types.h"
+#include "util/check_range.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -23,12 +24,6 @@ constexpr size_t kMinDefaultCapacity = 200;
 // Long entries make do with fewer per list, since a large read occupies one drive for too long.
 constexpr size_t kMaxDefaultListBytes = size_t{128} << 10;
 constexpr size_t kMinCapacity = 16;
-
-absl::Status CheckRange(std::string_view name, uint64_t value, uint64_t min, uint64_t max) {
-  if (value >= min && value <= max) return absl::OkStatus();
-  return absl::InvalidArgumentError(
-      absl::StrFormat("%s is %d; expected %d to %d", name, value, min, max));
-}
 
 absl::Status CheckListBytes(size_t list_bytes) {
   RETURN_IF_ERROR(CheckRange("list_bytes", list_bytes, kListAlignment, kMaxListBytes));
