@@ -10,7 +10,7 @@
 #include "build/build_error.h"
 #include "build/run_task.h"
 #include "build/testing/build_fixture.h"
-#include "build/verify_version.h"
+#include "build/verification/verify_version.h"
 #include "flashvec/internal/build_task.pb.h"
 #include "storage/version_files.h"
 #include "util/hash.h"

@@ -12,7 +12,7 @@
 #include <gtest/gtest.h>
 
 #include "build/build_error.h"
-#include "build/snapshot.h"
+#include "build/stages/snapshot.h"
 #include "build/testing/build_fixture.h"
 #include "dataset/matrix_writer.h"
 #include "dataset/testing/dataset_files.h"

@@ -8,7 +8,7 @@
 #include <gtest/gtest.h>
 
 #include "build/testing/build_fixture.h"
-#include "build/verify_version.h"
+#include "build/verification/verify_version.h"
 #include "dataset/matrix_writer.h"
 #include "dataset/testing/dataset_files.h"
 #include "flashvec/internal/audit_service.pb.h"

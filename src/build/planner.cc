@@ -5,11 +5,11 @@
 
 #include <absl/strings/str_cat.h>
 
-#include "build/build_history.h"
 #include "build/calibration.h"
-#include "build/shuffle.h"
-#include "build/stage_builder.h"
+#include "build/planning/build_history.h"
+#include "build/planning/stage_builder.h"
 #include "build/stages/stages.h"
+#include "build/task/shuffle.h"
 #include "index/codec.h"
 #include "index/list_clustering.h"
 #include "util/check_range.h"

@@ -16,7 +16,7 @@
 
 #include <absl/status/statusor.h>
 
-#include "build/summary_cache.h"
+#include "build/planning/summary_cache.h"
 #include "flashvec/internal/build.pb.h"
 #include "storage/object_store.h"
 

@@ -5,10 +5,10 @@
 
 #include <absl/strings/str_cat.h>
 
-#include "build/exact_neighbors.h"
-#include "build/shuffle.h"
+#include "build/stages/exact_neighbors.h"
 #include "build/stages/stages.h"
-#include "build/task_context.h"
+#include "build/task/shuffle.h"
+#include "build/task/task_context.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

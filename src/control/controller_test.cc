@@ -9,7 +9,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "build/testing/local_build.h"
-#include "build/verify_version.h"
+#include "build/verification/verify_version.h"
 #include "build/worker.h"
 #include "catalog/build_catalog.h"
 #include "catalog/testing/etcd_server.h"

@@ -4,13 +4,13 @@
 
 #include <absl/strings/str_cat.h>
 
-#include "build/exact_neighbors.h"
-#include "build/multiset_digest.h"
-#include "build/shuffle.h"
-#include "build/snapshot.h"
-#include "build/stage_builder.h"
+#include "build/planning/stage_builder.h"
+#include "build/stages/exact_neighbors.h"
+#include "build/stages/snapshot.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
+#include "build/task/shuffle.h"
+#include "build/verification/multiset_digest.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

@@ -3,14 +3,14 @@
 #include <utility>
 #include <vector>
 
-#include "build/build_layout.h"
 #include "build/calibration.h"
-#include "build/exact_neighbors.h"
-#include "build/float_matrix.h"
-#include "build/stage_builder.h"
+#include "build/planning/build_layout.h"
+#include "build/planning/stage_builder.h"
 #include "build/stages/draft_manifest.h"
+#include "build/stages/exact_neighbors.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
+#include "build/task/float_matrix.h"
 #include "index/codec_pilot.h"
 #include "storage/store_index_source.h"
 #include "storage/version_files.h"

@@ -7,11 +7,11 @@
 #include <absl/functional/function_ref.h>
 #include <absl/log/check.h>
 
-#include "build/shuffle.h"
-#include "build/stage_builder.h"
+#include "build/planning/stage_builder.h"
 #include "build/stages/proposal_records.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
+#include "build/task/shuffle.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

@@ -2,9 +2,9 @@
 
 #include <absl/strings/str_cat.h>
 
-#include "build/list_audit.h"
-#include "build/multiset_digest.h"
 #include "build/stages/stage_products.h"
+#include "build/verification/list_audit.h"
+#include "build/verification/multiset_digest.h"
 #include "storage/version_files.h"
 #include "util/status_macros.h"
 

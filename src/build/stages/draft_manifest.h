@@ -2,7 +2,7 @@
 
 #include <absl/status/statusor.h>
 
-#include "build/build_history.h"
+#include "build/planning/build_history.h"
 #include "flashvec/internal/manifest.pb.h"
 
 namespace flashvec {

@@ -2,11 +2,11 @@
 #include <utility>
 #include <vector>
 
-#include "build/shuffle.h"
-#include "build/stage_builder.h"
+#include "build/planning/stage_builder.h"
 #include "build/stages/proposal_records.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
+#include "build/task/shuffle.h"
 #include "index/list_format.h"
 #include "storage/version_files.h"
 #include "util/hash.h"

@@ -7,8 +7,8 @@
 
 #include <absl/status/status.h>
 
-#include "build/shuffle.h"
-#include "build/task_context.h"
+#include "build/task/shuffle.h"
+#include "build/task/task_context.h"
 #include "index/list_clustering.h"
 
 namespace flashvec {

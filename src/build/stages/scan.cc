@@ -4,15 +4,15 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/str_cat.h>
 
-#include "build/build_layout.h"
-#include "build/float_matrix.h"
-#include "build/multiset_digest.h"
-#include "build/query_sample.h"
-#include "build/shuffle.h"
-#include "build/snapshot.h"
-#include "build/stage_builder.h"
+#include "build/planning/build_layout.h"
+#include "build/planning/stage_builder.h"
+#include "build/stages/query_sample.h"
+#include "build/stages/snapshot.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
+#include "build/task/float_matrix.h"
+#include "build/task/shuffle.h"
+#include "build/verification/multiset_digest.h"
 #include "storage/version_files.h"
 #include "util/hash.h"
 #include "util/status_macros.h"

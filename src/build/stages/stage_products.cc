@@ -4,9 +4,9 @@
 #include <iterator>
 #include <string>
 
-#include "build/build_layout.h"
-#include "build/multiset_digest.h"
-#include "build/snapshot.h"
+#include "build/planning/build_layout.h"
+#include "build/stages/snapshot.h"
+#include "build/verification/multiset_digest.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

@@ -6,8 +6,8 @@
 
 #include <absl/status/statusor.h>
 
-#include "build/build_history.h"
-#include "build/task_context.h"
+#include "build/planning/build_history.h"
+#include "build/task/task_context.h"
 #include "index/codec.h"
 #include "index/list_clustering.h"
 #include "index/partition_tree.h"

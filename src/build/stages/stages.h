@@ -5,9 +5,9 @@
 #include <absl/status/status.h>
 #include <absl/status/statusor.h>
 
-#include "build/build_history.h"
 #include "build/planner.h"
-#include "build/task_context.h"
+#include "build/planning/build_history.h"
+#include "build/task/task_context.h"
 
 namespace flashvec {
 

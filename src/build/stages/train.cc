@@ -1,12 +1,12 @@
 #include <algorithm>
 #include <string>
 
-#include "build/build_layout.h"
-#include "build/float_matrix.h"
-#include "build/shuffle.h"
-#include "build/stage_builder.h"
+#include "build/planning/build_layout.h"
+#include "build/planning/stage_builder.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
+#include "build/task/float_matrix.h"
+#include "build/task/shuffle.h"
 #include "index/codec_pilot.h"
 #include "util/status_macros.h"
 

@@ -3,11 +3,11 @@
 #include <utility>
 #include <vector>
 
-#include "build/list_audit.h"
-#include "build/multiset_digest.h"
-#include "build/stage_builder.h"
+#include "build/planning/stage_builder.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
+#include "build/verification/list_audit.h"
+#include "build/verification/multiset_digest.h"
 #include "index/router.h"
 #include "index/shard_cut.h"
 #include "storage/object_ref.h"

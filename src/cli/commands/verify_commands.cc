@@ -3,7 +3,7 @@
 
 #include <absl/strings/str_format.h>
 
-#include "build/verify_version.h"
+#include "build/verification/verify_version.h"
 #include "cli/cluster_connection.h"
 #include "cli/command.h"
 #include "dataset/matrix_writer.h"

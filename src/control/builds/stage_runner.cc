@@ -11,7 +11,7 @@
 
 #include "build/build_error.h"
 #include "build/planner.h"
-#include "build/summary_cache.h"
+#include "build/planning/summary_cache.h"
 #include "control/builds/committed_results.h"
 #include "util/status.h"
 #include "util/status_macros.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "build/build_history.h"
+#include "build/planning/build_history.h"
 
 namespace flashvec {
 

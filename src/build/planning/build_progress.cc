@@ -1,4 +1,4 @@
-#include "build/build_progress.h"
+#include "build/planning/build_progress.h"
 
 #include <cmath>
 

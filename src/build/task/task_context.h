@@ -11,9 +11,9 @@
 #include <absl/log/check.h>
 #include <absl/status/statusor.h>
 
-#include "build/blob_reader.h"
-#include "build/blob_set.h"
-#include "build/record_format.h"
+#include "build/task/blob_reader.h"
+#include "build/task/blob_set.h"
+#include "build/task/record_format.h"
 #include "flashvec/internal/build_task.pb.h"
 #include "storage/object_store.h"
 #include "util/matrix.h"

@@ -1,4 +1,4 @@
-#include "build/shuffle.h"
+#include "build/task/shuffle.h"
 
 #include <algorithm>
 #include <functional>
@@ -9,7 +9,7 @@
 #include <absl/strings/str_cat.h>
 #include <gtest/gtest.h>
 
-#include "build/build_layout.h"
+#include "build/planning/build_layout.h"
 #include "util/hash.h"
 #include "util/testing/status_assertions.h"
 #include "util/testing/temporary_directory.h"

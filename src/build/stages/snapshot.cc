@@ -1,4 +1,4 @@
-#include "build/snapshot.h"
+#include "build/stages/snapshot.h"
 
 #include <algorithm>
 #include <numeric>
@@ -7,8 +7,8 @@
 #include <absl/strings/str_cat.h>
 #include <arrow/filesystem/filesystem.h>
 
-#include "build/build_layout.h"
-#include "build/multiset_digest.h"
+#include "build/planning/build_layout.h"
+#include "build/verification/multiset_digest.h"
 #include "dataset/arrow_status.h"
 #include "dataset/id_reader.h"
 #include "dataset/vector_reader.h"

@@ -1,4 +1,4 @@
-#include "build/blob_set.h"
+#include "build/task/blob_set.h"
 
 #include <algorithm>
 #include <utility>

@@ -1,4 +1,4 @@
-#include "build/list_audit.h"
+#include "build/verification/list_audit.h"
 
 #include <algorithm>
 #include <iterator>
@@ -7,7 +7,7 @@
 
 #include <absl/strings/str_cat.h>
 
-#include "build/multiset_digest.h"
+#include "build/verification/multiset_digest.h"
 #include "index/group_block.h"
 #include "index/list_format.h"
 #include "storage/object_ref.h"

@@ -1,4 +1,4 @@
-#include "build/verify_version.h"
+#include "build/verification/verify_version.h"
 
 #include <algorithm>
 #include <utility>
@@ -6,8 +6,8 @@
 
 #include <absl/strings/str_cat.h>
 
-#include "build/list_audit.h"
-#include "build/multiset_digest.h"
+#include "build/verification/list_audit.h"
+#include "build/verification/multiset_digest.h"
 #include "index/codec.h"
 #include "index/router.h"
 #include "storage/version_files.h"

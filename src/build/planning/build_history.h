@@ -9,9 +9,9 @@
 
 #include <absl/status/statusor.h>
 
-#include "build/blob_reader.h"
-#include "build/blob_set.h"
 #include "build/planner.h"
+#include "build/task/blob_reader.h"
+#include "build/task/blob_set.h"
 #include "flashvec/internal/build_task.pb.h"
 
 namespace flashvec {

@@ -1,4 +1,4 @@
-#include "build/query_sample.h"
+#include "build/stages/query_sample.h"
 
 #include <cstdint>
 #include <iterator>
@@ -10,8 +10,8 @@
 #include <absl/strings/str_cat.h>
 #include <spdlog/spdlog.h>
 
-#include "build/build_layout.h"
 #include "build/calibration.h"
+#include "build/planning/build_layout.h"
 #include "dataset/vector_reader.h"
 #include "flashvec/internal/audit_service.pb.h"
 #include "storage/object_ref.h"

@@ -1,4 +1,4 @@
-#include "build/build_history.h"
+#include "build/planning/build_history.h"
 
 #include <algorithm>
 #include <iterator>
@@ -8,7 +8,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "build/build_error.h"
-#include "build/shuffle.h"
+#include "build/task/shuffle.h"
 #include "storage/object_ref.h"
 #include "util/hash.h"
 #include "util/parallel.h"

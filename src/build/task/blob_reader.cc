@@ -1,4 +1,4 @@
-#include "build/blob_reader.h"
+#include "build/task/blob_reader.h"
 
 #include <absl/strings/match.h>
 

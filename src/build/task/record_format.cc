@@ -1,4 +1,4 @@
-#include "build/record_format.h"
+#include "build/task/record_format.h"
 
 #include <absl/log/check.h>
 

@@ -1,4 +1,4 @@
-#include "build/stage_builder.h"
+#include "build/planning/stage_builder.h"
 
 #include <algorithm>
 #include <string>
@@ -7,8 +7,8 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 
-#include "build/build_layout.h"
-#include "build/build_progress.h"
+#include "build/planning/build_layout.h"
+#include "build/planning/build_progress.h"
 
 namespace flashvec {
 

@@ -1,4 +1,4 @@
-#include "build/exact_neighbors.h"
+#include "build/stages/exact_neighbors.h"
 
 #include <algorithm>
 #include <cmath>
@@ -6,9 +6,9 @@
 #include <string>
 #include <utility>
 
-#include "build/build_layout.h"
 #include "build/calibration.h"
-#include "build/float_matrix.h"
+#include "build/planning/build_layout.h"
+#include "build/task/float_matrix.h"
 #include "index/exact_search.h"
 #include "util/status_macros.h"
 

@@ -18,8 +18,8 @@
 
 #include <absl/status/status.h>
 
-#include "build/blob_set.h"
-#include "build/task_context.h"
+#include "build/task/blob_set.h"
+#include "build/task/task_context.h"
 
 namespace flashvec {
 

@@ -11,9 +11,9 @@
 
 #include <absl/status/statusor.h>
 
-#include "build/shuffle.h"
-#include "build/snapshot.h"
-#include "build/task_context.h"
+#include "build/stages/snapshot.h"
+#include "build/task/shuffle.h"
+#include "build/task/task_context.h"
 #include "dataset/ground_truth.h"
 #include "index/bounded_search.h"
 

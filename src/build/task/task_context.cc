@@ -1,4 +1,4 @@
-#include "build/task_context.h"
+#include "build/task/task_context.h"
 
 #include <algorithm>
 #include <iterator>
@@ -6,7 +6,7 @@
 
 #include <absl/strings/str_cat.h>
 
-#include "build/build_layout.h"
+#include "build/planning/build_layout.h"
 #include "util/hash.h"
 #include "util/parallel.h"
 #include "util/status_macros.h"

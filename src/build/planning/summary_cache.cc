@@ -1,4 +1,4 @@
-#include "build/summary_cache.h"
+#include "build/planning/summary_cache.h"
 
 #include <utility>
 

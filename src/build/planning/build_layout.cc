@@ -1,4 +1,4 @@
-#include "build/build_layout.h"
+#include "build/planning/build_layout.h"
 
 #include <algorithm>
 #include <cmath>

@@ -5,9 +5,9 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "build/blob_set.h"
-#include "build/build_history.h"
 #include "build/planner.h"
+#include "build/planning/build_history.h"
+#include "build/task/blob_set.h"
 #include "flashvec/internal/build_task.pb.h"
 
 namespace flashvec {

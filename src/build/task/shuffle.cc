@@ -1,11 +1,11 @@
-#include "build/shuffle.h"
+#include "build/task/shuffle.h"
 
 #include <algorithm>
 #include <iterator>
 #include <utility>
 
-#include "build/build_layout.h"
-#include "build/record_format.h"
+#include "build/planning/build_layout.h"
+#include "build/task/record_format.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
