@@ -155,5 +155,18 @@ def test_other_violation(history, event, promise):
     assert find_violated_promises(history) == {promise}
 
 
+@pytest.mark.parametrize(
+    ("client", "next_code", "promises"),
+    [
+        ("grpc node", "UNAVAILABLE", set()),
+        ("grpc node", "RESOURCE_EXHAUSTED", {"explicit error"}),
+        ("python", "UNAVAILABLE", {"explicit error"}),
+    ],
+)
+def test_only_a_raw_call_to_a_stopping_node_may_be_cancelled(history, client, next_code, promises):
+    history.events += [events.Search(client, 0, 41, 41, code) for code in ("CANCELLED", next_code)]
+    assert find_violated_promises(history) == promises
+
+
 def test_empty_history():
     assert find_violated_promises(History()) == {"recovery"}

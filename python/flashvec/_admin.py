@@ -16,7 +16,7 @@ from flashvec._connection import (
     list_addresses,
     read_config,
 )
-from flashvec._errors import InvalidArgumentError, make_error
+from flashvec._errors import FAILOVER_CODES, InvalidArgumentError, make_error
 from flashvec._messages import Ids, convert_ids
 from flashvec.v1 import admin_service_pb2 as admin_pb
 from flashvec.v1 import build_service_pb2 as build_pb
@@ -30,7 +30,6 @@ _METRICS = {
     "cosine": metric_pb2.METRIC_COSINE,
 }
 _STATUS_CODES = {code.value[0]: code for code in grpc.StatusCode}
-_FAILOVER_CODES = (grpc.StatusCode.UNAVAILABLE, grpc.StatusCode.DEADLINE_EXCEEDED)
 _REQUEST_TIMEOUT_SECONDS = 15.0
 # Publish answers only when the nodes have loaded the version.
 _PUBLISH_TIMEOUT_SECONDS = 24 * 3600.0
@@ -236,7 +235,7 @@ class AdminClient:
                 )
             except grpc.RpcError as error:
                 deadline = deadline or time.monotonic() + self._failover_timeout
-                if error.code() not in _FAILOVER_CODES or time.monotonic() >= deadline:
+                if error.code() not in FAILOVER_CODES or time.monotonic() >= deadline:
                     raise make_error(error.code(), error.details()) from None
             self._leader_index = (leader_index + 1) % len(self._channels)
             time.sleep(_RETRY_DELAY_SECONDS)

@@ -17,7 +17,7 @@ from flashvec._connection import (
     list_addresses,
     read_config,
 )
-from flashvec._errors import DeadlineExceededError, InvalidArgumentError, make_error
+from flashvec._errors import FAILOVER_CODES, DeadlineExceededError, InvalidArgumentError, make_error
 from flashvec._messages import (
     Ids,
     RawSearchRequest,
@@ -37,12 +37,6 @@ _MAX_TIMEOUT_SECONDS = 3600.0
 _MAX_UNDIVIDED_TIMEOUT_SECONDS = 0.1
 _MIN_BACKOFF_SECONDS = 0.5
 _MAX_BACKOFF_SECONDS = 30.0
-# RESOURCE_EXHAUSTED is not among them: retries would add to the overload.
-_FAILOVER_CODES = (
-    grpc.StatusCode.UNAVAILABLE,
-    grpc.StatusCode.DEADLINE_EXCEEDED,
-    grpc.StatusCode.CANCELLED,
-)
 
 
 def check_concurrency(concurrency: int) -> None:
@@ -113,8 +107,10 @@ class SearchCall:
 
     def handle_error(self, node: Node, error: Any) -> None:
         """Raises unless another node may answer. `error` is a grpc.RpcError."""
-        self.last_error = make_error(error.code(), error.details())
-        if error.code() not in _FAILOVER_CODES:
+        is_cancelled = error.code() == grpc.StatusCode.CANCELLED
+        code = grpc.StatusCode.UNAVAILABLE if is_cancelled else error.code()
+        self.last_error = make_error(code, error.details())
+        if code not in FAILOVER_CODES:
             raise self.last_error from None
         node.record_failure()
 

@@ -2,6 +2,14 @@
 
 import grpc
 
+# Another server may answer the call. A gRPC server that is shutting down cancels the calls that
+# arrive before its GOAWAY frame. Retrying RESOURCE_EXHAUSTED would add to the overload.
+FAILOVER_CODES = (
+    grpc.StatusCode.UNAVAILABLE,
+    grpc.StatusCode.DEADLINE_EXCEEDED,
+    grpc.StatusCode.CANCELLED,
+)
+
 
 class FlashvecError(Exception):
     """The base of all errors. `code` is the name of the gRPC status code."""

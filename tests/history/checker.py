@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from history import events
-from history.events import History, Search
+from history.events import RAW_CLIENT_PREFIX, History, Search
 from history.workload import ID_STRIDE
 
 # The errors that docs/api.md allows for a valid request.
@@ -129,9 +129,18 @@ class Checker:
                 yield f"{search.end_time - deadline:.3f} s after its deadline: {search}"
 
     def _check_error_codes(self) -> Iterator[str]:
-        for search in self._searches:
-            if search.code not in ("OK", *TRANSIENT_CODES):
+        next_codes: dict[str, str] = {}
+        for search in reversed(self._searches):
+            # gRPC itself cancels a call that arrives as the server stops listening.
+            is_shutdown = (
+                search.code == "CANCELLED"
+                and search.client.startswith(RAW_CLIENT_PREFIX)
+                and next_codes.get(search.client) == "UNAVAILABLE"
+            )
+            if search.code not in ("OK", *TRANSIENT_CODES) and not is_shutdown:
                 yield f"a valid request failed permanently: {search}"
+            if search.code in ("OK", "UNAVAILABLE"):
+                next_codes[search.client] = search.code
 
     def _check_client_epochs(self) -> Iterator[str]:
         """A client has one request in flight, so its events are in the order of its requests."""

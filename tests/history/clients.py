@@ -14,7 +14,7 @@ import grpc
 import flashvec
 from flashvec._connection import Credentials, get_security_arguments, read_config
 from flashvec._messages import RawSearchRequest, RawSearchResponse, SearchResult, convert_response
-from history.events import History, Search, get_time
+from history.events import RAW_CLIENT_PREFIX, History, Search, get_time
 from history.workload import QUERY_COUNT, Workload
 
 # With the first, many deadlines expire while a query is running. The last allows a failover.
@@ -66,7 +66,7 @@ class NodeClient:
     def __init__(
         self, target: Target, history: History, address: str, get_min_epoch: Callable[[], int]
     ) -> None:
-        self.name = f"grpc {address}"
+        self.name = RAW_CLIENT_PREFIX + address
         self._target = target
         self._history = history
         self._get_min_epoch = get_min_epoch

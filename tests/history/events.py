@@ -14,6 +14,8 @@ from typing import Any, TypeVar
 import numpy as np
 import numpy.typing as npt
 
+# Begins the name of a client that calls one node over gRPC and never retries.
+RAW_CLIENT_PREFIX = "grpc "
 _CLOCK_OFFSET = time.time() - time.monotonic()
 
 
