@@ -13,8 +13,6 @@
 namespace flashvec {
 namespace {
 
-// Admission control keeps the count far lower unless timeouts are long.
-constexpr size_t kMaxQueryCount = 1024;
 constexpr size_t kMaxIdleQueryCount = 64;
 
 TimePoint ComputeDeadline(const v1::SearchRequest& request, TimePoint transport_deadline,
@@ -108,6 +106,11 @@ std::unique_ptr<Coordinator::Query> Coordinator::AcquireQuery() {
 
 // `query` stays alive, because its own methods may be on the stack.
 void Coordinator::ReleaseQuery(Query& query) {
+  const bool was_admitted = query.version != nullptr;
+  if (was_admitted && !query.IsBackground()) {
+    concurrency_limit_.RecordQuery(Clock::now() - query.arrival_time,
+                                   query.options.deadline - query.arrival_time, queries_.size());
+  }
   if (std::exchange(query.is_unplanned, false)) --unplanned_count_;
   query.Reset();
   if (idle_queries_.size() == kMaxIdleQueryCount) idle_queries_.erase(idle_queries_.begin());
@@ -129,9 +132,9 @@ absl::StatusOr<PinnedVersion> Coordinator::PinVersion(const v1::SearchRequest& r
 // Judges by this thread's load alone, so that a refusal costs no routing. Each shard's load is
 // checked once the lists are chosen.
 absl::Status Coordinator::Admit(const Query& query, TimePoint now) const {
-  if (queries_.size() > kMaxQueryCount) {
+  if (queries_.size() > concurrency_limit_.limit()) {
     return absl::ResourceExhaustedError(
-        absl::StrFormat("overloaded: %d queries are running", kMaxQueryCount));
+        absl::StrFormat("overloaded: %d queries are running", queries_.size() - 1));
   }
   const Backlog& backlog = context_.backlog;
   const Duration query_time = backlog.EstimateServiceTime(static_cast<size_t>(mean_query_bytes_));
@@ -142,7 +145,7 @@ absl::Status Coordinator::Admit(const Query& query, TimePoint now) const {
 void Coordinator::StartQuery(Query& query, TimePoint now) {
   absl::StatusOr<PinnedVersion> pinned = PinVersion(query.request, now);
   // A node is usually only milliseconds behind. The wait leaves the client time for another node.
-  if (absl::IsUnavailable(pinned.status()) && queries_.size() <= kMaxQueryCount &&
+  if (absl::IsUnavailable(pinned.status()) && queries_.size() <= ConcurrencyLimit::kMaxLimit &&
       now - query.arrival_time < (query.options.deadline - query.arrival_time) / 4) {
     return query.Postpone();
   }

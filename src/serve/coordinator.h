@@ -7,6 +7,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "serve/concurrency_limit.h"
 #include "serve/hot_spot_takeover.h"
 #include "serve/search.h"
 #include "serve/thread_context.h"
@@ -48,6 +49,7 @@ class Coordinator {
   ThreadContext& context_;
   const QueryObserver observer_;
   HotSpotTakeover takeover_;
+  ConcurrencyLimit concurrency_limit_;
   v1::SearchResponse response_;
 
   absl::flat_hash_map<QueryId, std::unique_ptr<Query>> queries_;
