@@ -1,0 +1,85 @@
+# Choosing each query's lists
+
+A query must choose all of its lists before the first read, and every percent of margin is a percent
+of the drives' bandwidth. Queries differ a lot: the count that one needs for recall 0.90 has a
+standard deviation of 1.3 to 1.6 in its base-2 logarithm.
+
+The offline figures below come from recorded recall curves of the real scanner at k = 1,000, with
+cross-validated predictions. Each is the mean number of lists for a mean recall of 0.903 with at most
+0.55% of queries below 0.80. The curves were recorded with the codes and spilling of that hour, so
+compare within a column only.
+
+## The predictor
+
+The features are logarithms of the mean score, the score gap and the mean primary count in seven
+bands of ranks, each twice as long as the one before. The label is the logarithm of the lists needed.
+
+| Predictor | `sift`, 2M rows, 9,000 queries | Generated, 2.15M rows, 6,000 queries |
+| --- | --- | --- |
+| Fixed count | 232.7 | 201.9 |
+| **Ridge regression, 230 candidates** | **132.8** | **93.3** |
+| The same, 64 / 128 / 500 / 1,000 candidates | 137.3 / 134.4 / 132.1 / 131.7 | 125.9 / 93.8 / 91.8 / 91.4 |
+| + gaps between group scores | 131.5 | 92.3 |
+| + the query vector | 131.4 | 93.3 |
+| + quadratic terms | 133.0 | 93.9 |
+| A second regression for the tail | 132.8 | 92.3 |
+| Boosted trees | 133.1 | 93.8 |
+| One hidden layer of 32 units, 350 candidates | 132.3 | 93.3 |
+| Regression on the count that equalizes marginal recall, 350 candidates | 131.6 | 91.2 |
+| The same policy given each query's true need | 133.9 | 89.5 |
+| The best allocation given each query's whole curve, no tail rule | 122.3 | 84.0 |
+
+I expected to need boosted trees. They predict better (residual 0.51 against 0.56 on `sift`) and save
+nothing, because cost is flat near the optimum. Only the number of candidates matters, once it falls
+below the list count. It was first a function of k, and is now twice the pilot's largest count.
+
+Inference takes 1.2 µs for 400 candidates and 3.3 µs for 1,600 (`probe_inference_benchmark`, loaded
+machine). It uses `util/portable_math.h`, since the C library's `log` may differ between nodes.
+
+## From prediction to count
+
+Giving every query its predicted need wastes lists on hard queries, where a list adds little. The
+mean is cheapest with a count proportional to about the square root of the need, but that starves the
+tail. The policy is the larger of that term and a floor proportional to the need, with an upper limit.
+The tail rule then costs 0.2% on `sift`, 4% on generated data and 4-5% on 500,000 rows of `text`.
+
+| Problem | How it showed | Change | Effect |
+| --- | --- | --- | --- |
+| Fitting the two offsets alternately can converge on the floor alone | Mean recall of 0.915-0.934 at k = 1,000 only; the offline search did not show it | Search the floor on a grid, with the smallest mean offset for each | 45.9 to 37.8 lists on 500,000 rows of `text` |
+| Some curves stay flat and then jump, as when a cluster of near-duplicates is in one far list. Measurement stopped on the flat part | The same symptom; I first took this for the whole cause | Small steps until a query is above the tail level | 49.2 to 46.7 lists |
+| With 32 groups, a fit needed more lists than another with 64 | 56.1 against 46.7 lists, in two fits that also had different queries | At least 64 groups from k = 1,000 | Not isolated |
+| With one or two lists, interpolation between values of k is not conservative | The property test's collinear input failed the gate at k = 14, between knots 10 and 20 | At least 8 lists | The input builds |
+
+Lower floor slopes (0.3 to 0.85) and expectile regression for the floor were no better, and boosted
+quantile regression gained 2%.
+
+The upper limit is the 99th, 99.7th or 100th percentile of the counts. The search pays one list on
+average for every 50 that it takes off the limit, since the largest queries set the tail latency. The
+weight is a judgment, not a measurement.
+
+## Margin and gate
+
+| Option | Margin at k = 1,000, computed for a deviation of 0.05 | Problem |
+| --- | --- | --- |
+| The gate's lower 95% bound must reach the target | About 0.010, or 10% more lists | Needed so that 999 of 1,000 healthy builds pass |
+| The fit's lower 95% bound reaches the target | 0.0012 | A user's check on 2,000 queries fails about one time in six |
+| **A check on 2,000 fresh queries passes 99 times in 100** | 0.003 | |
+
+So the confidence comes from the fit, and the gate is an independent test that refuses only on strong
+evidence: 4.27 standard errors, or a binomial probability below 10^-5. The price is that a published
+report can show a mean or a 1st percentile slightly under its limit. A build of 100M generated vectors
+showed 1st percentiles of 0.789-0.805 on the gate's 1,000 queries, before the first two fixes above.
+
+The fit and the margin share 4,600 queries: the margin is calibrated on ten-fold held-out predictions,
+and the remaining choice is among a few hundred strongly correlated policies.
+
+## Cost of calibration
+
+| Change | Effect |
+| --- | --- |
+| List cache of 64 MB instead of 672 MB, double steps above 1.5 times the pilot's count, a pilot of 400 queries instead of 600 | 174 to 109 CPU s on 2M `sift` rows, k = 1,000 to 3,000; not measured separately |
+| The same small cache on S3 | A mistake: 149 to 710 CPU s at 1M rows. A remote store keeps the large cache |
+
+What remains is mostly the scan kernel, run about six times for each query and knot. A scanner that
+could report results for a prefix of its lists would remove most of that, but calibration would no
+longer run the serving code.
