@@ -97,6 +97,7 @@ Settings BindControllerSettings(Config& config) {
       {"controller.retry_delay_s", BindSeconds(build.retry_delay)},
       {"controller.quarantine_duration_s", BindSeconds(build.quarantine_duration)},
       {"controller.garbage_collection_interval_s", BindSeconds(build.garbage_collection_interval)},
+      {"controller.rebuild_on_drift", BindBool(controller.drift.rebuild_if_out_of_reach)},
       {"controller.replicas", BindInteger(fleet.replica_count, 1, 64)},
       {"controller.shards_per_node", BindInteger(fleet.shards_per_node, 1, 16)},
       {"controller.node_replacement_delay_s", BindSeconds(fleet.node_replacement_delay, 0)},

@@ -1,6 +1,7 @@
 #include "control/drift/drift_monitor.h"
 
 #include <algorithm>
+#include <vector>
 
 #include <spdlog/spdlog.h>
 
@@ -15,20 +16,26 @@ namespace {
 
 constexpr Duration kMaxRecalibrationInterval = std::chrono::hours(6);
 
-absl::StatusOr<bool> IsRecalibrating(BuildManager& builds, const std::string& index,
-                                     const std::string& model_tag) {
+v1::GetBuildRequest MakeBuildRequest(const std::string& index, uint64_t version) {
+  v1::GetBuildRequest request;
+  request.set_index(index);
+  request.set_version(version);
+  return request;
+}
+
+// Returns the requests of the unfinished builds of `index` and `model_tag`.
+absl::StatusOr<std::vector<v1::StartBuildRequest>> ListUnfinishedBuilds(
+    BuildManager& builds, const std::string& index, const std::string& model_tag) {
   v1::ListBuildsRequest list_request;
   list_request.set_index(index);
   ASSIGN_OR_RETURN(const v1::ListBuildsResponse listing, builds.ListBuilds(list_request));
+  std::vector<v1::StartBuildRequest> requests;
   for (const v1::BuildInfo& build : listing.builds()) {
     if (IsFinal(build.state()) || build.model_tag() != model_tag) continue;
-    v1::GetBuildRequest request;
-    request.set_index(index);
-    request.set_version(build.version());
-    ASSIGN_OR_RETURN(const v1::StartBuildRequest settings, builds.GetBuildSettings(request));
-    if (settings.recalibrate()) return true;
+    ASSIGN_OR_RETURN(requests.emplace_back(),
+                     builds.GetBuildSettings(MakeBuildRequest(index, build.version())));
   }
-  return false;
+  return requests;
 }
 
 }  // namespace
@@ -66,6 +73,7 @@ absl::Status DriftMonitor::CheckVersion(const std::string& index, const v1::Vers
                                         std::span<const v1::RecallAudit> audits, Episode& episode) {
   if (std::exchange(episode.version, version.version()) != version.version()) {
     episode.detection_time.reset();
+    episode.recalibration_version = 0;
   }
   const double target = version.summary().recall().target();
   const AuditVerdict verdict = JudgeAudits(audits, index, version);
@@ -77,6 +85,7 @@ absl::Status DriftMonitor::CheckVersion(const std::string& index, const v1::Vers
                  version.version(), index, verdict.recall_mean, verdict.query_count, target);
     episode.detection_time = Clock::now();
   }
+  if (episode.recalibration_version != 0) return RebuildIfOutOfReach(index, version, episode);
   if (!episode.detection_time || Clock::now() < episode.earliest_start_time) {
     return absl::OkStatus();
   }
@@ -86,8 +95,8 @@ absl::Status DriftMonitor::CheckVersion(const std::string& index, const v1::Vers
 absl::Status DriftMonitor::RecalibrateWhenReady(const std::string& index,
                                                 const v1::VersionInfo& version, Episode& episode) {
   const std::string& model_tag = version.summary().model_tag();
-  ASSIGN_OR_RETURN(const bool is_recalibrating, IsRecalibrating(builds_, index, model_tag));
-  if (is_recalibrating) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const auto unfinished, ListUnfinishedBuilds(builds_, index, model_tag));
+  if (std::ranges::any_of(unfinished, &v1::StartBuildRequest::recalibrate)) return absl::OkStatus();
 
   const Duration age = Clock::now() - *episode.detection_time;
   ASSIGN_OR_RETURN(const pb::LiveQueries queries, traffic_.FetchQueries(index, model_tag, age));
@@ -107,8 +116,43 @@ absl::Status DriftMonitor::RecalibrateWhenReady(const std::string& index,
   request.set_model_tag(model_tag);
   request.set_recalibrate(true);
   ASSIGN_OR_RETURN(const v1::BuildInfo build, builds_.StartBuildWithQueries(request, queries));
+  episode.recalibration_version = build.version();
   spdlog::info("build {} recalibrates version {} of index {} on {} live queries", build.version(),
                version.version(), index, query_count);
+  return absl::OkStatus();
+}
+
+absl::Status DriftMonitor::RebuildIfOutOfReach(const std::string& index,
+                                               const v1::VersionInfo& version, Episode& episode) {
+  const auto recalibration =
+      builds_.GetBuild(MakeBuildRequest(index, episode.recalibration_version));
+  if (recalibration.ok() && !IsFinal(recalibration->state())) return absl::OkStatus();
+  episode.recalibration_version = 0;
+  RETURN_IF_ERROR(recalibration.status());
+  // A recalibration ends with this code only after it has checked that the input is unchanged.
+  const bool is_out_of_reach =
+      recalibration->error_code() == static_cast<int>(absl::StatusCode::kOutOfRange);
+  if (!is_out_of_reach || !options_.rebuild_if_out_of_reach || !episode.detection_time) {
+    return absl::OkStatus();
+  }
+
+  // Builds are published in the order of their start, so this one would replace an unfinished build
+  // of newer data.
+  const std::string& model_tag = version.summary().model_tag();
+  ASSIGN_OR_RETURN(const auto unfinished, ListUnfinishedBuilds(builds_, index, model_tag));
+  ASSIGN_OR_RETURN(v1::StartBuildRequest request, builds_.GetBuildSettings(MakeBuildRequest(
+                                                      index, version.summary().build_version())));
+  if (!unfinished.empty() || request.bits_per_dimension() > 0) return absl::OkStatus();
+  request.clear_request_id();
+  request.clear_queries_file();
+  request.clear_no_publish();
+  ASSIGN_OR_RETURN(const pb::LiveQueries queries,
+                   traffic_.FetchQueries(index, model_tag, Clock::now() - *episode.detection_time));
+  if (CountLiveQueries(queries) < kMinCalibrationQueryCount) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const v1::BuildInfo build, builds_.StartBuildWithQueries(request, queries));
+  spdlog::warn(
+      "build {} rebuilds version {} of index {}, whose codes are too coarse for live queries",
+      build.version(), version.version(), index);
   return absl::OkStatus();
 }
 

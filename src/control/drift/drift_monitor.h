@@ -1,5 +1,5 @@
-// Recalibrates a served version whose audited recall has fallen below its target; see
-// docs/recall.md.
+// Recalibrates, or if necessary rebuilds, a served version whose audited recall has fallen below
+// its target; see docs/recall.md.
 #pragma once
 
 #include <chrono>
@@ -34,6 +34,9 @@ struct DriftOptions {
   // The least time from one recalibration to the next. It doubles, up to six hours, for as long as
   // recall stays below the target, because each one reads the whole input.
   Duration min_recalibration_interval = std::chrono::minutes(1);
+  // Whether to build the served version's input again, with codes chosen for the live queries, when
+  // its codes are too coarse for any list count to reach the target.
+  bool rebuild_if_out_of_reach = true;
 };
 
 // Works on its own thread from construction to destruction, within one term of leadership. The
@@ -49,6 +52,8 @@ class DriftMonitor {
   struct Episode {
     uint64_t version = 0;
     std::optional<TimePoint> detection_time;
+    // The build that this monitor started for `version`, until it has seen it end; otherwise 0.
+    uint64_t recalibration_version = 0;
     TimePoint earliest_start_time;
     Duration interval{0};
   };
@@ -58,6 +63,8 @@ class DriftMonitor {
                             std::span<const v1::RecallAudit> audits, Episode& episode);
   absl::Status RecalibrateWhenReady(const std::string& index, const v1::VersionInfo& version,
                                     Episode& episode);
+  absl::Status RebuildIfOutOfReach(const std::string& index, const v1::VersionInfo& version,
+                                   Episode& episode);
 
   const DriftOptions options_;
   FleetManager& fleet_;
