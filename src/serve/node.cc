@@ -133,7 +133,7 @@ class NodeImpl final : public Node {
     for (const auto& thread : threads_) contexts.push_back(&thread->io());
     ASSIGN_OR_RETURN(native_server_,
                      RpcServer::Start({.address = options_.native_address}, security_,
-                                      CreateNativeService(threads_), std::move(contexts)));
+                                      CreateNativeService(threads_), contexts));
 
     search_service_ = CreateGrpcSearchService(*security_, std::bind_front(&NodeImpl::Search, this));
     node_service_ = CreateGrpcNodeService(*security_, [this] { return GetStats(); });

@@ -12,7 +12,8 @@
 
 namespace flashvec {
 
-absl::StatusOr<std::unique_ptr<ServingThread>> ServingThread::Start(ServingThreadOptions options) {
+absl::StatusOr<std::unique_ptr<ServingThread>> ServingThread::Start(
+    const ServingThreadOptions& options) {
   std::unique_ptr<ServingThread> thread(new ServingThread(options));
   ThreadContext& context = thread->context_;
   ASSIGN_OR_RETURN(context.drive_reader,

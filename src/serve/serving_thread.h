@@ -28,7 +28,7 @@ struct ServingThreadOptions {
 class ServingThread {
  public:
   // What `options` points to must outlive the thread.
-  static absl::StatusOr<std::unique_ptr<ServingThread>> Start(ServingThreadOptions options);
+  static absl::StatusOr<std::unique_ptr<ServingThread>> Start(const ServingThreadOptions& options);
 
   ~ServingThread();
 

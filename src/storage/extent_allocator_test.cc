@@ -13,10 +13,12 @@ namespace flashvec {
 namespace {
 
 constexpr uint64_t kPage = kDrivePageBytes;
-const std::vector<uint64_t> kCapacities(3, 100 * kPage);
+constexpr uint64_t kCapacity = 100 * kPage;
+
+ExtentAllocator CreateAllocator() { return ExtentAllocator({kCapacity, kCapacity, kCapacity}); }
 
 TEST(ExtentAllocatorTest, LiveExtentsNeverOverlapAndFreedSpaceMerges) {
-  ExtentAllocator allocator(kCapacities);
+  ExtentAllocator allocator = CreateAllocator();
   Random random(1);
   std::vector<StripedExtent> extents(12);
   for (int step = 0; step < 2000; ++step) {
@@ -26,7 +28,7 @@ TEST(ExtentAllocatorTest, LiveExtentsNeverOverlapAndFreedSpaceMerges) {
     std::set<std::pair<uint32_t, uint64_t>> pages;
     for (const StripedExtent& live : extents) {
       for (const auto [drive, offset] : live.LocateRange(0, live.block_count())) {
-        ASSERT_LE(offset + live.block_bytes(), kCapacities[drive]);
+        ASSERT_LE(offset + live.block_bytes(), kCapacity);
         for (uint64_t byte = 0; byte < live.block_bytes(); byte += kPage) {
           ASSERT_TRUE(pages.emplace(drive, offset + byte).second);
         }
@@ -40,7 +42,7 @@ TEST(ExtentAllocatorTest, LiveExtentsNeverOverlapAndFreedSpaceMerges) {
 
 TEST(ExtentAllocatorTest, StripesConsecutiveUnitsOverEnabledDrives) {
   constexpr uint64_t kUnit = kStripeUnitBlocks;
-  ExtentAllocator allocator(kCapacities);
+  ExtentAllocator allocator = CreateAllocator();
   allocator.SetDriveEnabled(1, false);
   ASSERT_OK_AND_ASSIGN(const StripedExtent extent, allocator.Allocate(2 * kUnit + 1, kPage));
   EXPECT_EQ(extent.Locate(kUnit - 1), (DriveLocation{0, (kUnit - 1) * kPage}));
@@ -51,18 +53,18 @@ TEST(ExtentAllocatorTest, StripesConsecutiveUnitsOverEnabledDrives) {
 }
 
 TEST(ExtentAllocatorTest, FailedAllocationChangesNothing) {
-  ExtentAllocator allocator(kCapacities);
+  ExtentAllocator allocator = CreateAllocator();
   EXPECT_THAT(allocator.Allocate(301, kPage),
               IsError(absl::StatusCode::kResourceExhausted, "not enough drive space"));
   EXPECT_EQ(allocator.GetFreeBytes(), 300 * kPage);
 }
 
 TEST(ExtentAllocatorTest, ReservesTheStripesOfAnEarlierProcess) {
-  ExtentAllocator earlier_allocator(kCapacities);
+  ExtentAllocator earlier_allocator = CreateAllocator();
   const StripedExtent padding = earlier_allocator.Allocate(7, kPage).value();
   const StripedExtent earlier = earlier_allocator.Allocate(20, kPage).value();
 
-  ExtentAllocator allocator(kCapacities);
+  ExtentAllocator allocator = CreateAllocator();
   ASSERT_OK_AND_ASSIGN(const StripedExtent extent, allocator.Reserve(earlier.stripes(), 20, kPage));
   EXPECT_EQ(extent.LocateRange(0, 20), earlier.LocateRange(0, 20));
   EXPECT_FALSE(allocator.Reserve(earlier.stripes(), 20, kPage).ok());
@@ -70,7 +72,7 @@ TEST(ExtentAllocatorTest, ReservesTheStripesOfAnEarlierProcess) {
 }
 
 TEST(ExtentAllocatorTest, RefusesInvalidReservations) {
-  ExtentAllocator allocator(kCapacities);
+  ExtentAllocator allocator = CreateAllocator();
   using Stripes = std::vector<DriveLocation>;
   for (const Stripes& stripes :
        {Stripes{}, Stripes{{3, 0}}, Stripes{{0, 1}}, Stripes{{0, 0}, {0, 0}},
