@@ -5,7 +5,6 @@
 // Usage: routing_benchmark BASE_FILE QUERY_FILE GROUP_COUNT
 #include <algorithm>
 #include <cstdio>
-#include <ctime>
 #include <string>
 #include <vector>
 
@@ -18,6 +17,7 @@
 #include "index/exact_search.h"
 #include "index/kmeans.h"
 #include "index/router.h"
+#include "util/clock.h"
 
 namespace flashvec {
 namespace {
@@ -55,11 +55,11 @@ void MeasureRouter(MatrixView centroids, MatrixView queries) {
   for (const size_t group_count : {64, 128, 256}) {
     std::vector<std::vector<ScoredGroup>> results(queries.row_count());
     size_t scanned_bytes = 0;
-    const std::clock_t start = std::clock();
+    const double start_seconds = GetProcessCpuSeconds();
     for (size_t i = 0; i < results.size(); ++i) {
       scanned_bytes += router.FindGroups(queries.row(i), group_count, 0, results[i]);
     }
-    const double cpu_us = 1e6 * static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
+    const double cpu_us = 1e6 * (GetProcessCpuSeconds() - start_seconds);
     double hit_count = 0;
     for (size_t i = 0; i < results.size(); ++i) {
       for (const auto& [score, id] : results[i]) {

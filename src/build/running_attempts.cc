@@ -1,6 +1,6 @@
 #include "build/running_attempts.h"
 
-#include <ctime>
+#include "util/clock.h"
 
 namespace flashvec {
 
@@ -41,7 +41,7 @@ pb::HeartbeatRequest RunningAttempts::CreateHeartbeat() {
 }
 
 void RunningAttempts::DistributeCpuTime() {
-  const double process_cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+  const double process_cpu_seconds = GetProcessCpuSeconds();
   for (auto& [attempt_id, attempt] : attempts_) {
     attempt.cpu_seconds += (process_cpu_seconds - distributed_cpu_seconds_) / attempts_.size();
   }

@@ -5,16 +5,12 @@
 #include <absl/strings/str_cat.h>
 
 #include "rpc/grpc_channel.h"
+#include "rpc/grpc_deadline.h"
 #include "rpc/grpc_status.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
-
-gpr_timespec GetDeadline(Duration timeout) {
-  return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
-                      gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN));
-}
 
 // Unlike Channel::WaitForConnected, returns at once if the connection is refused.
 bool WaitUntilConnected(grpc::Channel& channel, gpr_timespec deadline) {
@@ -53,7 +49,7 @@ absl::Status EtcdEndpoints::Call(Retry retry, Request request) {
   const size_t first_index = preferred_index_;
   for (size_t offset = 0; offset < members_.size(); ++offset) {
     const EtcdMember& member = members_[(first_index + offset) % members_.size()];
-    const gpr_timespec deadline = GetDeadline(request_timeout_);
+    const gpr_timespec deadline = ComputeGrpcDeadline(request_timeout_);
     if (!WaitUntilConnected(*member.channel, deadline)) {
       failure = absl::StrCat("cannot connect to etcd at ", member.address);
       ReportFailure(member);

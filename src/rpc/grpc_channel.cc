@@ -5,11 +5,11 @@
 #include <vector>
 
 #include <absl/strings/str_cat.h>
-#include <grpc/support/time.h>
 #include <grpcpp/create_channel.h>
 #include <grpcpp/security/credentials.h>
 #include <grpcpp/support/client_interceptor.h>
 
+#include "rpc/grpc_deadline.h"
 #include "rpc/tls_material.h"
 #include "util/status_macros.h"
 
@@ -89,8 +89,7 @@ absl::StatusOr<std::shared_ptr<grpc::Channel>> CreateGrpcChannel(std::string_vie
 }
 
 void SetCallTimeout(grpc::ClientContext& context, Duration timeout) {
-  context.set_deadline(gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
-                                    gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN)));
+  context.set_deadline(ComputeGrpcDeadline(timeout));
 }
 
 }  // namespace flashvec

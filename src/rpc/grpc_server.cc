@@ -12,6 +12,7 @@
 #include <grpcpp/server_builder.h>
 
 #include "rpc/address.h"
+#include "rpc/grpc_deadline.h"
 #include "rpc/tls_material.h"
 #include "util/status_macros.h"
 
@@ -81,8 +82,7 @@ void GrpcServer::SetServing(bool is_serving) {
 }
 
 void GrpcServer::Shutdown(Duration grace_period) {
-  server_->Shutdown(gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
-                                 gpr_time_from_nanos(grace_period.count(), GPR_TIMESPAN)));
+  server_->Shutdown(ComputeGrpcDeadline(grace_period));
 }
 
 absl::Status AuthorizeCall(const Security& security, const grpc::ServerContextBase& context,

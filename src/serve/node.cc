@@ -18,6 +18,7 @@
 #include "serve/native_service.h"
 #include "serve/node_stats.h"
 #include "serve/serving_thread.h"
+#include "util/check_range.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -97,10 +98,7 @@ class NodeImpl final : public Node {
 
  private:
   absl::Status StartThreads() {
-    if (options_.thread_count < 1 || options_.thread_count > kMaxThreadCount) {
-      return absl::InvalidArgumentError(absl::StrFormat("thread_count is %d; expected 1 to %d",
-                                                        options_.thread_count, kMaxThreadCount));
-    }
+    RETURN_IF_ERROR(CheckRange("thread_count", options_.thread_count, 1, kMaxThreadCount));
     if (options_.list_cache_bytes > 0) {
       cache_ =
           std::make_unique<ListCache>(ListCacheOptions{.capacity_bytes = options_.list_cache_bytes,

@@ -2,13 +2,14 @@
 
 #include <unistd.h>
 
-#include <ctime>
 #include <fstream>
+
+#include "util/clock.h"
 
 namespace flashvec {
 
 void AddProcessStats(v1::NodeStats& stats) {
-  stats.set_cpu_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+  stats.set_cpu_seconds(GetProcessCpuSeconds());
   uint64_t virtual_pages = 0;
   uint64_t resident_pages = 0;
   std::ifstream("/proc/self/statm") >> virtual_pages >> resident_pages;

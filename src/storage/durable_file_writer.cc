@@ -5,14 +5,14 @@
 
 #include <cerrno>
 #include <cstdio>
-#include <random>
 #include <string_view>
 #include <system_error>
 #include <utility>
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_cat.h>
 
+#include "util/file_descriptor.h"
+#include "util/random_id.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -27,28 +27,24 @@ absl::Status MakeErrnoStatus(std::string_view operation, const fs::path& path) {
 }
 
 absl::Status SyncDirectory(const fs::path& directory) {
-  const int descriptor = open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (descriptor < 0) return MakeErrnoStatus("open", directory);
-  const absl::Cleanup close_directory = [descriptor] { close(descriptor); };
-  return fsync(descriptor) == 0 ? absl::OkStatus() : MakeErrnoStatus("sync", directory);
+  const FileDescriptor file(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (file.get() < 0) return MakeErrnoStatus("open", directory);
+  return fsync(file.get()) == 0 ? absl::OkStatus() : MakeErrnoStatus("sync", directory);
 }
 
 class DurableFileWriter final : public ObjectWriter {
  public:
-  DurableFileWriter(fs::path root, fs::path path, fs::path temporary_path, int descriptor)
+  DurableFileWriter(fs::path root, fs::path path, fs::path temporary_path, FileDescriptor file)
       : root_(std::move(root)),
         path_(std::move(path)),
         temporary_path_(std::move(temporary_path)),
-        descriptor_(descriptor) {}
+        file_(std::move(file)) {}
 
-  ~DurableFileWriter() override {
-    close(descriptor_);
-    unlink(temporary_path_.c_str());
-  }
+  ~DurableFileWriter() override { unlink(temporary_path_.c_str()); }
 
   absl::Status Append(std::string_view bytes) override {
     while (!bytes.empty()) {
-      const ssize_t written = write(descriptor_, bytes.data(), bytes.size());
+      const ssize_t written = write(file_.get(), bytes.data(), bytes.size());
       if (written < 0 && errno != EINTR) return MakeErrnoStatus("write", path_);
       if (written > 0) bytes.remove_prefix(written);
     }
@@ -56,7 +52,7 @@ class DurableFileWriter final : public ObjectWriter {
   }
 
   absl::Status Commit() override {
-    if (fsync(descriptor_) != 0) return MakeErrnoStatus("sync", path_);
+    if (fsync(file_.get()) != 0) return MakeErrnoStatus("sync", path_);
     if (std::rename(temporary_path_.c_str(), path_.c_str()) != 0) {
       return MakeErrnoStatus("rename a temporary file to", path_);
     }
@@ -71,22 +67,21 @@ class DurableFileWriter final : public ObjectWriter {
   const fs::path root_;
   const fs::path path_;
   const fs::path temporary_path_;
-  const int descriptor_;
+  const FileDescriptor file_;
 };
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<ObjectWriter>> CreateDurableFile(const fs::path& root,
                                                                 const fs::path& path) {
-  std::random_device random;
   fs::path temporary_path = path;
-  temporary_path += absl::StrCat(".", absl::Hex(random()), absl::Hex(random()), ".tmp");
+  temporary_path += absl::StrCat(".", absl::Hex(GenerateRandomId()), ".tmp");
   std::error_code ignored;  // `open` reports the failure.
   fs::create_directories(path.parent_path(), ignored);
-  const int descriptor =
-      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666);
-  if (descriptor < 0) return MakeErrnoStatus("create", path);
-  return std::make_unique<DurableFileWriter>(root, path, std::move(temporary_path), descriptor);
+  FileDescriptor file(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+  if (file.get() < 0) return MakeErrnoStatus("create", path);
+  return std::make_unique<DurableFileWriter>(root, path, std::move(temporary_path),
+                                             std::move(file));
 }
 
 }  // namespace flashvec

@@ -1,8 +1,9 @@
-// The monotonic clock behind every deadline and timer. Wall-clock time never affects behavior:
-// deadlines cross processes as remaining time.
+// The monotonic clock behind every deadline, lease and timer. Deadlines cross processes as
+// remaining time, so none depends on the wall clock.
 #pragma once
 
 #include <chrono>
+#include <ctime>
 
 namespace flashvec {
 
@@ -19,5 +20,8 @@ inline double ToMilliseconds(Duration duration) { return ToSeconds(duration) * 1
 inline Duration FromSeconds(double seconds) {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
 }
+
+// The user and system time of all threads of this process.
+inline double GetProcessCpuSeconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
 }  // namespace flashvec

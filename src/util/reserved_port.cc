@@ -2,7 +2,6 @@
 
 #include <netinet/in.h>
 #include <sys/socket.h>
-#include <unistd.h>
 
 #include <absl/log/check.h>
 
@@ -10,14 +9,12 @@ namespace flashvec {
 
 ReservedPort::ReservedPort() : socket_(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
   const int enable = 1;
-  PCHECK(setsockopt(socket_, SOL_SOCKET, SO_REUSEADDR, &enable, sizeof(enable)) == 0);
+  PCHECK(setsockopt(descriptor(), SOL_SOCKET, SO_REUSEADDR, &enable, sizeof(enable)) == 0);
   sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   socklen_t address_size = sizeof(address);
-  PCHECK(bind(socket_, reinterpret_cast<sockaddr*>(&address), address_size) == 0);
-  PCHECK(getsockname(socket_, reinterpret_cast<sockaddr*>(&address), &address_size) == 0);
+  PCHECK(bind(descriptor(), reinterpret_cast<sockaddr*>(&address), address_size) == 0);
+  PCHECK(getsockname(descriptor(), reinterpret_cast<sockaddr*>(&address), &address_size) == 0);
   port_ = ntohs(address.sin_port);
 }
-
-ReservedPort::~ReservedPort() { close(socket_); }
 
 }  // namespace flashvec

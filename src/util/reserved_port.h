@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <string>
 
+#include "util/file_descriptor.h"
+
 namespace flashvec {
 
 // A loopback TCP port that the kernel assigns to nobody else while this object exists. A server
@@ -10,17 +12,14 @@ namespace flashvec {
 class ReservedPort {
  public:
   ReservedPort();
-  ~ReservedPort();
-  ReservedPort(const ReservedPort&) = delete;
-  ReservedPort& operator=(const ReservedPort&) = delete;
 
   uint16_t port() const { return port_; }
   // Close-on-exec. A child process that inherits a duplicate keeps the port reserved.
-  int descriptor() const { return socket_; }
+  int descriptor() const { return socket_.get(); }
   std::string GetAddress() const { return "127.0.0.1:" + std::to_string(port_); }
 
  private:
-  int socket_;
+  FileDescriptor socket_;
   uint16_t port_ = 0;
 };
 
