@@ -92,12 +92,4 @@ std::vector<std::vector<Neighbor>> SearchExactly(Metric metric, MatrixView vecto
   return std::move(search).Finish();
 }
 
-std::vector<Neighbor> MergeNeighbors(std::span<const Neighbor> left,
-                                     std::span<const Neighbor> right, size_t k) {
-  std::vector<Neighbor> merged(left.size() + right.size());
-  std::ranges::merge(left, right, merged.begin(), std::less<>());
-  merged.resize(std::min(k, merged.size()));
-  return merged;
-}
-
 }  // namespace flashvec

@@ -14,8 +14,7 @@ namespace flashvec {
 
 // Accumulates the k nearest neighbors of fixed queries over blocks of base vectors. The result
 // does not depend on the CPU model, the block boundaries or the block order. Distances are those of
-// ComputeDistance up to float32 rounding. Not thread-safe: give each thread its own queries, or its
-// own base vectors and combine the results with MergeNeighbors.
+// ComputeDistance up to float32 rounding. Not thread-safe: give each thread its own queries.
 class ExactSearch {
  public:
   // `queries` are canonical and must outlive this object. `k` is positive.
@@ -45,9 +44,5 @@ class ExactSearch {
 // Searches all of `vectors`, whose ids are their row indices.
 std::vector<std::vector<Neighbor>> SearchExactly(Metric metric, MatrixView vectors,
                                                  MatrixView queries, size_t k);
-
-// Returns the k first neighbors of the union of two ascending sequences.
-std::vector<Neighbor> MergeNeighbors(std::span<const Neighbor> left,
-                                     std::span<const Neighbor> right, size_t k);
 
 }  // namespace flashvec

@@ -34,17 +34,13 @@ TEST_P(ExactSearchTest, MatchesReferenceDistances) {
   }
 }
 
-TEST_P(ExactSearchTest, MergedBlocksEqualOneSearch) {
+TEST_P(ExactSearchTest, BlocksInAnyOrderEqualOneSearch) {
   const auto expected = SearchExactly(metric_, vectors_, queries_, 100);
   ExactSearch search(metric_, queries_, 100);
   search.AddVectors(vectors_.view().SliceRows(1777, 723), 1777);
   search.AddVectors(vectors_.view().SliceRows(50, 1727), 50);
-  const auto tail = std::move(search).Finish();
-  const auto head = SearchExactly(metric_, vectors_.view().SliceRows(0, 50), queries_, 100);
-  for (size_t query = 0; query < queries_.row_count(); ++query) {
-    EXPECT_EQ(head[query].size(), 50U);
-    EXPECT_EQ(MergeNeighbors(head[query], tail[query], 100), expected[query]);
-  }
+  search.AddVectors(vectors_.view().SliceRows(0, 50), 0);
+  EXPECT_EQ(std::move(search).Finish(), expected);
 }
 
 TEST_P(ExactSearchTest, BoundsAreInclusive) {
