@@ -199,7 +199,7 @@ def test_replicas_of_lost_nodes_are_recreated(start_index):
             load.wait_for_answers(1)
 
 
-def test_lastingly_hot_shard_gets_another_replica(start_index):
+def test_persistently_hot_shard_gets_another_replica(start_index):
     settings = {"controller.load_averaging_time_s": 2, "controller.min_balanced_lists_per_s": 1}
     index = start_index(nodes=6, settings=settings)
     client = index.cluster.connect()

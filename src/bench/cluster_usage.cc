@@ -68,8 +68,9 @@ ClusterStats NodeStatsCollector::Collect() const {
     grpc::ClientContext context;
     SetCallTimeout(context, kStatsTimeout);
     v1::NodeStats stats;
-    if (!v1::NodeService::NewStub(channels_[index])->GetNodeStats(&context, {}, &stats).ok())
+    if (!v1::NodeService::NewStub(channels_[index])->GetNodeStats(&context, {}, &stats).ok()) {
       return;
+    }
     const std::lock_guard lock(mutex);
     cluster_stats[stats.node_id()] = stats;
   });

@@ -187,8 +187,9 @@ TEST_F(BuildTest, SpillCopiesInSeveralShardsNeverRepeatAnId) {
 
 TEST_F(BuildTest, IdenticalVectorsAreSpreadAndRetrievable) {
   Matrix vectors = MakeGaussianMatrix(10'000, 8);
-  for (size_t row = 1; row < 9'000; ++row)
+  for (size_t row = 1; row < 9'000; ++row) {
     std::ranges::copy(vectors.row(0), vectors.row(row).begin());
+  }
   ASSERT_OK_AND_ASSIGN(const LocalBuild build, Build(MakeSpec(kL2, vectors)));
   for (const pb::PartitionManifest& partition : build.manifest.partitions()) {
     EXPECT_LT(partition.primary_count(), 4 * 500);

@@ -70,8 +70,9 @@ Client::~Client() = default;
 bool Client::WaitUntilConnected(std::chrono::milliseconds timeout) {
   const TimePoint start = Clock::now();
   while (!std::ranges::all_of(state_->threads, &ClientThread::IsFullyConnected)) {
-    if (std::chrono::floor<std::chrono::milliseconds>(Clock::now() - start) >= timeout)
+    if (std::chrono::floor<std::chrono::milliseconds>(Clock::now() - start) >= timeout) {
       return false;
+    }
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
   return true;

@@ -131,8 +131,9 @@ void ClientThread::StartQuery(v1::SearchRequest request, TimePoint deadline,
   }
   ScheduleMonitor();
   query.timer.async_wait([this, id](const asio::error_code&) {
-    if (const auto entry = queries_.find(id); entry != queries_.end())
+    if (const auto entry = queries_.find(id); entry != queries_.end()) {
       FailAtDeadline(*entry->second);
+    }
   });
 }
 
@@ -222,8 +223,9 @@ void ClientThread::FinishQuery(Query& query, SearchResult result) {
   const auto entry = queries_.extract(query.id);
   result.attempt_count = query.tried_nodes.size();
   query.on_result(std::move(result));
-  for (const auto& [node, call_id] : query.pending_attempts)
+  for (const auto& [node, call_id] : query.pending_attempts) {
     nodes_->GetChannel(node).Cancel(call_id);
+  }
 }
 
 void ClientThread::ScheduleMonitor() {

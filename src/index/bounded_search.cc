@@ -64,8 +64,9 @@ HWY_INLINE void FilterTile(const RoundedRows& queries, size_t first_query, const
   Sums low_sums[kTileQueryCount];
   Sums high_sums[kTileQueryCount];
   HWY_UNROLL(4)
-  for (size_t i = 0; i < kTileQueryCount; ++i)
+  for (size_t i = 0; i < kTileQueryCount; ++i) {
     low_sums[i] = high_sums[i] = hn::Set(tag, offsets[i]);
+  }
   for (size_t word = 0; word < word_count; ++word, panel += kPanelWidth) {
     const auto low = hn::BitCast(unsigned_tag, hn::LoadU(word_tag, panel));
     const auto high = hn::BitCast(unsigned_tag, hn::LoadU(word_tag, panel + lanes));

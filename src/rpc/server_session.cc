@@ -157,7 +157,7 @@ void ServerSession::SetCancelCallback(CallId id, absl::AnyInvocable<void()> on_c
 }
 
 FrameHeader ServerSession::CreateHeader(FrameType type, CallId id) const {
-  // After Stop, the owner of `get_load` may be gone.
+  // After Stop, the owner of `get_load` may have been destroyed.
   const auto& get_load = server_->service.get_load;
   const bool has_load = get_load && roles_ && !server_->is_stopped;
   return {.type = type, .call_id = id, .load = has_load ? get_load(thread_index_) : 0};

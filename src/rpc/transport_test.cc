@@ -141,8 +141,9 @@ TEST_F(TransportTest, PipelinesCallsOfAllSizesWithAndWithoutTls) {
     const auto channel = Connect(security);
     std::vector<Reply> replies(24);
     const auto create_bytes = [](size_t i) { return std::string((size_t{1} << i) - 1, 'a' + i); };
-    for (size_t i = 0; i < replies.size(); ++i)
+    for (size_t i = 0; i < replies.size(); ++i) {
       StartCall(*channel, kEcho, create_bytes(i), replies[i]);
+    }
     RunUntil([&] { return channel->GetPendingCallCount() == 0; });
     for (size_t i = 0; i < replies.size(); ++i) EXPECT_TRUE(replies[i]->value() == create_bytes(i));
     EXPECT_EQ(channel->GetLoad(), kLoad);

@@ -91,8 +91,9 @@ class NodeImpl final : public Node {
     for (const auto& thread : threads_) thread->counters().AddTo(stats);
     const NodeState* state = published_state_;
     AddDriveStats(*drives_, state ? state->GetFailedDrives() : std::vector<uint32_t>(), stats);
-    for (v1::RecallAudit& audit : auditor_->GetAudits())
+    for (v1::RecallAudit& audit : auditor_->GetAudits()) {
       *stats.add_recall_audits() = std::move(audit);
+    }
     return stats;
   }
 

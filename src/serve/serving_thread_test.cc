@@ -101,8 +101,9 @@ class QueryPathTest : public ::testing::Test {
 TEST_F(QueryPathTest, EveryEntryNodeGivesTheReferenceAnswer) {
   StartNodes();
   for (size_t row = 0; row < 30; ++row) {
-    for (const uint32_t k : {10, 1000})
+    for (const uint32_t k : {10, 1000}) {
       ExpectReferenceAnswer(MakeRequest(row, k), row % kNodeCount);
+    }
   }
 }
 

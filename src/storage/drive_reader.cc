@@ -18,8 +18,9 @@ absl::StatusOr<std::unique_ptr<IoQueue>> CreateIoQueue(const DriveArray& drives,
                                                        IoInterface io_interface,
                                                        std::span<char> buffer_memory) {
   std::vector<int> descriptors(drives.drive_count());
-  for (uint32_t i = 0; i < drives.drive_count(); ++i)
+  for (uint32_t i = 0; i < drives.drive_count(); ++i) {
     descriptors[i] = drives.GetDrive(i).descriptor();
+  }
   if (io_interface == IoInterface::kPreferIoUring) {
     auto queue = CreateIoUringQueue(descriptors, buffer_memory);
     if (queue.ok()) return queue;

@@ -222,10 +222,10 @@ TEST_P(DriveReaderTest, OverlappingBatchesCompleteUnderRandomCancellations) {
     }
     Submit(locations, kPage, Clock::now() + std::chrono::minutes(60 + random.NextBelow(3)));
     expected_counts.emplace_back(locations.size());
-    const size_t victim = outcomes_.size() - 1 - random.NextBelow(std::min(step + 1, 8));
-    if (random.NextBelow(2) == 0 && !outcomes_[victim].status) {
-      reader_->Cancel(outcomes_[victim].id);
-      expected_counts[victim].reset();
+    const size_t cancelled_index = outcomes_.size() - 1 - random.NextBelow(std::min(step + 1, 8));
+    if (random.NextBelow(2) == 0 && !outcomes_[cancelled_index].status) {
+      reader_->Cancel(outcomes_[cancelled_index].id);
+      expected_counts[cancelled_index].reset();
     }
     context_.restart();
     for (uint64_t i = random.NextBelow(3); i > 0; --i) context_.run_one();

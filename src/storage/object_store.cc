@@ -133,8 +133,9 @@ class ArrowStore : public ObjectStore {
     ASSIGN_OR_RETURN(const std::string path, GetPath(key));
     const auto info = filesystem_->GetFileInfo(path);
     RETURN_IF_ERROR(ToUnavailable(info.status()));
-    if (!info->IsFile())
+    if (!info->IsFile()) {
       return absl::NotFoundError(absl::StrCat("object ", key, " does not exist"));
+    }
     return info->size();
   }
 

@@ -346,8 +346,9 @@ void ReadScheduler::DeliverBlock(Batch& batch, Block& block,
 void ReadScheduler::FinishExpiredAndEmptyBatches(TimePoint now) {
   std::vector<std::shared_ptr<Batch>> due_batches;
   for (const auto& batch : batches_) {
-    if (batch->undelivered_count == 0 || batch->request.deadline <= now)
+    if (batch->undelivered_count == 0 || batch->request.deadline <= now) {
       due_batches.push_back(batch);
+    }
   }
   for (const auto& batch : due_batches) {
     FinishBatch(*batch, batch->undelivered_count == 0

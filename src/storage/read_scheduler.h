@@ -120,7 +120,7 @@ class ReadScheduler {
   // Accounts for `count` more, or if negative fewer, waiting blocks.
   void AddWaitingBlocks(Batch& batch, uint32_t drive, int64_t count);
   void DropWaitingBlocks(Batch& batch);
-  // Makes the first unfinished follower of a dropped block wait in its stead. Returns false if
+  // Makes the first unfinished follower of a dropped block issue the read instead. Returns false if
   // there is none.
   bool PromoteFollower(const Block& block);
 

@@ -7,7 +7,7 @@
 
 namespace flashvec {
 
-// A loopback TCP port that the kernel assigns to nobody else while this object exists. A server
+// A loopback TCP port that the kernel assigns to no other socket while this object exists. A server
 // that sets SO_REUSEADDR, as gRPC, Asio and Go do, can listen on it, also after a restart.
 class ReservedPort {
  public:

@@ -76,8 +76,9 @@ absl::Status RunAssignTask(TaskContext& context) {
   RETURN_IF_ERROR(ReadSnapshot(context.input().snapshot(), context.spec().metric(), context.store(),
                                [&](const InputBatch& batch) {
                                  AddRowsToDigest(batch, digest);
-                                 if (tree)
+                                 if (tree) {
                                    RETURN_IF_ERROR(AssignBatch(batch, *tree, format, vectors));
+                                 }
                                  return neighbors.AddBatch(batch);
                                }));
   RETURN_IF_ERROR(CheckRowDigest(context.input(), digest));

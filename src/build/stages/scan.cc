@@ -154,8 +154,9 @@ absl::Status RunPinTask(TaskContext& context) {
 absl::StatusOr<StagePlan> PlanScanStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(std::vector<pb::Snapshot> parts, ReadSnapshotParts(history));
   StageBuilder stage(history, pb::STAGE_SCAN);
-  for (pb::Snapshot& part : parts)
+  for (pb::Snapshot& part : parts) {
     *stage.AddTask(pb::TASK_SCAN).mutable_snapshot() = std::move(part);
+  }
   return stage.Finish();
 }
 

@@ -31,8 +31,9 @@ EtcdOptions EtcdServer::GetOptions(std::string key_prefix) const {
   // The timeout is long because tests share their machine and disk.
   EtcdOptions options{.key_prefix = std::move(key_prefix),
                       .request_timeout = std::chrono::seconds(30)};
-  for (const Member& member : members_)
+  for (const Member& member : members_) {
     options.endpoints.push_back(member.client_port.GetAddress());
+  }
   return options;
 }
 

@@ -55,7 +55,7 @@ bool HasEnded(const BuildRunner& runner) {
 }
 
 bool MustPublishBefore(const pb::BuildRecord& earlier, const pb::BuildRecord& later) {
-  // A recalibration can replace only its base version, so it needs no place in the order.
+  // A recalibration can replace only its base version, so it is exempt from the order.
   if (earlier.has_base_manifest() || later.has_base_manifest()) return false;
   return earlier.should_publish() && later.should_publish() &&
          earlier.info().index() == later.info().index() &&

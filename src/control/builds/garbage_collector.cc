@@ -122,8 +122,9 @@ absl::Status GarbageCollector::CollectGarbage(const std::stop_token& stop_token)
   absl::Status status = AdoptUnrecordedPrefixes(builds);
   for (const auto& [record, revision] : builds) {
     if (stop_token.stop_requested()) break;
-    if (record.info().state() != v1::BUILD_STATE_RUNNING)
+    if (record.info().state() != v1::BUILD_STATE_RUNNING) {
       status.Update(ScanBuild(record, stop_token));
+    }
   }
   return status;
 }

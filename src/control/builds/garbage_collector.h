@@ -3,7 +3,7 @@
 //
 // It touches only the prefixes of builds that etcd has a record of, so an empty or foreign catalog
 // cannot make it delete anything. An object that is garbage never becomes live again, so a decision
-// stays right if this process is paused or deposed before it acts.
+// stays correct if this process is paused or loses its term before it acts.
 #pragma once
 
 #include <condition_variable>

@@ -19,10 +19,10 @@ namespace {
 constexpr std::string_view kBackupPrefix = "catalog/indexes";
 constexpr absl::Duration kRestoreTimeout = absl::Seconds(10);
 constexpr std::chrono::seconds kRetryInterval(1);
-// The older copies stand in if the newest is corrupt.
+// The older copies are the fallback if the newest is corrupt.
 constexpr size_t kKeptBackupCount = 3;
 
-// Every record has its own key, so a deposed leader's late write cannot replace a newer backup.
+// Every record has its own key, so a former leader's late write cannot replace a newer backup.
 // The keys of an index sort by change_count.
 std::string GetBackupKey(const pb::IndexRecord& index, std::string_view bytes) {
   return absl::StrFormat("%s/%s/%020d-%016x", kBackupPrefix, index.name(), index.change_count(),

@@ -83,8 +83,9 @@ void DenylistUpdater::DeleteRevisionsBefore(std::string_view index, uint64_t rev
   const absl::Status status = [&] {
     ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects, store_.List(GetRevisionPrefix(index)));
     for (const ObjectInfo& object : objects) {
-      if (object.key < GetRevisionKey(index, revision, 0))
+      if (object.key < GetRevisionKey(index, revision, 0)) {
         RETURN_IF_ERROR(store_.Delete(object.key));
+      }
     }
     return absl::OkStatus();
   }();

@@ -182,8 +182,9 @@ TEST_F(ReconcilerTest, StopsWaitingForAStragglerButNeverForAShard) {
 TEST_F(ReconcilerTest, RefusesAVersionThatNoReplicaCanLoad) {
   PublishVersions(1);
   const uint64_t version = RegisterVersion();
-  for (const auto& [node_id, node] : nodes_)
+  for (const auto& [node_id, node] : nodes_) {
     FailItem(node_id, 201, absl::DataLossError("bad list"));
+  }
   EXPECT_THAT(PublishAutomatically(version), IsError(kFailedPrecondition, "bad list"));
   EXPECT_EQ(GetCurrentVersion(), 1);
   EXPECT_THAT(index_.placements(), SizeIs(4));

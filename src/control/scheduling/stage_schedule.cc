@@ -236,7 +236,7 @@ void StageSchedule::FindStragglers(TimePoint now) {
     const uint64_t oldest_id = tasks_[attempt.task_index].attempt_ids.front();
     if (attempt_id != oldest_id && !is_silent(oldest_id)) ++backup_count;
   }
-  // Two, so that a single task whose first backup is stuck too gets another.
+  // Two, so that a single task whose first backup also stalls gets another.
   const size_t backup_limit = std::max<size_t>(2, tasks_.size() / kTasksPerSlowBackup);
 
   straggler_tasks_.clear();

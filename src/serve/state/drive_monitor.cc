@@ -7,7 +7,7 @@
 namespace flashvec {
 namespace {
 
-// One bad sector is repaired in place; this many errors within the window condemn the drive.
+// One bad sector is repaired in place; this many errors within the window mark the drive as failed.
 constexpr uint64_t kMaxErrorCount = 8;
 constexpr std::chrono::minutes kErrorWindow(1);
 

@@ -51,7 +51,7 @@ TEST_F(DriveMonitorTest, ExcludesADriveWithRepeatedErrorsForALimitedTime) {
   EXPECT_THAT(monitor_.GetFailedDrives(), IsEmpty());
 }
 
-TEST_F(DriveMonitorTest, ExcludesALastinglySlowDriveButNotAfterOneSpike) {
+TEST_F(DriveMonitorTest, ExcludesAPersistentlySlowDriveButNotAfterOneSpike) {
   AddSamples(2, 1, {.latency = milliseconds(50)});
   AddSamples(1, 0, {});
   AddSamples(2, 1, {.latency = milliseconds(50)});

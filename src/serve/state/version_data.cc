@@ -31,8 +31,9 @@ VersionData::VersionData(pb::VersionManifest manifest, Codec codec, Router route
       shard_of_partition_[partition] = shard;
     }
   }
-  for (const pb::ShardRecord& shard : CreateShardRecords(manifest_))
+  for (const pb::ShardRecord& shard : CreateShardRecords(manifest_)) {
     shard_ids_.push_back(shard.id());
+  }
 }
 
 }  // namespace flashvec

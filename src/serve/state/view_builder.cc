@@ -198,8 +198,9 @@ void RecordLoadedState(const Catalog& catalog, const LoadedState& state,
     if (status.is_degraded) record.add_degraded_shards(shard_id);
   }
   std::ranges::sort(*record.mutable_loaded_items());
-  for (const auto& [name, index] : catalog.indexes)
+  for (const auto& [name, index] : catalog.indexes) {
     (*record.mutable_epochs())[name] = index->epoch();
+  }
 }
 
 ServingView BuildView(const ServingView& previous, const Catalog& catalog, const LoadedState& state,
