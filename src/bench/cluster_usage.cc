@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "flashvec/v1/node_service.grpc.pb.h"
-#include "rpc/grpc_channel.h"
+#include "rpc/grpc/grpc_channel.h"
 #include "util/parallel.h"
 #include "util/status_macros.h"
 

@@ -9,7 +9,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "dataset/id_reader.h"
-#include "index/exact_search.h"
+#include "index/kernels/exact_search.h"
 #include "util/parallel.h"
 #include "util/status.h"
 #include "util/status_macros.h"

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "flashvec/v1/search.grpc.pb.h"
-#include "rpc/grpc_channel.h"
+#include "rpc/grpc/grpc_channel.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

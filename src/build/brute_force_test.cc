@@ -12,7 +12,7 @@
 
 #include "build/testing/build_fixture.h"
 #include "index/probe_model.h"
-#include "storage/store_index_source.h"
+#include "storage/objects/store_index_source.h"
 #include "util/random.h"
 
 namespace flashvec {

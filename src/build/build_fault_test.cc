@@ -12,7 +12,7 @@
 #include "build/testing/build_fixture.h"
 #include "build/verification/verify_version.h"
 #include "flashvec/internal/build_task.pb.h"
-#include "storage/version_files.h"
+#include "storage/objects/version_files.h"
 #include "util/hash.h"
 
 namespace flashvec {

@@ -12,7 +12,7 @@
 #include "dataset/matrix_writer.h"
 #include "dataset/testing/dataset_files.h"
 #include "flashvec/internal/audit_service.pb.h"
-#include "storage/version_files.h"
+#include "storage/objects/version_files.h"
 #include "util/random.h"
 
 namespace flashvec {

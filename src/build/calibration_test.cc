@@ -6,8 +6,8 @@
 
 #include "build/testing/build_fixture.h"
 #include "dataset/generator.h"
-#include "index/exact_search.h"
-#include "storage/store_index_source.h"
+#include "index/kernels/exact_search.h"
+#include "storage/objects/store_index_source.h"
 #include "util/sample_statistics.h"
 
 namespace flashvec {

@@ -10,8 +10,8 @@
 #include "build/planning/stage_builder.h"
 #include "build/stages/stages.h"
 #include "build/task/shuffle.h"
-#include "index/codec.h"
-#include "index/list_clustering.h"
+#include "index/clustering/list_clustering.h"
+#include "index/encoding/codec.h"
 #include "util/check_range.h"
 #include "util/status_macros.h"
 

@@ -18,7 +18,7 @@
 
 #include "build/planning/summary_cache.h"
 #include "flashvec/internal/build.pb.h"
-#include "storage/object_store.h"
+#include "storage/objects/object_store.h"
 
 namespace flashvec {
 

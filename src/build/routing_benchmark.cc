@@ -13,10 +13,10 @@
 
 #include "dataset/input_file.h"
 #include "dataset/vector_reader.h"
-#include "index/centroid_block.h"
-#include "index/exact_search.h"
-#include "index/kmeans.h"
-#include "index/router.h"
+#include "index/kernels/exact_search.h"
+#include "index/kernels/kmeans.h"
+#include "index/routing/centroid_block.h"
+#include "index/routing/router.h"
 #include "util/clock.h"
 
 namespace flashvec {

@@ -6,7 +6,7 @@
 #include <absl/status/statusor.h>
 
 #include "flashvec/internal/build.pb.h"
-#include "storage/object_store.h"
+#include "storage/objects/object_store.h"
 
 namespace flashvec {
 

@@ -13,7 +13,7 @@
 
 #include "build/running_attempts.h"
 #include "flashvec/internal/worker_service.grpc.pb.h"
-#include "rpc/leader_channel.h"
+#include "rpc/grpc/leader_channel.h"
 #include "util/periodic_thread.h"
 #include "util/random_id.h"
 #include "util/utf8.h"

@@ -13,7 +13,7 @@
 
 #include "build/run_task.h"
 #include "rpc/security.h"
-#include "storage/object_store.h"
+#include "storage/objects/object_store.h"
 
 namespace flashvec {
 

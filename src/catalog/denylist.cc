@@ -7,7 +7,7 @@
 
 #include <absl/strings/str_format.h>
 
-#include "storage/object_ref.h"
+#include "storage/objects/object_ref.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

@@ -4,9 +4,9 @@
 
 #include <absl/strings/str_cat.h>
 
-#include "rpc/grpc_channel.h"
-#include "rpc/grpc_deadline.h"
-#include "rpc/grpc_status.h"
+#include "rpc/grpc/grpc_channel.h"
+#include "rpc/grpc/grpc_deadline.h"
+#include "rpc/grpc/grpc_status.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

@@ -6,7 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/command.h"
-#include "storage/version_files.h"
+#include "storage/objects/version_files.h"
 
 namespace flashvec {
 

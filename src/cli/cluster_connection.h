@@ -14,7 +14,7 @@
 #include "flashvec/internal/manifest.pb.h"
 #include "flashvec/v1/admin_service.grpc.pb.h"
 #include "flashvec/v1/build_service.grpc.pb.h"
-#include "rpc/leader_channel.h"
+#include "rpc/grpc/leader_channel.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

@@ -9,7 +9,7 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
 
-#include "index/simd_target.h"
+#include "index/kernels/simd_target.h"
 #include "index/types.h"
 
 namespace flashvec {

@@ -6,8 +6,9 @@ flashvec_add_module(client flashvec_rpc)
 find_package(OpenSSL REQUIRED)
 add_library(flashvec_client_shared SHARED
   client.cc client_thread.cc node_selector.cc
-  ../rpc/address.cc ../rpc/connection.cc ../rpc/frame.cc ../rpc/rpc_channel.cc ../rpc/security.cc
-  ../util/status.cc ${PROJECT_BINARY_DIR}/proto/flashvec/v1/search.pb.cc)
+  ../rpc/address.cc ../rpc/native/connection.cc ../rpc/native/frame.cc
+  ../rpc/native/rpc_channel.cc ../rpc/security.cc ../util/status.cc
+  ${PROJECT_BINARY_DIR}/proto/flashvec/v1/search.pb.cc)
 set_source_files_properties(${PROJECT_BINARY_DIR}/proto/flashvec/v1/search.pb.cc
                             PROPERTIES GENERATED ON)
 add_dependencies(flashvec_client_shared flashvec_proto)

@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "rpc/rpc_channel.h"
+#include "rpc/native/rpc_channel.h"
 #include "util/clock.h"
 #include "util/random.h"
 

@@ -6,12 +6,12 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/leader_election.h"
-#include "control/admin_service.h"
 #include "control/builds/build_manager.h"
 #include "control/builds/services.h"
 #include "control/drift/live_traffic.h"
+#include "control/fleet/admin_service.h"
 #include "control/leader_scoped.h"
-#include "rpc/grpc_server.h"
+#include "rpc/grpc/grpc_server.h"
 #include "util/periodic_thread.h"
 #include "util/status_macros.h"
 

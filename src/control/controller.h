@@ -9,11 +9,11 @@
 #include <absl/status/statusor.h>
 
 #include "catalog/etcd_client.h"
-#include "control/build_options.h"
+#include "control/builds/build_options.h"
 #include "control/drift/drift_monitor.h"
-#include "control/fleet_manager.h"
+#include "control/fleet/fleet_manager.h"
 #include "rpc/security.h"
-#include "storage/object_store.h"
+#include "storage/objects/object_store.h"
 
 namespace flashvec {
 

@@ -11,9 +11,9 @@
 
 #include <absl/status/statusor.h>
 
-#include "index/codec.h"
+#include "index/encoding/codec.h"
 #include "index/query_plan.h"
-#include "index/shard_scanner.h"
+#include "index/scan/shard_scanner.h"
 
 namespace flashvec {
 

@@ -6,7 +6,7 @@
 #include <cstddef>
 #include <span>
 
-#include "index/group_block.h"
+#include "index/routing/group_block.h"
 
 namespace flashvec {
 

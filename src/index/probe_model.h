@@ -9,7 +9,7 @@
 #include <absl/status/statusor.h>
 
 #include "flashvec/internal/probe_model.pb.h"
-#include "index/group_block.h"
+#include "index/routing/group_block.h"
 
 namespace flashvec {
 

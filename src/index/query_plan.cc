@@ -7,7 +7,7 @@
 
 #include <absl/log/check.h>
 
-#include "index/minor_shards.h"
+#include "index/routing/minor_shards.h"
 
 namespace flashvec {
 namespace {

@@ -10,10 +10,10 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "index/group_block.h"
-#include "index/merge.h"
 #include "index/probe_model.h"
-#include "index/router.h"
+#include "index/routing/group_block.h"
+#include "index/routing/router.h"
+#include "index/scan/merge.h"
 
 namespace flashvec {
 

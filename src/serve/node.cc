@@ -11,11 +11,11 @@
 #include <absl/strings/str_format.h>
 
 #include "rpc/address.h"
-#include "rpc/grpc_server.h"
-#include "rpc/rpc_server.h"
+#include "rpc/grpc/grpc_server.h"
+#include "rpc/native/rpc_server.h"
 #include "serve/audit/audit_service.h"
-#include "serve/grpc_services.h"
-#include "serve/native_service.h"
+#include "serve/frontend/grpc_services.h"
+#include "serve/frontend/native_service.h"
 #include "serve/node_stats.h"
 #include "serve/serving_thread.h"
 #include "util/check_range.h"

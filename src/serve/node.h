@@ -14,8 +14,8 @@
 #include "rpc/security.h"
 #include "serve/audit/recall_auditor.h"
 #include "serve/state/node_state.h"
-#include "storage/drive_array.h"
-#include "storage/drive_reader.h"
+#include "storage/drives/drive_array.h"
+#include "storage/drives/drive_reader.h"
 
 namespace flashvec {
 

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "flashvec/v1/node_service.pb.h"
-#include "storage/drive_array.h"
+#include "storage/drives/drive_array.h"
 
 namespace flashvec {
 

@@ -8,8 +8,8 @@
 #include <asio/executor_work_guard.hpp>
 
 #include "rpc/security.h"
-#include "serve/coordinator.h"
-#include "serve/shard_service.h"
+#include "serve/coordinator/coordinator.h"
+#include "serve/shard/shard_service.h"
 #include "serve/thread_context.h"
 
 namespace flashvec {

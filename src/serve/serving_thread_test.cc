@@ -9,7 +9,7 @@
 
 #include "serve/testing/built_version.h"
 #include "serve/testing/in_process_node.h"
-#include "storage/store_index_source.h"
+#include "storage/objects/store_index_source.h"
 #include "util/testing/status_assertions.h"
 #include "util/testing/wait_until.h"
 

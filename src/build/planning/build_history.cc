@@ -9,7 +9,7 @@
 
 #include "build/build_error.h"
 #include "build/task/shuffle.h"
-#include "storage/object_ref.h"
+#include "storage/objects/object_ref.h"
 #include "util/hash.h"
 #include "util/parallel.h"
 #include "util/status_macros.h"

@@ -6,7 +6,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "build/calibration.h"
-#include "index/partition_tree.h"
+#include "index/clustering/partition_tree.h"
 
 namespace flashvec {
 namespace {

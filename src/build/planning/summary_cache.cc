@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "storage/object_ref.h"
+#include "storage/objects/object_ref.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

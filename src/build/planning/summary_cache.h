@@ -8,7 +8,7 @@
 #include <absl/status/statusor.h>
 
 #include "flashvec/internal/manifest.pb.h"
-#include "storage/object_store.h"
+#include "storage/objects/object_store.h"
 
 namespace flashvec {
 

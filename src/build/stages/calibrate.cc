@@ -11,9 +11,9 @@
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
 #include "build/task/float_matrix.h"
-#include "index/codec_pilot.h"
-#include "storage/store_index_source.h"
-#include "storage/version_files.h"
+#include "index/encoding/codec_pilot.h"
+#include "storage/objects/store_index_source.h"
+#include "storage/objects/version_files.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

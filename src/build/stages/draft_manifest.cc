@@ -5,7 +5,7 @@
 #include "build/stages/stage_products.h"
 #include "build/verification/list_audit.h"
 #include "build/verification/multiset_digest.h"
-#include "storage/version_files.h"
+#include "storage/objects/version_files.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

@@ -9,7 +9,7 @@
 #include "build/calibration.h"
 #include "build/planning/build_layout.h"
 #include "build/task/float_matrix.h"
-#include "index/exact_search.h"
+#include "index/kernels/exact_search.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

@@ -15,7 +15,7 @@
 #include "build/task/shuffle.h"
 #include "build/task/task_context.h"
 #include "dataset/ground_truth.h"
-#include "index/bounded_search.h"
+#include "index/kernels/bounded_search.h"
 
 namespace flashvec {
 

@@ -7,8 +7,8 @@
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
 #include "build/task/shuffle.h"
-#include "index/list_format.h"
-#include "storage/version_files.h"
+#include "index/encoding/list_format.h"
+#include "storage/objects/version_files.h"
 #include "util/hash.h"
 #include "util/status_macros.h"
 

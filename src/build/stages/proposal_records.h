@@ -9,7 +9,7 @@
 
 #include "build/task/shuffle.h"
 #include "build/task/task_context.h"
-#include "index/list_clustering.h"
+#include "index/clustering/list_clustering.h"
 
 namespace flashvec {
 

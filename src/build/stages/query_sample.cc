@@ -14,7 +14,7 @@
 #include "build/planning/build_layout.h"
 #include "dataset/vector_reader.h"
 #include "flashvec/internal/audit_service.pb.h"
-#include "storage/object_ref.h"
+#include "storage/objects/object_ref.h"
 #include "util/hash.h"
 #include "util/status_macros.h"
 

@@ -13,7 +13,7 @@
 #include "build/task/float_matrix.h"
 #include "build/task/shuffle.h"
 #include "build/verification/multiset_digest.h"
-#include "storage/version_files.h"
+#include "storage/objects/version_files.h"
 #include "util/hash.h"
 #include "util/status_macros.h"
 

@@ -12,7 +12,7 @@
 #include "flashvec/internal/build.pb.h"
 #include "flashvec/internal/snapshot.pb.h"
 #include "index/metric.h"
-#include "storage/object_store.h"
+#include "storage/objects/object_store.h"
 #include "util/matrix.h"
 
 namespace flashvec {

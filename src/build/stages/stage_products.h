@@ -8,9 +8,9 @@
 
 #include "build/planning/build_history.h"
 #include "build/task/task_context.h"
-#include "index/codec.h"
-#include "index/list_clustering.h"
-#include "index/partition_tree.h"
+#include "index/clustering/list_clustering.h"
+#include "index/clustering/partition_tree.h"
+#include "index/encoding/codec.h"
 
 namespace flashvec {
 

@@ -8,9 +8,9 @@
 #include "build/stages/stages.h"
 #include "build/verification/list_audit.h"
 #include "build/verification/multiset_digest.h"
-#include "index/router.h"
-#include "index/shard_cut.h"
-#include "storage/object_ref.h"
+#include "index/clustering/shard_cut.h"
+#include "index/routing/router.h"
+#include "storage/objects/object_ref.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

@@ -3,7 +3,7 @@
 #include <absl/strings/match.h>
 
 #include "build/build_error.h"
-#include "storage/object_ref.h"
+#include "storage/objects/object_ref.h"
 
 namespace flashvec {
 

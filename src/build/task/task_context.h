@@ -15,7 +15,7 @@
 #include "build/task/blob_set.h"
 #include "build/task/record_format.h"
 #include "flashvec/internal/build_task.pb.h"
-#include "storage/object_store.h"
+#include "storage/objects/object_store.h"
 #include "util/matrix.h"
 
 namespace flashvec {

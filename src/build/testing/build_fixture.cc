@@ -6,10 +6,10 @@
 
 #include <absl/strings/str_cat.h>
 
-#include "index/list_format.h"
+#include "index/encoding/list_format.h"
 #include "index/probe_model.h"
-#include "storage/store_index_source.h"
-#include "storage/version_files.h"
+#include "storage/objects/store_index_source.h"
+#include "storage/objects/version_files.h"
 #include "util/random.h"
 
 namespace flashvec {

@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "storage/object_store.h"
+#include "storage/objects/object_store.h"
 
 namespace flashvec {
 

@@ -11,7 +11,7 @@
 #include "build/build_error.h"
 #include "build/run_task.h"
 #include "dataset/matrix_writer.h"
-#include "storage/version_files.h"
+#include "storage/objects/version_files.h"
 #include "util/parallel.h"
 #include "util/random_id.h"
 #include "util/status_macros.h"

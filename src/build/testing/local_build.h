@@ -14,7 +14,7 @@
 #include "build/planner.h"
 #include "flashvec/internal/build.pb.h"
 #include "index/metric.h"
-#include "storage/object_store.h"
+#include "storage/objects/object_store.h"
 #include "util/matrix.h"
 
 namespace flashvec {

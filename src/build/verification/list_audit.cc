@@ -8,9 +8,9 @@
 #include <absl/strings/str_cat.h>
 
 #include "build/verification/multiset_digest.h"
-#include "index/group_block.h"
-#include "index/list_format.h"
-#include "storage/object_ref.h"
+#include "index/encoding/list_format.h"
+#include "index/routing/group_block.h"
+#include "storage/objects/object_ref.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 

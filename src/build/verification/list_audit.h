@@ -7,8 +7,8 @@
 #include <absl/status/statusor.h>
 
 #include "flashvec/internal/manifest.pb.h"
-#include "index/codec.h"
-#include "storage/object_store.h"
+#include "index/encoding/codec.h"
+#include "storage/objects/object_store.h"
 
 namespace flashvec {
 

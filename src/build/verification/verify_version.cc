@@ -8,9 +8,9 @@
 
 #include "build/verification/list_audit.h"
 #include "build/verification/multiset_digest.h"
-#include "index/codec.h"
-#include "index/router.h"
-#include "storage/version_files.h"
+#include "index/encoding/codec.h"
+#include "index/routing/router.h"
+#include "storage/objects/version_files.h"
 #include "util/parallel.h"
 #include "util/status_macros.h"
 

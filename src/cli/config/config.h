@@ -15,7 +15,7 @@
 #include "control/controller.h"
 #include "rpc/security.h"
 #include "serve/node.h"
-#include "storage/object_store.h"
+#include "storage/objects/object_store.h"
 
 namespace flashvec {
 

@@ -9,7 +9,7 @@
 #include <asio/io_context.hpp>
 
 #include "flashvec/v1/search.pb.h"
-#include "rpc/rpc_server.h"
+#include "rpc/native/rpc_server.h"
 
 namespace flashvec {
 

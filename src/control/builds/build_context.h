@@ -3,10 +3,10 @@
 #include <functional>
 
 #include "catalog/build_catalog.h"
-#include "control/build_options.h"
-#include "control/fleet_manager.h"
+#include "control/builds/build_options.h"
+#include "control/fleet/fleet_manager.h"
 #include "control/scheduling/task_dispatcher.h"
-#include "storage/object_store.h"
+#include "storage/objects/object_store.h"
 
 namespace flashvec {
 

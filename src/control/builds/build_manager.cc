@@ -8,7 +8,7 @@
 #include <absl/strings/str_format.h>
 
 #include "control/builds/build_spec.h"
-#include "storage/version_files.h"
+#include "storage/objects/version_files.h"
 #include "util/name.h"
 #include "util/status_macros.h"
 

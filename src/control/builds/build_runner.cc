@@ -8,7 +8,7 @@
 
 #include "control/builds/build_spec.h"
 #include "control/builds/stage_runner.h"
-#include "storage/version_files.h"
+#include "storage/objects/version_files.h"
 #include "util/status_macros.h"
 #include "util/utf8.h"
 

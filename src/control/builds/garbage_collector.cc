@@ -6,7 +6,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "storage/version_files.h"
+#include "storage/objects/version_files.h"
 #include "util/parallel.h"
 #include "util/status_macros.h"
 

@@ -18,8 +18,8 @@
 #include <absl/status/statusor.h>
 
 #include "catalog/build_catalog.h"
-#include "control/fleet_manager.h"
-#include "storage/object_store.h"
+#include "control/fleet/fleet_manager.h"
+#include "storage/objects/object_store.h"
 #include "util/clock.h"
 
 namespace flashvec {

@@ -4,8 +4,8 @@
 
 #include "flashvec/internal/worker_service.grpc.pb.h"
 #include "flashvec/v1/build_service.grpc.pb.h"
-#include "rpc/grpc_server.h"
-#include "rpc/grpc_status.h"
+#include "rpc/grpc/grpc_server.h"
+#include "rpc/grpc/grpc_status.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

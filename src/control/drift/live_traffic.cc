@@ -8,7 +8,7 @@
 
 #include "build/calibration.h"
 #include "flashvec/internal/audit_service.grpc.pb.h"
-#include "rpc/grpc_channel.h"
+#include "rpc/grpc/grpc_channel.h"
 #include "util/parallel.h"
 #include "util/status_macros.h"
 

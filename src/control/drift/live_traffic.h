@@ -11,7 +11,7 @@
 
 #include <absl/status/statusor.h>
 
-#include "control/fleet_manager.h"
+#include "control/fleet/fleet_manager.h"
 #include "flashvec/internal/audit_service.pb.h"
 #include "rpc/security.h"
 #include "util/clock.h"

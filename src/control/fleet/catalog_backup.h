@@ -11,7 +11,7 @@
 #include <absl/synchronization/notification.h>
 
 #include "control/fleet/catalog_editor.h"
-#include "storage/object_store.h"
+#include "storage/objects/object_store.h"
 
 namespace flashvec {
 

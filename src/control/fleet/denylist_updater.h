@@ -10,7 +10,7 @@
 #include "catalog/denylist.h"
 #include "control/fleet/catalog_backup.h"
 #include "control/fleet/catalog_editor.h"
-#include "storage/object_store.h"
+#include "storage/objects/object_store.h"
 
 namespace flashvec {
 

@@ -9,9 +9,9 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "control/fleet/fleet_options.h"
 #include "control/fleet/placement.h"
 #include "control/fleet/shard_load.h"
-#include "control/fleet_options.h"
 #include "util/clock.h"
 
 namespace flashvec {

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "index/codec.h"
+#include "index/encoding/codec.h"
 #include "index/encoding/list_layout.h"
 #include "util/matrix.h"
 

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <set>
 
-#include "index/exact_search.h"
-#include "index/kmeans.h"
-#include "index/list_format.h"
-#include "index/shard_scanner.h"
+#include "index/encoding/list_format.h"
+#include "index/kernels/exact_search.h"
+#include "index/kernels/kmeans.h"
+#include "index/scan/shard_scanner.h"
 #include "util/hash.h"
 #include "util/parallel.h"
 #include "util/sampling.h"

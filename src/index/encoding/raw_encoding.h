@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <span>
 
-#include "index/codec.h"
+#include "index/encoding/codec.h"
 #include "util/matrix.h"
 
 namespace flashvec {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "index/codec.h"
+#include "index/encoding/codec.h"
 #include "index/encoding/list_layout.h"
 #include "util/matrix.h"
 

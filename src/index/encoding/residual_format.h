@@ -20,7 +20,7 @@
 
 #include <absl/status/status.h>
 
-#include "index/codec.h"
+#include "index/encoding/codec.h"
 #include "index/encoding/list_layout.h"
 #include "index/encoding/trellis.h"
 #include "index/types.h"

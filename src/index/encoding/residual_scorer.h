@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "index/codec.h"
+#include "index/encoding/codec.h"
 #include "index/encoding/list_layout.h"
 
 namespace flashvec {

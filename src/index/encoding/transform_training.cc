@@ -9,7 +9,7 @@
 
 #include "index/encoding/list_layout.h"
 #include "index/encoding/transform.h"
-#include "index/kmeans.h"
+#include "index/kernels/kmeans.h"
 #include "util/parallel.h"
 #include "util/sampling.h"
 

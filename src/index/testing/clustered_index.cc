@@ -5,8 +5,8 @@
 #include <string>
 #include <utility>
 
-#include "index/exact_search.h"
-#include "index/kmeans.h"
+#include "index/kernels/exact_search.h"
+#include "index/kernels/kmeans.h"
 #include "util/random.h"
 
 namespace flashvec {

@@ -6,9 +6,9 @@
 #include <span>
 #include <vector>
 
-#include "index/group_block.h"
-#include "index/list_clustering.h"
-#include "index/router.h"
+#include "index/clustering/list_clustering.h"
+#include "index/routing/group_block.h"
+#include "index/routing/router.h"
 #include "util/matrix.h"
 
 namespace flashvec {

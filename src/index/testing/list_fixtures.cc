@@ -5,8 +5,8 @@
 #include <absl/log/check.h>
 #include <gtest/gtest.h>
 
-#include "index/shard_scanner.h"
-#include "index/simd_target.h"
+#include "index/kernels/simd_target.h"
+#include "index/scan/shard_scanner.h"
 #include "util/random.h"
 
 namespace flashvec {

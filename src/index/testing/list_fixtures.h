@@ -9,8 +9,8 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "index/codec.h"
-#include "index/list_format.h"
+#include "index/encoding/codec.h"
+#include "index/encoding/list_format.h"
 #include "index/types.h"
 #include "util/matrix.h"
 

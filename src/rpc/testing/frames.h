@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "rpc/frame.h"
+#include "rpc/native/frame.h"
 
 namespace flashvec {
 

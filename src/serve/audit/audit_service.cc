@@ -1,8 +1,8 @@
 #include "serve/audit/audit_service.h"
 
 #include "flashvec/internal/audit_service.grpc.pb.h"
-#include "rpc/grpc_server.h"
-#include "rpc/grpc_status.h"
+#include "rpc/grpc/grpc_server.h"
+#include "rpc/grpc/grpc_status.h"
 
 namespace flashvec {
 namespace {

@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "storage/drive_array.h"
+#include "storage/drives/drive_array.h"
 #include "util/clock.h"
 
 namespace flashvec {

@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "serve/state/local_shard.h"
-#include "storage/extent_allocator.h"
+#include "storage/drives/extent_allocator.h"
 
 namespace flashvec {
 

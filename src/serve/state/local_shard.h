@@ -9,10 +9,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "index/group_block.h"
-#include "index/router.h"
+#include "index/routing/group_block.h"
+#include "index/routing/router.h"
 #include "index/types.h"
-#include "storage/extent_allocator.h"
+#include "storage/drives/extent_allocator.h"
 
 namespace flashvec {
 

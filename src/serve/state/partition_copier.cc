@@ -5,8 +5,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "index/list_format.h"
-#include "storage/version_files.h"
+#include "index/encoding/list_format.h"
+#include "storage/objects/version_files.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

@@ -12,9 +12,9 @@
 
 #include "serve/state/local_shard.h"
 #include "serve/state/version_data.h"
-#include "storage/drive_array.h"
-#include "storage/extent_allocator.h"
-#include "storage/object_store.h"
+#include "storage/drives/drive_array.h"
+#include "storage/drives/extent_allocator.h"
+#include "storage/objects/object_store.h"
 
 namespace flashvec {
 

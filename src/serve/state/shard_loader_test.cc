@@ -5,7 +5,7 @@
 
 #include <gtest/gtest.h>
 
-#include "index/list_format.h"
+#include "index/encoding/list_format.h"
 #include "serve/testing/built_version.h"
 #include "storage/testing/test_drives.h"
 #include "util/testing/status_assertions.h"

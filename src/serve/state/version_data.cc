@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "catalog/records.h"
-#include "storage/version_files.h"
+#include "storage/objects/version_files.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

@@ -10,17 +10,17 @@
 #include <absl/status/statusor.h>
 
 #include "flashvec/internal/manifest.pb.h"
-#include "index/codec.h"
+#include "index/encoding/codec.h"
 #include "index/probe_model.h"
-#include "index/router.h"
-#include "storage/object_store.h"
+#include "index/routing/router.h"
+#include "storage/objects/object_store.h"
 
 namespace flashvec {
 
 // Immutable apart from the load counters. Thread-safe.
 class VersionData {
  public:
-  // Returns the errors of src/storage/version_files.h.
+  // Returns the errors of src/storage/objects/version_files.h.
   static absl::StatusOr<std::shared_ptr<const VersionData>> Load(ObjectStore& store,
                                                                  const pb::ObjectRef& manifest_ref);
 

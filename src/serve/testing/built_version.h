@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "serve/state/version_data.h"
-#include "storage/object_store.h"
+#include "storage/objects/object_store.h"
 #include "util/matrix.h"
 #include "util/testing/temporary_directory.h"
 

@@ -5,7 +5,7 @@
 #include <absl/log/check.h>
 #include <asio/post.hpp>
 
-#include "serve/native_service.h"
+#include "serve/frontend/native_service.h"
 #include "util/testing/wait_until.h"
 
 namespace flashvec {

@@ -9,7 +9,7 @@
 
 #include <absl/status/statusor.h>
 
-#include "rpc/rpc_server.h"
+#include "rpc/native/rpc_server.h"
 #include "serve/serving_thread.h"
 #include "serve/state/shard_loader.h"
 #include "storage/testing/test_drives.h"

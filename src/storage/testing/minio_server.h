@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "storage/object_store.h"
+#include "storage/objects/object_store.h"
 #include "util/reserved_port.h"
 #include "util/testing/child_process.h"
 #include "util/testing/temporary_directory.h"

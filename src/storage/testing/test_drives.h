@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "storage/drive_array.h"
+#include "storage/drives/drive_array.h"
 #include "util/testing/temporary_directory.h"
 
 namespace flashvec {

@@ -1,0 +1,116 @@
+#include "control/fleet/admin_service.h"
+
+#include <chrono>
+#include <stop_token>
+#include <utility>
+
+#include "flashvec/v1/admin_service.grpc.pb.h"
+#include "rpc/grpc/grpc_server.h"
+#include "rpc/grpc/grpc_status.h"
+#include "util/periodic_thread.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr std::chrono::milliseconds kCancellationPollInterval(100);
+
+class AdminService final : public v1::AdminService::Service {
+ public:
+  AdminService(const LeaderScoped<FleetManager>& fleet, const Security& security)
+      : fleet_(fleet), security_(security) {}
+
+  grpc::Status GetClusterStatus(grpc::ServerContext* context, const v1::GetClusterStatusRequest*,
+                                v1::ClusterStatus* response) override {
+    return HandleCall(*context, Role::kQuery, *response,
+                      [](FleetManager& fleet) { return fleet.GetClusterStatus(); });
+  }
+
+  grpc::Status GetIndex(grpc::ServerContext* context, const v1::GetIndexRequest* request,
+                        v1::IndexInfo* response) override {
+    return HandleCall(*context, Role::kQuery, *response,
+                      [&](FleetManager& fleet) { return fleet.GetIndex(request->index()); });
+  }
+
+  grpc::Status Publish(grpc::ServerContext* context, const v1::PublishRequest* request,
+                       v1::IndexInfo* response) override {
+    return HandleCall(*context, Role::kAdmin, *response, [&](FleetManager& fleet) {
+      std::stop_source stop_source;
+      const PeriodicThread cancellation_poller(kCancellationPollInterval, [&] {
+        if (context->IsCancelled()) stop_source.request_stop();
+      });
+      return fleet.Publish(*request, stop_source.get_token());
+    });
+  }
+
+  grpc::Status Rollback(grpc::ServerContext* context, const v1::RollbackRequest* request,
+                        v1::IndexInfo* response) override {
+    return HandleCall(*context, Role::kAdmin, *response,
+                      [&](FleetManager& fleet) { return fleet.Rollback(*request); });
+  }
+
+  grpc::Status Release(grpc::ServerContext* context, const v1::ReleaseRequest* request,
+                       v1::IndexInfo* response) override {
+    return HandleCall(*context, Role::kAdmin, *response,
+                      [&](FleetManager& fleet) { return fleet.Release(request->index()); });
+  }
+
+  grpc::Status Unpublish(grpc::ServerContext* context, const v1::UnpublishRequest* request,
+                         v1::IndexInfo* response) override {
+    return HandleCall(*context, Role::kAdmin, *response,
+                      [&](FleetManager& fleet) { return fleet.Unpublish(*request); });
+  }
+
+  grpc::Status DropIndex(grpc::ServerContext* context, const v1::DropIndexRequest* request,
+                         v1::IndexInfo* response) override {
+    return HandleCall(*context, Role::kAdmin, *response,
+                      [&](FleetManager& fleet) { return fleet.DropIndex(request->index()); });
+  }
+
+  grpc::Status UpdateDenylist(grpc::ServerContext* context,
+                              const v1::UpdateDenylistRequest* request,
+                              v1::IndexInfo* response) override {
+    return HandleCall(*context, Role::kAdmin, *response,
+                      [&](FleetManager& fleet) { return fleet.UpdateDenylist(*request); });
+  }
+
+  grpc::Status DrainNode(grpc::ServerContext* context, const v1::DrainNodeRequest* request,
+                         v1::NodeInfo* response) override {
+    return HandleCall(*context, Role::kAdmin, *response,
+                      [&](FleetManager& fleet) { return fleet.DrainNode(*request); });
+  }
+
+  grpc::Status RemoveNode(grpc::ServerContext* context, const v1::RemoveNodeRequest* request,
+                          v1::RemoveNodeResponse* response) override {
+    return HandleCall(*context, Role::kAdmin, *response,
+                      [&](FleetManager& fleet) -> absl::StatusOr<v1::RemoveNodeResponse> {
+                        RETURN_IF_ERROR(fleet.RemoveNode(request->node_id()));
+                        return v1::RemoveNodeResponse();
+                      });
+  }
+
+ private:
+  // `method` maps a FleetManager to an absl::StatusOr<Response>.
+  template <typename Response, typename Method>
+  grpc::Status HandleCall(const grpc::ServerContext& context, Role role, Response& response,
+                          Method method) const {
+    return ToGrpcStatus([&] {
+      RETURN_IF_ERROR(AuthorizeCall(security_, context, role));
+      ASSIGN_OR_RETURN(const std::shared_ptr<FleetManager> fleet, fleet_.Get());
+      ASSIGN_OR_RETURN(response, method(*fleet));
+      return absl::OkStatus();
+    }());
+  }
+
+  const LeaderScoped<FleetManager>& fleet_;
+  const Security& security_;
+};
+
+}  // namespace
+
+std::unique_ptr<grpc::Service> CreateAdminService(const LeaderScoped<FleetManager>& fleet,
+                                                  const Security& security) {
+  return std::make_unique<AdminService>(fleet, security);
+}
+
+}  // namespace flashvec

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <memory>
+
+#include <grpcpp/impl/service_type.h>
+
+#include "control/fleet/fleet_manager.h"
+#include "control/leader_scoped.h"
+#include "rpc/security.h"
+
+namespace flashvec {
+
+// Returns the implementation of v1::AdminService. Reading needs Role::kQuery, and every change
+// Role::kAdmin. The arguments must outlive the result.
+std::unique_ptr<grpc::Service> CreateAdminService(const LeaderScoped<FleetManager>& fleet,
+                                                  const Security& security);
+
+}  // namespace flashvec

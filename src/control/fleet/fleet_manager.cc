@@ -1,0 +1,219 @@
+#include "control/fleet/fleet_manager.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <spdlog/spdlog.h>
+
+#include "catalog/records.h"
+#include "control/fleet/catalog_backup.h"
+#include "control/fleet/catalog_editor.h"
+#include "control/fleet/cluster_status.h"
+#include "control/fleet/denylist_updater.h"
+#include "control/fleet/node_admin.h"
+#include "control/fleet/publication.h"
+#include "control/fleet/reconcile_loop.h"
+#include "storage/objects/version_files.h"
+#include "util/name.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+using IndexEdit = absl::FunctionRef<absl::Status(pb::IndexRecord&)>;
+
+absl::Status ValidateModelTag(std::string_view model_tag) {
+  return model_tag.empty() ? absl::OkStatus() : ValidateName("model_tag", model_tag);
+}
+
+class EtcdFleetManager final : public FleetManager {
+ public:
+  EtcdFleetManager(const FleetOptions& options, EtcdClient& etcd, LeaderFence fence,
+                   ObjectStore& store)
+      : options_(options),
+        store_(store),
+        editor_(etcd, std::move(fence)),
+        backup_(editor_, store),
+        denylist_updater_(editor_, backup_, store),
+        reconcile_loop_(options, etcd, editor_) {}
+
+  void Stop() override { editor_.Stop(); }
+
+  absl::StatusOr<uint64_t> ReserveVersion(std::string_view index) override {
+    RETURN_IF_ERROR(ValidateName("index", index));
+    RETURN_IF_ERROR(backup_.WaitForRestore());
+    const auto reserve = [](pb::IndexRecord& record) {
+      record.set_last_reserved_version(record.last_reserved_version() + 1);
+      return absl::OkStatus();
+    };
+    ASSIGN_OR_RETURN(const auto entry, editor_.EditIndex(index, reserve, /*may_create=*/true));
+    return entry->last_reserved_version();
+  }
+
+  absl::StatusOr<uint32_t> ChooseShardCount() override {
+    ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
+    // A node that is down now will probably be back while the version is served.
+    const uint32_t node_count = std::ranges::count_if(
+        catalog.nodes, [&](const auto& node) { return !catalog.IsNodeDraining(node.first); });
+    return node_count <= options_.replica_count ? 1 : node_count * options_.shards_per_node;
+  }
+
+  absl::StatusOr<std::optional<pb::ObjectRef>> FindServedManifest(
+      std::string_view index, std::string_view model_tag) override {
+    ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
+    const pb::IndexRecord* record = catalog.FindIndex(index);
+    if (record == nullptr || !record->tags().contains(model_tag)) return std::nullopt;
+    const uint64_t version = record->tags().at(model_tag).current_version();
+    if (version == 0) return std::nullopt;
+    return GetManifestRef(record->versions().at(version));
+  }
+
+  absl::Status RegisterVersion(const pb::ObjectRef& manifest_ref,
+                               uint64_t recalibrated_version) override {
+    ASSIGN_OR_RETURN(const pb::VersionManifest manifest, ReadManifest(store_, manifest_ref));
+    RETURN_IF_ERROR(ValidateModelTag(manifest.model_tag()));
+    pb::VersionRecord version = CreateVersionRecord(manifest, manifest_ref);
+    version.set_recalibrated_version(recalibrated_version);
+    ASSIGN_OR_RETURN(const auto entry,
+                     editor_.EditIndex(manifest.index(), [&](pb::IndexRecord& record) {
+                       return AddVersion(record, manifest.version(), version);
+                     }));
+    return backup_.SaveIndex(*entry);
+  }
+
+  absl::Status PublishAutomatically(std::string_view index, uint64_t version,
+                                    std::stop_token stop_token) override {
+    const auto request = [&](pb::IndexRecord& record) {
+      return RequestAutomaticPublication(record, version);
+    };
+    return RunPublication(index, version, request, stop_token).status();
+  }
+
+  absl::StatusOr<std::vector<pb::ObjectRef>> ListRetainedManifests() override {
+    RETURN_IF_ERROR(backup_.WaitForRestore());
+    ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
+    std::vector<pb::ObjectRef> manifests;
+    for (const auto& [name, index] : catalog.indexes) {
+      // A restore must not bring back a version whose objects the caller then deletes.
+      RETURN_IF_ERROR(backup_.SaveIndex(*index));
+      for (const auto& [version, record] : index->versions()) {
+        manifests.push_back(GetManifestRef(record));
+      }
+    }
+    return manifests;
+  }
+
+  absl::StatusOr<v1::ClusterStatus> GetClusterStatus() override {
+    ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
+    return DescribeCluster(catalog);
+  }
+
+  absl::StatusOr<v1::IndexInfo> GetIndex(std::string_view index) override {
+    ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
+    ASSIGN_OR_RETURN(const pb::IndexRecord* record, GetExistingIndex(catalog, index));
+    return DescribeIndex(*record, catalog);
+  }
+
+  absl::StatusOr<v1::IndexInfo> Publish(const v1::PublishRequest& request,
+                                        std::stop_token stop_token) override {
+    const auto edit = [&](pb::IndexRecord& record) { return RequestPublication(record, request); };
+    return RunPublication(request.index(), request.version(), edit, stop_token);
+  }
+
+  absl::StatusOr<v1::IndexInfo> Rollback(const v1::RollbackRequest& request) override {
+    RETURN_IF_ERROR(ValidateModelTag(request.model_tag()));
+    return RunCommand("rollback", request.index(), [&](pb::IndexRecord& record) {
+      return RollBackVersion(record, request.model_tag());
+    });
+  }
+
+  absl::StatusOr<v1::IndexInfo> Release(std::string_view index) override {
+    return RunCommand("release", index, [](pb::IndexRecord& record) {
+      record.clear_is_publication_held();
+      return absl::OkStatus();
+    });
+  }
+
+  absl::StatusOr<v1::IndexInfo> Unpublish(const v1::UnpublishRequest& request) override {
+    RETURN_IF_ERROR(ValidateModelTag(request.model_tag()));
+    return RunCommand("unpublish", request.index(), [&](pb::IndexRecord& record) {
+      return UnpublishTag(record, request.model_tag());
+    });
+  }
+
+  absl::StatusOr<v1::IndexInfo> DropIndex(std::string_view index) override {
+    ASSIGN_OR_RETURN(const auto entry, editor_.EditIndex(index, [](pb::IndexRecord& record) {
+      ClearIndex(record);
+      return absl::OkStatus();
+    }));
+    spdlog::info("drop of index {}: epoch {}", index, entry->epoch());
+    if (backup_.SaveIndex(*entry).ok()) {
+      denylist_updater_.DeleteRevisionsBefore(index, entry->denylist_revision());
+    }
+    return AwaitEpoch(entry);
+  }
+
+  absl::StatusOr<v1::IndexInfo> UpdateDenylist(const v1::UpdateDenylistRequest& request) override {
+    ASSIGN_OR_RETURN(const auto entry, denylist_updater_.UpdateDenylist(request));
+    return AwaitEpoch(entry);
+  }
+
+  absl::StatusOr<v1::NodeInfo> DrainNode(const v1::DrainNodeRequest& request) override {
+    return SetNodeDraining(editor_, request);
+  }
+
+  absl::Status RemoveNode(std::string_view node_id) override {
+    return DeleteNode(editor_, node_id);
+  }
+
+ private:
+  absl::StatusOr<v1::IndexInfo> RunCommand(std::string_view command, std::string_view index,
+                                           IndexEdit edit) {
+    ASSIGN_OR_RETURN(const auto entry, editor_.EditIndex(index, edit));
+    spdlog::info("{} of index {}: epoch {}", command, index, entry->epoch());
+    return AwaitEpoch(entry);
+  }
+
+  absl::StatusOr<v1::IndexInfo> RunPublication(std::string_view index, uint64_t version,
+                                               IndexEdit request,
+                                               const std::stop_token& stop_token) {
+    ASSIGN_OR_RETURN(const auto requested, editor_.EditIndex(index, request));
+    const auto has_ended = [&](const Catalog& copy) {
+      const pb::IndexRecord* record = copy.FindIndex(index);
+      return record != nullptr && record->change_count() >= requested->change_count() &&
+             !IsPending(*record, version);
+    };
+    ASSIGN_OR_RETURN(const Catalog catalog,
+                     editor_.WaitUntil(has_ended, TimePoint::max(), stop_token));
+    const CatalogEntry<pb::IndexRecord>& entry = catalog.indexes.find(index)->second;
+    RETURN_IF_ERROR(GetPublicationResult(*entry, version));
+    return AwaitEpoch(entry);
+  }
+
+  // Lets the nodes apply `index`, so that a client which starts after the command sees its effect.
+  // The change is already committed, so nothing here can fail.
+  v1::IndexInfo AwaitEpoch(const CatalogEntry<pb::IndexRecord>& index) {
+    const Catalog catalog =
+        editor_.WaitForNodes(index.mod_revision, [&](const pb::NodeRecord& node) {
+          const auto epoch = node.epochs().find(index->name());
+          return epoch != node.epochs().end() && epoch->second >= index->epoch();
+        });
+    return DescribeIndex(*index, catalog);
+  }
+
+  const FleetOptions options_;
+  ObjectStore& store_;
+  CatalogEditor editor_;
+  CatalogBackup backup_;
+  DenylistUpdater denylist_updater_;
+  ReconcileLoop reconcile_loop_;
+};
+
+}  // namespace
+
+std::shared_ptr<FleetManager> FleetManager::Start(const FleetOptions& options, EtcdClient& etcd,
+                                                  LeaderFence fence, ObjectStore& store) {
+  return std::make_shared<EtcdFleetManager>(options, etcd, std::move(fence), store);
+}
+
+}  // namespace flashvec

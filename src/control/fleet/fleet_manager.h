@@ -1,0 +1,80 @@
+// The leading controller's authority over what is served and where: versions, publication,
+// placement, denylists and the backup of the catalog. See docs/operations.md.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "catalog/etcd_client.h"
+#include "control/fleet/fleet_options.h"
+#include "flashvec/internal/manifest.pb.h"
+#include "flashvec/v1/admin_service.pb.h"
+#include "storage/objects/object_store.h"
+
+namespace flashvec {
+
+// Exists for one term of leadership. Thread-safe. Any method returns UNAVAILABLE if etcd or the
+// store is unreachable or the term has ended, and may then be repeated, also on the next leader.
+// It owns the etcd keys under "serving/" and "load/", and the objects under "catalog/".
+class FleetManager {
+ public:
+  // Does no I/O. `etcd` and `store` must outlive the result.
+  static std::shared_ptr<FleetManager> Start(const FleetOptions& options, EtcdClient& etcd,
+                                             LeaderFence fence, ObjectStore& store);
+  virtual ~FleetManager() = default;
+
+  // Ends background work and makes waiting calls return UNAVAILABLE.
+  virtual void Stop() = 0;
+
+  // Creates `index` if needed, and returns a number above all that it has had. INVALID_ARGUMENT
+  // if `index` fails ValidateName.
+  virtual absl::StatusOr<uint64_t> ReserveVersion(std::string_view index) = 0;
+
+  // The shard count that suits the present nodes, for BuildSpec.shard_count.
+  virtual absl::StatusOr<uint32_t> ChooseShardCount() = 0;
+
+  // The manifest of the current version with exactly this tag, or nullopt if there is none.
+  virtual absl::StatusOr<std::optional<pb::ObjectRef>> FindServedManifest(
+      std::string_view index, std::string_view model_tag) = 0;
+
+  // Records a finished version, whose index and number are in its manifest, as stored. Pass the
+  // version that it recalibrates, if any, as `recalibrated_version`; it can then replace only that
+  // version, and leaves the rollback version in place.
+  virtual absl::Status RegisterVersion(const pb::ObjectRef& manifest_ref,
+                                       uint64_t recalibrated_version = 0) = 0;
+
+  // Publishes a registered version and waits until it is served. A version is published
+  // automatically at most once, so a repeated call cannot undo a rollback. Errors:
+  //   FAILED_PRECONDITION  refused: publication is held, a newer build is published, there is no
+  //                        node, or the nodes cannot load it; the version stays stored
+  //   RESOURCE_EXHAUSTED   refused: too little drive space
+  //   CANCELLED            `stop_token` was triggered; loading continues
+  virtual absl::Status PublishAutomatically(std::string_view index, uint64_t version,
+                                            std::stop_token stop_token) = 0;
+
+  // The manifests of all registered versions that have not expired.
+  virtual absl::StatusOr<std::vector<pb::ObjectRef>> ListRetainedManifests() = 0;
+
+  // The methods of AdminService; see proto/flashvec/v1/admin_service.proto.
+  virtual absl::StatusOr<v1::ClusterStatus> GetClusterStatus() = 0;
+  virtual absl::StatusOr<v1::IndexInfo> GetIndex(std::string_view index) = 0;
+  virtual absl::StatusOr<v1::IndexInfo> Publish(const v1::PublishRequest& request,
+                                                std::stop_token stop_token) = 0;
+  virtual absl::StatusOr<v1::IndexInfo> Rollback(const v1::RollbackRequest& request) = 0;
+  virtual absl::StatusOr<v1::IndexInfo> Release(std::string_view index) = 0;
+  virtual absl::StatusOr<v1::IndexInfo> Unpublish(const v1::UnpublishRequest& request) = 0;
+  virtual absl::StatusOr<v1::IndexInfo> DropIndex(std::string_view index) = 0;
+  virtual absl::StatusOr<v1::IndexInfo> UpdateDenylist(
+      const v1::UpdateDenylistRequest& request) = 0;
+  virtual absl::StatusOr<v1::NodeInfo> DrainNode(const v1::DrainNodeRequest& request) = 0;
+  virtual absl::Status RemoveNode(std::string_view node_id) = 0;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,246 @@
+#include "index/clustering/spill_kernels.h"
+
+#include <algorithm>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "index/clustering/spill_kernels.cc"
+#include <hwy/cache_control.h>
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace flashvec::HWY_NAMESPACE {
+namespace {
+
+namespace hn = hwy::HWY_NAMESPACE;
+constexpr size_t kPanelWidth = BytePanels::kPanelWidth;
+constexpr size_t kTileRowCount = 4;
+using FloatTag = hn::CappedTag<float, kPanelWidth / 2>;
+using IntTag = hn::RebindToSigned<FloatTag>;
+using Ints = hn::Vec<IntTag>;
+
+void QuantizeVector(std::span<const float> vector, const float* center, size_t index,
+                    ByteVectors& result) {
+  const FloatTag tag;
+  const IntTag int_tag;
+  const hn::Rebind<uint8_t, FloatTag> byte_tag;
+  const size_t lanes = hn::Lanes(tag);
+  const auto load_residual = [&](size_t i) HWY_ATTR {
+    const size_t first = std::min(i, vector.size());
+    const size_t count = vector.size() - first;
+    return hn::Sub(hn::LoadN(tag, vector.data() + first, count),
+                   hn::LoadN(tag, center + first, count));
+  };
+  auto magnitude = hn::Zero(tag);
+  for (size_t i = 0; i < vector.size(); i += lanes) {
+    magnitude = hn::Max(magnitude, hn::Abs(load_residual(i)));
+  }
+  const float scale = std::max(hn::ReduceMax(tag, magnitude) / 63, 1e-30F);
+
+  const size_t byte_count = 4 * result.word_count;
+  auto* bytes = reinterpret_cast<uint8_t*>(&result.words[index * result.word_count]);
+  Ints sum = hn::Zero(int_tag);
+  Ints squared_sum = hn::Zero(int_tag);
+  for (size_t i = 0; i < byte_count; i += lanes) {
+    const Ints codes = hn::NearestInt(hn::Mul(load_residual(i), hn::Set(tag, 1 / scale)));
+    sum = hn::Add(sum, codes);
+    squared_sum = hn::MulAdd(codes, codes, squared_sum);
+    hn::StoreN(hn::DemoteTo(byte_tag, hn::Add(codes, hn::Set(int_tag, 64))), byte_tag, bytes + i,
+               byte_count - i);
+  }
+  result.scales[index] = scale;
+  // sum (a + 64)(b + 64) = sum ab + (64 sum a + 2048 n) + (64 sum b + 2048 n).
+  result.offsets[index] =
+      64 * hn::ReduceSum(int_tag, sum) + 2048 * static_cast<int32_t>(byte_count);
+  result.constants[index] = hn::ReduceSum(int_tag, squared_sum) * scale * scale;
+}
+
+void QuantizeKernel(MatrixView vectors, std::span<const uint32_t> indices, const float* center,
+                    ByteVectors& result) {
+  constexpr size_t kPrefetchDistance = 4;
+  for (size_t i = 0; i < indices.size(); ++i) {
+    const auto ahead = vectors.row(indices[std::min(i + kPrefetchDistance, indices.size() - 1)]);
+    for (size_t j = 0; j < ahead.size(); j += 16) hwy::Prefetch(&ahead[j]);
+    QuantizeVector(vectors.row(indices[i]), center, i, result);
+  }
+}
+
+// Adds to each lane of `sum` the dot product of its four bytes in `left` and `right`, all below
+// 128.
+HWY_INLINE Ints MultiplyAddBytes(Ints left, Ints right, Ints sum) {
+  const IntTag tag;
+#if HWY_TARGET == HWY_SCALAR
+  for (int shift = 0; shift < 32; shift += 8) {
+    sum = hn::Add(sum, hn::Set(tag, (hn::GetLane(left) >> shift & 127) *
+                                        (hn::GetLane(right) >> shift & 127)));
+  }
+  return sum;
+#else
+  const auto left_bytes = hn::BitCast(hn::Repartition<uint8_t, IntTag>(), left);
+  const auto right_bytes = hn::BitCast(hn::Repartition<int8_t, IntTag>(), right);
+#if HWY_ARCH_X86 && HWY_TARGET > HWY_AVX3_DL
+  const hn::Repartition<int16_t, IntTag> pair_tag;
+  const auto pairs = hn::SatWidenMulPairwiseAdd(pair_tag, left_bytes, right_bytes);
+  return hn::Add(sum, hn::WidenMulPairwiseAdd(tag, pairs, hn::Set(pair_tag, 1)));
+#else
+  return hn::SumOfMulQuadAccumulate(tag, left_bytes, right_bytes, sum);
+#endif
+#endif
+}
+
+HWY_INLINE void StoreScores(Ints products, const ByteVectors& rows, size_t row,
+                            const BytePanels& columns, size_t column, float* scores) {
+  const FloatTag tag;
+  const IntTag int_tag;
+  const Ints offsets =
+      hn::Add(hn::LoadU(int_tag, &columns.offsets[column]), hn::Set(int_tag, rows.offsets[row]));
+  const auto scales =
+      hn::Mul(hn::LoadU(tag, &columns.scales[column]), hn::Set(tag, 2 * rows.scales[row]));
+  const auto constants =
+      hn::Add(hn::LoadU(tag, &columns.constants[column]), hn::Set(tag, rows.constants[row]));
+  hn::StoreU(hn::Sub(constants, hn::Mul(hn::ConvertTo(tag, hn::Sub(products, offsets)), scales)),
+             tag, scores + column);
+}
+
+// Computes kTileRowCount rows by two vectors of columns.
+HWY_INLINE void ComputeTile(const ByteVectors& rows, const uint32_t* row_indices,
+                            const BytePanels& columns, size_t column, float* scores) {
+  const IntTag tag;
+  const size_t lanes = hn::Lanes(tag);
+  const size_t word_count = rows.word_count;
+  const size_t lane = column % kPanelWidth;
+  const auto* panel =
+      reinterpret_cast<const int32_t*>(&columns.words[(column - lane) * word_count + lane]);
+  const uint32_t* row_words[kTileRowCount];
+  Ints low_sums[kTileRowCount];
+  Ints high_sums[kTileRowCount];
+  for (size_t i = 0; i < kTileRowCount; ++i) {
+    row_words[i] = &rows.words[row_indices[i] * word_count];
+    low_sums[i] = high_sums[i] = hn::Zero(tag);
+  }
+  for (size_t word = 0; word < word_count; ++word, panel += kPanelWidth) {
+    const Ints low = hn::LoadU(tag, panel);
+    const Ints high = hn::LoadU(tag, panel + lanes);
+    for (size_t i = 0; i < kTileRowCount; ++i) {
+      const Ints left = hn::Set(tag, static_cast<int32_t>(row_words[i][word]));
+      low_sums[i] = MultiplyAddBytes(left, low, low_sums[i]);
+      high_sums[i] = MultiplyAddBytes(left, high, high_sums[i]);
+    }
+  }
+  HWY_UNROLL(4)
+  for (size_t i = 0; i < kTileRowCount; ++i, scores += columns.stride()) {
+    StoreScores(low_sums[i], rows, row_indices[i], columns, column, scores);
+    StoreScores(high_sums[i], rows, row_indices[i], columns, column + lanes, scores);
+  }
+}
+
+// `scores` has room for a whole number of tiles.
+void ComputeByteScoresKernel(const ByteVectors& rows, std::span<const uint32_t> row_indices,
+                             const BytePanels& columns, float* scores) {
+  for (size_t column = 0; column < columns.stride(); column += 2 * hn::Lanes(IntTag())) {
+    for (size_t first = 0; first < row_indices.size(); first += kTileRowCount) {
+      uint32_t tile_rows[kTileRowCount];
+      for (size_t i = 0; i < kTileRowCount; ++i) {
+        tile_rows[i] = row_indices[std::min(first + i, row_indices.size() - 1)];
+      }
+      ComputeTile(rows, tile_rows, columns, column, scores + first * columns.stride());
+    }
+  }
+}
+
+void ApplyRampsKernel(std::span<const float> ends, const float* slopes, size_t stride,
+                      float* scores) {
+  const FloatTag tag;
+  for (size_t row = 0; row < ends.size(); ++row, scores += stride) {
+    const auto end = hn::Set(tag, ends[row]);
+    const auto slope = hn::Set(tag, slopes[row]);
+    for (size_t i = 0; i < stride; i += hn::Lanes(tag)) {
+      const auto value = hn::Mul(hn::Sub(hn::LoadU(tag, scores + i), end), slope);
+      hn::StoreU(hn::Clamp(value, hn::Zero(tag), hn::Set(tag, 1)), tag, scores + i);
+    }
+  }
+}
+
+void SumWeightedRowsKernel(const float* rows, std::span<const float> weights,
+                           std::span<float> sums) {
+  const FloatTag tag;
+  const size_t lanes = hn::Lanes(tag);
+  for (size_t column = 0; column < sums.size(); column += 2 * lanes) {
+    auto low_sum = hn::Zero(tag);
+    auto high_sum = hn::Zero(tag);
+    for (size_t row = 0; row < weights.size(); ++row) {
+      const float* values = rows + row * sums.size() + column;
+      const auto weight = hn::Set(tag, weights[row]);
+      low_sum = hn::Add(low_sum, hn::Mul(weight, hn::LoadU(tag, values)));
+      high_sum = hn::Add(high_sum, hn::Mul(weight, hn::LoadU(tag, values + lanes)));
+    }
+    hn::StoreU(low_sum, tag, &sums[column]);
+    hn::StoreU(high_sum, tag, &sums[column + lanes]);
+  }
+}
+
+}  // namespace
+}  // namespace flashvec::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace flashvec {
+namespace {
+
+HWY_EXPORT(QuantizeKernel);
+HWY_EXPORT(ComputeByteScoresKernel);
+HWY_EXPORT(ApplyRampsKernel);
+HWY_EXPORT(SumWeightedRowsKernel);
+
+// Finite, so that a ramp with slope 0 does not turn it into NaN.
+constexpr float kPaddingScore = 1e38F;
+
+}  // namespace
+
+void ByteVectors::Assign(MatrixView vectors, std::span<const uint32_t> indices,
+                         std::span<const float> center) {
+  word_count = hwy::DivCeil(vectors.dimension(), 4);
+  words.resize(indices.size() * word_count);
+  scales.resize(indices.size());
+  offsets.resize(indices.size());
+  constants.resize(indices.size());
+  HWY_DYNAMIC_DISPATCH(QuantizeKernel)(vectors, indices, center.data(), *this);
+}
+
+void BytePanels::Assign(const ByteVectors& vectors, std::span<const uint32_t> indices,
+                        std::span<const float> biases) {
+  const size_t column_count = hwy::RoundUpTo(indices.size(), kPanelWidth);
+  const size_t word_count = vectors.word_count;
+  words.resize(column_count * word_count);
+  scales.assign(column_count, 0);
+  offsets.assign(column_count, 0);
+  constants.assign(column_count, kPaddingScore);
+  for (size_t column = 0; column < indices.size(); ++column) {
+    const size_t index = indices[column];
+    const size_t lane = column % kPanelWidth;
+    const uint32_t* input = &vectors.words[index * word_count];
+    uint32_t* output = &words[(column - lane) * word_count + lane];
+    for (size_t word = 0; word < word_count; ++word) output[word * kPanelWidth] = input[word];
+    scales[column] = vectors.scales[index];
+    offsets[column] = vectors.offsets[index];
+    constants[column] = vectors.constants[index] + biases[index];
+  }
+}
+
+void ComputeByteScores(const ByteVectors& rows, std::span<const uint32_t> row_indices,
+                       const BytePanels& columns, std::vector<float>& scores) {
+  scores.resize(std::max(scores.size(), hwy::RoundUpTo(row_indices.size(), 4) * columns.stride()));
+  HWY_DYNAMIC_DISPATCH(ComputeByteScoresKernel)(rows, row_indices, columns, scores.data());
+}
+
+void ApplyRamps(std::span<const float> ends, std::span<const float> slopes, size_t stride,
+                float* scores) {
+  HWY_DYNAMIC_DISPATCH(ApplyRampsKernel)(ends, slopes.data(), stride, scores);
+}
+
+void SumWeightedRows(const float* rows, std::span<const float> weights, std::span<float> sums) {
+  HWY_DYNAMIC_DISPATCH(SumWeightedRowsKernel)(rows, weights, sums);
+}
+
+}  // namespace flashvec
+#endif  // HWY_ONCE

@@ -1,0 +1,113 @@
+#include "index/kernels/selection.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <limits>
+
+#include <hwy/contrib/sort/vqsort.h>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "index/kernels/selection.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+// Must follow highway.h.
+#include <hwy/contrib/algo/find-inl.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace flashvec::HWY_NAMESPACE {
+namespace {
+
+namespace hn = hwy::HWY_NAMESPACE;
+using FloatTag = hn::CappedTag<float, 16>;
+
+uint32_t FindMinimumKernel(const float* scores, size_t count) {
+  const FloatTag tag;
+  const size_t lanes = hn::Lanes(tag);
+  auto minimum = hn::Set(tag, scores[0]);
+  size_t i = 0;
+  for (; i + lanes <= count; i += lanes) minimum = hn::Min(minimum, hn::LoadU(tag, scores + i));
+  minimum = hn::Min(minimum, hn::LoadNOr(minimum, tag, scores + i, count - i));
+  return hn::Find(tag, hn::ReduceMin(tag, minimum), scores, count);
+}
+
+// `indices` has room for count + 16 values.
+size_t SelectAtMostKernel(const float* scores, size_t count, float threshold, uint32_t* indices) {
+  const FloatTag tag;
+  const hn::RebindToUnsigned<FloatTag> index_tag;
+  const size_t lanes = hn::Lanes(tag);
+  size_t selected_count = 0;
+  uint32_t i = 0;
+  for (; i + lanes <= count; i += lanes) {
+    const auto mask =
+        hn::RebindMask(index_tag, hn::Le(hn::LoadU(tag, scores + i), hn::Set(tag, threshold)));
+    // Compressing into a register is far faster than into memory on AMD Zen 4.
+    hn::StoreU(hn::Compress(hn::Iota(index_tag, i), mask), index_tag, indices + selected_count);
+    selected_count += hn::CountTrue(index_tag, mask);
+  }
+  for (; i < count; ++i) {
+    if (scores[i] <= threshold) indices[selected_count++] = i;
+  }
+  return selected_count;
+}
+
+}  // namespace
+}  // namespace flashvec::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace flashvec {
+namespace {
+
+HWY_EXPORT(FindMinimumKernel);
+HWY_EXPORT(SelectAtMostKernel);
+
+constexpr float kInfinity = std::numeric_limits<float>::infinity();
+
+// Returns an integer that is ordered like the pair (score, index).
+uint64_t MakeSortKey(float score, uint32_t index) {
+  const auto bits = std::bit_cast<uint32_t>(score + 0.0F);  // The addition turns -0 into +0.
+  const uint32_t ordered = (bits >> 31) != 0 ? ~bits : bits | 0x8000'0000U;
+  return uint64_t{ordered} << 32 | index;
+}
+
+}  // namespace
+
+uint32_t FindMinimum(std::span<const float> scores) {
+  return HWY_DYNAMIC_DISPATCH(FindMinimumKernel)(scores.data(), scores.size());
+}
+
+std::span<const uint32_t> Selector::SelectAtMost(std::span<const float> scores, float threshold) {
+  indices_.resize(std::max(indices_.size(), scores.size() + 16));
+  return {indices_.data(), HWY_DYNAMIC_DISPATCH(SelectAtMostKernel)(scores.data(), scores.size(),
+                                                                    threshold, indices_.data())};
+}
+
+// Returns a value that, with high probability, somewhat more than `count` scores do not exceed.
+float Selector::EstimateThreshold(std::span<const float> scores, size_t count) {
+  constexpr size_t kStride = 17;  // Coprime with the widths of padded blocks.
+  const double expected_rank = static_cast<double>(count) / kStride;
+  const auto rank = static_cast<size_t>(expected_rank + 2.5 * std::sqrt(expected_rank) + 1);
+  if (2 * rank * kStride >= scores.size()) return kInfinity;
+  sample_.clear();
+  for (size_t i = 0; i < scores.size(); i += kStride) sample_.push_back(scores[i]);
+  hwy::VQSelect(sample_.data(), sample_.size(), rank, hwy::SortAscending());
+  return sample_[rank];
+}
+
+std::span<const uint32_t> Selector::SelectSmallest(std::span<const float> scores, size_t count) {
+  count = std::min(count, scores.size());
+  std::span<const uint32_t> candidates = SelectAtMost(scores, EstimateThreshold(scores, count));
+  if (candidates.size() < count) candidates = SelectAtMost(scores, kInfinity);
+
+  keys_.resize(candidates.size());
+  for (size_t i = 0; i < candidates.size(); ++i) {
+    keys_[i] = MakeSortKey(scores[candidates[i]], candidates[i]);
+  }
+  hwy::VQSort(keys_.data(), keys_.size(), hwy::SortAscending());
+  for (size_t i = 0; i < count; ++i) indices_[i] = static_cast<uint32_t>(keys_[i]);
+  return {indices_.data(), count};
+}
+
+}  // namespace flashvec
+#endif  // HWY_ONCE

@@ -1,0 +1,169 @@
+#include "index/routing/centroid_kernels.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "index/types.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "index/routing/centroid_kernels.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace flashvec::HWY_NAMESPACE {
+namespace {
+
+namespace hn = hwy::HWY_NAMESPACE;
+// Float sums use this many interleaved partial sums on every target.
+constexpr size_t kMaxLanes = 16;
+// The tree over partitions adds components to the vectors of an inner-product index.
+constexpr size_t kMaxPaddedDimension = kMaxDimension + kMaxLanes;
+using FloatTag = hn::CappedTag<float, kMaxLanes>;
+using IntTag = hn::RebindToSigned<FloatTag>;
+
+struct RoundedQuery {
+  float anchor_score;  // The pair function of the query and the anchor.
+  float step;          // The value of one unit of `values`.
+  int32_t sum;         // Of `values`.
+  HWY_ALIGN int8_t values[kMaxPaddedDimension];
+};
+
+// Returns the components that are multiplied with the residuals, from index `first` on.
+template <PairFunction kFunction>
+HWY_INLINE hn::Vec<FloatTag> LoadOperand(std::span<const float> query, const float* anchor,
+                                         size_t first, hn::Vec<FloatTag>& anchor_score) {
+  const FloatTag tag;
+  const size_t count = query.size() - std::min(first, query.size());
+  first = std::min(first, query.size());
+  const auto left = hn::LoadN(tag, query.data() + first, count);
+  const auto right = hn::LoadN(tag, anchor + first, count);
+  if constexpr (kFunction == PairFunction::kSquaredDistance) {
+    const auto difference = hn::Sub(left, right);
+    anchor_score = hn::Add(anchor_score, hn::Mul(difference, difference));
+    return difference;
+  } else {
+    anchor_score = hn::Sub(anchor_score, hn::Mul(left, right));
+    return left;
+  }
+}
+
+template <PairFunction kFunction>
+HWY_INLINE void RoundQuery(std::span<const float> query, const float* anchor,
+                           RoundedQuery& rounded) {
+  const FloatTag tag;
+  const hn::Rebind<int8_t, FloatTag> byte_tag;
+  const size_t lanes = hn::Lanes(tag);
+  const size_t padded_dimension = hwy::RoundUpTo(query.size(), kMaxLanes);
+  HWY_ALIGN float operand[kMaxPaddedDimension];
+  HWY_ALIGN float partial_sums[kMaxLanes];
+  auto magnitude = hn::Zero(tag);
+  for (size_t lane = 0; lane < kMaxLanes; lane += lanes) {
+    auto anchor_score = hn::Zero(tag);
+    for (size_t i = lane; i < padded_dimension; i += kMaxLanes) {
+      const auto values = LoadOperand<kFunction>(query, anchor, i, anchor_score);
+      magnitude = hn::Max(magnitude, hn::Abs(values));
+      hn::Store(values, tag, operand + i);
+    }
+    hn::Store(anchor_score, tag, partial_sums + lane);
+  }
+  rounded.anchor_score = 0;
+  for (const float partial_sum : partial_sums) rounded.anchor_score += partial_sum;
+
+  // The lower bound keeps the reciprocal finite.
+  rounded.step = std::max(hn::ReduceMax(tag, magnitude) / 127, 1e-30F);
+  const auto inverse_step = hn::Set(tag, 1 / rounded.step);
+  auto sum = hn::Zero(IntTag());
+  for (size_t i = 0; i < padded_dimension; i += lanes) {
+    const auto values = hn::NearestInt(hn::Mul(hn::Load(tag, operand + i), inverse_step));
+    sum = hn::Add(sum, values);
+    hn::StoreU(hn::DemoteTo(byte_tag, values), byte_tag, rounded.values + i);
+  }
+  rounded.sum = hn::ReduceSum(IntTag(), sum);
+}
+
+// Returns the dot products of the query with the codes of one vector of centroids.
+HWY_INLINE hn::Vec<IntTag> MultiplyCodes(const uint8_t* codes, size_t stride, size_t word_count,
+                                         const int8_t* query) {
+  const IntTag tag;
+  auto low_sum = hn::Zero(tag);
+  auto high_sum = hn::Zero(tag);
+  for (size_t word = 0; word < word_count; ++word, codes += stride, query += kComponentsPerWord) {
+#if HWY_TARGET == HWY_SCALAR
+    for (size_t i = 0; i < 4; ++i) {
+      low_sum = hn::Add(low_sum, hn::Set(tag, (codes[i] & 15) * query[i]));
+      high_sum = hn::Add(high_sum, hn::Set(tag, (codes[i] >> 4) * query[i + 4]));
+    }
+#else
+    const hn::Repartition<uint8_t, IntTag> code_tag;
+    const hn::Repartition<int8_t, IntTag> query_tag;
+    int32_t quads[2];
+    std::memcpy(quads, query, sizeof(quads));
+    const auto packed = hn::LoadU(code_tag, codes);
+    const auto low = hn::And(packed, hn::Set(code_tag, 15));
+    const auto high = hn::ShiftRight<4>(packed);
+    const auto low_query = hn::BitCast(query_tag, hn::Set(tag, quads[0]));
+    const auto high_query = hn::BitCast(query_tag, hn::Set(tag, quads[1]));
+#if HWY_ARCH_X86 && HWY_TARGET > HWY_AVX3_DL
+    // Without VNNI, 16-bit sums are faster. They cannot saturate: 4 * 15 * 127 < 2^15.
+    const hn::Repartition<int16_t, IntTag> pair_tag;
+    const auto pairs = hn::Add(hn::SatWidenMulPairwiseAdd(pair_tag, low, low_query),
+                               hn::SatWidenMulPairwiseAdd(pair_tag, high, high_query));
+    low_sum = hn::Add(low_sum, hn::WidenMulPairwiseAdd(tag, pairs, hn::Set(pair_tag, 1)));
+#else
+    low_sum = hn::SumOfMulQuadAccumulate(tag, low, low_query, low_sum);
+    high_sum = hn::SumOfMulQuadAccumulate(tag, high, high_query, high_sum);
+#endif
+#endif
+  }
+  return hn::Add(low_sum, high_sum);
+}
+
+template <PairFunction kFunction>
+void ScoreCentroids(std::span<const float> query, const QuantizedCentroids& centroids,
+                    float* scores) {
+  const FloatTag tag;
+  RoundedQuery rounded;
+  RoundQuery<kFunction>(query, centroids.anchor, rounded);
+  // |q - a - r|^2 = |q - a|^2 - 2 (q - a).r + |r|^2, and -q.(a + r) = -q.a - q.r.
+  const float factor =
+      kFunction == PairFunction::kSquaredDistance ? rounded.step : rounded.step / 2;
+  const size_t word_count = hwy::DivCeil(query.size(), kComponentsPerWord);
+  for (size_t first = 0; first < centroids.count; first += hn::Lanes(tag)) {
+    const auto products =
+        MultiplyCodes(centroids.codes + 4 * first, 4 * centroids.count, word_count, rounded.values);
+    // Twice the dot product with (code - 7.5).
+    const auto centered = hn::Sub(hn::Add(products, products), hn::Set(IntTag(), 15 * rounded.sum));
+    const auto scale = hn::Mul(hn::LoadU(tag, centroids.scales + first), hn::Set(tag, factor));
+    const auto base =
+        hn::Add(hn::LoadU(tag, centroids.biases + first), hn::Set(tag, rounded.anchor_score));
+    hn::StoreU(hn::Sub(base, hn::Mul(hn::ConvertTo(tag, centered), scale)), tag, scores + first);
+  }
+}
+
+void ScoreCentroidsKernel(PairFunction function, std::span<const float> query,
+                          const QuantizedCentroids& centroids, float* scores) {
+  if (function == PairFunction::kSquaredDistance) {
+    ScoreCentroids<PairFunction::kSquaredDistance>(query, centroids, scores);
+  } else {
+    ScoreCentroids<PairFunction::kNegatedDotProduct>(query, centroids, scores);
+  }
+}
+
+}  // namespace
+}  // namespace flashvec::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace flashvec {
+namespace {
+HWY_EXPORT(ScoreCentroidsKernel);
+}  // namespace
+
+void ScoreQuantizedCentroids(PairFunction function, std::span<const float> query,
+                             const QuantizedCentroids& centroids, float* scores) {
+  HWY_DYNAMIC_DISPATCH(ScoreCentroidsKernel)(function, query, centroids, scores);
+}
+
+}  // namespace flashvec
+#endif  // HWY_ONCE

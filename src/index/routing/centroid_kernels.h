@@ -1,0 +1,32 @@
+// The scan of 4-bit centroids. Internal to centroid_block.cc.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "index/kernels/dense_kernels.h"
+
+namespace flashvec {
+
+// A code word holds 8 components. Its byte i has component i in the low and component i + 4 in the
+// high nibble. Code c stands for the value (c - 7.5) * scale.
+inline constexpr size_t kComponentsPerWord = 8;
+
+// Centroid j is anchor + scales[j] * (codes of j - 7.5). The kernel reads up to 15 values past the
+// end of `codes`, `scales` and `biases`.
+struct QuantizedCentroids {
+  size_t count;
+  const float* anchor;   // [dimension]
+  const uint8_t* codes;  // [ceil(dimension / 8), count] words
+  const float* scales;   // [count]
+  const float* biases;   // [count]; for kSquaredDistance, includes the residual's squared norm.
+};
+
+// Writes the scores of `centroids`, and up to 15 meaningless values after them. The query (minus
+// the anchor, for kSquaredDistance) is rounded to 8 bits, so the bulk of the arithmetic is exact
+// integer dot products.
+void ScoreQuantizedCentroids(PairFunction function, std::span<const float> query,
+                             const QuantizedCentroids& centroids, float* scores);
+
+}  // namespace flashvec

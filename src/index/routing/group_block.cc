@@ -1,0 +1,83 @@
+#include "index/routing/group_block.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include <absl/base/prefetch.h>
+#include <absl/log/check.h>
+#include <absl/strings/str_format.h>
+
+#include "index/routing/cell_geometry.h"
+#include "util/byte_io.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+
+GroupBlock::GroupBlock(ListId first_list, CentroidBlock centroids,
+                       std::vector<uint16_t> primary_counts)
+    : first_list_(first_list),
+      centroids_(std::move(centroids)),
+      primary_counts_(std::move(primary_counts)) {
+  CHECK_EQ(centroids_.size(), primary_counts_.size());
+}
+
+absl::StatusOr<GroupBlock> GroupBlock::Parse(size_t dimension, std::string_view bytes) {
+  ByteReader reader(bytes);
+  ASSIGN_OR_RETURN(const uint64_t packed_list, reader.ReadValue<uint64_t>());
+  ASSIGN_OR_RETURN(CentroidBlock centroids, CentroidBlock::Read(dimension, reader));
+  ASSIGN_OR_RETURN(auto primary_counts, reader.ReadArray<uint16_t>(centroids.size()));
+  RETURN_IF_ERROR(reader.ExpectEnd());
+  const ListId first_list = ListId::Unpack(packed_list);
+  if (centroids.size() == 0 ||
+      centroids.size() > std::numeric_limits<uint32_t>::max() - first_list.index) {
+    return absl::DataLossError(absl::StrFormat("group block has %d lists starting at index %d",
+                                               centroids.size(), first_list.index));
+  }
+  return GroupBlock(first_list, std::move(centroids), std::move(primary_counts));
+}
+
+std::string GroupBlock::Serialize() const {
+  std::string bytes;
+  AppendValue(first_list_.Pack(), bytes);
+  centroids_.AppendTo(bytes);
+  AppendArray(primary_counts_, bytes);
+  return bytes;
+}
+
+size_t GroupBlock::GetMemoryBytes() const {
+  return sizeof(*this) + centroids_.GetDataBytes() + std::span(primary_counts_).size_bytes();
+}
+
+size_t ScoreGroups(Metric metric, std::span<const float> query,
+                   std::span<const GroupBlock* const> blocks, size_t limit,
+                   std::vector<ScoredList>& lists) {
+  thread_local struct {
+    std::vector<float> query;
+    std::vector<const GroupBlock*> groups;
+    std::vector<const CentroidBlock*> centroids;
+    BlockScanner scanner;
+  } state;
+
+  // The scanner breaks ties by position, which must therefore follow the list ids.
+  state.groups.assign(blocks.begin(), blocks.end());
+  std::ranges::sort(state.groups, {}, [](const auto* group) { return group->first_list().Pack(); });
+  state.centroids.clear();
+  for (const GroupBlock* group : state.groups) {
+    state.centroids.push_back(&group->centroids());
+    absl::PrefetchToLocalCache(group->primary_counts().data());
+  }
+
+  const size_t previous_bytes = state.scanner.scanned_bytes();
+  lists.clear();
+  for (const ScoredCell& best : state.scanner.FindBestCells(
+           GetPairFunction(metric), PrepareRoutingQuery(metric, query, state.query),
+           state.centroids, limit)) {
+    const GroupBlock& group = *state.groups[best.block];
+    const ListId id{group.first_list().partition, group.first_list().index + best.cell};
+    lists.push_back({best.score, id, group.primary_counts()[best.cell]});
+  }
+  return state.scanner.scanned_bytes() - previous_bytes;
+}
+
+}  // namespace flashvec

@@ -1,0 +1,48 @@
+// libFuzzer target: whatever the parsers of routing data accept must be safe to search.
+#include <cmath>
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include <absl/log/check.h>
+
+#include "index/routing/group_block.h"
+#include "index/routing/router.h"
+
+namespace flashvec {
+namespace {
+
+void FuzzRouter(std::string_view bytes) {
+  const auto router = Router::Parse(bytes);
+  if (!router.ok()) return;
+  CHECK(router->Serialize() == bytes);
+  std::vector<ScoredGroup> groups;
+  router->FindGroups(std::vector(router->dimension(), kMaxComponentMagnitude), 2, 1000, groups);
+  for (const auto& [score, id] : groups) {
+    CHECK(std::isfinite(score) && id.index < router->GetGroupCount(id.partition));
+  }
+}
+
+void FuzzGroupBlock(size_t dimension, std::string_view bytes) {
+  const auto block = GroupBlock::Parse(dimension, bytes);
+  if (!block.ok()) return;
+  CHECK(block->Serialize() == bytes);
+  const GroupBlock* blocks[] = {&*block};
+  std::vector<ScoredList> lists;
+  for (const Metric metric : {kL2, kInnerProduct}) {
+    ScoreGroups(metric, std::vector(dimension, kMaxComponentMagnitude), blocks, SIZE_MAX, lists);
+    CHECK_EQ(lists.size(), block->list_count());
+    for (const ScoredList& list : lists) CHECK(std::isfinite(list.score));
+  }
+}
+
+}  // namespace
+}  // namespace flashvec
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  const std::string_view bytes(reinterpret_cast<const char*>(data), size);
+  flashvec::FuzzRouter(bytes);
+  for (const size_t dimension : {1, 9}) flashvec::FuzzGroupBlock(dimension, bytes);
+  return 0;
+}

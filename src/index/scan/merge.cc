@@ -1,0 +1,113 @@
+#include "index/scan/merge.h"
+
+#include <algorithm>
+#include <bit>
+
+#include <absl/log/check.h>
+#include <hwy/contrib/sort/vqsort.h>
+
+#include "index/encoding/id_table.h"
+#include "index/types.h"
+
+namespace flashvec {
+namespace {
+
+// The distinct ids of all results, each with its smallest distance.
+struct MergeScratch {
+  IdTable id_table;
+  std::vector<uint32_t> distance_keys;
+  // A distance key in the high half, and an index into id_table.ids() in the low half.
+  std::vector<uint64_t> sort_keys;
+};
+
+// Maps floats to integers of the same order, with -0 equal to 0.
+uint32_t EncodeDistance(float distance) {
+  const auto bits = std::bit_cast<int32_t>(distance + 0.0F);
+  return bits ^ (bits >> 31 | INT32_MIN);
+}
+
+float DecodeDistance(uint32_t key) {
+  const auto bits = static_cast<int32_t>(key);
+  return std::bit_cast<float>(bits ^ (~bits >> 31 | INT32_MIN));
+}
+
+void CollectEntries(std::span<const ShardResultView> results, MergeScratch& scratch) {
+  size_t entry_count = 0;
+  for (const ShardResultView& result : results) {
+    CHECK_EQ(result.ids.size(), result.distances.size());
+    entry_count += result.ids.size();
+  }
+  scratch.id_table.Clear();
+  scratch.id_table.Reserve(entry_count);
+  scratch.distance_keys.assign(entry_count, UINT32_MAX);
+  for (const ShardResultView& result : results) {
+    for (size_t i = 0; i < result.ids.size(); ++i) {
+      uint32_t& key = scratch.distance_keys[scratch.id_table.Insert(result.ids[i])];
+      key = std::min(key, EncodeDistance(result.distances[i]));
+    }
+  }
+}
+
+// Sorts 64-bit keys by distance, half the size of (distance, id) pairs, and then
+// the rare runs of equal distances by id.
+void SortEntries(MergeScratch& scratch) {
+  const std::span<const uint64_t> ids = scratch.id_table.ids();
+  std::vector<uint64_t>& keys = scratch.sort_keys;
+  keys.resize(ids.size());
+  for (size_t i = 0; i < ids.size(); ++i) keys[i] = uint64_t{scratch.distance_keys[i]} << 32 | i;
+  hwy::VQSort(keys.data(), keys.size(), hwy::SortAscending());
+
+  const auto is_tied = [](uint64_t left, uint64_t right) { return left >> 32 == right >> 32; };
+  for (auto begin = keys.begin();
+       (begin = std::adjacent_find(begin, keys.end(), is_tied)) != keys.end();) {
+    const auto end =
+        std::find_if_not(begin, keys.end(), [&](uint64_t key) { return is_tied(key, *begin); });
+    std::ranges::sort(begin, end, {}, [ids](uint64_t key) { return ids[key & UINT32_MAX]; });
+    begin = end;
+  }
+}
+
+// Omitted ids follow all returned ones, so one returned entry that does not precede `last` proves
+// that they all follow `last`.
+bool ReachesNeighbor(const ShardResultView& result, Neighbor last) {
+  for (size_t i = 0; i < result.ids.size(); ++i) {
+    if (Neighbor{result.distances[i], result.ids[i]} >= last) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+void MergeShardResults(std::span<const ShardResultView> results, size_t k,
+                       absl::FunctionRef<bool(uint64_t)> is_excluded, MergedResult& merged) {
+  CHECK_GE(k, 1U);
+  thread_local MergeScratch scratch;
+  CollectEntries(results, scratch);
+  SortEntries(scratch);
+
+  merged.ids.clear();
+  merged.distances.clear();
+  merged.excluded_count = 0;
+  const std::span<const uint64_t> ids = scratch.id_table.ids();
+  for (const uint64_t key : scratch.sort_keys) {
+    const uint64_t id = ids[key & UINT32_MAX];
+    if (is_excluded(id)) {
+      ++merged.excluded_count;
+      continue;
+    }
+    merged.ids.push_back(id);
+    merged.distances.push_back(DecodeDistance(key >> 32));
+    if (merged.ids.size() == k) break;
+  }
+
+  merged.unproven_shards.clear();
+  for (size_t shard = 0; shard < results.size(); ++shard) {
+    if (!results[shard].is_truncated) continue;
+    if (merged.ids.size() < k ||
+        !ReachesNeighbor(results[shard], {merged.distances.back(), merged.ids.back()})) {
+      merged.unproven_shards.push_back(shard);
+    }
+  }
+}
+
+}  // namespace flashvec

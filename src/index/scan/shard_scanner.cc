@@ -1,0 +1,55 @@
+#include "index/scan/shard_scanner.h"
+
+#include <vector>
+
+#include <absl/log/check.h>
+
+#include "index/encoding/list_layout.h"
+#include "index/encoding/raw_encoding.h"
+#include "index/encoding/residual_scorer.h"
+#include "index/scan/entry_selector.h"
+
+namespace flashvec {
+
+struct ShardScanner::State {
+  const Codec* codec = nullptr;
+  std::vector<float> query;
+  size_t limit = 0;
+  ResidualScorer residual_scorer;
+  EntrySelector selector;
+};
+
+ShardScanner::ShardScanner() : state_(std::make_unique<State>()) {}
+ShardScanner::~ShardScanner() = default;
+ShardScanner::ShardScanner(ShardScanner&&) noexcept = default;
+ShardScanner& ShardScanner::operator=(ShardScanner&&) noexcept = default;
+
+void ShardScanner::Reset(const Codec& codec, std::span<const float> query, size_t limit) {
+  CHECK_EQ(query.size(), codec.dimension());
+  CHECK_GE(limit, 1U);
+  state_->codec = &codec;
+  state_->query.assign(query.begin(), query.end());
+  state_->limit = limit;
+  if (codec.encoding() == kResidualEncoding) state_->residual_scorer.Reset(codec, state_->query);
+  state_->selector.Reset(codec.id_bits());
+}
+
+void ShardScanner::Scan(std::span<const char> list) {
+  const Codec& codec = *state_->codec;
+  CHECK_EQ(list.size(), codec.list_bytes());
+  const auto header = LoadUnaligned<ListHeader>(list.data());
+  float* distances = state_->selector.ReserveDistances(header.entry_count);
+  if (codec.encoding() == kResidualEncoding) {
+    state_->residual_scorer.ScoreList(header, list.data(), distances);
+  } else {
+    ScoreRawEntries(codec, state_->query, list.data(), header.entry_count, distances);
+  }
+  state_->selector.AddList(header.packed_list_id, header.entry_count,
+                           list.data() + codec.layout().ids_offset);
+}
+
+void ShardScanner::Finish(ShardResult& result) { state_->selector.Select(state_->limit, result); }
+
+size_t ShardScanner::scanned_entry_count() const { return state_->selector.entry_count(); }
+
+}  // namespace flashvec

@@ -1,0 +1,46 @@
+// Turns the lists that one query reads on one shard into that shard's nearest entries.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+
+#include "index/encoding/codec.h"
+#include "index/scan/merge.h"
+
+namespace flashvec {
+
+// Serves one query at a time: Reset, any number of Scan calls, Finish. Not thread-safe. Its buffers
+// are kept between queries, so a pooled scanner stops allocating once it has seen its largest
+// query.
+//
+// The result is a function of the codec, the query, `limit` and the set of lists, and not of their
+// order or the CPU. The distance of an id is the mean of its copies' estimates. Copies far beyond
+// the `limit`-th entry are left out of that mean, so distances can vary slightly with `limit`.
+class ShardScanner {
+ public:
+  ShardScanner();
+  ~ShardScanner();
+  ShardScanner(ShardScanner&&) noexcept;
+  ShardScanner& operator=(ShardScanner&&) noexcept;
+
+  // Starts a query for the `limit` >= 1 nearest ids, abandoning any unfinished one. `query` is
+  // canonical and is copied. `codec` must stay alive until the last Scan or Finish call.
+  void Reset(const Codec& codec, std::span<const float> query, size_t limit);
+
+  // `list` must have passed VerifyList, and may be overwritten once this returns. Pass each list
+  // once.
+  void Scan(std::span<const char> list);
+
+  // Overwrites `result`, reusing its capacity, with min(limit, distinct ids scanned) entries.
+  void Finish(ShardResult& result);
+
+  // The entries scanned since Reset, for statistics.
+  size_t scanned_entry_count() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace flashvec

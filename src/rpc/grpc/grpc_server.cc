@@ -1,0 +1,105 @@
+#include "rpc/grpc/grpc_server.h"
+
+#include <mutex>
+#include <utility>
+
+#include <absl/strings/str_cat.h>
+#include <grpc/support/time.h>
+#include <grpcpp/ext/proto_server_reflection_plugin.h>
+#include <grpcpp/health_check_service_interface.h>
+#include <grpcpp/resource_quota.h>
+#include <grpcpp/security/server_credentials.h>
+#include <grpcpp/server_builder.h>
+
+#include "rpc/address.h"
+#include "rpc/grpc/grpc_deadline.h"
+#include "rpc/tls_material.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+std::shared_ptr<grpc::ServerCredentials> CreateCredentials(const Security::TlsMaterial& tls) {
+  if (tls.certificate_pem.empty()) return grpc::InsecureServerCredentials();
+  grpc::SslServerCredentialsOptions options;
+  options.pem_key_cert_pairs.push_back({tls.key_pem, tls.certificate_pem});
+  return grpc::SslServerCredentials(options);
+}
+
+void ApplyLimits(const GrpcServerOptions& options, grpc::ServerBuilder& builder) {
+  builder.SetMaxReceiveMessageSize(options.max_request_bytes);
+  builder.SetResourceQuota(grpc::ResourceQuota()
+                               .SetMaxThreads(options.max_thread_count)
+                               .Resize(options.max_buffer_bytes));
+  builder.AddChannelArgument(GRPC_ARG_MAX_ALLOWED_INCOMING_CONNECTIONS,
+                             options.max_connection_count);
+  // A small compressed message could expand far beyond `max_request_bytes` before it is checked.
+  builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_DEFLATE, false);
+  builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false);
+  builder.AddChannelArgument(GRPC_ARG_SERVER_HANDSHAKE_TIMEOUT_MS, 5000);
+  // Probes silent clients, and accepts the keepalive pings of CreateGrpcChannel.
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 60'000);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_PERMIT_WITHOUT_CALLS, 1);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MIN_RECV_PING_INTERVAL_WITHOUT_DATA_MS, 1000);
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<GrpcServer>> GrpcServer::Start(
+    const GrpcServerOptions& options, const Security& security,
+    const std::vector<grpc::Service*>& services) {
+  RETURN_IF_ERROR(security.CheckListenAddress(options.address));
+  ASSIGN_OR_RETURN(HostPort host_port, ParseHostPort(options.address));
+
+  static std::once_flag plugins_registered;
+  std::call_once(plugins_registered, [] {
+    grpc::EnableDefaultHealthCheckService(true);
+    grpc::reflection::InitProtoReflectionServerBuilderPlugin();
+  });
+
+  grpc::ServerBuilder builder;
+  ApplyLimits(options, builder);
+  // With SO_REUSEPORT, a second process on the same port would silently take half of the calls.
+  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  int port = 0;
+  builder.AddListeningPort(options.address, CreateCredentials(security.tls()), &port);
+  for (grpc::Service* service : services) builder.RegisterService(service);
+  std::unique_ptr<grpc::Server> server = builder.BuildAndStart();
+  if (server == nullptr) {
+    return absl::UnavailableError(absl::StrCat("cannot listen for gRPC on ", options.address));
+  }
+  host_port.port = static_cast<uint16_t>(port);
+  return std::unique_ptr<GrpcServer>(new GrpcServer(std::move(server), host_port.ToString()));
+}
+
+GrpcServer::GrpcServer(std::unique_ptr<grpc::Server> server, std::string address)
+    : server_(std::move(server)), address_(std::move(address)) {}
+
+GrpcServer::~GrpcServer() { Shutdown(Duration::zero()); }
+
+void GrpcServer::SetServing(bool is_serving) {
+  server_->GetHealthCheckService()->SetServingStatus(is_serving);
+}
+
+void GrpcServer::Shutdown(Duration grace_period) {
+  server_->Shutdown(ComputeGrpcDeadline(grace_period));
+}
+
+absl::Status AuthorizeCall(const Security& security, const grpc::ServerContextBase& context,
+                           Role required_role) {
+  const auto& metadata = context.client_metadata();
+  const auto header = metadata.find("authorization");
+  if (header == metadata.end()) return security.AuthorizeHeader("", required_role);
+  return security.AuthorizeHeader({header->second.data(), header->second.size()}, required_role);
+}
+
+TimePoint GetCallDeadline(const grpc::ServerContextBase& context) {
+  // An infinite deadline converts to the largest number of seconds.
+  constexpr int64_t kMaxTimeoutSeconds = int64_t{365} * 24 * 3600;
+  const gpr_timespec timeout = gpr_convert_clock_type(context.raw_deadline(), GPR_TIMESPAN);
+  if (timeout.tv_sec > kMaxTimeoutSeconds) return TimePoint::max();
+  if (timeout.tv_sec < 0) return Clock::now();
+  return Clock::now() + std::chrono::seconds(timeout.tv_sec) + Duration(timeout.tv_nsec);
+}
+
+}  // namespace flashvec

@@ -1,0 +1,69 @@
+#include "rpc/grpc/leader_channel.h"
+
+#include <algorithm>
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
+
+#include "rpc/grpc/grpc_channel.h"
+#include "rpc/grpc/grpc_status.h"
+#include "util/periodic_thread.h"
+#include "util/random.h"
+#include "util/random_id.h"
+
+namespace flashvec {
+namespace {
+
+constexpr double kInitialBackoffSeconds = 0.05;
+constexpr double kMaxBackoffSeconds = 1;
+
+// A server that shuts down cancels its calls.
+bool IsRetriable(grpc::StatusCode code) {
+  return code == grpc::UNAVAILABLE || code == grpc::DEADLINE_EXCEEDED || code == grpc::CANCELLED;
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<LeaderChannel>> LeaderChannel::Create(
+    const std::vector<std::string>& controller_addresses, const Security& security, Role role) {
+  if (controller_addresses.empty()) {
+    return absl::InvalidArgumentError("no controller address is configured");
+  }
+  auto result = std::make_unique<LeaderChannel>();
+  result->addresses_ = controller_addresses;
+  for (const std::string& address : controller_addresses) {
+    ASSIGN_OR_RETURN(result->channels_.emplace_back(), CreateGrpcChannel(address, security, role));
+  }
+  return result;
+}
+
+absl::Status LeaderChannel::SendUntilAnswered(const LeaderCallOptions& options, Sender send) {
+  const TimePoint start_time = Clock::now();
+  for (double backoff = kInitialBackoffSeconds;;
+       backoff = std::min(2 * backoff, kMaxBackoffSeconds)) {
+    std::vector<std::string> errors;
+    const size_t first_index = leader_index_;
+    for (size_t offset = 0; offset < channels_.size(); ++offset) {
+      const size_t index = (first_index + offset) % channels_.size();
+      grpc::ClientContext context;
+      SetCallTimeout(context, options.request_timeout);
+      const std::stop_callback cancel_on_stop(options.stop_token, [&] { context.TryCancel(); });
+      const grpc::Status status = send(channels_[index], context);
+      if (!IsRetriable(status.error_code())) {
+        leader_index_ = index;
+        return FromGrpcStatus(status);
+      }
+      errors.push_back(absl::StrCat(addresses_[index], ": ", status.error_message()));
+    }
+    if (options.stop_token.stop_requested()) return absl::CancelledError("the call was stopped");
+    if (Clock::now() - start_time >= options.retry_timeout) {
+      return absl::UnavailableError(
+          absl::StrCat("no leading controller answered (", absl::StrJoin(errors, "; "), ")"));
+    }
+    // The jitter spreads out the reconnections of a fleet of workers.
+    const double jitter = 0.5 + 0.5 * Random(GenerateRandomId()).NextUniform();
+    SleepUnlessStopped(FromSeconds(backoff * jitter), options.stop_token);
+  }
+}
+
+}  // namespace flashvec

@@ -1,0 +1,166 @@
+#include "rpc/native/connection.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include <absl/strings/str_cat.h>
+#include <asio/ssl/host_name_verification.hpp>
+#include <asio/write.hpp>
+
+namespace flashvec {
+namespace {
+
+// An output buffer that a burst has grown beyond this is freed.
+constexpr size_t kMaxRetainedOutputBytes = size_t{1} << 20;
+
+absl::Status ToUnavailable(std::string_view operation, const asio::error_code& error) {
+  return absl::UnavailableError(absl::StrCat(operation, ": ", error.message()));
+}
+
+// Replaces Asio's default completion condition, which splits a write into 64 KiB system calls.
+size_t GetMaxTransferBytes(const asio::error_code& error, size_t /*transferred_bytes*/) {
+  return error ? 0 : std::numeric_limits<size_t>::max();
+}
+
+}  // namespace
+
+Connection::Connection(asio::io_context& context, asio::ssl::context* tls_context,
+                       const ConnectionLimits& limits)
+    : limits_(limits), socket_(context), parser_(limits.max_message_bytes) {
+  if (tls_context != nullptr) tls_stream_.emplace(socket_, *tls_context);
+}
+
+void Connection::StartAsServer() { Start(asio::ssl::stream_base::server); }
+
+void Connection::StartAsClient(const std::string& host) {
+  if (tls_stream_) tls_stream_->set_verify_callback(asio::ssl::host_name_verification(host));
+  Start(asio::ssl::stream_base::client);
+}
+
+void Connection::Start(asio::ssl::stream_base::handshake_type side) {
+  asio::error_code option_error;
+  if (socket_.set_option(asio::ip::tcp::no_delay(true), option_error)) {
+    Close(ToUnavailable("TCP_NODELAY", option_error));
+  }
+  if (!tls_stream_) {
+    StartTransfers();
+    return;
+  }
+  tls_stream_->async_handshake(side, [self = shared_from_this()](const asio::error_code& error) {
+    if (error) self->Close(ToUnavailable("TLS handshake", error));
+    if (self->IsOpen()) {
+      self->StartTransfers();
+    } else {
+      self->OnClosed(self->close_reason_);
+    }
+  });
+}
+
+void Connection::StartTransfers() {
+  is_started_ = true;
+  WriteOutput();
+  ReadInput();
+}
+
+// A read is pending until the connection closes, so its handler is the one caller of OnClosed.
+void Connection::ReadInput() {
+  auto on_read = [self = shared_from_this()](const asio::error_code& error, size_t byte_count) {
+    if (error) self->Close(ToUnavailable("connection lost", error));
+    if (self->IsOpen() && !self->is_discarding_input_) {
+      self->parser_.CommitInput(byte_count);
+      self->OnBytesReceived();
+      self->DeliverFrames();
+    }
+    if (self->IsOpen()) {
+      self->ReadInput();
+    } else {
+      self->OnClosed(self->close_reason_);
+    }
+  };
+  const std::span<char> space = parser_.PrepareInput();
+  const asio::mutable_buffer buffer(space.data(), space.size());
+  if (tls_stream_) {
+    tls_stream_->async_read_some(buffer, std::move(on_read));
+  } else {
+    socket_.async_read_some(buffer, std::move(on_read));
+  }
+}
+
+void Connection::DeliverFrames() {
+  while (IsOpen() && !is_discarding_input_) {
+    const absl::StatusOr<std::optional<Frame>> frame = parser_.ParseFrame();
+    if (!frame.ok()) {
+      DiscardInput();
+      OnProtocolError(frame.status());
+    } else if (frame->has_value()) {
+      OnFrame(**frame);
+    } else {
+      return;
+    }
+  }
+}
+
+void Connection::SendFrame(const FrameHeader& header, std::string_view payload) {
+  char* output = AppendFrame(header, payload.size());
+  if (output == nullptr) return;
+  std::ranges::copy(payload, output);
+  WriteOutput();
+}
+
+absl::Status Connection::SendMessage(const FrameHeader& header,
+                                     const google::protobuf::MessageLite& message) {
+  const size_t payload_bytes = message.ByteSizeLong();
+  if (payload_bytes > limits_.max_message_bytes) {
+    return absl::ResourceExhaustedError(absl::StrCat(
+        "a message of ", payload_bytes, " bytes exceeds the limit of ", limits_.max_message_bytes));
+  }
+  if (char* output = AppendFrame(header, payload_bytes)) {
+    message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(output));
+    WriteOutput();
+  }
+  return absl::OkStatus();
+}
+
+char* Connection::AppendFrame(const FrameHeader& header, size_t payload_bytes) {
+  const size_t offset = queued_output_.size();
+  const size_t end = offset + kFrameHeaderBytes + payload_bytes;
+  if (active_output_.size() + end > limits_.max_pending_output_bytes) {
+    Close(absl::UnavailableError(absl::StrCat("the peer has left more than ",
+                                              limits_.max_pending_output_bytes, " bytes unread")));
+  }
+  if (!IsOpen()) return nullptr;
+  queued_output_.resize(end);
+  EncodeFrameHeader(header, static_cast<uint32_t>(payload_bytes), &queued_output_[offset]);
+  return &queued_output_[offset + kFrameHeaderBytes];
+}
+
+// Asio attempts the write immediately but defers its handler. So the first frame of a burst leaves
+// without delay, and all others that the current event produces leave in one more write.
+void Connection::WriteOutput() {
+  if (!is_started_ || !IsOpen() || !active_output_.empty() || queued_output_.empty()) return;
+  active_output_.swap(queued_output_);
+  auto on_written = [self = shared_from_this()](const asio::error_code& error, size_t) {
+    if (error) self->Close(ToUnavailable("connection lost", error));
+    self->active_output_.clear();
+    if (self->active_output_.capacity() > kMaxRetainedOutputBytes) {
+      self->active_output_.shrink_to_fit();
+    }
+    self->WriteOutput();
+  };
+  const asio::const_buffer buffer = asio::buffer(active_output_);
+  if (tls_stream_) {
+    asio::async_write(*tls_stream_, buffer, GetMaxTransferBytes, std::move(on_written));
+  } else {
+    asio::async_write(socket_, buffer, GetMaxTransferBytes, std::move(on_written));
+  }
+}
+
+void Connection::Close(absl::Status reason) {
+  if (!IsOpen()) return;
+  close_reason_ = std::move(reason);
+  asio::error_code ignored;
+  std::ignore = socket_.close(ignored);
+}
+
+}  // namespace flashvec

@@ -1,0 +1,81 @@
+// The part of the native transport that clients and servers share: frames over TCP or TLS.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include <absl/status/status.h>
+#include <google/protobuf/message_lite.h>
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+#include <asio/ssl/stream.hpp>
+
+#include "rpc/native/frame.h"
+#include "util/clock.h"
+
+namespace flashvec {
+
+// Must be owned by a shared_ptr; its pending operations keep it alive. Confined to the thread that
+// runs its io_context. The virtual methods run from that context, never inside another method.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  // `tls_context` is null for plaintext. Frames sent before a Start method are buffered.
+  Connection(asio::io_context& context, asio::ssl::context* tls_context,
+             const ConnectionLimits& limits);
+  virtual ~Connection() = default;
+
+  // To be connected or assigned before a Start method.
+  asio::ip::tcp::socket& socket() { return socket_; }
+
+  void StartAsServer();
+  // With TLS, the server's certificate must be valid for `host`.
+  void StartAsClient(const std::string& host);
+
+  // Both do nothing on a closed connection. The second returns RESOURCE_EXHAUSTED, and sends
+  // nothing, if `message` exceeds the size limit.
+  void SendFrame(const FrameHeader& header, std::string_view payload = {});
+  absl::Status SendMessage(const FrameHeader& header, const google::protobuf::MessageLite& message);
+
+  // Discards unsent output and delivers no more frames. The first reason is the one reported.
+  void Close(absl::Status reason);
+
+ protected:
+  // Called before the frames that the new bytes complete.
+  virtual void OnBytesReceived() = 0;
+  virtual void OnFrame(const Frame& frame) = 0;
+  // The input cannot be parsed, and the rest of it will be discarded.
+  virtual void OnProtocolError(const absl::Status& error) = 0;
+  // Called once for a started connection, last.
+  virtual void OnClosed(const absl::Status& reason) = 0;
+
+  bool IsOpen() const { return close_reason_.ok(); }
+  void SetMaxInputPayloadBytes(size_t bytes) { parser_.set_max_payload_bytes(bytes); }
+
+  // Keeps reading without parsing. Closing a socket with unread input would reset the connection,
+  // and the peer could lose the frame that explains the error.
+  void DiscardInput() { is_discarding_input_ = true; }
+
+ private:
+  void Start(asio::ssl::stream_base::handshake_type side);
+  void StartTransfers();
+  void ReadInput();
+  void DeliverFrames();
+  // Returns where to write the payload, or null if the connection is closed.
+  char* AppendFrame(const FrameHeader& header, size_t payload_bytes);
+  void WriteOutput();
+
+  const ConnectionLimits limits_;
+  asio::ip::tcp::socket socket_;
+  std::optional<asio::ssl::stream<asio::ip::tcp::socket&>> tls_stream_;
+  FrameParser parser_;
+  // Frames accumulate in the first buffer while the second is being written.
+  std::string queued_output_;
+  std::string active_output_;
+  bool is_started_ = false;
+  bool is_discarding_input_ = false;
+  absl::Status close_reason_;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,310 @@
+#include "rpc/native/rpc_channel.h"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/str_cat.h>
+#include <asio/connect.hpp>
+#include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
+
+#include "rpc/address.h"
+#include "rpc/native/connection.h"
+#include "rpc/tls_material.h"
+#include "util/status.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+using asio::ip::tcp;
+
+// The number of keepalive intervals after which an unanswered ping ends the connection.
+constexpr int kMaxSilentIntervals = 3;
+
+}  // namespace
+
+// The state of a channel, which pending operations keep alive after the channel is destroyed.
+class RpcChannel::Session : public std::enable_shared_from_this<Session> {
+ public:
+  Session(asio::io_context& context, HostPort server, std::shared_ptr<const Security> security,
+          const RpcChannelOptions& options)
+      : context_(context),
+        server_(std::move(server)),
+        address_(server_.ToString()),
+        security_(std::move(security)),
+        options_(options),
+        timer_(context),
+        reconnect_delay_(options.min_reconnect_delay) {}
+
+  void Connect();
+  void Shutdown();
+  CallId Call(MethodNumber method, const google::protobuf::MessageLite& request,
+              ReplyCallback on_reply);
+  void Cancel(CallId id);
+  void Ping();
+
+ private:
+  friend class RpcChannel;
+  class Link;
+
+  void HandleBytesReceived();
+  void HandleFrame(const Frame& frame);
+  // Fails the pending calls and schedules the next attempt.
+  void Disconnect(const absl::Status& reason);
+  void CheckKeepalive();
+  void FinishCall(CallId id, absl::StatusOr<std::string_view> response);
+  void ExpectAnswer();
+  // Replaces the action that was scheduled before.
+  void Schedule(Duration delay, void (Session::*action)());
+  void FailConnectionAttempt() { Disconnect(absl::UnavailableError("connection timed out")); }
+
+  asio::io_context& context_;
+  const HostPort server_;
+  const std::string address_;
+  const std::shared_ptr<const Security> security_;
+  const RpcChannelOptions options_;
+
+  asio::steady_timer timer_;
+  // Identifies the scheduled action, since a timer that has expired cannot be cancelled.
+  uint64_t timer_generation_ = 0;
+  Duration reconnect_delay_;
+
+  // Null between connection attempts, when `disconnect_reason_` fails new calls.
+  std::shared_ptr<Link> link_;
+  absl::Status disconnect_reason_;
+  bool is_connected_ = false;
+
+  absl::flat_hash_map<CallId, ReplyCallback> calls_;
+  CallId last_call_id_ = kNoCallId;
+
+  bool is_ping_pending_ = false;
+  int silent_interval_count_ = 0;
+  TimePoint last_receive_time_;
+  std::optional<TimePoint> silence_start_;
+  uint32_t load_ = 0;
+};
+
+// One connection attempt and, if it succeeds, the connection. Once the session has dropped it, its
+// events are ignored.
+class RpcChannel::Session::Link : public Connection {
+ public:
+  Link(const std::shared_ptr<Session>& session, asio::ssl::context* tls_context)
+      : Connection(session->context_, tls_context, session->options_.limits),
+        session_(session),
+        resolver_(session->context_) {}
+
+  void Connect(const HostPort& server) {
+    auto on_connected = [this, self = shared_from_this(), host = server.host](
+                            const asio::error_code& error, const auto&...) {
+      if (error) {
+        OnClosed(absl::UnavailableError(absl::StrCat("cannot connect: ", error.message())));
+      } else if (IsOpen()) {
+        StartAsClient(host);
+      }
+    };
+    // The resolver runs on a helper thread, which an IP address does not need.
+    asio::error_code parse_error;
+    const asio::ip::address address = asio::ip::make_address(server.host, parse_error);
+    if (!parse_error) {
+      socket().async_connect({address, server.port}, std::move(on_connected));
+      return;
+    }
+    resolver_.async_resolve(server.host, absl::StrCat(server.port), tcp::resolver::numeric_service,
+                            [this, on_connected](const asio::error_code& error,
+                                                 const tcp::resolver::results_type& endpoints) {
+                              if (error || !IsOpen()) {
+                                on_connected(error);
+                              } else {
+                                asio::async_connect(socket(), endpoints, on_connected);
+                              }
+                            });
+  }
+
+ private:
+  // Returns null if this is no longer the session's link.
+  std::shared_ptr<Session> GetSession() const {
+    std::shared_ptr<Session> session = session_.lock();
+    return session && session->link_.get() == this ? session : nullptr;
+  }
+
+  void OnBytesReceived() override {
+    if (const auto session = GetSession()) session->HandleBytesReceived();
+  }
+  void OnFrame(const Frame& frame) override {
+    if (const auto session = GetSession()) session->HandleFrame(frame);
+  }
+  void OnProtocolError(const absl::Status& error) override {
+    Close(absl::UnavailableError(error.message()));
+  }
+  void OnClosed(const absl::Status& reason) override {
+    if (const auto session = GetSession()) session->Disconnect(reason);
+  }
+
+  std::weak_ptr<Session> session_;
+  tcp::resolver resolver_;
+};
+
+void RpcChannel::Session::Connect() {
+  std::optional<asio::ssl::context>& tls_context = security_->tls().client_context;
+  link_ = std::make_shared<Link>(shared_from_this(), tls_context ? &*tls_context : nullptr);
+  link_->SendFrame({.type = FrameType::kHello},
+                   absl::StrCat(kProtocolName, security_->GetToken(options_.role)));
+  is_ping_pending_ = true;
+  ExpectAnswer();
+  Schedule(options_.connect_timeout, &Session::FailConnectionAttempt);
+  link_->Connect(server_);
+}
+
+void RpcChannel::Session::Shutdown() {
+  ++timer_generation_;
+  timer_.cancel();
+  if (const auto link = std::move(link_)) link->Close(absl::CancelledError());
+  std::exchange(calls_, {});
+}
+
+void RpcChannel::Session::Schedule(Duration delay, void (Session::*action)()) {
+  timer_.expires_after(delay);
+  timer_.async_wait([self = shared_from_this(), action,
+                     generation = ++timer_generation_](const asio::error_code&) {
+    if (generation == self->timer_generation_) (*self.*action)();
+  });
+}
+
+CallId RpcChannel::Session::Call(MethodNumber method, const google::protobuf::MessageLite& request,
+                                 ReplyCallback on_reply) {
+  const CallId id = ++last_call_id_;
+  calls_.emplace(id, std::move(on_reply));
+  const FrameHeader header{.type = FrameType::kRequest, .method = method, .call_id = id};
+  absl::Status status = link_ ? link_->SendMessage(header, request) : disconnect_reason_;
+  if (status.ok()) {
+    ExpectAnswer();
+  } else {
+    asio::post(context_, [self = shared_from_this(), id, status = std::move(status)] {
+      self->FinishCall(id, status);
+    });
+  }
+  return id;
+}
+
+void RpcChannel::Session::Cancel(CallId id) {
+  const auto call = calls_.extract(id);
+  if (!call || !link_) return;
+  link_->SendFrame({.type = FrameType::kCancel, .call_id = id});
+  ExpectAnswer();
+}
+
+void RpcChannel::Session::Ping() {
+  if (!link_ || std::exchange(is_ping_pending_, true)) return;
+  link_->SendFrame({.type = FrameType::kPing});
+  ExpectAnswer();
+}
+
+void RpcChannel::Session::ExpectAnswer() {
+  if (!silence_start_) silence_start_ = Clock::now();
+}
+
+void RpcChannel::Session::HandleBytesReceived() {
+  last_receive_time_ = Clock::now();
+  silence_start_ = last_receive_time_;
+  silent_interval_count_ = 0;
+}
+
+void RpcChannel::Session::HandleFrame(const Frame& frame) {
+  const FrameHeader& header = frame.header;
+  const absl::Status status(header.status_code, frame.payload);
+  load_ = header.load;
+  if (header.type == FrameType::kReply) {
+    FinishCall(header.call_id,
+               status.ok() ? absl::StatusOr<std::string_view>(frame.payload) : status);
+  } else if (header.type == FrameType::kPong) {
+    is_ping_pending_ = false;
+    if (!std::exchange(is_connected_, true)) {
+      reconnect_delay_ = options_.min_reconnect_delay;
+      Schedule(options_.keepalive_interval, &Session::CheckKeepalive);
+    }
+  } else if (header.type == FrameType::kReject && absl::IsUnauthenticated(status)) {
+    Disconnect(status);
+  } else {
+    // The error may concern another call, so the pending ones are reported as safe to repeat.
+    Disconnect(absl::UnavailableError(absl::StrCat("protocol error: ", status.ToString())));
+  }
+  if (is_connected_ && calls_.empty() && !is_ping_pending_) silence_start_.reset();
+}
+
+void RpcChannel::Session::FinishCall(CallId id, absl::StatusOr<std::string_view> response) {
+  if (auto call = calls_.extract(id)) call.mapped()(std::move(response));
+}
+
+void RpcChannel::Session::CheckKeepalive() {
+  if (++silent_interval_count_ > kMaxSilentIntervals + 1) {
+    Disconnect(absl::UnavailableError("the server does not answer pings"));
+    return;
+  }
+  if (silent_interval_count_ > 1) Ping();
+  Schedule(options_.keepalive_interval, &Session::CheckKeepalive);
+}
+
+void RpcChannel::Session::Disconnect(const absl::Status& reason) {
+  disconnect_reason_ = AddContext(reason, address_);
+  std::exchange(link_, nullptr)->Close(disconnect_reason_);
+  is_connected_ = false;
+  Schedule(reconnect_delay_, &Session::Connect);
+  reconnect_delay_ = std::min(2 * reconnect_delay_, options_.max_reconnect_delay);
+
+  // A callback may cancel other calls, start new ones or destroy the channel.
+  std::vector<CallId> ids;
+  ids.reserve(calls_.size());
+  for (const auto& [id, on_reply] : calls_) ids.push_back(id);
+  std::ranges::sort(ids);
+  for (const CallId id : ids) FinishCall(id, disconnect_reason_);
+}
+
+absl::StatusOr<std::unique_ptr<RpcChannel>> RpcChannel::Create(
+    asio::io_context& context, std::string_view address, std::shared_ptr<const Security> security,
+    const RpcChannelOptions& options) {
+  RETURN_IF_ERROR(security->CheckConnectAddress(address));
+  ASSIGN_OR_RETURN(HostPort server, ParseHostPort(address));
+  auto session =
+      std::make_shared<Session>(context, std::move(server), std::move(security), options);
+  session->Connect();
+  return std::unique_ptr<RpcChannel>(new RpcChannel(std::move(session)));
+}
+
+RpcChannel::RpcChannel(std::shared_ptr<Session> session) : session_(std::move(session)) {}
+
+RpcChannel::~RpcChannel() { session_->Shutdown(); }
+
+CallId RpcChannel::Call(MethodNumber method, const google::protobuf::MessageLite& request,
+                        ReplyCallback on_reply) {
+  return session_->Call(method, request, std::move(on_reply));
+}
+
+void RpcChannel::Cancel(CallId id) { session_->Cancel(id); }
+
+void RpcChannel::Send(MethodNumber method, const google::protobuf::MessageLite& message) {
+  if (!session_->link_) return;
+  session_->link_->SendMessage({.type = FrameType::kRequest, .method = method}, message)
+      .IgnoreError();
+}
+
+void RpcChannel::Ping() { session_->Ping(); }
+
+bool RpcChannel::IsConnected() const { return session_->is_connected_; }
+
+TimePoint RpcChannel::GetLastReceiveTime() const { return session_->last_receive_time_; }
+
+Duration RpcChannel::GetSilenceDuration(TimePoint now) const {
+  return std::max(now - session_->silence_start_.value_or(now), Duration::zero());
+}
+
+uint32_t RpcChannel::GetLoad() const { return session_->load_; }
+
+size_t RpcChannel::GetPendingCallCount() const { return session_->calls_.size(); }
+
+const std::string& RpcChannel::address() const { return session_->address_; }
+
+}  // namespace flashvec

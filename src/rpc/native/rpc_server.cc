@@ -1,0 +1,153 @@
+#include "rpc/native/rpc_server.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <absl/log/check.h>
+#include <absl/strings/str_cat.h>
+#include <spdlog/spdlog.h>
+#include <asio/post.hpp>
+
+#include "rpc/address.h"
+#include "rpc/native/server_session.h"
+#include "util/file_descriptor.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+using asio::ip::tcp;
+
+constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
+
+size_t CountConnections(const ServerState& state) {
+  size_t count = 0;
+  for (const ServerState::Thread& thread : state.threads) count += thread.connection_count;
+  return count;
+}
+
+void StartSession(const std::shared_ptr<ServerState>& state, size_t thread_index, tcp protocol,
+                  FileDescriptor descriptor) {
+  const auto session = std::make_shared<ServerSession>(state, thread_index);
+  asio::error_code error;
+  if (state->is_stopped || session->socket().assign(protocol, descriptor.get(), error)) return;
+  descriptor.Release();
+  session->Serve();
+}
+
+}  // namespace
+
+// Runs on the first context.
+class RpcServer::Listener : public std::enable_shared_from_this<Listener> {
+ public:
+  // Throws std::system_error.
+  Listener(std::shared_ptr<ServerState> state, const HostPort& address)
+      : state_(std::move(state)),
+        acceptor_(GetContext(), ResolveAddress(address)),
+        endpoint_(acceptor_.local_endpoint()),
+        retry_timer_(GetContext()) {}
+
+  uint16_t GetPort() const { return endpoint_.port(); }
+
+  void Accept() {
+    if (state_->is_stopped) return;
+    acceptor_.async_accept(
+        [self = shared_from_this()](const asio::error_code& error, tcp::socket socket) {
+          if (self->state_->is_stopped) return;
+          if (error) {
+            self->RetryAccept(error);
+            return;
+          }
+          self->AssignToThread(std::move(socket));
+          self->Accept();
+        });
+  }
+
+  void Close() {
+    acceptor_.close();
+    retry_timer_.cancel();
+  }
+
+ private:
+  asio::io_context& GetContext() const { return *state_->threads.front().context; }
+
+  tcp::endpoint ResolveAddress(const HostPort& address) const {
+    return *tcp::resolver(GetContext())
+                .resolve(address.host, absl::StrCat(address.port), tcp::resolver::passive)
+                .begin();
+  }
+
+  // The usual cause, the limit on file descriptors, would make an immediate retry spin.
+  void RetryAccept(const asio::error_code& error) {
+    spdlog::warn("cannot accept a connection on port {}: {}", GetPort(), error.message());
+    retry_timer_.expires_after(kAcceptRetryDelay);
+    retry_timer_.async_wait(
+        [self = shared_from_this()](const asio::error_code&) { self->Accept(); });
+  }
+
+  void AssignToThread(tcp::socket socket) {
+    if (CountConnections(*state_) >= state_->options.max_connection_count) return;
+    const auto thread = std::ranges::min_element(state_->threads, {}, [](const auto& candidate) {
+      return candidate.connection_count.load();
+    });
+    ++thread->connection_count;
+    asio::post(*thread->context, [state = state_, index = thread - state_->threads.begin(),
+                                  protocol = endpoint_.protocol(),
+                                  descriptor = FileDescriptor(socket.release())]() mutable {
+      StartSession(state, index, protocol, std::move(descriptor));
+    });
+  }
+
+  const std::shared_ptr<ServerState> state_;
+  tcp::acceptor acceptor_;
+  const tcp::endpoint endpoint_;
+  asio::steady_timer retry_timer_;
+};
+
+absl::StatusOr<std::unique_ptr<RpcServer>> RpcServer::Start(
+    const RpcServerOptions& options, std::shared_ptr<const Security> security, RpcService service,
+    const std::vector<asio::io_context*>& contexts) {
+  CHECK(!contexts.empty());
+  RETURN_IF_ERROR(security->CheckListenAddress(options.address));
+  ASSIGN_OR_RETURN(HostPort address, ParseHostPort(options.address));
+
+  auto state = std::make_shared<ServerState>(options, std::move(security), std::move(service),
+                                             std::vector<ServerState::Thread>(contexts.size()));
+  for (size_t i = 0; i < contexts.size(); ++i) state->threads[i].context = contexts[i];
+
+  std::shared_ptr<Listener> listener;
+  try {
+    listener = std::make_shared<Listener>(state, address);
+  } catch (const std::system_error& error) {
+    return absl::UnavailableError(
+        absl::StrCat("cannot listen on ", options.address, ": ", error.what()));
+  }
+  address.port = listener->GetPort();
+  std::unique_ptr<RpcServer> server(new RpcServer(std::move(state), listener, address.ToString()));
+  asio::post(*contexts.front(), [listener = std::move(listener)] { listener->Accept(); });
+  return server;
+}
+
+RpcServer::RpcServer(std::shared_ptr<ServerState> state, std::weak_ptr<Listener> listener,
+                     std::string address)
+    : state_(std::move(state)), listener_(std::move(listener)), address_(std::move(address)) {}
+
+RpcServer::~RpcServer() { Stop(); }
+
+size_t RpcServer::GetConnectionCount() const { return CountConnections(*state_); }
+
+void RpcServer::Stop() {
+  if (state_->is_stopped.exchange(true)) return;
+  asio::post(*state_->threads.front().context, [weak_listener = listener_] {
+    if (const auto listener = weak_listener.lock()) listener->Close();
+  });
+  for (ServerState::Thread& thread : state_->threads) {
+    asio::post(*thread.context, [state = state_, &thread] {
+      for (ServerSession* session : thread.sessions) {
+        session->Close(absl::UnavailableError("the server has stopped"));
+      }
+    });
+  }
+}
+
+}  // namespace flashvec

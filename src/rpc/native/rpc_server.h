@@ -1,0 +1,111 @@
+// The server side of the native transport: framed protobuf calls, multiplexed over persistent TCP
+// connections and answered in any order. rpc/native/frame.h specifies the wire format.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/functional/any_invocable.h>
+#include <absl/status/statusor.h>
+#include <google/protobuf/message_lite.h>
+#include <asio/io_context.hpp>
+
+#include "rpc/native/frame.h"
+#include "rpc/security.h"
+#include "util/clock.h"
+
+namespace flashvec {
+
+class ServerSession;
+struct ServerState;
+
+// The obligation to answer one request. It may be kept after the handler returns, and must be used
+// and destroyed on the handler's thread. Only the first answer is sent. Answers to a one-way
+// message, to a cancelled call or on a closed connection are discarded.
+class ServerCall {
+ public:
+  ServerCall() = default;
+  ServerCall(std::shared_ptr<ServerSession> session, CallId id);
+  ServerCall(ServerCall&& other) noexcept = default;
+  ServerCall& operator=(ServerCall&& other) noexcept;
+  // Answers UNAVAILABLE if nothing has been answered.
+  ~ServerCall();
+
+  void Reply(const google::protobuf::MessageLite& response);
+  void Fail(const absl::Status& error);
+
+  // `on_cancel` runs on the handler's thread if the client cancels the call or disconnects before
+  // the answer, never inside a method of a ServerCall. It may destroy this object.
+  void SetCancelCallback(absl::AnyInvocable<void()> on_cancel);
+
+ private:
+  std::shared_ptr<ServerSession> session_;
+  CallId id_ = kNoCallId;
+};
+
+struct RpcMethod {
+  MethodNumber number = 0;
+  Role required_role = Role::kCluster;
+  // Runs on the connection's io_context, which is element `thread_index` of those passed to
+  // RpcServer::Start. `request` is valid only until it returns.
+  std::function<void(size_t thread_index, std::string_view request, ServerCall call)> handler;
+};
+
+struct RpcServerOptions {
+  // Port 0 selects a free port.
+  std::string address = "127.0.0.1:0";
+  ConnectionLimits limits;
+  // Further connections are closed at once.
+  size_t max_connection_count = 8192;
+  // Unanswered calls on one connection; further calls fail with RESOURCE_EXHAUSTED.
+  size_t max_calls_per_connection = 16384;
+  // A connection that has not presented a valid token by then is closed.
+  Duration handshake_timeout = std::chrono::seconds(5);
+  // A connection is closed after one to two such periods without input. Idle channels send pings.
+  Duration idle_timeout = std::chrono::seconds(60);
+};
+
+struct RpcService {
+  std::vector<RpcMethod> methods;
+  // Optional. Returns the load word that every reply and pong of that thread carries.
+  std::function<uint32_t(size_t thread_index)> get_load;
+};
+
+class RpcServer {
+ public:
+  // Listens and assigns each connection to the element of `contexts` that has the fewest. Each
+  // context must be run by one thread and outlive the server. Fails if
+  // Security::CheckListenAddress does or the address is in use.
+  static absl::StatusOr<std::unique_ptr<RpcServer>> Start(
+      const RpcServerOptions& options, std::shared_ptr<const Security> security, RpcService service,
+      const std::vector<asio::io_context*>& contexts);
+
+  // Calls Stop.
+  ~RpcServer();
+
+  // "host:port" with the bound port.
+  const std::string& address() const { return address_; }
+
+  size_t GetConnectionCount() const;
+
+  // Posts the closing of the listener and of every connection to the contexts, without waiting.
+  // Closing cancels unanswered calls, and leaves the contexts with no work from this server.
+  // Handlers may run until then. Thread-safe.
+  void Stop();
+
+ private:
+  class Listener;
+  RpcServer(std::shared_ptr<ServerState> state, std::weak_ptr<Listener> listener,
+            std::string address);
+
+  std::shared_ptr<ServerState> state_;
+  // Owned by its pending operation, so that it is destroyed by its context.
+  std::weak_ptr<Listener> listener_;
+  std::string address_;
+};
+
+}  // namespace flashvec

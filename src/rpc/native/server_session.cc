@@ -1,0 +1,197 @@
+#include "rpc/native/server_session.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <absl/log/check.h>
+#include <absl/strings/str_cat.h>
+
+#include "rpc/tls_material.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr size_t kMaxErrorMessageBytes = 4096;
+
+asio::ssl::context* GetServerTlsContext(const Security& security) {
+  std::optional<asio::ssl::context>& context = security.tls().server_context;
+  return context ? &*context : nullptr;
+}
+
+}  // namespace
+
+ServerSession::ServerSession(std::shared_ptr<ServerState> server, size_t thread_index)
+    : Connection(*server->threads[thread_index].context, GetServerTlsContext(*server->security),
+                 server->options.limits),
+      server_(std::move(server)),
+      thread_index_(thread_index),
+      timer_(socket().get_executor()) {
+  server_->threads[thread_index_].sessions.insert(this);
+}
+
+ServerSession::~ServerSession() { Unregister(); }
+
+void ServerSession::Unregister() {
+  ServerState::Thread& thread = server_->threads[thread_index_];
+  thread.connection_count -= thread.sessions.erase(this);
+}
+
+void ServerSession::Serve() {
+  // An unauthenticated peer cannot make the server buffer more than a token.
+  SetMaxInputPayloadBytes(kProtocolName.size() + kMaxTokenBytes);
+  CloseUnlessActiveWithin(server_->options.handshake_timeout);
+  StartAsServer();
+}
+
+void ServerSession::CloseUnlessActiveWithin(Duration timeout) {
+  has_received_bytes_ = false;
+  timer_.expires_after(timeout);
+  timer_.async_wait([self = GetSharedPointer()](const asio::error_code& error) {
+    if (error || !self->IsOpen()) return;
+    if (self->roles_ && self->has_received_bytes_) {
+      self->CloseUnlessActiveWithin(self->server_->options.idle_timeout);
+    } else {
+      self->Close(absl::DeadlineExceededError("the client is silent or unauthenticated"));
+    }
+  });
+}
+
+void ServerSession::OnFrame(const Frame& frame) {
+  if (!roles_) {
+    HandleHello(frame);
+  } else if (frame.header.type == FrameType::kRequest) {
+    HandleRequest(frame);
+  } else if (frame.header.type == FrameType::kCancel) {
+    CancelCall(frame.header.call_id);
+    SendFrame(CreateHeader(FrameType::kPong));
+  } else if (frame.header.type == FrameType::kPing) {
+    SendFrame(CreateHeader(FrameType::kPong));
+  } else {
+    OnProtocolError(absl::InvalidArgumentError(
+        absl::StrCat("unexpected frame type ", static_cast<int>(frame.header.type))));
+  }
+}
+
+void ServerSession::HandleHello(const Frame& frame) {
+  if (frame.header.type != FrameType::kHello || !frame.payload.starts_with(kProtocolName)) {
+    OnProtocolError(absl::InvalidArgumentError(
+        absl::StrCat("the first frame must be a hello of protocol ", kProtocolName)));
+    return;
+  }
+  const absl::StatusOr<RoleSet> roles =
+      server_->security->Authenticate(frame.payload.substr(kProtocolName.size()));
+  if (!roles.ok()) {
+    OnProtocolError(roles.status());
+    return;
+  }
+  roles_ = *roles;
+  SetMaxInputPayloadBytes(server_->options.limits.max_message_bytes);
+  SendFrame(CreateHeader(FrameType::kPong));
+}
+
+absl::StatusOr<const RpcMethod*> ServerSession::AdmitRequest(const FrameHeader& header) const {
+  const std::vector<RpcMethod>& methods = server_->service.methods;
+  const auto method = std::ranges::find(methods, header.method, &RpcMethod::number);
+  if (method == methods.end()) {
+    return absl::UnimplementedError(absl::StrCat("unknown method ", header.method));
+  }
+  RETURN_IF_ERROR(roles_->Require(method->required_role));
+  if (header.call_id != kNoCallId && calls_.size() >= server_->options.max_calls_per_connection) {
+    return absl::ResourceExhaustedError(
+        absl::StrCat("the connection has ", calls_.size(), " unanswered calls"));
+  }
+  return &*method;
+}
+
+void ServerSession::HandleRequest(const Frame& frame) {
+  const CallId id = frame.header.call_id;
+  const absl::StatusOr<const RpcMethod*> method = AdmitRequest(frame.header);
+  if (!method.ok()) {
+    if (id != kNoCallId) SendError(FrameType::kReply, id, method.status());
+  } else if (id != kNoCallId && !calls_.try_emplace(id).second) {
+    OnProtocolError(absl::InvalidArgumentError(absl::StrCat("call id ", id, " is in use")));
+  } else {
+    (*method)->handler(thread_index_, frame.payload, ServerCall(GetSharedPointer(), id));
+  }
+}
+
+void ServerSession::CancelCall(CallId id) {
+  auto call = calls_.extract(id);
+  if (call && call.mapped()) call.mapped()();
+}
+
+void ServerSession::OnProtocolError(const absl::Status& error) {
+  DiscardInput();
+  roles_.reset();
+  SendError(FrameType::kReject, kNoCallId, error);
+  CloseUnlessActiveWithin(server_->options.handshake_timeout);
+}
+
+void ServerSession::OnClosed(const absl::Status& /*reason*/) {
+  timer_.cancel();
+  Unregister();
+  // A callback may answer other calls, which must then not be cancelled.
+  std::vector<CallId> ids;
+  ids.reserve(calls_.size());
+  for (const auto& [id, on_cancel] : calls_) ids.push_back(id);
+  for (const CallId id : ids) CancelCall(id);
+}
+
+// The answering methods extract the call rather than erase it: destroying its callback can destroy
+// other ServerCalls, which must not happen while the map is being modified.
+void ServerSession::Reply(CallId id, const google::protobuf::MessageLite& response) {
+  const auto call = calls_.extract(id);
+  if (!call) return;
+  const absl::Status status = SendMessage(CreateHeader(FrameType::kReply, id), response);
+  if (!status.ok()) SendError(FrameType::kReply, id, status);
+}
+
+void ServerSession::Fail(CallId id, const absl::Status& error) {
+  CHECK(!error.ok());
+  if (const auto call = calls_.extract(id)) SendError(FrameType::kReply, id, error);
+}
+
+void ServerSession::SetCancelCallback(CallId id, absl::AnyInvocable<void()> on_cancel) {
+  if (const auto call = calls_.find(id); call != calls_.end()) call->second.swap(on_cancel);
+}
+
+FrameHeader ServerSession::CreateHeader(FrameType type, CallId id) const {
+  // After Stop, the owner of `get_load` may have been destroyed.
+  const auto& get_load = server_->service.get_load;
+  const bool has_load = get_load && roles_ && !server_->is_stopped;
+  return {.type = type, .call_id = id, .load = has_load ? get_load(thread_index_) : 0};
+}
+
+void ServerSession::SendError(FrameType type, CallId id, const absl::Status& error) {
+  FrameHeader header = CreateHeader(type, id);
+  header.status_code = error.code();
+  SendFrame(header, error.message().substr(0, kMaxErrorMessageBytes));
+}
+
+ServerCall::ServerCall(std::shared_ptr<ServerSession> session, CallId id)
+    : session_(std::move(session)), id_(id) {}
+
+ServerCall& ServerCall::operator=(ServerCall&& other) noexcept {
+  const ServerCall replaced(std::exchange(session_, std::move(other.session_)),
+                            std::exchange(id_, other.id_));
+  return *this;
+}
+
+ServerCall::~ServerCall() {
+  if (session_ && id_ != kNoCallId) Fail(absl::UnavailableError("the server abandoned the call"));
+}
+
+void ServerCall::Reply(const google::protobuf::MessageLite& response) {
+  if (const auto session = std::move(session_)) session->Reply(id_, response);
+}
+
+void ServerCall::Fail(const absl::Status& error) {
+  if (const auto session = std::move(session_)) session->Fail(id_, error);
+}
+
+void ServerCall::SetCancelCallback(absl::AnyInvocable<void()> on_cancel) {
+  if (session_) session_->SetCancelCallback(id_, std::move(on_cancel));
+}
+
+}  // namespace flashvec

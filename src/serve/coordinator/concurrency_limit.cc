@@ -1,0 +1,26 @@
+#include "serve/coordinator/concurrency_limit.h"
+
+#include <algorithm>
+
+namespace flashvec {
+namespace {
+
+constexpr size_t kWindowQueryCount = 16;
+// Above this, slow queries are a queue rather than a few hard queries or one unresponsive node.
+constexpr size_t kMaxSlowCount = kWindowQueryCount / 4;
+
+}  // namespace
+
+void ConcurrencyLimit::RecordQuery(Duration elapsed, Duration timeout, size_t running_count) {
+  slow_count_ += elapsed > timeout * 2 / 3 ? 1 : 0;
+  max_running_count_ = std::max(max_running_count_, running_count);
+  if (++query_count_ < kWindowQueryCount) return;
+
+  // Relative to the window's peak, so that the backlog of one stall leaves the limit high.
+  if (slow_count_ > kMaxSlowCount) limit_ = std::min(limit_, max_running_count_) * 3 / 4;
+  if (slow_count_ == 0) limit_ += limit_ / 8 + 1;
+  limit_ = std::clamp(limit_, kMinLimit, kMaxLimit);
+  query_count_ = slow_count_ = max_running_count_ = 0;
+}
+
+}  // namespace flashvec

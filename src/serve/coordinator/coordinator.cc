@@ -1,0 +1,197 @@
+#include "serve/coordinator/coordinator.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include <absl/strings/str_format.h>
+
+#include "serve/coordinator/query_execution.h"
+#include "serve/coordinator/request_validation.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr size_t kMaxIdleQueryCount = 64;
+
+TimePoint ComputeDeadline(const v1::SearchRequest& request, TimePoint transport_deadline,
+                          TimePoint now) {
+  Duration timeout = std::chrono::microseconds(request.timeout_us());
+  if (request.timeout_us() == 0) {
+    timeout = transport_deadline == TimePoint::max() ? kDefaultSearchTimeout : kMaxSearchTimeout;
+  }
+  return std::min(transport_deadline, now + std::min(timeout, kMaxSearchTimeout));
+}
+
+}  // namespace
+
+class Coordinator::Query final : private TickListener {
+ public:
+  explicit Query(Coordinator& coordinator)
+      : TickListener(coordinator.context_.ticker),
+        execution(coordinator.context_, coordinator.takeover_,
+                  {.on_planned = [this](size_t bytes) { coordinator_.RecordPlan(*this, bytes); },
+                   .on_done =
+                       [this](absl::Status status) {
+                         coordinator_.FinishQuery(*this, std::move(status));
+                       }}),
+        coordinator_(coordinator) {}
+
+  bool IsBackground() const { return options.audit_model != nullptr; }
+
+  // Tries to start the query again on the next tick.
+  void Postpone() { StartTicks(); }
+
+  void Reset() {
+    StopTicks();
+    execution.Reset();
+    on_done = nullptr;
+    options = {};
+    version = nullptr;
+  }
+
+  QueryId id = 0;
+  v1::SearchRequest request;
+  SearchOptions options;
+  SearchCallback on_done;
+  TimePoint arrival_time;
+  const VersionData* version = nullptr;  // Pinned by `execution`.
+  bool is_unplanned = false;
+  QueryExecution execution;
+
+ private:
+  void OnTick(TimePoint /*tick_time*/) override {
+    StopTicks();
+    coordinator_.StartQuery(*this, Clock::now());
+  }
+
+  Coordinator& coordinator_;
+};
+
+Coordinator::Coordinator(ThreadContext& context, QueryObserver observer)
+    : context_(context), observer_(std::move(observer)), takeover_(context) {}
+
+Coordinator::~Coordinator() = default;
+
+Coordinator::QueryId Coordinator::Search(v1::SearchRequest request, SearchOptions options,
+                                         SearchCallback on_done) {
+  const QueryId id = ++last_query_id_;
+  Query& query = *queries_.emplace(id, AcquireQuery()).first->second;
+  query.id = id;
+  query.arrival_time = Clock::now();
+  query.request = std::move(request);
+  query.options = std::move(options);
+  query.options.deadline =
+      ComputeDeadline(query.request, query.options.deadline, query.arrival_time);
+  query.on_done = std::move(on_done);
+  StartQuery(query, query.arrival_time);
+  return id;
+}
+
+void Coordinator::Cancel(QueryId id) {
+  if (const auto entry = queries_.find(id); entry != queries_.end()) ReleaseQuery(*entry->second);
+}
+
+void Coordinator::FailAll(const absl::Status& error) {
+  while (!queries_.empty()) FinishQuery(*queries_.begin()->second, error);
+}
+
+std::unique_ptr<Coordinator::Query> Coordinator::AcquireQuery() {
+  if (idle_queries_.empty()) return std::make_unique<Query>(*this);
+  std::unique_ptr<Query> query = std::move(idle_queries_.back());
+  idle_queries_.pop_back();
+  return query;
+}
+
+// `query` stays alive, because its own methods may be on the stack.
+void Coordinator::ReleaseQuery(Query& query) {
+  const bool was_admitted = query.version != nullptr;
+  if (was_admitted && !query.IsBackground()) {
+    concurrency_limit_.RecordQuery(Clock::now() - query.arrival_time,
+                                   query.options.deadline - query.arrival_time, queries_.size());
+  }
+  if (std::exchange(query.is_unplanned, false)) --unplanned_count_;
+  query.Reset();
+  if (idle_queries_.size() == kMaxIdleQueryCount) idle_queries_.erase(idle_queries_.begin());
+  idle_queries_.push_back(std::move(queries_.extract(query.id).mapped()));
+}
+
+absl::StatusOr<PinnedVersion> Coordinator::PinVersion(const v1::SearchRequest& request,
+                                                      TimePoint now) const {
+  ASSIGN_OR_RETURN(const IndexView* index, context_.view->FindIndex(request.index()));
+  if (index->epoch < request.min_epoch() || context_.peer_epochs.IsStale(*index, now)) {
+    return absl::UnavailableError(absl::StrFormat(
+        "the node is at epoch %d of index \"%s\", behind the client or another node", index->epoch,
+        request.index()));
+  }
+  ASSIGN_OR_RETURN(const LoadedVersion* version, index->FindCurrentVersion(request.model_tag()));
+  return PinnedVersion{.view = context_.view, .index = index, .version = version};
+}
+
+// Judges by this thread's load alone, so that a refusal costs no routing. Each shard's load is
+// checked once the lists are chosen.
+absl::Status Coordinator::Admit(const Query& query, TimePoint now) const {
+  if (queries_.size() > concurrency_limit_.limit()) {
+    return absl::ResourceExhaustedError(
+        absl::StrFormat("overloaded: %d queries are running", queries_.size() - 1));
+  }
+  const Backlog& backlog = context_.backlog;
+  const Duration query_time = backlog.EstimateServiceTime(static_cast<size_t>(mean_query_bytes_));
+  const Duration load = backlog.GetLoad(now) + query_time * unplanned_count_;
+  return CheckAdmission(load, query_time, query.options.deadline - now);
+}
+
+void Coordinator::StartQuery(Query& query, TimePoint now) {
+  absl::StatusOr<PinnedVersion> pinned = PinVersion(query.request, now);
+  // A node is usually only milliseconds behind. The wait leaves the client time for another node.
+  if (absl::IsUnavailable(pinned.status()) && queries_.size() <= ConcurrencyLimit::kMaxLimit &&
+      now - query.arrival_time < (query.options.deadline - query.arrival_time) / 4) {
+    return query.Postpone();
+  }
+  absl::Status status = pinned.status();
+  if (status.ok()) status = ValidateSearchRequest(pinned->data().manifest(), query.request);
+  if (status.ok()) status = Admit(query, now);
+  if (!status.ok()) return FinishQuery(query, std::move(status));
+
+  query.version = &pinned->data();
+  query.is_unplanned = !query.IsBackground();
+  unplanned_count_ += query.is_unplanned ? 1 : 0;
+  query.execution.Start({.pinned = *std::move(pinned),
+                         .probe_model = query.IsBackground() ? query.options.audit_model.get()
+                                                             : &query.version->probe_model(),
+                         .request = &query.request,
+                         .deadline = query.options.deadline,
+                         .is_background = query.IsBackground()});
+}
+
+void Coordinator::RecordPlan(Query& query, size_t byte_count) {
+  if (!std::exchange(query.is_unplanned, false)) return;
+  --unplanned_count_;
+  mean_query_bytes_ += (static_cast<double>(byte_count) - mean_query_bytes_) / 64;
+}
+
+void Coordinator::FinishQuery(Query& query, absl::Status status) {
+  const TimePoint now = Clock::now();
+  if (status.ok() && now > query.options.deadline) {
+    status = absl::DeadlineExceededError("the answer was complete only after the deadline");
+  }
+  if (status.ok()) query.execution.WriteResponse(response_);
+  if (!query.IsBackground()) {
+    if (status.ok()) {
+      context_.counters.RecordAnswer(now - query.arrival_time);
+      if (observer_) observer_(*query.version, query.request);
+    } else {
+      context_.counters.RecordRefusal(status.code());
+    }
+  }
+  SearchCallback on_done = std::move(query.on_done);
+  ReleaseQuery(query);
+  if (status.ok()) {
+    on_done(&response_);
+  } else {
+    on_done(std::move(status));
+  }
+}
+
+}  // namespace flashvec

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "serve/coordinator/concurrency_limit.h"
+#include "serve/coordinator/hot_spot_takeover.h"
+#include "serve/search.h"
+#include "serve/thread_context.h"
+
+namespace flashvec {
+
+// The entry point of the queries that one thread receives, from either front end: it pins a
+// version, validates and admits each query, runs it, and enforces its deadline. Not thread-safe.
+class Coordinator {
+ public:
+  using QueryId = uint64_t;
+
+  // `observer` may be empty.
+  Coordinator(ThreadContext& context, QueryObserver observer);
+  ~Coordinator();
+
+  // Runs `on_done` exactly once unless the query is cancelled, possibly before returning.
+  QueryId Search(v1::SearchRequest request, SearchOptions options, SearchCallback on_done);
+
+  // Does nothing for a finished query.
+  void Cancel(QueryId id);
+
+  // Finishes every running query with `error`.
+  void FailAll(const absl::Status& error);
+
+  size_t GetRunningCount() const { return queries_.size(); }
+
+ private:
+  class Query;
+
+  std::unique_ptr<Query> AcquireQuery();
+  void ReleaseQuery(Query& query);
+  absl::StatusOr<PinnedVersion> PinVersion(const v1::SearchRequest& request, TimePoint now) const;
+  absl::Status Admit(const Query& query, TimePoint now) const;
+  void StartQuery(Query& query, TimePoint now);
+  void RecordPlan(Query& query, size_t byte_count);
+  void FinishQuery(Query& query, absl::Status status);
+
+  ThreadContext& context_;
+  const QueryObserver observer_;
+  HotSpotTakeover takeover_;
+  ConcurrencyLimit concurrency_limit_;
+  v1::SearchResponse response_;
+
+  absl::flat_hash_map<QueryId, std::unique_ptr<Query>> queries_;
+  // Kept for their buffers, most recently used last.
+  std::vector<std::unique_ptr<Query>> idle_queries_;
+  QueryId last_query_id_ = 0;
+
+  // Admitted queries whose lists are not yet chosen, and so not yet in any backlog.
+  size_t unplanned_count_ = 0;
+  double mean_query_bytes_ = 0;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <vector>
+
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/any_invocable.h>
+#include <absl/status/statusor.h>
+
+#include "flashvec/v1/search.pb.h"
+#include "index/query_plan.h"
+#include "serve/coordinator/hot_spot_takeover.h"
+#include "serve/peers/replica_call.h"
+#include "serve/thread_context.h"
+
+namespace flashvec {
+
+// A validated query and the version that will answer it.
+struct AdmittedQuery {
+  PinnedVersion pinned;
+  const ProbeModel* probe_model = nullptr;
+  // The query vector is canonical.
+  const v1::SearchRequest* request = nullptr;
+  TimePoint deadline;
+  bool is_background = false;
+};
+
+// Drives a QueryPlan over the cluster: each step becomes one ReplicaCall per shard. Reusable, and
+// not thread-safe.
+class QueryExecution {
+ public:
+  struct Callbacks {
+    // Called once the probe model has chosen the lists, with their total size.
+    absl::AnyInvocable<void(size_t byte_count)> on_planned;
+    // Called last. With OK, the answer is ready for WriteResponse.
+    absl::AnyInvocable<void(absl::Status)> on_done;
+  };
+
+  QueryExecution(ThreadContext& context, HotSpotTakeover& takeover, Callbacks callbacks)
+      : context_(context), takeover_(takeover), callbacks_(std::move(callbacks)) {}
+
+  // May call `on_done` before it returns. What `query` points to must stay alive until Reset.
+  void Start(AdmittedQuery query);
+
+  void WriteResponse(v1::SearchResponse& response) const;
+
+  // Cancels a running query and releases its version.
+  void Reset();
+
+ private:
+  absl::Status StartStep();
+  absl::Status PrepareCall(const ShardTask& task, ReplicaCall& call, TimePoint now);
+  absl::Status AcceptResponse(ShardTask& task, const absl::StatusOr<pb::ShardResponse*>& response);
+  void HandleResponse(ShardTask& task, const absl::StatusOr<pb::ShardResponse*>& response);
+
+  ThreadContext& context_;
+  HotSpotTakeover& takeover_;
+  Callbacks callbacks_;
+
+  AdmittedQuery query_;
+  QueryPlan plan_;
+  // Element i serves task i of the current step.
+  std::vector<std::unique_ptr<ReplicaCall>> calls_;
+  size_t running_call_count_ = 0;
+  absl::InlinedVector<MemberIndex, 16> involved_members_;
+  size_t drive_read_count_ = 0;
+  size_t drive_byte_count_ = 0;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,62 @@
+#include "serve/frontend/native_service.h"
+
+#include <utility>
+
+namespace flashvec {
+namespace {
+
+// Connects `call` to the work that `start` begins: the work's result answers the call, and the
+// call's cancellation cancels the work through `executor`.
+template <typename Executor, typename Start>
+void RunCall(ServerCall call, Executor& executor, Start start) {
+  auto shared_call = std::make_shared<ServerCall>(std::move(call));
+  const auto id = start([shared_call](const auto& response) {
+    if (response.ok()) {
+      shared_call->Reply(**response);
+    } else {
+      shared_call->Fail(response.status());
+    }
+  });
+  const bool is_running = shared_call.use_count() > 1;
+  if (is_running) shared_call->SetCancelCallback([&executor, id] { executor.Cancel(id); });
+}
+
+void HandleSearch(Coordinator& coordinator, std::string_view bytes, ServerCall call) {
+  v1::SearchRequest request;
+  if (!request.ParseFromString(bytes)) {
+    return call.Fail(absl::InvalidArgumentError("the request is not a valid SearchRequest"));
+  }
+  RunCall(std::move(call), coordinator, [&](SearchCallback on_done) {
+    return coordinator.Search(std::move(request), {}, std::move(on_done));
+  });
+}
+
+void HandleShardRequest(ShardService& service, pb::NodeMethod method, std::string_view bytes,
+                        ServerCall call) {
+  RunCall(std::move(call), service, [&](ShardEndpoint::Callback on_response) {
+    return service.Receive(method, bytes, std::move(on_response));
+  });
+}
+
+}  // namespace
+
+RpcService CreateNativeService(const std::vector<std::unique_ptr<ServingThread>>& threads) {
+  RpcService service;
+  service.get_load = [&threads](size_t index) { return EncodeLoadWord(threads[index]->GetLoad()); };
+  service.methods.push_back({pb::NODE_METHOD_SEARCH, Role::kQuery,
+                             [&threads](size_t index, std::string_view request, ServerCall call) {
+                               HandleSearch(threads[index]->coordinator(), request,
+                                            std::move(call));
+                             }});
+  for (const pb::NodeMethod method : {pb::NODE_METHOD_SCORE_GROUPS, pb::NODE_METHOD_SCAN_LISTS,
+                                      pb::NODE_METHOD_FETCH_GROUPS, pb::NODE_METHOD_FETCH_LISTS}) {
+    service.methods.push_back(
+        {static_cast<MethodNumber>(method), Role::kCluster,
+         [&threads, method](size_t index, std::string_view request, ServerCall call) {
+           HandleShardRequest(threads[index]->shard_service(), method, request, std::move(call));
+         }});
+  }
+  return service;
+}
+
+}  // namespace flashvec

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "rpc/native/rpc_channel.h"
+#include "serve/shard/shard_endpoint.h"
+#include "util/clock.h"
+
+namespace flashvec {
+
+// One serving thread's connection to another node, and what the thread has learned from it about
+// that node's latency, load and health. Not thread-safe.
+class Peer final : public ShardEndpoint {
+ public:
+  explicit Peer(std::unique_ptr<RpcChannel> channel) : channel_(std::move(channel)) {}
+
+  RequestId Send(pb::NodeMethod method, const pb::ShardRequest& request,
+                 Callback on_response) override;
+  void Cancel(RequestId id) override { channel_->Cancel(id); }
+
+  const std::string& address() const { return channel_->address(); }
+
+  // The peer's last reported Backlog::GetLoad, less the time that it has had to work since.
+  Duration EstimateLoad(TimePoint now) const;
+
+  // The time in which a request that reads no list is nearly always answered.
+  Duration GetRoundTripBound() const { return mean_round_trip_ + 4 * round_trip_deviation_; }
+
+  bool HasSentSince(TimePoint time) const { return channel_->GetLastReceiveTime() >= time; }
+
+  // Pings the peer and regards it as unresponsive until it sends anything.
+  void Suspect(TimePoint now);
+  bool IsResponsive() const { return channel_->IsConnected() && HasSentSince(suspicion_time_); }
+
+ private:
+  void RecordRoundTrip(Duration round_trip);
+
+  std::unique_ptr<RpcChannel> channel_;
+  pb::ShardResponse response_;
+  // Smoothed as TCP does (RFC 6298).
+  Duration mean_round_trip_ = std::chrono::milliseconds(1);
+  Duration round_trip_deviation_ = std::chrono::microseconds(250);
+  TimePoint suspicion_time_;
+};
+
+// The load word of the native transport is a load in microseconds.
+uint32_t EncodeLoadWord(Duration load);
+
+}  // namespace flashvec

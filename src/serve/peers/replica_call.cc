@@ -1,0 +1,201 @@
+#include "serve/peers/replica_call.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include <absl/algorithm/container.h>
+#include <absl/strings/str_format.h>
+
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+
+// Penalties are added to a replica's load to order the replicas. A node that answered this query's
+// previous step is known to be alive, and its load is fresh.
+constexpr Duration kRemotePenalty = microseconds(200);
+constexpr Duration kUninvolvedPenalty = microseconds(500);
+constexpr Duration kFallbackPenalty = std::chrono::minutes(1);
+constexpr Duration kUnresponsivePenalty = std::chrono::minutes(2);
+
+constexpr Duration kHedgeMargin = milliseconds(1);
+// A replica that is silent for this many hedge delays has failed, so no hedge budget is needed.
+constexpr int kHedgeDelaysUntilFailure = 4;
+
+bool IsTimeoutOrOverload(const absl::Status& status) {
+  return absl::IsResourceExhausted(status) || absl::IsDeadlineExceeded(status);
+}
+
+}  // namespace
+
+pb::ShardRequest& ReplicaCall::Prepare(ShardScope scope, pb::NodeMethod method) {
+  Cancel();
+  scope_ = std::move(scope);
+  method_ = method;
+  request_.Clear();
+  request_.set_index(scope_.pinned.index->name);
+  request_.set_version(scope_.data().version());
+  request_.set_list_set_id(scope_.data().list_set_id());
+  request_.set_epoch(scope_.pinned.index->epoch);
+  request_.set_shard(scope_.shard);
+  request_.set_is_background(scope_.is_background);
+  return request_;
+}
+
+absl::StatusOr<MemberIndex> ReplicaCall::ChooseReplica(
+    LocalExecution local_execution, std::span<const MemberIndex> involved_members, TimePoint now) {
+  const auto add_attempts = [&](std::span<const MemberIndex> members, Duration penalty) {
+    for (const MemberIndex member : members) {
+      if (member == kLocalMember && local_execution != LocalExecution::kIfReplica) continue;
+      AddAttempt(member, penalty, involved_members, now);
+    }
+  };
+  add_attempts(scope_.route().replicas, Duration::zero());
+  add_attempts(scope_.route().fallback_replicas, kFallbackPenalty);
+  if (local_execution == LocalExecution::kTakeOver) {
+    AddAttempt(kLocalMember, Duration::zero(), involved_members, now);
+  }
+  if (attempts_.empty()) {
+    return absl::UnavailableError(
+        absl::StrFormat("no node holds shard %d of version %d of index \"%s\"", scope_.shard,
+                        request_.version(), request_.index()));
+  }
+  std::ranges::sort(attempts_, {}, [](const Attempt& a) { return a.load + a.penalty; });
+
+  const Attempt& best = attempts_.front();
+  if (method_ == pb::NODE_METHOD_SCAN_LISTS) {
+    RETURN_IF_ERROR(CheckAdmission(best.load, EstimateServiceTime(), scope_.deadline - now));
+  }
+  return best.member;
+}
+
+void ReplicaCall::AddAttempt(MemberIndex member, Duration penalty,
+                             std::span<const MemberIndex> involved_members, TimePoint now) {
+  Attempt attempt{.member = member, .penalty = penalty};
+  if (member == kLocalMember) {
+    attempt.load = context_.backlog.GetLoad(now);
+  } else {
+    attempt.peer = context_.peers[member];
+    if (attempt.peer == nullptr) return;
+    attempt.load = attempt.peer->EstimateLoad(now);
+    // The random part spreads the requests over idle replicas.
+    attempt.penalty += kRemotePenalty + microseconds(context_.random.NextBelow(100));
+    if (!absl::c_linear_search(involved_members, member)) attempt.penalty += kUninvolvedPenalty;
+    if (!attempt.peer->IsResponsive()) attempt.penalty += kUnresponsivePenalty;
+  }
+  attempts_.push_back(std::move(attempt));
+}
+
+// Assumes that other nodes are as fast as this one.
+Duration ReplicaCall::EstimateServiceTime() const {
+  if (method_ != pb::NODE_METHOD_SCAN_LISTS && method_ != pb::NODE_METHOD_FETCH_LISTS) return {};
+  return context_.backlog.EstimateServiceTime(request_.block_ids_size() *
+                                              scope_.data().codec().list_bytes());
+}
+
+ShardEndpoint& ReplicaCall::GetEndpoint(const Attempt& attempt) const {
+  return attempt.peer != nullptr ? *attempt.peer : *context_.local_endpoint;
+}
+
+void ReplicaCall::Start(Callback on_done) {
+  on_done_ = std::move(on_done);
+  error_ = absl::OkStatus();
+  context_.hedge_budget.RecordCall();
+  StartTicks();
+  StartNextAttempt();
+}
+
+void ReplicaCall::StartNextAttempt() {
+  const size_t index = started_count_++;
+  Attempt& attempt = attempts_[index];
+  attempt.start_time = Clock::now();
+  attempt.is_running = true;
+
+  hedge_delay_ = kHedgeMargin;
+  if (attempt.peer != nullptr) hedge_delay_ += attempt.peer->GetRoundTripBound();
+  if (const Duration service_time = EstimateServiceTime(); service_time > Duration::zero()) {
+    hedge_delay_ += kHedgeMargin + (attempt.load + service_time) * 3 / 2;
+  }
+
+  request_.set_timeout_us(
+      std::max<int64_t>(0, (scope_.deadline - attempt.start_time) / microseconds(1)));
+  attempt.request_id = GetEndpoint(attempt).Send(
+      method_, request_, [this, index](absl::StatusOr<pb::ShardResponse*> response) {
+        HandleResponse(index, std::move(response));
+      });
+}
+
+void ReplicaCall::HandleResponse(size_t attempt_index,
+                                 absl::StatusOr<pb::ShardResponse*> response) {
+  attempts_[attempt_index].is_running = false;
+  if (response.ok()) {
+    context_.peer_epochs.RecordPeerEpoch(*scope_.pinned.index, (*response)->epoch());
+    return Finish(std::move(response));
+  }
+  if (IsTimeoutOrOverload(response.status())) {
+    error_ = response.status();
+  } else if (!IsTimeoutOrOverload(error_)) {
+    error_ = absl::UnavailableError(absl::StrFormat("no replica of shard %d answered: %s",
+                                                    scope_.shard, response.status().message()));
+  }
+  // After a refusal, an unresponsive replica would only turn a quick error into a late one.
+  const bool has_useful_attempt =
+      started_count_ < attempts_.size() &&
+      !(IsTimeoutOrOverload(error_) && attempts_[started_count_].penalty >= kUnresponsivePenalty);
+  if (has_useful_attempt) {
+    context_.counters.RecordEvent(Event::kFailover);
+    StartNextAttempt();
+  } else if (std::ranges::none_of(attempts_, &Attempt::is_running)) {
+    Finish(error_);
+  }
+}
+
+void ReplicaCall::OnTick(TimePoint tick_time) {
+  if (Clock::now() + kTickInterval >= scope_.deadline) {
+    return Finish(absl::DeadlineExceededError(
+        absl::StrFormat("shard %d did not answer before the deadline", scope_.shard)));
+  }
+  const Attempt& latest = attempts_[started_count_ - 1];
+  const Duration elapsed = tick_time - latest.start_time;
+  if (scope_.is_background || elapsed < hedge_delay_) return;
+
+  const bool is_silent =
+      latest.peer != nullptr &&
+      !latest.peer->HasSentSince(std::max(latest.start_time, tick_time - hedge_delay_));
+  if (is_silent && latest.peer->IsResponsive()) {
+    context_.counters.RecordEvent(Event::kPeerSuspected);
+    latest.peer->Suspect(Clock::now());
+  }
+  if (started_count_ == attempts_.size()) return;
+  const bool has_failed = is_silent && elapsed > kHedgeDelaysUntilFailure * hedge_delay_;
+  if (has_failed || context_.hedge_budget.TakeHedge()) {
+    context_.counters.RecordEvent(Event::kHedge);
+    StartNextAttempt();
+  }
+}
+
+void ReplicaCall::Finish(absl::StatusOr<pb::ShardResponse*> response) {
+  Callback on_done = std::move(on_done_);
+  // The response may belong to a peer that only these attempts keep alive.
+  absl::InlinedVector<std::shared_ptr<Peer>, 3> peers;
+  for (const Attempt& attempt : attempts_) peers.push_back(attempt.peer);
+  Cancel();
+  on_done(std::move(response));
+}
+
+void ReplicaCall::Cancel() {
+  StopTicks();
+  for (const Attempt& attempt : attempts_) {
+    if (attempt.is_running) GetEndpoint(attempt).Cancel(attempt.request_id);
+  }
+  attempts_.clear();
+  started_count_ = 0;
+  on_done_ = nullptr;
+  scope_ = {};
+}
+
+}  // namespace flashvec

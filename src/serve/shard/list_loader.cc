@@ -1,0 +1,114 @@
+#include "serve/shard/list_loader.h"
+
+#include <functional>
+
+#include <absl/strings/str_format.h>
+
+#include "index/encoding/list_format.h"
+#include "serve/state/local_shard.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+
+ListLoader::~ListLoader() {
+  if (batch_id_) context_.drive_reader->Cancel(*batch_id_);
+  if (backlog_bytes_ > 0) context_.backlog.DiscardBytes(backlog_bytes_, Clock::now());
+}
+
+absl::Status ListLoader::Start(std::span<const uint64_t> list_ids, bool may_fetch) {
+  list_ids_ = list_ids;
+  may_fetch_ = may_fetch;
+  const TimePoint now = Clock::now();
+  const LocalShard* shard = scope_.route().local.get();
+  std::vector<DriveLocation> locations;
+  locations.reserve(list_ids.size());
+  read_indices_.reserve(list_ids.size());
+  for (size_t i = 0; i < list_ids.size(); ++i) {
+    if (auto list = GetCache() ? GetCache()->Lookup(GetCacheKey(i), now) : nullptr) {
+      cached_lists_.emplace_back(i, std::move(list));
+    } else if (auto location =
+                   shard ? shard->FindList(ListId::Unpack(list_ids[i])) : std::nullopt) {
+      read_indices_.push_back(i);
+      locations.push_back(*location);
+    } else {
+      missing_indices_.push_back(i);
+    }
+  }
+
+  const size_t list_bytes = scope_.data().codec().list_bytes();
+  ASSIGN_OR_RETURN(
+      batch_id_, context_.drive_reader->Submit({
+                     .locations = locations,
+                     .read_bytes = list_bytes,
+                     .deadline = scope_.deadline,
+                     .on_read = [this](size_t read,
+                                       const auto& data) { HandleRead(read_indices_[read], data); },
+                     .on_done = std::bind_front(&ListLoader::HandleBatchEnd, this),
+                 }));
+  if (!scope_.is_background) {
+    backlog_bytes_ = list_ids.size() * list_bytes;
+    context_.backlog.AddBytes(backlog_bytes_, now);
+  }
+  return absl::OkStatus();
+}
+
+CacheKey ListLoader::GetCacheKey(size_t index) const {
+  return MakeCacheKey(scope_.data(), BlockKind::kList, list_ids_[index]);
+}
+
+void ListLoader::HandleRead(size_t index, const absl::StatusOr<std::string_view>& data) {
+  const VersionData& version = scope_.data();
+  const ListId list_id = ListId::Unpack(list_ids_[index]);
+  if (!data.ok() || !VerifyList(version.codec(), version.list_set_id(), list_id, *data).ok()) {
+    context_.counters.RecordEvent(Event::kDamagedList);
+    context_.report_damaged_list(version, list_id);
+    missing_indices_.push_back(index);
+    return;
+  }
+  const TimePoint now = Clock::now();
+  if (GetCache() != nullptr) GetCache()->Offer(GetCacheKey(index), *data, now);
+  Deliver(index, *data, now);
+}
+
+void ListLoader::HandleBatchEnd(absl::Status status, const ReadCost& cost) {
+  read_cost_ = cost;
+  batch_id_.reset();
+  if (status.ok() && !missing_indices_.empty()) status = FetchMissingLists();
+  if (status.ok()) {
+    for (const auto& [index, list] : cached_lists_) Deliver(index, *list, Clock::now());
+    context_.counters.RecordEvent(Event::kListCacheHit, cached_lists_.size());
+    if (!missing_indices_.empty()) {
+      // Waiting for another node is not this node's load.
+      context_.backlog.DiscardBytes(std::exchange(backlog_bytes_, 0), Clock::now());
+      return;
+    }
+  }
+  consumer_.FinishLoading(std::move(status));
+}
+
+absl::Status ListLoader::FetchMissingLists() {
+  if (!may_fetch_ ||
+      missing_indices_.size() * scope_.data().codec().list_bytes() > kMaxFetchBytes) {
+    return absl::DataLossError(absl::StrFormat("%d lists of shard %d are missing or damaged",
+                                               missing_indices_.size(), scope_.shard));
+  }
+  std::vector<uint64_t> ids;
+  ids.reserve(missing_indices_.size());
+  for (const size_t index : missing_indices_) ids.push_back(list_ids_[index]);
+  return fetch_.emplace(context_).Start(
+      scope_, BlockKind::kList, ids, [this](absl::StatusOr<const BlockFetch::Blocks*> lists) {
+        for (int i = 0; lists.ok() && i < (*lists)->size(); ++i) {
+          consumer_.ConsumeList(missing_indices_[i], (*lists)->Get(i));
+        }
+        consumer_.FinishLoading(lists.status());
+      });
+}
+
+void ListLoader::Deliver(size_t index, std::string_view list, TimePoint now) {
+  consumer_.ConsumeList(index, list);
+  if (scope_.is_background) return;
+  backlog_bytes_ -= list.size();
+  context_.backlog.CompleteBytes(list.size(), now);
+}
+
+}  // namespace flashvec

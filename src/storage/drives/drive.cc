@@ -1,0 +1,153 @@
+#include "storage/drives/drive.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <system_error>
+#include <utility>
+
+#include <absl/strings/str_cat.h>
+
+#include "util/status.h"
+
+namespace flashvec {
+namespace {
+
+// With O_NONBLOCK, io_uring reads a tmpfs file inline instead of on a worker thread, at half the
+// CPU time. On a device, some kernels would fail the reads with EAGAIN instead.
+void EnableInlineReadsOnTmpfs(int descriptor) {
+  struct statfs file_system{};
+  if (::fstatfs(descriptor, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC) {
+    ::fcntl(descriptor, F_SETFL, ::fcntl(descriptor, F_GETFL) | O_NONBLOCK);
+  }
+}
+
+// Prepares and sizes a regular file, or checks a device's size, and returns the usable bytes.
+absl::StatusOr<uint64_t> PrepareCapacity(int descriptor, const DriveArrayOptions& options) {
+  struct stat file_status{};
+  const off_t size = ::lseek(descriptor, 0, SEEK_END);
+  if (size < 0 || ::fstat(descriptor, &file_status) != 0) {
+    return absl::ErrnoToStatus(errno, "cannot determine the size");
+  }
+  const uint64_t requested = options.capacity_bytes > 0 ? options.capacity_bytes : size;
+  const auto capacity = static_cast<off_t>(requested / kDrivePageBytes * kDrivePageBytes);
+  if (capacity <= 0 || (!S_ISREG(file_status.st_mode) && capacity > size)) {
+    return absl::InvalidArgumentError(absl::StrCat("capacity_bytes is ", options.capacity_bytes,
+                                                   " and the current size is ", size, " bytes"));
+  }
+  if (!S_ISREG(file_status.st_mode)) return capacity;
+  EnableInlineReadsOnTmpfs(descriptor);
+  if (options.preallocate ? ::fallocate(descriptor, 0, 0, capacity) != 0
+                          : size < capacity && ::ftruncate(descriptor, capacity) != 0) {
+    return absl::ErrnoToStatus(errno, absl::StrCat("cannot allocate ", capacity, " bytes"));
+  }
+  return capacity;
+}
+
+absl::StatusOr<FileDescriptor> OpenExclusively(const std::filesystem::path& path) {
+  // If this fails, so does open.
+  std::error_code ignored;
+  std::filesystem::create_directories(path.parent_path(), ignored);
+  FileDescriptor file(
+      ::open(path.c_str(), O_RDWR | O_CREAT | O_DIRECT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (file.get() < 0) return absl::ErrnoToStatus(errno, "cannot open for direct I/O");
+  // Unlike flock, a record lock ends with its process, although the kernel may release an io_uring
+  // and its files much later. So a node can restart immediately after a crash.
+  if (::lockf(file.get(), F_TLOCK, 0) != 0) {
+    return absl::FailedPreconditionError("locked by another process");
+  }
+  return file;
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Drive>> Drive::Open(const std::filesystem::path& path,
+                                                   const DriveArrayOptions& options) {
+  absl::StatusOr<FileDescriptor> file = OpenExclusively(path);
+  const absl::StatusOr<uint64_t> capacity =
+      file.ok() ? PrepareCapacity(file->get(), options) : file.status();
+  if (!capacity.ok()) return AddContext(capacity.status(), absl::StrCat("drive ", path.string()));
+  return std::unique_ptr<Drive>(new Drive(path, *std::move(file), *capacity, options));
+}
+
+Drive::Drive(std::filesystem::path path, FileDescriptor file, uint64_t capacity_bytes,
+             const DriveArrayOptions& options)
+    : path_(std::move(path)),
+      file_(std::move(file)),
+      capacity_bytes_(capacity_bytes),
+      limiter_(options.profile),
+      background_limiter_({.bytes_per_second = options.background_bytes_per_second}) {}
+
+absl::Status Drive::Write(uint64_t offset, std::span<const char> buffer) {
+  // After a short write, the next one reports the cause.
+  while (!buffer.empty()) {
+    const ssize_t result =
+        ::pwrite(descriptor(), buffer.data(), buffer.size(), static_cast<off_t>(offset));
+    if (result <= 0) {
+      const int error_number = result < 0 ? errno : EIO;
+      // A full file system under a sparse file is not a fault of the drive.
+      if (error_number != ENOSPC && error_number != EDQUOT) AddStatistics({.error_count = 1});
+      return absl::ErrnoToStatus(error_number, absl::StrCat("drive ", path_.string(),
+                                                            ": cannot write at offset ", offset));
+    }
+    AddStatistics({.bytes_written = static_cast<uint64_t>(result)});
+    buffer = buffer.subspan(result);
+    offset += result;
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Drive::Read(uint64_t offset, std::span<char> buffer) {
+  ssize_t result = ::pread(descriptor(), buffer.data(), buffer.size(), static_cast<off_t>(offset));
+  if (result < 0) result = -errno;
+  const bool is_complete = std::cmp_equal(result, buffer.size());
+  AddStatistics({.background_bytes_read = static_cast<uint64_t>(std::max<ssize_t>(result, 0)),
+                 .error_count = is_complete ? 0U : 1U});
+  return is_complete ? absl::OkStatus() : CreateReadError(offset, buffer.size(), result);
+}
+
+absl::Status Drive::Sync() {
+  if (::fdatasync(descriptor()) == 0) return absl::OkStatus();
+  const int error_number = errno;
+  AddStatistics({.error_count = 1});
+  return absl::ErrnoToStatus(error_number, absl::StrCat("drive ", path_.string(), ": cannot sync"));
+}
+
+absl::Status Drive::CreateReadError(uint64_t offset, size_t byte_count, int64_t result) const {
+  return absl::DataLossError(absl::StrCat(
+      "drive ", path_.string(), ": cannot read ", byte_count, " bytes at offset ", offset, ": ",
+      result < 0 ? std::generic_category().message(static_cast<int>(-result))
+                 : absl::StrCat("short read of ", result, " bytes")));
+}
+
+void Drive::AddStatistics(const DriveStatistics& increase) {
+  const std::lock_guard lock(mutex_);
+  statistics_.read_count += increase.read_count;
+  statistics_.bytes_read += increase.bytes_read;
+  statistics_.coalesced_read_count += increase.coalesced_read_count;
+  statistics_.dropped_read_count += increase.dropped_read_count;
+  statistics_.background_bytes_read += increase.background_bytes_read;
+  statistics_.bytes_written += increase.bytes_written;
+  statistics_.error_count += increase.error_count;
+  statistics_.busy_time += increase.busy_time;
+  statistics_.total_read_latency += increase.total_read_latency;
+}
+
+void Drive::AddBusyInterval(TimePoint start, TimePoint end) {
+  const std::lock_guard lock(mutex_);
+  if (end <= last_busy_time_) return;
+  statistics_.busy_time += end - std::max(start, last_busy_time_);
+  last_busy_time_ = end;
+}
+
+DriveStatistics Drive::GetStatistics() const {
+  const std::lock_guard lock(mutex_);
+  return statistics_;
+}
+
+}  // namespace flashvec

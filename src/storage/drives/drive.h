@@ -1,0 +1,75 @@
+// One drive of a DriveArray: its file and the state that all threads share.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <span>
+
+#include <absl/status/statusor.h>
+
+#include "storage/drives/drive_array.h"
+#include "storage/drives/drive_limiter.h"
+#include "util/file_descriptor.h"
+
+namespace flashvec {
+
+// A transfer is handed to a drive only while the drive's backlog is shorter than this. Until then
+// it can still be reordered or dropped. The value keeps a drive busy while a serving thread is
+// occupied elsewhere, and lets a typical query issue all its reads at once.
+inline constexpr Duration kMaxDriveBacklog = std::chrono::milliseconds(2);
+
+// Thread-safe.
+class Drive {
+ public:
+  static absl::StatusOr<std::unique_ptr<Drive>> Open(const std::filesystem::path& path,
+                                                     const DriveArrayOptions& options);
+
+  int descriptor() const { return file_.get(); }
+  uint64_t capacity_bytes() const { return capacity_bytes_; }
+  DriveLimiter& limiter() { return limiter_; }
+  // Paces background transfers while queries are active.
+  DriveLimiter& background_limiter() { return background_limiter_; }
+
+  // Tracks the service time of the reads that wait in the queues of all serving threads.
+  void AddQueuedTime(Duration change) {
+    if (change != Duration::zero()) queued_ticks_ += change.count();
+  }
+
+  // Returns how long a read that arrives at `now` would wait under the profile.
+  Duration GetQueueDelay(TimePoint now) const {
+    return limiter_.GetBacklog(now) + Duration(queued_ticks_.load());
+  }
+
+  // Blocking transfers that bypass the limiter. `buffer` is page-aligned.
+  absl::Status Write(uint64_t offset, std::span<const char> buffer);
+  absl::Status Read(uint64_t offset, std::span<char> buffer);
+  absl::Status Sync();
+
+  // Describes a read whose `result`, a byte count or a negated errno, is not `byte_count`.
+  absl::Status CreateReadError(uint64_t offset, size_t byte_count, int64_t result) const;
+
+  void AddStatistics(const DriveStatistics& increase);
+  // Adds to `busy_time` the part of the interval after every interval added before.
+  void AddBusyInterval(TimePoint start, TimePoint end);
+  DriveStatistics GetStatistics() const;
+
+ private:
+  Drive(std::filesystem::path path, FileDescriptor file, uint64_t capacity_bytes,
+        const DriveArrayOptions& options);
+
+  const std::filesystem::path path_;
+  const FileDescriptor file_;
+  const uint64_t capacity_bytes_;
+  DriveLimiter limiter_;
+  DriveLimiter background_limiter_;
+  std::atomic<Duration::rep> queued_ticks_ = 0;
+
+  mutable std::mutex mutex_;
+  DriveStatistics statistics_;
+  TimePoint last_busy_time_;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,186 @@
+#include "storage/drives/drive_array.h"
+
+#include <algorithm>
+#include <cstdlib>
+#include <cstring>
+#include <numeric>
+#include <thread>
+#include <utility>
+
+#include <absl/log/check.h>
+#include <absl/strings/str_cat.h>
+
+#include "storage/drives/drive.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Background transfers yield to queries for this long after a query's read.
+constexpr Duration kQueryActivityPeriod = milliseconds(200);
+// A query's read can wait behind one background transfer: 0.5 ms on a reference drive.
+constexpr size_t kTransferBytesUnderLoad = size_t{64} << 10;
+constexpr size_t kTransferBytesWhenIdle = size_t{256} << 10;
+// A transfer waits at most this long for an idle drive, so saturation cannot stop a repair.
+constexpr Duration kMaxIdleWait = milliseconds(25);
+
+}  // namespace
+
+struct DriveArray::Transfer {
+  DriveLocation start;
+  // Indices into the caller's blocks.
+  std::vector<size_t> block_indices;
+  // The number of earlier transfers on the same drive.
+  size_t round = 0;
+};
+
+absl::StatusOr<std::unique_ptr<DriveArray>> DriveArray::Open(const DriveArrayOptions& options) {
+  if (options.paths.empty()) return absl::InvalidArgumentError("no drive paths are configured");
+  std::vector<std::unique_ptr<Drive>> drives;
+  for (const std::filesystem::path& path : options.paths) {
+    ASSIGN_OR_RETURN(std::unique_ptr<Drive> drive, Drive::Open(path, options));
+    for (size_t i = 0; i < drives.size(); ++i) {
+      if (std::filesystem::canonical(options.paths[i]) == std::filesystem::canonical(path)) {
+        return absl::InvalidArgumentError(
+            absl::StrCat("drive ", path.string(), " is listed twice"));
+      }
+    }
+    drives.push_back(std::move(drive));
+  }
+  return std::unique_ptr<DriveArray>(new DriveArray(options, std::move(drives)));
+}
+
+DriveArray::DriveArray(DriveArrayOptions options, std::vector<std::unique_ptr<Drive>> drives)
+    : options_(std::move(options)), drives_(std::move(drives)) {}
+
+DriveArray::~DriveArray() = default;
+
+std::vector<uint64_t> DriveArray::GetCapacities() const {
+  std::vector<uint64_t> capacities;
+  capacities.reserve(drives_.size());
+  for (const auto& drive : drives_) capacities.push_back(drive->capacity_bytes());
+  return capacities;
+}
+
+std::vector<DriveStatistics> DriveArray::GetStatistics() const {
+  std::vector<DriveStatistics> statistics;
+  statistics.reserve(drives_.size());
+  for (const auto& drive : drives_) statistics.push_back(drive->GetStatistics());
+  return statistics;
+}
+
+absl::Status DriveArray::WriteBlocks(std::span<const DriveLocation> locations,
+                                     std::string_view blocks) {
+  return RunTransfers(
+      locations, blocks.size(), [&](const Transfer& transfer, std::span<char> buffer) {
+        const size_t block_bytes = blocks.size() / locations.size();
+        for (size_t i = 0; i < transfer.block_indices.size(); ++i) {
+          std::memcpy(&buffer[i * block_bytes], &blocks[transfer.block_indices[i] * block_bytes],
+                      block_bytes);
+        }
+        return drives_[transfer.start.drive]->Write(transfer.start.offset, buffer);
+      });
+}
+
+absl::Status DriveArray::ReadBlocks(std::span<const DriveLocation> locations,
+                                    std::span<char> blocks) {
+  return RunTransfers(
+      locations, blocks.size(), [&](const Transfer& transfer, std::span<char> buffer) {
+        RETURN_IF_ERROR(drives_[transfer.start.drive]->Read(transfer.start.offset, buffer));
+        const size_t block_bytes = blocks.size() / locations.size();
+        for (size_t i = 0; i < transfer.block_indices.size(); ++i) {
+          std::memcpy(&blocks[transfer.block_indices[i] * block_bytes], &buffer[i * block_bytes],
+                      block_bytes);
+        }
+        return absl::OkStatus();
+      });
+}
+
+absl::Status DriveArray::Sync() {
+  absl::Status status;
+  for (const auto& drive : drives_) status.Update(drive->Sync());
+  return status;
+}
+
+void DriveArray::SetExtraLatency(uint32_t drive, Duration latency) {
+  drives_.at(drive)->limiter().SetExtraLatency(latency);
+}
+
+void DriveArray::RecordQueryActivity(TimePoint now) {
+  // Rare stores keep the cache line shared between the serving threads.
+  if (now - last_query_time_.load() > kQueryActivityPeriod / 8) last_query_time_ = now;
+}
+
+bool DriveArray::AreQueriesActive() const {
+  return Clock::now() - last_query_time_.load() < kQueryActivityPeriod;
+}
+
+std::vector<DriveArray::Transfer> DriveArray::PlanTransfers(
+    std::span<const DriveLocation> locations, size_t block_bytes) const {
+  const size_t max_bytes = AreQueriesActive() ? kTransferBytesUnderLoad : kTransferBytesWhenIdle;
+  std::vector<size_t> order(locations.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {},
+                    [&](size_t i) { return std::pair(locations[i].drive, locations[i].offset); });
+
+  std::vector<Transfer> transfers;
+  for (const size_t index : order) {
+    const DriveLocation& location = locations[index];
+    CHECK_LT(location.drive, drive_count());
+    CHECK_LE(location.offset + block_bytes, drives_[location.drive]->capacity_bytes());
+    if (transfers.empty() || transfers.back().start.drive != location.drive) {
+      transfers.push_back({.start = location});
+    } else if (const size_t bytes = transfers.back().block_indices.size() * block_bytes;
+               transfers.back().start.offset + bytes != location.offset ||
+               bytes + block_bytes > max_bytes) {
+      transfers.push_back({.start = location, .round = transfers.back().round + 1});
+    }
+    transfers.back().block_indices.push_back(index);
+  }
+  std::ranges::stable_sort(transfers, {}, &Transfer::round);
+  return transfers;
+}
+
+void DriveArray::WaitForBackgroundTurn(Drive& drive, size_t byte_count) const {
+  if (!AreQueriesActive()) {
+    std::this_thread::sleep_for(drive.limiter().GetBacklog(Clock::now()) - kMaxDriveBacklog);
+    return;
+  }
+  std::this_thread::sleep_for(drive.background_limiter().GetBacklog(Clock::now()));
+  const TimePoint wait_limit = Clock::now() + kMaxIdleWait;
+  for (TimePoint now = Clock::now(); now < wait_limit; now = Clock::now()) {
+    const Duration delay = drive.GetQueueDelay(now);
+    if (delay == Duration::zero()) break;
+    std::this_thread::sleep_until(std::min(now + delay, wait_limit));
+  }
+  drive.background_limiter().Reserve(Clock::now(), byte_count);
+}
+
+absl::Status DriveArray::RunTransfers(
+    std::span<const DriveLocation> locations, size_t total_bytes,
+    absl::FunctionRef<absl::Status(const Transfer&, std::span<char>)> execute) {
+  if (locations.empty()) return absl::OkStatus();
+  CHECK_EQ(total_bytes % (locations.size() * kDrivePageBytes), 0U);
+  const size_t block_bytes = total_bytes / locations.size();
+  const std::unique_ptr<char, decltype(&std::free)> buffer(
+      static_cast<char*>(
+          std::aligned_alloc(kDrivePageBytes, std::max(block_bytes, kTransferBytesWhenIdle))),
+      &std::free);
+  CHECK(buffer != nullptr);
+
+  TimePoint completion_time;
+  for (const Transfer& transfer : PlanTransfers(locations, block_bytes)) {
+    Drive& drive = *drives_[transfer.start.drive];
+    const size_t byte_count = transfer.block_indices.size() * block_bytes;
+    WaitForBackgroundTurn(drive, byte_count);
+    completion_time = std::max(completion_time, drive.limiter().Reserve(Clock::now(), byte_count));
+    drive.AddStatistics({.busy_time = profile().GetServiceTime(byte_count)});
+    RETURN_IF_ERROR(execute(transfer, {buffer.get(), byte_count}));
+  }
+  std::this_thread::sleep_until(completion_time);
+  return absl::OkStatus();
+}
+
+}  // namespace flashvec

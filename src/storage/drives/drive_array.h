@@ -1,0 +1,115 @@
+// A node's drives. Queries read them through a DriveReader; loading and verification use the
+// blocking methods here, which yield to queries.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include <absl/functional/function_ref.h>
+#include <absl/status/statusor.h>
+
+#include "storage/drives/drive_limiter.h"
+#include "storage/drives/drive_location.h"
+#include "util/clock.h"
+
+namespace flashvec {
+
+class Drive;
+
+struct DriveArrayOptions {
+  // One regular file or block device per drive. Missing files and directories are created.
+  std::vector<std::filesystem::path> paths;
+  // Bytes to use on each drive, rounded down to whole pages. A file is preallocated to this size
+  // and keeps its contents. 0 selects the size of the existing file or device.
+  uint64_t capacity_bytes = 0;
+  // False leaves files sparse, for development clusters. Writes can then fail for lack of space,
+  // and they block reads of the same file while the file system allocates.
+  bool preallocate = true;
+  DriveProfile profile;
+  // Limit on WriteBlocks and ReadBlocks, for each drive, while queries are reading the array.
+  double background_bytes_per_second = 4e6;
+};
+
+// Totals since the array was opened. Bytes are those that the kernel transferred.
+struct DriveStatistics {
+  // Reads by queries.
+  uint64_t read_count = 0;
+  uint64_t bytes_read = 0;
+  // Reads that shared another query's transfer, and reads dropped before they were issued.
+  uint64_t coalesced_read_count = 0;
+  uint64_t dropped_read_count = 0;
+  uint64_t background_bytes_read = 0;
+  uint64_t bytes_written = 0;
+  uint64_t error_count = 0;
+  // Its increase per unit of time is the utilization: service time under the profile or, without
+  // limits, the time with a query's read in flight.
+  Duration busy_time{0};
+  // The sum over `read_count` of the time from submission to delivery.
+  Duration total_read_latency{0};
+};
+
+// Thread-safe.
+class DriveArray {
+ public:
+  // Opens every drive for direct I/O and locks it against other processes. Returns
+  // RESOURCE_EXHAUSTED if the file system lacks the space.
+  static absl::StatusOr<std::unique_ptr<DriveArray>> Open(const DriveArrayOptions& options);
+
+  ~DriveArray();
+
+  uint32_t drive_count() const { return static_cast<uint32_t>(drives_.size()); }
+  const DriveProfile& profile() const { return options_.profile; }
+
+  // One element per drive.
+  std::vector<uint64_t> GetCapacities() const;
+  std::vector<DriveStatistics> GetStatistics() const;
+
+  // Writes block i of `blocks`, which holds locations.size() blocks of one size (a multiple of
+  // kDrivePageBytes), to locations[i]. `blocks` needs no alignment. The drives work in parallel and
+  // blocks that are adjacent on a drive share a transfer, so pass a megabyte or more at a time.
+  // An error names the drive and increases its `error_count`, except RESOURCE_EXHAUSTED from a
+  // full file system.
+  absl::Status WriteBlocks(std::span<const DriveLocation> locations, std::string_view blocks);
+
+  // The inverse of WriteBlocks.
+  absl::Status ReadBlocks(std::span<const DriveLocation> locations, std::span<char> blocks);
+
+  // Makes completed writes durable.
+  absl::Status Sync();
+
+  // True if a query read the array within the last 200 ms.
+  bool AreQueriesActive() const;
+
+  // See DriveLimiter::SetExtraLatency.
+  void SetExtraLatency(uint32_t drive, Duration latency);
+
+  // For DriveReader.
+  Drive& GetDrive(uint32_t index) const { return *drives_[index]; }
+  void RecordQueryActivity(TimePoint now);
+
+ private:
+  DriveArray(DriveArrayOptions options, std::vector<std::unique_ptr<Drive>> drives);
+
+  // Adjacent blocks of one drive that are read or written together.
+  struct Transfer;
+
+  std::vector<Transfer> PlanTransfers(std::span<const DriveLocation> locations,
+                                      size_t block_bytes) const;
+  // Blocks until a background transfer of `byte_count` bytes may start on `drive`.
+  void WaitForBackgroundTurn(Drive& drive, size_t byte_count) const;
+  // Calls `execute` for each planned transfer in its turn, with an aligned buffer of its size.
+  absl::Status RunTransfers(
+      std::span<const DriveLocation> locations, size_t total_bytes,
+      absl::FunctionRef<absl::Status(const Transfer&, std::span<char> buffer)> execute);
+
+  const DriveArrayOptions options_;
+  const std::vector<std::unique_ptr<Drive>> drives_;
+  std::atomic<TimePoint> last_query_time_{};
+};
+
+}  // namespace flashvec

@@ -1,0 +1,90 @@
+#include "storage/drives/drive_array.h"
+
+#include <algorithm>
+#include <filesystem>
+#include <string>
+
+#include <gtest/gtest.h>
+
+#include "storage/drives/extent_allocator.h"
+#include "storage/testing/test_drives.h"
+#include "util/testing/status_assertions.h"
+
+namespace flashvec {
+namespace {
+
+constexpr size_t kPage = kDrivePageBytes;
+constexpr size_t kCapacity = size_t{1} << 20;
+
+TEST(DriveArrayTest, StripedBlocksSurviveReopening) {
+  const TemporaryDirectory directory;
+  for (const bool preallocate : {true, false}) {
+    const std::filesystem::path parent = directory.path() / std::to_string(preallocate);
+    DriveArrayOptions options{.paths = {parent / "a", parent / "b", parent / "c"},
+                              .capacity_bytes = kCapacity + 1,
+                              .preallocate = preallocate};
+    ASSERT_OK_AND_ASSIGN(auto drives, DriveArray::Open(options));
+    const StripedExtent extent =
+        ExtentAllocator(drives->GetCapacities()).Allocate(200, 3 * kPage).value();
+    const std::string blocks = TestDrives::GetInitialBytes({}, 200 * 3 * kPage);
+    ASSERT_OK(drives->WriteBlocks(extent.LocateRange(0, 200), blocks));
+    ASSERT_OK(drives->Sync());
+    const auto block_count =
+        std::ranges::count(extent.LocateRange(0, 200), 0, &DriveLocation::drive);
+    EXPECT_EQ(drives->GetStatistics()[0].bytes_written, block_count * 3 * kPage);
+
+    drives.reset();
+    options.capacity_bytes = 0;
+    ASSERT_OK_AND_ASSIGN(drives, DriveArray::Open(options));
+    EXPECT_THAT(drives->GetCapacities(), testing::Each(kCapacity));
+    std::string read_back(50 * 3 * kPage, '\0');
+    ASSERT_OK(drives->ReadBlocks(extent.LocateRange(101, 50), read_back));
+    EXPECT_TRUE(read_back == blocks.substr(101 * 3 * kPage, read_back.size()));
+  }
+}
+
+TEST(DriveArrayTest, RefusesInvalidOptions) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.path() / "drive";
+  EXPECT_THAT(DriveArray::Open({}), IsError(absl::StatusCode::kInvalidArgument, "no drive"));
+  EXPECT_THAT(DriveArray::Open({.paths = {path}}),
+              IsError(absl::StatusCode::kInvalidArgument, "capacity_bytes is 0"));
+  EXPECT_THAT(DriveArray::Open({.paths = {path, path}, .capacity_bytes = kPage}),
+              IsError(absl::StatusCode::kInvalidArgument, "listed twice"));
+}
+
+TEST(DriveArrayTest, TruncatedFileFailsReadsUntilItIsRewritten) {
+  TestDrives drives(1, kCapacity);
+  std::filesystem::resize_file(drives.options().paths[0], 0);
+  const DriveLocation location{0, 8 * kPage};
+  std::string block(kPage, 'x');
+  EXPECT_THAT(drives.array().ReadBlocks({&location, 1}, block),
+              IsError(absl::StatusCode::kDataLoss, "short read"));
+  EXPECT_EQ(drives.array().GetStatistics()[0].error_count, 1U);
+  EXPECT_OK(drives.array().WriteBlocks({&location, 1}, block));
+  EXPECT_OK(drives.array().ReadBlocks({&location, 1}, block));
+}
+
+TEST(DriveArrayTest, WritesCountAgainstTheProfile) {
+  TestDrives drives(1, kCapacity, {.bytes_per_second = 10.0 * kCapacity});
+  const DriveLocation location;
+  const TimePoint start = Clock::now();
+  ASSERT_OK(drives.array().WriteBlocks({&location, 1}, std::string(kCapacity, 'x')));
+  EXPECT_GE(Clock::now() - start, std::chrono::milliseconds(100));
+  EXPECT_EQ(drives.array().GetStatistics()[0].busy_time, std::chrono::milliseconds(100));
+}
+
+TEST(DriveArrayTest, WritesArePacedWhileQueriesAreActive) {
+  TestDrives drives(1, kCapacity);
+  const StripedExtent extent =
+      ExtentAllocator(drives.array().GetCapacities()).Allocate(kCapacity / kPage, kPage).value();
+  const TimePoint start = Clock::now();
+  drives.array().RecordQueryActivity(start + std::chrono::hours(1));
+  ASSERT_OK(drives.array().WriteBlocks(extent.LocateRange(0, extent.block_count()),
+                                       std::string(kCapacity, 'x')));
+  EXPECT_GE(ToSeconds(Clock::now() - start),
+            0.9 * kCapacity / drives.options().background_bytes_per_second);
+}
+
+}  // namespace
+}  // namespace flashvec

@@ -1,0 +1,92 @@
+// Space on a node's drives, shared by all indexes and versions. The allocation state is in memory
+// only.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "storage/drives/drive_location.h"
+
+namespace flashvec {
+
+class FreeSpaceMap;
+
+// Consecutive blocks that stay adjacent on one drive. A longer unit lets more of a query's lists
+// share a read, but spreads them less evenly over the drives (journal/drive-reads.md).
+inline constexpr uint64_t kStripeUnitBlocks = 4;
+
+// Space for an array of equal blocks, striped so that consecutive units are on different drives.
+// Destruction frees the space. It may outlive its allocator.
+class StripedExtent {
+ public:
+  StripedExtent() = default;
+  StripedExtent(StripedExtent&&) noexcept = default;
+  StripedExtent& operator=(StripedExtent&& other) noexcept;
+  ~StripedExtent();
+
+  uint64_t block_count() const { return block_count_; }
+  uint64_t block_bytes() const { return block_bytes_; }
+
+  // The start of one contiguous range on each drive used.
+  std::span<const DriveLocation> stripes() const { return stripes_; }
+
+  // Requires block_index < block_count().
+  DriveLocation Locate(uint64_t block_index) const {
+    const uint64_t unit = block_index / kStripeUnitBlocks;
+    const DriveLocation& stripe = stripes_[unit % stripes_.size()];
+    const uint64_t position =
+        unit / stripes_.size() * kStripeUnitBlocks + block_index % kStripeUnitBlocks;
+    return {stripe.drive, stripe.offset + position * block_bytes_};
+  }
+
+  // Returns the locations of `count` blocks from `first_index`, as DriveArray::WriteBlocks takes.
+  std::vector<DriveLocation> LocateRange(uint64_t first_index, uint64_t count) const;
+
+  bool UsesDrive(uint32_t drive) const;
+
+ private:
+  friend class ExtentAllocator;
+
+  StripedExtent(std::shared_ptr<FreeSpaceMap> free_space, std::vector<DriveLocation> stripes,
+                uint64_t block_count, uint64_t block_bytes);
+
+  void Release();
+
+  std::shared_ptr<FreeSpaceMap> free_space_;
+  std::vector<DriveLocation> stripes_;
+  uint64_t block_count_ = 0;
+  uint64_t block_bytes_ = 0;
+};
+
+// Thread-safe.
+class ExtentAllocator {
+ public:
+  // `capacities` has the bytes of each drive, as from DriveArray::GetCapacities.
+  explicit ExtentAllocator(std::span<const uint64_t> capacities);
+
+  // Stripes `block_count` blocks of `block_bytes` (a multiple of kDrivePageBytes) over all enabled
+  // drives; with fewer units than drives, over the emptiest. Each drive must have one contiguous
+  // range for its share, so allocate a partition at a time, not a shard. Returns
+  // RESOURCE_EXHAUSTED, with the bytes needed and free, and then allocates nothing.
+  absl::StatusOr<StripedExtent> Allocate(uint64_t block_count, uint64_t block_bytes);
+
+  // Takes back the space of an earlier process's extent, given its `stripes()`. The arguments may
+  // be arbitrary: unless every stripe is aligned and free on an enabled drive, it returns
+  // FAILED_PRECONDITION and allocates nothing.
+  absl::StatusOr<StripedExtent> Reserve(std::span<const DriveLocation> stripes,
+                                        uint64_t block_count, uint64_t block_bytes);
+
+  // A disabled drive gets no new extents and counts as having no free bytes.
+  void SetDriveEnabled(uint32_t drive, bool is_enabled);
+
+  uint64_t GetFreeBytes() const;
+
+ private:
+  std::shared_ptr<FreeSpaceMap> free_space_;
+};
+
+}  // namespace flashvec

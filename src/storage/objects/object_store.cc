@@ -1,0 +1,237 @@
+#include "storage/objects/object_store.h"
+
+#include <algorithm>
+#include <filesystem>
+#include <system_error>
+#include <utility>
+
+#include <absl/strings/match.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <arrow/filesystem/filesystem.h>
+#include <arrow/filesystem/localfs.h>
+#include <arrow/io/interfaces.h>
+#include <arrow/result.h>
+
+#include "storage/objects/durable_file_writer.h"
+#include "storage/objects/s3_filesystem.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr std::string_view kS3Scheme = "s3://";
+
+absl::Status ValidateKey(std::string_view key) {
+  for (const std::string_view component : absl::StrSplit(key, '/')) {
+    if (component.empty() || component == "." || component == ".." ||
+        absl::StrContains(component, '\0')) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("object key '", key, "' has the invalid component '", component, "'"));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ToUnavailable(const arrow::Status& status) {
+  return status.ok() ? absl::OkStatus() : absl::UnavailableError(status.message());
+}
+
+// The operations that Arrow provides alike for a directory and a bucket.
+class ArrowStore : public ObjectStore {
+ public:
+  ArrowStore(std::shared_ptr<arrow::fs::FileSystem> filesystem, std::string root,
+             absl::StatusOr<std::shared_ptr<arrow::fs::FileSystem>> s3_filesystem)
+      : filesystem_(std::move(filesystem)),
+        root_(std::move(root)),
+        s3_filesystem_(std::move(s3_filesystem)) {}
+
+  absl::StatusOr<std::string> ReadRange(std::string_view key, uint64_t offset,
+                                        uint64_t size) override {
+    ASSIGN_OR_RETURN(const std::string path, GetPath(key));
+    // A stated size saves the HEAD request with which Arrow would open an S3 object.
+    arrow::fs::FileInfo info(path, arrow::fs::FileType::File);
+    info.set_size(static_cast<int64_t>(offset + size));
+    std::string bytes(size, '\0');
+    const auto file = filesystem_->OpenInputFile(info);
+    const arrow::Result<int64_t> read_size =
+        file.ok() ? (*file)->ReadAt(static_cast<int64_t>(offset), static_cast<int64_t>(size),
+                                    bytes.data())
+                  : file.status();
+    if (read_size.ok() && std::cmp_equal(*read_size, size)) return bytes;
+
+    ASSIGN_OR_RETURN(const uint64_t object_size, GetSize(key));
+    if (object_size < offset + size) {
+      return absl::DataLossError(absl::StrCat("object ", key, " has ", object_size,
+                                              " bytes, expected at least ", offset + size));
+    }
+    return absl::UnavailableError(
+        absl::StrCat("cannot read object ", key, ": ",
+                     read_size.ok() ? "short read" : read_size.status().message()));
+  }
+
+  absl::StatusOr<std::string> Read(std::string_view key) override {
+    ASSIGN_OR_RETURN(const uint64_t size, GetSize(key));
+    return ReadRange(key, 0, size);
+  }
+
+  bool is_remote() const override { return filesystem_->type_name() == "s3"; }
+
+  absl::StatusOr<std::vector<ObjectInfo>> List(std::string_view prefix) override {
+    arrow::fs::FileSelector selector;
+    selector.base_dir = root_;
+    if (!prefix.empty()) {
+      ASSIGN_OR_RETURN(selector.base_dir, GetPath(prefix));
+    }
+    selector.allow_not_found = true;
+    selector.recursive = true;
+    const auto infos = filesystem_->GetFileInfo(selector);
+    RETURN_IF_ERROR(ToUnavailable(infos.status()));
+    std::vector<ObjectInfo> objects;
+    for (const arrow::fs::FileInfo& info : *infos) {
+      if (!info.IsFile()) continue;
+      objects.push_back({info.path().substr(root_.size() + 1), static_cast<uint64_t>(info.size())});
+    }
+    std::ranges::sort(objects, {}, &ObjectInfo::key);
+    return objects;
+  }
+
+  absl::Status Delete(std::string_view key) override {
+    ASSIGN_OR_RETURN(const std::string path, GetPath(key));
+    return IgnoreIfMissing(filesystem_->DeleteFile(path), path);
+  }
+
+  absl::Status DeleteAll(std::string_view prefix) override {
+    ASSIGN_OR_RETURN(const std::string path, GetPath(prefix));
+    return IgnoreIfMissing(filesystem_->DeleteDir(path), path);
+  }
+
+  absl::StatusOr<InputFile> ResolveInput(std::string_view uri) override {
+    if (absl::ConsumePrefix(&uri, kS3Scheme)) {
+      RETURN_IF_ERROR(s3_filesystem_.status());
+      return InputFile{*s3_filesystem_, std::string(absl::StripSuffix(uri, "/"))};
+    }
+    if (!uri.starts_with('/')) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("input '", uri, "' is neither an absolute path nor an s3:// URI"));
+    }
+    return InputFile{std::make_shared<arrow::fs::LocalFileSystem>(), std::string(uri)};
+  }
+
+ protected:
+  arrow::fs::FileSystem& filesystem() const { return *filesystem_; }
+  const std::string& root() const { return root_; }
+
+  absl::StatusOr<std::string> GetPath(std::string_view key) const {
+    RETURN_IF_ERROR(ValidateKey(key));
+    return absl::StrCat(root_, "/", key);
+  }
+
+ private:
+  absl::StatusOr<uint64_t> GetSize(std::string_view key) const {
+    ASSIGN_OR_RETURN(const std::string path, GetPath(key));
+    const auto info = filesystem_->GetFileInfo(path);
+    RETURN_IF_ERROR(ToUnavailable(info.status()));
+    if (!info->IsFile()) {
+      return absl::NotFoundError(absl::StrCat("object ", key, " does not exist"));
+    }
+    return info->size();
+  }
+
+  absl::Status IgnoreIfMissing(const arrow::Status& status, const std::string& path) const {
+    if (status.ok()) return absl::OkStatus();
+    const auto info = filesystem_->GetFileInfo(path);
+    const bool is_missing = info.ok() && info->type() == arrow::fs::FileType::NotFound;
+    return is_missing ? absl::OkStatus() : ToUnavailable(status);
+  }
+
+  const std::shared_ptr<arrow::fs::FileSystem> filesystem_;
+  const std::string root_;
+  // For inputs. An error unless S3 is configured.
+  const absl::StatusOr<std::shared_ptr<arrow::fs::FileSystem>> s3_filesystem_;
+};
+
+class DirectoryStore final : public ArrowStore {
+ public:
+  using ArrowStore::ArrowStore;
+
+  absl::StatusOr<std::unique_ptr<ObjectWriter>> Create(std::string_view key) override {
+    ASSIGN_OR_RETURN(const std::string path, GetPath(key));
+    return CreateDurableFile(root(), path);
+  }
+
+  // Also removes the directories that become empty, since a build leaves one for each attempt.
+  absl::Status Delete(std::string_view key) override {
+    RETURN_IF_ERROR(ArrowStore::Delete(key));
+    std::filesystem::path directory = (std::filesystem::path(root()) / key).parent_path();
+    std::error_code not_empty;
+    while (directory != root() && std::filesystem::remove(directory, not_empty)) {
+      directory = directory.parent_path();
+    }
+    return absl::OkStatus();
+  }
+};
+
+class S3ObjectWriter final : public ObjectWriter {
+ public:
+  explicit S3ObjectWriter(std::shared_ptr<arrow::io::OutputStream> stream)
+      : stream_(std::move(stream)) {}
+
+  // The destructor of an open stream would complete the upload.
+  ~S3ObjectWriter() override { ARROW_WARN_NOT_OK(stream_->Abort(), "cannot abort an S3 upload"); }
+
+  absl::Status Append(std::string_view bytes) override {
+    return ToUnavailable(stream_->Write(bytes));
+  }
+  absl::Status Commit() override { return ToUnavailable(stream_->Close()); }
+
+ private:
+  const std::shared_ptr<arrow::io::OutputStream> stream_;
+};
+
+class S3Store final : public ArrowStore {
+ public:
+  using ArrowStore::ArrowStore;
+
+  absl::StatusOr<std::unique_ptr<ObjectWriter>> Create(std::string_view key) override {
+    ASSIGN_OR_RETURN(const std::string path, GetPath(key));
+    auto stream = filesystem().OpenOutputStream(path);
+    RETURN_IF_ERROR(ToUnavailable(stream.status()));
+    return std::make_unique<S3ObjectWriter>(*std::move(stream));
+  }
+};
+
+}  // namespace
+
+absl::StatusOr<std::shared_ptr<ObjectStore>> ObjectStore::Open(const ObjectStoreOptions& options) {
+  auto s3_filesystem = MakeS3FileSystem(options.s3);
+  std::string_view uri = options.uri;
+  if (absl::ConsumePrefix(&uri, kS3Scheme)) {
+    const std::string root(absl::StripSuffix(uri, "/"));
+    RETURN_IF_ERROR(ValidateKey(root));
+    RETURN_IF_ERROR(s3_filesystem.status());
+    return std::make_shared<S3Store>(*s3_filesystem, root, s3_filesystem);
+  }
+  if (uri.empty() || absl::StrContains(uri, "://")) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("object store URI '", uri, "' is neither a directory nor an s3:// URI"));
+  }
+  std::error_code error;
+  std::filesystem::create_directories(uri, error);
+  const std::filesystem::path root = error ? "" : std::filesystem::canonical(uri, error);
+  if (error) {
+    return absl::UnavailableError(
+        absl::StrCat("cannot create object store directory ", uri, ": ", error.message()));
+  }
+  return std::make_shared<DirectoryStore>(std::make_shared<arrow::fs::LocalFileSystem>(), root,
+                                          std::move(s3_filesystem));
+}
+
+absl::Status ObjectStore::Write(std::string_view key, std::string_view bytes) {
+  ASSIGN_OR_RETURN(const std::unique_ptr<ObjectWriter> writer, Create(key));
+  RETURN_IF_ERROR(writer->Append(bytes));
+  return writer->Commit();
+}
+
+}  // namespace flashvec

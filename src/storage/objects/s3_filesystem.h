@@ -1,0 +1,16 @@
+#pragma once
+
+#include <memory>
+
+#include <absl/status/statusor.h>
+
+#include "dataset/input_file.h"
+#include "storage/objects/object_store.h"
+
+namespace flashvec {
+
+// Returns an Arrow filesystem whose paths are "bucket/key". It uses only the endpoint and the keys
+// of `options`, and returns INVALID_ARGUMENT, naming the option, if one is missing. Does no I/O.
+absl::StatusOr<std::shared_ptr<arrow::fs::FileSystem>> MakeS3FileSystem(const S3Options& options);
+
+}  // namespace flashvec

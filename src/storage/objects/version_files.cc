@@ -1,0 +1,105 @@
+#include "storage/objects/version_files.h"
+
+#include <algorithm>
+#include <iterator>
+#include <set>
+#include <utility>
+
+#include <absl/log/check.h>
+#include <absl/strings/str_cat.h>
+
+#include "index/encoding/list_format.h"
+#include "index/routing/router.h"
+#include "util/status.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+
+absl::Status ValidateManifest(const pb::VersionManifest& manifest) {
+  if (!(manifest.max_skipped_share() >= 0 && manifest.max_skipped_share() <= 0.25)) {
+    return absl::DataLossError(absl::StrCat("max_skipped_share is ", manifest.max_skipped_share(),
+                                            "; expected 0 to 0.25"));
+  }
+  std::vector<uint32_t> sharded_partitions;
+  for (const pb::ShardManifest& shard : manifest.shards()) {
+    std::ranges::copy(shard.partitions(), std::back_inserter(sharded_partitions));
+  }
+  std::ranges::sort(sharded_partitions);
+  if (std::ssize(sharded_partitions) != manifest.partitions_size()) {
+    return absl::DataLossError(absl::StrCat("the shards have ", sharded_partitions.size(),
+                                            " partitions, expected ", manifest.partitions_size()));
+  }
+  for (int index = 0; index < manifest.partitions_size(); ++index) {
+    if (std::cmp_not_equal(sharded_partitions[index], index)) {
+      return absl::DataLossError(absl::StrCat("partition ", index, " is not in exactly one shard"));
+    }
+    const pb::PartitionManifest& partition = manifest.partitions(index);
+    if (partition.lists().size() !=
+        uint64_t{partition.list_count()} * manifest.codec().list_bytes()) {
+      return absl::DataLossError(absl::StrCat("partition ", index, " has ", partition.list_count(),
+                                              " lists in ", partition.lists().size(), " bytes"));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<pb::VersionManifest> ReadManifest(ObjectStore& store, const pb::ObjectRef& ref) {
+  pb::VersionManifest manifest;
+  RETURN_IF_ERROR(ReadMessage(store, ref, manifest));
+  if (manifest.format_version() != kFormatVersion) {
+    return absl::FailedPreconditionError(
+        absl::StrCat("manifest ", ref.key(), " has format version ", manifest.format_version(),
+                     ", this release reads ", kFormatVersion));
+  }
+  RETURN_IF_ERROR(AddContext(ValidateManifest(manifest), absl::StrCat("manifest ", ref.key())));
+  return manifest;
+}
+
+absl::StatusOr<Router> ReadRouter(ObjectStore& store, const pb::VersionManifest& manifest) {
+  ASSIGN_OR_RETURN(const std::string bytes, ReadObjectRef(store, manifest.router()));
+  absl::StatusOr<Router> router = Router::Parse(bytes);
+  RETURN_IF_ERROR(AddContext(router.status(), absl::StrCat("object ", manifest.router().key())));
+  return router;
+}
+
+absl::StatusOr<std::vector<std::string>> ReadGroupBlocks(ObjectStore& store,
+                                                         const pb::VersionManifest& manifest,
+                                                         uint32_t partition) {
+  CHECK_LT(partition, manifest.partitions().size());
+  pb::GroupBlocks message;
+  RETURN_IF_ERROR(
+      ReadMessage(store, manifest.partitions(static_cast<int>(partition)).group_blocks(), message));
+  return std::vector<std::string>(std::make_move_iterator(message.mutable_blocks()->begin()),
+                                  std::make_move_iterator(message.mutable_blocks()->end()));
+}
+
+absl::StatusOr<std::string> ReadLists(ObjectStore& store, const pb::VersionManifest& manifest,
+                                      const Codec& codec, ListId first_list, uint32_t list_count) {
+  CHECK_LT(first_list.partition, manifest.partitions().size());
+  const pb::PartitionManifest& partition =
+      manifest.partitions(static_cast<int>(first_list.partition));
+  CHECK_LE(uint64_t{first_list.index} + list_count, partition.list_count());
+  const pb::ObjectRef& ref = partition.lists();
+  const size_t list_bytes = codec.list_bytes();
+  ASSIGN_OR_RETURN(std::string bytes,
+                   ReadRequiredRange(store, ref.key(), ref.offset() + first_list.index * list_bytes,
+                                     list_count * list_bytes));
+  for (uint32_t index = 0; index < list_count; ++index) {
+    const absl::Status status =
+        VerifyList(codec, manifest.list_set_id(), {first_list.partition, first_list.index + index},
+                   std::span(bytes).subspan(index * list_bytes, list_bytes));
+    if (!status.ok()) return AddContext(status, absl::StrCat("object ", ref.key()));
+  }
+  return bytes;
+}
+
+std::vector<std::string> ListVersionKeys(const pb::VersionManifest& manifest) {
+  std::set<std::string> keys = {manifest.router().key(), manifest.snapshot().key()};
+  for (const pb::PartitionManifest& partition : manifest.partitions()) {
+    keys.insert(partition.lists().key());
+    keys.insert(partition.group_blocks().key());
+  }
+  return {keys.begin(), keys.end()};
+}
+
+}  // namespace flashvec
