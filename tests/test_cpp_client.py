@@ -1,20 +1,12 @@
 """The installed C++ client, used by the example from outside the source tree."""
 
 import shutil
-import subprocess
 
 import pytest
 
-from harness import generate_dataset
-from harness.command import BINARY, REPOSITORY
+from harness import BINARY, REPOSITORY, generate_dataset, run_command
 
 BUILD_DIRECTORY = BINARY.parents[1]
-
-
-def run_command(*arguments, check=True, **options):
-    process = subprocess.run(list(map(str, arguments)), capture_output=True, text=True, **options)
-    assert not check or process.returncode == 0, process.stdout + process.stderr
-    return process
 
 
 @pytest.mark.skipif(

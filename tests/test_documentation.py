@@ -2,11 +2,10 @@
 
 import os
 import re
-import subprocess
 import sys
 
-from harness import BINARY, REPOSITORY, run_flashvec
-from harness.command import COMMAND_TIMEOUT_SECONDS, ENVIRONMENT
+from harness import BINARY, REPOSITORY, run_command, run_flashvec
+from harness.command import ENVIRONMENT
 
 
 def run_script(arguments, directory):
@@ -15,16 +14,7 @@ def run_script(arguments, directory):
         "PYTHONPATH": str(REPOSITORY / "python"),
         "TMPDIR": str(directory),
     }
-    process = subprocess.run(
-        arguments,
-        cwd=directory,
-        env=environment,
-        capture_output=True,
-        text=True,
-        timeout=COMMAND_TIMEOUT_SECONDS,
-    )
-    assert process.returncode == 0, process.stderr
-    return process.stdout
+    return run_command(*arguments, cwd=directory, env=environment).stdout
 
 
 def test_demo_prints_recall_and_latency_and_cleans_up(tmp_path):

@@ -1,10 +1,9 @@
 """The release archive and the wheel, used from outside the checkout and its environment."""
 
-import subprocess
 import sys
 
-from harness import BINARY, REPOSITORY, run_flashvec
-from harness.command import COMMAND_TIMEOUT_SECONDS, ENVIRONMENT
+from harness import BINARY, REPOSITORY, run_command, run_flashvec
+from harness.command import ENVIRONMENT
 
 CLIENT_SCRIPT = """
 import numpy as np, pyarrow as pa, pyarrow.parquet as pq
@@ -19,20 +18,18 @@ print(flashvec.__file__, *client.search("items", vectors[7], k=1, timeout=60).id
 
 
 def test_archive_and_wheel_build_an_index_from_parquet(tmp_path):
-    def run_command(*command, **environment):
-        return subprocess.check_output(
-            command, cwd=tmp_path, env=environment, text=True, timeout=COMMAND_TIMEOUT_SECONDS
-        )
+    def get_output(*command, **environment):
+        return run_command(*command, cwd=tmp_path, env=environment).stdout
 
     variables = ENVIRONMENT | {"CMAKE_PREFIX_PATH": sys.prefix, "FLASHVEC_BINARY": BINARY}
-    archive, wheel = run_command(REPOSITORY / "scripts/package.sh", tmp_path, **variables).split()
-    run_command("tar", "--extract", "--file", archive, "--strip-components=1", **ENVIRONMENT)
-    run_command("pip", "install", "--no-index", "--no-deps", "--target=site", wheel, **ENVIRONMENT)
-    assert sys.prefix not in run_command("ldd", "bin/flashvec", PATH="/usr/bin:/bin")
+    archive, wheel = get_output(REPOSITORY / "scripts/package.sh", tmp_path, **variables).split()
+    get_output("tar", "--extract", "--file", archive, "--strip-components=1", **ENVIRONMENT)
+    get_output("pip", "install", "--no-index", "--no-deps", "--target=site", wheel, **ENVIRONMENT)
+    assert sys.prefix not in get_output("ldd", "bin/flashvec", PATH="/usr/bin:/bin")
 
     try:
-        run_command("bin/flashvec", "cluster", "up", "--directory=cluster", "--workers=1")
-        output = run_command(sys.executable, "-c", CLIENT_SCRIPT, PYTHONPATH=tmp_path / "site")
+        get_output("bin/flashvec", "cluster", "up", "--directory=cluster", "--workers=1")
+        output = get_output(sys.executable, "-c", CLIENT_SCRIPT, PYTHONPATH=tmp_path / "site")
     finally:
         run_flashvec("cluster", "down", directory=tmp_path / "cluster", check=False)
     assert output.split() == [str(tmp_path / "site/flashvec/__init__.py"), "1007"]

@@ -7,25 +7,17 @@ import subprocess
 import pyarrow.fs
 import pytest
 
-from harness import generate_dataset, wait_until
+from harness import create_certificate, generate_dataset, wait_until
 from harness.command import ENVIRONMENT
 
 ACCESS_KEY = "test-access-key"
 SECRET_KEY = "test-secret-key"
 
 
-def create_certificate(directory):
-    directory.mkdir()
-    command = "openssl req -x509 -newkey rsa:2048 -nodes -keyout private.key -out public.crt"
-    names = ["-subj", "/CN=s3", "-addext", "subjectAltName=IP:127.0.0.1"]
-    subprocess.run([*command.split(), *names], cwd=directory, check=True, capture_output=True)
-    return directory / "public.crt"
-
-
 @pytest.fixture
 def s3_settings(tmp_path):
     """Runs MinIO with the empty bucket `bucket`, and returns the settings that reach it."""
-    certificate = create_certificate(tmp_path / "certificates")
+    certificate, _ = create_certificate(tmp_path / "certificates")
     (tmp_path / "data/bucket").mkdir(parents=True)
     environment = ENVIRONMENT | {
         "MINIO_ROOT_USER": ACCESS_KEY,
@@ -83,7 +75,7 @@ def test_commands_work_and_exit_cleanly(s3_settings, start_cluster, tmp_path, mo
     worker.send_signal(signal.SIGTERM)
     assert worker.wait(timeout=120) == 0
 
-    other_authority = create_certificate(tmp_path / "other")
+    other_authority, _ = create_certificate(tmp_path / "other")
     settings = [f"--set=store.s3_ca_file={other_authority}", "--set=store.s3_max_attempts=1"]
     error = cluster.run_failing("verify", "items", *settings)
     assert "UNAVAILABLE" in error

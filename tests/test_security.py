@@ -5,7 +5,6 @@ import http.client
 import socket
 import ssl
 import struct
-import subprocess
 import types
 from pathlib import Path
 
@@ -13,7 +12,7 @@ import grpc
 import pytest
 
 import flashvec
-from harness import generate_dataset, wait_until
+from harness import create_certificate, generate_dataset, run_command, wait_until
 from harness.command import BINARY
 
 TOKENS = {role: f"{role}-secret-5f1c9a7e3b" for role in ("query", "admin", "cluster")}
@@ -34,15 +33,6 @@ QUERY_METHODS = {
 FRAME_HEADER = struct.Struct("<IBBHQI")
 HELLO, REQUEST, REPLY, PONG, REJECT = 1, 2, 3, 6, 7
 SEARCH_METHOD, PEER_METHODS = 1, range(2, 6)
-
-
-def create_certificate(directory):
-    certificate_path, key_path = directory / "certificate.pem", directory / "key.pem"
-    command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2"
-    options = ["-subj", "/CN=flashvec", "-addext", "subjectAltName=IP:127.0.0.1"]
-    paths = ["-out", certificate_path, "-keyout", key_path]
-    subprocess.run([*command.split(), *options, *paths], check=True, capture_output=True)
-    return certificate_path, key_path
 
 
 @pytest.fixture(scope="module")
@@ -94,7 +84,7 @@ def list_grpc_methods(secured, address):
 
     def list_names(*service):
         command = ["grpcurl", "-cacert", secured.certificate_path, address, "list", *service]
-        return subprocess.run(command, check=True, capture_output=True, text=True).stdout.split()
+        return run_command(*command).stdout.split()
 
     services = [service for service in list_names() if service.startswith("flashvec.")]
     return [name.rsplit(".", 1) for service in services for name in list_names(service)]

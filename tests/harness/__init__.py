@@ -1,7 +1,8 @@
 """Runs the flashvec binary and local clusters for tests."""
 
+from harness.certificate import create_certificate
 from harness.cluster import Cluster
-from harness.command import BINARY, REPOSITORY, run_flashvec, wait_until
+from harness.command import BINARY, REPOSITORY, run_command, run_flashvec, wait_until
 from harness.datasets import (
     Dataset,
     compute_recall,
@@ -17,8 +18,10 @@ __all__ = [
     "Cluster",
     "Dataset",
     "compute_recall",
+    "create_certificate",
     "generate_dataset",
     "read_matrix",
+    "run_command",
     "run_flashvec",
     "search_exactly",
     "wait_until",

@@ -37,14 +37,19 @@ def make_command(*arguments, **options):
     return [str(argument) for argument in (BINARY, *arguments, *format_options(options))]
 
 
+def run_command(*arguments, check=True, env=ENVIRONMENT, **options):
+    """Returns the CompletedProcess. Keyword arguments are those of subprocess.run."""
+    command = [str(argument) for argument in arguments]
+    process = subprocess.run(
+        command, capture_output=True, text=True, env=env, timeout=COMMAND_TIMEOUT_SECONDS, **options
+    )
+    assert not check or process.returncode == 0, f"{command}\n{process.stdout}{process.stderr}"
+    return process
+
+
 def run_flashvec(*arguments, check=True, **options):
     """Returns the CompletedProcess. Keyword arguments become flags; see format_options."""
-    command = make_command(*arguments, **options)
-    process = subprocess.run(
-        command, capture_output=True, text=True, env=ENVIRONMENT, timeout=COMMAND_TIMEOUT_SECONDS
-    )
-    assert not check or process.returncode == 0, f"{' '.join(command)}\n{process.stderr}"
-    return process
+    return run_command(*make_command(*arguments, **options), check=check)
 
 
 def wait_until(condition, timeout=120):
