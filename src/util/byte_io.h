@@ -50,7 +50,7 @@ class ByteReader {
   template <typename T>
   absl::StatusOr<T> ReadValue() {
     ASSIGN_OR_RETURN(const std::string_view bytes, ReadBytes(sizeof(T)));
-    T value;
+    T value{};
     bytes.copy(reinterpret_cast<char*>(&value), sizeof(T));
     return value;
   }
