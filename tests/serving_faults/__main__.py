@@ -1,6 +1,6 @@
 """Records the history of one seeded fault schedule in DIRECTORY/history.jsonl.
 
-All schedules but `processes` must run as root under UNSHARE_COMMAND; see test_serving_faults.py.
+All schedules but `processes` must run as root, under UNSHARE_COMMAND of test_serving_faults.py.
 """
 
 import argparse
@@ -56,9 +56,13 @@ def main():
     parser.add_argument("directory", type=Path)
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
-    cluster_type = FaultCluster if options.schedule == "processes" else IsolatedCluster
+    if options.schedule == "processes":
+        # A list cache would hold this small index, and hide the damage to the drives.
+        cluster = FaultCluster(options.directory.resolve(), list_cache_mb=0)
+    else:
+        cluster = IsolatedCluster(options.directory.resolve(), list_cache_mb=1)
     history = History()
-    with cluster_type(options.directory.resolve()) as cluster:
+    with cluster:
         try:
             run_schedule(cluster, history, SCHEDULES[options.schedule], options.seed)
         finally:

@@ -20,7 +20,6 @@ SETTINGS = {
     "node.lease_ttl_s": LEASE_SECONDS,
     # Extents are reused while queries of the old version may still be running.
     "node.unload_grace_period_s": 0.2,
-    "node.list_cache_mb": 1,
     "controller.leader_ttl_s": LEASE_SECONDS,
     "controller.task_lease_s": LEASE_SECONDS,
     "controller.publication_straggler_timeout_s": 1,
@@ -31,7 +30,7 @@ SETTINGS = {
 
 
 class FaultCluster(Cluster):
-    def __init__(self, directory):
+    def __init__(self, directory, list_cache_mb):
         super().__init__(
             directory,
             nodes=len(NODES),
@@ -41,6 +40,7 @@ class FaultCluster(Cluster):
             drives_per_node=4,
             drive_size_mb=16,
             drive_directory=Path(directory, "drives"),
+            list_cache_mb=list_cache_mb,
             settings=SETTINGS,
         )
 
