@@ -11,7 +11,7 @@ without reading the source.
 
 | Option | Verdict |
 | --- | --- |
-| Exact search | Bounds only recall. A skipped list changes a few ids in a thousand, far within the spread between queries |
+| Exact search | Bounds only recall. A skipped list changes it by less than it varies between queries |
 | The first answer of each version | Accepts a version that a faulty build damaged, and any request that was answered once |
 | Publish each version again after the faults | The same damaged version, and old versions have expired by then |
 | Rebuild each snapshot after the faults and repeat the denials | Chosen. It also checks that faults change no byte of a build |
@@ -55,4 +55,4 @@ concurrent faults on random processes, and three of them repeatedly deleted all 
 | --- | --- | --- |
 | With TLS, 2 of 397 `bench` runs crashed after printing their result | `OPENSSL_cleanup` freed the thread-local state of gRPC's detached threads as they exited | The process exits without exit handlers: 0 of 1,142 |
 | `AdminClient.publish` hung when the leader was paused | A 24 h timeout on a channel without keepalive pings | Keepalive pings, as in C++ |
-| A raw gRPC query got the undocumented `CANCELLED` after SIGTERM | `grpc::Server::Shutdown` cancels calls that race its GOAWAY frame | Documented, and retried by every client. The checker accepts it only from a raw call whose node is unreachable next |
+| A raw gRPC query got the undocumented `CANCELLED` after SIGTERM | `grpc::Server::Shutdown` cancels calls that race its GOAWAY frame | Documented, and retried by every client. The checker accepts it only from a raw call whose node is unreachable within 5 s, which is looser than its first rule |

@@ -156,15 +156,17 @@ def test_other_violation(history, event, promise):
 
 
 @pytest.mark.parametrize(
-    ("client", "next_code", "promises"),
+    ("client", "code", "time", "promises"),
     [
-        ("grpc node", "UNAVAILABLE", set()),
-        ("grpc node", "RESOURCE_EXHAUSTED", {"explicit error"}),
-        ("python", "UNAVAILABLE", {"explicit error"}),
+        ("grpc node", "UNAVAILABLE", 42, set()),
+        ("grpc node", "UNAVAILABLE", 50, {"explicit error"}),
+        ("grpc node", "RESOURCE_EXHAUSTED", 42, {"explicit error"}),
+        ("python", "UNAVAILABLE", 42, {"explicit error"}),
     ],
 )
-def test_only_a_raw_call_to_a_stopping_node_may_be_cancelled(history, client, next_code, promises):
-    history.events += [events.Search(client, 0, 41, 41, code) for code in ("CANCELLED", next_code)]
+def test_only_a_raw_call_to_a_stopping_node_may_be_cancelled(history, client, code, time, promises):
+    history.add_event(events.Search(client, 0, 41, 41, "CANCELLED"))
+    history.add_event(events.Search(client, 0, time, time, code))
     assert find_violated_promises(history) == promises
 
 
