@@ -68,12 +68,7 @@ class NodeImpl final : public Node {
   }
 
   absl::Status Start(EtcdClient& etcd, ObjectStore& store) {
-    if (options_.hot_list_copy_count > 0)
-      options_.drives.reserved_bytes = HotListCopies::kReservedBytes;
     ASSIGN_OR_RETURN(drives_, DriveArray::Open(options_.drives));
-    if (options_.hot_list_copy_count > 0) {
-      hot_list_copies_ = std::make_unique<HotListCopies>(*drives_, options_.hot_list_copy_count);
-    }
     auditor_ = std::make_unique<RecallAuditor>(options_.audit, GetDriveBandwidth(*drives_),
                                                std::bind_front(&NodeImpl::Search, this));
     RETURN_IF_ERROR(StartThreads());
@@ -116,7 +111,6 @@ class NodeImpl final : public Node {
         .drives = drives_.get(),
         .drive_reader = options_.drive_reader,
         .cache = cache_.get(),
-        .hot_list_copies = hot_list_copies_.get(),
         .report_damaged_list =
             [this](const VersionData& version, ListId list) {
               if (NodeState* state = published_state_) state->ReportDamagedList(version, list);
@@ -183,7 +177,6 @@ class NodeImpl final : public Node {
 
   std::unique_ptr<DriveArray> drives_;
   std::unique_ptr<ListCache> cache_;
-  std::unique_ptr<HotListCopies> hot_list_copies_;
   std::unique_ptr<RecallAuditor> auditor_;
   std::mutex view_mutex_;
   // `state_` for other threads: the listeners must be bound before the state can register them.

@@ -28,9 +28,6 @@ struct NodeOptions {
   size_t thread_count = 1;
   // 0 turns off the cache and, with it, the takeover of other nodes' hot lists.
   size_t list_cache_bytes = size_t{64} << 20;
-  // Extra copies of each hot list on other drives. They shorten the queue of a hot drive, but gain
-  // less than the cache and wear the flash (journal/hot-drives.md).
-  uint32_t hot_list_copy_count = 0;
   DriveArrayOptions drives;
   DriveReaderOptions drive_reader;
   RecallAuditOptions audit;

@@ -30,7 +30,6 @@ ServingThread::ServingThread(ServingThreadOptions options)
     : security_(std::move(options.security)),
       coordinator_(context_, std::move(options.query_observer)) {
   context_.cache = options.cache;
-  context_.hot_list_copies = options.hot_list_copies;
   context_.local_endpoint = &shard_service_;
   context_.report_damaged_list = std::move(options.report_damaged_list);
   context_.random = Random(GenerateRandomId());

@@ -19,7 +19,6 @@ struct ServingThreadOptions {
   DriveArray* drives = nullptr;
   DriveReaderOptions drive_reader;
   ListCache* cache = nullptr;
-  HotListCopies* hot_list_copies = nullptr;
   std::function<void(const VersionData&, ListId)> report_damaged_list;
   QueryObserver query_observer;
 };

@@ -18,7 +18,6 @@
 #include "serve/state/version_data.h"
 #include "serve/ticker.h"
 #include "storage/drives/drive_reader.h"
-#include "storage/hot_list_copies.h"
 #include "storage/list_cache.h"
 #include "util/random.h"
 
@@ -28,8 +27,7 @@ struct ThreadContext {
   asio::io_context io{/*concurrency_hint=*/1};
   Ticker ticker{io};
   std::unique_ptr<DriveReader> drive_reader;
-  ListCache* cache = nullptr;                // Shared by all threads. Null if it is off.
-  HotListCopies* hot_list_copies = nullptr;  // Likewise.
+  ListCache* cache = nullptr;  // Shared by all threads. Null if it is off.
 
   std::shared_ptr<const ServingView> view = std::make_shared<ServingView>();
   // Indexed by MemberIndex. Null for kLocalMember and for a node without a usable address. A call

@@ -74,7 +74,6 @@ Settings BindNodeSettings(Config& config) {
        BindChoice(node.drive_reader.io_interface,
                   {{"io_uring", IoInterface::kPreferIoUring}, {"aio", IoInterface::kLinuxAio}})},
       {"node.read_buffer_mb", BindMebibytes(node.drive_reader.buffer_bytes, 1)},
-      {"node.hot_list_copies", BindInteger(node.hot_list_copy_count, 0, 11)},
       {"node.coalesce_reads", BindBool(node.drive_reader.coalesce_reads)},
       {"node.queries_per_recall_audit", BindInteger(node.audit.queries_per_audit, 0, 1'000'000)},
       {"node.lease_ttl_s", BindInteger(node.state.lease_ttl, 1, kMaxLeaseSeconds)},

@@ -36,11 +36,6 @@ absl::Status ListLoader::Start(std::span<const uint64_t> list_ids, bool may_fetc
   }
 
   const size_t list_bytes = scope_.data().codec().list_bytes();
-  if (const HotListCopies* hot_list_copies = context_.hot_list_copies) {
-    for (const size_t index : read_indices_)
-      copies_.push_back(hot_list_copies->FindCopies(GetCacheKey(index)));
-    hot_list_copies->ChooseLocations(copies_, list_bytes, locations);
-  }
   ASSIGN_OR_RETURN(
       batch_id_, context_.drive_reader->Submit({
                      .locations = locations,
@@ -72,10 +67,6 @@ void ListLoader::HandleRead(size_t index, const absl::StatusOr<std::string_view>
   }
   const TimePoint now = Clock::now();
   if (GetCache() != nullptr) GetCache()->Offer(GetCacheKey(index), *data, now);
-  if (context_.hot_list_copies != nullptr && !scope_.is_background) {
-    context_.hot_list_copies->OfferList(GetCacheKey(index),
-                                        scope_.route().local->FindList(list_id)->drive, *data, now);
-  }
   Deliver(index, *data, now);
 }
 

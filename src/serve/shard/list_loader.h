@@ -65,9 +65,6 @@ class ListLoader {
   std::vector<size_t> read_indices_;
   std::vector<size_t> missing_indices_;
 
-  // Parallel to `read_indices_`; keeps the slots from being rewritten.
-  std::vector<HotListCopies::Locations> copies_;
-
   std::optional<DriveReader::BatchId> batch_id_;
   std::optional<BlockFetch> fetch_;
   ReadCost read_cost_;

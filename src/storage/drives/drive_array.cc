@@ -60,8 +60,7 @@ DriveArray::~DriveArray() = default;
 std::vector<uint64_t> DriveArray::GetCapacities() const {
   std::vector<uint64_t> capacities;
   capacities.reserve(drives_.size());
-  for (const auto& drive : drives_)
-    capacities.push_back(drive->capacity_bytes() - options_.reserved_bytes);
+  for (const auto& drive : drives_) capacities.push_back(drive->capacity_bytes());
   return capacities;
 }
 

@@ -30,8 +30,6 @@ struct DriveArrayOptions {
   // False leaves files sparse, for development clusters. Writes can then fail for lack of space,
   // and they block reads of the same file while the file system allocates.
   bool preallocate = true;
-  // Bytes at the end of each drive that GetCapacities excludes.
-  uint64_t reserved_bytes = 0;
   DriveProfile profile;
   // Limit on WriteBlocks and ReadBlocks, for each drive, while queries are reading the array.
   double background_bytes_per_second = 4e6;

@@ -1,7 +1,6 @@
 #include "storage/drives/extent_allocator.h"
 
 #include <algorithm>
-#include <cstdlib>
 #include <iterator>
 #include <limits>
 #include <map>
@@ -101,8 +100,6 @@ class FreeSpaceMap {
       return drives_[stripe.drive].ranges.free_bytes();
     });
     stripes.resize(std::min<uint64_t>(stripes.size(), shape.GetUnitCount()));
-    // The baseline of journal/hot-drives.md: each partition on one drive.
-    if (std::getenv("FLASHVEC_UNSTRIPED") != nullptr && !stripes.empty()) stripes.resize(1);
 
     for (size_t i = 0; i < stripes.size(); ++i) {
       const FreeRanges& ranges = drives_[stripes[i].drive].ranges;
