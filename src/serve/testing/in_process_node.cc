@@ -11,8 +11,9 @@
 namespace flashvec {
 
 InProcessNode::InProcessNode(ObjectStore& store, const std::shared_ptr<const VersionData>& version,
-                             const std::vector<uint32_t>& shards, size_t cache_bytes)
-    : drives_(/*drive_count=*/2, /*capacity_bytes=*/size_t{4} << 20),
+                             const std::vector<uint32_t>& shards, size_t cache_bytes,
+                             uint32_t drive_count)
+    : drives_(drive_count, /*capacity_bytes=*/size_t{4} << 20),
       loader_({.layout_directory = layout_directory_.path()}, store, drives_.array(),
               change_signal_) {
   ShardAssignments assignments;

@@ -22,7 +22,7 @@ class InProcessNode {
  public:
   // Returns once `shards` of `version` are on the drives.
   InProcessNode(ObjectStore& store, const std::shared_ptr<const VersionData>& version,
-                const std::vector<uint32_t>& shards, size_t cache_bytes);
+                const std::vector<uint32_t>& shards, size_t cache_bytes, uint32_t drive_count = 2);
   ~InProcessNode();
 
   const std::string& address() const { return address_; }
