@@ -11,8 +11,9 @@ namespace {
 constexpr double kMaxMissingShare = 0.1;
 // The share of hot blocks from which a request is taken to be part of a hot spot.
 constexpr double kMinHotShare = 0.5;
-// Bounds how long one prefetch occupies the replica and the connection to it.
-constexpr size_t kMaxPrefetchBytes = size_t{1} << 20;
+// Every coordinator fetches from the same replicas at once, and their queries wait behind the
+// chunks in flight.
+constexpr size_t kPrefetchChunkBytes = size_t{64} << 10;
 constexpr Duration kPrefetchTimeout = std::chrono::milliseconds(200);
 
 }  // namespace
@@ -38,24 +39,36 @@ LocalExecution HotSpotTakeover::RouteBlocks(const ShardScope& scope, BlockKind k
     context_.counters.RecordEvent(Event::kTakeover);
     return LocalExecution::kTakeOver;
   }
-  Prefetch(scope, kind, now);
+  StartPrefetch(scope, kind);
   return LocalExecution::kNever;
 }
 
-void HotSpotTakeover::Prefetch(ShardScope scope, BlockKind kind, TimePoint now) {
+void HotSpotTakeover::StartPrefetch(const ShardScope& scope, BlockKind kind) {
   const CacheKey key = MakeCacheKey(scope.data(), kind, scope.shard);
   const auto [entry, is_new] = prefetches_.try_emplace(key);
   if (!is_new) return;
-  entry->second = std::make_unique<BlockFetch>(context_);
+  entry->second.scope = scope;
+  entry->second.kind = kind;
+  entry->second.remaining_ids = missing_ids_;
+  FetchNextChunk(key);
+}
 
-  // The ids are in order of rank, and a group block is smaller than a list.
-  const size_t max_count = kMaxPrefetchBytes / scope.data().codec().list_bytes();
-  missing_ids_.resize(std::min(missing_ids_.size(), max_count));
-  scope.deadline = now + kPrefetchTimeout;
-  // A failed prefetch needs no handling: the next query for these blocks starts another.
-  const auto remove_prefetch = [this, key](const auto&) { prefetches_.erase(key); };
-  const absl::Status status = entry->second->Start(scope, kind, missing_ids_, remove_prefetch);
-  if (!status.ok()) remove_prefetch(status);
+// A failure ends the prefetch, and the next query for its blocks starts another.
+void HotSpotTakeover::FetchNextChunk(CacheKey key) {
+  Prefetch& prefetch = prefetches_.at(key);
+  std::vector<uint64_t>& ids = prefetch.remaining_ids;
+  // A group block is smaller than a list.
+  const size_t list_bytes = prefetch.scope.data().codec().list_bytes();
+  const size_t count = std::min(ids.size(), (kPrefetchChunkBytes + list_bytes - 1) / list_bytes);
+  prefetch.scope.deadline = Clock::now() + kPrefetchTimeout;
+  const absl::Status status = prefetch.fetch.emplace(context_).Start(
+      prefetch.scope, prefetch.kind, std::span(ids).first(count),
+      [this, key, is_last = count == ids.size()](const auto& blocks) {
+        if (blocks.ok() && !is_last) return FetchNextChunk(key);
+        prefetches_.erase(key);
+      });
+  ids.erase(ids.begin(), ids.begin() + static_cast<ptrdiff_t>(count));
+  if (!status.ok()) prefetches_.erase(key);
 }
 
 }  // namespace flashvec

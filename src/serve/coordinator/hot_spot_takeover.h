@@ -4,11 +4,11 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include "serve/peers/block_fetch.h"
 #include "serve/peers/replica_call.h"
@@ -27,12 +27,20 @@ class HotSpotTakeover {
                              std::span<const uint64_t> block_ids, TimePoint now);
 
  private:
-  void Prefetch(ShardScope scope, BlockKind kind, TimePoint now);
+  struct Prefetch {
+    ShardScope scope;
+    BlockKind kind = BlockKind::kList;
+    std::vector<uint64_t> remaining_ids;
+    std::optional<BlockFetch> fetch;
+  };
+
+  void StartPrefetch(const ShardScope& scope, BlockKind kind);
+  void FetchNextChunk(CacheKey key);
 
   ThreadContext& context_;
   std::vector<uint64_t> missing_ids_;
   // At most one for each version, kind and shard.
-  absl::flat_hash_map<CacheKey, std::unique_ptr<BlockFetch>> prefetches_;
+  absl::node_hash_map<CacheKey, Prefetch> prefetches_;
 };
 
 }  // namespace flashvec

@@ -172,7 +172,10 @@ void ReplicaCall::OnTick(TimePoint tick_time) {
   }
   if (started_count_ == attempts_.size()) return;
   const bool has_failed = is_silent && elapsed > kHedgeDelaysUntilFailure * hedge_delay_;
-  if (has_failed || context_.hedge_budget.TakeHedge()) {
+  // A hedged fetch would add its bytes to a network that is probably the cause of the delay.
+  const bool is_fetch =
+      method_ == pb::NODE_METHOD_FETCH_GROUPS || method_ == pb::NODE_METHOD_FETCH_LISTS;
+  if (has_failed || (!is_fetch && context_.hedge_budget.TakeHedge())) {
     context_.counters.RecordEvent(Event::kHedge);
     StartNextAttempt();
   }
