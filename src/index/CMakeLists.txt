@@ -14,3 +14,10 @@ target_compile_definitions(flashvec_index PUBLIC EIGEN_NO_CPUID)
 # targets listed add instructions that no kernel uses.
 target_compile_definitions(flashvec_index PUBLIC
   "HWY_DISABLED_TARGETS=(HWY_ALL_SVE|HWY_RVV|HWY_SSSE3|HWY_AVX3_SPR|HWY_AVX10_2)")
+
+# At -O2 GCC vectorizes no loop of unknown length, and builds spend their time in such loops here.
+set_source_files_properties(
+  routing/cell_geometry.cc clustering/copy_chooser.cc
+  kernels/kmeans.cc
+  clustering/spill_batch.cc clustering/spill_inputs.cc
+  PROPERTIES COMPILE_OPTIONS $<$<CONFIG:Release>:-O3>)

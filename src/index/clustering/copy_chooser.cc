@@ -31,14 +31,13 @@ void CopyChooser::ProposeBatch(const SpillBatch& batch, std::vector<EntryProposa
         {inputs_.result_ramps[query].GetSlope(), read_ramp.end, read_ramp.GetSlope()});
   }
 
-  constexpr size_t kTileSize = 8;
   const size_t query_stride = batch.queries.panels.stride();
   const size_t list_stride = batch.lists.panels.stride();
   std::vector<uint32_t> tile;
-  std::vector<float> query_scores;
-  std::vector<float> list_scores;
-  for (size_t first = 0; first < batch.rows.size(); first += kTileSize) {
-    tile.resize(std::min(kTileSize, batch.rows.size() - first));
+  hwy::AlignedVector<float> query_scores;
+  hwy::AlignedVector<float> list_scores;
+  for (size_t first = 0; first < batch.rows.size(); first += kScoreTileSize) {
+    tile.resize(std::min(kScoreTileSize, batch.rows.size() - first));
     std::iota(tile.begin(), tile.end(), first);
     ComputeByteScores(batch.rows_as_targets, tile, batch.queries.panels, query_scores);
     ComputeByteScores(batch.rows_as_queries, tile, batch.lists.panels, list_scores);

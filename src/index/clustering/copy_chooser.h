@@ -53,7 +53,7 @@ class CopyChooser {
   // For each candidate list of the current vector; the first is its primary list.
   std::vector<uint32_t> lists_;  // Positions in the batch.
   BytePanels list_panels_;
-  std::vector<float> read_probabilities_;  // [query, list]
+  hwy::AlignedVector<float> read_probabilities_;  // [query, list]
   std::vector<float> prices_;
   std::vector<float> gains_;
   std::vector<float> net_costs_;

@@ -81,13 +81,21 @@ double EstimateReadCount(const SpillInputs& inputs, const SpillBatch& batch,
 void FitRamps(const SpillInputs& inputs, const SpillBatch& batch, size_t query_stride,
               pb::SpillState& state) {
   Selector selector;
-  std::vector<float> query_scores;
-  std::vector<float> list_scores;
+  hwy::AlignedVector<float> query_scores;
+  hwy::AlignedVector<float> list_scores;
+  std::vector<uint32_t> tile;
   for (uint32_t i = 0; i < batch.rows.size(); ++i) {
-    ComputeByteScores(batch.rows_as_queries, {&i, 1}, batch.queries.panels, query_scores);
-    ComputeByteScores(batch.rows_as_queries, {&i, 1}, batch.lists.panels, list_scores);
-    const auto distances = std::span(query_scores).first(batch.queries.indices.size());
-    const auto scores = std::span(list_scores).first(batch.lists.indices.size());
+    const size_t tile_row = i % kScoreTileSize;
+    if (tile_row == 0) {
+      tile.resize(std::min(kScoreTileSize, batch.rows.size() - i));
+      std::iota(tile.begin(), tile.end(), i);
+      ComputeByteScores(batch.rows_as_queries, tile, batch.queries.panels, query_scores);
+      ComputeByteScores(batch.rows_as_queries, tile, batch.lists.panels, list_scores);
+    }
+    const std::span distances(&query_scores[tile_row * batch.queries.panels.stride()],
+                              batch.queries.indices.size());
+    const std::span scores(&list_scores[tile_row * batch.lists.panels.stride()],
+                           batch.lists.indices.size());
 
     // In a small index, a query that needed everything would not tell the lists apart.
     const size_t neighbor_count = std::min(kTrainingNeighborCount, distances.size() / 8 + 1);

@@ -14,6 +14,10 @@
 
 namespace flashvec {
 
+// The rows of a batch to score at a time. Each pass reads all candidates, which exceed the L2
+// cache.
+inline constexpr size_t kScoreTileSize = 16;
+
 // ComputeByteScores of a query and a target, in either order, is their routing score: the squared
 // distance, or the negated inner product with the unit-length query.
 struct SpillBatch {

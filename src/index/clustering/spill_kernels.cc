@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "index/kernels/panel_transpose.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "index/clustering/spill_kernels.cc"
 #include <hwy/cache_control.h>
@@ -57,7 +59,7 @@ void QuantizeVector(std::span<const float> vector, const float* center, size_t i
 
 void QuantizeKernel(MatrixView vectors, std::span<const uint32_t> indices, const float* center,
                     ByteVectors& result) {
-  constexpr size_t kPrefetchDistance = 4;
+  constexpr size_t kPrefetchDistance = 8;
   for (size_t i = 0; i < indices.size(); ++i) {
     const auto ahead = vectors.row(indices[std::min(i + kPrefetchDistance, indices.size() - 1)]);
     for (size_t j = 0; j < ahead.size(); j += 16) hwy::Prefetch(&ahead[j]);
@@ -102,7 +104,8 @@ HWY_INLINE void StoreScores(Ints products, const ByteVectors& rows, size_t row,
              tag, scores + column);
 }
 
-// Computes kTileRowCount rows by two vectors of columns.
+// Computes kTileRowCount rows by two vectors of columns. The sums stay in registers only if every
+// loop over the rows is unrolled.
 HWY_INLINE void ComputeTile(const ByteVectors& rows, const uint32_t* row_indices,
                             const BytePanels& columns, size_t column, float* scores) {
   const IntTag tag;
@@ -114,6 +117,7 @@ HWY_INLINE void ComputeTile(const ByteVectors& rows, const uint32_t* row_indices
   const uint32_t* row_words[kTileRowCount];
   Ints low_sums[kTileRowCount];
   Ints high_sums[kTileRowCount];
+  HWY_UNROLL(4)
   for (size_t i = 0; i < kTileRowCount; ++i) {
     row_words[i] = &rows.words[row_indices[i] * word_count];
     low_sums[i] = high_sums[i] = hn::Zero(tag);
@@ -121,6 +125,7 @@ HWY_INLINE void ComputeTile(const ByteVectors& rows, const uint32_t* row_indices
   for (size_t word = 0; word < word_count; ++word, panel += kPanelWidth) {
     const Ints low = hn::LoadU(tag, panel);
     const Ints high = hn::LoadU(tag, panel + lanes);
+    HWY_UNROLL(4)
     for (size_t i = 0; i < kTileRowCount; ++i) {
       const Ints left = hn::Set(tag, static_cast<int32_t>(row_words[i][word]));
       low_sums[i] = MultiplyAddBytes(left, low, low_sums[i]);
@@ -212,15 +217,14 @@ void BytePanels::Assign(const ByteVectors& vectors, std::span<const uint32_t> in
   const size_t column_count = hwy::RoundUpTo(indices.size(), kPanelWidth);
   const size_t word_count = vectors.word_count;
   words.resize(column_count * word_count);
+  TransposeIntoPanels<kPanelWidth>(
+      indices.size(), word_count,
+      [&](size_t column) { return &vectors.words[indices[column] * word_count]; }, words.data());
   scales.assign(column_count, 0);
   offsets.assign(column_count, 0);
   constants.assign(column_count, kPaddingScore);
   for (size_t column = 0; column < indices.size(); ++column) {
     const size_t index = indices[column];
-    const size_t lane = column % kPanelWidth;
-    const uint32_t* input = &vectors.words[index * word_count];
-    uint32_t* output = &words[(column - lane) * word_count + lane];
-    for (size_t word = 0; word < word_count; ++word) output[word * kPanelWidth] = input[word];
     scales[column] = vectors.scales[index];
     offsets[column] = vectors.offsets[index];
     constants[column] = vectors.constants[index] + biases[index];
@@ -228,7 +232,7 @@ void BytePanels::Assign(const ByteVectors& vectors, std::span<const uint32_t> in
 }
 
 void ComputeByteScores(const ByteVectors& rows, std::span<const uint32_t> row_indices,
-                       const BytePanels& columns, std::vector<float>& scores) {
+                       const BytePanels& columns, hwy::AlignedVector<float>& scores) {
   scores.resize(std::max(scores.size(), hwy::RoundUpTo(row_indices.size(), 4) * columns.stride()));
   HWY_DYNAMIC_DISPATCH(ComputeByteScoresKernel)(rows, row_indices, columns, scores.data());
 }

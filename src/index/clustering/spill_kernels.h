@@ -6,6 +6,8 @@
 #include <span>
 #include <vector>
 
+#include <hwy/aligned_allocator.h>
+
 #include "util/matrix.h"
 
 namespace flashvec {
@@ -37,7 +39,7 @@ struct BytePanels {
   // The number of columns, padded to whole panels.
   size_t stride() const { return scales.size(); }
 
-  std::vector<uint32_t> words;  // [panel, word_count, kPanelWidth]
+  hwy::AlignedVector<uint32_t> words;  // [panel, word_count, kPanelWidth]
   std::vector<float> scales;
   std::vector<int32_t> offsets;
   std::vector<float> constants;  // Including the bias.
@@ -47,7 +49,7 @@ struct BytePanels {
 // the dot product of the residuals: a squared distance plus bias if both operands have the same
 // center. The scores of padding columns exceed all others.
 void ComputeByteScores(const ByteVectors& rows, std::span<const uint32_t> row_indices,
-                       const BytePanels& columns, std::vector<float>& scores);
+                       const BytePanels& columns, hwy::AlignedVector<float>& scores);
 
 // Replaces each of `scores`, [ends.size(), stride], with (score - ends[row]) * slopes[row] clamped
 // to [0, 1]. `stride` is a multiple of BytePanels::kPanelWidth.

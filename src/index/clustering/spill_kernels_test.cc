@@ -19,10 +19,9 @@ std::vector<float> ScoreSelectedRows(MatrixView vectors) {
   bytes.Assign(vectors, std::vector<uint32_t>{0, 1, 2, 3, 4, 5, 6}, vectors.row(0));
   BytePanels panels;
   panels.Assign(bytes, kIndices, std::vector<float>(bytes.size(), 2));
-  std::vector<float> scores;
+  hwy::AlignedVector<float> scores;
   ComputeByteScores(bytes, kIndices, panels, scores);
-  scores.resize(kIndices.size() * panels.stride());
-  return scores;
+  return {scores.data(), scores.data() + kIndices.size() * panels.stride()};
 }
 
 TEST(SpillKernelsTest, ByteScoresApproximateDistancesIdenticallyOnEveryTarget) {

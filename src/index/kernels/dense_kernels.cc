@@ -4,6 +4,7 @@
 
 #include <absl/log/check.h>
 
+#include "index/kernels/panel_transpose.h"
 #include "index/kernels/selection.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -31,7 +32,8 @@ HWY_INLINE Floats Accumulate(Floats sum, Floats left, Floats right) {
 }
 
 // Computes kRowCount rows by two vectors of columns, of which `column_count` exist. Four rows give
-// eight independent sums, enough to hide the latency of addition, and fit in 16 registers.
+// eight independent sums, enough to hide the latency of addition, and fit in 16 registers
+// provided that every loop over the rows is unrolled.
 template <PairFunction kFunction, size_t kRowCount>
 HWY_INLINE void ComputeTile(const float* rows, size_t dimension, const float* panel,
                             size_t column_count, float* results, size_t result_stride) {
@@ -39,16 +41,19 @@ HWY_INLINE void ComputeTile(const float* rows, size_t dimension, const float* pa
   const size_t lanes = hn::Lanes(tag);
   Floats low_sums[kRowCount];
   Floats high_sums[kRowCount];
+  HWY_UNROLL(4)
   for (size_t row = 0; row < kRowCount; ++row) low_sums[row] = high_sums[row] = hn::Zero(tag);
   for (size_t i = 0; i < dimension; ++i) {
     const Floats low = hn::LoadU(tag, panel + i * kPanelWidth);
     const Floats high = hn::LoadU(tag, panel + i * kPanelWidth + lanes);
+    HWY_UNROLL(4)
     for (size_t row = 0; row < kRowCount; ++row) {
       const Floats component = hn::Set(tag, rows[row * dimension + i]);
       low_sums[row] = Accumulate<kFunction>(low_sums[row], component, low);
       high_sums[row] = Accumulate<kFunction>(high_sums[row], component, high);
     }
   }
+  HWY_UNROLL(4)
   for (size_t row = 0; row < kRowCount; ++row) {
     float* output = results + row * result_stride;
     hn::StoreN(low_sums[row], tag, output, column_count);
@@ -123,12 +128,8 @@ void PackedVectors::Assign(MatrixView vectors) {
   size_ = vectors.row_count();
   dimension_ = vectors.dimension();
   values_.assign(hwy::RoundUpTo(size_, kPanelWidth) * dimension_, 0);
-  for (size_t row = 0; row < size_; ++row) {
-    const std::span<const float> vector = vectors.row(row);
-    const size_t lane = row % kPanelWidth;
-    float* output = values_.data() + (row - lane) * dimension_ + lane;
-    for (size_t i = 0; i < vector.size(); ++i) output[i * kPanelWidth] = vector[i];
-  }
+  TransposeIntoPanels<kPanelWidth>(
+      size_, dimension_, [&](size_t row) { return vectors.row(row).data(); }, values_.data());
 }
 
 void ComputePairs(PairFunction function, MatrixView rows, const PackedVectors& columns,

@@ -7,6 +7,8 @@
 #include <span>
 #include <vector>
 
+#include <hwy/aligned_allocator.h>
+
 #include "index/metric.h"
 #include "util/matrix.h"
 
@@ -42,7 +44,7 @@ class PackedVectors {
   std::span<const float> values() const { return values_; }
 
  private:
-  std::vector<float> values_;
+  hwy::AlignedVector<float> values_;
   uint32_t size_ = 0;
   uint32_t dimension_ = 0;
 };
