@@ -122,6 +122,8 @@ HWY_INLINE void ComputeTile(const ByteVectors& rows, const uint32_t* row_indices
     row_words[i] = &rows.words[row_indices[i] * word_count];
     low_sums[i] = high_sums[i] = hn::Zero(tag);
   }
+  // GCC copies every sum twice in each iteration, which unrolling amortizes.
+  HWY_UNROLL(8)
   for (size_t word = 0; word < word_count; ++word, panel += kPanelWidth) {
     const Ints low = hn::LoadU(tag, panel);
     const Ints high = hn::LoadU(tag, panel + lanes);
@@ -142,8 +144,18 @@ HWY_INLINE void ComputeTile(const ByteVectors& rows, const uint32_t* row_indices
 // `scores` has room for a whole number of tiles.
 void ComputeByteScoresKernel(const ByteVectors& rows, std::span<const uint32_t> row_indices,
                              const BytePanels& columns, float* scores) {
+  constexpr size_t kLineWordCount = 16;
+  constexpr size_t kPrefetchLineCount = 16;
+  const size_t panel_size = kPanelWidth * rows.word_count;
   for (size_t column = 0; column < columns.stride(); column += 2 * hn::Lanes(IntTag())) {
+    // Each tile prefetches a part of the next panel, whose first tile would otherwise stall.
+    size_t prefetch_word = (column / kPanelWidth + 1) * panel_size;
+    const size_t prefetch_end = std::min(prefetch_word + panel_size, columns.words.size());
     for (size_t first = 0; first < row_indices.size(); first += kTileRowCount) {
+      for (size_t line = 0; line < kPrefetchLineCount && prefetch_word < prefetch_end; ++line) {
+        hwy::Prefetch(&columns.words[prefetch_word]);
+        prefetch_word += kLineWordCount;
+      }
       uint32_t tile_rows[kTileRowCount];
       for (size_t i = 0; i < kTileRowCount; ++i) {
         tile_rows[i] = row_indices[std::min(first + i, row_indices.size() - 1)];
