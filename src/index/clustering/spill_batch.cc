@@ -14,7 +14,10 @@
 namespace flashvec {
 namespace {
 
+// In vectors of the partition. Preparing the candidates of a batch costs as much as choosing lists
+// for 100 rows, so a pass over a sample of the rows takes larger batches.
 constexpr size_t kMeanBatchSize = 512;
+constexpr size_t kMeanSampledBatchSize = 1536;
 constexpr size_t kCenterChunkSize = 48;
 // A vector's best lists are often far from the center of its batch.
 constexpr size_t kCandidateListCount = 6144;
@@ -131,7 +134,8 @@ void ForEachSpillBatch(const SpillBatchOptions& options, const pb::PartitionMode
                        const SpillInputs& inputs, MatrixView vectors,
                        absl::FunctionRef<void(const SpillBatch&)> visit) {
   const size_t list_count = CountLists(model);
-  const size_t batch_count = std::min(list_count, vectors.row_count() / kMeanBatchSize + 1);
+  const size_t batch_size = options.stride == 1 ? kMeanBatchSize : kMeanSampledBatchSize;
+  const size_t batch_count = std::min(list_count, vectors.row_count() / batch_size + 1);
   const auto [centers, list_batches] =
       RunKMeans(inputs.list_centroids.view().SliceRows(0, list_count), batch_count, /*seed=*/0);
   const auto batch_lists = ListClusterMembers(list_batches, batch_count);
