@@ -73,7 +73,7 @@ absl::Status DriftMonitor::CheckVersion(const std::string& index, const v1::Vers
                                         std::span<const v1::RecallAudit> audits, Episode& episode) {
   if (std::exchange(episode.version, version.version()) != version.version()) {
     episode.detection_time.reset();
-    episode.recalibration_version = 0;
+    episode.build_version = 0;
   }
   const double target = version.summary().recall().target();
   const AuditVerdict verdict = JudgeAudits(audits, index, version);
@@ -85,7 +85,7 @@ absl::Status DriftMonitor::CheckVersion(const std::string& index, const v1::Vers
                  version.version(), index, verdict.recall_mean, verdict.query_count, target);
     episode.detection_time = Clock::now();
   }
-  if (episode.recalibration_version != 0) return RebuildIfOutOfReach(index, version, episode);
+  if (episode.build_version != 0) return FollowStartedBuild(index, version, episode);
   if (!episode.detection_time || Clock::now() < episode.earliest_start_time) {
     return absl::OkStatus();
   }
@@ -116,22 +116,23 @@ absl::Status DriftMonitor::RecalibrateWhenReady(const std::string& index,
   request.set_model_tag(model_tag);
   request.set_recalibrate(true);
   ASSIGN_OR_RETURN(const v1::BuildInfo build, builds_.StartBuildWithQueries(request, queries));
-  episode.recalibration_version = build.version();
+  episode.build_version = build.version();
+  episode.is_rebuild = false;
   spdlog::info("build {} recalibrates version {} of index {} on {} live queries", build.version(),
                version.version(), index, query_count);
   return absl::OkStatus();
 }
 
-absl::Status DriftMonitor::RebuildIfOutOfReach(const std::string& index,
-                                               const v1::VersionInfo& version, Episode& episode) {
-  const auto recalibration =
-      builds_.GetBuild(MakeBuildRequest(index, episode.recalibration_version));
-  if (recalibration.ok() && !IsFinal(recalibration->state())) return absl::OkStatus();
-  episode.recalibration_version = 0;
-  RETURN_IF_ERROR(recalibration.status());
+absl::Status DriftMonitor::FollowStartedBuild(const std::string& index,
+                                              const v1::VersionInfo& version, Episode& episode) {
+  const auto started_build = builds_.GetBuild(MakeBuildRequest(index, episode.build_version));
+  if (started_build.ok() && !IsFinal(started_build->state())) return absl::OkStatus();
+  episode.build_version = 0;
+  RETURN_IF_ERROR(started_build.status());
   // A recalibration ends with this code only after it has checked that the input is unchanged.
   const bool is_out_of_reach =
-      recalibration->error_code() == static_cast<int>(absl::StatusCode::kOutOfRange);
+      !episode.is_rebuild &&
+      started_build->error_code() == static_cast<int>(absl::StatusCode::kOutOfRange);
   if (!is_out_of_reach || !options_.rebuild_if_out_of_reach || !episode.detection_time) {
     return absl::OkStatus();
   }
@@ -150,6 +151,8 @@ absl::Status DriftMonitor::RebuildIfOutOfReach(const std::string& index,
                    traffic_.FetchQueries(index, model_tag, Clock::now() - *episode.detection_time));
   if (CountLiveQueries(queries) < kMinCalibrationQueryCount) return absl::OkStatus();
   ASSIGN_OR_RETURN(const v1::BuildInfo build, builds_.StartBuildWithQueries(request, queries));
+  episode.build_version = build.version();
+  episode.is_rebuild = true;
   spdlog::warn(
       "build {} rebuilds version {} of index {}, whose codes are too coarse for live queries",
       build.version(), version.version(), index);

@@ -53,7 +53,8 @@ class DriftMonitor {
     uint64_t version = 0;
     std::optional<TimePoint> detection_time;
     // The build that this monitor started for `version`, until it has seen it end; otherwise 0.
-    uint64_t recalibration_version = 0;
+    uint64_t build_version = 0;
+    bool is_rebuild = false;
     TimePoint earliest_start_time;
     Duration interval{0};
   };
@@ -63,8 +64,9 @@ class DriftMonitor {
                             std::span<const v1::RecallAudit> audits, Episode& episode);
   absl::Status RecalibrateWhenReady(const std::string& index, const v1::VersionInfo& version,
                                     Episode& episode);
-  absl::Status RebuildIfOutOfReach(const std::string& index, const v1::VersionInfo& version,
-                                   Episode& episode);
+  // Waits for the episode's build, and follows a recalibration that is out of reach by a rebuild.
+  absl::Status FollowStartedBuild(const std::string& index, const v1::VersionInfo& version,
+                                  Episode& episode);
 
   const DriftOptions options_;
   FleetManager& fleet_;
