@@ -1,12 +1,7 @@
 #include "dataset/ground_truth.h"
 
 #include <algorithm>
-#include <cerrno>
-#include <fstream>
-#include <limits>
 
-#include <absl/log/check.h>
-#include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 
 #include "dataset/byte_source.h"
@@ -57,34 +52,6 @@ absl::StatusOr<GroundTruth> ReadGroundTruth(const InputFile& file) {
   absl::StatusOr<GroundTruth> ground_truth = ReadNeighbors(file);
   if (!ground_truth.ok()) return AddContext(ground_truth.status(), file.path);
   return ground_truth;
-}
-
-absl::Status WriteGroundTruth(const std::filesystem::path& path, const GroundTruth& ground_truth) {
-  const Header header{static_cast<uint32_t>(ground_truth.size()),
-                      ground_truth.empty() ? 0 : static_cast<uint32_t>(ground_truth[0].size())};
-  uint64_t max_id = 0;
-  for (const std::vector<Neighbor>& neighbors : ground_truth) {
-    CHECK_EQ(neighbors.size(), header.k);
-    for (const Neighbor& neighbor : neighbors) max_id = std::max(max_id, neighbor.id);
-  }
-  // The first four bytes of a little-endian uint64 are its uint32 value.
-  const size_t id_bytes = max_id <= std::numeric_limits<uint32_t>::max() ? 4 : 8;
-
-  std::ofstream stream(path, std::ios::binary);
-  const auto write_bytes = [&](const void* data, size_t byte_count) {
-    stream.write(static_cast<const char*>(data), byte_count);
-  };
-  write_bytes(&header, sizeof(header));
-  for (const std::vector<Neighbor>& neighbors : ground_truth) {
-    for (const Neighbor& neighbor : neighbors) write_bytes(&neighbor.id, id_bytes);
-  }
-  for (const std::vector<Neighbor>& neighbors : ground_truth) {
-    for (const Neighbor& neighbor : neighbors) write_bytes(&neighbor.distance, sizeof(float));
-  }
-  stream.close();
-  if (stream.good()) return absl::OkStatus();
-  return absl::ErrnoToStatus(errno != 0 ? errno : EIO,
-                             absl::StrCat("cannot write ", path.string()));
 }
 
 RecallScorer::RecallScorer(std::span<const Neighbor> exact_neighbors) {

@@ -3,7 +3,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <filesystem>
 #include <span>
 #include <vector>
 
@@ -20,12 +19,9 @@ namespace flashvec {
 using GroundTruth = std::vector<std::vector<Neighbor>>;
 
 // The big-ann-benchmarks layout: uint32 n, uint32 k, n*k ids, n*k float32 distances. Ids are
-// uint32, or uint64 if one of them needs it; the file size tells which. Recall depends only on the
+// uint32, or uint64; the file size tells which. Recall depends only on the
 // order and equality of distances, so they may be in any unit, and similarities may descend.
 absl::StatusOr<GroundTruth> ReadGroundTruth(const InputFile& file);
-
-// All rows of `ground_truth` must have the same length.
-absl::Status WriteGroundTruth(const std::filesystem::path& path, const GroundTruth& ground_truth);
 
 // Scores any number of answers to one query. Immutable.
 class RecallScorer {

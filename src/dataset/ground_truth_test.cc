@@ -15,15 +15,10 @@ TEST_F(GroundTruthTest, ReadsTheBigAnnLayout) {
   EXPECT_THAT(ReadGroundTruth(WriteFile("a.bin", bytes + "x")), IsInvalid("a.bin: the header"));
 }
 
-TEST_F(GroundTruthTest, WidensIdsOnlyIfNeeded) {
-  const std::filesystem::path path = directory_.path() / "a.bin";
-  for (const auto [id, file_bytes] :
-       {std::pair<uint64_t, size_t>{UINT32_MAX, 24}, {UINT64_MAX, 32}}) {
-    const GroundTruth ground_truth = {{{1, 3}, {2, id}}};
-    ASSERT_OK(WriteGroundTruth(path, ground_truth));
-    EXPECT_EQ(std::filesystem::file_size(path), file_bytes);
-    EXPECT_EQ(ReadGroundTruth(MakeLocalFile(path.string())).value(), ground_truth);
-  }
+TEST_F(GroundTruthTest, ReadsWideIds) {
+  const std::string bytes = EncodeValues<uint32_t>({1, 1}) + EncodeValues<uint64_t>({UINT64_MAX}) +
+                            EncodeValues<float>({2});
+  EXPECT_EQ(ReadGroundTruth(WriteFile("a.bin", bytes)).value(), (GroundTruth{{{2, UINT64_MAX}}}));
 }
 
 TEST(RecallScorerTest, CountsTiesWithTheKthDistanceAsHits) {

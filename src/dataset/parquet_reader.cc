@@ -47,18 +47,18 @@ std::optional<ScalarType> GetScalarType(const arrow::DataType& type) {
 }
 
 // An extension type, such as Arrow's fixed-shape tensor, is read as the type that stores it.
-const arrow::DataType& GetStorageType(const arrow::DataType& type) {
-  if (type.id() != arrow::Type::EXTENSION) return type;
-  return *static_cast<const arrow::ExtensionType&>(type).storage_type();
+const arrow::DataType& GetStorageType(const std::shared_ptr<arrow::DataType>& type) {
+  if (type->id() != arrow::Type::EXTENSION) return *type;
+  return *static_cast<const arrow::ExtensionType&>(*type).storage_type();
 }
 
-const arrow::Array& GetStorageArray(const arrow::Array& array) {
-  if (array.type_id() != arrow::Type::EXTENSION) return array;
-  return *static_cast<const arrow::ExtensionArray&>(array).storage();
+const arrow::Array& GetStorageArray(const std::shared_ptr<arrow::Array>& array) {
+  if (array->type_id() != arrow::Type::EXTENSION) return *array;
+  return *static_cast<const arrow::ExtensionArray&>(*array).storage();
 }
 
 // Returns nothing unless `type` is a list, large list or fixed-size list of numbers.
-std::optional<ScalarType> GetListScalarType(const arrow::DataType& type) {
+std::optional<ScalarType> GetListScalarType(const std::shared_ptr<arrow::DataType>& type) {
   const arrow::DataType& storage_type = GetStorageType(type);
   if (!arrow::is_list(storage_type.id())) return std::nullopt;
   return GetScalarType(*storage_type.field(0)->type());
@@ -98,7 +98,7 @@ class ParquetReader final : public VectorReader {
     RETURN_IF_ERROR(ResolveColumns(options));
     if (row_group_starts_.back() == 0) return absl::OkStatus();
     RETURN_IF_ERROR(SeekToRow(0));
-    const arrow::Array& lists = GetStorageArray(*batch_->column(0));
+    const arrow::Array& lists = GetStorageArray(batch_->columns()[0]);
     if (lists.IsNull(0)) return MakeRowError(0, "the embedding is null");
     schema_.dimension = GetListRow(lists, 0).length;
     return ValidateDimension(schema_.dimension);
@@ -167,13 +167,13 @@ class ParquetReader final : public VectorReader {
     std::vector<ColumnDescription> columns;
     columns.reserve(fields.size());
     for (const parquet::arrow::SchemaField& field : fields) {
-      columns.push_back({field.field->name(), GetListScalarType(*field.field->type()).has_value()});
+      columns.push_back({field.field->name(), GetListScalarType(field.field->type()).has_value()});
     }
     ASSIGN_OR_RETURN(const ColumnSelection selection, SelectColumns(columns, options));
 
     const parquet::arrow::SchemaField& embedding = fields[selection.embedding_index];
     ASSIGN_OR_RETURN(schema_.element_type,
-                     GetElementType(*GetListScalarType(*embedding.field->type())));
+                     GetElementType(*GetListScalarType(embedding.field->type())));
     leaf_indices_ = {embedding.children[0].column_index};
     if (!selection.id_index) return absl::OkStatus();
 
@@ -222,7 +222,7 @@ class ParquetReader final : public VectorReader {
   }
 
   absl::Status DecodeEmbedding(uint64_t row, std::span<float> output) const {
-    const arrow::Array& lists = GetStorageArray(*batch_->columns()[0]);
+    const arrow::Array& lists = GetStorageArray(batch_->columns()[0]);
     const auto index = static_cast<int64_t>(row - batch_first_row_);
     if (lists.IsNull(index)) return MakeRowError(row, "the embedding is null");
     const ListRow list = GetListRow(lists, index);

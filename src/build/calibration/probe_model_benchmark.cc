@@ -2,6 +2,7 @@
 // saw. With --baselines, also compares the probe model's list counts with a fixed count and with
 // SPANN's distance-ratio rule. docs/recall.md has the command lines.
 #include <algorithm>
+#include <cmath>
 #include <cstdio>
 #include <functional>
 #include <numeric>
@@ -242,7 +243,8 @@ void PrintRow(const pb::VersionManifest& manifest, uint32_t k,
     const double fixed_count =
         TuneRatioRule(promise, k, measurements, std::numeric_limits<double>::infinity());
     double ratio_count = fixed_count;
-    for (double excess_ratio = 0.05; excess_ratio < 20; excess_ratio *= 1.15) {
+    for (int step = 0; step < 43; ++step) {
+      const double excess_ratio = 0.05 * std::pow(1.15, step);
       ratio_count = std::min(ratio_count, TuneRatioRule(promise, k, measurements, excess_ratio));
     }
     absl::PrintF(" %8.1f %8.1f", fixed_count, ratio_count);
