@@ -100,9 +100,9 @@ With two million vectors in 270 small partitions, 56 neighbor partitions instead
 ## Cost and limits
 
 - Distances in the inner loop use 7-bit residuals from the batch's center. The float32 prototype
-  took 1,240 µs for each vector, and all refinement rounds and the final pass now take 100-120 µs
-  on the loaded machine (200 µs in one run of the whole build), against 60-70 µs for SOAR. That is
-  over the share that the build's budget of 150 µs leaves. An idle machine was not measured.
+  took 1,240 µs for each vector, and all refinement rounds and the final pass took 100-120 µs
+  on the loaded machine (200 µs in one run of the whole build), against 60-70 µs for SOAR. That was
+  over the share that the build's budget of 150 µs leaves; [build-cpu.md](build-cpu.md) halves it.
 - Training queries are base vectors. The query log is not used, so traffic that needs vectors which no
   base vector needs finds them in their primary lists only. Calibration then raises the probe count.
 - The ramps suit k from 1,000 to 3,000 whatever the index's range of k.

@@ -15,7 +15,7 @@ target_compile_definitions(flashvec_index PUBLIC EIGEN_NO_CPUID)
 target_compile_definitions(flashvec_index PUBLIC
   "HWY_DISABLED_TARGETS=(HWY_ALL_SVE|HWY_RVV|HWY_SSSE3|HWY_AVX3_SPR|HWY_AVX10_2)")
 
-# At -O2 GCC vectorizes no loop of unknown length, and builds spend their time in such loops here.
+# At -O2 GCC vectorizes no loop of unknown length, such as the decoding of spill inputs.
 set_source_files_properties(
   routing/cell_geometry.cc clustering/copy_chooser.cc
   kernels/kmeans.cc

@@ -1,0 +1,60 @@
+# CPU cost of a build
+
+The budget for `sift` is 150 µs of CPU per vector. With [learned spilling](spilling.md), the first
+million vectors cost 385 µs, 212 of them in `refine` and `spill`. The constraint was at most 1.5% more
+reads per query.
+
+Each row below is one run of `local_build_benchmark` under `perf record`, on the first million vectors
+of `sift` with k from 1,000 to 3,000 and 6 threads. The 32-core Zen 5 machine had a load average of 34
+to 58. Stages whose code did not change varied by about 10% between runs. Reads are deterministic:
+the calibrated mean at k = 1,000 / 3,000. CPU is in µs per vector.
+
+## Changes
+
+| Change | `cluster` | `refine` | `spill` | Whole build | Reads |
+| --- | --- | --- | --- | --- | --- |
+| Before | 23 | 116 | 96 | 385 | 60.9 / 112.2 |
+| Sums in registers, and the smaller changes below (commit 5cda5d1) | 16 | 76 | 61 | 301 | 60.9 / 112.2 |
+| + unrolling and prefetching in the 8-bit kernel (f1b11f0), and batches of 1,536 instead of 512 in sampled rounds (906a233) | 15 | 53 | 51 | 268 | 60.9 / 111.6 |
+
+The last two commits were timed together. Larger batches do not apply to `spill`, so its fall to 51
+(56 in another run) belongs to the kernel. Of the remaining 268 µs, 104 are training and calibration,
+whose total hardly grows with the input.
+
+The profile separates the parts of the first commit:
+
+| Function | Change | Before | After |
+| --- | --- | --- | --- |
+| 8-bit all-pairs kernel | Unrolled row loops, aligned panels, 16 rows for each pass instead of 8 (or 1, when fitting ramps) | 120 | 61 |
+| Float32 all-pairs kernel | Unrolled row loops, aligned panels | 29 | 16 |
+| Packing of panels | 4 x 4 shuffles instead of scalar stores | 19 | 12 |
+| Selection of a vector's lists and queries, k-means updates | `-O3` on five files | 15 | 15 |
+
+The 8-bit kernel was 31% of the whole build. The disassembly showed why:
+at `-O2`, GCC did not unroll the loop over a tile's four rows, so each dot product loaded and
+stored its sum on the stack. After unrolling, GCC still made 16 register copies for 8 dot products,
+and a third of the samples followed the panel loads. The second commit addresses both. With the larger
+batches the kernel takes 42 µs, and quantizing the candidates 9 instead of 19.
+
+## Rejected
+
+All with the batches of 1,536.
+
+| Variant | `refine` | `spill` | Reads | Reason |
+| --- | --- | --- | --- | --- |
+| Adopted | 53 | 51 | 60.9 / 111.6 | |
+| First demand round on one vector in 8 | 48 | 56 | 60.8 / 111.7 | The small index of `list_clustering_test` fell below its required fill of 93% |
+| Two rounds on one vector in 8, 4,096 queries for each batch, 128 for each vector | 37 | 41 | 66.6 / 117.1 | 9% / 5% more reads |
+| 9,216 queries for each batch, 512 for each vector | 59 | 65 | 60.4 / 110.2 | 1% fewer reads for 20 µs, which the budget does not have |
+
+## Wrong guesses
+
+- **The waste would be algorithmic**, in repeated distance passes and parsing of the neighbors'
+  models. Most of it was in the generated code of two kernels, and decoding the models took under 2 µs.
+- **`-O3` would speed up the scalar loops.** The largest, in the table above, did not move beyond
+  the noise. Decoding the models fell from 1.7 to 1.0 µs.
+
+## Not tried
+
+`assign` (17 µs) and `pack` (26 µs) are unchanged. `pack` transforms a vector once for each of its
+copies, about 8 µs in all, and `memmove` takes 12 µs across the build.
