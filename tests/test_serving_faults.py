@@ -13,7 +13,7 @@ import pytest
 from harness import REPOSITORY
 from harness.command import ENVIRONMENT
 from history.checker import Checker, summarize_history
-from history.events import History
+from history.events import History, Operation
 from serving_faults.faults import find_faketime_library
 
 SEED = os.environ.get("FLASHVEC_FAULT_SEED", "1")
@@ -30,6 +30,10 @@ def check_schedule(schedule, directory, prefix=()):
     history = History.read_file(directory / "history.jsonl")
     print(summarize_history(history))
     assert Checker(history, DEADLINE_TOLERANCE_SECONDS).find_violations()[:10] == []
+    # A full disk may refuse a publication, but none of these faults may fail a build.
+    for operation in history.get_events(Operation):
+        if operation.name.startswith("build") and operation.error:
+            assert "was not published" in operation.error
 
 
 def require_namespaces(*options):

@@ -37,7 +37,7 @@ def run_round(cluster, recorder, fault_round, generator):
 
 def run_schedule(cluster, history, rounds, seed):
     directory = cluster.directory / "workload"
-    workload = Workload(BINARY, directory, str(directory), 8000, 16, (20, 200), len(NODES), 500)
+    workload = Workload(BINARY, directory, str(directory), 4000, 16, (20, 200), len(NODES), 500)
     workload.write_files()
     target = Target([cluster.config_path], "items", workload)
     generator = random.Random(seed)

@@ -107,7 +107,7 @@ def skew_clocks(cluster, name, generator):
     prefix = [
         "unshare", "--time", f"--monotonic={monotonic_offset}", f"--boottime={monotonic_offset}",
         "--fork", "env", f"LD_PRELOAD={find_faketime_library()}", f"FAKETIME={wall_offset}",
-        "FAKETIME_DONT_FAKE_MONOTONIC=1",
+        "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1",
     ]  # fmt: skip
     cluster.kill(name)
     cluster.start_process(name, prefix)

@@ -26,6 +26,7 @@ ANY_NODE = select_any(NODES)
 ANY_MEMBER = select_any(ETCD_MEMBERS)
 ANY_CONTROLLER = select_any(CONTROLLERS)
 ANY_WORKER = select_any(WORKERS)
+ALL_CONTROLLERS = select_all(CONTROLLERS)
 
 SCHEDULES = {
     "processes": [
@@ -36,7 +37,7 @@ SCHEDULES = {
             blocks_operator=True,
         ),
         Round(
-            [(faults.wipe_disk, ANY_NODE), (faults.kill_process, select_all(CONTROLLERS))],
+            [(faults.wipe_disk, ANY_NODE), (faults.kill_process, ALL_CONTROLLERS)],
             blocks_operator=True,
         ),
         Round([(faults.restore_old_disk, ANY_NODE), (faults.pause_process, ANY_WORKER)]),
@@ -54,7 +55,8 @@ SCHEDULES = {
         Round([(faults.fill_disk, ANY_NODE)]),
     ],
     "clocks": [
-        Round([(faults.skew_clocks, ANY_NODE), (faults.skew_clocks, ANY_WORKER)]),
-        Round([(faults.skew_clocks, ANY_NODE), (faults.skew_clocks, select_all(CONTROLLERS))]),
+        Round(
+            [(faults.skew_clocks, selector) for selector in (ANY_NODE, ANY_WORKER, ALL_CONTROLLERS)]
+        )
     ],
 }
