@@ -27,10 +27,10 @@ namespace {
 constexpr size_t kMaxThreadCount = 1024;
 constexpr Duration kDrainTimeout = std::chrono::seconds(1);
 
-// Blocks count as hot from 8 to 16 uses a second on this node. Below that, copying a remote list
+// Blocks count as hot from 6 to 12 uses a second on this node. Below that, copying a remote list
 // costs more than it saves before popularity moves on; see journal/hot-spots.md.
 constexpr Duration kCacheDecayPeriod = std::chrono::milliseconds(500);
-constexpr uint32_t kCacheHotAccessCount = 8;
+constexpr uint32_t kCacheHotAccessCount = 6;
 
 absl::StatusOr<std::string> GetAdvertisedAddress(const std::string& bound_address,
                                                  const std::string& advertised_host) {

@@ -13,7 +13,7 @@ constexpr double kMaxMissingShare = 0.1;
 constexpr double kMinHotShare = 0.5;
 // Every coordinator fetches from the same replicas at once, and their queries wait behind the
 // chunks in flight.
-constexpr size_t kPrefetchChunkBytes = size_t{64} << 10;
+constexpr size_t kPrefetchChunkBytes = size_t{384} << 10;
 constexpr Duration kPrefetchTimeout = std::chrono::milliseconds(200);
 
 }  // namespace
