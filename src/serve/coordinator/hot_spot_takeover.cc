@@ -20,7 +20,6 @@ constexpr Duration kPrefetchTimeout = std::chrono::milliseconds(200);
 
 LocalExecution HotSpotTakeover::RouteBlocks(const ShardScope& scope, BlockKind kind,
                                             std::span<const uint64_t> block_ids, TimePoint now) {
-  if (kind == BlockKind::kGroup && scope.route().local == nullptr) return LocalExecution::kTakeOver;
   ListCache* cache = context_.cache;
   if (cache == nullptr || scope.is_background || scope.route().local != nullptr) {
     return LocalExecution::kIfReplica;

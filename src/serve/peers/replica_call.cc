@@ -77,8 +77,7 @@ void ReplicaCall::AddAttempt(MemberIndex member, Duration penalty,
                              std::span<const MemberIndex> involved_members, TimePoint now) {
   Attempt attempt{.member = member, .penalty = penalty};
   if (member == kLocalMember) {
-    // Scoring needs no drive, so the local backlog does not delay it.
-    if (method_ != pb::NODE_METHOD_SCORE_GROUPS) attempt.load = context_.backlog.GetLoad(now);
+    attempt.load = context_.backlog.GetLoad(now);
   } else {
     attempt.peer = context_.peers[member];
     if (attempt.peer == nullptr) return;

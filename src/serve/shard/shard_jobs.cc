@@ -46,7 +46,6 @@ class ScoreGroupsJob final : public JobBase {
     std::vector<uint64_t> missing_ids;
     absl::Status status = CollectBlocks(missing_ids);
     if (status.ok() && !missing_ids.empty()) {
-      fetched_ids_ = missing_ids;
       status = fetch_.emplace(context).Start(scope, BlockKind::kGroup, missing_ids,
                                              [this](auto blocks) { Finish(ScoreFetched(blocks)); });
       if (status.ok()) return;
@@ -62,10 +61,6 @@ class ScoreGroupsJob final : public JobBase {
     for (const uint64_t id : request.block_ids()) {
       if (const GroupBlock* block = FindLocalGroup(id)) {
         blocks_.push_back(block);
-      } else if (const auto copy =
-                     buffers.remote_groups.find(MakeCacheKey(scope.data(), BlockKind::kGroup, id));
-                 copy != buffers.remote_groups.end()) {
-        blocks_.push_back(copy->second.get());
       } else if (const ListCache::Block bytes = LookUpGroup(id, now)) {
         RETURN_IF_ERROR(AddCopy(*bytes));
       } else {
@@ -90,11 +85,6 @@ class ScoreGroupsJob final : public JobBase {
     RETURN_IF_ERROR(blocks.status());
     for (const std::string& bytes : **blocks) RETURN_IF_ERROR(AddCopy(bytes));
     Score();
-    for (size_t i = 0; i < fetched_ids_.size(); ++i) {
-      buffers.remote_groups.try_emplace(
-          MakeCacheKey(scope.data(), BlockKind::kGroup, fetched_ids_[i]),
-          std::move(copies_[copies_.size() - fetched_ids_.size() + i]));
-    }
     return absl::OkStatus();
   }
 
@@ -109,7 +99,6 @@ class ScoreGroupsJob final : public JobBase {
     }
   }
 
-  std::vector<uint64_t> fetched_ids_;
   std::vector<const GroupBlock*> blocks_;
   std::vector<std::unique_ptr<GroupBlock>> copies_;
   std::optional<BlockFetch> fetch_;

@@ -17,8 +17,6 @@ namespace flashvec {
 // Buffers that one thread's jobs reuse.
 struct JobBuffers {
   std::vector<ShardScanner> idle_scanners;
-  // Every remote group block that this thread has used, so that it ends up with all centroids.
-  absl::flat_hash_map<CacheKey, std::unique_ptr<GroupBlock>> remote_groups;
   ShardResult scan_result;
   std::vector<ScoredList> scored_lists;
   // A job fills this immediately before it finishes.
