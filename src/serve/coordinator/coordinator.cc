@@ -154,8 +154,6 @@ void Coordinator::StartQuery(Query& query, TimePoint now) {
   if (status.ok()) status = Admit(query, now);
   if (!status.ok()) return FinishQuery(query, std::move(status));
 
-  if (!query.request.is_forwarded() && !query.IsBackground() && ForwardToHome(query, *pinned, now))
-    return;
   query.version = &pinned->data();
   query.is_unplanned = !query.IsBackground();
   unplanned_count_ += query.is_unplanned ? 1 : 0;
@@ -165,29 +163,6 @@ void Coordinator::StartQuery(Query& query, TimePoint now) {
                          .request = &query.request,
                          .deadline = query.options.deadline,
                          .is_background = query.IsBackground()});
-}
-
-// Hands the query to the least loaded replica of its nearest shard, unless this node is one.
-bool Coordinator::ForwardToHome(Query& query, const PinnedVersion& pinned, TimePoint now) {
-  std::vector<ScoredGroup> groups;
-  pinned.data().router().FindGroups(query.request.query(), 1, 1, groups);
-  const ShardRoute& route =
-      pinned.version->shards[pinned.data().shard_of_partition()[groups[0].id.partition]];
-  if (route.local != nullptr || route.replicas.empty()) return false;
-  const MemberIndex home = std::ranges::min(route.replicas, {}, [&](MemberIndex member) {
-    return context_.peers[member]->EstimateLoad(now);
-  });
-  query.request.set_is_forwarded(true);
-  context_.peers[home]->channel().Call(
-      pb::NODE_METHOD_SEARCH, query.request,
-      [this, on_done = std::move(query.on_done)](absl::StatusOr<std::string_view> bytes) mutable {
-        if (!bytes.ok()) return on_done(bytes.status());
-        if (!response_.ParseFromString(*bytes))
-          return on_done(absl::InternalError("invalid reply"));
-        on_done(&response_);
-      });
-  ReleaseQuery(query);
-  return true;
 }
 
 void Coordinator::RecordPlan(Query& query, size_t byte_count) {

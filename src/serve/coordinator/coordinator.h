@@ -43,7 +43,6 @@ class Coordinator {
   absl::StatusOr<PinnedVersion> PinVersion(const v1::SearchRequest& request, TimePoint now) const;
   absl::Status Admit(const Query& query, TimePoint now) const;
   void StartQuery(Query& query, TimePoint now);
-  bool ForwardToHome(Query& query, const PinnedVersion& pinned, TimePoint now);
   void RecordPlan(Query& query, size_t byte_count);
   void FinishQuery(Query& query, absl::Status status);
 

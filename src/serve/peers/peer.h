@@ -19,7 +19,6 @@ class Peer final : public ShardEndpoint {
                  Callback on_response) override;
   void Cancel(RequestId id) override { channel_->Cancel(id); }
 
-  RpcChannel& channel() { return *channel_; }
   const std::string& address() const { return channel_->address(); }
 
   // The peer's last reported Backlog::GetLoad, less the time that it has had to work since.
