@@ -182,13 +182,11 @@ absl::StatusOr<std::vector<std::string>> GetEtcdArguments(const fs::path& direct
   const std::string peer_url = scheme + peers[process.index];
   ASSIGN_OR_RETURN(const std::string etcd, FindEtcd());
   std::vector<std::string> arguments = {
-      etcd,
-      "--name=" + process.name,
-      "--data-dir=" + (directory / process.name / "data").string(),
+      etcd, "--name=" + process.name, "--data-dir=" + (directory / process.name / "data").string(),
       "--logger=zap",
-      "--listen-client-urls=" + client_url,
-      "--advertise-client-urls=" + client_url,
-      "--listen-peer-urls=" + peer_url,
+      // Nodes keep writing load reports while no controller leads and compacts.
+      "--auto-compaction-retention=10m", "--listen-client-urls=" + client_url,
+      "--advertise-client-urls=" + client_url, "--listen-peer-urls=" + peer_url,
       "--initial-advertise-peer-urls=" + peer_url,
       "--initial-cluster=" + absl::StrJoin(members, ",")};
   if (!uses_tls) return arguments;
