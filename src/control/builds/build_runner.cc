@@ -8,6 +8,7 @@
 
 #include "control/builds/build_spec.h"
 #include "control/builds/stage_runner.h"
+#include "control/fleet/publication.h"
 #include "storage/objects/version_files.h"
 #include "util/status_macros.h"
 #include "util/utf8.h"
@@ -16,8 +17,6 @@ namespace flashvec {
 namespace {
 
 constexpr std::chrono::milliseconds kRetryDelay(500);
-// A partial export looks like a smaller snapshot.
-constexpr uint64_t kMaxShrinkPercent = 5;
 
 // Repeats `operation` while it returns UNAVAILABLE, until `stop_token` is triggered.
 absl::Status RetryWhileUnavailable(const std::stop_token& stop_token,
@@ -36,7 +35,7 @@ absl::StatusOr<uint64_t> GetMinVectorCount(const BuildContext& context, const st
   ASSIGN_OR_RETURN(const auto manifest_ref, context.fleet.FindServedManifest(index, model_tag));
   if (!manifest_ref) return 0;
   ASSIGN_OR_RETURN(const pb::VersionManifest served, ReadManifest(context.store, *manifest_ref));
-  return served.vector_count() - served.vector_count() * kMaxShrinkPercent / 100;
+  return ComputeMinVectorCount(served.vector_count());
 }
 
 BuildRunner::BuildRunner(const BuildContext& context, StoredBuild build,

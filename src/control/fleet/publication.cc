@@ -16,8 +16,6 @@
 namespace flashvec {
 namespace {
 
-constexpr double kMinVectorCountRatio = 0.95;
-
 absl::Status CheckVersionExists(const pb::IndexRecord& index, uint64_t version) {
   if (index.versions().contains(version)) return absl::OkStatus();
   return absl::NotFoundError(
@@ -63,11 +61,11 @@ absl::Status CheckVectorCount(const pb::IndexRecord& index, uint64_t version) {
   if (current_version == 0) return absl::OkStatus();
   const uint64_t vector_count = GetSummary(index, version).vector_count();
   const uint64_t served_count = GetSummary(index, current_version).vector_count();
-  if (vector_count >= kMinVectorCountRatio * served_count) return absl::OkStatus();
+  if (vector_count >= ComputeMinVectorCount(served_count)) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrFormat(
-      "version %d has %d vectors, over 5%% fewer than the %d of the served version %d; pass "
+      "version %d has %d vectors, over %d%% fewer than the %d of the served version %d; pass "
       "--allow-shrink to publish it",
-      version, vector_count, served_count, current_version));
+      version, vector_count, kMaxShrinkPercent, served_count, current_version));
 }
 
 absl::Status CheckAutomaticPublication(const pb::IndexRecord& index, uint64_t version) {

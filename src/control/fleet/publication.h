@@ -13,6 +13,13 @@
 
 namespace flashvec {
 
+// A version that is smaller than the served one by more than this may be a partial export.
+inline constexpr uint64_t kMaxShrinkPercent = 5;
+
+inline uint64_t ComputeMinVectorCount(uint64_t served_count) {
+  return served_count - served_count * kMaxShrinkPercent / 100;
+}
+
 // Does nothing if `version` is already recorded. Fails if the index was dropped after the number
 // was reserved, or if record.recalibrated_version() does not exist.
 absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRecord record);
