@@ -57,8 +57,9 @@ TEST(ListCacheTest, CountsHalveEachPeriodEvenWithoutCapacity) {
 TEST(ListCacheTest, UniformTrafficIsNotHot) {
   ListCache cache;
   int hot_count = 0;
-  for (uint64_t number = 0; number < 50'000; ++number)
+  for (uint64_t number = 0; number < 50'000; ++number) {
     hot_count += cache.RecordAccess({1, number}, kNow);
+  }
   EXPECT_LT(hot_count, 50);
 }
 

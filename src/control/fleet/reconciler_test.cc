@@ -330,7 +330,7 @@ TEST_F(ReconcilerTest, ADrainingNodeServesUntilItsReplacementsAreReady) {
   EXPECT_EQ(DescribeNode(nodes_.at("b"), catalog_).state(), v1::NODE_STATE_DRAINED);
 }
 
-TEST_F(ReconcilerTest, AddsReplicasForLastingLoadOnly) {
+TEST_F(ReconcilerTest, AddsReplicasForSustainedLoadOnly) {
   PublishVersions(1);
   const std::vector<double> even_rates(4, 25e3);
   const std::vector<double> skewed_rates = {70e3, 10e3, 10e3, 10e3};

@@ -1,4 +1,4 @@
-// Measures the lasting load on each shard, and turns it into the inputs of the placement.
+// Measures the sustained load on each shard, and turns it into the inputs of the placement.
 #pragma once
 
 #include <cstdint>

@@ -16,7 +16,7 @@ namespace flashvec {
 // Not thread-safe.
 class DriveMonitor {
  public:
-  // After this long, a failed drive receives new data again; a lasting fault is then detected anew.
+  // After this long, a failed drive receives new data again; a persistent fault is detected again.
   static constexpr std::chrono::minutes kExclusionTime{30};
 
   // Takes the statistics of all drives, at any interval. Returns whether the failed drives changed.

@@ -73,8 +73,9 @@ void LayoutDirectory::SaveLayout(uint64_t shard_id,
 void LayoutDirectory::DeleteLayout(uint64_t shard_id) const {
   std::error_code error;
   std::filesystem::remove(GetLayoutPath(shard_id), error);
-  if (error)
+  if (error) {
     spdlog::warn("cannot delete {}: {}", GetLayoutPath(shard_id).string(), error.message());
+  }
 }
 
 std::filesystem::path LayoutDirectory::GetLayoutPath(uint64_t shard_id) const {

@@ -49,8 +49,9 @@ TEST(DriveLimiterTest, ThreadsShareTheLimits) {
   DriveLimiter limiter(kReferenceDriveProfile);
   {
     std::vector<std::jthread> threads(4);
-    for (auto& thread : threads)
+    for (auto& thread : threads) {
       thread = std::jthread([&] { ReserveMany(limiter, 10'000, 12'500); });
+    }
   }
   EXPECT_EQ(limiter.GetBacklog(kStart), seconds(4));
 }
