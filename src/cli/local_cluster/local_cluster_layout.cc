@@ -185,9 +185,9 @@ absl::StatusOr<std::vector<std::string>> GetEtcdArguments(const fs::path& direct
       etcd, "--name=" + process.name, "--data-dir=" + (directory / process.name / "data").string(),
       "--logger=zap",
       // Nodes keep writing load reports while no controller leads and compacts.
-      "--auto-compaction-retention=10m", "--listen-client-urls=" + client_url,
-      "--advertise-client-urls=" + client_url, "--listen-peer-urls=" + peer_url,
-      "--initial-advertise-peer-urls=" + peer_url,
+      "--auto-compaction-mode=periodic", "--auto-compaction-retention=10m",
+      "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
+      "--listen-peer-urls=" + peer_url, "--initial-advertise-peer-urls=" + peer_url,
       "--initial-cluster=" + absl::StrJoin(members, ",")};
   if (!uses_tls) return arguments;
   for (const std::string prefix : {"--", "--peer-"}) {
