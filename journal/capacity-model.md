@@ -33,7 +33,7 @@ node with Zipf(0.9), and the 1.6M rows at 30 per node with uniform popularity.
 - **The model uses lists scanned, not drive reads.** Reads fell from 121 to 79 as the 400K fleet and
   its rate grew, while lists scanned stayed at about 127: on so small an index, concurrent queries
   share reads. Queries on a large index rarely do.
-- **Reads grow as vectors^0.3 and k^0.55** by default. Both come from the offline prototype on `sift`
+- **Reads grow as vectors^0.3 and k^0.55** by default. Both come from the [offline prototype](offline-prototype.md) on `sift`
   (86 to 174 lists from 1.1M to 10.8M vectors; 173 to 312 from k=1,000 to 3,000). The preset's size
   exponent between 400K and 1.6M is only about 0.1, so `plan` fits it whenever it is given two sizes.
 

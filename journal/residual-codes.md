@@ -3,7 +3,7 @@
 ## Problem
 
 A `sift` query at k=1,000 may read 190 lists and 2.4 MB, so a list is 12 KiB, and about 224 entries
-leave 3 bits per dimension. The offline prototype (one global PCA, scalar codes, averaged copies)
+leave 3 bits per dimension. The [offline prototype](offline-prototype.md) (one global PCA, scalar codes, averaged copies)
 needed 20% more lists at 3 bits than with raw vectors, 208 against 173, and 3.5 bits to get within 9%.
 The code had to gain half a bit per dimension.
 
