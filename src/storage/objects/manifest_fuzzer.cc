@@ -23,7 +23,7 @@ void FuzzProbeModel(const pb::ProbeModel& proto) {
     std::vector<ScoredList> candidates(std::min<size_t>(model->GetCandidateLimit(k), 40));
     for (uint32_t i = 0; i < candidates.size(); ++i) {
       candidates[i] = {
-          .score = static_cast<float>(i / 2) - 3, .id = {0, i}, .primary_count = i % 3};
+          .score = static_cast<float>(i >> 1) - 3, .id = {0, i}, .primary_count = i % 3};
     }
     const size_t list_count = model->CountLists(k, candidates);
     CHECK(list_count >= 1 && list_count <= candidates.size());
