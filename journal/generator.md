@@ -14,7 +14,8 @@ a common offset. At 2,151,010 rows, with a target of 0.90 and SOAR spilling:
 | **20 directions, weight 0.35, offset 0.25** | 95 | 185 |
 
 The second is frozen by `generator_test.cc`. I left it above `text` because routing for the inner
-product was still to be improved; docs/recall.md has the present counts of both.
+product was still to be improved. Learned spilling then used up that margin at k = 1,000: both need 50
+lists, and at k = 3,000 the preset needs 117 against 91.
 
 A row is drawn from a stream seeded by its index, with sums of four uniform values in place of normal
 ones. That gives about 1 million 64-d rows per second and core.

@@ -73,6 +73,15 @@ showed 1st percentiles of 0.789-0.805 on the gate's 1,000 queries, before the fi
 The fit and the margin share 4,600 queries: the margin is calibrated on ten-fold held-out predictions,
 and the remaining choice is among a few hundred strongly correlated policies.
 
+All of `sift` with k = 1 to 10,000, before learned spilling and before the joint search of the offsets,
+kept the promise on 2,000 unseen queries:
+
+| k | 1 | 10 | 100 | 1,000 | 1,537 | 3,000 | 10,000 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Mean recall | 0.9005 | 0.905 | 0.903 | 0.915 | 0.905 | 0.902 | 0.904 |
+| Lists | 26 | 30 | 50 | 166 | 179 | 245 | 512 |
+| Fixed count, no margin | 32 | 35 | 58 | 263 | 305 | 410 | 721 |
+
 ## Cost of calibration
 
 | Change | Effect |

@@ -43,8 +43,24 @@ to 100).
 The controller pulls the samples over gRPC when it needs them. The alternative, nodes writing them to
 the object store, would keep users' queries there permanently and need its own garbage collection.
 
-Recalibration cannot add bits. It succeeded for hardness 1 and for noise of the query's norm over
-k = 1 to 10,000, at up to ten times the lists for k = 1. If it fails, the monitor retries with a
-doubling interval, and the next full build uses the live sample. An automatic full rebuild was
-rejected: it would displace the rollback version and could publish old data over an operator's newer
-build.
+## When recalibration is not enough
+
+Recalibration cannot add bits. Over k = 1 to 10,000 it succeeded for hardness 1 and for noise of the
+query's norm, at up to ten times the lists for k = 1, so I first left out an automatic rebuild. That was
+wrong. With k = 100 to 1,000 the pilot chooses codes whose ceiling is just above the target, and on a
+cluster every recalibration for hardness 1 failed with a ceiling of 0.899 while recall stayed at 0.868.
+
+The monitor now follows such a failure with a full build of the same input on the live sample. It
+does so only right after the recalibration has checked that the input is unchanged, and only if no other
+build is unfinished, since it would otherwise publish old data over newer data.
+
+| Case | Detected | New version served |
+| --- | --- | --- |
+| 60,000 rows, k = 30, one audit in 20 queries: recalibration | Within 9 s | 12 s after detection, 10 s of it collection |
+| 300,000 rows, k = 100 to 1,000, defaults, 780 queries/s: rebuild | 36 s | 120 s after the shift |
+
+## Consecutive versions
+
+Ten versions of 60,000 generated rows, each with 10% churn, 0.1 more drift and a new rotation, served
+2,000 unseen queries each with a mean recall of 0.903-0.951 at k = 10 and 0.906-0.909 at k = 1,000,
+where at most 0.70% of queries were below 0.80.
