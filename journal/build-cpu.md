@@ -36,6 +36,18 @@ stored its sum on the stack. After unrolling, GCC still made 16 register copies 
 and a third of the samples followed the panel loads. The second commit addresses both. With the larger
 batches the kernel takes 42 µs, and quantizing the candidates 9 instead of 19.
 
+## Larger inputs
+
+Only the batch size changes the lists, so it was also compared alone on four million vectors. Reads
+were 102.3 / 170.4 with batches of 512 and 101.2 / 170.4 with 1,536. `refine` took 66 and 60 µs, while
+the unaffected `spill` took 42 and 58, so that pair of runs does not measure the CPU gain.
+
+All of `sift`, on 24 workers, fell from 352 µs at a load average of 45 (commit b9e1ad6) to 156 µs at 35
+(906a233), which still misses the budget by 4%. The load and other commits contribute to that
+difference. Reads went from 145 / 247 to 151 / 244, with a different calibration sample. The rise at
+k = 1,000 exceeds the constraint. The comparisons on one and four million vectors suggest that the
+batch size is not its cause, but that was not isolated at full size.
+
 ## Rejected
 
 All with the batches of 1,536.
