@@ -2,9 +2,7 @@
 
 #include <unistd.h>
 
-#include <array>
 #include <atomic>
-#include <climits>
 #include <thread>
 #include <utility>
 
@@ -14,6 +12,7 @@
 #include "build/running_attempts.h"
 #include "flashvec/internal/worker_service.grpc.pb.h"
 #include "rpc/grpc/leader_channel.h"
+#include "util/host_name.h"
 #include "util/periodic_thread.h"
 #include "util/random_id.h"
 #include "util/utf8.h"
@@ -31,11 +30,9 @@ constexpr std::chrono::seconds kErrorDelay(1);
 constexpr std::chrono::milliseconds kInitialHeartbeatInterval(50);
 
 pb::WorkerIdentity CreateIdentity(const std::string& id) {
-  std::array<char, HOST_NAME_MAX + 1> host{};
-  gethostname(host.data(), HOST_NAME_MAX);
   pb::WorkerIdentity identity;
   identity.set_session_id(GenerateRandomId());
-  identity.set_host(host.data());
+  identity.set_host(GetHostName());
   identity.set_pid(getpid());
   identity.set_id(id.empty() ? absl::StrCat(identity.host(), "-", identity.pid()) : id);
   return identity;

@@ -12,6 +12,7 @@
 #include "control/fleet/admin_service.h"
 #include "control/leader_scoped.h"
 #include "rpc/grpc/grpc_server.h"
+#include "util/host_name.h"
 #include "util/periodic_thread.h"
 #include "util/status_macros.h"
 
@@ -70,9 +71,11 @@ class ElectedController final : public Controller {
 
  private:
   void RunCampaigns(const std::stop_token& stop_token) {
+    // Controllers on different hosts usually have the same wildcard address.
+    const std::string name = address() + " on " + GetHostName();
     absl::Status previous_status;
     do {
-      auto leadership = Leadership::TryAcquire(etcd_, address(), options_.leader_ttl);
+      auto leadership = Leadership::TryAcquire(etcd_, name, options_.leader_ttl);
       const absl::Status status =
           leadership.ok() ? RunTerm(*std::move(leadership), stop_token) : leadership.status();
       if (std::exchange(previous_status, status) != status) {
