@@ -56,3 +56,50 @@ concurrent faults on random processes, and three of them repeatedly deleted all 
 | With TLS, 2 of 397 `bench` runs crashed after printing their result | `OPENSSL_cleanup` freed the thread-local state of gRPC's detached threads as they exited | The process exits without exit handlers: 0 of 1,142 |
 | `AdminClient.publish` hung when the leader was paused | A 24 h timeout on a channel without keepalive pings | Keepalive pings, as in C++ |
 | A raw gRPC query got the undocumented `CANCELLED` after SIGTERM | `grpc::Server::Shutdown` cancels calls that race its GOAWAY frame | Documented, and retried by every client. The checker accepts it only from a raw call whose node is unreachable within 5 s, which is looser than its first rule |
+
+## On 17 machines
+
+Eight nodes (4 cores, 2 serving threads, unthrottled drive files, list cache on), three control hosts, four
+workers, MinIO and a client, all VMs with a round trip of a few milliseconds. They were deployed from
+`docs/deployment.md` with TLS and tokens, but without systemd. That page gave every host an etcd member and
+the admin token, and now has a host list for each role. The network rules out the 20 ms service level, so
+the deadline here is 100 ms and the mean limit 30 ms. Ten-second trials on 1M vectors held that at 3,000
+queries/s and narrowly missed it at 4,000.
+
+Commit 448814b ran 335 s of faults under 3,500 queries/s from `bench`, on snapshots of 250,000 vectors: those
+of the three schedules, and a slow disk, an unreachable store, clock steps of up to 10 minutes, and power
+loss of single hosts, all workers, all control hosts and finally all nodes and control hosts together. The
+130,866 recorded answers, 34,307 errors, 7 builds and 14 other operations had no violation, at a deadline
+tolerance of 0.1 s. Two faults kept costing queries for as long as they lasted:
+
+| Fault of one node | Refused by `bench` |
+| --- | --- |
+| Its packets to other nodes are lost, but clients reach it | About 4% |
+| Its disk is limited to 50 operations/s | About 6% |
+
+At 2,700 queries/s, three trials each:
+
+| Event | Result | Target |
+| --- | --- | --- |
+| SIGKILL of a node | 0.03%, 0.08% and 0.02% of the next 10 s refused | 0.1% |
+| Pause of a node | 0.16%, 0% and 0.16% | 0.1%: missed twice |
+| Loading and switching 250,000 vectors | p99.9 up 24%, 121% and 2%; 0, 20 and 0 refused | 20% and 0: missed twice |
+
+The refusals after a pause were spread over the 10 s, so they come from the tail latency of the seven
+remaining nodes rather than from detection. The switch windows hold only 3,700 to 6,900 queries.
+
+TLS costs about 16% of the saturation rate. Two clusters on the same machines, measured alternately, answered
+5,125, 5,424 and 5,356 queries/s with it, and 6,205, 6,141 and 6,709 without.
+
+## Soak
+
+`benchmarks/soak.py` ran 667 cycles in an hour at commit d92bb03, and answered all of its 331,002 queries.
+
+| Resource | After 30 minutes | After 60 minutes | |
+| --- | --- | --- | --- |
+| Anonymous memory of a node | 106-109 MiB | 107-111 MiB | Most is the list cache, full after 6 minutes. The remaining 6 KiB per cycle is unexplained |
+| Of the controller, of the workers | 43; 96 and 77 MiB | 45; 96 and 76 MiB | |
+| Descriptors of a node, store entries | 51, 167 | 51, 167 | |
+| Drive space ever written | 103 MiB | 103 MiB | |
+| etcd keys | 676 | 1,348 | Two for each build, which expire after a week |
+| Memory of etcd | 83 MiB | 152 MiB | Still growing. Probably its Raft log, which it keeps until 100,000 entries |
