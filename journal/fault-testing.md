@@ -77,7 +77,10 @@ tolerance of 0.1 s. Two faults kept costing queries for as long as they lasted:
 | Its packets to other nodes are lost, but clients reach it | About 4% |
 | Its disk is limited to 50 operations/s | About 6% |
 
-At 2,700 queries/s, three trials each:
+A second deployment, of commit 9f24194, ran another 105 s with another seed: 47,381 answers, 10,623 errors
+and no violation. Offered 15,000 queries/s for 6 s, it answered 4,932 per second within the deadline.
+
+At 2,700 queries/s on the first deployment, three trials each:
 
 | Event | Result | Target |
 | --- | --- | --- |
@@ -102,4 +105,4 @@ TLS costs about 16% of the saturation rate. Two clusters on the same machines, m
 | Descriptors of a node, store entries | 51, 167 | 51, 167 | |
 | Drive space ever written | 103 MiB | 103 MiB | |
 | etcd keys | 676 | 1,348 | Two for each build, which expire after a week |
-| Memory of etcd | 83 MiB | 152 MiB | Still growing. Probably its Raft log, which it keeps until 100,000 entries |
+| Memory of etcd | 83 MiB | 152 MiB | Still growing. Probably its Raft log, which it keeps until 100,000 entries and had not yet compacted |
