@@ -92,3 +92,12 @@ kept the promise on 2,000 unseen queries:
 What remains is mostly the scan kernel, run about six times for each query and knot. A scanner that
 could report results for a prefix of its lists would remove most of that, but calibration would no
 longer run the serving code.
+
+## A gate failure between knots
+
+Counts between knots are interpolated on the assumption that the logarithm of the count is convex in
+log k. With 9,000 identical vectors among 10,000, the count saturates as k approaches the vector count,
+and the gate refused a healthy build at k = 4,062 with a recall of 0.885. A denser grid would only make
+that rarer. Instead, an interval that fails takes its upper knot throughout, and the gate runs again on
+the same queries. Reusing them is a small leak, but the second model reads strictly more, each interval
+is changed at most once, and a failure at a knot is still final.

@@ -19,8 +19,8 @@
 namespace flashvec {
 namespace {
 
-// The logarithm of the list count is convex in log k, so interpolation between knots errs toward
-// more lists. Knots are denser where queries are expensive.
+// The logarithm of the list count is usually convex in log k, so interpolation between knots errs
+// toward more lists. Knots are denser where queries are expensive.
 constexpr uint32_t kKnotGrid[] = {3,    10,   30,     100,    300,    kTailRuleMinK, 1700,
                                   3000, 5500, 10'000, 18'000, 32'000, 56'000};
 
@@ -134,22 +134,49 @@ absl::Status FitKnots(std::span<const pb::CalibrationSamples> blocks, pb::Calibr
   return absl::OkStatus();
 }
 
-absl::Status ApplyGate(std::span<const pb::CalibrationSamples> blocks,
-                       pb::CalibrationState& state) {
-  pb::RecallReport& report = *state.mutable_report();
+// Makes every k in the interval that contains `k` use the interval's upper knot, by inserting a
+// copy of it at the start. Returns false if `k` is a knot or the interval already uses it.
+bool DisableInterpolation(uint32_t k, pb::ProbeModel& model) {
+  auto& knots = *model.mutable_knots();
+  const auto upper = std::ranges::lower_bound(knots, k, {}, &pb::ProbeKnot::k);
+  if (upper->k() == k) return false;
+  const pb::ProbeKnot& lower = *(upper - 1);
+  pb::ProbeKnot copy = *upper;
+  copy.set_k(lower.k());
+  if (copy.SerializeAsString() == lower.SerializeAsString()) return false;
+  copy.set_k(lower.k() + 1);
+  const auto index = upper - knots.begin();
+  knots.Add(std::move(copy));
+  std::rotate(knots.pointer_begin() + index, knots.pointer_end() - 1, knots.pointer_end());
+  return true;
+}
+
+// Returns whether the model passed. Otherwise it failed only between knots, as happens when the
+// list count saturates at a k near the vector count, and `state` has a model that reads more there.
+absl::StatusOr<bool> ApplyGate(std::span<const pb::CalibrationSamples> blocks,
+                               pb::CalibrationState& state) {
+  pb::RecallReport report = state.report();
   report.set_query_count(state.query_count());
-  for (const uint32_t k : GetGateKs(state.model())) {
+  const std::vector<uint32_t> ks = GetGateKs(state.model());
+  bool has_passed = true;
+  for (int i = 0; i < std::ssize(ks); ++i) {
     std::vector<SearchOutcome> outcomes;
     SampleMoments overlaps;
-    for (const pb::RecallCurve* curve : CollectCurves(blocks, report.results_size())) {
+    for (const pb::RecallCurve* curve : CollectCurves(blocks, i)) {
       outcomes.push_back({curve->list_counts(0), curve->recalls(0)});
       if (curve->has_deep_overlap()) overlaps.AddValue(curve->deep_overlap());
     }
-    ASSIGN_OR_RETURN(pb::RecallAtK result, CheckRecallAtK(report.promise(), k, outcomes));
-    if (overlaps.count() > 0) result.set_deep_overlap_mean(overlaps.GetMean());
-    *report.add_results() = std::move(result);
+    absl::StatusOr<pb::RecallAtK> result = CheckRecallAtK(report.promise(), ks[i], outcomes);
+    if (!result.ok()) {
+      if (!DisableInterpolation(ks[i], *state.mutable_model())) return result.status();
+      has_passed = false;
+      continue;
+    }
+    if (overlaps.count() > 0) result->set_deep_overlap_mean(overlaps.GetMean());
+    *report.add_results() = *std::move(result);
   }
-  return absl::OkStatus();
+  if (has_passed) *state.mutable_report() = std::move(report);
+  return has_passed;
 }
 
 }  // namespace
@@ -229,8 +256,12 @@ absl::StatusOr<pb::CalibrationState> FinishCalibrationRound(
     const pb::CalibrationState& state, std::span<const pb::CalibrationSamples> blocks) {
   CHECK_NE(state.round(), pb::CALIBRATION_ROUND_DONE);
   pb::CalibrationState next = state;
-  RETURN_IF_ERROR(state.round() == pb::CALIBRATION_ROUND_GATE ? ApplyGate(blocks, next)
-                                                              : FitKnots(blocks, next));
+  if (state.round() == pb::CALIBRATION_ROUND_GATE) {
+    ASSIGN_OR_RETURN(const bool has_passed, ApplyGate(blocks, next));
+    if (!has_passed) return next;
+  } else {
+    RETURN_IF_ERROR(FitKnots(blocks, next));
+  }
   EnterRound(static_cast<pb::CalibrationRound>(state.round() + 1), next);
   return next;
 }
