@@ -29,7 +29,7 @@ every 3 s. One run of 5 to 7 s per cell; the table shows the share of all querie
 
 The first two rows used memory-backed drives. During all of them another process was reading 25 GB
 from the object store on the load generators' machines, and normal traffic without takeover varied
-between 0% and 1.5% over the session, so small differences mean nothing.
+between 0% and 1.5% between runs, so small differences mean nothing.
 
 - Once the copies are in place, the hot item is cheaper than normal traffic: no refusals, a mean of
   10 ms instead of 18, and about 3 nodes per query.

@@ -4,8 +4,16 @@ import os
 import re
 import sys
 
+import pytest
+
 from harness import BINARY, REPOSITORY, run_command, run_flashvec
 from harness.command import ENVIRONMENT
+
+PAGES = sorted(
+    page
+    for name in (".", "benchmarks", "docs", "journal")
+    for page in (REPOSITORY / name).glob("*.md")
+)
 
 
 def run_script(arguments, directory):
@@ -54,3 +62,17 @@ def test_every_command_is_in_the_manual():
     manual = (REPOSITORY / "docs/cli.md").read_text()
     assert "export-ids" in commands
     assert [command for command in commands if not re.search(f"`{command}[ `]", manual)] == []
+
+
+@pytest.mark.parametrize("page", PAGES, ids=lambda page: str(page.relative_to(REPOSITORY)))
+def test_relative_links_resolve(page):
+    targets = re.findall(r"\]\((?!https?:)([^)#\s]+)[)#]", page.read_text())
+    assert [target for target in targets if not (page.parent / target).exists()] == []
+
+
+def test_pages_that_the_source_names_exist():
+    sources = [path for pattern in ("*.cc", "*.h") for path in (REPOSITORY / "src").rglob(pattern)]
+    text = "".join(path.read_text() for path in sources)
+    names = set(re.findall(r"(?:docs|journal)/[a-z-]+\.md", text))
+    assert "docs/format.md" in names
+    assert [name for name in sorted(names) if not (REPOSITORY / name).exists()] == []
