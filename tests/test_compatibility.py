@@ -1,0 +1,118 @@
+"""The data that release 0.1.0 stored opens and gives the same answers.
+
+data/cluster-0.1.0.tar.xz is frozen. That release wrote it, on three nodes with two drives each:
+
+    store/             two indexes in three shards, and their catalog backups
+    node0/ to node2/   drive files and shard layouts
+    etcd_records.json  the base64 value of every etcd key without a lease
+    queries.fbin
+    answers.json       [index][version][k]: the ids of the answer to each query
+
+The index `items` is for inner product and has a denylist. `tagged` has a model tag, and serves
+version 2 (L2) with version 1 (cosine, raw encoding) on standby.
+"""
+
+import base64
+import json
+import re
+import shutil
+import tarfile
+
+import pytest
+
+from harness import generate_dataset, wait_until
+from harness.command import REPOSITORY, run_command
+
+DATA_DIRECTORY = REPOSITORY / "tests" / "data"
+NODE_NAMES = ("node0", "node1", "node2")
+
+
+@pytest.fixture(scope="module")
+def release_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("release")
+    with tarfile.open(DATA_DIRECTORY / "cluster-0.1.0.tar.xz") as archive:
+        archive.extractall(directory, filter="data")
+    return directory
+
+
+@pytest.fixture
+def cluster(start_cluster, release_directory):
+    """A stopped cluster with the release's object store, and with empty drives and etcd."""
+    cluster = start_cluster(nodes=len(NODE_NAMES), drives_per_node=2, drive_size_mb=16)
+    cluster.stop()
+    shutil.rmtree(cluster.directory / "etcd0" / "data")
+    shutil.copytree(release_directory / "store", cluster.directory / "store", dirs_exist_ok=True)
+    return cluster
+
+
+def put_etcd_records(cluster, records):
+    (endpoint,) = cluster.read_config()["etcd"]["endpoints"]
+    command = ("etcdctl", "--endpoints", endpoint)
+    wait_until(lambda: run_command(*command, "endpoint", "health", check=False).returncode == 0)
+    value_path = cluster.directory / "etcd_value"
+    # The recorded ports may be another process's by now. All have 5 digits, as this one does.
+    address = cluster.read_config()["cluster"]["native_addresses"][0].encode()
+    for key, value in records.items():
+        if not value:
+            run_command(*command, "put", key, "")
+            continue
+        value_path.write_bytes(re.sub(rb"127\.0\.0\.1:\d{5}", address, base64.b64decode(value)))
+        with value_path.open("rb") as value_file:
+            run_command(*command, "put", key, stdin=value_file)
+
+
+def check_answers(cluster, release_directory, index, version):
+    answers = json.loads((release_directory / "answers.json").read_text())
+    for k, expected_ids in answers[index][str(version)].items():
+        rows = cluster.search(index, release_directory / "queries.fbin", k)
+        assert {row["version"] for row in rows} == {version}
+        assert [row["ids"] for row in rows] == expected_ids
+
+
+def check_all_versions(cluster, release_directory):
+    for index, version in (("items", 1), ("tagged", 1), ("tagged", 2)):
+        cluster.run("verify", index, version)
+    check_answers(cluster, release_directory, "items", 1)
+    check_answers(cluster, release_directory, "tagged", 2)
+    cluster.run("rollback", "tagged")
+    check_answers(cluster, release_directory, "tagged", 1)
+
+
+def test_catalog_backup_is_restored_and_can_be_rolled_back_to(cluster, release_directory, tmp_path):
+    cluster.start()
+    cluster.run("publish", "items", 1)
+    cluster.run("publish", "tagged", 2)
+    check_all_versions(cluster, release_directory)
+
+    dataset = generate_dataset(tmp_path, 4000, dimension=16)
+    cluster.build("items", dataset.base_path, "ip", queries=dataset.learn_path, k_range="10:200")
+    cluster.run("rollback", "items")
+    check_answers(cluster, release_directory, "items", 1)
+
+
+def test_etcd_records_and_drives_are_reused(cluster, release_directory):
+    for name in NODE_NAMES:
+        shutil.copytree(release_directory / name, cluster.directory / name, dirs_exist_ok=True)
+    shutil.rmtree(cluster.directory / "store" / "catalog" / "indexes")
+    cluster.restart("etcd0", wait=False)
+    records = json.loads((release_directory / "etcd_records.json").read_text())
+    put_etcd_records(cluster, records)
+    drive_paths = list(cluster.directory.glob("node*/drive*"))
+    write_times = [path.stat().st_mtime_ns for path in drive_paths]
+
+    cluster.start()
+    check_all_versions(cluster, release_directory)
+    assert [path.stat().st_mtime_ns for path in drive_paths] == write_times
+    builds = cluster.run_json("builds")["builds"]
+    assert [(build["index"], build["version"]) for build in builds] == [
+        ("items", 1),
+        ("tagged", 1),
+        ("tagged", 2),
+    ]
+
+
+def test_configuration_keys_are_accepted(start_cluster):
+    cluster = start_cluster(nodes=1, workers=0)
+    # Later files override earlier ones, so the addresses are those of the cluster.
+    configs = ("--config", DATA_DIRECTORY / "config-0.1.0.toml", "--config", cluster.config_path)
+    assert "node0" in cluster.run(*configs, "status").stdout
