@@ -35,6 +35,17 @@ absl::Status PartitionCopier::CopyLists(uint32_t partition, const StripedExtent&
   return TransferLists({partition, 0}, extent.block_count(), extent, /*may_be_intact=*/false);
 }
 
+absl::Status PartitionCopier::CopyRelocatedLists(uint32_t partition,
+                                                 const StripedExtent& old_extent,
+                                                 const StripedExtent& extent) const {
+  for (uint32_t index = 0; index < extent.block_count(); index += kStripeUnitBlocks) {
+    if (extent.Locate(index) == old_extent.Locate(index)) continue;
+    const uint32_t list_count = std::min(kStripeUnitBlocks, extent.block_count() - index);
+    RETURN_IF_ERROR(TransferLists({partition, index}, list_count, extent, /*may_be_intact=*/false));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status PartitionCopier::RepairLists(ListId first_list, uint32_t list_count,
                                           const StripedExtent& extent) const {
   return TransferLists(first_list, list_count, extent, /*may_be_intact=*/true);

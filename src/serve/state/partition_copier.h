@@ -32,6 +32,10 @@ class PartitionCopier {
   // Writes every list of `partition` to `extent`.
   absl::Status CopyLists(uint32_t partition, const StripedExtent& extent) const;
 
+  // Writes the lists of `partition` whose location in `extent` differs from that in `old_extent`.
+  absl::Status CopyRelocatedLists(uint32_t partition, const StripedExtent& old_extent,
+                                  const StripedExtent& extent) const;
+
   // Verifies `list_count` lists from `first_list`, and rewrites the damaged ones in place. Queries
   // may read the extent meanwhile: an intact list is only ever overwritten with the same bytes.
   absl::Status RepairLists(ListId first_list, uint32_t list_count,

@@ -151,10 +151,12 @@ TEST_F(ShardLoaderTest, ScrubsTheWholeShardAfterManyReports) {
   EXPECT_TRUE(WaitUntil([&] { return CountDamagedLists(*shard) == 0; }));
 }
 
-TEST_F(ShardLoaderTest, MovesEveryListOffAFailedDriveWithoutRoomForASecondCopy) {
+TEST_F(ShardLoaderTest, MovesOnlyTheListsOfAFailedDriveWithoutRoomForASecondCopy) {
   drives_.emplace(kDriveCount, GetBytesPerDrive(0, kDriveCount - 1) * 3 / 2);
   StartLoader();
   LoadShard(0);
+  const uint64_t expected_bytes =
+      CountBytesWritten() + drives_->array().GetStatistics()[2].bytes_written;
   loader_->SetFailedDrives({2});
   std::shared_ptr<const LocalShard> shard;
   ASSERT_TRUE(WaitUntil([&] {
@@ -164,6 +166,12 @@ TEST_F(ShardLoaderTest, MovesEveryListOffAFailedDriveWithoutRoomForASecondCopy) 
         ListListIds(*shard), [&](ListId list_id) { return shard->FindList(list_id)->drive == 2; });
   }));
   EXPECT_EQ(CountDamagedLists(*shard), 0);
+  EXPECT_EQ(CountBytesWritten(), expected_bytes);
+
+  shard.reset();
+  StartLoader();
+  EXPECT_EQ(CountDamagedLists(*LoadShard(0)), 0);
+  EXPECT_EQ(CountBytesWritten(), expected_bytes);
 }
 
 TEST_F(ShardLoaderTest, ARestartWritesNothingUnlessListsAreDamaged) {

@@ -50,11 +50,7 @@ absl::Status ShardReplica::RunStep(const VersionData& version, const ReplicaReso
   const PartitionCopier copier(version, resources.store, resources.drives, stop_token);
   if (!damaged_lists_.empty()) return RepairDamagedLists(copier);
   const absl::Status status = ProcessPartitions(version, copier, resources);
-  // If space ran out during a move, the extents that it has replaced so far must be released.
-  if (pending_partitions_.empty() ||
-      (local_shard_ != nullptr && absl::IsResourceExhausted(status))) {
-    local_shard_ = std::make_shared<const LocalShard>(partitions_);
-  }
+  if (pending_partitions_.empty()) local_shard_ = std::make_shared<const LocalShard>(partitions_);
   return status;
 }
 
@@ -101,6 +97,12 @@ absl::StatusOr<std::shared_ptr<const LocalPartition>> ShardReplica::ProcessParti
   if (loaded != partitions_.end() && !UsesFailedDrive(loaded->second->lists)) {
     RETURN_IF_ERROR(copier.RepairLists({partition, 0}, list_count, loaded->second->lists));
     return loaded->second;
+  }
+  if (loaded != partitions_.end()) {
+    auto relocated = std::make_shared<LocalPartition>(*loaded->second);
+    ASSIGN_OR_RETURN(relocated->lists, allocator.Relocate(loaded->second->lists));
+    RETURN_IF_ERROR(copier.CopyRelocatedLists(partition, loaded->second->lists, relocated->lists));
+    return relocated;
   }
   auto contents = std::make_shared<LocalPartition>();
   ASSIGN_OR_RETURN(contents->group_blocks, copier.LoadGroupBlocks(partition));

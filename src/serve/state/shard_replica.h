@@ -43,7 +43,7 @@ class ShardReplica {
   bool IsDegraded() const { return local_shard_ != nullptr && !pending_partitions_.empty(); }
 
   void AddDamagedList(ListId list_id);
-  // Schedules a move of the partitions that use one of `failed_drives`.
+  // Schedules a move of the lists that are on one of `failed_drives`.
   void SetFailedDrives(std::vector<uint32_t> failed_drives);
 
   // Repairs the reported lists, or loads, scrubs or moves `thread_count` partitions. `version` is

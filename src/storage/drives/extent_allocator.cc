@@ -90,30 +90,24 @@ class FreeSpaceMap {
 
   absl::StatusOr<std::vector<DriveLocation>> Allocate(const ExtentShape& shape) {
     const std::lock_guard lock(mutex_);
-    std::vector<DriveLocation> stripes;
-    for (uint32_t drive = 0; drive < drives_.size(); ++drive) {
-      if (drives_[drive].is_enabled) stripes.push_back({.drive = drive});
-    }
-    if (stripes.empty()) return absl::ResourceExhaustedError("every drive is disabled");
+    ASSIGN_OR_RETURN(std::vector<DriveLocation> stripes, ListEmptiestDrivesLocked());
     // The first stripes are the longest, so this evens out the drives.
-    std::ranges::stable_sort(stripes, std::greater(), [&](const DriveLocation& stripe) {
-      return drives_[stripe.drive].ranges.free_bytes();
-    });
     stripes.resize(std::min<uint64_t>(stripes.size(), shape.GetUnitCount()));
-
     for (size_t i = 0; i < stripes.size(); ++i) {
-      const FreeRanges& ranges = drives_[stripes[i].drive].ranges;
-      const uint64_t stripe_bytes = shape.GetStripeBytes(i, stripes.size());
-      const std::optional<uint64_t> offset = ranges.FindSpace(stripe_bytes);
-      if (!offset) {
-        return absl::ResourceExhaustedError(absl::StrCat(
-            "not enough drive space: drive ", stripes[i].drive, " needs ", stripe_bytes,
-            " contiguous bytes and has ", ranges.free_bytes(), " bytes free"));
-      }
-      stripes[i].offset = *offset;
+      ASSIGN_OR_RETURN(stripes[i].offset,
+                       FindSpaceLocked(stripes[i].drive, shape.GetStripeBytes(i, stripes.size())));
     }
     CHECK_OK(TakeLocked(stripes, shape));
     return stripes;
+  }
+
+  absl::StatusOr<DriveLocation> AllocateStripe(uint64_t byte_count) {
+    const std::lock_guard lock(mutex_);
+    ASSIGN_OR_RETURN(const std::vector<DriveLocation> drives, ListEmptiestDrivesLocked());
+    DriveLocation stripe = drives.front();
+    ASSIGN_OR_RETURN(stripe.offset, FindSpaceLocked(stripe.drive, byte_count));
+    CHECK(drives_[stripe.drive].ranges.Take(stripe.offset, byte_count));
+    return stripe;
   }
 
   absl::Status Take(std::span<const DriveLocation> stripes, const ExtentShape& shape) {
@@ -121,9 +115,14 @@ class FreeSpaceMap {
     return TakeLocked(stripes, shape);
   }
 
-  void Free(std::span<const DriveLocation> stripes, const ExtentShape& shape) {
+  void FreeStripe(DriveLocation stripe, uint64_t byte_count) {
     const std::lock_guard lock(mutex_);
-    FreeLocked(stripes, stripes.size(), shape);
+    drives_[stripe.drive].ranges.Free(stripe.offset, byte_count);
+  }
+
+  bool IsDriveEnabled(uint32_t drive) const {
+    const std::lock_guard lock(mutex_);
+    return drives_[drive].is_enabled;
   }
 
   void SetDriveEnabled(uint32_t drive, bool is_enabled) {
@@ -145,6 +144,27 @@ class FreeSpaceMap {
     FreeRanges ranges;
     bool is_enabled = true;
   };
+
+  // Returns the enabled drives, emptiest first, with offset 0.
+  absl::StatusOr<std::vector<DriveLocation>> ListEmptiestDrivesLocked() const {
+    std::vector<DriveLocation> locations;
+    for (uint32_t drive = 0; drive < drives_.size(); ++drive) {
+      if (drives_[drive].is_enabled) locations.push_back({.drive = drive});
+    }
+    if (locations.empty()) return absl::ResourceExhaustedError("every drive is disabled");
+    std::ranges::stable_sort(locations, std::greater(), [&](const DriveLocation& location) {
+      return drives_[location.drive].ranges.free_bytes();
+    });
+    return locations;
+  }
+
+  absl::StatusOr<uint64_t> FindSpaceLocked(uint32_t drive, uint64_t byte_count) const {
+    const FreeRanges& ranges = drives_[drive].ranges;
+    if (const std::optional<uint64_t> offset = ranges.FindSpace(byte_count)) return *offset;
+    return absl::ResourceExhaustedError(
+        absl::StrCat("not enough drive space: drive ", drive, " needs ", byte_count,
+                     " contiguous bytes and has ", ranges.free_bytes(), " bytes free"));
+  }
 
   absl::Status TakeLocked(std::span<const DriveLocation> stripes, const ExtentShape& shape) {
     for (size_t i = 0; i < stripes.size(); ++i) {
@@ -171,29 +191,22 @@ class FreeSpaceMap {
   std::vector<DriveSpace> drives_;
 };
 
-StripedExtent::StripedExtent(std::shared_ptr<FreeSpaceMap> free_space,
-                             std::vector<DriveLocation> stripes, uint64_t block_count,
-                             uint64_t block_bytes)
-    : free_space_(std::move(free_space)),
-      stripes_(std::move(stripes)),
-      block_count_(block_count),
-      block_bytes_(block_bytes) {}
+// Frees a stripe when it is destroyed.
+class StripeLease {
+ public:
+  StripeLease(std::shared_ptr<FreeSpaceMap> free_space, DriveLocation stripe, uint64_t byte_count)
+      : free_space_(std::move(free_space)), stripe_(stripe), byte_count_(byte_count) {}
+  ~StripeLease() { free_space_->FreeStripe(stripe_, byte_count_); }
+  StripeLease(const StripeLease&) = delete;
+  StripeLease& operator=(const StripeLease&) = delete;
 
-StripedExtent& StripedExtent::operator=(StripedExtent&& other) noexcept {
-  if (this == &other) return *this;
-  Release();
-  free_space_ = std::move(other.free_space_);
-  stripes_ = std::move(other.stripes_);
-  block_count_ = other.block_count_;
-  block_bytes_ = other.block_bytes_;
-  return *this;
-}
+  uint64_t byte_count() const { return byte_count_; }
 
-StripedExtent::~StripedExtent() { Release(); }
-
-void StripedExtent::Release() {
-  if (free_space_) free_space_->Free(stripes_, {block_count_, block_bytes_});
-}
+ private:
+  const std::shared_ptr<FreeSpaceMap> free_space_;
+  const DriveLocation stripe_;
+  const uint64_t byte_count_;
+};
 
 std::vector<DriveLocation> StripedExtent::LocateRange(uint64_t first_index, uint64_t count) const {
   CHECK_LE(first_index + count, block_count_);
@@ -214,7 +227,7 @@ absl::StatusOr<StripedExtent> ExtentAllocator::Allocate(uint64_t block_count,
   const ExtentShape shape{block_count, block_bytes};
   CHECK(shape.IsValid());
   ASSIGN_OR_RETURN(std::vector<DriveLocation> stripes, free_space_->Allocate(shape));
-  return StripedExtent(free_space_, std::move(stripes), block_count, block_bytes);
+  return AdoptStripes(std::move(stripes), block_count, block_bytes);
 }
 
 absl::StatusOr<StripedExtent> ExtentAllocator::Reserve(std::span<const DriveLocation> stripes,
@@ -227,7 +240,33 @@ absl::StatusOr<StripedExtent> ExtentAllocator::Reserve(std::span<const DriveLoca
                                                       " bytes"));
   }
   RETURN_IF_ERROR(free_space_->Take(stripes, shape));
-  return StripedExtent(free_space_, {stripes.begin(), stripes.end()}, block_count, block_bytes);
+  return AdoptStripes({stripes.begin(), stripes.end()}, block_count, block_bytes);
+}
+
+absl::StatusOr<StripedExtent> ExtentAllocator::Relocate(const StripedExtent& extent) {
+  StripedExtent relocated = extent;
+  for (size_t i = 0; i < extent.stripes_.size(); ++i) {
+    if (free_space_->IsDriveEnabled(extent.stripes_[i].drive)) continue;
+    const uint64_t byte_count = extent.leases_[i]->byte_count();
+    ASSIGN_OR_RETURN(relocated.stripes_[i], free_space_->AllocateStripe(byte_count));
+    relocated.leases_[i] =
+        std::make_shared<StripeLease>(free_space_, relocated.stripes_[i], byte_count);
+  }
+  return relocated;
+}
+
+StripedExtent ExtentAllocator::AdoptStripes(std::vector<DriveLocation> stripes,
+                                            uint64_t block_count, uint64_t block_bytes) const {
+  const ExtentShape shape{block_count, block_bytes};
+  StripedExtent extent;
+  for (size_t i = 0; i < stripes.size(); ++i) {
+    extent.leases_.push_back(std::make_shared<StripeLease>(
+        free_space_, stripes[i], shape.GetStripeBytes(i, stripes.size())));
+  }
+  extent.stripes_ = std::move(stripes);
+  extent.block_count_ = block_count;
+  extent.block_bytes_ = block_bytes;
+  return extent;
 }
 
 void ExtentAllocator::SetDriveEnabled(uint32_t drive, bool is_enabled) {

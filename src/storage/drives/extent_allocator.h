@@ -14,24 +14,21 @@
 namespace flashvec {
 
 class FreeSpaceMap;
+class StripeLease;
 
 // Consecutive blocks that stay adjacent on one drive. A longer unit lets more of a query's lists
 // share a read, but spreads them less evenly over the drives (journal/drive-reads.md).
 inline constexpr uint64_t kStripeUnitBlocks = 4;
 
 // Space for an array of equal blocks, striped so that consecutive units are on different drives.
-// Destruction frees the space. It may outlive its allocator.
+// A stripe is freed with the last extent that contains it. It may outlive its allocator.
 class StripedExtent {
  public:
-  StripedExtent() = default;
-  StripedExtent(StripedExtent&&) noexcept = default;
-  StripedExtent& operator=(StripedExtent&& other) noexcept;
-  ~StripedExtent();
-
   uint64_t block_count() const { return block_count_; }
   uint64_t block_bytes() const { return block_bytes_; }
 
-  // The start of one contiguous range on each drive used.
+  // The start of each stripe, which is one contiguous range. Only ExtentAllocator::Relocate puts
+  // two on one drive.
   std::span<const DriveLocation> stripes() const { return stripes_; }
 
   // Requires block_index < block_count().
@@ -51,13 +48,9 @@ class StripedExtent {
  private:
   friend class ExtentAllocator;
 
-  StripedExtent(std::shared_ptr<FreeSpaceMap> free_space, std::vector<DriveLocation> stripes,
-                uint64_t block_count, uint64_t block_bytes);
-
-  void Release();
-
-  std::shared_ptr<FreeSpaceMap> free_space_;
   std::vector<DriveLocation> stripes_;
+  // One for each of `stripes_`.
+  std::vector<std::shared_ptr<const StripeLease>> leases_;
   uint64_t block_count_ = 0;
   uint64_t block_bytes_ = 0;
 };
@@ -80,12 +73,20 @@ class ExtentAllocator {
   absl::StatusOr<StripedExtent> Reserve(std::span<const DriveLocation> stripes,
                                         uint64_t block_count, uint64_t block_bytes);
 
+  // Returns an extent that shares the stripes of `extent` on enabled drives, and has new space on
+  // the emptiest drives for the others. Fails as Allocate does.
+  absl::StatusOr<StripedExtent> Relocate(const StripedExtent& extent);
+
   // A disabled drive gets no new extents and counts as having no free bytes.
   void SetDriveEnabled(uint32_t drive, bool is_enabled);
 
   uint64_t GetFreeBytes() const;
 
  private:
+  // Makes an extent that owns `stripes`, which have been taken from `free_space_`.
+  StripedExtent AdoptStripes(std::vector<DriveLocation> stripes, uint64_t block_count,
+                             uint64_t block_bytes) const;
+
   std::shared_ptr<FreeSpaceMap> free_space_;
 };
 

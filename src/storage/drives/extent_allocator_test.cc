@@ -57,6 +57,22 @@ TEST(ExtentAllocatorTest, FailedAllocationChangesNothing) {
   EXPECT_EQ(allocator.GetFreeBytes(), 300 * kPage);
 }
 
+TEST(ExtentAllocatorTest, RelocatesOnlyTheStripeOfADisabledDrive) {
+  constexpr uint64_t kBlockCount = 3 * kStripeUnitBlocks;
+  ExtentAllocator allocator(kCapacities);
+  StripedExtent extent = allocator.Allocate(kBlockCount, kPage).value();
+  allocator.SetDriveEnabled(1, false);
+  ASSERT_OK_AND_ASSIGN(const StripedExtent relocated, allocator.Relocate(extent));
+  EXPECT_FALSE(relocated.UsesDrive(1));
+  EXPECT_EQ(relocated.stripes()[0], extent.stripes()[0]);
+  EXPECT_EQ(relocated.stripes()[2], extent.stripes()[2]);
+
+  extent = {};
+  allocator.SetDriveEnabled(1, true);
+  EXPECT_EQ(allocator.GetFreeBytes(), (300 - kBlockCount) * kPage);
+  EXPECT_OK(ExtentAllocator(kCapacities).Reserve(relocated.stripes(), kBlockCount, kPage));
+}
+
 TEST(ExtentAllocatorTest, ReservesTheStripesOfAnEarlierProcess) {
   ExtentAllocator earlier_allocator(kCapacities);
   const StripedExtent padding = earlier_allocator.Allocate(7, kPage).value();
