@@ -3,6 +3,7 @@
 import csv
 import json
 import re
+import time
 from pathlib import Path
 
 import numpy as np
@@ -83,6 +84,17 @@ def test_front_ends_and_output_formats_agree(cluster, dataset, tmp_path):
     for row, expected in zip(pq.read_table(output).to_pylist(), expected_rows, strict=True):
         assert (row["ids"], row["version"], row["error"]) == (expected["ids"], 1, None)
         assert np.array_equal(np.float32(row["distances"]), np.float32(expected["distances"]))
+
+
+def test_search_details_give_the_time_and_epoch_of_each_row(cluster, dataset, tmp_path):
+    start_time_us = time.time() * 1e6
+    options = {"limit": 3, "details": True}
+    output = tmp_path / "results.parquet"
+    cluster.run("search", "items", queries=dataset.query_path, k=500, output=output, **options)
+    rows = cluster.search("items", dataset.query_path, 500, **options)
+    for row in rows + pq.read_table(output).to_pylist():
+        assert (row["epoch"], row["denylist_revision"]) == (1, 0)
+        assert start_time_us < row["start_time_us"] < time.time() * 1e6 - row["latency_us"]
 
 
 def test_export_ids_and_verify_read_back_every_id(cluster, ids, tmp_path):

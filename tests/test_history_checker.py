@@ -96,9 +96,8 @@ def test_answer_that_names_the_wrong_version(history):
         pytest.param([(distance + 1e-6, id) for distance, id in scan_lists(1)], id="distances"),
     ],
 )
-@pytest.mark.parametrize("fields", [{}, {"epoch": None, "denylist_revision": None}])
-def test_inexact_answer(history, entries, fields):
-    add_search(history, entries, **fields)
+def test_inexact_answer(history, entries):
+    add_search(history, entries)
     assert find_violated_promises(history) == {"exact answer"}
 
 
@@ -112,7 +111,7 @@ def test_late_success_is_excused_only_by_a_stall_of_the_recorder(history):
 
 
 def test_unpublished_version(history):
-    add_search(history, scan_lists(2), version=3, epoch=None, denylist_revision=None)
+    add_search(history, scan_lists(2), client="raw", version=3, epoch=0)
     assert find_violated_promises(history) == {"published version"}
 
 

@@ -60,8 +60,7 @@ class Checker:
     def _get_denial_counts(self, search: Search) -> range:
         """Returns the numbers of denials that may have been in effect for an answer."""
         started_count = sum(denial.start_time < search.end_time for denial in self._denials)
-        if search.epoch is None:
-            return range(started_count + 1)
+        assert search.epoch is not None
         # A denial that was retried took effect at some epoch up to that of its acknowledgement.
         required_count = sum(denial.epoch <= search.epoch for denial in self._denials)
         return range(required_count, min(required_count + 1, started_count) + 1)
@@ -98,7 +97,7 @@ class Checker:
             }
             if search.answer not in expected_answers:
                 yield f"expected one of the answers {expected_answers} in {search}"
-            elif search.denylist_revision is not None:
+            else:
                 key = (search.version, search.denylist_revision, search.request)
                 if first_answers.setdefault(key, search.answer) != search.answer:
                     yield f"the same version and revision gave {first_answers[key]} before {search}"
@@ -110,8 +109,8 @@ class Checker:
             for number, answer in self._answers.items()
         }
         for search in self._answered:
-            assert search.answer is not None
-            if search.epoch is not None and search.epoch >= first_denial_epochs[search.answer]:
+            assert search.answer is not None and search.epoch is not None
+            if search.epoch >= first_denial_epochs[search.answer]:
                 yield f"an id denied at epoch {first_denial_epochs[search.answer]} in {search}"
 
     def _check_deadlines(self) -> Iterator[str]:
@@ -147,11 +146,10 @@ class Checker:
                 next_unavailable_times[search.client] = math.inf
 
     def _check_client_epochs(self) -> Iterator[str]:
-        """A client has one request in flight, so its events are in the order of its requests."""
+        """A session has one request in flight, so its events are in the order of its requests."""
         session_epochs: dict[str, int] = collections.defaultdict(int)
         for search in self._answered:
-            if search.epoch is None:
-                continue
+            assert search.epoch is not None
             min_epoch = max(search.min_epoch, session_epochs[search.client])
             if search.epoch < min_epoch:
                 yield f"expected epoch {min_epoch} or later in {search}"
@@ -163,9 +161,8 @@ class Checker:
             (operation.epoch, operation.served_version, operation.denylist_revision)
             for operation in self._operations
         } | {
-            (search.epoch, search.version or 0, search.denylist_revision or 0)
+            (search.epoch or 0, search.version or 0, search.denylist_revision or 0)
             for search in self._answered
-            if search.epoch is not None
         }
         for earlier, later in itertools.pairwise(sorted(states)):
             if earlier[0] == later[0] or earlier[2] > later[2]:

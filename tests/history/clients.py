@@ -7,7 +7,7 @@ import tempfile
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Protocol
 
 import grpc
 
@@ -126,7 +126,7 @@ class PythonClient:
 
 
 class NativeClient:
-    """The C++ client, through `flashvec search`, whose rows have no epoch and no time."""
+    """The C++ client, through `flashvec search`. Each process is a session of its own."""
 
     name = "native"
 
@@ -137,28 +137,44 @@ class NativeClient:
     def send_requests(self, generator: random.Random) -> None:
         workload = self._target.workload
         k_index = generator.randrange(len(workload.k_range))
+        timeout = generator.choice(TIMEOUTS_SECONDS)
         start_time = get_time()
         with tempfile.TemporaryDirectory() as directory:
             output_path = Path(directory, "rows.jsonl")
             process = self._target.run_command(
                 "search", self._target.index, "--queries", workload.queries_path,
-                "-k", workload.k_range[k_index], "--output", output_path,
-                "--timeout-ms", 1000 * generator.choice(TIMEOUTS_SECONDS),
+                "-k", workload.k_range[k_index], "--output", output_path, "--details",
+                "--timeout-ms", 1000 * timeout,
             )  # fmt: skip
             lines = output_path.read_text().splitlines() if output_path.exists() else []
-        search = Search(self.name, k_index * QUERY_COUNT, start_time, get_time(), "OK")
+        run = Search(self.name, k_index * QUERY_COUNT, start_time, get_time(), "OK")
         if len(lines) != QUERY_COUNT:
-            record_error(self._history, search, f"EXIT_{process.returncode}", process.stderr)
-        for row in map(json.loads, lines):
-            self._record_row(replace(search, request=search.request + row["query_index"]), row)
+            record_error(self._history, run, f"EXIT_{process.returncode}", process.stderr)
+        searches = [self._parse_row(replace(run, timeout=timeout), line) for line in lines]
+        for search in searches:
+            # The queries overlap, so only those that ended before this one began bound its epoch.
+            epochs = (other.epoch or 0 for other in searches if other.end_time < search.start_time)
+            self._history.add_event(replace(search, min_epoch=max(epochs, default=0)))
 
     def close(self) -> None:
         pass
 
-    def _record_row(self, search: Search, row: dict[str, Any]) -> None:
+    def _parse_row(self, run: Search, line: str) -> Search:
+        row = json.loads(line)
+        start_time = row["start_time_us"] / 1e6
+        search = replace(
+            run,
+            request=run.request + row["query_index"],
+            start_time=start_time,
+            end_time=start_time + row["latency_us"] / 1e6,
+        )
         if "error" in row:
             code, _, message = row["error"].partition(": ")
-            record_error(self._history, search, code, message)
-        else:
-            answer = self._history.add_answer(row["ids"], row["distances"])
-            self._history.add_event(replace(search, answer=answer, version=row["version"]))
+            return replace(search, code=code, message=message)
+        return replace(
+            search,
+            answer=self._history.add_answer(row["ids"], row["distances"]),
+            version=row["version"],
+            epoch=row["epoch"],
+            denylist_revision=row["denylist_revision"],
+        )

@@ -34,7 +34,7 @@ class Answer:
 
 @dataclass(frozen=True)
 class Search:
-    """One request and its outcome. Fields that a client does not report are None."""
+    """One request and its outcome. The fields of an answer are None for an error."""
 
     client: str
     # An index into Workload.requests.

@@ -22,13 +22,16 @@ struct SearchArguments {
   size_t concurrency = 8;
   std::string exclude_ids_file;
   std::filesystem::path output;
+  bool has_details = false;
 };
 
-std::future<SearchResult> StartSearch(SearchTransport& transport, const SearchQuery& query) {
-  const auto promise = std::make_shared<std::promise<SearchResult>>();
-  std::future<SearchResult> future = promise->get_future();
-  transport.SearchAsync(query,
-                        [promise](SearchResult result) { promise->set_value(std::move(result)); });
+std::future<TimedResult> StartSearch(SearchTransport& transport, const SearchQuery& query) {
+  const auto promise = std::make_shared<std::promise<TimedResult>>();
+  std::future<TimedResult> future = promise->get_future();
+  transport.SearchAsync(query, [promise, wall_time = std::chrono::system_clock::now(),
+                                start_time = Clock::now()](SearchResult result) {
+    promise->set_value({std::move(result), wall_time, Clock::now() - start_time});
+  });
   return future;
 }
 
@@ -47,7 +50,8 @@ absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
   ASSIGN_OR_RETURN(const Matrix queries, ReadQueries(arguments.query));
   ASSIGN_OR_RETURN(const auto exclude_ids, ReadIdArguments({}, arguments.exclude_ids_file));
   ASSIGN_OR_RETURN(const auto transport, cluster.ConnectToNodes(arguments.query.front_end, 1));
-  ASSIGN_OR_RETURN(const auto writer, ResultWriter::Create(arguments.output));
+  ASSIGN_OR_RETURN(const auto writer,
+                   ResultWriter::Create(arguments.output, arguments.has_details));
 
   SearchQuery query{
       .index = arguments.query.index,
@@ -55,7 +59,7 @@ absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
       .timeout = std::chrono::microseconds(static_cast<int64_t>(arguments.timeout_ms * 1e3)),
       .model_tag = arguments.query.model_tag,
       .exclude_ids = exclude_ids};
-  std::deque<std::future<SearchResult>> pending_results;
+  std::deque<std::future<TimedResult>> pending_results;
   size_t failed_count = 0;
   absl::Status first_error;
   for (size_t query_index = 0; query_index < queries.row_count(); ++query_index) {
@@ -64,11 +68,12 @@ absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
       query.vector = queries.row(query_index + pending_results.size());
       pending_results.push_back(StartSearch(*transport, query));
     }
-    const SearchResult result = pending_results.front().get();
+    const TimedResult row = pending_results.front().get();
+    const SearchResult& result = row.result;
     pending_results.pop_front();
     failed_count += !result.ok();
     first_error.Update({static_cast<absl::StatusCode>(result.code), result.error_message});
-    RETURN_IF_ERROR(writer->Append(query_index, result));
+    RETURN_IF_ERROR(writer->Append(query_index, row));
   }
   RETURN_IF_ERROR(writer->Finish());
   return MakeResult(arguments, queries.row_count(), failed_count, first_error);
@@ -82,6 +87,9 @@ void AddSearchCommand(CommandLine& command_line) {
   AddQueryOptions(command, arguments.query);
   command.add_option("-k", arguments.k, "Neighbors per query")->required()->default_str("");
   command.add_option("--output", arguments.output, "A .jsonl or .parquet file")->required();
+  command.add_flag(
+      "--details", arguments.has_details,
+      "Add start_time_us (Unix time), latency_us, epoch and denylist_revision to rows");
   command.add_option("--timeout-ms", arguments.timeout_ms, "The deadline of each query")
       ->check(MakeRangeValidator(0.001, 3.6e6));
   command.add_option("--exclude-ids", arguments.exclude_ids_file,

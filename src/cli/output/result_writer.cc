@@ -3,6 +3,7 @@
 #include <array>
 #include <charconv>
 #include <fstream>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -27,6 +28,23 @@ std::string FormatError(const SearchResult& result) {
   return absl::StrCat(GetErrorCodeName(result.code), ": ", result.error_message);
 }
 
+struct Detail {
+  const char* name = nullptr;
+  // Empty for a field that only answers have, in the row of an error.
+  std::optional<uint64_t> value;
+};
+
+std::array<Detail, 4> ListDetails(const TimedResult& row) {
+  using std::chrono::microseconds;
+  const auto keep_if_answered = [&](uint64_t value) {
+    return row.result.ok() ? std::optional(value) : std::nullopt;
+  };
+  return {{{"start_time_us", row.start_time.time_since_epoch() / microseconds(1)},
+           {"latency_us", row.latency / microseconds(1)},
+           {"epoch", keep_if_answered(row.result.epoch)},
+           {"denylist_revision", keep_if_answered(row.result.denylist_revision)}}};
+}
+
 // Numbers have the shortest form that converts back to the same value.
 template <typename Number>
 void AppendJsonArray(const std::vector<Number>& values, std::string& line) {
@@ -41,10 +59,15 @@ void AppendJsonArray(const std::vector<Number>& values, std::string& line) {
 
 class JsonLinesWriter final : public ResultWriter {
  public:
-  explicit JsonLinesWriter(const std::filesystem::path& path) : path_(path), file_(path) {}
+  JsonLinesWriter(const std::filesystem::path& path, bool has_details)
+      : path_(path), has_details_(has_details), file_(path) {}
 
-  absl::Status Append(uint64_t query_index, const SearchResult& result) override {
+  absl::Status Append(uint64_t query_index, const TimedResult& row) override {
+    const SearchResult& result = row.result;
     std::string line = absl::StrCat(R"({"query_index":)", query_index);
+    for (const auto& [name, value] : ListDetails(row)) {
+      if (has_details_ && value) absl::StrAppend(&line, ",\"", name, "\":", *value);
+    }
     if (result.ok()) {
       absl::StrAppend(&line, R"(,"version":)", result.version, R"(,"ids":)");
       AppendJsonArray(result.ids, line);
@@ -70,17 +93,24 @@ class JsonLinesWriter final : public ResultWriter {
 
  private:
   const std::filesystem::path path_;
+  const bool has_details_;
   std::ofstream file_;
 };
 
 class ParquetWriter final : public ResultWriter {
  public:
+  explicit ParquetWriter(bool has_details) : has_details_(has_details) {}
+
   arrow::Status Open(const std::filesystem::path& path) {
-    const auto schema = arrow::schema({{"query_index", arrow::uint64()},
-                                       {"version", arrow::uint64()},
-                                       {"ids", arrow::list(arrow::uint64())},
-                                       {"distances", arrow::list(arrow::float32())},
-                                       {"error", arrow::utf8()}});
+    arrow::FieldVector fields = {arrow::field("query_index", arrow::uint64()),
+                                 arrow::field("version", arrow::uint64()),
+                                 arrow::field("ids", arrow::list(arrow::uint64())),
+                                 arrow::field("distances", arrow::list(arrow::float32())),
+                                 arrow::field("error", arrow::utf8())};
+    for (const Detail& detail : ListDetails({})) {
+      if (has_details_) fields.push_back(arrow::field(detail.name, arrow::uint64()));
+    }
+    const auto schema = arrow::schema(fields);
     arrow::MemoryPool* pool = arrow::default_memory_pool();
     ARROW_ASSIGN_OR_RAISE(rows_, arrow::RecordBatchBuilder::Make(schema, pool));
     ARROW_ASSIGN_OR_RAISE(file_, arrow::io::FileOutputStream::Open(path));
@@ -90,9 +120,10 @@ class ParquetWriter final : public ResultWriter {
     return arrow::Status::OK();
   }
 
-  absl::Status Append(uint64_t query_index, const SearchResult& result) override {
-    RETURN_IF_ERROR(FromArrow(AppendRow(query_index, result)));
-    buffered_value_count_ += result.ids.size() + 1;
+  absl::Status Append(uint64_t query_index, const TimedResult& row) override {
+    RETURN_IF_ERROR(FromArrow(AppendRow(query_index, row.result)));
+    if (has_details_) RETURN_IF_ERROR(FromArrow(AppendDetails(row)));
+    buffered_value_count_ += row.result.ids.size() + 1;
     if (buffered_value_count_ < kRowGroupValueCount) return absl::OkStatus();
     return FromArrow(WriteRowGroup());
   }
@@ -104,7 +135,7 @@ class ParquetWriter final : public ResultWriter {
   }
 
  private:
-  enum Column { kQueryIndex, kVersion, kIds, kDistances, kError };
+  enum Column { kQueryIndex, kVersion, kIds, kDistances, kError, kFirstDetail };
   static constexpr size_t kRowGroupValueCount = size_t{4} << 20;
 
   template <typename ValueBuilder, typename Value>
@@ -128,6 +159,15 @@ class ParquetWriter final : public ResultWriter {
     return rows_->GetField(kError)->AppendNull();
   }
 
+  arrow::Status AppendDetails(const TimedResult& row) {
+    int column = kFirstDetail;
+    for (const Detail& detail : ListDetails(row)) {
+      ARROW_RETURN_NOT_OK(
+          rows_->GetFieldAs<arrow::UInt64Builder>(column++)->AppendOrNull(detail.value));
+    }
+    return arrow::Status::OK();
+  }
+
   arrow::Status WriteRowGroup() {
     buffered_value_count_ = 0;
     ARROW_ASSIGN_OR_RAISE(const auto batch, rows_->Flush());
@@ -135,6 +175,7 @@ class ParquetWriter final : public ResultWriter {
     return writer_->WriteTable(*table, table->num_rows());
   }
 
+  const bool has_details_;
   std::unique_ptr<arrow::RecordBatchBuilder> rows_;
   std::shared_ptr<arrow::io::FileOutputStream> file_;
   std::unique_ptr<parquet::arrow::FileWriter> writer_;
@@ -144,13 +185,13 @@ class ParquetWriter final : public ResultWriter {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<ResultWriter>> ResultWriter::Create(
-    const std::filesystem::path& path) {
+    const std::filesystem::path& path, bool has_details) {
   if (path.extension() == ".parquet") {
-    auto writer = std::make_unique<ParquetWriter>();
+    auto writer = std::make_unique<ParquetWriter>(has_details);
     RETURN_IF_ERROR(FromArrow(writer->Open(path)));
     return writer;
   }
-  auto writer = std::make_unique<JsonLinesWriter>(path);
+  auto writer = std::make_unique<JsonLinesWriter>(path, has_details);
   RETURN_IF_ERROR(writer->GetStreamStatus());
   return writer;
 }
