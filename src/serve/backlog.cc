@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <utility>
 
 #include <absl/strings/str_format.h>
 
@@ -14,7 +15,7 @@ using std::chrono::milliseconds;
 // About 50 ms of a reference node's reads.
 constexpr double kWindowBytes = 64e6;
 // A longer gap between two lists is a pause of the process or a stalled drive, not service time.
-constexpr Duration kMaxEventGap = milliseconds(2);
+constexpr Duration kMaxCompletionGap = milliseconds(2);
 constexpr Duration kDrainedLoad = milliseconds(2);
 constexpr Duration kOverloadDelay = milliseconds(100);
 
@@ -26,7 +27,9 @@ void Backlog::AddBytes(size_t byte_count, TimePoint now) {
 }
 
 void Backlog::CompleteBytes(size_t byte_count, TimePoint now) {
-  DiscardBytes(byte_count, now);
+  AdvanceTo(now);
+  pending_bytes_ -= byte_count;
+  window_seconds_ += ToSeconds(std::exchange(time_since_completion_, Duration::zero()));
   window_bytes_ += static_cast<double>(byte_count);
   if (window_bytes_ > kWindowBytes) {
     window_bytes_ /= 2;
@@ -37,6 +40,8 @@ void Backlog::CompleteBytes(size_t byte_count, TimePoint now) {
 void Backlog::DiscardBytes(size_t byte_count, TimePoint now) {
   AdvanceTo(now);
   pending_bytes_ -= byte_count;
+  // Waiting for lists that never arrived says nothing about the time per byte.
+  if (pending_bytes_ == 0) time_since_completion_ = Duration::zero();
 }
 
 Duration Backlog::EstimateServiceTime(size_t byte_count) const {
@@ -50,7 +55,8 @@ Duration Backlog::GetLoad(TimePoint now) const {
 
 void Backlog::AdvanceTo(TimePoint now) {
   if (pending_bytes_ > 0) {
-    window_seconds_ += ToSeconds(std::min(now - last_event_time_, kMaxEventGap));
+    time_since_completion_ =
+        std::min(time_since_completion_ + (now - last_event_time_), kMaxCompletionGap);
   }
   last_event_time_ = now;
   if (EstimateServiceTime(pending_bytes_) <= kDrainedLoad) last_drained_time_ = now;

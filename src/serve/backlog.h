@@ -33,6 +33,8 @@ class Backlog {
   size_t pending_bytes_ = 0;
   TimePoint last_event_time_;
   TimePoint last_drained_time_;
+  // The time with pending lists since the last one completed.
+  Duration time_since_completion_{0};
   // A sliding window, which starts as 1 MB at 1 GB/s.
   double window_seconds_ = 1e-3;
   double window_bytes_ = 1e6;

@@ -38,6 +38,18 @@ TEST(BacklogTest, IgnoresAPauseOfTheProcess) {
   EXPECT_LT(backlog.EstimateServiceTime(kListBytes), microseconds(15));
 }
 
+TEST(BacklogTest, IgnoresTheWaitForAStalledDrive) {
+  Backlog backlog;
+  TimePoint now = Clock::now();
+  for (int query = 0; query < 100; ++query) {
+    backlog.AddBytes(kListBytes, now);
+    backlog.DiscardBytes(kListBytes, now += milliseconds(10));
+  }
+  backlog.AddBytes(kListBytes, now);
+  CompleteLists(backlog, 1, microseconds(10), now);
+  EXPECT_NEAR(ToMilliseconds(backlog.EstimateServiceTime(100 * kListBytes)), 1, 0.01);
+}
+
 TEST(BacklogTest, DoublesTheLoadOnlyWhileTheQueueDoesNotDrain) {
   Backlog backlog;
   TimePoint now = Clock::now();

@@ -66,6 +66,11 @@ void ServingThread::Stop() {
   thread_.join();
 }
 
+uint32_t ServingThread::GetLoadWord() {
+  const TimePoint now = Clock::now();
+  return EncodeLoadWord(context_.backlog.GetLoad(now), context_.AreDrivesStalled(now));
+}
+
 void ServingThread::InstallView(std::shared_ptr<const ServingView> view) {
   if (view->generation < context_.view->generation) return;
   context_.view = std::move(view);

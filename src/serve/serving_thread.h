@@ -45,7 +45,7 @@ class ServingThread {
   // For handlers that run on this thread.
   Coordinator& coordinator() { return coordinator_; }
   ShardService& shard_service() { return shard_service_; }
-  Duration GetLoad() const { return context_.backlog.GetLoad(Clock::now()); }
+  uint32_t GetLoadWord();
 
  private:
   explicit ServingThread(ServingThreadOptions options);

@@ -17,6 +17,7 @@ namespace flashvec {
 namespace {
 
 using absl::StatusCode;
+using ::testing::AnyOf;
 using ::testing::ElementsAreArray;
 
 constexpr uint32_t kNodeCount = BuiltVersion::kShardCount;
@@ -156,7 +157,35 @@ TEST_F(QueryPathTest, HedgesAroundAPausedReplicaAndFailsIfBothArePaused) {
   nodes_[1]->Pause();
   nodes_[2]->Pause();
   EXPECT_THAT(Search(MakeRequest(0, 3000, /*timeout_us=*/50'000)),
-              IsError(StatusCode::kDeadlineExceeded, "deadline"));
+              AnyOf(IsError(StatusCode::kDeadlineExceeded, "deadline"),
+                    IsError(StatusCode::kUnavailable, "responds")));
+}
+
+TEST_F(QueryPathTest, RefusesAtOnceWhileNoReplicaRespondsAndThenRecovers) {
+  StartNodes();
+  nodes_[1]->Pause();
+  nodes_[2]->Pause();
+  absl::Status status;
+  ASSERT_TRUE(WaitUntil([&] {
+    status = Search(MakeRequest(0, 3000, /*timeout_us=*/100'000)).status();
+    return !absl::IsDeadlineExceeded(status);
+  }));
+  EXPECT_THAT(status, IsError(StatusCode::kUnavailable, "no replica of shard 2 responds"));
+
+  // A query with a timeout above the duration of the silence waits for the replicas.
+  auto waiting_search = nodes_[0]->StartSearch(MakeRequest(0, 3000));
+  nodes_[0]->thread().IsIdle();
+  nodes_[1]->Resume();
+  EXPECT_OK(waiting_search.get());
+}
+
+TEST_F(QueryPathTest, LeavesScansToOtherReplicasWhileADriveIsStalled) {
+  StartNodes();
+  nodes_[0]->drives().SetExtraLatency(/*drive=*/0, std::chrono::minutes(10));
+  ExpectReferenceAnswer(MakeRequest(0, 3000));
+  ASSERT_TRUE(WaitUntil([&] { return (nodes_[0]->GetLoadWord() & kStalledDrivesFlag) != 0; }));
+  // More queries than the hedge budget covers.
+  for (size_t row = 0; row < 100; ++row) ExpectReferenceAnswer(MakeRequest(row, 3000), row % 3);
 }
 
 TEST_F(QueryPathTest, FailsOverUntilNoReplicaIsLeft) {

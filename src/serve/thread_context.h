@@ -14,6 +14,7 @@
 #include "serve/peers/hedge_budget.h"
 #include "serve/peers/peer.h"
 #include "serve/peers/peer_epochs.h"
+#include "serve/stall_detector.h"
 #include "serve/state/serving_view.h"
 #include "serve/state/version_data.h"
 #include "serve/ticker.h"
@@ -24,6 +25,10 @@
 namespace flashvec {
 
 struct ThreadContext {
+  bool AreDrivesStalled(TimePoint now) {
+    return stall_detector.CheckForStall(drive_reader->GetOldestReadAge(), now);
+  }
+
   asio::io_context io{/*concurrency_hint=*/1};
   Ticker ticker{io};
   std::unique_ptr<DriveReader> drive_reader;
@@ -37,6 +42,7 @@ struct ThreadContext {
   std::function<void(const VersionData&, ListId)> report_damaged_list;
 
   Backlog backlog;
+  StallDetector stall_detector;
   HedgeBudget hedge_budget;
   PeerEpochs peer_epochs;
   ThreadCounters counters;

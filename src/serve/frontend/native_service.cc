@@ -42,7 +42,7 @@ void HandleShardRequest(ShardService& service, pb::NodeMethod method, std::strin
 
 RpcService CreateNativeService(const std::vector<std::unique_ptr<ServingThread>>& threads) {
   RpcService service;
-  service.get_load = [&threads](size_t index) { return EncodeLoadWord(threads[index]->GetLoad()); };
+  service.get_load = [&threads](size_t index) { return threads[index]->GetLoadWord(); };
   service.methods.push_back({pb::NODE_METHOD_SEARCH, Role::kQuery,
                              [&threads](size_t index, std::string_view request, ServerCall call) {
                                HandleSearch(threads[index]->coordinator(), request,

@@ -9,6 +9,11 @@
 
 namespace flashvec {
 
+// The load word of the native transport is a load in microseconds, plus this flag while the node's
+// StallDetector avoids its drives. A receiver that ignores the flag sees a very high load.
+inline constexpr uint32_t kStalledDrivesFlag = uint32_t{1} << 31;
+uint32_t EncodeLoadWord(Duration load, bool are_drives_stalled);
+
 // One serving thread's connection to another node, and what the thread has learned from it about
 // that node's latency, load and health. Not thread-safe.
 class Peer final : public ShardEndpoint {
@@ -21,8 +26,11 @@ class Peer final : public ShardEndpoint {
 
   const std::string& address() const { return channel_->address(); }
 
-  // The peer's last reported Backlog::GetLoad, less the time that it has had to work since.
+  // The peer's last reported Backlog::GetLoad, discounted for the age of the report.
   Duration EstimateLoad(TimePoint now) const;
+  bool AreDrivesStalled() const { return (channel_->GetLoad() & kStalledDrivesFlag) != 0; }
+
+  Duration mean_round_trip() const { return mean_round_trip_; }
 
   // The time in which a request that reads no list is nearly always answered.
   Duration GetRoundTripBound() const { return mean_round_trip_ + 4 * round_trip_deviation_; }
@@ -32,6 +40,11 @@ class Peer final : public ShardEndpoint {
   // Pings the peer and regards it as unresponsive until it sends anything.
   void Suspect(TimePoint now);
   bool IsResponsive() const { return channel_->IsConnected() && HasSentSince(suspicion_time_); }
+
+  // Whether the peer is unresponsive and has owed an answer for longer than `duration`.
+  bool IsSilentFor(Duration duration, TimePoint now) const {
+    return !IsResponsive() && channel_->GetSilenceDuration(now) > duration;
+  }
 
  private:
   void RecordRoundTrip(Duration round_trip);
@@ -43,8 +56,5 @@ class Peer final : public ShardEndpoint {
   Duration round_trip_deviation_ = std::chrono::microseconds(250);
   TimePoint suspicion_time_;
 };
-
-// The load word of the native transport is a load in microseconds.
-uint32_t EncodeLoadWord(Duration load);
 
 }  // namespace flashvec

@@ -15,12 +15,14 @@ namespace {
 using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
-// Penalties are added to a replica's load to order the replicas. A node that answered this query's
-// previous step is known to be alive, and its load is fresh.
-constexpr Duration kRemotePenalty = microseconds(200);
+// Penalties are added to a replica's estimated delay to order the replicas. A remote call costs CPU
+// time on both nodes, and its load estimate is stale. A node that answered this query's previous
+// step is known to be alive.
+constexpr Duration kRemotePenalty = milliseconds(2);
 constexpr Duration kUninvolvedPenalty = microseconds(500);
 constexpr Duration kFallbackPenalty = std::chrono::minutes(1);
-constexpr Duration kUnresponsivePenalty = std::chrono::minutes(2);
+constexpr Duration kStalledPenalty = std::chrono::minutes(2);
+constexpr Duration kUnresponsivePenalty = std::chrono::minutes(4);
 
 constexpr Duration kHedgeMargin = milliseconds(1);
 // A replica that is silent for this many hedge delays has failed, so no hedge budget is needed.
@@ -64,11 +66,21 @@ absl::StatusOr<MemberIndex> ReplicaCall::ChooseReplica(
         absl::StrFormat("no node holds shard %d of version %d of index \"%s\"", scope_.shard,
                         request_.version(), request_.index()));
   }
-  std::ranges::sort(attempts_, {}, [](const Attempt& a) { return a.load + a.penalty; });
+  std::ranges::sort(attempts_, {}, [](const Attempt& a) { return a.EstimateDelay() + a.penalty; });
+
+  // The fault may be in this node's own links, so the client must have time to try another node.
+  const Duration remaining_time = scope_.deadline - now;
+  if (remaining_time > Duration::zero() &&
+      std::ranges::all_of(attempts_, [&](const Attempt& attempt) {
+        return attempt.peer != nullptr && attempt.peer->IsSilentFor(remaining_time, now);
+      })) {
+    return absl::UnavailableError(
+        absl::StrFormat("no replica of shard %d responds to this node", scope_.shard));
+  }
 
   const Attempt& best = attempts_.front();
   if (method_ == pb::NODE_METHOD_SCAN_LISTS) {
-    RETURN_IF_ERROR(CheckAdmission(best.load, EstimateServiceTime(), scope_.deadline - now));
+    RETURN_IF_ERROR(CheckAdmission(best.load, EstimateServiceTime(), remaining_time));
   }
   return best.member;
 }
@@ -78,6 +90,7 @@ void ReplicaCall::AddAttempt(MemberIndex member, Duration penalty,
   Attempt attempt{.member = member, .penalty = penalty};
   if (member == kLocalMember) {
     attempt.load = context_.backlog.GetLoad(now);
+    if (ReadsLists() && context_.AreDrivesStalled(now)) attempt.penalty += kStalledPenalty;
   } else {
     attempt.peer = context_.peers[member];
     if (attempt.peer == nullptr) return;
@@ -85,16 +98,36 @@ void ReplicaCall::AddAttempt(MemberIndex member, Duration penalty,
     // The random part spreads the requests over idle replicas.
     attempt.penalty += kRemotePenalty + microseconds(context_.random.NextBelow(100));
     if (!absl::c_linear_search(involved_members, member)) attempt.penalty += kUninvolvedPenalty;
+    if (ReadsLists() && attempt.peer->AreDrivesStalled()) attempt.penalty += kStalledPenalty;
     if (!attempt.peer->IsResponsive()) attempt.penalty += kUnresponsivePenalty;
   }
   attempts_.push_back(std::move(attempt));
 }
 
+bool ReplicaCall::ReadsLists() const {
+  return method_ == pb::NODE_METHOD_SCAN_LISTS || method_ == pb::NODE_METHOD_FETCH_LISTS;
+}
+
 // Assumes that other nodes are as fast as this one.
 Duration ReplicaCall::EstimateServiceTime() const {
-  if (method_ != pb::NODE_METHOD_SCAN_LISTS && method_ != pb::NODE_METHOD_FETCH_LISTS) return {};
+  if (!ReadsLists()) return {};
   return context_.backlog.EstimateServiceTime(request_.block_ids_size() *
                                               scope_.data().codec().list_bytes());
+}
+
+Duration ReplicaCall::ComputeHedgeDelay(TimePoint now) const {
+  const Attempt& latest = attempts_[started_count_ - 1];
+  const Duration min_delay =
+      kHedgeMargin + (latest.peer != nullptr ? latest.peer->GetRoundTripBound() : Duration::zero());
+  if (!ReadsLists()) return min_delay;
+  const Duration service_time = EstimateServiceTime();
+  const Duration work_time = latest.load + service_time;
+  const Duration delay = min_delay + kHedgeMargin + work_time * 3 / 2;
+  if (started_count_ == attempts_.size()) return delay;
+  // A hedge that starts after this cannot finish before the deadline.
+  const Duration last_useful_delay = scope_.deadline - now - kHedgeMargin - kTickInterval -
+                                     attempts_[started_count_].EstimateDelay() - service_time;
+  return std::clamp(last_useful_delay, min_delay + work_time, delay);
 }
 
 ShardEndpoint& ReplicaCall::GetEndpoint(const Attempt& attempt) const {
@@ -114,12 +147,7 @@ void ReplicaCall::StartNextAttempt() {
   Attempt& attempt = attempts_[index];
   attempt.start_time = Clock::now();
   attempt.is_running = true;
-
-  hedge_delay_ = kHedgeMargin;
-  if (attempt.peer != nullptr) hedge_delay_ += attempt.peer->GetRoundTripBound();
-  if (const Duration service_time = EstimateServiceTime(); service_time > Duration::zero()) {
-    hedge_delay_ += kHedgeMargin + (attempt.load + service_time) * 3 / 2;
-  }
+  hedge_delay_ = ComputeHedgeDelay(attempt.start_time);
 
   request_.set_timeout_us(
       std::max<int64_t>(0, (scope_.deadline - attempt.start_time) / microseconds(1)));
@@ -161,7 +189,10 @@ void ReplicaCall::OnTick(TimePoint tick_time) {
   }
   const Attempt& latest = attempts_[started_count_ - 1];
   const Duration elapsed = tick_time - latest.start_time;
-  if (scope_.is_background || elapsed < hedge_delay_) return;
+  const bool is_stalled = latest.peer == nullptr && ReadsLists() &&
+                          latest.penalty < kStalledPenalty &&
+                          context_.AreDrivesStalled(Clock::now());
+  if (scope_.is_background || (elapsed < hedge_delay_ && !is_stalled)) return;
 
   const bool is_silent =
       latest.peer != nullptr &&

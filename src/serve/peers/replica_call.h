@@ -22,9 +22,9 @@ enum class LocalExecution {
   kTakeOver,
 };
 
-// Tries the replicas in order of load. It fails over as soon as one fails, and hedges when one
-// takes longer than its load predicts. Shard requests are deterministic, so the response does not
-// depend on who answers. Reusable, and not thread-safe.
+// Tries the replicas in order of health, load and distance. It fails over as soon as one fails, and
+// hedges when one takes longer than its load predicts or this node's drives stall. Shard requests
+// are deterministic, so the response does not depend on who answers. Reusable, and not thread-safe.
 class ReplicaCall final : private TickListener {
  public:
   // Errors: RESOURCE_EXHAUSTED if the replicas are overloaded, DEADLINE_EXCEEDED within one tick
@@ -38,8 +38,9 @@ class ReplicaCall final : private TickListener {
   pb::ShardRequest& Prepare(ShardScope scope, pb::NodeMethod method);
 
   // Step 2. Orders the replicas; between similar loads it prefers the nodes in `involved_members`,
-  // which the query has already reached. Returns the first choice, or UNAVAILABLE if there is no
-  // replica, or RESOURCE_EXHAUSTED if that one cannot finish before the deadline.
+  // which the query has already reached. Returns the first choice, or RESOURCE_EXHAUSTED if that
+  // one cannot finish before the deadline, or UNAVAILABLE if there is no replica or all have been
+  // silent for longer than the time until the deadline.
   absl::StatusOr<MemberIndex> ChooseReplica(LocalExecution local_execution,
                                             std::span<const MemberIndex> involved_members,
                                             TimePoint now);
@@ -52,6 +53,11 @@ class ReplicaCall final : private TickListener {
 
  private:
   struct Attempt {
+    // The time before the replica can start to work, and for its response to return.
+    Duration EstimateDelay() const {
+      return load + (peer != nullptr ? peer->mean_round_trip() : Duration::zero());
+    }
+
     MemberIndex member = kLocalMember;
     std::shared_ptr<Peer> peer;  // Null for kLocalMember.
     Duration load{};
@@ -64,7 +70,9 @@ class ReplicaCall final : private TickListener {
 
   void AddAttempt(MemberIndex member, Duration penalty,
                   std::span<const MemberIndex> involved_members, TimePoint now);
+  bool ReadsLists() const;
   Duration EstimateServiceTime() const;
+  Duration ComputeHedgeDelay(TimePoint now) const;
   ShardEndpoint& GetEndpoint(const Attempt& attempt) const;
   void StartNextAttempt();
   void HandleResponse(size_t attempt_index, absl::StatusOr<pb::ShardResponse*> response);

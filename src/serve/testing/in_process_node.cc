@@ -4,6 +4,7 @@
 
 #include <absl/log/check.h>
 #include <asio/post.hpp>
+#include <asio/use_future.hpp>
 
 #include "serve/frontend/native_service.h"
 #include "util/testing/wait_until.h"
@@ -69,6 +70,11 @@ uint64_t InProcessNode::GetEventCount(const std::string& name) const {
   v1::NodeStats stats;
   threads_.front()->counters().AddTo(stats);
   return stats.event_counts().at(name);
+}
+
+uint32_t InProcessNode::GetLoadWord() {
+  return asio::post(thread().io(), asio::use_future([this] { return thread().GetLoadWord(); }))
+      .get();
 }
 
 void InProcessNode::Pause() {

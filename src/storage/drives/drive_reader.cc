@@ -62,6 +62,8 @@ absl::StatusOr<DriveReader::BatchId> DriveReader::Submit(ReadBatch batch) {
 
 void DriveReader::Cancel(BatchId id) { scheduler_->Cancel(id); }
 
+Duration DriveReader::GetOldestReadAge() const { return scheduler_->oldest_read_age(); }
+
 void DriveReader::PostPoll() {
   if (std::exchange(is_poll_posted_, true)) return;
   asio::post(timer_.get_executor(), [this, scheduler = std::weak_ptr(scheduler_)] {

@@ -87,6 +87,10 @@ class DriveReader {
   // drive time. The callbacks may be destroyed later. Does nothing for a finished batch.
   void Cancel(BatchId id);
 
+  // How long the oldest transfer that was incomplete at the latest poll had been issued by then,
+  // also if its batch was cancelled. Zero if there was none.
+  Duration GetOldestReadAge() const;
+
  private:
   DriveReader(asio::io_context& context, std::shared_ptr<ReadScheduler> scheduler);
 

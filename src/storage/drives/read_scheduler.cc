@@ -181,7 +181,13 @@ std::optional<TimePoint> ReadScheduler::Poll(TimePoint now) {
   IssueLimit limit = IssueTransfers(now);
   PollKernel();
 
-  for (uint32_t drive = 0; drive < queues_.size(); ++drive) CollectFinishedTransfers(drive, now);
+  oldest_read_age_ = Duration::zero();
+  for (uint32_t drive = 0; drive < queues_.size(); ++drive) {
+    CollectFinishedTransfers(drive, now);
+    if (const std::vector<Transfer*>& issued = queues_[drive].issued; !issued.empty()) {
+      oldest_read_age_ = std::max(oldest_read_age_, now - issued.front()->issue_time);
+    }
+  }
   if (limit == IssueLimit::kBuffers && !finished_transfers_.empty()) limit = IssueLimit::kRoundSize;
   for (size_t i = 0; i < finished_transfers_.size(); ++i) {
     if (i + 1 < finished_transfers_.size()) PrefetchFirstPage(finished_transfers_[i + 1]->buffer);

@@ -45,6 +45,8 @@ class ReadScheduler {
   // pending. A Submit also calls for a poll.
   std::optional<TimePoint> Poll(TimePoint now);
 
+  Duration oldest_read_age() const { return oldest_read_age_; }
+
  private:
   static constexpr uint32_t kNoBlock = UINT32_MAX;
 
@@ -152,6 +154,7 @@ class ReadScheduler {
   BatchId last_batch_id_ = 0;
   size_t pending_read_count_ = 0;
   size_t in_flight_count_ = 0;
+  Duration oldest_read_age_{0};
 
   std::deque<Transfer> transfer_storage_;
   std::vector<Transfer*> free_transfers_;
