@@ -219,8 +219,11 @@ def test_oversized_requests_are_refused_in_bounded_memory(secured):
 
     with open_grpc_channel(secured, secured.node["grpc_address"]) as channel:
         search = "/flashvec.v1.SearchService/Search"
-        assert call_grpc(channel, search, None, body) == exhausted
-        code = call_grpc(channel, search, None, body, compression=grpc.Compression.Gzip)
+        assert call_grpc(channel, search, None, body) == grpc.StatusCode.UNAUTHENTICATED
+        if BINARY.parents[1].name == "release":
+            assert get_peak_memory_bytes(pid) - peak_before < 64 << 20
+        assert call_grpc(channel, search, TOKENS["query"], body) == exhausted
+        code = call_grpc(channel, search, TOKENS["query"], body, compression=grpc.Compression.Gzip)
         assert code in (exhausted, grpc.StatusCode.UNIMPLEMENTED)
 
     for start in (b"GET /", b"GET / HTTP/1.1\r\nA: ", b"POST / HTTP/1.1\r\n\r\n"):

@@ -13,17 +13,51 @@
 
 #include "rpc/address.h"
 #include "rpc/grpc/grpc_deadline.h"
+#include "rpc/grpc/grpc_status.h"
 #include "rpc/tls_material.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
 
-std::shared_ptr<grpc::ServerCredentials> CreateCredentials(const Security::TlsMaterial& tls) {
+template <typename Metadata>
+std::string_view FindHeader(const Metadata& metadata, const char* name) {
+  const auto header = metadata.find(name);
+  if (header == metadata.end()) return "";
+  return {header->second.data(), header->second.size()};
+}
+
+// Refuses a call without a valid token when its headers arrive. A handler runs only after gRPC has
+// buffered the whole request, whatever its size.
+class TokenFilter final : public grpc::AuthMetadataProcessor {
+ public:
+  explicit TokenFilter(const Security& security) : security_(security) {}
+
+  bool IsBlocking() const override { return false; }
+
+  grpc::Status Process(const InputMetadata& metadata, grpc::AuthContext* /*context*/,
+                       OutputMetadata* /*consumed*/, OutputMetadata* /*response*/) override {
+    const std::string_view path = FindHeader(metadata, ":path");
+    if (path.starts_with("/grpc.health.") || path.starts_with("/grpc.reflection.")) {
+      return grpc::Status::OK;
+    }
+    return ToGrpcStatus(
+        security_.AuthorizeHeader(FindHeader(metadata, "authorization"), Role::kQuery));
+  }
+
+ private:
+  const Security& security_;
+};
+
+// gRPC supports a metadata processor only with TLS, which every non-loopback listener has.
+std::shared_ptr<grpc::ServerCredentials> CreateCredentials(const Security& security) {
+  const Security::TlsMaterial& tls = security.tls();
   if (tls.certificate_pem.empty()) return grpc::InsecureServerCredentials();
   grpc::SslServerCredentialsOptions options;
   options.pem_key_cert_pairs.push_back({tls.key_pem, tls.certificate_pem});
-  return grpc::SslServerCredentials(options);
+  auto credentials = grpc::SslServerCredentials(options);
+  credentials->SetAuthMetadataProcessor(std::make_shared<TokenFilter>(security));
+  return credentials;
 }
 
 void ApplyLimits(const GrpcServerOptions& options, grpc::ServerBuilder& builder) {
@@ -62,7 +96,7 @@ absl::StatusOr<std::unique_ptr<GrpcServer>> GrpcServer::Start(
   // With SO_REUSEPORT, a second process on the same port would silently take half of the calls.
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
   int port = 0;
-  builder.AddListeningPort(options.address, CreateCredentials(security.tls()), &port);
+  builder.AddListeningPort(options.address, CreateCredentials(security), &port);
   for (grpc::Service* service : services) builder.RegisterService(service);
   std::unique_ptr<grpc::Server> server = builder.BuildAndStart();
   if (server == nullptr) {
@@ -87,10 +121,8 @@ void GrpcServer::Shutdown(Duration grace_period) {
 
 absl::Status AuthorizeCall(const Security& security, const grpc::ServerContextBase& context,
                            Role required_role) {
-  const auto& metadata = context.client_metadata();
-  const auto header = metadata.find("authorization");
-  if (header == metadata.end()) return security.AuthorizeHeader("", required_role);
-  return security.AuthorizeHeader({header->second.data(), header->second.size()}, required_role);
+  return security.AuthorizeHeader(FindHeader(context.client_metadata(), "authorization"),
+                                  required_role);
 }
 
 TimePoint GetCallDeadline(const grpc::ServerContextBase& context) {

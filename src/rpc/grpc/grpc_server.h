@@ -30,7 +30,7 @@ struct GrpcServerOptions {
 // A gRPC listener with the health and reflection services, which need no token. Thread-safe.
 class GrpcServer {
  public:
-  // `services` must outlive the server, and each of their methods must call AuthorizeCall first.
+  // `security` and `services` must outlive the server, and each method must call AuthorizeCall.
   // Fails if Security::CheckListenAddress does or the address is in use.
   static absl::StatusOr<std::unique_ptr<GrpcServer>> Start(
       const GrpcServerOptions& options, const Security& security,

@@ -81,6 +81,19 @@ TEST(GrpcTest, RefusesOversizedRequestsAndAUsedPort) {
               IsError(StatusCode::kUnavailable, server->address()));
 }
 
+// The size limit applies only to a request that has been received.
+TEST(GrpcTest, RefusesAMissingTokenBeforeItReceivesTheRequest) {
+  const TestCertificate certificate;
+  const SecurityOptions options = certificate.GetOptions();
+  AdminOnlyService service(options);
+  ASSERT_OK_AND_ASSIGN(const auto server, GrpcServer::Start({.max_request_bytes = 1000},
+                                                            *service.security, {&service}));
+  v1::SearchRequest request;
+  request.mutable_query()->Resize(1000, 1);
+  EXPECT_EQ(Call(*server, options, std::nullopt, request).code(), StatusCode::kUnauthenticated);
+  EXPECT_EQ(Call(*server, options, Role::kAdmin, request).code(), StatusCode::kResourceExhausted);
+}
+
 TEST(GrpcTest, ConvertsDeadlinesToTheMonotonicClock) {
   AdminOnlyService service({});
   ASSERT_OK_AND_ASSIGN(const auto server, GrpcServer::Start({}, *service.security, {&service}));
