@@ -127,4 +127,17 @@ absl::Status RequireWorkerMemory(const pb::BuildSpec& spec, uint64_t bytes,
       ", but the worker memory limit is ", spec.worker_memory_bytes() / kMebibyte, " MiB"));
 }
 
+absl::Status CheckTaskOutputSize(const pb::BuildSpec& spec, uint64_t vector_count,
+                                 uint64_t vector_bytes, uint64_t max_object_bytes) {
+  // A spill task sends each vector to about four partitions, and raw lists hold every copy.
+  const uint64_t copies =
+      spec.encoding() == pb::ENCODING_RAW ? spec.copies() : std::min(spec.copies(), 4U);
+  const uint64_t bytes = DivideRoundingUp(vector_count, kMaxStageTaskCount) * vector_bytes * copies;
+  if (bytes <= max_object_bytes) return absl::OkStatus();
+  return absl::ResourceExhaustedError(absl::StrCat(
+      "a task would write about ", bytes / kMebibyte, " MiB for ", vector_count, " vectors of ",
+      vector_bytes, " bytes, but an object of the store is limited to ",
+      max_object_bytes / kMebibyte, " MiB"));
+}
+
 }  // namespace flashvec

@@ -46,4 +46,9 @@ uint64_t EstimateWorkerMemory(const pb::BuildSpec& spec, const pb::BuildLayout& 
 absl::Status RequireWorkerMemory(const pb::BuildSpec& spec, uint64_t bytes,
                                  std::string_view purpose);
 
+// Returns RESOURCE_EXHAUSTED if the estimated output of a task exceeds `max_object_bytes`.
+// `vector_bytes` is the size of an id and its vector as the input stores it.
+absl::Status CheckTaskOutputSize(const pb::BuildSpec& spec, uint64_t vector_count,
+                                 uint64_t vector_bytes, uint64_t max_object_bytes);
+
 }  // namespace flashvec

@@ -45,5 +45,14 @@ TEST(BuildLayoutTest, DefaultMemorySufficesFor100MillionVectorsUpTo1024Dimension
   }
 }
 
+TEST(BuildLayoutTest, TaskOutputsOf200BillionVectorsFitS3ObjectsAt256DimensionsButNotAt512) {
+  const auto check_dimension = [](uint64_t dimension) {
+    return CheckTaskOutputSize(MakeDefaultSpec(), 200'000'000'000, 8 + dimension * sizeof(float),
+                               uint64_t{100'000} << 20);
+  };
+  EXPECT_OK(check_dimension(256));
+  EXPECT_THAT(check_dimension(512), IsError(absl::StatusCode::kResourceExhausted, "100000 MiB"));
+}
+
 }  // namespace
 }  // namespace flashvec

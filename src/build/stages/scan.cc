@@ -139,6 +139,10 @@ absl::Status RunPinTask(TaskContext& context) {
   RETURN_IF_ERROR(RequireWorkerMemory(
       spec, EstimateWorkerMemory(spec, layout),
       absl::StrCat(layout.vector_count(), " vectors of dimension ", layout.dimension())));
+  const VectorFormat format(spec.metric(), layout.dimension(),
+                            static_cast<ElementType>(layout.element_type()));
+  RETURN_IF_ERROR(CheckTaskOutputSize(spec, layout.vector_count(), format.payload_bytes(),
+                                      context.store().max_object_bytes()));
 
   ASSIGN_OR_RETURN(const QuerySample queries,
                    SampleQueries(spec, layout.dimension(), layout.query_count(), context.store()));

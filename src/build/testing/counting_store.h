@@ -35,6 +35,7 @@ class CountingStore : public ObjectStore {
   }
   absl::StatusOr<std::string> Read(std::string_view key) override { return store_.Read(key); }
   bool is_remote() const override { return store_.is_remote(); }
+  uint64_t max_object_bytes() const override { return store_.max_object_bytes(); }
   absl::StatusOr<std::vector<ObjectInfo>> List(std::string_view prefix) override {
     return store_.List(prefix);
   }

@@ -22,6 +22,8 @@ namespace flashvec {
 namespace {
 
 constexpr std::string_view kS3Scheme = "s3://";
+// S3 accepts 10,000 parts, and Arrow makes each 10 MiB.
+constexpr uint64_t kMaxS3ObjectBytes = uint64_t{10'000} * (10 << 20);
 
 absl::Status ValidateKey(std::string_view key) {
   for (const std::string_view component : absl::StrSplit(key, '/')) {
@@ -182,12 +184,18 @@ class S3ObjectWriter final : public ObjectWriter {
   ~S3ObjectWriter() override { ARROW_WARN_NOT_OK(stream_->Abort(), "cannot abort an S3 upload"); }
 
   absl::Status Append(std::string_view bytes) override {
+    size_ += bytes.size();
+    if (size_ > kMaxS3ObjectBytes) {
+      return absl::ResourceExhaustedError(absl::StrCat("an S3 object would have ", size_,
+                                                       " bytes; the limit is ", kMaxS3ObjectBytes));
+    }
     return ToUnavailable(stream_->Write(bytes));
   }
   absl::Status Commit() override { return ToUnavailable(stream_->Close()); }
 
  private:
   const std::shared_ptr<arrow::io::OutputStream> stream_;
+  uint64_t size_ = 0;
 };
 
 class S3Store final : public ArrowStore {
@@ -200,6 +208,8 @@ class S3Store final : public ArrowStore {
     RETURN_IF_ERROR(ToUnavailable(stream.status()));
     return std::make_unique<S3ObjectWriter>(*std::move(stream));
   }
+
+  uint64_t max_object_bytes() const override { return kMaxS3ObjectBytes; }
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -86,6 +87,9 @@ class ObjectStore {
 
   // Whether a request crosses a network.
   virtual bool is_remote() const { return false; }
+
+  // An Append beyond this size returns RESOURCE_EXHAUSTED.
+  virtual uint64_t max_object_bytes() const { return std::numeric_limits<uint64_t>::max(); }
 
   // Create, Append and Commit.
   absl::Status Write(std::string_view key, std::string_view bytes);
