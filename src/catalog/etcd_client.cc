@@ -14,6 +14,8 @@ namespace etcd = etcdserverpb;
 using Retry = EtcdEndpoints::Retry;
 
 constexpr int64_t kEntriesPerPage = 2000;
+// The default of etcd's --max-request-bytes, less the header of a Raft entry.
+constexpr size_t kMaxTransactionBytes = (1536 << 10) - 64;
 
 absl::StatusOr<etcd::RangeResponse> ReadRange(EtcdEndpoints& endpoints,
                                               const etcd::RangeRequest& request) {
@@ -129,6 +131,12 @@ absl::StatusOr<EtcdRevision> EtcdClient::Commit(const EtcdTransaction& transacti
       deletion.set_key(key_prefix_ + write.key);
       if (write.kind == Kind::kDeletePrefix) deletion.set_range_end(GetPrefixEnd(deletion.key()));
     }
+  }
+
+  if (request.ByteSizeLong() > kMaxTransactionBytes) {
+    return absl::ResourceExhaustedError(
+        absl::StrCat("the etcd transaction has ", request.ByteSizeLong(), " bytes; the limit is ",
+                     kMaxTransactionBytes));
   }
 
   etcd::TxnResponse response;

@@ -105,8 +105,9 @@ class EtcdClient {
   //   ABORTED            a condition does not hold; nothing was written
   //   PERMISSION_DENIED  the term given to IfLeader has ended; nothing was written
   //   NOT_FOUND          a lease given to Put has ended; nothing was written
+  //   RESOURCE_EXHAUSTED the transaction exceeds 1.5 MiB; nothing was written
   //   UNAVAILABLE        the outcome is unknown, and the writes may still be applied later
-  // A transaction is never sent twice, so the first three are definite. After UNAVAILABLE the
+  // A transaction is never sent twice, so the first four are definite. After UNAVAILABLE the
   // next call goes to another member.
   absl::StatusOr<EtcdRevision> Commit(const EtcdTransaction& transaction);
 

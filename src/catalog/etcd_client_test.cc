@@ -68,6 +68,16 @@ TEST_F(EtcdClientTest, CommitsOnlyIfConditionsHold) {
   EXPECT_EQ(client_->Get("key").value(), std::nullopt);
 }
 
+TEST_F(EtcdClientTest, CommitsEverySizeThatItDoesNotRefuse) {
+  size_t size = 1536 << 10;
+  const auto commit = [&] {
+    return client_->Commit(EtcdTransaction().Put("key", std::string(size, 'x')));
+  };
+  EXPECT_THAT(commit(), IsError(StatusCode::kResourceExhausted, "the limit is"));
+  while (absl::IsResourceExhausted(commit().status())) --size;
+  EXPECT_EQ(client_->Get("key").value().value().value.size(), size);
+}
+
 TEST_F(EtcdClientTest, ReadsAndDeletesPrefixOfSeveralPages) {
   constexpr int kKeyCount = 4500;
   for (int first = 0; first < kKeyCount; first += 100) {

@@ -22,10 +22,11 @@ bool WaitUntilConnected(grpc::Channel& channel, gpr_timespec deadline) {
   }
 }
 
-// Whether every member would have given the same answer.
+// Whether every member would give the same answer, also later. RESOURCE_EXHAUSTED is not: it
+// means that the member's apply loop lags, or that etcd is over its quota until it is defragmented.
 bool IsDefinite(grpc::StatusCode code) {
   return code == grpc::OK || code == grpc::NOT_FOUND || code == grpc::OUT_OF_RANGE ||
-         code == grpc::INVALID_ARGUMENT || code == grpc::RESOURCE_EXHAUSTED;
+         code == grpc::INVALID_ARGUMENT;
 }
 
 }  // namespace
