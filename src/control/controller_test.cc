@@ -301,6 +301,27 @@ TEST_F(ControllerTest, DeletesOldRecordsAndCompactsEtcdHistory) {
   }));
 }
 
+TEST_F(ControllerTest, KeepsTheLast100RecordsOfEachIndex) {
+  const auto add_record = [&](const std::string& index, uint64_t version) {
+    pb::BuildRecord record;
+    record.set_object_prefix(CreateObjectPrefix(index, version));
+    v1::BuildInfo& info = *record.mutable_info();
+    info.set_index(index);
+    info.set_version(version);
+    info.set_state(v1::BUILD_STATE_FAILED);
+    info.set_start_unix_seconds(std::time(nullptr));
+    ASSERT_OK(
+        etcd_->Commit(EtcdTransaction().Put(record.object_prefix(), record.SerializeAsString())));
+  };
+  add_record("other", 1);
+  for (uint64_t version = 1; version <= 103; ++version) add_record("items", version);
+
+  const BuildCatalog catalog(*etcd_, {});
+  ASSERT_TRUE(WaitUntil([&] { return catalog.ListBuilds("items")->size() == 100; }));
+  EXPECT_EQ(catalog.ListBuilds("items")->front().record.info().version(), 4);
+  EXPECT_EQ(catalog.ListBuilds("other")->size(), 1);
+}
+
 TEST_F(ControllerTest, EachMethodRequiresItsRole) {
   security_ = Security::Load({.query_token = "query-token-for-tests",
                               .admin_token = "admin-token-for-tests",

@@ -186,8 +186,10 @@ absl::StatusOr<std::vector<std::string>> GetEtcdArguments(const fs::path& direct
       "--logger=zap",
       // Nodes keep writing load reports while no controller leads and compacts.
       "--auto-compaction-mode=periodic", "--auto-compaction-retention=10m",
-      "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
-      "--listen-peer-urls=" + peer_url, "--initial-advertise-peer-urls=" + peer_url,
+      // etcd 3.4 otherwise keeps its last 100,000 Raft entries in memory.
+      "--snapshot-count=5000", "--listen-client-urls=" + client_url,
+      "--advertise-client-urls=" + client_url, "--listen-peer-urls=" + peer_url,
+      "--initial-advertise-peer-urls=" + peer_url,
       "--initial-cluster=" + absl::StrJoin(members, ",")};
   if (!uses_tls) return arguments;
   for (const std::string prefix : {"--", "--peer-"}) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ctime>
+#include <ranges>
 #include <utility>
 
 #include <spdlog/spdlog.h>
@@ -16,6 +17,8 @@ namespace {
 constexpr size_t kDeletionThreadCount = 8;
 // Also the longest pause after which a worker's late output is still collected.
 constexpr int64_t kRecordRetentionSeconds = 7 * 24 * 3600;
+// Bounds the size of etcd and the cost of a collection when an index is rebuilt very often.
+constexpr size_t kMaxRecordsPerIndex = 100;
 constexpr Duration kMaxScanInterval = std::chrono::hours(6);
 
 bool HasKeyBelow(const std::set<std::string>& keys, const std::string& prefix) {
@@ -64,10 +67,11 @@ absl::Status DeleteUnusedObjects(ObjectStore& store, const std::string& object_p
   return absl::OkStatus();
 }
 
-bool HasRecordExpired(const v1::BuildInfo& build) {
-  return IsFinal(build.state()) && std::time(nullptr) > build.start_unix_seconds() +
-                                                            build.elapsed_seconds() +
-                                                            kRecordRetentionSeconds;
+bool HasRecordExpired(const v1::BuildInfo& build, size_t later_build_count) {
+  const double age_seconds =
+      std::time(nullptr) - build.start_unix_seconds() - build.elapsed_seconds();
+  return IsFinal(build.state()) &&
+         (age_seconds > kRecordRetentionSeconds || later_build_count >= kMaxRecordsPerIndex);
 }
 
 }  // namespace
@@ -120,10 +124,13 @@ absl::Status GarbageCollector::CollectGarbage(const std::stop_token& stop_token)
   RETURN_IF_ERROR(UpdateLiveManifests(refs));
 
   absl::Status status = AdoptUnrecordedPrefixes(builds);
-  for (const auto& [record, revision] : builds) {
+  std::map<std::string, size_t> later_build_counts;
+  for (const auto& [record, revision] : std::views::reverse(builds)) {
     if (stop_token.stop_requested()) break;
-    if (record.info().state() != v1::BUILD_STATE_RUNNING) {
-      status.Update(ScanBuild(record, stop_token));
+    const v1::BuildInfo& info = record.info();
+    const bool has_expired = HasRecordExpired(info, later_build_counts[info.index()]++);
+    if (info.state() != v1::BUILD_STATE_RUNNING) {
+      status.Update(ScanBuild(record, has_expired, stop_token));
     }
   }
   return status;
@@ -172,7 +179,7 @@ absl::Status GarbageCollector::AdoptUnrecordedPrefixes(const std::vector<StoredB
   return absl::OkStatus();
 }
 
-absl::Status GarbageCollector::ScanBuild(const pb::BuildRecord& record,
+absl::Status GarbageCollector::ScanBuild(const pb::BuildRecord& record, bool has_record_expired,
                                          const std::stop_token& stop_token) {
   const std::string& object_prefix = record.object_prefix();
   std::vector<std::string> manifest_keys;
@@ -183,7 +190,8 @@ absl::Status GarbageCollector::ScanBuild(const pb::BuildRecord& record,
   const auto [position, is_new] = scans_.try_emplace(object_prefix);
   Scan& scan = position->second;
   if (is_new || scan.manifest_keys != manifest_keys) scan = {manifest_keys, now, now};
-  if (now < scan.next_time) return absl::OkStatus();
+  const bool is_last_scan = has_record_expired && manifest_keys.empty();
+  if (now < scan.next_time && !is_last_scan) return absl::OkStatus();
 
   std::set<std::string> live_keys(manifest_keys.begin(), manifest_keys.end());
   for (const std::string& key : manifest_keys) {
@@ -193,7 +201,7 @@ absl::Status GarbageCollector::ScanBuild(const pb::BuildRecord& record,
   RETURN_IF_ERROR(DeleteUnusedObjects(store_, object_prefix, live_keys, stop_token));
   scan.next_time = now + std::min(std::max(now - scan.first_time, interval_), kMaxScanInterval);
 
-  if (!manifest_keys.empty() || !HasRecordExpired(record.info())) return absl::OkStatus();
+  if (!is_last_scan) return absl::OkStatus();
   scans_.erase(position);
   return catalog_.DeleteBuild(object_prefix);
 }

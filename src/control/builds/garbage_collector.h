@@ -48,7 +48,8 @@ class GarbageCollector {
   absl::Status CollectGarbage(const std::stop_token& stop_token);
   absl::Status UpdateLiveManifests(const std::vector<pb::ObjectRef>& refs);
   absl::Status AdoptUnrecordedPrefixes(const std::vector<StoredBuild>& builds);
-  absl::Status ScanBuild(const pb::BuildRecord& record, const std::stop_token& stop_token);
+  absl::Status ScanBuild(const pb::BuildRecord& record, bool has_record_expired,
+                         const std::stop_token& stop_token);
 
   const Duration interval_;
   const BuildCatalog& catalog_;
