@@ -90,6 +90,10 @@ def test_both_model_tags_are_served_during_a_rollover(index):
         index.check_queries(model_tag="old")
     assert index.check_queries() == 2
 
+    assert index.get_version_states() == {1: "STORED", 2: "SERVING"}
+    index.cluster.run("unpublish", index.name, model_tag="old", delete_versions=True)
+    assert index.get_version_states() == {2: "SERVING"}
+
 
 def test_denylist_of_a_million_ids_outlives_versions(index):
     index.build_version()

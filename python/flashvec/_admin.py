@@ -184,9 +184,13 @@ class AdminClient:
     def release(self, index: str) -> admin_pb.IndexInfo:
         return self._call_index("Release", admin_pb.ReleaseRequest(index=index))
 
-    def unpublish(self, index: str, model_tag: str = "") -> admin_pb.IndexInfo:
-        """Stops serving one model tag. Its versions stay stored."""
-        request = admin_pb.UnpublishRequest(index=index, model_tag=model_tag)
+    def unpublish(
+        self, index: str, model_tag: str = "", *, delete_versions: bool = False
+    ) -> admin_pb.IndexInfo:
+        """Stops serving one model tag. Its versions stay stored unless `delete_versions` is set."""
+        request = admin_pb.UnpublishRequest(
+            index=index, model_tag=model_tag, delete_versions=delete_versions
+        )
         return self._call_index("Unpublish", request)
 
     def drop_index(self, index: str) -> admin_pb.IndexInfo:

@@ -115,8 +115,11 @@ void AddVersionCommands(CommandLine& command_line) {
   AddIndexCall<&Admin::Release, v1::ReleaseRequest>(
       command_line, "release", "Resume automatic publication after a rollback");
   auto [unpublish, unpublish_request] = AddIndexCall<&Admin::Unpublish, v1::UnpublishRequest>(
-      command_line, "unpublish", "Stop serving one model tag and keep its versions");
+      command_line, "unpublish", "Stop serving one model tag");
   unpublish.add_option("--model-tag", *unpublish_request.mutable_model_tag());
+  unpublish.add_flag_callback(
+      "--delete-versions", [&request = unpublish_request] { request.set_delete_versions(true); },
+      "Also delete the tag's versions, which otherwise stay stored");
   AddIndexCall<&Admin::DropIndex, v1::DropIndexRequest>(
       command_line, "drop", "Delete an index with all of its versions and its denylist");
 }

@@ -111,7 +111,8 @@ absl::StatusOr<v1::BuildInfo> BuildManager::StartBuild(const v1::StartBuildReque
 }
 
 absl::StatusOr<v1::BuildInfo> BuildManager::StartBuildWithQueries(
-    const v1::StartBuildRequest& request, const pb::LiveQueries& live_queries) {
+    const v1::StartBuildRequest& request, const pb::LiveQueries& live_queries,
+    uint64_t rebuilt_version) {
   RETURN_IF_ERROR(ValidateRequest(request));
   const auto is_same_request = [&](const pb::BuildRecord& record) {
     return !request.request_id().empty() && record.request_id() == request.request_id() &&
@@ -123,17 +124,18 @@ absl::StatusOr<v1::BuildInfo> BuildManager::StartBuildWithQueries(
     ASSIGN_OR_RETURN(const std::vector<StoredBuild> builds, catalog_.ListBuilds(request.index()));
     const auto previous = std::ranges::find_if(builds, is_same_request, &StoredBuild::record);
     if (previous != builds.end()) return previous->record.info();
-    ASSIGN_OR_RETURN(runner, CreateBuild(request, live_queries));
+    ASSIGN_OR_RETURN(runner, CreateBuild(request, live_queries, rebuilt_version));
   }
   lock.unlock();
   return RequireSaved(runner->build().WaitUntilSaved(kSaveTimeout));
 }
 
 absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
-    v1::StartBuildRequest request, const pb::LiveQueries& live_queries) {
+    v1::StartBuildRequest request, const pb::LiveQueries& live_queries, uint64_t rebuilt_version) {
   pb::BuildRecord record;
   record.set_request_id(request.request_id());
   record.set_should_publish(!request.no_publish());
+  record.set_rebuilt_version(rebuilt_version);
   v1::BuildInfo& info = *record.mutable_info();
   info.set_index(request.index());
   info.set_model_tag(request.model_tag());
@@ -152,7 +154,8 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
   // Validation uses a placeholder version, since an invalid request must not create the index.
   SetVersion(1, record);
   RETURN_IF_ERROR(CreateBuildSpec(request, record).status());
-  ASSIGN_OR_RETURN(const uint64_t version, fleet_->ReserveVersion(request.index()));
+  ASSIGN_OR_RETURN(const uint64_t version,
+                   fleet_->ReserveVersion(request.index(), record.shard_count()));
   SetVersion(version, record);
   if (CountLiveQueries(live_queries) > 0) {
     ASSIGN_OR_RETURN(*record.mutable_live_queries(),

@@ -35,9 +35,11 @@ class BuildManager {
 
   TaskDispatcher& dispatcher() { return dispatcher_; }
 
-  // Starts a build that, without `request.queries_file`, calibrates on `live_queries`.
+  // Starts a build that, without `request.queries_file`, calibrates on `live_queries`. For
+  // `rebuilt_version`, see VersionOrigin.
   absl::StatusOr<v1::BuildInfo> StartBuildWithQueries(const v1::StartBuildRequest& request,
-                                                      const pb::LiveQueries& live_queries);
+                                                      const pb::LiveQueries& live_queries,
+                                                      uint64_t rebuilt_version = 0);
 
   // The methods of BuildService; see proto/flashvec/v1/build_service.proto.
   absl::StatusOr<v1::BuildInfo> StartBuild(const v1::StartBuildRequest& request);
@@ -55,7 +57,8 @@ class BuildManager {
                std::shared_ptr<LiveTraffic> traffic);
 
   absl::StatusOr<RunnerPointer> CreateBuild(v1::StartBuildRequest request,
-                                            const pb::LiveQueries& live_queries);
+                                            const pb::LiveQueries& live_queries,
+                                            uint64_t rebuilt_version);
   absl::Status SelectBaseVersion(v1::StartBuildRequest& request, pb::BuildRecord& record);
   absl::StatusOr<RunnerPointer> AddRunner(StoredBuild build,
                                           std::optional<v1::StartBuildRequest> request);

@@ -128,7 +128,8 @@ absl::Status BuildRunner::PublishVersion() {
   const std::stop_token stop_token = term_stop_.get_token();
   RETURN_IF_ERROR(RetryWhileUnavailable(stop_token, [&] {
     return context_.fleet.RegisterVersion(build_.record().manifest(),
-                                          initial_record_.base_version());
+                                          {.recalibrated_version = initial_record_.base_version(),
+                                           .rebuilt_version = initial_record_.rebuilt_version()});
   }));
   if (request_->no_publish()) return SaveState(v1::BUILD_STATE_STORED);
 

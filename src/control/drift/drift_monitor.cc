@@ -150,7 +150,9 @@ absl::Status DriftMonitor::FollowStartedBuild(const std::string& index,
   ASSIGN_OR_RETURN(const pb::LiveQueries queries,
                    traffic_.FetchQueries(index, model_tag, Clock::now() - *episode.detection_time));
   if (CountLiveQueries(queries) < kMinCalibrationQueryCount) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const v1::BuildInfo build, builds_.StartBuildWithQueries(request, queries));
+  ASSIGN_OR_RETURN(
+      const v1::BuildInfo build,
+      builds_.StartBuildWithQueries(request, queries, version.summary().build_version()));
   episode.build_version = build.version();
   episode.is_rebuild = true;
   spdlog::warn(

@@ -39,12 +39,12 @@ class EtcdFleetManager final : public FleetManager {
 
   void Stop() override { editor_.Stop(); }
 
-  absl::StatusOr<uint64_t> ReserveVersion(std::string_view index) override {
+  absl::StatusOr<uint64_t> ReserveVersion(std::string_view index, uint32_t shard_count) override {
     RETURN_IF_ERROR(ValidateName("index", index));
     RETURN_IF_ERROR(backup_.WaitForRestore());
-    const auto reserve = [](pb::IndexRecord& record) {
+    const auto reserve = [&](pb::IndexRecord& record) {
       record.set_last_reserved_version(record.last_reserved_version() + 1);
-      return absl::OkStatus();
+      return CheckRecordCapacity(record, shard_count);
     };
     ASSIGN_OR_RETURN(const auto entry, editor_.EditIndex(index, reserve, /*may_create=*/true));
     return entry->last_reserved_version();
@@ -68,12 +68,12 @@ class EtcdFleetManager final : public FleetManager {
     return GetManifestRef(record->versions().at(version));
   }
 
-  absl::Status RegisterVersion(const pb::ObjectRef& manifest_ref,
-                               uint64_t recalibrated_version) override {
+  absl::Status RegisterVersion(const pb::ObjectRef& manifest_ref, VersionOrigin origin) override {
     ASSIGN_OR_RETURN(const pb::VersionManifest manifest, ReadManifest(store_, manifest_ref));
     RETURN_IF_ERROR(ValidateModelTag(manifest.model_tag()));
     pb::VersionRecord version = CreateVersionRecord(manifest, manifest_ref);
-    version.set_recalibrated_version(recalibrated_version);
+    version.set_recalibrated_version(origin.recalibrated_version);
+    version.set_rebuilt_version(origin.rebuilt_version);
     ASSIGN_OR_RETURN(const auto entry,
                      editor_.EditIndex(manifest.index(), [&](pb::IndexRecord& record) {
                        return AddVersion(record, manifest.version(), version);
@@ -137,7 +137,8 @@ class EtcdFleetManager final : public FleetManager {
   absl::StatusOr<v1::IndexInfo> Unpublish(const v1::UnpublishRequest& request) override {
     RETURN_IF_ERROR(ValidateModelTag(request.model_tag()));
     return RunCommand("unpublish", request.index(), [&](pb::IndexRecord& record) {
-      return UnpublishTag(record, request.model_tag());
+      return request.delete_versions() ? DeleteTag(record, request.model_tag())
+                                       : UnpublishTag(record, request.model_tag());
     });
   }
 

@@ -20,6 +20,13 @@
 
 namespace flashvec {
 
+// The version whose drift a new version corrects, if any; see pb::VersionRecord. Its automatic
+// publication can replace only that version, and leaves the rollback version in place.
+struct VersionOrigin {
+  uint64_t recalibrated_version = 0;
+  uint64_t rebuilt_version = 0;
+};
+
 // Exists for one term of leadership. Thread-safe. Any method returns UNAVAILABLE if etcd or the
 // store is unreachable or the term has ended, and may then be repeated, also on the next leader.
 // It owns the etcd keys under "serving/" and "load/", and the objects under "catalog/".
@@ -34,8 +41,9 @@ class FleetManager {
   virtual void Stop() = 0;
 
   // Creates `index` if needed, and returns a number above all that it has had. INVALID_ARGUMENT
-  // if `index` fails ValidateName.
-  virtual absl::StatusOr<uint64_t> ReserveVersion(std::string_view index) = 0;
+  // if `index` fails ValidateName, and RESOURCE_EXHAUSTED if its record has no capacity for a
+  // version of `shard_count` shards.
+  virtual absl::StatusOr<uint64_t> ReserveVersion(std::string_view index, uint32_t shard_count) = 0;
 
   // The shard count that suits the present nodes, for BuildSpec.shard_count.
   virtual absl::StatusOr<uint32_t> ChooseShardCount() = 0;
@@ -44,11 +52,8 @@ class FleetManager {
   virtual absl::StatusOr<std::optional<pb::ObjectRef>> FindServedManifest(
       std::string_view index, std::string_view model_tag) = 0;
 
-  // Records a finished version, whose index and number are in its manifest, as stored. Pass the
-  // version that it recalibrates, if any, as `recalibrated_version`; it can then replace only that
-  // version, and leaves the rollback version in place.
-  virtual absl::Status RegisterVersion(const pb::ObjectRef& manifest_ref,
-                                       uint64_t recalibrated_version = 0) = 0;
+  // Records a finished version, whose index and number are in its manifest, as stored.
+  virtual absl::Status RegisterVersion(const pb::ObjectRef& manifest_ref, VersionOrigin origin) = 0;
 
   // Publishes a registered version and waits until it is served. A version is published
   // automatically at most once, so a repeated call cannot undo a rollback. Errors:

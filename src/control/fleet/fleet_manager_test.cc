@@ -19,7 +19,7 @@ class FleetManagerTest : public ::testing::Test {
  protected:
   void SetUp() override {
     StartTerm();
-    ASSERT_OK(fleet_->ReserveVersion("items"));
+    ASSERT_OK(fleet_->ReserveVersion("items", 1));
   }
 
   void StartTerm() {
@@ -60,10 +60,10 @@ class FleetManagerTest : public ::testing::Test {
 TEST_F(FleetManagerTest, ADeposedLeaderChangesNothing) {
   const std::shared_ptr<FleetManager> old_fleet = fleet_;
   StartTerm();
-  EXPECT_THAT(old_fleet->ReserveVersion("items"),
+  EXPECT_THAT(old_fleet->ReserveVersion("items", 1),
               IsError(absl::StatusCode::kUnavailable, "leader"));
   EXPECT_THAT(old_fleet->DropIndex("items"), IsError(absl::StatusCode::kUnavailable, "leader"));
-  EXPECT_EQ(fleet_->ReserveVersion("items").value_or(0), 2);
+  EXPECT_EQ(fleet_->ReserveVersion("items", 1).value_or(0), 2);
 }
 
 TEST_F(FleetManagerTest, ANewTermRestoresNothingIfEtcdIsIntact) {
@@ -80,7 +80,7 @@ TEST_F(FleetManagerTest, AnAcknowledgedDenialSurvivesTheLossOfEtcd) {
   ASSERT_OK_AND_ASSIGN(const v1::IndexInfo info, DenyId(8));
   EXPECT_EQ(info.denied_id_count(), 2);
   EXPECT_EQ(info.epoch(), CatalogBackup::kRestoreGap + 2);
-  EXPECT_EQ(fleet_->ReserveVersion("items").value_or(0), CatalogBackup::kRestoreGap + 2);
+  EXPECT_EQ(fleet_->ReserveVersion("items", 1).value_or(0), CatalogBackup::kRestoreGap + 2);
 }
 
 TEST_F(FleetManagerTest, ABackupReplacesTheRecordOfAnOlderEtcdSnapshot) {
@@ -92,7 +92,7 @@ TEST_F(FleetManagerTest, ABackupReplacesTheRecordOfAnOlderEtcdSnapshot) {
 
 TEST_F(FleetManagerTest, ACorruptBackupIsSkippedForTheOneBeforeIt) {
   ASSERT_OK(DenyId(7));
-  ASSERT_OK(fleet_->ReserveVersion("items"));
+  ASSERT_OK(fleet_->ReserveVersion("items", 1));
   ASSERT_OK(fleet_->ListRetainedManifests());
   ASSERT_OK(store_->Write(ListObjects("catalog/indexes").back().key, ""));
   ReplaceCatalog({});
@@ -105,7 +105,7 @@ TEST_F(FleetManagerTest, ADroppedIndexStaysDroppedAfterARestore) {
   EXPECT_THAT(ListObjects("catalog/denylists"), IsEmpty());
   ReplaceCatalog({});
   EXPECT_THAT(fleet_->GetIndex("items"), IsError(absl::StatusCode::kNotFound, "items"));
-  ASSERT_OK(fleet_->ReserveVersion("items"));
+  ASSERT_OK(fleet_->ReserveVersion("items", 1));
   EXPECT_GT(fleet_->GetIndex("items").value().epoch(), 2);
 }
 

@@ -36,6 +36,22 @@ pb::TagRecord& GetMutableTag(pb::IndexRecord& index, uint64_t version) {
   return (*index.mutable_tags())[GetSummary(index, version).model_tag()];
 }
 
+// 0 if the tag has no current version.
+uint64_t GetServedBuildVersion(const pb::IndexRecord& index, const pb::TagRecord& tag) {
+  return tag.current_version() == 0 ? 0 : GetSummary(index, tag.current_version()).build_version();
+}
+
+// Whether the current version of its tag becomes the rollback version when `version` replaces it.
+// A rollback must lead to other data if any is loaded, since bad data may have caused the drift.
+bool DisplacesRollbackVersion(const pb::IndexRecord& index, uint64_t version) {
+  const pb::TagRecord& tag = GetTag(index, version);
+  const uint64_t served_build = GetServedBuildVersion(index, tag);
+  if (served_build == 0 || served_build == GetSummary(index, version).build_version()) return false;
+  const bool can_roll_back = tag.previous_version() != 0 && !tag.is_rolled_back();
+  return !can_roll_back || index.versions().at(version).rebuilt_version() != served_build ||
+         tag.previous_version() == version;
+}
+
 void RecordRefusal(pb::IndexRecord& index, uint64_t version, const absl::Status& reason) {
   *index.mutable_versions()->at(version).mutable_refusal() = ToErrorRecord(AddContext(
       reason, absl::StrFormat("version %d of \"%s\" was not published", version, index.name())));
@@ -79,6 +95,13 @@ absl::Status CheckAutomaticPublication(const pb::IndexRecord& index, uint64_t ve
     if (tag.current_version() == base && tag.pending_version() == 0) return absl::OkStatus();
     return absl::FailedPreconditionError(
         absl::StrFormat("it recalibrates version %d, which another version replaces", base));
+  }
+  if (const uint64_t base = index.versions().at(version).rebuilt_version(); base != 0) {
+    if (GetServedBuildVersion(index, tag) == base && tag.pending_version() == 0) {
+      return absl::OkStatus();
+    }
+    return absl::FailedPreconditionError(
+        absl::StrFormat("it rebuilds version %d, which another version replaces", base));
   }
   uint64_t newest_build = tag.newest_build_version();
   if (tag.pending_version() != 0) {
@@ -124,12 +147,27 @@ absl::StatusOr<bool> CheckShardLoaded(uint64_t manifest_id, uint64_t shard_id,
 
 }  // namespace
 
+absl::Status CheckRecordCapacity(const pb::IndexRecord& index, uint32_t shard_count) {
+  // The rest of etcd's 1.5 MiB is for refusal messages, and for extra and retiring replicas.
+  constexpr uint64_t kMaxRecordBytes = 1 << 20;
+  // A ShardRecord and a placement on three nodes with the longest names.
+  constexpr uint64_t kBytesPerShard = 256;
+  const uint64_t record_bytes = index.ByteSizeLong() + shard_count * kBytesPerShard;
+  if (record_bytes <= kMaxRecordBytes) return absl::OkStatus();
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "the catalog record of index \"%s\" has %d versions and would need %d bytes with %d more "
+      "shards, but the limit is %d; use fewer shards, or delete unused model tags with `flashvec "
+      "unpublish --delete-versions`",
+      index.name(), index.versions_size(), record_bytes, shard_count, kMaxRecordBytes));
+}
+
 absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRecord record) {
   if (index.versions().contains(version)) return absl::OkStatus();
   if (version <= index.last_dropped_version() || version > index.last_reserved_version()) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "version %d was not reserved since index \"%s\" was created", version, index.name()));
   }
+  RETURN_IF_ERROR(CheckRecordCapacity(index, record.shards_size()));
   uint64_t build_version = version;
   if (record.recalibrated_version() != 0) {
     RETURN_IF_ERROR(CheckVersionExists(index, record.recalibrated_version()));
@@ -160,6 +198,9 @@ absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest
   // The previous version has been served, so its size is not that of a partial export.
   const bool is_previous = GetTag(index, version).previous_version() == version;
   if (!request.allow_shrink() && !is_previous) RETURN_IF_ERROR(CheckVectorCount(index, version));
+  if (std::ranges::count(ListLoadedVersions(index), version) == 0) {
+    RETURN_IF_ERROR(CheckRecordCapacity(index, index.versions().at(version).shards_size()));
+  }
   StartPublication(index, version);
   if (request.discard_rollback_version() && IsPending(index, version)) {
     GetMutableTag(index, version).clear_previous_version();
@@ -170,9 +211,7 @@ absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest
 void CompletePublication(pb::IndexRecord& index, uint64_t version) {
   pb::TagRecord& tag = GetMutableTag(index, version);
   const uint64_t build_version = GetSummary(index, version).build_version();
-  // Another probe model for the same lists does not displace the rollback version.
-  if (tag.current_version() != 0 &&
-      GetSummary(index, tag.current_version()).build_version() != build_version) {
+  if (DisplacesRollbackVersion(index, version)) {
     tag.set_previous_version(tag.current_version());
     tag.set_is_rolled_back(false);
   }
@@ -256,6 +295,18 @@ absl::Status UnpublishTag(pb::IndexRecord& index, std::string_view model_tag) {
   index.mutable_tags()->erase(entry);
   index.set_epoch(index.epoch() + 1);
   return absl::OkStatus();
+}
+
+absl::Status DeleteTag(pb::IndexRecord& index, std::string_view model_tag) {
+  if (index.tags().contains(model_tag)) RETURN_IF_ERROR(UnpublishTag(index, model_tag));
+  std::vector<uint64_t> versions;
+  for (const auto& [version, record] : index.versions()) {
+    if (record.summary().model_tag() == model_tag) versions.push_back(version);
+  }
+  for (const uint64_t version : versions) index.mutable_versions()->erase(version);
+  if (!versions.empty()) return absl::OkStatus();
+  return absl::NotFoundError(absl::StrFormat("index \"%s\" has no version with model_tag \"%s\"",
+                                             index.name(), model_tag));
 }
 
 void ClearIndex(pb::IndexRecord& index) {

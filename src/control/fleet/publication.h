@@ -20,8 +20,12 @@ inline uint64_t ComputeMinVectorCount(uint64_t served_count) {
   return served_count - served_count * kMaxShrinkPercent / 100;
 }
 
+// Returns RESOURCE_EXHAUSTED if a further version of `shard_count` shards and their placements
+// could bring the record near the size at which etcd refuses every change, including a rollback.
+absl::Status CheckRecordCapacity(const pb::IndexRecord& index, uint32_t shard_count);
+
 // Does nothing if `version` is already recorded. Fails if the index was dropped after the number
-// was reserved, or if record.recalibrated_version() does not exist.
+// was reserved, if record.recalibrated_version() does not exist, or if CheckRecordCapacity does.
 absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRecord record);
 
 // Makes `version` pending or records why not, unless its publication was requested before.
@@ -55,6 +59,8 @@ LoadingProgress GetLoadingProgress(const pb::IndexRecord& index, uint64_t versio
 // See AdminService. An empty `model_tag` selects the only tag in RollBackVersion.
 absl::Status RollBackVersion(pb::IndexRecord& index, std::string_view model_tag);
 absl::Status UnpublishTag(pb::IndexRecord& index, std::string_view model_tag);
+// Unpublishes the tag if it is served, and forgets its versions.
+absl::Status DeleteTag(pb::IndexRecord& index, std::string_view model_tag);
 void ClearIndex(pb::IndexRecord& index);
 
 // Forgets all but the `stored_version_count` last registered unloaded versions of each tag.

@@ -27,6 +27,7 @@ struct VersionSpec {
   std::string model_tag;
   uint64_t vector_count = 100;
   uint64_t recalibrated_version = 0;
+  uint64_t rebuilt_version = 0;
 };
 
 class ReconcilerTest : public ::testing::Test {
@@ -58,6 +59,7 @@ class ReconcilerTest : public ::testing::Test {
     record.mutable_summary()->set_vector_count(spec.vector_count);
     record.mutable_summary()->set_manifest_checksum(version);
     record.set_recalibrated_version(spec.recalibrated_version);
+    record.set_rebuilt_version(spec.rebuilt_version);
     for (uint64_t shard = 0; shard < 4; ++shard) {
       pb::ShardRecord& shard_record = *record.add_shards();
       shard_record.set_id(100 * (spec.recalibrated_version ? spec.recalibrated_version : version) +
@@ -349,6 +351,55 @@ TEST_F(ReconcilerTest, IgnoresTheSkewOfLightLoad) {
   PublishVersions(1);
   RunLoad({1000, 0, 0, 0}, 600);
   for (const auto& [node_id, node] : nodes_) EXPECT_EQ(CountReplicas(node_id), 2);
+}
+
+TEST_F(ReconcilerTest, ARebuildAfterDriftKeepsTheRollbackVersion) {
+  PublishVersions(2);
+  ASSERT_OK(PublishAutomatically(RegisterVersion({.rebuilt_version = 2})));
+  EXPECT_EQ(GetCurrentVersion(), 3);
+  ASSERT_OK(RollBackVersion(index_, ""));
+  EXPECT_EQ(GetCurrentVersion(), 1);
+}
+
+TEST_F(ReconcilerTest, ARebuildAfterDriftReplacesOnlyTheVersionThatItRebuilds) {
+  PublishVersions(2);
+  const uint64_t rebuild = RegisterVersion({.rebuilt_version = 2});
+  ASSERT_OK(PublishManually(1));
+  EXPECT_THAT(PublishAutomatically(rebuild), IsError(kFailedPrecondition, "rebuilds version 2"));
+  EXPECT_EQ(GetCurrentVersion(), 1);
+}
+
+TEST_F(ReconcilerTest, DeletingAModelTagFreesItsVersionsAndPlacements) {
+  for (const char* model_tag : {"old", "old", "new"}) {
+    ASSERT_OK(PublishAutomatically(RegisterVersion({.model_tag = model_tag})));
+  }
+  RegisterVersion({.model_tag = "never-served"});
+  ASSERT_OK(DeleteTag(index_, "old"));
+  ASSERT_OK(DeleteTag(index_, "never-served"));
+  RunRounds();
+  EXPECT_THAT(index_.versions(), SizeIs(1));
+  EXPECT_THAT(index_.placements(), SizeIs(4));
+  EXPECT_EQ(GetCurrentVersion("new"), 3);
+  EXPECT_THAT(DeleteTag(index_, "old"), IsError(absl::StatusCode::kNotFound, "old"));
+}
+
+TEST_F(ReconcilerTest, AFullRecordRefusesNewVersionsButNotARollback) {
+  PublishVersions(3);
+  const uint64_t large_version = RegisterVersion({.model_tag = "large"});
+  index_.mutable_versions()
+      ->at(large_version)
+      .mutable_refusal()
+      ->mutable_message()
+      ->resize(1 << 20);
+  index_.set_last_reserved_version(large_version + 1);
+  const auto is_full = IsError(absl::StatusCode::kResourceExhausted, "--delete-versions");
+  EXPECT_THAT(AddVersion(index_, large_version + 1, {}), is_full);
+  EXPECT_THAT(PublishManually(1), is_full);
+  EXPECT_OK(RollBackVersion(index_, ""));
+  EXPECT_OK(PublishManually(3));
+
+  ASSERT_OK(DeleteTag(index_, "large"));
+  EXPECT_OK(PublishManually(1));
 }
 
 }  // namespace
