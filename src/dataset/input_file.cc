@@ -7,6 +7,7 @@
 
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <arrow/filesystem/filesystem.h>
 #include <arrow/filesystem/localfs.h>
 
@@ -44,6 +45,19 @@ bool IsVectorFile(const FileInfo& entry) {
   return format.ok() && *format != FileFormat::kU64bin;
 }
 
+// Skipping a compressed vector file, as other files are skipped, would drop its rows silently.
+absl::Status CheckSkippedFile(FileSystem& filesystem, const FileInfo& entry) {
+  for (const std::string_view suffix : {".gz", ".bz2", ".xz", ".zst", ".lz4", ".snappy", ".zip"}) {
+    std::string_view path = entry.path();
+    if (!absl::ConsumeSuffix(&path, suffix) || !IsVectorFile(FileInfo(std::string(path)))) continue;
+    ASSIGN_OR_RETURN(const FileInfo original, FromArrow(filesystem.GetFileInfo(std::string(path))));
+    if (original.IsFile()) break;
+    return absl::InvalidArgumentError(
+        absl::StrCat(entry.path(), ": compressed files are not supported; decompress it"));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status CollectVectorFiles(FileSystem& filesystem, const std::string& directory, int depth,
                                 std::vector<std::string>& paths) {
   if (depth > kMaxDirectoryDepth) {
@@ -57,6 +71,8 @@ absl::Status CollectVectorFiles(FileSystem& filesystem, const std::string& direc
       RETURN_IF_ERROR(CollectVectorFiles(filesystem, entry.path(), depth + 1, paths));
     } else if (IsVectorFile(entry)) {
       paths.push_back(entry.path());
+    } else {
+      RETURN_IF_ERROR(CheckSkippedFile(filesystem, entry));
     }
   }
   return absl::OkStatus();
@@ -111,6 +127,8 @@ absl::StatusOr<std::vector<InputFile>> ExpandInputPattern(const InputFile& patte
       RETURN_IF_ERROR(CollectVectorFiles(filesystem, match.path(), 0, paths));
     } else if (literal.IsFile() || IsVectorFile(match)) {
       paths.push_back(match.path());
+    } else {
+      RETURN_IF_ERROR(CheckSkippedFile(filesystem, match));
     }
   }
   if (paths.empty()) {

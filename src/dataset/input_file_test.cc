@@ -38,6 +38,14 @@ TEST_F(InputFileTest, ExpandsDirectoriesAndGlobs) {
   EXPECT_THAT(ExpandToNames("d/day=[2-9]"), ElementsAre("d/day=2/b.parquet"));
 }
 
+TEST_F(InputFileTest, RefusesToSkipACompressedFileWithoutItsOriginal) {
+  for (const char* name : {"d/1.jsonl", "d/1.jsonl.gz", "d/notes.txt.gz"}) WriteFile(name, "");
+  EXPECT_THAT(ExpandToNames("d"), ElementsAre("d/1.jsonl"));
+  WriteFile("d/2.jsonl.gz", "");
+  EXPECT_THAT(ExpandInputPattern(MakePattern("d")), IsInvalid("2.jsonl.gz: compressed"));
+  EXPECT_THAT(ExpandInputPattern(MakePattern("d/*")), IsInvalid("2.jsonl.gz: compressed"));
+}
+
 TEST_F(InputFileTest, PrefersAFileWithTheLiteralName) {
   WriteFile("a[1] é.npy", "");
   WriteFile("a1 é.npy", "");
