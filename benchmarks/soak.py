@@ -2,12 +2,14 @@
 
 Starts a local cluster in --directory. Each cycle builds and publishes a version with new ids, rolls
 it back, publishes it again, and denies and allows ids. One JSON line per cycle has the resource
-usage, which must stop growing once the store holds all retained versions.
+usage, which must stop growing once the caches are full and the index has had 100 builds. The last
+line has the median and the maximum of each resource in each quarter of the run.
 """
 
 import argparse
 import itertools
 import json
+import os
 import subprocess
 import time
 import tomllib
@@ -56,13 +58,18 @@ class SoakCluster:
         )
         return {"keys": keys["count"], "bytes_in_use": status["dbSizeInUse"]}
 
-    def measure_usage(self) -> dict[str, object]:
+    def measure_usage(self) -> dict[str, int]:
         names = sorted(path.parent.name for path in self.directory.glob("*/pid"))
+        groups = {name: self.measure_process(name) for name in names} | {
+            "etcd": self.measure_etcd()
+        }
         drive_files = self.directory.glob("node*/drive*")
         return {
-            **{name: self.measure_process(name) for name in names},
-            "etcd": self.measure_etcd(),
-            "store_entries": len(list((self.directory / "store").rglob("*"))),
+            **{f"{name}.{key}": value for name in groups for key, value in groups[name].items()},
+            # Unlike Path.rglob, os.walk skips a directory that the controller has just deleted.
+            "store_entries": sum(
+                1 + len(files) for _, _, files in os.walk(self.directory / "store")
+            ),
             # The drive files are sparse, so an extent that is never reused shows as growth.
             "drive_bytes_touched": sum(512 * path.stat().st_blocks for path in drive_files),
         }
@@ -86,30 +93,43 @@ def run_cycle(cluster: SoakCluster, cycle: int, row_count: int) -> None:
     cluster.run("allow", INDEX, "--ids", directory / "denied.u64bin")
 
 
-def run_soak(cluster: SoakCluster, options: argparse.Namespace) -> None:
+def summarize_quarters(samples: list[dict[str, int]]) -> dict[str, dict[str, list[int]]]:
+    summary = {}
+    for key in samples[0]:
+        quarters = np.array_split([sample[key] for sample in samples], min(4, len(samples)))
+        summary[key] = {
+            "median": [int(np.median(quarter)) for quarter in quarters],
+            "max": [int(quarter.max()) for quarter in quarters],
+        }
+    return summary
+
+
+def run_soak(cluster: SoakCluster, options: argparse.Namespace) -> list[dict[str, int]]:
+    """Returns the resource usage after each cycle."""
     queries_path = cluster.directory / "queries.fbin"
     cluster.run("generate", "--output", cluster.directory / "base.fbin", "--count", options.vectors)
     cluster.run("generate", "--output", queries_path, "--kind", "queries", "--count", 5000)
     run_cycle(cluster, 0, options.vectors)
     start_time = time.monotonic()
-    cycles = itertools.count(1)
+    samples: list[dict[str, int]] = []
     # Successive bench processes open new connections, and alternate between the front ends.
-    for front_end in itertools.cycle(["native", "grpc"]):
-        if time.monotonic() - start_time >= options.duration_s:
-            return
+    front_ends = itertools.cycle(["native", "grpc"])
+    while time.monotonic() - start_time < options.duration_s:
         bench_command = cluster.make_command(
             "bench", INDEX, "--queries", queries_path, "--rate", options.rate, "-k", "100:300",
             "--duration-s", BENCH_SECONDS, "--timeout-ms", 5000, "--recall-queries", 0,
-            "--front-end", front_end,
+            "--front-end", next(front_ends),
         )  # fmt: skip
         with subprocess.Popen(bench_command, stdout=subprocess.PIPE) as bench:
             while bench.poll() is None:
-                cycle = next(cycles)
+                cycle = len(samples) + 1
                 run_cycle(cluster, cycle, options.vectors)
                 progress = {"cycle": cycle, "elapsed_s": round(time.monotonic() - start_time)}
-                print(json.dumps(progress | cluster.measure_usage()), flush=True)
+                samples.append(cluster.measure_usage())
+                print(json.dumps(progress | samples[-1]), flush=True)
             report = json.loads(bench.communicate()[0])
         print(json.dumps({key: report[key] for key in ("answered", "refused_by_code")}), flush=True)
+    return samples
 
 
 def main() -> None:
@@ -118,12 +138,18 @@ def main() -> None:
     parser.add_argument("--duration-s", type=float, default=3600)
     parser.add_argument("--vectors", type=int, default=50_000)
     parser.add_argument("--rate", type=float, default=100, help="queries/s")
+    parser.add_argument(
+        "--list-cache-mb", type=int, default=4, help="small, so that it fills early"
+    )
     parser.add_argument("--binary", default="flashvec")
     options = parser.parse_args()
     cluster = SoakCluster(options.binary, options.directory.resolve())
-    cluster.run("cluster", "up", "--directory", cluster.directory, "--nodes", 3, "--workers", 2)
+    cluster.run(
+        "cluster", "up", "--directory", cluster.directory, "--nodes", 3, "--workers", 2,
+        "--list-cache-mb", options.list_cache_mb,
+    )  # fmt: skip
     try:
-        run_soak(cluster, options)
+        print(json.dumps(summarize_quarters(run_soak(cluster, options))))
     finally:
         cluster.run("cluster", "down", "--directory", cluster.directory)
 
