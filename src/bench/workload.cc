@@ -2,42 +2,14 @@
 
 #include <algorithm>
 #include <cmath>
-#include <fstream>
 #include <numeric>
-#include <optional>
-#include <string>
-#include <string_view>
 
 #include <absl/log/check.h>
-#include <absl/strings/ascii.h>
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_format.h>
-#include <absl/strings/str_split.h>
 
 #include "util/hash.h"
 
 namespace flashvec {
-namespace {
-
-constexpr std::string_view kTraceHeader = "offset_us,query_index,k";
-constexpr double kMaxTraceSeconds = 7 * 24 * 3600;
-
-std::optional<BenchRequest> ParseTraceRow(std::string_view line, double speed) {
-  const std::vector<std::string_view> fields = absl::StrSplit(line, ',');
-  BenchRequest request;
-  double offset_us = 0;
-  if (fields.size() != 3 || !absl::SimpleAtod(fields[0], &offset_us) ||
-      !absl::SimpleAtoi(fields[1], &request.query_index) ||
-      !absl::SimpleAtoi(fields[2], &request.k)) {
-    return std::nullopt;
-  }
-  const double seconds = offset_us / 1e6 / speed;
-  if (!(seconds >= 0 && seconds <= kMaxTraceSeconds)) return std::nullopt;
-  request.offset = FromSeconds(seconds);
-  return request;
-}
-
-}  // namespace
 
 Workload::Workload(MatrixView queries, const WorkloadOptions& options)
     : queries_(queries), options_(options), cumulative_weights_(queries.row_count()) {
@@ -119,40 +91,6 @@ std::span<const float> Workload::GetVector(const BenchRequest& request,
   buffer.assign(query.begin(), query.end());
   for (float& component : buffer) component += sigma * random.NextGaussian();
   return buffer;
-}
-
-absl::StatusOr<std::vector<BenchRequest>> ReadTrace(const std::filesystem::path& path, double speed,
-                                                    size_t query_count) {
-  std::ifstream file(path);
-  if (!file) return absl::ErrnoToStatus(errno, "cannot open trace " + path.string());
-  size_t line_number = 1;
-  const auto make_error = [&](std::string_view reason) {
-    return absl::InvalidArgumentError(
-        absl::StrFormat("%s, line %d: %s", path.string(), line_number, reason));
-  };
-
-  std::string line;
-  if (!std::getline(file, line) || absl::StripAsciiWhitespace(line) != kTraceHeader) {
-    return make_error(absl::StrFormat("expected the header %s", kTraceHeader));
-  }
-  std::vector<BenchRequest> schedule;
-  while (std::getline(file, line)) {
-    ++line_number;
-    if (absl::StripAsciiWhitespace(line).empty()) continue;
-    const std::optional<BenchRequest> request = ParseTraceRow(line, speed);
-    if (!request) return make_error("expected three non-negative numbers, within 7 days");
-    if (request->query_index >= query_count) {
-      return make_error(absl::StrFormat("query_index %d is not below the query count %d",
-                                        request->query_index, query_count));
-    }
-    if (schedule.size() == kMaxRequestCount) {
-      return make_error(absl::StrFormat("more than %d requests", kMaxRequestCount));
-    }
-    schedule.push_back(*request);
-  }
-  if (schedule.empty()) return make_error("the trace has no requests");
-  std::ranges::stable_sort(schedule, {}, &BenchRequest::offset);
-  return schedule;
 }
 
 }  // namespace flashvec

@@ -4,7 +4,6 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
-#include <filesystem>
 #include <span>
 #include <vector>
 
@@ -84,11 +83,5 @@ class Workload {
   WorkloadOptions options_;
   std::vector<double> cumulative_weights_;  // By popularity rank.
 };
-
-// Reads a CSV file with the header "offset_us,query_index,k" and divides its offsets by `speed`.
-// The result is in order of time. Returns INVALID_ARGUMENT, naming the line, for a malformed row or
-// a query_index of `query_count` or more.
-absl::StatusOr<std::vector<BenchRequest>> ReadTrace(const std::filesystem::path& path, double speed,
-                                                    size_t query_count);
 
 }  // namespace flashvec

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <fstream>
 #include <map>
 #include <set>
 
@@ -11,7 +10,6 @@
 #include "index/metric.h"
 #include "util/sample_statistics.h"
 #include "util/testing/status_assertions.h"
-#include "util/testing/temporary_directory.h"
 
 namespace flashvec {
 namespace {
@@ -110,31 +108,6 @@ TEST(WorkloadTest, RefusesAScheduleBeyondTheLimit) {
   const Matrix queries = MakeQueries();
   EXPECT_THAT(Workload(queries, {}).DrawSchedule(1e8, seconds(60)),
               IsError(absl::StatusCode::kInvalidArgument, "limit"));
-}
-
-absl::StatusOr<std::vector<BenchRequest>> ParseTrace(const std::string& text, double speed = 1) {
-  const TemporaryDirectory directory;
-  std::ofstream(directory.path() / "trace.csv") << text;
-  return ReadTrace(directory.path() / "trace.csv", speed, kQueryCount);
-}
-
-TEST(TraceTest, SortsAndScalesOffsets) {
-  ASSERT_OK_AND_ASSIGN(const auto trace,
-                       ParseTrace("offset_us,query_index,k\r\n4000,1,10\r\n\r\n2000,2,20\r\n", 2));
-  ASSERT_EQ(trace.size(), 2);
-  EXPECT_EQ(trace[0].offset, milliseconds(1));
-  EXPECT_EQ(trace[0].query_index, 2);
-  EXPECT_EQ(trace[0].k, 20);
-  EXPECT_EQ(trace[1].offset, milliseconds(2));
-}
-
-TEST(TraceTest, NamesTheMalformedLine) {
-  constexpr auto kInvalid = absl::StatusCode::kInvalidArgument;
-  EXPECT_THAT(ParseTrace("0,0,10\n"), IsError(kInvalid, "line 1: expected the header"));
-  EXPECT_THAT(ParseTrace("offset_us,query_index,k\n"), IsError(kInvalid, "no requests"));
-  for (const std::string row : {"-1,0,1", "nan,0,1", "1e300,0,1", "0,0", "0,x,1", "0,1000,1"}) {
-    EXPECT_THAT(ParseTrace("offset_us,query_index,k\n0,0,1\n" + row), IsError(kInvalid, "line 3"));
-  }
 }
 
 }  // namespace

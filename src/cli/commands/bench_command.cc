@@ -5,6 +5,7 @@
 #include <absl/strings/str_format.h>
 
 #include "bench/goodput_search.h"
+#include "bench/trace.h"
 #include "cli/command.h"
 #include "cli/commands/bench_session.h"
 #include "util/status_macros.h"
