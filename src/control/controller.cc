@@ -7,8 +7,8 @@
 
 #include "catalog/leader_election.h"
 #include "control/builds/build_manager.h"
+#include "control/builds/live_traffic.h"
 #include "control/builds/services.h"
-#include "control/drift/live_traffic.h"
 #include "control/fleet/admin_service.h"
 #include "control/leader_scoped.h"
 #include "rpc/grpc/grpc_server.h"

@@ -9,9 +9,9 @@
 #include <absl/status/statusor.h>
 
 #include "catalog/etcd_client.h"
-#include "control/builds/build_options.h"
 #include "control/drift/drift_monitor.h"
 #include "control/fleet/fleet_manager.h"
+#include "control/scheduling/build_options.h"
 #include "rpc/security.h"
 #include "storage/objects/object_store.h"
 

@@ -9,7 +9,8 @@
 
 #include <absl/status/statusor.h>
 
-#include "build/planner.h"
+#include "build/planning/stage_plan.h"
+#include "build/planning/summary_cache.h"
 #include "build/task/blob_reader.h"
 #include "build/task/blob_set.h"
 #include "flashvec/internal/build_task.pb.h"

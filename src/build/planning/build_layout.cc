@@ -11,8 +11,6 @@
 namespace flashvec {
 namespace {
 
-constexpr uint64_t kMebibyte = 1 << 20;
-
 // The core sample trains the codec and the top of the partition tree in one task each.
 constexpr uint64_t kMaxCoreSampleRows = 160'000;
 constexpr uint64_t kMaxCoreSampleValues = 20'000'000;
@@ -87,16 +85,7 @@ uint64_t GetInputTaskRowCount(uint64_t vector_count) {
                   DivideRoundingUp(vector_count, kMaxStageTaskCount));
 }
 
-size_t GetShuffleBufferBytes(const pb::BuildSpec& spec) {
-  // A full buffer must not yield a small segment, or shuffle passes would never end.
-  return std::clamp(spec.worker_memory_bytes() / 8, 16 * kMebibyte, 1024 * kMebibyte);
-}
-
 size_t GetListCacheBytes(const pb::BuildSpec& spec) { return spec.worker_memory_bytes() / 8 * 3; }
-
-uint64_t GetLoadedRowBytes(size_t dimension) {
-  return dimension * sizeof(float) + sizeof(uint64_t) + sizeof(std::string_view);
-}
 
 uint64_t EstimateWorkerMemory(const pb::BuildSpec& spec, const pb::BuildLayout& layout) {
   // The process, the store's buffers, a batch of input and the exact search of a query block.
@@ -117,14 +106,6 @@ uint64_t EstimateWorkerMemory(const pb::BuildSpec& spec, const pb::BuildLayout& 
   const uint64_t router_bytes = layout.vector_count() / kVectorsPerRouterRow * layout.dimension();
   return kFixedBytes + std::max({partition_copies * partition_rows * row_bytes,
                                  kSampleCopies * sample_rows * row_bytes, router_bytes});
-}
-
-absl::Status RequireWorkerMemory(const pb::BuildSpec& spec, uint64_t bytes,
-                                 std::string_view purpose) {
-  if (bytes <= spec.worker_memory_bytes()) return absl::OkStatus();
-  return absl::ResourceExhaustedError(absl::StrCat(
-      "a worker needs ", DivideRoundingUp(bytes, kMebibyte), " MiB for ", purpose,
-      ", but the worker memory limit is ", spec.worker_memory_bytes() / kMebibyte, " MiB"));
 }
 
 absl::Status CheckTaskOutputSize(const pb::BuildSpec& spec, uint64_t vector_count,

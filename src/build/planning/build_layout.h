@@ -3,23 +3,16 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <string_view>
 
 #include <absl/status/status.h>
 
+#include "build/task/task_limits.h"
 #include "flashvec/internal/build_task.pb.h"
 
 namespace flashvec {
 
-// With about 20 such stages at 200 billion vectors, a build has fewer than 200,000 tasks.
-inline constexpr size_t kMaxStageTaskCount = 8192;
-
 // The queries of one BLOB_QUERY_BLOCK. A multiple of every BuildLayout.queries_per_task.
 inline constexpr uint32_t kQueryBlockSize = 500;
-
-constexpr uint64_t DivideRoundingUp(uint64_t dividend, uint64_t divisor) {
-  return (dividend + divisor - 1) / divisor;
-}
 
 // `spec` is normalized. The result has base vectors as its calibration queries.
 pb::BuildLayout ChooseBuildLayout(const pb::BuildSpec& spec, const pb::Snapshot& snapshot);
@@ -30,21 +23,11 @@ uint64_t GetRangeRowCount(size_t dimension);
 // The rows that one task reads from the input.
 uint64_t GetInputTaskRowCount(uint64_t vector_count);
 
-// The capacity of one ShuffleWriter.
-size_t GetShuffleBufferBytes(const pb::BuildSpec& spec);
-
 // The capacity of a measure task's cache of lists and group blocks.
 size_t GetListCacheBytes(const pb::BuildSpec& spec);
 
-// The memory of one row of VectorRecords, without its payload.
-uint64_t GetLoadedRowBytes(size_t dimension);
-
 // The peak memory of the most demanding task of a build.
 uint64_t EstimateWorkerMemory(const pb::BuildSpec& spec, const pb::BuildLayout& layout);
-
-// Returns RESOURCE_EXHAUSTED, stating `bytes` and `purpose`, if they exceed the spec's limit.
-absl::Status RequireWorkerMemory(const pb::BuildSpec& spec, uint64_t bytes,
-                                 std::string_view purpose);
 
 // Returns RESOURCE_EXHAUSTED if the estimated output of a task exceeds `max_object_bytes`.
 // `vector_bytes` is the size of an id and its vector as the input stores it.

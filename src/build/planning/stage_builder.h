@@ -5,8 +5,8 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "build/planner.h"
 #include "build/planning/build_history.h"
+#include "build/planning/stage_plan.h"
 #include "build/task/blob_set.h"
 #include "flashvec/internal/build_task.pb.h"
 

@@ -5,8 +5,8 @@
 #include <absl/status/status.h>
 #include <absl/status/statusor.h>
 
-#include "build/planner.h"
 #include "build/planning/build_history.h"
+#include "build/planning/stage_plan.h"
 #include "build/task/task_context.h"
 
 namespace flashvec {

@@ -4,8 +4,8 @@
 #include <iterator>
 #include <utility>
 
-#include "build/planning/build_layout.h"
 #include "build/task/record_format.h"
+#include "build/task/task_limits.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

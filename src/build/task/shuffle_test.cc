@@ -9,7 +9,7 @@
 #include <absl/strings/str_cat.h>
 #include <gtest/gtest.h>
 
-#include "build/planning/build_layout.h"
+#include "build/task/task_limits.h"
 #include "util/hash.h"
 #include "util/testing/status_assertions.h"
 #include "util/testing/temporary_directory.h"

@@ -6,7 +6,7 @@
 
 #include <absl/strings/str_cat.h>
 
-#include "build/planning/build_layout.h"
+#include "build/task/task_limits.h"
 #include "util/hash.h"
 #include "util/parallel.h"
 #include "util/status_macros.h"

@@ -3,8 +3,8 @@
 #include <functional>
 
 #include "catalog/build_catalog.h"
-#include "control/builds/build_options.h"
 #include "control/fleet/fleet_manager.h"
+#include "control/scheduling/build_options.h"
 #include "control/scheduling/task_dispatcher.h"
 #include "storage/objects/object_store.h"
 

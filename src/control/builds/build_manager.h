@@ -13,7 +13,7 @@
 #include "control/builds/build_context.h"
 #include "control/builds/build_runner.h"
 #include "control/builds/garbage_collector.h"
-#include "control/drift/live_traffic.h"
+#include "control/builds/live_traffic.h"
 
 namespace flashvec {
 

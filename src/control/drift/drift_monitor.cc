@@ -7,8 +7,8 @@
 
 #include "build/calibration.h"
 #include "control/builds/build_manager.h"
+#include "control/builds/live_traffic.h"
 #include "control/drift/audit_verdict.h"
-#include "control/drift/live_traffic.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

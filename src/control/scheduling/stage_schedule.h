@@ -13,7 +13,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/status/status.h>
 
-#include "control/builds/build_options.h"
+#include "control/scheduling/build_options.h"
 #include "flashvec/internal/worker_service.pb.h"
 #include "flashvec/v1/build_service.pb.h"
 #include "util/clock.h"

@@ -1,4 +1,4 @@
-#include "control/drift/live_traffic.h"
+#include "control/builds/live_traffic.h"
 
 #include <gmock/gmock.h>
 

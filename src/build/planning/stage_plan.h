@@ -1,0 +1,27 @@
+// What the planner and a scheduler exchange; see build/planner.h.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "flashvec/internal/build.pb.h"
+
+namespace flashvec {
+
+// One result for each task of a stage, in task order.
+using StageResults = std::vector<pb::TaskResult>;
+
+struct StagePlan {
+  // For display, such as "assign". Shuffle passes and retries repeat a name.
+  std::string name;
+  // tasks[i] has the id {number of complete stages, i}. Empty only if `manifest` is set.
+  std::vector<pb::Task> tasks;
+  // The estimated share of the build's work that is done at the start and at the end of the stage.
+  double progress_begin = 0;
+  double progress_end = 0;
+  // Set when the build is finished; see ReadManifest.
+  std::optional<pb::ObjectRef> manifest;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,26 @@
+#include "build/task/task_limits.h"
+
+#include <algorithm>
+
+#include <absl/strings/str_cat.h>
+
+namespace flashvec {
+
+size_t GetShuffleBufferBytes(const pb::BuildSpec& spec) {
+  // A full buffer must not yield a small segment, or shuffle passes would never end.
+  return std::clamp(spec.worker_memory_bytes() / 8, 16 * kMebibyte, 1024 * kMebibyte);
+}
+
+uint64_t GetLoadedRowBytes(size_t dimension) {
+  return dimension * sizeof(float) + sizeof(uint64_t) + sizeof(std::string_view);
+}
+
+absl::Status RequireWorkerMemory(const pb::BuildSpec& spec, uint64_t bytes,
+                                 std::string_view purpose) {
+  if (bytes <= spec.worker_memory_bytes()) return absl::OkStatus();
+  return absl::ResourceExhaustedError(absl::StrCat(
+      "a worker needs ", DivideRoundingUp(bytes, kMebibyte), " MiB for ", purpose,
+      ", but the worker memory limit is ", spec.worker_memory_bytes() / kMebibyte, " MiB"));
+}
+
+}  // namespace flashvec
