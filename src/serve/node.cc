@@ -119,10 +119,7 @@ class NodeImpl final : public Node {
             [this](const VersionData& version, const v1::SearchRequest& request) {
               auditor_->ObserveQuery(version.manifest(), request);
             }};
-    for (size_t i = 0; i < options_.thread_count; ++i) {
-      ASSIGN_OR_RETURN(auto thread, ServingThread::Start(thread_options));
-      threads_.push_back(std::move(thread));
-    }
+    ASSIGN_OR_RETURN(threads_, ServingThread::StartGroup(thread_options, options_.thread_count));
     return absl::OkStatus();
   }
 

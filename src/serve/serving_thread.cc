@@ -12,18 +12,25 @@
 
 namespace flashvec {
 
-absl::StatusOr<std::unique_ptr<ServingThread>> ServingThread::Start(
-    const ServingThreadOptions& options) {
-  std::unique_ptr<ServingThread> thread(new ServingThread(options));
-  ThreadContext& context = thread->context_;
-  ASSIGN_OR_RETURN(context.drive_reader,
-                   DriveReader::Create(context.io, *options.drives, options.drive_reader));
-  thread->thread_ = std::jthread([&context] {
-    pthread_setname_np(pthread_self(), "serving");
-    const auto work_guard = asio::make_work_guard(context.io);
-    context.io.run();
-  });
-  return thread;
+absl::StatusOr<std::vector<std::unique_ptr<ServingThread>>> ServingThread::StartGroup(
+    const ServingThreadOptions& options, size_t count) {
+  std::vector<std::unique_ptr<ServingThread>> threads(count);
+  std::vector<SearchBalancer*> balancers;
+  for (auto& thread : threads) {
+    thread.reset(new ServingThread(options));
+    ASSIGN_OR_RETURN(thread->context_.drive_reader,
+                     DriveReader::Create(thread->io(), *options.drives, options.drive_reader));
+    balancers.push_back(&thread->search_balancer_);
+  }
+  for (const auto& thread : threads) {
+    thread->search_balancer_.SetSiblings(balancers);
+    thread->thread_ = std::jthread([&io = thread->io()] {
+      pthread_setname_np(pthread_self(), "serving");
+      const auto work_guard = asio::make_work_guard(io);
+      io.run();
+    });
+  }
+  return threads;
 }
 
 ServingThread::ServingThread(ServingThreadOptions options)
@@ -43,15 +50,14 @@ void ServingThread::PostView(std::shared_ptr<const ServingView> view) {
 
 void ServingThread::PostSearch(v1::SearchRequest request, SearchOptions options,
                                SearchCallback on_done) {
-  asio::post(io(), [this, request = std::move(request), options = std::move(options),
-                    on_done = std::move(on_done)]() mutable {
-    coordinator_.Search(std::move(request), std::move(options), std::move(on_done));
-  });
+  search_balancer_.Post(std::move(request), std::move(options), std::move(on_done));
 }
 
 bool ServingThread::IsIdle() {
   return asio::post(io(), asio::use_future([this] {
-                      return coordinator_.GetRunningCount() + shard_service_.GetRunningCount() == 0;
+                      return coordinator_.GetRunningCount() == 0 &&
+                             shard_service_.GetRunningCount() == 0 &&
+                             search_balancer_.GetPendingCount() == 0;
                     }))
       .get();
 }
@@ -59,7 +65,9 @@ bool ServingThread::IsIdle() {
 void ServingThread::Stop() {
   if (!thread_.joinable()) return;
   asio::post(io(), [this] {
-    coordinator_.FailAll(absl::UnavailableError("the node is shutting down"));
+    const absl::Status error = absl::UnavailableError("the node is shutting down");
+    coordinator_.FailAll(error);
+    search_balancer_.FailAll(error);
     shard_service_.CancelAll();
     io().stop();
   });

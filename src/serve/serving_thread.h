@@ -3,12 +3,14 @@
 #include <memory>
 #include <optional>
 #include <thread>
+#include <vector>
 
 #include <absl/status/statusor.h>
 #include <asio/executor_work_guard.hpp>
 
 #include "rpc/security.h"
 #include "serve/coordinator/coordinator.h"
+#include "serve/frontend/search_balancer.h"
 #include "serve/shard/shard_service.h"
 #include "serve/thread_context.h"
 
@@ -24,11 +26,13 @@ struct ServingThreadOptions {
 };
 
 // One event loop with its own connections, drive queue and buffers. A query stays on the thread
-// that received it, and threads share only the drives, the list cache and immutable views.
+// that started it, and threads share only the drives, the list cache and immutable views.
 class ServingThread {
  public:
-  // What `options` points to must outlive the thread.
-  static absl::StatusOr<std::unique_ptr<ServingThread>> Start(const ServingThreadOptions& options);
+  // Starts `count` threads that balance searches among each other. Stop all of them before
+  // destroying any. What `options` points to must outlive them.
+  static absl::StatusOr<std::vector<std::unique_ptr<ServingThread>>> StartGroup(
+      const ServingThreadOptions& options, size_t count);
 
   ~ServingThread();
 
@@ -43,7 +47,7 @@ class ServingThread {
   const ThreadCounters& counters() const { return context_.counters; }
 
   // For handlers that run on this thread.
-  Coordinator& coordinator() { return coordinator_; }
+  SearchBalancer& search_balancer() { return search_balancer_; }
   ShardService& shard_service() { return shard_service_; }
   uint32_t GetLoadWord();
 
@@ -56,6 +60,7 @@ class ServingThread {
   ThreadContext context_;
   ShardService shard_service_{context_};
   Coordinator coordinator_;
+  SearchBalancer search_balancer_{context_.io, coordinator_};
   std::jthread thread_;
 };
 

@@ -7,6 +7,7 @@
 
 #include <gmock/gmock.h>
 
+#include "rpc/native/rpc_channel.h"
 #include "serve/testing/built_version.h"
 #include "serve/testing/in_process_node.h"
 #include "storage/objects/store_index_source.h"
@@ -36,11 +37,11 @@ v1::SearchRequest MakeRequest(size_t row, uint32_t k, uint32_t timeout_us = kLon
 
 class QueryPathTest : public ::testing::Test {
  protected:
-  void StartNodes(size_t cache_bytes = 0) {
+  void StartNodes(size_t cache_bytes = 0, size_t thread_count = 1) {
     for (uint32_t node = 0; node < kNodeCount; ++node) {
-      nodes_.push_back(std::make_unique<InProcessNode>(*GetVersion().store, GetVersion().data,
-                                                       std::vector{node, (node + 1) % kNodeCount},
-                                                       cache_bytes));
+      nodes_.push_back(std::make_unique<InProcessNode>(
+          *GetVersion().store, GetVersion().data, std::vector{node, (node + 1) % kNodeCount},
+          cache_bytes, /*drive_count=*/2, thread_count));
     }
     for (uint32_t node = 0; node < kNodeCount; ++node) PostView(node, MakeView(node));
   }
@@ -276,6 +277,70 @@ TEST_F(QueryPathTest, RefusesAnOverloadAndThenRecovers) {
   EXPECT_GT(refused_count, 0);
   EXPECT_LT(refused_count, searches.size());
   ExpectReferenceAnswer(MakeRequest(0, 10));
+}
+
+// One node with two threads, whose searches all arrive on one connection to thread 0. They require
+// a future epoch, so each one stays on its thread until that thread gets the next view.
+class SearchBalancerTest : public QueryPathTest {
+ protected:
+  static constexpr size_t kSearchCount = 8;
+
+  void SetUp() override {
+    StartNodes(/*cache_bytes=*/0, /*thread_count=*/2);
+    nodes_[0]->thread(1).PostView(std::make_shared<ServingView>(MakeView(0)));
+    channel_ = RpcChannel::Create(client_context_, nodes_[0]->address(),
+                                  Security::CreateLoopbackOnly(), {.role = Role::kQuery})
+                   .value();
+    request_.set_min_epoch(kEpoch + 1);
+    for (size_t i = 0; i < kSearchCount; ++i) {
+      channel_->Call(pb::NODE_METHOD_SEARCH, request_, [this](const auto& reply) {
+        ASSERT_OK(reply);
+        EXPECT_TRUE(responses_.emplace_back().ParseFromString(*reply));
+      });
+    }
+    ASSERT_TRUE(RunClientUntil([&] { return !nodes_[0]->thread(1).IsIdle(); }));
+  }
+
+  bool RunClientUntil(absl::FunctionRef<bool()> is_done) {
+    return WaitUntil([&] {
+      client_context_.poll();
+      return is_done();
+    });
+  }
+
+  void AdvanceEpoch(size_t thread_index) {
+    ServingView view = MakeView(0);
+    view.generation = ++generation_;
+    view.indexes["test"].epoch = kEpoch + 1;
+    nodes_[0]->thread(thread_index).PostView(std::make_shared<ServingView>(std::move(view)));
+  }
+
+  v1::SearchRequest request_ = MakeRequest(0, 1000);
+  std::vector<v1::SearchResponse> responses_;
+  asio::io_context client_context_;
+  std::unique_ptr<RpcChannel> channel_;
+};
+
+TEST_F(SearchBalancerTest, OneConnectionUsesBothThreads) {
+  AdvanceEpoch(/*thread_index=*/1);
+  ASSERT_TRUE(RunClientUntil([&] { return !responses_.empty(); }));
+  EXPECT_LT(responses_.size(), kSearchCount);
+  AdvanceEpoch(/*thread_index=*/0);
+  ASSERT_TRUE(RunClientUntil([&] { return responses_.size() == kSearchCount; }));
+  const LocalAnswer expected = SearchLocally(request_);
+  for (const v1::SearchResponse& response : responses_) {
+    EXPECT_THAT(response.ids(), ElementsAreArray(expected.ids));
+  }
+}
+
+TEST_F(SearchBalancerTest, DisconnectionCancelsTheSearchesOnBothThreads) {
+  channel_.reset();
+  ASSERT_TRUE(RunClientUntil(
+      [&] { return nodes_[0]->thread(0).IsIdle() && nodes_[0]->thread(1).IsIdle(); }));
+  // A search that had reached its timeout would have counted as a refusal.
+  v1::NodeStats stats;
+  for (const size_t index : {0, 1}) nodes_[0]->thread(index).counters().AddTo(stats);
+  for (const auto& [code, count] : stats.refused_counts()) EXPECT_EQ(count, 0) << code;
 }
 
 }  // namespace

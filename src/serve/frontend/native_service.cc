@@ -21,13 +21,13 @@ void RunCall(ServerCall call, Executor& executor, Start start) {
   if (is_running) shared_call->SetCancelCallback([&executor, id] { executor.Cancel(id); });
 }
 
-void HandleSearch(Coordinator& coordinator, std::string_view bytes, ServerCall call) {
+void HandleSearch(SearchBalancer& balancer, std::string_view bytes, ServerCall call) {
   v1::SearchRequest request;
   if (!request.ParseFromString(bytes)) {
     return call.Fail(absl::InvalidArgumentError("the request is not a valid SearchRequest"));
   }
-  RunCall(std::move(call), coordinator, [&](SearchCallback on_done) {
-    return coordinator.Search(std::move(request), {}, std::move(on_done));
+  RunCall(std::move(call), balancer, [&](SearchCallback on_done) {
+    return balancer.Search(std::move(request), std::move(on_done));
   });
 }
 
@@ -45,7 +45,7 @@ RpcService CreateNativeService(const std::vector<std::unique_ptr<ServingThread>>
   service.get_load = [&threads](size_t index) { return threads[index]->GetLoadWord(); };
   service.methods.push_back({pb::NODE_METHOD_SEARCH, Role::kQuery,
                              [&threads](size_t index, std::string_view request, ServerCall call) {
-                               HandleSearch(threads[index]->coordinator(), request,
+                               HandleSearch(threads[index]->search_balancer(), request,
                                             std::move(call));
                              }});
   for (const pb::NodeMethod method : {pb::NODE_METHOD_SCORE_GROUPS, pb::NODE_METHOD_SCAN_LISTS,

@@ -13,7 +13,7 @@ namespace flashvec {
 
 InProcessNode::InProcessNode(ObjectStore& store, const std::shared_ptr<const VersionData>& version,
                              const std::vector<uint32_t>& shards, size_t cache_bytes,
-                             uint32_t drive_count)
+                             uint32_t drive_count, size_t thread_count)
     : drives_(drive_count, /*capacity_bytes=*/size_t{4} << 20),
       loader_({.layout_directory = layout_directory_.path()}, store, drives_.array(),
               change_signal_) {
@@ -31,12 +31,13 @@ InProcessNode::InProcessNode(ObjectStore& store, const std::shared_ptr<const Ver
         ListCacheOptions{.capacity_bytes = cache_bytes, .decay_period = std::chrono::hours(1)});
   }
   const auto security = Security::CreateLoopbackOnly();
-  threads_.push_back(
-      ServingThread::Start({.security = security,
-                            .drives = &drives(),
-                            .cache = cache_ ? &*cache_ : nullptr,
-                            .report_damaged_list = [this](auto&&...) { ++damage_report_count_; }})
-          .value());
+  threads_ = ServingThread::StartGroup(
+                 {.security = security,
+                  .drives = &drives(),
+                  .cache = cache_ ? &*cache_ : nullptr,
+                  .report_damaged_list = [this](auto&&...) { ++damage_report_count_; }},
+                 thread_count)
+                 .value();
   server_ = RpcServer::Start({}, security, CreateNativeService(threads_), {&thread().io()}).value();
   address_ = server_->address();
 }
@@ -44,7 +45,7 @@ InProcessNode::InProcessNode(ObjectStore& store, const std::shared_ptr<const Ver
 InProcessNode::~InProcessNode() {
   Resume();
   StopListening();
-  thread().Stop();
+  for (const auto& thread : threads_) thread->Stop();
 }
 
 std::shared_ptr<const LocalShard> InProcessNode::GetShard(uint32_t shard) const {

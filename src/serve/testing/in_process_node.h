@@ -22,14 +22,16 @@ class InProcessNode {
  public:
   // Returns once `shards` of `version` are on the drives.
   InProcessNode(ObjectStore& store, const std::shared_ptr<const VersionData>& version,
-                const std::vector<uint32_t>& shards, size_t cache_bytes, uint32_t drive_count = 2);
+                const std::vector<uint32_t>& shards, size_t cache_bytes, uint32_t drive_count = 2,
+                size_t thread_count = 1);
   ~InProcessNode();
 
   const std::string& address() const { return address_; }
   // Null unless the node holds `shard`.
   std::shared_ptr<const LocalShard> GetShard(uint32_t shard) const;
   DriveArray& drives() { return drives_.array(); }
-  ServingThread& thread() { return *threads_.front(); }
+  // Thread 0 receives every connection and search, and is the subject of the methods below.
+  ServingThread& thread(size_t index = 0) { return *threads_[index]; }
 
   std::future<absl::StatusOr<v1::SearchResponse>> StartSearch(v1::SearchRequest request);
   uint64_t GetEventCount(const std::string& name) const;
