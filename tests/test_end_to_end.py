@@ -181,6 +181,25 @@ def test_bench_counts_refusals_as_misses(cluster, dataset):
     assert not report["meets_service_level"]
 
 
+def test_bench_merge_reproduces_a_saved_run(cluster, dataset, tmp_path):
+    path = tmp_path / "0.run"
+    expected_count = run_bench(cluster, dataset, rate=50, duration_s=1, recall_queries=0)[
+        "answered"
+    ]
+    report = run_bench(
+        cluster, dataset, rate=50, duration_s=1, warmup_s=1, recall_queries=20, save_run=path
+    )
+    assert report["answered"] == expected_count, "the warm-up must not be measured"
+    merged = run_flashvec("bench-merge", "--json", path, **RELAXED_SERVICE_LEVEL)
+    assert json.loads(merged.stdout) == report
+    assert "--generator-index 0" in cluster.run_failing("bench-merge", path, path)
+
+
+def test_bench_refuses_a_start_time_in_the_past(cluster, dataset):
+    options = {"queries": dataset.query_path, "rate": 1, "recall_queries": 0, "start_time": 1}
+    assert "--start-time passed" in cluster.run_failing("bench", "items", **options)
+
+
 def test_goodput_search_feeds_the_capacity_plan(cluster, dataset, tmp_path):
     report = run_bench(cluster, dataset, find_goodput=True, duration_s=0.5, recall_queries=0)
     assert report["trials"][-1]["held"]

@@ -135,7 +135,8 @@ LoadRecord RunClosedLoop(SearchTransport& transport, const Workload& workload, s
     run.Send(caller.outcomes.back(), [&] { send_next(caller); });
   };
   for (size_t index = 0; index < concurrency; ++index) {
-    send_next(callers.emplace_back(Random(CombineHashes(workload.options().seed, index))));
+    const size_t caller_index = workload.options().generator_index * concurrency + index;
+    send_next(callers.emplace_back(Random(CombineHashes(workload.options().seed, caller_index))));
   }
   active_callers.wait();
 

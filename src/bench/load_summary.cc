@@ -44,6 +44,7 @@ LatencySummary SummarizeLatency(std::span<const RequestOutcome> outcomes,
     summary.k_mean += outcome.request.k;
     summary.lists_per_query += outcome.lists_scanned;
     summary.nodes_per_query += outcome.node_count;
+    summary.single_node_share += outcome.node_count == 1;
     summary.attempts_per_query += outcome.attempt_count;
   }
   if (summary.answered_count == 0) return summary;
@@ -57,6 +58,7 @@ LatencySummary SummarizeLatency(std::span<const RequestOutcome> outcomes,
   summary.k_mean /= summary.answered_count;
   summary.lists_per_query /= summary.answered_count;
   summary.nodes_per_query /= summary.answered_count;
+  summary.single_node_share /= summary.answered_count;
   summary.attempts_per_query /= summary.answered_count;
   summary.meets_service_level =
       summary.mean_ms <= ToMilliseconds(service_level.mean_latency) &&
@@ -64,16 +66,25 @@ LatencySummary SummarizeLatency(std::span<const RequestOutcome> outcomes,
   return summary;
 }
 
-RecallSummary SummarizeRecall(std::span<const KeptAnswer> answers, const GroundTruth& ground_truth,
-                              double recall_target) {
+std::vector<QueryRecall> ScoreAnswers(std::span<const KeptAnswer> answers,
+                                      const GroundTruth& ground_truth) {
+  std::vector<QueryRecall> recalls;
+  for (uint32_t query_index = 0; query_index < answers.size(); ++query_index) {
+    const auto& [k, ids] = answers[query_index];
+    if (k == 0) continue;
+    recalls.push_back(
+        {query_index, k, RecallScorer(ground_truth[query_index]).ComputeRecall(ids, k)});
+  }
+  return recalls;
+}
+
+RecallSummary SummarizeRecall(std::span<const QueryRecall> query_recalls, double recall_target) {
   std::vector<double> recalls;
   size_t large_k_count = 0;
   size_t tail_count = 0;
-  for (size_t query_index = 0; query_index < answers.size(); ++query_index) {
-    const KeptAnswer& answer = answers[query_index];
-    if (answer.k == 0) continue;
-    recalls.push_back(RecallScorer(ground_truth[query_index]).ComputeRecall(answer.ids, answer.k));
-    if (answer.k >= kTailRuleMinK) {
+  for (const QueryRecall& query : query_recalls) {
+    recalls.push_back(query.recall);
+    if (query.k >= kTailRuleMinK) {
       ++large_k_count;
       tail_count += IsRecallBelow(recalls.back(), recall_target - kTailRecallGap);
     }

@@ -8,6 +8,7 @@
 #include <map>
 #include <span>
 #include <string>
+#include <vector>
 
 #include <absl/status/status.h>
 
@@ -41,6 +42,8 @@ struct LatencySummary {
   double k_mean = 0;
   double lists_per_query = 0;
   double nodes_per_query = 0;
+  // The share of the answers that involved one node.
+  double single_node_share = 0;
   double attempts_per_query = 0;
   // A refusal counts as a late answer.
   bool meets_service_level = false;
@@ -48,6 +51,16 @@ struct LatencySummary {
 
 LatencySummary SummarizeLatency(std::span<const RequestOutcome> outcomes,
                                 const ServiceLevel& service_level);
+
+struct QueryRecall {
+  uint32_t query_index = 0;
+  uint32_t k = 0;
+  double recall = 0;
+};
+
+// Omits the queries that were not answered. `ground_truth` has a row for each of `answers`.
+std::vector<QueryRecall> ScoreAnswers(std::span<const KeptAnswer> answers,
+                                      const GroundTruth& ground_truth);
 
 // Each distinct query counts once, however often it was sent.
 struct RecallSummary {
@@ -59,9 +72,7 @@ struct RecallSummary {
   bool meets_promise = false;
 };
 
-// `ground_truth` has a row for every element of `answers`.
-RecallSummary SummarizeRecall(std::span<const KeptAnswer> answers, const GroundTruth& ground_truth,
-                              double recall_target);
+RecallSummary SummarizeRecall(std::span<const QueryRecall> query_recalls, double recall_target);
 
 // Writes a CSV file with one row for each `interval` of scheduled send time.
 absl::Status WriteTimeline(const std::filesystem::path& path, const LoadRecord& record,

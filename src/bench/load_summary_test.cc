@@ -30,6 +30,14 @@ TEST(LatencySummaryTest, RefusalsAndLateAnswersShareOneBudget) {
   EXPECT_FALSE(SummarizeLatency(outcomes, {}).meets_service_level);
 }
 
+TEST(LatencySummaryTest, CountsNodesOverAnswersOnly) {
+  const std::vector<RequestOutcome> outcomes = {
+      {.node_count = 1}, {.node_count = 4}, {.code = ErrorCode::kUnavailable, .node_count = 1}};
+  const LatencySummary summary = SummarizeLatency(outcomes, {});
+  EXPECT_EQ(summary.nodes_per_query, 2.5);
+  EXPECT_EQ(summary.single_node_share, 0.5);
+}
+
 TEST(LatencySummaryTest, HighMeanOrNoAnswerMissesTheServiceLevel) {
   const std::vector<RequestOutcome> outcomes(10, {.latency = milliseconds(9)});
   EXPECT_FALSE(SummarizeLatency(outcomes, {}).meets_service_level);
@@ -37,7 +45,7 @@ TEST(LatencySummaryTest, HighMeanOrNoAnswerMissesTheServiceLevel) {
 }
 
 // Scores 1,000 queries at k = 1,000, of which `poor_count` have a recall of 0.7 and the rest of 1.
-RecallSummary ScoreAnswers(size_t poor_count) {
+RecallSummary SummarizeAnswers(size_t poor_count) {
   constexpr uint32_t kK = 1000;
   std::vector<Neighbor> neighbors(kK);
   for (uint32_t id = 0; id < kK; ++id) neighbors[id] = {static_cast<float>(id), id};
@@ -46,17 +54,17 @@ RecallSummary ScoreAnswers(size_t poor_count) {
     std::iota(answers[index].ids.begin(), answers[index].ids.end(), index < poor_count ? 300 : 0);
   }
   answers.emplace_back();  // Never answered.
-  return SummarizeRecall(answers, GroundTruth(answers.size(), neighbors), 0.9);
+  return SummarizeRecall(ScoreAnswers(answers, GroundTruth(answers.size(), neighbors)), 0.9);
 }
 
 TEST(RecallSummaryTest, JudgesTheMeanAndTheTail) {
-  EXPECT_TRUE(ScoreAnswers(10).meets_promise);
-  const RecallSummary summary = ScoreAnswers(30);
+  EXPECT_TRUE(SummarizeAnswers(10).meets_promise);
+  const RecallSummary summary = SummarizeAnswers(30);
   EXPECT_EQ(summary.query_count, 1000);
   EXPECT_NEAR(summary.mean, 0.991, 1e-9);
   EXPECT_NEAR(summary.p01, 0.7, 1e-9);
   EXPECT_FALSE(summary.meets_promise);
-  EXPECT_FALSE(SummarizeRecall({}, {}, 0.9).meets_promise);
+  EXPECT_FALSE(SummarizeRecall({}, 0.9).meets_promise);
 }
 
 TEST(TimelineTest, GroupsRequestsByScheduledTime) {

@@ -93,7 +93,7 @@ void AddAdminCommands(CommandLine& command_line);
 void AddVerifyCommands(CommandLine& command_line);
 void AddSearchCommand(CommandLine& command_line);
 void AddGenerateCommand(CommandLine& command_line);
-void AddBenchCommand(CommandLine& command_line);
+void AddBenchCommands(CommandLine& command_line);
 void AddPlanCommand(CommandLine& command_line);
 
 }  // namespace flashvec

@@ -42,7 +42,7 @@ int main(int argc, char** argv) {
   flashvec::AddVerifyCommands(command_line);
   flashvec::AddSearchCommand(command_line);
   flashvec::AddGenerateCommand(command_line);
-  flashvec::AddBenchCommand(command_line);
+  flashvec::AddBenchCommands(command_line);
   flashvec::AddPlanCommand(command_line);
   ExitWithoutHandlers(command_line.Run(argc, argv));
 }

@@ -1,4 +1,4 @@
-// bench: load, latency, recall and cost per query.
+// bench and bench-merge: load, latency, recall and cost per query.
 #include <algorithm>
 #include <iostream>
 
@@ -107,6 +107,21 @@ absl::StatusOr<CommandResult> RunBench(const GlobalOptions& global,
   return FormatBenchReport(report);
 }
 
+struct MergeArguments {
+  std::vector<std::filesystem::path> run_files;
+  ReportOptions report;
+};
+
+absl::StatusOr<CommandResult> RunBenchMerge(const GlobalOptions&, const MergeArguments& arguments) {
+  std::vector<RecordedRun> runs;
+  for (const std::filesystem::path& path : arguments.run_files) {
+    ASSIGN_OR_RETURN(runs.emplace_back(), ReadRecordedRun(path));
+  }
+  ASSIGN_OR_RETURN(const RecordedRun merged, MergeRuns(std::move(runs)));
+  ASSIGN_OR_RETURN(const BenchReport report, CreateBenchReport(merged, arguments.report));
+  return FormatBenchReport(report);
+}
+
 // `name` ends in -s or -ms, which is the unit. `Field` is a Duration, or an optional one.
 template <typename Field>
 void AddDurationOption(CLI::App& command, const std::string& name, Field& field,
@@ -134,6 +149,8 @@ void AddModeOptions(CLI::App& command, BenchArguments& arguments) {
       ->check(CLI::ExistingFile);
   AddDurationOption(command, "--duration-s", arguments.duration,
                     "Default: 10, or 60 for --find-goodput, or the whole trace");
+  AddDurationOption(command, "--warmup-s", arguments.options.warmup_duration,
+                    "Unmeasured load before each run at a Poisson rate", 0);
   command.add_option("--trace-speed", arguments.trace_speed)->check(MakeRangeValidator(1e-3, 1e6));
   command
       .add_option("--concurrency", arguments.concurrency,
@@ -153,9 +170,6 @@ void AddWorkloadOptions(CLI::App& command, BenchArguments& arguments) {
   command.add_option("--zipf", workload.zipf_exponent, "Skew of query popularity; 0 is uniform")
       ->check(MakeRangeValidator(0, 10));
   command.add_option("--seed", workload.seed);
-  command.add_option(
-      "--generator-index", workload.generator_index,
-      "With --rate from several machines: a different number on each, and the same seed");
 
   HotSpotOptions& hot_spot = workload.hot_spot;
   command.add_option("--hot-items", hot_spot.item_count,
@@ -169,12 +183,25 @@ void AddWorkloadOptions(CLI::App& command, BenchArguments& arguments) {
   AddDurationOption(command, "--hot-period-s", hot_spot.period, "Interval between moves");
 }
 
+void AddMultiMachineOptions(CLI::App& command, BenchOptions& options) {
+  command.add_option("--generator-index", options.workload.generator_index,
+                     "On several machines: a different number on each, and the same seed");
+  command.add_option_function<int64_t>(
+      "--start-time",
+      [&options](int64_t seconds) { options.start_time = absl::FromUnixSeconds(seconds); },
+      "Start sending at this Unix time, in seconds");
+  command.add_option("--save-run", options.run_file, "Write the measurements for bench-merge");
+}
+
 void AddScoringOptions(CLI::App& command, BenchOptions& options) {
   command.add_option("--groundtruth", options.ground_truth_file,
                      "Exact neighbors of the first queries (default: search the build's input)");
   command.add_option("--recall-queries", options.scored_query_count,
                      "Score only this many first queries; 0 disables scoring (default: all of "
                      "--groundtruth, or 1000)");
+}
+
+void AddReportOptions(CLI::App& command, ReportOptions& options) {
   AddDurationOption(command, "--slo-mean-ms", options.service_level.mean_latency,
                     "Service level: the mean latency");
   AddDurationOption(command, "--slo-tail-ms", options.service_level.tail_latency,
@@ -186,13 +213,22 @@ void AddScoringOptions(CLI::App& command, BenchOptions& options) {
 
 }  // namespace
 
-void AddBenchCommand(CommandLine& command_line) {
+void AddBenchCommands(CommandLine& command_line) {
   auto [command, arguments] = command_line.AddCommand(
       "bench", "Send load, and measure latency, recall and cost per query", RunBench);
   AddQueryOptions(command, arguments.options.query);
   AddModeOptions(command, arguments);
   AddWorkloadOptions(command, arguments);
+  AddMultiMachineOptions(command, arguments.options);
   AddScoringOptions(command, arguments.options);
+  AddReportOptions(command, arguments.options.report);
+
+  auto [merge_command, merge_arguments] = command_line.AddCommand(
+      "bench-merge", "Report on the simultaneous runs of several load generators", RunBenchMerge);
+  merge_command.add_option("FILE", merge_arguments.run_files, "Outputs of bench --save-run")
+      ->required()
+      ->default_str("");
+  AddReportOptions(merge_command, merge_arguments.report);
 }
 
 }  // namespace flashvec

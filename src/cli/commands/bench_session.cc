@@ -5,6 +5,7 @@
 #include <utility>
 
 #include <absl/strings/str_format.h>
+#include <absl/time/clock.h>
 
 #include "bench/exact_neighbors.h"
 #include "util/parallel.h"
@@ -132,10 +133,18 @@ absl::StatusOr<BenchReport> BenchSession::RunPoisson(double rate_qps, Duration d
   const Workload workload(queries_, options_.workload);
   ++options_.workload.seed;
   ASSIGN_OR_RETURN(const auto schedule, workload.DrawSchedule(rate_qps, duration));
-  return Measure([&] {
-    return RunOpenLoop(*transport_, workload, schedule, duration,
-                       GetLoadOptions(options_.service_level.tail_latency));
-  });
+  const LoadOptions load_options = GetLoadOptions(options_.report.service_level.tail_latency);
+  if (options_.warmup_duration > Duration::zero()) {
+    // Another seed, so that the measured requests are not those of the warm-up.
+    WorkloadOptions warmup_options = workload.options();
+    warmup_options.seed = ~warmup_options.seed;
+    const Workload warmup(queries_, warmup_options);
+    ASSIGN_OR_RETURN(const auto requests, warmup.DrawSchedule(rate_qps, options_.warmup_duration));
+    RETURN_IF_ERROR(WaitForStartTime());
+    RunOpenLoop(*transport_, warmup, requests, options_.warmup_duration, load_options);
+  }
+  return Measure(
+      [&] { return RunOpenLoop(*transport_, workload, schedule, duration, load_options); });
 }
 
 absl::StatusOr<BenchReport> BenchSession::RunTrace(std::span<const BenchRequest> schedule) {
@@ -144,7 +153,7 @@ absl::StatusOr<BenchReport> BenchSession::RunTrace(std::span<const BenchRequest>
       std::max<Duration>(schedule.back().offset, std::chrono::milliseconds(1));
   return Measure([&] {
     return RunOpenLoop(*transport_, workload, schedule, duration,
-                       GetLoadOptions(options_.service_level.tail_latency));
+                       GetLoadOptions(options_.report.service_level.tail_latency));
   });
 }
 
@@ -157,28 +166,31 @@ absl::StatusOr<BenchReport> BenchSession::RunSaturation(size_t concurrency, Dura
   });
 }
 
-absl::StatusOr<BenchReport> BenchSession::Measure(absl::FunctionRef<LoadRecord()> send_load) const {
-  const ClusterStats stats_before = collector_.Collect();
-  const LoadRecord record = send_load();
-  BenchReport report;
-  report.usage = ComputeUsage(stats_before, collector_.Collect());
-  report.version = version_;
-  report.duration_seconds = ToSeconds(record.duration);
-  report.first_error = record.first_error;
-  report.latency = SummarizeLatency(record.outcomes, options_.service_level);
-  report.goodput_qps = report.latency.on_time_count / report.duration_seconds;
-  if (std::ranges::any_of(record.answers, [](const KeptAnswer& answer) { return answer.k != 0; })) {
-    report.recall =
-        SummarizeRecall(record.answers, ground_truth_, version_.summary().recall().target());
+absl::Status BenchSession::WaitForStartTime() {
+  const std::optional<absl::Time> start_time = std::exchange(options_.start_time, std::nullopt);
+  if (!start_time) return absl::OkStatus();
+  const absl::Duration remaining = *start_time - absl::Now();
+  if (remaining < absl::ZeroDuration()) {
+    return absl::DeadlineExceededError(
+        absl::StrFormat("--start-time passed %.1f s before the generator was ready",
+                        absl::ToDoubleSeconds(-remaining)));
   }
-  if (!options_.timeline_file.empty()) {
-    RETURN_IF_ERROR(WriteTimeline(options_.timeline_file, record, options_.timeline_interval,
-                                  options_.service_level));
-  }
-  if (!options_.request_log_file.empty()) {
-    RETURN_IF_ERROR(WriteRequestLog(options_.request_log_file, record));
-  }
-  return report;
+  absl::SleepFor(remaining);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<BenchReport> BenchSession::Measure(absl::FunctionRef<LoadRecord()> send_load) {
+  RETURN_IF_ERROR(WaitForStartTime());
+  RecordedRun run{.index = options_.query.index,
+                  .version = version_,
+                  .generator_index = options_.workload.generator_index,
+                  .stats_before = collector_.Collect()};
+  run.start_time = absl::Now();
+  run.load = send_load();
+  run.stats_after = collector_.Collect();
+  run.recalls = ScoreAnswers(run.load.answers, ground_truth_);
+  if (!options_.run_file.empty()) RETURN_IF_ERROR(WriteRecordedRun(options_.run_file, run));
+  return CreateBenchReport(run, options_.report);
 }
 
 }  // namespace flashvec

@@ -11,6 +11,7 @@
 
 #include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
+#include <absl/time/time.h>
 
 #include "bench/load_generator.h"
 #include "cli/cluster_connection.h"
@@ -22,7 +23,7 @@ namespace flashvec {
 struct BenchOptions {
   QueryArguments query;
   WorkloadOptions workload;
-  ServiceLevel service_level;
+  ReportOptions report;
   // Default: the tail latency of the service level, or 5 s in a closed loop.
   std::optional<Duration> timeout;
   // Sending threads, and as many client threads. 0 selects enough for the serving threads.
@@ -31,10 +32,12 @@ struct BenchOptions {
   std::string ground_truth_file;
   // 0 disables scoring.
   std::optional<size_t> scored_query_count;
-  // Each run replaces these files, unless their paths are empty.
-  std::filesystem::path timeline_file;
-  Duration timeline_interval = std::chrono::seconds(1);
-  std::filesystem::path request_log_file;
+  // The first run waits until this time, so that generators on several machines start together.
+  std::optional<absl::Time> start_time;
+  // Each Poisson run follows this much load at the same rate, which is not measured.
+  Duration warmup_duration{0};
+  // Each run replaces this file, unless the path is empty.
+  std::filesystem::path run_file;
 };
 
 class BenchSession {
@@ -56,7 +59,8 @@ class BenchSession {
   absl::Status CountThreads();
   absl::Status LoadGroundTruth(const ClusterConnection& cluster);
   LoadOptions GetLoadOptions(Duration default_timeout) const;
-  absl::StatusOr<BenchReport> Measure(absl::FunctionRef<LoadRecord()> send_load) const;
+  absl::Status WaitForStartTime();
+  absl::StatusOr<BenchReport> Measure(absl::FunctionRef<LoadRecord()> send_load);
 
   MatrixView queries_;
   BenchOptions options_;

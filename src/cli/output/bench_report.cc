@@ -4,6 +4,8 @@
 #include <absl/strings/str_format.h>
 #include <absl/strings/str_join.h>
 
+#include "util/status_macros.h"
+
 namespace flashvec {
 namespace {
 
@@ -67,6 +69,7 @@ Json ConvertReport(const BenchReport& report) {
           {"cpu_ms_per_query", DivideByAnswers(usage.cpu_seconds * 1e3, report)},
           {"lists_per_query", latency.lists_per_query},
           {"nodes_per_query", latency.nodes_per_query},
+          {"single_node_share", latency.single_node_share},
           {"attempts_per_query", latency.attempts_per_query},
           {"drive_utilization_mean", usage.drive_utilization_mean},
           {"drive_utilization_max", usage.drive_utilization_max},
@@ -94,11 +97,11 @@ std::string FormatText(const BenchReport& report) {
            ? StrFormat("mean %.3f, 1st percentile %.3f over %d distinct queries",
                        report.recall->mean, report.recall->p01, report.recall->query_count)
            : "not scored"},
-      {"Per query",
-       StrFormat("%.2f MB in %.0f reads, %.2f ms of CPU, %.1f nodes",
-                 DivideByAnswers(usage.bytes_read / 1e6, report),
-                 DivideByAnswers(usage.read_count, report),
-                 DivideByAnswers(usage.cpu_seconds * 1e3, report), latency.nodes_per_query)},
+      {"Per query", StrFormat("%.2f MB in %.0f reads, %.2f ms of CPU, %.2f nodes (%.0f%% use one)",
+                              DivideByAnswers(usage.bytes_read / 1e6, report),
+                              DivideByAnswers(usage.read_count, report),
+                              DivideByAnswers(usage.cpu_seconds * 1e3, report),
+                              latency.nodes_per_query, 100 * latency.single_node_share)},
       {"Drives", StrFormat("%.0f%% busy on average, %.0f%% at most",
                            100 * usage.drive_utilization_mean, 100 * usage.drive_utilization_max)}};
   if (latency.refused_count > 0) {
@@ -113,6 +116,27 @@ std::string FormatText(const BenchReport& report) {
 }
 
 }  // namespace
+
+absl::StatusOr<BenchReport> CreateBenchReport(const RecordedRun& run,
+                                              const ReportOptions& options) {
+  BenchReport report{.version = run.version,
+                     .duration_seconds = ToSeconds(run.load.duration),
+                     .latency = SummarizeLatency(run.load.outcomes, options.service_level),
+                     .usage = ComputeUsage(run.stats_before, run.stats_after),
+                     .first_error = run.load.first_error};
+  report.goodput_qps = report.latency.on_time_count / report.duration_seconds;
+  if (!run.recalls.empty()) {
+    report.recall = SummarizeRecall(run.recalls, run.version.summary().recall().target());
+  }
+  if (!options.timeline_file.empty()) {
+    RETURN_IF_ERROR(WriteTimeline(options.timeline_file, run.load, options.timeline_interval,
+                                  options.service_level));
+  }
+  if (!options.request_log_file.empty()) {
+    RETURN_IF_ERROR(WriteRequestLog(options.request_log_file, run.load));
+  }
+  return report;
+}
 
 CommandResult FormatBenchReport(const BenchReport& report) {
   return {.json = ConvertReport(report), .text = FormatText(report)};

@@ -1,15 +1,26 @@
 // The result of one `bench` run; docs/cli.md describes the fields.
 #pragma once
 
+#include <chrono>
+#include <filesystem>
 #include <optional>
 #include <string>
 
 #include "bench/cluster_usage.h"
 #include "bench/load_summary.h"
+#include "bench/recorded_run.h"
 #include "cli/command.h"
 #include "flashvec/v1/admin_service.pb.h"
 
 namespace flashvec {
+
+struct ReportOptions {
+  ServiceLevel service_level;
+  // Each report replaces these files, unless their paths are empty.
+  std::filesystem::path timeline_file;
+  Duration timeline_interval = std::chrono::seconds(1);
+  std::filesystem::path request_log_file;
+};
 
 struct BenchReport {
   // The version that was served when the command began.
@@ -28,6 +39,9 @@ struct BenchReport {
     return latency.meets_service_level && (!recall || recall->meets_promise);
   }
 };
+
+// Summarizes `run`, and writes the files that `options` names.
+absl::StatusOr<BenchReport> CreateBenchReport(const RecordedRun& run, const ReportOptions& options);
 
 CommandResult FormatBenchReport(const BenchReport& report);
 
