@@ -12,6 +12,7 @@
 #include "build/task/shuffle.h"
 #include "index/clustering/list_clustering.h"
 #include "index/encoding/codec.h"
+#include "index/routing/shard_map.h"
 #include "util/check_range.h"
 #include "util/status_macros.h"
 
@@ -20,6 +21,7 @@ namespace {
 
 constexpr uint32_t kMaxCopies = 32;
 constexpr uint32_t kMaxShardCount = 65'536;
+constexpr double kMaxShardOverlap = 64;
 
 void FillDefaults(pb::BuildSpec& spec) {
   pb::RecallPromise& promise = *spec.mutable_promise();
@@ -30,6 +32,19 @@ void FillDefaults(pb::BuildSpec& spec) {
   if (spec.shard_count() == 0) spec.set_shard_count(1);
   if (spec.worker_memory_bytes() == 0) spec.set_worker_memory_bytes(uint64_t{2} << 30);
   if (spec.shuffle_fan_out() == 0) spec.set_shuffle_fan_out(128);
+}
+
+absl::Status ValidateShardOptions(const pb::BuildSpec& spec) {
+  const double overlap = spec.shard_overlap();
+  if (overlap != 0 && !(overlap >= 1 && overlap <= kMaxShardOverlap)) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("shard_overlap is ", overlap, "; expected 1 to ", kMaxShardOverlap));
+  }
+  if (!(spec.max_skipped_share() >= 0 && spec.max_skipped_share() <= kMaxSkippedShare)) {
+    return absl::InvalidArgumentError(absl::StrCat(
+        "max_skipped_share is ", spec.max_skipped_share(), "; expected 0 to ", kMaxSkippedShare));
+  }
+  return CheckRange("shard_count", spec.shard_count(), 1, kMaxShardCount);
 }
 
 absl::Status ValidateListOptions(const pb::BuildSpec& spec) {
@@ -45,7 +60,6 @@ absl::Status ValidateListOptions(const pb::BuildSpec& spec) {
         "bits_per_dimension is ", spec.bits_per_dimension(), ", but must be positive"));
   }
   RETURN_IF_ERROR(CheckRange("copies", spec.copies(), 1, kMaxCopies));
-  RETURN_IF_ERROR(CheckRange("shard_count", spec.shard_count(), 1, kMaxShardCount));
   return CheckRange("shuffle_fan_out", spec.shuffle_fan_out(), 2, 4096);
 }
 
@@ -90,6 +104,8 @@ absl::StatusOr<StagePlan> PlanSuccessor(BuildHistory& history) {
     case pb::STAGE_PACK:
       return PlanVerifyStage(history);
     case pb::STAGE_VERIFY:
+      return PlanShardStage(history);
+    case pb::STAGE_SHARD:
       return PlanMeasureStage(history);
     case pb::STAGE_MEASURE:
       return PlanCalibrateStage(history);
@@ -112,6 +128,7 @@ absl::StatusOr<pb::BuildSpec> NormalizeBuildSpec(pb::BuildSpec spec) {
   }
   RETURN_IF_ERROR(ValidateRecallPromise(spec.promise()));
   RETURN_IF_ERROR(ValidateListOptions(spec));
+  RETURN_IF_ERROR(ValidateShardOptions(spec));
   return spec;
 }
 

@@ -33,7 +33,7 @@ constexpr std::pair<pb::TaskKind, TaskFunction> kTaskFunctions[] = {
     {pb::TASK_PACK, RunPackTask},
     {pb::TASK_VERIFY, RunVerifyTask},
     {pb::TASK_BUILD_ROUTER, RunBuildRouterTask},
-    {pb::TASK_CUT_SHARDS, RunCutShardsTask},
+    {pb::TASK_DESIGN_SHARDS, RunDesignShardsTask},
     {pb::TASK_MEASURE, RunMeasureTask},
     {pb::TASK_CALIBRATE, RunCalibrateTask},
     {pb::TASK_CHECK_INPUTS, RunCheckInputsTask},

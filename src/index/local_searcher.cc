@@ -17,7 +17,8 @@ absl::StatusOr<std::vector<ScoredList>> LocalSearcher::FindCandidates(std::span<
                                                                       size_t group_count,
                                                                       size_t limit) {
   std::vector<ScoredGroup> groups;
-  FindCandidateGroups(routing_, query, group_count, /*min_primary_count=*/1, groups);
+  const uint32_t home = routing_.shard_map->FindHome(*routing_.router, query);
+  FindCandidateGroups(routing_, query, home, group_count, /*min_primary_count=*/1, groups);
   // The best lists do not depend on how the groups are divided among shards.
   ShardTask task{.limit = limit};
   for (const ScoredGroup& group : groups) task.groups.push_back(group.id);

@@ -7,8 +7,6 @@
 
 #include <absl/log/check.h>
 
-#include "index/routing/minor_shards.h"
-
 namespace flashvec {
 namespace {
 
@@ -31,13 +29,18 @@ size_t EstimateDeniedResults(size_t k, size_t denied_count, uint64_t vector_coun
 
 }  // namespace
 
-void FindCandidateGroups(const RoutingData& routing, std::span<const float> query,
-                         size_t group_count, size_t min_primary_count,
-                         std::vector<ScoredGroup>& groups) {
+ShardCover FindCandidateGroups(const RoutingData& routing, std::span<const float> query,
+                               uint32_t home, size_t group_count, size_t min_primary_count,
+                               std::vector<ScoredGroup>& groups) {
+  const ShardMap& map = *routing.shard_map;
   routing.router->FindGroups(query, group_count, min_primary_count, groups);
-  if (groups.size() < routing.router->group_count()) {
-    RemoveMinorShards(routing.partition_shards, routing.max_skipped_share, groups);
-  }
+  if (map.shard_count() == 1) return {home};
+  const bool is_exhaustive = groups.size() == routing.router->group_count();
+  ShardCover cover = map.FindCover(home, PartitionWeights::OfGroups(groups),
+                                   is_exhaustive ? 0 : routing.max_skipped_share);
+  std::erase_if(
+      groups, [&](const ScoredGroup& group) { return !map.FindShard(cover, group.id.partition); });
+  return cover;
 }
 
 void QueryPlan::Start(const RoutingData& routing, QuerySpec query) {
@@ -65,6 +68,7 @@ void QueryPlan::Advance() {
 void QueryPlan::Reset(const RoutingData& routing, QuerySpec query) {
   routing_ = routing;
   query_ = std::move(query);
+  home_ = routing.shard_map->FindHome(*routing.router, query_.vector);
   exclude_ids_.clear();
   exclude_ids_.insert(query_.exclude_ids.begin(), query_.exclude_ids.end());
   const size_t denied_count =
@@ -79,10 +83,12 @@ void QueryPlan::Reset(const RoutingData& routing, QuerySpec query) {
 
 void QueryPlan::PlanScoring() {
   const ProbeModel& model = *routing_.probe_model;
-  FindCandidateGroups(routing_, query_.vector, model.GetGroupCount(probe_k_), result_count_,
-                      groups_);
+  const ShardCover cover = FindCandidateGroups(
+      routing_, query_.vector, home_, model.GetGroupCount(probe_k_), result_count_, groups_);
   active_task_count_ = 0;
-  for (const ScoredGroup& group : groups_) GetTask(group.id.partition).groups.push_back(group.id);
+  for (const ScoredGroup& group : groups_) {
+    GetTask(cover, group.id.partition).groups.push_back(group.id);
+  }
   const size_t limit = min_primary_count_ > 0 ? std::numeric_limits<uint32_t>::max()
                                               : model.GetCandidateLimit(probe_k_);
   for (ShardTask& task : active_tasks()) task.limit = limit;
@@ -113,20 +119,22 @@ size_t QueryPlan::CountListsToScan() const {
 
 void QueryPlan::PlanScans(std::span<const ScoredList> lists) {
   CHECK(!lists.empty());
+  PartitionWeights weights;
+  for (size_t rank = 0; rank < lists.size(); ++rank) {
+    weights.Add(lists[rank].id.partition, GetRankWeight(rank, lists.size()));
+  }
+  const ShardCover cover = routing_.shard_map->FindCover(home_, weights, /*max_skipped_share=*/0);
   active_task_count_ = 0;
   scanned_primary_count_ = 0;
-  uint64_t total_weight = 0;
   for (size_t rank = 0; rank < lists.size(); ++rank) {
-    ShardTask& task = GetTask(lists[rank].id.partition);
+    ShardTask& task = GetTask(cover, lists[rank].id.partition);
     task.lists.push_back(lists[rank].id);
     // Until the loop below, `limit` holds the shard's weight.
-    const uint64_t weight = GetRankWeight(rank, lists.size());
-    task.limit += weight;
-    total_weight += weight;
+    task.limit += GetRankWeight(rank, lists.size());
     scanned_primary_count_ += lists[rank].primary_count;
   }
   for (ShardTask& task : active_tasks()) {
-    const uint64_t share_of_results = result_count_ * task.limit / total_weight;
+    const uint64_t share_of_results = result_count_ * task.limit / weights.total_weight();
     task.limit = std::min<size_t>(result_count_, kLimitPerShare * share_of_results + kLimitSlack);
   }
   scanned_list_count_ += lists.size();
@@ -181,8 +189,8 @@ void QueryPlan::EnterStep(Step step) {
   for (ShardTask& task : active_tasks()) pending_tasks_.push_back(&task);
 }
 
-ShardTask& QueryPlan::GetTask(uint32_t partition) {
-  const uint32_t shard = routing_.partition_shards[partition];
+ShardTask& QueryPlan::GetTask(const ShardCover& cover, uint32_t partition) {
+  const uint32_t shard = routing_.shard_map->FindShard(cover, partition).value_or(home_);
   // A query touches few shards, and the first ones most often.
   for (ShardTask& task : active_tasks()) {
     if (task.shard == shard) return task;

@@ -13,6 +13,7 @@
 #include "index/probe_model.h"
 #include "index/routing/group_block.h"
 #include "index/routing/router.h"
+#include "index/routing/shard_map.h"
 #include "index/scan/merge.h"
 
 namespace flashvec {
@@ -21,16 +22,16 @@ namespace flashvec {
 struct RoutingData {
   const Router* router = nullptr;
   const ProbeModel* probe_model = nullptr;
-  std::span<const uint32_t> partition_shards;  // The shard of each partition.
+  const ShardMap* shard_map = nullptr;
   uint64_t vector_count = 0;
-  double max_skipped_share = 0;  // See RemoveMinorShards.
+  double max_skipped_share = 0;  // See ShardMap::FindCover.
 };
 
-// Replaces `groups` with the best `group_count` groups outside minor shards, best first. A search
-// that reaches every group is exhaustive, and keeps all shards.
-void FindCandidateGroups(const RoutingData& routing, std::span<const float> query,
-                         size_t group_count, size_t min_primary_count,
-                         std::vector<ScoredGroup>& groups);
+// Finds the best `group_count` groups and returns the shards to ask for them. Replaces `groups`
+// with those that these shards hold, best first. A search that reaches every group skips none.
+ShardCover FindCandidateGroups(const RoutingData& routing, std::span<const float> query,
+                               uint32_t home, size_t group_count, size_t min_primary_count,
+                               std::vector<ScoredGroup>& groups);
 
 struct QuerySpec {
   std::span<const float> vector;  // Canonical.
@@ -107,11 +108,12 @@ class QueryPlan {
   void PlanScans(std::span<const ScoredList> lists);
   void MergeResults();
   void EnterStep(Step step);
-  ShardTask& GetTask(uint32_t partition);
+  ShardTask& GetTask(const ShardCover& cover, uint32_t partition);
   std::span<ShardTask> active_tasks() { return {tasks_.data(), active_task_count_}; }
 
   RoutingData routing_;
   QuerySpec query_;
+  uint32_t home_ = 0;
   absl::flat_hash_set<uint64_t> exclude_ids_;
   // The results that the scan must yield so that k remain after exclusions.
   size_t result_count_ = 0;

@@ -49,6 +49,8 @@ ProgressRange GetStageRange(const BuildHistory& history, pb::StageKind kind, siz
       return {kPackProgress, kVerifyProgress};
     case pb::STAGE_VERIFY:
       return {kVerifyProgress, kMeasureProgress};
+    case pb::STAGE_SHARD:
+      return {kMeasureProgress, kMeasureProgress};
     case pb::STAGE_MEASURE:
       return get_round_range({kMeasureProgress, 1}, pb::STAGE_VERIFY);
     default:  // The stages that train regions.

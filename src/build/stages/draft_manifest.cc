@@ -1,5 +1,7 @@
 #include "build/stages/draft_manifest.h"
 
+#include <algorithm>
+
 #include <absl/strings/str_cat.h>
 
 #include "build/stages/stage_products.h"
@@ -53,8 +55,9 @@ absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history)
 
   ASSIGN_OR_RETURN(const StageOutput* verify, history.GetOutput(pb::STAGE_VERIFY));
   *manifest.mutable_router() = reader.GetObjectRef(verify->blobs.Get(pb::BLOB_ROUTER));
+  ASSIGN_OR_RETURN(const StageOutput* shard, history.GetOutput(pb::STAGE_SHARD));
   ASSIGN_OR_RETURN(const auto cut,
-                   reader.ReadMessage<pb::ShardCut>(verify->blobs.Get(pb::BLOB_SHARDS)));
+                   reader.ReadMessage<pb::ShardCut>(shard->blobs.Get(pb::BLOB_SHARDS)));
   *manifest.mutable_shards() = cut.shards();
   for (const pb::TaskSummary& summary : verify->summaries) {
     MergeDigest(summary.id_digest(), *manifest.mutable_id_digest());
@@ -68,7 +71,7 @@ double ChooseSkippedShare(const BuildHistory& history) {
   const pb::BuildSpec& spec = history.spec();
   const bool can_retry = spec.bits_per_dimension() == 0 && spec.encoding() != pb::ENCODING_RAW;
   const bool is_first_attempt = history.CountStages(pb::STAGE_RAISE_PRECISION) == 0;
-  return can_retry && is_first_attempt ? (1 - spec.promise().target()) / 2 : 0;
+  return can_retry && is_first_attempt ? std::min(2 * (1 - spec.promise().target()), 0.25) : 0;
 }
 
 }  // namespace
@@ -92,7 +95,11 @@ absl::StatusOr<pb::VersionManifest> AssembleDraftManifest(BuildHistory& history)
   manifest.set_version(spec.version());
   manifest.set_model_tag(spec.model_tag());
   *manifest.mutable_promise() = spec.promise();
-  if (!spec.has_base_manifest()) manifest.set_max_skipped_share(ChooseSkippedShare(history));
+  if (spec.has_max_skipped_share()) {
+    manifest.set_max_skipped_share(spec.max_skipped_share());
+  } else if (!spec.has_base_manifest()) {
+    manifest.set_max_skipped_share(ChooseSkippedShare(history));
+  }
   manifest.clear_probe_model();
   manifest.clear_recall_report();
   return manifest;

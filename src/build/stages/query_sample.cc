@@ -1,5 +1,6 @@
 #include "build/stages/query_sample.h"
 
+#include <algorithm>
 #include <cstdint>
 #include <iterator>
 #include <map>
@@ -12,6 +13,7 @@
 
 #include "build/calibration.h"
 #include "build/planning/build_layout.h"
+#include "build/task/float_matrix.h"
 #include "dataset/vector_reader.h"
 #include "flashvec/internal/audit_service.pb.h"
 #include "storage/objects/object_ref.h"
@@ -20,6 +22,14 @@
 
 namespace flashvec {
 namespace {
+
+// The sample for the design of the shards: 131,072 queries of 64 dimensions.
+constexpr size_t kTrafficSampleValueCount = size_t{1} << 23;
+
+struct QuerySample {
+  pb::QuerySource source = pb::QUERY_SOURCE_BASE_VECTORS;
+  Matrix vectors;  // Empty for QUERY_SOURCE_BASE_VECTORS.
+};
 
 // Keeps the rows with the lowest hashes: a uniform sample of the distinct rows. A repeated query
 // could otherwise be both in the fit and in the gate.
@@ -73,8 +83,6 @@ void AddLiveQueries(const pb::LiveQueries& queries, Metric metric, DistinctRowSa
   }
 }
 
-}  // namespace
-
 absl::StatusOr<QuerySample> SampleQueries(const pb::BuildSpec& spec, size_t dimension,
                                           size_t max_count, ObjectStore& store) {
   DistinctRowSampler sampler(dimension, max_count);
@@ -101,6 +109,34 @@ absl::StatusOr<QuerySample> SampleQueries(const pb::BuildSpec& spec, size_t dime
   if (spec.has_base_manifest()) return absl::FailedPreconditionError(shortage);
   spdlog::warn("index {}: {}; calibrating on base vectors", spec.index(), shortage);
   return QuerySample();
+}
+
+absl::Status WriteQueries(TaskContext& context, pb::BlobKind kind, MatrixView queries) {
+  return context.WriteBlob(kind, 0, ToFloatMatrix(queries).SerializeAsString());
+}
+
+}  // namespace
+
+absl::Status WriteQuerySamples(TaskContext& context, pb::BuildLayout& layout) {
+  const pb::BuildSpec& spec = context.spec();
+  const bool designs_shards = spec.shard_count() > 1 && !spec.has_base_manifest();
+  const size_t traffic_count = designs_shards ? kTrafficSampleValueCount / layout.dimension() : 0;
+  ASSIGN_OR_RETURN(const QuerySample sample,
+                   SampleQueries(spec, layout.dimension(), layout.query_count() + traffic_count,
+                                 context.store()));
+  if (sample.source == pb::QUERY_SOURCE_BASE_VECTORS) return absl::OkStatus();
+  const MatrixView queries = sample.vectors;
+  const size_t count = std::min<size_t>(queries.row_count(), layout.query_count());
+  layout.set_query_source(sample.source);
+  layout.set_query_count(count);
+  RETURN_IF_ERROR(WriteQueries(context, pb::BLOB_QUERY_SAMPLE, queries.SliceRows(0, count)));
+  if (!designs_shards) return absl::OkStatus();
+
+  // Shards fit the queries that they were designed for. The last two thirds of the calibration
+  // queries, which set the margin and pass the gate, must be unseen.
+  Matrix traffic(queries.SliceRows(0, count / 3));
+  traffic.AppendRows(queries.SliceRows(count, queries.row_count() - count));
+  return WriteQueries(context, pb::BLOB_TRAFFIC_SAMPLE, traffic);
 }
 
 }  // namespace flashvec

@@ -144,14 +144,7 @@ absl::Status RunPinTask(TaskContext& context) {
   RETURN_IF_ERROR(CheckTaskOutputSize(spec, layout.vector_count(), format.payload_bytes(),
                                       context.store().max_object_bytes()));
 
-  ASSIGN_OR_RETURN(const QuerySample queries,
-                   SampleQueries(spec, layout.dimension(), layout.query_count(), context.store()));
-  if (queries.source != pb::QUERY_SOURCE_BASE_VECTORS) {
-    layout.set_query_source(queries.source);
-    layout.set_query_count(queries.vectors.row_count());
-    RETURN_IF_ERROR(context.WriteBlob(pb::BLOB_QUERY_SAMPLE, 0,
-                                      ToFloatMatrix(queries.vectors).SerializeAsString()));
-  }
+  RETURN_IF_ERROR(WriteQuerySamples(context, layout));
   return context.WriteBlob(pb::BLOB_SNAPSHOT, 0, snapshot.SerializeAsString());
 }
 

@@ -48,11 +48,14 @@ absl::Status RunSpillTask(TaskContext& context);
 absl::StatusOr<StagePlan> PlanPackStage(BuildHistory& history);
 absl::Status RunPackTask(TaskContext& context);
 
-// verify.cc: reads the lists back, and builds the router and the shards meanwhile.
+// verify.cc: reads the lists back, and builds the router meanwhile.
 absl::StatusOr<StagePlan> PlanVerifyStage(BuildHistory& history);
 absl::Status RunVerifyTask(TaskContext& context);
 absl::Status RunBuildRouterTask(TaskContext& context);
-absl::Status RunCutShardsTask(TaskContext& context);
+
+// shard.cc: divides the partitions among overlapping shards.
+absl::StatusOr<StagePlan> PlanShardStage(BuildHistory& history);
+absl::Status RunDesignShardsTask(TaskContext& context);
 
 // calibrate.cc: alternates between measuring a round of queries and reducing it.
 absl::StatusOr<StagePlan> PlanMeasureStage(BuildHistory& history);

@@ -1,6 +1,4 @@
-#include <algorithm>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "build/planning/stage_builder.h"
@@ -8,42 +6,20 @@
 #include "build/stages/stages.h"
 #include "build/verification/list_audit.h"
 #include "build/verification/multiset_digest.h"
-#include "index/clustering/shard_cut.h"
 #include "index/routing/router.h"
-#include "storage/objects/object_ref.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
-namespace {
-
-// The graph is too large for a task message, and its summaries too many for one task to read.
-absl::StatusOr<pb::ObjectRef> WritePartitionGraph(BuildHistory& history) {
-  ASSIGN_OR_RETURN(const auto clustered, GetPartitionSummaries(history, pb::STAGE_CLUSTER));
-  ASSIGN_OR_RETURN(const auto packed, GetPartitionSummaries(history, pb::STAGE_PACK));
-  pb::ShardCutInput graph;
-  for (size_t partition = 0; partition < packed.size(); ++partition) {
-    pb::PartitionSummary& vertex = *graph.add_partitions();
-    vertex.set_list_count(packed[partition].list_count());
-    const auto& edges = clustered[partition].neighbors();
-    vertex.mutable_neighbors()->Add(edges.begin(),
-                                    edges.begin() + std::min(edges.size(), kShardCutEdgeCount));
-  }
-  return history.WritePlanObject("partition-graph", graph.SerializeAsString());
-}
-
-}  // namespace
 
 absl::StatusOr<StagePlan> PlanVerifyStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
   ASSIGN_OR_RETURN(const StageOutput* pack, history.GetOutput(pb::STAGE_PACK));
   const size_t partition_count = pack->blobs.Find(pb::BLOB_LISTS).size();
   StageBuilder stage(history, pb::STAGE_VERIFY);
-  // The two longest tasks start first.
+  // The longest task starts first.
   pb::TaskInput& router = stage.AddTask(pb::TASK_BUILD_ROUTER);
   router.set_key_count(partition_count);
   AddBlobs(pack->blobs.Find(pb::BLOB_ROUTER_SECTIONS), router);
-  ASSIGN_OR_RETURN(*stage.AddTask(pb::TASK_CUT_SHARDS).mutable_partition_graph(),
-                   WritePartitionGraph(history));
   stage.AddKeyedTasks(pb::TASK_VERIFY, partition_count, [&](pb::TaskInput& task) {
     task.set_list_set_id(pack->summaries[0].list_set_id());
     AddBlob(codec, task);
@@ -80,24 +56,6 @@ absl::Status RunBuildRouterTask(TaskContext& context) {
                    Router::Build(context.spec().metric(), context.layout().dimension(), sections));
   sections.clear();
   return context.WriteBlob(pb::BLOB_ROUTER, 0, router.Serialize());
-}
-
-absl::Status RunCutShardsTask(TaskContext& context) {
-  pb::ShardCutInput graph;
-  RETURN_IF_ERROR(ReadMessage(context.store(), context.input().partition_graph(), graph));
-  std::vector<PartitionVertex> vertices;
-  for (const pb::PartitionSummary& partition : graph.partitions()) {
-    vertices.push_back(
-        {partition.list_count(), {partition.neighbors().begin(), partition.neighbors().end()}});
-  }
-  const uint32_t shard_count = context.spec().shard_count();
-  ASSIGN_OR_RETURN(const std::vector<uint32_t> shards, CutShards(vertices, shard_count));
-  pb::ShardCut cut;
-  for (uint32_t shard = 0; shard < shard_count; ++shard) cut.add_shards();
-  for (uint32_t partition = 0; partition < shards.size(); ++partition) {
-    cut.mutable_shards(static_cast<int>(shards[partition]))->add_partitions(partition);
-  }
-  return context.WriteBlob(pb::BLOB_SHARDS, 0, cut.SerializeAsString());
 }
 
 }  // namespace flashvec

@@ -196,6 +196,12 @@ void AddIndexOptions(CLI::App& command, BuildArguments& arguments) {
   AddField(command, "--shards", request, &Request::set_shard_count,
            "Default: chosen from the number of nodes")
       ->check(is_positive);
+  AddField(command, "--shard-overlap", request, &Request::set_shard_overlap,
+           "The total size of the shards, as a multiple of the index's (default: up to 3)")
+      ->check(MakeRangeValidator(1, 64));
+  AddField(command, "--skipped-share", request, &Request::set_max_skipped_share,
+           "More trades reads for fewer nodes per query (default: from the recall target)")
+      ->check(MakeRangeValidator(0, 0.5));
   AddField(command, "--partition-vectors", request, &Request::set_partition_vector_count,
            "The mean number of vectors in a partition")
       ->check(is_positive);

@@ -141,8 +141,9 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
   info.set_model_tag(request.model_tag());
   info.set_state(v1::BUILD_STATE_RUNNING);
   info.set_start_unix_seconds(std::time(nullptr));
-  ASSIGN_OR_RETURN(const uint32_t fleet_shard_count, fleet_->ChooseShardCount());
-  record.set_shard_count(request.shard_count() != 0 ? request.shard_count() : fleet_shard_count);
+  ASSIGN_OR_RETURN(const ShardSizes sizes, fleet_->ChooseShardSizes());
+  record.set_shard_count(request.shard_count() != 0 ? request.shard_count() : sizes.shard_count);
+  record.set_max_overlapping_bytes(sizes.max_overlapping_bytes);
   if (request.recalibrate()) {
     RETURN_IF_ERROR(SelectBaseVersion(request, record));
   } else if (!request.no_publish() && !request.allow_shrink()) {

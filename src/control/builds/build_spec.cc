@@ -12,6 +12,7 @@ absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& reque
   spec.set_version(record.info().version());
   spec.set_object_prefix(record.object_prefix());
   spec.set_shard_count(record.shard_count());
+  spec.set_max_overlapping_bytes(record.max_overlapping_bytes());
   spec.set_min_vector_count(record.min_vector_count());
   if (record.has_base_manifest()) *spec.mutable_base_manifest() = record.base_manifest();
   if (record.has_live_queries()) *spec.mutable_live_queries() = record.live_queries();
@@ -34,6 +35,8 @@ absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& reque
   spec.set_list_bytes(request.list_bytes());
   spec.set_bits_per_dimension(request.bits_per_dimension());
   spec.set_partition_vector_count(request.partition_vector_count());
+  spec.set_shard_overlap(request.shard_overlap());
+  if (request.has_max_skipped_share()) spec.set_max_skipped_share(request.max_skipped_share());
   spec.set_worker_memory_bytes(request.worker_memory_bytes());
   return NormalizeBuildSpec(std::move(spec));
 }

@@ -50,12 +50,9 @@ class EtcdFleetManager final : public FleetManager {
     return entry->last_reserved_version();
   }
 
-  absl::StatusOr<uint32_t> ChooseShardCount() override {
+  absl::StatusOr<ShardSizes> ChooseShardSizes() override {
     ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
-    // A node that is down now will probably be back while the version is served.
-    const uint32_t node_count = std::ranges::count_if(
-        catalog.nodes, [&](const auto& node) { return !catalog.IsNodeDraining(node.first); });
-    return node_count <= options_.replica_count ? 1 : node_count * options_.shards_per_node;
+    return ComputeShardSizes(options_, catalog);
   }
 
   absl::StatusOr<std::optional<pb::ObjectRef>> FindServedManifest(

@@ -14,6 +14,7 @@
 
 #include "catalog/etcd_client.h"
 #include "control/fleet/fleet_options.h"
+#include "control/fleet/shard_sizes.h"
 #include "flashvec/internal/manifest.pb.h"
 #include "flashvec/v1/admin_service.pb.h"
 #include "storage/objects/object_store.h"
@@ -45,8 +46,7 @@ class FleetManager {
   // version of `shard_count` shards.
   virtual absl::StatusOr<uint64_t> ReserveVersion(std::string_view index, uint32_t shard_count) = 0;
 
-  // The shard count that suits the present nodes, for BuildSpec.shard_count.
-  virtual absl::StatusOr<uint32_t> ChooseShardCount() = 0;
+  virtual absl::StatusOr<ShardSizes> ChooseShardSizes() = 0;
 
   // The manifest of the current version with exactly this tag, or nullopt if there is none.
   virtual absl::StatusOr<std::optional<pb::ObjectRef>> FindServedManifest(

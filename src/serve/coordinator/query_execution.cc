@@ -19,7 +19,7 @@ void QueryExecution::Start(AdmittedQuery query) {
   const Denylist* denylist = query_.pinned.index->denylist.get();
   plan_.Start({.router = &version.router(),
                .probe_model = query_.probe_model,
-               .partition_shards = version.shard_of_partition(),
+               .shard_map = &version.shard_map(),
                .vector_count = version.manifest().vector_count(),
                .max_skipped_share = version.manifest().max_skipped_share()},
               {.vector = query_.request->query(),

@@ -79,9 +79,11 @@ class CatalogNodeState final : public NodeState {
   }
 
   void ReportDamagedList(const VersionData& version, ListId list_id) override {
-    if (list_id.partition >= version.shard_of_partition().size()) return;
-    const uint32_t shard = version.shard_of_partition()[list_id.partition];
-    shard_loader_.ReportDamagedList(version.shard_ids()[shard], list_id);
+    if (list_id.partition >= version.shard_map().partition_count()) return;
+    // A repair verifies the list first, so it leaves the intact copies of other shards alone.
+    for (const uint32_t shard : version.shard_map().GetShards(list_id.partition)) {
+      shard_loader_.ReportDamagedList(version.shard_ids()[shard], list_id);
+    }
   }
 
   std::vector<uint32_t> GetFailedDrives() const override {

@@ -14,23 +14,21 @@ absl::StatusOr<std::shared_ptr<const VersionData>> VersionData::Load(
   ASSIGN_OR_RETURN(Codec codec, Codec::FromProto(manifest.codec()));
   ASSIGN_OR_RETURN(ProbeModel probe_model, ProbeModel::FromProto(manifest.probe_model()));
   ASSIGN_OR_RETURN(Router router, ReadRouter(store, manifest));
+  ASSIGN_OR_RETURN(ShardMap shard_map,
+                   ShardMap::Create(manifest.shards(), router.partition_count()));
   return std::make_shared<const VersionData>(std::move(manifest), std::move(codec),
-                                             std::move(router), std::move(probe_model));
+                                             std::move(router), std::move(shard_map),
+                                             std::move(probe_model));
 }
 
 VersionData::VersionData(pb::VersionManifest manifest, Codec codec, Router router,
-                         ProbeModel probe_model)
+                         ShardMap shard_map, ProbeModel probe_model)
     : manifest_(std::move(manifest)),
       codec_(std::move(codec)),
       router_(std::move(router)),
+      shard_map_(std::move(shard_map)),
       probe_model_(std::move(probe_model)),
-      shard_of_partition_(manifest_.partitions_size()),
       shard_loads_(manifest_.shards_size()) {
-  for (int shard = 0; shard < manifest_.shards_size(); ++shard) {
-    for (const uint32_t partition : manifest_.shards(shard).partitions()) {
-      shard_of_partition_[partition] = shard;
-    }
-  }
   for (const pb::ShardRecord& shard : CreateShardRecords(manifest_)) {
     shard_ids_.push_back(shard.id());
   }

@@ -13,6 +13,7 @@
 #include "index/encoding/codec.h"
 #include "index/probe_model.h"
 #include "index/routing/router.h"
+#include "index/routing/shard_map.h"
 #include "storage/objects/object_store.h"
 
 namespace flashvec {
@@ -24,17 +25,17 @@ class VersionData {
   static absl::StatusOr<std::shared_ptr<const VersionData>> Load(ObjectStore& store,
                                                                  const pb::ObjectRef& manifest_ref);
 
-  VersionData(pb::VersionManifest manifest, Codec codec, Router router, ProbeModel probe_model);
+  VersionData(pb::VersionManifest manifest, Codec codec, Router router, ShardMap shard_map,
+              ProbeModel probe_model);
 
   const pb::VersionManifest& manifest() const { return manifest_; }
   uint64_t version() const { return manifest_.version(); }
   uint64_t list_set_id() const { return manifest_.list_set_id(); }
   const Codec& codec() const { return codec_; }
   const Router& router() const { return router_; }
+  const ShardMap& shard_map() const { return shard_map_; }
   const ProbeModel& probe_model() const { return probe_model_; }
 
-  // Indexed by partition.
-  std::span<const uint32_t> shard_of_partition() const { return shard_of_partition_; }
   // The catalog's ids of the shards, indexed by shard number.
   std::span<const uint64_t> shard_ids() const { return shard_ids_; }
 
@@ -50,8 +51,8 @@ class VersionData {
   const pb::VersionManifest manifest_;
   const Codec codec_;
   const Router router_;
+  const ShardMap shard_map_;
   const ProbeModel probe_model_;
-  std::vector<uint32_t> shard_of_partition_;
   std::vector<uint64_t> shard_ids_;
   mutable std::vector<std::atomic<uint64_t>> shard_loads_;
 };

@@ -32,24 +32,22 @@ absl::StatusOr<std::unique_ptr<StoreIndexSource>> StoreIndexSource::Open(
     ObjectStore& store, const pb::VersionManifest& manifest, size_t cache_bytes) {
   ASSIGN_OR_RETURN(Codec codec, Codec::FromProto(manifest.codec()));
   ASSIGN_OR_RETURN(Router router, ReadRouter(store, manifest));
-  return absl::WrapUnique(
-      new StoreIndexSource(store, manifest, std::move(codec), std::move(router), cache_bytes));
+  ASSIGN_OR_RETURN(ShardMap shard_map,
+                   ShardMap::Create(manifest.shards(), router.partition_count()));
+  return absl::WrapUnique(new StoreIndexSource(store, manifest, std::move(codec), std::move(router),
+                                               std::move(shard_map), cache_bytes));
 }
 
 StoreIndexSource::StoreIndexSource(ObjectStore& store, const pb::VersionManifest& manifest,
-                                   Codec codec, Router router, size_t cache_bytes)
+                                   Codec codec, Router router, ShardMap shard_map,
+                                   size_t cache_bytes)
     : store_(store),
       manifest_(manifest),
       codec_(std::move(codec)),
       router_(std::move(router)),
+      shard_map_(std::move(shard_map)),
       max_list_bytes_(GetMaxListBytes(store, cache_bytes)),
-      max_block_bytes_(cache_bytes - max_list_bytes_),
-      partition_shards_(manifest.partitions_size()) {
-  for (int shard = 0; shard < manifest.shards_size(); ++shard) {
-    for (const uint32_t partition : manifest.shards(shard).partitions()) {
-      partition_shards_[partition] = shard;
-    }
-  }
+      max_block_bytes_(cache_bytes - max_list_bytes_) {
   uint64_t total_bytes = 0;
   for (const pb::PartitionManifest& partition : manifest.partitions()) {
     total_bytes += partition.lists().size();
@@ -60,7 +58,7 @@ StoreIndexSource::StoreIndexSource(ObjectStore& store, const pb::VersionManifest
 LocalSearcher StoreIndexSource::CreateSearcher() {
   return {codec_,
           {.router = &router_,
-           .partition_shards = partition_shards_,
+           .shard_map = &shard_map_,
            .vector_count = manifest_.vector_count(),
            .max_skipped_share = manifest_.max_skipped_share()},
           *this};

@@ -41,7 +41,7 @@ class StoreIndexSource final : public IndexSource {
 
  private:
   StoreIndexSource(ObjectStore& store, const pb::VersionManifest& manifest, Codec codec,
-                   Router router, size_t cache_bytes);
+                   Router router, ShardMap shard_map, size_t cache_bytes);
 
   struct ListRun {
     ListId first_list;
@@ -59,9 +59,9 @@ class StoreIndexSource final : public IndexSource {
   const pb::VersionManifest& manifest_;
   const Codec codec_;
   const Router router_;
+  const ShardMap shard_map_;
   const size_t max_list_bytes_;
   const size_t max_block_bytes_;
-  std::vector<uint32_t> partition_shards_;
   bool all_lists_fit_ = false;
 
   absl::flat_hash_map<uint32_t, std::vector<GroupBlock>> blocks_by_partition_;

@@ -10,29 +10,19 @@
 
 #include "index/encoding/list_format.h"
 #include "index/routing/router.h"
+#include "index/routing/shard_map.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
 
 absl::Status ValidateManifest(const pb::VersionManifest& manifest) {
-  if (!(manifest.max_skipped_share() >= 0 && manifest.max_skipped_share() <= 0.25)) {
+  if (!(manifest.max_skipped_share() >= 0 && manifest.max_skipped_share() <= kMaxSkippedShare)) {
     return absl::DataLossError(absl::StrCat("max_skipped_share is ", manifest.max_skipped_share(),
-                                            "; expected 0 to 0.25"));
+                                            "; expected 0 to ", kMaxSkippedShare));
   }
-  std::vector<uint32_t> sharded_partitions;
-  for (const pb::ShardManifest& shard : manifest.shards()) {
-    std::ranges::copy(shard.partitions(), std::back_inserter(sharded_partitions));
-  }
-  std::ranges::sort(sharded_partitions);
-  if (std::ssize(sharded_partitions) != manifest.partitions_size()) {
-    return absl::DataLossError(absl::StrCat("the shards have ", sharded_partitions.size(),
-                                            " partitions, expected ", manifest.partitions_size()));
-  }
+  RETURN_IF_ERROR(ShardMap::Create(manifest.shards(), manifest.partitions_size()).status());
   for (int index = 0; index < manifest.partitions_size(); ++index) {
-    if (std::cmp_not_equal(sharded_partitions[index], index)) {
-      return absl::DataLossError(absl::StrCat("partition ", index, " is not in exactly one shard"));
-    }
     const pb::PartitionManifest& partition = manifest.partitions(index);
     if (partition.lists().size() !=
         uint64_t{partition.list_count()} * manifest.codec().list_bytes()) {
@@ -46,10 +36,10 @@ absl::Status ValidateManifest(const pb::VersionManifest& manifest) {
 absl::StatusOr<pb::VersionManifest> ReadManifest(ObjectStore& store, const pb::ObjectRef& ref) {
   pb::VersionManifest manifest;
   RETURN_IF_ERROR(ReadMessage(store, ref, manifest));
-  if (manifest.format_version() != kFormatVersion) {
+  if (manifest.format_version() < 1 || manifest.format_version() > kFormatVersion) {
     return absl::FailedPreconditionError(
         absl::StrCat("manifest ", ref.key(), " has format version ", manifest.format_version(),
-                     ", this release reads ", kFormatVersion));
+                     ", this release reads 1 to ", kFormatVersion));
   }
   RETURN_IF_ERROR(AddContext(ValidateManifest(manifest), absl::StrCat("manifest ", ref.key())));
   return manifest;

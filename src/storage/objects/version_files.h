@@ -19,13 +19,13 @@ namespace flashvec {
 
 class Router;
 
-inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr uint32_t kFormatVersion = 2;
 
-// Returns DATA_LOSS unless every partition is in exactly one shard and the size of its lists agrees
-// with its list count.
+// Returns DATA_LOSS unless the shards are valid and the size of each partition's lists agrees with
+// its list count.
 absl::Status ValidateManifest(const pb::VersionManifest& manifest);
 
-// Returns FAILED_PRECONDITION for another format version. Applies ValidateManifest.
+// Returns FAILED_PRECONDITION for a later format version. Applies ValidateManifest.
 absl::StatusOr<pb::VersionManifest> ReadManifest(ObjectStore& store, const pb::ObjectRef& ref);
 
 absl::StatusOr<Router> ReadRouter(ObjectStore& store, const pb::VersionManifest& manifest);

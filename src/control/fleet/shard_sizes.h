@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstdint>
+
+#include "catalog/catalog.h"
+#include "control/fleet/fleet_options.h"
+
+namespace flashvec {
+
+// The fields of BuildSpec with the same names.
+struct ShardSizes {
+  uint32_t shard_count = 1;
+  uint64_t max_overlapping_bytes = 0;
+};
+
+// The sizes that suit the nodes of `catalog` and their free drive space.
+ShardSizes ComputeShardSizes(const FleetOptions& options, const Catalog& catalog);
+
+}  // namespace flashvec
