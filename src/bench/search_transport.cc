@@ -5,6 +5,8 @@
 #include <stdexcept>
 #include <utility>
 
+#include <spdlog/spdlog.h>
+
 #include "flashvec/v1/search.grpc.pb.h"
 #include "rpc/grpc/grpc_channel.h"
 #include "util/status_macros.h"
@@ -13,6 +15,7 @@ namespace flashvec {
 namespace {
 
 constexpr auto kConnectTimeout = std::chrono::seconds(2);
+constexpr auto kRoutingTableTimeout = std::chrono::seconds(15);
 
 class NativeTransport final : public SearchTransport {
  public:
@@ -22,6 +25,12 @@ class NativeTransport final : public SearchTransport {
 
   void SearchAsync(const SearchQuery& query, std::function<void(SearchResult)> on_result) override {
     client_.SearchAsync(query, std::move(on_result));
+  }
+
+  void WaitUntilRoutesLoaded(std::string_view index, std::string_view model_tag) override {
+    if (!client_.WaitUntilRoutesLoaded(index, model_tag, kRoutingTableTimeout)) {
+      spdlog::warn("the routing table of index {} is not loaded; queries go to any node", index);
+    }
   }
 
  private:

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include <absl/status/statusor.h>
@@ -21,6 +22,9 @@ class SearchTransport {
   // Has the contract of Client::SearchAsync.
   virtual void SearchAsync(const SearchQuery& query,
                            std::function<void(SearchResult)> on_result) = 0;
+
+  // Waits a few seconds for the routing table, if the front end uses one.
+  virtual void WaitUntilRoutesLoaded(std::string_view /*index*/, std::string_view /*model_tag*/) {}
 };
 
 // Both functions wait a few seconds for their connections, and succeed even if nodes are down.

@@ -1,22 +1,33 @@
-flashvec_add_module(client flashvec_rpc)
+flashvec_add_module(client flashvec_index flashvec_rpc)
 
 # The installable library, flashvec::client. It hides its dependencies, so a program that uses it
 # needs none of their headers. It compiles its own position-independent copy of the few sources that
-# it needs, which keeps gRPC and the server's message descriptors out of it.
+# it needs, which keeps gRPC and most of the server's message descriptors out of it.
 find_package(OpenSSL REQUIRED)
-add_library(flashvec_client_shared SHARED
-  client.cc client_thread.cc node_selector.cc
+find_package(hwy CONFIG REQUIRED)
+set(messages v1/metric v1/search internal/client_routing internal/codec internal/manifest
+             internal/probe_model)
+list(TRANSFORM messages REPLACE "(.+)" "${PROJECT_BINARY_DIR}/proto/flashvec/\\1.pb.cc")
+set_source_files_properties(${messages} PROPERTIES GENERATED ON)
+get_target_property(client_sources flashvec_client SOURCES)
+add_library(flashvec_client_shared SHARED ${client_sources} ${messages}
+  ../index/kernels/dense_kernels.cc ../index/kernels/selection.cc ../index/metric.cc
+  ../index/routing/cell_geometry.cc ../index/routing/centroid_block.cc
+  ../index/routing/centroid_kernels.cc ../index/routing/centroid_tree.cc
+  ../index/routing/router.cc ../index/routing/shard_map.cc
   ../rpc/address.cc ../rpc/native/connection.cc ../rpc/native/frame.cc
-  ../rpc/native/rpc_channel.cc ../rpc/security.cc ../util/status.cc
-  ${PROJECT_BINARY_DIR}/proto/flashvec/v1/search.pb.cc)
-set_source_files_properties(${PROJECT_BINARY_DIR}/proto/flashvec/v1/search.pb.cc
-                            PROPERTIES GENERATED ON)
+  ../rpc/native/rpc_channel.cc ../rpc/security.cc ../util/hash.cc ../util/status.cc)
 add_dependencies(flashvec_client_shared flashvec_proto)
 target_include_directories(flashvec_client_shared PRIVATE .. INTERFACE $<INSTALL_INTERFACE:include>)
 target_include_directories(flashvec_client_shared SYSTEM PRIVATE ${PROJECT_BINARY_DIR}/proto)
 target_compile_features(flashvec_client_shared PUBLIC cxx_std_20)
-target_link_libraries(flashvec_client_shared PRIVATE protobuf::libprotobuf OpenSSL::SSL)
-target_link_options(flashvec_client_shared PRIVATE
+target_link_libraries(flashvec_client_shared PRIVATE protobuf::libprotobuf OpenSSL::SSL
+                      hwy::hwy hwy::hwy_contrib ${XXHASH_LIBRARY})
+target_compile_definitions(flashvec_client_shared PRIVATE
+                           $<TARGET_PROPERTY:flashvec_index,INTERFACE_COMPILE_DEFINITIONS>)
+# The linker discards the functions that build a router, and with them their dependencies.
+target_compile_options(flashvec_client_shared PRIVATE -ffunction-sections -fdata-sections)
+target_link_options(flashvec_client_shared PRIVATE LINKER:--gc-sections,--no-undefined
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(flashvec_client_shared PROPERTIES
   OUTPUT_NAME flashvec_client EXPORT_NAME client EXPORT_COMPILE_COMMANDS OFF

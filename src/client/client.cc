@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <future>
+#include <optional>
 #include <stdexcept>
 #include <thread>
 #include <utility>
@@ -11,6 +12,7 @@
 
 #include "client/client_thread.h"
 #include "client/epoch_table.h"
+#include "client/route_directory.h"
 #include "rpc/security.h"
 #include "util/status_macros.h"
 
@@ -22,6 +24,17 @@ constexpr std::chrono::microseconds kMaxTimeout = std::chrono::hours(1);
 
 TimePoint GetDeadline(const SearchQuery& query) {
   return Clock::now() + std::clamp(query.timeout, std::chrono::microseconds(0), kMaxTimeout);
+}
+
+bool PollUntil(const std::function<bool()>& condition, std::chrono::milliseconds timeout) {
+  const TimePoint start = Clock::now();
+  while (!condition()) {
+    if (std::chrono::floor<std::chrono::milliseconds>(Clock::now() - start) >= timeout) {
+      return false;
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  return true;
 }
 
 }  // namespace
@@ -36,11 +49,12 @@ struct Client::State {
                      Security::Load({.tls_ca_file = options.tls_ca_file,
                                      .query_token = options.token,
                                      .allow_insecure = options.allow_insecure}));
+    routes.emplace(options.addresses, security, options.max_routing_table_bytes, epochs);
     while (threads.size() < options.thread_count) {
-      ASSIGN_OR_RETURN(
-          auto thread,
-          ClientThread::Start(options.addresses, security,
-                              options.max_pending_query_count / options.thread_count, epochs));
+      ASSIGN_OR_RETURN(auto thread,
+                       ClientThread::Start(options.addresses, security,
+                                           options.max_pending_query_count / options.thread_count,
+                                           epochs, *routes));
       threads.push_back(std::move(thread));
     }
     return absl::OkStatus();
@@ -52,6 +66,7 @@ struct Client::State {
   }
 
   EpochTable epochs;
+  std::optional<RouteDirectory> routes;
   std::vector<std::unique_ptr<ClientThread>> threads;
   std::atomic<size_t> next_thread = 0;
 };
@@ -68,14 +83,20 @@ Client::Client(const ClientOptions& options) : state_(std::make_unique<State>())
 Client::~Client() = default;
 
 bool Client::WaitUntilConnected(std::chrono::milliseconds timeout) {
-  const TimePoint start = Clock::now();
-  while (!std::ranges::all_of(state_->threads, &ClientThread::IsFullyConnected)) {
-    if (std::chrono::floor<std::chrono::milliseconds>(Clock::now() - start) >= timeout) {
-      return false;
-    }
-    std::this_thread::sleep_for(std::chrono::milliseconds(1));
-  }
-  return true;
+  return PollUntil(
+      [&] { return std::ranges::all_of(state_->threads, &ClientThread::IsFullyConnected); },
+      timeout);
+}
+
+bool Client::WaitUntilRoutesLoaded(std::string_view index, std::string_view model_tag,
+                                   std::chrono::milliseconds timeout) {
+  state_->routes->RequestRefresh(index, model_tag);
+  return PollUntil(
+      [&] {
+        return std::ranges::all_of(state_->threads, &ClientThread::IdentifyNodes) &&
+               state_->routes->IsLoaded(index, model_tag);
+      },
+      timeout);
 }
 
 SearchResult Client::Search(const SearchQuery& query) {
@@ -100,8 +121,10 @@ void Client::SearchAsync(const SearchQuery& query, std::function<void(SearchResu
   request.set_model_tag(query.model_tag);
   request.mutable_exclude_ids()->Add(query.exclude_ids.begin(), query.exclude_ids.end());
   request.set_min_epoch(state_->epochs.GetEpoch(query.index));
+  Route route = state_->routes->FindRoute(query.index, query.model_tag, query.vector);
   const size_t thread = state_->next_thread++ % state_->threads.size();
-  state_->threads[thread]->Search(std::move(request), deadline, std::move(on_result));
+  state_->threads[thread]->Search(std::move(request), std::move(route), deadline,
+                                  std::move(on_result));
 }
 
 }  // namespace flashvec

@@ -36,7 +36,8 @@ enum class ErrorCode {
 std::string GetErrorCodeName(ErrorCode code);
 
 struct ClientOptions {
-  // The native "host:port" addresses of the nodes. Any node answers any query.
+  // The native "host:port" addresses of the nodes. Any node answers any query, but the nodes that
+  // hold its lists answer fastest, so list them all. The client contacts no other address.
   std::vector<std::string> addresses;
   std::string token;
   // PEM certificates that sign the nodes' certificates. If set, connections use TLS.
@@ -47,6 +48,10 @@ struct ClientOptions {
   size_t thread_count = 1;
   // Further queries fail with kResourceExhausted.
   size_t max_pending_query_count = 65536;
+  // The client loads the routing table of each index that it searches, about 5 MB for 100 million
+  // vectors, to find the nodes that hold a query's lists. With a larger table than this, it sends
+  // the index's queries to any node, which needs two more round trips to its peers.
+  size_t max_routing_table_bytes = size_t{256} << 20;
 };
 
 // The views need to be valid only during the call that takes the query.
@@ -88,8 +93,8 @@ struct SearchResult {
   bool ok() const { return code == ErrorCode::kOk; }
 };
 
-// Spreads queries over the nodes, and repeats a query on another node when its node disconnects,
-// falls silent or is unavailable. Thread-safe; share one client in a process.
+// Sends each query to a node that holds its lists, and repeats it on another when that node
+// disconnects, is slow, falls silent or refuses. Thread-safe; share one client in a process.
 class Client {
  public:
   // Starts to connect in the background. Throws std::invalid_argument for invalid options; no other
@@ -103,6 +108,12 @@ class Client {
   // Waits until every connection is established, and returns false if `timeout` passes first.
   // Optional: it keeps connection set-up out of the first queries' timeouts.
   bool WaitUntilConnected(std::chrono::milliseconds timeout);
+
+  // Waits until the queries of `index` and `model_tag` are routed, or their table is known to be
+  // too large, and returns false if `timeout` passes first. Optional: otherwise the first answer
+  // starts the download, and queries go to any node meanwhile.
+  bool WaitUntilRoutesLoaded(std::string_view index, std::string_view model_tag,
+                             std::chrono::milliseconds timeout);
 
   // Blocks until the answer, an error or the timeout. Must not be called in a callback.
   SearchResult Search(const SearchQuery& query);

@@ -167,7 +167,7 @@ TEST(ClientTest, RetriesAddABoundedLoad) {
   EXPECT_LE(first.request_count() + second.request_count(), 5000 + 500 + 256);
 }
 
-TEST(ClientTest, DoesNotRetryOverloadOrBadInput) {
+TEST(ClientTest, DoesNotRetryOverloadWithoutARouteOrBadInput) {
   for (const absl::Status& error :
        {absl::ResourceExhaustedError("overloaded"), absl::InvalidArgumentError("k is 0")}) {
     const FakeNode first(CreateRefusal(error));

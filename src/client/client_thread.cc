@@ -21,10 +21,6 @@ using std::chrono::milliseconds;
 constexpr Duration kMonitorInterval = milliseconds(1);
 // A query that crashes nodes must not reach all of them.
 constexpr size_t kMaxDeliveredAttemptCount = 3;
-// Hedges and retries after a refusal add at most 10% to the load. The reserve covers the queries
-// that are pending on a node when it stops.
-constexpr double kRetriesPerQuery = 0.1;
-constexpr double kMaxRetryBudget = 256;
 
 // A timer fires late, so it is set early enough for the error to arrive by the deadline.
 TimePoint GetExpiryTime(TimePoint now, TimePoint deadline) {
@@ -60,8 +56,8 @@ SearchResult CreateErrorResult(const absl::Status& error) {
 
 absl::StatusOr<std::unique_ptr<ClientThread>> ClientThread::Start(
     const std::vector<std::string>& addresses, const std::shared_ptr<const Security>& security,
-    size_t max_pending_query_count, EpochTable& epochs) {
-  std::unique_ptr<ClientThread> thread(new ClientThread(max_pending_query_count, epochs));
+    size_t max_pending_query_count, EpochTable& epochs, RouteDirectory& routes) {
+  std::unique_ptr<ClientThread> thread(new ClientThread(max_pending_query_count, epochs, routes));
   std::vector<std::unique_ptr<RpcChannel>> channels;
   for (const std::string& address : addresses) {
     ASSIGN_OR_RETURN(channels.emplace_back(), RpcChannel::Create(thread->context_, address,
@@ -72,11 +68,12 @@ absl::StatusOr<std::unique_ptr<ClientThread>> ClientThread::Start(
   return thread;
 }
 
-ClientThread::ClientThread(size_t max_pending_query_count, EpochTable& epochs)
+ClientThread::ClientThread(size_t max_pending_query_count, EpochTable& epochs,
+                           RouteDirectory& routes)
     : max_pending_query_count_(max_pending_query_count),
       epochs_(epochs),
+      routes_(routes),
       work_guard_(context_.get_executor()),
-      retry_budget_(kMaxRetryBudget),
       monitor_timer_(context_) {}
 
 ClientThread::~ClientThread() {
@@ -94,22 +91,31 @@ void ClientThread::CancelQueries() {
 
 bool ClientThread::IsFullyConnected() {
   std::packaged_task<bool()> check([this] {
-    for (size_t node = 0; node < nodes_->node_count(); ++node) {
-      if (!nodes_->GetChannel(node).IsConnected()) return false;
-    }
-    return true;
+    return std::ranges::all_of(nodes_->links(),
+                               [](const NodeLink& link) { return link.channel().IsConnected(); });
   });
   return asio::post(context_, std::move(check)).get();
 }
 
-void ClientThread::Search(v1::SearchRequest request, TimePoint deadline, ResultCallback on_result) {
-  asio::post(context_, [this, request = std::move(request), deadline,
+bool ClientThread::IdentifyNodes() {
+  std::packaged_task<bool()> identify([this] {
+    nodes_->MonitorNodes(Clock::now());
+    return std::ranges::all_of(nodes_->links(), [](const NodeLink& link) {
+      return link.node_key() || !link.channel().IsConnected();
+    });
+  });
+  return asio::post(context_, std::move(identify)).get();
+}
+
+void ClientThread::Search(v1::SearchRequest request, Route route, TimePoint deadline,
+                          ResultCallback on_result) {
+  asio::post(context_, [this, request = std::move(request), route = std::move(route), deadline,
                         on_result = std::move(on_result)]() mutable {
-    StartQuery(std::move(request), deadline, std::move(on_result));
+    StartQuery(std::move(request), std::move(route), deadline, std::move(on_result));
   });
 }
 
-void ClientThread::StartQuery(v1::SearchRequest request, TimePoint deadline,
+void ClientThread::StartQuery(v1::SearchRequest request, Route route, TimePoint deadline,
                               ResultCallback on_result) {
   if (nodes_ == nullptr) {
     on_result(CreateCancelledResult());
@@ -120,11 +126,11 @@ void ClientThread::StartQuery(v1::SearchRequest request, TimePoint deadline,
         absl::ResourceExhaustedError("the client has reached its max_pending_query_count")));
     return;
   }
+  const TimePoint now = Clock::now();
   const uint64_t id = ++last_query_id_;
   Query& query = *(queries_[id] = std::make_unique<Query>(
-                       id, std::move(request), std::move(on_result),
-                       asio::steady_timer(context_, GetExpiryTime(Clock::now(), deadline))));
-  retry_budget_ = std::min(retry_budget_ + kRetriesPerQuery, kMaxRetryBudget);
+                       id, std::move(request), std::move(route), std::move(on_result), now,
+                       asio::steady_timer(context_, GetExpiryTime(now, deadline))));
   if (!StartAttempt(query)) {
     FailAtDeadline(query);
     return;
@@ -137,35 +143,48 @@ void ClientThread::StartQuery(v1::SearchRequest request, TimePoint deadline,
   });
 }
 
-bool ClientThread::StartAttempt(Query& query) {
+bool ClientThread::StartAttempt(Query& query, NodeRequirements requirements) {
   const TimePoint now = Clock::now();
   const int64_t timeout_us = (query.timer.expiry() - now) / std::chrono::microseconds(1);
   if (timeout_us <= 0 || query.delivered_attempt_count == kMaxDeliveredAttemptCount) return false;
-  const std::optional<size_t> node = nodes_->SelectNode(query.tried_nodes, now);
+  requirements.replicas = query.route.replicas;
+  requirements.excluded_nodes = query.tried_nodes;
+  const std::optional<size_t> node = nodes_->SelectNode(requirements, now);
   if (!node) return false;
 
-  RpcChannel& channel = nodes_->GetChannel(*node);
-  if (channel.IsConnected()) ++query.delivered_attempt_count;
+  NodeLink& link = nodes_->links()[*node];
+  if (link.channel().IsConnected()) ++query.delivered_attempt_count;
   query.request.set_timeout_us(std::min<int64_t>(timeout_us, std::numeric_limits<uint32_t>::max()));
-  const CallId call_id =
-      channel.Call(pb::NODE_METHOD_SEARCH, query.request,
-                   [this, &query, node = *node](const absl::StatusOr<std::string_view>& reply) {
-                     HandleReply(query, node, reply);
-                   });
+  const CallId call_id = link.channel().Call(
+      pb::NODE_METHOD_SEARCH, query.request,
+      [this, &query, node = *node](const absl::StatusOr<std::string_view>& reply) {
+        HandleReply(query, node, reply);
+      });
+  link.RecordSend(now);
   query.tried_nodes.push_back(*node);
-  query.pending_attempts.push_back({*node, call_id});
+  query.pending_attempts.push_back({*node, call_id, now});
   return true;
 }
 
-bool ClientThread::StartBudgetedAttempt(Query& query) {
-  if (retry_budget_ < 1 || !StartAttempt(query)) return false;
-  retry_budget_ -= 1;
+bool ClientThread::StartBudgetedAttempt(Query& query, const NodeRequirements& requirements) {
+  if (!hedge_policy_.HasBudget() || !StartAttempt(query, requirements)) return false;
+  hedge_policy_.SpendBudget();
   return true;
+}
+
+bool ClientThread::StartAttemptOnIdleReplica(Query& query, TimePoint now) {
+  return StartBudgetedAttempt(
+      query, {.max_load = (query.timer.expiry() - now) / 2, .worst_health = NodeHealth::kHealthy});
 }
 
 void ClientThread::HandleReply(Query& query, size_t node,
                                const absl::StatusOr<std::string_view>& reply) {
-  query.pending_attempts.erase(std::ranges::find(query.pending_attempts, node, &Attempt::node));
+  const TimePoint now = Clock::now();
+  const auto* attempt = std::ranges::find(query.pending_attempts, node, &Attempt::node);
+  if (reply.ok() || absl::IsDeadlineExceeded(reply.status())) {
+    nodes_->RecordLatency(node, now - attempt->send_time, /*is_lower_bound=*/!reply.ok(), now);
+  }
+  query.pending_attempts.erase(attempt);
   absl::StatusOr<SearchResult> result = reply.ok() ? ParseAnswer(query, *reply) : reply.status();
   if (!result.ok()) {
     HandleError(query, node, result.status());
@@ -188,6 +207,9 @@ absl::StatusOr<SearchResult> ClientThread::ParseAnswer(const Query& query, std::
   if (response_.epoch() > query.request.min_epoch()) {
     epochs_.RecordEpoch(query.request.index(), response_.epoch());
   }
+  if (response_.version() != query.route.version) {
+    routes_.RequestRefresh(query.request.index(), query.request.model_tag());
+  }
   const v1::SearchCost& cost = response_.cost();
   return SearchResult{.ids = {response_.ids().begin(), response_.ids().end()},
                       .distances = {response_.distances().begin(), response_.distances().end()},
@@ -201,13 +223,22 @@ absl::StatusOr<SearchResult> ClientThread::ParseAnswer(const Query& query, std::
 }
 
 void ClientThread::HandleError(Query& query, size_t node, const absl::Status& error) {
+  const TimePoint now = Clock::now();
+  NodeLink& link = nodes_->links()[node];
   if (absl::IsUnavailable(error)) {
     // A query whose connection failed no longer loads that node, so repeating it needs no budget.
-    const bool was_refused = nodes_->GetChannel(node).IsConnected();
-    if (was_refused) nodes_->ReportUnavailable(node, Clock::now());
-    if (was_refused ? StartBudgetedAttempt(query) : StartAttempt(query)) return;
+    const bool was_refused = link.channel().IsConnected();
+    if (was_refused) link.RecordUnavailable(now);
+    if (was_refused ? StartBudgetedAttempt(query, {}) : StartAttempt(query)) return;
+  } else if (absl::IsResourceExhausted(error)) {
+    link.RecordOverload(now);
+    // Without a route, the overloaded node may be one that every coordinator needs.
+    if (!query.route.replicas.empty() && query.pending_attempts.empty() &&
+        StartAttemptOnIdleReplica(query, now)) {
+      return;
+    }
   }
-  // RESOURCE_EXHAUSTED is never retried, but an attempt that is already pending may still succeed.
+  // An attempt that is already pending may still succeed.
   const bool is_node_specific = absl::IsUnavailable(error) || absl::IsResourceExhausted(error);
   if (!is_node_specific || query.pending_attempts.empty()) {
     FinishQuery(query, CreateErrorResult(error));
@@ -222,39 +253,41 @@ void ClientThread::FailAtDeadline(Query& query) {
 void ClientThread::FinishQuery(Query& query, SearchResult result) {
   const auto entry = queries_.extract(query.id);
   result.attempt_count = query.tried_nodes.size();
+  const TimePoint now = Clock::now();
+  hedge_policy_.RecordQuery(now - query.start_time, query.timer.expiry() - query.start_time);
   query.on_result(std::move(result));
-  for (const auto& [node, call_id] : query.pending_attempts) {
-    nodes_->GetChannel(node).Cancel(call_id);
+  for (const auto& [node, call_id, send_time] : query.pending_attempts) {
+    nodes_->links()[node].channel().Cancel(call_id);
+    nodes_->RecordLatency(node, now - send_time, /*is_lower_bound=*/true, now);
   }
 }
 
 void ClientThread::ScheduleMonitor() {
   // With one node there is nowhere to fail over to.
-  if (nodes_->node_count() == 1 || std::exchange(is_monitor_scheduled_, true)) return;
+  if (nodes_->links().size() == 1 || std::exchange(is_monitor_scheduled_, true)) return;
   monitor_timer_.expires_after(kMonitorInterval);
   monitor_timer_.async_wait([this](const asio::error_code&) {
     is_monitor_scheduled_ = false;
     if (queries_.empty()) return;
-    HedgeQueriesOfSilentNodes();
+    HedgeQueries();
     ScheduleMonitor();
   });
 }
 
-void ClientThread::HedgeQueriesOfSilentNodes() {
+void ClientThread::HedgeQueries() {
   const TimePoint now = Clock::now();
-  bool has_silent_calls = false;
-  for (size_t node = 0; node < nodes_->node_count(); ++node) {
-    nodes_->DetectSilence(node, now);
-    has_silent_calls |=
-        nodes_->IsSilent(node) && nodes_->GetChannel(node).GetPendingCallCount() > 0;
-  }
-  if (!has_silent_calls) return;
-  const auto is_silent = [&](const Attempt& attempt) { return nodes_->IsSilent(attempt.node); };
+  nodes_->MonitorNodes(now);
+  const auto is_silent = [&](const Attempt& attempt) {
+    return nodes_->links()[attempt.node].IsSilent();
+  };
   for (const auto& [id, query] : queries_) {
-    if (retry_budget_ < 1) return;
-    if (std::ranges::all_of(query->pending_attempts, is_silent) &&
-        nodes_->HasResponsiveNode(query->tried_nodes)) {
-      StartBudgetedAttempt(*query);
+    if (!hedge_policy_.HasBudget()) return;
+    if (std::ranges::all_of(query->pending_attempts, is_silent)) {
+      StartBudgetedAttempt(*query, {.worst_health = NodeHealth::kRefusing});
+    } else if (query->pending_attempts.size() == 1 &&
+               now - query->pending_attempts.front().send_time >=
+                   hedge_policy_.GetHedgeDelay(query->timer.expiry() - query->start_time)) {
+      StartAttemptOnIdleReplica(*query, now);
     }
   }
 }

@@ -1,4 +1,4 @@
-// One client thread's connections, and what it knows about the health and load of each node.
+// Chooses the node for each attempt of one client thread.
 #pragma once
 
 #include <cstddef>
@@ -7,53 +7,44 @@
 #include <span>
 #include <vector>
 
-#include "rpc/native/rpc_channel.h"
+#include "client/node_link.h"
 #include "util/clock.h"
 #include "util/random.h"
 
 namespace flashvec {
+
+struct NodeRequirements {
+  // The replicas of the query's home shard, if they are known.
+  std::span<const NodeKey> replicas;
+  std::span<const size_t> excluded_nodes;
+  // Set for an attempt that adds to the load, which only a healthy node with at most this backlog
+  // may get, and only a replica if those are known.
+  std::optional<Duration> max_load;
+  NodeHealth worst_health = NodeHealth::kDisconnected;
+};
 
 // Confined to the thread of its channels. Nodes are named by their index.
 class NodeSelector {
  public:
   NodeSelector(std::vector<std::unique_ptr<RpcChannel>> channels, uint64_t seed);
 
-  size_t node_count() const { return nodes_.size(); }
-  RpcChannel& GetChannel(size_t node) const { return *nodes_[node].channel; }
+  std::span<NodeLink> links() { return links_; }
 
-  // Returns the less loaded of two random nodes among the healthiest that are not in `excluded`,
-  // or std::nullopt if all are.
-  std::optional<size_t> SelectNode(std::span<const size_t> excluded, TimePoint now);
+  // Returns the cheaper of two random nodes among the healthiest that qualify, replicas before
+  // others of the same health, or std::nullopt if none qualifies.
+  std::optional<size_t> SelectNode(const NodeRequirements& requirements, TimePoint now);
 
-  // Avoids `node` for a short time.
-  void ReportUnavailable(size_t node, TimePoint now);
+  // See NodeLink::RecordLatency.
+  void RecordLatency(size_t node, Duration latency, bool is_lower_bound, TimePoint now);
 
-  // Returns whether a node outside `excluded` is connected and not silent.
-  bool HasResponsiveNode(std::span<const size_t> excluded) const;
-
-  // To be called about once a millisecond while calls are pending. Pings a node that owes an answer
-  // and has sent nothing. If the ping becomes overdue, the node is silent until it sends a byte.
-  void DetectSilence(size_t node, TimePoint now);
-  bool IsSilent(size_t node) const;
+  // To be called about once a millisecond while calls are pending.
+  void MonitorNodes(TimePoint now);
 
  private:
-  // Best first.
-  enum class Health { kHealthy, kRefusing, kSilent, kDisconnected };
-
-  struct NodeRecord {
-    std::unique_ptr<RpcChannel> channel;
-    TimePoint refusing_until;
-    // Set while DetectSilence waits for a ping's answer.
-    std::optional<TimePoint> ping_time;
-    bool is_ping_overdue = false;
-    Duration mean_ping_latency{0};
-  };
-
-  Health GetHealth(size_t node, TimePoint now) const;
-  uint64_t EstimateCost(size_t node, TimePoint now) const;
-
-  std::vector<NodeRecord> nodes_;
+  // Never resized, because the callbacks of a link point to it.
+  std::vector<NodeLink> links_;
   Random random_;
+  Duration typical_latency_ = std::chrono::milliseconds(2);
   // Scratch space of SelectNode.
   std::vector<size_t> candidates_;
 };

@@ -48,6 +48,7 @@ class ServingThread {
 
   // For handlers that run on this thread.
   SearchBalancer& search_balancer() { return search_balancer_; }
+  const ServingView& view() const { return *context_.view; }
   ShardService& shard_service() { return shard_service_; }
   uint32_t GetLoadWord();
 

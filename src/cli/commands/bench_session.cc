@@ -74,6 +74,8 @@ absl::StatusOr<BenchSession> BenchSession::Create(const ClusterConnection& clust
   RETURN_IF_ERROR(session.LoadGroundTruth(cluster));
   ASSIGN_OR_RETURN(session.transport_, cluster.ConnectToNodes(session.options_.query.front_end,
                                                               session.options_.thread_count));
+  session.transport_->WaitUntilRoutesLoaded(session.options_.query.index,
+                                            session.options_.query.model_tag);
   return session;
 }
 

@@ -9,7 +9,8 @@
 
 namespace flashvec {
 
-FakeNode::FakeNode(Handler handler, const SecurityOptions& security) {
+FakeNode::FakeNode(Handler handler, const SecurityOptions& security,
+                   std::vector<RpcMethod> other_methods) {
   const auto search = [this, handler = std::move(handler)](size_t, std::string_view bytes,
                                                            ServerCall call) {
     v1::SearchRequest request;
@@ -17,8 +18,9 @@ FakeNode::FakeNode(Handler handler, const SecurityOptions& security) {
     ++request_count_;
     handler(request, std::move(call));
   };
-  server_ = RpcServer::Start({}, Security::Load(security).value(),
-                             {{{pb::NODE_METHOD_SEARCH, Role::kQuery, search}}}, {&context_})
+  RpcService service{.methods = std::move(other_methods)};
+  service.methods.push_back({pb::NODE_METHOD_SEARCH, Role::kQuery, search});
+  server_ = RpcServer::Start({}, Security::Load(security).value(), std::move(service), {&context_})
                 .value();
   thread_ = std::thread([this] { context_.run(); });
 }

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 #include <thread>
+#include <vector>
 
 #include <asio/io_context.hpp>
 
@@ -18,7 +19,8 @@ class FakeNode {
  public:
   using Handler = std::function<void(const v1::SearchRequest& request, ServerCall call)>;
 
-  explicit FakeNode(Handler handler, const SecurityOptions& security = {});
+  explicit FakeNode(Handler handler, const SecurityOptions& security = {},
+                    std::vector<RpcMethod> other_methods = {});
   ~FakeNode();
 
   const std::string& address() const { return server_->address(); }

@@ -2,8 +2,14 @@
 
 #include <utility>
 
+#include <absl/strings/str_cat.h>
+
+#include "serve/frontend/routing_service.h"
+
 namespace flashvec {
 namespace {
+
+using ServingThreads = std::vector<std::unique_ptr<ServingThread>>;
 
 // Connects `call` to the work that `start` begins: the work's result answers the call, and the
 // call's cancellation cancels the work through `executor`.
@@ -38,6 +44,40 @@ void HandleShardRequest(ShardService& service, pb::NodeMethod method, std::strin
   });
 }
 
+// Returns a method for clients that `answer` computes from the thread's view, without waiting.
+template <typename Request, typename Answer>
+RpcMethod CreateViewMethod(pb::NodeMethod number, const ServingThreads& threads, Answer answer) {
+  return {static_cast<MethodNumber>(number), Role::kQuery,
+          [&threads, answer](size_t index, std::string_view bytes, ServerCall call) {
+            Request request;
+            if (!request.ParseFromString(bytes)) {
+              return call.Fail(absl::InvalidArgumentError(
+                  absl::StrCat("the request is not a valid ", request.GetTypeName())));
+            }
+            const auto response = answer(threads[index]->view(), request);
+            if (!response.ok()) return call.Fail(response.status());
+            call.Reply(*response);
+          }};
+}
+
+void AddRoutingMethods(const ServingThreads& threads, RpcService& service) {
+  const auto tables = std::make_shared<RoutingTableServer>();
+  service.methods.push_back(CreateViewMethod<pb::GetNodeKeyRequest>(
+      pb::NODE_METHOD_GET_NODE_KEY, threads,
+      [](const ServingView& view, const auto& /*request*/) { return GetNodeKey(view); }));
+  service.methods.push_back(CreateViewMethod<pb::GetPlacementRequest>(
+      pb::NODE_METHOD_GET_PLACEMENT, threads,
+      [tables](const ServingView& view, const auto& request) {
+        tables->ReleaseIdleTables(Clock::now());
+        return GetPlacement(view, request);
+      }));
+  service.methods.push_back(CreateViewMethod<pb::GetTableChunkRequest>(
+      pb::NODE_METHOD_GET_TABLE_CHUNK, threads,
+      [tables](const ServingView& view, const auto& request) {
+        return tables->GetChunk(view, request, Clock::now());
+      }));
+}
+
 }  // namespace
 
 RpcService CreateNativeService(const std::vector<std::unique_ptr<ServingThread>>& threads) {
@@ -56,6 +96,7 @@ RpcService CreateNativeService(const std::vector<std::unique_ptr<ServingThread>>
            HandleShardRequest(threads[index]->shard_service(), method, request, std::move(call));
          }});
   }
+  AddRoutingMethods(threads, service);
   return service;
 }
 

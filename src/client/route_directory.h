@@ -1,0 +1,96 @@
+// Where a client should send each query. Any node gives the same answer, so a missing or stale
+// route costs only time. See journal/client-routing.md.
+#pragma once
+
+#include <condition_variable>
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <string>
+#include <string_view>
+#include <thread>
+#include <utility>
+#include <vector>
+
+#include <absl/container/inlined_vector.h>
+
+#include "client/epoch_table.h"
+#include "client/routing_source.h"
+
+namespace flashvec {
+
+// Identifies a node, whatever address a client reaches it by.
+using NodeKey = uint64_t;
+
+struct Route {
+  // The version that was current when the placement was read; 0 if none has been read.
+  uint64_t version = 0;
+  // The replicas of the query's home shard. Empty if they are unknown.
+  absl::InlinedVector<NodeKey, 4> replicas;
+};
+
+// Keeps the placement and the routing tables of every index and model tag that is in use up to
+// date, on a thread of its own. Thread-safe, and no method waits for the network.
+class RouteDirectory {
+ public:
+  // Tables above `max_table_bytes` are not loaded. `epochs` must outlive this object.
+  RouteDirectory(std::vector<std::string> addresses, std::shared_ptr<const Security> security,
+                 size_t max_table_bytes, const EpochTable& epochs);
+
+  Route FindRoute(std::string_view index, std::string_view model_tag, std::span<const float> query);
+
+  // Reads the placement at once, and from then on periodically while FindRoute is called for it.
+  void RequestRefresh(std::string_view index, std::string_view model_tag);
+
+  // Returns whether the routes are those of the latest placement that was read, or that version's
+  // table is above the limit.
+  bool IsLoaded(std::string_view index, std::string_view model_tag);
+
+ private:
+  // The index and the model tag.
+  using Name = std::pair<std::string, std::string>;
+
+  struct Routes {
+    pb::VersionPlacement placement;
+    // Null for a version with one shard and for a table above the limit.
+    std::shared_ptr<const RoutingTable> table;
+  };
+
+  struct Entry {
+    // Guarded by `mutex_`.
+    std::shared_ptr<const Routes> routes;
+    uint64_t current_version = 0;
+    TimePoint use_time;
+    TimePoint refresh_time;
+    TimePoint next_refresh_time;
+
+    // Used only by the directory's thread. The maps are keyed by table id.
+    pb::GetPlacementResponse placement;
+    std::map<uint64_t, std::shared_ptr<const RoutingTable>> tables;
+    std::map<uint64_t, std::string> partial_tables;
+  };
+
+  void RunRefreshes(RoutingSource& source, const std::stop_token& stop_token);
+  // Returns the delay until the next call for `entry`.
+  Duration Refresh(const Name& name, Entry& entry, RoutingSource& source);
+  absl::Status ReadPlacement(const Name& name, Entry& entry, RoutingSource& source);
+  // Downloads for a limited time, the current version's table first. Returns whether all are
+  // loaded.
+  absl::StatusOr<bool> LoadTables(const Name& name, Entry& entry, RoutingSource& source);
+  bool LacksTable(const Entry& entry, const pb::VersionPlacement& version) const;
+  void PublishRoutes(Entry& entry);
+
+  const size_t max_table_bytes_;
+  const EpochTable& epochs_;
+  std::mutex mutex_;
+  std::condition_variable_any refresh_requested_;
+  bool has_refresh_request_ = false;
+  // Only the directory's thread erases elements.
+  std::map<Name, Entry> entries_;
+  std::jthread thread_;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,26 @@
+#include "client/routing_table.h"
+
+#include <vector>
+
+#include "flashvec/internal/client_routing.pb.h"
+#include "index/metric.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+
+absl::StatusOr<std::shared_ptr<const RoutingTable>> RoutingTable::Parse(std::string_view bytes) {
+  pb::RoutingTable table;
+  if (!table.ParseFromString(bytes)) return absl::DataLossError("the routing table is malformed");
+  ASSIGN_OR_RETURN(Router router, Router::Parse(table.router()));
+  ASSIGN_OR_RETURN(ShardMap shard_map, ShardMap::Create(table.shards(), router.partition_count()));
+  return std::make_shared<const RoutingTable>(std::move(router), std::move(shard_map));
+}
+
+std::optional<uint32_t> RoutingTable::FindHome(std::span<const float> query) const {
+  if (query.size() != router_.dimension()) return std::nullopt;
+  std::vector<float> canonical_query(query.begin(), query.end());
+  if (!CanonicalizeVector(router_.metric(), canonical_query).ok()) return std::nullopt;
+  return shard_map_.FindHome(router_, canonical_query);
+}
+
+}  // namespace flashvec

@@ -1,0 +1,35 @@
+// A client's copy of what determines the home shard of a query.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <utility>
+
+#include <absl/status/statusor.h>
+
+#include "index/routing/router.h"
+#include "index/routing/shard_map.h"
+
+namespace flashvec {
+
+// Immutable and thread-safe.
+class RoutingTable {
+ public:
+  // Returns DATA_LOSS unless `bytes` are a valid pb::RoutingTable.
+  static absl::StatusOr<std::shared_ptr<const RoutingTable>> Parse(std::string_view bytes);
+
+  RoutingTable(Router router, ShardMap shard_map)
+      : router_(std::move(router)), shard_map_(std::move(shard_map)) {}
+
+  // Returns std::nullopt for a `query` that a node would refuse.
+  std::optional<uint32_t> FindHome(std::span<const float> query) const;
+
+ private:
+  const Router router_;
+  const ShardMap shard_map_;
+};
+
+}  // namespace flashvec
