@@ -1,0 +1,60 @@
+# Limits of etcd, S3, gRPC and io_uring
+
+The tests run against real etcd and MinIO, but with small data on a healthy machine, so they reach
+none of these systems' limits. The code was therefore read against the source of Arrow 24.0.0
+(`s3fs.cc`), gRPC (`server.cc`, `server_auth_filter.cc`) and etcd's table of error codes.
+
+## Mismatches
+
+| Assumption | Fact | Consequence | Change |
+| --- | --- | --- | --- |
+| An index record always fits a transaction | etcd refuses requests above 1.5 MiB, and every model tag keeps up to five versions forever | With enough tags or shards, every change of that index would fail, including a rollback | A new version needs the record plus 256 bytes per shard to fit 1 MiB. `unpublish --delete-versions` frees a tag |
+| etcd's `RESOURCE_EXHAUSTED` is final | It means "too many requests" from a lagging member, or a full database | A finished build failed at its registration | It is retried. The client checks the size of a transaction itself |
+| An object may have any size | Arrow uploads parts of 10 MiB, and S3 accepts 10,000 | A task would fail eight times with a retryable error, late in the build | The first stage estimates the largest output and refuses the build. The writer checks the true size |
+| gRPC enforces `max_receive_message_length` on the length prefix | It buffers the whole message first (grpc/grpc#43012), and runs the handler after that | A caller without a token could fill the 128 MiB quota, and gRPC then closed other connections | An `AuthMetadataProcessor` checks the token on the headers. The Python client refuses to send more than 16 MiB |
+
+A request of 512 MiB without a token now raises a node's peak memory by less than 64 MiB, which
+`test_security.py` checks. A caller with a token, or of the health or reflection service, can still
+fill the quota. Closing that needs handlers that never read their request, in place of gRPC's own
+health and reflection services, or a gRPC release that checks the prefix.
+
+A rebuild after drift had a related flaw. It made the drifted version the rollback version, so both
+loaded versions had the same input, although bad input is one cause of drift. It now leaves the
+rollback version in place, and can replace only the version that it rebuilds.
+
+## Assumptions that held
+
+| System | Checked |
+| --- | --- |
+| etcd | 102 conditions and 103 writes at most, of 128. Paged reads are pinned to one revision. A cancelled or broken watch restarts from a snapshot. A lease counts from the time of its request |
+| Arrow on S3 | Listings follow continuation tokens. Deletions recreate the parent's marker object, and the last deletion of a build removes those with its prefix. A short response is not reported, but every range has a checksum |
+| io_uring | The reads in flight never exceed the submission queue, so the completion queue cannot overflow. A short or failed read is a damaged list. A low `RLIMIT_MEMLOCK` only loses the registered buffers |
+| systemd | `systemd-analyze verify` accepts all six units. The commands of docs/deployment.md and every `ExecStart` line ran on one host as the user `flashvec`, with TLS and MinIO, in reverse order of their dependencies. They have not run under systemd itself, so its `Protect*` settings are untested |
+
+## Intermediate objects stay until the build ends
+
+At 100 million vectors of 64 dimensions they take 215 GB. Deleting each stage's output once its
+readers have committed would lower the peak at 200 billion vectors from an estimated 2,650 bytes per
+vector to about 1,200: the clustered vectors and two passes of spill proposals. It was not built:
+
+- A damaged output is repaired today by running one task again. Without its inputs, the repair would
+  repeat every earlier stage, since a shuffle task depends on up to 128 others.
+- The peak is at the end of `pack`. The only outputs that are dead by then, those of `assign` and its
+  shuffle passes, share their objects with the exact neighbors and with the summaries that a new
+  leader plans from.
+- The saving is about 290 TB for a few hours a day, against 375 TB that the five retained versions
+  occupy all day.
+
+## Input variants
+
+Samples were rewritten with other line endings, encodings, separators, quoting and number formats.
+None was misread.
+
+| Input | Variants | Rejected |
+| --- | --- | --- |
+| JSON Lines | 44 | 12, none of them valid JSON Lines of vectors with integer ids |
+| Configuration | 28 | 9, all invalid TOML or invalid values |
+| Trace | 43 | 31 by the hand-written parser, among them quoted fields and another column order. Arrow's CSV reader replaced it |
+
+Reading the code found the one silent loss: a directory scan skipped `part-1.jsonl.gz` like any
+unknown file, and built the index from the other parts. That is now an error.
