@@ -7,6 +7,8 @@
 
 #include <hwy/contrib/sort/vqsort.h>
 
+#include "util/grow_to.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "index/kernels/selection.cc"
 #include <hwy/foreach_target.h>
@@ -31,22 +33,26 @@ uint32_t FindMinimumKernel(const float* scores, size_t count) {
   return hn::Find(tag, hn::ReduceMin(tag, minimum), scores, count);
 }
 
-// `indices` has room for count + 16 values.
-size_t SelectAtMostKernel(const float* scores, size_t count, float threshold, uint32_t* indices) {
+size_t SelectInRangeKernel(std::span<const float> scores, float min_score, float max_score,
+                           uint32_t first_index, uint32_t* indices) {
   const FloatTag tag;
   const hn::RebindToUnsigned<FloatTag> index_tag;
   const size_t lanes = hn::Lanes(tag);
   size_t selected_count = 0;
   uint32_t i = 0;
-  for (; i + lanes <= count; i += lanes) {
-    const auto mask =
-        hn::RebindMask(index_tag, hn::Le(hn::LoadU(tag, scores + i), hn::Set(tag, threshold)));
+  for (; i + lanes <= scores.size(); i += lanes) {
+    const auto values = hn::LoadU(tag, &scores[i]);
+    const auto mask = hn::RebindMask(index_tag, hn::And(hn::Ge(values, hn::Set(tag, min_score)),
+                                                        hn::Le(values, hn::Set(tag, max_score))));
     // Compressing into a register is far faster than into memory on AMD Zen 4.
-    hn::StoreU(hn::Compress(hn::Iota(index_tag, i), mask), index_tag, indices + selected_count);
+    hn::StoreU(hn::Compress(hn::Iota(index_tag, first_index + i), mask), index_tag,
+               indices + selected_count);
     selected_count += hn::CountTrue(index_tag, mask);
   }
-  for (; i < count; ++i) {
-    if (scores[i] <= threshold) indices[selected_count++] = i;
+  for (; i < scores.size(); ++i) {
+    if (scores[i] >= min_score && scores[i] <= max_score) {
+      indices[selected_count++] = first_index + i;
+    }
   }
   return selected_count;
 }
@@ -60,7 +66,7 @@ namespace flashvec {
 namespace {
 
 HWY_EXPORT(FindMinimumKernel);
-HWY_EXPORT(SelectAtMostKernel);
+HWY_EXPORT(SelectInRangeKernel);
 
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
 
@@ -77,10 +83,15 @@ uint32_t FindMinimum(std::span<const float> scores) {
   return HWY_DYNAMIC_DISPATCH(FindMinimumKernel)(scores.data(), scores.size());
 }
 
+size_t SelectInRange(std::span<const float> scores, float min_score, float max_score,
+                     uint32_t first_index, uint32_t* indices) {
+  return HWY_DYNAMIC_DISPATCH(SelectInRangeKernel)(scores, min_score, max_score, first_index,
+                                                   indices);
+}
+
 std::span<const uint32_t> Selector::SelectAtMost(std::span<const float> scores, float threshold) {
-  indices_.resize(std::max(indices_.size(), scores.size() + 16));
-  return {indices_.data(), HWY_DYNAMIC_DISPATCH(SelectAtMostKernel)(scores.data(), scores.size(),
-                                                                    threshold, indices_.data())};
+  GrowTo(scores.size(), indices_);
+  return {indices_.data(), SelectInRange(scores, -kInfinity, threshold, 0, indices_.data())};
 }
 
 // Returns a value that, with high probability, somewhat more than `count` scores do not exceed.

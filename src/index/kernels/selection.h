@@ -12,6 +12,11 @@ namespace flashvec {
 // Returns the index of the smallest of the non-empty `scores`.
 uint32_t FindMinimum(std::span<const float> scores);
 
+// Writes `first_index` + i for each scores[i] in [min_score, max_score], in ascending order, and
+// returns their count. May overwrite scores.size() elements of `indices`.
+size_t SelectInRange(std::span<const float> scores, float min_score, float max_score,
+                     uint32_t first_index, uint32_t* indices);
+
 // Reusable buffers for selections. A result is valid until the next call. Not thread-safe.
 class Selector {
  public:

@@ -47,6 +47,16 @@ TEST(SelectionTest, TreatsNegativeZeroAsZero) {
   ExpectStableSortOrder(std::vector{0.0F, -0.0F, 0.0F, 1.0F}, 3);
 }
 
+TEST(SelectionTest, RangeIncludesBothBoundsOnEveryTarget) {
+  std::vector<float> scores(37);
+  for (size_t i = 0; i < scores.size(); ++i) scores[i] = static_cast<float>(i % 17);
+  ForEachSimdTarget([&] {
+    std::vector<uint32_t> indices(scores.size());
+    indices.resize(SelectInRange(scores, 1, 2, /*first_index=*/100, indices.data()));
+    EXPECT_THAT(indices, ElementsAre(101, 102, 118, 119, 135, 136));
+  });
+}
+
 TEST(SelectionTest, ThresholdIsInclusive) {
   Selector selector;
   EXPECT_THAT(selector.SelectAtMost(std::vector{3.0F, 1.0F, 2.0F}, 2), ElementsAre(1, 2));

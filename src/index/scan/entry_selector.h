@@ -3,10 +3,8 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <span>
 #include <vector>
 
-#include "index/encoding/id_table.h"
 #include "index/scan/merge.h"
 
 namespace flashvec {
@@ -39,14 +37,13 @@ class EntrySelector {
     uint32_t end;
   };
 
-  struct Copies {
-    double distance_sum = 0;
-    double count = 0;
-  };
+  // The distinct ids accumulated so far, and the buffers of Select. One for each thread.
+  struct Candidates;
 
-  // Accumulates the entries with a distance in (lower_bound, upper_bound].
-  void AccumulateEntries(float lower_bound, float upper_bound);
-  void WriteNearest(size_t limit, ShardResult& result);
+  // Accumulates the entries with a distance in [min_distance, max_distance].
+  void AccumulateEntries(float min_distance, float max_distance, Candidates& candidates) const;
+  void AccumulatePositions(size_t position_count, Candidates& candidates) const;
+  void PrefetchEntries(size_t begin, size_t end) const;
 
   size_t id_bits_ = 0;
   size_t entry_count_ = 0;
@@ -55,13 +52,8 @@ class EntrySelector {
   std::vector<ListRange> lists_;
   std::vector<float> distances_;
   std::vector<char> packed_ids_;
-
-  std::vector<float> selection_keys_;
-  std::vector<uint32_t> positions_;
-  IdTable id_table_;
-  std::vector<Copies> copies_;  // Parallel to id_table_.ids().
-  std::vector<float> mean_distances_;
-  std::vector<uint64_t> tied_ids_;
+  // Every kSampleStride-th element of `distances_`, in any order.
+  std::vector<float> sample_;
 };
 
 }  // namespace flashvec

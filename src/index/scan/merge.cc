@@ -6,17 +6,16 @@
 #include <absl/log/check.h>
 #include <hwy/contrib/sort/vqsort.h>
 
-#include "index/encoding/id_table.h"
+#include "index/scan/id_table.h"
 #include "index/types.h"
 
 namespace flashvec {
 namespace {
 
-// The distinct ids of all results, each with its smallest distance.
 struct MergeScratch {
   IdTable id_table;
-  std::vector<uint32_t> distance_keys;
-  // A distance key in the high half, and an index into id_table.ids() in the low half.
+  // For each distinct id, the key of its smallest distance in the high half, and its index in the
+  // low half.
   std::vector<uint64_t> sort_keys;
 };
 
@@ -31,30 +30,40 @@ float DecodeDistance(uint32_t key) {
   return std::bit_cast<float>(bits ^ (~bits >> 31 | INT32_MIN));
 }
 
-void CollectEntries(std::span<const ShardResultView> results, MergeScratch& scratch) {
+uint64_t MakeSortKey(float distance, size_t index) {
+  return uint64_t{EncodeDistance(distance)} << 32 | index;
+}
+
+// Returns the distinct ids of `results`, and fills `scratch.sort_keys`.
+std::span<const uint64_t> CollectEntries(std::span<const ShardResultView> results,
+                                         MergeScratch& scratch) {
   size_t entry_count = 0;
   for (const ShardResultView& result : results) {
     CHECK_EQ(result.ids.size(), result.distances.size());
     entry_count += result.ids.size();
   }
-  scratch.id_table.Clear();
-  scratch.id_table.Reserve(entry_count);
-  scratch.distance_keys.assign(entry_count, UINT32_MAX);
+  std::vector<uint64_t>& keys = scratch.sort_keys;
+  // The ids of one result are already distinct.
+  if (results.size() == 1) {
+    keys.resize(entry_count);
+    for (size_t i = 0; i < keys.size(); ++i) keys[i] = MakeSortKey(results[0].distances[i], i);
+    return results[0].ids;
+  }
+  scratch.id_table.Reset(entry_count);
+  keys.clear();
   for (const ShardResultView& result : results) {
-    for (size_t i = 0; i < result.ids.size(); ++i) {
-      uint32_t& key = scratch.distance_keys[scratch.id_table.Insert(result.ids[i])];
-      key = std::min(key, EncodeDistance(result.distances[i]));
+    const std::span<const uint32_t> indices = scratch.id_table.Insert(result.ids);
+    keys.resize(scratch.id_table.size(), UINT64_MAX);
+    for (size_t i = 0; i < indices.size(); ++i) {
+      keys[indices[i]] = std::min(keys[indices[i]], MakeSortKey(result.distances[i], indices[i]));
     }
   }
+  return scratch.id_table.ids();
 }
 
-// Sorts 64-bit keys by distance, half the size of (distance, id) pairs, and then
-// the rare runs of equal distances by id.
-void SortEntries(MergeScratch& scratch) {
-  const std::span<const uint64_t> ids = scratch.id_table.ids();
-  std::vector<uint64_t>& keys = scratch.sort_keys;
-  keys.resize(ids.size());
-  for (size_t i = 0; i < ids.size(); ++i) keys[i] = uint64_t{scratch.distance_keys[i]} << 32 | i;
+// Sorts 64-bit keys by distance, half the size of (distance, id) pairs, and then the rare runs of
+// equal distances by id.
+void SortEntries(std::span<const uint64_t> ids, std::vector<uint64_t>& keys) {
   hwy::VQSort(keys.data(), keys.size(), hwy::SortAscending());
 
   const auto is_tied = [](uint64_t left, uint64_t right) { return left >> 32 == right >> 32; };
@@ -82,13 +91,12 @@ void MergeShardResults(std::span<const ShardResultView> results, size_t k,
                        absl::FunctionRef<bool(uint64_t)> is_excluded, MergedResult& merged) {
   CHECK_GE(k, 1U);
   thread_local MergeScratch scratch;
-  CollectEntries(results, scratch);
-  SortEntries(scratch);
+  const std::span<const uint64_t> ids = CollectEntries(results, scratch);
+  SortEntries(ids, scratch.sort_keys);
 
   merged.ids.clear();
   merged.distances.clear();
   merged.excluded_count = 0;
-  const std::span<const uint64_t> ids = scratch.id_table.ids();
   for (const uint64_t key : scratch.sort_keys) {
     const uint64_t id = ids[key & UINT32_MAX];
     if (is_excluded(id)) {

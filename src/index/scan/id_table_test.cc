@@ -1,0 +1,36 @@
+#include "index/scan/id_table.h"
+
+#include <numeric>
+#include <vector>
+
+#include <gmock/gmock.h>
+
+namespace flashvec {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::ElementsAreArray;
+
+TEST(IdTableTest, NumbersIdsInOrderOfFirstInsertion) {
+  IdTable table;
+  table.Reset(/*expected_size=*/3);
+  EXPECT_THAT(table.Insert(std::vector<uint64_t>{7, UINT64_MAX, 7, 0}), ElementsAre(0, 1, 0, 2));
+  EXPECT_THAT(table.ids(), ElementsAre(7, UINT64_MAX, 0));
+  table.Reset(/*expected_size=*/3);
+  EXPECT_THAT(table.Insert(std::vector<uint64_t>{0}), ElementsAre(0));
+}
+
+TEST(IdTableTest, KeepsIndicesWhenItGrows) {
+  std::vector<uint64_t> ids(5000);
+  std::iota(ids.begin(), ids.end(), 0);
+  IdTable table;
+  table.Reset(/*expected_size=*/0);
+  for (const size_t count : {1, 10, 300, 5000}) {
+    const std::span<const uint64_t> prefix(ids.data(), count);
+    EXPECT_THAT(table.Insert(prefix), ElementsAreArray(prefix));
+  }
+  EXPECT_THAT(table.ids(), ElementsAreArray(ids));
+}
+
+}  // namespace
+}  // namespace flashvec
