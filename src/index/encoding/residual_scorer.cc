@@ -7,6 +7,7 @@
 #include "index/encoding/residual_format.h"
 #include "index/encoding/transform.h"
 #include "index/encoding/trellis.h"
+#include "util/prefetch.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "index/encoding/residual_scorer.cc"
@@ -61,6 +62,9 @@ struct ListPlan {
   float reference_distance = 0;
   // Inner product only: the query's component along the reference point.
   float radial_component = 0;
+
+  // The memory that remains to be prefetched.
+  std::span<const char> next_data;
 };
 
 float SumQuad(QuadVector vector) {
@@ -244,7 +248,7 @@ HWY_INLINE Floats EstimateDistances(const ListPlan& plan, size_t first_entry, Fl
 // Writes the inner products of the query and the codes of kVectorCount * kLanes entries. A field
 // costs each vector 8 AVX-512 instructions, and its constants are loaded once for the tile.
 template <size_t kVectorCount, bool kHasWideWeights>
-HWY_NOINLINE void MultiplyTile(const ListPlan& plan, size_t first_entry, float* products) {
+HWY_NOINLINE void MultiplyTile(ListPlan& plan, size_t first_entry, float* products) {
   constexpr size_t kVectorBytes = kLanes * sizeof(uint32_t);
   const char* words = plan.codes + first_entry * sizeof(uint32_t);
   Ints high_sums[kVectorCount];
@@ -276,10 +280,19 @@ HWY_NOINLINE void MultiplyTile(const ListPlan& plan, size_t first_entry, float* 
           }
         }
       };
+  std::span<const char> next_data = plan.next_data;
   for (size_t i = 0; i < plan.fields.size(); i += 2) {
+    // A list's worth of prefetches at once would stall. Two fields take at most one code word, so
+    // this pace covers a list of the same size before the last tile ends.
+    constexpr size_t kPrefetchBytes = RoundUp(kVectorCount * kVectorBytes, kCacheLineBytes);
+    if (next_data.size() >= kPrefetchBytes) {
+      Prefetch(next_data.data(), kPrefetchBytes);
+      next_data = next_data.subspan(kPrefetchBytes);
+    }
     add_field(i, previous, second_previous);
     add_field(i + 1, second_previous, previous);
   }
+  plan.next_data = next_data;
   HWY_UNROLL(8)
   for (size_t v = 0; v < kVectorCount; ++v) {
     const FloatTag tag;
@@ -295,7 +308,7 @@ HWY_NOINLINE void MultiplyTile(const ListPlan& plan, size_t first_entry, float* 
 
 // Covers the entries in [first_entry, end) with full tiles and one smaller tile.
 template <size_t kVectorCount, bool kHasWideWeights>
-void MultiplyTiles(const ListPlan& plan, size_t first_entry, size_t end, float* products) {
+void MultiplyTiles(ListPlan& plan, size_t first_entry, size_t end, float* products) {
   for (; first_entry + kVectorCount * kLanes <= end; first_entry += kVectorCount * kLanes) {
     MultiplyTile<kVectorCount, kHasWideWeights>(plan, first_entry, products);
   }
@@ -305,7 +318,8 @@ void MultiplyTiles(const ListPlan& plan, size_t first_entry, size_t end, float* 
 }
 
 void ScoreResidualList(const Codec& codec, const ListHeader& header, const char* list,
-                       const float* query, Scratch& scratch, float* distances) {
+                       const float* query, std::span<const char> next_data, Scratch& scratch,
+                       float* distances) {
   const ListLayout& layout = codec.layout();
   const pb::Codec& proto = codec.ToProto();
   ListPlan plan{
@@ -315,7 +329,8 @@ void ScoreResidualList(const Codec& codec, const ListHeader& header, const char*
       .factor_bytes = proto.factor_bytes(),
       .magnitude_bits = static_cast<int>(GetMagnitudeBits(proto.metric(), proto.factor_bytes())),
       .metric = proto.metric(),
-      .header = header.residual};
+      .header = header.residual,
+      .next_data = next_data};
   if (plan.metric == kInnerProduct) {
     SubtractProjection(query, list + layout.reference_offset, scratch.query_residual, plan);
   } else {
@@ -360,10 +375,12 @@ void ResidualScorer::Reset(const Codec& codec, std::span<const float> query) {
   scratch_.low_weights.resize(max_weight_count);
 }
 
-void ResidualScorer::ScoreList(const ListHeader& header, const char* list, float* distances) {
+void ResidualScorer::ScoreList(const ListHeader& header, const char* list,
+                               std::span<const char> next_data, float* distances) {
   if (header.entry_count == 0) return;
   const float* query = GetTransformedQuery(header.residual.transform_index);
-  HWY_DYNAMIC_DISPATCH(ScoreResidualList)(*codec_, header, list, query, scratch_, distances);
+  HWY_DYNAMIC_DISPATCH(ScoreResidualList)(*codec_, header, list, query, next_data, scratch_,
+                                          distances);
 }
 
 const float* ResidualScorer::GetTransformedQuery(size_t transform_index) {

@@ -36,8 +36,9 @@ class ResidualScorer {
   void Reset(const Codec& codec, std::span<const float> query);
 
   // Writes an estimate for each entry of the verified `list`, the same on every CPU. May overwrite
-  // `distances` up to the next multiple of kMaxLaneCount.
-  void ScoreList(const ListHeader& header, const char* list, float* distances);
+  // `distances` up to the next multiple of kMaxLaneCount. Prefetches `next_data` meanwhile.
+  void ScoreList(const ListHeader& header, const char* list, std::span<const char> next_data,
+                 float* distances);
 
  private:
   // Transforms the query on first use. A query's lists use only a few of the transforms.

@@ -133,7 +133,7 @@ TEST_P(ResidualScorerTest, MatchesPlainDecoderOnEveryTarget) {
       ResidualScorer scorer;
       scorer.Reset(codec, query.row(0));
       std::vector<float>& distances = outputs.emplace_back(RoundUp(entry_count, kMaxLaneCount));
-      scorer.ScoreList(header, &buffer[1], distances.data());
+      scorer.ScoreList(header, &buffer[1], /*next_data=*/{}, distances.data());
       distances.resize(entry_count);
       EXPECT_EQ(distances, outputs.front());
     });

@@ -65,12 +65,14 @@ void RunQuery(benchmark::State& state) {
   for ([[maybe_unused]] auto iteration : state) {
     const std::span<const char> lists(&copies[++query % copy_count * copy_bytes], copy_bytes);
     scanner.Reset(codec, workload.queries.row(query % workload.queries.row_count()), kK);
+    // Not in address order, which would let the hardware prefetch the next list.
+    const auto get_index = [](uint32_t i) { return static_cast<uint32_t>(i * 97 % kListCount); };
+    const auto get_list = [&](uint32_t i) {
+      return lists.subspan(get_index(i) * codec.list_bytes(), codec.list_bytes());
+    };
     for (uint32_t i = 0; i < kListCount; ++i) {
-      // Not in address order, which would let the hardware prefetch the next list.
-      const uint32_t index = i * 97 % kListCount;
-      const auto list = lists.subspan(index * codec.list_bytes(), codec.list_bytes());
-      CHECK_OK(VerifyList(codec, kTestListSetId, {0, index}, list));
-      if (last_stage >= kScan) scanner.Scan(list);
+      CHECK_OK(VerifyList(codec, kTestListSetId, {0, get_index(i)}, get_list(i)));
+      if (last_stage >= kScan) scanner.Scan(get_list(i), get_list(i + 1));
     }
     if (last_stage >= kSelect) scanner.Finish(result);
     if (last_stage < kMerge) continue;

@@ -34,13 +34,13 @@ void ShardScanner::Reset(const Codec& codec, std::span<const float> query, size_
   state_->selector.Reset(codec.id_bits());
 }
 
-void ShardScanner::Scan(std::span<const char> list) {
+void ShardScanner::Scan(std::span<const char> list, std::span<const char> next_data) {
   const Codec& codec = *state_->codec;
   CHECK_EQ(list.size(), codec.list_bytes());
   const auto header = LoadUnaligned<ListHeader>(list.data());
   float* distances = state_->selector.ReserveDistances(header.entry_count);
   if (codec.encoding() == kResidualEncoding) {
-    state_->residual_scorer.ScoreList(header, list.data(), distances);
+    state_->residual_scorer.ScoreList(header, list.data(), next_data, distances);
   } else {
     ScoreRawEntries(codec, state_->query, list.data(), header.entry_count, distances);
   }

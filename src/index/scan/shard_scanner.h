@@ -29,8 +29,8 @@ class ShardScanner {
   void Reset(const Codec& codec, std::span<const float> query, size_t limit);
 
   // `list` must have passed VerifyList, and may be overwritten once this returns. Pass each list
-  // once.
-  void Scan(std::span<const char> list);
+  // once. `next_data` is prefetched meanwhile, and is not read.
+  void Scan(std::span<const char> list, std::span<const char> next_data = {});
 
   // Overwrites `result`, reusing its capacity, with min(limit, distinct ids scanned) entries.
   void Finish(ShardResult& result);

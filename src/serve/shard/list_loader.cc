@@ -36,15 +36,17 @@ absl::Status ListLoader::Start(std::span<const uint64_t> list_ids, bool may_fetc
   }
 
   const size_t list_bytes = scope_.data().codec().list_bytes();
-  ASSIGN_OR_RETURN(
-      batch_id_, context_.drive_reader->Submit({
-                     .locations = locations,
-                     .read_bytes = list_bytes,
-                     .deadline = scope_.deadline,
-                     .on_read = [this](size_t read,
-                                       const auto& data) { HandleRead(read_indices_[read], data); },
-                     .on_done = std::bind_front(&ListLoader::HandleBatchEnd, this),
-                 }));
+  ASSIGN_OR_RETURN(batch_id_,
+                   context_.drive_reader->Submit({
+                       .locations = locations,
+                       .read_bytes = list_bytes,
+                       .deadline = scope_.deadline,
+                       .on_read =
+                           [this](size_t read, const auto& data, std::string_view next_data) {
+                             HandleRead(read_indices_[read], data, next_data);
+                           },
+                       .on_done = std::bind_front(&ListLoader::HandleBatchEnd, this),
+                   }));
   if (!scope_.is_background) {
     backlog_bytes_ = list_ids.size() * list_bytes;
     context_.backlog.AddBytes(backlog_bytes_, now);
@@ -56,7 +58,8 @@ CacheKey ListLoader::GetCacheKey(size_t index) const {
   return MakeCacheKey(scope_.data(), BlockKind::kList, list_ids_[index]);
 }
 
-void ListLoader::HandleRead(size_t index, const absl::StatusOr<std::string_view>& data) {
+void ListLoader::HandleRead(size_t index, const absl::StatusOr<std::string_view>& data,
+                            std::string_view next_data) {
   const VersionData& version = scope_.data();
   const ListId list_id = ListId::Unpack(list_ids_[index]);
   if (!data.ok() || !VerifyList(version.codec(), version.list_set_id(), list_id, *data).ok()) {
@@ -67,7 +70,7 @@ void ListLoader::HandleRead(size_t index, const absl::StatusOr<std::string_view>
   }
   const TimePoint now = Clock::now();
   if (GetCache() != nullptr) GetCache()->Offer(GetCacheKey(index), *data, now);
-  Deliver(index, *data, now);
+  Deliver(index, *data, next_data, now);
 }
 
 void ListLoader::HandleBatchEnd(absl::Status status, const ReadCost& cost) {
@@ -75,8 +78,7 @@ void ListLoader::HandleBatchEnd(absl::Status status, const ReadCost& cost) {
   batch_id_.reset();
   if (status.ok() && !missing_indices_.empty()) status = FetchMissingLists();
   if (status.ok()) {
-    for (const auto& [index, list] : cached_lists_) Deliver(index, *list, Clock::now());
-    context_.counters.RecordEvent(Event::kListCacheHit, cached_lists_.size());
+    DeliverCachedLists();
     if (!missing_indices_.empty()) {
       // Waiting for another node is not this node's load.
       context_.backlog.DiscardBytes(std::exchange(backlog_bytes_, 0), Clock::now());
@@ -98,14 +100,24 @@ absl::Status ListLoader::FetchMissingLists() {
   return fetch_.emplace(context_).Start(
       scope_, BlockKind::kList, ids, [this](absl::StatusOr<const BlockFetch::Blocks*> lists) {
         for (int i = 0; lists.ok() && i < (*lists)->size(); ++i) {
-          consumer_.ConsumeList(missing_indices_[i], (*lists)->Get(i));
+          consumer_.ConsumeList(missing_indices_[i], (*lists)->Get(i), /*next_data=*/{});
         }
         consumer_.FinishLoading(lists.status());
       });
 }
 
-void ListLoader::Deliver(size_t index, std::string_view list, TimePoint now) {
-  consumer_.ConsumeList(index, list);
+void ListLoader::DeliverCachedLists() {
+  for (size_t i = 0; i < cached_lists_.size(); ++i) {
+    std::string_view next_data;
+    if (i + 1 < cached_lists_.size()) next_data = *cached_lists_[i + 1].second;
+    Deliver(cached_lists_[i].first, *cached_lists_[i].second, next_data, Clock::now());
+  }
+  context_.counters.RecordEvent(Event::kListCacheHit, cached_lists_.size());
+}
+
+void ListLoader::Deliver(size_t index, std::string_view list, std::string_view next_data,
+                         TimePoint now) {
+  consumer_.ConsumeList(index, list, next_data);
   if (scope_.is_background) return;
   backlog_bytes_ -= list.size();
   context_.backlog.CompleteBytes(list.size(), now);

@@ -20,8 +20,8 @@ class ListConsumer {
   virtual ~ListConsumer() = default;
 
   // `list` is element `index` of the requested lists. It has passed VerifyList and is valid until
-  // the call returns.
-  virtual void ConsumeList(size_t index, std::string_view list) = 0;
+  // the call returns. `next_data` is empty or memory that is worth prefetching meanwhile.
+  virtual void ConsumeList(size_t index, std::string_view list, std::string_view next_data) = 0;
 
   // With OK, every list has been consumed. May destroy the loader.
   virtual void FinishLoading(absl::Status status) = 0;
@@ -49,10 +49,12 @@ class ListLoader {
  private:
   ListCache* GetCache() const { return scope_.is_background ? nullptr : context_.cache; }
   CacheKey GetCacheKey(size_t index) const;
-  void HandleRead(size_t index, const absl::StatusOr<std::string_view>& data);
+  void HandleRead(size_t index, const absl::StatusOr<std::string_view>& data,
+                  std::string_view next_data);
   void HandleBatchEnd(absl::Status status, const ReadCost& cost);
   absl::Status FetchMissingLists();
-  void Deliver(size_t index, std::string_view list, TimePoint now);
+  void Deliver(size_t index, std::string_view list, std::string_view next_data, TimePoint now);
+  void DeliverCachedLists();
 
   ThreadContext& context_;
   const ShardScope& scope_;

@@ -135,7 +135,9 @@ class ScanListsJob final : public JobBase, private ListConsumer {
     return status;
   }
 
-  void ConsumeList(size_t /*index*/, std::string_view list) override { scanner_->Scan(list); }
+  void ConsumeList(size_t /*index*/, std::string_view list, std::string_view next_data) override {
+    scanner_->Scan(list, next_data);
+  }
 
   void FinishLoading(absl::Status status) override {
     if (status.ok()) {
@@ -191,7 +193,9 @@ class FetchListsJob final : public JobBase, private ListConsumer {
   }
 
  private:
-  void ConsumeList(size_t index, std::string_view list) override { lists_[index] = list; }
+  void ConsumeList(size_t index, std::string_view list, std::string_view /*next_data*/) override {
+    lists_[index] = list;
+  }
 
   void FinishLoading(absl::Status status) override {
     pb::ShardResponse& response = BeginResponse();

@@ -56,8 +56,11 @@ struct ReadBatch {
   TimePoint deadline = TimePoint::max();
   // Called once for each element of `locations`, in completion order. `data` is page-aligned and
   // valid until the callback returns. An I/O error or a short read gives DATA_LOSS for the
-  // locations that it affects, and the batch continues.
-  absl::AnyInvocable<void(size_t index, const absl::StatusOr<std::string_view>& data)> on_read;
+  // locations that it affects, and the batch continues. `next_data` is empty or the memory of the
+  // next callback of any batch. A device does not write to this core's cache, so prefetch it.
+  absl::AnyInvocable<void(size_t index, const absl::StatusOr<std::string_view>& data,
+                          std::string_view next_data)>
+      on_read;
   // Called last: with OK after every `on_read`, or with DEADLINE_EXCEEDED shortly after the
   // deadline, in which case the remaining reads are dropped.
   absl::AnyInvocable<void(absl::Status status, const ReadCost& cost)> on_done;

@@ -43,7 +43,7 @@ void ReadBatches(benchmark::State& state) {
     reader
         ->Submit({.locations = locations,
                   .read_bytes = kReadBytes,
-                  .on_read = [](size_t, const auto& data) { data.value(); },
+                  .on_read = [](size_t, const auto& data, auto) { data.value(); },
                   .on_done = [&](const auto&...) { --pending_count; }})
         .value();
     context.restart();

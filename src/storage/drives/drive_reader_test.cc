@@ -71,7 +71,7 @@ class DriveReaderTest : public testing::TestWithParam<IoInterface> {
   Outcome& Submit(const Locations& locations, size_t read_bytes = kPage,
                   TimePoint deadline = TimePoint::max()) {
     Outcome& outcome = outcomes_.emplace_back();
-    const auto on_read = [&outcome, locations, read_bytes](size_t index, const auto& data) {
+    const auto on_read = [&outcome, locations, read_bytes](size_t index, const auto& data, auto) {
       EXPECT_FALSE(outcome.status.has_value());
       if (!data.ok()) return outcome.failed_indices.push_back(index);
       EXPECT_TRUE(*data == TestDrives::GetInitialBytes(locations[index], read_bytes));
@@ -175,7 +175,7 @@ TEST_P(DriveReaderTest, CallbackMayCancelItsBatchAndSubmitAnother) {
   const Locations locations = GetConsecutiveLocations(0, 0, 50);
   int callback_count = 0;
   DriveReader::BatchId id = 0;
-  const auto on_read = [&](size_t, const auto&) {
+  const auto on_read = [&](auto...) {
     reader_->Cancel(id);
     Submit(locations);
     ++callback_count;

@@ -4,7 +4,6 @@
 #include <ranges>
 #include <utility>
 
-#include <absl/base/optimization.h>
 #include <absl/log/check.h>
 #include <absl/strings/str_cat.h>
 
@@ -17,8 +16,11 @@ using std::chrono::microseconds;
 
 // The longest time between polls; it must stay well below kMaxDriveBacklog.
 constexpr Duration kMaxPollInterval = microseconds(500);
-// The shortest, used while the kernel rather than the limiter delays a batch.
+// The shortest, used while a drive's queue needs refilling.
 constexpr Duration kMinPollInterval = microseconds(60);
+// The shortest wait for reads that the kernel rather than the limiter delays. It exceeds a flash
+// read's latency, so that one wake-up usually finds all of them.
+constexpr Duration kMinCompletionWait = microseconds(200);
 // One poll issues about this much at most, so that the event loop stays responsive and reads from
 // memory-backed drives are scanned while they are in the L2 cache.
 constexpr size_t kMaxRoundBytes = size_t{512} << 10;
@@ -30,13 +32,6 @@ constexpr int kLatencyAveragingCount = 16;
 constexpr int kOffsetBits = 52;
 uint32_t GetDriveIndex(uint64_t address) { return address >> kOffsetBits; }
 uint64_t GetOffset(uint64_t address) { return address & ((uint64_t{1} << kOffsetBits) - 1); }
-
-// A device writes to memory, not to this core's cache. The hardware prefetcher covers later pages.
-void PrefetchFirstPage(std::span<const char> buffer) {
-  for (size_t offset = 0; offset < kDrivePageBytes; offset += ABSL_CACHELINE_SIZE) {
-    __builtin_prefetch(&buffer[offset], /*rw=*/0, /*locality=*/2);
-  }
-}
 
 }  // namespace
 
@@ -190,8 +185,8 @@ std::optional<TimePoint> ReadScheduler::Poll(TimePoint now) {
   }
   if (limit == IssueLimit::kBuffers && !finished_transfers_.empty()) limit = IssueLimit::kRoundSize;
   for (size_t i = 0; i < finished_transfers_.size(); ++i) {
-    if (i + 1 < finished_transfers_.size()) PrefetchFirstPage(finished_transfers_[i + 1]->buffer);
-    DeliverTransfer(*finished_transfers_[i]);
+    DeliverTransfer(*finished_transfers_[i],
+                    i + 1 < finished_transfers_.size() ? finished_transfers_[i + 1] : nullptr);
   }
   finished_transfers_.clear();
 
@@ -316,7 +311,7 @@ void ReadScheduler::CollectFinishedTransfers(uint32_t drive, TimePoint now) {
   }
 }
 
-void ReadScheduler::DeliverTransfer(Transfer& transfer) {
+void ReadScheduler::DeliverTransfer(Transfer& transfer, const Transfer* next) {
   const std::shared_ptr<Batch> batch = std::move(transfer.batch);
   const size_t block_bytes = batch->request.read_bytes;
   int64_t offset = 0;
@@ -328,11 +323,13 @@ void ReadScheduler::DeliverTransfer(Transfer& transfer) {
                  .CreateReadError(GetOffset(transfer.blocks.front().address),
                                   transfer.buffer.size(), *transfer.result);
     }
-    DeliverBlock(*batch, block, data);
+    std::span<const char> next_data = transfer.buffer.subspan(offset);
+    if (next_data.empty() && next != nullptr) next_data = next->buffer;
+    DeliverBlock(*batch, block, data, {next_data.data(), std::min(next_data.size(), block_bytes)});
     if (!block.has_followers) continue;
     const auto followers = followers_.extract(&block);
     for (const Follower& follower : followers.mapped()) {
-      DeliverBlock(*follower.batch, *follower.block, data);
+      DeliverBlock(*follower.batch, *follower.block, data, {});
     }
   }
   buffers_->Free(transfer.buffer.data(), transfer.buffer.size());
@@ -340,12 +337,13 @@ void ReadScheduler::DeliverTransfer(Transfer& transfer) {
 }
 
 void ReadScheduler::DeliverBlock(Batch& batch, Block& block,
-                                 const absl::StatusOr<std::string_view>& data) {
+                                 const absl::StatusOr<std::string_view>& data,
+                                 std::string_view next_data) {
   block.state = BlockState::kDone;
   if (batch.is_finished) return;
   --batch.undelivered_count;
   --pending_read_count_;
-  batch.request.on_read(block.index, data);
+  batch.request.on_read(block.index, data, next_data);
   if (batch.undelivered_count == 0) FinishBatch(batch, absl::OkStatus());
 }
 
@@ -386,7 +384,7 @@ TimePoint ReadScheduler::GetNextPollTime(TimePoint now, IssueLimit limit) const 
     time = std::min(time, batch->request.deadline);
     if (batch->waiting_count > 0) continue;
     // The longer the kernel has already taken, the less a precise poll matters.
-    const Duration backoff = std::max(kMinPollInterval, (now - batch->ready_time) / 4);
+    const Duration backoff = std::max(kMinCompletionWait, (now - batch->ready_time) / 4);
     time = std::min(time, batch->ready_time > now ? batch->ready_time : now + backoff);
   }
   return time;

@@ -132,8 +132,10 @@ class ReadScheduler {
   IssueLimit IssueTransfer(const std::shared_ptr<Batch>& batch, uint32_t drive, TimePoint now);
   // Moves the finished transfers of `drive` to `finished_transfers_`, and counts them.
   void CollectFinishedTransfers(uint32_t drive, TimePoint now);
-  void DeliverTransfer(Transfer& transfer);
-  void DeliverBlock(Batch& batch, Block& block, const absl::StatusOr<std::string_view>& data);
+  // `next` is the transfer that will be delivered next, or null.
+  void DeliverTransfer(Transfer& transfer, const Transfer* next);
+  void DeliverBlock(Batch& batch, Block& block, const absl::StatusOr<std::string_view>& data,
+                    std::string_view next_data);
   void FinishExpiredAndEmptyBatches(TimePoint now);
   void FinishBatch(Batch& batch, const absl::Status& status);
   TimePoint GetNextPollTime(TimePoint now, IssueLimit limit) const;
