@@ -115,10 +115,11 @@ def run_soak(cluster: SoakCluster, options: argparse.Namespace) -> list[dict[str
     # Successive bench processes open new connections, and alternate between the front ends.
     front_ends = itertools.cycle(["native", "grpc"])
     while time.monotonic() - start_time < options.duration_s:
+        # Uniform queries fill the nodes' bounded sample of distinct queries early.
         bench_command = cluster.make_command(
             "bench", INDEX, "--queries", queries_path, "--rate", options.rate, "-k", "100:300",
             "--duration-s", BENCH_SECONDS, "--timeout-ms", 5000, "--recall-queries", 0,
-            "--front-end", next(front_ends),
+            "--front-end", next(front_ends), "--zipf", 0,
         )  # fmt: skip
         with subprocess.Popen(bench_command, stdout=subprocess.PIPE) as bench:
             while bench.poll() is None:
