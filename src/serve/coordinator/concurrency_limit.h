@@ -23,6 +23,8 @@ class ConcurrencyLimit {
 
  private:
   size_t limit_ = kMaxLimit;
+  // Consecutive, up to the previous window.
+  size_t slow_window_count_ = 0;
   // Of the current window.
   size_t query_count_ = 0;
   size_t slow_count_ = 0;

@@ -22,7 +22,7 @@ TEST(ConcurrencyLimitTest, KeepsAHiddenQueueWithinTheTimeoutAndRecovers) {
     }
     limit.RecordQuery(latency, kTimeout, limit.limit());
   }
-  for (int query = 0; query < 1000; ++query) limit.RecordQuery(milliseconds(1), kTimeout, 1);
+  for (int query = 0; query < 128; ++query) limit.RecordQuery(milliseconds(1), kTimeout, 1);
   EXPECT_EQ(limit.limit(), ConcurrencyLimit::kMaxLimit);
 }
 
@@ -31,6 +31,13 @@ TEST(ConcurrencyLimitTest, IgnoresAMinorityOfSlowQueries) {
   for (int query = 0; query < 1000; ++query) {
     limit.RecordQuery(query % 5 == 0 ? kTimeout : milliseconds(1), kTimeout, 8);
   }
+  EXPECT_EQ(limit.limit(), ConcurrencyLimit::kMaxLimit);
+}
+
+TEST(ConcurrencyLimitTest, IgnoresTheQueriesOfOnePause) {
+  ConcurrencyLimit limit;
+  for (int query = 0; query < 8; ++query) limit.RecordQuery(milliseconds(1), kTimeout, 1);
+  for (int query = 0; query < 24; ++query) limit.RecordQuery(kTimeout, kTimeout, 24 - query);
   EXPECT_EQ(limit.limit(), ConcurrencyLimit::kMaxLimit);
 }
 
