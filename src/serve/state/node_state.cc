@@ -14,6 +14,7 @@
 
 #include "catalog/catalog.h"
 #include "serve/state/drive_monitor.h"
+#include "serve/state/idle_priority.h"
 #include "serve/state/node_registration.h"
 #include "serve/state/view_builder.h"
 #include "util/name.h"
@@ -24,6 +25,7 @@ namespace flashvec {
 namespace {
 
 constexpr std::chrono::milliseconds kDriveSampleInterval(250);
+constexpr std::chrono::milliseconds kViewReleaseInterval(100);
 constexpr absl::Duration kWithdrawalTimeout = absl::Seconds(2);
 // Other nodes learn of a withdrawal at about the same time as this one; this covers the spread.
 constexpr std::chrono::milliseconds kWithdrawalMargin(200);
@@ -46,6 +48,14 @@ absl::StatusOr<std::shared_ptr<const Denylist>> LoadDenylist(ObjectStore& store,
   return std::make_shared<const Denylist>(std::move(denylist));
 }
 
+absl::StatusOr<std::shared_ptr<const VersionData>> LoadVersion(ObjectStore& store,
+                                                               const DriveArray& drives,
+                                                               const pb::ObjectRef& ref) {
+  absl::StatusOr<std::shared_ptr<const VersionData>> version;
+  RunBehindQueries(drives, [&] { version = VersionData::Load(store, ref); });
+  return version;
+}
+
 // The watcher and the loaders only signal a change. One thread, which never waits for I/O, turns
 // their state into the view and the node record, so a pointer switch is applied at once.
 class CatalogNodeState final : public NodeState {
@@ -60,7 +70,7 @@ class CatalogNodeState final : public NodeState {
         denylist_loader_([&store](const pb::ObjectRef& ref) { return LoadDenylist(store, ref); },
                          Duration::zero(), change_signal_),
         version_loader_(
-            [&store](const pb::ObjectRef& ref) { return VersionData::Load(store, ref); },
+            [&store, &drives](const pb::ObjectRef& ref) { return LoadVersion(store, drives, ref); },
             options_.unload_grace_period, change_signal_),
         shard_loader_(
             {options_.state_directory, options_.unload_grace_period, options_.loader_thread_count},
@@ -69,6 +79,7 @@ class CatalogNodeState final : public NodeState {
                       [this](Duration interval) { return TakeLoadReport(interval); }),
         watcher_(WatchCatalog(etcd, [this](const Catalog& catalog) { AcceptCatalog(catalog); })),
         drive_monitor_thread_(kDriveSampleInterval, [this] { SampleDrives(); }),
+        view_release_thread_(kViewReleaseInterval, [this] { ReleaseUnusedViews(); }),
         refresh_thread_([this](const std::stop_token& stop_token) {
           while (change_signal_.WaitForNotification(std::chrono::hours(1), stop_token)) Refresh();
         }) {}
@@ -164,9 +175,21 @@ class CatalogNodeState final : public NodeState {
     auto view = std::make_shared<const ServingView>(std::move(contents));
     {
       const std::lock_guard lock(mutex_);
-      view_.swap(view);
+      replaced_views_.push_back(std::exchange(view_, std::move(view)));
     }
     if (options_.on_view_change) options_.on_view_change();
+  }
+
+  void ReleaseUnusedViews() {
+    std::vector<std::shared_ptr<const ServingView>> unused_views;
+    {
+      const std::lock_guard lock(mutex_);
+      for (std::shared_ptr<const ServingView>& view : replaced_views_) {
+        if (view.use_count() == 1) unused_views.push_back(std::move(view));
+      }
+      std::erase(replaced_views_, nullptr);
+    }
+    if (!unused_views.empty()) RunBehindQueries(drives_, [&] { unused_views.clear(); });
   }
 
   pb::LoadReport TakeLoadReport(Duration interval) const {
@@ -191,6 +214,8 @@ class CatalogNodeState final : public NodeState {
 
   mutable std::mutex mutex_;
   std::shared_ptr<const ServingView> view_;
+  // The last view of a version frees all of its centroids, which a serving thread must not do.
+  std::vector<std::shared_ptr<const ServingView>> replaced_views_;
   // As etcd last delivered it; null before the first contact.
   std::shared_ptr<const Catalog> latest_catalog_;
   std::vector<uint32_t> failed_drives_;
@@ -206,6 +231,7 @@ class CatalogNodeState final : public NodeState {
   NodeRegistration registration_;
   std::unique_ptr<EtcdWatcher> watcher_;
   PeriodicThread drive_monitor_thread_;
+  PeriodicThread view_release_thread_;
   std::jthread refresh_thread_;
 };
 

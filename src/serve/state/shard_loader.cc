@@ -6,6 +6,7 @@
 #include <absl/strings/str_format.h>
 #include <spdlog/spdlog.h>
 
+#include "serve/state/idle_priority.h"
 #include "util/status.h"
 
 namespace flashvec {
@@ -159,8 +160,15 @@ std::optional<uint64_t> ShardLoader::ChooseNextShard() const {
 void ShardLoader::RunStep(uint64_t shard_id, const std::stop_token& stop_token) {
   Slot& slot = slots_.at(shard_id);
   const std::shared_ptr<const LocalShard> old_shard = slot.replica->local_shard();
-  const absl::Status status =
-      slot.replica->RunStep(*slot.assignment.version, resources_, stop_token);
+  absl::Status status;
+  const auto run_step = [&] {
+    status = slot.replica->RunStep(*slot.assignment.version, resources_, stop_token);
+  };
+  if (slot.assignment.is_serving) {
+    run_step();
+  } else {
+    RunBehindQueries(resources_.drives, run_step);
+  }
   if (absl::IsCancelled(status)) return;
   slot.last_step_time = Clock::now();
   slot.retry.RecordAttempt(AddContext(status, "cannot load " + DescribeShard(slot.assignment)),

@@ -23,7 +23,7 @@ struct ShardAssignment {
   // Null while the manifest is not loaded; the shard's extents are then only kept.
   std::shared_ptr<const VersionData> version;
   uint32_t shard = 0;
-  // Shards of current versions are loaded before all others.
+  // Shards of current versions are loaded before all others, which also yield the CPU to queries.
   bool is_serving = false;
 };
 
