@@ -2,6 +2,7 @@
 // is due, so polling the few that are running costs less than arming a kernel timer for each call.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstddef>
 #include <vector>
@@ -25,11 +26,13 @@ class Ticker {
  private:
   friend class TickListener;
 
-  void ScheduleTick();
+  void ScheduleTick(TimePoint time);
   void RunTick();
 
   asio::steady_timer timer_;
   bool is_scheduled_ = false;
+  // While a tick runs, when the next one is due.
+  TimePoint next_tick_time_;
   // A listener that stops leaves a null element, which the next tick removes.
   std::vector<TickListener*> listeners_;
 };
@@ -45,6 +48,10 @@ class TickListener {
  protected:
   void StartTicks();
   void StopTicks();
+  // Within OnTick: makes the next tick due at `time`, if that is earlier than usual.
+  void RequestTickAt(TimePoint time) {
+    ticker_.next_tick_time_ = std::min(ticker_.next_tick_time_, time);
+  }
 
   // `tick_time` is when the tick was due. Input that arrived before then has been processed, so a
   // busy event loop does not make a peer look silent.

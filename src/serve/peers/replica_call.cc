@@ -24,6 +24,8 @@ constexpr Duration kFallbackPenalty = std::chrono::minutes(1);
 constexpr Duration kStalledPenalty = std::chrono::minutes(2);
 constexpr Duration kUnresponsivePenalty = std::chrono::minutes(4);
 
+// A call fails this early, which is about the time to merge and send an answer.
+constexpr Duration kErrorMargin = microseconds(200);
 constexpr Duration kHedgeMargin = milliseconds(1);
 // A replica that is silent for this many hedge delays has failed, so no hedge budget is needed.
 constexpr int kHedgeDelaysUntilFailure = 4;
@@ -183,10 +185,12 @@ void ReplicaCall::HandleResponse(size_t attempt_index,
 }
 
 void ReplicaCall::OnTick(TimePoint tick_time) {
-  if (Clock::now() + kTickInterval >= scope_.deadline) {
+  const TimePoint expiry_time = scope_.deadline - kErrorMargin;
+  if (Clock::now() >= expiry_time) {
     return Finish(absl::DeadlineExceededError(
         absl::StrFormat("shard %d did not answer before the deadline", scope_.shard)));
   }
+  RequestTickAt(expiry_time);
   const Attempt& latest = attempts_[started_count_ - 1];
   const Duration elapsed = tick_time - latest.start_time;
   const bool is_stalled = latest.peer == nullptr && ReadsLists() &&

@@ -27,7 +27,7 @@ enum class LocalExecution {
 // are deterministic, so the response does not depend on who answers. Reusable, and not thread-safe.
 class ReplicaCall final : private TickListener {
  public:
-  // Errors: RESOURCE_EXHAUSTED if the replicas are overloaded, DEADLINE_EXCEEDED within one tick
+  // Errors: RESOURCE_EXHAUSTED if the replicas are overloaded, DEADLINE_EXCEEDED just
   // before the deadline, otherwise UNAVAILABLE. The callback may destroy or reuse the call.
   using Callback = ShardEndpoint::Callback;
 
