@@ -49,3 +49,36 @@ The scoring round doubles as a liveness probe: the scan prefers the replica that
 whose load is also fresh. A call is hedged after its predicted time, which is the round-trip bound
 plus, for a scan, 1.5 × (load + service time). On the VMs, whose round trip varies between 1.5 and
 3.6 ms, 13% of the queries at 2,000 per second contained a hedge, within the budget of 5% of calls.
+
+## Does admission refuse queries that would finish?
+
+One `sift` node at 200 queries/s refused 0.1005%. The guess was that the time per byte, measured mostly
+at low concurrency, overestimates a burst. It does not. On eight one-node clusters (2M generated vectors,
+600 queries/s, a 200 ms timeout so that nearly everything ran), each scan logged its predicted and its
+actual duration. The table has the VMs with under 15% steal and at least 70 scans in the row:
+
+| Predicted, ms | Median of actual / predicted | Finished within 19.5 ms |
+| --- | --- | --- |
+| 10 to 15 | 0.96 to 1.07 | 94% to 96% |
+| 15 to 19.5 | 1.02, 1.03 | 71%, 77% |
+| 19.5 to 25 | 0.98, 0.99 | 32%, 40% |
+
+So about a third of the refused queries would finish, but nothing known at admission identifies them, and
+the others delay their successors. A queue simulation with that prediction error (one FIFO server, log-normal
+work with a mean of 2.5 ms and sigma 0.5, 2M queries) shows that the threshold is already at a flat optimum:
+
+| Admit up to this share of the remaining time | Misses at 35% utilization | At 60% | At 70% |
+| --- | --- | --- | --- |
+| 0.8 | 0.177% | 1.27% | 2.41% |
+| 0.9 | 0.153% | 1.19% | 2.31% |
+| **1** | 0.147% | 1.21% | 2.38% |
+| 1.3 | 0.149% | 1.28% | 2.62% |
+| Everything, outside lasting overload | 0.149% | 1.31% | 2.71% |
+
+Halving the mean work took the first column to 0.003%, so these misses belong to the scan. Two rules
+did refuse queries needlessly, and were changed:
+
+- A call gave up at the last 1 ms tick before its deadline. It now runs until 0.2 ms before it.
+- One pause of the process filled a window with slow queries, and the concurrency limit fell to a few
+  queries and rose by one per window. It now needs three slow windows in a row, and doubles in each
+  window that stays below it.
