@@ -210,6 +210,10 @@ absl::StatusOr<SearchResult> ClientThread::ParseAnswer(const Query& query, std::
   if (response_.version() != query.route.version) {
     routes_.RequestRefresh(query.request.index(), query.request.model_tag());
   }
+  if (query.route.region && !response_.cache_replica_keys().empty()) {
+    routes_.cache_replicas().RecordReplicas(*query.route.region, response_.cache_replica_keys(),
+                                            Clock::now());
+  }
   const v1::SearchCost& cost = response_.cost();
   return SearchResult{.ids = {response_.ids().begin(), response_.ids().end()},
                       .distances = {response_.distances().begin(), response_.distances().end()},

@@ -5,7 +5,7 @@
 #include <optional>
 #include <utility>
 
-#include "client/route_directory.h"
+#include "client/cache_replica_table.h"
 #include "rpc/native/rpc_channel.h"
 #include "util/clock.h"
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "util/hash.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -36,19 +37,23 @@ Route RouteDirectory::FindRoute(std::string_view index, std::string_view model_t
   std::unique_lock lock(mutex_);
   const auto entry = entries_.find(Name(index, model_tag));
   if (entry == entries_.end()) return {};
-  entry->second.use_time = Clock::now();
+  const TimePoint now = Clock::now();
+  entry->second.use_time = now;
   Route route{.version = entry->second.current_version};
   const std::shared_ptr<const Routes> routes = entry->second.routes;
   lock.unlock();
 
   if (routes == nullptr) return route;
   const auto& shards = routes->placement.shards();
-  std::optional<uint32_t> home;
-  if (shards.size() == 1) home = 0;
-  if (routes->table != nullptr) home = routes->table->FindHome(query);
-  if (home && std::cmp_less(*home, shards.size())) {
-    const auto& node_keys = shards[static_cast<int>(*home)].node_keys();
-    route.replicas.assign(node_keys.begin(), node_keys.end());
+  std::optional<QueryLocation> location;
+  if (shards.size() == 1) location.emplace();
+  if (routes->table != nullptr) location = routes->table->LocateQuery(query);
+  if (!location || std::cmp_greater_equal(location->home, shards.size())) return route;
+  const auto& node_keys = shards[static_cast<int>(location->home)].node_keys();
+  route.replicas.assign(node_keys.begin(), node_keys.end());
+  if (routes->table != nullptr) {
+    route.region = CombineHashes(routes->placement.table_id(), location->region);
+    cache_replicas_.AppendReplicas(*route.region, now, route.replicas);
   }
   return route;
 }

@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -15,21 +16,20 @@
 #include <utility>
 #include <vector>
 
-#include <absl/container/inlined_vector.h>
-
+#include "client/cache_replica_table.h"
 #include "client/epoch_table.h"
 #include "client/routing_source.h"
 
 namespace flashvec {
 
-// Identifies a node, whatever address a client reaches it by.
-using NodeKey = uint64_t;
-
 struct Route {
   // The version that was current when the placement was read; 0 if none has been read.
   uint64_t version = 0;
-  // The replicas of the query's home shard. Empty if they are unknown.
-  absl::InlinedVector<NodeKey, 4> replicas;
+  // The replicas of the query's home shard, and the cache replicas of its region. Empty if the home
+  // is unknown.
+  NodeKeys replicas;
+  // Identifies similar queries of the same routing table. Unset without a table.
+  std::optional<uint64_t> region;
 };
 
 // Keeps the placement and the routing tables of every index and model tag that is in use up to
@@ -41,6 +41,8 @@ class RouteDirectory {
                  size_t max_table_bytes, const EpochTable& epochs);
 
   Route FindRoute(std::string_view index, std::string_view model_tag, std::span<const float> query);
+
+  CacheReplicaTable& cache_replicas() { return cache_replicas_; }
 
   // Reads the placement at once, and from then on periodically while FindRoute is called for it.
   void RequestRefresh(std::string_view index, std::string_view model_tag);
@@ -85,6 +87,7 @@ class RouteDirectory {
 
   const size_t max_table_bytes_;
   const EpochTable& epochs_;
+  CacheReplicaTable cache_replicas_;
   std::mutex mutex_;
   std::condition_variable_any refresh_requested_;
   bool has_refresh_request_ = false;

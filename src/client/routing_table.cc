@@ -4,6 +4,7 @@
 
 #include "flashvec/internal/client_routing.pb.h"
 #include "index/metric.h"
+#include "util/hash.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -16,11 +17,13 @@ absl::StatusOr<std::shared_ptr<const RoutingTable>> RoutingTable::Parse(std::str
   return std::make_shared<const RoutingTable>(std::move(router), std::move(shard_map));
 }
 
-std::optional<uint32_t> RoutingTable::FindHome(std::span<const float> query) const {
+std::optional<QueryLocation> RoutingTable::LocateQuery(std::span<const float> query) const {
   if (query.size() != router_.dimension()) return std::nullopt;
   std::vector<float> canonical_query(query.begin(), query.end());
   if (!CanonicalizeVector(router_.metric(), canonical_query).ok()) return std::nullopt;
-  return shard_map_.FindHome(router_, canonical_query);
+  const HomeKey key = HomeKey::OfQuery(router_, canonical_query);
+  const uint32_t home = shard_map_.FindHome(key);
+  return QueryLocation{.home = home, .region = CombineHashes(key.hash, home)};
 }
 
 }  // namespace flashvec

@@ -15,6 +15,12 @@
 
 namespace flashvec {
 
+struct QueryLocation {
+  uint32_t home = 0;
+  // Equal for queries with the same home and the same nearest group.
+  uint64_t region = 0;
+};
+
 // Immutable and thread-safe.
 class RoutingTable {
  public:
@@ -25,7 +31,7 @@ class RoutingTable {
       : router_(std::move(router)), shard_map_(std::move(shard_map)) {}
 
   // Returns std::nullopt for a `query` that a node would refuse.
-  std::optional<uint32_t> FindHome(std::span<const float> query) const;
+  std::optional<QueryLocation> LocateQuery(std::span<const float> query) const;
 
  private:
   const Router router_;

@@ -83,6 +83,10 @@ class QueryPlan {
   void StartWithLists(const RoutingData& routing, QuerySpec query,
                       std::span<const ScoredList> lists);
 
+  uint32_t home() const { return home_; }
+  // The candidate groups of the latest scoring step, best first.
+  std::span<const ScoredGroup> groups() const { return groups_; }
+
   Step step() const { return step_; }
 
   // The tasks of the current step; at least one. The pointers are valid until Advance.

@@ -6,9 +6,10 @@
 namespace flashvec {
 namespace {
 
-constexpr std::array kEventNames = {
-    "repeated_scans", "hedges",          "failovers",     "peers_suspected", "shard_refusals",
-    "lists_scanned",  "list_cache_hits", "damaged_lists", "takeovers",       "blocks_fetched"};
+constexpr std::array kEventNames = {"repeated_scans",  "hedges",         "failovers",
+                                    "peers_suspected", "shard_refusals", "lists_scanned",
+                                    "list_cache_hits", "damaged_lists",  "takeovers",
+                                    "blocks_fetched",  "hot_regions",    "regions_copied"};
 static_assert(kEventNames.size() == static_cast<size_t>(Event::kCount));
 
 }  // namespace

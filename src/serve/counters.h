@@ -26,6 +26,8 @@ enum class Event {
   kDamagedList,
   kTakeover,
   kBlockFetched,
+  kHotRegion,
+  kRegionCopied,
   kCount,
 };
 

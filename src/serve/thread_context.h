@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include <asio/io_context.hpp>
@@ -47,11 +48,22 @@ struct ThreadContext {
   PeerEpochs peer_epochs;
   ThreadCounters counters;
   Random random{0};
+  bool is_copying_region = false;
 };
 
 // A version that stays loaded, drive extents included, for as long as this exists.
 struct PinnedVersion {
   const VersionData& data() const { return *version->data; }
+
+  // Returns a shard on this node that holds `partition`, or null. Overlapping shards have identical
+  // blocks. Accepts any value.
+  const LocalShard* FindLocalShard(uint32_t partition) const {
+    if (partition >= data().shard_map().partition_count()) return nullptr;
+    for (const uint32_t shard : data().shard_map().GetShards(partition)) {
+      if (const auto& local = version->shards[shard].local) return local.get();
+    }
+    return nullptr;
+  }
 
   std::shared_ptr<const ServingView> view;
   const IndexView* index = nullptr;
@@ -63,8 +75,15 @@ struct ShardScope {
   const ShardRoute& route() const { return pinned.version->shards[shard]; }
   const VersionData& data() const { return pinned.data(); }
 
+  // Where to read `partition`: this shard if it is local, otherwise any local shard. May be null.
+  const LocalShard* FindLocalShard(uint32_t partition) const {
+    return route().local != nullptr ? route().local.get() : pinned.FindLocalShard(partition);
+  }
+
   PinnedVersion pinned;
   uint32_t shard = 0;
+  // A peer that has cached the blocks, and is asked before the replicas.
+  std::optional<MemberIndex> preferred_member;
   TimePoint deadline;
   bool is_background = false;
 };

@@ -114,7 +114,11 @@ bool ShardMap::HoldsPartition(uint32_t shard, uint32_t partition) const {
 
 uint32_t ShardMap::FindHome(const Router& router, std::span<const float> canonical_query) const {
   if (shard_count() == 1) return 0;
-  return ChooseHome(ListHomeCandidates(HomeKey::OfQuery(router, canonical_query)), penalties_);
+  return FindHome(HomeKey::OfQuery(router, canonical_query));
+}
+
+uint32_t ShardMap::FindHome(const HomeKey& key) const {
+  return ChooseHome(ListHomeCandidates(key), penalties_);
 }
 
 HomeCandidates ShardMap::ListHomeCandidates(const HomeKey& key) const {

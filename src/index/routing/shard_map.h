@@ -88,6 +88,7 @@ class ShardMap {
 
   // `router` must have partition_count() partitions.
   uint32_t FindHome(const Router& router, std::span<const float> canonical_query) const;
+  uint32_t FindHome(const HomeKey& key) const;
 
   // The shards that hold a partition of `key`.
   HomeCandidates ListHomeCandidates(const HomeKey& key) const;

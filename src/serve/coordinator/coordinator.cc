@@ -30,7 +30,7 @@ class Coordinator::Query final : private TickListener {
  public:
   explicit Query(Coordinator& coordinator)
       : TickListener(coordinator.context_.ticker),
-        execution(coordinator.context_, coordinator.takeover_,
+        execution(coordinator.context_, coordinator.takeover_, coordinator.hot_regions_,
                   {.on_planned = [this](size_t bytes) { coordinator_.RecordPlan(*this, bytes); },
                    .on_done =
                        [this](absl::Status status) {

@@ -8,7 +8,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "serve/coordinator/concurrency_limit.h"
-#include "serve/coordinator/hot_spot_takeover.h"
+#include "serve/hot_spots/hot_region_tracker.h"
+#include "serve/hot_spots/hot_spot_takeover.h"
 #include "serve/search.h"
 #include "serve/thread_context.h"
 
@@ -49,6 +50,7 @@ class Coordinator {
   ThreadContext& context_;
   const QueryObserver observer_;
   HotSpotTakeover takeover_;
+  HotRegionTracker hot_regions_{context_};
   ConcurrencyLimit concurrency_limit_;
   v1::SearchResponse response_;
 

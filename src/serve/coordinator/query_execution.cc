@@ -14,19 +14,16 @@ void QueryExecution::Start(AdmittedQuery query) {
   involved_members_ = {kLocalMember};
   drive_read_count_ = 0;
   drive_byte_count_ = 0;
+  cache_replica_keys_.clear();
 
-  const VersionData& version = query_.pinned.data();
+  RoutingData routing = query_.pinned.data().GetRoutingData();
+  routing.probe_model = query_.probe_model;
   const Denylist* denylist = query_.pinned.index->denylist.get();
-  plan_.Start({.router = &version.router(),
-               .probe_model = query_.probe_model,
-               .shard_map = &version.shard_map(),
-               .vector_count = version.manifest().vector_count(),
-               .max_skipped_share = version.manifest().max_skipped_share()},
-              {.vector = query_.request->query(),
-               .k = query_.request->k(),
-               .exclude_ids = query_.request->exclude_ids(),
-               .denied_count = denylist->size(),
-               .is_denied = [denylist](uint64_t id) { return denylist->Contains(id); }});
+  plan_.Start(routing, {.vector = query_.request->query(),
+                        .k = query_.request->k(),
+                        .exclude_ids = query_.request->exclude_ids(),
+                        .denied_count = denylist->size(),
+                        .is_denied = [denylist](uint64_t id) { return denylist->Contains(id); }});
   if (absl::Status status = StartStep(); !status.ok()) callbacks_.on_done(std::move(status));
 }
 
@@ -34,7 +31,7 @@ absl::Status QueryExecution::StartStep() {
   const std::span<ShardTask* const> tasks = plan_.tasks();
   if (plan_.step() == QueryPlan::Step::kScanLists) {
     if (plan_.scan_step_count() == 0) {
-      callbacks_.on_planned(plan_.scanned_list_count() * query_.pinned.data().codec().list_bytes());
+      RecordPlan();
     } else {
       context_.counters.RecordEvent(Event::kRepeatedScan);
     }
@@ -54,6 +51,19 @@ absl::Status QueryExecution::StartStep() {
         [this, task = tasks[i]](const auto& response) { HandleResponse(*task, response); });
   }
   return absl::OkStatus();
+}
+
+void QueryExecution::RecordPlan() {
+  const size_t byte_count = plan_.scanned_list_count() * query_.pinned.data().codec().list_bytes();
+  callbacks_.on_planned(byte_count);
+  cache_replica_keys_ = hot_regions_.RecordQuery(
+      query_.pinned,
+      {.query = {query_.request->query(), query_.request->k()},
+       .home = plan_.home(),
+       .groups = plan_.groups(),
+       .service_time = context_.backlog.EstimateServiceTime(byte_count),
+       .candidate_node_count = query_.is_background ? 0 : query_.request->candidate_node_count()},
+      Clock::now());
 }
 
 absl::Status QueryExecution::PrepareCall(const ShardTask& task, ReplicaCall& call, TimePoint now) {
@@ -129,6 +139,8 @@ void QueryExecution::WriteResponse(v1::SearchResponse& response) const {
   response.set_denylist_revision(query_.pinned.index->denylist_revision);
   response.mutable_ids()->Assign(answer.ids.begin(), answer.ids.end());
   response.mutable_distances()->Assign(answer.distances.begin(), answer.distances.end());
+  response.mutable_cache_replica_keys()->Assign(cache_replica_keys_.begin(),
+                                                cache_replica_keys_.end());
   v1::SearchCost& cost = *response.mutable_cost();
   cost.set_lists_scanned(plan_.scanned_list_count());
   cost.set_drive_reads(drive_read_count_);

@@ -10,7 +10,8 @@
 
 #include "flashvec/v1/search.pb.h"
 #include "index/query_plan.h"
-#include "serve/coordinator/hot_spot_takeover.h"
+#include "serve/hot_spots/hot_region_tracker.h"
+#include "serve/hot_spots/hot_spot_takeover.h"
 #include "serve/peers/replica_call.h"
 #include "serve/thread_context.h"
 
@@ -37,8 +38,12 @@ class QueryExecution {
     absl::AnyInvocable<void(absl::Status)> on_done;
   };
 
-  QueryExecution(ThreadContext& context, HotSpotTakeover& takeover, Callbacks callbacks)
-      : context_(context), takeover_(takeover), callbacks_(std::move(callbacks)) {}
+  QueryExecution(ThreadContext& context, HotSpotTakeover& takeover, HotRegionTracker& hot_regions,
+                 Callbacks callbacks)
+      : context_(context),
+        takeover_(takeover),
+        hot_regions_(hot_regions),
+        callbacks_(std::move(callbacks)) {}
 
   // May call `on_done` before it returns. What `query` points to must stay alive until Reset.
   void Start(AdmittedQuery query);
@@ -50,12 +55,14 @@ class QueryExecution {
 
  private:
   absl::Status StartStep();
+  void RecordPlan();
   absl::Status PrepareCall(const ShardTask& task, ReplicaCall& call, TimePoint now);
   absl::Status AcceptResponse(ShardTask& task, const absl::StatusOr<pb::ShardResponse*>& response);
   void HandleResponse(ShardTask& task, const absl::StatusOr<pb::ShardResponse*>& response);
 
   ThreadContext& context_;
   HotSpotTakeover& takeover_;
+  HotRegionTracker& hot_regions_;
   Callbacks callbacks_;
 
   AdmittedQuery query_;
@@ -66,6 +73,7 @@ class QueryExecution {
   absl::InlinedVector<MemberIndex, 16> involved_members_;
   size_t drive_read_count_ = 0;
   size_t drive_byte_count_ = 0;
+  std::vector<uint64_t> cache_replica_keys_;
 };
 
 }  // namespace flashvec

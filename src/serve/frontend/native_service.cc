@@ -88,8 +88,9 @@ RpcService CreateNativeService(const std::vector<std::unique_ptr<ServingThread>>
                                HandleSearch(threads[index]->search_balancer(), request,
                                             std::move(call));
                              }});
-  for (const pb::NodeMethod method : {pb::NODE_METHOD_SCORE_GROUPS, pb::NODE_METHOD_SCAN_LISTS,
-                                      pb::NODE_METHOD_FETCH_GROUPS, pb::NODE_METHOD_FETCH_LISTS}) {
+  for (const pb::NodeMethod method :
+       {pb::NODE_METHOD_SCORE_GROUPS, pb::NODE_METHOD_SCAN_LISTS, pb::NODE_METHOD_FETCH_GROUPS,
+        pb::NODE_METHOD_FETCH_LISTS, pb::NODE_METHOD_COPY_REGION}) {
     service.methods.push_back(
         {static_cast<MethodNumber>(method), Role::kCluster,
          [&threads, method](size_t index, std::string_view request, ServerCall call) {

@@ -5,6 +5,7 @@
 
 #include <absl/strings/str_format.h>
 
+#include "serve/node_key.h"
 #include "serve/state/version_data.h"
 #include "util/hash.h"
 #include "util/status_macros.h"
@@ -16,10 +17,6 @@ namespace {
 constexpr size_t kChunkBytes = size_t{128} << 10;
 constexpr Duration kChunkInterval = std::chrono::milliseconds(4);
 constexpr Duration kTableRetentionTime = std::chrono::seconds(10);
-
-uint64_t ComputeNodeKey(const ServingView& view, MemberIndex member) {
-  return HashBytes(view.members[member].id);
-}
 
 uint64_t ComputeTableId(const VersionData& version) {
   uint64_t id = version.manifest().router().checksum();
@@ -40,7 +37,7 @@ void DescribePlacement(const ServingView& view, const LoadedVersion& version,
     // Without etcd every node is unavailable in the view, and still serves.
     for (const MemberIndex member :
          route.replicas.empty() ? route.fallback_replicas : route.replicas) {
-      replicas.add_node_keys(ComputeNodeKey(view, member));
+      replicas.add_node_keys(ComputeNodeKey(view.members[member]));
     }
   }
 }
@@ -55,7 +52,7 @@ bool IsReady(const Future& future) {
 absl::StatusOr<pb::GetNodeKeyResponse> GetNodeKey(const ServingView& view) {
   if (view.members.empty()) return absl::UnavailableError("this node is starting");
   pb::GetNodeKeyResponse response;
-  response.set_node_key(ComputeNodeKey(view, kLocalMember));
+  response.set_node_key(ComputeNodeKey(view.members[kLocalMember]));
   return response;
 }
 

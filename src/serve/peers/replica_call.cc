@@ -18,6 +18,7 @@ using std::chrono::milliseconds;
 // Penalties are added to a replica's estimated delay to order the replicas. A remote call costs CPU
 // time on both nodes, and its load estimate is stale. A node that answered this query's previous
 // step is known to be alive.
+constexpr Duration kPreferredPenalty = -std::chrono::seconds(1);
 constexpr Duration kRemotePenalty = milliseconds(2);
 constexpr Duration kUninvolvedPenalty = microseconds(500);
 constexpr Duration kFallbackPenalty = std::chrono::minutes(1);
@@ -62,6 +63,9 @@ absl::StatusOr<MemberIndex> ReplicaCall::ChooseReplica(
   add_attempts(scope_.route().fallback_replicas, kFallbackPenalty);
   if (local_execution == LocalExecution::kTakeOver) {
     AddAttempt(kLocalMember, Duration::zero(), involved_members, now);
+  }
+  if (scope_.preferred_member.value_or(kLocalMember) != kLocalMember) {
+    AddAttempt(*scope_.preferred_member, kPreferredPenalty, involved_members, now);
   }
   if (attempts_.empty()) {
     return absl::UnavailableError(

@@ -7,6 +7,7 @@
 #include <absl/log/log.h>
 #include <absl/strings/str_format.h>
 
+#include "serve/hot_spots/copy_region_job.h"
 #include "serve/peers/block_fetch.h"
 #include "serve/shard/list_loader.h"
 #include "serve/state/local_shard.h"
@@ -33,8 +34,13 @@ class JobBase : public ShardJob, protected JobEnvironment {
   void Finish(absl::Status status) { std::exchange(on_done, nullptr)(std::move(status)); }
 
   const GroupBlock* FindLocalGroup(uint64_t group_id) const {
-    const LocalShard* shard = scope.route().local.get();
+    const LocalShard* shard = scope.FindLocalShard(UnpackGroupId(group_id).partition);
     return shard != nullptr ? shard->FindGroupBlock(UnpackGroupId(group_id)) : nullptr;
+  }
+
+  ListCache::Block LookUpGroup(uint64_t id, TimePoint now) const {
+    if (context.cache == nullptr) return nullptr;
+    return context.cache->Lookup(MakeCacheKey(scope.data(), BlockKind::kGroup, id), now);
   }
 };
 
@@ -68,11 +74,6 @@ class ScoreGroupsJob final : public JobBase {
       }
     }
     return absl::OkStatus();
-  }
-
-  ListCache::Block LookUpGroup(uint64_t id, TimePoint now) const {
-    if (context.cache == nullptr) return nullptr;
-    return context.cache->Lookup(MakeCacheKey(scope.data(), BlockKind::kGroup, id), now);
   }
 
   absl::Status AddCopy(std::string_view bytes) {
@@ -165,12 +166,14 @@ class FetchGroupsJob final : public JobBase {
   void Start() override {
     pb::ShardResponse& response = BeginResponse();
     for (const uint64_t id : request.block_ids()) {
-      const GroupBlock* block = FindLocalGroup(id);
-      if (block == nullptr) {
+      if (const GroupBlock* block = FindLocalGroup(id)) {
+        response.add_blocks(block->Serialize());
+      } else if (const ListCache::Block bytes = LookUpGroup(id, Clock::now())) {
+        response.add_blocks(*bytes);
+      } else {
         return Finish(absl::InvalidArgumentError(
             absl::StrFormat("group %#x is not in shard %d", id, scope.shard)));
       }
-      response.add_blocks(block->Serialize());
     }
     Finish(absl::OkStatus());
   }
@@ -219,6 +222,8 @@ std::unique_ptr<ShardJob> CreateShardJob(pb::NodeMethod method, JobEnvironment e
       return std::make_unique<FetchGroupsJob>(std::move(environment));
     case pb::NODE_METHOD_FETCH_LISTS:
       return std::make_unique<FetchListsJob>(std::move(environment));
+    case pb::NODE_METHOD_COPY_REGION:
+      return CreateCopyRegionJob(std::move(environment));
     default:
       LOG(FATAL) << "method " << method << " is not a shard method";
   }

@@ -59,16 +59,18 @@ absl::StatusOr<ShardScope> ShardService::Validate(const Request& request) {
   }
   ASSIGN_OR_RETURN(const IndexView* index, context_.view->FindIndex(message.index()));
   context_.peer_epochs.RecordPeerEpoch(*index, message.epoch());
+  const bool is_search_step = request.method == pb::NODE_METHOD_SCORE_GROUPS ||
+                              request.method == pb::NODE_METHOD_SCAN_LISTS;
   const LoadedVersion* version = index->FindVersion(message.version());
   if (version == nullptr || version->data->list_set_id() != message.list_set_id() ||
       message.shard() >= version->shards.size() ||
-      (request.is_from_peer && version->shards[message.shard()].local == nullptr)) {
+      (request.is_from_peer && is_search_step &&
+       version->shards[message.shard()].local == nullptr)) {
     return absl::FailedPreconditionError(
         absl::StrFormat("the node does not hold shard %d of version %d of index \"%s\"",
                         message.shard(), message.version(), message.index()));
   }
-  const bool needs_query = request.method == pb::NODE_METHOD_SCORE_GROUPS ||
-                           request.method == pb::NODE_METHOD_SCAN_LISTS;
+  const bool needs_query = is_search_step || request.method == pb::NODE_METHOD_COPY_REGION;
   const size_t dimension = version->data->codec().dimension();
   if (needs_query &&
       (std::cmp_not_equal(message.query_size(), dimension) || message.limit() == 0)) {

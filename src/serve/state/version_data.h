@@ -12,6 +12,7 @@
 #include "flashvec/internal/manifest.pb.h"
 #include "index/encoding/codec.h"
 #include "index/probe_model.h"
+#include "index/query_plan.h"
 #include "index/routing/router.h"
 #include "index/routing/shard_map.h"
 #include "storage/objects/object_store.h"
@@ -35,6 +36,14 @@ class VersionData {
   const Router& router() const { return router_; }
   const ShardMap& shard_map() const { return shard_map_; }
   const ProbeModel& probe_model() const { return probe_model_; }
+
+  RoutingData GetRoutingData() const {
+    return {.router = &router_,
+            .probe_model = &probe_model_,
+            .shard_map = &shard_map_,
+            .vector_count = manifest_.vector_count(),
+            .max_skipped_share = manifest_.max_skipped_share()};
+  }
 
   // The catalog's ids of the shards, indexed by shard number.
   std::span<const uint64_t> shard_ids() const { return shard_ids_; }

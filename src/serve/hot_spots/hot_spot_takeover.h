@@ -1,16 +1,15 @@
-// Shards follow the geometry, so all queries near a viral item need the same few nodes. Every
-// coordinator therefore counts the remote blocks that its queries use, copies the hot ones into
-// its cache, and then runs those shard requests itself. See journal/hot-spots.md.
+// Lets a coordinator run the requests for another node's shard itself when it has their blocks. It
+// also counts the remote blocks that its queries use and copies the hot ones, which spreads a hot
+// spot whose clients do not route their queries. See journal/hot-spots.md.
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <vector>
 
 #include <absl/container/node_hash_map.h>
 
-#include "serve/peers/block_fetch.h"
+#include "serve/hot_spots/chunked_fetch.h"
 #include "serve/peers/replica_call.h"
 #include "serve/thread_context.h"
 
@@ -27,20 +26,12 @@ class HotSpotTakeover {
                              std::span<const uint64_t> block_ids, TimePoint now);
 
  private:
-  struct Prefetch {
-    ShardScope scope;
-    BlockKind kind = BlockKind::kList;
-    std::vector<uint64_t> remaining_ids;
-    std::optional<BlockFetch> fetch;
-  };
-
-  void StartPrefetch(const ShardScope& scope, BlockKind kind);
-  void FetchNextChunk(CacheKey key);
+  void StartPrefetch(ShardScope scope, BlockKind kind, TimePoint now);
 
   ThreadContext& context_;
   std::vector<uint64_t> missing_ids_;
   // At most one for each version, kind and shard.
-  absl::node_hash_map<CacheKey, Prefetch> prefetches_;
+  absl::node_hash_map<CacheKey, ChunkedFetch> prefetches_;
 };
 
 }  // namespace flashvec

@@ -1,0 +1,59 @@
+// The nodes that answer the queries of one hot region besides the replicas of its home shard.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "index/routing/router.h"
+#include "serve/thread_context.h"
+
+namespace flashvec {
+
+// The queries of a region: their mean, which is canonical, and their largest k.
+struct RegionQuery {
+  std::span<const float> vector;
+  uint32_t k = 0;
+};
+
+// Asks other nodes to copy the region into their caches. Each node that has a copy is the source of
+// one further copy at a time, so their number doubles with each round. Not thread-safe.
+class CacheReplicaSet {
+ public:
+  // Orders the candidates: nodes whose own shards hold most of `groups` come first. The replicas of
+  // `home` arrive at the same order without communicating.
+  CacheReplicaSet(ThreadContext& context, const PinnedVersion& pinned, uint32_t home,
+                  std::span<const ScoredGroup> groups);
+
+  // Starts the copies that are needed for `node_count` cache replicas, and appends the keys of
+  // those that are ready to `node_keys`.
+  void Update(const PinnedVersion& pinned, const RegionQuery& query, size_t node_count,
+              TimePoint now, std::vector<uint64_t>& node_keys);
+
+ private:
+  // Shared with the callback of its copy.
+  struct Candidate {
+    bool IsReady(TimePoint now) const { return now < ready_until; }
+
+    MemberIndex member = kLocalMember;
+    TimePoint ready_until;
+    TimePoint excluded_until;
+    TimePoint next_copy_time;
+    // Set during a first copy. kLocalMember stands for any replica of the home.
+    std::optional<MemberIndex> source;
+  };
+
+  bool IsUsable(const Candidate& candidate, TimePoint now) const;
+  std::optional<MemberIndex> FindIdleSource(size_t home_replica_count, TimePoint now) const;
+  void StartCopy(const PinnedVersion& pinned, const RegionQuery& query,
+                 const std::shared_ptr<Candidate>& candidate, TimePoint now);
+
+  ThreadContext& context_;
+  const uint32_t home_;
+  std::vector<std::shared_ptr<Candidate>> candidates_;
+};
+
+}  // namespace flashvec

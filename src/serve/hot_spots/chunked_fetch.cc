@@ -1,0 +1,56 @@
+#include "serve/hot_spots/chunked_fetch.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+namespace flashvec {
+namespace {
+
+// Two chunks in flight keep a link of 1 Gbit/s and a round trip of 2 ms busy.
+constexpr size_t kChunkBytes = size_t{256} << 10;
+constexpr size_t kMaxRunningChunkCount = 2;
+// A group block is about a quarter of a list.
+constexpr size_t kGroupsPerList = 4;
+
+}  // namespace
+
+bool IsBlockAvailable(const ThreadContext& context, const PinnedVersion& pinned, BlockKind kind,
+                      uint64_t block_id) {
+  return pinned.FindLocalShard(ListId::Unpack(block_id).partition) != nullptr ||
+         (context.cache != nullptr &&
+          context.cache->Contains(MakeCacheKey(pinned.data(), kind, block_id)));
+}
+
+void ChunkedFetch::AddBlock(uint32_t shard, uint64_t block_id) {
+  const size_t block_bytes =
+      scope_.data().codec().list_bytes() / (kind_ == BlockKind::kGroup ? kGroupsPerList : 1);
+  auto chunk = std::ranges::find_if(waiting_chunks_, [&](const Chunk& chunk) {
+    return chunk.shard == shard && chunk.block_ids.size() * block_bytes < kChunkBytes;
+  });
+  if (chunk == waiting_chunks_.end()) chunk = waiting_chunks_.insert(chunk, {.shard = shard});
+  chunk->block_ids.push_back(block_id);
+}
+
+void ChunkedFetch::Start(Callback on_done) {
+  on_done_ = std::move(on_done);
+  FetchChunks(absl::OkStatus());
+}
+
+void ChunkedFetch::FetchChunks(absl::Status status) {
+  while (status.ok() && !waiting_chunks_.empty() &&
+         running_fetches_.size() < kMaxRunningChunkCount) {
+    const auto fetch = running_fetches_.emplace(running_fetches_.end(), context_);
+    scope_.shard = waiting_chunks_.front().shard;
+    status = fetch->Start(scope_, kind_, waiting_chunks_.front().block_ids,
+                          [this, fetch](const auto& blocks) {
+                            running_fetches_.erase(fetch);
+                            FetchChunks(blocks.status());
+                          });
+    waiting_chunks_.pop_front();
+  }
+  if (!status.ok()) running_fetches_.clear();
+  if (running_fetches_.empty()) std::exchange(on_done_, nullptr)(std::move(status));
+}
+
+}  // namespace flashvec

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <list>
+#include <vector>
+
+#include <absl/functional/any_invocable.h>
+#include <absl/status/status.h>
+
+#include "serve/peers/block_fetch.h"
+#include "serve/thread_context.h"
+
+namespace flashvec {
+
+// Whether this node can use the block without a peer: from one of its shards or from its cache.
+bool IsBlockAvailable(const ThreadContext& context, const PinnedVersion& pinned, BlockKind kind,
+                      uint64_t block_id);
+
+// Copies any number of blocks into the cache, in messages that are small enough not to delay the
+// replies behind them. Destruction cancels it. Single-use and not thread-safe.
+class ChunkedFetch {
+ public:
+  using Callback = absl::AnyInvocable<void(absl::Status)>;
+
+  // The `shard` of `scope` is ignored.
+  ChunkedFetch(ThreadContext& context, ShardScope scope, BlockKind kind)
+      : context_(context), scope_(std::move(scope)), kind_(kind) {}
+
+  // `shard` holds the block.
+  void AddBlock(uint32_t shard, uint64_t block_id);
+
+  // Runs `on_done` exactly once, possibly before returning. It may destroy this object.
+  void Start(Callback on_done);
+
+ private:
+  struct Chunk {
+    uint32_t shard = 0;
+    std::vector<uint64_t> block_ids;
+  };
+
+  void FetchChunks(absl::Status status);
+
+  ThreadContext& context_;
+  ShardScope scope_;
+  const BlockKind kind_;
+  Callback on_done_;
+  std::deque<Chunk> waiting_chunks_;
+  std::list<BlockFetch> running_fetches_;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,125 @@
+#include "serve/hot_spots/copy_region_job.h"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "index/query_plan.h"
+#include "serve/hot_spots/chunked_fetch.h"
+
+namespace flashvec {
+namespace {
+
+// Nearby queries need slightly different blocks, so a copy has this many times the blocks of the
+// central one. See journal/hot-spots.md.
+constexpr double kGroupMargin = 1.5;
+constexpr double kListMargin = 1.75;
+
+size_t ScaleCount(size_t count, double factor) {
+  return static_cast<size_t>(static_cast<double>(count) * factor);
+}
+
+class CopyRegionJob final : public ShardJob, private JobEnvironment {
+ public:
+  explicit CopyRegionJob(JobEnvironment environment) : JobEnvironment(std::move(environment)) {}
+
+  ~CopyRegionJob() override {
+    if (scoring_id_) context.local_endpoint->Cancel(*scoring_id_);
+    if (group_fetch_) context.is_copying_region = false;
+  }
+
+  void Start() override {
+    if (context.is_copying_region) return Finish(absl::AbortedError("another copy is running"));
+    const size_t group_count = model().GetGroupCount(request.limit());
+    cover_ =
+        FindCandidateGroups(scope.data().GetRoutingData(), request.query(), scope.shard,
+                            ScaleCount(group_count, context.cache != nullptr ? kGroupMargin : 1),
+                            /*min_primary_count=*/0, groups_);
+    if (context.cache == nullptr) return Finish(CheckGroupsAreLocal());
+
+    const std::vector<Member>& members = scope.pinned.view->members;
+    const auto source = std::ranges::find(members, request.source_node_id(), &Member::id);
+    if (source != members.end()) scope.preferred_member = source - members.begin();
+    context.is_copying_region = true;
+    group_fetch_.emplace(context, scope, BlockKind::kGroup);
+    for (const ScoredGroup& group : groups_) {
+      AddIfMissing(*group_fetch_, BlockKind::kGroup, PackGroupId(group.id));
+    }
+    group_fetch_->Start([this](absl::Status status) {
+      if (!status.ok()) return Finish(std::move(status));
+      ScoreGroups();
+    });
+  }
+
+ private:
+  const ProbeModel& model() const { return scope.data().probe_model(); }
+
+  absl::Status CheckGroupsAreLocal() const {
+    if (std::ranges::all_of(groups_, [&](const ScoredGroup& group) {
+          return scope.pinned.FindLocalShard(group.id.partition) != nullptr;
+        })) {
+      return absl::OkStatus();
+    }
+    return absl::FailedPreconditionError("the node lacks the region, and its list cache is off");
+  }
+
+  void AddIfMissing(ChunkedFetch& fetch, BlockKind kind, uint64_t block_id) const {
+    if (IsBlockAvailable(context, scope.pinned, kind, block_id)) return;
+    const uint32_t partition = ListId::Unpack(block_id).partition;
+    fetch.AddBlock(scope.data().shard_map().FindShard(cover_, partition).value_or(scope.shard),
+                   block_id);
+  }
+
+  void ScoreGroups() {
+    pb::ShardRequest scoring = request;
+    scoring.clear_block_ids();
+    for (const ScoredGroup& group : groups_) scoring.add_block_ids(PackGroupId(group.id));
+    scoring.set_limit(ScaleCount(model().GetCandidateLimit(request.limit()), kListMargin));
+    scoring_id_ = context.local_endpoint->Send(pb::NODE_METHOD_SCORE_GROUPS, scoring,
+                                               [this](absl::StatusOr<pb::ShardResponse*> response) {
+                                                 scoring_id_.reset();
+                                                 if (!response.ok())
+                                                   return Finish(response.status());
+                                                 FetchLists(**response);
+                                               });
+  }
+
+  void FetchLists(const pb::ShardResponse& scores) {
+    std::vector<ScoredList> candidates(
+        std::min<size_t>(scores.ids_size(), model().GetCandidateLimit(request.limit())));
+    for (int i = 0; std::cmp_less(i, candidates.size()); ++i) {
+      candidates[i] = {scores.distances(i), ListId::Unpack(scores.ids(i)),
+                       scores.primary_counts(i)};
+    }
+    const size_t count =
+        std::min<size_t>(scores.ids_size(),
+                         ScaleCount(model().CountLists(request.limit(), candidates), kListMargin));
+    list_fetch_.emplace(context, scope, BlockKind::kList);
+    for (const uint64_t id : std::span(scores.ids()).first(count)) {
+      AddIfMissing(*list_fetch_, BlockKind::kList, id);
+    }
+    list_fetch_->Start([this](absl::Status status) { Finish(std::move(status)); });
+  }
+
+  // May destroy the job.
+  void Finish(absl::Status status) {
+    if (status.ok()) context.counters.RecordEvent(Event::kRegionCopied);
+    buffers.response.Clear();
+    std::exchange(on_done, nullptr)(std::move(status));
+  }
+
+  ShardCover cover_;
+  std::vector<ScoredGroup> groups_;
+  std::optional<ChunkedFetch> group_fetch_;
+  std::optional<ShardEndpoint::RequestId> scoring_id_;
+  std::optional<ChunkedFetch> list_fetch_;
+};
+
+}  // namespace
+
+std::unique_ptr<ShardJob> CreateCopyRegionJob(JobEnvironment environment) {
+  return std::make_unique<CopyRegionJob>(std::move(environment));
+}
+
+}  // namespace flashvec
