@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 import flashvec
+from flashvec._base_client import AttemptTimeouts
 from flashvec.v1 import admin_service_pb2, build_service_pb2
 from harness import search_exactly, wait_until
 
@@ -148,6 +149,16 @@ def test_client_fails_over_from_paused_and_dead_nodes(cluster):
     with pytest.raises(flashvec.UnavailableError):
         check_answers(TIMEOUT)
     cluster.start()
+
+
+@pytest.mark.parametrize(
+    ("latency", "remaining", "expected"), [(0.002, 0.02, 0.01), (0.004, 0.02, 0.02), (1, 0.2, 0.1)]
+)
+def test_attempt_leaves_time_for_another_node_if_answers_are_fast(latency, remaining, expected):
+    timeouts = AttemptTimeouts()
+    for _ in range(100):
+        timeouts.record_latency(latency)
+    assert timeouts.compute_timeout(remaining) == expected
 
 
 def test_publish_fails_over_from_a_paused_leader(start_cluster, input_directory):

@@ -33,8 +33,10 @@ DEFAULT_BATCH_CONCURRENCY = 8
 CONNECT_TIMEOUT_SECONDS = 1.0
 
 _MAX_TIMEOUT_SECONDS = 3600.0
-# A longer timeout is halved for the first attempt, so that a silent node leaves time for another.
-_MAX_UNDIVIDED_TIMEOUT_SECONDS = 0.1
+# An attempt gets half of the remaining time, so that a silent node leaves time for another, if that
+# half exceeds this multiple of the mean latency or this number of seconds.
+_MIN_ATTEMPT_LATENCY_MULTIPLE = 4
+_AMPLE_ATTEMPT_SECONDS = 0.05
 _MIN_BACKOFF_SECONDS = 0.5
 _MAX_BACKOFF_SECONDS = 30.0
 
@@ -81,6 +83,23 @@ class Epochs:
             self._epochs[index] = max(epoch, self.get_epoch(index))
 
 
+class AttemptTimeouts:
+    """Divides a query's timeout among its attempts, by the latency of recent answers."""
+
+    def __init__(self) -> None:
+        self._mean_seconds = _AMPLE_ATTEMPT_SECONDS / _MIN_ATTEMPT_LATENCY_MULTIPLE
+
+    def record_latency(self, seconds: float) -> None:
+        self._mean_seconds += (seconds - self._mean_seconds) / 8
+
+    def compute_timeout(self, remaining_seconds: float) -> float:
+        """Returns the timeout of an attempt after which another node can still be tried."""
+        min_seconds = min(
+            _MIN_ATTEMPT_LATENCY_MULTIPLE * self._mean_seconds, _AMPLE_ATTEMPT_SECONDS
+        )
+        return remaining_seconds / 2 if remaining_seconds / 2 > min_seconds else remaining_seconds
+
+
 @dataclass
 class SearchCall:
     """One query on its way through the nodes."""
@@ -89,6 +108,8 @@ class SearchCall:
     untried_nodes: list[Node]
     deadline: float
     epochs: Epochs
+    timeouts: AttemptTimeouts
+    attempt_start: float = 0.0
     last_error: Exception | None = None
 
     def start_attempt(self) -> tuple[Node, float]:
@@ -96,12 +117,13 @@ class SearchCall:
         if not self.untried_nodes:
             assert self.last_error is not None
             raise self.last_error
-        timeout = self.deadline - time.monotonic()
+        self.attempt_start = time.monotonic()
+        timeout = self.deadline - self.attempt_start
         if timeout <= 0:
             raise DeadlineExceededError("no answer within the timeout") from self.last_error
         node = self.untried_nodes.pop(0)
-        if timeout > _MAX_UNDIVIDED_TIMEOUT_SECONDS and self.untried_nodes:
-            timeout /= 2
+        if self.untried_nodes:
+            timeout = self.timeouts.compute_timeout(timeout)
         self.request.timeout_us = max(1, int(timeout * 1e6))
         return node, timeout
 
@@ -116,6 +138,7 @@ class SearchCall:
 
     def handle_response(self, node: Node, response: Any) -> SearchResult:
         node.backoff_seconds = node.backoff_end = 0.0
+        self.timeouts.record_latency(time.monotonic() - self.attempt_start)
         self.epochs.record_epoch(self.request.index, response.epoch)
         return convert_response(response)
 
@@ -145,6 +168,7 @@ class BaseClient:
         ]
         self._turns = itertools.count(random.randrange(len(self._nodes)))
         self._epochs = Epochs()
+        self._timeouts = AttemptTimeouts()
 
     @classmethod
     def from_config(cls, *paths: PathLike) -> Self:
@@ -183,4 +207,4 @@ class BaseClient:
         first = next(self._turns) % len(self._nodes)
         rotated_nodes = self._nodes[first:] + self._nodes[:first]
         nodes = sorted(rotated_nodes, key=lambda node: max(node.backoff_end, now))
-        return SearchCall(request, nodes, now + timeout, self._epochs)
+        return SearchCall(request, nodes, now + timeout, self._epochs, self._timeouts)
