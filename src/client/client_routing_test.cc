@@ -50,6 +50,9 @@ class ClientRoutingTest : public ::testing::Test {
     });
   }
 
+  // Written by handlers, which may run until `cluster_` is destroyed.
+  std::atomic<int> cancel_count_ = 0;
+  std::atomic<uint32_t> candidate_node_count_ = 0;
   FakeCluster cluster_{kNodeCount};
   std::unique_ptr<Client> client_;
 };
@@ -132,16 +135,31 @@ TEST_F(ClientRoutingTest, RetriesAnOverloadOnlyOnTheOtherReplica) {
 
 TEST_F(ClientRoutingTest, HedgesAQueryWhoseNodeAnswersOnlyPings) {
   ConnectAndLoadRoutes();
-  std::atomic<int> cancel_count = 0;
   cluster_.SetHandler(1, [&](const v1::SearchRequest&, ServerCall call) {
     const auto held = std::make_shared<ServerCall>(std::move(call));
-    held->SetCancelCallback([held, &cancel_count] { ++cancel_count; });
+    held->SetCancelCallback([this, held] { ++cancel_count_; });
   });
   EXPECT_TRUE(WaitUntil([&] {
     const SearchResult result = Search(0, std::chrono::milliseconds(500));
     return result.attempt_count == 2 && result.ids == std::vector<uint64_t>{2};
   }));
-  EXPECT_TRUE(WaitUntil([&] { return cancel_count == cluster_.node(1).request_count(); }));
+  EXPECT_TRUE(WaitUntil([&] { return cancel_count_ == cluster_.node(1).request_count(); }));
+}
+
+TEST_F(ClientRoutingTest, UsesTheCacheReplicasOfARegionWhileAnswersNameThem) {
+  ConnectAndLoadRoutes();
+  cluster_.SetHandler(1, [&](const v1::SearchRequest& request, ServerCall call) {
+    candidate_node_count_ = request.candidate_node_count();
+    v1::SearchResponse response = cluster_.CreateAnswer(1);
+    if (request.query(0) == 0) response.add_cache_replica_keys(4);
+    call.Reply(response);
+  });
+  EXPECT_TRUE(WaitUntil([&] { return Search(0).ok() && candidate_node_count_ == 3; }));
+  EXPECT_TRUE(WaitForAnswersFrom(0, {1, 2, 4}));
+  // The same home, but another nearest group.
+  EXPECT_TRUE(WaitForAnswersFrom(0.3F, {1, 2}));
+  cluster_.SetHandler(1, nullptr);
+  EXPECT_TRUE(WaitForAnswersFrom(0, {1, 2}));
 }
 
 TEST_F(ClientRoutingTest, PrefersTheFasterReplica) {

@@ -1,0 +1,169 @@
+// Node 0 holds every shard, and the others none unless a test says so. The test's thread plays a
+// serving thread of node 0.
+#include "serve/hot_spots/hot_region_tracker.h"
+
+#include <numeric>
+#include <set>
+
+#include <absl/strings/str_cat.h>
+#include <gmock/gmock.h>
+
+#include "serve/node_key.h"
+#include "serve/testing/built_version.h"
+#include "serve/testing/in_process_node.h"
+#include "util/testing/wait_until.h"
+
+namespace flashvec {
+namespace {
+
+using std::chrono::milliseconds;
+using ::testing::ElementsAreArray;
+using ::testing::IsEmpty;
+
+constexpr uint32_t kNodeCount = 5;
+constexpr uint32_t kK = 100;
+
+class HotRegionTrackerTest : public ::testing::Test {
+ protected:
+  void StartNodes(size_t cache_bytes, const std::set<uint32_t>& full_nodes = {0}) {
+    for (uint32_t node = 0; node < kNodeCount; ++node) {
+      std::vector<uint32_t> shards(full_nodes.contains(node) ? BuiltVersion::kShardCount : 0);
+      std::iota(shards.begin(), shards.end(), 0);
+      nodes_.push_back(std::make_unique<InProcessNode>(*GetVersion().store, GetVersion().data,
+                                                       shards, cache_bytes));
+    }
+    context_.peers.resize(kNodeCount);
+    for (uint32_t node = 0; node < kNodeCount; ++node) {
+      nodes_[node]->thread().PostView(CreateView(node));
+      nodes_[node]->thread().IsIdle();
+      context_.peers[node] = std::make_shared<Peer>(
+          RpcChannel::Create(context_.io, nodes_[node]->address(), Security::CreateLoopbackOnly())
+              .value());
+    }
+    context_.view = CreateView(0);
+    if (cache_bytes > 0) context_.cache = &cache_;
+  }
+
+  // Member m of a node's view is the node m positions after it.
+  std::shared_ptr<const ServingView> CreateView(uint32_t node) {
+    ServingView view{.has_catalog = true};
+    LoadedVersion version{.data = GetVersion().data};
+    for (uint32_t shard = 0; shard < BuiltVersion::kShardCount; ++shard) {
+      version.shards.push_back(
+          {.replicas = {(kNodeCount - node) % kNodeCount}, .local = nodes_[node]->GetShard(shard)});
+    }
+    for (MemberIndex member = 0; member < kNodeCount; ++member) {
+      const uint32_t other = (node + member) % kNodeCount;
+      view.members.push_back({.id = absl::StrCat(other), .peer_address = nodes_[other]->address()});
+    }
+    view.indexes["test"] = {.name = "test",
+                            .denylist = std::make_shared<Denylist>(),
+                            .current_versions = {{"", 1}},
+                            .versions = {{1, version}}};
+    return std::make_shared<ServingView>(std::move(view));
+  }
+
+  // Records one query near `row`, and returns the nodes that are named as its cache replicas.
+  std::set<uint32_t> RecordQuery(size_t row, Duration service_time, TimePoint now) {
+    const VersionData& data = *GetVersion().data;
+    const std::span<const float> vector = GetVersion().vectors.row(row);
+    std::vector<ScoredGroup> groups;
+    data.router().FindGroups(vector, /*group_count=*/4, /*min_primary_count=*/0, groups);
+    const IndexView& index = context_.view->indexes.at("test");
+    const std::vector<uint64_t> keys =
+        tracker_.RecordQuery({context_.view, &index, index.FindVersion(1)},
+                             {.query = {vector, kK},
+                              .home = data.shard_map().FindHome(data.router(), vector),
+                              .groups = groups,
+                              .service_time = service_time,
+                              .candidate_node_count = 1},
+                             now);
+    context_.io.poll();
+    std::set<uint32_t> nodes;
+    for (uint32_t node = 0; node < kNodeCount; ++node) {
+      if (std::ranges::count(keys, ComputeNodeKey(context_.view->members[node])) > 0) {
+        nodes.insert(node);
+      }
+    }
+    return nodes;
+  }
+
+  // Keeps row 0 hot enough to need every node.
+  bool WaitForCacheReplicas(const std::set<uint32_t>& expected_nodes) {
+    return WaitUntil([&] {
+      std::set<uint32_t> nodes;
+      for (int i = 0; i < 10; ++i) nodes = RecordQuery(0, milliseconds(100), Clock::now());
+      return nodes == expected_nodes;
+    });
+  }
+
+  uint64_t CountHotRegions() {
+    v1::NodeStats stats;
+    context_.counters.AddTo(stats);
+    return stats.event_counts().at("hot_regions");
+  }
+
+  v1::SearchResponse Search(uint32_t node) {
+    v1::SearchRequest request;
+    request.set_index("test");
+    const std::span<const float> vector = GetVersion().vectors.row(0);
+    request.mutable_query()->Assign(vector.begin(), vector.end());
+    request.set_k(kK);
+    request.set_timeout_us(60'000'000);
+    return nodes_[node]->StartSearch(request).get().value();
+  }
+
+  std::vector<std::unique_ptr<InProcessNode>> nodes_;
+  ListCache cache_;
+  ThreadContext context_;
+  HotRegionTracker tracker_{context_};
+};
+
+constexpr size_t kCacheBytes = size_t{64} << 20;
+
+TEST_F(HotRegionTrackerTest, CacheReplicasGiveTheSameAnswerWithoutTheHome) {
+  StartNodes(kCacheBytes);
+  const v1::SearchResponse expected = Search(0);
+  ASSERT_TRUE(WaitForCacheReplicas({1, 2, 3, 4}));
+  nodes_[0]->StopListening();
+  for (uint32_t node = 1; node < kNodeCount; ++node) {
+    const v1::SearchResponse response = Search(node);
+    EXPECT_THAT(response.ids(), ElementsAreArray(expected.ids()));
+    EXPECT_THAT(response.distances(), ElementsAreArray(expected.distances()));
+  }
+}
+
+TEST_F(HotRegionTrackerTest, CopiesSpreadFromCacheReplicas) {
+  StartNodes(kCacheBytes);
+  for (const uint32_t node : {2, 3, 4}) nodes_[node]->Pause();
+  ASSERT_TRUE(WaitForCacheReplicas({1}));
+  nodes_[0]->StopListening();
+  for (const uint32_t node : {2, 3}) nodes_[node]->Resume();
+  EXPECT_TRUE(WaitForCacheReplicas({1, 2, 3}));
+}
+
+TEST_F(HotRegionTrackerTest, WithoutACacheOnlyANodeThatHoldsTheBlocksQualifies) {
+  StartNodes(/*cache_bytes=*/0, /*full_nodes=*/{0, 3});
+  // The tracker predicts which nodes qualify only if its own cache is off.
+  context_.cache = &cache_;
+  EXPECT_TRUE(WaitForCacheReplicas({3}));
+}
+
+TEST_F(HotRegionTrackerTest, OnlySimilarQueriesAtAHighRateAreAHotRegion) {
+  StartNodes(kCacheBytes);
+  TimePoint now = Clock::now();
+  for (size_t i = 0; i < 1000; ++i) RecordQuery(i, milliseconds(1), now += milliseconds(2));
+  for (size_t i = 0; i < 1000; ++i) RecordQuery(0, milliseconds(1), now += milliseconds(10));
+  EXPECT_EQ(CountHotRegions(), 0);
+  for (size_t i = 0; i < 1000; ++i) RecordQuery(0, milliseconds(1), now += milliseconds(2));
+  EXPECT_EQ(CountHotRegions(), 1);
+}
+
+TEST_F(HotRegionTrackerTest, NamesNoCacheReplicaOnceTheRegionIsCold) {
+  StartNodes(kCacheBytes);
+  ASSERT_TRUE(WaitForCacheReplicas({1, 2, 3, 4}));
+  EXPECT_THAT(RecordQuery(0, milliseconds(1), Clock::now() + std::chrono::seconds(1)), IsEmpty());
+}
+
+}  // namespace
+}  // namespace flashvec
