@@ -40,9 +40,9 @@ absl::Status ValidateShardOptions(const pb::BuildSpec& spec) {
     return absl::InvalidArgumentError(
         absl::StrCat("shard_overlap is ", overlap, "; expected 1 to ", kMaxShardOverlap));
   }
-  if (!(spec.max_skipped_share() >= 0 && spec.max_skipped_share() <= kMaxSkippedShare)) {
+  if (!(spec.home_skipped_share() >= 0 && spec.home_skipped_share() <= kMaxSkippedShare)) {
     return absl::InvalidArgumentError(absl::StrCat(
-        "max_skipped_share is ", spec.max_skipped_share(), "; expected 0 to ", kMaxSkippedShare));
+        "home_skipped_share is ", spec.home_skipped_share(), "; expected 0 to ", kMaxSkippedShare));
   }
   return CheckRange("shard_count", spec.shard_count(), 1, kMaxShardCount);
 }
@@ -92,8 +92,8 @@ absl::StatusOr<StagePlan> PlanSuccessor(BuildHistory& history) {
     case pb::STAGE_JOIN_REGIONS:
       return PlanAssignStage(history);
     case pb::STAGE_ASSIGN:
-      return history.spec().has_base_manifest() ? PlanMeasureStage(history)
-                                                : PlanClusterStage(history);
+      if (!history.spec().has_base_manifest()) return PlanClusterStage(history);
+      return history.spec().reshard() ? PlanShardStage(history) : PlanMeasureStage(history);
     case pb::STAGE_RAISE_PRECISION:
       return PlanClusterStage(history);
     case pb::STAGE_CLUSTER:

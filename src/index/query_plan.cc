@@ -36,8 +36,8 @@ ShardCover FindCandidateGroups(const RoutingData& routing, std::span<const float
   routing.router->FindGroups(query, group_count, min_primary_count, groups);
   if (map.shard_count() == 1) return {home};
   const bool is_exhaustive = groups.size() == routing.router->group_count();
-  ShardCover cover = map.FindCover(home, PartitionWeights::OfGroups(groups),
-                                   is_exhaustive ? 0 : routing.max_skipped_share);
+  ShardCover cover =
+      map.FindGroupCover(home, groups, is_exhaustive ? SkipLimits() : routing.skip_limits);
   std::erase_if(
       groups, [&](const ScoredGroup& group) { return !map.FindShard(cover, group.id.partition); });
   return cover;
@@ -179,7 +179,7 @@ void QueryPlan::MergeResults() {
   // Lists with result_count_ primaries cannot be short unless the count was underestimated, which
   // at least doubles it, so the plan terminates.
   min_primary_count_ = result_count_;
-  routing_.max_skipped_share = 0;
+  routing_.skip_limits = {};
   PlanScoring();
 }
 

@@ -24,7 +24,7 @@ struct RoutingData {
   const ProbeModel* probe_model = nullptr;
   const ShardMap* shard_map = nullptr;
   uint64_t vector_count = 0;
-  double max_skipped_share = 0;  // See ShardMap::FindCover.
+  SkipLimits skip_limits;
 };
 
 // Finds the best `group_count` groups and returns the shards to ask for them. Replaces `groups`

@@ -7,11 +7,17 @@
 #include "build/stages/stage_products.h"
 #include "build/verification/list_audit.h"
 #include "build/verification/multiset_digest.h"
+#include "index/clustering/shard_cut.h"
+#include "index/routing/shard_map.h"
 #include "storage/objects/version_files.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
+
+// The groups that hold about 95% of a query's results predict best what skipping a shard loses.
+constexpr uint32_t kMinHomeGroupCount = 48;
+constexpr uint32_t kResultsPerHomeGroup = 64;
 
 absl::Status AddPartitions(BuildHistory& history, pb::VersionManifest& manifest) {
   ASSIGN_OR_RETURN(const StageOutput* pack, history.GetOutput(pb::STAGE_PACK));
@@ -37,11 +43,28 @@ void AddInputSource(const pb::BuildSpec& spec, pb::InputSource& source) {
   source.set_id_column(spec.id_column());
 }
 
+// `lists` has the partitions. They get edges only if this build has clustered them.
+absl::StatusOr<pb::ObjectRef> WritePartitionGraph(BuildHistory& history,
+                                                  const pb::VersionManifest& lists) {
+  pb::PartitionGraph graph;
+  for (const pb::PartitionManifest& partition : lists.partitions()) {
+    graph.add_partitions()->set_list_count(partition.list_count());
+  }
+  if (!history.spec().has_base_manifest()) {
+    ASSIGN_OR_RETURN(const auto summaries, GetPartitionSummaries(history, pb::STAGE_CLUSTER));
+    for (int partition = 0; partition < graph.partitions_size(); ++partition) {
+      const auto& edges = summaries[partition].neighbors();
+      graph.mutable_partitions(partition)->mutable_neighbors()->Add(
+          edges.begin(), edges.begin() + std::min(edges.size(), kShardCutEdgeCount));
+    }
+  }
+  return history.WritePlanObject("partition-graph", graph.SerializeAsString());
+}
+
 // The id digest of the result is that of the primaries that the verify stage read back.
 absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history) {
   const BlobReader& reader = history.reader();
   pb::VersionManifest manifest;
-  manifest.set_format_version(kFormatVersion);
   manifest.set_metric(history.spec().metric());
   manifest.set_dimension(history.layout().dimension());
   manifest.set_vector_count(history.layout().vector_count());
@@ -55,32 +78,53 @@ absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history)
 
   ASSIGN_OR_RETURN(const StageOutput* verify, history.GetOutput(pb::STAGE_VERIFY));
   *manifest.mutable_router() = reader.GetObjectRef(verify->blobs.Get(pb::BLOB_ROUTER));
-  ASSIGN_OR_RETURN(const StageOutput* shard, history.GetOutput(pb::STAGE_SHARD));
-  ASSIGN_OR_RETURN(const auto cut,
-                   reader.ReadMessage<pb::ShardCut>(shard->blobs.Get(pb::BLOB_SHARDS)));
-  *manifest.mutable_shards() = cut.shards();
   for (const pb::TaskSummary& summary : verify->summaries) {
     MergeDigest(summary.id_digest(), *manifest.mutable_id_digest());
   }
   return manifest;
 }
 
-// Skipping minor shards limits the recall that any list count can reach. A build therefore skips
-// only on its first attempt, and only if it can make another.
+// Skipping groups limits the recall that any list count can reach. A build therefore skips only on
+// its first attempt, and only if it can make another. A failed resharding changes nothing.
 double ChooseSkippedShare(const BuildHistory& history) {
   const pb::BuildSpec& spec = history.spec();
   const bool can_retry = spec.bits_per_dimension() == 0 && spec.encoding() != pb::ENCODING_RAW;
   const bool is_first_attempt = history.CountStages(pb::STAGE_RAISE_PRECISION) == 0;
-  return can_retry && is_first_attempt ? std::min(2 * (1 - spec.promise().target()), 0.25) : 0;
+  return can_retry && is_first_attempt ? std::min(1 - spec.promise().target(), kMaxSkippedShare)
+                                       : 0;
+}
+
+absl::Status SetDesignedShards(BuildHistory& history, pb::VersionManifest& manifest) {
+  ASSIGN_OR_RETURN(const StageOutput* output, history.GetOutput(pb::STAGE_SHARD));
+  ASSIGN_OR_RETURN(const auto cut,
+                   history.reader().ReadMessage<pb::ShardCut>(output->blobs.Get(pb::BLOB_SHARDS)));
+  manifest.set_format_version(kFormatVersion);
+  *manifest.mutable_shards() = cut.shards();
+  manifest.set_home_skipped_share(ChooseSkippedShare(history));
+  manifest.set_max_skipped_share(manifest.home_skipped_share() / 2);
+  manifest.set_home_group_count(
+      std::max(kMinHomeGroupCount, history.spec().promise().max_k() / kResultsPerHomeGroup));
+  return absl::OkStatus();
 }
 
 }  // namespace
 
-absl::StatusOr<pb::VersionManifest> AssembleDraftManifest(BuildHistory& history) {
+absl::StatusOr<pb::VersionManifest> DescribeLists(BuildHistory& history) {
   const pb::BuildSpec& spec = history.spec();
   ASSIGN_OR_RETURN(pb::VersionManifest manifest,
                    spec.has_base_manifest() ? ReadManifest(history.store(), spec.base_manifest())
                                             : DescribeVerifiedLists(history));
+  if (!manifest.has_partition_graph()) {
+    ASSIGN_OR_RETURN(*manifest.mutable_partition_graph(), WritePartitionGraph(history, manifest));
+  }
+  return manifest;
+}
+
+absl::StatusOr<pb::VersionManifest> AssembleDraftManifest(BuildHistory& history) {
+  const pb::BuildSpec& spec = history.spec();
+  ASSIGN_OR_RETURN(pb::VersionManifest manifest, DescribeLists(history));
+  if (history.CountStages(pb::STAGE_SHARD) > 0)
+    RETURN_IF_ERROR(SetDesignedShards(history, manifest));
   ASSIGN_OR_RETURN(const pb::TaskSummary scan, SumScanSummaries(history));
   if (const absl::Status status = CheckExactlyOnce(manifest.id_digest(), scan.id_digest());
       !status.ok()) {
@@ -95,10 +139,8 @@ absl::StatusOr<pb::VersionManifest> AssembleDraftManifest(BuildHistory& history)
   manifest.set_version(spec.version());
   manifest.set_model_tag(spec.model_tag());
   *manifest.mutable_promise() = spec.promise();
-  if (spec.has_max_skipped_share()) {
-    manifest.set_max_skipped_share(spec.max_skipped_share());
-  } else if (!spec.has_base_manifest()) {
-    manifest.set_max_skipped_share(ChooseSkippedShare(history));
+  if (spec.has_home_skipped_share()) {
+    manifest.set_home_skipped_share(spec.home_skipped_share());
   }
   manifest.clear_probe_model();
   manifest.clear_recall_report();

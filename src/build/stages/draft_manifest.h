@@ -7,6 +7,10 @@
 
 namespace flashvec {
 
+// The fields of the manifest that describe the verified lists, or the base version of a
+// recalibration.
+absl::StatusOr<pb::VersionManifest> DescribeLists(BuildHistory& history);
+
 // Returns the manifest of the latest verified lists, or of the base version in a recalibration,
 // without a probe model or a recall report. Every manifest of a build comes from here, and there is
 // none (FAILED_PRECONDITION) unless the lists have each id of the snapshot exactly once.

@@ -119,7 +119,8 @@ absl::Status WriteQueries(TaskContext& context, pb::BlobKind kind, MatrixView qu
 
 absl::Status WriteQuerySamples(TaskContext& context, pb::BuildLayout& layout) {
   const pb::BuildSpec& spec = context.spec();
-  const bool designs_shards = spec.shard_count() > 1 && !spec.has_base_manifest();
+  const bool designs_shards =
+      spec.shard_count() > 1 && (!spec.has_base_manifest() || spec.reshard());
   const size_t traffic_count = designs_shards ? kTrafficSampleValueCount / layout.dimension() : 0;
   ASSIGN_OR_RETURN(const QuerySample sample,
                    SampleQueries(spec, layout.dimension(), layout.query_count() + traffic_count,

@@ -1,4 +1,4 @@
-// build, recalibrate, attach and cancel.
+// build, recalibrate, reshard, attach and cancel.
 #include <iostream>
 
 #include <absl/strings/str_cat.h>
@@ -193,18 +193,30 @@ void AddIndexOptions(CLI::App& command, BuildArguments& arguments) {
   AddField(command, "--bits-per-dimension", request, &Request::set_bits_per_dimension,
            "Default: chosen on a sample")
       ->check(MakeRangeValidator(0.01, 32));
-  AddField(command, "--shards", request, &Request::set_shard_count,
-           "Default: chosen from the number of nodes")
-      ->check(is_positive);
-  AddField(command, "--shard-overlap", request, &Request::set_shard_overlap,
-           "The total size of the shards, as a multiple of the index's (default: up to 3)")
-      ->check(MakeRangeValidator(1, 64));
-  AddField(command, "--skipped-share", request, &Request::set_max_skipped_share,
-           "More trades reads for fewer nodes per query (default: from the recall target)")
-      ->check(MakeRangeValidator(0, 0.5));
   AddField(command, "--partition-vectors", request, &Request::set_partition_vector_count,
            "The mean number of vectors in a partition")
       ->check(is_positive);
+}
+
+void AddShardOptions(CLI::App& command, v1::StartBuildRequest& request) {
+  using Request = v1::StartBuildRequest;
+  AddField(command, "--shards", request, &Request::set_shard_count,
+           "Default: chosen from the number of nodes")
+      ->check(MakeRangeValidator(1, 1e9));
+  AddField(command, "--shard-overlap", request, &Request::set_shard_overlap,
+           "The total size of the shards, as a multiple of the index's (default: up to 3)")
+      ->check(MakeRangeValidator(1, 64));
+  AddField(command, "--skipped-share", request, &Request::set_home_skipped_share,
+           "More trades reads for fewer nodes per query (default: from the recall target)")
+      ->check(MakeRangeValidator(0, 0.5));
+}
+
+void AddRecalibrationOptions(CLI::App& command, BuildArguments& arguments) {
+  v1::StartBuildRequest& request = arguments.request;
+  command.add_option("INDEX", *request.mutable_index())->required();
+  command.add_option("--queries", *request.mutable_queries_file(), "A sample of the query log");
+  command.add_option("--model-tag", *request.mutable_model_tag());
+  command.add_flag("--detach", arguments.detach, "Return once it has started");
 }
 
 void AddExecutionOptions(CLI::App& command, BuildArguments& arguments) {
@@ -231,15 +243,19 @@ void AddBuildCommands(CommandLine& command_line) {
       command_line.AddCommand("build", "Build a version of an index and publish it", RunBuild);
   AddInputOptions(build, build_arguments);
   AddIndexOptions(build, build_arguments);
+  AddShardOptions(build, build_arguments.request);
   AddExecutionOptions(build, build_arguments);
 
   auto [recalibrate, recalibrate_arguments] = command_line.AddCommand(
       "recalibrate", "Publish the served lists again with a new probe model", RunRecalibrate);
-  v1::StartBuildRequest& request = recalibrate_arguments.request;
-  recalibrate.add_option("INDEX", *request.mutable_index())->required();
-  recalibrate.add_option("--queries", *request.mutable_queries_file(), "A sample of the query log");
-  recalibrate.add_option("--model-tag", *request.mutable_model_tag());
-  recalibrate.add_flag("--detach", recalibrate_arguments.detach, "Return once it has started");
+  AddRecalibrationOptions(recalibrate, recalibrate_arguments);
+
+  auto [reshard, reshard_arguments] = command_line.AddCommand(
+      "reshard", "Publish the served lists again in shards for the present nodes and queries",
+      RunRecalibrate);
+  reshard_arguments.request.set_reshard(true);
+  AddRecalibrationOptions(reshard, reshard_arguments);
+  AddShardOptions(reshard, reshard_arguments.request);
 
   auto [attach, attach_arguments] =
       command_line.AddCommand("attach", "Follow a build until it ends", RunAttach);

@@ -35,8 +35,9 @@ absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& reque
   spec.set_list_bytes(request.list_bytes());
   spec.set_bits_per_dimension(request.bits_per_dimension());
   spec.set_partition_vector_count(request.partition_vector_count());
+  spec.set_reshard(request.reshard());
   spec.set_shard_overlap(request.shard_overlap());
-  if (request.has_max_skipped_share()) spec.set_max_skipped_share(request.max_skipped_share());
+  if (request.has_home_skipped_share()) spec.set_home_skipped_share(request.home_skipped_share());
   spec.set_worker_memory_bytes(request.worker_memory_bytes());
   return NormalizeBuildSpec(std::move(spec));
 }

@@ -150,6 +150,23 @@ ShardCover ShardMap::FindCover(uint32_t home, const PartitionWeights& weights,
   }
 }
 
+ShardCover ShardMap::FindGroupCover(uint32_t home, std::span<const ScoredGroup> groups,
+                                    const SkipLimits& limits) const {
+  const PartitionWeights best = PartitionWeights::OfGroups(
+      groups.first(std::min<size_t>(groups.size(), limits.home_group_count)));
+  uint64_t missing_weight = 0;
+  for (const auto& [partition, weight] : best.entries()) {
+    if (!HoldsPartition(home, partition)) missing_weight += weight;
+  }
+  if (static_cast<double>(missing_weight) <
+      limits.home_skipped_share * static_cast<double>(best.total_weight())) {
+    return {home};
+  }
+  // The first other shard costs round trips. Further ones cost only messages, and the queries that
+  // need them are the hard ones, which suffer most from skipped groups.
+  return FindCover(home, PartitionWeights::OfGroups(groups), limits.max_skipped_share);
+}
+
 std::optional<uint32_t> ShardMap::FindShard(const ShardCover& cover, uint32_t partition) const {
   for (const uint32_t shard : cover) {
     if (HoldsPartition(shard, partition)) return shard;

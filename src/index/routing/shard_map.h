@@ -26,8 +26,19 @@ inline uint64_t GetRankWeight(size_t rank, size_t count) {
 // The unit of a query's coverage by a shard, and of ShardManifest.home_penalty.
 inline constexpr int32_t kFullCoverage = 1 << 16;
 
-// The limit of VersionManifest.max_skipped_share.
 inline constexpr double kMaxSkippedShare = 0.5;
+
+// The fields of VersionManifest with the same names. The defaults skip nothing.
+struct SkipLimits {
+  static SkipLimits OfManifest(const pb::VersionManifest& manifest) {
+    return {manifest.max_skipped_share(), manifest.home_skipped_share(),
+            manifest.home_group_count()};
+  }
+
+  double max_skipped_share = 0;
+  double home_skipped_share = 0;
+  uint32_t home_group_count = 0;
+};
 
 struct WeightedPartition {
   uint32_t partition = 0;
@@ -97,6 +108,10 @@ class ShardMap {
   // `max_skipped_share` of the weight remains.
   ShardCover FindCover(uint32_t home, const PartitionWeights& weights,
                        double max_skipped_share) const;
+
+  // The shards to ask for the lists of `groups`, which are best first.
+  ShardCover FindGroupCover(uint32_t home, std::span<const ScoredGroup> groups,
+                            const SkipLimits& limits) const;
 
   // The first shard of `cover` that holds `partition`.
   std::optional<uint32_t> FindShard(const ShardCover& cover, uint32_t partition) const;

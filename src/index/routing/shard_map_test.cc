@@ -60,9 +60,12 @@ TEST(ShardMapTest, SkipsLowRankedGroupsFirst) {
   groups[0].id.partition = 1;
   groups[98].id.partition = 2;
   groups[99].id.partition = 3;
-  const PartitionWeights weights = PartitionWeights::OfGroups(groups);
-  EXPECT_THAT(map.FindCover(0, weights, 0.05), ElementsAre(0, 1));
-  EXPECT_THAT(map.FindCover(0, weights, 0.0015), ElementsAre(0, 1, 2));
+  EXPECT_THAT(map.FindGroupCover(0, groups, {.max_skipped_share = 0.05}), ElementsAre(0, 1));
+  EXPECT_THAT(map.FindGroupCover(0, groups, {.max_skipped_share = 0.0015}), ElementsAre(0, 1, 2));
+  EXPECT_THAT(map.FindGroupCover(0, groups, {}), ElementsAre(0, 1, 2, 3));
+  // The best group has 16% of the weight of the best 48.
+  EXPECT_THAT(map.FindGroupCover(0, groups, {0.05, 0.2, 48}), ElementsAre(0));
+  EXPECT_THAT(map.FindGroupCover(0, groups, {0.05, 0.1, 48}), ElementsAre(0, 1));
 }
 
 TEST(ShardMapTest, HomeIsTheBestCoveringShardAndPenaltiesDivideTies) {

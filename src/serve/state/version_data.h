@@ -42,7 +42,7 @@ class VersionData {
             .probe_model = &probe_model_,
             .shard_map = &shard_map_,
             .vector_count = manifest_.vector_count(),
-            .max_skipped_share = manifest_.max_skipped_share()};
+            .skip_limits = SkipLimits::OfManifest(manifest_)};
   }
 
   // The catalog's ids of the shards, indexed by shard number.

@@ -60,7 +60,7 @@ LocalSearcher StoreIndexSource::CreateSearcher() {
           {.router = &router_,
            .shard_map = &shard_map_,
            .vector_count = manifest_.vector_count(),
-           .max_skipped_share = manifest_.max_skipped_share()},
+           .skip_limits = SkipLimits::OfManifest(manifest_)},
           *this};
 }
 

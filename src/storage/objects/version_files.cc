@@ -17,9 +17,10 @@
 namespace flashvec {
 
 absl::Status ValidateManifest(const pb::VersionManifest& manifest) {
-  if (!(manifest.max_skipped_share() >= 0 && manifest.max_skipped_share() <= kMaxSkippedShare)) {
-    return absl::DataLossError(absl::StrCat("max_skipped_share is ", manifest.max_skipped_share(),
-                                            "; expected 0 to ", kMaxSkippedShare));
+  for (const double share : {manifest.max_skipped_share(), manifest.home_skipped_share()}) {
+    if (share >= 0 && share <= kMaxSkippedShare) continue;
+    return absl::DataLossError(
+        absl::StrCat("a skipped share is ", share, "; expected 0 to ", kMaxSkippedShare));
   }
   RETURN_IF_ERROR(ShardMap::Create(manifest.shards(), manifest.partitions_size()).status());
   for (int index = 0; index < manifest.partitions_size(); ++index) {
@@ -85,6 +86,7 @@ absl::StatusOr<std::string> ReadLists(ObjectStore& store, const pb::VersionManif
 
 std::vector<std::string> ListVersionKeys(const pb::VersionManifest& manifest) {
   std::set<std::string> keys = {manifest.router().key(), manifest.snapshot().key()};
+  if (manifest.has_partition_graph()) keys.insert(manifest.partition_graph().key());
   for (const pb::PartitionManifest& partition : manifest.partitions()) {
     keys.insert(partition.lists().key());
     keys.insert(partition.group_blocks().key());
