@@ -116,6 +116,30 @@ std::vector<std::vector<uint32_t>> AcceptProposals(std::span<const EntryProposal
   return members;
 }
 
+// Sets the group blocks and the router section of `layout`. `cells` and `primary_counts` describe
+// the lists of `partition`, and `group_ends` has the index past the last list of each group.
+void EncodeRoutingData(Metric metric, uint32_t partition, const Cells& cells,
+                       std::span<const uint16_t> primary_counts,
+                       std::span<const uint32_t> group_ends, PartitionLayout& layout) {
+  const PairFunction function = GetPairFunction(metric);
+  Cells groups(cells.centroids.dimension());
+  std::vector<uint32_t> group_primary_counts;
+  uint32_t first_list = 0;
+  for (const uint32_t end : group_ends) {
+    if (end == first_list) continue;
+    std::vector<uint32_t> indices(end - first_list);
+    std::iota(indices.begin(), indices.end(), first_list);
+    const Cells lists = cells.Gather(indices);
+    const std::vector counts(primary_counts.begin() + first_list, primary_counts.begin() + end);
+    AppendParentCell(function, lists, groups);
+    group_primary_counts.push_back(std::reduce(counts.begin(), counts.end(), 0U));
+    layout.group_blocks.push_back(
+        GroupBlock({partition, first_list}, CentroidBlock(function, lists), counts).Serialize());
+    first_list = end;
+  }
+  layout.router_section = EncodeRouterSection(metric, groups, group_primary_counts);
+}
+
 }  // namespace
 
 pb::PartitionModel ClusterPartition(const ClusteringOptions& options, const PartitionTree& tree,
@@ -137,17 +161,15 @@ pb::PartitionModel ClusterPartition(const ClusteringOptions& options, const Part
 
 PartitionLayout FillLists(const ClusteringOptions& options, const pb::PartitionModel& model,
                           std::span<const EntryProposal> proposals, MatrixView vectors) {
-  const PairFunction function = GetPairFunction(options.metric);
   auto members = AcceptProposals(proposals, CountLists(model), options.list_capacity);
 
   PartitionLayout layout;
-  Cells groups(vectors.dimension());
-  std::vector<uint32_t> group_primary_counts;
+  Cells primary_cells(vectors.dimension());
+  Cells entry_cells(vectors.dimension());
+  std::vector<uint16_t> primary_counts;
+  std::vector<uint32_t> group_ends;
   size_t list = 0;
   for (const uint32_t group_size : model.group_sizes()) {
-    const ListId first_list{model.partition(), static_cast<uint32_t>(layout.list_members.size())};
-    Cells lists(vectors.dimension());
-    std::vector<uint16_t> primary_counts;
     for (const size_t end = list + group_size; list < end; ++list) {
       Matrix primaries(0, vectors.dimension());
       Matrix entries(0, vectors.dimension());
@@ -157,17 +179,15 @@ PartitionLayout FillLists(const ClusteringOptions& options, const pb::PartitionM
       }
       // Only lost proposals leave a list without primaries. Verification reports them.
       if (primaries.row_count() == 0) continue;
-      AppendListCell(function, primaries, entries, lists);
+      AppendMeanCell(primaries, primary_cells);
+      AppendMeanCell(entries, entry_cells);
       primary_counts.push_back(primaries.row_count());
       layout.list_members.push_back(std::move(members[list]));
     }
-    if (lists.size() == 0) continue;
-    AppendParentCell(function, lists, groups);
-    group_primary_counts.push_back(std::reduce(primary_counts.begin(), primary_counts.end(), 0U));
-    layout.group_blocks.push_back(
-        GroupBlock(first_list, CentroidBlock(function, lists), primary_counts).Serialize());
+    group_ends.push_back(primary_counts.size());
   }
-  layout.router_section = EncodeRouterSection(options.metric, groups, group_primary_counts);
+  const Cells cells = MakeListCells(GetPairFunction(options.metric), primary_cells, entry_cells);
+  EncodeRoutingData(options.metric, model.partition(), cells, primary_counts, group_ends, layout);
   return layout;
 }
 

@@ -59,10 +59,11 @@ size_t GetTrainingQueryStride(const ClusteringOptions& options) {
 
 void AddSpillInputs(const ClusteringOptions& options, MatrixView vectors,
                     pb::PartitionModel& model) {
-  Cells lists(vectors.dimension());
+  Cells primaries(vectors.dimension());
   for (const auto& rows : ListClusterMembers(model.primary_lists(), CountLists(model))) {
-    AppendPrimaryCell(GetPairFunction(options.metric), GatherRows(vectors, rows), lists);
+    AppendMeanCell(GatherRows(vectors, rows), primaries);
   }
+  const Cells lists = MakeTrainingCells(GetPairFunction(options.metric), primaries);
   model.mutable_list_biases()->Add(lists.biases.begin(), lists.biases.end());
 
   Matrix anchors(0, vectors.dimension());

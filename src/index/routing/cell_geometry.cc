@@ -2,34 +2,125 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "index/kernels/dense_kernels.h"
 #include "index/kernels/kmeans.h"
+#include "index/kernels/selection.h"
+#include "index/types.h"
 
 namespace flashvec {
 namespace {
 
-// The best of a cell's inner products lies about this many standard deviations above their mean.
-constexpr float kPrimaryOptimism = 2;
-constexpr float kListOptimism = 3;
-constexpr float kParentOptimism = 4;
-// A wide list has fewer entries near a query than its centroid suggests. Its squared distance is
-// raised by this share of its variance.
-constexpr float kVarianceWeight = 0.4F;
-constexpr float kParentVarianceWeight = 0.25F;
-// Copies were placed for the centroid of the primaries, so they may move it only part of the way.
-constexpr float kRefitWeight = 0.3F;
+// A list's score is a weighted sum of the query's scores against three points, and a bias. See
+// journal/list-ranking.md.
+struct ListScoreWeights {
+  // Of the mean of the entries, and of the local mean. The mean of the primaries has the rest of 1.
+  float entry_mean = 0;
+  float local_mean = 0;
+  // Of the squared radii for a squared distance, and of radius / sqrt(dimension) for inner product.
+  float primary_radius = 0;
+  float entry_radius = 0;
+  // Of the root mean square norm of the primaries. For inner product only.
+  float norm = 0;
+};
 
-double ComputeMeanSquaredDistance(MatrixView points, std::span<const float> center) {
-  double sum = 0;
-  for (size_t i = 0; i < points.row_count(); ++i) {
-    sum += ComputeSquaredDistance(points.row(i), center);
+// A negative weight of the local mean favors lists at the edge of a query's region, whose entries
+// its other lists repeat least.
+constexpr ListScoreWeights kDistanceWeights = {
+    .entry_mean = 0.35F, .local_mean = -0.48F, .primary_radius = 0.27F, .entry_radius = 0.2F};
+constexpr ListScoreWeights kProductWeights = {.entry_mean = 0.55F,
+                                              .local_mean = -0.65F,
+                                              .primary_radius = -1,
+                                              .entry_radius = -1.3F,
+                                              .norm = -0.28F};
+constexpr ListScoreWeights kDistanceTrainingWeights = {.local_mean = -0.3F, .primary_radius = 0.4F};
+constexpr ListScoreWeights kProductTrainingWeights = {.primary_radius = -2};
+
+// The local mean of a list is that of this many nearest lists, itself included.
+constexpr size_t kLocalListCount = 16;
+// A list further away than this many radii belongs to another cluster and says nothing about this
+// one.
+constexpr float kMaxLocalDistance = 2.5F;
+
+// The best of the children's inner products lies about this many standard deviations above their
+// mean.
+constexpr float kParentOptimism = 2.5F;
+// A wide cell has fewer lists near a query than its centroid suggests. Its squared distance is
+// raised by this share of its variance.
+constexpr float kParentVarianceWeight = 0.25F;
+
+// Returns weights that sum to 1. Under inner product queries mostly read the lists of the longest
+// vectors, so a child's weight grows with the 8th power of its norm.
+std::vector<double> GetChildWeights(PairFunction function, const Cells& children) {
+  std::vector<double> weights(children.size(), 1);
+  for (size_t i = 0; function == PairFunction::kNegatedDotProduct && i < weights.size(); ++i) {
+    // The lower bound keeps the sum positive.
+    const double squared_norm = std::max(ComputeSquaredNorm(children.centroids.row(i)), 1e-30F);
+    weights[i] = squared_norm * squared_norm * squared_norm * squared_norm;
   }
-  return sum / points.row_count();
+  const double total = std::accumulate(weights.begin(), weights.end(), 0.0);
+  for (double& weight : weights) weight /= total;
+  return weights;
 }
 
-float GetOptimisticBias(float optimism, float radius, size_t dimension) {
-  return -optimism * radius / std::sqrt(static_cast<float>(dimension));
+// Returns for each of `primaries` the mean of the nearest centroids. Those beyond kMaxLocalDistance
+// times its element of `radii` count as its own centroid.
+Matrix ComputeLocalMeans(const Cells& primaries, std::span<const float> radii) {
+  const MatrixView centroids = primaries.centroids;
+  const PackedVectors packed(centroids);
+  Matrix local_means(primaries.size(), centroids.dimension());
+  std::vector<float> distances(primaries.size());
+  std::vector<uint32_t> neighbors;
+  Selector selector;
+  for (uint32_t list = 0; list < primaries.size(); ++list) {
+    ComputePairs(PairFunction::kSquaredDistance, centroids.SliceRows(list, 1), packed, distances);
+    neighbors.clear();
+    for (const uint32_t neighbor : selector.SelectSmallest(distances, kLocalListCount)) {
+      const bool is_local = std::sqrt(distances[neighbor]) <= kMaxLocalDistance * radii[list];
+      neighbors.push_back(is_local ? neighbor : list);
+    }
+    ComputeMean(GatherRows(centroids, neighbors), local_means.row(list));
+  }
+  return local_means;
+}
+
+// A weighted sum of scores against several points equals the score against their weighted mean,
+// plus, for a squared distance, their weighted squared distances from that mean.
+Cells CombineCells(PairFunction function, const ListScoreWeights& weights, const Cells& primaries,
+                   const Cells& entries) {
+  const size_t dimension = primaries.centroids.dimension();
+  const Matrix local_means = ComputeLocalMeans(primaries, entries.radii);
+  Cells cells(dimension);
+  std::vector<float> centroid(dimension);
+  for (size_t list = 0; list < primaries.size(); ++list) {
+    const std::span<const float> primary_mean = primaries.centroids.row(list);
+    const std::span<const float> entry_mean = entries.centroids.row(list);
+    const std::span<const float> local_mean = local_means.row(list);
+    for (size_t i = 0; i < dimension; ++i) {
+      const float shift = weights.entry_mean * (entry_mean[i] - primary_mean[i]) +
+                          weights.local_mean * (local_mean[i] - primary_mean[i]);
+      centroid[i] =
+          std::clamp(primary_mean[i] + shift, -kMaxComponentMagnitude, kMaxComponentMagnitude);
+    }
+    const float primary_radius = primaries.radii[list];
+    const float entry_radius = entries.radii[list];
+    float bias = 0;
+    if (function == PairFunction::kSquaredDistance) {
+      bias = weights.entry_mean * ComputeSquaredDistance(entry_mean, primary_mean) +
+             weights.local_mean * ComputeSquaredDistance(local_mean, primary_mean) -
+             ComputeSquaredDistance(centroid, primary_mean) +
+             weights.primary_radius * primary_radius * primary_radius +
+             weights.entry_radius * entry_radius * entry_radius;
+    } else {
+      bias = (weights.primary_radius * primary_radius + weights.entry_radius * entry_radius) /
+                 std::sqrt(static_cast<float>(dimension)) +
+             weights.norm *
+                 std::sqrt(ComputeSquaredNorm(primary_mean) + primary_radius * primary_radius);
+    }
+    cells.Append(centroid, entry_radius, bias);
+  }
+  return cells;
 }
 
 }  // namespace
@@ -46,41 +137,52 @@ std::span<const float> PrepareRoutingQuery(Metric metric, std::span<const float>
   return buffer;
 }
 
-void AppendPrimaryCell(PairFunction function, MatrixView primaries, Cells& cells) {
-  std::vector<float> centroid(primaries.dimension());
-  ComputeMean(primaries, centroid);
-  const double squared_radius = ComputeMeanSquaredDistance(primaries, centroid);
-  const auto radius = static_cast<float>(std::sqrt(squared_radius));
-  const double count = primaries.row_count();
-  cells.Append(centroid, radius,
-               function == PairFunction::kSquaredDistance
-                   ? kVarianceWeight * squared_radius * count / std::max(1.0, count - 1)
-                   : GetOptimisticBias(kPrimaryOptimism, radius, centroid.size()));
+void AppendMeanCell(MatrixView points, Cells& cells) {
+  std::vector<float> mean(points.dimension());
+  ComputeMean(points, mean);
+  double sum = 0;
+  for (size_t i = 0; i < points.row_count(); ++i)
+    sum += ComputeSquaredDistance(points.row(i), mean);
+  // Bessel's correction: the mean of few points is nearer to them than to others like them.
+  const double variance = sum / std::max<size_t>(1, points.row_count() - 1);
+  cells.Append(mean, static_cast<float>(std::sqrt(variance)), /*bias=*/0);
 }
 
-void AppendListCell(PairFunction function, MatrixView primaries, MatrixView entries, Cells& cells) {
-  AppendPrimaryCell(function, primaries, cells);
-  const std::span<float> centroid = cells.centroids.row(cells.size() - 1);
-  std::vector<float> mean(centroid.size());
-  ComputeMean(entries, mean);
-  for (size_t i = 0; i < mean.size(); ++i) centroid[i] += kRefitWeight * (mean[i] - centroid[i]);
-  const double squared_radius = ComputeMeanSquaredDistance(entries, centroid);
-  cells.radii.back() = static_cast<float>(std::sqrt(squared_radius));
-  cells.biases.back() = function == PairFunction::kSquaredDistance
-                            ? (cells.biases.back() + kVarianceWeight * squared_radius) / 2
-                            : GetOptimisticBias(kListOptimism, cells.radii.back(), mean.size());
+Cells MakeTrainingCells(PairFunction function, const Cells& primaries) {
+  const bool is_distance = function == PairFunction::kSquaredDistance;
+  return CombineCells(function, is_distance ? kDistanceTrainingWeights : kProductTrainingWeights,
+                      primaries, primaries);
+}
+
+Cells MakeListCells(PairFunction function, const Cells& primaries, const Cells& entries) {
+  const bool is_distance = function == PairFunction::kSquaredDistance;
+  return CombineCells(function, is_distance ? kDistanceWeights : kProductWeights, primaries,
+                      entries);
 }
 
 void AppendParentCell(PairFunction function, const Cells& children, Cells& parents) {
-  std::vector<float> centroid(children.centroids.dimension());
-  ComputeMean(children.centroids, centroid);
-  double squared_radius = ComputeMeanSquaredDistance(children.centroids, centroid);
-  for (const double radius : children.radii) squared_radius += radius * radius / children.size();
-  const auto radius = static_cast<float>(std::sqrt(squared_radius));
-  parents.Append(centroid, radius,
-                 function == PairFunction::kSquaredDistance
-                     ? kParentVarianceWeight * squared_radius
-                     : GetOptimisticBias(kParentOptimism, radius, centroid.size()));
+  const size_t dimension = children.centroids.dimension();
+  const std::vector<double> weights = GetChildWeights(function, children);
+  std::vector<double> mean(dimension);
+  for (size_t child = 0; child < children.size(); ++child) {
+    for (size_t i = 0; i < dimension; ++i)
+      mean[i] += weights[child] * children.centroids.row(child)[i];
+  }
+  const std::vector<float> centroid(mean.begin(), mean.end());
+  double centroid_variance = 0;
+  double child_variance = 0;
+  double child_bias = 0;
+  for (size_t child = 0; child < children.size(); ++child) {
+    centroid_variance +=
+        weights[child] * ComputeSquaredDistance(children.centroids.row(child), centroid);
+    child_variance += weights[child] * children.radii[child] * children.radii[child];
+    child_bias += weights[child] * children.biases[child];
+  }
+  const double variance = centroid_variance + child_variance;
+  const double bias = function == PairFunction::kSquaredDistance
+                          ? kParentVarianceWeight * variance
+                          : child_bias - kParentOptimism * std::sqrt(centroid_variance / dimension);
+  parents.Append(centroid, static_cast<float>(std::sqrt(variance)), static_cast<float>(bias));
 }
 
 }  // namespace flashvec

@@ -15,11 +15,18 @@ namespace flashvec {
 std::span<const float> PrepareRoutingQuery(Metric metric, std::span<const float> query,
                                            std::vector<float>& buffer);
 
-// Appends to `cells` the cell of a list that has only its `primaries` so far, at least one.
-void AppendPrimaryCell(PairFunction function, MatrixView primaries, Cells& cells);
+// Appends to `cells` the mean and the radius of the non-empty `points`, with no bias.
+void AppendMeanCell(MatrixView points, Cells& cells);
 
-// Appends to `cells` the cell of a finished list. `entries` include the non-empty `primaries`.
-void AppendListCell(PairFunction function, MatrixView primaries, MatrixView entries, Cells& cells);
+// In the next two functions, `primaries` and `entries` have the AppendMeanCell of each list of one
+// partition: that of its primaries, and that of all its entries.
+
+// Returns the cells by which the build assumes that queries will rank the lists when it places
+// copies.
+Cells MakeTrainingCells(PairFunction function, const Cells& primaries);
+
+// Returns the cells by which queries rank the finished lists.
+Cells MakeListCells(PairFunction function, const Cells& primaries, const Cells& entries);
 
 // Appends to `parents` a cell whose score predicts the best score of the non-empty `children`.
 void AppendParentCell(PairFunction function, const Cells& children, Cells& parents);
