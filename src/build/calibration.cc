@@ -13,6 +13,7 @@
 #include "build/calibration/recall_gate.h"
 #include "index/deep_probe.h"
 #include "index/recall_promise.h"
+#include "index/routing/centroid_block.h"
 #include "util/sample_statistics.h"
 #include "util/status_macros.h"
 
@@ -92,7 +93,9 @@ absl::Status MeasureGateOutcomes(const ProbeModel& model, QueryEvaluator& evalua
   const std::vector<uint32_t> ks = GetGateKs(model.proto());
   std::vector<pb::RecallCurve> curves(ks.size());
   for (size_t i = ks.size(); i-- > 0;) {
+    const uint64_t start_bytes = GetThreadScannedCentroidBytes();
     ASSIGN_OR_RETURN(const LocalAnswer answer, evaluator.SearchWithModel(ks[i], model));
+    curves[i].add_routing_bytes(GetThreadScannedCentroidBytes() - start_bytes);
     const SearchOutcome outcome = evaluator.ScoreAnswer(ks[i], answer);
     curves[i].add_list_counts(outcome.list_count);
     curves[i].add_recalls(outcome.recall);
@@ -151,6 +154,19 @@ bool DisableInterpolation(uint32_t k, pb::ProbeModel& model) {
   return true;
 }
 
+void ReportOverlapAndRoutingBytes(std::span<const pb::RecallCurve* const> curves,
+                                  pb::RecallAtK& result) {
+  SampleMoments overlaps;
+  uint64_t total_bytes = 0;
+  for (const pb::RecallCurve* curve : curves) {
+    if (curve->has_deep_overlap()) overlaps.AddValue(curve->deep_overlap());
+    total_bytes += curve->routing_bytes(0);
+    result.set_routing_bytes_max(std::max(result.routing_bytes_max(), curve->routing_bytes(0)));
+  }
+  if (overlaps.count() > 0) result.set_deep_overlap_mean(overlaps.GetMean());
+  result.set_routing_bytes_mean(total_bytes / curves.size());
+}
+
 // Returns whether the model passed. Otherwise it failed only between knots, as happens when the
 // list count saturates at a k near the vector count, and `state` has a model that reads more there.
 absl::StatusOr<bool> ApplyGate(std::span<const pb::CalibrationSamples> blocks,
@@ -161,10 +177,10 @@ absl::StatusOr<bool> ApplyGate(std::span<const pb::CalibrationSamples> blocks,
   bool has_passed = true;
   for (int i = 0; i < std::ssize(ks); ++i) {
     std::vector<SearchOutcome> outcomes;
-    SampleMoments overlaps;
-    for (const pb::RecallCurve* curve : CollectCurves(blocks, i)) {
+    const std::vector<const pb::RecallCurve*> curves = CollectCurves(blocks, i);
+    outcomes.reserve(curves.size());
+    for (const pb::RecallCurve* curve : curves) {
       outcomes.push_back({curve->list_counts(0), curve->recalls(0)});
-      if (curve->has_deep_overlap()) overlaps.AddValue(curve->deep_overlap());
     }
     absl::StatusOr<pb::RecallAtK> result = CheckRecallAtK(report.promise(), ks[i], outcomes);
     if (!result.ok()) {
@@ -172,7 +188,7 @@ absl::StatusOr<bool> ApplyGate(std::span<const pb::CalibrationSamples> blocks,
       has_passed = false;
       continue;
     }
-    if (overlaps.count() > 0) result->set_deep_overlap_mean(overlaps.GetMean());
+    ReportOverlapAndRoutingBytes(curves, *result);
     *report.add_results() = *std::move(result);
   }
   if (has_passed) *state.mutable_report() = std::move(report);

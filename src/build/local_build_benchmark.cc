@@ -50,8 +50,9 @@ void PrintVersion(const LocalBuild& build) {
                build.manifest.vector_count(), build.manifest.partitions().size(),
                codec.list_capacity(), codec.list_bytes(), build.manifest_ref.ShortDebugString());
   for (const pb::RecallAtK& result : build.manifest.recall_report().results()) {
-    absl::PrintF("k %6d: recall %.3f, p01 %.3f, %.1f reads\n", result.k(), result.recall_mean(),
-                 result.recall_p01(), result.reads_mean());
+    absl::PrintF("k %6d: recall %.3f, p01 %.3f, %.1f reads, %.2f MB of routing\n", result.k(),
+                 result.recall_mean(), result.recall_p01(), result.reads_mean(),
+                 result.routing_bytes_mean() / 1e6);
   }
 }
 

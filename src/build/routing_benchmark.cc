@@ -54,12 +54,13 @@ void MeasureRouter(MatrixView centroids, MatrixView queries) {
   const auto expected = SearchExactly(kL2, centroids, queries, kNearestGroupCount);
   for (const size_t group_count : {64, 128, 256}) {
     std::vector<std::vector<ScoredGroup>> results(queries.row_count());
-    size_t scanned_bytes = 0;
+    const uint64_t start_bytes = GetThreadScannedCentroidBytes();
     const double start_seconds = GetProcessCpuSeconds();
     for (size_t i = 0; i < results.size(); ++i) {
-      scanned_bytes += router.FindGroups(queries.row(i), group_count, 0, results[i]);
+      router.FindGroups(queries.row(i), group_count, 0, results[i]);
     }
     const double cpu_us = 1e6 * (GetProcessCpuSeconds() - start_seconds);
+    const uint64_t scanned_bytes = GetThreadScannedCentroidBytes() - start_bytes;
     double hit_count = 0;
     for (size_t i = 0; i < results.size(); ++i) {
       for (const auto& [score, id] : results[i]) {

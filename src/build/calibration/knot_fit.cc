@@ -1,17 +1,16 @@
 #include "build/calibration/knot_fit.h"
 
 #include <algorithm>
-#include <limits>
 
 #include <absl/log/check.h>
 #include <absl/strings/str_format.h>
 
 #include "build/calibration/difficulty_regression.h"
+#include "build/calibration/group_count.h"
 #include "build/calibration/probe_policy.h"
 #include "build/calibration/recall_curve.h"
 #include "index/probe_model.h"
 #include "index/recall_promise.h"
-#include "util/portable_math.h"
 #include "util/sample_statistics.h"
 
 namespace flashvec {
@@ -24,12 +23,6 @@ using Curves = std::span<const pb::RecallCurve* const>;
 constexpr double kUsualStandardErrorCount = 2.33;
 constexpr double kFreshQueryCount = 2000;
 constexpr double kMinStandardErrorCount = 1.645;
-
-// Scoring a group takes RAM bandwidth and CPU; reading a list takes flash bandwidth too.
-constexpr double kListsPerGroupCost = 0.03;
-// With fewer, routing fails a few queries in a thousand: too few for the pilot to see, but enough
-// to make the tail rule raise every query's list count.
-constexpr uint32_t kMinTailRuleGroupCount = 64;
 
 double GetMaxMeanRecall(Curves curves) {
   SampleMoments recalls;
@@ -62,37 +55,12 @@ void SetListCounts(const pb::ProbeRegression& difficulty, const ProbePolicy& pol
   if (policy.floor_offset) AddScaledRegression(difficulty, 1, *policy.floor_offset, knot);
 }
 
-// Minimizes the cost of the groups plus that of the lists that make up for the recall they lose.
-uint32_t ChooseGroupCount(double target, Curves curves, std::span<const double> difficulties) {
-  // Near the target, the miss rate is about inversely proportional to the list count.
-  const double miss_rate = 1 - target;
-  uint32_t best_group_count = 0;
-  double best_cost = std::numeric_limits<double>::infinity();
-  for (size_t budget = 0; budget < kPilotGroupCounts.size(); ++budget) {
-    SampleMoments losses;
-    SampleMoments extra_lists;
-    for (size_t i = 0; i < curves.size(); ++i) {
-      const double loss = curves[i]->routing_losses(budget);
-      losses.AddValue(loss);
-      extra_lists.AddValue(PortableExp2(difficulties[i]) * loss / miss_rate);
-    }
-    // More lists cannot make up for a large loss, since it is mostly outside the scored groups.
-    if (losses.GetMean() + losses.GetStandardError() > miss_rate / 16) continue;
-    const double cost = extra_lists.GetMean() + kListsPerGroupCost * kPilotGroupCounts[budget];
-    if (cost >= best_cost) continue;
-    best_cost = cost;
-    best_group_count = kPilotGroupCounts[budget];
-  }
-  return best_group_count;
-}
-
 }  // namespace
 
 void FitPilotKnot(const pb::RecallPromise& promise, Curves curves, pb::ProbeKnot& knot) {
   const DifficultyRegression fit = FitDifficultyRegression(curves, promise.target());
   knot.set_group_count(
-      std::max(ChooseGroupCount(promise.target(), curves, fit.held_out_predictions),
-               knot.k() >= kTailRuleMinK ? kMinTailRuleGroupCount : 1));
+      ChooseGroupCount(promise.target(), knot.k(), curves, fit.held_out_predictions));
 
   // The pilot has too few queries to judge the promise. It aims slightly above the target, or as
   // high as its curves go, and leaves the verdict to the next round.

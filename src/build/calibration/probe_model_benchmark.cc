@@ -21,6 +21,7 @@
 #include "index/deep_probe.h"
 #include "index/kernels/exact_search.h"
 #include "index/recall_promise.h"
+#include "index/routing/centroid_block.h"
 #include "storage/objects/store_index_source.h"
 #include "storage/objects/version_files.h"
 #include "util/parallel.h"
@@ -52,6 +53,7 @@ constexpr std::string_view kManifestKey = "manifest";
 struct Measurement {
   SearchOutcome outcome;
   double audited_recall = 0;
+  uint64_t routing_bytes = 0;
   // Only with --baselines.
   pb::RecallCurve curve;
   std::vector<float> scores;
@@ -160,7 +162,9 @@ absl::Status MeasureQueries(ObjectStore& store, const pb::VersionManifest& manif
     for (size_t k_index = 0; k_index < ks.size(); ++k_index) {
       const uint32_t k = ks[k_index];
       Measurement& measurement = measurements[k_index][first_query + i];
+      const uint64_t start_bytes = GetThreadScannedCentroidBytes();
       ASSIGN_OR_RETURN(const LocalAnswer answer, evaluator.SearchWithModel(k, model));
+      measurement.routing_bytes = GetThreadScannedCentroidBytes() - start_bytes;
       measurement.outcome = evaluator.ScoreAnswer(k, answer);
       const ProbeModel deep_model = CreateDeepProbeModel(model, k, answer.scanned_list_count);
       ASSIGN_OR_RETURN(const LocalAnswer deep_answer, evaluator.SearchWithModel(k, deep_model));
@@ -227,9 +231,11 @@ void PrintRow(const pb::VersionManifest& manifest, uint32_t k,
   const Summary summary = SummarizeRule(measurements, promise.target(), &Measurement::outcome);
   std::vector<double> recalls;
   SampleMoments audited_recalls;
+  std::vector<double> routing_megabytes;
   uint32_t max_list_count = 0;
   for (const Measurement& measurement : measurements) {
     recalls.push_back(measurement.outcome.recall);
+    routing_megabytes.push_back(measurement.routing_bytes / 1e6);
     audited_recalls.AddValue(measurement.audited_recall);
     max_list_count = std::max(max_list_count, measurement.outcome.list_count);
   }
@@ -239,6 +245,10 @@ void PrintRow(const pb::VersionManifest& manifest, uint32_t k,
                KeepsPromise(promise, k, summary) ? "yes" : "NO",
                ProbeModel::FromProto(manifest.probe_model())->GetGroupCount(k), summary.list_count,
                max_list_count);
+  absl::PrintF(
+      " %10.3f %6.3f",
+      std::reduce(routing_megabytes.begin(), routing_megabytes.end()) / measurements.size(),
+      std::ranges::max(routing_megabytes));
   if (absl::GetFlag(FLAGS_baselines)) {
     const double fixed_count =
         TuneRatioRule(promise, k, measurements, std::numeric_limits<double>::infinity());
@@ -284,7 +294,8 @@ absl::Status RunBenchmark() {
   for (const absl::Status& status : statuses) RETURN_IF_ERROR(status);
 
   absl::PrintF(
-      "     k  recall audited    p01    tail on_target promise  groups    lists    max%s\n",
+      "     k  recall audited    p01    tail on_target promise  groups    lists    max routing_MB  "
+      "  max%s\n",
       absl::GetFlag(FLAGS_baselines) ? "    fixed    ratio" : "");
   for (size_t i = 0; i < ks.size(); ++i) PrintRow(manifest, ks[i], measurements[i]);
   return absl::OkStatus();

@@ -7,6 +7,7 @@
 
 #include "index/probe_features.h"
 #include "index/recall_promise.h"
+#include "index/routing/centroid_block.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -128,9 +129,12 @@ absl::Status MeasureRoutingLosses(double target, uint32_t k,
 absl::Status MeasurePilotCurves(const pb::RecallPromise& promise, const pb::ProbeModel& model,
                                 QueryEvaluator& evaluator, pb::QuerySample& sample) {
   std::vector<std::vector<ScoredList>> candidates_by_budget;
+  std::vector<uint64_t> routing_bytes;
   for (const uint32_t group_count : kPilotGroupCounts) {
+    const uint64_t start_bytes = GetThreadScannedCentroidBytes();
     ASSIGN_OR_RETURN(candidates_by_budget.emplace_back(),
                      evaluator.FindCandidates(group_count, GetListLimit(promise.max_k())));
+    routing_bytes.push_back(GetThreadScannedCentroidBytes() - start_bytes);
   }
   std::vector<pb::RecallCurve> curves(model.knots_size());
   size_t previous_list_count = 0;
@@ -140,6 +144,7 @@ absl::Status MeasurePilotCurves(const pb::RecallPromise& promise, const pb::Prob
                                                   previous_list_count, evaluator));
     RETURN_IF_ERROR(MeasureRoutingLosses(promise.target(), knot.k(), candidates_by_budget,
                                          evaluator, curves[i]));
+    curves[i].mutable_routing_bytes()->Assign(routing_bytes.begin(), routing_bytes.end());
     previous_list_count = *curves[i].list_counts().rbegin();
   }
   sample.mutable_curves()->Add(curves.begin(), curves.end());

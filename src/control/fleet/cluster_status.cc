@@ -27,6 +27,8 @@ v1::RecallSummary SummarizeRecall(const pb::VersionManifest& manifest) {
     result.set_recall_mean_upper(measured.recall_mean_upper());
     result.set_recall_p01(measured.recall_p01());
     result.set_reads_mean(measured.reads_mean());
+    result.set_routing_bytes_mean(measured.routing_bytes_mean());
+    result.set_routing_bytes_max(measured.routing_bytes_max());
   }
   return summary;
 }

@@ -25,6 +25,11 @@ constexpr double kMaxBlurredShare = 0.2;
 constexpr float kMaxStoredComponent = 4 * kMaxComponentMagnitude;
 constexpr float kMaxStoredBias = 1e37F;
 
+// While a block is scored, the one this many positions later is loaded into the CPU cache.
+constexpr size_t kPrefetchDistance = 2;
+
+thread_local uint64_t thread_scanned_bytes = 0;
+
 // The positions of a block's arrays in its data, in 4-byte words. A quantized block has anchor,
 // codes, scales and biases; any other block has centroids, [dimension, size], and biases.
 struct BlockLayout {
@@ -183,8 +188,8 @@ void CentroidBlock::AppendTo(std::string& bytes) const {
   AppendArray(std::span(data_).first(BlockLayout(size_, dimension_, is_quantized_).end), bytes);
 }
 
-void CentroidBlock::Score(PairFunction function, std::span<const float> query,
-                          float* scores) const {
+void CentroidBlock::Score(PairFunction function, std::span<const float> query, float* scores,
+                          const CentroidBlock* prefetch_block) const {
   if (size_ == 0) return;
   CHECK_EQ(query.size(), dimension_);
   const BlockLayout layout(size_, dimension_, is_quantized_);
@@ -192,18 +197,19 @@ void CentroidBlock::Score(PairFunction function, std::span<const float> query,
     const QuantizedCentroids centroids{size_, data_.data(),
                                        reinterpret_cast<const uint8_t*>(&data_[layout.codes]),
                                        &data_[layout.scales], &data_[layout.biases]};
-    ScoreQuantizedCentroids(function, query, centroids, scores);
+    std::span<const float> prefetch_data;
+    if (prefetch_block != nullptr) prefetch_data = prefetch_block->data_;
+    ScoreQuantizedCentroids(function, query, centroids, prefetch_data, scores);
     return;
   }
   ComputePairsTransposed(function, query, data_.data(), size_, scores);
   for (size_t i = 0; i < size_; ++i) scores[i] += data_[layout.biases + i];
 }
 
-void CentroidBlock::Prefetch() const {
-  constexpr size_t kValuesPerCacheLine = 16;
-  for (size_t i = 0; i < data_.size(); i += kValuesPerCacheLine) {
-    absl::PrefetchToLocalCache(&data_[i]);
-  }
+void CentroidBlock::PrefetchPages() const {
+  if (data_.empty()) return;
+  absl::PrefetchToLocalCache(&data_.front());
+  absl::PrefetchToLocalCache(&data_.back());
 }
 
 std::span<const ScoredCell> BlockScanner::FindBestCells(
@@ -218,16 +224,17 @@ std::span<const ScoredCell> BlockScanner::FindBestCells(
       chunk_origins_.emplace_back(i, cell);
     }
     cell_count += blocks[i]->size();
-    scanned_bytes_ += blocks[i]->GetDataBytes();
+    thread_scanned_bytes += blocks[i]->GetDataBytes();
+    blocks[i]->PrefetchPages();
   }
   const size_t score_count = chunk_origins_.size() * kChunkSize;
   scores_.resize(std::max(scores_.size(), score_count + CentroidBlock::kScorePadding));
 
   float* scores = scores_.data();
   for (size_t i = 0; i < blocks.size(); ++i) {
-    if (i + 1 < blocks.size()) blocks[i + 1]->Prefetch();
     const size_t size = blocks[i]->size();
-    blocks[i]->Score(function, query, scores);
+    const size_t next = i + kPrefetchDistance;
+    blocks[i]->Score(function, query, scores, next < blocks.size() ? blocks[next] : nullptr);
     std::fill_n(scores + size, kChunkSize, std::numeric_limits<float>::infinity());
     scores += (size + kChunkSize - 1) / kChunkSize * kChunkSize;
   }
@@ -240,5 +247,7 @@ std::span<const ScoredCell> BlockScanner::FindBestCells(
   }
   return best_cells_;
 }
+
+uint64_t GetThreadScannedCentroidBytes() { return thread_scanned_bytes; }
 
 }  // namespace flashvec

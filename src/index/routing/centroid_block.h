@@ -56,11 +56,13 @@ class CentroidBlock {
   size_t GetDataBytes() const { return data_.size() * sizeof(float); }
 
   // Writes the score of each cell to `scores`, which has room for size() + kScorePadding values.
-  // Bit-identical on every CPU model.
-  void Score(PairFunction function, std::span<const float> query, float* scores) const;
+  // Bit-identical on every CPU model. Meanwhile loads `prefetch_block`, if not null, into the CPU
+  // cache.
+  void Score(PairFunction function, std::span<const float> query, float* scores,
+             const CentroidBlock* prefetch_block = nullptr) const;
 
-  // Starts loading the block into the CPU cache.
-  void Prefetch() const;
+  // Starts the address translation for both ends of the block, which takes longer than its scan.
+  void PrefetchPages() const;
 
  private:
   CentroidBlock(size_t size, size_t dimension, bool is_quantized);
@@ -86,15 +88,14 @@ class BlockScanner {
                                             std::span<const CentroidBlock* const> blocks,
                                             size_t limit);
 
-  // The total over all calls.
-  size_t scanned_bytes() const { return scanned_bytes_; }
-
  private:
   std::vector<float> scores_;
   std::vector<std::pair<uint32_t, uint32_t>> chunk_origins_;  // Block and first cell.
   std::vector<ScoredCell> best_cells_;
   Selector selector_;
-  size_t scanned_bytes_ = 0;
 };
+
+// The bytes of all blocks that the calling thread's scanners have read so far.
+uint64_t GetThreadScannedCentroidBytes();
 
 }  // namespace flashvec

@@ -7,6 +7,7 @@
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "index/routing/centroid_kernels.cc"
+#include <hwy/cache_control.h>
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
@@ -82,17 +83,36 @@ HWY_INLINE void RoundQuery(std::span<const float> query, const float* anchor,
   rounded.sum = hn::ReduceSum(IntTag(), sum);
 }
 
-// Returns the dot products of the query with the codes of one vector of centroids.
-HWY_INLINE hn::Vec<IntTag> MultiplyCodes(const uint8_t* codes, size_t stride, size_t word_count,
-                                         const int8_t* query) {
-  const IntTag tag;
-  auto low_sum = hn::Zero(tag);
-  auto high_sum = hn::Zero(tag);
-  for (size_t word = 0; word < word_count; ++word, codes += stride, query += kComponentsPerWord) {
+// Prefetches a range in steps. All at once, the requests would fill the CPU's miss queue and stall
+// the arithmetic that should overlap them.
+class Prefetcher {
+ public:
+  explicit Prefetcher(std::span<const float> data) : data_(data) {}
+
+  HWY_INLINE void PrefetchLines(size_t line_count) {
+    constexpr size_t kValuesPerCacheLine = 16;
+    for (; line_count > 0 && offset_ < data_.size(); --line_count, offset_ += kValuesPerCacheLine) {
+      hwy::Prefetch(&data_[offset_]);
+    }
+  }
+
+ private:
+  std::span<const float> data_;
+  size_t offset_ = 0;
+};
+
+// The dot products of the query with the codes of one vector of centroids.
+class CodeProducts {
+ public:
+  HWY_INLINE CodeProducts() : sum_(hn::Zero(IntTag())), scaled_sum_(hn::Zero(IntTag())) {}
+
+  // `query` has the 8 components of the word at `codes`.
+  HWY_INLINE void AddWord(const uint8_t* codes, const int8_t* query) {
+    const IntTag tag;
 #if HWY_TARGET == HWY_SCALAR
     for (size_t i = 0; i < 4; ++i) {
-      low_sum = hn::Add(low_sum, hn::Set(tag, (codes[i] & 15) * query[i]));
-      high_sum = hn::Add(high_sum, hn::Set(tag, (codes[i] >> 4) * query[i + 4]));
+      sum_ = hn::Add(sum_, hn::Set(tag, (codes[i] & 15) * query[i]));
+      scaled_sum_ = hn::Add(scaled_sum_, hn::Set(tag, (codes[i] & 0xf0) * query[i + 4]));
     }
 #else
     const hn::Repartition<uint8_t, IntTag> code_tag;
@@ -101,52 +121,90 @@ HWY_INLINE hn::Vec<IntTag> MultiplyCodes(const uint8_t* codes, size_t stride, si
     std::memcpy(quads, query, sizeof(quads));
     const auto packed = hn::LoadU(code_tag, codes);
     const auto low = hn::And(packed, hn::Set(code_tag, 15));
-    const auto high = hn::ShiftRight<4>(packed);
     const auto low_query = hn::BitCast(query_tag, hn::Set(tag, quads[0]));
     const auto high_query = hn::BitCast(query_tag, hn::Set(tag, quads[1]));
 #if HWY_ARCH_X86 && HWY_TARGET > HWY_AVX3_DL
     // Without VNNI, 16-bit sums are faster. They cannot saturate: 4 * 15 * 127 < 2^15.
     const hn::Repartition<int16_t, IntTag> pair_tag;
-    const auto pairs = hn::Add(hn::SatWidenMulPairwiseAdd(pair_tag, low, low_query),
-                               hn::SatWidenMulPairwiseAdd(pair_tag, high, high_query));
-    low_sum = hn::Add(low_sum, hn::WidenMulPairwiseAdd(tag, pairs, hn::Set(pair_tag, 1)));
+    const auto pairs =
+        hn::Add(hn::SatWidenMulPairwiseAdd(pair_tag, low, low_query),
+                hn::SatWidenMulPairwiseAdd(pair_tag, hn::ShiftRight<4>(packed), high_query));
+    sum_ = hn::Add(sum_, hn::WidenMulPairwiseAdd(tag, pairs, hn::Set(pair_tag, 1)));
 #else
-    low_sum = hn::SumOfMulQuadAccumulate(tag, low, low_query, low_sum);
-    high_sum = hn::SumOfMulQuadAccumulate(tag, high, high_query, high_sum);
+    sum_ = hn::SumOfMulQuadAccumulate(tag, low, low_query, sum_);
+    scaled_sum_ = hn::SumOfMulQuadAccumulate(tag, hn::Xor(packed, low), high_query, scaled_sum_);
 #endif
 #endif
   }
-  return hn::Add(low_sum, high_sum);
+
+  HWY_INLINE hn::Vec<IntTag> GetSum() const {
+    return hn::Add(sum_, hn::ShiftRight<4>(scaled_sum_));
+  }
+
+ private:
+  hn::Vec<IntTag> sum_;
+  // Of high nibbles that were not shifted down, and so 16 times too large.
+  hn::Vec<IntTag> scaled_sum_;
+};
+
+// Scores kVectorCount vectors of centroids from index `first`. Their sums are independent, which
+// hides the latency of the multiplications. A product is worth `factor` / 2 in the score.
+template <size_t kVectorCount>
+HWY_INLINE void ScoreVectors(const RoundedQuery& query, size_t word_count, float factor,
+                             const QuantizedCentroids& centroids, size_t first,
+                             Prefetcher& prefetcher, float* scores) {
+  const FloatTag tag;
+  const size_t lanes = hn::Lanes(tag);
+  CodeProducts products[kVectorCount];
+  const uint8_t* codes = centroids.codes + 4 * first;
+  for (size_t word = 0; word < word_count; ++word, codes += 4 * centroids.count) {
+    prefetcher.PrefetchLines(kVectorCount * lanes / kMaxLanes + 1);
+    HWY_UNROLL(4)
+    for (size_t i = 0; i < kVectorCount; ++i) {
+      products[i].AddWord(codes + 4 * lanes * i, query.values + kComponentsPerWord * word);
+    }
+  }
+  HWY_UNROLL(4)
+  for (size_t i = 0; i < kVectorCount; ++i) {
+    const size_t cell = first + lanes * i;
+    const auto sum = products[i].GetSum();
+    // Twice the dot product with (code - 7.5).
+    const auto centered = hn::Sub(hn::Add(sum, sum), hn::Set(IntTag(), 15 * query.sum));
+    const auto scale = hn::Mul(hn::LoadU(tag, centroids.scales + cell), hn::Set(tag, factor));
+    const auto base =
+        hn::Add(hn::LoadU(tag, centroids.biases + cell), hn::Set(tag, query.anchor_score));
+    hn::StoreU(hn::Sub(base, hn::Mul(hn::ConvertTo(tag, centered), scale)), tag, scores + cell);
+  }
 }
 
 template <PairFunction kFunction>
 void ScoreCentroids(std::span<const float> query, const QuantizedCentroids& centroids,
-                    float* scores) {
-  const FloatTag tag;
+                    std::span<const float> prefetch_data, float* scores) {
   RoundedQuery rounded;
   RoundQuery<kFunction>(query, centroids.anchor, rounded);
   // |q - a - r|^2 = |q - a|^2 - 2 (q - a).r + |r|^2, and -q.(a + r) = -q.a - q.r.
   const float factor =
       kFunction == PairFunction::kSquaredDistance ? rounded.step : rounded.step / 2;
   const size_t word_count = hwy::DivCeil(query.size(), kComponentsPerWord);
-  for (size_t first = 0; first < centroids.count; first += hn::Lanes(tag)) {
-    const auto products =
-        MultiplyCodes(centroids.codes + 4 * first, 4 * centroids.count, word_count, rounded.values);
-    // Twice the dot product with (code - 7.5).
-    const auto centered = hn::Sub(hn::Add(products, products), hn::Set(IntTag(), 15 * rounded.sum));
-    const auto scale = hn::Mul(hn::LoadU(tag, centroids.scales + first), hn::Set(tag, factor));
-    const auto base =
-        hn::Add(hn::LoadU(tag, centroids.biases + first), hn::Set(tag, rounded.anchor_score));
-    hn::StoreU(hn::Sub(base, hn::Mul(hn::ConvertTo(tag, centered), scale)), tag, scores + first);
+  const size_t lanes = hn::Lanes(FloatTag());
+  Prefetcher prefetcher(prefetch_data);
+  size_t first = 0;
+  for (; first + lanes < centroids.count; first += 2 * lanes) {
+    ScoreVectors<2>(rounded, word_count, factor, centroids, first, prefetcher, scores);
   }
+  if (first < centroids.count) {
+    ScoreVectors<1>(rounded, word_count, factor, centroids, first, prefetcher, scores);
+  }
+  prefetcher.PrefetchLines(SIZE_MAX);
 }
 
 void ScoreCentroidsKernel(PairFunction function, std::span<const float> query,
-                          const QuantizedCentroids& centroids, float* scores) {
+                          const QuantizedCentroids& centroids, std::span<const float> prefetch_data,
+                          float* scores) {
   if (function == PairFunction::kSquaredDistance) {
-    ScoreCentroids<PairFunction::kSquaredDistance>(query, centroids, scores);
+    ScoreCentroids<PairFunction::kSquaredDistance>(query, centroids, prefetch_data, scores);
   } else {
-    ScoreCentroids<PairFunction::kNegatedDotProduct>(query, centroids, scores);
+    ScoreCentroids<PairFunction::kNegatedDotProduct>(query, centroids, prefetch_data, scores);
   }
 }
 
@@ -161,8 +219,9 @@ HWY_EXPORT(ScoreCentroidsKernel);
 }  // namespace
 
 void ScoreQuantizedCentroids(PairFunction function, std::span<const float> query,
-                             const QuantizedCentroids& centroids, float* scores) {
-  HWY_DYNAMIC_DISPATCH(ScoreCentroidsKernel)(function, query, centroids, scores);
+                             const QuantizedCentroids& centroids,
+                             std::span<const float> prefetch_data, float* scores) {
+  HWY_DYNAMIC_DISPATCH(ScoreCentroidsKernel)(function, query, centroids, prefetch_data, scores);
 }
 
 }  // namespace flashvec

@@ -25,8 +25,9 @@ struct QuantizedCentroids {
 
 // Writes the scores of `centroids`, and up to 15 meaningless values after them. The query (minus
 // the anchor, for kSquaredDistance) is rounded to 8 bits, so the bulk of the arithmetic is exact
-// integer dot products.
+// integer dot products. `prefetch_data` is loaded into the CPU cache between those products.
 void ScoreQuantizedCentroids(PairFunction function, std::span<const float> query,
-                             const QuantizedCentroids& centroids, float* scores);
+                             const QuantizedCentroids& centroids,
+                             std::span<const float> prefetch_data, float* scores);
 
 }  // namespace flashvec

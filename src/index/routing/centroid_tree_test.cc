@@ -29,6 +29,7 @@ TEST(CentroidTreeTest, DeepTreeFindsNearestLeavesInSmallPartOfItsBytes) {
   const CentroidTree tree = BuildAndReloadTree(leaves);
   EXPECT_EQ(tree.depth(), 3U);
   const auto expected = SearchExactly(kL2, leaves, queries, 10);
+  const uint64_t start_bytes = GetThreadScannedCentroidBytes();
   CentroidTree::SearchState state;
   size_t hit_count = 0;
   for (size_t query = 0; query < queries.row_count(); ++query) {
@@ -38,7 +39,8 @@ TEST(CentroidTreeTest, DeepTreeFindsNearestLeavesInSmallPartOfItsBytes) {
     }
   }
   EXPECT_GE(hit_count, 480U);
-  EXPECT_LT(state.scanner.scanned_bytes() / queries.row_count(), tree.GetMemoryBytes() / 10);
+  EXPECT_LT((GetThreadScannedCentroidBytes() - start_bytes) / queries.row_count(),
+            tree.GetMemoryBytes() / 10);
 }
 
 TEST(CentroidTreeTest, ReturnsEveryLeafIfAskedFor) {

@@ -49,35 +49,35 @@ size_t GroupBlock::GetMemoryBytes() const {
   return sizeof(*this) + centroids_.GetDataBytes() + std::span(primary_counts_).size_bytes();
 }
 
-size_t ScoreGroups(Metric metric, std::span<const float> query,
-                   std::span<const GroupBlock* const> blocks, size_t limit,
-                   std::vector<ScoredList>& lists) {
+void ScoreGroups(Metric metric, std::span<const float> query,
+                 std::span<const GroupBlock* const> blocks, size_t limit,
+                 std::vector<ScoredList>& lists) {
   thread_local struct {
     std::vector<float> query;
-    std::vector<const GroupBlock*> groups;
+    std::vector<std::pair<uint64_t, const GroupBlock*>> groups;  // With their first lists.
     std::vector<const CentroidBlock*> centroids;
     BlockScanner scanner;
   } state;
 
   // The scanner breaks ties by position, which must therefore follow the list ids.
-  state.groups.assign(blocks.begin(), blocks.end());
-  std::ranges::sort(state.groups, {}, [](const auto* group) { return group->first_list().Pack(); });
+  state.groups.clear();
+  for (const GroupBlock* group : blocks)
+    state.groups.emplace_back(group->first_list().Pack(), group);
+  std::ranges::sort(state.groups, {}, [](const auto& group) { return group.first; });
   state.centroids.clear();
-  for (const GroupBlock* group : state.groups) {
+  for (const auto& [first_list, group] : state.groups) {
     state.centroids.push_back(&group->centroids());
     absl::PrefetchToLocalCache(group->primary_counts().data());
   }
 
-  const size_t previous_bytes = state.scanner.scanned_bytes();
   lists.clear();
   for (const ScoredCell& best : state.scanner.FindBestCells(
            GetPairFunction(metric), PrepareRoutingQuery(metric, query, state.query),
            state.centroids, limit)) {
-    const GroupBlock& group = *state.groups[best.block];
+    const GroupBlock& group = *state.groups[best.block].second;
     const ListId id{group.first_list().partition, group.first_list().index + best.cell};
     lists.push_back({best.score, id, group.primary_counts()[best.cell]});
   }
-  return state.scanner.scanned_bytes() - previous_bytes;
 }
 
 }  // namespace flashvec

@@ -56,10 +56,10 @@ class GroupBlock {
 // Replaces `lists` with the `limit` best lists of the distinct `blocks` for the canonical `query`,
 // in ascending order. A list's score depends only on the query and its block and is bit-identical
 // on every CPU model, so the best lists of a union of blocks are the merge of the best lists of its
-// parts. Returns the bytes of centroids scanned. Uses thread-local buffers and does not allocate
+// parts. Uses thread-local buffers and does not allocate
 // once they and `lists` have grown.
-size_t ScoreGroups(Metric metric, std::span<const float> query,
-                   std::span<const GroupBlock* const> blocks, size_t limit,
-                   std::vector<ScoredList>& lists);
+void ScoreGroups(Metric metric, std::span<const float> query,
+                 std::span<const GroupBlock* const> blocks, size_t limit,
+                 std::vector<ScoredList>& lists);
 
 }  // namespace flashvec

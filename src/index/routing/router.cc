@@ -17,9 +17,14 @@
 namespace flashvec {
 namespace {
 
-constexpr uint32_t kRouterMagic = 0x31525646;  // "FVR1"
-// The number of group centroids to scan for each group returned.
-constexpr size_t kScannedPerReturnedGroup = 24;
+constexpr uint32_t kRouterMagic = 0x32525646;  // "FVR2"
+// The number of group centroids to scan for each group returned. A router stores its scan ratio,
+// because the version's probe model is calibrated with it. See journal/centroid-routing.md.
+constexpr uint32_t kScanRatio = 10;
+constexpr uint32_t kMaxScanRatio = 1024;
+// A router with this magic stores no scan ratio.
+constexpr uint32_t kFixedRatioRouterMagic = 0x31525646;  // "FVR1"
+constexpr uint32_t kFixedScanRatio = 24;
 constexpr size_t kMinPartitionCount = 8;
 
 // The groups of one partition.
@@ -53,6 +58,14 @@ absl::Status ReadPartitionCell(size_t dimension, ByteReader& reader, Cells& cell
   return absl::OkStatus();
 }
 
+absl::StatusOr<uint32_t> ReadScanRatio(uint32_t magic, ByteReader& reader) {
+  if (magic == kFixedRatioRouterMagic) return kFixedScanRatio;
+  ASSIGN_OR_RETURN(const uint32_t scan_ratio, reader.ReadValue<uint32_t>());
+  if (scan_ratio >= 1 && scan_ratio <= kMaxScanRatio) return scan_ratio;
+  return absl::DataLossError(
+      absl::StrFormat("router has the scan ratio %d; expected 1 to %d", scan_ratio, kMaxScanRatio));
+}
+
 struct QueryState {
   std::vector<float> query;
   CentroidTree::SearchState tree;
@@ -63,10 +76,11 @@ struct QueryState {
 }  // namespace
 
 struct Router::Levels {
-  Levels(Metric metric, size_t dimension, std::vector<PartitionGroups> all_groups,
-         CentroidTree tree)
+  Levels(Metric metric, size_t dimension, uint32_t scan_ratio,
+         std::vector<PartitionGroups> all_groups, CentroidTree tree)
       : metric(metric),
         dimension(dimension),
+        scan_ratio(scan_ratio),
         partitions(std::move(all_groups)),
         tree(std::move(tree)) {
     for (uint32_t i = 0; i < partitions.size(); ++i) {
@@ -78,7 +92,7 @@ struct Router::Levels {
   // Returns the `count` best groups of the partitions in `state.partitions`, which it chooses.
   std::span<const ScoredCell> FindBestGroups(std::span<const float> query, size_t count,
                                              QueryState& state) const {
-    const double share = static_cast<double>(count * kScannedPerReturnedGroup) / group_count;
+    const double share = static_cast<double>(count * scan_ratio) / group_count;
     const size_t partition_count =
         std::max(kMinPartitionCount, static_cast<size_t>(std::ceil(share * tree.leaf_count())));
     state.partitions.clear();
@@ -92,6 +106,7 @@ struct Router::Levels {
 
   Metric metric;
   size_t dimension;
+  uint32_t scan_ratio;
   std::vector<PartitionGroups> partitions;
   CentroidTree tree;  // Over the partitions that have groups.
   std::vector<uint32_t> leaf_partitions;
@@ -127,7 +142,7 @@ absl::StatusOr<Router> Router::Build(Metric metric, size_t dimension,
     RETURN_IF_ERROR(reader.ExpectEnd());
     partitions.push_back(std::move(groups));
   }
-  return Router(std::make_shared<Levels>(metric, dimension, std::move(partitions),
+  return Router(std::make_shared<Levels>(metric, dimension, kScanRatio, std::move(partitions),
                                          CentroidTree(GetPairFunction(metric), cells)));
 }
 
@@ -136,13 +151,15 @@ absl::StatusOr<Router> Router::Parse(std::string_view bytes) {
   ASSIGN_OR_RETURN(const std::vector<uint32_t> header, reader.ReadArray<uint32_t>(4));
   const uint32_t metric_number = header[1];
   const uint32_t dimension = header[2];
-  if (header[0] != kRouterMagic || dimension < 1 || dimension > kMaxDimension ||
+  if ((header[0] != kRouterMagic && header[0] != kFixedRatioRouterMagic) || dimension < 1 ||
+      dimension > kMaxDimension ||
       (metric_number != kL2 && metric_number != kInnerProduct && metric_number != kCosine)) {
     return absl::DataLossError(
         absl::StrFormat("router has an invalid header: magic %#x, metric %d, dimension %d",
                         header[0], metric_number, dimension));
   }
   const auto metric = static_cast<Metric>(metric_number);
+  ASSIGN_OR_RETURN(const uint32_t scan_ratio, ReadScanRatio(header[0], reader));
   std::vector<PartitionGroups> partitions;
   while (partitions.size() < header[3]) {
     ASSIGN_OR_RETURN(PartitionGroups groups, PartitionGroups::Read(dimension, reader));
@@ -151,7 +168,8 @@ absl::StatusOr<Router> Router::Parse(std::string_view bytes) {
   ASSIGN_OR_RETURN(CentroidTree tree,
                    CentroidTree::Read(GetPairFunction(metric), dimension, reader));
   RETURN_IF_ERROR(reader.ExpectEnd());
-  auto levels = std::make_shared<Levels>(metric, dimension, std::move(partitions), std::move(tree));
+  auto levels = std::make_shared<Levels>(metric, dimension, scan_ratio, std::move(partitions),
+                                         std::move(tree));
   if (levels->tree.leaf_count() != levels->leaf_partitions.size()) {
     return absl::DataLossError(
         absl::StrFormat("router has %d tree leaves for %d non-empty partitions",
@@ -166,6 +184,7 @@ std::string Router::Serialize() const {
   AppendValue<uint32_t>(metric(), bytes);
   AppendValue<uint32_t>(dimension(), bytes);
   AppendValue<uint32_t>(partition_count(), bytes);
+  AppendValue<uint32_t>(levels_->scan_ratio, bytes);
   for (const PartitionGroups& groups : levels_->partitions) groups.AppendTo(bytes);
   levels_->tree.AppendTo(bytes);
   return bytes;
@@ -189,13 +208,12 @@ size_t Router::GetMemoryBytes() const {
   return bytes;
 }
 
-size_t Router::FindGroups(std::span<const float> query, size_t group_count,
-                          size_t min_primary_count, std::vector<ScoredGroup>& groups) const {
+void Router::FindGroups(std::span<const float> query, size_t group_count, size_t min_primary_count,
+                        std::vector<ScoredGroup>& groups) const {
   thread_local QueryState state;
   groups.clear();
-  if (levels_->group_count == 0) return 0;
+  if (levels_->group_count == 0) return;
   query = PrepareRoutingQuery(metric(), query, state.query);
-  const size_t previous_bytes = state.tree.scanner.scanned_bytes();
 
   for (size_t count = std::clamp<size_t>(group_count, 1, levels_->group_count);; count *= 2) {
     groups.clear();
@@ -209,7 +227,6 @@ size_t Router::FindGroups(std::span<const float> query, size_t group_count,
     const bool is_enough = groups.size() >= group_count && primary_count >= min_primary_count;
     if (is_enough || count >= levels_->group_count) break;
   }
-  return state.tree.scanner.scanned_bytes() - previous_bytes;
 }
 
 }  // namespace flashvec

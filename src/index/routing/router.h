@@ -60,10 +60,10 @@ class Router {
 
   // Replaces `groups` with the `group_count` best groups for the canonical `query`, best first,
   // and more if their lists hold fewer than min(`min_primary_count`, vector count) primaries. The
-  // search widens with `group_count` at every level. Returns the bytes of centroids scanned. Uses
+  // search widens with `group_count` at every level. Uses
   // thread-local buffers and does not allocate once they and `groups` have grown.
-  size_t FindGroups(std::span<const float> query, size_t group_count, size_t min_primary_count,
-                    std::vector<ScoredGroup>& groups) const;
+  void FindGroups(std::span<const float> query, size_t group_count, size_t min_primary_count,
+                  std::vector<ScoredGroup>& groups) const;
 
  private:
   struct Levels;
