@@ -31,6 +31,21 @@ rollback version in place, and can replace only the version that it rebuilds.
 | io_uring | The reads in flight never exceed the submission queue, so the completion queue cannot overflow. A short or failed read is a damaged list. A low `RLIMIT_MEMLOCK` only loses the registered buffers |
 | systemd | `systemd-analyze verify` accepts all six units. The commands of docs/deployment.md and every `ExecStart` line ran on one host as the user `flashvec`, with TLS and MinIO, in reverse order of their dependencies. They have not run under systemd itself, so its `Protect*` settings are untested |
 
+## Tasks that hold the router
+
+At 200 billion vectors the router tasks need an estimated 80 GiB, and one memory limit applied to all
+tasks, so every thread of 1,000 workers had to have that much. The options were:
+
+| Option | Assessment |
+| --- | --- |
+| Build and load the router in sections | Removes the need, but calibration would no longer run the serving code's router |
+| A memory size for each worker, and accounting in bytes | One more setting, whose default could stall builds that run today |
+| A task reserves several threads of one worker | Chosen. Workers already promise a fixed amount for each thread, and only builds that were refused before behave differently |
+
+The first stage refuses the build if no worker was large enough at its start. A large task can wait
+behind the small tasks of concurrent builds, since nothing drains a worker for it. No build of that
+size has run: the scheduling is covered by unit tests, and by one small build with an inflated estimate.
+
 ## Intermediate objects stay until the build ends
 
 At 100 million vectors of 64 dimensions they take 215 GB. Deleting each stage's output once its

@@ -29,12 +29,14 @@ constexpr std::chrono::seconds kErrorDelay(1);
 // Applies until the controller's first response.
 constexpr std::chrono::milliseconds kInitialHeartbeatInterval(50);
 
-pb::WorkerIdentity CreateIdentity(const std::string& id) {
+pb::WorkerIdentity CreateIdentity(const WorkerOptions& options) {
   pb::WorkerIdentity identity;
   identity.set_session_id(GenerateRandomId());
   identity.set_host(GetHostName());
   identity.set_pid(getpid());
-  identity.set_id(id.empty() ? absl::StrCat(identity.host(), "-", identity.pid()) : id);
+  identity.set_id(options.id.empty() ? absl::StrCat(identity.host(), "-", identity.pid())
+                                     : options.id);
+  identity.set_thread_count(options.thread_count);
   return identity;
 }
 
@@ -43,7 +45,7 @@ class PollingWorker final : public Worker {
   PollingWorker(WorkerOptions options, std::unique_ptr<LeaderChannel> controller,
                 std::shared_ptr<ObjectStore> store)
       : options_(std::move(options)),
-        identity_(CreateIdentity(options_.id)),
+        identity_(CreateIdentity(options_)),
         controller_(std::move(controller)),
         store_(std::move(store)) {
     threads_.emplace_back([this] { SendHeartbeats(); });

@@ -7,6 +7,7 @@
 
 #include "build/calibration.h"
 #include "index/clustering/partition_tree.h"
+#include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
@@ -21,6 +22,11 @@ constexpr uint64_t kMaxPartitionValues = 10'240'000;
 // A small input gets up to this many partitions, so that its build is still parallel.
 constexpr uint64_t kParallelPartitionCount = 32;
 constexpr uint64_t kMinParallelPartitionRows = 8192;
+
+// The process, the store's buffers, a batch of input and the exact search of a query block.
+constexpr uint64_t kFixedTaskBytes = 192 * kMebibyte;
+// Of a training sample: records, matrix and the trainer's working copies.
+constexpr uint64_t kSampleCopies = 4;
 
 constexpr uint64_t kIdBucketRows = 2'000'000;
 
@@ -40,6 +46,40 @@ uint32_t CountPartitions(const pb::BuildSpec& spec, const pb::Snapshot& snapshot
       {ChoosePartitionCount(vector_count, spec.shard_count()),
        DivideRoundingUp(vector_count * snapshot.dimension(), kMaxPartitionValues),
        std::min(kParallelPartitionCount, vector_count / kMinParallelPartitionRows)});
+}
+
+// The peak memory of every task that EstimateGrowingTaskMemory does not cover.
+uint64_t EstimatePartitionTaskMemory(const pb::BuildSpec& spec, const pb::BuildLayout& layout) {
+  // A pack task holds the vectors of about four partitions, as records and as a matrix, and lists
+  // that are at worst raw. The largest partition is about 1.5 times the mean.
+  const uint64_t partition_copies = (8 + spec.copies()) * 3 / 2;
+  const uint64_t partition_rows = layout.vector_count() / layout.partition_count();
+  const uint64_t row_bytes = GetLoadedRowBytes(layout.dimension());
+  // The PartitionTree, and the bytes that it is parsed from.
+  const uint64_t tree_bytes = uint64_t{layout.partition_count()} * (layout.dimension() + 40);
+  return kFixedTaskBytes +
+         std::max({partition_copies * partition_rows * row_bytes,
+                   kSampleCopies * layout.core_sample_count() * row_bytes, tree_bytes});
+}
+
+// The peak memory of a task that holds data of the whole index. 0 for other kinds.
+uint64_t EstimateGrowingTaskMemory(const pb::BuildLayout& layout, pb::TaskKind kind) {
+  // The Router has one byte per dimension for about 900 vectors, and is serialized from a copy.
+  constexpr uint64_t kVectorsPerRouterRow = 300;
+  const uint64_t sample_row_bytes = kSampleCopies * GetLoadedRowBytes(layout.dimension());
+  switch (kind) {
+    case pb::TASK_TRAIN_REGIONS:
+      return kFixedTaskBytes +
+             2 * layout.region_sample_count() / layout.region_count() * sample_row_bytes;
+    case pb::TASK_JOIN_REGIONS:
+      return kFixedTaskBytes + layout.partition_count() * sample_row_bytes;
+    case pb::TASK_BUILD_ROUTER:
+    case pb::TASK_DESIGN_SHARDS:
+    case pb::TASK_MEASURE:
+      return kFixedTaskBytes + layout.vector_count() / kVectorsPerRouterRow * layout.dimension();
+    default:
+      return 0;
+  }
 }
 
 }  // namespace
@@ -87,25 +127,25 @@ uint64_t GetInputTaskRowCount(uint64_t vector_count) {
 
 size_t GetListCacheBytes(const pb::BuildSpec& spec) { return spec.worker_memory_bytes() / 8 * 3; }
 
-uint64_t EstimateWorkerMemory(const pb::BuildSpec& spec, const pb::BuildLayout& layout) {
-  // The process, the store's buffers, a batch of input and the exact search of a query block.
-  constexpr uint64_t kFixedBytes = 192 * kMebibyte;
-  // A pack task holds the vectors of about four partitions, as records and as a matrix, and lists
-  // that are at worst raw. The largest partition is about 1.5 times the mean.
-  const uint64_t partition_copies = (8 + spec.copies()) * 3 / 2;
-  // Records, matrix and the trainer's working copies.
-  constexpr uint64_t kSampleCopies = 4;
-  // The Router has one byte per dimension for about 900 vectors, and is serialized from a copy.
-  constexpr uint64_t kVectorsPerRouterRow = 300;
+uint32_t CountExtraThreads(const pb::BuildSpec& spec, const pb::BuildLayout& layout,
+                           pb::TaskKind kind) {
+  return EstimateGrowingTaskMemory(layout, kind) / spec.worker_memory_bytes();
+}
 
-  const uint64_t row_bytes = GetLoadedRowBytes(layout.dimension());
-  const uint64_t partition_rows = layout.vector_count() / layout.partition_count();
-  const uint64_t sample_rows =
-      std::max({layout.core_sample_count(), uint64_t{layout.partition_count()},
-                2 * layout.region_sample_count() / layout.region_count()});
-  const uint64_t router_bytes = layout.vector_count() / kVectorsPerRouterRow * layout.dimension();
-  return kFixedBytes + std::max({partition_copies * partition_rows * row_bytes,
-                                 kSampleCopies * sample_rows * row_bytes, router_bytes});
+absl::Status CheckTaskMemory(const pb::BuildSpec& spec, const pb::BuildLayout& layout) {
+  const std::string input =
+      absl::StrCat(layout.vector_count(), " vectors of dimension ", layout.dimension());
+  RETURN_IF_ERROR(RequireWorkerMemory(spec, EstimatePartitionTaskMemory(spec, layout), input));
+  uint32_t extra_thread_count = 0;
+  for (const pb::TaskKind kind :
+       {pb::TASK_TRAIN_REGIONS, pb::TASK_JOIN_REGIONS, pb::TASK_BUILD_ROUTER}) {
+    extra_thread_count = std::max(extra_thread_count, CountExtraThreads(spec, layout, kind));
+  }
+  if (extra_thread_count <= spec.max_extra_thread_count()) return absl::OkStatus();
+  return absl::ResourceExhaustedError(absl::StrCat(
+      "the largest task for ", input, " needs a worker with ", extra_thread_count + 1,
+      " threads of ", spec.worker_memory_bytes() / kMebibyte, " MiB, but no worker had more than ",
+      spec.max_extra_thread_count() + 1, " when the build started"));
 }
 
 absl::Status CheckTaskOutputSize(const pb::BuildSpec& spec, uint64_t vector_count,

@@ -26,8 +26,13 @@ uint64_t GetInputTaskRowCount(uint64_t vector_count);
 // The capacity of a measure task's cache of lists and group blocks.
 size_t GetListCacheBytes(const pb::BuildSpec& spec);
 
-// The peak memory of the most demanding task of a build.
-uint64_t EstimateWorkerMemory(const pb::BuildSpec& spec, const pb::BuildLayout& layout);
+// The value of Task.extra_thread_count for a task of `kind`.
+uint32_t CountExtraThreads(const pb::BuildSpec& spec, const pb::BuildLayout& layout,
+                           pb::TaskKind kind);
+
+// Returns RESOURCE_EXHAUSTED if the numerous tasks need more than the memory of one thread, or the
+// few that grow with the index more than that of the largest worker.
+absl::Status CheckTaskMemory(const pb::BuildSpec& spec, const pb::BuildLayout& layout);
 
 // Returns RESOURCE_EXHAUSTED if the estimated output of a task exceeds `max_object_bytes`.
 // `vector_bytes` is the size of an id and its vector as the input stores it.

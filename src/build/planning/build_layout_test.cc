@@ -38,11 +38,22 @@ TEST(BuildLayoutTest, DefaultMemorySufficesFor100MillionVectorsUpTo1024Dimension
   const pb::BuildSpec spec = MakeDefaultSpec();
   for (const uint32_t dimension : {1, 64, 128, 256, 1'024}) {
     for (const uint64_t vector_count : {1, 1'000'000, 100'000'000}) {
-      EXPECT_OK(RequireWorkerMemory(
-          spec, EstimateWorkerMemory(spec, ChooseLayout(vector_count, dimension)), "the test"))
+      EXPECT_OK(CheckTaskMemory(spec, ChooseLayout(vector_count, dimension)))
           << vector_count << " vectors of dimension " << dimension;
     }
   }
+}
+
+TEST(BuildLayoutTest, OnlyAFewTasksOf200BillionVectorsNeedALargeWorker) {
+  pb::BuildSpec spec = MakeDefaultSpec();
+  const pb::BuildLayout layout = ChooseLayout(200'000'000'000, 128);
+  EXPECT_EQ(CountExtraThreads(spec, layout, pb::TASK_PACK), 0);
+  EXPECT_EQ(CountExtraThreads(spec, layout, pb::TASK_MEASURE), 39);
+  spec.set_max_extra_thread_count(38);
+  EXPECT_THAT(CheckTaskMemory(spec, layout),
+              IsError(absl::StatusCode::kResourceExhausted, "40 threads of 2048 MiB"));
+  spec.set_max_extra_thread_count(39);
+  EXPECT_OK(CheckTaskMemory(spec, layout));
 }
 
 TEST(BuildLayoutTest, TaskOutputsOf200BillionVectorsFitS3ObjectsAt256DimensionsButNotAt512) {

@@ -71,6 +71,7 @@ StagePlan StageBuilder::Finish() {
     pb::Task& task = plan.tasks[index];
     task.mutable_id()->set_stage(history_.stage_count());
     task.mutable_id()->set_index(index);
+    task.set_extra_thread_count(CountExtraThreads(spec_, history_.layout(), input.kind()));
     task.set_input(input.SerializeAsString());
   }
   return plan;

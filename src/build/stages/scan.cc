@@ -136,9 +136,7 @@ absl::Status RunPinTask(TaskContext& context) {
   }
   pb::BuildLayout& layout = *context.summary().mutable_layout();
   layout = ChooseBuildLayout(spec, snapshot);
-  RETURN_IF_ERROR(RequireWorkerMemory(
-      spec, EstimateWorkerMemory(spec, layout),
-      absl::StrCat(layout.vector_count(), " vectors of dimension ", layout.dimension())));
+  RETURN_IF_ERROR(CheckTaskMemory(spec, layout));
   const VectorFormat format(spec.metric(), layout.dimension(),
                             static_cast<ElementType>(layout.element_type()));
   RETURN_IF_ERROR(CheckTaskOutputSize(spec, layout.vector_count(), format.payload_bytes(),

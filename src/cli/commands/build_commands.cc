@@ -225,7 +225,7 @@ void AddExecutionOptions(CLI::App& command, BuildArguments& arguments) {
       .add_option_function<uint64_t>(
           "--worker-memory-mb",
           [&request](uint64_t size_mb) { request.set_worker_memory_bytes(size_mb << 20); },
-          "The peak memory of one task (default 2048)")
+          "The memory of one worker thread (default 2048)")
       ->check(MakeRangeValidator(1, 1e9));
   command.add_flag_callback(
       "--no-publish", [&request] { request.set_no_publish(true); },

@@ -144,6 +144,7 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
   ASSIGN_OR_RETURN(const ShardSizes sizes, fleet_->ChooseShardSizes());
   record.set_shard_count(request.shard_count() != 0 ? request.shard_count() : sizes.shard_count);
   record.set_max_overlapping_bytes(sizes.max_overlapping_bytes);
+  record.set_max_extra_thread_count(dispatcher_.GetMaxThreadCount() - 1);
   if (request.recalibrate()) {
     RETURN_IF_ERROR(SelectBaseVersion(request, record));
   } else if (!request.no_publish() && !request.allow_shrink()) {

@@ -14,6 +14,7 @@ absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& reque
   spec.set_shard_count(record.shard_count());
   spec.set_max_overlapping_bytes(record.max_overlapping_bytes());
   spec.set_min_vector_count(record.min_vector_count());
+  spec.set_max_extra_thread_count(record.max_extra_thread_count());
   if (record.has_base_manifest()) *spec.mutable_base_manifest() = record.base_manifest();
   if (record.has_live_queries()) *spec.mutable_live_queries() = record.live_queries();
 

@@ -56,15 +56,25 @@ StageSchedule::StageSchedule(const BuildControlOptions& options, std::string sta
   std::iota(pending_tasks_.begin(), pending_tasks_.end(), 0);
 }
 
-bool StageSchedule::HasAssignableTask() const {
-  return !IsFinished() && !(pending_tasks_.empty() && straggler_tasks_.empty());
+uint32_t StageSchedule::GetThreadCount(size_t task_index) const {
+  return 1 + tasks_[task_index].task.extra_thread_count();
 }
 
-std::optional<pb::Assignment> StageSchedule::StartAttempt(uint64_t session_id,
-                                                          bool allow_failed_task, TimePoint now) {
+uint32_t StageSchedule::GetMinThreadCount() const {
+  if (IsFinished()) return kNoAssignableTask;
+  uint32_t min_count = kNoAssignableTask;
+  const auto needs_one_thread = [&](size_t task_index) {
+    min_count = std::min(min_count, GetThreadCount(task_index));
+    return min_count == 1;
+  };
+  if (std::ranges::any_of(pending_tasks_, needs_one_thread)) return 1;
+  return std::ranges::any_of(straggler_tasks_, needs_one_thread) ? 1 : min_count;
+}
+
+std::optional<pb::Assignment> StageSchedule::StartAttempt(const Candidate& worker, TimePoint now) {
   if (IsFinished()) return std::nullopt;
-  std::optional<size_t> task_index = TakePendingTask(allow_failed_task);
-  if (!task_index) task_index = TakeStragglerTask(session_id);
+  std::optional<size_t> task_index = TakePendingTask(worker);
+  if (!task_index) task_index = TakeStragglerTask(worker);
   if (!task_index) return std::nullopt;
 
   TaskState& state = tasks_[*task_index];
@@ -77,7 +87,8 @@ std::optional<pb::Assignment> StageSchedule::StartAttempt(uint64_t session_id,
   const bool is_backup = !state.attempt_ids.empty();
   state.attempt_ids.push_back(assignment.attempt_id());
   attempts_[assignment.attempt_id()] = {.task_index = *task_index,
-                                        .session_id = session_id,
+                                        .session_id = worker.session_id,
+                                        .extra_thread_count = state.task.extra_thread_count(),
                                         .prefix = assignment.attempt_prefix(),
                                         .start_time = now,
                                         .heartbeat_time = now};
@@ -87,9 +98,10 @@ std::optional<pb::Assignment> StageSchedule::StartAttempt(uint64_t session_id,
   return assignment;
 }
 
-std::optional<size_t> StageSchedule::TakePendingTask(bool allow_failed_task) {
+std::optional<size_t> StageSchedule::TakePendingTask(const Candidate& worker) {
   const auto position = std::ranges::find_if(pending_tasks_, [&](size_t task_index) {
-    return allow_failed_task || tasks_[task_index].failure_count == 0;
+    return GetThreadCount(task_index) <= worker.idle_thread_count &&
+           (worker.allow_failed_task || tasks_[task_index].failure_count == 0);
   });
   if (position == pending_tasks_.end()) return std::nullopt;
   const size_t task_index = *position;
@@ -97,10 +109,11 @@ std::optional<size_t> StageSchedule::TakePendingTask(bool allow_failed_task) {
   return task_index;
 }
 
-std::optional<size_t> StageSchedule::TakeStragglerTask(uint64_t session_id) {
+std::optional<size_t> StageSchedule::TakeStragglerTask(const Candidate& worker) {
   const auto position = std::ranges::find_if(straggler_tasks_, [&](size_t task_index) {
+    if (GetThreadCount(task_index) > worker.idle_thread_count) return false;
     return std::ranges::none_of(tasks_[task_index].attempt_ids, [&](uint64_t attempt_id) {
-      return attempts_.at(attempt_id).session_id == session_id;
+      return attempts_.at(attempt_id).session_id == worker.session_id;
     });
   });
   if (position == straggler_tasks_.end()) return std::nullopt;

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <limits>
 #include <optional>
 #include <set>
 #include <string>
@@ -21,6 +22,7 @@
 namespace flashvec {
 
 inline constexpr int kHeartbeatsPerLease = 10;
+inline constexpr uint32_t kNoAssignableTask = std::numeric_limits<uint32_t>::max();
 
 // What has happened since the previous StageSchedule::TakeUpdate.
 struct StageUpdate {
@@ -43,10 +45,19 @@ class StageSchedule {
   struct Attempt {
     size_t task_index = 0;
     uint64_t session_id = 0;
+    uint32_t extra_thread_count = 0;
     std::string prefix;
     TimePoint start_time;
     TimePoint heartbeat_time;
     double cpu_seconds = 0;
+  };
+
+  // A worker that asks for a task.
+  struct Candidate {
+    uint64_t session_id = 0;
+    uint32_t idle_thread_count = 1;
+    // Whether it may get a task that has failed before.
+    bool allow_failed_task = true;
   };
 
   enum class Outcome { kSucceeded, kFailed, kNotWorkerFault };
@@ -55,13 +66,12 @@ class StageSchedule {
   StageSchedule(const BuildControlOptions& options, std::string stage_prefix,
                 std::vector<pb::Task> tasks, v1::BuildStage statistics);
 
-  // If false, StartAttempt returns nullopt for every worker.
-  bool HasAssignableTask() const;
+  // StartAttempt returns nullopt for a worker with fewer idle threads. kNoAssignableTask if it does
+  // so for every worker.
+  uint32_t GetMinThreadCount() const;
 
   // Assigns a task without a running attempt, or else a backup of a straggler on another worker.
-  // Tasks that have failed before are skipped unless `allow_failed_task`.
-  std::optional<pb::Assignment> StartAttempt(uint64_t session_id, bool allow_failed_task,
-                                             TimePoint now);
+  std::optional<pb::Assignment> StartAttempt(const Candidate& worker, TimePoint now);
 
   // In these two, the attempt must be in `attempts()`.
   void RenewLease(uint64_t attempt_id, double cpu_seconds, TimePoint now);
@@ -88,8 +98,9 @@ class StageSchedule {
     uint32_t loss_count = 0;
   };
 
-  std::optional<size_t> TakePendingTask(bool allow_failed_task);
-  std::optional<size_t> TakeStragglerTask(uint64_t session_id);
+  uint32_t GetThreadCount(size_t task_index) const;
+  std::optional<size_t> TakePendingTask(const Candidate& worker);
+  std::optional<size_t> TakeStragglerTask(const Candidate& worker);
   void RemoveAttempt(uint64_t attempt_id, bool has_won, TimePoint now);
   void FinishTask(size_t task_index, TimePoint now);
   Outcome HandleError(size_t task_index, const absl::Status& error, TimePoint now);

@@ -20,7 +20,7 @@ class StageScheduleTest : public testing::Test {
 
   // Each call comes from a new worker.
   std::optional<pb::Assignment> StartAttempt() {
-    return schedule_->StartAttempt(next_session_id_++, /*allow_failed_task=*/true, now_);
+    return schedule_->StartAttempt({.session_id = next_session_id_++}, now_);
   }
 
   Outcome EndAttempt(const pb::Assignment& assignment, const absl::Status& status = {}) {
@@ -77,9 +77,9 @@ TEST_F(StageScheduleTest, ExpiredLeaseRevokesTheAttemptAndReassignsItsTask) {
 
 TEST_F(StageScheduleTest, SilentAttemptGetsBackupOnAnotherWorkerAndFirstReportWins) {
   CreateSchedule(1);
-  const pb::Assignment original = schedule_->StartAttempt(100, true, now_).value();
+  const pb::Assignment original = schedule_->StartAttempt({.session_id = 100}, now_).value();
   AdvanceTime(seconds(4));
-  EXPECT_FALSE(schedule_->StartAttempt(100, true, now_));
+  EXPECT_FALSE(schedule_->StartAttempt({.session_id = 100}, now_));
   const pb::Assignment backup = StartAttempt().value();
   AdvanceTime(seconds(1));
   EXPECT_FALSE(StartAttempt());
@@ -129,7 +129,7 @@ TEST_F(StageScheduleTest, RetriesWithBackoffAndThenFailsWithTheCause) {
               Outcome::kFailed);
     EXPECT_FALSE(StartAttempt());
     AdvanceTime(seconds(30));
-    EXPECT_FALSE(schedule_->StartAttempt(100, /*allow_failed_task=*/false, now_));
+    EXPECT_FALSE(schedule_->StartAttempt({.session_id = 100, .allow_failed_task = false}, now_));
   }
   EXPECT_THAT(schedule_->failure(), IsError(StatusCode::kUnavailable, "8 times: store is down"));
 }

@@ -114,6 +114,11 @@ std::vector<v1::WorkerInfo> TaskDispatcher::ListWorkers() {
   return workers_.ListWorkers(CountAttemptsBySession(), UpdateTime());
 }
 
+uint32_t TaskDispatcher::GetMaxThreadCount() {
+  const std::lock_guard lock(mutex_);
+  return workers_.GetMaxThreadCount(UpdateTime());
+}
+
 void TaskDispatcher::Stop() {
   const std::lock_guard lock(mutex_);
   is_stopped_ = true;
@@ -138,7 +143,7 @@ TimePoint TaskDispatcher::UpdateTime() {
 }
 
 void TaskDispatcher::AssignTasks() {
-  if (polls_.empty() || !HasAssignableTask()) return;
+  if (polls_.empty() || GetMinThreadCount() == kNoAssignableTask) return;
   absl::node_hash_map<std::string_view, uint32_t> host_attempt_counts;
   if (polls_.size() > 1) {
     for (const auto& [session_id, attempt_count] : CountAttemptsBySession()) {
@@ -153,29 +158,52 @@ void TaskDispatcher::AssignTasks() {
                             &host_attempt_counts[entry.info.host()]});
   }
 
-  while (!idle_workers.empty() && HasAssignableTask()) {
+  auto idle_thread_counts = CountIdleThreads();
+  while (true) {
+    std::erase_if(idle_workers, [&, min_count = GetMinThreadCount()](const IdleWorker& worker) {
+      return idle_thread_counts[worker.session_id] < min_count;
+    });
+    if (idle_workers.empty()) return;
     const auto position = std::ranges::min_element(idle_workers, IsPreferred);
     const IdleWorker worker = *position;
     idle_workers.erase(position);
     // Faulty workers fail quickly and are always idle, so they could use up a task's retries.
     const bool allow_failed_task = worker.failure_count == 0 || !workers_.HasHealthyWorker(now_);
-    if (auto assignment = StartAttempt(worker.session_id, allow_failed_task)) {
+    uint32_t& idle_thread_count = idle_thread_counts[worker.session_id];
+    if (auto assignment = StartAttempt({worker.session_id, idle_thread_count, allow_failed_task})) {
+      idle_thread_count -= 1 + assignment->task().extra_thread_count();
       ++*worker.host_attempt_count;
       EndPoll(worker.poll_id, std::move(assignment));
     }
   }
 }
 
-bool TaskDispatcher::HasAssignableTask() const {
-  return std::ranges::any_of(schedules_, &StageSchedule::HasAssignableTask);
+uint32_t TaskDispatcher::GetMinThreadCount() const {
+  uint32_t min_count = kNoAssignableTask;
+  for (const StageSchedule* schedule : schedules_) {
+    min_count = std::min(min_count, schedule->GetMinThreadCount());
+  }
+  return min_count;
 }
 
-std::optional<pb::Assignment> TaskDispatcher::StartAttempt(uint64_t session_id,
-                                                           bool allow_failed_task) {
+absl::flat_hash_map<uint64_t, uint32_t> TaskDispatcher::CountIdleThreads() const {
+  absl::flat_hash_map<uint64_t, uint32_t> counts;
+  for (const auto& [poll_id, poll] : polls_) ++counts[poll.session_id];
+  for (const StageSchedule* schedule : schedules_) {
+    for (const auto& [attempt_id, attempt] : schedule->attempts()) {
+      if (attempt.extra_thread_count == 0) continue;
+      uint32_t& count = counts[attempt.session_id];
+      count -= std::min(count, attempt.extra_thread_count);
+    }
+  }
+  return counts;
+}
+
+std::optional<pb::Assignment> TaskDispatcher::StartAttempt(const StageSchedule::Candidate& worker) {
   std::ranges::stable_sort(
       schedules_, {}, [](const StageSchedule* schedule) { return schedule->attempts().size(); });
   for (auto position = schedules_.begin(); position != schedules_.end(); ++position) {
-    if (auto assignment = (*position)->StartAttempt(session_id, allow_failed_task, now_)) {
+    if (auto assignment = (*position)->StartAttempt(worker, now_)) {
       // Stages with equally many attempts take turns, which matters with a single worker.
       std::rotate(position, position + 1, schedules_.end());
       return assignment;

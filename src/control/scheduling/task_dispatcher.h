@@ -44,6 +44,9 @@ class TaskDispatcher {
 
   std::vector<v1::WorkerInfo> ListWorkers();
 
+  // Of the largest live worker; at least 1.
+  uint32_t GetMaxThreadCount();
+
   // Ends all present and future polls without a task.
   void Stop();
 
@@ -59,8 +62,10 @@ class TaskDispatcher {
   // The remaining methods require `mutex_`.
   TimePoint UpdateTime();
   void AssignTasks();
-  bool HasAssignableTask() const;
-  std::optional<pb::Assignment> StartAttempt(uint64_t session_id, bool allow_failed_task);
+  uint32_t GetMinThreadCount() const;
+  // By session: the threads that poll, less those whose memory a running attempt uses.
+  absl::flat_hash_map<uint64_t, uint32_t> CountIdleThreads() const;
+  std::optional<pb::Assignment> StartAttempt(const StageSchedule::Candidate& worker);
   void EndPoll(uint64_t poll_id, std::optional<pb::Assignment> assignment);
   StageSchedule* FindSchedule(uint64_t attempt_id) const;
   absl::flat_hash_map<uint64_t, uint32_t> CountAttemptsBySession() const;

@@ -28,8 +28,12 @@ pb::WorkerIdentity CreateWorker(uint64_t session_id, const std::string& id) {
 class BackgroundStage {
  public:
   BackgroundStage(TaskDispatcher& dispatcher, const std::string& prefix, size_t task_count)
+      : BackgroundStage(dispatcher, prefix, CreateFakeTasks(task_count)) {}
+
+  BackgroundStage(TaskDispatcher& dispatcher, const std::string& prefix,
+                  const std::vector<pb::Task>& tasks)
       : thread_([=, this, &dispatcher](const std::stop_token& stop_token) {
-          StageSchedule schedule(kOptions, prefix, CreateFakeTasks(task_count), {});
+          StageSchedule schedule(kOptions, prefix, tasks, {});
           status_ = dispatcher.RunStage(std::move(schedule), stop_token, [&](StageUpdate update) {
             std::ranges::move(update.results, std::back_inserter(results_));
             has_started_ = true;
@@ -86,6 +90,32 @@ TEST_F(TaskDispatcherTest, IgnoresDuplicateReportsAndSeparatesWorkersWithOneId) 
     dispatcher_.HandleReport(CreateFakeReport(assignment));
   }
   EXPECT_EQ(stage.WaitForResultCount().value(), 2);
+}
+
+TEST_F(TaskDispatcherTest, LargeTaskWaitsForIdleThreadsOfOneWorkerAndKeepsThemIdle) {
+  std::vector<pb::Task> tasks = CreateFakeTasks(2);
+  tasks[0].set_extra_thread_count(1);
+  BackgroundStage stage(dispatcher_, "stage", tasks);
+  const pb::WorkerIdentity small_worker = CreateWorker(1, "small");
+  pb::WorkerIdentity large_worker = CreateWorker(2, "large");
+  large_worker.set_thread_count(2);
+
+  const pb::Assignment small_assignment = AcquireTask(small_worker);
+  EXPECT_EQ(small_assignment.task().id().index(), 1);
+  dispatcher_.HandleReport(CreateFakeReport(small_assignment));
+  auto small_poll = StartPoll(small_worker);
+  auto first_poll = StartPoll(large_worker);
+  auto second_poll = StartPoll(large_worker);
+  const pb::Assignment large_assignment = first_poll.get().assignment();
+  ASSERT_TRUE(large_assignment.has_task());
+  EXPECT_FALSE(small_poll.get().has_assignment());
+  EXPECT_EQ(dispatcher_.GetMaxThreadCount(), 2);
+
+  second_poll.wait();
+  const BackgroundStage other_stage(dispatcher_, "other", 1);
+  EXPECT_FALSE(AcquireTask(large_worker).has_task());
+  dispatcher_.HandleReport(CreateFakeReport(large_assignment));
+  EXPECT_TRUE(AcquireTask(large_worker).has_task());
 }
 
 TEST_F(TaskDispatcherTest, StoppedStageRevokesItsAttempts) {

@@ -30,6 +30,7 @@ void WorkerRegistry::RecordContact(const pb::WorkerIdentity& worker, TimePoint n
   entry.info.set_id(worker.id());
   entry.info.set_host(worker.host());
   entry.info.set_pid(worker.pid());
+  entry.thread_count = worker.thread_count();
 }
 
 void WorkerRegistry::RecordDisconnect(uint64_t session_id, TimePoint now) {
@@ -68,6 +69,14 @@ bool WorkerRegistry::HasHealthyWorker(TimePoint now) const {
     return now < entry.down_time && now >= entry.quarantine_end_time &&
            entry.consecutive_failure_count == 0;
   });
+}
+
+uint32_t WorkerRegistry::GetMaxThreadCount(TimePoint now) const {
+  uint32_t max_count = 1;
+  for (const auto& [session_id, entry] : entries_) {
+    if (now < entry.down_time) max_count = std::max(max_count, entry.thread_count);
+  }
+  return max_count;
 }
 
 void WorkerRegistry::RemoveDownWorkers(TimePoint now) {

@@ -19,6 +19,7 @@ class WorkerRegistry {
  public:
   struct Entry {
     v1::WorkerInfo info;
+    uint32_t thread_count = 0;
     TimePoint down_time;
     TimePoint quarantine_end_time;
     uint32_t consecutive_failure_count = 0;
@@ -40,6 +41,9 @@ class WorkerRegistry {
 
   // Whether there is a live worker whose last attempt did not fail.
   bool HasHealthyWorker(TimePoint now) const;
+
+  // Of the largest live worker; at least 1.
+  uint32_t GetMaxThreadCount(TimePoint now) const;
 
   // Forgets workers that have been down for minutes.
   void RemoveDownWorkers(TimePoint now);
