@@ -101,16 +101,19 @@ class NodeImpl final : public Node {
   absl::Status StartThreads() {
     RETURN_IF_ERROR(CheckRange("thread_count", options_.thread_count, 1, kMaxThreadCount));
     if (options_.list_cache_bytes > 0) {
-      cache_ =
-          std::make_unique<ListCache>(ListCacheOptions{.capacity_bytes = options_.list_cache_bytes,
-                                                       .decay_period = kCacheDecayPeriod,
-                                                       .hot_access_count = kCacheHotAccessCount});
+      const size_t group_bytes = options_.list_cache_bytes / 4;
+      group_cache_ = std::make_unique<GroupCache>(group_bytes);
+      cache_ = std::make_unique<ListCache>(
+          ListCacheOptions{.capacity_bytes = options_.list_cache_bytes - group_bytes,
+                           .decay_period = kCacheDecayPeriod,
+                           .hot_access_count = kCacheHotAccessCount});
     }
     const ServingThreadOptions thread_options = {
         .security = security_,
         .drives = drives_.get(),
         .drive_reader = options_.drive_reader,
         .cache = cache_.get(),
+        .group_cache = group_cache_.get(),
         .report_damaged_list =
             [this](const VersionData& version, ListId list) {
               if (NodeState* state = published_state_) state->ReportDamagedList(version, list);
@@ -174,6 +177,7 @@ class NodeImpl final : public Node {
 
   std::unique_ptr<DriveArray> drives_;
   std::unique_ptr<ListCache> cache_;
+  std::unique_ptr<GroupCache> group_cache_;
   std::unique_ptr<RecallAuditor> auditor_;
   std::mutex view_mutex_;
   // `state_` for other threads: the listeners must be bound before the state can register them.

@@ -37,6 +37,7 @@ ServingThread::ServingThread(ServingThreadOptions options)
     : security_(std::move(options.security)),
       coordinator_(context_, std::move(options.query_observer)) {
   context_.cache = options.cache;
+  context_.group_cache = options.group_cache;
   context_.local_endpoint = &shard_service_;
   context_.report_damaged_list = std::move(options.report_damaged_list);
   context_.random = Random(GenerateRandomId());

@@ -20,7 +20,9 @@ struct ServingThreadOptions {
   std::shared_ptr<const Security> security;
   DriveArray* drives = nullptr;
   DriveReaderOptions drive_reader;
+  // Both or neither are null.
   ListCache* cache = nullptr;
+  GroupCache* group_cache = nullptr;
   std::function<void(const VersionData&, ListId)> report_damaged_list;
   QueryObserver query_observer;
 };

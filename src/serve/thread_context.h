@@ -12,6 +12,7 @@
 #include "index/types.h"
 #include "serve/backlog.h"
 #include "serve/counters.h"
+#include "serve/hot_spots/group_cache.h"
 #include "serve/peers/hedge_budget.h"
 #include "serve/peers/peer.h"
 #include "serve/peers/peer_epochs.h"
@@ -33,7 +34,9 @@ struct ThreadContext {
   asio::io_context io{/*concurrency_hint=*/1};
   Ticker ticker{io};
   std::unique_ptr<DriveReader> drive_reader;
-  ListCache* cache = nullptr;  // Shared by all threads. Null if it is off.
+  // Shared by all threads. Both are null if the cache is off.
+  ListCache* cache = nullptr;
+  GroupCache* group_cache = nullptr;
 
   std::shared_ptr<const ServingView> view = std::make_shared<ServingView>();
   // Indexed by MemberIndex. Null for kLocalMember and for a node without a usable address. A call

@@ -15,11 +15,21 @@ constexpr size_t kGroupsPerList = 4;
 
 }  // namespace
 
-bool IsBlockAvailable(const ThreadContext& context, const PinnedVersion& pinned, BlockKind kind,
-                      uint64_t block_id) {
-  return pinned.FindLocalShard(ListId::Unpack(block_id).partition) != nullptr ||
-         (context.cache != nullptr &&
-          context.cache->Contains(MakeCacheKey(pinned.data(), kind, block_id)));
+std::vector<uint64_t> FindMissingBlocks(const ThreadContext& context, const PinnedVersion& pinned,
+                                        BlockKind kind, std::span<const uint64_t> block_ids) {
+  GroupCacheReader cached_groups(context.group_cache, pinned.data().list_set_id());
+  const auto is_cached = [&](uint64_t id) {
+    if (kind == BlockKind::kGroup) return cached_groups.FindGroup(UnpackGroupId(id)) != nullptr;
+    return context.cache != nullptr &&
+           context.cache->Contains(MakeCacheKey(pinned.data(), kind, id));
+  };
+  std::vector<uint64_t> missing_ids;
+  for (const uint64_t id : block_ids) {
+    if (pinned.FindLocalShard(ListId::Unpack(id).partition) == nullptr && !is_cached(id)) {
+      missing_ids.push_back(id);
+    }
+  }
+  return missing_ids;
 }
 
 void ChunkedFetch::AddBlock(uint32_t shard, uint64_t block_id) {

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <deque>
 #include <list>
+#include <span>
+#include <utility>
 #include <vector>
 
 #include <absl/functional/any_invocable.h>
@@ -14,9 +16,9 @@
 
 namespace flashvec {
 
-// Whether this node can use the block without a peer: from one of its shards or from its cache.
-bool IsBlockAvailable(const ThreadContext& context, const PinnedVersion& pinned, BlockKind kind,
-                      uint64_t block_id);
+// Returns those of `block_ids` that this node has neither in one of its shards nor in its cache.
+std::vector<uint64_t> FindMissingBlocks(const ThreadContext& context, const PinnedVersion& pinned,
+                                        BlockKind kind, std::span<const uint64_t> block_ids);
 
 // Copies any number of blocks into the cache, in messages that are small enough not to delay the
 // replies behind them. Destruction cancels it. Single-use and not thread-safe.

@@ -32,10 +32,12 @@ class CopyRegionJob final : public ShardJob, private JobEnvironment {
   void Start() override {
     if (context.is_copying_region) return Finish(absl::AbortedError("another copy is running"));
     const size_t group_count = model().GetGroupCount(request.limit());
+    std::vector<ScoredGroup> groups;
     cover_ =
         FindCandidateGroups(scope.data().GetRoutingData(), request.query(), scope.shard,
                             ScaleCount(group_count, context.cache != nullptr ? kGroupMargin : 1),
-                            /*min_primary_count=*/0, groups_);
+                            /*min_primary_count=*/0, groups);
+    for (const ScoredGroup& group : groups) group_ids_.push_back(PackGroupId(group.id));
     if (context.cache == nullptr) return Finish(CheckGroupsAreLocal());
 
     const std::vector<Member>& members = scope.pinned.view->members;
@@ -43,9 +45,7 @@ class CopyRegionJob final : public ShardJob, private JobEnvironment {
     if (source != members.end()) scope.preferred_member = source - members.begin();
     context.is_copying_region = true;
     group_fetch_.emplace(context, scope, BlockKind::kGroup);
-    for (const ScoredGroup& group : groups_) {
-      AddIfMissing(*group_fetch_, BlockKind::kGroup, PackGroupId(group.id));
-    }
+    AddMissingBlocks(*group_fetch_, BlockKind::kGroup, group_ids_);
     group_fetch_->Start([this](absl::Status status) {
       if (!status.ok()) return Finish(std::move(status));
       ScoreGroups();
@@ -56,25 +56,24 @@ class CopyRegionJob final : public ShardJob, private JobEnvironment {
   const ProbeModel& model() const { return scope.data().probe_model(); }
 
   absl::Status CheckGroupsAreLocal() const {
-    if (std::ranges::all_of(groups_, [&](const ScoredGroup& group) {
-          return scope.pinned.FindLocalShard(group.id.partition) != nullptr;
-        })) {
+    if (FindMissingBlocks(context, scope.pinned, BlockKind::kGroup, group_ids_).empty()) {
       return absl::OkStatus();
     }
     return absl::FailedPreconditionError("the node lacks the region, and its list cache is off");
   }
 
-  void AddIfMissing(ChunkedFetch& fetch, BlockKind kind, uint64_t block_id) const {
-    if (IsBlockAvailable(context, scope.pinned, kind, block_id)) return;
-    const uint32_t partition = ListId::Unpack(block_id).partition;
-    fetch.AddBlock(scope.data().shard_map().FindShard(cover_, partition).value_or(scope.shard),
-                   block_id);
+  void AddMissingBlocks(ChunkedFetch& fetch, BlockKind kind,
+                        std::span<const uint64_t> block_ids) const {
+    const ShardMap& shard_map = scope.data().shard_map();
+    for (const uint64_t id : FindMissingBlocks(context, scope.pinned, kind, block_ids)) {
+      fetch.AddBlock(
+          shard_map.FindShard(cover_, ListId::Unpack(id).partition).value_or(scope.shard), id);
+    }
   }
 
   void ScoreGroups() {
     pb::ShardRequest scoring = request;
-    scoring.clear_block_ids();
-    for (const ScoredGroup& group : groups_) scoring.add_block_ids(PackGroupId(group.id));
+    scoring.mutable_block_ids()->Assign(group_ids_.begin(), group_ids_.end());
     scoring.set_limit(ScaleCount(model().GetCandidateLimit(request.limit()), kListMargin));
     scoring_id_ = context.local_endpoint->Send(pb::NODE_METHOD_SCORE_GROUPS, scoring,
                                                [this](absl::StatusOr<pb::ShardResponse*> response) {
@@ -96,9 +95,7 @@ class CopyRegionJob final : public ShardJob, private JobEnvironment {
         std::min<size_t>(scores.ids_size(),
                          ScaleCount(model().CountLists(request.limit(), candidates), kListMargin));
     list_fetch_.emplace(context, scope, BlockKind::kList);
-    for (const uint64_t id : std::span(scores.ids()).first(count)) {
-      AddIfMissing(*list_fetch_, BlockKind::kList, id);
-    }
+    AddMissingBlocks(*list_fetch_, BlockKind::kList, std::span(scores.ids()).first(count));
     list_fetch_->Start([this](absl::Status status) { Finish(std::move(status)); });
   }
 
@@ -110,7 +107,7 @@ class CopyRegionJob final : public ShardJob, private JobEnvironment {
   }
 
   ShardCover cover_;
-  std::vector<ScoredGroup> groups_;
+  std::vector<uint64_t> group_ids_;
   std::optional<ChunkedFetch> group_fetch_;
   std::optional<ShardEndpoint::RequestId> scoring_id_;
   std::optional<ChunkedFetch> list_fetch_;

@@ -18,10 +18,7 @@ constexpr Duration kPrefetchTimeout = std::chrono::milliseconds(500);
 LocalExecution HotSpotTakeover::RouteBlocks(const ShardScope& scope, BlockKind kind,
                                             std::span<const uint64_t> block_ids, TimePoint now) {
   if (scope.is_background || scope.route().local != nullptr) return LocalExecution::kIfReplica;
-  missing_ids_.clear();
-  for (const uint64_t id : block_ids) {
-    if (!IsBlockAvailable(context_, scope.pinned, kind, id)) missing_ids_.push_back(id);
-  }
+  missing_ids_ = FindMissingBlocks(context_, scope.pinned, kind, block_ids);
   ListCache* cache = context_.cache;
   const auto block_count = static_cast<double>(block_ids.size());
   const double max_missing_count = cache != nullptr ? kMaxMissingShare * block_count : 0;

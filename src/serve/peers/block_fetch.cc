@@ -38,9 +38,14 @@ absl::Status BlockFetch::AcceptBlocks(const Blocks& blocks) {
     if (kind_ == BlockKind::kList) {
       RETURN_IF_ERROR(VerifyList(version_->codec(), version_->list_set_id(),
                                  ListId::Unpack(block_ids_[i]), blocks[i]));
-    }
-    if (context_.cache != nullptr) {
-      context_.cache->Insert(MakeCacheKey(*version_, kind_, block_ids_[i]), blocks[i], now);
+      if (context_.cache != nullptr) {
+        context_.cache->Insert(MakeCacheKey(*version_, kind_, block_ids_[i]), blocks[i], now);
+      }
+    } else if (context_.group_cache != nullptr) {
+      ASSIGN_OR_RETURN(GroupBlock block,
+                       GroupBlock::Parse(version_->codec().dimension(), blocks[i]));
+      context_.group_cache->Insert(version_->list_set_id(), UnpackGroupId(block_ids_[i]),
+                                   std::move(block), now);
     }
   }
   context_.counters.RecordEvent(Event::kBlockFetched, blocks.size());

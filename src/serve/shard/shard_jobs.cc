@@ -33,15 +33,16 @@ class JobBase : public ShardJob, protected JobEnvironment {
   // Must be the caller's last action, because the job may be destroyed.
   void Finish(absl::Status status) { std::exchange(on_done, nullptr)(std::move(status)); }
 
-  const GroupBlock* FindLocalGroup(uint64_t group_id) const {
-    const LocalShard* shard = scope.FindLocalShard(UnpackGroupId(group_id).partition);
-    return shard != nullptr ? shard->FindGroupBlock(UnpackGroupId(group_id)) : nullptr;
+  // From this node's shards or its cache. The block lives as long as the job.
+  const GroupBlock* FindGroup(uint64_t group_id) {
+    const GroupId id = UnpackGroupId(group_id);
+    const LocalShard* shard = scope.FindLocalShard(id.partition);
+    const GroupBlock* block = shard != nullptr ? shard->FindGroupBlock(id) : nullptr;
+    return block != nullptr ? block : cached_groups_.FindGroup(id);
   }
 
-  ListCache::Block LookUpGroup(uint64_t id, TimePoint now) const {
-    if (context.cache == nullptr) return nullptr;
-    return context.cache->Lookup(MakeCacheKey(scope.data(), BlockKind::kGroup, id), now);
-  }
+ private:
+  GroupCacheReader cached_groups_{context.group_cache, scope.data().list_set_id()};
 };
 
 class ScoreGroupsJob final : public JobBase {
@@ -49,9 +50,9 @@ class ScoreGroupsJob final : public JobBase {
   using JobBase::JobBase;
 
   void Start() override {
-    std::vector<uint64_t> missing_ids;
-    absl::Status status = CollectBlocks(missing_ids);
-    if (status.ok() && !missing_ids.empty()) {
+    const std::vector<uint64_t> missing_ids = CollectBlocks();
+    absl::Status status;
+    if (!missing_ids.empty()) {
       status = fetch_.emplace(context).Start(scope, BlockKind::kGroup, missing_ids,
                                              [this](auto blocks) { Finish(ScoreFetched(blocks)); });
       if (status.ok()) return;
@@ -61,19 +62,18 @@ class ScoreGroupsJob final : public JobBase {
   }
 
  private:
-  absl::Status CollectBlocks(std::vector<uint64_t>& missing_ids) {
-    const TimePoint now = Clock::now();
+  // Returns the ids of the blocks that are missing.
+  std::vector<uint64_t> CollectBlocks() {
+    std::vector<uint64_t> missing_ids;
     blocks_.reserve(request.block_ids_size());
     for (const uint64_t id : request.block_ids()) {
-      if (const GroupBlock* block = FindLocalGroup(id)) {
+      if (const GroupBlock* block = FindGroup(id)) {
         blocks_.push_back(block);
-      } else if (const ListCache::Block bytes = LookUpGroup(id, now)) {
-        RETURN_IF_ERROR(AddCopy(*bytes));
       } else {
         missing_ids.push_back(id);
       }
     }
-    return absl::OkStatus();
+    return missing_ids;
   }
 
   absl::Status AddCopy(std::string_view bytes) {
@@ -166,14 +166,12 @@ class FetchGroupsJob final : public JobBase {
   void Start() override {
     pb::ShardResponse& response = BeginResponse();
     for (const uint64_t id : request.block_ids()) {
-      if (const GroupBlock* block = FindLocalGroup(id)) {
-        response.add_blocks(block->Serialize());
-      } else if (const ListCache::Block bytes = LookUpGroup(id, Clock::now())) {
-        response.add_blocks(*bytes);
-      } else {
+      const GroupBlock* block = FindGroup(id);
+      if (block == nullptr) {
         return Finish(absl::InvalidArgumentError(
             absl::StrFormat("group %#x is not in shard %d", id, scope.shard)));
       }
+      response.add_blocks(block->Serialize());
     }
     Finish(absl::OkStatus());
   }

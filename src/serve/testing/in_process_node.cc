@@ -27,6 +27,7 @@ InProcessNode::InProcessNode(ObjectStore& store, const std::shared_ptr<const Ver
   }
 
   if (cache_bytes > 0) {
+    group_cache_.emplace(cache_bytes);
     cache_.emplace(
         ListCacheOptions{.capacity_bytes = cache_bytes, .decay_period = std::chrono::hours(1)});
   }
@@ -35,6 +36,7 @@ InProcessNode::InProcessNode(ObjectStore& store, const std::shared_ptr<const Ver
                  {.security = security,
                   .drives = &drives(),
                   .cache = cache_ ? &*cache_ : nullptr,
+                  .group_cache = group_cache_ ? &*group_cache_ : nullptr,
                   .report_damaged_list = [this](auto&&...) { ++damage_report_count_; }},
                  thread_count)
                  .value();
