@@ -8,6 +8,7 @@ import argparse
 import contextlib
 import os
 import subprocess
+import sys
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -55,6 +56,8 @@ class NodeBenchmark:
         """Points the node to a copy of its drives in /dev/shm."""
         node_config = self.options.directory / "node0" / "config.toml"
         disk_config = node_config.read_text()
+        if str(self.drive_directory) not in disk_config:
+            sys.exit(f"error: the drives in {node_config} are not in {self.drive_directory}")
         with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
             subprocess.run(["cp", "-r", self.drive_directory / "node0", directory], check=True)
             node_config.write_text(disk_config.replace(str(self.drive_directory), directory))
@@ -149,8 +152,8 @@ def main() -> None:
     }
     try:
         steps[options.step]()
-    except subprocess.CalledProcessError as error:
-        raise SystemExit("error: the last command failed") from error
+    except subprocess.CalledProcessError:
+        sys.exit("error: the last command failed")
 
 
 if __name__ == "__main__":
