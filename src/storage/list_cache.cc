@@ -4,20 +4,22 @@
 #include <array>
 #include <atomic>
 #include <bit>
+#include <deque>
 #include <limits>
-#include <list>
 #include <mutex>
+#include <utility>
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/log/check.h>
 
 #include "util/hash.h"
+#include "util/prefetch.h"
 
 namespace flashvec {
 namespace {
 
 constexpr size_t kSegmentCount = 16;
-// An estimate of the list node, the map slot and the string's control block.
+// An estimate of the queue element, the map slot and the string's control block.
 constexpr size_t kEntryOverheadBytes = 160;
 // A saturated reference node reads about 30,000 lists in the two default periods that a count
 // covers, which leaves most counters at 0. Larger nodes have larger caches, and more counters.
@@ -40,6 +42,10 @@ class ListCache::FrequencySketch {
     const auto [first, second] = GetIndices(key);
     const uint32_t period = GetPeriod(now);
     return std::min(ReadCounter(first, period), ReadCounter(second, period));
+  }
+
+  void PrefetchCounters(const CacheKey& key) const {
+    for (const size_t index : GetIndices(key)) Prefetch(&counters_[index], sizeof(uint32_t));
   }
 
   // Returns the new count.
@@ -78,16 +84,27 @@ class ListCache::FrequencySketch {
   std::vector<std::atomic<uint32_t>> counters_;
 };
 
-struct ListCache::Segment {
+// Evicts by the CLOCK algorithm. A hit then writes only its map slot, where moving an entry within
+// an LRU list would miss the CPU's cache on three nodes.
+struct alignas(kCacheLineBytes) ListCache::Segment {
   struct Entry {
-    CacheKey key;
     Block block;
+    bool is_referenced = false;
   };
 
+  // Moves the entries with a hit since their last turn to the back of `queue`, which is not empty,
+  // until the front is a candidate for eviction.
+  void SkipReferencedEntries() {
+    while (std::exchange(entries.at(queue.front()).is_referenced, false)) {
+      queue.push_back(queue.front());
+      queue.pop_front();
+    }
+  }
+
   std::mutex mutex;
-  // Least recently used first.
-  std::list<Entry> entries;
-  absl::flat_hash_map<CacheKey, std::list<Entry>::iterator> index;
+  absl::flat_hash_map<CacheKey, Entry> entries;
+  // The keys of `entries`.
+  std::deque<CacheKey> queue;
   ListCacheStatistics statistics;
 };
 
@@ -107,19 +124,21 @@ ListCache::Segment& ListCache::GetSegment(const CacheKey& key) const {
   return *segments_[(HashKey(key) >> 60) % kSegmentCount];
 }
 
+void ListCache::PrefetchCounters(const CacheKey& key) const { sketch_->PrefetchCounters(key); }
+
 ListCache::Block ListCache::Lookup(const CacheKey& key, TimePoint now) {
   sketch_->Increment(key, now);
   if (options_.capacity_bytes == 0) return nullptr;
   Segment& segment = GetSegment(key);
   const std::lock_guard lock(segment.mutex);
-  const auto found = segment.index.find(key);
-  if (found == segment.index.end()) {
+  const auto found = segment.entries.find(key);
+  if (found == segment.entries.end()) {
     ++segment.statistics.miss_count;
     return nullptr;
   }
   ++segment.statistics.hit_count;
-  segment.entries.splice(segment.entries.end(), segment.entries, found->second);
-  return found->second->block;
+  found->second.is_referenced = true;
+  return found->second.block;
 }
 
 bool ListCache::RecordAccess(const CacheKey& key, TimePoint now) {
@@ -129,7 +148,7 @@ bool ListCache::RecordAccess(const CacheKey& key, TimePoint now) {
 bool ListCache::Contains(const CacheKey& key) const {
   Segment& segment = GetSegment(key);
   const std::lock_guard lock(segment.mutex);
-  return segment.index.contains(key);
+  return segment.entries.contains(key);
 }
 
 bool ListCache::Offer(const CacheKey& key, std::string_view bytes, TimePoint now) {
@@ -148,22 +167,20 @@ bool ListCache::Admit(const CacheKey& key, std::string_view bytes, uint32_t prio
   if (bytes.size() + kEntryOverheadBytes > capacity) return false;
   Segment& segment = GetSegment(key);
   const std::lock_guard lock(segment.mutex);
-  if (segment.index.contains(key)) return true;
+  if (segment.entries.contains(key)) return true;
 
-  size_t size = segment.statistics.size_bytes + bytes.size() + kEntryOverheadBytes;
-  auto first_kept = segment.entries.begin();
-  for (; size > capacity; ++first_kept) {
-    if (sketch_->GetCount(first_kept->key, now) >= priority) return false;
-    size -= first_kept->block->size() + kEntryOverheadBytes;
-  }
-  while (segment.entries.begin() != first_kept) {
-    segment.index.erase(segment.entries.front().key);
-    segment.entries.pop_front();
+  const size_t entry_bytes = bytes.size() + kEntryOverheadBytes;
+  while (segment.statistics.size_bytes + entry_bytes > capacity) {
+    segment.SkipReferencedEntries();
+    if (sketch_->GetCount(segment.queue.front(), now) >= priority) return false;
+    const auto victim = segment.entries.extract(segment.queue.front());
+    segment.queue.pop_front();
+    segment.statistics.size_bytes -= victim.mapped().block->size() + kEntryOverheadBytes;
     ++segment.statistics.eviction_count;
   }
-  segment.index[key] = segment.entries.insert(segment.entries.end(),
-                                              {key, std::make_shared<const std::string>(bytes)});
-  segment.statistics.size_bytes = size;
+  segment.entries[key].block = std::make_shared<const std::string>(bytes);
+  segment.queue.push_back(key);
+  segment.statistics.size_bytes += entry_bytes;
   ++segment.statistics.insertion_count;
   return true;
 }

@@ -54,6 +54,10 @@ class ListCache {
   explicit ListCache(const ListCacheOptions& options = {});
   ~ListCache();
 
+  // Speeds up a later Lookup or RecordAccess. Call it for all keys of a query first, so that their
+  // cache misses overlap.
+  void PrefetchCounters(const CacheKey& key) const;
+
   // Counts an access to `key` and returns its block, or null.
   Block Lookup(const CacheKey& key, TimePoint now);
 

@@ -86,6 +86,18 @@ TEST(ListCacheTest, InsertEvictsRegardlessOfCountsButBlocksStayValid) {
   EXPECT_FALSE(cache.Insert({2, 0}, std::string(kCapacity, 'x'), kNow));
 }
 
+TEST(ListCacheTest, InsertEvictsEntriesWithoutHitsFirst) {
+  ListCache cache({.capacity_bytes = size_t{1} << 20});
+  const std::string bytes(4096, 'x');
+  const CacheKey used_key{.space = 1};
+  ASSERT_TRUE(cache.Insert(used_key, bytes, TimePoint()));
+  for (uint64_t block = 1; block <= 2000; ++block) {
+    ASSERT_NE(cache.Lookup(used_key, TimePoint()), nullptr) << block;
+    ASSERT_TRUE(cache.Insert({.space = 1, .block = block}, bytes, TimePoint()));
+  }
+  EXPECT_FALSE(cache.Contains({.space = 1, .block = 1}));
+}
+
 TEST(ListCacheTest, ConcurrentAccessesReturnTheRightBytes) {
   ListCache cache({.capacity_bytes = kCapacity});
   {

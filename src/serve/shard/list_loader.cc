@@ -22,6 +22,9 @@ absl::Status ListLoader::Start(std::span<const uint64_t> list_ids, bool may_fetc
   std::vector<DriveLocation> locations;
   locations.reserve(list_ids.size());
   read_indices_.reserve(list_ids.size());
+  if (const ListCache* cache = GetCache()) {
+    for (size_t i = 0; i < list_ids.size(); ++i) cache->PrefetchCounters(GetCacheKey(i));
+  }
   for (size_t i = 0; i < list_ids.size(); ++i) {
     if (auto list = GetCache() ? GetCache()->Lookup(GetCacheKey(i), now) : nullptr) {
       cached_lists_.emplace_back(i, std::move(list));
