@@ -1,0 +1,58 @@
+# The latency floor of the test cluster
+
+**Problem.** The first run on 40 VMs had a goodput of 0, and it was unclear how much of that was the
+protocol and how much the machines. Before the protocol was redesigned, a throwaway program measured
+what any protocol can reach there.
+
+## Method
+
+One epoll thread per two-core VM, pinned, with persistent TCP connections. A request has 300 bytes,
+costs 1.3 ms of busy CPU in all and returns 20 KB. A peer call has 1 KB and returns 4 KB. Four clients
+send Poisson load to random nodes, without retries or hedges. Each row is one run of 5 s. An echo took
+2.4 ms at the median, 6.5 ms at p99 and 13 ms at p99.9.
+
+| Pattern, at 15,600 requests/s | Mean ms | p99 ms | Over 20 ms | Tunnel CPU ms | Packets |
+| --- | --- | --- | --- | --- | --- |
+| One node, two runs | 5.0, 5.0 | 16, 15 | 0.58%, 0.38% | 0.20 | 2.5 |
+| 30% call 1 peer | 6.4 | 19 | 0.8% | 0.26 | 4.4 |
+| 30% call 2 peers | 7.8 | 40 | 3.5% | 0.31 | 6.1 |
+| 30% call 4 peers | 8.5 | 33 | 5.0% | 0.41 | 9.4 |
+| 30% call 1 peer twice | 8.1 | 29 | 4.1% | 0.33 | 6.0 |
+| 30% call 2 peers twice | 9.4 | 40 | 8.5% | 0.42 | 9.2 |
+| All call 1 peer | 9.0 | 30 | 3.7% | 0.43 | 8.4 |
+| All call 2 peers | 13.2 | 80 | 13% | 0.55 | 13.4 |
+| All call 1 peer twice | 19.3 | 190 | 17% | 0.55 | 13.3 |
+| All call 4 peers, or 2 peers twice | Saturated | | 57% | 0.73 | 22 |
+
+The last two columns are per request, summed over the servers. With the kernel's share, a request costs
+the VMs 0.6 ms beyond its own work, and each peer call another 0.4 ms.
+
+Only the one-node pattern ever held the service level, at 8,000 requests/s (0.03% over 20 ms). At 12,000
+it missed with 0.28%. Two parallel peers missed even at 4,000, with 0.11%.
+
+## The tail is CPU steal
+
+On the first 40 VMs, the one-node pattern had 4% to 9% of its requests over 20 ms. Eight VMs caused
+nearly all of them, and `/proc/stat` showed steal of 22% to 94% of their busy time. The other 32 had
+0.07%. The table is from the best 40 of 56 VMs. That selection did not last: five minutes later, five
+of the 40 had 2% to 5%, and three of the rejected ones had already recovered.
+
+So a query must stay on one node, and the client must be able to avoid a slow one. That led to
+[overlapping shards](shard-overlap.md), and to replica choice and hedging in the client.
+
+## What made no difference
+
+| Change | Over 20 ms |
+| --- | --- |
+| Replies of 8, 12 and 24 KB | 0.65%, 0.27%, 0.21%. The MTU is 60,000 bytes |
+| `TCP_QUICKACK` off after each read | 0.57%, with the same number of packets |
+| Reno instead of BBR on the sockets | 0.35% |
+| 11 two-core clients instead of 4 eight-core ones | 0.47% |
+
+An unpinned thread was worse in all three pairs of runs (1.5% against 0.58% here), which is within the
+noise of any one of them. A client VM's tunnel is single-threaded: two clients raised the mean to 10 ms,
+and one could not send the rate.
+
+The service's profile on these VMs is flat and looked bound by TLB misses and `malloc`. Rotating three
+settings over thirds of the 40 nodes, in three runs, gave 26.6 µs of CPU per read with glibc's defaults,
+26.7 with `glibc.malloc.hugetlb=1` and 26.5 with mimalloc preloaded.
