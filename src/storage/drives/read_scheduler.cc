@@ -21,9 +21,11 @@ constexpr Duration kMinPollInterval = microseconds(60);
 // The shortest wait for reads that the kernel rather than the limiter delays. It exceeds a flash
 // read's latency, so that one wake-up usually finds all of them.
 constexpr Duration kMinCompletionWait = microseconds(200);
-// One poll issues about this much at most, so that the event loop stays responsive and reads from
-// memory-backed drives are scanned while they are in the L2 cache.
-constexpr size_t kMaxRoundBytes = size_t{512} << 10;
+// One poll issues this much at most, so that the event loop stays responsive and reads from
+// memory-backed drives are scanned while they are in the L2 cache. Linux notifies a device once for
+// every 32 reads of a system call, and in a VM each notification is an exit to the host.
+constexpr size_t kMaxRoundTransferCount = 32;
+constexpr size_t kMaxRoundBytes = size_t{768} << 10;
 constexpr size_t kMaxMergedBytes = size_t{128} << 10;
 // A new batch is compared with this many of the latest.
 constexpr size_t kMaxLeaderCount = 32;
@@ -209,21 +211,25 @@ void ReadScheduler::PollKernel() {
 ReadScheduler::IssueLimit ReadScheduler::IssueTransfers(TimePoint now) {
   for (DriveQueue& queue : queues_) queue.is_blocked = false;
   IssueLimit limit = IssueLimit::kNone;
+  size_t round_transfer_count = 0;
   size_t round_bytes = 0;
   for (const auto& batch : batches_) {
     // One transfer for each drive in turn, so that all drives start together.
-    for (bool has_progressed = batch->waiting_count > 0; std::exchange(has_progressed, false);) {
-      for (uint32_t drive = 0; drive < queues_.size(); ++drive) {
-        DriveQueue& queue = queues_[drive];
-        if (queue.is_blocked || batch->first_waiting[drive] == kNoBlock) continue;
-        const IssueLimit drive_limit = IssueTransfer(batch, drive, now);
-        limit = std::max(limit, drive_limit);
-        queue.is_blocked = drive_limit != IssueLimit::kNone;
-        if (queue.is_blocked) continue;
-        round_bytes += queue.issued.back()->buffer.size();
-        has_progressed = true;
+    for (size_t skipped_count = 0; batch->waiting_count > 0 && skipped_count < queues_.size();) {
+      const uint32_t drive = next_drive_;
+      next_drive_ = drive + 1 == queues_.size() ? 0 : drive + 1;
+      DriveQueue& queue = queues_[drive];
+      ++skipped_count;
+      if (queue.is_blocked || batch->first_waiting[drive] == kNoBlock) continue;
+      const IssueLimit drive_limit = IssueTransfer(batch, drive, now);
+      limit = std::max(limit, drive_limit);
+      queue.is_blocked = drive_limit != IssueLimit::kNone;
+      if (queue.is_blocked) continue;
+      skipped_count = 0;
+      round_bytes += queue.issued.back()->buffer.size();
+      if (++round_transfer_count == kMaxRoundTransferCount || round_bytes >= kMaxRoundBytes) {
+        return IssueLimit::kRoundSize;
       }
-      if (round_bytes >= kMaxRoundBytes) return IssueLimit::kRoundSize;
     }
   }
   return limit;

@@ -153,6 +153,8 @@ class ReadScheduler {
   // The unfinished batches, in the order of their deadlines.
   std::vector<std::shared_ptr<Batch>> batches_;
   absl::flat_hash_map<const Block*, std::vector<Follower>> followers_;
+  // Where IssueTransfers continues its rotation.
+  uint32_t next_drive_ = 0;
   BatchId last_batch_id_ = 0;
   size_t pending_read_count_ = 0;
   size_t in_flight_count_ = 0;
