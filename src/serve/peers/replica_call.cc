@@ -15,7 +15,7 @@ namespace {
 using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
-// Penalties are added to a replica's estimated delay to order the replicas. A remote call costs CPU
+// Penalties are added to a replica's load to order the replicas. A remote call costs CPU
 // time on both nodes, and its load estimate is stale. A node that answered this query's previous
 // step is known to be alive.
 constexpr Duration kPreferredPenalty = -std::chrono::seconds(1);
@@ -24,6 +24,10 @@ constexpr Duration kUninvolvedPenalty = microseconds(500);
 constexpr Duration kFallbackPenalty = std::chrono::minutes(1);
 constexpr Duration kStalledPenalty = std::chrono::minutes(2);
 constexpr Duration kUnresponsivePenalty = std::chrono::minutes(4);
+
+// One choice in this many ignores a peer's round trip, or a peer that was slow once would never be
+// measured again.
+constexpr uint64_t kCallsPerExploration = 32;
 
 // A call fails this early, which is about the time to merge and send an answer.
 constexpr Duration kErrorMargin = microseconds(200);
@@ -72,7 +76,7 @@ absl::StatusOr<MemberIndex> ReplicaCall::ChooseReplica(
         absl::StrFormat("no node holds shard %d of version %d of index \"%s\"", scope_.shard,
                         request_.version(), request_.index()));
   }
-  std::ranges::sort(attempts_, {}, [](const Attempt& a) { return a.EstimateDelay() + a.penalty; });
+  std::ranges::sort(attempts_, {}, [](const Attempt& a) { return a.load + a.penalty; });
 
   // The fault may be in this node's own links, so the client must have time to try another node.
   const Duration remaining_time = scope_.deadline - now;
@@ -103,6 +107,9 @@ void ReplicaCall::AddAttempt(MemberIndex member, Duration penalty,
     attempt.load = attempt.peer->EstimateLoad(now);
     // The random part spreads the requests over idle replicas.
     attempt.penalty += kRemotePenalty + microseconds(context_.random.NextBelow(100));
+    if (context_.random.NextBelow(kCallsPerExploration) != 0) {
+      attempt.penalty += attempt.peer->mean_round_trip();
+    }
     if (!absl::c_linear_search(involved_members, member)) attempt.penalty += kUninvolvedPenalty;
     if (ReadsLists() && attempt.peer->AreDrivesStalled()) attempt.penalty += kStalledPenalty;
     if (!attempt.peer->IsResponsive()) attempt.penalty += kUnresponsivePenalty;
@@ -130,9 +137,11 @@ Duration ReplicaCall::ComputeHedgeDelay(TimePoint now) const {
   const Duration work_time = latest.load + service_time;
   const Duration delay = min_delay + kHedgeMargin + work_time * 3 / 2;
   if (started_count_ == attempts_.size()) return delay;
+  const Attempt& next = attempts_[started_count_];
   // A hedge that starts after this cannot finish before the deadline.
-  const Duration last_useful_delay = scope_.deadline - now - kHedgeMargin - kTickInterval -
-                                     attempts_[started_count_].EstimateDelay() - service_time;
+  const Duration last_useful_delay =
+      scope_.deadline - now - kHedgeMargin - kTickInterval - next.load - service_time -
+      (next.peer != nullptr ? next.peer->mean_round_trip() : Duration::zero());
   return std::clamp(last_useful_delay, min_delay + work_time, delay);
 }
 

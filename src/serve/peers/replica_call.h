@@ -53,11 +53,6 @@ class ReplicaCall final : private TickListener {
 
  private:
   struct Attempt {
-    // The time before the replica can start to work, and for its response to return.
-    Duration EstimateDelay() const {
-      return load + (peer != nullptr ? peer->mean_round_trip() : Duration::zero());
-    }
-
     MemberIndex member = kLocalMember;
     std::shared_ptr<Peer> peer;  // Null for kLocalMember.
     Duration load{};
