@@ -69,16 +69,38 @@ the core while the serving thread is runnable. Two alternating runs of 9 s each,
 | 2 MiB | 8.0, 7.7 ms | 54, 30 | 9.5%, 6.7% |
 | **384 KiB** | 2.2, 2.2 ms | 5, 4 | 7.7%, 9.5% |
 
-The loader therefore uses 384 KiB while queries run. `SCHED_IDLE` was not adopted although it looks best
-above: a busy core would starve loading and repairs without limit. It remains the next thing to try on a
-one-core node.
+The loader therefore uses 384 KiB while queries run. `SCHED_IDLE` was at first rejected although it looks
+best above, for fear that a busy core would starve loading and repairs without limit.
+
+### `SCHED_IDLE` after all
+
+On eight VMs a publication still raised p99.9 by 24%, 121% and 2%. The comparison was repeated with a
+control period and on quieter machines: eight two-core VMs, each a one-node cluster with the node pinned to
+one core, drives and store on its disk, 2M generated vectors (407 MB), 350 queries/s and a 200 ms timeout.
+Each VM alternated the two loaders. Cells are the median and the range of during / before.
+
+| Loader | Runs | Load time | Mean | p99 | p99.9 |
+| --- | --- | --- | --- | --- | --- |
+| Normal priority | 11 | 18 to 21 s | 1.29 (0.42 to 1.64) | 1.42 (0.34 to 2.10) | 1.24 (0.22 to 2.08) |
+| **`SCHED_IDLE`** | 5 | 22 to 24 s | 0.96 (0.77 to 1.03) | 0.99 (0.71 to 1.11) | 0.99 (0.68 to 1.24) |
+
+Another 5 and 11 runs took 24 to 27 s and overran the script's period, mostly on the VMs with the most
+steal. With the CPU out of the way no effect of the drives remained, so their pacing was left as it was.
+
+The starvation is bounded after all: the policy has a weight of 3 against 1,024, so four loader threads keep
+about 1% of a saturated core, against the 8% that they use. It applies only to versions that are not yet
+served. Repairs and new replicas of a served version keep the normal priority.
+
+The last view that refers to a version owns its centroids, and a serving thread was always the last to drop
+it. A background thread now does. That was found by reading, and is too small to measure at this size.
 
 ## A slow drive
 
 With 30 ms added to one drive on one of two nodes, at 600 queries/s, the node excluded the drive after
 2.2 s and had reloaded its 81 MB shard 0.4 s later. 139 queries missed their 20 ms deadline until then,
 and none afterwards. Faster detection would avoid most of them, but a false alarm reloads the whole node,
-and a healthy SSD can pause for garbage collection.
+and a healthy SSD can pause for garbage collection. Scans now leave a stalled drive long before it is
+excluded; see [failure-detection.md](failure-detection.md).
 
 ## A failure: waiting on the wall clock
 
