@@ -2,10 +2,12 @@
 
 import contextlib
 import os
+import re
 import shutil
 import signal
 from pathlib import Path
 
+from harness import BINARY, run_command
 from serving_faults.cluster import ETCD_MEMBERS, NODES
 
 PAGE_BYTES = 4096
@@ -13,6 +15,11 @@ PAGE_BYTES = 4096
 
 def find_faketime_library():
     return next(Path("/usr/lib").glob("**/faketime/libfaketimeMT.so.1"), None)
+
+
+def list_sanitizer_runtimes():
+    """They must be loaded before libfaketime, which otherwise hides condition waits from TSan."""
+    return re.findall(r"=> (\S+/lib[at]san\.so\S*)", run_command("ldd", BINARY).stdout)
 
 
 @contextlib.contextmanager
@@ -104,9 +111,10 @@ def fill_disk(cluster, name, generator):
 def skew_clocks(cluster, name, generator):
     """Restarts the process with both its wall clock and its monotonic clock offset."""
     wall_offset, monotonic_offset = generator.choice(("+2d", "-2d")), generator.randrange(10**7)
+    libraries = ":".join([*list_sanitizer_runtimes(), str(find_faketime_library())])
     prefix = [
         "unshare", "--time", f"--monotonic={monotonic_offset}", f"--boottime={monotonic_offset}",
-        "--fork", "env", f"LD_PRELOAD={find_faketime_library()}", f"FAKETIME={wall_offset}",
+        "--fork", "env", f"LD_PRELOAD={libraries}", f"FAKETIME={wall_offset}",
         "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1",
     ]  # fmt: skip
     cluster.kill(name)
