@@ -19,6 +19,8 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr Duration kMonitorInterval = milliseconds(1);
+// The monitor visits every pending query, so it runs less often with more than this many.
+constexpr size_t kQueriesPerMonitorInterval = 1024;
 // A query that crashes nodes must not reach all of them.
 constexpr size_t kMaxDeliveredAttemptCount = 3;
 
@@ -174,7 +176,7 @@ bool ClientThread::StartBudgetedAttempt(Query& query, const NodeRequirements& re
 
 bool ClientThread::StartAttemptOnIdleReplica(Query& query, TimePoint now) {
   return StartBudgetedAttempt(
-      query, {.max_load = (query.timer.expiry() - now) / 2, .worst_health = NodeHealth::kHealthy});
+      query, {.max_latency = query.timer.expiry() - now, .worst_health = NodeHealth::kHealthy});
 }
 
 void ClientThread::HandleReply(Query& query, size_t node,
@@ -269,7 +271,8 @@ void ClientThread::FinishQuery(Query& query, SearchResult result) {
 void ClientThread::ScheduleMonitor() {
   // With one node there is nowhere to fail over to.
   if (nodes_->links().size() == 1 || std::exchange(is_monitor_scheduled_, true)) return;
-  monitor_timer_.expires_after(kMonitorInterval);
+  monitor_timer_.expires_after(kMonitorInterval *
+                               (1 + queries_.size() / kQueriesPerMonitorInterval));
   monitor_timer_.async_wait([this](const asio::error_code&) {
     is_monitor_scheduled_ = false;
     if (queries_.empty()) return;
@@ -281,18 +284,25 @@ void ClientThread::ScheduleMonitor() {
 void ClientThread::HedgeQueries() {
   const TimePoint now = Clock::now();
   nodes_->MonitorNodes(now);
-  const auto is_silent = [&](const Attempt& attempt) {
-    return nodes_->links()[attempt.node].IsSilent();
-  };
   for (const auto& [id, query] : queries_) {
     if (!hedge_policy_.HasBudget()) return;
-    if (std::ranges::all_of(query->pending_attempts, is_silent)) {
-      StartBudgetedAttempt(*query, {.worst_health = NodeHealth::kRefusing});
-    } else if (query->pending_attempts.size() == 1 &&
-               now - query->pending_attempts.front().send_time >=
-                   hedge_policy_.GetHedgeDelay(query->timer.expiry() - query->start_time)) {
-      StartAttemptOnIdleReplica(*query, now);
-    }
+    HedgeQueryIfDue(*query, now);
+  }
+}
+
+void ClientThread::HedgeQueryIfDue(Query& query, TimePoint now) {
+  const Duration timeout = query.timer.expiry() - query.start_time;
+  const Attempt& latest = query.pending_attempts.back();
+  const NodeLink& link = nodes_->links()[latest.node];
+  const Duration age = now - latest.send_time;
+  const bool is_due =
+      link.IsPingOverdue()
+          ? age >= HedgePolicy::GetHedgeDelayOfLateNode(timeout, nodes_->typical_latency())
+          : age >= hedge_policy_.GetHedgeDelay(timeout) && query.pending_attempts.size() == 1;
+  if (!is_due || StartAttemptOnIdleReplica(query, now)) return;
+  // Another node may reach a replica that this client cannot.
+  if (link.GetHealth(now) >= NodeHealth::kSilent && link.IsPingOverdue()) {
+    StartBudgetedAttempt(query, {.worst_health = NodeHealth::kRefusing});
   }
 }
 

@@ -87,6 +87,7 @@ class ClientThread {
 
   void ScheduleMonitor();
   void HedgeQueries();
+  void HedgeQueryIfDue(Query& query, TimePoint now);
 
   const size_t max_pending_query_count_;
   EpochTable& epochs_;

@@ -15,6 +15,12 @@ class HedgePolicy {
     return std::chrono::duration_cast<Duration>(timeout * delay_share_);
   }
 
+  // The same for a query whose node does not answer a ping in time.
+  static Duration GetHedgeDelayOfLateNode(Duration timeout, Duration typical_latency) {
+    return std::min(3 * typical_latency,
+                    std::chrono::duration_cast<Duration>(timeout * kMinDelayShare));
+  }
+
   // Earns budget, and moves the delay toward the quantile that kHedgedShare of the queries exceed.
   void RecordQuery(Duration latency, Duration timeout) {
     budget_ = std::min(budget_ + kBudgetPerQuery, kMaxBudget);

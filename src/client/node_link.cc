@@ -18,6 +18,7 @@ constexpr Duration kNodeKeyRetryDelay = milliseconds(100);
 constexpr Duration kMinSilenceBeforePing = milliseconds(2);
 constexpr Duration kMaxSilenceBeforePing = milliseconds(7);
 constexpr Duration kMinPingTimeout = milliseconds(2);
+constexpr Duration kPingAgeOfSilentNode = milliseconds(30);
 
 constexpr Duration kUnavailableAvoidanceTime = milliseconds(100);
 constexpr Duration kOverloadAvoidanceTime = milliseconds(20);
@@ -52,13 +53,15 @@ void NodeLink::RefreshNodeKey(TimePoint now) {
                  });
 }
 
-bool NodeLink::IsSilent() const {
+bool NodeLink::IsPingOverdue() const {
   return is_ping_overdue_ && channel_->GetLastReceiveTime() < *ping_time_;
 }
 
 NodeHealth NodeLink::GetHealth(TimePoint now) const {
   if (!channel_->IsConnected()) return NodeHealth::kDisconnected;
-  if (IsSilent()) return NodeHealth::kSilent;
+  if (IsPingOverdue()) {
+    return now - *ping_time_ < kPingAgeOfSilentNode ? NodeHealth::kLate : NodeHealth::kSilent;
+  }
   const bool are_drives_stalled = (channel_->GetLoad() & kStalledDrivesFlag) != 0;
   const TimePoint refusal_time =
       are_drives_stalled ? channel_->GetLastReceiveTime() : unavailable_time_;
@@ -72,8 +75,9 @@ Duration NodeLink::GetReportedLoad(TimePoint now) const {
                      GetDecayFactor(now - channel_->GetLastReceiveTime(), kLoadDecayTime));
 }
 
-bool NodeLink::IsOverloaded(Duration max_load, TimePoint now) const {
-  return now < overload_time_ + kOverloadAvoidanceTime || GetReportedLoad(now) > max_load;
+bool NodeLink::CanAnswerWithin(Duration duration, Duration typical_latency, TimePoint now) const {
+  return now >= overload_time_ + kOverloadAvoidanceTime && GetReportedLoad(now) <= duration / 2 &&
+         GetLatencySeconds(typical_latency, now) <= ToSeconds(duration);
 }
 
 double NodeLink::GetLatencySeconds(Duration typical_latency, TimePoint now) const {

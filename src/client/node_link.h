@@ -12,7 +12,16 @@
 namespace flashvec {
 
 // Best first.
-enum class NodeHealth { kHealthy, kRefusing, kSilent, kDisconnected };
+enum class NodeHealth {
+  kHealthy,
+  // A ping is overdue. Usually the node is only busy or descheduled for a moment.
+  kLate,
+  // It answered UNAVAILABLE, or its drives are stalled.
+  kRefusing,
+  // A ping is long overdue.
+  kSilent,
+  kDisconnected,
+};
 
 // Confined to the thread of its channel.
 class NodeLink {
@@ -27,10 +36,11 @@ class NodeLink {
   void RefreshNodeKey(TimePoint now);
 
   NodeHealth GetHealth(TimePoint now) const;
-  bool IsSilent() const;
+  bool IsPingOverdue() const;
 
-  // Whether the node has just refused a query for overload, or reports a backlog above `max_load`.
-  bool IsOverloaded(Duration max_load, TimePoint now) const;
+  // Whether a query would probably be answered within `duration`: the node has not just refused one
+  // for overload, and both its latency and its backlog are low enough.
+  bool CanAnswerWithin(Duration duration, Duration typical_latency, TimePoint now) const;
 
   // A relative measure of how slow the next query would be; lower is better. `typical_latency` is
   // assumed for a node without recent samples.
@@ -44,8 +54,8 @@ class NodeLink {
   void RecordUnavailable(TimePoint now) { unavailable_time_ = now; }
 
   // To be called about once a millisecond while calls are pending. Pings a node that owes an answer
-  // and has sent nothing for longer than a query takes. If the ping becomes overdue, the node is
-  // silent until it sends a byte.
+  // and has sent nothing for longer than a query takes. The ping is overdue from its timeout
+  // until the node sends a byte.
   void DetectSilence(Duration typical_latency, TimePoint now);
 
  private:

@@ -1,11 +1,25 @@
 #include "client/node_selector.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include <absl/algorithm/container.h>
 
 namespace flashvec {
+namespace {
+
+constexpr int kMaxLatencyMultiple = 16;
+
+// Lower is better.
+using Rank = std::tuple<NodeHealth, bool, NodeHealth>;
+
+// A late replica is better than a healthy node that would have to ask that same replica.
+Rank RankNode(NodeHealth health, bool needs_peers) {
+  return {std::max(health, NodeHealth::kLate), needs_peers, health};
+}
+
+}  // namespace
 
 NodeSelector::NodeSelector(std::vector<std::unique_ptr<RpcChannel>> channels, uint64_t seed)
     : random_(seed) {
@@ -15,18 +29,22 @@ NodeSelector::NodeSelector(std::vector<std::unique_ptr<RpcChannel>> channels, ui
 std::optional<size_t> NodeSelector::SelectNode(const NodeRequirements& requirements,
                                                TimePoint now) {
   candidates_.clear();
-  // The health, and whether the node needs its peers. Lower is better.
-  std::pair best_rank(requirements.worst_health, true);
+  std::optional<Rank> best_rank;
   for (size_t node = 0; node < links_.size(); ++node) {
     const NodeLink& link = links_[node];
     const bool needs_peers =
         !requirements.replicas.empty() && !absl::c_contains(requirements.replicas, link.node_key());
-    const std::pair rank(link.GetHealth(now), needs_peers);
-    if (rank > best_rank || absl::c_contains(requirements.excluded_nodes, node)) continue;
-    if (requirements.max_load && (needs_peers || link.IsOverloaded(*requirements.max_load, now))) {
+    const NodeHealth health = link.GetHealth(now);
+    const Rank rank = RankNode(health, needs_peers);
+    if (health > requirements.worst_health || (best_rank && rank > *best_rank) ||
+        absl::c_contains(requirements.excluded_nodes, node)) {
       continue;
     }
-    if (rank < best_rank) candidates_.clear();
+    if (requirements.max_latency &&
+        (needs_peers || !link.CanAnswerWithin(*requirements.max_latency, typical_latency_, now))) {
+      continue;
+    }
+    if (rank != best_rank) candidates_.clear();
     best_rank = rank;
     candidates_.push_back(node);
   }
@@ -44,6 +62,8 @@ std::optional<size_t> NodeSelector::SelectNode(const NodeRequirements& requireme
 
 void NodeSelector::RecordLatency(size_t node, Duration latency, bool is_lower_bound,
                                  TimePoint now) {
+  // Without the cap, the answers after a long pause would dominate the averages for seconds.
+  latency = std::min(latency, kMaxLatencyMultiple * typical_latency_);
   links_[node].RecordLatency(latency, is_lower_bound, typical_latency_, now);
   if (!is_lower_bound) typical_latency_ += (latency - typical_latency_) / 64;
 }

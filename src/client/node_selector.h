@@ -17,9 +17,9 @@ struct NodeRequirements {
   // The replicas of the query's home shard, if they are known.
   std::span<const NodeKey> replicas;
   std::span<const size_t> excluded_nodes;
-  // Set for an attempt that adds to the load, which only a healthy node with at most this backlog
-  // may get, and only a replica if those are known.
-  std::optional<Duration> max_load;
+  // Set for an attempt that adds to the load. It goes only to a node that can answer within this
+  // time, and only to a replica if those are known.
+  std::optional<Duration> max_latency;
   NodeHealth worst_health = NodeHealth::kDisconnected;
 };
 
@@ -29,6 +29,8 @@ class NodeSelector {
   NodeSelector(std::vector<std::unique_ptr<RpcChannel>> channels, uint64_t seed);
 
   std::span<NodeLink> links() { return links_; }
+  // A moving average over all nodes.
+  Duration typical_latency() const { return typical_latency_; }
 
   // Returns the cheaper of two random nodes among the healthiest that qualify, replicas before
   // others of the same health, or std::nullopt if none qualifies.
