@@ -38,3 +38,10 @@ The thread pool was the first version. The asyncio client needed 0.40 ms per que
 They are generated when the package is built, not committed. Committing them would save `pip` the
 download of `grpcio-tools` when it installs from git (30 s against 12 s from the wheel, with
 dependencies), but every change to a proto would then need a second, generated change.
+
+## A silent node within a short timeout
+
+A hedge needs a future for every call, and gRPC's synchronous API runs a thread for those, which would
+cost part of the 0.5 ms. That was not measured. Instead an attempt gets half of the remaining time
+whenever that is four times the mean latency, so a fast cluster fails over within 20 ms, and a slow or
+overloaded one is not sent repeated attempts that cannot finish.

@@ -1,0 +1,57 @@
+# Routing in the client
+
+## Problem
+
+With overlapping shards a query's home answers it alone, but only if the query arrives there. Any
+other node needs two round trips to the home, and on VMs with a 2.4 ms round trip that alone breaks
+the service level. Forwarding from the entry node had already lost to the plain protocol
+([query-protocol.md](query-protocol.md)), so the client has to find the home.
+
+## The table
+
+The home is a function of the query, the router and the shards, so the client holds the same
+`Router` and `ShardMap` as a node and runs the same code.
+
+| Question | Choice | Alternative, and why not |
+| --- | --- | --- |
+| Source | Any node, with the query token | The object store: applications have no credentials for it |
+| Bytes on the node | Serialized on demand by a separate thread, kept for 10 s | Kept from the load: doubles the router's RAM on every node, always |
+| Many clients at once | Each node sends one 128 KiB chunk per 4 ms, on the client's separate connection | Pacing in the client cannot bound the sum |
+| A new version | The placement lists staged and standby versions too, so their tables are loaded before the switch | Loading after the switch misroutes every query for the download, at up to three times the CPU |
+| Placement changes | Polled every 500 ms, and at once after an answer from another version | A push needs state for each client on the nodes |
+| Addresses | Only configured ones; each connection asks its node for a key | Advertised addresses may be unreachable behind NAT or missing from a certificate, and would let a node direct the token elsewhere. The price: a new node gets no direct queries until it is configured |
+
+None of these alternatives was built.
+
+## Choosing a replica, and hedging
+
+The cost of a node is (mean latency + reported backlog) × (1 + pending requests + requests of the
+last 50 ms). Feedback is sparse: a client thread that sends 4,000 queries/s hears from each of 40
+nodes every 10 ms. Its own recent requests have no such lag, and are a sample of all clients'.
+
+40 two-core VMs, 10M vectors, list cache off, 8,000 queries/s from four generators, a 20 ms timeout.
+The queries were chosen so that 89% need one node. Consecutive runs of 6 s, while a build loaded the
+same hosts:
+
+| Client | Missed | Mean, ms | p99, ms | Attempts per query |
+| --- | --- | --- | --- | --- |
+| First version | 0.10% | 5.2 | 13.7 | 1.040 |
+| Random replica | 0.20% | 5.3 | 15.3 | 1.047 |
+| Fewest pending requests | 0.04% | 5.1 | 12.9 | 1.039 |
+| Latency squared | 0.09% | 4.9 | 13.0 | 1.040 |
+| No hedges or retries | 0.22% | 5.0 | 13.8 | 1.000 |
+| No pings | 0.01% | 4.6 | 11.3 | 1.035 |
+| Without the recent requests | 0.11% | 5.1 | 14.3 | 1.045 |
+| First version again | 0.33% | 5.4 | 16.9 | 1.051 |
+
+The first and last rows show that consecutive runs cannot rank these variants.
+
+**Pings caused false alarms.** The first version took a node for silent once a ping was later than 1.5
+times the mean, hedged all of its queries, and preferred any other node to it. With a 200 ms timeout
+and a mean latency of 13 ms, where no query should be hedged, it made 1.100 attempts per query: the
+whole budget. Now a late node only yields to another replica, a query is hedged only after three mean
+latencies or 35% of its timeout, and a node without the shard is used only after 30 ms of silence.
+
+**Hedges that cannot finish.** Near saturation the hedge delay rose to its limit of 13 ms, and the
+client still spent 10% more load on attempts with 7 ms left and a mean latency of 10 ms. A hedge now
+needs a replica whose mean latency fits into the remaining time.
