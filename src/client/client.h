@@ -44,7 +44,7 @@ struct ClientOptions {
   std::filesystem::path tls_ca_file;
   // Permits plaintext connections to addresses other than loopback.
   bool allow_insecure = false;
-  // Each thread has one connection to every node, and a node serves a connection on one core.
+  // Each thread has one connection to every node. A node spreads their queries over its cores.
   size_t thread_count = 1;
   // Further queries fail with kResourceExhausted.
   size_t max_pending_query_count = 65536;

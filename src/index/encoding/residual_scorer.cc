@@ -30,6 +30,7 @@ using Floats = hn::Vec<FloatTag>;
 using Ints = hn::Vec<IntTag>;
 using Words = hn::Vec<WordTag>;
 constexpr size_t kLanes = hn::MaxLanes(FloatTag());
+constexpr size_t kVectorBytes = kLanes * sizeof(uint32_t);
 
 // Floating-point sums use four lanes on every target, which fixes their order.
 using QuadTag = hn::FixedTag<float, kQuadSize>;
@@ -66,6 +67,17 @@ struct ListPlan {
   // The memory that remains to be prefetched.
   std::span<const char> next_data;
 };
+
+// Prefetches and removes the next `kMinBytes` of `data`, in whole cache lines. The calls are spread
+// so that they cover a list of the same size by the end of the scan: the CPU drops prefetches that
+// arrive faster than memory serves them. See journal/node-roofline.md.
+template <size_t kMinBytes>
+HWY_INLINE void PrefetchPrefix(std::span<const char>& data) {
+  constexpr size_t kBytes = RoundUp(kMinBytes, kCacheLineBytes);
+  if (data.size() < kBytes) return;
+  Prefetch(data.data(), kBytes);
+  data = data.subspan(kBytes);
+}
 
 float SumQuad(QuadVector vector) {
   std::array<float, kQuadSize> lanes;
@@ -249,7 +261,6 @@ HWY_INLINE Floats EstimateDistances(const ListPlan& plan, size_t first_entry, Fl
 // costs each vector 8 AVX-512 instructions, and its constants are loaded once for the tile.
 template <size_t kVectorCount, bool kHasWideWeights>
 HWY_NOINLINE void MultiplyTile(ListPlan& plan, size_t first_entry, float* products) {
-  constexpr size_t kVectorBytes = kLanes * sizeof(uint32_t);
   const char* words = plan.codes + first_entry * sizeof(uint32_t);
   Ints high_sums[kVectorCount];
   Ints low_sums[kVectorCount];
@@ -282,13 +293,7 @@ HWY_NOINLINE void MultiplyTile(ListPlan& plan, size_t first_entry, float* produc
       };
   std::span<const char> next_data = plan.next_data;
   for (size_t i = 0; i < plan.fields.size(); i += 2) {
-    // A list's worth of prefetches at once would stall. Two fields take at most one code word, so
-    // this pace covers a list of the same size before the last tile ends.
-    constexpr size_t kPrefetchBytes = RoundUp(kVectorCount * kVectorBytes, kCacheLineBytes);
-    if (next_data.size() >= kPrefetchBytes) {
-      Prefetch(next_data.data(), kPrefetchBytes);
-      next_data = next_data.subspan(kPrefetchBytes);
-    }
+    PrefetchPrefix<kVectorCount * kVectorBytes / 2>(next_data);
     add_field(i, previous, second_previous);
     add_field(i + 1, second_previous, previous);
   }
@@ -346,6 +351,7 @@ void ScoreResidualList(const Codec& codec, const ListHeader& header, const char*
     MultiplyTiles<kHas32Registers ? 7 : 3, false>(plan, 0, end, distances);
   }
   for (size_t entry = 0; entry < end; entry += kLanes) {
+    PrefetchPrefix<4 * kVectorBytes>(plan.next_data);
     const Floats products = hn::LoadU(FloatTag(), distances + entry);
     hn::StoreU(EstimateDistances(plan, entry, products), FloatTag(), distances + entry);
   }
