@@ -61,6 +61,12 @@ std::vector<pb::ShardRecord> CreateShardRecords(const pb::VersionManifest& manif
         content_hash = CombineHashes(content_hash, value);
       }
     }
+    for (const uint64_t mask : manifest.shards(shard).group_masks()) {
+      content_hash = CombineHashes(content_hash, mask);
+    }
+    if (!manifest.shards(shard).group_masks().empty()) {
+      list_bytes = manifest.shards(shard).estimated_list_count() * manifest.codec().list_bytes();
+    }
     shards[shard].set_list_bytes(list_bytes);
   }
   for (size_t shard = 0; shard < shards.size(); ++shard) {

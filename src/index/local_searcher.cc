@@ -7,29 +7,30 @@
 namespace flashvec {
 
 absl::StatusOr<LocalAnswer> LocalSearcher::Search(const ProbeModel& model, const QuerySpec& query) {
-  RoutingData routing = routing_;
-  routing.probe_model = &model;
-  plan_.Start(routing, query);
+  StartPlan(model, query);
   return RunPlan(query.vector);
 }
 
 absl::StatusOr<std::vector<ScoredList>> LocalSearcher::FindCandidates(std::span<const float> query,
                                                                       size_t group_count,
                                                                       size_t limit) {
-  std::vector<ScoredGroup> groups;
-  const uint32_t home = routing_.shard_map->FindHome(*routing_.router, query);
-  FindCandidateGroups(routing_, query, home, group_count, /*min_primary_count=*/1, groups);
-  // The best lists do not depend on how the groups are divided among shards.
-  ShardTask task{.limit = limit};
-  for (const ScoredGroup& group : groups) task.groups.push_back(group.id);
-  RETURN_IF_ERROR(RunScoreTask(query, task));
-  return std::move(task.candidates);
+  const ProbeModel model = ProbeModel::CreateFixed(group_count, limit);
+  StartPlan(model, {.vector = query, .k = 1});
+  for (ShardTask* task : plan_.tasks()) RETURN_IF_ERROR(RunScoreTask(query, *task));
+  plan_.Advance();
+  return std::vector(plan_.candidates().begin(), plan_.candidates().end());
 }
 
 absl::StatusOr<LocalAnswer> LocalSearcher::SearchLists(const QuerySpec& query,
                                                        std::span<const ScoredList> lists) {
   plan_.StartWithLists(routing_, query, lists);
   return RunPlan(query.vector);
+}
+
+void LocalSearcher::StartPlan(const ProbeModel& model, const QuerySpec& query) {
+  RoutingData routing = routing_;
+  routing.probe_model = &model;
+  plan_.Start(routing, query);
 }
 
 absl::StatusOr<LocalAnswer> LocalSearcher::RunPlan(std::span<const float> query) {

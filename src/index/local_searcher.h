@@ -55,6 +55,7 @@ class LocalSearcher {
                                           std::span<const ScoredList> lists);
 
  private:
+  void StartPlan(const ProbeModel& model, const QuerySpec& query);
   absl::StatusOr<LocalAnswer> RunPlan(std::span<const float> query);
   absl::Status RunScoreTask(std::span<const float> query, ShardTask& task);
   absl::Status RunScanTask(std::span<const float> query, ShardTask& task);

@@ -37,14 +37,14 @@ ShardCover FindCandidateGroups(const RoutingData& routing, std::span<const float
   if (map.shard_count() == 1) return {home};
   const bool is_exhaustive = groups.size() == routing.router->group_count();
   ShardCover cover =
-      map.FindGroupCover(home, groups, is_exhaustive ? SkipLimits() : routing.skip_limits);
-  std::erase_if(
-      groups, [&](const ScoredGroup& group) { return !map.FindShard(cover, group.id.partition); });
+      map.FindCover(home, groups, is_exhaustive ? SkipLimits() : routing.skip_limits);
+  std::erase_if(groups, [&](const ScoredGroup& group) { return !map.FindShard(cover, group.id); });
   return cover;
 }
 
 void QueryPlan::Start(const RoutingData& routing, QuerySpec query) {
   Reset(routing, std::move(query));
+  home_ = routing.shard_map->FindHome(*routing.router, query_.vector);
   PlanScoring();
 }
 
@@ -68,7 +68,6 @@ void QueryPlan::Advance() {
 void QueryPlan::Reset(const RoutingData& routing, QuerySpec query) {
   routing_ = routing;
   query_ = std::move(query);
-  home_ = routing.shard_map->FindHome(*routing.router, query_.vector);
   exclude_ids_.clear();
   exclude_ids_.insert(query_.exclude_ids.begin(), query_.exclude_ids.end());
   const size_t denied_count =
@@ -87,7 +86,8 @@ void QueryPlan::PlanScoring() {
       routing_, query_.vector, home_, model.GetGroupCount(probe_k_), result_count_, groups_);
   active_task_count_ = 0;
   for (const ScoredGroup& group : groups_) {
-    GetTask(cover, group.id.partition).groups.push_back(group.id);
+    GetTask(routing_.shard_map->FindShard(cover, group.id).value_or(home_))
+        .groups.push_back(group.id);
   }
   const size_t limit = min_primary_count_ > 0 ? std::numeric_limits<uint32_t>::max()
                                               : model.GetCandidateLimit(probe_k_);
@@ -97,7 +97,8 @@ void QueryPlan::PlanScoring() {
 
 void QueryPlan::MergeCandidates() {
   candidates_.clear();
-  for (const ShardTask& task : active_tasks()) {
+  for (ShardTask& task : active_tasks()) {
+    for (ScoredList& list : task.candidates) list.shard = task.shard;
     merge_buffer_.resize(candidates_.size() + task.candidates.size());
     std::ranges::merge(candidates_, task.candidates, merge_buffer_.begin());
     merge_buffer_.resize(std::min(merge_buffer_.size(), task.limit));
@@ -119,22 +120,20 @@ size_t QueryPlan::CountListsToScan() const {
 
 void QueryPlan::PlanScans(std::span<const ScoredList> lists) {
   CHECK(!lists.empty());
-  PartitionWeights weights;
-  for (size_t rank = 0; rank < lists.size(); ++rank) {
-    weights.Add(lists[rank].id.partition, GetRankWeight(rank, lists.size()));
-  }
-  const ShardCover cover = routing_.shard_map->FindCover(home_, weights, /*max_skipped_share=*/0);
   active_task_count_ = 0;
   scanned_primary_count_ = 0;
+  uint64_t total_weight = 0;
   for (size_t rank = 0; rank < lists.size(); ++rank) {
-    ShardTask& task = GetTask(cover, lists[rank].id.partition);
+    ShardTask& task = GetTask(lists[rank].shard);
     task.lists.push_back(lists[rank].id);
     // Until the loop below, `limit` holds the shard's weight.
-    task.limit += GetRankWeight(rank, lists.size());
+    const uint64_t weight = GetRankWeight(rank, lists.size());
+    task.limit += weight;
+    total_weight += weight;
     scanned_primary_count_ += lists[rank].primary_count;
   }
   for (ShardTask& task : active_tasks()) {
-    const uint64_t share_of_results = result_count_ * task.limit / weights.total_weight();
+    const uint64_t share_of_results = result_count_ * task.limit / total_weight;
     task.limit = std::min<size_t>(result_count_, kLimitPerShare * share_of_results + kLimitSlack);
   }
   scanned_list_count_ += lists.size();
@@ -189,8 +188,7 @@ void QueryPlan::EnterStep(Step step) {
   for (ShardTask& task : active_tasks()) pending_tasks_.push_back(&task);
 }
 
-ShardTask& QueryPlan::GetTask(const ShardCover& cover, uint32_t partition) {
-  const uint32_t shard = routing_.shard_map->FindShard(cover, partition).value_or(home_);
+ShardTask& QueryPlan::GetTask(uint32_t shard) {
   // A query touches few shards, and the first ones most often.
   for (ShardTask& task : active_tasks()) {
     if (task.shard == shard) return task;

@@ -78,7 +78,7 @@ class QueryPlan {
   // Everything that `routing` and `query` point to must stay alive until the plan is done.
   void Start(const RoutingData& routing, QuerySpec query);
 
-  // Starts at kScanLists and answers from exactly `lists`, which are in ascending order. The answer
+  // Starts at kScanLists and answers from exactly `lists`, a prefix of candidates(). The answer
   // may hold fewer than k ids.
   void StartWithLists(const RoutingData& routing, QuerySpec query,
                       std::span<const ScoredList> lists);
@@ -112,7 +112,7 @@ class QueryPlan {
   void PlanScans(std::span<const ScoredList> lists);
   void MergeResults();
   void EnterStep(Step step);
-  ShardTask& GetTask(const ShardCover& cover, uint32_t partition);
+  ShardTask& GetTask(uint32_t shard);
   std::span<ShardTask> active_tasks() { return {tasks_.data(), active_task_count_}; }
 
   RoutingData routing_;

@@ -17,6 +17,7 @@
 #include "serve/peers/peer.h"
 #include "serve/peers/peer_epochs.h"
 #include "serve/stall_detector.h"
+#include "serve/state/local_shard.h"
 #include "serve/state/serving_view.h"
 #include "serve/state/version_data.h"
 #include "serve/ticker.h"
@@ -58,15 +59,10 @@ struct ThreadContext {
 struct PinnedVersion {
   const VersionData& data() const { return *version->data; }
 
-  // Returns a shard on this node that holds `partition`, or null. Overlapping shards have identical
-  // blocks. Accepts any value.
-  const LocalShard* FindLocalShard(uint32_t partition) const {
-    if (partition >= data().shard_map().partition_count()) return nullptr;
-    for (const uint32_t shard : data().shard_map().GetShards(partition)) {
-      if (const auto& local = version->shards[shard].local) return local.get();
-    }
-    return nullptr;
-  }
+  // Both look in every shard on this node, since overlapping shards have identical blocks. They
+  // accept any id, and return nothing if no shard holds it.
+  const GroupBlock* FindLocalGroup(GroupId id) const;
+  std::optional<DriveLocation> FindLocalList(ListId id) const;
 
   std::shared_ptr<const ServingView> view;
   const IndexView* index = nullptr;
@@ -78,10 +74,9 @@ struct ShardScope {
   const ShardRoute& route() const { return pinned.version->shards[shard]; }
   const VersionData& data() const { return pinned.data(); }
 
-  // Where to read `partition`: this shard if it is local, otherwise any local shard. May be null.
-  const LocalShard* FindLocalShard(uint32_t partition) const {
-    return route().local != nullptr ? route().local.get() : pinned.FindLocalShard(partition);
-  }
+  // Both look in this shard if it is local, and otherwise in any local shard.
+  const GroupBlock* FindLocalGroup(GroupId id) const;
+  std::optional<DriveLocation> FindLocalList(ListId id) const;
 
   PinnedVersion pinned;
   uint32_t shard = 0;

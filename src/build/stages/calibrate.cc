@@ -19,9 +19,9 @@
 namespace flashvec {
 namespace {
 
-// The state after the last calibrate stage of the current lists; empty before the first.
+// The state after the last calibrate stage of the current shards; empty before the first.
 absl::StatusOr<BlobSpan> FindStateBlob(BuildHistory& history) {
-  if (history.CountStages(pb::STAGE_CALIBRATE, pb::STAGE_VERIFY) == 0) return BlobSpan();
+  if (history.CountStages(pb::STAGE_CALIBRATE, pb::STAGE_SHARD) == 0) return BlobSpan();
   ASSIGN_OR_RETURN(const StageOutput* output, history.GetOutput(pb::STAGE_CALIBRATE));
   return output->blobs.Find(pb::BLOB_CALIBRATION_STATE);
 }
@@ -59,6 +59,12 @@ absl::StatusOr<pb::CalibrationSamples> MeasureQueries(const TaskContext& context
                                                              GetListCacheBytes(context.spec())));
   LocalSearcher searcher = source->CreateSearcher();
   return MeasureCalibrationQueries(state, searcher, queries, context.stop_token());
+}
+
+absl::StatusOr<bool> CanSkipLess(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const pb::VersionManifest draft, AssembleDraftManifest(history));
+  return history.CountStages(pb::STAGE_SHARD) > 0 && draft.shards_size() > 1 &&
+         draft.max_skipped_share() > 0;
 }
 
 absl::StatusOr<bool> CanRaisePrecision(BuildHistory& history) {
@@ -158,6 +164,8 @@ absl::StatusOr<StagePlan> PlanAfterCalibrateStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const StageOutput* output, history.GetOutput(pb::STAGE_CALIBRATE));
   const BlobSpan state_blob = output->blobs.Find(pb::BLOB_CALIBRATION_STATE);
   if (state_blob.empty()) {
+    ASSIGN_OR_RETURN(const bool can_skip_less, CanSkipLess(history));
+    if (can_skip_less) return PlanShardStage(history);
     ASSIGN_OR_RETURN(const bool can_raise_precision, CanRaisePrecision(history));
     if (can_raise_precision) return PlanRaisePrecisionStage(history);
     return absl::OutOfRangeError(output->summaries[0].unreachable_target());

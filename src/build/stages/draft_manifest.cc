@@ -1,6 +1,7 @@
 #include "build/stages/draft_manifest.h"
 
 #include <algorithm>
+#include <array>
 
 #include <absl/strings/str_cat.h>
 
@@ -84,14 +85,13 @@ absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history)
   return manifest;
 }
 
-// Skipping groups limits the recall that any list count can reach. A build therefore skips only on
-// its first attempt, and only if it can make another. A failed resharding changes nothing.
+// Skipping groups limits the recall that any list count can reach, so each design of the shards
+// after a failed calibration skips less.
 double ChooseSkippedShare(const BuildHistory& history) {
-  const pb::BuildSpec& spec = history.spec();
-  const bool can_retry = spec.bits_per_dimension() == 0 && spec.encoding() != pb::ENCODING_RAW;
-  const bool is_first_attempt = history.CountStages(pb::STAGE_RAISE_PRECISION) == 0;
-  return can_retry && is_first_attempt ? std::min(1 - spec.promise().target(), kMaxSkippedShare)
-                                       : 0;
+  constexpr std::array kSharesOfMissRate = {1.0, 0.5, 0.0};
+  const size_t attempt =
+      std::min(history.CountStages(pb::STAGE_SHARD), kSharesOfMissRate.size()) - 1;
+  return kSharesOfMissRate[attempt] * std::min(1 - history.spec().promise().target(), 0.1);
 }
 
 absl::Status SetDesignedShards(BuildHistory& history, pb::VersionManifest& manifest) {

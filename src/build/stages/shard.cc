@@ -13,8 +13,8 @@
 namespace flashvec {
 namespace {
 
-// More gains little coverage; see journal/shard-overlap.md.
-constexpr double kMaxDefaultOverlap = 3;
+// Loading time grows with the overlap, and more gains little; see journal/shard-overlap.md.
+constexpr double kMaxDefaultOverlap = 6;
 // The RAM that a replica may use for each vector of up to kMemoryCapDimension components.
 constexpr double kMemoryCapBytes = 8;
 constexpr double kMemoryCapDimension = 128;
@@ -52,13 +52,17 @@ absl::StatusOr<std::vector<PartitionVertex>> ReadPartitionGraph(const TaskContex
   return vertices;
 }
 
-absl::StatusOr<std::vector<HomeKey>> RouteTrafficSample(const TaskContext& context) {
-  std::vector<HomeKey> keys;
-  if (context.blobs().Find(pb::BLOB_TRAFFIC_SAMPLE).empty()) return keys;
+absl::StatusOr<Router> ReadRouter(const TaskContext& context) {
   const absl::StatusOr<std::string> bytes =
       ReadObjectRef(context.store(), context.input().router());
   RETURN_IF_ERROR(context.reader().AttributeByObjectKey(bytes.status()));
-  ASSIGN_OR_RETURN(const Router router, Router::Parse(*bytes));
+  return Router::Parse(*bytes);
+}
+
+absl::StatusOr<std::vector<HomeKey>> RouteTrafficSample(const TaskContext& context,
+                                                        const Router& router) {
+  std::vector<HomeKey> keys;
+  if (context.blobs().Find(pb::BLOB_TRAFFIC_SAMPLE).empty()) return keys;
   ASSIGN_OR_RETURN(const auto sample,
                    context.ReadMessage<pb::FloatMatrix>(pb::BLOB_TRAFFIC_SAMPLE));
   const MatrixView queries = ViewFloatMatrix(sample);
@@ -89,12 +93,16 @@ absl::StatusOr<StagePlan> PlanShardStage(BuildHistory& history) {
 }
 
 absl::Status RunDesignShardsTask(TaskContext& context) {
-  ASSIGN_OR_RETURN(const std::vector<PartitionVertex> partitions, ReadPartitionGraph(context));
-  ASSIGN_OR_RETURN(const std::vector<HomeKey> queries, RouteTrafficSample(context));
+  ASSIGN_OR_RETURN(const Router router, ReadRouter(context));
+  ShardDesignInput input;
+  ASSIGN_OR_RETURN(input.partitions, ReadPartitionGraph(context));
+  ASSIGN_OR_RETURN(input.queries, RouteTrafficSample(context, router));
+  for (uint32_t partition = 0; partition < router.partition_count(); ++partition) {
+    input.group_sizes.push_back(router.GetPrimaryCounts(partition));
+  }
   pb::ShardCut cut;
-  ASSIGN_OR_RETURN(*cut.mutable_shards(),
-                   DesignShards(partitions, queries, context.spec().shard_count(),
-                                context.input().shard_overlap()));
+  ASSIGN_OR_RETURN(*cut.mutable_shards(), DesignShards(input, context.spec().shard_count(),
+                                                       context.input().shard_overlap()));
   return context.WriteBlob(pb::BLOB_SHARDS, 0, cut.SerializeAsString());
 }
 

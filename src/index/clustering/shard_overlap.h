@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include <absl/status/statusor.h>
 
@@ -12,14 +13,19 @@
 
 namespace flashvec {
 
-// Cuts `partitions` into `shard_count` disjoint shards, then adds to each shard the partitions that
-// the queries of that home need most, until it has `overlap` >= 1 times the mean weight of a
-// disjoint shard.
-//
-// `queries` is a sample of the traffic and may be empty. The edges of `partitions` stand in for the
-// queries that a sample lacks. Both must name only existing partitions. Deterministic.
-absl::StatusOr<ShardMap::ShardManifests> DesignShards(std::span<const PartitionVertex> partitions,
-                                                      std::span<const HomeKey> queries,
+struct ShardDesignInput {
+  // The weights are list counts.
+  std::vector<PartitionVertex> partitions;
+  // For each partition, the relative size of each of its groups.
+  std::vector<std::span<const uint32_t>> group_sizes;
+  // A sample of the traffic, which may be empty. The partitions' edges stand in for what it lacks.
+  std::vector<HomeKey> queries;
+};
+
+// Cuts the partitions into `shard_count` disjoint shards, then adds to each shard the groups that
+// the queries of that home need most, until it has `overlap` >= 1 times the mean size of a disjoint
+// shard. Edges and queries must name only what exists. Deterministic.
+absl::StatusOr<ShardMap::ShardManifests> DesignShards(const ShardDesignInput& input,
                                                       uint32_t shard_count, double overlap);
 
 }  // namespace flashvec

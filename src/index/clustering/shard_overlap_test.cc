@@ -1,11 +1,12 @@
 #include "index/clustering/shard_overlap.h"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 
 #include <gmock/gmock.h>
 
 #include "util/random.h"
-#include "util/testing/status_assertions.h"
 
 namespace flashvec {
 namespace {
@@ -32,7 +33,8 @@ std::vector<PartitionVertex> CreatePartitions() {
   return partitions;
 }
 
-// A query needs 3 x 3 partitions. Half of the queries fall into a sixteenth of the torus.
+// A query needs the even groups of 3 x 3 partitions. Half of the queries fall into a sixteenth of
+// the torus.
 std::vector<HomeKey> DrawQueries(size_t count, uint64_t seed) {
   Random random(seed);
   std::vector<HomeKey> queries(count);
@@ -41,10 +43,21 @@ std::vector<HomeKey> DrawQueries(size_t count, uint64_t seed) {
     const uint32_t row = random.NextBits() % range;
     const uint32_t column = random.NextBits() % range;
     queries[i].hash = random.NextBits();
-    for (uint32_t j = 0; j < 9; ++j)
-      queries[i].weights.Add(GetPartition(row + j / 3, column + j % 3), 1);
+    for (const uint32_t j : {4, 1, 3, 5, 7, 0, 2, 6, 8}) {
+      for (const uint32_t group : {0, 2})
+        queries[i].groups.push_back({GetPartition(row + j / 3, column + j % 3), group});
+    }
   }
   return queries;
+}
+
+ShardMap::ShardManifests Design(size_t query_count, double overlap) {
+  static constexpr std::array<uint32_t, 4> kGroupSizes = {1, 1, 1, 1};
+  const ShardDesignInput input = {
+      .partitions = CreatePartitions(),
+      .group_sizes = std::vector<std::span<const uint32_t>>(size_t{kSide} * kSide, kGroupSizes),
+      .queries = DrawQueries(query_count, /*seed=*/1)};
+  return DesignShards(input, kShardCount, overlap).value();
 }
 
 struct Outcome {
@@ -63,38 +76,41 @@ Outcome RouteUnseenQueries(const ShardMap::ShardManifests& shards) {
   for (const HomeKey& query : queries) {
     const uint32_t home = ChooseHome(map.ListHomeCandidates(query), penalties);
     loads[home] += share * kShardCount;
-    if (map.FindCover(home, query.weights, 0).size() == 1) outcome.single_shard_share += share;
+    const auto is_at_home = [&](GroupId group) { return map.FindShard({home}, group).has_value(); };
+    if (std::ranges::all_of(query.groups, is_at_home)) outcome.single_shard_share += share;
   }
   outcome.max_load = std::ranges::max(loads);
   return outcome;
 }
 
 TEST(DesignShardsTest, OverlapKeepsSkewedQueriesOnOneShardAndBalancesThem) {
-  const std::vector<HomeKey> sample = DrawQueries(20'000, /*seed=*/1);
-  ASSERT_OK_AND_ASSIGN(const auto disjoint,
-                       DesignShards(CreatePartitions(), sample, kShardCount, 1));
-  ASSERT_OK_AND_ASSIGN(const auto overlapping,
-                       DesignShards(CreatePartitions(), sample, kShardCount, 3));
-  EXPECT_LT(RouteUnseenQueries(disjoint).single_shard_share, 0.7);
-  EXPECT_GT(RouteUnseenQueries(disjoint).max_load, 2);
-  EXPECT_GT(RouteUnseenQueries(overlapping).single_shard_share, 0.95);
-  EXPECT_LT(RouteUnseenQueries(overlapping).max_load, 1.25);
+  const Outcome disjoint = RouteUnseenQueries(Design(20'000, 1));
+  EXPECT_LT(disjoint.single_shard_share, 0.7);
+  EXPECT_GT(disjoint.max_load, 2);
+  const Outcome overlapping = RouteUnseenQueries(Design(20'000, 3));
+  EXPECT_GT(overlapping.single_shard_share, 0.95);
+  EXPECT_LT(overlapping.max_load, 1.25);
 }
 
-TEST(DesignShardsTest, StaysWithinTheOverlap) {
-  const std::vector<HomeKey> sample = DrawQueries(20'000, /*seed=*/1);
-  for (const double overlap : {1.0, 1.2, 2.0, 3.0}) {
-    ASSERT_OK_AND_ASSIGN(const auto shards,
-                         DesignShards(CreatePartitions(), sample, kShardCount, overlap));
-    int partition_count = 0;
-    for (const pb::ShardManifest& shard : shards) partition_count += shard.partitions_size();
-    EXPECT_LE(partition_count, overlap * kSide * kSide);
+TEST(DesignShardsTest, SpendsTheOverlapOnTheGroupsThatQueriesNeed) {
+  int group_count = 0;
+  int unneeded_count = 0;
+  uint64_t estimated_list_count = 0;
+  for (const pb::ShardManifest& shard : Design(20'000, 1.2)) {
+    estimated_list_count += shard.estimated_list_count();
+    for (const GroupMask mask : shard.group_masks()) {
+      group_count += std::popcount(mask & 0b1111);
+      if (mask != kAllGroups) unneeded_count += std::popcount(mask & 0b1010);
+    }
   }
+  EXPECT_NEAR(group_count, 1.2 * 4 * kSide * kSide, kShardCount);
+  EXPECT_EQ(estimated_list_count, 25U * group_count);
+  // Of 819 added groups. Only a shard that has all the groups its queries need adds others.
+  EXPECT_LT(unneeded_count, 80);
 }
 
 TEST(DesignShardsTest, FollowsTheEdgesWithoutQueries) {
-  ASSERT_OK_AND_ASSIGN(const auto shards, DesignShards(CreatePartitions(), {}, kShardCount, 2));
-  EXPECT_GT(RouteUnseenQueries(shards).single_shard_share, 0.95);
+  EXPECT_GT(RouteUnseenQueries(Design(0, 2)).single_shard_share, 0.95);
 }
 
 }  // namespace

@@ -25,6 +25,7 @@ struct ScoredList {
   float score = 0;
   ListId id;
   uint32_t primary_count = 0;
+  uint32_t shard = 0;  // The one that scored the list, which the caller of ScoreGroups sets.
 
   auto operator<=>(const ScoredList&) const = default;
 };

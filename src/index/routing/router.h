@@ -56,6 +56,8 @@ class Router {
   uint32_t partition_count() const;
   uint64_t group_count() const;
   uint32_t GetGroupCount(uint32_t partition) const;
+  // For each group of `partition`, the number of primaries in its lists.
+  std::span<const uint32_t> GetPrimaryCounts(uint32_t partition) const;
   size_t GetMemoryBytes() const;
 
   // Replaces `groups` with the `group_count` best groups for the canonical `query`, best first,

@@ -18,26 +18,10 @@ constexpr size_t kHomeGroupCount = 48;
 // Without the pseudorandom term, a penalty would move all queries of a region or none.
 constexpr int32_t kMaxHomeJitter = kFullCoverage / 20;
 
-struct WeightedShard {
+struct WeightedGroup {
+  GroupId id;
   uint64_t weight = 0;
-  uint32_t shard = 0;
-
-  auto operator<=>(const WeightedShard&) const = default;
 };
-
-// The weight that each shard holds of `partitions`, for the shards that hold any.
-absl::InlinedVector<WeightedShard, 64> SumShardWeights(
-    const ShardMap& map, std::span<const WeightedPartition> partitions) {
-  absl::InlinedVector<WeightedShard, 64> shards;
-  for (const auto& [partition, weight] : partitions) {
-    for (const uint32_t shard : map.GetShards(partition)) {
-      auto entry = std::ranges::find(shards, shard, &WeightedShard::shard);
-      if (entry == shards.end()) entry = shards.insert(entry, {.shard = shard});
-      entry->weight += weight;
-    }
-  }
-  return shards;
-}
 
 absl::Status ValidateShard(const pb::ShardManifest& shard, uint32_t partition_count) {
   const auto& partitions = shard.partitions();
@@ -45,6 +29,10 @@ absl::Status ValidateShard(const pb::ShardManifest& shard, uint32_t partition_co
       (!partitions.empty() && *partitions.rbegin() >= partition_count)) {
     return absl::DataLossError(absl::StrFormat(
         "the partitions of a shard are not ascending values below %d", partition_count));
+  }
+  if (!shard.group_masks().empty() && shard.group_masks_size() != partitions.size()) {
+    return absl::DataLossError(absl::StrFormat("a shard has %d group masks for %d partitions",
+                                               shard.group_masks_size(), partitions.size()));
   }
   if (shard.home_penalty() < -kFullCoverage || shard.home_penalty() > kFullCoverage) {
     return absl::DataLossError(absl::StrFormat("home_penalty is %d; expected -%d to %d",
@@ -55,61 +43,57 @@ absl::Status ValidateShard(const pb::ShardManifest& shard, uint32_t partition_co
 
 }  // namespace
 
-PartitionWeights PartitionWeights::OfGroups(std::span<const ScoredGroup> groups) {
-  PartitionWeights weights;
-  for (size_t rank = 0; rank < groups.size(); ++rank) {
-    // Squared, because a low-ranked group has both fewer and worse lists among those read.
-    const uint64_t weight = GetRankWeight(rank, groups.size());
-    weights.Add(groups[rank].id.partition, weight * weight);
-  }
-  return weights;
-}
-
-void PartitionWeights::Add(uint32_t partition, uint64_t weight) {
-  auto entry = std::ranges::find(entries_, partition, &WeightedPartition::partition);
-  if (entry == entries_.end()) entry = entries_.insert(entry, {.partition = partition});
-  entry->weight += weight;
-  total_weight_ += weight;
-}
-
 HomeKey HomeKey::OfQuery(const Router& router, std::span<const float> canonical_query) {
   thread_local std::vector<ScoredGroup> groups;
   router.FindGroups(canonical_query, kHomeGroupCount, /*min_primary_count=*/0, groups);
-  const GroupId best = groups.empty() ? GroupId() : groups[0].id;
-  return {PartitionWeights::OfGroups(groups), CombineHashes(best.partition, best.index)};
+  HomeKey key{.groups = std::vector<GroupId>(groups.size())};
+  std::ranges::transform(groups, key.groups.begin(), &ScoredGroup::id);
+  if (!groups.empty()) key.hash = CombineHashes(key.groups[0].partition, key.groups[0].index);
+  return key;
 }
 
 absl::StatusOr<ShardMap> ShardMap::Create(const ShardManifests& shards, uint32_t partition_count) {
   ShardMap map;
-  map.first_shards_.resize(size_t{partition_count} + 1);
+  std::vector<uint32_t>& first_copies = map.first_copies_;
+  first_copies.resize(size_t{partition_count} + 1);
   for (const pb::ShardManifest& shard : shards) {
     RETURN_IF_ERROR(ValidateShard(shard, partition_count));
-    for (const uint32_t partition : shard.partitions()) ++map.first_shards_[partition + 1];
+    for (const uint32_t partition : shard.partitions()) ++first_copies[partition + 1];
     map.penalties_.push_back(shard.home_penalty());
   }
-  const auto counts = std::span(map.first_shards_).subspan(1);
-  if (const auto zero = std::ranges::find(counts, 0); zero != counts.end()) {
-    return absl::DataLossError(
-        absl::StrFormat("partition %d is in no shard", zero - counts.begin()));
-  }
-  std::partial_sum(counts.begin(), counts.end(), counts.begin());
+  std::partial_sum(first_copies.begin(), first_copies.end(), first_copies.begin());
 
-  map.shards_.resize(map.first_shards_.back());
-  std::vector<uint32_t> next_positions = map.first_shards_;
-  for (int shard = 0; shard < shards.size(); ++shard) {
-    for (const uint32_t partition : shards[shard].partitions()) {
-      map.shards_[next_positions[partition]++] = shard;
+  map.copies_.resize(first_copies.back());
+  std::vector<uint32_t> next_copies = first_copies;
+  for (uint32_t index = 0; index < map.shard_count(); ++index) {
+    const pb::ShardManifest& shard = shards[static_cast<int>(index)];
+    for (int i = 0; i < shard.partitions_size(); ++i) {
+      map.copies_[next_copies[shard.partitions(i)]++] = {index, GetGroupMask(shard, i)};
+    }
+  }
+  for (uint32_t partition = 0; partition < partition_count; ++partition) {
+    if (std::ranges::count(map.GetCopies(partition), kAllGroups, &PartitionCopy::groups) == 0) {
+      return absl::DataLossError(absl::StrFormat("partition %d is whole in no shard", partition));
     }
   }
   return map;
 }
 
-std::span<const uint32_t> ShardMap::GetShards(uint32_t partition) const {
-  return {shards_.data() + first_shards_[partition], shards_.data() + first_shards_[partition + 1]};
+std::span<const PartitionCopy> ShardMap::GetCopies(uint32_t partition) const {
+  return {copies_.data() + first_copies_[partition], copies_.data() + first_copies_[partition + 1]};
 }
 
-bool ShardMap::HoldsPartition(uint32_t shard, uint32_t partition) const {
-  return std::ranges::binary_search(GetShards(partition), shard);
+bool ShardMap::HoldsGroup(uint32_t shard, GroupId group) const {
+  const std::span<const PartitionCopy> copies = GetCopies(group.partition);
+  const auto copy = std::ranges::lower_bound(copies, shard, {}, &PartitionCopy::shard);
+  return copy != copies.end() && copy->shard == shard &&
+         (copy->groups & GetGroupBit(group.index)) != 0;
+}
+
+void ShardMap::AddToShards(GroupId group, uint64_t weight, ShardWeights& weights) const {
+  for (const PartitionCopy& copy : GetCopies(group.partition)) {
+    weights[copy.shard] += (copy.groups & GetGroupBit(group.index)) != 0 ? weight : 0;
+  }
 }
 
 uint32_t ShardMap::FindHome(const Router& router, std::span<const float> canonical_query) const {
@@ -122,54 +106,66 @@ uint32_t ShardMap::FindHome(const HomeKey& key) const {
 }
 
 HomeCandidates ShardMap::ListHomeCandidates(const HomeKey& key) const {
+  ShardWeights weights(shard_count());
+  uint64_t total_weight = 0;
+  for (size_t rank = 0; rank < key.groups.size(); ++rank) {
+    const uint64_t weight = GetGroupWeight(rank, key.groups.size());
+    AddToShards(key.groups[rank], weight, weights);
+    total_weight += weight;
+  }
   HomeCandidates candidates;
-  for (const auto& [weight, shard] : SumShardWeights(*this, key.weights.entries())) {
-    const uint64_t coverage = weight * kFullCoverage / key.weights.total_weight();
+  for (uint32_t shard = 0; shard < shard_count(); ++shard) {
+    if (weights[shard] == 0) continue;
+    const uint64_t coverage = weights[shard] * kFullCoverage / total_weight;
     const uint64_t jitter = CombineHashes(key.hash, shard) % kMaxHomeJitter;
     candidates.push_back({shard, static_cast<int32_t>(coverage + jitter)});
   }
   return candidates;
 }
 
-ShardCover ShardMap::FindCover(uint32_t home, const PartitionWeights& weights,
-                               double max_skipped_share) const {
-  const auto max_skipped_weight =
-      static_cast<uint64_t>(static_cast<double>(weights.total_weight()) * max_skipped_share);
-  absl::InlinedVector<WeightedPartition, 64> remaining(weights.entries().begin(),
-                                                       weights.entries().end());
+bool ShardMap::IsHomeSufficient(uint32_t home, std::span<const ScoredGroup> groups,
+                                const SkipLimits& limits) const {
+  const size_t count = std::min<size_t>(groups.size(), limits.home_group_count);
+  double total_weight = 0;
+  double missing_weight = 0;
+  for (size_t rank = 0; rank < count; ++rank) {
+    const auto weight = static_cast<double>(GetGroupWeight(rank, count));
+    total_weight += weight;
+    if (!HoldsGroup(home, groups[rank].id)) missing_weight += weight;
+  }
+  return missing_weight < limits.home_skipped_share * total_weight;
+}
+
+// The first other shard costs round trips. Further ones cost only messages, and the queries that
+// need them are the hard ones, which suffer most from skipped groups. Hence the two limits.
+ShardCover ShardMap::FindCover(uint32_t home, std::span<const ScoredGroup> groups,
+                               const SkipLimits& limits) const {
   ShardCover cover = {home};
+  if (IsHomeSufficient(home, groups, limits)) return cover;
+  std::vector<WeightedGroup> remaining;
+  const auto sum_remaining = [&] {
+    uint64_t sum = 0;
+    for (const WeightedGroup& group : remaining) sum += group.weight;
+    return static_cast<double>(sum);
+  };
+  for (size_t rank = 0; rank < groups.size(); ++rank) {
+    remaining.push_back({groups[rank].id, GetGroupWeight(rank, groups.size())});
+  }
+  const double max_skipped_weight = sum_remaining() * limits.max_skipped_share;
   while (true) {
-    const auto covered = std::ranges::remove_if(remaining, [&](const WeightedPartition& entry) {
-      return HoldsPartition(cover.back(), entry.partition);
-    });
-    remaining.erase(covered.begin(), covered.end());
-    uint64_t remaining_weight = 0;
-    for (const WeightedPartition& entry : remaining) remaining_weight += entry.weight;
-    if (remaining_weight <= max_skipped_weight) return cover;
-    cover.push_back(std::ranges::max(SumShardWeights(*this, remaining)).shard);
+    std::erase_if(remaining,
+                  [&](const WeightedGroup& group) { return HoldsGroup(cover.back(), group.id); });
+    if (sum_remaining() <= max_skipped_weight) return cover;
+    ShardWeights weights(shard_count());
+    for (const WeightedGroup& group : remaining) AddToShards(group.id, group.weight, weights);
+    // The last of equal shards.
+    cover.push_back(weights.rend() - std::max_element(weights.rbegin(), weights.rend()) - 1);
   }
 }
 
-ShardCover ShardMap::FindGroupCover(uint32_t home, std::span<const ScoredGroup> groups,
-                                    const SkipLimits& limits) const {
-  const PartitionWeights best = PartitionWeights::OfGroups(
-      groups.first(std::min<size_t>(groups.size(), limits.home_group_count)));
-  uint64_t missing_weight = 0;
-  for (const auto& [partition, weight] : best.entries()) {
-    if (!HoldsPartition(home, partition)) missing_weight += weight;
-  }
-  if (static_cast<double>(missing_weight) <
-      limits.home_skipped_share * static_cast<double>(best.total_weight())) {
-    return {home};
-  }
-  // The first other shard costs round trips. Further ones cost only messages, and the queries that
-  // need them are the hard ones, which suffer most from skipped groups.
-  return FindCover(home, PartitionWeights::OfGroups(groups), limits.max_skipped_share);
-}
-
-std::optional<uint32_t> ShardMap::FindShard(const ShardCover& cover, uint32_t partition) const {
+std::optional<uint32_t> ShardMap::FindShard(const ShardCover& cover, GroupId group) const {
   for (const uint32_t shard : cover) {
-    if (HoldsPartition(shard, partition)) return shard;
+    if (HoldsGroup(shard, group)) return shard;
   }
   return std::nullopt;
 }

@@ -23,6 +23,25 @@ inline uint64_t GetRankWeight(size_t rank, size_t count) {
   return (uint64_t{count} << 16) / (8 * rank + count);
 }
 
+// Squared, because a low-ranked group has both fewer and worse lists among those read.
+inline uint64_t GetGroupWeight(size_t rank, size_t count) {
+  return GetRankWeight(rank, count) * GetRankWeight(rank, count);
+}
+
+// A set of the groups of one partition; see ShardManifest.group_masks.
+using GroupMask = uint64_t;
+inline constexpr GroupMask kAllGroups = ~GroupMask{0};
+inline constexpr uint32_t kGroupMaskBits = 64;
+
+inline GroupMask GetGroupBit(uint32_t group_index) {
+  return GroupMask{1} << group_index % kGroupMaskBits;
+}
+
+// The groups that `shard` holds of its partition at `position`.
+inline GroupMask GetGroupMask(const pb::ShardManifest& shard, int position) {
+  return shard.group_masks().empty() ? kAllGroups : shard.group_masks(position);
+}
+
 // The unit of a query's coverage by a shard, and of ShardManifest.home_penalty.
 inline constexpr int32_t kFullCoverage = 1 << 16;
 
@@ -40,32 +59,11 @@ struct SkipLimits {
   uint32_t home_group_count = 0;
 };
 
-struct WeightedPartition {
-  uint32_t partition = 0;
-  uint64_t weight = 0;
-};
-
-// How much a query needs of each partition. Has each partition at most once.
-class PartitionWeights {
- public:
-  // `groups` are best first.
-  static PartitionWeights OfGroups(std::span<const ScoredGroup> groups);
-
-  void Add(uint32_t partition, uint64_t weight);
-
-  std::span<const WeightedPartition> entries() const { return entries_; }
-  uint64_t total_weight() const { return total_weight_; }
-
- private:
-  absl::InlinedVector<WeightedPartition, 16> entries_;
-  uint64_t total_weight_ = 0;
-};
-
 // All that the choice of a home depends on. It is independent of k and cheap enough for a client.
 struct HomeKey {
   static HomeKey OfQuery(const Router& router, std::span<const float> canonical_query);
 
-  PartitionWeights weights;
+  std::vector<GroupId> groups;  // Best first.
   // Spreads the queries that several shards cover equally well.
   uint64_t hash = 0;
 };
@@ -79,8 +77,13 @@ struct HomeCandidate {
 
 using HomeCandidates = absl::InlinedVector<HomeCandidate, 32>;
 
-// The shards that one step of a query uses, by priority. The first is the home.
+// The shards that a query uses, by priority. The first is the home.
 using ShardCover = absl::InlinedVector<uint32_t, 8>;
+
+struct PartitionCopy {
+  uint32_t shard = 0;
+  GroupMask groups = 0;
+};
 
 // Immutable and thread-safe. Results are identical on every CPU.
 class ShardMap {
@@ -88,42 +91,42 @@ class ShardMap {
   using ShardManifests = google::protobuf::RepeatedPtrField<pb::ShardManifest>;
 
   // Returns DATA_LOSS unless each shard's partitions are ascending and below `partition_count`,
-  // every partition is in a shard, and no penalty exceeds kFullCoverage in magnitude.
+  // every partition is whole in a shard, and no penalty exceeds kFullCoverage in magnitude.
   static absl::StatusOr<ShardMap> Create(const ShardManifests& shards, uint32_t partition_count);
 
   uint32_t shard_count() const { return penalties_.size(); }
-  uint32_t partition_count() const { return first_shards_.size() - 1; }
+  uint32_t partition_count() const { return first_copies_.size() - 1; }
 
-  // The shards that hold `partition`, ascending; at least one.
-  std::span<const uint32_t> GetShards(uint32_t partition) const;
+  // In ascending order of shards.
+  std::span<const PartitionCopy> GetCopies(uint32_t partition) const;
 
   // `router` must have partition_count() partitions.
   uint32_t FindHome(const Router& router, std::span<const float> canonical_query) const;
   uint32_t FindHome(const HomeKey& key) const;
 
-  // The shards that hold a partition of `key`.
+  // The shards that hold a group of `key`.
   HomeCandidates ListHomeCandidates(const HomeKey& key) const;
 
-  // Starts from `home` and adds the shard that holds the most remaining weight, until at most
-  // `max_skipped_share` of the weight remains.
-  ShardCover FindCover(uint32_t home, const PartitionWeights& weights,
-                       double max_skipped_share) const;
-
   // The shards to ask for the lists of `groups`, which are best first.
-  ShardCover FindGroupCover(uint32_t home, std::span<const ScoredGroup> groups,
-                            const SkipLimits& limits) const;
+  ShardCover FindCover(uint32_t home, std::span<const ScoredGroup> groups,
+                       const SkipLimits& limits) const;
 
-  // The first shard of `cover` that holds `partition`.
-  std::optional<uint32_t> FindShard(const ShardCover& cover, uint32_t partition) const;
+  // The first shard of `cover` that holds `group`.
+  std::optional<uint32_t> FindShard(const ShardCover& cover, GroupId group) const;
 
  private:
+  using ShardWeights = absl::InlinedVector<uint64_t, 64>;
+
   ShardMap() = default;
 
-  bool HoldsPartition(uint32_t shard, uint32_t partition) const;
+  bool HoldsGroup(uint32_t shard, GroupId group) const;
+  void AddToShards(GroupId group, uint64_t weight, ShardWeights& weights) const;
+  bool IsHomeSufficient(uint32_t home, std::span<const ScoredGroup> groups,
+                        const SkipLimits& limits) const;
 
-  // The shards of partition p are shards_[first_shards_[p], first_shards_[p + 1]).
-  std::vector<uint32_t> first_shards_;
-  std::vector<uint32_t> shards_;
+  // The copies of partition p are copies_[first_copies_[p], first_copies_[p + 1]).
+  std::vector<uint32_t> first_copies_;
+  std::vector<PartitionCopy> copies_;
   std::vector<int32_t> penalties_;
 };
 

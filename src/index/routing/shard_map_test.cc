@@ -22,36 +22,50 @@ absl::StatusOr<ShardMap> CreateMap(const std::vector<std::vector<uint32_t>>& sha
   return ShardMap::Create(manifests, partition_count);
 }
 
-PartitionWeights CreateWeights(const std::vector<uint64_t>& weight_by_partition) {
-  PartitionWeights weights;
-  for (uint32_t i = 0; i < weight_by_partition.size(); ++i) weights.Add(i, weight_by_partition[i]);
-  return weights;
+// One group of each of `partitions`, best first.
+std::vector<ScoredGroup> CreateGroups(const std::vector<uint32_t>& partitions) {
+  std::vector<ScoredGroup> groups(partitions.size());
+  for (size_t i = 0; i < groups.size(); ++i) groups[i].id.partition = partitions[i];
+  return groups;
 }
 
 TEST(ShardMapTest, RejectsInvalidShards) {
   constexpr auto kDataLoss = absl::StatusCode::kDataLoss;
-  EXPECT_THAT(CreateMap({{0}, {2}}, 3), IsError(kDataLoss, "partition 1 is in no shard"));
+  EXPECT_THAT(CreateMap({{0}, {2}}, 3), IsError(kDataLoss, "partition 1 is whole in no shard"));
   EXPECT_THAT(CreateMap({{0, 1, 1}}, 2), IsError(kDataLoss, "ascending"));
   EXPECT_THAT(CreateMap({{0, 1, 2}}, 2), IsError(kDataLoss, "below 2"));
   ShardMap::ShardManifests manifests;
   manifests.Add()->set_home_penalty(kFullCoverage + 1);
   EXPECT_THAT(ShardMap::Create(manifests, 0), IsError(kDataLoss, "home_penalty is 65537"));
+  manifests[0].set_home_penalty(0);
+  manifests[0].add_group_masks(0b101);
+  EXPECT_THAT(ShardMap::Create(manifests, 0), IsError(kDataLoss, "1 group masks for 0 partitions"));
+  manifests[0].add_partitions(0);
+  EXPECT_THAT(ShardMap::Create(manifests, 1),
+              IsError(kDataLoss, "partition 0 is whole in no shard"));
 }
 
 TEST(ShardMapTest, CoverAddsShardsUntilOnlyTheSkippedShareRemains) {
   ASSERT_OK_AND_ASSIGN(const ShardMap map, CreateMap({{0}, {1}, {0, 1, 2}, {3}}, 4));
-  const PartitionWeights weights = CreateWeights({70, 15, 10, 5});
-  EXPECT_THAT(map.FindCover(0, weights, 0.31), ElementsAre(0));
-  EXPECT_THAT(map.FindCover(0, weights, 0.06), ElementsAre(0, 2));
-  EXPECT_THAT(map.FindCover(0, weights, 0), ElementsAre(0, 2, 3));
+  // The ranks have 84%, 9%, 3% and 2% of the weight.
+  const std::vector<ScoredGroup> groups = CreateGroups({0, 1, 2, 3});
+  EXPECT_THAT(map.FindCover(0, groups, {.max_skipped_share = 0.2}), ElementsAre(0));
+  EXPECT_THAT(map.FindCover(0, groups, {.max_skipped_share = 0.03}), ElementsAre(0, 2));
+  EXPECT_THAT(map.FindCover(0, groups, {}), ElementsAre(0, 2, 3));
 }
 
-TEST(ShardMapTest, PartitionBelongsToTheFirstShardOfTheCover) {
-  ASSERT_OK_AND_ASSIGN(const ShardMap map, CreateMap({{0, 1}, {1, 2}, {3}}, 4));
-  EXPECT_THAT(map.GetShards(1), ElementsAre(0, 1));
-  EXPECT_EQ(map.FindShard({1, 0}, 1), 1U);
-  EXPECT_EQ(map.FindShard({1, 0}, 0), 0U);
-  EXPECT_EQ(map.FindShard({1, 0}, 3), std::nullopt);
+TEST(ShardMapTest, GroupBelongsToTheFirstShardOfTheCoverThatHoldsIt) {
+  ShardMap::ShardManifests manifests;
+  for (const GroupMask mask : {kAllGroups, GroupMask{0b10}}) {
+    pb::ShardManifest& shard = *manifests.Add();
+    shard.add_partitions(0);
+    shard.add_group_masks(mask);
+  }
+  ASSERT_OK_AND_ASSIGN(const ShardMap map, ShardMap::Create(manifests, 1));
+  EXPECT_EQ(map.FindShard({1, 0}, {0, 1}), 1U);
+  EXPECT_EQ(map.FindShard({1, 0}, {0, 65}), 1U);
+  EXPECT_EQ(map.FindShard({1, 0}, {0, 2}), 0U);
+  EXPECT_EQ(map.FindShard({1}, {0, 2}), std::nullopt);
 }
 
 TEST(ShardMapTest, SkipsLowRankedGroupsFirst) {
@@ -60,12 +74,12 @@ TEST(ShardMapTest, SkipsLowRankedGroupsFirst) {
   groups[0].id.partition = 1;
   groups[98].id.partition = 2;
   groups[99].id.partition = 3;
-  EXPECT_THAT(map.FindGroupCover(0, groups, {.max_skipped_share = 0.05}), ElementsAre(0, 1));
-  EXPECT_THAT(map.FindGroupCover(0, groups, {.max_skipped_share = 0.0015}), ElementsAre(0, 1, 2));
-  EXPECT_THAT(map.FindGroupCover(0, groups, {}), ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(map.FindCover(0, groups, {.max_skipped_share = 0.05}), ElementsAre(0, 1));
+  EXPECT_THAT(map.FindCover(0, groups, {.max_skipped_share = 0.0015}), ElementsAre(0, 1, 2));
+  EXPECT_THAT(map.FindCover(0, groups, {}), ElementsAre(0, 1, 2, 3));
   // The best group has 16% of the weight of the best 48.
-  EXPECT_THAT(map.FindGroupCover(0, groups, {0.05, 0.2, 48}), ElementsAre(0));
-  EXPECT_THAT(map.FindGroupCover(0, groups, {0.05, 0.1, 48}), ElementsAre(0, 1));
+  EXPECT_THAT(map.FindCover(0, groups, {0.05, 0.2, 48}), ElementsAre(0));
+  EXPECT_THAT(map.FindCover(0, groups, {0.05, 0.1, 48}), ElementsAre(0, 1));
 }
 
 TEST(ShardMapTest, HomeIsTheBestCoveringShardAndPenaltiesDivideTies) {
@@ -73,7 +87,8 @@ TEST(ShardMapTest, HomeIsTheBestCoveringShardAndPenaltiesDivideTies) {
   const auto count_homes = [&](const std::vector<int32_t>& penalties) {
     std::map<uint32_t, int> counts;
     for (uint64_t hash = 0; hash < 1000; ++hash) {
-      ++counts[ChooseHome(map.ListHomeCandidates({CreateWeights({80, 20}), hash}), penalties)];
+      ++counts[ChooseHome(map.ListHomeCandidates({{{0, 0}, {1, 0}, {1, 1}, {1, 2}}, hash}),
+                          penalties)];
     }
     return counts;
   };

@@ -26,8 +26,10 @@ std::vector<size_t> CountHeldGroups(const PinnedVersion& pinned,
   std::vector<size_t> counts(pinned.view->members.size());
   std::vector<size_t> last_ranks(counts.size(), groups.size());
   for (size_t rank = 0; rank < groups.size(); ++rank) {
-    for (const uint32_t shard : pinned.data().shard_map().GetShards(groups[rank].id.partition)) {
-      for (const MemberIndex member : pinned.version->shards[shard].replicas) {
+    const GroupId group = groups[rank].id;
+    for (const PartitionCopy& copy : pinned.data().shard_map().GetCopies(group.partition)) {
+      if ((copy.groups & GetGroupBit(group.index)) == 0) continue;
+      for (const MemberIndex member : pinned.version->shards[copy.shard].replicas) {
         if (std::exchange(last_ranks[member], rank) != rank) ++counts[member];
       }
     }

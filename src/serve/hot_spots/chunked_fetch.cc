@@ -18,17 +18,17 @@ constexpr size_t kGroupsPerList = 4;
 std::vector<uint64_t> FindMissingBlocks(const ThreadContext& context, const PinnedVersion& pinned,
                                         BlockKind kind, std::span<const uint64_t> block_ids) {
   GroupCacheReader cached_groups(context.group_cache, pinned.data().list_set_id());
-  const auto is_cached = [&](uint64_t id) {
-    if (kind == BlockKind::kGroup) return cached_groups.FindGroup(UnpackGroupId(id)) != nullptr;
-    return context.cache != nullptr &&
-           context.cache->Contains(MakeCacheKey(pinned.data(), kind, id));
+  const auto is_available = [&](uint64_t id) {
+    if (kind == BlockKind::kGroup) {
+      const GroupId group = UnpackGroupId(id);
+      return pinned.FindLocalGroup(group) != nullptr || cached_groups.FindGroup(group) != nullptr;
+    }
+    return pinned.FindLocalList(ListId::Unpack(id)).has_value() ||
+           (context.cache != nullptr &&
+            context.cache->Contains(MakeCacheKey(pinned.data(), kind, id)));
   };
   std::vector<uint64_t> missing_ids;
-  for (const uint64_t id : block_ids) {
-    if (pinned.FindLocalShard(ListId::Unpack(id).partition) == nullptr && !is_cached(id)) {
-      missing_ids.push_back(id);
-    }
-  }
+  std::ranges::remove_copy_if(block_ids, std::back_inserter(missing_ids), is_available);
   return missing_ids;
 }
 

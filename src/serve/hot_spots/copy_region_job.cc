@@ -45,10 +45,13 @@ class CopyRegionJob final : public ShardJob, private JobEnvironment {
     if (source != members.end()) scope.preferred_member = source - members.begin();
     context.is_copying_region = true;
     group_fetch_.emplace(context, scope, BlockKind::kGroup);
-    AddMissingBlocks(*group_fetch_, BlockKind::kGroup, group_ids_);
+    for (const uint64_t id :
+         FindMissingBlocks(context, scope.pinned, BlockKind::kGroup, group_ids_)) {
+      group_fetch_->AddBlock(FindShard(id), id);
+    }
     group_fetch_->Start([this](absl::Status status) {
       if (!status.ok()) return Finish(std::move(status));
-      ScoreGroups();
+      ScoreGroups(/*cover_index=*/0);
     });
   }
 
@@ -62,40 +65,55 @@ class CopyRegionJob final : public ShardJob, private JobEnvironment {
     return absl::FailedPreconditionError("the node lacks the region, and its list cache is off");
   }
 
-  void AddMissingBlocks(ChunkedFetch& fetch, BlockKind kind,
-                        std::span<const uint64_t> block_ids) const {
-    const ShardMap& shard_map = scope.data().shard_map();
-    for (const uint64_t id : FindMissingBlocks(context, scope.pinned, kind, block_ids)) {
-      fetch.AddBlock(
-          shard_map.FindShard(cover_, ListId::Unpack(id).partition).value_or(scope.shard), id);
-    }
+  uint32_t FindShard(uint64_t group_id) const {
+    return scope.data()
+        .shard_map()
+        .FindShard(cover_, UnpackGroupId(group_id))
+        .value_or(scope.shard);
   }
 
-  void ScoreGroups() {
+  // Scores one shard after another, which tells where to fetch each list.
+  void ScoreGroups(size_t cover_index) {
+    if (cover_index == cover_.size()) return FetchLists();
     pb::ShardRequest scoring = request;
-    scoring.mutable_block_ids()->Assign(group_ids_.begin(), group_ids_.end());
+    scoring.set_shard(cover_[cover_index]);
+    scoring.clear_block_ids();
+    for (const uint64_t id : group_ids_) {
+      if (FindShard(id) == scoring.shard()) scoring.add_block_ids(id);
+    }
+    if (scoring.block_ids().empty()) return ScoreGroups(cover_index + 1);
     scoring.set_limit(ScaleCount(model().GetCandidateLimit(request.limit()), kListMargin));
-    scoring_id_ = context.local_endpoint->Send(pb::NODE_METHOD_SCORE_GROUPS, scoring,
-                                               [this](absl::StatusOr<pb::ShardResponse*> response) {
-                                                 scoring_id_.reset();
-                                                 if (!response.ok())
-                                                   return Finish(response.status());
-                                                 FetchLists(**response);
-                                               });
+    scoring_id_ = context.local_endpoint->Send(
+        pb::NODE_METHOD_SCORE_GROUPS, scoring,
+        [this, cover_index](absl::StatusOr<pb::ShardResponse*> response) {
+          scoring_id_.reset();
+          if (!response.ok()) return Finish(response.status());
+          const pb::ShardResponse& scores = **response;
+          for (int i = 0; i < scores.ids_size(); ++i) {
+            candidates_.push_back({scores.distances(i), ListId::Unpack(scores.ids(i)),
+                                   scores.primary_counts(i), cover_[cover_index]});
+          }
+          ScoreGroups(cover_index + 1);
+        });
   }
 
-  void FetchLists(const pb::ShardResponse& scores) {
-    std::vector<ScoredList> candidates(
-        std::min<size_t>(scores.ids_size(), model().GetCandidateLimit(request.limit())));
-    for (int i = 0; std::cmp_less(i, candidates.size()); ++i) {
-      candidates[i] = {scores.distances(i), ListId::Unpack(scores.ids(i)),
-                       scores.primary_counts(i)};
-    }
-    const size_t count =
-        std::min<size_t>(scores.ids_size(),
-                         ScaleCount(model().CountLists(request.limit(), candidates), kListMargin));
+  void FetchLists() {
+    std::ranges::sort(candidates_);
+    const auto get_best = [&](size_t count) {
+      return std::span(candidates_).first(std::min(count, candidates_.size()));
+    };
+    const size_t k = request.limit();
+    const size_t count = model().CountLists(k, get_best(model().GetCandidateLimit(k)));
     list_fetch_.emplace(context, scope, BlockKind::kList);
-    AddMissingBlocks(*list_fetch_, BlockKind::kList, std::span(scores.ids()).first(count));
+    for (const uint32_t shard : cover_) {
+      std::vector<uint64_t> ids;
+      for (const ScoredList& list : get_best(ScaleCount(count, kListMargin))) {
+        if (list.shard == shard) ids.push_back(list.id.Pack());
+      }
+      for (const uint64_t id : FindMissingBlocks(context, scope.pinned, BlockKind::kList, ids)) {
+        list_fetch_->AddBlock(shard, id);
+      }
+    }
     list_fetch_->Start([this](absl::Status status) { Finish(std::move(status)); });
   }
 
@@ -108,6 +126,7 @@ class CopyRegionJob final : public ShardJob, private JobEnvironment {
 
   ShardCover cover_;
   std::vector<uint64_t> group_ids_;
+  std::vector<ScoredList> candidates_;
   std::optional<ChunkedFetch> group_fetch_;
   std::optional<ShardEndpoint::RequestId> scoring_id_;
   std::optional<ChunkedFetch> list_fetch_;

@@ -28,7 +28,7 @@ absl::Status ListLoader::Start(std::span<const uint64_t> list_ids, bool may_fetc
   for (size_t i = 0; i < list_ids.size(); ++i) {
     if (auto list = GetCache() ? GetCache()->Lookup(GetCacheKey(i), now) : nullptr) {
       cached_lists_.emplace_back(i, std::move(list));
-    } else if (auto location = FindLocalList(ListId::Unpack(list_ids[i]))) {
+    } else if (auto location = scope_.FindLocalList(ListId::Unpack(list_ids[i]))) {
       read_indices_.push_back(i);
       locations.push_back(*location);
     } else {
@@ -53,11 +53,6 @@ absl::Status ListLoader::Start(std::span<const uint64_t> list_ids, bool may_fetc
     context_.backlog.AddBytes(backlog_bytes_, now);
   }
   return absl::OkStatus();
-}
-
-std::optional<DriveLocation> ListLoader::FindLocalList(ListId id) const {
-  const LocalShard* shard = scope_.FindLocalShard(id.partition);
-  return shard != nullptr ? shard->FindList(id) : std::nullopt;
 }
 
 CacheKey ListLoader::GetCacheKey(size_t index) const {

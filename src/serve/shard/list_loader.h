@@ -48,7 +48,6 @@ class ListLoader {
 
  private:
   ListCache* GetCache() const { return scope_.is_background ? nullptr : context_.cache; }
-  std::optional<DriveLocation> FindLocalList(ListId id) const;
   CacheKey GetCacheKey(size_t index) const;
   void HandleRead(size_t index, const absl::StatusOr<std::string_view>& data,
                   std::string_view next_data);

@@ -16,10 +16,29 @@
 
 namespace flashvec {
 
+// Consecutive lists in consecutive blocks of an extent.
+struct ListRun {
+  ListId first_list;
+  uint32_t first_block = 0;
+  uint32_t list_count = 0;
+};
+
+// The groups that a shard holds of one partition.
 struct LocalPartition {
+  // Appends the next group of the partition, or nullopt if the shard lacks it.
+  void AppendGroup(std::optional<GroupBlock> block);
+
+  uint32_t CountLists() const {
+    return runs.empty() ? 0 : runs.back().first_block + runs.back().list_count;
+  }
+
+  // The run of the one list `id`, if the shard holds it.
+  std::optional<ListRun> FindList(ListId id) const;
+
   // In group order.
-  std::vector<GroupBlock> group_blocks;
-  // Block i is list i, so the lists of a group are spread over the drives.
+  std::vector<std::optional<GroupBlock>> group_blocks;
+  // Ascending. They fill `lists` without gaps, so the lists of a group are spread over the drives.
+  std::vector<ListRun> runs;
   StripedExtent lists;
 };
 
@@ -31,20 +50,8 @@ class LocalShard {
   explicit LocalShard(PartitionMap partitions) : partitions_(std::move(partitions)) {}
 
   // Both accept any id, and return nothing if it is not in this shard.
-  const GroupBlock* FindGroupBlock(GroupId id) const {
-    const auto entry = partitions_.find(id.partition);
-    if (entry == partitions_.end() || id.index >= entry->second->group_blocks.size()) {
-      return nullptr;
-    }
-    return &entry->second->group_blocks[id.index];
-  }
-  std::optional<DriveLocation> FindList(ListId id) const {
-    const auto entry = partitions_.find(id.partition);
-    if (entry == partitions_.end() || id.index >= entry->second->lists.block_count()) {
-      return std::nullopt;
-    }
-    return entry->second->lists.Locate(id.index);
-  }
+  const GroupBlock* FindGroupBlock(GroupId id) const;
+  std::optional<DriveLocation> FindList(ListId id) const;
 
   const PartitionMap& partitions() const { return partitions_; }
 

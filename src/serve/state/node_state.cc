@@ -92,8 +92,8 @@ class CatalogNodeState final : public NodeState {
   void ReportDamagedList(const VersionData& version, ListId list_id) override {
     if (list_id.partition >= version.shard_map().partition_count()) return;
     // A repair verifies the list first, so it leaves the intact copies of other shards alone.
-    for (const uint32_t shard : version.shard_map().GetShards(list_id.partition)) {
-      shard_loader_.ReportDamagedList(version.shard_ids()[shard], list_id);
+    for (const PartitionCopy& copy : version.shard_map().GetCopies(list_id.partition)) {
+      shard_loader_.ReportDamagedList(version.shard_ids()[copy.shard], list_id);
     }
   }
 

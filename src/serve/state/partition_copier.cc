@@ -17,53 +17,72 @@ namespace {
 constexpr size_t kBatchBytesWhenIdle = size_t{2} << 20;
 constexpr size_t kBatchBytesUnderLoad = size_t{384} << 10;
 
+// Removes the first `max_count` lists from `run`, or all if it has fewer, and returns them.
+ListRun TakeLists(uint32_t max_count, ListRun& run) {
+  const ListRun prefix = {run.first_list, run.first_block, std::min(max_count, run.list_count)};
+  run.first_list.index += prefix.list_count;
+  run.first_block += prefix.list_count;
+  run.list_count -= prefix.list_count;
+  return prefix;
+}
+
 }  // namespace
 
-absl::StatusOr<std::vector<GroupBlock>> PartitionCopier::LoadGroupBlocks(uint32_t partition) const {
+absl::StatusOr<LocalPartition> PartitionCopier::LoadGroups(uint32_t partition,
+                                                           GroupMask groups) const {
   ASSIGN_OR_RETURN(const std::vector<std::string> serialized_blocks,
                    ReadGroupBlocks(store_, version_.manifest(), partition));
-  std::vector<GroupBlock> blocks;
-  blocks.reserve(serialized_blocks.size());
-  for (const std::string& bytes : serialized_blocks) {
-    ASSIGN_OR_RETURN(GroupBlock block, GroupBlock::Parse(version_.codec().dimension(), bytes));
-    blocks.push_back(std::move(block));
+  LocalPartition contents;
+  contents.group_blocks.reserve(serialized_blocks.size());
+  for (uint32_t index = 0; index < serialized_blocks.size(); ++index) {
+    std::optional<GroupBlock> block;
+    if ((groups & GetGroupBit(index)) != 0) {
+      ASSIGN_OR_RETURN(block,
+                       GroupBlock::Parse(version_.codec().dimension(), serialized_blocks[index]));
+    }
+    contents.AppendGroup(std::move(block));
   }
-  return blocks;
+  return contents;
 }
 
-absl::Status PartitionCopier::CopyLists(uint32_t partition, const StripedExtent& extent) const {
-  return TransferLists({partition, 0}, extent.block_count(), extent, /*may_be_intact=*/false);
-}
-
-absl::Status PartitionCopier::CopyRelocatedLists(uint32_t partition,
-                                                 const StripedExtent& old_extent,
-                                                 const StripedExtent& extent) const {
-  for (uint32_t index = 0; index < extent.block_count(); index += kStripeUnitBlocks) {
-    if (extent.Locate(index) == old_extent.Locate(index)) continue;
-    const uint32_t list_count = std::min(kStripeUnitBlocks, extent.block_count() - index);
-    RETURN_IF_ERROR(TransferLists({partition, index}, list_count, extent, /*may_be_intact=*/false));
+absl::Status PartitionCopier::CopyLists(const LocalPartition& partition) const {
+  for (const ListRun& run : partition.runs) {
+    RETURN_IF_ERROR(TransferLists(run, partition.lists, /*may_be_intact=*/false));
   }
   return absl::OkStatus();
 }
 
-absl::Status PartitionCopier::RepairLists(ListId first_list, uint32_t list_count,
-                                          const StripedExtent& extent) const {
-  return TransferLists(first_list, list_count, extent, /*may_be_intact=*/true);
+absl::Status PartitionCopier::CopyRelocatedLists(const LocalPartition& partition,
+                                                 const StripedExtent& old_extent) const {
+  for (ListRun run : partition.runs) {
+    while (run.list_count > 0) {
+      const ListRun unit = TakeLists(kStripeUnitBlocks - run.first_block % kStripeUnitBlocks, run);
+      if (partition.lists.Locate(unit.first_block) == old_extent.Locate(unit.first_block)) continue;
+      RETURN_IF_ERROR(TransferLists(unit, partition.lists, /*may_be_intact=*/false));
+    }
+  }
+  return absl::OkStatus();
 }
 
-absl::Status PartitionCopier::TransferLists(ListId first_list, uint32_t list_count,
-                                            const StripedExtent& extent, bool may_be_intact) const {
+absl::Status PartitionCopier::RepairLists(std::span<const ListRun> runs,
+                                          const StripedExtent& extent) const {
+  for (const ListRun& run : runs)
+    RETURN_IF_ERROR(TransferLists(run, extent, /*may_be_intact=*/true));
+  return absl::OkStatus();
+}
+
+absl::Status PartitionCopier::TransferLists(ListRun run, const StripedExtent& extent,
+                                            bool may_be_intact) const {
   const size_t list_bytes = version_.codec().list_bytes();
   const size_t batch_bytes =
       drives_.AreQueriesActive() ? kBatchBytesUnderLoad : kBatchBytesWhenIdle;
   const uint32_t max_batch_size = std::max<size_t>(batch_bytes / list_bytes, 1);
   std::string buffer;
   bool is_damage_logged = false;
-  for (uint32_t done_count = 0; done_count < list_count; done_count += max_batch_size) {
+  while (run.list_count > 0) {
     if (stop_token_.stop_requested()) return absl::CancelledError("the node is stopping");
-    const ListId batch_start{first_list.partition, first_list.index + done_count};
-    const uint32_t batch_size = std::min(max_batch_size, list_count - done_count);
-    const std::vector<DriveLocation> locations = extent.LocateRange(batch_start.index, batch_size);
+    const auto [batch_start, first_block, batch_size] = TakeLists(max_batch_size, run);
+    const std::vector<DriveLocation> locations = extent.LocateRange(first_block, batch_size);
     if (may_be_intact) {
       buffer.resize(batch_size * list_bytes);
       const absl::Status status = VerifyBatch(batch_start, locations, buffer);

@@ -27,23 +27,22 @@ class PartitionCopier {
                   std::stop_token stop_token)
       : version_(version), store_(store), drives_(drives), stop_token_(std::move(stop_token)) {}
 
-  absl::StatusOr<std::vector<GroupBlock>> LoadGroupBlocks(uint32_t partition) const;
+  // Returns the `groups` of `partition`, still without an extent.
+  absl::StatusOr<LocalPartition> LoadGroups(uint32_t partition, GroupMask groups) const;
 
-  // Writes every list of `partition` to `extent`.
-  absl::Status CopyLists(uint32_t partition, const StripedExtent& extent) const;
+  // Writes every list of `partition` to its extent.
+  absl::Status CopyLists(const LocalPartition& partition) const;
 
-  // Writes the lists of `partition` whose location in `extent` differs from that in `old_extent`.
-  absl::Status CopyRelocatedLists(uint32_t partition, const StripedExtent& old_extent,
-                                  const StripedExtent& extent) const;
+  // Writes the lists of `partition` whose location differs from that in `old_extent`.
+  absl::Status CopyRelocatedLists(const LocalPartition& partition,
+                                  const StripedExtent& old_extent) const;
 
-  // Verifies `list_count` lists from `first_list`, and rewrites the damaged ones in place. Queries
-  // may read the extent meanwhile: an intact list is only ever overwritten with the same bytes.
-  absl::Status RepairLists(ListId first_list, uint32_t list_count,
-                           const StripedExtent& extent) const;
+  // Verifies the lists of `runs`, and rewrites the damaged ones in place. Queries may read the
+  // extent meanwhile: an intact list is only ever overwritten with the same bytes.
+  absl::Status RepairLists(std::span<const ListRun> runs, const StripedExtent& extent) const;
 
  private:
-  absl::Status TransferLists(ListId first_list, uint32_t list_count, const StripedExtent& extent,
-                             bool may_be_intact) const;
+  absl::Status TransferLists(ListRun run, const StripedExtent& extent, bool may_be_intact) const;
   absl::Status VerifyBatch(ListId first_list, std::span<const DriveLocation> locations,
                            std::span<char> buffer) const;
 

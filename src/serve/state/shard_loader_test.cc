@@ -59,8 +59,9 @@ class ShardLoaderTest : public ::testing::Test {
   static std::vector<ListId> ListListIds(const LocalShard& shard) {
     std::vector<ListId> list_ids;
     for (const auto& [partition, contents] : shard.partitions()) {
-      for (uint32_t index = 0; index < contents->lists.block_count(); ++index) {
-        list_ids.push_back({partition, index});
+      for (const ListRun& run : contents->runs) {
+        for (uint32_t i = 0; i < run.list_count; ++i)
+          list_ids.push_back({partition, run.first_list.index + i});
       }
     }
     return list_ids;

@@ -10,13 +10,14 @@ namespace flashvec {
 
 ShardReplica::ShardReplica(const VersionData& version, uint32_t shard,
                            PartitionExtents unverified_extents) {
-  for (const uint32_t partition : version.manifest().shards(shard).partitions()) {
-    const uint32_t list_count = version.manifest().partitions(partition).list_count();
-    if (list_count == 0) continue;
+  const pb::ShardManifest& manifest = version.manifest().shards(shard);
+  for (int i = 0; i < manifest.partitions_size(); ++i) {
+    const uint32_t partition = manifest.partitions(i);
+    if (version.manifest().partitions(partition).list_count() == 0) continue;
+    group_masks_[partition] = GetGroupMask(manifest, i);
     pending_partitions_.insert(partition);
     StripedExtent& extent = unverified_extents[partition];
-    if (extent.block_count() == list_count &&
-        extent.block_bytes() == version.codec().list_bytes()) {
+    if (extent.block_bytes() == version.codec().list_bytes()) {
       unverified_extents_[partition] = std::move(extent);
     }
   }
@@ -62,7 +63,10 @@ bool ShardReplica::UsesFailedDrive(const StripedExtent& extent) const {
 absl::Status ShardReplica::RepairDamagedLists(const PartitionCopier& copier) {
   while (!damaged_lists_.empty()) {
     const ListId list_id = *damaged_lists_.begin();
-    RETURN_IF_ERROR(copier.RepairLists(list_id, 1, partitions_.at(list_id.partition)->lists));
+    const LocalPartition& partition = *partitions_.at(list_id.partition);
+    if (const std::optional<ListRun> run = partition.FindList(list_id)) {
+      RETURN_IF_ERROR(copier.RepairLists({&*run, 1}, partition.lists));
+    }
     damaged_lists_.erase(list_id);
   }
   return absl::OkStatus();
@@ -92,27 +96,27 @@ absl::Status ShardReplica::ProcessPartitions(const VersionData& version,
 absl::StatusOr<std::shared_ptr<const LocalPartition>> ShardReplica::ProcessPartition(
     uint32_t partition, const VersionData& version, const PartitionCopier& copier,
     ExtentAllocator& allocator) {
-  const uint32_t list_count = version.manifest().partitions(partition).list_count();
   const auto loaded = partitions_.find(partition);
   if (loaded != partitions_.end() && !UsesFailedDrive(loaded->second->lists)) {
-    RETURN_IF_ERROR(copier.RepairLists({partition, 0}, list_count, loaded->second->lists));
+    RETURN_IF_ERROR(copier.RepairLists(loaded->second->runs, loaded->second->lists));
     return loaded->second;
   }
   if (loaded != partitions_.end()) {
     auto relocated = std::make_shared<LocalPartition>(*loaded->second);
     ASSIGN_OR_RETURN(relocated->lists, allocator.Relocate(loaded->second->lists));
-    RETURN_IF_ERROR(copier.CopyRelocatedLists(partition, loaded->second->lists, relocated->lists));
+    RETURN_IF_ERROR(copier.CopyRelocatedLists(*relocated, loaded->second->lists));
     return relocated;
   }
   auto contents = std::make_shared<LocalPartition>();
-  ASSIGN_OR_RETURN(contents->group_blocks, copier.LoadGroupBlocks(partition));
+  ASSIGN_OR_RETURN(*contents, copier.LoadGroups(partition, group_masks_.at(partition)));
+  const uint32_t list_count = contents->CountLists();
   if (const auto extent = unverified_extents_.find(partition);
-      extent != unverified_extents_.end()) {
-    RETURN_IF_ERROR(copier.RepairLists({partition, 0}, list_count, extent->second));
+      extent != unverified_extents_.end() && extent->second.block_count() == list_count) {
+    RETURN_IF_ERROR(copier.RepairLists(contents->runs, extent->second));
     contents->lists = std::move(extent->second);
   } else {
     ASSIGN_OR_RETURN(contents->lists, allocator.Allocate(list_count, version.codec().list_bytes()));
-    RETURN_IF_ERROR(copier.CopyLists(partition, contents->lists));
+    RETURN_IF_ERROR(copier.CopyLists(*contents));
   }
   return contents;
 }

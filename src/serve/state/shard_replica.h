@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <set>
 #include <stop_token>
@@ -60,6 +61,7 @@ class ShardReplica {
       uint32_t partition, const VersionData& version, const PartitionCopier& copier,
       ExtentAllocator& allocator);
 
+  std::map<uint32_t, GroupMask> group_masks_;  // By partition.
   std::set<uint32_t> pending_partitions_;
   PartitionExtents unverified_extents_;
   LocalShard::PartitionMap partitions_;

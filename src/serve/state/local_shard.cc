@@ -1,0 +1,42 @@
+#include "serve/state/local_shard.h"
+
+#include <algorithm>
+#include <iterator>
+
+namespace flashvec {
+
+void LocalPartition::AppendGroup(std::optional<GroupBlock> block) {
+  if (block) {
+    const bool continues_run = !group_blocks.empty() && group_blocks.back().has_value();
+    if (!continues_run)
+      runs.push_back({.first_list = block->first_list(), .first_block = CountLists()});
+    runs.back().list_count += block->list_count();
+  }
+  group_blocks.push_back(std::move(block));
+}
+
+std::optional<ListRun> LocalPartition::FindList(ListId id) const {
+  const auto next_run = std::ranges::upper_bound(runs, id, {}, &ListRun::first_list);
+  if (next_run == runs.begin()) return std::nullopt;
+  const ListRun& run = *std::prev(next_run);
+  const uint32_t offset = id.index - run.first_list.index;
+  if (offset >= run.list_count) return std::nullopt;
+  return ListRun{.first_list = id, .first_block = run.first_block + offset, .list_count = 1};
+}
+
+const GroupBlock* LocalShard::FindGroupBlock(GroupId id) const {
+  const auto entry = partitions_.find(id.partition);
+  if (entry == partitions_.end() || id.index >= entry->second->group_blocks.size()) return nullptr;
+  const std::optional<GroupBlock>& block = entry->second->group_blocks[id.index];
+  return block ? &*block : nullptr;
+}
+
+std::optional<DriveLocation> LocalShard::FindList(ListId id) const {
+  const auto entry = partitions_.find(id.partition);
+  if (entry == partitions_.end()) return std::nullopt;
+  const std::optional<ListRun> run = entry->second->FindList(id);
+  if (!run) return std::nullopt;
+  return entry->second->lists.Locate(run->first_block);
+}
+
+}  // namespace flashvec
