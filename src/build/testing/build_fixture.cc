@@ -72,6 +72,7 @@ std::string BuildFixture::DescribeContents(pb::VersionManifest manifest) {
   manifest.clear_source();
   manifest.clear_snapshot();
   ClearLocation(*manifest.mutable_router());
+  ClearLocation(*manifest.mutable_partition_graph());
   for (pb::PartitionManifest& partition : *manifest.mutable_partitions()) {
     ClearLocation(*partition.mutable_lists());
     ClearLocation(*partition.mutable_group_blocks());

@@ -53,6 +53,9 @@ absl::StatusOr<VerificationReport> VerifyVersion(ObjectStore& store,
                                                  const pb::VersionManifest& manifest,
                                                  size_t thread_count) {
   RETURN_IF_ERROR(ReadObjectRef(store, manifest.snapshot()).status());
+  if (manifest.has_partition_graph()) {
+    RETURN_IF_ERROR(ReadObjectRef(store, manifest.partition_graph()).status());
+  }
   ASSIGN_OR_RETURN(const Router router, ReadRouter(store, manifest));
   if (std::cmp_not_equal(router.partition_count(), manifest.partitions().size())) {
     return absl::DataLossError(absl::StrCat("the router has ", router.partition_count(),
