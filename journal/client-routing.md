@@ -25,9 +25,9 @@ None of these alternatives was built.
 
 ## Choosing a replica, and hedging
 
-The cost of a node is (mean latency + reported backlog) × (1 + pending requests + requests of the
-last 50 ms). Feedback is sparse: a client thread that sends 4,000 queries/s hears from each of 40
-nodes every 10 ms. Its own recent requests have no such lag, and are a sample of all clients'.
+The cost of a node is (mean latency + reported backlog) × (1 + pending requests). The first version
+also counted the client's requests of the last 50 ms, on the guess that feedback is too sparse: a
+thread that sends 4,000 queries/s hears from each of 40 nodes only every 10 ms.
 
 40 two-core VMs, 10M vectors, list cache off, 8,000 queries/s from four generators, a 20 ms timeout.
 The queries were chosen so that 89% need one node. Consecutive runs of 6 s, while a build loaded the
@@ -44,7 +44,27 @@ same hosts:
 | Without the recent requests | 0.11% | 5.1 | 14.3 | 1.045 |
 | First version again | 0.33% | 5.4 | 16.9 | 1.051 |
 
-The first and last rows show that consecutive runs cannot rank these variants.
+The first and last rows show that consecutive runs cannot rank these variants. A throwaway queueing
+simulation did: a ring of 40 nodes with one dead, 1.4 ms per query, a 2.7 ms round trip, one node in
+five stalling for a tenth of the time, Zipf(0.9), eight clients, 120 to 240 s. Share missed:
+
+| Simulated variant | 9,000 queries/s | 12,000 | 15,600 |
+| --- | --- | --- | --- |
+| **Latency, backlog and pending requests** | 0.017% | 0.085% | 0.38% |
+| Also the recent requests | 0.015% | 0.092% | 0.38% |
+| Latency squared | 0.013% | 0.092% | 0.38% |
+| Without the backlog | 0.012% | 0.092% | 0.40% |
+| Fewest pending requests | 0.022% | 0.12% | 0.59% |
+| Random replica | 0.041% | 0.24% | 1.08% |
+| No hedges or retries | 0.24% | 0.35% | 0.64% |
+| 200 clients | 0.027% | 0.13% | 0.57% |
+| No stalling nodes | 0.009% | 0.049% | 0.24% |
+| Uniform popularity | 0.001% | 0.003% | 0.027% |
+| Three replicas | 0.001% | 0.004% | 0.020% |
+
+The guess was wrong, and the term was removed. Hedging decides at low load and the choice of replica at
+high load. What remains is the most popular query, 4.5% of all, on two nodes or on one: no choice
+between them helps, only a third node does ([hot-spots.md](hot-spots.md)).
 
 **Pings caused false alarms.** The first version took a node for silent once a ping was later than 1.5
 times the mean, hedged all of its queries, and preferred any other node to it. With a 200 ms timeout

@@ -162,7 +162,6 @@ bool ClientThread::StartAttempt(Query& query, NodeRequirements requirements) {
       [this, &query, node = *node](const absl::StatusOr<std::string_view>& reply) {
         HandleReply(query, node, reply);
       });
-  link.RecordSend(now);
   query.tried_nodes.push_back(*node);
   query.pending_attempts.push_back({*node, call_id, now});
   return true;

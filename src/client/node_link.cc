@@ -28,8 +28,7 @@ constexpr uint32_t kStalledDrivesFlag = uint32_t{1} << 31;
 // The time constants with which old observations lose their weight. Without that, a node that was
 // slow once would never be asked again.
 constexpr Duration kLoadDecayTime = milliseconds(20);
-constexpr Duration kLatencyDecayTime = milliseconds(1000);
-constexpr Duration kSendDecayTime = milliseconds(50);
+constexpr Duration kLatencyDecayTime = milliseconds(500);
 constexpr double kLatencySampleWeight = 0.25;
 
 double GetDecayFactor(Duration age, Duration time_constant) {
@@ -85,22 +84,10 @@ double NodeLink::GetLatencySeconds(Duration typical_latency, TimePoint now) cons
                    GetDecayFactor(now - latency_time_, kLatencyDecayTime));
 }
 
-double NodeLink::GetRecentSendCount(TimePoint now) const {
-  return send_count_ * GetDecayFactor(now - send_time_, kSendDecayTime);
-}
-
-// The latency and the load word reflect all clients, but lag. This thread's own requests are a
-// sample of all clients' requests that has no lag, and so keep it from overloading the node that
-// looked best a moment ago.
+// The latency and the load word reflect all clients, but lag; the pending calls are immediate.
 double NodeLink::EstimateCost(Duration typical_latency, TimePoint now) const {
   const double seconds = GetLatencySeconds(typical_latency, now) + ToSeconds(GetReportedLoad(now));
-  return seconds *
-         (1 + static_cast<double>(channel_->GetPendingCallCount()) + GetRecentSendCount(now));
-}
-
-void NodeLink::RecordSend(TimePoint now) {
-  send_count_ = GetRecentSendCount(now) + 1;
-  send_time_ = now;
+  return seconds * static_cast<double>(1 + channel_->GetPendingCallCount());
 }
 
 void NodeLink::RecordLatency(Duration latency, bool is_lower_bound, Duration typical_latency,

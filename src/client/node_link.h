@@ -46,7 +46,6 @@ class NodeLink {
   // assumed for a node without recent samples.
   double EstimateCost(Duration typical_latency, TimePoint now) const;
 
-  void RecordSend(TimePoint now);
   // `is_lower_bound` is for an attempt that was cancelled after `latency`.
   void RecordLatency(Duration latency, bool is_lower_bound, Duration typical_latency,
                      TimePoint now);
@@ -61,17 +60,14 @@ class NodeLink {
  private:
   Duration GetReportedLoad(TimePoint now) const;
   double GetLatencySeconds(Duration typical_latency, TimePoint now) const;
-  double GetRecentSendCount(TimePoint now) const;
 
   std::unique_ptr<RpcChannel> channel_;
   std::optional<NodeKey> node_key_;
   TimePoint next_key_request_time_;
 
-  // Both decay from the time of their last update.
+  // A moving average, which decays toward the typical latency from `latency_time_`.
   double latency_seconds_ = 0;
   TimePoint latency_time_;
-  double send_count_ = 0;
-  TimePoint send_time_;
 
   TimePoint overload_time_;
   TimePoint unavailable_time_;

@@ -1,0 +1,54 @@
+"""The C++ client sends queries to their home, and hot spots to cache replicas."""
+
+import pytest
+
+from harness import generate_dataset, wait_until
+
+NODE_COUNT = 5
+# These tests run on loaded machines, where a deadline of milliseconds would refuse queries.
+BENCH_OPTIONS = {"k": "10:10", "slo_tail_ms": 30_000, "recall_queries": 0, "duration_s": 2}
+
+
+@pytest.fixture(scope="module")
+def dataset(tmp_path_factory):
+    return generate_dataset(tmp_path_factory.mktemp("dataset"))
+
+
+def start_index(start_cluster, dataset, list_cache_mb):
+    cluster = start_cluster(nodes=NODE_COUNT, list_cache_mb=list_cache_mb)
+    cluster.build("items", dataset.base_path, k_range="10:10", shards=NODE_COUNT)
+    return cluster
+
+
+def run_bench(cluster, dataset, **options):
+    return cluster.run_json(
+        "bench", "items", queries=dataset.query_path, **BENCH_OPTIONS, **options
+    )
+
+
+def test_routed_queries_need_fewer_nodes_for_the_same_answers(start_cluster, dataset):
+    cluster = start_index(start_cluster, dataset, list_cache_mb=0)
+
+    def count_nodes(front_end):
+        report = run_bench(cluster, dataset, rate=100, zipf=0, front_end=front_end)
+        return report["nodes_per_query"]
+
+    # A descheduled node's queries go to other nodes.
+    wait_until(lambda: count_nodes("native") < count_nodes("grpc") - 0.15)
+    native_rows, grpc_rows = (
+        cluster.search("items", dataset.query_path, 10, front_end=front_end)
+        for front_end in ("native", "grpc")
+    )
+    assert native_rows == grpc_rows
+
+
+def test_hot_spot_is_copied_to_other_nodes(start_cluster, dataset):
+    cluster = start_index(start_cluster, dataset, list_cache_mb=16)
+    hot_spot = {"hot_items": 1, "hot_share": 1, "hot_start_s": 0, "hot_ramp_s": 0}
+
+    def is_spread():
+        report = run_bench(cluster, dataset, saturate=True, **hot_spot)
+        assert report["refused_by_code"].keys() <= {"RESOURCE_EXHAUSTED"}
+        return report["event_counts"]["regions_copied"] >= NODE_COUNT - 2
+
+    wait_until(is_spread)
