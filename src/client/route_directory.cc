@@ -33,7 +33,7 @@ RouteDirectory::RouteDirectory(std::vector<std::string> addresses,
       }) {}
 
 Route RouteDirectory::FindRoute(std::string_view index, std::string_view model_tag,
-                                std::span<const float> query) {
+                                std::span<const float> query, size_t k) {
   std::unique_lock lock(mutex_);
   const auto entry = entries_.find(Name(index, model_tag));
   if (entry == entries_.end()) return {};
@@ -47,7 +47,7 @@ Route RouteDirectory::FindRoute(std::string_view index, std::string_view model_t
   const auto& shards = routes->placement.shards();
   std::optional<QueryLocation> location;
   if (shards.size() == 1) location.emplace();
-  if (routes->table != nullptr) location = routes->table->LocateQuery(query);
+  if (routes->table != nullptr) location = routes->table->LocateQuery(query, k);
   if (!location || std::cmp_greater_equal(location->home, shards.size())) return route;
   const auto& node_keys = shards[static_cast<int>(location->home)].node_keys();
   route.replicas.assign(node_keys.begin(), node_keys.end());

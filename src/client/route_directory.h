@@ -40,7 +40,8 @@ class RouteDirectory {
   RouteDirectory(std::vector<std::string> addresses, std::shared_ptr<const Security> security,
                  size_t max_table_bytes, const EpochTable& epochs);
 
-  Route FindRoute(std::string_view index, std::string_view model_tag, std::span<const float> query);
+  Route FindRoute(std::string_view index, std::string_view model_tag, std::span<const float> query,
+                  size_t k);
 
   CacheReplicaTable& cache_replicas() { return cache_replicas_; }
 

@@ -17,13 +17,16 @@ absl::StatusOr<std::shared_ptr<const RoutingTable>> RoutingTable::Parse(std::str
   return std::make_shared<const RoutingTable>(std::move(router), std::move(shard_map));
 }
 
-std::optional<QueryLocation> RoutingTable::LocateQuery(std::span<const float> query) const {
+std::optional<QueryLocation> RoutingTable::LocateQuery(std::span<const float> query,
+                                                       size_t k) const {
   if (query.size() != router_.dimension()) return std::nullopt;
   std::vector<float> canonical_query(query.begin(), query.end());
   if (!CanonicalizeVector(router_.metric(), canonical_query).ok()) return std::nullopt;
-  const HomeKey key = HomeKey::OfQuery(router_, canonical_query);
+  const HomeKey key = HomeKey::OfQuery(router_, canonical_query, k);
   const uint32_t home = shard_map_.FindHome(key);
-  return QueryLocation{.home = home, .region = CombineHashes(key.hash, home)};
+  const GroupId best = key.groups.empty() ? GroupId() : key.groups[0];
+  return QueryLocation{.home = home,
+                       .region = CombineHashes(CombineHashes(best.partition, best.index), home)};
 }
 
 }  // namespace flashvec

@@ -31,7 +31,7 @@ class RoutingTable {
       : router_(std::move(router)), shard_map_(std::move(shard_map)) {}
 
   // Returns std::nullopt for a `query` that a node would refuse.
-  std::optional<QueryLocation> LocateQuery(std::span<const float> query) const;
+  std::optional<QueryLocation> LocateQuery(std::span<const float> query, size_t k) const;
 
  private:
   const Router router_;

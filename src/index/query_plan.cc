@@ -44,7 +44,7 @@ ShardCover FindCandidateGroups(const RoutingData& routing, std::span<const float
 
 void QueryPlan::Start(const RoutingData& routing, QuerySpec query) {
   Reset(routing, std::move(query));
-  home_ = routing.shard_map->FindHome(*routing.router, query_.vector);
+  home_ = routing.shard_map->FindHome(*routing.router, query_.vector, query_.k);
   PlanScoring();
 }
 

@@ -19,8 +19,9 @@ namespace {
 
 constexpr uint64_t kPartitionSize = 40'000;
 constexpr uint64_t kMinPartitionSize = 2'000;
-// With this many partitions in a shard, the cut can balance shards to a few percent.
-constexpr uint64_t kMinPartitionsPerShard = 12;
+// Enough for the cut to follow the geometry. Overlap evens out the sizes, and smaller partitions
+// make queries read more lists.
+constexpr uint64_t kMinPartitionsPerShard = 5;
 
 // Also the largest number of partitions that share a set of identical vectors.
 constexpr size_t kAssignmentCandidateCount = 32;

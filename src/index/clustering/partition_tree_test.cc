@@ -30,7 +30,7 @@ TEST(PartitionTreeTest, ChoosesEnoughPartitionsForShards) {
   EXPECT_EQ(ChoosePartitionCount(0, 1), 1U);
   EXPECT_EQ(ChoosePartitionCount(3, 8), 3U);
   EXPECT_EQ(ChoosePartitionCount(2'000'000, 1), 50U);
-  EXPECT_EQ(ChoosePartitionCount(2'000'000, 40), 480U);
+  EXPECT_EQ(ChoosePartitionCount(2'000'000, 40), 200U);
   EXPECT_EQ(ChoosePartitionCount(200'000'000'000, 40), 5'000'000U);
 }
 

@@ -25,7 +25,7 @@ constexpr double kInheritedLoadShare = 0.1;
 
 constexpr size_t kRoundCount = 6;
 constexpr size_t kPenaltyStepCount = 40;
-constexpr double kInitialPenaltyStep = 0.03 * kFullCoverage;
+constexpr double kInitialPenaltyStep = 0.012 * kFullCoverage;
 // A query gives up at most about twice this much coverage for the sake of balance.
 constexpr double kMaxPenalty = 0.1 * kFullCoverage;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
 #include <absl/strings/str_format.h>
@@ -14,9 +15,10 @@ namespace flashvec {
 namespace {
 
 constexpr size_t kHomeGroupCount = 48;
+constexpr size_t kHashedGroupCount = 8;
 
 // Without the pseudorandom term, a penalty would move all queries of a region or none.
-constexpr int32_t kMaxHomeJitter = kFullCoverage / 20;
+constexpr int32_t kMaxHomeJitter = kFullCoverage / 32;
 
 struct WeightedGroup {
   GroupId id;
@@ -43,12 +45,14 @@ absl::Status ValidateShard(const pb::ShardManifest& shard, uint32_t partition_co
 
 }  // namespace
 
-HomeKey HomeKey::OfQuery(const Router& router, std::span<const float> canonical_query) {
+HomeKey HomeKey::OfQuery(const Router& router, std::span<const float> canonical_query, size_t k) {
   thread_local std::vector<ScoredGroup> groups;
   router.FindGroups(canonical_query, kHomeGroupCount, /*min_primary_count=*/0, groups);
-  HomeKey key{.groups = std::vector<GroupId>(groups.size())};
+  HomeKey key{.groups = std::vector<GroupId>(groups.size()), .hash = k};
   std::ranges::transform(groups, key.groups.begin(), &ScoredGroup::id);
-  if (!groups.empty()) key.hash = CombineHashes(key.groups[0].partition, key.groups[0].index);
+  for (const GroupId group : key.groups | std::views::take(kHashedGroupCount)) {
+    key.hash = CombineHashes(key.hash, uint64_t{group.partition} << 32 | group.index);
+  }
   return key;
 }
 
@@ -96,9 +100,10 @@ void ShardMap::AddToShards(GroupId group, uint64_t weight, ShardWeights& weights
   }
 }
 
-uint32_t ShardMap::FindHome(const Router& router, std::span<const float> canonical_query) const {
+uint32_t ShardMap::FindHome(const Router& router, std::span<const float> canonical_query,
+                            size_t k) const {
   if (shard_count() == 1) return 0;
-  return FindHome(HomeKey::OfQuery(router, canonical_query));
+  return FindHome(HomeKey::OfQuery(router, canonical_query, k));
 }
 
 uint32_t ShardMap::FindHome(const HomeKey& key) const {

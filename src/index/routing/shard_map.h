@@ -59,12 +59,13 @@ struct SkipLimits {
   uint32_t home_group_count = 0;
 };
 
-// All that the choice of a home depends on. It is independent of k and cheap enough for a client.
+// All that the choice of a home depends on. It is cheap enough for a client to compute.
 struct HomeKey {
-  static HomeKey OfQuery(const Router& router, std::span<const float> canonical_query);
+  static HomeKey OfQuery(const Router& router, std::span<const float> canonical_query, size_t k);
 
   std::vector<GroupId> groups;  // Best first.
-  // Spreads the queries that several shards cover equally well.
+  // Of the best groups and k. Several shards cover most queries about equally well, and this
+  // spreads the requests near a popular item over all of them.
   uint64_t hash = 0;
 };
 
@@ -101,7 +102,7 @@ class ShardMap {
   std::span<const PartitionCopy> GetCopies(uint32_t partition) const;
 
   // `router` must have partition_count() partitions.
-  uint32_t FindHome(const Router& router, std::span<const float> canonical_query) const;
+  uint32_t FindHome(const Router& router, std::span<const float> canonical_query, size_t k) const;
   uint32_t FindHome(const HomeKey& key) const;
 
   // The shards that hold a group of `key`.

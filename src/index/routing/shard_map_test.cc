@@ -93,7 +93,7 @@ TEST(ShardMapTest, HomeIsTheBestCoveringShardAndPenaltiesDivideTies) {
     return counts;
   };
   EXPECT_THAT(count_homes({0, 0, 0}), ElementsAre(Pair(1, Gt(400)), Pair(2, Gt(400))));
-  EXPECT_THAT(count_homes({0, kFullCoverage / 50, 0}),
+  EXPECT_THAT(count_homes({0, kFullCoverage / 80, 0}),
               ElementsAre(Pair(1, Gt(100)), Pair(2, Gt(750))));
   EXPECT_THAT(count_homes({0, kFullCoverage, kFullCoverage}), ElementsAre(Pair(0, 1000)));
 }

@@ -73,7 +73,7 @@ class HotRegionTrackerTest : public ::testing::Test {
     const std::vector<uint64_t> keys =
         tracker_.RecordQuery({context_.view, &index, index.FindVersion(1)},
                              {.query = {vector, kK},
-                              .home = data.shard_map().FindHome(data.router(), vector),
+                              .home = data.shard_map().FindHome(data.router(), vector, kK),
                               .groups = groups,
                               .service_time = service_time,
                               .candidate_node_count = 1},
