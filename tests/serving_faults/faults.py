@@ -17,9 +17,8 @@ def find_faketime_library():
     return next(Path("/usr/lib").glob("**/faketime/libfaketimeMT.so.1"), None)
 
 
-def list_sanitizer_runtimes():
-    """They must be loaded before libfaketime, which otherwise hides condition waits from TSan."""
-    return re.findall(r"=> (\S+/lib[at]san\.so\S*)", run_command("ldd", BINARY).stdout)
+def is_binary_sanitized():
+    return re.search(r"lib[at]san\.so", run_command("ldd", BINARY).stdout) is not None
 
 
 @contextlib.contextmanager
@@ -111,12 +110,16 @@ def fill_disk(cluster, name, generator):
 def skew_clocks(cluster, name, generator):
     """Restarts the process with both its wall clock and its monotonic clock offset."""
     wall_offset, monotonic_offset = generator.choice(("+2d", "-2d")), generator.randrange(10**7)
-    libraries = ":".join([*list_sanitizer_runtimes(), str(find_faketime_library())])
     prefix = [
         "unshare", "--time", f"--monotonic={monotonic_offset}", f"--boottime={monotonic_offset}",
-        "--fork", "env", f"LD_PRELOAD={libraries}", f"FAKETIME={wall_offset}",
-        "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1",
+        "--fork",
     ]  # fmt: skip
+    # libfaketime and a sanitizer intercept the same functions; see journal/sanitizers.md.
+    if not is_binary_sanitized():
+        prefix += [
+            "env", f"LD_PRELOAD={find_faketime_library()}", f"FAKETIME={wall_offset}",
+            "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1",
+        ]  # fmt: skip
     cluster.kill(name)
     cluster.start_process(name, prefix)
     yield
