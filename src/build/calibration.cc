@@ -7,6 +7,7 @@
 #include <absl/log/check.h>
 #include <absl/strings/str_format.h>
 
+#include "build/calibration/difficulty_regression.h"
 #include "build/calibration/knot_fit.h"
 #include "build/calibration/query_evaluator.h"
 #include "build/calibration/recall_curve.h"
@@ -123,6 +124,11 @@ std::vector<const pb::RecallCurve*> CollectCurves(std::span<const pb::Calibratio
 
 absl::Status FitKnots(std::span<const pb::CalibrationSamples> blocks, pb::CalibrationState& state) {
   const pb::RecallPromise& promise = state.report().promise();
+  if (state.round() == pb::CALIBRATION_ROUND_PILOT) {
+    // Difficulty depends little on k, and the largest k has the smoothest curves.
+    *state.mutable_model()->mutable_difficulty() = FitGroupDifficultyRegression(
+        CollectCurves(blocks, state.model().knots_size() - 1), promise.target());
+  }
   uint32_t min_group_count = 1;
   for (int i = 0; i < state.model().knots_size(); ++i) {
     pb::ProbeKnot& knot = *state.mutable_model()->mutable_knots(i);
@@ -130,7 +136,7 @@ absl::Status FitKnots(std::span<const pb::CalibrationSamples> blocks, pb::Calibr
       RETURN_IF_ERROR(FitFinalKnot(promise, CollectCurves(blocks, i), knot));
       continue;
     }
-    FitPilotKnot(promise, CollectCurves(blocks, i), knot);
+    FitPilotKnot(promise, state.model().difficulty(), CollectCurves(blocks, i), knot);
     min_group_count = std::max(min_group_count, knot.group_count());
     knot.set_group_count(min_group_count);
   }
@@ -257,8 +263,7 @@ absl::StatusOr<pb::CalibrationSamples> MeasureCalibrationQueries(
         queries.own_ids.empty() ? std::nullopt : std::optional(queries.own_ids[i]));
     pb::QuerySample& sample = *samples.add_queries();
     if (state.round() == pb::CALIBRATION_ROUND_PILOT) {
-      RETURN_IF_ERROR(
-          MeasurePilotCurves(state.report().promise(), state.model(), evaluator, sample));
+      RETURN_IF_ERROR(MeasurePilotCurves(state.report().promise(), model, evaluator, sample));
     } else if (state.round() == pb::CALIBRATION_ROUND_FIT) {
       RETURN_IF_ERROR(MeasureFitCurves(state, model, queries.first_query + i, evaluator, sample));
     } else {

@@ -21,7 +21,7 @@ uint32_t ScaleCount(size_t count) {
 }  // namespace
 
 ProbeModel CreateDeepProbeModel(const ProbeModel& model, size_t k, size_t list_count) {
-  return ProbeModel::CreateFixed(ScaleCount(model.GetGroupCount(k)), ScaleCount(list_count));
+  return model.WithFixedCounts(ScaleCount(model.GetGroupCount(k)), ScaleCount(list_count));
 }
 
 double ComputeOverlap(std::span<const uint64_t> ids, std::span<const uint64_t> deep_ids) {

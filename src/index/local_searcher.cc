@@ -11,11 +11,9 @@ absl::StatusOr<LocalAnswer> LocalSearcher::Search(const ProbeModel& model, const
   return RunPlan(query.vector);
 }
 
-absl::StatusOr<std::vector<ScoredList>> LocalSearcher::FindCandidates(std::span<const float> query,
-                                                                      size_t group_count,
-                                                                      size_t limit) {
-  const ProbeModel model = ProbeModel::CreateFixed(group_count, limit);
-  StartPlan(model, {.vector = query, .k = 1});
+absl::StatusOr<std::vector<ScoredList>> LocalSearcher::FindCandidates(
+    const ProbeModel& fixed_model, std::span<const float> query) {
+  StartPlan(fixed_model, {.vector = query, .k = 1});
   for (ShardTask* task : plan_.tasks()) RETURN_IF_ERROR(RunScoreTask(query, *task));
   plan_.Advance();
   return std::vector(plan_.candidates().begin(), plan_.candidates().end());

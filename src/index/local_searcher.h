@@ -46,9 +46,13 @@ class LocalSearcher {
 
   absl::StatusOr<LocalAnswer> Search(const ProbeModel& model, const QuerySpec& query);
 
-  // The first half of Search: the best `limit` lists of the best `group_count` groups, ascending.
-  absl::StatusOr<std::vector<ScoredList>> FindCandidates(std::span<const float> query,
-                                                         size_t group_count, size_t limit);
+  // The first half of Search: the candidate lists, ascending. `fixed_model` is a result of
+  // ProbeModel::WithFixedCounts.
+  absl::StatusOr<std::vector<ScoredList>> FindCandidates(const ProbeModel& fixed_model,
+                                                         std::span<const float> query);
+
+  // The result of FindNearestGroups for the query of the last Search or FindCandidates.
+  std::span<const ScoredGroup> nearest_groups() const { return plan_.nearest_groups(); }
 
   // The second half: answers from exactly `lists`, a non-empty prefix of the candidates.
   absl::StatusOr<LocalAnswer> SearchLists(const QuerySpec& query,

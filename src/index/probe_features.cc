@@ -22,14 +22,18 @@ struct Band {
   double mean_primary_count = 0;
 };
 
-Band SummarizeBand(std::span<const ScoredList> lists) {
+uint32_t GetPrimaryCount(const ScoredList& list) { return list.primary_count; }
+uint32_t GetPrimaryCount(const ScoredGroup& /*group*/) { return 0; }
+
+template <typename Candidate>
+Band SummarizeBand(std::span<const Candidate> candidates) {
   double score_sum = 0;
   uint64_t primary_count = 0;
-  for (const ScoredList& list : lists) {
-    score_sum += list.score;
-    primary_count += list.primary_count;
+  for (const Candidate& candidate : candidates) {
+    score_sum += candidate.score;
+    primary_count += GetPrimaryCount(candidate);
   }
-  const auto size = static_cast<double>(lists.size());
+  const auto size = static_cast<double>(candidates.size());
   return {score_sum / size, static_cast<double>(primary_count) / size};
 }
 
@@ -39,9 +43,8 @@ float ComputeLogMagnitude(double value, double floor) {
   return static_cast<float>(PortableLog2(std::min(magnitude, kMaxMagnitude)));
 }
 
-}  // namespace
-
-ProbeFeatures ComputeProbeFeatures(std::span<const ScoredList> candidates) {
+template <typename Candidate>
+ProbeFeatures ComputeFeatures(std::span<const Candidate> candidates) {
   std::array<Band, kBandCount> bands;
   for (size_t i = 0; i < kBandCount; ++i) {
     const size_t begin = i == 0 ? 0 : candidates.size() >> (kBandCount - i);
@@ -60,6 +63,16 @@ ProbeFeatures ComputeProbeFeatures(std::span<const ScoredList> candidates) {
                                      kRelativeScoreFloor * score_range);
   }
   return features;
+}
+
+}  // namespace
+
+ProbeFeatures ComputeProbeFeatures(std::span<const ScoredList> candidates) {
+  return ComputeFeatures(candidates);
+}
+
+ProbeFeatures ComputeGroupFeatures(std::span<const ScoredGroup> groups) {
+  return ComputeFeatures(groups);
 }
 
 }  // namespace flashvec

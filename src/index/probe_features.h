@@ -7,6 +7,7 @@
 #include <span>
 
 #include "index/routing/group_block.h"
+#include "index/routing/router.h"
 
 namespace flashvec {
 
@@ -16,5 +17,8 @@ using ProbeFeatures = std::array<float, kProbeFeatureCount>;
 // Describes `candidates`, which are ascending and not empty. The features are logarithms, so that a
 // linear function of them is a power law. They are always finite.
 ProbeFeatures ComputeProbeFeatures(std::span<const ScoredList> candidates);
+
+// The same for the nearest groups of a query. The features of primary counts are 0.
+ProbeFeatures ComputeGroupFeatures(std::span<const ScoredGroup> groups);
 
 }  // namespace flashvec

@@ -14,6 +14,9 @@ namespace flashvec {
 namespace {
 
 constexpr uint32_t kMaxCount = std::numeric_limits<uint32_t>::max();
+constexpr double kMaxLogDifficulty = 2;
+// Calibration measures no smaller group count, so no query's count is scaled below it.
+constexpr size_t kMinScaledGroupCount = 8;
 
 // Evaluates a per-knot quantity at any k, as a power law between the two nearest knots.
 class KnotInterpolator {
@@ -82,8 +85,20 @@ size_t RoundListCount(double log_count) {
   return static_cast<size_t>(std::llround(count));
 }
 
+double ClampDifficulty(double log_difficulty) {
+  return PortableExp2(std::clamp(log_difficulty, -kMaxLogDifficulty, kMaxLogDifficulty));
+}
+
+size_t ScaleGroupCount(size_t typical_count, double difficulty) {
+  const size_t count = std::llround(static_cast<double>(typical_count) * std::sqrt(difficulty));
+  return std::max(count, std::min(typical_count, kMinScaledGroupCount));
+}
+
 absl::StatusOr<ProbeModel> ProbeModel::FromProto(const pb::ProbeModel& proto) {
   if (proto.knots().empty()) return absl::InvalidArgumentError("the probe model has no knots");
+  if (proto.has_difficulty() && !IsValidRegression(proto.difficulty())) {
+    return absl::InvalidArgumentError("the probe model has a malformed difficulty regression");
+  }
   uint32_t previous_k = 0;
   for (const pb::ProbeKnot& knot : proto.knots()) {
     if (knot.k() <= previous_k || knot.group_count() == 0 || knot.max_list_count() == 0 ||
@@ -108,9 +123,22 @@ ProbeModel ProbeModel::CreateFixed(uint32_t group_count, uint32_t list_count) {
   return ProbeModel(std::move(proto));
 }
 
-size_t ProbeModel::GetGroupCount(size_t k) const {
-  return KnotInterpolator(proto_, k).InterpolateCount(
+ProbeModel ProbeModel::WithFixedCounts(uint32_t group_count, uint32_t list_count) const {
+  ProbeModel model = CreateFixed(group_count, list_count);
+  if (proto_.has_difficulty()) *model.proto_.mutable_difficulty() = proto_.difficulty();
+  return model;
+}
+
+double ProbeModel::PredictDifficulty(std::span<const ScoredGroup> nearest_groups) const {
+  if (!proto_.has_difficulty() || nearest_groups.empty()) return 1;
+  return ClampDifficulty(
+      EvaluateRegression(proto_.difficulty(), ComputeGroupFeatures(nearest_groups)));
+}
+
+size_t ProbeModel::GetGroupCount(size_t k, double difficulty) const {
+  const size_t typical_count = KnotInterpolator(proto_, k).InterpolateCount(
       [](const pb::ProbeKnot& knot) { return PortableLog2(knot.group_count()); });
+  return ScaleGroupCount(typical_count, difficulty);
 }
 
 size_t ProbeModel::GetCandidateLimit(size_t k) const {

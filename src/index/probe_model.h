@@ -10,6 +10,7 @@
 
 #include "flashvec/internal/probe_model.pb.h"
 #include "index/routing/group_block.h"
+#include "index/routing/router.h"
 
 namespace flashvec {
 
@@ -24,13 +25,21 @@ class ProbeModel {
   static absl::StatusOr<ProbeModel> FromProto(const pb::ProbeModel& proto);
 
   // A model that reads the best `list_count` lists of the best `group_count` groups for every query
-  // and k: for deep probes, tests and the fixed-count baseline. Both counts must be at least 1.
+  // and k. Both counts must be at least 1.
   static ProbeModel CreateFixed(uint32_t group_count, uint32_t list_count);
+
+  // Like CreateFixed, but predicts the same difficulties as this model, so that `group_count` is
+  // that of a typical query. For deep probes and calibration.
+  ProbeModel WithFixedCounts(uint32_t group_count, uint32_t list_count) const;
 
   const pb::ProbeModel& proto() const { return proto_; }
 
+  // The lists that a query needs relative to a typical query, from 1/4 to 4, as far as the result
+  // of FindNearestGroups shows it. A hard query's results are spread over more groups.
+  double PredictDifficulty(std::span<const ScoredGroup> nearest_groups) const;
+
   // How many groups the router must find. May exceed the number that exist.
-  size_t GetGroupCount(size_t k) const;
+  size_t GetGroupCount(size_t k, double difficulty = 1) const;
 
   // How many of those groups' best lists CountLists needs. May exceed the number that exist.
   size_t GetCandidateLimit(size_t k) const;
@@ -47,9 +56,11 @@ class ProbeModel {
   pb::ProbeModel proto_;
 };
 
-// The arithmetic of CountLists, which the fit of a model must reproduce. `features` has one value
-// for each weight of `regression`, and `log_count` is a base-2 logarithm.
+// The arithmetic of ProbeModel, which the fit of a model must reproduce. `features` has one value
+// for each weight of `regression`, and logarithms are to base 2.
 double EvaluateRegression(const pb::ProbeRegression& regression, std::span<const float> features);
 size_t RoundListCount(double log_count);
+double ClampDifficulty(double log_difficulty);
+size_t ScaleGroupCount(size_t typical_count, double difficulty);
 
 }  // namespace flashvec

@@ -72,6 +72,28 @@ TEST(ProbeModelTest, FixedModelIgnoresK) {
   }
 }
 
+TEST(ProbeModelTest, ScalesTheGroupCountWithTheSquareRootOfTheDifficulty) {
+  pb::ProbeModel proto;
+  AddKnot(10, 200, proto);
+  const std::vector<ScoredGroup> groups = {{1, {0, 0}}, {2, {0, 1}}};
+  const auto count_groups = [&] {
+    const ProbeModel model = ProbeModel::FromProto(proto).value();
+    const double difficulty = model.PredictDifficulty(groups);
+    EXPECT_EQ(model.WithFixedCounts(1, 1).PredictDifficulty(groups), difficulty);
+    return model.GetGroupCount(10, difficulty);
+  };
+  EXPECT_EQ(count_groups(), 100U);
+  proto.mutable_difficulty()->mutable_weights()->Resize(kProbeFeatureCount, 0);
+  for (const auto& [log_difficulty, expected_count] :
+       {std::pair{1.F, 141U}, {1e30F, 200U}, {-1e30F, 50U}}) {
+    proto.mutable_difficulty()->set_intercept(log_difficulty);
+    EXPECT_EQ(count_groups(), expected_count);
+  }
+  proto.mutable_difficulty()->add_weights(0);
+  EXPECT_THAT(ProbeModel::FromProto(proto),
+              IsError(absl::StatusCode::kInvalidArgument, "malformed difficulty"));
+}
+
 TEST(ProbeModelTest, RejectsMalformedModels) {
   EXPECT_FALSE(ProbeModel::FromProto({}).ok());
   using Damage = void (*)(pb::ProbeKnot&);

@@ -20,6 +20,9 @@ constexpr size_t kLimitSlack = 96;
 // a scan misses more often than the average result. Each one therefore counts several times.
 constexpr size_t kProbeWeightOfExclusion = 3;
 
+// An easy query may skip at most twice the manifest's `home_skipped_share`.
+constexpr double kMinSkipDifficulty = 0.5;
+
 // The denied ids to allow for among the `k` nearest: twice their expected number, plus slack for
 // takedowns of similar items.
 size_t EstimateDeniedResults(size_t k, size_t denied_count, uint64_t vector_count) {
@@ -44,7 +47,11 @@ ShardCover FindCandidateGroups(const RoutingData& routing, std::span<const float
 
 void QueryPlan::Start(const RoutingData& routing, QuerySpec query) {
   Reset(routing, std::move(query));
-  home_ = routing.shard_map->FindHome(*routing.router, query_.vector, query_.k);
+  FindNearestGroups(*routing.router, query_.vector, nearest_groups_);
+  home_ = routing.shard_map->FindHome(HomeKey::OfNearestGroups(nearest_groups_, query_.k));
+  difficulty_ = routing.probe_model->PredictDifficulty(nearest_groups_);
+  // More lists make up for the groups that an easy query skips, but not for those of a hard one.
+  routing_.skip_limits.home_skipped_share /= std::max(difficulty_, kMinSkipDifficulty);
   PlanScoring();
 }
 
@@ -82,8 +89,9 @@ void QueryPlan::Reset(const RoutingData& routing, QuerySpec query) {
 
 void QueryPlan::PlanScoring() {
   const ProbeModel& model = *routing_.probe_model;
-  const ShardCover cover = FindCandidateGroups(
-      routing_, query_.vector, home_, model.GetGroupCount(probe_k_), result_count_, groups_);
+  const ShardCover cover =
+      FindCandidateGroups(routing_, query_.vector, home_,
+                          model.GetGroupCount(probe_k_, difficulty_), result_count_, groups_);
   active_task_count_ = 0;
   for (const ScoredGroup& group : groups_) {
     GetTask(routing_.shard_map->FindShard(cover, group.id).value_or(home_))

@@ -94,6 +94,9 @@ class QueryPlan {
 
   void Advance();
 
+  // The result of FindNearestGroups for the query of the last Start.
+  std::span<const ScoredGroup> nearest_groups() const { return nearest_groups_; }
+
   // The best lists of all shards in ascending order, once the first kScoreGroups step is over.
   std::span<const ScoredList> candidates() const { return candidates_; }
 
@@ -117,7 +120,9 @@ class QueryPlan {
 
   RoutingData routing_;
   QuerySpec query_;
+  std::vector<ScoredGroup> nearest_groups_;
   uint32_t home_ = 0;
+  double difficulty_ = 1;
   absl::flat_hash_set<uint64_t> exclude_ids_;
   // The results that the scan must yield so that k remain after exclusions.
   size_t result_count_ = 0;

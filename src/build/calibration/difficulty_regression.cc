@@ -48,6 +48,8 @@ class NormalEquations {
     outer_product_sum_ += x.lazyProduct(x.transpose());
   }
 
+  double GetMeanLabel() const { return label_sum_ / count_; }
+
   // Needs at least one sample. The intercept is not penalized.
   pb::ProbeRegression Solve() const {
     const FeatureVector mean = feature_sum_ / count_;
@@ -57,7 +59,7 @@ class NormalEquations {
     const FeatureVector weights = covariance.ldlt().solve(product_sum_ - mean * label_sum_);
     pb::ProbeRegression regression;
     for (const double weight : weights) regression.add_weights(static_cast<float>(weight));
-    regression.set_intercept(static_cast<float>(label_sum_ / count_ - weights.dot(mean)));
+    regression.set_intercept(static_cast<float>(GetMeanLabel() - weights.dot(mean)));
     return regression;
   }
 
@@ -89,6 +91,17 @@ DifficultyRegression FitDifficultyRegression(std::span<const pb::RecallCurve* co
     }
   }
   return result;
+}
+
+pb::ProbeRegression FitGroupDifficultyRegression(std::span<const pb::RecallCurve* const> curves,
+                                                 double recall_level) {
+  NormalEquations equations;
+  for (const pb::RecallCurve* curve : curves) {
+    equations.AddSample(curve->group_features(), GetDifficulty(*curve, recall_level));
+  }
+  pb::ProbeRegression regression = equations.Solve();
+  regression.set_intercept(static_cast<float>(regression.intercept() - equations.GetMeanLabel()));
+  return regression;
 }
 
 }  // namespace flashvec

@@ -19,4 +19,9 @@ struct DifficultyRegression {
 DifficultyRegression FitDifficultyRegression(std::span<const pb::RecallCurve* const> curves,
                                              double recall_level);
 
+// Returns ProbeModel::difficulty: the same regression on the `group_features` of pilot curves,
+// shifted so that its mean prediction is 0.
+pb::ProbeRegression FitGroupDifficultyRegression(std::span<const pb::RecallCurve* const> curves,
+                                                 double recall_level);
+
 }  // namespace flashvec

@@ -1,13 +1,12 @@
 #include "build/calibration/group_count.h"
 
 #include <algorithm>
-#include <cmath>
-#include <utility>
+#include <tuple>
 #include <vector>
 
 #include "build/calibration/recall_curve.h"
+#include "index/probe_model.h"
 #include "index/recall_promise.h"
-#include "util/portable_math.h"
 #include "util/sample_statistics.h"
 
 namespace flashvec {
@@ -18,79 +17,69 @@ constexpr double kListsPerGroupCost = 0.04;
 // Routing's share of a query's RAM bandwidth, for k up to kMaxBudgetedK.
 constexpr double kMaxRoutingBytes = 1e6;
 constexpr double kMaxBudgetedK = 3000;
-// Later queries may scan this much more than the largest of the pilot's few hundred.
-constexpr double kRoutingBytesHeadroom = 1.02;
+// About two standard errors of the mean of the pilot's queries.
+constexpr double kRoutingBytesHeadroom = 1.035;
 // With fewer, routing fails a few queries in a thousand: too few for the pilot to see, but enough
 // to make the tail rule raise every query's list count.
 constexpr uint32_t kMinTailRuleGroupCount = 64;
 
-// The effects of one group count on the pilot's queries.
+// The effects of one group count, as means over the pilot's queries.
 struct RoutingBudget {
-  double group_count = 0;
-  double recall_loss = 0;  // The mean plus one standard error.
-  double extra_list_count = 0;
-  double max_bytes = 0;
+  uint32_t group_count = 0;
+  double recall_loss = 0;  // Plus one standard error.
+  double cost = 0;         // In lists.
+  double scanned_bytes = 0;
 };
 
-RoutingBudget SummarizeBudget(int budget_index, double miss_rate,
-                              std::span<const pb::RecallCurve* const> curves,
-                              std::span<const double> difficulties) {
-  SampleMoments losses;
-  SampleMoments extra_lists;
-  uint64_t max_bytes = 0;
-  for (size_t i = 0; i < curves.size(); ++i) {
-    const double loss = curves[i]->routing_losses(budget_index);
-    losses.AddValue(loss);
-    // Near the target, the miss rate is about inversely proportional to the list count.
-    extra_lists.AddValue(PortableExp2(difficulties[i]) * loss / miss_rate);
-    max_bytes = std::max(max_bytes, curves[i]->routing_bytes(budget_index));
-  }
-  return {.group_count = static_cast<double>(kPilotGroupCounts[budget_index]),
-          .recall_loss = losses.GetMean() + losses.GetStandardError(),
-          .extra_list_count = extra_lists.GetMean(),
-          .max_bytes = static_cast<double>(max_bytes)};
+// Interpolates `values`, which were measured at kPilotGroupCounts. Losses are convex in the group
+// count, so they are overestimated.
+template <typename Values>
+double InterpolateAt(size_t group_count, const Values& values) {
+  const auto& counts = kPilotGroupCounts;
+  if (group_count >= counts.back()) return values[counts.size() - 1];
+  const auto upper = std::ranges::upper_bound(counts, group_count) - counts.begin();
+  const double weight =
+      static_cast<double>(group_count - counts[upper - 1]) / (counts[upper] - counts[upper - 1]);
+  return (1 - weight) * values[upper - 1] + weight * values[upper];
 }
 
-// Returns the budget between `lower` and `upper` that scans `max_bytes`. Losses are convex in the
-// group count, so it overestimates them.
-RoutingBudget InterpolateBudget(const RoutingBudget& lower, const RoutingBudget& upper,
-                                double max_bytes) {
-  const double weight = (max_bytes - lower.max_bytes) / (upper.max_bytes - lower.max_bytes);
-  const auto interpolate = [&](double RoutingBudget::* field) {
-    return lower.*field + weight * (upper.*field - lower.*field);
-  };
-  return {.group_count = std::floor(interpolate(&RoutingBudget::group_count)),
-          .recall_loss = interpolate(&RoutingBudget::recall_loss),
-          .extra_list_count = interpolate(&RoutingBudget::extra_list_count),
-          .max_bytes = max_bytes};
+RoutingBudget EvaluateBudget(uint32_t group_count, double miss_rate,
+                             std::span<const PilotQuery> queries) {
+  SampleMoments losses;
+  SampleMoments costs;
+  SampleMoments scanned_bytes;
+  for (const PilotQuery& query : queries) {
+    const size_t count = ScaleGroupCount(group_count, query.difficulty);
+    const double loss = InterpolateAt(count, query.curve->routing_losses());
+    losses.AddValue(loss);
+    // Near the target, the miss rate is about inversely proportional to the list count.
+    costs.AddValue(query.list_count * loss / miss_rate + kListsPerGroupCost * count);
+    scanned_bytes.AddValue(InterpolateAt(count, query.curve->routing_bytes()));
+  }
+  return {.group_count = group_count,
+          .recall_loss = losses.GetMean() + losses.GetStandardError(),
+          .cost = costs.GetMean(),
+          .scanned_bytes = scanned_bytes.GetMean()};
 }
 
 }  // namespace
 
-uint32_t ChooseGroupCount(double target, uint32_t k, std::span<const pb::RecallCurve* const> curves,
-                          std::span<const double> difficulties) {
+uint32_t ChooseGroupCount(double target, uint32_t k, std::span<const PilotQuery> queries) {
   const double miss_rate = 1 - target;
   const double byte_limit =
       kMaxRoutingBytes / kRoutingBytesHeadroom * std::max(1.0, k / kMaxBudgetedK);
   std::vector<RoutingBudget> budgets;
-  for (int i = 0; i < std::ssize(kPilotGroupCounts); ++i) {
-    const RoutingBudget budget = SummarizeBudget(i, miss_rate, curves, difficulties);
-    if (i > 0 && budgets.back().max_bytes < byte_limit && budget.max_bytes > byte_limit) {
-      budgets.push_back(InterpolateBudget(budgets.back(), budget, byte_limit));
-    }
-    budgets.push_back(budget);
+  for (uint32_t count = k >= kTailRuleMinK ? kMinTailRuleGroupCount : kPilotGroupCounts.front();
+       count <= kPilotGroupCounts.back(); count += 1 + count / 64) {
+    budgets.push_back(EvaluateBudget(count, miss_rate, queries));
   }
-  // More lists cannot make up for a large loss, since it is mostly outside the scored groups. The
-  // last budget is the reference, which loses nothing and therefore stays.
-  std::erase_if(budgets, [&](const RoutingBudget& budget) {
-    return budget.recall_loss > miss_rate / 16 ||
-           (k >= kTailRuleMinK && budget.group_count < kMinTailRuleGroupCount);
-  });
-  const RoutingBudget best = std::ranges::min(budgets, {}, [&](const RoutingBudget& budget) {
-    return std::pair(budget.max_bytes > byte_limit,
-                     budget.extra_list_count + kListsPerGroupCost * budget.group_count);
-  });
-  return static_cast<uint32_t>(best.group_count);
+  // More lists cannot make up for a large loss, since it is mostly outside the scored groups.
+  const double tolerated_loss = miss_rate / 16;
+  const auto get_priority = [&](const RoutingBudget& budget) {
+    return std::tuple(std::max(budget.recall_loss, tolerated_loss),
+                      budget.scanned_bytes > byte_limit, budget.cost);
+  };
+  return std::ranges::min(budgets, {}, get_priority).group_count;
 }
 
 }  // namespace flashvec

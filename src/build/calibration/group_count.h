@@ -8,13 +8,16 @@
 
 namespace flashvec {
 
-// Returns the count that minimizes the cost of the groups plus that of the lists that make up for
-// the recall they lose. Routing scans at most 1 MB for a query, and proportionally more above
-// k = 3,000, unless that loses more than a sixteenth of the miss rate that `target` allows.
-//
-// `curves` are at least two pilot curves at `k`. `difficulties` has the base-2 logarithm of the
-// number of lists that each needs.
-uint32_t ChooseGroupCount(double target, uint32_t k, std::span<const pb::RecallCurve* const> curves,
-                          std::span<const double> difficulties);
+struct PilotQuery {
+  const pb::RecallCurve* curve = nullptr;
+  double list_count = 0;  // Predicted to reach the target.
+  double difficulty = 1;  // The result of ProbeModel::PredictDifficulty.
+};
+
+// Returns the count for a query of difficulty 1 that minimizes the cost of the groups plus that of
+// the lists that make up for the recall they lose. Routing then scans at most 1 MB per query on
+// average, and proportionally more above k = 3,000, unless that loses more than a sixteenth of the
+// miss rate that `target` allows. There are at least two `queries`.
+uint32_t ChooseGroupCount(double target, uint32_t k, std::span<const PilotQuery> queries);
 
 }  // namespace flashvec

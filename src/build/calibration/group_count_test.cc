@@ -3,44 +3,50 @@
 #include <cmath>
 #include <vector>
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "build/calibration/recall_curve.h"
 
 namespace flashvec {
 namespace {
 
-// Every query needs 1,024 lists. Its recall loss is `loss_at_100_groups` with 100 groups, and falls
-// with the square of the group count.
-uint32_t ChooseForIdenticalQueries(uint32_t k, uint64_t bytes_per_group,
-                                   double loss_at_100_groups) {
+// Every query needs 1,000 lists. Its recall loss is `loss_at_100_groups` with 100 groups, and falls
+// with the square of the group count. For a loss of 0.01 the cost is least at 368 groups.
+uint32_t ChooseForIdenticalQueries(uint32_t k, uint64_t bytes_per_group, double loss_at_100_groups,
+                                   double difficulty = 1) {
   pb::RecallCurve curve;
   for (const uint32_t group_count : kPilotGroupCounts) {
-    const bool is_reference = group_count == kPilotGroupCounts.back();
-    const double loss = is_reference ? 0 : loss_at_100_groups * std::pow(100.0 / group_count, 2);
-    curve.add_routing_losses(static_cast<float>(loss));
+    curve.add_routing_losses(
+        static_cast<float>(loss_at_100_groups * std::pow(100.0 / group_count, 2)));
     curve.add_routing_bytes(group_count * bytes_per_group);
   }
-  const std::vector<const pb::RecallCurve*> curves(10, &curve);
-  return ChooseGroupCount(/*target=*/0.9, k, curves, std::vector<double>(curves.size(), 10));
+  const std::vector<PilotQuery> queries(
+      10, {.curve = &curve, .list_count = 1000, .difficulty = difficulty});
+  return ChooseGroupCount(/*target=*/0.9, k, queries);
+}
+
+auto IsBetween(uint32_t min_count, uint32_t max_count) {
+  return ::testing::AllOf(::testing::Ge(min_count), ::testing::Le(max_count));
 }
 
 TEST(GroupCountTest, MinimizesCostBelowTheByteLimit) {
-  EXPECT_EQ(ChooseForIdenticalQueries(1000, 1000, 0.01), 324U);
+  EXPECT_THAT(ChooseForIdenticalQueries(1000, 1000, 0.01), IsBetween(320, 400));
 }
 
 TEST(GroupCountTest, StopsAtTheByteLimit) {
-  const uint32_t group_count = ChooseForIdenticalQueries(1000, 5000, 0.01);
-  EXPECT_GE(group_count, 190U);
-  EXPECT_LE(group_count, 200U);
+  EXPECT_THAT(ChooseForIdenticalQueries(1000, 5000, 0.01), IsBetween(185, 200));
+}
+
+TEST(GroupCountTest, CountsTheAdditionalGroupsOfHardQueries) {
+  EXPECT_THAT(ChooseForIdenticalQueries(1000, 5000, 0.01, /*difficulty=*/4), IsBetween(92, 100));
 }
 
 TEST(GroupCountTest, RaisesTheByteLimitForLargeK) {
-  EXPECT_EQ(ChooseForIdenticalQueries(10'000, 5000, 0.01), 324U);
+  EXPECT_THAT(ChooseForIdenticalQueries(10'000, 5000, 0.01), IsBetween(320, 400));
 }
 
 TEST(GroupCountTest, ExceedsTheByteLimitToKeepRecall) {
-  EXPECT_EQ(ChooseForIdenticalQueries(1000, 20'000, 0.01), 324U);
+  EXPECT_THAT(ChooseForIdenticalQueries(1000, 20'000, 0.01), IsBetween(320, 400));
 }
 
 TEST(GroupCountTest, KeepsAMinimumOnlyForTheTailRule) {

@@ -11,6 +11,7 @@
 #include "build/calibration/recall_curve.h"
 #include "index/probe_model.h"
 #include "index/recall_promise.h"
+#include "util/portable_math.h"
 #include "util/sample_statistics.h"
 
 namespace flashvec {
@@ -57,10 +58,18 @@ void SetListCounts(const pb::ProbeRegression& difficulty, const ProbePolicy& pol
 
 }  // namespace
 
-void FitPilotKnot(const pb::RecallPromise& promise, Curves curves, pb::ProbeKnot& knot) {
+void FitPilotKnot(const pb::RecallPromise& promise, const pb::ProbeRegression& group_difficulty,
+                  Curves curves, pb::ProbeKnot& knot) {
   const DifficultyRegression fit = FitDifficultyRegression(curves, promise.target());
-  knot.set_group_count(
-      ChooseGroupCount(promise.target(), knot.k(), curves, fit.held_out_predictions));
+  std::vector<PilotQuery> queries;
+  queries.reserve(curves.size());
+  for (size_t i = 0; i < curves.size(); ++i) {
+    queries.push_back({.curve = curves[i],
+                       .list_count = PortableExp2(fit.held_out_predictions[i]),
+                       .difficulty = ClampDifficulty(
+                           EvaluateRegression(group_difficulty, curves[i]->group_features()))});
+  }
+  knot.set_group_count(ChooseGroupCount(promise.target(), knot.k(), queries));
 
   // The pilot has too few queries to judge the promise. It aims slightly above the target, or as
   // high as its curves go, and leaves the verdict to the next round.

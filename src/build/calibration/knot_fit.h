@@ -12,8 +12,9 @@ namespace flashvec {
 // In both functions, `knot` has its k, and there are at least two `curves`, none of them empty.
 
 // Sets the routing budget of `knot`, and list counts that are near the final ones.
-void FitPilotKnot(const pb::RecallPromise& promise, std::span<const pb::RecallCurve* const> curves,
-                  pb::ProbeKnot& knot);
+// `group_difficulty` is a result of FitGroupDifficultyRegression.
+void FitPilotKnot(const pb::RecallPromise& promise, const pb::ProbeRegression& group_difficulty,
+                  std::span<const pb::RecallCurve* const> curves, pb::ProbeKnot& knot);
 
 // Replaces the list counts of `knot` by the cheapest that keep `promise` with a statistical margin.
 // Returns OUT_OF_RANGE if none do.

@@ -136,7 +136,7 @@ absl::Status MeasureCurve(const ProbeModel& model, uint32_t k, QueryEvaluator& e
                           Measurement& measurement) {
   ASSIGN_OR_RETURN(
       const std::vector<ScoredList> candidates,
-      evaluator.FindCandidates(model.GetGroupCount(k), 2 * model.GetCandidateLimit(k)));
+      evaluator.FindCandidates(model, model.GetGroupCount(k), 2 * model.GetCandidateLimit(k)));
   for (const ScoredList& list : candidates) measurement.scores.push_back(list.score);
   for (size_t count = 1 + k / 256; count <= candidates.size(); count += 1 + count / 4) {
     ASSIGN_OR_RETURN(const SearchOutcome outcome,

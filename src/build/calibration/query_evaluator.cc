@@ -46,7 +46,7 @@ absl::StatusOr<LocalAnswer> QueryEvaluator::SearchWithModel(size_t k, const Prob
   if (own_ids_.empty()) return searcher_.Search(model, {query_, k});
   // Search reads more lists for a request with an excluded id, which would overstate the recall.
   ASSIGN_OR_RETURN(const std::vector<ScoredList> candidates,
-                   FindCandidates(model.GetGroupCount(k), model.GetCandidateLimit(k)));
+                   FindCandidates(model, model.GetGroupCount(k), model.GetCandidateLimit(k)));
   return searcher_.SearchLists({query_, k, own_ids_},
                                std::span(candidates).first(model.CountLists(k, candidates)));
 }

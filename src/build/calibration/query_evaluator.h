@@ -27,9 +27,14 @@ class QueryEvaluator {
   QueryEvaluator(LocalSearcher& searcher, uint64_t vector_count, std::span<const float> query,
                  std::span<const Neighbor> exact_neighbors, std::optional<uint64_t> own_id);
 
-  absl::StatusOr<std::vector<ScoredList>> FindCandidates(size_t group_count, size_t limit) {
-    return searcher_.FindCandidates(query_, group_count, limit);
+  // The best `limit` lists. `group_count` is that of a query of typical difficulty under `model`.
+  absl::StatusOr<std::vector<ScoredList>> FindCandidates(const ProbeModel& model,
+                                                         size_t group_count, size_t limit) {
+    return searcher_.FindCandidates(model.WithFixedCounts(group_count, limit), query_);
   }
+
+  // Valid after FindCandidates, until the searcher is used for another query.
+  std::span<const ScoredGroup> nearest_groups() const { return searcher_.nearest_groups(); }
 
   // Reads exactly `lists`, a non-empty prefix of the candidates.
   absl::StatusOr<SearchOutcome> EvaluateLists(size_t k, std::span<const ScoredList> lists);

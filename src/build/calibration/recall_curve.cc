@@ -126,25 +126,28 @@ absl::Status MeasureRoutingLosses(double target, uint32_t k,
 
 }  // namespace
 
-absl::Status MeasurePilotCurves(const pb::RecallPromise& promise, const pb::ProbeModel& model,
+absl::Status MeasurePilotCurves(const pb::RecallPromise& promise, const ProbeModel& model,
                                 QueryEvaluator& evaluator, pb::QuerySample& sample) {
   std::vector<std::vector<ScoredList>> candidates_by_budget;
   std::vector<uint64_t> routing_bytes;
   for (const uint32_t group_count : kPilotGroupCounts) {
     const uint64_t start_bytes = GetThreadScannedCentroidBytes();
     ASSIGN_OR_RETURN(candidates_by_budget.emplace_back(),
-                     evaluator.FindCandidates(group_count, GetListLimit(promise.max_k())));
+                     evaluator.FindCandidates(model, group_count, GetListLimit(promise.max_k())));
     routing_bytes.push_back(GetThreadScannedCentroidBytes() - start_bytes);
   }
-  std::vector<pb::RecallCurve> curves(model.knots_size());
+  const ProbeFeatures group_features = ComputeGroupFeatures(evaluator.nearest_groups());
+  const auto& knots = model.proto().knots();
+  std::vector<pb::RecallCurve> curves(knots.size());
   size_t previous_list_count = 0;
-  for (int i = model.knots_size() - 1; i >= 0; --i) {
-    const pb::ProbeKnot& knot = model.knots(i);
+  for (int i = knots.size() - 1; i >= 0; --i) {
+    const pb::ProbeKnot& knot = knots[i];
     ASSIGN_OR_RETURN(curves[i], MeasurePilotCurve(promise, knot, candidates_by_budget.back(),
                                                   previous_list_count, evaluator));
     RETURN_IF_ERROR(MeasureRoutingLosses(promise.target(), knot.k(), candidates_by_budget,
                                          evaluator, curves[i]));
     curves[i].mutable_routing_bytes()->Assign(routing_bytes.begin(), routing_bytes.end());
+    curves[i].mutable_group_features()->Assign(group_features.begin(), group_features.end());
     previous_list_count = *curves[i].list_counts().rbegin();
   }
   sample.mutable_curves()->Add(curves.begin(), curves.end());
@@ -161,7 +164,7 @@ absl::StatusOr<pb::RecallCurve> MeasureFitCurve(const pb::RecallPromise& promise
   const uint32_t k = knot.k();
   const size_t limit = std::min(GetListLimit(k), 4 * model.GetCandidateLimit(k));
   ASSIGN_OR_RETURN(const std::vector<ScoredList> candidates,
-                   evaluator.FindCandidates(knot.group_count(), limit));
+                   evaluator.FindCandidates(model, knot.group_count(), limit));
   const size_t pilot_count = model.CountLists(k, candidates);
 
   // Near the pilot's count, steps of a quarter keep the error of interpolation, which is

@@ -17,7 +17,7 @@ inline constexpr std::array<uint32_t, 10> kPilotGroupCounts = {8,   16,  32,  64
 
 // Appends to `sample` one curve for each knot of `model`, of which only k and the feature list
 // count are set. A curve extends until recall is well above the target or has stopped growing.
-absl::Status MeasurePilotCurves(const pb::RecallPromise& promise, const pb::ProbeModel& model,
+absl::Status MeasurePilotCurves(const pb::RecallPromise& promise, const ProbeModel& model,
                                 QueryEvaluator& evaluator, pb::QuerySample& sample);
 
 // The number of candidates that the features of MeasureFitCurve describe. It is about the largest

@@ -45,9 +45,18 @@ absl::Status ValidateShard(const pb::ShardManifest& shard, uint32_t partition_co
 
 }  // namespace
 
+void FindNearestGroups(const Router& router, std::span<const float> canonical_query,
+                       std::vector<ScoredGroup>& groups) {
+  router.FindGroups(canonical_query, kHomeGroupCount, /*min_primary_count=*/0, groups);
+}
+
 HomeKey HomeKey::OfQuery(const Router& router, std::span<const float> canonical_query, size_t k) {
   thread_local std::vector<ScoredGroup> groups;
-  router.FindGroups(canonical_query, kHomeGroupCount, /*min_primary_count=*/0, groups);
+  FindNearestGroups(router, canonical_query, groups);
+  return OfNearestGroups(groups, k);
+}
+
+HomeKey HomeKey::OfNearestGroups(std::span<const ScoredGroup> groups, size_t k) {
   HomeKey key{.groups = std::vector<GroupId>(groups.size()), .hash = k};
   std::ranges::transform(groups, key.groups.begin(), &ScoredGroup::id);
   for (const GroupId group : key.groups | std::views::take(kHashedGroupCount)) {

@@ -59,9 +59,15 @@ struct SkipLimits {
   uint32_t home_group_count = 0;
 };
 
+// Replaces `groups` with the few best groups of a query, on which its home and its predicted
+// difficulty depend.
+void FindNearestGroups(const Router& router, std::span<const float> canonical_query,
+                       std::vector<ScoredGroup>& groups);
+
 // All that the choice of a home depends on. It is cheap enough for a client to compute.
 struct HomeKey {
   static HomeKey OfQuery(const Router& router, std::span<const float> canonical_query, size_t k);
+  static HomeKey OfNearestGroups(std::span<const ScoredGroup> groups, size_t k);
 
   std::vector<GroupId> groups;  // Best first.
   // Of the best groups and k. Several shards cover most queries about equally well, and this
