@@ -22,9 +22,9 @@ cache off, eight load generators. Three alternating runs of 3 s each.
   40 nodes with 2 replicas would hold 60 to 80 bytes per vector and replica, against a cap of 8. It is
   also the floor of any one-round protocol, and even it misses the 8 ms mean on this network.
 - **Forwarding** saves the home shard's four messages but adds a hop for the 24 KB answer, and loses.
-- **Not built:** a home shard that sends the others a distance threshold, and a client that picks the
-  home node. Both need a probe model that sees only one shard's centroids. The first table row against
-  the second bounds their gain.
+- **Not built:** a home shard that sends the others a distance threshold. The first table row against the
+  second bounds its gain. The two rounds now mostly run within one node, which the client picks; see
+  [shard-overlap.md](shard-overlap.md).
 
 An attempt to compare the three on one shared machine gave CPU times between 1.5 and 1.7 ms for all of
 them, where a quiet minute had given 0.65 ms. It was discarded.
