@@ -7,6 +7,7 @@ from harness import generate_dataset, wait_until
 NODE_COUNT = 5
 # These tests run on loaded machines, where a deadline of milliseconds would refuse queries.
 BENCH_OPTIONS = {"k": "10:10", "slo_tail_ms": 30_000, "recall_queries": 0, "duration_s": 2}
+HOT_SPOT = {"hot_items": 1, "hot_share": 1, "hot_start_s": 0, "hot_ramp_s": 0}
 
 
 @pytest.fixture(scope="module")
@@ -14,8 +15,8 @@ def dataset(tmp_path_factory):
     return generate_dataset(tmp_path_factory.mktemp("dataset"))
 
 
-def start_index(start_cluster, dataset, list_cache_mb):
-    cluster = start_cluster(nodes=NODE_COUNT, list_cache_mb=list_cache_mb)
+def start_index(start_cluster, dataset, **options):
+    cluster = start_cluster(nodes=NODE_COUNT, **options)
     cluster.build("items", dataset.base_path, k_range="10:10", shards=NODE_COUNT)
     return cluster
 
@@ -44,11 +45,23 @@ def test_routed_queries_need_fewer_nodes_for_the_same_answers(start_cluster, dat
 
 def test_hot_spot_is_copied_to_other_nodes(start_cluster, dataset):
     cluster = start_index(start_cluster, dataset, list_cache_mb=16)
-    hot_spot = {"hot_items": 1, "hot_share": 1, "hot_start_s": 0, "hot_ramp_s": 0}
 
     def is_spread():
-        report = run_bench(cluster, dataset, saturate=True, **hot_spot)
+        report = run_bench(cluster, dataset, saturate=True, **HOT_SPOT)
         assert report["refused_by_code"].keys() <= {"RESOURCE_EXHAUSTED"}
         return report["event_counts"]["regions_copied"] >= NODE_COUNT - 2
 
     wait_until(is_spread)
+
+
+def test_lasting_hot_spot_gets_another_replica(start_cluster, dataset):
+    settings = {"controller.load_averaging_time_s": 2, "controller.min_balanced_lists_per_s": 1}
+    cluster = start_index(start_cluster, dataset, list_cache_mb=0, settings=settings)
+    admin = cluster.connect_admin()
+
+    def has_extra_replica():
+        run_bench(cluster, dataset, rate=100, **HOT_SPOT)
+        (version,) = admin.get_index("items").versions
+        return any(len(shard.ready_nodes) > 2 for shard in version.shards)
+
+    wait_until(has_extra_replica)

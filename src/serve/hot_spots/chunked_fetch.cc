@@ -9,7 +9,7 @@ namespace {
 
 // Two chunks in flight keep a link of 1 Gbit/s and a round trip of 2 ms busy.
 constexpr size_t kChunkBytes = size_t{256} << 10;
-constexpr size_t kMaxRunningChunkCount = 2;
+constexpr size_t kMaxRunningBytes = 2 * kChunkBytes;
 // A group block is about a quarter of a list.
 constexpr size_t kGroupsPerList = 4;
 
@@ -36,10 +36,11 @@ void ChunkedFetch::AddBlock(uint32_t shard, uint64_t block_id) {
   const size_t block_bytes =
       scope_.data().codec().list_bytes() / (kind_ == BlockKind::kGroup ? kGroupsPerList : 1);
   auto chunk = std::ranges::find_if(waiting_chunks_, [&](const Chunk& chunk) {
-    return chunk.shard == shard && chunk.block_ids.size() * block_bytes < kChunkBytes;
+    return chunk.shard == shard && chunk.byte_count < kChunkBytes;
   });
   if (chunk == waiting_chunks_.end()) chunk = waiting_chunks_.insert(chunk, {.shard = shard});
   chunk->block_ids.push_back(block_id);
+  chunk->byte_count += block_bytes;
 }
 
 void ChunkedFetch::Start(Callback on_done) {
@@ -48,12 +49,14 @@ void ChunkedFetch::Start(Callback on_done) {
 }
 
 void ChunkedFetch::FetchChunks(absl::Status status) {
-  while (status.ok() && !waiting_chunks_.empty() &&
-         running_fetches_.size() < kMaxRunningChunkCount) {
+  while (status.ok() && !waiting_chunks_.empty() && running_bytes_ < kMaxRunningBytes) {
     const auto fetch = running_fetches_.emplace(running_fetches_.end(), context_);
-    scope_.shard = waiting_chunks_.front().shard;
-    status = fetch->Start(scope_, kind_, waiting_chunks_.front().block_ids,
-                          [this, fetch](const auto& blocks) {
+    const Chunk& chunk = waiting_chunks_.front();
+    running_bytes_ += chunk.byte_count;
+    scope_.shard = chunk.shard;
+    status = fetch->Start(scope_, kind_, chunk.block_ids,
+                          [this, fetch, byte_count = chunk.byte_count](const auto& blocks) {
+                            running_bytes_ -= byte_count;
                             running_fetches_.erase(fetch);
                             FetchChunks(blocks.status());
                           });

@@ -40,6 +40,7 @@ class ChunkedFetch {
   struct Chunk {
     uint32_t shard = 0;
     std::vector<uint64_t> block_ids;
+    size_t byte_count = 0;
   };
 
   void FetchChunks(absl::Status status);
@@ -50,6 +51,7 @@ class ChunkedFetch {
   Callback on_done_;
   std::deque<Chunk> waiting_chunks_;
   std::list<BlockFetch> running_fetches_;
+  size_t running_bytes_ = 0;
 };
 
 }  // namespace flashvec

@@ -31,13 +31,7 @@ class CopyRegionJob final : public ShardJob, private JobEnvironment {
 
   void Start() override {
     if (context.is_copying_region) return Finish(absl::AbortedError("another copy is running"));
-    const size_t group_count = model().GetGroupCount(request.limit());
-    std::vector<ScoredGroup> groups;
-    cover_ =
-        FindCandidateGroups(scope.data().GetRoutingData(), request.query(), scope.shard,
-                            ScaleCount(group_count, context.cache != nullptr ? kGroupMargin : 1),
-                            /*min_primary_count=*/0, groups);
-    for (const ScoredGroup& group : groups) group_ids_.push_back(PackGroupId(group.id));
+    FindGroups();
     if (context.cache == nullptr) return Finish(CheckGroupsAreLocal());
 
     const std::vector<Member>& members = scope.pinned.view->members;
@@ -57,6 +51,20 @@ class CopyRegionJob final : public ShardJob, private JobEnvironment {
 
  private:
   const ProbeModel& model() const { return scope.data().probe_model(); }
+
+  void FindGroups() {
+    RoutingData routing = scope.data().GetRoutingData();
+    size_t group_count = model().GetGroupCount(request.limit());
+    if (context.cache != nullptr) {
+      group_count = ScaleCount(group_count, kGroupMargin);
+      // Nearby queries may also need a shard that the central one narrowly skips.
+      routing.skip_limits = {.max_skipped_share = routing.skip_limits.max_skipped_share / 2};
+    }
+    std::vector<ScoredGroup> groups;
+    cover_ = FindCandidateGroups(routing, request.query(), scope.shard, group_count,
+                                 /*min_primary_count=*/0, groups);
+    for (const ScoredGroup& group : groups) group_ids_.push_back(PackGroupId(group.id));
+  }
 
   absl::Status CheckGroupsAreLocal() const {
     if (FindMissingBlocks(context, scope.pinned, BlockKind::kGroup, group_ids_).empty()) {
