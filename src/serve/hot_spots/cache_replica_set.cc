@@ -2,8 +2,6 @@
 
 #include <algorithm>
 #include <chrono>
-#include <functional>
-#include <tuple>
 
 #include <absl/algorithm/container.h>
 
@@ -20,41 +18,16 @@ constexpr Duration kFailureRetryDelay = milliseconds(1000);
 // A repeated copy follows the region as it drifts, and restores evicted blocks.
 constexpr Duration kRefreshInterval = milliseconds(2000);
 
-// Returns how many of `groups` each member holds in its own shards.
-std::vector<size_t> CountHeldGroups(const PinnedVersion& pinned,
-                                    std::span<const ScoredGroup> groups) {
-  std::vector<size_t> counts(pinned.view->members.size());
-  std::vector<size_t> last_ranks(counts.size(), groups.size());
-  for (size_t rank = 0; rank < groups.size(); ++rank) {
-    const GroupId group = groups[rank].id;
-    for (const PartitionCopy& copy : pinned.data().shard_map().GetCopies(group.partition)) {
-      if ((copy.groups & GetGroupBit(group.index)) == 0) continue;
-      for (const MemberIndex member : pinned.version->shards[copy.shard].replicas) {
-        if (std::exchange(last_ranks[member], rank) != rank) ++counts[member];
-      }
-    }
-  }
-  return counts;
-}
-
 }  // namespace
 
-CacheReplicaSet::CacheReplicaSet(ThreadContext& context, const PinnedVersion& pinned, uint32_t home,
-                                 std::span<const ScoredGroup> groups)
+CacheReplicaSet::CacheReplicaSet(ThreadContext& context, const ServingView& view, uint32_t home)
     : context_(context), home_(home) {
-  const std::vector<Member>& members = pinned.view->members;
-  const std::vector<size_t> held_counts = CountHeldGroups(pinned, groups);
-  std::vector<std::tuple<size_t, uint64_t, MemberIndex>> ranks;
-  for (MemberIndex member = kLocalMember + 1; member < members.size(); ++member) {
-    if (context.cache == nullptr && held_counts[member] < groups.size()) continue;
-    // In quarters, so that the order depends little on the query that `groups` came from.
-    ranks.emplace_back(4 * held_counts[member] / groups.size(),
-                       CombineHashes(home, ComputeNodeKey(members[member])), member);
+  for (MemberIndex member = kLocalMember + 1; member < view.members.size(); ++member) {
+    candidates_.push_back(std::make_shared<Candidate>(member));
   }
-  std::ranges::sort(ranks, std::greater<>());
-  for (const auto& rank : ranks) {
-    candidates_.push_back(std::make_shared<Candidate>(std::get<2>(rank)));
-  }
+  std::ranges::sort(candidates_, {}, [&](const std::shared_ptr<Candidate>& candidate) {
+    return CombineHashes(home, ComputeNodeKey(view.members[candidate->member]));
+  });
 }
 
 bool CacheReplicaSet::IsUsable(const Candidate& candidate, TimePoint now) const {

@@ -8,7 +8,6 @@
 #include <span>
 #include <vector>
 
-#include "index/routing/router.h"
 #include "serve/thread_context.h"
 
 namespace flashvec {
@@ -23,10 +22,9 @@ struct RegionQuery {
 // one further copy at a time, so their number doubles with each round. Not thread-safe.
 class CacheReplicaSet {
  public:
-  // Orders the candidates: nodes whose own shards hold most of `groups` come first. The replicas of
-  // `home` arrive at the same order without communicating.
-  CacheReplicaSet(ThreadContext& context, const PinnedVersion& pinned, uint32_t home,
-                  std::span<const ScoredGroup> groups);
+  // Orders the candidates by rendezvous hashing, so that the replicas of `home` choose the same
+  // nodes without communicating, and the other homes of the same item choose different ones.
+  CacheReplicaSet(ThreadContext& context, const ServingView& view, uint32_t home);
 
   // Starts the copies that are needed for `node_count` cache replicas, and appends the keys of
   // those that are ready to `node_keys`.

@@ -30,9 +30,11 @@ class CopyRegionJob final : public ShardJob, private JobEnvironment {
   }
 
   void Start() override {
+    if (context.cache == nullptr) {
+      return Finish(absl::FailedPreconditionError("the list cache is off"));
+    }
     if (context.is_copying_region) return Finish(absl::AbortedError("another copy is running"));
     FindGroups();
-    if (context.cache == nullptr) return Finish(CheckGroupsAreLocal());
 
     const std::vector<Member>& members = scope.pinned.view->members;
     const auto source = std::ranges::find(members, request.source_node_id(), &Member::id);
@@ -54,23 +56,13 @@ class CopyRegionJob final : public ShardJob, private JobEnvironment {
 
   void FindGroups() {
     RoutingData routing = scope.data().GetRoutingData();
-    size_t group_count = model().GetGroupCount(request.limit());
-    if (context.cache != nullptr) {
-      group_count = ScaleCount(group_count, kGroupMargin);
-      // Nearby queries may also need a shard that the central one narrowly skips.
-      routing.skip_limits = {.max_skipped_share = routing.skip_limits.max_skipped_share / 2};
-    }
+    // Nearby queries may also need a shard that the central one narrowly skips.
+    routing.skip_limits = {.max_skipped_share = routing.skip_limits.max_skipped_share / 2};
+    const size_t group_count = ScaleCount(model().GetGroupCount(request.limit()), kGroupMargin);
     std::vector<ScoredGroup> groups;
     cover_ = FindCandidateGroups(routing, request.query(), scope.shard, group_count,
                                  /*min_primary_count=*/0, groups);
     for (const ScoredGroup& group : groups) group_ids_.push_back(PackGroupId(group.id));
-  }
-
-  absl::Status CheckGroupsAreLocal() const {
-    if (FindMissingBlocks(context, scope.pinned, BlockKind::kGroup, group_ids_).empty()) {
-      return absl::OkStatus();
-    }
-    return absl::FailedPreconditionError("the node lacks the region, and its list cache is off");
   }
 
   uint32_t FindShard(uint64_t group_id) const {

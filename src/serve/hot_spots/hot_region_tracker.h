@@ -35,6 +35,7 @@ class HotRegionTracker {
   explicit HotRegionTracker(ThreadContext& context) : context_(context) {}
 
   // Counts a query, and returns the keys of the cache replicas that can answer similar ones.
+  // Does nothing while the cache is off.
   std::vector<uint64_t> RecordQuery(const PinnedVersion& pinned, const Sample& sample,
                                     TimePoint now);
 

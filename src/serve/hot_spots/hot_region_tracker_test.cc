@@ -1,4 +1,4 @@
-// Node 0 holds every shard, and the others none unless a test says so. The test's thread plays a
+// Node 0 holds every shard, and the others none. The test's thread plays a
 // serving thread of node 0.
 #include "serve/hot_spots/hot_region_tracker.h"
 
@@ -22,15 +22,17 @@ using ::testing::IsEmpty;
 
 constexpr uint32_t kNodeCount = 5;
 constexpr uint32_t kK = 100;
+constexpr size_t kCacheBytes = size_t{64} << 20;
 
 class HotRegionTrackerTest : public ::testing::Test {
  protected:
-  void StartNodes(size_t cache_bytes, const std::set<uint32_t>& full_nodes = {0}) {
+  void StartNodes(std::optional<uint32_t> node_without_cache = std::nullopt) {
     for (uint32_t node = 0; node < kNodeCount; ++node) {
-      std::vector<uint32_t> shards(full_nodes.contains(node) ? BuiltVersion::kShardCount : 0);
+      std::vector<uint32_t> shards(node == 0 ? BuiltVersion::kShardCount : 0);
       std::iota(shards.begin(), shards.end(), 0);
-      nodes_.push_back(std::make_unique<InProcessNode>(*GetVersion().store, GetVersion().data,
-                                                       shards, cache_bytes));
+      nodes_.push_back(
+          std::make_unique<InProcessNode>(*GetVersion().store, GetVersion().data, shards,
+                                          node == node_without_cache ? 0 : kCacheBytes));
     }
     context_.peers.resize(kNodeCount);
     for (uint32_t node = 0; node < kNodeCount; ++node) {
@@ -41,7 +43,7 @@ class HotRegionTrackerTest : public ::testing::Test {
               .value());
     }
     context_.view = CreateView(0);
-    if (cache_bytes > 0) context_.cache = &cache_;
+    context_.cache = &cache_;
   }
 
   // Member m of a node's view is the node m positions after it.
@@ -119,10 +121,8 @@ class HotRegionTrackerTest : public ::testing::Test {
   HotRegionTracker tracker_{context_};
 };
 
-constexpr size_t kCacheBytes = size_t{64} << 20;
-
 TEST_F(HotRegionTrackerTest, CacheReplicasGiveTheSameAnswerWithoutTheHome) {
-  StartNodes(kCacheBytes);
+  StartNodes();
   const v1::SearchResponse expected = Search(0);
   ASSERT_TRUE(WaitForCacheReplicas({1, 2, 3, 4}));
   nodes_[0]->StopListening();
@@ -134,7 +134,7 @@ TEST_F(HotRegionTrackerTest, CacheReplicasGiveTheSameAnswerWithoutTheHome) {
 }
 
 TEST_F(HotRegionTrackerTest, CopiesSpreadFromCacheReplicas) {
-  StartNodes(kCacheBytes);
+  StartNodes();
   for (const uint32_t node : {2, 3, 4}) nodes_[node]->Pause();
   ASSERT_TRUE(WaitForCacheReplicas({1}));
   nodes_[0]->StopListening();
@@ -142,15 +142,13 @@ TEST_F(HotRegionTrackerTest, CopiesSpreadFromCacheReplicas) {
   EXPECT_TRUE(WaitForCacheReplicas({1, 2, 3}));
 }
 
-TEST_F(HotRegionTrackerTest, WithoutACacheOnlyANodeThatHoldsTheBlocksQualifies) {
-  StartNodes(/*cache_bytes=*/0, /*full_nodes=*/{0, 3});
-  // The tracker predicts which nodes qualify only if its own cache is off.
-  context_.cache = &cache_;
-  EXPECT_TRUE(WaitForCacheReplicas({3}));
+TEST_F(HotRegionTrackerTest, ANodeWithoutACacheIsNoCacheReplica) {
+  StartNodes(/*node_without_cache=*/2);
+  EXPECT_TRUE(WaitForCacheReplicas({1, 3, 4}));
 }
 
 TEST_F(HotRegionTrackerTest, OnlySimilarQueriesAtAHighRateAreAHotRegion) {
-  StartNodes(kCacheBytes);
+  StartNodes();
   TimePoint now = Clock::now();
   for (size_t i = 0; i < 1000; ++i) RecordQuery(i, milliseconds(1), now += milliseconds(2));
   for (size_t i = 0; i < 1000; ++i) RecordQuery(0, milliseconds(1), now += milliseconds(10));
@@ -160,7 +158,7 @@ TEST_F(HotRegionTrackerTest, OnlySimilarQueriesAtAHighRateAreAHotRegion) {
 }
 
 TEST_F(HotRegionTrackerTest, NamesNoCacheReplicaOnceTheRegionIsCold) {
-  StartNodes(kCacheBytes);
+  StartNodes();
   ASSERT_TRUE(WaitForCacheReplicas({1, 2, 3, 4}));
   EXPECT_THAT(RecordQuery(0, milliseconds(1), Clock::now() + std::chrono::seconds(1)), IsEmpty());
 }
