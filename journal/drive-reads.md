@@ -84,6 +84,21 @@ data and node, memory-backed drives:
 A unit of 1 also merges, since lists 12 apart are adjacent. The unit is 4: it has three quarters of the
 gain of 16. The machine was too busy to compare latencies for the last row.
 
+## Reading across gaps
+
+The small VMs' disks cost 18 µs for each read plus 0.6 µs for each KB, so reading a few unneeded lists to
+save a read looked promising. Counted on the lists of 1,000 queries over 10M generated vectors, 117 lists of
+8 KiB each:
+
+| Stripe unit, largest gap | **4, 0** | 4, 2 | 8, 2 | 16, 3 | 32, 5 |
+| --- | --- | --- | --- | --- | --- |
+| Reads | 98 | 92 | 85 | 78 | 71 |
+| MB | 0.96 | 1.02 | 1.06 | 1.16 | 1.37 |
+| Modelled ms on such a disk | 2.34 | 2.27 | 2.17 | 2.11 | 2.10 |
+| Ms on the busiest reference drive | 1.01 | 1.09 | 1.22 | 1.49 | 2.01 |
+
+It would gain at most 10% there and lose on the target's drives, where bytes bind. It was not built.
+
 ## Coalescing
 
 80% of 650 queries/s near one item, list cache off, memory-backed reference drives, two different items:
