@@ -186,7 +186,8 @@ TEST_F(QueryPathTest, LeavesScansToOtherReplicasWhileADriveIsStalled) {
   ExpectReferenceAnswer(MakeRequest(0, 3000));
   ASSERT_TRUE(WaitUntil([&] { return (nodes_[0]->GetLoadWord() & kStalledDrivesFlag) != 0; }));
   // More queries than the hedge budget covers.
-  for (size_t row = 0; row < 100; ++row) ExpectReferenceAnswer(MakeRequest(row, 3000), row % 3);
+  for (size_t row = 0; row < 100; ++row)
+    ExpectReferenceAnswer(MakeRequest(row, 3000), row % kNodeCount);
 }
 
 TEST_F(QueryPathTest, FailsOverUntilNoReplicaIsLeft) {

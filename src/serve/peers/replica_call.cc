@@ -32,7 +32,8 @@ constexpr uint64_t kCallsPerExploration = 32;
 // A call fails this early, which is about the time to merge and send an answer.
 constexpr Duration kErrorMargin = microseconds(200);
 constexpr Duration kHedgeMargin = milliseconds(1);
-// A replica that is silent for this many hedge delays has failed, so no hedge budget is needed.
+// A replica that is silent or stalled after this many hedge delays has failed, so no hedge budget
+// is needed.
 constexpr int kHedgeDelaysUntilFailure = 4;
 
 bool IsTimeoutOrOverload(const absl::Status& status) {
@@ -100,7 +101,6 @@ void ReplicaCall::AddAttempt(MemberIndex member, Duration penalty,
   Attempt attempt{.member = member, .penalty = penalty};
   if (member == kLocalMember) {
     attempt.load = context_.backlog.GetLoad(now);
-    if (ReadsLists() && context_.AreDrivesStalled(now)) attempt.penalty += kStalledPenalty;
   } else {
     attempt.peer = context_.peers[member];
     if (attempt.peer == nullptr) return;
@@ -111,10 +111,15 @@ void ReplicaCall::AddAttempt(MemberIndex member, Duration penalty,
       attempt.penalty += attempt.peer->mean_round_trip();
     }
     if (!absl::c_linear_search(involved_members, member)) attempt.penalty += kUninvolvedPenalty;
-    if (ReadsLists() && attempt.peer->AreDrivesStalled()) attempt.penalty += kStalledPenalty;
     if (!attempt.peer->IsResponsive()) attempt.penalty += kUnresponsivePenalty;
   }
+  if (ReadsLists() && AreDrivesStalled(attempt, now)) attempt.penalty += kStalledPenalty;
   attempts_.push_back(std::move(attempt));
+}
+
+bool ReplicaCall::AreDrivesStalled(const Attempt& attempt, TimePoint now) const {
+  return attempt.peer != nullptr ? attempt.peer->AreDrivesStalled()
+                                 : context_.AreDrivesStalled(now);
 }
 
 bool ReplicaCall::ReadsLists() const {
@@ -206,20 +211,20 @@ void ReplicaCall::OnTick(TimePoint tick_time) {
   RequestTickAt(expiry_time);
   const Attempt& latest = attempts_[started_count_ - 1];
   const Duration elapsed = tick_time - latest.start_time;
-  const bool is_stalled = latest.peer == nullptr && ReadsLists() &&
-                          latest.penalty < kStalledPenalty &&
-                          context_.AreDrivesStalled(Clock::now());
-  if (scope_.is_background || (elapsed < hedge_delay_ && !is_stalled)) return;
+  const bool is_stalled = ReadsLists() && AreDrivesStalled(latest, Clock::now());
+  const bool is_newly_stalled = is_stalled && latest.penalty < kStalledPenalty;
+  if (scope_.is_background || (elapsed < hedge_delay_ && !is_newly_stalled)) return;
 
   const bool is_silent =
-      latest.peer != nullptr &&
+      latest.peer != nullptr && elapsed >= hedge_delay_ &&
       !latest.peer->HasSentSince(std::max(latest.start_time, tick_time - hedge_delay_));
   if (is_silent && latest.peer->IsResponsive()) {
     context_.counters.RecordEvent(Event::kPeerSuspected);
     latest.peer->Suspect(Clock::now());
   }
   if (started_count_ == attempts_.size()) return;
-  const bool has_failed = is_silent && elapsed > kHedgeDelaysUntilFailure * hedge_delay_;
+  const bool has_failed =
+      (is_silent || is_stalled) && elapsed > kHedgeDelaysUntilFailure * hedge_delay_;
   // A hedged fetch would add its bytes to a network that is probably the cause of the delay.
   const bool is_fetch =
       method_ == pb::NODE_METHOD_FETCH_GROUPS || method_ == pb::NODE_METHOD_FETCH_LISTS;

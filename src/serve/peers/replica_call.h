@@ -23,7 +23,7 @@ enum class LocalExecution {
 };
 
 // Tries the replicas in order of health, load and distance. It fails over as soon as one fails, and
-// hedges when one takes longer than its load predicts or this node's drives stall. Shard requests
+// hedges when one takes longer than its load predicts or its drives stall. Shard requests
 // are deterministic, so the response does not depend on who answers. Reusable, and not thread-safe.
 class ReplicaCall final : private TickListener {
  public:
@@ -65,6 +65,7 @@ class ReplicaCall final : private TickListener {
 
   void AddAttempt(MemberIndex member, Duration penalty,
                   std::span<const MemberIndex> involved_members, TimePoint now);
+  bool AreDrivesStalled(const Attempt& attempt, TimePoint now) const;
   bool ReadsLists() const;
   Duration EstimateServiceTime() const;
   Duration ComputeHedgeDelay(TimePoint now) const;
