@@ -15,10 +15,10 @@ namespace {
 
 constexpr double kMeanSlopes[] = {0, 0.3, 0.45, 0.6};
 // The candidate limits of the list count, as quantiles of the unlimited counts.
-constexpr double kLimitQuantiles[] = {0.99, 0.997, 1};
+constexpr double kLimitQuantiles[] = {0.95, 0.975, 0.985, 0.99, 0.997, 1};
 // The largest count sets the tail latency and the size of the candidate messages. A policy may read
 // one more list on average for every 1 / kLimitCostWeight lists that it takes off the limit.
-constexpr double kLimitCostWeight = 0.02;
+constexpr double kLimitCostWeight = 0.04;
 
 // The floor offsets that are tried, in steps of 4% of the list count.
 constexpr double kFloorStep = 0.06;

@@ -88,7 +88,7 @@ absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history)
 // Skipping groups limits the recall that any list count can reach, so each design of the shards
 // after a failed calibration skips less.
 double ChooseSkippedShare(const BuildHistory& history) {
-  constexpr std::array kSharesOfMissRate = {1.0, 0.5, 0.0};
+  constexpr std::array kSharesOfMissRate = {0.5, 0.25, 0.0};
   const size_t attempt =
       std::min(history.CountStages(pb::STAGE_SHARD), kSharesOfMissRate.size()) - 1;
   return kSharesOfMissRate[attempt] * std::min(1 - history.spec().promise().target(), 0.1);
@@ -101,7 +101,7 @@ absl::Status SetDesignedShards(BuildHistory& history, pb::VersionManifest& manif
   manifest.set_format_version(kFormatVersion);
   *manifest.mutable_shards() = cut.shards();
   manifest.set_home_skipped_share(ChooseSkippedShare(history));
-  manifest.set_max_skipped_share(manifest.home_skipped_share() / 2);
+  manifest.set_max_skipped_share(manifest.home_skipped_share());
   manifest.set_home_group_count(
       std::max(kMinHomeGroupCount, history.spec().promise().max_k() / kResultsPerHomeGroup));
   return absl::OkStatus();
