@@ -1,76 +1,174 @@
-// Measures the Router of an index far larger than one machine can build. Each input vector stands
-// for the centroid of a group, about 1,200 indexed vectors. Vectors are noisier than centroids, so
-// the recall is pessimistic.
+// Measures routing in the centroid tree of an index far larger than one machine can build. Each
+// generated inner-product item stands for the centroid of a list, about 40 indexed vectors. Items
+// are noisier than centroids, so the recall is pessimistic.
 //
-// Usage: routing_benchmark BASE_FILE QUERY_FILE GROUP_COUNT
+// Usage: routing_benchmark LIST_COUNT THREAD_COUNT
 #include <algorithm>
 #include <cstdio>
+#include <mutex>
+#include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_format.h>
 
-#include "dataset/input_file.h"
-#include "dataset/vector_reader.h"
+#include "dataset/generator.h"
 #include "index/kernels/exact_search.h"
 #include "index/kernels/kmeans.h"
-#include "index/routing/centroid_block.h"
+#include "index/routing/cell_geometry.h"
+#include "index/routing/group_block.h"
 #include "index/routing/router.h"
 #include "util/clock.h"
+#include "util/parallel.h"
 
 namespace flashvec {
 namespace {
 
-constexpr size_t kGroupsPerPartition = 34;
-constexpr size_t kQueryCount = 500;
-// These groups hold most of the lists that a query reads.
-constexpr size_t kNearestGroupCount = 32;
+constexpr size_t kDimension = GeneratorOptions().dimension;
+constexpr size_t kListsPerGroup = 48;
+constexpr size_t kListsPerPartition = 1000;
+// Only the centroids of one region are in memory as float32, for each thread.
+constexpr size_t kListsPerRegion = 250'000;
+constexpr size_t kSampleRowsPerRegion = 256;
+constexpr size_t kQueryCount = 300;
+// About the number of lists that a query reads, and the candidates that the probe model looks at.
+constexpr size_t kBestListCount = 200;
+constexpr size_t kCandidateLimit = 800;
 
-using PartitionRows = std::vector<std::vector<uint32_t>>;
+using RowSets = std::vector<std::vector<uint32_t>>;
 
-Matrix ReadFirstRows(const std::string& path, size_t row_count) {
-  return ReadVectors(MakeLocalFile(path), {}, row_count).value().vectors;
+struct Partition {
+  std::vector<uint32_t> rows;  // The generator's row of each list.
+  std::vector<GroupBlock> groups;
+  std::string router_section;
+};
+
+struct ScanResult {
+  RowSets regions;
+  std::vector<std::vector<Neighbor>> best_lists;  // For each query. Ids are rows.
+};
+
+RowSets ClusterRows(MatrixView points, size_t mean_size) {
+  const size_t count = (points.row_count() + mean_size - 1) / mean_size;
+  return ListClusterMembers(RunKMeans(points, count, /*seed=*/1).assignments, count);
 }
 
-Router BuildRouter(MatrixView centroids, const PartitionRows& partitions) {
-  std::vector<std::string> sections;
-  for (const std::vector<uint32_t>& rows : partitions) {
-    Cells groups(centroids.dimension());
-    for (const uint32_t row : rows) groups.Append(centroids.row(row), /*radius=*/0, /*bias=*/0);
-    sections.push_back(EncodeRouterSection(kL2, groups, std::vector<uint32_t>(rows.size(), 1)));
+// Divides the rows into regions and finds the exact best rows of each query.
+ScanResult ScanRows(const EmbeddingGenerator& generator, size_t row_count, MatrixView queries,
+                    size_t thread_count) {
+  const size_t region_count = (row_count + kListsPerRegion - 1) / kListsPerRegion;
+  const PackedVectors centers(
+      RunKMeans(generator.GenerateItems(0, region_count * kSampleRowsPerRegion), region_count,
+                /*seed=*/1)
+          .centroids);
+  std::vector<uint32_t> assignments(row_count);
+  ExactSearch search(kInnerProduct, queries, kBestListCount);
+  std::mutex search_mutex;
+  RunInParallel(region_count, thread_count, [&](size_t chunk) {
+    const size_t first_row = chunk * kListsPerRegion;
+    const Matrix items =
+        generator.GenerateItems(first_row, std::min(kListsPerRegion, row_count - first_row));
+    std::ranges::copy(FindNearestColumns(items, centers), &assignments[first_row]);
+    const std::scoped_lock lock(search_mutex);
+    search.AddVectors(items, first_row);
+  });
+  return {ListClusterMembers(assignments, region_count), std::move(search).Finish()};
+}
+
+// `rows` has the generator's row of each of `centroids`.
+Partition BuildPartition(uint32_t partition_index, MatrixView centroids,
+                         std::span<const uint32_t> rows) {
+  constexpr PairFunction kFunction = PairFunction::kNegatedDotProduct;
+  Partition partition;
+  Cells groups(kDimension);
+  for (const std::vector<uint32_t>& members : ClusterRows(centroids, kListsPerGroup)) {
+    const ListId first_list{partition_index, static_cast<uint32_t>(partition.rows.size())};
+    Cells lists(kDimension);
+    for (const uint32_t member : members) {
+      lists.Append(centroids.row(member), /*radius=*/0, /*bias=*/0);
+      partition.rows.push_back(rows[member]);
+    }
+    AppendParentCell(kFunction, lists, groups);
+    partition.groups.emplace_back(first_list, CentroidBlock(kFunction, lists),
+                                  std::vector<uint16_t>(lists.size(), 1));
   }
-  return Router::Build(kL2, centroids.dimension(), sections).value();
+  partition.router_section =
+      EncodeRouterSection(kInnerProduct, groups, std::vector<uint32_t>(groups.size(), 1));
+  return partition;
 }
 
-void MeasureRouter(MatrixView centroids, MatrixView queries) {
-  const size_t partition_count = centroids.row_count() / kGroupsPerPartition + 1;
-  const PartitionRows partitions =
-      ListClusterMembers(RunKMeans(centroids, partition_count, 1).assignments, partition_count);
-  const Router router = BuildRouter(centroids, partitions);
-  absl::PrintF("%d groups in %d partitions, %.1f MB\n", router.group_count(), partition_count,
-               router.GetMemoryBytes() / 1e6);
+std::vector<Partition> BuildPartitions(const EmbeddingGenerator& generator, const RowSets& regions,
+                                       size_t thread_count) {
+  std::vector<size_t> first_partitions = {0};
+  for (const std::vector<uint32_t>& rows : regions) {
+    first_partitions.push_back(first_partitions.back() +
+                               (rows.size() + kListsPerPartition - 1) / kListsPerPartition);
+  }
+  std::vector<Partition> partitions(first_partitions.back());
+  RunInParallel(regions.size(), thread_count, [&](size_t region) {
+    if (regions[region].empty()) return;
+    Matrix centroids(0, kDimension);
+    for (const uint32_t row : regions[region])
+      centroids.AppendRows(generator.GenerateItems(row, 1));
+    size_t index = first_partitions[region];
+    for (std::vector<uint32_t>& members : ClusterRows(centroids, kListsPerPartition)) {
+      const Matrix member_centroids = GatherRows(centroids, members);
+      for (uint32_t& member : members) member = regions[region][member];
+      partitions[index] = BuildPartition(index, member_centroids, members);
+      ++index;
+    }
+  });
+  return partitions;
+}
 
-  const auto expected = SearchExactly(kL2, centroids, queries, kNearestGroupCount);
-  for (const size_t group_count : {64, 128, 256}) {
-    std::vector<std::vector<ScoredGroup>> results(queries.row_count());
-    const uint64_t start_bytes = GetThreadScannedCentroidBytes();
-    const double start_seconds = GetProcessCpuSeconds();
-    for (size_t i = 0; i < results.size(); ++i) {
-      router.FindGroups(queries.row(i), group_count, 0, results[i]);
+void MeasureRouting(const Router& router, std::span<const Partition> partitions, MatrixView queries,
+                    std::span<const std::vector<Neighbor>> best_lists, size_t group_count) {
+  std::vector<std::vector<ScoredList>> results(queries.row_count());
+  std::vector<ScoredGroup> groups;
+  std::vector<const GroupBlock*> blocks;
+  const uint64_t start_bytes = GetThreadScannedCentroidBytes();
+  const double start_seconds = GetProcessCpuSeconds();
+  for (size_t i = 0; i < results.size(); ++i) {
+    router.FindGroups(queries.row(i), group_count, /*min_primary_count=*/0, groups);
+    blocks.clear();
+    for (const auto& [score, id] : groups)
+      blocks.push_back(&partitions[id.partition].groups[id.index]);
+    ScoreGroups(kInnerProduct, queries.row(i), blocks, kCandidateLimit, results[i]);
+  }
+  const double cpu_us = 1e6 * (GetProcessCpuSeconds() - start_seconds);
+  const double megabytes = (GetThreadScannedCentroidBytes() - start_bytes) / 1e6;
+
+  double hit_count = 0;
+  for (size_t i = 0; i < results.size(); ++i) {
+    for (const ScoredList& list : results[i]) {
+      hit_count += std::ranges::count(
+          best_lists[i], partitions[list.id.partition].rows[list.id.index], &Neighbor::id);
     }
-    const double cpu_us = 1e6 * (GetProcessCpuSeconds() - start_seconds);
-    const uint64_t scanned_bytes = GetThreadScannedCentroidBytes() - start_bytes;
-    double hit_count = 0;
-    for (size_t i = 0; i < results.size(); ++i) {
-      for (const auto& [score, id] : results[i]) {
-        hit_count +=
-            std::ranges::count(expected[i], partitions[id.partition][id.index], &Neighbor::id);
-      }
-    }
-    absl::PrintF("%3d groups returned: %4.0f us, %4.0f KB scanned, %.3f of the nearest %d\n",
-                 group_count, cpu_us / results.size(), scanned_bytes / 1e3 / results.size(),
-                 hit_count / results.size() / kNearestGroupCount, kNearestGroupCount);
+  }
+  absl::PrintF("%4d groups: %4.0f us, %.2f MB scanned, %.3f of the best %d lists\n", group_count,
+               cpu_us / results.size(), megabytes / results.size(),
+               hit_count / results.size() / kBestListCount, kBestListCount);
+}
+
+void RunBenchmark(size_t list_count, size_t thread_count) {
+  const EmbeddingGenerator generator = EmbeddingGenerator::Create({}).value();
+  const Matrix queries = generator.GenerateQueries(0, kQueryCount);
+  const ScanResult scan = ScanRows(generator, list_count, queries, thread_count);
+  std::vector<Partition> partitions = BuildPartitions(generator, scan.regions, thread_count);
+  std::vector<std::string> sections;
+  size_t group_bytes = 0;
+  for (Partition& partition : partitions) {
+    sections.push_back(std::move(partition.router_section));
+    for (const GroupBlock& group : partition.groups) group_bytes += group.GetMemoryBytes();
+  }
+  const Router router = Router::Build(kInnerProduct, kDimension, sections).value();
+  absl::PrintF("%d lists, %d groups, %d partitions; router %.0f MB, group blocks %.0f MB\n",
+               list_count, router.group_count(), partitions.size(), router.GetMemoryBytes() / 1e6,
+               group_bytes / 1e6);
+  for (const size_t group_count : {128, 256, 320, 512, 1024}) {
+    MeasureRouting(router, partitions, queries, scan.best_lists, group_count);
   }
 }
 
@@ -78,12 +176,13 @@ void MeasureRouter(MatrixView centroids, MatrixView queries) {
 }  // namespace flashvec
 
 int main(int argc, char** argv) {
-  size_t group_count = 0;
-  if (argc != 4 || !absl::SimpleAtoi(argv[3], &group_count) || group_count == 0) {
-    std::fputs("Usage: routing_benchmark BASE_FILE QUERY_FILE GROUP_COUNT\n", stderr);
+  uint32_t list_count = 0;
+  size_t thread_count = 0;
+  if (argc != 3 || !absl::SimpleAtoi(argv[1], &list_count) || list_count == 0 ||
+      !absl::SimpleAtoi(argv[2], &thread_count) || thread_count == 0) {
+    std::fputs("Usage: routing_benchmark LIST_COUNT THREAD_COUNT\n", stderr);
     return 2;
   }
-  flashvec::MeasureRouter(flashvec::ReadFirstRows(argv[1], group_count),
-                          flashvec::ReadFirstRows(argv[2], flashvec::kQueryCount));
+  flashvec::RunBenchmark(list_count, thread_count);
   return 0;
 }

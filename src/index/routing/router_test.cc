@@ -95,6 +95,19 @@ TEST_P(RouterTest, DamagedBytesAreRejectedOrSafeToUse) {
               IsError(absl::StatusCode::kDataLoss, "trailing"));
 }
 
+TEST_P(RouterTest, ReadsTheStoredScanRatioAndTheHeaderWithoutOne) {
+  constexpr size_t kRatioOffset = 16;
+  std::string bytes = index_.router.Serialize();
+  bytes[kRatioOffset] = 0;
+  EXPECT_THAT(Router::Parse(bytes), IsError(absl::StatusCode::kDataLoss, "scan ratio 0"));
+
+  bytes[kRatioOffset] = 24;
+  const std::string bytes_without_ratio =
+      "FVR1" + bytes.substr(4, kRatioOffset - 4) + bytes.substr(kRatioOffset + 4);
+  ASSERT_OK_AND_ASSIGN(const Router router, Router::Parse(bytes_without_ratio));
+  EXPECT_EQ(router.Serialize(), bytes);
+}
+
 INSTANTIATE_TEST_SUITE_P(Metrics, RouterTest, ::testing::Values(kL2, kInnerProduct, kCosine));
 
 TEST(RouterEmptyPartitionTest, SkipsPartitionsWithoutGroups) {
