@@ -5,7 +5,8 @@ about which vectors a query needs. Figures are as in [spilling.md](spilling.md),
 generated 64-d vectors with the generator's queries, which come from another distribution. Norms are
 log-normal with sigma 0.25 (the preset) or 1.
 
-A list's score is -q.c - 3 r / sqrt(D) for the unit-length query q, the centroid c and the radius r.
+[list-ranking.md](list-ranking.md) later changed the score of finished lists. Here, a list's score is
+-q.c - 3 r / sqrt(D) for the unit-length query q, the centroid c and the radius r.
 It does not depend on the query's norm and needs no sign.
 
 | Spilling | Sigma 0.25 | Sigma 1 |

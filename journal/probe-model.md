@@ -101,3 +101,56 @@ and the gate refused a healthy build at k = 4,062 with a recall of 0.885. A dens
 that rarer. Instead, an interval that fails takes its upper knot throughout, and the gate runs again on
 the same queries. Reusing them is a small leak, but the second model reads strictly more, each interval
 is changed at most once, and a failure at a knot is still final.
+
+## Skipped groups and the tail rule
+
+With [overlapping shards](shard-overlap.md), a query stays on its home if that lacks few of its groups.
+On 2M preset vectors in 8 shards, keeping 73% of the queries there raised the lists at k = 1,000 from 44
+to 61. Mean recall was 0.911, so the tail rule was paying. The first table replays the policy search on
+recorded curves.
+
+| Option, k = 1,000 | Lists |
+| --- | --- |
+| Current policy | 63.7 |
+| A floor with slope 1 or 1.3 | 58.2 |
+| + the skipped share as a feature | 56.2 |
+| + a second regression for the tail | 56.5 |
+
+I expected the feature to solve it. But the queries in the tail were hard ones whose recall stopped at
+0.73 to 0.86 with any number of lists. They must not skip at all. The limit on the skipped share is
+therefore divided by the difficulty that the nearest groups predict. Weighting the skipped groups by a
+softmax of their scores instead of by rank predicted the loss hardly better (correlation 0.78 against 0.74).
+
+| Queries on one shard, replayed | 31% | 70% | 80% | 87% |
+| --- | --- | --- | --- | --- |
+| One limit for all | 44.4 | 51.9 | 83.2 | Promise not kept |
+| Divided by the square root of the difficulty | | 47.8 | 58.4 | 100.4 |
+| **Divided by the difficulty** | | 46.7 | 53.5 | 86.9 |
+
+A real calibration with 74% on one shard then needed 44.4 / 102.8 lists at k = 1,000 / 3,000, instead of
+60.6 / 118.2; that includes the adaptive group count. The default share was chosen on 10M preset vectors
+in 40 shards with an overlap of 6:
+
+| `--skipped-share` | 0 | **0.05** | 0.07 | 0.1 |
+| --- | --- | --- | --- | --- |
+| Queries on one shard | 52% | 87% | 90% | 92% |
+| Lists | 57.5 / 119.9 | 59.8 / 124.1 | 61.8 / 126.4 | 64.2 / 129.7 |
+
+## What the tail rule and the margin cost
+
+Replayed on the 4,600 fit curves of `sift`, as mean lists (largest count):
+
+| Policy | k = 1,000 | k = 3,000 |
+| --- | --- | --- |
+| No limit on the count | 132.5 (1,239) | 224.1 (1,288) |
+| Limit of 3 times the mean | 131.8 (397) | 223.9 (672) |
+| 2.5 times | Tail rule not kept | 223.4 (560) |
+| 2.25 times | | 225.7 (504) |
+| 2 times | | Tail rule not kept |
+| No tail rule | 128.5 (489) | 218.4 (759) |
+| A margin of 95% confidence only | 129.3 (939) | 219.5 (2,047) |
+
+A limit is nearly free until the queries that it cuts off fill the 1% tail, so on `sift` the largest
+count cannot fall below 2 to 3 times the mean. The search now also tries the 95th, 97.5th and 98.5th
+percentiles, and pays one list for every 25 that it takes off the limit. The margin costs 2% more than
+the least that the promise permits, which bounds what more calibration queries could gain. It stays.
