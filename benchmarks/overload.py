@@ -1,7 +1,9 @@
 """Measures throughput and recall under overload, and the time to recover from it.
 
 Replays normal load, then a multiple of the goodput, then normal load again, without a gap. Prints
-one JSON line. Only the overload uses the queries that are scored, so the recall is its own.
+one JSON line. Only the overload uses the first half of the queries, among which are the scored
+ones, so the recall is its own. If one machine cannot send the load, run this on several with the
+same --start-time and an equal share of --goodput.
 """
 
 import argparse
@@ -10,6 +12,7 @@ import json
 import random
 import statistics
 import tempfile
+import time
 from collections.abc import Iterator
 
 from benchmarks.request_log import BenchRun, create_parser, run_bench, summarize_periods
@@ -26,7 +29,7 @@ RECOVERED_INTERVAL_COUNT = 4
 
 def draw_second(second: int, rate: float, queries: range) -> Iterator[str]:
     """Yields the trace rows of one second: Poisson arrivals and freshly shuffled popularity."""
-    ranking = random.sample(queries, len(queries))
+    ranking = random.Random(second).sample(queries, len(queries))
     weights = list(
         itertools.accumulate((rank + 1) ** -ZIPF_EXPONENT for rank in range(len(queries)))
     )
@@ -38,7 +41,7 @@ def draw_second(second: int, rate: float, queries: range) -> Iterator[str]:
 
 def draw_trace(options: argparse.Namespace) -> Iterator[str]:
     yield "offset_us,query_index,k\n"
-    count = options.recall_queries
+    count = options.query_count // 2
     for second in range(2 * NORMAL_SECONDS + options.overload_s):
         if NORMAL_SECONDS <= second < NORMAL_SECONDS + options.overload_s:
             yield from draw_second(second, options.factor * options.goodput, range(count))
@@ -69,10 +72,9 @@ def find_recovery_seconds(
 
 def main() -> None:
     parser = create_parser(__doc__)
-    parser.add_argument("--groundtruth", help="default: search the build's input")
-    parser.add_argument(
-        "--recall-queries", type=int, default=1000, help="--queries needs twice as many rows"
-    )
+    parser.add_argument("--query-count", type=int, required=True, help="rows of --queries to use")
+    parser.add_argument("--groundtruth", required=True, help="for at most half of those rows")
+    parser.add_argument("--start-time", type=float, default=0, help="in Unix seconds")
     parser.add_argument("--factor", type=float, default=4, help="offered load over goodput")
     parser.add_argument("--overload-s", type=int, default=10)
     options = parser.parse_args()
@@ -80,9 +82,8 @@ def main() -> None:
     with tempfile.NamedTemporaryFile("w", suffix=".csv") as trace:
         trace.writelines(draw_trace(options))
         trace.flush()
-        arguments = ["--trace", trace.name, "--recall-queries", options.recall_queries]
-        if options.groundtruth:
-            arguments += ["--groundtruth", options.groundtruth]
+        time.sleep(max(0, options.start_time - time.time()))
+        arguments = ["--trace", trace.name, "--groundtruth", options.groundtruth]
         with run_bench(options, arguments) as run:
             pass
 
