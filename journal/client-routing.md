@@ -64,7 +64,8 @@ five stalling for a tenth of the time, Zipf(0.9), eight clients, 120 to 240 s. S
 
 The guess was wrong, and the term was removed. Hedging decides at low load and the choice of replica at
 high load. What remains is the most popular query, 4.5% of all, on two nodes or on one: no choice
-between them helps, only a third node does ([hot-spots.md](hot-spots.md)).
+between them helps, only further nodes do. The choice of the home now spreads one query over several
+shards ([shard-overlap.md](shard-overlap.md)), and cache replicas add more ([hot-spots.md](hot-spots.md)).
 
 **Pings caused false alarms.** The first version took a node for silent once a ping was later than 1.5
 times the mean, hedged all of its queries, and preferred any other node to it. With a 200 ms timeout

@@ -8,14 +8,12 @@ Shards follow the geometry, so the queries near a viral item need the same two r
 2,800 queries/s, moving 80% of the traffic onto one item made the cluster refuse 27% of all queries,
 and 35% after an instant jump, for as long as the item stayed hot. Extra replicas take seconds to load.
 
-## Design
+## First design: takeover by every coordinator
 
 Lists and group blocks are immutable and self-contained, and a shard request is a pure function. So
 each coordinator counts the remote blocks that its own queries use, copies the hot ones into its
 cache, and runs those requests itself once it lacks at most a tenth of their blocks. It needs no
 coordination or invalidation, the load spreads as evenly as the clients do, and answers are identical.
-
-## Measurements
 
 100M vectors on 40 two-core VMs, 2,800 queries/s (60% of saturation), a 100 ms timeout, the item moving
 every 3 s. One run of 5 to 7 s per cell; the table shows the share of all queries refused.
@@ -46,5 +44,56 @@ On 8 nodes over loopback (`text`, 5,000 queries/s, a 20 ms timeout, first versio
 cheap, the takeover was complete within the first 100 ms of an instant jump, with 2 refusals around
 the two jumps. Those nodes were not saturated by the hot item even without it.
 
-The next step would be to copy from coordinators that already have the blocks, as a tree, which would
-take the replicas' bandwidth out of the transition time.
+This mechanism remains for clients that do not route.
+
+## Second design: cache replicas
+
+Once the client sends each query to its home, no other coordinator sees the hot queries, so none
+copies anything. Someone has to name further nodes.
+
+| Who detects | Verdict |
+| --- | --- |
+| The client, by counting or by refusals | Not built. When 80% of 11,000 queries/s move over 1 s, the home's pair saturates after 100 ms, when the whole fleet of clients has sent 43 hot queries. With hundreds of clients, none has seen two |
+| The home, which forwards the excess | Not built. It would still receive 4,400 queries/s on each replica, at 0.6 ms of network CPU each |
+| **The home, which names other nodes in its answers** | One answer tells a new client everything, and detection needs five queries in all |
+
+- A **region** is the set of queries that share 70% of their best 32 groups with a first one. A
+  partition is too coarse: a node of a small index has only a few, so all would look hot. In 14 items
+  with 400 perturbed queries each, all queries joined their item's region, and had 1 to 4 best groups.
+  The client therefore keys the named nodes by best group and home.
+- The **load** of a region is the service time of its queries over 50 ms, each weighted by the number
+  of nodes among which its client chose. The home thus knows the total although it sees only its share.
+- The home asks nodes in rendezvous order to **copy** the region around the mean query. Each finished
+  copy is the source of the next, so the count doubles with each round, and the home sends only the
+  first two. A node is named only after its copy, so no query waits for one.
+
+### How much to copy
+
+3M vectors, the same 14 items, the copy centered on the mean of six queries. Of an item's next 400
+queries, those that a cache replica could not run from the copy alone:
+
+| Copy, as a multiple of the central query's blocks | Fetch some groups | Fetch some lists | Lack over 10%, and go to the home |
+| --- | --- | --- | --- |
+| 1 | 7 to 27 | 4 to 75 | 0 to 118 |
+| 1.5 | 0 to 7 | 0 to 48 | 0 to 17 |
+| 2 | 0 to 7 | 0 to 25 | 0 to 8 |
+| 3 | 0 to 7 | 0 to 6 | 0 |
+
+Shipped: 1.5 for groups and 1.75 for lists, which is about the union of what the 400 queries read.
+
+### First run, and what it changed
+
+10M vectors on 40 VMs, with shards that left most queries needing three nodes, at 6,000 queries/s and a
+20 ms timeout. Normal traffic missed 2.5 to 2.8%. Share missed by time since the move, over four moves:
+
+| Pattern | 0-100 ms | 100-175 | 175-250 | 250-500 | 500-1,000 | Later |
+| --- | --- | --- | --- | --- | --- | --- |
+| One item, over 1 s | 1.3% | 2.9% | 2.9% | 0.8% | 0.5% | 0.4% |
+| One item, instant jump | 61% | 30% | 2.1% | 0.13% | 0.28% | 0.07% |
+
+- A query scores about 500 groups, and looking each up in the list cache and parsing it took a quarter
+  of a node's CPU time. Copied groups now have their own cache, parsed and looked up by partition.
+- The first version (fff3b62) preferred nodes whose own shards hold most of the region, and used those
+  that hold all of it even with the cache off. Then the choice of the home was changed to spread one item
+  over about five homes ([shard-overlap.md](shard-overlap.md)). Those same nodes are now busy with the
+  item anyway, so both rules were removed. A node still reads the blocks that it holds from its drives.

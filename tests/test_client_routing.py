@@ -4,7 +4,7 @@ import pytest
 
 from harness import generate_dataset, wait_until
 
-NODE_COUNT = 5
+CLUSTER_SIZE = 5
 # These tests run on loaded machines, where a deadline of milliseconds would refuse queries.
 BENCH_OPTIONS = {"k": "10:10", "slo_tail_ms": 30_000, "recall_queries": 0, "duration_s": 2}
 HOT_SPOT = {"hot_items": 1, "hot_share": 1, "hot_start_s": 0, "hot_ramp_s": 0}
@@ -12,12 +12,14 @@ HOT_SPOT = {"hot_items": 1, "hot_share": 1, "hot_start_s": 0, "hot_ramp_s": 0}
 
 @pytest.fixture(scope="module")
 def dataset(tmp_path_factory):
-    return generate_dataset(tmp_path_factory.mktemp("dataset"))
+    return generate_dataset(tmp_path_factory.mktemp("dataset"), 60_000, dimension=8)
 
 
 def start_index(start_cluster, dataset, **options):
-    cluster = start_cluster(nodes=NODE_COUNT, **options)
-    cluster.build("items", dataset.base_path, k_range="10:10", shards=NODE_COUNT)
+    cluster = start_cluster(nodes=CLUSTER_SIZE, **options)
+    cluster.build(
+        "items", dataset.base_path, k_range="10:10", shards=CLUSTER_SIZE, skipped_share=0.3
+    )
     return cluster
 
 
@@ -35,7 +37,7 @@ def test_routed_queries_need_fewer_nodes_for_the_same_answers(start_cluster, dat
         return report["nodes_per_query"]
 
     # A descheduled node's queries go to other nodes.
-    wait_until(lambda: count_nodes("native") < count_nodes("grpc") - 0.15)
+    wait_until(lambda: count_nodes("native") < count_nodes("grpc") - 0.25)
     native_rows, grpc_rows = (
         cluster.search("items", dataset.query_path, 10, front_end=front_end)
         for front_end in ("native", "grpc")
@@ -49,7 +51,7 @@ def test_hot_spot_is_copied_to_other_nodes(start_cluster, dataset):
     def is_spread():
         report = run_bench(cluster, dataset, saturate=True, **HOT_SPOT)
         assert report["refused_by_code"].keys() <= {"RESOURCE_EXHAUSTED"}
-        return report["event_counts"]["regions_copied"] >= NODE_COUNT - 2
+        return report["event_counts"]["regions_copied"] >= CLUSTER_SIZE - 2
 
     wait_until(is_spread)
 

@@ -274,9 +274,9 @@ void ClientThread::ScheduleMonitor() {
                                (1 + queries_.size() / kQueriesPerMonitorInterval));
   monitor_timer_.async_wait([this](const asio::error_code&) {
     is_monitor_scheduled_ = false;
-    if (queries_.empty()) return;
+    if (nodes_ == nullptr) return;
     HedgeQueries();
-    ScheduleMonitor();
+    if (!queries_.empty()) ScheduleMonitor();
   });
 }
 
