@@ -37,7 +37,7 @@ std::string SerializeTable(size_t shard_count, uint64_t version) {
 }
 
 template <typename Request, typename Answer>
-RpcMethod CreateMethod(pb::NodeMethod number, Answer answer) {
+RpcMethod CreateMethod(pb::NodeMethod number, const Answer& answer) {
   return {static_cast<MethodNumber>(number), Role::kQuery,
           [answer](size_t /*thread_index*/, std::string_view bytes, ServerCall call) {
             Request request;

@@ -46,7 +46,8 @@ void HandleShardRequest(ShardService& service, pb::NodeMethod method, std::strin
 
 // Returns a method for clients that `answer` computes from the thread's view, without waiting.
 template <typename Request, typename Answer>
-RpcMethod CreateViewMethod(pb::NodeMethod number, const ServingThreads& threads, Answer answer) {
+RpcMethod CreateViewMethod(pb::NodeMethod number, const ServingThreads& threads,
+                           const Answer& answer) {
   return {static_cast<MethodNumber>(number), Role::kQuery,
           [&threads, answer](size_t index, std::string_view bytes, ServerCall call) {
             Request request;
