@@ -128,21 +128,31 @@ TEST(ClientTest, RepeatsTheQueriesOfAKilledNode) {
 }
 
 TEST(ClientTest, AvoidsAPausedNodeUntilItResponds) {
-  FakeNode paused(Answer);
+  // The node pauses with a query in progress. An idle node's pause may be noticed before any query.
+  std::promise<void> resumption;
+  const FakeNode paused([resumed = resumption.get_future().share()](
+                            const v1::SearchRequest& request, ServerCall call) {
+    resumed.wait_for(kTimeout);
+    Answer(request, std::move(call));
+  });
   const FakeNode healthy(Answer);
   Client client({.addresses = {paused.address(), healthy.address()}});
   ASSERT_TRUE(client.WaitUntilConnected(kTimeout));
-  paused.Pause();
   int repeated_count = 0;
-  for (int i = 0; i < 200; ++i) {
+  const auto search = [&] {
     const SearchResult result = client.Search(kQuery);
-    ASSERT_TRUE(result.ok()) << result.error_message;
+    EXPECT_TRUE(result.ok()) << result.error_message;
     repeated_count += result.attempt_count > 1;
-  }
+  };
+  EXPECT_TRUE(WaitUntil([&] {
+    search();
+    return paused.request_count() > 0;
+  }));
+  for (int i = 0; i < 200; ++i) search();
   EXPECT_GE(repeated_count, 1);
   EXPECT_LE(repeated_count, 20);
 
-  paused.Resume();
+  resumption.set_value();
   EXPECT_TRUE(WaitUntil([&] {
     EXPECT_EQ(CountResults(client, 50, ErrorCode::kOk), 50);
     return paused.request_count() > 50;

@@ -10,6 +10,7 @@ namespace flashvec {
 namespace {
 
 constexpr int kMaxLatencyMultiple = 16;
+constexpr int kTypicalLatencySampleCount = 64;
 
 // Lower is better.
 using Rank = std::tuple<NodeHealth, bool, NodeHealth>;
@@ -65,7 +66,9 @@ void NodeSelector::RecordLatency(size_t node, Duration latency, bool is_lower_bo
   // Without the cap, the answers after a long pause would dominate the averages for seconds.
   latency = std::min(latency, kMaxLatencyMultiple * typical_latency_);
   links_[node].RecordLatency(latency, is_lower_bound, typical_latency_, now);
-  if (!is_lower_bound) typical_latency_ += (latency - typical_latency_) / 64;
+  if (is_lower_bound) return;
+  latency_sample_count_ = std::min(latency_sample_count_ + 1, kTypicalLatencySampleCount);
+  typical_latency_ += (latency - typical_latency_) / latency_sample_count_;
 }
 
 void NodeSelector::MonitorNodes(TimePoint now) {

@@ -47,6 +47,7 @@ class NodeSelector {
   std::vector<NodeLink> links_;
   Random random_;
   Duration typical_latency_ = std::chrono::milliseconds(2);
+  int latency_sample_count_ = 0;
   // Scratch space of SelectNode.
   std::vector<size_t> candidates_;
 };
