@@ -213,7 +213,7 @@ def test_goodput_search_feeds_the_capacity_plan(cluster, dataset, tmp_path):
         "cores": 1,
     }
     same_fleet = json.loads(run_flashvec("plan", "--json", servers=3, **options).stdout)
-    assert same_fleet["reads_per_query"] == pytest.approx(report["lists_per_query"])
+    assert same_fleet["reads_per_query"] == pytest.approx(report["reads_per_query"])
     assert same_fleet["nodes_per_query"] == pytest.approx(report["nodes_per_query"])
     plan = json.loads(run_flashvec("plan", "--json", **options).stdout)
     assert plan["servers"] > plan["servers_by_resource"][plan["binding_resource"]]

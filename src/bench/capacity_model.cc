@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
+#include <iterator>
 #include <optional>
+#include <tuple>
 #include <utility>
 
 #include <absl/log/check.h>
@@ -15,24 +17,78 @@ namespace flashvec {
 namespace {
 
 constexpr uint32_t kMaxServerCount = 1'000'000;
-// The design limit of the centroids in RAM: 8 bytes per vector, replica and version at 128-d.
-constexpr double kRamBytesPerComponent = 8.0 / 128;
+// A node keeps the centroids of its lists in RAM.
+constexpr double kRamBytesPerListByte = 0.02;
 // A list enters RAM from the drive and leaves it for the CPU.
 constexpr double kRamTransfersPerByteRead = 2;
 constexpr double kRoutingBytesPerQuery = 1e6;
 // Over a narrower range, noise dominates the slope.
 constexpr double kMinFitRange = 1.5;
 
-// Returns b of the least-squares fit of y = a * x^b, if the values of x vary enough.
-std::optional<double> FitExponent(std::span<const std::pair<double, double>> points) {
-  if (points.empty()) return std::nullopt;
+using Points = std::vector<std::pair<double, double>>;
+
+struct Line {
+  double intercept = 0;
+  double slope = 0;
+};
+
+bool HasEnoughRange(const Points& points) {
+  if (points.empty()) return false;
   const auto [smallest, largest] = std::ranges::minmax(points);
-  if (largest.first < kMinFitRange * smallest.first) return std::nullopt;
-  SampleMoments log_x;
-  for (const auto& [x, y] : points) log_x.AddValue(std::log(x));
+  return largest.first >= kMinFitRange * smallest.first;
+}
+
+// The least-squares fit. The values of x must differ.
+Line FitLine(const Points& points) {
+  SampleMoments x_moments;
+  SampleMoments y_moments;
+  for (const auto& [x, y] : points) {
+    x_moments.AddValue(x);
+    y_moments.AddValue(y);
+  }
   double covariance = 0;
-  for (const auto& [x, y] : points) covariance += (std::log(x) - log_x.GetMean()) * std::log(y);
-  return covariance / (points.size() - 1) / log_x.GetVariance();
+  for (const auto& [x, y] : points) covariance += (x - x_moments.GetMean()) * y;
+  const double slope = covariance / (points.size() - 1) / x_moments.GetVariance();
+  return {y_moments.GetMean() - slope * x_moments.GetMean(), slope};
+}
+
+// Returns b of the fit of y = a * x^b, if the values of x vary enough.
+std::optional<double> FitExponent(Points points) {
+  if (!HasEnoughRange(points)) return std::nullopt;
+  for (auto& [x, y] : points) std::tie(x, y) = std::pair(std::log(x), std::log(y));
+  return FitLine(points).slope;
+}
+
+double GetRemoteNodeCount(const CostMeasurement& run) { return run.nodes_per_query - 1; }
+
+double GetLocalCpuMs(const CostMeasurement& run, const GrowthModel& growth) {
+  return std::max(0.0,
+                  run.cpu_ms_per_query - growth.cpu_ms_per_remote_node * GetRemoteNodeCount(run));
+}
+
+void FitFanOut(std::span<const CostMeasurement> measurements, GrowthModel& model) {
+  std::vector<CostMeasurement> runs;
+  std::ranges::copy_if(measurements, std::back_inserter(runs),
+                       [](const CostMeasurement& run) { return GetRemoteNodeCount(run) > 0; });
+  if (runs.empty()) return;
+  const double max_shard_count =
+      std::ranges::max(runs, {}, &CostMeasurement::shard_count).shard_count;
+  Points by_size;
+  for (const CostMeasurement& run : runs) {
+    if (run.shard_count == max_shard_count)
+      by_size.emplace_back(run.vector_count, GetRemoteNodeCount(run));
+  }
+  model.fan_out_size_exponent = FitExponent(by_size).value_or(model.fan_out_size_exponent);
+
+  Points by_shard_count;
+  for (const CostMeasurement& run : runs) {
+    by_shard_count.emplace_back(
+        run.shard_count,
+        GetRemoteNodeCount(run) / std::pow(run.vector_count, model.fan_out_size_exponent));
+  }
+  // In a fleet of a few nodes, one node holds most of the index, which exaggerates the growth.
+  model.fan_out_exponent =
+      std::min(1.0, FitExponent(by_shard_count).value_or(model.fan_out_exponent));
 }
 
 // Sets the costs per query of `estimate`.
@@ -50,15 +106,15 @@ void ExtrapolateCosts(const CapacityModel& model, FleetEstimate& estimate) {
   const double fan_out_growth =
       std::pow(shard_count / reference.shard_count, growth.fan_out_exponent) *
       std::pow(size_ratio, growth.fan_out_size_exponent);
-  // At most, each read is on its own node, and the coordinator is on another.
-  const double max_node_count = std::min(shard_count, estimate.reads_per_query + 1);
-  estimate.nodes_per_query =
-      std::clamp(reference.nodes_per_query * fan_out_growth, 1.0, max_node_count);
-  const double local_cpu_ms =
-      std::max(0.0, reference.cpu_ms_per_query -
-                        growth.cpu_ms_per_remote_node * (reference.nodes_per_query - 1));
-  estimate.cpu_ms_per_query =
-      local_cpu_ms * byte_growth + growth.cpu_ms_per_remote_node * (estimate.nodes_per_query - 1);
+  // At most, each read is on its own remote node.
+  const double remote_node_count = std::min(
+      {GetRemoteNodeCount(reference) * fan_out_growth, shard_count - 1, estimate.reads_per_query});
+  estimate.nodes_per_query = 1 + remote_node_count;
+
+  const double local_cpu_ms = GetLocalCpuMs(reference, growth);
+  const double fixed_cpu_ms = std::min(growth.fixed_cpu_ms, local_cpu_ms);
+  estimate.cpu_ms_per_query = fixed_cpu_ms + (local_cpu_ms - fixed_cpu_ms) * byte_growth +
+                              growth.cpu_ms_per_remote_node * remote_node_count;
 }
 
 std::vector<ResourceDemand> ComputeDemands(const CapacityModel& model, const FleetEstimate& costs) {
@@ -79,7 +135,7 @@ std::vector<ResourceDemand> ComputeDemands(const CapacityModel& model, const Fle
        rate * costs.reads_per_query / (drive_count * hardware.drive_reads_per_second), true},
       {"ram_bandwidth", rate * ram_traffic / hardware.ram_bytes_per_second, true},
       {"drive_capacity", flash_bytes / (drive_count * hardware.drive_bytes), false},
-      {"ram_capacity", component_count * kRamBytesPerComponent / hardware.ram_bytes, false}};
+      {"ram_capacity", flash_bytes * kRamBytesPerListByte / hardware.ram_bytes, false}};
   std::ranges::stable_sort(demands, std::greater(), &ResourceDemand::server_count);
   return demands;
 }
@@ -87,31 +143,20 @@ std::vector<ResourceDemand> ComputeDemands(const CapacityModel& model, const Fle
 }  // namespace
 
 GrowthModel FitGrowthModel(std::span<const CostMeasurement> measurements, GrowthModel defaults) {
-  const double max_shard_count =
-      std::ranges::max(measurements, {}, &CostMeasurement::shard_count).shard_count;
-  std::vector<std::pair<double, double>> reads_by_size;
-  std::vector<std::pair<double, double>> nodes_by_size;
+  Points lists_by_size;
+  Points cpu_by_bytes;
   for (const CostMeasurement& run : measurements) {
-    reads_by_size.emplace_back(run.vector_count,
-                               run.reads_per_query / std::pow(run.mean_k, defaults.k_exponent));
-    if (run.shard_count > 1 && run.shard_count == max_shard_count) {
-      nodes_by_size.emplace_back(run.vector_count, run.nodes_per_query);
-    }
+    // Concurrent queries share reads of a small index, so reads would overstate the growth.
+    lists_by_size.emplace_back(run.vector_count,
+                               run.lists_per_query / std::pow(run.mean_k, defaults.k_exponent));
+    cpu_by_bytes.emplace_back(run.bytes_per_query, GetLocalCpuMs(run, defaults));
   }
   GrowthModel model = defaults;
-  model.size_exponent = FitExponent(reads_by_size).value_or(defaults.size_exponent);
-  model.fan_out_size_exponent = FitExponent(nodes_by_size).value_or(defaults.fan_out_size_exponent);
-
-  std::vector<std::pair<double, double>> nodes_by_shard_count;
-  for (const CostMeasurement& run : measurements) {
-    if (run.shard_count == 1) continue;
-    nodes_by_shard_count.emplace_back(
-        run.shard_count,
-        run.nodes_per_query / std::pow(run.vector_count, model.fan_out_size_exponent));
+  model.size_exponent = FitExponent(lists_by_size).value_or(defaults.size_exponent);
+  if (HasEnoughRange(cpu_by_bytes)) {
+    model.fixed_cpu_ms = std::max(0.0, FitLine(cpu_by_bytes).intercept);
   }
-  // In a fleet of a few nodes, one replica serves several shards, which exaggerates the growth.
-  model.fan_out_exponent =
-      std::min(1.0, FitExponent(nodes_by_shard_count).value_or(defaults.fan_out_exponent));
+  FitFanOut(measurements, model);
   return model;
 }
 

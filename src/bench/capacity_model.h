@@ -16,8 +16,9 @@ struct CostMeasurement {
   double dimension = 0;
   double mean_k = 0;
   double shard_count = 0;
-  // Of one replica of all lists.
+  // Of one replica of all shards, so it includes their overlap.
   double list_bytes = 0;
+  double lists_per_query = 0;
   double reads_per_query = 0;
   double bytes_per_query = 0;
   double cpu_ms_per_query = 0;
@@ -26,20 +27,22 @@ struct CostMeasurement {
 
 // How costs change away from a measurement; journal/capacity-model.md derives the defaults.
 struct GrowthModel {
-  // Reads are proportional to vector_count^size_exponent * k^k_exponent.
+  // Lists and reads are proportional to vector_count^size_exponent * k^k_exponent.
   double size_exponent = 0.3;
   double k_exponent = 0.55;
-  // Nodes per query are proportional to
+  // The nodes of a query other than its home are proportional to
   // shard_count^fan_out_exponent * vector_count^fan_out_size_exponent.
   double fan_out_exponent = 0.85;
   double fan_out_size_exponent = -0.07;
-  // The messages to and from each node but the first. Other CPU time is proportional to bytes.
+  // CPU time is the sum of these two and a term that is proportional to bytes.
+  double fixed_cpu_ms = 0;
   double cpu_ms_per_remote_node = 0.12;
 };
 
-// Replaces the exponents of `defaults` that `measurements` determine by least-squares fits:
+// Replaces the values of `defaults` that `measurements` determine by least-squares fits:
 // size_exponent if vector counts differ, fan_out_size_exponent if they do at the largest shard
-// count, and fan_out_exponent if shard counts above 1 differ. `measurements` must not be empty.
+// count, fan_out_exponent if shard counts differ, and fixed_cpu_ms if bytes per query do. Runs
+// without remote nodes say nothing about fan-out. `measurements` must not be empty.
 GrowthModel FitGrowthModel(std::span<const CostMeasurement> measurements, GrowthModel defaults);
 
 struct ServerHardware {

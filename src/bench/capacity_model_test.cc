@@ -12,6 +12,7 @@ constexpr CostMeasurement kMeasurement{.vector_count = 1e6,
                                        .mean_k = 2000,
                                        .shard_count = 4,
                                        .list_bytes = 3e8,
+                                       .lists_per_query = 120,
                                        .reads_per_query = 100,
                                        .bytes_per_query = 1e6,
                                        .cpu_ms_per_query = 1.1,
@@ -47,8 +48,11 @@ TEST(CapacityModelTest, ExtrapolatesSizeKDimensionAndFanOut) {
   const FleetEstimate estimate = model.EstimateFleet(32);
   EXPECT_DOUBLE_EQ(estimate.reads_per_query, 400);
   EXPECT_DOUBLE_EQ(estimate.bytes_per_query, 8e6);
-  EXPECT_NEAR(estimate.nodes_per_query, 4, 1e-9);
-  EXPECT_NEAR(estimate.cpu_ms_per_query, 8 + 3 * 0.1, 1e-9);
+  EXPECT_NEAR(estimate.nodes_per_query, 1 + 2, 1e-9);
+  EXPECT_NEAR(estimate.cpu_ms_per_query, 8 + 2 * 0.1, 1e-9);
+
+  model.growth.fixed_cpu_ms = 0.25;
+  EXPECT_NEAR(model.EstimateFleet(32).cpu_ms_per_query, 0.25 + 8 * 0.75 + 2 * 0.1, 1e-9);
 }
 
 TEST(CapacityModelTest, FindsTheSmallestFleetAndItsBindingResource) {
@@ -72,17 +76,32 @@ TEST(CapacityModelTest, FindsTheSmallestFleetAndItsBindingResource) {
 TEST(CapacityModelTest, FitsOnlyTheExponentsThatTheMeasurementsDetermine) {
   CostMeasurement larger = kMeasurement;
   larger.vector_count *= 100;
-  larger.reads_per_query *= 10;
+  larger.lists_per_query *= 10;
   GrowthModel growth = FitGrowthModel(std::array{kMeasurement, larger}, {.fan_out_exponent = 0.7});
   EXPECT_NEAR(growth.size_exponent, 0.5, 1e-9);
   EXPECT_NEAR(growth.fan_out_size_exponent, 0, 1e-9);
   EXPECT_EQ(growth.fan_out_exponent, 0.7);
 
   larger.shard_count *= 16;
-  larger.nodes_per_query *= 2.0 / 10;
+  larger.nodes_per_query = 1 + 2.0 / 10;
   growth = FitGrowthModel(std::array{kMeasurement, larger}, {.fan_out_size_exponent = -0.5});
   EXPECT_EQ(growth.fan_out_size_exponent, -0.5);
   EXPECT_NEAR(growth.fan_out_exponent, 0.25, 1e-9);
+}
+
+TEST(CapacityModelTest, FitsTheFixedCpuTimeAndIgnoresTheFanOutOfLocalRuns) {
+  CostMeasurement larger = kMeasurement;
+  larger.vector_count *= 100;
+  larger.bytes_per_query *= 2;
+  larger.nodes_per_query = 1;
+  larger.cpu_ms_per_query = 1.6;
+  const GrowthModel defaults = MakeModel().growth;
+  const GrowthModel growth = FitGrowthModel(std::array{kMeasurement, larger}, defaults);
+  EXPECT_NEAR(growth.fixed_cpu_ms, 0.4, 1e-9);
+  EXPECT_EQ(growth.fan_out_size_exponent, defaults.fan_out_size_exponent);
+
+  larger.cpu_ms_per_query = 3;
+  EXPECT_EQ(FitGrowthModel(std::array{kMeasurement, larger}, defaults).fixed_cpu_ms, 0);
 }
 
 }  // namespace

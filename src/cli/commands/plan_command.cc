@@ -24,19 +24,19 @@ struct PlanArguments {
   std::optional<double> size_exponent;
   std::optional<double> fan_out_exponent;
   std::optional<double> fan_out_size_exponent;
+  std::optional<double> fixed_cpu_ms;
 };
 
 absl::StatusOr<CostMeasurement> ReadMeasurement(const std::filesystem::path& path) {
   const Json report = Json::parse(std::ifstream(path), nullptr, /*allow_exceptions=*/false);
   CostMeasurement measurement;
-  double list_count = 0;
   const std::pair<const char*, double*> fields[] = {
       {"/index/vector_count", &measurement.vector_count},
       {"/index/dimension", &measurement.dimension},
       {"/index/shard_count", &measurement.shard_count},
       {"/index/list_bytes", &measurement.list_bytes},
       {"/k_mean", &measurement.mean_k},
-      {"/lists_per_query", &list_count},
+      {"/lists_per_query", &measurement.lists_per_query},
       {"/reads_per_query", &measurement.reads_per_query},
       {"/bytes_read_per_query", &measurement.bytes_per_query},
       {"/cpu_ms_per_query", &measurement.cpu_ms_per_query},
@@ -49,9 +49,6 @@ absl::StatusOr<CostMeasurement> ReadMeasurement(const std::filesystem::path& pat
     }
     *field = report[pointer];
   }
-  // Queries share many reads of a small index, and almost none of a large one.
-  measurement.bytes_per_query *= list_count / measurement.reads_per_query;
-  measurement.reads_per_query = list_count;
   return measurement;
 }
 
@@ -72,6 +69,7 @@ absl::StatusOr<CapacityModel> BuildModel(const PlanArguments& arguments) {
   growth.fan_out_exponent = arguments.fan_out_exponent.value_or(growth.fan_out_exponent);
   growth.fan_out_size_exponent =
       arguments.fan_out_size_exponent.value_or(growth.fan_out_size_exponent);
+  growth.fixed_cpu_ms = arguments.fixed_cpu_ms.value_or(growth.fixed_cpu_ms);
   const KRange k = arguments.k_range;
   model.requirements.mean_k = k.max == 0 ? model.reference.mean_k : (k.min + k.max) / 2.0;
   if (model.requirements.dimension == 0) model.requirements.dimension = model.reference.dimension;
@@ -90,7 +88,8 @@ CommandResult FormatPlan(const CapacityModel& model, const FleetEstimate& fleet)
                                 {"size_ratio", size_ratio},
                                 {"size_exponent", model.growth.size_exponent},
                                 {"fan_out_exponent", model.growth.fan_out_exponent},
-                                {"fan_out_size_exponent", model.growth.fan_out_size_exponent}}};
+                                {"fan_out_size_exponent", model.growth.fan_out_size_exponent},
+                                {"fixed_cpu_ms", model.growth.fixed_cpu_ms}}};
   std::vector<std::vector<std::string>> rows = {{"RESOURCE", "SERVERS NEEDED, WITHOUT SPARES"}};
   for (const ResourceDemand& demand : fleet.demands) {
     result.json["servers_by_resource"][demand.name] = demand.server_count;
@@ -98,7 +97,7 @@ CommandResult FormatPlan(const CapacityModel& model, const FleetEstimate& fleet)
   }
   result.text = absl::StrFormat(
       "%d servers sustain %.0f queries/s with %d down. The binding resource is %s.\n"
-      "Per query: %.2f MB in %.0f reads, %.2f ms of CPU, %.1f nodes.\n"
+      "Per query: %.2f MB in %.0f reads, %.2f ms of CPU, %.2f nodes.\n"
       "This is an extrapolation to %.3g times the measured size, with reads growing as size^%.3f.\n"
       "\n%s",
       fleet.server_count, fleet.goodput_qps, model.requirements.spare_server_count,
@@ -173,12 +172,16 @@ void AddPlanCommand(CommandLine& command_line) {
       ->check(is_exponent);
   command
       .add_option("--fan-out-exponent", arguments.fan_out_exponent,
-                  "Nodes per query grow as servers^this")
+                  "Remote nodes per query grow as servers^this")
       ->check(is_exponent);
   command
       .add_option("--fan-out-size-exponent", arguments.fan_out_size_exponent,
-                  "Nodes per query change as vectors^this")
+                  "Remote nodes per query change as vectors^this")
       ->check(MakeRangeValidator(-1, 1));
+  command
+      .add_option("--fixed-cpu-ms", arguments.fixed_cpu_ms,
+                  "The CPU time of a query that does not grow with its bytes")
+      ->check(MakeRangeValidator(0, 100));
   command.add_option("--cpu-ms-per-remote-node", arguments.growth.cpu_ms_per_remote_node)
       ->check(MakeRangeValidator(0, 100));
 }
