@@ -109,12 +109,6 @@ void ShardMap::AddToShards(GroupId group, uint64_t weight, ShardWeights& weights
   }
 }
 
-uint32_t ShardMap::FindHome(const Router& router, std::span<const float> canonical_query,
-                            size_t k) const {
-  if (shard_count() == 1) return 0;
-  return FindHome(HomeKey::OfQuery(router, canonical_query, k));
-}
-
 uint32_t ShardMap::FindHome(const HomeKey& key) const {
   return ChooseHome(ListHomeCandidates(key), penalties_);
 }

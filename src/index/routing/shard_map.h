@@ -107,8 +107,7 @@ class ShardMap {
   // In ascending order of shards.
   std::span<const PartitionCopy> GetCopies(uint32_t partition) const;
 
-  // `router` must have partition_count() partitions.
-  uint32_t FindHome(const Router& router, std::span<const float> canonical_query, size_t k) const;
+  // The router of `key` must have partition_count() partitions.
   uint32_t FindHome(const HomeKey& key) const;
 
   // The shards that hold a group of `key`.

@@ -72,14 +72,14 @@ class HotRegionTrackerTest : public ::testing::Test {
     std::vector<ScoredGroup> groups;
     data.router().FindGroups(vector, /*group_count=*/4, /*min_primary_count=*/0, groups);
     const IndexView& index = context_.view->indexes.at("test");
-    const std::vector<uint64_t> keys =
-        tracker_.RecordQuery({context_.view, &index, index.FindVersion(1)},
-                             {.query = {vector, kK},
-                              .home = data.shard_map().FindHome(data.router(), vector, kK),
-                              .groups = groups,
-                              .service_time = service_time,
-                              .candidate_node_count = 1},
-                             now);
+    const std::vector<uint64_t> keys = tracker_.RecordQuery(
+        {context_.view, &index, index.FindVersion(1)},
+        {.query = {vector, kK},
+         .home = data.shard_map().FindHome(HomeKey::OfQuery(data.router(), vector, kK)),
+         .groups = groups,
+         .service_time = service_time,
+         .candidate_node_count = 1},
+        now);
     context_.io.poll();
     std::set<uint32_t> nodes;
     for (uint32_t node = 0; node < kNodeCount; ++node) {
