@@ -58,8 +58,12 @@ class CopyRegionJob final : public ShardJob, private JobEnvironment {
     RoutingData routing = scope.data().GetRoutingData();
     // Nearby queries may also need a shard that the central one narrowly skips.
     routing.skip_limits = {.max_skipped_share = routing.skip_limits.max_skipped_share / 2};
-    const size_t group_count = ScaleCount(model().GetGroupCount(request.limit()), kGroupMargin);
     std::vector<ScoredGroup> groups;
+    FindNearestGroups(*routing.router, request.query(), groups);
+    // Nearby queries may be harder than an easy central one.
+    const double difficulty = std::max(1.0, model().PredictDifficulty(groups));
+    const size_t group_count =
+        ScaleCount(model().GetGroupCount(request.limit(), difficulty), kGroupMargin);
     cover_ = FindCandidateGroups(routing, request.query(), scope.shard, group_count,
                                  /*min_primary_count=*/0, groups);
     for (const ScoredGroup& group : groups) group_ids_.push_back(PackGroupId(group.id));
