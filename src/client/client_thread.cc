@@ -21,6 +21,9 @@ using std::chrono::milliseconds;
 constexpr Duration kMonitorInterval = milliseconds(1);
 // The monitor visits every pending query, so it runs less often with more than this many.
 constexpr size_t kQueriesPerMonitorInterval = 1024;
+// A hedge may go to a node whose mean latency is this multiple of the remaining time, because most
+// answers are faster than the mean.
+constexpr int kHedgeLatencyMultiple = 2;
 // A query that crashes nodes must not reach all of them.
 constexpr size_t kMaxDeliveredAttemptCount = 3;
 
@@ -173,9 +176,9 @@ bool ClientThread::StartBudgetedAttempt(Query& query, const NodeRequirements& re
   return true;
 }
 
-bool ClientThread::StartAttemptOnIdleReplica(Query& query, TimePoint now) {
-  return StartBudgetedAttempt(
-      query, {.max_latency = query.timer.expiry() - now, .worst_health = NodeHealth::kHealthy});
+bool ClientThread::StartAttemptOnIdleReplica(Query& query, Duration max_latency) {
+  return StartBudgetedAttempt(query,
+                              {.max_latency = max_latency, .worst_health = NodeHealth::kHealthy});
 }
 
 void ClientThread::HandleReply(Query& query, size_t node,
@@ -239,7 +242,7 @@ void ClientThread::HandleError(Query& query, size_t node, const absl::Status& er
     link.RecordOverload(now);
     // Without a route, the overloaded node may be one that every coordinator needs.
     if (!query.route.replicas.empty() && query.pending_attempts.empty() &&
-        StartAttemptOnIdleReplica(query, now)) {
+        StartAttemptOnIdleReplica(query, query.timer.expiry() - now)) {
       return;
     }
   }
@@ -298,7 +301,9 @@ void ClientThread::HedgeQueryIfDue(Query& query, TimePoint now) {
       link.IsPingOverdue()
           ? age >= HedgePolicy::GetHedgeDelayOfLateNode(timeout, nodes_->typical_latency())
           : age >= hedge_policy_.GetHedgeDelay(timeout) && query.pending_attempts.size() == 1;
-  if (!is_due || StartAttemptOnIdleReplica(query, now)) return;
+  if (!is_due ||
+      StartAttemptOnIdleReplica(query, kHedgeLatencyMultiple * (query.timer.expiry() - now)))
+    return;
   // Another node may reach a replica that this client cannot.
   if (link.GetHealth(now) >= NodeHealth::kSilent && link.IsPingOverdue()) {
     StartBudgetedAttempt(query, {.worst_health = NodeHealth::kRefusing});

@@ -76,8 +76,8 @@ class ClientThread {
   bool StartAttempt(Query& query, NodeRequirements requirements = {});
   // The same, within the budget for requests that add to the cluster's load.
   bool StartBudgetedAttempt(Query& query, const NodeRequirements& requirements);
-  // The same, only on a node that can still answer in time and without its peers.
-  bool StartAttemptOnIdleReplica(Query& query, TimePoint now);
+  // The same, only on a node that can answer within `max_latency` and without its peers.
+  bool StartAttemptOnIdleReplica(Query& query, Duration max_latency);
   void HandleReply(Query& query, size_t node, const absl::StatusOr<std::string_view>& reply);
   absl::StatusOr<SearchResult> ParseAnswer(const Query& query, std::string_view reply);
   void HandleError(Query& query, size_t node, const absl::Status& error);
