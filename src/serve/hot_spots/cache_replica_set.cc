@@ -38,6 +38,8 @@ bool CacheReplicaSet::IsUsable(const Candidate& candidate, TimePoint now) const 
 void CacheReplicaSet::Update(const PinnedVersion& pinned, const RegionQuery& query,
                              size_t node_count, TimePoint now, std::vector<uint64_t>& node_keys) {
   const std::vector<MemberIndex>& home_replicas = pinned.version->shards[home_].replicas;
+  // The pinned view may be older than a candidate's membership.
+  const std::vector<Member>& members = context_.view->members;
   bool has_idle_source = true;
   for (const std::shared_ptr<Candidate>& candidate : candidates_) {
     if (candidate->source && now >= candidate->next_copy_time) {
@@ -47,7 +49,7 @@ void CacheReplicaSet::Update(const PinnedVersion& pinned, const RegionQuery& que
     if (!IsUsable(*candidate, now) || absl::c_contains(home_replicas, candidate->member)) continue;
     if (node_count-- == 0) return;
     if (candidate->IsReady(now)) {
-      node_keys.push_back(ComputeNodeKey(pinned.view->members[candidate->member]));
+      node_keys.push_back(ComputeNodeKey(members[candidate->member]));
       if (now >= candidate->next_copy_time) StartCopy(pinned, query, candidate, now);
     } else if (now >= candidate->next_copy_time && has_idle_source) {
       candidate->source = FindIdleSource(home_replicas.size(), now);
@@ -85,7 +87,7 @@ void CacheReplicaSet::StartCopy(const PinnedVersion& pinned, const RegionQuery& 
   request.mutable_query()->Assign(query.vector.begin(), query.vector.end());
   request.set_limit(query.k);
   if (const MemberIndex source = candidate->source.value_or(kLocalMember); source != kLocalMember) {
-    request.set_source_node_id(pinned.view->members[source].id);
+    request.set_source_node_id(context_.view->members[source].id);
   }
   candidate->next_copy_time = now + kCopyTimeout;
   context_.peers[candidate->member]->Send(

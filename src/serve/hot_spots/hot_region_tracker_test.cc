@@ -42,7 +42,7 @@ class HotRegionTrackerTest : public ::testing::Test {
           RpcChannel::Create(context_.io, nodes_[node]->address(), Security::CreateLoopbackOnly())
               .value());
     }
-    context_.view = CreateView(0);
+    pinned_view_ = context_.view = CreateView(0);
     context_.cache = &cache_;
   }
 
@@ -71,9 +71,9 @@ class HotRegionTrackerTest : public ::testing::Test {
     const std::span<const float> vector = GetVersion().vectors.row(row);
     std::vector<ScoredGroup> groups;
     data.router().FindGroups(vector, /*group_count=*/4, /*min_primary_count=*/0, groups);
-    const IndexView& index = context_.view->indexes.at("test");
+    const IndexView& index = pinned_view_->indexes.at("test");
     const std::vector<uint64_t> keys = tracker_.RecordQuery(
-        {context_.view, &index, index.FindVersion(1)},
+        {pinned_view_, &index, index.FindVersion(1)},
         {.query = {vector, kK},
          .home = data.shard_map().FindHome(HomeKey::OfQuery(data.router(), vector, kK)),
          .groups = groups,
@@ -118,6 +118,7 @@ class HotRegionTrackerTest : public ::testing::Test {
   std::vector<std::unique_ptr<InProcessNode>> nodes_;
   ListCache cache_;
   ThreadContext context_;
+  std::shared_ptr<const ServingView> pinned_view_;
   HotRegionTracker tracker_{context_};
 };
 
@@ -145,6 +146,15 @@ TEST_F(HotRegionTrackerTest, CopiesSpreadFromCacheReplicas) {
 TEST_F(HotRegionTrackerTest, ANodeWithoutACacheIsNoCacheReplica) {
   StartNodes(/*node_without_cache=*/2);
   EXPECT_TRUE(WaitForCacheReplicas({1, 3, 4}));
+}
+
+TEST_F(HotRegionTrackerTest, AQueryMayHavePinnedItsViewBeforeACacheReplicaJoined) {
+  StartNodes();
+  ASSERT_TRUE(WaitForCacheReplicas({1, 2, 3, 4}));
+  ServingView old_view = *context_.view;
+  old_view.members.resize(2);
+  pinned_view_ = std::make_shared<ServingView>(old_view);
+  EXPECT_TRUE(WaitForCacheReplicas({1, 2, 3, 4}));
 }
 
 TEST_F(HotRegionTrackerTest, OnlySimilarQueriesAtAHighRateAreAHotRegion) {
