@@ -1,12 +1,15 @@
 """The Python package against a real cluster."""
 
 import asyncio
+import time
+from unittest.mock import Mock
 
+import grpc
 import numpy as np
 import pytest
 
 import flashvec
-from flashvec._base_client import AttemptTimeouts
+from flashvec._base_client import AttemptTimeouts, Epochs, SearchCall
 from flashvec.v1 import admin_service_pb2, build_service_pb2
 from harness import search_exactly, wait_until
 
@@ -159,6 +162,17 @@ def test_attempt_leaves_time_for_another_node_if_answers_are_fast(latency, remai
     for _ in range(100):
         timeouts.record_latency(latency)
     assert timeouts.compute_timeout(remaining) == expected
+
+
+def test_attempts_that_time_out_restore_the_whole_timeout():
+    timeouts = AttemptTimeouts()
+    for _ in range(100):
+        timeouts.record_latency(0.001)
+    error = Mock(code=lambda: grpc.StatusCode.DEADLINE_EXCEEDED, details=lambda: "")
+    call = SearchCall(Mock(), [], 0.0, Epochs(), timeouts, attempt_start=time.monotonic() - 0.01)
+    for _ in range(2):
+        call.handle_error(Mock(), error)
+    assert timeouts.compute_timeout(0.02) == 0.02
 
 
 def test_publish_fails_over_from_a_paused_leader(start_cluster, input_directory):

@@ -84,7 +84,7 @@ class Epochs:
 
 
 class AttemptTimeouts:
-    """Divides a query's timeout among its attempts, by the latency of recent answers."""
+    """Divides a query's timeout among its attempts, by the latency of recent attempts."""
 
     def __init__(self) -> None:
         self._mean_seconds = _AMPLE_ATTEMPT_SECONDS / _MIN_ATTEMPT_LATENCY_MULTIPLE
@@ -135,6 +135,9 @@ class SearchCall:
         if code not in FAILOVER_CODES:
             raise self.last_error from None
         node.record_failure()
+        if code == grpc.StatusCode.DEADLINE_EXCEEDED:
+            # Otherwise a latency above half of the timeout would fail every attempt, forever.
+            self.timeouts.record_latency(time.monotonic() - self.attempt_start)
 
     def handle_response(self, node: Node, response: Any) -> SearchResult:
         node.backoff_seconds = node.backoff_end = 0.0
