@@ -23,8 +23,9 @@
 namespace flashvec {
 namespace {
 
-// The sample for the design of the shards: 131,072 queries of 64 dimensions.
-constexpr size_t kTrafficSampleValueCount = size_t{1} << 23;
+// The sample for the design of the shards, which needs about 3 KB of memory for each query.
+constexpr size_t kMaxTrafficQueryCount = 131'072;
+constexpr size_t kMaxTrafficValueCount = 64 * kMaxTrafficQueryCount;
 
 struct QuerySample {
   pb::QuerySource source = pb::QUERY_SOURCE_BASE_VECTORS;
@@ -121,7 +122,9 @@ absl::Status WriteQuerySamples(TaskContext& context, pb::BuildLayout& layout) {
   const pb::BuildSpec& spec = context.spec();
   const bool designs_shards =
       spec.shard_count() > 1 && (!spec.has_base_manifest() || spec.reshard());
-  const size_t traffic_count = designs_shards ? kTrafficSampleValueCount / layout.dimension() : 0;
+  const size_t traffic_count =
+      designs_shards ? std::min(kMaxTrafficQueryCount, kMaxTrafficValueCount / layout.dimension())
+                     : 0;
   ASSIGN_OR_RETURN(const QuerySample sample,
                    SampleQueries(spec, layout.dimension(), layout.query_count() + traffic_count,
                                  context.store()));
