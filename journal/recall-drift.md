@@ -32,6 +32,13 @@ The third row is why a version calibrated on base vectors says so. On `text`, wh
 distributed like its items, calibration on base vectors held (0.903 to 0.918 on real queries at k up
 to 100).
 
+With overlapping shards, the deep probe at first stayed in the same home as the query, so both answers
+lacked the same neighbors. With 8 disjoint shards and a `home_skipped_share` raised to 0.5 after calibration,
+true recall was 0.68 and the estimate 0.97. Deep probes now ignore that share, and the estimate is 0.57. On a
+mild shift the difference is small: 1.5M `sift` rows in 16 shards with overlap 4, designed for one half of the
+query space and searched with the other, had a recall of 0.912 at k = 1,000, estimated as 0.918 before and 0.915
+after. A deep probe still skips `max_skipped_share`, because the gates of format 1 were measured that way.
+
 ## Which queries to recalibrate on
 
 | Option | Outcome |

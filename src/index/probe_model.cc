@@ -129,6 +129,12 @@ ProbeModel ProbeModel::WithFixedCounts(uint32_t group_count, uint32_t list_count
   return model;
 }
 
+ProbeModel ProbeModel::WithoutHomeSkipping() const {
+  ProbeModel model = *this;
+  model.allows_home_skipping_ = false;
+  return model;
+}
+
 double ProbeModel::PredictDifficulty(std::span<const ScoredGroup> nearest_groups) const {
   if (!proto_.has_difficulty() || nearest_groups.empty()) return 1;
   return ClampDifficulty(

@@ -32,6 +32,10 @@ class ProbeModel {
   // that of a typical query. For deep probes and calibration.
   ProbeModel WithFixedCounts(uint32_t group_count, uint32_t list_count) const;
 
+  // A copy with which no query is confined to its home shard by `home_skipped_share`.
+  ProbeModel WithoutHomeSkipping() const;
+
+  bool allows_home_skipping() const { return allows_home_skipping_; }
   const pb::ProbeModel& proto() const { return proto_; }
 
   // The lists that a query needs relative to a typical query, from 1/4 to 4, as far as the result
@@ -54,6 +58,7 @@ class ProbeModel {
   explicit ProbeModel(pb::ProbeModel proto) : proto_(std::move(proto)) {}
 
   pb::ProbeModel proto_;
+  bool allows_home_skipping_ = true;
 };
 
 // The arithmetic of ProbeModel, which the fit of a model must reproduce. `features` has one value

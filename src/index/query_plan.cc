@@ -52,6 +52,7 @@ void QueryPlan::Start(const RoutingData& routing, QuerySpec query) {
   difficulty_ = routing.probe_model->PredictDifficulty(nearest_groups_);
   // More lists make up for the groups that an easy query skips, but not for those of a hard one.
   routing_.skip_limits.home_skipped_share /= std::max(difficulty_, kMinSkipDifficulty);
+  if (!routing.probe_model->allows_home_skipping()) routing_.skip_limits.home_skipped_share = 0;
   PlanScoring();
 }
 
