@@ -71,5 +71,8 @@ None was misread.
 | Configuration | 28 | 9, all invalid TOML or invalid values |
 | Trace | 43 | 31 by the hand-written parser, among them quoted fields and another column order. Arrow's CSV reader replaced it |
 
+The fuzzer of the routing formats ran for the first time: 14 million inputs in 10 minutes, with no
+finding. That was before the `FVR2` header.
+
 Reading the code found the one silent loss: a directory scan skipped `part-1.jsonl.gz` like any
 unknown file, and built the index from the other parts. That is now an error.
