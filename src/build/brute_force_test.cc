@@ -149,6 +149,7 @@ TEST_P(BruteForceTest, AnswersAgree) {
   spec.set_encoding(encoding);
   spec.set_copies(1 + random.NextBelow(8));
   spec.set_shard_count(1 + random.NextBelow(4));
+  spec.set_shard_overlap(1 + seed / 2 % 4 * 0.5);
   spec.set_partition_vector_count(100 + random.NextBelow(400));
   spec.mutable_promise()->set_max_k(20);
   ASSERT_OK_AND_ASSIGN(const LocalBuild build, Build(spec));
