@@ -257,5 +257,25 @@ TEST_F(BuildTest, RecalibrationSharesTheListsOfItsBase) {
   EXPECT_THAT(Build(spec), IsError(StatusCode::kFailedPrecondition, "was deleted"));
 }
 
+TEST_F(BuildTest, ReshardsAVersionOfFormat1WhichHasNoPartitionGraph) {
+  pb::BuildSpec base_spec = MakeSpec(kL2, MakeGaussianMatrix(2'000, 8));
+  base_spec.set_partition_vector_count(100);
+  ASSERT_OK_AND_ASSIGN(LocalBuild base, Build(base_spec));
+  base.manifest.set_format_version(1);
+  base.manifest.clear_partition_graph();
+  ASSERT_OK_AND_ASSIGN(base.manifest_ref,
+                       WriteObject(*store_, "format-1", base.manifest.SerializeAsString()));
+
+  pb::BuildSpec spec = MakeRecalibrationSpec(base, MakeGaussianMatrix(500, 8, 2));
+  spec.set_reshard(true);
+  spec.set_shard_count(4);
+  spec.set_shard_overlap(2);
+  ASSERT_OK_AND_ASSIGN(const LocalBuild build, Build(spec));
+  EXPECT_EQ(build.manifest.format_version(), kFormatVersion);
+  EXPECT_EQ(build.manifest.shards_size(), 4);
+  EXPECT_EQ(build.manifest.list_set_id(), base.manifest.list_set_id());
+  EXPECT_OK(VerifyVersion(*store_, build.manifest, /*thread_count=*/1));
+}
+
 }  // namespace
 }  // namespace flashvec
