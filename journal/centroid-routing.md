@@ -133,3 +133,22 @@ queries on a loaded machine; the scores are bit-identical.
 The router itself went from 43-54 µs to 17-26 µs, mostly by its narrower beam. What remains is address
 translation and RAM latency: by its instruction count the arithmetic needs about 15 µs. Huge pages would save about 2% of a
 query's CPU, but need an arena for each loaded shard.
+
+### A tree of 100 million lists
+
+`routing_benchmark 100000000 8` now measures both steps of routing. Generated 64-d inner-product items
+stand for the list centroids of about 4 billion vectors, in 2.1M groups and 100,202 partitions. The router
+takes 137 MB and the group blocks 5.0 GB. One run of 300 queries, at a load average of about 80, with the
+same group count for every query:
+
+| Groups | MB scanned | µs | Share of the exact best 200 lists | The same with 2.5M lists |
+| --- | --- | --- | --- | --- |
+| 128 | 0.43 | 121 | 0.796 | 0.913 |
+| 256 | 0.84 | 196 | 0.913 | 0.961 |
+| 320 | 1.04 | 272 | 0.936 | 0.970 |
+| 512 | 1.64 | 344 | 0.966 | 0.983 |
+| 1,024 | 3.24 | 758 | 0.985 | 0.995 |
+
+A tree 40 times larger costs 14% more bytes for a given group count, but misses twice as many lists
+within 1 MB. At 200 billion vectors calibration may therefore have to exceed the limit. A run with 250M
+lists was stopped for lack of CPU time; it would have fitted in RAM.

@@ -85,6 +85,24 @@ The cheaper settings were rejected because a list is read far more often than it
 With two million vectors in 270 small partitions, 56 neighbor partitions instead of 96 cost 2% (99.4 /
 186.1 against 97.4 / 182.8). A task takes as many as fit in 128 MB, about 76 for `sift`.
 
+## Copy counts and list sizes in full builds
+
+The first million vectors of `sift` at 2.5 bits, with the [current ranking](list-ranking.md), real codes
+and calibration: the gate's means at k = 1,000 / 3,000, from one `local_build_benchmark` run each.
+
+| Copies | List size | Entries | Lists read | MB read | Flash and centroid RAM, relative |
+| --- | --- | --- | --- | --- | --- |
+| 4 | 12 KiB | 266 | 66.6 / 113.8 | 0.82 / 1.40 | 0.5, 0.5 |
+| **8** | **12 KiB** | 266 | 58.3 / 103.3 | 0.72 / 1.27 | 1, 1 |
+| 12 | 12 KiB | 266 | 56.7 / 103.1 | 0.70 / 1.27 | 1.5, 1.5 |
+| 8 | 8 KiB | 174 | 81.5 / 150.6 | 0.67 / 1.23 | 1, 1.5 |
+| 8 | 24 KiB | 542 | 34.2 / 56.8 | 0.84 / 1.40 | 1, 0.5 |
+| 16 | 24 KiB | 542 | 37.0 / 57.8 | 0.91 / 1.42 | 2, 1 |
+
+The last column is computed from the copies and the entries. Beyond 8 copies nothing is gained. Lists of
+8 KiB save 3-7% of the bytes for 40-46% more reads and half as much RAM again. Lists of 24 KiB cost 10-17%
+more bytes and save over 40% of the reads and half the RAM, which suits a fleet that is bound by either.
+
 ## Wrong guesses
 
 - **The sample size would limit the gain.** Three times the queries gave 2%. Wide ramps regularize
