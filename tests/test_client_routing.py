@@ -6,7 +6,7 @@ from harness import generate_dataset, wait_until
 
 CLUSTER_SIZE = 5
 # These tests run on loaded machines, where a deadline of milliseconds would refuse queries.
-BENCH_OPTIONS = {"k": "10:10", "slo_tail_ms": 30_000, "recall_queries": 0, "duration_s": 2}
+BENCH_OPTIONS = {"slo_tail_ms": 30_000, "recall_queries": 0, "duration_s": 2}
 HOT_SPOT = {"hot_items": 1, "hot_share": 1, "hot_start_s": 0, "hot_ramp_s": 0}
 
 
@@ -15,15 +15,16 @@ def dataset(tmp_path_factory):
     return generate_dataset(tmp_path_factory.mktemp("dataset"), 60_000, dimension=8)
 
 
-def start_index(start_cluster, dataset, **options):
+def start_index(start_cluster, dataset, k=10, **options):
     cluster = start_cluster(nodes=CLUSTER_SIZE, **options)
     cluster.build(
-        "items", dataset.base_path, k_range="10:10", shards=CLUSTER_SIZE, skipped_share=0.3
+        "items", dataset.base_path, k_range=f"{k}:{k}", shards=CLUSTER_SIZE, skipped_share=0.3
     )
     return cluster
 
 
-def run_bench(cluster, dataset, **options):
+def run_bench(cluster, dataset, k=10, **options):
+    options["k"] = f"{k}:{k}"
     return cluster.run_json(
         "bench", "items", queries=dataset.query_path, **BENCH_OPTIONS, **options
     )
@@ -46,10 +47,12 @@ def test_routed_queries_need_fewer_nodes_for_the_same_answers(start_cluster, dat
 
 
 def test_hot_spot_is_copied_to_other_nodes(start_cluster, dataset):
-    cluster = start_index(start_cluster, dataset, list_cache_mb=16)
+    # One burst of these queries is a hot spot, even if the load generator is starved.
+    load = {"k": 3000, "saturate": True, "concurrency": 200, "timeout_ms": 60_000}
+    cluster = start_index(start_cluster, dataset, k=load["k"], list_cache_mb=16)
 
     def is_spread():
-        report = run_bench(cluster, dataset, saturate=True, **HOT_SPOT)
+        report = run_bench(cluster, dataset, **load, **HOT_SPOT)
         assert report["refused_by_code"].keys() <= {"RESOURCE_EXHAUSTED"}
         return report["event_counts"]["regions_copied"] >= CLUSTER_SIZE - 2
 
