@@ -76,3 +76,12 @@ latencies or 35% of its timeout, and a node without the shard is used only after
 **Hedges that cannot finish.** Near saturation the hedge delay rose to its limit of 13 ms, and the
 client still spent 10% more load on attempts with 7 ms left and a mean latency of 10 ms. A hedge now
 needs a replica whose mean latency fits into the remaining time.
+
+On 100M vectors with drive files on the VMs' disks, that rule was too strict: 80% of the missed
+queries were never hedged, with three quarters of the budget unused. A hedge now accepts a replica
+whose mean latency is up to twice the remaining time. In the simulation, with unequal queries and slow
+nodes added, dropping the condition changes nothing (0.36% missed against 0.40%), while hedging at
+half of the timeout at the latest exhausts the budget under load (2.0% against 1.3%). On 10 VMs at
+4,000 queries/s, two generators ran the two rules at the same time and swapped them for four runs:
+0.08, 1.17, 0.25 and 0.07% missed with the lenient rule, and 0.23, 0.29, 0.23 and 0.07% with the strict
+one. No gain was measured.

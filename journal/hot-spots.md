@@ -97,3 +97,11 @@ Shipped: 1.5 for groups and 1.75 for lists, which is about the union of what the
   that hold all of it even with the cache off. Then the choice of the home was changed to spread one item
   over about five homes ([shard-overlap.md](shard-overlap.md)). Those same nodes are now busy with the
   item anyway, so both rules were removed. A node still reads the blocks that it holds from its drives.
+
+### Ten nodes
+
+25M vectors, an overlap of 6, 2,500 queries/s, three moves in each run. Every pattern missed at most
+0.004% of the queries after the first move, with a p99.9 of 11 to 13 ms against 12 to 19 ms for normal
+traffic, and killing a home replica of the hot item missed none of the next 15,055. But the run without
+cache replicas missed none either: an item's five homes already cover most of ten nodes. Normal traffic
+caused 0 or 1 copies in 8 s, so the earlier loss from copying popular queries is gone at this rate.
