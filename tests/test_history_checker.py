@@ -92,13 +92,31 @@ def test_answer_that_names_the_wrong_version(history):
         pytest.param(scan_lists(1, (0, 1)), id="dropped_shard"),
         pytest.param(scan_lists(1, (0, 2)), id="skipped_list"),
         pytest.param(sorted(scan_lists(1))[: K - 1], id="truncated"),
-        pytest.param(scan_lists(1, (0, 0, 1, 2)), id="repeated_id"),
         pytest.param([(distance + 1e-6, id) for distance, id in scan_lists(1)], id="distances"),
     ],
 )
 def test_inexact_answer(history, entries):
     add_search(history, entries)
     assert find_violated_promises(history) == {"exact answer"}
+
+
+def test_repeated_id(history):
+    add_search(history, scan_lists(1, (0, 0, 1, 2)))
+    assert find_violated_promises(history) == {"exact answer", "distinct ordered ids"}
+
+
+@pytest.mark.parametrize(
+    ("ids", "distances"),
+    [
+        pytest.param([1, 1], [0, 1], id="repeated_id"),
+        pytest.param([1, 2], [1, 0], id="descending_distances"),
+        pytest.param([2, 1], [0, 0], id="descending_ids_in_a_tie"),
+        pytest.param([1, 2], [0, float("nan")], id="nan_distance"),
+    ],
+)
+def test_malformed_reference_answer(history, ids, distances):
+    history.add_event(events.ReferenceAnswer(0, 0, 1, history.add_answer(ids, distances)))
+    assert find_violated_promises(history) == {"distinct ordered ids"}
 
 
 def test_late_success_is_excused_only_by_a_stall_of_the_recorder(history):

@@ -45,6 +45,7 @@ class Checker:
             "published version": self._check_publications,
             "one version": self._check_id_ranges,
             "exact answer": self._check_answers,
+            "distinct ordered ids": self._check_answer_order,
             "denylist": self._check_denied_ids,
             "deadline": self._check_deadlines,
             "explicit error": self._check_error_codes,
@@ -101,6 +102,15 @@ class Checker:
                 key = (search.version, search.denylist_revision, search.request)
                 if first_answers.setdefault(key, search.answer) != search.answer:
                     yield f"the same version and revision gave {first_answers[key]} before {search}"
+
+    def _check_answer_order(self) -> Iterator[str]:
+        """Covers the reference answers too, which share every deterministic bug of the engine."""
+        for number, answer in self._answers.items():
+            entries = list(zip(answer.distances, answer.ids, strict=True))
+            if len(set(answer.ids)) != len(answer.ids):
+                yield f"answer {number} repeats an id"
+            elif not all(earlier < later for earlier, later in itertools.pairwise(entries)):
+                yield f"answer {number} is not ordered by distance and then by id"
 
     def _check_denied_ids(self) -> Iterator[str]:
         denial_epochs = {id: denial.epoch for denial in self._denials[::-1] for id in denial.ids}
