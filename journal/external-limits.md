@@ -72,7 +72,8 @@ None was misread.
 | Trace | 43 | 31 by the hand-written parser, among them quoted fields and another column order. Arrow's CSV reader replaced it |
 
 The fuzzer of the routing formats ran for the first time: 14 million inputs in 10 minutes, with no
-finding. That was before the `FVR2` header.
+finding. After the `FVR2` header was added, its round-trip check failed on `FVR1` input, which is
+rewritten with the new header. It now expects that, and ran 3 million more inputs without a finding.
 
 Reading the code found the one silent loss: a directory scan skipped `part-1.jsonl.gz` like any
 unknown file, and built the index from the other parts. That is now an error.

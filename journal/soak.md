@@ -41,3 +41,7 @@ From the second quarter to the fourth, the resident memory of nodes and controll
 0.9 MiB, or 0.7 to 1.5 KiB per cycle. Since the heap profiles show no leak, that is probably those
 buffers and the allocator's fragmentation; a longer run would tell. The drive figure is a high-water
 mark, which rises whenever more versions than ever before are within their grace period at once.
+
+A run of 20 minutes at 22f6016 had 395 cycles and answered all 225,644 queries. Descriptors, keys and
+store entries were the same as above. Its nodes ended at 37.6 to 39.2 MiB, after steps of about 3 MiB like
+those of the first half hour above, so it is too short to show a plateau.

@@ -2,6 +2,7 @@
 #include <cmath>
 #include <cstddef>
 #include <cstdint>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -16,7 +17,10 @@ namespace {
 void FuzzRouter(std::string_view bytes) {
   const auto router = Router::Parse(bytes);
   if (!router.ok()) return;
-  CHECK(router->Serialize() == bytes);
+  // An FVR1 router is written as FVR2, whose header has the scan ratio after the first 16 bytes.
+  std::string serialized = router->Serialize();
+  if (bytes.starts_with("FVR1")) serialized.erase(16, sizeof(uint32_t)).replace(0, 4, "FVR1");
+  CHECK(serialized == bytes);
   std::vector<ScoredGroup> groups;
   router->FindGroups(std::vector(router->dimension(), kMaxComponentMagnitude), 2, 1000, groups);
   for (const auto& [score, id] : groups) {
