@@ -11,8 +11,31 @@ roofline, and the stages ran two to three times slower in a node than in their b
 On a shared VM, two identical nodes that ran at the same moment on neighboring cores differed by 7%, and
 one node by 2x within minutes. No change below is that large. So a throwaway build switched between
 variants every three queries, timed the stages with the time-stamp counter, and compared trimmed means per
-list. Two identical variants then agree within about 4% on a stage. The machine had a load average of 30
-to 55, which makes all of these times about 1.5 times those of an idle one.
+list. Two identical variants then agreed within 4% on a stage, but stages that a variant does not touch moved
+by up to 15%, so the smaller gains below are uncertain. This was a Zen 5 VM with a load average of 30 to 55,
+which makes all of these times about 1.5 times those of an idle one.
+
+## Roofline
+
+`sift` at saturation on an idle Zen 3 VM (AVX2), at 99ab323: 194 lists, 157 reads and 2.38 MB per query.
+The measured times are `perf` shares of 1,800 µs. Every limit but the last is from the same VM.
+
+| Stage | Limit, µs | Basis | Measured, µs |
+| --- | --- | --- | --- |
+| Routing | 110 | 0.9 MB at the 8.2 GB/s at which one core checksums DRAM | 167 |
+| Submission and completion | 588 | 3.75 µs per read: `fio`, io_uring, batches of 32, the same file | 583 in the kernel, 77 in the scheduler |
+| Checksum | 209 | `scan_benchmark`, in cache | 229 |
+| Scan | 315 | The same | 436 |
+| Selection and merge | 138 | The same | 140 |
+| Messages and the event loop | 43 | A plain TCP server ([transport.md](transport.md)) | 65 |
+| Allocation, copies, other threads | 0 | | 101 |
+| **CPU** | **1,403** | | **1,800, or 1.28x** |
+| Drives | 1,587 | 2.38 MB at 1.5 GB/s | 85% to 96% busy in three of four runs, 66% in one |
+
+Three of these limits are this code's own speed in cache. The AVX-512 scan is 1.7 to 2 times its count of
+operations ([scan-kernel.md](scan-kernel.md)); halving the limits of the scan and the selection to allow
+for that gives 1.53x. The kernel's share is at its limit, and the drives bind at about the same rate as the
+core, so further gains need fewer bytes and reads.
 
 ## Changes
 
@@ -62,5 +85,34 @@ for moving LRU nodes. This change was not timed.
 The simulation also shows that only the service time matters for goodput: with 1.9 ms, first in, first out
 misses 0.003% at 200 queries/s and 0.04% at 300.
 
-gRPC's extra CPU time is in the library: 70% of it on its 16 event-engine threads, the rest in `Finish`.
-The size of that pool follows the machine's cores and has no setting.
+gRPC's extra CPU time is in the library: 70% of it on its event-engine threads, and the rest on the serving
+thread. Nothing was tried against it.
+
+Six serving threads on one virtual disk used 4.0 ms per query at k = 1,000, where two used 2.1 to 2.6 ms for
+the same throughput. A third of the samples were spin locks and sleeps of the block layer, mostly under
+`blk_mq_get_tag`. The guess was that 6 x 192 reads overflow the disk's 256 tags, but a queue depth of 36 for
+each thread also took 4.0 ms. It is unfixed. A disk with a queue for each core was not available.
+
+## Against the baseline
+
+Three alternating rounds of `benchmarks/measure_node.py` on the idle Zen 3 VM, each commit with its own
+index. 99ab323 has all changes above, and the new list ranking. 0c97ca0 adds the difficulty rule of the
+probe model, and ran alone on another such VM.
+
+| | `baseline` | 99ab323 | 0c97ca0 |
+| --- | --- | --- | --- |
+| `sift`, k = 1,000: MB, reads | 1.88, 119 | 1.88, 127 | 1.77, 121 |
+| `sift`, k = 1,000: CPU ms | 1.38, 1.79, 1.61 | 1.43, 1.66, 1.37 | 1.33, 1.55, 1.29 |
+| `sift`, k = 3,000: CPU ms | 2.28, 3.07, 2.33 | 2.23, 2.30, 2.28 | 2.00, 2.04, 2.00 |
+| `sift`, saturation | 574, 503, 493 | 584, 420, 605 | 627, 626, 568 |
+| `sift`, 60 s at 200 queries/s: % refused | 0.151, 0.017, 0.008 | 0.285, 0.033, 0.042, 0.075 | 0.008, 0.017, 0.008 |
+| `sift`, 60 s at 225 and 250: % refused | | 0.216 and 0.308 | At 250: 0.074, 0.121 |
+| `text`, k = 1,000: CPU ms | 0.54, 0.68, 0.60 | 0.58, 0.55, 0.57 | |
+| `text`, k = 3,000: CPU ms | 0.91, 1.16, 0.96 | 0.91, 0.93, 0.84 | |
+| `text`, saturation | 1,600, 1,334, 1,441 | 1,598, 1,212, 1,661 | |
+| `text`, one memory-backed thread | 1,786, 1,678, 1,644 | 1,819, 1,943, 1,913 | |
+| `text`, 60 s at 800 queries/s: % refused | 0.017, 0.036, 0 | 0, 0, 0 | |
+
+The one-thread ranges of the first two columns overlap, except for `text` in memory. So the stage gains,
+which were measured and tuned on Zen 5, are not established end to end on Zen 3, and 99ab323 refused no
+fewer `sift` queries than the baseline. The last column gained mostly by reading fewer lists.

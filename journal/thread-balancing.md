@@ -25,5 +25,21 @@ each reply carries that thread's load.
 
 One connection to a node with five threads kept 4.93 cores busy, where it was limited to one.
 
+Three alternating rounds on an idle Zen 3 VM with memory-backed drives. The second commit also has the
+changes of [node-roofline.md](node-roofline.md).
+
+| 16 threads | `baseline` | 99ab323 |
+| --- | --- | --- |
+| `sift`, queries/s | 6,956, 5,712, 6,264 | 7,797, 7,609, 7,975 |
+| `sift`, share of 16 x one thread | 0.68, 0.61, 0.64 | 0.77, 0.79, 0.74 |
+| `text`, queries/s | 19,181, 15,824, 18,304 | 24,823, 21,814, 24,861 |
+| `text`, share of 16 x one thread | 0.67, 0.59, 0.70 | 0.85, 0.70, 0.81 |
+| Busy cores | 13.2 to 14.4 | 15.2 to 15.9 |
+| `sift`, p99.9 in ms | 181 to 284 | 57 to 66 |
+
+The goal of 0.85 is missed. What remains is CPU time per query, which is 16% to 39% higher with 16 threads.
+Sixteen independent `scan_benchmark` processes slow down as much, from 908 µs to a mean of 1,120, or 0.81,
+so the limit is probably the VM's shared cores, caches or memory.
+
 The drives' statistics are behind one mutex for each drive, which was the first suspect for the rest. With
 five threads, locking and unlocking took 4 µs of 1,061 per query, so it was left alone.
