@@ -88,7 +88,7 @@ void FitFanOut(std::span<const CostMeasurement> measurements, GrowthModel& model
   }
   // In a fleet of a few nodes, one node holds most of the index, which exaggerates the growth.
   model.fan_out_exponent =
-      std::min(1.0, FitExponent(by_shard_count).value_or(model.fan_out_exponent));
+      std::min(kMaxFanOutExponent, FitExponent(by_shard_count).value_or(model.fan_out_exponent));
 }
 
 // Sets the costs per query of `estimate`.

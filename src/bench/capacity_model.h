@@ -25,6 +25,8 @@ struct CostMeasurement {
   double nodes_per_query = 0;
 };
 
+inline constexpr double kMaxFanOutExponent = 2;
+
 // How costs change away from a measurement; journal/capacity-model.md derives the defaults.
 struct GrowthModel {
   // Lists and reads are proportional to vector_count^size_exponent * k^k_exponent.
@@ -32,11 +34,11 @@ struct GrowthModel {
   double k_exponent = 0.55;
   // The nodes of a query other than its home are proportional to
   // shard_count^fan_out_exponent * vector_count^fan_out_size_exponent.
-  double fan_out_exponent = 0.85;
-  double fan_out_size_exponent = -0.07;
+  double fan_out_exponent = 1.4;
+  double fan_out_size_exponent = -0.65;
   // CPU time is the sum of these two and a term that is proportional to bytes.
   double fixed_cpu_ms = 0;
-  double cpu_ms_per_remote_node = 0.12;
+  double cpu_ms_per_remote_node = 0.5;
 };
 
 // Replaces the values of `defaults` that `measurements` determine by least-squares fits:

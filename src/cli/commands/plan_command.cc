@@ -173,7 +173,7 @@ void AddPlanCommand(CommandLine& command_line) {
   command
       .add_option("--fan-out-exponent", arguments.fan_out_exponent,
                   "Remote nodes per query grow as servers^this")
-      ->check(is_exponent);
+      ->check(MakeRangeValidator(0, kMaxFanOutExponent));
   command
       .add_option("--fan-out-size-exponent", arguments.fan_out_size_exponent,
                   "Remote nodes per query change as vectors^this")
