@@ -3,7 +3,7 @@
 **Problem.** The target fleet cannot be measured, so its cost has to be predicted from small runs.
 Two things change on the way: the index grows, and a query is spread over more nodes.
 
-## Measurements
+## First measurements, with disjoint shards
 
 The generator's 64-d preset under the inner product, k uniform in 1,000-3,000, list cache off, all
 nodes on one 32-core machine with drive files on tmpfs. Other jobs kept its load average at 30-80, so
@@ -49,3 +49,49 @@ Predictions for 1.6M vectors on 40 nodes, which measured 134 reads, 21.4 nodes a
 The first row is not an independent test, because the defaults were derived from these runs. The second
 misses by over 50%: with one size, the default size exponent overstates this dataset's growth, and a fit
 to 4 and 10 nodes overstates the fan-out. `plan` needs two sizes, and a reference of at least 10 nodes.
+
+On the first 40 VMs, this model came within 5% of the measured saturation from a 10-node run, but only
+because its errors cancelled: CPU was 66% too high, fan-out twice too high, and the tunnels were missing.
+
+## The refit for overlapping shards
+
+The preset on two-core VMs with drive files on disk, `--zipf 0`, one node down, one run of 10 s each:
+
+| Nodes, overlap, queries/s | Vectors | Lists | Reads | CPU ms | Remote nodes |
+| --- | --- | --- | --- | --- | --- |
+| 10, 5, 2,000 | 1M | 64 | 52 | 1.23 | 0.17 |
+| | 10M | 90 | 76 | 1.44 | 0.07 |
+| | 25M | 101 | 88 | 1.47 | 0.01 |
+| 40, 6, 4,000 | 1M | 69 | 57 | 2.36 | 1.65 |
+| | 10M | 91 | 78 | 1.90 | 0.37 |
+| | 100M | 141 | 125 | 2.15 | 0.09 |
+
+- **The exponents apply to the remote nodes**, not to all nodes. A query always has its home, and a power
+  law on a value near 1 says nothing. They fall as vectors^-0.65 and grow as shards^1.4 (1.6 at 1M, 1.2 at
+  10M).
+- **CPU time has a fixed part.** From 1M to 25M the bytes grow by 60% and CPU time by 20%. Scaling all of it
+  by bytes was one cause of the old overestimate.
+- **A remote node costs 0.5 ms** between VMs, from the three 40-node rows; on one machine it cost 0.12.
+- **Reads are the measured ones.** Adjacent lists share a read at every size, which saves 11% to 19%. The
+  exponent is still fitted on lists.
+- **RAM is 2% of the shards' size**, so that it follows the overlap.
+
+| 100M on 40 nodes, from the 10-node rows | Reads | CPU ms | Nodes | Highest rate |
+| --- | --- | --- | --- | --- |
+| New formulas, old defaults | 107 | 1.62 | 1.02 | 19,700 |
+| New formulas, new defaults | 107 | 1.67 | 1.03 | 19,700 |
+| Measured | 125 | 1.97 | 1.09 | 13,400 |
+
+The formulas of the first row were written before any of these runs. It was computed after the 40-node
+result was known, without tuning. The second row is not independent, because its defaults come from the
+40-node rows. The measured CPU time is from a run at the same load per node.
+
+**The rate is missed by 47%.** The size exponent is not constant: 0.12 from 1M to 10M, and 0.19 from 10M to
+100M, which explains 17%. The rest is the machines. The ten VMs' disks sustained 54,000 reads/s in a closed
+loop, and the 40 averaged 45,000 when they were offered 15,600 queries/s with a deadline, the highest rate
+tried there. The goodput is not predicted at all: the ten nodes hold the service level at 37% of their
+saturation, which would be 7,300 queries/s on 40, and the measured value is 0.
+
+For 200 billion vectors, the model gives 126 servers from 10M and 100M, 104 from all three sizes, and 75
+from 10-node runs at saturation. The old cost of a remote node would give 105 instead of 126. If the size
+exponent keeps rising, all of these are too low.

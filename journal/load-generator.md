@@ -27,3 +27,18 @@ The generator first defaulted to one thread. At 30,000 queries/s, 37% of the req
 refused although the generator used only 0.7 cores: a client thread has one connection to each node,
 and a node serves a connection on one thread, so four of the six serving threads were idle. The second
 row above has the same cause. The default is now the largest thread count of any node.
+
+## Several machines
+
+One VM's tunnel carried about 5,000 queries/s, so 40 nodes need several generators. Their reports cannot be
+combined: percentiles do not average, and each generator divides the CPU time of all nodes by its own answers.
+
+| Option | Verdict |
+| --- | --- |
+| A histogram in each JSON report | Approximate percentiles, no common timeline, and a second implementation of the summary |
+| One generator that drives the others over RPC | A new service, with its own authentication and failures |
+| Each saves its requests, and `bench-merge` summarizes their union | Chosen. The same code as for one run, at about 35 bytes per request |
+
+A generator that is not ready at `--start-time` fails instead of starting late, and `bench-merge` refuses runs
+that start or end more than 5% of their length apart. Either would otherwise report a rate that the cluster
+never served.

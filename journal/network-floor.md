@@ -56,3 +56,41 @@ and one could not send the rate.
 The service's profile on these VMs is flat and looked bound by TLB misses and `malloc`. Rotating three
 settings over thirds of the 40 nodes, in three runs, gave 26.6 µs of CPU per read with glibc's defaults,
 26.7 with `glibc.malloc.hugetlb=1` and 26.5 with mimalloc preloaded.
+
+## The disk
+
+With overlapping shards, 10 and 40 nodes both saturated at about 30,000 reads/s per VM while the serving
+threads were 60% busy. The floor program had no disk reads, so it could not show this; that was its
+blind spot. Random direct reads of one file, on an idle VM:
+
+| Reads | Reads/s | Time of a batch |
+| --- | --- | --- |
+| 8 KB, one at a time | 9,800 | 0.08 ms |
+| 4 or 8 KB, 128 in flight | 56,000 | |
+| 12 KB, 256 in flight | 46,000 | |
+| 32 KB, 128 in flight | 27,000 | |
+| One batch of 128 × 12 KB | | 3.6 ms |
+
+The device handles one read at a time, in about 20 µs. A query of 400 lists, which is one in 30, takes
+5 ms longer than one of under 100. Moving the same drive files to tmpfs, with the reference limits
+still applied, isolates this. Runs of 10 s, a few minutes apart:
+
+| Offered/s | Late or refused: disk | Memory | Mean ms: disk | Memory | CPU ms: disk | Memory |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8,000 | 1.4% | 0.11% | 7.1 | 5.4 | 1.97 | 1.58 |
+| 12,000 | 6.3% | 0.37% | 8.6 | 6.1 | 1.95 | 1.51 |
+| 15,600 | 14% | 0.88% | 10.1 | 6.7 | 1.91 | 1.43 |
+
+## What remains
+
+- **The load generators stall too**, and no hedge helps against that. In one run of 60 s at 10,000
+  queries/s, the eight generators saw 0.08% to 0.55% misses from the same cluster. The worst two were those
+  that sent latest (5 to 7 ms at p99.9). All of it counts in the reported figures.
+- **Most misses were never hedged**: 62% to 84% on disk. With 2 replicas and one node down, two shards have
+  no second replica, and more have none that is fast enough while a VM is slow.
+- **Not kept: replacing slow VMs again.** Two probes a minute apart named mostly different VMs.
+
+| Step, 100M vectors on disk at 12,000 queries/s | On one node | Nodes per query | Late or refused |
+| --- | --- | --- | --- |
+| Shards overlap by partitions; three of six generators on busy hosts | 47% | 1.74 | 47% |
+| Shards overlap by groups, homes spread, groups scaled by difficulty | 90% | 1.13 | 6.3% |
