@@ -25,3 +25,48 @@ queries; see [fault-testing.md](fault-testing.md) and [publication.md](publicati
 Two corrections to replica choice came with this. It compared loads but ignored the round trip, so a
 node with 0.7 ms of queued work sent its own shard's scans over a 2.4 ms network. And a scan's hedge
 was due after 1.5 times its predicted duration even if the second replica could not finish by then.
+
+A test that failed once on a loaded machine found a hole. If the other replica was briefly suspected, a
+scan started on the stalled local drives, and with the hedge budget spent it stayed there until its
+deadline. A stall now counts as a failure after four hedge delays, as silence does. With six test
+processes on two busy cores, 5 of 38 runs failed before and 0 of 360 after.
+
+## Results
+
+[docs/benchmarks.md](../docs/benchmarks.md) has the figures for lost links and the slow disk: at most
+0.007% instead of 4% and 6%. The client's routing and hedging changed at the same time
+([client-routing.md](client-routing.md)), and only 5% of the queries still need a second node. No run
+separates those gains from the ones here.
+
+The slow drive was measured with a patch that adds the 30 ms at a set time, on two nodes and their client
+in one two-core VM, at 600 queries/s. Three runs on each of two VMs:
+
+| Misses in the 5 s before | In the 10 s after | Drive excluded after |
+| --- | --- | --- |
+| 0 | 0 | 3.7 s |
+| 10 | 0 | 4.1 s |
+| 25 | 9 | 6.4 s |
+| 33 | 5 | 3.1 s |
+| 26 | 9 | Not within 10 s |
+| 120 | 423 | Not within 10 s |
+
+The last VM was missing 4% before the fault. Exclusion is slower than the former 2.2 s, because an avoided
+drive gives the monitor few samples. The lists of both loaded versions were on other drives 1.2 to 1.5 s later.
+
+## Getting a cluster that holds the service level
+
+The first attempts at the 20 ms deadline could not show a fault's cost, because the fault-free cluster
+missed it. On 8 VMs at 1,000 queries/s:
+
+| Index | Nodes per query | Missed |
+| --- | --- | --- |
+| 2M vectors, shards overlapping by partitions, 3x | 1.45 | 4.1% |
+| 10M, the same, on VMs chosen for low steal | 1.15 to 1.25 | 0.6%, 1.3% |
+| 4M, overlapping by groups, 4x, `--skipped-share 0.02` | 1.06 | 0 |
+
+In the second, 0.8% of the one-node queries took over 20 ms, and 11% of the others. The hosts' steal
+moved between 0 and over 100% of a VM's busy time within minutes, and a busy loop does not predict it.
+
+With one node down, two shards have a single replica, and a stall of that VM can no longer be hedged. That
+is the likely cause of the three missed trials: each had at most 2 misses in the fault's first second, when
+detection happens. A third replica would cover it, and was not measured.

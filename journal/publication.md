@@ -107,3 +107,13 @@ excluded; see [failure-detection.md](failure-detection.md).
 With the toolchain's glibc, `std::condition_variable` converts deadlines to the wall clock.
 `TimePoint::max()` overflowed, and the leading controller spun on one core with every test passing. A
 clock step would also have suspended retries. Timed waits now use `poll` or Abseil (commit 6437692).
+
+## What remains of a publication's cost
+
+[docs/benchmarks.md](../docs/benchmarks.md) has the figures. Two effects remain.
+
+- On eight VMs the download passes through the tunnel that also carries the queries. A plain `curl` download
+  at 15 MB/s, with no loader at all, took the mean latency inside four quiet nodes from 2.4-3.4 ms to
+  5.4-6.4 ms. Direct writes at 15 MB/s took it to 3.1-4.8 ms, and 5 MB/s of download had no visible effect.
+- On one of the two one-node VMs, five of the first nine publications had 20 to 27 misses each, and none of the
+  next six had any. Periods without a publication had such bursts too, less often. The cause was not found.

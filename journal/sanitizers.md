@@ -41,6 +41,8 @@ Cluster tests survive the death of a process by design, so a report would not fa
 | TSan | 46 false reports in the load generator, from the prebuilt `absl::BlockingCounter`; it now uses `std::latch` |
 | TSan | False reports on buffers reused by Arrow's bundled allocator; the script selects the system allocator |
 | TSan | False reports on `arrow::int64()` and `arrow::float64()`, in 12 of 12 new workers that opened Parquet files on several threads. Both are function-local statics, and their disassembly shows the guard's load inside the library. Suppressed by function name |
+| TSan | False reports inside Arrow's CSV reader, whose state one of its threads frees after a reference count that the library decrements. Suppressed |
+| TSan | One report in gRPC's `GracefulGoaway` was seen once, and its stacks were lost. It did not recur in 80 graceful shutdowns under load, and is not suppressed |
 | TSan | False double locks and lock-order inversions, only in processes under libfaketime, which takes `pthread_cond_timedwait` away from TSan. Loading TSan first deadlocks in its allocator. A sanitized binary therefore gets skewed monotonic clocks but a true wall clock |
 | ASan, by slowing the node | After an oversized request, gRPC also closes unrelated connections until it has freed the buffers |
 
