@@ -88,6 +88,7 @@ At 2,700 queries/s on the first deployment, three trials each:
 | Pause of a node | 0.16%, 0% and 0.16% | 0.1%: missed twice |
 | Loading and switching 250,000 vectors | p99.9 up 24%, 121% and 2%; 0, 20 and 0 refused | 20% and 0: missed twice |
 
+[failure-detection.md](failure-detection.md) and [publication.md](publication.md) continue from here.
 The refusals after a pause were spread over the 10 s, so they come from the tail latency of the seven
 remaining nodes rather than from detection. The switch windows hold only 3,700 to 6,900 queries.
 

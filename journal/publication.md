@@ -115,5 +115,7 @@ clock step would also have suspended retries. Timed waits now use `poll` or Abse
 - On eight VMs the download passes through the tunnel that also carries the queries. A plain `curl` download
   at 15 MB/s, with no loader at all, took the mean latency inside four quiet nodes from 2.4-3.4 ms to
   5.4-6.4 ms. Direct writes at 15 MB/s took it to 3.1-4.8 ms, and 5 MB/s of download had no visible effect.
+  One publication with `node.background_mb_per_s = 1.5` took 112 s and was inconclusive: it missed 0.16%,
+  and the two periods before it 0.38% and 0.34%.
 - On one of the two one-node VMs, five of the first nine publications had 20 to 27 misses each, and none of the
   next six had any. Periods without a publication had such bursts too, less often. The cause was not found.

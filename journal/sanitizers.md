@@ -48,3 +48,10 @@ Cluster tests survive the death of a process by design, so a report would not fa
 
 In 10 minutes each, without seed corpora, the frame, list, manifest and routing fuzzers ran 1.7, 2.1, 7.0
 and 13.3 million inputs and found nothing. After the fix, the file reader fuzzer ran 3.2 million clean.
+
+## The whole cluster suite
+
+At commit aa90922, 216 of the 218 cluster tests passed and 2 were skipped, in 24 minutes under ASan and
+UBSan and in 19 under TSan, on a loaded machine. ASan and UBSan reported nothing. TSan's only reports were
+those in the CSV reader; the test that reads a trace was then repeated with the suppression, and was clean.
+The C++ unit tests were not part of these runs.
