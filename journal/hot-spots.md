@@ -105,3 +105,14 @@ Shipped: 1.5 for groups and 1.75 for lists, which is about the union of what the
 traffic, and killing a home replica of the hot item missed none of the next 15,055. But the run without
 cache replicas missed none either: an item's five homes already cover most of ten nodes. Normal traffic
 caused 0 or 1 copies in 8 s, so the earlier loss from copying popular queries is gone at this rate.
+
+### Forty nodes
+
+[benchmarks.md](../docs/benchmarks.md#hot-spots) has the runs on 100M vectors. At 10,900 queries/s, one
+item over 1 s missed 3.8% with only its several homes, and 0.08% with cache replicas. After an instant
+jump the misses were 2.1% in the first 100 ms, 0.85% up to 175 ms and 0.06% up to 250 ms.
+
+Normal traffic there starts 4 to 8 regions and 4 to 17 copies a second, of 160 to 290 blocks each, and
+missed 0.2 to 0.8%, against 0.1 to 0.2% with the cache off some minutes earlier. Three seconds without
+cache replicas missed 0.69%, so the copies are not the evident cause. The cache was not alternated with
+runs without it, and `kMaxUtilizationPerNode` was compared only on ten nodes, where 0.15 and 0.3 did not differ.
