@@ -95,6 +95,42 @@ remaining nodes rather than from detection. The switch windows hold only 3,700 t
 TLS costs about 16% of the saturation rate. Two clusters on the same machines, measured alternately, answered
 5,125, 5,424 and 5,356 queries/s with it, and 6,205, 6,141 and 6,709 without.
 
+## With overlapping shards and client routing
+
+Eight nodes (2 cores, 2 serving threads, reference drives, a 16 MiB list cache), three control hosts,
+three workers, one SeaweedFS host and two clients, all VMs, without TLS. Snapshots have 300,000 vectors.
+
+`tests/history` repeats 64 requests, and has no `reshard`, `allow` or `exclude_ids`. Its C++ clients live
+for 32 queries, too few for a hot spot. So a second recorder, a script that is not in the repository, ran
+beside it on another index with those operations, 896 queries and 3,000 queries per C++ client. For 20 s
+of every 40 s, it and `bench` sent only one region's queries. Its oracle is each version, published again
+after the faults with each denylist. It also checks count, order and exclusions without an oracle.
+
+Each run had the faults of the three schedules on separate machines, with wall clocks stepped by up to two
+days, a paused store, and power loss of one node, all workers, all control hosts and all nodes. Only the
+last two had a full disk and a slow disk, and they ended with the loss of all of etcd's data.
+
+| Commit | `bench` queries/s | Requests | Answers | `DEADLINE_EXCEEDED` | `RESOURCE_EXHAUSTED` | `UNAVAILABLE` | Wrong answers |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Near afaa75b | 4,000 | 792,650 | 621,717 | 97,282 | 43,129 | 30,521 | 0 |
+| 22f6016 | 4,000 | 872,265 | 720,318 | 93,588 | 28,307 | 30,052 | 0 |
+| 3603f7d | 6,500 | 758,691 | 568,528 | 107,042 | 41,002 | 42,119 | 0 |
+
+The counts are those of the two recorders, and the first row has one `CANCELLED` besides. About a third of
+the timeouts are 5 to 20 ms, so that many expire. Without faults the last run's cluster saturated at 12,400
+queries/s. Each of its four served versions of the second index had a mean recall of 0.902 to 0.904 at
+k = 1,000 and 3,000.
+
+| Observation | Assessment |
+| --- | --- |
+| At 22f6016, `deadline` reported one raw gRPC refusal, seen 0.114 s late at a tolerance of 0.1 s | Probably the recorder: gRPC enforces the call's deadline locally, and that VM had much steal time. Not proven, and not seen again |
+| At 22f6016, 623 answers named a denylist revision that no command had returned | The second recorder's mistake: a restore adds 1,000 to it, which the manual now says. They equal the answers of the last acknowledged denylist |
+| At 3603f7d, 116 answers lacked an acknowledged change of the denylist | All around partitions that cut nodes off from etcd, to requests whose `min_epoch` allowed it. This is listed as not promised |
+| At 3603f7d, publications took 29 to 124 s, and `bench` had up to 32% refused in a 20 s window, apart from the power loss of all nodes | Two thirds of saturation plus faults and loading is overload, and loading uses only idle CPU time. The manual says so |
+| After a restore, `builds` lists earlier builds as `stored`, 0% and started in 1970 | Cosmetic, and not fixed |
+
+The checker now also reports repeated or unordered ids, in the reference answers too.
+
 ## Soak
 
 `benchmarks/soak.py` ran 667 cycles in an hour at commit d92bb03, and answered all of its 331,002 queries.
