@@ -109,10 +109,11 @@ after the faults with each denylist. It also checks count, order and exclusions 
 Each run had the faults of the three schedules on separate machines, with wall clocks stepped by up to two
 days, a paused store, and power loss of one node, all workers, all control hosts and all nodes. Only the
 last two had a full disk and a slow disk, and they ended with the loss of all of etcd's data.
+In the second, one etcd member did not start until the control hosts' power loss, by a mistake in the setup.
 
 | Commit | `bench` queries/s | Requests | Answers | `DEADLINE_EXCEEDED` | `RESOURCE_EXHAUSTED` | `UNAVAILABLE` | Wrong answers |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| Near afaa75b | 4,000 | 792,650 | 621,717 | 97,282 | 43,129 | 30,521 | 0 |
+| Near afaa75b | 4,000 | 792,651 | 621,717 | 97,282 | 43,129 | 30,522 | 0 |
 | 22f6016 | 4,000 | 872,265 | 720,318 | 93,588 | 28,307 | 30,052 | 0 |
 | 3603f7d | 6,500 | 758,691 | 568,528 | 107,042 | 41,002 | 42,119 | 0 |
 
