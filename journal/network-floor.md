@@ -88,6 +88,11 @@ still applied, isolates this. Runs of 10 s, a few minutes apart:
   that sent latest (5 to 7 ms at p99.9). All of it counts in the reported figures.
 - **Most misses were never hedged**: 62% to 84% on disk. With 2 replicas and one node down, two shards have
   no second replica, and more have none that is fast enough while a VM is slow.
+- **A third replica did not help on disk**: 0.42% missed at 4,000 queries/s against 0.43%, in runs half an hour
+  apart. So the missing second choice is not the main cause, or the hosts were busier then.
+- **The hosts matter more than the rate.** On disk, 1,000 queries/s missed 0.20% in one run and 0.65% in
+  another. The 10-node runs in memory were repeated on other generator VMs, since the first pair sent 7 to
+  11 ms late at p99.9; they had missed 0.30% at 2,200 queries/s, 0.44% at 3,000 and 2.5% at 3,800.
 - **Not kept: replacing slow VMs again.** Two probes a minute apart named mostly different VMs.
 
 | Step, 100M vectors on disk at 12,000 queries/s | On one node | Nodes per query | Late or refused |
