@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "index/probe_model.h"
+#include "util/testing/wait_until.h"
 
 namespace flashvec {
 namespace {
@@ -94,12 +95,22 @@ TEST_F(RecallAuditorTest, StaysWithinItsShareOfTheDrives) {
 
 TEST_F(RecallAuditorTest, KeepsASampleForEachModelTagWithAuditsOff) {
   StartAuditor(0);
-  ObserveQuery(1);
-  manifest_.set_model_tag("new");
-  ObserveQuery(2);
   pb::GetLiveQueriesRequest request;
   request.set_index("items");
   request.set_max_query_count(10);
+  // ObserveQuery drops a query while the auditor's thread holds the lock, as it does when it
+  // starts.
+  const auto observe_until_sampled = [&](const std::string& model_tag, float value) {
+    manifest_.set_model_tag(model_tag);
+    request.set_model_tag(model_tag);
+    return WaitUntil([&] {
+      ObserveQuery(value);
+      return !auditor_->GetLiveQueries(request).values().empty();
+    });
+  };
+  ASSERT_TRUE(observe_until_sampled("", 1));
+  ASSERT_TRUE(observe_until_sampled("new", 2));
+  request.set_model_tag("");
   EXPECT_THAT(auditor_->GetLiveQueries(request).values(), testing::ElementsAre(1));
   request.set_model_tag("new");
   EXPECT_THAT(auditor_->GetLiveQueries(request).values(), testing::ElementsAre(2));
