@@ -11,7 +11,7 @@
 #include <gtest/gtest.h>
 
 #include "build/testing/build_fixture.h"
-#include "index/probe_model.h"
+#include "index/query/probe_model.h"
 #include "storage/objects/store_index_source.h"
 #include "util/random.h"
 

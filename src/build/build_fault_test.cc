@@ -7,8 +7,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "build/build_error.h"
 #include "build/run_task.h"
+#include "build/task/build_error.h"
 #include "build/testing/build_fixture.h"
 #include "build/verification/verify_version.h"
 #include "flashvec/internal/build_task.pb.h"

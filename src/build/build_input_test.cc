@@ -11,8 +11,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "build/build_error.h"
 #include "build/stages/snapshot.h"
+#include "build/task/build_error.h"
 #include "build/testing/build_fixture.h"
 #include "dataset/matrix_writer.h"
 #include "dataset/testing/dataset_files.h"

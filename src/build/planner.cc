@@ -5,7 +5,7 @@
 
 #include <absl/strings/str_cat.h>
 
-#include "build/calibration.h"
+#include "build/calibration/calibration.h"
 #include "build/planning/build_history.h"
 #include "build/planning/stage_builder.h"
 #include "build/stages/stages.h"

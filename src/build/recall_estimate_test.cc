@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "build/testing/build_fixture.h"
-#include "index/deep_probe.h"
+#include "index/query/deep_probe.h"
 #include "storage/objects/store_index_source.h"
 #include "util/sample_statistics.h"
 

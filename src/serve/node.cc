@@ -17,7 +17,7 @@
 #include "serve/frontend/grpc_services.h"
 #include "serve/frontend/native_service.h"
 #include "serve/node_stats.h"
-#include "serve/serving_thread.h"
+#include "serve/threads/serving_thread.h"
 #include "util/check_range.h"
 #include "util/status_macros.h"
 

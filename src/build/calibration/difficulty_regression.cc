@@ -4,8 +4,8 @@
 
 #include <Eigen/Cholesky>
 
-#include "index/probe_features.h"
-#include "index/probe_model.h"
+#include "index/query/probe_features.h"
+#include "index/query/probe_model.h"
 #include "index/recall_promise.h"
 #include "util/portable_math.h"
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "build/calibration/recall_curve.h"
-#include "index/probe_model.h"
+#include "index/query/probe_model.h"
 #include "index/recall_promise.h"
 #include "util/sample_statistics.h"
 

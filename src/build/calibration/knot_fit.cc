@@ -9,7 +9,7 @@
 #include "build/calibration/group_count.h"
 #include "build/calibration/probe_policy.h"
 #include "build/calibration/recall_curve.h"
-#include "index/probe_model.h"
+#include "index/query/probe_model.h"
 #include "index/recall_promise.h"
 #include "util/portable_math.h"
 #include "util/sample_statistics.h"

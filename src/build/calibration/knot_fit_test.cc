@@ -4,8 +4,8 @@
 #include <cmath>
 #include <vector>
 
-#include "index/probe_features.h"
-#include "index/probe_model.h"
+#include "index/query/probe_features.h"
+#include "index/query/probe_model.h"
 #include "index/recall_promise.h"
 #include "util/random.h"
 #include "util/testing/status_assertions.h"

@@ -5,7 +5,7 @@
 #include <limits>
 
 #include "build/calibration/interpolated_curve.h"
-#include "index/probe_model.h"
+#include "index/query/probe_model.h"
 #include "index/recall_promise.h"
 #include "util/portable_math.h"
 #include "util/sample_statistics.h"

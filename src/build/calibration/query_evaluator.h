@@ -9,7 +9,7 @@
 #include <absl/status/statusor.h>
 
 #include "dataset/ground_truth.h"
-#include "index/local_searcher.h"
+#include "index/query/local_searcher.h"
 
 namespace flashvec {
 

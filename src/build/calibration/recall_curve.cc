@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "index/probe_features.h"
+#include "index/query/probe_features.h"
 #include "index/recall_promise.h"
 #include "index/routing/centroid_block.h"
 #include "util/status_macros.h"

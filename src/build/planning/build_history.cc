@@ -7,7 +7,7 @@
 #include <absl/log/check.h>
 #include <absl/strings/str_cat.h>
 
-#include "build/build_error.h"
+#include "build/task/build_error.h"
 #include "build/task/shuffle.h"
 #include "storage/objects/object_ref.h"
 #include "util/hash.h"

@@ -5,7 +5,7 @@
 
 #include <absl/strings/str_cat.h>
 
-#include "build/calibration.h"
+#include "build/calibration/calibration.h"
 #include "index/clustering/partition_tree.h"
 #include "util/status_macros.h"
 

@@ -3,7 +3,7 @@
 #include <utility>
 #include <vector>
 
-#include "build/calibration.h"
+#include "build/calibration/calibration.h"
 #include "build/planning/build_layout.h"
 #include "build/planning/stage_builder.h"
 #include "build/stages/draft_manifest.h"
@@ -11,7 +11,7 @@
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
 #include "build/task/float_matrix.h"
-#include "index/encoding/codec_pilot.h"
+#include "index/pilot/codec_pilot.h"
 #include "storage/objects/store_index_source.h"
 #include "storage/objects/version_files.h"
 #include "util/status_macros.h"

@@ -6,7 +6,7 @@
 #include <string>
 #include <utility>
 
-#include "build/calibration.h"
+#include "build/calibration/calibration.h"
 #include "build/planning/build_layout.h"
 #include "build/task/float_matrix.h"
 #include "index/kernels/exact_search.h"

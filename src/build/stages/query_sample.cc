@@ -11,7 +11,7 @@
 #include <absl/strings/str_cat.h>
 #include <spdlog/spdlog.h>
 
-#include "build/calibration.h"
+#include "build/calibration/calibration.h"
 #include "build/planning/build_layout.h"
 #include "build/task/float_matrix.h"
 #include "dataset/vector_reader.h"

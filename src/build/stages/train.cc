@@ -7,7 +7,7 @@
 #include "build/stages/stages.h"
 #include "build/task/float_matrix.h"
 #include "build/task/shuffle.h"
-#include "index/encoding/codec_pilot.h"
+#include "index/pilot/codec_pilot.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

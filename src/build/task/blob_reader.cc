@@ -2,7 +2,7 @@
 
 #include <absl/strings/match.h>
 
-#include "build/build_error.h"
+#include "build/task/build_error.h"
 #include "storage/objects/object_ref.h"
 
 namespace flashvec {

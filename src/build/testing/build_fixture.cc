@@ -7,7 +7,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "index/encoding/list_format.h"
-#include "index/probe_model.h"
+#include "index/query/probe_model.h"
 #include "storage/objects/store_index_source.h"
 #include "storage/objects/version_files.h"
 #include "util/random.h"

@@ -11,7 +11,7 @@
 #include <gtest/gtest.h>
 
 #include "build/testing/local_build.h"
-#include "index/local_searcher.h"
+#include "index/query/local_searcher.h"
 #include "util/testing/status_assertions.h"
 #include "util/testing/temporary_directory.h"
 

@@ -8,8 +8,8 @@
 #include <absl/log/check.h>
 #include <absl/strings/str_cat.h>
 
-#include "build/build_error.h"
 #include "build/run_task.h"
+#include "build/task/build_error.h"
 #include "dataset/matrix_writer.h"
 #include "storage/objects/version_files.h"
 #include "util/parallel.h"

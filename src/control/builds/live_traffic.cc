@@ -6,7 +6,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
-#include "build/calibration.h"
+#include "build/calibration/calibration.h"
 #include "flashvec/internal/audit_service.grpc.pb.h"
 #include "rpc/grpc/grpc_channel.h"
 #include "util/parallel.h"

@@ -6,7 +6,7 @@
 #include <grpcpp/impl/service_type.h>
 
 #include "control/builds/build_manager.h"
-#include "control/leader_scoped.h"
+#include "rpc/grpc/leader_scoped.h"
 #include "rpc/security.h"
 
 namespace flashvec {

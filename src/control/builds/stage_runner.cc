@@ -9,9 +9,9 @@
 #include <absl/strings/str_format.h>
 #include <spdlog/spdlog.h>
 
-#include "build/build_error.h"
 #include "build/planner.h"
 #include "build/planning/summary_cache.h"
+#include "build/task/build_error.h"
 #include "control/builds/committed_results.h"
 #include "util/status.h"
 #include "util/status_macros.h"

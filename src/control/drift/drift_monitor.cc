@@ -5,7 +5,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "build/calibration.h"
+#include "build/calibration/calibration.h"
 #include "control/builds/build_manager.h"
 #include "control/builds/live_traffic.h"
 #include "control/drift/audit_verdict.h"

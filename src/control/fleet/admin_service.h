@@ -5,7 +5,7 @@
 #include <grpcpp/impl/service_type.h>
 
 #include "control/fleet/fleet_manager.h"
-#include "control/leader_scoped.h"
+#include "rpc/grpc/leader_scoped.h"
 #include "rpc/security.h"
 
 namespace flashvec {

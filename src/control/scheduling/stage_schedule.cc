@@ -7,7 +7,7 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 
-#include "build/build_error.h"
+#include "build/task/build_error.h"
 #include "util/random_id.h"
 #include "util/status.h"
 

@@ -1,6 +1,6 @@
 #include "control/scheduling/stage_schedule.h"
 
-#include "build/build_error.h"
+#include "build/task/build_error.h"
 #include "control/testing/fake_tasks.h"
 #include "util/testing/status_assertions.h"
 

@@ -5,7 +5,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "index/deep_probe.h"
+#include "index/query/deep_probe.h"
 #include "util/periodic_thread.h"
 #include "util/sample_statistics.h"
 #include "util/status_macros.h"

@@ -23,7 +23,7 @@
 #include "flashvec/internal/audit_service.pb.h"
 #include "flashvec/internal/manifest.pb.h"
 #include "serve/audit/query_reservoir.h"
-#include "serve/search.h"
+#include "serve/coordinator/search.h"
 #include "util/clock.h"
 
 namespace flashvec {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "index/probe_model.h"
+#include "index/query/probe_model.h"
 #include "util/testing/wait_until.h"
 
 namespace flashvec {

@@ -7,11 +7,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "serve/context/thread_context.h"
 #include "serve/coordinator/concurrency_limit.h"
+#include "serve/coordinator/search.h"
 #include "serve/hot_spots/hot_region_tracker.h"
 #include "serve/hot_spots/hot_spot_takeover.h"
-#include "serve/search.h"
-#include "serve/thread_context.h"
 
 namespace flashvec {
 

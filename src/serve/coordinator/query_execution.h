@@ -9,11 +9,11 @@
 #include <absl/status/statusor.h>
 
 #include "flashvec/v1/search.pb.h"
-#include "index/query_plan.h"
+#include "index/query/query_plan.h"
+#include "serve/calls/replica_call.h"
+#include "serve/context/thread_context.h"
 #include "serve/hot_spots/hot_region_tracker.h"
 #include "serve/hot_spots/hot_spot_takeover.h"
-#include "serve/peers/replica_call.h"
-#include "serve/thread_context.h"
 
 namespace flashvec {
 

@@ -5,7 +5,7 @@
 #include <absl/strings/str_format.h>
 
 #include "index/metric.h"
-#include "serve/search.h"
+#include "serve/coordinator/search.h"
 #include "util/status.h"
 
 namespace flashvec {

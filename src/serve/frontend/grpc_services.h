@@ -8,7 +8,7 @@
 
 #include "flashvec/v1/node_service.pb.h"
 #include "rpc/security.h"
-#include "serve/search.h"
+#include "serve/coordinator/search.h"
 
 namespace flashvec {
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "rpc/native/rpc_server.h"
-#include "serve/serving_thread.h"
+#include "serve/threads/serving_thread.h"
 
 namespace flashvec {
 

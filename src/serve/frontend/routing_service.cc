@@ -5,7 +5,7 @@
 
 #include <absl/strings/str_format.h>
 
-#include "serve/node_key.h"
+#include "serve/state/node_key.h"
 #include "serve/state/version_data.h"
 #include "util/hash.h"
 #include "util/status_macros.h"

@@ -5,7 +5,7 @@
 
 #include <absl/algorithm/container.h>
 
-#include "serve/node_key.h"
+#include "serve/state/node_key.h"
 
 namespace flashvec {
 namespace {

@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "serve/thread_context.h"
+#include "serve/context/thread_context.h"
 
 namespace flashvec {
 

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "index/metric.h"
-#include "serve/peers/block_fetch.h"
+#include "serve/calls/block_fetch.h"
 
 namespace flashvec {
 namespace {

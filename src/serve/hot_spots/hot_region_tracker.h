@@ -14,8 +14,8 @@
 #include <absl/container/node_hash_map.h>
 
 #include "index/routing/router.h"
+#include "serve/context/thread_context.h"
 #include "serve/hot_spots/cache_replica_set.h"
-#include "serve/thread_context.h"
 
 namespace flashvec {
 

@@ -8,7 +8,7 @@
 #include <absl/strings/str_cat.h>
 #include <gmock/gmock.h>
 
-#include "serve/node_key.h"
+#include "serve/state/node_key.h"
 #include "serve/testing/built_version.h"
 #include "serve/testing/in_process_node.h"
 #include "util/testing/wait_until.h"

@@ -9,9 +9,9 @@
 
 #include <absl/container/node_hash_map.h>
 
-#include "serve/hot_spots/chunked_fetch.h"
-#include "serve/peers/replica_call.h"
-#include "serve/thread_context.h"
+#include "serve/calls/chunked_fetch.h"
+#include "serve/calls/replica_call.h"
+#include "serve/context/thread_context.h"
 
 namespace flashvec {
 

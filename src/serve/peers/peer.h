@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "rpc/native/rpc_channel.h"
-#include "serve/shard/shard_endpoint.h"
+#include "serve/peers/shard_endpoint.h"
 #include "util/clock.h"
 
 namespace flashvec {

@@ -10,8 +10,8 @@
 
 #include <absl/status/status.h>
 
-#include "serve/peers/block_fetch.h"
-#include "serve/thread_context.h"
+#include "serve/calls/block_fetch.h"
+#include "serve/context/thread_context.h"
 
 namespace flashvec {
 

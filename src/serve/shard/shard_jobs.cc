@@ -7,8 +7,8 @@
 #include <absl/log/log.h>
 #include <absl/strings/str_format.h>
 
-#include "serve/hot_spots/copy_region_job.h"
-#include "serve/peers/block_fetch.h"
+#include "serve/calls/block_fetch.h"
+#include "serve/shard/copy_region_job.h"
 #include "serve/shard/list_loader.h"
 #include "serve/state/local_shard.h"
 #include "util/status_macros.h"

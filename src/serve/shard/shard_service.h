@@ -7,9 +7,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "serve/shard/shard_endpoint.h"
+#include "serve/context/thread_context.h"
+#include "serve/peers/shard_endpoint.h"
 #include "serve/shard/shard_jobs.h"
-#include "serve/thread_context.h"
 
 namespace flashvec {
 

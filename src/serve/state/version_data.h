@@ -11,8 +11,8 @@
 
 #include "flashvec/internal/manifest.pb.h"
 #include "index/encoding/codec.h"
-#include "index/probe_model.h"
-#include "index/query_plan.h"
+#include "index/query/probe_model.h"
+#include "index/query/query_plan.h"
 #include "index/routing/router.h"
 #include "index/routing/shard_map.h"
 #include "storage/objects/object_store.h"

@@ -10,8 +10,8 @@
 #include <absl/status/statusor.h>
 
 #include "rpc/native/rpc_server.h"
-#include "serve/serving_thread.h"
 #include "serve/state/shard_loader.h"
+#include "serve/threads/serving_thread.h"
 #include "storage/testing/test_drives.h"
 #include "util/testing/temporary_directory.h"
 

@@ -7,7 +7,7 @@
 
 #include <absl/log/check.h>
 
-#include "index/probe_model.h"
+#include "index/query/probe_model.h"
 #include "storage/drives/drive_reader.h"
 #include "storage/objects/version_files.h"
 

@@ -14,7 +14,7 @@
 #include <absl/status/statusor.h>
 
 #include "flashvec/internal/manifest.pb.h"
-#include "index/local_searcher.h"
+#include "index/query/local_searcher.h"
 #include "storage/objects/object_store.h"
 
 namespace flashvec {

@@ -1,0 +1,150 @@
+#include "index/pilot/codec_pilot.h"
+
+#include <cmath>
+#include <limits>
+
+#include <absl/strings/str_format.h>
+
+#include "index/encoding/list_layout.h"
+#include "index/pilot/pilot_index.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr double kMinBits = 2;
+constexpr double kBitsPerPrecisionStep = 1.5;
+constexpr double kInfiniteCost = std::numeric_limits<double>::infinity();
+
+// Exponents of the cost model are multiples of 1/4 and computed from square roots, which unlike
+// std::pow are exactly rounded and so the same on every machine.
+double ComputeFourthRoot(double value) { return std::sqrt(std::sqrt(value)); }
+
+// Returns the share of neighbors that routing may miss at `k`, given what quantization alone
+// misses. Zero if too little is left.
+double GetRoutingMissRate(size_t k, const PilotOptions& pilot, const MissRates& code_miss_rates) {
+  // Calibration aims above the target, for its confidence interval and for the hardest queries.
+  double budget = 0.9 * (1 - pilot.recall_target);
+  // Single queries miss up to two or three times as much as the mean.
+  if (pilot.recall_quantile > 0) budget /= pilot.recall_quantile > 0.95 ? 3 : 2;
+  // A real index at k = 100 to 3,000 loses about what the sample loses at k = 10.
+  const double code_miss_rate = k < 10 ? code_miss_rates.at_k_1 : code_miss_rates.at_k_10;
+  // For a few neighbors the losses add up, and the confidence interval is wide.
+  if (k < 100) return code_miss_rate <= 0.55 * budget ? budget - code_miss_rate : 0;
+  // For many, neighbors that routing misses leave room for those that quantization ranks too low.
+  // The limit leaves recall for a recalibration to gain if queries get harder.
+  if (code_miss_rate > 0.65 * budget) return 0;
+  return std::sqrt(budget * budget - code_miss_rate * code_miss_rate);
+}
+
+// Returns a value proportional to the bytes read per query, with each decade of k weighted equally.
+// The entries that a query scans grow like (list capacity / routing miss rate^3)^(1/4).
+// journal/codec-pilot.md compares this model with real indexes.
+double EstimateCost(const Codec& codec, const PilotOptions& pilot,
+                    const MissRates& code_miss_rates) {
+  const auto capacity = static_cast<double>(codec.list_capacity());
+  double entry_count = 0;
+  for (size_t k = pilot.min_k; k <= pilot.max_k; k *= 10) {
+    const double miss_rate = GetRoutingMissRate(k, pilot, code_miss_rates);
+    if (miss_rate == 0) return kInfiniteCost;
+    entry_count += ComputeFourthRoot(capacity / (miss_rate * miss_rate * miss_rate));
+  }
+  return entry_count * static_cast<double>(codec.list_bytes()) / capacity;
+}
+
+// Precision counts the dimensions that pad the last quad, as CodecOptions does.
+double GetPaddedBits(const Codec& codec) {
+  return codec.GetBitsPerDimension() * static_cast<double>(codec.dimension()) /
+         static_cast<double>(RoundUp(codec.dimension(), kQuadSize));
+}
+
+struct Measurement {
+  double bits = 0;
+  MissRates miss_rates;
+};
+
+// Measures at a precision where misses are frequent enough to count but far from saturation.
+absl::StatusOr<Measurement> MeasureLoss(const Codec& trained, const PilotIndex& index,
+                                        CodecOptions options) {
+  constexpr double kMaxMissRate = 0.25;
+  options.list_bytes = 0;
+  options.max_id = UINT32_MAX;
+  Measurement measurement;
+  for (const double bits : {3.5, 6.0, 9.0, kMaxBitsPerDimension}) {
+    options.bits_per_dimension = bits;
+    ASSIGN_OR_RETURN(const Codec codec, ResizeCodec(trained, options));
+    measurement = {GetPaddedBits(codec), index.MeasureMissRates(codec)};
+    if (measurement.miss_rates.at_k_1 <= kMaxMissRate) break;
+  }
+  return measurement;
+}
+
+// The odds of a miss are proportional to the estimates' error, which each bit divides by 1.8.
+MissRates PredictMissRates(const Measurement& measurement, double bits) {
+  const double factor_per_quarter_bit = ComputeFourthRoot(bits > measurement.bits ? 1 / 1.8 : 1.8);
+  double factor = 1;
+  for (int64_t i = std::lround(4 * std::abs(bits - measurement.bits)); i > 0; --i) {
+    factor *= factor_per_quarter_bit;
+  }
+  const auto scale_odds = [factor](double rate) {
+    return rate * factor / (rate * factor + 1 - rate);
+  };
+  return {scale_odds(measurement.miss_rates.at_k_1), scale_odds(measurement.miss_rates.at_k_10)};
+}
+
+absl::StatusOr<Codec> ResizeToRaw(const Codec& trained, CodecOptions options) {
+  options.encoding = kRawEncoding;
+  return ResizeCodec(trained, options);
+}
+
+// Returns the cheapest codec with the transforms of `trained`, which may be a raw one.
+absl::StatusOr<Codec> FindCheapestCodec(const Codec& trained, const PilotIndex& index,
+                                        CodecOptions options, const PilotOptions& pilot) {
+  ASSIGN_OR_RETURN(const Measurement measurement, MeasureLoss(trained, index, options));
+  absl::StatusOr<Codec> best = ResizeToRaw(trained, options);
+  double best_cost = best.ok() ? EstimateCost(*best, pilot, {}) : kInfiniteCost;
+  for (options.bits_per_dimension = kMinBits; options.bits_per_dimension <= kMaxBitsPerDimension;
+       options.bits_per_dimension += 0.25) {
+    const absl::StatusOr<Codec> codec = ResizeCodec(trained, options);
+    if (!codec.ok()) break;  // The entries no longer fit in the requested list size.
+    const MissRates miss_rates = PredictMissRates(measurement, GetPaddedBits(*codec));
+    const double cost = EstimateCost(*codec, pilot, miss_rates);
+    if (cost < best_cost) {
+      best = codec;
+      best_cost = cost;
+    }
+  }
+  return best;
+}
+
+absl::Status ValidateOptions(const PilotOptions& pilot) {
+  if (pilot.min_k < 1 || pilot.min_k > pilot.max_k) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "min_k is %d and max_k is %d; expected 1 <= min_k <= max_k", pilot.min_k, pilot.max_k));
+  }
+  if (pilot.recall_target > 0 && pilot.recall_target < 1) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "recall_target is %g; expected a value between 0 and 1", pilot.recall_target));
+}
+
+}  // namespace
+
+absl::StatusOr<Codec> ChooseCodec(MatrixView sample, MatrixView queries, CodecOptions options,
+                                  const PilotOptions& pilot) {
+  RETURN_IF_ERROR(ValidateOptions(pilot));
+  if (pilot.precision_step >= kMaxPrecisionStep || sample.row_count() < PilotIndex::kMinRowCount) {
+    options.encoding = kRawEncoding;
+  }
+  options.bits_per_dimension = kMinBits;
+  ASSIGN_OR_RETURN(Codec trained, TrainCodec(sample, options));
+  if (options.encoding == kRawEncoding) return trained;
+
+  const PilotIndex index(sample, queries, options);
+  ASSIGN_OR_RETURN(Codec best, FindCheapestCodec(trained, index, options, pilot));
+  if (pilot.precision_step == 0 || best.encoding() == kRawEncoding) return best;
+  options.bits_per_dimension = GetPaddedBits(best) + kBitsPerPrecisionStep * pilot.precision_step;
+  return options.bits_per_dimension > kMaxBitsPerDimension ? ResizeToRaw(trained, options)
+                                                           : ResizeCodec(trained, options);
+}
+
+}  // namespace flashvec

@@ -1,0 +1,66 @@
+#include "index/pilot/codec_pilot.h"
+
+#include <gtest/gtest.h>
+
+#include "index/testing/list_fixtures.h"
+#include "util/testing/status_assertions.h"
+
+namespace flashvec {
+namespace {
+
+class CodecPilotTest : public testing::Test {
+ protected:
+  double ChooseBits(const PilotOptions& pilot) const {
+    return ChooseCodec(sample_, /*queries=*/{}, {}, pilot).value().GetBitsPerDimension();
+  }
+
+  const Matrix sample_ = MakeAnisotropicVectors(kL2, 3000, 48, 1);
+};
+
+TEST_F(CodecPilotTest, HigherTargetsAndSmallerKGetMoreBits) {
+  const double bits = ChooseBits({.min_k = 100, .max_k = 100});
+  EXPECT_LT(bits, 5);
+  EXPECT_GT(ChooseBits({.min_k = 1, .max_k = 100}), bits);
+  EXPECT_GT(ChooseBits({.min_k = 100, .max_k = 100, .recall_target = 0.99}), bits);
+  EXPECT_GT(ChooseBits({.min_k = 100, .max_k = 100, .recall_quantile = 0.9}), bits);
+  EXPECT_LT(ChooseBits({.min_k = 100, .max_k = 100, .recall_target = 0.5}), bits);
+}
+
+TEST_F(CodecPilotTest, EveryPrecisionStepAddsBitsUpToRaw) {
+  double previous_bits = 0;
+  for (uint32_t step = 0; step <= kMaxPrecisionStep; ++step) {
+    const double bits = ChooseBits({.min_k = 10, .max_k = 10, .precision_step = step});
+    EXPECT_GT(bits, previous_bits) << "step " << step;
+    previous_bits = bits;
+  }
+  EXPECT_EQ(previous_bits, 32);
+}
+
+TEST_F(CodecPilotTest, ChoiceDoesNotDependOnThreadCount) {
+  const Matrix queries = MakeAnisotropicVectors(kL2, 200, 48, 2);
+  CodecOptions options{.metric = kInnerProduct, .list_bytes = 8192};
+  ASSERT_OK_AND_ASSIGN(const Codec expected, ChooseCodec(sample_, queries, options, {}));
+  options.thread_count = 3;
+  ASSERT_OK_AND_ASSIGN(const Codec codec, ChooseCodec(sample_, queries, options, {}));
+  EXPECT_EQ(codec.list_bytes(), 8192);
+  EXPECT_TRUE(codec.ToProto().SerializeAsString() == expected.ToProto().SerializeAsString());
+}
+
+TEST_F(CodecPilotTest, SampleTooSmallToMeasureGetsTheRawEncoding) {
+  ASSERT_OK_AND_ASSIGN(const Codec codec, ChooseCodec(sample_.view().SliceRows(0, 1), {}, {}, {}));
+  EXPECT_EQ(codec.encoding(), kRawEncoding);
+}
+
+TEST_F(CodecPilotTest, AcceptsIdenticalVectors) {
+  EXPECT_OK(ChooseCodec(Matrix(1000, 3), {}, {}, {}));
+}
+
+TEST_F(CodecPilotTest, RejectsInvalidOptions) {
+  EXPECT_THAT(ChooseCodec(sample_, {}, {}, {.min_k = 5, .max_k = 4}),
+              IsError(absl::StatusCode::kInvalidArgument, "min_k is 5"));
+  EXPECT_THAT(ChooseCodec(sample_, {}, {}, {.recall_target = 1.5}),
+              IsError(absl::StatusCode::kInvalidArgument, "recall_target is 1.5"));
+}
+
+}  // namespace
+}  // namespace flashvec

@@ -1,0 +1,108 @@
+#include "index/pilot/pilot_index.h"
+
+#include <algorithm>
+#include <set>
+
+#include "index/encoding/list_format.h"
+#include "index/kernels/exact_search.h"
+#include "index/kernels/kmeans.h"
+#include "index/scan/shard_scanner.h"
+#include "util/hash.h"
+#include "util/parallel.h"
+#include "util/sampling.h"
+
+namespace flashvec {
+namespace {
+
+// These bound the pilot's time to about a second.
+constexpr size_t kMaxComponentCount = 4'000'000;
+constexpr size_t kMaxRowCount = 32'000;
+constexpr size_t kMinQueryCount = 100;
+constexpr size_t kMaxQueryCount = 2000;
+constexpr size_t kNeighborCount = 20;
+
+constexpr size_t kCellSize = 160;
+// A query on a real index reads about this many of a neighbor's copies.
+constexpr size_t kCopyCount = 3;
+
+// Encodes `rows` into as few lists as possible, with each row's index as its id.
+std::vector<std::vector<char>> EncodeCell(const Codec& codec, MatrixView vectors, uint32_t cell,
+                                          std::span<const uint32_t> rows) {
+  std::vector lists((rows.size() - 1) / codec.list_capacity() + 1,
+                    std::vector<char>(codec.list_bytes()));
+  for (uint32_t i = 0; i < lists.size(); ++i) {
+    std::vector<ListEntry> entries;
+    for (size_t j = i; j < rows.size(); j += lists.size()) entries.push_back({rows[j], rows[j]});
+    EncodeList(codec, /*list_set_id=*/0, {cell, i}, entries, vectors, lists[i]);
+  }
+  return lists;
+}
+
+}  // namespace
+
+PilotIndex::PilotIndex(MatrixView sample, MatrixView queries, const CodecOptions& options)
+    : metric_(options.metric), thread_count_(options.thread_count) {
+  const bool has_queries = queries.row_count() >= kMinQueryCount;
+  const size_t held_out_count = has_queries ? 0 : std::min(sample.row_count() / 4, kMaxQueryCount);
+  const size_t max_row_count = std::min(kMaxRowCount, kMaxComponentCount / sample.dimension());
+  vectors_ = SampleRows(sample, max_row_count + held_out_count, options.seed);
+  const size_t row_count = vectors_.row_count() - held_out_count;
+  query_vectors_ =
+      SampleRows(has_queries ? queries : vectors_.view().SliceRows(row_count, held_out_count),
+                 kMaxQueryCount, options.seed);
+  vectors_.ResizeRows(row_count);
+  BuildCells(options.seed);
+  neighbors_ = SearchExactly(metric_, vectors_, query_vectors_, kNeighborCount);
+}
+
+void PilotIndex::BuildCells(uint64_t seed) {
+  const size_t cell_count = (vectors_.row_count() - 1) / kCellSize + 1;
+  std::vector<std::vector<uint32_t>> assignments(kCopyCount);
+  RunInParallel(kCopyCount, thread_count_, [&](size_t copy) {
+    assignments[copy] = RunKMeans(vectors_, cell_count, CombineHashes(seed, copy)).assignments;
+  });
+  cell_rows_.resize(kCopyCount * cell_count);
+  row_cells_.resize(vectors_.row_count());
+  for (size_t copy = 0; copy < kCopyCount; ++copy) {
+    for (size_t row = 0; row < vectors_.row_count(); ++row) {
+      const size_t cell = copy * cell_count + assignments[copy][row];
+      cell_rows_[cell].push_back(row);
+      row_cells_[row].push_back(cell);
+    }
+  }
+}
+
+MissRates PilotIndex::MeasureMissRates(const Codec& codec) const {
+  std::vector<std::vector<List>> cell_lists(cell_rows_.size());
+  RunInParallel(cell_lists.size(), thread_count_, [&](size_t cell) {
+    cell_lists[cell] = EncodeCell(codec, vectors_, cell, cell_rows_[cell]);
+  });
+  return {MeasureMissRate(codec, cell_lists, 1), MeasureMissRate(codec, cell_lists, 10)};
+}
+
+double PilotIndex::MeasureMissRate(const Codec& codec,
+                                   std::span<const std::vector<List>> cell_lists, size_t k) const {
+  ShardScanner scanner;
+  ShardResult result;
+  // Observing no miss does not show that fewer bits would cause none.
+  double miss_count = 0.5;
+  for (size_t i = 0; i < neighbors_.size(); ++i) {
+    const std::span<const float> query = query_vectors_.row(i);
+    std::set<uint32_t> cells;
+    for (const Neighbor& neighbor : neighbors_[i]) {
+      cells.insert(row_cells_[neighbor.id].begin(), row_cells_[neighbor.id].end());
+    }
+    scanner.Reset(codec, query, k);
+    for (const uint32_t cell : cells) {
+      for (const List& list : cell_lists[cell]) scanner.Scan(list);
+    }
+    scanner.Finish(result);
+    const float bound = ComputeDistance(metric_, query, vectors_.row(neighbors_[i][k - 1].id));
+    for (const uint64_t row : result.ids) {
+      miss_count += ComputeDistance(metric_, query, vectors_.row(row)) > bound ? 1 : 0;
+    }
+  }
+  return miss_count / static_cast<double>(k * neighbors_.size() + 1);
+}
+
+}  // namespace flashvec

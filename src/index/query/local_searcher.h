@@ -1,0 +1,74 @@
+// Answers queries synchronously, in one process, with exactly the answers that a cluster serving
+// the same version gives. Calibration and tests use it.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "index/encoding/codec.h"
+#include "index/query/query_plan.h"
+#include "index/scan/shard_scanner.h"
+
+namespace flashvec {
+
+// Supplies a version's data. Results are in the order of the request and must stay valid until the
+// next call of the same method.
+class IndexSource {
+ public:
+  virtual ~IndexSource() = default;
+
+  virtual absl::StatusOr<std::vector<const GroupBlock*>> GetGroupBlocks(
+      std::span<const GroupId> groups) = 0;
+
+  // Every list must have passed VerifyList.
+  virtual absl::StatusOr<std::vector<std::string_view>> GetLists(std::span<const ListId> lists) = 0;
+};
+
+struct LocalAnswer {
+  std::vector<uint64_t> ids;
+  std::vector<float> distances;
+  size_t scanned_list_count = 0;
+  size_t scan_step_count = 0;
+};
+
+// Not thread-safe; use one per thread. Errors are those of the source.
+class LocalSearcher {
+ public:
+  // `routing` needs no probe model. What it points to, and `source`, must outlive the searcher.
+  LocalSearcher(Codec codec, const RoutingData& routing, IndexSource& source)
+      : codec_(std::move(codec)), routing_(routing), source_(source) {}
+
+  absl::StatusOr<LocalAnswer> Search(const ProbeModel& model, const QuerySpec& query);
+
+  // The first half of Search: the candidate lists, ascending. `fixed_model` is a result of
+  // ProbeModel::WithFixedCounts.
+  absl::StatusOr<std::vector<ScoredList>> FindCandidates(const ProbeModel& fixed_model,
+                                                         std::span<const float> query);
+
+  // The result of FindNearestGroups for the query of the last Search or FindCandidates.
+  std::span<const ScoredGroup> nearest_groups() const { return plan_.nearest_groups(); }
+
+  // The second half: answers from exactly `lists`, a non-empty prefix of the candidates.
+  absl::StatusOr<LocalAnswer> SearchLists(const QuerySpec& query,
+                                          std::span<const ScoredList> lists);
+
+ private:
+  void StartPlan(const ProbeModel& model, const QuerySpec& query);
+  absl::StatusOr<LocalAnswer> RunPlan(std::span<const float> query);
+  absl::Status RunScoreTask(std::span<const float> query, ShardTask& task);
+  absl::Status RunScanTask(std::span<const float> query, ShardTask& task);
+
+  Codec codec_;
+  RoutingData routing_;
+  IndexSource& source_;
+  QueryPlan plan_;
+  ShardScanner scanner_;
+};
+
+}  // namespace flashvec

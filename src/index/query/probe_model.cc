@@ -1,0 +1,164 @@
+#include "index/query/probe_model.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include <absl/log/check.h>
+#include <absl/strings/str_cat.h>
+
+#include "index/query/probe_features.h"
+#include "util/portable_math.h"
+
+namespace flashvec {
+namespace {
+
+constexpr uint32_t kMaxCount = std::numeric_limits<uint32_t>::max();
+constexpr double kMaxLogDifficulty = 2;
+// Calibration measures no smaller group count, so no query's count is scaled below it.
+constexpr size_t kMinScaledGroupCount = 8;
+
+// Evaluates a per-knot quantity at any k, as a power law between the two nearest knots.
+class KnotInterpolator {
+ public:
+  KnotInterpolator(const pb::ProbeModel& model, size_t k) {
+    const auto& knots = model.knots();
+    const auto upper = std::ranges::find_if(knots, [k](const auto& knot) { return knot.k() >= k; });
+    upper_ = upper == knots.end() ? &*knots.rbegin() : &*upper;
+    if (upper == knots.end()) {
+      log_scale_ = PortableLog2(static_cast<double>(k) / upper_->k());
+    } else if (upper != knots.begin() && upper->k() > k) {
+      lower_ = &*std::prev(upper);
+      lower_weight_ = PortableLog2(upper_->k() / static_cast<double>(k)) /
+                      PortableLog2(static_cast<double>(upper_->k()) / lower_->k());
+    }
+  }
+
+  // `get_log_count` maps a knot to the base-2 logarithm of a count.
+  template <typename Function>
+  size_t InterpolateCount(Function get_log_count) const {
+    double log_count = get_log_count(*upper_);
+    if (lower_ != nullptr) log_count += lower_weight_ * (get_log_count(*lower_) - log_count);
+    return RoundListCount(log_count + log_scale_);
+  }
+
+  size_t GetFeatureListCount() const {
+    return std::max(upper_->feature_list_count(),
+                    lower_ == nullptr ? 0 : lower_->feature_list_count());
+  }
+
+ private:
+  const pb::ProbeKnot* lower_ = nullptr;  // Null at a knot and outside the range of the knots.
+  const pb::ProbeKnot* upper_ = nullptr;
+  double lower_weight_ = 0;
+  double log_scale_ = 0;
+};
+
+double PredictLogCount(const pb::ProbeKnot& knot, std::span<const ScoredList> candidates) {
+  const double max_log_count = PortableLog2(knot.max_list_count());
+  if (knot.regressions().empty()) return max_log_count;
+  const ProbeFeatures features = ComputeProbeFeatures(
+      candidates.first(std::min<size_t>(candidates.size(), knot.feature_list_count())));
+  double log_count = 0;
+  for (const pb::ProbeRegression& regression : knot.regressions()) {
+    log_count = std::max(log_count, EvaluateRegression(regression, features));
+  }
+  return std::min(log_count, max_log_count);
+}
+
+bool IsValidRegression(const pb::ProbeRegression& regression) {
+  const auto is_finite = [](float value) { return std::isfinite(value); };
+  return regression.weights_size() == kProbeFeatureCount && is_finite(regression.intercept()) &&
+         std::ranges::all_of(regression.weights(), is_finite);
+}
+
+}  // namespace
+
+double EvaluateRegression(const pb::ProbeRegression& regression, std::span<const float> features) {
+  double sum = regression.intercept();
+  for (size_t i = 0; i < features.size(); ++i) sum += double{features[i]} * regression.weights(i);
+  return sum;
+}
+
+size_t RoundListCount(double log_count) {
+  const double count = std::clamp<double>(PortableExp2(log_count), 1, kMaxCount);
+  return static_cast<size_t>(std::llround(count));
+}
+
+double ClampDifficulty(double log_difficulty) {
+  return PortableExp2(std::clamp(log_difficulty, -kMaxLogDifficulty, kMaxLogDifficulty));
+}
+
+size_t ScaleGroupCount(size_t typical_count, double difficulty) {
+  const size_t count = std::llround(static_cast<double>(typical_count) * std::sqrt(difficulty));
+  return std::max(count, std::min(typical_count, kMinScaledGroupCount));
+}
+
+absl::StatusOr<ProbeModel> ProbeModel::FromProto(const pb::ProbeModel& proto) {
+  if (proto.knots().empty()) return absl::InvalidArgumentError("the probe model has no knots");
+  if (proto.has_difficulty() && !IsValidRegression(proto.difficulty())) {
+    return absl::InvalidArgumentError("the probe model has a malformed difficulty regression");
+  }
+  uint32_t previous_k = 0;
+  for (const pb::ProbeKnot& knot : proto.knots()) {
+    if (knot.k() <= previous_k || knot.group_count() == 0 || knot.max_list_count() == 0 ||
+        knot.feature_list_count() == 0 ||
+        !std::ranges::all_of(knot.regressions(), IsValidRegression)) {
+      return absl::InvalidArgumentError(
+          absl::StrCat("the probe model has a malformed knot at k=", knot.k()));
+    }
+    previous_k = knot.k();
+  }
+  return ProbeModel(proto);
+}
+
+ProbeModel ProbeModel::CreateFixed(uint32_t group_count, uint32_t list_count) {
+  CHECK(group_count >= 1 && list_count >= 1);
+  pb::ProbeModel proto;
+  pb::ProbeKnot& knot = *proto.add_knots();
+  knot.set_k(kMaxCount);
+  knot.set_group_count(group_count);
+  knot.set_max_list_count(list_count);
+  knot.set_feature_list_count(1);
+  return ProbeModel(std::move(proto));
+}
+
+ProbeModel ProbeModel::WithFixedCounts(uint32_t group_count, uint32_t list_count) const {
+  ProbeModel model = CreateFixed(group_count, list_count);
+  if (proto_.has_difficulty()) *model.proto_.mutable_difficulty() = proto_.difficulty();
+  return model;
+}
+
+ProbeModel ProbeModel::WithoutHomeSkipping() const {
+  ProbeModel model = *this;
+  model.allows_home_skipping_ = false;
+  return model;
+}
+
+double ProbeModel::PredictDifficulty(std::span<const ScoredGroup> nearest_groups) const {
+  if (!proto_.has_difficulty() || nearest_groups.empty()) return 1;
+  return ClampDifficulty(
+      EvaluateRegression(proto_.difficulty(), ComputeGroupFeatures(nearest_groups)));
+}
+
+size_t ProbeModel::GetGroupCount(size_t k, double difficulty) const {
+  const size_t typical_count = KnotInterpolator(proto_, k).InterpolateCount(
+      [](const pb::ProbeKnot& knot) { return PortableLog2(knot.group_count()); });
+  return ScaleGroupCount(typical_count, difficulty);
+}
+
+size_t ProbeModel::GetCandidateLimit(size_t k) const {
+  const KnotInterpolator interpolator(proto_, k);
+  const size_t max_list_count = interpolator.InterpolateCount(
+      [](const pb::ProbeKnot& knot) { return PortableLog2(knot.max_list_count()); });
+  return std::max(max_list_count, interpolator.GetFeatureListCount());
+}
+
+size_t ProbeModel::CountLists(size_t k, std::span<const ScoredList> candidates) const {
+  if (candidates.empty()) return 0;
+  const size_t list_count = KnotInterpolator(proto_, k).InterpolateCount(
+      [candidates](const pb::ProbeKnot& knot) { return PredictLogCount(knot, candidates); });
+  return std::min(list_count, candidates.size());
+}
+
+}  // namespace flashvec

@@ -1,0 +1,214 @@
+#include "index/query/query_plan.h"
+
+#include <algorithm>
+#include <iterator>
+#include <limits>
+#include <utility>
+
+#include <absl/log/check.h>
+
+namespace flashvec {
+namespace {
+
+// A shard that holds the share s of the rank-weighted lists returns at most
+// kLimitPerShare * s * k + kLimitSlack results. A result has several copies, so a shard sees more
+// than its share of them. See journal/query-protocol.md.
+constexpr size_t kLimitPerShare = 4;
+constexpr size_t kLimitSlack = 96;
+
+// Excluded ids are usually the nearest ones, so the answer consists of the farthest results, which
+// a scan misses more often than the average result. Each one therefore counts several times.
+constexpr size_t kProbeWeightOfExclusion = 3;
+
+// An easy query may skip at most twice the manifest's `home_skipped_share`.
+constexpr double kMinSkipDifficulty = 0.5;
+
+// The denied ids to allow for among the `k` nearest: twice their expected number, plus slack for
+// takedowns of similar items.
+size_t EstimateDeniedResults(size_t k, size_t denied_count, uint64_t vector_count) {
+  const uint64_t expected_count = k * denied_count / std::max<uint64_t>(vector_count, 1);
+  return std::min<uint64_t>(denied_count, 2 * std::min<uint64_t>(expected_count, k) + k / 50 + 8);
+}
+
+}  // namespace
+
+ShardCover FindCandidateGroups(const RoutingData& routing, std::span<const float> query,
+                               uint32_t home, size_t group_count, size_t min_primary_count,
+                               std::vector<ScoredGroup>& groups) {
+  const ShardMap& map = *routing.shard_map;
+  routing.router->FindGroups(query, group_count, min_primary_count, groups);
+  if (map.shard_count() == 1) return {home};
+  const bool is_exhaustive = groups.size() == routing.router->group_count();
+  ShardCover cover =
+      map.FindCover(home, groups, is_exhaustive ? SkipLimits() : routing.skip_limits);
+  std::erase_if(groups, [&](const ScoredGroup& group) { return !map.FindShard(cover, group.id); });
+  return cover;
+}
+
+void QueryPlan::Start(const RoutingData& routing, QuerySpec query) {
+  Reset(routing, std::move(query));
+  FindNearestGroups(*routing.router, query_.vector, nearest_groups_);
+  home_ = routing.shard_map->FindHome(HomeKey::OfNearestGroups(nearest_groups_, query_.k));
+  difficulty_ = routing.probe_model->PredictDifficulty(nearest_groups_);
+  // More lists make up for the groups that an easy query skips, but not for those of a hard one.
+  routing_.skip_limits.home_skipped_share /= std::max(difficulty_, kMinSkipDifficulty);
+  if (!routing.probe_model->allows_home_skipping()) routing_.skip_limits.home_skipped_share = 0;
+  PlanScoring();
+}
+
+void QueryPlan::StartWithLists(const RoutingData& routing, QuerySpec query,
+                               std::span<const ScoredList> lists) {
+  Reset(routing, std::move(query));
+  has_fixed_lists_ = true;
+  PlanScans(lists);
+}
+
+void QueryPlan::Advance() {
+  CHECK(step_ != Step::kDone);
+  if (step_ == Step::kScoreGroups) {
+    MergeCandidates();
+    PlanScans(candidates().first(CountListsToScan()));
+  } else {
+    MergeResults();
+  }
+}
+
+void QueryPlan::Reset(const RoutingData& routing, QuerySpec query) {
+  routing_ = routing;
+  query_ = std::move(query);
+  exclude_ids_.clear();
+  exclude_ids_.insert(query_.exclude_ids.begin(), query_.exclude_ids.end());
+  const size_t denied_count =
+      EstimateDeniedResults(query_.k, query_.denied_count, routing.vector_count);
+  result_count_ = query_.k + exclude_ids_.size() + denied_count;
+  probe_k_ = query_.k + kProbeWeightOfExclusion * exclude_ids_.size() + denied_count;
+  min_primary_count_ = 0;
+  has_fixed_lists_ = false;
+  scanned_list_count_ = 0;
+  scan_step_count_ = 0;
+}
+
+void QueryPlan::PlanScoring() {
+  const ProbeModel& model = *routing_.probe_model;
+  const ShardCover cover =
+      FindCandidateGroups(routing_, query_.vector, home_,
+                          model.GetGroupCount(probe_k_, difficulty_), result_count_, groups_);
+  active_task_count_ = 0;
+  for (const ScoredGroup& group : groups_) {
+    GetTask(routing_.shard_map->FindShard(cover, group.id).value_or(home_))
+        .groups.push_back(group.id);
+  }
+  const size_t limit = min_primary_count_ > 0 ? std::numeric_limits<uint32_t>::max()
+                                              : model.GetCandidateLimit(probe_k_);
+  for (ShardTask& task : active_tasks()) task.limit = limit;
+  EnterStep(Step::kScoreGroups);
+}
+
+void QueryPlan::MergeCandidates() {
+  candidates_.clear();
+  for (ShardTask& task : active_tasks()) {
+    for (ScoredList& list : task.candidates) list.shard = task.shard;
+    merge_buffer_.resize(candidates_.size() + task.candidates.size());
+    std::ranges::merge(candidates_, task.candidates, merge_buffer_.begin());
+    merge_buffer_.resize(std::min(merge_buffer_.size(), task.limit));
+    candidates_.swap(merge_buffer_);
+  }
+}
+
+size_t QueryPlan::CountListsToScan() const {
+  const ProbeModel& model = *routing_.probe_model;
+  const size_t model_limit = std::min(candidates_.size(), model.GetCandidateLimit(probe_k_));
+  const size_t model_count = model.CountLists(probe_k_, candidates().first(model_limit));
+  size_t count = 0;
+  for (size_t primary_count = 0;
+       primary_count < min_primary_count_ && count < candidates_.size();) {
+    primary_count += candidates_[count++].primary_count;
+  }
+  return std::max(count, model_count);
+}
+
+void QueryPlan::PlanScans(std::span<const ScoredList> lists) {
+  CHECK(!lists.empty());
+  active_task_count_ = 0;
+  scanned_primary_count_ = 0;
+  uint64_t total_weight = 0;
+  for (size_t rank = 0; rank < lists.size(); ++rank) {
+    ShardTask& task = GetTask(lists[rank].shard);
+    task.lists.push_back(lists[rank].id);
+    // Until the loop below, `limit` holds the shard's weight.
+    const uint64_t weight = GetRankWeight(rank, lists.size());
+    task.limit += weight;
+    total_weight += weight;
+    scanned_primary_count_ += lists[rank].primary_count;
+  }
+  for (ShardTask& task : active_tasks()) {
+    const uint64_t share_of_results = result_count_ * task.limit / total_weight;
+    task.limit = std::min<size_t>(result_count_, kLimitPerShare * share_of_results + kLimitSlack);
+  }
+  scanned_list_count_ += lists.size();
+  EnterStep(Step::kScanLists);
+}
+
+void QueryPlan::MergeResults() {
+  ++scan_step_count_;
+  result_views_.clear();
+  for (const ShardTask& task : active_tasks()) {
+    result_views_.push_back(ShardResultView::Of(task.result));
+  }
+  const auto is_excluded = [this](uint64_t id) {
+    return exclude_ids_.contains(id) || (query_.denied_count > 0 && query_.is_denied(id));
+  };
+  MergeShardResults(result_views_, query_.k, is_excluded, answer_);
+
+  // More denied ids than allowed for: both the shards' limits and the probe count were too low.
+  const size_t needed_count = query_.k + answer_.excluded_count;
+  const bool is_underestimated = needed_count > result_count_;
+  if (!is_underestimated && !answer_.unproven_shards.empty()) {
+    pending_tasks_.clear();
+    for (const size_t index : answer_.unproven_shards) {
+      ShardTask& task = tasks_[index];
+      task.limit = std::max(result_count_, 2 * task.limit);
+      scanned_list_count_ += task.lists.size();
+      pending_tasks_.push_back(&task);
+    }
+    return;
+  }
+
+  const bool is_short =
+      answer_.ids.size() < query_.k && scanned_primary_count_ < routing_.vector_count;
+  if (has_fixed_lists_ || !(is_underestimated || is_short)) {
+    step_ = Step::kDone;
+    return;
+  }
+  if (is_underestimated) {
+    result_count_ = 2 * needed_count;
+    probe_k_ = std::max(probe_k_, query_.k + kProbeWeightOfExclusion * answer_.excluded_count);
+  }
+  // Lists with result_count_ primaries cannot be short unless the count was underestimated, which
+  // at least doubles it, so the plan terminates.
+  min_primary_count_ = result_count_;
+  routing_.skip_limits = {};
+  PlanScoring();
+}
+
+void QueryPlan::EnterStep(Step step) {
+  step_ = step;
+  pending_tasks_.clear();
+  for (ShardTask& task : active_tasks()) pending_tasks_.push_back(&task);
+}
+
+ShardTask& QueryPlan::GetTask(uint32_t shard) {
+  // A query touches few shards, and the first ones most often.
+  for (ShardTask& task : active_tasks()) {
+    if (task.shard == shard) return task;
+  }
+  if (active_task_count_ == tasks_.size()) tasks_.emplace_back();
+  ShardTask& task = tasks_[active_task_count_++];
+  task.shard = shard;
+  task.groups.clear();
+  task.lists.clear();
+  task.limit = 0;
+  return task;
+}
+
+}  // namespace flashvec

@@ -1,0 +1,151 @@
+// The logic of one query, without I/O. A serving node and the build's calibration drive the same
+// state machine, so the recall that a build measures is the recall that is served.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include <absl/container/flat_hash_set.h>
+
+#include "index/query/probe_model.h"
+#include "index/routing/group_block.h"
+#include "index/routing/router.h"
+#include "index/routing/shard_map.h"
+#include "index/scan/merge.h"
+
+namespace flashvec {
+
+// The parts of a version that every node holds.
+struct RoutingData {
+  const Router* router = nullptr;
+  const ProbeModel* probe_model = nullptr;
+  const ShardMap* shard_map = nullptr;
+  uint64_t vector_count = 0;
+  SkipLimits skip_limits;
+};
+
+// Finds the best `group_count` groups and returns the shards to ask for them. Replaces `groups`
+// with those that these shards hold, best first. A search that reaches every group skips none.
+ShardCover FindCandidateGroups(const RoutingData& routing, std::span<const float> query,
+                               uint32_t home, size_t group_count, size_t min_primary_count,
+                               std::vector<ScoredGroup>& groups);
+
+struct QuerySpec {
+  std::span<const float> vector;  // Canonical.
+  size_t k = 0;
+  std::span<const uint64_t> exclude_ids;
+  // The denylist. `is_denied` is needed only if `denied_count` is positive.
+  size_t denied_count = 0;
+  std::function<bool(uint64_t)> is_denied;
+};
+
+// What a step needs from one shard. Each output is a function of the inputs and the version, so
+// any node that has the shard's data may compute it, and may do so more than once.
+struct ShardTask {
+  uint32_t shard = 0;
+
+  // Step::kScoreGroups: `candidates` = ScoreGroups(`groups`, `limit`).
+  std::vector<GroupId> groups;
+  std::vector<ScoredList> candidates;
+
+  // Step::kScanLists: `result` = the nearest `limit` ids of `lists`, from a ShardScanner.
+  std::vector<ListId> lists;
+  ShardResult result;
+
+  size_t limit = 0;
+};
+
+// Usage:
+//
+//   plan.Start(routing, query);
+//   while (plan.step() != QueryPlan::Step::kDone) {
+//     for (ShardTask* task : plan.tasks()) ...fill the task's output...
+//     plan.Advance();
+//   }
+//
+// Nearly every query takes one kScoreGroups step and one kScanLists step. Steps repeat only if the
+// answer would otherwise be wrong or short: a shard's limit may have cut off a result, or the lists
+// held fewer than k eligible ids. Every decision depends on the arguments of Start alone.
+//
+// Not thread-safe. A plan keeps its buffers, so reuse it for later queries.
+class QueryPlan {
+ public:
+  enum class Step { kScoreGroups, kScanLists, kDone };
+
+  // Everything that `routing` and `query` point to must stay alive until the plan is done.
+  void Start(const RoutingData& routing, QuerySpec query);
+
+  // Starts at kScanLists and answers from exactly `lists`, a prefix of candidates(). The answer
+  // may hold fewer than k ids.
+  void StartWithLists(const RoutingData& routing, QuerySpec query,
+                      std::span<const ScoredList> lists);
+
+  uint32_t home() const { return home_; }
+  // The candidate groups of the latest scoring step, best first.
+  std::span<const ScoredGroup> groups() const { return groups_; }
+
+  Step step() const { return step_; }
+
+  // The tasks of the current step; at least one. The pointers are valid until Advance.
+  std::span<ShardTask* const> tasks() const { return pending_tasks_; }
+
+  void Advance();
+
+  // The result of FindNearestGroups for the query of the last Start.
+  std::span<const ScoredGroup> nearest_groups() const { return nearest_groups_; }
+
+  // The best lists of all shards in ascending order, once the first kScoreGroups step is over.
+  std::span<const ScoredList> candidates() const { return candidates_; }
+
+  // min(k, eligible rows) ids, once the plan is done.
+  const MergedResult& answer() const { return answer_; }
+
+  // Totals over all steps so far.
+  size_t scanned_list_count() const { return scanned_list_count_; }
+  size_t scan_step_count() const { return scan_step_count_; }
+
+ private:
+  void Reset(const RoutingData& routing, QuerySpec query);
+  void PlanScoring();
+  void MergeCandidates();
+  size_t CountListsToScan() const;
+  void PlanScans(std::span<const ScoredList> lists);
+  void MergeResults();
+  void EnterStep(Step step);
+  ShardTask& GetTask(uint32_t shard);
+  std::span<ShardTask> active_tasks() { return {tasks_.data(), active_task_count_}; }
+
+  RoutingData routing_;
+  QuerySpec query_;
+  std::vector<ScoredGroup> nearest_groups_;
+  uint32_t home_ = 0;
+  double difficulty_ = 1;
+  absl::flat_hash_set<uint64_t> exclude_ids_;
+  // The results that the scan must yield so that k remain after exclusions.
+  size_t result_count_ = 0;
+  // The k given to the probe model.
+  size_t probe_k_ = 0;
+  // If positive, the scanned lists must hold this many primaries, and so this many distinct ids.
+  size_t min_primary_count_ = 0;
+  bool has_fixed_lists_ = false;
+  uint64_t scanned_primary_count_ = 0;
+
+  Step step_ = Step::kDone;
+  // Elements past active_task_count_ exist only to keep their buffers.
+  std::vector<ShardTask> tasks_;
+  size_t active_task_count_ = 0;
+  std::vector<ShardTask*> pending_tasks_;
+
+  std::vector<ScoredGroup> groups_;
+  std::vector<ScoredList> candidates_;
+  std::vector<ScoredList> merge_buffer_;
+  std::vector<ShardResultView> result_views_;
+  MergedResult answer_;
+  size_t scanned_list_count_ = 0;
+  size_t scan_step_count_ = 0;
+};
+
+}  // namespace flashvec

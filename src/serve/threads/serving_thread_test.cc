@@ -1,0 +1,348 @@
+// The query path across three nodes. Node i holds shards i and i + 1, so node 0 lacks shard 2.
+#include "serve/threads/serving_thread.h"
+
+#include <algorithm>
+#include <numeric>
+#include <set>
+
+#include <gmock/gmock.h>
+
+#include "rpc/native/rpc_channel.h"
+#include "serve/testing/built_version.h"
+#include "serve/testing/in_process_node.h"
+#include "storage/objects/store_index_source.h"
+#include "util/testing/status_assertions.h"
+#include "util/testing/wait_until.h"
+
+namespace flashvec {
+namespace {
+
+using absl::StatusCode;
+using ::testing::AnyOf;
+using ::testing::ElementsAreArray;
+
+constexpr uint32_t kNodeCount = BuiltVersion::kShardCount;
+constexpr uint64_t kEpoch = 7;
+constexpr uint32_t kLongTimeoutUs = 60'000'000;
+
+v1::SearchRequest MakeRequest(size_t row, uint32_t k, uint32_t timeout_us = kLongTimeoutUs) {
+  v1::SearchRequest request;
+  request.set_index("test");
+  const std::span<const float> vector = GetVersion().vectors.row(row);
+  request.mutable_query()->Assign(vector.begin(), vector.end());
+  request.set_k(k);
+  request.set_timeout_us(timeout_us);
+  return request;
+}
+
+class QueryPathTest : public ::testing::Test {
+ protected:
+  void StartNodes(size_t cache_bytes = 0, size_t thread_count = 1) {
+    for (uint32_t node = 0; node < kNodeCount; ++node) {
+      nodes_.push_back(std::make_unique<InProcessNode>(
+          *GetVersion().store, GetVersion().data, std::vector{node, (node + 1) % kNodeCount},
+          cache_bytes, /*drive_count=*/2, thread_count));
+    }
+    for (uint32_t node = 0; node < kNodeCount; ++node) PostView(node, MakeView(node));
+  }
+
+  // Member m of a node's view is the node m positions after it.
+  ServingView MakeView(uint32_t node) {
+    ServingView view{.has_catalog = true};
+    LoadedVersion version{.data = GetVersion().data, .shards = std::vector<ShardRoute>(kNodeCount)};
+    for (MemberIndex member = 0; member < kNodeCount; ++member) {
+      const InProcessNode& other = *nodes_[(node + member) % kNodeCount];
+      view.members.push_back({.peer_address = other.address(), .is_available = true});
+      for (uint32_t shard = 0; shard < kNodeCount; ++shard) {
+        if (other.GetShard(shard)) version.shards[shard].replicas.push_back(member);
+        version.shards[shard].local = nodes_[node]->GetShard(shard);
+      }
+    }
+    view.indexes["test"] = {.name = "test",
+                            .epoch = kEpoch,
+                            .denylist = denylist_,
+                            .current_versions = {{"", 1}},
+                            .versions = {{1, version}}};
+    return view;
+  }
+
+  void PostView(uint32_t node, ServingView view) {
+    view.generation = ++generation_;
+    nodes_[node]->thread().PostView(std::make_shared<ServingView>(std::move(view)));
+  }
+
+  absl::StatusOr<v1::SearchResponse> Search(const v1::SearchRequest& request, uint32_t node = 0) {
+    return nodes_[node]->StartSearch(request).get();
+  }
+
+  LocalAnswer SearchLocally(const v1::SearchRequest& request) {
+    return source_->CreateSearcher()
+        .Search(GetVersion().data->probe_model(),
+                {.vector = request.query(),
+                 .k = request.k(),
+                 .exclude_ids = request.exclude_ids(),
+                 .denied_count = denylist_->size(),
+                 .is_denied = [this](uint64_t id) { return denylist_->Contains(id); }})
+        .value();
+  }
+
+  void ExpectReferenceAnswer(const v1::SearchRequest& request, uint32_t node = 0) {
+    ASSERT_OK_AND_ASSIGN(const v1::SearchResponse response, Search(request, node));
+    const LocalAnswer expected = SearchLocally(request);
+    EXPECT_THAT(response.ids(), ElementsAreArray(expected.ids));
+    EXPECT_THAT(response.distances(), ElementsAreArray(expected.distances));
+  }
+
+  std::shared_ptr<const Denylist> denylist_ = std::make_shared<Denylist>();
+  std::unique_ptr<StoreIndexSource> source_ =
+      StoreIndexSource::Open(*GetVersion().store, GetVersion().data->manifest()).value();
+  std::vector<std::unique_ptr<InProcessNode>> nodes_;
+  uint64_t generation_ = 0;
+};
+
+TEST_F(QueryPathTest, EveryEntryNodeGivesTheReferenceAnswer) {
+  StartNodes();
+  for (size_t row = 0; row < 30; ++row) {
+    for (const uint32_t k : {10, 1000}) {
+      ExpectReferenceAnswer(MakeRequest(row, k), row % kNodeCount);
+    }
+  }
+}
+
+TEST_F(QueryPathTest, ReturnsEveryEligibleRowIfKIsLarger) {
+  StartNodes();
+  v1::SearchRequest request = MakeRequest(0, 10'000);
+  request.add_exclude_ids(5);
+  ASSERT_OK_AND_ASSIGN(const v1::SearchResponse response, Search(request));
+  std::vector<uint64_t> expected_ids(BuiltVersion::kRowCount);
+  std::iota(expected_ids.begin(), expected_ids.end(), 0);
+  std::erase(expected_ids, 5);
+  EXPECT_EQ(std::multiset(response.ids().begin(), response.ids().end()),
+            std::multiset(expected_ids.begin(), expected_ids.end()));
+  EXPECT_TRUE(std::ranges::is_sorted(response.distances()));
+}
+
+TEST_F(QueryPathTest, ScansFurtherWhenTheNearestIdsAreDenied) {
+  const std::vector<uint64_t> nearest_ids = SearchLocally(MakeRequest(0, 2000)).ids;
+  denylist_ = std::make_shared<Denylist>(Denylist().Update(nearest_ids, {}).value());
+  StartNodes();
+  ASSERT_OK_AND_ASSIGN(const v1::SearchResponse response, Search(MakeRequest(0, 100)));
+  EXPECT_EQ(std::set(response.ids().begin(), response.ids().end()).size(), 100);
+  for (const uint64_t id : response.ids()) EXPECT_FALSE(denylist_->Contains(id)) << id;
+  EXPECT_GT(nodes_[0]->GetEventCount("repeated_scans"), 0);
+  ExpectReferenceAnswer(MakeRequest(0, 100), /*node=*/1);
+}
+
+TEST_F(QueryPathTest, NamesTheInvalidField) {
+  StartNodes();
+  EXPECT_THAT(Search(MakeRequest(0, 9)), IsError(StatusCode::kInvalidArgument, "k is 9"));
+  v1::SearchRequest request = MakeRequest(0, 10);
+  request.mutable_exclude_ids()->Resize(kMaxExcludeIdCount + 1, 0);
+  EXPECT_THAT(Search(request), IsError(StatusCode::kInvalidArgument, "exclude_ids has 10001"));
+  request.add_query(0);
+  EXPECT_THAT(Search(request), IsError(StatusCode::kInvalidArgument, "dimension 13"));
+  request = MakeRequest(0, 10);
+  request.set_query(3, NAN);
+  EXPECT_THAT(Search(request), IsError(StatusCode::kInvalidArgument, "query: component 3"));
+}
+
+TEST_F(QueryPathTest, HedgesAroundAPausedReplicaAndFailsIfBothArePaused) {
+  StartNodes();
+  for (const uint32_t node : {1, 2}) {
+    nodes_[node]->Pause();
+    for (size_t row = 0; row < 10; ++row) ExpectReferenceAnswer(MakeRequest(row, 3000));
+    nodes_[node]->Resume();
+  }
+  EXPECT_GT(nodes_[0]->GetEventCount("hedges"), 0);
+
+  nodes_[1]->Pause();
+  nodes_[2]->Pause();
+  EXPECT_THAT(Search(MakeRequest(0, 3000, /*timeout_us=*/50'000)),
+              AnyOf(IsError(StatusCode::kDeadlineExceeded, "deadline"),
+                    IsError(StatusCode::kUnavailable, "responds")));
+}
+
+TEST_F(QueryPathTest, RefusesAtOnceWhileNoReplicaRespondsAndThenRecovers) {
+  StartNodes();
+  nodes_[1]->Pause();
+  nodes_[2]->Pause();
+  absl::Status status;
+  ASSERT_TRUE(WaitUntil([&] {
+    status = Search(MakeRequest(0, 3000, /*timeout_us=*/100'000)).status();
+    return !absl::IsDeadlineExceeded(status);
+  }));
+  EXPECT_THAT(status, IsError(StatusCode::kUnavailable, "no replica of shard 2 responds"));
+
+  // A query with a timeout above the duration of the silence waits for the replicas.
+  auto waiting_search = nodes_[0]->StartSearch(MakeRequest(0, 3000));
+  nodes_[0]->thread().IsIdle();
+  nodes_[1]->Resume();
+  EXPECT_OK(waiting_search.get());
+}
+
+TEST_F(QueryPathTest, LeavesScansToOtherReplicasWhileADriveIsStalled) {
+  StartNodes();
+  nodes_[0]->drives().SetExtraLatency(/*drive=*/0, std::chrono::minutes(10));
+  ExpectReferenceAnswer(MakeRequest(0, 3000));
+  ASSERT_TRUE(WaitUntil([&] { return (nodes_[0]->GetLoadWord() & kStalledDrivesFlag) != 0; }));
+  // More queries than the hedge budget covers.
+  for (size_t row = 0; row < 100; ++row)
+    ExpectReferenceAnswer(MakeRequest(row, 3000), row % kNodeCount);
+}
+
+TEST_F(QueryPathTest, FailsOverUntilNoReplicaIsLeft) {
+  StartNodes();
+  nodes_[1]->StopListening();
+  for (size_t row = 0; row < 10; ++row) ExpectReferenceAnswer(MakeRequest(row, 3000));
+  nodes_[2]->StopListening();
+  ASSERT_TRUE(WaitUntil([&] { return !Search(MakeRequest(0, 3000)).ok(); }));
+  EXPECT_THAT(Search(MakeRequest(0, 3000)), IsError(StatusCode::kUnavailable, "shard 2"));
+}
+
+TEST_F(QueryPathTest, ANodeWithoutTheVersionRefusesItsShardRequests) {
+  StartNodes();
+  for (const uint32_t node : {1, 2}) {
+    ExpectReferenceAnswer(MakeRequest(0, 3000));
+    ServingView view = MakeView(node);
+    view.indexes["test"].versions.clear();
+    PostView(node, std::move(view));
+    nodes_[node]->thread().IsIdle();
+  }
+  EXPECT_THAT(Search(MakeRequest(0, 3000)), IsError(StatusCode::kUnavailable, "version 1"));
+}
+
+TEST_F(QueryPathTest, WaitsForTheClientsEpochOrRefuses) {
+  StartNodes();
+  v1::SearchRequest request = MakeRequest(0, 10, /*timeout_us=*/20'000);
+  request.set_min_epoch(kEpoch + 1);
+  EXPECT_THAT(Search(request), IsError(StatusCode::kUnavailable, "epoch 7"));
+
+  request.set_timeout_us(kLongTimeoutUs);
+  auto waiting_search = nodes_[0]->StartSearch(request);
+  ServingView view = MakeView(0);
+  view.indexes["test"].epoch = kEpoch + 1;
+  PostView(0, std::move(view));
+  ASSERT_OK_AND_ASSIGN(const v1::SearchResponse response, waiting_search.get());
+  EXPECT_EQ(response.epoch(), kEpoch + 1);
+
+  // Node 1 learns from its peer that it has missed the change.
+  EXPECT_TRUE(WaitUntil([&] {
+    return absl::IsUnavailable(Search(MakeRequest(0, 3000, 1'000'000), 1).status()) &&
+           Search(MakeRequest(0, 3000)).ok();
+  }));
+}
+
+TEST_F(QueryPathTest, FetchesDamagedListsFromTheOtherReplica) {
+  StartNodes();
+  const std::string zeros(GetVersion().data->codec().list_bytes(), '\0');
+  for (const auto& [index, partition] : nodes_[0]->GetShard(0)->partitions()) {
+    if (partition->lists.block_count() == 0) continue;
+    ASSERT_OK(nodes_[0]->drives().WriteBlocks(std::vector{partition->lists.Locate(0)}, zeros));
+  }
+  EXPECT_TRUE(WaitUntil([&] {
+    ExpectReferenceAnswer(MakeRequest(0, 10'000));
+    return nodes_[0]->GetEventCount("blocks_fetched") > 0;
+  }));
+  EXPECT_GT(nodes_[0]->damage_report_count(), 0);
+}
+
+TEST_F(QueryPathTest, TakesOverAHotRegionWithTheSameAnswer) {
+  StartNodes(/*cache_bytes=*/size_t{64} << 20);
+  const v1::SearchRequest request = MakeRequest(0, 3000);
+  ASSERT_TRUE(WaitUntil([&] {
+    ExpectReferenceAnswer(request);
+    const v1::SearchCost cost = Search(request).value().cost();
+    return cost.node_count() == 1 && cost.drive_reads() == 0;
+  }));
+  EXPECT_GT(nodes_[0]->GetEventCount("takeovers"), 0);
+}
+
+TEST_F(QueryPathTest, RefusesAnOverloadAndThenRecovers) {
+  StartNodes();
+  // The event loop receives all of them before it completes any.
+  nodes_[0]->Pause();
+  std::vector<std::future<absl::StatusOr<v1::SearchResponse>>> searches(1500);
+  for (auto& search : searches) search = nodes_[0]->StartSearch(MakeRequest(0, 10));
+  nodes_[0]->Resume();
+
+  const LocalAnswer expected = SearchLocally(MakeRequest(0, 10));
+  size_t refused_count = 0;
+  for (auto& search : searches) {
+    if (const auto response = search.get(); response.ok()) {
+      EXPECT_THAT(response->ids(), ElementsAreArray(expected.ids));
+    } else {
+      EXPECT_THAT(response, IsError(StatusCode::kResourceExhausted, "overloaded"));
+      ++refused_count;
+    }
+  }
+  EXPECT_GT(refused_count, 0);
+  EXPECT_LT(refused_count, searches.size());
+  ExpectReferenceAnswer(MakeRequest(0, 10));
+}
+
+// One node with two threads, whose searches all arrive on one connection to thread 0. They require
+// a future epoch, so each one stays on its thread until that thread gets the next view.
+class SearchBalancerTest : public QueryPathTest {
+ protected:
+  static constexpr size_t kSearchCount = 8;
+
+  void SetUp() override {
+    StartNodes(/*cache_bytes=*/0, /*thread_count=*/2);
+    nodes_[0]->thread(1).PostView(std::make_shared<ServingView>(MakeView(0)));
+    channel_ = RpcChannel::Create(client_context_, nodes_[0]->address(),
+                                  Security::CreateLoopbackOnly(), {.role = Role::kQuery})
+                   .value();
+    request_.set_min_epoch(kEpoch + 1);
+    for (size_t i = 0; i < kSearchCount; ++i) {
+      channel_->Call(pb::NODE_METHOD_SEARCH, request_, [this](const auto& reply) {
+        ASSERT_OK(reply);
+        EXPECT_TRUE(responses_.emplace_back().ParseFromString(*reply));
+      });
+    }
+    ASSERT_TRUE(RunClientUntil([&] { return !nodes_[0]->thread(1).IsIdle(); }));
+  }
+
+  bool RunClientUntil(absl::FunctionRef<bool()> is_done) {
+    return WaitUntil([&] {
+      client_context_.poll();
+      return is_done();
+    });
+  }
+
+  void AdvanceEpoch(size_t thread_index) {
+    ServingView view = MakeView(0);
+    view.generation = ++generation_;
+    view.indexes["test"].epoch = kEpoch + 1;
+    nodes_[0]->thread(thread_index).PostView(std::make_shared<ServingView>(std::move(view)));
+  }
+
+  v1::SearchRequest request_ = MakeRequest(0, 1000);
+  std::vector<v1::SearchResponse> responses_;
+  asio::io_context client_context_;
+  std::unique_ptr<RpcChannel> channel_;
+};
+
+TEST_F(SearchBalancerTest, OneConnectionUsesBothThreads) {
+  AdvanceEpoch(/*thread_index=*/1);
+  ASSERT_TRUE(RunClientUntil([&] { return !responses_.empty(); }));
+  EXPECT_LT(responses_.size(), kSearchCount);
+  AdvanceEpoch(/*thread_index=*/0);
+  ASSERT_TRUE(RunClientUntil([&] { return responses_.size() == kSearchCount; }));
+  const LocalAnswer expected = SearchLocally(request_);
+  for (const v1::SearchResponse& response : responses_) {
+    EXPECT_THAT(response.ids(), ElementsAreArray(expected.ids));
+  }
+}
+
+TEST_F(SearchBalancerTest, DisconnectionCancelsTheSearchesOnBothThreads) {
+  channel_.reset();
+  ASSERT_TRUE(RunClientUntil(
+      [&] { return nodes_[0]->thread(0).IsIdle() && nodes_[0]->thread(1).IsIdle(); }));
+  // A search that had reached its timeout would have counted as a refusal.
+  v1::NodeStats stats;
+  for (const size_t index : {0, 1}) nodes_[0]->thread(index).counters().AddTo(stats);
+  for (const auto& [code, count] : stats.refused_counts()) EXPECT_EQ(count, 0) << code;
+}
+
+}  // namespace
+}  // namespace flashvec
