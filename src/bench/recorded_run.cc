@@ -12,7 +12,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_format.h>
 
-#include "flashvec/internal/bench_run.pb.h"
+#include "flashvec/internal/recorded_run.pb.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -23,7 +23,7 @@ constexpr double kMaxSkewShare = 0.05;
 
 static_assert(std::is_same_v<Duration, std::chrono::nanoseconds>);
 
-void EncodeOutcome(const RequestOutcome& outcome, pb::BenchRun::Outcome& message) {
+void EncodeOutcome(const RequestOutcome& outcome, pb::RecordedRun::Outcome& message) {
   message.set_offset_ns(outcome.request.offset.count());
   message.set_query_index(outcome.request.query_index);
   message.set_k(outcome.request.k);
@@ -36,7 +36,7 @@ void EncodeOutcome(const RequestOutcome& outcome, pb::BenchRun::Outcome& message
   message.set_attempt_count(outcome.attempt_count);
 }
 
-RequestOutcome DecodeOutcome(const pb::BenchRun::Outcome& message) {
+RequestOutcome DecodeOutcome(const pb::RecordedRun::Outcome& message) {
   return {.request = {Duration(message.offset_ns()), message.query_index(), message.k()},
           .send_delay = Duration(message.send_delay_ns()),
           .latency = Duration(message.latency_ns()),
@@ -70,7 +70,7 @@ absl::Status CheckSameExperiment(const RecordedRun& first, const RecordedRun& ot
 }  // namespace
 
 absl::Status WriteRecordedRun(const std::filesystem::path& path, const RecordedRun& run) {
-  pb::BenchRun message;
+  pb::RecordedRun message;
   message.set_index(run.index);
   *message.mutable_version() = run.version;
   message.set_generator_index(run.generator_index);
@@ -81,7 +81,7 @@ absl::Status WriteRecordedRun(const std::filesystem::path& path, const RecordedR
     EncodeOutcome(outcome, *message.add_outcomes());
   }
   for (const QueryRecall& recall : run.recalls) {
-    pb::BenchRun::Recall& entry = *message.add_recalls();
+    pb::RecordedRun::Recall& entry = *message.add_recalls();
     entry.set_query_index(recall.query_index);
     entry.set_k(recall.k);
     entry.set_recall(recall.recall);
@@ -99,7 +99,7 @@ absl::Status WriteRecordedRun(const std::filesystem::path& path, const RecordedR
 absl::StatusOr<RecordedRun> ReadRecordedRun(const std::filesystem::path& path) {
   std::ifstream file(path, std::ios::binary);
   if (!file) return absl::ErrnoToStatus(errno, "cannot read " + path.string());
-  pb::BenchRun message;
+  pb::RecordedRun message;
   if (!message.ParseFromIstream(&file) || message.duration_ns() <= 0) {
     return absl::InvalidArgumentError(path.string() + " is not the output of bench --save-run");
   }
@@ -112,7 +112,7 @@ absl::StatusOr<RecordedRun> ReadRecordedRun(const std::filesystem::path& path) {
       .stats_before = {message.stats_before().begin(), message.stats_before().end()},
       .stats_after = {message.stats_after().begin(), message.stats_after().end()}};
   std::ranges::transform(message.outcomes(), std::back_inserter(run.load.outcomes), DecodeOutcome);
-  for (const pb::BenchRun::Recall& entry : message.recalls()) {
+  for (const pb::RecordedRun::Recall& entry : message.recalls()) {
     run.recalls.push_back({entry.query_index(), entry.k(), entry.recall()});
   }
   return run;
