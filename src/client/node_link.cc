@@ -5,6 +5,7 @@
 
 #include "flashvec/internal/client_routing.pb.h"
 #include "flashvec/internal/peer.pb.h"
+#include "rpc/native/load_word.h"
 
 namespace flashvec {
 namespace {
@@ -22,8 +23,6 @@ constexpr Duration kPingAgeOfSilentNode = milliseconds(30);
 
 constexpr Duration kUnavailableAvoidanceTime = milliseconds(100);
 constexpr Duration kOverloadAvoidanceTime = milliseconds(20);
-// The top bit of the load word, which a node sets while its drives are stalled.
-constexpr uint32_t kStalledDrivesFlag = uint32_t{1} << 31;
 
 // The time constants with which old observations lose their weight. Without that, a node that was
 // slow once would never be asked again.
@@ -61,7 +60,7 @@ NodeHealth NodeLink::GetHealth(TimePoint now) const {
   if (IsPingOverdue()) {
     return now - *ping_time_ < kPingAgeOfSilentNode ? NodeHealth::kLate : NodeHealth::kSilent;
   }
-  const bool are_drives_stalled = (channel_->GetLoad() & kStalledDrivesFlag) != 0;
+  const bool are_drives_stalled = HasStalledDrivesFlag(channel_->GetLoad());
   const TimePoint refusal_time =
       are_drives_stalled ? channel_->GetLastReceiveTime() : unavailable_time_;
   return now < refusal_time + kUnavailableAvoidanceTime ? NodeHealth::kRefusing
@@ -69,7 +68,7 @@ NodeHealth NodeLink::GetHealth(TimePoint now) const {
 }
 
 Duration NodeLink::GetReportedLoad(TimePoint now) const {
-  const double load_seconds = (channel_->GetLoad() & ~kStalledDrivesFlag) * 1e-6;
+  const double load_seconds = ToSeconds(DecodeLoad(channel_->GetLoad()));
   return FromSeconds(load_seconds *
                      GetDecayFactor(now - channel_->GetLastReceiveTime(), kLoadDecayTime));
 }

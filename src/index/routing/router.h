@@ -13,6 +13,7 @@
 #include <absl/status/statusor.h>
 
 #include "index/metric.h"
+#include "index/types.h"
 
 namespace flashvec {
 
@@ -20,6 +21,13 @@ namespace flashvec {
 struct GroupId {
   uint32_t partition = 0;
   uint32_t index = 0;
+
+  // Groups are numbered within their partition as lists are, and have the same packed form.
+  static GroupId Unpack(uint64_t packed) {
+    const ListId id = ListId::Unpack(packed);
+    return {id.partition, id.index};
+  }
+  uint64_t Pack() const { return ListId{partition, index}.Pack(); }
 
   auto operator<=>(const GroupId&) const = default;
 };

@@ -60,7 +60,7 @@ HomeKey HomeKey::OfNearestGroups(std::span<const ScoredGroup> groups, size_t k) 
   HomeKey key{.groups = std::vector<GroupId>(groups.size()), .hash = k};
   std::ranges::transform(groups, key.groups.begin(), &ScoredGroup::id);
   for (const GroupId group : key.groups | std::views::take(kHashedGroupCount)) {
-    key.hash = CombineHashes(key.hash, uint64_t{group.partition} << 32 | group.index);
+    key.hash = CombineHashes(key.hash, group.Pack());
   }
   return key;
 }

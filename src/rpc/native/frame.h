@@ -6,7 +6,7 @@
 //           5  u8   absl::StatusCode of a reply
 //           6  u16  method of a request
 //           8  u64  call id
-//          16  u32  load word of the server
+//          16  u32  load word of the server; see load_word.h
 //
 // The client's first frame is kHello. It may send requests without waiting for the answer.
 #pragma once

@@ -44,7 +44,7 @@ absl::Status BlockFetch::AcceptBlocks(const Blocks& blocks) {
     } else if (context_.group_cache != nullptr) {
       ASSIGN_OR_RETURN(GroupBlock block,
                        GroupBlock::Parse(version_->codec().dimension(), blocks[i]));
-      context_.group_cache->Insert(version_->list_set_id(), UnpackGroupId(block_ids_[i]),
+      context_.group_cache->Insert(version_->list_set_id(), GroupId::Unpack(block_ids_[i]),
                                    std::move(block), now);
     }
   }

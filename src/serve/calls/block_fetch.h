@@ -20,13 +20,6 @@ enum class BlockKind { kGroup, kList };
 // Half of the transport's message limit.
 inline constexpr size_t kMaxFetchBytes = size_t{8} << 20;
 
-// Groups are numbered within their partition as lists are, and have the same packed form.
-inline uint64_t PackGroupId(GroupId id) { return ListId{id.partition, id.index}.Pack(); }
-inline GroupId UnpackGroupId(uint64_t packed) {
-  const ListId id = ListId::Unpack(packed);
-  return {id.partition, id.index};
-}
-
 inline CacheKey MakeCacheKey(const VersionData& version, BlockKind kind, uint64_t block_id) {
   return {.space = CombineHashes(version.list_set_id(), static_cast<uint64_t>(kind)),
           .block = block_id};

@@ -20,7 +20,7 @@ std::vector<uint64_t> FindMissingBlocks(const ThreadContext& context, const Pinn
   GroupCacheReader cached_groups(context.group_cache, pinned.data().list_set_id());
   const auto is_available = [&](uint64_t id) {
     if (kind == BlockKind::kGroup) {
-      const GroupId group = UnpackGroupId(id);
+      const GroupId group = GroupId::Unpack(id);
       return pinned.FindLocalGroup(group) != nullptr || cached_groups.FindGroup(group) != nullptr;
     }
     return pinned.FindLocalList(ListId::Unpack(id)).has_value() ||

@@ -80,7 +80,7 @@ absl::Status QueryExecution::PrepareCall(const ShardTask& task, ReplicaCall& cal
     for (const ListId list : task.lists) request.add_block_ids(list.Pack());
     scope.data().RecordShardLoad(task.shard, task.lists.size());
   } else {
-    for (const GroupId group : task.groups) request.add_block_ids(PackGroupId(group));
+    for (const GroupId group : task.groups) request.add_block_ids(group.Pack());
   }
 
   const LocalExecution local_execution = takeover_.RouteBlocks(

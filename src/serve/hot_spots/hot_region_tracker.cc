@@ -56,7 +56,7 @@ HotRegionTracker::Region& HotRegionTracker::FindOrCreateRegion(const VersionData
                                                                const Sample& sample) {
   const auto get_key = [&](const ScoredGroup& group) {
     return RegionKey(CombineHashes(version.list_set_id(), version.version()), sample.home,
-                     PackGroupId(group.id));
+                     group.id.Pack());
   };
   const auto groups = sample.groups.first(std::min(sample.groups.size(), kSignatureSize));
   Region* best_region = nullptr;
@@ -65,7 +65,7 @@ HotRegionTracker::Region& HotRegionTracker::FindOrCreateRegion(const VersionData
     if (entry == regions_.end()) continue;
     Region& region = entry->second;
     const auto shared_count = std::ranges::count_if(groups, [&](const ScoredGroup& group) {
-      return std::ranges::binary_search(region.signature, PackGroupId(group.id));
+      return std::ranges::binary_search(region.signature, group.id.Pack());
     });
     const size_t size = std::min(groups.size(), region.signature.size());
     if (static_cast<double>(shared_count) >= kMinSharedGroupShare * static_cast<double>(size) &&
@@ -79,7 +79,7 @@ HotRegionTracker::Region& HotRegionTracker::FindOrCreateRegion(const VersionData
   Region& region = regions_[get_key(groups.front())];
   if (region.replicas) return region;
   region.signature.clear();
-  for (const ScoredGroup& group : groups) region.signature.push_back(PackGroupId(group.id));
+  for (const ScoredGroup& group : groups) region.signature.push_back(group.id.Pack());
   std::ranges::sort(region.signature);
   region.query_count = 0;
   region.max_k = 0;

@@ -26,8 +26,7 @@ ShardEndpoint::RequestId Peer::Send(pb::NodeMethod method, const pb::ShardReques
 }
 
 Duration Peer::EstimateLoad(TimePoint now) const {
-  const Duration reported_load =
-      std::chrono::microseconds(channel_->GetLoad() & ~kStalledDrivesFlag);
+  const Duration reported_load = DecodeLoad(channel_->GetLoad());
   // The peer also receives new work meanwhile, so its queue shrinks more slowly than time passes.
   return std::max(Duration::zero(), reported_load - (now - channel_->GetLastReceiveTime()) / 4);
 }
@@ -42,12 +41,6 @@ void Peer::RecordRoundTrip(Duration round_trip) {
   const Duration error = std::min(round_trip, 2 * GetRoundTripBound()) - mean_round_trip_;
   mean_round_trip_ += error / 8;
   round_trip_deviation_ += (std::chrono::abs(error) - round_trip_deviation_) / 4;
-}
-
-uint32_t EncodeLoadWord(Duration load, bool are_drives_stalled) {
-  const int64_t load_us =
-      std::min<int64_t>(load / std::chrono::microseconds(1), kStalledDrivesFlag - 1);
-  return static_cast<uint32_t>(load_us) | (are_drives_stalled ? kStalledDrivesFlag : 0);
 }
 
 }  // namespace flashvec

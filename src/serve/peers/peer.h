@@ -3,16 +3,12 @@
 #include <memory>
 #include <optional>
 
+#include "rpc/native/load_word.h"
 #include "rpc/native/rpc_channel.h"
 #include "serve/peers/shard_endpoint.h"
 #include "util/clock.h"
 
 namespace flashvec {
-
-// The load word of the native transport is a load in microseconds, plus this flag while the node's
-// StallDetector avoids its drives. A receiver that ignores the flag sees a very high load.
-inline constexpr uint32_t kStalledDrivesFlag = uint32_t{1} << 31;
-uint32_t EncodeLoadWord(Duration load, bool are_drives_stalled);
 
 // One serving thread's connection to another node, and what the thread has learned from it about
 // that node's latency, load and health. Not thread-safe.
@@ -28,7 +24,7 @@ class Peer final : public ShardEndpoint {
 
   // The peer's last reported Backlog::GetLoad, discounted for the age of the report.
   Duration EstimateLoad(TimePoint now) const;
-  bool AreDrivesStalled() const { return (channel_->GetLoad() & kStalledDrivesFlag) != 0; }
+  bool AreDrivesStalled() const { return HasStalledDrivesFlag(channel_->GetLoad()); }
 
   Duration mean_round_trip() const { return mean_round_trip_; }
 

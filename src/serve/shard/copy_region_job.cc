@@ -66,13 +66,13 @@ class CopyRegionJob final : public ShardJob, private JobEnvironment {
         ScaleCount(model().GetGroupCount(request.limit(), difficulty), kGroupMargin);
     cover_ = FindCandidateGroups(routing, request.query(), scope.shard, group_count,
                                  /*min_primary_count=*/0, groups);
-    for (const ScoredGroup& group : groups) group_ids_.push_back(PackGroupId(group.id));
+    for (const ScoredGroup& group : groups) group_ids_.push_back(group.id.Pack());
   }
 
   uint32_t FindShard(uint64_t group_id) const {
     return scope.data()
         .shard_map()
-        .FindShard(cover_, UnpackGroupId(group_id))
+        .FindShard(cover_, GroupId::Unpack(group_id))
         .value_or(scope.shard);
   }
 

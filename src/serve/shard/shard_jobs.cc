@@ -35,7 +35,7 @@ class JobBase : public ShardJob, protected JobEnvironment {
 
   // From this node's shards or its cache. The block lives as long as the job.
   const GroupBlock* FindGroup(uint64_t group_id) {
-    const GroupId id = UnpackGroupId(group_id);
+    const GroupId id = GroupId::Unpack(group_id);
     const GroupBlock* block = scope.FindLocalGroup(id);
     return block != nullptr ? block : cached_groups_.FindGroup(id);
   }

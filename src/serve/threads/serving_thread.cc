@@ -7,6 +7,7 @@
 #include <asio/post.hpp>
 #include <asio/use_future.hpp>
 
+#include "rpc/native/load_word.h"
 #include "util/random_id.h"
 #include "util/status_macros.h"
 
