@@ -71,6 +71,16 @@ def test_metrics_count_answers_and_refusals(cluster, dataset):
     assert metrics['flashvec_build_failed{index="broken",model_tag=""}'] == 1
 
 
+def test_allocated_drive_space_is_that_of_the_assigned_replicas(cluster):
+    def sum_series(metrics, name):
+        return sum(value for series, value in metrics.items() if series.startswith(name))
+
+    assigned_bytes = sum_series(scrape_metrics(cluster, "controller0"), "flashvec_node_assigned")
+    metrics = scrape_metrics(cluster, *NODE_NAMES)
+    assert sum_series(metrics, "flashvec_drive_allocated_bytes") == assigned_bytes > 0
+    assert sum_series(metrics, "flashvec_drive_allocated_extents") >= len(NODE_NAMES)
+
+
 def test_alerts_dashboard_and_manual_match_the_exported_metrics(cluster, dataset):
     def scrape_after_audit():
         cluster.search("items", dataset.query_path, 100)

@@ -89,8 +89,7 @@ class NodeImpl final : public Node {
     stats.set_thread_count(threads_.size());
     AddProcessStats(stats);
     for (const auto& thread : threads_) thread->counters().AddTo(stats);
-    const NodeState* state = published_state_;
-    AddDriveStats(*drives_, state ? state->GetFailedDrives() : std::vector<uint32_t>(), stats);
+    AddDriveStats(*drives_, published_state_, stats);
     for (v1::RecallAudit& audit : auditor_->GetAudits()) {
       *stats.add_recall_audits() = std::move(audit);
     }

@@ -1,23 +1,16 @@
 #include "serve/node_stats.h"
 
-#include <unistd.h>
-
-#include <fstream>
-
 #include "util/clock.h"
+#include "util/process_memory.h"
 
 namespace flashvec {
 
 void AddProcessStats(v1::NodeStats& stats) {
   stats.set_cpu_seconds(GetProcessCpuSeconds());
-  uint64_t virtual_pages = 0;
-  uint64_t resident_pages = 0;
-  std::ifstream("/proc/self/statm") >> virtual_pages >> resident_pages;
-  stats.set_resident_bytes(resident_pages * sysconf(_SC_PAGESIZE));
+  stats.set_resident_bytes(GetResidentBytes());
 }
 
-void AddDriveStats(const DriveArray& drives, std::span<const uint32_t> failed_drives,
-                   v1::NodeStats& stats) {
+void AddDriveStats(const DriveArray& drives, const NodeState* state, v1::NodeStats& stats) {
   auto& event_counts = *stats.mutable_event_counts();
   for (const DriveStatistics& source : drives.GetStatistics()) {
     v1::DriveStats& drive = *stats.add_drives();
@@ -29,8 +22,15 @@ void AddDriveStats(const DriveArray& drives, std::span<const uint32_t> failed_dr
     event_counts["dropped_reads"] += source.dropped_read_count;
     event_counts["drive_errors"] += source.error_count;
   }
-  for (const uint32_t index : failed_drives) {
+  if (state == nullptr) return;
+  for (const uint32_t index : state->GetFailedDrives()) {
     stats.mutable_drives(static_cast<int>(index))->set_failed(true);
+  }
+  int index = 0;
+  for (const DriveAllocation& allocation : state->GetDriveAllocations()) {
+    v1::DriveStats& drive = *stats.mutable_drives(index++);
+    drive.set_allocated_bytes(allocation.allocated_bytes);
+    drive.set_allocated_extent_count(allocation.stripe_count);
   }
 }
 

@@ -1,9 +1,7 @@
 #pragma once
 
-#include <cstdint>
-#include <span>
-
 #include "flashvec/v1/node_service.pb.h"
+#include "serve/state/node_state.h"
 #include "storage/drives/drive_array.h"
 
 namespace flashvec {
@@ -11,7 +9,7 @@ namespace flashvec {
 // Sets `cpu_seconds` and `resident_bytes`.
 void AddProcessStats(v1::NodeStats& stats);
 
-void AddDriveStats(const DriveArray& drives, std::span<const uint32_t> failed_drives,
-                   v1::NodeStats& stats);
+// `state` is null while the node starts or stops.
+void AddDriveStats(const DriveArray& drives, const NodeState* state, v1::NodeStats& stats);
 
 }  // namespace flashvec

@@ -11,6 +11,7 @@
 #include <prometheus/text_serializer.h>
 
 #include "cli/output/proto_json.h"
+#include "util/process_memory.h"
 
 namespace flashvec {
 namespace {
@@ -87,6 +88,15 @@ void AddDriveMetrics(const v1::DriveStats& drive, const Labels& labels, MetricSe
   metrics.AddValue("drive_busy_seconds_total", "Its rate is the drive's utilization.",
                    drive.busy_seconds(), labels);
   metrics.AddValue("drive_failed", "1 if the drive is out of service.", drive.failed(), labels);
+  metrics.AddValue("drive_allocated_bytes", "Space of loaded shards.", drive.allocated_bytes(),
+                   labels);
+  metrics.AddValue("drive_allocated_extents", "Contiguous ranges of that space.",
+                   drive.allocated_extent_count(), labels);
+}
+
+void AddMemoryMetrics(MetricSet& metrics) {
+  metrics.AddValue("resident_bytes", "Resident memory.", GetResidentBytes());
+  metrics.AddValue("heap_allocated_bytes", "Allocated and not freed.", GetHeapAllocatedBytes());
 }
 
 // Has a series for every state, also for those that no member is in.
@@ -157,7 +167,7 @@ std::string FormatNodeMetrics(const v1::NodeStats& stats) {
   MetricSet metrics;
   metrics.AddValue("cpu_seconds_total", "User plus system time.", stats.cpu_seconds());
   metrics.AddValue("serving_threads", "Event loops.", stats.thread_count());
-  metrics.AddValue("resident_bytes", "Resident memory.", stats.resident_bytes());
+  AddMemoryMetrics(metrics);
   AddQueryMetrics(stats, metrics);
   for (int index = 0; index < stats.drives_size(); ++index) {
     AddDriveMetrics(stats.drives(index), {{"drive", absl::StrCat(index)}}, metrics);
@@ -167,6 +177,7 @@ std::string FormatNodeMetrics(const v1::NodeStats& stats) {
 
 std::string FormatControllerMetrics(const ControllerSnapshot& snapshot) {
   MetricSet metrics;
+  AddMemoryMetrics(metrics);
   AddStateCounts("nodes", "Nodes by state.", snapshot.status.nodes(), metrics);
   AddStateCounts("workers", "Build workers by state.", snapshot.workers.workers(), metrics);
   for (const v1::NodeInfo& node : snapshot.status.nodes()) {

@@ -16,6 +16,7 @@ struct ControllerSnapshot {
   v1::ListBuildsResponse builds;
 };
 
+// Both add the memory of the calling process.
 std::string FormatNodeMetrics(const v1::NodeStats& stats);
 std::string FormatControllerMetrics(const ControllerSnapshot& snapshot);
 

@@ -102,6 +102,10 @@ class CatalogNodeState final : public NodeState {
     return failed_drives_;
   }
 
+  std::vector<DriveAllocation> GetDriveAllocations() const override {
+    return shard_loader_.GetDriveAllocations();
+  }
+
   void Withdraw() override {
     std::unique_lock lock(mutex_);
     is_withdrawing_ = true;

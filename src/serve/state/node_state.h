@@ -16,6 +16,7 @@
 #include "flashvec/v1/admin_service.pb.h"
 #include "index/types.h"
 #include "serve/state/serving_view.h"
+#include "storage/drives/extent_allocator.h"
 #include "util/clock.h"
 
 namespace flashvec {
@@ -63,6 +64,9 @@ class NodeState {
 
   // Indices of the drives that are out of service.
   virtual std::vector<uint32_t> GetFailedDrives() const = 0;
+
+  // One for each drive. It includes replaced shards, until their grace period and last query end.
+  virtual std::vector<DriveAllocation> GetDriveAllocations() const = 0;
 
   // Begins a graceful shutdown: marks the node unavailable, so that other nodes stop choosing it,
   // and waits until they have had time to notice (under a second if etcd is reachable). The node

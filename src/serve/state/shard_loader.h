@@ -60,6 +60,7 @@ class ShardLoader {
 
   void SetFailedDrives(std::vector<uint32_t> failed_drives);
   void ReportDamagedList(uint64_t shard_id, ListId list_id);
+  std::vector<DriveAllocation> GetDriveAllocations() const { return allocator_.GetAllocations(); }
 
  private:
   // Everything but `unverified_extents` is empty until the shard is assigned with its version.
@@ -83,8 +84,9 @@ class ShardLoader {
   WakeSignal& change_signal_;
   WakeSignal work_signal_;
 
-  // Used only by the thread.
   ExtentAllocator allocator_;
+
+  // Used only by the thread.
   const ReplicaResources resources_;
   const LayoutDirectory layouts_;
   std::map<uint64_t, Slot> slots_;

@@ -19,7 +19,10 @@ namespace {
 // The free ranges of one drive.
 class FreeRanges {
  public:
-  uint64_t free_bytes() const { return free_bytes_; }
+  explicit FreeRanges(uint64_t capacity) : capacity_(capacity), ends_{{0, capacity}} {}
+
+  uint64_t free_bytes() const { return capacity_ - allocation_.allocated_bytes; }
+  const DriveAllocation& allocation() const { return allocation_; }
 
   // Returns the lowest offset that fits, which keeps a sparse file small.
   std::optional<uint64_t> FindSpace(uint64_t size) const {
@@ -38,23 +41,27 @@ class FreeRanges {
     ends_.erase(range);
     if (begin < offset) ends_[begin] = offset;
     if (offset + size < end) ends_[offset + size] = end;
-    free_bytes_ -= size;
+    allocation_.allocated_bytes += size;
+    ++allocation_.stripe_count;
     return true;
   }
 
+  // The range is that of an earlier Take.
   void Free(uint64_t offset, uint64_t size) {
     uint64_t end = offset + size;
     if (const auto next = ends_.extract(end)) end = next.mapped();
     const auto next = ends_.lower_bound(offset);
     if (next != ends_.begin() && std::prev(next)->second == offset) offset = std::prev(next)->first;
     ends_[offset] = end;
-    free_bytes_ += size;
+    allocation_.allocated_bytes -= size;
+    --allocation_.stripe_count;
   }
 
  private:
+  uint64_t capacity_;
   // Maps the start of each maximal free range to its end.
   std::map<uint64_t, uint64_t> ends_;
-  uint64_t free_bytes_ = 0;
+  DriveAllocation allocation_;
 };
 
 struct ExtentShape {
@@ -84,8 +91,8 @@ struct ExtentShape {
 
 class FreeSpaceMap {
  public:
-  explicit FreeSpaceMap(std::span<const uint64_t> capacities) : drives_(capacities.size()) {
-    for (size_t i = 0; i < capacities.size(); ++i) drives_[i].ranges.Free(0, capacities[i]);
+  explicit FreeSpaceMap(std::span<const uint64_t> capacities) {
+    for (const uint64_t capacity : capacities) drives_.push_back({.ranges = FreeRanges(capacity)});
   }
 
   absl::StatusOr<std::vector<DriveLocation>> Allocate(const ExtentShape& shape) {
@@ -137,6 +144,14 @@ class FreeSpaceMap {
       if (drive.is_enabled) free_bytes += drive.ranges.free_bytes();
     }
     return free_bytes;
+  }
+
+  std::vector<DriveAllocation> GetAllocations() const {
+    const std::lock_guard lock(mutex_);
+    std::vector<DriveAllocation> allocations;
+    allocations.reserve(drives_.size());
+    for (const DriveSpace& drive : drives_) allocations.push_back(drive.ranges.allocation());
+    return allocations;
   }
 
  private:
@@ -274,5 +289,9 @@ void ExtentAllocator::SetDriveEnabled(uint32_t drive, bool is_enabled) {
 }
 
 uint64_t ExtentAllocator::GetFreeBytes() const { return free_space_->GetFreeBytes(); }
+
+std::vector<DriveAllocation> ExtentAllocator::GetAllocations() const {
+  return free_space_->GetAllocations();
+}
 
 }  // namespace flashvec

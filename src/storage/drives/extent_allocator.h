@@ -55,6 +55,12 @@ class StripedExtent {
   uint64_t block_bytes_ = 0;
 };
 
+// What the live extents hold of one drive.
+struct DriveAllocation {
+  uint64_t allocated_bytes = 0;
+  uint64_t stripe_count = 0;
+};
+
 // Thread-safe.
 class ExtentAllocator {
  public:
@@ -81,6 +87,9 @@ class ExtentAllocator {
   void SetDriveEnabled(uint32_t drive, bool is_enabled);
 
   uint64_t GetFreeBytes() const;
+
+  // One for each drive, enabled or not.
+  std::vector<DriveAllocation> GetAllocations() const;
 
  private:
   // Makes an extent that owns `stripes`, which have been taken from `free_space_`.

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "util/random.h"
@@ -48,6 +49,23 @@ TEST(ExtentAllocatorTest, StripesConsecutiveUnitsOverEnabledDrives) {
   EXPECT_EQ(extent.Locate(2 * kUnit), (DriveLocation{0, kUnit * kPage}));
   EXPECT_FALSE(extent.UsesDrive(1));
   EXPECT_EQ(allocator.GetFreeBytes(), (199 - 2 * kUnit) * kPage);
+}
+
+TEST(ExtentAllocatorTest, CountsAStripeUntilItsLastExtentIsDestroyed) {
+  using testing::ElementsAre;
+  using testing::FieldsAre;
+  constexpr uint64_t kUnitBytes = kStripeUnitBlocks * kPage;
+  ExtentAllocator allocator(kCapacities);
+  ASSERT_OK_AND_ASSIGN(StripedExtent extent, allocator.Allocate(kStripeUnitBlocks + 1, kPage));
+  allocator.SetDriveEnabled(1, false);
+  ASSERT_OK_AND_ASSIGN(StripedExtent relocated, allocator.Relocate(extent));
+  EXPECT_THAT(allocator.GetAllocations(),
+              ElementsAre(FieldsAre(kUnitBytes, 1), FieldsAre(kPage, 1), FieldsAre(kPage, 1)));
+  extent = {};
+  EXPECT_THAT(allocator.GetAllocations(),
+              ElementsAre(FieldsAre(kUnitBytes, 1), FieldsAre(0, 0), FieldsAre(kPage, 1)));
+  relocated = {};
+  EXPECT_THAT(allocator.GetAllocations(), testing::Each(FieldsAre(0, 0)));
 }
 
 TEST(ExtentAllocatorTest, FailedAllocationChangesNothing) {
