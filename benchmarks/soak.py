@@ -1,18 +1,25 @@
 """Looks for resource leaks: runs builds, rollbacks and denylist changes under load.
 
 Starts a local cluster in --directory. Each cycle builds and publishes a version with new ids, rolls
-it back, publishes it again, and denies and allows ids. One JSON line per cycle has the resource
-usage, which must stop growing once the caches are full and the index has had 100 builds. The last
-line has the median and the maximum of each resource in each quarter of the run.
+it back, publishes it again, and denies and allows ids. A round is one minute of queries, with
+cycles until shortly before its end. The nodes have then unloaded the replaced versions, so all
+rounds end in the same state. One JSON line per round has the resource usage in that state, which
+must stop growing once the caches are full and the index has had 100 builds. The last line has the
+median of each resource in each quarter of the run, and its growth per cycle in the second half.
 """
 
 import argparse
+import collections
 import itertools
 import json
+import math
 import os
+import re
+import statistics
 import subprocess
 import time
 import tomllib
+import urllib.request
 from pathlib import Path
 from typing import Any
 
@@ -21,7 +28,10 @@ import numpy as np
 from benchmarks.datasets.matrix_file import write_matrix
 
 INDEX = "soak"
-BENCH_SECONDS = 30
+ROUND_SECONDS = 60
+# A node keeps a replaced version for 5 s, and a routing table for 10 s after its last request.
+SETTLE_SECONDS = 12
+SCRAPED_METRICS = ("heap_allocated_bytes", "drive_allocated_bytes", "drive_allocated_extents")
 
 
 class SoakCluster:
@@ -44,10 +54,22 @@ class SoakCluster:
         process = Path("/proc", (self.directory / name / "pid").read_text().strip())
         status = dict(line.split(":", 1) for line in (process / "status").read_text().splitlines())
         return {
-            "anonymous_kib": int(status["RssAnon"].split()[0]),
+            "anonymous_bytes": 1024 * int(status["RssAnon"].split()[0]),
             "threads": int(status["Threads"]),
             "descriptors": len(list((process / "fd").iterdir())),
         }
+
+    def scrape_metrics(self, name: str) -> dict[str, int]:
+        """Returns the number of series, and the sum of each of SCRAPED_METRICS that `name` has."""
+        (section,) = tomllib.loads((self.directory / name / "config.toml").read_text()).values()
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(f"http://{section['http_address']}/metrics") as response:
+            series = re.findall(r"^flashvec_(\w+).* (\S+)$", response.read().decode(), re.MULTILINE)
+        totals = collections.Counter(metric_series=len(series))
+        for metric, value in series:
+            if metric in SCRAPED_METRICS:
+                totals[metric] += round(float(value))
+        return dict(totals)
 
     def measure_etcd(self) -> dict[str, int]:
         endpoint = tomllib.loads(self.config_path.read_text())["etcd"]["endpoints"][0]
@@ -59,10 +81,11 @@ class SoakCluster:
         return {"keys": keys["count"], "bytes_in_use": status["dbSizeInUse"]}
 
     def measure_usage(self) -> dict[str, int]:
-        names = sorted(path.parent.name for path in self.directory.glob("*/pid"))
-        groups = {name: self.measure_process(name) for name in names} | {
-            "etcd": self.measure_etcd()
-        }
+        groups = {"etcd": self.measure_etcd()}
+        for name in sorted(path.parent.name for path in self.directory.glob("*/pid")):
+            groups[name] = self.measure_process(name)
+            if name.startswith(("node", "controller")):
+                groups[name] |= self.scrape_metrics(name)
         drive_files = self.directory.glob("node*/drive*")
         return {
             **{f"{name}.{key}": value for name in groups for key, value in groups[name].items()},
@@ -70,7 +93,7 @@ class SoakCluster:
             "store_entries": sum(
                 1 + len(files) for _, _, files in os.walk(self.directory / "store")
             ),
-            # The drive files are sparse, so an extent that is never reused shows as growth.
+            # The drive files are sparse, so this is the high-water mark of the allocated extents.
             "drive_bytes_touched": sum(512 * path.stat().st_blocks for path in drive_files),
         }
 
@@ -93,50 +116,56 @@ def run_cycle(cluster: SoakCluster, cycle: int, row_count: int) -> None:
     cluster.run("allow", INDEX, "--ids", directory / "denied.u64bin")
 
 
-def summarize_quarters(samples: list[dict[str, int]]) -> dict[str, dict[str, list[int]]]:
-    summary = {}
+def summarize_samples(samples: list[dict[str, int]]) -> dict[str, dict[str, object]]:
+    summary: dict[str, dict[str, object]] = {}
+    second_half = samples[len(samples) // 2 :]
+    cycle_counts = [sample["cycle_count"] for sample in second_half]
     for key in samples[0]:
-        quarters = np.array_split([sample[key] for sample in samples], min(4, len(samples)))
+        quarters = np.array_split([sample[key] for sample in samples], 4)
+        slope, _ = statistics.linear_regression(
+            cycle_counts, [sample[key] for sample in second_half]
+        )
         summary[key] = {
-            "median": [int(np.median(quarter)) for quarter in quarters],
-            "max": [int(quarter.max()) for quarter in quarters],
+            "medians": [int(np.median(quarter)) for quarter in quarters],
+            "growth_per_cycle": round(slope, 3),
         }
     return summary
 
 
 def run_soak(cluster: SoakCluster, options: argparse.Namespace) -> list[dict[str, int]]:
-    """Returns the resource usage after each cycle."""
+    """Returns the resource usage after each round."""
     queries_path = cluster.directory / "queries.fbin"
     cluster.run("generate", "--output", cluster.directory / "base.fbin", "--count", options.vectors)
     cluster.run("generate", "--output", queries_path, "--kind", "queries", "--count", 5000)
     run_cycle(cluster, 0, options.vectors)
-    start_time = time.monotonic()
-    samples: list[dict[str, int]] = []
+    cycle_count = 1
+    samples = []
     # Successive bench processes open new connections, and alternate between the front ends.
     front_ends = itertools.cycle(["native", "grpc"])
-    while time.monotonic() - start_time < options.duration_s:
+    for front_end in itertools.islice(front_ends, math.ceil(options.duration_s / ROUND_SECONDS)):
         # Uniform queries fill the nodes' bounded sample of distinct queries early.
         bench_command = cluster.make_command(
             "bench", INDEX, "--queries", queries_path, "--rate", options.rate, "-k", "100:300",
-            "--duration-s", BENCH_SECONDS, "--timeout-ms", 5000, "--recall-queries", 0,
-            "--front-end", next(front_ends), "--zipf", 0,
+            "--duration-s", ROUND_SECONDS, "--timeout-ms", 5000, "--recall-queries", 0,
+            "--front-end", front_end, "--zipf", 0,
         )  # fmt: skip
         with subprocess.Popen(bench_command, stdout=subprocess.PIPE) as bench:
-            while bench.poll() is None:
-                cycle = len(samples) + 1
-                run_cycle(cluster, cycle, options.vectors)
-                progress = {"cycle": cycle, "elapsed_s": round(time.monotonic() - start_time)}
-                samples.append(cluster.measure_usage())
-                print(json.dumps(progress | samples[-1]), flush=True)
+            end_time = time.monotonic() + ROUND_SECONDS - SETTLE_SECONDS
+            while time.monotonic() < end_time:
+                run_cycle(cluster, cycle_count, options.vectors)
+                cycle_count += 1
+            time.sleep(SETTLE_SECONDS)
             report = json.loads(bench.communicate()[0])
-        print(json.dumps({key: report[key] for key in ("answered", "refused_by_code")}), flush=True)
+        samples.append({"cycle_count": cycle_count} | cluster.measure_usage())
+        outcome = {key: report[key] for key in ("answered", "refused_by_code")}
+        print(json.dumps(outcome | samples[-1]), flush=True)
     return samples
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--directory", type=Path, required=True, help="for the cluster's files")
-    parser.add_argument("--duration-s", type=float, default=3600)
+    parser.add_argument("--duration-s", type=int, default=3600)
     parser.add_argument("--vectors", type=int, default=50_000)
     parser.add_argument("--rate", type=float, default=100, help="queries/s")
     parser.add_argument(
@@ -144,13 +173,15 @@ def main() -> None:
     )
     parser.add_argument("--binary", default="flashvec")
     options = parser.parse_args()
+    if options.duration_s < 4 * ROUND_SECONDS:
+        parser.error(f"--duration-s must be at least {4 * ROUND_SECONDS}, got {options.duration_s}")
     cluster = SoakCluster(options.binary, options.directory.resolve())
     cluster.run(
         "cluster", "up", "--directory", cluster.directory, "--nodes", 3, "--workers", 2,
         "--list-cache-mb", options.list_cache_mb,
     )  # fmt: skip
     try:
-        print(json.dumps(summarize_quarters(run_soak(cluster, options))))
+        print(json.dumps(summarize_samples(run_soak(cluster, options))))
     finally:
         cluster.run("cluster", "down", "--directory", cluster.directory)
 
