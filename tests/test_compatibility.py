@@ -1,15 +1,18 @@
-"""The data that release 0.1.0 stored opens and gives the same answers.
+"""The data that earlier releases stored opens and gives the same answers.
 
-data/cluster-0.1.0.tar.xz is frozen. That release wrote it, on three nodes with two drives each:
+The archives in data/ are frozen. Release 0.1.0 wrote cluster-0.1.0.tar.xz, in format 1, and commit
+fabf74b wrote cluster-format-2.tar.xz. Each is from three nodes with two drives each:
 
-    store/             two indexes in three shards, and their catalog backups
+    store/             two indexes in several shards, and their catalog backups
     node0/ to node2/   drive files and shard layouts
     etcd_records.json  the base64 value of every etcd key without a lease
     queries.fbin
     answers.json       [index][version][k]: the ids of the answer to each query
 
 The index `items` is for inner product and has a denylist. `tagged` has a model tag, and serves
-version 2 (L2) with version 1 (cosine, raw encoding) on standby.
+version 2 (L2) with version 1 (cosine, raw encoding) on standby. In format 2 the shards
+overlap, one holds a part of a partition, and the answers depend on the home penalties and on both
+skipped shares.
 """
 
 import base64
@@ -21,16 +24,17 @@ import tarfile
 import pytest
 
 from harness import generate_dataset, wait_until
-from harness.command import REPOSITORY, run_command
+from harness.command import REPOSITORY
 
 DATA_DIRECTORY = REPOSITORY / "tests" / "data"
 NODE_NAMES = ("node0", "node1", "node2")
+VERSIONS = [("items", 1), ("tagged", 1), ("tagged", 2)]
 
 
-@pytest.fixture(scope="module")
-def release_directory(tmp_path_factory):
+@pytest.fixture(scope="module", params=["cluster-0.1.0.tar.xz", "cluster-format-2.tar.xz"])
+def release_directory(request, tmp_path_factory):
     directory = tmp_path_factory.mktemp("release")
-    with tarfile.open(DATA_DIRECTORY / "cluster-0.1.0.tar.xz") as archive:
+    with tarfile.open(DATA_DIRECTORY / request.param) as archive:
         archive.extractall(directory, filter="data")
     return directory
 
@@ -46,19 +50,24 @@ def cluster(start_cluster, release_directory):
 
 
 def put_etcd_records(cluster, records):
-    (endpoint,) = cluster.read_config()["etcd"]["endpoints"]
-    command = ("etcdctl", "--endpoints", endpoint)
-    wait_until(lambda: run_command(*command, "endpoint", "health", check=False).returncode == 0)
+    wait_until(lambda: cluster.run_etcdctl("endpoint", "health", check=False).returncode == 0)
     value_path = cluster.directory / "etcd_value"
     # The recorded ports may be another process's by now. All have 5 digits, as this one does.
     address = cluster.read_config()["cluster"]["native_addresses"][0].encode()
     for key, value in records.items():
         if not value:
-            run_command(*command, "put", key, "")
+            cluster.run_etcdctl("put", key, "")
             continue
         value_path.write_bytes(re.sub(rb"127\.0\.0\.1:\d{5}", address, base64.b64decode(value)))
         with value_path.open("rb") as value_file:
-            run_command(*command, "put", key, stdin=value_file)
+            cluster.run_etcdctl("put", key, stdin=value_file)
+
+
+def list_builds(cluster):
+    """Returns the index and the version of each build, all of which must be complete."""
+    builds = cluster.run_json("builds")["builds"]
+    assert all(build["progress"] == 1 and build["start_unix_seconds"] > 0 for build in builds)
+    return [(build["index"], build["version"]) for build in builds]
 
 
 def check_answers(cluster, release_directory, index, version):
@@ -70,7 +79,7 @@ def check_answers(cluster, release_directory, index, version):
 
 
 def check_all_versions(cluster, release_directory):
-    for index, version in (("items", 1), ("tagged", 1), ("tagged", 2)):
+    for index, version in VERSIONS:
         cluster.run("verify", index, version)
     check_answers(cluster, release_directory, "items", 1)
     check_answers(cluster, release_directory, "tagged", 2)
@@ -83,8 +92,10 @@ def test_catalog_backup_is_restored_and_can_be_rolled_back_to(cluster, release_d
     cluster.run("publish", "items", 1)
     cluster.run("publish", "tagged", 2)
     check_all_versions(cluster, release_directory)
+    wait_until(lambda: len(list_builds(cluster)) == len(VERSIONS))
+    assert sorted(list_builds(cluster)) == VERSIONS
 
-    dataset = generate_dataset(tmp_path, 4000, dimension=16)
+    dataset = generate_dataset(tmp_path, 5000, dimension=16)
     cluster.build("items", dataset.base_path, "ip", queries=dataset.learn_path, k_range="10:200")
     cluster.run("rollback", "items")
     check_answers(cluster, release_directory, "items", 1)
@@ -103,12 +114,7 @@ def test_etcd_records_and_drives_are_reused(cluster, release_directory):
     cluster.start()
     check_all_versions(cluster, release_directory)
     assert [path.stat().st_mtime_ns for path in drive_paths] == write_times
-    builds = cluster.run_json("builds")["builds"]
-    assert [(build["index"], build["version"]) for build in builds] == [
-        ("items", 1),
-        ("tagged", 1),
-        ("tagged", 2),
-    ]
+    assert list_builds(cluster) == VERSIONS
 
 
 def test_configuration_keys_are_accepted(start_cluster):

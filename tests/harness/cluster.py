@@ -11,7 +11,7 @@ import tomllib
 from pathlib import Path
 
 import flashvec
-from harness.command import ENVIRONMENT, make_command, run_flashvec, wait_until
+from harness.command import ENVIRONMENT, make_command, run_command, run_flashvec, wait_until
 
 
 def format_settings(settings):
@@ -81,6 +81,13 @@ class Cluster:
         self._cleanup.enter_context(process)
         self._cleanup.callback(process.kill)
         return process
+
+    def run_etcdctl(self, *arguments, **options):
+        """Runs etcdctl against the cluster's etcd; see run_command."""
+        endpoints = ",".join(self.read_config()["etcd"]["endpoints"])
+        return run_command(
+            "etcdctl", f"--endpoints={endpoints}", "--command-timeout=60s", *arguments, **options
+        )
 
     def get_status(self):
         return self.run_json("status")
