@@ -220,9 +220,20 @@ TEST_F(BuildTest, FixedPrecisionThatMissesTheTargetFails) {
   EXPECT_THAT(Build(spec), IsError(StatusCode::kOutOfRange, "recall"));
 }
 
+TEST_F(BuildTest, UnreachableTargetIsRetriedWithLessSkippingInTheSameShards) {
+  pb::BuildSpec spec = MakeSpec(kL2, MakeGaussianMatrix(2'000, 32));
+  spec.set_partition_vector_count(20);
+  spec.set_shard_count(16);
+  spec.set_shard_overlap(1);
+  ASSERT_OK_AND_ASSIGN(const LocalBuild build, Build(spec));
+  EXPECT_LT(build.manifest.max_skipped_share(), 0.05);
+  EXPECT_EQ(std::ranges::count(build.stages, "shard", &LocalStageStats::name), 1);
+}
+
 TEST_F(BuildTest, UnreachableTargetIsRetriedWithMorePrecision) {
   pb::BuildSpec spec = MakeSpec(kL2, MakeGaussianMatrix(1'000, 32));
   spec.set_encoding(kResidualEncoding);
+  spec.set_shard_count(2);
   // The pilot's choice is normally sufficient, so this replaces its codec by that of a 1-bit build.
   pb::BuildSpec coarse_spec = spec;
   coarse_spec.set_bits_per_dimension(1);
@@ -236,6 +247,7 @@ TEST_F(BuildTest, UnreachableTargetIsRetriedWithMorePrecision) {
   };
   ASSERT_OK_AND_ASSIGN(const LocalBuild build, Build(spec, {.on_stage_complete = replace_codec}));
   EXPECT_THAT(build.stages, HasStage("raise-precision"));
+  EXPECT_DOUBLE_EQ(build.manifest.max_skipped_share(), 0.05);
   EXPECT_EQ(ReadPrimaryIds(build.manifest), MakeRowIndices(1'000));
 }
 

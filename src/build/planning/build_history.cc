@@ -88,6 +88,17 @@ absl::StatusOr<const StageOutput*> BuildHistory::GetOutput(
   return &outputs_.at(stage);
 }
 
+absl::StatusOr<size_t> BuildHistory::CountFailedCalibrations() const {
+  size_t count = 0;
+  for (size_t stage = stages_.size(); stage-- > 0;) {
+    if (GetStageKind(stage) == pb::STAGE_RAISE_PRECISION) break;
+    if (GetStageKind(stage) != pb::STAGE_CALIBRATE) continue;
+    ASSIGN_OR_RETURN(const StageOutput output, ReadOutput(stage));
+    if (!output.summaries[0].unreachable_target().empty()) ++count;
+  }
+  return count;
+}
+
 absl::StatusOr<StageOutput> BuildHistory::ReadOutput(size_t stage) const {
   StageOutput output;
   std::vector<pb::Blob> blobs;

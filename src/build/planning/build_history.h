@@ -53,6 +53,10 @@ class BuildHistory {
   absl::StatusOr<const StageOutput*> GetOutput(std::initializer_list<pb::StageKind> kinds);
   absl::StatusOr<const StageOutput*> GetOutput(pb::StageKind kind) { return GetOutput({kind}); }
 
+  // Counts the calibrate stages since the last raise-precision stage that found the recall target
+  // unreachable.
+  absl::StatusOr<size_t> CountFailedCalibrations() const;
+
   // Writes an object whose key is derived from `name` and its contents.
   absl::StatusOr<pb::ObjectRef> WritePlanObject(std::string_view name,
                                                 std::string_view bytes) const;

@@ -19,7 +19,8 @@
 namespace flashvec {
 namespace {
 
-// The state after the last calibrate stage of the current shards; empty before the first.
+// The state after the last calibrate stage of the current shards; empty before the first, and after
+// one that failed.
 absl::StatusOr<BlobSpan> FindStateBlob(BuildHistory& history) {
   if (history.CountStages(pb::STAGE_CALIBRATE, pb::STAGE_SHARD) == 0) return BlobSpan();
   ASSIGN_OR_RETURN(const StageOutput* output, history.GetOutput(pb::STAGE_CALIBRATE));
@@ -62,9 +63,9 @@ absl::StatusOr<pb::CalibrationSamples> MeasureQueries(const TaskContext& context
 }
 
 absl::StatusOr<bool> CanSkipLess(BuildHistory& history) {
-  ASSIGN_OR_RETURN(const pb::VersionManifest draft, AssembleDraftManifest(history));
-  return history.CountStages(pb::STAGE_SHARD) > 0 && draft.shards_size() > 1 &&
-         draft.max_skipped_share() > 0;
+  if (history.CountStages(pb::STAGE_SHARD) == 0) return false;
+  ASSIGN_OR_RETURN(const size_t failure_count, history.CountFailedCalibrations());
+  return history.spec().shard_count() > 1 && failure_count < kMaxCalibrationAttempts;
 }
 
 absl::StatusOr<bool> CanRaisePrecision(BuildHistory& history) {
@@ -78,6 +79,7 @@ absl::StatusOr<bool> CanRaisePrecision(BuildHistory& history) {
 
 absl::StatusOr<StagePlan> FinishBuild(BuildHistory& history, const pb::CalibrationState& state) {
   ASSIGN_OR_RETURN(pb::VersionManifest manifest, AssembleDraftManifest(history));
+  RETURN_IF_ERROR(AddPartitionGraph(history, manifest));
   *manifest.mutable_probe_model() = state.model();
   *manifest.mutable_recall_report() = state.report();
   StagePlan plan{.name = "done", .progress_begin = 1, .progress_end = 1};
@@ -165,7 +167,7 @@ absl::StatusOr<StagePlan> PlanAfterCalibrateStage(BuildHistory& history) {
   const BlobSpan state_blob = output->blobs.Find(pb::BLOB_CALIBRATION_STATE);
   if (state_blob.empty()) {
     ASSIGN_OR_RETURN(const bool can_skip_less, CanSkipLess(history));
-    if (can_skip_less) return PlanShardStage(history);
+    if (can_skip_less) return PlanMeasureStage(history);
     ASSIGN_OR_RETURN(const bool can_raise_precision, CanRaisePrecision(history));
     if (can_raise_precision) return PlanRaisePrecisionStage(history);
     return absl::OutOfRangeError(output->summaries[0].unreachable_target());

@@ -44,24 +44,6 @@ void AddInputSource(const pb::BuildSpec& spec, pb::InputSource& source) {
   source.set_id_column(spec.id_column());
 }
 
-// `lists` has the partitions. They get edges only if this build has clustered them.
-absl::StatusOr<pb::ObjectRef> WritePartitionGraph(BuildHistory& history,
-                                                  const pb::VersionManifest& lists) {
-  pb::PartitionGraph graph;
-  for (const pb::PartitionManifest& partition : lists.partitions()) {
-    graph.add_partitions()->set_list_count(partition.list_count());
-  }
-  if (!history.spec().has_base_manifest()) {
-    ASSIGN_OR_RETURN(const auto summaries, GetPartitionSummaries(history, pb::STAGE_CLUSTER));
-    for (int partition = 0; partition < graph.partitions_size(); ++partition) {
-      const auto& edges = summaries[partition].neighbors();
-      graph.mutable_partitions(partition)->mutable_neighbors()->Add(
-          edges.begin(), edges.begin() + std::min(edges.size(), kShardCutEdgeCount));
-    }
-  }
-  return history.WritePlanObject("partition-graph", graph.SerializeAsString());
-}
-
 // The id digest of the result is that of the primaries that the verify stage read back.
 absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history) {
   const BlobReader& reader = history.reader();
@@ -85,13 +67,14 @@ absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history)
   return manifest;
 }
 
-// Skipping groups limits the recall that any list count can reach, so each design of the shards
-// after a failed calibration skips less.
-double ChooseSkippedShare(const BuildHistory& history) {
-  constexpr std::array kSharesOfMissRate = {0.5, 0.25, 0.0};
-  const size_t attempt =
-      std::min(history.CountStages(pb::STAGE_SHARD), kSharesOfMissRate.size()) - 1;
-  return kSharesOfMissRate[attempt] * std::min(1 - history.spec().promise().target(), 0.1);
+// Skipping groups limits the recall that any list count can reach, so each calibration after a
+// failed one skips less, and the last attempt at one precision skips nothing.
+constexpr std::array<double, kMaxCalibrationAttempts> kSkippedSharesOfMissRate = {0.5, 0.25, 0.0};
+
+absl::StatusOr<double> ChooseSkippedShare(const BuildHistory& history) {
+  ASSIGN_OR_RETURN(const size_t attempt, history.CountFailedCalibrations());
+  return kSkippedSharesOfMissRate[std::min(attempt, kMaxCalibrationAttempts - 1)] *
+         std::min(1 - history.spec().promise().target(), 0.1);
 }
 
 absl::Status SetDesignedShards(BuildHistory& history, pb::VersionManifest& manifest) {
@@ -100,8 +83,9 @@ absl::Status SetDesignedShards(BuildHistory& history, pb::VersionManifest& manif
                    history.reader().ReadMessage<pb::ShardCut>(output->blobs.Get(pb::BLOB_SHARDS)));
   manifest.set_format_version(kFormatVersion);
   *manifest.mutable_shards() = cut.shards();
-  manifest.set_home_skipped_share(ChooseSkippedShare(history));
-  manifest.set_max_skipped_share(manifest.home_skipped_share());
+  ASSIGN_OR_RETURN(const double skipped_share, ChooseSkippedShare(history));
+  manifest.set_home_skipped_share(skipped_share);
+  manifest.set_max_skipped_share(skipped_share);
   manifest.set_home_group_count(
       std::max(kMinHomeGroupCount, history.spec().promise().max_k() / kResultsPerHomeGroup));
   return absl::OkStatus();
@@ -111,20 +95,35 @@ absl::Status SetDesignedShards(BuildHistory& history, pb::VersionManifest& manif
 
 absl::StatusOr<pb::VersionManifest> DescribeLists(BuildHistory& history) {
   const pb::BuildSpec& spec = history.spec();
-  ASSIGN_OR_RETURN(pb::VersionManifest manifest,
-                   spec.has_base_manifest() ? ReadManifest(history.store(), spec.base_manifest())
-                                            : DescribeVerifiedLists(history));
-  if (!manifest.has_partition_graph()) {
-    ASSIGN_OR_RETURN(*manifest.mutable_partition_graph(), WritePartitionGraph(history, manifest));
+  return spec.has_base_manifest() ? ReadManifest(history.store(), spec.base_manifest())
+                                  : DescribeVerifiedLists(history);
+}
+
+absl::Status AddPartitionGraph(BuildHistory& history, pb::VersionManifest& manifest) {
+  if (manifest.has_partition_graph()) return absl::OkStatus();
+  pb::PartitionGraph graph;
+  for (const pb::PartitionManifest& partition : manifest.partitions()) {
+    graph.add_partitions()->set_list_count(partition.list_count());
   }
-  return manifest;
+  if (!history.spec().has_base_manifest()) {
+    ASSIGN_OR_RETURN(const auto summaries, GetPartitionSummaries(history, pb::STAGE_CLUSTER));
+    for (int partition = 0; partition < graph.partitions_size(); ++partition) {
+      const auto& edges = summaries[partition].neighbors();
+      graph.mutable_partitions(partition)->mutable_neighbors()->Add(
+          edges.begin(), edges.begin() + std::min(edges.size(), kShardCutEdgeCount));
+    }
+  }
+  ASSIGN_OR_RETURN(*manifest.mutable_partition_graph(),
+                   history.WritePlanObject("partition-graph", graph.SerializeAsString()));
+  return absl::OkStatus();
 }
 
 absl::StatusOr<pb::VersionManifest> AssembleDraftManifest(BuildHistory& history) {
   const pb::BuildSpec& spec = history.spec();
   ASSIGN_OR_RETURN(pb::VersionManifest manifest, DescribeLists(history));
-  if (history.CountStages(pb::STAGE_SHARD) > 0)
+  if (history.CountStages(pb::STAGE_SHARD) > 0) {
     RETURN_IF_ERROR(SetDesignedShards(history, manifest));
+  }
   ASSIGN_OR_RETURN(const pb::TaskSummary scan, SumScanSummaries(history));
   if (const absl::Status status = CheckExactlyOnce(manifest.id_digest(), scan.id_digest());
       !status.ok()) {

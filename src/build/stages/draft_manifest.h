@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstddef>
+
 #include <absl/status/statusor.h>
 
 #include "build/planning/build_history.h"
@@ -7,9 +9,17 @@
 
 namespace flashvec {
 
+// For each precision of the lists. The attempts differ in the share of groups that a query may
+// skip.
+inline constexpr size_t kMaxCalibrationAttempts = 3;
+
 // The fields of the manifest that describe the verified lists, or the base version of a
 // recalibration.
 absl::StatusOr<pb::VersionManifest> DescribeLists(BuildHistory& history);
+
+// Writes the graph of the partitions of `manifest` and refers to it, unless `manifest` has one. The
+// graph has edges only if this build has clustered the partitions.
+absl::Status AddPartitionGraph(BuildHistory& history, pb::VersionManifest& manifest);
 
 // Returns the manifest of the latest verified lists, or of the base version in a recalibration,
 // without a probe model or a recall report. Every manifest of a build comes from here, and there is

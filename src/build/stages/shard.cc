@@ -77,7 +77,8 @@ absl::StatusOr<std::vector<HomeKey>> RouteTrafficSample(const TaskContext& conte
 
 absl::StatusOr<StagePlan> PlanShardStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const StageOutput* pin, history.GetOutput(pb::STAGE_PIN));
-  ASSIGN_OR_RETURN(const pb::VersionManifest lists, DescribeLists(history));
+  ASSIGN_OR_RETURN(pb::VersionManifest lists, DescribeLists(history));
+  RETURN_IF_ERROR(AddPartitionGraph(history, lists));
   StageBuilder stage(history, pb::STAGE_SHARD);
   pb::TaskInput& task = stage.AddTask(pb::TASK_DESIGN_SHARDS);
   task.set_shard_overlap(ChooseOverlap(history.spec(), lists));

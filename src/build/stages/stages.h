@@ -60,7 +60,7 @@ absl::Status RunDesignShardsTask(TaskContext& context);
 // calibrate.cc: alternates between measuring a round of queries and reducing it.
 absl::StatusOr<StagePlan> PlanMeasureStage(BuildHistory& history);
 absl::StatusOr<StagePlan> PlanCalibrateStage(BuildHistory& history);
-// The next round, another attempt with more precision, or the finished manifest.
+// The next round, another attempt with fewer skipped groups or more precision, or the manifest.
 absl::StatusOr<StagePlan> PlanAfterCalibrateStage(BuildHistory& history);
 absl::Status RunMeasureTask(TaskContext& context);
 absl::Status RunCalibrateTask(TaskContext& context);
