@@ -22,8 +22,6 @@ namespace flashvec {
 namespace {
 
 constexpr std::string_view kS3Scheme = "s3://";
-// S3 accepts 10,000 parts, and Arrow makes each 10 MiB.
-constexpr uint64_t kMaxS3ObjectBytes = uint64_t{10'000} * (10 << 20);
 
 absl::Status ValidateKey(std::string_view key) {
   for (const std::string_view component : absl::StrSplit(key, '/')) {
@@ -177,39 +175,52 @@ class DirectoryStore final : public ArrowStore {
 
 class S3ObjectWriter final : public ObjectWriter {
  public:
-  explicit S3ObjectWriter(std::shared_ptr<arrow::io::OutputStream> stream)
-      : stream_(std::move(stream)) {}
+  S3ObjectWriter(std::shared_ptr<arrow::io::OutputStream> stream, uint64_t max_size)
+      : stream_(std::move(stream)), max_size_(max_size) {}
 
   // The destructor of an open stream would complete the upload.
   ~S3ObjectWriter() override { ARROW_WARN_NOT_OK(stream_->Abort(), "cannot abort an S3 upload"); }
 
   absl::Status Append(std::string_view bytes) override {
     size_ += bytes.size();
-    if (size_ > kMaxS3ObjectBytes) {
-      return absl::ResourceExhaustedError(absl::StrCat("an S3 object would have ", size_,
-                                                       " bytes; the limit is ", kMaxS3ObjectBytes));
-    }
+    RETURN_IF_ERROR(CheckSize());
     return ToUnavailable(stream_->Write(bytes));
   }
-  absl::Status Commit() override { return ToUnavailable(stream_->Close()); }
+
+  absl::Status Commit() override {
+    RETURN_IF_ERROR(CheckSize());
+    return ToUnavailable(stream_->Close());
+  }
 
  private:
+  absl::Status CheckSize() const {
+    if (size_ <= max_size_) return absl::OkStatus();
+    return absl::ResourceExhaustedError(
+        absl::StrCat("an S3 object would have ", size_, " bytes; the limit is ", max_size_));
+  }
+
   const std::shared_ptr<arrow::io::OutputStream> stream_;
+  const uint64_t max_size_;
   uint64_t size_ = 0;
 };
 
 class S3Store final : public ArrowStore {
  public:
-  using ArrowStore::ArrowStore;
+  S3Store(const std::shared_ptr<arrow::fs::FileSystem>& filesystem, std::string root,
+          uint64_t max_object_bytes)
+      : ArrowStore(filesystem, std::move(root), filesystem), max_object_bytes_(max_object_bytes) {}
 
   absl::StatusOr<std::unique_ptr<ObjectWriter>> Create(std::string_view key) override {
     ASSIGN_OR_RETURN(const std::string path, GetPath(key));
     auto stream = filesystem().OpenOutputStream(path);
     RETURN_IF_ERROR(ToUnavailable(stream.status()));
-    return std::make_unique<S3ObjectWriter>(*std::move(stream));
+    return std::make_unique<S3ObjectWriter>(*std::move(stream), max_object_bytes_);
   }
 
-  uint64_t max_object_bytes() const override { return kMaxS3ObjectBytes; }
+  uint64_t max_object_bytes() const override { return max_object_bytes_; }
+
+ private:
+  const uint64_t max_object_bytes_;
 };
 
 }  // namespace
@@ -221,7 +232,7 @@ absl::StatusOr<std::shared_ptr<ObjectStore>> ObjectStore::Open(const ObjectStore
     const std::string root(absl::StripSuffix(uri, "/"));
     RETURN_IF_ERROR(ValidateKey(root));
     RETURN_IF_ERROR(s3_filesystem.status());
-    return std::make_shared<S3Store>(*s3_filesystem, root, s3_filesystem);
+    return std::make_shared<S3Store>(*s3_filesystem, root, options.s3.max_object_bytes);
   }
   if (uri.empty() || absl::StrContains(uri, "://")) {
     return absl::InvalidArgumentError(

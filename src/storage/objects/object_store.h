@@ -28,6 +28,8 @@ struct S3Options {
   double timeout_seconds = 20;
   // Attempts per request, with exponential backoff, before an error is returned.
   int max_attempts = 5;
+  // S3 accepts 10,000 parts, and Arrow makes each 10 MiB.
+  uint64_t max_object_bytes = uint64_t{10'000} * (10 << 20);
 };
 
 struct ObjectStoreOptions {
@@ -88,7 +90,7 @@ class ObjectStore {
   // Whether a request crosses a network.
   virtual bool is_remote() const { return false; }
 
-  // An Append beyond this size returns RESOURCE_EXHAUSTED.
+  // An Append beyond this size returns RESOURCE_EXHAUSTED, and so does a Commit after it.
   virtual uint64_t max_object_bytes() const { return std::numeric_limits<uint64_t>::max(); }
 
   // Create, Append and Commit.

@@ -141,6 +141,23 @@ TEST(ObjectStoreOptionsTest, NamesWhatIsMissing) {
   EXPECT_THAT(store->ResolveInput("a.fbin"), IsError(StatusCode::kInvalidArgument, "absolute"));
 }
 
+TEST(S3LimitTest, RefusesAnObjectAboveTheSizeLimitAndCommitsNoPartOfIt) {
+  const MinioServer minio;
+  ObjectStoreOptions options = minio.GetStoreOptions("store");
+  options.s3.max_object_bytes = 10;
+  ASSERT_OK_AND_ASSIGN(const auto store, ObjectStore::Open(options));
+  EXPECT_EQ(store->max_object_bytes(), 10);
+  EXPECT_OK(store->Write("largest", "0123456789"));
+
+  ASSERT_OK_AND_ASSIGN(std::unique_ptr<ObjectWriter> writer, store->Create("oversized"));
+  ASSERT_OK(writer->Append("012345"));
+  const auto is_refused = IsError(StatusCode::kResourceExhausted, "11 bytes; the limit is 10");
+  EXPECT_THAT(writer->Append("6789a"), is_refused);
+  EXPECT_THAT(writer->Commit(), is_refused);
+  writer.reset();
+  EXPECT_THAT(ListKeys(*store, ""), ElementsAre("largest"));
+}
+
 // An outage must never look like a missing object, which would discard committed work.
 TEST(S3FaultTest, FailuresAreUnavailable) {
   const MinioServer minio;
