@@ -1,5 +1,6 @@
 """Serving while etcd, the controller or the object store is down, and restoring the catalog."""
 
+import json
 import shutil
 
 import numpy as np
@@ -7,6 +8,7 @@ import pytest
 
 import flashvec
 from harness import generate_dataset, wait_until
+from harness.command import ENVIRONMENT
 from harness.served_index import QueryLoad, ServedIndex
 
 NODE_NAMES = ("node0", "node1", "node2")
@@ -96,6 +98,26 @@ def test_catalog_is_restored_from_the_store_after_etcd_loses_its_data(index):
         version = index.build_version()
         assert version > 2
         load.wait_for_answers(version)
+
+
+def test_build_waits_while_etcd_is_full(start_cluster, tmp_path, monkeypatch):
+    monkeypatch.setitem(ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(8 << 20))
+    cluster = start_cluster(nodes=1, workers=0)
+    dataset = generate_dataset(tmp_path, 2000, dimension=16)
+    cluster.build("items", dataset.base_path, k_range="10:10", detach=True)
+
+    def write_filler():
+        return cluster.run_etcdctl("put", "filler", input="x" * (1 << 20), check=False).stderr
+
+    wait_until(lambda: "database space exceeded" in write_filler())
+    cluster.start(workers=1)
+    wait_until(lambda: "database space exceeded" in cluster.read_log("controller0"))
+
+    deletion = json.loads(cluster.run_etcdctl("del", "filler", "--write-out=json").stdout)
+    cluster.run_etcdctl("compact", "--physical", deletion["header"]["revision"])
+    cluster.run_etcdctl("defrag")
+    cluster.run_etcdctl("alarm", "disarm")
+    assert cluster.run_json("attach", "items")["state"] == "published"
 
 
 def test_stopped_cluster_resumes_with_its_versions(index):

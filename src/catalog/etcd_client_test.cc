@@ -159,6 +159,18 @@ TEST(EtcdFailoverTest, CallsAndWatchesSurviveKilledAndPausedMembers) {
   EXPECT_TRUE(watched.WaitUntilEqual({{"w/b", "2"}}));
 }
 
+// etcd answers RESOURCE_EXHAUSTED, but callers retry only after UNAVAILABLE.
+TEST(EtcdQuotaTest, FullDatabaseIsUnavailableForWritesAndStillReadable) {
+  const EtcdServer server(/*member_count=*/1, /*quota_bytes=*/1 << 20);
+  const std::unique_ptr<EtcdClient> client = server.CreateClient();
+  ASSERT_OK(client->Commit(EtcdTransaction().Put("key", "value")));
+  const auto large_write = EtcdTransaction().Put("large", std::string(1 << 20, 'x'));
+  const auto is_full = IsError(StatusCode::kUnavailable, "database space exceeded");
+  EXPECT_THAT(client->Commit(large_write), is_full);
+  EXPECT_THAT(client->GrantLease(kLongTtl), is_full);
+  EXPECT_EQ(client->Get("key").value().value().value, "value");
+}
+
 TEST(EtcdOptionsTest, RejectsEmptyEndpointList) {
   EXPECT_THAT(EtcdClient::Create({}, *Security::CreateLoopbackOnly()),
               IsError(StatusCode::kInvalidArgument, "endpoints"));

@@ -17,7 +17,8 @@ std::string GetUrl(const ReservedPort& port) { return "http://" + port.GetAddres
 
 }  // namespace
 
-EtcdServer::EtcdServer(size_t member_count) : members_(member_count) {
+EtcdServer::EtcdServer(size_t member_count, size_t quota_bytes)
+    : quota_bytes_(quota_bytes), members_(member_count) {
   for (size_t index = 0; index < member_count; ++index) StartMember(index);
   for (const Member& member : members_) {
     const auto client = EtcdClient::Create({.endpoints = {member.client_port.GetAddress()}},
@@ -60,7 +61,8 @@ void EtcdServer::StartMember(size_t member_index) {
           "--listen-peer-urls=" + GetUrl(member.peer_port),
           "--initial-advertise-peer-urls=" + GetUrl(member.peer_port),
           "--initial-cluster=" + absl::StrJoin(peers, ","), "--heartbeat-interval=50",
-          "--election-timeout=500", "--unsafe-no-fsync"},
+          "--election-timeout=500", "--unsafe-no-fsync",
+          absl::StrCat("--quota-backend-bytes=", quota_bytes_)},
       directory_.path() / (name + ".log"));
 }
 

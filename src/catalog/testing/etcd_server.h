@@ -19,7 +19,8 @@ namespace flashvec {
 // about 0.2 s; tests that share a server stay independent by using different key prefixes.
 class EtcdServer {
  public:
-  explicit EtcdServer(size_t member_count = 1);
+  // `quota_bytes` limits the database; 0 selects etcd's default.
+  explicit EtcdServer(size_t member_count = 1, size_t quota_bytes = 0);
 
   EtcdOptions GetOptions(std::string key_prefix = "/flashvec/") const;
   std::unique_ptr<EtcdClient> CreateClient(std::string key_prefix = "/flashvec/") const;
@@ -36,6 +37,7 @@ class EtcdServer {
     std::optional<ChildProcess> process;
   };
 
+  const size_t quota_bytes_;
   TemporaryDirectory directory_;
   std::vector<Member> members_;
 };
