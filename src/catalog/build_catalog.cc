@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 
@@ -42,6 +43,12 @@ std::string_view GetObjectPrefix(std::string_view key) {
   if (index_end == std::string_view::npos) return "";
   const size_t version_end = key.find('/', index_end + 1);
   return version_end == std::string_view::npos ? "" : key.substr(0, version_end);
+}
+
+uint64_t ParseBuildVersion(std::string_view object_prefix) {
+  const std::string_view name = object_prefix.substr(object_prefix.rfind('/') + 1);
+  uint64_t version = 0;
+  return absl::SimpleAtoi(name.substr(0, name.find('-')), &version) ? version : 0;
 }
 
 absl::StatusOr<std::vector<StoredBuild>> BuildCatalog::ListBuilds(std::string_view index) const {

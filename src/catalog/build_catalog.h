@@ -26,6 +26,9 @@ std::string CreateObjectPrefix(std::string_view index, uint64_t version);
 // Returns the object prefix of the build that wrote the object `key`, or "" if no build did.
 std::string_view GetObjectPrefix(std::string_view key);
 
+// The version that CreateObjectPrefix was given, or 0 if it did not create `object_prefix`.
+uint64_t ParseBuildVersion(std::string_view object_prefix);
+
 inline bool IsFinal(v1::BuildState state) { return state >= v1::BUILD_STATE_PUBLISHED; }
 
 struct StoredBuild {

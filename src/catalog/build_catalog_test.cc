@@ -67,5 +67,10 @@ TEST_F(BuildCatalogTest, SeparatesIndexesWhoseNamesShareAPrefix) {
   EXPECT_EQ(GetObjectPrefix("catalog/a/b/c"), "");
 }
 
+TEST(ObjectPrefixTest, NamesItsVersion) {
+  EXPECT_EQ(ParseBuildVersion(CreateObjectPrefix("7-items", 1002)), 1002);
+  EXPECT_EQ(ParseBuildVersion("builds/items/other"), 0);
+}
+
 }  // namespace
 }  // namespace flashvec

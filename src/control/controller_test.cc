@@ -258,7 +258,8 @@ TEST_F(ControllerTest, CollectsLateOutputAndDroppedIndexButNoUnknownPrefix) {
   const std::string foreign_key = CreateObjectPrefix("items", 1) + "/attempts/0/output";
   ASSERT_OK(store_->Write(foreign_key, "written by another cluster"));
   StartWorker();
-  const uint64_t version = RunBuild().version();
+  const v1::BuildInfo build = RunBuild();
+  const uint64_t version = build.version();
   std::set<std::string> expected_keys = GetVersionKeys(version);
   expected_keys.insert(foreign_key);
   ASSERT_TRUE(WaitUntilBuildObjectsAre(expected_keys));
@@ -272,6 +273,11 @@ TEST_F(ControllerTest, CollectsLateOutputAndDroppedIndexButNoUnknownPrefix) {
   ASSERT_OK(etcd_->Commit(EtcdTransaction().DeletePrefix("builds/")));
   StartController();
   ASSERT_TRUE(WaitUntil([&] { return !etcd_->GetPrefix("builds/")->entries.empty(); }));
+  pb::BuildRecord record;
+  ASSERT_TRUE(record.ParseFromString(etcd_->GetPrefix("builds/")->entries.at(0).value));
+  EXPECT_EQ(record.info().version(), version);
+  EXPECT_EQ(record.info().progress(), 1);
+  EXPECT_GE(record.info().start_unix_seconds(), build.start_unix_seconds());
   v1::DropIndexRequest drop;
   drop.set_index(request_.index());
   ASSERT_OK(channel_->Call(&v1::AdminService::Stub::DropIndex, drop));

@@ -173,8 +173,8 @@ absl::Status BuildManager::SelectBaseVersion(v1::StartBuildRequest& request,
                    fleet_->FindServedManifest(request.index(), request.model_tag()));
   if (!base_ref) {
     return absl::FailedPreconditionError(
-        absl::StrFormat("index %s serves no version with model_tag '%s' to recalibrate",
-                        request.index(), request.model_tag()));
+        absl::StrFormat("index %s serves no version with model_tag '%s' to %s", request.index(),
+                        request.model_tag(), request.reshard() ? "reshard" : "recalibrate"));
   }
   ASSIGN_OR_RETURN(const pb::VersionManifest base, ReadManifest(context_.store, *base_ref));
   InheritSettings(base, request);

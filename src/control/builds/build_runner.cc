@@ -106,7 +106,7 @@ absl::Status BuildRunner::CheckBaseIsRetained() {
     return absl::OkStatus();
   }
   return absl::FailedPreconditionError(absl::StrFormat(
-      "version %d expired before its recalibration", initial_record_.base_version()));
+      "version %d, whose lists this build uses, has expired", initial_record_.base_version()));
 }
 
 absl::Status BuildRunner::WaitForPredecessors() {

@@ -74,6 +74,28 @@ bool HasRecordExpired(const v1::BuildInfo& build, size_t later_build_count) {
          (age_seconds > kRecordRetentionSeconds || later_build_count >= kMaxRecordsPerIndex);
 }
 
+// `dependent_version` describes a version of `index` that has objects below `object_prefix`. The
+// build's stages and duration are lost, and the creation of its version stands for its start.
+pb::BuildRecord ReconstructRecord(const std::string& object_prefix,
+                                  const v1::BuildInfo& dependent_version,
+                                  const v1::IndexInfo& index) {
+  pb::BuildRecord record;
+  record.set_object_prefix(object_prefix);
+  v1::BuildInfo& info = *record.mutable_info();
+  info = dependent_version;
+  info.set_version(ParseBuildVersion(object_prefix));
+  info.set_progress(1);
+  // Another version may still use the lists of one that has expired.
+  const auto version =
+      std::ranges::find(index.versions(), info.version(), &v1::VersionInfo::version);
+  const bool has_expired = version == index.versions().end();
+  info.set_start_unix_seconds(has_expired ? std::time(nullptr)
+                                          : version->summary().creation_unix_seconds());
+  const bool is_published = !has_expired && version->state() >= v1::VERSION_STATE_SERVING;
+  info.set_state(is_published ? v1::BUILD_STATE_PUBLISHED : v1::BUILD_STATE_STORED);
+  return record;
+}
+
 }  // namespace
 
 GarbageCollector::GarbageCollector(Duration interval, const BuildCatalog& catalog,
@@ -163,18 +185,21 @@ absl::Status GarbageCollector::UpdateLiveManifests(const std::vector<pb::ObjectR
 absl::Status GarbageCollector::AdoptUnrecordedPrefixes(const std::vector<StoredBuild>& builds) {
   std::set<std::string> recorded_prefixes;
   for (const StoredBuild& build : builds) recorded_prefixes.insert(build.record.object_prefix());
+  std::vector<StoredBuild> adopted_builds;
   for (const auto& [key, manifest] : live_manifests_) {
     for (const std::string& object_prefix : manifest.object_prefixes) {
       if (!recorded_prefixes.insert(object_prefix).second) continue;
-      StoredBuild build;
-      build.record.set_object_prefix(object_prefix);
-      v1::BuildInfo& info = *build.record.mutable_info();
-      info = manifest.version;
-      info.set_state(v1::BUILD_STATE_STORED);
-      // ABORTED means that the build was started after `builds` was read.
-      const absl::Status status = catalog_.WriteBuild(build);
-      if (!absl::IsAborted(status)) RETURN_IF_ERROR(status);
+      ASSIGN_OR_RETURN(const v1::IndexInfo index, fleet_.GetIndex(manifest.version.index()));
+      adopted_builds.push_back({ReconstructRecord(object_prefix, manifest.version, index)});
     }
+  }
+  // Builds are listed in the order in which their records were created.
+  std::ranges::sort(adopted_builds, {},
+                    [](const StoredBuild& build) { return build.record.info().version(); });
+  for (StoredBuild& build : adopted_builds) {
+    // ABORTED means that the build was started after `builds` was read.
+    const absl::Status status = catalog_.WriteBuild(build);
+    if (!absl::IsAborted(status)) RETURN_IF_ERROR(status);
   }
   return absl::OkStatus();
 }

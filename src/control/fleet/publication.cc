@@ -94,7 +94,7 @@ absl::Status CheckAutomaticPublication(const pb::IndexRecord& index, uint64_t ve
   if (const uint64_t base = index.versions().at(version).recalibrated_version(); base != 0) {
     if (tag.current_version() == base && tag.pending_version() == 0) return absl::OkStatus();
     return absl::FailedPreconditionError(
-        absl::StrFormat("it recalibrates version %d, which another version replaces", base));
+        absl::StrFormat("it uses the lists of version %d, which another version replaces", base));
   }
   if (const uint64_t base = index.versions().at(version).rebuilt_version(); base != 0) {
     if (GetServedBuildVersion(index, tag) == base && tag.pending_version() == 0) {

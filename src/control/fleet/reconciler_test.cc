@@ -270,7 +270,7 @@ TEST_F(ReconcilerTest, RecalibrationSharesShardsAndKeepsTheRollbackVersion) {
   ASSERT_OK(PublishAutomatically(slow_build));
   EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(3, 4));
   EXPECT_THAT(PublishAutomatically(RegisterVersion({.recalibrated_version = 2})),
-              IsError(kFailedPrecondition, "recalibrates version 2"));
+              IsError(kFailedPrecondition, "uses the lists of version 2"));
 }
 
 TEST_F(ReconcilerTest, KeepsOnePointerPerModelTag) {
