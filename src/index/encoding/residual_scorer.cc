@@ -64,20 +64,10 @@ struct ListPlan {
   // Inner product only: the query's component along the reference point.
   float radial_component = 0;
 
-  // The memory that remains to be prefetched.
+  // The memory that remains to be prefetched. The steps cover a list of the same size by the end
+  // of the scan.
   std::span<const char> next_data;
 };
-
-// Prefetches and removes the next `kMinBytes` of `data`, in whole cache lines. The calls are spread
-// so that they cover a list of the same size by the end of the scan: the CPU drops prefetches that
-// arrive faster than memory serves them. See journal/node-roofline.md.
-template <size_t kMinBytes>
-HWY_INLINE void PrefetchPrefix(std::span<const char>& data) {
-  constexpr size_t kBytes = RoundUp(kMinBytes, kCacheLineBytes);
-  if (data.size() < kBytes) return;
-  Prefetch(data.data(), kBytes);
-  data = data.subspan(kBytes);
-}
 
 float SumQuad(QuadVector vector) {
   std::array<float, kQuadSize> lanes;

@@ -1,12 +1,12 @@
 #include "index/kernels/selection.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 #include <limits>
 
 #include <hwy/contrib/sort/vqsort.h>
 
+#include "index/kernels/sort_key.h"
 #include "util/grow_to.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -70,13 +70,6 @@ HWY_EXPORT(SelectInRangeKernel);
 
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
 
-// Returns an integer that is ordered like the pair (score, index).
-uint64_t MakeSortKey(float score, uint32_t index) {
-  const auto bits = std::bit_cast<uint32_t>(score + 0.0F);  // The addition turns -0 into +0.
-  const uint32_t ordered = (bits >> 31) != 0 ? ~bits : bits | 0x8000'0000U;
-  return uint64_t{ordered} << 32 | index;
-}
-
 }  // namespace
 
 uint32_t FindMinimum(std::span<const float> scores) {
@@ -116,7 +109,7 @@ std::span<const uint32_t> Selector::SelectSmallest(std::span<const float> scores
     keys_[i] = MakeSortKey(scores[candidates[i]], candidates[i]);
   }
   hwy::VQSort(keys_.data(), keys_.size(), hwy::SortAscending());
-  for (size_t i = 0; i < count; ++i) indices_[i] = static_cast<uint32_t>(keys_[i]);
+  for (size_t i = 0; i < count; ++i) indices_[i] = GetSortKeyIndex(keys_[i]);
   return {indices_.data(), count};
 }
 

@@ -4,10 +4,10 @@
 #include <cstring>
 
 #include "index/types.h"
+#include "util/prefetch.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "index/routing/centroid_kernels.cc"
-#include <hwy/cache_control.h>
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
@@ -83,24 +83,6 @@ HWY_INLINE void RoundQuery(std::span<const float> query, const float* anchor,
   rounded.sum = hn::ReduceSum(IntTag(), sum);
 }
 
-// Prefetches a range in steps. All at once, the requests would fill the CPU's miss queue and stall
-// the arithmetic that should overlap them.
-class Prefetcher {
- public:
-  explicit Prefetcher(std::span<const float> data) : data_(data) {}
-
-  HWY_INLINE void PrefetchLines(size_t line_count) {
-    constexpr size_t kValuesPerCacheLine = 16;
-    for (; line_count > 0 && offset_ < data_.size(); --line_count, offset_ += kValuesPerCacheLine) {
-      hwy::Prefetch(&data_[offset_]);
-    }
-  }
-
- private:
-  std::span<const float> data_;
-  size_t offset_ = 0;
-};
-
 // The dot products of the query with the codes of one vector of centroids.
 class CodeProducts {
  public:
@@ -152,13 +134,14 @@ class CodeProducts {
 template <size_t kVectorCount>
 HWY_INLINE void ScoreVectors(const RoundedQuery& query, size_t word_count, float factor,
                              const QuantizedCentroids& centroids, size_t first,
-                             Prefetcher& prefetcher, float* scores) {
+                             std::span<const char>& next_data, float* scores) {
   const FloatTag tag;
   const size_t lanes = hn::Lanes(tag);
+  constexpr size_t kPrefetchLineCount = kVectorCount * hn::MaxLanes(FloatTag()) / kMaxLanes + 1;
   CodeProducts products[kVectorCount];
   const uint8_t* codes = centroids.codes + 4 * first;
   for (size_t word = 0; word < word_count; ++word, codes += 4 * centroids.count) {
-    prefetcher.PrefetchLines(kVectorCount * lanes / kMaxLanes + 1);
+    PrefetchPrefix<kPrefetchLineCount * kCacheLineBytes>(next_data);
     HWY_UNROLL(4)
     for (size_t i = 0; i < kVectorCount; ++i) {
       products[i].AddWord(codes + 4 * lanes * i, query.values + kComponentsPerWord * word);
@@ -187,15 +170,16 @@ void ScoreCentroids(std::span<const float> query, const QuantizedCentroids& cent
       kFunction == PairFunction::kSquaredDistance ? rounded.step : rounded.step / 2;
   const size_t word_count = hwy::DivCeil(query.size(), kComponentsPerWord);
   const size_t lanes = hn::Lanes(FloatTag());
-  Prefetcher prefetcher(prefetch_data);
+  std::span next_data(reinterpret_cast<const char*>(prefetch_data.data()),
+                      prefetch_data.size_bytes());
   size_t first = 0;
   for (; first + lanes < centroids.count; first += 2 * lanes) {
-    ScoreVectors<2>(rounded, word_count, factor, centroids, first, prefetcher, scores);
+    ScoreVectors<2>(rounded, word_count, factor, centroids, first, next_data, scores);
   }
   if (first < centroids.count) {
-    ScoreVectors<1>(rounded, word_count, factor, centroids, first, prefetcher, scores);
+    ScoreVectors<1>(rounded, word_count, factor, centroids, first, next_data, scores);
   }
-  prefetcher.PrefetchLines(SIZE_MAX);
+  Prefetch(next_data.data(), next_data.size());
 }
 
 void ScoreCentroidsKernel(PairFunction function, std::span<const float> query,

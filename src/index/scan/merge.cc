@@ -1,11 +1,11 @@
 #include "index/scan/merge.h"
 
 #include <algorithm>
-#include <bit>
 
 #include <absl/log/check.h>
 #include <hwy/contrib/sort/vqsort.h>
 
+#include "index/kernels/sort_key.h"
 #include "index/scan/id_table.h"
 #include "index/types.h"
 
@@ -14,25 +14,9 @@ namespace {
 
 struct MergeScratch {
   IdTable id_table;
-  // For each distinct id, the key of its smallest distance in the high half, and its index in the
-  // low half.
+  // For each distinct id, the sort key of its smallest distance and its index.
   std::vector<uint64_t> sort_keys;
 };
-
-// Maps floats to integers of the same order, with -0 equal to 0.
-uint32_t EncodeDistance(float distance) {
-  const auto bits = std::bit_cast<int32_t>(distance + 0.0F);
-  return bits ^ (bits >> 31 | INT32_MIN);
-}
-
-float DecodeDistance(uint32_t key) {
-  const auto bits = static_cast<int32_t>(key);
-  return std::bit_cast<float>(bits ^ (~bits >> 31 | INT32_MIN));
-}
-
-uint64_t MakeSortKey(float distance, size_t index) {
-  return uint64_t{EncodeDistance(distance)} << 32 | index;
-}
 
 // Returns the distinct ids of `results`, and fills `scratch.sort_keys`.
 std::span<const uint64_t> CollectEntries(std::span<const ShardResultView> results,
@@ -71,7 +55,7 @@ void SortEntries(std::span<const uint64_t> ids, std::vector<uint64_t>& keys) {
        (begin = std::adjacent_find(begin, keys.end(), is_tied)) != keys.end();) {
     const auto end =
         std::find_if_not(begin, keys.end(), [&](uint64_t key) { return is_tied(key, *begin); });
-    std::ranges::sort(begin, end, {}, [ids](uint64_t key) { return ids[key & UINT32_MAX]; });
+    std::ranges::sort(begin, end, {}, [ids](uint64_t key) { return ids[GetSortKeyIndex(key)]; });
     begin = end;
   }
 }
@@ -98,13 +82,13 @@ void MergeShardResults(std::span<const ShardResultView> results, size_t k,
   merged.distances.clear();
   merged.excluded_count = 0;
   for (const uint64_t key : scratch.sort_keys) {
-    const uint64_t id = ids[key & UINT32_MAX];
+    const uint64_t id = ids[GetSortKeyIndex(key)];
     if (is_excluded(id)) {
       ++merged.excluded_count;
       continue;
     }
     merged.ids.push_back(id);
-    merged.distances.push_back(DecodeDistance(key >> 32));
+    merged.distances.push_back(GetSortKeyScore(key));
     if (merged.ids.size() == k) break;
   }
 
