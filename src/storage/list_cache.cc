@@ -105,7 +105,7 @@ struct alignas(kCacheLineBytes) ListCache::Segment {
   absl::flat_hash_map<CacheKey, Entry> entries;
   // The keys of `entries`.
   std::deque<CacheKey> queue;
-  ListCacheStatistics statistics;
+  size_t size_bytes = 0;
 };
 
 ListCache::ListCache(const ListCacheOptions& options)
@@ -132,11 +132,7 @@ ListCache::Block ListCache::Lookup(const CacheKey& key, TimePoint now) {
   Segment& segment = GetSegment(key);
   const std::lock_guard lock(segment.mutex);
   const auto found = segment.entries.find(key);
-  if (found == segment.entries.end()) {
-    ++segment.statistics.miss_count;
-    return nullptr;
-  }
-  ++segment.statistics.hit_count;
+  if (found == segment.entries.end()) return nullptr;
   found->second.is_referenced = true;
   return found->second.block;
 }
@@ -170,32 +166,17 @@ bool ListCache::Admit(const CacheKey& key, std::string_view bytes, uint32_t prio
   if (segment.entries.contains(key)) return true;
 
   const size_t entry_bytes = bytes.size() + kEntryOverheadBytes;
-  while (segment.statistics.size_bytes + entry_bytes > capacity) {
+  while (segment.size_bytes + entry_bytes > capacity) {
     segment.SkipReferencedEntries();
     if (sketch_->GetCount(segment.queue.front(), now) >= priority) return false;
     const auto victim = segment.entries.extract(segment.queue.front());
     segment.queue.pop_front();
-    segment.statistics.size_bytes -= victim.mapped().block->size() + kEntryOverheadBytes;
-    ++segment.statistics.eviction_count;
+    segment.size_bytes -= victim.mapped().block->size() + kEntryOverheadBytes;
   }
   segment.entries[key].block = std::make_shared<const std::string>(bytes);
   segment.queue.push_back(key);
-  segment.statistics.size_bytes += entry_bytes;
-  ++segment.statistics.insertion_count;
+  segment.size_bytes += entry_bytes;
   return true;
-}
-
-ListCacheStatistics ListCache::GetStatistics() const {
-  ListCacheStatistics total;
-  for (const auto& segment : segments_) {
-    const std::lock_guard lock(segment->mutex);
-    total.hit_count += segment->statistics.hit_count;
-    total.miss_count += segment->statistics.miss_count;
-    total.insertion_count += segment->statistics.insertion_count;
-    total.eviction_count += segment->statistics.eviction_count;
-    total.size_bytes += segment->statistics.size_bytes;
-  }
-  return total;
 }
 
 }  // namespace flashvec

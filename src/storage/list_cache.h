@@ -37,14 +37,6 @@ struct ListCacheOptions {
   uint32_t hot_access_count = 4;
 };
 
-struct ListCacheStatistics {
-  uint64_t hit_count = 0;
-  uint64_t miss_count = 0;
-  uint64_t insertion_count = 0;
-  uint64_t eviction_count = 0;
-  uint64_t size_bytes = 0;
-};
-
 // Thread-safe. Methods take the current time so that a query reads the clock once.
 class ListCache {
  public:
@@ -76,8 +68,6 @@ class ListCache {
   // Like Offer, but admits the block whatever its access count, unless it exceeds the capacity of
   // one of the cache's segments (a sixteenth of the whole).
   bool Insert(const CacheKey& key, std::string_view bytes, TimePoint now);
-
-  ListCacheStatistics GetStatistics() const;
 
  private:
   class FrequencySketch;

@@ -34,13 +34,20 @@ void AccessRange(ListCache& cache, uint64_t first, uint64_t count, int repetitio
   }
 }
 
+// Of the blocks with numbers below `end_number`.
+size_t SumCachedBytes(const ListCache& cache, uint64_t end_number) {
+  size_t byte_count = 0;
+  for (uint64_t number = 0; number < end_number; ++number) {
+    if (cache.Contains({1, number})) byte_count += CreateBlock(number).size();
+  }
+  return byte_count;
+}
+
 TEST(ListCacheTest, AdmitsAKeyOnceItIsHot) {
   ListCache cache({.hot_access_count = 3});
   for (int i = 0; i < 3; ++i) EXPECT_FALSE(AccessBlock(cache, 7, kNow));
   EXPECT_TRUE(AccessBlock(cache, 7, kNow));
   EXPECT_FALSE(cache.Contains({2, 7}));
-  EXPECT_EQ(cache.GetStatistics().hit_count, 1U);
-  EXPECT_EQ(cache.GetStatistics().miss_count, 3U);
 }
 
 TEST(ListCacheTest, CountsHalveEachPeriodEvenWithoutCapacity) {
@@ -71,7 +78,7 @@ TEST(ListCacheTest, KeepsHotterEntriesUntilTheirTrafficMoves) {
 
   AccessRange(cache, 5000, 50, 5, kLater);
   for (uint64_t number = 5000; number < 5050; ++number) EXPECT_TRUE(cache.Contains({1, number}));
-  EXPECT_LE(cache.GetStatistics().size_bytes, kCapacity);
+  EXPECT_LE(SumCachedBytes(cache, 5050), kCapacity);
 }
 
 TEST(ListCacheTest, InsertEvictsRegardlessOfCountsButBlocksStayValid) {
@@ -108,8 +115,8 @@ TEST(ListCacheTest, ConcurrentAccessesReturnTheRightBytes) {
       });
     }
   }
-  EXPECT_GT(cache.GetStatistics().hit_count, 0U);
-  EXPECT_LE(cache.GetStatistics().size_bytes, kCapacity);
+  EXPECT_GT(SumCachedBytes(cache, 500), 0U);
+  EXPECT_LE(SumCachedBytes(cache, 500), kCapacity);
 }
 
 }  // namespace

@@ -27,8 +27,6 @@ class EntrySelector {
   // Overwrites `result` with the `limit` nearest ids. Call it once after each Reset.
   void Select(size_t limit, ShardResult& result);
 
-  size_t entry_count() const { return entry_count_; }
-
  private:
   // A range of `distances_` and `packed_ids_`.
   struct ListRange {

@@ -50,6 +50,4 @@ void ShardScanner::Scan(std::span<const char> list, std::span<const char> next_d
 
 void ShardScanner::Finish(ShardResult& result) { state_->selector.Select(state_->limit, result); }
 
-size_t ShardScanner::scanned_entry_count() const { return state_->selector.entry_count(); }
-
 }  // namespace flashvec

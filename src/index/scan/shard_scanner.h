@@ -35,9 +35,6 @@ class ShardScanner {
   // Overwrites `result`, reusing its capacity, with min(limit, distinct ids scanned) entries.
   void Finish(ShardResult& result);
 
-  // The entries scanned since Reset, for statistics.
-  size_t scanned_entry_count() const;
-
  private:
   struct State;
   std::unique_ptr<State> state_;

@@ -265,7 +265,6 @@ TEST_F(CopiesTest, ReusedScannerReportsTruncation) {
     scanner.Reset(codec_, query_.row(0), limit);
     for (const std::string& list : lists_) scanner.Scan(list);
     scanner.Finish(result);
-    EXPECT_EQ(scanner.scanned_entry_count(), 12'000);
     EXPECT_EQ(result.ids.size(), limit);
     EXPECT_EQ(result.is_truncated, limit < 3000);
   }

@@ -32,7 +32,7 @@ inline constexpr CallId kNoCallId = 0;
 enum class FrameType : uint8_t {
   // Payload: kProtocolName, then the token. Answered with kPong or kReject.
   kHello = 1,
-  // Payload: the request message. With kNoCallId it is a one-way message.
+  // Payload: the request message.
   kRequest = 2,
   // Payload: the response message if the status is OK, otherwise the error message.
   kReply = 3,

@@ -285,12 +285,6 @@ CallId RpcChannel::Call(MethodNumber method, const google::protobuf::MessageLite
 
 void RpcChannel::Cancel(CallId id) { session_->Cancel(id); }
 
-void RpcChannel::Send(MethodNumber method, const google::protobuf::MessageLite& message) {
-  if (!session_->link_) return;
-  session_->link_->SendMessage({.type = FrameType::kRequest, .method = method}, message)
-      .IgnoreError();
-}
-
 void RpcChannel::Ping() { session_->Ping(); }
 
 bool RpcChannel::IsConnected() const { return session_->is_connected_; }

@@ -61,9 +61,6 @@ class RpcChannel {
   // Discards the call's callback and tells the server. Does nothing for a finished call.
   void Cancel(CallId id);
 
-  // Sends a one-way message, which is lost if the connection fails or it exceeds the size limit.
-  void Send(MethodNumber method, const google::protobuf::MessageLite& message);
-
   // Asks the server's event loop for a pong, which updates the load word and the receive time.
   // Does nothing while an earlier ping is unanswered.
   void Ping();

@@ -24,8 +24,8 @@ class ServerSession;
 struct ServerState;
 
 // The obligation to answer one request. It may be kept after the handler returns, and must be used
-// and destroyed on the handler's thread. Only the first answer is sent. Answers to a one-way
-// message, to a cancelled call or on a closed connection are discarded.
+// and destroyed on the handler's thread. Only the first answer is sent. Answers to a cancelled
+// call or on a closed connection are discarded.
 class ServerCall {
  public:
   ServerCall() = default;

@@ -97,7 +97,7 @@ absl::StatusOr<const RpcMethod*> ServerSession::AdmitRequest(const FrameHeader& 
     return absl::UnimplementedError(absl::StrCat("unknown method ", header.method));
   }
   RETURN_IF_ERROR(roles_->Require(method->required_role));
-  if (header.call_id != kNoCallId && calls_.size() >= server_->options.max_calls_per_connection) {
+  if (calls_.size() >= server_->options.max_calls_per_connection) {
     return absl::ResourceExhaustedError(
         absl::StrCat("the connection has ", calls_.size(), " unanswered calls"));
   }
@@ -108,8 +108,8 @@ void ServerSession::HandleRequest(const Frame& frame) {
   const CallId id = frame.header.call_id;
   const absl::StatusOr<const RpcMethod*> method = AdmitRequest(frame.header);
   if (!method.ok()) {
-    if (id != kNoCallId) SendError(FrameType::kReply, id, method.status());
-  } else if (id != kNoCallId && !calls_.try_emplace(id).second) {
+    SendError(FrameType::kReply, id, method.status());
+  } else if (!calls_.try_emplace(id).second) {
     OnProtocolError(absl::InvalidArgumentError(absl::StrCat("call id ", id, " is in use")));
   } else {
     (*method)->handler(thread_index_, frame.payload, ServerCall(GetSharedPointer(), id));
@@ -179,7 +179,7 @@ ServerCall& ServerCall::operator=(ServerCall&& other) noexcept {
 }
 
 ServerCall::~ServerCall() {
-  if (session_ && id_ != kNoCallId) Fail(absl::UnavailableError("the server abandoned the call"));
+  if (session_) Fail(absl::UnavailableError("the server abandoned the call"));
 }
 
 void ServerCall::Reply(const google::protobuf::MessageLite& response) {

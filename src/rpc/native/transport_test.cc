@@ -176,14 +176,6 @@ TEST_F(TransportTest, AnswersAbandonedCallsAndUnknownMethods) {
   EXPECT_THAT(Call(*channel, static_cast<Method>(99)), IsError(StatusCode::kUnimplemented, "99"));
 }
 
-TEST_F(TransportTest, DeliversOneWayMessages) {
-  StartServer();
-  const auto channel = Connect();
-  channel->Send(kEcho, CreateMessage("one way"));
-  EXPECT_EQ(Call(*channel, kEcho, "call").value(), "call");
-  EXPECT_EQ(echo_count_, 2);
-}
-
 TEST_F(TransportTest, CancellationAndDisconnectionReachTheServer) {
   StartServer();
   auto channel = Connect();
@@ -274,7 +266,6 @@ TEST_F(TransportTest, EnforcesTokensAndRoles) {
   EXPECT_THAT(Call(*Connect({.query_token = kTestAdminToken}), kEcho, std::string(1 << 20, 'x')),
               IsError(StatusCode::kUnauthenticated, "invalid token"));
   const auto query_channel = Connect({.query_token = kTestQueryToken});
-  query_channel->Send(kClusterEcho, CreateMessage(""));
   EXPECT_THAT(Call(*query_channel, kClusterEcho),
               IsError(StatusCode::kPermissionDenied, "cluster"));
   EXPECT_EQ(echo_count_, 0);
