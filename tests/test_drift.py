@@ -9,10 +9,6 @@ from harness import generate_dataset, read_matrix, wait_until, write_matrix
 from harness.recall import TARGET, assert_promise_holds, measure_recalls
 
 
-def get_versions(cluster):
-    return {info["state"]: info for info in cluster.run_json("versions", "items")["versions"]}
-
-
 def send_until_version_changes(client, queries, k, version):
     batches = itertools.cycle(np.array_split(queries, 50))
 
@@ -37,7 +33,7 @@ def test_recalibration_restores_recall_after_queries_get_harder(start_cluster, t
     send_until_version_changes(client, read_matrix(hard.learn_path), 30, 2)
     recalls, versions = measure_recalls(client, dataset.base, hard.queries, 30)
     assert_promise_holds(recalls, 30)
-    versions = get_versions(cluster)
+    versions = cluster.get_versions_by_state("items")
     assert versions["serving"]["summary"]["build_version"] == 2
     assert versions["standby"]["version"] == 1
 
@@ -56,7 +52,7 @@ def test_rebuild_restores_recall_when_the_codes_are_too_coarse(start_cluster, tm
     client = cluster.connect()
     send_until_version_changes(client, traffic, 1, 1)
     assert_promise_holds(measure_recalls(client, base, queries, 1)[0], 1)
-    versions = get_versions(cluster)
+    versions = cluster.get_versions_by_state("items")
     assert versions["serving"]["summary"]["build_version"] == versions["serving"]["version"]
     assert versions["standby"]["version"] == 1
 
@@ -79,6 +75,6 @@ def test_build_without_queries_uses_the_live_sample_of_its_model_tag(start_clust
         client.search("items", query, k=10, timeout=60)
         time.sleep(0.006)
     assert warning not in build_and_describe("a")
-    recall = get_versions(cluster)["serving"]["summary"]["recall"]
+    recall = cluster.get_versions_by_state("items")["serving"]["summary"]["recall"]
     assert not recall["is_verified_on_base_vectors_only"]
     assert warning in build_and_describe("b")

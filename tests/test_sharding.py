@@ -14,10 +14,6 @@ def dataset(tmp_path_factory):
     return generate_dataset(tmp_path_factory.mktemp("input"), 80_000, dimension=16)
 
 
-def get_versions(cluster):
-    return {info["state"]: info for info in cluster.run_json("versions", "items")["versions"]}
-
-
 def measure_single_node_share(cluster, dataset):
     report = cluster.run_json(
         "bench",
@@ -43,7 +39,7 @@ def test_reshard_keeps_more_queries_on_one_node_and_the_promise(start_cluster, d
     disjoint_share = measure_single_node_share(cluster, dataset)
 
     cluster.run("reshard", "items", queries=dataset.learn_path)
-    versions = get_versions(cluster)
+    versions = cluster.get_versions_by_state("items")
     assert (versions["serving"]["version"], versions["standby"]["version"]) == (3, 1)
     assert measure_single_node_share(cluster, dataset) > disjoint_share + 0.2
     recalls, _ = measure_recalls(cluster.connect(), dataset.base, dataset.queries, K)
@@ -60,4 +56,4 @@ def test_default_overlap_leaves_drive_space_for_three_versions(start_cluster, da
     cluster = start_cluster(nodes=6, workers=4, drives_per_node=1, drive_size_mb=40)
     for _ in range(3):
         cluster.build("items", dataset.base_path, queries=dataset.learn_path, **OPTIONS)
-    assert get_versions(cluster)["serving"]["version"] == 3
+    assert cluster.get_versions_by_state("items")["serving"]["version"] == 3

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "dataset/matrix_writer.h"
+#include "dataset/testing/dataset_files.h"
 #include "util/testing/status_assertions.h"
 #include "util/testing/temporary_directory.h"
 

@@ -14,7 +14,6 @@
 #include "build/stages/snapshot.h"
 #include "build/task/build_error.h"
 #include "build/testing/build_fixture.h"
-#include "dataset/matrix_writer.h"
 #include "dataset/testing/dataset_files.h"
 #include "storage/testing/minio_server.h"
 
@@ -23,8 +22,6 @@ namespace {
 
 using absl::StatusCode;
 using ::testing::AllOf;
-
-auto IsInvalid(const std::string& text) { return IsError(StatusCode::kInvalidArgument, text); }
 
 // The ids are first_id, first_id + 1, ...
 std::string EncodeEmbeddingTable(MatrixView vectors, uint64_t first_id, int64_t row_group_size) {

@@ -9,7 +9,6 @@
 
 #include "build/testing/build_fixture.h"
 #include "build/verification/verify_version.h"
-#include "dataset/matrix_writer.h"
 #include "dataset/testing/dataset_files.h"
 #include "flashvec/internal/audit_service.pb.h"
 #include "storage/objects/version_files.h"

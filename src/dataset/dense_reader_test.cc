@@ -6,6 +6,7 @@
 
 #include "dataset/id_reader.h"
 #include "dataset/matrix_writer.h"
+#include "dataset/testing/dataset_files.h"
 #include "dataset/testing/reader_fixture.h"
 
 namespace flashvec {

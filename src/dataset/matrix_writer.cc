@@ -19,14 +19,6 @@ void WriteValues(std::ofstream& stream, std::span<const Element> values) {
   stream.write(reinterpret_cast<const char*>(values.data()), values.size_bytes());
 }
 
-template <typename Element>
-absl::Status WriteMatrix(const std::filesystem::path& path, size_t column_count,
-                         std::span<const Element> values) {
-  ASSIGN_OR_RETURN(auto writer, MatrixWriter<Element>::Create(path, column_count));
-  RETURN_IF_ERROR(writer.AppendRows(values));
-  return writer.Finish();
-}
-
 }  // namespace
 
 template <typename Element>
@@ -76,14 +68,5 @@ template class MatrixWriter<float>;
 template class MatrixWriter<uint8_t>;
 template class MatrixWriter<int8_t>;
 template class MatrixWriter<uint64_t>;
-
-absl::Status WriteVectors(const std::filesystem::path& path, MatrixView vectors) {
-  return WriteMatrix<float>(path, vectors.dimension(),
-                            {vectors.data(), vectors.row_count() * vectors.dimension()});
-}
-
-absl::Status WriteIds(const std::filesystem::path& path, std::span<const uint64_t> ids) {
-  return WriteMatrix(path, 1, ids);
-}
 
 }  // namespace flashvec

@@ -11,8 +11,6 @@
 #include <absl/status/status.h>
 #include <absl/status/statusor.h>
 
-#include "util/matrix.h"
-
 namespace flashvec {
 
 // Streams a matrix of `Element`: float (.fbin), uint8_t (.u8bin), int8_t (.i8bin) or uint64_t
@@ -39,11 +37,5 @@ class MatrixWriter {
   size_t column_count_;
   uint64_t row_count_ = 0;
 };
-
-// Writes a whole .fbin file.
-absl::Status WriteVectors(const std::filesystem::path& path, MatrixView vectors);
-
-// Writes a whole .u64bin file with one column.
-absl::Status WriteIds(const std::filesystem::path& path, std::span<const uint64_t> ids);
 
 }  // namespace flashvec

@@ -92,6 +92,9 @@ class Cluster:
     def get_status(self):
         return self.run_json("status")
 
+    def get_versions_by_state(self, index):
+        return {info["state"]: info for info in self.run_json("versions", index)["versions"]}
+
     def build(self, index, input_path, metric="l2", **options):
         """Returns the JSON of `flashvec build`, by default once the version is published."""
         return self.run_json("build", index, input=input_path, metric=metric, **options)

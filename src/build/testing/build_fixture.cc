@@ -10,7 +10,6 @@
 #include "index/query/probe_model.h"
 #include "storage/objects/store_index_source.h"
 #include "storage/objects/version_files.h"
-#include "util/random.h"
 
 namespace flashvec {
 namespace {
@@ -21,13 +20,6 @@ void ClearLocation(pb::ObjectRef& ref) {
 }
 
 }  // namespace
-
-Matrix MakeGaussianMatrix(size_t row_count, size_t dimension, uint64_t seed) {
-  Random random(seed);
-  Matrix matrix(row_count, dimension);
-  std::generate_n(matrix.data(), row_count * dimension, [&] { return random.NextGaussian(); });
-  return matrix;
-}
 
 std::vector<uint64_t> MakeRowIndices(size_t count) {
   std::vector<uint64_t> indices(count);

@@ -12,13 +12,11 @@
 
 #include "build/testing/local_build.h"
 #include "index/query/local_searcher.h"
+#include "util/testing/gaussian_matrix.h"
 #include "util/testing/status_assertions.h"
 #include "util/testing/temporary_directory.h"
 
 namespace flashvec {
-
-// Standard normal components.
-Matrix MakeGaussianMatrix(size_t row_count, size_t dimension, uint64_t seed = 1);
 
 // 0 to count - 1.
 std::vector<uint64_t> MakeRowIndices(size_t count);

@@ -10,7 +10,7 @@
 
 #include "build/run_task.h"
 #include "build/task/build_error.h"
-#include "dataset/matrix_writer.h"
+#include "dataset/testing/dataset_files.h"
 #include "storage/objects/version_files.h"
 #include "util/parallel.h"
 #include "util/random_id.h"

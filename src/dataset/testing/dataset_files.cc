@@ -8,7 +8,30 @@
 #include <arrow/table.h>
 #include <parquet/arrow/writer.h>
 
+#include "dataset/matrix_writer.h"
+#include "util/status_macros.h"
+
 namespace flashvec {
+namespace {
+
+template <typename Element>
+absl::Status WriteMatrix(const std::filesystem::path& path, size_t column_count,
+                         std::span<const Element> values) {
+  ASSIGN_OR_RETURN(auto writer, MatrixWriter<Element>::Create(path, column_count));
+  RETURN_IF_ERROR(writer.AppendRows(values));
+  return writer.Finish();
+}
+
+}  // namespace
+
+absl::Status WriteVectors(const std::filesystem::path& path, MatrixView vectors) {
+  return WriteMatrix<float>(path, vectors.dimension(),
+                            {vectors.data(), vectors.row_count() * vectors.dimension()});
+}
+
+absl::Status WriteIds(const std::filesystem::path& path, std::span<const uint64_t> ids) {
+  return WriteMatrix(path, 1, ids);
+}
 
 std::string EncodeNpy(std::string_view descriptor, std::string_view shape, std::string_view data,
                       bool is_fortran_order) {

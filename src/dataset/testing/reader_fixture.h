@@ -17,10 +17,6 @@ inline std::vector<float> GetValues(MatrixView matrix) {
   return {matrix.data(), matrix.data() + matrix.row_count() * matrix.dimension()};
 }
 
-inline auto IsInvalid(const char* text) {
-  return IsError(absl::StatusCode::kInvalidArgument, text);
-}
-
 class ReaderFixture : public testing::Test {
  protected:
   InputFile WriteFile(std::string_view name, std::string_view bytes) const {

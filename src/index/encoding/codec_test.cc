@@ -15,10 +15,6 @@
 namespace flashvec {
 namespace {
 
-auto IsInvalid(const std::string& text) {
-  return IsError(absl::StatusCode::kInvalidArgument, text);
-}
-
 TEST(CodecTest, FitsTwoHundredEntriesOf128DimensionsIn12KiB) {
   ASSERT_OK_AND_ASSIGN(const Codec codec,
                        TrainCodec(Matrix(1, 128), {.max_id = 10'000'000, .bits_per_dimension = 3}));

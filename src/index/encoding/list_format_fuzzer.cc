@@ -11,7 +11,7 @@
 #include "index/encoding/list_layout.h"
 #include "index/scan/merge.h"
 #include "index/scan/shard_scanner.h"
-#include "util/random.h"
+#include "util/testing/gaussian_matrix.h"
 
 namespace flashvec {
 namespace {
@@ -23,9 +23,7 @@ struct Seed {
 };
 
 Seed MakeSeed(size_t dimension, CodecOptions options) {
-  Random random(dimension);
-  Matrix vectors(400, dimension);
-  std::generate_n(vectors.data(), 400 * dimension, [&] { return random.NextGaussian(); });
+  const Matrix vectors = MakeGaussianMatrix(400, dimension, /*seed=*/dimension);
   options.list_bytes = kListAlignment;
   const Codec codec = TrainCodec(vectors, options).value();
   std::vector<ListEntry> entries(std::min(codec.list_capacity(), vectors.row_count()));

@@ -8,7 +8,7 @@
 
 #include "index/kernels/bounded_search.h"
 #include "index/kernels/exact_search.h"
-#include "util/random.h"
+#include "util/testing/gaussian_matrix.h"
 
 namespace flashvec {
 namespace {
@@ -16,13 +16,6 @@ namespace {
 constexpr size_t kRowCount = 16'384;
 constexpr size_t kQueryCount = 500;
 constexpr size_t kDimension = 128;
-
-Matrix MakeVectors(size_t row_count, uint64_t seed) {
-  Random random(seed);
-  Matrix vectors(row_count, kDimension);
-  std::generate_n(vectors.data(), row_count * kDimension, [&] { return random.NextGaussian(); });
-  return vectors;
-}
 
 struct Batch {
   explicit Batch(const benchmark::State& state) {
@@ -32,8 +25,8 @@ struct Batch {
     }
   }
 
-  Matrix vectors = MakeVectors(kRowCount, 1);
-  Matrix queries = MakeVectors(kQueryCount, 2);
+  Matrix vectors = MakeGaussianMatrix(kRowCount, kDimension, 1);
+  Matrix queries = MakeGaussianMatrix(kQueryCount, kDimension, 2);
   std::vector<uint64_t> ids = std::vector<uint64_t>(kRowCount);
   std::vector<Neighbor> bounds;
 };

@@ -1,15 +1,10 @@
 #include "serve/testing/built_version.h"
 
-#include <algorithm>
-
 #include "build/testing/local_build.h"
-#include "util/random.h"
 
 namespace flashvec {
 
 BuiltVersion::BuiltVersion() {
-  Random random(1);
-  std::generate_n(vectors.data(), kRowCount * kDimension, [&] { return random.NextGaussian(); });
   store = ObjectStore::Open({.uri = directory.path() / "store"}).value();
   pb::BuildSpec spec = WriteBuildInput(directory.path(), kL2, vectors);
   spec.set_shard_count(kShardCount);

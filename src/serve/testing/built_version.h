@@ -6,6 +6,7 @@
 #include "serve/state/version_data.h"
 #include "storage/objects/object_store.h"
 #include "util/matrix.h"
+#include "util/testing/gaussian_matrix.h"
 #include "util/testing/temporary_directory.h"
 
 namespace flashvec {
@@ -19,7 +20,7 @@ struct BuiltVersion {
 
   BuiltVersion();
 
-  Matrix vectors{kRowCount, kDimension};
+  Matrix vectors = MakeGaussianMatrix(kRowCount, kDimension);
   TemporaryDirectory directory;
   std::shared_ptr<ObjectStore> store;
   pb::ObjectRef manifest_ref;

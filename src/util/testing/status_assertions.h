@@ -1,6 +1,8 @@
 // GoogleTest assertions for absl::Status and absl::StatusOr.
 #pragma once
 
+#include <string>
+
 #include <absl/status/status.h>
 #include <absl/status/statusor.h>
 #include <gmock/gmock.h>
@@ -21,6 +23,10 @@ MATCHER_P2(IsError, code, text, "") {
   const absl::Status status = GetStatus(arg);
   *result_listener << "status is " << status;
   return status.code() == code && status.message().find(text) != std::string_view::npos;
+}
+
+inline auto IsInvalid(const std::string& text) {
+  return IsError(absl::StatusCode::kInvalidArgument, text);
 }
 
 }  // namespace flashvec
