@@ -24,13 +24,6 @@ std::string GetResultKey(const std::string& object_prefix, const pb::TaskId& tas
   return absl::StrCat(GetResultsPrefix(object_prefix), task.stage(), "/", task.index());
 }
 
-template <typename Message>
-absl::StatusOr<Message> ParseEntry(const EtcdEntry& entry) {
-  Message message;
-  if (message.ParseFromString(entry.value)) return message;
-  return absl::DataLossError(absl::StrCat("cannot parse the value of the etcd key ", entry.key));
-}
-
 }  // namespace
 
 std::string CreateObjectPrefix(std::string_view index, uint64_t version) {
@@ -57,7 +50,7 @@ absl::StatusOr<std::vector<StoredBuild>> BuildCatalog::ListBuilds(std::string_vi
   std::ranges::sort(range.entries, {}, &EtcdEntry::create_revision);
   std::vector<StoredBuild> builds;
   for (const EtcdEntry& entry : range.entries) {
-    ASSIGN_OR_RETURN(pb::BuildRecord record, ParseEntry<pb::BuildRecord>(entry));
+    ASSIGN_OR_RETURN(pb::BuildRecord record, ParseEtcdValue<pb::BuildRecord>(entry));
     builds.push_back({std::move(record), entry.mod_revision});
   }
   return builds;
@@ -67,7 +60,7 @@ absl::StatusOr<v1::StartBuildRequest> BuildCatalog::ReadRequest(
     const std::string& object_prefix) const {
   ASSIGN_OR_RETURN(const std::optional<EtcdEntry> entry, etcd_.Get(GetRequestKey(object_prefix)));
   if (!entry) return absl::NotFoundError("the catalog has no request of " + object_prefix);
-  return ParseEntry<v1::StartBuildRequest>(*entry);
+  return ParseEtcdValue<v1::StartBuildRequest>(*entry);
 }
 
 absl::StatusOr<std::vector<pb::TaskResult>> BuildCatalog::ListResults(
@@ -75,7 +68,7 @@ absl::StatusOr<std::vector<pb::TaskResult>> BuildCatalog::ListResults(
   ASSIGN_OR_RETURN(const EtcdRange range, etcd_.GetPrefix(GetResultsPrefix(object_prefix)));
   std::vector<pb::TaskResult> results;
   for (const EtcdEntry& entry : range.entries) {
-    ASSIGN_OR_RETURN(results.emplace_back(), ParseEntry<pb::TaskResult>(entry));
+    ASSIGN_OR_RETURN(results.emplace_back(), ParseEtcdValue<pb::TaskResult>(entry));
   }
   return results;
 }

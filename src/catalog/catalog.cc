@@ -19,12 +19,8 @@ constexpr std::string_view kNodeLeasePrefix = "serving/leases/";
 
 template <typename Record>
 absl::StatusOr<CatalogEntry<Record>> ParseEntry(const EtcdEntry& entry) {
-  auto record = std::make_shared<Record>();
-  if (!record->ParseFromString(entry.value)) {
-    return absl::DataLossError(
-        absl::StrCat("etcd key ", entry.key, " does not hold a ", record->GetTypeName()));
-  }
-  return CatalogEntry<Record>{std::move(record), entry.mod_revision};
+  ASSIGN_OR_RETURN(Record record, ParseEtcdValue<Record>(entry));
+  return CatalogEntry<Record>{std::make_shared<Record>(std::move(record)), entry.mod_revision};
 }
 
 template <typename Record>

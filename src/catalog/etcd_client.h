@@ -11,6 +11,7 @@
 
 #include <absl/status/status.h>
 #include <absl/status/statusor.h>
+#include <absl/strings/str_cat.h>
 
 #include "rpc/security.h"
 #include "util/clock.h"
@@ -37,6 +38,15 @@ struct EtcdEntry {
   EtcdRevision create_revision = 0;
   EtcdRevision mod_revision = 0;
 };
+
+// Parses the value of `entry` as a protobuf `Message`. Returns DATA_LOSS if it is not one.
+template <typename Message>
+absl::StatusOr<Message> ParseEtcdValue(const EtcdEntry& entry) {
+  Message message;
+  if (message.ParseFromString(entry.value)) return message;
+  return absl::DataLossError(
+      absl::StrCat("etcd key ", entry.key, " does not hold a ", message.GetTypeName()));
+}
 
 // The entries of a key range as of one revision, sorted by key.
 struct EtcdRange {
