@@ -39,7 +39,7 @@ def test_every_one_of_many_identical_vectors_is_retrievable(cluster, tmp_path):
 
 def test_zero_vectors_are_refused_only_under_cosine(cluster, tmp_path):
     vectors = draw_vectors(300)
-    cluster.build("cosine", write_matrix(tmp_path / "good.fbin", vectors), "cosine", k_range=300)
+    cluster.build("cosine", write_matrix(tmp_path / "valid.fbin", vectors), "cosine", k_range=300)
     with pytest.raises(flashvec.InvalidArgumentError, match="zero"):
         cluster.connect().search("cosine", np.zeros(8), 300, timeout=TIMEOUT)
 

@@ -239,23 +239,23 @@ def test_bad_queries_name_their_cause(cluster, dataset, tmp_path):
 def write_bad_inputs(directory):
     """Returns the options of failing builds, each with a pattern of its error."""
     vectors = np.random.default_rng(0).normal(size=(1000, 8))
-    good = write_matrix(directory / "good.fbin", vectors)
+    valid = write_matrix(directory / "valid.fbin", vectors)
     narrow = write_matrix(directory / "narrow.fbin", vectors[:, :4])
     truncated = directory / "truncated.fbin"
-    truncated.write_bytes(good.read_bytes()[:-5])
+    truncated.write_bytes(valid.read_bytes()[:-5])
     vectors[3, 2] = np.nan
     repeated_ids = write_matrix(directory / "repeated.u64bin", [*range(999), 777])
     return [
         ({"input": write_matrix(directory / "nan.fbin", vectors)}, r"nan\.fbin.*row 3"),
         ({"input": truncated}, r"truncated\.fbin"),
-        ({"input": [good, narrow]}, "dimension"),
-        ({"input": good, "queries": narrow}, "dimension"),
-        ({"input": good, "ids": repeated_ids}, "777"),
-        ({"input": good, "ids": write_matrix(directory / "few.u64bin", [1, 2])}, r"few\.u64bin"),
+        ({"input": [valid, narrow]}, "dimension"),
+        ({"input": valid, "queries": narrow}, "dimension"),
+        ({"input": valid, "ids": repeated_ids}, "777"),
+        ({"input": valid, "ids": write_matrix(directory / "few.u64bin", [1, 2])}, r"few\.u64bin"),
         ({"input": directory / "absent.fbin"}, r"NOT_FOUND.*absent\.fbin"),
-        ({"input": good, "metric": "hamming"}, "hamming"),
-        ({"input": good, "k_range": "9:1"}, "--k-range"),
-        ({"input": good, "recall_target": "nan"}, "--recall-target"),
+        ({"input": valid, "metric": "hamming"}, "hamming"),
+        ({"input": valid, "k_range": "9:1"}, "--k-range"),
+        ({"input": valid, "recall_target": "nan"}, "--recall-target"),
     ]
 
 

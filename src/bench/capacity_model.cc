@@ -75,8 +75,9 @@ void FitFanOut(std::span<const CostMeasurement> measurements, GrowthModel& model
       std::ranges::max(runs, {}, &CostMeasurement::shard_count).shard_count;
   Points by_size;
   for (const CostMeasurement& run : runs) {
-    if (run.shard_count == max_shard_count)
+    if (run.shard_count == max_shard_count) {
       by_size.emplace_back(run.vector_count, GetRemoteNodeCount(run));
+    }
   }
   model.fan_out_size_exponent = FitExponent(by_size).value_or(model.fan_out_size_exponent);
 

@@ -44,14 +44,16 @@ TEST(LatencySummaryTest, HighMeanOrNoAnswerMissesTheServiceLevel) {
   EXPECT_FALSE(SummarizeLatency({}, {}).meets_service_level);
 }
 
-// Scores 1,000 queries at k = 1,000, of which `poor_count` have a recall of 0.7 and the rest of 1.
-RecallSummary SummarizeAnswers(size_t poor_count) {
+// Scores 1,000 queries at k = 1,000, of which `low_recall_count` have a recall of 0.7 and the rest
+// of 1.
+RecallSummary SummarizeAnswers(size_t low_recall_count) {
   constexpr uint32_t kK = 1000;
   std::vector<Neighbor> neighbors(kK);
   for (uint32_t id = 0; id < kK; ++id) neighbors[id] = {static_cast<float>(id), id};
   std::vector<KeptAnswer> answers(1000, {kK, std::vector<uint64_t>(kK)});
   for (size_t index = 0; index < answers.size(); ++index) {
-    std::iota(answers[index].ids.begin(), answers[index].ids.end(), index < poor_count ? 300 : 0);
+    std::iota(answers[index].ids.begin(), answers[index].ids.end(),
+              index < low_recall_count ? 300 : 0);
   }
   answers.emplace_back();  // Never answered.
   return SummarizeRecall(ScoreAnswers(answers, GroundTruth(answers.size(), neighbors)), 0.9);

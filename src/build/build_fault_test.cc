@@ -71,8 +71,8 @@ void SwapResults(ObjectStore&, pb::TaskResult& task, pb::TaskResult& other) {
 }
 
 // Changes the blobs of a summary and repairs its checksum, as a faulty worker would.
-void ForgeSummary(ObjectStore& store, pb::TaskResult& result,
-                  const std::function<void(pb::TaskSummary&)>& change) {
+void RewriteSummary(ObjectStore& store, pb::TaskResult& result,
+                    const std::function<void(pb::TaskSummary&)>& change) {
   pb::TaskSummary summary;
   ASSERT_OK(ReadMessage(store, result.summary(), summary));
   change(summary);
@@ -165,7 +165,7 @@ TEST_F(BuildFaultTest, RowsLostOrRepeatedUnderValidChecksumsBlockPublication) {
   const auto forge = [&](const std::string& stage,
                          const std::function<void(pb::TaskSummary&)>& change) {
     return BuildWithFault(
-        stage, [&](StageResults& results) { ForgeSummary(*store_, results[0], change); });
+        stage, [&](StageResults& results) { RewriteSummary(*store_, results[0], change); });
   };
   const auto drop_segment = [](pb::TaskSummary& summary) {
     summary.mutable_blobs()->DeleteSubrange(0, 1);

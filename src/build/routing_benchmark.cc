@@ -110,8 +110,9 @@ std::vector<Partition> BuildPartitions(const EmbeddingGenerator& generator, cons
   RunInParallel(regions.size(), thread_count, [&](size_t region) {
     if (regions[region].empty()) return;
     Matrix centroids(0, kDimension);
-    for (const uint32_t row : regions[region])
+    for (const uint32_t row : regions[region]) {
       centroids.AppendRows(generator.GenerateItems(row, 1));
+    }
     size_t index = first_partitions[region];
     for (std::vector<uint32_t>& members : ClusterRows(centroids, kListsPerPartition)) {
       const Matrix member_centroids = GatherRows(centroids, members);
@@ -133,8 +134,9 @@ void MeasureRouting(const Router& router, std::span<const Partition> partitions,
   for (size_t i = 0; i < results.size(); ++i) {
     router.FindGroups(queries.row(i), group_count, /*min_primary_count=*/0, groups);
     blocks.clear();
-    for (const auto& [score, id] : groups)
+    for (const auto& [score, id] : groups) {
       blocks.push_back(&partitions[id.partition].groups[id.index]);
+    }
     ScoreGroups(kInnerProduct, queries.row(i), blocks, kCandidateLimit, results[i]);
   }
   const double cpu_us = 1e6 * (GetProcessCpuSeconds() - start_seconds);

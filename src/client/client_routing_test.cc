@@ -136,8 +136,8 @@ TEST_F(ClientRoutingTest, RetriesAnOverloadOnlyOnTheOtherReplica) {
 TEST_F(ClientRoutingTest, HedgesAQueryWhoseNodeAnswersOnlyPings) {
   ConnectAndLoadRoutes();
   cluster_.SetHandler(1, [&](const v1::SearchRequest&, ServerCall call) {
-    const auto held = std::make_shared<ServerCall>(std::move(call));
-    held->SetCancelCallback([this, held] { ++cancel_count_; });
+    const auto pending_call = std::make_shared<ServerCall>(std::move(call));
+    pending_call->SetCancelCallback([this, pending_call] { ++cancel_count_; });
   });
   EXPECT_TRUE(WaitUntil([&] {
     const SearchResult result = Search(0, std::chrono::milliseconds(500));

@@ -34,8 +34,8 @@ FakeNode::Handler CreateRefusal(const absl::Status& error) {
 // Keeps each call unanswered until it is cancelled, and counts the cancellations.
 FakeNode::Handler CreateHold(std::atomic<int>& cancel_count) {
   return [&cancel_count](const v1::SearchRequest&, ServerCall call) {
-    const auto held = std::make_shared<ServerCall>(std::move(call));
-    held->SetCancelCallback([held, &cancel_count] { ++cancel_count; });
+    const auto pending_call = std::make_shared<ServerCall>(std::move(call));
+    pending_call->SetCancelCallback([pending_call, &cancel_count] { ++cancel_count; });
   };
 }
 

@@ -302,8 +302,9 @@ void ClientThread::HedgeQueryIfDue(Query& query, TimePoint now) {
           ? age >= HedgePolicy::GetHedgeDelayOfLateNode(timeout, nodes_->typical_latency())
           : age >= hedge_policy_.GetHedgeDelay(timeout) && query.pending_attempts.size() == 1;
   if (!is_due ||
-      StartAttemptOnIdleReplica(query, kHedgeLatencyMultiple * (query.timer.expiry() - now)))
+      StartAttemptOnIdleReplica(query, kHedgeLatencyMultiple * (query.timer.expiry() - now))) {
     return;
+  }
   // Another node may reach a replica that this client cannot.
   if (link.GetHealth(now) >= NodeHealth::kSilent && link.IsPingOverdue()) {
     StartBudgetedAttempt(query, {.worst_health = NodeHealth::kRefusing});

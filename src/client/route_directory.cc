@@ -125,7 +125,7 @@ absl::Status RouteDirectory::ReadPlacement(const Name& name, Entry& entry, Routi
   return absl::OkStatus();
 }
 
-bool RouteDirectory::LacksTable(const Entry& entry, const pb::VersionPlacement& version) const {
+bool RouteDirectory::IsTableMissing(const Entry& entry, const pb::VersionPlacement& version) const {
   return version.shards_size() > 1 && version.table_bytes() <= max_table_bytes_ &&
          !entry.tables.contains(version.table_id());
 }
@@ -134,7 +134,7 @@ absl::StatusOr<bool> RouteDirectory::LoadTables(const Name& name, Entry& entry,
                                                 RoutingSource& source) {
   const TimePoint deadline = Clock::now() + kDownloadTimeSlice;
   for (const pb::VersionPlacement& version : entry.placement.versions()) {
-    while (LacksTable(entry, version)) {
+    while (IsTableMissing(entry, version)) {
       if (Clock::now() > deadline) return false;
       auto table =
           source.FetchTableChunk(name.first, version, entry.partial_tables[version.table_id()]);
@@ -153,7 +153,7 @@ absl::StatusOr<bool> RouteDirectory::LoadTables(const Name& name, Entry& entry,
 void RouteDirectory::PublishRoutes(Entry& entry) {
   const pb::VersionPlacement& current = entry.placement.versions(0);
   std::shared_ptr<const Routes> routes;
-  if (!LacksTable(entry, current)) {
+  if (!IsTableMissing(entry, current)) {
     const auto table = entry.tables.find(current.table_id());
     routes = std::make_shared<const Routes>(current,
                                             table == entry.tables.end() ? nullptr : table->second);

@@ -83,7 +83,7 @@ class RouteDirectory {
   // Downloads for a limited time, the current version's table first. Returns whether all are
   // loaded.
   absl::StatusOr<bool> LoadTables(const Name& name, Entry& entry, RoutingSource& source);
-  bool LacksTable(const Entry& entry, const pb::VersionPlacement& version) const;
+  bool IsTableMissing(const Entry& entry, const pb::VersionPlacement& version) const;
   void PublishRoutes(Entry& entry);
 
   const size_t max_table_bytes_;

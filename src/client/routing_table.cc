@@ -22,7 +22,7 @@ std::optional<QueryLocation> RoutingTable::LocateQuery(std::span<const float> qu
   if (query.size() != router_.dimension()) return std::nullopt;
   std::vector<float> canonical_query(query.begin(), query.end());
   if (!CanonicalizeVector(router_.metric(), canonical_query).ok()) return std::nullopt;
-  const HomeKey key = HomeKey::OfQuery(router_, canonical_query, k);
+  const HomeKey key = HomeKey::FromQuery(router_, canonical_query, k);
   const uint32_t home = shard_map_.FindHome(key);
   const GroupId best = key.groups.empty() ? GroupId() : key.groups[0];
   return QueryLocation{.home = home,

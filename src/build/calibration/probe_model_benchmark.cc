@@ -71,8 +71,9 @@ absl::Status DeleteIntermediateObjects(ObjectStore& store, const LocalBuild& bui
   ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects, store.List("build"));
   for (const ObjectInfo& object : objects) {
     if (object.key == build.manifest_ref.key()) continue;
-    if (!std::ranges::binary_search(version_keys, object.key))
+    if (!std::ranges::binary_search(version_keys, object.key)) {
       RETURN_IF_ERROR(store.Delete(object.key));
+    }
   }
   return absl::OkStatus();
 }
@@ -191,7 +192,7 @@ Summary SummarizeRule(std::span<const Measurement> measurements, double target,
   return summary;
 }
 
-bool KeepsPromise(const pb::RecallPromise& promise, uint32_t k, const Summary& summary) {
+bool MeetsPromise(const pb::RecallPromise& promise, uint32_t k, const Summary& summary) {
   return summary.recall >= promise.target() && summary.on_target_share >= promise.quantile() &&
          (k < kTailRuleMinK || summary.tail_share <= kMaxTailShare + 1e-9);
 }
@@ -218,7 +219,7 @@ double TuneRatioRule(const pb::RecallPromise& promise, uint32_t k,
     const Summary summary = SummarizeRule(measurements, promise.target(), [&](const auto& query) {
       return ApplyRatioRule(query, middle, excess_ratio);
     });
-    const bool is_sufficient = KeepsPromise(promise, k, summary);
+    const bool is_sufficient = MeetsPromise(promise, k, summary);
     if (is_sufficient) best_list_count = summary.list_count;
     (is_sufficient ? high : low) = middle;
   }
@@ -242,7 +243,7 @@ void PrintRow(const pb::VersionManifest& manifest, uint32_t k,
   absl::PrintF("%6d %7.4f %7.4f %6.3f %6.2f%% %8.1f%% %7s %7d %8.1f %6d", k, summary.recall,
                audited_recalls.GetMean(), GetQuantile(recalls, kMaxTailShare),
                100 * summary.tail_share, 100 * summary.on_target_share,
-               KeepsPromise(promise, k, summary) ? "yes" : "NO",
+               MeetsPromise(promise, k, summary) ? "yes" : "NO",
                ProbeModel::FromProto(manifest.probe_model())->GetGroupCount(k), summary.list_count,
                max_list_count);
   absl::PrintF(

@@ -56,11 +56,11 @@ class PolicySearch {
 
   // The slope and the limit interact little, so they are chosen one after the other.
   std::optional<ProbePolicy> FindCheapestPolicy() {
-    for (const double slope : kMeanSlopes) ConsiderShape(slope, max_log_count_);
+    for (const double slope : kMeanSlopes) EvaluateShape(slope, max_log_count_);
     if (!best_policy_) return std::nullopt;
     const ProbePolicy unlimited = *best_policy_;
     for (const double quantile : kLimitQuantiles) {
-      ConsiderShape(unlimited.mean_slope,
+      EvaluateShape(unlimited.mean_slope,
                     unlimited.GetLogCount(GetQuantile(difficulties_, quantile)));
     }
     return best_policy_;
@@ -69,9 +69,9 @@ class PolicySearch {
  private:
   // Either term can meet the requirements alone, and the cheapest policy usually lies between the
   // two, so the floor is lowered in steps from where it suffices alone.
-  void ConsiderShape(double mean_slope, double max_log_count) {
+  void EvaluateShape(double mean_slope, double max_log_count) {
     ProbePolicy policy{.mean_slope = mean_slope, .max_log_count = max_log_count};
-    ConsiderFloor(policy);
+    EvaluateFloor(policy);
     if (requirements_.shares.empty()) return;
     policy.mean_offset = -2 * kOffsetRange;
     const std::optional<double> sufficient_floor = FindSmallestOffset(0, [&](double offset) {
@@ -80,12 +80,12 @@ class PolicySearch {
     });
     for (int step = 0; sufficient_floor && step < kFloorStepCount; ++step) {
       policy.floor_offset = *sufficient_floor - step * kFloorStep;
-      ConsiderFloor(policy);
+      EvaluateFloor(policy);
     }
   }
 
   // Completes `policy` with the smallest sufficient mean offset.
-  void ConsiderFloor(ProbePolicy policy) {
+  void EvaluateFloor(ProbePolicy policy) {
     const std::optional<double> mean_offset =
         FindSmallestOffset((1 - policy.mean_slope) * median_difficulty_, [&](double offset) {
           policy.mean_offset = offset;

@@ -30,7 +30,7 @@ class QueryEvaluator {
   // The best `limit` lists. `group_count` is that of a query of typical difficulty under `model`.
   absl::StatusOr<std::vector<ScoredList>> FindCandidates(const ProbeModel& model,
                                                          size_t group_count, size_t limit) {
-    return searcher_.FindCandidates(model.WithFixedCounts(group_count, limit), query_);
+    return searcher_.FindCandidates(model.CopyWithFixedCounts(group_count, limit), query_);
   }
 
   // Valid after FindCandidates, until the searcher is used for another query.

@@ -104,11 +104,11 @@ absl::StatusOr<QuerySample> SampleQueries(const pb::BuildSpec& spec, size_t dime
 
   sample.vectors = sampler.GetRows();
   if (sample.vectors.row_count() >= kMinCalibrationQueryCount) return sample;
-  const std::string shortage =
+  const std::string message =
       absl::StrCat("the query sample has ", sample.vectors.row_count(),
                    " distinct valid queries, and calibration needs ", kMinCalibrationQueryCount);
-  if (spec.has_base_manifest()) return absl::FailedPreconditionError(shortage);
-  spdlog::warn("index {}: {}; calibrating on base vectors", spec.index(), shortage);
+  if (spec.has_base_manifest()) return absl::FailedPreconditionError(message);
+  spdlog::warn("index {}: {}; calibrating on base vectors", spec.index(), message);
   return QuerySample();
 }
 

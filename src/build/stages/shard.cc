@@ -68,7 +68,7 @@ absl::StatusOr<std::vector<HomeKey>> RouteTrafficSample(const TaskContext& conte
   const MatrixView queries = ViewFloatMatrix(sample);
   for (size_t row = 0; row < queries.row_count(); ++row) {
     RETURN_IF_ERROR(context.CheckCancelled());
-    keys.push_back(HomeKey::OfQuery(router, queries.row(row), context.spec().promise().max_k()));
+    keys.push_back(HomeKey::FromQuery(router, queries.row(row), context.spec().promise().max_k()));
   }
   return keys;
 }

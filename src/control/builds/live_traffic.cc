@@ -102,8 +102,9 @@ pb::LiveQueries MergeLiveQueries(std::span<const pb::LiveQueries> samples, size_
       if (sample.dimension() != dimension || row >= CountLiveQueries(sample)) continue;
       const float* query = sample.values().data() + row * dimension;
       const std::string_view bytes(reinterpret_cast<const char*>(query), dimension * sizeof(float));
-      if (distinct_queries.insert(bytes).second)
+      if (distinct_queries.insert(bytes).second) {
         merged.mutable_values()->Add(query, query + dimension);
+      }
     }
   }
   return merged;

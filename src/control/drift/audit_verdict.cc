@@ -15,8 +15,8 @@ constexpr double kGateVarianceShare = 0.25;
 
 }  // namespace
 
-AuditVerdict JudgeAudits(std::span<const v1::RecallAudit> audits, std::string_view index,
-                         const v1::VersionInfo& version) {
+AuditVerdict EvaluateAudits(std::span<const v1::RecallAudit> audits, std::string_view index,
+                            const v1::VersionInfo& version) {
   AuditVerdict verdict;
   double sum = 0;
   double squared_sum = 0;

@@ -22,7 +22,7 @@ struct AuditVerdict {
 };
 
 // Pools those of the nodes' `audits` that are of `version` of `index`.
-AuditVerdict JudgeAudits(std::span<const v1::RecallAudit> audits, std::string_view index,
-                         const v1::VersionInfo& version);
+AuditVerdict EvaluateAudits(std::span<const v1::RecallAudit> audits, std::string_view index,
+                            const v1::VersionInfo& version);
 
 }  // namespace flashvec

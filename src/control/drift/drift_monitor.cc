@@ -54,7 +54,7 @@ DriftMonitor::DriftMonitor(const DriftOptions& options, FleetManager& fleet, Bui
 absl::Status DriftMonitor::CheckServedVersions() {
   ASSIGN_OR_RETURN(const v1::ClusterStatus cluster, fleet_.GetClusterStatus());
   const std::vector<v1::RecallAudit> audits = traffic_.FetchAudits(cluster);
-  auto previous_episodes = std::exchange(episodes_, {});
+  auto previous_states = std::exchange(states_, {});
   absl::Status status;
   for (const v1::IndexInfo& index : cluster.indexes()) {
     // After a rollback, the operator decides what is published next.
@@ -62,43 +62,44 @@ absl::Status DriftMonitor::CheckServedVersions() {
     for (const v1::VersionInfo& version : index.versions()) {
       if (version.state() != v1::VERSION_STATE_SERVING) continue;
       const std::pair key(index.name(), version.summary().model_tag());
-      episodes_[key] = previous_episodes[key];
-      status.Update(CheckVersion(index.name(), version, audits, episodes_[key]));
+      states_[key] = previous_states[key];
+      status.Update(CheckVersion(index.name(), version, audits, states_[key]));
     }
   }
   return status;
 }
 
 absl::Status DriftMonitor::CheckVersion(const std::string& index, const v1::VersionInfo& version,
-                                        std::span<const v1::RecallAudit> audits, Episode& episode) {
-  if (std::exchange(episode.version, version.version()) != version.version()) {
-    episode.detection_time.reset();
-    episode.build_version = 0;
+                                        std::span<const v1::RecallAudit> audits,
+                                        DriftState& state) {
+  if (std::exchange(state.version, version.version()) != version.version()) {
+    state.detection_time.reset();
+    state.build_version = 0;
   }
   const double target = version.summary().recall().target();
-  const AuditVerdict verdict = JudgeAudits(audits, index, version);
+  const AuditVerdict verdict = EvaluateAudits(audits, index, version);
   if (verdict.kind == AuditVerdict::Kind::kOnTarget) {
-    episode.detection_time.reset();
-    episode.interval = Duration::zero();
-  } else if (verdict.kind == AuditVerdict::Kind::kBelowTarget && !episode.detection_time) {
+    state.detection_time.reset();
+    state.interval = Duration::zero();
+  } else if (verdict.kind == AuditVerdict::Kind::kBelowTarget && !state.detection_time) {
     spdlog::warn("version {} of index {} has an audited recall of {:.3f} over {} queries, below {}",
                  version.version(), index, verdict.recall_mean, verdict.query_count, target);
-    episode.detection_time = Clock::now();
+    state.detection_time = Clock::now();
   }
-  if (episode.build_version != 0) return FollowStartedBuild(index, version, episode);
-  if (!episode.detection_time || Clock::now() < episode.earliest_start_time) {
+  if (state.build_version != 0) return FollowStartedBuild(index, version, state);
+  if (!state.detection_time || Clock::now() < state.earliest_start_time) {
     return absl::OkStatus();
   }
-  return RecalibrateWhenReady(index, version, episode);
+  return RecalibrateWhenReady(index, version, state);
 }
 
 absl::Status DriftMonitor::RecalibrateWhenReady(const std::string& index,
-                                                const v1::VersionInfo& version, Episode& episode) {
+                                                const v1::VersionInfo& version, DriftState& state) {
   const std::string& model_tag = version.summary().model_tag();
   ASSIGN_OR_RETURN(const auto unfinished, ListUnfinishedBuilds(builds_, index, model_tag));
   if (std::ranges::any_of(unfinished, &v1::StartBuildRequest::recalibrate)) return absl::OkStatus();
 
-  const Duration age = Clock::now() - *episode.detection_time;
+  const Duration age = Clock::now() - *state.detection_time;
   ASSIGN_OR_RETURN(const pb::LiveQueries queries, traffic_.FetchQueries(index, model_tag, age));
   const size_t query_count = CountLiveQueries(queries);
   const size_t preferred_count = std::min(
@@ -108,32 +109,32 @@ absl::Status DriftMonitor::RecalibrateWhenReady(const std::string& index,
     return absl::OkStatus();
   }
 
-  episode.interval = std::max(options_.min_recalibration_interval,
-                              std::min(2 * episode.interval, kMaxRecalibrationInterval));
-  episode.earliest_start_time = Clock::now() + episode.interval;
+  state.interval = std::max(options_.min_recalibration_interval,
+                            std::min(2 * state.interval, kMaxRecalibrationInterval));
+  state.earliest_start_time = Clock::now() + state.interval;
   v1::StartBuildRequest request;
   request.set_index(index);
   request.set_model_tag(model_tag);
   request.set_recalibrate(true);
   ASSIGN_OR_RETURN(const v1::BuildInfo build, builds_.StartBuildWithQueries(request, queries));
-  episode.build_version = build.version();
-  episode.is_rebuild = false;
+  state.build_version = build.version();
+  state.is_rebuild = false;
   spdlog::info("build {} recalibrates version {} of index {} on {} live queries", build.version(),
                version.version(), index, query_count);
   return absl::OkStatus();
 }
 
 absl::Status DriftMonitor::FollowStartedBuild(const std::string& index,
-                                              const v1::VersionInfo& version, Episode& episode) {
-  const auto started_build = builds_.GetBuild(MakeBuildRequest(index, episode.build_version));
+                                              const v1::VersionInfo& version, DriftState& state) {
+  const auto started_build = builds_.GetBuild(MakeBuildRequest(index, state.build_version));
   if (started_build.ok() && !IsFinal(started_build->state())) return absl::OkStatus();
-  episode.build_version = 0;
+  state.build_version = 0;
   RETURN_IF_ERROR(started_build.status());
   // A recalibration ends with this code only after it has checked that the input is unchanged.
   const bool is_out_of_reach =
-      !episode.is_rebuild &&
+      !state.is_rebuild &&
       started_build->error_code() == static_cast<int>(absl::StatusCode::kOutOfRange);
-  if (!is_out_of_reach || !options_.rebuild_if_out_of_reach || !episode.detection_time) {
+  if (!is_out_of_reach || !options_.rebuild_if_out_of_reach || !state.detection_time) {
     return absl::OkStatus();
   }
 
@@ -148,13 +149,13 @@ absl::Status DriftMonitor::FollowStartedBuild(const std::string& index,
   request.clear_queries_file();
   request.clear_no_publish();
   ASSIGN_OR_RETURN(const pb::LiveQueries queries,
-                   traffic_.FetchQueries(index, model_tag, Clock::now() - *episode.detection_time));
+                   traffic_.FetchQueries(index, model_tag, Clock::now() - *state.detection_time));
   if (CountLiveQueries(queries) < kMinCalibrationQueryCount) return absl::OkStatus();
   ASSIGN_OR_RETURN(
       const v1::BuildInfo build,
       builds_.StartBuildWithQueries(request, queries, version.summary().build_version()));
-  episode.build_version = build.version();
-  episode.is_rebuild = true;
+  state.build_version = build.version();
+  state.is_rebuild = true;
   spdlog::warn(
       "build {} rebuilds version {} of index {}, whose codes are too coarse for live queries",
       build.version(), version.version(), index);

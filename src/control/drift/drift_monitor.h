@@ -49,7 +49,7 @@ class DriftMonitor {
 
  private:
   // The state of one index and model tag.
-  struct Episode {
+  struct DriftState {
     uint64_t version = 0;
     std::optional<TimePoint> detection_time;
     // The build that this monitor started for `version`, until it has seen it end; otherwise 0.
@@ -61,18 +61,18 @@ class DriftMonitor {
 
   absl::Status CheckServedVersions();
   absl::Status CheckVersion(const std::string& index, const v1::VersionInfo& version,
-                            std::span<const v1::RecallAudit> audits, Episode& episode);
+                            std::span<const v1::RecallAudit> audits, DriftState& state);
   absl::Status RecalibrateWhenReady(const std::string& index, const v1::VersionInfo& version,
-                                    Episode& episode);
-  // Waits for the episode's build, and follows a recalibration that is out of reach by a rebuild.
+                                    DriftState& state);
+  // Waits for the started build, and follows a recalibration that is out of reach by a rebuild.
   absl::Status FollowStartedBuild(const std::string& index, const v1::VersionInfo& version,
-                                  Episode& episode);
+                                  DriftState& state);
 
   const DriftOptions options_;
   FleetManager& fleet_;
   BuildManager& builds_;
   LiveTraffic& traffic_;
-  std::map<std::pair<std::string, std::string>, Episode> episodes_;
+  std::map<std::pair<std::string, std::string>, DriftState> states_;
   PeriodicThread thread_;
 };
 

@@ -145,38 +145,38 @@ absl::Status Placer::CreateNoSpaceError(ShardSet shards, size_t replica_count) c
 }
 
 void Placer::RestoreShard(ShardSet shards, pb::ShardPlacement& shard, bool is_loading) {
-  std::vector<std::string> staying_nodes;
+  std::vector<std::string> remaining_nodes;
   std::vector<std::string> leaving_nodes;
   bool has_available_node = false;
   for (const std::string& node_id : shard.nodes()) {
     const PlacementNode& node = nodes_.at(node_id);
     // Failed drives can leave a node with less capacity than it has been assigned.
     const bool is_overfull = node.is_available && node.assigned_bytes > node.capacity_bytes;
-    (node.is_leaving || is_overfull ? leaving_nodes : staying_nodes).push_back(node_id);
+    (node.is_leaving || is_overfull ? leaving_nodes : remaining_nodes).push_back(node_id);
     has_available_node |= node.is_available;
   }
-  const size_t staying_node_count =
+  const size_t remaining_node_count =
       std::ranges::count_if(nodes_, [](const auto& entry) { return !entry.second.is_leaving; });
-  const size_t required_count = std::min<size_t>(replica_count_, staying_node_count);
+  const size_t required_count = std::min<size_t>(replica_count_, remaining_node_count);
   size_t target_count = replica_count_ + shard.extra_replica_count();
   const bool needs_available_node = is_loading && !has_available_node;
-  if (needs_available_node) target_count = std::max(target_count, staying_nodes.size() + 1);
+  if (needs_available_node) target_count = std::max(target_count, remaining_nodes.size() + 1);
 
-  while (staying_nodes.size() < target_count) {
-    const bool is_extra = staying_nodes.size() >= replica_count_ && !needs_available_node;
+  while (remaining_nodes.size() < target_count) {
+    const bool is_extra = remaining_nodes.size() >= replica_count_ && !needs_available_node;
     std::string node_id =
         ChooseNode(shards, shard, is_extra ? kMaxFillRatioForExtraReplicas : kMaxFillRatio);
     if (node_id.empty()) break;
     AddReplica(shard, node_id);
-    staying_nodes.push_back(std::move(node_id));
+    remaining_nodes.push_back(std::move(node_id));
   }
   // Without a replacement, a draining node keeps its replica.
-  if (!staying_nodes.empty() && staying_nodes.size() >= required_count) {
+  if (!remaining_nodes.empty() && remaining_nodes.size() >= required_count) {
     for (const std::string& node_id : leaving_nodes) RetireReplica(shard, node_id);
   }
-  if (staying_nodes.size() > target_count) {
+  if (remaining_nodes.size() > target_count) {
     const NodeLoads loads = ComputeNodeLoads(shards);
-    RetireReplica(shard, std::ranges::max(staying_nodes, {}, [&](const std::string& node_id) {
+    RetireReplica(shard, std::ranges::max(remaining_nodes, {}, [&](const std::string& node_id) {
                     return std::pair(!nodes_.at(node_id).is_available, loads.at(node_id));
                   }));
   }

@@ -81,15 +81,15 @@ class PlacementTest : public ::testing::Test {
     return {*counts.begin(), *counts.rbegin()};
   }
 
-  static std::set<std::string> FindPartners(const Shards& shards, const std::string& node_id) {
-    std::set<std::string> partners;
+  static std::set<std::string> FindReplicaPeers(const Shards& shards, const std::string& node_id) {
+    std::set<std::string> replica_peers;
     for (const pb::ShardPlacement* shard : shards) {
       if (ContainsNode(shard->nodes(), node_id)) {
-        partners.insert(shard->nodes().begin(), shard->nodes().end());
+        replica_peers.insert(shard->nodes().begin(), shard->nodes().end());
       }
     }
-    partners.erase(node_id);
-    return partners;
+    replica_peers.erase(node_id);
+    return replica_peers;
   }
 
   PlacementNodes nodes_;
@@ -101,12 +101,14 @@ TEST_F(PlacementTest, GivesEveryNodeEqualBytesAndSeveralPartners) {
   AddNodes(40);
   const Shards shards = PlaceShards(40);
   EXPECT_EQ(GetReplicaCountRange(), std::pair(2UL, 2UL));
-  for (const auto& [node_id, node] : nodes_) EXPECT_THAT(FindPartners(shards, node_id), SizeIs(2));
+  for (const auto& [node_id, node] : nodes_) {
+    EXPECT_THAT(FindReplicaPeers(shards, node_id), SizeIs(2));
+  }
   EXPECT_EQ(BalanceUntilStable(shards), 0);
 
   const Shards small_shards = PlaceShards(120);
   for (const auto& [node_id, node] : nodes_) {
-    EXPECT_THAT(FindPartners(small_shards, node_id), SizeIs(6));
+    EXPECT_THAT(FindReplicaPeers(small_shards, node_id), SizeIs(6));
   }
 }
 
@@ -136,7 +138,7 @@ TEST_F(PlacementTest, RefusesWithoutSpaceAndTakesNone) {
 TEST_F(PlacementTest, AvoidsANodeWithoutSpace) {
   AddNodes(3);
   AddNodes(1, kShardBytes / 2);
-  EXPECT_THAT(FindPartners(PlaceShards(4), "n03"), IsEmpty());
+  EXPECT_THAT(FindReplicaPeers(PlaceShards(4), "n03"), IsEmpty());
 }
 
 TEST_F(PlacementTest, KeepsTheReplicasOfANodeThatIsBrieflyDown) {

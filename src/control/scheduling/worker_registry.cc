@@ -48,9 +48,9 @@ void WorkerRegistry::RecordFailure(uint64_t session_id, std::string_view error, 
   entry.info.set_failed_attempt_count(entry.info.failed_attempt_count() + 1);
   entry.info.set_last_error(error);
   if (++entry.consecutive_failure_count < kFailuresBeforeQuarantine) return;
-  const uint32_t doublings = std::min(entry.consecutive_failure_count - kFailuresBeforeQuarantine,
-                                      kMaxQuarantineDoublings);
-  const Duration duration = options_.quarantine_duration * (1 << doublings);
+  const uint32_t backoff_exponent = std::min(
+      entry.consecutive_failure_count - kFailuresBeforeQuarantine, kMaxQuarantineDoublings);
+  const Duration duration = options_.quarantine_duration * (1 << backoff_exponent);
   entry.quarantine_end_time = now + duration;
   spdlog::warn("worker {} is quarantined for {:.0f} s after {} failed attempts: {}",
                entry.info.id(), ToSeconds(duration), entry.consecutive_failure_count, error);

@@ -43,23 +43,23 @@ void CopyChooser::ProposeBatch(const SpillBatch& batch, std::vector<EntryProposa
     ComputeByteScores(batch.rows_as_queries, tile, batch.lists.panels, list_scores);
     for (size_t i = 0; i < tile.size(); ++i) {
       const uint32_t row = batch.rows[first + i];
-      FindInterestedQueries({&query_scores[i * query_stride], batch.queries.indices.size()});
+      FindMatchingQueries({&query_scores[i * query_stride], batch.queries.indices.size()});
       FindCandidateLists(batch, row, {&list_scores[i * list_stride], batch.lists.indices.size()});
       ChooseLists(batch, row, proposals);
     }
   }
 }
 
-void CopyChooser::FindInterestedQueries(std::span<const float> query_scores) {
-  const std::span<const uint32_t> interested = selector_.SelectAtMost(query_scores, 0);
-  const size_t count = std::min(interested.size(), kMaxQueryCount);
-  const float step = static_cast<float>(interested.size()) / std::max<size_t>(count, 1);
+void CopyChooser::FindMatchingQueries(std::span<const float> query_scores) {
+  const std::span<const uint32_t> matching_queries = selector_.SelectAtMost(query_scores, 0);
+  const size_t count = std::min(matching_queries.size(), kMaxQueryCount);
+  const float step = static_cast<float>(matching_queries.size()) / std::max<size_t>(count, 1);
   queries_.resize(count);
   weights_.resize(count);
   read_ends_.resize(count);
   read_slopes_.resize(count);
   for (uint32_t i = 0; i < count; ++i) {
-    const uint32_t query = interested[static_cast<uint32_t>(i * step)];
+    const uint32_t query = matching_queries[static_cast<uint32_t>(i * step)];
     const QueryRamps& ramps = batch_ramps_[query];
     queries_[i] = query;
     weights_[i] = step * std::min(1.0F, query_scores[query] * ramps.result_slope);

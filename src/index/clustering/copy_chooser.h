@@ -26,7 +26,7 @@ class CopyChooser {
   void ProposeBatch(const SpillBatch& batch, std::vector<EntryProposal>& proposals);
 
  private:
-  void FindInterestedQueries(std::span<const float> query_scores);
+  void FindMatchingQueries(std::span<const float> query_scores);
   void FindCandidateLists(const SpillBatch& batch, uint32_t row, std::span<float> list_scores);
   void ChooseLists(const SpillBatch& batch, uint32_t row, std::vector<EntryProposal>& proposals);
 

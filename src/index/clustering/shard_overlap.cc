@@ -120,8 +120,9 @@ class ShardDesigner {
       PartitionLoads loads;
       AddQueryLoad(query, loads);
       // CutShards sorts the edges, so their order here does not matter.
-      for (const auto& [target, load] : loads)
+      for (const auto& [target, load] : loads) {
         add_edge(query.groups[0].partition, target, load.total);
+      }
     }
     const auto query_count = static_cast<double>(input_.queries.size());
     const double load_share = kLoadShareOfOverlappingCut * std::min((overlap_ - 1) / 2, 1.0) *

@@ -44,8 +44,9 @@ std::vector<HomeKey> DrawQueries(size_t count, uint64_t seed) {
     const uint32_t column = random.NextBits() % range;
     queries[i].hash = random.NextBits();
     for (const uint32_t j : {4, 1, 3, 5, 7, 0, 2, 6, 8}) {
-      for (const uint32_t group : {0, 2})
+      for (const uint32_t group : {0, 2}) {
         queries[i].groups.push_back({GetPartition(row + j / 3, column + j % 3), group});
+      }
     }
   }
   return queries;

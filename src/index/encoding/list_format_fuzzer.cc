@@ -55,7 +55,7 @@ void FuzzList(std::span<const uint8_t> input) {
   scanner.Scan(list);
   ShardResult result;
   scanner.Finish(result);
-  const ShardResultView view = ShardResultView::Of(result);
+  const ShardResultView view = ShardResultView::FromResult(result);
   MergedResult merged;
   MergeShardResults({&view, 1}, /*k=*/20, [](uint64_t) { return false; }, merged);
   CHECK(merged.unproven_shards.empty());

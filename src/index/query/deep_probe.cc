@@ -22,8 +22,8 @@ uint32_t ScaleCount(size_t count) {
 
 ProbeModel CreateDeepProbeModel(const ProbeModel& model, size_t k, size_t list_count) {
   // Within the same home, a deep probe could not find the neighbors that the home lacks.
-  return model.WithFixedCounts(ScaleCount(model.GetGroupCount(k)), ScaleCount(list_count))
-      .WithoutHomeSkipping();
+  return model.CopyWithFixedCounts(ScaleCount(model.GetGroupCount(k)), ScaleCount(list_count))
+      .CopyWithoutHomeSkipping();
 }
 
 double ComputeOverlap(std::span<const uint64_t> ids, std::span<const uint64_t> deep_ids) {

@@ -47,7 +47,7 @@ class LocalSearcher {
   absl::StatusOr<LocalAnswer> Search(const ProbeModel& model, const QuerySpec& query);
 
   // The first half of Search: the candidate lists, ascending. `fixed_model` is a result of
-  // ProbeModel::WithFixedCounts.
+  // ProbeModel::CopyWithFixedCounts.
   absl::StatusOr<std::vector<ScoredList>> FindCandidates(const ProbeModel& fixed_model,
                                                          std::span<const float> query);
 

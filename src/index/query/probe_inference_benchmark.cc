@@ -25,8 +25,9 @@ void MeasureCountLists(benchmark::State& state) {
   }
   const ProbeModel model = ProbeModel::FromProto(proto).value();
   std::vector<ScoredList> candidates(candidate_count);
-  for (uint32_t i = 0; i < candidate_count; ++i)
+  for (uint32_t i = 0; i < candidate_count; ++i) {
     candidates[i] = {static_cast<float>(i), {0, i}, 28};
+  }
   for ([[maybe_unused]] auto iteration : state) {
     benchmark::DoNotOptimize(model.CountLists(1300, candidates));
   }

@@ -123,13 +123,13 @@ ProbeModel ProbeModel::CreateFixed(uint32_t group_count, uint32_t list_count) {
   return ProbeModel(std::move(proto));
 }
 
-ProbeModel ProbeModel::WithFixedCounts(uint32_t group_count, uint32_t list_count) const {
+ProbeModel ProbeModel::CopyWithFixedCounts(uint32_t group_count, uint32_t list_count) const {
   ProbeModel model = CreateFixed(group_count, list_count);
   if (proto_.has_difficulty()) *model.proto_.mutable_difficulty() = proto_.difficulty();
   return model;
 }
 
-ProbeModel ProbeModel::WithoutHomeSkipping() const {
+ProbeModel ProbeModel::CopyWithoutHomeSkipping() const {
   ProbeModel model = *this;
   model.allows_home_skipping_ = false;
   return model;

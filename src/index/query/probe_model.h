@@ -30,10 +30,10 @@ class ProbeModel {
 
   // Like CreateFixed, but predicts the same difficulties as this model, so that `group_count` is
   // that of a typical query. For deep probes and calibration.
-  ProbeModel WithFixedCounts(uint32_t group_count, uint32_t list_count) const;
+  ProbeModel CopyWithFixedCounts(uint32_t group_count, uint32_t list_count) const;
 
   // A copy with which no query is confined to its home shard by `home_skipped_share`.
-  ProbeModel WithoutHomeSkipping() const;
+  ProbeModel CopyWithoutHomeSkipping() const;
 
   bool allows_home_skipping() const { return allows_home_skipping_; }
   const pb::ProbeModel& proto() const { return proto_; }

@@ -79,7 +79,7 @@ TEST(ProbeModelTest, ScalesTheGroupCountWithTheSquareRootOfTheDifficulty) {
   const auto count_groups = [&] {
     const ProbeModel model = ProbeModel::FromProto(proto).value();
     const double difficulty = model.PredictDifficulty(groups);
-    EXPECT_EQ(model.WithFixedCounts(1, 1).PredictDifficulty(groups), difficulty);
+    EXPECT_EQ(model.CopyWithFixedCounts(1, 1).PredictDifficulty(groups), difficulty);
     return model.GetGroupCount(10, difficulty);
   };
   EXPECT_EQ(count_groups(), 100U);

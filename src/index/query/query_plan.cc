@@ -48,7 +48,7 @@ ShardCover FindCandidateGroups(const RoutingData& routing, std::span<const float
 void QueryPlan::Start(const RoutingData& routing, QuerySpec query) {
   Reset(routing, std::move(query));
   FindNearestGroups(*routing.router, query_.vector, nearest_groups_);
-  home_ = routing.shard_map->FindHome(HomeKey::OfNearestGroups(nearest_groups_, query_.k));
+  home_ = routing.shard_map->FindHome(HomeKey::FromNearestGroups(nearest_groups_, query_.k));
   difficulty_ = routing.probe_model->PredictDifficulty(nearest_groups_);
   // More lists make up for the groups that an easy query skips, but not for those of a hard one.
   routing_.skip_limits.home_skipped_share /= std::max(difficulty_, kMinSkipDifficulty);
@@ -153,7 +153,7 @@ void QueryPlan::MergeResults() {
   ++scan_step_count_;
   result_views_.clear();
   for (const ShardTask& task : active_tasks()) {
-    result_views_.push_back(ShardResultView::Of(task.result));
+    result_views_.push_back(ShardResultView::FromResult(task.result));
   }
   const auto is_excluded = [this](uint64_t id) {
     return exclude_ids_.contains(id) || (query_.denied_count > 0 && query_.is_denied(id));

@@ -45,7 +45,7 @@ constexpr float kMaxLocalDistance = 2.5F;
 
 // The best of the children's inner products lies about this many standard deviations above their
 // mean.
-constexpr float kParentOptimism = 2.5F;
+constexpr float kMaxChildZScore = 2.5F;
 // A wide cell has fewer lists near a query than its centroid suggests. Its squared distance is
 // raised by this share of its variance.
 constexpr float kParentVarianceWeight = 0.25F;
@@ -141,8 +141,9 @@ void AppendMeanCell(MatrixView points, Cells& cells) {
   std::vector<float> mean(points.dimension());
   ComputeMean(points, mean);
   double sum = 0;
-  for (size_t i = 0; i < points.row_count(); ++i)
+  for (size_t i = 0; i < points.row_count(); ++i) {
     sum += ComputeSquaredDistance(points.row(i), mean);
+  }
   // Bessel's correction: the mean of few points is nearer to them than to others like them.
   const double variance = sum / std::max<size_t>(1, points.row_count() - 1);
   cells.Append(mean, static_cast<float>(std::sqrt(variance)), /*bias=*/0);
@@ -165,8 +166,9 @@ void AppendParentCell(PairFunction function, const Cells& children, Cells& paren
   const std::vector<double> weights = GetChildWeights(function, children);
   std::vector<double> mean(dimension);
   for (size_t child = 0; child < children.size(); ++child) {
-    for (size_t i = 0; i < dimension; ++i)
+    for (size_t i = 0; i < dimension; ++i) {
       mean[i] += weights[child] * children.centroids.row(child)[i];
+    }
   }
   const std::vector<float> centroid(mean.begin(), mean.end());
   double centroid_variance = 0;
@@ -181,7 +183,7 @@ void AppendParentCell(PairFunction function, const Cells& children, Cells& paren
   const double variance = centroid_variance + child_variance;
   const double bias = function == PairFunction::kSquaredDistance
                           ? kParentVarianceWeight * variance
-                          : child_bias - kParentOptimism * std::sqrt(centroid_variance / dimension);
+                          : child_bias - kMaxChildZScore * std::sqrt(centroid_variance / dimension);
   parents.Append(centroid, static_cast<float>(std::sqrt(variance)), static_cast<float>(bias));
 }
 

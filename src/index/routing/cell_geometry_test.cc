@@ -11,8 +11,9 @@ namespace {
 // Cells in one dimension, with radius 1.
 Cells MakeCells(std::initializer_list<float> positions) {
   Cells cells(1);
-  for (const float position : positions)
+  for (const float position : positions) {
     cells.Append(std::span(&position, 1), /*radius=*/1, /*bias=*/0);
+  }
   return cells;
 }
 

@@ -61,8 +61,9 @@ void ScoreGroups(Metric metric, std::span<const float> query,
 
   // The scanner breaks ties by position, which must therefore follow the list ids.
   state.groups.clear();
-  for (const GroupBlock* group : blocks)
+  for (const GroupBlock* group : blocks) {
     state.groups.emplace_back(group->first_list().Pack(), group);
+  }
   std::ranges::sort(state.groups, {}, [](const auto& group) { return group.first; });
   state.centroids.clear();
   for (const auto& [first_list, group] : state.groups) {

@@ -50,13 +50,13 @@ void FindNearestGroups(const Router& router, std::span<const float> canonical_qu
   router.FindGroups(canonical_query, kHomeGroupCount, /*min_primary_count=*/0, groups);
 }
 
-HomeKey HomeKey::OfQuery(const Router& router, std::span<const float> canonical_query, size_t k) {
+HomeKey HomeKey::FromQuery(const Router& router, std::span<const float> canonical_query, size_t k) {
   thread_local std::vector<ScoredGroup> groups;
   FindNearestGroups(router, canonical_query, groups);
-  return OfNearestGroups(groups, k);
+  return FromNearestGroups(groups, k);
 }
 
-HomeKey HomeKey::OfNearestGroups(std::span<const ScoredGroup> groups, size_t k) {
+HomeKey HomeKey::FromNearestGroups(std::span<const ScoredGroup> groups, size_t k) {
   HomeKey key{.groups = std::vector<GroupId>(groups.size()), .hash = k};
   std::ranges::transform(groups, key.groups.begin(), &ScoredGroup::id);
   for (const GroupId group : key.groups | std::views::take(kHashedGroupCount)) {

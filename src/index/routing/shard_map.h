@@ -49,7 +49,7 @@ inline constexpr double kMaxSkippedShare = 0.5;
 
 // The fields of VersionManifest with the same names. The defaults skip nothing.
 struct SkipLimits {
-  static SkipLimits OfManifest(const pb::VersionManifest& manifest) {
+  static SkipLimits FromManifest(const pb::VersionManifest& manifest) {
     return {manifest.max_skipped_share(), manifest.home_skipped_share(),
             manifest.home_group_count()};
   }
@@ -66,8 +66,8 @@ void FindNearestGroups(const Router& router, std::span<const float> canonical_qu
 
 // All that the choice of a home depends on. It is cheap enough for a client to compute.
 struct HomeKey {
-  static HomeKey OfQuery(const Router& router, std::span<const float> canonical_query, size_t k);
-  static HomeKey OfNearestGroups(std::span<const ScoredGroup> groups, size_t k);
+  static HomeKey FromQuery(const Router& router, std::span<const float> canonical_query, size_t k);
+  static HomeKey FromNearestGroups(std::span<const ScoredGroup> groups, size_t k);
 
   std::vector<GroupId> groups;  // Best first.
   // Of the best groups and k. Several shards cover most queries about equally well, and this

@@ -26,7 +26,7 @@ struct ShardResultView {
   std::span<const float> distances;  // As many as `ids`.
   bool is_truncated = false;
 
-  static ShardResultView Of(const ShardResult& result) {
+  static ShardResultView FromResult(const ShardResult& result) {
     return {result.ids, result.distances, result.is_truncated};
   }
 };

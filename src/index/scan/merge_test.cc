@@ -20,7 +20,7 @@ MergedResult MergeResults(
     const std::vector<ShardResult>& results, size_t k,
     absl::FunctionRef<bool(uint64_t)> is_excluded = [](uint64_t) { return false; }) {
   std::vector<ShardResultView> views(results.size());
-  std::ranges::transform(results, views.begin(), ShardResultView::Of);
+  std::ranges::transform(results, views.begin(), ShardResultView::FromResult);
   MergedResult merged;
   MergeShardResults(views, k, is_excluded, merged);
   return merged;

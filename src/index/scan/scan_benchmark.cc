@@ -76,7 +76,7 @@ void RunQuery(benchmark::State& state) {
     }
     if (last_stage >= kSelect) scanner.Finish(result);
     if (last_stage < kMerge) continue;
-    const ShardResultView view = ShardResultView::Of(result);
+    const ShardResultView view = ShardResultView::FromResult(result);
     MergeShardResults({&view, 1}, kK, [](uint64_t) { return false; }, merged);
   }
   state.SetBytesProcessed(state.iterations() * std::ssize(workload.lists));

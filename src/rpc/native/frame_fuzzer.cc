@@ -39,8 +39,9 @@ class LoopbackServer {
     };
     // The callback owns the call, so a missed cancellation is a leak.
     const auto hold = [](size_t, std::string_view, ServerCall call) {
-      const auto held = std::make_shared<ServerCall>(std::move(call));
-      held->SetCancelCallback([held] { held->Fail(absl::CancelledError()); });
+      const auto pending_call = std::make_shared<ServerCall>(std::move(call));
+      pending_call->SetCancelCallback(
+          [pending_call] { pending_call->Fail(absl::CancelledError()); });
     };
     server_ = RpcServer::Start({.limits = {kMaxPayloadBytes, 4 * kMaxPayloadBytes},
                                 .max_calls_per_connection = 4},

@@ -75,7 +75,7 @@ class HotRegionTrackerTest : public ::testing::Test {
     const std::vector<uint64_t> keys = tracker_.RecordQuery(
         {pinned_view_, &index, index.FindVersion(1)},
         {.query = {vector, kK},
-         .home = data.shard_map().FindHome(HomeKey::OfQuery(data.router(), vector, kK)),
+         .home = data.shard_map().FindHome(HomeKey::FromQuery(data.router(), vector, kK)),
          .groups = groups,
          .service_time = service_time,
          .candidate_node_count = 1},

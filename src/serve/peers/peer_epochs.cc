@@ -11,13 +11,13 @@ constexpr Duration kMaxCatalogLag = std::chrono::seconds(1);
 
 void PeerEpochs::RecordPeerEpoch(const IndexView& index, uint64_t peer_epoch) {
   if (peer_epoch <= index.epoch) return;
-  Sighting& sighting = sightings_[index.name];
-  if (sighting.epoch <= index.epoch) sighting = {peer_epoch, Clock::now()};
+  Observation& observation = observations_[index.name];
+  if (observation.epoch <= index.epoch) observation = {peer_epoch, Clock::now()};
 }
 
 bool PeerEpochs::IsStale(const IndexView& index, TimePoint now) const {
-  const auto entry = sightings_.find(index.name);
-  return entry != sightings_.end() && entry->second.epoch > index.epoch &&
+  const auto entry = observations_.find(index.name);
+  return entry != observations_.end() && entry->second.epoch > index.epoch &&
          now - entry->second.time > kMaxCatalogLag;
 }
 

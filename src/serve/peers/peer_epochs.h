@@ -21,13 +21,13 @@ class PeerEpochs {
   bool IsStale(const IndexView& index, TimePoint now) const;
 
  private:
-  struct Sighting {
+  struct Observation {
     uint64_t epoch = 0;
     TimePoint time;
   };
 
   // By index: the first epoch seen that was ahead of this node's.
-  absl::flat_hash_map<std::string, Sighting> sightings_;
+  absl::flat_hash_map<std::string, Observation> observations_;
 };
 
 }  // namespace flashvec

@@ -15,9 +15,9 @@ TEST(PeerEpochsTest, ANodeIsStaleOnlyIfItStaysBehindAPeer) {
   epochs.RecordPeerEpoch(index, 5);
   EXPECT_FALSE(epochs.IsStale(index, later));
 
-  const TimePoint sighting_time = Clock::now();
+  const TimePoint observation_time = Clock::now();
   epochs.RecordPeerEpoch(index, 7);
-  EXPECT_FALSE(epochs.IsStale(index, sighting_time));
+  EXPECT_FALSE(epochs.IsStale(index, observation_time));
   EXPECT_TRUE(epochs.IsStale(index, later));
   EXPECT_FALSE(epochs.IsStale({.name = "other"}, later));
 

@@ -8,8 +8,9 @@ namespace flashvec {
 void LocalPartition::AppendGroup(std::optional<GroupBlock> block) {
   if (block) {
     const bool continues_run = !group_blocks.empty() && group_blocks.back().has_value();
-    if (!continues_run)
+    if (!continues_run) {
       runs.push_back({.first_list = block->first_list(), .first_block = CountLists()});
+    }
     runs.back().list_count += block->list_count();
   }
   group_blocks.push_back(std::move(block));

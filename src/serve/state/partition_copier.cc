@@ -66,8 +66,9 @@ absl::Status PartitionCopier::CopyRelocatedLists(const LocalPartition& partition
 
 absl::Status PartitionCopier::RepairLists(std::span<const ListRun> runs,
                                           const StripedExtent& extent) const {
-  for (const ListRun& run : runs)
+  for (const ListRun& run : runs) {
     RETURN_IF_ERROR(TransferLists(run, extent, /*may_be_intact=*/true));
+  }
   return absl::OkStatus();
 }
 

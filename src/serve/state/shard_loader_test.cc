@@ -60,8 +60,9 @@ class ShardLoaderTest : public ::testing::Test {
     std::vector<ListId> list_ids;
     for (const auto& [partition, contents] : shard.partitions()) {
       for (const ListRun& run : contents->runs) {
-        for (uint32_t i = 0; i < run.list_count; ++i)
+        for (uint32_t i = 0; i < run.list_count; ++i) {
           list_ids.push_back({partition, run.first_list.index + i});
+        }
       }
     }
     return list_ids;

@@ -42,7 +42,7 @@ class VersionData {
             .probe_model = &probe_model_,
             .shard_map = &shard_map_,
             .vector_count = manifest_.vector_count(),
-            .skip_limits = SkipLimits::OfManifest(manifest_)};
+            .skip_limits = SkipLimits::FromManifest(manifest_)};
   }
 
   // The catalog's ids of the shards, indexed by shard number.

@@ -186,8 +186,9 @@ TEST_F(QueryPathTest, LeavesScansToOtherReplicasWhileADriveIsStalled) {
   ExpectReferenceAnswer(MakeRequest(0, 3000));
   ASSERT_TRUE(WaitUntil([&] { return (nodes_[0]->GetLoadWord() & kStalledDrivesFlag) != 0; }));
   // More queries than the hedge budget covers.
-  for (size_t row = 0; row < 100; ++row)
+  for (size_t row = 0; row < 100; ++row) {
     ExpectReferenceAnswer(MakeRequest(row, 3000), row % kNodeCount);
+  }
 }
 
 TEST_F(QueryPathTest, FailsOverUntilNoReplicaIsLeft) {
