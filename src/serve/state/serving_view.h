@@ -28,8 +28,6 @@ struct Member {
   std::string id;
   // Empty once the node has been removed from the cluster.
   std::string peer_address;
-  // Changes when the node's process restarts.
-  uint64_t incarnation = 0;
   // Holds its lease and is not shutting down. This lags a failure by seconds, and is also false
   // for a working node that cannot reach etcd.
   bool is_available = false;

@@ -61,7 +61,6 @@ class ViewBuilder {
       Member& member = members.emplace_back(Member{.id = node_id});
       if (const pb::NodeRecord* node = FindNode(node_id)) {
         member.peer_address = node->addresses().peer();
-        member.incarnation = node->incarnation();
         member.is_available = IsAvailable(node_id);
       }
     };
