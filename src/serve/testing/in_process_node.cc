@@ -1,5 +1,7 @@
 #include "serve/testing/in_process_node.h"
 
+#include <algorithm>
+#include <chrono>
 #include <utility>
 
 #include <absl/log/check.h>
@@ -35,6 +37,8 @@ InProcessNode::InProcessNode(ObjectStore& store, const std::shared_ptr<const Ver
   threads_ = ServingThread::StartGroup(
                  {.security = security,
                   .drives = &drives(),
+                  // A paused node keeps its connections, however slowly the test runs.
+                  .peer_channel = {.keepalive_interval = std::chrono::seconds(20)},
                   .cache = cache_ ? &*cache_ : nullptr,
                   .group_cache = group_cache_ ? &*group_cache_ : nullptr,
                   .report_damaged_list = [this](auto&&...) { ++damage_report_count_; }},
@@ -78,6 +82,15 @@ uint64_t InProcessNode::GetEventCount(const std::string& name) const {
 uint32_t InProcessNode::GetLoadWord() {
   return asio::post(thread().io(), asio::use_future([this] { return thread().GetLoadWord(); }))
       .get();
+}
+
+size_t InProcessNode::CountResponsivePeers() {
+  const auto count_peers = [this] {
+    return std::ranges::count_if(thread().peers(), [](const std::shared_ptr<Peer>& peer) {
+      return peer != nullptr && peer->IsResponsive();
+    });
+  };
+  return asio::post(thread().io(), asio::use_future(count_peers)).get();
 }
 
 void InProcessNode::Pause() {

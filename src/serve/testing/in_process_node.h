@@ -36,6 +36,8 @@ class InProcessNode {
   std::future<absl::StatusOr<v1::SearchResponse>> StartSearch(v1::SearchRequest request);
   uint64_t GetEventCount(const std::string& name) const;
   uint32_t GetLoadWord();
+  // The number of other nodes that are connected and not suspected.
+  size_t CountResponsivePeers();
   size_t damage_report_count() const { return damage_report_count_; }
 
   // Blocks the event loop, with its connections open, until Resume or destruction.

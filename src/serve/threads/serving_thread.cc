@@ -36,6 +36,7 @@ absl::StatusOr<std::vector<std::unique_ptr<ServingThread>>> ServingThread::Start
 
 ServingThread::ServingThread(ServingThreadOptions options)
     : security_(std::move(options.security)),
+      peer_channel_options_(options.peer_channel),
       coordinator_(context_, std::move(options.query_observer)) {
   context_.cache = options.cache;
   context_.group_cache = options.group_cache;
@@ -92,7 +93,7 @@ void ServingThread::InstallView(std::shared_ptr<const ServingView> view) {
     if (peer != nullptr && peer->address() == member.peer_address) continue;
     peer = nullptr;
     if (member.peer_address.empty()) continue;
-    auto channel = RpcChannel::Create(io(), member.peer_address, security_);
+    auto channel = RpcChannel::Create(io(), member.peer_address, security_, peer_channel_options_);
     if (channel.ok()) {
       peer = std::make_shared<Peer>(*std::move(channel));
     } else {

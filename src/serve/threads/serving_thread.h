@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <thread>
 #include <vector>
 
@@ -20,6 +21,7 @@ struct ServingThreadOptions {
   std::shared_ptr<const Security> security;
   DriveArray* drives = nullptr;
   DriveReaderOptions drive_reader;
+  RpcChannelOptions peer_channel;
   // Both or neither are null.
   ListCache* cache = nullptr;
   GroupCache* group_cache = nullptr;
@@ -51,6 +53,8 @@ class ServingThread {
   // For handlers that run on this thread.
   SearchBalancer& search_balancer() { return search_balancer_; }
   const ServingView& view() const { return *context_.view; }
+  // By MemberIndex; null for this node and for a member without an address.
+  std::span<const std::shared_ptr<Peer>> peers() const { return context_.peers; }
   ShardService& shard_service() { return shard_service_; }
   uint32_t GetLoadWord();
 
@@ -60,6 +64,7 @@ class ServingThread {
   void InstallView(std::shared_ptr<const ServingView> view);
 
   const std::shared_ptr<const Security> security_;
+  const RpcChannelOptions peer_channel_options_;
   ThreadContext context_;
   ShardService shard_service_{context_};
   Coordinator coordinator_;

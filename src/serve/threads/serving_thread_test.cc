@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <numeric>
 #include <set>
+#include <thread>
 
 #include <gmock/gmock.h>
 
@@ -18,7 +19,6 @@ namespace flashvec {
 namespace {
 
 using absl::StatusCode;
-using ::testing::AnyOf;
 using ::testing::ElementsAreArray;
 
 constexpr uint32_t kNodeCount = BuiltVersion::kShardCount;
@@ -93,6 +93,13 @@ class QueryPathTest : public ::testing::Test {
     EXPECT_THAT(response.distances(), ElementsAreArray(expected.distances));
   }
 
+  // Pauses both replicas of shard 2 at a time when node 0 suspects neither.
+  void PauseResponsiveReplicas() {
+    ASSERT_TRUE(WaitUntil([&] { return nodes_[0]->CountResponsivePeers() == 2; }));
+    nodes_[1]->Pause();
+    nodes_[2]->Pause();
+  }
+
   std::shared_ptr<const Denylist> denylist_ = std::make_shared<Denylist>();
   std::unique_ptr<StoreIndexSource> source_ =
       StoreIndexSource::Open(*GetVersion().store, GetVersion().data->manifest()).value();
@@ -155,29 +162,30 @@ TEST_F(QueryPathTest, HedgesAroundAPausedReplicaAndFailsIfBothArePaused) {
   }
   EXPECT_GT(nodes_[0]->GetEventCount("hedges"), 0);
 
-  nodes_[1]->Pause();
-  nodes_[2]->Pause();
+  PauseResponsiveReplicas();
   EXPECT_THAT(Search(MakeRequest(0, 3000, /*timeout_us=*/50'000)),
-              AnyOf(IsError(StatusCode::kDeadlineExceeded, "deadline"),
-                    IsError(StatusCode::kUnavailable, "responds")));
+              IsError(StatusCode::kDeadlineExceeded, "deadline"));
 }
 
-TEST_F(QueryPathTest, RefusesAtOnceWhileNoReplicaRespondsAndThenRecovers) {
+TEST_F(QueryPathTest, RefusesAtOnceOnlyIfBothReplicasHaveBeenSilentForTheTimeout) {
   StartNodes();
-  nodes_[1]->Pause();
-  nodes_[2]->Pause();
-  absl::Status status;
-  ASSERT_TRUE(WaitUntil([&] {
-    status = Search(MakeRequest(0, 3000, /*timeout_us=*/100'000)).status();
-    return !absl::IsDeadlineExceeded(status);
-  }));
-  EXPECT_THAT(status, IsError(StatusCode::kUnavailable, "no replica of shard 2 responds"));
+  PauseResponsiveReplicas();
+  auto earlier_search = nodes_[0]->StartSearch(MakeRequest(0, 3000));
+  ASSERT_TRUE(WaitUntil([&] { return nodes_[0]->CountResponsivePeers() == 0; }));
+  constexpr uint32_t kTimeoutUs = 2'000'000;
+  std::this_thread::sleep_for(std::chrono::microseconds(kTimeoutUs));
+  EXPECT_THAT(Search(MakeRequest(0, 3000, kTimeoutUs)),
+              IsError(StatusCode::kUnavailable, "no replica of shard 2 responds"));
 
-  // A query with a timeout above the duration of the silence waits for the replicas.
-  auto waiting_search = nodes_[0]->StartSearch(MakeRequest(0, 3000));
-  nodes_[0]->thread().IsIdle();
+  // A query whose timeout exceeds the duration of the silence waits for the replicas.
+  auto later_search = nodes_[0]->StartSearch(MakeRequest(0, 3000));
+  EXPECT_FALSE(nodes_[0]->thread().IsIdle());
   nodes_[1]->Resume();
-  EXPECT_OK(waiting_search.get());
+  const LocalAnswer expected = SearchLocally(MakeRequest(0, 3000));
+  for (auto* search : {&earlier_search, &later_search}) {
+    ASSERT_OK_AND_ASSIGN(const v1::SearchResponse response, search->get());
+    EXPECT_THAT(response.ids(), ElementsAreArray(expected.ids));
+  }
 }
 
 TEST_F(QueryPathTest, LeavesScansToOtherReplicasWhileADriveIsStalled) {
