@@ -14,7 +14,6 @@ from harness import REPOSITORY
 from harness.command import ENVIRONMENT
 from history.checker import Checker, summarize_history
 from history.events import History, Operation
-from serving_faults.faults import find_faketime_library
 
 SEED = os.environ.get("FLASHVEC_FAULT_SEED", "1")
 # The firewall rules, mounts and processes of a schedule exist only inside these namespaces.
@@ -57,6 +56,4 @@ def test_network_faults_and_a_full_disk(tmp_path):
 
 def test_clock_skew(tmp_path):
     require_namespaces("--time")
-    if not find_faketime_library():
-        pytest.skip("libfaketime is not installed")
     check_schedule("clocks", tmp_path, UNSHARE_COMMAND)

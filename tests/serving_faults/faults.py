@@ -5,20 +5,15 @@ import os
 import re
 import shutil
 import signal
+import time
+from datetime import datetime
 from pathlib import Path
 
-from harness import BINARY, run_command
+from harness import wait_until
+from harness.wall_clock import DAY_SECONDS, create_wall_clock_environment
 from serving_faults.cluster import ETCD_MEMBERS, NODES
 
 PAGE_BYTES = 4096
-
-
-def find_faketime_library():
-    return next(Path("/usr/lib").glob("**/faketime/libfaketimeMT.so.1"), None)
-
-
-def is_binary_sanitized():
-    return re.search(r"lib[at]san\.so", run_command("ldd", BINARY).stdout) is not None
 
 
 @contextlib.contextmanager
@@ -106,23 +101,32 @@ def fill_disk(cluster, name, generator):
         (directory / "filler").unlink()
 
 
+def read_log_times(cluster, name):
+    """Returns the wall-clock time of each line in the process's log, in seconds since 1970."""
+    timestamps = re.findall(r"^\[([-\d]+ [:.\d]+)\]", cluster.read_log(name), re.MULTILINE)
+    return [datetime.fromisoformat(timestamp).timestamp() for timestamp in timestamps]
+
+
 @contextlib.contextmanager
 def skew_clocks(cluster, name, generator):
     """Restarts the process with both its wall clock and its monotonic clock offset."""
-    wall_offset, monotonic_offset = generator.choice(("+2d", "-2d")), generator.randrange(10**7)
+    wall_offset = generator.choice((2, -2)) * DAY_SECONDS
+    monotonic_offset = generator.randrange(10**7)
+    environment = create_wall_clock_environment(cluster.directory, offset_s=wall_offset)
     prefix = [
         "unshare", "--time", f"--monotonic={monotonic_offset}", f"--boottime={monotonic_offset}",
-        "--fork",
+        "--fork", "env", *(f"{variable}={value}" for variable, value in environment.items()),
     ]  # fmt: skip
-    # libfaketime and a sanitizer intercept the same functions; see journal/sanitizers.md.
-    if not is_binary_sanitized():
-        prefix += [
-            "env", f"LD_PRELOAD={find_faketime_library()}", f"FAKETIME={wall_offset}",
-            "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1",
-        ]  # fmt: skip
     cluster.kill(name)
+    line_count = len(read_log_times(cluster, name))
+    start_time = time.time()
     cluster.start_process(name, prefix)
     yield
+    # Both offsets must have been in effect in the process itself.
+    for log_time in wait_until(lambda: read_log_times(cluster, name)[line_count:]):
+        assert start_time - 1 <= log_time - wall_offset <= time.time() + 1
+    offsets = Path(f"/proc/{cluster.get_pid(name)}/timens_offsets").read_text().split()
+    assert offsets[:2] == ["monotonic", str(monotonic_offset)]
     cluster.kill(name)
     cluster.start_process(name)
 
