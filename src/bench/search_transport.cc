@@ -9,6 +9,7 @@
 
 #include "flashvec/v1/search.grpc.pb.h"
 #include "rpc/grpc/grpc_channel.h"
+#include "rpc/grpc/grpc_deadline.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -41,7 +42,7 @@ class GrpcTransport final : public SearchTransport {
  public:
   explicit GrpcTransport(std::vector<std::shared_ptr<grpc::Channel>> channels)
       : channels_(std::move(channels)) {
-    const auto deadline = std::chrono::system_clock::now() + kConnectTimeout;
+    const gpr_timespec deadline = ComputeGrpcDeadline(kConnectTimeout);
     for (const auto& channel : channels_) channel->GetState(/*try_to_connect=*/true);
     for (const auto& channel : channels_) {
       channel->WaitForConnected(deadline);

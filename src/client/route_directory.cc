@@ -66,7 +66,7 @@ void RouteDirectory::RequestRefresh(std::string_view index, std::string_view mod
   if (entry.next_refresh_time < earliest_time && entry.refresh_time != TimePoint()) return;
   entry.next_refresh_time = earliest_time;
   has_refresh_request_ = true;
-  refresh_requested_.notify_one();
+  refresh_requested_.NotifyAll();
 }
 
 bool RouteDirectory::IsLoaded(std::string_view index, std::string_view model_tag) {
@@ -87,8 +87,8 @@ void RouteDirectory::RunRefreshes(RoutingSource& source, const std::stop_token& 
     const TimePoint next_time =
         next == entries_.end() ? now + kMaxIdleTime : next->second.next_refresh_time;
     if (next_time > now) {
-      refresh_requested_.wait_until(lock, stop_token, next_time,
-                                    [this] { return std::exchange(has_refresh_request_, false); });
+      refresh_requested_.WaitUntil(lock, stop_token, next_time,
+                                   [this] { return std::exchange(has_refresh_request_, false); });
       continue;
     }
     auto& [name, entry] = *next;

@@ -2,7 +2,6 @@
 // route costs only time. See journal/client-routing.md.
 #pragma once
 
-#include <condition_variable>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -19,6 +18,7 @@
 #include "client/cache_replica_table.h"
 #include "client/epoch_table.h"
 #include "client/routing_source.h"
+#include "util/steady_condition_variable.h"
 
 namespace flashvec {
 
@@ -90,7 +90,7 @@ class RouteDirectory {
   const EpochTable& epochs_;
   CacheReplicaTable cache_replicas_;
   std::mutex mutex_;
-  std::condition_variable_any refresh_requested_;
+  SteadyConditionVariable refresh_requested_;
   bool has_refresh_request_ = false;
   // Only the directory's thread erases elements.
   std::map<Name, Entry> entries_;

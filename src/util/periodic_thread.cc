@@ -1,18 +1,17 @@
 #include "util/periodic_thread.h"
 
+#include <mutex>
 #include <utility>
 
-#include <absl/synchronization/notification.h>
-#include <absl/time/time.h>
+#include "util/steady_condition_variable.h"
 
 namespace flashvec {
 
 bool SleepUnlessStopped(Duration duration, const std::stop_token& stop_token) {
-  // With glibc older than 2.30, std::condition_variable waits on the wall clock, and setting that
-  // clock back would suspend heartbeats and lease refreshes.
-  absl::Notification stopped;
-  const std::stop_callback notify_on_stop(stop_token, [&] { stopped.Notify(); });
-  stopped.WaitForNotificationWithTimeout(absl::FromChrono(duration));
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  SteadyConditionVariable().WaitUntil(lock, stop_token, Clock::now() + duration,
+                                      [] { return false; });
   return !stop_token.stop_requested();
 }
 

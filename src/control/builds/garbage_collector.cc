@@ -109,7 +109,7 @@ GarbageCollector::GarbageCollector(Duration interval, const BuildCatalog& catalo
 void GarbageCollector::RequestCollection() {
   const std::lock_guard lock(mutex_);
   is_collection_requested_ = true;
-  collection_requested_.notify_one();
+  collection_requested_.NotifyAll();
 }
 
 void GarbageCollector::Stop() {
@@ -124,8 +124,8 @@ void GarbageCollector::CollectUntilStopped(const std::stop_token& stop_token) {
       spdlog::warn("garbage collection is incomplete: {}", status.ToString());
     }
     std::unique_lock lock(mutex_);
-    collection_requested_.wait_for(lock, stop_token, interval_,
-                                   [&] { return is_collection_requested_; });
+    collection_requested_.WaitUntil(lock, stop_token, Clock::now() + interval_,
+                                    [&] { return is_collection_requested_; });
     is_collection_requested_ = false;
   }
 }

@@ -6,7 +6,6 @@
 // stays correct if this process is paused or loses its term before it acts.
 #pragma once
 
-#include <condition_variable>
 #include <map>
 #include <mutex>
 #include <set>
@@ -21,6 +20,7 @@
 #include "control/fleet/fleet_manager.h"
 #include "storage/objects/object_store.h"
 #include "util/clock.h"
+#include "util/steady_condition_variable.h"
 
 namespace flashvec {
 
@@ -70,7 +70,7 @@ class GarbageCollector {
   std::map<std::string, Scan> scans_;
 
   std::mutex mutex_;
-  std::condition_variable_any collection_requested_;
+  SteadyConditionVariable collection_requested_;
   bool is_collection_requested_ = false;
   std::jthread thread_;
 };

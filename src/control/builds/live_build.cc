@@ -42,16 +42,16 @@ void LiveBuild::Share() {
 
 std::optional<v1::BuildInfo> LiveBuild::WaitUntilSaved(Duration timeout) const {
   std::unique_lock lock(mutex_);
-  shared_info_changed_.wait_for(lock, term_stop_, timeout,
-                                [&] { return shared_info_.has_value(); });
+  shared_info_changed_.WaitUntil(lock, term_stop_, Clock::now() + timeout,
+                                 [&] { return shared_info_.has_value(); });
   return shared_info_;
 }
 
 std::optional<v1::BuildInfo> LiveBuild::WaitUntilFinal(Duration timeout,
                                                        const std::stop_token& stop_token) const {
   std::unique_lock lock(mutex_);
-  shared_info_changed_.wait_for(lock, stop_token, timeout,
-                                [&] { return shared_info_ && IsFinal(shared_info_->state()); });
+  shared_info_changed_.WaitUntil(lock, stop_token, Clock::now() + timeout,
+                                 [&] { return shared_info_ && IsFinal(shared_info_->state()); });
   return shared_info_;
 }
 
@@ -79,7 +79,7 @@ void LiveBuild::UpdateTotals() {
 void LiveBuild::CopyToSharedInfo() {
   const std::lock_guard lock(mutex_);
   shared_info_ = build_.record.info();
-  shared_info_changed_.notify_all();
+  shared_info_changed_.NotifyAll();
 }
 
 }  // namespace flashvec

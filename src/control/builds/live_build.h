@@ -1,12 +1,12 @@
 #pragma once
 
-#include <condition_variable>
 #include <mutex>
 #include <optional>
 #include <stop_token>
 
 #include "catalog/build_catalog.h"
 #include "util/clock.h"
+#include "util/steady_condition_variable.h"
 
 namespace flashvec {
 
@@ -44,7 +44,7 @@ class LiveBuild {
   TimePoint last_update_time_ = Clock::now();
 
   mutable std::mutex mutex_;
-  mutable std::condition_variable_any shared_info_changed_;
+  mutable SteadyConditionVariable shared_info_changed_;
   std::optional<v1::BuildInfo> shared_info_;
 };
 

@@ -43,8 +43,8 @@ absl::Status TaskDispatcher::RunStage(StageSchedule schedule, const std::stop_to
   AssignTasks();
   absl::Status status;
   for (bool is_last_update = false; !is_last_update;) {
-    const bool is_finished = stage_finished_.wait_for(lock, stop_token, kUpdateInterval,
-                                                      [&] { return schedule.IsFinished(); });
+    const bool is_finished = stage_finished_.WaitUntil(
+        lock, stop_token, Clock::now() + kUpdateInterval, [&] { return schedule.IsFinished(); });
     status.Update(schedule.failure());
     if (stop_token.stop_requested()) status.Update(absl::CancelledError("the stage was stopped"));
     is_last_update = is_finished || !status.ok();
@@ -105,7 +105,7 @@ void TaskDispatcher::HandleReport(const pb::AttemptReport& report) {
   if (outcome == StageSchedule::Outcome::kFailed) {
     workers_.RecordFailure(session_id, report.error(), now_);
   }
-  if (schedule->IsFinished()) stage_finished_.notify_all();
+  if (schedule->IsFinished()) stage_finished_.NotifyAll();
   AssignTasks();
 }
 

@@ -1,7 +1,6 @@
 // Matches waiting workers with the tasks of all running stages.
 #pragma once
 
-#include <condition_variable>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -16,6 +15,7 @@
 #include "control/scheduling/stage_schedule.h"
 #include "control/scheduling/worker_registry.h"
 #include "util/periodic_thread.h"
+#include "util/steady_condition_variable.h"
 
 namespace flashvec {
 
@@ -72,7 +72,7 @@ class TaskDispatcher {
 
   const BuildControlOptions options_;
   std::mutex mutex_;
-  std::condition_variable_any stage_finished_;
+  SteadyConditionVariable stage_finished_;
   WorkerRegistry workers_;
   std::vector<StageSchedule*> schedules_;
   // In order of arrival, which is also the order of `end_time`.

@@ -7,8 +7,8 @@
 
 namespace flashvec {
 
-// An auto-reset event for one background thread. Unlike a std::condition_variable with glibc older
-// than 2.30, it times out on the monotonic clock. Thread-safe.
+// An auto-reset event for one background thread. Notify takes no lock, and timeouts are on the
+// monotonic clock. Thread-safe.
 class WakeSignal {
  public:
   WakeSignal();
