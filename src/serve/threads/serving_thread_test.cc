@@ -5,6 +5,7 @@
 #include <numeric>
 #include <set>
 #include <thread>
+#include <utility>
 
 #include <gmock/gmock.h>
 
@@ -93,9 +94,13 @@ class QueryPathTest : public ::testing::Test {
     EXPECT_THAT(response.distances(), ElementsAreArray(expected.distances));
   }
 
+  void WaitForResponsivePeers(size_t count) {
+    ASSERT_TRUE(WaitUntil([&] { return nodes_[0]->CountResponsivePeers() == count; }));
+  }
+
   // Pauses both replicas of shard 2 at a time when node 0 suspects neither.
   void PauseResponsiveReplicas() {
-    ASSERT_TRUE(WaitUntil([&] { return nodes_[0]->CountResponsivePeers() == 2; }));
+    WaitForResponsivePeers(2);
     nodes_[1]->Pause();
     nodes_[2]->Pause();
   }
@@ -153,14 +158,32 @@ TEST_F(QueryPathTest, NamesTheInvalidField) {
   EXPECT_THAT(Search(request), IsError(StatusCode::kInvalidArgument, "query: component 3"));
 }
 
-TEST_F(QueryPathTest, HedgesAroundAPausedReplicaAndFailsIfBothArePaused) {
+TEST_F(QueryPathTest, HedgesAroundAPausedFirstChoice) {
+  StartNodes();
+  for (const MemberIndex node : {1, 2}) {
+    // Between equal replicas, the choice would depend on the measured round trips.
+    ServingView view = MakeView(0);
+    ShardRoute& route = view.indexes["test"].versions.at(1).shards[2];
+    std::erase(route.replicas, node);
+    route.fallback_replicas = std::exchange(route.replicas, {node});
+    PostView(0, std::move(view));
+    WaitForResponsivePeers(2);
+
+    const uint64_t hedge_count = nodes_[0]->GetEventCount("hedges");
+    nodes_[node]->Pause();
+    for (size_t row = 0; row < 10; ++row) ExpectReferenceAnswer(MakeRequest(row, 3000));
+    EXPECT_GT(nodes_[0]->GetEventCount("hedges"), hedge_count);
+    nodes_[node]->Resume();
+  }
+}
+
+TEST_F(QueryPathTest, AnswersWithOnePausedReplicaAndTimesOutWithBoth) {
   StartNodes();
   for (const uint32_t node : {1, 2}) {
     nodes_[node]->Pause();
     for (size_t row = 0; row < 10; ++row) ExpectReferenceAnswer(MakeRequest(row, 3000));
     nodes_[node]->Resume();
   }
-  EXPECT_GT(nodes_[0]->GetEventCount("hedges"), 0);
 
   PauseResponsiveReplicas();
   EXPECT_THAT(Search(MakeRequest(0, 3000, /*timeout_us=*/50'000)),
@@ -171,7 +194,7 @@ TEST_F(QueryPathTest, RefusesAtOnceOnlyIfBothReplicasHaveBeenSilentForTheTimeout
   StartNodes();
   PauseResponsiveReplicas();
   auto earlier_search = nodes_[0]->StartSearch(MakeRequest(0, 3000));
-  ASSERT_TRUE(WaitUntil([&] { return nodes_[0]->CountResponsivePeers() == 0; }));
+  WaitForResponsivePeers(0);
   constexpr uint32_t kTimeoutUs = 2'000'000;
   std::this_thread::sleep_for(std::chrono::microseconds(kTimeoutUs));
   EXPECT_THAT(Search(MakeRequest(0, 3000, kTimeoutUs)),
