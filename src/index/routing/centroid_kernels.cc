@@ -141,7 +141,10 @@ HWY_INLINE void ScoreVectors(const RoundedQuery& query, size_t word_count, float
   CodeProducts products[kVectorCount];
   const uint8_t* codes = centroids.codes + 4 * first;
   for (size_t word = 0; word < word_count; ++word, codes += 4 * centroids.count) {
-    PrefetchPrefix<kPrefetchLineCount * kCacheLineBytes>(next_data);
+    // One step of several lines is slower in 768 dimensions; see journal/source-layout.md.
+    for (size_t line = 0; line < kPrefetchLineCount; ++line) {
+      PrefetchPrefix<kCacheLineBytes>(next_data);
+    }
     HWY_UNROLL(4)
     for (size_t i = 0; i < kVectorCount; ++i) {
       products[i].AddWord(codes + 4 * lanes * i, query.values + kComponentsPerWord * word);
