@@ -16,13 +16,14 @@ add_library(flashvec_client_shared SHARED ${client_sources} ${messages}
   ../index/routing/centroid_kernels.cc ../index/routing/centroid_tree.cc
   ../index/routing/router.cc ../index/routing/shard_map.cc
   ../rpc/address.cc ../rpc/native/connection.cc ../rpc/native/frame.cc
-  ../rpc/native/rpc_channel.cc ../rpc/security.cc ../util/hash.cc ../util/status.cc)
+  ../rpc/native/rpc_channel.cc ../rpc/security.cc ../util/hash.cc ../util/status.cc
+  ../util/steady_condition_variable.cc)
 add_dependencies(flashvec_client_shared flashvec_proto)
 target_include_directories(flashvec_client_shared PRIVATE .. INTERFACE $<INSTALL_INTERFACE:include>)
 target_include_directories(flashvec_client_shared SYSTEM PRIVATE ${PROJECT_BINARY_DIR}/proto)
 target_compile_features(flashvec_client_shared PUBLIC cxx_std_20)
 target_link_libraries(flashvec_client_shared PRIVATE protobuf::libprotobuf OpenSSL::SSL
-                      hwy::hwy hwy::hwy_contrib ${XXHASH_LIBRARY})
+                      absl::synchronization hwy::hwy hwy::hwy_contrib ${XXHASH_LIBRARY})
 target_compile_definitions(flashvec_client_shared PRIVATE
                            $<TARGET_PROPERTY:flashvec_index,INTERFACE_COMPILE_DEFINITIONS>)
 # The linker discards the functions that build a router, and with them their dependencies.
