@@ -87,6 +87,7 @@ def test_batches_match_single_queries_in_both_clients(cluster):
         ({"k": 3001}, flashvec.InvalidArgumentError, "3001"),
         ({"k": -1}, flashvec.InvalidArgumentError, "k is -1"),
         ({"exclude_ids": [2**64]}, flashvec.InvalidArgumentError, "64-bit"),
+        ({"exclude_ids": np.zeros(1 << 21, int)}, flashvec.InvalidArgumentError, "2097152 ids"),
         ({"model_tag": "other"}, flashvec.FailedPreconditionError, "other"),
         ({"timeout": 0}, flashvec.InvalidArgumentError, "timeout"),
         ({"timeout": 1e-6}, flashvec.DeadlineExceededError, None),

@@ -14,14 +14,16 @@ from flashvec._errors import InvalidArgumentError
 
 PathLike = str | os.PathLike[str]
 
+# The servers' limit, which they enforce only after they have buffered the whole request.
+MAX_REQUEST_BYTES = 16 << 20
+
 _CHANNEL_OPTIONS = (
     ("grpc.enable_http_proxy", 0),
     ("grpc.enable_retries", 0),
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
     ("grpc.max_receive_message_length", 64 << 20),
-    # The servers' limit, which they enforce only after they have buffered the whole request.
-    ("grpc.max_send_message_length", 16 << 20),
+    ("grpc.max_send_message_length", MAX_REQUEST_BYTES),
     ("grpc.use_local_subchannel_pool", 1),
     # Ends the calls to a paused or unreachable server, among them Publish, which may take hours.
     ("grpc.keepalive_time_ms", 6000),

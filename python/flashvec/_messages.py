@@ -3,12 +3,13 @@
 import operator
 from collections.abc import Iterable
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, SupportsIndex
 
 import numpy as np
 import numpy.typing as npt
 from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
 
+from flashvec._connection import MAX_REQUEST_BYTES
 from flashvec._errors import InvalidArgumentError
 from flashvec.v1 import search_pb2
 
@@ -69,16 +70,26 @@ def convert_queries(values: npt.ArrayLike, *, axis_count: int) -> Vectors:
     return converted
 
 
+def _convert_id(value: SupportsIndex) -> int:
+    integer = operator.index(value)
+    if not -(2**63) <= integer < 2**64:
+        raise InvalidArgumentError(f"id {integer} is not a 64-bit integer")
+    return integer % 2**64
+
+
 def convert_ids(ids: Ids) -> npt.NDArray[np.uint64]:
     """Returns little-endian uint64; a negative id becomes its two's complement."""
     if isinstance(ids, np.ndarray) and ids.dtype.kind in "iu":
-        return ids.ravel().astype("<u8", copy=False)
-    # NumPy would convert a list that mixes negative and large ids to float64.
-    values = [operator.index(value) for value in ids]
-    for value in values:
-        if not -(2**63) <= value < 2**64:
-            raise InvalidArgumentError(f"id {value} is not a 64-bit integer")
-    return np.array([value % 2**64 for value in values], dtype="<u8")
+        array = ids.ravel().astype("<u8", copy=False)
+    else:
+        # NumPy would convert a list that mixes negative and large ids to float64.
+        array = np.array([_convert_id(value) for value in ids], dtype="<u8")
+    # gRPC would report RESOURCE_EXHAUSTED, which callers take for overload and retry.
+    if array.nbytes >= MAX_REQUEST_BYTES:
+        raise InvalidArgumentError(
+            f"{array.size} ids exceed the {MAX_REQUEST_BYTES} bytes of a request"
+        )
+    return array
 
 
 def convert_response(response: Any) -> SearchResult:
