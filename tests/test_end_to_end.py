@@ -97,6 +97,19 @@ def test_search_details_give_the_time_and_epoch_of_each_row(cluster, dataset, tm
         assert start_time_us < row["start_time_us"] < time.time() * 1e6 - row["latency_us"]
 
 
+def test_search_does_not_overwrite_its_queries(cluster, tmp_path):
+    path = tmp_path / "queries.jsonl"
+    path.write_text('{"query": [1]}')
+    error = cluster.run_failing("search", "items", queries=path, k=500, output=path)
+    assert "--output would overwrite --queries" in error
+    assert path.read_text() == '{"query": [1]}'
+
+
+def test_export_ids_refuses_the_extension_of_another_format(cluster, tmp_path):
+    error = cluster.run_failing("export-ids", "items", output=tmp_path / "ids.npy")
+    assert "must end in .u64bin" in error
+
+
 def test_export_ids_and_verify_read_back_every_id(cluster, ids, tmp_path):
     cluster.run("export-ids", "items", output=tmp_path / "ids.u64bin")
     assert np.array_equal(np.sort(read_matrix(tmp_path / "ids.u64bin")[:, 0]), np.sort(ids))

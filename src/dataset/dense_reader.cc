@@ -102,9 +102,12 @@ struct IdFile {
 };
 
 absl::StatusOr<IdFile> OpenIdFile(const InputFile& file) {
-  ASSIGN_OR_RETURN(const FileFormat format, GetFileFormat(file.path));
+  const absl::StatusOr<FileFormat> format = GetFileFormat(file.path);
+  if (!format.ok() || (*format != FileFormat::kU64bin && *format != FileFormat::kNpy)) {
+    return absl::InvalidArgumentError("an id file must end in .u64bin or .npy");
+  }
   ASSIGN_OR_RETURN(ByteSource source, ByteSource::Open(file));
-  ASSIGN_OR_RETURN(const DenseLayout layout, ReadDenseLayout(source, format));
+  ASSIGN_OR_RETURN(const DenseLayout layout, ReadDenseLayout(source, *format));
   RETURN_IF_ERROR(ValidateIdType(layout.scalar_type));
   if (layout.column_count != 1) {
     return absl::InvalidArgumentError(

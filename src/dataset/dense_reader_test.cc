@@ -172,6 +172,7 @@ TEST_F(DenseReaderTest, ReadsIds) {
               IsInvalid("c.npy: ids have type float32"));
   EXPECT_THAT(CountIds(WriteFile("c.npy", EncodeNpy("<i4", "(1, 2)", bytes))),
               IsInvalid("must have 1 column"));
+  EXPECT_THAT(CountIds(WriteFile("c.txt", "7\n")), IsInvalid("must end in .u64bin or .npy"));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // search: answers a file of queries.
 #include <deque>
+#include <filesystem>
 #include <future>
 
 #include <absl/strings/str_format.h>
@@ -46,6 +47,11 @@ CommandResult MakeResult(const SearchArguments& arguments, size_t query_count, s
 
 absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
                                         const SearchArguments& arguments) {
+  if (std::error_code missing;
+      std::filesystem::equivalent(arguments.output, arguments.query.queries_file, missing)) {
+    return absl::InvalidArgumentError("--output would overwrite --queries: " +
+                                      arguments.output.string());
+  }
   ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
   ASSIGN_OR_RETURN(const Matrix queries, ReadQueries(arguments.query));
   ASSIGN_OR_RETURN(const auto exclude_ids, ReadIdArguments({}, arguments.exclude_ids_file));

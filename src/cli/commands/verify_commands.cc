@@ -43,6 +43,9 @@ absl::StatusOr<CommandResult> RunVerify(const GlobalOptions& global,
 
 absl::StatusOr<CommandResult> RunExportIds(const GlobalOptions& global,
                                            const ReadBackArguments& arguments) {
+  if (arguments.output.extension() != ".u64bin") {
+    return absl::InvalidArgumentError("--output must end in .u64bin: " + arguments.output.string());
+  }
   ASSIGN_OR_RETURN(const StoredVersion version, OpenVersion(global, arguments.selector));
   ASSIGN_OR_RETURN(auto writer, MatrixWriter<uint64_t>::Create(arguments.output, 1));
   uint64_t id_count = 0;

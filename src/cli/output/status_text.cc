@@ -18,6 +18,7 @@ using absl::StrFormat;
 using Rows = std::vector<std::vector<std::string>>;
 
 std::string FormatBytes(uint64_t byte_count) {
+  if (byte_count < 1e5) return StrFormat("%.0f KB", byte_count / 1e3);
   return byte_count < 1e9 ? StrFormat("%.1f MB", byte_count / 1e6)
                           : StrFormat("%.1f GB", byte_count / 1e9);
 }
