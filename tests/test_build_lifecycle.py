@@ -1,5 +1,7 @@
 """What happens around a build: ordering, the shrink guard, cancellation and garbage collection."""
 
+import json
+
 import pytest
 
 from build_faults.stored_version import list_build_keys, read_stored_version
@@ -61,6 +63,29 @@ def test_smaller_snapshot_needs_allow_shrink(start_cluster, dataset, write_rows)
 
     smaller = cluster.build("items", write_rows(1804), allow_shrink=True, **OPTIONS)
     wait_until(lambda: get_served_version(cluster, dataset) == smaller["version"])
+
+
+def test_build_warns_about_input_that_it_does_not_use(start_cluster, dataset, tmp_path):
+    cluster = start_cluster(nodes=1)
+    input_directory = tmp_path / "input"
+    input_directory.mkdir()
+    rows = [
+        {"item_id": 7 + index, "v": row.tolist()} for index, row in enumerate(dataset.base[:500])
+    ]
+    for name in ("0.jsonl", "1.json", "_SUCCESS"):
+        (input_directory / name).write_text("\n".join(map(json.dumps, rows)))
+
+    process = cluster.run(
+        "build", "items", input=input_directory, queries=dataset.query_path, **OPTIONS
+    )
+    skipped, missing_ids, few_queries = cluster.run_json("attach", "items")["warnings"]
+    assert skipped.startswith("skipped 1 ") and skipped.endswith("/1.json")
+    assert "the ids are row indices" in missing_ids
+    assert "200 distinct valid queries" in few_queries
+    assert process.stderr.count("warning: ") == 3
+
+    options = {"id_column": "item_id", "queries": dataset.learn_path, "k_range": "10:20"}
+    assert cluster.build("items", input_directory / "0.jsonl", **options)["warnings"] == []
 
 
 def test_cancelled_build_does_not_delay_the_next(start_cluster, write_rows):

@@ -168,7 +168,8 @@ TEST_F(BuildInputTest, TasksStartAtParquetRowGroups) {
   spec.add_inputs(
       WriteInputFile(GetPath("a.parquet"), EncodeEmbeddingTable(Matrix(100'000, 1), 0, 40'000))
           .path);
-  ASSERT_OK_AND_ASSIGN(const pb::Snapshot snapshot, PinSnapshot(spec, *store_));
+  std::vector<std::string> warnings;
+  ASSERT_OK_AND_ASSIGN(const pb::Snapshot snapshot, PinSnapshot(spec, *store_, warnings));
   std::vector<uint64_t> first_rows;
   for (const pb::Snapshot& part : SplitSnapshot(snapshot, 1)) {
     first_rows.push_back(part.files(0).ranges(0).first_row());

@@ -58,22 +58,26 @@ absl::Status CheckSkippedFile(FileSystem& filesystem, const FileInfo& entry) {
   return absl::OkStatus();
 }
 
-absl::Status CollectVectorFiles(FileSystem& filesystem, const std::string& directory, int depth,
-                                std::vector<std::string>& paths) {
+struct FoundFiles {
+  std::vector<std::string> paths;
+  std::vector<std::string> skipped_paths;
+};
+
+// Adds `entry`, or the files below it, to `found`.
+absl::Status CollectFiles(FileSystem& filesystem, const FileInfo& entry, int depth,
+                          FoundFiles& found) {
+  if (!entry.IsDirectory()) {
+    const bool is_vector_file = IsVectorFile(entry);
+    (is_vector_file ? found.paths : found.skipped_paths).push_back(entry.path());
+    return is_vector_file ? absl::OkStatus() : CheckSkippedFile(filesystem, entry);
+  }
   if (depth > kMaxDirectoryDepth) {
     return absl::InvalidArgumentError(
-        absl::StrCat(directory, ": more than ", kMaxDirectoryDepth, " nested directories"));
+        absl::StrCat(entry.path(), ": more than ", kMaxDirectoryDepth, " nested directories"));
   }
-  ASSIGN_OR_RETURN(const std::vector<FileInfo> entries, ListDirectory(filesystem, directory));
-  for (const FileInfo& entry : entries) {
-    if (IsHidden(entry)) continue;
-    if (entry.IsDirectory()) {
-      RETURN_IF_ERROR(CollectVectorFiles(filesystem, entry.path(), depth + 1, paths));
-    } else if (IsVectorFile(entry)) {
-      paths.push_back(entry.path());
-    } else {
-      RETURN_IF_ERROR(CheckSkippedFile(filesystem, entry));
-    }
+  ASSIGN_OR_RETURN(const std::vector<FileInfo> children, ListDirectory(filesystem, entry.path()));
+  for (const FileInfo& child : children) {
+    if (!IsHidden(child)) RETURN_IF_ERROR(CollectFiles(filesystem, child, depth + 1, found));
   }
   return absl::OkStatus();
 }
@@ -110,9 +114,11 @@ InputFile MakeLocalFile(std::string_view path) {
           (std::filesystem::current_path() / path).string()};
 }
 
-absl::StatusOr<std::vector<InputFile>> ExpandInputPattern(const InputFile& pattern) {
+absl::StatusOr<std::vector<InputFile>> ExpandInputPattern(const InputFile& pattern,
+                                                          std::vector<std::string>* skipped_paths) {
   FileSystem& filesystem = *pattern.filesystem;
   ASSIGN_OR_RETURN(const FileInfo literal, FromArrow(filesystem.GetFileInfo(pattern.path)));
+  if (literal.IsFile()) return std::vector<InputFile>{{pattern.filesystem, literal.path()}};
   std::vector<FileInfo> matches = {literal};
   if (literal.type() == arrow::fs::FileType::NotFound) {
     ASSIGN_OR_RETURN(matches, MatchGlob(filesystem, pattern.path));
@@ -121,16 +127,10 @@ absl::StatusOr<std::vector<InputFile>> ExpandInputPattern(const InputFile& patte
     return absl::NotFoundError(absl::StrCat(pattern.path, ": no such file or directory"));
   }
 
-  std::vector<std::string> paths;
-  for (const FileInfo& match : matches) {
-    if (match.IsDirectory()) {
-      RETURN_IF_ERROR(CollectVectorFiles(filesystem, match.path(), 0, paths));
-    } else if (literal.IsFile() || IsVectorFile(match)) {
-      paths.push_back(match.path());
-    } else {
-      RETURN_IF_ERROR(CheckSkippedFile(filesystem, match));
-    }
-  }
+  FoundFiles found;
+  for (const FileInfo& match : matches) RETURN_IF_ERROR(CollectFiles(filesystem, match, 0, found));
+  if (skipped_paths != nullptr) *skipped_paths = std::move(found.skipped_paths);
+  std::vector<std::string>& paths = found.paths;
   if (paths.empty()) {
     return absl::NotFoundError(
         absl::StrCat(pattern.path, ": contains no file with a vector file extension"));

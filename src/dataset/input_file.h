@@ -28,7 +28,9 @@ InputFile MakeLocalFile(std::string_view path);
 //   - a file, whatever characters its name contains;
 //   - a directory: every vector file below it, except names that start with '.' or '_';
 //   - a glob with *, ? or [...] in any component, whose matches are such files or directories.
-// Returns NOT_FOUND if that leaves no file.
-absl::StatusOr<std::vector<InputFile>> ExpandInputPattern(const InputFile& pattern);
+// Returns NOT_FOUND if that leaves no file. `skipped_paths`, unless null, receives the files that
+// were left out for their extension.
+absl::StatusOr<std::vector<InputFile>> ExpandInputPattern(
+    const InputFile& pattern, std::vector<std::string>* skipped_paths = nullptr);
 
 }  // namespace flashvec

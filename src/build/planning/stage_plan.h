@@ -20,6 +20,8 @@ struct StagePlan {
   // The estimated share of the build's work that is done at the start and at the end of the stage.
   double progress_begin = 0;
   double progress_end = 0;
+  // For the user, from the stage before; see v1::BuildInfo::warnings.
+  std::vector<std::string> warnings;
   // Set when the build is finished; see ReadManifest.
   std::optional<pb::ObjectRef> manifest;
 };

@@ -9,7 +9,6 @@
 #include <vector>
 
 #include <absl/strings/str_cat.h>
-#include <spdlog/spdlog.h>
 
 #include "build/calibration/calibration.h"
 #include "build/planning/build_layout.h"
@@ -84,8 +83,10 @@ void AddLiveQueries(const pb::LiveQueries& queries, Metric metric, DistinctRowSa
   }
 }
 
-absl::StatusOr<QuerySample> SampleQueries(const pb::BuildSpec& spec, size_t dimension,
-                                          size_t max_count, ObjectStore& store) {
+absl::StatusOr<QuerySample> SampleQueries(size_t dimension, size_t max_count,
+                                          TaskContext& context) {
+  const pb::BuildSpec& spec = context.spec();
+  ObjectStore& store = context.store();
   DistinctRowSampler sampler(dimension, max_count);
   QuerySample sample;
   if (!spec.queries_file().empty()) {
@@ -107,8 +108,10 @@ absl::StatusOr<QuerySample> SampleQueries(const pb::BuildSpec& spec, size_t dime
   const std::string message =
       absl::StrCat("the query sample has ", sample.vectors.row_count(),
                    " distinct valid queries, and calibration needs ", kMinCalibrationQueryCount);
-  if (spec.has_base_manifest()) return absl::FailedPreconditionError(message);
-  spdlog::warn("index {}: {}; calibrating on base vectors", spec.index(), message);
+  if (spec.has_base_manifest()) {
+    return absl::FailedPreconditionError(message + "; pass more with --queries");
+  }
+  context.summary().add_warnings(message + ", so it uses base vectors");
   return QuerySample();
 }
 
@@ -125,9 +128,9 @@ absl::Status WriteQuerySamples(TaskContext& context, pb::BuildLayout& layout) {
   const size_t traffic_count =
       designs_shards ? std::min(kMaxTrafficQueryCount, kMaxTrafficValueCount / layout.dimension())
                      : 0;
-  ASSIGN_OR_RETURN(const QuerySample sample,
-                   SampleQueries(spec, layout.dimension(), layout.query_count() + traffic_count,
-                                 context.store()));
+  ASSIGN_OR_RETURN(
+      const QuerySample sample,
+      SampleQueries(layout.dimension(), layout.query_count() + traffic_count, context));
   if (sample.source == pb::QUERY_SOURCE_BASE_VECTORS) return absl::OkStatus();
   const MatrixView queries = sample.vectors;
   const size_t count = std::min<size_t>(queries.row_count(), layout.query_count());

@@ -16,6 +16,7 @@
 #include "storage/objects/version_files.h"
 #include "util/hash.h"
 #include "util/status_macros.h"
+#include "util/utf8.h"
 
 namespace flashvec {
 namespace {
@@ -126,9 +127,12 @@ absl::StatusOr<StagePlan> PlanPinStage(BuildHistory& history) {
 
 absl::Status RunPinTask(TaskContext& context) {
   const pb::BuildSpec& spec = context.spec();
+  std::vector<std::string> warnings;
   ASSIGN_OR_RETURN(const pb::Snapshot snapshot, spec.has_base_manifest()
                                                     ? ReadBaseSnapshot(spec, context.store())
-                                                    : PinSnapshot(spec, context.store()));
+                                                    : PinSnapshot(spec, context.store(), warnings));
+  for (const std::string& warning : warnings)
+    context.summary().add_warnings(SanitizeMessage(warning));
   if (snapshot.vector_count() < spec.min_vector_count()) {
     return absl::FailedPreconditionError(absl::StrCat(
         "the input has ", snapshot.vector_count(), " rows, fewer than the required ",
@@ -152,7 +156,10 @@ absl::StatusOr<StagePlan> PlanScanStage(BuildHistory& history) {
   for (pb::Snapshot& part : parts) {
     *stage.AddTask(pb::TASK_SCAN).mutable_snapshot() = std::move(part);
   }
-  return stage.Finish();
+  StagePlan plan = stage.Finish();
+  ASSIGN_OR_RETURN(const StageOutput* pin, history.GetOutput(pb::STAGE_PIN));
+  plan.warnings.assign(pin->summaries[0].warnings().begin(), pin->summaries[0].warnings().end());
+  return plan;
 }
 
 absl::Status RunScanTask(TaskContext& context) {

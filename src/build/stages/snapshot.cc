@@ -10,6 +10,7 @@
 #include "build/planning/build_layout.h"
 #include "build/verification/multiset_digest.h"
 #include "dataset/arrow_status.h"
+#include "dataset/file_format.h"
 #include "dataset/id_reader.h"
 #include "dataset/vector_reader.h"
 #include "util/parallel.h"
@@ -56,16 +57,37 @@ absl::Status CheckFileUnchanged(const pb::PinnedFile& pinned, ObjectStore& store
                                                     " after the build read it"));
 }
 
-absl::StatusOr<std::vector<std::string>> ExpandInputs(const pb::BuildSpec& spec,
-                                                      ObjectStore& store) {
+absl::StatusOr<std::vector<std::string>> ExpandInputs(const pb::BuildSpec& spec, ObjectStore& store,
+                                                      std::vector<std::string>& warnings) {
   std::vector<std::string> uris;
+  std::vector<std::string> skipped_uris;
   for (const std::string& input : spec.inputs()) {
     ASSIGN_OR_RETURN(const InputFile pattern, store.ResolveInput(input));
-    ASSIGN_OR_RETURN(const std::vector<InputFile> files, ExpandInputPattern(pattern));
+    std::vector<std::string> skipped_paths;
+    ASSIGN_OR_RETURN(const std::vector<InputFile> files,
+                     ExpandInputPattern(pattern, &skipped_paths));
     const std::string scheme = input.starts_with('/') ? "" : "s3://";
     for (const InputFile& file : files) uris.push_back(scheme + file.path);
+    for (const std::string& path : skipped_paths) skipped_uris.push_back(scheme + path);
+  }
+  std::erase(skipped_uris, spec.ids_file());
+  if (!skipped_uris.empty()) {
+    warnings.push_back(
+        absl::StrCat("skipped ", skipped_uris.size(),
+                     " of the input's files for lack of a vector file extension, such as ",
+                     std::ranges::min(skipped_uris)));
   }
   return uris;
+}
+
+// A table usually has its ids in a column, perhaps under another name.
+void WarnIfTableLacksIds(const pb::Snapshot& snapshot, std::vector<std::string>& warnings) {
+  const std::string& uri = snapshot.files(0).file().uri();
+  const FileFormat format = GetFileFormat(uri).value();
+  if (snapshot.has_ids() || (format != FileFormat::kParquet && format != FileFormat::kJsonLines))
+    return;
+  warnings.push_back(absl::StrCat(
+      uri, " has no column 'id', so the ids are row indices; --id-column selects another column"));
 }
 
 absl::StatusOr<std::unique_ptr<VectorReader>> OpenReader(const pb::Snapshot& snapshot,
@@ -181,11 +203,12 @@ absl::Status ReadFiles(const pb::Snapshot& snapshot, Metric metric, ObjectStore&
 
 }  // namespace
 
-absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore& store) {
+absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore& store,
+                                         std::vector<std::string>& warnings) {
   pb::Snapshot snapshot;
   snapshot.set_embedding_column(spec.embedding_column());
   snapshot.set_id_column(spec.id_column());
-  ASSIGN_OR_RETURN(const std::vector<std::string> uris, ExpandInputs(spec, store));
+  ASSIGN_OR_RETURN(const std::vector<std::string> uris, ExpandInputs(spec, store, warnings));
   std::vector<InspectedFile> files(uris.size());
   RETURN_IF_ERROR(ForEachFile(uris.size(), [&](size_t index) {
     return InspectFile(snapshot, uris[index], store, files[index]);
@@ -197,6 +220,7 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore&
     return absl::InvalidArgumentError(absl::StrCat("the input has no rows: ", uris.front()));
   }
   if (!spec.ids_file().empty()) RETURN_IF_ERROR(PinIdFile(spec.ids_file(), store, snapshot));
+  WarnIfTableLacksIds(snapshot, warnings);
   return snapshot;
 }
 

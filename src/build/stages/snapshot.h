@@ -18,8 +18,10 @@
 namespace flashvec {
 
 // Expands the inputs of `spec` and reads their headers. Returns INVALID_ARGUMENT, naming the files,
-// unless they agree with each other and with the id file and have at least one row.
-absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore& store);
+// unless they agree with each other and with the id file and have at least one row. Adds to
+// `warnings` if it skips files, or if a table has no id column.
+absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore& store,
+                                         std::vector<std::string>& warnings);
 
 absl::Status CheckSnapshotUnchanged(const pb::Snapshot& snapshot, ObjectStore& store);
 

@@ -41,18 +41,28 @@ std::string ResolveLocation(const std::string& location) {
   return std::filesystem::absolute(location).lexically_normal();
 }
 
-// Prints progress on stderr until the build has ended.
+// Prints the warnings from `first_index` on, and returns their total number.
+int PrintWarnings(const v1::BuildInfo& build, int first_index) {
+  for (int index = first_index; index < build.warnings_size(); ++index) {
+    std::cerr << "flashvec: warning: " << build.warnings(index) << '\n';
+  }
+  return build.warnings_size();
+}
+
+// Prints warnings and progress on stderr until the build has ended.
 absl::StatusOr<v1::BuildInfo> WaitForBuild(const ClusterConnection& cluster, v1::BuildInfo build) {
   v1::GetBuildRequest request;
   request.set_index(build.index());
   request.set_version(build.version());
   request.set_wait_seconds(kPollSeconds);
   TimePoint next_print_time = Clock::now();
+  int printed_warning_count = PrintWarnings(build, 0);
   while (!IsFinal(build.state())) {
     const int stage_count = build.stages_size();
     const v1::BuildState state = build.state();
     ASSIGN_OR_RETURN(build, cluster.Call(&v1::BuildService::Stub::GetBuild, request,
                                          {.retry_timeout = kControllerOutageTimeout}));
+    printed_warning_count = PrintWarnings(build, printed_warning_count);
     if (build.stages_size() != stage_count || build.state() != state ||
         Clock::now() >= next_print_time) {
       std::cerr << FormatBuildProgress(build) << '\n';

@@ -90,6 +90,7 @@ class StageRunner {
       new_stage.set_name(plan.name);
       new_stage.set_task_count(plan.tasks.size());
       results_.AddStage(plan.tasks.size());
+      build_.info().mutable_warnings()->Add(plan.warnings.begin(), plan.warnings.end());
     }
     v1::BuildStage& stage = *build_.info().mutable_stages(stage_index);
     if (stage.name() != plan.name || stage.task_count() != plan.tasks.size()) {
