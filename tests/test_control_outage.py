@@ -100,6 +100,35 @@ def test_catalog_is_restored_from_the_store_after_etcd_loses_its_data(index):
         load.wait_for_answers(version)
 
 
+def get_node_revisions(cluster):
+    """Returns the etcd revision of each node's record."""
+    arguments = ("get", "--prefix", "/flashvec/serving/nodes/", "--write-out=json")
+    entries = json.loads(cluster.run_etcdctl(*arguments).stdout)["kvs"]
+    return np.array([entry["mod_revision"] for entry in entries])
+
+
+def test_nodes_keep_their_routes_when_etcd_returns_to_an_old_snapshot(index):
+    cluster = index.cluster
+    data_directory = cluster.directory / "etcd0" / "data"
+    cluster.pause("etcd0")
+    shutil.copytree(data_directory, cluster.directory / "snapshot")
+    cluster.resume("etcd0")
+    snapshot_revisions = get_node_revisions(cluster)
+    version = index.build_version()
+    index.check_queries()
+
+    with QueryLoad(index, NODE_NAMES) as load:
+        cluster.kill("controller0")
+        cluster.kill("etcd0")
+        shutil.rmtree(data_directory)
+        (cluster.directory / "snapshot").rename(data_directory)
+        cluster.restart("etcd0", wait=False)
+        wait_until(lambda: (get_node_revisions(cluster) != snapshot_revisions).all())
+        load.wait_for_answers(version, count=1000)
+        cluster.start()
+        load.wait_for_answers(version)
+
+
 def test_build_waits_while_etcd_is_full(start_cluster, tmp_path, monkeypatch):
     monkeypatch.setitem(ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(8 << 20))
     cluster = start_cluster(nodes=1, workers=0)

@@ -33,9 +33,14 @@ NodeRegistration::NodeRegistration(EtcdClient& etcd, std::chrono::seconds lease_
         }
       }) {}
 
-bool NodeRegistration::SetRecord(const pb::NodeRecord& record, const Catalog& catalog) {
+bool NodeRegistration::SetRecord(pb::NodeRecord record, const Catalog& catalog) {
   const pb::NodeRecord* registered = catalog.FindNode(record.id());
   const std::lock_guard lock(mutex_);
+  if (record_) {
+    record.set_change_count(record_->change_count());
+    if (!MessageDifferencer::Equals(*record_, record))
+      record.set_change_count(record_->change_count() + 1);
+  }
   record_ = record;
   is_in_catalog_ = registered != nullptr && MessageDifferencer::Equals(*registered, record) &&
                    catalog.leased_nodes.contains(record.id());

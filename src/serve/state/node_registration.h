@@ -23,8 +23,9 @@ class NodeRegistration {
   NodeRegistration(EtcdClient& etcd, std::chrono::seconds lease_ttl,
                    std::function<pb::LoadReport(Duration)> take_load_report);
 
-  // `catalog` is the latest that the node has seen. Returns true if it already contains `record`.
-  bool SetRecord(const pb::NodeRecord& record, const Catalog& catalog);
+  // `catalog` is the latest that the node has seen. Returns true if it already contains `record`,
+  // whose `change_count` this assigns.
+  bool SetRecord(pb::NodeRecord record, const Catalog& catalog);
 
  private:
   absl::Status WriteChanges();

@@ -22,6 +22,11 @@ bool HoldsAnyReplica(const Catalog& catalog, std::string_view node_id) {
   });
 }
 
+bool IsEarlierRecord(const pb::NodeRecord& record, const pb::NodeRecord& other) {
+  return record.incarnation() == other.incarnation() &&
+         record.change_count() < other.change_count();
+}
+
 class ViewBuilder {
  public:
   ViewBuilder(const Catalog& catalog, const LoadedState& state, const pb::NodeRecord& local_record)
@@ -123,7 +128,8 @@ Catalog MergeCatalogs(const Catalog& previous, Catalog update) {
     }
   }
   for (const auto& [node_id, node] : previous.nodes) {
-    if (!update.nodes.contains(node_id) && HoldsAnyReplica(update, node_id)) {
+    const pb::NodeRecord* updated = update.FindNode(node_id);
+    if (updated == nullptr ? HoldsAnyReplica(update, node_id) : IsEarlierRecord(*updated, *node)) {
       update.nodes[node_id] = node;
     }
   }

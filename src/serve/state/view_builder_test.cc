@@ -103,6 +103,16 @@ TEST_F(ViewBuilderTest, AnEmptyOrOlderCatalogChangesNeitherEpochNorRoutes) {
   EXPECT_THAT(index.versions.at(1).shards[0].fallback_replicas, ElementsAre(kMemberB, kMemberC));
 }
 
+TEST_F(ViewBuilderTest, AnEarlierNodeRecordIsIgnoredUnlessTheNodeHasRestarted) {
+  nodes_["b"].set_change_count(2);
+  BuildRoute();
+  nodes_["b"].set_change_count(1);
+  nodes_["b"].clear_loaded_items();
+  EXPECT_THAT(BuildRoute().replicas, ElementsAre(kMemberB, kMemberC));
+  nodes_["b"].set_incarnation(7);
+  EXPECT_THAT(BuildRoute().replicas, ElementsAre(kMemberC));
+}
+
 TEST_F(ViewBuilderTest, RefusesQueriesUntilTheDenylistOfTheEpochIsLoaded) {
   index_.mutable_denylist()->set_checksum(9);
   state_.denylists[9].value = nullptr;
