@@ -13,6 +13,10 @@ none of these systems' limits. The code was therefore read against the source of
 | An object may have any size | Arrow uploads parts of 10 MiB, and S3 accepts 10,000 | A task would fail eight times with a retryable error, late in the build | The first stage estimates the largest output and refuses the build. The writer checks the true size |
 | gRPC enforces `max_receive_message_length` on the length prefix | It buffers the whole message first (grpc/grpc#43012), and runs the handler after that | A caller without a token could fill the 128 MiB quota, and gRPC then closed other connections | An `AuthMetadataProcessor` checks the token on the headers. The Python client refuses to send more than 16 MiB |
 
+Two tests fill a real etcd up to a small quota: a write is `UNAVAILABLE`, and a running build is
+published once the space is reclaimed. The test of the S3 limit lowers it to 10 bytes. Writing it showed that
+a `Commit` after a refused `Append` would have stored the truncated object. No caller did that.
+
 A request of 512 MiB without a token now raises a node's peak memory by less than 64 MiB, which
 `test_security.py` checks. A caller with a token, or of the health or reflection service, can still
 fill the quota. Closing that needs handlers that never read their request, in place of gRPC's own
@@ -77,3 +81,22 @@ rewritten with the new header. It now expects that, and ran 3 million more input
 
 Reading the code found the one silent loss: a directory scan skipped `part-1.jsonl.gz` like any
 unknown file, and built the index from the other parts. That is now an error.
+
+Using the product found three more silent cases. They are warnings, because each can be intended and an
+error would stop builds that work: parts named `000001_0` or `b.pq` in a directory were skipped, a table
+whose ids were in `item_id` got row indices, and a `--queries` file of under 300 rows was ignored.
+
+## Frozen answers of format 2
+
+The first fixture had overlap and a skipped share of 0.05, and still passed with either skip rule
+disabled: with few, large partitions, no query's lists were in a skipped group. The committed one has 34
+partitions in six shards. Its test fails under each of four mutations of `shard_map.cc`: no home rule,
+always the home alone, no skipping beyond the home, and no home penalties.
+
+## etcd returning to a snapshot
+
+Nodes ignored an older index record but accepted their peers' older node records, which list none of
+the served version's shards. They refused queries for about 0.1 s, until every peer had registered
+again. etcd's revisions cannot order the records, because they start again from the snapshot's, so a
+node now counts the changes of its own. A record from an earlier process of a node is still accepted;
+ordering processes would need the wall clock.
