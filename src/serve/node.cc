@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_format.h>
 
 #include "rpc/address.h"
@@ -17,6 +18,7 @@
 #include "serve/frontend/grpc_services.h"
 #include "serve/frontend/native_service.h"
 #include "serve/node_stats.h"
+#include "serve/state/version_data.h"
 #include "serve/threads/serving_thread.h"
 #include "util/check_range.h"
 #include "util/status_macros.h"
@@ -47,6 +49,16 @@ absl::StatusOr<std::string> GetAdvertisedAddress(const std::string& bound_addres
 double GetDriveBandwidth(const DriveArray& drives) {
   const double limit = drives.profile().bytes_per_second;
   return drives.drive_count() * (limit > 0 ? limit : kReferenceDriveProfile.bytes_per_second);
+}
+
+absl::flat_hash_set<uint64_t> CollectListSetIds(const ServingView& view) {
+  absl::flat_hash_set<uint64_t> list_set_ids;
+  for (const auto& [name, index] : view.indexes) {
+    for (const auto& [number, version] : index.versions) {
+      list_set_ids.insert(version.data->list_set_id());
+    }
+  }
+  return list_set_ids;
 }
 
 class NodeImpl final : public Node {
@@ -161,6 +173,7 @@ class NodeImpl final : public Node {
     if (state == nullptr) return;
     const std::shared_ptr<const ServingView> view = state->GetView();
     for (const auto& thread : threads_) thread->PostView(view);
+    if (group_cache_ != nullptr) group_cache_->RetainListSets(CollectListSetIds(*view));
   }
 
   void WaitUntilIdle() {

@@ -29,6 +29,19 @@ void GroupCache::Insert(uint64_t list_set_id, GroupId id, GroupBlock block, Time
   if (byte_count_ > capacity_bytes_) EvictPartitions();
 }
 
+void GroupCache::RetainListSets(const absl::flat_hash_set<uint64_t>& list_set_ids) {
+  // Destroyed after the lock is released, so that queries do not wait for the deallocation.
+  std::vector<std::shared_ptr<const PartitionBlocks>> removed_blocks;
+  const std::lock_guard lock(mutex_);
+  absl::erase_if(entries_, [&](const auto& element) {
+    const auto& [key, entry] = element;
+    if (list_set_ids.contains(key.first)) return false;
+    byte_count_ -= entry.byte_count;
+    removed_blocks.push_back(entry.blocks);
+    return true;
+  });
+}
+
 // Frees an eighth of the capacity, so that the sort is rare.
 void GroupCache::EvictPartitions() {
   std::vector<std::pair<TimePoint, std::pair<uint64_t, uint32_t>>> uses;

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include "index/routing/group_block.h"
@@ -32,6 +33,9 @@ class GroupCache {
                                                        TimePoint now);
 
   void Insert(uint64_t list_set_id, GroupId id, GroupBlock block, TimePoint now);
+
+  // Frees the blocks of every list set that is not in `list_set_ids`.
+  void RetainListSets(const absl::flat_hash_set<uint64_t>& list_set_ids);
 
  private:
   struct Entry {

@@ -41,5 +41,17 @@ TEST(GroupCacheTest, EvictsTheLeastRecentlyUsedPartitionsAndKeepsBlocksInUse) {
   EXPECT_EQ(block->first_list().index, 7);
 }
 
+TEST(GroupCacheTest, RemovedListSetsFreeTheirCapacity) {
+  GroupCache cache(2 * CreateBlock(0).GetMemoryBytes());
+  TimePoint now = Clock::now();
+  cache.Insert(kListSetId, {0, 0}, CreateBlock(0), now);
+  for (uint64_t list_set_id = kListSetId + 1; list_set_id < 10; ++list_set_id) {
+    cache.Insert(list_set_id, {0, 0}, CreateBlock(0), now += std::chrono::seconds(1));
+    cache.RetainListSets({kListSetId});
+    EXPECT_EQ(cache.FindPartition(list_set_id, 0, now), nullptr);
+  }
+  EXPECT_NE(cache.FindPartition(kListSetId, 0, now), nullptr);
+}
+
 }  // namespace
 }  // namespace flashvec
