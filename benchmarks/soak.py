@@ -10,7 +10,6 @@ median of each resource in each quarter of the run, and its growth per cycle in 
 
 import argparse
 import collections
-import itertools
 import json
 import math
 import os
@@ -134,20 +133,20 @@ def summarize_samples(samples: list[dict[str, int]]) -> dict[str, dict[str, obje
 
 def run_soak(cluster: SoakCluster, options: argparse.Namespace) -> list[dict[str, int]]:
     """Returns the resource usage after each round."""
-    queries_path = cluster.directory / "queries.fbin"
+    queries_path = cluster.directory / "load.fbin"
     cluster.run("generate", "--output", cluster.directory / "base.fbin", "--count", options.vectors)
-    cluster.run("generate", "--output", queries_path, "--kind", "queries", "--count", 5000)
+    for path, count in {cluster.directory / "queries.fbin": 5000, queries_path: 100_000}.items():
+        cluster.run("generate", "--output", path, "--kind", "queries", "--count", count)
     run_cycle(cluster, 0, options.vectors)
     cycle_count = 1
     samples = []
-    # Successive bench processes open new connections, and alternate between the front ends.
-    front_ends = itertools.cycle(["native", "grpc"])
-    for front_end in itertools.islice(front_ends, math.ceil(options.duration_s / ROUND_SECONDS)):
-        # Uniform queries fill the nodes' bounded sample of distinct queries early.
+    for round_index in range(math.ceil(options.duration_s / ROUND_SECONDS)):
+        # Each round opens new connections. New, uniformly drawn queries fill the nodes' sample of
+        # 6,000 distinct queries within minutes.
         bench_command = cluster.make_command(
             "bench", INDEX, "--queries", queries_path, "--rate", options.rate, "-k", "100:300",
             "--duration-s", ROUND_SECONDS, "--timeout-ms", 5000, "--recall-queries", 0,
-            "--front-end", front_end, "--zipf", 0,
+            "--front-end", ("native", "grpc")[round_index % 2], "--zipf", 0, "--seed", round_index,
         )  # fmt: skip
         with subprocess.Popen(bench_command, stdout=subprocess.PIPE) as bench:
             end_time = time.monotonic() + ROUND_SECONDS - SETTLE_SECONDS
