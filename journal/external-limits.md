@@ -98,5 +98,7 @@ always the home alone, no skipping beyond the home, and no home penalties.
 Nodes ignored an older index record but accepted their peers' older node records, which list none of
 the served version's shards. They refused queries for about 0.1 s, until every peer had registered
 again. etcd's revisions cannot order the records, because they start again from the snapshot's, so a
-node now counts the changes of its own. A record from an earlier process of a node is still accepted;
-ordering processes would need the wall clock.
+node now counts the changes of its own. That left the usual case, a snapshot from before a rolling
+restart, with refusals in 4 of 4 runs. Continuing the count across processes would make peers ignore a
+node that starts while etcd is behind, and start times would need agreeing clocks. A record therefore
+lists the last 32 processes that it has replaced.

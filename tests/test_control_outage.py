@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 
 import numpy as np
 import pytest
@@ -107,7 +108,8 @@ def get_node_revisions(cluster):
     return np.array([entry["mod_revision"] for entry in entries])
 
 
-def test_nodes_keep_their_routes_when_etcd_returns_to_an_old_snapshot(index):
+@pytest.mark.parametrize("restart_count", [0, 2])
+def test_nodes_keep_their_routes_when_etcd_returns_to_an_old_snapshot(index, restart_count):
     cluster = index.cluster
     data_directory = cluster.directory / "etcd0" / "data"
     cluster.pause("etcd0")
@@ -115,6 +117,10 @@ def test_nodes_keep_their_routes_when_etcd_returns_to_an_old_snapshot(index):
     cluster.resume("etcd0")
     snapshot_revisions = get_node_revisions(cluster)
     version = index.build_version()
+    for node_name in NODE_NAMES * restart_count:
+        cluster.kill(node_name, signal.SIGTERM)
+        cluster.restart(node_name)
+        index.wait_for_node_state(node_name, "READY")
     index.check_queries()
 
     with QueryLoad(index, NODE_NAMES) as load:

@@ -83,6 +83,10 @@ pb::ObjectRef GetManifestRef(const pb::VersionRecord& version) {
   return ref;
 }
 
+bool HasReplaced(const pb::NodeRecord& record, const pb::NodeRecord& other) {
+  return std::ranges::count(record.replaced_incarnations(), other.incarnation()) != 0;
+}
+
 bool HasLoadedItem(const pb::NodeRecord& node, uint64_t item_id) {
   return std::ranges::binary_search(node.loaded_items(), item_id);
 }

@@ -32,6 +32,9 @@ std::vector<pb::ShardRecord> CreateShardRecords(const pb::VersionManifest& manif
 
 pb::ObjectRef GetManifestRef(const pb::VersionRecord& version);
 
+// Whether the process that wrote `record` has replaced the one that wrote `other`.
+bool HasReplaced(const pb::NodeRecord& record, const pb::NodeRecord& other);
+
 // `item_id` is a shard id, or the checksum of a manifest or denylist.
 bool HasLoadedItem(const pb::NodeRecord& node, uint64_t item_id);
 bool IsShardDegraded(const pb::NodeRecord& node, uint64_t shard_id);

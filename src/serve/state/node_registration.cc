@@ -5,6 +5,7 @@
 
 #include <google/protobuf/util/message_differencer.h>
 
+#include "catalog/records.h"
 #include "serve/state/retry_state.h"
 #include "util/status.h"
 #include "util/status_macros.h"
@@ -18,6 +19,29 @@ constexpr std::chrono::milliseconds kPollInterval(250);
 constexpr std::chrono::seconds kReportInterval(1);
 // A record that the watch has not shown after this long was lost or overwritten by a late write.
 constexpr std::chrono::seconds kRewriteInterval(1);
+constexpr int kMaxReplacedIncarnationCount = 32;
+
+// Sets the fields by which other nodes order `record` after those that etcd had before.
+// `previous` is this process's last record, and `registered` is etcd's, or null.
+void SetOrderFields(const std::optional<pb::NodeRecord>& previous, const pb::NodeRecord* registered,
+                    pb::NodeRecord& record) {
+  auto& replaced = *record.mutable_replaced_incarnations();
+  if (previous) {
+    replaced = previous->replaced_incarnations();
+  } else if (registered != nullptr) {
+    replaced = registered->replaced_incarnations();
+  }
+  if (registered != nullptr && registered->incarnation() != record.incarnation() &&
+      !HasReplaced(record, *registered)) {
+    replaced.Add(registered->incarnation());
+    if (replaced.size() > kMaxReplacedIncarnationCount) replaced.erase(replaced.begin());
+  }
+  if (!previous) return;
+  record.set_change_count(previous->change_count());
+  if (!MessageDifferencer::Equals(*previous, record)) {
+    record.set_change_count(previous->change_count() + 1);
+  }
+}
 
 }  // namespace
 
@@ -36,11 +60,7 @@ NodeRegistration::NodeRegistration(EtcdClient& etcd, std::chrono::seconds lease_
 bool NodeRegistration::SetRecord(pb::NodeRecord record, const Catalog& catalog) {
   const pb::NodeRecord* registered = catalog.FindNode(record.id());
   const std::lock_guard lock(mutex_);
-  if (record_) {
-    record.set_change_count(record_->change_count());
-    if (!MessageDifferencer::Equals(*record_, record))
-      record.set_change_count(record_->change_count() + 1);
-  }
+  SetOrderFields(record_, registered, record);
   record_ = record;
   is_in_catalog_ = registered != nullptr && MessageDifferencer::Equals(*registered, record) &&
                    catalog.leased_nodes.contains(record.id());

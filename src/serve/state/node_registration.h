@@ -24,7 +24,7 @@ class NodeRegistration {
                    std::function<pb::LoadReport(Duration)> take_load_report);
 
   // `catalog` is the latest that the node has seen. Returns true if it already contains `record`,
-  // whose `change_count` this assigns.
+  // whose `change_count` and `replaced_incarnations` this assigns.
   bool SetRecord(pb::NodeRecord record, const Catalog& catalog);
 
  private:

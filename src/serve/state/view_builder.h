@@ -20,9 +20,8 @@ struct LoadedState {
   ShardStatuses shards;
 };
 
-// Returns `update`, except for what etcd must have lost: an index record never goes back to an
-// earlier one or disappears, and a node's record never goes back to an earlier one of the same
-// process, and stays while a placement names the node.
+// Returns `update`, except for what etcd must have lost: no record goes back to an earlier one, an
+// index record never disappears, and a node's record stays while a placement names the node.
 Catalog MergeCatalogs(const Catalog& previous, Catalog update);
 
 // What `catalog` requires of every node, most urgent first.

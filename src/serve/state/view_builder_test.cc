@@ -113,6 +113,19 @@ TEST_F(ViewBuilderTest, AnEarlierNodeRecordIsIgnoredUnlessTheNodeHasRestarted) {
   EXPECT_THAT(BuildRoute().replicas, ElementsAre(kMemberC));
 }
 
+TEST_F(ViewBuilderTest, TheRecordOfAReplacedProcessIsIgnoredUnlessThatProcessStillRuns) {
+  pb::NodeRecord& node = nodes_["b"];
+  node.set_incarnation(2);
+  node.add_replaced_incarnations(1);
+  BuildRoute();
+  node.set_incarnation(1);
+  node.clear_replaced_incarnations();
+  node.clear_loaded_items();
+  EXPECT_THAT(BuildRoute().replicas, ElementsAre(kMemberB, kMemberC));
+  node.add_replaced_incarnations(2);
+  EXPECT_THAT(BuildRoute().replicas, ElementsAre(kMemberC));
+}
+
 TEST_F(ViewBuilderTest, RefusesQueriesUntilTheDenylistOfTheEpochIsLoaded) {
   index_.mutable_denylist()->set_checksum(9);
   state_.denylists[9].value = nullptr;
