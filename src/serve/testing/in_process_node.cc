@@ -37,7 +37,7 @@ InProcessNode::InProcessNode(ObjectStore& store, const std::shared_ptr<const Ver
   threads_ = ServingThread::StartGroup(
                  {.security = security,
                   .drives = &drives(),
-                  // A paused node keeps its connections, however slowly the test runs.
+                  // A paused node keeps its connections for 80 s, longer than any query waits.
                   .peer_channel = {.keepalive_interval = std::chrono::seconds(20)},
                   .cache = cache_ ? &*cache_ : nullptr,
                   .group_cache = group_cache_ ? &*group_cache_ : nullptr,

@@ -179,11 +179,14 @@ TEST_F(QueryPathTest, HedgesAroundAPausedFirstChoice) {
 
 TEST_F(QueryPathTest, AnswersWithOnePausedReplicaAndTimesOutWithBoth) {
   StartNodes();
+  WaitForResponsivePeers(2);
   for (const uint32_t node : {1, 2}) {
     nodes_[node]->Pause();
     for (size_t row = 0; row < 10; ++row) ExpectReferenceAnswer(MakeRequest(row, 3000));
     nodes_[node]->Resume();
   }
+  // Only a hedge may have left a paused replica, not the loss of its connection.
+  EXPECT_EQ(nodes_[0]->GetEventCount("failovers"), 0);
 
   PauseResponsiveReplicas();
   EXPECT_THAT(Search(MakeRequest(0, 3000, /*timeout_us=*/50'000)),
