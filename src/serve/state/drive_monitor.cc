@@ -11,10 +11,13 @@ namespace {
 constexpr uint64_t kMaxErrorCount = 8;
 constexpr std::chrono::minutes kErrorWindow(1);
 
-// A latency window lasts until it has both this duration and this many reads on the median drive.
+// A latency window lasts until it has this duration and the median drive has completed a read. It
+// cannot wait for many reads: while a StallDetector avoids the drives, they get a few per second.
 constexpr std::chrono::milliseconds kMinLatencyWindow(500);
-constexpr double kMinReadCount = 32;
-constexpr int kMaxSlowWindowCount = 4;
+// A window with fewer reads on the median drive is sparse, and has half the weight.
+constexpr double kDenseReadCount = 32;
+constexpr double kSparseWindowWeight = 0.5;
+constexpr double kMaxSlowWindowCount = 4;
 constexpr double kSlowLatencyRatio = 8;
 constexpr double kMinSlowLatencySeconds = 0.005;
 // A drive with more reads than this multiple of the median is queueing hot lists, not failing.
@@ -22,22 +25,40 @@ constexpr double kHotReadRatio = 1.5;
 
 struct Activity {
   double read_count = 0;
-  double dropped_read_count = 0;
+  // Includes the reads that were dropped before they were issued.
+  double requested_count = 0;
   double mean_latency_seconds = 0;
-  double busy_seconds = 0;
 };
 
 Activity ComputeActivity(const DriveStatistics& start, const DriveStatistics& end) {
   const double read_count = end.read_count - start.read_count;
-  return {read_count, static_cast<double>(end.dropped_read_count - start.dropped_read_count),
-          ToSeconds(end.total_read_latency - start.total_read_latency) / std::max(read_count, 1.0),
-          ToSeconds(end.busy_time - start.busy_time)};
+  const double dropped_count = end.dropped_read_count - start.dropped_read_count;
+  return {read_count, read_count + dropped_count,
+          ToSeconds(end.total_read_latency - start.total_read_latency) / std::max(read_count, 1.0)};
 }
 
-double ComputeMedian(std::vector<Activity> activities, double Activity::* field) {
-  const auto middle = activities.begin() + activities.size() / 2;
-  std::ranges::nth_element(activities, middle, {}, field);
-  return (*middle).*field;
+// Returns the median counts of all drives, and the median latency of those that were read.
+Activity ComputeMedianActivity(std::vector<Activity> activities) {
+  const auto compute_median = [&](double Activity::* field) {
+    const auto middle = activities.begin() + std::ssize(activities) / 2;
+    std::ranges::nth_element(activities, middle, {}, field);
+    return (*middle).*field;
+  };
+  const double read_count = compute_median(&Activity::read_count);
+  if (read_count == 0) return {};
+  const double requested_count = compute_median(&Activity::requested_count);
+  std::erase_if(activities, [](const Activity& activity) { return activity.read_count == 0; });
+  return {read_count, requested_count, compute_median(&Activity::mean_latency_seconds)};
+}
+
+bool IsSlow(const Activity& activity, const Activity& median) {
+  // In a sparse window, the counts differ by chance.
+  const bool is_hot =
+      activity.requested_count > kHotReadRatio * std::max(median.requested_count, kDenseReadCount);
+  const double max_latency_seconds =
+      std::max(kSlowLatencyRatio * median.mean_latency_seconds, kMinSlowLatencySeconds);
+  return !is_hot &&
+         (activity.read_count == 0 || activity.mean_latency_seconds > max_latency_seconds);
 }
 
 }  // namespace
@@ -97,25 +118,18 @@ std::vector<uint32_t> DriveMonitor::FindSlowDrives(std::span<const DriveStatisti
   for (uint32_t drive = 0; drive < drives_.size(); ++drive) {
     activities.push_back(ComputeActivity(drives_[drive].statistics, statistics[drive]));
   }
-  const double median_read_count = ComputeMedian(activities, &Activity::read_count);
-  if (median_read_count < kMinReadCount) return {};
-  const double max_latency_seconds =
-      std::max(kSlowLatencyRatio * ComputeMedian(activities, &Activity::mean_latency_seconds),
-               kMinSlowLatencySeconds);
+  const Activity median = ComputeMedianActivity(activities);
+  if (median.read_count == 0) return {};
+  const double window_weight = median.read_count < kDenseReadCount ? kSparseWindowWeight : 1;
   latency_window_start_ = now;
 
   std::vector<uint32_t> suspects;
   for (uint32_t drive = 0; drive < drives_.size(); ++drive) {
-    const Activity& activity = activities[drive];
-    const bool is_hot =
-        activity.read_count + activity.dropped_read_count > kHotReadRatio * median_read_count;
-    const bool is_stalled =
-        activity.read_count == 0 && (activity.dropped_read_count > 0 || activity.busy_seconds > 0);
-    const bool is_slow =
-        !is_hot && (is_stalled || activity.mean_latency_seconds > max_latency_seconds);
     DriveHealth& health = drives_[drive];
     health.statistics = statistics[drive];
-    health.slow_window_count = is_slow ? health.slow_window_count + 1 : 0;
+    if (activities[drive].requested_count == 0) continue;
+    health.slow_window_count =
+        IsSlow(activities[drive], median) ? health.slow_window_count + window_weight : 0;
     if (health.slow_window_count >= kMaxSlowWindowCount) suspects.push_back(drive);
   }
   return suspects;

@@ -30,7 +30,8 @@ class DriveMonitor {
     // At the start of the current window of each detector.
     uint64_t error_count = 0;
     DriveStatistics statistics;
-    int slow_window_count = 0;
+    // Weighted, and consecutive among the windows in which the drive had a request.
+    double slow_window_count = 0;
     std::optional<TimePoint> failure_time;
   };
 

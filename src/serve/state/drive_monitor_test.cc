@@ -17,24 +17,27 @@ class DriveMonitorTest : public ::testing::Test {
     Duration latency = microseconds(500);
     uint64_t dropped_read_count = 0;
     uint64_t error_count = 0;
+    Duration busy_time{0};
   };
 
   // For `sample_count` seconds, the drives below `drive_count` have `activity` in each second and
-  // the others the default.
+  // the others `other_activity_`.
   void AddSamples(int sample_count, uint32_t drive_count, const Activity& activity) {
     for (int sample = 0; sample < sample_count; ++sample) {
       for (uint32_t drive = 0; drive < statistics_.size(); ++drive) {
-        const Activity added = drive < drive_count ? activity : Activity();
+        const Activity added = drive < drive_count ? activity : other_activity_;
         statistics_[drive].read_count += added.read_count;
         statistics_[drive].total_read_latency += added.latency * added.read_count;
         statistics_[drive].dropped_read_count += added.dropped_read_count;
         statistics_[drive].error_count += added.error_count;
+        statistics_[drive].busy_time += added.busy_time;
       }
       now_ += std::chrono::seconds(1);
       monitor_.AddSample(statistics_, now_);
     }
   }
 
+  Activity other_activity_;
   std::vector<DriveStatistics> statistics_{12};
   TimePoint now_ = Clock::now();
   DriveMonitor monitor_;
@@ -58,6 +61,42 @@ TEST_F(DriveMonitorTest, ExcludesAPersistentlySlowDriveButNotAfterOneSpike) {
   EXPECT_THAT(monitor_.GetFailedDrives(), IsEmpty());
   AddSamples(2, 1, {.latency = milliseconds(50)});
   EXPECT_THAT(monitor_.GetFailedDrives(), ElementsAre(0));
+}
+
+TEST_F(DriveMonitorTest, ExcludesASlowDriveThatIsRarelyRead) {
+  other_activity_.read_count = 1;
+  AddSamples(4, 1, {.read_count = 3, .latency = milliseconds(30)});
+  AddSamples(1, 1, {.read_count = 0});
+  AddSamples(3, 1, {.read_count = 1, .latency = milliseconds(30)});
+  EXPECT_THAT(monitor_.GetFailedDrives(), IsEmpty());
+  AddSamples(1, 1, {.read_count = 1, .latency = milliseconds(30)});
+  EXPECT_THAT(monitor_.GetFailedDrives(), ElementsAre(0));
+}
+
+TEST_F(DriveMonitorTest, KeepsARarelyReadDriveThatIsSometimesFast) {
+  other_activity_.read_count = 1;
+  for (int round = 0; round < 10; ++round) {
+    AddSamples(7, 1, {.read_count = 1, .latency = milliseconds(30)});
+    AddSamples(1, 1, {.read_count = 1});
+  }
+  EXPECT_THAT(monitor_.GetFailedDrives(), IsEmpty());
+}
+
+TEST_F(DriveMonitorTest, KeepsASlowDriveWhileNoOtherIsRead) {
+  other_activity_.read_count = 0;
+  AddSamples(20, 1, {.read_count = 1, .latency = milliseconds(30)});
+  EXPECT_THAT(monitor_.GetFailedDrives(), IsEmpty());
+}
+
+TEST_F(DriveMonitorTest, ExcludesASlowDriveWhileHedgesCancelReadsOnAllDrives) {
+  other_activity_.dropped_read_count = 1000;
+  AddSamples(4, 1, {.latency = milliseconds(30), .dropped_read_count = 1000});
+  EXPECT_THAT(monitor_.GetFailedDrives(), ElementsAre(0));
+}
+
+TEST_F(DriveMonitorTest, KeepsADriveThatIsOnlyBeingLoaded) {
+  AddSamples(10, 1, {.read_count = 0, .busy_time = milliseconds(30)});
+  EXPECT_THAT(monitor_.GetFailedDrives(), IsEmpty());
 }
 
 TEST_F(DriveMonitorTest, ExcludesADriveThatCompletesNothing) {
