@@ -53,6 +53,57 @@ in one two-core VM, at 600 queries/s. Three runs on each of two VMs:
 The last VM was missing 4% before the fault. Exclusion is slower than the former 2.2 s, because an avoided
 drive gives the monitor few samples. The lists of both loaded versions were on other drives 1.2 to 1.5 s later.
 
+## Excluding a drive that is avoided
+
+The delay was reproduced on one machine at a load average of 50 to 110 on 32 cores: two nodes with 12
+memory-backed reference drives each, no list cache, 500,000 vectors and 600 queries/s. A patch added the
+30 ms and logged each drive's statistics every 250 ms. Those traces showed three faults.
+
+- A window lasted until the median drive had 32 reads. At k = 100 to 300, an avoided drive gets about 3 per
+  second, although each of them took 30 ms against 0.6 ms on the others.
+- A drive is exempt while it is hot, and that test compared its completed *and dropped* reads with the median
+  of the completed ones. Hedges cancel reads on all drives, so the slow drive looked hot and its count restarted.
+- Found by reading: busy time without a completed read counted as a stall, but only background transfers
+  produce it. A drive that was loaded and not yet read, as after an exclusion, would have been excluded.
+
+A window now needs one read on the median drive. With fewer than 32 it has half the weight, so the same drive
+must be the outlier in eight consecutive windows. The thresholds of 8 times the median and 5 ms are unchanged.
+Each rule was replayed over the same ten traces of the old binary for each range of k:
+
+| Rule | Worst time to exclusion, k = 1,000 to 3,000 | k = 100 to 300 |
+| --- | --- | --- |
+| Old | 18.8 s | 16.5 to 20.8 s, and not within 15 or 21 s in four |
+| Sparse windows alone | 11.5 s | 4.0 to 5.5 s |
+| Dropped reads in the median alone | 9.8 s | As the old rule |
+| **Both** | 4.0 s | 4.0 to 5.5 s |
+| Both, and a hot or moderately slow window keeps the count | 4.0 s | 4.0 to 5.5 s |
+
+Two of the first column's traces end, at the old rule's 2.3 and 2.8 s, before the rules with sparse windows
+decide. The last rule was rejected, because a saturated healthy drive near the hot limit would accumulate a
+count. Probe reads would bound the time under any traffic, but were not built: they need a second asynchronous
+reader, and an unwritten block says nothing about the flash. Alternating runs of the old and the new binary:
+
+| k | Before, s | After, s |
+| --- | --- | --- |
+| 1,000 to 3,000 | 2.0, 2.8, 2.3, 6.5 | 4.3, 3.0, 6.3, 2.0 |
+| 100 to 300 | 19.3, 20.8, 18.5, 19.5 | 4.8, 4.3, 4.3, 4.0 |
+
+The first row shows no gain. The old binary's six earlier runs there took 4.0, 4.3, 9.5, 9.5, 9.8 and 18.8 s,
+the last at a load average of 109. In the run of 6.3 s, popular queries made the drive hot for one window.
+
+No healthy drive was excluded in 45 runs, of which 9 had no fault: 5 to 50 queries/s, an overload, and a hot
+item. Replayed over their 2,339 windows, the new rule's highest count on a healthy drive was 0.5 of the 4 that
+exclude it. Real SSDs were not measured. Two cases remain with the stall detector alone: a drive that is both
+slow and always hot, and one whose reads never return, until the kernel fails them.
+
+## A test of two paused replicas
+
+The immediate `UNAVAILABLE` made a unit test fail at random, and the test was first changed to accept either
+code. The cause was a replica that had just been resumed and was still suspected. The tests now wait for the
+coordinator's opinion of its peers, and expect one code in each state. Ten processes and four busy loops on two
+cores then exposed an older race: in 6 of 300 runs there was no hedge, because nothing forced the choice of the
+paused replica. With a view that does, 600 of 600 runs passed.
+
 ## Getting a cluster that holds the service level
 
 The first attempts at the 20 ms deadline could not show a fault's cost, because the fault-free cluster

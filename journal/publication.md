@@ -108,6 +108,16 @@ With the toolchain's glibc, `std::condition_variable` converts deadlines to the 
 `TimePoint::max()` overflowed, and the leading controller spun on one core with every test passing. A
 clock step would also have suspended retries. Timed waits now use `poll` or Abseil (commit 6437692).
 
+That commit missed garbage collection, the waits for a build and for its stages, and the C++ client's route
+refresh came later. It also blamed the wrong library: glibc has the monotonic wait, but the toolchain's
+libstdc++ is configured without it. Defining `_GLIBCXX_USE_PTHREAD_COND_CLOCKWAIT` would fix every wait in one
+line, but is a private macro and needs a minimum glibc. They now share `SteadyConditionVariable`.
+
+`tests/test_wall_clock_step.py` extends every wait for a wall-clock time by a day, inside the libraries too,
+which is the effect of a step at the worst moment. All three of its tests failed before. gRPC converts some
+internal deadlines to the wall clock, and a cluster starts, builds and answers regardless. The AWS SDK and
+Arrow also import `pthread_cond_timedwait`; an S3 store was not tested with a step.
+
 ## What remains of a publication's cost
 
 [docs/benchmarks.md](../docs/benchmarks.md) has the figures. Two effects remain.
