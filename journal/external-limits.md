@@ -102,3 +102,8 @@ node now counts the changes of its own. That left the usual case, a snapshot fro
 restart, with refusals in 4 of 4 runs. Continuing the count across processes would make peers ignore a
 node that starts while etcd is behind, and start times would need agreeing clocks. A record therefore
 lists the last 32 processes that it has replaced.
+
+A new leader also answered commands from the snapshot's records for the half second before its restore,
+and acknowledged a publication that the restore then replaced. Changes now wait for the restore, and
+the placement loop for its first attempt. `rollback` and reads must work without the store, so they wait
+only for that attempt, and after a failed one are refused if a node reports a later epoch than etcd has.

@@ -69,6 +69,12 @@ absl::Status CatalogBackup::WaitForRestore() {
       "the controller cannot read the catalog backup in the object store");
 }
 
+bool CatalogBackup::WaitForFirstAttempt() {
+  first_attempt_ended_.WaitForNotificationWithTimeout(kRestoreTimeout -
+                                                      absl::FromChrono(Clock::now() - start_time_));
+  return restored_.HasBeenNotified();
+}
+
 absl::Status CatalogBackup::SaveIndex(const pb::IndexRecord& index) {
   const std::lock_guard lock(save_mutex_);
   uint64_t& saved_change_count = saved_change_counts_[index.name()];
@@ -91,6 +97,7 @@ void CatalogBackup::RunUntilStopped(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     const bool is_restored = restored_.HasBeenNotified();
     const absl::Status status = is_restored ? SaveChanges(stop_token) : RestoreCatalog();
+    if (!first_attempt_ended_.HasBeenNotified()) first_attempt_ended_.Notify();
     if (!status.ok() && SleepUnlessStopped(kRetryInterval, stop_token)) {
       spdlog::warn("cannot {} the catalog: {}", is_restored ? "back up" : "restore",
                    status.message());

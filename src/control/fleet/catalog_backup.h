@@ -12,6 +12,7 @@
 
 #include "control/fleet/catalog_editor.h"
 #include "storage/objects/object_store.h"
+#include "util/clock.h"
 
 namespace flashvec {
 
@@ -29,6 +30,10 @@ class CatalogBackup {
   // Waits a few seconds for the restore; until then, etcd may lack versions that are being served.
   absl::Status WaitForRestore();
 
+  // For what must also work while the store is down. Returns whether the restore is complete, once
+  // it is, or its first attempt has failed, or the object is a few seconds old.
+  bool WaitForFirstAttempt();
+
   // Returns once `index`, or a later record of that index, is durable in the store.
   absl::Status SaveIndex(const pb::IndexRecord& index);
 
@@ -40,6 +45,8 @@ class CatalogBackup {
   CatalogEditor& editor_;
   ObjectStore& store_;
 
+  const TimePoint start_time_ = Clock::now();
+  absl::Notification first_attempt_ended_;
   absl::Notification restored_;
 
   std::mutex save_mutex_;

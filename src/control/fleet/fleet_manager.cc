@@ -26,6 +26,16 @@ absl::Status ValidateModelTag(std::string_view model_tag) {
   return model_tag.empty() ? absl::OkStatus() : ValidateName("model_tag", model_tag);
 }
 
+bool IsBehindNodes(const Catalog& catalog) {
+  for (const auto& [node_id, node] : catalog.nodes) {
+    for (const auto& [name, epoch] : node->epochs()) {
+      const pb::IndexRecord* index = catalog.FindIndex(name);
+      if (index == nullptr || index->epoch() < epoch) return true;
+    }
+  }
+  return false;
+}
+
 class EtcdFleetManager final : public FleetManager {
  public:
   EtcdFleetManager(const FleetOptions& options, EtcdClient& etcd, LeaderFence fence,
@@ -35,7 +45,7 @@ class EtcdFleetManager final : public FleetManager {
         editor_(etcd, std::move(fence)),
         backup_(editor_, store),
         denylist_updater_(editor_, backup_, store),
-        reconcile_loop_(options, etcd, editor_) {}
+        reconcile_loop_(options, etcd, editor_, backup_) {}
 
   void Stop() override { editor_.Stop(); }
 
@@ -57,6 +67,7 @@ class EtcdFleetManager final : public FleetManager {
 
   absl::StatusOr<std::optional<pb::ObjectRef>> FindServedManifest(
       std::string_view index, std::string_view model_tag) override {
+    RETURN_IF_ERROR(backup_.WaitForRestore());
     ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
     const pb::IndexRecord* record = catalog.FindIndex(index);
     if (record == nullptr || !record->tags().contains(model_tag)) return std::nullopt;
@@ -66,6 +77,7 @@ class EtcdFleetManager final : public FleetManager {
   }
 
   absl::Status RegisterVersion(const pb::ObjectRef& manifest_ref, VersionOrigin origin) override {
+    RETURN_IF_ERROR(backup_.WaitForRestore());
     ASSIGN_OR_RETURN(const pb::VersionManifest manifest, ReadManifest(store_, manifest_ref));
     RETURN_IF_ERROR(ValidateModelTag(manifest.model_tag()));
     pb::VersionRecord version = CreateVersionRecord(manifest, manifest_ref);
@@ -101,11 +113,13 @@ class EtcdFleetManager final : public FleetManager {
   }
 
   absl::StatusOr<v1::ClusterStatus> GetClusterStatus() override {
+    RETURN_IF_ERROR(CheckCatalogIsCurrent());
     ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
     return DescribeCluster(catalog);
   }
 
   absl::StatusOr<v1::IndexInfo> GetIndex(std::string_view index) override {
+    RETURN_IF_ERROR(CheckCatalogIsCurrent());
     ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
     ASSIGN_OR_RETURN(const pb::IndexRecord* record, GetExistingIndex(catalog, index));
     return DescribeIndex(*record, catalog);
@@ -118,6 +132,7 @@ class EtcdFleetManager final : public FleetManager {
   }
 
   absl::StatusOr<v1::IndexInfo> Rollback(const v1::RollbackRequest& request) override {
+    RETURN_IF_ERROR(CheckCatalogIsCurrent());
     RETURN_IF_ERROR(ValidateModelTag(request.model_tag()));
     return RunCommand("rollback", request.index(), [&](pb::IndexRecord& record) {
       return RollBackVersion(record, request.model_tag());
@@ -125,6 +140,7 @@ class EtcdFleetManager final : public FleetManager {
   }
 
   absl::StatusOr<v1::IndexInfo> Release(std::string_view index) override {
+    RETURN_IF_ERROR(backup_.WaitForRestore());
     return RunCommand("release", index, [](pb::IndexRecord& record) {
       record.clear_is_publication_held();
       return absl::OkStatus();
@@ -132,6 +148,7 @@ class EtcdFleetManager final : public FleetManager {
   }
 
   absl::StatusOr<v1::IndexInfo> Unpublish(const v1::UnpublishRequest& request) override {
+    RETURN_IF_ERROR(backup_.WaitForRestore());
     RETURN_IF_ERROR(ValidateModelTag(request.model_tag()));
     return RunCommand("unpublish", request.index(), [&](pb::IndexRecord& record) {
       return request.delete_versions() ? DeleteTag(record, request.model_tag())
@@ -140,6 +157,7 @@ class EtcdFleetManager final : public FleetManager {
   }
 
   absl::StatusOr<v1::IndexInfo> DropIndex(std::string_view index) override {
+    RETURN_IF_ERROR(backup_.WaitForRestore());
     ASSIGN_OR_RETURN(const auto entry, editor_.EditIndex(index, [](pb::IndexRecord& record) {
       ClearIndex(record);
       return absl::OkStatus();
@@ -165,6 +183,17 @@ class EtcdFleetManager final : public FleetManager {
   }
 
  private:
+  // For the calls that work while the store is down. Without the backup, only the nodes can show
+  // that etcd has returned to an old snapshot.
+  absl::Status CheckCatalogIsCurrent() {
+    if (backup_.WaitForFirstAttempt()) return absl::OkStatus();
+    ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
+    if (!IsBehindNodes(catalog)) return absl::OkStatus();
+    return absl::UnavailableError(
+        "etcd is behind the nodes, and the controller cannot read the catalog backup in the object "
+        "store");
+  }
+
   absl::StatusOr<v1::IndexInfo> RunCommand(std::string_view command, std::string_view index,
                                            IndexEdit edit) {
     ASSIGN_OR_RETURN(const auto entry, editor_.EditIndex(index, edit));
@@ -175,6 +204,7 @@ class EtcdFleetManager final : public FleetManager {
   absl::StatusOr<v1::IndexInfo> RunPublication(std::string_view index, uint64_t version,
                                                IndexEdit request,
                                                const std::stop_token& stop_token) {
+    RETURN_IF_ERROR(backup_.WaitForRestore());
     ASSIGN_OR_RETURN(const auto requested, editor_.EditIndex(index, request));
     const auto has_ended = [&](const Catalog& copy) {
       const pb::IndexRecord* record = copy.FindIndex(index);

@@ -36,7 +36,6 @@ class FleetManagerTest : public ::testing::Test {
     ASSERT_OK(etcd_->Commit(EtcdTransaction().DeletePrefix("serving/")));
     ASSERT_OK(etcd_->Commit(transaction));
     StartTerm();
-    ASSERT_OK(fleet_->ListRetainedManifests());
   }
 
   absl::StatusOr<v1::IndexInfo> DenyId(uint64_t id) {
@@ -88,6 +87,26 @@ TEST_F(FleetManagerTest, ABackupReplacesTheRecordOfAnOlderEtcdSnapshot) {
   ASSERT_OK(DenyId(7));
   ReplaceCatalog(EtcdTransaction().Put(kClusterKey, "").Put(old_entry->key, old_entry->value));
   EXPECT_EQ(fleet_->GetIndex("items").value().denied_id_count(), 1);
+}
+
+TEST_F(FleetManagerTest, WithoutTheStoreANewTermAnswersUnlessEtcdIsBehindANode) {
+  ASSERT_OK(DenyId(7));
+  fleet_ = nullptr;
+  std::filesystem::remove_all(directory_.path() / "catalog/indexes");
+  ASSERT_OK(
+      store_->Write("catalog/indexes", "A file in place of the directory fails every listing."));
+  StartTerm();
+  EXPECT_EQ(fleet_->GetIndex("items").value().epoch(), 1);
+
+  pb::NodeRecord node;
+  node.set_id("node");
+  (*node.mutable_epochs())["items"] = 2;
+  ASSERT_OK(etcd_->Commit(EtcdTransaction().Put(GetNodeKey(node.id()), node.SerializeAsString())));
+  const auto is_refused = IsError(absl::StatusCode::kUnavailable, "etcd is behind the nodes");
+  EXPECT_THAT(fleet_->GetIndex("items"), is_refused);
+  v1::RollbackRequest rollback;
+  rollback.set_index("items");
+  EXPECT_THAT(fleet_->Rollback(rollback), is_refused);
 }
 
 TEST_F(FleetManagerTest, ACorruptBackupIsSkippedForTheOneBeforeIt) {

@@ -29,11 +29,14 @@ void LogChanges(const pb::IndexRecord& old_index, const pb::IndexRecord& index) 
 
 }  // namespace
 
-ReconcileLoop::ReconcileLoop(const FleetOptions& options, EtcdClient& etcd, CatalogEditor& editor)
+ReconcileLoop::ReconcileLoop(const FleetOptions& options, EtcdClient& etcd, CatalogEditor& editor,
+                             CatalogBackup& backup)
     : etcd_(etcd),
       editor_(editor),
       reconciler_(options),
-      thread_([this](const std::stop_token& stop_token) {
+      thread_([this, &backup](const std::stop_token& stop_token) {
+        // A change to the record of an old etcd snapshot could make it look as new as its backup.
+        backup.WaitForFirstAttempt();
         while (SleepUnlessStopped(kMinInterval, stop_token)) {
           const absl::Status status = ReconcileNextChange(stop_token);
           if (!status.ok() && SleepUnlessStopped(kMaxInterval, stop_token)) {

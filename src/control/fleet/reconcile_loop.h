@@ -4,6 +4,7 @@
 
 #include <absl/status/status.h>
 
+#include "control/fleet/catalog_backup.h"
 #include "control/fleet/catalog_editor.h"
 #include "control/fleet/reconciler.h"
 
@@ -15,7 +16,8 @@ namespace flashvec {
 class ReconcileLoop {
  public:
   // `etcd` and `editor` must outlive the object.
-  ReconcileLoop(const FleetOptions& options, EtcdClient& etcd, CatalogEditor& editor);
+  ReconcileLoop(const FleetOptions& options, EtcdClient& etcd, CatalogEditor& editor,
+                CatalogBackup& backup);
 
  private:
   absl::Status ReconcileNextChange(const std::stop_token& stop_token);
