@@ -12,8 +12,6 @@ rm -rf "$report_directory"
 mkdir -p "$report_directory"
 
 export FLASHVEC_BINARY=$PWD/out/$preset/bin/flashvec
-# A build of 100,000 vectors on two workers can take over 10 minutes under TSan.
-export FLASHVEC_TEST_COMMAND_TIMEOUT_S=3600
 # The sanitizers cannot see the allocations of Arrow's bundled allocators.
 export ARROW_DEFAULT_MEMORY_POOL=system
 export ASAN_OPTIONS="log_path=$report_directory/report"

@@ -9,7 +9,7 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("FLASHVEC_BINARY", REPOSITORY / "out/release/bin/flashvec")).resolve()
 
 # Only a hung command reaches it, even on a loaded machine.
-COMMAND_TIMEOUT_SECONDS = float(os.environ.get("FLASHVEC_TEST_COMMAND_TIMEOUT_S", 600))
+COMMAND_TIMEOUT_SECONDS = 600
 
 ENVIRONMENT = {
     **{name: value for name, value in os.environ.items() if name != "FLASHVEC_CONFIG"},
