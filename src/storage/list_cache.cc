@@ -19,8 +19,6 @@ namespace flashvec {
 namespace {
 
 constexpr size_t kSegmentCount = 16;
-// An estimate of the queue element, the map slot and the string's control block.
-constexpr size_t kEntryOverheadBytes = 160;
 // A saturated reference node reads about 30,000 lists in the two default periods that a count
 // covers, which leaves most counters at 0. Larger nodes have larger caches, and more counters.
 constexpr size_t kMinCounterCount = size_t{1} << 17;

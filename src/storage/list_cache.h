@@ -40,6 +40,10 @@ struct ListCacheOptions {
 // Thread-safe. Methods take the current time so that a query reads the clock once.
 class ListCache {
  public:
+  // What an entry counts toward the capacity besides its block: an estimate of the queue element,
+  // the map slot and the string's control block.
+  static constexpr size_t kEntryOverheadBytes = 160;
+
   // Stays valid after eviction. Its address has no particular alignment.
   using Block = std::shared_ptr<const std::string>;
 

@@ -38,7 +38,8 @@ void AccessRange(ListCache& cache, uint64_t first, uint64_t count, int repetitio
 size_t SumCachedBytes(const ListCache& cache, uint64_t end_number) {
   size_t byte_count = 0;
   for (uint64_t number = 0; number < end_number; ++number) {
-    if (cache.Contains({1, number})) byte_count += CreateBlock(number).size();
+    if (!cache.Contains({1, number})) continue;
+    byte_count += CreateBlock(number).size() + ListCache::kEntryOverheadBytes;
   }
   return byte_count;
 }

@@ -23,8 +23,9 @@ bool HoldsAnyReplica(const Catalog& catalog, std::string_view node_id) {
 }
 
 bool IsEarlierRecord(const pb::NodeRecord& record, const pb::NodeRecord& other) {
-  if (record.incarnation() == other.incarnation())
+  if (record.incarnation() == other.incarnation()) {
     return record.change_count() < other.change_count();
+  }
   // Two processes that run with the same node id have replaced each other.
   return HasReplaced(other, record) && !HasReplaced(record, other);
 }
