@@ -161,6 +161,14 @@ class DirectoryStore final : public ArrowStore {
     return CreateDurableFile(root(), path);
   }
 
+  // A store whose directory is gone must not look empty, as if it had no catalog backup.
+  absl::StatusOr<std::vector<ObjectInfo>> List(std::string_view prefix) override {
+    if (std::error_code error; !std::filesystem::is_directory(root(), error)) {
+      return absl::UnavailableError(absl::StrCat("object store directory ", root(), " is missing"));
+    }
+    return ArrowStore::List(prefix);
+  }
+
   // Also removes the directories that become empty, since a build leaves one for each attempt.
   absl::Status Delete(std::string_view key) override {
     RETURN_IF_ERROR(ArrowStore::Delete(key));

@@ -141,6 +141,13 @@ TEST(ObjectStoreOptionsTest, NamesWhatIsMissing) {
   EXPECT_THAT(store->ResolveInput("a.fbin"), IsError(StatusCode::kInvalidArgument, "absolute"));
 }
 
+TEST(DirectoryStoreTest, AMissingDirectoryIsNotAnEmptyStore) {
+  const TemporaryDirectory directory;
+  ASSERT_OK_AND_ASSIGN(const auto store, ObjectStore::Open({.uri = directory.path() / "store"}));
+  std::filesystem::remove(directory.path() / "store");
+  EXPECT_THAT(store->List("catalog"), IsError(StatusCode::kUnavailable, "is missing"));
+}
+
 TEST(S3LimitTest, RefusesAnObjectAboveTheSizeLimitAndCommitsNoPartOfIt) {
   const MinioServer minio;
   ObjectStoreOptions options = minio.GetStoreOptions("store");
