@@ -107,3 +107,4 @@ A new leader also answered commands from the snapshot's records for the half sec
 and acknowledged a publication that the restore then replaced. Changes now wait for the restore, and
 the placement loop for its first attempt. `rollback` and reads must work without the store, so they wait
 only for that attempt, and after a failed one are refused if a node reports a later epoch than etcd has.
+Arrow lists a missing directory as empty, which passed for a store without backups; that is now an error.
