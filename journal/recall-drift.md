@@ -39,6 +39,24 @@ mild shift the difference is small: 1.5M `sift` rows in 16 shards with overlap 4
 query space and searched with the other, had a recall of 0.912 at k = 1,000, estimated as 0.918 before and 0.915
 after. A deep probe still skips `max_skipped_share`, because the gates of format 1 were measured that way.
 
+## Which queries to audit
+
+Ten nodes under unchanging traffic started two needless recalibrations in an hour, at estimates of 0.896
+over 2,460 audits and 0.879 over 86. The true recall, measured for the second version, was 0.903. My first
+guess was that several nodes audit the same popular query, but the ten most popular are too few for that.
+
+A node audited the first query that it answered after a 5 ms sampling interval. On a busy node, the chance
+that an answer is the first after some instant is proportional to the gap before it, which is the query's own
+service time. So the audits favored long, hard queries. A node now audits exactly every 400th answer.
+
+| Audited query | Estimate, with its standard error over 10 nodes |
+| --- | --- |
+| The first after the interval | 0.8955 ± 0.0022 |
+| **By count** | 0.9039 ± 0.0025 |
+
+Each row is one run of 35 s at 9,000 queries/s, with one audit in 40 queries and a gate recall of about 0.903.
+The sample for recalibration is still drawn by time. It errs toward harder queries, which costs reads and not recall.
+
 ## Which queries to recalibrate on
 
 | Option | Outcome |

@@ -33,18 +33,20 @@ void RecallAuditor::Stop() { thread_ = {}; }
 
 void RecallAuditor::ObserveQuery(const pb::VersionManifest& manifest,
                                  const v1::SearchRequest& request) {
-  // Once an audit is due, threads only read the counter, and stop contending for its cache line.
-  if (query_count_since_audit_.load(std::memory_order_relaxed) < options_.queries_per_audit) {
-    query_count_since_audit_.fetch_add(1, std::memory_order_relaxed);
-  }
+  // Audits are chosen by count. The first answer after some time is more often that of a slow, hard
+  // query, which would bias the estimate; see journal/recall-drift.md.
+  const uint64_t query_count = query_count_.fetch_add(1, std::memory_order_relaxed) + 1;
+  const bool is_audit_due =
+      options_.queries_per_audit > 0 && query_count % options_.queries_per_audit == 0;
   const TimePoint now = Clock::now();
-  if (now < next_sample_time_.load(std::memory_order_relaxed)) return;
+  if (!is_audit_due && now < next_sample_time_.load(std::memory_order_relaxed)) return;
   const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (lock.owns_lock()) SampleQuery(manifest, request, now);
+  if (lock.owns_lock()) SampleQuery(manifest, request, is_audit_due, now);
 }
 
 void RecallAuditor::SampleQuery(const pb::VersionManifest& manifest,
-                                const v1::SearchRequest& request, TimePoint now) {
+                                const v1::SearchRequest& request, bool is_audit_due,
+                                TimePoint now) {
   next_sample_time_.store(now + options_.sample_interval, std::memory_order_relaxed);
   StreamKey key(manifest.index(), manifest.model_tag());
   auto position = streams_.find(key);
@@ -63,11 +65,8 @@ void RecallAuditor::SampleQuery(const pb::VersionManifest& manifest,
   }
 
   const uint64_t query_hash = stream.reservoir.AddQuery(request.query(), now);
-  const bool is_audit_due =
-      options_.queries_per_audit > 0 && !pending_audit_.has_value() &&
-      query_count_since_audit_.load(std::memory_order_relaxed) >= options_.queries_per_audit;
   // The promise is about distinct queries, so a popular query must not fill the window.
-  if (!is_audit_due ||
+  if (!is_audit_due || pending_audit_.has_value() ||
       std::ranges::count(stream.estimates, query_hash, &Estimate::query_hash) > 0) {
     return;
   }
@@ -100,7 +99,6 @@ std::optional<RecallAuditor::Audit> RecallAuditor::WaitForAudit(const std::stop_
   std::unique_lock lock(mutex_);
   audit_is_pending_.wait(lock, stop_token, [this] { return pending_audit_.has_value(); });
   if (stop_token.stop_requested()) return std::nullopt;
-  query_count_since_audit_.store(0, std::memory_order_relaxed);
   return std::exchange(pending_audit_, std::nullopt);
 }
 

@@ -31,7 +31,8 @@ namespace flashvec {
 struct RecallAuditOptions {
   // For each index and model tag. A build uses at most 6,000.
   size_t max_sample_query_count = 6000;
-  // The node samples at most one query in this time, which bounds the cost on the query path.
+  // Besides the audited queries, the node samples at most one in this time, which bounds the cost
+  // on the query path.
   Duration sample_interval = std::chrono::milliseconds(5);
   // An audit reads about four times as much as its query, so it adds about 1% to the reads. 0 turns
   // audits off; the sample is still kept.
@@ -86,7 +87,7 @@ class RecallAuditor {
   };
 
   void SampleQuery(const pb::VersionManifest& manifest, const v1::SearchRequest& request,
-                   TimePoint now);
+                   bool is_audit_due, TimePoint now);
   void RunAudits(const std::stop_token& stop_token);
   std::optional<Audit> WaitForAudit(const std::stop_token& stop_token);
   // Both add the bytes that they read to `byte_count`.
@@ -100,7 +101,7 @@ class RecallAuditor {
   const SearchFunction search_;
 
   std::atomic<TimePoint> next_sample_time_{};
-  std::atomic<uint64_t> query_count_since_audit_ = 0;
+  std::atomic<uint64_t> query_count_ = 0;
 
   mutable std::mutex mutex_;
   std::map<StreamKey, Stream> streams_;

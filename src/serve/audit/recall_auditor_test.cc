@@ -23,7 +23,7 @@ class RecallAuditorTest : public testing::Test {
   }
 
   // The answer of the version's model has 8 of the 10 ids of a deeper probe.
-  void Search(const v1::SearchRequest& /*request*/, const SearchOptions& options,
+  void Search(const v1::SearchRequest& request, const SearchOptions& options,
               SearchCallback on_done) {
     const size_t list_count = options.audit_model->GetCandidateLimit(10);
     v1::SearchResponse response;
@@ -31,12 +31,14 @@ class RecallAuditorTest : public testing::Test {
     for (int i = 0; i < 10; ++i) response.add_ids(list_count > kListCount ? i : i + 2);
     response.mutable_cost()->set_lists_scanned(list_count);
     response.mutable_cost()->set_drive_bytes_read(1000);
+    searched_values_.push_back(request.query(0));
     ++search_count_;
     on_done(&response);
   }
 
-  void StartAuditor(uint32_t queries_per_audit, double drive_bytes_per_second = 1e12) {
-    auditor_.emplace(RecallAuditOptions{.sample_interval = Duration::zero(),
+  void StartAuditor(uint32_t queries_per_audit, double drive_bytes_per_second = 1e12,
+                    Duration sample_interval = Duration::zero()) {
+    auditor_.emplace(RecallAuditOptions{.sample_interval = sample_interval,
                                         .queries_per_audit = queries_per_audit,
                                         .window_audit_count = 4},
                      drive_bytes_per_second, std::bind_front(&RecallAuditorTest::Search, this));
@@ -62,6 +64,8 @@ class RecallAuditorTest : public testing::Test {
   pb::VersionManifest manifest_;
   std::atomic<uint64_t> served_version_ = 1;
   std::atomic<size_t> search_count_ = 0;
+  // Written by the auditor's thread, so read it only after Stop.
+  std::vector<float> searched_values_;
   size_t observed_count_ = 0;
   std::optional<RecallAuditor> auditor_;
 };
@@ -83,6 +87,13 @@ TEST_F(RecallAuditorTest, EstimatesRecallOverAWindowOfTheServedVersion) {
   served_version_ = 2;
   ObserveNewQueriesUntil([&] { return !(audits = auditor_->GetAudits()).empty(); });
   EXPECT_EQ(audits[0].version(), 2U);
+}
+
+TEST_F(RecallAuditorTest, ChoosesQueriesByCountAndNotByTime) {
+  StartAuditor(7, /*drive_bytes_per_second=*/1e12, /*sample_interval=*/std::chrono::hours(1));
+  ObserveNewQueriesUntil([&] { return search_count_ >= 20; });
+  auditor_->Stop();
+  for (const float value : searched_values_) EXPECT_EQ(static_cast<int64_t>(value) % 7, 0);
 }
 
 TEST_F(RecallAuditorTest, StaysWithinItsShareOfTheDrives) {
