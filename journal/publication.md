@@ -129,3 +129,19 @@ Arrow also import `pthread_cond_timedwait`; an S3 store was not tested with a st
   and the two periods before it 0.38% and 0.34%.
 - On one of the two one-node VMs, five of the first nine publications had 20 to 27 misses each, and none of the
   next six had any. Periods without a publication had such bursts too, less often. The cause was not found.
+  The guess was the first write to preallocated space, which changes the file system's metadata. It is wrong:
+  on ten VMs, 14 s of direct reads beside such writes at 15 MB/s never took over 7 ms, and beside overwrites up to 15 ms.
+
+Ten four-core VMs, with 655 MB to load per node for two replicas and 983 MB for three. Cells are the period
+before the publication, then the publication. Steal is that of the worst node's serving core.
+
+| Replicas, queries/s | Load time | Missed | p99, ms | p99.9, ms | Steal |
+| --- | --- | --- | --- | --- | --- |
+| 2, 6,300 | 56 s | 0.072%, 0.150% | 13.5, 14.4 | 19.0, refused | 28%, 41% |
+| 2, 5,600 | 86 s | 0.37%, 0.25% | 16.5, 15.8 | Refused in both | 31%, 37% |
+| | 65 s | 0.17%, 0.27% | 15.2, 15.8 | Refused in both | 34%, 38% |
+| 3, 6,300 | 109 s | 0.002%, 0.003% | 9.5, 11.6 | 12.3, 15.6 | 1%, 13% |
+| | 108 s | 0.057%, 0.066% | 13.8, 13.9 | 18.7, 18.9 | 9%, 8% |
+
+The tail follows the steal. After the fourth row's load had ended, p99.9 rose further, to the 18.7 ms of the
+fifth row's first period, so the hosts and not the loader explain at least part of that +27%.
