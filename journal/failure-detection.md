@@ -131,28 +131,30 @@ missed in the 10 s after each pause, and bold ones had a node with 20% to 45% st
 
 | Replicas, list cache | Queries/s | Missed after each pause, % |
 | --- | --- | --- |
-| 2, off | 6,300 | 0.58, 0.53, 1.56, **0.27**, **0.60** |
-| 2, on | 6,300 | 0.12, **0.32**, **0.17**, **1.51**, 0.013, 1.11 |
-| 3, on | 6,300 | 0.26, **0.16**, **0.068**, **0.098**, **0.010**, **0.040**, 0.008, **0.041**, 0, 0 |
-| 2, off | 5,600 | 0.054, 0.089, 0.104, 0.157, **3.3**, **0.12**, **0.18**, **0.29**, **7.4**, **5.4** |
-| 3, off | 6,300 | 0.059, 0.066, 1.4, 4.8, 6.1, 6.7, 4.0, 1.5, 0.46, 0.31 |
-| The same runs without one of the four generators | | 0.036, 0.025, 0.006, 0.066, 0.002, 0.22, 0.015, 0.030, 0, 0.38 |
+| 2, off | 6,300 | 0.39, 0.54, 1.5, **0.29**, **0.61** |
+| 2, on | 6,300 | 0.12, **0.30**, **0.18**, **1.1**, 0.013, 1.0 |
+| 3, on | 6,300 | 0.32, **0.21**, **0.059**, **0.083**, **0.008**, **0.046**, 0.010, **0.030**, 0, 0 |
+| 2, off | 5,600 | 0.061, 0.068, 0.105, 0.16, **2.9**, **0.12**, **0.20**, **0.37**, **7.5**, **5.5** |
+| 3, off | 6,300 | 0.073, 0.067, 0.89, 4.6, 7.1, 6.7, 3.8, 1.7, 0.69, 0.32 |
+| The same runs without one of the four generators | | 0.036, 0.032, 0, 0.22, 0.006, 0.22, 0.013, 0.036, 0, 0.38 |
 
 The goodput in trials of 10 s was about 9,000 queries/s for the first row, 8,000 for the fourth and 9,000 for
-the fifth. Four kills in the fifth configuration cost 0.097%, 0.059%, 0.008% and 0.025%.
+the fifth. Four kills in the fifth configuration cost 0.109%, 0.051%, 0.011% and 0.019%. Between the rows, two
+VMs with high steal were replaced, and the generators were chosen again. My first analysis opened each window
+0.9 s after its fault, because the request log starts after the warmup; these figures are corrected.
 
-- **Detection is not the cost.** On quiet hosts, the first second after a pause had 0 to 5 misses of 5,600.
-- **With two replicas, the cost is the remaining one.** On quiet hosts, the misses came in bursts of 30 to 60
-  within one second, equally on all generators, so from one node that could not be hedged. A node with 30% steal
-  cannot carry a whole shard, and that cost up to 7%.
+- **Detection is not the cost.** On quiet hosts, the first second after a pause had 1 to 5 misses of 5,600.
+- **With two replicas, the cost is the remaining one.** On quiet hosts, most misses came in bursts of 30 to 60
+  within one second, equally on all generators, so probably from one node that could not be hedged. A node with 30%
+  steal cannot carry a whole shard, and that cost up to 7.5%.
 - **With three, a node with 30% steal and a paused one together cost under 0.1%** in five of six trials. In the
-  sixth, 92 of the 100 misses were those of one generator.
-- **A generator's own VM can ruin a series.** In the fifth row, one had up to 40% steal and missed up to 26% of its
-  queries, with or without a pause. The 0.22% and 0.38% are one second each on one other generator.
+  sixth, 111 of the 131 misses were those of one generator.
+- **A generator's own VM can ruin a series.** In the fifth row, one had up to 40% steal and missed over a quarter of
+  its queries, with or without a pause. Two of the three misses in the last row are on one other generator alone.
 
 | Option | Outcome |
 | --- | --- |
 | The list cache, which absorbs the most popular query | No clear gain: second row |
-| Busy loops at `SCHED_IDLE` on every core, so that no virtual CPU halts | Steal on the worst VM fell to a third or less, but misses rose from 0.4% to 4.4% in three alternations. The loops were in another session than the node, so the kernel probably gave them a full share |
+| Busy loops at `SCHED_IDLE` on every core, so that no virtual CPU halts | Steal on the worst VM fell to a third or less, but misses rose from 0.02% to 5% in three alternations. The loops were in another session than the node, so the kernel probably gave them a full share |
 | Three replicas | Removes the effect, for half more drive space and loading time. The manual recommends it for shared hosts; the default stays 2 |
 | Answer from other shards, which overlap the home | Not built. It needs two more round trips, which a hedge at 7 ms barely has, and rarely read groups are in one shard only |

@@ -137,11 +137,11 @@ before the publication, then the publication. Steal is that of the worst node's 
 
 | Replicas, queries/s | Load time | Missed | p99, ms | p99.9, ms | Steal |
 | --- | --- | --- | --- | --- | --- |
-| 2, 6,300 | 56 s | 0.072%, 0.150% | 13.5, 14.4 | 19.0, refused | 28%, 41% |
-| 2, 5,600 | 86 s | 0.37%, 0.25% | 16.5, 15.8 | Refused in both | 31%, 37% |
-| | 65 s | 0.17%, 0.27% | 15.2, 15.8 | Refused in both | 34%, 38% |
+| 2, 6,300 | 56 s | 0.070%, 0.150% | 13.5, 14.4 | 18.9, refused | 29%, 41% |
+| 2, 5,600 | 86 s | 0.38%, 0.25% | 16.5, 15.8 | Refused in both | 31%, 37% |
+| | 65 s | 0.16%, 0.28% | 15.2, 15.8 | Refused in both | 34%, 38% |
 | 3, 6,300 | 109 s | 0.002%, 0.003% | 9.5, 11.6 | 12.3, 15.6 | 1%, 13% |
-| | 108 s | 0.057%, 0.066% | 13.8, 13.9 | 18.7, 18.9 | 9%, 8% |
+| | 108 s | 0.057%, 0.066% | 13.8, 13.9 | 18.6, 18.9 | 9%, 8% |
 
-The tail follows the steal. After the fourth row's load had ended, p99.9 rose further, to the 18.7 ms of the
+The tail follows the steal. After the fourth row's load had ended, p99.9 rose further, to the 18.6 ms of the
 fifth row's first period, so the hosts and not the loader explain at least part of that +27%.
