@@ -1,5 +1,6 @@
 """Serving while etcd, the controller or the object store is down, and restoring the catalog."""
 
+import contextlib
 import json
 import shutil
 import signal
@@ -25,6 +26,20 @@ def index(start_cluster, tmp_path):
         index.build_version()
         index.check_queries()
     return index
+
+
+def save_etcd_snapshot(cluster):
+    cluster.pause("etcd0")
+    shutil.copytree(cluster.directory / "etcd0" / "data", cluster.directory / "snapshot")
+    cluster.resume("etcd0")
+
+
+def restart_etcd_from_snapshot(cluster):
+    data_directory = cluster.directory / "etcd0" / "data"
+    cluster.kill("etcd0")
+    shutil.rmtree(data_directory)
+    (cluster.directory / "snapshot").rename(data_directory)
+    cluster.restart("etcd0", wait=False)
 
 
 def test_nodes_serve_without_etcd_controller_and_store(index):
@@ -111,10 +126,7 @@ def get_node_revisions(cluster):
 @pytest.mark.parametrize("restart_count", [0, 2])
 def test_nodes_keep_their_routes_when_etcd_returns_to_an_old_snapshot(index, restart_count):
     cluster = index.cluster
-    data_directory = cluster.directory / "etcd0" / "data"
-    cluster.pause("etcd0")
-    shutil.copytree(data_directory, cluster.directory / "snapshot")
-    cluster.resume("etcd0")
+    save_etcd_snapshot(cluster)
     snapshot_revisions = get_node_revisions(cluster)
     version = index.build_version()
     for node_name in NODE_NAMES * restart_count:
@@ -125,14 +137,31 @@ def test_nodes_keep_their_routes_when_etcd_returns_to_an_old_snapshot(index, res
 
     with QueryLoad(index, NODE_NAMES) as load:
         cluster.kill("controller0")
-        cluster.kill("etcd0")
-        shutil.rmtree(data_directory)
-        (cluster.directory / "snapshot").rename(data_directory)
-        cluster.restart("etcd0", wait=False)
+        restart_etcd_from_snapshot(cluster)
         wait_until(lambda: (get_node_revisions(cluster) != snapshot_revisions).all())
         load.wait_for_answers(version, count=1000)
         cluster.start()
         load.wait_for_answers(version)
+
+
+def test_leader_restores_the_catalog_when_etcd_returns_to_a_snapshot_of_its_own_term(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(nodes=1, settings={"controller.leader_ttl_s": 600})
+    index = ServedIndex(cluster, generate_dataset(tmp_path, 10_000, dimension=16))
+    index.build_version()
+    save_etcd_snapshot(cluster)
+    version = index.build_version()
+    epoch = index.admin.get_index(index.name).epoch
+
+    restart_etcd_from_snapshot(cluster)
+
+    def get_epoch_if_available():
+        with contextlib.suppress(flashvec.UnavailableError):
+            return index.admin.get_index(index.name).epoch
+
+    assert wait_until(get_epoch_if_available) >= epoch
+    assert index.check_queries() == version
 
 
 def test_build_waits_while_etcd_is_full(start_cluster, tmp_path, monkeypatch):

@@ -16,32 +16,56 @@ namespace {
 
 constexpr std::chrono::seconds kInitializationTimeout(3);
 constexpr std::chrono::seconds kNodeTimeout(3);
-constexpr std::chrono::milliseconds kDeadlineResolution(100);
+
+absl::Status CreateTermEndedError() {
+  return absl::UnavailableError("this controller is no longer the leader");
+}
 
 }  // namespace
 
 CatalogEditor::CatalogEditor(EtcdClient& etcd, LeaderFence fence)
     : etcd_(etcd),
       fence_(std::move(fence)),
-      watcher_(WatchCatalog(etcd,
-                            [this](const Catalog& catalog) {
-                              const std::lock_guard lock(mutex_);
-                              catalog_ = catalog;
-                              catalog_changed_.notify_all();
-                            })),
-      deadline_thread_(kDeadlineResolution, [this] { catalog_changed_.notify_all(); }) {}
+      watcher_(WatchCatalog(etcd, [this](const Catalog& catalog) {
+        const std::lock_guard lock(mutex_);
+        if (catalog.revision < catalog_.revision) is_stopped_ = true;
+        if (!is_stopped_) catalog_ = catalog;
+        latest_revision_ = std::max(latest_revision_, catalog.revision);
+        catalog_changed_.NotifyAll();
+      })) {}
 
 void CatalogEditor::Stop() {
   const std::lock_guard lock(mutex_);
   is_stopped_ = true;
-  catalog_changed_.notify_all();
+  catalog_changed_.NotifyAll();
+}
+
+bool CatalogEditor::IsStopped() {
+  const std::lock_guard lock(mutex_);
+  return is_stopped_;
+}
+
+EtcdRevision CatalogEditor::GetLatestRevision() {
+  const std::lock_guard lock(mutex_);
+  return latest_revision_;
+}
+
+void CatalogEditor::RecordRevision(EtcdRevision revision) {
+  const std::lock_guard lock(mutex_);
+  latest_revision_ = std::max(latest_revision_, revision);
 }
 
 absl::StatusOr<Catalog> CatalogEditor::Read() {
   absl::Status status =
       WaitUntil(&Catalog::IsInitialized, Clock::now() + kInitializationTimeout).status();
   if (absl::IsUnavailable(status)) return status;
+  const EtcdRevision min_revision = GetLatestRevision();
   ASSIGN_OR_RETURN(Catalog catalog, ReadCatalog(etcd_));
+  if (catalog.revision < min_revision) {
+    Stop();
+    return CreateTermEndedError();
+  }
+  RecordRevision(catalog.revision);
   if (!catalog.IsInitialized()) {
     return absl::UnavailableError("the catalog has not yet been restored from the object store");
   }
@@ -52,12 +76,9 @@ absl::StatusOr<Catalog> CatalogEditor::WaitUntil(absl::FunctionRef<bool(const Ca
                                                  TimePoint deadline,
                                                  const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
-  bool is_satisfied = false;
-  catalog_changed_.wait(lock, stop_token, [&] {
-    is_satisfied = condition(catalog_);
-    return is_satisfied || is_stopped_ || Clock::now() >= deadline;
-  });
-  if (is_stopped_) return absl::UnavailableError("this controller is no longer the leader");
+  const bool is_satisfied = catalog_changed_.WaitUntil(
+      lock, stop_token, deadline, [&] { return is_stopped_ || condition(catalog_); });
+  if (is_stopped_) return CreateTermEndedError();
   if (is_satisfied) return catalog_;
   if (stop_token.stop_requested()) return absl::CancelledError("the wait was cancelled");
   return absl::DeadlineExceededError("the catalog did not change in time");
@@ -78,9 +99,8 @@ Catalog CatalogEditor::WaitForNodes(EtcdRevision revision,
 
 absl::StatusOr<EtcdRevision> CatalogEditor::Commit(EtcdTransaction transaction) {
   absl::StatusOr<EtcdRevision> revision = etcd_.Commit(transaction.IfLeader(fence_));
-  if (absl::IsPermissionDenied(revision.status())) {
-    return absl::UnavailableError("this controller is no longer the leader");
-  }
+  if (absl::IsPermissionDenied(revision.status())) return CreateTermEndedError();
+  if (revision.ok()) RecordRevision(*revision);
   return revision;
 }
 

@@ -2,7 +2,6 @@
 // on.
 #pragma once
 
-#include <condition_variable>
 #include <memory>
 #include <mutex>
 #include <stop_token>
@@ -14,7 +13,7 @@
 #include "catalog/catalog.h"
 #include "catalog/etcd_client.h"
 #include "util/clock.h"
-#include "util/periodic_thread.h"
+#include "util/steady_condition_variable.h"
 
 namespace flashvec {
 
@@ -26,6 +25,10 @@ class CatalogEditor {
 
   // Makes all waiting calls, also later ones, return UNAVAILABLE.
   void Stop();
+
+  // The editor also stops itself when etcd's revision decreases. etcd has then returned to a
+  // snapshot, in which the fence may still hold, and only a new term restores the catalog.
+  bool IsStopped();
 
   // A linearizable read, which first waits a few seconds for the catalog to be initialized.
   absl::StatusOr<Catalog> Read();
@@ -57,18 +60,20 @@ class CatalogEditor {
       bool may_create = false);
 
  private:
+  EtcdRevision GetLatestRevision();
+  void RecordRevision(EtcdRevision revision);
+
   EtcdClient& etcd_;
   const LeaderFence fence_;
 
   std::mutex mutex_;
-  std::condition_variable_any catalog_changed_;
+  SteadyConditionVariable catalog_changed_;
   Catalog catalog_;
+  // The highest of all reads, commits and watch updates.
+  EtcdRevision latest_revision_ = 0;
   bool is_stopped_ = false;
 
   std::unique_ptr<EtcdWatcher> watcher_;
-  // Wakes the waiters to check their deadlines. A timed wait would follow the wall clock with glibc
-  // older than 2.30.
-  PeriodicThread deadline_thread_;
 };
 
 // Returns INVALID_ARGUMENT for an invalid `name`, and NOT_FOUND for a missing or dropped index.
