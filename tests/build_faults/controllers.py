@@ -94,7 +94,7 @@ class FaultyControllers:
 
     def _inject_fault(self, process, request, forward):
         if self._fault == "pause_at_commit":
-            return self._deliver_commit_after_term(process, request, forward)
+            return self._deliver_commit_after_term(process, request)
         if self._fault != "kill_before_commit":
             forward(request)
         if self._fault != "lose_response":
@@ -102,12 +102,13 @@ class FaultyControllers:
             self._end_term()
         raise DroppedMessageError
 
-    def _deliver_commit_after_term(self, process, request, forward):
+    def _deliver_commit_after_term(self, process, request):
         term_count = self._term_count
         process.send_signal(signal.SIGSTOP)
         self._end_term()
         wait_until(lambda: self._term_count > term_count)
-        response = forward(request)
+        # The proxy's `forward` would fail if the paused controller's deadline has passed by now.
+        response = self._etcd.unary_unary("/etcdserverpb.KV/Txn")(request)
         if parse_message("etcdserverpb.TxnResponse", response).succeeded:
             self.unfenced_commits.append(self.injected_points[-1])
         process.send_signal(signal.SIGCONT)
