@@ -43,6 +43,10 @@ Probabilistic throttling on the success ratio was considered and not built: whil
 replica, its failures would throttle the healthy queries toward zero. A limit on concurrency ignores
 quick failures and has a floor.
 
+Offered four times their goodput of 3,967 queries/s at the 20 ms deadline, eight two-core VMs answered 1.90, 1.96
+and 1.75 times it, and recovered within 0.15 s. The multiple is lower on quieter machines, whose goodput is nearer
+to saturation; see [docs/benchmarks.md](../docs/benchmarks.md).
+
 ## Hedging
 
 The scoring round doubles as a liveness probe: the scan prefers the replica that has just answered,

@@ -119,7 +119,7 @@ In the second, 0.8% of the one-node queries took over 20 ms, and 11% of the othe
 moved between 0 and over 100% of a VM's busy time within minutes, and a busy loop does not predict it.
 
 With one node down, two shards have a single replica, and a stall of that VM can no longer be hedged. That
-is the likely cause of the three missed trials: each had at most 2 misses in the fault's first second, when
+is the likely cause of the three missed trials of twelve: each had at most 2 misses in the fault's first second, when
 detection happens. The next section tests that.
 
 ## Two replicas or three

@@ -120,7 +120,16 @@ Arrow also import `pthread_cond_timedwait`; an S3 store was not tested with a st
 
 ## What remains of a publication's cost
 
-[docs/benchmarks.md](../docs/benchmarks.md) has the figures. Two effects remain.
+On two-core VMs, each publication was compared with two equally long periods before it. Cells are those two,
+then the publication.
+
+| Loading and switching a version | p99.9, ms | Misses | Queries per period |
+| --- | --- | --- | --- |
+| 8 nodes, 819 MB each from one S3 server in 61 s | 14.5, 14.5, 17.3 (+19%) | 4, 8, 44 | 171,000 |
+| The same again | 23.9, 17.9, 17.7 (-1%) | 193, 69, 55 | 171,000 |
+| One node, 407 MB from its own disk in 22 to 30 s: ten rounds of three | At most +20% in 7 rounds; -13% to +24% where measurable | 77, 106, 142 in all | 310,000 in all |
+
+The one-node rounds ran on two VMs at 374 to 417 queries/s, against goodputs of 534 and 595. Two effects remain.
 
 - On eight VMs the download passes through the tunnel that also carries the queries. A plain `curl` download
   at 15 MB/s, with no loader at all, took the mean latency inside four quiet nodes from 2.4-3.4 ms to
