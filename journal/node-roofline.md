@@ -116,3 +116,33 @@ probe model, and ran alone on another such VM.
 The one-thread ranges of the first two columns overlap, except for `text` in memory. So the stage gains,
 which were measured and tuned on Zen 5, are not established end to end on Zen 3, and 99ab323 refused no
 fewer `sift` queries than the baseline. The last column gained mostly by reading fewer lists.
+
+### At 87ae7a6
+
+The comparison was repeated with both datasets and 60 s at four rates, in the order `baseline`, 87ae7a6,
+three times, on another idle Zen 3 VM. [docs/benchmarks.md](../docs/benchmarks.md#one-reference-node) has
+the commands. Cells list the three rounds.
+
+| | `baseline` | 87ae7a6 | Ratio of medians |
+| --- | --- | --- | --- |
+| `sift`, k = 1,000: MB, reads, recall | 1.87, 118, 0.905 | 1.76, 120, 0.906 | 0.94 in MB |
+| `sift`, k = 3,000 | 3.03, 183, 0.902 | 2.83, 185, 0.902 | 0.93 |
+| `text`, k = 1,000 | 0.46, 42, 0.903 | 0.45, 43, 0.903 | 0.98 |
+| `text`, k = 3,000 | 0.88, 74, 0.904 | 0.81, 74, 0.903 | 0.92 |
+| `sift`, k = 1,000: CPU ms | 1.37, 1.69, 1.64 | 1.45, 1.52, 1.32 | 0.88 |
+| `sift`, k = 3,000 | 2.25, 2.61, 2.38 | 2.37, 2.44, 1.94 | 1.00 |
+| `text`, k = 1,000 | 0.50, 0.65, 0.60 | 0.55, 0.65, 0.49 | 0.90 |
+| `text`, k = 3,000 | 0.86, 1.13, 0.95 | 0.89, 1.14, 0.82 | 0.94 |
+| `sift`, saturation | 579, 484, 491 | 629, 525, 628 | 1.28 |
+| `text`, saturation | 1,609, 1,318, 1,446 | 1,413, 1,442, 1,631 | 1.00 |
+| `sift`, 60 s at 200: % refused | 0.008, 0.326, 0.025 | 0, 0.008, 0.008 | |
+| `sift`, 60 s at 250 | 0.597, 0.925, 0.918 | 0.147, 0.027, 0.302 | |
+| `text`, 60 s at 800 | 0, 0.029, 0.054 | 0, 0, 0.029 | |
+| `text`, 60 s at 900 | 0.141, 0.060, 0.205 | 0, 0.584, 0.214 | |
+| `sift`, 60 s at 250: CPU ms | 2.32, 2.39, 2.37 | 1.84, 1.97, 2.25 | 0.83 |
+| `text`, 60 s at 800 | 0.82, 0.80, 0.86 | 0.72, 0.76, 0.96 | 0.92 |
+
+Only the bytes, and the refusals and CPU time of `sift` at 250 queries/s, have disjoint ranges. The host
+sets the rest: within one round, 87ae7a6 had its best cost figures and, four minutes later, its worst.
+Runs of 5 s cannot resolve a gain of 10% there. A single earlier pair, with e9b9169 on a third VM, had 1.55
+and 1.43 ms for `sift` at k = 1,000, and saturated at 567 and 562 queries/s, and on `text` at 1,598 and 1,396.
