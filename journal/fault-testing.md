@@ -132,6 +132,90 @@ k = 1,000 and 3,000.
 
 The checker now also reports repeated or unordered ids, in the reference answers too.
 
+## With TLS, model tags, drift and changes of the fleet
+
+The earlier runs left out TLS with overlapping shards, draining, adding and losing nodes, rolling
+restarts, drift, model tags and power loss of the store. A model that had not read the source listed the
+promises again from the manual and the protos, and checked them on one machine and then on VMs.
+
+### Findings in the restore from an etcd snapshot
+
+The manual allows a snapshot "of any age", but the cluster tests had only emptied etcd. An old snapshot is
+harder, because its records are valid and wrong. No finding changed an answer.
+
+| Finding | Seen | Change |
+| --- | --- | --- |
+| Nodes returned `UNAVAILABLE` for up to 0.1 s, since they took the snapshot's node records for current | 18 of 18 runs | 288a7a3 |
+| The same for up to 0.3 s, if the peers had restarted since the snapshot | 4 of 4, after that fix | 7d0cccd |
+| A new leader answered commands before it had restored the catalog. It acknowledged a `publish` of the snapshot's version, which the restore then undid | In a recorded history, and in a targeted test | 45fbe56 |
+| A directory store whose directory was missing looked like a store without backups, so nothing was restored | 6 of 6 | 200c728 |
+| etcd came back within the leader's TTL, and for 0.2 s that leader reported epoch 61 after 115 and failed an `allow` with `DATA_LOSS` | Once, in run 1 below | da062f4 |
+
+One guess was wrong: a build that the snapshot shows as running does not delete the lists of the version
+that it has since become, whether it resumes or is cancelled.
+
+### Method
+
+Nine nodes (4 cores, 2 serving threads, reference drives, a 16 MiB list cache), three control hosts, three
+workers, MinIO and two or three clients, all VMs. Credentials and configuration came from the commands of
+`docs/deployment.md`, with TLS and tokens everywhere, but without systemd. Snapshots have 200,000 vectors.
+
+Beside `tests/history`, a recorder that is not in the repository used two more indexes:
+
+- One has two model tags with disjoint ids. It was built, resharded, recalibrated, published, rolled back,
+  denied and allowed, one tag was unpublished repeatedly, and builds with a repeated id or a partial input
+  had to fail. Its oracle is a new build of the snapshot. A resharded or recalibrated version is published
+  again after the faults instead, which would not show a fault's effect on its shards or probe model.
+- The other received harder queries than its sample, and had to recalibrate by itself.
+
+It also exported every version's ids, measured recall on 1,000 unseen queries, compared every reply of the
+controller with earlier ones, and sent calls without the right token throughout. Its checker reported each
+of 18 planted violations.
+
+| Schedule | Events |
+| --- | --- |
+| Fleet, without faults | Add, drain and remove a node; restart every node, controller and etcd member in turn |
+| Processes | Kill, stop and pause; wiped, old, full and bit-flipped disks; clock steps of up to two days; a paused and a full store; loss of etcd's quorum; etcd from an old snapshot |
+| Network and power | Two-way, one-way and partial partitions; 20% packet loss; a slow disk; power loss of a node, the store, all workers, all control hosts, and the store, control hosts and nodes together |
+| Mixed | A drain while a node and all controllers die; a node lost for a minute; a destroyed VM; a killed store; loss of all of etcd's data |
+
+### Results
+
+| Run | Commit | Schedules | Requests | Answers | `DEADLINE_EXCEEDED` | `RESOURCE_EXHAUSTED` | `UNAVAILABLE` | Wrong answers |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 87ae7a6 | Processes | 782,368 | 644,595 | 62,359 | 6,313 | 25,369 | 0 |
+| 2 | 87ae7a6 | The other three | 1,346,154 | 1,037,648 | 104,142 | 7,801 | 81,633 | 0 |
+| 3 | ba9706c | All four, 810 s | 1,627,094 | 1,272,736 | 152,529 | 38,622 | 105,524 | 0 |
+
+The other requests named the unpublished tag, apart from six `CANCELLED` at a node's shutdown. Run 1 was
+meant to include the fleet schedule, but started too late for its changes of nodes.
+
+During the faults of run 3, `bench` added 9,500 queries/s, whose answers were not compared, to the
+recorders' 2,000. That cluster saturated at 16,100 without faults, on queries that mostly hit the list
+cache. `bench` had 10% refused at a 100 ms deadline. Runs 1 and 2 added 5,000 to 6,000 to a cluster that
+saturated at 11,000.
+
+In run 3, all 38 exported versions had each id exactly once. Mean recall was 0.902 to 0.908, with at most
+0.9% of the queries below 0.80. Drift lowered it to 0.894, and the recalibrated version served after 62 s
+with 0.904 to 0.906. No call without the right token succeeded, and no log held a token.
+
+| Further check | Result |
+| --- | --- |
+| Six restores from a snapshot after 0 to 4 s without etcd, at ba9706c | None of 13,923 replies was stale, none of 179 denials lost, none of 289,867 queries refused |
+| A rolling restart of nine nodes under `bench` alone, with 2 s timeouts, at 87ae7a6 | None of 495,008 queries refused |
+| Power loss of one machine with a directory store just after a denial, then deletion of etcd's data, at 87ae7a6 | The version, the denylist and 200 answers were unchanged |
+
+The checks also reported the following, none of which is fixed:
+
+| Observation | Assessment |
+| --- | --- |
+| Without faults, queries with a 2 s timeout were refused with "overloaded: 4 queries are running", or 6: 32 of 56,553 in run 2, and 2 in run 3 | 13 of them fell in one node's rolling restart, which should refuse none. The others preceded the drain. The recorders' 5 to 20 ms timeouts probably lower the concurrency limit; that is not proven |
+| Four raw gRPC outcomes were seen 0.11 to 0.19 s after their deadline, at a tolerance of 0.1 s: three in run 1, one in run 3 | All in the first second of the second recorder, which does not subtract its own stalls |
+| In a rehearsal at a load average above 70, one answer of the C++ client was seen 0.3 ms after its deadline | Probably the time between the client's check and the command's own timestamp. Not seen on the VMs |
+| 1 answer in run 2 and 10 in run 3 lacked an acknowledged change of the denylist | From nodes cut off from etcd, to requests whose `min_epoch` allowed it. This is listed as not promised |
+| With two nodes lost 45 s apart, a shard had no replica for 24 and 32 s | Its replacement was due after 30 s, but a store outage and a change of leader fell in between. Queries got explicit errors |
+| Offered 14,000 queries/s by one host for 20 s in run 1, `bench` got 4,100 answers per second within 100 ms | That host's tunnel may have been the limit; not investigated |
+
 ## Soak
 
 `benchmarks/soak.py` ran 667 cycles in an hour at commit d92bb03, and answered all of its 331,002 queries.
