@@ -142,7 +142,7 @@ the commands. Cells list the three rounds.
 | `sift`, 60 s at 250: CPU ms | 2.32, 2.39, 2.37 | 1.84, 1.97, 2.25 | 0.83 |
 | `text`, 60 s at 800 | 0.82, 0.80, 0.86 | 0.72, 0.76, 0.96 | 0.92 |
 
-Only the bytes, and the refusals and CPU time of `sift` at 250 queries/s, have disjoint ranges. The host
-sets the rest: within one round, 87ae7a6 had its best cost figures and, four minutes later, its worst.
+Only the bytes and reads, and the refusals and CPU time of `sift` at 250 queries/s, have disjoint ranges. The
+host sets the rest: in its third round, 87ae7a6 had its lowest CPU times and, minutes later, its highest.
 Runs of 5 s cannot resolve a gain of 10% there. A single earlier pair, with e9b9169 on a third VM, had 1.55
 and 1.43 ms for `sift` at k = 1,000, and saturated at 567 and 562 queries/s, and on `text` at 1,598 and 1,396.

@@ -13,13 +13,13 @@ growing: etcd's memory, from 83 to 152 MiB in the second half, its keys, and eac
 | A node's memory, early | The list cache fills with the lists of replaced versions, up to its limit | None. The soak uses 4 MiB, so that this ends early |
 | A node's memory, later | Bounded buffers that approach their limits slowly; see below | None. The soak draws queries uniformly |
 
-The guess was a record kept for each version, and it was wrong. heaptrack, attached to a node for 250
+The guess was a record kept for each version, and this profile found none; a later one did. heaptrack, attached to a node for 250
 cycles, found under 10 KB unfreed at its exit. In the second half of that time the live heap grew by
 0.5 MB: 0.37 MB in the scan's buffers, which keep the size of the largest query so far, and 0.13 MB in
 the sample of distinct queries, which a Zipf law fills slowly. The controller's live heap varied by
 1 KB over the same half.
 
-## Result
+## The second hour
 
 One hour at da973b4, with `--vectors 10000 --rate 200` on four shared cores and tmpfs: 1,322 cycles, and
 all 676,932 queries answered. Cells are the medians of the four quarters.
@@ -45,3 +45,76 @@ mark, which rises whenever more versions than ever before are within their grace
 A run of 20 minutes at 22f6016 had 395 cycles and answered all 225,644 queries. Descriptors, keys and
 store entries were the same as above. Its nodes ended at 37.6 to 39.2 MiB, after steps of about 3 MiB like
 those of the first half hour above, so it is too short to show a plateau.
+
+## Leak, buffers or fragmentation
+
+Resident memory and a sparse file's size are high-water marks, and a sample after each cycle also counted
+whichever versions were in their grace period. So nodes and controllers now export the allocated heap
+(`mallinfo2`, 1 to 1.7 ms of CPU per call here), nodes export their allocated extents, and the soak samples
+once a minute, after 12 s without builds.
+
+Runs with 2,000 vectors, three at a time on four cores or on a loaded machine, for 17 to 45 minutes. Growth
+is a least-squares slope from cycle 200 on, and ranges are over the three nodes. The last three rows send
+new queries in every round.
+
+| Variant | Cycles | Node's heap, KiB per cycle | Controller's | Node at cycle 350: heap, anonymous MiB |
+| --- | --- | --- | --- | --- |
+| As it was | 1,022 | 1.7 to 2.1 | 0.8 | 11.6, 30 to 33 |
+| `glibc.malloc.tcache_count=0` | 591 | 0.9 to 1.6 | -0.1 | 8.0, 27 to 28 |
+| `glibc.malloc.arena_max=1` | 583 | 1.6 to 2.2 | 0.7 | 11.7, 25 to 26 |
+| Both | 498 | 1.0 to 1.6 | 1.3 | 7.7, 21 |
+| `malloc_trim` every 10 s | 501 | 1.6 to 2.4 | 2.7 | 11.6, 27 to 28 |
+| No thread cache | 582 | 1.0 to 2.0 | 0.2 | 8.9, 28 to 29 |
+| No thread cache, with the fix below | 579 | 0.6 to 1.1 | -0.6 | 8.7, 28 |
+| Default allocator, with the fix | 578 | 1.4 to 2.1 | 1.0 | 12.3, 33 to 34 |
+
+A single sample of the controller can be 0.5 MiB high, so its slopes in the two shortest runs are noise.
+A node's heap grew under every allocator setting, so the guess of fragmentation alone was wrong. heaptrack,
+attached for 9 to 14 minutes to processes that were then killed, attributed it:
+
+| Growth | Evidence | Limit | Change |
+| --- | --- | --- | --- |
+| The group cache kept the centroids of unloaded versions | 163 KB after 565 s and about 230 KB after 836 s: 0.6 KB per cycle | A quarter of the list cache, which this soak reaches after about 1,600 cycles | Freed with their version (b8fe0ea) |
+| Pooled scanners and queries | Steps of 0.1 to 0.3 MiB in the heap; after the fix they hold most of what is not a cache | 32 scanners and 64 queries per thread | None. They save allocations on the query path |
+| Connections' output buffers | 0.15 to 0.32 MB | 1 MiB each | None |
+| The sample of distinct queries | 5,000 repeated queries never filled it | 6,000 queries | The soak sends new queries |
+| glibc's thread caches, which `mallinfo2` counts as allocated | 3.6 MiB of a node's heap and 2.6 of the controller's | 7 chunks per size and thread | None |
+| glibc's arenas | One arena saves 4 to 7 MiB. Late in the hour below, two nodes had 5 and 7 secondary arenas of about 3 MiB, the size of the earlier steps | 8 per core | None. Serving threads would share one lock |
+
+After 350 cycles, a worker held 18 KB of what it had allocated in them, and the controller 362 KB, four
+fifths of it gRPC's buffers. One arena and `malloc_trim` lowered resident memory but did not stop its growth.
+
+## Result
+
+One hour at 87ae7a6, with `--vectors 10000 --rate 200` on four cores and tmpfs, and the default allocator:
+1,172 cycles, and all 718,952 queries answered. Cells are the medians of the four quarters, and the slope
+over the second half.
+
+| Resource | 1 | 2 | 3 | 4 | KiB per cycle |
+| --- | --- | --- | --- | --- | --- |
+| Allocated heap of node 0, MiB | 12.72 | 13.79 | 13.97 | 14.04 | 0.2 |
+| Of node 1 | 12.41 | 13.63 | 13.71 | 13.74 | 0.1 |
+| Of node 2 | 12.66 | 13.72 | 13.80 | 13.91 | 0.3 |
+| Of the controller | 4.67 | 4.97 | 5.13 | 5.28 | 0.6 |
+| Anonymous memory of node 0, MiB | 41.7 | 47.8 | 48.7 | 47.8 | -2.7 |
+| Of node 1 | 43.4 | 48.5 | 50.6 | 50.8 | 0.6 |
+| Of node 2 | 37.3 | 40.0 | 40.8 | 43.8 | 8.2 |
+| Of the controller | 22.5 | 23.9 | 24.1 | 23.8 | -0.5 |
+| Of worker 0 | 25.3 | 25.5 | 26.1 | 27.2 | 2.7 |
+| Of worker 1 | 24.7 | 27.1 | 26.6 | 28.0 | 2.3 |
+| Of etcd | 36.9 | 38.6 | 40.5 | 40.9 | 4.2 |
+| etcd's database in use, MiB | 5.1 | 5.7 | 6.9 | 7.0 | -3.0 |
+| Drive space ever written, MiB | 29.4 | 30.2 | 31.1 | 31.5 | 1.6 |
+
+The nodes held 96 extents in all 60 samples. Descriptors (51 for a node), metric series, etcd's keys (212)
+and store entries (93) had the same median in every quarter. The extents' bytes rose by 2.8%, in steps just
+after cycles 26, 105, 210, 420 and 839: each cycle has new ids, and there the largest needs another bit.
+etcd's database alternates between a high and a low value from round to round; its largest value in each
+quarter was 7.4, 8.2, 8.9 and 7.7 MiB.
+
+So extents, objects, descriptors and keys do not grow, but **memory is not strictly flat**. A node's heap
+gains 0.1 to 0.3 KiB per cycle in the second half, and the controller's 0.6, which the runs above attribute
+to the thread caches. Resident memory moves by up to 3 MiB per quarter in the second half while the heap does
+not, which is the arenas' fragmentation. Workers export no heap figure, so only the profile above says that
+their 2 to 3 KiB per cycle are no leak. The nodes are 6 to 16 MiB larger than in the second hour; the
+workload differs, and that was not investigated. No run was longer than an hour.
