@@ -42,16 +42,43 @@ Cluster tests survive the death of a process by design, so a report would not fa
 | TSan | False reports on buffers reused by Arrow's bundled allocator; the script selects the system allocator |
 | TSan | False reports on `arrow::int64()` and `arrow::float64()`, in 12 of 12 new workers that opened Parquet files on several threads. Both are function-local statics, and their disassembly shows the guard's load inside the library. Suppressed by function name |
 | TSan | False reports inside Arrow's CSV reader, whose state one of its threads frees after a reference count that the library decrements. Suppressed |
+| TSan | The first whole run of the unit tests reported more of the same in `TraceTest`: the CSV reader's file and buffers, released by their last owner. Judged false from the stacks, and suppressed. 226 reports in 450 repetitions became 1 in 1,200, between two of Arrow's threads, which is not suppressed |
 | TSan | One report in gRPC's `GracefulGoaway` was seen once, and its stacks were lost. It did not recur in 80 graceful shutdowns under load, and is not suppressed |
-| TSan | False double locks and lock-order inversions, only in processes under libfaketime, which takes `pthread_cond_timedwait` away from TSan. Loading TSan first deadlocks in its allocator. A sanitized binary therefore gets skewed monotonic clocks but a true wall clock |
+| TSan | False double locks and lock-order inversions, only in processes under libfaketime, which takes `pthread_cond_timedwait` away from TSan. Loading TSan first deadlocks in its allocator. See the next section |
 | ASan, by slowing the node | After an oversized request, gRPC also closes unrelated connections until it has freed the buffers |
 
 In 10 minutes each, without seed corpora, the frame, list, manifest and routing fuzzers ran 1.7, 2.1, 7.0
 and 13.3 million inputs and found nothing. After the fix, the file reader fuzzer ran 3.2 million clean.
 
-## The whole cluster suite
+## Clock skew under a sanitizer
 
-At commit aa90922, 216 of the 218 cluster tests passed and 2 were skipped, in 24 minutes under ASan and
-UBSan and in 19 under TSan, on a loaded machine. ASan and UBSan reported nothing. TSan's only reports were
-those in the CSV reader; the test that reads a trace was then repeated with the suppression, and was clean.
-The C++ unit tests were not part of these runs.
+Sanitized binaries at first ran the clock-skew schedule with a true wall clock, which made the test weaker.
+`tests/harness/wall_clock.c` now replaces libfaketime in every build. It is loaded before the sanitizer and
+forwards each call to it. It offsets the reads of the wall clock, and the deadlines of condition variables
+and of the futexes that gRPC waits on through Abseil. File times are not offset. The test reads both offsets
+back from the process: the wall clock's from its log, and the monotonic clock's from `/proc`.
+
+## The whole suite
+
+On 22 to 26 cores of a shared machine, with the unit tests and six cluster tests at a time:
+
+| Commit | Preset | Unit tests | Cluster tests | Minutes | Reports |
+| --- | --- | --- | --- | --- | --- |
+| 87ae7a6 | ASan, UBSan | 729 passed | 237 passed, **1 failed**, 1 skipped | 17 | 0 |
+| 87ae7a6 | TSan | 729 passed | 238 passed, 1 skipped | 19 | 0 |
+| ba9706c | ASan, UBSan | 729 passed | 239 passed, 1 skipped | 15 | 0 |
+| ba9706c | TSan | 729 passed | 239 passed, 1 skipped | 16 | 0 |
+
+The skipped test builds the C++ example, which links no sanitizer's runtime. LeakSanitizer also wrote "Unable
+to get registers from thread" for 11 to 14 processes per run, whose leak check may therefore be incomplete.
+
+The failure was a build that never ended in `test_faults_at_every_point_change_no_list`. The run was a
+background job, and its shell exited while the test had a controller and three workers stopped. They died,
+as a stopped `sleep` did of `SIGHUP` in the same setup. Twelve instrumented repetitions of that test had three
+failures. Two coincided with the exit of their shell too. The third was a fault of the harness: when a takeover
+outlasted the paused commit's 3 s deadline, the proxy raised and never resumed the controller. The commit now
+goes directly to etcd. With a forced delay of 3.5 s, the old harness fails and the new one passes.
+
+Sanitized binaries once had a command timeout of 3,600 s, and now have the usual 600 s. That was decided from
+the tests with large builds, which take at most 188 s under TSan, and overlooked the README's commands. They
+are one script, and their test took 600 s and 549 s under TSan, so it will time out on a slower machine.
