@@ -152,9 +152,16 @@ VMs with high steal were replaced, and the generators were chosen again. My firs
 - **A generator's own VM can ruin a series.** In the fifth row, one had up to 40% steal and missed over a quarter of
   its queries, with or without a pause. Two of the three misses in the last row are on one other generator alone.
 
+A second cluster, at ba9706c, was noisier. With two replicas it missed 0.6% or more at every rate from 4,000 to
+9,000 queries/s, partly on one slow generator. With three and four quieter generators it held 8,000. At 5,600, three kills cost 0.013%,
+0.063% and 0.023%, and ten pauses 0, 0.047, 0.68, 2.0, 0.16, 0.41, 0.048, 0.055, 0.013 and 0.039%. Steal does not
+explain the four misses, since it stayed under 9%. In two of them one generator had nearly all the misses, and in the
+other two the same generator had nearly none. That suggests the network path between particular hosts, and was not
+investigated.
+
 | Option | Outcome |
 | --- | --- |
 | The list cache, which absorbs the most popular query | No clear gain: second row |
 | Busy loops at `SCHED_IDLE` on every core, so that no virtual CPU halts | Steal on the worst VM fell to a third or less, but misses rose from 0.02% to 5% in three alternations. The loops were in another session than the node, so the kernel probably gave them a full share |
-| Three replicas | Removes the effect, for half more drive space and loading time. The manual recommends it for shared hosts; the default stays 2 |
+| Three replicas | Removes the effect of one slow node, for half more drive space and loading time. The manual recommends it for shared hosts; the default stays 2 |
 | Answer from other shards, which overlap the home | Not built. It needs two more round trips, which a hedge at 7 ms barely has, and rarely read groups are in one shard only |
