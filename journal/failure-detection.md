@@ -162,6 +162,6 @@ investigated.
 | Option | Outcome |
 | --- | --- |
 | The list cache, which absorbs the most popular query | No clear gain: second row |
-| Busy loops at `SCHED_IDLE` on every core, so that no virtual CPU halts | Steal on the worst VM fell to a third or less, but misses rose from 0.02% to 5% in three alternations. The loops were in another session than the node, so the kernel probably gave them a full share |
+| Busy loops at `SCHED_IDLE` on every core, so that no virtual CPU halts | Steal on the worst VM fell to a third or less, but misses rose from 0.02% to 5% in three alternations. The loops were in another scheduler autogroup than the node, which probably gave them a full share |
 | Three replicas | Removes the effect of one slow node, for half more drive space and loading time. The manual recommends it for shared hosts; the default stays 2 |
 | Answer from other shards, which overlap the home | Not built. It needs two more round trips, which a hedge at 7 ms barely has, and rarely read groups are in one shard only |
