@@ -100,7 +100,7 @@ void ReplicaCall::AddAttempt(MemberIndex member, Duration penalty,
                              std::span<const MemberIndex> involved_members, TimePoint now) {
   Attempt attempt{.member = member, .penalty = penalty};
   if (member == kLocalMember) {
-    attempt.load = context_.backlog.GetLoad(now);
+    attempt.load = context_.backlog.GetReportedLoad(now);
   } else {
     attempt.peer = context_.peers[member];
     if (attempt.peer == nullptr) return;

@@ -18,17 +18,26 @@ constexpr double kWindowBytes = 64e6;
 constexpr Duration kMaxCompletionGap = milliseconds(2);
 constexpr Duration kDrainedLoad = milliseconds(2);
 constexpr Duration kOverloadDelay = milliseconds(100);
+// Below half of kDefaultSearchTimeout, which is what lasting overload leaves to a queued request.
+constexpr Duration kMaxInteractiveTimeout = milliseconds(250);
+constexpr Duration kInteractiveReportTtl = milliseconds(1000);
 
 }  // namespace
 
-void Backlog::AddBytes(size_t byte_count, TimePoint now) {
-  AdvanceTo(now);
-  pending_bytes_ += byte_count;
+Priority Backlog::RecordRequest(Duration remaining_time, TimePoint now) {
+  if (remaining_time > kMaxInteractiveTimeout) return Priority::kBulk;
+  last_interactive_time_ = now;
+  return Priority::kInteractive;
 }
 
-void Backlog::CompleteBytes(size_t byte_count, TimePoint now) {
+void Backlog::AddBytes(size_t byte_count, Priority priority, TimePoint now) {
   AdvanceTo(now);
-  pending_bytes_ -= byte_count;
+  for (Queue& queue : GetQueues(priority)) queue.pending_bytes += byte_count;
+}
+
+void Backlog::CompleteBytes(size_t byte_count, Priority priority, TimePoint now) {
+  AdvanceTo(now);
+  for (Queue& queue : GetQueues(priority)) queue.pending_bytes -= byte_count;
   window_seconds_ += ToSeconds(std::exchange(time_since_completion_, Duration::zero()));
   window_bytes_ += static_cast<double>(byte_count);
   if (window_bytes_ > kWindowBytes) {
@@ -37,29 +46,41 @@ void Backlog::CompleteBytes(size_t byte_count, TimePoint now) {
   }
 }
 
-void Backlog::DiscardBytes(size_t byte_count, TimePoint now) {
+void Backlog::DiscardBytes(size_t byte_count, Priority priority, TimePoint now) {
   AdvanceTo(now);
-  pending_bytes_ -= byte_count;
+  for (Queue& queue : GetQueues(priority)) queue.pending_bytes -= byte_count;
   // Waiting for lists that never arrived says nothing about the time per byte.
-  if (pending_bytes_ == 0) time_since_completion_ = Duration::zero();
+  if (!HasPendingBytes()) time_since_completion_ = Duration::zero();
 }
 
 Duration Backlog::EstimateServiceTime(size_t byte_count) const {
   return FromSeconds(static_cast<double>(byte_count) * window_seconds_ / window_bytes_);
 }
 
-Duration Backlog::GetLoad(TimePoint now) const {
-  const Duration load = EstimateServiceTime(pending_bytes_);
-  return now - last_drained_time_ > kOverloadDelay ? 2 * load : load;
+Duration Backlog::GetLoad(Priority priority, TimePoint now) const {
+  const Queue& queue = queues_[static_cast<size_t>(priority)];
+  const Duration load = EstimateServiceTime(queue.pending_bytes);
+  return now - queue.last_drained_time > kOverloadDelay ? 2 * load : load;
+}
+
+Duration Backlog::GetReportedLoad(TimePoint now) const {
+  const bool has_interactive_requests = now - last_interactive_time_ <= kInteractiveReportTtl;
+  return GetLoad(has_interactive_requests ? Priority::kInteractive : Priority::kBulk, now);
+}
+
+std::span<Backlog::Queue> Backlog::GetQueues(Priority priority) {
+  return std::span(queues_).subspan(static_cast<size_t>(priority));
 }
 
 void Backlog::AdvanceTo(TimePoint now) {
-  if (pending_bytes_ > 0) {
+  if (HasPendingBytes()) {
     time_since_completion_ =
         std::min(time_since_completion_ + (now - last_event_time_), kMaxCompletionGap);
   }
   last_event_time_ = now;
-  if (EstimateServiceTime(pending_bytes_) <= kDrainedLoad) last_drained_time_ = now;
+  for (Queue& queue : queues_) {
+    if (EstimateServiceTime(queue.pending_bytes) <= kDrainedLoad) queue.last_drained_time = now;
+  }
 }
 
 absl::Status CheckAdmission(Duration load, Duration service_time, Duration remaining_time) {

@@ -9,12 +9,14 @@ namespace {
 
 using std::chrono::microseconds;
 using std::chrono::milliseconds;
+using enum Priority;
 
 constexpr size_t kListBytes = 10'000;
 
 // Completes `list_count` lists, one per `interval`, and returns the time of the last.
 TimePoint CompleteLists(Backlog& backlog, size_t list_count, Duration interval, TimePoint now) {
-  for (size_t i = 0; i < list_count; ++i) backlog.CompleteBytes(kListBytes, now += interval);
+  for (size_t i = 0; i < list_count; ++i)
+    backlog.CompleteBytes(kListBytes, kInteractive, now += interval);
   return now;
 }
 
@@ -22,17 +24,17 @@ TEST(BacklogTest, LearnsTheServiceTimeFromBusyPeriodsOnly) {
   Backlog backlog;
   TimePoint now = Clock::now();
   for (int query = 0; query < 500; ++query) {
-    backlog.AddBytes(100 * kListBytes, now);
+    backlog.AddBytes(100 * kListBytes, kInteractive, now);
     now = CompleteLists(backlog, 100, microseconds(40), now) + std::chrono::seconds(1);
   }
   EXPECT_NEAR(ToMilliseconds(backlog.EstimateServiceTime(100 * kListBytes)), 4, 0.01);
-  EXPECT_EQ(backlog.GetLoad(now), Duration::zero());
+  EXPECT_EQ(backlog.GetLoad(kInteractive, now), Duration::zero());
 }
 
 TEST(BacklogTest, IgnoresAPauseOfTheProcess) {
   Backlog backlog;
   const TimePoint start_time = Clock::now();
-  backlog.AddBytes(1001 * kListBytes, start_time);
+  backlog.AddBytes(1001 * kListBytes, kInteractive, start_time);
   const TimePoint now = CompleteLists(backlog, 1000, microseconds(10), start_time);
   CompleteLists(backlog, 1, std::chrono::seconds(30), now);
   EXPECT_LT(backlog.EstimateServiceTime(kListBytes), microseconds(15));
@@ -42,10 +44,10 @@ TEST(BacklogTest, IgnoresTheWaitForAStalledDrive) {
   Backlog backlog;
   TimePoint now = Clock::now();
   for (int query = 0; query < 100; ++query) {
-    backlog.AddBytes(kListBytes, now);
-    backlog.DiscardBytes(kListBytes, now += milliseconds(10));
+    backlog.AddBytes(kListBytes, kInteractive, now);
+    backlog.DiscardBytes(kListBytes, kInteractive, now += milliseconds(10));
   }
-  backlog.AddBytes(kListBytes, now);
+  backlog.AddBytes(kListBytes, kInteractive, now);
   CompleteLists(backlog, 1, microseconds(10), now);
   EXPECT_NEAR(ToMilliseconds(backlog.EstimateServiceTime(100 * kListBytes)), 1, 0.01);
 }
@@ -53,16 +55,44 @@ TEST(BacklogTest, IgnoresTheWaitForAStalledDrive) {
 TEST(BacklogTest, DoublesTheLoadOnlyWhileTheQueueDoesNotDrain) {
   Backlog backlog;
   TimePoint now = Clock::now();
-  backlog.AddBytes(1000 * kListBytes, now);
-  EXPECT_NEAR(ToMilliseconds(backlog.GetLoad(now)), 10, 0.01);
+  backlog.AddBytes(1000 * kListBytes, kInteractive, now);
+  EXPECT_NEAR(ToMilliseconds(backlog.GetLoad(kInteractive, now)), 10, 0.01);
 
-  backlog.AddBytes(20'000 * kListBytes, now);
+  backlog.AddBytes(20'000 * kListBytes, kInteractive, now);
   now = CompleteLists(backlog, 20'000, microseconds(10), now);
-  EXPECT_NEAR(ToMilliseconds(backlog.GetLoad(now)), 20, 0.01);
+  EXPECT_NEAR(ToMilliseconds(backlog.GetLoad(kInteractive, now)), 20, 0.01);
 
-  backlog.DiscardBytes(1000 * kListBytes, now);
-  backlog.AddBytes(1000 * kListBytes, now);
-  EXPECT_NEAR(ToMilliseconds(backlog.GetLoad(now)), 10, 0.01);
+  backlog.DiscardBytes(1000 * kListBytes, kInteractive, now);
+  backlog.AddBytes(1000 * kListBytes, kInteractive, now);
+  EXPECT_NEAR(ToMilliseconds(backlog.GetLoad(kInteractive, now)), 10, 0.01);
+}
+
+TEST(BacklogTest, BulkListsDelayOnlyBulkRequests) {
+  Backlog backlog;
+  TimePoint now = Clock::now();
+  backlog.AddBytes(5000 * kListBytes, kBulk, now);
+  backlog.AddBytes(100 * kListBytes, kInteractive, now);
+  EXPECT_NEAR(ToMilliseconds(backlog.GetLoad(kInteractive, now)), 1, 0.01);
+  EXPECT_NEAR(ToMilliseconds(backlog.GetLoad(kBulk, now)), 51, 0.01);
+
+  backlog.AddBytes(100 * kListBytes, kInteractive, now += milliseconds(200));
+  EXPECT_NEAR(ToMilliseconds(backlog.GetLoad(kInteractive, now)), 2, 0.01);
+  EXPECT_NEAR(ToMilliseconds(backlog.GetLoad(kBulk, now)), 104, 0.01);
+
+  backlog.DiscardBytes(200 * kListBytes, kInteractive, now);
+  backlog.DiscardBytes(5000 * kListBytes, kBulk, now);
+  EXPECT_EQ(backlog.GetLoad(kBulk, now), Duration::zero());
+}
+
+TEST(BacklogTest, ReportsBulkListsOnlyWithoutRecentInteractiveRequests) {
+  Backlog backlog;
+  const TimePoint now = Clock::now();
+  backlog.AddBytes(5000 * kListBytes, backlog.RecordRequest(std::chrono::seconds(1), now), now);
+  EXPECT_NEAR(ToMilliseconds(backlog.GetReportedLoad(now)), 50, 0.01);
+
+  EXPECT_EQ(backlog.RecordRequest(milliseconds(20), now), kInteractive);
+  EXPECT_EQ(backlog.GetReportedLoad(now), Duration::zero());
+  EXPECT_GT(backlog.GetReportedLoad(now + std::chrono::seconds(2)), milliseconds(50));
 }
 
 TEST(CheckAdmissionTest, RefusesOnlyWorkThatQueueingWouldMakeLate) {

@@ -83,6 +83,8 @@ struct ShardScope {
   // A peer that has cached the blocks, and is asked before the replicas.
   std::optional<MemberIndex> preferred_member;
   TimePoint deadline;
+  // Of the lists that this node reads for it.
+  Priority priority = Priority::kBulk;
   bool is_background = false;
 };
 

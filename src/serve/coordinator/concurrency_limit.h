@@ -1,6 +1,9 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
+
+#include <absl/status/status.h>
 
 #include "util/clock.h"
 
@@ -8,27 +11,43 @@ namespace flashvec {
 
 // Limits a coordinator's running queries when many of them are slow. A Backlog predicts overload of
 // the drives and the scan, but does not see queues elsewhere, such as in the network. Without this
-// limit, such a queue grows until every query times out; see journal/admission-control.md. Not
-// thread-safe.
+// limit, such a queue grows until every query times out; see journal/admission-control.md.
+//
+// A query is slow relative to its timeout, so each power of two of the timeout has its own count
+// and limit: a client whose timeout is too short limits only queries like its own. Not thread-safe.
 class ConcurrencyLimit {
  public:
   static constexpr size_t kMinLimit = 4;
   static constexpr size_t kMaxLimit = 1024;
 
-  size_t limit() const { return limit_; }
+  // Counts a query as running, or returns RESOURCE_EXHAUSTED.
+  absl::Status AcquireSlot(Duration timeout, TimePoint now);
 
-  // Records an admitted query that ended, with any result, after `elapsed` of its `timeout`, as one
-  // of `running_count` running queries.
-  void RecordQuery(Duration elapsed, Duration timeout, size_t running_count);
+  // Records that a query with a slot ended, with any result, after `elapsed` of its `timeout`.
+  void ReleaseSlot(Duration timeout, Duration elapsed, TimePoint now);
 
  private:
-  size_t limit_ = kMaxLimit;
-  // Consecutive, up to the previous window.
-  size_t slow_window_count_ = 0;
-  // Of the current window.
-  size_t query_count_ = 0;
-  size_t slow_count_ = 0;
-  size_t max_running_count_ = 0;
+  struct Window {
+    size_t query_count = 0;
+    size_t slow_count = 0;
+    size_t max_running_count = 0;
+  };
+
+  struct TimeoutClass {
+    size_t running_count = 0;
+    size_t limit = kMaxLimit;
+    TimePoint last_slow_time;
+    // Consecutive, up to the previous window.
+    size_t slow_window_count = 0;
+    Window window;
+
+    void FinishWindow();
+  };
+
+  TimeoutClass& GetTimeoutClass(Duration timeout);
+
+  // Indexed by the bit width of the timeout in milliseconds.
+  std::array<TimeoutClass, 17> timeout_classes_;
 };
 
 }  // namespace flashvec

@@ -39,6 +39,7 @@ class Coordinator::Query final : private TickListener {
         coordinator_(coordinator) {}
 
   bool IsBackground() const { return options.audit_model != nullptr; }
+  Duration GetTimeout() const { return options.deadline - arrival_time; }
 
   // Tries to start the query again on the next tick.
   void Postpone() { StartTicks(); }
@@ -57,6 +58,7 @@ class Coordinator::Query final : private TickListener {
   SearchCallback on_done;
   TimePoint arrival_time;
   const VersionData* version = nullptr;  // Pinned by `execution`.
+  Priority priority = Priority::kBulk;
   bool is_unplanned = false;
   QueryExecution execution;
 
@@ -84,6 +86,7 @@ Coordinator::QueryId Coordinator::Search(v1::SearchRequest request, SearchOption
   query.options = std::move(options);
   query.options.deadline =
       ComputeDeadline(query.request, query.options.deadline, query.arrival_time);
+  query.priority = context_.backlog.RecordRequest(query.GetTimeout(), query.arrival_time);
   query.on_done = std::move(on_done);
   StartQuery(query, query.arrival_time);
   return id;
@@ -106,12 +109,11 @@ std::unique_ptr<Coordinator::Query> Coordinator::AcquireQuery() {
 
 // `query` stays alive, because its own methods may be on the stack.
 void Coordinator::ReleaseQuery(Query& query) {
-  const bool was_admitted = query.version != nullptr;
-  if (was_admitted && !query.IsBackground()) {
-    concurrency_limit_.RecordQuery(Clock::now() - query.arrival_time,
-                                   query.options.deadline - query.arrival_time, queries_.size());
+  if (const bool was_admitted = query.version != nullptr; was_admitted) {
+    const TimePoint now = Clock::now();
+    concurrency_limit_.ReleaseSlot(query.GetTimeout(), now - query.arrival_time, now);
   }
-  if (std::exchange(query.is_unplanned, false)) --unplanned_count_;
+  SetUnplanned(query, false);
   query.Reset();
   if (idle_queries_.size() == kMaxIdleQueryCount) idle_queries_.erase(idle_queries_.begin());
   idle_queries_.push_back(std::move(queries_.extract(query.id).mapped()));
@@ -131,22 +133,21 @@ absl::StatusOr<PinnedVersion> Coordinator::PinVersion(const v1::SearchRequest& r
 
 // Judges by this thread's load alone, so that a refusal costs no routing. Each shard's load is
 // checked once the lists are chosen.
-absl::Status Coordinator::Admit(const Query& query, TimePoint now) const {
-  if (queries_.size() > concurrency_limit_.limit()) {
-    return absl::ResourceExhaustedError(
-        absl::StrFormat("overloaded: %d queries are running", queries_.size() - 1));
-  }
+absl::Status Coordinator::Admit(const Query& query, TimePoint now) {
   const Backlog& backlog = context_.backlog;
+  const int unplanned_count =
+      query.priority == Priority::kInteractive ? unplanned_interactive_count_ : unplanned_count_;
   const Duration query_time = backlog.EstimateServiceTime(static_cast<size_t>(mean_query_bytes_));
-  const Duration load = backlog.GetLoad(now) + query_time * unplanned_count_;
-  return CheckAdmission(load, query_time, query.options.deadline - now);
+  const Duration load = backlog.GetLoad(query.priority, now) + query_time * unplanned_count;
+  RETURN_IF_ERROR(CheckAdmission(load, query_time, query.options.deadline - now));
+  return concurrency_limit_.AcquireSlot(query.GetTimeout(), now);
 }
 
 void Coordinator::StartQuery(Query& query, TimePoint now) {
   absl::StatusOr<PinnedVersion> pinned = PinVersion(query.request, now);
   // A node is usually only milliseconds behind. The wait leaves the client time for another node.
   if (absl::IsUnavailable(pinned.status()) && queries_.size() <= ConcurrencyLimit::kMaxLimit &&
-      now - query.arrival_time < (query.options.deadline - query.arrival_time) / 4) {
+      now - query.arrival_time < query.GetTimeout() / 4) {
     return query.Postpone();
   }
   absl::Status status = pinned.status();
@@ -155,8 +156,7 @@ void Coordinator::StartQuery(Query& query, TimePoint now) {
   if (!status.ok()) return FinishQuery(query, std::move(status));
 
   query.version = &pinned->data();
-  query.is_unplanned = !query.IsBackground();
-  unplanned_count_ += query.is_unplanned ? 1 : 0;
+  SetUnplanned(query, !query.IsBackground());
   query.execution.Start({.pinned = *std::move(pinned),
                          .probe_model = query.IsBackground() ? query.options.audit_model.get()
                                                              : &query.version->probe_model(),
@@ -165,9 +165,16 @@ void Coordinator::StartQuery(Query& query, TimePoint now) {
                          .is_background = query.IsBackground()});
 }
 
+void Coordinator::SetUnplanned(Query& query, bool is_unplanned) {
+  if (std::exchange(query.is_unplanned, is_unplanned) == is_unplanned) return;
+  const int change = is_unplanned ? 1 : -1;
+  unplanned_count_ += change;
+  if (query.priority == Priority::kInteractive) unplanned_interactive_count_ += change;
+}
+
 void Coordinator::RecordPlan(Query& query, size_t byte_count) {
-  if (!std::exchange(query.is_unplanned, false)) return;
-  --unplanned_count_;
+  if (!query.is_unplanned) return;
+  SetUnplanned(query, false);
   mean_query_bytes_ += (static_cast<double>(byte_count) - mean_query_bytes_) / 64;
 }
 

@@ -42,8 +42,9 @@ class Coordinator {
   std::unique_ptr<Query> AcquireQuery();
   void ReleaseQuery(Query& query);
   absl::StatusOr<PinnedVersion> PinVersion(const v1::SearchRequest& request, TimePoint now) const;
-  absl::Status Admit(const Query& query, TimePoint now) const;
+  absl::Status Admit(const Query& query, TimePoint now);
   void StartQuery(Query& query, TimePoint now);
+  void SetUnplanned(Query& query, bool is_unplanned);
   void RecordPlan(Query& query, size_t byte_count);
   void FinishQuery(Query& query, absl::Status status);
 
@@ -60,7 +61,8 @@ class Coordinator {
   QueryId last_query_id_ = 0;
 
   // Admitted queries whose lists are not yet chosen, and so not yet in any backlog.
-  size_t unplanned_count_ = 0;
+  int unplanned_count_ = 0;
+  int unplanned_interactive_count_ = 0;
   double mean_query_bytes_ = 0;
 };
 

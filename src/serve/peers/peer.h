@@ -22,7 +22,7 @@ class Peer final : public ShardEndpoint {
 
   const std::string& address() const { return channel_->address(); }
 
-  // The peer's last reported Backlog::GetLoad, discounted for the age of the report.
+  // The peer's last Backlog::GetReportedLoad, discounted for the age of the report.
   Duration EstimateLoad(TimePoint now) const;
   bool AreDrivesStalled() const { return HasStalledDrivesFlag(channel_->GetLoad()); }
 

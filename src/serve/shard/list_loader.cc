@@ -1,6 +1,7 @@
 #include "serve/shard/list_loader.h"
 
 #include <functional>
+#include <utility>
 
 #include <absl/strings/str_format.h>
 
@@ -12,7 +13,7 @@ namespace flashvec {
 
 ListLoader::~ListLoader() {
   if (batch_id_) context_.drive_reader->Cancel(*batch_id_);
-  if (backlog_bytes_ > 0) context_.backlog.DiscardBytes(backlog_bytes_, Clock::now());
+  DiscardBacklogBytes();
 }
 
 absl::Status ListLoader::Start(std::span<const uint64_t> list_ids, bool may_fetch) {
@@ -50,7 +51,7 @@ absl::Status ListLoader::Start(std::span<const uint64_t> list_ids, bool may_fetc
                    }));
   if (!scope_.is_background) {
     backlog_bytes_ = list_ids.size() * list_bytes;
-    context_.backlog.AddBytes(backlog_bytes_, now);
+    context_.backlog.AddBytes(backlog_bytes_, scope_.priority, now);
   }
   return absl::OkStatus();
 }
@@ -82,7 +83,7 @@ void ListLoader::HandleBatchEnd(absl::Status status, const ReadCost& cost) {
     DeliverCachedLists();
     if (!missing_indices_.empty()) {
       // Waiting for another node is not this node's load.
-      context_.backlog.DiscardBytes(std::exchange(backlog_bytes_, 0), Clock::now());
+      DiscardBacklogBytes();
       return;
     }
   }
@@ -121,7 +122,12 @@ void ListLoader::Deliver(size_t index, std::string_view list, std::string_view n
   consumer_.ConsumeList(index, list, next_data);
   if (scope_.is_background) return;
   backlog_bytes_ -= list.size();
-  context_.backlog.CompleteBytes(list.size(), now);
+  context_.backlog.CompleteBytes(list.size(), scope_.priority, now);
+}
+
+void ListLoader::DiscardBacklogBytes() {
+  if (backlog_bytes_ == 0) return;
+  context_.backlog.DiscardBytes(std::exchange(backlog_bytes_, 0), scope_.priority, Clock::now());
 }
 
 }  // namespace flashvec

@@ -55,6 +55,7 @@ class ListLoader {
   absl::Status FetchMissingLists();
   void Deliver(size_t index, std::string_view list, std::string_view next_data, TimePoint now);
   void DeliverCachedLists();
+  void DiscardBacklogBytes();
 
   ThreadContext& context_;
   const ShardScope& scope_;

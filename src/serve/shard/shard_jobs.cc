@@ -127,7 +127,7 @@ class ScanListsJob final : public JobBase, private ListConsumer {
  private:
   absl::Status Admit() {
     const TimePoint now = Clock::now();
-    const Duration load = context.backlog.GetLoad(now);
+    const Duration load = context.backlog.GetLoad(scope.priority, now);
     const Duration service_time = context.backlog.EstimateServiceTime(
         request.block_ids_size() * scope.data().codec().list_bytes());
     absl::Status status = CheckAdmission(load, service_time, scope.deadline - now);

@@ -78,11 +78,12 @@ absl::StatusOr<ShardScope> ShardService::Validate(const Request& request) {
         "query has dimension %d and limit is %d; expected dimension %d and a positive limit",
         message.query_size(), message.limit(), dimension));
   }
-  return ShardScope{
-      .pinned = {.view = context_.view, .index = index, .version = version},
-      .shard = message.shard(),
-      .deadline = request.arrival_time + std::chrono::microseconds(message.timeout_us()),
-      .is_background = message.is_background()};
+  const Duration timeout = std::chrono::microseconds(message.timeout_us());
+  return ShardScope{.pinned = {.view = context_.view, .index = index, .version = version},
+                    .shard = message.shard(),
+                    .deadline = request.arrival_time + timeout,
+                    .priority = context_.backlog.RecordRequest(timeout, request.arrival_time),
+                    .is_background = message.is_background()};
 }
 
 void ShardService::Execute(RequestId id) {

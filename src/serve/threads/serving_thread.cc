@@ -79,7 +79,7 @@ void ServingThread::Stop() {
 
 uint32_t ServingThread::GetLoadWord() {
   const TimePoint now = Clock::now();
-  return EncodeLoadWord(context_.backlog.GetLoad(now), context_.AreDrivesStalled(now));
+  return EncodeLoadWord(context_.backlog.GetReportedLoad(now), context_.AreDrivesStalled(now));
 }
 
 void ServingThread::InstallView(std::shared_ptr<const ServingView> view) {

@@ -10,6 +10,7 @@
 #include <gmock/gmock.h>
 
 #include "rpc/native/rpc_channel.h"
+#include "serve/coordinator/concurrency_limit.h"
 #include "serve/testing/built_version.h"
 #include "serve/testing/in_process_node.h"
 #include "storage/objects/store_index_source.h"
@@ -313,6 +314,32 @@ TEST_F(QueryPathTest, RefusesAnOverloadAndThenRecovers) {
   EXPECT_GT(refused_count, 0);
   EXPECT_LT(refused_count, searches.size());
   ExpectReferenceAnswer(MakeRequest(0, 10));
+}
+
+TEST_F(QueryPathTest, AdmitsABurstAfterQueriesWhoseTimeoutIsTooShort) {
+  StartNodes();
+  for (size_t row = 0; row < 200; ++row) {
+    Search(MakeRequest(row, 3000, /*timeout_us=*/50)).IgnoreError();
+  }
+  nodes_[0]->Pause();
+  std::vector<std::future<absl::StatusOr<v1::SearchResponse>>> searches(100);
+  for (auto& search : searches) search = nodes_[0]->StartSearch(MakeRequest(0, 10));
+  nodes_[0]->Resume();
+  for (auto& search : searches) EXPECT_OK(search.get());
+}
+
+TEST_F(QueryPathTest, AdmitsAnInteractiveQueryBehindBulkQueries) {
+  StartNodes();
+  ExpectReferenceAnswer(MakeRequest(0, 3000));
+  nodes_[0]->Pause();
+  std::vector<std::future<absl::StatusOr<v1::SearchResponse>>> bulk_searches(
+      ConcurrencyLimit::kMaxLimit);
+  for (auto& search : bulk_searches) search = nodes_[0]->StartSearch(MakeRequest(0, 3000));
+  auto search = nodes_[0]->StartSearch(MakeRequest(0, 10, /*timeout_us=*/20'000));
+  nodes_[0]->Resume();
+  // Whether it also meets its deadline depends on the machine.
+  EXPECT_NE(search.get().status().code(), StatusCode::kResourceExhausted);
+  for (auto& bulk_search : bulk_searches) EXPECT_OK(bulk_search.get());
 }
 
 // One node with two threads, whose searches all arrive on one connection to thread 0. They require
