@@ -111,13 +111,6 @@ absl::Status Drive::Read(uint64_t offset, std::span<char> buffer) {
   return is_complete ? absl::OkStatus() : CreateReadError(offset, buffer.size(), result);
 }
 
-absl::Status Drive::Sync() {
-  if (::fdatasync(descriptor()) == 0) return absl::OkStatus();
-  const int error_number = errno;
-  AddStatistics({.error_count = 1});
-  return absl::ErrnoToStatus(error_number, absl::StrCat("drive ", path_.string(), ": cannot sync"));
-}
-
 absl::Status Drive::CreateReadError(uint64_t offset, size_t byte_count, int64_t result) const {
   return absl::DataLossError(absl::StrCat(
       "drive ", path_.string(), ": cannot read ", byte_count, " bytes at offset ", offset, ": ",

@@ -46,7 +46,6 @@ class Drive {
   // Blocking transfers that bypass the limiter. `buffer` is page-aligned.
   absl::Status Write(uint64_t offset, std::span<const char> buffer);
   absl::Status Read(uint64_t offset, std::span<char> buffer);
-  absl::Status Sync();
 
   // Describes a read whose `result`, a byte count or a negated errno, is not `byte_count`.
   absl::Status CreateReadError(uint64_t offset, size_t byte_count, int64_t result) const;

@@ -98,12 +98,6 @@ absl::Status DriveArray::ReadBlocks(std::span<const DriveLocation> locations,
       });
 }
 
-absl::Status DriveArray::Sync() {
-  absl::Status status;
-  for (const auto& drive : drives_) status.Update(drive->Sync());
-  return status;
-}
-
 void DriveArray::SetExtraLatency(uint32_t drive, Duration latency) {
   drives_.at(drive)->limiter().SetExtraLatency(latency);
 }

@@ -79,9 +79,6 @@ class DriveArray {
   // The inverse of WriteBlocks.
   absl::Status ReadBlocks(std::span<const DriveLocation> locations, std::span<char> blocks);
 
-  // Makes completed writes durable.
-  absl::Status Sync();
-
   // True if a query read the array within the last 200 ms.
   bool AreQueriesActive() const;
 

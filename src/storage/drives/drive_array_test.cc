@@ -28,7 +28,6 @@ TEST(DriveArrayTest, StripedBlocksSurviveReopening) {
         ExtentAllocator(drives->GetCapacities()).Allocate(200, 3 * kPage).value();
     const std::string blocks = TestDrives::GetInitialBytes({}, 200 * 3 * kPage);
     ASSERT_OK(drives->WriteBlocks(extent.LocateRange(0, 200), blocks));
-    ASSERT_OK(drives->Sync());
     const auto block_count =
         std::ranges::count(extent.LocateRange(0, 200), 0, &DriveLocation::drive);
     EXPECT_EQ(drives->GetStatistics()[0].bytes_written, block_count * 3 * kPage);
