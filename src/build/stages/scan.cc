@@ -131,8 +131,9 @@ absl::Status RunPinTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const pb::Snapshot snapshot, spec.has_base_manifest()
                                                     ? ReadBaseSnapshot(spec, context.store())
                                                     : PinSnapshot(spec, context.store(), warnings));
-  for (const std::string& warning : warnings)
+  for (const std::string& warning : warnings) {
     context.summary().add_warnings(SanitizeMessage(warning));
+  }
   if (snapshot.vector_count() < spec.min_vector_count()) {
     return absl::FailedPreconditionError(absl::StrCat(
         "the input has ", snapshot.vector_count(), " rows, fewer than the required ",

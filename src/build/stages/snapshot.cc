@@ -84,8 +84,9 @@ absl::StatusOr<std::vector<std::string>> ExpandInputs(const pb::BuildSpec& spec,
 void WarnIfTableLacksIds(const pb::Snapshot& snapshot, std::vector<std::string>& warnings) {
   const std::string& uri = snapshot.files(0).file().uri();
   const FileFormat format = GetFileFormat(uri).value();
-  if (snapshot.has_ids() || (format != FileFormat::kParquet && format != FileFormat::kJsonLines))
+  if (snapshot.has_ids() || (format != FileFormat::kParquet && format != FileFormat::kJsonLines)) {
     return;
+  }
   warnings.push_back(absl::StrCat(
       uri, " has no column 'id', so the ids are row indices; --id-column selects another column"));
 }
