@@ -137,6 +137,28 @@ def test_admin_client_manages_versions_and_the_denylist(cluster, input_directory
     wait_until(lambda: [index.name for index in admin.get_status().indexes] == ["items"])
 
 
+def test_admin_client_cancels_only_an_unfinished_build(start_cluster, input_directory):
+    cluster = start_cluster(nodes=1, workers=0)
+    admin = cluster.connect_admin()
+    cancelled_version, published_version = (
+        admin.start_build("items", input_directory / "vectors.npy", "l2", **BUILD_OPTIONS).version
+        for _ in range(2)
+    )
+
+    build = admin.cancel_build("items", cancelled_version)
+    assert build.version == cancelled_version
+    assert build.state == build_service_pb2.BUILD_STATE_CANCELLED
+    with pytest.raises(flashvec.CancelledError, match="was cancelled"):
+        admin.wait_for_build("items", cancelled_version)
+
+    cluster.start(workers=1)
+    admin.wait_for_build("items", published_version)
+    with pytest.raises(flashvec.FailedPreconditionError, match="cannot be cancelled"):
+        admin.cancel_build("items", published_version)
+    with pytest.raises(flashvec.NotFoundError):
+        admin.cancel_build("items", published_version + 1)
+
+
 def test_client_fails_over_from_paused_and_dead_nodes(cluster):
     client = cluster.connect()
     expected_ids = client.search("items", VECTORS[0], 10, timeout=TIMEOUT).ids
