@@ -13,16 +13,19 @@ namespace {
 namespace etcd = etcdserverpb;
 using Retry = EtcdEndpoints::Retry;
 
+constexpr char kRegressionMessage[] = "etcd has returned to an earlier revision";
 constexpr int64_t kEntriesPerPage = 2000;
 // The default of etcd's --max-request-bytes, less the header of a Raft entry.
 constexpr size_t kMaxTransactionBytes = (1536 << 10) - 64;
 
-absl::StatusOr<etcd::RangeResponse> ReadRange(EtcdEndpoints& endpoints,
+absl::StatusOr<etcd::RangeResponse> ReadRange(EtcdEndpoints& endpoints, RevisionTracker& revisions,
                                               const etcd::RangeRequest& request) {
+  const RevisionTracker::State state_at_request = revisions.GetState();
   etcd::RangeResponse response;
   RETURN_IF_ERROR(endpoints.Call(Retry::kAlways, [&](const EtcdMember& member, auto& context) {
     return member.kv->Range(&context, request, &response);
   }));
+  revisions.RecordRevision(state_at_request, response.header().revision());
   return response;
 }
 
@@ -81,7 +84,7 @@ EtcdClient::~EtcdClient() = default;
 absl::StatusOr<std::optional<EtcdEntry>> EtcdClient::Get(std::string_view key) {
   etcd::RangeRequest request;
   request.set_key(absl::StrCat(key_prefix_, key));
-  ASSIGN_OR_RETURN(etcd::RangeResponse response, ReadRange(*endpoints_, request));
+  ASSIGN_OR_RETURN(etcd::RangeResponse response, ReadRange(*endpoints_, revisions_, request));
   if (response.entries().empty()) return std::nullopt;
   return ToEntry(std::move(*response.mutable_entries(0)), key_prefix_);
 }
@@ -93,7 +96,7 @@ absl::StatusOr<EtcdRange> EtcdClient::GetPrefix(std::string_view prefix) {
   request.set_limit(kEntriesPerPage);
   EtcdRange range;
   while (true) {
-    absl::StatusOr<etcd::RangeResponse> page = ReadRange(*endpoints_, request);
+    absl::StatusOr<etcd::RangeResponse> page = ReadRange(*endpoints_, revisions_, request);
     if (absl::IsOutOfRange(page.status())) {
       return absl::UnavailableError(
           absl::StrCat("etcd compacted revision ", range.revision, " during a paged read"));
@@ -139,11 +142,16 @@ absl::StatusOr<EtcdRevision> EtcdClient::Commit(const EtcdTransaction& transacti
                      kMaxTransactionBytes));
   }
 
+  const RevisionTracker::State state_at_request = revisions_.GetState();
+  if (fence && HasRegressedSince(*fence)) return absl::PermissionDeniedError(kRegressionMessage);
   etcd::TxnResponse response;
   RETURN_IF_ERROR(
       endpoints_->Call(Retry::kUnlessSent, [&](const EtcdMember& member, auto& context) {
         return member.kv->Txn(&context, request, &response);
       }));
+  revisions_.RecordRevision(state_at_request, response.header().revision());
+  // The writes may have been applied to a snapshot, whose records the next term replaces.
+  if (fence && HasRegressedSince(*fence)) return absl::UnavailableError(kRegressionMessage);
   if (response.succeeded()) return response.header().revision();
   if (fence && HasTermEnded(*fence, response)) {
     return absl::PermissionDeniedError("this controller is no longer the leader");

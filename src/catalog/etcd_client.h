@@ -13,6 +13,7 @@
 #include <absl/status/statusor.h>
 #include <absl/strings/str_cat.h>
 
+#include "catalog/revision_tracker.h"
 #include "rpc/security.h"
 #include "util/clock.h"
 
@@ -29,7 +30,6 @@ struct EtcdOptions {
   Duration request_timeout = std::chrono::seconds(3);
 };
 
-using EtcdRevision = int64_t;
 using EtcdLeaseId = int64_t;
 
 struct EtcdEntry {
@@ -54,10 +54,13 @@ struct EtcdRange {
   std::vector<EtcdEntry> entries;
 };
 
-// Identifies one term of leadership: it lasts while `key` exists with this `create_revision`.
+// Identifies one term of leadership: it lasts while `key` exists with this `create_revision` and
+// EtcdClient::GetRegressionCount returns `regression_count`. The key alone is insufficient, because
+// a snapshot of etcd may contain it.
 struct LeaderFence {
   std::string key;
   EtcdRevision create_revision = 0;
+  uint64_t regression_count = 0;
 };
 
 // Writes that are applied atomically if all conditions hold. etcd's default limits are 128
@@ -130,6 +133,13 @@ class EtcdClient {
   // Discards the history before `revision`, of all keys in etcd. OK if already discarded.
   absl::Status Compact(EtcdRevision revision);
 
+  // How often a read or a commit has found etcd at a lower revision than this client or one of its
+  // watchers had seen, which means that etcd restarted empty or from a snapshot.
+  uint64_t GetRegressionCount() const { return revisions_.GetState().regression_count; }
+  bool HasRegressedSince(const LeaderFence& fence) const {
+    return GetRegressionCount() != fence.regression_count;
+  }
+
  private:
   friend class EtcdWatcher;
 
@@ -137,6 +147,7 @@ class EtcdClient {
 
   const std::string key_prefix_;
   const std::unique_ptr<EtcdEndpoints> endpoints_;
+  RevisionTracker revisions_;
 };
 
 }  // namespace flashvec

@@ -1,6 +1,7 @@
 #include "catalog/etcd_client.h"
 
 #include <csignal>
+#include <filesystem>
 #include <map>
 #include <mutex>
 
@@ -174,6 +175,73 @@ TEST(EtcdQuotaTest, FullDatabaseIsUnavailableForWritesAndStillReadable) {
 TEST(EtcdOptionsTest, RejectsEmptyEndpointList) {
   EXPECT_THAT(EtcdClient::Create({}, *Security::CreateLoopbackOnly()),
               IsError(StatusCode::kInvalidArgument, "endpoints"));
+}
+
+// The snapshot holds the term of `leadership_`, so etcd itself accepts that fence after a restore.
+class EtcdSnapshotTest : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK_AND_ASSIGN(leadership_, Leadership::TryAcquire(*client_, "leader", kLongTtl));
+    server_.KillMember(0);
+    std::filesystem::copy(server_.GetDataDirectory(0), snapshot_directory_.path() / "data",
+                          std::filesystem::copy_options::recursive);
+    StartServer();
+    ASSERT_TRUE(WaitUntil([&] { return CommitFencedWrite().ok(); }));
+  }
+
+  void RestoreSnapshot() {
+    server_.KillMember(0);
+    std::filesystem::remove_all(server_.GetDataDirectory(0));
+    std::filesystem::rename(snapshot_directory_.path() / "data", server_.GetDataDirectory(0));
+    StartServer();
+  }
+
+  void StartServer() {
+    server_.StartMember(0);
+    ASSERT_TRUE(WaitUntil([&] { return other_client_->Get("key").ok(); }));
+  }
+
+  absl::Status CommitFencedWrite() {
+    return client_->Commit(EtcdTransaction().IfLeader(leadership_->fence()).Put("key", "value"))
+        .status();
+  }
+
+  EtcdServer server_;
+  TemporaryDirectory snapshot_directory_;
+  const std::unique_ptr<EtcdClient> client_ = server_.CreateClient();
+  const std::unique_ptr<EtcdClient> other_client_ = server_.CreateClient();
+  std::unique_ptr<Leadership> leadership_;
+};
+
+TEST_F(EtcdSnapshotTest, AWriteToTheSnapshotIsNotAcknowledgedAndEndsTheTerm) {
+  ASSERT_OK(CommitFencedWrite());
+  RestoreSnapshot();
+  ASSERT_TRUE(WaitUntil([&] {
+    EXPECT_EQ(CommitFencedWrite().code(), StatusCode::kUnavailable);
+    return client_->HasRegressedSince(leadership_->fence());
+  }));
+  EXPECT_THAT(CommitFencedWrite(), IsError(StatusCode::kPermissionDenied, "earlier revision"));
+
+  leadership_.reset();
+  ASSERT_OK_AND_ASSIGN(leadership_, Leadership::TryAcquire(*client_, "leader", kLongTtl));
+  EXPECT_OK(CommitFencedWrite());
+}
+
+TEST_F(EtcdSnapshotTest, AReadOfTheSnapshotSucceedsAndEndsTheTerm) {
+  RestoreSnapshot();
+  ASSERT_TRUE(WaitUntil([&] { return client_->Get("key").ok(); }));
+  EXPECT_THAT(CommitFencedWrite(), IsError(StatusCode::kPermissionDenied, "earlier revision"));
+  EXPECT_FALSE(client_->Get("key").value().has_value());
+  EXPECT_EQ(client_->GetRegressionCount(), 1);
+}
+
+TEST_F(EtcdSnapshotTest, AWatcherDetectsTheRegressionAndDeliversTheSnapshot) {
+  const std::unique_ptr<EtcdClient> watching_client = server_.CreateClient();
+  WatchedEntries entries(*watching_client, "key");
+  ASSERT_TRUE(entries.WaitUntilEqual({{"key", "value"}}));
+  RestoreSnapshot();
+  ASSERT_TRUE(entries.WaitUntilEqual({}));
+  EXPECT_EQ(watching_client->GetRegressionCount(), 1);
 }
 
 }  // namespace

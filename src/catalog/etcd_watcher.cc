@@ -62,6 +62,8 @@ absl::Status EtcdWatcher::DeliverSnapshotAndChanges(const std::stop_token& stop_
   // of the revision at which it compacted.
   const EtcdRevision snapshot_revision = snapshot.revision;
   create.set_start_revision(snapshot_revision);
+  // Events may lag behind other responses, so they are compared only with the snapshot.
+  const RevisionTracker::State state_at_snapshot{client_.GetRegressionCount(), snapshot_revision};
   callback_(ToSnapshotUpdate(std::move(snapshot)));
 
   EtcdEndpoints& endpoints = *client_.endpoints_;
@@ -82,7 +84,9 @@ absl::Status EtcdWatcher::DeliverSnapshotAndChanges(const std::stop_token& stop_
     std::erase_if(update.events, [&](const EtcdEvent& event) {
       return event.entry.mod_revision <= snapshot_revision;
     });
-    if (!update.events.empty()) callback_(update);
+    if (update.events.empty()) continue;
+    client_.revisions_.RecordRevision(state_at_snapshot, update.revision);
+    callback_(update);
   }
   context.TryCancel();
   const grpc::Status status = stream->Finish();

@@ -15,13 +15,14 @@ absl::StatusOr<std::unique_ptr<Leadership>> Leadership::TryAcquire(
   ASSIGN_OR_RETURN(const std::optional<EtcdEntry> leader, client.Get(kLeaderKey));
   if (leader) return absl::AbortedError("the leader is " + leader->value);
 
+  const uint64_t regression_count = client.GetRegressionCount();
   auto leadership = std::make_unique<Leadership>();
   ASSIGN_OR_RETURN(leadership->lease_, EtcdLease::Grant(client, ttl));
   ASSIGN_OR_RETURN(const EtcdRevision revision,
                    client.Commit(EtcdTransaction()
                                      .IfAbsent(kLeaderKey)
                                      .Put(kLeaderKey, candidate_name, leadership->lease_->id())));
-  leadership->fence_ = {kLeaderKey, revision};
+  leadership->fence_ = {kLeaderKey, revision, regression_count};
   return leadership;
 }
 

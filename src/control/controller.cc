@@ -96,7 +96,7 @@ class ElectedController final : public Controller {
     if (builds.ok()) {
       builds_.Exchange(*builds);
       const DriftMonitor drift_monitor(options_.drift, *fleet, **builds, *traffic);
-      status = MaintainEtcdUntilTermEnds(*leadership, *fleet, stop_token);
+      status = MaintainEtcdUntilTermEnds(*leadership, stop_token);
     }
     fleet_.Exchange(nullptr);
     builds_.Exchange(nullptr);
@@ -107,13 +107,12 @@ class ElectedController final : public Controller {
     return status;
   }
 
-  absl::Status MaintainEtcdUntilTermEnds(const Leadership& leadership, FleetManager& fleet,
+  absl::Status MaintainEtcdUntilTermEnds(const Leadership& leadership,
                                          const std::stop_token& stop_token) {
     EtcdRevision retained_revision = leadership.fence().create_revision;
     TimePoint retained_time = Clock::now();
     while (SleepUnlessStopped(kTermCheckInterval, stop_token)) {
       if (!leadership.IsHeld()) return absl::UnavailableError("etcd has not confirmed its lease");
-      if (fleet.IsStopped()) return absl::DataLossError("etcd has returned to an earlier revision");
       const absl::StatusOr<EtcdRevision> revision =
           etcd_.Commit(EtcdTransaction().IfLeader(leadership.fence()));
       if (absl::IsPermissionDenied(revision.status())) return revision.status();

@@ -55,7 +55,7 @@ void EtcdServer::StartMember(size_t member_index) {
   const std::string name = GetMemberName(member_index);
   member.process.emplace(
       std::vector<std::string>{
-          "etcd", "--name=" + name, "--data-dir=" + (directory_.path() / name).string(),
+          "etcd", "--name=" + name, "--data-dir=" + GetDataDirectory(member_index).string(),
           "--listen-client-urls=" + GetUrl(member.client_port),
           "--advertise-client-urls=" + GetUrl(member.client_port),
           "--listen-peer-urls=" + GetUrl(member.peer_port),
@@ -68,6 +68,10 @@ void EtcdServer::StartMember(size_t member_index) {
 
 void EtcdServer::SignalMember(size_t member_index, int signal_number) {
   members_[member_index].process->SendSignal(signal_number);
+}
+
+std::filesystem::path EtcdServer::GetDataDirectory(size_t member_index) const {
+  return directory_.path() / GetMemberName(member_index);
 }
 
 }  // namespace flashvec

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <filesystem>
 #include <memory>
 #include <optional>
 #include <string>
@@ -29,6 +30,7 @@ class EtcdServer {
   // Starts a killed member on its previous ports and data directory, without waiting for it.
   void StartMember(size_t member_index);
   void SignalMember(size_t member_index, int signal_number);
+  std::filesystem::path GetDataDirectory(size_t member_index) const;
 
  private:
   struct Member {

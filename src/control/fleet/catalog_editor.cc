@@ -28,9 +28,8 @@ CatalogEditor::CatalogEditor(EtcdClient& etcd, LeaderFence fence)
       fence_(std::move(fence)),
       watcher_(WatchCatalog(etcd, [this](const Catalog& catalog) {
         const std::lock_guard lock(mutex_);
-        if (catalog.revision < catalog_.revision) is_stopped_ = true;
+        if (etcd_.HasRegressedSince(fence_)) is_stopped_ = true;
         if (!is_stopped_) catalog_ = catalog;
-        latest_revision_ = std::max(latest_revision_, catalog.revision);
         catalog_changed_.NotifyAll();
       })) {}
 
@@ -40,32 +39,15 @@ void CatalogEditor::Stop() {
   catalog_changed_.NotifyAll();
 }
 
-bool CatalogEditor::IsStopped() {
-  const std::lock_guard lock(mutex_);
-  return is_stopped_;
-}
-
-EtcdRevision CatalogEditor::GetLatestRevision() {
-  const std::lock_guard lock(mutex_);
-  return latest_revision_;
-}
-
-void CatalogEditor::RecordRevision(EtcdRevision revision) {
-  const std::lock_guard lock(mutex_);
-  latest_revision_ = std::max(latest_revision_, revision);
-}
-
 absl::StatusOr<Catalog> CatalogEditor::Read() {
   absl::Status status =
       WaitUntil(&Catalog::IsInitialized, Clock::now() + kInitializationTimeout).status();
   if (absl::IsUnavailable(status)) return status;
-  const EtcdRevision min_revision = GetLatestRevision();
   ASSIGN_OR_RETURN(Catalog catalog, ReadCatalog(etcd_));
-  if (catalog.revision < min_revision) {
+  if (etcd_.HasRegressedSince(fence_)) {
     Stop();
     return CreateTermEndedError();
   }
-  RecordRevision(catalog.revision);
   if (!catalog.IsInitialized()) {
     return absl::UnavailableError("the catalog has not yet been restored from the object store");
   }
@@ -100,7 +82,6 @@ Catalog CatalogEditor::WaitForNodes(EtcdRevision revision,
 absl::StatusOr<EtcdRevision> CatalogEditor::Commit(EtcdTransaction transaction) {
   absl::StatusOr<EtcdRevision> revision = etcd_.Commit(transaction.IfLeader(fence_));
   if (absl::IsPermissionDenied(revision.status())) return CreateTermEndedError();
-  if (revision.ok()) RecordRevision(*revision);
   return revision;
 }
 

@@ -23,12 +23,9 @@ class CatalogEditor {
   // `etcd` must outlive the editor.
   CatalogEditor(EtcdClient& etcd, LeaderFence fence);
 
-  // Makes all waiting calls, also later ones, return UNAVAILABLE.
+  // Makes all waiting calls, also later ones, return UNAVAILABLE. The editor also stops itself when
+  // etcd returns to a snapshot, because only a new term restores the catalog.
   void Stop();
-
-  // The editor also stops itself when etcd's revision decreases. etcd has then returned to a
-  // snapshot, in which the fence may still hold, and only a new term restores the catalog.
-  bool IsStopped();
 
   // A linearizable read, which first waits a few seconds for the catalog to be initialized.
   absl::StatusOr<Catalog> Read();
@@ -60,17 +57,12 @@ class CatalogEditor {
       bool may_create = false);
 
  private:
-  EtcdRevision GetLatestRevision();
-  void RecordRevision(EtcdRevision revision);
-
   EtcdClient& etcd_;
   const LeaderFence fence_;
 
   std::mutex mutex_;
   SteadyConditionVariable catalog_changed_;
   Catalog catalog_;
-  // The highest of all reads, commits and watch updates.
-  EtcdRevision latest_revision_ = 0;
   bool is_stopped_ = false;
 
   std::unique_ptr<EtcdWatcher> watcher_;

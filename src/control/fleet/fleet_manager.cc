@@ -48,7 +48,6 @@ class EtcdFleetManager final : public FleetManager {
         reconcile_loop_(options, etcd, editor_, backup_) {}
 
   void Stop() override { editor_.Stop(); }
-  bool IsStopped() override { return editor_.IsStopped(); }
 
   absl::StatusOr<uint64_t> ReserveVersion(std::string_view index, uint32_t shard_count) override {
     RETURN_IF_ERROR(ValidateName("index", index));

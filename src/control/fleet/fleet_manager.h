@@ -41,9 +41,6 @@ class FleetManager {
   // Ends background work and makes waiting calls return UNAVAILABLE.
   virtual void Stop() = 0;
 
-  // Also true once etcd has returned to a snapshot. The caller must then end the term.
-  virtual bool IsStopped() = 0;
-
   // Creates `index` if needed, and returns a number above all that it has had. INVALID_ARGUMENT
   // if `index` fails ValidateName, and RESOURCE_EXHAUSTED if its record has no capacity for a
   // version of `shard_count` shards.
