@@ -11,6 +11,7 @@
 #include "catalog/etcd_watcher.h"
 #include "catalog/leader_election.h"
 #include "catalog/testing/etcd_server.h"
+#include "rpc/testing/loopback_security.h"
 #include "util/testing/status_assertions.h"
 #include "util/testing/wait_until.h"
 
@@ -141,8 +142,7 @@ TEST(EtcdFailoverTest, CallsAndWatchesSurviveKilledAndPausedMembers) {
   EtcdServer server(3);
   EtcdOptions options = server.GetOptions();
   options.request_timeout = std::chrono::seconds(1);
-  ASSERT_OK_AND_ASSIGN(const auto client,
-                       EtcdClient::Create(options, *Security::CreateLoopbackOnly()));
+  ASSERT_OK_AND_ASSIGN(const auto client, EtcdClient::Create(options, *CreateLoopbackSecurity()));
   const auto commit_with_retries = [&](const EtcdTransaction& transaction) {
     return WaitUntil([&] { return client->Commit(transaction).ok(); });
   };
@@ -173,7 +173,7 @@ TEST(EtcdQuotaTest, FullDatabaseIsUnavailableForWritesAndStillReadable) {
 }
 
 TEST(EtcdOptionsTest, RejectsEmptyEndpointList) {
-  EXPECT_THAT(EtcdClient::Create({}, *Security::CreateLoopbackOnly()),
+  EXPECT_THAT(EtcdClient::Create({}, *CreateLoopbackSecurity()),
               IsError(StatusCode::kInvalidArgument, "endpoints"));
 }
 

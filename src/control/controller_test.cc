@@ -20,6 +20,7 @@
 #include "flashvec/v1/build_service.grpc.pb.h"
 #include "rpc/grpc/grpc_channel.h"
 #include "rpc/grpc/leader_channel.h"
+#include "rpc/testing/loopback_security.h"
 #include "storage/objects/version_files.h"
 #include "util/periodic_thread.h"
 #include "util/testing/status_assertions.h"
@@ -135,7 +136,7 @@ class ControllerTest : public testing::Test {
   TemporaryDirectory input_;
   TemporaryDirectory store_directory_;
   std::shared_ptr<ObjectStore> store_ = ObjectStore::Open({.uri = store_directory_.path()}).value();
-  std::shared_ptr<const Security> security_ = Security::CreateLoopbackOnly();
+  std::shared_ptr<const Security> security_ = CreateLoopbackSecurity();
   EtcdServer etcd_server_;
   std::unique_ptr<EtcdClient> etcd_ = etcd_server_.CreateClient();
   ReservedPort port_;

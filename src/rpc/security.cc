@@ -117,8 +117,6 @@ absl::StatusOr<std::shared_ptr<const Security>> Security::Load(const SecurityOpt
   return std::shared_ptr<const Security>(new Security(options, std::move(tls)));
 }
 
-std::shared_ptr<const Security> Security::CreateLoopbackOnly() { return Load({}).value(); }
-
 Security::Security(SecurityOptions options, std::unique_ptr<TlsMaterial> tls)
     : options_(std::move(options)), tls_(std::move(tls)) {}
 

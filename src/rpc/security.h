@@ -61,9 +61,6 @@ class Security {
   // Returns INVALID_ARGUMENT for an unreadable or invalid file or an invalid token.
   static absl::StatusOr<std::shared_ptr<const Security>> Load(const SecurityOptions& options);
 
-  // Returns the result of Load for default options.
-  static std::shared_ptr<const Security> CreateLoopbackOnly();
-
   ~Security();
 
   // Returns FAILED_PRECONDITION if `address` ("host:port") is not a loopback address, TLS or tokens

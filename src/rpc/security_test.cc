@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "rpc/address.h"
+#include "rpc/testing/loopback_security.h"
 #include "rpc/testing/test_certificate.h"
 #include "util/testing/status_assertions.h"
 
@@ -83,8 +84,8 @@ TEST(SecurityTest, RefusesMissingAndUnknownTokens) {
 }
 
 TEST(SecurityTest, WithoutTokensEveryCallerHasEveryRole) {
-  EXPECT_OK(Security::CreateLoopbackOnly()->AuthorizeHeader("", Role::kAdmin));
-  EXPECT_OK(Security::CreateLoopbackOnly()->AuthorizeHeader("", Role::kCluster));
+  EXPECT_OK(CreateLoopbackSecurity()->AuthorizeHeader("", Role::kAdmin));
+  EXPECT_OK(CreateLoopbackSecurity()->AuthorizeHeader("", Role::kCluster));
 }
 
 TEST(SecurityTest, RefusesInvalidTokensWithoutPrintingThem) {

@@ -6,6 +6,7 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 
+#include "rpc/testing/loopback_security.h"
 #include "util/testing/wait_until.h"
 
 namespace flashvec {
@@ -22,7 +23,7 @@ EtcdServer::EtcdServer(size_t member_count, size_t quota_bytes)
   for (size_t index = 0; index < member_count; ++index) StartMember(index);
   for (const Member& member : members_) {
     const auto client = EtcdClient::Create({.endpoints = {member.client_port.GetAddress()}},
-                                           *Security::CreateLoopbackOnly());
+                                           *CreateLoopbackSecurity());
     CHECK(WaitUntil([&] { return (*client)->Get("readiness").ok(); }))
         << "etcd did not start; see the logs in " << directory_.path();
   }
@@ -39,8 +40,7 @@ EtcdOptions EtcdServer::GetOptions(std::string key_prefix) const {
 }
 
 std::unique_ptr<EtcdClient> EtcdServer::CreateClient(std::string key_prefix) const {
-  return EtcdClient::Create(GetOptions(std::move(key_prefix)), *Security::CreateLoopbackOnly())
-      .value();
+  return EtcdClient::Create(GetOptions(std::move(key_prefix)), *CreateLoopbackSecurity()).value();
 }
 
 void EtcdServer::KillMember(size_t member_index) { members_[member_index].process.reset(); }

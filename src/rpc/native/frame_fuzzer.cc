@@ -14,6 +14,7 @@
 #include "rpc/address.h"
 #include "rpc/native/rpc_server.h"
 #include "rpc/testing/frames.h"
+#include "rpc/testing/loopback_security.h"
 
 namespace flashvec {
 namespace {
@@ -45,7 +46,7 @@ class LoopbackServer {
     };
     server_ = RpcServer::Start({.limits = {kMaxPayloadBytes, 4 * kMaxPayloadBytes},
                                 .max_calls_per_connection = 4},
-                               Security::CreateLoopbackOnly(),
+                               CreateLoopbackSecurity(),
                                {{{0, Role::kQuery, echo}, {1, Role::kQuery, hold}}}, {&context_})
                   .value();
   }

@@ -17,6 +17,7 @@
 #include "rpc/native/rpc_channel.h"
 #include "rpc/native/rpc_server.h"
 #include "rpc/testing/frames.h"
+#include "rpc/testing/loopback_security.h"
 #include "rpc/testing/test_certificate.h"
 #include "util/reserved_port.h"
 #include "util/testing/status_assertions.h"
@@ -351,7 +352,7 @@ TEST_F(TransportTest, ClosesAConnectionThatDoesNotReadItsReplies) {
 TEST(RpcServerTest, SpreadsConnectionsOverThreadsAndRefusesAUsedPort) {
   std::array<asio::io_context, 2> contexts;
   asio::io_context client_context;
-  const auto security = Security::CreateLoopbackOnly();
+  const auto security = CreateLoopbackSecurity();
   const auto reply_with_thread = [](size_t thread_index, std::string_view, ServerCall call) {
     call.Reply(CreateMessage(std::to_string(thread_index)));
   };

@@ -8,6 +8,7 @@
 #include <absl/strings/str_cat.h>
 #include <gmock/gmock.h>
 
+#include "rpc/testing/loopback_security.h"
 #include "serve/state/node_key.h"
 #include "serve/testing/built_version.h"
 #include "serve/testing/in_process_node.h"
@@ -39,7 +40,7 @@ class HotRegionTrackerTest : public ::testing::Test {
       nodes_[node]->thread().PostView(CreateView(node));
       nodes_[node]->thread().IsIdle();
       context_.peers[node] = std::make_shared<Peer>(
-          RpcChannel::Create(context_.io, nodes_[node]->address(), Security::CreateLoopbackOnly())
+          RpcChannel::Create(context_.io, nodes_[node]->address(), CreateLoopbackSecurity())
               .value());
     }
     pinned_view_ = context_.view = CreateView(0);

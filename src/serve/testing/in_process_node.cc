@@ -8,6 +8,7 @@
 #include <asio/post.hpp>
 #include <asio/use_future.hpp>
 
+#include "rpc/testing/loopback_security.h"
 #include "serve/frontend/native_service.h"
 #include "util/testing/wait_until.h"
 
@@ -33,7 +34,7 @@ InProcessNode::InProcessNode(ObjectStore& store, const std::shared_ptr<const Ver
     cache_.emplace(
         ListCacheOptions{.capacity_bytes = cache_bytes, .decay_period = std::chrono::hours(1)});
   }
-  const auto security = Security::CreateLoopbackOnly();
+  const auto security = CreateLoopbackSecurity();
   threads_ = ServingThread::StartGroup(
                  {.security = security,
                   .drives = &drives(),

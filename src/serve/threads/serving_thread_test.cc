@@ -10,6 +10,7 @@
 #include <gmock/gmock.h>
 
 #include "rpc/native/rpc_channel.h"
+#include "rpc/testing/loopback_security.h"
 #include "serve/coordinator/concurrency_limit.h"
 #include "serve/testing/built_version.h"
 #include "serve/testing/in_process_node.h"
@@ -351,8 +352,8 @@ class SearchBalancerTest : public QueryPathTest {
   void SetUp() override {
     StartNodes(/*cache_bytes=*/0, /*thread_count=*/2);
     nodes_[0]->thread(1).PostView(std::make_shared<ServingView>(MakeView(0)));
-    channel_ = RpcChannel::Create(client_context_, nodes_[0]->address(),
-                                  Security::CreateLoopbackOnly(), {.role = Role::kQuery})
+    channel_ = RpcChannel::Create(client_context_, nodes_[0]->address(), CreateLoopbackSecurity(),
+                                  {.role = Role::kQuery})
                    .value();
     request_.set_min_epoch(kEpoch + 1);
     for (size_t i = 0; i < kSearchCount; ++i) {
