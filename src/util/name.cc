@@ -23,4 +23,8 @@ absl::Status ValidateName(std::string_view field, std::string_view name) {
                       field, absl::CHexEscape(name.substr(0, 2 * kMaxNameLength)), kMaxNameLength));
 }
 
+absl::Status ValidateModelTag(std::string_view model_tag) {
+  return model_tag.empty() ? absl::OkStatus() : ValidateName("model_tag", model_tag);
+}
+
 }  // namespace flashvec

@@ -14,4 +14,7 @@ inline constexpr size_t kMaxNameLength = 64;
 // or key. Returns INVALID_ARGUMENT, naming `field` and the escaped `name`.
 absl::Status ValidateName(std::string_view field, std::string_view name);
 
+// Like ValidateName, but also accepts the default tag, which is empty.
+absl::Status ValidateModelTag(std::string_view model_tag);
+
 }  // namespace flashvec

@@ -25,7 +25,7 @@ constexpr std::chrono::seconds kSaveTimeout(10);
 
 absl::Status ValidateRequest(const v1::StartBuildRequest& request) {
   RETURN_IF_ERROR(ValidateName("index", request.index()));
-  if (!request.model_tag().empty()) RETURN_IF_ERROR(ValidateName("model_tag", request.model_tag()));
+  RETURN_IF_ERROR(ValidateModelTag(request.model_tag()));
   if (request.request_id().size() > kMaxRequestIdBytes) {
     return absl::InvalidArgumentError(absl::StrFormat("request_id has %d bytes; the limit is %d",
                                                       request.request_id().size(),

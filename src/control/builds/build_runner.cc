@@ -66,7 +66,7 @@ void BuildRunner::RunBuild() {
 
 absl::Status BuildRunner::AdvanceToFinalState() {
   if (request_) {
-    RETURN_IF_ERROR(build_.Save({.request = &*request_}));
+    RETURN_IF_ERROR(build_.SaveChanges({.request = &*request_}));
   } else {
     RETURN_IF_ERROR(RetryWhileUnavailable(term_stop_.get_token(), [&]() -> absl::Status {
       ASSIGN_OR_RETURN(request_, context_.catalog.ReadRequest(initial_record_.object_prefix()));
@@ -116,7 +116,7 @@ absl::Status BuildRunner::WaitForPredecessors() {
       const auto info =
           predecessor->build().WaitUntilFinal(std::chrono::seconds(1), work_stop_.get_token());
       if (info && IsFinal(info->state())) break;
-      build_.Share();
+      build_.ShareChanges();
     }
   }
   if (work_stop_.stop_requested()) return absl::CancelledError("the build was stopped");
@@ -159,7 +159,7 @@ absl::Status BuildRunner::SaveState(v1::BuildState state, const absl::Status& er
   build_.info().set_state(state);
   build_.info().set_error_code(error.raw_code());
   build_.info().set_error(SanitizeMessage(error.message()));
-  RETURN_IF_ERROR(build_.Save());
+  RETURN_IF_ERROR(build_.SaveChanges());
   spdlog::info("{}: {} {}", initial_record_.object_prefix(), v1::BuildState_Name(state),
                error.message());
   context_.request_garbage_collection();

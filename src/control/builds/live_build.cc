@@ -19,7 +19,7 @@ LiveBuild::LiveBuild(const BuildCatalog& catalog, StoredBuild build, std::stop_t
   if (build_.revision != 0) shared_info_ = build_.record.info();
 }
 
-absl::Status LiveBuild::Save(const BuildChanges& changes) {
+absl::Status LiveBuild::SaveChanges(const BuildChanges& changes) {
   UpdateTotals();
   while (true) {
     const absl::Status status = catalog_.WriteBuild(build_, changes);
@@ -35,7 +35,7 @@ absl::Status LiveBuild::Save(const BuildChanges& changes) {
   return absl::OkStatus();
 }
 
-void LiveBuild::Share() {
+void LiveBuild::ShareChanges() {
   UpdateTotals();
   CopyToSharedInfo();
 }

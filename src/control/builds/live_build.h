@@ -23,9 +23,9 @@ class LiveBuild {
   bool has_lost_ownership() const { return has_lost_ownership_; }
   // Writes the record to etcd, retrying for as long as the term lasts, and then shares it. After an
   // error, which sets has_lost_ownership, the owner must abandon the build.
-  absl::Status Save(const BuildChanges& changes = {});
+  absl::Status SaveChanges(const BuildChanges& changes = {});
   // Shares changes that need not be durable, such as statistics.
-  void Share();
+  void ShareChanges();
 
   // For any thread. Both return nullopt while the build has never been saved.
   std::optional<v1::BuildInfo> WaitUntilSaved(Duration timeout) const;

@@ -92,13 +92,6 @@ class PollReactor final : public grpc::ServerUnaryReactor {
   const uint64_t poll_id_;
 };
 
-grpc::ServerUnaryReactor* FinishCall(grpc::CallbackServerContext& context,
-                                     const absl::Status& status) {
-  grpc::ServerUnaryReactor* reactor = context.DefaultReactor();
-  reactor->Finish(ToGrpcStatus(status));
-  return reactor;
-}
-
 class WorkerService final : public pb::WorkerService::CallbackService {
  public:
   explicit WorkerService(AuthorizedManager manager) : manager_(manager) {}

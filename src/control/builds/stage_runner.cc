@@ -112,7 +112,7 @@ class StageRunner {
                                    ToSeconds(now - std::exchange(last_update_time_, now)));
     statistics.set_committed_task_count(stage.committed_task_count());
     stage = std::move(statistics);
-    build_.Share();
+    build_.ShareChanges();
   }
 
   absl::Status CommitResults(int stage_index, const StagePlan& plan,
@@ -126,7 +126,7 @@ class StageRunner {
           std::lerp(plan.progress_begin, plan.progress_end,
                     static_cast<double>(stage.committed_task_count()) / stage.task_count());
       build_.info().set_progress(std::max(progress, build_.info().progress()));
-      RETURN_IF_ERROR(build_.Save({.added_results = batch}));
+      RETURN_IF_ERROR(build_.SaveChanges({.added_results = batch}));
       for (const pb::TaskResult& result : batch) results_.Add(result);
     }
     return absl::OkStatus();
@@ -157,7 +157,7 @@ class StageRunner {
     stage.set_recomputed_task_count(stage.recomputed_task_count() + 1);
     stage.set_last_error(SanitizeMessage(error.message()));
     results_.Discard(task);
-    return build_.Save({.discarded_results = {&task, 1}});
+    return build_.SaveChanges({.discarded_results = {&task, 1}});
   }
 
   const BuildContext& context_;

@@ -22,10 +22,6 @@ namespace {
 
 using IndexEdit = absl::FunctionRef<absl::Status(pb::IndexRecord&)>;
 
-absl::Status ValidateModelTag(std::string_view model_tag) {
-  return model_tag.empty() ? absl::OkStatus() : ValidateName("model_tag", model_tag);
-}
-
 bool IsBehindNodes(const Catalog& catalog) {
   for (const auto& [node_id, node] : catalog.nodes) {
     for (const auto& [name, epoch] : node->epochs()) {
@@ -166,12 +162,12 @@ class EtcdFleetManager final : public FleetManager {
     if (backup_.SaveIndex(*entry).ok()) {
       denylist_updater_.DeleteRevisionsBefore(index, entry->denylist_revision());
     }
-    return AwaitEpoch(entry);
+    return WaitForEpoch(entry);
   }
 
   absl::StatusOr<v1::IndexInfo> UpdateDenylist(const v1::UpdateDenylistRequest& request) override {
     ASSIGN_OR_RETURN(const auto entry, denylist_updater_.UpdateDenylist(request));
-    return AwaitEpoch(entry);
+    return WaitForEpoch(entry);
   }
 
   absl::StatusOr<v1::NodeInfo> DrainNode(const v1::DrainNodeRequest& request) override {
@@ -198,7 +194,7 @@ class EtcdFleetManager final : public FleetManager {
                                            IndexEdit edit) {
     ASSIGN_OR_RETURN(const auto entry, editor_.EditIndex(index, edit));
     spdlog::info("{} of index {}: epoch {}", command, index, entry->epoch());
-    return AwaitEpoch(entry);
+    return WaitForEpoch(entry);
   }
 
   absl::StatusOr<v1::IndexInfo> RunPublication(std::string_view index, uint64_t version,
@@ -215,12 +211,12 @@ class EtcdFleetManager final : public FleetManager {
                      editor_.WaitUntil(has_ended, TimePoint::max(), stop_token));
     const CatalogEntry<pb::IndexRecord>& entry = catalog.indexes.find(index)->second;
     RETURN_IF_ERROR(GetPublicationResult(*entry, version));
-    return AwaitEpoch(entry);
+    return WaitForEpoch(entry);
   }
 
   // Lets the nodes apply `index`, so that a client which starts after the command sees its effect.
   // The change is already committed, so nothing here can fail.
-  v1::IndexInfo AwaitEpoch(const CatalogEntry<pb::IndexRecord>& index) {
+  v1::IndexInfo WaitForEpoch(const CatalogEntry<pb::IndexRecord>& index) {
     const Catalog catalog =
         editor_.WaitForNodes(index.mod_revision, [&](const pb::NodeRecord& node) {
           const auto epoch = node.epochs().find(index->name());

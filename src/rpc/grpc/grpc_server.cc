@@ -125,6 +125,13 @@ absl::Status AuthorizeCall(const Security& security, const grpc::ServerContextBa
                                   required_role);
 }
 
+grpc::ServerUnaryReactor* FinishCall(grpc::CallbackServerContext& context,
+                                     const absl::Status& status) {
+  grpc::ServerUnaryReactor* reactor = context.DefaultReactor();
+  reactor->Finish(ToGrpcStatus(status));
+  return reactor;
+}
+
 TimePoint GetCallDeadline(const grpc::ServerContextBase& context) {
   // An infinite deadline converts to the largest number of seconds.
   constexpr int64_t kMaxTimeoutSeconds = int64_t{365} * 24 * 3600;

@@ -60,6 +60,10 @@ class GrpcServer {
 absl::Status AuthorizeCall(const Security& security, const grpc::ServerContextBase& context,
                            Role required_role);
 
+// Ends a call of a callback service with `status`. The method must return the result.
+grpc::ServerUnaryReactor* FinishCall(grpc::CallbackServerContext& context,
+                                     const absl::Status& status);
+
 // Returns the call's deadline on the monotonic clock, or TimePoint::max() if it has none.
 TimePoint GetCallDeadline(const grpc::ServerContextBase& context);
 

@@ -18,12 +18,9 @@ class GrpcSearchService final : public v1::SearchService::CallbackService {
   grpc::ServerUnaryReactor* Search(grpc::CallbackServerContext* context,
                                    const v1::SearchRequest* request,
                                    v1::SearchResponse* response) override {
+    const absl::Status status = AuthorizeCall(security_, *context, Role::kQuery);
+    if (!status.ok()) return FinishCall(*context, status);
     grpc::ServerUnaryReactor* reactor = context->DefaultReactor();
-    if (const absl::Status status = AuthorizeCall(security_, *context, Role::kQuery);
-        !status.ok()) {
-      reactor->Finish(ToGrpcStatus(status));
-      return reactor;
-    }
     search_(*request, {.deadline = GetCallDeadline(*context)},
             [reactor, response](const absl::StatusOr<v1::SearchResponse*>& answer) {
               if (answer.ok()) response->Swap(*answer);
@@ -47,9 +44,7 @@ class GrpcNodeService final : public v1::NodeService::CallbackService {
                                          v1::NodeStats* response) override {
     const absl::Status status = AuthorizeCall(security_, *context, Role::kQuery);
     if (status.ok()) *response = get_stats_();
-    grpc::ServerUnaryReactor* reactor = context->DefaultReactor();
-    reactor->Finish(ToGrpcStatus(status));
-    return reactor;
+    return FinishCall(*context, status);
   }
 
  private:

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <mutex>
-#include <random>
 #include <system_error>
 #include <thread>
 #include <utility>
@@ -19,6 +18,7 @@
 #include "serve/state/view_builder.h"
 #include "util/name.h"
 #include "util/periodic_thread.h"
+#include "util/random_id.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -36,8 +36,7 @@ pb::NodeRecord CreateIdentity(const NodeStateOptions& options) {
   pb::NodeRecord record;
   record.set_id(options.node_id);
   record.set_pid(getpid());
-  std::random_device random_device;
-  record.set_incarnation(std::uniform_int_distribution<uint64_t>(1)(random_device));
+  record.set_incarnation(GenerateRandomId());
   *record.mutable_addresses() = options.addresses;
   return record;
 }

@@ -17,7 +17,7 @@ absl::StatusOr<const LoadedVersion*> IndexView::FindCurrentVersion(
                            ? current_versions.begin()
                            : current_versions.find(model_tag);
   if (current == current_versions.end()) {
-    if (!model_tag.empty()) RETURN_IF_ERROR(ValidateName("model_tag", model_tag));
+    RETURN_IF_ERROR(ValidateModelTag(model_tag));
     const auto append_tag = [](std::string* output, const auto& entry) {
       absl::StrAppendFormat(output, "\"%s\"", entry.first);
     };
