@@ -15,8 +15,9 @@ constexpr size_t kListBytes = 10'000;
 
 // Completes `list_count` lists, one per `interval`, and returns the time of the last.
 TimePoint CompleteLists(Backlog& backlog, size_t list_count, Duration interval, TimePoint now) {
-  for (size_t i = 0; i < list_count; ++i)
+  for (size_t i = 0; i < list_count; ++i) {
     backlog.CompleteBytes(kListBytes, kInteractive, now += interval);
+  }
   return now;
 }
 
