@@ -1,11 +1,37 @@
 #include "catalog/records.h"
 
 #include <algorithm>
+#include <chrono>
 
 #include "util/hash.h"
 #include "util/utf8.h"
 
 namespace flashvec {
+namespace {
+
+v1::RecallSummary SummarizeRecall(const pb::VersionManifest& manifest) {
+  const pb::RecallReport& report = manifest.recall_report();
+  v1::RecallSummary summary;
+  summary.set_target(manifest.promise().target());
+  summary.set_quantile(manifest.promise().quantile());
+  summary.set_is_verified_on_base_vectors_only(report.query_source() ==
+                                               pb::QUERY_SOURCE_BASE_VECTORS);
+  summary.set_query_count(report.query_count());
+  for (const pb::RecallAtK& measured : report.results()) {
+    v1::RecallSummary::Result& result = *summary.add_results();
+    result.set_k(measured.k());
+    result.set_recall_mean(measured.recall_mean());
+    result.set_recall_mean_lower(measured.recall_mean_lower());
+    result.set_recall_mean_upper(measured.recall_mean_upper());
+    result.set_recall_p01(measured.recall_p01());
+    result.set_reads_mean(measured.reads_mean());
+    result.set_routing_bytes_mean(measured.routing_bytes_mean());
+    result.set_routing_bytes_max(measured.routing_bytes_max());
+  }
+  return summary;
+}
+
+}  // namespace
 
 bool ContainsNode(const NodeIdList& nodes, std::string_view node_id) {
   return std::find(nodes.begin(), nodes.end(), node_id) != nodes.end();
@@ -73,6 +99,29 @@ std::vector<pb::ShardRecord> CreateShardRecords(const pb::VersionManifest& manif
     shards[shard].set_id(CombineHashes(content_hash, shard));
   }
   return shards;
+}
+
+pb::VersionRecord CreateVersionRecord(const pb::VersionManifest& manifest,
+                                      const pb::ObjectRef& manifest_ref) {
+  pb::VersionRecord record;
+  v1::VersionSummary& summary = *record.mutable_summary();
+  summary.set_model_tag(manifest.model_tag());
+  summary.set_metric(manifest.metric());
+  summary.set_dimension(manifest.dimension());
+  summary.set_vector_count(manifest.vector_count());
+  summary.set_min_k(manifest.promise().min_k());
+  summary.set_max_k(manifest.promise().max_k());
+  summary.set_manifest_key(manifest_ref.key());
+  summary.set_manifest_size(manifest_ref.size());
+  summary.set_manifest_checksum(manifest_ref.checksum());
+  summary.set_creation_unix_seconds(
+      std::chrono::system_clock::to_time_t(std::chrono::system_clock::now()));
+  *summary.mutable_recall() = SummarizeRecall(manifest);
+  for (const pb::ShardRecord& shard : CreateShardRecords(manifest)) {
+    summary.set_list_bytes(summary.list_bytes() + shard.list_bytes());
+    *record.add_shards() = shard;
+  }
+  return record;
 }
 
 pb::ObjectRef GetManifestRef(const pb::VersionRecord& version) {

@@ -1,4 +1,4 @@
-// Queries on catalog records that both nodes and the controller need.
+// Creates and queries catalog records, without I/O.
 #pragma once
 
 #include <cstdint>
@@ -30,6 +30,8 @@ std::vector<uint64_t> ListLoadedVersions(const pb::IndexRecord& index);
 // Indexed by shard number.
 std::vector<pb::ShardRecord> CreateShardRecords(const pb::VersionManifest& manifest);
 
+pb::VersionRecord CreateVersionRecord(const pb::VersionManifest& manifest,
+                                      const pb::ObjectRef& manifest_ref);
 pb::ObjectRef GetManifestRef(const pb::VersionRecord& version);
 
 // Whether the process that wrote `record` has replaced the one that wrote `other`.

@@ -1,7 +1,6 @@
 #include "control/fleet/cluster_status.h"
 
 #include <algorithm>
-#include <chrono>
 #include <set>
 #include <string>
 #include <vector>
@@ -10,28 +9,6 @@
 
 namespace flashvec {
 namespace {
-
-v1::RecallSummary SummarizeRecall(const pb::VersionManifest& manifest) {
-  const pb::RecallReport& report = manifest.recall_report();
-  v1::RecallSummary summary;
-  summary.set_target(manifest.promise().target());
-  summary.set_quantile(manifest.promise().quantile());
-  summary.set_is_verified_on_base_vectors_only(report.query_source() ==
-                                               pb::QUERY_SOURCE_BASE_VECTORS);
-  summary.set_query_count(report.query_count());
-  for (const pb::RecallAtK& measured : report.results()) {
-    v1::RecallSummary::Result& result = *summary.add_results();
-    result.set_k(measured.k());
-    result.set_recall_mean(measured.recall_mean());
-    result.set_recall_mean_lower(measured.recall_mean_lower());
-    result.set_recall_mean_upper(measured.recall_mean_upper());
-    result.set_recall_p01(measured.recall_p01());
-    result.set_reads_mean(measured.reads_mean());
-    result.set_routing_bytes_mean(measured.routing_bytes_mean());
-    result.set_routing_bytes_max(measured.routing_bytes_max());
-  }
-  return summary;
-}
 
 v1::VersionState GetVersionState(const pb::IndexRecord& index, uint64_t version) {
   for (const auto& [model_tag, tag] : index.tags()) {
@@ -78,29 +55,6 @@ v1::NodeState GetNodeState(const pb::NodeRecord& node, const Catalog& catalog, b
 }
 
 }  // namespace
-
-pb::VersionRecord CreateVersionRecord(const pb::VersionManifest& manifest,
-                                      const pb::ObjectRef& manifest_ref) {
-  pb::VersionRecord record;
-  v1::VersionSummary& summary = *record.mutable_summary();
-  summary.set_model_tag(manifest.model_tag());
-  summary.set_metric(manifest.metric());
-  summary.set_dimension(manifest.dimension());
-  summary.set_vector_count(manifest.vector_count());
-  summary.set_min_k(manifest.promise().min_k());
-  summary.set_max_k(manifest.promise().max_k());
-  summary.set_manifest_key(manifest_ref.key());
-  summary.set_manifest_size(manifest_ref.size());
-  summary.set_manifest_checksum(manifest_ref.checksum());
-  summary.set_creation_unix_seconds(
-      std::chrono::system_clock::to_time_t(std::chrono::system_clock::now()));
-  *summary.mutable_recall() = SummarizeRecall(manifest);
-  for (const pb::ShardRecord& shard : CreateShardRecords(manifest)) {
-    summary.set_list_bytes(summary.list_bytes() + shard.list_bytes());
-    *record.add_shards() = shard;
-  }
-  return record;
-}
 
 v1::NodeInfo DescribeNode(const pb::NodeRecord& node, const Catalog& catalog) {
   v1::NodeInfo info;
