@@ -108,3 +108,12 @@ and acknowledged a publication that the restore then replaced. Changes now wait 
 the placement loop for its first attempt. `rollback` and reads must work without the store, so they wait
 only for that attempt, and after a failed one are refused if a node reports a later epoch than etcd has.
 Arrow lists a missing directory as empty, which passed for a store without backups; that is now an error.
+
+A snapshot can hold the running leader's own key, so etcd accepts its fence. At first the catalog editor
+compared revisions and the term loop polled it each second, which left build writes unchecked. Now
+`EtcdClient` compares each read and commit with the highest revision that it had seen when it sent the
+request; the highest at the response would mistake reordered responses for a restore. A lower revision
+invalidates every earlier fence. Reads still succeed, because nodes and the next term need them. etcd
+cannot make a write conditional on its global revision, so a write that itself reveals the snapshot is
+applied, and reported as `UNAVAILABLE`. A restored etcd that passes the old revision before the leader
+reaches it is not detected.
