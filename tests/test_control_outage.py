@@ -164,6 +164,24 @@ def test_leader_restores_the_catalog_when_etcd_returns_to_a_snapshot_of_its_own_
     assert index.check_queries() == version
 
 
+def test_cancelled_build_does_not_resume_from_an_etcd_snapshot(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, workers=0, settings=SETTINGS)
+    dataset = generate_dataset(tmp_path, 2000, dimension=16)
+    admin = cluster.connect_admin()
+    version = admin.start_build("items", dataset.base_path, "l2", k_range=(10, 10)).version
+    save_etcd_snapshot(cluster)
+    admin.cancel_build("items", version)
+
+    cluster.kill("controller0")
+    restart_etcd_from_snapshot(cluster)
+    cluster.start(workers=1)
+
+    with pytest.raises(flashvec.FailedPreconditionError, match="returned to a snapshot"):
+        admin.wait_for_build("items", version)
+    assert not admin.get_index("items").versions
+    assert cluster.build("items", dataset.base_path, k_range="10:10")["state"] == "published"
+
+
 def test_build_waits_while_etcd_is_full(start_cluster, tmp_path, monkeypatch):
     monkeypatch.setitem(ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(8 << 20))
     cluster = start_cluster(nodes=1, workers=0)

@@ -277,7 +277,10 @@ absl::StatusOr<v1::BuildInfo> BuildManager::CancelBuild(const v1::CancelBuildReq
   get_request.set_version(request.version());
   get_request.set_wait_seconds(1);
   ASSIGN_OR_RETURN(v1::BuildInfo info, GetBuild(get_request));
-  if (info.state() == v1::BUILD_STATE_CANCELLED) return info;
+  if (info.state() == v1::BUILD_STATE_CANCELLED) {
+    RETURN_IF_ERROR(fleet_->InvalidateSnapshots(request.index()));
+    return info;
+  }
   if (info.state() < v1::BUILD_STATE_PUBLISHING) {
     return absl::UnavailableError("the cancellation has not taken effect yet");
   }

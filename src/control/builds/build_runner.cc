@@ -70,7 +70,7 @@ absl::Status BuildRunner::AdvanceToFinalState() {
   } else {
     RETURN_IF_ERROR(RetryWhileUnavailable(term_stop_.get_token(), [&]() -> absl::Status {
       ASSIGN_OR_RETURN(request_, context_.catalog.ReadRequest(initial_record_.object_prefix()));
-      return absl::OkStatus();
+      return context_.fleet.CheckBuildMayResume(build_.info().index(), build_.info().version());
     }));
   }
   if (build_.info().state() == v1::BUILD_STATE_RUNNING) RETURN_IF_ERROR(ProduceVersion());

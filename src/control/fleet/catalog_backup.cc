@@ -51,6 +51,7 @@ void AdvanceCounters(pb::IndexRecord& index) {
   constexpr uint64_t kGap = CatalogBackup::kRestoreGap;
   if (IsDropped(index)) index.set_last_dropped_version(index.last_dropped_version() + kGap);
   index.set_last_reserved_version(index.last_reserved_version() + kGap);
+  index.set_last_restored_version(index.last_reserved_version());
   index.set_change_count(index.change_count() + kGap);
   index.set_epoch(index.epoch() + kGap);
   index.set_denylist_revision(index.denylist_revision() + kGap);

@@ -56,6 +56,27 @@ class EtcdFleetManager final : public FleetManager {
     return entry->last_reserved_version();
   }
 
+  absl::Status CheckBuildMayResume(std::string_view index, uint64_t version) override {
+    RETURN_IF_ERROR(backup_.WaitForRestore());
+    ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
+    const pb::IndexRecord* record = catalog.FindIndex(index);
+    if (record == nullptr || version > record->last_restored_version()) return absl::OkStatus();
+    return absl::FailedPreconditionError(
+        "etcd returned to a snapshot in which this build was unfinished; repeat the build unless "
+        "the index has its version");
+  }
+
+  absl::Status InvalidateSnapshots(std::string_view index) override {
+    RETURN_IF_ERROR(backup_.WaitForRestore());
+    const auto count_change = [](pb::IndexRecord& record) {
+      record.set_change_count(record.change_count() + 1);
+      return absl::OkStatus();
+    };
+    // A dropped index counts as missing, but keeps its record.
+    ASSIGN_OR_RETURN(const auto entry, editor_.EditIndex(index, count_change, /*may_create=*/true));
+    return backup_.SaveIndex(*entry);
+  }
+
   absl::StatusOr<ShardSizes> ChooseShardSizes() override {
     ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
     return ComputeShardSizes(options_, catalog);

@@ -46,6 +46,14 @@ class FleetManager {
   // version of `shard_count` shards.
   virtual absl::StatusOr<uint64_t> ReserveVersion(std::string_view index, uint32_t shard_count) = 0;
 
+  // FAILED_PRECONDITION if `index` was restored from its backup after `version` was reserved. The
+  // build's record is then from an old etcd snapshot, and the build may have ended since.
+  virtual absl::Status CheckBuildMayResume(std::string_view index, uint64_t version) = 0;
+
+  // Puts the backup of `index` ahead of every earlier etcd snapshot, so that no build resumes from
+  // one of them.
+  virtual absl::Status InvalidateSnapshots(std::string_view index) = 0;
+
   virtual absl::StatusOr<ShardSizes> ChooseShardSizes() = 0;
 
   // The manifest of the current version with exactly this tag, or nullopt if there is none.
