@@ -23,7 +23,7 @@ class ConcurrencyLimit {
   // Counts a query as running, or returns RESOURCE_EXHAUSTED.
   absl::Status AcquireSlot(Duration timeout, TimePoint now);
 
-  // Records that a query with a slot ended, with any result, after `elapsed` of its `timeout`.
+  // Records that a query ended, with any result, after it had held its slot for `elapsed`.
   void ReleaseSlot(Duration timeout, Duration elapsed, TimePoint now);
 
  private:

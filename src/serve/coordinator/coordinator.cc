@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <chrono>
+#include <optional>
 #include <utility>
 
 #include <absl/strings/str_format.h>
+#include <asio/post.hpp>
 
 #include "serve/coordinator/query_execution.h"
 #include "serve/coordinator/request_validation.h"
@@ -40,8 +42,11 @@ class Coordinator::Query final : private TickListener {
 
   bool IsBackground() const { return options.audit_model != nullptr; }
   Duration GetTimeout() const { return options.deadline - arrival_time; }
+  bool UsesBulkQueue() const { return priority == Priority::kBulk && !IsBackground(); }
+  // Leaves the query half of its timeout to run.
+  TimePoint GetQueueExpiryTime() const { return arrival_time + GetTimeout() / 2; }
 
-  // Tries to start the query again on the next tick.
+  // Tries to accept the query again on the next tick.
   void Postpone() { StartTicks(); }
 
   void Reset() {
@@ -49,7 +54,8 @@ class Coordinator::Query final : private TickListener {
     execution.Reset();
     on_done = nullptr;
     options = {};
-    version = nullptr;
+    admission_time.reset();
+    pinned = {};
   }
 
   QueryId id = 0;
@@ -57,7 +63,8 @@ class Coordinator::Query final : private TickListener {
   SearchOptions options;
   SearchCallback on_done;
   TimePoint arrival_time;
-  const VersionData* version = nullptr;  // Pinned by `execution`.
+  std::optional<TimePoint> admission_time;
+  PinnedVersion pinned;
   Priority priority = Priority::kBulk;
   bool is_unplanned = false;
   QueryExecution execution;
@@ -65,14 +72,17 @@ class Coordinator::Query final : private TickListener {
  private:
   void OnTick(TimePoint /*tick_time*/) override {
     StopTicks();
-    coordinator_.StartQuery(*this, Clock::now());
+    coordinator_.AcceptQuery(*this, Clock::now());
   }
 
   Coordinator& coordinator_;
 };
 
 Coordinator::Coordinator(ThreadContext& context, QueryObserver observer)
-    : context_(context), observer_(std::move(observer)), takeover_(context) {}
+    : TickListener(context.ticker),
+      context_(context),
+      observer_(std::move(observer)),
+      takeover_(context) {}
 
 Coordinator::~Coordinator() = default;
 
@@ -88,7 +98,7 @@ Coordinator::QueryId Coordinator::Search(v1::SearchRequest request, SearchOption
       ComputeDeadline(query.request, query.options.deadline, query.arrival_time);
   query.priority = context_.backlog.RecordRequest(query.GetTimeout(), query.arrival_time);
   query.on_done = std::move(on_done);
-  StartQuery(query, query.arrival_time);
+  AcceptQuery(query, query.arrival_time);
   return id;
 }
 
@@ -109,9 +119,14 @@ std::unique_ptr<Coordinator::Query> Coordinator::AcquireQuery() {
 
 // `query` stays alive, because its own methods may be on the stack.
 void Coordinator::ReleaseQuery(Query& query) {
-  if (const bool was_admitted = query.version != nullptr; was_admitted) {
+  if (query.admission_time) {
     const TimePoint now = Clock::now();
-    concurrency_limit_.ReleaseSlot(query.GetTimeout(), now - query.arrival_time, now);
+    concurrency_limit_.ReleaseSlot(query.GetTimeout(), now - *query.admission_time, now);
+  }
+  if (query.UsesBulkQueue()) {
+    bulk_queue_.RemoveQuery(query.id, query.GetQueueExpiryTime());
+    // Posted, because the next query may end, and so call this method, as it starts.
+    if (bulk_queue_.HasWaitingQueries()) asio::post(context_.io, [this] { DispatchBulkQueries(); });
   }
   SetUnplanned(query, false);
   query.Reset();
@@ -143,7 +158,7 @@ absl::Status Coordinator::Admit(const Query& query, TimePoint now) {
   return concurrency_limit_.AcquireSlot(query.GetTimeout(), now);
 }
 
-void Coordinator::StartQuery(Query& query, TimePoint now) {
+void Coordinator::AcceptQuery(Query& query, TimePoint now) {
   absl::StatusOr<PinnedVersion> pinned = PinVersion(query.request, now);
   // A node is usually only milliseconds behind. The wait leaves the client time for another node.
   if (absl::IsUnavailable(pinned.status()) && queries_.size() <= ConcurrencyLimit::kMaxLimit &&
@@ -152,17 +167,45 @@ void Coordinator::StartQuery(Query& query, TimePoint now) {
   }
   absl::Status status = pinned.status();
   if (status.ok()) status = ValidateSearchRequest(pinned->data().manifest(), query.request);
-  if (status.ok()) status = Admit(query, now);
   if (!status.ok()) return FinishQuery(query, std::move(status));
 
-  query.version = &pinned->data();
+  query.pinned = *std::move(pinned);
+  if (!query.UsesBulkQueue()) return StartQuery(query, now);
+  bulk_queue_.AddQuery(query.id, query.GetQueueExpiryTime());
+  DispatchBulkQueries();
+}
+
+void Coordinator::StartQuery(Query& query, TimePoint now) {
+  if (absl::Status status = Admit(query, now); !status.ok()) {
+    return FinishQuery(query, std::move(status));
+  }
+  query.admission_time = now;
   SetUnplanned(query, !query.IsBackground());
-  query.execution.Start({.pinned = *std::move(pinned),
+  query.execution.Start({.pinned = query.pinned,
                          .probe_model = query.IsBackground() ? query.options.audit_model.get()
-                                                             : &query.version->probe_model(),
+                                                             : &query.pinned.data().probe_model(),
                          .request = &query.request,
                          .deadline = query.options.deadline,
                          .is_background = query.IsBackground()});
+}
+
+void Coordinator::DispatchBulkQueries() {
+  const TimePoint now = Clock::now();
+  while (const std::optional<QueryId> id = bulk_queue_.PopExpiredQuery(now)) {
+    Query& query = *queries_.at(*id);
+    FinishQuery(query, absl::ResourceExhaustedError(absl::StrFormat(
+                           "overloaded: the query did not start within %d ms",
+                           (now - query.arrival_time) / std::chrono::milliseconds(1))));
+  }
+  while (const std::optional<QueryId> id = bulk_queue_.PopStartableQuery(now)) {
+    StartQuery(*queries_.at(*id), now);
+  }
+  if (bulk_queue_.HasWaitingQueries()) StartTicks();
+}
+
+void Coordinator::OnTick(TimePoint /*tick_time*/) {
+  StopTicks();
+  DispatchBulkQueries();
 }
 
 void Coordinator::SetUnplanned(Query& query, bool is_unplanned) {
@@ -187,7 +230,7 @@ void Coordinator::FinishQuery(Query& query, absl::Status status) {
   if (!query.IsBackground()) {
     if (status.ok()) {
       context_.counters.RecordAnswer(now - query.arrival_time);
-      if (observer_) observer_(*query.version, query.request);
+      if (observer_) observer_(query.pinned.data(), query.request);
     } else {
       context_.counters.RecordRefusal(status.code());
     }

@@ -1,13 +1,13 @@
 #pragma once
 
 #include <cstddef>
-#include <cstdint>
 #include <memory>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
 
 #include "serve/context/thread_context.h"
+#include "serve/coordinator/bulk_queue.h"
 #include "serve/coordinator/concurrency_limit.h"
 #include "serve/coordinator/search.h"
 #include "serve/hot_spots/hot_region_tracker.h"
@@ -17,13 +17,13 @@ namespace flashvec {
 
 // The entry point of the queries that one thread receives, from either front end: it pins a
 // version, validates and admits each query, runs it, and enforces its deadline. Not thread-safe.
-class Coordinator {
+class Coordinator final : private TickListener {
  public:
-  using QueryId = uint64_t;
+  using QueryId = BulkQueue::QueryId;
 
   // `observer` may be empty.
   Coordinator(ThreadContext& context, QueryObserver observer);
-  ~Coordinator();
+  ~Coordinator() override;
 
   // Runs `on_done` exactly once unless the query is cancelled, possibly before returning.
   QueryId Search(v1::SearchRequest request, SearchOptions options, SearchCallback on_done);
@@ -43,7 +43,10 @@ class Coordinator {
   void ReleaseQuery(Query& query);
   absl::StatusOr<PinnedVersion> PinVersion(const v1::SearchRequest& request, TimePoint now) const;
   absl::Status Admit(const Query& query, TimePoint now);
+  void AcceptQuery(Query& query, TimePoint now);
   void StartQuery(Query& query, TimePoint now);
+  void DispatchBulkQueries();
+  void OnTick(TimePoint tick_time) override;
   void SetUnplanned(Query& query, bool is_unplanned);
   void RecordPlan(Query& query, size_t byte_count);
   void FinishQuery(Query& query, absl::Status status);
@@ -53,6 +56,7 @@ class Coordinator {
   HotSpotTakeover takeover_;
   HotRegionTracker hot_regions_{context_};
   ConcurrencyLimit concurrency_limit_;
+  BulkQueue bulk_queue_;
   v1::SearchResponse response_;
 
   absl::flat_hash_map<QueryId, std::unique_ptr<Query>> queries_;
@@ -60,7 +64,7 @@ class Coordinator {
   std::vector<std::unique_ptr<Query>> idle_queries_;
   QueryId last_query_id_ = 0;
 
-  // Admitted queries whose lists are not yet chosen, and so not yet in any backlog.
+  // Started queries whose lists are not yet chosen, and so not yet in any backlog.
   int unplanned_count_ = 0;
   int unplanned_interactive_count_ = 0;
   double mean_query_bytes_ = 0;

@@ -7,11 +7,12 @@
 #include <thread>
 #include <utility>
 
+#include <absl/strings/match.h>
 #include <gmock/gmock.h>
 
 #include "rpc/native/rpc_channel.h"
 #include "rpc/testing/loopback_security.h"
-#include "serve/coordinator/concurrency_limit.h"
+#include "serve/coordinator/bulk_queue.h"
 #include "serve/testing/built_version.h"
 #include "serve/testing/in_process_node.h"
 #include "storage/objects/store_index_source.h"
@@ -334,13 +335,31 @@ TEST_F(QueryPathTest, AdmitsAnInteractiveQueryBehindBulkQueries) {
   ExpectReferenceAnswer(MakeRequest(0, 3000));
   nodes_[0]->Pause();
   std::vector<std::future<absl::StatusOr<v1::SearchResponse>>> bulk_searches(
-      ConcurrencyLimit::kMaxLimit);
+      BulkQueue::kMaxWaitingCount);
   for (auto& search : bulk_searches) search = nodes_[0]->StartSearch(MakeRequest(0, 3000));
   auto search = nodes_[0]->StartSearch(MakeRequest(0, 10, /*timeout_us=*/20'000));
   nodes_[0]->Resume();
   // Whether it also meets its deadline depends on the machine.
   EXPECT_NE(search.get().status().code(), StatusCode::kResourceExhausted);
   for (auto& bulk_search : bulk_searches) EXPECT_OK(bulk_search.get());
+}
+
+TEST_F(QueryPathTest, RefusesBulkQueriesThatWaitForHalfOfTheirTimeout) {
+  StartNodes();
+  PauseResponsiveReplicas();
+  // Blocked queries leave the queue at 128 per second, so most cannot start within 1 s.
+  nodes_[0]->Pause();
+  std::vector<std::future<absl::StatusOr<v1::SearchResponse>>> searches(500);
+  for (auto& search : searches) {
+    search = nodes_[0]->StartSearch(MakeRequest(0, 3000, /*timeout_us=*/2'000'000));
+  }
+  nodes_[0]->Resume();
+  const auto has_expired_in_queue = [](auto& search) {
+    return absl::StrContains(search.get().status().message(), "did not start within");
+  };
+  EXPECT_GE(std::ranges::count_if(searches, has_expired_in_queue), 250);
+  nodes_[1]->Resume();
+  ExpectReferenceAnswer(MakeRequest(0, 3000));
 }
 
 // One node with two threads, whose searches all arrive on one connection to thread 0. They require
