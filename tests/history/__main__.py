@@ -8,6 +8,7 @@
 
 import argparse
 import collections
+import gc
 import json
 import sys
 import time
@@ -40,6 +41,8 @@ def prepare_workload(options: argparse.Namespace) -> None:
 def record_history(options: argparse.Namespace) -> None:
     target = Target(options.config, options.index, read_workload(options.directory))
     history = History()
+    # A full collection traverses every event, and stalls the clients' threads meanwhile.
+    gc.disable()
     try:
         with Recorder(target, history, options.seed) as recorder:
             print(f"Recording for {options.duration_s:g} s", file=sys.stderr)
