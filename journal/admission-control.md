@@ -86,3 +86,67 @@ did refuse queries needlessly, and were changed:
 - One pause of the process filled a window with slow queries, and the concurrency limit fell to a few
   queries and rose by one per window. It now needs three slow windows in a row, and doubles in each
   window that stays below it.
+
+## Clients with different timeouts
+
+Every measurement above had one timeout. The check of the guarantees mixed them, and found 2 s queries
+refused below saturation ([fault-testing.md](fault-testing.md)). Reproducing that showed three faults. The
+local runs are single runs on three one-core nodes with 400,000 vectors, which saturate at 3,400 queries/s.
+
+| Fault | Before | Cause | Change | After |
+| --- | --- | --- | --- | --- |
+| A burst of 96 queries with 2 s timeouts, 1 s after a client with 1.5 ms timeouts had stopped | 7,028 of 7,554 attempts refused | That client's queries were all slow, so the shared limit fell to 4, and only queries could raise it | A limit and a count for each power of two of the timeout. A limit expires 500 ms after its last slow query | 0 of 693 |
+| 400 queries/s with 20 ms beside a closed loop of 200 with 2 s | 1,973 of 1,976 refused | The load counted lists that the deadline order would have read later | Requests with over 250 ms are bulk, and not in the others' load | 0 to 2 of 1,976 |
+| 8,000 queries/s with 2 s for 4 s | 1,580 answers/s from the first second on | See below | The bulk queue | 3,810 |
+
+The first attempt to reproduce it, steady Poisson load of both kinds, refused nothing: a node rarely ran
+four queries at once.
+
+A load by exact deadline was rejected. A hedge would then be admitted ahead of queries that had been
+promised their time, which changes the tuned behavior with one timeout. With two priorities, traffic of
+either kind alone sees the same load as before. Replies carry one load, so a thread reports the interactive
+one for a second after such a request, and otherwise the total.
+
+### The collapse with long timeouts
+
+After the first two changes (73c2c94), the check overloaded eight nodes with 2 s queries, most of whose
+lists were cached. Answers fell to 7% to 15% of saturation, locally and on VMs, and refusals went on for
+1 to 3 s afterwards. The guess was a scan of all batches in the read scheduler, but the profile was flat,
+with `malloc` first at 12%, and the drives were 21% busy. A turn of the event loop handles all new messages but
+only 32 reads, so admitted scans starved while routing and scoring went on.
+
+| Variant, on those eight local nodes under heavy other load | Answers/s in the overload | Refused of 19,428 from 0.1 s after it |
+| --- | --- | --- |
+| No queue | 250 to 970 | 498 and 1,435 |
+| 32 run and the rest wait, for at most half of the timeout | 3,200 to 4,000 | 86 |
+| The newest starts first while others expire | 1,500 to 5,100 | 2 |
+| A full queue drops its oldest, and admission moves from arrival to the start | 1,900 to 4,800 | 95 |
+
+The last row was a step back, probably because the concurrency limit counted the wait in the queue as
+slowness and then refused the whole queue. It now counts from the start; the three-node run then refused 0 of
+5,898. Newest-first at all times would starve part of a closed loop, so it lasts only 100 ms after an expiry.
+
+### Cost
+
+Old (b7de350) and new alternated three times on VMs, in runs of 4 to 8 s. The first cluster ran 73c2c94,
+without the bulk queue.
+
+| Cluster | Load | Old | New |
+| --- | --- | --- | --- |
+| Six two-core nodes | 10,500/s with 20 ms, answers/s | 3,450, 3,630, 3,840 | 3,670, 3,900, 4,220 |
+| | The same with 100 ms | 4,740, 4,730, 4,950 | 4,770, 4,940, 5,290 |
+| | 20 ms beside a batch, % missed | 97, 87, 94 | 7.0, 5.8, 3.8 |
+| Four nodes with two threads and a list cache | Closed loop, answers/s | 13,900, 12,800, 12,700 | 13,800, 13,200, 13,200 |
+| | 24,000/s with 20 ms | 11,200, 11,800, 11,100 | 11,100, **10,000**, 12,000 |
+| | The same with 2 s | 13,700, 13,600, 12,500 | 15,800, 13,200, 14,400 |
+| | Their mean latency, s | 0.56 to 0.66 | 0.18 to 0.23 |
+| | 20 ms beside a batch, % missed | 83, 83, 86 | 59, 64, 50 |
+
+The old version did not collapse on the second cluster, which has fewer shards than the check's.
+
+Two cases remain. Cached lists, routing and the network serve in order of arrival, so a saturating batch
+still delays short queries, as in the last row. And separate limits let the longer timeout fill a network
+queue: at 400 Mbit/s and 1,500 queries/s each with 20 and 100 ms, they got 24 and 837 answers/s, against
+352 and 691 with one limit. On the first cluster the 20 ms client lost that contest in both versions.
+Lowering the bulk queue's 32 while short queries are slow would help both, but a client with a hopeless
+timeout would then throttle the others again; it was not built.
