@@ -1,10 +1,10 @@
 #pragma once
 
 #include <chrono>
+#include <compare>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
-#include <utility>
 #include <vector>
 
 #include <absl/container/btree_set.h>
@@ -26,14 +26,21 @@ class BulkQueue {
   static constexpr size_t kMaxRunningCount = 32;
   // An older query no longer counts, so those that wait for a failed shard do not block the rest.
   static constexpr Duration kMaxRunningTime = std::chrono::milliseconds(250);
-  // For this long after a query has expired, the order is reversed. In lasting overload the queries
-  // that run then have not waited, and the first ones after it do not queue behind its excess.
-  static constexpr Duration kReversalTime = std::chrono::milliseconds(100);
 
-  // Queries start in the order of `expiry_time`, unless they expire first.
-  void AddQuery(QueryId id, TimePoint expiry_time) { waiting_.emplace(expiry_time, id); }
-  // For a query in any state. `expiry_time` is the one given to AddQuery.
-  void RemoveQuery(QueryId id, TimePoint expiry_time);
+  // Queries start in the order of their expiry. When one expires, the order is reversed for its
+  // `max_wait`: in lasting overload the queries that run then have not waited, and the first ones
+  // after it do not queue behind its excess.
+  struct Entry {
+    auto operator<=>(const Entry&) const = default;
+
+    TimePoint expiry_time;
+    Duration max_wait{0};
+    QueryId id = 0;
+  };
+
+  void AddQuery(const Entry& entry) { waiting_.insert(entry); }
+  // For a query in any state.
+  void RemoveQuery(const Entry& entry);
 
   std::optional<QueryId> PopExpiredQuery(TimePoint now);
   // The result counts as running until it is removed.
@@ -47,7 +54,7 @@ class BulkQueue {
     TimePoint start_time;
   };
 
-  absl::btree_set<std::pair<TimePoint, QueryId>> waiting_;
+  absl::btree_set<Entry> waiting_;
   std::vector<RunningQuery> running_;
   TimePoint reversal_end_time_;
 };

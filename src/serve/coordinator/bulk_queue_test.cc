@@ -15,54 +15,62 @@ class BulkQueueTest : public ::testing::Test {
  protected:
   void SetUp() override {
     for (BulkQueue::QueryId id = 0; id < BulkQueue::kMaxRunningCount; ++id) {
-      queue_.AddQuery(id, now_);
+      queue_.AddQuery(MakeEntry(id));
       ASSERT_EQ(queue_.PopStartableQuery(now_), id);
     }
   }
 
+  BulkQueue::Entry MakeEntry(BulkQueue::QueryId id, Duration max_wait = seconds(1)) const {
+    return {.expiry_time = now_ + max_wait, .max_wait = max_wait, .id = id};
+  }
+
   BulkQueue queue_;
-  const TimePoint now_ = Clock::now();
+  TimePoint now_ = Clock::now();
 };
 
 TEST_F(BulkQueueTest, StartsTheQueryThatExpiresFirstWhenAnotherEnds) {
-  queue_.AddQuery(100, now_ + seconds(30));
-  queue_.AddQuery(101, now_ + seconds(1));
+  queue_.AddQuery(MakeEntry(100, seconds(30)));
+  queue_.AddQuery(MakeEntry(101));
   EXPECT_EQ(queue_.PopStartableQuery(now_), std::nullopt);
 
-  queue_.RemoveQuery(7, now_);
+  queue_.RemoveQuery(MakeEntry(7));
   EXPECT_EQ(queue_.PopStartableQuery(now_), 101);
   EXPECT_EQ(queue_.PopStartableQuery(now_), std::nullopt);
   EXPECT_TRUE(queue_.HasWaitingQueries());
 }
 
 TEST_F(BulkQueueTest, StalledQueriesDoNotBlockTheRest) {
-  queue_.AddQuery(100, now_ + seconds(30));
+  queue_.AddQuery(MakeEntry(100));
   EXPECT_EQ(queue_.PopStartableQuery(now_ + BulkQueue::kMaxRunningTime + milliseconds(1)), 100);
 }
 
 TEST_F(BulkQueueTest, ExpiresOnlyQueriesThatStillWait) {
-  for (const BulkQueue::QueryId id : {100, 101}) queue_.AddQuery(id, now_ + seconds(1));
+  for (const BulkQueue::QueryId id : {100, 101}) queue_.AddQuery(MakeEntry(id));
   EXPECT_EQ(queue_.PopExpiredQuery(now_ + seconds(1)), std::nullopt);
 
-  queue_.RemoveQuery(100, now_ + seconds(1));
+  queue_.RemoveQuery(MakeEntry(100));
   EXPECT_EQ(queue_.PopExpiredQuery(now_ + seconds(2)), 101);
   EXPECT_FALSE(queue_.HasWaitingQueries());
 }
 
-TEST_F(BulkQueueTest, AFullQueueExpiresItsFirstQuery) {
-  for (size_t i = 0; i <= BulkQueue::kMaxWaitingCount; ++i) {
-    queue_.AddQuery(100 + i, now_ + seconds(1));
-  }
+TEST_F(BulkQueueTest, StartsTheNewestQueryUntilTheExcessOfAFullQueueHasExpired) {
+  for (size_t i = 0; i <= BulkQueue::kMaxWaitingCount; ++i) queue_.AddQuery(MakeEntry(100 + i));
   EXPECT_EQ(queue_.PopExpiredQuery(now_), 100);
   EXPECT_EQ(queue_.PopExpiredQuery(now_), std::nullopt);
+
+  now_ += milliseconds(900);
+  queue_.AddQuery(MakeEntry(5000));
+  EXPECT_EQ(queue_.PopStartableQuery(now_), 5000);
 }
 
-TEST_F(BulkQueueTest, StartsTheNewestQueryWhileOthersExpire) {
-  for (int i = 0; i < 4; ++i) queue_.AddQuery(100 + i, now_ + seconds(1 + 10 * i));
-  const TimePoint now = now_ + seconds(2);
-  ASSERT_EQ(queue_.PopExpiredQuery(now), 100);
-  EXPECT_EQ(queue_.PopStartableQuery(now), 103);
-  EXPECT_EQ(queue_.PopStartableQuery(now + BulkQueue::kReversalTime), 101);
+TEST_F(BulkQueueTest, ExpiriesDoNotExtendAReversal) {
+  queue_.AddQuery(MakeEntry(100));
+  queue_.AddQuery(MakeEntry(101, milliseconds(2500)));
+  for (const BulkQueue::QueryId id : {102, 103, 104}) queue_.AddQuery(MakeEntry(id, seconds(30)));
+  ASSERT_EQ(queue_.PopExpiredQuery(now_ += seconds(2)), 100);
+  ASSERT_EQ(queue_.PopExpiredQuery(now_ += milliseconds(900)), 101);
+  EXPECT_EQ(queue_.PopStartableQuery(now_), 104);
+  EXPECT_EQ(queue_.PopStartableQuery(now_ + milliseconds(100)), 102);
 }
 
 }  // namespace

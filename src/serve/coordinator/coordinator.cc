@@ -44,7 +44,10 @@ class Coordinator::Query final : private TickListener {
   Duration GetTimeout() const { return options.deadline - arrival_time; }
   bool UsesBulkQueue() const { return priority == Priority::kBulk && !IsBackground(); }
   // Leaves the query half of its timeout to run.
-  TimePoint GetQueueExpiryTime() const { return arrival_time + GetTimeout() / 2; }
+  BulkQueue::Entry GetQueueEntry() const {
+    const Duration max_wait = GetTimeout() / 2;
+    return {.expiry_time = arrival_time + max_wait, .max_wait = max_wait, .id = id};
+  }
 
   // Tries to accept the query again on the next tick.
   void Postpone() { StartTicks(); }
@@ -124,7 +127,7 @@ void Coordinator::ReleaseQuery(Query& query) {
     concurrency_limit_.ReleaseSlot(query.GetTimeout(), now - *query.admission_time, now);
   }
   if (query.UsesBulkQueue()) {
-    bulk_queue_.RemoveQuery(query.id, query.GetQueueExpiryTime());
+    bulk_queue_.RemoveQuery(query.GetQueueEntry());
     // Posted, because the next query may end, and so call this method, as it starts.
     if (bulk_queue_.HasWaitingQueries()) asio::post(context_.io, [this] { DispatchBulkQueries(); });
   }
@@ -171,7 +174,7 @@ void Coordinator::AcceptQuery(Query& query, TimePoint now) {
 
   query.pinned = *std::move(pinned);
   if (!query.UsesBulkQueue()) return StartQuery(query, now);
-  bulk_queue_.AddQuery(query.id, query.GetQueueExpiryTime());
+  bulk_queue_.AddQuery(query.GetQueueEntry());
   DispatchBulkQueries();
 }
 
