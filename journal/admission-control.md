@@ -91,13 +91,13 @@ did refuse queries needlessly, and were changed:
 
 Every measurement above had one timeout. The check of the guarantees mixed them, and found 2 s queries
 refused below saturation ([fault-testing.md](fault-testing.md)). Reproducing that showed three faults. The
-local runs are single runs on three one-core nodes with 400,000 vectors, which saturate at 3,400 queries/s.
+local runs are on three one-core nodes with 400,000 vectors, which saturate at 3,400 queries/s.
 
 | Fault | Before | Cause | Change | After |
 | --- | --- | --- | --- | --- |
 | A burst of 96 queries with 2 s timeouts, 1 s after a client with 1.5 ms timeouts had stopped | 7,028 of 7,554 attempts refused | That client's queries were all slow, so the shared limit fell to 4, and only queries could raise it | A limit and a count for each power of two of the timeout. A limit expires 500 ms after its last slow query | 0 of 693 |
-| 400 queries/s with 20 ms beside a closed loop of 200 with 2 s | 1,973 of 1,976 refused | The load counted lists that the deadline order would have read later | Requests with over 250 ms are bulk, and not in the others' load | 0 to 2 of 1,976 |
-| 8,000 queries/s with 2 s for 4 s | 1,580 answers/s from the first second on | See below | The bulk queue | 3,810 |
+| 400 queries/s with 20 ms beside a closed loop of 200 with 2 s | 1,973 of 1,976 refused | The load counted lists that the deadline order would have read later | Requests with over 250 ms are bulk, and not in the others' load | None; 0 to 5 late |
+| 8,000 queries/s with 2 s for 4 s | 1,580 answers/s from the first second on | See below | The bulk queue | 3,020, 3,420, 4,110 |
 
 The first attempt to reproduce it, steady Poisson load of both kinds, refused nothing: a node rarely ran
 four queries at once.
@@ -111,25 +111,31 @@ one for a second after such a request, and otherwise the total.
 
 After the first two changes (73c2c94), the check overloaded eight nodes with 2 s queries, most of whose
 lists were cached. Answers fell to 7% to 15% of saturation, locally and on VMs, and refusals went on for
-1 to 3 s afterwards. The guess was a scan of all batches in the read scheduler, but the profile was flat,
+1 to 7 s afterwards. The guess was a scan of all batches in the read scheduler, but the profile was flat,
 with `malloc` first at 12%, and the drives were 21% busy. A turn of the event loop handles all new messages but
 only 32 reads, so admitted scans starved while routing and scoring went on.
 
 | Variant, on those eight local nodes under heavy other load | Answers/s in the overload | Refused of 19,428 from 0.1 s after it |
 | --- | --- | --- |
-| No queue | 250 to 970 | 498 and 1,435 |
-| 32 run and the rest wait, for at most half of the timeout | 3,200 to 4,000 | 86 |
+| No queue | 250 to 1,300 | 498 and 1,435 |
+| 32 run and the rest wait, for at most half of the timeout | 3,200 to 3,700 | 86 |
 | The newest starts first while others expire | 1,500 to 5,100 | 2 |
 | A full queue drops its oldest, and admission moves from arrival to the start | 1,900 to 4,800 | 95 |
 
 The last row was a step back, probably because the concurrency limit counted the wait in the queue as
 slowness and then refused the whole queue. It now counts from the start; the three-node run then refused 0 of
-5,898. Newest-first at all times would starve part of a closed loop, so it lasts only 100 ms after an expiry.
+5,898.
+
+Newest-first at all times would starve part of a closed loop, so at first it lasted 100 ms after each expiry.
+The check then still had 71 of 18,255 refused: they arrived after the overload, queued behind its excess,
+and were passed over when that began to expire. Now an expiry reverses the order for that query's longest
+wait, and only a full queue extends it. On three nodes, the median latency in the second after the overload
+fell from 385 ms to between 69 and 85.
 
 ### Cost
 
 Old (b7de350) and new alternated three times on VMs, in runs of 4 to 8 s. The first cluster ran 73c2c94,
-without the bulk queue.
+without the bulk queue, and the second 35746c7, with the reversal of 100 ms.
 
 | Cluster | Load | Old | New |
 | --- | --- | --- | --- |
