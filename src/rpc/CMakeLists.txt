@@ -1,3 +1,3 @@
-find_package(OpenSSL REQUIRED)
+find_package(OpenSSL 3.0 REQUIRED)
 
 flashvec_add_module(rpc flashvec_proto flashvec_util gRPC::grpc++_reflection OpenSSL::SSL)

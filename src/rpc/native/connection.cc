@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <limits>
+#include <optional>
 #include <utility>
 
 #include <absl/strings/str_cat.h>
-#include <asio/ssl/host_name_verification.hpp>
 #include <asio/write.hpp>
 
 namespace flashvec {
@@ -13,6 +13,11 @@ namespace {
 
 // An output buffer that a burst has grown beyond this is freed.
 constexpr size_t kMaxRetainedOutputBytes = size_t{1} << 20;
+
+void ClearOutputBuffer(std::string& buffer) {
+  buffer.clear();
+  if (buffer.capacity() > kMaxRetainedOutputBytes) buffer.shrink_to_fit();
+}
 
 absl::Status ToUnavailable(std::string_view operation, const asio::error_code& error) {
   return absl::UnavailableError(absl::StrCat(operation, ": ", error.message()));
@@ -28,36 +33,23 @@ size_t GetMaxTransferBytes(const asio::error_code& error, size_t /*transferred_b
 Connection::Connection(asio::io_context& context, asio::ssl::context* tls_context,
                        const ConnectionLimits& limits)
     : limits_(limits), socket_(context), parser_(limits.max_message_bytes) {
-  if (tls_context != nullptr) tls_stream_.emplace(socket_, *tls_context);
+  if (tls_context != nullptr) tls_ = std::make_unique<TlsSession>(*tls_context);
 }
 
-void Connection::StartAsServer() { Start(asio::ssl::stream_base::server); }
+void Connection::StartAsServer() { Start(); }
 
 void Connection::StartAsClient(const std::string& host) {
-  if (tls_stream_) tls_stream_->set_verify_callback(asio::ssl::host_name_verification(host));
-  Start(asio::ssl::stream_base::client);
+  if (tls_) {
+    if (absl::Status status = tls_->StartAsClient(host); !status.ok()) Close(std::move(status));
+  }
+  Start();
 }
 
-void Connection::Start(asio::ssl::stream_base::handshake_type side) {
+void Connection::Start() {
   asio::error_code option_error;
   if (socket_.set_option(asio::ip::tcp::no_delay(true), option_error)) {
     Close(ToUnavailable("TCP_NODELAY", option_error));
   }
-  if (!tls_stream_) {
-    StartTransfers();
-    return;
-  }
-  tls_stream_->async_handshake(side, [self = shared_from_this()](const asio::error_code& error) {
-    if (error) self->Close(ToUnavailable("TLS handshake", error));
-    if (self->IsOpen()) {
-      self->StartTransfers();
-    } else {
-      self->OnClosed(self->close_reason_);
-    }
-  });
-}
-
-void Connection::StartTransfers() {
   is_started_ = true;
   WriteOutput();
   ReadInput();
@@ -66,11 +58,14 @@ void Connection::StartTransfers() {
 // A read is pending until the connection closes, so its handler is the one caller of OnClosed.
 void Connection::ReadInput() {
   auto on_read = [self = shared_from_this()](const asio::error_code& error, size_t byte_count) {
-    if (error) self->Close(ToUnavailable("connection lost", error));
+    if (error) self->HandleSocketError(error);
     if (self->IsOpen() && !self->is_discarding_input_) {
       self->parser_.CommitInput(byte_count);
-      self->OnBytesReceived();
-      self->DeliverFrames();
+      if (self->tls_) {
+        self->DecryptInput(self->parser_.RemoveInput(byte_count));
+      } else {
+        self->DeliverFrames();
+      }
     }
     if (self->IsOpen()) {
       self->ReadInput();
@@ -79,15 +74,25 @@ void Connection::ReadInput() {
     }
   };
   const std::span<char> space = parser_.PrepareInput();
-  const asio::mutable_buffer buffer(space.data(), space.size());
-  if (tls_stream_) {
-    tls_stream_->async_read_some(buffer, std::move(on_read));
-  } else {
-    socket_.async_read_some(buffer, std::move(on_read));
+  socket_.async_read_some(asio::buffer(space.data(), space.size()), std::move(on_read));
+}
+
+void Connection::DecryptInput(std::string_view ciphertext) {
+  tls_->AddInput(ciphertext);
+  absl::StatusOr<size_t> byte_count = 0;
+  while (IsOpen() && !is_discarding_input_) {
+    byte_count = tls_->Decrypt(parser_.PrepareInput());
+    if (!byte_count.ok() || *byte_count == 0) break;
+    parser_.CommitInput(*byte_count);
+    DeliverFrames();
   }
+  // Sends the next handshake messages, the frames that have waited for them, or an alert.
+  WriteOutput();
+  if (!byte_count.ok()) Close(byte_count.status());
 }
 
 void Connection::DeliverFrames() {
+  OnBytesReceived();
   while (IsOpen() && !is_discarding_input_) {
     const absl::StatusOr<std::optional<Frame>> frame = parser_.ParseFrame();
     if (!frame.ok()) {
@@ -138,22 +143,34 @@ char* Connection::AppendFrame(const FrameHeader& header, size_t payload_bytes) {
 // Asio attempts the write immediately but defers its handler. So the first frame of a burst leaves
 // without delay, and all others that the current event produces leave in one more write.
 void Connection::WriteOutput() {
-  if (!is_started_ || !IsOpen() || !active_output_.empty() || queued_output_.empty()) return;
-  active_output_.swap(queued_output_);
+  if (!is_started_ || !IsOpen() || !active_output_.empty()) return;
+  if (tls_) {
+    EncryptOutput();
+  } else if (!queued_output_.empty()) {
+    active_output_.swap(queued_output_);
+  }
+  if (active_output_.empty()) return;
   auto on_written = [self = shared_from_this()](const asio::error_code& error, size_t) {
-    if (error) self->Close(ToUnavailable("connection lost", error));
-    self->active_output_.clear();
-    if (self->active_output_.capacity() > kMaxRetainedOutputBytes) {
-      self->active_output_.shrink_to_fit();
-    }
+    if (error) self->HandleSocketError(error);
+    ClearOutputBuffer(self->active_output_);
     self->WriteOutput();
   };
-  const asio::const_buffer buffer = asio::buffer(active_output_);
-  if (tls_stream_) {
-    asio::async_write(*tls_stream_, buffer, GetMaxTransferBytes, std::move(on_written));
-  } else {
-    asio::async_write(socket_, buffer, GetMaxTransferBytes, std::move(on_written));
+  asio::async_write(socket_, asio::buffer(active_output_), GetMaxTransferBytes,
+                    std::move(on_written));
+}
+
+void Connection::EncryptOutput() {
+  tls_->FlushOutput(active_output_);
+  if (queued_output_.empty() || !tls_->IsHandshakeComplete()) return;
+  if (absl::Status status = tls_->Encrypt(queued_output_, active_output_); !status.ok()) {
+    Close(std::move(status));
   }
+  ClearOutputBuffer(queued_output_);
+}
+
+void Connection::HandleSocketError(const asio::error_code& error) {
+  const bool is_handshaking = tls_ && !tls_->IsHandshakeComplete();
+  Close(ToUnavailable(is_handshaking ? "TLS handshake" : "connection lost", error));
 }
 
 void Connection::Close(absl::Status reason) {

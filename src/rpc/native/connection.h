@@ -2,7 +2,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <string>
 #include <string_view>
 
@@ -10,9 +9,10 @@
 #include <google/protobuf/message_lite.h>
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
-#include <asio/ssl/stream.hpp>
+#include <asio/ssl/context.hpp>
 
 #include "rpc/native/frame.h"
+#include "rpc/native/tls_session.h"
 #include "util/clock.h"
 
 namespace flashvec {
@@ -58,17 +58,19 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void DiscardInput() { is_discarding_input_ = true; }
 
  private:
-  void Start(asio::ssl::stream_base::handshake_type side);
-  void StartTransfers();
+  void Start();
   void ReadInput();
+  void DecryptInput(std::string_view ciphertext);
   void DeliverFrames();
   // Returns where to write the payload, or null if the connection is closed.
   char* AppendFrame(const FrameHeader& header, size_t payload_bytes);
   void WriteOutput();
+  void EncryptOutput();
+  void HandleSocketError(const asio::error_code& error);
 
   const ConnectionLimits limits_;
   asio::ip::tcp::socket socket_;
-  std::optional<asio::ssl::stream<asio::ip::tcp::socket&>> tls_stream_;
+  std::unique_ptr<TlsSession> tls_;
   FrameParser parser_;
   // Frames accumulate in the first buffer while the second is being written.
   std::string queued_output_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <utility>
 
 #include <absl/strings/str_cat.h>
 
@@ -37,7 +38,7 @@ void EncodeFrameHeader(const FrameHeader& header, uint32_t payload_bytes, char* 
 }
 
 std::span<char> FrameParser::PrepareInput() {
-  const bool was_filled = end_ == buffer_.size();
+  const bool was_filled = std::exchange(was_filled_, false);
   if (begin_ > 0) {
     std::memmove(buffer_.data(), buffer_.data() + begin_, end_ - begin_);
     end_ -= begin_;
@@ -49,6 +50,16 @@ std::span<char> FrameParser::PrepareInput() {
     buffer_ = std::vector<char>(kBusyBufferBytes);
   }
   return std::span(buffer_).subspan(end_);
+}
+
+void FrameParser::CommitInput(size_t byte_count) {
+  end_ += byte_count;
+  was_filled_ = end_ == buffer_.size();
+}
+
+std::string_view FrameParser::RemoveInput(size_t byte_count) {
+  end_ -= byte_count;
+  return {buffer_.data() + end_, byte_count};
 }
 
 absl::StatusOr<std::optional<Frame>> FrameParser::ParseFrame() {

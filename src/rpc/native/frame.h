@@ -84,7 +84,10 @@ class FrameParser {
   // Returns non-empty space for the next bytes of the stream, and invalidates earlier payloads.
   std::span<char> PrepareInput();
   // Declares the first `byte_count` bytes of that space as filled.
-  void CommitInput(size_t byte_count) { end_ += byte_count; }
+  void CommitInput(size_t byte_count);
+  // Removes the last `byte_count` bytes, which must be unparsed, so that the caller can replace
+  // them with their plaintext. The result is valid until PrepareInput.
+  std::string_view RemoveInput(size_t byte_count);
 
   // Returns the next frame, or std::nullopt if it is incomplete. Returns RESOURCE_EXHAUSTED for a
   // payload over the limit and INVALID_ARGUMENT for an invalid header; both are permanent.
@@ -96,6 +99,8 @@ class FrameParser {
   // The unparsed bytes are [begin_, end_).
   size_t begin_ = 0;
   size_t end_ = 0;
+  // Whether the last input filled its space.
+  bool was_filled_ = false;
 };
 
 }  // namespace flashvec

@@ -6,6 +6,7 @@
 #include <stdexcept>
 #include <string>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include <google/protobuf/wrappers.pb.h>
@@ -80,7 +81,10 @@ class TransportTest : public testing::Test {
       if (Clock::now() > deadline) throw std::runtime_error("the condition did not become true");
       client_context_.restart();
       server_context_.restart();
-      if (client_context_.poll() + (is_server_paused_ ? 0 : server_context_.poll()) == 0) {
+      const size_t client_handler_count = client_context_.poll();
+      const size_t server_handler_count = is_server_paused_ ? 0 : server_context_.poll();
+      server_handler_count_ += server_handler_count;
+      if (client_handler_count + server_handler_count == 0) {
         std::this_thread::sleep_for(std::chrono::microseconds(100));
       }
     }
@@ -129,6 +133,7 @@ class TransportTest : public testing::Test {
                                      .keepalive_interval = std::chrono::seconds(120)};
   std::unique_ptr<RpcServer> server_;
   std::vector<ServerCall> held_calls_;
+  size_t server_handler_count_ = 0;
   int echo_count_ = 0;
   int cancel_count_ = 0;
   bool is_server_paused_ = false;
@@ -148,6 +153,35 @@ TEST_F(TransportTest, PipelinesCallsOfAllSizesWithAndWithoutTls) {
     RunUntil([&] { return channel->GetPendingCallCount() == 0; });
     for (size_t i = 0; i < replies.size(); ++i) EXPECT_TRUE(replies[i]->value() == create_bytes(i));
     EXPECT_EQ(channel->GetLoad(), kLoad);
+    server_->Stop();
+    RunUntil([&] { return !channel->IsConnected(); });
+  }
+}
+
+// A busy thread runs a scan between any two handlers of a connection. If each handler transferred
+// one message, the others would wait in the socket, before their timeouts start.
+TEST_F(TransportTest, TransfersManyMessagesPerHandlerWithAndWithoutTls) {
+  constexpr size_t kCallCount = 500;
+  const TestCertificate certificate;
+  for (const SecurityOptions& security : {SecurityOptions(), certificate.GetOptions()}) {
+    server_security_ = security;
+    StartServer();
+    const auto channel = Connect(security);
+    EXPECT_OK(Call(*channel, kEcho));
+    std::vector<Reply> replies(kCallCount);
+    for (Reply& reply : replies) {
+      StartCall(*channel, kHold, std::string(60, 'x'), reply);
+      // Completes the write, so that each request has its own TLS record.
+      client_context_.poll();
+    }
+    server_handler_count_ = 0;
+    RunUntil([&] { return held_calls_.size() == kCallCount; });
+    EXPECT_LE(std::exchange(server_handler_count_, 0), 20);
+
+    for (ServerCall& call : held_calls_) call.Reply(CreateMessage(std::string(4000, 'x')));
+    RunUntil([&] { return channel->GetPendingCallCount() == 0; });
+    EXPECT_LE(server_handler_count_, 40);
+    held_calls_.clear();
     server_->Stop();
     RunUntil([&] { return !channel->IsConnected(); });
   }
@@ -291,6 +325,21 @@ TEST_F(TransportTest, RefusesUntrustedCertificatesAndPlaintext) {
   EXPECT_THAT(Call(*Connect(certificate.GetOptions()), kEcho),
               IsError(StatusCode::kUnavailable, "certificate verify failed"));
   EXPECT_EQ(echo_count_, 0);
+}
+
+TEST_F(TransportTest, VerifiesTheHostNameOfTheCertificate) {
+  for (const std::string name : {"DNS:localhost", "DNS:other.invalid,IP:127.0.0.1"}) {
+    const TestCertificate certificate(name);
+    server_security_ = certificate.GetOptions();
+    StartServer();
+    const auto channel =
+        RpcChannel::Create(client_context_, "localhost:" + std::to_string(port_.port()),
+                           Security::Load(server_security_).value(), channel_options_)
+            .value();
+    EXPECT_EQ(Call(*channel, kEcho).ok(), name == "DNS:localhost") << name;
+    server_.reset();
+    RunUntil([&] { return server_context_.stopped(); });
+  }
 }
 
 TEST_F(TransportTest, RefusesOversizedMessages) {
