@@ -48,6 +48,7 @@ absl::Status ListLoader::Start(std::span<const uint64_t> list_ids, bool may_fetc
                              HandleRead(read_indices_[read], data, next_data);
                            },
                        .on_done = std::bind_front(&ListLoader::HandleBatchEnd, this),
+                       .cached_bytes = cached_lists_.size() * list_bytes,
                    }));
   if (!scope_.is_background) {
     backlog_bytes_ = list_ids.size() * list_bytes;

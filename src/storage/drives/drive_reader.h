@@ -64,6 +64,9 @@ struct ReadBatch {
   // Called last: with OK after every `on_read`, or with DEADLINE_EXCEEDED shortly after the
   // deadline, in which case the remaining reads are dropped.
   absl::AnyInvocable<void(absl::Status status, const ReadCost& cost)> on_done;
+  // The bytes that `on_done` processes from a cache. Such callbacks run in the order of their
+  // deadlines, a few per turn of the event loop, so that they do not block it.
+  size_t cached_bytes = 0;
 };
 
 // Not thread-safe: use it on the one thread that ever runs `context`; it may be created and

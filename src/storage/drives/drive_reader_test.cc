@@ -276,6 +276,25 @@ TEST_P(DriveReaderTest, IssuesTheEarliestDeadlineFirst) {
   EXPECT_EQ(GetStatistics(0).dropped_read_count, 1U);
 }
 
+TEST_P(DriveReaderTest, FinishesCachedBatchesOnePerTurnByDeadline) {
+  Open(1);
+  std::vector<int> finished_hours;
+  for (const int hours : {3, -1, 1, 2}) {
+    const auto on_done = [&finished_hours, hours](const absl::Status& status, const ReadCost&) {
+      EXPECT_EQ(absl::IsDeadlineExceeded(status), hours < 0);
+      if (status.ok()) finished_hours.push_back(hours);
+    };
+    ASSERT_OK(reader_->Submit({.deadline = Clock::now() + std::chrono::hours(hours),
+                               .on_done = on_done,
+                               .cached_bytes = size_t{1} << 20}));
+  }
+  for (size_t turn_count = 1; turn_count <= 3; ++turn_count) {
+    context_.run_one();
+    EXPECT_EQ(finished_hours.size(), turn_count);
+  }
+  EXPECT_EQ(finished_hours, (std::vector{1, 2, 3}));
+}
+
 TEST_P(DriveReaderTest, ShortReadFailsOnlyThatRead) {
   Open(1);
   std::filesystem::resize_file(drives_->options().paths[0], 5 * kPage);

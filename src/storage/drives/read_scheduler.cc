@@ -6,6 +6,7 @@
 
 #include <absl/log/check.h>
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
 
 #include "storage/drives/drive.h"
 
@@ -130,14 +131,17 @@ void ReadScheduler::AddWaitingBlocks(Batch& batch, uint32_t drive, int64_t count
   drives_.GetDrive(drive).AddQueuedTime(count * batch.service_time);
 }
 
-void ReadScheduler::Cancel(BatchId id) {
+void ReadScheduler::Cancel(BatchId id) { RemoveBatch(id); }
+
+std::shared_ptr<ReadScheduler::Batch> ReadScheduler::RemoveBatch(BatchId id) {
   const auto entry = std::ranges::find(batches_, id, &Batch::id);
-  if (entry == batches_.end()) return;
-  const std::shared_ptr<Batch> batch = std::move(*entry);
+  if (entry == batches_.end()) return nullptr;
+  std::shared_ptr<Batch> batch = std::move(*entry);
   batches_.erase(entry);
   batch->is_finished = true;
   pending_read_count_ -= batch->undelivered_count;
   if (batch->waiting_count > 0) DropWaitingBlocks(*batch);
+  return batch;
 }
 
 void ReadScheduler::CancelAll() {
@@ -173,7 +177,7 @@ bool ReadScheduler::PromoteFollower(const Block& block) {
 }
 
 std::optional<TimePoint> ReadScheduler::Poll(TimePoint now) {
-  FinishExpiredAndEmptyBatches(now);
+  FinishExpiredBatches(now);
   PollKernel();
   IssueLimit limit = IssueTransfers(now);
   PollKernel();
@@ -191,6 +195,7 @@ std::optional<TimePoint> ReadScheduler::Poll(TimePoint now) {
                     i + 1 < finished_transfers_.size() ? finished_transfers_[i + 1] : nullptr);
   }
   finished_transfers_.clear();
+  if (!FinishDeliveredBatches()) limit = IssueLimit::kRoundSize;
 
   if (batches_.empty() && free_transfers_.size() == transfer_storage_.size()) return std::nullopt;
   return GetNextPollTime(now, limit);
@@ -350,29 +355,38 @@ void ReadScheduler::DeliverBlock(Batch& batch, Block& block,
   --batch.undelivered_count;
   --pending_read_count_;
   batch.request.on_read(block.index, data, next_data);
-  if (batch.undelivered_count == 0) FinishBatch(batch, absl::OkStatus());
+  if (batch.undelivered_count == 0 && batch.request.cached_bytes == 0) {
+    FinishBatch(batch, absl::OkStatus());
+  }
 }
 
-void ReadScheduler::FinishExpiredAndEmptyBatches(TimePoint now) {
-  std::vector<std::shared_ptr<Batch>> due_batches;
-  for (const auto& batch : batches_) {
-    if (batch->undelivered_count == 0 || batch->request.deadline <= now) {
-      due_batches.push_back(batch);
-    }
+void ReadScheduler::FinishExpiredBatches(TimePoint now) {
+  while (!batches_.empty() && batches_.front()->request.deadline <= now) {
+    Batch& batch = *batches_.front();
+    FinishBatch(batch,
+                absl::DeadlineExceededError(absl::StrFormat(
+                    "%d of %d reads and %d cached bytes were unfinished at the deadline",
+                    batch.undelivered_count, batch.blocks.size(), batch.request.cached_bytes)));
   }
-  for (const auto& batch : due_batches) {
-    FinishBatch(*batch, batch->undelivered_count == 0
-                            ? absl::OkStatus()
-                            : absl::DeadlineExceededError(absl::StrCat(
-                                  batch->undelivered_count, " of ", batch->blocks.size(),
-                                  " reads were unfinished at the deadline")));
+}
+
+bool ReadScheduler::FinishDeliveredBatches() {
+  size_t round_bytes = 0;
+  while (true) {
+    // A callback may submit and cancel batches, so each search starts at the beginning.
+    const auto entry = std::ranges::find(batches_, size_t{0}, &Batch::undelivered_count);
+    if (entry == batches_.end()) return true;
+    if (round_bytes >= kMaxRoundBytes) return false;
+    Batch& batch = **entry;
+    round_bytes += batch.request.cached_bytes;
+    FinishBatch(batch, absl::OkStatus());
   }
 }
 
 void ReadScheduler::FinishBatch(Batch& batch, const absl::Status& status) {
   // A callback may have cancelled it.
   if (batch.is_finished) return;
-  Cancel(batch.id);
+  const std::shared_ptr<Batch> owner = RemoveBatch(batch.id);
   batch.request.on_done(status, batch.cost);
 }
 

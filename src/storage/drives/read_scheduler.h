@@ -117,6 +117,8 @@ class ReadScheduler {
   // Why IssueTransfers left blocks waiting, in increasing order of urgency.
   enum class IssueLimit { kNone, kDriveBacklog, kQueueDepth, kBuffers, kRoundSize };
 
+  // Returns null if the batch has already finished.
+  std::shared_ptr<Batch> RemoveBatch(BatchId id);
   void FollowSharedBlocks(const std::shared_ptr<Batch>& batch, Batch& leader);
   void QueueWaitingBlocks(Batch& batch);
   // Accounts for `count` more, or if negative fewer, waiting blocks.
@@ -136,7 +138,9 @@ class ReadScheduler {
   void DeliverTransfer(Transfer& transfer, const Transfer* next);
   void DeliverBlock(Batch& batch, Block& block, const absl::StatusOr<std::string_view>& data,
                     std::string_view next_data);
-  void FinishExpiredAndEmptyBatches(TimePoint now);
+  void FinishExpiredBatches(TimePoint now);
+  // Returns false if it has left some for the next poll.
+  bool FinishDeliveredBatches();
   void FinishBatch(Batch& batch, const absl::Status& status);
   TimePoint GetNextPollTime(TimePoint now, IssueLimit limit) const;
 
