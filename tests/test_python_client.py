@@ -1,6 +1,7 @@
 """The Python package against a real cluster."""
 
 import asyncio
+import socket
 import time
 from unittest.mock import Mock
 
@@ -206,3 +207,12 @@ def test_publish_fails_over_from_a_paused_leader(start_cluster, input_directory)
     cluster.pause("controller0")
     (version,) = admin.publish("items", 1).versions
     assert version.state == admin_service_pb2.VERSION_STATE_SERVING
+
+
+def test_admin_client_tries_every_controller_without_a_failover_timeout(cluster):
+    controllers = cluster.read_config()["cluster"]["controllers"]
+    with socket.socket() as refusing_socket:
+        refusing_socket.bind(("127.0.0.1", 0))
+        addresses = [f"127.0.0.1:{refusing_socket.getsockname()[1]}", *controllers]
+        with flashvec.AdminClient(addresses, failover_timeout=0) as admin:
+            assert admin.get_index("items").name == "items"

@@ -57,7 +57,9 @@ class AdminClient:
         allow_insecure: bool = False,
         failover_timeout: float = 30.0,
     ) -> None:
-        """A call raises UnavailableError after `failover_timeout` seconds without a leader."""
+        """A call tries every controller, and raises UnavailableError if it finds no leader within
+        `failover_timeout` seconds.
+        """
         credentials = Credentials(token, tls_ca_file, allow_insecure)
         self._metadata = credentials.get_metadata()
         self._channels = [
@@ -230,6 +232,7 @@ class AdminClient:
     ) -> Response:
         """Followers answer UNAVAILABLE, and every method is safe to repeat."""
         deadline = None
+        failure_count = 0
         while True:
             leader_index = self._leader_index
             send = self._channels[leader_index].unary_unary(f"/flashvec.v1.{method}")
@@ -239,7 +242,9 @@ class AdminClient:
                 )
             except grpc.RpcError as error:
                 deadline = deadline or time.monotonic() + self._failover_timeout
-                if error.code() not in FAILOVER_CODES or time.monotonic() >= deadline:
+                failure_count += 1
+                may_retry = failure_count < len(self._channels) or time.monotonic() < deadline
+                if error.code() not in FAILOVER_CODES or not may_retry:
                     raise make_error(error.code(), error.details()) from None
             self._leader_index = (leader_index + 1) % len(self._channels)
             time.sleep(_RETRY_DELAY_SECONDS)
