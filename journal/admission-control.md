@@ -150,9 +150,48 @@ without the bulk queue, and the second 35746c7, with the reversal of 100 ms.
 
 The old version did not collapse on the second cluster, which has fewer shards than the check's.
 
-Two cases remain. Cached lists, routing and the network serve in order of arrival, so a saturating batch
-still delays short queries, as in the last row. And separate limits let the longer timeout fill a network
+Two cases remained. Cached lists, routing and the network served in order of arrival, so a saturating batch
+still delayed short queries, as in the last row. And separate limits let the longer timeout fill a network
 queue: at 400 Mbit/s and 1,500 queries/s each with 20 and 100 ms, they got 24 and 837 answers/s, against
 352 and 691 with one limit. On the first cluster the 20 ms client lost that contest in both versions.
 Lowering the bulk queue's 32 while short queries are slow would help both, but a client with a hopeless
 timeout would then throttle the others again; it was not built.
+
+## Cached lists blocked the event loop
+
+With [the TLS fix](transport.md#one-tls-record-per-turn), and equally without TLS, over half of the admitted
+queries were late if their lists were cached. A poll issued at most 32 reads, but finished every batch that
+needed none. One turn therefore scanned the whole backlog, which takes a timeout, while new requests waited in
+the socket. The queue also drained in every turn, so its load was never doubled.
+
+A poll now finishes batches in the order of their deadlines until it has passed 768 KiB of cached lists
+(6a9eb1f). Counting those bytes when the reads are issued was rejected, because the completions of many rounds
+can arrive together. The setup is that of the TLS fix, with three runs:
+
+| | Before | After |
+| --- | --- | --- |
+| 20 ms timeout, answers/s | 1,830, 1,330, 1,930 | 3,450, 2,810, 3,770 |
+| Admitted but late, per second | 2,870, 3,140, 2,760 | 119, 249, 302 |
+| 100 ms timeout, answers/s | 1,930, 1,930, 1,870 | 2,940, 3,320, 4,410 |
+| Admitted but late, per second | 2,260, 3,020, 2,200 | 2, 6, 14 |
+| 200 queries/s with 20 ms beside a saturating batch: mean ms | 10.3, 8.7, 13.1 | 2.8, 3.5, 2.5 |
+| Their misses, % | 1.7, 0, 2.3 | 0, 0, 0 |
+
+## The cost of a refusal through gRPC
+
+gRPC spends its CPU time before the handler can refuse. The same node at 6a9eb1f, with TLS and no list cache,
+in overloads of 4 s; ranges are over their seconds:
+
+| Cores of the process | Offered/s | Timeout | Answers/s | Failed of the next 500, sent over 1 s |
+| --- | --- | --- | --- | --- |
+| 3 | 9,000 | 20 and 100 ms | 1,880 to 2,400 | 0 and 1 |
+| 1 | 5,000 | 20 and 100 ms | 350 to 910 | 1 and 1 |
+| 1 | 9,000 | 20 and 100 ms | 0 to 400 | 1 and 5 |
+| 1 | 14,000 | 20 ms | 0 to 2 | All, and half of the following 500 |
+
+So a call costs about 0.1 ms even if it is refused. In the last row calls queue inside gRPC, probably up to its
+memory quota: in three earlier runs it also refused new connections for a second or more.
+
+`GRPC_ARG_MAX_CONCURRENT_STREAMS` of 256 or 1,024 cut that row's later failures to 14 and 34, but answered no
+more during the overload. With 2 s timeouts the answers fell from about 3,000 in the first second to under 60
+per second, probably because the client then sends its oldest call first. It was not adopted.

@@ -12,6 +12,7 @@ none of these systems' limits. The code was therefore read against the source of
 | etcd's `RESOURCE_EXHAUSTED` is final | It means "too many requests" from a lagging member, or a full database | A finished build failed at its registration | It is retried. The client checks the size of a transaction itself |
 | An object may have any size | Arrow uploads parts of 10 MiB, and S3 accepts 10,000 | A task would fail eight times with a retryable error, late in the build | The first stage estimates the largest output and refuses the build. The writer checks the true size |
 | gRPC enforces `max_receive_message_length` on the length prefix | It buffers the whole message first (grpc/grpc#43012), and runs the handler after that | A caller without a token could fill the 128 MiB quota, and gRPC then closed other connections | An `AuthMetadataProcessor` checks the token on the headers. The Python client refuses to send more than 16 MiB |
+| A read of `asio::ssl::stream` returns all available input | It returns one TLS record | An overloaded node answered almost nothing in time | [TLS on memory buffers](transport.md#one-tls-record-per-turn) |
 
 Two tests fill a real etcd up to a small quota: a write is `UNAVAILABLE`, and a running build is
 published once the space is reclaimed. The test of the S3 limit lowers it to 10 bytes. Writing it showed that

@@ -29,6 +29,37 @@ one client thread and the servers. Two runs, on a 32-core VM with a load average
 With one call in flight, wake-ups dominate and the noise exceeds the difference. Under load, TLS adds
 15-23 µs to a call.
 
+## One TLS record per turn
+
+The check of the guarantees offered eight nodes 2.5 times their saturation rate with a 100 ms timeout. They
+answered 2% of that rate, and 7 s after the overload 65% of the queries still failed. A node's sockets held
+3.9 MB of requests while it refused almost none ([fault-testing.md](fault-testing.md)). Admission
+control had been tuned without TLS, and a closed loop hides the fault.
+
+`asio::ssl::stream` completes one record per handler, and a client writes one record per request. So a
+serving thread read one request per connection between two scans, and the others waited in the socket before
+their timeouts had started. Writes were limited to 16 KiB per turn likewise.
+
+| Option | Assessment |
+| --- | --- |
+| Read the stream synchronously until it would block | Fixes reads only, and may write inside a pending asynchronous write |
+| Start the timeout at the kernel's receive time | Refuses stale requests, but misses those in the sender's buffer, and leaves the limit |
+| Kernel TLS | Needs a kernel module and a fallback without it |
+| OpenSSL on memory buffers | Chosen (43ff868). Both modes share one read and one write path |
+
+One node with one thread and one TLS connection, 50,000 memory-backed vectors, k = 2,000, offered 14,000
+queries/s for 4 s. It saturates at 2,300 to 4,200. The builds ran side by side on a loaded machine, and the
+list cache held every list unless it was off.
+
+| Answers/s | 20 ms timeout | 100 ms | 2 s |
+| --- | --- | --- | --- |
+| Before, cache off | 9 | 48 | 1,180 |
+| After | 3,280 | 3,420 | 3,750 |
+| Before, cache on | 8, 2, 10 | 73, 134, 127 | 1,790, 2,010, 2,160 |
+| After | 1,830, 1,330, 1,930 | 1,930, 1,930, 1,870 | 3,450, 3,680, 3,250 |
+
+The last row has [a second cause](admission-control.md#cached-lists-blocked-the-event-loop).
+
 ## Detecting a dead node
 
 A killed process resets its connections, which fails its calls at once. A paused or partitioned node
