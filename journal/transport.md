@@ -60,6 +60,15 @@ list cache held every list unless it was off.
 
 The last row has [a second cause](admission-control.md#cached-lists-blocked-the-event-loop).
 
+| `client_benchmark` with TLS, CPU µs per call, alternating | Before | After |
+| --- | --- | --- |
+| Eight idle cores, 1 in flight | 321, 387, 358 | 336, 326, 331 |
+| 64 in flight | 158, 138, 157 | 70, 61, 49 |
+| Two cores shared with a test suite, 1 in flight | 327, 241, 217 | 221, 217, 269 |
+| 64 in flight | 101, 75, 89 | **133, 104, 122** |
+
+Plaintext took 29 to 52 µs with 64 in flight. The last row's increase is not explained.
+
 ## Detecting a dead node
 
 A killed process resets its connections, which fails its calls at once. A paused or partitioned node
