@@ -55,7 +55,7 @@ concurrent faults on random processes, and three of them repeatedly deleted all 
 | --- | --- | --- |
 | With TLS, 2 of 397 `bench` runs crashed after printing their result | `OPENSSL_cleanup` freed the thread-local state of gRPC's detached threads as they exited | The process exits without exit handlers: 0 of 1,142 |
 | `AdminClient.publish` hung when the leader was paused | A 24 h timeout on a channel without keepalive pings | Keepalive pings, as in C++ |
-| A raw gRPC query got the undocumented `CANCELLED` after SIGTERM | `grpc::Server::Shutdown` cancels calls that race its GOAWAY frame | Documented, and retried by every client. The checker accepts it only from a raw call whose node is unreachable within 5 s, which is looser than its first rule |
+| A raw gRPC query got the undocumented `CANCELLED` after SIGTERM | `grpc::Server::Shutdown` cancels calls that race its GOAWAY frame | Documented, and retried by the Python client; `bench --front-end grpc` does not retry it. The checker accepts it only from a raw call whose node is unreachable within 5 s, which is looser than its first rule |
 
 ## On 17 machines
 
@@ -205,16 +205,94 @@ with 0.904 to 0.906. No call without the right token succeeded, and no log held 
 | A rolling restart of nine nodes under `bench` alone, with 2 s timeouts, at 87ae7a6 | None of 495,008 queries refused |
 | Power loss of one machine with a directory store just after a denial, then deletion of etcd's data, at 87ae7a6 | The version, the denylist and 200 answers were unchanged |
 
-The checks also reported the following, none of which is fixed:
+The checks also reported the following. The next section has the outcome of the first three.
 
 | Observation | Assessment |
 | --- | --- |
-| Without faults, queries with a 2 s timeout were refused with "overloaded: 4 queries are running", or 6: 32 of 56,553 in run 2, and 2 in run 3 | 13 of them fell in one node's rolling restart, which should refuse none. The others preceded the drain. The recorders' 5 to 20 ms timeouts probably lower the concurrency limit; that is not proven |
-| Four raw gRPC outcomes were seen 0.11 to 0.19 s after their deadline, at a tolerance of 0.1 s: three in run 1, one in run 3 | All in the first second of the second recorder, which does not subtract its own stalls |
-| In a rehearsal at a load average above 70, one answer of the C++ client was seen 0.3 ms after its deadline | Probably the time between the client's check and the command's own timestamp. Not seen on the VMs |
+| Without faults, queries with a 2 s timeout were refused with "overloaded: 4 queries are running", or 6: 32 of 56,553 in run 2, and 2 in run 3 | 13 of them fell in one node's rolling restart, which should refuse none. The others preceded the drain. Finding A |
+| Four raw gRPC outcomes were seen 0.11 to 0.19 s after their deadline, at a tolerance of 0.1 s: three in run 1, one in run 3 | All in the first second of the second recorder, which does not subtract its own stalls. Finding B |
+| In a rehearsal at a load average above 70, one answer of the C++ client was seen 0.3 ms after its deadline | The time between the client's check and the command's own timestamp; see [other flags](#other-flags) |
 | 1 answer in run 2 and 10 in run 3 lacked an acknowledged change of the denylist | From nodes cut off from etcd, to requests whose `min_epoch` allowed it. This is listed as not promised |
 | With two nodes lost 45 s apart, a shard had no replica for 24 and 32 s | Its replacement was due after 30 s, but a store outage and a change of leader fell in between. Queries got explicit errors |
-| Offered 14,000 queries/s by one host for 20 s in run 1, `bench` got 4,100 answers per second within 100 ms | That host's tunnel may have been the limit; not investigated |
+| Offered 14,000 queries/s by one host for 20 s in run 1, `bench` got 4,100 answers per second within 100 ms | Put down to that host's tunnel, and not investigated. Finding E has the same symptom |
+
+## With overload, mixed timeouts and cancelled builds
+
+A check whose records are lost followed up on two of those observations and added two findings. Another
+model that had not read the source then wrote the second recorder again, and fixed its rules before each run.
+
+| Finding | Cause | Change | Outcome below |
+| --- | --- | --- | --- |
+| A. Queries with 2 s were refused below saturation and in a rolling restart | Other clients' 5 to 20 ms timeouts lowered a shared limit | 73c2c94 | Not seen again |
+| B. Raw gRPC outcomes were seen 0.11 to 0.19 s after their deadline | The recorder held the GIL: for garbage collection, and in its first `np.unique`, which imports `numpy.ma`. Reproduced without flashvec | f14ec92, and a warm-up in the second recorder. `tests/history` imports no module while it records | Not seen again, at the same tolerance of 0.1 s |
+| C. An overload with 2 s timeouts left 7% to 15% of the saturation rate | See [admission-control.md](admission-control.md) | 35746c7, c32c1f6 | At least 73%, but see E and G |
+| D. A cancelled build was published after a restore of etcd | The snapshot showed it as running | 12faffb | Not seen again, nor in 25 scenarios on one machine |
+
+### Method
+
+21 VMs with TLS and tokens: nine nodes as above, three control hosts, three eight-core workers, MinIO, two
+recorders and three hosts for `bench`. Snapshots have 200,000 vectors. Rates include the cost of the VMs' tunnels.
+
+Beside `tests/history`, the second recorder sends 1,296 distinct requests to two model tags, through raw gRPC
+and the Python and C++ clients, with timeouts of 5 ms to 2 s. Three operators concurrently change the tags and the
+denylist. Its oracle now also repeats each `reshard` and `recalibrate` on a new build. It subtracts no stalls,
+and its checker reported each of 17 planted violations. The answers of `bench` are counted, not compared.
+
+S is the saturation rate of eight nodes: the median of three closed loops, beside the recorders.
+
+| Phase | Load | Events | Rule, besides correct answers and explicit errors |
+| --- | --- | --- | --- |
+| Overload | 1.5, 2.5 and 4 S with 2 s, and 2.5 S with 100 ms, for 10 s each | | At least 0.7 S is answered; in run 4 this applied only to 2 s. No 2 s query fails from 0.1 s after the end |
+| Fleet | 0.4 S, half of it with 5 to 20 ms | Add, drain and remove a node; restart every node twice, and every controller and etcd member | No 2 s query fails, except raw calls to the stopped node |
+| Workers | From here on 0.7 S, with a recurring hot spot and drift | Kill, pause, partition, power loss | No 2 s query fails, and the median latency rises by at most half |
+| Control | | A killed and a paused leader and store; loss of etcd's quorum; two restores, with cancelled builds | 99% of the 2 s queries of clients with failover are answered |
+| One node | | Kill, pause, two-way and one-way partition, power loss, flipped bits | The same |
+| Several faults | | Wiped, old, full and slow disks; clock steps; partial partitions; packet loss; a drain without controllers; power loss of the store, the control hosts and all servers; an old snapshot; an empty etcd; a replaced VM | Every client and node recovers |
+
+### Results
+
+| | Run 4 | Run 5 |
+| --- | --- | --- |
+| Commit | 3dba667 | 6a9eb1f |
+| Recorded requests | 2,501,632 | 2,530,530 |
+| Answers; wrong ones | 1,902,439; 0 | 1,933,025; 0 |
+| Exported versions, each with every id once | 67 | 63 |
+| Cancelled builds; published ones | 18; 0 | 14; 0 |
+| Controller replies; stale ones | 39,575; 0 | 37,571; **18** |
+| Latest outcome after its deadline, second recorder | 0.089 s | 0.088 s |
+| S, queries/s | 13,409 | 12,312 |
+| Answers in the four overloads, in S | 0.99, 0.73, 0.73, **0.02** | 0.95, 0.88, 0.96, 1.01 |
+| 2 s queries that failed after an overload | **7,358** | **10** |
+| 2 s queries that failed in the fleet phase | 0 of 881,310 | 0 of 1,025,457 |
+| With faults of workers | 0 of 144,692 | 0 of 132,407 |
+| Of controllers, etcd and the store | 0 of 614,839 | 0 of 625,525 |
+| Of one node, without raw calls | 0 of 402,196 | 0 of 371,848 |
+| Recall after drift, and after its correction | 0.859, 0.902 | 0.859, 0.931 |
+
+The ten distinct contents had a mean recall of 0.903 to 0.908 on 1,000 unseen queries. At most 1.2% of those were below
+0.80, which is within the sampling noise of 1%. No call without the right credential succeeded, and no log held a token.
+
+| Finding | Seen | Change |
+| --- | --- | --- |
+| E. With TLS, an overload lasted over 7 s longer than its cause, and almost no 100 ms query was answered during it. Megabytes of requests waited in the nodes' socket buffers, where their timeouts had not started | Run 4. Reproduced on one node, only with TLS. The first guess, a queue of replies, was wrong | 43ff868, 6a9eb1f; see [transport.md](transport.md) and [admission-control.md](admission-control.md) |
+| F. For 0.5 s the leader answered from an old snapshot: epoch 362 after 2,507, and three denylist commands failed with `DATA_LOSS`. etcd had been emptied since the snapshot, so its revision went forward | Run 5, by accident. On one machine in 2 of 2 trials, and 0 of 2 with a lower revision | Open |
+| G. gRPC queries sent 0.10 to 0.45 s after an overload expired in the bulk queue | Run 5: 10 of the recorder's 159, all from the Python client, and none from `bench` | Open |
+| H. A store that was full for 51 s stalled builds for 3 minutes more. Each concurrent failure doubled a worker's quarantine, up to 480 s | Run 5, by accident | Open |
+| I. `AdminClient` with `failover_timeout=0` never tried another controller | A rehearsal | e8ecb13 |
+
+### Other flags
+
+| Flag | Evidence |
+| --- | --- |
+| `flashvec search` reported 1 answer in run 4 and 2 in run 5, of 609,487, between 1.3 and 5.1 ms after the timeout; the rule allows 1 ms | The latencies otherwise end sharply at the timeout. Stopping the command 634 times for 15 ms gave 2,831 errors and 2 such answers, which fits a thread that loses its CPU between the client's check and the caller's timestamp. The three stalls themselves were not observed |
+| An etcd member exited in run 5 | Its log has a Raft panic at term 14: the script restarted it from the snapshot while an old member still ran. The next snapshot therefore failed, and the second restore started etcd empty, which exposed F |
+| The 8 GiB store filled up in run 5, and one reference build had to be repeated | It held 2.6 GB of builds whose records etcd had lost. The manual says to delete those by hand |
+| 13 and 2 queries of `bench` with 5 to 20 ms got `UNAVAILABLE` in the fleet phase | The recorder's had "no replica of shard N responds to this node". A replica that is silent for a whole timeout is now listed as not promised |
+| 596 and 1,332 answers lacked an acknowledged change of the denylist | All during partitions from etcd or within 2 s of their end, to requests whose `min_epoch` allowed it. This is listed as not promised |
+| Outside the rules, 2.5 S through gRPC got 0.46 S of answers in run 5, and refusals for 0.4 s afterwards | One trial, whose generators were up to 0.7 s late. gRPC's own saturation rate was not measured |
+
+Not covered: indexes much larger than the list caches, real drives and their failure, the 20 ms service
+level, three replicas, `drop`, etcd's space quota, mixed releases, systemd and the asynchronous Python client.
 
 ## Soak
 
