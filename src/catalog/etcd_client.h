@@ -139,6 +139,8 @@ class EtcdClient {
   bool HasRegressedSince(const LeaderFence& fence) const {
     return GetRegressionCount() != fence.regression_count;
   }
+  // Invalidates every fence. For a caller that finds a record older than one that it read before.
+  void ReportRegression() { revisions_.RecordRegression(); }
 
  private:
   friend class EtcdWatcher;

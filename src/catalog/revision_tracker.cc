@@ -20,4 +20,9 @@ void RevisionTracker::RecordRevision(const State& state_at_request, EtcdRevision
   }
 }
 
+void RevisionTracker::RecordRegression() {
+  const std::lock_guard lock(mutex_);
+  state_ = {.regression_count = state_.regression_count + 1};
+}
+
 }  // namespace flashvec

@@ -23,6 +23,8 @@ class RevisionTracker {
   // Records the `revision` of a response. `state_at_request` is the result of GetState before the
   // request was sent, so concurrent responses may be recorded in any order.
   void RecordRevision(const State& state_at_request, EtcdRevision revision);
+  // For a regression that revisions do not show.
+  void RecordRegression();
 
  private:
   mutable std::mutex mutex_;

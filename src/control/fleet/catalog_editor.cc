@@ -28,10 +28,21 @@ CatalogEditor::CatalogEditor(EtcdClient& etcd, LeaderFence fence)
       fence_(std::move(fence)),
       watcher_(WatchCatalog(etcd, [this](const Catalog& catalog) {
         const std::lock_guard lock(mutex_);
-        if (etcd_.HasRegressedSince(fence_)) is_stopped_ = true;
+        is_stopped_ = is_stopped_ || DetectRegression(catalog_, catalog);
         if (!is_stopped_) catalog_ = catalog;
         catalog_changed_.NotifyAll();
       })) {}
+
+// Revisions do not reveal every snapshot: one from before etcd was emptied can have a higher one.
+bool CatalogEditor::DetectRegression(const Catalog& earlier, const Catalog& later) {
+  if (etcd_.HasRegressedSince(fence_)) return true;
+  const bool has_lost_changes = std::ranges::any_of(earlier.indexes, [&](const auto& entry) {
+    const pb::IndexRecord* index = later.FindIndex(entry.first);
+    return index == nullptr || index->change_count() < entry.second->change_count();
+  });
+  if (has_lost_changes) etcd_.ReportRegression();
+  return has_lost_changes;
+}
 
 void CatalogEditor::Stop() {
   const std::lock_guard lock(mutex_);
@@ -40,11 +51,11 @@ void CatalogEditor::Stop() {
 }
 
 absl::StatusOr<Catalog> CatalogEditor::Read() {
-  absl::Status status =
-      WaitUntil(&Catalog::IsInitialized, Clock::now() + kInitializationTimeout).status();
-  if (absl::IsUnavailable(status)) return status;
+  const absl::StatusOr<Catalog> earlier =
+      WaitUntil(&Catalog::IsInitialized, Clock::now() + kInitializationTimeout);
+  if (absl::IsUnavailable(earlier.status())) return earlier.status();
   ASSIGN_OR_RETURN(Catalog catalog, ReadCatalog(etcd_));
-  if (etcd_.HasRegressedSince(fence_)) {
+  if (DetectRegression(earlier.value_or(Catalog()), catalog)) {
     Stop();
     return CreateTermEndedError();
   }

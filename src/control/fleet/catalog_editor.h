@@ -57,6 +57,9 @@ class CatalogEditor {
       bool may_create = false);
 
  private:
+  // Returns whether etcd has lost data during this term, which then ends.
+  bool DetectRegression(const Catalog& earlier, const Catalog& later);
+
   EtcdClient& etcd_;
   const LeaderFence fence_;
 

@@ -1,0 +1,35 @@
+#include "control/fleet/catalog_editor.h"
+
+#include <gtest/gtest.h>
+
+#include "catalog/leader_election.h"
+#include "catalog/testing/etcd_server.h"
+#include "util/testing/status_assertions.h"
+
+namespace flashvec {
+namespace {
+
+TEST(CatalogEditorTest, AnOlderRecordAtAHigherRevisionEndsTheTerm) {
+  const EtcdServer server;
+  const auto etcd = server.CreateClient();
+  const auto write_index = [&](uint64_t change_count) {
+    pb::IndexRecord index;
+    index.set_change_count(change_count);
+    return etcd->Commit(EtcdTransaction()
+                            .Put(kClusterKey, "")
+                            .Put(GetIndexKey("items"), index.SerializeAsString()));
+  };
+  ASSERT_OK(write_index(2));
+  ASSERT_OK_AND_ASSIGN(const auto leadership,
+                       Leadership::TryAcquire(*etcd, "leader", std::chrono::seconds(600)));
+  CatalogEditor editor(*etcd, leadership->fence());
+  ASSERT_OK(editor.WaitUntil(&Catalog::IsInitialized, TimePoint::max()));
+  ASSERT_OK(editor.Read());
+
+  ASSERT_OK(write_index(1));
+  EXPECT_THAT(editor.Read(), IsError(absl::StatusCode::kUnavailable, "no longer the leader"));
+  EXPECT_TRUE(etcd->HasRegressedSince(leadership->fence()));
+}
+
+}  // namespace
+}  // namespace flashvec
