@@ -47,6 +47,8 @@ void WorkerRegistry::RecordFailure(uint64_t session_id, std::string_view error, 
   Entry& entry = entries_.at(session_id);
   entry.info.set_failed_attempt_count(entry.info.failed_attempt_count() + 1);
   entry.info.set_last_error(error);
+  // The other threads' attempts started before the quarantine, so they must not extend it.
+  if (now < entry.quarantine_end_time) return;
   if (++entry.consecutive_failure_count < kFailuresBeforeQuarantine) return;
   const uint32_t backoff_exponent = std::min(
       entry.consecutive_failure_count - kFailuresBeforeQuarantine, kMaxQuarantineDoublings);
