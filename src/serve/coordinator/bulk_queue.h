@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include "util/clock.h"
@@ -27,9 +28,9 @@ class BulkQueue {
   // An older query no longer counts, so those that wait for a failed shard do not block the rest.
   static constexpr Duration kMaxRunningTime = std::chrono::milliseconds(250);
 
-  // Queries start in the order of their expiry. When one expires, the order is reversed for its
-  // `max_wait`: in lasting overload the queries that run then have not waited, and the first ones
-  // after it do not queue behind its excess.
+  // Queries start in the order of their expiry. When one expires, the newest starts first for its
+  // `max_wait`, which is called a reversal: in lasting overload the queries that run then have not
+  // waited, and the first ones after it do not queue behind its excess, whatever their timeouts.
   struct Entry {
     auto operator<=>(const Entry&) const = default;
 
@@ -38,7 +39,8 @@ class BulkQueue {
     QueryId id = 0;
   };
 
-  void AddQuery(const Entry& entry) { waiting_.insert(entry); }
+  // Ids must increase with the time of arrival.
+  void AddQuery(const Entry& entry);
   // For a query in any state.
   void RemoveQuery(const Entry& entry);
 
@@ -54,7 +56,11 @@ class BulkQueue {
     TimePoint start_time;
   };
 
+  QueryId RemoveWaitingQuery(Entry entry);
+
+  // The same entries.
   absl::btree_set<Entry> waiting_;
+  absl::btree_map<QueryId, Entry> waiting_by_id_;
   std::vector<RunningQuery> running_;
   TimePoint reversal_end_time_;
 };

@@ -63,6 +63,16 @@ TEST_F(BulkQueueTest, StartsTheNewestQueryUntilTheExcessOfAFullQueueHasExpired) 
   EXPECT_EQ(queue_.PopStartableQuery(now_), 5000);
 }
 
+TEST_F(BulkQueueTest, ReversalStartsTheNewestQueryWhateverItsTimeout) {
+  for (size_t i = 0; i <= BulkQueue::kMaxWaitingCount; ++i) queue_.AddQuery(MakeEntry(100 + i));
+  ASSERT_EQ(queue_.PopExpiredQuery(now_), 100);
+  queue_.RemoveQuery(MakeEntry(101));
+
+  now_ += milliseconds(300);
+  queue_.AddQuery(MakeEntry(5000, milliseconds(500)));
+  EXPECT_EQ(queue_.PopStartableQuery(now_), 5000);
+}
+
 TEST_F(BulkQueueTest, ExpiriesDoNotExtendAReversal) {
   queue_.AddQuery(MakeEntry(100));
   queue_.AddQuery(MakeEntry(101, milliseconds(2500)));
