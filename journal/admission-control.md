@@ -132,6 +132,10 @@ and were passed over when that began to expire. Now an expiry reverses the order
 wait, and only a full queue extends it. On three nodes, the median latency in the second after the overload
 fell from 385 ms to between 69 and 85.
 
+The reversal at first started the query with the latest expiry. The Python client gives an attempt half of its
+timeout, so its queries still waited behind the excess, and 10 were refused up to 0.45 s after an overload. It now
+starts the latest arrival (8b2f725).
+
 ### Cost
 
 Old (b7de350) and new alternated three times on VMs, in runs of 4 to 8 s. The first cluster ran 73c2c94,

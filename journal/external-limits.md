@@ -116,5 +116,10 @@ compared revisions and the term loop polled it each second, which left build wri
 request; the highest at the response would mistake reordered responses for a restore. A lower revision
 invalidates every earlier fence. Reads still succeed, because nodes and the next term need them. etcd
 cannot make a write conditional on its global revision, so a write that itself reveals the snapshot is
-applied, and reported as `UNAVAILABLE`. A restored etcd that passes the old revision before the leader
-reaches it is not detected.
+applied, and reported as `UNAVAILABLE`.
+
+That missed a snapshot with a higher revision, which was thought unlikely. The check of the guarantees produced
+one by emptying etcd and later restoring a snapshot from before that, and the leader answered from it for 0.5 s.
+The catalog editor now also compares each index's `change_count` with its watched copy (c7467ed): 24 and 44 stale
+replies in the reproduction became 0. Checking the fence after each read would cost a round trip, and would miss a
+snapshot that holds the leader's key.

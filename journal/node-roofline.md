@@ -146,3 +146,26 @@ Only the bytes and reads, and the refusals and CPU time of `sift` at 250 queries
 host sets the rest: in its third round, 87ae7a6 had its lowest CPU times and, minutes later, its highest.
 Runs of 5 s cannot resolve a gain of 10% there. A single earlier pair, with e9b9169 on a third VM, had 1.55
 and 1.43 ms for `sift` at k = 1,000, and saturated at 567 and 562 queries/s, and on `text` at 1,598 and 1,396.
+
+### At 3dba667 and e8ecb13
+
+The same comparison on two more Zen 3 VMs. The second commit adds the changes to TLS and to cached lists, and
+these runs use neither. Bytes, reads and recall were as above.
+
+| | `baseline` | 3dba667 | `baseline` | e8ecb13 |
+| --- | --- | --- | --- | --- |
+| `sift`, k = 1,000: CPU ms | 1.42, 1.62, 1.56 | 1.35, 1.48, 1.34 | 1.41, 1.65, 1.44 | 1.81, 1.49, 1.72 |
+| `sift`, k = 3,000 | 2.25, 2.80, 2.46 | 2.12, 2.27, 2.30 | 2.18, 2.58, 2.35 | 2.45, 2.40, 2.57 |
+| `text`, k = 1,000 | 0.57, 0.58, 0.58 | 0.54, 0.52, 0.58 | 0.53, 0.67, 0.60 | 0.59, 0.60, 0.61 |
+| `text`, k = 3,000 | 0.95, 0.95, 0.91 | 0.85, 0.83, 0.83 | 0.91, 1.05, 1.02 | 0.94, 1.07, 1.02 |
+| `sift`, saturation | 569, 466, 527 | 611, 611, 637 | 571, 520, 526 | 610, 606, 595 |
+| `text`, saturation | 1,598, 1,214, 1,337 | 1,710, 1,509, 1,653 | 1,596, 1,470, 1,430 | 1,690, 1,634, 1,466 |
+| `sift`, 60 s at 200: % refused | 0.075, 0.427, 0.008 | 0.050, 0.017, 0 | 0.042, 0.084, 0.059 | 0.025, 0.008, 0.042 |
+| `sift`, 60 s at 250 | 0.188, 0.509, 0.248 | 1.662, 0.040, 0.074 | 0.308, 0.322, 0.308 | 0.067, 0.107, 0.094 |
+| `text`, 60 s at 800 | 0.036, 0.677, 0.315 | 0.117, 0, 0 | 0.075, 0, 0.025 | 0, 0, 0 |
+| `text`, 60 s at 900 | 0.322, 0.123, 0.168 | 0.223, 0.022, 0.411 | 0.158, 0.261, 0.601 | 0, 0.024, 0 |
+| `sift`, 60 s at 250: CPU ms | 2.07, 2.11, 2.13 | 2.32, 1.80, 1.78 | 2.31, 2.21, 2.31 | 2.06, 2.14, 2.07 |
+
+The saturation rate of `sift` is 15% to 16% higher in both, with disjoint ranges. The median of e8ecb13's first
+row is 19% above the baseline's, while its runs of 60 s took 11% less CPU; the host's noise in runs of 5 s is the
+probable cause.

@@ -43,7 +43,8 @@ Cluster tests survive the death of a process by design, so a report would not fa
 | TSan | False reports on `arrow::int64()` and `arrow::float64()`, in 12 of 12 new workers that opened Parquet files on several threads. Both are function-local statics, and their disassembly shows the guard's load inside the library. Suppressed by function name |
 | TSan | False reports inside Arrow's CSV reader, whose state one of its threads frees after a reference count that the library decrements. Suppressed |
 | TSan | The first whole run of the unit tests reported more of the same in `TraceTest`: the CSV reader's file and buffers, released by their last owner. Judged false from the stacks, and suppressed. 226 reports in 450 repetitions became 1 in 1,200, between two of Arrow's threads, which is not suppressed |
-| TSan | One report in gRPC's `GracefulGoaway` was seen once, and its stacks were lost. It did not recur in 80 graceful shutdowns under load, and is not suppressed |
+| TSan | A rare report in gRPC's `GracefulGoaway`. Both stacks are gRPC's own uses of one string, through the executable's instrumented copy of `std::string`. Judged false, and suppressed |
+| TSan | A report on the message of an `absl::Status` that a test shared with a serving thread. The disassembly shows the atomic decrement inside the library, and a tail call to `operator delete`. Suppressed |
 | TSan | False double locks and lock-order inversions, only in processes under libfaketime, which takes `pthread_cond_timedwait` away from TSan. Loading TSan first deadlocks in its allocator. See the next section |
 | ASan, by slowing the node | After an oversized request, gRPC also closes unrelated connections until it has freed the buffers |
 
@@ -68,6 +69,8 @@ On 22 to 26 cores of a shared machine, with the unit tests and six cluster tests
 | 87ae7a6 | TSan | 729 passed | 238 passed, 1 skipped | 19 | 0 |
 | ba9706c | ASan, UBSan | 729 passed | 239 passed, 1 skipped | 15 | 0 |
 | ba9706c | TSan | 729 passed | 239 passed, 1 skipped | 16 | 0 |
+| ccf2f9d, on 8 cores | ASan, UBSan | All passed | 242 passed, 1 skipped | 35 | 0 |
+| ccf2f9d, on 12 cores | TSan | All assertions passed | 242 passed, 1 skipped | 49 | **3**, on `GracefulGoaway` and `absl::Status` |
 
 The skipped test builds the C++ example, which links no sanitizer's runtime. LeakSanitizer also wrote "Unable
 to get registers from thread" for 11 to 14 processes per run, whose leak check may therefore be incomplete.

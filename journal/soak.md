@@ -117,4 +117,20 @@ gains 0.1 to 0.3 KiB per cycle in the second half, and the controller's 0.6, whi
 to the thread caches. Resident memory moves by up to 3 MiB per quarter in the second half while the heap does
 not, which is the arenas' fragmentation. Workers export no heap figure, so only the profile above says that
 their 2 to 3 KiB per cycle are no leak. The nodes are 6 to 16 MiB larger than in the second hour; the
-workload differs, and that was not investigated. No run was longer than an hour.
+workload differs, and that was not investigated.
+
+## Two hours, with and without the thread caches
+
+Two runs of that workload at 3dba667 had 2,618 and 2,603 cycles, and each answered all 1,438,763 queries.
+
+| Allocated heap, MiB | `tcache_count` | 1 | 2 | 3 | 4 | KiB per cycle |
+| --- | --- | --- | --- | --- | --- | --- |
+| Controller | Default | 5.17 | 5.36 | 5.49 | 5.56 | 0.12 |
+| | 0 | 2.16 | 2.16 | 2.17 | 2.22 | 0.002 |
+| Node 0 | Default | 12.80 | 13.01 | 13.22 | 13.52 | 0.44; the others 0.30, 0.32 |
+| | 0 | 9.26 | 9.47 | 9.49 | 9.68 | 0.24; the others 0.13, 0.41 |
+
+That confirms the thread caches as the controller's growth, but not as the nodes'. **A node's heap had not
+levelled off after two hours.** The profiles above point to the pooled buffers, which are bounded, but these runs
+were not profiled. Resident memory grew by -0.1 to 2.9 KiB per cycle, and the workers' by at most 0.3.
+Descriptors, threads, extents, keys and store entries did not grow.
