@@ -134,3 +134,6 @@ That confirms the thread caches as the controller's growth, but not as the nodes
 levelled off after two hours.** The profiles above point to the pooled buffers, which are bounded, but these runs
 were not profiled. Resident memory grew by -0.1 to 2.9 KiB per cycle, and the workers' by at most 0.3.
 Descriptors, threads, extents, keys and store entries did not grow.
+
+One more hour at 6a9eb1f, on two cores, had 1,146 cycles and answered all 718,952 queries. The nodes' heaps gained
+0.6 to 0.7 KiB per cycle and their resident memory 2.8 to 5.1, and they held 96 extents in all 60 samples.
