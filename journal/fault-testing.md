@@ -249,25 +249,32 @@ S is the saturation rate of eight nodes: the median of three closed loops, besid
 | One node | | Kill, pause, two-way and one-way partition, power loss, flipped bits | The same |
 | Several faults | | Wiped, old, full and slow disks; clock steps; partial partitions; packet loss; a drain without controllers; power loss of the store, the control hosts and all servers; an old snapshot; an empty etcd; a replaced VM | Every client and node recovers |
 
+Run 6 had 5 minutes of faults instead of 13. It restarted four nodes and no controller or etcd member in the fleet
+phase, and left out the old, full and slow disks, packet loss, two of the partitions, the drain without controllers
+and the replaced VM. It added a full store, and had five restores, two of them of a snapshot after an empty etcd.
+Its second recorder reused the reference answers, which were identical in runs 4 and 5.
+
 ### Results
 
-| | Run 4 | Run 5 |
-| --- | --- | --- |
-| Commit | 3dba667 | 6a9eb1f |
-| Recorded requests | 2,501,632 | 2,530,530 |
-| Answers; wrong ones | 1,902,439; 0 | 1,933,025; 0 |
-| Exported versions, each with every id once | 67 | 63 |
-| Cancelled builds; published ones | 18; 0 | 14; 0 |
-| Controller replies; stale ones | 39,575; 0 | 37,571; **18** |
-| Latest outcome after its deadline, second recorder | 0.089 s | 0.088 s |
-| S, queries/s | 13,409 | 12,312 |
-| Answers in the four overloads, in S | 0.99, 0.73, 0.73, **0.02** | 0.95, 0.88, 0.96, 1.01 |
-| 2 s queries that failed after an overload | **7,358** | **10** |
-| 2 s queries that failed in the fleet phase | 0 of 881,310 | 0 of 1,025,457 |
-| With faults of workers | 0 of 144,692 | 0 of 132,407 |
-| Of controllers, etcd and the store | 0 of 614,839 | 0 of 625,525 |
-| Of one node, without raw calls | 0 of 402,196 | 0 of 371,848 |
-| Recall after drift, and after its correction | 0.859, 0.902 | 0.859, 0.931 |
+Runs 4 and 5 violated the rules, as marked. Run 6 followed the fixes, and neither checker reported anything.
+
+| | Run 4 | Run 5 | Run 6 |
+| --- | --- | --- | --- |
+| Commit | 3dba667 | 6a9eb1f | 8b2f725 |
+| Recorded requests | 2,501,632 | 2,530,530 | 1,127,259 |
+| Answers; wrong ones | 1,902,439; 0 | 1,933,025; 0 | 883,129; 0 |
+| Exported versions, each with every id once | 67 | 63 | 21 |
+| Cancelled builds; published ones | 18; 0 | 14; 0 | 6; 0 |
+| Controller replies; stale ones | 39,575; 0 | 37,571; **18** | 14,240; 0 |
+| Latest outcome after its deadline, second recorder | 0.089 s | 0.088 s | 0.050 s |
+| S, queries/s | 13,409 | 12,312 | 13,910 |
+| Answers in the four overloads, in S | 0.99, 0.73, 0.73, **0.02** | 0.95, 0.88, 0.96, 1.01 | 0.98, 0.91, 0.90, 0.81 |
+| 2 s queries that failed after an overload | **7,358** | **10** | 0 |
+| 2 s queries that failed in the fleet phase | 0 of 881,310 | 0 of 1,025,457 | 0 of 399,859 |
+| With faults of workers | 0 of 144,692 | 0 of 132,407 | 0 of 75,618 |
+| Of controllers, etcd and the store | 0 of 614,839 | 0 of 625,525 | 0 of 606,348 |
+| Of one node, without raw calls | 0 of 402,196 | 0 of 371,848 | 0 of 147,641 |
+| Recall after drift, and after its correction | 0.859, 0.902 | 0.859, 0.931 | 0.859, 0.903 |
 
 The ten distinct contents had a mean recall of 0.903 to 0.908 on 1,000 unseen queries. At most 1.2% of those were below
 0.80, which is within the sampling noise of 1%. No call without the right credential succeeded, and no log held a token.
@@ -275,9 +282,9 @@ The ten distinct contents had a mean recall of 0.903 to 0.908 on 1,000 unseen qu
 | Finding | Seen | Change |
 | --- | --- | --- |
 | E. With TLS, an overload lasted over 7 s longer than its cause, and almost no 100 ms query was answered during it. Megabytes of requests waited in the nodes' socket buffers, where their timeouts had not started | Run 4. Reproduced on one node, only with TLS. The first guess, a queue of replies, was wrong | 43ff868, 6a9eb1f; see [transport.md](transport.md) and [admission-control.md](admission-control.md) |
-| F. For 0.5 s the leader answered from an old snapshot: epoch 362 after 2,507, and three denylist commands failed with `DATA_LOSS`. etcd had been emptied since the snapshot, so its revision went forward | Run 5, by accident. On one machine in 2 of 2 trials, and 0 of 2 with a lower revision | Open |
-| G. gRPC queries sent 0.10 to 0.45 s after an overload expired in the bulk queue | Run 5: 10 of the recorder's 159, all from the Python client, and none from `bench` | Open |
-| H. A store that was full for 51 s stalled builds for 3 minutes more. Each concurrent failure doubled a worker's quarantine, up to 480 s | Run 5, by accident | Open |
+| F. For 0.5 s the leader answered from an old snapshot: epoch 362 after 2,507, and three denylist commands failed with `DATA_LOSS`. etcd had been emptied since the snapshot, so its revision went forward | Run 5, by accident. On one machine in 2 of 2 trials, and 0 of 2 with a lower revision | c7467ed; then 0 of 5 |
+| G. gRPC queries sent 0.10 to 0.45 s after an overload expired in the bulk queue | Run 5: 10 of the recorder's 159, all from the Python client, and none from `bench` | 8b2f725 |
+| H. A store that was full for 51 s stalled builds for 3 minutes more. Each concurrent failure doubled a worker's quarantine, up to 480 s | Run 5, by accident | 1160b8d. In run 6 the store was full for 20 s, and a stage committed 2.7 s later |
 | I. `AdminClient` with `failover_timeout=0` never tried another controller | A rehearsal | e8ecb13 |
 
 ### Other flags
@@ -286,9 +293,9 @@ The ten distinct contents had a mean recall of 0.903 to 0.908 on 1,000 unseen qu
 | --- | --- |
 | `flashvec search` reported 1 answer in run 4 and 2 in run 5, of 609,487, between 1.3 and 5.1 ms after the timeout; the rule allows 1 ms | The latencies otherwise end sharply at the timeout. Stopping the command 634 times for 15 ms gave 2,831 errors and 2 such answers, which fits a thread that loses its CPU between the client's check and the caller's timestamp. The three stalls themselves were not observed |
 | An etcd member exited in run 5 | Its log has a Raft panic at term 14: the script restarted it from the snapshot while an old member still ran. The next snapshot therefore failed, and the second restore started etcd empty, which exposed F |
-| The 8 GiB store filled up in run 5, and one reference build had to be repeated | It held 2.6 GB of builds whose records etcd had lost. The manual says to delete those by hand |
-| 13 and 2 queries of `bench` with 5 to 20 ms got `UNAVAILABLE` in the fleet phase | The recorder's had "no replica of shard N responds to this node". A replica that is silent for a whole timeout is now listed as not promised |
-| 596 and 1,332 answers lacked an acknowledged change of the denylist | All during partitions from etcd or within 2 s of their end, to requests whose `min_epoch` allowed it. This is listed as not promised |
+| The 8 GiB store filled up in run 5, and one reference build had to be repeated | It held 2.7 GiB of builds whose records etcd had lost. The manual says to delete those by hand |
+| 13, 2 and 3 queries of `bench` with 5 to 20 ms got `UNAVAILABLE` in the fleet phase | The recorder's had "no replica of shard N responds to this node". A replica that is silent for a whole timeout is now listed as not promised |
+| 596, 1,332 and 71 answers lacked an acknowledged change of the denylist | All during partitions from etcd or within 2 s of their end, to requests whose `min_epoch` allowed it. This is listed as not promised |
 | Outside the rules, 2.5 S through gRPC got 0.46 S of answers in run 5, and refusals for 0.4 s afterwards | One trial, whose generators were up to 0.7 s late. gRPC's own saturation rate was not measured |
 
 Not covered: indexes much larger than the list caches, real drives and their failure, the 20 ms service
