@@ -15,8 +15,8 @@ os.environ["OMP_NUM_THREADS"] = "1"
 from benchmarks.datasets.context import BuildContext, DatasetError
 from benchmarks.datasets.splits import GROUND_TRUTH_NEIGHBOR_COUNT, write_dataset
 
-# Each is a module with a function build_vectors. Only sift needs OpenCV.
-DATASETS = ("sift", "text")
+# Each is a module with a function build_splits. Only sift needs OpenCV, and only rec implicit.
+DATASETS = ("sift", "text", "rec")
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -62,8 +62,8 @@ def main() -> None:
             download_directory = (arguments.cache_directory or temporary_directory).resolve()
             download_directory.mkdir(parents=True, exist_ok=True)
             context = BuildContext(download_directory, temporary_directory, arguments.jobs)
-            vectors = dataset.build_vectors(context)
-        write_dataset(vectors, arguments.count, output_directory, arguments.jobs)
+            splits = dataset.build_splits(context)
+        write_dataset(splits, arguments.count, output_directory, arguments.jobs)
     except (DatasetError, OSError) as error:
         sys.exit(f"error: {error}")
 

@@ -16,6 +16,7 @@ from benchmarks.datasets.context import (
     log_progress,
 )
 from benchmarks.datasets.debian_packages import PackageSource, fetch_source_files
+from benchmarks.datasets.splits import Splits, split_pool
 
 # The patterns select photographs and photographic textures. They exclude
 # illustrations, gradients, masks and normal maps where the path identifies them.
@@ -122,7 +123,7 @@ def extract_descriptors(path: Path) -> np.ndarray:
     return np.concatenate(descriptor_blocks)[order[:MAX_DESCRIPTORS_PER_IMAGE]]
 
 
-def build_vectors(context: BuildContext) -> np.ndarray:
+def build_splits(context: BuildContext) -> Splits:
     """Return the SIFT descriptors of all distinct images in PHOTOGRAPH_SOURCES."""
     candidate_paths = fetch_source_files(PHOTOGRAPH_SOURCES, context)
     paths = select_distinct_images(candidate_paths, context.job_count)
@@ -133,4 +134,4 @@ def build_vectors(context: BuildContext) -> np.ndarray:
     for path, descriptors in zip(paths, descriptor_blocks, strict=True):
         package_counts[path.parent.name] += len(descriptors)
     log_progress(f"descriptors per package: {dict(package_counts.most_common())}")
-    return np.concatenate(descriptor_blocks)
+    return split_pool(np.concatenate(descriptor_blocks))

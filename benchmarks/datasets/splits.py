@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
@@ -17,6 +18,16 @@ GROUND_TRUTH_QUERY_COUNT = 2000
 GROUND_TRUTH_NEIGHBOR_COUNT = 3000
 INTRINSIC_DIMENSION_NEIGHBOR_COUNT = 100
 QUERY_BLOCK_SIZE = 50
+
+
+@dataclass(frozen=True)
+class Splits:
+    """The disjoint parts of a dataset. learn stands in for a query log."""
+
+    base: np.ndarray
+    query: np.ndarray
+    learn: np.ndarray
+    is_inner_product: bool = False
 
 
 def find_distinct_rows(vectors: np.ndarray) -> np.ndarray:
@@ -42,8 +53,10 @@ def select_nearest_candidates(
     return query_indices[selected], row_ids[selected], distances[selected]
 
 
-def search_exhaustively(base: np.ndarray, queries: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """Return neighbor ids and squared L2 distances, ordered by distance and then by id."""
+def search_exhaustively(
+    base: np.ndarray, is_inner_product: bool, queries: np.ndarray
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return neighbor ids and squared L2 distances or negated inner products, nearest first."""
     # float32 is exact for 128-d uint8 rows: every intermediate is an integer below 2**24.
     compute_type = np.dtype(np.float32 if base.dtype == np.uint8 else np.float64)
     queries = queries.astype(compute_type)
@@ -53,9 +66,10 @@ def search_exhaustively(base: np.ndarray, queries: np.ndarray) -> tuple[np.ndarr
     pending_count = 0
     for start in range(0, len(base), BASE_BLOCK_SIZE):
         block = base[start : start + BASE_BLOCK_SIZE].astype(compute_type)
-        # The squared query norm does not affect the order and is added last.
-        distances = (-2 * queries) @ block.T
-        distances += np.einsum("ij,ij->i", block, block)
+        distances = ((-1 if is_inner_product else -2) * queries) @ block.T
+        if not is_inner_product:
+            # The squared query norm does not affect the order and is added last.
+            distances += np.einsum("ij,ij->i", block, block)
         query_indices, offsets = np.divmod(np.flatnonzero(distances < thresholds), len(block))
         candidate_blocks.append((query_indices, start + offsets, distances[query_indices, offsets]))
         pending_count += len(offsets)
@@ -64,17 +78,19 @@ def search_exhaustively(base: np.ndarray, queries: np.ndarray) -> tuple[np.ndarr
             thresholds = candidate_blocks[0][2].reshape(shape)[:, -1:]
             pending_count = 0
     _, row_ids, distances = select_nearest_candidates(candidate_blocks, len(queries))
-    distances = distances.reshape(shape) + np.einsum("ij,ij->i", queries, queries)[:, None]
-    return row_ids.reshape(shape).astype(np.uint32), np.maximum(distances, 0).astype(np.float32)
+    distances = distances.reshape(shape)
+    if not is_inner_product:
+        distances = np.maximum(distances + np.einsum("ij,ij->i", queries, queries)[:, None], 0)
+    return row_ids.reshape(shape).astype(np.uint32), distances.astype(np.float32)
 
 
 def compute_ground_truth(
-    base: np.ndarray, queries: np.ndarray, job_count: int
+    base: np.ndarray, queries: np.ndarray, job_count: int, is_inner_product: bool
 ) -> tuple[np.ndarray, np.ndarray]:
     """Run search_exhaustively on blocks of queries in job_count threads."""
     query_blocks = np.split(queries, range(QUERY_BLOCK_SIZE, len(queries), QUERY_BLOCK_SIZE))
     with ThreadPoolExecutor(job_count) as pool:
-        results = pool.map(partial(search_exhaustively, base), query_blocks)
+        results = pool.map(partial(search_exhaustively, base, is_inner_product), query_blocks)
         id_blocks, distance_blocks = zip(*results, strict=True)
     return np.concatenate(id_blocks), np.concatenate(distance_blocks)
 
@@ -85,35 +101,37 @@ def estimate_intrinsic_dimension(squared_distances: np.ndarray) -> np.ndarray:
     return np.asarray(-2.0 / np.log(nearest / nearest[:, -1:]).mean(axis=1))
 
 
-def write_dataset(
-    vectors: np.ndarray,
-    max_base_count: int | None,
-    output_directory: Path,
-    job_count: int,
-) -> None:
-    """Deduplicate, shuffle and split vectors, then write the splits and the ground truth."""
+def split_pool(vectors: np.ndarray) -> Splits:
+    """Deduplicate, shuffle and split vectors."""
     row_indices = find_distinct_rows(vectors)
     log_progress(f"{len(row_indices)} of {len(vectors)} vectors are distinct")
     np.random.RandomState(RANDOM_SEED).shuffle(row_indices)
-    query_indices, learn_indices, base_indices = np.split(
-        row_indices, [QUERY_COUNT, QUERY_COUNT + LEARN_COUNT]
-    )
-    if max_base_count is not None and max_base_count > len(base_indices):
-        log_progress(f"warning: --count is {max_base_count}, only {len(base_indices)} available")
-    base = vectors[base_indices[:max_base_count]]
-    queries = vectors[query_indices]
-    splits = {"base": base, "query": queries, "learn": vectors[learn_indices]}
-    file_extension = "u8bin" if vectors.dtype == np.uint8 else "fbin"
+    query, learn, base = np.split(vectors[row_indices], [QUERY_COUNT, QUERY_COUNT + LEARN_COUNT])
+    return Splits(base, query, learn)
+
+
+def write_dataset(
+    splits: Splits, max_base_count: int | None, output_directory: Path, job_count: int
+) -> None:
+    """Write splits, with at most max_base_count base vectors, and their ground truth."""
+    if max_base_count is not None and max_base_count > len(splits.base):
+        log_progress(f"warning: --count is {max_base_count}, only {len(splits.base)} available")
+    base = splits.base[:max_base_count]
+    file_extension = "u8bin" if base.dtype == np.uint8 else "fbin"
     ground_truth_path = output_directory / "groundtruth.bin"
     ground_truth_path.unlink(missing_ok=True)
-    for split_name, split in splits.items():
+    for split_name, split in {"base": base, "query": splits.query, "learn": splits.learn}.items():
         path = output_directory / f"{split_name}.{file_extension}"
         write_matrices(path, split)
         log_progress(f"wrote {path.name}: {split.shape[0]} x {split.shape[1]} {split.dtype}")
-    row_ids, distances = compute_ground_truth(base, queries[:GROUND_TRUTH_QUERY_COUNT], job_count)
-    write_matrices(ground_truth_path, row_ids, distances)
-    estimates = estimate_intrinsic_dimension(distances)
-    log_progress(
-        f"wrote {ground_truth_path.name}; local intrinsic dimension: mean {estimates.mean():.1f}, "
-        f"10th/50th/90th percentile {np.percentile(estimates, [10, 50, 90]).round(1).tolist()}"
+    row_ids, distances = compute_ground_truth(
+        base, splits.query[:GROUND_TRUTH_QUERY_COUNT], job_count, splits.is_inner_product
     )
+    write_matrices(ground_truth_path, row_ids, distances)
+    log_progress(f"wrote {ground_truth_path.name}")
+    if not splits.is_inner_product:
+        estimates = estimate_intrinsic_dimension(distances)
+        log_progress(
+            f"local intrinsic dimension: mean {estimates.mean():.1f}, "
+            f"10th/50th/90th percentile {np.percentile(estimates, [10, 50, 90]).round(1).tolist()}"
+        )

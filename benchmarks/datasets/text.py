@@ -21,6 +21,7 @@ from benchmarks.datasets.context import (
     log_progress,
 )
 from benchmarks.datasets.debian_packages import PackageSource, fetch_source_files
+from benchmarks.datasets.splits import Splits, split_pool
 
 DICTIONARY_PACKAGES = ("dict-gcide", "dict-wn", "dict-foldoc", "dict-jargon", "dict-devil")
 SWORD_PACKAGES = (
@@ -251,7 +252,7 @@ def load_passages(context: BuildContext) -> list[str]:
         return list(dict.fromkeys(passage for passages in passage_lists for passage in passages))
 
 
-def build_vectors(context: BuildContext) -> np.ndarray:
+def build_splits(context: BuildContext) -> Splits:
     """Return unit-length sentence embeddings with smooth inverse frequency (SIF) weighting."""
     word_ids, lengths = drop_overlapping_passages(*encode_passages(load_passages(context)))
     log_progress(f"encoded {len(lengths)} passages with {len(word_ids)} words")
@@ -264,4 +265,4 @@ def build_vectors(context: BuildContext) -> np.ndarray:
         embeddings = np.concatenate(list(pool.map(partial(embed_passages, word_vectors), blocks)))
         embeddings -= embeddings.mean(axis=0, dtype=np.float64).astype(np.float32)
         projection, _ = compute_truncated_svd(embeddings, TEXT_DIMENSION, pool)
-    return normalize_rows(projection)
+    return split_pool(normalize_rows(projection))
