@@ -5,8 +5,8 @@ flashvec_add_module(client flashvec_index flashvec_rpc)
 # it needs, which keeps gRPC and most of the server's message descriptors out of it.
 find_package(OpenSSL REQUIRED)
 find_package(hwy CONFIG REQUIRED)
-set(messages v1/metric v1/search internal/client_routing internal/codec internal/manifest
-             internal/probe_model)
+set(messages v1/input v1/metric v1/search internal/client_routing internal/codec
+             internal/manifest internal/probe_model)
 list(TRANSFORM messages REPLACE "(.+)" "${PROJECT_BINARY_DIR}/proto/flashvec/\\1.pb.cc")
 set_source_files_properties(${messages} PROPERTIES GENERATED ON)
 get_target_property(client_sources flashvec_client SOURCES)
