@@ -64,7 +64,8 @@ absl::StatusOr<GroundTruth> ComputeExactNeighbors(const BaseVectors& base, Matri
   const size_t slice_size = (queries.row_count() + thread_count - 1) / thread_count;
   for (size_t first = 0; first < queries.row_count(); first += slice_size) {
     const size_t row_count = std::min(slice_size, queries.row_count() - first);
-    searches.emplace_back(metric, canonical_queries.view().SliceRows(first, row_count), k);
+    searches.emplace_back(metric, canonical_queries.view().SliceRows(first, row_count), k,
+                          kMaxTieCount);
   }
   RETURN_IF_ERROR(ReadBlocks(base, queries.dimension(), [&](const VectorBatch& block) {
     RunInParallel(searches.size(), thread_count,

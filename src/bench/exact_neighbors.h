@@ -7,9 +7,9 @@
 
 #include <absl/status/statusor.h>
 
-#include "dataset/ground_truth.h"
 #include "dataset/input_file.h"
 #include "dataset/vector_reader.h"
+#include "index/kernels/exact_neighbor.h"
 #include "util/matrix.h"
 
 namespace flashvec {
@@ -23,7 +23,7 @@ struct BaseVectors {
 };
 
 // Searches all of `base` by brute force, one block at a time, so memory does not grow with its
-// size. `queries` need not be canonical.
+// size. `queries` need not be canonical. The result includes ties with the k-th neighbor.
 absl::StatusOr<GroundTruth> ComputeExactNeighbors(const BaseVectors& base, MatrixView queries,
                                                   size_t k, size_t thread_count);
 

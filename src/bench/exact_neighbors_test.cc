@@ -27,13 +27,13 @@ TEST(ExactNeighborsTest, NumbersRowsAcrossFilesAndAppliesIds) {
   const Matrix queries = MakeColumn({1, 12, 29});
 
   ASSERT_OK_AND_ASSIGN(GroundTruth neighbors, ComputeExactNeighbors(base, queries, 2, 2));
-  EXPECT_THAT(neighbors, ElementsAre(ElementsAre(Neighbor{1, 0}, Neighbor{81, 1}),
-                                     ElementsAre(Neighbor{4, 1}, Neighbor{64, 2}),
-                                     ElementsAre(Neighbor{1, 3}, Neighbor{81, 2})));
+  EXPECT_THAT(neighbors, ElementsAre(ElementsAre(ExactNeighbor{1, 0}, ExactNeighbor{81, 1}),
+                                     ElementsAre(ExactNeighbor{4, 1}, ExactNeighbor{64, 2}),
+                                     ElementsAre(ExactNeighbor{1, 3}, ExactNeighbor{81, 2})));
 
   base.ids_file = get_file("ids.u64bin");
   ASSERT_OK_AND_ASSIGN(neighbors, ComputeExactNeighbors(base, queries, 2, 8));
-  EXPECT_THAT(neighbors.back(), ElementsAre(Neighbor{1, UINT64_MAX}, Neighbor{81, 9}));
+  EXPECT_THAT(neighbors.back(), ElementsAre(ExactNeighbor{1, UINT64_MAX}, ExactNeighbor{81, 9}));
   EXPECT_THAT(ComputeExactNeighbors(base, Matrix(1, 2), 2, 1),
               IsError(absl::StatusCode::kInvalidArgument, "dimension 1"));
 }

@@ -7,6 +7,7 @@
 
 #include <absl/strings/str_format.h>
 
+#include "index/query/recall_scorer.h"
 #include "index/recall_promise.h"
 #include "util/sample_statistics.h"
 

@@ -13,7 +13,7 @@
 #include <absl/status/status.h>
 
 #include "bench/load_generator.h"
-#include "dataset/ground_truth.h"
+#include "index/kernels/exact_neighbor.h"
 
 namespace flashvec {
 

@@ -48,7 +48,7 @@ TEST(LatencySummaryTest, HighMeanOrNoAnswerMissesTheServiceLevel) {
 // of 1.
 RecallSummary SummarizeAnswers(size_t low_recall_count) {
   constexpr uint32_t kK = 1000;
-  std::vector<Neighbor> neighbors(kK);
+  std::vector<ExactNeighbor> neighbors(kK);
   for (uint32_t id = 0; id < kK; ++id) neighbors[id] = {static_cast<float>(id), id};
   std::vector<KeptAnswer> answers(1000, {kK, std::vector<uint64_t>(kK)});
   for (size_t index = 0; index < answers.size(); ++index) {

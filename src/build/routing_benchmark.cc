@@ -47,7 +47,7 @@ struct Partition {
 
 struct ScanResult {
   RowSets regions;
-  std::vector<std::vector<Neighbor>> best_lists;  // For each query. Ids are rows.
+  GroundTruth best_lists;  // For each query. Ids are rows.
 };
 
 RowSets ClusterRows(MatrixView points, size_t mean_size) {
@@ -125,7 +125,7 @@ std::vector<Partition> BuildPartitions(const EmbeddingGenerator& generator, cons
 }
 
 void MeasureRouting(const Router& router, std::span<const Partition> partitions, MatrixView queries,
-                    std::span<const std::vector<Neighbor>> best_lists, size_t group_count) {
+                    std::span<const std::vector<ExactNeighbor>> best_lists, size_t group_count) {
   std::vector<std::vector<ScoredList>> results(queries.row_count());
   std::vector<ScoredGroup> groups;
   std::vector<const GroupBlock*> blocks;
@@ -146,7 +146,7 @@ void MeasureRouting(const Router& router, std::span<const Partition> partitions,
   for (size_t i = 0; i < results.size(); ++i) {
     for (const ScoredList& list : results[i]) {
       hit_count += std::ranges::count(
-          best_lists[i], partitions[list.id.partition].rows[list.id.index], &Neighbor::id);
+          best_lists[i], partitions[list.id.partition].rows[list.id.index], &ExactNeighbor::id);
     }
   }
   absl::PrintF("%4d groups: %4.0f us, %.2f MB scanned, %.3f of the best %d lists\n", group_count,

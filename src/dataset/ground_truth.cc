@@ -1,6 +1,7 @@
 #include "dataset/ground_truth.h"
 
-#include <algorithm>
+#include <string>
+#include <vector>
 
 #include <absl/strings/str_format.h>
 
@@ -34,7 +35,7 @@ absl::StatusOr<GroundTruth> ReadNeighbors(const InputFile& file) {
   ASSIGN_OR_RETURN(const std::string data, source.ReadString(sizeof(header), data_bytes));
   const char* distance_bytes = data.data() + entry_count * id_type.byte_count;
 
-  GroundTruth ground_truth(header.query_count, std::vector<Neighbor>(header.k));
+  GroundTruth ground_truth(header.query_count, std::vector<ExactNeighbor>(header.k));
   std::vector<uint64_t> ids(header.k);
   std::vector<float> distances(header.k);
   for (size_t query = 0; query < header.query_count; ++query) {
@@ -52,26 +53,6 @@ absl::StatusOr<GroundTruth> ReadGroundTruth(const InputFile& file) {
   absl::StatusOr<GroundTruth> ground_truth = ReadNeighbors(file);
   if (!ground_truth.ok()) return AddContext(ground_truth.status(), file.path);
   return ground_truth;
-}
-
-RecallScorer::RecallScorer(std::span<const Neighbor> exact_neighbors) {
-  rank_by_id_.reserve(exact_neighbors.size());
-  uint32_t rank = 0;
-  for (uint32_t i = 0; i < exact_neighbors.size(); ++i) {
-    if (exact_neighbors[i].distance != exact_neighbors[rank].distance) rank = i;
-    rank_by_id_.emplace(exact_neighbors[i].id, rank);
-  }
-}
-
-double RecallScorer::ComputeRecall(std::span<const uint64_t> ids, size_t k) const {
-  k = std::min(k, rank_by_id_.size());
-  if (k == 0) return 1;
-  size_t hit_count = 0;
-  for (const uint64_t id : ids.first(std::min(k, ids.size()))) {
-    const auto entry = rank_by_id_.find(id);
-    hit_count += entry != rank_by_id_.end() && entry->second < k ? 1 : 0;
-  }
-  return static_cast<double>(hit_count) / static_cast<double>(k);
 }
 
 }  // namespace flashvec

@@ -6,7 +6,6 @@ namespace flashvec {
 namespace {
 
 using GroundTruthTest = ReaderFixture;
-using Ids = std::vector<uint64_t>;
 
 TEST_F(GroundTruthTest, ReadsTheBigAnnLayout) {
   const std::string bytes = EncodeValues<uint32_t>({2, 1, 7, 9}) + EncodeValues<float>({0.5, 1.5});
@@ -19,19 +18,6 @@ TEST_F(GroundTruthTest, ReadsWideIds) {
   const std::string bytes = EncodeValues<uint32_t>({1, 1}) + EncodeValues<uint64_t>({UINT64_MAX}) +
                             EncodeValues<float>({2});
   EXPECT_EQ(ReadGroundTruth(WriteFile("a.bin", bytes)).value(), (GroundTruth{{{2, UINT64_MAX}}}));
-}
-
-TEST(RecallScorerTest, CountsTiesWithTheKthDistanceAsHits) {
-  const RecallScorer scorer(std::vector<Neighbor>{{1, 10}, {2, 11}, {2, 12}, {3, 13}});
-  EXPECT_EQ(scorer.ComputeRecall(Ids{10, 12}, 2), 1);
-  EXPECT_EQ(scorer.ComputeRecall(Ids{10, 13}, 2), 0.5);
-  EXPECT_EQ(scorer.ComputeRecall(Ids{11, 10}, 1), 0);
-  EXPECT_EQ(scorer.ComputeRecall(Ids{10}, 2), 0.5);
-}
-
-TEST(RecallScorerTest, LimitsKToTheExactNeighbors) {
-  EXPECT_EQ(RecallScorer(std::vector<Neighbor>{{1, 10}}).ComputeRecall(Ids{10}, 1000), 1);
-  EXPECT_EQ(RecallScorer({}).ComputeRecall({}, 5), 1);
 }
 
 }  // namespace

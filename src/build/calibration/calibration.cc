@@ -227,8 +227,7 @@ size_t GetCalibrationQueryCount(uint64_t vector_count) {
 }
 
 size_t GetGroundTruthDepth(const pb::RecallPromise& promise, uint64_t vector_count) {
-  constexpr size_t kTieAllowance = 256;
-  return std::min<uint64_t>(vector_count, promise.max_k() + kTieAllowance);
+  return std::min<uint64_t>(vector_count, promise.max_k() + 1);
 }
 
 pb::CalibrationState StartCalibration(const pb::RecallPromise& promise, pb::QuerySource source,
@@ -259,7 +258,7 @@ absl::StatusOr<pb::CalibrationSamples> MeasureCalibrationQueries(
     if (stop_token.stop_requested()) return absl::CancelledError("calibration was cancelled");
     const std::span<const float> query = queries.vectors.row(i);
     QueryEvaluator evaluator(
-        searcher, state.vector_count(), query, queries.exact_neighbors[i],
+        searcher, query, queries.exact_neighbors[i],
         queries.own_ids.empty() ? std::nullopt : std::optional(queries.own_ids[i]));
     pb::QuerySample& sample = *samples.add_queries();
     if (state.round() == pb::CALIBRATION_ROUND_PILOT) {

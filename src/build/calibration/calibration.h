@@ -22,8 +22,8 @@
 #include <absl/status/status.h>
 #include <absl/status/statusor.h>
 
-#include "dataset/ground_truth.h"
 #include "flashvec/internal/calibration.pb.h"
+#include "index/kernels/exact_neighbor.h"
 #include "util/matrix.h"
 
 namespace flashvec {
@@ -44,7 +44,7 @@ absl::Status ValidateRecallPromise(const pb::RecallPromise& promise);
 // queries, down to kMinCalibrationQueryCount, keep the promise with a larger margin.
 size_t GetCalibrationQueryCount(uint64_t vector_count);
 
-// How many exact neighbors each query needs, including ties and a base vector's own entry.
+// How many exact neighbors each query needs, including a base vector's own entry but not ties.
 size_t GetGroundTruthDepth(const pb::RecallPromise& promise, uint64_t vector_count);
 
 // The `query_count` >= kMinCalibrationQueryCount sample queries must be in random order.
@@ -55,7 +55,7 @@ struct CalibrationQueries {
   size_t first_query = 0;  // The index of the first row among all sample queries.
   MatrixView vectors;      // Canonical.
   // For each query, its GetGroundTruthDepth nearest neighbors among all indexed vectors.
-  std::span<const std::vector<Neighbor>> exact_neighbors;
+  std::span<const std::vector<ExactNeighbor>> exact_neighbors;
   // For QUERY_SOURCE_BASE_VECTORS, the id of each query, which is left out of its exact neighbors
   // and of its answers. Otherwise empty.
   std::span<const uint64_t> own_ids;

@@ -7,6 +7,7 @@
 #include "build/testing/build_fixture.h"
 #include "dataset/generator.h"
 #include "index/kernels/exact_search.h"
+#include "index/query/recall_scorer.h"
 #include "storage/objects/store_index_source.h"
 #include "util/sample_statistics.h"
 
@@ -26,8 +27,8 @@ class CalibrationTest : public BuildFixture {
     promise_.set_target(0.9);
     promise_.set_min_k(50);
     promise_.set_max_k(200);
-    ground_truth_ =
-        SearchExactly(kL2, vectors, queries_, GetGroundTruthDepth(promise_, kVectorCount));
+    ground_truth_ = SearchExactly(kL2, vectors, queries_,
+                                  GetGroundTruthDepth(promise_, kVectorCount), kMaxTieCount);
   }
 
   // The first kQueryCount queries are for calibration, and as many more are unseen.
@@ -114,7 +115,7 @@ TEST_F(CalibrationTest, GateRefusesDamagedLists) {
               IsError(absl::StatusCode::kFailedPrecondition, "fails the recall gate at k=50"));
 }
 
-TEST_F(CalibrationTest, AcceptsTiesBeyondTheGroundTruth) {
+TEST_F(CalibrationTest, AcceptsThousandsOfTies) {
   // Each of three vectors has 2,000 copies.
   const Matrix distinct_vectors = MakeGaussianMatrix(3, 8);
   Matrix vectors(0, 8);

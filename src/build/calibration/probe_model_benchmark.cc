@@ -124,7 +124,7 @@ absl::StatusOr<GroundTruth> ComputeGroundTruth(Metric metric, MatrixView queries
   ASSIGN_OR_RETURN(const auto reader,
                    VectorReader::Open(MakeLocalFile(absl::GetFlag(FLAGS_base)), {metric}));
   ASSIGN_OR_RETURN(const std::vector<RowRange> ranges, reader->SplitRows(1 << 14));
-  ExactSearch search(metric, queries, depth);
+  ExactSearch search(metric, queries, depth, kMaxTieCount);
   for (const RowRange& range : ranges) {
     ASSIGN_OR_RETURN(const VectorBatch batch, reader->ReadRows(range));
     search.AddVectors(batch.vectors, range.first_row);
@@ -153,13 +153,12 @@ absl::Status MeasureQueries(ObjectStore& store, const pb::VersionManifest& manif
                             std::span<const uint32_t> ks, MatrixView queries, size_t first_query,
                             std::vector<std::vector<Measurement>>& measurements) {
   ASSIGN_OR_RETURN(const GroundTruth ground_truth,
-                   ComputeGroundTruth(manifest.metric(), queries, ks.back() + 256));
+                   ComputeGroundTruth(manifest.metric(), queries, ks.back()));
   ASSIGN_OR_RETURN(const ProbeModel model, ProbeModel::FromProto(manifest.probe_model()));
   ASSIGN_OR_RETURN(const auto source, StoreIndexSource::Open(store, manifest));
   LocalSearcher searcher = source->CreateSearcher();
   for (size_t i = 0; i < queries.row_count(); ++i) {
-    QueryEvaluator evaluator(searcher, manifest.vector_count(), queries.row(i), ground_truth[i],
-                             std::nullopt);
+    QueryEvaluator evaluator(searcher, queries.row(i), ground_truth[i], std::nullopt);
     for (size_t k_index = 0; k_index < ks.size(); ++k_index) {
       const uint32_t k = ks[k_index];
       Measurement& measurement = measurements[k_index][first_query + i];

@@ -8,8 +8,8 @@
 
 #include <absl/status/statusor.h>
 
-#include "dataset/ground_truth.h"
 #include "index/query/local_searcher.h"
+#include "index/query/recall_scorer.h"
 
 namespace flashvec {
 
@@ -24,8 +24,8 @@ class QueryEvaluator {
  public:
   // `searcher` and `query` must outlive the evaluator. `own_id` is the id of a query that is an
   // indexed vector, and is left out of the answers and of `exact_neighbors`.
-  QueryEvaluator(LocalSearcher& searcher, uint64_t vector_count, std::span<const float> query,
-                 std::span<const Neighbor> exact_neighbors, std::optional<uint64_t> own_id);
+  QueryEvaluator(LocalSearcher& searcher, std::span<const float> query,
+                 std::span<const ExactNeighbor> exact_neighbors, std::optional<uint64_t> own_id);
 
   // The best `limit` lists. `group_count` is that of a query of typical difficulty under `model`.
   absl::StatusOr<std::vector<ScoredList>> FindCandidates(const ProbeModel& model,
@@ -48,10 +48,7 @@ class QueryEvaluator {
   LocalSearcher& searcher_;
   const std::span<const float> query_;
   const std::vector<uint64_t> own_ids_;
-  const std::vector<Neighbor> exact_neighbors_;
   const RecallScorer scorer_;
-  // From this rank, the exact neighbors tie with an unknown number of vectors beyond them.
-  size_t open_tie_rank_;
 };
 
 }  // namespace flashvec

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 #include <string>
 #include <utility>
 
@@ -48,30 +47,25 @@ absl::StatusOr<pb::QueryBlock> SelectQueries(const TaskContext& context,
   return block;
 }
 
-void KeepNearest(size_t count, std::vector<Neighbor>& neighbors) {
-  if (neighbors.size() <= count) return;
-  std::ranges::nth_element(neighbors, neighbors.begin() + static_cast<ptrdiff_t>(count));
-  neighbors.resize(count);
-}
-
 }  // namespace
 
 absl::Status RunBoundQueriesTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const VectorRecords sample, context.ReadVectors(pb::BLOB_CORE_SAMPLE));
   ASSIGN_OR_RETURN(pb::QueryBlock block, SelectQueries(context, sample));
-  const size_t rank =
-      GetBoundRank(GetDepth(context), sample.ids.size(), context.layout().vector_count());
+  const uint64_t vector_count = context.layout().vector_count();
+  const size_t rank = GetBoundRank(GetDepth(context), sample.ids.size(), vector_count);
+  const size_t tie_count =
+      GetBoundRank(GetDepth(context) + kMaxTieCount, sample.ids.size(), vector_count) - rank;
   const MatrixView queries = ViewFloatMatrix(block.vectors());
-  // A search holds up to twice `rank` neighbors for each query.
-  const size_t step = std::max<size_t>(1, 1'000'000 / rank);
+  const size_t step = std::max<size_t>(1, 1'000'000 / (rank + tie_count));
   for (size_t first = 0; first < queries.row_count(); first += step) {
     RETURN_IF_ERROR(context.CheckCancelled());
     ExactSearch search(context.spec().metric(),
-                       queries.SliceRows(first, std::min(step, queries.row_count() - first)), rank);
+                       queries.SliceRows(first, std::min(step, queries.row_count() - first)), rank,
+                       tie_count);
     search.AddVectors(sample.vectors, sample.ids);
-    for (const std::vector<Neighbor>& neighbors : std::move(search).Finish()) {
-      constexpr Neighbor kNoBound = {std::numeric_limits<float>::infinity(), UINT64_MAX};
-      const Neighbor bound = neighbors.size() == rank ? neighbors.back() : kNoBound;
+    for (std::vector<ExactNeighbor>& neighbors : std::move(search).Finish()) {
+      const ExactNeighbor bound = KeepNearest(rank, tie_count, neighbors);
       block.add_bound_distances(bound.distance);
       block.add_bound_ids(bound.id);
     }
@@ -97,13 +91,13 @@ absl::Status NeighborCandidateWriter::AddBatch(const InputBatch& batch) {
 
 absl::Status NeighborCandidateWriter::SearchBlock(const pb::QueryBlock& block, uint32_t first_query,
                                                   const BoundedSearch& search) {
-  std::vector<Neighbor> bounds;
+  std::vector<ExactNeighbor> bounds;
   bounds.reserve(block.bound_ids().size());
   for (int index = 0; index < block.bound_ids().size(); ++index) {
     bounds.push_back({block.bound_distances(index), block.bound_ids(index)});
   }
   const GroundTruth candidates =
-      search.Search(ViewFloatMatrix(block.vectors()), bounds, GetDepth(context_));
+      search.Search(ViewFloatMatrix(block.vectors()), bounds, GetDepth(context_), kMaxTieCount);
 
   std::string payload;
   for (uint32_t index = 0; index < candidates.size(); ++index) {
@@ -111,7 +105,7 @@ absl::Status NeighborCandidateWriter::SearchBlock(const pb::QueryBlock& block, u
     const uint32_t query = first_query + index;
     payload.clear();
     AppendVarint(query, payload);
-    for (const Neighbor& neighbor : candidates[index]) {
+    for (const ExactNeighbor& neighbor : candidates[index]) {
       AppendValue(neighbor.distance, payload);
       AppendVarint(neighbor.id, payload);
     }
@@ -131,16 +125,16 @@ absl::StatusOr<GroundTruth> ReadExactNeighbors(const TaskContext& context) {
     const uint64_t index = ConsumeVarint(record.payload) - context.input().first_key();
     // The last block of a round may end before the queries of its key do.
     if (index >= exact_neighbors.size()) return absl::OkStatus();
-    std::vector<Neighbor>& neighbors = exact_neighbors[index];
+    std::vector<ExactNeighbor>& neighbors = exact_neighbors[index];
     while (!record.payload.empty()) {
-      const auto distance = ConsumeValue<float>(record.payload);
+      const auto distance = ConsumeValue<double>(record.payload);
       neighbors.push_back({distance, ConsumeVarint(record.payload)});
     }
-    if (neighbors.size() > 2 * depth) KeepNearest(depth, neighbors);
+    if (neighbors.size() > 2 * (depth + kMaxTieCount)) KeepNearest(depth, kMaxTieCount, neighbors);
     return absl::OkStatus();
   }));
-  for (std::vector<Neighbor>& neighbors : exact_neighbors) {
-    KeepNearest(depth, neighbors);
+  for (std::vector<ExactNeighbor>& neighbors : exact_neighbors) {
+    KeepNearest(depth, kMaxTieCount, neighbors);
     std::ranges::sort(neighbors);
   }
   return exact_neighbors;

@@ -14,8 +14,8 @@
 #include "build/stages/snapshot.h"
 #include "build/task/shuffle.h"
 #include "build/task/task_context.h"
-#include "dataset/ground_truth.h"
 #include "index/kernels/bounded_search.h"
+#include "index/kernels/exact_neighbor.h"
 
 namespace flashvec {
 

@@ -8,6 +8,7 @@
 #include <absl/time/clock.h>
 
 #include "bench/exact_neighbors.h"
+#include "dataset/ground_truth.h"
 #include "util/parallel.h"
 #include "util/status.h"
 #include "util/status_macros.h"
@@ -16,8 +17,6 @@ namespace flashvec {
 namespace {
 
 constexpr size_t kDefaultExactQueryCount = 1000;
-// Exact neighbors beyond the largest k, so that ties at the k-th distance are found.
-constexpr size_t kTieMargin = 256;
 constexpr size_t kConcurrencyPerServingThread = 8;
 constexpr size_t kServingThreadsPerSender = 10;
 constexpr auto kClosedLoopTimeout = std::chrono::seconds(5);
@@ -105,7 +104,7 @@ absl::Status BenchSession::LoadGroundTruth(const ClusterConnection& cluster) {
   if (!has_file) {
     ASSIGN_OR_RETURN(const StoredVersion stored,
                      cluster.OpenVersion({options_.query.index, version_.version()}));
-    auto exact = SearchBuildInput(stored, queries_.SliceRows(0, query_count), max_k + kTieMargin);
+    auto exact = SearchBuildInput(stored, queries_.SliceRows(0, query_count), max_k);
     RETURN_IF_ERROR(AddContext(exact.status(),
                                "cannot compute ground truth from the build's input (pass "
                                "--groundtruth, or --recall-queries 0)"));

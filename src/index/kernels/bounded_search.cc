@@ -195,7 +195,7 @@ RoundedRows BoundedSearch::RoundVectors() const {
 }
 
 RoundedRows BoundedSearch::RoundQueries(MatrixView queries,
-                                        std::span<const Neighbor> bounds) const {
+                                        std::span<const ExactNeighbor> bounds) const {
   const size_t dimension = queries.dimension();
   const std::vector<float> origin(dimension);
   const float center_norm = std::sqrt(-ComputeDistance(kInnerProduct, center_, center_));
@@ -206,7 +206,7 @@ RoundedRows BoundedSearch::RoundQueries(MatrixView queries,
     RoundRow(query, metric_ == kInnerProduct ? origin : center_, row, rows, {codes, dimension});
     const float norm = rows.norms[row];
     rows.norms[row] += rows.errors[row];
-    const float bound = bounds[row].distance + kAbsoluteSlack;
+    const float bound = static_cast<float>(bounds[row].distance) + kAbsoluteSlack;
     rows.thresholds[row] =
         metric_ == kInnerProduct
             ? ComputeDistance(kInnerProduct, query, center_) - bound -
@@ -217,7 +217,7 @@ RoundedRows BoundedSearch::RoundQueries(MatrixView queries,
 }
 
 std::vector<std::vector<uint32_t>> BoundedSearch::FindCandidates(
-    MatrixView queries, std::span<const Neighbor> bounds) const {
+    MatrixView queries, std::span<const ExactNeighbor> bounds) const {
   const RoundedRows rounded = RoundQueries(queries, bounds);
   std::vector<int32_t> offsets(rounded.scales.size());
   const auto* codes = reinterpret_cast<const int8_t*>(rounded.code_words.data());
@@ -231,12 +231,11 @@ std::vector<std::vector<uint32_t>> BoundedSearch::FindCandidates(
   return candidates;
 }
 
-std::vector<std::vector<Neighbor>> BoundedSearch::Search(MatrixView queries,
-                                                         std::span<const Neighbor> bounds,
-                                                         size_t k) const {
+GroundTruth BoundedSearch::Search(MatrixView queries, std::span<const ExactNeighbor> bounds,
+                                  size_t k, size_t max_tie_count) const {
   const auto search = [&](size_t first_query, size_t query_count, MatrixView vectors,
                           std::span<const uint64_t> ids) {
-    ExactSearch exact(metric_, queries.SliceRows(first_query, query_count), k);
+    ExactSearch exact(metric_, queries.SliceRows(first_query, query_count), k, max_tie_count);
     exact.SetBounds(bounds.subspan(first_query, query_count));
     exact.AddVectors(vectors, ids);
     return std::move(exact).Finish();
@@ -248,7 +247,7 @@ std::vector<std::vector<Neighbor>> BoundedSearch::Search(MatrixView queries,
     return search(0, queries.row_count(), vectors_, ids_);
   }
 
-  std::vector<std::vector<Neighbor>> neighbors(queries.row_count());
+  GroundTruth neighbors(queries.row_count());
   std::vector<uint64_t> ids;
   for (size_t query = 0; query < queries.row_count(); ++query) {
     ids.clear();

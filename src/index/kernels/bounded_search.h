@@ -8,8 +8,8 @@
 #include <span>
 #include <vector>
 
+#include "index/kernels/exact_neighbor.h"
 #include "index/metric.h"
-#include "index/types.h"
 #include "util/matrix.h"
 
 namespace flashvec {
@@ -36,17 +36,17 @@ class BoundedSearch {
   // `vectors` are canonical and not empty, with one id each. Both must outlive this object.
   BoundedSearch(Metric metric, MatrixView vectors, std::span<const uint64_t> ids);
 
-  // Returns exactly what ExactSearch does with these `queries`, `k` and `bounds`.
-  std::vector<std::vector<Neighbor>> Search(MatrixView queries, std::span<const Neighbor> bounds,
-                                            size_t k) const;
+  // Returns exactly what ExactSearch does with these arguments.
+  GroundTruth Search(MatrixView queries, std::span<const ExactNeighbor> bounds, size_t k,
+                     size_t max_tie_count = 0) const;
 
   // For each query, the ascending rows that the filter cannot rule out.
   std::vector<std::vector<uint32_t>> FindCandidates(MatrixView queries,
-                                                    std::span<const Neighbor> bounds) const;
+                                                    std::span<const ExactNeighbor> bounds) const;
 
  private:
   RoundedRows RoundVectors() const;
-  RoundedRows RoundQueries(MatrixView queries, std::span<const Neighbor> bounds) const;
+  RoundedRows RoundQueries(MatrixView queries, std::span<const ExactNeighbor> bounds) const;
 
   Metric metric_;
   MatrixView vectors_;

@@ -28,7 +28,7 @@ struct Batch {
   Matrix vectors = MakeGaussianMatrix(kRowCount, kDimension, 1);
   Matrix queries = MakeGaussianMatrix(kQueryCount, kDimension, 2);
   std::vector<uint64_t> ids = std::vector<uint64_t>(kRowCount);
-  std::vector<Neighbor> bounds;
+  std::vector<ExactNeighbor> bounds;
 };
 
 void SearchAllPairs(benchmark::State& state) {

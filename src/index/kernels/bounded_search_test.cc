@@ -52,9 +52,9 @@ size_t CompareWithExactSearch(Metric metric, size_t dimension, Distribution dist
   std::vector<uint64_t> ids(kRowCount);
   std::iota(ids.begin(), ids.end(), 0);
   const auto expected = SearchExactly(metric, vectors, queries, kRank);
-  std::vector<Neighbor> bounds;
+  std::vector<ExactNeighbor> bounds;
   bounds.reserve(kQueryCount);
-  for (const std::vector<Neighbor>& neighbors : expected) bounds.push_back(neighbors.back());
+  for (const std::vector<ExactNeighbor>& neighbors : expected) bounds.push_back(neighbors.back());
 
   const BoundedSearch search(metric, vectors, ids);
   EXPECT_EQ(search.Search(queries, bounds, 100), expected);
@@ -62,7 +62,7 @@ size_t CompareWithExactSearch(Metric metric, size_t dimension, Distribution dist
   size_t candidate_count = 0;
   for (size_t query = 0; query < kQueryCount; ++query) {
     candidate_count += candidates[query].size();
-    for (const Neighbor& neighbor : expected[query]) {
+    for (const ExactNeighbor& neighbor : expected[query]) {
       EXPECT_TRUE(std::ranges::binary_search(candidates[query], neighbor.id));
     }
   }
@@ -99,7 +99,7 @@ TEST(BoundedSearchTest, InfiniteBoundKeepsEveryRowAndNoPadding) {
   Random random(1);
   const Matrix vectors = MakeVectors(kL2, 3, 5, {}, random);
   const std::vector<uint64_t> ids = {0, 1, 2};
-  const std::vector<Neighbor> bounds = {{std::numeric_limits<float>::infinity(), 0}};
+  const std::vector<ExactNeighbor> bounds = {{std::numeric_limits<float>::infinity(), 0}};
   EXPECT_EQ(BoundedSearch(kL2, vectors, ids).FindCandidates(Matrix(1, 5), bounds)[0],
             (std::vector<uint32_t>{0, 1, 2}));
 }

@@ -1,7 +1,8 @@
 #include "index/kernels/exact_search.h"
 
 #include <algorithm>
-#include <iterator>
+#include <array>
+#include <cmath>
 #include <limits>
 #include <numeric>
 
@@ -17,18 +18,80 @@ namespace {
 constexpr size_t kPackedValueCount = size_t{64} * 1024;
 constexpr size_t kQueryBatch = 32;
 
+constexpr ExactNeighbor kNoBound = {std::numeric_limits<double>::infinity(), 0};
+
+// Sums in a fixed order, with independent partial sums that the compiler can vectorize.
+template <typename Function>
+double SumTerms(std::span<const float> left, std::span<const float> right, Function get_term) {
+  constexpr size_t kLaneCount = 8;
+  std::array<double, kLaneCount> sums{};
+  size_t i = 0;
+  for (; i + kLaneCount <= left.size(); i += kLaneCount) {
+#pragma GCC unroll 8
+    for (size_t lane = 0; lane < kLaneCount; ++lane) {
+      sums[lane] += get_term(left[i + lane], right[i + lane]);
+    }
+  }
+  double sum = std::accumulate(sums.begin(), sums.end(), 0.0);
+  for (; i < left.size(); ++i) sum += get_term(left[i], right[i]);
+  return sum;
+}
+
+double ComputeExactDistance(Metric metric, std::span<const float> left,
+                            std::span<const float> right) {
+  if (metric == kInnerProduct)
+    return -SumTerms(left, right, [](double a, double b) { return a * b; });
+  const double sum = SumTerms(left, right, [](double a, double b) { return (a - b) * (a - b); });
+  return metric == kCosine ? sum / 2 : sum;
+}
+
+double ComputeMaxNorm(MatrixView vectors) {
+  double squared_norm = 0;
+  for (size_t row = 0; row < vectors.row_count(); ++row) {
+    squared_norm = std::max(
+        squared_norm, -ComputeExactDistance(kInnerProduct, vectors.row(row), vectors.row(row)));
+  }
+  return std::sqrt(squared_norm);
+}
+
+// The largest result of ComputePairs for `query` and a vector whose norm is at most `max_norm` and
+// whose exact distance is at most `distance`.
+float GetFloat32Threshold(Metric metric, MatrixView query, double max_norm, double distance) {
+  constexpr double kUnderflowError = 1e-30;
+  const double relative_error = static_cast<double>(query.dimension() + 4) * 0x1p-23;
+  if (metric == kCosine) distance *= 2;
+  const double magnitude = metric == kInnerProduct ? ComputeMaxNorm(query) * max_norm : distance;
+  return static_cast<float>(distance + relative_error * magnitude + kUnderflowError);
+}
+
 }  // namespace
 
-ExactSearch::ExactSearch(Metric metric, MatrixView queries, size_t k)
+ExactNeighbor KeepNearest(size_t k, size_t max_tie_count, std::vector<ExactNeighbor>& neighbors) {
+  if (neighbors.size() < k) return kNoBound;
+  const auto kth = neighbors.begin() + static_cast<ptrdiff_t>(k - 1);
+  std::nth_element(neighbors.begin(), kth, neighbors.end());
+  const double distance = kth->distance;
+  const auto is_farther = [distance](const ExactNeighbor& other) {
+    return other.distance > distance;
+  };
+  neighbors.erase(std::remove_if(kth + 1, neighbors.end(), is_farther), neighbors.end());
+  if (neighbors.size() < k + max_tie_count) return {std::nextafter(distance, kNoBound.distance), 0};
+  std::nth_element(kth, kth + static_cast<ptrdiff_t>(max_tie_count), neighbors.end());
+  neighbors.resize(k + max_tie_count);
+  return neighbors.back();
+}
+
+ExactSearch::ExactSearch(Metric metric, MatrixView queries, size_t k, size_t max_tie_count)
     : metric_(metric),
       queries_(queries),
       k_(k),
+      max_tie_count_(max_tie_count),
       candidates_(queries.row_count()),
-      bounds_(queries.row_count(), {std::numeric_limits<float>::infinity(), 0}) {
+      bounds_(queries.row_count(), kNoBound) {
   CHECK_GT(k, 0U);
 }
 
-void ExactSearch::SetBounds(std::span<const Neighbor> bounds) {
+void ExactSearch::SetBounds(std::span<const ExactNeighbor> bounds) {
   CHECK_EQ(bounds.size(), bounds_.size());
   bounds_.assign(bounds.begin(), bounds.end());
 }
@@ -42,7 +105,10 @@ void ExactSearch::AddVectors(MatrixView vectors, std::span<const uint64_t> ids) 
   Selector selector;
   std::vector<float> distances(kQueryBatch * block_size);
   for (size_t first_row = 0; first_row < ids.size(); first_row += block_size) {
-    packed.Assign(vectors.SliceRows(first_row, std::min(block_size, ids.size() - first_row)));
+    const MatrixView block =
+        vectors.SliceRows(first_row, std::min(block_size, ids.size() - first_row));
+    packed.Assign(block);
+    const double max_norm = metric_ == kInnerProduct ? ComputeMaxNorm(block) : 0;
     for (size_t query = 0; query < queries_.row_count(); ++query) {
       if (query % kQueryBatch == 0) {
         const size_t query_count = std::min(kQueryBatch, queries_.row_count() - query);
@@ -50,14 +116,13 @@ void ExactSearch::AddVectors(MatrixView vectors, std::span<const uint64_t> ids) 
       }
       const auto row =
           std::span(distances).subspan(query % kQueryBatch * packed.size(), packed.size());
-      if (metric_ == kCosine) {
-        for (float& distance : row) distance /= 2;
+      // The float32 kernel only rules pairs out.
+      const float threshold = GetFloat32Threshold(metric_, queries_.SliceRows(query, 1), max_norm,
+                                                  bounds_[query].distance);
+      for (const uint32_t index : selector.SelectAtMost(row, threshold)) {
+        AddCandidate(query, {ComputeExactDistance(metric_, queries_.row(query), block.row(index)),
+                             ids[first_row + index]});
       }
-      for (const uint32_t index : selector.SelectAtMost(row, bounds_[query].distance)) {
-        const Neighbor neighbor{row[index], ids[first_row + index]};
-        if (neighbor <= bounds_[query]) candidates_[query].push_back(neighbor);
-      }
-      if (candidates_[query].size() > k_ + k_ / 2) DropBeyondK(query);
     }
   }
 }
@@ -68,26 +133,28 @@ void ExactSearch::AddVectors(MatrixView vectors, uint64_t first_id) {
   AddVectors(vectors, ids);
 }
 
-void ExactSearch::DropBeyondK(size_t query_index) {
-  std::vector<Neighbor>& candidates = candidates_[query_index];
-  std::ranges::nth_element(candidates, candidates.begin() + (k_ - 1), std::less<>());
-  candidates.resize(k_);
-  bounds_[query_index] = candidates.back();
+void ExactSearch::AddCandidate(size_t query_index, const ExactNeighbor& neighbor) {
+  if (neighbor > bounds_[query_index]) return;
+  std::vector<ExactNeighbor>& candidates = candidates_[query_index];
+  candidates.push_back(neighbor);
+  if (candidates.size() < candidates.capacity() || candidates.size() <= k_ + k_ / 4) return;
+  bounds_[query_index] =
+      std::min(bounds_[query_index], KeepNearest(k_, max_tie_count_, candidates));
+  candidates.reserve(candidates.size() * 3 / 2 + 1);
 }
 
-std::vector<std::vector<Neighbor>> ExactSearch::Finish() && {
-  for (size_t query = 0; query < candidates_.size(); ++query) {
-    std::vector<Neighbor>& neighbors = candidates_[query];
-    if (neighbors.size() > k_) DropBeyondK(query);
+GroundTruth ExactSearch::Finish() && {
+  for (std::vector<ExactNeighbor>& neighbors : candidates_) {
+    KeepNearest(k_, max_tie_count_, neighbors);
     std::ranges::sort(neighbors, std::less<>());
     neighbors.shrink_to_fit();
   }
   return std::move(candidates_);
 }
 
-std::vector<std::vector<Neighbor>> SearchExactly(Metric metric, MatrixView vectors,
-                                                 MatrixView queries, size_t k) {
-  ExactSearch search(metric, queries, k);
+GroundTruth SearchExactly(Metric metric, MatrixView vectors, MatrixView queries, size_t k,
+                          size_t max_tie_count) {
+  ExactSearch search(metric, queries, k, max_tie_count);
   search.AddVectors(vectors, uint64_t{0});
   return std::move(search).Finish();
 }

@@ -45,7 +45,7 @@ TEST_P(ExactSearchTest, BlocksInAnyOrderEqualOneSearch) {
 
 TEST_P(ExactSearchTest, BoundsAreInclusive) {
   const auto expected = SearchExactly(metric_, vectors_, queries_, 7);
-  std::vector<Neighbor> bounds;
+  std::vector<ExactNeighbor> bounds;
   bounds.reserve(expected.size());
   for (const auto& neighbors : expected) bounds.push_back(neighbors.back());
   ExactSearch search(metric_, queries_, 100);
@@ -56,13 +56,27 @@ TEST_P(ExactSearchTest, BoundsAreInclusive) {
 
 INSTANTIATE_TEST_SUITE_P(Metrics, ExactSearchTest, ::testing::Values(kL2, kInnerProduct, kCosine));
 
-TEST(ExactSearchTiesTest, PrefersLowerIdsInLaterBlocks) {
+TEST(ExactSearchTiesTest, KeepsTheSameTiesInAnyBlockOrder) {
   const Matrix zeros(2000, 3);
-  ExactSearch search(kL2, zeros.view().SliceRows(0, 1), 2);
-  search.AddVectors(zeros, 5000);
-  search.AddVectors(zeros, 10);
-  EXPECT_THAT(std::move(search).Finish()[0],
-              ::testing::ElementsAre(Neighbor{0, 10}, Neighbor{0, 11}));
+  const MatrixView query = zeros.view().SliceRows(0, 1);
+  ExactSearch search(kL2, query, 2, /*max_tie_count=*/5);
+  search.AddVectors(zeros.view().SliceRows(1000, 1000), 1000);
+  search.AddVectors(zeros.view().SliceRows(0, 1000), 0);
+  const GroundTruth neighbors = std::move(search).Finish();
+  EXPECT_EQ(neighbors[0].size(), 7U);
+  EXPECT_EQ(neighbors, SearchExactly(kL2, zeros, query, 7));
+}
+
+TEST(ExactSearchTiesTest, OrdersInnerProductsThatAreEqualInFloat32) {
+  Matrix vectors(100, 64);
+  for (size_t row = 0; row < vectors.row_count(); ++row) {
+    std::ranges::fill(vectors.row(row), 100'000.0F);
+    vectors.row(row)[row % 64] += static_cast<float>(row) / 128;
+  }
+  const GroundTruth neighbors =
+      SearchExactly(kInnerProduct, vectors, vectors.view().SliceRows(0, 1), 10, kMaxTieCount);
+  ASSERT_EQ(neighbors[0].size(), 10U);
+  for (size_t rank = 0; rank < 10; ++rank) EXPECT_EQ(neighbors[0][rank].id, 99 - rank);
 }
 
 }  // namespace

@@ -89,7 +89,7 @@ double PilotIndex::MeasureMissRate(const Codec& codec,
   for (size_t i = 0; i < neighbors_.size(); ++i) {
     const std::span<const float> query = query_vectors_.row(i);
     std::set<uint32_t> cells;
-    for (const Neighbor& neighbor : neighbors_[i]) {
+    for (const ExactNeighbor& neighbor : neighbors_[i]) {
       cells.insert(row_cells_[neighbor.id].begin(), row_cells_[neighbor.id].end());
     }
     scanner.Reset(codec, query, k);

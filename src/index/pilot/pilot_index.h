@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "index/encoding/codec.h"
-#include "index/types.h"
+#include "index/kernels/exact_neighbor.h"
 #include "util/matrix.h"
 
 namespace flashvec {
@@ -46,7 +46,7 @@ class PilotIndex {
   Matrix vectors_;
   Matrix query_vectors_;
   // For each query, its exact neighbors up to some distance beyond the largest k.
-  std::vector<std::vector<Neighbor>> neighbors_;
+  GroundTruth neighbors_;
   // Several independent partitions of the vectors, which stand in for spilled copies.
   std::vector<std::vector<uint32_t>> cell_rows_;
   std::vector<std::vector<uint32_t>> row_cells_;

@@ -34,7 +34,7 @@ TEST(CentroidTreeTest, DeepTreeFindsNearestLeavesInSmallPartOfItsBytes) {
   size_t hit_count = 0;
   for (size_t query = 0; query < queries.row_count(); ++query) {
     const auto found = tree.FindLeaves(queries.row(query), 40, state);
-    for (const Neighbor& neighbor : expected[query]) {
+    for (const ExactNeighbor& neighbor : expected[query]) {
       hit_count += std::ranges::count(found, neighbor.id, &ScoredLeaf::leaf);
     }
   }

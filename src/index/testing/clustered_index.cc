@@ -68,7 +68,7 @@ double ClusteredIndex::MeasureRecall(MatrixView vectors, MatrixView queries, siz
         is_scanned[entry.row] = true;
       }
     }
-    for (const Neighbor& neighbor : expected[query]) hit_count += is_scanned[neighbor.id];
+    for (const ExactNeighbor& neighbor : expected[query]) hit_count += is_scanned[neighbor.id];
   }
   return static_cast<double>(hit_count) / (queries.row_count() * k);
 }

@@ -1,0 +1,50 @@
+// The definition of recall, shared by the build's calibration and gate, the audit and `bench`.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include "index/kernels/exact_neighbor.h"
+
+namespace flashvec {
+
+// Scores any number of answers to one request. Immutable.
+class RecallScorer {
+ public:
+  // `exact_neighbors` are a result of ExactSearch with kMaxTieCount. `is_eligible` is false for the
+  // ids that the request must not return, such as excluded and denied ones. The search must either
+  // have skipped those, or be deep enough that k eligible neighbors remain.
+  RecallScorer(std::span<const ExactNeighbor> exact_neighbors,
+               absl::FunctionRef<bool(uint64_t)> is_eligible);
+  explicit RecallScorer(std::span<const ExactNeighbor> exact_neighbors)
+      : RecallScorer(exact_neighbors, [](uint64_t) { return true; }) {}
+
+  // The number of the first k of the distinct `ids` that are eligible and no farther than the k-th
+  // eligible neighbor, divided by k. `k` is reduced to the number of eligible neighbors, as in an
+  // index of fewer than k vectors; with none, recall is 1.
+  //
+  // If more than kMaxTieCount vectors tie with the k-th, the exact neighbors decide a uniform
+  // sample of `ids`. The others count as ties at that sample's rate, which is 1 for an empty
+  // sample.
+  double ComputeRecall(std::span<const uint64_t> ids, size_t k) const;
+
+ private:
+  // Ties of which the exact neighbors hold only those up to `last_neighbor`.
+  struct SampledTies {
+    uint32_t rank = 0;
+    ExactNeighbor last_neighbor;
+  };
+
+  double EstimateUnlistedTieCount(const SampledTies& ties, std::span<const uint64_t> ids) const;
+
+  // For each eligible neighbor, the number of eligible neighbors that are strictly nearer.
+  absl::flat_hash_map<uint64_t, uint32_t> rank_by_id_;
+  std::optional<SampledTies> sampled_ties_;
+};
+
+}  // namespace flashvec
