@@ -16,3 +16,5 @@ protobuf_generate(
 target_include_directories(flashvec_proto SYSTEM PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_BINARY_DIR}>)
 target_link_libraries(flashvec_proto PUBLIC protobuf::libprotobuf gRPC::grpc++)
 flashvec_use_precompiled_header(flashvec_proto)
+
+install(DIRECTORY flashvec/v1 DESTINATION include/flashvec)

@@ -2,12 +2,13 @@
 # ./run exec scripts/package.sh [OUTPUT_DIRECTORY]
 #
 # Writes to OUTPUT_DIRECTORY (default dist/) the Python wheel and a relocatable archive with
-# flashvec, etcd, their libraries, the deployment files and the manual. The archive needs only the
-# glibc of the machine that it runs on.
+# flashvec, etcd, the C++ client, their libraries, the public protos, the deployment files and the
+# manual. The archive needs only the glibc of the machine that it runs on.
 set -euo pipefail
 
 repository=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 binary=${FLASHVEC_BINARY:-$repository/out/release/bin/flashvec}
+build_directory=$(dirname "$binary")/..
 environment=$(realpath "$CMAKE_PREFIX_PATH")
 mkdir -p "${1:-$repository/dist}"
 output_directory=$(realpath "${1:-$repository/dist}")
@@ -22,11 +23,15 @@ cp "$environment"/bin/{etcd,etcdctl} "$root/bin/"
 strip --strip-debug -o "$root/bin/flashvec" "$binary"
 # RPATH, unlike RUNPATH, takes precedence over LD_LIBRARY_PATH.
 patchelf --force-rpath --set-rpath '$ORIGIN/../lib' "$root/bin/flashvec"
+cmake --build "$build_directory" --target flashvec_client_shared >&2
+cmake --install "$build_directory" --prefix "$root" --strip >&2
+client_library=$(realpath "$root/lib/libflashvec_client.so")
+patchelf --force-rpath --set-rpath '$ORIGIN' "$client_library"
 # The environment's libraries already find each other through $ORIGIN.
 ldd "$binary" | awk '$2 == "=>" { print $3 }' | while read -r library; do
   if [[ $(realpath "$library") == "$environment"/* ]]; then cp -L "$library" "$root/lib/"; fi
 done
-cp -r "$repository"/{LICENSE,README.md,CHANGELOG.md,docs,deploy} "$root/"
+cp -r "$repository"/{LICENSE,README.md,CHANGELOG.md,docs,deploy,examples} "$root/"
 python "$repository/scripts/collect_licenses.py" "$environment" "$root"
 tar --create --gzip --owner=0 --group=0 --directory "$staging" \
   --file "$output_directory/$name.tar.gz" "$name"

@@ -1,6 +1,7 @@
 """The release archive and the wheel, used from outside the checkout and its environment."""
 
 import sys
+import tomllib
 
 from harness import BINARY, REPOSITORY, run_command, run_flashvec
 from harness.command import ENVIRONMENT
@@ -26,10 +27,20 @@ def test_archive_and_wheel_build_an_index_from_parquet(tmp_path):
     get_output("tar", "--extract", "--file", archive, "--strip-components=1", **ENVIRONMENT)
     get_output("pip", "install", "--no-index", "--no-deps", "--target=site", wheel, **ENVIRONMENT)
     assert sys.prefix not in get_output("ldd", "bin/flashvec", PATH="/usr/bin:/bin")
+    assert sys.prefix not in get_output("ldd", "lib/libflashvec_client.so", PATH="/usr/bin:/bin")
+    example_variables = ENVIRONMENT | {"CMAKE_PREFIX_PATH": tmp_path}
+    get_output("cmake", "-GNinja", "-Sexamples/cpp", "-Bbuild", **example_variables)
+    get_output("cmake", "--build", "build", **example_variables)
+    protos = list(tmp_path.glob("include/flashvec/v1/*.proto"))
+    get_output("protoc", f"-I{tmp_path}/include", "-odescriptors", *protos, **ENVIRONMENT)
+    assert all("option go_package" in path.read_text() for path in protos)
 
     try:
         get_output("bin/flashvec", "cluster", "up", "--directory=cluster", "--workers=1")
         output = get_output(sys.executable, "-c", CLIENT_SCRIPT, PYTHONPATH=tmp_path / "site")
+        node = tomllib.loads((tmp_path / "cluster/node0/config.toml").read_text())["node"]
+        example = [tmp_path / "build/search_example", "items", 3, node["native_address"]]
+        assert len(run_command(*example, input="1 " * 8, env={}).stdout.splitlines()) == 3
     finally:
         run_flashvec("cluster", "down", directory=tmp_path / "cluster", check=False)
     assert output.split() == [str(tmp_path / "site/flashvec/__init__.py"), "1007"]
