@@ -80,3 +80,33 @@ def test_commands_work_and_exit_cleanly(s3_settings, start_cluster, tmp_path, mo
     error = cluster.run_failing("verify", "items", *settings)
     assert "UNAVAILABLE" in error
     assert SECRET_KEY not in error
+
+
+def test_ambiguous_input_is_refused(s3_settings, start_cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+    source = tmp_path / "row.json"
+    source.write_text('{"v": [1, 2]}')
+    wait_until(lambda: try_upload(s3_settings, source, "bucket/gap/a-0-of-2.jsonl"))
+    for key in (
+        "delta/_delta_log/0.json",
+        "delta/day=1/a.jsonl",
+        "iceberg/metadata/v1.metadata.json",
+        "iceberg/data/a.jsonl",
+        "spark/part-0.json",
+        "spark/_temporary/0/part-1.json",
+        "order/day=9/000000_0",
+        "order/day=10/000000_0",
+    ):
+        assert try_upload(s3_settings, source, f"bucket/{key}")
+    cluster = start_cluster(nodes=1, settings=s3_settings)
+    for pattern, message in (
+        ("gap", "1 of 2 parts"),
+        ("delta/", "Delta Lake"),
+        ("delta/day=1/*.jsonl", "Delta Lake"),
+        ("iceberg/data/", "Iceberg"),
+        ("spark/", "_temporary is uncommitted"),
+        ("spark/part-*", "_temporary is uncommitted"),
+        ("order", "--file-order"),
+    ):
+        uri = f"s3://bucket/{pattern}"
+        assert message in cluster.run_failing("build", "items", input=uri, metric="l2")

@@ -20,7 +20,7 @@ from flashvec._errors import FAILOVER_CODES, InvalidArgumentError, make_error
 from flashvec._messages import Ids, convert_ids
 from flashvec.v1 import admin_service_pb2 as admin_pb
 from flashvec.v1 import build_service_pb2 as build_pb
-from flashvec.v1 import metric_pb2
+from flashvec.v1 import input_pb2, metric_pb2
 
 Response = TypeVar("Response", bound=Message)
 
@@ -28,6 +28,11 @@ _METRICS = {
     "l2": metric_pb2.METRIC_L2,
     "ip": metric_pb2.METRIC_INNER_PRODUCT,
     "cosine": metric_pb2.METRIC_COSINE,
+}
+_FILE_ORDERS = {
+    None: input_pb2.FILE_ORDER_UNSPECIFIED,
+    "numeric": input_pb2.FILE_ORDER_NUMERIC,
+    "listed": input_pb2.FILE_ORDER_LISTED,
 }
 _STATUS_CODES = {code.value[0]: code for code in grpc.StatusCode}
 _REQUEST_TIMEOUT_SECONDS = 15.0
@@ -84,6 +89,10 @@ class AdminClient:
         metric: Literal["l2", "ip", "cosine"],
         *,
         ids: PathLike | None = None,
+        row_index_ids: bool = False,
+        file_order: Literal["numeric", "listed"] | None = None,
+        allow_incomplete_export: bool = False,
+        allow_table_files: bool = False,
         queries: PathLike | None = None,
         model_tag: str = "",
         recall_target: float = 0.9,
@@ -98,6 +107,8 @@ class AdminClient:
         """
         if metric not in _METRICS:
             raise InvalidArgumentError(f"metric is {metric!r}; expected l2, ip or cosine")
+        if file_order not in _FILE_ORDERS:
+            raise InvalidArgumentError(f"file_order is {file_order!r}; expected numeric or listed")
         locations = [inputs] if isinstance(inputs, str | os.PathLike) else inputs
         request = build_pb.StartBuildRequest(
             index=index,
@@ -105,6 +116,12 @@ class AdminClient:
             inputs=map(_resolve_location, locations),
             metric=_METRICS[metric],
             ids_file=_resolve_location(ids),
+            input_options=input_pb2.InputOptions(
+                file_order=_FILE_ORDERS[file_order],
+                use_row_index_ids=row_index_ids,
+                allow_incomplete_export=allow_incomplete_export,
+                allow_table_files=allow_table_files,
+            ),
             queries_file=_resolve_location(queries),
             model_tag=model_tag,
             recall_target=recall_target,

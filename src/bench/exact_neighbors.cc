@@ -8,6 +8,7 @@
 #include <absl/functional/function_ref.h>
 #include <absl/strings/str_cat.h>
 
+#include "dataset/file_order.h"
 #include "dataset/id_reader.h"
 #include "index/kernels/exact_search.h"
 #include "util/parallel.h"
@@ -19,31 +20,44 @@ namespace {
 
 constexpr uint64_t kBlockRowCount = 65'536;
 
+absl::StatusOr<std::vector<InputFile>> ListFiles(const BaseVectors& base) {
+  std::vector<InputFile> files;
+  for (const InputFile& pattern : base.patterns) {
+    ASSIGN_OR_RETURN(const std::vector<InputFile> matches, ExpandInputPattern(pattern));
+    for (const InputFile& file : matches) {
+      if (!base.ids_file || file.path != base.ids_file->path) files.push_back(file);
+    }
+  }
+  if (base.has_numeric_file_order) {
+    std::ranges::stable_sort(files, {},
+                             [](const InputFile& file) { return MakeNumericSortKey(file.path); });
+  }
+  return files;
+}
+
 // Calls `consume` with consecutive blocks of `base`, each with its ids.
 absl::Status ReadBlocks(const BaseVectors& base, size_t dimension,
                         absl::FunctionRef<void(const VectorBatch&)> consume) {
+  ASSIGN_OR_RETURN(const std::vector<InputFile> files, ListFiles(base));
   uint64_t first_row = 0;
-  for (const InputFile& pattern : base.patterns) {
-    ASSIGN_OR_RETURN(const std::vector<InputFile> files, ExpandInputPattern(pattern));
-    for (const InputFile& file : files) {
-      ASSIGN_OR_RETURN(const auto reader, VectorReader::Open(file, base.reader_options));
-      ASSIGN_OR_RETURN(const std::vector<RowRange> ranges, reader->SplitRows(kBlockRowCount));
-      if (!ranges.empty() && reader->schema().dimension != dimension) {
-        return absl::InvalidArgumentError(absl::StrCat(file.path, " has dimension ",
-                                                       reader->schema().dimension,
-                                                       ", but the queries have ", dimension));
+  for (const InputFile& file : files) {
+    ASSIGN_OR_RETURN(const auto reader, VectorReader::Open(file, base.reader_options));
+    ASSIGN_OR_RETURN(const std::vector<RowRange> ranges, reader->SplitRows(kBlockRowCount));
+    if (!ranges.empty() && reader->schema().dimension != dimension) {
+      return absl::InvalidArgumentError(absl::StrCat(file.path, " has dimension ",
+                                                     reader->schema().dimension,
+                                                     ", but the queries have ", dimension));
+    }
+    for (const RowRange& range : ranges) {
+      ASSIGN_OR_RETURN(VectorBatch block, reader->ReadRows(range));
+      if (base.ids_file) {
+        ASSIGN_OR_RETURN(block.ids, ReadIds(*base.ids_file, first_row, range.row_count));
+      } else if (block.ids.empty()) {
+        block.ids.resize(range.row_count);
+        std::iota(block.ids.begin(), block.ids.end(), first_row);
       }
-      for (const RowRange& range : ranges) {
-        ASSIGN_OR_RETURN(VectorBatch block, reader->ReadRows(range));
-        if (base.ids_file) {
-          ASSIGN_OR_RETURN(block.ids, ReadIds(*base.ids_file, first_row, range.row_count));
-        } else if (block.ids.empty()) {
-          block.ids.resize(range.row_count);
-          std::iota(block.ids.begin(), block.ids.end(), first_row);
-        }
-        consume(block);
-        first_row += range.row_count;
-      }
+      consume(block);
+      first_row += range.row_count;
     }
   }
   return absl::OkStatus();

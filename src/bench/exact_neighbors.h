@@ -20,6 +20,8 @@ struct BaseVectors {
   std::vector<InputFile> patterns;
   std::optional<InputFile> ids_file;
   VectorReaderOptions reader_options;
+  // Sort all files by MakeNumericSortKey instead.
+  bool has_numeric_file_order = false;
 };
 
 // Searches all of `base` by brute force, one block at a time, so memory does not grow with its

@@ -1,14 +1,16 @@
 #include "bench/trace.h"
 
 #include <algorithm>
-#include <memory>
+#include <array>
+#include <optional>
 
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_format.h>
-#include <arrow/array.h>
-#include <arrow/csv/reader.h>
-#include <arrow/io/file.h>
+#include <absl/strings/str_replace.h>
 
-#include "dataset/arrow_status.h"
+#include "dataset/csv_reader.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 
@@ -17,54 +19,62 @@ namespace {
 
 constexpr double kMaxTraceSeconds = 7 * 24 * 3600;
 
-absl::StatusOr<std::shared_ptr<arrow::csv::StreamingReader>> OpenReader(
-    const std::filesystem::path& path) {
-  ASSIGN_OR_RETURN(const auto file, FromArrow(arrow::io::ReadableFile::Open(path.string())));
-  auto read_options = arrow::csv::ReadOptions::Defaults();
-  // Only a serial read knows the row of an error.
-  read_options.use_threads = false;
-  auto convert_options = arrow::csv::ConvertOptions::Defaults();
-  convert_options.include_columns = {"offset_us", "query_index", "k"};
-  convert_options.column_types = {
-      {"offset_us", arrow::float64()}, {"query_index", arrow::uint32()}, {"k", arrow::uint32()}};
-  convert_options.null_values.clear();
-  return FromArrow(arrow::csv::StreamingReader::Make(arrow::io::default_io_context(), file,
-                                                     read_options, {}, convert_options));
+enum TraceColumn { kOffsetColumn, kQueryIndexColumn, kKColumn };
+constexpr std::array kColumnNames = {"offset_us", "query_index", "k"};
+using FieldIndices = std::array<size_t, kColumnNames.size()>;
+
+absl::StatusOr<FieldIndices> FindColumns(CsvRow header) {
+  FieldIndices indices{};
+  for (size_t column = 0; column < indices.size(); ++column) {
+    const auto has_name = [&](std::string_view field) {
+      return absl::EqualsIgnoreCase(absl::StrReplaceAll(field, {{" ", "_"}}), kColumnNames[column]);
+    };
+    if (const auto count = std::ranges::count_if(header, has_name); count != 1) {
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "the header has %d columns named %s; expected 1", count, kColumnNames[column]));
+    }
+    indices[column] = std::ranges::find_if(header, has_name) - header.begin();
+  }
+  return indices;
 }
 
-absl::Status AppendRequests(const arrow::RecordBatch& batch, double speed, size_t query_count,
-                            std::vector<BenchRequest>& schedule) {
-  const arrow::DoubleArray offsets_us(batch.column_data(0));
-  const arrow::UInt32Array query_indices(batch.column_data(1));
-  const arrow::UInt32Array k_values(batch.column_data(2));
-  for (int64_t index = 0; index < batch.num_rows(); ++index) {
-    const size_t row = schedule.size() + 2;
-    const double seconds = offsets_us.Value(index) / 1e6 / speed;
-    if (!(seconds >= 0 && seconds <= kMaxTraceSeconds)) {
-      return absl::InvalidArgumentError(absl::StrFormat(
-          "Row #%d: offset_us is %g; expected 0 to 7 days", row, offsets_us.Value(index)));
-    }
-    if (query_indices.Value(index) >= query_count) {
-      return absl::InvalidArgumentError(
-          absl::StrFormat("Row #%d: query_index %d is not below the query count %d", row,
-                          query_indices.Value(index), query_count));
-    }
-    schedule.push_back({.offset = FromSeconds(seconds),
-                        .query_index = query_indices.Value(index),
-                        .k = k_values.Value(index)});
+absl::StatusOr<BenchRequest> ParseRequest(CsvRow fields, const FieldIndices& indices, double speed,
+                                          size_t query_count) {
+  const auto make_error = [&](TraceColumn column, std::string_view expected) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("%s is '%s'; expected %s", kColumnNames[column],
+                        absl::CHexEscape(fields[indices[column]].substr(0, 64)), expected));
+  };
+  double offset_us = 0;
+  if (!absl::SimpleAtod(fields[indices[kOffsetColumn]], &offset_us) ||
+      !(offset_us >= 0 && offset_us / 1e6 / speed <= kMaxTraceSeconds)) {
+    return make_error(kOffsetColumn,
+                      "a number from 0 to 7 days, with no separator but a decimal point");
   }
-  if (schedule.size() <= kMaxRequestCount) return absl::OkStatus();
-  return absl::InvalidArgumentError(absl::StrFormat("more than %d requests", kMaxRequestCount));
+  BenchRequest request{.offset = FromSeconds(offset_us / 1e6 / speed)};
+  if (!absl::SimpleAtoi(fields[indices[kQueryIndexColumn]], &request.query_index) ||
+      request.query_index >= query_count) {
+    return make_error(kQueryIndexColumn,
+                      absl::StrFormat("an integer below the query count %d", query_count));
+  }
+  if (!absl::SimpleAtoi(fields[indices[kKColumn]], &request.k))
+    return make_error(kKColumn, "an unsigned integer");
+  return request;
 }
 
 absl::Status ReadRequests(const std::filesystem::path& path, double speed, size_t query_count,
                           std::vector<BenchRequest>& schedule) {
-  ASSIGN_OR_RETURN(const auto reader, OpenReader(path));
-  while (true) {
-    ASSIGN_OR_RETURN(const auto batch, FromArrow(reader->Next()));
-    if (batch == nullptr) break;
-    RETURN_IF_ERROR(AppendRequests(*batch, speed, query_count, schedule));
-  }
+  ASSIGN_OR_RETURN(const ByteSource source, ByteSource::Open(MakeLocalFile(path.string())));
+  std::optional<FieldIndices> indices;
+  RETURN_IF_ERROR(ReadCsvRows(source, [&](CsvRow fields) -> absl::Status {
+    if (!indices) {
+      ASSIGN_OR_RETURN(indices, FindColumns(fields));
+      return absl::OkStatus();
+    }
+    ASSIGN_OR_RETURN(schedule.emplace_back(), ParseRequest(fields, *indices, speed, query_count));
+    if (schedule.size() <= kMaxRequestCount) return absl::OkStatus();
+    return absl::InvalidArgumentError(absl::StrFormat("more than %d requests", kMaxRequestCount));
+  }));
   return schedule.empty() ? absl::InvalidArgumentError("no requests") : absl::OkStatus();
 }
 

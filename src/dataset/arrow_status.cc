@@ -1,6 +1,7 @@
 #include "dataset/arrow_status.h"
 
 #include <cerrno>
+#include <system_error>
 
 #include <arrow/util/io_util.h>
 
@@ -14,7 +15,9 @@ absl::Status FromArrow(const arrow::Status& status) {
   if (error_number == ENOENT || error_number == ENOTDIR) {
     return absl::NotFoundError(status.message());
   }
-  return absl::UnavailableError(status.message());
+  if (error_number == 0) return absl::UnavailableError(status.message());
+  return absl::UnavailableError(status.message() + ": " +
+                                std::generic_category().message(error_number));
 }
 
 }  // namespace flashvec

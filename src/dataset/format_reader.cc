@@ -1,5 +1,7 @@
 #include "dataset/format_reader.h"
 
+#include <algorithm>
+
 #include <absl/log/check.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
@@ -7,6 +9,7 @@
 #include <absl/strings/str_join.h>
 
 #include "index/types.h"
+#include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
@@ -20,6 +23,8 @@ std::vector<size_t> FindColumns(std::span<const ColumnDescription> columns, Pred
   return indices;
 }
 
+}  // namespace
+
 absl::Status MakeColumnError(std::span<const ColumnDescription> columns, std::string_view problem) {
   const auto append_name = [](std::string* output, const ColumnDescription& column) {
     absl::StrAppend(output, "'", column.name, "'");
@@ -27,8 +32,6 @@ absl::Status MakeColumnError(std::span<const ColumnDescription> columns, std::st
   return absl::InvalidArgumentError(
       absl::StrCat(problem, "; the columns are ", absl::StrJoin(columns, ", ", append_name)));
 }
-
-}  // namespace
 
 absl::Status ValidateDimension(uint64_t dimension) {
   if (dimension >= 1 && dimension <= kMaxDimension) return absl::OkStatus();
@@ -52,6 +55,25 @@ absl::Status MakeRowError(uint64_t row, std::string_view problem) {
 absl::Status MakeRowDimensionError(uint64_t row, uint64_t actual, size_t expected) {
   return MakeRowError(
       row, absl::StrFormat("the dimension is %d, but that of row 0 is %d", actual, expected));
+}
+
+absl::Status ExpandSparseVector(uint64_t row, std::span<const uint64_t> indices,
+                                std::span<const float> values, std::span<float> output) {
+  if (indices.size() != values.size()) {
+    return MakeRowError(row, absl::StrFormat("the sparse vector has %d indices and %d values",
+                                             indices.size(), values.size()));
+  }
+  std::ranges::fill(output, 0);
+  for (size_t i = 0; i < indices.size(); ++i) {
+    if (indices[i] >= output.size() || (i > 0 && indices[i] <= indices[i - 1])) {
+      return MakeRowError(
+          row,
+          absl::StrFormat("the sparse vector has index %d; expected increasing indices below %d",
+                          indices[i], output.size()));
+    }
+    output[indices[i]] = values[i];
+  }
+  return absl::OkStatus();
 }
 
 void AppendEvenRanges(const RowRange& rows, uint64_t max_row_count, std::vector<RowRange>& ranges) {
@@ -82,16 +104,29 @@ absl::StatusOr<ColumnSelection> SelectColumns(std::span<const ColumnDescription>
     return MakeColumnError(columns, absl::StrCat("no column", name, " holds lists of numbers"));
   }
 
+  ColumnSelection selection{embeddings[0]};
+  if (options.ignores_ids) return selection;
+  ASSIGN_OR_RETURN(selection.id_index, FindIdColumn(columns, options.id_column));
+  if (selection.id_index) return selection;
+  for (const ColumnDescription& column : columns) {
+    // pandas converts an integer column with a missing value to floating point.
+    const bool is_candidate = column.can_hold_ids || absl::EndsWithIgnoreCase(column.name, "id");
+    if (is_candidate && !column.is_number_list) selection.id_candidates.push_back(column.name);
+  }
+  return selection;
+}
+
+absl::StatusOr<std::optional<size_t>> FindIdColumn(std::span<const ColumnDescription> columns,
+                                                   std::string_view name) {
   const std::vector<size_t> ids = FindColumns(columns, [&](const ColumnDescription& column) {
-    return options.id_column.empty() ? absl::EqualsIgnoreCase(column.name, "id")
-                                     : column.name == options.id_column;
+    return name.empty() ? absl::EqualsIgnoreCase(column.name, "id") : column.name == name;
   });
   if (ids.size() > 1) {
     return MakeColumnError(columns, "several columns could hold the ids, so set --id-column");
   }
-  if (!ids.empty()) return ColumnSelection{embeddings[0], ids[0]};
-  if (options.id_column.empty()) return ColumnSelection{embeddings[0], std::nullopt};
-  return MakeColumnError(columns, absl::StrCat("no column is named '", options.id_column, "'"));
+  if (!ids.empty()) return ids[0];
+  if (name.empty()) return std::nullopt;
+  return MakeColumnError(columns, absl::StrCat("no column is named '", name, "'"));
 }
 
 }  // namespace flashvec

@@ -34,6 +34,13 @@ absl::Status ValidateRowRange(const RowRange& range, uint64_t file_row_count);
 absl::Status MakeRowError(uint64_t row, std::string_view problem);
 absl::Status MakeRowDimensionError(uint64_t row, uint64_t actual, size_t expected);
 
+// The field "type" of a Spark ML vector whose "values" are all of its components.
+inline constexpr int kSparkDenseVectorType = 1;
+
+// Writes the sparse Spark ML vector in `row` to `output`. `indices` must be strictly increasing.
+absl::Status ExpandSparseVector(uint64_t row, std::span<const uint64_t> indices,
+                                std::span<const float> values, std::span<float> output);
+
 // Appends the fewest ranges of at most `max_row_count` rows, of nearly equal size, that cover
 // `rows`.
 void AppendEvenRanges(const RowRange& rows, uint64_t max_row_count, std::vector<RowRange>& ranges);
@@ -42,12 +49,23 @@ void AppendEvenRanges(const RowRange& rows, uint64_t max_row_count, std::vector<
 struct ColumnDescription {
   std::string name;
   bool is_number_list = false;
+  // False for types that identify nothing, such as booleans, times and fractions.
+  bool can_hold_ids = false;
 };
 
 struct ColumnSelection {
   size_t embedding_index = 0;
   std::optional<size_t> id_index;
+  // See VectorSchema.
+  std::vector<std::string> id_candidates;
 };
+
+// INVALID_ARGUMENT with `problem` and the names of `columns`.
+absl::Status MakeColumnError(std::span<const ColumnDescription> columns, std::string_view problem);
+
+// Returns the index of the column `name`, or if that is empty, of any "id" in any letter case.
+absl::StatusOr<std::optional<size_t>> FindIdColumn(std::span<const ColumnDescription> columns,
+                                                   std::string_view name);
 
 // Applies the column rules of VectorReaderOptions. Errors list the available columns.
 absl::StatusOr<ColumnSelection> SelectColumns(std::span<const ColumnDescription> columns,

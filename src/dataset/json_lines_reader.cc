@@ -4,11 +4,12 @@
 #include <utility>
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <simdjson.h>
 
 #include "dataset/format_reader.h"
+#include "dataset/json_text.h"
+#include "dataset/scalar_type.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -66,13 +67,12 @@ class LineCursor {
 };
 
 // Producers that have no 64-bit integers, such as JavaScript, write ids as decimal strings.
-std::optional<uint64_t> ParseId(simdjson::dom::element element) {
+std::optional<uint64_t> DecodeId(simdjson::dom::element element) {
   uint64_t unsigned_id = 0;
   int64_t signed_id = 0;
   std::string_view text;
   if (element.get(text) == simdjson::SUCCESS) {
-    if (absl::SimpleAtoi(text, &unsigned_id)) return unsigned_id;
-    if (absl::SimpleAtoi(text, &signed_id)) return signed_id;
+    if (const absl::StatusOr<uint64_t> id = ParseId(text); id.ok()) return *id;
   }
   if (element.get(unsigned_id) == simdjson::SUCCESS) return unsigned_id;
   if (element.get(signed_id) == simdjson::SUCCESS) return signed_id;
@@ -89,6 +89,42 @@ bool ContainsNumbers(simdjson::dom::element element) {
   return false;
 }
 
+// {"type": 1, "values": [...]}, or {"type": 0, "size": n, "indices": [...], "values": [...]}.
+bool IsSparkVector(simdjson::dom::element element) {
+  return element.is_object() && element["type"].is_int64() && element["values"].is_array();
+}
+
+struct Embedding {
+  simdjson::dom::array components;
+  uint64_t dimension = 0;
+  // Only in a sparse vector: the index of each of `components`.
+  std::optional<simdjson::dom::array> indices;
+};
+
+absl::Status DecodeNumbers(uint64_t row, simdjson::dom::array numbers, std::span<float> output) {
+  size_t index = 0;
+  for (const simdjson::dom::element element : numbers) {
+    double value = 0;
+    if (element.get(value) != simdjson::SUCCESS) {
+      return MakeRowError(row, absl::StrCat("component ", index, " is not a number"));
+    }
+    output[index++] = static_cast<float>(value);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status DecodeEmbedding(uint64_t row, const Embedding& embedding, std::span<float> output) {
+  if (!embedding.indices) return DecodeNumbers(row, embedding.components, output);
+  std::vector<float> values(embedding.components.size());
+  RETURN_IF_ERROR(DecodeNumbers(row, embedding.components, values));
+  std::vector<uint64_t> indices;
+  for (const simdjson::dom::element element : *embedding.indices) {
+    if (element.get(indices.emplace_back()) == simdjson::SUCCESS) continue;
+    return MakeRowError(row, "an index of the sparse vector is not an unsigned integer");
+  }
+  return ExpandSparseVector(row, indices, values, output);
+}
+
 class JsonLinesReader final : public VectorReader {
  public:
   explicit JsonLinesReader(ByteSource source) : source_(std::move(source)) {}
@@ -102,14 +138,19 @@ class JsonLinesReader final : public VectorReader {
 
     std::vector<ColumnDescription> columns;
     for (const auto [name, value] : object) {
-      columns.push_back({std::string(name), ContainsNumbers(value)});
+      columns.push_back(
+          {.name = std::string(name),
+           .is_number_list = ContainsNumbers(value) || IsSparkVector(value),
+           .can_hold_ids = value.is_string() || value.is_object() || DecodeId(value).has_value()});
     }
     ASSIGN_OR_RETURN(const ColumnSelection selection, SelectColumns(columns, options));
     embedding_field_ = columns[selection.embedding_index].name;
     schema_.has_ids = selection.id_index.has_value();
     if (schema_.has_ids) id_field_ = columns[*selection.id_index].name;
-    ASSIGN_OR_RETURN(const simdjson::dom::array embedding, GetEmbedding(0, object));
-    schema_.dimension = embedding.size();
+    schema_.id_candidates = selection.id_candidates;
+    ignores_ids_ = options.ignores_ids;
+    ASSIGN_OR_RETURN(const Embedding embedding, GetEmbedding(0, object));
+    schema_.dimension = embedding.dimension;
     return ValidateDimension(schema_.dimension);
   }
 
@@ -137,7 +178,7 @@ class JsonLinesReader final : public VectorReader {
       if (line.empty()) return MakeRowError(row, "the file ends before this row");
       ASSIGN_OR_RETURN(const simdjson::dom::object object, ParseObject(row, line));
       RETURN_IF_ERROR(AppendEmbedding(row, object, batch.vectors));
-      RETURN_IF_ERROR(AppendId(row, object, batch.ids));
+      if (!ignores_ids_) RETURN_IF_ERROR(AppendId(row, object, batch.ids));
     }
     return batch;
   }
@@ -146,38 +187,45 @@ class JsonLinesReader final : public VectorReader {
   // The result is valid until the next call.
   absl::StatusOr<simdjson::dom::object> ParseObject(uint64_t row, std::string_view line) {
     simdjson::dom::object object;
-    const simdjson::error_code error =
+    simdjson::error_code error =
         parser_.parse(line.data(), line.size(), /*realloc_if_needed=*/false).get(object);
+    if (error != simdjson::SUCCESS) {
+      const simdjson::padded_string json(ReplaceNonFiniteNumbers(line));
+      error = parser_.parse(json).get(object);
+    }
     if (error == simdjson::SUCCESS) return object;
-    return MakeRowError(row, absl::StrCat("expected one JSON object on the line, in UTF-8 and "
-                                          "without NaN or Infinity (",
+    return MakeRowError(row, absl::StrCat("expected one JSON object on the line, in UTF-8 (",
                                           simdjson::error_message(error), ")"));
   }
 
-  absl::StatusOr<simdjson::dom::array> GetEmbedding(uint64_t row,
-                                                    simdjson::dom::object object) const {
-    simdjson::dom::array embedding;
-    if (object[embedding_field_].get(embedding) == simdjson::SUCCESS) return embedding;
-    return MakeRowError(row,
-                        absl::StrCat("field '", embedding_field_, "' is missing or not an array"));
+  absl::StatusOr<Embedding> GetEmbedding(uint64_t row, simdjson::dom::object object) const {
+    using simdjson::SUCCESS;
+    const auto field = object[embedding_field_];
+    const bool is_spark_vector = field.error() == SUCCESS && IsSparkVector(field.value_unsafe());
+    Embedding embedding;
+    if ((is_spark_vector ? field["values"] : field).get(embedding.components) != SUCCESS) {
+      return MakeRowError(
+          row, absl::StrCat("field '", embedding_field_, "' is missing or not an array"));
+    }
+    embedding.dimension = embedding.components.size();
+    if (!is_spark_vector || field["type"].get_int64().value_unsafe() == kSparkDenseVectorType) {
+      return embedding;
+    }
+    if (field["size"].get(embedding.dimension) != SUCCESS ||
+        field["indices"].get(embedding.indices.emplace()) != SUCCESS ||
+        embedding.components.size() > embedding.dimension) {
+      return MakeRowError(row, "a sparse vector must have a size, indices and at most size values");
+    }
+    return embedding;
   }
 
   absl::Status AppendEmbedding(uint64_t row, simdjson::dom::object object, Matrix& vectors) const {
-    ASSIGN_OR_RETURN(const simdjson::dom::array embedding, GetEmbedding(row, object));
-    if (embedding.size() != schema_.dimension) {
-      return MakeRowDimensionError(row, embedding.size(), schema_.dimension);
+    ASSIGN_OR_RETURN(const Embedding embedding, GetEmbedding(row, object));
+    if (embedding.dimension != schema_.dimension) {
+      return MakeRowDimensionError(row, embedding.dimension, schema_.dimension);
     }
     vectors.ResizeRows(vectors.row_count() + 1);
-    const std::span<float> output = vectors.row(vectors.row_count() - 1);
-    size_t index = 0;
-    for (const simdjson::dom::element element : embedding) {
-      double value = 0;
-      if (element.get(value) != simdjson::SUCCESS) {
-        return MakeRowError(row, absl::StrCat("component ", index, " is not a number"));
-      }
-      output[index++] = static_cast<float>(value);
-    }
-    return absl::OkStatus();
+    return DecodeEmbedding(row, embedding, vectors.row(vectors.row_count() - 1));
   }
 
   absl::Status AppendId(uint64_t row, simdjson::dom::object object,
@@ -188,7 +236,7 @@ class JsonLinesReader final : public VectorReader {
       return MakeRowError(has_id ? 0 : row, absl::StrCat("field '", id_field_, "' is missing"));
     }
     if (!has_id) return absl::OkStatus();
-    const std::optional<uint64_t> id = ParseId(element);
+    const std::optional<uint64_t> id = DecodeId(element);
     if (!id) {
       return MakeRowError(
           row, absl::StrCat("field '", id_field_, "' is ", simdjson::minify(element).substr(0, 64),
@@ -203,6 +251,7 @@ class JsonLinesReader final : public VectorReader {
   VectorSchema schema_{.element_type = ElementType::kFloat64};
   std::string embedding_field_;
   std::string id_field_ = "id";
+  bool ignores_ids_ = false;
 };
 
 }  // namespace

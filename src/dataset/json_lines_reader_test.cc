@@ -20,6 +20,27 @@ TEST_F(JsonLinesReaderTest, AcceptsCommonSpellings) {
   EXPECT_THAT(batch.ids, ElementsAre(UINT64_MAX, UINT64_MAX - 1, (1ULL << 53) + 1));
 }
 
+TEST_F(JsonLinesReaderTest, IgnoresNonFiniteNumbersInUnusedFields) {
+  ASSERT_OK_AND_ASSIGN(
+      const VectorBatch batch,
+      ReadBytes("a.json",
+                R"({"a": NaN, "b": "\"\\", "c": [Infinity, -Infinity], "NaN": 7, "v": [1]})",
+                {.id_column = "NaN"}));
+  EXPECT_THAT(batch.ids, ElementsAre(7));
+}
+
+TEST_F(JsonLinesReaderTest, ReadsDenseAndSparseSparkVectors) {
+  const std::string dense_row = R"({"v": {"type": 1, "values": [1, 2]}})"
+                                "\n";
+  ASSERT_OK_AND_ASSIGN(
+      const VectorBatch batch,
+      ReadBytes("a.json",
+                dense_row + R"({"v": {"type": 0, "size": 2, "indices": [1], "values": [5]}})"));
+  EXPECT_THAT(GetValues(batch.vectors), ElementsAre(1, 2, 0, 5));
+  EXPECT_THAT(ReadBytes("a.json", dense_row + R"({"v": {"type": 0, "values": [5, 6]}})"),
+              IsInvalid("row 1: a sparse vector must have a size"));
+}
+
 TEST_F(JsonLinesReaderTest, ReadsLinesThatSpanChunks) {
   std::string text;
   for (int row = 0; row < 100; ++row) {
@@ -39,7 +60,7 @@ TEST_F(JsonLinesReaderTest, NamesInvalidRows) {
       {R"({"id": 2, "v": [1]})", "a.jsonl: row 1: the dimension is 1, but that of row 0 is 2"},
       {R"({"id": 2, "v": null})", "row 1: field 'v' is missing or not an array"},
       {R"({"id": 2, "v": [1, "2"]})", "row 1: component 1 is not a number"},
-      {R"({"id": 2, "v": [1, NaN]})", "row 1: expected one JSON object"},
+      {R"({"id": 2, "v": [1, NaN]})", "row 1: component 1 is not a number"},
       {R"({"id": 2, "v": [1, 1e300]})", "row 1: converted to float32, component 1"},
       {R"({"id": 2, "v": [1, 2)", "row 1: expected one JSON object"},
       {R"({"v": [1, 2]})", "row 1: field 'id' is missing"},

@@ -93,8 +93,41 @@ TEST_F(ParquetReaderTest, ReadsSignedAndUnsignedIds) {
   EXPECT_THAT(read_id(arrow::int64(), "-1")->ids, ElementsAre(UINT64_MAX));
   EXPECT_THAT(read_id(arrow::int32(), "-1")->ids, ElementsAre(UINT64_MAX));
   EXPECT_THAT(read_id(arrow::uint32(), "4294967295")->ids, ElementsAre(UINT32_MAX));
-  EXPECT_THAT(read_id(arrow::float64(), "1"), IsInvalid("ids have type float64"));
-  EXPECT_THAT(read_id(arrow::utf8(), "\"a\""), IsInvalid("column 'id' has type string"));
+  EXPECT_THAT(read_id(arrow::float64(), "1"), IsInvalid("column 'id' has type double"));
+  EXPECT_THAT(read_id(arrow::utf8(), "\"a\""), IsInvalid("row 0: id 'a' is not a 64-bit"));
+  for (const auto& type :
+       {arrow::utf8(), arrow::large_utf8(), arrow::decimal128(38, 0), arrow::decimal256(50, 0),
+        arrow::dictionary(arrow::int32(), arrow::utf8())}) {
+    SCOPED_TRACE(type->ToString());
+    EXPECT_THAT(read_id(type, R"("18446744073709551615")")->ids, ElementsAre(UINT64_MAX));
+    EXPECT_THAT(read_id(type, R"("-2")")->ids, ElementsAre(UINT64_MAX - 1));
+    EXPECT_THAT(read_id(type, R"("18446744073709551616")"), IsInvalid("not a 64-bit integer"));
+  }
+  EXPECT_THAT(read_id(arrow::int8(), "65")->ids, ElementsAre(65));
+  EXPECT_THAT(read_id(arrow::decimal128(38, 2), R"("7.00")")->ids, ElementsAre(7));
+  EXPECT_THAT(read_id(arrow::decimal128(38, 2), R"("7.50")"), IsInvalid("id '7.50'"));
+}
+
+TEST_F(ParquetReaderTest, ReadsDenseAndSparseSparkVectors) {
+  const auto type = arrow::struct_({{"type", arrow::int8()},
+                                    {"size", arrow::int32()},
+                                    {"indices", arrow::list(arrow::int32())},
+                                    {"values", arrow::list(arrow::float64())}});
+  const auto read_rows = [&](const char* last_row) {
+    return ReadBytes(
+        "a.parquet",
+        EncodeColumns(
+            {{"id", arrow::int64(), {"7", "8", "9"}},
+             {"features", type, {"[0, 3, [1], [5]]", "[1, null, null, [1, 2, 3]]", last_row}}}));
+  };
+  ASSERT_OK_AND_ASSIGN(const VectorBatch batch, read_rows("[0, 3, [], []]"));
+  EXPECT_THAT(GetValues(batch.vectors), ElementsAre(0, 5, 0, 1, 2, 3, 0, 0, 0));
+  EXPECT_THAT(batch.ids, ElementsAre(7, 8, 9));
+  EXPECT_THAT(read_rows("[0, 3, [3], [1]]"), IsInvalid("row 2: the sparse vector has index 3"));
+  EXPECT_THAT(read_rows("[0, 3, [1], [1, 2]]"), IsInvalid("1 indices and 2 values"));
+  EXPECT_THAT(read_rows("[0, 4, [1], [1]]"), IsInvalid("row 2: the dimension is 4"));
+  EXPECT_THAT(read_rows("[0, null, null, [1, 2, 3]]"), IsInvalid("must have a size"));
+  EXPECT_THAT(read_rows("null"), IsInvalid("row 2: the embedding is null"));
 }
 
 TEST_F(ParquetReaderTest, SelectsColumnsByName) {
@@ -117,6 +150,8 @@ TEST_F(ParquetReaderTest, SelectsColumnsByName) {
 TEST_F(ParquetReaderTest, ReadsAFileWithoutRows) {
   const std::string bytes = EncodeColumns({{"v", arrow::list(arrow::float32())}});
   EXPECT_EQ(ReadBytes("a.parquet", bytes)->vectors.row_count(), 0U);
+  const std::string untyped_bytes = EncodeColumns({{"id", arrow::float64()}, {"v", arrow::null()}});
+  EXPECT_EQ(ReadBytes("a.parquet", untyped_bytes)->vectors.row_count(), 0U);
 }
 
 TEST_F(ParquetReaderTest, ReportsCorruptionAsInvalidInput) {

@@ -3,6 +3,8 @@
 #include <bit>
 #include <cstring>
 
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 
 namespace flashvec {
@@ -83,6 +85,13 @@ void DecodeIds(ScalarType type, const char* bytes, std::span<uint64_t> output) {
   if (type.byte_count == sizeof(uint64_t)) return DecodeValues<uint64_t>(bytes, output);
   if (type.kind == Kind::kSigned) return DecodeValues<int32_t>(bytes, output);
   DecodeValues<uint32_t>(bytes, output);
+}
+
+absl::StatusOr<uint64_t> ParseId(std::string_view text) {
+  if (uint64_t id = 0; absl::SimpleAtoi(text, &id)) return id;
+  if (int64_t id = 0; absl::SimpleAtoi(text, &id)) return static_cast<uint64_t>(id);
+  return absl::InvalidArgumentError(
+      absl::StrCat("id '", absl::CHexEscape(text.substr(0, 64)), "' is not a 64-bit integer"));
 }
 
 }  // namespace flashvec

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <span>
 #include <string>
+#include <string_view>
 
 #include <absl/status/statusor.h>
 
@@ -34,5 +35,8 @@ absl::Status ValidateIdType(ScalarType type);
 // beyond the range of float32 becomes infinite, and signed ids are sign-extended.
 void DecodeComponents(ElementType type, const char* bytes, std::span<float> output);
 void DecodeIds(ScalarType type, const char* bytes, std::span<uint64_t> output);
+
+// Parses a signed or unsigned 64-bit decimal. The error quotes `text`.
+absl::StatusOr<uint64_t> ParseId(std::string_view text);
 
 }  // namespace flashvec

@@ -6,6 +6,7 @@
 #include <absl/strings/str_format.h>
 
 #include "dataset/format_reader.h"
+#include "dataset/input_listing.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 
@@ -23,8 +24,8 @@ absl::StatusOr<T> AddPathToError(absl::StatusOr<T> result, std::string_view path
 
 absl::StatusOr<std::unique_ptr<VectorReader>> OpenFormatReader(const InputFile& file,
                                                                const VectorReaderOptions& options) {
-  ASSIGN_OR_RETURN(const FileFormat format, GetFileFormat(file.path));
   ASSIGN_OR_RETURN(const ByteSource source, ByteSource::Open(file));
+  ASSIGN_OR_RETURN(const FileFormat format, DetectFileFormat(file.path, source));
   if (format == FileFormat::kParquet) return OpenParquetReader(source, options);
   if (format == FileFormat::kJsonLines) return OpenJsonLinesReader(source, options);
   return OpenDenseReader(source, format);
@@ -89,6 +90,15 @@ absl::StatusOr<std::unique_ptr<VectorReader>> VectorReader::Open(
     const InputFile& file, const VectorReaderOptions& options) {
   ASSIGN_OR_RETURN(auto reader, AddPathToError(OpenFormatReader(file, options), file.path));
   return std::make_unique<CanonicalizingReader>(std::move(reader), file.path, options.metric);
+}
+
+absl::StatusOr<std::vector<InputFile>> ExpandInputPattern(const InputFile& pattern) {
+  ASSIGN_OR_RETURN(std::vector<std::string> paths,
+                   InputListing(pattern.filesystem).ExpandPattern(pattern.path));
+  std::vector<InputFile> files;
+  files.reserve(paths.size());
+  for (std::string& path : paths) files.push_back({pattern.filesystem, std::move(path)});
+  return files;
 }
 
 absl::StatusOr<VectorBatch> ReadVectors(const InputFile& pattern,

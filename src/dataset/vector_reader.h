@@ -2,8 +2,8 @@
 //   .fbin .u8bin .i8bin   big-ann-benchmarks matrices
 //   .npy                  two-dimensional arrays of either byte order and either memory order
 //   .fvecs .bvecs         TEXMEX records
-//   .parquet              an embedding column (any list type) and an optional id column
-//   .jsonl .ndjson        one object per line, with an embedding field and an optional id field
+//   .parquet              an embedding column (a list or Spark ML vector) and an optional id column
+//   .jsonl .ndjson .json  one object per line, with an embedding field and an optional id field
 //
 // Malformed content is INVALID_ARGUMENT, and the message names the file and, where there is one,
 // the row (counted from 0). A missing file is NOT_FOUND and a failed read is UNAVAILABLE.
@@ -37,6 +37,8 @@ struct VectorReaderOptions {
   // Parquet and JSON Lines. Empty selects "id" if the file has it. Negative ids are stored as
   // their 64-bit two's complement.
   std::string id_column;
+  // Neither selects nor validates an id column.
+  bool ignores_ids = false;
 };
 
 struct VectorSchema {
@@ -44,6 +46,10 @@ struct VectorSchema {
   // 1 to kMaxDimension; 0 only for a file without rows whose format does not state it.
   size_t dimension = 0;
   bool has_ids = false;
+  // If no id column was found: the columns that could hold ids under another name.
+  std::vector<std::string> id_candidates;
+  // If no id column was found: the first value of an unnamed pandas index that counts the rows.
+  uint64_t row_counter_start = 0;
 };
 
 // Consecutive rows of one file, which another process can read without the rows before them.
@@ -82,6 +88,9 @@ class VectorReader {
   // JSON Lines, any other range within the file is also valid.
   virtual absl::StatusOr<VectorBatch> ReadRows(const RowRange& range) = 0;
 };
+
+// Returns the files that `pattern.path` names; see InputListing::ExpandPattern.
+absl::StatusOr<std::vector<InputFile>> ExpandInputPattern(const InputFile& pattern);
 
 // Reads the first `max_row_count` rows of the files that `pattern` names (see ExpandInputPattern),
 // concatenated. They must agree in dimension and in whether they have ids.

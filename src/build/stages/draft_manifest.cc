@@ -42,6 +42,7 @@ void AddInputSource(const pb::BuildSpec& spec, pb::InputSource& source) {
   source.set_ids_file(spec.ids_file());
   source.set_embedding_column(spec.embedding_column());
   source.set_id_column(spec.id_column());
+  *source.mutable_input_options() = spec.input_options();
 }
 
 // The id digest of the result is that of the primaries that the verify stage read back.

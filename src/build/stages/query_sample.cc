@@ -59,7 +59,8 @@ class DistinctRowSampler {
 };
 
 absl::Status AddQueryFile(const InputFile& file, Metric metric, DistinctRowSampler& sampler) {
-  ASSIGN_OR_RETURN(const auto reader, VectorReader::Open(file, {.metric = metric}));
+  ASSIGN_OR_RETURN(const auto reader,
+                   VectorReader::Open(file, {.metric = metric, .ignores_ids = true}));
   const size_t dimension = reader->schema().dimension;
   if (dimension != 0 && dimension != sampler.dimension()) {
     return absl::InvalidArgumentError(absl::StrCat("query file ", file.path, " has dimension ",

@@ -1,17 +1,23 @@
 #include "build/stages/snapshot.h"
 
 #include <algorithm>
+#include <array>
 #include <numeric>
+#include <set>
 #include <utility>
 
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
 #include <arrow/filesystem/filesystem.h>
 
 #include "build/planning/build_layout.h"
+#include "build/stages/input_files.h"
 #include "build/verification/multiset_digest.h"
 #include "dataset/arrow_status.h"
-#include "dataset/file_format.h"
+#include "dataset/export_completeness.h"
+#include "dataset/file_order.h"
 #include "dataset/id_reader.h"
+#include "dataset/pandas_index.h"
 #include "dataset/vector_reader.h"
 #include "util/parallel.h"
 #include "util/status.h"
@@ -57,40 +63,6 @@ absl::Status CheckFileUnchanged(const pb::PinnedFile& pinned, ObjectStore& store
                                                     " after the build read it"));
 }
 
-absl::StatusOr<std::vector<std::string>> ExpandInputs(const pb::BuildSpec& spec, ObjectStore& store,
-                                                      std::vector<std::string>& warnings) {
-  std::vector<std::string> uris;
-  std::vector<std::string> skipped_uris;
-  for (const std::string& input : spec.inputs()) {
-    ASSIGN_OR_RETURN(const InputFile pattern, store.ResolveInput(input));
-    std::vector<std::string> skipped_paths;
-    ASSIGN_OR_RETURN(const std::vector<InputFile> files,
-                     ExpandInputPattern(pattern, &skipped_paths));
-    const std::string scheme = input.starts_with('/') ? "" : "s3://";
-    for (const InputFile& file : files) uris.push_back(scheme + file.path);
-    for (const std::string& path : skipped_paths) skipped_uris.push_back(scheme + path);
-  }
-  std::erase(skipped_uris, spec.ids_file());
-  if (!skipped_uris.empty()) {
-    warnings.push_back(
-        absl::StrCat("skipped ", skipped_uris.size(),
-                     " of the input's files for lack of a vector file extension, such as ",
-                     std::ranges::min(skipped_uris)));
-  }
-  return uris;
-}
-
-// A table usually has its ids in a column, perhaps under another name.
-void WarnIfTableLacksIds(const pb::Snapshot& snapshot, std::vector<std::string>& warnings) {
-  const std::string& uri = snapshot.files(0).file().uri();
-  const FileFormat format = GetFileFormat(uri).value();
-  if (snapshot.has_ids() || (format != FileFormat::kParquet && format != FileFormat::kJsonLines)) {
-    return;
-  }
-  warnings.push_back(absl::StrCat(
-      uri, " has no column 'id', so the ids are row indices; --id-column selects another column"));
-}
-
 absl::StatusOr<std::unique_ptr<VectorReader>> OpenReader(const pb::Snapshot& snapshot,
                                                          const std::string& uri,
                                                          ObjectStore& store) {
@@ -98,7 +70,8 @@ absl::StatusOr<std::unique_ptr<VectorReader>> OpenReader(const pb::Snapshot& sna
   // kL2 leaves the values as they are stored.
   return VectorReader::Open(file, {.metric = kL2,
                                    .embedding_column = snapshot.embedding_column(),
-                                   .id_column = snapshot.id_column()});
+                                   .id_column = snapshot.id_column(),
+                                   .ignores_ids = snapshot.ignores_id_column()});
 }
 
 struct InspectedFile {
@@ -125,6 +98,19 @@ absl::Status InspectFile(const pb::Snapshot& snapshot, const std::string& uri, O
   return absl::OkStatus();
 }
 
+// Row indices must not silently replace ids that a file holds under another name.
+absl::Status CheckNoIdCandidates(const std::string& uri, const VectorSchema& schema,
+                                 uint64_t first_row) {
+  std::vector<std::string> names = schema.id_candidates;
+  if (schema.row_counter_start != 0 && schema.row_counter_start != first_row) {
+    names.emplace_back(kUnnamedPandasIndex);
+  }
+  if (names.empty()) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrCat(
+      uri, " has no column 'id', but the ids could be in '", absl::StrJoin(names, "' or '"),
+      "'; pass --id-column NAME, or --row-index-ids to use row indices as ids"));
+}
+
 absl::Status AppendFile(InspectedFile inspected, pb::Snapshot& snapshot) {
   const VectorSchema& schema = inspected.schema;
   const std::string& uri = inspected.file.file().uri();
@@ -144,10 +130,35 @@ absl::Status AppendFile(InspectedFile inspected, pb::Snapshot& snapshot) {
   } else if (element_type != snapshot.element_type()) {
     snapshot.set_element_type(static_cast<uint32_t>(ElementType::kFloat32));
   }
+  RETURN_IF_ERROR(CheckNoIdCandidates(uri, schema, snapshot.vector_count()));
   inspected.file.set_first_row(snapshot.vector_count());
   snapshot.set_vector_count(snapshot.vector_count() + inspected.row_count);
   *snapshot.add_files() = std::move(inspected.file);
   return absl::OkStatus();
+}
+
+// For an input whose ids depend on the positions of its rows.
+absl::Status CheckRowPositions(const pb::Snapshot& snapshot, v1::FileOrder file_order) {
+  std::vector<std::string> uris;
+  std::set<std::string_view> distinct_uris;
+  for (const pb::SnapshotFile& file : snapshot.files()) {
+    uris.push_back(file.file().uri());
+    if (distinct_uris.insert(file.file().uri()).second) continue;
+    return absl::InvalidArgumentError(absl::StrCat("--input selects ", uris.back(), " twice"));
+  }
+  return file_order == v1::FILE_ORDER_UNSPECIFIED ? CheckFileOrderIsUnambiguous(uris)
+                                                  : absl::OkStatus();
+}
+
+// A .json file next to other vector files is metadata, unless it has vectors like theirs.
+absl::Status CheckHoldsNoVectors(const pb::Snapshot& snapshot, const std::string& uri,
+                                 ObjectStore& store) {
+  if (!uri.ends_with(".json")) return absl::OkStatus();
+  const auto reader = OpenReader(snapshot, uri, store);
+  if (absl::IsInvalidArgument(reader.status())) return absl::OkStatus();
+  RETURN_IF_ERROR(reader.status());
+  return (*reader)->schema().dimension == snapshot.dimension() ? MakeSkippedDataError(uri)
+                                                               : absl::OkStatus();
 }
 
 absl::Status PinIdFile(const std::string& uri, ObjectStore& store, pb::Snapshot& snapshot) {
@@ -185,11 +196,11 @@ absl::StatusOr<InputBatch> ReadBatch(const pb::Snapshot& snapshot, const pb::Sna
 
 absl::Status ReadFiles(const pb::Snapshot& snapshot, Metric metric, ObjectStore& store,
                        absl::FunctionRef<absl::Status(const InputBatch&)> consume) {
+  const bool has_id_column = snapshot.has_ids() && !snapshot.has_ids_file();
   for (const pb::SnapshotFile& file : snapshot.files()) {
     ASSIGN_OR_RETURN(const auto reader, OpenReader(snapshot, file.file().uri(), store));
     const VectorSchema& schema = reader->schema();
-    if (schema.dimension != snapshot.dimension() ||
-        (!snapshot.has_ids_file() && schema.has_ids != snapshot.has_ids())) {
+    if (schema.dimension != snapshot.dimension() || schema.has_ids != has_id_column) {
       return absl::FailedPreconditionError(
           absl::StrCat("the schema of input file ", file.file().uri(), " changed"));
     }
@@ -209,19 +220,35 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore&
   pb::Snapshot snapshot;
   snapshot.set_embedding_column(spec.embedding_column());
   snapshot.set_id_column(spec.id_column());
-  ASSIGN_OR_RETURN(const std::vector<std::string> uris, ExpandInputs(spec, store, warnings));
-  std::vector<InspectedFile> files(uris.size());
-  RETURN_IF_ERROR(ForEachFile(uris.size(), [&](size_t index) {
-    return InspectFile(snapshot, uris[index], store, files[index]);
+  const v1::InputOptions& options = spec.input_options();
+  const std::array id_sources = {!spec.ids_file().empty(), !spec.id_column().empty(),
+                                 options.use_row_index_ids()};
+  if (std::ranges::count(id_sources, true) > 1) {
+    return absl::InvalidArgumentError("pass only one of --ids, --id-column and --row-index-ids");
+  }
+  snapshot.set_ignores_id_column(!spec.ids_file().empty() || options.use_row_index_ids());
+  ASSIGN_OR_RETURN(const InputUris uris, ListInputFiles(spec, store));
+  std::vector<InspectedFile> files(uris.selected.size());
+  RETURN_IF_ERROR(ForEachFile(files.size(), [&](size_t index) {
+    return InspectFile(snapshot, uris.selected[index], store, files[index]);
   }));
   for (InspectedFile& file : files) {
     if (file.row_count > 0) RETURN_IF_ERROR(AppendFile(std::move(file), snapshot));
   }
   if (snapshot.vector_count() == 0) {
-    return absl::InvalidArgumentError(absl::StrCat("the input has no rows: ", uris.front()));
+    return absl::InvalidArgumentError(absl::StrCat("the input has no rows: ", spec.inputs(0)));
   }
+  if (!snapshot.has_ids()) RETURN_IF_ERROR(CheckRowPositions(snapshot, options.file_order()));
   if (!spec.ids_file().empty()) RETURN_IF_ERROR(PinIdFile(spec.ids_file(), store, snapshot));
-  WarnIfTableLacksIds(snapshot, warnings);
+  if (uris.skipped.empty()) return snapshot;
+  if (!options.allow_incomplete_export()) {
+    RETURN_IF_ERROR(ForEachFile(uris.skipped.size(), [&](size_t index) {
+      return CheckHoldsNoVectors(snapshot, uris.skipped[index], store);
+    }));
+  }
+  warnings.push_back(absl::StrCat(
+      "skipped ", uris.skipped.size(),
+      " of the input's files for lack of a vector file extension, such as ", uris.skipped[0]));
   return snapshot;
 }
 

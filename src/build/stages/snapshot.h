@@ -18,8 +18,8 @@
 namespace flashvec {
 
 // Expands the inputs of `spec` and reads their headers. Returns INVALID_ARGUMENT, naming the files,
-// unless they agree with each other and with the id file and have at least one row. Adds to
-// `warnings` if it skips files, or if a table has no id column.
+// unless they agree with each other and with the id file and have at least one row, or if the ids
+// are ambiguous; see docs/input.md. Adds to `warnings` if it skips files.
 absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore& store,
                                          std::vector<std::string>& warnings);
 

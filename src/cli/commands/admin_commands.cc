@@ -23,6 +23,7 @@ struct DenylistArguments {
   std::string index;
   std::vector<std::string> ids;
   std::string ids_file;
+  std::string id_column;
 };
 
 struct DrainArguments {
@@ -55,7 +56,8 @@ absl::StatusOr<CommandResult> RunDenylistUpdate(const GlobalOptions& global,
   if (arguments.ids.empty() && arguments.ids_file.empty()) {
     return absl::InvalidArgumentError("expected ids or --ids FILE");
   }
-  ASSIGN_OR_RETURN(const auto ids, ReadIdArguments(arguments.ids, arguments.ids_file));
+  ASSIGN_OR_RETURN(const auto ids,
+                   ReadIdArguments(arguments.ids, arguments.ids_file, arguments.id_column));
   v1::UpdateDenylistRequest request;
   request.set_index(arguments.index);
   (kIsDeny ? request.mutable_deny_ids() : request.mutable_allow_ids())->Add(ids.begin(), ids.end());
@@ -131,7 +133,8 @@ void AddDenylistCommands(CommandLine& command_line) {
         command_line.AddCommand("allow", "Undo deny", RunDenylistUpdate<false>)}) {
     command.add_option("INDEX", arguments.index)->required();
     command.add_option("ID", arguments.ids)->default_str("");
-    command.add_option("--ids", arguments.ids_file, "A .u64bin or .npy file of ids");
+    command.add_option("--ids", arguments.ids_file, "A text, CSV, Parquet, .u64bin or .npy file");
+    command.add_option("--id-column", arguments.id_column, "Default: id, or the only column");
   }
 }
 

@@ -39,9 +39,13 @@ absl::Status CheckWorkload(const v1::VersionSummary& version, MatrixView queries
 absl::StatusOr<GroundTruth> SearchBuildInput(const StoredVersion& version, MatrixView queries,
                                              size_t k) {
   const auto& source = version.manifest.source();
-  BaseVectors base{.reader_options = {.metric = version.manifest.metric(),
-                                      .embedding_column = source.embedding_column(),
-                                      .id_column = source.id_column()}};
+  BaseVectors base{
+      .reader_options = {.metric = version.manifest.metric(),
+                         .embedding_column = source.embedding_column(),
+                         .id_column = source.id_column(),
+                         .ignores_ids = !source.ids_file().empty() ||
+                                        source.input_options().use_row_index_ids()},
+      .has_numeric_file_order = source.input_options().file_order() == v1::FILE_ORDER_NUMERIC};
   for (const std::string& input : source.inputs()) {
     ASSIGN_OR_RETURN(base.patterns.emplace_back(), version.store->ResolveInput(input));
   }

@@ -176,6 +176,27 @@ void AddInputOptions(CLI::App& command, BuildArguments& arguments) {
   command.add_option("--model-tag", *request.mutable_model_tag(), "Names the embedding model");
 }
 
+void AddInputOverrides(CLI::App& command, v1::InputOptions& options) {
+  command
+      .add_option_function<std::string>(
+          "--file-order",
+          [&options](const std::string& name) {
+            options.set_file_order(name == "numeric" ? v1::FILE_ORDER_NUMERIC
+                                                     : v1::FILE_ORDER_LISTED);
+          },
+          "The order that --ids or row indices follow: part-2 before part-10, or after it")
+      ->check(CLI::IsMember({"numeric", "listed"}));
+  command.add_flag_callback(
+      "--row-index-ids", [&options] { options.set_use_row_index_ids(true); },
+      "Use row indices as ids, whatever columns the input has");
+  command.add_flag_callback(
+      "--allow-incomplete-export", [&options] { options.set_allow_incomplete_export(true); },
+      "Accept an export with temporary, skipped or missing parts");
+  command.add_flag_callback(
+      "--allow-table-files", [&options] { options.set_allow_table_files(true); },
+      "Read the files of a Delta Lake, Iceberg or Hudi table, including any deleted rows");
+}
+
 void AddIndexOptions(CLI::App& command, BuildArguments& arguments) {
   using Request = v1::StartBuildRequest;
   Request& request = arguments.request;
@@ -252,6 +273,7 @@ void AddBuildCommands(CommandLine& command_line) {
   auto [build, build_arguments] =
       command_line.AddCommand("build", "Build a version of an index and publish it", RunBuild);
   AddInputOptions(build, build_arguments);
+  AddInputOverrides(build, *build_arguments.request.mutable_input_options());
   AddIndexOptions(build, build_arguments);
   AddShardOptions(build, build_arguments.request);
   AddExecutionOptions(build, build_arguments);

@@ -29,7 +29,8 @@ void AddQueryOptions(CLI::App& command, QueryArguments& arguments) {
 
 absl::StatusOr<Matrix> ReadQueries(const QueryArguments& arguments) {
   ASSIGN_OR_RETURN(VectorBatch batch, ReadVectors(MakeLocalFile(arguments.queries_file),
-                                                  {.embedding_column = arguments.embedding_column},
+                                                  {.embedding_column = arguments.embedding_column,
+                                                   .ignores_ids = true},
                                                   arguments.max_query_count));
   return std::move(batch.vectors);
 }

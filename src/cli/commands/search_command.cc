@@ -22,6 +22,7 @@ struct SearchArguments {
   double timeout_ms = 5000;
   size_t concurrency = 8;
   std::string exclude_ids_file;
+  std::string id_column;
   std::filesystem::path output;
   bool has_details = false;
 };
@@ -54,7 +55,8 @@ absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
   }
   ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
   ASSIGN_OR_RETURN(const Matrix queries, ReadQueries(arguments.query));
-  ASSIGN_OR_RETURN(const auto exclude_ids, ReadIdArguments({}, arguments.exclude_ids_file));
+  ASSIGN_OR_RETURN(const auto exclude_ids,
+                   ReadIdArguments({}, arguments.exclude_ids_file, arguments.id_column));
   ASSIGN_OR_RETURN(const auto transport, cluster.ConnectToNodes(arguments.query.front_end, 1));
   ASSIGN_OR_RETURN(const auto writer,
                    ResultWriter::Create(arguments.output, arguments.has_details));
@@ -99,7 +101,9 @@ void AddSearchCommand(CommandLine& command_line) {
   command.add_option("--timeout-ms", arguments.timeout_ms, "The deadline of each query")
       ->check(MakeRangeValidator(0.001, 3.6e6));
   command.add_option("--exclude-ids", arguments.exclude_ids_file,
-                     "A .u64bin or .npy file of ids that no answer may contain");
+                     "Ids that no answer may contain, as text, CSV, Parquet, .u64bin or .npy");
+  command.add_option("--id-column", arguments.id_column,
+                     "The column of --exclude-ids (default: id, or the only one)");
   command.add_option("--concurrency", arguments.concurrency, "Queries in flight")
       ->check(CLI::Range(1, 4096));
 }

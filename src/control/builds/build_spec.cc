@@ -25,6 +25,7 @@ absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& reque
   spec.set_queries_file(request.queries_file());
   spec.set_embedding_column(request.embedding_column());
   spec.set_id_column(request.id_column());
+  *spec.mutable_input_options() = request.input_options();
   spec.set_metric(request.metric());
   pb::RecallPromise& promise = *spec.mutable_promise();
   promise.set_target(request.recall_target());
@@ -48,6 +49,7 @@ void InheritSettings(const pb::VersionManifest& base, v1::StartBuildRequest& req
   request.set_ids_file(base.source().ids_file());
   request.set_embedding_column(base.source().embedding_column());
   request.set_id_column(base.source().id_column());
+  *request.mutable_input_options() = base.source().input_options();
   request.set_metric(base.metric());
   request.set_recall_target(base.promise().target());
   request.set_recall_quantile(base.promise().quantile());

@@ -1,5 +1,3 @@
-#include "dataset/input_file.h"
-
 #include "dataset/testing/reader_fixture.h"
 
 namespace flashvec {
@@ -7,7 +5,7 @@ namespace {
 
 using testing::ElementsAre;
 
-class InputFileTest : public ReaderFixture {
+class InputListingTest : public ReaderFixture {
  protected:
   InputFile MakePattern(std::string_view pattern) const {
     return MakeLocalFile((directory_.path() / pattern).string());
@@ -24,7 +22,7 @@ class InputFileTest : public ReaderFixture {
   }
 };
 
-TEST_F(InputFileTest, ExpandsDirectoriesAndGlobs) {
+TEST_F(InputListingTest, ExpandsDirectoriesAndGlobs) {
   for (const char* name : {"d/day=2/b.parquet", "d/day=1/a.parquet", "d/c.npy", "d/_SUCCESS",
                            "d/_temporary/x.parquet", "d/.c.npy", "d/README.md", "d/ids.u64bin"}) {
     WriteFile(name, "");
@@ -38,7 +36,7 @@ TEST_F(InputFileTest, ExpandsDirectoriesAndGlobs) {
   EXPECT_THAT(ExpandToNames("d/day=[2-9]"), ElementsAre("d/day=2/b.parquet"));
 }
 
-TEST_F(InputFileTest, RefusesToSkipACompressedFileWithoutItsOriginal) {
+TEST_F(InputListingTest, RefusesToSkipACompressedFileWithoutItsOriginal) {
   for (const char* name : {"d/1.jsonl", "d/1.jsonl.gz", "d/notes.txt.gz"}) WriteFile(name, "");
   EXPECT_THAT(ExpandToNames("d"), ElementsAre("d/1.jsonl"));
   WriteFile("d/2.jsonl.gz", "");
@@ -46,13 +44,26 @@ TEST_F(InputFileTest, RefusesToSkipACompressedFileWithoutItsOriginal) {
   EXPECT_THAT(ExpandInputPattern(MakePattern("d/*")), IsInvalid("2.jsonl.gz: compressed"));
 }
 
-TEST_F(InputFileTest, PrefersAFileWithTheLiteralName) {
+TEST_F(InputListingTest, SelectsPartsWithoutAnExtensionAndJsonParts) {
+  for (const char* name : {"hive/000000_0", "hive/part-00001-ab.c000", "hive/README", "hive/a.json",
+                           "spark/part-00000.json", "spark/schema.json", "plain/items.json"}) {
+    WriteFile(name, "");
+  }
+  WriteFile("hive/trino_output", "PAR1");
+  EXPECT_THAT(ExpandToNames("hive"),
+              ElementsAre("hive/000000_0", "hive/part-00001-ab.c000", "hive/trino_output"));
+  EXPECT_THAT(ExpandToNames("spark"), ElementsAre("spark/part-00000.json"));
+  EXPECT_THAT(ExpandToNames("plain"), ElementsAre("plain/items.json"));
+  EXPECT_THAT(ReadBytes("000001_0", "ORC"), IsInvalid("must be Parquet or JSON Lines"));
+}
+
+TEST_F(InputListingTest, PrefersAFileWithTheLiteralName) {
   WriteFile("a[1] é.npy", "");
   WriteFile("a1 é.npy", "");
   EXPECT_THAT(ExpandToNames("a[1] é.npy"), ElementsAre("a[1] é.npy"));
 }
 
-TEST_F(InputFileTest, ReportsPatternsWithoutFiles) {
+TEST_F(InputListingTest, ReportsPatternsWithoutFiles) {
   WriteFile("d/README.md", "");
   for (const char* pattern : {"a.npy", "*.npy", "missing/*.npy", "d"}) {
     EXPECT_THAT(ExpandInputPattern(MakePattern(pattern)),
@@ -60,7 +71,7 @@ TEST_F(InputFileTest, ReportsPatternsWithoutFiles) {
   }
 }
 
-TEST_F(InputFileTest, ConcatenatesFilesThatAgree) {
+TEST_F(InputListingTest, ConcatenatesFilesThatAgree) {
   WriteFile("1.jsonl", "{\"v\": [1]}\n{\"v\": [2]}");
   WriteFile("2.jsonl", "");
   WriteFile("3.npy", EncodeNpy("<f4", "(2, 1)", EncodeValues<float>({3, 4})));

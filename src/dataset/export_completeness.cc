@@ -1,0 +1,162 @@
+#include "dataset/export_completeness.h"
+
+#include <algorithm>
+#include <filesystem>
+#include <regex>
+#include <set>
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/strip.h>
+
+#include "dataset/arrow_status.h"
+#include "dataset/file_format.h"
+#include "dataset/part_numbers.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+using arrow::fs::FileInfo;
+using std::filesystem::path;
+
+constexpr char kSuccessMarker[] = "_SUCCESS";
+
+absl::Status MakeIncompleteError(std::string_view evidence) {
+  return absl::InvalidArgumentError(
+      absl::StrCat("the export looks incomplete: ", evidence,
+                   "; let it finish or repeat it, or pass --allow-incomplete-export to build from "
+                   "the vector files that are there"));
+}
+
+// Returns null unless `directory` has been listed and has the entry `name`.
+const FileInfo* FindEntry(const InputListing& listing, const path& directory,
+                          std::string_view name) {
+  const auto listed = listing.entries_by_directory().find(directory);
+  if (listed == listing.entries_by_directory().end()) return nullptr;
+  const InputListing::Entries& entries = listed->second;
+  const auto entry = std::ranges::lower_bound(entries, name, {}, &FileInfo::base_name);
+  return entry != entries.end() && entry->base_name() == name ? &*entry : nullptr;
+}
+
+// Returns the directories that can hold the markers of the job that wrote to `directory`: itself,
+// and the parent of each partition directory.
+std::vector<path> GetJobDirectories(const path& directory) {
+  std::vector<path> directories = {directory};
+  while (IsPartitionDirectory(directories.back())) {
+    directories.push_back(directories.back().parent_path());
+  }
+  return directories;
+}
+
+// A job that has committed may leave the files of failed attempts, which are older than its marker.
+absl::StatusOr<bool> PrecedesCommit(const InputListing& listing, const path& directory,
+                                    const FileInfo& entry) {
+  const FileInfo* marker = FindEntry(listing, directory, kSuccessMarker);
+  if (marker == nullptr) return false;
+  std::vector<FileInfo> files = {entry};
+  if (entry.IsDirectory()) {
+    arrow::fs::FileSelector selector;
+    selector.base_dir = entry.path();
+    selector.recursive = selector.allow_not_found = true;
+    ASSIGN_OR_RETURN(files, FromArrow(listing.filesystem().GetFileInfo(selector)));
+  }
+  return std::ranges::none_of(
+      files, [&](const FileInfo& file) { return file.IsFile() && file.mtime() > marker->mtime(); });
+}
+
+absl::Status CheckCommitted(const InputListing& listing) {
+  // Hadoop, Spark, Hive, the S3A committers and Flink.
+  static const std::regex kStagingName(
+      R"(_temporary|\.(spark|hive)-staging.*|_(task_)?tmp\..*|__magic.*|\..*\.inprogress.*)");
+  for (const auto& [directory, entries] : listing.entries_by_directory()) {
+    for (const FileInfo& entry : entries) {
+      const std::string name = entry.base_name();
+      // Databricks marks both ends of a transaction.
+      if (std::string_view id = name; absl::ConsumePrefix(&id, "_started_")) {
+        if (FindEntry(listing, directory, absl::StrCat("_committed_", id)) != nullptr) continue;
+      } else if (!std::regex_match(name, kStagingName)) {
+        continue;
+      }
+      ASSIGN_OR_RETURN(const bool is_obsolete, PrecedesCommit(listing, directory, entry));
+      if (is_obsolete) continue;
+      return MakeIncompleteError(
+          absl::StrCat(entry.path(), " is uncommitted, with no later ", kSuccessMarker));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckPartNumbers(const InputListing& listing) {
+  const std::set<path> selected_paths(listing.selected_paths().begin(),
+                                      listing.selected_paths().end());
+  std::set<std::string_view> skipped_paths;
+  for (const FileInfo& file : listing.skipped_files()) skipped_paths.insert(file.path());
+  const auto get_kind = [&](const FileInfo& file) {
+    if (selected_paths.contains(file.path())) return PartFile::Kind::kSelected;
+    const bool is_readable = !IsHidden(file) && !skipped_paths.contains(file.path()) &&
+                             (!HasExtension(file.path()) || GetFileFormat(file.path()).ok());
+    return is_readable ? PartFile::Kind::kUnselected : PartFile::Kind::kUnreadable;
+  };
+
+  std::vector<PartFile> files;
+  for (const auto& [directory, entries] : listing.entries_by_directory()) {
+    const bool is_committed =
+        std::ranges::any_of(GetJobDirectories(directory), [&](const path& job_directory) {
+          return FindEntry(listing, job_directory, kSuccessMarker) != nullptr;
+        });
+    for (const FileInfo& entry : entries) {
+      if (entry.IsDirectory()) continue;
+      files.push_back({directory, entry.base_name(), get_kind(entry), is_committed});
+    }
+  }
+  const std::optional<std::string> description = FindMissingPart(files);
+  return description ? MakeIncompleteError(*description) : absl::OkStatus();
+}
+
+// A skipped file is harmless if it is not data, or if a selected file has the same stem.
+absl::Status CheckSkippedFiles(const InputListing& listing) {
+  static const std::regex kTemporaryExtension(
+      R"(\.(te?mp|part|partial|incomplete|inprogress|crdownload|gstmp|_COPYING_))");
+  static const std::regex kDataExtension(R"(\.(arrow|avro|feather|h5|hdf5|npz|orc|tfrecords?))");
+  std::set<path> selected_stems;
+  for (const std::string& selected_path : listing.selected_paths()) {
+    selected_stems.insert({path(selected_path), path(selected_path).replace_extension()});
+  }
+  for (const FileInfo& file : listing.skipped_files()) {
+    if (selected_stems.contains(file.path()) ||
+        selected_stems.contains(path(file.path()).replace_extension())) {
+      continue;
+    }
+    const std::string extension = path(file.path()).extension();
+    if (std::regex_match(extension, kTemporaryExtension)) {
+      return MakeIncompleteError(file.path() + " is a temporary file");
+    }
+    if (std::regex_match(extension, kDataExtension) || IsPartName(file.base_name())) {
+      return MakeSkippedDataError(file.path());
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status MakeSkippedDataError(std::string_view file_path) {
+  return absl::InvalidArgumentError(absl::StrCat(
+      file_path,
+      " looks like part of the export, but would be skipped for its extension; convert "
+      "or rename it, or leave it out with a glob as --input or with --allow-incomplete-export"));
+}
+
+absl::Status CheckExportIsComplete(InputListing& listing) {
+  for (const std::string& selected_path : listing.selected_paths()) {
+    for (const path& directory : GetJobDirectories(path(selected_path).parent_path())) {
+      const absl::Status status = listing.ListDirectory(directory.string()).status();
+      if (!IsAccessDenied(status)) RETURN_IF_ERROR(status);
+    }
+  }
+  RETURN_IF_ERROR(CheckCommitted(listing));
+  RETURN_IF_ERROR(CheckSkippedFiles(listing));
+  return CheckPartNumbers(listing);
+}
+
+}  // namespace flashvec

@@ -1,0 +1,61 @@
+// Finds the vector files that a file name, directory or glob selects.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include <absl/status/statusor.h>
+#include <arrow/filesystem/filesystem.h>
+
+namespace flashvec {
+
+// Whether the name starts with '.' or '_', as those of markers and uncommitted output do.
+bool IsHidden(const arrow::fs::FileInfo& entry);
+
+// Whether `name` is one that Hadoop, Spark or Hive gives an output file: part-00000* or 000000_0*.
+bool IsPartName(const std::string& name);
+
+// Whether `status` is a local or S3 filesystem's error for a missing permission.
+bool IsAccessDenied(const absl::Status& status);
+
+// Expands patterns on one filesystem, and remembers what it saw. Lists each directory once.
+class InputListing {
+ public:
+  using Entries = std::vector<arrow::fs::FileInfo>;
+
+  explicit InputListing(std::shared_ptr<arrow::fs::FileSystem> filesystem);
+
+  // Returns the paths of the files that `pattern` names, sorted bytewise. It may be
+  //   - a file, whatever characters its name contains;
+  //   - a directory: every vector file below it, except names that start with '.' or '_';
+  //   - a glob with *, ? or [...] in any component, whose matches are such files or directories.
+  // A .json file is metadata if there are other vector files. Returns NOT_FOUND if no file is left.
+  absl::StatusOr<std::vector<std::string>> ExpandPattern(const std::string& pattern);
+
+  // The result is sorted by name, and lives as long as this object. A missing directory is empty.
+  absl::StatusOr<std::span<const arrow::fs::FileInfo>> ListDirectory(std::string_view directory);
+
+  arrow::fs::FileSystem& filesystem() const { return *filesystem_; }
+  // The results of all calls of ExpandPattern, and the visible files that they left out.
+  const std::vector<std::string>& selected_paths() const { return selected_paths_; }
+  const Entries& skipped_files() const { return skipped_files_; }
+  const std::map<std::string, Entries>& entries_by_directory() const {
+    return entries_by_directory_;
+  }
+
+ private:
+  absl::StatusOr<Entries> MatchGlob(const std::string& glob);
+  absl::Status CollectFiles(const arrow::fs::FileInfo& entry, int depth, Entries& files);
+  absl::StatusOr<std::vector<std::string>> SelectVectorFiles(const Entries& files);
+
+  std::shared_ptr<arrow::fs::FileSystem> filesystem_;
+  std::vector<std::string> selected_paths_;
+  Entries skipped_files_;
+  std::map<std::string, Entries> entries_by_directory_;
+};
+
+}  // namespace flashvec

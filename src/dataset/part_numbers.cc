@@ -1,0 +1,138 @@
+#include "dataset/part_numbers.h"
+
+#include <algorithm>
+#include <cstdint>
+#include <map>
+#include <regex>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_format.h>
+
+namespace flashvec {
+namespace {
+
+using Kind = PartFile::Kind;
+
+// Numbers that are further apart on average are row offsets or keys.
+constexpr uint64_t kMaxMeanPartNumberStep = 8;
+
+struct Part {
+  const PartFile* file = nullptr;
+  uint64_t number = 0;
+  // The N of "-of-N", or 0.
+  uint64_t declared_count = 0;
+};
+
+// Any number in a name may be the part number, so a file joins one series for each. The key of a
+// series is the text before the number.
+std::map<std::string, std::vector<Part>> GroupByPrefix(std::span<const PartFile> files) {
+  static const std::regex kNumber(R"((\d+)(?:[-_.]?of[-_.]?(\d+))?(?![[:alnum:]]))");
+  std::map<std::string, std::vector<Part>> series;
+  for (const PartFile& file : files) {
+    const std::string name =
+        file.name.substr(std::min(file.name.find_first_not_of("._"), file.name.size()));
+    for (std::sregex_iterator match(name.begin(), name.end(), kNumber), end; match != end;
+         ++match) {
+      uint32_t number = 0;
+      uint32_t declared_count = 0;
+      if (!absl::SimpleAtoi(match->str(1), &number)) continue;
+      if ((*match)[2].matched && !absl::SimpleAtoi(match->str(2), &declared_count)) continue;
+      series[name.substr(0, match->position())].push_back({&file, number, declared_count});
+    }
+  }
+  return series;
+}
+
+// Directories hold separate exports if they repeat a number. Otherwise, or if they are the
+// partitions of a job whose tasks each write to some of them, they share one.
+std::map<std::string, std::vector<Part>> GroupByExport(std::span<const Part> series) {
+  std::map<uint64_t, std::string_view> directory_by_number;
+  const bool repeats_number = std::ranges::any_of(series, [&](const Part& part) {
+    const std::string& directory = part.file->directory;
+    return directory_by_number.emplace(part.number, directory).first->second != directory;
+  });
+  std::map<std::string, std::vector<Part>> exports;
+  for (const Part& part : series) {
+    const std::string& directory = part.file->directory;
+    const bool is_shared =
+        !repeats_number || (part.declared_count == 0 && IsPartitionDirectory(directory));
+    exports[is_shared ? "" : directory].push_back(part);
+  }
+  return exports;
+}
+
+// Whether `numbers`, which follow `prefix`, count files from 0 or 1.
+bool ArePartNumbers(const std::string& prefix, const std::set<uint64_t>& numbers) {
+  static const std::regex kPartPrefix(R"((part(-[mr])?|shard|chunk|batch|rank)[-_. ]?$)",
+                                      std::regex::icase);
+  static const std::regex kDatePrefix(R"((^|\D)(19|20)\d\d[-_.](\d\d[-_.])?$)");
+  const uint64_t last_number = *numbers.rbegin();
+  if (std::regex_search(prefix, kPartPrefix)) {
+    return last_number < kMaxMeanPartNumberStep * (numbers.size() - 1);
+  }
+  return *numbers.begin() <= 1 && last_number < 2 * numbers.size() &&
+         !std::regex_search(prefix, kDatePrefix);
+}
+
+std::optional<std::string> FindGap(const std::string& prefix, std::span<const Part> parts) {
+  const Part* selected = nullptr;
+  bool is_committed = true;
+  for (const Part& part : parts) {
+    if (part.file->kind != Kind::kSelected) continue;
+    if (selected == nullptr) selected = &part;
+    is_committed &= part.file->is_committed;
+    if (part.declared_count != selected->declared_count) {
+      return absl::StrFormat("%s/%s and %s state different part counts", part.file->directory,
+                             part.file->name, selected->file->name);
+    }
+  }
+  if (selected == nullptr) return std::nullopt;
+
+  const uint64_t declared_count = selected->declared_count;
+  std::set<uint64_t> numbers;
+  std::set<uint64_t> readable_numbers;
+  for (const Part& part : parts) {
+    if (part.declared_count != declared_count) continue;
+    numbers.insert(part.number);
+    if (part.file->kind != Kind::kUnreadable) readable_numbers.insert(part.number);
+  }
+  if (declared_count == 0 && !ArePartNumbers(prefix, numbers)) return std::nullopt;
+  for (const Part& part : parts) {
+    if (part.declared_count != declared_count || readable_numbers.contains(part.number)) continue;
+    return absl::StrFormat("part %d has no vector file, only %s/%s", part.number,
+                           part.file->directory, part.file->name);
+  }
+  if (declared_count == 0 && is_committed) return std::nullopt;
+
+  uint64_t missing_number = 1;
+  while (numbers.contains(missing_number)) ++missing_number;
+  const std::string series = absl::StrFormat("%s/%s*", selected->file->directory, prefix);
+  const bool has_gap = missing_number < *numbers.rbegin();
+  if (numbers.size() < declared_count) {
+    return absl::StrFormat("%s has %d of %d parts, and part %s%d is missing", series,
+                           numbers.size(), declared_count,
+                           has_gap || numbers.contains(0) ? "" : "0 or ", missing_number);
+  }
+  if (!has_gap) return std::nullopt;
+  return absl::StrFormat("part %d of %s is missing", missing_number, series);
+}
+
+}  // namespace
+
+bool IsPartitionDirectory(const std::string& directory) {
+  return directory.find('=', directory.rfind('/') + 1) != std::string::npos;
+}
+
+std::optional<std::string> FindMissingPart(std::span<const PartFile> files) {
+  for (const auto& [prefix, series] : GroupByPrefix(files)) {
+    for (const auto& [directory, parts] : GroupByExport(series)) {
+      if (auto description = FindGap(prefix, parts)) return description;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace flashvec

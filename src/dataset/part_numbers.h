@@ -1,0 +1,34 @@
+// Finds missing files from the numbers in the names of the others.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+
+namespace flashvec {
+
+struct PartFile {
+  enum class Kind {
+    kSelected,
+    // A vector file that the input leaves out on purpose. It fills a gap.
+    kUnselected,
+    // A hidden or temporary file, or one of another format. It is evidence of a part.
+    kUnreadable,
+  };
+
+  std::string directory;
+  std::string name;
+  Kind kind = Kind::kSelected;
+  // Whether a _SUCCESS marker covers the file. Spark writes no file for an empty partition, so a
+  // committed export may have gaps, unless its names state the part count.
+  bool is_committed = false;
+};
+
+// Whether the last component of `directory` has the form column=value.
+bool IsPartitionDirectory(const std::string& directory);
+
+// Describes a part that is missing from a numbered series with a selected file. Dates, row offsets
+// and hashes are not such series.
+std::optional<std::string> FindMissingPart(std::span<const PartFile> files);
+
+}  // namespace flashvec

@@ -1,0 +1,144 @@
+"""Exports as users write them give the right index, or are refused with the option to pass."""
+
+import json
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import flashvec
+
+ROW_COUNT = 120
+VECTORS = np.random.default_rng(0).normal(size=(ROW_COUNT, 4)).astype(np.float32)
+ROW_INDICES = list(range(ROW_COUNT))
+IDS = list(range(1000, 1000 + ROW_COUNT))
+OPTIONS = {"metric": "l2", "encoding": "raw", "k_range": "1:2"}
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(nodes=1)
+
+
+def search_ids(cluster):
+    """Returns the id that the index has for each of VECTORS."""
+    results = cluster.connect().search_batch("items", VECTORS, k=1, timeout=60)
+    return [result.ids[0] for result in results]
+
+
+def build_and_search_ids(cluster, inputs, **options):
+    assert cluster.build("items", inputs, **OPTIONS, **options)["vector_count"] == ROW_COUNT
+    return search_ids(cluster)
+
+
+def get_refusal(cluster, inputs, **options):
+    return cluster.run_failing("build", "refused", input=inputs, **OPTIONS, **options)
+
+
+def write_table(path, columns, metadata=None):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    pq.write_table(pa.table(columns, metadata=metadata), path)
+    return path
+
+
+def test_ambiguous_file_order_needs_an_option(cluster, tmp_path):
+    for number, part in enumerate(np.split(VECTORS, 12)):
+        np.save(tmp_path / f"part-{number}.npy", part)
+    shell_glob = sorted(tmp_path.glob("part-*"))
+    assert "--file-order" in get_refusal(cluster, tmp_path)
+    ids_path = tmp_path / "ids.npy"
+    np.save(ids_path, IDS)
+    for inputs in (tmp_path, tmp_path / "part-*.npy", shell_glob):
+        assert "--file-order" in get_refusal(cluster, inputs, ids=ids_path)
+
+    assert build_and_search_ids(cluster, tmp_path, ids=ids_path, file_order="numeric") == IDS
+    load = {"queries": tmp_path / "part-5.npy", "k": 1, "rate": 50, "duration_s": 0.5}
+    assert cluster.run_json("bench", "items", timeout_ms=30_000, **load)["recall_mean"] == 1
+
+    with flashvec.AdminClient.from_config(cluster.config_path) as admin:
+        admin.build("items", shell_glob, "l2", file_order="listed", use_raw_encoding=True)
+    assert search_ids(cluster) == ROW_INDICES[:20] + ROW_INDICES[40:] + ROW_INDICES[20:40]
+
+
+@pytest.mark.parametrize(
+    ("marker", "option"),
+    [
+        ("_delta_log/0.json", "allow-table-files"),
+        ("metadata/v1.metadata.json", "allow-table-files"),
+        ("_temporary/0/part-1.parquet", "allow-incomplete-export"),
+    ],
+)
+def test_table_or_unfinished_export_needs_an_option(cluster, tmp_path, marker, option):
+    write_table(tmp_path / "day=1/part-0.parquet", {"id": IDS, "v": list(VECTORS)})
+    (tmp_path / marker).parent.mkdir(parents=True)
+    (tmp_path / marker).touch()
+    for inputs in (tmp_path, tmp_path / "day=1", tmp_path / "day=*/*.parquet"):
+        assert f"--{option}" in get_refusal(cluster, inputs)
+    assert build_and_search_ids(cluster, tmp_path, **{option: True}) == IDS
+
+
+def test_missing_skipped_and_surplus_files_are_refused(cluster, tmp_path):
+    columns = {"v": list(VECTORS)}
+    path = write_table(tmp_path / "a-00000-of-00002.parquet", columns)
+    assert "1 of 2 parts" in get_refusal(cluster, tmp_path)
+    path = path.rename(tmp_path / "a.parquet")
+    assert "twice" in get_refusal(cluster, [tmp_path, path])
+    (tmp_path / "b.json").write_text('{"v": [1, 2, 3, 4]}')
+    assert "b.json looks like part of the export" in get_refusal(cluster, tmp_path)
+    queries = write_table(tmp_path / "queries.parquet", columns)
+    assert "includes the query file" in get_refusal(cluster, tmp_path, queries=queries)
+
+
+def test_ids_under_another_name_need_an_option(cluster, tmp_path):
+    path = write_table(tmp_path / "a.parquet", {"item_id": IDS, "v": list(VECTORS)})
+    assert "could be in 'item_id'; pass --id-column" in get_refusal(cluster, path)
+    assert "only one of" in get_refusal(cluster, path, id_column="item_id", row_index_ids=True)
+    assert build_and_search_ids(cluster, path, row_index_ids=True) == ROW_INDICES
+    (tmp_path / "a.jsonl").write_text('{"sku": "a", "v": [1]}')
+    assert "could be in 'sku'" in get_refusal(cluster, tmp_path / "a.jsonl")
+
+
+def test_pandas_range_index_is_a_column(cluster, tmp_path):
+    def write_frame(file_name, vectors, name, start, stop):
+        index = {"kind": "range", "name": name, "start": start, "stop": stop, "step": 1}
+        metadata = {"pandas": json.dumps({"index_columns": [index]})}
+        write_table(tmp_path / file_name, {"v": list(vectors)}, metadata)
+
+    for name, column in ((None, "__index_level_0__"), ("item_id", "item_id")):
+        write_frame("a.parquet", VECTORS, name, 1000, 1000 + ROW_COUNT)
+        assert f"could be in '{column}'" in get_refusal(cluster, tmp_path)
+    assert build_and_search_ids(cluster, tmp_path, id_column="item_id") == IDS
+    write_frame("a.parquet", VECTORS, "id", 1000, 2000)
+    assert "has 1000 values, but the file has 120 rows" in get_refusal(cluster, tmp_path)
+
+    write_frame("a.parquet", VECTORS[:50], None, 0, 50)
+    write_frame("b.parquet", VECTORS[50:], None, 50, ROW_COUNT)
+    assert build_and_search_ids(cluster, tmp_path) == ROW_INDICES
+
+
+def test_parts_from_hive_spark_and_pandas(cluster, tmp_path):
+    decimal_ids = pa.array(IDS[:40]).cast(pa.decimal128(38, 0))
+    write_table(tmp_path / "000000_0", {"id": decimal_ids, "v": list(VECTORS[:40])})
+    spark_vectors = [{"type": 1, "size": None, "indices": None, "values": row} for row in VECTORS]
+    columns = {"id": list(map(str, IDS[40:80])), "v": spark_vectors[40:80]}
+    write_table(tmp_path / "part-00000.parquet", columns)
+    write_table(tmp_path / "part-00001.parquet", {"id": [], "v": []})
+    rows = [{"id": IDS[i], "v": VECTORS[i].tolist(), "price": np.nan} for i in ROW_INDICES[80:]]
+    (tmp_path / "part-00002.json").write_text("\n".join(map(json.dumps, rows)))
+    assert build_and_search_ids(cluster, tmp_path) == IDS
+
+
+def test_id_lists_as_text_csv_and_parquet(cluster, tmp_path):
+    path = write_table(tmp_path / "items.parquet", {"id": IDS, "v": list(VECTORS)})
+    cluster.build("items", path, **OPTIONS)
+    queries = write_table(tmp_path / "q.parquet", {"id": ["user"] * ROW_COUNT, "v": list(VECTORS)})
+    (tmp_path / "a.txt").write_text("1003\n1007\n")
+    (tmp_path / "a.csv").write_text("user, item\n1001, 1003\n1002, 1007\n")
+    write_table(tmp_path / "a.parquet", {"item_id": [1003, 1007], "__index_level_0__": [3, 7]})
+    for name, id_column in (("a.txt", None), ("a.csv", "item"), ("a.parquet", None)):
+        rows = cluster.search("items", queries, 1, exclude_ids=tmp_path / name, id_column=id_column)
+        assert set(IDS) - {row["ids"][0] for row in rows} == {1003, 1007}
+        cluster.run("deny", "items", ids=tmp_path / name, id_column=id_column)
+        assert set(IDS) - set(search_ids(cluster)) == {1003, 1007}
+        cluster.run("allow", "items", ids=tmp_path / name, id_column=id_column)
