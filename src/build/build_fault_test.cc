@@ -201,6 +201,24 @@ TEST_F(BuildFaultTest, VerifyNamesDamageToAFinishedVersion) {
   manifest = build.manifest;
   manifest.mutable_id_digest()->set_first_sum(0);
   EXPECT_THAT(VerifyVersion(*store_, manifest, 2), IsError(StatusCode::kDataLoss, "primary ids"));
+  manifest = build.manifest;
+  manifest.mutable_stored_rows()->mutable_row_digest()->set_first_sum(0);
+  EXPECT_THAT(VerifyVersion(*store_, manifest, 2), IsError(StatusCode::kDataLoss, "stored rows"));
+}
+
+TEST_F(BuildFaultTest, VectorChangedUnderAValidChecksumBlocksPublication) {
+  const auto change_component = [&](StageResults& results) {
+    RewriteSummary(*store_, results[0], [&](pb::TaskSummary& summary) {
+      pb::Blob& segment = *summary.mutable_blobs(0);
+      ASSERT_EQ(segment.kind(), pb::BLOB_VECTORS);
+      std::string bytes = ReadOutput(*store_, results[0]);
+      bytes[segment.size() - sizeof(float)] ^= 1;
+      WriteOutput(*store_, results[0], bytes);
+      segment.set_checksum(HashBytes(std::string_view(bytes).substr(0, segment.size())));
+    });
+  };
+  EXPECT_THAT(BuildWithFault("cluster", change_component),
+              IsError(StatusCode::kFailedPrecondition, "stored rows"));
 }
 
 TEST_F(BuildFaultTest, AttemptsWriteIdenticalBytesAndCancelledOnesWriteNothing) {

@@ -263,9 +263,25 @@ TEST_F(BuildTest, RecalibrationSharesTheListsOfItsBase) {
   EXPECT_EQ(build.manifest.list_set_id(), base.manifest.list_set_id());
   EXPECT_EQ(ListVersionKeys(build.manifest), ListVersionKeys(base.manifest));
   EXPECT_EQ(build.manifest.recall_report().query_source(), pb::QUERY_SOURCE_LIVE_SAMPLE);
+}
 
+TEST_F(BuildTest, RecalibratesReshardsAndRebuildsWithoutTheInputFiles) {
+  pb::BuildSpec base_spec = MakeSpec(kCosine, MakeGaussianMatrix(2'000, 8));
+  ASSERT_OK_AND_ASSIGN(const LocalBuild base, Build(base_spec));
   std::filesystem::remove(base_spec.inputs(0));
-  EXPECT_THAT(Build(spec), IsError(StatusCode::kFailedPrecondition, "was deleted"));
+
+  pb::BuildSpec spec = MakeRecalibrationSpec(base, MakeGaussianMatrix(500, 8, 2));
+  spec.set_reshard(true);
+  spec.set_shard_count(2);
+  ASSERT_OK_AND_ASSIGN(const LocalBuild resharded, Build(spec));
+  EXPECT_EQ(ListVersionKeys(resharded.manifest), ListVersionKeys(base.manifest));
+
+  base_spec.set_object_prefix("test/3");
+  *base_spec.mutable_rebuilt_manifest() = resharded.manifest_ref;
+  ASSERT_OK_AND_ASSIGN(const LocalBuild rebuilt, Build(base_spec));
+  EXPECT_EQ(DescribeContents(rebuilt.manifest), DescribeContents(base.manifest));
+  ASSERT_OK(store_->DeleteAll("test/1"));
+  EXPECT_OK(VerifyVersion(*store_, rebuilt.manifest, /*thread_count=*/2));
 }
 
 TEST_F(BuildTest, ReshardsAVersionOfFormat1WhichHasNoPartitionGraph) {
@@ -274,6 +290,7 @@ TEST_F(BuildTest, ReshardsAVersionOfFormat1WhichHasNoPartitionGraph) {
   ASSERT_OK_AND_ASSIGN(LocalBuild base, Build(base_spec));
   base.manifest.set_format_version(1);
   base.manifest.clear_partition_graph();
+  base.manifest.clear_stored_rows();
   ASSERT_OK_AND_ASSIGN(base.manifest_ref,
                        WriteObject(*store_, "format-1", base.manifest.SerializeAsString()));
 
@@ -286,6 +303,9 @@ TEST_F(BuildTest, ReshardsAVersionOfFormat1WhichHasNoPartitionGraph) {
   EXPECT_EQ(build.manifest.shards_size(), 4);
   EXPECT_EQ(build.manifest.list_set_id(), base.manifest.list_set_id());
   EXPECT_OK(VerifyVersion(*store_, build.manifest, /*thread_count=*/1));
+
+  std::filesystem::remove(base_spec.inputs(0));
+  EXPECT_THAT(Build(spec), IsError(StatusCode::kFailedPrecondition, "was deleted"));
 }
 
 }  // namespace

@@ -120,7 +120,7 @@ absl::StatusOr<StagePlan> PlanSuccessor(BuildHistory& history) {
 
 absl::StatusOr<pb::BuildSpec> NormalizeBuildSpec(pb::BuildSpec spec) {
   FillDefaults(spec);
-  if (spec.inputs().empty() && !spec.has_base_manifest()) {
+  if (spec.inputs().empty() && !spec.has_base_manifest() && !spec.has_rebuilt_manifest()) {
     return absl::InvalidArgumentError("inputs is empty");
   }
   if (spec.metric() == v1::METRIC_UNSPECIFIED || !v1::Metric_IsValid(spec.metric())) {

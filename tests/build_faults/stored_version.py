@@ -62,6 +62,8 @@ def decode_primary_ids(manifest, data):
 def find_object_keys(message):
     if message.DESCRIPTOR.name == "ObjectRef":
         yield message.key
+    if message.DESCRIPTOR.name == "StoredRows":
+        yield from message.object_keys
     for field, value in message.ListFields():
         if field.message_type is not None:
             for child in value if field.is_repeated else [value]:

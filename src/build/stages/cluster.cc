@@ -22,7 +22,8 @@ absl::StatusOr<ClusteringOptions> ReadClusteringOptions(const TaskContext& conte
   return GetClusteringOptions(context.spec(), codec);
 }
 
-// Later stages then read a partition with a few requests instead of one per shuffle segment.
+// Later stages then read a partition with a few requests instead of one per shuffle segment. The
+// version keeps these segments as its stored rows.
 absl::Status RewriteVectors(const VectorRecords& records, uint32_t partition,
                             TaskContext& context) {
   ShuffleWriter writer(context, pb::BLOB_VECTORS);
@@ -128,8 +129,8 @@ absl::Status RunClusterTask(TaskContext& context) {
     pb::PartitionSummary& summary = *context.summary().add_partitions();
     summary.set_partition(partition);
     *summary.mutable_neighbors() = model.neighbors();
-    RETURN_IF_ERROR(context.WriteBlob(pb::BLOB_MODEL, partition, model.SerializeAsString()));
-    return RewriteVectors(records, partition, context);
+    RETURN_IF_ERROR(RewriteVectors(records, partition, context));
+    return context.WriteBlob(pb::BLOB_MODEL, partition, model.SerializeAsString());
   });
 }
 

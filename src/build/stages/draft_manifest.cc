@@ -6,6 +6,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "build/stages/stage_products.h"
+#include "build/task/stored_rows.h"
 #include "build/verification/list_audit.h"
 #include "build/verification/multiset_digest.h"
 #include "index/clustering/shard_cut.h"
@@ -45,7 +46,35 @@ void AddInputSource(const pb::BuildSpec& spec, pb::InputSource& source) {
   *source.mutable_input_options() = spec.input_options();
 }
 
-// The id digest of the result is that of the primaries that the verify stage read back.
+void AddListOptions(const pb::BuildSpec& spec, pb::BuildOptions& options) {
+  options.set_encoding(spec.encoding());
+  options.set_copies(spec.copies());
+  options.set_list_bytes(spec.list_bytes());
+  options.set_bits_per_dimension(spec.bits_per_dimension());
+  options.set_partition_vector_count(spec.partition_vector_count());
+  options.set_worker_memory_bytes(spec.worker_memory_bytes());
+}
+
+void SetShardOptions(const pb::BuildSpec& spec, pb::BuildOptions& options) {
+  options.set_shard_overlap(spec.shard_overlap());
+  options.clear_home_skipped_share();
+  if (spec.has_home_skipped_share()) options.set_home_skipped_share(spec.home_skipped_share());
+}
+
+absl::Status AddStoredRows(BuildHistory& history, const pb::Blob& input_blob,
+                           pb::StoredRows& rows) {
+  ASSIGN_OR_RETURN(const auto input, history.reader().ReadMessage<pb::Snapshot>(input_blob));
+  ASSIGN_OR_RETURN(const StageOutput* cluster, history.GetOutput(pb::STAGE_CLUSTER));
+  const pb::Snapshot snapshot =
+      DescribeStoredRows(input, cluster->blobs.Find(pb::BLOB_VECTORS), history.reader());
+  for (const pb::SnapshotFile& file : snapshot.files()) rows.add_object_keys(file.file().uri());
+  ASSIGN_OR_RETURN(*rows.mutable_snapshot(),
+                   history.WritePlanObject("stored-rows", snapshot.SerializeAsString()));
+  return absl::OkStatus();
+}
+
+// The digests of the result are those of the primaries and the rows that the verify stage read
+// back.
 absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history) {
   const BlobReader& reader = history.reader();
   pb::VersionManifest manifest;
@@ -53,10 +82,12 @@ absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history)
   manifest.set_dimension(history.layout().dimension());
   manifest.set_vector_count(history.layout().vector_count());
   AddInputSource(history.spec(), *manifest.mutable_source());
+  AddListOptions(history.spec(), *manifest.mutable_build_options());
   RETURN_IF_ERROR(AddPartitions(history, manifest));
 
   ASSIGN_OR_RETURN(const pb::Blob snapshot, GetSnapshotBlob(history));
   *manifest.mutable_snapshot() = reader.GetObjectRef(snapshot);
+  RETURN_IF_ERROR(AddStoredRows(history, snapshot, *manifest.mutable_stored_rows()));
   ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
   ASSIGN_OR_RETURN(*manifest.mutable_codec(), reader.ReadMessage<pb::Codec>(codec));
 
@@ -64,6 +95,7 @@ absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history)
   *manifest.mutable_router() = reader.GetObjectRef(verify->blobs.Get(pb::BLOB_ROUTER));
   for (const pb::TaskSummary& summary : verify->summaries) {
     MergeDigest(summary.id_digest(), *manifest.mutable_id_digest());
+    MergeDigest(summary.row_digest(), *manifest.mutable_stored_rows()->mutable_row_digest());
   }
   return manifest;
 }
@@ -82,7 +114,7 @@ absl::Status SetDesignedShards(BuildHistory& history, pb::VersionManifest& manif
   ASSIGN_OR_RETURN(const StageOutput* output, history.GetOutput(pb::STAGE_SHARD));
   ASSIGN_OR_RETURN(const auto cut,
                    history.reader().ReadMessage<pb::ShardCut>(output->blobs.Get(pb::BLOB_SHARDS)));
-  manifest.set_format_version(kFormatVersion);
+  SetShardOptions(history.spec(), *manifest.mutable_build_options());
   *manifest.mutable_shards() = cut.shards();
   ASSIGN_OR_RETURN(const double skipped_share, ChooseSkippedShare(history));
   manifest.set_home_skipped_share(skipped_share);
@@ -135,6 +167,11 @@ absl::StatusOr<pb::VersionManifest> AssembleDraftManifest(BuildHistory& history)
                                                       " rows, but the input snapshot has ",
                                                       manifest.vector_count()));
   }
+  if (manifest.has_stored_rows() &&
+      !AreDigestsEqual(manifest.stored_rows().row_digest(), scan.row_digest())) {
+    return absl::FailedPreconditionError("the stored rows are not the rows of the input snapshot");
+  }
+  manifest.set_format_version(kFormatVersion);
   manifest.set_index(spec.index());
   manifest.set_version(spec.version());
   manifest.set_model_tag(spec.model_tag());

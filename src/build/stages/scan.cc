@@ -12,6 +12,7 @@
 #include "build/stages/stages.h"
 #include "build/task/float_matrix.h"
 #include "build/task/shuffle.h"
+#include "build/task/stored_rows.h"
 #include "build/verification/multiset_digest.h"
 #include "storage/objects/version_files.h"
 #include "util/hash.h"
@@ -26,14 +27,15 @@ constexpr uint64_t kSampleSeed = 11;
 constexpr uint64_t kBucketSeed = 12;
 
 absl::StatusOr<pb::Snapshot> ReadBaseSnapshot(const pb::BuildSpec& spec, ObjectStore& store) {
-  ASSIGN_OR_RETURN(const pb::VersionManifest base, ReadManifest(store, spec.base_manifest()));
+  ASSIGN_OR_RETURN(const pb::VersionManifest base,
+                   ReadManifest(store, spec.has_base_manifest() ? spec.base_manifest()
+                                                                : spec.rebuilt_manifest()));
   if (base.metric() != spec.metric()) {
     return absl::InvalidArgumentError(absl::StrCat("metric is ", GetMetricName(spec.metric()),
                                                    ", but version ", base.version(), " has ",
                                                    GetMetricName(base.metric())));
   }
-  pb::Snapshot snapshot;
-  RETURN_IF_ERROR(ReadMessage(store, base.snapshot(), snapshot));
+  ASSIGN_OR_RETURN(pb::Snapshot snapshot, ReadVersionSnapshot(store, base));
   RETURN_IF_ERROR(CheckSnapshotUnchanged(snapshot, store));
   return snapshot;
 }
@@ -128,9 +130,10 @@ absl::StatusOr<StagePlan> PlanPinStage(BuildHistory& history) {
 absl::Status RunPinTask(TaskContext& context) {
   const pb::BuildSpec& spec = context.spec();
   std::vector<std::string> warnings;
-  ASSIGN_OR_RETURN(const pb::Snapshot snapshot, spec.has_base_manifest()
-                                                    ? ReadBaseSnapshot(spec, context.store())
-                                                    : PinSnapshot(spec, context.store(), warnings));
+  ASSIGN_OR_RETURN(const pb::Snapshot snapshot,
+                   spec.has_base_manifest() || spec.has_rebuilt_manifest()
+                       ? ReadBaseSnapshot(spec, context.store())
+                       : PinSnapshot(spec, context.store(), warnings));
   for (const std::string& warning : warnings) {
     context.summary().add_warnings(SanitizeMessage(warning));
   }

@@ -12,6 +12,7 @@
 
 #include "build/planning/build_layout.h"
 #include "build/stages/input_files.h"
+#include "build/task/stored_rows.h"
 #include "build/verification/multiset_digest.h"
 #include "dataset/arrow_status.h"
 #include "dataset/export_completeness.h"
@@ -213,6 +214,23 @@ absl::Status ReadFiles(const pb::Snapshot& snapshot, Metric metric, ObjectStore&
   return absl::OkStatus();
 }
 
+absl::Status ReadStoredSnapshot(const pb::Snapshot& snapshot, Metric metric, ObjectStore& store,
+                                absl::FunctionRef<absl::Status(const InputBatch&)> consume) {
+  for (const pb::SnapshotFile& file : snapshot.files()) {
+    for (const pb::SnapshotRange& range : file.ranges()) {
+      ASSIGN_OR_RETURN(VectorBatch rows, ReadStoredRows(store, snapshot, file, range));
+      InputBatch batch{file.first_row() + range.first_row(), std::move(rows.ids), rows.vectors,
+                       std::move(rows.vectors)};
+      // Under the other metrics, a valid vector is already canonical.
+      for (size_t row = 0; metric == kCosine && row < range.row_count(); ++row) {
+        RETURN_IF_ERROR(CanonicalizeVector(metric, batch.canonical_vectors.row(row)));
+      }
+      RETURN_IF_ERROR(consume(batch));
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore& store,
@@ -253,6 +271,7 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore&
 }
 
 absl::Status CheckSnapshotUnchanged(const pb::Snapshot& snapshot, ObjectStore& store) {
+  if (snapshot.is_stored()) return absl::OkStatus();
   if (snapshot.has_ids_file()) RETURN_IF_ERROR(CheckFileUnchanged(snapshot.ids_file(), store));
   return ForEachFile(snapshot.files().size(), [&](size_t index) {
     return CheckFileUnchanged(snapshot.files(static_cast<int>(index)).file(), store);
@@ -291,15 +310,12 @@ std::string DescribeRow(const pb::Snapshot& snapshot, uint64_t row) {
 }
 
 void AddRowsToDigest(const InputBatch& batch, pb::MultisetDigest& digest) {
-  for (size_t row = 0; row < batch.ids.size(); ++row) {
-    const std::span<const float> vector = batch.stored_vectors.row(row);
-    const std::string_view bytes(reinterpret_cast<const char*>(vector.data()), vector.size_bytes());
-    AddToDigest(CombineHashes(batch.ids[row], HashBytes(bytes)), digest);
-  }
+  AddRowsToDigest(batch.ids, batch.stored_vectors, digest);
 }
 
 absl::Status ReadSnapshot(const pb::Snapshot& snapshot, Metric metric, ObjectStore& store,
                           absl::FunctionRef<absl::Status(const InputBatch&)> consume) {
+  if (snapshot.is_stored()) return ReadStoredSnapshot(snapshot, metric, store, consume);
   absl::Status status = ReadFiles(snapshot, metric, store, consume);
   // Afterward, so that it covers a change during the read and explains an error that it caused.
   RETURN_IF_ERROR(CheckSnapshotUnchanged(snapshot, store));

@@ -48,7 +48,7 @@ absl::Status RunSpillTask(TaskContext& context);
 absl::StatusOr<StagePlan> PlanPackStage(BuildHistory& history);
 absl::Status RunPackTask(TaskContext& context);
 
-// verify.cc: reads the lists back, and builds the router meanwhile.
+// verify.cc: reads the lists and the stored rows back, and builds the router meanwhile.
 absl::StatusOr<StagePlan> PlanVerifyStage(BuildHistory& history);
 absl::Status RunVerifyTask(TaskContext& context);
 absl::Status RunBuildRouterTask(TaskContext& context);

@@ -4,16 +4,32 @@
 #include "build/planning/stage_builder.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
+#include "build/task/stored_rows.h"
 #include "build/verification/list_audit.h"
 #include "build/verification/multiset_digest.h"
 #include "index/routing/router.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
+namespace {
+
+absl::Status DigestStoredRows(TaskContext& context) {
+  const pb::BuildLayout& layout = context.layout();
+  return context.ReadBlobs(
+      context.blobs().Find(pb::BLOB_VECTORS), [&](const pb::Blob&, const std::string& segment) {
+        const VectorBatch rows = DecodeStoredRows(segment, layout.dimension(),
+                                                  static_cast<ElementType>(layout.element_type()));
+        AddRowsToDigest(rows.ids, rows.vectors, *context.summary().mutable_row_digest());
+        return absl::OkStatus();
+      });
+}
+
+}  // namespace
 
 absl::StatusOr<StagePlan> PlanVerifyStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
   ASSIGN_OR_RETURN(const StageOutput* pack, history.GetOutput(pb::STAGE_PACK));
+  ASSIGN_OR_RETURN(const StageOutput* cluster, history.GetOutput(pb::STAGE_CLUSTER));
   const size_t partition_count = pack->blobs.Find(pb::BLOB_LISTS).size();
   StageBuilder stage(history, pb::STAGE_VERIFY);
   // The longest task starts first.
@@ -25,12 +41,14 @@ absl::StatusOr<StagePlan> PlanVerifyStage(BuildHistory& history) {
     AddBlob(codec, task);
     AddKeyedBlobs(pack->blobs, pb::BLOB_LISTS, task);
     AddKeyedBlobs(pack->blobs, pb::BLOB_GROUP_BLOCKS, task);
+    AddKeyedBlobs(cluster->blobs, pb::BLOB_VECTORS, task);
   });
   return stage.Finish();
 }
 
 absl::Status RunVerifyTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const Codec codec, ReadCodec(context));
+  RETURN_IF_ERROR(DigestStoredRows(context));
   return context.ForEachKey([&](uint32_t partition) -> absl::Status {
     const BlobReader& reader = context.reader();
     const absl::StatusOr<PartitionAudit> audit =

@@ -2,7 +2,8 @@
 //
 //   varint key, varint size, `size` bytes of payload
 //
-// Segments are checksummed and never outlive their build, so a malformed one is a bug.
+// Segments are checksummed, so a malformed one is a bug. Those of vectors are part of the stored
+// format; see docs/format.md.
 #pragma once
 
 #include <cstddef>

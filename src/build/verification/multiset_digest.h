@@ -4,9 +4,12 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
+#include <string_view>
 
 #include "flashvec/internal/manifest.pb.h"
 #include "util/hash.h"
+#include "util/matrix.h"
 
 namespace flashvec {
 
@@ -14,6 +17,16 @@ inline void AddToDigest(uint64_t value, pb::MultisetDigest& digest) {
   digest.set_count(digest.count() + 1);
   digest.set_first_sum(digest.first_sum() + CombineHashes(1, value));
   digest.set_second_sum(digest.second_sum() + CombineHashes(2, value));
+}
+
+// Adds a hash of each row's id and values.
+inline void AddRowsToDigest(std::span<const uint64_t> ids, MatrixView vectors,
+                            pb::MultisetDigest& digest) {
+  for (size_t row = 0; row < ids.size(); ++row) {
+    const std::span<const float> vector = vectors.row(row);
+    const std::string_view bytes(reinterpret_cast<const char*>(vector.data()), vector.size_bytes());
+    AddToDigest(CombineHashes(ids[row], HashBytes(bytes)), digest);
+  }
 }
 
 inline void MergeDigest(const pb::MultisetDigest& part, pb::MultisetDigest& digest) {

@@ -6,6 +6,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "build/task/stored_rows.h"
 #include "build/verification/list_audit.h"
 #include "build/verification/multiset_digest.h"
 #include "index/encoding/codec.h"
@@ -40,6 +41,35 @@ absl::Status AuditPartitions(ObjectStore& store, const pb::VersionManifest& mani
   return absl::OkStatus();
 }
 
+absl::StatusOr<pb::MultisetDigest> DigestStoredFile(ObjectStore& store,
+                                                    const pb::Snapshot& snapshot,
+                                                    const pb::SnapshotFile& file) {
+  pb::MultisetDigest digest;
+  for (const pb::SnapshotRange& range : file.ranges()) {
+    ASSIGN_OR_RETURN(const VectorBatch rows, ReadStoredRows(store, snapshot, file, range));
+    AddRowsToDigest(rows.ids, rows.vectors, digest);
+  }
+  return digest;
+}
+
+absl::Status VerifyStoredRows(ObjectStore& store, const pb::VersionManifest& manifest,
+                              size_t thread_count) {
+  ASSIGN_OR_RETURN(const pb::Snapshot snapshot, ReadVersionSnapshot(store, manifest));
+  std::vector<absl::StatusOr<pb::MultisetDigest>> file_digests(snapshot.files().size());
+  RunInParallel(file_digests.size(), thread_count, [&](size_t index) {
+    file_digests[index] =
+        DigestStoredFile(store, snapshot, snapshot.files(static_cast<int>(index)));
+  });
+  pb::MultisetDigest digest;
+  for (const absl::StatusOr<pb::MultisetDigest>& file_digest : file_digests) {
+    RETURN_IF_ERROR(file_digest.status());
+    MergeDigest(*file_digest, digest);
+  }
+  if (AreDigestsEqual(digest, manifest.stored_rows().row_digest())) return absl::OkStatus();
+  return absl::DataLossError(absl::StrCat("the ", digest.count(), " stored rows are not the ",
+                                          manifest.vector_count(), " rows of the input snapshot"));
+}
+
 }  // namespace
 
 absl::Status ExportPrimaryIds(ObjectStore& store, const pb::VersionManifest& manifest,
@@ -70,6 +100,7 @@ absl::StatusOr<VerificationReport> VerifyVersion(ObjectStore& store,
     return absl::OkStatus();
   }));
   RETURN_IF_ERROR(CheckExactlyOnce(digest, manifest.id_digest()));
+  if (manifest.has_stored_rows()) RETURN_IF_ERROR(VerifyStoredRows(store, manifest, thread_count));
   report.primary_count = digest.count();
   for (const pb::PartitionManifest& partition : manifest.partitions()) {
     report.list_count += partition.list_count();

@@ -29,8 +29,9 @@ struct VerificationReport {
 };
 
 // Repeats the exactly-once proof: reads every object of the version, checks every checksum, and
-// compares the digest of the primary ids with that of the input snapshot. Returns DATA_LOSS naming
-// the first difference. Memory does not grow with the number of vectors, apart from the Router.
+// compares the digests of the primary ids and the stored rows with those of the input. Returns
+// DATA_LOSS naming the first difference. Memory does not grow with the number of vectors, apart
+// from the Router.
 absl::StatusOr<VerificationReport> VerifyVersion(ObjectStore& store,
                                                  const pb::VersionManifest& manifest,
                                                  size_t thread_count);

@@ -120,7 +120,7 @@ absl::StatusOr<CommandResult> RunBuild(const GlobalOptions& global,
 absl::StatusOr<CommandResult> RunRecalibrate(const GlobalOptions& global,
                                              const BuildArguments& arguments) {
   v1::StartBuildRequest request = arguments.request;
-  request.set_recalibrate(true);
+  request.set_recalibrate(!request.rebuild());
   return StartAndFollowBuild(global, std::move(request), arguments.detach);
 }
 
@@ -288,6 +288,12 @@ void AddBuildCommands(CommandLine& command_line) {
   reshard_arguments.request.set_reshard(true);
   AddRecalibrationOptions(reshard, reshard_arguments);
   AddShardOptions(reshard, reshard_arguments.request);
+
+  auto [rebuild, rebuild_arguments] = command_line.AddCommand(
+      "rebuild", "Build the served vectors again, with codes for the present queries",
+      RunRecalibrate);
+  rebuild_arguments.request.set_rebuild(true);
+  AddRecalibrationOptions(rebuild, rebuild_arguments);
 
   auto [attach, attach_arguments] =
       command_line.AddCommand("attach", "Follow a build until it ends", RunAttach);

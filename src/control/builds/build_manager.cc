@@ -56,7 +56,7 @@ bool HasEnded(const BuildRunner& runner) {
 
 bool MustPublishBefore(const pb::BuildRecord& earlier, const pb::BuildRecord& later) {
   // A recalibration can replace only its base version, so it is exempt from the order.
-  if (earlier.has_base_manifest() || later.has_base_manifest()) return false;
+  if (earlier.base_version() != 0 || later.base_version() != 0) return false;
   return earlier.should_publish() && later.should_publish() &&
          earlier.info().index() == later.info().index() &&
          earlier.info().model_tag() == later.info().model_tag();
@@ -111,8 +111,7 @@ absl::StatusOr<v1::BuildInfo> BuildManager::StartBuild(const v1::StartBuildReque
 }
 
 absl::StatusOr<v1::BuildInfo> BuildManager::StartBuildWithQueries(
-    const v1::StartBuildRequest& request, const pb::LiveQueries& live_queries,
-    uint64_t rebuilt_version) {
+    const v1::StartBuildRequest& request, const pb::LiveQueries& live_queries) {
   RETURN_IF_ERROR(ValidateRequest(request));
   const auto is_same_request = [&](const pb::BuildRecord& record) {
     return !request.request_id().empty() && record.request_id() == request.request_id() &&
@@ -124,18 +123,17 @@ absl::StatusOr<v1::BuildInfo> BuildManager::StartBuildWithQueries(
     ASSIGN_OR_RETURN(const std::vector<StoredBuild> builds, catalog_.ListBuilds(request.index()));
     const auto previous = std::ranges::find_if(builds, is_same_request, &StoredBuild::record);
     if (previous != builds.end()) return previous->record.info();
-    ASSIGN_OR_RETURN(runner, CreateBuild(request, live_queries, rebuilt_version));
+    ASSIGN_OR_RETURN(runner, CreateBuild(request, live_queries));
   }
   lock.unlock();
   return RequireSaved(runner->build().WaitUntilSaved(kSaveTimeout));
 }
 
 absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
-    v1::StartBuildRequest request, const pb::LiveQueries& live_queries, uint64_t rebuilt_version) {
+    v1::StartBuildRequest request, const pb::LiveQueries& live_queries) {
   pb::BuildRecord record;
   record.set_request_id(request.request_id());
   record.set_should_publish(!request.no_publish());
-  record.set_rebuilt_version(rebuilt_version);
   v1::BuildInfo& info = *record.mutable_info();
   info.set_index(request.index());
   info.set_model_tag(request.model_tag());
@@ -145,7 +143,7 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
   record.set_shard_count(request.shard_count() != 0 ? request.shard_count() : sizes.shard_count);
   record.set_max_overlapping_bytes(sizes.max_overlapping_bytes);
   record.set_max_extra_thread_count(dispatcher_.GetMaxThreadCount() - 1);
-  if (request.recalibrate()) {
+  if (request.recalibrate() || request.rebuild()) {
     RETURN_IF_ERROR(SelectBaseVersion(request, record));
   } else if (!request.no_publish() && !request.allow_shrink()) {
     ASSIGN_OR_RETURN(const uint64_t min_vector_count,
@@ -164,6 +162,7 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
                      WriteObject(context_.store, record.object_prefix() + "/live-queries",
                                  live_queries.SerializeAsString()));
   }
+  RETURN_IF_ERROR(CopyDenylist(record));
   return AddRunner({std::move(record)}, std::move(request));
 }
 
@@ -172,14 +171,32 @@ absl::Status BuildManager::SelectBaseVersion(v1::StartBuildRequest& request,
   ASSIGN_OR_RETURN(const std::optional<pb::ObjectRef> base_ref,
                    fleet_->FindServedManifest(request.index(), request.model_tag()));
   if (!base_ref) {
-    return absl::FailedPreconditionError(
-        absl::StrFormat("index %s serves no version with model_tag '%s' to %s", request.index(),
-                        request.model_tag(), request.reshard() ? "reshard" : "recalibrate"));
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "index %s serves no version with model_tag '%s'", request.index(), request.model_tag()));
   }
   ASSIGN_OR_RETURN(const pb::VersionManifest base, ReadManifest(context_.store, *base_ref));
   InheritSettings(base, request);
   *record.mutable_base_manifest() = *base_ref;
-  record.set_base_version(base.version());
+  if (request.recalibrate()) {
+    record.set_base_version(base.version());
+    return absl::OkStatus();
+  }
+  ASSIGN_OR_RETURN(const v1::IndexInfo index, fleet_->GetIndex(request.index()));
+  const auto served =
+      std::ranges::find(index.versions(), base.version(), &v1::VersionInfo::version);
+  if (served == index.versions().end()) return absl::UnavailableError("the served version changed");
+  record.set_rebuilt_version(served->summary().build_version());
+  return absl::OkStatus();
+}
+
+// The catalog deletes a revision of the denylist two updates later.
+absl::Status BuildManager::CopyDenylist(pb::BuildRecord& record) {
+  ASSIGN_OR_RETURN(const DenylistRevision current, fleet_->GetDenylist(record.info().index()));
+  if (current.ref.size() == 0) return absl::OkStatus();
+  const absl::StatusOr<std::string> bytes = ReadObjectRef(context_.store, current.ref);
+  if (!bytes.ok()) return absl::UnavailableError(bytes.status().message());
+  ASSIGN_OR_RETURN(*record.mutable_denylist(),
+                   WriteObject(context_.store, record.object_prefix() + "/denylist", *bytes));
   return absl::OkStatus();
 }
 

@@ -35,11 +35,9 @@ class BuildManager {
 
   TaskDispatcher& dispatcher() { return dispatcher_; }
 
-  // Starts a build that, without `request.queries_file`, calibrates on `live_queries`. For
-  // `rebuilt_version`, see VersionOrigin.
+  // Starts a build that, without `request.queries_file`, calibrates on `live_queries`.
   absl::StatusOr<v1::BuildInfo> StartBuildWithQueries(const v1::StartBuildRequest& request,
-                                                      const pb::LiveQueries& live_queries,
-                                                      uint64_t rebuilt_version = 0);
+                                                      const pb::LiveQueries& live_queries);
 
   // The methods of BuildService; see proto/flashvec/v1/build_service.proto.
   absl::StatusOr<v1::BuildInfo> StartBuild(const v1::StartBuildRequest& request);
@@ -57,9 +55,9 @@ class BuildManager {
                std::shared_ptr<LiveTraffic> traffic);
 
   absl::StatusOr<RunnerPointer> CreateBuild(v1::StartBuildRequest request,
-                                            const pb::LiveQueries& live_queries,
-                                            uint64_t rebuilt_version);
+                                            const pb::LiveQueries& live_queries);
   absl::Status SelectBaseVersion(v1::StartBuildRequest& request, pb::BuildRecord& record);
+  absl::Status CopyDenylist(pb::BuildRecord& record);
   absl::StatusOr<RunnerPointer> AddRunner(StoredBuild build,
                                           std::optional<v1::StartBuildRequest> request);
   // Returns null if no runner's initial record matches.

@@ -105,8 +105,9 @@ absl::Status BuildRunner::CheckBaseIsRetained() {
   if (std::ranges::count(manifests, initial_record_.base_manifest().key(), &pb::ObjectRef::key)) {
     return absl::OkStatus();
   }
-  return absl::FailedPreconditionError(absl::StrFormat(
-      "version %d, whose lists this build uses, has expired", initial_record_.base_version()));
+  return absl::FailedPreconditionError(
+      absl::StrFormat("version %d, whose objects this build uses, has expired",
+                      std::max(initial_record_.base_version(), initial_record_.rebuilt_version())));
 }
 
 absl::Status BuildRunner::WaitForPredecessors() {

@@ -5,6 +5,28 @@
 #include "build/planner.h"
 
 namespace flashvec {
+namespace {
+
+void InheritBuildOptions(const pb::VersionManifest& base, v1::StartBuildRequest& request) {
+  if (!base.has_stored_rows()) {
+    // Formats 1 and 2 do not record their options.
+    request.set_use_raw_encoding(base.codec().encoding() == pb::ENCODING_RAW);
+    return;
+  }
+  const pb::BuildOptions& options = base.build_options();
+  request.set_use_raw_encoding(options.encoding() == pb::ENCODING_RAW);
+  request.set_copies(options.copies());
+  request.set_list_bytes(options.list_bytes());
+  request.set_bits_per_dimension(options.bits_per_dimension());
+  request.set_partition_vector_count(options.partition_vector_count());
+  request.set_shard_count(base.shards().size());
+  request.set_shard_overlap(options.shard_overlap());
+  if (options.has_home_skipped_share()) {
+    request.set_home_skipped_share(options.home_skipped_share());
+  }
+}
+
+}  // namespace
 
 absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& request,
                                               const pb::BuildRecord& record) {
@@ -15,7 +37,11 @@ absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& reque
   spec.set_max_overlapping_bytes(record.max_overlapping_bytes());
   spec.set_min_vector_count(record.min_vector_count());
   spec.set_max_extra_thread_count(record.max_extra_thread_count());
-  if (record.has_base_manifest()) *spec.mutable_base_manifest() = record.base_manifest();
+  if (record.has_base_manifest()) {
+    *(request.recalibrate() ? spec.mutable_base_manifest() : spec.mutable_rebuilt_manifest()) =
+        record.base_manifest();
+  }
+  if (record.has_denylist()) *spec.mutable_denylist() = record.denylist();
   if (record.has_live_queries()) *spec.mutable_live_queries() = record.live_queries();
 
   spec.set_index(request.index());
@@ -55,6 +81,10 @@ void InheritSettings(const pb::VersionManifest& base, v1::StartBuildRequest& req
   request.set_recall_quantile(base.promise().quantile());
   request.set_min_k(base.promise().min_k());
   request.set_max_k(base.promise().max_k());
+  if (request.worker_memory_bytes() == 0) {
+    request.set_worker_memory_bytes(base.build_options().worker_memory_bytes());
+  }
+  if (!request.recalibrate()) InheritBuildOptions(base, request);
 }
 
 }  // namespace flashvec

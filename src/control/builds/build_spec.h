@@ -12,7 +12,7 @@ namespace flashvec {
 absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& request,
                                               const pb::BuildRecord& record);
 
-// Overwrites the fields that a recalibration takes from the version that it recalibrates.
+// Overwrites the fields that a recalibration or a rebuild takes from its base version.
 void InheritSettings(const pb::VersionManifest& base, v1::StartBuildRequest& request);
 
 }  // namespace flashvec

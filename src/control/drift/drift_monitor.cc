@@ -145,15 +145,14 @@ absl::Status DriftMonitor::FollowStartedBuild(const std::string& index,
   ASSIGN_OR_RETURN(v1::StartBuildRequest request, builds_.GetBuildSettings(MakeBuildRequest(
                                                       index, version.summary().build_version())));
   if (!unfinished.empty() || request.bits_per_dimension() > 0) return absl::OkStatus();
+  request.set_rebuild(true);
   request.clear_request_id();
   request.clear_queries_file();
   request.clear_no_publish();
   ASSIGN_OR_RETURN(const pb::LiveQueries queries,
                    traffic_.FetchQueries(index, model_tag, Clock::now() - *state.detection_time));
   if (CountLiveQueries(queries) < kMinCalibrationQueryCount) return absl::OkStatus();
-  ASSIGN_OR_RETURN(
-      const v1::BuildInfo build,
-      builds_.StartBuildWithQueries(request, queries, version.summary().build_version()));
+  ASSIGN_OR_RETURN(const v1::BuildInfo build, builds_.StartBuildWithQueries(request, queries));
   state.build_version = build.version();
   state.is_rebuild = true;
   spdlog::warn(

@@ -93,6 +93,13 @@ class EtcdFleetManager final : public FleetManager {
     return GetManifestRef(record->versions().at(version));
   }
 
+  absl::StatusOr<DenylistRevision> GetDenylist(std::string_view index) override {
+    RETURN_IF_ERROR(backup_.WaitForRestore());
+    ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
+    ASSIGN_OR_RETURN(const pb::IndexRecord* record, GetExistingIndex(catalog, index));
+    return DenylistRevision{record->denylist_revision(), record->denylist()};
+  }
+
   absl::Status RegisterVersion(const pb::ObjectRef& manifest_ref, VersionOrigin origin) override {
     RETURN_IF_ERROR(backup_.WaitForRestore());
     ASSIGN_OR_RETURN(const pb::VersionManifest manifest, ReadManifest(store_, manifest_ref));

@@ -28,6 +28,12 @@ struct VersionOrigin {
   uint64_t rebuilt_version = 0;
 };
 
+struct DenylistRevision {
+  uint64_t revision = 0;
+  // For Denylist::Read. The object is deleted two revisions later.
+  pb::ObjectRef ref;
+};
+
 // Exists for one term of leadership. Thread-safe. Any method returns UNAVAILABLE if etcd or the
 // store is unreachable or the term has ended, and may then be repeated, also on the next leader.
 // It owns the etcd keys under "serving/" and "load/", and the objects under "catalog/".
@@ -59,6 +65,8 @@ class FleetManager {
   // The manifest of the current version with exactly this tag, or nullopt if there is none.
   virtual absl::StatusOr<std::optional<pb::ObjectRef>> FindServedManifest(
       std::string_view index, std::string_view model_tag) = 0;
+
+  virtual absl::StatusOr<DenylistRevision> GetDenylist(std::string_view index) = 0;
 
   // Records a finished version, whose index and number are in its manifest, as stored.
   virtual absl::Status RegisterVersion(const pb::ObjectRef& manifest_ref, VersionOrigin origin) = 0;

@@ -91,6 +91,11 @@ std::vector<std::string> ListVersionKeys(const pb::VersionManifest& manifest) {
     keys.insert(partition.lists().key());
     keys.insert(partition.group_blocks().key());
   }
+  if (manifest.has_stored_rows()) {
+    const pb::StoredRows& rows = manifest.stored_rows();
+    keys.insert(rows.snapshot().key());
+    keys.insert(rows.object_keys().begin(), rows.object_keys().end());
+  }
   return {keys.begin(), keys.end()};
 }
 
