@@ -11,6 +11,9 @@ namespace {
 constexpr uint64_t kMaxErrorCount = 8;
 constexpr std::chrono::minutes kErrorWindow(1);
 
+// After a pause of the process, a transfer is overdue until its thread runs again.
+constexpr uint64_t kMaxOverdueSampleCount = 4;
+
 // A latency window lasts until it has this duration and the median drive has completed a read. It
 // cannot wait for many reads: while a StallDetector avoids the drives, they get a few per second.
 constexpr std::chrono::milliseconds kMinLatencyWindow(500);
@@ -81,6 +84,7 @@ bool DriveMonitor::AddSample(std::span<const DriveStatistics> statistics, TimePo
     }
   };
   exclude_drives(FindDrivesWithErrors(statistics, now), "repeated I/O errors");
+  exclude_drives(FindHungDrives(statistics), "a read or write does not complete");
   exclude_drives(FindSlowDrives(statistics, now), "it is much slower than the other drives");
   return GetFailedDrives() != old_failed_drives;
 }
@@ -106,6 +110,20 @@ std::vector<uint32_t> DriveMonitor::FindDrivesWithErrors(
   }
   if (is_window_over) error_window_start_ = now;
   // A fault common to all drives takes some of them past the limit a little before the others.
+  if (affected_count > drives_.size() / 3) return {};
+  return suspects;
+}
+
+// FindSlowDrives cannot find these: no drive is read while a StallDetector sees their transfers.
+std::vector<uint32_t> DriveMonitor::FindHungDrives(std::span<const DriveStatistics> statistics) {
+  std::vector<uint32_t> suspects;
+  size_t affected_count = 0;
+  for (uint32_t drive = 0; drive < drives_.size(); ++drive) {
+    uint64_t& sample_count = drives_[drive].overdue_sample_count;
+    sample_count = statistics[drive].overdue_transfer_count > 0 ? sample_count + 1 : 0;
+    if (sample_count > 0) ++affected_count;
+    if (sample_count >= kMaxOverdueSampleCount) suspects.push_back(drive);
+  }
   if (affected_count > drives_.size() / 3) return {};
   return suspects;
 }

@@ -32,11 +32,14 @@ class DriveMonitor {
     DriveStatistics statistics;
     // Weighted, and consecutive among the windows in which the drive had a request.
     double slow_window_count = 0;
+    // Consecutive samples with an overdue transfer.
+    uint64_t overdue_sample_count = 0;
     std::optional<TimePoint> failure_time;
   };
 
   std::vector<uint32_t> FindDrivesWithErrors(std::span<const DriveStatistics> statistics,
                                              TimePoint now);
+  std::vector<uint32_t> FindHungDrives(std::span<const DriveStatistics> statistics);
   std::vector<uint32_t> FindSlowDrives(std::span<const DriveStatistics> statistics, TimePoint now);
 
   std::vector<DriveHealth> drives_;

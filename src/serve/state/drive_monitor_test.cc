@@ -2,6 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include "storage/drives/drive_reader.h"
+#include "storage/testing/test_drives.h"
+#include "util/testing/wait_until.h"
+
 namespace flashvec {
 namespace {
 
@@ -116,6 +120,47 @@ TEST_F(DriveMonitorTest, KeepsAllDrivesWhenMostMisbehave) {
   AddSamples(1, 12, {.error_count = 1});
   AddSamples(1, 2, {.error_count = 10});
   EXPECT_THAT(monitor_.GetFailedDrives(), IsEmpty());
+}
+
+TEST_F(DriveMonitorTest, ExcludesAHungDriveOfAnIdleArrayWhileItsTransferIsOverdue) {
+  other_activity_.read_count = 0;
+  statistics_[5].overdue_transfer_count = 1;
+  AddSamples(1, 0, {});
+  EXPECT_THAT(monitor_.GetFailedDrives(), IsEmpty());
+  AddSamples(3, 0, {});
+  EXPECT_THAT(monitor_.GetFailedDrives(), ElementsAre(5));
+  AddSamples(30 * 60, 0, {});
+  EXPECT_THAT(monitor_.GetFailedDrives(), ElementsAre(5));
+  statistics_[5].overdue_transfer_count = 0;
+  AddSamples(30 * 60, 0, {});
+  EXPECT_THAT(monitor_.GetFailedDrives(), IsEmpty());
+}
+
+TEST_F(DriveMonitorTest, ReadThatNeverReturnsExcludesItsDriveAndStopsStallingTheReader) {
+  TestDrives drives(3, kDrivePageBytes);
+  drives.array().SetExtraLatency(1, std::chrono::hours(1));
+  asio::io_context context;
+  const auto reader = DriveReader::Create(context, drives.array(), {}).value();
+  const DriveLocation location{.drive = 1};
+  const DriveReader::BatchId batch_id = reader
+                                            ->Submit({{&location, 1},
+                                                      kDrivePageBytes,
+                                                      TimePoint::max(),
+                                                      [](auto&&...) {},
+                                                      [](auto&&...) {}})
+                                            .value();
+  ASSERT_TRUE(WaitUntil([&] {
+    context.run_one();
+    return monitor_.AddSample(drives.array().GetStatistics(), Clock::now());
+  }));
+  EXPECT_THAT(monitor_.GetFailedDrives(), ElementsAre(1));
+  EXPECT_GT(reader->GetOldestReadAge(), Duration::zero());
+
+  reader->Cancel(batch_id);
+  EXPECT_TRUE(WaitUntil([&] {
+    context.run_one();
+    return reader->GetOldestReadAge() == Duration::zero();
+  }));
 }
 
 }  // namespace

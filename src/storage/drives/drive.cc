@@ -14,6 +14,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "util/status.h"
+#include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
@@ -49,10 +50,20 @@ absl::StatusOr<uint64_t> PrepareCapacity(int descriptor, const DriveArrayOptions
   return capacity;
 }
 
+// The exclusive open is not kept, because it could outlast a crashed process; see below.
+absl::Status CheckDeviceIsUnused(const std::filesystem::path& path) {
+  const FileDescriptor device(::open(path.c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));
+  if (device.get() >= 0 || errno != EBUSY) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      "the device or one of its partitions is in use: mounted, swap, or part of a RAID or LVM "
+      "volume");
+}
+
 absl::StatusOr<FileDescriptor> OpenExclusively(const std::filesystem::path& path) {
-  // If this fails, so does open.
+  // If these fail, so does open.
   std::error_code ignored;
   std::filesystem::create_directories(path.parent_path(), ignored);
+  if (std::filesystem::is_block_file(path, ignored)) RETURN_IF_ERROR(CheckDeviceIsUnused(path));
   FileDescriptor file(
       ::open(path.c_str(), O_RDWR | O_CREAT | O_DIRECT | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (file.get() < 0) return absl::ErrnoToStatus(errno, "cannot open for direct I/O");
@@ -83,13 +94,25 @@ Drive::Drive(std::filesystem::path path, FileDescriptor file, uint64_t capacity_
       limiter_(options.profile),
       background_limiter_({.bytes_per_second = options.background_bytes_per_second}) {}
 
+int64_t Drive::RunBlockingTransfer(absl::FunctionRef<int64_t()> system_call) {
+  std::unique_lock lock(mutex_);
+  const auto start_time = blocking_transfer_start_times_.insert(Clock::now());
+  lock.unlock();
+  int64_t result = system_call();
+  if (result < 0) result = -errno;
+  lock.lock();
+  blocking_transfer_start_times_.erase(start_time);
+  return result;
+}
+
 absl::Status Drive::Write(uint64_t offset, std::span<const char> buffer) {
   // After a short write, the next one reports the cause.
   while (!buffer.empty()) {
-    const ssize_t result =
-        ::pwrite(descriptor(), buffer.data(), buffer.size(), static_cast<off_t>(offset));
+    const int64_t result = RunBlockingTransfer([&] {
+      return ::pwrite(descriptor(), buffer.data(), buffer.size(), static_cast<off_t>(offset));
+    });
     if (result <= 0) {
-      const int error_number = result < 0 ? errno : EIO;
+      const int error_number = result < 0 ? static_cast<int>(-result) : EIO;
       // A full file system under a sparse file is not a fault of the drive.
       if (error_number != ENOSPC && error_number != EDQUOT) AddStatistics({.error_count = 1});
       return absl::ErrnoToStatus(error_number, absl::StrCat("drive ", path_.string(),
@@ -103,8 +126,9 @@ absl::Status Drive::Write(uint64_t offset, std::span<const char> buffer) {
 }
 
 absl::Status Drive::Read(uint64_t offset, std::span<char> buffer) {
-  ssize_t result = ::pread(descriptor(), buffer.data(), buffer.size(), static_cast<off_t>(offset));
-  if (result < 0) result = -errno;
+  const int64_t result = RunBlockingTransfer([&] {
+    return ::pread(descriptor(), buffer.data(), buffer.size(), static_cast<off_t>(offset));
+  });
   const bool is_complete = std::cmp_equal(result, buffer.size());
   AddStatistics({.background_bytes_read = static_cast<uint64_t>(std::max<ssize_t>(result, 0)),
                  .error_count = is_complete ? 0U : 1U});
@@ -129,6 +153,7 @@ void Drive::AddStatistics(const DriveStatistics& increase) {
   statistics_.error_count += increase.error_count;
   statistics_.busy_time += increase.busy_time;
   statistics_.total_read_latency += increase.total_read_latency;
+  statistics_.overdue_transfer_count += increase.overdue_transfer_count;
 }
 
 void Drive::AddBusyInterval(TimePoint start, TimePoint end) {
@@ -140,7 +165,11 @@ void Drive::AddBusyInterval(TimePoint start, TimePoint end) {
 
 DriveStatistics Drive::GetStatistics() const {
   const std::lock_guard lock(mutex_);
-  return statistics_;
+  DriveStatistics statistics = statistics_;
+  statistics.overdue_transfer_count +=
+      std::distance(blocking_transfer_start_times_.begin(),
+                    blocking_transfer_start_times_.upper_bound(Clock::now() - kTransferTimeout));
+  return statistics;
 }
 
 }  // namespace flashvec

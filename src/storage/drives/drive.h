@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <span>
 
 #include <absl/status/statusor.h>
@@ -59,6 +60,9 @@ class Drive {
   Drive(std::filesystem::path path, FileDescriptor file, uint64_t capacity_bytes,
         const DriveArrayOptions& options);
 
+  // Runs `system_call`, and returns its byte count or its negated errno.
+  int64_t RunBlockingTransfer(absl::FunctionRef<int64_t()> system_call);
+
   const std::filesystem::path path_;
   const FileDescriptor file_;
   const uint64_t capacity_bytes_;
@@ -69,6 +73,7 @@ class Drive {
   mutable std::mutex mutex_;
   DriveStatistics statistics_;
   TimePoint last_busy_time_;
+  std::multiset<TimePoint> blocking_transfer_start_times_;
 };
 
 }  // namespace flashvec

@@ -35,6 +35,9 @@ struct DriveArrayOptions {
   double background_bytes_per_second = 4e6;
 };
 
+// A transfer cannot be cancelled, so after this long it is only reported.
+inline constexpr Duration kTransferTimeout = std::chrono::seconds(2);
+
 // Totals since the array was opened. Bytes are those that the kernel transferred.
 struct DriveStatistics {
   // Reads by queries.
@@ -51,13 +54,16 @@ struct DriveStatistics {
   Duration busy_time{0};
   // The sum over `read_count` of the time from submission to delivery.
   Duration total_read_latency{0};
+  // Not a total: the reads and writes that are in flight now and older than kTransferTimeout.
+  int64_t overdue_transfer_count = 0;
 };
 
 // Thread-safe.
 class DriveArray {
  public:
   // Opens every drive for direct I/O and locks it against other processes. Returns
-  // RESOURCE_EXHAUSTED if the file system lacks the space.
+  // RESOURCE_EXHAUSTED if the file system lacks the space, and FAILED_PRECONDITION for a block
+  // device that is mounted or otherwise in use.
   static absl::StatusOr<std::unique_ptr<DriveArray>> Open(const DriveArrayOptions& options);
 
   ~DriveArray();

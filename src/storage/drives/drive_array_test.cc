@@ -1,5 +1,9 @@
 #include "storage/drives/drive_array.h"
 
+#include <fcntl.h>
+#include <linux/loop.h>
+#include <sys/ioctl.h>
+
 #include <algorithm>
 #include <filesystem>
 #include <string>
@@ -8,6 +12,7 @@
 
 #include "storage/drives/extent_allocator.h"
 #include "storage/testing/test_drives.h"
+#include "util/file_descriptor.h"
 #include "util/testing/status_assertions.h"
 
 namespace flashvec {
@@ -83,6 +88,25 @@ TEST(DriveArrayTest, WritesArePacedWhileQueriesAreActive) {
                                        std::string(kCapacity, 'x')));
   EXPECT_GE(ToSeconds(Clock::now() - start),
             0.9 * kCapacity / drives.options().background_bytes_per_second);
+}
+
+// A mount claims its device in the same way as O_EXCL.
+TEST(DriveArrayTest, RefusesABlockDeviceThatIsInUse) {
+  const TestDrives files(1, kCapacity);
+  const FileDescriptor backing_file(::open(files.options().paths[0].c_str(), O_RDWR | O_CLOEXEC));
+  const FileDescriptor control(::open("/dev/loop-control", O_RDWR | O_CLOEXEC));
+  const std::string path = "/dev/loop" + std::to_string(::ioctl(control.get(), LOOP_CTL_GET_FREE));
+  const FileDescriptor device(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+  const loop_config config{.fd = static_cast<uint32_t>(backing_file.get()),
+                           .info = {.lo_flags = LO_FLAGS_AUTOCLEAR}};
+  if (::ioctl(device.get(), LOOP_CONFIGURE, &config) != 0) {
+    GTEST_SKIP() << "this process cannot create a loop device";
+  }
+  EXPECT_OK(DriveArray::Open({.paths = {path}}).status());
+  const FileDescriptor claim(::open(path.c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));
+  ASSERT_GE(claim.get(), 0);
+  EXPECT_THAT(DriveArray::Open({.paths = {path}}),
+              IsError(absl::StatusCode::kFailedPrecondition, "mounted"));
 }
 
 }  // namespace

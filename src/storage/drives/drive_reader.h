@@ -94,7 +94,8 @@ class DriveReader {
   void Cancel(BatchId id);
 
   // How long the oldest transfer that was incomplete at the latest poll had been issued by then,
-  // also if its batch was cancelled. Zero if there was none.
+  // also if its batch was cancelled. Zero if there was none. After kTransferTimeout, a transfer
+  // counts only while a batch waits for it or for its drive.
   Duration GetOldestReadAge() const;
 
  private:

@@ -185,9 +185,7 @@ std::optional<TimePoint> ReadScheduler::Poll(TimePoint now) {
   oldest_read_age_ = Duration::zero();
   for (uint32_t drive = 0; drive < queues_.size(); ++drive) {
     CollectFinishedTransfers(drive, now);
-    if (const std::vector<Transfer*>& issued = queues_[drive].issued; !issued.empty()) {
-      oldest_read_age_ = std::max(oldest_read_age_, now - issued.front()->issue_time);
-    }
+    oldest_read_age_ = std::max(oldest_read_age_, CheckTransferAges(drive, now));
   }
   if (limit == IssueLimit::kBuffers && !finished_transfers_.empty()) limit = IssueLimit::kRoundSize;
   for (size_t i = 0; i < finished_transfers_.size(); ++i) {
@@ -305,6 +303,7 @@ void ReadScheduler::CollectFinishedTransfers(uint32_t drive, TimePoint now) {
       continue;
     }
     ++increase.read_count;
+    increase.overdue_transfer_count -= transfer.is_overdue;
     increase.bytes_read += std::max(*transfer.result, 0);
     increase.error_count += *transfer.result == std::ssize(transfer.buffer) ? 0 : 1;
     increase.busy_time += drives_.profile().GetServiceTime(transfer.buffer.size());
@@ -320,6 +319,20 @@ void ReadScheduler::CollectFinishedTransfers(uint32_t drive, TimePoint now) {
   if (increase.busy_time == Duration::zero()) {
     drives_.GetDrive(drive).AddBusyInterval(first_issue_time, now);
   }
+}
+
+Duration ReadScheduler::CheckTransferAges(uint32_t drive, TimePoint now) {
+  const DriveQueue& queue = queues_[drive];
+  Duration max_age{0};
+  for (Transfer* transfer : queue.issued) {
+    const Duration age = now - transfer->issue_time;
+    if (age < kTransferTimeout) return std::max(max_age, age);
+    if (!std::exchange(transfer->is_overdue, true)) {
+      drives_.GetDrive(drive).AddStatistics({.overdue_transfer_count = 1});
+    }
+    if (queue.waiting_count > 0 || !transfer->batch->is_finished) max_age = std::max(max_age, age);
+  }
+  return max_age;
 }
 
 void ReadScheduler::DeliverTransfer(Transfer& transfer, const Transfer* next) {

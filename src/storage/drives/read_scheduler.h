@@ -99,6 +99,8 @@ class ReadScheduler {
     uint32_t drive = 0;
     // Set when the kernel completes it: the bytes read, or a negated errno.
     std::optional<int32_t> result;
+    // Whether it counts toward DriveStatistics::overdue_transfer_count.
+    bool is_overdue = false;
   };
 
   struct DriveQueue {
@@ -134,6 +136,9 @@ class ReadScheduler {
   IssueLimit IssueTransfer(const std::shared_ptr<Batch>& batch, uint32_t drive, TimePoint now);
   // Moves the finished transfers of `drive` to `finished_transfers_`, and counts them.
   void CollectFinishedTransfers(uint32_t drive, TimePoint now);
+  // Reports the transfers of `drive` that have become overdue. Returns the age of the oldest that
+  // can still delay a query, so that a hung drive stops counting once it is out of service.
+  Duration CheckTransferAges(uint32_t drive, TimePoint now);
   // `next` is the transfer that will be delivered next, or null.
   void DeliverTransfer(Transfer& transfer, const Transfer* next);
   void DeliverBlock(Batch& batch, Block& block, const absl::StatusOr<std::string_view>& data,
