@@ -5,6 +5,7 @@ import shutil
 import urllib.error
 import urllib.request
 
+import grpc
 import pytest
 
 from harness import REPOSITORY, generate_dataset, wait_until
@@ -91,7 +92,8 @@ def test_alerts_dashboard_and_manual_match_the_exported_metrics(cluster, dataset
         names = re.findall(r"flashvec_\w+", text)
         return {re.sub(r"_(bucket|sum|count)$", "", name) for name in names}
 
-    series = wait_until(scrape_after_audit)
+    # Only a process with TLS has the last one; see test_security.py.
+    series = wait_until(scrape_after_audit) + "\nflashvec_certificate_expiry_timestamp_seconds"
     for path in ("deploy/prometheus/alerts.yml", "deploy/grafana/dashboard.json"):
         assert list_names((REPOSITORY / path).read_text()) <= list_names(series)
     # The alert on missed deadlines selects this bucket by its text.
@@ -101,6 +103,18 @@ def test_alerts_dashboard_and_manual_match_the_exported_metrics(cluster, dataset
     assert [
         event for event in re.findall(r'event="(\w+)"', series) if f"`{event}`" not in manual
     ] == []
+
+
+def test_every_status_code_is_selected_by_an_alert():
+    rules = (REPOSITORY / "deploy/prometheus/alerts.yml").read_text()
+    matchers = re.findall(r'flashvec_queries_total\{code([=!])~"(.*?)"', rules)
+
+    def is_selected(code):
+        return any(
+            bool(re.fullmatch(pattern, code)) == (operator == "=") for operator, pattern in matchers
+        )
+
+    assert [code.name for code in grpc.StatusCode if not is_selected(code.name)] == []
 
 
 @pytest.mark.parametrize(

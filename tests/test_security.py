@@ -2,6 +2,8 @@
 
 import contextlib
 import http.client
+import resource
+import signal
 import socket
 import ssl
 import struct
@@ -67,7 +69,8 @@ def connect_socket(address, tls_context=None):
 
 def open_grpc_channel(secured, address):
     credentials = grpc.ssl_channel_credentials(secured.certificate_path.read_bytes())
-    return grpc.secure_channel(address, credentials, [("grpc.enable_http_proxy", 0)])
+    options = [("grpc.enable_http_proxy", 0), ("grpc.use_local_subchannel_pool", 1)]
+    return grpc.secure_channel(address, credentials, options)
 
 
 def call_grpc(channel, method, token, request=b"", **options):
@@ -246,6 +249,89 @@ def test_oversized_requests_are_refused_in_bounded_memory(secured):
     with pytest.raises(flashvec.InvalidArgumentError):
         client.search("items", query, k=2**32 - 1, timeout=TIMEOUT_SECONDS)
     assert len(client.search("items", query, k=10, timeout=TIMEOUT_SECONDS).ids) == 10
+
+
+def test_grpc_calls_succeed_with_thousands_of_tls_clients(secured):
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    address = secured.node["grpc_address"]
+    with contextlib.ExitStack() as channels:
+        # More than fit into a fixed quota of 128 MiB.
+        for _ in range(2500):
+            channel = channels.enter_context(open_grpc_channel(secured, address))
+            assert call_grpc(channel, "/grpc.health.v1.Health/Check", None) == grpc.StatusCode.OK
+
+
+@pytest.mark.parametrize("process", ["node", "controller"])
+def test_metrics_have_the_expiry_times_of_the_certificates(secured, process):
+    end_date = run_command("openssl", "x509", "-enddate", "-noout", "-in", secured.certificate_path)
+    expected_time = ssl.cert_time_to_seconds(end_date.stdout.strip().removeprefix("notAfter="))
+    address = getattr(secured, process)["http_address"]
+    connection = http.client.HTTPSConnection(address, context=secured.tls_context)
+    with contextlib.closing(connection):
+        connection.request(
+            "GET", "/metrics", headers={"Authorization": f"Bearer {TOKENS['query']}"}
+        )
+        lines = connection.getresponse().read().decode().splitlines()
+    metrics = dict(line.rsplit(" ", 1) for line in lines)
+    for file in ("tls_ca_file", "tls_certificate_file"):
+        series = f'flashvec_certificate_expiry_timestamp_seconds{{file="{file}"}}'
+        assert float(metrics[series]) == expected_time
+
+
+def test_expired_certificate_is_named_in_the_log(secured, tmp_path):
+    path = tmp_path / "expired.pem"
+    validity = ["-not_before", "20200101000000Z", "-not_after", "20200102000000Z"]
+    files = ["-key", secured.key_path, "-out", path]
+    run_command("openssl", "req", "-x509", "-subj", "/CN=flashvec", *validity, *files)
+    controller = secured.cluster.spawn("controller", f"--set=security.tls_certificate_file={path}")
+    line = next(line for line in controller.stderr if "is not the leader" in line)
+    assert "tls_certificate_file expired at 2020-01-02" in line
+
+
+def test_tokens_rotate_with_one_restart_at_a_time(start_cluster, secured):
+    new_tokens = {role: f"new-{token}" for role, token in TOKENS.items()}
+    settings = {f"security.{role}_token": token for role, token in TOKENS.items()}
+    # With one replica, a search needs a call between the nodes.
+    cluster = start_cluster(nodes=2, workers=1, settings=settings | {"controller.replicas": 1})
+    cluster.build("items", secured.dataset.base_path, k_range="1000:1000")
+    paths = {
+        name: cluster.directory / name / "config.toml" for name in ("controller0", "node0", "node1")
+    }
+    original_configs = {name: path.read_text() for name, path in paths.items()}
+
+    def run_search(tokens):
+        query = {"queries": secured.dataset.query_path, "k": 1000, "limit": 20}
+        options = {
+            "front_end": "grpc",
+            "timeout_ms": 60_000,
+            "output": cluster.directory / "a.jsonl",
+        }
+        setting = f"--set=security.query_token={tokens['query']}"
+        return cluster.run("search", "items", setting, check=False, **query, **options)
+
+    for own_tokens, accepted_tokens, client_tokens in [
+        (TOKENS, new_tokens, TOKENS),
+        (new_tokens, TOKENS, TOKENS),
+        (new_tokens, new_tokens, new_tokens),
+    ]:
+        section = "\n[security]\n" + "".join(
+            f'{role}_token = "{own_tokens[role]}"\n'
+            f'accepted_{role}_tokens = ["{accepted_tokens[role]}"]\n'
+            for role in TOKENS
+        )
+        # `cluster up` is a client too.
+        shared_config = cluster.config_path.read_text()
+        for role, token in TOKENS.items():
+            shared_config = shared_config.replace(token, client_tokens[role])
+        cluster.config_path.write_text(shared_config)
+        for name, path in paths.items():
+            path.write_text(original_configs[name] + section)
+            cluster.kill(name, signal.SIGTERM)
+            cluster.restart(name)
+            assert section in path.read_text()
+            wait_until(lambda tokens=client_tokens: run_search(tokens).returncode == 0)
+    assert "UNAUTHENTICATED" in run_search(TOKENS).stderr
 
 
 def test_logs_status_and_command_lines_contain_no_secret(secured):

@@ -12,6 +12,26 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of valid queries are refused or take over 20 ms"
 
+      # Every code that the rule above ignores, such as FAILED_PRECONDITION for a missing model tag.
+      - alert: FlashvecQueriesRejected
+        expr: |
+          sum by (code) (rate(flashvec_queries_total{code!~"OK|DEADLINE_EXCEEDED|RESOURCE_EXHAUSTED|UNAVAILABLE|INTERNAL"}[2m]))
+            / scalar(sum(rate(flashvec_queries_total[2m]))) > 0.01
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of queries fail with {{ $labels.code }}"
+
+      # Queries that never reach a node's coordinator, as with a wrong token or certificate.
+      - alert: FlashvecAnswersStopped
+        expr: |
+          sum(rate(flashvec_queries_total{code="OK"}[2m])) == 0
+          and sum(rate(flashvec_queries_total{code="OK"}[1h])) > 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No query is answered, although there was traffic within the last hour"
+
       - alert: FlashvecMeanLatencyHigh
         expr: |
           sum(rate(flashvec_answer_latency_seconds_sum[5m]))
@@ -60,6 +80,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No controller leads: serving continues, but builds, repairs and rollbacks do not"
+
+      - alert: FlashvecCertificateExpiring
+        expr: flashvec_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.file }} of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
 
       - alert: FlashvecDriveFailed
         expr: flashvec_drive_failed == 1

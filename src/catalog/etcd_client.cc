@@ -169,18 +169,20 @@ absl::StatusOr<EtcdLeaseId> EtcdClient::GrantLease(std::chrono::seconds ttl) {
   return response.id();
 }
 
-absl::Status EtcdClient::RefreshLease(EtcdLeaseId lease) {
+absl::Status EtcdClient::RefreshLease(EtcdLeaseId lease, Duration member_timeout) {
   etcd::LeaseRequest request;
   request.set_id(lease);
   etcd::LeaseResponse response;
-  RETURN_IF_ERROR(endpoints_->Call(Retry::kAlways, [&](const EtcdMember& member, auto& context) {
+  const auto send_keepalive = [&](const EtcdMember& member, grpc::ClientContext& context) {
     const auto stream = member.lease->LeaseKeepAlive(&context);
     const bool is_answered =
         stream->Write(request) && stream->Read(&response) && stream->WritesDone();
-    const grpc::Status status = stream->Finish();
+    grpc::Status status = stream->Finish();
     if (is_answered) return grpc::Status::OK;
-    return grpc::Status(grpc::UNAVAILABLE, "no keepalive response: " + status.error_message());
-  }));
+    if (!status.ok()) return status;
+    return grpc::Status(grpc::UNAVAILABLE, "no keepalive response");
+  };
+  RETURN_IF_ERROR(endpoints_->Call(Retry::kAlways, send_keepalive, member_timeout));
   if (response.ttl_seconds() > 0) return absl::OkStatus();
   return absl::NotFoundError(absl::StrCat("etcd lease ", lease, " has ended"));
 }

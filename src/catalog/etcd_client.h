@@ -28,6 +28,9 @@ struct EtcdOptions {
   std::string key_prefix = "/flashvec/";
   // Limit for one request to one member. A call tries each member at most once.
   Duration request_timeout = std::chrono::seconds(3);
+  // For etcd's own authentication; sent only once a member asks for it.
+  std::string user;
+  std::string password;
 };
 
 using EtcdLeaseId = int64_t;
@@ -126,8 +129,9 @@ class EtcdClient {
 
   // etcd rounds `ttl` up to its minimum, which is 2 s with default election settings.
   absl::StatusOr<EtcdLeaseId> GrantLease(std::chrono::seconds ttl);
-  // Restarts the lease's TTL. NOT_FOUND if the lease has ended.
-  absl::Status RefreshLease(EtcdLeaseId lease);
+  // Restarts the lease's TTL. NOT_FOUND if the lease has ended. `member_timeout` replaces a longer
+  // `request_timeout`.
+  absl::Status RefreshLease(EtcdLeaseId lease, Duration member_timeout = Duration::max());
   absl::Status RevokeLease(EtcdLeaseId lease);
 
   // Discards the history before `revision`, of all keys in etcd. OK if already discarded.

@@ -1,7 +1,9 @@
 #include "catalog/etcd_endpoints.h"
 
+#include <algorithm>
 #include <utility>
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 
 #include "rpc/grpc/grpc_channel.h"
@@ -22,6 +24,25 @@ bool WaitUntilConnected(grpc::Channel& channel, gpr_timespec deadline) {
   }
 }
 
+// gRPC reveals why a channel is not connected only in the status of a call.
+std::string GetConnectionError(const EtcdMember& member, gpr_timespec deadline) {
+  grpc::ClientContext context;
+  context.set_deadline(deadline);
+  etcdserverpb::RangeResponse response;
+  return member.kv->Range(&context, {}, &response).error_message();
+}
+
+// Whether etcd rejected a request, without applying it, for a missing, expired or outdated token.
+// Without a token, the user is the common name of the client certificate, or empty. The last two
+// errors have no status code of their own.
+bool IsAuthenticationError(const grpc::Status& status) {
+  const std::string message = status.error_message();
+  return status.error_code() == grpc::UNAUTHENTICATED ||
+         status.error_code() == grpc::PERMISSION_DENIED ||
+         message.ends_with("user name is empty") ||
+         (absl::StrContains(message, "auth") && message.ends_with("is old"));
+}
+
 // Whether every member would give the same answer, also later. RESOURCE_EXHAUSTED is not: it
 // means that the member's apply loop lags, or that etcd is over its quota until it is defragmented.
 bool IsDefinite(grpc::StatusCode code) {
@@ -35,7 +56,8 @@ absl::StatusOr<std::unique_ptr<EtcdEndpoints>> EtcdEndpoints::Create(const EtcdO
                                                                      const Security& security) {
   if (options.endpoints.empty()) return absl::InvalidArgumentError("no etcd endpoints are set");
   auto endpoints = std::make_unique<EtcdEndpoints>();
-  endpoints->request_timeout_ = options.request_timeout;
+  endpoints->options_ = options;
+  endpoints->certificate_expiries_ = ListCertificateExpiries(security);
   for (const std::string& address : options.endpoints) {
     ASSIGN_OR_RETURN(const auto channel, CreateGrpcChannel(address, security, std::nullopt));
     endpoints->members_.push_back({address, channel, etcdserverpb::KV::NewStub(channel),
@@ -45,35 +67,80 @@ absl::StatusOr<std::unique_ptr<EtcdEndpoints>> EtcdEndpoints::Create(const EtcdO
   return endpoints;
 }
 
-absl::Status EtcdEndpoints::Call(Retry retry, Request request) {
+absl::Status EtcdEndpoints::Call(Retry retry, Request request, Duration member_timeout) {
   std::string failure;
   const size_t first_index = preferred_index_;
   for (size_t offset = 0; offset < members_.size(); ++offset) {
     const EtcdMember& member = members_[(first_index + offset) % members_.size()];
-    const gpr_timespec deadline = ComputeGrpcDeadline(request_timeout_);
+    const gpr_timespec deadline =
+        ComputeGrpcDeadline(std::min(member_timeout, options_.request_timeout));
     if (!WaitUntilConnected(*member.channel, deadline)) {
-      failure = absl::StrCat("cannot connect to etcd at ", member.address);
+      failure = absl::StrCat("cannot connect to etcd at ", member.address, ": ",
+                             GetConnectionError(member, deadline));
       ReportFailure(member);
       continue;
     }
-    grpc::ClientContext context;
-    context.set_deadline(deadline);
-    RequireQuorum(context);
-    const grpc::Status status = request(member, context);
+    const grpc::Status status = SendRequest(member, deadline, request);
     if (IsDefinite(status.error_code())) return FromGrpcStatus(status);
     failure = absl::StrCat("etcd at ", member.address, ": ", status.error_message());
     ReportFailure(member);
     if (retry == Retry::kUnlessSent) break;
   }
+  // etcd closes the connection of a client with an expired certificate without giving a reason.
+  if (const absl::Status expiry = CheckCertificateExpiry(certificate_expiries_); !expiry.ok()) {
+    failure = absl::StrCat(expiry.message(), "; ", failure);
+  }
   return absl::UnavailableError(failure);
+}
+
+grpc::Status EtcdEndpoints::SendRequest(const EtcdMember& member, gpr_timespec deadline,
+                                        Request request) {
+  const auto send_once = [&] {
+    grpc::ClientContext context;
+    context.set_deadline(deadline);
+    AddMetadata(context);
+    return request(member, context);
+  };
+  grpc::Status status = send_once();
+  if (!IsAuthenticationError(status)) return status;
+  if (!options_.user.empty()) {
+    status = RenewToken(member, deadline);
+    if (status.ok()) {
+      status = send_once();
+      if (!IsAuthenticationError(status)) return status;
+    }
+  }
+  // Not a definite answer: callers retry until the operator has corrected the user or its role.
+  return {grpc::UNAVAILABLE, absl::StrCat("no access with etcd.user \"", options_.user,
+                                          "\" and etcd.password: ", status.error_message())};
+}
+
+grpc::Status EtcdEndpoints::RenewToken(const EtcdMember& member, gpr_timespec deadline) {
+  etcdserverpb::AuthenticateRequest request;
+  request.set_name(options_.user);
+  request.set_password(options_.password);
+  grpc::ClientContext context;
+  context.set_deadline(deadline);
+  etcdserverpb::AuthenticateResponse response;
+  grpc::Status status =
+      etcdserverpb::Auth::Stub(member.channel).Authenticate(&context, request, &response);
+  const std::lock_guard lock(token_mutex_);
+  if (status.ok()) token_ = response.token();
+  // Authentication has been disabled.
+  if (status.error_code() == grpc::FAILED_PRECONDITION) token_.clear();
+  return status;
+}
+
+void EtcdEndpoints::AddMetadata(grpc::ClientContext& context) const {
+  context.AddMetadata("hasleader", "true");
+  const std::lock_guard lock(token_mutex_);
+  if (!token_.empty()) context.AddMetadata("token", token_);
 }
 
 void EtcdEndpoints::ReportFailure(const EtcdMember& member) {
   size_t failed_index = &member - members_.data();
   preferred_index_.compare_exchange_strong(failed_index, (failed_index + 1) % members_.size());
 }
-
-void RequireQuorum(grpc::ClientContext& context) { context.AddMetadata("hasleader", "true"); }
 
 std::string GetPrefixEnd(std::string prefix) {
   while (!prefix.empty() && prefix.back() == '\xff') prefix.pop_back();

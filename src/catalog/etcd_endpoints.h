@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstddef>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,6 +14,7 @@
 
 #include "catalog/etcd_client.h"
 #include "etcd/etcd.grpc.pb.h"
+#include "rpc/certificate_expiry.h"
 
 namespace flashvec {
 
@@ -34,19 +36,28 @@ class EtcdEndpoints {
                                                                const Security& security);
 
   // Runs `request` with a deadline on each member in turn until one gives a definite answer.
-  absl::Status Call(Retry retry, Request request);
+  // `member_timeout` replaces a longer EtcdOptions::request_timeout.
+  absl::Status Call(Retry retry, Request request, Duration member_timeout = Duration::max());
+
+  // Adds the authentication token, and makes a member that has lost its quorum fail the call
+  // instead of serving stale data or hanging.
+  void AddMetadata(grpc::ClientContext& context) const;
 
   const EtcdMember& GetPreferredMember() const { return members_[preferred_index_]; }
   void ReportFailure(const EtcdMember& member);
 
  private:
-  std::vector<EtcdMember> members_;
-  Duration request_timeout_{};
-  std::atomic<size_t> preferred_index_ = 0;
-};
+  // Authenticates and repeats `request` if the member has rejected it for its token.
+  grpc::Status SendRequest(const EtcdMember& member, gpr_timespec deadline, Request request);
+  grpc::Status RenewToken(const EtcdMember& member, gpr_timespec deadline);
 
-// Makes a member that has lost its quorum fail the call instead of serving stale data or hanging.
-void RequireQuorum(grpc::ClientContext& context);
+  EtcdOptions options_;
+  std::vector<CertificateExpiry> certificate_expiries_;
+  std::vector<EtcdMember> members_;
+  std::atomic<size_t> preferred_index_ = 0;
+  mutable std::mutex token_mutex_;
+  std::string token_;
+};
 
 // Returns the range_end that selects all keys starting with `prefix`.
 std::string GetPrefixEnd(std::string prefix);

@@ -6,6 +6,8 @@ namespace flashvec {
 namespace {
 
 constexpr int kRefreshesPerTtl = 6;
+// etcd's default election timeout.
+constexpr Duration kKeepaliveTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -30,10 +32,16 @@ EtcdLease::~EtcdLease() {
 
 void EtcdLease::RefreshLease() {
   if (has_expired_) return;
-  const TimePoint request_time = Clock::now();
-  const absl::Status status = client_.RefreshLease(id_);
-  if (status.ok()) confirmed_until_ = request_time + ttl_;
-  if (absl::IsNotFound(status)) has_expired_ = true;
+  // Every member forwards a keepalive to etcd's leader. While that one hangs, they all do, and only
+  // a request sent after the election succeeds. So requests time out early and follow one another.
+  bool has_timed_out = false;
+  do {
+    const TimePoint request_time = Clock::now();
+    const absl::Status status = client_.RefreshLease(id_, IsConfirmed() ? kKeepaliveTimeout : ttl_);
+    if (status.ok()) confirmed_until_ = request_time + ttl_;
+    if (absl::IsNotFound(status)) has_expired_ = true;
+    has_timed_out = !status.ok() && Clock::now() - request_time >= kKeepaliveTimeout;
+  } while (has_timed_out && IsConfirmed());
 }
 
 }  // namespace flashvec

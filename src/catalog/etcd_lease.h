@@ -27,8 +27,9 @@ class EtcdLease {
   // put its keys again. Stays false while etcd is unreachable.
   bool HasExpired() const { return has_expired_; }
 
-  // True if etcd confirmed the lease less than one TTL ago, so that it cannot have ended.
+  // True if etcd confirmed the lease less than one TTL ago, so that it cannot have expired.
   bool IsConfirmed() const { return !has_expired_ && Clock::now() < confirmed_until_.load(); }
+  TimePoint confirmed_until() const { return confirmed_until_; }
 
  private:
   EtcdLease(EtcdClient& client, EtcdLeaseId id, Duration ttl, TimePoint request_time);

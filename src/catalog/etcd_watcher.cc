@@ -69,7 +69,7 @@ absl::Status EtcdWatcher::DeliverSnapshotAndChanges(const std::stop_token& stop_
   EtcdEndpoints& endpoints = *client_.endpoints_;
   const EtcdMember& member = endpoints.GetPreferredMember();
   grpc::ClientContext context;
-  RequireQuorum(context);
+  endpoints.AddMetadata(context);
   const std::stop_callback cancel_on_stop(stop_token, [&] { context.TryCancel(); });
   // Other calls, such as lease refreshes, detect a hung member sooner than keepalive pings do.
   const PeriodicThread cancel_on_failover(kRetryInterval, [&] {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <fstream>
+#include <map>
 #include <sstream>
 #include <utility>
 
@@ -26,6 +27,11 @@ const std::string& GetOwnToken(const SecurityOptions& options, Role role) {
   return role == Role::kAdmin ? options.admin_token : options.cluster_token;
 }
 
+const std::vector<std::string>& GetAcceptedTokens(const SecurityOptions& options, Role role) {
+  if (role == Role::kQuery) return options.accepted_query_tokens;
+  return role == Role::kAdmin ? options.accepted_admin_tokens : options.accepted_cluster_tokens;
+}
+
 // Compares digests, so that the time reveals neither a common prefix nor an equal length.
 bool AreTokensEqual(std::string_view left, std::string_view right) {
   const auto compute_digest = [](std::string_view token) {
@@ -37,19 +43,30 @@ bool AreTokensEqual(std::string_view left, std::string_view right) {
                        SHA256_DIGEST_LENGTH) == 0;
 }
 
-absl::Status ValidateToken(const SecurityOptions& options, Role role) {
-  const std::string& token = GetOwnToken(options, role);
-  if (token.empty()) return absl::OkStatus();
-  if (token.size() < kMinTokenBytes || token.size() > kMaxTokenBytes ||
-      !std::ranges::all_of(token, absl::ascii_isgraph)) {
-    return absl::InvalidArgumentError(absl::StrCat(GetRoleName(role), "_token must have ",
-                                                   kMinTokenBytes, " to ", kMaxTokenBytes,
-                                                   " printable ASCII characters and no spaces"));
-  }
-  for (const Role other : kRoles) {
-    if (other != role && GetOwnToken(options, other) == token) {
-      return absl::InvalidArgumentError(
-          absl::StrCat(GetRoleName(role), "_token and ", GetRoleName(other), "_token must differ"));
+absl::Status ValidateTokens(const SecurityOptions& options) {
+  std::map<std::string_view, std::string> option_names_by_token;
+  const auto validate_token = [&](std::string_view token, const std::string& option_name) {
+    if (token.size() < kMinTokenBytes || token.size() > kMaxTokenBytes ||
+        !std::ranges::all_of(token, absl::ascii_isgraph)) {
+      return absl::InvalidArgumentError(absl::StrCat(option_name, " must have ", kMinTokenBytes,
+                                                     " to ", kMaxTokenBytes,
+                                                     " printable ASCII characters and no spaces"));
+    }
+    const auto [entry, is_new] = option_names_by_token.emplace(token, option_name);
+    if (is_new) return absl::OkStatus();
+    return absl::InvalidArgumentError(
+        absl::StrCat(entry->second, " and ", option_name, " must differ"));
+  };
+  for (const Role role : kRoles) {
+    const std::string option_name = absl::StrCat(GetRoleName(role), "_token");
+    const std::string& own_token = GetOwnToken(options, role);
+    if (!own_token.empty()) RETURN_IF_ERROR(validate_token(own_token, option_name));
+    for (const std::string& token : GetAcceptedTokens(options, role)) {
+      const std::string list_name = absl::StrCat("accepted_", option_name, "s");
+      if (own_token.empty()) {
+        return absl::InvalidArgumentError(absl::StrCat(list_name, " requires ", option_name));
+      }
+      if (token != own_token) RETURN_IF_ERROR(validate_token(token, list_name));
     }
   }
   return absl::OkStatus();
@@ -74,6 +91,9 @@ absl::Status CreateTlsContexts(const SecurityOptions& options, Security::TlsMate
       asio::ssl::context& context = tls.client_context.emplace(asio::ssl::context::tlsv13_client);
       context.add_certificate_authority(asio::buffer(tls.ca_pem));
       context.set_verify_mode(asio::ssl::verify_peer);
+      // Trusts an intermediate authority without its root, as gRPC and etcd do.
+      X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context.native_handle()),
+                                  X509_V_FLAG_PARTIAL_CHAIN);
     }
     if (!tls.certificate_pem.empty()) {
       subject = absl::StrCat("tls_certificate_file ", options.tls_certificate_file.string());
@@ -104,7 +124,7 @@ absl::Status RoleSet::Require(Role role) const {
 }
 
 absl::StatusOr<std::shared_ptr<const Security>> Security::Load(const SecurityOptions& options) {
-  for (const Role role : kRoles) RETURN_IF_ERROR(ValidateToken(options, role));
+  RETURN_IF_ERROR(ValidateTokens(options));
   if (options.tls_certificate_file.empty() != options.tls_key_file.empty()) {
     return absl::InvalidArgumentError("tls_certificate_file and tls_key_file must be set together");
   }
@@ -143,10 +163,14 @@ absl::Status Security::CheckConnectAddress(std::string_view address) const {
 }
 
 absl::StatusOr<RoleSet> Security::Authenticate(std::string_view token) const {
+  const auto matches_token = [token](std::string_view known_token) {
+    return !token.empty() && AreTokensEqual(token, known_token);
+  };
   RoleSet roles;
   bool is_known = false;
   for (const Role role : kRoles) {
-    if (!HasTokens() || (!token.empty() && AreTokensEqual(token, GetOwnToken(options_, role)))) {
+    if (!HasTokens() || matches_token(GetOwnToken(options_, role)) ||
+        std::ranges::any_of(GetAcceptedTokens(options_, role), matches_token)) {
       roles.Add(role);
       is_known = true;
     }

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include <absl/status/status.h>
 #include <absl/status/statusor.h>
@@ -22,8 +23,8 @@ inline constexpr size_t kMaxTokenBytes = 512;
 
 // The defaults, plaintext without tokens, are accepted only for loopback addresses.
 struct SecurityOptions {
-  // PEM certificates that sign the servers' certificates. If set, outgoing connections use TLS and
-  // verify the host name or IP address.
+  // PEM certificates of the root or intermediate authorities that sign the servers' certificates.
+  // If set, outgoing connections use TLS and verify the host name or IP address.
   std::filesystem::path tls_ca_file;
   // PEM certificate chain and private key. If set, listeners accept only TLS, and outgoing gRPC
   // connections present the certificate to servers that ask for one, as etcd does.
@@ -35,6 +36,11 @@ struct SecurityOptions {
   std::string query_token;
   std::string admin_token;
   std::string cluster_token;
+  // Further tokens that listeners accept and that are never presented, so that processes can change
+  // a token one at a time. Each requires the role's own token.
+  std::vector<std::string> accepted_query_tokens;
+  std::vector<std::string> accepted_admin_tokens;
+  std::vector<std::string> accepted_cluster_tokens;
 
   // Permits non-loopback addresses without TLS or tokens, which saves the CPU time of encryption
   // (journal/transport.md). Off because anyone on the network could then read the traffic and

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "rpc/address.h"
+#include "rpc/certificate_expiry.h"
 #include "rpc/testing/loopback_security.h"
 #include "rpc/testing/test_certificate.h"
 #include "util/testing/status_assertions.h"
@@ -113,6 +114,44 @@ TEST(SecurityTest, NamesTheInvalidTlsFile) {
               IsError(StatusCode::kInvalidArgument, "tls_ca_file"));
   EXPECT_THAT(Security::Load({.tls_ca_file = options.tls_ca_file.string() + ".missing"}),
               IsError(StatusCode::kInvalidArgument, "missing, unreadable"));
+}
+
+TEST(SecurityTest, AcceptedTokenGrantsOnlyItsRoleAndIsNotPresented) {
+  const std::string new_token = "new-admin-token-0123456789";
+  SecurityOptions options{.admin_token = kTestAdminToken, .accepted_admin_tokens = {new_token}};
+  ASSERT_OK_AND_ASSIGN(const auto security, Security::Load(options));
+  EXPECT_EQ(security->GetToken(Role::kAdmin), kTestAdminToken);
+  for (const std::string& token : {options.admin_token, new_token}) {
+    EXPECT_OK(security->AuthorizeHeader("Bearer " + token, Role::kAdmin));
+    EXPECT_EQ(security->AuthorizeHeader("Bearer " + token, Role::kCluster).code(),
+              StatusCode::kPermissionDenied);
+  }
+
+  options.query_token = new_token;
+  EXPECT_THAT(Security::Load(options), IsError(StatusCode::kInvalidArgument, "must differ"));
+  options.accepted_admin_tokens = {""};
+  EXPECT_THAT(Security::Load(options),
+              IsError(StatusCode::kInvalidArgument, "accepted_admin_tokens must have 16"));
+  EXPECT_THAT(Security::Load({.accepted_admin_tokens = {new_token}}),
+              IsError(StatusCode::kInvalidArgument, "requires admin_token"));
+}
+
+TEST(SecurityTest, ChainExpiresWithItsEarliestCertificateAndAuthoritiesWithTheLatest) {
+  const TestCertificate valid;
+  const TestCertificate expired("DNS:localhost", nullptr, std::chrono::seconds(-60));
+  const auto check_expiry = [](const SecurityOptions& options) {
+    return CheckCertificateExpiry(ListCertificateExpiries(*Security::Load(options).value()));
+  };
+  EXPECT_OK(check_expiry({}));
+  EXPECT_OK(check_expiry(valid.GetOptions()));
+  EXPECT_THAT(check_expiry({.tls_ca_file = expired.GetOptions().tls_ca_file}),
+              IsError(StatusCode::kFailedPrecondition, "tls_ca_file expired at 20"));
+
+  std::ofstream(valid.GetOptions().tls_certificate_file, std::ios::app)
+      << std::ifstream(expired.GetOptions().tls_certificate_file).rdbuf();
+  EXPECT_OK(check_expiry({.tls_ca_file = valid.GetOptions().tls_certificate_file}));
+  EXPECT_THAT(check_expiry(valid.GetOptions()),
+              IsError(StatusCode::kFailedPrecondition, "tls_certificate_file expired"));
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include "cli/cluster_connection.h"
 #include "cli/command.h"
 #include "cli/monitoring/endpoints.h"
+#include "util/open_files.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -46,6 +47,7 @@ absl::StatusOr<RoleContext> PrepareRole(const GlobalOptions& global) {
   RETURN_IF_ERROR(RequireSetting(!role.config.store.uri.empty(), "store.uri"));
   ASSIGN_OR_RETURN(role.security, Security::Load(role.config.security));
   ASSIGN_OR_RETURN(role.store, ObjectStore::Open(role.config.store));
+  RETURN_IF_ERROR(RaiseOpenFileLimit());
   InstallShutdownHandler();
   return role;
 }
@@ -71,8 +73,9 @@ absl::StatusOr<CommandResult> RunNode(const GlobalOptions& global, const NoArgum
   RETURN_IF_ERROR(RequireSetting(!options.drives.paths.empty(), "node.drives"));
   ASSIGN_OR_RETURN(const auto etcd, CreateEtcdClient(role));
   ASSIGN_OR_RETURN(const auto node, Node::Start(options, role.security, *etcd, *role.store));
-  ASSIGN_OR_RETURN(const auto http_server, StartHttpServer(role.config.node_http_address,
-                                                           role.security, MakeNodeRoutes(*node)));
+  ASSIGN_OR_RETURN(const auto http_server,
+                   StartHttpServer(role.config.node_http_address, role.security,
+                                   MakeNodeRoutes(*node, *role.security)));
   spdlog::info("node {} listens on {} (native) and {} (gRPC)", options.state.node_id,
                node->addresses().native(), node->addresses().grpc());
   WaitForShutdownSignal();

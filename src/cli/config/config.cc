@@ -29,6 +29,8 @@ Settings BindSharedSettings(Config& config) {
       {"cluster.grpc_addresses", BindArray(config.grpc_addresses, BindAddress)},
       {"etcd.endpoints", BindArray(config.etcd.endpoints, BindAddress)},
       {"etcd.key_prefix", BindString(config.etcd.key_prefix)},
+      {"etcd.user", BindString(config.etcd.user)},
+      {"etcd.password", BindString(config.etcd.password)},
       {"etcd.request_timeout_s", BindSeconds(config.etcd.request_timeout)},
       {"store.uri", BindPath(config.store.uri)},
       {"store.s3_endpoint", BindString(s3.endpoint)},
@@ -44,6 +46,9 @@ Settings BindSharedSettings(Config& config) {
       {"security.query_token", BindString(security.query_token)},
       {"security.admin_token", BindString(security.admin_token)},
       {"security.cluster_token", BindString(security.cluster_token)},
+      {"security.accepted_query_tokens", BindArray(security.accepted_query_tokens, BindString)},
+      {"security.accepted_admin_tokens", BindArray(security.accepted_admin_tokens, BindString)},
+      {"security.accepted_cluster_tokens", BindArray(security.accepted_cluster_tokens, BindString)},
       {"security.allow_insecure", BindBool(security.allow_insecure)},
       {"log.level",
        BindChoice(

@@ -87,15 +87,15 @@ class StatusSource {
 
 }  // namespace
 
-std::vector<HttpRoute> MakeNodeRoutes(const Node& node) {
-  return {
-      {"/metrics", kMetricsContentType, [&node] { return FormatNodeMetrics(node.GetStats()); }}};
+std::vector<HttpRoute> MakeNodeRoutes(const Node& node, const Security& security) {
+  return {{"/metrics", kMetricsContentType,
+           [&node, &security] { return FormatNodeMetrics(node.GetStats(), security); }}};
 }
 
 std::vector<HttpRoute> MakeControllerRoutes(const ClusterConnection& cluster) {
   const auto fetch_metrics = [&cluster]() -> absl::StatusOr<std::string> {
     ASSIGN_OR_RETURN(const ControllerSnapshot snapshot, FetchSnapshot(cluster));
-    return FormatControllerMetrics(snapshot);
+    return FormatControllerMetrics(snapshot, cluster.security());
   };
   const auto source = std::make_shared<StatusSource>(cluster);
   return {{"/metrics", kMetricsContentType, fetch_metrics},

@@ -10,7 +10,7 @@
 namespace flashvec {
 
 // /metrics of this node.
-std::vector<HttpRoute> MakeNodeRoutes(const Node& node);
+std::vector<HttpRoute> MakeNodeRoutes(const Node& node, const Security& security);
 
 // /metrics of the cluster, and the status page with its /status.json. Both ask the leader, so
 // every controller shows the same, and they fail while there is none.

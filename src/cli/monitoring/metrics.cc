@@ -11,6 +11,7 @@
 #include <prometheus/text_serializer.h>
 
 #include "cli/output/proto_json.h"
+#include "rpc/certificate_expiry.h"
 #include "util/process_memory.h"
 
 namespace flashvec {
@@ -61,6 +62,9 @@ void AddQueryMetrics(const v1::NodeStats& stats, MetricSet& metrics) {
   // rate() misses the first increase of a series that did not exist before.
   std::map<std::string, uint64_t> counts_by_code = {{"OK", stats.answered_count()},
                                                     {"DEADLINE_EXCEEDED", 0},
+                                                    {"FAILED_PRECONDITION", 0},
+                                                    {"INVALID_ARGUMENT", 0},
+                                                    {"NOT_FOUND", 0},
                                                     {"RESOURCE_EXHAUSTED", 0},
                                                     {"UNAVAILABLE", 0}};
   for (const auto& [code, count] : stats.refused_counts()) counts_by_code[code] = count;
@@ -94,7 +98,11 @@ void AddDriveMetrics(const v1::DriveStats& drive, const Labels& labels, MetricSe
                    drive.allocated_extent_count(), labels);
 }
 
-void AddMemoryMetrics(MetricSet& metrics) {
+void AddProcessMetrics(const Security& security, MetricSet& metrics) {
+  for (const auto& [option_name, expiry_time] : ListCertificateExpiries(security)) {
+    metrics.AddValue("certificate_expiry_timestamp_seconds", "When a loaded TLS file expires.",
+                     absl::ToUnixSeconds(expiry_time), {{"file", std::string(option_name)}});
+  }
   metrics.AddValue("resident_bytes", "Resident memory.", GetResidentBytes());
   metrics.AddValue("heap_allocated_bytes", "Allocated and not freed.", GetHeapAllocatedBytes());
 }
@@ -163,11 +171,11 @@ void AddBuildMetrics(const v1::ListBuildsResponse& builds, MetricSet& metrics) {
 
 }  // namespace
 
-std::string FormatNodeMetrics(const v1::NodeStats& stats) {
+std::string FormatNodeMetrics(const v1::NodeStats& stats, const Security& security) {
   MetricSet metrics;
   metrics.AddValue("cpu_seconds_total", "User plus system time.", stats.cpu_seconds());
   metrics.AddValue("serving_threads", "Event loops.", stats.thread_count());
-  AddMemoryMetrics(metrics);
+  AddProcessMetrics(security, metrics);
   AddQueryMetrics(stats, metrics);
   for (int index = 0; index < stats.drives_size(); ++index) {
     AddDriveMetrics(stats.drives(index), {{"drive", absl::StrCat(index)}}, metrics);
@@ -175,9 +183,9 @@ std::string FormatNodeMetrics(const v1::NodeStats& stats) {
   return metrics.Serialize();
 }
 
-std::string FormatControllerMetrics(const ControllerSnapshot& snapshot) {
+std::string FormatControllerMetrics(const ControllerSnapshot& snapshot, const Security& security) {
   MetricSet metrics;
-  AddMemoryMetrics(metrics);
+  AddProcessMetrics(security, metrics);
   AddStateCounts("nodes", "Nodes by state.", snapshot.status.nodes(), metrics);
   AddStateCounts("workers", "Build workers by state.", snapshot.workers.workers(), metrics);
   for (const v1::NodeInfo& node : snapshot.status.nodes()) {

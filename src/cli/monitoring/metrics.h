@@ -6,6 +6,7 @@
 #include "flashvec/v1/admin_service.pb.h"
 #include "flashvec/v1/build_service.pb.h"
 #include "flashvec/v1/node_service.pb.h"
+#include "rpc/security.h"
 
 namespace flashvec {
 
@@ -16,8 +17,8 @@ struct ControllerSnapshot {
   v1::ListBuildsResponse builds;
 };
 
-// Both add the memory of the calling process.
-std::string FormatNodeMetrics(const v1::NodeStats& stats);
-std::string FormatControllerMetrics(const ControllerSnapshot& snapshot);
+// Both add the memory and the certificates of the calling process.
+std::string FormatNodeMetrics(const v1::NodeStats& stats, const Security& security);
+std::string FormatControllerMetrics(const ControllerSnapshot& snapshot, const Security& security);
 
 }  // namespace flashvec

@@ -7,12 +7,12 @@
 #include <grpc/support/time.h>
 #include <grpcpp/ext/proto_server_reflection_plugin.h>
 #include <grpcpp/health_check_service_interface.h>
-#include <grpcpp/resource_quota.h>
 #include <grpcpp/security/server_credentials.h>
 #include <grpcpp/server_builder.h>
 
 #include "rpc/address.h"
 #include "rpc/grpc/grpc_deadline.h"
+#include "rpc/grpc/grpc_memory_quota.h"
 #include "rpc/grpc/grpc_status.h"
 #include "rpc/tls_material.h"
 #include "util/status_macros.h"
@@ -62,10 +62,12 @@ std::shared_ptr<grpc::ServerCredentials> CreateCredentials(const Security& secur
 
 void ApplyLimits(const GrpcServerOptions& options, grpc::ServerBuilder& builder) {
   builder.SetMaxReceiveMessageSize(options.max_request_bytes);
-  builder.SetResourceQuota(grpc::ResourceQuota()
-                               .SetMaxThreads(options.max_thread_count)
-                               .Resize(options.max_buffer_bytes));
   builder.AddChannelArgument(GRPC_ARG_MAX_ALLOWED_INCOMING_CONNECTIONS,
+                             options.max_connection_count);
+  // By default gRPC cancels calls when more than 1,000 wait for a handler, as they do when all
+  // clients call at once.
+  builder.AddChannelArgument("grpc.server.max_pending_requests", options.max_connection_count);
+  builder.AddChannelArgument("grpc.server.max_pending_requests_hard_limit",
                              options.max_connection_count);
   // A small compressed message could expand far beyond `max_request_bytes` before it is checked.
   builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_DEFLATE, false);
@@ -93,6 +95,8 @@ absl::StatusOr<std::unique_ptr<GrpcServer>> GrpcServer::Start(
 
   grpc::ServerBuilder builder;
   ApplyLimits(options, builder);
+  auto quota = std::make_unique<GrpcMemoryQuota>(options);
+  builder.SetResourceQuota(quota->resource_quota());
   // With SO_REUSEPORT, a second process on the same port would silently take half of the calls.
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
   int port = 0;
@@ -103,11 +107,13 @@ absl::StatusOr<std::unique_ptr<GrpcServer>> GrpcServer::Start(
     return absl::UnavailableError(absl::StrCat("cannot listen for gRPC on ", options.address));
   }
   host_port.port = static_cast<uint16_t>(port);
-  return std::unique_ptr<GrpcServer>(new GrpcServer(std::move(server), host_port.ToString()));
+  return std::unique_ptr<GrpcServer>(
+      new GrpcServer(std::move(quota), std::move(server), host_port.ToString()));
 }
 
-GrpcServer::GrpcServer(std::unique_ptr<grpc::Server> server, std::string address)
-    : server_(std::move(server)), address_(std::move(address)) {}
+GrpcServer::GrpcServer(std::unique_ptr<GrpcMemoryQuota> quota, std::unique_ptr<grpc::Server> server,
+                       std::string address)
+    : quota_(std::move(quota)), server_(std::move(server)), address_(std::move(address)) {}
 
 GrpcServer::~GrpcServer() { Shutdown(Duration::zero()); }
 

@@ -14,16 +14,19 @@
 
 namespace flashvec {
 
+class GrpcMemoryQuota;
+
 struct GrpcServerOptions {
   // Port 0 selects a free port.
   std::string address = "127.0.0.1:0";
   // Larger requests fail with RESOURCE_EXHAUSTED.
   int max_request_bytes = 16 << 20;
-  int max_connection_count = 4096;
+  int max_connection_count = 20'000;
   // Bounds the threads of synchronous services; further calls fail with RESOURCE_EXHAUSTED.
   int max_thread_count = 256;
   // gRPC checks the size of a request only after receiving all of it, so this is what bounds its
-  // memory: it cancels calls and closes connections when its buffers exceed this size.
+  // memory: it cancels calls and closes connections when its buffers exceed this size, in addition
+  // to an allowance for each connection.
   size_t max_buffer_bytes = size_t{128} << 20;
 };
 
@@ -50,8 +53,10 @@ class GrpcServer {
   void Shutdown(Duration grace_period);
 
  private:
-  GrpcServer(std::unique_ptr<grpc::Server> server, std::string address);
+  GrpcServer(std::unique_ptr<GrpcMemoryQuota> quota, std::unique_ptr<grpc::Server> server,
+             std::string address);
 
+  std::unique_ptr<GrpcMemoryQuota> quota_;
   std::unique_ptr<grpc::Server> server_;
   std::string address_;
 };

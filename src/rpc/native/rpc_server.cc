@@ -18,6 +18,7 @@ namespace {
 
 using asio::ip::tcp;
 
+constexpr std::chrono::minutes kWarningInterval(1);
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
 
 size_t CountConnections(const ServerState& state) {
@@ -86,7 +87,14 @@ class RpcServer::Listener : public std::enable_shared_from_this<Listener> {
   }
 
   void AssignToThread(tcp::socket socket) {
-    if (CountConnections(*state_) >= state_->options.max_connection_count) return;
+    if (CountConnections(*state_) >= state_->options.max_connection_count) {
+      if (Clock::now() >= next_warning_time_) {
+        spdlog::warn("refusing connections on port {}: the limit of {} is reached", GetPort(),
+                     state_->options.max_connection_count);
+        next_warning_time_ = Clock::now() + kWarningInterval;
+      }
+      return;
+    }
     const auto thread = std::ranges::min_element(state_->threads, {}, [](const auto& candidate) {
       return candidate.connection_count.load();
     });
@@ -102,6 +110,7 @@ class RpcServer::Listener : public std::enable_shared_from_this<Listener> {
   tcp::acceptor acceptor_;
   const tcp::endpoint endpoint_;
   asio::steady_timer retry_timer_;
+  TimePoint next_warning_time_;
 };
 
 absl::StatusOr<std::unique_ptr<RpcServer>> RpcServer::Start(

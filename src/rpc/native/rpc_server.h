@@ -60,7 +60,7 @@ struct RpcServerOptions {
   std::string address = "127.0.0.1:0";
   ConnectionLimits limits;
   // Further connections are closed at once.
-  size_t max_connection_count = 8192;
+  size_t max_connection_count = 20'000;
   // Unanswered calls on one connection; further calls fail with RESOURCE_EXHAUSTED.
   size_t max_calls_per_connection = 16384;
   // A connection that has not presented a valid token by then is closed.

@@ -5,6 +5,7 @@
 #include <absl/strings/str_cat.h>
 #include <openssl/bio.h>
 #include <openssl/err.h>
+#include <asio/ip/address.hpp>
 
 #include "util/status_macros.h"
 
@@ -19,6 +20,13 @@ absl::Status GetTlsError() {
       absl::StrCat("TLS: ", reason != nullptr ? reason : "the session was closed"));
 }
 
+// A proxy may select the backend or the certificate by this name. RFC 6066 forbids IP addresses.
+bool SetServerName(SSL* ssl, const std::string& host) {
+  asio::error_code parse_error;
+  asio::ip::make_address(host, parse_error);
+  return !parse_error || SSL_set_tlsext_host_name(ssl, host.c_str()) == 1;
+}
+
 }  // namespace
 
 TlsSession::TlsSession(asio::ssl::context& context)
@@ -31,7 +39,8 @@ TlsSession::TlsSession(asio::ssl::context& context)
 
 absl::Status TlsSession::StartAsClient(const std::string& host) {
   // An empty name would disable the verification.
-  if (host.empty() || SSL_set1_host(ssl_.get(), host.c_str()) != 1) {
+  if (host.empty() || SSL_set1_host(ssl_.get(), host.c_str()) != 1 ||
+      !SetServerName(ssl_.get(), host)) {
     return absl::UnavailableError(absl::StrCat("TLS: invalid host name \"", host, "\""));
   }
   SSL_set_connect_state(ssl_.get());
@@ -76,7 +85,11 @@ void TlsSession::FlushOutput(std::string& ciphertext) {
 
 absl::Status TlsSession::CheckResult(int result) const {
   const int error = SSL_get_error(ssl_.get(), result);
-  return error == SSL_ERROR_NONE || error == SSL_ERROR_WANT_READ ? absl::OkStatus() : GetTlsError();
+  if (error == SSL_ERROR_NONE || error == SSL_ERROR_WANT_READ) return absl::OkStatus();
+  const auto verify_result = SSL_get_verify_result(ssl_.get());
+  if (verify_result == X509_V_OK) return GetTlsError();
+  return absl::UnavailableError(absl::StrCat("TLS: certificate verify failed: ",
+                                             X509_verify_cert_error_string(verify_result)));
 }
 
 }  // namespace flashvec

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <string>
 
 #include "rpc/security.h"
@@ -11,11 +12,13 @@ inline constexpr char kTestQueryToken[] = "query-token-0123456789";
 inline constexpr char kTestAdminToken[] = "admin-token-0123456789";
 inline constexpr char kTestClusterToken[] = "cluster-token-0123456789";
 
-// A new self-signed certificate and its key in temporary files.
+// A new certificate and its key in temporary files.
 class TestCertificate {
  public:
-  // `subject_names` is in OpenSSL's subjectAltName syntax.
-  explicit TestCertificate(const std::string& subject_names = "IP:127.0.0.1,DNS:localhost");
+  // `subject_names` is in OpenSSL's subjectAltName syntax. Without `issuer`, it is self-signed.
+  explicit TestCertificate(const std::string& subject_names = "IP:127.0.0.1,DNS:localhost",
+                           const TestCertificate* issuer = nullptr,
+                           std::chrono::seconds time_to_expiry = std::chrono::hours(24));
 
   // Returns options that serve and trust this certificate, with the three test tokens.
   SecurityOptions GetOptions() const;
