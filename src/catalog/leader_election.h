@@ -1,6 +1,7 @@
 // Election of one controller among several.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <memory>
 #include <string>
@@ -9,27 +10,45 @@
 
 #include "catalog/etcd_client.h"
 #include "catalog/etcd_lease.h"
+#include "util/periodic_thread.h"
 
 namespace flashvec {
 
 // One term of leadership. Destruction ends the term, so that a successor need not wait for the
 // lease to expire. Safety does not depend on timing: every write is conditional on `fence()`.
+//
+// An etcd leader that resumes after a pause can revoke every lease. So the key of the term has no
+// lease, and a second key shows that its holder is alive. A candidate ends the term only if the
+// holder does not restore the second key within a grace period. See journal/outages.md.
 class Leadership {
  public:
-  // Starts a term, or returns ABORTED if another candidate is the leader. The term ends if this
-  // process does not reach etcd for `ttl`. `client` must outlive the result.
+  // Starts a term, or returns ABORTED if another candidate is the leader. May block for the grace
+  // period, at most 2 s. The term ends if this process does not reach etcd for `ttl`. `client` must
+  // outlive the result.
   static absl::StatusOr<std::unique_ptr<Leadership>> TryAcquire(EtcdClient& client,
                                                                 const std::string& candidate_name,
                                                                 std::chrono::seconds ttl);
+  ~Leadership();
 
   const LeaderFence& fence() const { return fence_; }
 
-  // False as soon as a successor may exist.
-  bool IsHeld() const { return lease_->IsConfirmed(); }
+  // False once etcd has reported the end of the term, or has not confirmed it for `ttl`.
+  bool IsHeld() const { return Clock::now() < held_until_.load(); }
 
  private:
+  Leadership(EtcdClient& client, std::chrono::seconds ttl, LeaderFence fence,
+             std::unique_ptr<EtcdLease> lease);
+
+  void ExtendTerm();
+  absl::Status ReplaceLease();
+
+  EtcdClient& client_;
+  const std::chrono::seconds ttl_;
+  const LeaderFence fence_;
+  // Used only by `extension_thread_`.
   std::unique_ptr<EtcdLease> lease_;
-  LeaderFence fence_;
+  std::atomic<TimePoint> held_until_;
+  PeriodicThread extension_thread_;
 };
 
 }  // namespace flashvec
