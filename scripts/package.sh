@@ -31,6 +31,11 @@ patchelf --force-rpath --set-rpath '$ORIGIN' "$client_library"
 ldd "$binary" | awk '$2 == "=>" { print $3 }' | while read -r library; do
   if [[ $(realpath "$library") == "$environment"/* ]]; then cp -L "$library" "$root/lib/"; fi
 done
+# A program built by an older compiler must link the C++ runtime that the client needs.
+ln -s libstdc++.so.6 "$root/lib/libstdc++.so"
+echo 'set_property(TARGET flashvec::client PROPERTY
+  INTERFACE_LINK_DIRECTORIES "${CMAKE_CURRENT_LIST_DIR}/../..")' \
+  >>"$root/lib/cmake/flashvec/flashvecConfig.cmake"
 cp -r "$repository"/{LICENSE,README.md,CHANGELOG.md,docs,deploy,examples} "$root/"
 python "$repository/scripts/collect_licenses.py" "$environment" "$root"
 tar --create --gzip --owner=0 --group=0 --directory "$staging" \
