@@ -57,3 +57,6 @@ column. Arrow keeps this metadata when a table is sliced, so its length is check
 Id lists and traces share one reader: Arrow splits the fields, and Abseil parses the numbers. Arrow's
 typed conversion was dropped because it matches column names exactly. simdjson rejects `NaN`, so a line
 that fails is parsed again with `null` in its place; valid lines pay nothing.
+
+Of 100 generated variants of a trace and two id lists, none was misread, but an empty file read as a
+list without ids, so a takedown after a failed export would have succeeded. It is now refused.

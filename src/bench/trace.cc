@@ -9,6 +9,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_format.h>
 #include <absl/strings/str_replace.h>
+#include <absl/strings/strip.h>
 
 #include "dataset/csv_reader.h"
 #include "util/status.h"
@@ -38,6 +39,11 @@ absl::StatusOr<FieldIndices> FindColumns(CsvRow header) {
   return indices;
 }
 
+// pandas may write 7 as "7.0". "7.000" is refused, since it may mean 7,000.
+bool ParseUint32(std::string_view text, uint32_t& value) {
+  return absl::SimpleAtoi(absl::StripSuffix(text, ".0"), &value);
+}
+
 absl::StatusOr<BenchRequest> ParseRequest(CsvRow fields, const FieldIndices& indices, double speed,
                                           size_t query_count) {
   const auto make_error = [&](TraceColumn column, std::string_view expected) {
@@ -52,13 +58,14 @@ absl::StatusOr<BenchRequest> ParseRequest(CsvRow fields, const FieldIndices& ind
                       "a number from 0 to 7 days, with no separator but a decimal point");
   }
   BenchRequest request{.offset = FromSeconds(offset_us / 1e6 / speed)};
-  if (!absl::SimpleAtoi(fields[indices[kQueryIndexColumn]], &request.query_index) ||
+  if (!ParseUint32(fields[indices[kQueryIndexColumn]], request.query_index) ||
       request.query_index >= query_count) {
     return make_error(kQueryIndexColumn,
                       absl::StrFormat("an integer below the query count %d", query_count));
   }
-  if (!absl::SimpleAtoi(fields[indices[kKColumn]], &request.k))
+  if (!ParseUint32(fields[indices[kKColumn]], request.k)) {
     return make_error(kKColumn, "an unsigned integer");
+  }
   return request;
 }
 

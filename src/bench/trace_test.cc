@@ -40,7 +40,7 @@ TEST(TraceTest, SelectsQuotedColumnsByName) {
 TEST(TraceTest, AcceptsCommonSpellings) {
   for (const char* text : {"offset_us, query_index, k\n1000, 5, 7\n",
                            "\xef\xbb\xbfOffset_us;Query Index;K\r\n1000;5;7\r\n;;\r\n",
-                           "OFFSET_US\tQUERY_INDEX\tK\n1e3\t5\t7"}) {
+                           "OFFSET_US\tQUERY_INDEX\tK\n1e3\t5.0\t7"}) {
     ASSERT_OK_AND_ASSIGN(const auto trace, ParseTrace(text));
     ASSERT_EQ(trace.size(), 1);
     EXPECT_EQ(trace[0].offset, milliseconds(1));

@@ -1,6 +1,9 @@
 // The checks for table formats and incomplete exports, which look only at names and times.
+#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
+#include <arrow/filesystem/localfs.h>
+#include <arrow/util/io_util.h>
 
 #include "dataset/export_completeness.h"
 #include "dataset/table_format.h"
@@ -43,6 +46,32 @@ TEST_F(ExportChecksTest, RefusesEveryPathIntoATable) {
                                 "export/data/day=1/a.parquet", "link"}) {
       EXPECT_THAT(CheckPattern(pattern), IsInvalid(format)) << pattern;
     }
+  }
+}
+
+TEST_F(ExportChecksTest, RefusesATransactionalHiveTable) {
+  WriteExport("base_0000002/000000_0 delta_0000001_0000001_0000/000000_0");
+  EXPECT_THAT(CheckPattern("export"), IsInvalid("transactional Hive"));
+}
+
+TEST_F(ExportChecksTest, IgnoresOnlyDeniedAccessAboveTheInput) {
+  class RestrictedFileSystem : public arrow::fs::LocalFileSystem {
+   public:
+    explicit RestrictedFileSystem(int error_number) : error_number_(error_number) {}
+    using LocalFileSystem::GetFileInfo;
+    arrow::Result<arrow::fs::FileInfo> GetFileInfo(const std::string& path) override {
+      if (absl::StrContains(path, "/export")) return LocalFileSystem::GetFileInfo(path);
+      return arrow::internal::IOErrorFromErrno(error_number_, path);
+    }
+
+   private:
+    int error_number_;
+  };
+  WriteExport("a.npy");
+  for (const int error_number : {EACCES, EIO}) {
+    InputListing listing(std::make_shared<RestrictedFileSystem>(error_number));
+    ASSERT_OK(listing.ExpandPattern(directory_.path() / "export").status());
+    EXPECT_EQ(CheckNotInTable(listing).ok(), error_number == EACCES);
   }
 }
 

@@ -83,7 +83,9 @@ absl::StatusOr<Ids> ReadTextIds(const ByteSource& source, const IdListOptions& o
     ASSIGN_OR_RETURN(ids.emplace_back(), ParseId(fields[*id_index]));
     return CheckIdCount(ids.size(), options);
   }));
-  return ids;
+  if (id_index) return ids;
+  // A failed export leaves such a file, and a takedown must not then succeed.
+  return absl::InvalidArgumentError("the file is empty; a list without ids needs the header 'id'");
 }
 
 absl::StatusOr<Ids> ReadTableIds(const InputFile& file, const IdListOptions& options) {

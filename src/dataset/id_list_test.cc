@@ -18,13 +18,14 @@ TEST_F(IdListTest, ReadsTextAsItIsSaved) {
     EXPECT_THAT(ids, ElementsAre(7, UINT64_MAX));
   }
   EXPECT_THAT(ReadIdList(WriteFile("ids", "7")).value(), ElementsAre(7));
-  EXPECT_THAT(ReadIdList(WriteFile("ids", "")).value(), ElementsAre());
+  EXPECT_THAT(ReadIdList(WriteFile("ids", "id")).value(), ElementsAre());
   EXPECT_THAT(ReadIdList(WriteFile("a.csv", "id,item\n1,7"), {"item"}).value(), ElementsAre(7));
 }
 
 TEST_F(IdListTest, RefusesAmbiguousAndMalformedText) {
   const std::pair<std::string, const char*> cases[] = {
       {"user_id,item_id\n1,2\n", "set --id-column; the columns are 'user_id', 'item_id'"},
+      {"\n", "the file is empty"},
       {"1,2\n3,4\n", "2 fields and no header"},
       {"1,spam\n", "2 fields and no header"},
       {"12x\n7\n", "a.csv: Row #1: id '12x'"},

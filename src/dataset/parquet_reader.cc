@@ -25,9 +25,9 @@ const arrow::DataType& GetStorageType(const std::shared_ptr<arrow::DataType>& ty
   return *static_cast<const arrow::ExtensionType&>(*type).storage_type();
 }
 
-const arrow::Array& GetStorageArray(const arrow::Array& array) {
-  if (array.type_id() != arrow::Type::EXTENSION) return array;
-  return *static_cast<const arrow::ExtensionArray&>(array).storage();
+const arrow::Array& GetStorageArray(const arrow::Array* array) {
+  if (array->type_id() != arrow::Type::EXTENSION) return *array;
+  return *static_cast<const arrow::ExtensionArray&>(*array).storage();
 }
 
 // Returns nothing unless `type` is a list, large list or fixed-size list of numbers.
@@ -77,7 +77,7 @@ struct Embedding {
 };
 
 absl::StatusOr<Embedding> GetEmbedding(uint64_t row, const ArrowCell& cell) {
-  const arrow::Array& array = GetStorageArray(*cell.array);
+  const arrow::Array& array = GetStorageArray(cell.array);
   if (array.IsNull(cell.index)) return MakeRowError(row, "the embedding is null");
   if (array.type_id() != arrow::Type::STRUCT) {
     const ListRow components = GetListRow(array, cell.index);
@@ -95,7 +95,7 @@ absl::StatusOr<Embedding> GetEmbedding(uint64_t row, const ArrowCell& cell) {
     return MakeRowError(row, "a sparse vector must have a size and indices of type int32");
   }
   embedding.dimension = static_cast<const arrow::Int32Array&>(sizes).Value(cell.index);
-  embedding.indices = GetListRow(GetStorageArray(indices), cell.index);
+  embedding.indices = GetListRow(GetStorageArray(&indices), cell.index);
   return embedding;
 }
 
