@@ -14,7 +14,7 @@ charges about 70 KiB for each connection to the quota of 128 MiB, which exists b
 | A fixed quota for the connection limit | Not built: 5 GiB on a node, all of which one oversized request could take |
 | Count connections in an accept loop of our own | Not built: gRPC takes over the socket and does not report when it closes |
 | Resize the quota by the number of open files, every 200 ms | Works, but an idle process with 10,000 connections used 11.5% of a core |
-| The same, with an interval that grows with the count | Adopted; % of a core |
+| The same, with an interval that grows with the count | Adopted; 5.5 to 6.5% of a core |
 
 10,000 channels that connect and call at once then all got their answer, three times in a row, on a
 node and on a controller. Each process had 940 MiB resident.

@@ -13,6 +13,7 @@ from harness import wait_until
 CONTROLLER_FAULTS = ["kill_before_commit", "kill_after_commit", "pause_at_commit", "lose_response"]
 # Creating the index, registering the version, starting its load and moving the pointer.
 INDEX_WRITE_COUNT = 4
+LEADER_KEY = b"/flashvec/election/controller"
 
 
 class FaultyControllers:
@@ -29,7 +30,7 @@ class FaultyControllers:
         self._lock = threading.Lock()
         self._index_write_count = 0
         self._task_thresholds = collections.defaultdict(self._generator.random)
-        self._leader_index = self._term_count = self._lease_id = 0
+        self._leader_index = self._term_count = 0
 
         config = cluster.read_config()
         addresses = config["cluster"]["controllers"]
@@ -56,10 +57,10 @@ class FaultyControllers:
         if not operations:
             return forward(request)
         put = operations[0].put
-        if b"/election/" in put.key:
+        if put.key == LEADER_KEY:
             response = forward(request)
             if parse_message("etcdserverpb.TxnResponse", response).succeeded:
-                self._leader_index, self._lease_id = controller_index, put.lease
+                self._leader_index = controller_index
                 self._term_count += 1
             return response
         if not self._claim_commit_point([operation.put for operation in operations]):
@@ -116,6 +117,6 @@ class FaultyControllers:
 
     def _end_term(self):
         """Has the effect of the lease's expiry, without waiting for its TTL at every point."""
-        request = parse_message("etcdserverpb.LeaseRequest", b"")
-        request.id = self._lease_id
-        self._etcd.unary_unary("/etcdserverpb.Lease/LeaseRevoke")(request.SerializeToString())
+        request = parse_message("etcdserverpb.TxnRequest", b"")
+        request.on_success.add().delete_range.key = LEADER_KEY
+        self._etcd.unary_unary("/etcdserverpb.KV/Txn")(request.SerializeToString())
