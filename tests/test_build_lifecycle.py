@@ -44,7 +44,7 @@ def test_concurrent_builds_publish_in_order(start_cluster, dataset, write_rows):
 
     assert cluster.run_json("attach", "items", later)["state"] == "published"
     assert cluster.run_json("attach", "items", earlier)["state"] == "published"
-    assert "over 5% fewer than the served version" in cluster.run_failing(
+    assert "over 5% fewer than the 30000 of the served" in cluster.run_failing(
         "attach", "items", refused
     )
     assert get_served_version(cluster, dataset) == later

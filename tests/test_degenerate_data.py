@@ -47,7 +47,7 @@ def test_zero_vectors_are_refused_only_under_cosine(cluster, tmp_path):
     path = write_matrix(tmp_path / "zero.fbin", vectors)
     assert "row 42" in cluster.run_failing("build", "cosine", input=path, metric="cosine")
     for metric in ("l2", "ip"):
-        cluster.build(metric, path, metric, k_range=300)
+        cluster.build(metric, path, metric, queries=path, k_range=300)
         result = cluster.connect().search(metric, vectors[42], 300, timeout=TIMEOUT)
         assert len(result.ids) == 300
         assert np.isfinite(result.distances).all()

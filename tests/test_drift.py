@@ -63,7 +63,7 @@ def test_build_without_queries_uses_the_live_sample_of_its_model_tag(start_clust
     warning = "base vectors only"
 
     def build_and_describe(model_tag):
-        options = {"input": dataset.base_path, "metric": "ip", "k_range": "10:10"}
+        options = {"input": dataset.base_path, "metric": "l2", "k_range": "10:10"}
         process = cluster.run("build", "items", model_tag=model_tag, **options)
         return process.stdout + process.stderr
 

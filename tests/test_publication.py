@@ -81,9 +81,9 @@ def test_both_model_tags_are_served_during_a_rollover(index):
         index.build_version(model_tag="new")
         load.wait_for_answers(1)
     assert index.check_queries(model_tag="new") == 2
-    for model_tag in ("", "other"):
-        with pytest.raises(flashvec.FailedPreconditionError, match='serves "new", "old"'):
-            index.check_queries(model_tag=model_tag)
+    assert index.check_queries() == 1
+    with pytest.raises(flashvec.FailedPreconditionError, match='serves "new", "old"'):
+        index.check_queries(model_tag="other")
 
     index.admin.unpublish(index.name, "old")
     with pytest.raises(flashvec.FailedPreconditionError):
@@ -167,6 +167,8 @@ def test_version_with_a_corrupt_object_is_refused(index):
     store = index.cluster.directory / "store"
     manifest = (store / manifest_key).read_bytes()
     keys = re.findall(rb"builds/[\w/-]+/output", manifest)
+    # An object with lists is named again for their group blocks.
+    keys = [key for key in keys if keys.count(key) > 1]
     largest_path = max((store / key.decode() for key in keys), key=os.path.getsize)
     contents = bytearray(largest_path.read_bytes())
     contents[len(contents) // 2] ^= 1

@@ -55,7 +55,9 @@ def test_promise_holds_across_versions_with_churn_drift_and_rotation(start_clust
         np.save(base_path, base)
         np.save(ids_path, np.arange(first_id, first_id + row_count))
         options = {"ids": ids_path, "queries": dataset.learn_path, "k_range": "10:1000"}
-        version = cluster.build("items", base_path, "ip", **options)["version"]
+        version = cluster.build("items", base_path, "ip", allow_space_change=True, **options)[
+            "version"
+        ]
         for k in (10, 1000):
             recalls, versions = measure_recalls(client, base, dataset.queries, k, first_id)
             assert versions == {version}
@@ -65,7 +67,12 @@ def test_promise_holds_across_versions_with_churn_drift_and_rotation(start_clust
 def test_version_with_too_coarse_codes_is_refused_while_the_old_one_serves(start_cluster, tmp_path):
     cluster = start_cluster(nodes=2, workers=4)
     dataset = generate_dataset(tmp_path, 10_000)
-    options = {"input": dataset.base_path, "metric": "ip", "k_range": "10:10"}
+    options = {
+        "input": dataset.base_path,
+        "metric": "ip",
+        "k_range": "10:10",
+        "queries": dataset.learn_path,
+    }
     cluster.run("build", "items", **options)
     error = cluster.run_failing("build", "items", bits_per_dimension=1, **options)
     assert "no list count keeps the recall promise with target 0.9 at k=10" in error

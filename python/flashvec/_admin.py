@@ -98,12 +98,14 @@ class AdminClient:
         recall_target: float = 0.9,
         k_range: tuple[int, int] = (1, 10_000),
         publish: bool = True,
+        request_id: str | None = None,
         **options: Any,
     ) -> build_pb.BuildInfo:
         """Starts a build, which continues without this client.
 
         `inputs` are files, directories, globs or s3:// URIs that the workers can read. `queries`
-        is a sample of the query log. `options` are other fields of StartBuildRequest.
+        is a sample of the query log. Repeating the call with one `request_id` returns the same
+        build, unless it failed. `options` are other fields of StartBuildRequest.
         """
         if metric not in _METRICS:
             raise InvalidArgumentError(f"metric is {metric!r}; expected l2, ip or cosine")
@@ -112,7 +114,7 @@ class AdminClient:
         locations = [inputs] if isinstance(inputs, str | os.PathLike) else inputs
         request = build_pb.StartBuildRequest(
             index=index,
-            request_id=uuid.uuid4().hex,
+            request_id=request_id or uuid.uuid4().hex,
             inputs=map(_resolve_location, locations),
             metric=_METRICS[metric],
             ids_file=_resolve_location(ids),
@@ -131,6 +133,29 @@ class AdminClient:
             **options,
         )
         return self._call("BuildService/StartBuild", request, build_pb.BuildInfo)
+
+    def recalibrate(
+        self,
+        index: str,
+        *,
+        queries: PathLike | None = None,
+        request_id: str | None = None,
+        **options: Any,
+    ) -> build_pb.BuildInfo:
+        """Publishes the served lists with a new probe model. Arguments are as in `start_build`."""
+        request = build_pb.StartBuildRequest(
+            index=index,
+            request_id=request_id or uuid.uuid4().hex,
+            queries_file=_resolve_location(queries),
+            recalibrate=True,
+            **options,
+        )
+        started_build = self._call("BuildService/StartBuild", request, build_pb.BuildInfo)
+        return self.wait_for_build(index, started_build.version)
+
+    def reshard(self, index: str, **options: Any) -> build_pb.BuildInfo:
+        """Is like `recalibrate`, and also designs new shards for the present nodes and queries."""
+        return self.recalibrate(index, reshard=True, **options)
 
     def wait_for_build(
         self,
@@ -178,12 +203,27 @@ class AdminClient:
         """Returns the versions of `index` with their states and measured recall."""
         return self._call_index("GetIndex", admin_pb.GetIndexRequest(index=index))
 
+    def load_version(self, index: str, version: int, **options: Any) -> admin_pb.IndexInfo:
+        """Returns when searches can name `version`. `options` are fields of PublishRequest."""
+        request = admin_pb.PublishRequest(
+            index=index, version=version, mode=admin_pb.PUBLISH_MODE_LOAD, **options
+        )
+        return self._call_index("Publish", request, _PUBLISH_TIMEOUT_SECONDS)
+
+    def unload_version(self, index: str, version: int, **options: Any) -> admin_pb.IndexInfo:
+        """Undoes `load_version`."""
+        request = admin_pb.PublishRequest(
+            index=index, version=version, mode=admin_pb.PUBLISH_MODE_UNLOAD, **options
+        )
+        return self._call_index("Publish", request)
+
     def publish(
         self,
         index: str,
         version: int,
         *,
         allow_shrink: bool = False,
+        allow_space_change: bool = False,
         discard_rollback_version: bool = False,
     ) -> admin_pb.IndexInfo:
         """Returns when the stored `version` is served."""
@@ -191,6 +231,7 @@ class AdminClient:
             index=index,
             version=version,
             allow_shrink=allow_shrink,
+            allow_space_change=allow_space_change,
             discard_rollback_version=discard_rollback_version,
         )
         return self._call_index("Publish", request, _PUBLISH_TIMEOUT_SECONDS)
@@ -200,8 +241,10 @@ class AdminClient:
         request = admin_pb.RollbackRequest(index=index, model_tag=model_tag)
         return self._call_index("Rollback", request)
 
-    def release(self, index: str) -> admin_pb.IndexInfo:
-        return self._call_index("Release", admin_pb.ReleaseRequest(index=index))
+    def release(self, index: str, model_tag: str | None = None) -> admin_pb.IndexInfo:
+        """Resumes the automatic publication of `model_tag`, or by default of all tags."""
+        request = admin_pb.ReleaseRequest(index=index, model_tag=model_tag)
+        return self._call_index("Release", request)
 
     def unpublish(
         self, index: str, model_tag: str = "", *, delete_versions: bool = False

@@ -30,12 +30,15 @@ class AsyncClient(BaseClient):
         *,
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
         model_tag: str = "",
+        version: int = 0,
         exclude_ids: Ids | None = None,
         min_epoch: int = 0,
     ) -> SearchResult:
         """See Client.search."""
         vector = convert_queries(query, axis_count=1)
-        call = self._prepare_call(index, vector, k, timeout, model_tag, exclude_ids, min_epoch)
+        call = self._prepare_call(
+            index, vector, k, timeout, model_tag, version, exclude_ids, min_epoch
+        )
         while True:
             node, attempt_timeout = call.start_attempt()
             try:
@@ -55,6 +58,7 @@ class AsyncClient(BaseClient):
         *,
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
         model_tag: str = "",
+        version: int = 0,
         exclude_ids: Ids | None = None,
         min_epoch: int = 0,
         concurrency: int = DEFAULT_BATCH_CONCURRENCY,
@@ -73,6 +77,7 @@ class AsyncClient(BaseClient):
                     k,
                     timeout=timeout,
                     model_tag=model_tag,
+                    version=version,
                     exclude_ids=shared_ids,
                     min_epoch=min_epoch,
                 )

@@ -189,6 +189,7 @@ class BaseClient:
         k: int,
         timeout: float,
         model_tag: str,
+        version: int,
         exclude_ids: Ids | None,
         min_epoch: int,
     ) -> SearchCall:
@@ -204,6 +205,7 @@ class BaseClient:
             query=query.tobytes(),
             k=k,
             model_tag=model_tag,
+            version=version,
             exclude_ids=b"" if exclude_ids is None else convert_ids(exclude_ids).tobytes(),
             min_epoch=max(min_epoch, self._epochs.get_epoch(index)),
         )

@@ -52,6 +52,7 @@ class Client(BaseClient):
         *,
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
         model_tag: str = "",
+        version: int = 0,
         exclude_ids: Ids | None = None,
         min_epoch: int = 0,
     ) -> SearchResult:
@@ -60,10 +61,12 @@ class Client(BaseClient):
         `query` has shape (dimension,) and any real dtype. `timeout` is in seconds, over all
         attempts. `model_tag` names the embedding model of `query`. `exclude_ids` do not count
         toward `k`. The answer's epoch is at least `min_epoch`, and at least that of every earlier
-        answer of this client.
+        answer of this client. A `version` other than 0 selects a canary or standby version.
         """
         vector = convert_queries(query, axis_count=1)
-        call = self._prepare_call(index, vector, k, timeout, model_tag, exclude_ids, min_epoch)
+        call = self._prepare_call(
+            index, vector, k, timeout, model_tag, version, exclude_ids, min_epoch
+        )
         return self._run_attempts(call)
 
     def search_batch(
@@ -74,6 +77,7 @@ class Client(BaseClient):
         *,
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
         model_tag: str = "",
+        version: int = 0,
         exclude_ids: Ids | None = None,
         min_epoch: int = 0,
         concurrency: int = DEFAULT_BATCH_CONCURRENCY,
@@ -91,7 +95,9 @@ class Client(BaseClient):
         for vector in vectors:
             if len(pending) == concurrency:
                 results.append(self._finish_call(*pending.popleft()))
-            call = self._prepare_call(index, vector, k, timeout, model_tag, shared_ids, min_epoch)
+            call = self._prepare_call(
+                index, vector, k, timeout, model_tag, version, shared_ids, min_epoch
+            )
             node, attempt_timeout = call.start_attempt()
             future = node.search.future(
                 call.request, timeout=attempt_timeout, metadata=self._metadata

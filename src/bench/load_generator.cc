@@ -42,7 +42,8 @@ class LoadRun {
         .vector = workload_.GetVector(outcome.request, buffer),
         .k = outcome.request.k,
         .timeout = std::chrono::duration_cast<std::chrono::microseconds>(options_.timeout),
-        .model_tag = options_.model_tag};
+        .model_tag = options_.model_tag,
+        .version = options_.version};
     outcome.send_delay = GetTimeSinceScheduled(outcome.request);
     transport_.SearchAsync(query, [this, &outcome, on_finished](SearchResult result) {
       Record(std::move(result), outcome);

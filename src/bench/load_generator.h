@@ -17,6 +17,7 @@ namespace flashvec {
 struct LoadOptions {
   std::string index;
   std::string model_tag;
+  uint64_t version = 0;
   Duration timeout = std::chrono::milliseconds(20);
   // Threads that send an open-loop schedule.
   size_t thread_count = 1;

@@ -28,8 +28,9 @@ class NativeTransport final : public SearchTransport {
     client_.SearchAsync(query, std::move(on_result));
   }
 
-  void WaitUntilRoutesLoaded(std::string_view index, std::string_view model_tag) override {
-    if (!client_.WaitUntilRoutesLoaded(index, model_tag, kRoutingTableTimeout)) {
+  void WaitUntilRoutesLoaded(std::string_view index, std::string_view model_tag,
+                             uint64_t version) override {
+    if (!client_.WaitUntilRoutesLoaded(index, model_tag, kRoutingTableTimeout, version)) {
       spdlog::warn("the routing table of index {} is not loaded; queries go to any node", index);
     }
   }
@@ -62,6 +63,7 @@ class GrpcTransport final : public SearchTransport {
     call->request.set_k(query.k);
     call->request.set_timeout_us(query.timeout.count());
     call->request.set_model_tag(query.model_tag);
+    call->request.set_version(query.version);
     call->request.mutable_exclude_ids()->Assign(query.exclude_ids.begin(), query.exclude_ids.end());
     SetCallTimeout(call->context, query.timeout);
     SelectStub().async()->Search(

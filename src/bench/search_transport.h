@@ -24,7 +24,8 @@ class SearchTransport {
                            std::function<void(SearchResult)> on_result) = 0;
 
   // Waits a few seconds for the routing table, if the front end uses one.
-  virtual void WaitUntilRoutesLoaded(std::string_view /*index*/, std::string_view /*model_tag*/) {}
+  virtual void WaitUntilRoutesLoaded(std::string_view /*index*/, std::string_view /*model_tag*/,
+                                     uint64_t /*version*/) {}
 };
 
 // Both functions wait a few seconds for their connections, and succeed even if nodes are down.

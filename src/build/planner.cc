@@ -80,8 +80,11 @@ absl::StatusOr<StagePlan> PlanSuccessor(BuildHistory& history) {
     case pb::STAGE_PIN:
       return PlanScanStage(history);
     case pb::STAGE_SCAN:
-      return layout.id_bucket_count() > 0 ? PlanCheckIdsStage(history) : PlanTrainStage(history);
+      return layout.id_bucket_count() > 0 ? PlanCheckIdsStage(history)
+                                          : PlanCheckSpaceStage(history);
     case pb::STAGE_CHECK_IDS:
+      return PlanCheckSpaceStage(history);
+    case pb::STAGE_CHECK_SPACE:
       return PlanTrainStage(history);
     case pb::STAGE_TRAIN:
       return layout.region_count() > 1 ? PlanRouteSampleStage(history) : PlanAssignStage(history);

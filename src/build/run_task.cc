@@ -20,6 +20,7 @@ constexpr std::pair<pb::TaskKind, TaskFunction> kTaskFunctions[] = {
     {pb::TASK_PIN, RunPinTask},
     {pb::TASK_SCAN, RunScanTask},
     {pb::TASK_CHECK_IDS, RunCheckIdsTask},
+    {pb::TASK_CHECK_SPACE, RunCheckSpaceTask},
     {pb::TASK_TRAIN_TREE, RunTrainTreeTask},
     {pb::TASK_TRAIN_CODEC, RunTrainCodecTask},
     {pb::TASK_BOUND_QUERIES, RunBoundQueriesTask},

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <chrono>
 
+#include <absl/strings/str_cat.h>
+
 #include "util/hash.h"
 #include "util/utf8.h"
 
@@ -57,10 +59,33 @@ bool IsDropped(const pb::IndexRecord& index) {
   return index.last_dropped_version() == index.last_reserved_version();
 }
 
+uint64_t FindServedVersion(const pb::IndexRecord& index, std::string_view model_tag) {
+  uint64_t default_version = 0;
+  std::vector<uint64_t> served_versions;
+  for (const auto& [name, tag] : index.tags()) {
+    if (tag.current_version() == 0) continue;
+    if (name == model_tag) return tag.current_version();
+    if (name == index.default_model_tag()) default_version = tag.current_version();
+    served_versions.push_back(tag.current_version());
+  }
+  if (!model_tag.empty()) return 0;
+  return served_versions.size() == 1 ? served_versions[0] : default_version;
+}
+
+bool IsPublicationHeld(const pb::IndexRecord& index, std::string_view model_tag) {
+  return index.is_publication_held() || std::ranges::count(index.held_model_tags(), model_tag) != 0;
+}
+
+std::string DescribeInputs(const google::protobuf::RepeatedPtrField<std::string>& inputs) {
+  if (inputs.empty()) return "";
+  return absl::StrCat(SanitizeMessage(inputs[0]),
+                      inputs.size() > 1 ? absl::StrCat(" and ", inputs.size() - 1, " more") : "");
+}
+
 std::vector<uint64_t> ListLoadedVersions(const pb::IndexRecord& index) {
   std::vector<uint64_t> versions;
   for (const auto get_version : {&pb::TagRecord::current_version, &pb::TagRecord::previous_version,
-                                 &pb::TagRecord::pending_version}) {
+                                 &pb::TagRecord::pending_version, &pb::TagRecord::canary_version}) {
     const size_t rank_start = versions.size();
     for (const auto& [model_tag, tag] : index.tags()) {
       const uint64_t version = (tag.*get_version)();
@@ -106,6 +131,8 @@ pb::VersionRecord CreateVersionRecord(const pb::VersionManifest& manifest,
   pb::VersionRecord record;
   v1::VersionSummary& summary = *record.mutable_summary();
   summary.set_model_tag(manifest.model_tag());
+  summary.set_input(DescribeInputs(manifest.source().inputs()));
+  summary.set_request_id(manifest.request_id());
   summary.set_metric(manifest.metric());
   summary.set_dimension(manifest.dimension());
   summary.set_vector_count(manifest.vector_count());
@@ -124,11 +151,11 @@ pb::VersionRecord CreateVersionRecord(const pb::VersionManifest& manifest,
   return record;
 }
 
-pb::ObjectRef GetManifestRef(const pb::VersionRecord& version) {
+pb::ObjectRef GetManifestRef(const v1::VersionSummary& summary) {
   pb::ObjectRef ref;
-  ref.set_key(version.summary().manifest_key());
-  ref.set_size(version.summary().manifest_size());
-  ref.set_checksum(version.summary().manifest_checksum());
+  ref.set_key(summary.manifest_key());
+  ref.set_size(summary.manifest_size());
+  ref.set_checksum(summary.manifest_checksum());
   return ref;
 }
 

@@ -24,7 +24,16 @@ bool HasReplicaOn(const pb::ShardPlacement& placement, std::string_view node_id)
 // True until the first build after a drop reserves a version.
 bool IsDropped(const pb::IndexRecord& index);
 
-// The versions that nodes must load, most urgent first: current, previous, pending.
+// The version that requests with `model_tag` reach, or 0. An empty tag selects the first that is
+// served of: the untagged version, the default tag, and the only tag.
+uint64_t FindServedVersion(const pb::IndexRecord& index, std::string_view model_tag);
+
+bool IsPublicationHeld(const pb::IndexRecord& index, std::string_view model_tag);
+
+// See v1.BuildInfo.input.
+std::string DescribeInputs(const google::protobuf::RepeatedPtrField<std::string>& inputs);
+
+// The versions that nodes must load, most urgent first: current, previous, pending, canary.
 std::vector<uint64_t> ListLoadedVersions(const pb::IndexRecord& index);
 
 // Indexed by shard number.
@@ -32,7 +41,10 @@ std::vector<pb::ShardRecord> CreateShardRecords(const pb::VersionManifest& manif
 
 pb::VersionRecord CreateVersionRecord(const pb::VersionManifest& manifest,
                                       const pb::ObjectRef& manifest_ref);
-pb::ObjectRef GetManifestRef(const pb::VersionRecord& version);
+pb::ObjectRef GetManifestRef(const v1::VersionSummary& summary);
+inline pb::ObjectRef GetManifestRef(const pb::VersionRecord& version) {
+  return GetManifestRef(version.summary());
+}
 
 // Whether the process that wrote `record` has replaced the one that wrote `other`.
 bool HasReplaced(const pb::NodeRecord& record, const pb::NodeRecord& other);

@@ -64,21 +64,21 @@ absl::StatusOr<v1::IndexInfo> ClusterConnection::GetIndex(const std::string& ind
 absl::StatusOr<v1::VersionInfo> ClusterConnection::FindVersion(
     const VersionSelector& selector) const {
   ASSIGN_OR_RETURN(const v1::IndexInfo index, GetIndex(selector.index));
-  std::vector<const v1::VersionInfo*> served_versions;
+  bool is_served = false;
   for (const v1::VersionInfo& version : index.versions()) {
     if (version.version() == selector.version) return version;
     if (selector.version != 0 || version.state() != v1::VERSION_STATE_SERVING) continue;
     if (version.summary().model_tag() == selector.model_tag) return version;
-    served_versions.push_back(&version);
+    if (selector.model_tag.empty() && version.version() == index.default_version()) return version;
+    is_served = true;
   }
   if (selector.version != 0) {
     return absl::NotFoundError(
         absl::StrCat("index ", selector.index, " has no version ", selector.version));
   }
-  if (served_versions.empty()) {
+  if (!is_served) {
     return absl::NotFoundError(absl::StrCat("index ", selector.index, " has no published version"));
   }
-  if (selector.model_tag.empty() && served_versions.size() == 1) return *served_versions.front();
   return absl::FailedPreconditionError(absl::StrCat("index ", selector.index,
                                                     " does not serve the model tag \"",
                                                     selector.model_tag, "\"; see --model-tag"));

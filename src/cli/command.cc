@@ -24,7 +24,9 @@ absl::Status PrintResult(const absl::StatusOr<CommandResult>& result, bool print
   } else {
     std::cout << result->text;
   }
-  if (!std::cout.flush()) return absl::ErrnoToStatus(errno, "cannot write to stdout");
+  // EPIPE means that the reader, such as `head`, needs no more output.
+  if (!std::cout.flush() && errno != EPIPE)
+    return absl::ErrnoToStatus(errno, "cannot write to stdout");
   return result->status;
 }
 

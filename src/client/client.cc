@@ -89,12 +89,12 @@ bool Client::WaitUntilConnected(std::chrono::milliseconds timeout) {
 }
 
 bool Client::WaitUntilRoutesLoaded(std::string_view index, std::string_view model_tag,
-                                   std::chrono::milliseconds timeout) {
-  state_->routes->RequestRefresh(index, model_tag);
+                                   std::chrono::milliseconds timeout, uint64_t version) {
+  state_->routes->RequestRefresh(index, model_tag, version);
   return PollUntil(
       [&] {
         return std::ranges::all_of(state_->threads, &ClientThread::IdentifyNodes) &&
-               state_->routes->IsLoaded(index, model_tag);
+               state_->routes->IsLoaded(index, model_tag, version);
       },
       timeout);
 }
@@ -119,9 +119,11 @@ void Client::SearchAsync(const SearchQuery& query, std::function<void(SearchResu
   request.mutable_query()->Add(query.vector.begin(), query.vector.end());
   request.set_k(query.k);
   request.set_model_tag(query.model_tag);
+  request.set_version(query.version);
   request.mutable_exclude_ids()->Add(query.exclude_ids.begin(), query.exclude_ids.end());
   request.set_min_epoch(state_->epochs.GetEpoch(query.index));
-  Route route = state_->routes->FindRoute(query.index, query.model_tag, query.vector, query.k);
+  Route route =
+      state_->routes->FindRoute(query.index, query.model_tag, query.version, query.vector, query.k);
   if (route.region) request.set_candidate_node_count(route.replicas.size());
   const size_t thread = state_->next_thread++ % state_->threads.size();
   state_->threads[thread]->Search(std::move(request), std::move(route), deadline,

@@ -61,10 +61,12 @@ struct SearchQuery {
   uint32_t k = 0;
   // Counted from the call, over all attempts.
   std::chrono::microseconds timeout = std::chrono::seconds(1);
-  // The embedding model of `vector`. Empty selects the index's untagged or only version.
+  // The embedding model of `vector`. Empty selects the index's default tag.
   std::string_view model_tag;
   // Ids that the answer must not contain; they do not count toward `k`.
   std::span<const uint64_t> exclude_ids;
+  // Not 0: answer from this version, which must be serving, on standby or a canary.
+  uint64_t version = 0;
 };
 
 // A complete answer or an error, never part of an answer.
@@ -109,11 +111,11 @@ class Client {
   // Optional: it keeps connection set-up out of the first queries' timeouts.
   bool WaitUntilConnected(std::chrono::milliseconds timeout);
 
-  // Waits until the queries of `index` and `model_tag` are routed, or their table is known to be
-  // too large, and returns false if `timeout` passes first. Optional: otherwise the first answer
-  // starts the download, and queries go to any node meanwhile.
+  // Waits until the queries of `index`, `model_tag` and `version` are routed, or their table is
+  // known to be too large, and returns false if `timeout` passes first. Optional: otherwise the
+  // first answer starts the download, and queries go to any node meanwhile.
   bool WaitUntilRoutesLoaded(std::string_view index, std::string_view model_tag,
-                             std::chrono::milliseconds timeout);
+                             std::chrono::milliseconds timeout, uint64_t version = 0);
 
   // Blocks until the answer, an error or the timeout. Must not be called in a callback.
   SearchResult Search(const SearchQuery& query);

@@ -212,7 +212,8 @@ absl::StatusOr<SearchResult> ClientThread::ParseAnswer(const Query& query, std::
     epochs_.RecordEpoch(query.request.index(), response_.epoch());
   }
   if (response_.version() != query.route.version) {
-    routes_.RequestRefresh(query.request.index(), query.request.model_tag());
+    routes_.RequestRefresh(query.request.index(), query.request.model_tag(),
+                           query.request.version());
   }
   if (query.route.region && !response_.cache_replica_keys().empty()) {
     routes_.cache_replicas().RecordReplicas(*query.route.region, response_.cache_replica_keys(),

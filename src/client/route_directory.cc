@@ -33,9 +33,9 @@ RouteDirectory::RouteDirectory(std::vector<std::string> addresses,
       }) {}
 
 Route RouteDirectory::FindRoute(std::string_view index, std::string_view model_tag,
-                                std::span<const float> query, size_t k) {
+                                uint64_t version, std::span<const float> query, size_t k) {
   std::unique_lock lock(mutex_);
-  const auto entry = entries_.find(Name(index, model_tag));
+  const auto entry = entries_.find(Name{std::string(index), std::string(model_tag), version});
   if (entry == entries_.end()) return {};
   const TimePoint now = Clock::now();
   entry->second.use_time = now;
@@ -58,9 +58,10 @@ Route RouteDirectory::FindRoute(std::string_view index, std::string_view model_t
   return route;
 }
 
-void RouteDirectory::RequestRefresh(std::string_view index, std::string_view model_tag) {
+void RouteDirectory::RequestRefresh(std::string_view index, std::string_view model_tag,
+                                    uint64_t version) {
   const std::lock_guard lock(mutex_);
-  Entry& entry = entries_[Name(index, model_tag)];
+  Entry& entry = entries_[Name{std::string(index), std::string(model_tag), version}];
   entry.use_time = Clock::now();
   const TimePoint earliest_time = entry.refresh_time + kMinRefreshInterval;
   if (entry.next_refresh_time < earliest_time && entry.refresh_time != TimePoint()) return;
@@ -69,9 +70,10 @@ void RouteDirectory::RequestRefresh(std::string_view index, std::string_view mod
   refresh_requested_.NotifyAll();
 }
 
-bool RouteDirectory::IsLoaded(std::string_view index, std::string_view model_tag) {
+bool RouteDirectory::IsLoaded(std::string_view index, std::string_view model_tag,
+                              uint64_t version) {
   const std::lock_guard lock(mutex_);
-  const auto entry = entries_.find(Name(index, model_tag));
+  const auto entry = entries_.find(Name{std::string(index), std::string(model_tag), version});
   return entry != entries_.end() && entry->second.routes != nullptr &&
          entry->second.routes->placement.version() == entry->second.current_version;
 }
@@ -113,9 +115,10 @@ Duration RouteDirectory::Refresh(const Name& name, Entry& entry, RoutingSource& 
 
 absl::Status RouteDirectory::ReadPlacement(const Name& name, Entry& entry, RoutingSource& source) {
   pb::GetPlacementRequest request;
-  request.set_index(name.first);
-  request.set_model_tag(name.second);
-  ASSIGN_OR_RETURN(entry.placement, source.FetchPlacement(request, epochs_.GetEpoch(name.first)));
+  request.set_index(name.index);
+  request.set_model_tag(name.model_tag);
+  request.set_version(name.version);
+  ASSIGN_OR_RETURN(entry.placement, source.FetchPlacement(request, epochs_.GetEpoch(name.index)));
   const auto is_obsolete = [&](const auto& table) {
     return std::ranges::count(entry.placement.versions(), table.first,
                               &pb::VersionPlacement::table_id) == 0;
@@ -137,7 +140,7 @@ absl::StatusOr<bool> RouteDirectory::LoadTables(const Name& name, Entry& entry,
     while (IsTableMissing(entry, version)) {
       if (Clock::now() > deadline) return false;
       auto table =
-          source.FetchTableChunk(name.first, version, entry.partial_tables[version.table_id()]);
+          source.FetchTableChunk(name.index, version, entry.partial_tables[version.table_id()]);
       if (table.ok() && *table == nullptr) continue;
       entry.partial_tables.erase(version.table_id());
       RETURN_IF_ERROR(table.status());

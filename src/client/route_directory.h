@@ -40,21 +40,27 @@ class RouteDirectory {
   RouteDirectory(std::vector<std::string> addresses, std::shared_ptr<const Security> security,
                  size_t max_table_bytes, const EpochTable& epochs);
 
-  Route FindRoute(std::string_view index, std::string_view model_tag, std::span<const float> query,
-                  size_t k);
+  Route FindRoute(std::string_view index, std::string_view model_tag, uint64_t version,
+                  std::span<const float> query, size_t k);
 
   CacheReplicaTable& cache_replicas() { return cache_replicas_; }
 
   // Reads the placement at once, and from then on periodically while FindRoute is called for it.
-  void RequestRefresh(std::string_view index, std::string_view model_tag);
+  void RequestRefresh(std::string_view index, std::string_view model_tag, uint64_t version);
 
   // Returns whether the routes are those of the latest placement that was read, or that version's
   // table is above the limit.
-  bool IsLoaded(std::string_view index, std::string_view model_tag);
+  bool IsLoaded(std::string_view index, std::string_view model_tag, uint64_t version);
 
  private:
-  // The index and the model tag.
-  using Name = std::pair<std::string, std::string>;
+  // The fields of a request that select its version.
+  struct Name {
+    auto operator<=>(const Name&) const = default;
+
+    std::string index;
+    std::string model_tag;
+    uint64_t version = 0;
+  };
 
   struct Routes {
     pb::VersionPlacement placement;

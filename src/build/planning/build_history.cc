@@ -50,8 +50,8 @@ absl::Status BuildHistory::Initialize() {
     }
   }
   if (stages_.empty()) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const StageOutput* pin, GetOutput(pb::STAGE_PIN));
-  layout_ = pin->summaries[0].layout();
+  ASSIGN_OR_RETURN(const StageOutput* output, GetOutput({pb::STAGE_PIN, pb::STAGE_CHECK_SPACE}));
+  layout_ = output->summaries[0].layout();
   return absl::OkStatus();
 }
 

@@ -31,6 +31,7 @@ ProgressRange GetStageRange(const BuildHistory& history, pb::StageKind kind, siz
     case pb::STAGE_SCAN:
       return {0, kTrainProgress};
     case pb::STAGE_CHECK_IDS:
+    case pb::STAGE_CHECK_SPACE:
       return {kTrainProgress, kTrainProgress};
     case pb::STAGE_TRAIN:
       return {kTrainProgress, kAssignProgress};

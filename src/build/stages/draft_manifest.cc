@@ -76,6 +76,9 @@ absl::Status AddStoredRows(BuildHistory& history, const pb::Blob& input_blob,
 // The digests of the result are those of the primaries and the rows that the verify stage read
 // back.
 absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history) {
+  if (history.CountStages(pb::STAGE_CHECK_SPACE) == 0) {
+    return absl::FailedPreconditionError("the build was started by another release");
+  }
   const BlobReader& reader = history.reader();
   pb::VersionManifest manifest;
   manifest.set_metric(history.spec().metric());
@@ -85,6 +88,9 @@ absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history)
   AddListOptions(history.spec(), *manifest.mutable_build_options());
   RETURN_IF_ERROR(AddPartitions(history, manifest));
 
+  ASSIGN_OR_RETURN(const StageOutput* space, history.GetOutput(pb::STAGE_CHECK_SPACE));
+  *manifest.mutable_row_sample() = reader.GetObjectRef(space->blobs.Get(pb::BLOB_ROW_SAMPLE));
+  manifest.set_space_version(space->summaries[0].space_version());
   ASSIGN_OR_RETURN(const pb::Blob snapshot, GetSnapshotBlob(history));
   *manifest.mutable_snapshot() = reader.GetObjectRef(snapshot);
   RETURN_IF_ERROR(AddStoredRows(history, snapshot, *manifest.mutable_stored_rows()));
@@ -175,6 +181,7 @@ absl::StatusOr<pb::VersionManifest> AssembleDraftManifest(BuildHistory& history)
   manifest.set_index(spec.index());
   manifest.set_version(spec.version());
   manifest.set_model_tag(spec.model_tag());
+  manifest.set_request_id(spec.request_id());
   *manifest.mutable_promise() = spec.promise();
   if (spec.has_home_skipped_share()) {
     manifest.set_home_skipped_share(spec.home_skipped_share());

@@ -4,8 +4,10 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/str_cat.h>
 
+#include "build/calibration/calibration.h"
 #include "build/planning/build_layout.h"
 #include "build/planning/stage_builder.h"
+#include "build/space/row_sample.h"
 #include "build/stages/query_sample.h"
 #include "build/stages/snapshot.h"
 #include "build/stages/stage_products.h"
@@ -25,6 +27,7 @@ namespace {
 // Seeds of the independent hashes of an id.
 constexpr uint64_t kSampleSeed = 11;
 constexpr uint64_t kBucketSeed = 12;
+constexpr uint64_t kRowSampleSeed = 13;
 
 absl::StatusOr<pb::Snapshot> ReadBaseSnapshot(const pb::BuildSpec& spec, ObjectStore& store) {
   ASSIGN_OR_RETURN(const pb::VersionManifest base,
@@ -46,6 +49,11 @@ bool IsSampled(uint64_t id, uint64_t sample_count, uint64_t vector_count) {
   return CombineHashes(kSampleSeed, id) % vector_count < sample_count;
 }
 
+// Unlike with IsSampled, an id in the sample of a larger input is also in that of a smaller one.
+bool IsInRowSample(uint64_t id, uint64_t vector_count) {
+  return CombineHashes(kRowSampleSeed, id) / kRowSampleSize <= UINT64_MAX / vector_count;
+}
+
 uint32_t GetBucket(uint64_t id, uint32_t bucket_count) {
   return CombineHashes(kBucketSeed, id) % bucket_count;
 }
@@ -57,6 +65,7 @@ class RowScanner {
         layout_(context.layout()),
         format_(context.GetVectorFormat()),
         ids_(context, pb::BLOB_IDS),
+        row_sample_(context, pb::BLOB_SAMPLED_ROWS),
         core_sample_(context, pb::BLOB_CORE_SAMPLE),
         region_sample_(context, pb::BLOB_REGION_SAMPLE) {}
 
@@ -75,6 +84,7 @@ class RowScanner {
 
   absl::Status Flush() {
     RETURN_IF_ERROR(ids_.Flush());
+    RETURN_IF_ERROR(row_sample_.Flush());
     RETURN_IF_ERROR(core_sample_.Flush());
     return region_sample_.Flush();
   }
@@ -91,9 +101,11 @@ class RowScanner {
   absl::Status AddToSamples(uint64_t id, std::span<const float> vector) {
     const bool is_core = IsSampled(id, layout_.core_sample_count(), layout_.vector_count());
     const bool is_regional = IsSampled(id, layout_.region_sample_count(), layout_.vector_count());
-    if (!is_core && !is_regional) return absl::OkStatus();
+    const bool is_in_row_sample = IsInRowSample(id, layout_.vector_count());
+    if (!is_core && !is_regional && !is_in_row_sample) return absl::OkStatus();
     payload_.clear();
     format_.Append(id, vector, payload_);
+    if (is_in_row_sample) RETURN_IF_ERROR(row_sample_.Add(0, payload_));
     if (is_core) RETURN_IF_ERROR(core_sample_.Add(0, payload_));
     if (!is_regional) return absl::OkStatus();
     // A bucket only divides the work of routing the sample, and one per task saves requests.
@@ -104,6 +116,7 @@ class RowScanner {
   const pb::BuildLayout& layout_;
   const VectorFormat format_;
   ShuffleWriter ids_;
+  ShuffleWriter row_sample_;
   ShuffleWriter core_sample_;
   ShuffleWriter region_sample_;
   std::string payload_;
@@ -151,6 +164,10 @@ absl::Status RunPinTask(TaskContext& context) {
                                       context.store().max_object_bytes()));
 
   RETURN_IF_ERROR(WriteQuerySamples(context, layout));
+  RETURN_IF_ERROR(CheckQuerySource(
+      spec, layout,
+      absl::StrCat(spec.queries_file().empty() ? "the nodes' live sample" : spec.queries_file(),
+                   " has fewer than ", kMinCalibrationQueryCount, " distinct ones")));
   return context.WriteBlob(pb::BLOB_SNAPSHOT, 0, snapshot.SerializeAsString());
 }
 

@@ -89,7 +89,9 @@ absl::StatusOr<StagePlan> PlanShardStage(BuildHistory& history) {
     ASSIGN_OR_RETURN(const StageOutput* verify, history.GetOutput(pb::STAGE_VERIFY));
     AddBlob(verify->blobs.Get(pb::BLOB_ROUTER), task);
   }
-  AddBlobs(pin->blobs.Find(pb::BLOB_TRAFFIC_SAMPLE), task);
+  if (history.layout().query_source() != pb::QUERY_SOURCE_BASE_VECTORS) {
+    AddBlobs(pin->blobs.Find(pb::BLOB_TRAFFIC_SAMPLE), task);
+  }
   return stage.Finish();
 }
 

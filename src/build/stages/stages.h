@@ -20,6 +20,13 @@ absl::Status RunScanTask(TaskContext& context);
 absl::Status RunCheckIdsTask(TaskContext& context);
 absl::Status RunCheckInputsTask(TaskContext& context);
 
+// check_space.cc: compares the embedding spaces of the input, the queries and the served version.
+absl::StatusOr<StagePlan> PlanCheckSpaceStage(BuildHistory& history);
+absl::Status RunCheckSpaceTask(TaskContext& context);
+// FAILED_PRECONDITION, with `cause`, if `spec` requires real queries and `layout` has none.
+absl::Status CheckQuerySource(const pb::BuildSpec& spec, const pb::BuildLayout& layout,
+                              std::string_view cause);
+
 // train.cc: the partition tree, the codec and the query bounds, from the samples.
 absl::StatusOr<StagePlan> PlanTrainStage(BuildHistory& history);
 absl::StatusOr<StagePlan> PlanRouteSampleStage(BuildHistory& history);

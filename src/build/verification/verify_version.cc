@@ -83,6 +83,9 @@ absl::StatusOr<VerificationReport> VerifyVersion(ObjectStore& store,
                                                  const pb::VersionManifest& manifest,
                                                  size_t thread_count) {
   RETURN_IF_ERROR(ReadObjectRef(store, manifest.snapshot()).status());
+  if (manifest.has_row_sample()) {
+    RETURN_IF_ERROR(ReadObjectRef(store, manifest.row_sample()).status());
+  }
   if (manifest.has_partition_graph()) {
     RETURN_IF_ERROR(ReadObjectRef(store, manifest.partition_graph()).status());
   }

@@ -94,28 +94,42 @@ absl::StatusOr<CommandResult> RunRemoveNode(const GlobalOptions& global,
   return CommandResult{.text = absl::StrCat("Removed node ", request.node_id(), ".\n")};
 }
 
-void AddPublishCommand(CommandLine& command_line) {
-  auto [command, request] = AddIndexCall<&Admin::Publish, v1::PublishRequest>(
-      command_line, "publish", "Serve a stored version");
+void AddPublishCommand(CommandLine& command_line, v1::PublishMode mode, const std::string& name,
+                       const std::string& description) {
+  auto [command, request] =
+      AddIndexCall<&Admin::Publish, v1::PublishRequest>(command_line, name, description);
+  request.set_mode(mode);
   command
       .add_option_function<uint64_t>("VERSION",
                                      [&request](uint64_t version) { request.set_version(version); })
       ->required();
+  if (mode == v1::PUBLISH_MODE_UNLOAD) return;
+  command.add_flag_callback(
+      "--discard-rollback-version", [&request] { request.set_discard_rollback_version(true); },
+      "Unload the rollback version first, if the drives cannot hold three versions");
+  if (mode == v1::PUBLISH_MODE_LOAD) return;
   command.add_flag_callback(
       "--allow-shrink", [&request] { request.set_allow_shrink(true); },
       "Accept over 5% fewer vectors than the served version has");
   command.add_flag_callback(
-      "--discard-rollback-version", [&request] { request.set_discard_rollback_version(true); },
-      "Unload the rollback version first, if the drives cannot hold three versions");
+      "--allow-space-change", [&request] { request.set_allow_space_change(true); },
+      "Accept another embedding space than the served version has");
 }
 
 void AddVersionCommands(CommandLine& command_line) {
-  AddPublishCommand(command_line);
+  AddPublishCommand(command_line, v1::PUBLISH_MODE_SERVE, "publish", "Serve a stored version");
+  AddPublishCommand(command_line, v1::PUBLISH_MODE_LOAD, "load",
+                    "Load a version as a canary, for the queries that name it");
+  AddPublishCommand(command_line, v1::PUBLISH_MODE_UNLOAD, "unload", "Undo load");
   auto [rollback, rollback_request] = AddIndexCall<&Admin::Rollback, v1::RollbackRequest>(
       command_line, "rollback", "Serve the previous version, and hold automatic publication");
   rollback.add_option("--model-tag", *rollback_request.mutable_model_tag());
-  AddIndexCall<&Admin::Release, v1::ReleaseRequest>(
+  auto [release, release_request] = AddIndexCall<&Admin::Release, v1::ReleaseRequest>(
       command_line, "release", "Resume automatic publication after a rollback");
+  release.add_option_function<std::string>(
+      "--model-tag",
+      [&request = release_request](const std::string& tag) { request.set_model_tag(tag); },
+      "Default: all tags");
   auto [unpublish, unpublish_request] = AddIndexCall<&Admin::Unpublish, v1::UnpublishRequest>(
       command_line, "unpublish", "Stop serving one model tag");
   unpublish.add_option("--model-tag", *unpublish_request.mutable_model_tag());

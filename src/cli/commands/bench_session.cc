@@ -64,9 +64,10 @@ BenchSession::BenchSession(MatrixView queries, BenchOptions options, NodeStatsCo
 
 absl::StatusOr<BenchSession> BenchSession::Create(const ClusterConnection& cluster,
                                                   MatrixView queries, BenchOptions options) {
-  ASSIGN_OR_RETURN(
-      const v1::VersionInfo version,
-      cluster.FindVersion({.index = options.query.index, .model_tag = options.query.model_tag}));
+  ASSIGN_OR_RETURN(const v1::VersionInfo version,
+                   cluster.FindVersion({.index = options.query.index,
+                                        .version = options.query.version,
+                                        .model_tag = options.query.model_tag}));
   RETURN_IF_ERROR(CheckWorkload(version.summary(), queries, options.workload));
   ASSIGN_OR_RETURN(const auto addresses, cluster.ListNodeAddresses(FrontEnd::kGrpc));
   ASSIGN_OR_RETURN(auto collector, NodeStatsCollector::Create(addresses, cluster.security()));
@@ -78,7 +79,8 @@ absl::StatusOr<BenchSession> BenchSession::Create(const ClusterConnection& clust
   ASSIGN_OR_RETURN(session.transport_, cluster.ConnectToNodes(session.options_.query.front_end,
                                                               session.options_.thread_count));
   session.transport_->WaitUntilRoutesLoaded(session.options_.query.index,
-                                            session.options_.query.model_tag);
+                                            session.options_.query.model_tag,
+                                            session.options_.query.version);
   return session;
 }
 
@@ -129,6 +131,7 @@ absl::Status BenchSession::LoadGroundTruth(const ClusterConnection& cluster) {
 LoadOptions BenchSession::GetLoadOptions(Duration default_timeout) const {
   return {.index = options_.query.index,
           .model_tag = options_.query.model_tag,
+          .version = options_.query.version,
           .timeout = options_.timeout.value_or(default_timeout),
           .thread_count = options_.thread_count,
           .scored_query_count = ground_truth_.size()};

@@ -92,7 +92,7 @@ absl::StatusOr<CommandResult> FollowBuild(const ClusterConnection& cluster,
 
 absl::StatusOr<CommandResult> StartAndFollowBuild(const GlobalOptions& global,
                                                   v1::StartBuildRequest request, bool detach) {
-  request.set_request_id(absl::StrCat(GenerateRandomId()));
+  if (request.request_id().empty()) request.set_request_id(absl::StrCat(GenerateRandomId()));
   request.set_queries_file(ResolveLocation(request.queries_file()));
   ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
   ASSIGN_OR_RETURN(const v1::BuildInfo build,
@@ -242,12 +242,22 @@ void AddShardOptions(CLI::App& command, v1::StartBuildRequest& request) {
       ->check(MakeRangeValidator(0, 0.5));
 }
 
+void AddCommonOptions(CLI::App& command, BuildArguments& arguments) {
+  v1::StartBuildRequest& request = arguments.request;
+  command.add_flag_callback(
+      "--allow-unrelated-queries", [&request] { request.set_allow_unrelated_queries(true); },
+      "Accept --queries that appear to be from another embedding space");
+  command.add_option("--request-id", *request.mutable_request_id(),
+                     "Repeating the command with this id follows the same build, unless it failed");
+  command.add_flag("--detach", arguments.detach, "Return once the build has started");
+}
+
 void AddRecalibrationOptions(CLI::App& command, BuildArguments& arguments) {
   v1::StartBuildRequest& request = arguments.request;
   command.add_option("INDEX", *request.mutable_index())->required();
   command.add_option("--queries", *request.mutable_queries_file(), "A sample of the query log");
   command.add_option("--model-tag", *request.mutable_model_tag());
-  command.add_flag("--detach", arguments.detach, "Return once it has started");
+  AddCommonOptions(command, arguments);
 }
 
 void AddExecutionOptions(CLI::App& command, BuildArguments& arguments) {
@@ -264,7 +274,10 @@ void AddExecutionOptions(CLI::App& command, BuildArguments& arguments) {
   command.add_flag_callback(
       "--allow-shrink", [&request] { request.set_allow_shrink(true); },
       "Accept over 5% fewer vectors than the served version has");
-  command.add_flag("--detach", arguments.detach, "Return once the build has started");
+  command.add_flag_callback(
+      "--allow-space-change", [&request] { request.set_allow_space_change(true); },
+      "Accept another embedding space than the served version has");
+  AddCommonOptions(command, arguments);
 }
 
 }  // namespace

@@ -18,6 +18,11 @@ void AddQueryOptions(CLI::App& command, QueryArguments& arguments) {
       ->default_str("");
   command.add_option("--model-tag", arguments.model_tag, "The embedding model of the queries");
   command
+      .add_option("--version", arguments.version,
+                  "A canary or standby version to query instead of the served one")
+      ->check(CLI::PositiveNumber)
+      ->default_str("");
+  command
       .add_option_function<std::string>(
           "--front-end",
           [&arguments](const std::string& name) {

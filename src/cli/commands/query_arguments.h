@@ -16,6 +16,7 @@ namespace flashvec {
 struct QueryArguments {
   std::string index;
   std::string model_tag;
+  uint64_t version = 0;
   std::string queries_file;
   std::string embedding_column;
   uint64_t max_query_count = std::numeric_limits<uint32_t>::max();

@@ -91,7 +91,7 @@ function renderVersions(indexes, nodeStats) {
     const readyShardCount = shards.filter((shard) => shard.ready_nodes.length > 0).length;
     const notes = [
       version.refusal,
-      index.is_publication_held && version.state === "serving" && "publication held",
+      version.is_publication_held && version.state === "serving" && "publication held",
       summary.recall.is_verified_on_base_vectors_only && "recall verified on base vectors only",
     ];
     return [

@@ -59,11 +59,14 @@ std::string FormatWorkers(const v1::ListWorkersResponse& workers) {
 
 std::string FormatIndex(const v1::IndexInfo& index) {
   Rows rows = {{"VERSION", "STATE", "TAG", "VECTORS", "DIM", "METRIC", "K", "RECALL", "LISTS",
-                "CREATED (UTC)", "NOTES"}};
+                "CREATED (UTC)", "INPUT", "NOTES"}};
   for (const v1::VersionInfo& version : index.versions()) {
     const v1::VersionSummary& summary = version.summary();
     std::vector<std::string> notes;
     if (!version.refusal().empty()) notes.push_back(version.refusal());
+    if (version.is_publication_held() && version.state() == v1::VERSION_STATE_SERVING) {
+      notes.emplace_back("publication held");
+    }
     if (summary.recall().is_verified_on_base_vectors_only()) {
       notes.emplace_back("recall verified on base vectors only");
     }
@@ -71,7 +74,8 @@ std::string FormatIndex(const v1::IndexInfo& index) {
                     StrCat(summary.vector_count()), StrCat(summary.dimension()),
                     GetEnumName(summary.metric()), StrCat(summary.min_k(), ":", summary.max_k()),
                     StrCat(">=", summary.recall().target()), FormatBytes(summary.list_bytes()),
-                    FormatTime(summary.creation_unix_seconds()), absl::StrJoin(notes, "; ")});
+                    FormatTime(summary.creation_unix_seconds()), summary.input(),
+                    absl::StrJoin(notes, "; ")});
   }
   return StrFormat("Index %s: epoch %d, %d denied ids%s\n%s", index.name(), index.epoch(),
                    index.denied_id_count(),
@@ -96,14 +100,14 @@ std::string FormatRecall(const v1::RecallSummary& recall) {
 }
 
 std::string FormatBuilds(const v1::ListBuildsResponse& builds) {
-  Rows rows = {
-      {"INDEX", "VERSION", "STATE", "PROGRESS", "STARTED (UTC)", "ELAPSED", "CPU", "ERROR"}};
+  Rows rows = {{"INDEX", "VERSION", "STATE", "PROGRESS", "STARTED (UTC)", "ELAPSED", "CPU", "INPUT",
+                "ERROR"}};
   for (const v1::BuildInfo& build : builds.builds()) {
     rows.push_back({build.index(), StrCat(build.version()), GetEnumName(build.state()),
                     StrFormat("%.0f%%", 100 * build.progress()),
                     FormatTime(build.start_unix_seconds()),
                     StrFormat("%.0f s", build.elapsed_seconds()),
-                    StrFormat("%.0f s", build.cpu_seconds()), build.error()});
+                    StrFormat("%.0f s", build.cpu_seconds()), build.input(), build.error()});
   }
   return FormatTable(rows);
 }

@@ -7,7 +7,10 @@
 
 #include <absl/strings/str_format.h>
 
+#include "catalog/records.h"
 #include "control/builds/build_spec.h"
+#include "control/builds/repeated_request.h"
+#include "control/fleet/publication.h"
 #include "storage/objects/version_files.h"
 #include "util/name.h"
 #include "util/status_macros.h"
@@ -62,6 +65,33 @@ bool MustPublishBefore(const pb::BuildRecord& earlier, const pb::BuildRecord& la
          earlier.info().model_tag() == later.info().model_tag();
 }
 
+// The serving version with exactly `model_tag`, or null.
+const v1::VersionInfo* FindServingVersion(const v1::IndexInfo& index, std::string_view model_tag) {
+  const auto match = std::ranges::find_if(index.versions(), [&](const v1::VersionInfo& version) {
+    return version.state() == v1::VERSION_STATE_SERVING &&
+           version.summary().model_tag() == model_tag;
+  });
+  return match == index.versions().end() ? nullptr : &*match;
+}
+
+// Lets the first stages refuse what the publication would. They compare the input with the version
+// that it replaces or, for a new tag, with the newest serving version.
+void SelectComparedVersion(const v1::StartBuildRequest& request, const v1::IndexInfo& index,
+                           pb::BuildRecord& record) {
+  for (const v1::VersionInfo& version : index.versions()) {
+    if (version.state() != v1::VERSION_STATE_SERVING) continue;
+    *record.mutable_served_manifest() = GetManifestRef(version.summary());
+    if (!request.no_publish() && !request.allow_shrink()) {
+      record.set_min_vector_count(ComputeMinVectorCount(version.summary().vector_count()));
+    }
+    if (request.model_tag().empty() ? version.version() == index.default_version()
+                                    : version.summary().model_tag() == request.model_tag()) {
+      record.set_requires_served_space(!request.no_publish() && !request.allow_space_change());
+      return;
+    }
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<std::shared_ptr<BuildManager>> BuildManager::Start(
@@ -113,26 +143,37 @@ absl::StatusOr<v1::BuildInfo> BuildManager::StartBuild(const v1::StartBuildReque
 absl::StatusOr<v1::BuildInfo> BuildManager::StartBuildWithQueries(
     const v1::StartBuildRequest& request, const pb::LiveQueries& live_queries) {
   RETURN_IF_ERROR(ValidateRequest(request));
-  const auto is_same_request = [&](const pb::BuildRecord& record) {
-    return !request.request_id().empty() && record.request_id() == request.request_id() &&
-           record.info().index() == request.index();
-  };
   std::unique_lock lock(start_mutex_);
-  RunnerPointer runner = FindRunner(is_same_request);
-  if (runner == nullptr) {
-    ASSIGN_OR_RETURN(const std::vector<StoredBuild> builds, catalog_.ListBuilds(request.index()));
-    const auto previous = std::ranges::find_if(builds, is_same_request, &StoredBuild::record);
-    if (previous != builds.end()) return previous->record.info();
-    ASSIGN_OR_RETURN(runner, CreateBuild(request, live_queries));
+  absl::StatusOr<v1::IndexInfo> index = fleet_->GetIndex(request.index());
+  if (absl::IsNotFound(index.status())) {
+    index.emplace();
+  } else {
+    RETURN_IF_ERROR(index.status());
+    ASSIGN_OR_RETURN(std::optional<v1::BuildInfo> earlier, FindEarlierBuild(request, *index));
+    if (earlier) return *std::move(earlier);
   }
+  ASSIGN_OR_RETURN(const RunnerPointer runner, CreateBuild(request, *index, live_queries));
   lock.unlock();
   return RequireSaved(runner->build().WaitUntilSaved(kSaveTimeout));
 }
 
+absl::StatusOr<std::optional<v1::BuildInfo>> BuildManager::FindEarlierBuild(
+    const v1::StartBuildRequest& request, const v1::IndexInfo& index) {
+  if (request.request_id().empty()) return std::nullopt;
+  const RunnerPointer runner = FindRunner([&](const pb::BuildRecord& record) {
+    return record.request_id() == request.request_id() && record.info().index() == request.index();
+  });
+  if (runner != nullptr) RETURN_IF_ERROR(RequireSaved(runner->build().WaitUntilSaved({})).status());
+  ASSIGN_OR_RETURN(const std::vector<StoredBuild> builds, catalog_.ListBuilds(request.index()));
+  return FindBuildOfRequest(request, builds, index);
+}
+
 absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
-    v1::StartBuildRequest request, const pb::LiveQueries& live_queries) {
+    v1::StartBuildRequest request, const v1::IndexInfo& index,
+    const pb::LiveQueries& live_queries) {
   pb::BuildRecord record;
   record.set_request_id(request.request_id());
+  record.set_request_hash(HashRequest(request));
   record.set_should_publish(!request.no_publish());
   v1::BuildInfo& info = *record.mutable_info();
   info.set_index(request.index());
@@ -144,12 +185,11 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
   record.set_max_overlapping_bytes(sizes.max_overlapping_bytes);
   record.set_max_extra_thread_count(dispatcher_.GetMaxThreadCount() - 1);
   if (request.recalibrate() || request.rebuild()) {
-    RETURN_IF_ERROR(SelectBaseVersion(request, record));
-  } else if (!request.no_publish() && !request.allow_shrink()) {
-    ASSIGN_OR_RETURN(const uint64_t min_vector_count,
-                     GetMinVectorCount(context_, request.index(), request.model_tag()));
-    record.set_min_vector_count(min_vector_count);
+    RETURN_IF_ERROR(SelectBaseVersion(index, request, record));
+  } else {
+    SelectComparedVersion(request, index, record);
   }
+  info.set_input(DescribeInputs(request.inputs()));
 
   // Validation uses a placeholder version, since an invalid request must not create the index.
   SetVersion(1, record);
@@ -166,25 +206,22 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
   return AddRunner({std::move(record)}, std::move(request));
 }
 
-absl::Status BuildManager::SelectBaseVersion(v1::StartBuildRequest& request,
+absl::Status BuildManager::SelectBaseVersion(const v1::IndexInfo& index,
+                                             v1::StartBuildRequest& request,
                                              pb::BuildRecord& record) {
-  ASSIGN_OR_RETURN(const std::optional<pb::ObjectRef> base_ref,
-                   fleet_->FindServedManifest(request.index(), request.model_tag()));
-  if (!base_ref) {
+  const v1::VersionInfo* served = FindServingVersion(index, request.model_tag());
+  if (served == nullptr) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "index %s serves no version with model_tag '%s'", request.index(), request.model_tag()));
   }
-  ASSIGN_OR_RETURN(const pb::VersionManifest base, ReadManifest(context_.store, *base_ref));
+  const pb::ObjectRef base_ref = GetManifestRef(served->summary());
+  ASSIGN_OR_RETURN(const pb::VersionManifest base, ReadManifest(context_.store, base_ref));
   InheritSettings(base, request);
-  *record.mutable_base_manifest() = *base_ref;
+  *record.mutable_base_manifest() = base_ref;
   if (request.recalibrate()) {
     record.set_base_version(base.version());
     return absl::OkStatus();
   }
-  ASSIGN_OR_RETURN(const v1::IndexInfo index, fleet_->GetIndex(request.index()));
-  const auto served =
-      std::ranges::find(index.versions(), base.version(), &v1::VersionInfo::version);
-  if (served == index.versions().end()) return absl::UnavailableError("the served version changed");
   record.set_rebuilt_version(served->summary().build_version());
   return absl::OkStatus();
 }

@@ -54,9 +54,13 @@ class BuildManager {
                ObjectStore& store, std::shared_ptr<FleetManager> fleet,
                std::shared_ptr<LiveTraffic> traffic);
 
+  absl::StatusOr<std::optional<v1::BuildInfo>> FindEarlierBuild(
+      const v1::StartBuildRequest& request, const v1::IndexInfo& index);
   absl::StatusOr<RunnerPointer> CreateBuild(v1::StartBuildRequest request,
+                                            const v1::IndexInfo& index,
                                             const pb::LiveQueries& live_queries);
-  absl::Status SelectBaseVersion(v1::StartBuildRequest& request, pb::BuildRecord& record);
+  absl::Status SelectBaseVersion(const v1::IndexInfo& index, v1::StartBuildRequest& request,
+                                 pb::BuildRecord& record);
   absl::Status CopyDenylist(pb::BuildRecord& record);
   absl::StatusOr<RunnerPointer> AddRunner(StoredBuild build,
                                           std::optional<v1::StartBuildRequest> request);

@@ -8,7 +8,6 @@
 
 #include "control/builds/build_spec.h"
 #include "control/builds/stage_runner.h"
-#include "control/fleet/publication.h"
 #include "storage/objects/version_files.h"
 #include "util/status_macros.h"
 #include "util/utf8.h"
@@ -29,14 +28,6 @@ absl::Status RetryWhileUnavailable(const std::stop_token& stop_token,
 }
 
 }  // namespace
-
-absl::StatusOr<uint64_t> GetMinVectorCount(const BuildContext& context, const std::string& index,
-                                           const std::string& model_tag) {
-  ASSIGN_OR_RETURN(const auto manifest_ref, context.fleet.FindServedManifest(index, model_tag));
-  if (!manifest_ref) return 0;
-  ASSIGN_OR_RETURN(const pb::VersionManifest served, ReadManifest(context.store, *manifest_ref));
-  return ComputeMinVectorCount(served.vector_count());
-}
 
 BuildRunner::BuildRunner(const BuildContext& context, StoredBuild build,
                          std::optional<v1::StartBuildRequest> request,
@@ -134,26 +125,16 @@ absl::Status BuildRunner::PublishVersion() {
   }));
   if (request_->no_publish()) return SaveState(v1::BUILD_STATE_STORED);
 
-  const absl::Status status = RetryWhileUnavailable(stop_token, [&] {
-    RETURN_IF_ERROR(CheckVectorCount());
-    return context_.fleet.PublishAutomatically(request_->index(), build_.info().version(),
-                                               stop_token);
-  });
+  v1::PublishRequest request;
+  request.set_index(request_->index());
+  request.set_version(build_.info().version());
+  request.set_allow_shrink(request_->allow_shrink());
+  request.set_allow_space_change(request_->allow_space_change());
+  const absl::Status status = RetryWhileUnavailable(
+      stop_token, [&] { return context_.fleet.PublishAutomatically(request, stop_token); });
   if (stop_token.stop_requested()) return absl::CancelledError("the term has ended");
   build_.info().set_publication_seconds(ToSeconds(Clock::now() - start_time));
   return SaveState(status.ok() ? v1::BUILD_STATE_PUBLISHED : v1::BUILD_STATE_STORED, status);
-}
-
-// The first stage has made the same check, but the served version may have changed since.
-absl::Status BuildRunner::CheckVectorCount() {
-  if (request_->allow_shrink()) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const uint64_t min_vector_count,
-                   GetMinVectorCount(context_, request_->index(), request_->model_tag()));
-  if (build_.info().vector_count() >= min_vector_count) return absl::OkStatus();
-  return absl::FailedPreconditionError(absl::StrFormat(
-      "version %d has %d vectors, over %d%% fewer than the served version; publish it with "
-      "--allow-shrink if that is intended",
-      build_.info().version(), build_.info().vector_count(), kMaxShrinkPercent));
 }
 
 absl::Status BuildRunner::SaveState(v1::BuildState state, const absl::Status& error) {

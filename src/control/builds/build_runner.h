@@ -18,11 +18,6 @@
 
 namespace flashvec {
 
-// The smallest vector count that may replace the served version of `model_tag` without
-// allow_shrink, or 0 if none is served.
-absl::StatusOr<uint64_t> GetMinVectorCount(const BuildContext& context, const std::string& index,
-                                           const std::string& model_tag);
-
 // Thread-safe.
 class BuildRunner {
  public:
@@ -50,7 +45,6 @@ class BuildRunner {
   absl::Status CheckBaseIsRetained();
   absl::Status WaitForPredecessors();
   absl::Status PublishVersion();
-  absl::Status CheckVectorCount();
   absl::Status SaveState(v1::BuildState state, const absl::Status& error = absl::OkStatus());
 
   const BuildContext& context_;

@@ -42,6 +42,8 @@ absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& reque
         record.base_manifest();
   }
   if (record.has_denylist()) *spec.mutable_denylist() = record.denylist();
+  if (record.has_served_manifest()) *spec.mutable_served_manifest() = record.served_manifest();
+  spec.set_requires_served_space(record.requires_served_space());
   if (record.has_live_queries()) *spec.mutable_live_queries() = record.live_queries();
 
   spec.set_index(request.index());
@@ -53,6 +55,10 @@ absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& reque
   spec.set_id_column(request.id_column());
   *spec.mutable_input_options() = request.input_options();
   spec.set_metric(request.metric());
+  // Under inner product, queries and items usually come from different towers of a model.
+  spec.set_requires_real_queries(request.metric() == v1::METRIC_INNER_PRODUCT);
+  spec.set_allow_unrelated_queries(request.allow_unrelated_queries());
+  spec.set_request_id(request.request_id());
   pb::RecallPromise& promise = *spec.mutable_promise();
   promise.set_target(request.recall_target());
   promise.set_quantile(request.recall_quantile());

@@ -7,6 +7,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/records.h"
 #include "storage/objects/version_files.h"
 #include "util/parallel.h"
 #include "util/status_macros.h"
@@ -91,7 +92,8 @@ pb::BuildRecord ReconstructRecord(const std::string& object_prefix,
   const bool has_expired = version == index.versions().end();
   info.set_start_unix_seconds(has_expired ? std::time(nullptr)
                                           : version->summary().creation_unix_seconds());
-  const bool is_published = !has_expired && version->state() >= v1::VERSION_STATE_SERVING;
+  const bool is_published = !has_expired && version->state() >= v1::VERSION_STATE_SERVING &&
+                            version->state() != v1::VERSION_STATE_CANARY;
   info.set_state(is_published ? v1::BUILD_STATE_PUBLISHED : v1::BUILD_STATE_STORED);
   return record;
 }
@@ -171,6 +173,7 @@ absl::Status GarbageCollector::UpdateLiveManifests(const std::vector<pb::ObjectR
     live.version.set_index(manifest.index());
     live.version.set_version(manifest.version());
     live.version.set_model_tag(manifest.model_tag());
+    live.version.set_input(DescribeInputs(manifest.source().inputs()));
     live.version.set_vector_count(manifest.vector_count());
     live.object_prefixes.emplace(GetObjectPrefix(ref.key()));
     for (const std::string& key : ListVersionKeys(manifest)) {

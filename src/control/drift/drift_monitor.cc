@@ -57,10 +57,10 @@ absl::Status DriftMonitor::CheckServedVersions() {
   auto previous_states = std::exchange(states_, {});
   absl::Status status;
   for (const v1::IndexInfo& index : cluster.indexes()) {
-    // After a rollback, the operator decides what is published next.
-    if (index.is_publication_held()) continue;
     for (const v1::VersionInfo& version : index.versions()) {
       if (version.state() != v1::VERSION_STATE_SERVING) continue;
+      // After a rollback, the operator decides what is published next.
+      if (version.is_publication_held()) continue;
       const std::pair key(index.name(), version.summary().model_tag());
       states_[key] = previous_states[key];
       status.Update(CheckVersion(index.name(), version, audits, states_[key]));

@@ -52,7 +52,7 @@ class AdminService final : public v1::AdminService::Service {
   grpc::Status Release(grpc::ServerContext* context, const v1::ReleaseRequest* request,
                        v1::IndexInfo* response) override {
     return HandleCall(*context, Role::kAdmin, *response,
-                      [&](FleetManager& fleet) { return fleet.Release(request->index()); });
+                      [&](FleetManager& fleet) { return fleet.Release(*request); });
   }
 
   grpc::Status Unpublish(grpc::ServerContext* context, const v1::UnpublishRequest* request,

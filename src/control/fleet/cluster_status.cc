@@ -14,9 +14,10 @@ v1::VersionState GetVersionState(const pb::IndexRecord& index, uint64_t version)
   for (const auto& [model_tag, tag] : index.tags()) {
     if (version == tag.current_version()) return v1::VERSION_STATE_SERVING;
     if (version == tag.pending_version()) return v1::VERSION_STATE_LOADING;
-    if (version == tag.previous_version()) {
-      return tag.is_rolled_back() ? v1::VERSION_STATE_ROLLED_BACK : v1::VERSION_STATE_STANDBY;
-    }
+    const bool is_previous = version == tag.previous_version();
+    if (is_previous && !tag.is_rolled_back()) return v1::VERSION_STATE_STANDBY;
+    if (version == tag.canary_version()) return v1::VERSION_STATE_CANARY;
+    if (is_previous) return v1::VERSION_STATE_ROLLED_BACK;
   }
   return v1::VERSION_STATE_STORED;
 }
@@ -82,7 +83,8 @@ v1::IndexInfo DescribeIndex(const pb::IndexRecord& index, const Catalog& catalog
   v1::IndexInfo info;
   info.set_name(index.name());
   info.set_epoch(index.epoch());
-  info.set_is_publication_held(index.is_publication_held());
+  info.set_is_publication_held(index.is_publication_held() || !index.held_model_tags().empty());
+  info.set_default_version(FindServedVersion(index, ""));
   info.set_denylist_revision(index.denylist_revision());
   info.set_denied_id_count(index.denylist().size() / sizeof(uint64_t));
   std::set<uint64_t> versions;
@@ -92,6 +94,7 @@ v1::IndexInfo DescribeIndex(const pb::IndexRecord& index, const Catalog& catalog
     v1::VersionInfo& version_info = *info.add_versions();
     version_info.set_version(version);
     version_info.set_state(GetVersionState(index, version));
+    version_info.set_is_publication_held(IsPublicationHeld(index, record.summary().model_tag()));
     version_info.set_refusal(record.refusal().message());
     *version_info.mutable_summary() = record.summary();
     if (version_info.state() == v1::VERSION_STATE_STORED) continue;

@@ -13,6 +13,7 @@
 #include "control/fleet/node_admin.h"
 #include "control/fleet/publication.h"
 #include "control/fleet/reconcile_loop.h"
+#include "control/fleet/served_space.h"
 #include "storage/objects/version_files.h"
 #include "util/name.h"
 #include "util/status_macros.h"
@@ -82,17 +83,6 @@ class EtcdFleetManager final : public FleetManager {
     return ComputeShardSizes(options_, catalog);
   }
 
-  absl::StatusOr<std::optional<pb::ObjectRef>> FindServedManifest(
-      std::string_view index, std::string_view model_tag) override {
-    RETURN_IF_ERROR(backup_.WaitForRestore());
-    ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
-    const pb::IndexRecord* record = catalog.FindIndex(index);
-    if (record == nullptr || !record->tags().contains(model_tag)) return std::nullopt;
-    const uint64_t version = record->tags().at(model_tag).current_version();
-    if (version == 0) return std::nullopt;
-    return GetManifestRef(record->versions().at(version));
-  }
-
   absl::StatusOr<DenylistRevision> GetDenylist(std::string_view index) override {
     RETURN_IF_ERROR(backup_.WaitForRestore());
     ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
@@ -114,12 +104,15 @@ class EtcdFleetManager final : public FleetManager {
     return backup_.SaveIndex(*entry);
   }
 
-  absl::Status PublishAutomatically(std::string_view index, uint64_t version,
+  absl::Status PublishAutomatically(const v1::PublishRequest& request,
                                     std::stop_token stop_token) override {
-    const auto request = [&](pb::IndexRecord& record) {
-      return RequestAutomaticPublication(record, version);
+    ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
+    ASSIGN_OR_RETURN(const auto space, CompareWithServedSpace(store_, catalog, request));
+    const auto edit = [&](pb::IndexRecord& record) {
+      return RequestAutomaticPublication(record, request.version(),
+                                         {request.allow_shrink(), space});
     };
-    return RunPublication(index, version, request, stop_token).status();
+    return RunPublication(request.index(), request.version(), edit, stop_token).status();
   }
 
   absl::StatusOr<std::vector<pb::ObjectRef>> ListRetainedManifests() override {
@@ -151,7 +144,14 @@ class EtcdFleetManager final : public FleetManager {
 
   absl::StatusOr<v1::IndexInfo> Publish(const v1::PublishRequest& request,
                                         std::stop_token stop_token) override {
-    const auto edit = [&](pb::IndexRecord& record) { return RequestPublication(record, request); };
+    RETURN_IF_ERROR(backup_.WaitForRestore());
+    ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
+    ASSIGN_OR_RETURN(const auto space, CompareWithServedSpace(store_, catalog, request));
+    const auto edit = [&](pb::IndexRecord& record) {
+      return RequestPublication(record, request, space);
+    };
+    if (request.mode() == v1::PUBLISH_MODE_UNLOAD)
+      return RunCommand("unload", request.index(), edit);
     return RunPublication(request.index(), request.version(), edit, stop_token);
   }
 
@@ -163,10 +163,10 @@ class EtcdFleetManager final : public FleetManager {
     });
   }
 
-  absl::StatusOr<v1::IndexInfo> Release(std::string_view index) override {
+  absl::StatusOr<v1::IndexInfo> Release(const v1::ReleaseRequest& request) override {
     RETURN_IF_ERROR(backup_.WaitForRestore());
-    return RunCommand("release", index, [](pb::IndexRecord& record) {
-      record.clear_is_publication_held();
+    return RunCommand("release", request.index(), [&](pb::IndexRecord& record) {
+      ReleaseHold(record, request);
       return absl::OkStatus();
     });
   }

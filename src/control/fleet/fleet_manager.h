@@ -62,10 +62,6 @@ class FleetManager {
 
   virtual absl::StatusOr<ShardSizes> ChooseShardSizes() = 0;
 
-  // The manifest of the current version with exactly this tag, or nullopt if there is none.
-  virtual absl::StatusOr<std::optional<pb::ObjectRef>> FindServedManifest(
-      std::string_view index, std::string_view model_tag) = 0;
-
   virtual absl::StatusOr<DenylistRevision> GetDenylist(std::string_view index) = 0;
 
   // Records a finished version, whose index and number are in its manifest, as stored.
@@ -77,7 +73,7 @@ class FleetManager {
   //                        node, or the nodes cannot load it; the version stays stored
   //   RESOURCE_EXHAUSTED   refused: too little drive space
   //   CANCELLED            `stop_token` was triggered; loading continues
-  virtual absl::Status PublishAutomatically(std::string_view index, uint64_t version,
+  virtual absl::Status PublishAutomatically(const v1::PublishRequest& request,
                                             std::stop_token stop_token) = 0;
 
   // The manifests of all registered versions that have not expired.
@@ -89,7 +85,7 @@ class FleetManager {
   virtual absl::StatusOr<v1::IndexInfo> Publish(const v1::PublishRequest& request,
                                                 std::stop_token stop_token) = 0;
   virtual absl::StatusOr<v1::IndexInfo> Rollback(const v1::RollbackRequest& request) = 0;
-  virtual absl::StatusOr<v1::IndexInfo> Release(std::string_view index) = 0;
+  virtual absl::StatusOr<v1::IndexInfo> Release(const v1::ReleaseRequest& request) = 0;
   virtual absl::StatusOr<v1::IndexInfo> Unpublish(const v1::UnpublishRequest& request) = 0;
   virtual absl::StatusOr<v1::IndexInfo> DropIndex(std::string_view index) = 0;
   virtual absl::StatusOr<v1::IndexInfo> UpdateDenylist(

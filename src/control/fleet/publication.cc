@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -68,12 +69,64 @@ void StartPublication(pb::IndexRecord& index, uint64_t version) {
   CancelPendingVersion(index, tag, absl::StrFormat("version %d superseded it", version));
   if (tag.current_version() != version) tag.set_pending_version(version);
   pb::VersionRecord& record = index.mutable_versions()->at(version);
+  tag.clear_is_pending_canary();
+  // The drives hold the lists of at most three versions of a tag.
+  if (IsPending(index, version) && tag.canary_version() != version &&
+      record.summary().build_version() != GetServedBuildVersion(index, tag)) {
+    tag.clear_canary_version();
+  }
   record.set_was_publication_requested(true);
   record.clear_refusal();
 }
 
+void EraseTagIfUnused(pb::IndexRecord& index, uint64_t version) {
+  const pb::TagRecord& tag = GetTag(index, version);
+  if (tag.current_version() != 0 || tag.pending_version() != 0 || tag.canary_version() != 0) return;
+  index.mutable_tags()->erase(GetSummary(index, version).model_tag());
+}
+
+absl::Status LoadCanary(pb::IndexRecord& index, uint64_t version) {
+  pb::TagRecord& tag = GetMutableTag(index, version);
+  index.mutable_versions()->at(version).clear_refusal();
+  if (tag.current_version() == version || tag.canary_version() == version ||
+      tag.pending_version() == version) {
+    return absl::OkStatus();
+  }
+  if (tag.pending_version() != 0 && !tag.is_pending_canary()) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("version %d is being published; load version %d afterwards",
+                        tag.pending_version(), version));
+  }
+  CancelPendingVersion(index, tag, absl::StrFormat("version %d superseded it", version));
+  tag.clear_canary_version();
+  tag.set_pending_version(version);
+  tag.set_is_pending_canary(true);
+  return absl::OkStatus();
+}
+
+absl::Status UnloadCanary(pb::IndexRecord& index, uint64_t version) {
+  pb::TagRecord& tag = GetMutableTag(index, version);
+  if (tag.pending_version() == version && tag.is_pending_canary()) {
+    CancelPendingVersion(index, tag, "it was unloaded");
+  } else if (tag.canary_version() == version && tag.pending_version() != version) {
+    tag.clear_canary_version();
+    index.set_epoch(index.epoch() + 1);
+  } else if (std::ranges::count(ListLoadedVersions(index), version) != 0) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("version %d of index \"%s\" is not a canary", version, index.name()));
+  }
+  EraseTagIfUnused(index, version);
+  return absl::OkStatus();
+}
+
+// The first version of a tag is compared with the newest served version of the index.
 absl::Status CheckVectorCount(const pb::IndexRecord& index, uint64_t version) {
-  const uint64_t current_version = GetTag(index, version).current_version();
+  uint64_t current_version = FindServedVersion(index, GetSummary(index, version).model_tag());
+  if (current_version == 0) {
+    for (const auto& [model_tag, tag] : index.tags()) {
+      current_version = std::max(current_version, tag.current_version());
+    }
+  }
   if (current_version == 0) return absl::OkStatus();
   const uint64_t vector_count = GetSummary(index, version).vector_count();
   const uint64_t served_count = GetSummary(index, current_version).vector_count();
@@ -84,8 +137,22 @@ absl::Status CheckVectorCount(const pb::IndexRecord& index, uint64_t version) {
       version, vector_count, kMaxShrinkPercent, served_count, current_version));
 }
 
+absl::Status CheckReplacement(const pb::IndexRecord& index, uint64_t version,
+                              const PublicationChecks& checks) {
+  // The previous version has been served, so its size is not that of a partial export.
+  if (!checks.allow_shrink && GetTag(index, version).previous_version() != version) {
+    RETURN_IF_ERROR(CheckVectorCount(index, version));
+  }
+  if (!checks.space) return absl::OkStatus();
+  if (checks.space->served_version != FindComparedVersion(index, version)) {
+    return absl::UnavailableError(
+        "the served version changed while embedding spaces were compared");
+  }
+  return checks.space->refusal;
+}
+
 absl::Status CheckAutomaticPublication(const pb::IndexRecord& index, uint64_t version) {
-  if (index.is_publication_held()) {
+  if (IsPublicationHeld(index, GetSummary(index, version).model_tag())) {
     return absl::FailedPreconditionError(
         "a rollback holds automatic publication until `flashvec release`; `flashvec publish` "
         "overrides it");
@@ -104,7 +171,7 @@ absl::Status CheckAutomaticPublication(const pb::IndexRecord& index, uint64_t ve
         absl::StrFormat("it rebuilds version %d, which another version replaces", base));
   }
   uint64_t newest_build = tag.newest_build_version();
-  if (tag.pending_version() != 0) {
+  if (tag.pending_version() != 0 && !tag.is_pending_canary()) {
     newest_build = std::max(newest_build, GetSummary(index, tag.pending_version()).build_version());
   }
   if (newest_build <= version) return absl::OkStatus();
@@ -179,12 +246,28 @@ absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRec
   return absl::OkStatus();
 }
 
-absl::Status RequestAutomaticPublication(pb::IndexRecord& index, uint64_t version) {
+uint64_t FindComparedVersion(const pb::IndexRecord& index, uint64_t version) {
+  if (!index.versions().contains(version)) return 0;
+  const pb::TagRecord& tag = GetTag(index, version);
+  const v1::VersionSummary& summary = GetSummary(index, version);
+  // Publishing the standby version is a rollback.
+  if (tag.previous_version() == version && !tag.is_rolled_back()) return 0;
+  const uint64_t served_build = GetServedBuildVersion(index, tag);
+  if (served_build == summary.build_version()) return 0;
+  if (served_build != 0 && served_build == index.versions().at(version).rebuilt_version()) return 0;
+  return FindServedVersion(index, summary.model_tag());
+}
+
+absl::Status RequestAutomaticPublication(pb::IndexRecord& index, uint64_t version,
+                                         const PublicationChecks& checks) {
   RETURN_IF_ERROR(CheckVersionExists(index, version));
   pb::VersionRecord& record = index.mutable_versions()->at(version);
   if (record.was_publication_requested()) return absl::OkStatus();
   record.set_was_publication_requested(true);
-  if (const absl::Status status = CheckAutomaticPublication(index, version); status.ok()) {
+  absl::Status status = CheckAutomaticPublication(index, version);
+  if (status.ok()) status = CheckReplacement(index, version, checks);
+  if (absl::IsUnavailable(status)) return status;
+  if (status.ok()) {
     StartPublication(index, version);
   } else {
     RecordRefusal(index, version, status);
@@ -192,16 +275,23 @@ absl::Status RequestAutomaticPublication(pb::IndexRecord& index, uint64_t versio
   return absl::OkStatus();
 }
 
-absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest& request) {
+absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest& request,
+                                const std::optional<SpaceComparison>& space) {
   const uint64_t version = request.version();
   RETURN_IF_ERROR(CheckVersionExists(index, version));
-  // The previous version has been served, so its size is not that of a partial export.
-  const bool is_previous = GetTag(index, version).previous_version() == version;
-  if (!request.allow_shrink() && !is_previous) RETURN_IF_ERROR(CheckVectorCount(index, version));
+  if (!v1::PublishMode_IsValid(request.mode())) {
+    return absl::InvalidArgumentError(absl::StrCat("mode ", request.mode(), " is unknown"));
+  }
+  if (request.mode() == v1::PUBLISH_MODE_UNLOAD) return UnloadCanary(index, version);
   if (std::ranges::count(ListLoadedVersions(index), version) == 0) {
     RETURN_IF_ERROR(CheckRecordCapacity(index, index.versions().at(version).shards_size()));
   }
-  StartPublication(index, version);
+  if (request.mode() == v1::PUBLISH_MODE_LOAD) {
+    RETURN_IF_ERROR(LoadCanary(index, version));
+  } else {
+    RETURN_IF_ERROR(CheckReplacement(index, version, {request.allow_shrink(), space}));
+    StartPublication(index, version);
+  }
   if (request.discard_rollback_version() && IsPending(index, version)) {
     GetMutableTag(index, version).clear_previous_version();
   }
@@ -210,23 +300,29 @@ absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest
 
 void CompletePublication(pb::IndexRecord& index, uint64_t version) {
   pb::TagRecord& tag = GetMutableTag(index, version);
+  tag.clear_pending_version();
+  index.set_epoch(index.epoch() + 1);
+  if (tag.is_pending_canary()) return tag.set_canary_version(version);
+  if (tag.canary_version() == version) tag.clear_canary_version();
+  // Requests without a tag stay with their model when a tag is added.
+  if (const uint64_t default_version = FindServedVersion(index, "");
+      default_version != 0 && tag.current_version() == 0 &&
+      GetSummary(index, version).model_tag() != index.default_model_tag()) {
+    index.set_default_model_tag(GetSummary(index, default_version).model_tag());
+  }
   const uint64_t build_version = GetSummary(index, version).build_version();
   if (DisplacesRollbackVersion(index, version)) {
     tag.set_previous_version(tag.current_version());
     tag.set_is_rolled_back(false);
   }
   tag.set_current_version(version);
-  tag.clear_pending_version();
   tag.set_newest_build_version(std::max(tag.newest_build_version(), build_version));
-  index.set_epoch(index.epoch() + 1);
 }
 
 void RefusePublication(pb::IndexRecord& index, uint64_t version, const absl::Status& reason) {
   RecordRefusal(index, version, reason);
   GetMutableTag(index, version).clear_pending_version();
-  if (GetTag(index, version).current_version() == 0) {
-    index.mutable_tags()->erase(GetSummary(index, version).model_tag());
-  }
+  EraseTagIfUnused(index, version);
 }
 
 bool IsPending(const pb::IndexRecord& index, uint64_t version) {
@@ -268,8 +364,9 @@ absl::Status RollBackVersion(pb::IndexRecord& index, std::string_view model_tag)
   if (entry == tags.end()) return CreateUnknownTagError(index, model_tag);
   pb::TagRecord& tag = entry->second;
   if (tag.previous_version() == 0) {
-    return absl::FailedPreconditionError(
-        absl::StrFormat("index \"%s\" has no previous version to roll back to", index.name()));
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "index \"%s\" has no previous version to roll back to%s", index.name(),
+        tags.size() > 1 ? "; `flashvec unpublish --model-tag` withdraws a new tag" : ""));
   }
   // A repeated request must not bring back the version that the first one withdrew.
   if (tag.is_rolled_back()) {
@@ -283,9 +380,23 @@ absl::Status RollBackVersion(pb::IndexRecord& index, std::string_view model_tag)
   tag.set_current_version(tag.previous_version());
   tag.set_previous_version(withdrawn_version);
   tag.set_is_rolled_back(true);
-  index.set_is_publication_held(true);
+  if (tag.canary_version() == tag.current_version()) tag.clear_canary_version();
+  if (!IsPublicationHeld(index, entry->first)) index.add_held_model_tags(entry->first);
   index.set_epoch(index.epoch() + 1);
   return absl::OkStatus();
+}
+
+void ReleaseHold(pb::IndexRecord& index, const v1::ReleaseRequest& request) {
+  std::set<std::string> held_tags;
+  if (request.has_model_tag()) {
+    held_tags.insert(index.held_model_tags().begin(), index.held_model_tags().end());
+    for (const auto& [model_tag, tag] : index.tags()) {
+      if (IsPublicationHeld(index, model_tag)) held_tags.insert(model_tag);
+    }
+    held_tags.erase(request.model_tag());
+  }
+  index.clear_is_publication_held();
+  index.mutable_held_model_tags()->Assign(held_tags.begin(), held_tags.end());
 }
 
 absl::Status UnpublishTag(pb::IndexRecord& index, std::string_view model_tag) {
@@ -304,6 +415,10 @@ absl::Status DeleteTag(pb::IndexRecord& index, std::string_view model_tag) {
     if (record.summary().model_tag() == model_tag) versions.push_back(version);
   }
   for (const uint64_t version : versions) index.mutable_versions()->erase(version);
+  if (index.default_model_tag() == model_tag) index.clear_default_model_tag();
+  v1::ReleaseRequest release;
+  release.set_model_tag(model_tag);
+  ReleaseHold(index, release);
   if (!versions.empty()) return absl::OkStatus();
   return absl::NotFoundError(absl::StrFormat("index \"%s\" has no version with model_tag \"%s\"",
                                              index.name(), model_tag));
@@ -313,7 +428,8 @@ void ClearIndex(pb::IndexRecord& index) {
   index.set_last_dropped_version(index.last_reserved_version());
   index.set_epoch(index.epoch() + 1);
   index.set_denylist_revision(index.denylist_revision() + 1);
-  index.clear_is_publication_held();
+  ReleaseHold(index, {});
+  index.clear_default_model_tag();
   index.clear_denylist();
   index.clear_staged_denylist();
   index.clear_tags();

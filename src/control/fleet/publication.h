@@ -3,6 +3,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <string>
 #include <string_view>
 
 #include <absl/status/status.h>
@@ -28,11 +30,30 @@ absl::Status CheckRecordCapacity(const pb::IndexRecord& index, uint32_t shard_co
 // was reserved, if record.recalibrated_version() does not exist, or if CheckRecordCapacity does.
 absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRecord record);
 
-// Makes `version` pending or records why not, unless its publication was requested before.
-absl::Status RequestAutomaticPublication(pb::IndexRecord& index, uint64_t version);
+// The result of comparing embedding spaces, which needs the object store and so precedes the edit.
+struct SpaceComparison {
+  // The result of FindComparedVersion. An edit returns UNAVAILABLE if that has changed since.
+  uint64_t served_version = 0;
+  // OK if the two versions are in one space.
+  absl::Status refusal;
+};
 
-// Makes request.version() pending, unless it is current.
-absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest& request);
+struct PublicationChecks {
+  bool allow_shrink = false;
+  // Absent if a change of embedding space is allowed.
+  std::optional<SpaceComparison> space;
+};
+
+// The served version whose embedding space `version` must share to replace it, or 0.
+uint64_t FindComparedVersion(const pb::IndexRecord& index, uint64_t version);
+
+// Makes `version` pending or records why not, unless its publication was requested before.
+absl::Status RequestAutomaticPublication(pb::IndexRecord& index, uint64_t version,
+                                         const PublicationChecks& checks = {});
+
+// Makes request.version() pending, unless it is current, or unloads it; see v1.PublishMode.
+absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest& request,
+                                const std::optional<SpaceComparison>& space = std::nullopt);
 
 // Ends the publication of the pending `version`. RefusePublication leaves serving as it is.
 void CompletePublication(pb::IndexRecord& index, uint64_t version);
@@ -58,6 +79,7 @@ LoadingProgress GetLoadingProgress(const pb::IndexRecord& index, uint64_t versio
 
 // See AdminService. An empty `model_tag` selects the only tag in RollBackVersion.
 absl::Status RollBackVersion(pb::IndexRecord& index, std::string_view model_tag);
+void ReleaseHold(pb::IndexRecord& index, const v1::ReleaseRequest& request);
 absl::Status UnpublishTag(pb::IndexRecord& index, std::string_view model_tag);
 // Unpublishes the tag if it is served, and forgets its versions.
 absl::Status DeleteTag(pb::IndexRecord& index, std::string_view model_tag);

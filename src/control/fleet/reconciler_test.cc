@@ -107,6 +107,12 @@ class ReconcilerTest : public ::testing::Test {
     return GetPublicationResult(index_, version);
   }
 
+  absl::Status PublishInMode(uint64_t version, v1::PublishMode mode) {
+    v1::PublishRequest request;
+    request.set_mode(mode);
+    return PublishManually(version, request);
+  }
+
   void PublishVersions(int count) {
     for (int published = 0; published < count; ++published) {
       ASSERT_OK(PublishAutomatically(RegisterVersion()));
@@ -229,7 +235,7 @@ TEST_F(ReconcilerTest, RollbackHoldsAutomaticPublicationAndCannotBeUndoneByARepe
   EXPECT_THAT(PublishAutomatically(RegisterVersion()), IsError(kFailedPrecondition, "holds"));
   EXPECT_EQ(GetCurrentVersion(), 1);
 
-  index_.clear_is_publication_held();
+  ReleaseHold(index_, {});
   PublishVersions(1);
   EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(4, 1));
 }
@@ -285,6 +291,64 @@ TEST_F(ReconcilerTest, KeepsOnePointerPerModelTag) {
   RunRound();
   EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(2, 3));
   EXPECT_THAT(index_.placements(), SizeIs(8));
+}
+
+TEST_F(ReconcilerTest, UntaggedRequestsStayWithTheFirstTag) {
+  for (const char* model_tag : {"old", "new", "old", "newer"}) {
+    ASSERT_OK(PublishAutomatically(RegisterVersion({.model_tag = model_tag})));
+    EXPECT_EQ(FindServedVersion(index_, ""), GetCurrentVersion("old"));
+  }
+  ASSERT_OK(UnpublishTag(index_, "old"));
+  EXPECT_EQ(FindServedVersion(index_, ""), 0);
+  ASSERT_OK(UnpublishTag(index_, "newer"));
+  EXPECT_EQ(FindServedVersion(index_, ""), 2);
+  ASSERT_OK(PublishManually(3));
+  EXPECT_EQ(FindServedVersion(index_, ""), 3);
+}
+
+TEST_F(ReconcilerTest, AHoldOfAllTagsCanBeReleasedForOne) {
+  for (const char* model_tag : {"a", "b"}) {
+    ASSERT_OK(PublishAutomatically(RegisterVersion({.model_tag = model_tag})));
+  }
+  index_.set_is_publication_held(true);
+  v1::ReleaseRequest request;
+  request.set_model_tag("a");
+  ReleaseHold(index_, request);
+  EXPECT_FALSE(IsPublicationHeld(index_, "a"));
+  EXPECT_TRUE(IsPublicationHeld(index_, "b"));
+}
+
+TEST_F(ReconcilerTest, ASpaceComparisonWithAReplacedVersionMustBeRepeated) {
+  PublishVersions(2);
+  v1::PublishRequest request;
+  request.set_version(RegisterVersion());
+  EXPECT_THAT(RequestPublication(index_, request, SpaceComparison{.served_version = 1}),
+              IsError(absl::StatusCode::kUnavailable, "changed"));
+  EXPECT_OK(RequestPublication(index_, request, SpaceComparison{.served_version = 2}));
+}
+
+TEST_F(ReconcilerTest, ACanarySurvivesARecalibrationButNotAnotherBuild) {
+  PublishVersions(1);
+  ASSERT_OK(PublishInMode(RegisterVersion(), v1::PUBLISH_MODE_LOAD));
+  EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(1, 2));
+  ASSERT_OK(PublishAutomatically(RegisterVersion({.recalibrated_version = 1})));
+  EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(3, 2));
+  PublishVersions(1);
+  EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(4, 3));
+}
+
+TEST_F(ReconcilerTest, ACanaryNeverDisplacesAPublication) {
+  ASSERT_OK(PublishInMode(RegisterVersion(), v1::PUBLISH_MODE_LOAD));
+  EXPECT_EQ(GetCurrentVersion(), 0);
+  ASSERT_OK(PublishInMode(1, v1::PUBLISH_MODE_UNLOAD));
+  EXPECT_THAT(index_.tags(), IsEmpty());
+  ASSERT_OK(RequestAutomaticPublication(index_, RegisterVersion()));
+  EXPECT_THAT(PublishInMode(1, v1::PUBLISH_MODE_LOAD),
+              IsError(kFailedPrecondition, "being published"));
+  EXPECT_THAT(PublishInMode(2, v1::PUBLISH_MODE_UNLOAD),
+              IsError(kFailedPrecondition, "not a canary"));
+  RunRounds();
+  EXPECT_EQ(GetCurrentVersion(), 2);
 }
 
 TEST_F(ReconcilerTest, ExpiresTheOldestUnloadedVersions) {

@@ -145,7 +145,8 @@ absl::StatusOr<PinnedVersion> Coordinator::PinVersion(const v1::SearchRequest& r
         "the node is at epoch %d of index \"%s\", behind the client or another node", index->epoch,
         request.index()));
   }
-  ASSIGN_OR_RETURN(const LoadedVersion* version, index->FindCurrentVersion(request.model_tag()));
+  ASSIGN_OR_RETURN(const LoadedVersion* version,
+                   index->SelectVersion(request.model_tag(), request.version()));
   return PinnedVersion{.view = context_.view, .index = index, .version = version};
 }
 
@@ -233,7 +234,7 @@ void Coordinator::FinishQuery(Query& query, absl::Status status) {
   if (!query.IsBackground()) {
     if (status.ok()) {
       context_.counters.RecordAnswer(now - query.arrival_time);
-      if (observer_) observer_(query.pinned.data(), query.request);
+      if (observer_ && query.request.version() == 0) observer_(query.pinned.data(), query.request);
     } else {
       context_.counters.RecordRefusal(status.code());
     }

@@ -36,8 +36,8 @@ using SearchCallback = absl::AnyInvocable<void(absl::StatusOr<v1::SearchResponse
 // Thread-safe. Runs the callback exactly once.
 using SearchFunction = std::function<void(v1::SearchRequest, SearchOptions, SearchCallback)>;
 
-// Sees every answered query, with its canonical vector. Runs on all serving threads, so it must be
-// thread-safe and fast.
+// Sees every answered query that names no version, with its canonical vector. Runs on all serving
+// threads, so it must be thread-safe and fast.
 using QueryObserver = std::function<void(const VersionData&, const v1::SearchRequest&)>;
 
 }  // namespace flashvec

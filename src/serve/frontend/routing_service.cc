@@ -59,7 +59,8 @@ absl::StatusOr<pb::GetNodeKeyResponse> GetNodeKey(const ServingView& view) {
 absl::StatusOr<pb::GetPlacementResponse> GetPlacement(const ServingView& view,
                                                       const pb::GetPlacementRequest& request) {
   ASSIGN_OR_RETURN(const IndexView* index, view.FindIndex(request.index()));
-  ASSIGN_OR_RETURN(const LoadedVersion* current, index->FindCurrentVersion(request.model_tag()));
+  ASSIGN_OR_RETURN(const LoadedVersion* current,
+                   index->SelectVersion(request.model_tag(), request.version()));
   pb::GetPlacementResponse response;
   response.set_epoch(index->epoch);
   DescribePlacement(view, *current, *response.add_versions());

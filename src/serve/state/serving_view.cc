@@ -8,29 +8,54 @@
 
 namespace flashvec {
 
-absl::StatusOr<const LoadedVersion*> IndexView::FindCurrentVersion(
-    std::string_view model_tag) const {
-  if (current_versions.empty()) {
-    return absl::NotFoundError(absl::StrFormat("index \"%s\" has no published version", name));
+namespace {
+
+absl::StatusOr<uint64_t> FindCurrentVersion(const IndexView& index, std::string_view model_tag) {
+  if (model_tag.empty() && index.default_version != 0) return index.default_version;
+  const auto current = index.current_versions.find(model_tag);
+  if (current != index.current_versions.end()) return current->second;
+  if (index.current_versions.empty()) {
+    return absl::NotFoundError(
+        absl::StrFormat("index \"%s\" has no published version", index.name));
   }
-  const auto current = model_tag.empty() && current_versions.size() == 1
-                           ? current_versions.begin()
-                           : current_versions.find(model_tag);
-  if (current == current_versions.end()) {
-    RETURN_IF_ERROR(ValidateModelTag(model_tag));
-    const auto append_tag = [](std::string* output, const auto& entry) {
-      absl::StrAppendFormat(output, "\"%s\"", entry.first);
-    };
-    return absl::FailedPreconditionError(
-        absl::StrFormat("index \"%s\" does not serve model_tag \"%s\"; it serves %s", name,
-                        model_tag, absl::StrJoin(current_versions, ", ", append_tag)));
+  RETURN_IF_ERROR(ValidateModelTag(model_tag));
+  const auto append_tag = [](std::string* output, const auto& entry) {
+    absl::StrAppendFormat(output, "\"%s\"", entry.first);
+  };
+  return absl::FailedPreconditionError(
+      absl::StrFormat("index \"%s\" does not serve model_tag \"%s\"; it serves %s", index.name,
+                      model_tag, absl::StrJoin(index.current_versions, ", ", append_tag)));
+}
+
+absl::Status CheckSelectable(const IndexView& index, std::string_view model_tag, uint64_t version) {
+  const auto entry = index.selectable_versions.find(version);
+  if (entry == index.selectable_versions.end()) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "version %d of index \"%s\" is not serving, on standby or a canary; see `flashvec load`",
+        version, index.name));
   }
-  const LoadedVersion* version = FindVersion(current->second);
-  if (version == nullptr || denylist == nullptr) {
+  if (model_tag.empty() || model_tag == entry->second) return absl::OkStatus();
+  RETURN_IF_ERROR(ValidateModelTag(model_tag));
+  return absl::FailedPreconditionError(
+      absl::StrFormat("version %d of index \"%s\" has model_tag \"%s\", not \"%s\"", version,
+                      index.name, entry->second, model_tag));
+}
+
+}  // namespace
+
+absl::StatusOr<const LoadedVersion*> IndexView::SelectVersion(std::string_view model_tag,
+                                                              uint64_t version) const {
+  if (version == 0) {
+    ASSIGN_OR_RETURN(version, FindCurrentVersion(*this, model_tag));
+  } else {
+    RETURN_IF_ERROR(CheckSelectable(*this, model_tag, version));
+  }
+  const LoadedVersion* loaded_version = FindVersion(version);
+  if (loaded_version == nullptr || denylist == nullptr) {
     return absl::UnavailableError(
         absl::StrFormat("this node has not yet loaded epoch %d of index \"%s\"", epoch, name));
   }
-  return version;
+  return loaded_version;
 }
 
 const LoadedVersion* IndexView::FindVersion(uint64_t version) const {

@@ -51,12 +51,13 @@ struct LoadedVersion {
 };
 
 struct IndexView {
-  // Returns the version that a new query must use. An empty `model_tag` selects the untagged
-  // version or, if there is exactly one tag, that tag. Errors:
+  // Returns the version that a new query must use. The arguments are those of v1.SearchRequest.
+  // Errors:
   //   NOT_FOUND            no version of the index is published
-  //   FAILED_PRECONDITION  `model_tag` is not served
+  //   FAILED_PRECONDITION  `model_tag` or `version` is not served
   //   UNAVAILABLE          this node has not yet loaded the version or the denylist
-  absl::StatusOr<const LoadedVersion*> FindCurrentVersion(std::string_view model_tag) const;
+  absl::StatusOr<const LoadedVersion*> SelectVersion(std::string_view model_tag,
+                                                     uint64_t version = 0) const;
 
   // Returns the version that a sub-request names, or null if this node lacks it.
   const LoadedVersion* FindVersion(uint64_t version) const;
@@ -69,6 +70,10 @@ struct IndexView {
   std::shared_ptr<const Denylist> denylist;
   // By model tag.
   std::map<std::string, uint64_t, std::less<>> current_versions;
+  // The current version for an empty model tag, or 0.
+  uint64_t default_version = 0;
+  // The model tags of the versions that a request may name: current, standby and canary.
+  std::map<uint64_t, std::string> selectable_versions;
   // By version number: current, standby, about to be published, or recently replaced.
   std::map<uint64_t, LoadedVersion> versions;
 };

@@ -85,7 +85,13 @@ class ViewBuilder {
                                          : std::make_shared<const Denylist>();
     for (const auto& [model_tag, tag] : index.tags()) {
       if (tag.current_version() != 0) view.current_versions[model_tag] = tag.current_version();
+      const uint64_t standby_version = tag.is_rolled_back() ? 0 : tag.previous_version();
+      for (const uint64_t version :
+           {tag.current_version(), standby_version, tag.canary_version()}) {
+        if (version != 0) view.selectable_versions[version] = model_tag;
+      }
     }
+    view.default_version = FindServedVersion(index, "");
     return view;
   }
 

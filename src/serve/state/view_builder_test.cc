@@ -129,10 +129,10 @@ TEST_F(ViewBuilderTest, TheRecordOfAReplacedProcessIsIgnoredUnlessThatProcessSti
 TEST_F(ViewBuilderTest, RefusesQueriesUntilTheDenylistOfTheEpochIsLoaded) {
   index_.mutable_denylist()->set_checksum(9);
   state_.denylists[9].value = nullptr;
-  EXPECT_THAT(ApplyCatalog(CreateCatalog()).FindCurrentVersion(""),
+  EXPECT_THAT(ApplyCatalog(CreateCatalog()).SelectVersion(""),
               IsError(absl::StatusCode::kUnavailable, "epoch 3"));
   state_.denylists[9].value = std::make_shared<Denylist>();
-  EXPECT_OK(ApplyCatalog(CreateCatalog()).FindCurrentVersion(""));
+  EXPECT_OK(ApplyCatalog(CreateCatalog()).SelectVersion(""));
 }
 
 TEST_F(ViewBuilderTest, AVersionInItsGracePeriodServesSubRequestsButIsNotReportedAsLoaded) {
@@ -140,7 +140,7 @@ TEST_F(ViewBuilderTest, AVersionInItsGracePeriodServesSubRequestsButIsNotReporte
   state_.versions[manifest_id_].unload_time = Clock::now();
   const IndexView& index = ApplyCatalog(CreateCatalog());
   EXPECT_NE(index.FindVersion(1), nullptr);
-  EXPECT_THAT(index.FindCurrentVersion(""), IsError(absl::StatusCode::kUnavailable, "not yet"));
+  EXPECT_THAT(index.SelectVersion(""), IsError(absl::StatusCode::kUnavailable, "not yet"));
   pb::NodeRecord record;
   RecordLoadedState(catalog_, state_, Duration::zero(), record);
   EXPECT_THAT(record.loaded_items(), IsEmpty());

@@ -1,0 +1,44 @@
+#include "control/fleet/served_space.h"
+
+#include <absl/strings/str_cat.h>
+
+#include "build/space/space_change.h"
+#include "catalog/records.h"
+#include "storage/objects/version_files.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+absl::StatusOr<std::string> CompareVersions(ObjectStore& store, const pb::VersionRecord& served,
+                                            const pb::VersionRecord& candidate) {
+  ASSIGN_OR_RETURN(const auto served_manifest, ReadManifest(store, GetManifestRef(served)));
+  ASSIGN_OR_RETURN(const auto manifest, ReadManifest(store, GetManifestRef(candidate)));
+  return FindSpaceChange(store, served_manifest, manifest);
+}
+
+}  // namespace
+
+absl::StatusOr<std::optional<SpaceComparison>> CompareWithServedSpace(
+    ObjectStore& store, const Catalog& catalog, const v1::PublishRequest& request) {
+  if (request.allow_space_change() || request.mode() != v1::PUBLISH_MODE_SERVE) return std::nullopt;
+  const pb::IndexRecord* index = catalog.FindIndex(request.index());
+  const uint64_t served_version =
+      index == nullptr ? 0 : FindComparedVersion(*index, request.version());
+  if (served_version == 0) return SpaceComparison();
+  const absl::StatusOr<std::string> difference = CompareVersions(
+      store, index->versions().at(served_version), index->versions().at(request.version()));
+  if (IsMissingOrDamaged(difference.status())) {
+    return SpaceComparison{
+        served_version,
+        absl::FailedPreconditionError(absl::StrCat(
+            "the embedding spaces of version ", request.version(), " and the served version ",
+            served_version, " cannot be compared: ", difference.status().message(),
+            "; see `flashvec verify`, or pass --allow-space-change"))};
+  }
+  RETURN_IF_ERROR(difference.status());
+  if (difference->empty()) return SpaceComparison{served_version};
+  return SpaceComparison{served_version, MakeSpaceChangeError(served_version, *difference)};
+}
+
+}  // namespace flashvec

@@ -1,0 +1,147 @@
+"""Changes of the embedding model: what is refused, and how model tags carry them."""
+
+import time
+
+import numpy as np
+import pytest
+
+from harness import generate_dataset, read_matrix, write_matrix
+
+ROW_COUNT = 3000
+OPTIONS = {"k_range": "50:50", "recall_target": 0.8, "encoding": "raw"}
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(nodes=1, workers=2)
+
+
+@pytest.fixture(scope="module")
+def old_model(tmp_path_factory):
+    return generate_dataset(tmp_path_factory.mktemp("old"), ROW_COUNT, query_count=5)
+
+
+@pytest.fixture(scope="module")
+def new_model(tmp_path_factory):
+    return generate_dataset(
+        tmp_path_factory.mktemp("new"), ROW_COUNT, query_count=5, rotation_seed=1
+    )
+
+
+@pytest.fixture
+def index(request):
+    return f"items{request.function.__code__.co_firstlineno}"
+
+
+def build_version(cluster, index, path, metric="l2", **options):
+    return cluster.build(index, path, metric, **OPTIONS, **options)["version"]
+
+
+def get_build_error(cluster, index, path, metric="l2", **options):
+    return cluster.run_failing("build", index, input=path, metric=metric, **OPTIONS, **options)
+
+
+def get_answering_version(cluster, index, model, **options):
+    (version,) = {row["version"] for row in cluster.search(index, model.query_path, 50, **options)}
+    return version
+
+
+def test_inner_product_needs_real_queries(cluster, index, old_model):
+    assert "--queries" in get_build_error(cluster, index, old_model.base_path, "ip")
+    error = get_build_error(cluster, index, old_model.base_path, "ip", queries=old_model.query_path)
+    assert "query.fbin has fewer than" in error
+    build_version(cluster, index, old_model.base_path, "ip", queries=old_model.base_path)
+
+
+def test_query_file_of_another_model_is_refused(cluster, index, old_model, new_model):
+    arguments = (cluster, index, new_model.base_path, "ip")
+    message = "not in the embedding space of the vectors"
+    assert message in get_build_error(*arguments, queries=old_model.learn_path)
+    build_version(*arguments, queries=new_model.learn_path)
+    assert message in cluster.run_failing("recalibrate", index, queries=old_model.learn_path)
+    cluster.run("recalibrate", index, queries=old_model.learn_path, allow_unrelated_queries=True)
+
+
+def test_live_sample_is_used_only_in_its_own_space(cluster, index, old_model, new_model):
+    build_version(cluster, index, old_model.base_path)
+    client = cluster.connect()
+    # A node samples at most one query in 5 ms.
+    for query in read_matrix(old_model.learn_path)[:400]:
+        client.search(index, query, k=50, timeout=60)
+        time.sleep(0.006)
+
+    for model in (old_model, new_model):
+        recall = cluster.build(index, model.base_path, no_publish=True, **OPTIONS)["summary"][
+            "recall"
+        ]
+        assert recall["is_verified_on_base_vectors_only"] == (model is new_model)
+    error = get_build_error(cluster, index, new_model.base_path, "ip", allow_space_change=True)
+    assert "live sample is from another embedding space" in error
+
+
+def test_another_dimension_needs_an_option(cluster, index, old_model, tmp_path):
+    build_version(cluster, index, old_model.base_path)
+    path = write_matrix(tmp_path / "narrow.fbin", np.array(old_model.base[:, :16]))
+    assert "the dimension is 16 instead of 32" in get_build_error(cluster, index, path)
+    version = build_version(cluster, index, path, no_publish=True)
+    assert "--allow-space-change" in cluster.run_failing("publish", index, version)
+    assert get_answering_version(cluster, index, old_model) == 1
+
+
+def test_retrained_model_needs_an_option_but_drift_does_not(
+    cluster, index, old_model, new_model, tmp_path
+):
+    ids_path, shuffled_ids_path = tmp_path / "ids.npy", tmp_path / "shuffled_ids.npy"
+    order = np.random.default_rng(1).permutation(2 * ROW_COUNT)
+    np.save(ids_path, np.arange(ROW_COUNT))
+    np.save(shuffled_ids_path, order)
+    build_version(cluster, index, old_model.base_path, ids=ids_path)
+    error = get_build_error(cluster, index, new_model.base_path, ids=ids_path)
+    assert "--model-tag" in error
+    retrained_version = build_version(
+        cluster, index, new_model.base_path, ids=ids_path, no_publish=True
+    )
+
+    drifted_rows = generate_dataset(tmp_path, 2 * ROW_COUNT, drift=0.3).base[order]
+    path = write_matrix(tmp_path / "drifted.fbin", drifted_rows)
+    drifted_version = build_version(cluster, index, path, ids=shuffled_ids_path)
+    error = cluster.run_failing("publish", index, retrained_version, allow_shrink=True)
+    assert f"embedding space of the served version {drifted_version}" in error
+    cluster.connect_admin().publish(
+        index, retrained_version, allow_shrink=True, allow_space_change=True
+    )
+    assert get_answering_version(cluster, index, new_model) == retrained_version
+
+
+def test_partial_export_under_a_new_tag_needs_an_option(
+    cluster, index, old_model, new_model, tmp_path
+):
+    build_version(cluster, index, old_model.base_path, model_tag="old")
+    path = write_matrix(tmp_path / "half.fbin", new_model.base[: ROW_COUNT // 2])
+    assert "--allow-shrink" in get_build_error(cluster, index, path, model_tag="new")
+    version = build_version(cluster, index, path, model_tag="new", no_publish=True)
+    assert "--allow-shrink" in cluster.run_failing("publish", index, version)
+    cluster.run("publish", index, version, allow_shrink=True)
+
+
+def test_new_tag_leaves_untagged_callers_alone_and_is_reversible(
+    cluster, index, old_model, new_model
+):
+    build_version(cluster, index, old_model.base_path, model_tag="old")
+    build_version(cluster, index, new_model.base_path, model_tag="new")
+    assert get_answering_version(cluster, index, old_model) == 1
+    assert get_answering_version(cluster, index, new_model, model_tag="new") == 2
+    # A version without a tag would take over the untagged callers.
+    assert "served version 1" in get_build_error(cluster, index, new_model.base_path)
+    cluster.run("unpublish", index, model_tag="new")
+    assert get_answering_version(cluster, index, old_model) == 1
+
+
+def test_rollback_holds_only_its_own_tag(cluster, index, old_model, new_model):
+    for _ in range(2):
+        build_version(cluster, index, old_model.base_path, model_tag="old")
+    cluster.run("rollback", index, model_tag="old")
+    build_version(cluster, index, new_model.base_path, model_tag="new")
+    cluster.run("release", index, model_tag="new")
+    assert "holds" in get_build_error(cluster, index, old_model.base_path, model_tag="old")
+    assert not cluster.connect_admin().release(index, "old").is_publication_held
