@@ -26,6 +26,7 @@ nested. The training samples use the hash modulo the row count, and share nothin
 | Preset, drift 2 | 0.42 | 0.35 | 0.41 | 0.10 |
 | Preset, another seed | 0.99 | 0.01 | 0.00 | 0.08 |
 | Preset, `sift` or `text`, rotated | 1.03-1.08 | | 1 | 0.00-0.01 |
+| `rec`, rotated | 1.06 | | 1 | 0.06 |
 | Isotropic Gaussian, rotated | 1.13 | | 1 | 0.51 |
 | Other rows of the same set | | | 0.00 ± 0.02 | 0.46-0.54 |
 
@@ -40,7 +41,8 @@ still the compared one.
 
 Formats 1 and 2 have no sample, and their inputs are usually overwritten. Reading all lists for one costs
 as much as loading the version, so the build searches the version for 64 new rows instead. That cannot tell
-new ids from moved ones, and so can refuse one build too many after an upgrade.
+new ids from moved ones, and so can refuse one build too many after an upgrade. On format 2 versions of 30,000
+rows of `rec` and `text`, it found 0 and 2 rotated rows against a limit of 8, and accepted 10% churn.
 
 ## Comparing queries with rows
 
@@ -57,6 +59,7 @@ second-moment matrix, for Gaussian items whose i-th standard deviation is i^-a.
 | Preset, hardness 1 | 0.99 | 0.42 | 0.42-0.54 | 0.47-0.54 |
 | Preset, 16 dimensions | 0.85 | 0.26 | 0.46-0.60 | 0.43-0.56 |
 | `text` | 1.00 | 0.90 | 0.47-0.54 | 0.47-0.53 |
+| `rec` | 0.97 | 0.95 | 0.43-0.54 | 0.45-0.51 |
 | `sift` | 1.00 | 0.41 | 0.26-0.84 | 0.39-0.66 |
 | Factorized, a = 0.6 | 0.43 | 0.70 | 0.45-0.51 | 0.46-0.51 |
 | Factorized, a = 1 | 0.00 | 0.90 | 0.47-0.53 | 0.47-0.54 |

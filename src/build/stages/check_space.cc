@@ -80,8 +80,9 @@ absl::Status CheckQueryFile(const TaskContext& context, const pb::RowSample& sam
 absl::Status CheckRecalibration(const TaskContext& context) {
   ASSIGN_OR_RETURN(const auto base, ReadManifest(context.store(), context.spec().base_manifest()));
   pb::RowSample sample;
-  if (base.has_row_sample())
+  if (base.has_row_sample()) {
     RETURN_IF_ERROR(ReadMessage(context.store(), base.row_sample(), sample));
+  }
   return CheckQueryFile(context, sample, std::nullopt);
 }
 

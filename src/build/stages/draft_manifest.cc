@@ -89,7 +89,10 @@ absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history)
   RETURN_IF_ERROR(AddPartitions(history, manifest));
 
   ASSIGN_OR_RETURN(const StageOutput* space, history.GetOutput(pb::STAGE_CHECK_SPACE));
-  *manifest.mutable_row_sample() = reader.GetObjectRef(space->blobs.Get(pb::BLOB_ROW_SAMPLE));
+  const pb::Blob& row_sample = space->blobs.Get(pb::BLOB_ROW_SAMPLE);
+  // No task reads it, so only this read gets a damaged one recomputed.
+  RETURN_IF_ERROR(reader.Read(row_sample).status());
+  *manifest.mutable_row_sample() = reader.GetObjectRef(row_sample);
   manifest.set_space_version(space->summaries[0].space_version());
   ASSIGN_OR_RETURN(const pb::Blob snapshot, GetSnapshotBlob(history));
   *manifest.mutable_snapshot() = reader.GetObjectRef(snapshot);

@@ -63,11 +63,12 @@ std::vector<uint64_t> BuildFixture::ReadPrimaryIds(const pb::VersionManifest& ma
 std::string BuildFixture::DescribeContents(pb::VersionManifest manifest) {
   manifest.clear_source();
   manifest.clear_snapshot();
+  // Like the snapshot, it records whether the ids were explicit.
+  manifest.clear_row_sample();
   manifest.clear_build_options();
   manifest.mutable_stored_rows()->clear_snapshot();
   manifest.mutable_stored_rows()->clear_object_keys();
   ClearLocation(*manifest.mutable_router());
-  ClearLocation(*manifest.mutable_row_sample());
   ClearLocation(*manifest.mutable_partition_graph());
   for (pb::PartitionManifest& partition : *manifest.mutable_partitions()) {
     ClearLocation(*partition.mutable_lists());
