@@ -13,6 +13,7 @@ dependencies:
   - ninja
   # Libraries
   - asio=1.36
+  - aws-sdk-cpp
   - cli11
   - cpp-httplib
   - eigen=5

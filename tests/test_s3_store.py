@@ -1,5 +1,6 @@
 """A cluster whose store and build input are in an S3 server with a private certificate."""
 
+import collections
 import signal
 import socket
 import subprocess
@@ -8,7 +9,9 @@ import pyarrow.fs
 import pytest
 
 from harness import create_certificate, generate_dataset, wait_until
-from harness.command import ENVIRONMENT
+from harness.cluster import format_settings
+from harness.command import ENVIRONMENT, make_command, run_command
+from harness.s3_proxy import S3Proxy
 
 ACCESS_KEY = "test-access-key"
 SECRET_KEY = "test-secret-key"
@@ -24,6 +27,7 @@ def s3_settings(tmp_path):
         "MINIO_ROOT_PASSWORD": SECRET_KEY,
         "MINIO_BROWSER": "off",
         "MINIO_CALLHOME_ENABLE": "off",
+        "MINIO_DOMAIN": "localhost",
         "MINIO_UPDATE": "off",
     }
     with socket.socket() as reservation:
@@ -110,3 +114,104 @@ def test_ambiguous_input_is_refused(s3_settings, start_cluster, tmp_path, monkey
     ):
         uri = f"s3://bucket/{pattern}"
         assert message in cluster.run_failing("build", "items", input=uri, metric="l2")
+
+
+@pytest.fixture
+def proxy(s3_settings, tmp_path, monkeypatch):
+    """An S3Proxy in front of MinIO, whose bucket has 1,000 vectors under input/."""
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+    dataset = generate_dataset(tmp_path / "dataset", 1000)
+    wait_until(lambda: try_upload(s3_settings, dataset.base_path, "bucket/input/part0.fbin"))
+    with S3Proxy(s3_settings["store.s3_endpoint"], tmp_path / "certificates") as proxy:
+        yield proxy
+
+
+def test_service_that_requires_virtual_hosts_plain_uploads_and_md5(
+    s3_settings, proxy, start_cluster
+):
+    accepted_paths, refused_paths = [], []
+
+    def check_request(request):
+        is_valid = (
+            request.headers["Host"].startswith("bucket.localhost:")
+            and "aws-chunked" not in request.headers.get("Content-Encoding", "")
+            and not any(name.lower().startswith("x-amz-checksum-crc") for name in request.headers)
+            and ("?delete" not in request.path or "Content-MD5" in request.headers)
+        )
+        (accepted_paths if is_valid else refused_paths).append(request.path)
+        return None if is_valid else (400, "InvalidRequest")
+
+    proxy.check_request = check_request
+    settings = {
+        "store.s3_endpoint": f"https://localhost:{proxy.server_port}",
+        "store.s3_addressing": "virtual_host",
+    }
+    cluster = start_cluster(nodes=1, settings=s3_settings | settings)
+    cluster.build("items", "s3://bucket/input/", k_range="10:20")
+    cluster.run("drop", "items")
+    wait_until(lambda: refused_paths or any("?delete" in path for path in accepted_paths))
+    assert refused_paths == []
+
+
+@pytest.fixture(scope="module")
+def served_cluster(start_module_cluster, tmp_path_factory):
+    cluster = start_module_cluster(nodes=1, workers=1)
+    dataset = generate_dataset(tmp_path_factory.mktemp("dataset"), 1000)
+    cluster.build("items", dataset.base_path, k_range="10:20")
+    return cluster
+
+
+@pytest.mark.parametrize("source", ["static", "environment", "profile"])
+def test_temporary_credentials_are_sent(s3_settings, proxy, served_cluster, tmp_path, source):
+    credentials = {
+        "access_key_id": "temporary-key",
+        "secret_access_key": "secret",
+        "session_token": "token",
+    }
+    settings = {
+        "store.uri": "s3://bucket/store",
+        "store.s3_endpoint": proxy.endpoint,
+        "store.s3_ca_file": s3_settings["store.s3_ca_file"],
+        "store.s3_credentials": "static" if source == "static" else "default_chain",
+    }
+    # No credentials of the user who runs the test.
+    environment = {"HOME": str(tmp_path), "AWS_EC2_METADATA_DISABLED": "true"}
+    if source == "static":
+        keys = ["store.s3_access_key", "store.s3_secret_key", "store.s3_session_token"]
+        settings |= zip(keys, credentials.values(), strict=True)
+    elif source == "environment":
+        environment |= {f"AWS_{name.upper()}": value for name, value in credentials.items()}
+    else:
+        (tmp_path / ".aws").mkdir()
+        lines = [f"aws_{name} = {value}\n" for name, value in credentials.items()]
+        (tmp_path / ".aws/credentials").write_text("".join(["[default]\n", *lines]))
+
+    headers = []
+    proxy.check_request = lambda request: headers.append(request.headers) or (403, "AccessDenied")
+    command = make_command(
+        "verify", "items", *format_settings(settings), config=served_cluster.config_path
+    )
+    errors = run_command(*command, env=environment, check=False).stderr
+    assert headers, errors
+    assert "Credential=temporary-key/" in headers[0]["Authorization"]
+    assert headers[0]["X-Amz-Security-Token"] == "token"
+
+
+def test_throttled_requests_fail_no_attempt(s3_settings, proxy, start_cluster):
+    settings = {
+        "store.s3_endpoint": proxy.endpoint,
+        "store.s3_max_attempts": 1,
+        "controller.max_task_failures": 1,
+    }
+    cluster = start_cluster(nodes=1, settings=s3_settings | settings)
+    request_counts = collections.Counter()
+
+    def throttle_first_attempt(request):
+        request_id = request.headers["amz-sdk-invocation-id"]
+        request_counts[request_id] += 1
+        return (503, "SlowDown") if request_counts[request_id] == 1 else None
+
+    proxy.check_request = throttle_first_attempt
+    build = cluster.build("items", "s3://bucket/input/", k_range="10:20")
+    assert len(request_counts) > len(build["stages"])
+    assert [stage["last_error"] for stage in build["stages"] if stage["failed_attempt_count"]] == []

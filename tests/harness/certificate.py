@@ -8,6 +8,6 @@ def create_certificate(directory):
     directory.mkdir(exist_ok=True)
     certificate_path, key_path = directory / "public.crt", directory / "private.key"
     command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2"
-    names = ["-subj", "/CN=flashvec", "-addext", "subjectAltName=IP:127.0.0.1"]
+    names = ["-subj", "/CN=flashvec", "-addext", "subjectAltName=IP:127.0.0.1,DNS:bucket.localhost"]
     run_command(*command.split(), *names, "-out", certificate_path, "-keyout", key_path)
     return certificate_path, key_path

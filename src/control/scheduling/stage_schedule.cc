@@ -8,6 +8,7 @@
 #include <absl/strings/str_format.h>
 
 #include "build/task/build_error.h"
+#include "storage/objects/s3_retry.h"
 #include "util/random_id.h"
 #include "util/status.h"
 
@@ -19,6 +20,8 @@ constexpr Duration kMaxRetryDelay = std::chrono::seconds(30);
 constexpr uint32_t kMaxPermanentFailures = 2;
 // Preemption alone is unlikely to hit one task this often; a task that crashes its worker does.
 constexpr uint32_t kMaxLosses = 25;
+// S3 scales a prefix within minutes. A store that lets no task finish for this long is down.
+constexpr std::chrono::minutes kThrottlingTimeout(60);
 
 constexpr size_t kMaxAttemptsPerTask = 3;
 constexpr int kMissedHeartbeatsForBackup = 3;
@@ -140,6 +143,7 @@ StageSchedule::Outcome StageSchedule::EndAttempt(const pb::AttemptReport& report
   }
   RemoveAttempt(report.attempt_id(), /*has_won=*/status.ok(), now);
   if (!status.ok()) return HandleError(task_index, status, now);
+  throttling_start_time_.reset();
   update_.results.push_back(report.result());
   FinishTask(task_index, now);
   return Outcome::kSucceeded;
@@ -178,6 +182,10 @@ StageSchedule::Outcome StageSchedule::HandleError(size_t task_index, const absl:
     FinishTask(task_index, now);
     return Outcome::kNotWorkerFault;
   }
+  if (IsS3ThrottlingError(error)) {
+    HandleThrottling(task_index, error, now);
+    return Outcome::kNotWorkerFault;
+  }
 
   TaskState& state = tasks_[task_index];
   ++state.failure_count;
@@ -194,6 +202,19 @@ StageSchedule::Outcome StageSchedule::HandleError(size_t task_index, const absl:
     delayed_tasks_.emplace(now + GetRetryDelay(options_, state.failure_count), task_index);
   }
   return Outcome::kFailed;
+}
+
+void StageSchedule::HandleThrottling(size_t task_index, const absl::Status& error, TimePoint now) {
+  if (!throttling_start_time_) throttling_start_time_ = now;
+  TaskState& state = tasks_[task_index];
+  if (now - *throttling_start_time_ >= kThrottlingTimeout) {
+    failure_.Update(AddContext(
+        error,
+        absl::StrFormat("the store has throttled stage %s for %d minutes without a finished task",
+                        update_.statistics.name(), kThrottlingTimeout.count())));
+  } else if (state.attempt_ids.empty()) {
+    delayed_tasks_.emplace(now + GetRetryDelay(options_, ++state.throttled_count), task_index);
+  }
 }
 
 void StageSchedule::HandleLoss(size_t task_index) {

@@ -96,6 +96,7 @@ class StageSchedule {
     uint32_t failure_count = 0;
     uint32_t permanent_failure_count = 0;
     uint32_t loss_count = 0;
+    uint32_t throttled_count = 0;
   };
 
   uint32_t GetThreadCount(size_t task_index) const;
@@ -104,6 +105,7 @@ class StageSchedule {
   void RemoveAttempt(uint64_t attempt_id, bool has_won, TimePoint now);
   void FinishTask(size_t task_index, TimePoint now);
   Outcome HandleError(size_t task_index, const absl::Status& error, TimePoint now);
+  void HandleThrottling(size_t task_index, const absl::Status& error, TimePoint now);
   void HandleLoss(size_t task_index);
   void FindStragglers(TimePoint now);
   Duration GetStragglerDelay();
@@ -121,6 +123,8 @@ class StageSchedule {
   std::vector<Duration> winning_durations_;
   double winning_seconds_ = 0;
   double winning_cpu_seconds_ = 0;
+  // Of the first throttled attempt since the latest successful one.
+  std::optional<TimePoint> throttling_start_time_;
   absl::Status failure_;
   StageUpdate update_;
 };

@@ -174,5 +174,21 @@ TEST_F(StageScheduleTest, RejectsResultOfAnotherAttempt) {
   EXPECT_EQ(schedule_->TakeUpdate().results.size(), 0);
 }
 
+TEST_F(StageScheduleTest, ThrottlingFailsTheStageOnlyAfterAnHourWithoutAFinishedTask) {
+  const absl::Status error = absl::UnavailableError("AWS Error SLOW_DOWN during PutObject");
+  const auto throttle_attempts = [&](int minute_count) {
+    for (int minute = 0; minute < minute_count; ++minute) {
+      ASSERT_OK(schedule_->failure());
+      ASSERT_EQ(EndAttempt(StartAttempt().value(), error), Outcome::kNotWorkerFault);
+      AdvanceTime(seconds(60));
+    }
+  };
+  CreateSchedule(2);
+  throttle_attempts(59);
+  EndAttempt(StartAttempt().value());
+  throttle_attempts(61);
+  EXPECT_THAT(schedule_->failure(), IsError(StatusCode::kUnavailable, "for 60 minutes"));
+}
+
 }  // namespace
 }  // namespace flashvec

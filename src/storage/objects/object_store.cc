@@ -15,6 +15,7 @@
 #include <arrow/result.h>
 
 #include "storage/objects/durable_file_writer.h"
+#include "storage/objects/s3_bulk_delete.h"
 #include "storage/objects/s3_filesystem.h"
 #include "util/status_macros.h"
 
@@ -223,6 +224,11 @@ class S3Store final : public ArrowStore {
     auto stream = filesystem().OpenOutputStream(path);
     RETURN_IF_ERROR(ToUnavailable(stream.status()));
     return std::make_unique<S3ObjectWriter>(*std::move(stream), max_object_bytes_);
+  }
+
+  absl::Status DeleteAll(std::string_view prefix) override {
+    ASSIGN_OR_RETURN(const std::string path, GetPath(prefix));
+    return DeleteS3Prefix(filesystem(), path);
   }
 
   uint64_t max_object_bytes() const override { return max_object_bytes_; }

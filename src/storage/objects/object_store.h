@@ -15,18 +15,32 @@
 
 namespace flashvec {
 
-// Needed if the store or a build input is an s3:// URI. Nothing is taken from the environment.
+enum class S3CredentialSource {
+  // The keys in S3Options. Nothing is taken from the environment.
+  kStatic,
+  // The AWS SDK's default provider chain, which also renews them: environment variables, profile
+  // files, web identity, and the metadata service of a container or an instance.
+  kDefaultChain,
+};
+
+// Needed if the store or a build input is an s3:// URI.
 struct S3Options {
   // "https://host[:port]" or "http://host[:port]".
   std::string endpoint;
   std::string region = "us-east-1";
+  // Addresses a bucket as bucket.host instead of host/bucket. Off because it needs a wildcard DNS
+  // name and certificate; turn it on for a service that requires it (journal/s3-access.md).
+  bool use_virtual_host = false;
+  S3CredentialSource credential_source = S3CredentialSource::kStatic;
   std::string access_key;
   std::string secret_key;
+  // For temporary keys.
+  std::string session_token;
   // A PEM bundle that signs the certificate of an https endpoint.
   std::string ca_file = "/etc/ssl/certs/ca-certificates.crt";
   // A request fails once its connection has stalled for this long.
   double timeout_seconds = 20;
-  // Attempts per request, with exponential backoff, before an error is returned.
+  // Attempts per request, with exponential backoff, before an error is returned; see s3_retry.h.
   int max_attempts = 5;
   // S3 accepts 10,000 parts, and Arrow makes each 10 MiB.
   uint64_t max_object_bytes = uint64_t{10'000} * (10 << 20);

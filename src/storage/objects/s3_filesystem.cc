@@ -11,15 +11,24 @@
 #include <arrow/filesystem/s3fs.h>
 #include <arrow/result.h>
 
+#include "storage/objects/s3_http_client.h"
+#include "storage/objects/s3_retry.h"
+
 namespace flashvec {
 namespace {
 
-void InitializeAwsSdk() {
+// Arrow has no options for these two settings of the SDK.
+void InitializeAwsSdk(bool has_static_credentials) {
+  // NOLINTBEGIN(concurrency-mt-unsafe)
   // Otherwise the SDK queries the instance metadata service for defaults.
-  setenv("AWS_EC2_METADATA_DISABLED", "true", 1);  // NOLINT(concurrency-mt-unsafe)
+  if (has_static_credentials) setenv("AWS_EC2_METADATA_DISABLED", "true", 1);
+  // Otherwise uploads use the aws-chunked encoding, which several S3 services reject.
+  setenv("AWS_REQUEST_CHECKSUM_CALCULATION", "when_required", /*replace=*/0);
+  // NOLINTEND(concurrency-mt-unsafe)
   const arrow::Status status = arrow::fs::InitializeS3(
       {.log_level = arrow::fs::S3LogLevel::Off, .install_sigpipe_handler = true});
   CHECK(status.ok()) << status.ToString();
+  InstallS3HttpClient();
 }
 
 void FinalizeAwsSdk() { ARROW_WARN_NOT_OK(arrow::fs::EnsureS3Finalized(), "cannot shut down S3"); }
@@ -34,21 +43,32 @@ absl::StatusOr<std::shared_ptr<arrow::fs::FileSystem>> MakeS3FileSystem(const S3
         "an s3:// URI needs an S3 endpoint that starts with http:// or https://, got '",
         options.endpoint, "'"));
   }
-  if (options.region.empty() || options.access_key.empty() || options.secret_key.empty()) {
-    return absl::InvalidArgumentError("an s3:// URI needs an S3 region, access_key and secret_key");
+  if (options.region.empty()) return absl::InvalidArgumentError("an s3:// URI needs an S3 region");
+  const bool is_static = options.credential_source == S3CredentialSource::kStatic;
+  if (is_static && (options.access_key.empty() || options.secret_key.empty())) {
+    return absl::InvalidArgumentError(
+        "an s3:// URI needs an S3 access_key and secret_key, or s3_credentials = "
+        "\"default_chain\"");
+  }
+  if (!is_static && !(options.access_key + options.secret_key + options.session_token).empty()) {
+    return absl::InvalidArgumentError(
+        "s3_credentials = \"default_chain\" excludes an S3 access_key, secret_key and "
+        "session_token");
   }
 
   static std::once_flag initialization;
-  std::call_once(initialization, InitializeAwsSdk);
-  auto s3 = arrow::fs::S3Options::FromAccessKey(options.access_key, options.secret_key);
+  std::call_once(initialization, InitializeAwsSdk, is_static);
+  auto s3 = is_static ? arrow::fs::S3Options::FromAccessKey(options.access_key, options.secret_key,
+                                                            options.session_token)
+                      : arrow::fs::S3Options::Defaults();
   s3.scheme = scheme;
   s3.endpoint_override = host;
+  s3.force_virtual_addressing = options.use_virtual_host;
   s3.region = options.region;
   if (scheme == "https") s3.tls_ca_file_path = options.ca_file;
   s3.connect_timeout = options.timeout_seconds;
   s3.request_timeout = options.timeout_seconds;
-  s3.retry_strategy =
-      arrow::fs::S3RetryStrategy::GetAwsDefaultRetryStrategy(options.max_attempts - 1);
+  s3.retry_strategy = CreateS3RetryStrategy(options);
   // Background uploads buffer without limit when the store is slower than the writer.
   s3.background_writes = false;
   // An object smaller than one part then takes one request instead of three.

@@ -9,8 +9,8 @@
 
 namespace flashvec {
 
-// Returns an Arrow filesystem whose paths are "bucket/key". It uses only the endpoint and the keys
-// of `options`, and returns INVALID_ARGUMENT, naming the option, if one is missing. Does no I/O.
+// Returns an Arrow filesystem whose paths are "bucket/key". Returns INVALID_ARGUMENT, naming the
+// option, if one is missing or conflicts with another. Does not contact the endpoint.
 absl::StatusOr<std::shared_ptr<arrow::fs::FileSystem>> MakeS3FileSystem(const S3Options& options);
 
 }  // namespace flashvec

@@ -1,0 +1,67 @@
+#include "storage/objects/s3_http_client.h"
+
+#include <memory>
+
+#include <absl/strings/str_cat.h>
+#include <aws/core/http/HttpClientFactory.h>
+#include <aws/core/http/HttpResponse.h>
+#include <aws/core/http/curl/CurlHttpClient.h>
+#include <aws/core/http/standard/StandardHttpRequest.h>
+
+namespace flashvec {
+namespace {
+
+namespace http = Aws::Http;
+using RateLimiter = Aws::Utils::RateLimits::RateLimiterInterface;
+
+class S3HttpClient final : public http::CurlHttpClient {
+ public:
+  using CurlHttpClient::CurlHttpClient;
+
+  std::shared_ptr<http::HttpResponse> MakeRequest(const std::shared_ptr<http::HttpRequest>& request,
+                                                  RateLimiter* read_limiter,
+                                                  RateLimiter* write_limiter) const override {
+    auto response = CurlHttpClient::MakeRequest(request, read_limiter, write_limiter);
+    const http::HttpResponseCode code = response->GetResponseCode();
+    if (code == http::HttpResponseCode::SERVICE_UNAVAILABLE ||
+        code == http::HttpResponseCode::TOO_MANY_REQUESTS) {
+      response->SetClientErrorType(Aws::Client::CoreErrors::SLOW_DOWN);
+      response->SetClientErrorMessage(absl::StrCat("HTTP status ", static_cast<int>(code)));
+    }
+    return response;
+  }
+};
+
+class S3HttpClientFactory final : public http::HttpClientFactory {
+ public:
+  std::shared_ptr<http::HttpClient> CreateHttpClient(
+      const Aws::Client::ClientConfiguration& config) const override {
+    return std::make_shared<S3HttpClient>(config);
+  }
+
+  std::shared_ptr<http::HttpRequest> CreateHttpRequest(
+      const Aws::String& uri, http::HttpMethod method,
+      const Aws::IOStreamFactory& stream_factory) const override {
+    return CreateHttpRequest(http::URI(uri), method, stream_factory);
+  }
+
+  std::shared_ptr<http::HttpRequest> CreateHttpRequest(
+      const http::URI& uri, http::HttpMethod method,
+      const Aws::IOStreamFactory& stream_factory) const override {
+    auto request = std::make_shared<http::Standard::StandardHttpRequest>(uri, method);
+    request->SetResponseStreamFactory(stream_factory);
+    return request;
+  }
+
+  void InitStaticState() override { http::CurlHttpClient::InitGlobalState(); }
+  void CleanupStaticState() override { http::CurlHttpClient::CleanupGlobalState(); }
+};
+
+}  // namespace
+
+void InstallS3HttpClient() {
+  http::SetHttpClientFactory(std::make_shared<S3HttpClientFactory>());
+  http::InitHttp();
+}
+
+}  // namespace flashvec
