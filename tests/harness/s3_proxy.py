@@ -67,4 +67,4 @@ class _RequestHandler(http.server.BaseHTTPRequestHandler):
             response = backend.getresponse()
             return response.status, dict(response.getheaders()), response.read()
 
-    do_DELETE = do_GET = do_HEAD = do_POST = do_PUT = handle_request
+    do_DELETE = do_GET = do_HEAD = do_POST = do_PUT = handle_request  # noqa: N815
