@@ -37,7 +37,8 @@ tells whether the rows are the same items, so it decides which test applies.
 Rejected: a space id that each build inherits, compared in the catalog. It needs no read of the store, but
 two builds that start before anything is served get different ids. `space_version` remains only to reset
 the live sample. Publication compares the samples, and its catalog edit checks that the served version is
-still the compared one.
+still the compared one. At first that made the switch to a loaded version wait for the store. Now the
+previous version is exempt, and a canary is compared when it is loaded.
 
 Formats 1 and 2 have no sample, and their inputs are usually overwritten. Reading all lists for one costs
 as much as loading the version, so the build searches the version for 64 new rows instead. That cannot tell

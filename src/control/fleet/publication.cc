@@ -249,13 +249,16 @@ absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRec
 uint64_t FindComparedVersion(const pb::IndexRecord& index, uint64_t version) {
   if (!index.versions().contains(version)) return 0;
   const pb::TagRecord& tag = GetTag(index, version);
-  const v1::VersionSummary& summary = GetSummary(index, version);
-  // Publishing the standby version is a rollback.
-  if (tag.previous_version() == version && !tag.is_rolled_back()) return 0;
-  const uint64_t served_build = GetServedBuildVersion(index, tag);
-  if (served_build == summary.build_version()) return 0;
-  if (served_build != 0 && served_build == index.versions().at(version).rebuilt_version()) return 0;
-  return FindServedVersion(index, summary.model_tag());
+  // Publishing the previous version is a rollback, or undoes one.
+  if (tag.previous_version() == version) return 0;
+  const pb::VersionRecord& record = index.versions().at(version);
+  const uint64_t served_version = FindServedVersion(index, record.summary().model_tag());
+  if (served_version == 0) return 0;
+  const uint64_t served_build = GetSummary(index, served_version).build_version();
+  const bool has_served_space = served_build == record.summary().build_version() ||
+                                served_build == record.rebuilt_version() ||
+                                served_build == record.same_space_build_version();
+  return has_served_space ? 0 : served_version;
 }
 
 absl::Status RequestAutomaticPublication(pb::IndexRecord& index, uint64_t version,
@@ -288,6 +291,10 @@ absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest
   }
   if (request.mode() == v1::PUBLISH_MODE_LOAD) {
     RETURN_IF_ERROR(LoadCanary(index, version));
+    if (space && space->refusal.ok() && index.versions().contains(space->served_version)) {
+      index.mutable_versions()->at(version).set_same_space_build_version(
+          GetSummary(index, space->served_version).build_version());
+    }
   } else {
     RETURN_IF_ERROR(CheckReplacement(index, version, {request.allow_shrink(), space}));
     StartPublication(index, version);

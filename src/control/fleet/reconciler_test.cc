@@ -327,6 +327,21 @@ TEST_F(ReconcilerTest, ASpaceComparisonWithAReplacedVersionMustBeRepeated) {
   EXPECT_OK(RequestPublication(index_, request, SpaceComparison{.served_version = 2}));
 }
 
+TEST_F(ReconcilerTest, TheSwitchToALoadedVersionNeedsNoSpaceComparison) {
+  PublishVersions(2);
+  ASSERT_OK(PublishManually(1));
+  index_.mutable_tags()->at("").set_is_rolled_back(true);
+  EXPECT_EQ(FindComparedVersion(index_, 2), 0);
+
+  for (const absl::Status& refusal : {absl::OkStatus(), absl::FailedPreconditionError("changed")}) {
+    v1::PublishRequest request;
+    request.set_version(RegisterVersion());
+    request.set_mode(v1::PUBLISH_MODE_LOAD);
+    ASSERT_OK(RequestPublication(index_, request, SpaceComparison{1, refusal}));
+    EXPECT_EQ(FindComparedVersion(index_, request.version()), refusal.ok() ? 0 : 1);
+  }
+}
+
 TEST_F(ReconcilerTest, ACanarySurvivesARecalibrationButNotAnotherBuild) {
   PublishVersions(1);
   ASSERT_OK(PublishInMode(RegisterVersion(), v1::PUBLISH_MODE_LOAD));

@@ -21,7 +21,9 @@ absl::StatusOr<std::string> CompareVersions(ObjectStore& store, const pb::Versio
 
 absl::StatusOr<std::optional<SpaceComparison>> CompareWithServedSpace(
     ObjectStore& store, const Catalog& catalog, const v1::PublishRequest& request) {
-  if (request.allow_space_change() || request.mode() != v1::PUBLISH_MODE_SERVE) return std::nullopt;
+  if (request.allow_space_change() || request.mode() == v1::PUBLISH_MODE_UNLOAD) {
+    return std::nullopt;
+  }
   const pb::IndexRecord* index = catalog.FindIndex(request.index());
   const uint64_t served_version =
       index == nullptr ? 0 : FindComparedVersion(*index, request.version());
