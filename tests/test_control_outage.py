@@ -116,6 +116,18 @@ def test_catalog_is_restored_from_the_store_after_etcd_loses_its_data(index):
         load.wait_for_answers(version)
 
 
+def test_denylist_survives_the_loss_of_the_stored_catalog_and_of_one_state_directory(index):
+    cluster = index.cluster
+    denied_ids = index.check_query(cluster.connect(), 0).ids[:5]
+    index.admin.deny_ids(index.name, denied_ids)
+    cluster.stop()
+    shutil.rmtree(cluster.directory / "store" / "catalog")
+    shutil.rmtree(cluster.directory / "node0" / "state")
+    cluster.start()
+    assert not np.isin(index.check_query(cluster.connect("node0"), 0).ids, denied_ids).any()
+    assert index.admin.deny_ids(index.name, [1 << 40]).denied_id_count == len(denied_ids) + 1
+
+
 def get_node_revisions(cluster):
     """Returns the etcd revision of each node's record."""
     arguments = ("get", "--prefix", "/flashvec/serving/nodes/", "--write-out=json")

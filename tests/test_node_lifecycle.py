@@ -190,6 +190,19 @@ def test_adding_and_draining_nodes_moves_replicas_under_load(start_index):
     assert index.check_queries("node3") == 1
 
 
+def test_removing_a_crashed_one_of_two_nodes_needs_force_and_unblocks_commands(start_index):
+    index = start_index(nodes=2)
+    cluster = index.cluster
+    index.build_version()
+    cluster.kill("node1")
+    index.wait_for_node_state("node1", "DOWN")
+    assert "--force" in cluster.run_failing("remove-node", "node1")
+    cluster.run("remove-node", "node1", force=True)
+    index.admin.rollback(index.name)
+    cluster.restart("node1")
+    assert index.check_queries("node0") == index.check_queries("node1") == 1
+
+
 def test_replicas_of_lost_nodes_are_recreated(start_index):
     index = start_index(nodes=4, settings={"controller.node_replacement_delay_s": 1})
     with QueryLoad(index, ("node2", "node3")) as load:

@@ -16,7 +16,7 @@ from flashvec._connection import (
     list_addresses,
     read_config,
 )
-from flashvec._errors import FAILOVER_CODES, InvalidArgumentError, make_error
+from flashvec._errors import FAILOVER_CODES, FlashvecError, InvalidArgumentError, make_error
 from flashvec._messages import Ids, convert_ids
 from flashvec.v1 import admin_service_pb2 as admin_pb
 from flashvec.v1 import build_service_pb2 as build_pb
@@ -50,7 +50,8 @@ def _resolve_location(location: PathLike | None) -> str:
 class AdminClient:
     """Calls the leading controller. Results are the messages of `flashvec.v1`. Thread-safe.
 
-    Calls block; under asyncio, run them with `asyncio.to_thread`.
+    Calls block; under asyncio, run them with `asyncio.to_thread`. A changing call takes effect at
+    most once for each `request_id`, which by default is random.
     """
 
     def __init__(
@@ -201,21 +202,22 @@ class AdminClient:
 
     def get_index(self, index: str) -> admin_pb.IndexInfo:
         """Returns the versions of `index` with their states and measured recall."""
-        return self._call_index("GetIndex", admin_pb.GetIndexRequest(index=index))
+        request = admin_pb.GetIndexRequest(index=index)
+        return self._call("AdminService/GetIndex", request, admin_pb.IndexInfo)
 
     def load_version(self, index: str, version: int, **options: Any) -> admin_pb.IndexInfo:
         """Returns when searches can name `version`. `options` are fields of PublishRequest."""
         request = admin_pb.PublishRequest(
             index=index, version=version, mode=admin_pb.PUBLISH_MODE_LOAD, **options
         )
-        return self._call_index("Publish", request, _PUBLISH_TIMEOUT_SECONDS)
+        return self._change_index("Publish", request, _PUBLISH_TIMEOUT_SECONDS)
 
     def unload_version(self, index: str, version: int, **options: Any) -> admin_pb.IndexInfo:
         """Undoes `load_version`."""
         request = admin_pb.PublishRequest(
             index=index, version=version, mode=admin_pb.PUBLISH_MODE_UNLOAD, **options
         )
-        return self._call_index("Publish", request)
+        return self._change_index("Publish", request)
 
     def publish(
         self,
@@ -225,6 +227,7 @@ class AdminClient:
         allow_shrink: bool = False,
         allow_space_change: bool = False,
         discard_rollback_version: bool = False,
+        request_id: str = "",
     ) -> admin_pb.IndexInfo:
         """Returns when the stored `version` is served."""
         request = admin_pb.PublishRequest(
@@ -233,40 +236,55 @@ class AdminClient:
             allow_shrink=allow_shrink,
             allow_space_change=allow_space_change,
             discard_rollback_version=discard_rollback_version,
+            request_id=request_id,
         )
-        return self._call_index("Publish", request, _PUBLISH_TIMEOUT_SECONDS)
+        return self._change_index("Publish", request, _PUBLISH_TIMEOUT_SECONDS)
 
-    def rollback(self, index: str, model_tag: str = "") -> admin_pb.IndexInfo:
+    def rollback(
+        self, index: str, model_tag: str = "", *, request_id: str = ""
+    ) -> admin_pb.IndexInfo:
         """Serves the previous version, and holds automatic publication until `release`."""
-        request = admin_pb.RollbackRequest(index=index, model_tag=model_tag)
-        return self._call_index("Rollback", request)
+        request = admin_pb.RollbackRequest(index=index, model_tag=model_tag, request_id=request_id)
+        return self._change_index("Rollback", request)
 
-    def release(self, index: str, model_tag: str | None = None) -> admin_pb.IndexInfo:
+    def release(
+        self, index: str, model_tag: str | None = None, *, request_id: str = ""
+    ) -> admin_pb.IndexInfo:
         """Resumes the automatic publication of `model_tag`, or by default of all tags."""
-        request = admin_pb.ReleaseRequest(index=index, model_tag=model_tag)
-        return self._call_index("Release", request)
+        request = admin_pb.ReleaseRequest(index=index, model_tag=model_tag, request_id=request_id)
+        return self._change_index("Release", request)
 
     def unpublish(
-        self, index: str, model_tag: str = "", *, delete_versions: bool = False
+        self,
+        index: str,
+        model_tag: str = "",
+        *,
+        delete_versions: bool = False,
+        request_id: str = "",
     ) -> admin_pb.IndexInfo:
         """Stops serving one model tag. Its versions stay stored unless `delete_versions` is set."""
         request = admin_pb.UnpublishRequest(
-            index=index, model_tag=model_tag, delete_versions=delete_versions
+            index=index, model_tag=model_tag, delete_versions=delete_versions, request_id=request_id
         )
-        return self._call_index("Unpublish", request)
+        return self._change_index("Unpublish", request)
 
-    def drop_index(self, index: str) -> admin_pb.IndexInfo:
+    def drop_index(self, index: str, *, request_id: str = "") -> admin_pb.IndexInfo:
         """Deletes the index with all of its versions and its denylist."""
-        return self._call_index("DropIndex", admin_pb.DropIndexRequest(index=index))
+        request = admin_pb.DropIndexRequest(index=index, request_id=request_id)
+        return self._change_index("DropIndex", request)
 
-    def deny_ids(self, index: str, ids: Ids) -> admin_pb.IndexInfo:
-        """Removes `ids` from every answer whose epoch is at least that of the result."""
-        request = admin_pb.UpdateDenylistRequest(index=index, deny_ids=convert_ids(ids).tolist())
-        return self._call_index("UpdateDenylist", request)
+    def deny_ids(self, index: str, ids: Ids, *, request_id: str = "") -> admin_pb.IndexInfo:
+        """Removes `ids` from the answer to every later query."""
+        request = admin_pb.UpdateDenylistRequest(
+            index=index, deny_ids=convert_ids(ids).tolist(), request_id=request_id
+        )
+        return self._change_index("UpdateDenylist", request)
 
-    def allow_ids(self, index: str, ids: Ids) -> admin_pb.IndexInfo:
-        request = admin_pb.UpdateDenylistRequest(index=index, allow_ids=convert_ids(ids).tolist())
-        return self._call_index("UpdateDenylist", request)
+    def allow_ids(self, index: str, ids: Ids, *, request_id: str = "") -> admin_pb.IndexInfo:
+        request = admin_pb.UpdateDenylistRequest(
+            index=index, allow_ids=convert_ids(ids).tolist(), request_id=request_id
+        )
+        return self._change_index("UpdateDenylist", request)
 
     def close(self) -> None:
         for channel in self._channels:
@@ -278,10 +296,18 @@ class AdminClient:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def _call_index(
-        self, method: str, request: Message, timeout: float = _REQUEST_TIMEOUT_SECONDS
+    def _change_index(
+        self, method: str, request: Any, timeout: float = _REQUEST_TIMEOUT_SECONDS
     ) -> admin_pb.IndexInfo:
-        return self._call(f"AdminService/{method}", request, admin_pb.IndexInfo, timeout)
+        request.request_id = request.request_id or uuid.uuid4().hex
+        try:
+            return self._call(f"AdminService/{method}", request, admin_pb.IndexInfo, timeout)
+        except FlashvecError as error:
+            if error.code not in ("UNKNOWN", *(code.name for code in FAILOVER_CODES)):
+                raise
+            prefix = "" if error.code == "UNKNOWN" else "the outcome is unknown: "
+            message = f"{prefix}{error}; repeat the call with request_id={request.request_id!r}"
+            raise make_error(grpc.StatusCode[error.code], message) from None
 
     def _call(
         self,

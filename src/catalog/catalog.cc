@@ -94,7 +94,8 @@ bool Catalog::IsReplicaReady(std::string_view node_id, uint64_t shard_id) const 
 
 absl::StatusOr<Catalog> ReadCatalog(EtcdClient& etcd) {
   ASSIGN_OR_RETURN(EtcdRange range, etcd.GetPrefix(kServingPrefix));
-  Catalog catalog{.revision = range.revision};
+  Catalog catalog;
+  catalog.revision = range.revision;
   for (EtcdEntry& entry : range.entries) {
     RETURN_IF_ERROR(ApplyEvent({.entry = std::move(entry)}, catalog));
   }

@@ -42,11 +42,15 @@ struct CatalogEntry {
   EtcdRevision mod_revision = 0;
 };
 
-// The keys under "serving/" at one revision. A copy shares the records.
-struct Catalog {
-  // False for an etcd that is new or has lost its data, until the controller has restored it.
-  bool IsInitialized() const { return cluster.mod_revision != 0; }
+// The records that the leading controller writes, and that the nodes and the store replicate. None
+// is ever deleted. A copy shares the records.
+struct CatalogRecords {
+  CatalogEntry<pb::ClusterRecord> cluster;
+  std::map<std::string, CatalogEntry<pb::IndexRecord>, std::less<>> indexes;
+};
 
+// The keys under "serving/" at one revision.
+struct Catalog : CatalogRecords {
   // Both return null if there is no such record.
   const pb::IndexRecord* FindIndex(std::string_view name) const;
   const pb::NodeRecord* FindNode(std::string_view node_id) const;
@@ -58,8 +62,6 @@ struct Catalog {
   bool IsReplicaReady(std::string_view node_id, uint64_t shard_id) const;
 
   EtcdRevision revision = 0;
-  CatalogEntry<pb::ClusterRecord> cluster;
-  std::map<std::string, CatalogEntry<pb::IndexRecord>, std::less<>> indexes;
   std::map<std::string, CatalogEntry<pb::NodeRecord>, std::less<>> nodes;
   std::set<std::string, std::less<>> leased_nodes;
 };

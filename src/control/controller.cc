@@ -1,7 +1,9 @@
 #include "control/controller.h"
 
+#include <future>
 #include <thread>
 #include <utility>
+#include <vector>
 
 #include <spdlog/spdlog.h>
 
@@ -54,6 +56,7 @@ class ElectedController final : public Controller {
 
   ~ElectedController() override {
     campaign_thread_ = {};
+    term_threads_.clear();
     if (server_ != nullptr) server_->Shutdown(kShutdownGracePeriod);
   }
 
@@ -84,10 +87,24 @@ class ElectedController final : public Controller {
     } while (SleepUnlessStopped(kCampaignInterval, stop_token));
   }
 
-  // Returns the reason why the term ended.
+  // Returns the reason why the term ended. Its thread may still wait for calls to the object store,
+  // which must not delay the next term.
   absl::Status RunTerm(std::unique_ptr<Leadership> leadership, const std::stop_token& stop_token) {
+    std::erase_if(term_threads_, [](const std::future<void>& thread) {
+      return thread.wait_for(Duration::zero()) == std::future_status::ready;
+    });
+    std::promise<absl::Status> end_reason;
+    std::future<absl::Status> result = end_reason.get_future();
+    term_threads_.push_back(std::async(std::launch::async, &ElectedController::LeadAndStop, this,
+                                       std::move(leadership), stop_token, std::move(end_reason)));
+    return result.get();
+  }
+
+  void LeadAndStop(std::unique_ptr<Leadership> leadership, const std::stop_token& stop_token,
+                   std::promise<absl::Status> end_reason) {
     spdlog::info("controller {} is the leader", address());
-    const auto fleet = FleetManager::Start(options_.fleet, etcd_, leadership->fence(), *store_);
+    const auto fleet =
+        FleetManager::Start(options_.fleet, etcd_, leadership->fence(), *store_, *security_);
     fleet_.Exchange(fleet);
     const auto traffic = std::make_shared<LiveTraffic>(security_, fleet);
     const auto builds =
@@ -100,11 +117,10 @@ class ElectedController final : public Controller {
     }
     fleet_.Exchange(nullptr);
     builds_.Exchange(nullptr);
-    // Stopping waits for calls to the object store, and a successor need not.
-    leadership.reset();
-    if (builds.ok()) (*builds)->Stop();
     fleet->Stop();
-    return status;
+    leadership.reset();
+    end_reason.set_value(status);
+    if (builds.ok()) (*builds)->Stop();
   }
 
   absl::Status MaintainEtcdUntilTermEnds(const Leadership& leadership,
@@ -135,6 +151,8 @@ class ElectedController final : public Controller {
   const std::unique_ptr<grpc::Service> build_service_;
   const std::unique_ptr<grpc::Service> worker_service_;
   std::unique_ptr<GrpcServer> server_;
+  // Used only by `campaign_thread_`.
+  std::vector<std::future<void>> term_threads_;
   std::jthread campaign_thread_;
 };
 

@@ -1,5 +1,5 @@
 // The controller process. Several may run; the elected leader schedules builds, publishes versions
-// and collects garbage, and the others wait. All durable state is in etcd and the object store.
+// and collects garbage, and the others wait. It has no durable state of its own.
 #pragma once
 
 #include <chrono>

@@ -18,6 +18,7 @@
 #include "serve/frontend/grpc_services.h"
 #include "serve/frontend/native_service.h"
 #include "serve/node_stats.h"
+#include "serve/state/catalog_sync_service.h"
 #include "serve/state/version_data.h"
 #include "serve/threads/serving_thread.h"
 #include "util/check_range.h"
@@ -68,7 +69,8 @@ class NodeImpl final : public Node {
 
   ~NodeImpl() override {
     if (auditor_ != nullptr) auditor_->Stop();
-    if (grpc_server_ != nullptr) grpc_server_->SetServing(false);
+    is_stopping_ = true;
+    PublishView();
     if (state_ != nullptr) state_->Withdraw();
     if (grpc_server_ != nullptr) grpc_server_->Shutdown(kDrainTimeout);
     WaitUntilIdle();
@@ -86,7 +88,7 @@ class NodeImpl final : public Node {
     RETURN_IF_ERROR(StartThreads());
     RETURN_IF_ERROR(StartListeners());
     options_.state.on_view_change = [this] { PublishView(); };
-    ASSIGN_OR_RETURN(state_, NodeState::Start(options_.state, etcd, store, *drives_));
+    ASSIGN_OR_RETURN(state_, NodeState::Start(options_.state, *security_, etcd, store, *drives_));
     published_state_ = state_.get();
     PublishView();
     return absl::OkStatus();
@@ -148,9 +150,14 @@ class NodeImpl final : public Node {
     search_service_ = CreateGrpcSearchService(*security_, std::bind_front(&NodeImpl::Search, this));
     node_service_ = CreateGrpcNodeService(*security_, [this] { return GetStats(); });
     audit_service_ = CreateAuditService(*security_, *auditor_);
+    sync_service_ = CreateCatalogSyncService(*security_, [this] {
+      NodeState* state = published_state_;
+      return state == nullptr ? nullptr : &state->GetCatalog();
+    });
     ASSIGN_OR_RETURN(grpc_server_, GrpcServer::Start({.address = options_.grpc_address}, *security_,
                                                      {search_service_.get(), node_service_.get(),
-                                                      audit_service_.get()}));
+                                                      audit_service_.get(), sync_service_.get()}));
+    grpc_server_->SetServing(false);
 
     v1::NodeAddresses& addresses = options_.state.addresses;
     ASSIGN_OR_RETURN(*addresses.mutable_native(),
@@ -173,6 +180,7 @@ class NodeImpl final : public Node {
     if (state == nullptr) return;
     const std::shared_ptr<const ServingView> view = state->GetView();
     for (const auto& thread : threads_) thread->PostView(view);
+    grpc_server_->SetServing(!is_stopping_ && view->IsCurrent());
     if (group_cache_ != nullptr) group_cache_->RetainListSets(CollectListSetIds(*view));
   }
 
@@ -192,6 +200,7 @@ class NodeImpl final : public Node {
   std::unique_ptr<GroupCache> group_cache_;
   std::unique_ptr<RecallAuditor> auditor_;
   std::mutex view_mutex_;
+  std::atomic<bool> is_stopping_ = false;
   // `state_` for other threads: the listeners must be bound before the state can register them.
   std::atomic<NodeState*> published_state_ = nullptr;
   std::unique_ptr<NodeState> state_;
@@ -202,6 +211,7 @@ class NodeImpl final : public Node {
   std::unique_ptr<grpc::Service> search_service_;
   std::unique_ptr<grpc::Service> node_service_;
   std::unique_ptr<grpc::Service> audit_service_;
+  std::unique_ptr<grpc::Service> sync_service_;
   std::unique_ptr<GrpcServer> grpc_server_;
 };
 

@@ -8,6 +8,7 @@
 #include "cli/commands/id_arguments.h"
 #include "cli/output/proto_json.h"
 #include "cli/output/status_text.h"
+#include "util/random_id.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -24,13 +25,36 @@ struct DenylistArguments {
   std::vector<std::string> ids;
   std::string ids_file;
   std::string id_column;
+  std::string request_id;
 };
 
 struct DrainArguments {
   std::string node_id;
+  std::string request_id;
   bool cancel = false;
   bool detach = false;
 };
+
+void AddRequestIdOption(CLI::App& command, std::string& request_id) {
+  command.add_option("--request-id", request_id,
+                     "Repeating the command with this id changes nothing more");
+}
+
+// Every attempt carries the same request id, so the change happens at most once.
+template <typename Request, typename Response>
+absl::StatusOr<Response> SendChange(const ClusterConnection& cluster,
+                                    grpc::Status (Admin::*method)(grpc::ClientContext*,
+                                                                  const Request&, Response*),
+                                    Request request, const LeaderCallOptions& options = {}) {
+  if (request.request_id().empty()) request.set_request_id(absl::StrCat(GenerateRandomId()));
+  absl::StatusOr<Response> response = cluster.Call(method, request, options);
+  const absl::Status& status = response.status();
+  if (!absl::IsUnavailable(status) && !absl::IsUnknown(status)) return response;
+  return absl::Status(
+      status.code(),
+      absl::StrCat(absl::IsUnknown(status) ? "" : "the outcome is unknown: ", status.message(),
+                   "; repeat the command with --request-id ", request.request_id()));
+}
 
 // Runs a command that is one call and shows the resulting index.
 template <auto kMethod, typename Request>
@@ -38,7 +62,7 @@ absl::StatusOr<CommandResult> RunIndexCall(const GlobalOptions& global, const Re
   ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
   LeaderCallOptions options;
   if (std::is_same_v<Request, v1::PublishRequest>) options.request_timeout = kPublishTimeout;
-  ASSIGN_OR_RETURN(const v1::IndexInfo index, cluster.Call(kMethod, request, options));
+  ASSIGN_OR_RETURN(const v1::IndexInfo index, SendChange(cluster, kMethod, request, options));
   return CommandResult{.json = ConvertToJson(index), .text = FormatIndex(index)};
 }
 
@@ -47,6 +71,7 @@ std::pair<CLI::App&, Request&> AddIndexCall(CommandLine& command_line, const std
                                             const std::string& description) {
   const auto entry = command_line.AddCommand(name, description, RunIndexCall<kMethod, Request>);
   entry.first.add_option("INDEX", *entry.second.mutable_index())->required();
+  AddRequestIdOption(entry.first, *entry.second.mutable_request_id());
   return entry;
 }
 
@@ -60,6 +85,7 @@ absl::StatusOr<CommandResult> RunDenylistUpdate(const GlobalOptions& global,
                    ReadIdArguments(arguments.ids, arguments.ids_file, arguments.id_column));
   v1::UpdateDenylistRequest request;
   request.set_index(arguments.index);
+  request.set_request_id(arguments.request_id);
   (kIsDeny ? request.mutable_deny_ids() : request.mutable_allow_ids())->Add(ids.begin(), ids.end());
   return RunIndexCall<&Admin::UpdateDenylist>(global, request);
 }
@@ -70,7 +96,8 @@ absl::StatusOr<CommandResult> RunDrain(const GlobalOptions& global,
   v1::DrainNodeRequest request;
   request.set_node_id(arguments.node_id);
   request.set_cancel(arguments.cancel);
-  ASSIGN_OR_RETURN(v1::NodeInfo node, cluster.Call(&Admin::DrainNode, request));
+  request.set_request_id(arguments.request_id);
+  ASSIGN_OR_RETURN(v1::NodeInfo node, SendChange(cluster, &Admin::DrainNode, request));
   while (!arguments.detach && !arguments.cancel && node.state() == v1::NODE_STATE_DRAINING) {
     std::this_thread::sleep_for(kDrainPollInterval);
     ASSIGN_OR_RETURN(const v1::ClusterStatus status, cluster.GetClusterStatus());
@@ -90,7 +117,7 @@ absl::StatusOr<CommandResult> RunDrain(const GlobalOptions& global,
 absl::StatusOr<CommandResult> RunRemoveNode(const GlobalOptions& global,
                                             const v1::RemoveNodeRequest& request) {
   ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
-  RETURN_IF_ERROR(cluster.Call(&Admin::RemoveNode, request).status());
+  RETURN_IF_ERROR(SendChange(cluster, &Admin::RemoveNode, request).status());
   return CommandResult{.text = absl::StrCat("Removed node ", request.node_id(), ".\n")};
 }
 
@@ -145,6 +172,7 @@ void AddDenylistCommands(CommandLine& command_line) {
        {command_line.AddCommand("deny", "Remove ids from all answers of an index",
                                 RunDenylistUpdate<true>),
         command_line.AddCommand("allow", "Undo deny", RunDenylistUpdate<false>)}) {
+    AddRequestIdOption(command, arguments.request_id);
     command.add_option("INDEX", arguments.index)->required();
     command.add_option("ID", arguments.ids)->default_str("");
     command.add_option("--ids", arguments.ids_file, "A text, CSV, Parquet, .u64bin or .npy file");
@@ -158,9 +186,14 @@ void AddNodeCommands(CommandLine& command_line) {
   drain.add_option("NODE", arguments.node_id)->required();
   drain.add_flag("--cancel", arguments.cancel, "Let the node hold replicas again");
   drain.add_flag("--detach", arguments.detach, "Do not wait until the node is drained");
+  AddRequestIdOption(drain, arguments.request_id);
   auto [remove, request] = command_line.AddCommand(
       "remove-node", "Forget a stopped node and replace its replicas now", RunRemoveNode);
   remove.add_option("NODE", *request.mutable_node_id())->required();
+  remove.add_flag_callback(
+      "--force", [&request = request] { request.set_force(true); },
+      "Assert that its process has stopped, when no majority of the nodes is running");
+  AddRequestIdOption(remove, *request.mutable_request_id());
 }
 
 }  // namespace

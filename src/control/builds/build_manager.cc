@@ -11,6 +11,7 @@
 #include "control/builds/build_spec.h"
 #include "control/builds/repeated_request.h"
 #include "control/fleet/publication.h"
+#include "control/fleet/request_log.h"
 #include "storage/objects/version_files.h"
 #include "util/name.h"
 #include "util/status_macros.h"
@@ -20,7 +21,6 @@ namespace {
 
 // etcd refuses transactions above 1.5 MiB.
 constexpr size_t kMaxRequestBytes = 1 << 20;
-constexpr size_t kMaxRequestIdBytes = 128;
 // Each has a thread.
 constexpr size_t kMaxUnfinishedBuilds = 256;
 constexpr double kMaxWaitSeconds = 10;
@@ -29,11 +29,7 @@ constexpr std::chrono::seconds kSaveTimeout(10);
 absl::Status ValidateRequest(const v1::StartBuildRequest& request) {
   RETURN_IF_ERROR(ValidateName("index", request.index()));
   RETURN_IF_ERROR(ValidateModelTag(request.model_tag()));
-  if (request.request_id().size() > kMaxRequestIdBytes) {
-    return absl::InvalidArgumentError(absl::StrFormat("request_id has %d bytes; the limit is %d",
-                                                      request.request_id().size(),
-                                                      kMaxRequestIdBytes));
-  }
+  RETURN_IF_ERROR(ValidateRequestId(request.request_id()));
   if (request.ByteSizeLong() > kMaxRequestBytes) {
     return absl::InvalidArgumentError(absl::StrFormat(
         "the request has %d bytes and the limit is %d; give the inputs as directories or globs",

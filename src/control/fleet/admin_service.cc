@@ -64,7 +64,7 @@ class AdminService final : public v1::AdminService::Service {
   grpc::Status DropIndex(grpc::ServerContext* context, const v1::DropIndexRequest* request,
                          v1::IndexInfo* response) override {
     return HandleCall(*context, Role::kAdmin, *response,
-                      [&](FleetManager& fleet) { return fleet.DropIndex(request->index()); });
+                      [&](FleetManager& fleet) { return fleet.DropIndex(*request); });
   }
 
   grpc::Status UpdateDenylist(grpc::ServerContext* context,
@@ -84,7 +84,7 @@ class AdminService final : public v1::AdminService::Service {
                           v1::RemoveNodeResponse* response) override {
     return HandleCall(*context, Role::kAdmin, *response,
                       [&](FleetManager& fleet) -> absl::StatusOr<v1::RemoveNodeResponse> {
-                        RETURN_IF_ERROR(fleet.RemoveNode(request->node_id()));
+                        RETURN_IF_ERROR(fleet.RemoveNode(*request));
                         return v1::RemoveNodeResponse();
                       });
   }

@@ -1,7 +1,7 @@
 #include "control/fleet/catalog_editor.h"
 
 #include <algorithm>
-#include <string>
+#include <functional>
 #include <utility>
 
 #include <absl/strings/str_format.h>
@@ -14,54 +14,88 @@
 namespace flashvec {
 namespace {
 
-constexpr std::chrono::seconds kInitializationTimeout(3);
-constexpr std::chrono::seconds kNodeTimeout(3);
+constexpr Duration kRecoveryTimeout = kEstablishmentGracePeriod + std::chrono::seconds(2);
+
+absl::Status CreateMissingIndexError(std::string_view name) {
+  return absl::NotFoundError(absl::StrFormat("index \"%s\" does not exist", name));
+}
+
+}  // namespace
 
 absl::Status CreateTermEndedError() {
   return absl::UnavailableError("this controller is no longer the leader");
 }
 
-}  // namespace
-
-CatalogEditor::CatalogEditor(EtcdClient& etcd, LeaderFence fence)
+CatalogEditor::CatalogEditor(EtcdClient& etcd, LeaderFence fence, CatalogSync& sync)
     : etcd_(etcd),
       fence_(std::move(fence)),
-      watcher_(WatchCatalog(etcd, [this](const Catalog& catalog) {
-        const std::lock_guard lock(mutex_);
-        is_stopped_ = is_stopped_ || DetectRegression(catalog_, catalog);
-        if (!is_stopped_) catalog_ = catalog;
-        catalog_changed_.NotifyAll();
-      })) {}
+      sync_(sync),
+      watcher_(WatchCatalog(etcd, std::bind_front(&CatalogEditor::AcceptWatchedCatalog, this))) {}
+
+void CatalogEditor::AcceptWatchedCatalog(const Catalog& catalog) {
+  if (!CheckForRegression(GetWatchedCopy(), catalog).ok()) return;
+  MergeIntoReplica(catalog);
+  sync_.SetPeers(catalog);
+  const std::lock_guard lock(mutex_);
+  catalog_ = catalog;
+  state_changed_.NotifyAll();
+}
+
+void CatalogEditor::MergeIntoReplica(const CatalogRecords& records) {
+  sync_.Update([&](CatalogReplica& replica, LeaseTime) { replica.MergeEtcdRecords(records); });
+}
 
 // Revisions do not reveal every snapshot: one from before etcd was emptied can have a higher one.
-bool CatalogEditor::DetectRegression(const Catalog& earlier, const Catalog& later) {
-  if (etcd_.HasRegressedSince(fence_)) return true;
-  const bool has_lost_changes = std::ranges::any_of(earlier.indexes, [&](const auto& entry) {
-    const pb::IndexRecord* index = later.FindIndex(entry.first);
-    return index == nullptr || index->change_count() < entry.second->change_count();
-  });
-  if (has_lost_changes) etcd_.ReportRegression();
-  return has_lost_changes;
+absl::Status CatalogEditor::CheckForRegression(const CatalogRecords& earlier,
+                                               const CatalogRecords& later) {
+  if (!etcd_.HasRegressedSince(fence_)) {
+    if (CoversVersion(GetCatalogVersion(later), GetCatalogVersion(earlier)))
+      return absl::OkStatus();
+    etcd_.ReportRegression();
+  }
+  Stop();
+  return CreateTermEndedError();
 }
 
 void CatalogEditor::Stop() {
+  stop_source_.request_stop();
   const std::lock_guard lock(mutex_);
-  is_stopped_ = true;
-  catalog_changed_.NotifyAll();
+  state_changed_.NotifyAll();
+}
+
+void CatalogEditor::SetTerm(uint64_t term) {
+  const std::lock_guard lock(mutex_);
+  term_ = term;
+}
+
+uint64_t CatalogEditor::GetTerm() const {
+  const std::lock_guard lock(mutex_);
+  return term_;
+}
+
+void CatalogEditor::SetRecoveryStatus(absl::Status status) {
+  const std::lock_guard lock(mutex_);
+  recovery_status_ = std::move(status);
+  state_changed_.NotifyAll();
+}
+
+absl::StatusOr<Catalog> CatalogEditor::ReadUnchecked() {
+  ASSIGN_OR_RETURN(Catalog catalog, ReadCatalog(etcd_));
+  MergeIntoReplica(catalog);
+  return catalog;
 }
 
 absl::StatusOr<Catalog> CatalogEditor::Read() {
-  const absl::StatusOr<Catalog> earlier =
-      WaitUntil(&Catalog::IsInitialized, Clock::now() + kInitializationTimeout);
-  if (absl::IsUnavailable(earlier.status())) return earlier.status();
-  ASSIGN_OR_RETURN(Catalog catalog, ReadCatalog(etcd_));
-  if (DetectRegression(earlier.value_or(Catalog()), catalog)) {
-    Stop();
-    return CreateTermEndedError();
+  {
+    std::unique_lock lock(mutex_);
+    state_changed_.WaitUntil(lock, GetStopToken(), start_time_ + kRecoveryTimeout,
+                             [this] { return recovery_status_.ok(); });
+    if (stop_source_.stop_requested()) return CreateTermEndedError();
+    RETURN_IF_ERROR(recovery_status_);
   }
-  if (!catalog.IsInitialized()) {
-    return absl::UnavailableError("the catalog has not yet been restored from the object store");
-  }
+  const CatalogRecords known_records = sync_.GetRecords();
+  ASSIGN_OR_RETURN(Catalog catalog, ReadUnchecked());
+  RETURN_IF_ERROR(CheckForRegression(known_records, catalog));
   return catalog;
 }
 
@@ -69,23 +103,16 @@ absl::StatusOr<Catalog> CatalogEditor::WaitUntil(absl::FunctionRef<bool(const Ca
                                                  TimePoint deadline,
                                                  const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
-  const bool is_satisfied = catalog_changed_.WaitUntil(
-      lock, stop_token, deadline, [&] { return is_stopped_ || condition(catalog_); });
-  if (is_stopped_) return CreateTermEndedError();
+  const bool is_satisfied = state_changed_.WaitUntil(lock, stop_token, deadline, [&] {
+    return stop_source_.stop_requested() || (recovery_status_.ok() && condition(catalog_));
+  });
+  if (stop_source_.stop_requested()) return CreateTermEndedError();
   if (is_satisfied) return catalog_;
   if (stop_token.stop_requested()) return absl::CancelledError("the wait was cancelled");
   return absl::DeadlineExceededError("the catalog did not change in time");
 }
 
-Catalog CatalogEditor::WaitForNodes(EtcdRevision revision,
-                                    absl::FunctionRef<bool(const pb::NodeRecord&)> condition) {
-  const auto are_nodes_done = [&](const Catalog& catalog) {
-    return catalog.revision >= revision &&
-           std::ranges::all_of(catalog.nodes, [&](const auto& node) {
-             return !catalog.IsNodeAvailable(node.first) || condition(*node.second);
-           });
-  };
-  WaitUntil(are_nodes_done, Clock::now() + kNodeTimeout).IgnoreError();
+Catalog CatalogEditor::GetWatchedCopy() const {
   const std::lock_guard lock(mutex_);
   return catalog_;
 }
@@ -96,32 +123,74 @@ absl::StatusOr<EtcdRevision> CatalogEditor::Commit(EtcdTransaction transaction) 
   return revision;
 }
 
-absl::StatusOr<CatalogEntry<pb::IndexRecord>> CatalogEditor::WriteIndex(
-    const CatalogEntry<pb::IndexRecord>& entry, pb::IndexRecord record) {
+template <typename Record>
+absl::StatusOr<CatalogEntry<Record>> CatalogEditor::WriteRecord(const std::string& key,
+                                                                const CatalogEntry<Record>& entry,
+                                                                Record record) {
   if (google::protobuf::util::MessageDifferencer::Equals(*entry, record)) return entry;
-  record.set_change_count(record.change_count() + 1);
-  const std::string key = GetIndexKey(record.name());
+  {
+    const std::lock_guard lock(mutex_);
+    uint64_t& change_count = last_change_counts_[key];
+    change_count = std::max(change_count, record.change_count()) + 1;
+    record.set_change_count(change_count);
+    record.set_term(term_);
+  }
   ASSIGN_OR_RETURN(const EtcdRevision revision, Commit(EtcdTransaction()
                                                            .IfModRevision(key, entry.mod_revision)
                                                            .Put(key, record.SerializeAsString())));
-  return CatalogEntry<pb::IndexRecord>{std::make_shared<pb::IndexRecord>(std::move(record)),
-                                       revision};
+  return CatalogEntry<Record>{std::make_shared<Record>(std::move(record)), revision};
 }
 
-absl::StatusOr<CatalogEntry<pb::IndexRecord>> CatalogEditor::EditIndex(
-    std::string_view name, absl::FunctionRef<absl::Status(pb::IndexRecord&)> edit,
-    bool may_create) {
+absl::StatusOr<IndexEntry> CatalogEditor::WriteIndex(const IndexEntry& entry,
+                                                     pb::IndexRecord record) {
+  const std::string key = GetIndexKey(record.name());
+  ASSIGN_OR_RETURN(IndexEntry result, WriteRecord(key, entry, std::move(record)));
+  MergeIntoReplica({.indexes = {{result->name(), result}}});
+  return result;
+}
+
+absl::Status CatalogEditor::WriteCluster(const CatalogEntry<pb::ClusterRecord>& entry,
+                                         pb::ClusterRecord record) {
+  ASSIGN_OR_RETURN(const auto result, WriteRecord(kClusterKey, entry, std::move(record)));
+  MergeIntoReplica({.cluster = result});
+  return absl::OkStatus();
+}
+
+absl::StatusOr<IndexEntry> CatalogEditor::EditIndex(std::string_view name, IndexEdit edit,
+                                                    bool may_create) {
   RETURN_IF_ERROR(ValidateName("index", name));
   while (true) {
     ASSIGN_OR_RETURN(Catalog catalog, Read());
     if (!may_create) RETURN_IF_ERROR(GetExistingIndex(catalog, name).status());
-    const CatalogEntry<pb::IndexRecord>& entry = catalog.indexes[std::string(name)];
+    const IndexEntry& entry = catalog.indexes[std::string(name)];
     pb::IndexRecord record = *entry;
     record.set_name(name);
+    record.set_term(GetTerm());
     RETURN_IF_ERROR(edit(record));
     auto result = WriteIndex(entry, std::move(record));
     if (!absl::IsAborted(result.status())) return result;
   }
+}
+
+absl::Status CatalogEditor::EditCluster(absl::FunctionRef<absl::Status(pb::ClusterRecord&)> edit) {
+  while (true) {
+    ASSIGN_OR_RETURN(const Catalog catalog, Read());
+    pb::ClusterRecord record = *catalog.cluster;
+    RETURN_IF_ERROR(edit(record));
+    absl::Status status = WriteCluster(catalog.cluster, std::move(record));
+    if (!absl::IsAborted(status)) return status;
+  }
+}
+
+absl::StatusOr<IndexEntry> CatalogEditor::EditIndexOnce(std::string_view name,
+                                                        const RequestKey& request, IndexEdit edit) {
+  const auto edit_once = [&](pb::IndexRecord& record) {
+    return request.ExecuteOnce(*record.mutable_request_log(), [&] {
+      return IsDropped(record) ? CreateMissingIndexError(name) : edit(record);
+    });
+  };
+  // The request log outlives a drop.
+  return EditIndex(name, edit_once, /*may_create=*/true);
 }
 
 absl::StatusOr<const pb::IndexRecord*> GetExistingIndex(const Catalog& catalog,
@@ -129,7 +198,7 @@ absl::StatusOr<const pb::IndexRecord*> GetExistingIndex(const Catalog& catalog,
   RETURN_IF_ERROR(ValidateName("index", name));
   const pb::IndexRecord* index = catalog.FindIndex(name);
   if (index != nullptr && !IsDropped(*index)) return index;
-  return absl::NotFoundError(absl::StrFormat("index \"%s\" does not exist", name));
+  return CreateMissingIndexError(name);
 }
 
 }  // namespace flashvec

@@ -1,10 +1,12 @@
-// The leader's access to the catalog: fenced compare-and-swap writes, and a watched copy to wait
-// on.
+// The leader's access to the catalog in etcd: fenced compare-and-swap writes, and a watched copy to
+// wait on. Whatever it reads or writes also enters the leader's replica.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <mutex>
 #include <stop_token>
+#include <string>
 #include <string_view>
 
 #include <absl/functional/function_ref.h>
@@ -12,64 +14,90 @@
 
 #include "catalog/catalog.h"
 #include "catalog/etcd_client.h"
+#include "catalog/replication/catalog_sync.h"
+#include "control/fleet/request_log.h"
 #include "util/clock.h"
 #include "util/steady_condition_variable.h"
 
 namespace flashvec {
 
+using IndexEntry = CatalogEntry<pb::IndexRecord>;
+using IndexEdit = absl::FunctionRef<absl::Status(pb::IndexRecord&)>;
+
 // Thread-safe. UNAVAILABLE means that etcd is unreachable or that the term has ended.
 class CatalogEditor {
  public:
-  // `etcd` must outlive the editor.
-  CatalogEditor(EtcdClient& etcd, LeaderFence fence);
+  // `etcd` and `sync` must outlive the editor.
+  CatalogEditor(EtcdClient& etcd, LeaderFence fence, CatalogSync& sync);
 
   // Makes all waiting calls, also later ones, return UNAVAILABLE. The editor also stops itself when
-  // etcd returns to a snapshot, because only a new term restores the catalog.
+  // etcd lacks a record of the replica, because only a new term recovers the catalog.
   void Stop();
+  std::stop_token GetStopToken() const { return stop_source_.get_token(); }
 
-  // A linearizable read, which first waits a few seconds for the catalog to be initialized.
+  // For the recovery: sets the term of all later writes.
+  void SetTerm(uint64_t term);
+  uint64_t GetTerm() const;
+  // For the recovery: Read and the Edit methods fail with `status` until it is OK.
+  void SetRecoveryStatus(absl::Status status);
+  absl::StatusOr<Catalog> ReadUnchecked();
+
+  // A linearizable read. In the first seconds of a term it waits for the recovery.
   absl::StatusOr<Catalog> Read();
-  absl::StatusOr<Catalog> ReadUnchecked() { return ReadCatalog(etcd_); }
 
-  // Returns the watched copy once it satisfies `condition`, which runs under a mutex. Otherwise
-  // returns DEADLINE_EXCEEDED, or CANCELLED for `stop_token`.
+  // Returns the watched copy once the catalog is recovered and the copy satisfies `condition`,
+  // which runs under a mutex. Otherwise returns DEADLINE_EXCEEDED, or CANCELLED for `stop_token`.
   absl::StatusOr<Catalog> WaitUntil(absl::FunctionRef<bool(const Catalog&)> condition,
                                     TimePoint deadline, const std::stop_token& stop_token = {});
-
-  // Waits, for a few seconds at most, until every available node satisfies `condition` at
-  // `revision` or later. Nodes that take longer are probably dead, so that is not an error.
-  // Returns the watched copy.
-  Catalog WaitForNodes(EtcdRevision revision,
-                       absl::FunctionRef<bool(const pb::NodeRecord&)> condition);
+  Catalog GetWatchedCopy() const;
 
   // Returns ABORTED if a condition of `transaction` does not hold.
   absl::StatusOr<EtcdRevision> Commit(EtcdTransaction transaction);
 
-  // Replaces `entry` with `record`, unless they are equal, and returns the resulting entry. Returns
-  // ABORTED if the key has changed since `entry` was read.
-  absl::StatusOr<CatalogEntry<pb::IndexRecord>> WriteIndex(
-      const CatalogEntry<pb::IndexRecord>& entry, pb::IndexRecord record);
+  // These replace `entry` with `record`, unless they are equal, and return ABORTED if the key has
+  // changed since `entry` was read.
+  absl::StatusOr<IndexEntry> WriteIndex(const IndexEntry& entry, pb::IndexRecord record);
+  absl::Status WriteCluster(const CatalogEntry<pb::ClusterRecord>& entry, pb::ClusterRecord record);
 
-  // Reads an index, applies `edit` and writes the result, starting again after a conflict. Returns
-  // NOT_FOUND for a missing or dropped index, unless `may_create` is set.
-  absl::StatusOr<CatalogEntry<pb::IndexRecord>> EditIndex(
-      std::string_view name, absl::FunctionRef<absl::Status(pb::IndexRecord&)> edit,
-      bool may_create = false);
+  // These read a record, apply `edit` and write the result, starting again after a conflict. The
+  // result has this term even if `edit` changes nothing, so that no write of a former leader can
+  // replace it. They return NOT_FOUND for a missing or dropped index, unless `may_create` is set.
+  absl::StatusOr<IndexEntry> EditIndex(std::string_view name, IndexEdit edit,
+                                       bool may_create = false);
+  absl::Status EditCluster(absl::FunctionRef<absl::Status(pb::ClusterRecord&)> edit);
+
+  // Like EditIndex, but skips `edit` if `request` has edited the index before.
+  absl::StatusOr<IndexEntry> EditIndexOnce(std::string_view name, const RequestKey& request,
+                                           IndexEdit edit);
 
  private:
-  // Returns whether etcd has lost data during this term, which then ends.
-  bool DetectRegression(const Catalog& earlier, const Catalog& later);
+  void AcceptWatchedCatalog(const Catalog& catalog);
+  void MergeIntoReplica(const CatalogRecords& records);
+  // Ends the term if etcd has lost data since it held `earlier`.
+  absl::Status CheckForRegression(const CatalogRecords& earlier, const CatalogRecords& later);
+  template <typename Record>
+  absl::StatusOr<CatalogEntry<Record>> WriteRecord(const std::string& key,
+                                                   const CatalogEntry<Record>& entry,
+                                                   Record record);
 
   EtcdClient& etcd_;
   const LeaderFence fence_;
+  CatalogSync& sync_;
+  const TimePoint start_time_ = Clock::now();
+  std::stop_source stop_source_;
 
-  std::mutex mutex_;
-  SteadyConditionVariable catalog_changed_;
+  mutable std::mutex mutex_;
+  SteadyConditionVariable state_changed_;
   Catalog catalog_;
-  bool is_stopped_ = false;
+  absl::Status recovery_status_ = absl::UnavailableError("the controller is reading the catalog");
+  uint64_t term_ = 0;
+  // By etcd key. A write that has failed may have reached a node, so its count is not reused.
+  std::map<std::string, uint64_t> last_change_counts_;
 
   std::unique_ptr<EtcdWatcher> watcher_;
 };
+
+absl::Status CreateTermEndedError();
 
 // Returns INVALID_ARGUMENT for an invalid `name`, and NOT_FOUND for a missing or dropped index.
 absl::StatusOr<const pb::IndexRecord*> GetExistingIndex(const Catalog& catalog,

@@ -4,6 +4,7 @@
 
 #include "catalog/leader_election.h"
 #include "catalog/testing/etcd_server.h"
+#include "rpc/testing/loopback_security.h"
 #include "util/testing/status_assertions.h"
 
 namespace flashvec {
@@ -22,8 +23,10 @@ TEST(CatalogEditorTest, AnOlderRecordAtAHigherRevisionEndsTheTerm) {
   ASSERT_OK(write_index(2));
   ASSERT_OK_AND_ASSIGN(const auto leadership,
                        Leadership::TryAcquire(*etcd, "leader", std::chrono::seconds(600)));
-  CatalogEditor editor(*etcd, leadership->fence());
-  ASSERT_OK(editor.WaitUntil(&Catalog::IsInitialized, TimePoint::max()));
+  const auto security = CreateLoopbackSecurity();
+  CatalogSync sync({kLeaderId, 1, std::nullopt, GetLeaseTime()}, *security);
+  CatalogEditor editor(*etcd, leadership->fence(), sync);
+  editor.SetRecoveryStatus(absl::OkStatus());
   ASSERT_OK(editor.Read());
 
   ASSERT_OK(write_index(1));

@@ -48,7 +48,7 @@ v1::NodeState GetNodeState(const pb::NodeRecord& node, const Catalog& catalog, b
   if (catalog.IsNodeDraining(node.id())) {
     return has_replicas ? v1::NODE_STATE_DRAINING : v1::NODE_STATE_DRAINED;
   }
-  const bool is_ready = node.degraded_shards().empty() &&
+  const bool is_ready = node.catalog_error().empty() && node.degraded_shards().empty() &&
                         std::ranges::all_of(catalog.indexes, [&](const auto& index) {
                           return HasLoadedEverything(node, *index.second);
                         });
@@ -64,6 +64,7 @@ v1::NodeInfo DescribeNode(const pb::NodeRecord& node, const Catalog& catalog) {
   *info.mutable_addresses() = node.addresses();
   info.set_drive_capacity_bytes(node.drive_capacity_bytes());
   *info.mutable_failed_drives() = node.failed_drives();
+  if (!node.catalog_error().empty()) info.add_errors(node.catalog_error());
   for (const pb::LoadFailure& failure : node.failures()) info.add_errors(failure.error().message());
   for (const auto& [name, index] : catalog.indexes) {
     for (const auto& [shard_id, placement] : index->placements()) {

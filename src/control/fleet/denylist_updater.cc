@@ -1,5 +1,6 @@
 #include "control/fleet/denylist_updater.h"
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -8,11 +9,16 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/records.h"
+#include "storage/objects/object_ref.h"
 #include "util/hash.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
+
+// How long a staged denylist waits for all available members, and for a write quorum.
+constexpr std::chrono::seconds kStragglerTimeout(2);
+constexpr std::chrono::seconds kLoadTimeout(7);
 
 std::string GetRevisionPrefix(std::string_view index) {
   return absl::StrCat("catalog/denylists/", index);
@@ -25,71 +31,99 @@ std::string GetRevisionKey(std::string_view index, uint64_t revision, uint64_t c
 
 }  // namespace
 
-absl::StatusOr<CatalogEntry<pb::IndexRecord>> DenylistUpdater::UpdateDenylist(
-    const v1::UpdateDenylistRequest& request) {
-  RETURN_IF_ERROR(backup_.WaitForRestore());
+absl::StatusOr<IndexEntry> DenylistUpdater::UpdateDenylist(const v1::UpdateDenylistRequest& request,
+                                                           const RequestKey& key) {
   const std::lock_guard lock(mutex_);
   ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
-  ASSIGN_OR_RETURN(const pb::IndexRecord* old_index, GetExistingIndex(catalog, request.index()));
-  ASSIGN_OR_RETURN(const Denylist old_denylist, Denylist::Read(store_, old_index->denylist()));
+  ASSIGN_OR_RETURN(const pb::IndexRecord* index, GetExistingIndex(catalog, request.index()));
+  ASSIGN_OR_RETURN(const std::string old_bytes, sync_.ReadDenylist(store_, index->denylist()));
+  ASSIGN_OR_RETURN(const Denylist old_denylist, Denylist::Parse(old_bytes));
   ASSIGN_OR_RETURN(const Denylist denylist,
                    old_denylist.Update(request.deny_ids(), request.allow_ids()));
-
-  CatalogEntry<pb::IndexRecord> index = catalog.indexes.at(request.index());
-  const bool has_changed = denylist != old_denylist;
-  if (has_changed) {
-    ASSIGN_OR_RETURN(index, InstallDenylist(*old_index, denylist));
+  // An earlier attempt of the request may have held the mutex.
+  ASSIGN_OR_RETURN(const bool is_repeated, key.IsRecorded(index->request_log()));
+  if (is_repeated || denylist == old_denylist) {
+    return editor_.EditIndexOnce(index->name(), key,
+                                 [](pb::IndexRecord&) { return absl::OkStatus(); });
   }
-  // Also for an unchanged denylist: the request may repeat one that failed at this step.
-  RETURN_IF_ERROR(backup_.SaveIndex(*index));
-  // The previous revision stays, for nodes that are still loading it.
-  if (has_changed) DeleteRevisionsBefore(request.index(), old_index->denylist_revision());
-  return index;
-}
 
-absl::StatusOr<CatalogEntry<pb::IndexRecord>> DenylistUpdater::InstallDenylist(
-    const pb::IndexRecord& index, const Denylist& denylist) {
-  const uint64_t revision = index.denylist_revision() + 1;
-  const std::string bytes = denylist.Serialize();
-  pb::ObjectRef ref;
-  ref.set_size(bytes.size());
-  ref.set_checksum(HashBytes(bytes));
-  ref.set_key(GetRevisionKey(index.name(), revision, ref.checksum()));
-  RETURN_IF_ERROR(store_.Write(ref.key(), bytes));
-
-  const auto check_revision = [&](const pb::IndexRecord& record) {
-    if (record.denylist_revision() + 1 == revision) return absl::OkStatus();
-    return absl::UnavailableError("the denylist changed during the update");
-  };
-  // A node refuses queries while it lacks the denylist of its epoch, so the nodes load it first.
-  ASSIGN_OR_RETURN(const auto staged, editor_.EditIndex(index.name(), [&](pb::IndexRecord& record) {
-    *record.mutable_staged_denylist() = ref;
-    return check_revision(record);
-  }));
-  editor_.WaitForNodes(staged.mod_revision, [&](const pb::NodeRecord& node) {
-    return HasLoadedItem(node, ref.checksum());
-  });
-  return editor_.EditIndex(index.name(), [&](pb::IndexRecord& record) {
-    RETURN_IF_ERROR(check_revision(record));
+  ASSIGN_OR_RETURN(const pb::ObjectRef ref, StageDenylist(*index, denylist));
+  return editor_.EditIndexOnce(index->name(), key, [&](pb::IndexRecord& record) {
+    if (record.denylist_revision() != index->denylist_revision()) {
+      return absl::UnavailableError("the denylist changed during the update");
+    }
     *record.mutable_denylist() = ref;
     record.clear_staged_denylist();
-    record.set_denylist_revision(revision);
+    record.set_denylist_revision(record.denylist_revision() + 1);
     record.set_epoch(record.epoch() + 1);
     return absl::OkStatus();
   });
 }
 
-void DenylistUpdater::DeleteRevisionsBefore(std::string_view index, uint64_t revision) {
+absl::StatusOr<pb::ObjectRef> DenylistUpdater::StageDenylist(const pb::IndexRecord& index,
+                                                             const Denylist& denylist) {
+  const std::string bytes = denylist.Serialize();
+  const std::string key =
+      GetRevisionKey(index.name(), index.denylist_revision() + 1, HashBytes(bytes));
+  ASSIGN_OR_RETURN(pb::ObjectRef ref, WriteObject(store_, key, bytes));
+  const auto stage = [&](pb::IndexRecord& record) {
+    *record.mutable_staged_denylist() = ref;
+    return absl::OkStatus();
+  };
+  ASSIGN_OR_RETURN(const IndexEntry staged, editor_.EditIndex(index.name(), stage));
+  const absl::Status status = WaitUntilLoaded(staged);
+  if (status.ok()) return ref;
+
+  const auto unstage = [](pb::IndexRecord& record) {
+    record.clear_staged_denylist();
+    return absl::OkStatus();
+  };
+  RETURN_IF_ERROR(editor_.EditIndex(index.name(), unstage).status());
+  return status;
+}
+
+absl::Status DenylistUpdater::WaitUntilLoaded(const IndexEntry& staged) {
+  NodeIdSet lagging_members;
+  const auto has_quorum_loaded = [&](const Catalog& catalog) {
+    const auto has_loaded = [&](const std::string& node_id) {
+      const pb::NodeRecord* node = catalog.FindNode(node_id);
+      return node != nullptr && HasLoadedItem(*node, staged->staged_denylist().checksum());
+    };
+    lagging_members = ListMembersExcept(*catalog.cluster, has_loaded);
+    return catalog.revision >= staged.mod_revision &&
+           HasQuorum(*catalog.cluster, Quorum::kWrite, has_loaded);
+  };
+  const auto have_all_loaded = [&](const Catalog& catalog) {
+    return has_quorum_loaded(catalog) &&
+           std::ranges::none_of(lagging_members, [&](const std::string& node_id) {
+             return catalog.IsNodeAvailable(node_id);
+           });
+  };
+  const TimePoint start_time = Clock::now();
+  editor_.WaitUntil(have_all_loaded, start_time + kStragglerTimeout).IgnoreError();
+  absl::Status status = editor_.WaitUntil(has_quorum_loaded, start_time + kLoadTimeout).status();
+  if (!absl::IsDeadlineExceeded(status)) return status;
+  return absl::FailedPreconditionError(
+      absl::StrCat(FormatNodeIds(lagging_members),
+                   " did not load the new denylist from the object store, or did not report that "
+                   "to etcd; nothing was changed"));
+}
+
+void DenylistUpdater::DeleteOldRevisions(const pb::IndexRecord& index) {
+  const std::string first_used_key =
+      index.has_denylist() ? index.denylist().key()
+                           : GetRevisionKey(index.name(), index.denylist_revision(), 0);
   const absl::Status status = [&] {
-    ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects, store_.List(GetRevisionPrefix(index)));
-    for (const ObjectInfo& object : objects) {
-      if (object.key < GetRevisionKey(index, revision, 0)) {
-        RETURN_IF_ERROR(store_.Delete(object.key));
-      }
-    }
+    ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects, store_.List(GetRevisionPrefix(index.name())));
+    std::erase_if(objects, [&](const ObjectInfo& object) { return object.key >= first_used_key; });
+    // The previous revision stays, for readers that have just obtained its reference.
+    if (index.has_denylist() && !objects.empty()) objects.pop_back();
+    for (const ObjectInfo& object : objects) RETURN_IF_ERROR(store_.Delete(object.key));
     return absl::OkStatus();
   }();
-  if (!status.ok()) spdlog::warn("cannot delete old denylists of {}: {}", index, status.message());
+  if (!status.ok()) {
+    spdlog::warn("cannot delete old denylists of {}: {}", index.name(), status.message());
+  }
 }
 
 }  // namespace flashvec

@@ -3,13 +3,11 @@
 #pragma once
 
 #include <mutex>
-#include <string_view>
 
 #include <absl/status/statusor.h>
 
 #include "catalog/denylist.h"
-#include "control/fleet/catalog_backup.h"
-#include "control/fleet/catalog_editor.h"
+#include "control/fleet/catalog_leader.h"
 #include "storage/objects/object_store.h"
 
 namespace flashvec {
@@ -18,23 +16,26 @@ namespace flashvec {
 class DenylistUpdater {
  public:
   // The arguments must outlive the object.
-  DenylistUpdater(CatalogEditor& editor, CatalogBackup& backup, ObjectStore& store)
-      : editor_(editor), backup_(backup), store_(store) {}
+  DenylistUpdater(CatalogLeader& leader, ObjectStore& store)
+      : editor_(leader.editor()), sync_(leader.sync()), store_(store) {}
 
-  // Returns the updated record once it is in both etcd and the backup.
-  absl::StatusOr<CatalogEntry<pb::IndexRecord>> UpdateDenylist(
-      const v1::UpdateDenylistRequest& request);
+  // Returns the updated record, which is not yet acknowledged. A node refuses queries while it
+  // lacks the denylist of its epoch, so the result is FAILED_PRECONDITION, and nothing is changed,
+  // unless a write quorum has loaded it first.
+  absl::StatusOr<IndexEntry> UpdateDenylist(const v1::UpdateDenylistRequest& request,
+                                            const RequestKey& key);
 
-  // Deletes the objects of the revisions before `revision`, which no record or backup in use may
-  // refer to. Failures are logged.
-  void DeleteRevisionsBefore(std::string_view index, uint64_t revision);
+  // Deletes the objects that `index`, which must be acknowledged, has replaced. Failures are
+  // logged.
+  void DeleteOldRevisions(const pb::IndexRecord& index);
 
  private:
-  absl::StatusOr<CatalogEntry<pb::IndexRecord>> InstallDenylist(const pb::IndexRecord& index,
-                                                                const Denylist& denylist);
+  absl::StatusOr<pb::ObjectRef> StageDenylist(const pb::IndexRecord& index,
+                                              const Denylist& denylist);
+  absl::Status WaitUntilLoaded(const IndexEntry& staged);
 
   CatalogEditor& editor_;
-  CatalogBackup& backup_;
+  CatalogSync& sync_;
   ObjectStore& store_;
   std::mutex mutex_;
 };

@@ -6,8 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/records.h"
-#include "control/fleet/catalog_backup.h"
-#include "control/fleet/catalog_editor.h"
+#include "control/fleet/catalog_leader.h"
 #include "control/fleet/cluster_status.h"
 #include "control/fleet/denylist_updater.h"
 #include "control/fleet/node_admin.h"
@@ -21,45 +20,32 @@
 namespace flashvec {
 namespace {
 
-using IndexEdit = absl::FunctionRef<absl::Status(pb::IndexRecord&)>;
-
-bool IsBehindNodes(const Catalog& catalog) {
-  for (const auto& [node_id, node] : catalog.nodes) {
-    for (const auto& [name, epoch] : node->epochs()) {
-      const pb::IndexRecord* index = catalog.FindIndex(name);
-      if (index == nullptr || index->epoch() < epoch) return true;
-    }
-  }
-  return false;
-}
-
 class EtcdFleetManager final : public FleetManager {
  public:
   EtcdFleetManager(const FleetOptions& options, EtcdClient& etcd, LeaderFence fence,
-                   ObjectStore& store)
+                   ObjectStore& store, const Security& security)
       : options_(options),
         store_(store),
-        editor_(etcd, std::move(fence)),
-        backup_(editor_, store),
-        denylist_updater_(editor_, backup_, store),
-        reconcile_loop_(options, etcd, editor_, backup_) {}
+        leader_(etcd, std::move(fence), store, security, options.node_replacement_delay),
+        denylist_updater_(leader_, store),
+        reconcile_loop_(options, etcd, leader_) {}
 
   void Stop() override { editor_.Stop(); }
 
   absl::StatusOr<uint64_t> ReserveVersion(std::string_view index, uint32_t shard_count) override {
     RETURN_IF_ERROR(ValidateName("index", index));
-    RETURN_IF_ERROR(backup_.WaitForRestore());
+    RETURN_IF_ERROR(leader_.StoreIndexes().status());
     const auto reserve = [&](pb::IndexRecord& record) {
       record.set_last_reserved_version(record.last_reserved_version() + 1);
       return CheckRecordCapacity(record, shard_count);
     };
     ASSIGN_OR_RETURN(const auto entry, editor_.EditIndex(index, reserve, /*may_create=*/true));
+    RETURN_IF_ERROR(leader_.StoreIndexes().status());
     return entry->last_reserved_version();
   }
 
   absl::Status CheckBuildMayResume(std::string_view index, uint64_t version) override {
-    RETURN_IF_ERROR(backup_.WaitForRestore());
-    ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
+    ASSIGN_OR_RETURN(const Catalog catalog, leader_.StoreIndexes());
     const pb::IndexRecord* record = catalog.FindIndex(index);
     if (record == nullptr || version > record->last_restored_version()) return absl::OkStatus();
     return absl::FailedPreconditionError(
@@ -68,14 +54,13 @@ class EtcdFleetManager final : public FleetManager {
   }
 
   absl::Status InvalidateSnapshots(std::string_view index) override {
-    RETURN_IF_ERROR(backup_.WaitForRestore());
     const auto count_change = [](pb::IndexRecord& record) {
       record.set_change_count(record.change_count() + 1);
       return absl::OkStatus();
     };
     // A dropped index counts as missing, but keeps its record.
-    ASSIGN_OR_RETURN(const auto entry, editor_.EditIndex(index, count_change, /*may_create=*/true));
-    return backup_.SaveIndex(*entry);
+    RETURN_IF_ERROR(editor_.EditIndex(index, count_change, /*may_create=*/true).status());
+    return leader_.StoreIndexes().status();
   }
 
   absl::StatusOr<ShardSizes> ChooseShardSizes() override {
@@ -84,24 +69,22 @@ class EtcdFleetManager final : public FleetManager {
   }
 
   absl::StatusOr<DenylistRevision> GetDenylist(std::string_view index) override {
-    RETURN_IF_ERROR(backup_.WaitForRestore());
     ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
     ASSIGN_OR_RETURN(const pb::IndexRecord* record, GetExistingIndex(catalog, index));
     return DenylistRevision{record->denylist_revision(), record->denylist()};
   }
 
   absl::Status RegisterVersion(const pb::ObjectRef& manifest_ref, VersionOrigin origin) override {
-    RETURN_IF_ERROR(backup_.WaitForRestore());
     ASSIGN_OR_RETURN(const pb::VersionManifest manifest, ReadManifest(store_, manifest_ref));
     RETURN_IF_ERROR(ValidateModelTag(manifest.model_tag()));
     pb::VersionRecord version = CreateVersionRecord(manifest, manifest_ref);
     version.set_recalibrated_version(origin.recalibrated_version);
     version.set_rebuilt_version(origin.rebuilt_version);
-    ASSIGN_OR_RETURN(const auto entry,
-                     editor_.EditIndex(manifest.index(), [&](pb::IndexRecord& record) {
-                       return AddVersion(record, manifest.version(), version);
-                     }));
-    return backup_.SaveIndex(*entry);
+    const auto add_version = [&](pb::IndexRecord& record) {
+      return AddVersion(record, manifest.version(), version);
+    };
+    RETURN_IF_ERROR(editor_.EditIndex(manifest.index(), add_version).status());
+    return leader_.StoreIndexes().status();
   }
 
   absl::Status PublishAutomatically(const v1::PublishRequest& request,
@@ -112,16 +95,15 @@ class EtcdFleetManager final : public FleetManager {
       return RequestAutomaticPublication(record, request.version(),
                                          {request.allow_shrink(), space});
     };
-    return RunPublication(request.index(), request.version(), edit, stop_token).status();
+    ASSIGN_OR_RETURN(const IndexEntry entry, editor_.EditIndex(request.index(), edit));
+    return FinishPublication(*entry, request, stop_token).status();
   }
 
   absl::StatusOr<std::vector<pb::ObjectRef>> ListRetainedManifests() override {
-    RETURN_IF_ERROR(backup_.WaitForRestore());
-    ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
+    // A restore must not bring back a version whose objects the caller then deletes.
+    ASSIGN_OR_RETURN(const Catalog catalog, leader_.StoreIndexes());
     std::vector<pb::ObjectRef> manifests;
     for (const auto& [name, index] : catalog.indexes) {
-      // A restore must not bring back a version whose objects the caller then deletes.
-      RETURN_IF_ERROR(backup_.SaveIndex(*index));
       for (const auto& [version, record] : index->versions()) {
         manifests.push_back(GetManifestRef(record));
       }
@@ -130,13 +112,11 @@ class EtcdFleetManager final : public FleetManager {
   }
 
   absl::StatusOr<v1::ClusterStatus> GetClusterStatus() override {
-    RETURN_IF_ERROR(CheckCatalogIsCurrent());
     ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
     return DescribeCluster(catalog);
   }
 
   absl::StatusOr<v1::IndexInfo> GetIndex(std::string_view index) override {
-    RETURN_IF_ERROR(CheckCatalogIsCurrent());
     ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
     ASSIGN_OR_RETURN(const pb::IndexRecord* record, GetExistingIndex(catalog, index));
     return DescribeIndex(*record, catalog);
@@ -144,119 +124,130 @@ class EtcdFleetManager final : public FleetManager {
 
   absl::StatusOr<v1::IndexInfo> Publish(const v1::PublishRequest& request,
                                         std::stop_token stop_token) override {
-    RETURN_IF_ERROR(backup_.WaitForRestore());
-    ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
-    ASSIGN_OR_RETURN(const auto space, CompareWithServedSpace(store_, catalog, request));
-    const auto edit = [&](pb::IndexRecord& record) {
-      return RequestPublication(record, request, space);
+    const auto request_publication = [&](const Catalog& catalog) -> absl::StatusOr<IndexEntry> {
+      ASSIGN_OR_RETURN(const auto space, CompareWithServedSpace(store_, catalog, request));
+      return editor_.EditIndexOnce(
+          request.index(), RequestKey(request),
+          [&](pb::IndexRecord& record) { return RequestPublication(record, request, space); });
     };
-    if (request.mode() == v1::PUBLISH_MODE_UNLOAD)
-      return RunCommand("unload", request.index(), edit);
-    return RunPublication(request.index(), request.version(), edit, stop_token);
+    ASSIGN_OR_RETURN(const IndexEntry entry,
+                     CommitRequest(request.index(), RequestKey(request), request_publication));
+    if (request.mode() == v1::PUBLISH_MODE_UNLOAD) return AcknowledgeIndex(*entry);
+    return FinishPublication(*entry, request, stop_token);
   }
 
   absl::StatusOr<v1::IndexInfo> Rollback(const v1::RollbackRequest& request) override {
-    RETURN_IF_ERROR(CheckCatalogIsCurrent());
     RETURN_IF_ERROR(ValidateModelTag(request.model_tag()));
-    return RunCommand("rollback", request.index(), [&](pb::IndexRecord& record) {
-      return RollBackVersion(record, request.model_tag());
+    return RunCommand(request, [&](pb::IndexRecord& record, const Catalog& catalog) {
+      return RollBackVersion(record, request.model_tag(), catalog);
     });
   }
 
   absl::StatusOr<v1::IndexInfo> Release(const v1::ReleaseRequest& request) override {
-    RETURN_IF_ERROR(backup_.WaitForRestore());
-    return RunCommand("release", request.index(), [&](pb::IndexRecord& record) {
+    return RunCommand(request, [&](pb::IndexRecord& record, const Catalog&) {
       ReleaseHold(record, request);
       return absl::OkStatus();
     });
   }
 
   absl::StatusOr<v1::IndexInfo> Unpublish(const v1::UnpublishRequest& request) override {
-    RETURN_IF_ERROR(backup_.WaitForRestore());
     RETURN_IF_ERROR(ValidateModelTag(request.model_tag()));
-    return RunCommand("unpublish", request.index(), [&](pb::IndexRecord& record) {
+    return RunCommand(request, [&](pb::IndexRecord& record, const Catalog&) {
       return request.delete_versions() ? DeleteTag(record, request.model_tag())
                                        : UnpublishTag(record, request.model_tag());
     });
   }
 
-  absl::StatusOr<v1::IndexInfo> DropIndex(std::string_view index) override {
-    RETURN_IF_ERROR(backup_.WaitForRestore());
-    ASSIGN_OR_RETURN(const auto entry, editor_.EditIndex(index, [](pb::IndexRecord& record) {
-      ClearIndex(record);
-      return absl::OkStatus();
-    }));
-    spdlog::info("drop of index {}: epoch {}", index, entry->epoch());
-    if (backup_.SaveIndex(*entry).ok()) {
-      denylist_updater_.DeleteRevisionsBefore(index, entry->denylist_revision());
-    }
-    return WaitForEpoch(entry);
+  absl::StatusOr<v1::IndexInfo> DropIndex(const v1::DropIndexRequest& request) override {
+    ASSIGN_OR_RETURN(const IndexEntry entry,
+                     CommitEdit(request, [](pb::IndexRecord& record, const Catalog&) {
+                       ClearIndex(record);
+                       return absl::OkStatus();
+                     }));
+    ASSIGN_OR_RETURN(v1::IndexInfo info, AcknowledgeIndex(*entry));
+    denylist_updater_.DeleteOldRevisions(*entry);
+    return info;
   }
 
   absl::StatusOr<v1::IndexInfo> UpdateDenylist(const v1::UpdateDenylistRequest& request) override {
-    ASSIGN_OR_RETURN(const auto entry, denylist_updater_.UpdateDenylist(request));
-    return WaitForEpoch(entry);
+    const RequestKey key(request);
+    ASSIGN_OR_RETURN(const IndexEntry entry,
+                     CommitRequest(request.index(), key, [&](const Catalog&) {
+                       return denylist_updater_.UpdateDenylist(request, key);
+                     }));
+    ASSIGN_OR_RETURN(v1::IndexInfo info, AcknowledgeIndex(*entry));
+    denylist_updater_.DeleteOldRevisions(*entry);
+    return info;
   }
 
   absl::StatusOr<v1::NodeInfo> DrainNode(const v1::DrainNodeRequest& request) override {
-    return SetNodeDraining(editor_, request);
+    return SetNodeDraining(leader_, request);
   }
 
-  absl::Status RemoveNode(std::string_view node_id) override {
-    return DeleteNode(editor_, node_id);
+  absl::Status RemoveNode(const v1::RemoveNodeRequest& request) override {
+    return DeleteNode(leader_, request);
   }
 
  private:
-  // For the calls that work while the store is down. Without the backup, only the nodes can show
-  // that etcd has returned to an old snapshot.
-  absl::Status CheckCatalogIsCurrent() {
-    if (backup_.WaitForFirstAttempt()) return absl::OkStatus();
-    ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
-    if (!IsBehindNodes(catalog)) return absl::OkStatus();
-    return absl::UnavailableError(
-        "etcd is behind the nodes, and the controller cannot read the catalog backup in the object "
-        "store");
+  // Calls `commit` with the result of ProbeMembers, unless `request` has already changed `index`.
+  absl::StatusOr<IndexEntry> CommitRequest(
+      std::string_view index, const RequestKey& request,
+      absl::FunctionRef<absl::StatusOr<IndexEntry>(const Catalog&)> commit) {
+    ASSIGN_OR_RETURN(Catalog catalog, editor_.Read());
+    ASSIGN_OR_RETURN(const bool is_repeated,
+                     request.IsRecorded(catalog.indexes[std::string(index)]->request_log()));
+    if (is_repeated) {
+      return editor_.EditIndex(
+          index, [](pb::IndexRecord&) { return absl::OkStatus(); }, /*may_create=*/true);
+    }
+    RETURN_IF_ERROR(GetExistingIndex(catalog, index).status());
+    ASSIGN_OR_RETURN(catalog, leader_.ProbeMembers());
+    ASSIGN_OR_RETURN(IndexEntry entry, commit(catalog));
+    spdlog::info("{} for index {}: epoch {}", request.type_name(), index, entry->epoch());
+    return entry;
   }
 
-  absl::StatusOr<v1::IndexInfo> RunCommand(std::string_view command, std::string_view index,
-                                           IndexEdit edit) {
-    ASSIGN_OR_RETURN(const auto entry, editor_.EditIndex(index, edit));
-    spdlog::info("{} of index {}: epoch {}", command, index, entry->epoch());
-    return WaitForEpoch(entry);
+  // For a command that is one `edit(record, catalog)` of its index.
+  template <typename Request, typename Edit>
+  absl::StatusOr<IndexEntry> CommitEdit(const Request& request, Edit edit) {
+    const RequestKey key(request);
+    return CommitRequest(request.index(), key, [&](const Catalog& catalog) {
+      return editor_.EditIndexOnce(request.index(), key,
+                                   [&](pb::IndexRecord& record) { return edit(record, catalog); });
+    });
   }
 
-  absl::StatusOr<v1::IndexInfo> RunPublication(std::string_view index, uint64_t version,
-                                               IndexEdit request,
-                                               const std::stop_token& stop_token) {
-    RETURN_IF_ERROR(backup_.WaitForRestore());
-    ASSIGN_OR_RETURN(const auto requested, editor_.EditIndex(index, request));
+  template <typename Request, typename Edit>
+  absl::StatusOr<v1::IndexInfo> RunCommand(const Request& request, Edit edit) {
+    ASSIGN_OR_RETURN(const IndexEntry entry, CommitEdit(request, edit));
+    return AcknowledgeIndex(*entry);
+  }
+
+  // `requested` is a record to which `request` has been applied.
+  absl::StatusOr<v1::IndexInfo> FinishPublication(const pb::IndexRecord& requested,
+                                                  const v1::PublishRequest& request,
+                                                  const std::stop_token& stop_token) {
     const auto has_ended = [&](const Catalog& copy) {
-      const pb::IndexRecord* record = copy.FindIndex(index);
-      return record != nullptr && record->change_count() >= requested->change_count() &&
-             !IsPending(*record, version);
+      const pb::IndexRecord* record = copy.FindIndex(requested.name());
+      return record != nullptr && GetRecordVersion(*record) >= GetRecordVersion(requested) &&
+             FindRequestResult(*record, request).has_value();
     };
     ASSIGN_OR_RETURN(const Catalog catalog,
                      editor_.WaitUntil(has_ended, TimePoint::max(), stop_token));
-    const CatalogEntry<pb::IndexRecord>& entry = catalog.indexes.find(index)->second;
-    RETURN_IF_ERROR(GetPublicationResult(*entry, version));
-    return WaitForEpoch(entry);
+    const pb::IndexRecord& index = *catalog.FindIndex(requested.name());
+    RETURN_IF_ERROR(FindRequestResult(index, request).value());
+    return AcknowledgeIndex(index);
   }
 
-  // Lets the nodes apply `index`, so that a client which starts after the command sees its effect.
-  // The change is already committed, so nothing here can fail.
-  v1::IndexInfo WaitForEpoch(const CatalogEntry<pb::IndexRecord>& index) {
-    const Catalog catalog =
-        editor_.WaitForNodes(index.mod_revision, [&](const pb::NodeRecord& node) {
-          const auto epoch = node.epochs().find(index->name());
-          return epoch != node.epochs().end() && epoch->second >= index->epoch();
-        });
-    return DescribeIndex(*index, catalog);
+  absl::StatusOr<v1::IndexInfo> AcknowledgeIndex(const pb::IndexRecord& index) {
+    RETURN_IF_ERROR(leader_.AcknowledgeChanges());
+    return DescribeIndex(index, editor_.GetWatchedCopy());
   }
 
   const FleetOptions options_;
   ObjectStore& store_;
-  CatalogEditor editor_;
-  CatalogBackup backup_;
+  CatalogLeader leader_;
+  CatalogEditor& editor_ = leader_.editor();
   DenylistUpdater denylist_updater_;
   ReconcileLoop reconcile_loop_;
 };
@@ -264,8 +255,9 @@ class EtcdFleetManager final : public FleetManager {
 }  // namespace
 
 std::shared_ptr<FleetManager> FleetManager::Start(const FleetOptions& options, EtcdClient& etcd,
-                                                  LeaderFence fence, ObjectStore& store) {
-  return std::make_shared<EtcdFleetManager>(options, etcd, std::move(fence), store);
+                                                  LeaderFence fence, ObjectStore& store,
+                                                  const Security& security) {
+  return std::make_shared<EtcdFleetManager>(options, etcd, std::move(fence), store, security);
 }
 
 }  // namespace flashvec

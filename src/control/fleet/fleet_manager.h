@@ -1,5 +1,5 @@
 // The leading controller's authority over what is served and where: versions, publication,
-// placement, denylists and the backup of the catalog. See docs/operations.md.
+// placement, denylists and the replication of the catalog. See docs/operations.md.
 #pragma once
 
 #include <cstdint>
@@ -39,9 +39,10 @@ struct DenylistRevision {
 // It owns the etcd keys under "serving/" and "load/", and the objects under "catalog/".
 class FleetManager {
  public:
-  // Does no I/O. `etcd` and `store` must outlive the result.
+  // Does no I/O. The references must outlive the result.
   static std::shared_ptr<FleetManager> Start(const FleetOptions& options, EtcdClient& etcd,
-                                             LeaderFence fence, ObjectStore& store);
+                                             LeaderFence fence, ObjectStore& store,
+                                             const Security& security);
   virtual ~FleetManager() = default;
 
   // Ends background work and makes waiting calls return UNAVAILABLE.
@@ -52,12 +53,12 @@ class FleetManager {
   // version of `shard_count` shards.
   virtual absl::StatusOr<uint64_t> ReserveVersion(std::string_view index, uint32_t shard_count) = 0;
 
-  // FAILED_PRECONDITION if `index` was restored from its backup after `version` was reserved. The
+  // FAILED_PRECONDITION if `index` was restored after `version` was reserved. The
   // build's record is then from an old etcd snapshot, and the build may have ended since.
   virtual absl::Status CheckBuildMayResume(std::string_view index, uint64_t version) = 0;
 
-  // Puts the backup of `index` ahead of every earlier etcd snapshot, so that no build resumes from
-  // one of them.
+  // Puts the stored record of `index` ahead of every earlier etcd snapshot, so that no build
+  // resumes from one of them.
   virtual absl::Status InvalidateSnapshots(std::string_view index) = 0;
 
   virtual absl::StatusOr<ShardSizes> ChooseShardSizes() = 0;
@@ -87,11 +88,11 @@ class FleetManager {
   virtual absl::StatusOr<v1::IndexInfo> Rollback(const v1::RollbackRequest& request) = 0;
   virtual absl::StatusOr<v1::IndexInfo> Release(const v1::ReleaseRequest& request) = 0;
   virtual absl::StatusOr<v1::IndexInfo> Unpublish(const v1::UnpublishRequest& request) = 0;
-  virtual absl::StatusOr<v1::IndexInfo> DropIndex(std::string_view index) = 0;
+  virtual absl::StatusOr<v1::IndexInfo> DropIndex(const v1::DropIndexRequest& request) = 0;
   virtual absl::StatusOr<v1::IndexInfo> UpdateDenylist(
       const v1::UpdateDenylistRequest& request) = 0;
   virtual absl::StatusOr<v1::NodeInfo> DrainNode(const v1::DrainNodeRequest& request) = 0;
-  virtual absl::Status RemoveNode(std::string_view node_id) = 0;
+  virtual absl::Status RemoveNode(const v1::RemoveNodeRequest& request) = 0;
 };
 
 }  // namespace flashvec

@@ -5,15 +5,24 @@
 
 #include "catalog/catalog.h"
 #include "catalog/testing/etcd_server.h"
-#include "control/fleet/catalog_backup.h"
+#include "control/fleet/catalog_leader.h"
+#include "rpc/testing/loopback_security.h"
 #include "util/testing/status_assertions.h"
 #include "util/testing/temporary_directory.h"
+#include "util/testing/wait_until.h"
 
 namespace flashvec {
 namespace {
 
 using ::testing::IsEmpty;
 using ::testing::SizeIs;
+
+v1::DropIndexRequest CreateDropRequest() {
+  v1::DropIndexRequest request;
+  request.set_index("items");
+  request.set_request_id("drop");
+  return request;
+}
 
 class FleetManagerTest : public ::testing::Test {
  protected:
@@ -27,7 +36,7 @@ class FleetManagerTest : public ::testing::Test {
     ASSERT_OK(etcd_->Commit(EtcdTransaction().Delete("leader")));
     ASSERT_OK_AND_ASSIGN(const EtcdRevision revision,
                          etcd_->Commit(EtcdTransaction().Put("leader", "")));
-    fleet_ = FleetManager::Start({}, *etcd_, {"leader", revision}, *store_);
+    fleet_ = FleetManager::Start({}, *etcd_, {"leader", revision}, *store_, *security_);
   }
 
   // Replaces the whole catalog by `transaction`, as a loss or an old snapshot of etcd does.
@@ -38,10 +47,11 @@ class FleetManagerTest : public ::testing::Test {
     StartTerm();
   }
 
-  absl::StatusOr<v1::IndexInfo> DenyId(uint64_t id) {
+  absl::StatusOr<v1::IndexInfo> DenyId(uint64_t id, const std::string& request_id = "") {
     v1::UpdateDenylistRequest request;
     request.set_index("items");
     request.add_deny_ids(id);
+    request.set_request_id(request_id);
     return fleet_->UpdateDenylist(request);
   }
 
@@ -49,6 +59,7 @@ class FleetManagerTest : public ::testing::Test {
     return store_->List(prefix).value();
   }
 
+  const std::shared_ptr<const Security> security_ = CreateLoopbackSecurity();
   EtcdServer etcd_server_;
   const std::unique_ptr<EtcdClient> etcd_ = etcd_server_.CreateClient();
   TemporaryDirectory directory_;
@@ -61,7 +72,12 @@ TEST_F(FleetManagerTest, ADeposedLeaderChangesNothing) {
   StartTerm();
   EXPECT_THAT(old_fleet->ReserveVersion("items", 1),
               IsError(absl::StatusCode::kUnavailable, "leader"));
-  EXPECT_THAT(old_fleet->DropIndex("items"), IsError(absl::StatusCode::kUnavailable, "leader"));
+  EXPECT_THAT(old_fleet->DropIndex(CreateDropRequest()),
+              IsError(absl::StatusCode::kUnavailable, "leader"));
+  // This command writes nothing, so only its acknowledgement checks the term.
+  v1::ReleaseRequest release;
+  release.set_index("items");
+  EXPECT_THAT(old_fleet->Release(release), IsError(absl::StatusCode::kUnavailable, "leader"));
   EXPECT_EQ(fleet_->ReserveVersion("items", 1).value_or(0), 2);
 }
 
@@ -78,8 +94,8 @@ TEST_F(FleetManagerTest, AnAcknowledgedDenialSurvivesTheLossOfEtcd) {
   ReplaceCatalog({});
   ASSERT_OK_AND_ASSIGN(const v1::IndexInfo info, DenyId(8));
   EXPECT_EQ(info.denied_id_count(), 2);
-  EXPECT_EQ(info.epoch(), CatalogBackup::kRestoreGap + 2);
-  EXPECT_EQ(fleet_->ReserveVersion("items", 1).value_or(0), CatalogBackup::kRestoreGap + 2);
+  EXPECT_EQ(info.epoch(), CatalogLeader::kRestoreGap + 2);
+  EXPECT_EQ(fleet_->ReserveVersion("items", 1).value_or(0), CatalogLeader::kRestoreGap + 2);
 }
 
 TEST_F(FleetManagerTest, ABackupReplacesTheRecordOfAnOlderEtcdSnapshot) {
@@ -89,38 +105,61 @@ TEST_F(FleetManagerTest, ABackupReplacesTheRecordOfAnOlderEtcdSnapshot) {
   EXPECT_EQ(fleet_->GetIndex("items").value().denied_id_count(), 1);
 }
 
-TEST_F(FleetManagerTest, WithoutTheStoreANewTermAnswersUnlessEtcdIsBehindANode) {
-  ASSERT_OK(DenyId(7));
+TEST_F(FleetManagerTest, WithoutTheStoreAndNodesANewTermAnswersNothing) {
   fleet_ = nullptr;
   std::filesystem::remove_all(directory_.path() / "catalog/indexes");
   ASSERT_OK(
       store_->Write("catalog/indexes", "A file in place of the directory fails every listing."));
   StartTerm();
-  EXPECT_EQ(fleet_->GetIndex("items").value().epoch(), 1);
-
-  pb::NodeRecord node;
-  node.set_id("node");
-  (*node.mutable_epochs())["items"] = 2;
-  ASSERT_OK(etcd_->Commit(EtcdTransaction().Put(GetNodeKey(node.id()), node.SerializeAsString())));
-  const auto is_refused = IsError(absl::StatusCode::kUnavailable, "etcd is behind the nodes");
-  EXPECT_THAT(fleet_->GetIndex("items"), is_refused);
-  v1::RollbackRequest rollback;
-  rollback.set_index("items");
-  EXPECT_THAT(fleet_->Rollback(rollback), is_refused);
+  EXPECT_THAT(fleet_->GetIndex("items"),
+              IsError(absl::StatusCode::kUnavailable, "the object store has not answered"));
 }
 
-TEST_F(FleetManagerTest, ACorruptBackupIsSkippedForTheOneBeforeIt) {
+TEST_F(FleetManagerTest, ACorruptObjectIsRewrittenFromEtcdAndOtherwiseStopsTheRecovery) {
   ASSERT_OK(DenyId(7));
-  ASSERT_OK(fleet_->ReserveVersion("items", 1));
+  const std::string key = ListObjects("catalog/indexes").back().key;
+  ASSERT_OK(store_->Write(key, "corrupt"));
+  StartTerm();
   ASSERT_OK(fleet_->ListRetainedManifests());
-  ASSERT_OK(store_->Write(ListObjects("catalog/indexes").back().key, ""));
+  EXPECT_EQ(ReadStoredCatalog(*store_).value().records.indexes.at("items")->denylist_revision(), 1);
+
+  ASSERT_OK(store_->Write(key, "corrupt"));
   ReplaceCatalog({});
-  EXPECT_EQ(fleet_->GetIndex("items").value().denied_id_count(), 1);
+  EXPECT_THAT(fleet_->GetIndex("items"), IsError(absl::StatusCode::kUnavailable, "is corrupt"));
+}
+
+TEST_F(FleetManagerTest, ARepeatedRequestChangesNothingAlsoAfterARestore) {
+  ASSERT_OK(DenyId(7, "first"));
+  ASSERT_OK(fleet_->DropIndex(CreateDropRequest()));
+  ASSERT_OK(fleet_->DropIndex(CreateDropRequest()));
+  ASSERT_OK(fleet_->ReserveVersion("items", 1));
+  ASSERT_OK(DenyId(8));
+  ReplaceCatalog({});
+  ASSERT_OK(fleet_->DropIndex(CreateDropRequest()));
+  ASSERT_OK(DenyId(7, "first"));
+  EXPECT_EQ(DenyId(9).value().denied_id_count(), 2);
+  EXPECT_THAT(DenyId(10, "first"), IsError(absl::StatusCode::kInvalidArgument, "other arguments"));
+}
+
+TEST_F(FleetManagerTest, TheRecoveryWaitsForLostMembersUntilTheyAreRemovedByForce) {
+  fleet_ = nullptr;
+  pb::ClusterRecord cluster = *ReadCatalog(*etcd_).value().cluster;
+  cluster.set_change_count(cluster.change_count() + 1);
+  cluster.add_members("lost");
+  ASSERT_OK(etcd_->Commit(EtcdTransaction().Put(kClusterKey, cluster.SerializeAsString())));
+  StartTerm();
+  v1::RemoveNodeRequest request;
+  request.set_node_id("lost");
+  EXPECT_THAT(fleet_->RemoveNode(request),
+              IsError(absl::StatusCode::kUnavailable, "no answer from node lost"));
+  request.set_force(true);
+  ASSERT_TRUE(WaitUntil([&] { return fleet_->RemoveNode(request).ok(); }));
+  EXPECT_OK(DenyId(7));
 }
 
 TEST_F(FleetManagerTest, ADroppedIndexStaysDroppedAfterARestore) {
   ASSERT_OK(DenyId(7));
-  ASSERT_OK(fleet_->DropIndex("items"));
+  ASSERT_OK(fleet_->DropIndex(CreateDropRequest()));
   EXPECT_THAT(ListObjects("catalog/denylists"), IsEmpty());
   ReplaceCatalog({});
   EXPECT_THAT(fleet_->GetIndex("items"), IsError(absl::StatusCode::kNotFound, "items"));

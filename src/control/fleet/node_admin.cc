@@ -13,51 +13,62 @@
 namespace flashvec {
 namespace {
 
-// Adds `node_id` to the draining nodes or removes it, together with the writes of `transaction`.
-absl::Status WriteDrainingNodes(CatalogEditor& editor, const Catalog& catalog,
-                                std::string_view node_id, bool is_draining,
-                                EtcdTransaction transaction = {}) {
-  pb::ClusterRecord cluster = *catalog.cluster;
-  EraseNode(*cluster.mutable_draining_nodes(), node_id);
-  if (is_draining) cluster.add_draining_nodes(node_id);
-  transaction.IfModRevision(kClusterKey, catalog.cluster.mod_revision)
-      .Put(kClusterKey, cluster.SerializeAsString());
-  const absl::Status status = editor.Commit(transaction).status();
-  return absl::IsAborted(status) ? absl::UnavailableError("another command changed the nodes")
-                                 : status;
-}
-
-}  // namespace
-
-absl::StatusOr<v1::NodeInfo> SetNodeDraining(CatalogEditor& editor,
-                                             const v1::DrainNodeRequest& request) {
-  const std::string& node_id = request.node_id();
-  RETURN_IF_ERROR(ValidateName("node_id", node_id));
-  ASSIGN_OR_RETURN(Catalog catalog, editor.Read());
-  if (catalog.FindNode(node_id) == nullptr) {
-    return absl::NotFoundError(absl::StrFormat("node \"%s\" does not exist", node_id));
-  }
+absl::Status CheckReplicasCanMove(const Catalog& catalog, const std::string& node_id) {
   const auto can_take_replicas = [&](const auto& node) {
     return node.first != node_id && catalog.IsNodeAvailable(node.first) &&
            !catalog.IsNodeDraining(node.first);
   };
-  if (!request.cancel() && std::ranges::none_of(catalog.nodes, can_take_replicas)) {
-    return absl::FailedPreconditionError(
-        absl::StrFormat("no other node is available to take the replicas of \"%s\"", node_id));
-  }
-  const CatalogEntry<pb::NodeRecord> node = catalog.nodes.at(node_id);
-  RETURN_IF_ERROR(WriteDrainingNodes(editor, catalog, node_id, !request.cancel()));
-  ASSIGN_OR_RETURN(catalog, editor.Read());
-  return DescribeNode(*node, catalog);
+  if (std::ranges::any_of(catalog.nodes, can_take_replicas)) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrFormat("no other node is available to take the replicas of \"%s\"", node_id));
 }
 
-absl::Status DeleteNode(CatalogEditor& editor, std::string_view node_id) {
-  RETURN_IF_ERROR(ValidateName("node_id", node_id));
-  ASSIGN_OR_RETURN(const Catalog catalog, editor.Read());
-  if (catalog.IsNodeAvailable(node_id)) {
-    return absl::FailedPreconditionError(absl::StrFormat(
-        "node \"%s\" is running; drain and stop it, or wait until its lease expires", node_id));
+bool HasShutDown(const Catalog& catalog, const std::string& node_id) {
+  const pb::NodeRecord* node = catalog.FindNode(node_id);
+  return node != nullptr && node->is_withdrawn() && !catalog.leased_nodes.contains(node_id);
+}
+
+absl::Status CreateRunningNodeError(const std::string& node_id) {
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "node \"%s\" is running; drain and stop it, or wait until its lease expires", node_id));
+}
+
+// Returns whether a write quorum is running, which can end the lease of `node_id`.
+absl::StatusOr<bool> ProbeOtherMembers(CatalogLeader& leader, const std::string& node_id) {
+  const LeaseTime start_time = GetLeaseTime();
+  const absl::Status status = leader.ProbeMembers().status();
+  if (!absl::IsFailedPrecondition(status)) RETURN_IF_ERROR(status);
+  const bool has_answered = leader.sync().Read([&](const CatalogReplica& replica, LeaseTime) {
+    return replica.GetPeerReport(node_id).echoed_time >= start_time;
+  });
+  if (has_answered) return CreateRunningNodeError(node_id);
+  return status.ok();
+}
+
+absl::Status EraseMember(const std::string& node_id, bool has_quorum, bool is_stopped,
+                         pb::ClusterRecord& cluster) {
+  EraseNode(*cluster.mutable_draining_nodes(), node_id);
+  NodeIdSet members(cluster.members().begin(), cluster.members().end());
+  if (members.erase(node_id) == 0 && !ContainsNode(cluster.previous_members(), node_id)) {
+    return absl::OkStatus();
   }
+  if (has_quorum) {
+    if (IsChangingMembers(cluster)) return absl::UnavailableError("the members are changing");
+    BeginMemberChange(members, cluster);
+  } else if (is_stopped) {
+    EraseStoppedMember(node_id, cluster);
+  } else {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("too few nodes are running to ensure that node \"%s\" no longer answers "
+                        "queries; check that "
+                        "its process has stopped, and pass --force",
+                        node_id));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status EraseReplicas(CatalogEditor& editor, const Catalog& catalog,
+                           const std::string& node_id) {
   const auto erase_replicas = [&](pb::IndexRecord& index) {
     for (auto& [shard_id, placement] : *index.mutable_placements()) {
       EraseNode(*placement.mutable_nodes(), node_id);
@@ -68,8 +79,68 @@ absl::Status DeleteNode(CatalogEditor& editor, std::string_view node_id) {
   for (const auto& [name, index] : catalog.indexes) {
     if (!IsDropped(*index)) RETURN_IF_ERROR(editor.EditIndex(name, erase_replicas).status());
   }
-  return WriteDrainingNodes(editor, catalog, node_id, /*is_draining=*/false,
-                            EtcdTransaction().Delete(GetNodeKey(node_id)));
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<v1::NodeInfo> SetNodeDraining(CatalogLeader& leader,
+                                             const v1::DrainNodeRequest& request) {
+  const std::string& node_id = request.node_id();
+  RETURN_IF_ERROR(ValidateName("node_id", node_id));
+  ASSIGN_OR_RETURN(Catalog catalog, leader.editor().Read());
+  if (catalog.FindNode(node_id) == nullptr) {
+    return absl::NotFoundError(absl::StrFormat("node \"%s\" does not exist", node_id));
+  }
+  const CatalogEntry<pb::NodeRecord> node = catalog.nodes.at(node_id);
+  const RequestKey key(request);
+  ASSIGN_OR_RETURN(const bool is_repeated, key.IsRecorded(catalog.cluster->request_log()));
+  if (!is_repeated) {
+    if (!request.cancel()) RETURN_IF_ERROR(CheckReplicasCanMove(catalog, node_id));
+    RETURN_IF_ERROR(leader.ProbeMembers().status());
+  }
+  RETURN_IF_ERROR(leader.editor().EditCluster([&](pb::ClusterRecord& cluster) {
+    return key.ExecuteOnce(*cluster.mutable_request_log(), [&] {
+      EraseNode(*cluster.mutable_draining_nodes(), node_id);
+      if (!request.cancel()) cluster.add_draining_nodes(node_id);
+      return absl::OkStatus();
+    });
+  }));
+  RETURN_IF_ERROR(leader.AcknowledgeChanges());
+  ASSIGN_OR_RETURN(catalog, leader.editor().Read());
+  return DescribeNode(*node, catalog);
+}
+
+absl::Status DeleteNode(CatalogLeader& leader, const v1::RemoveNodeRequest& request) {
+  const std::string& node_id = request.node_id();
+  RETURN_IF_ERROR(ValidateName("node_id", node_id));
+  CatalogEditor& editor = leader.editor();
+  if (request.force()) {
+    // The recovery may be waiting for this node.
+    ASSIGN_OR_RETURN(const Catalog catalog, editor.ReadUnchecked());
+    if (!catalog.IsNodeAvailable(node_id)) {
+      leader.sync().Update(
+          [&](CatalogReplica& replica, LeaseTime) { replica.MarkNodeLost(node_id); });
+    }
+  }
+  ASSIGN_OR_RETURN(const Catalog catalog, editor.Read());
+  const RequestKey key(request);
+  ASSIGN_OR_RETURN(const bool is_repeated, key.IsRecorded(catalog.cluster->request_log()));
+  const bool is_available = catalog.IsNodeAvailable(node_id);
+  const bool has_rejoined =
+      is_repeated && (is_available || ContainsNode(catalog.cluster->members(), node_id));
+  if (has_rejoined) return absl::OkStatus();
+  if (is_available) return CreateRunningNodeError(node_id);
+  ASSIGN_OR_RETURN(const bool has_quorum, ProbeOtherMembers(leader, node_id));
+  RETURN_IF_ERROR(editor.EditCluster([&](pb::ClusterRecord& cluster) {
+    return key.ExecuteOnce(*cluster.mutable_request_log(), [&] {
+      return EraseMember(node_id, has_quorum, request.force() || HasShutDown(catalog, node_id),
+                         cluster);
+    });
+  }));
+  RETURN_IF_ERROR(EraseReplicas(editor, catalog, node_id));
+  RETURN_IF_ERROR(editor.Commit(EtcdTransaction().Delete(GetNodeKey(node_id))).status());
+  return has_quorum ? leader.AcknowledgeChanges() : leader.StoreClusterRecord();
 }
 
 }  // namespace flashvec

@@ -84,6 +84,15 @@ void Placer::RestoreReplicas(ShardSet shards, bool is_loading) {
   for (pb::ShardPlacement* shard : shards) RestoreShard(shards, *shard, is_loading);
 }
 
+void Placer::ReplaceReplica(ShardSet shards, pb::ShardPlacement& shard,
+                            const std::string& node_id) {
+  if (!ContainsNode(shard.nodes(), node_id)) return;
+  const std::string target_id = ChooseNode(shards, shard, kMaxFillRatio);
+  if (target_id.empty()) return;
+  AddReplica(shard, target_id);
+  RetireReplica(shard, node_id);
+}
+
 void Placer::BalanceReplicas(ShardSet shards) {
   while (MoveBestReplica(shards)) {
   }
@@ -124,7 +133,7 @@ std::string Placer::ChooseNode(ShardSet shards, const pb::ShardPlacement& shard,
   };
   std::string best_id;
   for (const auto& [node_id, node] : nodes_) {
-    if (!CanAccept(shard, node_id, max_fill_ratio)) continue;
+    if (node.is_full || !CanAccept(shard, node_id, max_fill_ratio)) continue;
     if (best_id.empty() || get_cost(node_id) < get_cost(best_id)) best_id = node_id;
   }
   return best_id;

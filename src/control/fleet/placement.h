@@ -20,6 +20,8 @@ struct PlacementNode {
   bool is_available = false;
   // Draining, or down for longer than the replacement delay.
   bool is_leaving = false;
+  // Has lately had less space than `capacity_bytes` implies, so no replica moves to it.
+  bool is_full = false;
   uint64_t capacity_bytes = 0;
   // Of the replicas of all indexes.
   uint64_t assigned_bytes = 0;
@@ -50,6 +52,9 @@ class Placer {
   // count. With `is_loading`, a shard whose nodes are all unavailable also gets a replica
   // elsewhere.
   void RestoreReplicas(ShardSet shards, bool is_loading);
+
+  // Moves the replica of `shard` on `node_id`, if there is one and another node can take it.
+  void ReplaceReplica(ShardSet shards, pb::ShardPlacement& shard, const std::string& node_id);
 
   // Moves at most one replica of each shard, if that evens out the version's load or, at no cost
   // to that, the bytes of all indexes.

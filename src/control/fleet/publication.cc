@@ -11,6 +11,8 @@
 #include <absl/strings/str_format.h>
 
 #include "catalog/records.h"
+#include "catalog/replication/membership.h"
+#include "control/fleet/request_log.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 
@@ -54,6 +56,7 @@ bool DisplacesRollbackVersion(const pb::IndexRecord& index, uint64_t version) {
 }
 
 void RecordRefusal(pb::IndexRecord& index, uint64_t version, const absl::Status& reason) {
+  index.mutable_versions()->at(version).clear_waiting_requests();
   *index.mutable_versions()->at(version).mutable_refusal() = ToErrorRecord(AddContext(
       reason, absl::StrFormat("version %d of \"%s\" was not published", version, index.name())));
 }
@@ -66,7 +69,9 @@ void CancelPendingVersion(pb::IndexRecord& index, pb::TagRecord& tag, std::strin
 
 void StartPublication(pb::IndexRecord& index, uint64_t version) {
   pb::TagRecord& tag = GetMutableTag(index, version);
-  CancelPendingVersion(index, tag, absl::StrFormat("version %d superseded it", version));
+  if (tag.pending_version() != version) {
+    CancelPendingVersion(index, tag, absl::StrFormat("version %d superseded it", version));
+  }
   if (tag.current_version() != version) tag.set_pending_version(version);
   pb::VersionRecord& record = index.mutable_versions()->at(version);
   tag.clear_is_pending_canary();
@@ -77,6 +82,22 @@ void StartPublication(pb::IndexRecord& index, uint64_t version) {
   }
   record.set_was_publication_requested(true);
   record.clear_refusal();
+}
+
+void AddWaitingRequest(pb::IndexRecord& index, uint64_t version, uint64_t id_hash) {
+  index.mutable_versions()->at(version).add_waiting_requests(id_hash);
+  auto& id_hashes = *index.mutable_request_log()->mutable_incomplete_publications();
+  if (id_hashes.size() >= kRequestLogCapacity) id_hashes.erase(id_hashes.begin());
+  id_hashes.Add(id_hash);
+}
+
+void CompleteWaitingRequests(pb::IndexRecord& index, uint64_t version) {
+  pb::VersionRecord& record = index.mutable_versions()->at(version);
+  for (const uint64_t id_hash : record.waiting_requests()) {
+    auto& id_hashes = *index.mutable_request_log()->mutable_incomplete_publications();
+    id_hashes.erase(std::remove(id_hashes.begin(), id_hashes.end(), id_hash), id_hashes.end());
+  }
+  record.clear_waiting_requests();
 }
 
 void EraseTagIfUnused(pb::IndexRecord& index, uint64_t version) {
@@ -209,7 +230,28 @@ absl::StatusOr<bool> CheckShardLoaded(uint64_t manifest_id, uint64_t shard_id,
     failure.Update(node_failure);
   }
   if (may_become_ready || failure.ok()) return false;
-  return absl::FailedPreconditionError(absl::StrCat("no replica can load it: ", failure.message()));
+  failure = AddContext(failure, "no replica can load it");
+  return absl::IsResourceExhausted(failure) ? failure
+                                            : absl::FailedPreconditionError(failure.message());
+}
+
+// The nodes that are assigned the shards of `version` that no replica can serve. Returns nullopt
+// if there is no such shard.
+std::optional<NodeIdSet> FindUnavailableReplicas(const pb::IndexRecord& index, uint64_t version,
+                                                 const Catalog& catalog) {
+  std::optional<NodeIdSet> node_ids;
+  const pb::VersionRecord& record = index.versions().at(version);
+  for (const pb::ShardRecord& shard : record.shards()) {
+    if (shard.list_bytes() == 0) continue;
+    const pb::ShardPlacement& placement = index.placements().at(shard.id());
+    if (CheckShardLoaded(record.summary().manifest_checksum(), shard.id(), placement, catalog)
+            .value_or(false)) {
+      continue;
+    }
+    if (!node_ids) node_ids.emplace();
+    node_ids->insert(placement.nodes().begin(), placement.nodes().end());
+  }
+  return node_ids;
 }
 
 }  // namespace
@@ -299,13 +341,15 @@ absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest
     RETURN_IF_ERROR(CheckReplacement(index, version, {request.allow_shrink(), space}));
     StartPublication(index, version);
   }
-  if (request.discard_rollback_version() && IsPending(index, version)) {
-    GetMutableTag(index, version).clear_previous_version();
-  }
+  if (!IsPending(index, version)) return absl::OkStatus();
+  if (request.discard_rollback_version()) GetMutableTag(index, version).clear_previous_version();
+  if (!request.request_id().empty())
+    AddWaitingRequest(index, version, HashBytes(request.request_id()));
   return absl::OkStatus();
 }
 
 void CompletePublication(pb::IndexRecord& index, uint64_t version) {
+  CompleteWaitingRequests(index, version);
   pb::TagRecord& tag = GetMutableTag(index, version);
   tag.clear_pending_version();
   index.set_epoch(index.epoch() + 1);
@@ -341,6 +385,26 @@ absl::Status GetPublicationResult(const pb::IndexRecord& index, uint64_t version
   return FromErrorRecord(index.versions().at(version).refusal());
 }
 
+std::optional<absl::Status> FindRequestResult(const pb::IndexRecord& index,
+                                              const v1::PublishRequest& request) {
+  const uint64_t version = request.version();
+  absl::Status result = GetPublicationResult(index, version);
+  if (request.request_id().empty()) {
+    return IsPending(index, version) ? std::nullopt : std::optional(result);
+  }
+  const uint64_t id_hash = HashBytes(request.request_id());
+  if (std::ranges::count(index.request_log().incomplete_publications(), id_hash) == 0) {
+    return absl::OkStatus();
+  }
+  if (!result.ok()) return result;
+  if (std::ranges::count(index.versions().at(version).waiting_requests(), id_hash) != 0) {
+    return std::nullopt;
+  }
+  return absl::FailedPreconditionError(
+      absl::StrFormat("the publication of version %d of \"%s\" with this request_id was refused",
+                      version, index.name()));
+}
+
 LoadingProgress GetLoadingProgress(const pb::IndexRecord& index, uint64_t version,
                                    const Catalog& catalog) {
   LoadingProgress progress{.has_every_shard = true, .has_every_node = true};
@@ -348,11 +412,11 @@ LoadingProgress GetLoadingProgress(const pb::IndexRecord& index, uint64_t versio
     if (!catalog.IsNodeAvailable(node_id)) continue;
     const std::vector<uint64_t> item_ids = ListRequiredItems(index, version, node_id);
     const absl::Status failure = FindPersistentFailure(*node, item_ids);
-    // A lack of space does not go away by itself, so the replica count would stay reduced.
-    if (absl::IsResourceExhausted(failure)) return {.failure = failure};
     const auto is_loaded = [&](uint64_t item_id) { return HasLoadedItem(*node, item_id); };
     progress.has_every_node &= !failure.ok() || std::ranges::all_of(item_ids, is_loaded);
   }
+  const pb::TagRecord& tag = GetTag(index, version);
+  progress.has_every_node |= version == tag.previous_version() || version == tag.canary_version();
   const pb::VersionRecord& record = index.versions().at(version);
   for (const pb::ShardRecord& shard : record.shards()) {
     if (shard.list_bytes() == 0) continue;
@@ -365,7 +429,8 @@ LoadingProgress GetLoadingProgress(const pb::IndexRecord& index, uint64_t versio
   return progress;
 }
 
-absl::Status RollBackVersion(pb::IndexRecord& index, std::string_view model_tag) {
+absl::Status RollBackVersion(pb::IndexRecord& index, std::string_view model_tag,
+                             const Catalog& catalog) {
   auto& tags = *index.mutable_tags();
   const auto entry = model_tag.empty() && tags.size() == 1 ? tags.begin() : tags.find(model_tag);
   if (entry == tags.end()) return CreateUnknownTagError(index, model_tag);
@@ -375,12 +440,20 @@ absl::Status RollBackVersion(pb::IndexRecord& index, std::string_view model_tag)
         "index \"%s\" has no previous version to roll back to%s", index.name(),
         tags.size() > 1 ? "; `flashvec unpublish --model-tag` withdraws a new tag" : ""));
   }
-  // A repeated request must not bring back the version that the first one withdrew.
+  // A second rollback must not bring back the version that the first one withdrew.
   if (tag.is_rolled_back()) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "index \"%s\" is already rolled back from version %d to version %d; use `flashvec "
         "publish` to serve another version",
         index.name(), tag.previous_version(), tag.current_version()));
+  }
+  const auto unavailable_nodes = FindUnavailableReplicas(index, tag.previous_version(), catalog);
+  if (unavailable_nodes && !FindUnavailableReplicas(index, tag.current_version(), catalog)) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("version %d of index \"%s\" has a shard with no ready replica, on %s; "
+                        "nothing was changed. `flashvec publish %s %d` loads it elsewhere first",
+                        tag.previous_version(), index.name(), FormatNodeIds(*unavailable_nodes),
+                        index.name(), tag.previous_version()));
   }
   CancelPendingVersion(index, tag, "a rollback cancelled it");
   const uint64_t withdrawn_version = tag.current_version();

@@ -64,12 +64,18 @@ bool IsPending(const pb::IndexRecord& index, uint64_t version);
 // For a version that is no longer pending: OK if its publication completed, else the refusal.
 absl::Status GetPublicationResult(const pb::IndexRecord& index, uint64_t version);
 
+// For a request that has been applied to `index`: nullopt while its publication is in progress, and
+// then its result, whatever later requests have done with the version.
+std::optional<absl::Status> FindRequestResult(const pb::IndexRecord& index,
+                                              const v1::PublishRequest& request);
+
 struct LoadingProgress {
   // Not OK if waiting will not help.
   absl::Status failure;
   // Every shard has a ready replica on a node that has also loaded the manifest.
   bool has_every_shard = false;
-  // Every available node has loaded its part or has failed persistently.
+  // Every available node has loaded its part or has failed persistently, or an earlier
+  // publication has already waited for that.
   bool has_every_node = false;
 };
 
@@ -77,8 +83,10 @@ struct LoadingProgress {
 LoadingProgress GetLoadingProgress(const pb::IndexRecord& index, uint64_t version,
                                    const Catalog& catalog);
 
-// See AdminService. An empty `model_tag` selects the only tag in RollBackVersion.
-absl::Status RollBackVersion(pb::IndexRecord& index, std::string_view model_tag);
+// See AdminService. An empty `model_tag` selects the only tag in RollBackVersion, which does not
+// replace a version whose shards are all available in `catalog` by one whose shards are not.
+absl::Status RollBackVersion(pb::IndexRecord& index, std::string_view model_tag,
+                             const Catalog& catalog);
 void ReleaseHold(pb::IndexRecord& index, const v1::ReleaseRequest& request);
 absl::Status UnpublishTag(pb::IndexRecord& index, std::string_view model_tag);
 // Unpublishes the tag if it is served, and forgets its versions.

@@ -1,5 +1,6 @@
 #include "control/fleet/reconcile_loop.h"
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -29,14 +30,11 @@ void LogChanges(const pb::IndexRecord& old_index, const pb::IndexRecord& index) 
 
 }  // namespace
 
-ReconcileLoop::ReconcileLoop(const FleetOptions& options, EtcdClient& etcd, CatalogEditor& editor,
-                             CatalogBackup& backup)
+ReconcileLoop::ReconcileLoop(const FleetOptions& options, EtcdClient& etcd, CatalogLeader& leader)
     : etcd_(etcd),
-      editor_(editor),
+      leader_(leader),
       reconciler_(options),
-      thread_([this, &backup](const std::stop_token& stop_token) {
-        // A change to the record of an old etcd snapshot could make it look as new as its backup.
-        backup.WaitForFirstAttempt();
+      thread_([this](const std::stop_token& stop_token) {
         while (SleepUnlessStopped(kMinInterval, stop_token)) {
           const absl::Status status = ReconcileNextChange(stop_token);
           if (!status.ok() && SleepUnlessStopped(kMaxInterval, stop_token)) {
@@ -50,13 +48,29 @@ absl::Status ReconcileLoop::ReconcileNextChange(const std::stop_token& stop_toke
     return copy.revision != reconciled_revision_;
   };
   editor_.WaitUntil(has_changed, next_sample_time_, stop_token).IgnoreError();
-  ASSIGN_OR_RETURN(const Catalog catalog,
-                   editor_.WaitUntil(&Catalog::IsInitialized, TimePoint::max(), stop_token));
+  ASSIGN_OR_RETURN(const Catalog catalog, editor_.WaitUntil([](const Catalog&) { return true; },
+                                                            TimePoint::max(), stop_token));
   reconciled_revision_ = catalog.revision;
 
   const TimePoint now = Clock::now();
   if (now >= next_sample_time_) RETURN_IF_ERROR(SampleLoad(now));
-  for (pb::IndexRecord& index : reconciler_.ReconcileIndexes(catalog, now)) {
+  return ReconcileCatalog(catalog, now);
+}
+
+absl::Status ReconcileLoop::ReconcileCatalog(Catalog catalog, TimePoint now) {
+  std::vector<pb::IndexRecord> indexes = reconciler_.ReconcileIndexes(catalog, now);
+  const auto is_switched = [&](const pb::IndexRecord& index) {
+    return index.epoch() != catalog.FindIndex(index.name())->epoch();
+  };
+  // An etcd lease outlasts its node by seconds, so a switch is decided again after a probe.
+  if (std::ranges::any_of(indexes, is_switched)) {
+    const absl::StatusOr<Catalog> probed = leader_.ProbeMembers();
+    if (!absl::IsFailedPrecondition(probed.status())) {
+      ASSIGN_OR_RETURN(catalog, probed);
+    }
+    indexes = reconciler_.ReconcileIndexes(catalog, now, probed.status());
+  }
+  for (pb::IndexRecord& index : indexes) {
     const CatalogEntry<pb::IndexRecord>& entry = catalog.indexes.at(index.name());
     const auto written = editor_.WriteIndex(entry, std::move(index));
     // The watcher will deliver the conflicting change. The remaining records may count on space

@@ -10,6 +10,19 @@
 namespace flashvec {
 namespace {
 
+// Balancing would otherwise return a replica to a node as soon as it has left for lack of space.
+constexpr std::chrono::minutes kFullNodeBackoff(30);
+
+std::set<uint64_t> ListShardsWithoutSpace(const pb::NodeRecord& node) {
+  std::set<uint64_t> shard_ids;
+  for (const pb::LoadFailure& failure : node.failures()) {
+    if (failure.is_persistent() && absl::IsResourceExhausted(FromErrorRecord(failure.error()))) {
+      shard_ids.insert(failure.item_id());
+    }
+  }
+  return shard_ids;
+}
+
 std::vector<uint64_t> ListShardIds(const pb::IndexRecord& index, uint64_t version) {
   std::vector<uint64_t> shard_ids;
   for (const pb::ShardRecord& shard : index.versions().at(version).shards()) {
@@ -68,7 +81,8 @@ Reconciler::Reconciler(const FleetOptions& options)
                      .min_lists_per_second = options.min_balanced_lists_per_second,
                      .replica_count = options.replica_count}) {}
 
-std::vector<pb::IndexRecord> Reconciler::ReconcileIndexes(const Catalog& catalog, TimePoint now) {
+std::vector<pb::IndexRecord> Reconciler::ReconcileIndexes(const Catalog& catalog, TimePoint now,
+                                                          const absl::Status& quorum_status) {
   std::vector<pb::IndexRecord> indexes;
   PlacementNodes nodes = CollectNodes(catalog, now);
   for (const auto& [name, entry] : catalog.indexes) {
@@ -86,7 +100,7 @@ std::vector<pb::IndexRecord> Reconciler::ReconcileIndexes(const Catalog& catalog
       const std::pair key(index.name(), version);
       PublicationTimer& timer = publication_timers_[key];
       timer = old_timers.contains(key) ? old_timers.at(key) : PublicationTimer{.start_time = now};
-      AdvancePublication(index, version, catalog, placer, timer, now);
+      AdvancePublication(index, version, catalog, quorum_status, placer, timer, now);
     }
     DeleteUnusedPlacements(index);
     ExpireVersions(index, options_.stored_version_count);
@@ -114,6 +128,8 @@ PlacementNodes Reconciler::CollectNodes(const Catalog& catalog, TimePoint now) {
     node.is_leaving = catalog.IsNodeDraining(node_id);
     if (node.is_available) {
       node.capacity_bytes = catalog.FindNode(node_id)->drive_capacity_bytes();
+      if (!ListShardsWithoutSpace(*catalog.FindNode(node_id)).empty()) full_times_[node_id] = now;
+      node.is_full = full_times_.contains(node_id) && now - full_times_[node_id] < kFullNodeBackoff;
     } else {
       const TimePoint down_time = down_times_.try_emplace(node_id, now).first->second;
       node.is_leaving |= now - down_time >= options_.node_replacement_delay;
@@ -123,8 +139,8 @@ PlacementNodes Reconciler::CollectNodes(const Catalog& catalog, TimePoint now) {
 }
 
 void Reconciler::AdvancePublication(pb::IndexRecord& index, uint64_t version,
-                                    const Catalog& catalog, Placer& placer, PublicationTimer& timer,
-                                    TimePoint now) const {
+                                    const Catalog& catalog, const absl::Status& quorum_status,
+                                    Placer& placer, PublicationTimer& timer, TimePoint now) const {
   if (FindPlacements(index, version).empty()) {
     const absl::Status status = PlaceVersion(index, version, placer);
     if (absl::IsResourceExhausted(status)) {
@@ -140,7 +156,11 @@ void Reconciler::AdvancePublication(pb::IndexRecord& index, uint64_t version,
   } else if (progress.has_every_shard) {
     timer.deadline = std::min(timer.deadline,
                               now + std::max(options_.straggler_timeout, now - timer.start_time));
-    if (progress.has_every_node || now >= timer.deadline) CompletePublication(index, version);
+    if (!quorum_status.ok()) {
+      if (now >= timer.deadline) RefusePublication(index, version, quorum_status);
+    } else if (progress.has_every_node || now >= timer.deadline) {
+      CompletePublication(index, version);
+    }
   }
 }
 
@@ -159,6 +179,12 @@ void Reconciler::MaintainReplicas(pb::IndexRecord& index, uint64_t version, cons
                           (current_version == 0 ||
                            ListShardIds(index, current_version) != ListShardIds(index, version));
   placer.RestoreReplicas(shards, is_loading);
+  for (const auto& [node_id, node] : catalog.nodes) {
+    for (const uint64_t shard_id : ListShardsWithoutSpace(*node)) {
+      if (std::ranges::count(ListShardIds(index, version), shard_id) == 0) continue;
+      placer.ReplaceReplica(shards, index.mutable_placements()->at(shard_id), node_id);
+    }
+  }
 
   bool is_settled = true;
   for (const uint64_t shard_id : ListShardIds(index, version)) {

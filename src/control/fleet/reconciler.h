@@ -26,8 +26,10 @@ class Reconciler {
     load_tracker_.AddSample(reports, now);
   }
 
-  // Returns the next record of every index of `catalog`, changed or not.
-  std::vector<pb::IndexRecord> ReconcileIndexes(const Catalog& catalog, TimePoint now);
+  // Returns the next record of every index of `catalog`, changed or not. Unless `quorum_status` is
+  // OK, no pointer is switched, and a publication is refused with it after the straggler timeout.
+  std::vector<pb::IndexRecord> ReconcileIndexes(
+      const Catalog& catalog, TimePoint now, const absl::Status& quorum_status = absl::OkStatus());
 
  private:
   struct PublicationTimer {
@@ -39,7 +41,8 @@ class Reconciler {
 
   PlacementNodes CollectNodes(const Catalog& catalog, TimePoint now);
   void AdvancePublication(pb::IndexRecord& index, uint64_t version, const Catalog& catalog,
-                          Placer& placer, PublicationTimer& timer, TimePoint now) const;
+                          const absl::Status& quorum_status, Placer& placer,
+                          PublicationTimer& timer, TimePoint now) const;
   void MaintainReplicas(pb::IndexRecord& index, uint64_t version, const Catalog& catalog,
                         const PlacementNodes& nodes, Placer& placer) const;
 
@@ -47,6 +50,8 @@ class Reconciler {
   ShardLoadTracker load_tracker_;
   // By node id, for the nodes that are not available.
   std::map<std::string, TimePoint> down_times_;
+  // By node id: when the node last reported that a shard does not fit on its drives.
+  std::map<std::string, TimePoint> full_times_;
   PublicationTimers publication_timers_;
 };
 

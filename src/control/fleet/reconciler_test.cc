@@ -34,7 +34,6 @@ class ReconcilerTest : public ::testing::Test {
  protected:
   ReconcilerTest() {
     index_.set_name("items");
-    catalog_.cluster.mod_revision = 1;
     for (const char* node_id : {"a", "b", "c", "d"}) AddNode(node_id);
   }
 
@@ -77,7 +76,7 @@ class ReconcilerTest : public ::testing::Test {
       catalog_.nodes[node_id].record = std::make_shared<pb::NodeRecord>(node);
     }
     catalog_.indexes["items"].record = std::make_shared<pb::IndexRecord>(index_);
-    index_ = reconciler_.ReconcileIndexes(catalog_, now_).front();
+    index_ = reconciler_.ReconcileIndexes(catalog_, now_, quorum_status_).front();
     for (auto& [node_id, node] : nodes_) {
       if (stalled_nodes_.contains(node_id)) continue;
       std::set<uint64_t> item_ids;
@@ -149,6 +148,7 @@ class ReconcilerTest : public ::testing::Test {
   const FleetOptions options_;
   Reconciler reconciler_{options_};
   Catalog catalog_;
+  absl::Status quorum_status_;
   pb::IndexRecord index_;
   std::map<std::string, pb::NodeRecord> nodes_;
   std::set<std::string> stalled_nodes_;
@@ -198,12 +198,73 @@ TEST_F(ReconcilerTest, RefusesAVersionThatNoReplicaCanLoad) {
   EXPECT_THAT(index_.placements(), SizeIs(4));
 }
 
-TEST_F(ReconcilerTest, RefusesWhenANodeReportsAFullDrive) {
+TEST_F(ReconcilerTest, MovesTheReplicasOfANodeWithFullDrivesAndDoesNotMoveThemBack) {
   const uint64_t version = RegisterVersion();
-  FailItem("a", 100, absl::ResourceExhaustedError("no space left"));
+  nodes_["a"].add_loaded_items(version);
+  for (uint64_t shard_id = 100; shard_id < 104; ++shard_id) {
+    FailItem("a", shard_id, absl::ResourceExhaustedError("no space left"));
+  }
+  ASSERT_OK(PublishAutomatically(version));
+  nodes_["a"].clear_failures();
+  RunRounds();
+  EXPECT_EQ(CountReplicas("a"), 0);
+  EXPECT_EQ(CountReplicas("b") + CountReplicas("c") + CountReplicas("d"), 8);
+}
+
+TEST_F(ReconcilerTest, EachRequestKeepsTheResultOfItsOwnPublication) {
+  PublishVersions(2);
+  v1::PublishRequest cancelled;
+  cancelled.set_version(RegisterVersion());
+  cancelled.set_request_id("cancelled");
+  v1::PublishRequest completed = cancelled;
+  completed.set_request_id("completed");
+  ASSERT_OK(RequestPublication(index_, cancelled));
+  EXPECT_EQ(FindRequestResult(index_, cancelled), std::nullopt);
+  ASSERT_OK(RollBackVersion(index_, "", catalog_));
+  ASSERT_OK(PublishManually(3, completed));
+  EXPECT_THAT(FindRequestResult(index_, cancelled).value(),
+              IsError(kFailedPrecondition, "refused"));
+  ClearIndex(index_);
+  EXPECT_EQ(FindRequestResult(index_, completed), absl::OkStatus());
+}
+
+TEST_F(ReconcilerTest, ASwitchToALoadedVersionWaitsForNoStraggler) {
+  PublishVersions(2);
+  stalled_nodes_ = {"c"};
+  nodes_["c"].clear_loaded_items();
+  ASSERT_OK(PublishManually(1));
+  EXPECT_EQ(GetCurrentVersion(), 1);
+}
+
+TEST_F(ReconcilerTest, RefusesWhenAllDrivesAreFull) {
+  const uint64_t version = RegisterVersion();
+  for (const auto& [node_id, node] : nodes_) {
+    FailItem(node_id, 100, absl::ResourceExhaustedError("no space left"));
+  }
   EXPECT_THAT(PublishAutomatically(version),
               IsError(absl::StatusCode::kResourceExhausted, "node a"));
   EXPECT_THAT(index_.tags(), IsEmpty());
+}
+
+TEST_F(ReconcilerTest, WithoutAWriteQuorumASwitchWaitsAndIsThenRefused) {
+  PublishVersions(1);
+  quorum_status_ = absl::FailedPreconditionError("nodes a, c did not answer");
+  const uint64_t version = RegisterVersion();
+  EXPECT_THAT(PublishAutomatically(version),
+              IsError(absl::StatusCode::kDeadlineExceeded, "pending"));
+  RunRound(options_.straggler_timeout);
+  EXPECT_THAT(GetPublicationResult(index_, version), IsError(kFailedPrecondition, "nodes a, c"));
+  EXPECT_EQ(GetCurrentVersion(), 1);
+}
+
+TEST_F(ReconcilerTest, RollbackToAnUnavailableShardIsRefusedWhileTheServedVersionIsComplete) {
+  PublishVersions(2);
+  for (auto& [node_id, node] : nodes_) node.add_degraded_shards(100);
+  RunRound();
+  EXPECT_THAT(RollBackVersion(index_, "", catalog_), IsError(kFailedPrecondition, "nodes a, b"));
+  for (auto& [node_id, node] : nodes_) node.add_degraded_shards(200);
+  RunRound();
+  EXPECT_OK(RollBackVersion(index_, "", catalog_));
 }
 
 TEST_F(ReconcilerTest, RefusesAThirdVersionThatFitsOnlyWithoutTheRollbackVersion) {
@@ -227,10 +288,11 @@ TEST_F(ReconcilerTest, RefusesWithoutNodes) {
 
 TEST_F(ReconcilerTest, RollbackHoldsAutomaticPublicationAndCannotBeUndoneByARepeat) {
   PublishVersions(2);
-  ASSERT_OK(RollBackVersion(index_, ""));
+  ASSERT_OK(RollBackVersion(index_, "", catalog_));
   EXPECT_EQ(GetCurrentVersion(), 1);
   EXPECT_EQ(index_.epoch(), 3);
-  EXPECT_THAT(RollBackVersion(index_, ""), IsError(kFailedPrecondition, "already rolled back"));
+  EXPECT_THAT(RollBackVersion(index_, "", catalog_),
+              IsError(kFailedPrecondition, "already rolled back"));
   EXPECT_OK(PublishAutomatically(2));
   EXPECT_THAT(PublishAutomatically(RegisterVersion()), IsError(kFailedPrecondition, "holds"));
   EXPECT_EQ(GetCurrentVersion(), 1);
@@ -243,7 +305,7 @@ TEST_F(ReconcilerTest, RollbackHoldsAutomaticPublicationAndCannotBeUndoneByARepe
 TEST_F(ReconcilerTest, RollbackCancelsAPendingVersion) {
   PublishVersions(2);
   ASSERT_OK(RequestAutomaticPublication(index_, RegisterVersion()));
-  ASSERT_OK(RollBackVersion(index_, ""));
+  ASSERT_OK(RollBackVersion(index_, "", catalog_));
   RunRounds();
   EXPECT_EQ(GetCurrentVersion(), 1);
   EXPECT_THAT(GetPublicationResult(index_, 3), IsError(kFailedPrecondition, "rollback"));
@@ -283,8 +345,8 @@ TEST_F(ReconcilerTest, KeepsOnePointerPerModelTag) {
   for (const char* model_tag : {"old", "new", "new"}) {
     ASSERT_OK(PublishAutomatically(RegisterVersion({.model_tag = model_tag})));
   }
-  EXPECT_THAT(RollBackVersion(index_, ""), IsError(kFailedPrecondition, "model_tag"));
-  ASSERT_OK(RollBackVersion(index_, "new"));
+  EXPECT_THAT(RollBackVersion(index_, "", catalog_), IsError(kFailedPrecondition, "model_tag"));
+  ASSERT_OK(RollBackVersion(index_, "new", catalog_));
   EXPECT_EQ(GetCurrentVersion("old"), 1);
   EXPECT_EQ(GetCurrentVersion("new"), 2);
   ASSERT_OK(UnpublishTag(index_, "old"));
@@ -436,7 +498,7 @@ TEST_F(ReconcilerTest, ARebuildAfterDriftKeepsTheRollbackVersion) {
   PublishVersions(2);
   ASSERT_OK(PublishAutomatically(RegisterVersion({.rebuilt_version = 2})));
   EXPECT_EQ(GetCurrentVersion(), 3);
-  ASSERT_OK(RollBackVersion(index_, ""));
+  ASSERT_OK(RollBackVersion(index_, "", catalog_));
   EXPECT_EQ(GetCurrentVersion(), 1);
 }
 
@@ -474,7 +536,7 @@ TEST_F(ReconcilerTest, AFullRecordRefusesNewVersionsButNotARollback) {
   const auto is_full = IsError(absl::StatusCode::kResourceExhausted, "--delete-versions");
   EXPECT_THAT(AddVersion(index_, large_version + 1, {}), is_full);
   EXPECT_THAT(PublishManually(1), is_full);
-  EXPECT_OK(RollBackVersion(index_, ""));
+  EXPECT_OK(RollBackVersion(index_, "", catalog_));
   EXPECT_OK(PublishManually(3));
 
   ASSERT_OK(DeleteTag(index_, "large"));

@@ -50,7 +50,6 @@ pb::ShardRequest& ReplicaCall::Prepare(ShardScope scope, pb::NodeMethod method) 
   request_.set_index(scope_.pinned.index->name);
   request_.set_version(scope_.data().version());
   request_.set_list_set_id(scope_.data().list_set_id());
-  request_.set_epoch(scope_.pinned.index->epoch);
   request_.set_shard(scope_.shard);
   request_.set_is_background(scope_.is_background);
   return request_;
@@ -180,10 +179,7 @@ void ReplicaCall::StartNextAttempt() {
 void ReplicaCall::HandleResponse(size_t attempt_index,
                                  absl::StatusOr<pb::ShardResponse*> response) {
   attempts_[attempt_index].is_running = false;
-  if (response.ok()) {
-    context_.peer_epochs.RecordPeerEpoch(*scope_.pinned.index, (*response)->epoch());
-    return Finish(std::move(response));
-  }
+  if (response.ok()) return Finish(std::move(response));
   if (IsTimeoutOrOverload(response.status())) {
     error_ = response.status();
   } else if (!IsTimeoutOrOverload(error_)) {

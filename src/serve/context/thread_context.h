@@ -17,7 +17,6 @@
 #include "serve/context/ticker.h"
 #include "serve/peers/hedge_budget.h"
 #include "serve/peers/peer.h"
-#include "serve/peers/peer_epochs.h"
 #include "serve/state/local_shard.h"
 #include "serve/state/serving_view.h"
 #include "serve/state/version_data.h"
@@ -49,7 +48,6 @@ struct ThreadContext {
   Backlog backlog;
   StallDetector stall_detector;
   HedgeBudget hedge_budget;
-  PeerEpochs peer_epochs;
   ThreadCounters counters;
   Random random{0};
   bool is_copying_region = false;

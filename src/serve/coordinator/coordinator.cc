@@ -137,13 +137,13 @@ void Coordinator::ReleaseQuery(Query& query) {
   idle_queries_.push_back(std::move(queries_.extract(query.id).mapped()));
 }
 
-absl::StatusOr<PinnedVersion> Coordinator::PinVersion(const v1::SearchRequest& request,
-                                                      TimePoint now) const {
+absl::StatusOr<PinnedVersion> Coordinator::PinVersion(const v1::SearchRequest& request) const {
+  RETURN_IF_ERROR(context_.view->CheckLease());
   ASSIGN_OR_RETURN(const IndexView* index, context_.view->FindIndex(request.index()));
-  if (index->epoch < request.min_epoch() || context_.peer_epochs.IsStale(*index, now)) {
-    return absl::UnavailableError(absl::StrFormat(
-        "the node is at epoch %d of index \"%s\", behind the client or another node", index->epoch,
-        request.index()));
+  if (index->epoch < request.min_epoch()) {
+    return absl::UnavailableError(
+        absl::StrFormat("the node is at epoch %d of index \"%s\", behind the client", index->epoch,
+                        request.index()));
   }
   ASSIGN_OR_RETURN(const LoadedVersion* version,
                    index->SelectVersion(request.model_tag(), request.version()));
@@ -163,7 +163,7 @@ absl::Status Coordinator::Admit(const Query& query, TimePoint now) {
 }
 
 void Coordinator::AcceptQuery(Query& query, TimePoint now) {
-  absl::StatusOr<PinnedVersion> pinned = PinVersion(query.request, now);
+  absl::StatusOr<PinnedVersion> pinned = PinVersion(query.request);
   // A node is usually only milliseconds behind. The wait leaves the client time for another node.
   if (absl::IsUnavailable(pinned.status()) && queries_.size() <= ConcurrencyLimit::kMaxLimit &&
       now - query.arrival_time < query.GetTimeout() / 4) {

@@ -41,7 +41,7 @@ class Coordinator final : private TickListener {
 
   std::unique_ptr<Query> AcquireQuery();
   void ReleaseQuery(Query& query);
-  absl::StatusOr<PinnedVersion> PinVersion(const v1::SearchRequest& request, TimePoint now) const;
+  absl::StatusOr<PinnedVersion> PinVersion(const v1::SearchRequest& request) const;
   absl::Status Admit(const Query& query, TimePoint now);
   void AcceptQuery(Query& query, TimePoint now);
   void StartQuery(Query& query, TimePoint now);

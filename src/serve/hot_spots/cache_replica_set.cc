@@ -81,7 +81,6 @@ void CacheReplicaSet::StartCopy(const PinnedVersion& pinned, const RegionQuery& 
   request.set_index(pinned.index->name);
   request.set_version(pinned.data().version());
   request.set_list_set_id(pinned.data().list_set_id());
-  request.set_epoch(pinned.index->epoch);
   request.set_shard(home_);
   request.set_timeout_us(kCopyTimeout / std::chrono::microseconds(1));
   request.mutable_query()->Assign(query.vector.begin(), query.vector.end());

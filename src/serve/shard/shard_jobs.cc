@@ -26,7 +26,6 @@ class JobBase : public ShardJob, protected JobEnvironment {
  protected:
   pb::ShardResponse& BeginResponse() {
     buffers.response.Clear();
-    buffers.response.set_epoch(scope.pinned.index->epoch);
     return buffers.response;
   }
 

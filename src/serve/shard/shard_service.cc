@@ -58,7 +58,6 @@ absl::StatusOr<ShardScope> ShardService::Validate(const Request& request) {
         absl::StrFormat("overloaded: %d shard requests are running", kMaxRequestCount));
   }
   ASSIGN_OR_RETURN(const IndexView* index, context_.view->FindIndex(message.index()));
-  context_.peer_epochs.RecordPeerEpoch(*index, message.epoch());
   const bool is_search_step = request.method == pb::NODE_METHOD_SCORE_GROUPS ||
                               request.method == pb::NODE_METHOD_SCAN_LISTS;
   const LoadedVersion* version = index->FindVersion(message.version());

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <mutex>
 #include <system_error>
 #include <thread>
@@ -10,10 +11,12 @@
 
 #include <absl/strings/str_format.h>
 #include <absl/synchronization/notification.h>
+#include <spdlog/spdlog.h>
 
 #include "catalog/catalog.h"
 #include "serve/state/drive_monitor.h"
 #include "serve/state/idle_priority.h"
+#include "serve/state/node_catalog.h"
 #include "serve/state/node_registration.h"
 #include "serve/state/view_builder.h"
 #include "util/name.h"
@@ -26,6 +29,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kDriveSampleInterval(250);
 constexpr std::chrono::milliseconds kViewReleaseInterval(100);
+constexpr std::chrono::milliseconds kLeasePollInterval(50);
 constexpr absl::Duration kWithdrawalTimeout = absl::Seconds(2);
 // Other nodes learn of a withdrawal at about the same time as this one; this covers the spread.
 constexpr std::chrono::milliseconds kWithdrawalMargin(200);
@@ -41,12 +45,6 @@ pb::NodeRecord CreateIdentity(const NodeStateOptions& options) {
   return record;
 }
 
-absl::StatusOr<std::shared_ptr<const Denylist>> LoadDenylist(ObjectStore& store,
-                                                             const pb::ObjectRef& ref) {
-  ASSIGN_OR_RETURN(Denylist denylist, Denylist::Read(store, ref));
-  return std::make_shared<const Denylist>(std::move(denylist));
-}
-
 absl::StatusOr<std::shared_ptr<const VersionData>> LoadVersion(ObjectStore& store,
                                                                const DriveArray& drives,
                                                                const pb::ObjectRef& ref) {
@@ -59,15 +57,17 @@ absl::StatusOr<std::shared_ptr<const VersionData>> LoadVersion(ObjectStore& stor
 // their state into the view and the node record, so a pointer switch is applied at once.
 class CatalogNodeState final : public NodeState {
  public:
-  CatalogNodeState(NodeStateOptions options, EtcdClient& etcd, ObjectStore& store,
-                   DriveArray& drives)
+  CatalogNodeState(NodeStateOptions options, const Security& security, EtcdClient& etcd,
+                   ObjectStore& store, DriveArray& drives)
       : options_(std::move(options)),
         identity_(CreateIdentity(options_)),
         drives_(drives),
         view_(std::make_shared<const ServingView>(
             ServingView{.members = {{.id = options_.node_id, .is_available = true}}})),
-        denylist_loader_([&store](const pb::ObjectRef& ref) { return LoadDenylist(store, ref); },
-                         Duration::zero(), change_signal_),
+        node_catalog_(identity_, options_.state_directory, security, store, change_signal_),
+        denylist_loader_(
+            [this](const pb::ObjectRef& ref) { return node_catalog_.LoadDenylist(ref); },
+            Duration::zero(), change_signal_),
         version_loader_(
             [&store, &drives](const pb::ObjectRef& ref) { return LoadVersion(store, drives, ref); },
             options_.unload_grace_period, change_signal_),
@@ -79,6 +79,11 @@ class CatalogNodeState final : public NodeState {
         watcher_(WatchCatalog(etcd, [this](const Catalog& catalog) { AcceptCatalog(catalog); })),
         drive_monitor_thread_(kDriveSampleInterval, [this] { SampleDrives(); }),
         view_release_thread_(kViewReleaseInterval, [this] { ReleaseUnusedViews(); }),
+        lease_poll_thread_(kLeasePollInterval,
+                           [this] {
+                             if (GetView()->lease->IsValid() != was_lease_valid_)
+                               change_signal_.Notify();
+                           }),
         refresh_thread_([this](const std::stop_token& stop_token) {
           while (change_signal_.WaitForNotification(std::chrono::hours(1), stop_token)) Refresh();
         }) {}
@@ -87,6 +92,8 @@ class CatalogNodeState final : public NodeState {
     const std::lock_guard lock(mutex_);
     return view_;
   }
+
+  NodeCatalog& GetCatalog() override { return node_catalog_; }
 
   void ReportDamagedList(const VersionData& version, ListId list_id) override {
     if (list_id.partition >= version.shard_map().partition_count()) return;
@@ -117,6 +124,8 @@ class CatalogNodeState final : public NodeState {
 
  private:
   void AcceptCatalog(const Catalog& catalog) {
+    node_catalog_.sync().Update(
+        [&](CatalogReplica& replica, LeaseTime) { replica.MergeEtcdRecords(catalog); });
     auto copy = std::make_shared<const Catalog>(catalog);
     const std::lock_guard lock(mutex_);
     latest_catalog_.swap(copy);
@@ -138,12 +147,26 @@ class CatalogNodeState final : public NodeState {
     lock.unlock();
     if (update == nullptr) return;
 
-    catalog_ = MergeCatalogs(catalog_, *update);
-    if (catalog_.IsInitialized()) {
+    const NodeCatalog::Snapshot snapshot = node_catalog_.GetSnapshot();
+    catalog_ = MergeCatalogs(catalog_, *update, snapshot.records);
+    absl::Status catalog_status = snapshot.establishment_status;
+    if (catalog_status.ok()) {
       const LoadedState state = UpdateLoaders();
-      RecordLoadedState(catalog_, state, options_.unload_grace_period + kPersistentFailureMargin,
-                        record);
-      InstallView(BuildView(*GetView(), catalog_, state, record));
+      RecordLoadedState(state, options_.unload_grace_period + kPersistentFailureMargin, record);
+      // Node records arrive only through etcd, and the other records also from peers.
+      const bool is_watch_behind = GetCatalogVersion(*update) != GetCatalogVersion(catalog_);
+      ServingView view = BuildView(*GetView(), catalog_, state, record, is_watch_behind);
+      view.lease = snapshot.lease;
+      was_lease_valid_ = view.lease->IsValid();
+      catalog_status = view.CheckLease();
+      InstallView(std::move(view));
+      node_catalog_.MarkInstalled(snapshot);
+    }
+    node_catalog_.sync().SetPeers(catalog_);
+    record.set_catalog_error(catalog_status.message());
+    if (std::exchange(catalog_status_, catalog_status) != catalog_status) {
+      spdlog::info(
+          "{}", catalog_status.ok() ? "this node holds a serving lease" : catalog_status.message());
     }
     // Only now, so that no node sends a sub-request for something that the view lacks.
     const bool is_registered = registration_.SetRecord(record, *update);
@@ -224,10 +247,15 @@ class CatalogNodeState final : public NodeState {
   std::vector<uint32_t> failed_drives_;
   bool is_withdrawing_ = false;
 
-  // Used only by `refresh_thread_` and `drive_monitor_thread_`, respectively.
+  // Used only by `refresh_thread_`.
   Catalog catalog_;
+  absl::Status catalog_status_;
+  // Used only by `drive_monitor_thread_`.
   DriveMonitor drive_monitor_;
+  // When `view_` was installed.
+  std::atomic<bool> was_lease_valid_ = true;
 
+  NodeCatalog node_catalog_;
   ObjectLoader<Denylist> denylist_loader_;
   ObjectLoader<VersionData> version_loader_;
   ShardLoader shard_loader_;
@@ -235,12 +263,14 @@ class CatalogNodeState final : public NodeState {
   std::unique_ptr<EtcdWatcher> watcher_;
   PeriodicThread drive_monitor_thread_;
   PeriodicThread view_release_thread_;
+  PeriodicThread lease_poll_thread_;
   std::jthread refresh_thread_;
 };
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<NodeState>> NodeState::Start(NodeStateOptions options,
+                                                            const Security& security,
                                                             EtcdClient& etcd, ObjectStore& store,
                                                             DriveArray& drives) {
   RETURN_IF_ERROR(ValidateName("node_id", options.node_id));
@@ -254,7 +284,7 @@ absl::StatusOr<std::unique_ptr<NodeState>> NodeState::Start(NodeStateOptions opt
                                                       options.state_directory.string(),
                                                       error.message()));
   }
-  return std::make_unique<CatalogNodeState>(std::move(options), etcd, store, drives);
+  return std::make_unique<CatalogNodeState>(std::move(options), security, etcd, store, drives);
 }
 
 }  // namespace flashvec

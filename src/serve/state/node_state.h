@@ -1,6 +1,6 @@
 // Keeps a node's ServingView current: registers the node, follows the catalog, and loads, verifies
 // and repairs what the placement assigns to it. While etcd, the controller or the object store is
-// unreachable, the last view stays in effect.
+// unreachable, the last view stays in effect for as long as other nodes renew its lease.
 #pragma once
 
 #include <chrono>
@@ -23,15 +23,17 @@ namespace flashvec {
 
 class DriveArray;
 class EtcdClient;
+class NodeCatalog;
 class ObjectStore;
+class Security;
 
 struct NodeStateOptions {
   // Unique in the cluster and the same after a restart; see ValidateName.
   std::string node_id;
   // Where other processes reach this node's listeners.
   v1::NodeAddresses addresses;
-  // Records which shards are on the drives, so that a restart verifies them instead of downloading
-  // them. It is created if missing, and losing it costs only time.
+  // Holds the node's copy of the catalog, and records which shards are on the drives, so that a
+  // restart verifies them instead of downloading them. It is created if missing.
   std::filesystem::path state_directory;
   // A node that has not reached etcd for this long no longer delays a publication.
   std::chrono::seconds lease_ttl{5};
@@ -39,7 +41,8 @@ struct NodeStateOptions {
   Duration unload_grace_period = std::chrono::seconds(5);
   // Partitions that are loaded at a time. DriveArray throttles them while queries are running.
   size_t loader_thread_count = 4;
-  // Called on a background thread after each new view is installed. It must not block.
+  // Called on a background thread after each new view is installed, which also happens when the
+  // lease expires or is regained. It must not block.
   std::function<void()> on_view_change;
 };
 
@@ -49,6 +52,7 @@ class NodeState {
   // Returns at once, with a view that has no catalog; it does not wait for etcd. The references
   // must outlive the result.
   static absl::StatusOr<std::unique_ptr<NodeState>> Start(NodeStateOptions options,
+                                                          const Security& security,
                                                           EtcdClient& etcd, ObjectStore& store,
                                                           DriveArray& drives);
   virtual ~NodeState() = default;
@@ -56,6 +60,8 @@ class NodeState {
   // Never null. Takes a mutex, so serving threads should keep the result until on_view_change. An
   // idle thread must also let go of an old view, whose extents cannot be reused until it does.
   virtual std::shared_ptr<const ServingView> GetView() const = 0;
+
+  virtual NodeCatalog& GetCatalog() = 0;
 
   // Reports a list of a local shard that failed VerifyList or could not be read. It is rewritten
   // from the object store, and many reports start a check of the whole shard. Does no I/O. Failed

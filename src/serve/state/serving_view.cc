@@ -63,10 +63,27 @@ const LoadedVersion* IndexView::FindVersion(uint64_t version) const {
   return entry == versions.end() ? nullptr : &entry->second;
 }
 
+absl::Status ServingView::CheckLease() const {
+  if (lease->IsValid()) return absl::OkStatus();
+  return absl::UnavailableError(
+      "this node may have missed a catalog change: neither the leading controller nor half of the "
+      "nodes have renewed its serving lease");
+}
+
+bool ServingView::IsCurrent() const {
+  for (const auto& [name, index] : indexes) {
+    for (const auto& [model_tag, version] : index.current_versions) {
+      if (index.denylist == nullptr || index.FindVersion(version) == nullptr) return false;
+    }
+  }
+  return has_catalog && lease->IsValid();
+}
+
 absl::StatusOr<const IndexView*> ServingView::FindIndex(std::string_view name) const {
   if (const auto entry = indexes.find(name); entry != indexes.end()) return &entry->second;
   RETURN_IF_ERROR(ValidateName("index", name));
-  if (!has_catalog) return absl::UnavailableError("this node has not yet read the catalog");
+  if (!has_catalog)
+    return absl::UnavailableError("this node has not yet established the newest catalog");
   return absl::NotFoundError(absl::StrFormat("index \"%s\" does not exist", name));
 }
 

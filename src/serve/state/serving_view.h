@@ -14,6 +14,7 @@
 #include <absl/status/statusor.h>
 
 #include "catalog/denylist.h"
+#include "serve/state/serving_lease.h"
 
 namespace flashvec {
 
@@ -28,8 +29,8 @@ struct Member {
   std::string id;
   // Empty once the node has been removed from the cluster.
   std::string peer_address;
-  // Holds its lease and is not shutting down. This lags a failure by seconds, and is also false
-  // for a working node that cannot reach etcd.
+  // Holds its etcd lease and is not shutting down. This lags a failure by seconds, and is also
+  // false for a working node that cannot reach etcd.
   bool is_available = false;
 };
 
@@ -37,7 +38,7 @@ struct ShardRoute {
   // Available nodes that have loaded and verified the shard, possibly including kLocalMember.
   std::vector<MemberIndex> replicas;
   // To be tried only when no node in `replicas` answers: nodes that last reported holding the
-  // shard, but are unavailable or are repairing it.
+  // shard, but are unavailable or are repairing it, and nodes whose reports do not reach this one.
   std::vector<MemberIndex> fallback_replicas;
   // Null unless this node holds the shard. A shard that has moved to another node stays here for
   // a grace period, for the queries of coordinators with an older view.
@@ -79,12 +80,21 @@ struct IndexView {
 };
 
 struct ServingView {
+  // Returns UNAVAILABLE if the view may lack an acknowledged change. A coordinator calls it once
+  // for each query, after the query has arrived. Shard requests name their version and need no
+  // lease.
+  absl::Status CheckLease() const;
+
+  // Whether the lease is valid, and every current version and denylist is loaded.
+  bool IsCurrent() const;
+
   // Returns NOT_FOUND for an unknown index, and UNAVAILABLE if the catalog has not been read yet.
   absl::StatusOr<const IndexView*> FindIndex(std::string_view name) const;
 
   // Increases with every view.
   uint64_t generation = 0;
   bool has_catalog = false;
+  std::shared_ptr<const ServingLease> lease = std::make_shared<ServingLease>(LeaseTime::max());
   std::vector<Member> members;
   absl::flat_hash_map<std::string, IndexView> indexes;
 };

@@ -14,7 +14,8 @@ bool IsCurrentVersion(const pb::IndexRecord& index, uint64_t version) {
                      [&](const auto& tag) { return tag.second.current_version() == version; });
 }
 
-bool HoldsAnyReplica(const Catalog& catalog, std::string_view node_id) {
+bool IsNodeInUse(const Catalog& catalog, std::string_view node_id) {
+  if (ContainsNode(catalog.cluster->members(), node_id)) return true;
   return std::ranges::any_of(catalog.indexes, [&](const auto& index) {
     const auto& placements = index.second->placements();
     return std::any_of(placements.begin(), placements.end(),
@@ -32,8 +33,12 @@ bool IsEarlierRecord(const pb::NodeRecord& record, const pb::NodeRecord& other) 
 
 class ViewBuilder {
  public:
-  ViewBuilder(const Catalog& catalog, const LoadedState& state, const pb::NodeRecord& local_record)
-      : catalog_(catalog), state_(state), local_record_(local_record) {}
+  ViewBuilder(const Catalog& catalog, const LoadedState& state, const pb::NodeRecord& local_record,
+              bool are_node_records_stale)
+      : catalog_(catalog),
+        state_(state),
+        local_record_(local_record),
+        are_node_records_stale_(are_node_records_stale) {}
 
   ServingView Build(const ServingView& previous) {
     ServingView view{.generation = previous.generation + 1, .has_catalog = true};
@@ -107,11 +112,12 @@ class ViewBuilder {
       if (placement == index.placements().end()) continue;
       for (const std::string& node_id : ListReplicaNodes(placement->second)) {
         const pb::NodeRecord* node = FindNode(node_id);
-        if (node == nullptr || !HasLoadedItem(*node, shard_id) ||
-            !HasLoadedItem(*node, manifest_checksum)) {
-          continue;
-        }
-        const bool is_preferred = IsAvailable(node_id) && !IsShardDegraded(*node, shard_id);
+        if (node == nullptr) continue;
+        const bool is_loaded =
+            HasLoadedItem(*node, shard_id) && HasLoadedItem(*node, manifest_checksum);
+        if (!is_loaded && (!are_node_records_stale_ || node == &local_record_)) continue;
+        const bool is_preferred =
+            is_loaded && IsAvailable(node_id) && !IsShardDegraded(*node, shard_id);
         (is_preferred ? route.replicas : route.fallback_replicas)
             .push_back(member_indices_.at(node_id));
       }
@@ -122,23 +128,17 @@ class ViewBuilder {
   const Catalog& catalog_;
   const LoadedState& state_;
   const pb::NodeRecord& local_record_;
+  const bool are_node_records_stale_;
   absl::flat_hash_map<std::string, MemberIndex> member_indices_;
 };
 
 }  // namespace
 
-Catalog MergeCatalogs(const Catalog& previous, Catalog update) {
-  if (!update.IsInitialized()) update.cluster = previous.cluster;
-  for (const auto& [name, index] : previous.indexes) {
-    const pb::IndexRecord* updated = update.FindIndex(name);
-    if (updated == nullptr || updated->change_count() < index->change_count() ||
-        updated->epoch() < index->epoch()) {
-      update.indexes[name] = index;
-    }
-  }
+Catalog MergeCatalogs(const Catalog& previous, Catalog update, const CatalogRecords& records) {
+  static_cast<CatalogRecords&>(update) = records;
   for (const auto& [node_id, node] : previous.nodes) {
     const pb::NodeRecord* updated = update.FindNode(node_id);
-    if (updated == nullptr ? HoldsAnyReplica(update, node_id) : IsEarlierRecord(*updated, *node)) {
+    if (updated == nullptr ? IsNodeInUse(update, node_id) : IsEarlierRecord(*updated, *node)) {
       update.nodes[node_id] = node;
     }
   }
@@ -188,8 +188,8 @@ ShardAssignments ListAssignedShards(const Catalog& catalog, std::string_view nod
   return assignments;
 }
 
-void RecordLoadedState(const Catalog& catalog, const LoadedState& state,
-                       Duration persistent_failure_time, pb::NodeRecord& record) {
+void RecordLoadedState(const LoadedState& state, Duration persistent_failure_time,
+                       pb::NodeRecord& record) {
   const auto record_item = [&](uint64_t item_id, bool is_loaded, const RetryState& retry) {
     if (is_loaded) record.add_loaded_items(item_id);
     if (retry.error.ok()) return;
@@ -212,14 +212,11 @@ void RecordLoadedState(const Catalog& catalog, const LoadedState& state,
     if (status.is_degraded) record.add_degraded_shards(shard_id);
   }
   std::ranges::sort(*record.mutable_loaded_items());
-  for (const auto& [name, index] : catalog.indexes) {
-    (*record.mutable_epochs())[name] = index->epoch();
-  }
 }
 
 ServingView BuildView(const ServingView& previous, const Catalog& catalog, const LoadedState& state,
-                      const pb::NodeRecord& local_record) {
-  return ViewBuilder(catalog, state, local_record).Build(previous);
+                      const pb::NodeRecord& local_record, bool are_node_records_stale) {
+  return ViewBuilder(catalog, state, local_record, are_node_records_stale).Build(previous);
 }
 
 }  // namespace flashvec

@@ -20,9 +20,10 @@ struct LoadedState {
   ShardStatuses shards;
 };
 
-// Returns `update`, except for what etcd must have lost: no record goes back to an earlier one, an
-// index record never disappears, and a node's record stays while a placement names the node.
-Catalog MergeCatalogs(const Catalog& previous, Catalog update);
+// Returns `update` with `records` in place of its own, and with the node records of
+// `previous` that etcd must have lost: none goes back to an earlier one, and none disappears while
+// its node is a member or holds a replica.
+Catalog MergeCatalogs(const Catalog& previous, Catalog update, const CatalogRecords& records);
 
 // What `catalog` requires of every node, most urgent first.
 std::vector<pb::ObjectRef> ListRequiredDenylists(const Catalog& catalog);
@@ -31,14 +32,15 @@ std::vector<pb::ObjectRef> ListRequiredManifests(const Catalog& catalog);
 ShardAssignments ListAssignedShards(const Catalog& catalog, std::string_view node_id,
                                     const ObjectLoader<VersionData>::Entries& versions);
 
-// Adds to `record` the epochs, and the assigned items that are loaded or failing. A failure is
+// Adds to `record` the assigned items that are loaded or failing. A failure is
 // persistent if it has lasted for `persistent_failure_time`.
-void RecordLoadedState(const Catalog& catalog, const LoadedState& state,
-                       Duration persistent_failure_time, pb::NodeRecord& record);
+void RecordLoadedState(const LoadedState& state, Duration persistent_failure_time,
+                       pb::NodeRecord& record);
 
 // `local_record` is this node's latest record, which `catalog` may not have yet. `previous` gives
-// the generation and the member indices, and must have this node as kLocalMember.
+// the generation and the member indices, and must have this node as kLocalMember. With
+// `are_node_records_stale`, every assigned replica is a fallback, whatever its record says.
 ServingView BuildView(const ServingView& previous, const Catalog& catalog, const LoadedState& state,
-                      const pb::NodeRecord& local_record);
+                      const pb::NodeRecord& local_record, bool are_node_records_stale = false);
 
 }  // namespace flashvec

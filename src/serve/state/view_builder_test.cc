@@ -34,7 +34,8 @@ class ViewBuilderTest : public ::testing::Test {
   }
 
   Catalog CreateCatalog() const {
-    Catalog catalog{.cluster = {.mod_revision = 1}, .leased_nodes = leased_nodes_};
+    Catalog catalog;
+    catalog.leased_nodes = leased_nodes_;
     catalog.indexes["test"].record = std::make_shared<pb::IndexRecord>(index_);
     for (const auto& [node_id, node] : nodes_) {
       catalog.nodes[node_id].record = std::make_shared<pb::NodeRecord>(node);
@@ -43,7 +44,7 @@ class ViewBuilderTest : public ::testing::Test {
   }
 
   const IndexView& ApplyCatalog(const Catalog& update) {
-    catalog_ = MergeCatalogs(catalog_, update);
+    catalog_ = MergeCatalogs(catalog_, update, CreateCatalog());
     view_ = BuildView(view_, catalog_, state_, nodes_.at("a"));
     return view_.indexes.at("test");
   }
@@ -70,6 +71,14 @@ TEST_F(ViewBuilderTest, RoutesOnlyToNodesThatHaveLoadedTheShardAndTheManifest) {
   EXPECT_THAT(BuildRoute().fallback_replicas, IsEmpty());
 }
 
+TEST_F(ViewBuilderTest, WithStaleNodeRecordsEveryAssignedReplicaIsAFallback) {
+  nodes_["b"].clear_loaded_items();
+  const ServingView view =
+      BuildView(view_, CreateCatalog(), state_, nodes_.at("a"), /*are_node_records_stale=*/true);
+  EXPECT_THAT(view.indexes.at("test").versions.at(1).shards[0].fallback_replicas,
+              ElementsAre(kMemberB));
+}
+
 TEST_F(ViewBuilderTest, AnExpiredLeaseDemotesARouteButDoesNotRemoveIt) {
   leased_nodes_.clear();
   EXPECT_THAT(BuildRoute().fallback_replicas, ElementsAre(kMemberB, kMemberC));
@@ -92,14 +101,9 @@ TEST_F(ViewBuilderTest, MemberIndicesSurviveMembershipChanges) {
   EXPECT_EQ(view_.members.back().id, "0");
 }
 
-TEST_F(ViewBuilderTest, AnEmptyOrOlderCatalogChangesNeitherEpochNorRoutes) {
-  const Catalog older_catalog = CreateCatalog();
-  index_.set_change_count(6);
-  index_.set_epoch(4);
+TEST_F(ViewBuilderTest, AnEmptyEtcdRemovesNoRoute) {
   BuildRoute();
-  EXPECT_EQ(ApplyCatalog(older_catalog).epoch, 4);
   const IndexView& index = ApplyCatalog(Catalog());
-  EXPECT_EQ(index.epoch, 4);
   EXPECT_THAT(index.versions.at(1).shards[0].fallback_replicas, ElementsAre(kMemberB, kMemberC));
 }
 
@@ -142,7 +146,7 @@ TEST_F(ViewBuilderTest, AVersionInItsGracePeriodServesSubRequestsButIsNotReporte
   EXPECT_NE(index.FindVersion(1), nullptr);
   EXPECT_THAT(index.SelectVersion(""), IsError(absl::StatusCode::kUnavailable, "not yet"));
   pb::NodeRecord record;
-  RecordLoadedState(catalog_, state_, Duration::zero(), record);
+  RecordLoadedState(state_, Duration::zero(), record);
   EXPECT_THAT(record.loaded_items(), IsEmpty());
 }
 

@@ -262,12 +262,24 @@ TEST_F(QueryPathTest, WaitsForTheClientsEpochOrRefuses) {
   PostView(0, std::move(view));
   ASSERT_OK_AND_ASSIGN(const v1::SearchResponse response, waiting_search.get());
   EXPECT_EQ(response.epoch(), kEpoch + 1);
+}
 
-  // Node 1 learns from its peer that it has missed the change.
-  EXPECT_TRUE(WaitUntil([&] {
-    return absl::IsUnavailable(Search(MakeRequest(0, 3000, 1'000'000), 1).status()) &&
-           Search(MakeRequest(0, 3000)).ok();
-  }));
+TEST_F(QueryPathTest, ANodeWithoutALeaseRefusesQueriesButAnswersShardRequests) {
+  StartNodes();
+  const auto lease = std::make_shared<ServingLease>();
+  for (size_t node = 1; node < nodes_.size(); ++node) {
+    ServingView view = MakeView(node);
+    view.lease = lease;
+    PostView(node, std::move(view));
+  }
+  v1::SearchRequest request = MakeRequest(0, 10, /*timeout_us=*/20'000);
+  EXPECT_THAT(Search(request, 1), IsError(StatusCode::kUnavailable, "serving lease"));
+  request.set_index("unknown");
+  EXPECT_THAT(Search(request, 1), IsError(StatusCode::kUnavailable, "serving lease"));
+  EXPECT_OK(Search(MakeRequest(0, 3000)));
+
+  lease->SetExpiry(LeaseTime::max());
+  EXPECT_OK(Search(MakeRequest(0, 3000), 1));
 }
 
 TEST_F(QueryPathTest, FetchesDamagedListsFromTheOtherReplica) {

@@ -1,0 +1,124 @@
+// One participant of the catalog protocol, which docs/catalog.md describes: a node, or a controller
+// during one term. It decides what the participant may conclude from the messages that it has
+// received. It does no I/O and reads no clock, so catalog_simulation_test.cc runs it under faults.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include <absl/status/status.h>
+
+#include "catalog/replication/catalog_store.h"
+#include "catalog/replication/catalog_version.h"
+#include "catalog/replication/lease_clock.h"
+#include "catalog/replication/membership.h"
+
+namespace flashvec {
+
+// The node id of a controller's replica.
+inline constexpr char kLeaderId[] = "";
+
+// How long a starting replica waits for the store and for all members, before a quorum suffices.
+inline constexpr Duration kEstablishmentGracePeriod = std::chrono::seconds(3);
+
+// What another participant has reported.
+struct PeerReport {
+  uint64_t incarnation = 0;
+  int64_t send_time_ns = 0;
+  // The times are on this replica's clock, and are the minimum if the event has not happened.
+  LeaseTime receive_time = LeaseTime::min();
+  // The peer created the report after this time.
+  LeaseTime echoed_time = LeaseTime::min();
+  // This replica has every record that the peer, which was established, had at this time.
+  LeaseTime grant_time = LeaseTime::min();
+  // Since this replica started, it has had every record of the peer.
+  bool was_read = false;
+  bool has_disk_copy = false;
+  // Empty once a request has carried the records that the peer lacked.
+  std::optional<CatalogVersion> known_version;
+  CatalogVersion applied_version;
+  NodeIdSet silent_members;
+};
+
+// Not thread-safe.
+class CatalogReplica {
+ public:
+  // `incarnation` is unique to this object. `disk_copy` is what a node has last saved, if anything.
+  CatalogReplica(std::string node_id, uint64_t incarnation,
+                 const std::optional<CatalogRecords>& disk_copy, LeaseTime now);
+
+  const std::string& node_id() const { return node_id_; }
+  bool is_leader() const { return node_id_ == kLeaderId; }
+  // The newest version of each record that any source has shown.
+  const CatalogRecords& records() const { return records_; }
+  const CatalogVersion& version() const { return version_; }
+  // Increases whenever `records` changes.
+  uint64_t generation() const { return generation_; }
+  const PeerReport& GetPeerReport(const std::string& node_id) const;
+
+  // The first call of each must pass the result of a read that began after the construction.
+  void MergeEtcdRecords(const CatalogRecords& records);
+  void MergeStoredCatalog(const StoredCatalog& catalog);
+
+  pb::SyncMessage CreateRequest(const std::string& node_id, uint64_t incarnation, LeaseTime now);
+  pb::SyncMessage CreateResponse(const pb::SyncMessage& request, LeaseTime now) const;
+  // Takes a request or a response. Returns FAILED_PRECONDITION if it is for another process.
+  absl::Status ReceiveMessage(const pb::SyncMessage& message, LeaseTime now);
+  // The time between two requests to `node_id`; zero if the next is needed as soon as possible.
+  Duration GetSyncInterval(const std::string& node_id, LeaseTime now) const;
+  // Whether the leader's grants arrive on time, so that a node needs none from its peers.
+  bool HasRecentLeaderGrant(LeaseTime now) const;
+
+  // A replica is established once it is certain to have every change that was acknowledged before
+  // it started. Until then it neither holds nor grants a lease. The owner calls
+  // UpdateEstablishment after every other change, and periodically.
+  void UpdateEstablishment(LeaseTime now);
+  bool is_established() const { return establishment_status_.ok(); }
+  // OK, or UNAVAILABLE with the reason.
+  const absl::Status& establishment_status() const { return establishment_status_; }
+
+  // Whether every grant that this replica or a predecessor has sent to `node_id` has expired.
+  bool IsSilent(const std::string& node_id, LeaseTime now) const;
+  Duration GetSilenceDuration(const std::string& node_id, LeaseTime now) const;
+
+  // For nodes: until the result, `records` has every acknowledged change.
+  LeaseTime ComputeLeaseExpiry() const;
+  // For nodes: `version` is on the disk, and no query starts without it.
+  void MarkApplied(CatalogVersion version) { applied_version_ = std::move(version); }
+
+  // For leaders: etcd has confirmed the term, in answer to a request sent at `request_time`.
+  void ConfirmLeadership(LeaseTime request_time) { confirmation_time_ = request_time; }
+  // For leaders: the operator has given up the copy of `node_id`.
+  void MarkNodeLost(const std::string& node_id) { lost_nodes_.insert(node_id); }
+  // The cluster record without the lost members.
+  pb::ClusterRecord GetRemainingCluster() const;
+
+ private:
+  void Merge(const CatalogRecords& records);
+  pb::SyncMessage CreateMessage(uint64_t receiver_incarnation, LeaseTime now) const;
+  // Returns an empty string if nothing prevents the establishment.
+  std::string DescribeMissingSource(LeaseTime now) const;
+
+  const std::string node_id_;
+  const uint64_t incarnation_;
+  const bool has_disk_copy_;
+  const LeaseTime start_time_;
+
+  CatalogRecords records_;
+  CatalogVersion version_;
+  uint64_t generation_ = 0;
+  CatalogVersion applied_version_;
+  std::map<std::string, PeerReport> peers_;
+
+  bool has_read_etcd_ = false;
+  bool has_read_store_ = false;
+  std::vector<StoredCatalog::CorruptObject> corrupt_objects_;
+  NodeIdSet lost_nodes_;
+  absl::Status establishment_status_ = absl::UnavailableError("");
+  LeaseTime confirmation_time_ = LeaseTime::min();
+};
+
+}  // namespace flashvec

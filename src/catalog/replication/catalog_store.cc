@@ -1,0 +1,110 @@
+#include "catalog/replication/catalog_store.h"
+
+#include <memory>
+#include <optional>
+#include <ranges>
+#include <utility>
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+#include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
+
+#include "storage/objects/object_store.h"
+#include "util/hash.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr std::string_view kClusterPrefix = "catalog/cluster";
+constexpr std::string_view kIndexPrefix = "catalog/indexes";
+// An operator can return to an older object by deleting a corrupt one.
+constexpr size_t kKeptObjectCount = 3;
+
+// The names of one record sort by version. Records before format 3 have no term.
+std::string GetObjectName(RecordVersion version, std::string_view bytes) {
+  const std::string name = absl::StrFormat("%020d-%016x", version.change_count, HashBytes(bytes));
+  return version.term == 0 ? name : absl::StrFormat("%020d-%s", version.term, name);
+}
+
+// Returns nullopt for any other name, such as that of an unfinished write.
+std::optional<RecordVersion> ParseObjectName(std::string_view name) {
+  std::vector<std::string_view> fields = absl::StrSplit(name, '-');
+  if (fields.size() == 2) fields.insert(fields.begin(), "0");
+  RecordVersion version;
+  uint64_t checksum = 0;
+  if (fields.size() == 3 && absl::SimpleAtoi(fields[0], &version.term) &&
+      absl::SimpleAtoi(fields[1], &version.change_count) &&
+      absl::SimpleHexAtoi(fields[2], &checksum)) {
+    return version;
+  }
+  return std::nullopt;
+}
+
+// Returns null unless the object `key` is intact and newer than `record_name` is in `catalog`.
+template <typename Record>
+absl::StatusOr<std::shared_ptr<Record>> ReadNewerRecord(ObjectStore& store, const std::string& key,
+                                                        const std::string& record_name,
+                                                        StoredCatalog& catalog) {
+  const std::string name = key.substr(key.rfind('/') + 1);
+  const std::optional<RecordVersion> version = ParseObjectName(name);
+  if (version <= FindRecordVersion(GetCatalogVersion(catalog.records), record_name)) return nullptr;
+  ASSIGN_OR_RETURN(const std::string bytes, store.Read(key));
+  auto record = std::make_shared<Record>();
+  if (record->ParseFromString(bytes) && GetObjectName(GetRecordVersion(*record), bytes) == name) {
+    return record;
+  }
+  spdlog::warn("the catalog object {} is corrupt", key);
+  catalog.corrupt_objects.push_back({key, {{record_name, version.value()}}});
+  return nullptr;
+}
+
+template <typename Record>
+absl::Status WriteRecord(ObjectStore& store, std::string_view prefix, const Record& record) {
+  const std::string bytes = record.SerializeAsString();
+  const std::string key = absl::StrCat(prefix, "/", GetObjectName(GetRecordVersion(record), bytes));
+  RETURN_IF_ERROR(store.Write(key, bytes));
+
+  ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects, store.List(prefix));
+  std::erase_if(objects, [&](const ObjectInfo& object) { return object.key > key; });
+  for (size_t position = 0; position + kKeptObjectCount < objects.size(); ++position) {
+    RETURN_IF_ERROR(store.Delete(objects[position].key));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<StoredCatalog> ReadStoredCatalog(ObjectStore& store) {
+  StoredCatalog catalog;
+  ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects, store.List(kClusterPrefix));
+  for (const ObjectInfo& object : std::views::reverse(objects)) {
+    ASSIGN_OR_RETURN(auto cluster, ReadNewerRecord<pb::ClusterRecord>(store, object.key,
+                                                                      kClusterRecordName, catalog));
+    if (cluster != nullptr) catalog.records.cluster.record = std::move(cluster);
+  }
+  ASSIGN_OR_RETURN(objects, store.List(kIndexPrefix));
+  for (const ObjectInfo& object : std::views::reverse(objects)) {
+    const std::vector<std::string> components = absl::StrSplit(object.key, '/');
+    if (components.size() != 4) continue;
+    const std::string& name = components[2];
+    ASSIGN_OR_RETURN(auto index,
+                     ReadNewerRecord<pb::IndexRecord>(store, object.key, name, catalog));
+    if (index != nullptr) catalog.records.indexes[name].record = std::move(index);
+  }
+  return catalog;
+}
+
+absl::Status WriteStoredCatalog(ObjectStore& store, const CatalogRecords& records,
+                                const CatalogVersion& stored_version) {
+  const pb::CatalogRecords changes = EncodeRecords(records, stored_version);
+  if (changes.has_cluster()) RETURN_IF_ERROR(WriteRecord(store, kClusterPrefix, changes.cluster()));
+  for (const pb::IndexRecord& index : changes.indexes()) {
+    RETURN_IF_ERROR(WriteRecord(store, absl::StrCat(kIndexPrefix, "/", index.name()), index));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace flashvec

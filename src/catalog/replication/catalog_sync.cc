@@ -1,0 +1,159 @@
+#include "catalog/replication/catalog_sync.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include <spdlog/spdlog.h>
+
+#include "flashvec/internal/catalog_sync.grpc.pb.h"
+#include "rpc/grpc/grpc_channel.h"
+#include "storage/objects/object_ref.h"
+#include "util/hash.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr Duration kMinSyncDelay = std::chrono::milliseconds(1);
+constexpr Duration kTickInterval = std::chrono::milliseconds(100);
+
+}  // namespace
+
+CatalogSync::CatalogSync(CatalogReplica replica, const Security& security, Observer on_update)
+    : security_(security),
+      on_update_(std::move(on_update)),
+      replica_(std::move(replica)),
+      tick_thread_(kTickInterval, [this] { Update([](CatalogReplica&, LeaseTime) {}); }) {}
+
+void CatalogSync::SetPeers(const Catalog& catalog) {
+  const std::lock_guard lock(links_mutex_);
+  std::erase_if(links_, [&](const auto& entry) {
+    const pb::NodeRecord* node = catalog.FindNode(entry.first);
+    return node == nullptr || node->incarnation() != entry.second.incarnation;
+  });
+  for (const auto& [node_id, node] : catalog.nodes) {
+    if (node_id != replica_.node_id() && !links_.contains(node_id)) {
+      ConnectLink(*node, links_[node_id]);
+    }
+  }
+}
+
+void CatalogSync::ConnectLink(const pb::NodeRecord& node, Link& link) {
+  link.incarnation = node.incarnation();
+  auto channel = CreateGrpcChannel(node.addresses().grpc(), security_, Role::kCluster);
+  if (!channel.ok()) {
+    spdlog::error("cannot connect to node {}: {}", node.id(), channel.status().message());
+    return;
+  }
+  link.channel = *std::move(channel);
+  link.thread = std::jthread([this, node_id = node.id(), &link](const std::stop_token& stop_token) {
+    RunLink(node_id, link, stop_token);
+  });
+}
+
+void CatalogSync::RunLink(const std::string& node_id, const Link& link,
+                          const std::stop_token& stop_token) {
+  pb::CatalogSyncService::Stub stub(link.channel);
+  Duration backoff = kMinSyncDelay;
+  while (!stop_token.stop_requested()) {
+    std::unique_lock lock(mutex_);
+    const uint64_t request_count = sync_request_count_;
+    const pb::SyncMessage request =
+        replica_.CreateRequest(node_id, link.incarnation, GetLeaseTime());
+    lock.unlock();
+
+    grpc::ClientContext context;
+    SetCallTimeout(context, kLeaseDuration);
+    context.set_wait_for_ready(true);
+    const std::stop_callback cancel_on_stop(stop_token, [&] { context.TryCancel(); });
+    pb::SyncMessage response;
+    if (stub.Sync(&context, request, &response).ok()) {
+      Update([&](CatalogReplica& replica, LeaseTime now) {
+        replica.ReceiveMessage(response, now).IgnoreError();
+      });
+    }
+
+    lock.lock();
+    const Duration interval = replica_.GetSyncInterval(node_id, GetLeaseTime());
+    const bool is_urgent = interval == Duration::zero();
+    const bool was_requested =
+        sync_requested_.WaitUntil(lock, stop_token, Clock::now() + (is_urgent ? backoff : interval),
+                                  [&] { return sync_request_count_ != request_count; });
+    backoff =
+        is_urgent && !was_requested ? std::min(2 * backoff, kSyncInterval / 4) : kMinSyncDelay;
+  }
+}
+
+absl::StatusOr<pb::SyncMessage> CatalogSync::AnswerRequest(const pb::SyncMessage& request) {
+  absl::Status status;
+  Update([&](CatalogReplica& replica, LeaseTime now) {
+    status = replica.ReceiveMessage(request, now);
+  });
+  RETURN_IF_ERROR(status);
+  return Read([&](const CatalogReplica& replica, LeaseTime now) {
+    return replica.CreateResponse(request, now);
+  });
+}
+
+void CatalogSync::RequestSync() {
+  const std::lock_guard lock(mutex_);
+  ++sync_request_count_;
+  sync_requested_.NotifyAll();
+}
+
+void CatalogSync::Update(absl::FunctionRef<void(CatalogReplica&, LeaseTime)> update) {
+  std::unique_lock lock(mutex_);
+  const uint64_t generation = replica_.generation();
+  const LeaseTime now = GetLeaseTime();
+  update(replica_, now);
+  replica_.UpdateEstablishment(now);
+  if (on_update_) on_update_(replica_);
+  replica_updated_.NotifyAll();
+  const bool has_records_to_push = replica_.is_leader() && replica_.generation() != generation;
+  const bool has_leader_grant = replica_.HasRecentLeaderGrant(now);
+  const bool has_lost_leader =
+      std::exchange(had_recent_leader_grant_, has_leader_grant) && !has_leader_grant;
+  lock.unlock();
+  if (has_records_to_push || has_lost_leader) RequestSync();
+}
+
+bool CatalogSync::WaitUntil(absl::FunctionRef<bool(const CatalogReplica&, LeaseTime)> condition,
+                            Duration timeout, const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  return replica_updated_.WaitUntil(lock, stop_token, Clock::now() + timeout,
+                                    [&] { return condition(replica_, GetLeaseTime()); });
+}
+
+std::vector<std::shared_ptr<grpc::Channel>> CatalogSync::ListLiveChannels() {
+  const std::lock_guard lock(links_mutex_);
+  std::vector<std::shared_ptr<grpc::Channel>> channels;
+  for (const auto& [node_id, link] : links_) {
+    if (link.channel != nullptr &&
+        link.channel->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_READY) {
+      channels.push_back(link.channel);
+    }
+  }
+  return channels;
+}
+
+absl::StatusOr<std::string> CatalogSync::ReadDenylist(ObjectStore& store,
+                                                      const pb::ObjectRef& ref) {
+  if (ref.size() == 0) return "";
+  absl::StatusOr<std::string> stored_bytes = ReadObjectRef(store, ref);
+  if (stored_bytes.ok()) return stored_bytes;
+  pb::GetDenylistRequest request;
+  request.set_checksum(ref.checksum());
+  for (const std::shared_ptr<grpc::Channel>& channel : ListLiveChannels()) {
+    grpc::ClientContext context;
+    SetCallTimeout(context, kLeaseDuration);
+    pb::GetDenylistResponse response;
+    if (pb::CatalogSyncService::Stub(channel).GetDenylist(&context, request, &response).ok() &&
+        HashBytes(response.contents()) == ref.checksum()) {
+      return std::move(*response.mutable_contents());
+    }
+  }
+  return stored_bytes;
+}
+
+}  // namespace flashvec

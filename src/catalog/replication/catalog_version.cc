@@ -1,0 +1,73 @@
+#include "catalog/replication/catalog_version.h"
+
+#include <algorithm>
+#include <memory>
+
+namespace flashvec {
+namespace {
+
+template <typename Record>
+bool MergeEntry(const CatalogEntry<Record>& update, CatalogEntry<Record>& entry) {
+  if (GetRecordVersion(*update) <= GetRecordVersion(*entry)) return false;
+  entry = update;
+  return true;
+}
+
+}  // namespace
+
+CatalogVersion GetCatalogVersion(const CatalogRecords& records) {
+  CatalogVersion version = {{kClusterRecordName, GetRecordVersion(*records.cluster)}};
+  for (const auto& [name, index] : records.indexes) version[name] = GetRecordVersion(*index);
+  return version;
+}
+
+RecordVersion FindRecordVersion(const CatalogVersion& version, const std::string& name) {
+  const auto entry = version.find(name);
+  return entry == version.end() ? RecordVersion() : entry->second;
+}
+
+bool CoversVersion(const CatalogVersion& version, const CatalogVersion& other) {
+  return std::ranges::all_of(other, [&](const auto& entry) {
+    return FindRecordVersion(version, entry.first) >= entry.second;
+  });
+}
+
+bool MergeRecords(const CatalogRecords& update, CatalogRecords& records) {
+  bool has_changed = MergeEntry(update.cluster, records.cluster);
+  for (const auto& [name, index] : update.indexes) {
+    const auto [entry, is_new] = records.indexes.try_emplace(name, index);
+    has_changed |= is_new || MergeEntry(index, entry->second);
+  }
+  return has_changed;
+}
+
+pb::CatalogRecords EncodeRecords(const CatalogRecords& records,
+                                 const CatalogVersion& base_version) {
+  pb::CatalogRecords message;
+  if (GetRecordVersion(*records.cluster) > FindRecordVersion(base_version, kClusterRecordName)) {
+    *message.mutable_cluster() = *records.cluster;
+  }
+  for (const auto& [name, index] : records.indexes) {
+    if (GetRecordVersion(*index) > FindRecordVersion(base_version, name)) {
+      *message.add_indexes() = *index;
+    }
+  }
+  return message;
+}
+
+CatalogRecords DecodeRecords(const pb::CatalogRecords& message) {
+  CatalogRecords records;
+  records.cluster.record = std::make_shared<pb::ClusterRecord>(message.cluster());
+  for (const pb::IndexRecord& index : message.indexes()) {
+    records.indexes[index.name()].record = std::make_shared<pb::IndexRecord>(index);
+  }
+  return records;
+}
+
+uint64_t ChooseNextTerm(const CatalogVersion& version, uint32_t random_bits) {
+  uint64_t last_term = 0;
+  for (const auto& [name, record] : version) last_term = std::max(last_term, record.term);
+  return ((last_term >> 32) + 1) << 32 | random_bits;
+}
+
+}  // namespace flashvec

@@ -1,0 +1,49 @@
+// The nodes that replicate the catalog, and their quorums. While the members change, a quorum must
+// be one of both the previous and the new members.
+#pragma once
+
+#include <set>
+#include <string>
+#include <string_view>
+
+#include <absl/functional/function_ref.h>
+
+#include "flashvec/internal/catalog.pb.h"
+
+namespace flashvec {
+
+using NodeIdSet = std::set<std::string, std::less<>>;
+using NodePredicate = absl::FunctionRef<bool(const std::string& node_id)>;
+
+// Every read quorum intersects every write quorum.
+enum class Quorum {
+  // At least half of the members.
+  kRead,
+  // More than half of the members.
+  kWrite,
+};
+
+// Whether the members that satisfy `predicate` form a `quorum`. True if there are no members.
+bool HasQuorum(const pb::ClusterRecord& cluster, Quorum quorum, NodePredicate predicate);
+
+// The previous and new members that do not satisfy `predicate`.
+NodeIdSet ListMembersExcept(const pb::ClusterRecord& cluster, NodePredicate predicate);
+
+// Whether `node_id` is a member that is neither joining nor leaving. Only these hold leases.
+bool IsFullMember(const pb::ClusterRecord& cluster, std::string_view node_id);
+
+inline bool IsChangingMembers(const pb::ClusterRecord& cluster) {
+  return !cluster.previous_members().empty();
+}
+
+// Requires that no change is in progress. Once the result is acknowledged, clearing
+// `previous_members` ends the change.
+void BeginMemberChange(const NodeIdSet& members, pb::ClusterRecord& cluster);
+
+// Removes a member without a quorum. Safe only if its process has stopped.
+void EraseStoppedMember(std::string_view node_id, pb::ClusterRecord& cluster);
+
+// Returns "node a" or "nodes a, b".
+std::string FormatNodeIds(const NodeIdSet& node_ids);
+
+}  // namespace flashvec

@@ -1,0 +1,389 @@
+#include "catalog/testing/catalog_simulation.h"
+
+#include <algorithm>
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
+
+namespace flashvec {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr Duration kStepDuration = milliseconds(100);
+constexpr Duration kLeaderTtl = seconds(2);
+constexpr Duration kEvictionDelay = seconds(6);
+constexpr char kIndexName[] = "items";
+
+// The ascending ids of the changes that `index` contains.
+auto& GetChangeIds(pb::IndexRecord& index) {
+  return *(*index.mutable_request_log()->mutable_entries())[""].mutable_id_hashes();
+}
+
+pb::IndexRecord CopyIndex(const CatalogRecords& records) {
+  pb::IndexRecord index;
+  if (records.indexes.contains(kIndexName)) index = *records.indexes.at(kIndexName);
+  index.set_name(kIndexName);
+  return index;
+}
+
+}  // namespace
+
+CatalogSimulation::CatalogSimulation(int node_count, uint64_t seed, PlantedBug bug)
+    : bug_(bug), random_(seed) {
+  for (int index = 0; index < node_count; ++index) node_names_.push_back(absl::StrCat("n", index));
+  process_names_ = node_names_;
+  process_names_.insert(process_names_.end(), {"c0", "c1"});
+  endpoint_names_ = process_names_;
+  endpoint_names_.insert(endpoint_names_.end(), {kEtcd, kStore});
+  for (const std::string& name : process_names_) {
+    processes_[name].clock_rate = DrawEvent(0.5) ? 1 : 1.1;
+  }
+  if (bug == PlantedBug::kClockRunsAtHalfSpeed) processes_["n0"].clock_rate = 0.5;
+  EndFaults();
+  Run(seconds(15));
+}
+
+const std::string& CatalogSimulation::DrawName(const std::vector<std::string>& names) {
+  return names[random_.NextBelow(names.size())];
+}
+
+LeaseTime CatalogSimulation::GetLocalTime(const std::string& name) const {
+  const Duration offset = seconds(HashBytes(name) % 1000);
+  return LeaseTime(offset + FromSeconds(ToSeconds(time_) * processes_.at(name).clock_rate));
+}
+
+bool CatalogSimulation::IsRunning(const std::string& name) const {
+  const Process& process = processes_.at(name);
+  return process.memory != nullptr && time_ >= process.resume_time;
+}
+
+bool CatalogSimulation::CanReach(const std::string& name, const std::string& other_name) const {
+  return !cut_links_.contains({name, other_name}) && !cut_links_.contains({other_name, name});
+}
+
+void CatalogSimulation::Run(Duration duration) {
+  for (const Duration end_time = time_ + duration; time_ < end_time;) RunStep();
+}
+
+void CatalogSimulation::RunUntilTransition(Duration max_duration) {
+  for (const Duration end_time = time_ + max_duration; time_ < end_time;) {
+    const uint64_t count = transition_count_;
+    RunStep();
+    if (transition_count_ != count && DrawEvent(0.3)) return;
+  }
+}
+
+void CatalogSimulation::RunWithRandomFaults(Duration duration) {
+  for (const Duration end_time = time_ + duration; time_ < end_time && violation_.ok();) {
+    do {
+      InjectFault();
+    } while (DrawEvent(0.5));
+    RunUntilTransition(milliseconds(random_.NextBelow(DrawEvent(0.5) ? 1000 : 12'000)));
+    if (DrawEvent(0.4)) {
+      EndFaults();
+      RunUntilTransition(milliseconds(random_.NextBelow(4000)));
+    }
+  }
+}
+
+void CatalogSimulation::Crash(const std::string& name) { processes_.at(name).memory = nullptr; }
+
+void CatalogSimulation::Isolate(const std::string& name) {
+  for (const std::string& other_name : endpoint_names_) CutLink(name, other_name);
+}
+
+void CatalogSimulation::CutLink(const std::string& name, const std::string& other_name) {
+  cut_links_.insert({{name, other_name}, {other_name, name}});
+}
+
+void CatalogSimulation::EndFaults() {
+  cut_links_.clear();
+  is_network_slow_ = false;
+  for (auto& [name, process] : processes_) process.resume_time = time_;
+  for (const std::string& name : node_names_) {
+    if (!IsRunning(name)) StartProcess(name);
+  }
+}
+
+void CatalogSimulation::InjectFault() {
+  switch (random_.NextBelow(10)) {
+    case 0:
+      return Crash(DrawName(process_names_));
+    case 1:
+      return StartProcess(DrawName(node_names_));
+    case 2: {
+      Process& process = processes_.at(DrawName(process_names_));
+      process.resume_time = time_ + milliseconds(random_.NextBelow(15'000));
+      return;
+    }
+    case 3:
+      return Isolate(DrawName(endpoint_names_));
+    case 4:
+    case 5: {
+      // A partition into two sides.
+      std::vector<std::string> names = endpoint_names_;
+      random_.Shuffle(names);
+      const size_t side_size = random_.NextBelow(names.size());
+      for (size_t first = 0; first < side_size; ++first) {
+        for (size_t second = side_size; second < names.size(); ++second) {
+          CutLink(names[first], names[second]);
+        }
+      }
+      return;
+    }
+    case 6:
+      // One-way cuts.
+      for (const std::string& sender : endpoint_names_) {
+        cut_links_.emplace(sender, DrawName(endpoint_names_));
+      }
+      return;
+    case 7:
+      is_network_slow_ = true;
+      return;
+    default:
+      return LoseData();
+  }
+}
+
+void CatalogSimulation::LoseData() {
+  if (!damaged_copy_.empty()) return;
+  // Empty, recent or of any age.
+  const auto draw_old_state = [this](const auto& history) {
+    const size_t max_age = DrawEvent(0.5) ? std::min<size_t>(history.size(), 4) : history.size();
+    return DrawEvent(0.3) ? history.front() : history.rbegin()[random_.NextBelow(max_age)];
+  };
+  if (DrawEvent(0.2)) {
+    damaged_copy_ = kStore;
+    store_.records = draw_old_state(etcd_history_);
+  } else if (DrawEvent(0.6)) {
+    damaged_copy_ = kEtcd;
+    static_cast<CatalogRecords&>(etcd_) = draw_old_state(etcd_history_);
+    leader_incarnation_ = 0;
+  } else {
+    damaged_copy_ = DrawName(node_names_);
+    auto& history = processes_.at(damaged_copy_).disk_history;
+    history.push_back(draw_old_state(history));
+    StartProcess(damaged_copy_);
+  }
+  // A power failure restarts the whole cluster.
+  if (DrawEvent(0.2)) {
+    for (const std::string& name : process_names_) Crash(name);
+    for (const std::string& name : node_names_) StartProcess(name);
+  }
+}
+
+void CatalogSimulation::StartProcess(const std::string& name) {
+  Process& process = processes_.at(name);
+  const uint64_t incarnation = ++last_id_;
+  process.memory = std::make_unique<Memory>(
+      Memory{.incarnation = incarnation,
+             .replica = {name.starts_with("n") ? name : kLeaderId, incarnation,
+                         process.disk_history.back(), GetLocalTime(name)}});
+}
+
+void CatalogSimulation::RunStep() {
+  time_ += kStepDuration;
+  while (!packets_.empty() && packets_.begin()->first <= time_) {
+    DeliverPacket(std::move(packets_.extract(packets_.begin()).mapped()));
+  }
+
+  if (time_ - leader_contact_time_ > kLeaderTtl) leader_incarnation_ = 0;
+  const std::string candidate = DrawEvent(0.5) ? "c0" : "c1";
+  if (leader_incarnation_ == 0 && time_ >= processes_[candidate].resume_time &&
+      CanReach(candidate, kEtcd)) {
+    StartProcess(candidate);
+    leader_incarnation_ = processes_[candidate].memory->incarnation;
+    leader_contact_time_ = time_;
+  }
+
+  etcd_.leased_nodes.clear();
+  for (const std::string& name : process_names_) {
+    if (!IsRunning(name)) continue;
+    Memory& memory = *processes_[name].memory;
+    ExchangeMessages(name, memory);
+    if (memory.replica.is_leader()) {
+      RunLeader(name, memory);
+    } else {
+      RunNode(name, memory);
+    }
+  }
+  CheckInvariant();
+}
+
+void CatalogSimulation::SendPacket(Packet packet) {
+  if (cut_links_.contains({packet.sender, packet.receiver})) return;
+  const uint64_t max_delay_ms = is_network_slow_ && DrawEvent(0.3) ? 10'000 : 100;
+  packets_.emplace(time_ + milliseconds(random_.NextBelow(max_delay_ms)), std::move(packet));
+}
+
+void CatalogSimulation::DeliverPacket(Packet packet) {
+  Process& process = processes_.at(packet.receiver);
+  if (process.memory == nullptr) return;
+  if (time_ < process.resume_time) {
+    packets_.emplace(process.resume_time, std::move(packet));
+    return;
+  }
+  CatalogReplica& replica = process.memory->replica;
+  const LeaseTime now = GetLocalTime(packet.receiver);
+  if (bug_ == PlantedBug::kLeaseStartsAtReceipt) {
+    packet.message.set_echoed_time_ns(now.time_since_epoch().count());
+  }
+  if (bug_ == PlantedBug::kRecoverWithoutNodes && replica.is_leader()) {
+    packet.message.clear_records();
+    packet.message.clear_known_versions();
+  }
+  if (replica.ReceiveMessage(packet.message, now).ok() && packet.is_request) {
+    SendPacket(
+        {packet.receiver, packet.sender, false, replica.CreateResponse(packet.message, now)});
+  }
+}
+
+void CatalogSimulation::ExchangeMessages(const std::string& name, Memory& memory) {
+  CatalogReplica& replica = memory.replica;
+  const LeaseTime now = GetLocalTime(name);
+  if (CanReach(name, kEtcd) && DrawEvent(0.3)) replica.MergeEtcdRecords(etcd_);
+  if (!replica.is_established() && CanReach(name, kStore) && DrawEvent(0.3)) {
+    replica.MergeStoredCatalog(store_);
+  }
+  replica.UpdateEstablishment(now);
+  for (const auto& [peer, incarnation] : registered_incarnations_) {
+    const Duration elapsed = time_ - memory.request_times[peer];
+    if (peer == name || elapsed < kSyncInterval / 4) continue;
+    if (elapsed < replica.GetSyncInterval(peer, now)) continue;
+    memory.request_times[peer] = time_;
+    SendPacket({name, peer, true, replica.CreateRequest(peer, incarnation, now)});
+  }
+}
+
+void CatalogSimulation::RunNode(const std::string& name, Memory& memory) {
+  if (CanReach(name, kEtcd)) {
+    registered_incarnations_[name] = memory.incarnation;
+    etcd_.nodes.try_emplace(name);
+    etcd_.leased_nodes.insert(name);
+  }
+  CatalogReplica& replica = memory.replica;
+  View& view = memory.view;
+  if (!replica.is_established()) return;
+  if (view.generation != replica.generation() && DrawEvent(0.6)) {
+    view = {replica.records(), replica.generation()};
+  }
+  if (view.generation == replica.generation()) view.lease_expiry = replica.ComputeLeaseExpiry();
+
+  if (view.generation == UINT64_MAX || DrawEvent(0.4)) return;
+  const CatalogRecords& records =
+      bug_ == PlantedBug::kOldViewKeepsItsLease ? replica.records() : view.records;
+  const CatalogVersion version = GetCatalogVersion(records);
+  auto& history = processes_.at(name).disk_history;
+  const std::optional<CatalogRecords>& disk = history.back();
+  if (bug_ != PlantedBug::kReportWithoutSaving && (!disk || GetCatalogVersion(*disk) != version)) {
+    history.emplace_back(records);
+  }
+  replica.MarkApplied(version);
+  if (damaged_copy_ == name) damaged_copy_.clear();
+}
+
+// A deposed leader keeps running, as if it never noticed.
+void CatalogSimulation::RunLeader(const std::string& name, Memory& memory) {
+  CatalogReplica& replica = memory.replica;
+  const LeaseTime now = GetLocalTime(name);
+  const bool is_confirmed = CanReach(name, kEtcd) && memory.incarnation == leader_incarnation_;
+  if (is_confirmed) leader_contact_time_ = time_;
+  if (is_confirmed || bug_ == PlantedBug::kGrantWithoutConfirmingTheTerm)
+    replica.ConfirmLeadership(now);
+  if (CanReach(name, kStore) && DrawEvent(0.3)) {
+    MergeRecords(replica.records(), store_.records);
+    if (damaged_copy_ == kStore && is_confirmed && memory.is_recovered) damaged_copy_.clear();
+  }
+
+  if (memory.change) {
+    Change& change = *memory.change;
+    const bool is_complete = change.acknowledgement.CheckCompletion(replica, now) ||
+                             (bug_ == PlantedBug::kAcknowledgeWithoutFencing &&
+                              change.acknowledgement.CheckCompletion(replica, now + kFencingDelay));
+    if (is_complete && is_confirmed) {
+      FinishChange(memory, change);
+      memory.change.reset();
+    }
+  }
+  if (!is_confirmed || !replica.is_established()) return;
+  replica.MergeEtcdRecords(etcd_);
+  if (!memory.is_recovered) {
+    RecoverCatalog(memory);
+  } else if (!CoversVersion(GetCatalogVersion(etcd_), replica.version())) {
+    leader_incarnation_ = 0;
+  } else if (!memory.change && DrawEvent(0.3)) {
+    BeginChange(memory, now);
+  }
+}
+
+template <typename Record>
+void CatalogSimulation::WriteRecord(Memory& memory, Record record, CatalogEntry<Record>& entry) {
+  record.set_term(memory.term);
+  record.set_change_count(record.change_count() + 1);
+  entry.record = std::make_shared<Record>(std::move(record));
+  transition_count_ += std::is_same_v<Record, pb::ClusterRecord>;
+  etcd_history_.push_back({etcd_.cluster, etcd_.indexes});
+  memory.replica.MergeEtcdRecords(etcd_);
+}
+
+void CatalogSimulation::RecoverCatalog(Memory& memory) {
+  const CatalogReplica& replica = memory.replica;
+  if (memory.term == 0 || replica.records().cluster->term() != memory.term) {
+    memory.term = ChooseNextTerm(replica.version(), static_cast<uint32_t>(random_.NextBits()));
+    WriteRecord(memory, replica.GetRemainingCluster(), etcd_.cluster);
+  }
+  if (!IsTermAccepted(replica, memory.term)) return;
+  if (!CoversVersion(GetCatalogVersion(etcd_), replica.version())) {
+    WriteRecord(memory, CopyIndex(replica.records()), etcd_.indexes[kIndexName]);
+  }
+  memory.is_recovered = true;
+  if (damaged_copy_ == kEtcd) damaged_copy_.clear();
+}
+
+void CatalogSimulation::BeginChange(Memory& memory, LeaseTime now) {
+  if (!IsChangingMembers(*etcd_.cluster)) {
+    if (auto cluster = PlanMemberChange(etcd_, memory.replica, kEvictionDelay, now)) {
+      if (bug_ == PlantedBug::kChangeMembersInOneStep) cluster->clear_previous_members();
+      WriteRecord(memory, *std::move(cluster), etcd_.cluster);
+    }
+  }
+  uint64_t id = 0;
+  if (!IsChangingMembers(*etcd_.cluster) || DrawEvent(0.3)) {
+    id = ++last_id_;
+    pb::IndexRecord index = CopyIndex(etcd_);
+    GetChangeIds(index).Add(id);
+    WriteRecord(memory, std::move(index), etcd_.indexes[kIndexName]);
+  }
+  memory.change = Change{{memory.replica.version(), memory.term}, id};
+}
+
+void CatalogSimulation::FinishChange(Memory& memory, const Change& change) {
+  if (change.id != 0) return acknowledged_ids_.push_back(change.id);
+  pb::ClusterRecord cluster = *etcd_.cluster;
+  cluster.clear_previous_members();
+  WriteRecord(memory, std::move(cluster), etcd_.cluster);
+}
+
+// A paused node counts, because it may resume and answer a query at any instant.
+NodeIdSet CatalogSimulation::ListServingNodes() const {
+  NodeIdSet names;
+  for (const std::string& name : node_names_) {
+    const Memory* memory = processes_.at(name).memory.get();
+    if (memory != nullptr && GetLocalTime(name) < memory->view.lease_expiry) names.insert(name);
+  }
+  return names;
+}
+
+void CatalogSimulation::CheckInvariant() {
+  std::ranges::sort(acknowledged_ids_);
+  for (const std::string& name : ListServingNodes()) {
+    pb::IndexRecord index = CopyIndex(processes_.at(name).memory->view.records);
+    if (std::ranges::includes(GetChangeIds(index), acknowledged_ids_)) continue;
+    violation_.Update(absl::InternalError(absl::StrFormat(
+        "node %s serves without an acknowledged change at %.1f s", name, ToSeconds(time_))));
+  }
+}
+
+}  // namespace flashvec

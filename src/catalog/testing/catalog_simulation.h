@@ -1,0 +1,153 @@
+// A deterministic cluster of CatalogReplicas, with simulated clocks, network, disks, etcd and
+// store. The decisions are those of catalog/replication; this file only takes the place of the
+// threads and the I/O of NodeCatalog and CatalogLeader. The leader makes one change after another.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include <absl/status/status.h>
+
+#include "catalog/replication/leader_rules.h"
+#include "util/random.h"
+
+namespace flashvec {
+
+// Each breaks one rule or assumption of the protocol.
+enum class PlantedBug {
+  kNone,
+  kAcknowledgeWithoutFencing,
+  kGrantWithoutConfirmingTheTerm,
+  kLeaseStartsAtReceipt,
+  kOldViewKeepsItsLease,
+  kReportWithoutSaving,
+  kRecoverWithoutNodes,
+  kChangeMembersInOneStep,
+  kClockRunsAtHalfSpeed,
+};
+
+class CatalogSimulation {
+ public:
+  // Besides the nodes "n0", "n1", ... and the controllers "c0" and "c1".
+  static constexpr char kEtcd[] = "etcd";
+  static constexpr char kStore[] = "store";
+
+  // Returns with all processes running, and all nodes as members.
+  CatalogSimulation(int node_count, uint64_t seed, PlantedBug bug = PlantedBug::kNone);
+
+  void Run(Duration duration);
+  void RunWithRandomFaults(Duration duration);
+
+  void Crash(const std::string& name);
+  void Isolate(const std::string& name);
+  void CutLink(const std::string& name, const std::string& other_name);
+  void EndFaults();
+
+  // Not OK once a node has held a lease without an acknowledged change.
+  const absl::Status& violation() const { return violation_; }
+  size_t GetAcknowledgedCount() const { return acknowledged_ids_.size(); }
+  NodeIdSet ListServingNodes() const;
+
+ private:
+  struct View {
+    CatalogRecords records;
+    uint64_t generation = UINT64_MAX;
+    LeaseTime lease_expiry = LeaseTime::min();
+  };
+
+  struct Change {
+    Acknowledgement acknowledgement;
+    // 0 for a change of the members.
+    uint64_t id = 0;
+  };
+
+  // What a crash erases.
+  struct Memory {
+    uint64_t incarnation;
+    CatalogReplica replica;
+    std::map<std::string, Duration> request_times;
+    // Of a node.
+    View view;
+    // Of a leader.
+    uint64_t term = 0;
+    bool is_recovered = false;
+    std::optional<Change> change;
+  };
+
+  struct Process {
+    double clock_rate = 1;
+    Duration resume_time{0};
+    std::unique_ptr<Memory> memory;
+    // Every state of a node's disk; the last is the present one.
+    std::vector<std::optional<CatalogRecords>> disk_history = {std::nullopt};
+  };
+
+  struct Packet {
+    std::string sender;
+    std::string receiver;
+    bool is_request = false;
+    pb::SyncMessage message;
+  };
+
+  bool DrawEvent(double probability) { return random_.NextUniform() < probability; }
+  const std::string& DrawName(const std::vector<std::string>& names);
+  LeaseTime GetLocalTime(const std::string& name) const;
+  bool IsRunning(const std::string& name) const;
+  bool CanReach(const std::string& name, const std::string& other_name) const;
+
+  // Returns early at some of the transitions, so that the next fault follows one immediately.
+  void RunUntilTransition(Duration max_duration);
+  void InjectFault();
+  void LoseData();
+  void StartProcess(const std::string& name);
+
+  void RunStep();
+  void SendPacket(Packet packet);
+  void DeliverPacket(Packet packet);
+  void ExchangeMessages(const std::string& name, Memory& memory);
+  void RunNode(const std::string& name, Memory& memory);
+  void RunLeader(const std::string& name, Memory& memory);
+  void RecoverCatalog(Memory& memory);
+  void BeginChange(Memory& memory, LeaseTime now);
+  void FinishChange(Memory& memory, const Change& change);
+  template <typename Record>
+  void WriteRecord(Memory& memory, Record record, CatalogEntry<Record>& entry);
+  void CheckInvariant();
+
+  const PlantedBug bug_;
+  Random random_;
+  Duration time_{0};
+  uint64_t last_id_ = 0;
+  bool is_network_slow_ = false;
+  // Counts the rare steps of the protocol: the writes of the cluster record.
+  uint64_t transition_count_ = 0;
+
+  std::vector<std::string> node_names_;
+  std::vector<std::string> process_names_;
+  std::vector<std::string> endpoint_names_;
+  std::map<std::string, Process> processes_;
+  // Pairs of a sender and a receiver.
+  std::set<std::pair<std::string, std::string>> cut_links_;
+  std::multimap<Duration, Packet> packets_;
+
+  Catalog etcd_;
+  std::vector<CatalogRecords> etcd_history_ = {{}};
+  // The incarnation that passes etcd's fence, or 0.
+  uint64_t leader_incarnation_ = 0;
+  Duration leader_contact_time_{0};
+  std::map<std::string, uint64_t> registered_incarnations_;
+  StoredCatalog store_;
+  // The protocol tolerates the loss of one copy at a time. This names it until it is rewritten.
+  std::string damaged_copy_;
+
+  std::vector<uint64_t> acknowledged_ids_;
+  absl::Status violation_;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,217 @@
+#include "control/fleet/catalog_leader.h"
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+#include <absl/strings/str_cat.h>
+#include <spdlog/spdlog.h>
+
+#include "catalog/records.h"
+#include "catalog/replication/leader_rules.h"
+#include "util/random_id.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr Duration kPollInterval = milliseconds(25);
+constexpr Duration kRetryInterval = milliseconds(250);
+// A probe waits this long for all members, and kProbeTimeout for a write quorum.
+constexpr Duration kProbeStragglerTimeout = seconds(1);
+constexpr Duration kProbeTimeout = seconds(4);
+constexpr Duration kAcknowledgementTimeout = kFencingDelay + seconds(3);
+// An acknowledgement needs no copy in the store, but waits this long for one.
+constexpr Duration kOptionalStoreTimeout = seconds(1);
+constexpr Duration kStoreTimeout = seconds(10);
+
+void AdvanceCounters(pb::IndexRecord& index) {
+  constexpr uint64_t kGap = CatalogLeader::kRestoreGap;
+  if (IsDropped(index)) index.set_last_dropped_version(index.last_dropped_version() + kGap);
+  index.set_last_reserved_version(index.last_reserved_version() + kGap);
+  index.set_last_restored_version(index.last_reserved_version());
+  index.set_epoch(index.epoch() + kGap);
+  index.set_denylist_revision(index.denylist_revision() + kGap);
+}
+
+}  // namespace
+
+CatalogLeader::CatalogLeader(EtcdClient& etcd, LeaderFence fence, ObjectStore& store,
+                             const Security& security, Duration eviction_delay)
+    : eviction_delay_(eviction_delay),
+      sync_({kLeaderId, GenerateRandomId(), std::nullopt, GetLeaseTime()}, security),
+      editor_(etcd, std::move(fence), sync_),
+      mirror_(sync_, store),
+      confirmation_thread_(kLeaderGrantPeriod / 4, [this] { ConfirmLeadership(); }),
+      term_thread_([this] { RunTerm(); }) {}
+
+void CatalogLeader::ConfirmLeadership() {
+  const LeaseTime request_time = GetLeaseTime();
+  if (stop_token_.stop_requested() || !editor_.Commit({}).ok()) return;
+  sync_.Update(
+      [&](CatalogReplica& replica, LeaseTime) { replica.ConfirmLeadership(request_time); });
+}
+
+void CatalogLeader::RunTerm() {
+  absl::Status previous_status;
+  while (true) {
+    const absl::Status status = RecoverCatalog();
+    editor_.SetRecoveryStatus(status.ok() ? status : absl::UnavailableError(status.message()));
+    if (status.ok()) break;
+    if (!SleepUnlessStopped(kRetryInterval, stop_token_)) return;
+    if (std::exchange(previous_status, status) != status) spdlog::warn("{}", status.message());
+  }
+  while (SleepUnlessStopped(kPollInterval, stop_token_)) {
+    const absl::Status status = UpdateMembers();
+    if (!status.ok() && !absl::IsAborted(status) &&
+        SleepUnlessStopped(kRetryInterval, stop_token_) &&
+        std::exchange(previous_status, status) != status) {
+      spdlog::warn("cannot update the members: {}", status.message());
+    }
+  }
+}
+
+absl::Status CatalogLeader::RecoverCatalog() {
+  absl::Status status;
+  const auto is_established = [&](const CatalogReplica& replica, LeaseTime) {
+    status = replica.establishment_status();
+    return status.ok();
+  };
+  if (!sync_.WaitUntil(is_established, kSyncInterval, stop_token_)) return status;
+  ConfirmLeadership();
+  RETURN_IF_ERROR(StartTerm());
+
+  NodeIdSet node_ids;
+  const auto is_accepted = [&, term = editor_.GetTerm()](const CatalogReplica& replica, LeaseTime) {
+    node_ids = ListMembersOutsideTerm(replica, term);
+    return IsTermAccepted(replica, term);
+  };
+  if (!sync_.WaitUntil(is_accepted, kSyncInterval, stop_token_)) {
+    return absl::UnavailableError("the new leader waits for the catalog to be saved on " +
+                                  FormatNodeIds(node_ids));
+  }
+  return RestoreIndexes();
+}
+
+absl::Status CatalogLeader::StartTerm() {
+  ASSIGN_OR_RETURN(const Catalog catalog, editor_.ReadUnchecked());
+  auto [cluster, version] = sync_.Read([](const CatalogReplica& replica, LeaseTime) {
+    return std::pair(replica.GetRemainingCluster(), replica.version());
+  });
+  // Before format 3, the record had no version and was only in etcd.
+  if (cluster.term() == 0) cluster = *catalog.cluster;
+  if (editor_.GetTerm() == 0 || cluster.term() != editor_.GetTerm()) {
+    editor_.SetTerm(ChooseNextTerm(version, static_cast<uint32_t>(GenerateRandomId())));
+  }
+  cluster.set_term(editor_.GetTerm());
+  return editor_.WriteCluster(catalog.cluster, std::move(cluster));
+}
+
+absl::Status CatalogLeader::RestoreIndexes() {
+  const CatalogRecords records = sync_.GetRecords();
+  ASSIGN_OR_RETURN(Catalog catalog, editor_.ReadUnchecked());
+  for (const auto& [name, newest] : records.indexes) {
+    const IndexEntry& entry = catalog.indexes[name];
+    if (GetRecordVersion(*entry) >= GetRecordVersion(*newest)) continue;
+    spdlog::warn("etcd has lost changes of index {}; restoring it at epoch {}", name,
+                 newest->epoch());
+    pb::IndexRecord index = *newest;
+    AdvanceCounters(index);
+    RETURN_IF_ERROR(editor_.WriteIndex(entry, std::move(index)).status());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CatalogLeader::UpdateMembers() {
+  Catalog catalog = editor_.GetWatchedCopy();
+  // Either the watch lags, or a node has shown a record that etcd has lost and Read ends the term.
+  if (GetCatalogVersion(catalog) != GetCatalogVersion(sync_.GetRecords())) {
+    ASSIGN_OR_RETURN(catalog, editor_.Read());
+  }
+  if (IsChangingMembers(*catalog.cluster)) {
+    RETURN_IF_ERROR(AcknowledgeChanges());
+    pb::ClusterRecord cluster = *catalog.cluster;
+    cluster.clear_previous_members();
+    return editor_.WriteCluster(catalog.cluster, std::move(cluster));
+  }
+  const auto cluster = sync_.Read([&](const CatalogReplica& replica, LeaseTime now) {
+    return PlanMemberChange(catalog, replica, eviction_delay_, now);
+  });
+  if (!cluster) return absl::OkStatus();
+  RETURN_IF_ERROR(editor_.WriteCluster(catalog.cluster, *cluster));
+  spdlog::info("the catalog is replicated on {}",
+               FormatNodeIds({cluster->members().begin(), cluster->members().end()}));
+  return absl::OkStatus();
+}
+
+absl::StatusOr<Catalog> CatalogLeader::ProbeMembers() {
+  const LeaseTime start_time = GetLeaseTime();
+  sync_.RequestSync();
+  NodeIdSet missing_members;
+  const auto have_members_answered = [&](const CatalogReplica& replica, LeaseTime now) {
+    const auto has_answered = [&](const std::string& node_id) {
+      return replica.GetPeerReport(node_id).echoed_time >= start_time;
+    };
+    const auto is_silent = [&](const std::string& node_id) {
+      return replica.IsSilent(node_id, now);
+    };
+    missing_members = ListMembersExcept(*replica.records().cluster, has_answered);
+    return HasQuorum(*replica.records().cluster, Quorum::kWrite, has_answered) &&
+           (now - start_time >= kProbeStragglerTimeout ||
+            std::ranges::all_of(missing_members, is_silent));
+  };
+  const bool has_quorum = sync_.WaitUntil(have_members_answered, kProbeTimeout, stop_token_);
+  ASSIGN_OR_RETURN(Catalog catalog, editor_.Read());
+  if (!has_quorum) {
+    return absl::FailedPreconditionError(
+        absl::StrCat("a change needs more than half of the nodes, but ",
+                     FormatNodeIds(missing_members), " did not answer; nothing was changed"));
+  }
+  for (const std::string& node_id : missing_members) catalog.leased_nodes.erase(node_id);
+  return catalog;
+}
+
+absl::Status CatalogLeader::AcknowledgeChanges() {
+  const TimePoint start_time = Clock::now();
+  const CatalogRecords records = sync_.GetRecords();
+  const CatalogVersion version = GetCatalogVersion(records);
+  Acknowledgement acknowledgement(version, editor_.GetTerm());
+  NodeIdSet lagging_members;
+  const auto is_complete = [&](const CatalogReplica& replica, LeaseTime now) {
+    lagging_members = acknowledgement.ListLaggingMembers(replica);
+    return acknowledgement.CheckCompletion(replica, now);
+  };
+  const bool has_completed = sync_.WaitUntil(is_complete, kAcknowledgementTimeout, stop_token_);
+  // A successor may have established the catalog before the write quorum had the changes.
+  RETURN_IF_ERROR(editor_.Commit({}).status());
+  if (stop_token_.stop_requested()) return CreateTermEndedError();
+  if (!has_completed) {
+    return absl::UnknownError(absl::StrCat("the outcome is unknown: the change is in etcd, but ",
+                                           FormatNodeIds(lagging_members), " did not apply it"));
+  }
+  if (records.cluster->members().empty()) {
+    return mirror_.WaitUntilStored(version, start_time + kStoreTimeout, stop_token_);
+  }
+  mirror_.WaitUntilStored(version, start_time + kOptionalStoreTimeout, stop_token_).IgnoreError();
+  return absl::OkStatus();
+}
+
+absl::StatusOr<Catalog> CatalogLeader::StoreIndexes() {
+  ASSIGN_OR_RETURN(Catalog catalog, editor_.Read());
+  CatalogVersion version = GetCatalogVersion(catalog);
+  version.erase(kClusterRecordName);
+  RETURN_IF_ERROR(mirror_.WaitUntilStored(version, Clock::now() + kStoreTimeout, stop_token_));
+  // This fails if the store, read only now, had a record that etcd has lost.
+  RETURN_IF_ERROR(editor_.Read().status());
+  return catalog;
+}
+
+absl::Status CatalogLeader::StoreClusterRecord() {
+  return mirror_.WaitUntilStored(GetCatalogVersion({.cluster = sync_.GetRecords().cluster}),
+                                 Clock::now() + kStoreTimeout, stop_token_);
+}
+
+}  // namespace flashvec

@@ -1,0 +1,62 @@
+// The leading controller's part of the catalog protocol (docs/catalog.md): it recovers the catalog
+// at the start of its term, keeps the member list, grants leases and acknowledges changes.
+#pragma once
+
+#include <stop_token>
+#include <thread>
+
+#include <absl/status/statusor.h>
+
+#include "control/fleet/catalog_editor.h"
+#include "control/fleet/store_mirror.h"
+
+namespace flashvec {
+
+// Exists for one term. Thread-safe.
+class CatalogLeader {
+ public:
+  // A client or a build may have seen an unacknowledged change that etcd has lost with its data.
+  // Restoring an index therefore advances its epoch, denylist revision and version number by this.
+  static constexpr uint64_t kRestoreGap = 1000;
+
+  // A node that is down for `eviction_delay` stops being a member. The references must outlive the
+  // object.
+  CatalogLeader(EtcdClient& etcd, LeaderFence fence, ObjectStore& store, const Security& security,
+                Duration eviction_delay);
+  ~CatalogLeader() { editor_.Stop(); }
+
+  CatalogEditor& editor() { return editor_; }
+  CatalogSync& sync() { return sync_; }
+
+  // To be called before a change. Returns the catalog, in which the members that do not answer now
+  // are unavailable, or FAILED_PRECONDITION, naming them, if the others are no write quorum.
+  absl::StatusOr<Catalog> ProbeMembers();
+
+  // To be called after a change. Returns OK once every earlier write of the editor is durable and
+  // no node starts a query without it, or UNKNOWN, naming the nodes that prevent that.
+  absl::Status AcknowledgeChanges();
+
+  // For the changes that concern builds and no query. Returns the catalog once its index records
+  // are also in the store, which makes them durable without the nodes.
+  absl::StatusOr<Catalog> StoreIndexes();
+  // Likewise for the cluster record.
+  absl::Status StoreClusterRecord();
+
+ private:
+  void RunTerm();
+  absl::Status RecoverCatalog();
+  absl::Status StartTerm();
+  absl::Status RestoreIndexes();
+  absl::Status UpdateMembers();
+  void ConfirmLeadership();
+
+  const Duration eviction_delay_;
+  CatalogSync sync_;
+  CatalogEditor editor_;
+  const std::stop_token stop_token_ = editor_.GetStopToken();
+  StoreMirror mirror_;
+  PeriodicThread confirmation_thread_;
+  std::jthread term_thread_;
+};
+
+}  // namespace flashvec

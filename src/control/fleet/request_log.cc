@@ -1,0 +1,48 @@
+#include "control/fleet/request_log.h"
+
+#include <algorithm>
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_format.h>
+
+#include "util/status_macros.h"
+
+namespace flashvec {
+
+absl::Status ValidateRequestId(std::string_view request_id) {
+  constexpr size_t kMaxBytes = 128;
+  if (request_id.size() <= kMaxBytes) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      absl::StrFormat("request_id has %d bytes; the limit is %d", request_id.size(), kMaxBytes));
+}
+
+absl::StatusOr<bool> RequestKey::IsRecorded(const pb::RequestLog& log) const {
+  RETURN_IF_ERROR(ValidateRequestId(request_id_));
+  for (const auto& [type_name, entries] : log.entries()) {
+    const auto id_hash = std::ranges::find(entries.id_hashes(), HashBytes(request_id_));
+    if (id_hash == entries.id_hashes().end()) continue;
+    if (entries.request_hashes(id_hash - entries.id_hashes().begin()) == request_hash_) return true;
+    return absl::InvalidArgumentError(
+        absl::StrFormat("request_id \"%s\" was used for a %s with other arguments",
+                        absl::CHexEscape(request_id_), type_name));
+  }
+  return false;
+}
+
+absl::Status RequestKey::ExecuteOnce(pb::RequestLog& log,
+                                     absl::FunctionRef<absl::Status()> execute) const {
+  ASSIGN_OR_RETURN(const bool is_recorded, IsRecorded(log));
+  if (is_recorded) return absl::OkStatus();
+  RETURN_IF_ERROR(execute());
+  if (request_id_.empty()) return absl::OkStatus();
+  pb::RequestLog::Entries& entries = (*log.mutable_entries())[type_name_];
+  if (entries.id_hashes_size() >= kRequestLogCapacity) {
+    entries.mutable_id_hashes()->erase(entries.id_hashes().begin());
+    entries.mutable_request_hashes()->erase(entries.request_hashes().begin());
+  }
+  entries.add_id_hashes(HashBytes(request_id_));
+  entries.add_request_hashes(request_hash_);
+  return absl::OkStatus();
+}
+
+}  // namespace flashvec

@@ -1,0 +1,45 @@
+// Makes a changing command take effect at most once for each request id.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include <absl/functional/function_ref.h>
+#include <absl/status/statusor.h>
+
+#include "flashvec/internal/catalog.pb.h"
+#include "util/hash.h"
+
+namespace flashvec {
+
+// A log keeps this many requests of each message type.
+inline constexpr int kRequestLogCapacity = 1000;
+
+// Returns INVALID_ARGUMENT if `request_id` is too long.
+absl::Status ValidateRequestId(std::string_view request_id);
+
+// What a pb::RequestLog holds of one request. A request without an id is never recorded.
+class RequestKey {
+ public:
+  template <typename Request>
+  explicit RequestKey(const Request& request)
+      : type_name_(Request::descriptor()->name()),
+        request_id_(request.request_id()),
+        request_hash_(HashBytes(request.SerializeAsString(), HashBytes(type_name_))) {}
+
+  const std::string& type_name() const { return type_name_; }
+
+  // Returns INVALID_ARGUMENT if the id is too long, or if `log` has it for another request.
+  absl::StatusOr<bool> IsRecorded(const pb::RequestLog& log) const;
+
+  // Unless the request is in `log`, calls `execute` and records the request if that succeeds.
+  absl::Status ExecuteOnce(pb::RequestLog& log, absl::FunctionRef<absl::Status()> execute) const;
+
+ private:
+  std::string type_name_;
+  std::string request_id_;
+  uint64_t request_hash_;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,41 @@
+// Keeps the object store's copy of the catalog as new as the leader's replica.
+#pragma once
+
+#include <mutex>
+#include <optional>
+#include <stop_token>
+#include <thread>
+
+#include <absl/status/status.h>
+
+#include "catalog/replication/catalog_sync.h"
+
+namespace flashvec {
+
+// A background thread merges the stored catalog into the replica once, and then writes every
+// change of the replica. Thread-safe.
+class StoreMirror {
+ public:
+  // The arguments must outlive the object.
+  StoreMirror(CatalogSync& sync, ObjectStore& store);
+
+  // Returns OK once the store has been read and holds `version`, or UNAVAILABLE at `deadline`.
+  absl::Status WaitUntilStored(const CatalogVersion& version, TimePoint deadline,
+                               const std::stop_token& stop_token);
+
+ private:
+  absl::Status MirrorNextChange(const std::stop_token& stop_token);
+
+  CatalogSync& sync_;
+  ObjectStore& store_;
+
+  std::mutex mutex_;
+  SteadyConditionVariable version_stored_;
+  // Only the thread changes these. Empty until the store has been read.
+  std::optional<CatalogVersion> stored_version_;
+  absl::Status last_status_;
+
+  std::jthread thread_;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,95 @@
+#include "serve/state/catalog_directory.h"
+
+#include <fstream>
+#include <set>
+#include <sstream>
+#include <system_error>
+#include <utility>
+
+#include <absl/strings/str_format.h>
+#include <spdlog/spdlog.h>
+
+#include "catalog/replication/catalog_version.h"
+#include "storage/objects/durable_file_writer.h"
+#include "util/hash.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr char kRecordsName[] = "catalog";
+constexpr char kDenylistExtension[] = ".denylist";
+constexpr size_t kChecksumLength = 16;
+
+std::string FormatChecksum(uint64_t checksum) { return absl::StrFormat("%016x", checksum); }
+
+std::optional<std::string> ReadFile(const fs::path& path) {
+  const std::ifstream file(path, std::ios::binary);
+  if (!file) return std::nullopt;
+  return (std::ostringstream() << file.rdbuf()).str();
+}
+
+absl::Status WriteFile(const fs::path& path, std::string_view bytes) {
+  ASSIGN_OR_RETURN(const auto writer, CreateDurableFile(path.parent_path(), path));
+  RETURN_IF_ERROR(writer->Append(bytes));
+  return writer->Commit();
+}
+
+void DeleteFiles(const fs::path& directory, std::string_view extension,
+                 const std::set<fs::path>& kept_paths = {}) {
+  std::error_code ignored;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory, ignored)) {
+    const fs::path& path = entry.path();
+    if (path.extension() == extension && !kept_paths.contains(path)) fs::remove(path, ignored);
+  }
+}
+
+}  // namespace
+
+CatalogDirectory::CatalogDirectory(fs::path path) : path_(std::move(path)) {
+  DeleteFiles(path_, ".tmp");
+}
+
+std::optional<CatalogRecords> CatalogDirectory::ReadRecords() const {
+  const std::optional<std::string> contents = ReadFile(path_ / kRecordsName);
+  if (!contents) return std::nullopt;
+  const std::string bytes = contents->substr(std::min(kChecksumLength, contents->size()));
+  pb::CatalogRecords records;
+  if (contents->starts_with(FormatChecksum(HashBytes(bytes))) && records.ParseFromString(bytes)) {
+    return DecodeRecords(records);
+  }
+  spdlog::warn("ignoring the corrupt file {}", (path_ / kRecordsName).string());
+  return std::nullopt;
+}
+
+absl::Status CatalogDirectory::WriteRecords(const CatalogRecords& records) const {
+  const std::string bytes = EncodeRecords(records).SerializeAsString();
+  return WriteFile(path_ / kRecordsName, FormatChecksum(HashBytes(bytes)) + bytes);
+}
+
+std::optional<std::string> CatalogDirectory::ReadDenylist(uint64_t checksum) const {
+  std::optional<std::string> bytes = ReadFile(GetDenylistPath(checksum));
+  if (bytes && HashBytes(*bytes) != checksum) bytes.reset();
+  return bytes;
+}
+
+absl::Status CatalogDirectory::WriteDenylist(std::string_view bytes) const {
+  return WriteFile(GetDenylistPath(HashBytes(bytes)), bytes);
+}
+
+void CatalogDirectory::DeleteUnusedDenylists(const CatalogRecords& records) const {
+  std::set<fs::path> used_paths;
+  for (const auto& [name, index] : records.indexes) {
+    used_paths.insert(GetDenylistPath(index->denylist().checksum()));
+    used_paths.insert(GetDenylistPath(index->staged_denylist().checksum()));
+  }
+  DeleteFiles(path_, kDenylistExtension, used_paths);
+}
+
+fs::path CatalogDirectory::GetDenylistPath(uint64_t checksum) const {
+  return path_ / (FormatChecksum(checksum) + kDenylistExtension);
+}
+
+}  // namespace flashvec

@@ -1,0 +1,39 @@
+// A node's durable copy of the catalog, in its state directory:
+//
+//   catalog             16 hexadecimal digits of the checksum of the rest, then pb::CatalogRecords
+//   CHECKSUM.denylist   a denylist object
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include <absl/status/statusor.h>
+
+#include "catalog/catalog.h"
+
+namespace flashvec {
+
+// Writes are atomic and synced. Reads return nullopt for a missing or corrupt file. Thread-safe.
+class CatalogDirectory {
+ public:
+  // `path` must exist. Deletes the files of unfinished writes.
+  explicit CatalogDirectory(std::filesystem::path path);
+
+  std::optional<CatalogRecords> ReadRecords() const;
+  absl::Status WriteRecords(const CatalogRecords& records) const;
+
+  std::optional<std::string> ReadDenylist(uint64_t checksum) const;
+  absl::Status WriteDenylist(std::string_view bytes) const;
+  // Deletes the denylists to which `records` does not refer.
+  void DeleteUnusedDenylists(const CatalogRecords& records) const;
+
+ private:
+  std::filesystem::path GetDenylistPath(uint64_t checksum) const;
+
+  const std::filesystem::path path_;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,95 @@
+#include "serve/state/node_catalog.h"
+
+#include <functional>
+#include <utility>
+
+#include <spdlog/spdlog.h>
+
+#include "serve/state/retry_state.h"
+#include "util/status.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr std::chrono::seconds kRetryInterval(1);
+
+}  // namespace
+
+NodeCatalog::NodeCatalog(const pb::NodeRecord& identity, std::filesystem::path state_directory,
+                         const Security& security, ObjectStore& store, WakeSignal& change_signal)
+    : directory_(std::move(state_directory)),
+      store_(store),
+      change_signal_(change_signal),
+      sync_({identity.id(), identity.incarnation(), directory_.ReadRecords(), GetLeaseTime()},
+            security, std::bind_front(&NodeCatalog::ObserveReplica, this)),
+      store_thread_(std::bind_front(&NodeCatalog::ReadStoreUntilEstablished, this)),
+      disk_thread_(std::bind_front(&NodeCatalog::SaveInstalledRecords, this)) {}
+
+void NodeCatalog::ObserveReplica(const CatalogReplica& replica) {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(latest_generation_, replica.generation()) != replica.generation() ||
+      latest_.establishment_status != replica.establishment_status()) {
+    latest_ = {replica.establishment_status(), replica.records()};
+    change_signal_.Notify();
+  }
+  latest_.lease->SetExpiry(replica.ComputeLeaseExpiry());
+}
+
+NodeCatalog::Snapshot NodeCatalog::GetSnapshot() const {
+  const std::lock_guard lock(mutex_);
+  return latest_;
+}
+
+void NodeCatalog::MarkInstalled(const Snapshot& snapshot) {
+  const std::lock_guard lock(mutex_);
+  if (installed_.lease == snapshot.lease) return;
+  installed_.lease->Revoke();
+  installed_ = snapshot;
+  install_signal_.Notify();
+}
+
+void NodeCatalog::SaveInstalledRecords(const std::stop_token& stop_token) {
+  CatalogVersion saved_version;
+  RetryState retry;
+  while (install_signal_.WaitForNotification(kRetryInterval, stop_token)) {
+    std::unique_lock lock(mutex_);
+    const CatalogRecords records = installed_.records;
+    lock.unlock();
+    if (CoversVersion(saved_version, GetCatalogVersion(records))) continue;
+    directory_.DeleteUnusedDenylists(GetSnapshot().records);
+    retry.RecordAttempt(AddContext(directory_.WriteRecords(records), "cannot save the catalog"),
+                        Clock::now());
+    if (!retry.error.ok()) continue;
+    saved_version = GetCatalogVersion(records);
+    sync_.Update([&](CatalogReplica& replica, LeaseTime) { replica.MarkApplied(saved_version); });
+  }
+}
+
+void NodeCatalog::ReadStoreUntilEstablished(const std::stop_token& stop_token) {
+  const auto is_established = [](const CatalogReplica& replica, LeaseTime) {
+    return replica.is_established();
+  };
+  RetryState retry;
+  do {
+    const absl::StatusOr<StoredCatalog> catalog = ReadStoredCatalog(store_);
+    retry.RecordAttempt(AddContext(catalog.status(), "cannot read the catalog"), Clock::now());
+    if (!catalog.ok()) continue;
+    sync_.Update([&](CatalogReplica& replica, LeaseTime) { replica.MergeStoredCatalog(*catalog); });
+  } while (!sync_.WaitUntil(is_established, kRetryInterval, stop_token) &&
+           !stop_token.stop_requested());
+}
+
+absl::StatusOr<std::shared_ptr<const Denylist>> NodeCatalog::LoadDenylist(
+    const pb::ObjectRef& ref) {
+  std::optional<std::string> bytes = directory_.ReadDenylist(ref.checksum());
+  if (!bytes) {
+    ASSIGN_OR_RETURN(bytes, sync_.ReadDenylist(store_, ref));
+    const absl::Status status = directory_.WriteDenylist(*bytes);
+    if (!status.ok()) spdlog::warn("cannot save a copy of {}: {}", ref.key(), status.message());
+  }
+  ASSIGN_OR_RETURN(Denylist denylist, Denylist::Parse(*bytes));
+  return std::make_shared<const Denylist>(std::move(denylist));
+}
+
+}  // namespace flashvec

@@ -1,0 +1,68 @@
+// A node's part of the catalog protocol (docs/catalog.md): its replica, disk copy and lease.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <thread>
+
+#include <absl/status/statusor.h>
+
+#include "catalog/denylist.h"
+#include "catalog/replication/catalog_sync.h"
+#include "serve/state/catalog_directory.h"
+#include "serve/state/serving_lease.h"
+#include "serve/state/wake_signal.h"
+
+namespace flashvec {
+
+// Thread-safe.
+class NodeCatalog {
+ public:
+  struct Snapshot {
+    // Unless this is OK, `records` may be arbitrarily old and must not be used.
+    absl::Status establishment_status = absl::UnavailableError("etcd has not answered");
+    CatalogRecords records;
+    // The same object for as long as `records` is the same.
+    std::shared_ptr<ServingLease> lease = std::make_shared<ServingLease>();
+  };
+
+  // `change_signal` is notified when the snapshot changes. The references must outlive the object.
+  NodeCatalog(const pb::NodeRecord& identity, std::filesystem::path state_directory,
+              const Security& security, ObjectStore& store, WakeSignal& change_signal);
+
+  CatalogSync& sync() { return sync_; }
+  const CatalogDirectory& directory() const { return directory_; }
+
+  Snapshot GetSnapshot() const;
+
+  // To be called once the serving threads have been sent a view of `snapshot`. Revokes the lease of
+  // the previous one. A background thread then saves the records and reports them as applied.
+  void MarkInstalled(const Snapshot& snapshot);
+
+  // Reads `ref` from the disk, the store or a peer, and keeps a copy on the disk.
+  absl::StatusOr<std::shared_ptr<const Denylist>> LoadDenylist(const pb::ObjectRef& ref);
+
+ private:
+  void ObserveReplica(const CatalogReplica& replica);
+  void ReadStoreUntilEstablished(const std::stop_token& stop_token);
+  void SaveInstalledRecords(const std::stop_token& stop_token);
+
+  const CatalogDirectory directory_;
+  ObjectStore& store_;
+  WakeSignal& change_signal_;
+  WakeSignal install_signal_;
+
+  mutable std::mutex mutex_;
+  Snapshot latest_;
+  uint64_t latest_generation_ = UINT64_MAX;
+  Snapshot installed_;
+
+  CatalogSync sync_;
+  std::jthread store_thread_;
+  std::jthread disk_thread_;
+};
+
+}  // namespace flashvec
