@@ -57,8 +57,8 @@ transport, with the controller paused for 9 s of each. No lease expired, althoug
 
 ## Simulation
 
-600 seeds of 150 s acknowledge 27,707 changes under faults with no violation. The first seed that reveals each
-planted bug:
+600 seeds of 150 s acknowledge 27,707 changes under faults with no violation; a search of 5,000 seeds found
+none either. The first seed that reveals each planted bug:
 
 | Bug | Seed |
 | --- | --- |

@@ -66,8 +66,9 @@ TEST(CatalogSimulationTest, ChangesNeedNeitherTheStoreNorAMinorityOfTheNodes) {
     CatalogSimulation simulation(node_count, 0);
     simulation.Isolate(CatalogSimulation::kStore);
     const int minority_count = (node_count - 1) / 2;
-    for (int index = 0; index < minority_count; ++index)
+    for (int index = 0; index < minority_count; ++index) {
       simulation.Isolate("n" + std::to_string(index));
+    }
     EXPECT_TRUE(AcknowledgesChange(simulation, seconds(10)));
     EXPECT_THAT(simulation.ListServingNodes(), SizeIs(node_count - minority_count));
     EXPECT_OK(simulation.violation());

@@ -290,8 +290,9 @@ void CatalogSimulation::RunLeader(const std::string& name, Memory& memory) {
   const LeaseTime now = GetLocalTime(name);
   const bool is_confirmed = CanReach(name, kEtcd) && memory.incarnation == leader_incarnation_;
   if (is_confirmed) leader_contact_time_ = time_;
-  if (is_confirmed || bug_ == PlantedBug::kGrantWithoutConfirmingTheTerm)
+  if (is_confirmed || bug_ == PlantedBug::kGrantWithoutConfirmingTheTerm) {
     replica.ConfirmLeadership(now);
+  }
   if (CanReach(name, kStore) && DrawEvent(0.3)) {
     MergeRecords(replica.records(), store_.records);
     if (damaged_copy_ == kStore && is_confirmed && memory.is_recovered) damaged_copy_.clear();

@@ -49,8 +49,9 @@ void CatalogEditor::MergeIntoReplica(const CatalogRecords& records) {
 absl::Status CatalogEditor::CheckForRegression(const CatalogRecords& earlier,
                                                const CatalogRecords& later) {
   if (!etcd_.HasRegressedSince(fence_)) {
-    if (CoversVersion(GetCatalogVersion(later), GetCatalogVersion(earlier)))
+    if (CoversVersion(GetCatalogVersion(later), GetCatalogVersion(earlier))) {
       return absl::OkStatus();
+    }
     etcd_.ReportRegression();
   }
   Stop();

@@ -71,7 +71,7 @@ absl::StatusOr<pb::ObjectRef> DenylistUpdater::StageDenylist(const pb::IndexReco
     return absl::OkStatus();
   };
   ASSIGN_OR_RETURN(const IndexEntry staged, editor_.EditIndex(index.name(), stage));
-  const absl::Status status = WaitUntilLoaded(staged);
+  absl::Status status = WaitUntilLoaded(staged);
   if (status.ok()) return ref;
 
   const auto unstage = [](pb::IndexRecord& record) {

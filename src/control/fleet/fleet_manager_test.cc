@@ -68,15 +68,16 @@ class FleetManagerTest : public ::testing::Test {
 };
 
 TEST_F(FleetManagerTest, ADeposedLeaderChangesNothing) {
+  v1::ReleaseRequest release;
+  release.set_index("items");
+  ASSERT_OK(fleet_->Release(release));
   const std::shared_ptr<FleetManager> old_fleet = fleet_;
   StartTerm();
   EXPECT_THAT(old_fleet->ReserveVersion("items", 1),
               IsError(absl::StatusCode::kUnavailable, "leader"));
   EXPECT_THAT(old_fleet->DropIndex(CreateDropRequest()),
               IsError(absl::StatusCode::kUnavailable, "leader"));
-  // This command writes nothing, so only its acknowledgement checks the term.
-  v1::ReleaseRequest release;
-  release.set_index("items");
+  // A second release writes nothing, so only its acknowledgement checks the term.
   EXPECT_THAT(old_fleet->Release(release), IsError(absl::StatusCode::kUnavailable, "leader"));
   EXPECT_EQ(fleet_->ReserveVersion("items", 1).value_or(0), 2);
 }

@@ -343,8 +343,9 @@ absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest
   }
   if (!IsPending(index, version)) return absl::OkStatus();
   if (request.discard_rollback_version()) GetMutableTag(index, version).clear_previous_version();
-  if (!request.request_id().empty())
+  if (!request.request_id().empty()) {
     AddWaitingRequest(index, version, HashBytes(request.request_id()));
+  }
   return absl::OkStatus();
 }
 

@@ -81,8 +81,9 @@ class CatalogNodeState final : public NodeState {
         view_release_thread_(kViewReleaseInterval, [this] { ReleaseUnusedViews(); }),
         lease_poll_thread_(kLeasePollInterval,
                            [this] {
-                             if (GetView()->lease->IsValid() != was_lease_valid_)
+                             if (GetView()->lease->IsValid() != was_lease_valid_) {
                                change_signal_.Notify();
+                             }
                            }),
         refresh_thread_([this](const std::stop_token& stop_token) {
           while (change_signal_.WaitForNotification(std::chrono::hours(1), stop_token)) Refresh();

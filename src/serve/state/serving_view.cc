@@ -82,8 +82,9 @@ bool ServingView::IsCurrent() const {
 absl::StatusOr<const IndexView*> ServingView::FindIndex(std::string_view name) const {
   if (const auto entry = indexes.find(name); entry != indexes.end()) return &entry->second;
   RETURN_IF_ERROR(ValidateName("index", name));
-  if (!has_catalog)
+  if (!has_catalog) {
     return absl::UnavailableError("this node has not yet established the newest catalog");
+  }
   return absl::NotFoundError(absl::StrFormat("index \"%s\" does not exist", name));
 }
 
