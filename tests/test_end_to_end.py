@@ -238,7 +238,6 @@ def test_bad_queries_name_their_cause(cluster, dataset, tmp_path):
     for index, path, k, cause in (
         ("items", short_path, 100, "INVALID_ARGUMENT.*dimension"),
         ("items", dataset.query_path, 3001, "INVALID_ARGUMENT.*3001"),
-        ("items", dataset.query_path, 99, "INVALID_ARGUMENT.*99"),
         ("missing", dataset.query_path, 100, "NOT_FOUND.*missing"),
     ):
         options = {"queries": path, "k": k, "limit": 2}

@@ -19,8 +19,9 @@ def test_inner_product_with_log_normal_norms_and_negative_scores(start_cluster, 
     write_matrix(tmp_path / "items.fbin", base)
     write_matrix(tmp_path / "log.fbin", learn)
 
+    options = {"queries": tmp_path / "log.fbin", "allow_unrelated_queries": True}
     cluster.build(
-        "items", tmp_path / "items.fbin", "ip", queries=tmp_path / "log.fbin", k_range="1:1000"
+        "items", tmp_path / "items.fbin", "ip", k_range="1:1000", max_excluded_ids=0, **options
     )
     client = cluster.connect()
     for k in (1, 10, 100, 537, 1000):

@@ -98,6 +98,7 @@ class AdminClient:
         model_tag: str = "",
         recall_target: float = 0.9,
         k_range: tuple[int, int] = (1, 10_000),
+        max_excluded_ids: int = 10_000,
         publish: bool = True,
         request_id: str | None = None,
         **options: Any,
@@ -130,6 +131,7 @@ class AdminClient:
             recall_target=recall_target,
             min_k=k_range[0],
             max_k=k_range[1],
+            max_excluded_ids=max_excluded_ids,
             no_publish=not publish,
             **options,
         )

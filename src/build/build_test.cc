@@ -93,6 +93,7 @@ TEST_F(BuildTest, ContentsDependOnlyOnTheRowsAndTheListOptions) {
   pb::BuildSpec spec = MakeSpec(kInnerProduct, vectors);
   spec.set_encoding(kResidualEncoding);
   spec.set_bits_per_dimension(8);
+  spec.mutable_promise()->set_max_excluded_ids(3);
   ASSERT_OK_AND_ASSIGN(const LocalBuild first, Build(spec));
 
   std::vector<uint64_t> order = MakeRowIndices(vectors.row_count());
@@ -278,6 +279,7 @@ TEST_F(BuildTest, RecalibratesReshardsAndRebuildsWithoutTheInputFiles) {
 
   base_spec.set_object_prefix("test/3");
   *base_spec.mutable_rebuilt_manifest() = resharded.manifest_ref;
+  *base_spec.mutable_promise() = base.manifest.promise();
   ASSERT_OK_AND_ASSIGN(const LocalBuild rebuilt, Build(base_spec));
   EXPECT_EQ(DescribeContents(rebuilt.manifest), DescribeContents(base.manifest));
   ASSERT_OK(store_->DeleteAll("test/1"));

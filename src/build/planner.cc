@@ -12,6 +12,7 @@
 #include "build/task/shuffle.h"
 #include "index/clustering/list_clustering.h"
 #include "index/encoding/codec.h"
+#include "index/recall_promise.h"
 #include "index/routing/shard_map.h"
 #include "util/check_range.h"
 #include "util/status_macros.h"
@@ -28,6 +29,11 @@ void FillDefaults(pb::BuildSpec& spec) {
   if (promise.target() == 0) promise.set_target(0.9);
   if (promise.min_k() == 0) promise.set_min_k(1);
   if (promise.max_k() == 0) promise.set_max_k(10'000);
+  // The successor of a format 1 or 2 version keeps its promise, and so its precision.
+  if (!promise.has_max_excluded_ids() && !spec.has_base_manifest() &&
+      !spec.has_rebuilt_manifest()) {
+    promise.set_max_excluded_ids(kMaxExcludeIdCount);
+  }
   if (spec.copies() == 0) spec.set_copies(ClusteringOptions().copies);
   if (spec.shard_count() == 0) spec.set_shard_count(1);
   if (spec.worker_memory_bytes() == 0) spec.set_worker_memory_bytes(uint64_t{2} << 30);

@@ -136,6 +136,9 @@ pb::VersionRecord CreateVersionRecord(const pb::VersionManifest& manifest,
   summary.set_metric(manifest.metric());
   summary.set_dimension(manifest.dimension());
   summary.set_vector_count(manifest.vector_count());
+  if (manifest.promise().has_max_excluded_ids()) {
+    summary.set_max_excluded_ids(manifest.promise().max_excluded_ids());
+  }
   summary.set_min_k(manifest.promise().min_k());
   summary.set_max_k(manifest.promise().max_k());
   summary.set_manifest_key(manifest_ref.key());

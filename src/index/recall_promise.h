@@ -11,6 +11,9 @@ inline constexpr uint32_t kTailRuleMinK = 1000;
 inline constexpr double kTailRecallGap = 0.10;
 inline constexpr double kMaxTailShare = 0.01;
 
+// The default and the upper limit of RecallPromise.max_excluded_ids.
+inline constexpr uint32_t kMaxExcludeIdCount = 10'000;
+
 // Tolerates the rounding of a recall to float32, so that 9 hits of 10 reach a level of 0.9.
 inline bool IsRecallBelow(double recall, double level) { return recall < level - 1e-6; }
 

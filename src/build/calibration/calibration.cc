@@ -1,21 +1,20 @@
 #include "build/calibration/calibration.h"
 
 #include <algorithm>
-#include <cmath>
 #include <vector>
 
 #include <absl/log/check.h>
 #include <absl/strings/str_format.h>
 
 #include "build/calibration/difficulty_regression.h"
+#include "build/calibration/exclusion_curve.h"
+#include "build/calibration/gate_round.h"
 #include "build/calibration/knot_fit.h"
 #include "build/calibration/query_evaluator.h"
 #include "build/calibration/recall_curve.h"
-#include "build/calibration/recall_gate.h"
-#include "index/query/deep_probe.h"
+#include "index/kernels/kmeans.h"
+#include "index/query/query_anchors.h"
 #include "index/recall_promise.h"
-#include "index/routing/centroid_block.h"
-#include "util/sample_statistics.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -26,9 +25,12 @@ namespace {
 constexpr uint32_t kKnotGrid[] = {3,    10,   30,     100,    300,    kTailRuleMinK, 1700,
                                   3000, 5500, 10'000, 18'000, 32'000, 56'000};
 
-size_t RoundDownToBlocks(size_t query_count) {
-  return std::max<size_t>(query_count / kCalibrationBlockSize, 1) * kCalibrationBlockSize;
-}
+constexpr size_t kQueriesPerAnchor = 24;
+// Limits the anchors, which every query scans, to 128 KiB up to 1,024 dimensions.
+constexpr size_t kMaxAnchorValueCount = 32'768;
+constexpr size_t kMinAnchorLimit = 32;
+
+using Samples = std::span<const pb::QuerySample* const>;
 
 // A k above the vector count has the answer of that count, so no knot lies beyond it.
 std::vector<uint32_t> GetKnotKs(const pb::RecallPromise& promise, uint64_t vector_count) {
@@ -41,28 +43,17 @@ std::vector<uint32_t> GetKnotKs(const pb::RecallPromise& promise, uint64_t vecto
   return ks;
 }
 
-// The knots, and the points between them where interpolation is least accurate.
-std::vector<uint32_t> GetGateKs(const pb::ProbeModel& model) {
-  std::vector<uint32_t> ks;
-  for (const pb::ProbeKnot& knot : model.knots()) {
-    if (!ks.empty() && knot.k() - ks.back() > 1) {
-      ks.push_back(std::lround(std::sqrt(static_cast<double>(ks.back()) * knot.k())));
-    }
-    ks.push_back(knot.k());
-  }
-  return ks;
+void EnterRound(pb::CalibrationRound round, pb::CalibrationState& state) {
+  const QueryRange queries =
+      GetRoundQueries(round, state.total_query_count(), state.vector_count());
+  state.set_round(round);
+  state.set_first_query(queries.begin);
+  state.set_query_count(queries.size());
 }
 
-// The pilot gets a fifteenth of the queries, the gate the last sixth, and the fit the rest.
-void EnterRound(pb::CalibrationRound round, pb::CalibrationState& state) {
-  const size_t total_count = state.total_query_count();
-  const size_t round_starts[] = {
-      0, RoundDownToBlocks(total_count / 15),
-      RoundDownToBlocks(total_count) - RoundDownToBlocks(total_count / 6), total_count,
-      total_count};
-  state.set_round(round);
-  state.set_first_query(round_starts[round]);
-  state.set_query_count(round_starts[round + 1] - round_starts[round]);
+std::vector<ExclusionCase> GetExclusionCases(const pb::CalibrationState& state) {
+  return ListExclusionCases(state.model(),
+                            GetMaxExcludedCount(state.report().promise(), state.vector_count()));
 }
 
 // The cost of a curve grows with k while its noise falls, so the fit skips queries at a large k,
@@ -82,123 +73,118 @@ absl::Status MeasureFitCurves(const pb::CalibrationState& state, const ProbeMode
   // The largest k comes first, so that most lists are fetched in one batch.
   for (int i = state.model().knots_size() - 1; i >= 0; --i) {
     const pb::ProbeKnot& knot = state.model().knots(i);
-    if (!IsQueryMeasured(state, query_index, knot.k())) continue;
+    if (sample.weight() < kFrequentQueryWeight && !IsQueryMeasured(state, query_index, knot.k())) {
+      continue;
+    }
     ASSIGN_OR_RETURN(*sample.mutable_curves(i),
                      MeasureFitCurve(state.report().promise(), model, knot, evaluator));
   }
   return absl::OkStatus();
 }
 
-absl::Status MeasureGateOutcomes(const ProbeModel& model, QueryEvaluator& evaluator,
-                                 pb::QuerySample& sample) {
-  const std::vector<uint32_t> ks = GetGateKs(model.proto());
-  std::vector<pb::RecallCurve> curves(ks.size());
-  for (size_t i = ks.size(); i-- > 0;) {
-    const uint64_t start_bytes = GetThreadScannedCentroidBytes();
-    ASSIGN_OR_RETURN(const LocalAnswer answer, evaluator.SearchWithModel(ks[i], model));
-    curves[i].add_routing_bytes(GetThreadScannedCentroidBytes() - start_bytes);
-    const SearchOutcome outcome = evaluator.ScoreAnswer(ks[i], answer);
-    curves[i].add_list_counts(outcome.list_count);
-    curves[i].add_recalls(outcome.recall);
-    if (std::ranges::count(model.proto().knots(), ks[i], &pb::ProbeKnot::k) == 0) continue;
-    const ProbeModel deep_model = CreateDeepProbeModel(model, ks[i], outcome.list_count);
-    ASSIGN_OR_RETURN(const LocalAnswer deep_answer, evaluator.SearchWithModel(ks[i], deep_model));
-    curves[i].set_deep_overlap(ComputeOverlap(answer.ids, deep_answer.ids));
-  }
-  sample.mutable_curves()->Add(curves.begin(), curves.end());
-  return absl::OkStatus();
+Matrix CollectVectors(Samples samples) {
+  Matrix vectors(0, samples[0]->vector_size());
+  for (const pb::QuerySample* sample : samples) vectors.AppendRow(sample->vector());
+  return vectors;
 }
 
-// The non-empty curves that the queries have at their `curve_index`-th value of k.
-std::vector<const pb::RecallCurve*> CollectCurves(std::span<const pb::CalibrationSamples> blocks,
-                                                  int curve_index) {
-  std::vector<const pb::RecallCurve*> curves;
-  for (const pb::CalibrationSamples& block : blocks) {
-    for (const pb::QuerySample& query : block.queries()) {
-      const pb::RecallCurve& curve = query.curves(curve_index);
-      if (!curve.recalls().empty()) curves.push_back(&curve);
-    }
+// Returns one query, without a curve or affinities, for each of `samples`.
+std::vector<FitQuery> ClusterQueries(Samples samples) {
+  const Clustering clustering = RunKMeans(CollectVectors(samples), kQueryClusterCount, /*seed=*/1);
+  std::vector<FitQuery> queries(samples.size());
+  for (size_t i = 0; i < samples.size(); ++i) {
+    queries[i] = {.weight = samples[i]->weight(), .cluster = clustering.assignments[i]};
   }
-  return curves;
+  return queries;
 }
 
-absl::Status FitKnots(std::span<const pb::CalibrationSamples> blocks, pb::CalibrationState& state) {
+// Returns those of `queries` whose sample has a curve at `curve_index`, with that curve.
+std::vector<FitQuery> SelectCurves(Samples samples, std::vector<FitQuery> queries,
+                                   int curve_index) {
+  for (size_t i = 0; i < samples.size(); ++i) queries[i].curve = &samples[i]->curves(curve_index);
+  std::erase_if(queries, [](const FitQuery& query) { return query.curve->recalls().empty(); });
+  return queries;
+}
+
+void FitPilotModel(Samples samples, pb::CalibrationState& state) {
   const pb::RecallPromise& promise = state.report().promise();
-  if (state.round() == pb::CALIBRATION_ROUND_PILOT) {
-    // Difficulty depends little on k, and the largest k has the smoothest curves.
-    *state.mutable_model()->mutable_difficulty() = FitGroupDifficultyRegression(
-        CollectCurves(blocks, state.model().knots_size() - 1), promise.target());
-  }
+  pb::ProbeModel& model = *state.mutable_model();
+  const std::vector<FitQuery> queries(samples.size());
+  // Difficulty depends little on k, and the largest k has the smoothest curves.
+  *model.mutable_difficulty() = FitGroupDifficultyRegression(
+      SelectCurves(samples, queries, model.knots_size() - 1), promise.target());
   uint32_t min_group_count = 1;
-  for (int i = 0; i < state.model().knots_size(); ++i) {
-    pb::ProbeKnot& knot = *state.mutable_model()->mutable_knots(i);
-    if (state.round() == pb::CALIBRATION_ROUND_FIT) {
-      RETURN_IF_ERROR(FitFinalKnot(promise, CollectCurves(blocks, i), knot));
-      continue;
-    }
-    FitPilotKnot(promise, state.model().difficulty(), CollectCurves(blocks, i), knot);
+  for (int i = 0; i < model.knots_size(); ++i) {
+    pb::ProbeKnot& knot = *model.mutable_knots(i);
+    FitPilotKnot(promise, model.difficulty(), SelectCurves(samples, queries, i), knot);
     min_group_count = std::max(min_group_count, knot.group_count());
     knot.set_group_count(min_group_count);
   }
+}
+
+absl::Status FitFinalModel(Samples samples, pb::CalibrationState& state) {
+  pb::ProbeModel& model = *state.mutable_model();
+  const size_t anchor_limit =
+      std::max(kMinAnchorLimit, kMaxAnchorValueCount / samples[0]->vector_size());
+  *model.mutable_anchors() = TrainQueryAnchors(
+      CollectVectors(samples), std::min(anchor_limit, samples.size() / kQueriesPerAnchor));
+  std::vector<FitQuery> queries = ClusterQueries(samples);
+  std::vector<std::vector<float>> affinities(samples.size());
+  for (size_t i = 0; i < samples.size(); ++i) {
+    ComputeAffinities(model.anchors(), state.metric(), samples[i]->vector(), affinities[i]);
+    queries[i].affinities = affinities[i];
+  }
+  for (int i = 0; i < model.knots_size(); ++i) {
+    RETURN_IF_ERROR(FitFinalKnot(state.report().promise(), SelectCurves(samples, queries, i),
+                                 *model.mutable_knots(i)));
+  }
   return absl::OkStatus();
 }
 
-// Makes every k in the interval that contains `k` use the interval's upper knot, by inserting a
-// copy of it at the start. Returns false if `k` is a knot or the interval already uses it.
-bool DisableInterpolation(uint32_t k, pb::ProbeModel& model) {
-  auto& knots = *model.mutable_knots();
-  const auto upper = std::ranges::lower_bound(knots, k, {}, &pb::ProbeKnot::k);
-  if (upper->k() == k) return false;
-  const pb::ProbeKnot& lower = *(upper - 1);
-  pb::ProbeKnot copy = *upper;
-  copy.set_k(lower.k());
-  if (copy.SerializeAsString() == lower.SerializeAsString()) return false;
-  copy.set_k(lower.k() + 1);
-  const auto index = upper - knots.begin();
-  knots.Add(std::move(copy));
-  std::rotate(knots.pointer_begin() + index, knots.pointer_end() - 1, knots.pointer_end());
-  return true;
+absl::Status FitExclusions(Samples samples, pb::CalibrationState& state) {
+  const std::vector<FitQuery> queries = ClusterQueries(samples);
+  const std::vector<ExclusionCase> cases = GetExclusionCases(state);
+  for (int i = 0; i < std::ssize(cases); ++i) {
+    RETURN_IF_ERROR(FitExclusionPoint(state.report().promise(), cases[i].excluded_count,
+                                      SelectCurves(samples, queries, i),
+                                      *state.mutable_model()->mutable_knots(cases[i].knot_index)));
+  }
+  return absl::OkStatus();
 }
 
-void ReportOverlapAndRoutingBytes(std::span<const pb::RecallCurve* const> curves,
-                                  pb::RecallAtK& result) {
-  SampleMoments overlaps;
-  uint64_t total_bytes = 0;
-  for (const pb::RecallCurve* curve : curves) {
-    if (curve->has_deep_overlap()) overlaps.AddValue(curve->deep_overlap());
-    total_bytes += curve->routing_bytes(0);
-    result.set_routing_bytes_max(std::max(result.routing_bytes_max(), curve->routing_bytes(0)));
+// Updates the model or the report of `state`, and returns the next round.
+absl::StatusOr<pb::CalibrationRound> ReduceRound(Samples samples, pb::CalibrationState& state) {
+  switch (state.round()) {
+    case pb::CALIBRATION_ROUND_PILOT:
+      FitPilotModel(samples, state);
+      return pb::CALIBRATION_ROUND_FIT;
+    case pb::CALIBRATION_ROUND_FIT:
+      RETURN_IF_ERROR(FitFinalModel(samples, state));
+      return GetExclusionCases(state).empty() ? pb::CALIBRATION_ROUND_GATE
+                                              : pb::CALIBRATION_ROUND_EXCLUSIONS;
+    case pb::CALIBRATION_ROUND_EXCLUSIONS:
+      RETURN_IF_ERROR(FitExclusions(samples, state));
+      return pb::CALIBRATION_ROUND_GATE;
+    default:
+      ASSIGN_OR_RETURN(const bool has_passed, ApplyGate(samples, state));
+      return has_passed ? pb::CALIBRATION_ROUND_DONE : pb::CALIBRATION_ROUND_GATE;
   }
-  if (overlaps.count() > 0) result.set_deep_overlap_mean(overlaps.GetMean());
-  result.set_routing_bytes_mean(total_bytes / curves.size());
 }
 
-// Returns whether the model passed. Otherwise it failed only between knots, as happens when the
-// list count saturates at a k near the vector count, and `state` has a model that reads more there.
-absl::StatusOr<bool> ApplyGate(std::span<const pb::CalibrationSamples> blocks,
-                               pb::CalibrationState& state) {
-  pb::RecallReport report = state.report();
-  report.set_query_count(state.query_count());
-  const std::vector<uint32_t> ks = GetGateKs(state.model());
-  bool has_passed = true;
-  for (int i = 0; i < std::ssize(ks); ++i) {
-    std::vector<SearchOutcome> outcomes;
-    const std::vector<const pb::RecallCurve*> curves = CollectCurves(blocks, i);
-    outcomes.reserve(curves.size());
-    for (const pb::RecallCurve* curve : curves) {
-      outcomes.push_back({curve->list_counts(0), curve->recalls(0)});
-    }
-    absl::StatusOr<pb::RecallAtK> result = CheckRecallAtK(report.promise(), ks[i], outcomes);
-    if (!result.ok()) {
-      if (!DisableInterpolation(ks[i], *state.mutable_model())) return result.status();
-      has_passed = false;
-      continue;
-    }
-    ReportOverlapAndRoutingBytes(curves, *result);
-    *report.add_results() = *std::move(result);
+absl::Status MeasureQuery(const pb::CalibrationState& state, const ProbeModel& model,
+                          size_t query_index, QueryEvaluator& evaluator, pb::QuerySample& sample) {
+  const pb::RecallPromise& promise = state.report().promise();
+  switch (state.round()) {
+    case pb::CALIBRATION_ROUND_PILOT:
+      return MeasurePilotCurves(promise, model, evaluator, sample);
+    case pb::CALIBRATION_ROUND_FIT:
+      return MeasureFitCurves(state, model, query_index, evaluator, sample);
+    case pb::CALIBRATION_ROUND_EXCLUSIONS:
+      return MeasureExclusionCurves(promise.target(), model, GetExclusionCases(state), evaluator,
+                                    sample);
+    default:
+      return MeasureGateOutcomes(state, model, query_index, evaluator, sample);
   }
-  if (has_passed) *state.mutable_report() = std::move(report);
-  return has_passed;
 }
 
 }  // namespace
@@ -217,25 +203,22 @@ absl::Status ValidateRecallPromise(const pb::RecallPromise& promise) {
         absl::StrFormat("the k range is %d:%d; expected an ascending range within 1:%d",
                         promise.min_k(), promise.max_k(), kMaxK));
   }
+  if (promise.max_excluded_ids() > kMaxExcludeIdCount) {
+    return absl::InvalidArgumentError(absl::StrFormat("max_excluded_ids is %d; expected 0 to %d",
+                                                      promise.max_excluded_ids(),
+                                                      kMaxExcludeIdCount));
+  }
   return absl::OkStatus();
 }
 
-size_t GetCalibrationQueryCount(uint64_t vector_count) {
-  const size_t min_count = std::clamp<uint64_t>(vector_count / 4, kMinCalibrationQueryCount, 2000);
-  return RoundDownToBlocks(
-      std::clamp<uint64_t>(vector_count / 50, min_count, kMaxCalibrationQueryCount));
-}
-
-size_t GetGroundTruthDepth(const pb::RecallPromise& promise, uint64_t vector_count) {
-  return std::min<uint64_t>(vector_count, promise.max_k() + 1);
-}
-
-pb::CalibrationState StartCalibration(const pb::RecallPromise& promise, pb::QuerySource source,
-                                      size_t query_count, uint64_t vector_count) {
+pb::CalibrationState StartCalibration(const pb::RecallPromise& promise, Metric metric,
+                                      pb::QuerySource source, size_t query_count,
+                                      uint64_t vector_count) {
   CHECK_GE(query_count, kMinCalibrationQueryCount);
   pb::CalibrationState state;
   state.set_total_query_count(query_count);
   state.set_vector_count(vector_count);
+  state.set_metric(metric);
   *state.mutable_report()->mutable_promise() = promise;
   state.mutable_report()->set_query_source(source);
   for (const uint32_t k : GetKnotKs(promise, vector_count)) {
@@ -256,18 +239,17 @@ absl::StatusOr<pb::CalibrationSamples> MeasureCalibrationQueries(
   pb::CalibrationSamples samples;
   for (size_t i = 0; i < queries.vectors.row_count(); ++i) {
     if (stop_token.stop_requested()) return absl::CancelledError("calibration was cancelled");
-    const std::span<const float> query = queries.vectors.row(i);
-    QueryEvaluator evaluator(
-        searcher, query, queries.exact_neighbors[i],
-        queries.own_ids.empty() ? std::nullopt : std::optional(queries.own_ids[i]));
+    QuerySpec query{.vector = queries.vectors.row(i),
+                    .k = model.GetMaxKnotK(),
+                    .denied_count = queries.denied_count,
+                    .is_denied = queries.is_denied};
+    if (!queries.own_ids.empty()) query.own_id = queries.own_ids[i];
     pb::QuerySample& sample = *samples.add_queries();
-    if (state.round() == pb::CALIBRATION_ROUND_PILOT) {
-      RETURN_IF_ERROR(MeasurePilotCurves(state.report().promise(), model, evaluator, sample));
-    } else if (state.round() == pb::CALIBRATION_ROUND_FIT) {
-      RETURN_IF_ERROR(MeasureFitCurves(state, model, queries.first_query + i, evaluator, sample));
-    } else {
-      RETURN_IF_ERROR(MeasureGateOutcomes(model, evaluator, sample));
-    }
+    sample.set_weight(queries.weights.empty() ? 1 : queries.weights[i]);
+    sample.mutable_vector()->Assign(query.vector.begin(), query.vector.end());
+    NormalizeQuery(state.metric(), {sample.mutable_vector()->mutable_data(), query.vector.size()});
+    QueryEvaluator evaluator(searcher, query, queries.exact_neighbors[i]);
+    RETURN_IF_ERROR(MeasureQuery(state, model, queries.first_query + i, evaluator, sample));
   }
   return samples;
 }
@@ -276,13 +258,12 @@ absl::StatusOr<pb::CalibrationState> FinishCalibrationRound(
     const pb::CalibrationState& state, std::span<const pb::CalibrationSamples> blocks) {
   CHECK_NE(state.round(), pb::CALIBRATION_ROUND_DONE);
   pb::CalibrationState next = state;
-  if (state.round() == pb::CALIBRATION_ROUND_GATE) {
-    ASSIGN_OR_RETURN(const bool has_passed, ApplyGate(blocks, next));
-    if (!has_passed) return next;
-  } else {
-    RETURN_IF_ERROR(FitKnots(blocks, next));
+  std::vector<const pb::QuerySample*> samples;
+  for (const pb::CalibrationSamples& block : blocks) {
+    for (const pb::QuerySample& sample : block.queries()) samples.push_back(&sample);
   }
-  EnterRound(static_cast<pb::CalibrationRound>(state.round() + 1), next);
+  ASSIGN_OR_RETURN(const pb::CalibrationRound round, ReduceRound(samples, next));
+  EnterRound(round, next);
   return next;
 }
 

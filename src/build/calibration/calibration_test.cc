@@ -27,8 +27,7 @@ class CalibrationTest : public BuildFixture {
     promise_.set_target(0.9);
     promise_.set_min_k(50);
     promise_.set_max_k(200);
-    ground_truth_ = SearchExactly(kL2, vectors, queries_,
-                                  GetGroundTruthDepth(promise_, kVectorCount), kMaxTieCount);
+    ground_truth_ = SearchExactly(kL2, vectors, queries_, promise_.max_k(), kMaxTieCount);
   }
 
   // The first kQueryCount queries are for calibration, and as many more are unseen.
@@ -55,7 +54,7 @@ class CalibrationTest : public BuildFixture {
                                                      size_t block_size = kCalibrationBlockSize) {
     LocalSearcher searcher = source_->CreateSearcher();
     pb::CalibrationState state =
-        StartCalibration(promise_, pb::QUERY_SOURCE_FILE, kQueryCount, kVectorCount);
+        StartCalibration(promise_, kL2, pb::QUERY_SOURCE_FILE, kQueryCount, kVectorCount);
     while (state.round() != round) {
       ASSIGN_OR_RETURN(state, RunRound(state, searcher, block_size));
     }

@@ -1,24 +1,33 @@
 #include "build/calibration/difficulty_regression.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include <Eigen/Cholesky>
 
+#include "build/calibration/interpolated_curve.h"
 #include "index/query/probe_features.h"
-#include "index/query/probe_model.h"
 #include "index/recall_promise.h"
 #include "util/portable_math.h"
 
 namespace flashvec {
 namespace {
 
-constexpr size_t kFoldCount = 10;
+using Eigen::MatrixXd;
+using Eigen::VectorXd;
 
-// Features are logarithms of nearly collinear quantities, with deviations of 0.1 to 1.
-constexpr double kRidgePenalty = 0.3;
+// The ridge penalty of a coefficient is the variance of the labels' noise divided by its prior
+// variance. Score features are logarithms of nearly collinear quantities.
+constexpr double kScorePriorVariance = 1;
+constexpr double kAffinityPriorVariance = 1;
+constexpr double kMinNoiseVariance = 0.1;
+constexpr double kDifficultyNoiseVariance = 0.3;
 
-using FeatureVector = Eigen::Matrix<double, kProbeFeatureCount, 1>;
-using FeatureMatrix = Eigen::Matrix<double, kProbeFeatureCount, kProbeFeatureCount>;
+constexpr int kNewtonStepCount = 8;
+// Recall curves are far from linear, so a step is shortened to this share, and to this root mean
+// square change of the predictions.
+constexpr double kMaxStepShare = 0.7;
+constexpr double kMaxStepLength = 0.5;
 
 // A curve that ends below `recall_level` is limited by quantization, and its difficulty is where
 // it comes close to its final recall.
@@ -34,74 +43,137 @@ double GetDifficulty(const pb::RecallCurve& curve, double recall_level) {
   return log_count - excess_share * (log_count - PortableLog2(curve.list_counts(point - 1)));
 }
 
-// The sufficient statistics of a least-squares fit.
-class NormalEquations {
+VectorXd GetDifficulties(std::span<const FitQuery> queries, double recall_level) {
+  VectorXd difficulties(queries.size());
+  std::ranges::transform(queries, difficulties.data(), [&](const FitQuery& query) {
+    return GetDifficulty(*query.curve, recall_level);
+  });
+  return difficulties;
+}
+
+// Returns one column for each query: 1, its `get_features` and its affinities.
+template <typename Function>
+MatrixXd BuildInputs(std::span<const FitQuery> queries, Function get_features) {
+  MatrixXd inputs(1 + kProbeFeatureCount + queries[0].affinities.size(), queries.size());
+  double* value = inputs.data();
+  for (const FitQuery& query : queries) {
+    *value++ = 1;
+    value = std::ranges::copy(get_features(*query.curve), value).out;
+    value = std::ranges::copy(query.affinities, value).out;
+  }
+  return inputs;
+}
+
+// Weighted least squares with a penalty on all coefficients but the intercept.
+class RidgeSolver {
  public:
-  void AddSample(std::span<const float> features, double label) {
-    const FeatureVector x =
-        Eigen::Map<const Eigen::Matrix<float, kProbeFeatureCount, 1>>(features.data())
-            .cast<double>();
-    count_ += 1;
-    feature_sum_ += x;
-    label_sum_ += label;
-    product_sum_ += x * label;
-    outer_product_sum_ += x.lazyProduct(x.transpose());
+  RidgeSolver(const MatrixXd& inputs, const VectorXd& weights, double noise_variance)
+      : root_weights_(weights.cwiseSqrt()), weighted_inputs_(inputs * root_weights_.asDiagonal()) {
+    VectorXd penalties = VectorXd::Constant(inputs.rows(), noise_variance / kAffinityPriorVariance);
+    penalties[0] = 0;
+    penalties.segment<kProbeFeatureCount>(1).fill(noise_variance / kScorePriorVariance);
+    MatrixXd gram = penalties.asDiagonal();
+    gram.selfadjointView<Eigen::Lower>().rankUpdate(weighted_inputs_);
+    cholesky_.compute(gram);
   }
 
-  double GetMeanLabel() const { return label_sum_ / count_; }
+  VectorXd SolveCoefficients(const VectorXd& labels) const {
+    return cholesky_.solve(weighted_inputs_ * labels.cwiseProduct(root_weights_));
+  }
 
-  // Needs at least one sample. The intercept is not penalized.
-  pb::ProbeRegression Solve() const {
-    const FeatureVector mean = feature_sum_ / count_;
-    const FeatureMatrix covariance = outer_product_sum_ -
-                                     feature_sum_.lazyProduct(mean.transpose()) +
-                                     kRidgePenalty * FeatureMatrix::Identity();
-    const FeatureVector weights = covariance.ldlt().solve(product_sum_ - mean * label_sum_);
-    pb::ProbeRegression regression;
-    for (const double weight : weights) regression.add_weights(static_cast<float>(weight));
-    regression.set_intercept(static_cast<float>(GetMeanLabel() - weights.dot(mean)));
-    return regression;
+  // For each query, the derivative of its prediction with respect to its own label.
+  VectorXd ComputeLeverages() const {
+    return cholesky_.matrixL().solve(weighted_inputs_).colwise().squaredNorm();
   }
 
  private:
-  double count_ = 0;
-  FeatureVector feature_sum_ = FeatureVector::Zero();
-  double label_sum_ = 0;
-  FeatureVector product_sum_ = FeatureVector::Zero();
-  FeatureMatrix outer_product_sum_ = FeatureMatrix::Zero();
+  const VectorXd root_weights_;
+  const MatrixXd weighted_inputs_;
+  Eigen::LLT<MatrixXd> cholesky_;
 };
+
+VectorXd FitToDifficulties(const MatrixXd& inputs, const VectorXd& difficulties) {
+  return RidgeSolver(inputs, VectorXd::Ones(inputs.cols()), kDifficultyNoiseVariance)
+      .SolveCoefficients(difficulties);
+}
+
+// The least-squares problem of one Newton step toward a recall level.
+struct Linearization {
+  // For each query, the change of its prediction that would reach the level.
+  VectorXd residuals;
+  // The slopes of the curves, relative to their mean.
+  VectorXd weights;
+  double noise_variance = 0;
+};
+
+Linearization LinearizeCurves(std::span<const InterpolatedCurve> curves,
+                              const VectorXd& predictions, double recall_level) {
+  VectorXd shortfalls(predictions.size());
+  VectorXd slopes(predictions.size());
+  for (Eigen::Index i = 0; i < predictions.size(); ++i) {
+    const auto get_recall = [&](double offset) {
+      return curves[i].GetRecall(PortableExp2(predictions[i] + offset));
+    };
+    shortfalls[i] = recall_level - get_recall(0);
+    slopes[i] = std::max(0.0, get_recall(0.5) - get_recall(-0.5));
+  }
+  // A flat curve would have an infinite residual. The fixed point does not depend on the slopes.
+  const double mean_slope = std::max(slopes.mean(), (1 - recall_level) / 4);
+  slopes = 0.75 * slopes.array() + 0.25 * mean_slope;
+  return {
+      .residuals = shortfalls.cwiseQuotient(slopes),
+      .weights = slopes / mean_slope,
+      .noise_variance = std::max(kMinNoiseVariance, (shortfalls / mean_slope).cwiseAbs2().mean())};
+}
+
+pb::ProbeRegression ToRegression(const VectorXd& coefficients) {
+  const std::span weights(coefficients.data() + 1, coefficients.size() - 1);
+  pb::ProbeRegression regression;
+  regression.set_intercept(static_cast<float>(coefficients[0]));
+  for (const double weight : weights.first(kProbeFeatureCount)) {
+    regression.add_weights(static_cast<float>(weight));
+  }
+  for (const double weight : weights.subspan(kProbeFeatureCount)) {
+    regression.add_affinity_weights(static_cast<float>(weight));
+  }
+  return regression;
+}
 
 }  // namespace
 
-DifficultyRegression FitDifficultyRegression(std::span<const pb::RecallCurve* const> curves,
+DifficultyRegression FitDifficultyRegression(std::span<const FitQuery> queries,
                                              double recall_level) {
-  // Element i leaves out fold i, and the last element leaves out nothing.
-  std::vector<NormalEquations> equations(kFoldCount + 1);
-  for (size_t i = 0; i < curves.size(); ++i) {
-    const double difficulty = GetDifficulty(*curves[i], recall_level);
-    for (size_t fold = 0; fold <= kFoldCount; ++fold) {
-      if (fold != i % kFoldCount) equations[fold].AddSample(curves[i]->features(), difficulty);
+  std::vector<InterpolatedCurve> curves;
+  curves.reserve(queries.size());
+  for (const FitQuery& query : queries) curves.emplace_back(*query.curve);
+  const MatrixXd inputs = BuildInputs(queries, [](const pb::RecallCurve& curve) {
+    return std::span<const float>(curve.features());
+  });
+
+  VectorXd coefficients = FitToDifficulties(inputs, GetDifficulties(queries, recall_level));
+  for (int step = 0;; ++step) {
+    const VectorXd predictions = inputs.transpose() * coefficients;
+    const Linearization linear = LinearizeCurves(curves, predictions, recall_level);
+    const RidgeSolver solver(inputs, linear.weights, linear.noise_variance);
+    if (step == kNewtonStepCount) {
+      const Eigen::ArrayXd leverages = solver.ComputeLeverages();
+      const VectorXd held_out =
+          predictions.array() - linear.residuals.array() * leverages / (1 - leverages);
+      return {ToRegression(coefficients), {held_out.begin(), held_out.end()}};
     }
+    const VectorXd change = solver.SolveCoefficients(predictions + linear.residuals) - coefficients;
+    const double length = std::sqrt((inputs.transpose() * change).cwiseAbs2().mean());
+    coefficients += kMaxStepLength / std::max(length, kMaxStepLength / kMaxStepShare) * change;
   }
-  DifficultyRegression result{equations.back().Solve(), std::vector<double>(curves.size())};
-  for (size_t fold = 0; fold < kFoldCount; ++fold) {
-    const pb::ProbeRegression regression = equations[fold].Solve();
-    for (size_t i = fold; i < curves.size(); i += kFoldCount) {
-      result.held_out_predictions[i] = EvaluateRegression(regression, curves[i]->features());
-    }
-  }
-  return result;
 }
 
-pb::ProbeRegression FitGroupDifficultyRegression(std::span<const pb::RecallCurve* const> curves,
+pb::ProbeRegression FitGroupDifficultyRegression(std::span<const FitQuery> queries,
                                                  double recall_level) {
-  NormalEquations equations;
-  for (const pb::RecallCurve* curve : curves) {
-    equations.AddSample(curve->group_features(), GetDifficulty(*curve, recall_level));
-  }
-  pb::ProbeRegression regression = equations.Solve();
-  regression.set_intercept(static_cast<float>(regression.intercept() - equations.GetMeanLabel()));
-  return regression;
+  const MatrixXd inputs = BuildInputs(queries, [](const pb::RecallCurve& curve) {
+    return std::span<const float>(curve.group_features());
+  });
+  const VectorXd difficulties = GetDifficulties(queries, recall_level);
+  return ToRegression(FitToDifficulties(inputs, difficulties.array() - difficulties.mean()));
 }
 
 }  // namespace flashvec

@@ -4,24 +4,27 @@
 #include <span>
 #include <vector>
 
-#include "flashvec/internal/calibration.pb.h"
+#include "build/calibration/fit_query.h"
 
 namespace flashvec {
 
 struct DifficultyRegression {
   pb::ProbeRegression regression;
-  // For each curve, the prediction of a regression that was fitted without it. A margin that is
+  // For each query, the prediction of a regression that was fitted without it. A margin that is
   // calibrated on these holds for new queries.
   std::vector<double> held_out_predictions;
 };
 
-// Ridge regression on the features of at least two `curves`, none of which is empty.
-DifficultyRegression FitDifficultyRegression(std::span<const pb::RecallCurve* const> curves,
+// Fits the list count at which a query's expected recall, given its features and affinities, is
+// `recall_level`. The deviations from that level are then uncorrelated with every feature, so no
+// group of queries that the features can describe compensates for another. There are at least two
+// `queries`.
+DifficultyRegression FitDifficultyRegression(std::span<const FitQuery> queries,
                                              double recall_level);
 
-// Returns ProbeModel::difficulty: the same regression on the `group_features` of pilot curves,
-// shifted so that its mean prediction is 0.
-pb::ProbeRegression FitGroupDifficultyRegression(std::span<const pb::RecallCurve* const> curves,
+// Returns ProbeModel::difficulty: a ridge regression from the `group_features` of pilot curves to
+// each query's own difficulty, shifted so that its mean prediction is 0.
+pb::ProbeRegression FitGroupDifficultyRegression(std::span<const FitQuery> queries,
                                                  double recall_level);
 
 }  // namespace flashvec

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <algorithm>
-#include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "flashvec/internal/calibration.pb.h"
@@ -19,12 +19,12 @@ class InterpolatedCurve {
     for (const uint32_t count : curve.list_counts()) log_counts_.push_back(PortableLog2(count));
   }
 
-  double GetRecall(size_t list_count) const {
+  double GetRecall(double list_count) const {
     const auto& counts = curve_->list_counts();
     const auto& recalls = curve_->recalls();
-    const auto upper = std::ranges::lower_bound(counts, list_count) - counts.begin();
+    const auto upper = std::ranges::lower_bound(counts, list_count, std::less<>()) - counts.begin();
     if (upper == counts.size()) return recalls[upper - 1];
-    if (upper == 0) return recalls[0] * static_cast<double>(list_count) / counts[0];
+    if (upper == 0) return recalls[0] * list_count / counts[0];
     const double lower_weight = (log_counts_[upper] - PortableLog2(list_count)) /
                                 (log_counts_[upper] - log_counts_[upper - 1]);
     return recalls[upper] + lower_weight * (recalls[upper - 1] - recalls[upper]);

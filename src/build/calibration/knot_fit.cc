@@ -13,22 +13,31 @@
 #include "index/recall_promise.h"
 #include "util/portable_math.h"
 #include "util/sample_statistics.h"
+#include "util/status.h"
+#include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
 
-using Curves = std::span<const pb::RecallCurve* const>;
+using Queries = std::span<const FitQuery>;
 
 // The usual margin lets a check on 2,000 fresh queries pass 99 times in 100. Where quantization
 // leaves no room for it, the margin is the 95% confidence that the promise requires.
-constexpr double kUsualStandardErrorCount = 2.33;
-constexpr double kFreshQueryCount = 2000;
-constexpr double kMinStandardErrorCount = 1.645;
+constexpr Margin kUsualMargin = {.standard_error_count = 2.33, .fresh_query_count = 2000};
+constexpr Margin kMinMargin = {.standard_error_count = 1.645};
 
-double GetMaxMeanRecall(Curves curves) {
+// A few queries whose recall hardly grows with their lists can make the usual margin of a share or
+// a stratum arbitrarily costly. It may raise the cost by at most this factor.
+constexpr double kMaxMarginCostRatio = 1.15;
+
+double GetMaxMeanRecall(Queries queries) {
   SampleMoments recalls;
-  for (const pb::RecallCurve* curve : curves) recalls.AddValue(*curve->recalls().rbegin());
+  for (const FitQuery& query : queries) recalls.AddValue(*query.curve->recalls().rbegin());
   return recalls.GetMean();
+}
+
+double GetReachableRecall(Queries queries, double recall) {
+  return std::min(recall, 0.995 * GetMaxMeanRecall(queries));
 }
 
 std::vector<ShareRequirement> GetShareRequirements(const pb::RecallPromise& promise, uint32_t k) {
@@ -38,66 +47,94 @@ std::vector<ShareRequirement> GetShareRequirements(const pb::RecallPromise& prom
   return shares;
 }
 
-void AddScaledRegression(const pb::ProbeRegression& difficulty, double slope, double offset,
-                         pb::ProbeKnot& knot) {
-  pb::ProbeRegression& regression = *knot.add_regressions();
-  regression.set_intercept(static_cast<float>(offset + slope * difficulty.intercept()));
-  for (const float weight : difficulty.weights()) {
-    regression.add_weights(static_cast<float>(slope * weight));
+// Returns OUT_OF_RANGE if no policy keeps `promise`.
+absl::StatusOr<ProbePolicy> ChoosePolicyWithMargin(decltype(ChooseProbePolicy)& search,
+                                                   const pb::RecallPromise& promise, uint32_t k,
+                                                   Queries queries,
+                                                   std::span<const double> difficulties) {
+  const auto choose_policy = [&](Margin mean_margin, Margin share_margin,
+                                 double stratum_tolerance) {
+    return search(queries, difficulties,
+                  {promise.target(), GetShareRequirements(promise, k), mean_margin, share_margin,
+                   stratum_tolerance});
+  };
+  if (const auto reduced = choose_policy(kUsualMargin, kMinMargin, 2)) {
+    const auto usual = choose_policy(kUsualMargin, kUsualMargin, 1);
+    return usual && usual->cost <= kMaxMarginCostRatio * reduced->cost ? *usual : *reduced;
   }
+  if (const auto minimal = choose_policy(kMinMargin, kMinMargin, 3)) return *minimal;
+  return absl::OutOfRangeError(absl::StrFormat(
+      "no list count keeps the recall promise with target %g at k=%d; with the most lists tried, "
+      "%d sample queries have a mean recall of %.3f",
+      promise.target(), k, queries.size(), GetMaxMeanRecall(queries)));
 }
 
 void SetListCounts(const pb::ProbeRegression& difficulty, const ProbePolicy& policy,
                    pb::ProbeKnot& knot) {
   knot.set_max_list_count(RoundListCount(policy.max_log_count));
   knot.clear_regressions();
-  AddScaledRegression(difficulty, policy.mean_slope, policy.mean_offset, knot);
-  AddScaledRegression(difficulty, 0, ProbePolicy::kMinLogCount, knot);
-  if (policy.floor_offset) AddScaledRegression(difficulty, 1, *policy.floor_offset, knot);
+  *knot.add_regressions() = difficulty;
+  *knot.mutable_link() = policy.link;
 }
 
 }  // namespace
 
 void FitPilotKnot(const pb::RecallPromise& promise, const pb::ProbeRegression& group_difficulty,
-                  Curves curves, pb::ProbeKnot& knot) {
-  const DifficultyRegression fit = FitDifficultyRegression(curves, promise.target());
-  std::vector<PilotQuery> queries;
-  queries.reserve(curves.size());
-  for (size_t i = 0; i < curves.size(); ++i) {
-    queries.push_back({.curve = curves[i],
-                       .list_count = PortableExp2(fit.held_out_predictions[i]),
-                       .difficulty = ClampDifficulty(
-                           EvaluateRegression(group_difficulty, curves[i]->group_features()))});
+                  Queries queries, pb::ProbeKnot& knot) {
+  const DifficultyRegression fit =
+      FitDifficultyRegression(queries, GetReachableRecall(queries, promise.target()));
+  std::vector<PilotQuery> pilot_queries;
+  pilot_queries.reserve(queries.size());
+  for (size_t i = 0; i < queries.size(); ++i) {
+    pilot_queries.push_back({.curve = queries[i].curve,
+                             .list_count = PortableExp2(fit.held_out_predictions[i]),
+                             .difficulty = ClampDifficulty(EvaluateRegression(
+                                 group_difficulty, queries[i].curve->group_features()))});
   }
-  knot.set_group_count(ChooseGroupCount(promise.target(), knot.k(), queries));
+  knot.set_group_count(ChooseGroupCount(promise.target(), knot.k(), pilot_queries));
 
   // The pilot has too few queries to judge the promise. It aims slightly above the target, or as
   // high as its curves go, and leaves the verdict to the next round.
   const double miss_rate = (1 - promise.target()) * (promise.quantile() > 0 ? 0.7 : 0.95);
-  const RecallRequirements requirements{
-      .mean_recall = std::min(1 - miss_rate, 0.995 * GetMaxMeanRecall(curves))};
+  const RecallRequirements requirements{.mean_recall = GetReachableRecall(queries, 1 - miss_rate)};
   const std::optional<ProbePolicy> policy =
-      ChooseProbePolicy(curves, fit.held_out_predictions, requirements);
+      ChooseProbePolicy(queries, fit.held_out_predictions, requirements);
   CHECK(policy.has_value());
   SetListCounts(fit.regression, *policy, knot);
 }
 
-absl::Status FitFinalKnot(const pb::RecallPromise& promise, Curves curves, pb::ProbeKnot& knot) {
-  const DifficultyRegression fit = FitDifficultyRegression(curves, promise.target());
-  const std::vector<ShareRequirement> shares = GetShareRequirements(promise, knot.k());
-  for (const RecallRequirements& requirements :
-       {RecallRequirements{promise.target(), shares, kUsualStandardErrorCount, kFreshQueryCount},
-        RecallRequirements{promise.target(), shares, kMinStandardErrorCount}}) {
-    if (const auto policy = ChooseProbePolicy(curves, fit.held_out_predictions, requirements)) {
-      knot.set_feature_list_count(GetFinalFeatureListCount(knot));
-      SetListCounts(fit.regression, *policy, knot);
-      return absl::OkStatus();
-    }
+absl::Status FitFinalKnot(const pb::RecallPromise& promise, Queries queries, pb::ProbeKnot& knot) {
+  const DifficultyRegression fit =
+      FitDifficultyRegression(queries, GetReachableRecall(queries, promise.target()));
+  ASSIGN_OR_RETURN(const ProbePolicy policy,
+                   ChoosePolicyWithMargin(ChooseProbePolicy, promise, knot.k(), queries,
+                                          fit.held_out_predictions));
+  knot.set_feature_list_count(GetFinalFeatureListCount(knot));
+  SetListCounts(fit.regression, policy, knot);
+  return absl::OkStatus();
+}
+
+absl::Status FitExclusionPoint(const pb::RecallPromise& promise, uint32_t excluded_count,
+                               Queries queries, pb::ProbeKnot& knot) {
+  std::vector<double> difficulties(queries.size());
+  std::ranges::transform(queries, difficulties.begin(), [](const FitQuery& query) {
+    return PortableLog2(query.curve->first_list_count());
+  });
+  // The lists of a probe k already follow each query's difficulty.
+  const absl::StatusOr<ProbePolicy> policy =
+      ChoosePolicyWithMargin(ChooseConstantPolicy, promise, knot.k(), queries, difficulties);
+  RETURN_IF_ERROR(
+      AddContext(policy.status(),
+                 absl::StrFormat("with %d excluded ids (see --max-excluded-ids)", excluded_count)));
+  auto& points = *knot.mutable_exclusions();
+  const auto probe_k =
+      std::max<size_t>({RoundListCount(policy->GetLogCount(0)), knot.k() + excluded_count,
+                        points.empty() ? 0 : points.rbegin()->probe_k()});
+  if (points.empty() || points.rbegin()->excluded_count() < excluded_count) {
+    points.Add()->set_excluded_count(excluded_count);
   }
-  return absl::OutOfRangeError(absl::StrFormat(
-      "no list count keeps the recall promise with target %g at k=%d; with the most lists tried, "
-      "%d sample queries have a mean recall of %.3f",
-      promise.target(), knot.k(), curves.size(), GetMaxMeanRecall(curves)));
+  points.rbegin()->set_probe_k(probe_k);
+  return absl::OkStatus();
 }
 
 }  // namespace flashvec

@@ -8,6 +8,7 @@
 #include "index/query/probe_model.h"
 #include "index/recall_promise.h"
 #include "util/random.h"
+#include "util/sample_statistics.h"
 #include "util/testing/status_assertions.h"
 
 namespace flashvec {
@@ -46,6 +47,7 @@ struct FreshResult {
   double recall = 0;
   double tail_share = 0;
   double on_target_share = 0;
+  SampleMoments hard_query_recalls;
 };
 
 // Fits a knot with target 0.9 to `query_count` queries, and applies it to 10,000 others.
@@ -54,28 +56,27 @@ absl::StatusOr<FreshResult> FitAndApply(uint32_t k, size_t query_count, double q
   Random random(seed);
   std::vector<SimulatedQuery> queries;
   queries.reserve(query_count);
-  std::vector<const pb::RecallCurve*> curves(query_count);
-  for (auto& curve : curves) curve = &queries.emplace_back(random, max_recall).curve();
+  std::vector<FitQuery> fit_queries(query_count);
+  for (FitQuery& query : fit_queries)
+    query.curve = &queries.emplace_back(random, max_recall).curve();
   pb::RecallPromise promise;
   promise.set_target(0.9);
   promise.set_quantile(quantile);
   pb::ProbeKnot knot;
   knot.set_k(k);
-  RETURN_IF_ERROR(FitFinalKnot(promise, curves, knot));
+  RETURN_IF_ERROR(FitFinalKnot(promise, fit_queries, knot));
 
   constexpr int kFreshCount = 10'000;
   FreshResult result;
   for (int i = 0; i < kFreshCount; ++i) {
     const SimulatedQuery query(random, max_recall);
-    double list_count = 0;
-    for (const pb::ProbeRegression& regression : knot.regressions()) {
-      list_count = std::max<double>(
-          list_count, RoundListCount(EvaluateRegression(regression, query.curve().features())));
-    }
-    list_count = std::min<double>(list_count, knot.max_list_count());
+    const double prediction = EvaluateRegression(knot.regressions(0), query.curve().features());
+    const double list_count =
+        std::min<double>(RoundListCount(ApplyLink(knot.link(), prediction)), knot.max_list_count());
     const double recall = query.GetRecall(list_count);
     result.list_count += list_count / kFreshCount;
     result.recall += recall / kFreshCount;
+    if (query.curve().features(0) > 8) result.hard_query_recalls.AddValue(recall);
     result.tail_share += recall < 0.8 ? 1.0 / kFreshCount : 0;
     result.on_target_share += recall >= 0.9 ? 1.0 / kFreshCount : 0;
   }
@@ -85,10 +86,11 @@ absl::StatusOr<FreshResult> FitAndApply(uint32_t k, size_t query_count, double q
 TEST(KnotFitTest, KeepsThePromiseWithASmallMargin) {
   ASSERT_OK_AND_ASSIGN(const FreshResult result, FitAndApply(kTailRuleMinK, 4400));
   EXPECT_GE(result.recall, 0.9);
-  EXPECT_LE(result.recall, 0.905);
+  EXPECT_LE(result.recall, 0.908);
   EXPECT_LE(result.tail_share, kMaxTailShare);
   // The mean need is 128 * exp(ln(2)^2 / 2) = 163, and a fixed count needs 285 for the tail rule.
-  EXPECT_LE(result.list_count, 150);
+  EXPECT_LE(result.list_count, 1.1 * 163);
+  EXPECT_GE(result.hard_query_recalls.GetMean(), 0.898);
 }
 
 TEST(KnotFitTest, KeepsThePromiseWithFewQueries) {

@@ -35,6 +35,7 @@ ABSL_FLAG(std::string, metric, "l2", "l2, ip or cosine");
 ABSL_FLAG(std::string, directory, "", "The object store, which the caller deletes afterward");
 ABSL_FLAG(std::string, mode, "build",
           "build; or recalibrate or evaluate the last build in --directory");
+ABSL_FLAG(uint32_t, max_excluded_ids, 0, "The most ids that one request may exclude");
 ABSL_FLAG(double, target, 0.9, "The recall target");
 ABSL_FLAG(double, quantile, 0, "The share of queries that must reach the target");
 ABSL_FLAG(std::vector<std::string>, k,
@@ -96,6 +97,7 @@ absl::StatusOr<pb::VersionManifest> BuildIndex(ObjectStore& store, Metric metric
   spec.mutable_promise()->set_quantile(absl::GetFlag(FLAGS_quantile));
   spec.mutable_promise()->set_min_k(ks.front());
   spec.mutable_promise()->set_max_k(ks.back());
+  spec.mutable_promise()->set_max_excluded_ids(absl::GetFlag(FLAGS_max_excluded_ids));
   if (mode != "build") {
     ASSIGN_OR_RETURN(const std::string bytes, store.Read(kManifestKey));
     if (!spec.mutable_base_manifest()->ParseFromString(bytes)) {
@@ -158,7 +160,7 @@ absl::Status MeasureQueries(ObjectStore& store, const pb::VersionManifest& manif
   ASSIGN_OR_RETURN(const auto source, StoreIndexSource::Open(store, manifest));
   LocalSearcher searcher = source->CreateSearcher();
   for (size_t i = 0; i < queries.row_count(); ++i) {
-    QueryEvaluator evaluator(searcher, queries.row(i), ground_truth[i], std::nullopt);
+    QueryEvaluator evaluator(searcher, {.vector = queries.row(i), .k = ks.back()}, ground_truth[i]);
     for (size_t k_index = 0; k_index < ks.size(); ++k_index) {
       const uint32_t k = ks[k_index];
       Measurement& measurement = measurements[k_index][first_query + i];

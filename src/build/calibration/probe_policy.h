@@ -5,26 +5,16 @@
 #include <span>
 #include <vector>
 
-#include "flashvec/internal/calibration.pb.h"
+#include "build/calibration/fit_query.h"
 
 namespace flashvec {
 
-// In base-2 logarithms, a query of difficulty d reads
-//
-//   min(max_log_count, max(mean_offset + mean_slope * d, floor_offset + d, kMinLogCount))
-//
-// lists. The first term reaches the mean recall cheaply: its slope is below 1 because a list adds
-// more recall to an easy query than to a hard one. The second keeps hard queries above the levels
-// that individual queries must reach.
+// Maps a query's difficulty to the base-2 logarithm of its list count.
 struct ProbePolicy {
-  // With fewer lists, recall moves in steps too large to interpolate between values of k, and the
-  // saving is negligible.
-  static constexpr double kMinLogCount = 3;
-
-  double mean_slope = 0;
-  double mean_offset = 0;
-  std::optional<double> floor_offset;
+  pb::ProbeLink link;
   double max_log_count = 0;
+  // The mean list count, plus a charge for the largest.
+  double cost = 0;
 
   double GetLogCount(double difficulty) const;
 };
@@ -35,19 +25,33 @@ struct ShareRequirement {
   double share = 0;
 };
 
-struct RecallRequirements {
-  double mean_recall = 0;
-  std::vector<ShareRequirement> shares;
-  // Each requirement must hold by this many standard errors of the difference between the
-  // calibration sample and a fresh sample of `fresh_query_count` queries. 0 means no margin.
+// A requirement must hold by this many standard errors of the difference between the calibration
+// sample and a fresh sample of `fresh_query_count` queries. 0 means no margin.
+struct Margin {
   double standard_error_count = 0;
   double fresh_query_count = 1e30;
 };
 
-// Returns the cheapest policy that meets `requirements` on `curves`, whose difficulties were
+// The mean and the shares must hold both for the distinct queries and for the weighted ones.
+struct RecallRequirements {
+  double mean_recall = 0;
+  std::vector<ShareRequirement> shares;
+  Margin mean_margin;
+  Margin share_margin;
+  // If set, the mean of each stratum is at most this many standard errors below `mean_recall`. The
+  // strata are the clusters, each fifth by difficulty, and the hardest twentieth.
+  std::optional<double> stratum_tolerance;
+};
+
+// Returns the cheapest policy that meets `requirements` on `queries`, whose difficulties were
 // predicted without their own recalls, or nothing if no policy does.
-std::optional<ProbePolicy> ChooseProbePolicy(std::span<const pb::RecallCurve* const> curves,
+std::optional<ProbePolicy> ChooseProbePolicy(std::span<const FitQuery> queries,
                                              std::span<const double> difficulties,
                                              const RecallRequirements& requirements);
+
+// The same among the policies that give every query one count. `difficulties` only define strata.
+std::optional<ProbePolicy> ChooseConstantPolicy(std::span<const FitQuery> queries,
+                                                std::span<const double> difficulties,
+                                                const RecallRequirements& requirements);
 
 }  // namespace flashvec

@@ -1,37 +1,77 @@
 #include "build/calibration/query_evaluator.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "util/status_macros.h"
 
 namespace flashvec {
 
-QueryEvaluator::QueryEvaluator(LocalSearcher& searcher, std::span<const float> query,
-                               std::span<const ExactNeighbor> exact_neighbors,
-                               std::optional<uint64_t> own_id)
+QueryEvaluator::QueryEvaluator(LocalSearcher& searcher, QuerySpec query,
+                               std::span<const ExactNeighbor> exact_neighbors)
     : searcher_(searcher),
-      query_(query),
-      own_ids_(own_id ? 1 : 0, own_id.value_or(0)),
-      scorer_(exact_neighbors, [own_id](uint64_t id) { return id != own_id; }) {}
+      query_(std::move(query)),
+      exact_neighbors_(exact_neighbors),
+      scorer_(CreateScorer(query_.k, {})) {}
+
+QuerySpec QueryEvaluator::MakeQuery(size_t k) const {
+  QuerySpec query = query_;
+  query.k = k;
+  return query;
+}
 
 absl::StatusOr<SearchOutcome> QueryEvaluator::EvaluateLists(size_t k,
                                                             std::span<const ScoredList> lists) {
-  ASSIGN_OR_RETURN(const LocalAnswer answer, searcher_.SearchLists({query_, k, own_ids_}, lists));
+  ASSIGN_OR_RETURN(const LocalAnswer answer, searcher_.SearchLists(MakeQuery(k), lists));
   SearchOutcome outcome = ScoreAnswer(k, answer);
   outcome.list_count = lists.size();  // Without the repeated scan of a shard.
   return outcome;
 }
 
+absl::StatusOr<SearchOutcome> QueryEvaluator::EvaluateExclusions(
+    size_t k, std::span<const uint64_t> excluded_ids, const ProbeModel& model) {
+  QuerySpec query = MakeQuery(k);
+  query.exclude_ids = excluded_ids;
+  ASSIGN_OR_RETURN(const LocalAnswer answer, searcher_.Search(model, query));
+  const RecallScorer scorer = CreateScorer(k, {excluded_ids.begin(), excluded_ids.end()});
+  return SearchOutcome{.list_count = static_cast<uint32_t>(answer.scanned_list_count),
+                       .recall = static_cast<float>(scorer.ComputeRecall(answer.ids, k))};
+}
+
 absl::StatusOr<LocalAnswer> QueryEvaluator::SearchWithModel(size_t k, const ProbeModel& model) {
-  if (own_ids_.empty()) return searcher_.Search(model, {query_, k});
-  // Search reads more lists for a request with an excluded id, which would overstate the recall.
-  ASSIGN_OR_RETURN(const std::vector<ScoredList> candidates,
-                   FindCandidates(model, model.GetGroupCount(k), model.GetCandidateLimit(k)));
-  return searcher_.SearchLists({query_, k, own_ids_},
-                               std::span(candidates).first(model.CountLists(k, candidates)));
+  return searcher_.Search(model, MakeQuery(k));
+}
+
+absl::StatusOr<LocalAnswer> QueryEvaluator::SearchWithProbeK(size_t k, size_t probe_k,
+                                                             const ProbeModel& model) {
+  QuerySpec query = MakeQuery(k);
+  query.fixed_probe_k = probe_k;
+  return searcher_.Search(model, query);
 }
 
 SearchOutcome QueryEvaluator::ScoreAnswer(size_t k, const LocalAnswer& answer) const {
-  const double recall = scorer_.ComputeRecall(answer.ids, k);
-  return {static_cast<uint32_t>(answer.scanned_list_count), static_cast<float>(recall)};
+  return {.list_count = static_cast<uint32_t>(answer.scanned_list_count),
+          .recall = static_cast<float>(scorer_.ComputeRecall(answer.ids, k))};
+}
+
+std::vector<uint64_t> QueryEvaluator::ListNearestIds(size_t count) const {
+  std::vector<uint64_t> ids;
+  for (const ExactNeighbor& neighbor : exact_neighbors_) {
+    if (ids.size() == count) break;
+    if (neighbor.id != query_.own_id) ids.push_back(neighbor.id);
+  }
+  return ids;
+}
+
+RecallScorer QueryEvaluator::CreateScorer(size_t max_k,
+                                          const absl::flat_hash_set<uint64_t>& excluded_ids) const {
+  size_t depth = std::min(exact_neighbors_.size(), max_k + excluded_ids.size() + 1);
+  while (depth < exact_neighbors_.size() &&
+         exact_neighbors_[depth].distance == exact_neighbors_[depth - 1].distance) {
+    ++depth;
+  }
+  return {exact_neighbors_.first(depth),
+          [&](uint64_t id) { return id != query_.own_id && !excluded_ids.contains(id); }};
 }
 
 }  // namespace flashvec

@@ -2,10 +2,10 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <vector>
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/status/statusor.h>
 
 #include "index/query/local_searcher.h"
@@ -16,21 +16,22 @@ namespace flashvec {
 struct SearchOutcome {
   uint32_t list_count = 0;
   float recall = 0;
+  float weight = 1;  // The relative request rate of the query.
 };
 
 // Answers one query in several ways with the serving code, and scores each answer. Errors are
 // those of the searcher. Not thread-safe.
 class QueryEvaluator {
  public:
-  // `searcher` and `query` must outlive the evaluator. `own_id` is the id of a query that is an
-  // indexed vector, and is left out of the answers and of `exact_neighbors`.
-  QueryEvaluator(LocalSearcher& searcher, std::span<const float> query,
-                 std::span<const ExactNeighbor> exact_neighbors, std::optional<uint64_t> own_id);
+  // `searcher`, `exact_neighbors` and what `query` points to must outlive the evaluator. `query`
+  // has the largest k that is scored, and no `exclude_ids`. `exact_neighbors` omit its denied ids.
+  QueryEvaluator(LocalSearcher& searcher, QuerySpec query,
+                 std::span<const ExactNeighbor> exact_neighbors);
 
   // The best `limit` lists. `group_count` is that of a query of typical difficulty under `model`.
   absl::StatusOr<std::vector<ScoredList>> FindCandidates(const ProbeModel& model,
                                                          size_t group_count, size_t limit) {
-    return searcher_.FindCandidates(model.CopyWithFixedCounts(group_count, limit), query_);
+    return searcher_.FindCandidates(model.CopyWithFixedCounts(group_count, limit), query_.vector);
   }
 
   // Valid after FindCandidates, until the searcher is used for another query.
@@ -42,12 +43,26 @@ class QueryEvaluator {
   // Reads the lists that a node serving with `model` reads.
   absl::StatusOr<LocalAnswer> SearchWithModel(size_t k, const ProbeModel& model);
 
+  // The same for a request with `excluded_ids`.
+  absl::StatusOr<SearchOutcome> EvaluateExclusions(size_t k, std::span<const uint64_t> excluded_ids,
+                                                   const ProbeModel& model);
+
+  // Reads the lists that `model` chooses for `probe_k`.
+  absl::StatusOr<LocalAnswer> SearchWithProbeK(size_t k, size_t probe_k, const ProbeModel& model);
+
   SearchOutcome ScoreAnswer(size_t k, const LocalAnswer& answer) const;
 
+  // The ids of the first `count` exact neighbors.
+  std::vector<uint64_t> ListNearestIds(size_t count) const;
+
+  RecallScorer CreateScorer(size_t max_k, const absl::flat_hash_set<uint64_t>& excluded_ids) const;
+
  private:
+  QuerySpec MakeQuery(size_t k) const;
+
   LocalSearcher& searcher_;
-  const std::span<const float> query_;
-  const std::vector<uint64_t> own_ids_;
+  const QuerySpec query_;
+  const std::span<const ExactNeighbor> exact_neighbors_;
   const RecallScorer scorer_;
 };
 

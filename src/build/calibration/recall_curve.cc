@@ -13,9 +13,6 @@
 namespace flashvec {
 namespace {
 
-// Below this k, the recall of one query is too coarse to show whether more lists would help.
-constexpr uint32_t kMinSmoothK = 100;
-
 // No query reads more lists than this, whatever the target.
 size_t GetListLimit(size_t k) { return 4096 + k; }
 
@@ -155,7 +152,7 @@ absl::Status MeasurePilotCurves(const pb::RecallPromise& promise, const ProbeMod
 }
 
 uint32_t GetFinalFeatureListCount(const pb::ProbeKnot& pilot_knot) {
-  return std::clamp<size_t>(pilot_knot.max_list_count() * 2, 64, GetListLimit(pilot_knot.k()));
+  return std::clamp<size_t>(pilot_knot.max_list_count(), 64, GetListLimit(pilot_knot.k()));
 }
 
 absl::StatusOr<pb::RecallCurve> MeasureFitCurve(const pb::RecallPromise& promise,

@@ -11,6 +11,9 @@
 
 namespace flashvec {
 
+// Below this k, the recall of one query is too coarse to show whether more lists would help.
+inline constexpr uint32_t kMinSmoothK = 100;
+
 // The routing budgets that the pilot compares. The last is its reference.
 inline constexpr std::array<uint32_t, 10> kPilotGroupCounts = {8,   16,  32,  64,  96,
                                                                144, 216, 324, 512, 1024};

@@ -1,6 +1,7 @@
 #include "build/calibration/recall_gate.h"
 
 #include <algorithm>
+#include <cmath>
 #include <vector>
 
 #include <absl/strings/str_format.h>
@@ -39,27 +40,60 @@ absl::Status CheckShareBelow(uint32_t k, std::span<const double> recalls, double
                                         count, recalls.size(), level, 100 * max_share));
 }
 
+struct MeanRecall {
+  double mean = 0;
+  double standard_error = 0;
+};
+
+MeanRecall ComputeWeightedRecall(std::span<const SearchOutcome> outcomes) {
+  SampleMoments weights;
+  SampleMoments weighted_recalls;
+  for (const SearchOutcome& outcome : outcomes) {
+    weights.AddValue(outcome.weight);
+    weighted_recalls.AddValue(double{outcome.weight} * outcome.recall);
+  }
+  const double mean = weighted_recalls.GetMean() / weights.GetMean();
+  SampleMoments deviations;
+  for (const SearchOutcome& outcome : outcomes) {
+    deviations.AddValue(outcome.weight * (outcome.recall - mean));
+  }
+  return {mean, deviations.GetStandardError() / weights.GetMean()};
+}
+
 }  // namespace
+
+absl::Status CheckRecallNearDeniedIds(double target, uint32_t k,
+                                      std::span<const SearchOutcome> outcomes) {
+  constexpr size_t kMinQueryCount = 20;
+  constexpr double kStandardErrorCount = 3;
+  if (outcomes.size() < kMinQueryCount) return absl::OkStatus();
+  const MeanRecall recall = ComputeWeightedRecall(outcomes);
+  if (!IsRecallBelow(recall.mean + kStandardErrorCount * recall.standard_error, target)) {
+    return absl::OkStatus();
+  }
+  return absl::OutOfRangeError(
+      absl::StrFormat("the codes are too coarse for the denylist at k=%d: %d held-out queries near "
+                      "denied ids have a mean recall of %.4f, below the target of %g",
+                      k, outcomes.size(), recall.mean, target));
+}
 
 absl::StatusOr<pb::RecallAtK> CheckRecallAtK(const pb::RecallPromise& promise, uint32_t k,
                                              std::span<const SearchOutcome> outcomes) {
   std::vector<double> recalls;
-  SampleMoments recall;
+  const MeanRecall recall = ComputeWeightedRecall(outcomes);
   SampleMoments reads;
   pb::RecallAtK row;
   for (const SearchOutcome& outcome : outcomes) {
     recalls.push_back(outcome.recall);
-    recall.AddValue(outcome.recall);
     reads.AddValue(outcome.list_count);
     row.set_reads_max(std::max(row.reads_max(), outcome.list_count));
   }
 
   const double target = promise.target();
-  if (IsRecallBelow(recall.GetMean() + kRejectionStandardErrorCount * recall.GetStandardError(),
-                    target)) {
+  if (IsRecallBelow(recall.mean + kRejectionStandardErrorCount * recall.standard_error, target)) {
     return MakeRefusal(k, absl::StrFormat("%d held-out queries have a mean recall of %.4f, below "
                                           "the target of %g",
-                                          recalls.size(), recall.GetMean(), target));
+                                          recalls.size(), recall.mean, target));
   }
   if (k >= kTailRuleMinK) {
     RETURN_IF_ERROR(CheckShareBelow(k, recalls, target - kTailRecallGap, kMaxTailShare));
@@ -72,12 +106,12 @@ absl::StatusOr<pb::RecallAtK> CheckRecallAtK(const pb::RecallPromise& promise, u
     return static_cast<double>(CountRecallsBelow(recalls, level)) /
            static_cast<double>(recalls.size());
   };
-  const double recall_radius = kIntervalStandardErrorCount * recall.GetStandardError();
+  const double recall_radius = kIntervalStandardErrorCount * recall.standard_error;
   const double reads_radius = kIntervalStandardErrorCount * reads.GetStandardError();
   row.set_k(k);
-  row.set_recall_mean(recall.GetMean());
-  row.set_recall_mean_lower(recall.GetMean() - recall_radius);
-  row.set_recall_mean_upper(std::min(1.0, recall.GetMean() + recall_radius));
+  row.set_recall_mean(recall.mean);
+  row.set_recall_mean_lower(recall.mean - recall_radius);
+  row.set_recall_mean_upper(std::min(1.0, recall.mean + recall_radius));
   row.set_recall_p01(GetQuantile(recalls, kMaxTailShare));
   row.set_tail_share(get_share_below(target - kTailRecallGap));
   row.set_on_target_share(1 - get_share_below(target));

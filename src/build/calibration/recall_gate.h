@@ -17,4 +17,9 @@ namespace flashvec {
 absl::StatusOr<pb::RecallAtK> CheckRecallAtK(const pb::RecallPromise& promise, uint32_t k,
                                              std::span<const SearchOutcome> outcomes);
 
+// Returns OUT_OF_RANGE if `outcomes`, those of the queries whose results denied ids displaced, are
+// significantly below `target`. Such queries already read more lists, so they need more bits.
+absl::Status CheckRecallNearDeniedIds(double target, uint32_t k,
+                                      std::span<const SearchOutcome> outcomes);
+
 }  // namespace flashvec

@@ -31,8 +31,8 @@ absl::StatusOr<pb::CalibrationState> ReadState(const BlobReader& reader, BlobSpa
                                                const pb::BuildSpec& spec,
                                                const pb::BuildLayout& layout) {
   if (!state.empty()) return reader.ReadMessage<pb::CalibrationState>(state[0]);
-  return StartCalibration(spec.promise(), layout.query_source(), layout.query_count(),
-                          layout.vector_count());
+  return StartCalibration(spec.promise(), spec.metric(), layout.query_source(),
+                          layout.query_count(), layout.vector_count());
 }
 
 absl::StatusOr<pb::CalibrationState> ReadState(const TaskContext& context) {
@@ -130,6 +130,13 @@ absl::Status RunMeasureTask(TaskContext& context) {
                              ViewFloatMatrix(block.vectors()).SliceRows(offset, query_count),
                              exact_neighbors};
   if (!block.own_ids().empty()) queries.own_ids = {block.own_ids().data() + offset, query_count};
+  if (!block.weights().empty()) queries.weights = {block.weights().data() + offset, query_count};
+  Denylist denylist;
+  if (state.round() == pb::CALIBRATION_ROUND_GATE) {
+    ASSIGN_OR_RETURN(denylist, Denylist::Read(context.store(), context.spec().denylist()));
+  }
+  queries.denied_count = denylist.size();
+  queries.is_denied = [&denylist](uint64_t id) { return denylist.Contains(id); };
 
   const absl::StatusOr<pb::CalibrationSamples> samples = MeasureQueries(context, state, queries);
   RETURN_IF_ERROR(context.reader().AttributeByObjectKey(samples.status()));

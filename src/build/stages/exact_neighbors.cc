@@ -2,10 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
 #include <string>
 #include <utility>
 
-#include "build/calibration/calibration.h"
+#include "build/calibration/calibration_rounds.h"
 #include "build/planning/build_layout.h"
 #include "build/task/float_matrix.h"
 #include "index/kernels/exact_search.h"
@@ -14,8 +15,26 @@
 namespace flashvec {
 namespace {
 
-size_t GetDepth(const TaskContext& context) {
-  return GetGroundTruthDepth(context.spec().promise(), context.layout().vector_count());
+static_assert(kQueryBlockSize % kCalibrationBlockSize == 0);
+
+GroundTruthSpec GetSpec(const TaskContext& context, size_t query) {
+  return GetGroundTruthSpec(context.spec().promise(), query, context.layout().query_count(),
+                            context.layout().vector_count());
+}
+
+// Returns nothing if no id is denied.
+std::optional<VectorRecords> RemoveDeniedRows(const Denylist& denylist, MatrixView vectors,
+                                              std::span<const uint64_t> ids) {
+  std::vector<size_t> rows;
+  VectorRecords allowed;
+  for (size_t row = 0; row < ids.size(); ++row) {
+    if (denylist.Contains(ids[row])) continue;
+    rows.push_back(row);
+    allowed.ids.push_back(ids[row]);
+  }
+  if (rows.size() == ids.size()) return std::nullopt;
+  allowed.vectors = GatherRows(vectors, rows);
+  return allowed;
 }
 
 // The number of sample rows among a query's first `depth` neighbors is binomial, plus one for a
@@ -36,6 +55,8 @@ absl::StatusOr<pb::QueryBlock> SelectQueries(const TaskContext& context,
                      context.ReadMessage<pb::FloatMatrix>(pb::BLOB_QUERY_SAMPLE));
     *block.mutable_vectors() =
         ToFloatMatrix(ViewFloatMatrix(queries).SliceRows(first_query, query_count));
+    const auto first_weight = queries.row_weights().begin() + first_query;
+    block.mutable_weights()->Assign(first_weight, first_weight + query_count);
     return block;
   }
   std::vector<size_t> rows;
@@ -47,28 +68,38 @@ absl::StatusOr<pb::QueryBlock> SelectQueries(const TaskContext& context,
   return block;
 }
 
+void AppendBounds(Metric metric, MatrixView queries, const VectorRecords& sample, size_t rank,
+                  size_t tie_count, pb::QueryBlock& block) {
+  ExactSearch search(metric, queries, rank, tie_count);
+  search.AddVectors(sample.vectors, sample.ids);
+  for (std::vector<ExactNeighbor>& neighbors : std::move(search).FinishUnordered()) {
+    const ExactNeighbor bound = KeepNearest(rank, tie_count, neighbors);
+    block.add_bound_distances(bound.distance);
+    block.add_bound_ids(bound.id);
+  }
+}
+
 }  // namespace
 
 absl::Status RunBoundQueriesTask(TaskContext& context) {
+  // Limits the memory of a search.
+  constexpr size_t kBatchSize = kCalibrationBlockSize / 4;
   ASSIGN_OR_RETURN(const VectorRecords sample, context.ReadVectors(pb::BLOB_CORE_SAMPLE));
+  ASSIGN_OR_RETURN(const Denylist denylist,
+                   Denylist::Read(context.store(), context.spec().denylist()));
+  const auto allowed_sample = RemoveDeniedRows(denylist, sample.vectors, sample.ids);
   ASSIGN_OR_RETURN(pb::QueryBlock block, SelectQueries(context, sample));
-  const uint64_t vector_count = context.layout().vector_count();
-  const size_t rank = GetBoundRank(GetDepth(context), sample.ids.size(), vector_count);
-  const size_t tie_count =
-      GetBoundRank(GetDepth(context) + kMaxTieCount, sample.ids.size(), vector_count) - rank;
   const MatrixView queries = ViewFloatMatrix(block.vectors());
-  const size_t step = std::max<size_t>(1, 1'000'000 / (rank + tie_count));
-  for (size_t first = 0; first < queries.row_count(); first += step) {
+  const uint64_t vector_count = context.layout().vector_count();
+  for (size_t first = 0; first < queries.row_count(); first += kBatchSize) {
     RETURN_IF_ERROR(context.CheckCancelled());
-    ExactSearch search(context.spec().metric(),
-                       queries.SliceRows(first, std::min(step, queries.row_count() - first)), rank,
-                       tie_count);
-    search.AddVectors(sample.vectors, sample.ids);
-    for (std::vector<ExactNeighbor>& neighbors : std::move(search).Finish()) {
-      const ExactNeighbor bound = KeepNearest(rank, tie_count, neighbors);
-      block.add_bound_distances(bound.distance);
-      block.add_bound_ids(bound.id);
-    }
+    const GroundTruthSpec spec = GetSpec(context, context.input().first_key() + first);
+    const size_t rank = GetBoundRank(spec.depth, sample.ids.size(), vector_count);
+    AppendBounds(context.spec().metric(),
+                 queries.SliceRows(first, std::min(kBatchSize, queries.row_count() - first)),
+                 spec.skips_denied_ids && allowed_sample ? *allowed_sample : sample, rank,
+                 GetBoundRank(spec.depth + kMaxTieCount, sample.ids.size(), vector_count) - rank,
+                 block);
   }
   return context.WriteBlob(pb::BLOB_QUERY_BLOCK, context.input().first_key(),
                            block.SerializeAsString());
@@ -77,27 +108,42 @@ absl::Status RunBoundQueriesTask(TaskContext& context) {
 absl::StatusOr<NeighborCandidateWriter> NeighborCandidateWriter::Create(TaskContext& context) {
   NeighborCandidateWriter writer(context);
   ASSIGN_OR_RETURN(writer.blocks_, context.ReadMessages<pb::QueryBlock>(pb::BLOB_QUERY_BLOCK));
+  ASSIGN_OR_RETURN(writer.denylist_, Denylist::Read(context.store(), context.spec().denylist()));
   return writer;
 }
 
 absl::Status NeighborCandidateWriter::AddBatch(const InputBatch& batch) {
   const BoundedSearch search(context_.spec().metric(), batch.canonical_vectors, batch.ids);
-  for (size_t index = 0; index < blocks_.size(); ++index) {
+  const auto allowed = RemoveDeniedRows(denylist_, batch.canonical_vectors, batch.ids);
+  std::optional<BoundedSearch> allowed_search;
+  if (allowed && !allowed->ids.empty()) {
+    allowed_search.emplace(context_.spec().metric(), allowed->vectors, allowed->ids);
+  }
+  for (uint32_t query = 0; query < context_.layout().query_count();
+       query += kCalibrationBlockSize) {
     RETURN_IF_ERROR(context_.CheckCancelled());
-    RETURN_IF_ERROR(SearchBlock(blocks_[index], index * kQueryBlockSize, search));
+    if (!allowed || !GetSpec(context_, query).skips_denied_ids) {
+      RETURN_IF_ERROR(SearchQueries(query, search));
+    } else if (allowed_search) {
+      RETURN_IF_ERROR(SearchQueries(query, *allowed_search));
+    }
   }
   return absl::OkStatus();
 }
 
-absl::Status NeighborCandidateWriter::SearchBlock(const pb::QueryBlock& block, uint32_t first_query,
-                                                  const BoundedSearch& search) {
+absl::Status NeighborCandidateWriter::SearchQueries(uint32_t first_query,
+                                                    const BoundedSearch& search) {
+  const pb::QueryBlock& block = blocks_[first_query / kQueryBlockSize];
+  const int begin = first_query % kQueryBlockSize;
+  const int end = std::min<int>(block.bound_ids_size(), begin + kCalibrationBlockSize);
   std::vector<ExactNeighbor> bounds;
-  bounds.reserve(block.bound_ids().size());
-  for (int index = 0; index < block.bound_ids().size(); ++index) {
+  bounds.reserve(end - begin);
+  for (int index = begin; index < end; ++index) {
     bounds.push_back({block.bound_distances(index), block.bound_ids(index)});
   }
   const GroundTruth candidates =
-      search.Search(ViewFloatMatrix(block.vectors()), bounds, GetDepth(context_), kMaxTieCount);
+      search.Search(ViewFloatMatrix(block.vectors()).SliceRows(begin, bounds.size()), bounds,
+                    GetSpec(context_, first_query).depth, kMaxTieCount);
 
   std::string payload;
   for (uint32_t index = 0; index < candidates.size(); ++index) {
@@ -119,7 +165,7 @@ uint32_t GetNeighborKey(const pb::BuildLayout& layout, uint32_t query) {
 }
 
 absl::StatusOr<GroundTruth> ReadExactNeighbors(const TaskContext& context) {
-  const size_t depth = GetDepth(context);
+  const size_t depth = GetSpec(context, context.input().first_key()).depth;
   GroundTruth exact_neighbors(context.input().key_count());
   RETURN_IF_ERROR(context.ReadRecords(context.blobs().Find(pb::BLOB_NEIGHBORS), [&](Record record) {
     const uint64_t index = ConsumeVarint(record.payload) - context.input().first_key();

@@ -14,6 +14,7 @@
 #include "build/stages/snapshot.h"
 #include "build/task/shuffle.h"
 #include "build/task/task_context.h"
+#include "catalog/denylist.h"
 #include "index/kernels/bounded_search.h"
 #include "index/kernels/exact_neighbor.h"
 
@@ -35,12 +36,13 @@ class NeighborCandidateWriter {
   explicit NeighborCandidateWriter(TaskContext& context)
       : context_(context), writer_(context, pb::BLOB_NEIGHBORS) {}
 
-  absl::Status SearchBlock(const pb::QueryBlock& block, uint32_t first_query,
-                           const BoundedSearch& search);
+  // Searches for up to kCalibrationBlockSize queries.
+  absl::Status SearchQueries(uint32_t first_query, const BoundedSearch& search);
 
   TaskContext& context_;
   ShuffleWriter writer_;
   std::vector<pb::QueryBlock> blocks_;
+  Denylist denylist_;
 };
 
 // The key of the BLOB_NEIGHBORS that hold the candidates of `query`.

@@ -1,22 +1,21 @@
 #include "build/stages/query_sample.h"
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
-#include <iterator>
-#include <map>
-#include <span>
-#include <string_view>
+#include <numeric>
 #include <vector>
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_cat.h>
 
-#include "build/calibration/calibration.h"
+#include "build/calibration/calibration_rounds.h"
 #include "build/planning/build_layout.h"
+#include "build/stages/weighted_row_sampler.h"
 #include "build/task/float_matrix.h"
 #include "dataset/vector_reader.h"
 #include "flashvec/internal/audit_service.pb.h"
 #include "storage/objects/object_ref.h"
-#include "util/hash.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -26,125 +25,119 @@ namespace {
 constexpr size_t kMaxTrafficQueryCount = 131'072;
 constexpr size_t kMaxTrafficValueCount = 64 * kMaxTrafficQueryCount;
 
-struct QuerySample {
-  pb::QuerySource source = pb::QUERY_SOURCE_BASE_VECTORS;
-  Matrix vectors;  // Empty for QUERY_SOURCE_BASE_VECTORS.
-};
-
-// Keeps the rows with the lowest hashes: a uniform sample of the distinct rows. A repeated query
-// could otherwise be both in the fit and in the gate.
-class DistinctRowSampler {
- public:
-  DistinctRowSampler(size_t dimension, size_t max_count)
-      : dimension_(dimension), max_count_(max_count) {}
-
-  size_t dimension() const { return dimension_; }
-
-  void Add(std::span<const float> row) {
-    const std::string_view bytes(reinterpret_cast<const char*>(row.data()), row.size_bytes());
-    rows_by_hash_.try_emplace(HashBytes(bytes), row.begin(), row.end());
-    if (rows_by_hash_.size() > max_count_) rows_by_hash_.erase(std::prev(rows_by_hash_.end()));
-  }
-
-  Matrix GetRows() const {
-    Matrix rows(0, dimension_);
-    for (const auto& [hash, row] : rows_by_hash_) rows.AppendRow(row);
-    return rows;
-  }
-
- private:
-  const size_t dimension_;
-  const size_t max_count_;
-  std::map<uint64_t, std::vector<float>> rows_by_hash_;
-};
-
-absl::Status AddQueryFile(const InputFile& file, Metric metric, DistinctRowSampler& sampler) {
+absl::Status ReadQueryFile(const InputFile& file, Metric metric, size_t input_dimension,
+                           RowConsumer consume) {
   ASSIGN_OR_RETURN(const auto reader,
                    VectorReader::Open(file, {.metric = metric, .ignores_ids = true}));
   const size_t dimension = reader->schema().dimension;
-  if (dimension != 0 && dimension != sampler.dimension()) {
+  if (dimension != 0 && dimension != input_dimension) {
     return absl::InvalidArgumentError(absl::StrCat("query file ", file.path, " has dimension ",
                                                    dimension, ", but the input has dimension ",
-                                                   sampler.dimension()));
+                                                   input_dimension));
   }
-  ASSIGN_OR_RETURN(const auto ranges, reader->SplitRows(GetRangeRowCount(sampler.dimension())));
+  ASSIGN_OR_RETURN(const auto ranges, reader->SplitRows(GetRangeRowCount(input_dimension)));
   for (const RowRange& range : ranges) {
     ASSIGN_OR_RETURN(const VectorBatch batch, reader->ReadRows(range));
-    for (size_t row = 0; row < range.row_count; ++row) sampler.Add(batch.vectors.row(row));
+    for (size_t row = 0; row < range.row_count; ++row) consume(batch.vectors.row(row), 1);
   }
   return absl::OkStatus();
 }
 
-void AddLiveQueries(const pb::LiveQueries& queries, Metric metric, DistinctRowSampler& sampler) {
-  if (queries.dimension() != sampler.dimension()) return;
-  Matrix rows(MatrixView(queries.values().data(), queries.values().size() / queries.dimension(),
-                         queries.dimension()));
-  for (size_t row = 0; row < rows.row_count(); ++row) {
-    if (CanonicalizeVector(metric, rows.row(row)).ok()) sampler.Add(rows.row(row));
+void ReadLiveQueries(const pb::LiveQueries& queries, Metric metric, size_t dimension,
+                     RowConsumer consume) {
+  if (queries.dimension() != dimension) return;
+  Matrix rows(MatrixView(queries.values().data(), queries.values().size() / dimension, dimension));
+  for (int row = 0; std::cmp_less(row, rows.row_count()); ++row) {
+    const float weight = row < queries.weights_size() ? queries.weights(row) : 1;
+    if (weight > 0 && std::isfinite(weight) && CanonicalizeVector(metric, rows.row(row)).ok()) {
+      consume(rows.row(row), weight);
+    }
   }
 }
 
-absl::StatusOr<QuerySample> SampleQueries(size_t dimension, size_t max_count,
-                                          TaskContext& context) {
+absl::Status ReadQueries(size_t dimension, const TaskContext& context, RowConsumer consume) {
   const pb::BuildSpec& spec = context.spec();
-  ObjectStore& store = context.store();
-  DistinctRowSampler sampler(dimension, max_count);
-  QuerySample sample;
-  if (!spec.queries_file().empty()) {
-    sample.source = pb::QUERY_SOURCE_FILE;
-    ASSIGN_OR_RETURN(const InputFile pattern, store.ResolveInput(spec.queries_file()));
-    ASSIGN_OR_RETURN(const std::vector<InputFile> files, ExpandInputPattern(pattern));
-    for (const InputFile& file : files) RETURN_IF_ERROR(AddQueryFile(file, spec.metric(), sampler));
-  } else if (spec.has_live_queries()) {
-    sample.source = pb::QUERY_SOURCE_LIVE_SAMPLE;
+  if (spec.queries_file().empty()) {
     pb::LiveQueries queries;
-    RETURN_IF_ERROR(ReadMessage(store, spec.live_queries(), queries));
-    AddLiveQueries(queries, spec.metric(), sampler);
-  } else {
-    return sample;
+    RETURN_IF_ERROR(ReadMessage(context.store(), spec.live_queries(), queries));
+    ReadLiveQueries(queries, spec.metric(), dimension, consume);
+    return absl::OkStatus();
   }
-
-  sample.vectors = sampler.GetRows();
-  if (sample.vectors.row_count() >= kMinCalibrationQueryCount) return sample;
-  const std::string message =
-      absl::StrCat("the query sample has ", sample.vectors.row_count(),
-                   " distinct valid queries, and calibration needs ", kMinCalibrationQueryCount);
-  if (spec.has_base_manifest()) {
-    return absl::FailedPreconditionError(message + "; pass more with --queries");
+  ASSIGN_OR_RETURN(const InputFile pattern, context.store().ResolveInput(spec.queries_file()));
+  ASSIGN_OR_RETURN(const std::vector<InputFile> files, ExpandInputPattern(pattern));
+  for (const InputFile& file : files) {
+    RETURN_IF_ERROR(ReadQueryFile(file, spec.metric(), dimension, consume));
   }
-  context.summary().add_warnings(message + ", so it uses base vectors");
-  return QuerySample();
+  return absl::OkStatus();
 }
 
-absl::Status WriteQueries(TaskContext& context, pb::BlobKind kind, MatrixView queries) {
-  return context.WriteBlob(kind, 0, ToFloatMatrix(queries).SerializeAsString());
+// A repeated query is drawn once, since it could otherwise be both in the fit and in the gate.
+absl::StatusOr<WeightedRows> SampleQueries(size_t dimension, size_t max_count,
+                                           const TaskContext& context) {
+  return SampleWeightedRows(
+      [&](RowConsumer consume) { return ReadQueries(dimension, context, consume); }, dimension,
+      max_count);
+}
+
+// Moves the frequent queries, at most a quarter of all, to the second third, which the fit
+// measures.
+pb::FloatMatrix ArrangeForCalibration(const WeightedRows& sample) {
+  std::vector<size_t> rows(sample.weights.size());
+  std::iota(rows.begin(), rows.end(), 0);
+  const auto frequent_rows = std::ranges::stable_partition(
+      rows, [&](size_t row) { return sample.weights[row] < kFrequentQueryWeight; });
+  std::rotate(rows.begin() + std::ssize(rows) / 3, frequent_rows.begin(), rows.end());
+  pb::FloatMatrix queries = ToFloatMatrix(GatherRows(sample.rows, rows));
+  for (const size_t row : rows) queries.add_row_weights(sample.weights[row]);
+  return queries;
+}
+
+// Shards fit the queries that they were designed for. The last two thirds of the calibration
+// queries, which set the margin and pass the gate, must be unseen.
+absl::Status WriteTrafficSample(TaskContext& context, MatrixView calibration_queries) {
+  const size_t dimension = calibration_queries.dimension();
+  const size_t calibration_count = calibration_queries.row_count();
+  absl::flat_hash_set<uint64_t> held_out_hashes;
+  for (size_t row = calibration_count / 3; row < calibration_count; ++row) {
+    held_out_hashes.insert(HashRow(calibration_queries.row(row)));
+  }
+  const size_t traffic_count = std::min(kMaxTrafficQueryCount, kMaxTrafficValueCount / dimension);
+  ASSIGN_OR_RETURN(const WeightedRows sample,
+                   SampleQueries(dimension, calibration_count + traffic_count, context));
+  Matrix traffic(0, dimension);
+  for (size_t row = 0; row < sample.rows.row_count(); ++row) {
+    const std::span<const float> query = sample.rows.row(row);
+    if (!held_out_hashes.contains(HashRow(query))) traffic.AppendRow(query);
+  }
+  return context.WriteBlob(pb::BLOB_TRAFFIC_SAMPLE, 0, ToFloatMatrix(traffic).SerializeAsString());
 }
 
 }  // namespace
 
 absl::Status WriteQuerySamples(TaskContext& context, pb::BuildLayout& layout) {
   const pb::BuildSpec& spec = context.spec();
+  if (spec.queries_file().empty() && !spec.has_live_queries()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const WeightedRows sample,
+                   SampleQueries(layout.dimension(), layout.query_count(), context));
+  if (sample.rows.row_count() < kMinCalibrationQueryCount) {
+    const std::string message =
+        absl::StrCat("the query sample has ", sample.rows.row_count(),
+                     " distinct valid queries, and calibration needs ", kMinCalibrationQueryCount);
+    if (spec.has_base_manifest()) {
+      return absl::FailedPreconditionError(message + "; pass more with --queries");
+    }
+    context.summary().add_warnings(message + ", so it uses base vectors");
+    return absl::OkStatus();
+  }
+
+  layout.set_query_source(spec.queries_file().empty() ? pb::QUERY_SOURCE_LIVE_SAMPLE
+                                                      : pb::QUERY_SOURCE_FILE);
+  layout.set_query_count(sample.rows.row_count());
+  const pb::FloatMatrix queries = ArrangeForCalibration(sample);
+  RETURN_IF_ERROR(context.WriteBlob(pb::BLOB_QUERY_SAMPLE, 0, queries.SerializeAsString()));
   const bool designs_shards =
       spec.shard_count() > 1 && (!spec.has_base_manifest() || spec.reshard());
-  const size_t traffic_count =
-      designs_shards ? std::min(kMaxTrafficQueryCount, kMaxTrafficValueCount / layout.dimension())
-                     : 0;
-  ASSIGN_OR_RETURN(
-      const QuerySample sample,
-      SampleQueries(layout.dimension(), layout.query_count() + traffic_count, context));
-  if (sample.source == pb::QUERY_SOURCE_BASE_VECTORS) return absl::OkStatus();
-  const MatrixView queries = sample.vectors;
-  const size_t count = std::min<size_t>(queries.row_count(), layout.query_count());
-  layout.set_query_source(sample.source);
-  layout.set_query_count(count);
-  RETURN_IF_ERROR(WriteQueries(context, pb::BLOB_QUERY_SAMPLE, queries.SliceRows(0, count)));
-  if (!designs_shards) return absl::OkStatus();
-
-  // Shards fit the queries that they were designed for. The last two thirds of the calibration
-  // queries, which set the margin and pass the gate, must be unseen.
-  Matrix traffic(queries.SliceRows(0, count / 3));
-  traffic.AppendRows(queries.SliceRows(count, queries.row_count() - count));
-  return WriteQueries(context, pb::BLOB_TRAFFIC_SAMPLE, traffic);
+  return designs_shards ? WriteTrafficSample(context, ViewFloatMatrix(queries)) : absl::OkStatus();
 }
 
 }  // namespace flashvec

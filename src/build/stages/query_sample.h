@@ -6,10 +6,10 @@
 
 namespace flashvec {
 
-// Draws distinct, canonical queries in random order from the query file or the live queries of the
-// spec, with memory for only those drawn. Writes at most `layout.query_count` of them for
-// calibration, and updates the query source and count of `layout`. If the build has several shards,
-// it also writes a larger sample for their design.
+// Draws distinct, canonical queries, weighted by their request rates, from the query file or the
+// live queries of the spec. Writes at most `layout.query_count` of them for calibration, and
+// updates the query source and count of `layout`. If the build has several shards, it also writes a
+// larger sample for their design.
 //
 // With fewer than kMinCalibrationQueryCount distinct queries, a build falls back to base vectors
 // and a recalibration is FAILED_PRECONDITION. An invalid row or dimension is INVALID_ARGUMENT in a

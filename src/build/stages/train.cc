@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <string>
 
+#include "build/calibration/exclusion_curve.h"
 #include "build/planning/build_layout.h"
 #include "build/planning/stage_builder.h"
 #include "build/stages/stage_products.h"
@@ -61,12 +62,14 @@ absl::StatusOr<Codec> FitCodec(const TaskContext& context, MatrixView sample) {
     const MatrixView rows = ViewFloatMatrix(all);
     queries.AppendRows(rows.SliceRows(0, rows.row_count() / 3));
   }
-  return ChooseCodec(sample, queries, options,
-                     {.min_k = spec.promise().min_k(),
-                      .max_k = spec.promise().max_k(),
-                      .recall_target = spec.promise().target(),
-                      .recall_quantile = spec.promise().quantile(),
-                      .precision_step = context.input().round()});
+  return ChooseCodec(
+      sample, queries, options,
+      {.min_k = spec.promise().min_k(),
+       .max_k = spec.promise().max_k(),
+       .max_excluded_count = GetMaxExcludedCount(spec.promise(), context.layout().vector_count()),
+       .recall_target = spec.promise().target(),
+       .recall_quantile = spec.promise().quantile(),
+       .precision_step = context.input().round()});
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include "cli/output/proto_json.h"
 #include "cli/output/status_text.h"
 #include "index/metric.h"
+#include "index/recall_promise.h"
 #include "util/random_id.h"
 #include "util/status_macros.h"
 
@@ -207,7 +208,10 @@ void AddIndexOptions(CLI::App& command, BuildArguments& arguments) {
            "The share of queries that must reach the target individually")
       ->check(MakeRangeValidator(0.01, 0.99));
   AddKRangeOption(command, "--k-range", arguments.k_range,
-                  "The values of k that queries may use (default 1:10000)");
+                  "The values of k that the recall target covers (default 1:10000)");
+  AddField(command, "--max-excluded-ids", request, &Request::set_max_excluded_ids,
+           "The most ids that one request may exclude; fewer need fewer bits (default 10000)")
+      ->check(MakeRangeValidator(0, kMaxExcludeIdCount));
   command
       .add_option_function<std::string>(
           "--encoding",

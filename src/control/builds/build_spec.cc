@@ -64,6 +64,7 @@ absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& reque
   promise.set_quantile(request.recall_quantile());
   promise.set_min_k(request.min_k());
   promise.set_max_k(request.max_k());
+  if (request.has_max_excluded_ids()) promise.set_max_excluded_ids(request.max_excluded_ids());
   spec.set_encoding(request.use_raw_encoding() ? pb::ENCODING_RAW : pb::ENCODING_RESIDUAL);
   spec.set_copies(request.copies());
   spec.set_list_bytes(request.list_bytes());
@@ -87,6 +88,10 @@ void InheritSettings(const pb::VersionManifest& base, v1::StartBuildRequest& req
   request.set_recall_quantile(base.promise().quantile());
   request.set_min_k(base.promise().min_k());
   request.set_max_k(base.promise().max_k());
+  request.clear_max_excluded_ids();
+  if (base.promise().has_max_excluded_ids()) {
+    request.set_max_excluded_ids(base.promise().max_excluded_ids());
+  }
   if (request.worker_memory_bytes() == 0) {
     request.set_worker_memory_bytes(base.build_options().worker_memory_bytes());
   }

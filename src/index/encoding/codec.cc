@@ -11,6 +11,8 @@
 #include "index/encoding/residual_format.h"
 #include "index/encoding/transform.h"
 #include "index/encoding/transform_training.h"
+#include "index/kernels/dense_kernels.h"
+#include "index/kernels/kmeans.h"
 #include "index/types.h"
 #include "util/check_range.h"
 #include "util/status_macros.h"
@@ -39,6 +41,10 @@ absl::Status ValidateFields(const pb::Codec& proto) {
   RETURN_IF_ERROR(CheckRange("raw_type", proto.raw_type(), pb::RawType_MIN, pb::RawType_MAX));
   RETURN_IF_ERROR(CheckListBytes(proto.list_bytes()));
   RETURN_IF_ERROR(CheckRange("list_capacity", proto.list_capacity(), 1, kMaxListCapacity));
+  if (!proto.center().empty()) {
+    RETURN_IF_ERROR(CheckRange("the size of center", proto.center_size(), proto.dimension(),
+                               proto.dimension()));
+  }
   if (!IsValidIdWidth(proto.id_bits())) {
     return absl::InvalidArgumentError(
         absl::StrFormat("id_bits is %d; expected 1 to 57, or 64", proto.id_bits()));
@@ -114,6 +120,21 @@ absl::StatusOr<pb::Codec> ChooseShape(size_t dimension, const CodecOptions& opti
   return proto;
 }
 
+// Sets `center` if the mean of `sample` is many times longer than the rows' offsets from it.
+void SetDistantCenter(MatrixView sample, pb::Codec& proto) {
+  constexpr double kMinNormRatio = 8;
+  std::vector<float> mean(sample.dimension());
+  ComputeMean(sample, mean);
+  double variance = 0;
+  for (size_t row = 0; row < sample.row_count(); ++row) {
+    variance +=
+        ComputeSquaredDistance(sample.row(row), mean) / static_cast<double>(sample.row_count());
+  }
+  if (ComputeSquaredNorm(mean) > kMinNormRatio * kMinNormRatio * variance) {
+    proto.mutable_center()->Assign(mean.begin(), mean.end());
+  }
+}
+
 }  // namespace
 
 struct Codec::State {
@@ -139,6 +160,11 @@ const ListLayout& Codec::layout() const { return state_->layout; }
 
 std::span<const Transform> Codec::transforms() const { return state_->transforms; }
 
+std::span<const float> Codec::GetDistanceOrigin() const {
+  if (encoding() != kRawEncoding || metric() != kInnerProduct) return {};
+  return ToProto().center();
+}
+
 double Codec::GetBitsPerDimension() const {
   return 8.0 * static_cast<double>(GetCodeBytes(ToProto())) / static_cast<double>(dimension());
 }
@@ -146,6 +172,7 @@ double Codec::GetBitsPerDimension() const {
 absl::StatusOr<Codec> TrainCodec(MatrixView sample, const CodecOptions& options) {
   if (sample.row_count() == 0) return absl::InvalidArgumentError("sample has no rows");
   ASSIGN_OR_RETURN(pb::Codec proto, ChooseShape(sample.dimension(), options));
+  if (options.metric == kInnerProduct) SetDistantCenter(sample, proto);
   if (options.encoding == kResidualEncoding) {
     for (pb::Transform& transform : TrainTransforms(sample, options.seed, options.thread_count)) {
       *proto.add_transforms() = std::move(transform);
@@ -156,6 +183,7 @@ absl::StatusOr<Codec> TrainCodec(MatrixView sample, const CodecOptions& options)
 
 absl::StatusOr<Codec> ResizeCodec(const Codec& trained, const CodecOptions& options) {
   ASSIGN_OR_RETURN(pb::Codec proto, ChooseShape(trained.dimension(), options));
+  *proto.mutable_center() = trained.ToProto().center();
   if (options.encoding == kResidualEncoding) {
     *proto.mutable_transforms() = trained.ToProto().transforms();
   }

@@ -35,6 +35,10 @@ class Codec {
   static absl::StatusOr<Codec> FromProto(const pb::Codec& proto);
   const pb::Codec& ToProto() const;
 
+  // If not empty, a scan omits the query's distance to this vector from every distance, since
+  // float32 could not resolve their differences otherwise.
+  std::span<const float> GetDistanceOrigin() const;
+
   Metric metric() const { return ToProto().metric(); }
   size_t dimension() const { return ToProto().dimension(); }
   Encoding encoding() const { return ToProto().encoding(); }

@@ -45,15 +45,17 @@ void ScoreColumns(const Codec& codec, std::span<const float> query, const char* 
   const FloatTag tag;
   const Metric metric = codec.metric();
   const size_t column_bytes = codec.list_capacity() * sizeof(Component);
+  const std::span<const float> origin = metric == kInnerProduct ? codec.GetDistanceOrigin() : query;
   std::fill_n(distances, RoundUp(entry_count, kLanes), 0);
   for (size_t i = 0; i < query.size(); ++i) {
     const Floats component = hn::Set(tag, query[i]);
+    const Floats origin_component = hn::Set(tag, origin.empty() ? 0 : origin[i]);
     const char* column = columns + i * column_bytes;
     for (size_t entry = 0; entry < entry_count; entry += kLanes) {
       const Floats values = LoadComponents<Component>(column + entry * sizeof(Component));
-      const Floats difference = hn::Sub(values, component);
+      const Floats difference = hn::Sub(values, origin_component);
       const Floats sums = hn::LoadU(tag, distances + entry);
-      hn::StoreU(metric == kInnerProduct ? hn::Sub(sums, hn::Mul(values, component))
+      hn::StoreU(metric == kInnerProduct ? hn::Sub(sums, hn::Mul(difference, component))
                                          : hn::Add(sums, hn::Mul(difference, difference)),
                  tag, distances + entry);
     }

@@ -238,7 +238,7 @@ GroundTruth BoundedSearch::Search(MatrixView queries, std::span<const ExactNeigh
     ExactSearch exact(metric_, queries.SliceRows(first_query, query_count), k, max_tie_count);
     exact.SetBounds(bounds.subspan(first_query, query_count));
     exact.AddVectors(vectors, ids);
-    return std::move(exact).Finish();
+    return std::move(exact).FinishUnordered();
   };
   const std::vector<std::vector<uint32_t>> candidates = FindCandidates(queries, bounds);
   size_t candidate_count = 0;

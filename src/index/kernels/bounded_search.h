@@ -36,7 +36,7 @@ class BoundedSearch {
   // `vectors` are canonical and not empty, with one id each. Both must outlive this object.
   BoundedSearch(Metric metric, MatrixView vectors, std::span<const uint64_t> ids);
 
-  // Returns exactly what ExactSearch does with these arguments.
+  // Returns the neighbors that ExactSearch finds with these arguments, in an unspecified order.
   GroundTruth Search(MatrixView queries, std::span<const ExactNeighbor> bounds, size_t k,
                      size_t max_tie_count = 0) const;
 

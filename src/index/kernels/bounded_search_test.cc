@@ -57,7 +57,9 @@ size_t CompareWithExactSearch(Metric metric, size_t dimension, Distribution dist
   for (const std::vector<ExactNeighbor>& neighbors : expected) bounds.push_back(neighbors.back());
 
   const BoundedSearch search(metric, vectors, ids);
-  EXPECT_EQ(search.Search(queries, bounds, 100), expected);
+  GroundTruth results = search.Search(queries, bounds, 100);
+  for (std::vector<ExactNeighbor>& neighbors : results) std::ranges::sort(neighbors);
+  EXPECT_EQ(results, expected);
   const auto candidates = search.FindCandidates(queries, bounds);
   size_t candidate_count = 0;
   for (size_t query = 0; query < kQueryCount; ++query) {

@@ -144,9 +144,14 @@ void ExactSearch::AddCandidate(size_t query_index, const ExactNeighbor& neighbor
 }
 
 GroundTruth ExactSearch::Finish() && {
+  GroundTruth result = std::move(*this).FinishUnordered();
+  for (std::vector<ExactNeighbor>& neighbors : result) std::ranges::sort(neighbors);
+  return result;
+}
+
+GroundTruth ExactSearch::FinishUnordered() && {
   for (std::vector<ExactNeighbor>& neighbors : candidates_) {
     KeepNearest(k_, max_tie_count_, neighbors);
-    std::ranges::sort(neighbors, std::less<>());
     neighbors.shrink_to_fit();
   }
   return std::move(candidates_);

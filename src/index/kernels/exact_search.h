@@ -32,6 +32,8 @@ class ExactSearch {
   // Returns for each query its min(k, vectors added) nearest neighbors and up to `max_tie_count`
   // more at the k-th distance, in ascending order.
   GroundTruth Finish() &&;
+  // The same neighbors in an unspecified order, without the cost of sorting.
+  GroundTruth FinishUnordered() &&;
 
  private:
   void AddCandidate(size_t query_index, const ExactNeighbor& neighbor);

@@ -13,20 +13,27 @@ namespace flashvec {
 namespace {
 
 constexpr double kMinBits = 2;
-constexpr double kBitsPerPrecisionStep = 1.5;
+constexpr double kExtraBitsByPrecisionStep[kMaxPrecisionStep] = {0, 0.5, 1.5, 3};
+// Above this result of GetExclusionMissFactor, even kMaxBitsPerDimension bits are too few.
+constexpr double kMaxExclusionMissFactor = 500;
 constexpr double kInfiniteCost = std::numeric_limits<double>::infinity();
 
 // Exponents of the cost model are multiples of 1/4 and computed from square roots, which unlike
 // std::pow are exactly rounded and so the same on every machine.
 double ComputeFourthRoot(double value) { return std::sqrt(std::sqrt(value)); }
 
+double GetMissBudget(const PilotOptions& pilot) {
+  // Calibration aims above the target, for its confidence interval and for the hardest queries.
+  const double budget = 0.9 * (1 - pilot.recall_target);
+  if (pilot.recall_quantile == 0) return budget;
+  // Single queries miss up to two or three times as much as the mean.
+  return budget / (pilot.recall_quantile > 0.95 ? 3 : 2);
+}
+
 // Returns the share of neighbors that routing may miss at `k`, given what quantization alone
 // misses. Zero if too little is left.
 double GetRoutingMissRate(size_t k, const PilotOptions& pilot, const MissRates& code_miss_rates) {
-  // Calibration aims above the target, for its confidence interval and for the hardest queries.
-  double budget = 0.9 * (1 - pilot.recall_target);
-  // Single queries miss up to two or three times as much as the mean.
-  if (pilot.recall_quantile > 0) budget /= pilot.recall_quantile > 0.95 ? 3 : 2;
+  const double budget = GetMissBudget(pilot);
   // A real index at k = 100 to 3,000 loses about what the sample loses at k = 10.
   const double code_miss_rate = k < 10 ? code_miss_rates.at_k_1 : code_miss_rates.at_k_10;
   // For a few neighbors the losses add up, and the confidence interval is wide.
@@ -37,11 +44,28 @@ double GetRoutingMissRate(size_t k, const PilotOptions& pilot, const MissRates& 
   return std::sqrt(budget * budget - code_miss_rate * code_miss_rate);
 }
 
+// Quantization misranks a fixed share of the k + excluded results of a scan. All of these misses
+// are near the last rank, so they all fall among the k results that the request gets.
+double GetExclusionMissFactor(const PilotOptions& pilot) {
+  return 1 + static_cast<double>(pilot.max_excluded_count) / pilot.min_k;
+}
+
+// A request with exclusions reads several times the usual lists. Routing then misses little, and a
+// distance is the mean of more copies than in the pilot, which helps less under the inner product.
+// The factors are for the hardest queries; see journal/exclusions.md. Every request pays for
+// precision, so there is no further margin.
+bool SupportsExclusions(Metric metric, const PilotOptions& pilot,
+                        const MissRates& code_miss_rates) {
+  const double miss_rate = (metric == kInnerProduct ? 0.9 : 0.76) * code_miss_rates.at_k_10;
+  return GetExclusionMissFactor(pilot) * miss_rate <= GetMissBudget(pilot);
+}
+
 // Returns a value proportional to the bytes read per query, with each decade of k weighted equally.
 // The entries that a query scans grow like (list capacity / routing miss rate^3)^(1/4).
 // journal/codec-pilot.md compares this model with real indexes.
 double EstimateCost(const Codec& codec, const PilotOptions& pilot,
                     const MissRates& code_miss_rates) {
+  if (!SupportsExclusions(codec.metric(), pilot, code_miss_rates)) return kInfiniteCost;
   const auto capacity = static_cast<double>(codec.list_capacity());
   double entry_count = 0;
   for (size_t k = pilot.min_k; k <= pilot.max_k; k *= 10) {
@@ -132,7 +156,8 @@ absl::Status ValidateOptions(const PilotOptions& pilot) {
 absl::StatusOr<Codec> ChooseCodec(MatrixView sample, MatrixView queries, CodecOptions options,
                                   const PilotOptions& pilot) {
   RETURN_IF_ERROR(ValidateOptions(pilot));
-  if (pilot.precision_step >= kMaxPrecisionStep || sample.row_count() < PilotIndex::kMinRowCount) {
+  if (pilot.precision_step >= kMaxPrecisionStep || sample.row_count() < PilotIndex::kMinRowCount ||
+      GetExclusionMissFactor(pilot) > kMaxExclusionMissFactor) {
     options.encoding = kRawEncoding;
   }
   options.bits_per_dimension = kMinBits;
@@ -142,7 +167,10 @@ absl::StatusOr<Codec> ChooseCodec(MatrixView sample, MatrixView queries, CodecOp
   const PilotIndex index(sample, queries, options);
   ASSIGN_OR_RETURN(Codec best, FindCheapestCodec(trained, index, options, pilot));
   if (pilot.precision_step == 0 || best.encoding() == kRawEncoding) return best;
-  options.bits_per_dimension = GetPaddedBits(best) + kBitsPerPrecisionStep * pilot.precision_step;
+  const double bits_per_word = 32.0 / static_cast<double>(RoundUp(best.dimension(), kQuadSize));
+  options.bits_per_dimension =
+      GetPaddedBits(best) + std::max(kExtraBitsByPrecisionStep[pilot.precision_step],
+                                     bits_per_word * pilot.precision_step);
   return options.bits_per_dimension > kMaxBitsPerDimension ? ResizeToRaw(trained, options)
                                                            : ResizeCodec(trained, options);
 }

@@ -12,11 +12,13 @@
 namespace flashvec {
 
 // Every step adds precision to the pilot's choice, and this one selects the raw encoding.
-inline constexpr uint32_t kMaxPrecisionStep = 3;
+inline constexpr uint32_t kMaxPrecisionStep = 4;
 
 struct PilotOptions {
   uint32_t min_k = 1;
   uint32_t max_k = 10'000;
+  // The most neighbors that a request may exclude.
+  uint32_t max_excluded_count = 0;
   double recall_target = 0.9;
   // The share of queries that must reach the target individually, or 0 if only the mean must.
   double recall_quantile = 0;

@@ -26,6 +26,13 @@ TEST_F(CodecPilotTest, HigherTargetsAndSmallerKGetMoreBits) {
   EXPECT_LT(ChooseBits({.min_k = 100, .max_k = 100, .recall_target = 0.5}), bits);
 }
 
+TEST_F(CodecPilotTest, MoreExclusionsGetMoreBitsUpToRaw) {
+  const double bits = ChooseBits({.min_k = 100, .max_k = 100, .max_excluded_count = 1000});
+  EXPECT_GE(bits, ChooseBits({.min_k = 100, .max_k = 100}) + 2);
+  EXPECT_LE(bits, kMaxBitsPerDimension);
+  EXPECT_EQ(ChooseBits({.max_excluded_count = 10'000}), 32);
+}
+
 TEST_F(CodecPilotTest, EveryPrecisionStepAddsBitsUpToRaw) {
   double previous_bits = 0;
   for (uint32_t step = 0; step <= kMaxPrecisionStep; ++step) {

@@ -35,6 +35,8 @@ struct LocalAnswer {
   std::vector<float> distances;
   size_t scanned_list_count = 0;
   size_t scan_step_count = 0;
+  // The excluded and denied ids that precede the last result.
+  size_t excluded_count = 0;
 };
 
 // Not thread-safe; use one per thread. Errors are those of the source.

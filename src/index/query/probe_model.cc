@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <limits>
 
 #include <absl/log/check.h>
@@ -17,11 +18,14 @@ constexpr uint32_t kMaxCount = std::numeric_limits<uint32_t>::max();
 constexpr double kMaxLogDifficulty = 2;
 // Calibration measures no smaller group count, so no query's count is scaled below it.
 constexpr size_t kMinScaledGroupCount = 8;
+// Beyond the last exclusion point. The answer consists of the farthest results of the scan, which
+// it misses more often than the average result, so each excluded id counts several times.
+constexpr double kProbeKPerExcludedId = 3;
 
 // Evaluates a per-knot quantity at any k, as a power law between the two nearest knots.
 class KnotInterpolator {
  public:
-  KnotInterpolator(const pb::ProbeModel& model, size_t k) {
+  KnotInterpolator(const pb::ProbeModel& model, size_t k) : model_(model) {
     const auto& knots = model.knots();
     const auto upper = std::ranges::find_if(knots, [k](const auto& knot) { return knot.k() >= k; });
     upper_ = upper == knots.end() ? &*knots.rbegin() : &*upper;
@@ -37,8 +41,16 @@ class KnotInterpolator {
   // `get_log_count` maps a knot to the base-2 logarithm of a count.
   template <typename Function>
   size_t InterpolateCount(Function get_log_count) const {
+    double lower_log_count = 0;
+    for (const pb::ProbeKnot& knot : model_.knots()) {
+      if (&knot == upper_) break;
+      if (!UsesFormat2Rules(model_) || &knot == lower_) {
+        lower_log_count = std::max(lower_log_count, get_log_count(knot));
+      }
+    }
     double log_count = get_log_count(*upper_);
-    if (lower_ != nullptr) log_count += lower_weight_ * (get_log_count(*lower_) - log_count);
+    if (!UsesFormat2Rules(model_)) log_count = std::max(log_count, lower_log_count);
+    log_count += lower_weight_ * (lower_log_count - log_count);
     return RoundListCount(log_count + log_scale_);
   }
 
@@ -48,36 +60,94 @@ class KnotInterpolator {
   }
 
  private:
+  const pb::ProbeModel& model_;
   const pb::ProbeKnot* lower_ = nullptr;  // Null at a knot and outside the range of the knots.
   const pb::ProbeKnot* upper_ = nullptr;
   double lower_weight_ = 0;
   double log_scale_ = 0;
 };
 
-double PredictLogCount(const pb::ProbeKnot& knot, std::span<const ScoredList> candidates) {
+double InterpolateProbeK(const pb::ProbeKnot& knot, double excluded_count) {
+  double lower_count = 0;
+  double lower_probe_k = knot.k();
+  double slope = kProbeKPerExcludedId;
+  for (const pb::ExclusionPoint& point : knot.exclusions()) {
+    if (point.excluded_count() > excluded_count) {
+      slope = (point.probe_k() - lower_probe_k) / (point.excluded_count() - lower_count);
+      break;
+    }
+    lower_count = point.excluded_count();
+    lower_probe_k = point.probe_k();
+  }
+  return lower_probe_k + slope * (excluded_count - lower_count);
+}
+
+bool HasAscendingExclusions(const pb::ProbeKnot& knot) {
+  uint32_t excluded_count = 0;
+  uint32_t probe_k = knot.k();
+  for (const pb::ExclusionPoint& point : knot.exclusions()) {
+    if (point.excluded_count() <= excluded_count || point.probe_k() < probe_k) return false;
+    excluded_count = point.excluded_count();
+    probe_k = point.probe_k();
+  }
+  return true;
+}
+
+double PredictLogCount(const pb::ProbeKnot& knot, std::span<const ScoredList> candidates,
+                       std::span<const float> affinities) {
   const double max_log_count = PortableLog2(knot.max_list_count());
   if (knot.regressions().empty()) return max_log_count;
   const ProbeFeatures features = ComputeProbeFeatures(
       candidates.first(std::min<size_t>(candidates.size(), knot.feature_list_count())));
   double log_count = 0;
   for (const pb::ProbeRegression& regression : knot.regressions()) {
-    log_count = std::max(log_count, EvaluateRegression(regression, features));
+    log_count = std::max(log_count, EvaluateRegression(regression, features, affinities));
   }
-  return std::min(log_count, max_log_count);
+  return std::min(knot.has_link() ? ApplyLink(knot.link(), log_count) : log_count, max_log_count);
 }
 
-bool IsValidRegression(const pb::ProbeRegression& regression) {
-  const auto is_finite = [](float value) { return std::isfinite(value); };
-  return regression.weights_size() == kProbeFeatureCount && is_finite(regression.intercept()) &&
-         std::ranges::all_of(regression.weights(), is_finite);
+bool IsFinite(float value) { return std::isfinite(value); }
+
+bool IsValidLink(const pb::ProbeLink& link) {
+  const auto& predictions = link.predictions();
+  return !predictions.empty() && predictions.size() == link.log_counts_size() &&
+         std::ranges::all_of(predictions, IsFinite) &&
+         std::ranges::all_of(link.log_counts(), IsFinite) && IsFinite(link.min_log_count()) &&
+         std::ranges::adjacent_find(predictions, std::greater_equal<>()) == predictions.end();
+}
+
+bool IsValidRegression(const pb::ProbeRegression& regression, size_t anchor_count) {
+  return regression.weights_size() == kProbeFeatureCount && IsFinite(regression.intercept()) &&
+         std::ranges::all_of(regression.weights(), IsFinite) &&
+         (regression.affinity_weights().empty() ||
+          std::cmp_equal(regression.affinity_weights_size(), anchor_count)) &&
+         std::ranges::all_of(regression.affinity_weights(), IsFinite);
 }
 
 }  // namespace
 
-double EvaluateRegression(const pb::ProbeRegression& regression, std::span<const float> features) {
+double EvaluateRegression(const pb::ProbeRegression& regression, std::span<const float> features,
+                          std::span<const float> affinities) {
   double sum = regression.intercept();
   for (size_t i = 0; i < features.size(); ++i) sum += double{features[i]} * regression.weights(i);
+  if (regression.affinity_weights().empty()) return sum;
+  for (size_t i = 0; i < affinities.size(); ++i) {
+    sum += double{affinities[i]} * regression.affinity_weights(i);
+  }
   return sum;
+}
+
+double ApplyLink(const pb::ProbeLink& link, double prediction) {
+  const auto& inputs = link.predictions();
+  const auto& outputs = link.log_counts();
+  int lower = 0;
+  while (lower + 1 < inputs.size() && inputs[lower + 1] <= prediction) ++lower;
+  const bool is_outside = prediction < inputs[0] || lower + 1 == inputs.size();
+  const double slope = is_outside ? 1
+                                  : (double{outputs[lower + 1]} - outputs[lower]) /
+                                        (double{inputs[lower + 1]} - inputs[lower]);
+  return std::max<double>(link.min_log_count(),
+                          outputs[lower] + slope * (prediction - inputs[lower]));
 }
 
 size_t RoundListCount(double log_count) {
@@ -96,14 +166,24 @@ size_t ScaleGroupCount(size_t typical_count, double difficulty) {
 
 absl::StatusOr<ProbeModel> ProbeModel::FromProto(const pb::ProbeModel& proto) {
   if (proto.knots().empty()) return absl::InvalidArgumentError("the probe model has no knots");
-  if (proto.has_difficulty() && !IsValidRegression(proto.difficulty())) {
+  if (proto.has_difficulty() && !IsValidRegression(proto.difficulty(), 0)) {
     return absl::InvalidArgumentError("the probe model has a malformed difficulty regression");
   }
+  const pb::QueryAnchors& anchors = proto.anchors();
+  const auto is_in_range = [](float value) { return std::abs(value) <= kMaxComponentMagnitude; };
+  if (anchors.count() > 0 &&
+      !(anchors.bandwidth() > 0 && std::ranges::all_of(anchors.values(), is_in_range))) {
+    return absl::InvalidArgumentError("the probe model has malformed anchors");
+  }
+  const auto is_valid_regression = [&](const pb::ProbeRegression& regression) {
+    return IsValidRegression(regression, anchors.count());
+  };
   uint32_t previous_k = 0;
   for (const pb::ProbeKnot& knot : proto.knots()) {
     if (knot.k() <= previous_k || knot.group_count() == 0 || knot.max_list_count() == 0 ||
         knot.feature_list_count() == 0 ||
-        !std::ranges::all_of(knot.regressions(), IsValidRegression)) {
+        !std::ranges::all_of(knot.regressions(), is_valid_regression) ||
+        !HasAscendingExclusions(knot) || (knot.has_link() && !IsValidLink(knot.link()))) {
       return absl::InvalidArgumentError(
           absl::StrCat("the probe model has a malformed knot at k=", knot.k()));
     }
@@ -141,6 +221,21 @@ double ProbeModel::PredictDifficulty(std::span<const ScoredGroup> nearest_groups
       EvaluateRegression(proto_.difficulty(), ComputeGroupFeatures(nearest_groups)));
 }
 
+size_t ProbeModel::GetProbeK(size_t k, size_t excluded_count) const {
+  if (excluded_count == 0) return k;
+  const auto count = static_cast<double>(excluded_count);
+  if (proto_.knots(0).exclusions().empty())
+    return k + static_cast<size_t>(kProbeKPerExcludedId * count);
+  return KnotInterpolator(proto_, k).InterpolateCount(
+      [count](const pb::ProbeKnot& knot) { return PortableLog2(InterpolateProbeK(knot, count)); });
+}
+
+double ProbeModel::GetSkipScale(size_t k) const {
+  if (UsesFormat2Rules(proto_) || k <= GetMaxKnotK()) return 1;
+  const double ratio = static_cast<double>(GetMaxKnotK()) / static_cast<double>(k);
+  return ratio * ratio;
+}
+
 size_t ProbeModel::GetGroupCount(size_t k, double difficulty) const {
   const size_t typical_count = KnotInterpolator(proto_, k).InterpolateCount(
       [](const pb::ProbeKnot& knot) { return PortableLog2(knot.group_count()); });
@@ -154,10 +249,11 @@ size_t ProbeModel::GetCandidateLimit(size_t k) const {
   return std::max(max_list_count, interpolator.GetFeatureListCount());
 }
 
-size_t ProbeModel::CountLists(size_t k, std::span<const ScoredList> candidates) const {
+size_t ProbeModel::CountLists(size_t k, std::span<const ScoredList> candidates,
+                              std::span<const float> affinities) const {
   if (candidates.empty()) return 0;
   const size_t list_count = KnotInterpolator(proto_, k).InterpolateCount(
-      [candidates](const pb::ProbeKnot& knot) { return PredictLogCount(knot, candidates); });
+      [&](const pb::ProbeKnot& knot) { return PredictLogCount(knot, candidates, affinities); });
   return std::min(list_count, candidates.size());
 }
 

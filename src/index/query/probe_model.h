@@ -1,4 +1,4 @@
-// Chooses how many lists a query reads, from centroid scores alone, before any read.
+// Chooses how many lists a query reads, from its position and centroid scores, before any read.
 #pragma once
 
 #include <cstddef>
@@ -14,9 +14,8 @@
 
 namespace flashvec {
 
-// In every method, `k` is the number of results that the scan must yield: the request's k plus
-// any excluded ids. Above the calibrated range, counts grow in proportion to `k`, which is
-// conservative.
+// `k` is a result of GetProbeK in every other method. Below the calibrated range, counts are those
+// of its smallest k. Above it, they grow in proportion to `k`, which is conservative.
 //
 // Immutable and thread-safe. Results are identical on every CPU, and nothing allocates.
 class ProbeModel {
@@ -42,6 +41,15 @@ class ProbeModel {
   // of FindNearestGroups shows it. A hard query's results are spread over more groups.
   double PredictDifficulty(std::span<const ScoredGroup> nearest_groups) const;
 
+  // The k whose groups and lists keep the promise for `k` results after `excluded_count` ids.
+  size_t GetProbeK(size_t k, size_t excluded_count) const;
+
+  size_t GetMaxKnotK() const { return proto_.knots().rbegin()->k(); }
+
+  // The factor, at most 1, for the shares of its groups that a query may skip. It falls above the
+  // calibrated range, because more lists cannot replace the skipped groups after many exclusions.
+  double GetSkipScale(size_t k) const;
+
   // How many groups the router must find. May exceed the number that exist.
   size_t GetGroupCount(size_t k, double difficulty = 1) const;
 
@@ -51,8 +59,9 @@ class ProbeModel {
   // Returns how many of the first `candidates` to read: at least 1 unless there is none.
   // `candidates` are the best GetCandidateLimit(k) lists, or all if there are fewer, best first.
   // The count is chosen for recall. In rare cases its lists hold fewer than k distinct ids, and the
-  // caller must then read more.
-  size_t CountLists(size_t k, std::span<const ScoredList> candidates) const;
+  // caller must then read more. `affinities` are the query's, to the anchors of this model.
+  size_t CountLists(size_t k, std::span<const ScoredList> candidates,
+                    std::span<const float> affinities = {}) const;
 
  private:
   explicit ProbeModel(pb::ProbeModel proto) : proto_(std::move(proto)) {}
@@ -61,9 +70,14 @@ class ProbeModel {
   bool allows_home_skipping_ = true;
 };
 
+// A model of format 1 or 2 keeps the rules that it was calibrated with, and so its answers.
+inline bool UsesFormat2Rules(const pb::ProbeModel& model) { return !model.has_anchors(); }
+
 // The arithmetic of ProbeModel, which the fit of a model must reproduce. `features` has one value
 // for each weight of `regression`, and logarithms are to base 2.
-double EvaluateRegression(const pb::ProbeRegression& regression, std::span<const float> features);
+double EvaluateRegression(const pb::ProbeRegression& regression, std::span<const float> features,
+                          std::span<const float> affinities = {});
+double ApplyLink(const pb::ProbeLink& link, double prediction);
 size_t RoundListCount(double log_count);
 double ClampDifficulty(double log_difficulty);
 size_t ScaleGroupCount(size_t typical_count, double difficulty);

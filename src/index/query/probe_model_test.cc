@@ -63,6 +63,44 @@ TEST(ProbeModelTest, TakesTheLargestPredictionWithinTheLimits) {
   EXPECT_EQ(count_lists(5, 0), 0U);
 }
 
+TEST(ProbeModelTest, NeverReadsFewerListsForALargerK) {
+  pb::ProbeModel proto;
+  proto.mutable_anchors();
+  AddKnot(1000, 236, proto);
+  AddKnot(1700, 150, proto);
+  AddKnot(3000, 178, proto);
+  ASSERT_OK_AND_ASSIGN(const ProbeModel model, ProbeModel::FromProto(proto));
+  for (const size_t k : {1000, 1300, 2000, 3000}) {
+    EXPECT_EQ(model.CountLists(k, MakeCandidates(5000, 1, 0.1F)), 236U) << "k=" << k;
+  }
+}
+
+TEST(ProbeModelTest, InterpolatesTheProbeKBetweenExclusionPointsAndKnots) {
+  pb::ProbeModel proto;
+  for (const auto& [k, probe_k] : {std::pair{10, 1000}, {1000, 4000}}) {
+    pb::ExclusionPoint& point = *AddKnot(k, 10, proto).add_exclusions();
+    point.set_excluded_count(100);
+    point.set_probe_k(probe_k);
+  }
+  ASSERT_OK_AND_ASSIGN(const ProbeModel model, ProbeModel::FromProto(proto));
+  EXPECT_EQ(model.GetProbeK(77, 0), 77U);
+  EXPECT_EQ(model.GetProbeK(1000, 50), 2500U);
+  EXPECT_EQ(model.GetProbeK(100, 100), 2000U);
+  EXPECT_EQ(model.GetProbeK(1000, 200), 4300U);
+}
+
+TEST(ProbeModelTest, LinkIsPiecewiseLinearWithALowerLimit) {
+  pb::ProbeLink link;
+  link.set_min_log_count(3);
+  for (const auto& [prediction, log_count] : {std::pair{4.F, 5.F}, {6.F, 9.F}}) {
+    link.add_predictions(prediction);
+    link.add_log_counts(log_count);
+  }
+  for (const auto& [prediction, expected] : {std::pair{0, 3}, {3, 4}, {5, 7}, {6, 9}, {8, 11}}) {
+    EXPECT_EQ(ApplyLink(link, prediction), expected);
+  }
+}
+
 TEST(ProbeModelTest, FixedModelIgnoresK) {
   const ProbeModel model = ProbeModel::CreateFixed(3, 777);
   for (const size_t k : {1, 1000, 100'000}) {
@@ -99,6 +137,8 @@ TEST(ProbeModelTest, RejectsMalformedModels) {
   using Damage = void (*)(pb::ProbeKnot&);
   for (const Damage damage : std::initializer_list<Damage>{
            [](pb::ProbeKnot& knot) { knot.set_k(10); },
+           [](pb::ProbeKnot& knot) { knot.add_exclusions(); },
+           [](pb::ProbeKnot& knot) { knot.mutable_link()->add_predictions(1); },
            [](pb::ProbeKnot& knot) { knot.set_group_count(0); },
            [](pb::ProbeKnot& knot) { knot.set_max_list_count(0); },
            [](pb::ProbeKnot& knot) { knot.set_feature_list_count(0); },

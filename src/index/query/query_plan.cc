@@ -7,6 +7,8 @@
 
 #include <absl/log/check.h>
 
+#include "index/query/query_anchors.h"
+
 namespace flashvec {
 namespace {
 
@@ -16,15 +18,15 @@ namespace {
 constexpr size_t kLimitPerShare = 4;
 constexpr size_t kLimitSlack = 96;
 
-// Excluded ids are usually the nearest ones, so the answer consists of the farthest results, which
-// a scan misses more often than the average result. Each one therefore counts several times.
-constexpr size_t kProbeWeightOfExclusion = 3;
+// One denied id among this many results lowers recall by less than the margin of calibration, and
+// causes no additional reads.
+constexpr size_t kResultsPerToleratedDenial = 50;
 
 // An easy query may skip at most twice the manifest's `home_skipped_share`.
 constexpr double kMinSkipDifficulty = 0.5;
 
-// The denied ids to allow for among the `k` nearest: twice their expected number, plus slack for
-// takedowns of similar items.
+// The denied ids that the shards' limits allow for among the `k` nearest: twice their expected
+// number, plus slack for takedowns of similar items.
 size_t EstimateDeniedResults(size_t k, size_t denied_count, uint64_t vector_count) {
   const uint64_t expected_count = k * denied_count / std::max<uint64_t>(vector_count, 1);
   return std::min<uint64_t>(denied_count, 2 * std::min<uint64_t>(expected_count, k) + k / 50 + 8);
@@ -50,6 +52,18 @@ void QueryPlan::Start(const RoutingData& routing, QuerySpec query) {
   FindNearestGroups(*routing.router, query_.vector, nearest_groups_);
   home_ = routing.shard_map->FindHome(HomeKey::FromNearestGroups(nearest_groups_, query_.k));
   difficulty_ = routing.probe_model->PredictDifficulty(nearest_groups_);
+  const ProbeModel& model = *routing.probe_model;
+  ComputeAffinities(model.proto().anchors(), routing.router->metric(), query_.vector, affinities_);
+  probe_k_ = query_.fixed_probe_k.value_or(model.GetProbeK(query_.k, planned_excluded_count_));
+  if (UsesFormat2Rules(model.proto())) {
+    const size_t denied_count =
+        EstimateDeniedResults(query_.k, query_.denied_count, routing.vector_count);
+    probe_k_ += denied_count;
+    planned_excluded_count_ += denied_count;
+  }
+  has_fixed_lists_ = query_.fixed_probe_k.has_value();
+  routing_.skip_limits.max_skipped_share *= model.GetSkipScale(probe_k_);
+  routing_.skip_limits.home_skipped_share *= model.GetSkipScale(probe_k_);
   // More lists make up for the groups that an easy query skips, but not for those of a hard one.
   routing_.skip_limits.home_skipped_share /= std::max(difficulty_, kMinSkipDifficulty);
   if (!routing.probe_model->allows_home_skipping()) routing_.skip_limits.home_skipped_share = 0;
@@ -67,9 +81,19 @@ void QueryPlan::Advance() {
   CHECK(step_ != Step::kDone);
   if (step_ == Step::kScoreGroups) {
     MergeCandidates();
-    PlanScans(candidates().first(CountListsToScan()));
+    const std::span<const ScoredList> lists = candidates().first(CountListsToScan());
+    if (previous_lists_.empty()) {
+      PlanScans(lists);
+    } else {
+      PlanAdditionalScans(lists);
+    }
   } else {
     MergeResults();
+    ChooseStepAfterScan();
+  }
+  if (step_ == Step::kDone && !routing_.distance_origin.empty()) {
+    const float offset = ComputeDistance(kInnerProduct, query_.vector, routing_.distance_origin);
+    for (float& distance : answer_.distances) distance += offset;
   }
 }
 
@@ -80,8 +104,9 @@ void QueryPlan::Reset(const RoutingData& routing, QuerySpec query) {
   exclude_ids_.insert(query_.exclude_ids.begin(), query_.exclude_ids.end());
   const size_t denied_count =
       EstimateDeniedResults(query_.k, query_.denied_count, routing.vector_count);
-  result_count_ = query_.k + exclude_ids_.size() + denied_count;
-  probe_k_ = query_.k + kProbeWeightOfExclusion * exclude_ids_.size() + denied_count;
+  planned_excluded_count_ = exclude_ids_.size();
+  result_count_ = query_.k + exclude_ids_.size() + denied_count + (query_.own_id ? 1 : 0);
+  previous_lists_.clear();
   min_primary_count_ = 0;
   has_fixed_lists_ = false;
   scanned_list_count_ = 0;
@@ -90,9 +115,9 @@ void QueryPlan::Reset(const RoutingData& routing, QuerySpec query) {
 
 void QueryPlan::PlanScoring() {
   const ProbeModel& model = *routing_.probe_model;
-  const ShardCover cover =
-      FindCandidateGroups(routing_, query_.vector, home_,
-                          model.GetGroupCount(probe_k_, difficulty_), result_count_, groups_);
+  const ShardCover cover = FindCandidateGroups(
+      routing_, query_.vector, home_, model.GetGroupCount(probe_k_, difficulty_),
+      std::max(min_primary_count_, query_.k + planned_excluded_count_), groups_);
   active_task_count_ = 0;
   for (const ScoredGroup& group : groups_) {
     GetTask(routing_.shard_map->FindShard(cover, group.id).value_or(home_))
@@ -118,7 +143,8 @@ void QueryPlan::MergeCandidates() {
 size_t QueryPlan::CountListsToScan() const {
   const ProbeModel& model = *routing_.probe_model;
   const size_t model_limit = std::min(candidates_.size(), model.GetCandidateLimit(probe_k_));
-  const size_t model_count = model.CountLists(probe_k_, candidates().first(model_limit));
+  const size_t model_count =
+      model.CountLists(probe_k_, candidates().first(model_limit), affinities_);
   size_t count = 0;
   for (size_t primary_count = 0;
        primary_count < min_primary_count_ && count < candidates_.size();) {
@@ -149,17 +175,37 @@ void QueryPlan::PlanScans(std::span<const ScoredList> lists) {
   EnterStep(Step::kScanLists);
 }
 
+void QueryPlan::PlanAdditionalScans(std::span<const ScoredList> lists) {
+  merge_buffer_.clear();
+  std::ranges::copy_if(lists, std::back_inserter(merge_buffer_), [this](const ScoredList& list) {
+    return !std::ranges::binary_search(previous_lists_, list.id);
+  });
+  if (merge_buffer_.empty()) {
+    step_ = Step::kDone;
+  } else {
+    PlanScans(merge_buffer_);
+  }
+}
+
 void QueryPlan::MergeResults() {
   ++scan_step_count_;
   result_views_.clear();
   for (const ShardTask& task : active_tasks()) {
     result_views_.push_back(ShardResultView::FromResult(task.result));
   }
-  const auto is_excluded = [this](uint64_t id) {
-    return exclude_ids_.contains(id) || (query_.denied_count > 0 && query_.is_denied(id));
+  if (!previous_lists_.empty())
+    result_views_.push_back(ShardResultView::FromResult(previous_answer_));
+  bool has_own_id = false;
+  const auto is_excluded = [&](uint64_t id) {
+    has_own_id |= id == query_.own_id;
+    return id == query_.own_id || exclude_ids_.contains(id) ||
+           (query_.denied_count > 0 && query_.is_denied(id));
   };
   MergeShardResults(result_views_, query_.k, is_excluded, answer_);
+  if (has_own_id) --answer_.excluded_count;
+}
 
+void QueryPlan::ChooseStepAfterScan() {
   // More denied ids than allowed for: both the shards' limits and the probe count were too low.
   const size_t needed_count = query_.k + answer_.excluded_count;
   const bool is_underestimated = needed_count > result_count_;
@@ -176,14 +222,28 @@ void QueryPlan::MergeResults() {
 
   const bool is_short =
       answer_.ids.size() < query_.k && scanned_primary_count_ < routing_.vector_count;
-  if (has_fixed_lists_ || !(is_underestimated || is_short)) {
+  const bool needs_more_lists =
+      previous_lists_.empty() &&
+      answer_.excluded_count > planned_excluded_count_ + query_.k / kResultsPerToleratedDenial;
+  if (has_fixed_lists_ || !(is_underestimated || is_short || needs_more_lists)) {
     step_ = Step::kDone;
     return;
   }
-  if (is_underestimated) {
-    result_count_ = 2 * needed_count;
-    probe_k_ = std::max(probe_k_, query_.k + kProbeWeightOfExclusion * answer_.excluded_count);
+  planned_excluded_count_ = std::max(planned_excluded_count_, answer_.excluded_count);
+  probe_k_ = routing_.probe_model->GetProbeK(query_.k, planned_excluded_count_);
+  previous_lists_.clear();
+  if (!is_underestimated && !is_short) {
+    // The answer is final for the lists that were read, so only further lists need a scan.
+    for (const ShardTask& task : active_tasks()) {
+      previous_lists_.insert(previous_lists_.end(), task.lists.begin(), task.lists.end());
+    }
+    std::ranges::sort(previous_lists_);
+    previous_answer_.ids = answer_.ids;
+    previous_answer_.distances = answer_.distances;
+    PlanScoring();
+    return;
   }
+  if (is_underestimated) result_count_ = 2 * needed_count;
   // Lists with result_count_ primaries cannot be short unless the count was underestimated, which
   // at least doubles it, so the plan terminates.
   min_primary_count_ = result_count_;

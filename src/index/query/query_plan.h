@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -25,6 +26,7 @@ struct RoutingData {
   const ShardMap* shard_map = nullptr;
   uint64_t vector_count = 0;
   SkipLimits skip_limits;
+  std::span<const float> distance_origin;  // Codec::GetDistanceOrigin.
 };
 
 // Finds the best `group_count` groups and returns the shards to ask for them. Replaces `groups`
@@ -40,6 +42,11 @@ struct QuerySpec {
   // The denylist. `is_denied` is needed only if `denied_count` is positive.
   size_t denied_count = 0;
   std::function<bool(uint64_t)> is_denied;
+
+  // For calibration. The id of a query that is an indexed vector, treated as absent from the index.
+  std::optional<uint64_t> own_id;
+  // For calibration. Reads exactly the lists of this k, so the answer may hold fewer than k ids.
+  std::optional<size_t> fixed_probe_k;
 };
 
 // What a step needs from one shard. Each output is a function of the inputs and the version, so
@@ -67,8 +74,9 @@ struct ShardTask {
 //   }
 //
 // Nearly every query takes one kScoreGroups step and one kScanLists step. Steps repeat only if the
-// answer would otherwise be wrong or short: a shard's limit may have cut off a result, or the lists
-// held fewer than k eligible ids. Every decision depends on the arguments of Start alone.
+// answer would otherwise be wrong or short: a shard's limit may have cut off a result, the lists
+// held fewer than k eligible ids, or denied ids displaced so many results that recall needs more
+// lists. Every decision depends on the arguments of Start alone.
 //
 // Not thread-safe. A plan keeps its buffers, so reuse it for later queries.
 class QueryPlan {
@@ -113,7 +121,9 @@ class QueryPlan {
   void MergeCandidates();
   size_t CountListsToScan() const;
   void PlanScans(std::span<const ScoredList> lists);
+  void PlanAdditionalScans(std::span<const ScoredList> lists);
   void MergeResults();
+  void ChooseStepAfterScan();
   void EnterStep(Step step);
   ShardTask& GetTask(uint32_t shard);
   std::span<ShardTask> active_tasks() { return {tasks_.data(), active_task_count_}; }
@@ -123,11 +133,14 @@ class QueryPlan {
   std::vector<ScoredGroup> nearest_groups_;
   uint32_t home_ = 0;
   double difficulty_ = 1;
+  std::vector<float> affinities_;
   absl::flat_hash_set<uint64_t> exclude_ids_;
   // The results that the scan must yield so that k remain after exclusions.
   size_t result_count_ = 0;
   // The k given to the probe model.
   size_t probe_k_ = 0;
+  // The excluded and denied ids among the results that `probe_k_` allows for.
+  size_t planned_excluded_count_ = 0;
   // If positive, the scanned lists must hold this many primaries, and so this many distinct ids.
   size_t min_primary_count_ = 0;
   bool has_fixed_lists_ = false;
@@ -144,6 +157,9 @@ class QueryPlan {
   std::vector<ScoredList> merge_buffer_;
   std::vector<ShardResultView> result_views_;
   MergedResult answer_;
+  // While additional lists are read: the sorted lists of the previous scan, and its answer.
+  std::vector<ListId> previous_lists_;
+  ShardResult previous_answer_;
   size_t scanned_list_count_ = 0;
   size_t scan_step_count_ = 0;
 };

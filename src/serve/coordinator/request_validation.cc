@@ -5,7 +5,7 @@
 #include <absl/strings/str_format.h>
 
 #include "index/metric.h"
-#include "serve/coordinator/search.h"
+#include "index/recall_promise.h"
 #include "util/status.h"
 
 namespace flashvec {
@@ -18,14 +18,17 @@ absl::Status ValidateSearchRequest(const pb::VersionManifest& manifest,
                         request.query_size(), manifest.index(), manifest.dimension()));
   }
   const pb::RecallPromise& promise = manifest.promise();
-  if (request.k() < promise.min_k() || request.k() > promise.max_k()) {
+  if (request.k() == 0 || request.k() > promise.max_k()) {
     return absl::InvalidArgumentError(
         absl::StrFormat("k is %d; the k range of index \"%s\" is %d:%d", request.k(),
                         manifest.index(), promise.min_k(), promise.max_k()));
   }
-  if (std::cmp_greater(request.exclude_ids_size(), kMaxExcludeIdCount)) {
+  const uint32_t max_excluded_ids =
+      promise.has_max_excluded_ids() ? promise.max_excluded_ids() : kMaxExcludeIdCount;
+  if (std::cmp_greater(request.exclude_ids_size(), max_excluded_ids)) {
     return absl::InvalidArgumentError(absl::StrFormat(
-        "exclude_ids has %d ids; the limit is %d", request.exclude_ids_size(), kMaxExcludeIdCount));
+        "exclude_ids has %d ids; the limit is %d, the --max-excluded-ids of index \"%s\"",
+        request.exclude_ids_size(), max_excluded_ids, manifest.index()));
   }
   const std::span<float> query(request.mutable_query()->mutable_data(), manifest.dimension());
   return AddContext(CanonicalizeVector(manifest.metric(), query), "query");

@@ -19,7 +19,6 @@ class VersionData;
 
 inline constexpr Duration kDefaultSearchTimeout = std::chrono::seconds(1);
 inline constexpr Duration kMaxSearchTimeout = std::chrono::minutes(1);
-inline constexpr size_t kMaxExcludeIdCount = 10'000;
 
 struct SearchOptions {
   // The transport's deadline. The request's `timeout_us` may shorten it.

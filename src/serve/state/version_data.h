@@ -42,7 +42,8 @@ class VersionData {
             .probe_model = &probe_model_,
             .shard_map = &shard_map_,
             .vector_count = manifest_.vector_count(),
-            .skip_limits = SkipLimits::FromManifest(manifest_)};
+            .skip_limits = SkipLimits::FromManifest(manifest_),
+            .distance_origin = codec_.GetDistanceOrigin()};
   }
 
   // The catalog's ids of the shards, indexed by shard number.

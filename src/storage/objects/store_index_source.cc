@@ -60,7 +60,8 @@ LocalSearcher StoreIndexSource::CreateSearcher() {
           {.router = &router_,
            .shard_map = &shard_map_,
            .vector_count = manifest_.vector_count(),
-           .skip_limits = SkipLimits::FromManifest(manifest_)},
+           .skip_limits = SkipLimits::FromManifest(manifest_),
+           .distance_origin = codec_.GetDistanceOrigin()},
           *this};
 }
 

@@ -1,0 +1,47 @@
+// Measures how the recall of a request with excluded ids grows with its probe k: the k whose groups
+// and lists it reads. See journal/exclusions.md.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include <absl/status/status.h>
+
+#include "build/calibration/query_evaluator.h"
+#include "flashvec/internal/calibration.pb.h"
+
+namespace flashvec {
+
+// The two costliest sets of ids that a request can exclude.
+enum class ExcludedSet {
+  // The results lie where distances are dense, which needs precise codes.
+  kNearestRows,
+  // The remaining neighbors include those that an ordinary search misses, which needs many lists.
+  kPreviousAnswer,
+};
+
+struct ExclusionCase {
+  int knot_index = 0;
+  uint32_t k = 0;
+  uint32_t excluded_count = 0;
+  ExcludedSet excluded_set = ExcludedSet::kNearestRows;
+
+  size_t GetResultCount() const { return size_t{k} + excluded_count; }
+};
+
+// The limit of `promise`, reduced so that at least one of `vector_count` rows remains.
+uint32_t GetMaxExcludedCount(const pb::RecallPromise& promise, uint64_t vector_count);
+
+// The cases to calibrate for the knots of `model`, in ascending order of `excluded_count`.
+std::vector<ExclusionCase> ListExclusionCases(const pb::ProbeModel& model,
+                                              uint32_t max_excluded_count);
+
+// Appends to `sample` one curve for each of `cases`, a result of ListExclusionCases. The
+// `list_counts` of these curves are values of the probe k.
+absl::Status MeasureExclusionCurves(double target, const ProbeModel& model,
+                                    std::span<const ExclusionCase> cases, QueryEvaluator& evaluator,
+                                    pb::QuerySample& sample);
+
+}  // namespace flashvec

@@ -1,0 +1,68 @@
+#include "index/query/query_anchors.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "index/kernels/dense_kernels.h"
+#include "index/kernels/kmeans.h"
+#include "util/portable_math.h"
+#include "util/sample_statistics.h"
+
+namespace flashvec {
+namespace {
+
+// For the median query, the anchor of this rank has 2^-kLogAffinityRatio times the affinity of the
+// nearest one. Unlike a bandwidth proportional to the distances, this suits every dimension.
+constexpr size_t kBandwidthRank = 8;
+constexpr double kLogAffinityRatio = 3;
+
+}  // namespace
+
+void NormalizeQuery(Metric metric, std::span<float> query) {
+  // The only possible error is a zero query, which stays unchanged.
+  if (metric == kInnerProduct) CanonicalizeVector(kCosine, query).IgnoreError();
+}
+
+pb::QueryAnchors TrainQueryAnchors(MatrixView queries, size_t anchor_count) {
+  const Matrix centroids = RunKMeans(queries, anchor_count, /*seed=*/0).centroids;
+  Matrix distances =
+      ComputePairs(PairFunction::kSquaredDistance, queries, PackedVectors(centroids));
+  std::vector<double> gaps;
+  for (size_t query = 0; query < queries.row_count(); ++query) {
+    const std::span<float> row = distances.row(query);
+    std::ranges::sort(row);
+    gaps.push_back(row[std::min(kBandwidthRank, anchor_count / 2)] - row[0]);
+  }
+  pb::QueryAnchors anchors;
+  anchors.set_count(anchor_count);
+  anchors.set_bandwidth(std::max<double>(GetQuantile(gaps, 0.5) / kLogAffinityRatio,
+                                         std::numeric_limits<float>::min()));
+  for (size_t i = 0; i < queries.dimension(); ++i) {
+    for (size_t anchor = 0; anchor < anchor_count; ++anchor)
+      anchors.add_values(centroids.row(anchor)[i]);
+  }
+  return anchors;
+}
+
+void ComputeAffinities(const pb::QueryAnchors& anchors, Metric metric, std::span<const float> query,
+                       std::vector<float>& affinities) {
+  // The minimum keeps a manifest whose anchors have another dimension from reading out of bounds.
+  affinities.resize(std::min<size_t>(anchors.count(), anchors.values().size() / query.size()));
+  if (affinities.empty()) return;
+  thread_local std::vector<float> normalized_query;
+  normalized_query.assign(query.begin(), query.end());
+  NormalizeQuery(metric, normalized_query);
+  ComputePairsTransposed(PairFunction::kSquaredDistance, normalized_query, anchors.values().data(),
+                         affinities.size(), affinities.data());
+  const double min_distance = std::ranges::min(affinities);
+  float sum = 0;
+  for (float& value : affinities) {
+    // The lower limit avoids subnormal numbers, which are slow.
+    value = static_cast<float>(
+        PortableExp2(std::max(-60.0, (min_distance - value) / anchors.bandwidth())));
+    sum += value;
+  }
+  for (float& value : affinities) value /= sum;
+}
+
+}  // namespace flashvec

@@ -1,0 +1,28 @@
+// What the probe model knows about the position of a query: its affinity to each of up to a few
+// hundred anchors, which are cluster centers of the sample queries. Two queries with the same
+// centroid scores need different list counts if they lie in different regions of the index.
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <vector>
+
+#include "flashvec/internal/probe_model.pb.h"
+#include "index/metric.h"
+#include "util/matrix.h"
+
+namespace flashvec {
+
+// Converts a canonical query to the form in which queries are compared by Euclidean distance. Under
+// the inner product, the norm of a query does not affect its neighbors.
+void NormalizeQuery(Metric metric, std::span<float> query);
+
+// `queries` are results of NormalizeQuery. `anchor_count` is from 1 to their number.
+pb::QueryAnchors TrainQueryAnchors(MatrixView queries, size_t anchor_count);
+
+// Replaces `affinities` with one value for each anchor. They are not negative and sum to 1. `query`
+// is canonical and has the dimension of the anchors. Results are identical on every CPU.
+void ComputeAffinities(const pb::QueryAnchors& anchors, Metric metric, std::span<const float> query,
+                       std::vector<float>& affinities);
+
+}  // namespace flashvec
