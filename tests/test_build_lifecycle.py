@@ -85,6 +85,15 @@ def test_build_warns_about_input_that_it_does_not_use(start_cluster, dataset, tm
     assert cluster.build("items", input_directory / "0.jsonl", **options)["warnings"] == []
 
 
+def test_build_reports_its_use_of_the_store_and_the_workers(start_cluster, dataset):
+    cluster = start_cluster(nodes=1)
+    build = cluster.build("items", dataset.base_path, copies=1, **OPTIONS)
+    # An input this small is its own training sample, which is one of these copies.
+    assert 2 < build["peak_store_bytes"] / dataset.base.nbytes < 4
+    assert 0 < build["worker_busy_share"] <= 1
+    assert all(stage["recomputed_task_count"] == 0 for stage in build["stages"])
+
+
 def test_cancelled_build_does_not_delay_the_next(start_cluster, write_rows):
     cluster = start_cluster(nodes=1, workers=0)
     cancelled, published = (start_build(cluster, write_rows(1000)) for _ in range(2))

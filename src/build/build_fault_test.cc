@@ -1,19 +1,24 @@
 // Builds whose task outputs are damaged after they were committed.
+#include <algorithm>
 #include <functional>
+#include <iterator>
 #include <stop_token>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "build/run_task.h"
 #include "build/task/build_error.h"
+#include "build/task/task_objects.h"
 #include "build/testing/build_fixture.h"
 #include "build/verification/verify_version.h"
 #include "flashvec/internal/build_task.pb.h"
 #include "storage/objects/version_files.h"
 #include "util/hash.h"
+#include "util/status.h"
 
 namespace flashvec {
 namespace {
@@ -33,6 +38,15 @@ void WriteOutput(ObjectStore& store, const pb::TaskResult& result, std::string_v
   ASSERT_OK(store.Write(result.summary().key(), bytes));
 }
 
+std::vector<std::string> ListTransientKeys(const StageResults& results) {
+  std::vector<std::string> keys;
+  for (const pb::TaskResult& result : results) {
+    for (const auto& [name, size] : result.transient_object_sizes())
+      keys.push_back(GetObjectKey(result, name));
+  }
+  return keys;
+}
+
 void DropOutput(ObjectStore& store, pb::TaskResult& task, pb::TaskResult&) {
   ASSERT_OK(store.Delete(task.summary().key()));
 }
@@ -43,9 +57,14 @@ void TruncateOutput(ObjectStore& store, pb::TaskResult& task, pb::TaskResult&) {
 }
 
 void FlipFirstBit(ObjectStore& store, pb::TaskResult& task, pb::TaskResult&) {
-  std::string bytes = ReadOutput(store, task);
-  bytes.front() ^= 1;
-  WriteOutput(store, task, bytes);
+  std::vector<std::string> keys = ListTransientKeys({task});
+  keys.push_back(task.summary().key());
+  for (const std::string& key : keys) {
+    absl::StatusOr<std::string> bytes = store.Read(key);
+    if (absl::IsNotFound(bytes.status())) continue;
+    bytes.value().front() ^= 1;
+    ASSERT_OK(store.Write(key, *bytes));
+  }
 }
 
 void FlipSummaryBit(ObjectStore& store, pb::TaskResult& task, pb::TaskResult&) {
@@ -156,6 +175,33 @@ TEST_F(BuildFaultTest, ListsLostAfterVerificationAreRecomputedFromLostInputs) {
   EXPECT_OK(VerifyVersion(*store_, build.manifest, 2));
 }
 
+TEST_F(BuildFaultTest, TransientObjectsAreDeletedDuringTheBuild) {
+  std::vector<std::string> transient_keys;
+  ASSERT_OK_AND_ASSIGN(
+      const LocalBuild build,
+      Build(spec_, {.on_stage_complete = [&](const StagePlan&, StageResults& results) {
+              std::ranges::move(ListTransientKeys(results), std::back_inserter(transient_keys));
+            }}));
+  EXPECT_EQ(build.recomputed_task_count, 0);
+  EXPECT_GT(transient_keys.size(), 10);
+  for (const std::string& key : transient_keys) {
+    EXPECT_THAT(store_->Read(key), IsError(StatusCode::kNotFound, key));
+  }
+}
+
+TEST_F(BuildFaultTest, CorruptTransientObjectsAreRecomputedFromDeletedInputs) {
+  ASSERT_OK_AND_ASSIGN(const LocalBuild expected, Build(spec_));
+  ASSERT_OK_AND_ASSIGN(
+      const LocalBuild build,
+      Build(spec_, {.on_stage_complete = [&](const StagePlan&, StageResults& results) {
+              for (const std::string& key : ListTransientKeys(results))
+                EXPECT_OK(store_->Write(key, "x"));
+            }}));
+  EXPECT_GT(build.restored_task_count, 0);
+  EXPECT_EQ(DescribeContents(build.manifest), DescribeContents(expected.manifest));
+  EXPECT_OK(VerifyVersion(*store_, build.manifest, 2));
+}
+
 TEST_F(BuildFaultTest, MissingResultBlocksPublication) {
   EXPECT_THAT(BuildWithFault("pack", [](StageResults& results) { results.pop_back(); }),
               IsError(StatusCode::kFailedPrecondition, "not its task count"));
@@ -210,7 +256,7 @@ TEST_F(BuildFaultTest, VectorChangedUnderAValidChecksumBlocksPublication) {
   const auto change_component = [&](StageResults& results) {
     RewriteSummary(*store_, results[0], [&](pb::TaskSummary& summary) {
       pb::Blob& segment = *summary.mutable_blobs(0);
-      ASSERT_EQ(segment.kind(), pb::BLOB_VECTORS);
+      ASSERT_EQ(segment.kind(), pb::BLOB_STORED_ROWS);
       std::string bytes = ReadOutput(*store_, results[0]);
       bytes[segment.size() - sizeof(float)] ^= 1;
       WriteOutput(*store_, results[0], bytes);
@@ -235,17 +281,19 @@ TEST_F(BuildFaultTest, AttemptsWriteIdenticalBytesAndCancelledOnesWriteNothing) 
   EXPECT_TRUE(store_->List("cancelled").value().empty());
 }
 
-TEST(ClassifyBuildErrorTest, SurvivesAddedContext) {
+TEST(ClassifyBuildErrorTest, SurvivesAReportAndIgnoresTheMessage) {
   pb::TaskId producer;
   producer.set_stage(12);
   producer.set_index(345);
   const absl::Status error = AttributeDataLoss(absl::DataLossError("checksum mismatch"), producer);
-  const BuildErrorClass result =
-      ClassifyBuildError(absl::DataLossError("worker 1.2: " + std::string(error.message())));
+  pb::AttemptReport report;
+  SetReportError(AddContext(error, "damaged output of task 1.2"), report);
+  const BuildErrorClass result = ClassifyBuildError(GetReportError(report));
   EXPECT_EQ(result.action, BuildErrorAction::kRecompute);
   EXPECT_EQ(result.damaged_task.stage(), 12);
   EXPECT_EQ(result.damaged_task.index(), 345);
-  EXPECT_EQ(ClassifyBuildError(absl::DataLossError("other")).action, BuildErrorAction::kRetry);
+  EXPECT_EQ(ClassifyBuildError(absl::DataLossError(error.message())).action,
+            BuildErrorAction::kRetry);
   EXPECT_EQ(ClassifyBuildError(absl::UnavailableError("")).action, BuildErrorAction::kRetry);
 }
 

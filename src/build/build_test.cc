@@ -114,12 +114,12 @@ TEST_F(BuildTest, ContentsDependOnlyOnTheRowsAndTheListOptions) {
   EXPECT_EQ(DescribeContents(second.manifest), DescribeContents(first.manifest));
 }
 
-TEST_F(BuildTest, TrainsByRegionWhenTheSampleExceedsOneTask) {
+TEST_F(BuildTest, TrainsByCoarseClusterWhenTheSampleExceedsOneTask) {
   pb::BuildSpec spec = MakeSpec(kL2, MakeGaussianMatrix(170'000, 2));
   spec.set_partition_vector_count(260);
   spec.set_copies(1);
   ASSERT_OK_AND_ASSIGN(const LocalBuild build, Build(spec));
-  EXPECT_THAT(build.stages, HasStage("train-regions"));
+  EXPECT_THAT(build.stages, HasStage("train-partitions"));
   EXPECT_NEAR(build.manifest.partitions().size(), 654, 30);
   for (const pb::PartitionManifest& partition : build.manifest.partitions()) {
     EXPECT_LT(partition.primary_count(), 4 * 260);

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <utility>
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_cat.h>
 
 #include "build/calibration/calibration.h"
@@ -37,7 +38,7 @@ void FillDefaults(pb::BuildSpec& spec) {
   if (spec.copies() == 0) spec.set_copies(ClusteringOptions().copies);
   if (spec.shard_count() == 0) spec.set_shard_count(1);
   if (spec.worker_memory_bytes() == 0) spec.set_worker_memory_bytes(uint64_t{2} << 30);
-  if (spec.shuffle_fan_out() == 0) spec.set_shuffle_fan_out(128);
+  if (spec.shuffle_fan_out() == 0) spec.set_shuffle_fan_out(256);
 }
 
 absl::Status ValidateShardOptions(const pb::BuildSpec& spec) {
@@ -73,10 +74,13 @@ absl::Status ValidateListOptions(const pb::BuildSpec& spec) {
 absl::StatusOr<StagePlan> PlanShuffleStage(BuildHistory& history) {
   StageBuilder stage(history, pb::STAGE_SHUFFLE);
   ASSIGN_OR_RETURN(const StageOutput* output, history.GetOutput(history.GetLastStageKind()));
-  const ShufflePass pass = PlanShufflePass(output->blobs, history.spec().shuffle_fan_out());
-  for (const std::vector<pb::Blob>& segments : pass.task_inputs) {
-    AddBlobs(segments, stage.AddTask(pb::TASK_SHUFFLE));
+  const ShufflePass pass = history.PlanShufflePass(output->blobs);
+  if (pass.task_inputs.empty()) return StagePlan();
+  for (const std::vector<const pb::Blob*>& segments : pass.task_inputs) {
+    pb::TaskInput& task = stage.AddTask(pb::TASK_SHUFFLE);
+    for (const pb::Blob* segment : segments) AddBlob(*segment, task);
   }
+  for (const pb::Blob* blob : pass.remaining_blobs) stage.RetainBlob(*blob);
   return stage.Finish();
 }
 
@@ -93,12 +97,13 @@ absl::StatusOr<StagePlan> PlanSuccessor(BuildHistory& history) {
     case pb::STAGE_CHECK_SPACE:
       return PlanTrainStage(history);
     case pb::STAGE_TRAIN:
-      return layout.region_count() > 1 ? PlanRouteSampleStage(history) : PlanAssignStage(history);
+      return layout.coarse_cluster_count() > 1 ? PlanRouteSampleStage(history)
+                                               : PlanAssignStage(history);
     case pb::STAGE_ROUTE_SAMPLE:
-      return PlanTrainRegionsStage(history);
-    case pb::STAGE_TRAIN_REGIONS:
-      return PlanJoinRegionsStage(history);
-    case pb::STAGE_JOIN_REGIONS:
+      return PlanTrainPartitionsStage(history);
+    case pb::STAGE_TRAIN_PARTITIONS:
+      return PlanBuildTreeStage(history);
+    case pb::STAGE_BUILD_TREE:
       return PlanAssignStage(history);
     case pb::STAGE_ASSIGN:
       if (!history.spec().has_base_manifest()) return PlanClusterStage(history);
@@ -143,11 +148,12 @@ absl::StatusOr<pb::BuildSpec> NormalizeBuildSpec(pb::BuildSpec spec) {
 
 absl::StatusOr<StagePlan> PlanNextStage(const pb::BuildSpec& spec,
                                         std::span<const StageResults> complete_stages,
-                                        ObjectStore& store, SummaryCache* cache) {
-  SummaryCache local_cache;
+                                        ObjectStore& store, StageOutputCache* cache) {
+  StageOutputCache local_cache;
+  if (cache == nullptr) cache = &local_cache;
+  const absl::Cleanup evict_entries = [cache] { cache->EvictUnusedEntries(); };
   ASSIGN_OR_RETURN(pb::BuildSpec normalized_spec, NormalizeBuildSpec(spec));
-  BuildHistory history(std::move(normalized_spec), complete_stages, store,
-                       cache != nullptr ? *cache : local_cache);
+  BuildHistory history(std::move(normalized_spec), complete_stages, store, *cache);
   RETURN_IF_ERROR(history.Initialize());
   if (complete_stages.empty()) return PlanPinStage(history);
   ASSIGN_OR_RETURN(StagePlan shuffle, PlanShuffleStage(history));

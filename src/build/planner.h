@@ -4,7 +4,8 @@
 //   1. Call PlanNextStage with the results of all complete stages.
 //   2. If the plan has a manifest, the version is verified, calibrated and ready to publish.
 //   3. Otherwise run each task of the plan that has no committed result (see run_task.h), commit
-//      one result per task, and go to 1.
+//      one result per task, and go to 1. A TransientCollector meanwhile deletes what the committed
+//      tasks have consumed.
 //
 // Errors of the planner and of tasks are handled by ClassifyBuildError; see build_error.h.
 #pragma once
@@ -13,8 +14,8 @@
 
 #include <absl/status/statusor.h>
 
+#include "build/planning/stage_output_cache.h"
 #include "build/planning/stage_plan.h"
-#include "build/planning/summary_cache.h"
 #include "flashvec/internal/build.pb.h"
 #include "storage/objects/object_store.h"
 
@@ -26,10 +27,9 @@ absl::StatusOr<pb::BuildSpec> NormalizeBuildSpec(pb::BuildSpec spec);
 // The same arguments give the same plan, in any process. A recomputed result changes only the
 // object keys in later tasks, so their committed results stay valid. Reads task summaries from
 // `store` unless `cache` has them, which can take seconds, and writes content-addressed objects
-// below
-// `<object_prefix>/plan/`, so concurrent calls are harmless.
+// below `<object_prefix>/plan/`, so concurrent calls are harmless.
 absl::StatusOr<StagePlan> PlanNextStage(const pb::BuildSpec& spec,
                                         std::span<const StageResults> complete_stages,
-                                        ObjectStore& store, SummaryCache* cache = nullptr);
+                                        ObjectStore& store, StageOutputCache* cache = nullptr);
 
 }  // namespace flashvec

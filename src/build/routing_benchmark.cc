@@ -29,9 +29,9 @@ namespace {
 constexpr size_t kDimension = GeneratorOptions().dimension;
 constexpr size_t kListsPerGroup = 48;
 constexpr size_t kListsPerPartition = 1000;
-// Only the centroids of one region are in memory as float32, for each thread.
-constexpr size_t kListsPerRegion = 250'000;
-constexpr size_t kSampleRowsPerRegion = 256;
+// Only the centroids of one coarse cluster are in memory as float32, for each thread.
+constexpr size_t kListsPerCoarseCluster = 250'000;
+constexpr size_t kSampleRowsPerCoarseCluster = 256;
 constexpr size_t kQueryCount = 300;
 // About the number of lists that a query reads, and the candidates that the probe model looks at.
 constexpr size_t kBestListCount = 200;
@@ -46,7 +46,7 @@ struct Partition {
 };
 
 struct ScanResult {
-  RowSets regions;
+  RowSets coarse_clusters;
   GroundTruth best_lists;  // For each query. Ids are rows.
 };
 
@@ -55,26 +55,28 @@ RowSets ClusterRows(MatrixView points, size_t mean_size) {
   return ListClusterMembers(RunKMeans(points, count, /*seed=*/1).assignments, count);
 }
 
-// Divides the rows into regions and finds the exact best rows of each query.
+// Divides the rows into coarse clusters and finds the exact best rows of each query.
 ScanResult ScanRows(const EmbeddingGenerator& generator, size_t row_count, MatrixView queries,
                     size_t thread_count) {
-  const size_t region_count = (row_count + kListsPerRegion - 1) / kListsPerRegion;
+  const size_t coarse_cluster_count =
+      (row_count + kListsPerCoarseCluster - 1) / kListsPerCoarseCluster;
   const PackedVectors centers(
-      RunKMeans(generator.GenerateItems(0, region_count * kSampleRowsPerRegion), region_count,
+      RunKMeans(generator.GenerateItems(0, coarse_cluster_count * kSampleRowsPerCoarseCluster),
+                coarse_cluster_count,
                 /*seed=*/1)
           .centroids);
   std::vector<uint32_t> assignments(row_count);
   ExactSearch search(kInnerProduct, queries, kBestListCount);
   std::mutex search_mutex;
-  RunInParallel(region_count, thread_count, [&](size_t chunk) {
-    const size_t first_row = chunk * kListsPerRegion;
+  RunInParallel(coarse_cluster_count, thread_count, [&](size_t chunk) {
+    const size_t first_row = chunk * kListsPerCoarseCluster;
     const Matrix items =
-        generator.GenerateItems(first_row, std::min(kListsPerRegion, row_count - first_row));
+        generator.GenerateItems(first_row, std::min(kListsPerCoarseCluster, row_count - first_row));
     std::ranges::copy(FindNearestColumns(items, centers), &assignments[first_row]);
     const std::scoped_lock lock(search_mutex);
     search.AddVectors(items, first_row);
   });
-  return {ListClusterMembers(assignments, region_count), std::move(search).Finish()};
+  return {ListClusterMembers(assignments, coarse_cluster_count), std::move(search).Finish()};
 }
 
 // `rows` has the generator's row of each of `centroids`.
@@ -99,24 +101,24 @@ Partition BuildPartition(uint32_t partition_index, MatrixView centroids,
   return partition;
 }
 
-std::vector<Partition> BuildPartitions(const EmbeddingGenerator& generator, const RowSets& regions,
-                                       size_t thread_count) {
+std::vector<Partition> BuildPartitions(const EmbeddingGenerator& generator,
+                                       const RowSets& coarse_clusters, size_t thread_count) {
   std::vector<size_t> first_partitions = {0};
-  for (const std::vector<uint32_t>& rows : regions) {
+  for (const std::vector<uint32_t>& rows : coarse_clusters) {
     first_partitions.push_back(first_partitions.back() +
                                (rows.size() + kListsPerPartition - 1) / kListsPerPartition);
   }
   std::vector<Partition> partitions(first_partitions.back());
-  RunInParallel(regions.size(), thread_count, [&](size_t region) {
-    if (regions[region].empty()) return;
+  RunInParallel(coarse_clusters.size(), thread_count, [&](size_t coarse_cluster) {
+    if (coarse_clusters[coarse_cluster].empty()) return;
     Matrix centroids(0, kDimension);
-    for (const uint32_t row : regions[region]) {
+    for (const uint32_t row : coarse_clusters[coarse_cluster]) {
       centroids.AppendRows(generator.GenerateItems(row, 1));
     }
-    size_t index = first_partitions[region];
+    size_t index = first_partitions[coarse_cluster];
     for (std::vector<uint32_t>& members : ClusterRows(centroids, kListsPerPartition)) {
       const Matrix member_centroids = GatherRows(centroids, members);
-      for (uint32_t& member : members) member = regions[region][member];
+      for (uint32_t& member : members) member = coarse_clusters[coarse_cluster][member];
       partitions[index] = BuildPartition(index, member_centroids, members);
       ++index;
     }
@@ -158,7 +160,8 @@ void RunBenchmark(size_t list_count, size_t thread_count) {
   const EmbeddingGenerator generator = EmbeddingGenerator::Create({}).value();
   const Matrix queries = generator.GenerateQueries(0, kQueryCount);
   const ScanResult scan = ScanRows(generator, list_count, queries, thread_count);
-  std::vector<Partition> partitions = BuildPartitions(generator, scan.regions, thread_count);
+  std::vector<Partition> partitions =
+      BuildPartitions(generator, scan.coarse_clusters, thread_count);
   std::vector<std::string> sections;
   size_t group_bytes = 0;
   for (Partition& partition : partitions) {

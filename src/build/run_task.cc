@@ -7,6 +7,7 @@
 
 #include "build/stages/exact_neighbors.h"
 #include "build/stages/stages.h"
+#include "build/task/build_error.h"
 #include "build/task/shuffle.h"
 #include "build/task/task_context.h"
 #include "util/status_macros.h"
@@ -25,8 +26,8 @@ constexpr std::pair<pb::TaskKind, TaskFunction> kTaskFunctions[] = {
     {pb::TASK_TRAIN_CODEC, RunTrainCodecTask},
     {pb::TASK_BOUND_QUERIES, RunBoundQueriesTask},
     {pb::TASK_ROUTE_SAMPLE, RunRouteSampleTask},
-    {pb::TASK_TRAIN_REGIONS, RunTrainRegionsTask},
-    {pb::TASK_JOIN_REGIONS, RunJoinRegionsTask},
+    {pb::TASK_TRAIN_PARTITIONS, RunTrainPartitionsTask},
+    {pb::TASK_BUILD_TREE, RunBuildTreeTask},
     {pb::TASK_ASSIGN, RunAssignTask},
     {pb::TASK_CLUSTER, RunClusterTask},
     {pb::TASK_REFINE, RunRefineTask},
@@ -34,6 +35,8 @@ constexpr std::pair<pb::TaskKind, TaskFunction> kTaskFunctions[] = {
     {pb::TASK_PACK, RunPackTask},
     {pb::TASK_VERIFY, RunVerifyTask},
     {pb::TASK_BUILD_ROUTER, RunBuildRouterTask},
+    {pb::TASK_JOIN_GRAPH, RunJoinGraphTask},
+    {pb::TASK_VERIFY_METADATA, RunVerifyMetadataTask},
     {pb::TASK_DESIGN_SHARDS, RunDesignShardsTask},
     {pb::TASK_MEASURE, RunMeasureTask},
     {pb::TASK_CALIBRATE, RunCalibrateTask},
@@ -55,11 +58,9 @@ absl::StatusOr<pb::TaskResult> RunTask(const pb::Task& task, std::string_view at
   pb::TaskInput input;
   if (!input.ParseFromString(task.input())) return absl::InternalError("malformed task input");
   ASSIGN_OR_RETURN(const TaskFunction run, FindTaskFunction(input.kind()));
-  std::string output_key = absl::StrCat(attempt_prefix, "/output");
-  ASSIGN_OR_RETURN(std::unique_ptr<ObjectWriter> output, store.Create(output_key));
-  TaskContext context(task.id(), std::move(input), store, std::move(output_key), std::move(output),
+  TaskContext context(task.id(), std::move(input), store, std::string(attempt_prefix),
                       std::move(stop_token));
-  RETURN_IF_ERROR(run(context));
+  RETURN_IF_ERROR(AttributeDamagedObject(run(context), context.spec().object_prefix()));
   return context.Commit();
 }
 

@@ -11,10 +11,10 @@
 namespace flashvec {
 
 // Runs one attempt of a task from PlanNextStage. It computes on the calling thread, stays within
-// BuildSpec.worker_memory_bytes for it and for each of Task.extra_thread_count, and writes one
-// object, `<attempt_prefix>/output`, which is durable on success. Every attempt of a task writes
-// the same bytes; `attempt_prefix` must be unique to the attempt. Returns CANCELLED soon after a
-// stop request. See build_error.h for the other errors.
+// BuildSpec.worker_memory_bytes for it and for each of Task.extra_thread_count, and writes the
+// objects of task_objects.h below `attempt_prefix`, which are durable on success. Every attempt of
+// a task writes the same bytes; `attempt_prefix` must be unique to the attempt. Returns CANCELLED
+// soon after a stop request. See build_error.h for the other errors.
 absl::StatusOr<pb::TaskResult> RunTask(const pb::Task& task, std::string_view attempt_prefix,
                                        ObjectStore& store, std::stop_token stop_token = {});
 

@@ -10,12 +10,12 @@
 #include <spdlog/spdlog.h>
 
 #include "build/running_attempts.h"
+#include "build/task/build_error.h"
 #include "flashvec/internal/worker_service.grpc.pb.h"
 #include "rpc/grpc/leader_channel.h"
 #include "util/host_name.h"
 #include "util/periodic_thread.h"
 #include "util/random_id.h"
-#include "util/utf8.h"
 
 namespace flashvec {
 namespace {
@@ -91,8 +91,7 @@ class PollingWorker final : public Worker {
       report.set_error_code(static_cast<int>(absl::StatusCode::kCancelled));
     } else {
       spdlog::warn("{} failed: {}", assignment.attempt_prefix(), result.status().ToString());
-      report.set_error_code(result.status().raw_code());
-      report.set_error(SanitizeMessage(result.status().message()));
+      SetReportError(result.status(), report);
     }
     // Heartbeats continue until the report is delivered.
     SendReport(report);

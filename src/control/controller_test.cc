@@ -15,6 +15,7 @@
 #include "catalog/testing/etcd_server.h"
 #include "dataset/generator.h"
 #include "etcd/etcd.grpc.pb.h"
+#include "flashvec/internal/build_task.pb.h"
 #include "flashvec/internal/worker_service.grpc.pb.h"
 #include "flashvec/v1/admin_service.grpc.pb.h"
 #include "flashvec/v1/build_service.grpc.pb.h"
@@ -192,6 +193,28 @@ TEST_F(ControllerTest, RecomputesOutputsThatAreLostAfterTheirCommit) {
   const v1::BuildInfo build = RunBuild();
   EXPECT_EQ(GetListChecksums(build), expected_checksums);
   EXPECT_GT(build.stages(0).recomputed_task_count(), 0);
+}
+
+TEST_F(ControllerTest, RecomputesDeletedInputsOfAnOutputThatIsLost) {
+  StartWorker();
+  const std::vector<uint64_t> expected_checksums = GetListChecksums(RunBuild());
+  worker_.reset();
+
+  // The first verify task loses the lists and the stored rows.
+  StartWorker([has_deleted = std::make_shared<std::atomic<bool>>(false)](
+                  const pb::Task& task, auto prefix, auto& store, const auto& stop_token) {
+    pb::TaskInput input;
+    EXPECT_TRUE(input.ParseFromString(task.input()));
+    if (input.kind() == pb::TASK_VERIFY && !has_deleted->exchange(true)) {
+      for (const pb::TaskResult& producer : input.producers())
+        EXPECT_OK(store.Delete(producer.summary().key()));
+    }
+    return RunTask(task, prefix, store, stop_token);
+  });
+  const v1::BuildInfo build = RunBuild();
+  EXPECT_EQ(GetListChecksums(build), expected_checksums);
+  const auto assign = std::ranges::find(build.stages(), "assign", &v1::BuildStage::name);
+  EXPECT_GT(assign->recomputed_task_count(), 0);
 }
 
 TEST_F(ControllerTest, OutputThatIsAlwaysDamagedFailsTheBuild) {

@@ -6,7 +6,8 @@
 
 namespace flashvec {
 
-// Returns `status` with the message "<context>: <message>", or OK if `status` is OK.
+// Returns `status` with the message "<context>: <message>" and the same payloads, or OK if `status`
+// is OK.
 absl::Status AddContext(const absl::Status& status, std::string_view context);
 
 }  // namespace flashvec

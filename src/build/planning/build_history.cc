@@ -8,7 +8,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "build/task/build_error.h"
-#include "build/task/shuffle.h"
+#include "build/task/task_limits.h"
 #include "storage/objects/object_ref.h"
 #include "util/hash.h"
 #include "util/parallel.h"
@@ -31,10 +31,18 @@ absl::Status CheckTaskId(const pb::TaskId& actual, size_t stage, size_t index) {
                            expected);
 }
 
+// A recomputed task has the same summary, so this outlasts a recomputation.
+uint64_t ComputeFingerprint(const StageResults& results) {
+  uint64_t hash = 0;
+  for (const pb::TaskResult& result : results)
+    hash = CombineHashes(hash, result.summary().checksum());
+  return hash;
+}
+
 }  // namespace
 
 BuildHistory::BuildHistory(pb::BuildSpec spec, std::span<const StageResults> stages,
-                           ObjectStore& store, SummaryCache& cache)
+                           ObjectStore& store, StageOutputCache& cache)
     : spec_(std::move(spec)), stages_(stages), store_(store), cache_(cache), reader_(store) {}
 
 absl::Status BuildHistory::Initialize() {
@@ -81,11 +89,14 @@ absl::StatusOr<const StageOutput*> BuildHistory::GetOutput(
   do {
     CHECK_GT(stage--, 0) << "no complete " << pb::StageKind_Name(*kinds.begin());
   } while (std::ranges::count(kinds, GetStageKind(stage)) == 0);
-  if (!outputs_.contains(stage)) {
-    ASSIGN_OR_RETURN(StageOutput output, ReadOutput(stage));
-    outputs_.emplace(stage, std::move(output));
-  }
-  return &outputs_.at(stage);
+  return ReadOutput(stage);
+}
+
+absl::StatusOr<const StageOutput*> BuildHistory::GetFirstOutput(pb::StageKind kind) {
+  CHECK_GT(CountStages(kind), 0) << "no complete " << pb::StageKind_Name(kind);
+  size_t stage = 0;
+  while (GetStageKind(stage) != kind) ++stage;
+  return ReadOutput(stage);
 }
 
 absl::StatusOr<size_t> BuildHistory::CountFailedCalibrations() const {
@@ -93,22 +104,39 @@ absl::StatusOr<size_t> BuildHistory::CountFailedCalibrations() const {
   for (size_t stage = stages_.size(); stage-- > 0;) {
     if (GetStageKind(stage) == pb::STAGE_RAISE_PRECISION) break;
     if (GetStageKind(stage) != pb::STAGE_CALIBRATE) continue;
-    ASSIGN_OR_RETURN(const StageOutput output, ReadOutput(stage));
-    if (!output.summaries[0].unreachable_target().empty()) ++count;
+    ASSIGN_OR_RETURN(const StageOutput* output, ReadOutput(stage));
+    if (!output->summaries[0].unreachable_target().empty()) ++count;
   }
   return count;
 }
 
-absl::StatusOr<StageOutput> BuildHistory::ReadOutput(size_t stage) const {
-  StageOutput output;
-  std::vector<pb::Blob> blobs;
-  ASSIGN_OR_RETURN(output.summaries, ReadSummaries(stage, blobs));
-  for (++stage; stage < stages_.size() && GetStageKind(stage) == pb::STAGE_SHUFFLE; ++stage) {
-    blobs = PlanShufflePass(BlobSet(std::move(blobs)), spec_.shuffle_fan_out()).remaining_blobs;
-    RETURN_IF_ERROR(ReadSummaries(stage, blobs).status());
+absl::StatusOr<const StageOutput*> BuildHistory::ReadOutput(size_t stage) const {
+  std::vector<uint64_t> fingerprints = {ComputeFingerprint(stages_[stage])};
+  for (size_t pass = stage + 1; pass < stages_.size() && GetStageKind(pass) == pb::STAGE_SHUFFLE;
+       ++pass) {
+    fingerprints.push_back(ComputeFingerprint(stages_[pass]));
   }
-  output.blobs = BlobSet(std::move(blobs));
-  return output;
+  StageOutputCache::Entry& entry = cache_.GetEntry(stage);
+  if (std::ranges::mismatch(entry.fingerprints, fingerprints).in1 != entry.fingerprints.end()) {
+    entry.fingerprints.clear();
+    entry.output = {};
+  }
+  for (size_t pass = entry.fingerprints.size(); pass < fingerprints.size(); ++pass) {
+    std::vector<pb::Blob> blobs;
+    for (const pb::Blob* blob : PlanShufflePass(entry.output.blobs).remaining_blobs) {
+      blobs.push_back(*blob);
+    }
+    ASSIGN_OR_RETURN(auto summaries, ReadSummaries(stage + pass, blobs));
+    if (pass == 0) entry.output.summaries = std::move(summaries);
+    entry.output.blobs = BlobSet(std::move(blobs));
+    entry.fingerprints.push_back(fingerprints[pass]);
+  }
+  return &entry.output;
+}
+
+ShufflePass BuildHistory::PlanShufflePass(const BlobSet& blobs) const {
+  return flashvec::PlanShufflePass(blobs, spec_.shuffle_fan_out(),
+                                   GetMaxStageTaskCount(layout_.vector_count()));
 }
 
 absl::StatusOr<std::vector<pb::TaskSummary>> BuildHistory::ReadSummaries(
@@ -117,12 +145,11 @@ absl::StatusOr<std::vector<pb::TaskSummary>> BuildHistory::ReadSummaries(
   std::vector<pb::TaskSummary> summaries(results.size());
   std::vector<absl::Status> statuses(results.size());
   RunInParallel(results.size(), kSummaryReadThreadCount, [&](size_t index) {
-    const absl::StatusOr<std::string> bytes = cache_.Read(store_, results[index].summary());
-    statuses[index] = bytes.status();
-    if (bytes.ok() && !summaries[index].ParseFromString(*bytes)) {
-      statuses[index] = absl::DataLossError("its summary is malformed");
-    }
+    statuses[index] = ReadMessage(store_, results[index].summary(), summaries[index]);
   });
+  size_t blob_count = blobs.size();
+  for (const pb::TaskSummary& summary : summaries) blob_count += summary.blobs().size();
+  blobs.reserve(blob_count);
   for (size_t index = 0; index < results.size(); ++index) {
     RETURN_IF_ERROR(AttributeDataLoss(statuses[index], results[index].id()));
     RETURN_IF_ERROR(CheckTaskId(summaries[index].id(), stage, index));
@@ -138,6 +165,12 @@ absl::StatusOr<pb::ObjectRef> BuildHistory::WritePlanObject(std::string_view nam
                      absl::StrCat(spec_.object_prefix(), "/plan/", name, "-",
                                   absl::Hex(HashBytes(bytes), absl::kZeroPad16)),
                      bytes);
+}
+
+absl::StatusOr<pb::ObjectRef> BuildHistory::WritePlanMessage(
+    std::string_view name, const google::protobuf::MessageLite& message) const {
+  ASSIGN_OR_RETURN(const std::string bytes, SerializeMessage(message));
+  return WritePlanObject(name, bytes);
 }
 
 }  // namespace flashvec

@@ -2,27 +2,20 @@
 
 #include <cstddef>
 #include <initializer_list>
-#include <map>
 #include <span>
 #include <string_view>
 #include <vector>
 
 #include <absl/status/statusor.h>
 
+#include "build/planning/stage_output_cache.h"
 #include "build/planning/stage_plan.h"
-#include "build/planning/summary_cache.h"
 #include "build/task/blob_reader.h"
 #include "build/task/blob_set.h"
+#include "build/task/shuffle.h"
 #include "flashvec/internal/build_task.pb.h"
 
 namespace flashvec {
-
-struct StageOutput {
-  // In task order. Their blobs have moved to `blobs`.
-  std::vector<pb::TaskSummary> summaries;
-  // What the complete shuffle passes after the stage have made of its blobs.
-  BlobSet blobs;
-};
 
 // The planner's view of the complete stages of a build. Reads summaries on demand and keeps them.
 // Not thread-safe.
@@ -30,7 +23,7 @@ class BuildHistory {
  public:
   // `stages`, `store` and `cache` must outlive the history, and `spec` is normalized.
   BuildHistory(pb::BuildSpec spec, std::span<const StageResults> stages, ObjectStore& store,
-               SummaryCache& cache);
+               StageOutputCache& cache);
 
   // Checks that every result belongs where it is and reads the layout. Must succeed before any
   // other method is called.
@@ -52,18 +45,25 @@ class BuildHistory {
   // The output of the last stage of any of `kinds`, which must exist. Valid as long as the history.
   absl::StatusOr<const StageOutput*> GetOutput(std::initializer_list<pb::StageKind> kinds);
   absl::StatusOr<const StageOutput*> GetOutput(pb::StageKind kind) { return GetOutput({kind}); }
+  // The same for the first stage of `kind`.
+  absl::StatusOr<const StageOutput*> GetFirstOutput(pb::StageKind kind);
 
   // Counts the calibrate stages since the last raise-precision stage that found the recall target
   // unreachable.
   absl::StatusOr<size_t> CountFailedCalibrations() const;
 
+  // With the fan-out and the task count limit of this build.
+  ShufflePass PlanShufflePass(const BlobSet& blobs) const;
+
   // Writes an object whose key is derived from `name` and its contents.
   absl::StatusOr<pb::ObjectRef> WritePlanObject(std::string_view name,
                                                 std::string_view bytes) const;
+  absl::StatusOr<pb::ObjectRef> WritePlanMessage(
+      std::string_view name, const google::protobuf::MessageLite& message) const;
 
  private:
   pb::StageKind GetStageKind(size_t stage) const;
-  absl::StatusOr<StageOutput> ReadOutput(size_t stage) const;
+  absl::StatusOr<const StageOutput*> ReadOutput(size_t stage) const;
   // Moves the blobs of the summaries to `blobs`.
   absl::StatusOr<std::vector<pb::TaskSummary>> ReadSummaries(size_t stage,
                                                              std::vector<pb::Blob>& blobs) const;
@@ -71,10 +71,9 @@ class BuildHistory {
   const pb::BuildSpec spec_;
   const std::span<const StageResults> stages_;
   ObjectStore& store_;
-  SummaryCache& cache_;
+  StageOutputCache& cache_;
   BlobReader reader_;
   pb::BuildLayout layout_;
-  std::map<size_t, StageOutput> outputs_;
 };
 
 }  // namespace flashvec

@@ -7,6 +7,7 @@
 
 #include "build/calibration/calibration.h"
 #include "index/clustering/partition_tree.h"
+#include "storage/objects/object_ref.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -62,21 +63,27 @@ uint64_t EstimatePartitionTaskMemory(const pb::BuildSpec& spec, const pb::BuildL
                    kSampleCopies * layout.core_sample_count() * row_bytes, tree_bytes});
 }
 
+// The peak memory of a task that clusters `row_count` rows.
+uint64_t EstimateTrainingMemory(const pb::BuildLayout& layout, uint64_t row_count) {
+  return kFixedTaskBytes + row_count * kSampleCopies * GetLoadedRowBytes(layout.dimension());
+}
+
 // The peak memory of a task that holds data of the whole index. 0 for other kinds.
 uint64_t EstimateGrowingTaskMemory(const pb::BuildLayout& layout, pb::TaskKind kind) {
-  // The Router has one byte per dimension for about 900 vectors, and is serialized from a copy.
-  constexpr uint64_t kVectorsPerRouterRow = 300;
-  const uint64_t sample_row_bytes = kSampleCopies * GetLoadedRowBytes(layout.dimension());
   switch (kind) {
-    case pb::TASK_TRAIN_REGIONS:
-      return kFixedTaskBytes +
-             2 * layout.region_sample_count() / layout.region_count() * sample_row_bytes;
-    case pb::TASK_JOIN_REGIONS:
-      return kFixedTaskBytes + layout.partition_count() * sample_row_bytes;
+    case pb::TASK_TRAIN_PARTITIONS:
+      // The largest coarse cluster has up to three times the mean.
+      return EstimateTrainingMemory(layout,
+                                    3 * layout.tree_sample_count() / layout.coarse_cluster_count());
+    case pb::TASK_BUILD_TREE:
     case pb::TASK_BUILD_ROUTER:
+      return EstimateTrainingMemory(layout, layout.partition_count());
     case pb::TASK_DESIGN_SHARDS:
+      // The partition graph, as a message and as vertices, and the sizes of the groups.
+      return kFixedTaskBytes + uint64_t{layout.partition_count()} * (1800 + 2 * layout.dimension());
     case pb::TASK_MEASURE:
-      return kFixedTaskBytes + layout.vector_count() / kVectorsPerRouterRow * layout.dimension();
+      // The manifest and the upper levels of the router, each also in serialized form.
+      return kFixedTaskBytes + uint64_t{layout.partition_count()} * (900 + 2 * layout.dimension());
     default:
       return 0;
   }
@@ -95,12 +102,13 @@ pb::BuildLayout ChooseBuildLayout(const pb::BuildSpec& spec, const pb::Snapshot&
   layout.set_core_sample_count(
       std::min({vector_count, kMaxCoreSampleRows, kMaxCoreSampleValues / snapshot.dimension()}));
 
-  layout.set_region_count(1);
+  layout.set_coarse_cluster_count(1);
   const uint64_t tree_sample_count =
       std::min(vector_count, uint64_t{layout.partition_count()} * kSampleRowsPerPartition);
   if (builds_lists && tree_sample_count > layout.core_sample_count()) {
-    layout.set_region_count(static_cast<uint32_t>(std::ceil(std::sqrt(layout.partition_count()))));
-    layout.set_region_sample_count(tree_sample_count);
+    layout.set_coarse_cluster_count(
+        static_cast<uint32_t>(std::ceil(std::sqrt(layout.partition_count()))));
+    layout.set_tree_sample_count(tree_sample_count);
   }
   if (builds_lists && snapshot.has_ids()) {
     layout.set_id_bucket_count(DivideRoundingUp(vector_count, kIdBucketRows));
@@ -122,7 +130,7 @@ uint64_t GetInputTaskRowCount(uint64_t vector_count) {
   constexpr uint64_t kMinRowCount = 15'000;
   constexpr uint64_t kMaxRowCount = 4'000'000;
   return std::max(std::clamp(vector_count / kTaskCount, kMinRowCount, kMaxRowCount),
-                  DivideRoundingUp(vector_count, kMaxStageTaskCount));
+                  DivideRoundingUp(vector_count, GetMaxStageTaskCount(vector_count)));
 }
 
 size_t GetListCacheBytes(const pb::BuildSpec& spec) { return spec.worker_memory_bytes() / 8 * 3; }
@@ -132,13 +140,33 @@ uint32_t CountExtraThreads(const pb::BuildSpec& spec, const pb::BuildLayout& lay
   return EstimateGrowingTaskMemory(layout, kind) / spec.worker_memory_bytes();
 }
 
+uint32_t CountTrainingExtraThreads(const pb::BuildSpec& spec, const pb::BuildLayout& layout,
+                                   uint64_t row_count) {
+  return std::min<uint64_t>(EstimateTrainingMemory(layout, row_count) / spec.worker_memory_bytes(),
+                            spec.max_extra_thread_count());
+}
+
+absl::Status CheckManifestSize(const pb::BuildSpec& spec, const pb::BuildLayout& layout) {
+  // Two ObjectRefs, three counts, and an entry in each shard that overlaps the partition. The
+  // partition graph and the description of the stored rows are smaller.
+  const uint64_t partition_bytes = 2 * (spec.object_prefix().size() + 64) + 100;
+  const uint64_t max_partition_count = kMaxMessageBytes / std::max<uint64_t>(partition_bytes, 300);
+  if (layout.partition_count() <= max_partition_count) return absl::OkStatus();
+  return absl::ResourceExhaustedError(absl::StrCat(
+      layout.vector_count(), " vectors would have ", layout.partition_count(),
+      " partitions, but a manifest can list ", max_partition_count, "; pass --partition-vectors ",
+      DivideRoundingUp(layout.vector_count(), max_partition_count), " or more"));
+}
+
 absl::Status CheckTaskMemory(const pb::BuildSpec& spec, const pb::BuildLayout& layout) {
   const std::string input =
       absl::StrCat(layout.vector_count(), " vectors of dimension ", layout.dimension());
-  RETURN_IF_ERROR(RequireWorkerMemory(spec, EstimatePartitionTaskMemory(spec, layout), input));
+  RETURN_IF_ERROR(RequireWorkerMemory(spec, /*thread_count=*/1,
+                                      EstimatePartitionTaskMemory(spec, layout), input));
   uint32_t extra_thread_count = 0;
   for (const pb::TaskKind kind :
-       {pb::TASK_TRAIN_REGIONS, pb::TASK_JOIN_REGIONS, pb::TASK_BUILD_ROUTER}) {
+       {pb::TASK_TRAIN_PARTITIONS, pb::TASK_BUILD_TREE, pb::TASK_BUILD_ROUTER,
+        pb::TASK_DESIGN_SHARDS, pb::TASK_MEASURE}) {
     extra_thread_count = std::max(extra_thread_count, CountExtraThreads(spec, layout, kind));
   }
   if (extra_thread_count <= spec.max_extra_thread_count()) return absl::OkStatus();
@@ -153,7 +181,9 @@ absl::Status CheckTaskOutputSize(const pb::BuildSpec& spec, uint64_t vector_coun
   // A spill task sends each vector to about four partitions, and raw lists hold every copy.
   const uint64_t copies =
       spec.encoding() == pb::ENCODING_RAW ? spec.copies() : std::min(spec.copies(), 4U);
-  const uint64_t bytes = DivideRoundingUp(vector_count, kMaxStageTaskCount) * vector_bytes * copies;
+  // A task of a shuffle pass may have twice its share.
+  const uint64_t bytes = 2 * DivideRoundingUp(vector_count, GetMaxStageTaskCount(vector_count)) *
+                         vector_bytes * copies;
   if (bytes <= max_object_bytes) return absl::OkStatus();
   return absl::ResourceExhaustedError(absl::StrCat(
       "a task would write about ", bytes / kMebibyte, " MiB for ", vector_count, " vectors of ",

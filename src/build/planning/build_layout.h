@@ -30,6 +30,13 @@ size_t GetListCacheBytes(const pb::BuildSpec& spec);
 uint32_t CountExtraThreads(const pb::BuildSpec& spec, const pb::BuildLayout& layout,
                            pb::TaskKind kind);
 
+// The same for a task that clusters `row_count` rows, limited to what the largest worker has.
+uint32_t CountTrainingExtraThreads(const pb::BuildSpec& spec, const pb::BuildLayout& layout,
+                                   uint64_t row_count);
+
+// Returns RESOURCE_EXHAUSTED if a message with an entry for each partition could exceed 2 GiB.
+absl::Status CheckManifestSize(const pb::BuildSpec& spec, const pb::BuildLayout& layout);
+
 // Returns RESOURCE_EXHAUSTED if the numerous tasks need more than the memory of one thread, or the
 // few that grow with the index more than that of the largest worker.
 absl::Status CheckTaskMemory(const pb::BuildSpec& spec, const pb::BuildLayout& layout);

@@ -31,7 +31,7 @@ TEST(BuildLayoutTest, TasksOccupyTheWorkersAndStayBounded) {
   EXPECT_GE(ChooseLayout(1'000'000, 128).partition_count(), 32);
   EXPECT_GE(CountInputTasks(100'000'000), 2'000);
   EXPECT_GE(ChooseLayout(100'000'000, 128).partition_count(), 2'000);
-  EXPECT_LE(CountInputTasks(200'000'000'000), kMaxStageTaskCount);
+  EXPECT_LE(CountInputTasks(200'000'000'000), 32'768);
 }
 
 TEST(BuildLayoutTest, DefaultMemorySufficesFor100MillionVectorsUpTo1024Dimensions) {
@@ -44,25 +44,30 @@ TEST(BuildLayoutTest, DefaultMemorySufficesFor100MillionVectorsUpTo1024Dimension
   }
 }
 
-TEST(BuildLayoutTest, OnlyAFewTasksOf200BillionVectorsNeedALargeWorker) {
+TEST(BuildLayoutTest, TasksOf200BillionVectorsFitAWorkerWithEightThreads) {
   pb::BuildSpec spec = MakeDefaultSpec();
   const pb::BuildLayout layout = ChooseLayout(200'000'000'000, 128);
   EXPECT_EQ(CountExtraThreads(spec, layout, pb::TASK_PACK), 0);
-  EXPECT_EQ(CountExtraThreads(spec, layout, pb::TASK_MEASURE), 39);
-  spec.set_max_extra_thread_count(38);
+  spec.set_max_extra_thread_count(3);
   EXPECT_THAT(CheckTaskMemory(spec, layout),
-              IsError(absl::StatusCode::kResourceExhausted, "40 threads of 2048 MiB"));
-  spec.set_max_extra_thread_count(39);
+              IsError(absl::StatusCode::kResourceExhausted, "6 threads of 2048 MiB"));
+  spec.set_max_extra_thread_count(7);
   EXPECT_OK(CheckTaskMemory(spec, layout));
 }
 
-TEST(BuildLayoutTest, TaskOutputsOf200BillionVectorsFitS3ObjectsAt256DimensionsButNotAt512) {
+TEST(BuildLayoutTest, TaskOutputsOf200BillionVectorsFitS3ObjectsAt512DimensionsButNotAt768) {
   const auto check_dimension = [](uint64_t dimension) {
     return CheckTaskOutputSize(MakeDefaultSpec(), 200'000'000'000, 8 + dimension * sizeof(float),
                                uint64_t{100'000} << 20);
   };
-  EXPECT_OK(check_dimension(256));
-  EXPECT_THAT(check_dimension(512), IsError(absl::StatusCode::kResourceExhausted, "100000 MiB"));
+  EXPECT_OK(check_dimension(512));
+  EXPECT_THAT(check_dimension(768), IsError(absl::StatusCode::kResourceExhausted, "100000 MiB"));
+}
+
+TEST(BuildLayoutTest, RefusesMorePartitionsThanAManifestCanList) {
+  EXPECT_OK(CheckManifestSize(MakeDefaultSpec(), ChooseLayout(200'000'000'000, 256)));
+  EXPECT_THAT(CheckManifestSize(MakeDefaultSpec(), ChooseLayout(200'000'000'000, 512)),
+              IsError(absl::StatusCode::kResourceExhausted, "--partition-vectors"));
 }
 
 }  // namespace

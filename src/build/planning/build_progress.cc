@@ -54,7 +54,7 @@ ProgressRange GetStageRange(const BuildHistory& history, pb::StageKind kind, siz
       return {kMeasureProgress, kMeasureProgress};
     case pb::STAGE_MEASURE:
       return get_round_range({kMeasureProgress, 1}, pb::STAGE_VERIFY);
-    default:  // The stages that train regions.
+    default:  // The stages that train the tree in two levels.
       return {kAssignProgress, kAssignProgress};
   }
 }

@@ -3,12 +3,15 @@
 #include <algorithm>
 #include <string>
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/log/check.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 
 #include "build/planning/build_layout.h"
 #include "build/planning/build_progress.h"
+#include "build/task/blob_directory.h"
+#include "build/task/task_objects.h"
 
 namespace flashvec {
 
@@ -34,12 +37,14 @@ pb::TaskInput& StageBuilder::AddTask(pb::TaskKind kind) {
   task.set_kind(kind);
   *task.mutable_spec() = spec_;
   *task.mutable_layout() = history_.layout();
+  task.set_extra_thread_count(CountExtraThreads(spec_, history_.layout(), kind));
   return task;
 }
 
 void StageBuilder::AddKeyedTasks(pb::TaskKind kind, uint32_t key_count,
                                  absl::FunctionRef<void(pb::TaskInput&)> add_inputs) {
-  const auto keys_per_task = static_cast<uint32_t>(DivideRoundingUp(key_count, kMaxStageTaskCount));
+  const auto keys_per_task = static_cast<uint32_t>(
+      DivideRoundingUp(key_count, GetMaxStageTaskCount(history_.layout().vector_count())));
   for (uint32_t first_key = 0; first_key < key_count; first_key += keys_per_task) {
     pb::TaskInput& task = AddTask(kind);
     task.set_first_key(first_key);
@@ -48,12 +53,47 @@ void StageBuilder::AddKeyedTasks(pb::TaskKind kind, uint32_t key_count,
   }
 }
 
-void StageBuilder::AddProducers(pb::TaskInput& task) const {
-  absl::flat_hash_set<const pb::TaskResult*> producers;
-  for (const pb::Blob& blob : task.blobs()) {
-    const pb::TaskResult& producer = history_.reader().GetProducer(blob);
-    if (producers.insert(&producer).second) *task.add_producers() = producer;
+absl::Status StageBuilder::AddDirectory(const BlobSet& blobs, pb::BlobKind kind) {
+  const EncodedBlobDirectory encoded = EncodeBlobDirectory(blobs.Find(kind), history_.reader());
+  ASSIGN_OR_RETURN(const pb::ObjectRef object,
+                   history_.WritePlanObject("directory", encoded.bytes));
+  pb::BlobDirectoryRef& ref = directories_.emplace_back();
+  ref.set_kind(kind);
+  *ref.mutable_directory() = encoded.ref;
+  ref.mutable_directory()->set_key(object.key());
+  return absl::OkStatus();
+}
+
+StageBuilder::ObjectId StageBuilder::GetObjectId(const pb::Blob& blob) const {
+  return {&history_.reader().GetProducer(blob), GetObjectName(blob)};
+}
+
+void StageBuilder::RetainBlob(const pb::Blob& blob) {
+  if (IsTransient(blob)) retained_objects_.insert(GetObjectId(blob));
+}
+
+std::vector<TransientInput> StageBuilder::ListTransientInputs() const {
+  std::vector<TransientInput> inputs;
+  absl::flat_hash_map<ObjectId, size_t> input_indices;
+  for (uint32_t task = 0; task < tasks_.size(); ++task) {
+    for (const pb::Blob& blob : tasks_[task].blobs()) {
+      if (!IsTransient(blob)) continue;
+      const ObjectId object = GetObjectId(blob);
+      const auto [position, is_new] = input_indices.try_emplace(object, inputs.size());
+      if (is_new) {
+        const auto& [producer, name] = object;
+        const auto size = producer->transient_object_sizes().find(name);
+        inputs.push_back(
+            {.producer = producer->id(),
+             .key = GetObjectKey(*producer, name),
+             .size = size == producer->transient_object_sizes().end() ? 0 : size->second,
+             .is_last_use = !retained_objects_.contains(object)});
+      }
+      std::vector<uint32_t>& readers = inputs[position->second].reader_tasks;
+      if (readers.empty() || readers.back() != task) readers.push_back(task);
+    }
   }
+  return inputs;
 }
 
 StagePlan StageBuilder::Finish() {
@@ -63,16 +103,18 @@ StagePlan StageBuilder::Finish() {
   const ProgressRange progress = EstimateProgress(history_, kind_);
   plan.progress_begin = progress.begin;
   plan.progress_end = progress.end;
+  plan.transient_inputs = ListTransientInputs();
   plan.tasks.resize(tasks_.size());
   for (size_t index = 0; index < plan.tasks.size(); ++index, tasks_.pop_front()) {
     pb::TaskInput& input = tasks_.front();
     input.set_stage_task_count(plan.tasks.size());
-    AddProducers(input);
+    *input.mutable_producers() = history_.reader().ListProducers(input.blobs());
+    input.mutable_directories()->Assign(directories_.begin(), directories_.end());
     pb::Task& task = plan.tasks[index];
     task.mutable_id()->set_stage(history_.stage_count());
     task.mutable_id()->set_index(index);
-    task.set_extra_thread_count(CountExtraThreads(spec_, history_.layout(), input.kind()));
-    task.set_input(input.SerializeAsString());
+    task.set_extra_thread_count(input.extra_thread_count());
+    CHECK(input.SerializeToString(task.mutable_input()));
   }
   return plan;
 }

@@ -2,7 +2,11 @@
 
 #include <cstdint>
 #include <deque>
+#include <string_view>
+#include <utility>
+#include <vector>
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include "build/planning/build_history.h"
@@ -27,20 +31,32 @@ class StageBuilder {
   // The reference stays valid until Finish.
   pb::TaskInput& AddTask(pb::TaskKind kind);
 
-  // Adds at most kMaxStageTaskCount tasks that divide the keys below `key_count` evenly, and passes
-  // each to `add_inputs`.
+  // Adds at most GetMaxStageTaskCount tasks that divide the keys below `key_count` evenly, and
+  // passes each to `add_inputs`.
   void AddKeyedTasks(pb::TaskKind kind, uint32_t key_count,
                      absl::FunctionRef<void(pb::TaskInput&)> add_inputs);
+
+  // Lets every task use TaskContext::FindBlob for `kind`, of which `blobs` has one for each key.
+  absl::Status AddDirectory(const BlobSet& blobs, pb::BlobKind kind);
+
+  // Declares that a later stage reads `blob`, so that its object is not deleted after this one.
+  void RetainBlob(const pb::Blob& blob);
 
   StagePlan Finish();
 
  private:
-  void AddProducers(pb::TaskInput& task) const;
+  // A producer and the name of one of its objects.
+  using ObjectId = std::pair<const pb::TaskResult*, std::string_view>;
+
+  ObjectId GetObjectId(const pb::Blob& blob) const;
+  std::vector<TransientInput> ListTransientInputs() const;
 
   const BuildHistory& history_;
   const pb::StageKind kind_;
   pb::BuildSpec spec_;
   std::deque<pb::TaskInput> tasks_;
+  std::vector<pb::BlobDirectoryRef> directories_;
+  absl::flat_hash_set<ObjectId> retained_objects_;
 };
 
 }  // namespace flashvec

@@ -40,18 +40,6 @@ absl::StatusOr<pb::CalibrationState> ReadState(const TaskContext& context) {
                    context.spec(), context.layout());
 }
 
-// Lets a measure task name the producer of a damaged list, group block or router.
-absl::StatusOr<std::vector<pb::Blob>> FindVersionObjects(BuildHistory& history) {
-  if (history.spec().has_base_manifest()) return std::vector<pb::Blob>();
-  ASSIGN_OR_RETURN(const StageOutput* pack, history.GetOutput(pb::STAGE_PACK));
-  ASSIGN_OR_RETURN(const StageOutput* verify, history.GetOutput(pb::STAGE_VERIFY));
-  std::vector<pb::Blob> blobs = {verify->blobs.Get(pb::BLOB_ROUTER)};
-  for (const pb::TaskSummary& summary : pack->summaries) {
-    blobs.push_back(pack->blobs.Get(pb::BLOB_LISTS, summary.partitions(0).partition()));
-  }
-  return blobs;
-}
-
 absl::StatusOr<pb::CalibrationSamples> MeasureQueries(const TaskContext& context,
                                                       const pb::CalibrationState& state,
                                                       const CalibrationQueries& queries) {
@@ -83,8 +71,7 @@ absl::StatusOr<StagePlan> FinishBuild(BuildHistory& history, const pb::Calibrati
   *manifest.mutable_probe_model() = state.model();
   *manifest.mutable_recall_report() = state.report();
   StagePlan plan{.name = "done", .progress_begin = 1, .progress_end = 1};
-  ASSIGN_OR_RETURN(plan.manifest,
-                   history.WritePlanObject("manifest", manifest.SerializeAsString()));
+  ASSIGN_OR_RETURN(plan.manifest, history.WritePlanMessage("manifest", manifest));
   return plan;
 }
 
@@ -93,9 +80,7 @@ absl::StatusOr<StagePlan> FinishBuild(BuildHistory& history, const pb::Calibrati
 absl::StatusOr<StagePlan> PlanMeasureStage(BuildHistory& history) {
   const pb::BuildLayout& layout = history.layout();
   ASSIGN_OR_RETURN(const pb::VersionManifest draft, AssembleDraftManifest(history));
-  ASSIGN_OR_RETURN(const pb::ObjectRef manifest,
-                   history.WritePlanObject("draft-manifest", draft.SerializeAsString()));
-  ASSIGN_OR_RETURN(const std::vector<pb::Blob> version_objects, FindVersionObjects(history));
+  ASSIGN_OR_RETURN(const pb::ObjectRef manifest, history.WritePlanMessage("draft-manifest", draft));
   ASSIGN_OR_RETURN(const StageOutput* train, history.GetOutput(pb::STAGE_TRAIN));
   ASSIGN_OR_RETURN(const StageOutput* assign, history.GetOutput(pb::STAGE_ASSIGN));
   ASSIGN_OR_RETURN(const BlobSpan state_blob, FindStateBlob(history));
@@ -111,7 +96,6 @@ absl::StatusOr<StagePlan> PlanMeasureStage(BuildHistory& history) {
     task.set_key_count(std::min(layout.queries_per_task(), end_query - query));
     *task.mutable_manifest() = manifest;
     AddBlobs(state_blob, task);
-    AddBlobs(version_objects, task);
     AddBlob(train->blobs.Get(pb::BLOB_QUERY_BLOCK, query - query % kQueryBlockSize), task);
     AddBlobs(assign->blobs.Find(pb::BLOB_NEIGHBORS, GetNeighborKey(layout, query)), task);
   }
@@ -138,9 +122,8 @@ absl::Status RunMeasureTask(TaskContext& context) {
   queries.denied_count = denylist.size();
   queries.is_denied = [&denylist](uint64_t id) { return denylist.Contains(id); };
 
-  const absl::StatusOr<pb::CalibrationSamples> samples = MeasureQueries(context, state, queries);
-  RETURN_IF_ERROR(context.reader().AttributeByObjectKey(samples.status()));
-  return context.WriteBlob(pb::BLOB_RECALL_SAMPLES, first_query, samples->SerializeAsString());
+  ASSIGN_OR_RETURN(const pb::CalibrationSamples samples, MeasureQueries(context, state, queries));
+  return context.WriteMessage(pb::BLOB_RECALL_SAMPLES, first_query, samples);
 }
 
 absl::StatusOr<StagePlan> PlanCalibrateStage(BuildHistory& history) {
@@ -166,7 +149,7 @@ absl::Status RunCalibrateTask(TaskContext& context) {
     return absl::OkStatus();
   }
   RETURN_IF_ERROR(next.status());
-  return context.WriteBlob(pb::BLOB_CALIBRATION_STATE, 0, next->SerializeAsString());
+  return context.WriteMessage(pb::BLOB_CALIBRATION_STATE, 0, *next);
 }
 
 absl::StatusOr<StagePlan> PlanAfterCalibrateStage(BuildHistory& history) {

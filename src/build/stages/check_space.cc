@@ -131,7 +131,7 @@ absl::Status RunCheckSpaceTask(TaskContext& context) {
                                      "the nodes' live sample is from another embedding space"));
   }
   RETURN_IF_ERROR(CheckQueryFile(context, sample, *other));
-  return context.WriteBlob(pb::BLOB_ROW_SAMPLE, 0, sample.SerializeAsString());
+  return context.WriteMessage(pb::BLOB_ROW_SAMPLE, 0, sample);
 }
 
 }  // namespace flashvec

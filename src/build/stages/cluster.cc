@@ -24,9 +24,9 @@ absl::StatusOr<ClusteringOptions> ReadClusteringOptions(const TaskContext& conte
 
 // Later stages then read a partition with a few requests instead of one per shuffle segment. The
 // version keeps these segments as its stored rows.
-absl::Status RewriteVectors(const VectorRecords& records, uint32_t partition,
-                            TaskContext& context) {
-  ShuffleWriter writer(context, pb::BLOB_VECTORS);
+absl::Status WriteStoredRows(const VectorRecords& records, uint32_t partition,
+                             TaskContext& context) {
+  ShuffleWriter writer(context, pb::BLOB_STORED_ROWS);
   for (const std::string_view payload : records.payloads) {
     RETURN_IF_ERROR(writer.Add(partition, payload));
   }
@@ -38,8 +38,7 @@ absl::Status RewriteVectors(const VectorRecords& records, uint32_t partition,
 template <typename Message>
 class NeighborhoodCache {
  public:
-  NeighborhoodCache(const TaskContext& context, pb::BlobKind kind)
-      : context_(context), kind_(kind) {}
+  NeighborhoodCache(TaskContext& context, pb::BlobKind kind) : context_(context), kind_(kind) {}
 
   // Returns the messages of `partition` and then of its neighbors, valid until the next call.
   absl::StatusOr<std::vector<const Message*>> Load(uint32_t partition) {
@@ -60,7 +59,8 @@ class NeighborhoodCache {
   absl::Status LoadMissing(const std::set<uint32_t>& partitions) {
     std::vector<pb::Blob> blobs;
     for (const uint32_t partition : partitions) {
-      if (!messages_.contains(partition)) blobs.push_back(context_.blobs().Get(kind_, partition));
+      if (messages_.contains(partition)) continue;
+      ASSIGN_OR_RETURN(blobs.emplace_back(), context_.FindBlob(kind_, partition));
     }
     return context_.ReadBlobs(blobs, [&](const pb::Blob& blob, const std::string& bytes) {
       CHECK(messages_[blob.key()].ParseFromString(bytes));
@@ -68,7 +68,7 @@ class NeighborhoodCache {
     });
   }
 
-  const TaskContext& context_;
+  TaskContext& context_;
   pb::BlobKind kind_;
   std::map<uint32_t, Message> messages_;
 };
@@ -88,20 +88,15 @@ absl::Status ForEachNeighborhood(
     }
     if (IsPriceRound(round)) return visit(partition, neighborhood, VectorRecords());
     ASSIGN_OR_RETURN(neighborhood.models, models.Load(partition));
-    ASSIGN_OR_RETURN(const VectorRecords records, context.ReadVectors(pb::BLOB_VECTORS, partition));
+    ASSIGN_OR_RETURN(const VectorRecords records,
+                     context.ReadVectors(pb::BLOB_STORED_ROWS, partition));
     return visit(partition, neighborhood, records);
   });
 }
 
-void AddNeighborhoodBlobs(std::span<const pb::PartitionSummary> partitions, const BlobSet& blobs,
-                          pb::BlobKind kind, pb::TaskInput& task) {
-  std::set<uint32_t> needed;
-  for (const pb::PartitionSummary& partition :
-       partitions.subspan(task.first_key(), task.key_count())) {
-    needed.insert(partition.partition());
-    for (const pb::PartitionEdge& edge : partition.neighbors()) needed.insert(edge.partition());
-  }
-  for (const uint32_t partition : needed) AddBlob(blobs.Get(kind, partition), task);
+// A cluster stage after a raise of the precision reads the rows that the first one has stored.
+pb::BlobKind GetClusterInputKind(uint32_t precision_step) {
+  return precision_step == 0 ? pb::BLOB_VECTORS : pb::BLOB_STORED_ROWS;
 }
 
 }  // namespace
@@ -109,13 +104,16 @@ void AddNeighborhoodBlobs(std::span<const pb::PartitionSummary> partitions, cons
 absl::StatusOr<StagePlan> PlanClusterStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
   ASSIGN_OR_RETURN(const PartitionTreeBlob tree, GetTreeBlob(history));
-  ASSIGN_OR_RETURN(const StageOutput* vectors,
-                   history.GetOutput({pb::STAGE_ASSIGN, pb::STAGE_CLUSTER}));
+  const uint32_t precision_step = history.CountStages(pb::STAGE_CLUSTER);
+  ASSIGN_OR_RETURN(
+      const StageOutput* vectors,
+      history.GetFirstOutput(precision_step == 0 ? pb::STAGE_ASSIGN : pb::STAGE_CLUSTER));
   StageBuilder stage(history, pb::STAGE_CLUSTER);
   stage.AddKeyedTasks(pb::TASK_CLUSTER, tree.partition_count, [&](pb::TaskInput& task) {
     AddBlob(codec, task);
     AddBlob(tree.blob, task);
-    AddKeyedBlobs(vectors->blobs, pb::BLOB_VECTORS, task);
+    task.set_round(precision_step);
+    AddKeyedBlobs(vectors->blobs, GetClusterInputKind(precision_step), task);
   });
   return stage.Finish();
 }
@@ -123,14 +121,14 @@ absl::StatusOr<StagePlan> PlanClusterStage(BuildHistory& history) {
 absl::Status RunClusterTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const ClusteringOptions options, ReadClusteringOptions(context));
   ASSIGN_OR_RETURN(const PartitionTree tree, ReadPartitionTree(context));
+  const pb::BlobKind input_kind = GetClusterInputKind(context.input().round());
   return context.ForEachKey([&](uint32_t partition) -> absl::Status {
-    ASSIGN_OR_RETURN(const VectorRecords records, context.ReadVectors(pb::BLOB_VECTORS, partition));
+    ASSIGN_OR_RETURN(const VectorRecords records, context.ReadVectors(input_kind, partition));
     const pb::PartitionModel model = ClusterPartition(options, tree, partition, records.vectors);
-    pb::PartitionSummary& summary = *context.summary().add_partitions();
-    summary.set_partition(partition);
-    *summary.mutable_neighbors() = model.neighbors();
-    RETURN_IF_ERROR(RewriteVectors(records, partition, context));
-    return context.WriteBlob(pb::BLOB_MODEL, partition, model.SerializeAsString());
+    if (input_kind == pb::BLOB_VECTORS) {
+      RETURN_IF_ERROR(WriteStoredRows(records, partition, context));
+    }
+    return context.WriteMessage(pb::BLOB_MODEL, partition, model);
   });
 }
 
@@ -140,22 +138,21 @@ absl::StatusOr<StagePlan> PlanRefineOrSpillStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const StageOutput* cluster, history.GetOutput(pb::STAGE_CLUSTER));
   ASSIGN_OR_RETURN(const StageOutput* previous,
                    history.GetOutput({pb::STAGE_CLUSTER, pb::STAGE_REFINE}));
-  ASSIGN_OR_RETURN(const auto partitions, GetPartitionSummaries(history, pb::STAGE_CLUSTER));
+  ASSIGN_OR_RETURN(const BlobSet* stored_rows, GetStoredRowBlobs(history));
   const size_t round = history.CountStages(pb::STAGE_REFINE, pb::STAGE_CLUSTER);
   const bool refines = round < GetRefinementRoundCount(GetClusteringOptions(history.spec(), codec));
 
   StageBuilder stage(history, refines ? pb::STAGE_REFINE : pb::STAGE_SPILL);
-  stage.AddKeyedTasks(
-      refines ? pb::TASK_REFINE : pb::TASK_SPILL, partitions.size(), [&](pb::TaskInput& task) {
-        task.set_round(round);
-        AddBlob(codec_blob, task);
-        if (round > 0) {
-          AddNeighborhoodBlobs(partitions, previous->blobs, pb::BLOB_SPILL_STATE, task);
-        }
-        if (IsPriceRound(round)) return;
-        AddKeyedBlobs(cluster->blobs, pb::BLOB_VECTORS, task);
-        AddNeighborhoodBlobs(partitions, cluster->blobs, pb::BLOB_MODEL, task);
-      });
+  if (round > 0) RETURN_IF_ERROR(stage.AddDirectory(previous->blobs, pb::BLOB_SPILL_STATE));
+  if (!IsPriceRound(round)) RETURN_IF_ERROR(stage.AddDirectory(cluster->blobs, pb::BLOB_MODEL));
+  const size_t partition_count = cluster->blobs.Find(pb::BLOB_MODEL).size();
+  stage.AddKeyedTasks(refines ? pb::TASK_REFINE : pb::TASK_SPILL, partition_count,
+                      [&](pb::TaskInput& task) {
+                        task.set_round(round);
+                        AddBlob(codec_blob, task);
+                        if (!IsPriceRound(round))
+                          AddKeyedBlobs(*stored_rows, pb::BLOB_STORED_ROWS, task);
+                      });
   return stage.Finish();
 }
 
@@ -166,7 +163,7 @@ absl::Status RunRefineTask(TaskContext& context) {
                    const VectorRecords& records) {
         const pb::SpillState state =
             RefineSpillState(options, context.input().round(), neighborhood, records.vectors);
-        return context.WriteBlob(pb::BLOB_SPILL_STATE, partition, state.SerializeAsString());
+        return context.WriteMessage(pb::BLOB_SPILL_STATE, partition, state);
       });
 }
 
@@ -174,10 +171,11 @@ absl::Status RunSpillTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const ClusteringOptions options, ReadClusteringOptions(context));
   ShuffleWriter writer(context, pb::BLOB_PROPOSALS);
   RETURN_IF_ERROR(ForEachNeighborhood(
-      context, [&](uint32_t /*partition*/, const PartitionNeighborhood& neighborhood,
+      context, [&](uint32_t partition, const PartitionNeighborhood& neighborhood,
                    const VectorRecords& records) {
-        return WriteProposals(records, ProposeListEntries(options, neighborhood, records.vectors),
-                              writer);
+        return WriteProposals(partition, records,
+                              ProposeListEntries(options, neighborhood, records.vectors), writer,
+                              context);
       }));
   return writer.Flush();
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include <absl/strings/str_cat.h>
 
@@ -9,7 +10,6 @@
 #include "build/task/stored_rows.h"
 #include "build/verification/list_audit.h"
 #include "build/verification/multiset_digest.h"
-#include "index/clustering/shard_cut.h"
 #include "index/routing/shard_map.h"
 #include "storage/objects/version_files.h"
 #include "util/status_macros.h"
@@ -23,9 +23,12 @@ constexpr uint32_t kResultsPerHomeGroup = 64;
 
 absl::Status AddPartitions(BuildHistory& history, pb::VersionManifest& manifest) {
   ASSIGN_OR_RETURN(const StageOutput* pack, history.GetOutput(pb::STAGE_PACK));
-  ASSIGN_OR_RETURN(const auto summaries, GetPartitionSummaries(history, pb::STAGE_PACK));
   manifest.set_list_set_id(pack->summaries[0].list_set_id());
-  for (const pb::PartitionSummary& summary : summaries) {
+  const auto get_partitions = [](const pb::TaskSummary& task) -> auto& {
+    return task.partitions();
+  };
+  for (const pb::PartitionSummary& summary :
+       pack->summaries | std::views::transform(get_partitions) | std::views::join) {
     pb::PartitionManifest& partition = *manifest.add_partitions();
     partition.set_list_count(summary.list_count());
     partition.set_primary_count(summary.primary_count());
@@ -64,12 +67,11 @@ void SetShardOptions(const pb::BuildSpec& spec, pb::BuildOptions& options) {
 absl::Status AddStoredRows(BuildHistory& history, const pb::Blob& input_blob,
                            pb::StoredRows& rows) {
   ASSIGN_OR_RETURN(const auto input, history.reader().ReadMessage<pb::Snapshot>(input_blob));
-  ASSIGN_OR_RETURN(const StageOutput* cluster, history.GetOutput(pb::STAGE_CLUSTER));
+  ASSIGN_OR_RETURN(const BlobSet* blobs, GetStoredRowBlobs(history));
   const pb::Snapshot snapshot =
-      DescribeStoredRows(input, cluster->blobs.Find(pb::BLOB_VECTORS), history.reader());
+      DescribeStoredRows(input, blobs->Find(pb::BLOB_STORED_ROWS), history.reader());
   for (const pb::SnapshotFile& file : snapshot.files()) rows.add_object_keys(file.file().uri());
-  ASSIGN_OR_RETURN(*rows.mutable_snapshot(),
-                   history.WritePlanObject("stored-rows", snapshot.SerializeAsString()));
+  ASSIGN_OR_RETURN(*rows.mutable_snapshot(), history.WritePlanMessage("stored-rows", snapshot));
   return absl::OkStatus();
 }
 
@@ -102,6 +104,10 @@ absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history)
 
   ASSIGN_OR_RETURN(const StageOutput* verify, history.GetOutput(pb::STAGE_VERIFY));
   *manifest.mutable_router() = reader.GetObjectRef(verify->blobs.Get(pb::BLOB_ROUTER));
+  *manifest.mutable_router_directory() =
+      reader.GetObjectRef(verify->blobs.Get(pb::BLOB_ROUTER_DIRECTORY));
+  *manifest.mutable_partition_graph() =
+      reader.GetObjectRef(verify->blobs.Get(pb::BLOB_PARTITION_GRAPH));
   for (const pb::TaskSummary& summary : verify->summaries) {
     MergeDigest(summary.id_digest(), *manifest.mutable_id_digest());
     MergeDigest(summary.row_digest(), *manifest.mutable_stored_rows()->mutable_row_digest());
@@ -147,16 +153,8 @@ absl::Status AddPartitionGraph(BuildHistory& history, pb::VersionManifest& manif
   for (const pb::PartitionManifest& partition : manifest.partitions()) {
     graph.add_partitions()->set_list_count(partition.list_count());
   }
-  if (!history.spec().has_base_manifest()) {
-    ASSIGN_OR_RETURN(const auto summaries, GetPartitionSummaries(history, pb::STAGE_CLUSTER));
-    for (int partition = 0; partition < graph.partitions_size(); ++partition) {
-      const auto& edges = summaries[partition].neighbors();
-      graph.mutable_partitions(partition)->mutable_neighbors()->Add(
-          edges.begin(), edges.begin() + std::min(edges.size(), kShardCutEdgeCount));
-    }
-  }
   ASSIGN_OR_RETURN(*manifest.mutable_partition_graph(),
-                   history.WritePlanObject("partition-graph", graph.SerializeAsString()));
+                   history.WritePlanMessage("partition-graph", graph));
   return absl::OkStatus();
 }
 

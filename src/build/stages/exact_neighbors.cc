@@ -101,8 +101,7 @@ absl::Status RunBoundQueriesTask(TaskContext& context) {
                  GetBoundRank(spec.depth + kMaxTieCount, sample.ids.size(), vector_count) - rank,
                  block);
   }
-  return context.WriteBlob(pb::BLOB_QUERY_BLOCK, context.input().first_key(),
-                           block.SerializeAsString());
+  return context.WriteMessage(pb::BLOB_QUERY_BLOCK, context.input().first_key(), block);
 }
 
 absl::StatusOr<NeighborCandidateWriter> NeighborCandidateWriter::Create(TaskContext& context) {

@@ -6,7 +6,7 @@
 #include "build/stages/proposal_records.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
-#include "build/task/shuffle.h"
+#include "index/clustering/shard_cut.h"
 #include "index/encoding/list_format.h"
 #include "storage/objects/version_files.h"
 #include "util/hash.h"
@@ -51,12 +51,11 @@ std::string EncodeLists(const Codec& codec, uint64_t list_set_id, const VectorRe
 }
 
 absl::Status PackPartition(const Codec& codec, uint32_t partition, TaskContext& context,
-                           ShuffleWriter& router_sections) {
+                           std::string& router_sections, pb::PartitionGraph& graph) {
   ASSIGN_OR_RETURN(const auto model,
                    context.ReadMessage<pb::PartitionModel>(pb::BLOB_MODEL, partition));
-  ASSIGN_OR_RETURN(const VectorRecords records, context.ReadVectors(pb::BLOB_PROPOSALS, partition));
-  const std::vector<EntryProposal> proposals =
-      ParseProposals(records, context.GetVectorFormat(), partition);
+  ASSIGN_OR_RETURN(const ReceivedProposals received, ReadProposals(context, partition));
+  const auto& [records, proposals] = received;
   PartitionLayout layout = FillLists(GetClusteringOptions(context.spec(), codec.ToProto()), model,
                                      proposals, records.vectors);
   RETURN_IF_ERROR(context.CheckCancelled());
@@ -69,12 +68,15 @@ absl::Status PackPartition(const Codec& codec, uint32_t partition, TaskContext& 
 
   pb::GroupBlocks group_blocks;
   for (std::string& block : layout.group_blocks) group_blocks.add_blocks(std::move(block));
-  RETURN_IF_ERROR(
-      context.WriteBlob(pb::BLOB_GROUP_BLOCKS, partition, group_blocks.SerializeAsString()));
+  RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_GROUP_BLOCKS, partition, group_blocks));
 
-  std::string payload;
-  AppendVarint(partition, payload);
-  return router_sections.Add(0, payload + layout.router_section);
+  AppendRecord({partition, layout.router_section}, router_sections);
+  pb::PartitionSummary& vertex = *graph.add_partitions();
+  vertex.set_list_count(summary.list_count());
+  const auto& edges = model.neighbors();
+  vertex.mutable_neighbors()->Add(edges.begin(),
+                                  edges.begin() + std::min(edges.size(), kShardCutEdgeCount));
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -84,6 +86,7 @@ absl::StatusOr<StagePlan> PlanPackStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const pb::TaskSummary scan, SumScanSummaries(history));
   ASSIGN_OR_RETURN(const StageOutput* models, history.GetOutput(pb::STAGE_CLUSTER));
   ASSIGN_OR_RETURN(const StageOutput* spill, history.GetOutput(pb::STAGE_SPILL));
+  ASSIGN_OR_RETURN(const BlobSet* stored_rows, GetStoredRowBlobs(history));
   const BlobSpan model_blobs = models->blobs.Find(pb::BLOB_MODEL);
   const uint64_t list_set_id =
       ComputeListSetId(history.spec(), scan.row_digest(), codec, model_blobs);
@@ -92,6 +95,8 @@ absl::StatusOr<StagePlan> PlanPackStage(BuildHistory& history) {
     task.set_list_set_id(list_set_id);
     AddBlob(codec, task);
     AddKeyedBlobs(models->blobs, pb::BLOB_MODEL, task);
+    AddKeyedBlobs(*stored_rows, pb::BLOB_STORED_ROWS, task);
+    AddKeyedBlobs(spill->blobs, pb::BLOB_OWN_PROPOSALS, task);
     AddKeyedBlobs(spill->blobs, pb::BLOB_PROPOSALS, task);
   });
   return stage.Finish();
@@ -100,11 +105,14 @@ absl::StatusOr<StagePlan> PlanPackStage(BuildHistory& history) {
 absl::Status RunPackTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const Codec codec, ReadCodec(context));
   context.summary().set_list_set_id(context.input().list_set_id());
-  ShuffleWriter router_sections(context, pb::BLOB_ROUTER_SECTIONS);
+  std::string router_sections;
+  pb::PartitionGraph graph;
   RETURN_IF_ERROR(context.ForEachKey([&](uint32_t partition) {
-    return PackPartition(codec, partition, context, router_sections);
+    return PackPartition(codec, partition, context, router_sections, graph);
   }));
-  return router_sections.Flush();
+  const uint32_t first_partition = context.input().first_key();
+  RETURN_IF_ERROR(context.WriteBlob(pb::BLOB_ROUTER_SECTIONS, first_partition, router_sections));
+  return context.WriteMessage(pb::BLOB_PARTITION_GRAPH, first_partition, graph);
 }
 
 }  // namespace flashvec

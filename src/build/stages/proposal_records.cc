@@ -4,12 +4,30 @@
 #include <string>
 #include <utility>
 
+#include <absl/strings/str_cat.h>
+
 #include "util/status_macros.h"
 
 namespace flashvec {
+namespace {
 
-absl::Status WriteProposals(const VectorRecords& records, std::vector<EntryProposal> proposals,
-                            ShuffleWriter& writer) {
+void ParseProposals(std::string_view bytes, uint32_t partition, uint32_t row,
+                    std::vector<EntryProposal>& proposals) {
+  while (!bytes.empty()) {
+    const uint64_t list_and_flag = ConsumeVarint(bytes);
+    proposals.push_back({.row = row,
+                         .list = {partition, static_cast<uint32_t>(list_and_flag / 2)},
+                         .utility = ConsumeValue<float>(bytes),
+                         .is_primary = list_and_flag % 2 == 1});
+  }
+}
+
+}  // namespace
+
+absl::Status WriteProposals(uint32_t partition, const VectorRecords& records,
+                            std::vector<EntryProposal> proposals, ShuffleWriter& writer,
+                            TaskContext& context) {
+  ShuffleWriter own_writer(context, pb::BLOB_OWN_PROPOSALS);
   std::string payload;
   for (auto next = proposals.begin(); next != proposals.end();) {
     const uint32_t row = next->row;
@@ -17,32 +35,39 @@ absl::Status WriteProposals(const VectorRecords& records, std::vector<EntryPropo
         next, proposals.end(), [row](const EntryProposal& other) { return other.row != row; });
     std::ranges::sort(next, row_end, {}, &EntryProposal::list);
     while (next != row_end) {
-      const uint32_t partition = next->list.partition;
-      payload = records.payloads[row];
-      for (; next != row_end && next->list.partition == partition; ++next) {
+      const uint32_t destination = next->list.partition;
+      payload = destination == partition ? "" : records.payloads[row];
+      for (; next != row_end && next->list.partition == destination; ++next) {
         AppendVarint(2 * uint64_t{next->list.index} + (next->is_primary ? 1 : 0), payload);
         AppendValue(next->utility, payload);
       }
-      RETURN_IF_ERROR(writer.Add(partition, payload));
+      RETURN_IF_ERROR((destination == partition ? own_writer : writer).Add(destination, payload));
     }
   }
-  return absl::OkStatus();
+  return own_writer.Flush();
 }
 
-std::vector<EntryProposal> ParseProposals(const VectorRecords& records, const VectorFormat& format,
-                                          uint32_t partition) {
-  std::vector<EntryProposal> proposals;
-  for (uint32_t row = 0; row < records.payloads.size(); ++row) {
-    for (std::string_view rest = records.payloads[row].substr(format.payload_bytes());
-         !rest.empty();) {
-      const uint64_t list_and_flag = ConsumeVarint(rest);
-      proposals.push_back({.row = row,
-                           .list = {partition, static_cast<uint32_t>(list_and_flag / 2)},
-                           .utility = ConsumeValue<float>(rest),
-                           .is_primary = list_and_flag % 2 == 1});
-    }
+absl::StatusOr<ReceivedProposals> ReadProposals(const TaskContext& context, uint32_t partition) {
+  ReceivedProposals received;
+  ASSIGN_OR_RETURN(received.records,
+                   context.ReadVectors({pb::BLOB_PROPOSALS, pb::BLOB_STORED_ROWS}, partition));
+  std::string own_records;
+  RETURN_IF_ERROR(context.ReadBlobs(context.blobs().Find(pb::BLOB_OWN_PROPOSALS, partition),
+                                    [&](const pb::Blob&, const std::string& segment) {
+                                      own_records += segment;
+                                      return absl::OkStatus();
+                                    }));
+  std::string_view own_rest = own_records;
+  const size_t vector_bytes = context.GetVectorFormat().payload_bytes();
+  for (uint32_t row = 0; row < received.records.payloads.size(); ++row) {
+    std::string_view bytes = received.records.payloads[row].substr(vector_bytes);
+    // A stored row without proposals gets no primary entry, which the verify stage finds.
+    if (bytes.empty() && !own_rest.empty()) bytes = ConsumeRecord(own_rest).payload;
+    ParseProposals(bytes, partition, row, received.proposals);
   }
-  return proposals;
+  if (own_rest.empty()) return received;
+  return absl::FailedPreconditionError(absl::StrCat(
+      "the shuffle delivered proposals of stored rows twice to partition ", partition));
 }
 
 }  // namespace flashvec

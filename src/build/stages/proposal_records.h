@@ -1,5 +1,7 @@
 // The payload of BLOB_PROPOSALS: a vector record followed by its proposals to the lists of one
-// partition, each a varint of 2 * list index + is_primary and a float32 utility.
+// partition, each a varint of 2 * list index + is_primary and a float32 utility. Proposals to the
+// vector's own partition need no vector: BLOB_OWN_PROPOSALS has a record of them for each stored
+// row.
 #pragma once
 
 #include <cstdint>
@@ -13,13 +15,19 @@
 
 namespace flashvec {
 
-// Sends each vector once to each partition that it is proposed to. The rows of `proposals` index
-// `records` and ascend.
-absl::Status WriteProposals(const VectorRecords& records, std::vector<EntryProposal> proposals,
-                            ShuffleWriter& writer);
+// Sends each vector once through `writer` to each other partition that it is proposed to. `records`
+// are the stored rows of `partition`, which the rows of `proposals` index in ascending order.
+absl::Status WriteProposals(uint32_t partition, const VectorRecords& records,
+                            std::vector<EntryProposal> proposals, ShuffleWriter& writer,
+                            TaskContext& context);
 
-// Returns the proposals in `records`, which were sent to `partition`, by ascending row.
-std::vector<EntryProposal> ParseProposals(const VectorRecords& records, const VectorFormat& format,
-                                          uint32_t partition);
+struct ReceivedProposals {
+  // The partition's stored rows and the vectors that were sent to it.
+  VectorRecords records;
+  // By ascending row of `records`.
+  std::vector<EntryProposal> proposals;
+};
+
+absl::StatusOr<ReceivedProposals> ReadProposals(const TaskContext& context, uint32_t partition);
 
 }  // namespace flashvec

@@ -67,7 +67,7 @@ class RowScanner {
         ids_(context, pb::BLOB_IDS),
         row_sample_(context, pb::BLOB_SAMPLED_ROWS),
         core_sample_(context, pb::BLOB_CORE_SAMPLE),
-        region_sample_(context, pb::BLOB_REGION_SAMPLE) {}
+        tree_sample_(context, pb::BLOB_TREE_SAMPLE) {}
 
   absl::Status AddBatch(const InputBatch& batch) {
     pb::TaskSummary& summary = context_.summary();
@@ -86,7 +86,7 @@ class RowScanner {
     RETURN_IF_ERROR(ids_.Flush());
     RETURN_IF_ERROR(row_sample_.Flush());
     RETURN_IF_ERROR(core_sample_.Flush());
-    return region_sample_.Flush();
+    return tree_sample_.Flush();
   }
 
  private:
@@ -100,16 +100,18 @@ class RowScanner {
 
   absl::Status AddToSamples(uint64_t id, std::span<const float> vector) {
     const bool is_core = IsSampled(id, layout_.core_sample_count(), layout_.vector_count());
-    const bool is_regional = IsSampled(id, layout_.region_sample_count(), layout_.vector_count());
+    const bool is_in_tree_sample =
+        IsSampled(id, layout_.tree_sample_count(), layout_.vector_count());
     const bool is_in_row_sample = IsInRowSample(id, layout_.vector_count());
-    if (!is_core && !is_regional && !is_in_row_sample) return absl::OkStatus();
+    if (!is_core && !is_in_tree_sample && !is_in_row_sample) return absl::OkStatus();
     payload_.clear();
     format_.Append(id, vector, payload_);
     if (is_in_row_sample) RETURN_IF_ERROR(row_sample_.Add(0, payload_));
     if (is_core) RETURN_IF_ERROR(core_sample_.Add(0, payload_));
-    if (!is_regional) return absl::OkStatus();
+    if (!is_in_tree_sample) return absl::OkStatus();
     // A bucket only divides the work of routing the sample, and one per task saves requests.
-    return region_sample_.Add(context_.summary().id().index() % layout_.region_count(), payload_);
+    return tree_sample_.Add(context_.summary().id().index() % layout_.coarse_cluster_count(),
+                            payload_);
   }
 
   TaskContext& context_;
@@ -118,7 +120,7 @@ class RowScanner {
   ShuffleWriter ids_;
   ShuffleWriter row_sample_;
   ShuffleWriter core_sample_;
-  ShuffleWriter region_sample_;
+  ShuffleWriter tree_sample_;
   std::string payload_;
 };
 
@@ -157,6 +159,7 @@ absl::Status RunPinTask(TaskContext& context) {
   }
   pb::BuildLayout& layout = *context.summary().mutable_layout();
   layout = ChooseBuildLayout(spec, snapshot);
+  if (!spec.has_base_manifest()) RETURN_IF_ERROR(CheckManifestSize(spec, layout));
   RETURN_IF_ERROR(CheckTaskMemory(spec, layout));
   const VectorFormat format(spec.metric(), layout.dimension(),
                             static_cast<ElementType>(layout.element_type()));
@@ -168,7 +171,7 @@ absl::Status RunPinTask(TaskContext& context) {
       spec, layout,
       absl::StrCat(spec.queries_file().empty() ? "the nodes' live sample" : spec.queries_file(),
                    " has fewer than ", kMinCalibrationQueryCount, " distinct ones")));
-  return context.WriteBlob(pb::BLOB_SNAPSHOT, 0, snapshot.SerializeAsString());
+  return context.WriteMessage(pb::BLOB_SNAPSHOT, 0, snapshot);
 }
 
 absl::StatusOr<StagePlan> PlanScanStage(BuildHistory& history) {

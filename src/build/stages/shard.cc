@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -8,6 +9,7 @@
 #include "build/task/float_matrix.h"
 #include "index/clustering/shard_overlap.h"
 #include "storage/objects/object_ref.h"
+#include "storage/objects/paged_router.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -52,11 +54,13 @@ absl::StatusOr<std::vector<PartitionVertex>> ReadPartitionGraph(const TaskContex
   return vertices;
 }
 
-absl::StatusOr<Router> ReadRouter(const TaskContext& context) {
-  const absl::StatusOr<std::string> bytes =
-      ReadObjectRef(context.store(), context.input().router());
-  RETURN_IF_ERROR(context.reader().AttributeByObjectKey(bytes.status()));
-  return Router::Parse(*bytes);
+absl::StatusOr<std::unique_ptr<PagedRouter>> OpenRouter(const TaskContext& context) {
+  pb::VersionManifest lists;
+  *lists.mutable_router() = context.input().router();
+  if (context.input().has_router_directory()) {
+    *lists.mutable_router_directory() = context.input().router_directory();
+  }
+  return PagedRouter::Open(context.store(), lists, context.spec().worker_memory_bytes() / 2);
 }
 
 absl::StatusOr<std::vector<HomeKey>> RouteTrafficSample(const TaskContext& context,
@@ -84,29 +88,25 @@ absl::StatusOr<StagePlan> PlanShardStage(BuildHistory& history) {
   task.set_shard_overlap(ChooseOverlap(history.spec(), lists));
   *task.mutable_partition_graph() = lists.partition_graph();
   *task.mutable_router() = lists.router();
-  if (!history.spec().has_base_manifest()) {
-    // Lets the task name the producer of a damaged router.
-    ASSIGN_OR_RETURN(const StageOutput* verify, history.GetOutput(pb::STAGE_VERIFY));
-    AddBlob(verify->blobs.Get(pb::BLOB_ROUTER), task);
-  }
+  if (lists.has_router_directory()) *task.mutable_router_directory() = lists.router_directory();
   if (history.layout().query_source() != pb::QUERY_SOURCE_BASE_VECTORS) {
     AddBlobs(pin->blobs.Find(pb::BLOB_TRAFFIC_SAMPLE), task);
   }
+  if (!history.spec().has_base_manifest()) RETURN_IF_ERROR(AddVerifyMetadataTask(history, stage));
   return stage.Finish();
 }
 
 absl::Status RunDesignShardsTask(TaskContext& context) {
-  ASSIGN_OR_RETURN(const Router router, ReadRouter(context));
+  ASSIGN_OR_RETURN(const auto router, OpenRouter(context));
   ShardDesignInput input;
   ASSIGN_OR_RETURN(input.partitions, ReadPartitionGraph(context));
-  ASSIGN_OR_RETURN(input.queries, RouteTrafficSample(context, router));
-  for (uint32_t partition = 0; partition < router.partition_count(); ++partition) {
-    input.group_sizes.push_back(router.GetPrimaryCounts(partition));
-  }
+  ASSIGN_OR_RETURN(input.queries, RouteTrafficSample(context, router->router()));
+  ASSIGN_OR_RETURN(const auto group_sizes, router->ReadPrimaryCounts());
+  input.group_sizes.assign(group_sizes.begin(), group_sizes.end());
   pb::ShardCut cut;
   ASSIGN_OR_RETURN(*cut.mutable_shards(), DesignShards(input, context.spec().shard_count(),
                                                        context.input().shard_overlap()));
-  return context.WriteBlob(pb::BLOB_SHARDS, 0, cut.SerializeAsString());
+  return context.WriteMessage(pb::BLOB_SHARDS, 0, cut);
 }
 
 }  // namespace flashvec

@@ -1,7 +1,6 @@
 #include "build/stages/stage_products.h"
 
 #include <algorithm>
-#include <iterator>
 #include <string>
 
 #include "build/planning/build_layout.h"
@@ -41,19 +40,14 @@ absl::StatusOr<pb::Blob> GetCodecBlob(BuildHistory& history) {
 
 absl::StatusOr<PartitionTreeBlob> GetTreeBlob(BuildHistory& history) {
   ASSIGN_OR_RETURN(const StageOutput* output,
-                   history.GetOutput({pb::STAGE_TRAIN, pb::STAGE_JOIN_REGIONS}));
+                   history.GetOutput({pb::STAGE_TRAIN, pb::STAGE_BUILD_TREE}));
   const pb::Blob& blob = output->blobs.Get(pb::BLOB_TREE);
   return PartitionTreeBlob{blob, output->summaries[blob.producer_index()].partition_count()};
 }
 
-absl::StatusOr<std::vector<pb::PartitionSummary>> GetPartitionSummaries(BuildHistory& history,
-                                                                        pb::StageKind kind) {
-  ASSIGN_OR_RETURN(const StageOutput* output, history.GetOutput(kind));
-  std::vector<pb::PartitionSummary> partitions;
-  for (const pb::TaskSummary& summary : output->summaries) {
-    std::ranges::copy(summary.partitions(), std::back_inserter(partitions));
-  }
-  return partitions;
+absl::StatusOr<const BlobSet*> GetStoredRowBlobs(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const StageOutput* cluster, history.GetFirstOutput(pb::STAGE_CLUSTER));
+  return &cluster->blobs;
 }
 
 absl::StatusOr<Codec> ReadCodec(const TaskContext& context) {

@@ -32,12 +32,11 @@ struct PartitionTreeBlob {
   uint32_t partition_count = 0;
 };
 
-// The tree of the partitions, or of the regions while that is the latest.
+// The tree of the partitions, or of the coarse clusters while that is the latest.
 absl::StatusOr<PartitionTreeBlob> GetTreeBlob(BuildHistory& history);
 
-// What the cluster or the pack stage reports about each partition, in order.
-absl::StatusOr<std::vector<pb::PartitionSummary>> GetPartitionSummaries(BuildHistory& history,
-                                                                        pb::StageKind kind);
+// Has the BLOB_STORED_ROWS, which only the first cluster stage writes.
+absl::StatusOr<const BlobSet*> GetStoredRowBlobs(BuildHistory& history);
 
 // For tasks that have the blob among their inputs.
 

@@ -6,6 +6,7 @@
 #include <absl/status/statusor.h>
 
 #include "build/planning/build_history.h"
+#include "build/planning/stage_builder.h"
 #include "build/planning/stage_plan.h"
 #include "build/task/task_context.h"
 
@@ -30,14 +31,14 @@ absl::Status CheckQuerySource(const pb::BuildSpec& spec, const pb::BuildLayout& 
 // train.cc: the partition tree, the codec and the query bounds, from the samples.
 absl::StatusOr<StagePlan> PlanTrainStage(BuildHistory& history);
 absl::StatusOr<StagePlan> PlanRouteSampleStage(BuildHistory& history);
-absl::StatusOr<StagePlan> PlanTrainRegionsStage(BuildHistory& history);
-absl::StatusOr<StagePlan> PlanJoinRegionsStage(BuildHistory& history);
+absl::StatusOr<StagePlan> PlanTrainPartitionsStage(BuildHistory& history);
+absl::StatusOr<StagePlan> PlanBuildTreeStage(BuildHistory& history);
 absl::StatusOr<StagePlan> PlanRaisePrecisionStage(BuildHistory& history);
 absl::Status RunTrainTreeTask(TaskContext& context);
 absl::Status RunTrainCodecTask(TaskContext& context);
 absl::Status RunRouteSampleTask(TaskContext& context);
-absl::Status RunTrainRegionsTask(TaskContext& context);
-absl::Status RunJoinRegionsTask(TaskContext& context);
+absl::Status RunTrainPartitionsTask(TaskContext& context);
+absl::Status RunBuildTreeTask(TaskContext& context);
 
 // assign.cc: sends each vector to its partition.
 absl::StatusOr<StagePlan> PlanAssignStage(BuildHistory& history);
@@ -55,10 +56,15 @@ absl::Status RunSpillTask(TaskContext& context);
 absl::StatusOr<StagePlan> PlanPackStage(BuildHistory& history);
 absl::Status RunPackTask(TaskContext& context);
 
-// verify.cc: reads the lists and the stored rows back, and builds the router meanwhile.
+// verify.cc: reads the lists and the stored rows back, and meanwhile assembles the router and the
+// partition graph.
 absl::StatusOr<StagePlan> PlanVerifyStage(BuildHistory& history);
 absl::Status RunVerifyTask(TaskContext& context);
 absl::Status RunBuildRouterTask(TaskContext& context);
+absl::Status RunJoinGraphTask(TaskContext& context);
+// For the next stage: a task that reads the router and the partition graph back.
+absl::Status AddVerifyMetadataTask(BuildHistory& history, StageBuilder& stage);
+absl::Status RunVerifyMetadataTask(TaskContext& context);
 
 // shard.cc: divides the partitions among overlapping shards.
 absl::StatusOr<StagePlan> PlanShardStage(BuildHistory& history);

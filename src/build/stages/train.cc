@@ -99,82 +99,91 @@ absl::StatusOr<StagePlan> PlanRaisePrecisionStage(BuildHistory& history) {
 absl::Status RunTrainCodecTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const VectorRecords sample, context.ReadVectors(pb::BLOB_CORE_SAMPLE));
   ASSIGN_OR_RETURN(const Codec codec, FitCodec(context, sample.vectors));
-  return context.WriteBlob(pb::BLOB_CODEC, 0, codec.ToProto().SerializeAsString());
+  return context.WriteMessage(pb::BLOB_CODEC, 0, codec.ToProto());
 }
 
 absl::Status RunTrainTreeTask(TaskContext& context) {
   const pb::BuildLayout& layout = context.layout();
   ASSIGN_OR_RETURN(const VectorRecords sample, context.ReadVectors(pb::BLOB_CORE_SAMPLE));
   const uint32_t count =
-      layout.region_count() > 1 ? layout.region_count() : layout.partition_count();
+      layout.coarse_cluster_count() > 1 ? layout.coarse_cluster_count() : layout.partition_count();
   return WriteTree(TrainPartitionCentroids(sample.vectors, count, 0), context);
 }
 
 absl::StatusOr<StagePlan> PlanRouteSampleStage(BuildHistory& history) {
-  ASSIGN_OR_RETURN(const PartitionTreeBlob regions, GetTreeBlob(history));
+  ASSIGN_OR_RETURN(const PartitionTreeBlob coarse_clusters, GetTreeBlob(history));
   ASSIGN_OR_RETURN(const StageOutput* scan, history.GetOutput(pb::STAGE_SCAN));
   StageBuilder stage(history, pb::STAGE_ROUTE_SAMPLE);
   const size_t bucket_count =
-      std::min<size_t>(history.layout().region_count(), scan->summaries.size());
+      std::min<size_t>(history.layout().coarse_cluster_count(), scan->summaries.size());
   stage.AddKeyedTasks(pb::TASK_ROUTE_SAMPLE, bucket_count, [&](pb::TaskInput& task) {
-    AddBlob(regions.blob, task);
-    AddKeyedBlobs(scan->blobs, pb::BLOB_REGION_SAMPLE, task);
+    AddBlob(coarse_clusters.blob, task);
+    AddKeyedBlobs(scan->blobs, pb::BLOB_TREE_SAMPLE, task);
   });
   return stage.Finish();
 }
 
 absl::Status RunRouteSampleTask(TaskContext& context) {
-  ASSIGN_OR_RETURN(const PartitionTree regions, ReadPartitionTree(context));
-  ShuffleWriter writer(context, pb::BLOB_REGION_SAMPLE);
+  ASSIGN_OR_RETURN(const PartitionTree coarse_clusters, ReadPartitionTree(context));
+  ShuffleWriter writer(context, pb::BLOB_TREE_SAMPLE);
   const VectorFormat format = context.GetVectorFormat();
   Matrix vector(1, format.dimension());
   RETURN_IF_ERROR(
-      context.ReadRecords(context.blobs().Find(pb::BLOB_REGION_SAMPLE), [&](Record record) {
+      context.ReadRecords(context.blobs().Find(pb::BLOB_TREE_SAMPLE), [&](Record record) {
         std::string_view payload = record.payload;
         const uint64_t id = format.Consume(payload, vector.row(0));
-        return writer.Add(regions.AssignPartitions(vector, {&id, 1})[0], record.payload);
+        return writer.Add(coarse_clusters.AssignPartitions(vector, {&id, 1})[0], record.payload);
       }));
   return writer.Flush();
 }
 
-absl::StatusOr<StagePlan> PlanTrainRegionsStage(BuildHistory& history) {
-  ASSIGN_OR_RETURN(const PartitionTreeBlob regions, GetTreeBlob(history));
+absl::StatusOr<StagePlan> PlanTrainPartitionsStage(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const PartitionTreeBlob coarse_clusters, GetTreeBlob(history));
   ASSIGN_OR_RETURN(const StageOutput* sample, history.GetOutput(pb::STAGE_ROUTE_SAMPLE));
-  StageBuilder stage(history, pb::STAGE_TRAIN_REGIONS);
-  stage.AddKeyedTasks(pb::TASK_TRAIN_REGIONS, regions.partition_count, [&](pb::TaskInput& task) {
-    AddKeyedBlobs(sample->blobs, pb::BLOB_REGION_SAMPLE, task);
-  });
+  StageBuilder stage(history, pb::STAGE_TRAIN_PARTITIONS);
+  stage.AddKeyedTasks(
+      pb::TASK_TRAIN_PARTITIONS, coarse_clusters.partition_count, [&](pb::TaskInput& task) {
+        const BlobSpan segments =
+            sample->blobs.Find(pb::BLOB_TREE_SAMPLE, task.first_key(), task.key_count());
+        AddBlobs(segments, task);
+        task.set_extra_thread_count(
+            CountTrainingExtraThreads(history.spec(), history.layout(), SumRecordCounts(segments)));
+      });
   return stage.Finish();
 }
 
-absl::Status RunTrainRegionsTask(TaskContext& context) {
+absl::Status RunTrainPartitionsTask(TaskContext& context) {
   const pb::BuildLayout& layout = context.layout();
-  return context.ForEachKey([&](uint32_t region) -> absl::Status {
+  return context.ForEachKey([&](uint32_t coarse_cluster) -> absl::Status {
     ASSIGN_OR_RETURN(const VectorRecords sample,
-                     context.ReadVectors(pb::BLOB_REGION_SAMPLE, region));
+                     context.ReadVectors(pb::BLOB_TREE_SAMPLE, coarse_cluster));
     if (sample.ids.empty()) return absl::OkStatus();
     const uint64_t share =
-        (sample.ids.size() * layout.partition_count() + layout.region_sample_count() / 2) /
-        layout.region_sample_count();
+        (sample.ids.size() * layout.partition_count() + layout.tree_sample_count() / 2) /
+        layout.tree_sample_count();
     const Matrix centroids =
-        TrainPartitionCentroids(sample.vectors, std::max<uint64_t>(share, 1), region);
-    return context.WriteBlob(pb::BLOB_REGION_CENTROIDS, region,
-                             ToFloatMatrix(centroids).SerializeAsString());
+        TrainPartitionCentroids(sample.vectors, std::max<uint64_t>(share, 1), coarse_cluster);
+    return context.WriteMessage(pb::BLOB_PARTITION_CENTROIDS, coarse_cluster,
+                                ToFloatMatrix(centroids));
   });
 }
 
-absl::StatusOr<StagePlan> PlanJoinRegionsStage(BuildHistory& history) {
-  ASSIGN_OR_RETURN(const StageOutput* regions, history.GetOutput(pb::STAGE_TRAIN_REGIONS));
-  StageBuilder stage(history, pb::STAGE_JOIN_REGIONS);
-  AddBlobs(regions->blobs.Find(pb::BLOB_REGION_CENTROIDS), stage.AddTask(pb::TASK_JOIN_REGIONS));
+absl::StatusOr<StagePlan> PlanBuildTreeStage(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const StageOutput* coarse_clusters,
+                   history.GetOutput(pb::STAGE_TRAIN_PARTITIONS));
+  StageBuilder stage(history, pb::STAGE_BUILD_TREE);
+  AddBlobs(coarse_clusters->blobs.Find(pb::BLOB_PARTITION_CENTROIDS),
+           stage.AddTask(pb::TASK_BUILD_TREE));
   return stage.Finish();
 }
 
-absl::Status RunJoinRegionsTask(TaskContext& context) {
-  ASSIGN_OR_RETURN(auto regions, context.ReadMessages<pb::FloatMatrix>(pb::BLOB_REGION_CENTROIDS));
-  Matrix centroids(0, regions.at(0).dimension());
-  for (const pb::FloatMatrix& region : regions) centroids.AppendRows(ViewFloatMatrix(region));
-  regions.clear();
+absl::Status RunBuildTreeTask(TaskContext& context) {
+  ASSIGN_OR_RETURN(auto coarse_clusters,
+                   context.ReadMessages<pb::FloatMatrix>(pb::BLOB_PARTITION_CENTROIDS));
+  Matrix centroids(0, coarse_clusters.at(0).dimension());
+  for (const pb::FloatMatrix& coarse_cluster : coarse_clusters)
+    centroids.AppendRows(ViewFloatMatrix(coarse_cluster));
+  coarse_clusters.clear();
   return WriteTree(centroids, context);
 }
 

@@ -1,5 +1,5 @@
 #include <string>
-#include <vector>
+#include <utility>
 
 #include "build/planning/stage_builder.h"
 #include "build/stages/stage_products.h"
@@ -7,7 +7,8 @@
 #include "build/task/stored_rows.h"
 #include "build/verification/list_audit.h"
 #include "build/verification/multiset_digest.h"
-#include "index/routing/router.h"
+#include "storage/objects/object_ref.h"
+#include "storage/objects/paged_router.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -16,7 +17,7 @@ namespace {
 absl::Status DigestStoredRows(TaskContext& context) {
   const pb::BuildLayout& layout = context.layout();
   return context.ReadBlobs(
-      context.blobs().Find(pb::BLOB_VECTORS), [&](const pb::Blob&, const std::string& segment) {
+      context.blobs().Find(pb::BLOB_STORED_ROWS), [&](const pb::Blob&, const std::string& segment) {
         const VectorBatch rows = DecodeStoredRows(segment, layout.dimension(),
                                                   static_cast<ElementType>(layout.element_type()));
         AddRowsToDigest(rows.ids, rows.vectors, *context.summary().mutable_row_digest());
@@ -29,19 +30,20 @@ absl::Status DigestStoredRows(TaskContext& context) {
 absl::StatusOr<StagePlan> PlanVerifyStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
   ASSIGN_OR_RETURN(const StageOutput* pack, history.GetOutput(pb::STAGE_PACK));
-  ASSIGN_OR_RETURN(const StageOutput* cluster, history.GetOutput(pb::STAGE_CLUSTER));
+  ASSIGN_OR_RETURN(const BlobSet* stored_rows, GetStoredRowBlobs(history));
   const size_t partition_count = pack->blobs.Find(pb::BLOB_LISTS).size();
   StageBuilder stage(history, pb::STAGE_VERIFY);
   // The longest task starts first.
   pb::TaskInput& router = stage.AddTask(pb::TASK_BUILD_ROUTER);
   router.set_key_count(partition_count);
   AddBlobs(pack->blobs.Find(pb::BLOB_ROUTER_SECTIONS), router);
+  AddBlobs(pack->blobs.Find(pb::BLOB_PARTITION_GRAPH), stage.AddTask(pb::TASK_JOIN_GRAPH));
   stage.AddKeyedTasks(pb::TASK_VERIFY, partition_count, [&](pb::TaskInput& task) {
     task.set_list_set_id(pack->summaries[0].list_set_id());
     AddBlob(codec, task);
     AddKeyedBlobs(pack->blobs, pb::BLOB_LISTS, task);
     AddKeyedBlobs(pack->blobs, pb::BLOB_GROUP_BLOCKS, task);
-    AddKeyedBlobs(cluster->blobs, pb::BLOB_VECTORS, task);
+    AddKeyedBlobs(*stored_rows, pb::BLOB_STORED_ROWS, task);
   });
   return stage.Finish();
 }
@@ -51,12 +53,12 @@ absl::Status RunVerifyTask(TaskContext& context) {
   RETURN_IF_ERROR(DigestStoredRows(context));
   return context.ForEachKey([&](uint32_t partition) -> absl::Status {
     const BlobReader& reader = context.reader();
-    const absl::StatusOr<PartitionAudit> audit =
+    ASSIGN_OR_RETURN(
+        const PartitionAudit audit,
         AuditPartition(context.store(), codec, context.input().list_set_id(), partition,
                        reader.GetObjectRef(context.blobs().Get(pb::BLOB_LISTS, partition)),
-                       reader.GetObjectRef(context.blobs().Get(pb::BLOB_GROUP_BLOCKS, partition)));
-    RETURN_IF_ERROR(reader.AttributeByObjectKey(audit.status()));
-    for (const uint64_t id : audit->primary_ids) {
+                       reader.GetObjectRef(context.blobs().Get(pb::BLOB_GROUP_BLOCKS, partition))));
+    for (const uint64_t id : audit.primary_ids) {
       AddToDigest(id, *context.summary().mutable_id_digest());
     }
     return absl::OkStatus();
@@ -64,16 +66,38 @@ absl::Status RunVerifyTask(TaskContext& context) {
 }
 
 absl::Status RunBuildRouterTask(TaskContext& context) {
-  std::vector<std::string> sections(context.input().key_count());
-  RETURN_IF_ERROR(context.ReadRecords(context.blobs().GetAll(), [&](Record record) {
-    const uint64_t partition = ConsumeVarint(record.payload);
-    sections.at(partition) = record.payload;
-    return absl::OkStatus();
+  PagedRouterWriter writer(context.spec().metric(), context.layout().dimension(),
+                           context.input().key_count());
+  RETURN_IF_ERROR(context.StreamBlob(pb::BLOB_ROUTER, 0, [&](TaskContext::AppendFunction append) {
+    return context.ReadRecords(context.blobs().GetAll(), [&](Record section) {
+      return writer.AddSection(section.payload, append);
+    });
   }));
-  ASSIGN_OR_RETURN(const Router router,
-                   Router::Build(context.spec().metric(), context.layout().dimension(), sections));
-  sections.clear();
-  return context.WriteBlob(pb::BLOB_ROUTER, 0, router.Serialize());
+  ASSIGN_OR_RETURN(const pb::RouterDirectory directory, std::move(writer).Finish());
+  return context.WriteMessage(pb::BLOB_ROUTER_DIRECTORY, 0, directory);
+}
+
+// Concatenating serialized messages concatenates their repeated fields.
+absl::Status RunJoinGraphTask(TaskContext& context) {
+  return context.StreamBlob(pb::BLOB_PARTITION_GRAPH, 0, [&](TaskContext::AppendFunction append) {
+    return context.ReadBlobs(
+        context.blobs().GetAll(),
+        [&](const pb::Blob&, const std::string& part) { return append(part); });
+  });
+}
+
+absl::Status AddVerifyMetadataTask(BuildHistory& history, StageBuilder& stage) {
+  ASSIGN_OR_RETURN(const StageOutput* verify, history.GetOutput(pb::STAGE_VERIFY));
+  AddBlobs(verify->blobs.GetAll(), stage.AddTask(pb::TASK_VERIFY_METADATA));
+  return absl::OkStatus();
+}
+
+absl::Status RunVerifyMetadataTask(TaskContext& context) {
+  for (const pb::Blob& blob : context.blobs().GetAll()) {
+    RETURN_IF_ERROR(context.CheckCancelled());
+    RETURN_IF_ERROR(VerifyObjectRef(context.store(), context.reader().GetObjectRef(blob)));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace flashvec

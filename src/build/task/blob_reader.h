@@ -23,6 +23,9 @@ class BlobReader {
   void AddProducer(const pb::TaskResult& result);
 
   const pb::TaskResult& GetProducer(const pb::Blob& blob) const;
+  // What another reader needs of the producers of `blobs`.
+  google::protobuf::RepeatedPtrField<pb::TaskResult> ListProducers(
+      const google::protobuf::RepeatedPtrField<pb::Blob>& blobs) const;
   pb::ObjectRef GetObjectRef(const pb::Blob& blob) const;
 
   absl::StatusOr<std::string> Read(const pb::Blob& blob) const;
@@ -33,9 +36,6 @@ class BlobReader {
     RETURN_IF_ERROR(Parse(blob, message));
     return message;
   }
-
-  // If `status` is DATA_LOSS that mentions a producer's object, attributes it to that producer.
-  absl::Status AttributeByObjectKey(const absl::Status& status) const;
 
  private:
   absl::Status Parse(const pb::Blob& blob, google::protobuf::MessageLite& message) const;

@@ -7,9 +7,17 @@
 
 namespace flashvec {
 
+BlobSpan ConsumeGroup(BlobSpan& blobs) {
+  const auto end = std::ranges::find_if(
+      blobs, [&](const pb::Blob& blob) { return GetBlobGroup(blob) != GetBlobGroup(blobs[0]); });
+  const BlobSpan group(blobs.begin(), end);
+  blobs = blobs.subspan(group.size());
+  return group;
+}
+
 uint64_t SumBlobBytes(BlobSpan blobs) {
   uint64_t bytes = 0;
-  for (const pb::Blob& blob : blobs) bytes += blob.size();
+  for (const pb::Blob& blob : blobs) bytes += GetBlobBytes(blob);
   return bytes;
 }
 

@@ -16,6 +16,14 @@ inline std::tuple<pb::BlobKind, uint32_t, uint32_t> GetBlobGroup(const pb::Blob&
   return {blob.kind(), blob.key(), blob.key_shift()};
 }
 
+// The size of the blob, or of the segments that it is an index of.
+inline uint64_t GetBlobBytes(const pb::Blob& blob) {
+  return blob.indexed_size() > 0 ? blob.indexed_size() : blob.size();
+}
+
+// Removes the first group from `blobs`, which are ordered by group and not empty, and returns it.
+BlobSpan ConsumeGroup(BlobSpan& blobs);
+
 uint64_t SumBlobBytes(BlobSpan blobs);
 uint64_t SumRecordCounts(BlobSpan blobs);
 

@@ -1,35 +1,25 @@
 #include "build/task/build_error.h"
 
-#include <cstdint>
-#include <string_view>
-#include <utility>
+#include <optional>
+#include <string>
 
-#include <absl/strings/numbers.h>
+#include <absl/strings/cord.h>
 #include <absl/strings/str_cat.h>
-#include <absl/strings/str_split.h>
 
+#include "build/task/task_objects.h"
+#include "storage/objects/object_ref.h"
 #include "util/status.h"
+#include "util/utf8.h"
 
 namespace flashvec {
 namespace {
 
-constexpr std::string_view kDamageMarker = "damaged output of task ";
+// A serialized TaskId.
+constexpr std::string_view kDamagedTaskPayload = "flashvec/damaged-task";
 
-// Parses the "<stage>.<index>" that follows kDamageMarker.
-bool ParseDamagedTask(std::string_view message, pb::TaskId& task) {
-  const size_t marker = message.find(kDamageMarker);
-  if (marker == std::string_view::npos) return false;
-  message.remove_prefix(marker + kDamageMarker.size());
-  const std::pair<std::string_view, std::string_view> fields =
-      absl::StrSplit(message.substr(0, message.find(':')), '.');
-  uint32_t stage = 0;
-  uint32_t index = 0;
-  if (!absl::SimpleAtoi(fields.first, &stage) || !absl::SimpleAtoi(fields.second, &index)) {
-    return false;
-  }
-  task.set_stage(stage);
-  task.set_index(index);
-  return true;
+absl::Status SetDamagedTask(absl::Status status, const pb::TaskId& task) {
+  status.SetPayload(kDamagedTaskPayload, task.SerializeAsCord());
+  return status;
 }
 
 }  // namespace
@@ -38,7 +28,8 @@ BuildErrorClass ClassifyBuildError(const absl::Status& error) {
   BuildErrorClass result;
   switch (error.code()) {
     case absl::StatusCode::kDataLoss:
-      if (ParseDamagedTask(error.message(), result.damaged_task)) {
+      if (const auto payload = error.GetPayload(kDamagedTaskPayload);
+          payload && result.damaged_task.ParseFromString(std::string(*payload))) {
         result.action = BuildErrorAction::kRecompute;
       }
       break;
@@ -57,7 +48,28 @@ BuildErrorClass ClassifyBuildError(const absl::Status& error) {
 
 absl::Status AttributeDataLoss(const absl::Status& status, const pb::TaskId& producer) {
   if (!absl::IsDataLoss(status)) return status;
-  return AddContext(status, absl::StrCat(kDamageMarker, producer.stage(), ".", producer.index()));
+  return SetDamagedTask(AddContext(status, absl::StrCat("damaged output of task ", producer.stage(),
+                                                        ".", producer.index())),
+                        producer);
+}
+
+absl::Status AttributeDamagedObject(const absl::Status& status, std::string_view object_prefix) {
+  const std::optional<std::string> key = GetDamagedObjectKey(status);
+  if (!key || status.GetPayload(kDamagedTaskPayload)) return status;
+  const std::optional<pb::TaskId> producer = FindProducer(object_prefix, *key);
+  return producer ? AttributeDataLoss(status, *producer) : status;
+}
+
+void SetReportError(const absl::Status& error, pb::AttemptReport& report) {
+  report.set_error_code(error.raw_code());
+  report.set_error(SanitizeMessage(error.message()));
+  const auto [action, damaged_task] = ClassifyBuildError(error);
+  if (action == BuildErrorAction::kRecompute) *report.mutable_damaged_task() = damaged_task;
+}
+
+absl::Status GetReportError(const pb::AttemptReport& report) {
+  const absl::Status error(static_cast<absl::StatusCode>(report.error_code()), report.error());
+  return report.has_damaged_task() ? SetDamagedTask(error, report.damaged_task()) : error;
 }
 
 }  // namespace flashvec

@@ -1,10 +1,12 @@
 // What a scheduler does about an error of PlanNextStage or RunTask. The classification depends only
-// on the code and the message, so an error may cross a network as those two.
+// on the code and on the payload that AttributeDataLoss adds.
 #pragma once
+
+#include <string_view>
 
 #include <absl/status/status.h>
 
-#include "flashvec/internal/build.pb.h"
+#include "flashvec/internal/worker_service.pb.h"
 
 namespace flashvec {
 
@@ -29,5 +31,13 @@ BuildErrorClass ClassifyBuildError(const absl::Status& error);
 // Returns `status` unchanged unless it is DATA_LOSS, in which case the result is classified as
 // kRecompute for `producer`.
 absl::Status AttributeDataLoss(const absl::Status& status, const pb::TaskId& producer);
+
+// Applies AttributeDataLoss if `status` is about an object that a task of the build with
+// `object_prefix` wrote; see GetDamagedObjectKey.
+absl::Status AttributeDamagedObject(const absl::Status& status, std::string_view object_prefix);
+
+// Carry an error, with its classification, from a worker to the controller.
+void SetReportError(const absl::Status& error, pb::AttemptReport& report);
+absl::Status GetReportError(const pb::AttemptReport& report);
 
 }  // namespace flashvec

@@ -7,9 +7,12 @@
 #include <absl/strings/str_cat.h>
 
 #include "build/task/task_limits.h"
+#include "build/task/task_objects.h"
+#include "storage/objects/object_ref.h"
 #include "util/hash.h"
 #include "util/parallel.h"
 #include "util/status_macros.h"
+#include "util/streaming_hash.h"
 
 namespace flashvec {
 namespace {
@@ -43,16 +46,17 @@ void SortByIdHash(std::vector<std::string_view>& payloads) {
 }  // namespace
 
 TaskContext::TaskContext(const pb::TaskId& id, pb::TaskInput input, ObjectStore& store,
-                         std::string output_key, std::unique_ptr<ObjectWriter> output,
-                         std::stop_token stop_token)
+                         std::string attempt_prefix, std::stop_token stop_token)
     : input_(std::move(input)),
       blobs_({input_.blobs().begin(), input_.blobs().end()}),
       store_(store),
       reader_(store),
-      output_key_(std::move(output_key)),
-      output_(std::move(output)),
+      attempt_prefix_(std::move(attempt_prefix)),
       stop_token_(std::move(stop_token)) {
   for (const pb::TaskResult& producer : input_.producers()) reader_.AddProducer(producer);
+  for (const pb::BlobDirectoryRef& ref : input_.directories()) {
+    directories_.try_emplace(ref.kind(), store, ref.directory());
+  }
   *summary_.mutable_id() = id;
 }
 
@@ -73,6 +77,10 @@ absl::Status TaskContext::ForEachKey(absl::FunctionRef<absl::Status(uint32_t)> p
   return absl::OkStatus();
 }
 
+absl::StatusOr<pb::Blob> TaskContext::FindBlob(pb::BlobKind kind, uint32_t key) {
+  return directories_.at(kind).FindBlob(key, reader_);
+}
+
 absl::Status TaskContext::ReadBlobs(
     BlobSpan blobs, absl::FunctionRef<absl::Status(const pb::Blob&, std::string)> consume) const {
   while (!blobs.empty()) {
@@ -82,7 +90,14 @@ absl::Status TaskContext::ReadBlobs(
                   [&](size_t index) { contents[index] = reader_.Read(blobs[index]); });
     for (size_t index = 0; index < contents.size(); ++index) {
       RETURN_IF_ERROR(contents[index].status());
-      RETURN_IF_ERROR(consume(blobs[index], *std::move(contents[index])));
+      if (blobs[index].indexed_size() == 0) {
+        RETURN_IF_ERROR(consume(blobs[index], *std::move(contents[index])));
+        continue;
+      }
+      pb::BlobList segments;
+      CHECK(segments.ParseFromString(*contents[index]));
+      RETURN_IF_ERROR(
+          ReadBlobs(std::vector(segments.blobs().begin(), segments.blobs().end()), consume));
     }
     blobs = blobs.subspan(contents.size());
   }
@@ -99,14 +114,18 @@ absl::Status TaskContext::ReadRecords(BlobSpan segments,
   });
 }
 
-absl::StatusOr<VectorRecords> TaskContext::ReadVectors(pb::BlobKind kind, uint32_t key) const {
-  const BlobSpan segments = blobs_.Find(kind, key);
+absl::StatusOr<VectorRecords> TaskContext::ReadVectors(std::initializer_list<pb::BlobKind> kinds,
+                                                       uint32_t key) const {
+  std::vector<pb::Blob> segments;
+  for (const pb::BlobKind kind : kinds) {
+    std::ranges::copy(blobs_.Find(kind, key), std::back_inserter(segments));
+  }
+  const std::string name = absl::StrCat(pb::BlobKind_Name(*kinds.begin()), " ", key);
   const uint64_t row_count = SumRecordCounts(segments);
   const VectorFormat format = GetVectorFormat();
   const uint64_t bytes = SumBlobBytes(segments) + row_count * GetLoadedRowBytes(format.dimension());
-  RETURN_IF_ERROR(RequireWorkerMemory(
-      spec(), 2 * bytes,
-      absl::StrCat("the ", row_count, " vectors of ", pb::BlobKind_Name(kind), " ", key)));
+  RETURN_IF_ERROR(RequireWorkerMemory(spec(), 1 + input_.extra_thread_count(), 2 * bytes,
+                                      absl::StrCat("the ", row_count, " vectors of ", name)));
 
   VectorRecords records;
   records.payloads.reserve(row_count);
@@ -126,46 +145,71 @@ absl::StatusOr<VectorRecords> TaskContext::ReadVectors(pb::BlobKind kind, uint32
   }
   if (const auto repeated = std::ranges::adjacent_find(records.ids);
       repeated != records.ids.end()) {
-    return absl::FailedPreconditionError(absl::StrCat(
-        "the shuffle delivered id ", *repeated, " twice to ", pb::BlobKind_Name(kind), " ", key));
+    return absl::FailedPreconditionError(
+        absl::StrCat("the shuffle delivered id ", *repeated, " twice to ", name));
   }
   return records;
 }
 
-absl::Status TaskContext::WriteBlob(pb::Blob blob, std::string_view bytes) {
+absl::Status TaskContext::StreamUnlistedBlob(
+    absl::FunctionRef<absl::Status(AppendFunction)> produce, pb::Blob& blob) {
   RETURN_IF_ERROR(CheckCancelled());
+  const std::string_view name = GetObjectName(blob);
+  OutputObject& output = outputs_[name];
+  if (output.writer == nullptr) {
+    ASSIGN_OR_RETURN(output.writer, store_.Create(absl::StrCat(attempt_prefix_, "/", name)));
+  }
   blob.set_producer_stage(summary_.id().stage());
   blob.set_producer_index(summary_.id().index());
-  blob.set_offset(output_size_);
-  blob.set_size(bytes.size());
-  blob.set_checksum(HashBytes(bytes));
-  summary_.mutable_blobs()->Add(std::move(blob));
-  output_size_ += bytes.size();
-  return output_->Append(bytes);
+  blob.set_offset(output.size);
+  StreamingHash checksum;
+  RETURN_IF_ERROR(produce([&](std::string_view bytes) {
+    checksum.Append(bytes);
+    output.size += bytes.size();
+    return output.writer->Append(bytes);
+  }));
+  blob.set_size(output.size - blob.offset());
+  blob.set_checksum(checksum.GetHash());
+  return absl::OkStatus();
+}
+
+absl::Status TaskContext::WriteUnlistedBlob(std::string_view bytes, pb::Blob& blob) {
+  return StreamUnlistedBlob([&](AppendFunction append) { return append(bytes); }, blob);
+}
+
+absl::Status TaskContext::StreamBlob(pb::BlobKind kind, uint32_t key,
+                                     absl::FunctionRef<absl::Status(AppendFunction)> produce) {
+  pb::Blob& blob = *summary_.add_blobs();
+  blob.set_kind(kind);
+  blob.set_key(key);
+  return StreamUnlistedBlob(produce, blob);
 }
 
 absl::Status TaskContext::WriteBlob(pb::BlobKind kind, uint32_t key, std::string_view bytes) {
-  pb::Blob blob;
-  blob.set_kind(kind);
-  blob.set_key(key);
-  return WriteBlob(std::move(blob), bytes);
+  return StreamBlob(kind, key, [&](AppendFunction append) { return append(bytes); });
+}
+
+absl::Status TaskContext::WriteMessage(pb::BlobKind kind, uint32_t key,
+                                       const google::protobuf::MessageLite& message) {
+  ASSIGN_OR_RETURN(const std::string bytes, SerializeMessage(message));
+  return WriteBlob(kind, key, bytes);
 }
 
 absl::StatusOr<pb::TaskResult> TaskContext::Commit() {
-  RETURN_IF_ERROR(CheckCancelled());
-  const std::string summary = summary_.SerializeAsString();
-  RETURN_IF_ERROR(output_->Append(summary));
-  RETURN_IF_ERROR(output_->Commit());
+  ASSIGN_OR_RETURN(const std::string summary, SerializeMessage(summary_));
+  pb::Blob summary_blob;
+  RETURN_IF_ERROR(WriteUnlistedBlob(summary, summary_blob));
 
   pb::TaskResult result;
   *result.mutable_id() = summary_.id();
   result.set_stage_kind(input_.stage_kind());
   result.set_stage_task_count(input_.stage_task_count());
-  pb::ObjectRef& ref = *result.mutable_summary();
-  ref.set_key(output_key_);
-  ref.set_offset(output_size_);
-  ref.set_size(summary.size());
-  ref.set_checksum(HashBytes(summary));
+  *result.mutable_summary() = MakeObjectRef(absl::StrCat(attempt_prefix_, "/", kMainObjectName),
+                                            summary_blob.offset(), summary);
+  for (const auto& [name, output] : outputs_) {
+    RETURN_IF_ERROR(output.writer->Commit());
+    if (name != kMainObjectName) (*result.mutable_transient_object_sizes())[name] = output.size;
+  }
   return result;
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <initializer_list>
+#include <map>
 #include <memory>
 #include <stop_token>
 #include <string>
@@ -11,6 +13,7 @@
 #include <absl/log/check.h>
 #include <absl/status/statusor.h>
 
+#include "build/task/blob_directory.h"
 #include "build/task/blob_reader.h"
 #include "build/task/blob_set.h"
 #include "build/task/record_format.h"
@@ -30,12 +33,12 @@ struct VectorRecords {
   std::vector<std::unique_ptr<const std::string>> segments;
 };
 
-// One attempt of a task: its inputs and the object that it writes. Every read and write returns
+// One attempt of a task: its inputs and the objects that it writes. Every read and write returns
 // CANCELLED after a stop request. Not thread-safe.
 class TaskContext {
  public:
-  TaskContext(const pb::TaskId& id, pb::TaskInput input, ObjectStore& store, std::string output_key,
-              std::unique_ptr<ObjectWriter> output, std::stop_token stop_token);
+  TaskContext(const pb::TaskId& id, pb::TaskInput input, ObjectStore& store,
+              std::string attempt_prefix, std::stop_token stop_token);
 
   const pb::TaskInput& input() const { return input_; }
   const pb::BuildSpec& spec() const { return input_.spec(); }
@@ -69,7 +72,11 @@ class TaskContext {
     return messages;
   }
 
-  // Passes `blobs` to `consume` in order, reading several at a time to hide the store's latency.
+  // Looks `key` up in the task's directory of `kind`; see StageBuilder::AddDirectory.
+  absl::StatusOr<pb::Blob> FindBlob(pb::BlobKind kind, uint32_t key);
+
+  // Passes `blobs` to `consume` in order, reading several at a time to hide the store's latency. An
+  // index is replaced by its segments.
   absl::Status ReadBlobs(
       BlobSpan blobs, absl::FunctionRef<absl::Status(const pb::Blob&, std::string)> consume) const;
 
@@ -78,24 +85,46 @@ class TaskContext {
                            absl::FunctionRef<absl::Status(Record)> consume) const;
 
   // Loads all vector records of one key. Returns RESOURCE_EXHAUSTED if they would take more than
-  // half of the worker's memory, and FAILED_PRECONDITION if two have the same id.
-  absl::StatusOr<VectorRecords> ReadVectors(pb::BlobKind kind, uint32_t key = 0) const;
+  // half of the task's memory, and FAILED_PRECONDITION if two have the same id.
+  absl::StatusOr<VectorRecords> ReadVectors(std::initializer_list<pb::BlobKind> kinds,
+                                            uint32_t key) const;
+  absl::StatusOr<VectorRecords> ReadVectors(pb::BlobKind kind, uint32_t key = 0) const {
+    return ReadVectors({kind}, key);
+  }
 
-  // Appends `bytes` to the output. The caller sets the kind, keys and record count of `blob`.
-  absl::Status WriteBlob(pb::Blob blob, std::string_view bytes);
+  // Append `bytes` to the output, and list them in the summary.
   absl::Status WriteBlob(pb::BlobKind kind, uint32_t key, std::string_view bytes);
+  absl::Status WriteMessage(pb::BlobKind kind, uint32_t key,
+                            const google::protobuf::MessageLite& message);
+
+  using AppendFunction = absl::FunctionRef<absl::Status(std::string_view)>;
+  // Like WriteBlob, for the bytes that `produce` appends. It must write no other blob.
+  absl::Status StreamBlob(pb::BlobKind kind, uint32_t key,
+                          absl::FunctionRef<absl::Status(AppendFunction)> produce);
+
+  // Appends `bytes` to the output and completes `blob`, which has its kind and keys, without
+  // listing it in the summary.
+  absl::Status WriteUnlistedBlob(std::string_view bytes, pb::Blob& blob);
 
   // Appends the summary and makes the output durable.
   absl::StatusOr<pb::TaskResult> Commit();
 
  private:
+  struct OutputObject {
+    std::unique_ptr<ObjectWriter> writer;
+    uint64_t size = 0;
+  };
+
+  absl::Status StreamUnlistedBlob(absl::FunctionRef<absl::Status(AppendFunction)> produce,
+                                  pb::Blob& blob);
+
   pb::TaskInput input_;
   BlobSet blobs_;
   ObjectStore& store_;
   BlobReader reader_;
-  std::string output_key_;
-  std::unique_ptr<ObjectWriter> output_;
-  uint64_t output_size_ = 0;
+  std::map<pb::BlobKind, BlobDirectoryReader> directories_;
+  std::string attempt_prefix_;
+  std::map<std::string_view, OutputObject> outputs_;  // By name; see task_objects.h.
   std::stop_token stop_token_;
   pb::TaskSummary summary_;
 };

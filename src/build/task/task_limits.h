@@ -13,8 +13,9 @@ namespace flashvec {
 
 inline constexpr uint64_t kMebibyte = 1 << 20;
 
-// With about 20 such stages at 200 billion vectors, a build has fewer than 200,000 tasks.
-inline constexpr size_t kMaxStageTaskCount = 8192;
+// The most tasks of one stage: 8,192, and up to 32,768 so that a task has at most 2 million of the
+// build's `vector_count` vectors. It bounds the state of a build in etcd and in the controller.
+size_t GetMaxStageTaskCount(uint64_t vector_count);
 
 constexpr uint64_t DivideRoundingUp(uint64_t dividend, uint64_t divisor) {
   return (dividend + divisor - 1) / divisor;
@@ -26,8 +27,9 @@ size_t GetShuffleBufferBytes(const pb::BuildSpec& spec);
 // The memory of one row of VectorRecords, without its payload.
 uint64_t GetLoadedRowBytes(size_t dimension);
 
-// Returns RESOURCE_EXHAUSTED, stating `bytes` and `purpose`, if they exceed the spec's limit.
-absl::Status RequireWorkerMemory(const pb::BuildSpec& spec, uint64_t bytes,
+// Returns RESOURCE_EXHAUSTED, stating `bytes` and `purpose`, if they exceed the spec's limit for
+// `thread_count` threads.
+absl::Status RequireWorkerMemory(const pb::BuildSpec& spec, uint32_t thread_count, uint64_t bytes,
                                  std::string_view purpose);
 
 }  // namespace flashvec

@@ -69,6 +69,7 @@ std::string BuildFixture::DescribeContents(pb::VersionManifest manifest) {
   manifest.mutable_stored_rows()->clear_snapshot();
   manifest.mutable_stored_rows()->clear_object_keys();
   ClearLocation(*manifest.mutable_router());
+  ClearLocation(*manifest.mutable_router_directory());
   ClearLocation(*manifest.mutable_partition_graph());
   for (pb::PartitionManifest& partition : *manifest.mutable_partitions()) {
     ClearLocation(*partition.mutable_lists());

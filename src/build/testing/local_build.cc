@@ -6,10 +6,11 @@
 #include <utility>
 
 #include <absl/log/check.h>
-#include <absl/strings/str_cat.h>
 
+#include "build/planning/transient_collector.h"
 #include "build/run_task.h"
 #include "build/task/build_error.h"
+#include "build/task/task_objects.h"
 #include "dataset/testing/dataset_files.h"
 #include "storage/objects/version_files.h"
 #include "util/parallel.h"
@@ -31,15 +32,16 @@ double GetThreadCpuSeconds() {
 class LocalScheduler {
  public:
   LocalScheduler(const pb::BuildSpec& spec, ObjectStore& store, const LocalBuildOptions& options)
-      : spec_(spec), store_(store), options_(options) {}
+      : spec_(spec), store_(store), options_(options), collector_(store, spec.object_prefix()) {}
 
   absl::StatusOr<LocalBuild> Run() {
     while (true) {
       const absl::StatusOr<StagePlan> plan =
-          PlanNextStage(spec_, GetCompleteStages(), store_, &summary_cache_);
+          PlanNextStage(spec_, GetCompleteStages(), store_, &output_cache_);
       if (!plan.ok()) {
         RETURN_IF_ERROR(HandleErrors({plan.status()}));
       } else if (plan->manifest) {
+        build_.peak_store_bytes = collector_.GetPeakBytes();
         build_.manifest_ref = *plan->manifest;
         ASSIGN_OR_RETURN(build_.manifest, ReadManifest(store_, build_.manifest_ref));
         return std::move(build_);
@@ -72,23 +74,45 @@ class LocalScheduler {
     build_.stages.push_back({.name = plan.name, .task_count = plan.tasks.size()});
   }
 
+  // Returns false if tasks of earlier stages must run again first.
+  absl::StatusOr<bool> StartStage(StagePlan plan) {
+    const uint32_t stage_index = plan.tasks[0].id().stage();
+    if (stage_index == stages_.size()) {
+      AddStage(plan);
+    } else {
+      std::erase_if(plan.tasks, [&](const pb::Task& task) {
+        return !stages_[stage_index].pending_tasks.contains(task.id().index());
+      });
+      ASSIGN_OR_RETURN(const auto producers, collector_.FindMissingInputs(plan));
+      for (const pb::TaskId& task : producers)
+        stages_[task.stage()].pending_tasks.insert(task.index());
+      build_.restored_task_count += producers.size();
+      if (!producers.empty()) return false;
+    }
+    collector_.StartStage(plan);
+    return true;
+  }
+
   // Makes one attempt of each pending task and returns the errors.
   std::vector<absl::Status> RunStage(const StagePlan& plan) {
     const uint32_t stage_index = plan.tasks[0].id().stage();
-    if (stage_index == stages_.size()) AddStage(plan);
+    const absl::StatusOr<bool> has_started = StartStage(plan);
+    if (!has_started.ok()) return {has_started.status()};
+    if (!*has_started) return {};
     Stage& stage = stages_[stage_index];
     const std::vector<uint32_t> pending(stage.pending_tasks.begin(), stage.pending_tasks.end());
     std::vector<absl::StatusOr<pb::TaskResult>> results(pending.size());
     std::vector<double> cpu_seconds(pending.size());
     RunInParallel(pending.size(), options_.thread_count, [&](size_t index) {
-      const std::string prefix = absl::StrCat(spec_.object_prefix(), "/attempts/", stage_index, "-",
-                                              pending[index], "-", GenerateRandomId());
+      const std::string prefix = GetAttemptPrefix(
+          GetStagePrefix(spec_.object_prefix(), stage_index), pending[index], GenerateRandomId());
       const double start = GetThreadCpuSeconds();
       results[index] = RunTask(plan.tasks[pending[index]], prefix, store_);
       cpu_seconds[index] = GetThreadCpuSeconds() - start;
     });
 
     std::vector<absl::Status> errors;
+    StageResults committed_results;
     LocalStageStats& stats = build_.stages[stage_index];
     for (size_t index = 0; index < pending.size(); ++index) {
       stats.cpu_seconds += cpu_seconds[index];
@@ -98,6 +122,9 @@ class LocalScheduler {
         continue;
       }
       stats.bytes_written += results[index]->summary().offset() + results[index]->summary().size();
+      for (const auto& [name, size] : results[index]->transient_object_sizes())
+        stats.bytes_written += size;
+      committed_results.push_back(*results[index]);
       stage.results[pending[index]] = *results[index];
       stage.pending_tasks.erase(pending[index]);
       error_count_ = 0;
@@ -105,6 +132,8 @@ class LocalScheduler {
     if (errors.empty() && !std::exchange(stage.was_complete, true) && options_.on_stage_complete) {
       options_.on_stage_complete(plan, stage.results);
     }
+    collector_.RecordCommits(committed_results);
+    collector_.WaitForDeletions();
     return errors;
   }
 
@@ -126,7 +155,8 @@ class LocalScheduler {
   ObjectStore& store_;
   const LocalBuildOptions& options_;
   std::vector<Stage> stages_;
-  SummaryCache summary_cache_;
+  StageOutputCache output_cache_;
+  TransientCollector collector_;
   LocalBuild build_;
   int error_count_ = 0;
 };

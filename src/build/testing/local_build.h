@@ -39,6 +39,10 @@ struct LocalBuild {
   std::vector<LocalStageStats> stages;
   // Tasks that ran again because their committed output was damaged.
   size_t recomputed_task_count = 0;
+  // Tasks that ran again because a recomputed task needed their deleted outputs.
+  size_t restored_task_count = 0;
+  // With each stage's inputs deleted only when it ends.
+  uint64_t peak_store_bytes = 0;
 };
 
 absl::StatusOr<LocalBuild> RunLocalBuild(const pb::BuildSpec& spec, ObjectStore& store,

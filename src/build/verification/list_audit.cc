@@ -11,7 +11,6 @@
 #include "index/encoding/list_format.h"
 #include "index/routing/group_block.h"
 #include "storage/objects/object_ref.h"
-#include "util/status.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -45,7 +44,7 @@ absl::StatusOr<PartitionAudit> AuditPartition(ObjectStore& store, const Codec& c
   for (uint32_t index = 0; index < bytes.size() / codec.list_bytes(); ++index) {
     const auto list = std::span(bytes).subspan(index * codec.list_bytes(), codec.list_bytes());
     const absl::Status status = VerifyList(codec, list_set_id, {partition, index}, list);
-    if (!status.ok()) return AddContext(status, absl::StrCat("object ", lists.key()));
+    if (!status.ok()) return AddObjectContext(status, lists.key());
     const ListIds ids = DecodeListIds(codec, list);
     std::ranges::copy(ids.primaries(), std::back_inserter(audit.primary_ids));
     audit.entry_count += ids.ids.size();
@@ -53,8 +52,8 @@ absl::StatusOr<PartitionAudit> AuditPartition(ObjectStore& store, const Codec& c
   }
   pb::GroupBlocks blocks;
   RETURN_IF_ERROR(ReadMessage(store, group_blocks, blocks));
-  RETURN_IF_ERROR(AddContext(CheckGroupBlocks(blocks, codec.dimension(), partition, primary_counts),
-                             absl::StrCat("object ", group_blocks.key())));
+  RETURN_IF_ERROR(AddObjectContext(
+      CheckGroupBlocks(blocks, codec.dimension(), partition, primary_counts), group_blocks.key()));
   return audit;
 }
 

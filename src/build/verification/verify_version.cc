@@ -11,6 +11,7 @@
 #include "build/verification/multiset_digest.h"
 #include "index/encoding/codec.h"
 #include "index/routing/router.h"
+#include "storage/objects/paged_router.h"
 #include "storage/objects/version_files.h"
 #include "util/parallel.h"
 #include "util/status_macros.h"
@@ -82,14 +83,13 @@ absl::Status ExportPrimaryIds(ObjectStore& store, const pb::VersionManifest& man
 absl::StatusOr<VerificationReport> VerifyVersion(ObjectStore& store,
                                                  const pb::VersionManifest& manifest,
                                                  size_t thread_count) {
-  RETURN_IF_ERROR(ReadObjectRef(store, manifest.snapshot()).status());
-  if (manifest.has_row_sample()) {
-    RETURN_IF_ERROR(ReadObjectRef(store, manifest.row_sample()).status());
+  for (const pb::ObjectRef& ref :
+       {manifest.snapshot(), manifest.row_sample(), manifest.partition_graph(), manifest.router(),
+        manifest.router_directory()}) {
+    if (!ref.key().empty()) RETURN_IF_ERROR(VerifyObjectRef(store, ref));
   }
-  if (manifest.has_partition_graph()) {
-    RETURN_IF_ERROR(ReadObjectRef(store, manifest.partition_graph()).status());
-  }
-  ASSIGN_OR_RETURN(const Router router, ReadRouter(store, manifest));
+  ASSIGN_OR_RETURN(const auto paged_router, PagedRouter::Open(store, manifest, /*cache_bytes=*/0));
+  const Router& router = paged_router->router();
   if (std::cmp_not_equal(router.partition_count(), manifest.partitions().size())) {
     return absl::DataLossError(absl::StrCat("the router has ", router.partition_count(),
                                             " partitions, expected ",

@@ -62,12 +62,17 @@ void LiveBuild::UpdateTotals() {
                             ToSeconds(now - std::exchange(last_update_time_, now)));
   double cpu_seconds = 0;
   double wasted_cpu_seconds = 0;
+  double attempt_seconds = 0;
+  double worker_seconds = 0;
   for (const v1::BuildStage& stage : build.stages()) {
+    attempt_seconds += stage.attempt_seconds();
+    worker_seconds += stage.worker_seconds();
     cpu_seconds += stage.cpu_seconds();
     wasted_cpu_seconds += stage.wasted_cpu_seconds();
   }
   build.set_cpu_seconds(cpu_seconds);
   build.set_wasted_cpu_seconds(wasted_cpu_seconds);
+  if (worker_seconds > 0) build.set_worker_busy_share(attempt_seconds / worker_seconds);
 
   build.clear_remaining_seconds();
   if (build.state() == v1::BUILD_STATE_RUNNING && build.progress() >= kMinProgressForEstimate) {

@@ -10,8 +10,10 @@
 #include <spdlog/spdlog.h>
 
 #include "build/planner.h"
-#include "build/planning/summary_cache.h"
+#include "build/planning/stage_output_cache.h"
+#include "build/planning/transient_collector.h"
 #include "build/task/build_error.h"
+#include "build/task/task_objects.h"
 #include "control/builds/committed_results.h"
 #include "util/status.h"
 #include "util/status_macros.h"
@@ -21,6 +23,8 @@ namespace flashvec {
 namespace {
 
 constexpr int kMaxRecomputationsPerTask = 3;
+// Each lost output of a later stage can cause one.
+constexpr int kMaxRestorationsPerStage = 25;
 
 class StageRunner {
  public:
@@ -30,18 +34,19 @@ class StageRunner {
         spec_(spec),
         results_(std::move(results)),
         build_(build),
-        stop_token_(std::move(stop_token)) {}
+        stop_token_(std::move(stop_token)),
+        collector_(context.store, spec.object_prefix()) {}
 
   absl::StatusOr<pb::ObjectRef> RunAllStages() {
+    ResumeDeletions();
     while (!stop_token_.stop_requested()) {
       last_update_time_ = Clock::now();
       absl::StatusOr<StagePlan> plan =
-          PlanNextStage(spec_, results_.GetCompleteStages(), context_.store, &summary_cache_);
+          PlanNextStage(spec_, results_.GetCompleteStages(), context_.store, &output_cache_);
       if (!plan.ok()) {
         RETURN_IF_ERROR(HandlePlanningError(plan.status()));
         continue;
       }
-      planning_failure_count_ = 0;
       if (plan->manifest) return *std::move(plan->manifest);
       RETURN_IF_ERROR(RunStage(*std::move(plan)));
     }
@@ -49,6 +54,19 @@ class StageRunner {
   }
 
  private:
+  // The previous leader may not have finished those of its last two complete stages. After an
+  // error, the objects stay until the build ends.
+  void ResumeDeletions() {
+    const std::span<const StageResults> stages = results_.GetCompleteStages();
+    for (size_t stage = std::max<size_t>(stages.size(), 2) - 2; stage < stages.size(); ++stage) {
+      auto plan = PlanNextStage(spec_, stages.first(stage), context_.store, &output_cache_);
+      if (!plan.ok()) return;
+      plan->tasks.clear();
+      if (!collector_.FindMissingInputs(*plan, stop_token_).ok()) return;
+      collector_.StartStage(*plan, stop_token_);
+    }
+  }
+
   absl::Status HandlePlanningError(const absl::Status& error) {
     const BuildErrorAction action = ClassifyBuildError(error).action;
     if (action == BuildErrorAction::kFail) return error;
@@ -64,10 +82,17 @@ class StageRunner {
 
   absl::Status RunStage(StagePlan plan) {
     const int stage_index = results_.GetCompleteStages().size();
+    const bool is_resumed = stage_index < build_.info().stages_size();
     RETURN_IF_ERROR(RecordPlan(stage_index, plan));
     std::erase_if(plan.tasks, [&](const pb::Task& task) { return results_.Contains(task.id()); });
-    StageSchedule schedule(context_.options,
-                           absl::StrFormat("%s/attempts/%d", spec_.object_prefix(), stage_index),
+    if (is_resumed) {
+      const auto producers = collector_.FindMissingInputs(plan, stop_token_);
+      if (!producers.ok()) return HandlePlanningError(producers.status());
+      if (!producers->empty()) return RestoreInputs(stage_index, *producers);
+    }
+    planning_failure_count_ = 0;
+    collector_.StartStage(plan, stop_token_);
+    StageSchedule schedule(context_.options, GetStagePrefix(spec_.object_prefix(), stage_index),
                            std::move(plan.tasks), build_.info().stages(stage_index));
 
     std::vector<absl::Status> damage_errors;
@@ -108,8 +133,10 @@ class StageRunner {
   void RecordStatistics(int stage_index, v1::BuildStage statistics) {
     v1::BuildStage& stage = *build_.info().mutable_stages(stage_index);
     const TimePoint now = Clock::now();
-    statistics.set_elapsed_seconds(stage.elapsed_seconds() +
-                                   ToSeconds(now - std::exchange(last_update_time_, now)));
+    const double seconds = ToSeconds(now - std::exchange(last_update_time_, now));
+    const auto thread_count = static_cast<double>(context_.dispatcher.CountLiveThreads());
+    statistics.set_elapsed_seconds(stage.elapsed_seconds() + seconds);
+    statistics.set_worker_seconds(stage.worker_seconds() + seconds * thread_count);
     statistics.set_committed_task_count(stage.committed_task_count());
     stage = std::move(statistics);
     build_.ShareChanges();
@@ -128,6 +155,9 @@ class StageRunner {
       build_.info().set_progress(std::max(progress, build_.info().progress()));
       RETURN_IF_ERROR(build_.SaveChanges({.added_results = batch}));
       for (const pb::TaskResult& result : batch) results_.Add(result);
+      collector_.RecordCommits(batch);
+      build_.info().set_peak_store_bytes(
+          std::max(build_.info().peak_store_bytes(), collector_.GetPeakBytes()));
     }
     return absl::OkStatus();
   }
@@ -152,24 +182,50 @@ class StageRunner {
                                         kMaxRecomputationsPerTask));
     }
     spdlog::warn("{}: recomputing a task: {}", spec_.object_prefix(), error.message());
-    v1::BuildStage& stage = *build_.info().mutable_stages(task.stage());
-    stage.set_committed_task_count(stage.committed_task_count() - 1);
-    stage.set_recomputed_task_count(stage.recomputed_task_count() + 1);
-    stage.set_last_error(SanitizeMessage(error.message()));
-    results_.Discard(task);
-    return build_.SaveChanges({.discarded_results = {&task, 1}});
+    build_.info().mutable_stages(task.stage())->set_last_error(SanitizeMessage(error.message()));
+    return DiscardResults({&task, 1});
+  }
+
+  absl::Status RestoreInputs(int stage_index, std::span<const pb::TaskId> producers) {
+    const std::string& name = build_.info().stages(stage_index).name();
+    if (++restoration_counts_[stage_index] > kMaxRestorationsPerStage) {
+      return absl::DataLossError(
+          absl::StrFormat("inputs of stage %s are missing again after %d recomputations", name,
+                          kMaxRestorationsPerStage));
+    }
+    spdlog::warn("{}: recomputing {} tasks whose deleted outputs stage {} needs again",
+                 spec_.object_prefix(), producers.size(), name);
+    return DiscardResults(producers);
+  }
+
+  absl::Status DiscardResults(std::span<const pb::TaskId> tasks) {
+    while (!tasks.empty()) {
+      const auto batch = tasks.first(std::min(tasks.size(), kMaxResultChangesPerWrite));
+      tasks = tasks.subspan(batch.size());
+      for (const pb::TaskId& task : batch) {
+        v1::BuildStage& stage = *build_.info().mutable_stages(task.stage());
+        stage.set_committed_task_count(stage.committed_task_count() - 1);
+        stage.set_recomputed_task_count(stage.recomputed_task_count() + 1);
+        results_.Discard(task);
+      }
+      RETURN_IF_ERROR(build_.SaveChanges({.discarded_results = batch}));
+    }
+    return absl::OkStatus();
   }
 
   const BuildContext& context_;
   const pb::BuildSpec& spec_;
   CommittedResults results_;
-  SummaryCache summary_cache_;
+  StageOutputCache output_cache_;
   LiveBuild& build_;
   const std::stop_token stop_token_;
+  TransientCollector collector_;
   TimePoint last_update_time_;
   uint32_t planning_failure_count_ = 0;
   // By stage and task index.
   std::map<std::pair<uint32_t, uint32_t>, int> recomputation_counts_;
+  // By the index of the stage that needed the inputs.
+  std::map<int, int> restoration_counts_;
 };
 
 }  // namespace

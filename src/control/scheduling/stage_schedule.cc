@@ -9,6 +9,7 @@
 
 #include "build/task/build_error.h"
 #include "storage/objects/s3_retry.h"
+#include "build/task/task_objects.h"
 #include "util/random_id.h"
 #include "util/status.h"
 
@@ -30,9 +31,7 @@ constexpr size_t kTasksPerSlowBackup = 20;
 
 absl::Status GetAttemptStatus(const pb::AttemptReport& report, const pb::Task& task,
                               const std::string& attempt_prefix) {
-  if (report.error_code() != 0) {
-    return {static_cast<absl::StatusCode>(report.error_code()), report.error()};
-  }
+  if (report.error_code() != 0) return GetReportError(report);
   const pb::TaskResult& result = report.result();
   if (result.id().stage() != task.id().stage() || result.id().index() != task.id().index() ||
       !result.summary().key().starts_with(attempt_prefix + "/")) {
@@ -83,8 +82,8 @@ std::optional<pb::Assignment> StageSchedule::StartAttempt(const Candidate& worke
   TaskState& state = tasks_[*task_index];
   pb::Assignment assignment;
   assignment.set_attempt_id(GenerateRandomId());
-  assignment.set_attempt_prefix(absl::StrFormat("%s/%d-%016x", stage_prefix_,
-                                                state.task.id().index(), assignment.attempt_id()));
+  assignment.set_attempt_prefix(
+      GetAttemptPrefix(stage_prefix_, state.task.id().index(), assignment.attempt_id()));
   *assignment.mutable_task() = state.task;
 
   const bool is_backup = !state.attempt_ids.empty();

@@ -119,6 +119,11 @@ uint32_t TaskDispatcher::GetMaxThreadCount() {
   return workers_.GetMaxThreadCount(UpdateTime());
 }
 
+uint64_t TaskDispatcher::CountLiveThreads() {
+  const std::lock_guard lock(mutex_);
+  return workers_.CountLiveThreads(UpdateTime());
+}
+
 void TaskDispatcher::Stop() {
   const std::lock_guard lock(mutex_);
   is_stopped_ = true;

@@ -47,6 +47,9 @@ class TaskDispatcher {
   // Of the largest live worker; at least 1.
   uint32_t GetMaxThreadCount();
 
+  // Of all live workers.
+  uint64_t CountLiveThreads();
+
   // Ends all present and future polls without a task.
   void Stop();
 

@@ -81,6 +81,14 @@ uint32_t WorkerRegistry::GetMaxThreadCount(TimePoint now) const {
   return max_count;
 }
 
+uint64_t WorkerRegistry::CountLiveThreads(TimePoint now) const {
+  uint64_t thread_count = 0;
+  for (const auto& [session_id, entry] : entries_) {
+    if (now < entry.down_time) thread_count += entry.thread_count;
+  }
+  return thread_count;
+}
+
 void WorkerRegistry::RemoveDownWorkers(TimePoint now) {
   // Adding the lease keeps an entry for longer than any attempt that refers to it.
   absl::erase_if(entries_, [&](const auto& session_and_entry) {

@@ -45,6 +45,8 @@ class WorkerRegistry {
   // Of the largest live worker; at least 1.
   uint32_t GetMaxThreadCount(TimePoint now) const;
 
+  uint64_t CountLiveThreads(TimePoint now) const;
+
   // Forgets workers that have been down for minutes.
   void RemoveDownWorkers(TimePoint now);
 

@@ -6,6 +6,7 @@
 
 #include <absl/status/status.h>
 
+#include "build/task/build_error.h"
 #include "flashvec/internal/worker_service.pb.h"
 
 namespace flashvec {
@@ -20,8 +21,7 @@ inline pb::AttemptReport CreateFakeReport(const pb::Assignment& assignment,
                                           const absl::Status& status = {}) {
   pb::AttemptReport report;
   report.set_attempt_id(assignment.attempt_id());
-  report.set_error_code(status.raw_code());
-  report.set_error(status.message());
+  SetReportError(status, report);
   if (status.ok()) {
     *report.mutable_result()->mutable_id() = assignment.task().id();
     report.mutable_result()->mutable_summary()->set_key(assignment.attempt_prefix() + "/output");

@@ -29,9 +29,10 @@ uint32_t ChoosePartitionCount(uint64_t vector_count, uint32_t shard_count);
 // Returns min(partition_count, sample rows) centroids that divide the canonical, non-empty `sample`
 // into parts of similar size.
 //
-// If the sample for all partitions is too large for one process, train a coarse tree of regions,
-// distribute the sample with its AssignPartitions, train each region's share of the partitions
-// separately, and concatenate the centroids. Consecutive partitions are then close to each other.
+// If the sample for all partitions is too large for one process, train a coarse tree of coarse
+// clusters, distribute the sample with its AssignPartitions, train each coarse cluster's share of
+// the partitions separately, and concatenate the centroids. Consecutive partitions are then close
+// to each other.
 Matrix TrainPartitionCentroids(MatrixView sample, uint32_t partition_count, uint64_t seed);
 
 // Finds the partitions nearest to a base vector in time logarithmic in their number. Takes about

@@ -27,24 +27,6 @@ constexpr uint32_t kFixedRatioRouterMagic = 0x31525646;  // "FVR1"
 constexpr uint32_t kFixedScanRatio = 24;
 constexpr size_t kMinPartitionCount = 8;
 
-// The groups of one partition.
-struct PartitionGroups {
-  static absl::StatusOr<PartitionGroups> Read(size_t dimension, ByteReader& reader) {
-    PartitionGroups groups;
-    ASSIGN_OR_RETURN(groups.centroids, CentroidBlock::Read(dimension, reader));
-    ASSIGN_OR_RETURN(groups.primary_counts, reader.ReadArray<uint32_t>(groups.centroids.size()));
-    return groups;
-  }
-
-  void AppendTo(std::string& bytes) const {
-    centroids.AppendTo(bytes);
-    AppendArray(primary_counts, bytes);
-  }
-
-  CentroidBlock centroids;
-  std::vector<uint32_t> primary_counts;
-};
-
 // Reads the end of the section of a partition that has groups.
 absl::Status ReadPartitionCell(size_t dimension, ByteReader& reader, Cells& cells) {
   ASSIGN_OR_RETURN(const std::vector<float> values, reader.ReadArray<float>(dimension + 2));
@@ -66,52 +48,108 @@ absl::StatusOr<uint32_t> ReadScanRatio(uint32_t magic, ByteReader& reader) {
       absl::StrFormat("router has the scan ratio %d; expected 1 to %d", scan_ratio, kMaxScanRatio));
 }
 
+struct Header {
+  static absl::StatusOr<Header> Read(ByteReader& reader) {
+    ASSIGN_OR_RETURN(const std::vector<uint32_t> words, reader.ReadArray<uint32_t>(4));
+    const uint32_t metric_number = words[1];
+    const uint32_t dimension = words[2];
+    if ((words[0] != kRouterMagic && words[0] != kFixedRatioRouterMagic) || dimension < 1 ||
+        dimension > kMaxDimension ||
+        (metric_number != kL2 && metric_number != kInnerProduct && metric_number != kCosine)) {
+      return absl::DataLossError(
+          absl::StrFormat("router has an invalid header: magic %#x, metric %d, dimension %d",
+                          words[0], metric_number, dimension));
+    }
+    ASSIGN_OR_RETURN(const uint32_t scan_ratio, ReadScanRatio(words[0], reader));
+    return Header{static_cast<Metric>(metric_number), dimension, words[3], scan_ratio};
+  }
+
+  std::string Encode() const {
+    std::string bytes;
+    for (const uint32_t word :
+         {kRouterMagic, static_cast<uint32_t>(metric), dimension, partition_count, scan_ratio}) {
+      AppendValue(word, bytes);
+    }
+    return bytes;
+  }
+
+  Metric metric;
+  uint32_t dimension;
+  uint32_t partition_count;
+  uint32_t scan_ratio;
+};
+
 struct QueryState {
   std::vector<float> query;
   CentroidTree::SearchState tree;
   std::vector<uint32_t> partitions;
+  std::vector<const PartitionGroups*> groups;
   std::vector<const CentroidBlock*> blocks;
 };
 
 }  // namespace
 
 struct Router::Levels {
-  Levels(Metric metric, size_t dimension, uint32_t scan_ratio,
-         std::vector<PartitionGroups> all_groups, CentroidTree tree)
-      : metric(metric),
-        dimension(dimension),
-        scan_ratio(scan_ratio),
-        partitions(std::move(all_groups)),
-        tree(std::move(tree)) {
-    for (uint32_t i = 0; i < partitions.size(); ++i) {
-      if (partitions[i].centroids.size() > 0) leaf_partitions.push_back(i);
-      group_count += partitions[i].centroids.size();
+  // `reader` has the tree and nothing after it.
+  static absl::StatusOr<std::shared_ptr<Levels>> Read(const Header& header,
+                                                      std::vector<uint32_t> group_counts,
+                                                      ByteReader& reader) {
+    ASSIGN_OR_RETURN(CentroidTree tree,
+                     CentroidTree::Read(GetPairFunction(header.metric), header.dimension, reader));
+    RETURN_IF_ERROR(reader.ExpectEnd());
+    auto levels =
+        std::make_shared<Levels>(Levels{header, std::move(tree), std::move(group_counts)});
+    for (uint32_t i = 0; i < levels->group_counts.size(); ++i) {
+      if (levels->group_counts[i] > 0) levels->leaf_partitions.push_back(i);
+      levels->group_count += levels->group_counts[i];
     }
+    if (levels->tree.leaf_count() == levels->leaf_partitions.size()) return levels;
+    return absl::DataLossError(
+        absl::StrFormat("router has %d tree leaves for %d non-empty partitions",
+                        levels->tree.leaf_count(), levels->leaf_partitions.size()));
   }
 
-  // Returns the `count` best groups of the partitions in `state.partitions`, which it chooses.
+  // Returns the `count` best groups of the partitions in `state.partitions`, which it chooses, or
+  // none if `loader` fails.
   std::span<const ScoredCell> FindBestGroups(std::span<const float> query, size_t count,
                                              QueryState& state) const {
-    const double share = static_cast<double>(count * scan_ratio) / group_count;
+    const double share = static_cast<double>(count * header.scan_ratio) / group_count;
     const size_t partition_count =
         std::max(kMinPartitionCount, static_cast<size_t>(std::ceil(share * tree.leaf_count())));
     state.partitions.clear();
+    state.groups.clear();
     state.blocks.clear();
     for (const ScoredLeaf& best : tree.FindLeaves(query, partition_count, state.tree)) {
       state.partitions.push_back(leaf_partitions[best.leaf]);
-      state.blocks.push_back(&partitions[state.partitions.back()].centroids);
+      if (!loader) state.groups.push_back(&partitions[state.partitions.back()]);
     }
-    return state.tree.scanner.FindBestCells(GetPairFunction(metric), query, state.blocks, count);
+    if (loader && !loader(state.partitions, state.groups)) return {};
+    for (const PartitionGroups* groups : state.groups) state.blocks.push_back(&groups->centroids);
+    return state.tree.scanner.FindBestCells(GetPairFunction(header.metric), query, state.blocks,
+                                            count);
   }
 
-  Metric metric;
-  size_t dimension;
-  uint32_t scan_ratio;
-  std::vector<PartitionGroups> partitions;
+  Header header;
   CentroidTree tree;  // Over the partitions that have groups.
+  std::vector<uint32_t> group_counts;
   std::vector<uint32_t> leaf_partitions;
   uint64_t group_count = 0;
+  // One of these two is empty.
+  std::vector<PartitionGroups> partitions;
+  GroupLoader loader;
 };
+
+absl::StatusOr<PartitionGroups> PartitionGroups::Read(size_t dimension, ByteReader& reader) {
+  PartitionGroups groups;
+  ASSIGN_OR_RETURN(groups.centroids, CentroidBlock::Read(dimension, reader));
+  ASSIGN_OR_RETURN(groups.primary_counts, reader.ReadArray<uint32_t>(groups.centroids.size()));
+  return groups;
+}
+
+void PartitionGroups::AppendTo(std::string& bytes) const {
+  centroids.AppendTo(bytes);
+  AppendArray(primary_counts, bytes);
+}
 
 std::string EncodeRouterSection(Metric metric, const Cells& groups,
                                 std::span<const uint32_t> primary_counts) {
@@ -129,74 +167,87 @@ std::string EncodeRouterSection(Metric metric, const Cells& groups,
   return bytes;
 }
 
+RouterEncoder::RouterEncoder(Metric metric, size_t dimension, uint32_t partition_count)
+    : metric_(metric), partition_count_(partition_count), cells_(dimension) {
+  cells_.centroids.ReserveRows(partition_count);
+}
+
+std::string RouterEncoder::EncodeHeader() const {
+  const auto dimension = static_cast<uint32_t>(cells_.centroids.dimension());
+  return Header{metric_, dimension, partition_count_, kScanRatio}.Encode();
+}
+
+absl::StatusOr<PartitionGroups> RouterEncoder::AddSection(std::string_view section) {
+  const size_t dimension = cells_.centroids.dimension();
+  ByteReader reader(section);
+  ASSIGN_OR_RETURN(PartitionGroups groups, PartitionGroups::Read(dimension, reader));
+  if (groups.centroids.size() > 0) RETURN_IF_ERROR(ReadPartitionCell(dimension, reader, cells_));
+  RETURN_IF_ERROR(reader.ExpectEnd());
+  return groups;
+}
+
+std::string RouterEncoder::EncodeTree() const {
+  std::string bytes;
+  CentroidTree(GetPairFunction(metric_), cells_).AppendTo(bytes);
+  return bytes;
+}
+
 Router::Router(std::shared_ptr<const Levels> levels) : levels_(std::move(levels)) {}
 
 absl::StatusOr<Router> Router::Build(Metric metric, size_t dimension,
                                      std::span<const std::string> sections) {
-  std::vector<PartitionGroups> partitions;
-  Cells cells(dimension);
+  RouterEncoder encoder(metric, dimension, sections.size());
+  std::string bytes = encoder.EncodeHeader();
   for (const std::string& section : sections) {
-    ByteReader reader(section);
-    ASSIGN_OR_RETURN(PartitionGroups groups, PartitionGroups::Read(dimension, reader));
-    if (groups.centroids.size() > 0) RETURN_IF_ERROR(ReadPartitionCell(dimension, reader, cells));
-    RETURN_IF_ERROR(reader.ExpectEnd());
-    partitions.push_back(std::move(groups));
+    ASSIGN_OR_RETURN(const PartitionGroups groups, encoder.AddSection(section));
+    groups.AppendTo(bytes);
   }
-  return Router(std::make_shared<Levels>(metric, dimension, kScanRatio, std::move(partitions),
-                                         CentroidTree(GetPairFunction(metric), cells)));
+  return Parse(bytes.append(encoder.EncodeTree()));
 }
 
 absl::StatusOr<Router> Router::Parse(std::string_view bytes) {
   ByteReader reader(bytes);
-  ASSIGN_OR_RETURN(const std::vector<uint32_t> header, reader.ReadArray<uint32_t>(4));
-  const uint32_t metric_number = header[1];
-  const uint32_t dimension = header[2];
-  if ((header[0] != kRouterMagic && header[0] != kFixedRatioRouterMagic) || dimension < 1 ||
-      dimension > kMaxDimension ||
-      (metric_number != kL2 && metric_number != kInnerProduct && metric_number != kCosine)) {
-    return absl::DataLossError(
-        absl::StrFormat("router has an invalid header: magic %#x, metric %d, dimension %d",
-                        header[0], metric_number, dimension));
-  }
-  const auto metric = static_cast<Metric>(metric_number);
-  ASSIGN_OR_RETURN(const uint32_t scan_ratio, ReadScanRatio(header[0], reader));
+  ASSIGN_OR_RETURN(const Header header, Header::Read(reader));
   std::vector<PartitionGroups> partitions;
-  while (partitions.size() < header[3]) {
-    ASSIGN_OR_RETURN(PartitionGroups groups, PartitionGroups::Read(dimension, reader));
+  std::vector<uint32_t> group_counts;
+  while (partitions.size() < header.partition_count) {
+    ASSIGN_OR_RETURN(PartitionGroups groups, PartitionGroups::Read(header.dimension, reader));
+    group_counts.push_back(groups.centroids.size());
     partitions.push_back(std::move(groups));
   }
-  ASSIGN_OR_RETURN(CentroidTree tree,
-                   CentroidTree::Read(GetPairFunction(metric), dimension, reader));
-  RETURN_IF_ERROR(reader.ExpectEnd());
-  auto levels = std::make_shared<Levels>(metric, dimension, scan_ratio, std::move(partitions),
-                                         std::move(tree));
-  if (levels->tree.leaf_count() != levels->leaf_partitions.size()) {
-    return absl::DataLossError(
-        absl::StrFormat("router has %d tree leaves for %d non-empty partitions",
-                        levels->tree.leaf_count(), levels->leaf_partitions.size()));
+  ASSIGN_OR_RETURN(auto levels, Levels::Read(header, std::move(group_counts), reader));
+  levels->partitions = std::move(partitions);
+  return Router(std::move(levels));
+}
+
+absl::StatusOr<Router> Router::ParseUpperLevels(std::string_view header_and_tree,
+                                                std::vector<uint32_t> group_counts,
+                                                GroupLoader loader) {
+  ByteReader reader(header_and_tree);
+  ASSIGN_OR_RETURN(const Header header, Header::Read(reader));
+  if (group_counts.size() != header.partition_count) {
+    return absl::DataLossError(absl::StrFormat("router has %d group counts for %d partitions",
+                                               group_counts.size(), header.partition_count));
   }
+  ASSIGN_OR_RETURN(auto levels, Levels::Read(header, std::move(group_counts), reader));
+  levels->loader = std::move(loader);
   return Router(std::move(levels));
 }
 
 std::string Router::Serialize() const {
-  std::string bytes;
-  AppendValue<uint32_t>(kRouterMagic, bytes);
-  AppendValue<uint32_t>(metric(), bytes);
-  AppendValue<uint32_t>(dimension(), bytes);
-  AppendValue<uint32_t>(partition_count(), bytes);
-  AppendValue<uint32_t>(levels_->scan_ratio, bytes);
+  std::string bytes = levels_->header.Encode();
   for (const PartitionGroups& groups : levels_->partitions) groups.AppendTo(bytes);
   levels_->tree.AppendTo(bytes);
   return bytes;
 }
 
-Metric Router::metric() const { return levels_->metric; }
-size_t Router::dimension() const { return levels_->dimension; }
-uint32_t Router::partition_count() const { return levels_->partitions.size(); }
+Metric Router::metric() const { return levels_->header.metric; }
+size_t Router::dimension() const { return levels_->header.dimension; }
+uint32_t Router::partition_count() const { return levels_->header.partition_count; }
 uint64_t Router::group_count() const { return levels_->group_count; }
 
 uint32_t Router::GetGroupCount(uint32_t partition) const {
-  return levels_->partitions[partition].centroids.size();
+  return levels_->group_counts[partition];
 }
 
 std::span<const uint32_t> Router::GetPrimaryCounts(uint32_t partition) const {
@@ -222,11 +273,15 @@ void Router::FindGroups(std::span<const float> query, size_t group_count, size_t
   for (size_t count = std::clamp<size_t>(group_count, 1, levels_->group_count);; count *= 2) {
     groups.clear();
     size_t primary_count = 0;
-    for (const ScoredCell& best : levels_->FindBestGroups(query, count, state)) {
+    const std::span<const ScoredCell> best_groups = levels_->FindBestGroups(query, count, state);
+    if (best_groups.empty()) {
+      groups.push_back({.id = {.partition = state.partitions[0]}});
+      return;
+    }
+    for (const ScoredCell& best : best_groups) {
       if (groups.size() >= group_count && primary_count >= min_primary_count) break;
-      const uint32_t partition = state.partitions[best.block];
-      groups.push_back({best.score, {partition, best.cell}});
-      primary_count += levels_->partitions[partition].primary_counts[best.cell];
+      groups.push_back({best.score, {state.partitions[best.block], best.cell}});
+      primary_count += state.groups[best.block]->primary_counts[best.cell];
     }
     const bool is_enough = groups.size() >= group_count && primary_count >= min_primary_count;
     if (is_enough || count >= levels_->group_count) break;

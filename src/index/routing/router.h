@@ -4,6 +4,7 @@
 #include <compare>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -13,6 +14,7 @@
 #include <absl/status/statusor.h>
 
 #include "index/metric.h"
+#include "index/routing/centroid_block.h"
 #include "index/types.h"
 
 namespace flashvec {
@@ -39,12 +41,37 @@ struct ScoredGroup {
   auto operator<=>(const ScoredGroup&) const = default;
 };
 
-struct Cells;
+// The groups of one partition.
+struct PartitionGroups {
+  // Consumes what AppendTo wrote. Returns DATA_LOSS for malformed input.
+  static absl::StatusOr<PartitionGroups> Read(size_t dimension, ByteReader& reader);
+  void AppendTo(std::string& bytes) const;
+
+  CentroidBlock centroids;
+  std::vector<uint32_t> primary_counts;
+};
 
 // Returns a partition's input to Router::Build: the cell and the number of primaries of each of
 // its groups, of which there may be none.
 std::string EncodeRouterSection(Metric metric, const Cells& groups,
                                 std::span<const uint32_t> primary_counts);
+
+// Produces the bytes of Router::Serialize piece by piece, holding only one centroid per partition:
+// the header, the groups of each partition in order, and the tree.
+class RouterEncoder {
+ public:
+  RouterEncoder(Metric metric, size_t dimension, uint32_t partition_count);
+
+  std::string EncodeHeader() const;
+  // Returns the groups of the next partition, or DATA_LOSS if its `section` is malformed.
+  absl::StatusOr<PartitionGroups> AddSection(std::string_view section);
+  std::string EncodeTree() const;
+
+ private:
+  Metric metric_;
+  uint32_t partition_count_;
+  Cells cells_;  // Of the partitions that have groups.
+};
 
 // The levels of the centroid tree down to the group centroids. Every node holds it. Immutable,
 // cheap to copy and thread-safe. Results are bit-identical on every CPU model.
@@ -58,6 +85,19 @@ class Router {
   // Returns DATA_LOSS if `bytes` are not a result of Serialize. Safe on arbitrary input.
   static absl::StatusOr<Router> Parse(std::string_view bytes);
   std::string Serialize() const;
+
+  // Replaces its second argument with the groups of each of the partitions, which stay valid until
+  // the next call. Returns false on failure.
+  using GroupLoader =
+      std::function<bool(std::span<const uint32_t>, std::vector<const PartitionGroups*>&)>;
+
+  // Returns a router that holds only the levels above the groups, and gets those from `loader`. It
+  // is as thread-safe as `loader`, supports neither Serialize nor GetPrimaryCounts, and finds one
+  // arbitrary group if `loader` fails. `header_and_tree` are from RouterEncoder; `group_counts` is
+  // by partition.
+  static absl::StatusOr<Router> ParseUpperLevels(std::string_view header_and_tree,
+                                                 std::vector<uint32_t> group_counts,
+                                                 GroupLoader loader);
 
   Metric metric() const;
   size_t dimension() const;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -13,15 +14,34 @@
 
 namespace flashvec {
 
+// The limit of protobuf.
+inline constexpr uint64_t kMaxMessageBytes = INT32_MAX;
+
+// Adds the object `key` to the message of an error and, for DATA_LOSS, to its payloads.
+absl::Status AddObjectContext(const absl::Status& status, std::string_view key);
+
+// The object that a DATA_LOSS error of this file or of AddObjectContext is about.
+std::optional<std::string> GetDamagedObjectKey(const absl::Status& status);
+
 // Like ObjectStore::ReadRange, but the object must exist. The caller verifies the bytes.
 absl::StatusOr<std::string> ReadRequiredRange(ObjectStore& store, const std::string& key,
                                               uint64_t offset, uint64_t size);
 
 absl::StatusOr<std::string> ReadObjectRef(ObjectStore& store, const pb::ObjectRef& ref);
 
+// Returns the error of ReadObjectRef, if any, holding only part of the range at a time.
+absl::Status VerifyObjectRef(ObjectStore& store, const pb::ObjectRef& ref);
+
 // Parses the bytes of `ref` into `message`.
 absl::Status ReadMessage(ObjectStore& store, const pb::ObjectRef& ref,
                          google::protobuf::MessageLite& message);
+
+// Returns RESOURCE_EXHAUSTED beyond kMaxMessageBytes, where SerializeAsString would return an empty
+// string, which is a valid message.
+absl::StatusOr<std::string> SerializeMessage(const google::protobuf::MessageLite& message);
+
+// Refers to `bytes` at `offset` in the object `key`.
+pb::ObjectRef MakeObjectRef(std::string_view key, uint64_t offset, std::string_view bytes);
 
 // Writes `bytes` as the whole object `key`.
 absl::StatusOr<pb::ObjectRef> WriteObject(ObjectStore& store, std::string_view key,

@@ -31,16 +31,16 @@ size_t GetMaxListBytes(const ObjectStore& store, size_t cache_bytes) {
 absl::StatusOr<std::unique_ptr<StoreIndexSource>> StoreIndexSource::Open(
     ObjectStore& store, const pb::VersionManifest& manifest, size_t cache_bytes) {
   ASSIGN_OR_RETURN(Codec codec, Codec::FromProto(manifest.codec()));
-  ASSIGN_OR_RETURN(Router router, ReadRouter(store, manifest));
+  ASSIGN_OR_RETURN(auto router, PagedRouter::Open(store, manifest, cache_bytes / 8));
   ASSIGN_OR_RETURN(ShardMap shard_map,
-                   ShardMap::Create(manifest.shards(), router.partition_count()));
+                   ShardMap::Create(manifest.shards(), router->router().partition_count()));
   return absl::WrapUnique(new StoreIndexSource(store, manifest, std::move(codec), std::move(router),
                                                std::move(shard_map), cache_bytes));
 }
 
 StoreIndexSource::StoreIndexSource(ObjectStore& store, const pb::VersionManifest& manifest,
-                                   Codec codec, Router router, ShardMap shard_map,
-                                   size_t cache_bytes)
+                                   Codec codec, std::unique_ptr<PagedRouter> router,
+                                   ShardMap shard_map, size_t cache_bytes)
     : store_(store),
       manifest_(manifest),
       codec_(std::move(codec)),
@@ -57,7 +57,7 @@ StoreIndexSource::StoreIndexSource(ObjectStore& store, const pb::VersionManifest
 
 LocalSearcher StoreIndexSource::CreateSearcher() {
   return {codec_,
-          {.router = &router_,
+          {.router = &router_->router(),
            .shard_map = &shard_map_,
            .vector_count = manifest_.vector_count(),
            .skip_limits = SkipLimits::FromManifest(manifest_),
@@ -67,6 +67,8 @@ LocalSearcher StoreIndexSource::CreateSearcher() {
 
 absl::StatusOr<std::vector<const GroupBlock*>> StoreIndexSource::GetGroupBlocks(
     std::span<const GroupId> groups) {
+  // Every search asks for the blocks of the groups that the router has found.
+  RETURN_IF_ERROR(router_->status());
   if (block_bytes_ > max_block_bytes_) {
     blocks_by_partition_.clear();
     block_bytes_ = 0;
@@ -99,10 +101,10 @@ absl::Status StoreIndexSource::LoadGroupBlocks(std::span<const GroupId> groups) 
 
 absl::Status StoreIndexSource::CacheGroupBlocks(uint32_t partition,
                                                 std::span<const std::string> serialized_blocks) {
-  if (serialized_blocks.size() != router_.GetGroupCount(partition)) {
+  if (serialized_blocks.size() != router_->router().GetGroupCount(partition)) {
     return absl::DataLossError(absl::StrCat("partition ", partition, " has ",
                                             serialized_blocks.size(), " group blocks instead of ",
-                                            router_.GetGroupCount(partition)));
+                                            router_->router().GetGroupCount(partition)));
   }
   std::vector<GroupBlock> blocks;
   for (const std::string& bytes : serialized_blocks) {

@@ -16,18 +16,19 @@
 #include "flashvec/internal/manifest.pb.h"
 #include "index/query/local_searcher.h"
 #include "storage/objects/object_store.h"
+#include "storage/objects/paged_router.h"
 
 namespace flashvec {
 
-// Reads group blocks and lists on demand and caches them. Errors are those of version_files.h. Not
-// thread-safe.
+// Reads pages of the router, group blocks and lists on demand and caches them. Errors are those of
+// version_files.h. Not thread-safe.
 class StoreIndexSource final : public IndexSource {
  public:
   static constexpr size_t kDefaultCacheBytes = size_t{768} << 20;
 
   // `store` and `manifest` must outlive the source. The manifest needs no probe model. The caches
-  // exceed `cache_bytes` by at most the data of one call. In a small index, each partition is read
-  // once, with one request; otherwise a request covers a run of nearby lists.
+  // exceed `cache_bytes` by at most an eighth and the data of one call. In a small index, each
+  // partition is read once, with one request; otherwise a request covers a run of nearby lists.
   static absl::StatusOr<std::unique_ptr<StoreIndexSource>> Open(
       ObjectStore& store, const pb::VersionManifest& manifest,
       size_t cache_bytes = kDefaultCacheBytes);
@@ -41,7 +42,7 @@ class StoreIndexSource final : public IndexSource {
 
  private:
   StoreIndexSource(ObjectStore& store, const pb::VersionManifest& manifest, Codec codec,
-                   Router router, ShardMap shard_map, size_t cache_bytes);
+                   std::unique_ptr<PagedRouter> router, ShardMap shard_map, size_t cache_bytes);
 
   struct ListRun {
     ListId first_list;
@@ -58,7 +59,7 @@ class StoreIndexSource final : public IndexSource {
   ObjectStore& store_;
   const pb::VersionManifest& manifest_;
   const Codec codec_;
-  const Router router_;
+  const std::unique_ptr<PagedRouter> router_;
   const ShardMap shard_map_;
   const size_t max_list_bytes_;
   const size_t max_block_bytes_;

@@ -49,7 +49,7 @@ absl::StatusOr<pb::VersionManifest> ReadManifest(ObjectStore& store, const pb::O
 absl::StatusOr<Router> ReadRouter(ObjectStore& store, const pb::VersionManifest& manifest) {
   ASSIGN_OR_RETURN(const std::string bytes, ReadObjectRef(store, manifest.router()));
   absl::StatusOr<Router> router = Router::Parse(bytes);
-  RETURN_IF_ERROR(AddContext(router.status(), absl::StrCat("object ", manifest.router().key())));
+  RETURN_IF_ERROR(AddObjectContext(router.status(), manifest.router().key()));
   return router;
 }
 
@@ -79,7 +79,7 @@ absl::StatusOr<std::string> ReadLists(ObjectStore& store, const pb::VersionManif
     const absl::Status status =
         VerifyList(codec, manifest.list_set_id(), {first_list.partition, first_list.index + index},
                    std::span(bytes).subspan(index * list_bytes, list_bytes));
-    if (!status.ok()) return AddContext(status, absl::StrCat("object ", ref.key()));
+    if (!status.ok()) return AddObjectContext(status, ref.key());
   }
   return bytes;
 }
