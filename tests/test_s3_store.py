@@ -2,50 +2,21 @@
 
 import collections
 import signal
-import socket
-import subprocess
 
 import pyarrow.fs
 import pytest
 
 from harness import create_certificate, generate_dataset, wait_until
 from harness.cluster import format_settings
-from harness.command import ENVIRONMENT, make_command, run_command
+from harness.command import make_command, run_command
+from harness.minio import ACCESS_KEY, SECRET_KEY, run_minio
 from harness.s3_proxy import S3Proxy
-
-ACCESS_KEY = "test-access-key"
-SECRET_KEY = "test-secret-key"
 
 
 @pytest.fixture
 def s3_settings(tmp_path):
-    """Runs MinIO with the empty bucket `bucket`, and returns the settings that reach it."""
-    certificate, _ = create_certificate(tmp_path / "certificates")
-    (tmp_path / "data/bucket").mkdir(parents=True)
-    environment = ENVIRONMENT | {
-        "MINIO_ROOT_USER": ACCESS_KEY,
-        "MINIO_ROOT_PASSWORD": SECRET_KEY,
-        "MINIO_BROWSER": "off",
-        "MINIO_CALLHOME_ENABLE": "off",
-        "MINIO_DOMAIN": "localhost",
-        "MINIO_UPDATE": "off",
-    }
-    with socket.socket() as reservation:
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        reservation.bind(("127.0.0.1", 0))
-        address = f"127.0.0.1:{reservation.getsockname()[1]}"
-        options = ["--quiet", f"--address={address}", f"--certs-dir={certificate.parent}"]
-        with subprocess.Popen(
-            ["minio", "server", *options, tmp_path / "data"], env=environment
-        ) as server:
-            yield {
-                "store.uri": "s3://bucket/store",
-                "store.s3_endpoint": f"https://{address}",
-                "store.s3_access_key": ACCESS_KEY,
-                "store.s3_secret_key": SECRET_KEY,
-                "store.s3_ca_file": str(certificate),
-            }
-            server.kill()
+    with run_minio(tmp_path, uses_tls=True) as settings:
+        yield settings
 
 
 def try_upload(settings, source, destination):
