@@ -1,6 +1,5 @@
 """The recall promise with ties, exclusions, denials and uneven traffic."""
 
-import grpc
 import numpy as np
 import pytest
 

@@ -29,10 +29,8 @@ def check_schedule(schedule, directory, prefix=()):
     history = History.read_file(directory / "history.jsonl")
     print(summarize_history(history))
     assert Checker(history, DEADLINE_TOLERANCE_SECONDS).find_violations()[:10] == []
-    # A full disk may refuse a publication, but none of these faults may fail a build.
     for operation in history.get_events(Operation):
-        if operation.name.startswith("build") and operation.error:
-            assert "was not published" in operation.error
+        assert not (operation.name.startswith("build") and operation.error), operation
 
 
 def require_namespaces(*options):
@@ -47,6 +45,10 @@ def require_namespaces(*options):
 
 def test_process_and_disk_faults(tmp_path):
     check_schedule("processes", tmp_path)
+
+
+def test_racing_operators_with_faults_of_etcd_store_and_nodes(tmp_path):
+    check_schedule("catalog", tmp_path)
 
 
 def test_network_faults_and_a_full_disk(tmp_path):

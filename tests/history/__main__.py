@@ -17,6 +17,7 @@ from pathlib import Path
 from history.checker import Checker, summarize_history
 from history.clients import Target
 from history.events import History
+from history.operations import RACING_OPERATORS, SINGLE_OPERATOR
 from history.recorder import Recorder
 from history.reference import record_reference_answers
 from history.workload import Workload, read_workload, write_workload
@@ -41,10 +42,11 @@ def prepare_workload(options: argparse.Namespace) -> None:
 def record_history(options: argparse.Namespace) -> None:
     target = Target(options.config, options.index, read_workload(options.directory))
     history = History()
+    roles = RACING_OPERATORS if options.racing_operators else SINGLE_OPERATOR
     # A full collection traverses every event, and stalls the clients' threads meanwhile.
     gc.disable()
     try:
-        with Recorder(target, history, options.seed) as recorder:
+        with Recorder(target, history, options.seed, roles) as recorder:
             print(f"Recording for {options.duration_s:g} s", file=sys.stderr)
             time.sleep(options.duration_s)
             recorder.record_recovery()
@@ -88,6 +90,9 @@ def main() -> None:
     record.add_argument("--index", required=True, help="a name that the cluster has never used")
     record.add_argument("--duration-s", type=float, default=300)
     record.add_argument("--seed", type=int, default=1)
+    record.add_argument(
+        "--racing-operators", action="store_true", help="instead of one that also builds"
+    )
 
     check = commands.add_parser("check")
     check.set_defaults(run=check_history)

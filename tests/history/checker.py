@@ -1,14 +1,18 @@
 """Checks a history against each promise. Needs no cluster."""
 
+import bisect
 import collections
+import functools
 import itertools
 import math
 import statistics
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from history import events
+from history.denylists import Denylists
 from history.events import RAW_CLIENT_PREFIX, History, Search
+from history.switch_order import Switch, find_unexplained_search
 from history.workload import ID_STRIDE
 
 # The errors that docs/api.md allows for a valid request.
@@ -25,6 +29,18 @@ class Violation:
     description: str
 
 
+class EpochTimeline:
+    """The highest epoch that `reports` had returned before each time."""
+
+    def __init__(self, reports: Iterable[events.Command | events.Operation]) -> None:
+        entries = sorted((report.end_time, report.epoch or 0) for report in reports)
+        self._times = [time for time, _ in entries]
+        self._epochs = list(itertools.accumulate((epoch for _, epoch in entries), max, initial=0))
+
+    def get_epoch_before(self, time: float) -> int:
+        return self._epochs[bisect.bisect_left(self._times, time)]
+
+
 class Checker:
     """`deadline_tolerance` is the seconds by which the recorder may see an outcome late."""
 
@@ -34,7 +50,11 @@ class Checker:
         self._searches = history.get_events(Search)
         self._answered = [search for search in self._searches if search.code == "OK"]
         self._operations = history.get_events(events.Operation)
-        self._denials = history.get_events(events.Denial)
+        self._switches: list[Switch] = [
+            *history.get_events(events.Publication),
+            *history.get_events(events.Rollback),
+        ]
+        self._denylists = Denylists(history)
         self._snapshots = {
             build.version: build.snapshot for build in history.get_events(events.Build)
         }
@@ -50,6 +70,8 @@ class Checker:
             "deadline": self._check_deadlines,
             "explicit error": self._check_error_codes,
             "monotonic epoch": self._check_client_epochs,
+            "acknowledged epoch": self._check_acknowledged_epochs,
+            "switch order": self._check_switch_order,
             "one state per epoch": self._check_epoch_states,
             "durability": self._check_operations,
             "exactly once": self._check_exports,
@@ -58,20 +80,13 @@ class Checker:
         }
         return [Violation(promise, text) for promise, check in checks.items() for text in check()]
 
-    def _get_denial_counts(self, search: Search) -> range:
-        """Returns the numbers of denials that may have been in effect for an answer."""
-        started_count = sum(denial.start_time < search.end_time for denial in self._denials)
-        assert search.epoch is not None
-        # A denial that was retried took effect at some epoch up to that of its acknowledgement.
-        required_count = sum(denial.epoch <= search.epoch for denial in self._denials)
-        return range(required_count, min(required_count + 1, started_count) + 1)
-
     def _check_publications(self) -> Iterator[str]:
-        first_times: dict[int | None, float] = {}
+        first_times: dict[int | None, float] = collections.defaultdict(lambda: math.inf)
         for publication in self._history.get_events(events.Publication):
-            first_times.setdefault(publication.version, publication.start_time)
+            version = publication.version
+            first_times[version] = min(first_times[version], publication.start_time)
         for search in self._answered:
-            if search.end_time < first_times.get(search.version, math.inf):
+            if search.end_time < first_times[search.version]:
                 yield f"nobody had published the version of {search}"
 
     def _check_id_ranges(self) -> Iterator[str]:
@@ -86,15 +101,15 @@ class Checker:
 
     def _check_answers(self) -> Iterator[str]:
         references = {
-            (reference.snapshot, reference.denial_count, reference.request): reference.answer
+            (reference.snapshot, tuple(reference.batches), reference.request): reference.answer
             for reference in self._history.get_events(events.ReferenceAnswer)
         }
         first_answers: dict[tuple[object, ...], int | None] = {}
         for search in self._answered:
             snapshot = self._snapshots.get(search.version or 0, -1)
             expected_answers = {
-                references.get((snapshot, denial_count, search.request))
-                for denial_count in self._get_denial_counts(search)
+                references.get((snapshot, batches, search.request))
+                for batches in self._denylists.list_allowed(search)
             }
             if search.answer not in expected_answers:
                 yield f"expected one of the answers {expected_answers} in {search}"
@@ -113,15 +128,12 @@ class Checker:
                 yield f"answer {number} is not ordered by distance and then by id"
 
     def _check_denied_ids(self) -> Iterator[str]:
-        denial_epochs = {id: denial.epoch for denial in self._denials[::-1] for id in denial.ids}
-        first_denial_epochs = {
-            number: min((denial_epochs.get(id, math.inf) for id in answer.ids), default=math.inf)
-            for number, answer in self._answers.items()
-        }
+        get_ids = functools.cache(self._denylists.get_ids)
         for search in self._answered:
-            assert search.answer is not None and search.epoch is not None
-            if search.epoch >= first_denial_epochs[search.answer]:
-                yield f"an id denied at epoch {first_denial_epochs[search.answer]} in {search}"
+            assert search.answer is not None
+            denied_ids = get_ids(self._denylists.list_allowed(search)[0])
+            if returned_ids := denied_ids.intersection(self._answers[search.answer].ids):
+                yield f"the denied id {min(returned_ids)} in {search}"
 
     def _check_deadlines(self) -> Iterator[str]:
         stalls = self._history.get_events(events.Stall)
@@ -166,6 +178,18 @@ class Checker:
             if search.has_session:
                 session_epochs[search.client] = max(min_epoch, search.epoch)
 
+    def _check_acknowledged_epochs(self) -> Iterator[str]:
+        """Applies to every client, whatever epoch it remembers."""
+        timeline = EpochTimeline([*self._switches, *self._history.get_events(events.Denial)])
+        for search in self._answered:
+            epoch = timeline.get_epoch_before(search.start_time)
+            if (search.epoch or 0) < epoch:
+                yield f"epoch {epoch} was acknowledged before {search}"
+
+    def _check_switch_order(self) -> Iterator[str]:
+        if search := find_unexplained_search(self._switches, self._answered):
+            yield f"no order of the publications and rollbacks explains {search}"
+
     def _check_epoch_states(self) -> Iterator[str]:
         states = {
             (operation.epoch, operation.served_version, operation.denylist_revision)
@@ -179,14 +203,14 @@ class Checker:
                 yield f"(epoch, version, denylist revision) was both {earlier} and {later}"
 
     def _check_operations(self) -> Iterator[str]:
-        for earlier, later in itertools.pairwise(self._operations):
-            if later.epoch < earlier.epoch:
-                yield f"epoch {earlier.epoch} was reported before {later}"
+        timeline = EpochTimeline(self._operations)
         for operation in self._operations:
-            denials = (denial for denial in self._denials if denial.start_time < operation.end_time)
-            id_count = len({id for denial in denials for id in denial.ids})
-            if operation.denied_id_count != id_count:
-                yield f"{id_count} denied ids were acknowledged before {operation}"
+            if operation.epoch < (epoch := timeline.get_epoch_before(operation.start_time)):
+                yield f"epoch {epoch} was reported before {operation}"
+            denylists = self._denylists.list_allowed(operation)
+            id_counts = {len(self._denylists.get_ids(batches)) for batches in denylists}
+            if operation.denied_id_count not in id_counts:
+                yield f"expected a denied_id_count in {id_counts} in {operation}"
 
     def _check_exports(self) -> Iterator[str]:
         for export in self._history.get_events(events.Export):

@@ -1,4 +1,4 @@
-"""The three ways to send a query. Each call of `send_requests` adds Search events."""
+"""The ways to send a query. Each call of `send_requests` adds Search events."""
 
 import json
 import random
@@ -103,8 +103,11 @@ class NodeClient:
 class PythonClient:
     """flashvec.Client, which rotates over all nodes and tracks the epoch itself."""
 
-    def __init__(self, target: Target, history: History, name: str) -> None:
+    def __init__(
+        self, target: Target, history: History, name: str, *, has_session: bool = True
+    ) -> None:
         self.name = name
+        self._has_session = has_session
         self._target = target
         self._history = history
         self._client = flashvec.Client.from_config(*target.config_paths)
@@ -113,7 +116,9 @@ class PythonClient:
         request = generator.randrange(len(self._target.workload.requests))
         query, k = self._target.workload.requests[request]
         timeout = generator.choice(TIMEOUTS_SECONDS[1:])
-        search = Search(self.name, request, get_time(), 0, "OK", timeout=timeout, has_session=True)
+        search = Search(
+            self.name, request, get_time(), 0, "OK", timeout=timeout, has_session=self._has_session
+        )
         try:
             result = self._client.search(self._target.index, query, k, timeout=timeout)
         except flashvec.FlashvecError as error:
@@ -123,6 +128,24 @@ class PythonClient:
 
     def close(self) -> None:
         self._client.close()
+
+
+class NewPythonClient:
+    """A new flashvec.Client for each request, which therefore remembers no epoch."""
+
+    name = "new python"
+
+    def __init__(self, target: Target, history: History) -> None:
+        self._target = target
+        self._history = history
+
+    def send_requests(self, generator: random.Random) -> None:
+        client = PythonClient(self._target, self._history, self.name, has_session=False)
+        client.send_requests(generator)
+        client.close()
+
+    def close(self) -> None:
+        pass
 
 
 class NativeClient:

@@ -1,4 +1,4 @@
-"""The history: what clients and the operator observed, stored as JSON Lines.
+"""The history: what clients and operators observed, stored as JSON Lines.
 
 Times are Unix seconds, extrapolated with the monotonic clock of the one recording process.
 """
@@ -7,7 +7,7 @@ import json
 import threading
 import time
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -63,20 +63,43 @@ class Build:
 
 
 @dataclass(frozen=True)
-class Publication:
-    """From `start_time` on, the operator had asked for `version` to be served."""
+class Command:
+    """A request to change the index. Unless it was acknowledged or refused, its outcome is unknown:
+    it may take effect once, at any time after `start_time`.
+    """
 
-    version: int
     start_time: float
+    end_time: float
+    # The epoch in the acknowledgement, 0 if that names none, or None if the command failed.
+    epoch: int | None
+    # The error means that nothing has changed.
+    is_refused: bool = field(default=False, kw_only=True)
+
+    def is_required(self, start_time: float, epoch: int) -> bool:
+        """Whether the answer at `epoch` to a request from `start_time` must reflect the command."""
+        if self.epoch is None:
+            return False
+        return self.end_time < start_time or 0 < self.epoch <= epoch
 
 
 @dataclass(frozen=True)
-class Denial:
-    """An acknowledged addition to the denylist, with the epoch of the acknowledgement."""
+class Publication(Command):
+    """`publish`, or a build that publishes its version."""
 
+    version: int
+
+
+@dataclass(frozen=True)
+class Rollback(Command):
+    pass
+
+
+@dataclass(frozen=True)
+class Denial(Command):
+    """Denials with the same `batch` have the same ids: an operator repeats one that has failed."""
+
+    batch: str
     ids: list[int]
-    start_time: float
-    epoch: int
 
 
 @dataclass(frozen=True)
@@ -121,10 +144,10 @@ class Recovery:
 
 @dataclass(frozen=True)
 class ReferenceAnswer:
-    """The fault-free answer to a request, after the first `denial_count` denials."""
+    """The fault-free answer to a request, after the denials of the sorted `batches`."""
 
     snapshot: int
-    denial_count: int
+    batches: list[str]
     request: int
     answer: int
 
@@ -143,6 +166,7 @@ Event = (
     | Search
     | Build
     | Publication
+    | Rollback
     | Denial
     | Operation
     | Export

@@ -1,20 +1,28 @@
-"""Runs the clients and the operator concurrently against a cluster."""
+"""Runs the clients and the operators concurrently against a cluster."""
 
 import concurrent.futures
 import functools
 import random
 import threading
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import Self
 
 from flashvec._connection import read_config
-from history.clients import NativeClient, NodeClient, PythonClient, RecordingClient, Target
-from history.events import History, Recovery, Search, Stall, get_time
-from history.operations import Operator
+from history.clients import (
+    NativeClient,
+    NewPythonClient,
+    NodeClient,
+    PythonClient,
+    RecordingClient,
+    Target,
+)
+from history.events import History, Operation, Recovery, Search, Stall, get_time
+from history.operations import Operator, Role
+from history.workload import SNAPSHOT_COUNT
 
 REQUEST_INTERVAL_SECONDS = 0.01
-PROCESS_INTERVAL_SECONDS = 0.5
+NEW_CLIENT_INTERVAL_SECONDS = 0.5
 ACTION_INTERVAL_SECONDS = 0.2
 STALL_INTERVAL_SECONDS = 0.02
 # Only a cluster that does not recover reaches it, even on a loaded machine.
@@ -22,36 +30,44 @@ RECOVERY_TIMEOUT_SECONDS = 120.0
 
 
 class Recorder:
-    """Publishes the first version on entry, and then records until exit."""
+    """Publishes the first versions on entry, and then records until exit."""
 
-    def __init__(self, target: Target, history: History, seed: int) -> None:
+    def __init__(self, target: Target, history: History, seed: int, roles: Sequence[Role]) -> None:
         self._target = target
         self._history = history
         self._seed = seed
-        self._operator = Operator(target, history, random.Random(seed))
+        self._operators = [
+            Operator(target, history, random.Random(seed + (index << 32)), role)
+            for index, role in enumerate(roles)
+        ]
+        has_builder = any("build_and_publish" in role.actions for role in roles)
+        self._initial_version_count = 1 if has_builder else SNAPSHOT_COUNT
         self._clients: list[RecordingClient] = []
         self._stop_event = threading.Event()
         self._futures: list[concurrent.futures.Future[None]] = []
 
     def __enter__(self) -> Self:
         target, history = self._target, self._history
-        self._operator.run_next_action()
+        for _ in range(self._initial_version_count):
+            self._operators[0].run_action("build_and_publish")
         self._clients = [
             *(
-                NodeClient(target, history, address, self._operator.get_epoch)
+                NodeClient(target, history, address, self.get_epoch)
                 for address in read_config(target.config_paths)["cluster.grpc_addresses"]
             ),
             PythonClient(target, history, "python 0"),
             PythonClient(target, history, "python 1"),
             NativeClient(target, history),
+            NewPythonClient(target, history),
         ]
         self._start_loop(self._record_stall, 0)
-        self._start_loop(self._operator.run_next_action, ACTION_INTERVAL_SECONDS)
+        for operator in self._operators:
+            self._start_loop(operator.run_next_action, ACTION_INTERVAL_SECONDS)
         for index, client in enumerate(self._clients):
-            is_process = isinstance(client, NativeClient)
+            reconnects = isinstance(client, NativeClient | NewPythonClient)
             self._start_loop(
                 functools.partial(client.send_requests, random.Random(f"{self._seed} {index}")),
-                PROCESS_INTERVAL_SECONDS if is_process else REQUEST_INTERVAL_SECONDS,
+                NEW_CLIENT_INTERVAL_SECONDS if reconnects else REQUEST_INTERVAL_SECONDS,
             )
         return self
 
@@ -63,7 +79,8 @@ class Recorder:
                 future.result()
             for client in self._clients:
                 client.close()
-            self._operator.close()
+            for operator in self._operators:
+                operator.close()
 
     def wait_for_answers(self, client_names: Iterable[str]) -> bool:
         """Returns whether each client got an answer to a new request within the timeout."""
@@ -79,8 +96,13 @@ class Recorder:
         return not waiting_names
 
     def get_epoch(self) -> int:
-        """Returns the epoch after the operator's last action."""
-        return self._operator.get_epoch()
+        """Returns the highest epoch that an operator has read."""
+        return max(operator.get_epoch() for operator in self._operators)
+
+    def get_acknowledged_epoch(self) -> int:
+        """Returns the highest epoch that an operator has read after a successful action."""
+        operations = self._history.get_events(Operation)
+        return max(operation.epoch for operation in operations if not operation.error)
 
     def record_recovery(self) -> None:
         """Call it when all faults have ended."""

@@ -3,20 +3,36 @@
 Builds are deterministic, so a version that was built during faults must equal its reference.
 """
 
+import collections
+
 import numpy as np
 
 import flashvec
 from history.clients import Target
-from history.events import Denial, History, ReferenceAnswer, ReferenceRecall
+from history.denylists import Batches, Denylists
+from history.events import Build, History, ReferenceAnswer, ReferenceRecall, Search
 from history.operations import connect_admin
 from history.workload import RECALL_TARGET, SNAPSHOT_COUNT
 
 QUERY_TIMEOUT_SECONDS = 60.0
 
 
+def list_requests(target: Target, history: History, snapshot: int) -> dict[Batches, set[int]]:
+    """Returns the requests that `snapshot` may have answered with each denylist."""
+    versions = {build.version for build in history.get_events(Build) if build.snapshot == snapshot}
+    denylists = Denylists(history)
+    requests: dict[Batches, set[int]] = collections.defaultdict(set)
+    requests[()] = set(range(len(target.workload.requests)))
+    for search in history.get_events(Search):
+        if search.version in versions:
+            for batches in denylists.list_allowed(search):
+                requests[batches].add(search.request)
+    return requests
+
+
 def record_reference_answers(target: Target, history: History) -> None:
     """Builds one temporary index for each snapshot, and repeats the history's denials on it."""
-    workload = target.workload
+    workload, denylists = target.workload, Denylists(history)
     indexes = [f"{target.index}-reference{snapshot}" for snapshot in range(SNAPSHOT_COUNT)]
     with (
         connect_admin(target) as admin,
@@ -27,18 +43,23 @@ def record_reference_answers(target: Target, history: History) -> None:
         for snapshot, index in enumerate(indexes):
             admin.wait_for_build(index)
             epoch = admin.get_index(index).epoch
-            for denial_count, denial in enumerate([None, *history.get_events(Denial)]):
-                if denial is not None:
-                    epoch = admin.deny_ids(index, denial.ids).epoch
-                results = [
-                    client.search(index, query, k, timeout=QUERY_TIMEOUT_SECONDS, min_epoch=epoch)
-                    for query, k in workload.requests
-                ]
-                for request, result in enumerate(results):
+            denied_ids: set[int] = set()
+            for batches, requests in list_requests(target, history, snapshot).items():
+                previous_ids, denied_ids = denied_ids, denylists.get_ids(batches)
+                if added_ids := denied_ids - previous_ids:
+                    epoch = admin.deny_ids(index, added_ids).epoch
+                if removed_ids := previous_ids - denied_ids:
+                    epoch = admin.allow_ids(index, removed_ids).epoch
+                recalls = []
+                for request in sorted(requests):
+                    query, k = workload.requests[request]
+                    result = client.search(
+                        index, query, k, timeout=QUERY_TIMEOUT_SECONDS, min_epoch=epoch
+                    )
                     answer = history.add_answer(result.ids, result.distances)
-                    history.add_event(ReferenceAnswer(snapshot, denial_count, request, answer))
-                if denial is None:
-                    pairs = zip(workload.exact_ids[snapshot], results, strict=True)
-                    recalls = [float(np.isin(ids, result.ids).mean()) for ids, result in pairs]
+                    history.add_event(ReferenceAnswer(snapshot, list(batches), request, answer))
+                    exact_ids = workload.exact_ids[snapshot][request]
+                    recalls.append(float(np.isin(exact_ids, result.ids).mean()))
+                if not batches:
                     history.add_event(ReferenceRecall(snapshot, RECALL_TARGET, recalls))
             admin.drop_index(index)

@@ -1,6 +1,6 @@
 """Records the history of one seeded fault schedule in DIRECTORY/history.jsonl.
 
-All schedules but `processes` must run as root, under UNSHARE_COMMAND of test_serving_faults.py.
+`network` and `clocks` must run as root, under UNSHARE_COMMAND of test_serving_faults.py.
 """
 
 import argparse
@@ -12,11 +12,17 @@ from pathlib import Path
 from harness import BINARY, wait_until
 from history.clients import Target
 from history.events import History, get_time
-from history.operations import connect_admin
+from history.operations import RACING_OPERATORS, SINGLE_OPERATOR, connect_admin
 from history.recorder import Recorder
 from history.reference import record_reference_answers
 from history.workload import Workload
-from serving_faults.cluster import LEASE_SECONDS, NODES, FaultCluster, IsolatedCluster
+from serving_faults.cluster import (
+    LEASE_SECONDS,
+    NODES,
+    FaultCluster,
+    IsolatedCluster,
+    ProxiedFaultCluster,
+)
 from serving_faults.schedules import SCHEDULES
 
 
@@ -30,18 +36,18 @@ def run_round(cluster, recorder, fault_round, generator):
         epoch = recorder.get_epoch()
         time.sleep(LEASE_SECONDS * generator.uniform(1, 2))
         if not fault_round.blocks_operator:
-            wait_until(lambda: recorder.get_epoch() > epoch)
+            wait_until(lambda: recorder.get_acknowledged_epoch() > epoch)
         assert recorder.wait_for_answers(["python 0"]), "no answer during the faults"
     print(f"{get_time():.3f} faults ended", flush=True)
 
 
-def run_schedule(cluster, history, rounds, seed):
+def run_schedule(cluster, history, rounds, seed, roles):
     directory = cluster.directory / "workload"
     workload = Workload(BINARY, directory, str(directory), 4000, 16, (20, 200), len(NODES), 500)
     workload.write_files()
     target = Target([cluster.config_path], "items", workload)
     generator = random.Random(seed)
-    with connect_admin(target) as admin, Recorder(target, history, seed) as recorder:
+    with connect_admin(target) as admin, Recorder(target, history, seed, roles) as recorder:
         for fault_round in generator.sample(rounds, len(rounds)):
             run_round(cluster, recorder, fault_round, generator)
             cluster.wait_until_healthy(admin)
@@ -56,7 +62,11 @@ def main():
     parser.add_argument("directory", type=Path)
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
-    if options.schedule == "processes":
+    roles = SINGLE_OPERATOR
+    if options.schedule == "catalog":
+        roles = RACING_OPERATORS
+        cluster = ProxiedFaultCluster(options.directory.resolve(), list_cache_mb=1)
+    elif options.schedule == "processes":
         # A list cache would hold this small index, and hide the damage to the drives.
         cluster = FaultCluster(options.directory.resolve(), list_cache_mb=0)
     else:
@@ -64,7 +74,7 @@ def main():
     history = History()
     with cluster:
         try:
-            run_schedule(cluster, history, SCHEDULES[options.schedule], options.seed)
+            run_schedule(cluster, history, SCHEDULES[options.schedule], options.seed, roles)
         finally:
             history.write_file(options.directory / "history.jsonl")
 

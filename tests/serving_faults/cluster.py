@@ -8,6 +8,7 @@ from flashvec.v1 import admin_service_pb2 as admin_pb
 from harness import Cluster, wait_until
 from harness.command import ENVIRONMENT, make_command
 from serving_faults.network import Network
+from serving_faults.proxied_cluster import ProxiedCluster
 
 NODES = ("node0", "node1", "node2", "node3")
 ETCD_MEMBERS = ("etcd0", "etcd1", "etcd2")
@@ -58,12 +59,17 @@ class FaultCluster(Cluster):
 
         def is_healthy():
             pids = {name: self.get_pid(name) for name in PROCESSES}
-            return all(
+            nodes = admin.get_status().nodes
+            return len(nodes) == len(NODES) and all(
                 node.state == admin_pb.NODE_STATE_READY and node.pid == pids[node.id]
-                for node in admin.get_status().nodes
+                for node in nodes
             )
 
         wait_until(is_healthy)
+
+
+class ProxiedFaultCluster(FaultCluster, ProxiedCluster):
+    pass
 
 
 class IsolatedCluster(FaultCluster):

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from harness import wait_until
 from harness.wall_clock import DAY_SECONDS, create_wall_clock_environment
-from serving_faults.cluster import ETCD_MEMBERS, NODES
+from serving_faults.cluster import CONTROLLERS, ETCD_MEMBERS, NODES
 
 PAGE_BYTES = 4096
 
@@ -42,6 +42,48 @@ def lose_etcd_quorum(cluster, name, generator):
     other_name = generator.choice([member for member in ETCD_MEMBERS if member != name])
     with kill_process(cluster, name, generator), pause_process(cluster, other_name, generator):
         yield
+
+
+@contextlib.contextmanager
+def wipe_etcd(cluster, name, generator):
+    """Every member loses its data as the fault ends, with the commands acknowledged until then."""
+    yield
+    cluster.wipe_etcd_disks()
+    cluster.restart(*ETCD_MEMBERS, wait=False)
+
+
+@contextlib.contextmanager
+def restore_old_etcd(cluster, name, generator):
+    """Undoes the writes that etcd makes during the fault."""
+    cluster.save_etcd_disks()
+    yield
+    cluster.restore_etcd_disks()
+    cluster.restart(*ETCD_MEMBERS, wait=False)
+
+
+@contextlib.contextmanager
+def restart_all_on_old_etcd(cluster, name, generator):
+    with restore_old_etcd(cluster, name, generator):
+        yield
+        cluster.kill_processes("controller", "node")
+    cluster.restart(*NODES, *CONTROLLERS, wait=False)
+
+
+@contextlib.contextmanager
+def lose_newest_backup(cluster, name, generator):
+    """Deletes the newest catalog object as the fault ends, and forces a change of leader."""
+    yield
+    cluster.kill_processes("controller")
+    cluster.store.delete_file(cluster.find_newest_object("catalog/indexes/items"))
+    cluster.restart(*CONTROLLERS, wait=False)
+
+
+def disconnect_etcd(cluster, name, generator):
+    return cluster.disconnect_etcd(name)
+
+
+def disconnect_store(cluster, name, generator):
+    return cluster.disconnect_store(name)
 
 
 def list_disk_files(cluster, node_name):

@@ -1,4 +1,4 @@
-"""A schedule is a list of rounds. No round affects two nodes, so every shard keeps a replica."""
+"""A schedule is a list of rounds. Every shard keeps a running replica until a round ends."""
 
 from dataclasses import dataclass
 
@@ -8,9 +8,9 @@ from serving_faults.cluster import CONTROLLERS, ETCD_MEMBERS, NODES, WORKERS
 
 @dataclass(frozen=True)
 class Round:
-    # Concurrent pairs of a fault and a function that selects its target processes.
+    # Pairs of a fault and a function that selects its targets. The faults end in reverse order.
     faults: list
-    # Otherwise, the faults last until the operator has changed the index.
+    # Otherwise, the faults last until a change of the index is acknowledged.
     blocks_operator: bool = False
 
 
@@ -27,6 +27,8 @@ ANY_MEMBER = select_any(ETCD_MEMBERS)
 ANY_CONTROLLER = select_any(CONTROLLERS)
 ANY_WORKER = select_any(WORKERS)
 ALL_CONTROLLERS = select_all(CONTROLLERS)
+WHOLE_CLUSTER = select_all(["cluster"])
+STORE_OUTAGE = (faults.disconnect_store, select_all(NODES + CONTROLLERS))
 
 SCHEDULES = {
     "processes": [
@@ -43,6 +45,28 @@ SCHEDULES = {
         Round([(faults.restore_old_disk, ANY_NODE), (faults.pause_process, ANY_WORKER)]),
         Round([(faults.flip_bits, ANY_NODE), (faults.pause_process, ANY_MEMBER)]),
         Round([(faults.lose_etcd_quorum, ANY_MEMBER)], blocks_operator=True),
+    ],
+    "catalog": [
+        Round([STORE_OUTAGE, (faults.pause_process, ANY_NODE), (faults.wipe_etcd, WHOLE_CLUSTER)]),
+        Round([(faults.kill_process, ANY_NODE), (faults.restore_old_etcd, WHOLE_CLUSTER)]),
+        Round(
+            [(faults.restart_all_on_old_etcd, WHOLE_CLUSTER), (faults.restore_old_disk, ANY_NODE)]
+        ),
+        Round(
+            [
+                (faults.lose_newest_backup, WHOLE_CLUSTER),
+                (faults.disconnect_etcd, ANY_NODE),
+                (faults.disconnect_etcd, ANY_CONTROLLER),
+            ]
+        ),
+        Round(
+            [
+                STORE_OUTAGE,
+                (faults.kill_process, select_all(ETCD_MEMBERS + CONTROLLERS)),
+                (faults.kill_process, ANY_NODE),
+            ],
+            blocks_operator=True,
+        ),
     ],
     "network": [
         Round([(faults.partition_from_all, ANY_NODE), (faults.partition_from_all, ANY_WORKER)]),
