@@ -99,6 +99,7 @@ class NodeBenchmark:
                     self.options.binary, "--config", self.config, "build", dataset,
                     "--metric", METRICS[dataset], "--input", find_split(directory, "base"),
                     "--queries", find_split(directory, "learn"), "--k-range", K_RANGE,
+                    *self.options.build_arguments.split(),
                 )  # fmt: skip
 
     def measure_cost(self) -> None:
@@ -133,6 +134,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("step", choices=("build", "cost", "rates", "threads"))
     parser.add_argument("--data-directory", type=Path, required=True, help="holds sift and text")
     parser.add_argument("--directory", type=Path, required=True, help="of the cluster, on a disk")
+    parser.add_argument("--build-arguments", default="--max-excluded-ids 1000")
     parser.add_argument("--binary", default="flashvec")
     parser.add_argument("--datasets", nargs="+", choices=METRICS, default=list(METRICS))
     parser.add_argument("--duration-s", type=float, default=5, help="of each measurement")

@@ -1,6 +1,6 @@
 """Measures one dataset on a new local cluster, and prints one JSON object.
 
-Builds an index with --k-range 1000:3000 and otherwise default settings, and measures the cost per
+Builds an index with --k-range 1000:3000 and `--build-arguments`, and measures the cost per
 query at three values of k, the saturation rate and the goodput, with the list cache off. It uses
 only the command line of flashvec, so one copy of this script can measure any commit.
 """
@@ -94,7 +94,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration-s", type=float, default=15, help="of each cost run")
     parser.add_argument("--goodput-duration-s", type=float, default=60, help="0 skips the search")
     parser.add_argument("--cluster-arguments", default="", help="appended to `cluster up`")
-    parser.add_argument("--build-arguments", default="", help="appended to `build`")
+    parser.add_argument("--build-arguments", default="--max-excluded-ids 1000", help="appended to `build`")
     options = parser.parse_args()
     options.metric = options.metric or METRICS.get(options.dataset.resolve().name)
     if options.metric is None:

@@ -105,6 +105,7 @@ def run_cycle(cluster: SoakCluster, cycle: int, row_count: int) -> None:
     version = cluster.run(
         "build", INDEX, "--input", directory / "base.fbin", "--ids", directory / "ids.u64bin",
         "--queries", directory / "queries.fbin", "--metric", "l2", "--k-range", "100:300",
+        "--max-excluded-ids", 0,
         "--partition-vectors", 5000,
     )["version"]  # fmt: skip
     cluster.run("deny", INDEX, "--ids", directory / "denied.u64bin")
@@ -145,6 +146,7 @@ def run_soak(cluster: SoakCluster, options: argparse.Namespace) -> list[dict[str
         # 6,000 distinct queries within minutes.
         bench_command = cluster.make_command(
             "bench", INDEX, "--queries", queries_path, "--rate", options.rate, "-k", "100:300",
+        "--max-excluded-ids", 0,
             "--duration-s", ROUND_SECONDS, "--timeout-ms", 5000, "--recall-queries", 0,
             "--front-end", ("native", "grpc")[round_index % 2], "--zipf", 0, "--seed", round_index,
         )  # fmt: skip

@@ -21,5 +21,5 @@ run_step flashvec generate --output query_log.fbin --kind queries --first-row 10
 run_step flashvec cluster up --directory cluster --nodes 3
 export FLASHVEC_CONFIG=$directory/cluster/cluster.toml
 run_step flashvec build items --input items.fbin --metric ip --queries query_log.fbin \
-  --k-range 1000:3000
+  --k-range 1000:3000 --max-excluded-ids 1000
 run_step flashvec bench items --queries queries.fbin -k 1000:3000 --rate 100 --duration-s 10

@@ -28,7 +28,7 @@ absl::Status CheckWorkload(const v1::VersionSummary& version, MatrixView queries
         absl::StrFormat("the queries have dimension %d, but the index has dimension %d",
                         queries.dimension(), version.dimension()));
   }
-  if (workload.min_k < version.min_k() || workload.max_k > version.max_k()) {
+  if (workload.max_k > version.max_k()) {
     return absl::InvalidArgumentError(
         absl::StrFormat("k %d:%d is outside the index's k range %d:%d", workload.min_k,
                         workload.max_k, version.min_k(), version.max_k()));
