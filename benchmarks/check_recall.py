@@ -6,19 +6,24 @@ k, without exclusions and with the most, it prints one row:
   recall, error  the mean recall and its standard error
   gate           the mean recall that the build reported
   tail           the share of queries more than 0.10 below the target
-  cell, fifth    the lowest mean among 20 k-means cells of the queries, and among fifths by lists read
+  cell, fifth    the lowest mean among 20 k-means cells of the queries, and fifths by lists read
   tripled        the lowest overall mean if the share of one cell or fifth triples
   lists, MB      the mean cost of a query
+
+The audit's figure follows the first row, whose answers it samples.
 
 The exit status is 1 if a row fails: its recall or tripled recall is below the target, or a cell or
 fifth is more than 0.01 below it. These limits do not allow for the sampling noise of a small k.
 """
 
 import argparse
+import re
 import shlex
 import sys
 import tempfile
+import time
 import tomllib
+import urllib.request
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -34,6 +39,7 @@ from flashvec.v1 import search_pb2
 TARGET = 0.9
 PART_TOLERANCE = 0.01
 CELL_COUNT = 20
+MIN_AUDITED_QUERY_COUNT = 300
 HEADER = "     k excluded        recall  error   gate   tail   cell  fifth tripled   lists     MB"
 
 
@@ -112,10 +118,29 @@ def report_row(
     return has_passed
 
 
+def report_audit(http_address: str, timeout_s: float) -> None:
+    """Waits for the audit of the answers so far, and prints its result."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    deadline = time.monotonic() + timeout_s
+    while time.monotonic() < deadline:
+        with opener.open(f"http://{http_address}/metrics", timeout=60) as response:
+            values = dict(
+                re.findall(r"^flashvec_audited_(\w+)\{.* (\S+)$", response.read().decode(), re.M)
+            )
+        if float(values.get("queries", 0)) >= MIN_AUDITED_QUERY_COUNT:
+            print(
+                f"{'':7}{'audit':15} {float(values['recall']):.4f} on {values['queries']} queries"
+            )
+            return
+        time.sleep(1)
+    print(f"{'':7}no audit within {timeout_s:g} s")
+
+
 def check_index(
-    options: argparse.Namespace, base: np.ndarray, address: str, build: dict[str, Any]
+    options: argparse.Namespace, base: np.ndarray, node: dict[str, str], build: dict[str, Any]
 ) -> bool:
     queries = read_matrix(find_split(options.dataset, "query"))[: options.query_count]
+    address = node["grpc_address"]
     excluded_count = options.max_excluded_ids
     cache_directory = options.cache_directory or options.dataset
     exact = ExactSearch(
@@ -137,6 +162,8 @@ def check_index(
     no_ids = list(exact.neighbors[:, :0])
     for k in options.k:
         check_requests(k, "none", no_ids)
+        if k == options.k[0]:
+            report_audit(node["http_address"], options.audit_timeout_s)
     if excluded_count > 0:
         min_k, max_k = build["summary"]["min_k"], build["summary"]["max_k"]
         check_requests(min_k, "nearest rows", list(exact.neighbors[:, :excluded_count]))
@@ -161,8 +188,8 @@ def build_and_check(options: argparse.Namespace, directory: Path) -> bool:
         f"{build['summary']['list_bytes'] / len(base):.0f} bytes of lists per row",
     )
     (node_config_path,) = config_path.parent.glob("node*/*.toml")
-    address = tomllib.loads(node_config_path.read_text())["node"]["grpc_address"]
-    return check_index(options, base, address, build)
+    node = tomllib.loads(node_config_path.read_text())["node"]
+    return check_index(options, base, node, build)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -177,6 +204,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("-k", type=int, nargs="+", default=[1000, 2000, 3000])
     parser.add_argument("--max-excluded-ids", type=int, default=1000, help="of the requests")
     parser.add_argument("--build-arguments", default="--k-range 1000:3000 --max-excluded-ids 1000")
+    parser.add_argument("--audit-timeout-s", type=float, default=60)
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--cluster-arguments", default="", help="appended to `cluster up`")
     parser.add_argument("--work-directory", type=Path, help="parent of the temporary cluster")

@@ -94,7 +94,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration-s", type=float, default=15, help="of each cost run")
     parser.add_argument("--goodput-duration-s", type=float, default=60, help="0 skips the search")
     parser.add_argument("--cluster-arguments", default="", help="appended to `cluster up`")
-    parser.add_argument("--build-arguments", default="--max-excluded-ids 1000", help="appended to `build`")
+    parser.add_argument(
+        "--build-arguments", default="--max-excluded-ids 1000", help="appended to `build`"
+    )
     options = parser.parse_args()
     options.metric = options.metric or METRICS.get(options.dataset.resolve().name)
     if options.metric is None:

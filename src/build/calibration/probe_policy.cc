@@ -33,6 +33,9 @@ constexpr double kLimitCostWeight = 0.04;
 constexpr size_t kMinStratumSize = 15;
 // In standard errors. The lowest of many clusters is below its true mean by about this much.
 constexpr double kExtraClusterTolerance = 1.8;
+// The recall of the hardest twentieth can be nearly flat in its list count, which sets the tail
+// latency. That stratum only keeps the limit of the count from cutting it off.
+constexpr double kHardestMissRateFactor = 1.1;
 
 // An offset moves a count by at most a factor of 2^kOffsetRange, and is found to 0.1%.
 constexpr float kOffsetRange = 24;
@@ -57,21 +60,33 @@ std::optional<double> FindSmallestOffset(Predicate is_sufficient) {
   return high;
 }
 
-// Returns the query indices of each stratum, starting with the clusters.
-std::vector<std::vector<size_t>> ListStrata(std::span<const FitQuery> queries,
-                                            std::span<const double> difficulties) {
-  std::vector<std::vector<size_t>> strata(kQueryClusterCount);
-  for (size_t i = 0; i < queries.size(); ++i) strata[queries[i].cluster].push_back(i);
+struct Stratum {
+  std::vector<size_t> query_indices;
+  double extra_standard_error_count = 0;
+  // The stratum's miss rate may be this multiple of the required one.
+  double miss_rate_factor = 1;
+};
+
+std::vector<Stratum> ListStrata(std::span<const FitQuery> queries,
+                                std::span<const double> difficulties) {
+  std::vector<Stratum> strata(kQueryClusterCount,
+                              {.extra_standard_error_count = kExtraClusterTolerance});
+  for (size_t i = 0; i < queries.size(); ++i) strata[queries[i].cluster].query_indices.push_back(i);
   std::vector<size_t> order(queries.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, {}, [&](size_t i) { return difficulties[i]; });
   if (difficulties[order.front()] < difficulties[order.back()]) {
     const ptrdiff_t count = std::ssize(order);
     for (int i = 0; i < 5; ++i) {
-      strata.emplace_back(order.begin() + count * i / 5, order.begin() + count * (i + 1) / 5);
+      strata.push_back(
+          {.query_indices = {order.begin() + count * i / 5, order.begin() + count * (i + 1) / 5}});
     }
-    strata.emplace_back(order.end() - count / 20, order.end());
+    strata.push_back({.query_indices = {order.end() - count / 20, order.end()},
+                      .miss_rate_factor = kHardestMissRateFactor});
   }
+  std::erase_if(strata, [](const Stratum& stratum) {
+    return stratum.query_indices.size() < kMinStratumSize;
+  });
   return strata;
 }
 
@@ -211,18 +226,15 @@ class PolicySearch {
 
   bool MeetsStrata(std::span<const double> recalls) const {
     if (!requirements_.stratum_tolerance) return true;
-    for (size_t index = 0; index < strata_.size(); ++index) {
-      if (strata_[index].size() < kMinStratumSize) continue;
+    const double tolerance = *requirements_.stratum_tolerance;
+    return std::ranges::none_of(strata_, [&](const Stratum& stratum) {
       SampleMoments moments;
-      for (const size_t i : strata_[index]) moments.AddValue(recalls[i]);
-      const double tolerance = *requirements_.stratum_tolerance +
-                               (index < kQueryClusterCount ? kExtraClusterTolerance : 0);
-      if (IsRecallBelow(moments.GetMean() + tolerance * moments.GetStandardError(),
-                        requirements_.mean_recall)) {
-        return false;
-      }
-    }
-    return true;
+      for (const size_t i : stratum.query_indices) moments.AddValue(recalls[i]);
+      const double error =
+          (tolerance + stratum.extra_standard_error_count) * moments.GetStandardError();
+      return IsRecallBelow(moments.GetMean() + error,
+                           1 - stratum.miss_rate_factor * (1 - requirements_.mean_recall));
+    });
   }
 
   bool MeetsShare(std::span<const double> recalls, const ShareRequirement& requirement) const {
@@ -269,7 +281,7 @@ class PolicySearch {
 
   const std::span<const FitQuery> queries_;
   const std::vector<double> difficulties_;
-  const std::vector<std::vector<size_t>> strata_;
+  const std::vector<Stratum> strata_;
   const RecallRequirements& requirements_;
   std::vector<InterpolatedCurve> curves_;
   double total_weight_ = 0;

@@ -38,8 +38,8 @@ struct RecallRequirements {
   std::vector<ShareRequirement> shares;
   Margin mean_margin;
   Margin share_margin;
-  // If set, the mean of each stratum is at most this many standard errors below `mean_recall`. The
-  // strata are the clusters, each fifth by difficulty, and the hardest twentieth.
+  // If set, the mean of each stratum is within about this many standard errors of `mean_recall`.
+  // The strata are the clusters, each fifth by difficulty, and the hardest twentieth.
   std::optional<double> stratum_tolerance;
 };
 

@@ -159,7 +159,7 @@ absl::StatusOr<pb::RecallCurve> MeasureFitCurve(const pb::RecallPromise& promise
                                                 const ProbeModel& model, const pb::ProbeKnot& knot,
                                                 QueryEvaluator& evaluator) {
   const uint32_t k = knot.k();
-  const size_t limit = std::min(GetListLimit(k), 4 * model.GetCandidateLimit(k));
+  const size_t limit = std::min(GetListLimit(k), 8 * model.GetCandidateLimit(k));
   ASSIGN_OR_RETURN(const std::vector<ScoredList> candidates,
                    evaluator.FindCandidates(model, knot.group_count(), limit));
   const size_t pilot_count = model.CountLists(k, candidates);

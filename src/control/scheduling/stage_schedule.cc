@@ -8,8 +8,8 @@
 #include <absl/strings/str_format.h>
 
 #include "build/task/build_error.h"
-#include "storage/objects/s3_retry.h"
 #include "build/task/task_objects.h"
+#include "storage/objects/s3_retry.h"
 #include "util/random_id.h"
 #include "util/status.h"
 
