@@ -128,8 +128,9 @@ absl::Status MeasureExclusionCurves(double target, const ProbeModel& model,
                        get_result_count(open_curves.front()));
     const std::span measured(open_curves.begin(),
                              std::ranges::upper_bound(open_curves, probe_k, {}, get_result_count));
+    const size_t result_count = model.GetMinResultCount(probe_k, cases.back().excluded_count);
     ASSIGN_OR_RETURN(const LocalAnswer ranking,
-                     evaluator.SearchWithProbeK(get_result_count(measured.back()), probe_k, model));
+                     evaluator.SearchWithProbeK(result_count, probe_k, model));
     for (auto& [key, scorer] : scorers) scorer.ResetAnswer();
     for (OpenCurve& open : measured) {
       if (open.list_counts.empty()) open.curve->set_first_list_count(ranking.scanned_list_count);

@@ -230,6 +230,11 @@ size_t ProbeModel::GetProbeK(size_t k, size_t excluded_count) const {
       [count](const pb::ProbeKnot& knot) { return PortableLog2(InterpolateProbeK(knot, count)); });
 }
 
+size_t ProbeModel::GetMinResultCount(size_t k) const {
+  const auto& points = proto_.knots(0).exclusions();
+  return points.empty() ? 0 : GetMinResultCount(k, points.rbegin()->excluded_count());
+}
+
 double ProbeModel::GetSkipScale(size_t k) const {
   if (UsesFormat2Rules(proto_) || k <= GetMaxKnotK()) return 1;
   const double ratio = static_cast<double>(GetMaxKnotK()) / static_cast<double>(k);

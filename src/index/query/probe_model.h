@@ -1,6 +1,7 @@
 // Chooses how many lists a query reads, from its position and centroid scores, before any read.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -43,6 +44,14 @@ class ProbeModel {
 
   // The k whose groups and lists keep the promise for `k` results after `excluded_count` ids.
   size_t GetProbeK(size_t k, size_t excluded_count) const;
+
+  // The fewest results that the scan must select. The lists of a large probe k hold many imprecise
+  // copies, and a cutoff near the last result would keep only the underestimated ones.
+  size_t GetMinResultCount(size_t k) const;
+  // The same for calibration, before the model has its exclusion points.
+  size_t GetMinResultCount(size_t k, size_t max_excluded_count) const {
+    return std::min(k, 2 * GetMaxKnotK() + max_excluded_count);
+  }
 
   size_t GetMaxKnotK() const { return proto_.knots().rbegin()->k(); }
 

@@ -61,6 +61,7 @@ void QueryPlan::Start(const RoutingData& routing, QuerySpec query) {
     probe_k_ += denied_count;
     planned_excluded_count_ += denied_count;
   }
+  result_count_ = std::max(result_count_, model.GetMinResultCount(probe_k_));
   has_fixed_lists_ = query_.fixed_probe_k.has_value();
   routing_.skip_limits.max_skipped_share *= model.GetSkipScale(probe_k_);
   routing_.skip_limits.home_skipped_share *= model.GetSkipScale(probe_k_);
