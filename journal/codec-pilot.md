@@ -62,4 +62,4 @@ with the first choice. Fewer than 2.5 bits were not built.
 | 3 | 224 | 113.8 (recall 0.911) | 177.6 |
 
 The model was checked up to 10.8M vectors. If the loss grows at larger sizes, the gate refuses the
-version, and the build repeats with 1.5 more bits, then 3, then raw vectors.
+version, and the build repeats with more bits, and last with raw vectors.

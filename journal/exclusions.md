@@ -1,0 +1,51 @@
+# Recall with exclusions and denials
+
+## Problem
+
+Calibration ignored exclusions, and a request read the lists of k + 3e for e excluded ids. On 500,000
+generated rows at k = 1,000, excluding the nearest 1,000 gave a recall of 0.872, and 0.800 for the hardest
+fifth. Conversely, denied ids raised every query's list count even if none was in the index.
+
+## Precision
+
+The codes misrank a fixed share of the k + e results, all near the last rank, so their miss rate grows by
+(k + e) / k. For k = 1 and e = 10,000 that needs about 17 bits, so a default build has the raw encoding.
+A second plane of bits that only such requests read would spare the others, but needs a new list format.
+
+| Limit of the pilot's miss rate at k = 10, times (k + e) / k | `sift` | `text` | `rec` | Generated |
+| --- | --- | --- | --- | --- |
+| No exclusions | 370 | 269 | 269 | About 210 |
+| 0.081 | 471 | 302 | 302 | 235 |
+| **0.118, or 0.100 under the inner product** | 370 | 272 | 271 | 235 |
+
+Cells are bytes of lists per row for k = e = 1,000. The first limit cost 10% of the bytes per query or
+more, and left much unused: with many lists, a distance is the mean of more copies than the pilot's three.
+Only the generated set needs its half bit. The limits were checked up to 2.15M rows, and on the densest 6%
+of 10M generated rows. They have little margin, so the first repeat of a build now adds 0.5 bits, not 1.5.
+
+## Lists
+
+A round of calibration finds the probe k, whose groups and lists such a request reads. One ranking for
+each probe k scores all pairs of k and e. I expected the nearest rows to be the worst case, but the
+previous answer is worse (0.915 against 0.925 on `text`), because it leaves the neighbors that routing
+missed. Both are calibrated.
+
+The shared ranking was at first deeper than a node's scan, which selected k + e results. On the generated
+set, the hardest fifth was calibrated at 0.90 and got 0.876. With several times the usual lists, a cutoff
+30% beyond the last result keeps only the underestimated copies. Both now select the same larger number.
+
+## Denials
+
+| Option | Problem |
+| --- | --- |
+| Plan for the expected number of denied results | Charges queries for ids that are far away or absent |
+| Estimate that number from a sample of the index's ids | Still charges every query for a denied region |
+| Repeat the scan when denied ids appear | More than doubles the reads under a uniform denial of 5% |
+| **Read only the further lists, and merge them with the first answer** | One more round trip |
+
+Only the gate applies the denylist. A model fitted under it would be wrong once ids are allowed again.
+
+## Build time
+
+CPU seconds for 20,000 rows of 32 dimensions went from 13.5 to 14.8 with defaults, and from 1.6 to 4.2 with
+`--k-range 10:20`, whose ground truth is now 10,000 deeper. For 2,000 rows, from 1.1 to 1.3 and 0.2 to 0.4.
