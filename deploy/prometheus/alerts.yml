@@ -43,14 +43,20 @@ groups:
 
       - alert: FlashvecRecallBelowTarget
         expr: |
-          sum by (index, model_tag) (flashvec_audited_recall * flashvec_audited_queries)
-            / sum by (index, model_tag) (flashvec_audited_queries)
+          min by (index, model_tag) (flashvec_audited_recall)
             < max by (index, model_tag) (flashvec_recall_target)
-          and sum by (index, model_tag) (flashvec_audited_queries) >= 200
+          and max by (index, model_tag) (flashvec_audited_queries) >= 200
         for: 15m
         labels: { severity: critical }
         annotations:
           summary: "Audited recall of {{ $labels.index }} is {{ $value | humanize }}"
+
+      - alert: FlashvecRecallNotAudited
+        expr: max by (index, model_tag) (flashvec_audit_failed) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "Recall of {{ $labels.index }} is not audited; the status page has the cause"
 
       - alert: FlashvecShardUnavailable
         expr: max by (index, model_tag) (flashvec_shards_unavailable) > 0

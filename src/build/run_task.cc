@@ -5,6 +5,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "build/audit/audit_tasks.h"
 #include "build/stages/exact_neighbors.h"
 #include "build/stages/stages.h"
 #include "build/task/build_error.h"
@@ -42,6 +43,8 @@ constexpr std::pair<pb::TaskKind, TaskFunction> kTaskFunctions[] = {
     {pb::TASK_CALIBRATE, RunCalibrateTask},
     {pb::TASK_CHECK_INPUTS, RunCheckInputsTask},
     {pb::TASK_SHUFFLE, RunShuffleTask},
+    {pb::TASK_MEASURE_ANSWERS, RunMeasureAnswersTask},
+    {pb::TASK_SEARCH_EXACTLY, RunSearchExactlyTask},
 };
 
 absl::StatusOr<TaskFunction> FindTaskFunction(pb::TaskKind kind) {

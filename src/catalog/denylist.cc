@@ -62,4 +62,12 @@ absl::StatusOr<Denylist> Denylist::Update(std::span<const uint64_t> deny_ids,
   return result;
 }
 
+absl::StatusOr<pb::ObjectRef> CopyDenylist(ObjectStore& store, const pb::ObjectRef& ref,
+                                           const std::string& object_prefix) {
+  if (ref.size() == 0) return pb::ObjectRef();
+  const absl::StatusOr<std::string> bytes = ReadObjectRef(store, ref);
+  if (!bytes.ok()) return absl::UnavailableError(bytes.status().message());
+  return WriteObject(store, object_prefix + "/denylist", *bytes);
+}
+
 }  // namespace flashvec

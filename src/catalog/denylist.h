@@ -45,4 +45,9 @@ class Denylist {
   absl::flat_hash_set<uint64_t> ids_;
 };
 
+// Copies a revision below `object_prefix`, for work that outlasts it. An empty denylist needs no
+// object. Returns UNAVAILABLE if `ref` is unreadable, as it is two revisions later.
+absl::StatusOr<pb::ObjectRef> CopyDenylist(ObjectStore& store, const pb::ObjectRef& ref,
+                                           const std::string& object_prefix);
+
 }  // namespace flashvec

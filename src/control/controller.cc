@@ -1,6 +1,7 @@
 #include "control/controller.h"
 
 #include <future>
+#include <optional>
 #include <thread>
 #include <utility>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "control/builds/build_manager.h"
 #include "control/builds/live_traffic.h"
 #include "control/builds/services.h"
+#include "control/drift/drift_monitor.h"
 #include "control/fleet/admin_service.h"
 #include "rpc/grpc/grpc_server.h"
 #include "rpc/grpc/leader_scoped.h"
@@ -110,9 +112,10 @@ class ElectedController final : public Controller {
     const auto builds =
         BuildManager::Start(options_.build, etcd_, leadership->fence(), *store_, fleet, traffic);
     absl::Status status = builds.status();
+    std::optional<DriftMonitor> drift_monitor;
     if (builds.ok()) {
       builds_.Exchange(*builds);
-      const DriftMonitor drift_monitor(options_.drift, *fleet, **builds, *traffic);
+      drift_monitor.emplace(options_.drift, **builds, *traffic);
       status = MaintainEtcdUntilTermEnds(*leadership, stop_token);
     }
     fleet_.Exchange(nullptr);
@@ -120,6 +123,7 @@ class ElectedController final : public Controller {
     fleet->Stop();
     leadership.reset();
     end_reason.set_value(status);
+    drift_monitor.reset();
     if (builds.ok()) (*builds)->Stop();
   }
 

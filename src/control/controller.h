@@ -9,7 +9,7 @@
 #include <absl/status/statusor.h>
 
 #include "catalog/etcd_client.h"
-#include "control/drift/drift_monitor.h"
+#include "control/drift/drift_options.h"
 #include "control/fleet/fleet_manager.h"
 #include "control/scheduling/build_options.h"
 #include "rpc/security.h"

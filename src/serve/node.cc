@@ -46,12 +46,6 @@ absl::StatusOr<std::string> GetAdvertisedAddress(const std::string& bound_addres
   return address.ToString();
 }
 
-// Returns bytes per second. A drive without a limit is assumed to be as fast as a reference drive.
-double GetDriveBandwidth(const DriveArray& drives) {
-  const double limit = drives.profile().bytes_per_second;
-  return drives.drive_count() * (limit > 0 ? limit : kReferenceDriveProfile.bytes_per_second);
-}
-
 absl::flat_hash_set<uint64_t> CollectListSetIds(const ServingView& view) {
   absl::flat_hash_set<uint64_t> list_set_ids;
   for (const auto& [name, index] : view.indexes) {
@@ -68,7 +62,6 @@ class NodeImpl final : public Node {
       : options_(std::move(options)), security_(std::move(security)) {}
 
   ~NodeImpl() override {
-    if (auditor_ != nullptr) auditor_->Stop();
     is_stopping_ = true;
     PublishView();
     if (state_ != nullptr) state_->Withdraw();
@@ -83,8 +76,6 @@ class NodeImpl final : public Node {
 
   absl::Status Start(EtcdClient& etcd, ObjectStore& store) {
     ASSIGN_OR_RETURN(drives_, DriveArray::Open(options_.drives));
-    auditor_ = std::make_unique<RecallAuditor>(options_.audit, GetDriveBandwidth(*drives_),
-                                               std::bind_front(&NodeImpl::Search, this));
     RETURN_IF_ERROR(StartThreads());
     RETURN_IF_ERROR(StartListeners());
     options_.state.on_view_change = [this] { PublishView(); };
@@ -104,7 +95,7 @@ class NodeImpl final : public Node {
     AddProcessStats(stats);
     for (const auto& thread : threads_) thread->counters().AddTo(stats);
     AddDriveStats(*drives_, published_state_, stats);
-    for (v1::RecallAudit& audit : auditor_->GetAudits()) {
+    for (v1::RecallAudit& audit : sampler_.GetAudits()) {
       *stats.add_recall_audits() = std::move(audit);
     }
     return stats;
@@ -132,8 +123,10 @@ class NodeImpl final : public Node {
               if (NodeState* state = published_state_) state->ReportDamagedList(version, list);
             },
         .query_observer =
-            [this](const VersionData& version, const v1::SearchRequest& request) {
-              auditor_->ObserveQuery(version.manifest(), request);
+            [recorder = TrafficSampler::Recorder(sampler_)](
+                const VersionData& version, const v1::SearchRequest& request,
+                const v1::SearchResponse& response) mutable {
+              recorder.RecordAnswer(version.manifest(), request, response);
             }};
     ASSIGN_OR_RETURN(threads_, ServingThread::StartGroup(thread_options, options_.thread_count));
     return absl::OkStatus();
@@ -149,7 +142,7 @@ class NodeImpl final : public Node {
 
     search_service_ = CreateGrpcSearchService(*security_, std::bind_front(&NodeImpl::Search, this));
     node_service_ = CreateGrpcNodeService(*security_, [this] { return GetStats(); });
-    audit_service_ = CreateAuditService(*security_, *auditor_);
+    audit_service_ = CreateAuditService(*security_, sampler_);
     sync_service_ = CreateCatalogSyncService(*security_, [this] {
       NodeState* state = published_state_;
       return state == nullptr ? nullptr : &state->GetCatalog();
@@ -198,7 +191,7 @@ class NodeImpl final : public Node {
   std::unique_ptr<DriveArray> drives_;
   std::unique_ptr<ListCache> cache_;
   std::unique_ptr<GroupCache> group_cache_;
-  std::unique_ptr<RecallAuditor> auditor_;
+  TrafficSampler sampler_{options_.audit};
   std::mutex view_mutex_;
   std::atomic<bool> is_stopping_ = false;
   // `state_` for other threads: the listeners must be bound before the state can register them.

@@ -12,7 +12,7 @@
 #include "flashvec/v1/admin_service.pb.h"
 #include "flashvec/v1/node_service.pb.h"
 #include "rpc/security.h"
-#include "serve/audit/recall_auditor.h"
+#include "serve/audit/traffic_sampler.h"
 #include "serve/state/node_state.h"
 #include "storage/drives/drive_array.h"
 #include "storage/drives/drive_reader.h"
@@ -30,7 +30,7 @@ struct NodeOptions {
   size_t list_cache_bytes = size_t{64} << 20;
   DriveArrayOptions drives;
   DriveReaderOptions drive_reader;
-  RecallAuditOptions audit;
+  TrafficSamplerOptions audit;
   // Start sets `on_view_change` and the native and gRPC fields of `addresses`.
   NodeStateOptions state;
 };

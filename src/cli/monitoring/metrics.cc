@@ -79,7 +79,10 @@ void AddQueryMetrics(const v1::NodeStats& stats, MetricSet& metrics) {
   }
   for (const v1::RecallAudit& audit : stats.recall_audits()) {
     const Labels labels = {{"index", audit.index()}, {"model_tag", audit.model_tag()}};
-    metrics.AddValue("audited_recall", "Mean recall of a sample of recent live queries.",
+    metrics.AddValue("audit_failed", "1 if the latest recall audit could not run.",
+                     !audit.error().empty(), labels);
+    if (audit.query_count() == 0) continue;
+    metrics.AddValue("audited_recall", "Mean recall of a sample of the cluster's recent answers.",
                      audit.recall_mean(), labels);
     metrics.AddValue("audited_queries", "The size of that sample.", audit.query_count(), labels);
   }

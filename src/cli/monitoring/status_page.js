@@ -75,12 +75,12 @@ function renderTraffic(nodeStats, rateGetters) {
 }
 
 function createAuditedRecall(indexName, version, nodeStats) {
-  const audits = nodeStats
+  const audit = nodeStats
     .flatMap((stats) => stats.recall_audits)
-    .filter((audit) => audit.index === indexName && audit.version === version.version);
-  const queryCount = sumOver(audits, (audit) => audit.query_count);
-  if (queryCount === 0) return NO_VALUE;
-  const recall = sumOver(audits, (audit) => audit.recall_mean * audit.query_count) / queryCount;
+    .find((audit) => audit.index === indexName && audit.version === version.version);
+  if (!audit) return NO_VALUE;
+  if (audit.error) return createElement("span", audit.error, { className: "bad" });
+  const { recall_mean: recall, query_count: queryCount } = audit;
   const className = recall < version.summary.recall.target ? "bad" : "";
   return createElement("span", `${formatNumber(recall, 3)} (n = ${queryCount})`, { className });
 }

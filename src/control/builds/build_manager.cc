@@ -7,9 +7,11 @@
 
 #include <absl/strings/str_format.h>
 
+#include "catalog/denylist.h"
 #include "catalog/records.h"
 #include "control/builds/build_spec.h"
 #include "control/builds/repeated_request.h"
+#include "control/builds/sample_merging.h"
 #include "control/fleet/publication.h"
 #include "control/fleet/request_log.h"
 #include "storage/objects/version_files.h"
@@ -198,7 +200,9 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
                      WriteObject(context_.store, record.object_prefix() + "/live-queries",
                                  live_queries.SerializeAsString()));
   }
-  RETURN_IF_ERROR(CopyDenylist(record));
+  ASSIGN_OR_RETURN(const DenylistRevision denylist, fleet_->GetDenylist(request.index()));
+  ASSIGN_OR_RETURN(*record.mutable_denylist(),
+                   CopyDenylist(context_.store, denylist.ref, record.object_prefix()));
   return AddRunner({std::move(record)}, std::move(request));
 }
 
@@ -219,17 +223,6 @@ absl::Status BuildManager::SelectBaseVersion(const v1::IndexInfo& index,
     return absl::OkStatus();
   }
   record.set_rebuilt_version(served->summary().build_version());
-  return absl::OkStatus();
-}
-
-// The catalog deletes a revision of the denylist two updates later.
-absl::Status BuildManager::CopyDenylist(pb::BuildRecord& record) {
-  ASSIGN_OR_RETURN(const DenylistRevision current, fleet_->GetDenylist(record.info().index()));
-  if (current.ref.size() == 0) return absl::OkStatus();
-  const absl::StatusOr<std::string> bytes = ReadObjectRef(context_.store, current.ref);
-  if (!bytes.ok()) return absl::UnavailableError(bytes.status().message());
-  ASSIGN_OR_RETURN(*record.mutable_denylist(),
-                   WriteObject(context_.store, record.object_prefix() + "/denylist", *bytes));
   return absl::OkStatus();
 }
 

@@ -34,6 +34,7 @@ class BuildManager {
   void Stop();
 
   TaskDispatcher& dispatcher() { return dispatcher_; }
+  const BuildContext& context() const { return context_; }
 
   // Starts a build that, without `request.queries_file`, calibrates on `live_queries`.
   absl::StatusOr<v1::BuildInfo> StartBuildWithQueries(const v1::StartBuildRequest& request,
@@ -61,7 +62,6 @@ class BuildManager {
                                             const pb::LiveQueries& live_queries);
   absl::Status SelectBaseVersion(const v1::IndexInfo& index, v1::StartBuildRequest& request,
                                  pb::BuildRecord& record);
-  absl::Status CopyDenylist(pb::BuildRecord& record);
   absl::StatusOr<RunnerPointer> AddRunner(StoredBuild build,
                                           std::optional<v1::StartBuildRequest> request);
   // Returns null if no runner's initial record matches.

@@ -41,7 +41,7 @@ absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& reque
     *(request.recalibrate() ? spec.mutable_base_manifest() : spec.mutable_rebuilt_manifest()) =
         record.base_manifest();
   }
-  if (record.has_denylist()) *spec.mutable_denylist() = record.denylist();
+  *spec.mutable_denylist() = record.denylist();
   if (record.has_served_manifest()) *spec.mutable_served_manifest() = record.served_manifest();
   spec.set_requires_served_space(record.requires_served_space());
   if (record.has_live_queries()) *spec.mutable_live_queries() = record.live_queries();

@@ -1,12 +1,12 @@
 #include "control/builds/live_traffic.h"
 
 #include <algorithm>
-#include <string_view>
+#include <span>
 
-#include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
 #include "build/calibration/calibration.h"
+#include "control/builds/sample_merging.h"
 #include "flashvec/internal/audit_service.grpc.pb.h"
 #include "rpc/grpc/grpc_channel.h"
 #include "util/parallel.h"
@@ -17,6 +17,11 @@ namespace {
 
 constexpr Duration kCallTimeout = std::chrono::seconds(1);
 constexpr size_t kMaxConcurrentCalls = 16;
+
+// Four times a node's even share allows for repeats and for uneven traffic.
+size_t GetNodeSampleSize(size_t cluster_sample_size, size_t node_count) {
+  return 4 * cluster_sample_size / std::max<size_t>(node_count, 4);
+}
 
 // Returns one response for each channel, which is empty if the call failed.
 template <typename Request, typename Response>
@@ -61,53 +66,39 @@ std::vector<std::shared_ptr<grpc::Channel>> LiveTraffic::GetChannels(
   return channels;
 }
 
-std::vector<v1::RecallAudit> LiveTraffic::FetchAudits(const v1::ClusterStatus& cluster) {
-  std::vector<v1::RecallAudit> audits;
-  for (const pb::GetAuditsResponse& response : CallNodes(
-           GetChannels(cluster), &pb::AuditService::Stub::GetAudits, pb::GetAuditsRequest())) {
-    audits.insert(audits.end(), response.audits().begin(), response.audits().end());
+std::set<StreamKey> LiveTraffic::ReportAudits(const v1::ClusterStatus& cluster,
+                                              const pb::ReportAuditsRequest& request) {
+  std::set<StreamKey> streams;
+  for (const pb::ReportAuditsResponse& response :
+       CallNodes(GetChannels(cluster), &pb::AuditService::Stub::ReportAudits, request)) {
+    for (const auto& stream : response.pending_streams()) {
+      streams.emplace(stream.index(), stream.model_tag());
+    }
   }
-  return audits;
+  return streams;
+}
+
+absl::StatusOr<pb::AnswerSample> LiveTraffic::TakeAnswers(pb::TakeAnswersRequest request) {
+  ASSIGN_OR_RETURN(const v1::ClusterStatus cluster, fleet_->GetClusterStatus());
+  const auto channels = GetChannels(cluster);
+  const size_t max_answer_count = request.max_answer_count();
+  request.set_max_answer_count(GetNodeSampleSize(max_answer_count, channels.size()));
+  auto samples = CallNodes(channels, &pb::AuditService::Stub::TakeAnswers, request);
+  return MergeAnswerSamples(samples, max_answer_count);
 }
 
 absl::StatusOr<pb::LiveQueries> LiveTraffic::FetchQueries(const std::string& index,
                                                           const std::string& model_tag,
-                                                          std::optional<Duration> max_age) {
+                                                          TrafficPeriod period) {
   ASSIGN_OR_RETURN(const v1::ClusterStatus cluster, fleet_->GetClusterStatus());
   const auto channels = GetChannels(cluster);
   pb::GetLiveQueriesRequest request;
   request.set_index(index);
   request.set_model_tag(model_tag);
-  // Four times a node's even share allows for repeats and for uneven traffic.
-  request.set_max_query_count(4 * kMaxCalibrationQueryCount / std::max<size_t>(channels.size(), 4));
-  if (max_age) request.set_max_age_seconds(ToSeconds(*max_age));
+  request.set_max_query_count(GetNodeSampleSize(kMaxCalibrationQueryCount, channels.size()));
+  request.set_is_recent(period == TrafficPeriod::kLastSeconds);
   return MergeLiveQueries(CallNodes(channels, &pb::AuditService::Stub::GetLiveQueries, request),
                           kMaxCalibrationQueryCount);
-}
-
-size_t CountLiveQueries(const pb::LiveQueries& queries) {
-  return queries.dimension() == 0 ? 0 : queries.values_size() / queries.dimension();
-}
-
-pb::LiveQueries MergeLiveQueries(std::span<const pb::LiveQueries> samples, size_t max_query_count) {
-  pb::LiveQueries merged;
-  if (samples.empty()) return merged;
-  const pb::LiveQueries& largest = *std::ranges::max_element(samples, {}, CountLiveQueries);
-  const size_t dimension = largest.dimension();
-  merged.set_dimension(dimension);
-  absl::flat_hash_set<std::string_view> distinct_queries;
-  for (size_t row = 0; row < CountLiveQueries(largest); ++row) {
-    for (const pb::LiveQueries& sample : samples) {
-      if (distinct_queries.size() == max_query_count) return merged;
-      if (sample.dimension() != dimension || row >= CountLiveQueries(sample)) continue;
-      const float* query = sample.values().data() + row * dimension;
-      const std::string_view bytes(reinterpret_cast<const char*>(query), dimension * sizeof(float));
-      if (distinct_queries.insert(bytes).second) {
-        merged.mutable_values()->Add(query, query + dimension);
-      }
-    }
-  }
-  return merged;
 }
 
 }  // namespace flashvec

@@ -4,9 +4,9 @@
 #include <map>
 #include <memory>
 #include <mutex>
-#include <optional>
-#include <span>
+#include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include <absl/status/statusor.h>
@@ -22,20 +22,30 @@ class Channel;
 
 namespace flashvec {
 
+// An index and a model tag.
+using StreamKey = std::pair<std::string, std::string>;
+
+enum class TrafficPeriod { kLastHours, kLastSeconds };
+
 // A node that does not answer within a second is left out. Thread-safe.
 class LiveTraffic {
  public:
   LiveTraffic(std::shared_ptr<const Security> security, std::shared_ptr<FleetManager> fleet)
       : security_(std::move(security)), fleet_(std::move(fleet)) {}
 
-  // The audits of every node in `cluster`, concatenated.
-  std::vector<v1::RecallAudit> FetchAudits(const v1::ClusterStatus& cluster);
+  // Sends `request` to every node in `cluster`, and returns the streams of which any has answers.
+  std::set<StreamKey> ReportAudits(const v1::ClusterStatus& cluster,
+                                   const pb::ReportAuditsRequest& request);
 
-  // A sample of the cluster's queries, of the size that a build uses if there are enough; with
-  // `max_age`, only of queries that recent. Returns the errors of FleetManager.
+  // The remaining methods return the errors of FleetManager.
+
+  // AuditService.TakeAnswers for the cluster as a whole.
+  absl::StatusOr<pb::AnswerSample> TakeAnswers(pb::TakeAnswersRequest request);
+
+  // A weighted sample of the cluster's queries, of the size that a build uses if there are enough.
   absl::StatusOr<pb::LiveQueries> FetchQueries(const std::string& index,
                                                const std::string& model_tag,
-                                               std::optional<Duration> max_age = std::nullopt);
+                                               TrafficPeriod period = TrafficPeriod::kLastHours);
 
  private:
   // One for each node that is up.
@@ -46,11 +56,5 @@ class LiveTraffic {
   std::mutex mutex_;
   std::map<std::string, std::shared_ptr<grpc::Channel>> channel_by_address_;
 };
-
-size_t CountLiveQueries(const pb::LiveQueries& queries);
-
-// Takes queries from `samples` in turn, without repeats, up to `max_query_count`. A sample whose
-// dimension differs from that of the largest is left out.
-pb::LiveQueries MergeLiveQueries(std::span<const pb::LiveQueries> samples, size_t max_query_count);
 
 }  // namespace flashvec

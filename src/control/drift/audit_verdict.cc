@@ -1,47 +1,219 @@
 #include "control/drift/audit_verdict.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
+#include <numeric>
+#include <ranges>
+#include <string_view>
+#include <utility>
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+#include <absl/strings/str_format.h>
+
+#include "index/kernels/exact_search.h"
+#include "index/recall_promise.h"
+#include "util/matrix.h"
+#include "util/sample_statistics.h"
 
 namespace flashvec {
 namespace {
 
-constexpr uint64_t kMinQueryCount = 30;
+constexpr size_t kMinQueryCount = 30;
 constexpr double kStandardErrorCount = 3;
+constexpr double kMaxShareTestProbability = 1e-4;
 
-// Every estimate is anchored to the gate's results, so their error does not average out. It is that
-// of a paired difference, assumed to have this share of the variance of an estimate.
-constexpr double kGateVarianceShare = 0.25;
+constexpr std::array kKindShares = {0.02, 0.05, 0.2};
+constexpr size_t kMinKindSize = 16;
+// About 200 kinds are tested at once.
+constexpr double kKindStandardErrorCount = 4.5;
+// What calibration allows a kind to lack.
+constexpr double kKindTolerance = 0.01;
+constexpr size_t kNeighborhoodCount = 64;
+// The queries from which the isolation of all others is measured.
+constexpr size_t kReferenceQueryCount = 256;
+
+using Answers = std::vector<const AuditedAnswer*>;
+
+// The first answers of an ordering form a kind.
+struct Ordering {
+  std::string_view description;
+  Answers answers;
+};
+
+struct DistinctAnswers {
+  // The newest answer to each query.
+  Answers answers;
+  // The number of independent answers whose mean would be as precise as that of all answers.
+  double effective_count = 0;
+};
+
+DistinctAnswers RemoveRepeats(std::span<const AuditedAnswer> answers) {
+  DistinctAnswers distinct;
+  absl::flat_hash_map<std::string_view, double> counts;
+  for (const AuditedAnswer& answer : std::views::reverse(answers)) {
+    const std::string_view bytes(reinterpret_cast<const char*>(answer.query.data()),
+                                 answer.query.size() * sizeof(float));
+    if (++counts[bytes] == 1) distinct.answers.push_back(&answer);
+  }
+  double squared_sum = 0;
+  for (const auto& [bytes, count] : counts) squared_sum += count * count;
+  distinct.effective_count = std::pow(answers.size(), 2) / std::max(squared_sum, 1.0);
+  return distinct;
+}
+
+SampleMoments GetRecallMoments(std::span<const AuditedAnswer* const> answers) {
+  SampleMoments recalls;
+  for (const AuditedAnswer* answer : answers) recalls.AddValue(answer->recall);
+  return recalls;
+}
+
+RecallViolation MakeViolation(std::string description,
+                              std::span<const AuditedAnswer* const> answers) {
+  RecallViolation violation{std::move(description)};
+  for (const AuditedAnswer* answer : answers) {
+    violation.queries.set_dimension(answer->query.size());
+    violation.queries.mutable_values()->Add(answer->query.begin(), answer->query.end());
+  }
+  return violation;
+}
+
+std::optional<RecallViolation> CheckMean(const SampleMoments& recalls, double standard_error,
+                                         double target) {
+  if (!IsRecallBelow(recalls.GetMean() + kStandardErrorCount * standard_error, target)) {
+    return std::nullopt;
+  }
+  return RecallViolation{
+      absl::StrFormat("%d answers have a mean recall of %.3f", recalls.count(), recalls.GetMean())};
+}
+
+// At most `max_share` of the answers with at least `min_k` may have a recall below `level`.
+std::optional<RecallViolation> CheckShareBelow(const Answers& answers, uint32_t min_k, double level,
+                                               double max_share) {
+  size_t count = 0;
+  Answers low_answers;
+  for (const AuditedAnswer* answer : answers) {
+    if (answer->k < min_k) continue;
+    ++count;
+    if (IsRecallBelow(answer->recall, level)) low_answers.push_back(answer);
+  }
+  if (low_answers.empty() ||
+      GetBinomialTailProbability(low_answers.size(), count, max_share) > kMaxShareTestProbability) {
+    return std::nullopt;
+  }
+  return MakeViolation(absl::StrFormat("%d of %d queries with k >= %d have a recall below %g",
+                                       low_answers.size(), count, min_k, level),
+                       low_answers);
+}
+
+// Returns the indices below `count` in ascending order of `get_key`.
+std::vector<size_t> SortIndices(size_t count, absl::FunctionRef<double(size_t)> get_key) {
+  std::vector<size_t> indices(count);
+  std::iota(indices.begin(), indices.end(), 0);
+  std::ranges::stable_sort(indices, {}, get_key);
+  return indices;
+}
+
+Matrix GetQueryPoints(const Answers& answers, Metric metric) {
+  Matrix points(0, answers[0]->query.size());
+  for (const AuditedAnswer* answer : answers) {
+    points.AppendRow(answer->query);
+    // The length of a query does not change its answer. A zero vector stays as it is.
+    if (metric == kInnerProduct) {
+      CanonicalizeVector(kCosine, points.row(points.row_count() - 1)).IgnoreError();
+    }
+  }
+  return points;
+}
+
+size_t GetKindSize(double share, size_t query_count) {
+  return std::max(kMinKindSize, static_cast<size_t>(share * static_cast<double>(query_count)));
+}
+
+// No ordering depends on the recall of its own answers, so the mean of a kind is unbiased.
+std::vector<Ordering> ListOrderings(const Answers& answers, Metric metric) {
+  const size_t count = answers.size();
+  std::vector<Ordering> orderings;
+  const auto add_ordering = [&](std::string_view description,
+                                absl::FunctionRef<double(size_t)> get_key) {
+    Ordering& ordering = orderings.emplace_back(description);
+    for (const size_t i : SortIndices(count, get_key)) ordering.answers.push_back(answers[i]);
+  };
+  add_ordering("with the smallest k", [&](size_t i) { return answers[i]->k; });
+  add_ordering("with the largest k", [&](size_t i) { return -1.0 * answers[i]->k; });
+  add_ordering("with the fewest lists", [&](size_t i) { return answers[i]->list_count; });
+  add_ordering("with the most lists", [&](size_t i) { return -1.0 * answers[i]->list_count; });
+  add_ordering("with the most exclusions",
+               [&](size_t i) { return -1.0 * answers[i]->excluded_id_count / answers[i]->k; });
+
+  const Matrix points = GetQueryPoints(answers, metric);
+  const MatrixView references = points.view().SliceRows(0, std::min(count, kReferenceQueryCount));
+  // The nearest reference may be the query itself.
+  const GroundTruth nearest_references = SearchExactly(kL2, references, points, 2);
+  add_ordering("farthest from the others",
+               [&](size_t i) { return -nearest_references[i].back().distance; });
+
+  std::vector<size_t> centers = SortIndices(count, [&](size_t i) { return answers[i]->recall; });
+  centers.resize(std::min(count, kNeighborhoodCount));
+  const GroundTruth neighborhoods = SearchExactly(kL2, points, GatherRows(points, centers),
+                                                  GetKindSize(kKindShares.back(), count) + 1);
+  for (size_t i = 0; i < centers.size(); ++i) {
+    Ordering& ordering = orderings.emplace_back("of one region");
+    for (const ExactNeighbor& neighbor : neighborhoods[i]) {
+      if (neighbor.id != centers[i]) ordering.answers.push_back(answers[neighbor.id]);
+    }
+  }
+  return orderings;
+}
+
+// Reports the kind whose shortfall is the most significant.
+std::optional<RecallViolation> CheckKinds(const Answers& answers, Metric metric, double target) {
+  // The variance of a few answers is often too low by chance.
+  const double min_variance = std::max(GetRecallMoments(answers).GetVariance(), 1e-6);
+  double max_score = kKindStandardErrorCount;
+  std::optional<RecallViolation> violation;
+  for (const Ordering& ordering : ListOrderings(answers, metric)) {
+    for (const double share : kKindShares) {
+      const auto kind = std::span(ordering.answers).first(GetKindSize(share, answers.size()));
+      const SampleMoments recalls = GetRecallMoments(kind);
+      const double variance = std::max(min_variance, recalls.GetVariance());
+      const double score = (target - kKindTolerance - recalls.GetMean()) /
+                           std::sqrt(variance / static_cast<double>(kind.size()));
+      if (score <= max_score) continue;
+      max_score = score;
+      violation =
+          MakeViolation(absl::StrFormat("the %d queries %s have a mean recall of %.3f", kind.size(),
+                                        ordering.description, recalls.GetMean()),
+                        kind);
+    }
+  }
+  return violation;
+}
 
 }  // namespace
 
-AuditVerdict EvaluateAudits(std::span<const v1::RecallAudit> audits, std::string_view index,
-                            const v1::VersionInfo& version) {
-  AuditVerdict verdict;
-  double sum = 0;
-  double squared_sum = 0;
-  for (const v1::RecallAudit& audit : audits) {
-    if (audit.index() != index || audit.version() != version.version()) continue;
-    const double count = audit.query_count();
-    verdict.query_count += audit.query_count();
-    sum += count * audit.recall_mean();
-    squared_sum +=
-        count * audit.recall_mean() * audit.recall_mean() + (count - 1) * audit.recall_variance();
-  }
-  if (verdict.query_count < kMinQueryCount) return verdict;
+std::optional<RecallViolation> FindRecallViolation(std::span<const AuditedAnswer> answers,
+                                                   const v1::VersionSummary& version) {
+  const auto [distinct, effective_count] = RemoveRepeats(answers);
+  if (distinct.size() < kMinQueryCount) return std::nullopt;
+  const double target = version.recall().target();
+  const SampleMoments query_recalls = GetRecallMoments(distinct);
+  SampleMoments request_recalls;
+  for (const AuditedAnswer& answer : answers) request_recalls.AddValue(answer.recall);
 
-  const auto count = static_cast<double>(verdict.query_count);
-  verdict.recall_mean = sum / count;
-  const double variance = std::max(0.0, squared_sum - sum * verdict.recall_mean) / (count - 1);
-  const v1::RecallSummary& gate = version.summary().recall();
-  const double inverse_count = 1 / count + kGateVarianceShare / std::max(gate.query_count(), 1U);
-  const double shortfall = gate.target() - verdict.recall_mean;
-  if (shortfall <= 0) {
-    verdict.kind = AuditVerdict::Kind::kOnTarget;
-  } else if (shortfall > kStandardErrorCount * std::sqrt(variance * inverse_count)) {
-    verdict.kind = AuditVerdict::Kind::kBelowTarget;
+  // Those that name the affected queries come first.
+  std::optional<RecallViolation> violation = CheckKinds(distinct, version.metric(), target);
+  if (!violation) {
+    violation = CheckShareBelow(distinct, kTailRuleMinK, target - kTailRecallGap, kMaxTailShare);
   }
-  return verdict;
+  if (!violation && version.recall().quantile() > 0) {
+    violation = CheckShareBelow(distinct, 1, target, 1 - version.recall().quantile());
+  }
+  if (!violation) violation = CheckMean(query_recalls, query_recalls.GetStandardError(), target);
+  if (violation) return violation;
+  return CheckMean(request_recalls, std::sqrt(query_recalls.GetVariance() / effective_count),
+                   target);
 }
 
 }  // namespace flashvec

@@ -1,28 +1,38 @@
+// Decides whether audited answers break the recall promise beyond sampling noise.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
-#include <string_view>
+#include <string>
+#include <vector>
 
+#include "flashvec/internal/audit_service.pb.h"
 #include "flashvec/v1/admin_service.pb.h"
-#include "flashvec/v1/node_service.pb.h"
 
 namespace flashvec {
 
-struct AuditVerdict {
-  enum class Kind {
-    kUndecided,    // Too few audits, or a shortfall that may be noise.
-    kOnTarget,     // The estimate is at or above the target.
-    kBelowTarget,  // The estimate is below the target by over three standard errors.
-  };
-
-  Kind kind = Kind::kUndecided;
-  uint64_t query_count = 0;
-  double recall_mean = 0;
+struct AuditedAnswer {
+  std::vector<float> query;
+  uint32_t k = 0;
+  uint32_t excluded_id_count = 0;
+  uint32_t list_count = 0;
+  double recall = 0;
 };
 
-// Pools those of the nodes' `audits` that are of `version` of `index`.
-AuditVerdict EvaluateAudits(std::span<const v1::RecallAudit> audits, std::string_view index,
-                            const v1::VersionInfo& version);
+struct RecallViolation {
+  // For the log, such as "the 80 queries with the largest k have a mean recall of 0.812".
+  std::string description;
+  // The queries of the kind that misses the target. Empty if the traffic as a whole does.
+  pb::LiveQueries queries;
+};
+
+// Checks the mean over all requests, the 1% rule, the promised quantile, and the mean of each kind
+// of query. A kind is 2%, 5% or 20% of the distinct queries: those nearest to a query with a low
+// recall, or those at one end of the order by k, by exclusions, by lists read or by the distance
+// from other queries. `answers` must be in an order that does not depend on their recall.
+std::optional<RecallViolation> FindRecallViolation(std::span<const AuditedAnswer> answers,
+                                                   const v1::VersionSummary& version);
 
 }  // namespace flashvec

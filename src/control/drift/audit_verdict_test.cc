@@ -1,45 +1,106 @@
 #include "control/drift/audit_verdict.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+
+#include "util/random.h"
 
 namespace flashvec {
 namespace {
 
-using Kind = AuditVerdict::Kind;
+using testing::HasSubstr;
 
-v1::RecallAudit MakeAudit(uint32_t query_count, double recall_mean, uint64_t version = 1,
-                          const char* index = "items") {
-  v1::RecallAudit audit;
-  audit.set_index(index);
-  audit.set_version(version);
-  audit.set_query_count(query_count);
-  audit.set_recall_mean(recall_mean);
-  audit.set_recall_variance(0.05 * 0.05);
-  return audit;
+class AuditVerdictTest : public testing::Test {
+ protected:
+  AuditVerdictTest() {
+    version_.set_metric(v1::METRIC_L2);
+    version_.mutable_recall()->set_target(0.9);
+  }
+
+  // Returns the new answers, which have Gaussian queries and recalls.
+  std::span<AuditedAnswer> AddAnswers(size_t count, double recall_mean) {
+    for (size_t i = 0; i < count; ++i) {
+      AuditedAnswer answer{.query = std::vector<float>(8),
+                           .k = 1000,
+                           .recall = recall_mean + 0.03 * random_.NextGaussian()};
+      for (float& value : answer.query) value = random_.NextGaussian();
+      answers_.push_back(answer);
+    }
+    return std::span(answers_).last(count);
+  }
+
+  RecallViolation GetViolation() {
+    random_.Shuffle(answers_);
+    return FindRecallViolation(answers_, version_).value_or(RecallViolation{"none"});
+  }
+
+  Random random_{1};
+  v1::VersionSummary version_;
+  std::vector<AuditedAnswer> answers_;
+};
+
+TEST_F(AuditVerdictTest, AcceptsNoiseAroundAHealthyMean) {
+  for (const size_t count : {0, 30, 100, 1000, 4000}) {
+    for (int trial = 0; trial < 10; ++trial) {
+      answers_.clear();
+      AddAnswers(count, 0.903);
+      EXPECT_EQ(GetViolation().description, "none");
+    }
+  }
 }
 
-Kind EvaluateVersionOne(const std::vector<v1::RecallAudit>& audits) {
-  v1::VersionInfo version;
-  version.set_version(1);
-  version.mutable_summary()->mutable_recall()->set_target(0.9);
-  version.mutable_summary()->mutable_recall()->set_query_count(1000);
-  return EvaluateAudits(audits, "items", version).kind;
+TEST_F(AuditVerdictTest, DetectsASmallShortfallOfTheMean) {
+  AddAnswers(1000, 0.894);
+  EXPECT_THAT(GetViolation().description, HasSubstr("1000 answers have a mean"));
 }
 
-TEST(AuditVerdictTest, RequiresAShortfallBeyondNoise) {
-  EXPECT_EQ(EvaluateVersionOne({}), Kind::kUndecided);
-  EXPECT_EQ(EvaluateVersionOne({MakeAudit(29, 0.5)}), Kind::kUndecided);
-  EXPECT_EQ(EvaluateVersionOne({MakeAudit(100, 0.89)}), Kind::kUndecided);
-  EXPECT_EQ(EvaluateVersionOne({MakeAudit(100, 0.88)}), Kind::kBelowTarget);
-  EXPECT_EQ(EvaluateVersionOne({MakeAudit(1'000'000, 0.899)}), Kind::kUndecided);
-  EXPECT_EQ(EvaluateVersionOne({MakeAudit(100, 0.9)}), Kind::kOnTarget);
+TEST_F(AuditVerdictTest, OneRepeatedQueryIsNoEvidenceButManyActiveUsersAre) {
+  AddAnswers(2000, 0.903);
+  const std::vector<AuditedAnswer> unweighted = answers_;
+  const AuditedAnswer popular = AddAnswers(1, 0.88)[0];
+  answers_.insert(answers_.end(), 2000, popular);
+  EXPECT_EQ(GetViolation().description, "none");
+
+  answers_ = unweighted;
+  for (const AuditedAnswer& answer : unweighted) {
+    if (answer.recall < 0.89) answers_.insert(answers_.end(), 3, answer);
+  }
+  EXPECT_THAT(GetViolation().description, HasSubstr("answers have a mean"));
 }
 
-TEST(AuditVerdictTest, PoolsTheNodesAuditsOfOneVersion) {
-  EXPECT_EQ(EvaluateVersionOne({MakeAudit(200, 0.89), MakeAudit(200, 0.89)}), Kind::kBelowTarget);
-  EXPECT_EQ(EvaluateVersionOne({MakeAudit(10, 0.8), MakeAudit(200, 0.91), MakeAudit(200, 0.1, 2),
-                                MakeAudit(200, 0.1, 1, "ads")}),
-            Kind::kOnTarget);
+TEST_F(AuditVerdictTest, DetectsAViolatedTailRuleOnlyForLargeK) {
+  AddAnswers(1940, 0.92);
+  AddAnswers(60, 0.7);
+  EXPECT_THAT(GetViolation().description, HasSubstr("60 of 2000 queries"));
+  for (AuditedAnswer& answer : answers_) answer.k = 100;
+  EXPECT_EQ(GetViolation().description, "none");
+}
+
+TEST_F(AuditVerdictTest, DetectsAViolatedQuantile) {
+  AddAnswers(1000, 0.92);
+  version_.mutable_recall()->set_quantile(0.9);
+  EXPECT_THAT(GetViolation().description, HasSubstr("below 0.9"));
+}
+
+TEST_F(AuditVerdictTest, NamesARegionWithTwoPercentOfTheTraffic) {
+  AddAnswers(3920, 0.92);
+  for (AuditedAnswer& answer : AddAnswers(80, 0.86)) answer.query[0] += 10;
+  const RecallViolation violation = GetViolation();
+  ASSERT_EQ(violation.queries.values().size(), 80 * 8);
+  EXPECT_GT(violation.queries.values(0), 5);
+}
+
+TEST_F(AuditVerdictTest, NamesRequestsWithExclusions) {
+  AddAnswers(3920, 0.92);
+  for (AuditedAnswer& answer : AddAnswers(80, 0.86)) answer.excluded_id_count = 3000;
+  EXPECT_THAT(GetViolation().description, HasSubstr("80 queries with the most exclusions"));
+}
+
+TEST_F(AuditVerdictTest, NamesScatteredQueriesThatAreUnlikeTheOthers) {
+  AddAnswers(1900, 0.92);
+  for (AuditedAnswer& answer : AddAnswers(100, 0.86)) {
+    for (float& value : answer.query) value *= 5;
+  }
+  EXPECT_THAT(GetViolation().description, HasSubstr("farthest from the others"));
 }
 
 }  // namespace

@@ -37,14 +37,6 @@ double SumTerms(std::span<const float> left, std::span<const float> right, Funct
   return sum;
 }
 
-double ComputeExactDistance(Metric metric, std::span<const float> left,
-                            std::span<const float> right) {
-  if (metric == kInnerProduct)
-    return -SumTerms(left, right, [](double a, double b) { return a * b; });
-  const double sum = SumTerms(left, right, [](double a, double b) { return (a - b) * (a - b); });
-  return metric == kCosine ? sum / 2 : sum;
-}
-
 double ComputeMaxNorm(MatrixView vectors) {
   double squared_norm = 0;
   for (size_t row = 0; row < vectors.row_count(); ++row) {
@@ -65,6 +57,14 @@ float GetFloat32Threshold(Metric metric, MatrixView query, double max_norm, doub
 }
 
 }  // namespace
+
+double ComputeExactDistance(Metric metric, std::span<const float> left,
+                            std::span<const float> right) {
+  if (metric == kInnerProduct)
+    return -SumTerms(left, right, [](double a, double b) { return a * b; });
+  const double sum = SumTerms(left, right, [](double a, double b) { return (a - b) * (a - b); });
+  return metric == kCosine ? sum / 2 : sum;
+}
 
 ExactNeighbor KeepNearest(size_t k, size_t max_tie_count, std::vector<ExactNeighbor>& neighbors) {
   if (neighbors.size() < k) return kNoBound;

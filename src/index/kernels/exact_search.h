@@ -12,6 +12,10 @@
 
 namespace flashvec {
 
+// The distance between canonical vectors that ExactSearch reports.
+double ComputeExactDistance(Metric metric, std::span<const float> left,
+                            std::span<const float> right);
+
 // Accumulates the k nearest neighbors of fixed queries over blocks of base vectors. The result
 // does not depend on the CPU model, the block boundaries or the block order. Distances are
 // computed in double precision. Not thread-safe: give each thread its own queries.

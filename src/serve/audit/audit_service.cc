@@ -9,35 +9,41 @@ namespace {
 
 class AuditService final : public pb::AuditService::Service {
  public:
-  AuditService(const Security& security, const RecallAuditor& auditor)
-      : security_(security), auditor_(auditor) {}
+  AuditService(const Security& security, TrafficSampler& sampler)
+      : security_(security), sampler_(sampler) {}
 
-  grpc::Status GetAudits(grpc::ServerContext* context, const pb::GetAuditsRequest* /*request*/,
-                         pb::GetAuditsResponse* response) override {
+  grpc::Status ReportAudits(grpc::ServerContext* context, const pb::ReportAuditsRequest* request,
+                            pb::ReportAuditsResponse* response) override {
     const absl::Status status = AuthorizeCall(security_, *context, Role::kCluster);
-    if (!status.ok()) return ToGrpcStatus(status);
-    for (v1::RecallAudit& audit : auditor_.GetAudits()) *response->add_audits() = std::move(audit);
-    return grpc::Status::OK;
+    if (status.ok()) *response = sampler_.ReportAudits(*request);
+    return ToGrpcStatus(status);
+  }
+
+  grpc::Status TakeAnswers(grpc::ServerContext* context, const pb::TakeAnswersRequest* request,
+                           pb::AnswerSample* response) override {
+    const absl::Status status = AuthorizeCall(security_, *context, Role::kCluster);
+    if (status.ok()) *response = sampler_.TakeAnswers(*request);
+    return ToGrpcStatus(status);
   }
 
   grpc::Status GetLiveQueries(grpc::ServerContext* context,
                               const pb::GetLiveQueriesRequest* request,
                               pb::LiveQueries* response) override {
     const absl::Status status = AuthorizeCall(security_, *context, Role::kCluster);
-    if (status.ok()) *response = auditor_.GetLiveQueries(*request);
+    if (status.ok()) *response = sampler_.GetLiveQueries(*request);
     return ToGrpcStatus(status);
   }
 
  private:
   const Security& security_;
-  const RecallAuditor& auditor_;
+  TrafficSampler& sampler_;
 };
 
 }  // namespace
 
 std::unique_ptr<grpc::Service> CreateAuditService(const Security& security,
-                                                  const RecallAuditor& auditor) {
-  return std::make_unique<AuditService>(security, auditor);
+                                                  TrafficSampler& sampler) {
+  return std::make_unique<AuditService>(security, sampler);
 }
 
 }  // namespace flashvec

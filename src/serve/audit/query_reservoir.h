@@ -2,7 +2,8 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <list>
+#include <functional>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -10,32 +11,48 @@
 
 #include "flashvec/internal/audit_service.pb.h"
 #include "util/clock.h"
+#include "util/random.h"
 
 namespace flashvec {
 
-// The most recently seen distinct query vectors of one index and model tag. They are distinct
-// because a popular query would otherwise appear in both the fit and the gate of a build. Holds at
-// most `max_query_count` queries and 12 MiB. Not thread-safe.
+// A weighted sample of the query vectors of one index and model tag, in which a request counts half
+// as much after each `half_life`. The vectors are distinct, because a popular query would otherwise
+// fill the sample, and appear in both the fit and the gate of a build. Holds at most
+// `max_query_count` queries and 12 MiB. Not thread-safe.
+//
+// Each request draws a priority: the logarithm of its weight plus Gumbel noise. A query has the
+// highest priority of its requests, so the highest queries are a sample in proportion to their
+// total weights. Instead of decaying old weights, new ones grow, hence the logarithms.
 class QueryReservoir {
  public:
-  explicit QueryReservoir(size_t max_query_count) : max_query_count_(max_query_count) {}
+  QueryReservoir(size_t max_query_count, Duration half_life)
+      : max_query_count_(max_query_count), half_life_(half_life) {}
 
-  // Returns the hash that identifies `query`. A new dimension replaces all queries.
-  uint64_t AddQuery(std::span<const float> query, TimePoint now);
+  // A new dimension replaces all queries.
+  void AddQuery(std::span<const float> query, double request_count, TimePoint now, Random& random);
 
-  // The newest queries among those last seen at or after `min_time`.
-  pb::LiveQueries GetNewestQueries(size_t max_query_count, TimePoint min_time) const;
+  // The weights estimate decayed request counts, so those of several nodes can be added.
+  pb::LiveQueries GetQueries(size_t max_query_count, TimePoint now) const;
+
+  void Clear();
 
  private:
   struct Entry {
     uint64_t hash;
-    TimePoint last_seen_time;
+    // Of the requests since the query entered the sample.
+    double log_weight;
     std::vector<float> values;
   };
+  using EntriesByPriority = std::multimap<double, Entry, std::greater<>>;
+
+  // Of one request at `time`.
+  double GetLogWeight(TimePoint time) const;
 
   size_t max_query_count_;
-  std::list<Entry> entries_;  // Newest first.
-  absl::flat_hash_map<uint64_t, std::list<Entry>::iterator> entry_by_hash_;
+  Duration half_life_;
+  // When full, the last entry is not part of the sample, and only marks its threshold.
+  EntriesByPriority entries_;
+  absl::flat_hash_map<uint64_t, EntriesByPriority::iterator> entry_by_hash_;
 };
 
 }  // namespace flashvec

@@ -51,7 +51,6 @@ pb::ShardRequest& ReplicaCall::Prepare(ShardScope scope, pb::NodeMethod method) 
   request_.set_version(scope_.data().version());
   request_.set_list_set_id(scope_.data().list_set_id());
   request_.set_shard(scope_.shard);
-  request_.set_is_background(scope_.is_background);
   return request_;
 }
 
@@ -209,7 +208,7 @@ void ReplicaCall::OnTick(TimePoint tick_time) {
   const Duration elapsed = tick_time - latest.start_time;
   const bool is_stalled = ReadsLists() && AreDrivesStalled(latest, Clock::now());
   const bool is_newly_stalled = is_stalled && latest.penalty < kStalledPenalty;
-  if (scope_.is_background || (elapsed < hedge_delay_ && !is_newly_stalled)) return;
+  if (elapsed < hedge_delay_ && !is_newly_stalled) return;
 
   const bool is_silent =
       latest.peer != nullptr && elapsed >= hedge_delay_ &&

@@ -83,7 +83,6 @@ struct ShardScope {
   TimePoint deadline;
   // Of the lists that this node reads for it.
   Priority priority = Priority::kBulk;
-  bool is_background = false;
 };
 
 }  // namespace flashvec

@@ -40,9 +40,8 @@ class Coordinator::Query final : private TickListener {
                        }}),
         coordinator_(coordinator) {}
 
-  bool IsBackground() const { return options.audit_model != nullptr; }
   Duration GetTimeout() const { return options.deadline - arrival_time; }
-  bool UsesBulkQueue() const { return priority == Priority::kBulk && !IsBackground(); }
+  bool UsesBulkQueue() const { return priority == Priority::kBulk; }
   // Leaves the query half of its timeout to run.
   BulkQueue::Entry GetQueueEntry() const {
     const Duration max_wait = GetTimeout() / 2;
@@ -184,13 +183,9 @@ void Coordinator::StartQuery(Query& query, TimePoint now) {
     return FinishQuery(query, std::move(status));
   }
   query.admission_time = now;
-  SetUnplanned(query, !query.IsBackground());
-  query.execution.Start({.pinned = query.pinned,
-                         .probe_model = query.IsBackground() ? query.options.audit_model.get()
-                                                             : &query.pinned.data().probe_model(),
-                         .request = &query.request,
-                         .deadline = query.options.deadline,
-                         .is_background = query.IsBackground()});
+  SetUnplanned(query, true);
+  query.execution.Start(
+      {.pinned = query.pinned, .request = &query.request, .deadline = query.options.deadline});
 }
 
 void Coordinator::DispatchBulkQueries() {
@@ -230,14 +225,14 @@ void Coordinator::FinishQuery(Query& query, absl::Status status) {
   if (status.ok() && now > query.options.deadline) {
     status = absl::DeadlineExceededError("the answer was complete only after the deadline");
   }
-  if (status.ok()) query.execution.WriteResponse(response_);
-  if (!query.IsBackground()) {
-    if (status.ok()) {
-      context_.counters.RecordAnswer(now - query.arrival_time);
-      if (observer_ && query.request.version() == 0) observer_(query.pinned.data(), query.request);
-    } else {
-      context_.counters.RecordRefusal(status.code());
+  if (status.ok()) {
+    query.execution.WriteResponse(response_);
+    context_.counters.RecordAnswer(now - query.arrival_time);
+    if (observer_ && query.request.version() == 0) {
+      observer_(query.pinned.data(), query.request, response_);
     }
+  } else {
+    context_.counters.RecordRefusal(status.code());
   }
   SearchCallback on_done = std::move(query.on_done);
   ReleaseQuery(query);

@@ -16,8 +16,7 @@ void QueryExecution::Start(AdmittedQuery query) {
   drive_byte_count_ = 0;
   cache_replica_keys_.clear();
 
-  RoutingData routing = query_.pinned.data().GetRoutingData();
-  routing.probe_model = query_.probe_model;
+  const RoutingData routing = query_.pinned.data().GetRoutingData();
   const Denylist* denylist = query_.pinned.index->denylist.get();
   plan_.Start(routing, {.vector = query_.request->query(),
                         .k = query_.request->k(),
@@ -56,22 +55,20 @@ absl::Status QueryExecution::StartStep() {
 void QueryExecution::RecordPlan() {
   const size_t byte_count = plan_.scanned_list_count() * query_.pinned.data().codec().list_bytes();
   callbacks_.on_planned(byte_count);
-  cache_replica_keys_ = hot_regions_.RecordQuery(
-      query_.pinned,
-      {.query = {query_.request->query(), query_.request->k()},
-       .home = plan_.home(),
-       .groups = plan_.groups(),
-       .service_time = context_.backlog.EstimateServiceTime(byte_count),
-       .candidate_node_count = query_.is_background ? 0 : query_.request->candidate_node_count()},
-      Clock::now());
+  cache_replica_keys_ =
+      hot_regions_.RecordQuery(query_.pinned,
+                               {.query = {query_.request->query(), query_.request->k()},
+                                .home = plan_.home(),
+                                .groups = plan_.groups(),
+                                .service_time = context_.backlog.EstimateServiceTime(byte_count),
+                                .candidate_node_count = query_.request->candidate_node_count()},
+                               Clock::now());
 }
 
 absl::Status QueryExecution::PrepareCall(const ShardTask& task, ReplicaCall& call, TimePoint now) {
   const bool is_scan = plan_.step() == QueryPlan::Step::kScanLists;
-  const ShardScope scope = {.pinned = query_.pinned,
-                            .shard = task.shard,
-                            .deadline = query_.deadline,
-                            .is_background = query_.is_background};
+  const ShardScope scope = {
+      .pinned = query_.pinned, .shard = task.shard, .deadline = query_.deadline};
   pb::ShardRequest& request =
       call.Prepare(scope, is_scan ? pb::NODE_METHOD_SCAN_LISTS : pb::NODE_METHOD_SCORE_GROUPS);
   *request.mutable_query() = query_.request->query();

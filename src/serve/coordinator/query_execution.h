@@ -20,11 +20,9 @@ namespace flashvec {
 // A validated query and the version that will answer it.
 struct AdmittedQuery {
   PinnedVersion pinned;
-  const ProbeModel* probe_model = nullptr;
   // The query vector is canonical.
   const v1::SearchRequest* request = nullptr;
   TimePoint deadline;
-  bool is_background = false;
 };
 
 // Drives a QueryPlan over the cluster: each step becomes one ReplicaCall per shard. Reusable, and

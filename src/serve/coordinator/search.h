@@ -4,7 +4,6 @@
 #include <chrono>
 #include <cstddef>
 #include <functional>
-#include <memory>
 
 #include <absl/functional/any_invocable.h>
 #include <absl/status/statusor.h>
@@ -14,7 +13,6 @@
 
 namespace flashvec {
 
-class ProbeModel;
 class VersionData;
 
 inline constexpr Duration kDefaultSearchTimeout = std::chrono::seconds(1);
@@ -23,9 +21,6 @@ inline constexpr Duration kMaxSearchTimeout = std::chrono::minutes(1);
 struct SearchOptions {
   // The transport's deadline. The request's `timeout_us` may shorten it.
   TimePoint deadline = TimePoint::max();
-  // Replaces the version's model, and makes this a background search: one that yields to other
-  // queries, is not counted as a query and is not shown to the QueryObserver.
-  std::shared_ptr<const ProbeModel> audit_model;
 };
 
 // Runs on a serving thread and must not block. It may take the contents of the response, which is
@@ -35,8 +30,9 @@ using SearchCallback = absl::AnyInvocable<void(absl::StatusOr<v1::SearchResponse
 // Thread-safe. Runs the callback exactly once.
 using SearchFunction = std::function<void(v1::SearchRequest, SearchOptions, SearchCallback)>;
 
-// Sees every answered query that names no version, with its canonical vector. Runs on all serving
-// threads, so it must be thread-safe and fast.
-using QueryObserver = std::function<void(const VersionData&, const v1::SearchRequest&)>;
+// Sees every answered query that names no version, with its canonical vector. Each serving thread
+// calls its own copy, which must be fast.
+using QueryObserver =
+    std::function<void(const VersionData&, const v1::SearchRequest&, const v1::SearchResponse&)>;
 
 }  // namespace flashvec

@@ -17,7 +17,7 @@ constexpr Duration kPrefetchTimeout = std::chrono::milliseconds(500);
 
 LocalExecution HotSpotTakeover::RouteBlocks(const ShardScope& scope, BlockKind kind,
                                             std::span<const uint64_t> block_ids, TimePoint now) {
-  if (scope.is_background || scope.route().local != nullptr) return LocalExecution::kIfReplica;
+  if (scope.route().local != nullptr) return LocalExecution::kIfReplica;
   missing_ids_ = FindMissingBlocks(context_, scope.pinned, kind, block_ids);
   ListCache* cache = context_.cache;
   const auto block_count = static_cast<double>(block_ids.size());

@@ -23,11 +23,11 @@ absl::Status ListLoader::Start(std::span<const uint64_t> list_ids, bool may_fetc
   std::vector<DriveLocation> locations;
   locations.reserve(list_ids.size());
   read_indices_.reserve(list_ids.size());
-  if (const ListCache* cache = GetCache()) {
+  if (const ListCache* cache = context_.cache) {
     for (size_t i = 0; i < list_ids.size(); ++i) cache->PrefetchCounters(GetCacheKey(i));
   }
   for (size_t i = 0; i < list_ids.size(); ++i) {
-    if (auto list = GetCache() ? GetCache()->Lookup(GetCacheKey(i), now) : nullptr) {
+    if (auto list = context_.cache ? context_.cache->Lookup(GetCacheKey(i), now) : nullptr) {
       cached_lists_.emplace_back(i, std::move(list));
     } else if (auto location = scope_.FindLocalList(ListId::Unpack(list_ids[i]))) {
       read_indices_.push_back(i);
@@ -50,10 +50,8 @@ absl::Status ListLoader::Start(std::span<const uint64_t> list_ids, bool may_fetc
                        .on_done = std::bind_front(&ListLoader::HandleBatchEnd, this),
                        .cached_bytes = cached_lists_.size() * list_bytes,
                    }));
-  if (!scope_.is_background) {
-    backlog_bytes_ = list_ids.size() * list_bytes;
-    context_.backlog.AddBytes(backlog_bytes_, scope_.priority, now);
-  }
+  backlog_bytes_ = list_ids.size() * list_bytes;
+  context_.backlog.AddBytes(backlog_bytes_, scope_.priority, now);
   return absl::OkStatus();
 }
 
@@ -72,7 +70,7 @@ void ListLoader::HandleRead(size_t index, const absl::StatusOr<std::string_view>
     return;
   }
   const TimePoint now = Clock::now();
-  if (GetCache() != nullptr) GetCache()->Offer(GetCacheKey(index), *data, now);
+  if (context_.cache != nullptr) context_.cache->Offer(GetCacheKey(index), *data, now);
   Deliver(index, *data, next_data, now);
 }
 
@@ -121,7 +119,6 @@ void ListLoader::DeliverCachedLists() {
 void ListLoader::Deliver(size_t index, std::string_view list, std::string_view next_data,
                          TimePoint now) {
   consumer_.ConsumeList(index, list, next_data);
-  if (scope_.is_background) return;
   backlog_bytes_ -= list.size();
   context_.backlog.CompleteBytes(list.size(), scope_.priority, now);
 }

@@ -47,7 +47,6 @@ class ListLoader {
   const ReadCost& read_cost() const { return read_cost_; }
 
  private:
-  ListCache* GetCache() const { return scope_.is_background ? nullptr : context_.cache; }
   CacheKey GetCacheKey(size_t index) const;
   void HandleRead(size_t index, const absl::StatusOr<std::string_view>& data,
                   std::string_view next_data);

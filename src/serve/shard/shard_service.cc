@@ -81,8 +81,7 @@ absl::StatusOr<ShardScope> ShardService::Validate(const Request& request) {
   return ShardScope{.pinned = {.view = context_.view, .index = index, .version = version},
                     .shard = message.shard(),
                     .deadline = request.arrival_time + timeout,
-                    .priority = context_.backlog.RecordRequest(timeout, request.arrival_time),
-                    .is_background = message.is_background()};
+                    .priority = context_.backlog.RecordRequest(timeout, request.arrival_time)};
 }
 
 void ShardService::Execute(RequestId id) {

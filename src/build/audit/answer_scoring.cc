@@ -1,0 +1,106 @@
+#include "build/audit/answer_scoring.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <utility>
+
+#include <absl/strings/str_cat.h>
+
+#include "build/audit/audit_tasks.h"
+#include "build/planning/build_layout.h"
+#include "build/stages/snapshot.h"
+#include "build/task/stored_rows.h"
+#include "index/query/recall_scorer.h"
+#include "storage/objects/object_ref.h"
+#include "util/status.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+// One miss among these puts the bound beyond the k-th neighbor. With no miss, the bound can be a
+// few ranks short, and the scorer then judges the answer at that slightly smaller k.
+constexpr int kBoundingIdCount = 64;
+
+// Every task parses all answers and the denylist.
+constexpr uint64_t kMinTaskRowCount = 250'000;
+
+constexpr double kInfinity = std::numeric_limits<double>::infinity();
+
+// Returns what the tasks need of `sample`.
+pb::AnswerSample PrepareAnswers(const pb::AnswerSample& sample) {
+  pb::AnswerSample prepared;
+  for (const pb::SampledAnswer& answer : sample.answers()) {
+    pb::SampledAnswer& copy = *prepared.add_answers();
+    *copy.mutable_query() = answer.query();
+    copy.set_k(answer.k());
+    *copy.mutable_exclude_ids() = answer.exclude_ids();
+    std::ranges::sort(*copy.mutable_exclude_ids());
+    copy.mutable_ids()->Add(answer.ids().end() - std::min(answer.ids().size(), kBoundingIdCount),
+                            answer.ids().end());
+  }
+  return prepared;
+}
+
+StagePlan PlanAuditStage(std::string name, pb::TaskInput input,
+                         std::span<const pb::Snapshot> parts) {
+  StagePlan plan{.name = std::move(name)};
+  for (const pb::Snapshot& part : parts) {
+    *input.mutable_snapshot() = part;
+    pb::Task& task = plan.tasks.emplace_back();
+    task.mutable_id()->set_index(plan.tasks.size() - 1);
+    task.set_input(input.SerializeAsString());
+  }
+  return plan;
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<double>> ScoreAnswers(const pb::VersionManifest& manifest,
+                                                 const pb::ObjectRef& denylist,
+                                                 const pb::AnswerSample& sample, ObjectStore& store,
+                                                 const std::string& object_prefix,
+                                                 StageFunction run_stage) {
+  ASSIGN_OR_RETURN(const pb::Snapshot snapshot, ReadVersionSnapshot(store, manifest));
+  RETURN_IF_ERROR(AddContext(CheckSnapshotUnchanged(snapshot, store),
+                             "a version of format 1 or 2 needs its input files; build a new one"));
+  const std::vector<pb::Snapshot> parts = SplitSnapshot(
+      snapshot, std::max(kMinTaskRowCount, GetInputTaskRowCount(snapshot.vector_count())));
+
+  pb::AnswerSample answers = PrepareAnswers(sample);
+  const auto find_neighbors = [&](pb::TaskKind kind,
+                                  const std::string& name) -> absl::StatusOr<GroundTruth> {
+    pb::TaskInput input;
+    input.set_kind(kind);
+    input.mutable_spec()->set_metric(manifest.metric());
+    *input.mutable_spec()->mutable_denylist() = denylist;
+    ASSIGN_OR_RETURN(*input.mutable_answers(),
+                     WriteObject(store, absl::StrCat(object_prefix, "/plan/", name),
+                                 answers.SerializeAsString()));
+    ASSIGN_OR_RETURN(const StageResults results, run_stage(PlanAuditStage(name, input, parts)));
+    return MergeAuditNeighbors(store, answers, results);
+  };
+
+  ASSIGN_OR_RETURN(const GroundTruth last_results,
+                   find_neighbors(pb::TASK_MEASURE_ANSWERS, "measure-answers"));
+  for (int index = 0; index < sample.answers().size(); ++index) {
+    const pb::SampledAnswer& answer = sample.answers(index);
+    const bool has_bound =
+        std::cmp_equal(answer.ids().size(), answer.k()) &&
+        std::cmp_equal(last_results[index].size(), answers.answers(index).ids().size());
+    answers.mutable_answers(index)->set_max_distance(
+        has_bound ? std::nextafter(last_results[index].back().distance, kInfinity) : kInfinity);
+  }
+
+  ASSIGN_OR_RETURN(const GroundTruth exact_neighbors,
+                   find_neighbors(pb::TASK_SEARCH_EXACTLY, "search-exactly"));
+  std::vector<double> recalls(exact_neighbors.size());
+  for (int index = 0; index < sample.answers().size(); ++index) {
+    const pb::SampledAnswer& answer = sample.answers(index);
+    recalls[index] = RecallScorer(exact_neighbors[index]).ComputeRecall(answer.ids(), answer.k());
+  }
+  return recalls;
+}
+
+}  // namespace flashvec

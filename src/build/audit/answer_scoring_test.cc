@@ -1,0 +1,106 @@
+#include "build/audit/answer_scoring.h"
+
+#include <filesystem>
+#include <numeric>
+
+#include <absl/strings/str_cat.h>
+#include <gmock/gmock.h>
+
+#include "build/run_task.h"
+#include "build/testing/build_fixture.h"
+#include "catalog/denylist.h"
+#include "storage/objects/object_ref.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+using Ids = std::vector<uint64_t>;
+using testing::ElementsAre;
+
+Ids MakeIdRange(uint64_t first_id, size_t count) {
+  Ids ids(count);
+  std::iota(ids.begin(), ids.end(), first_id);
+  return ids;
+}
+
+// Row i is (min(i, 1000), 0), so ids are in the order of their distance from the origin, which is
+// the query, and the last 200 rows tie.
+class AnswerScoringTest : public BuildFixture {
+ protected:
+  AnswerScoringTest() {
+    Matrix vectors(1'200, 2);
+    for (size_t row = 0; row < vectors.row_count(); ++row) {
+      vectors.row(row)[0] = static_cast<float>(std::min<size_t>(row, 1'000));
+    }
+    spec_ = MakeSpec(kL2, vectors);
+    manifest_ = Build(spec_).value().manifest;
+  }
+
+  void AddAnswer(uint32_t k, const Ids& ids, const Ids& exclude_ids = {}) {
+    pb::SampledAnswer& answer = *sample_.add_answers();
+    answer.mutable_query()->Resize(2, 0);
+    answer.set_k(k);
+    answer.mutable_ids()->Add(ids.begin(), ids.end());
+    answer.mutable_exclude_ids()->Add(exclude_ids.rbegin(), exclude_ids.rend());
+  }
+
+  absl::StatusOr<std::vector<double>> ScoreSample(const Ids& denied_ids = {}) {
+    const pb::ObjectRef denylist =
+        WriteObject(*store_, "denylist", Denylist().Update(denied_ids, {})->Serialize()).value();
+    const auto run_stage = [&](const StagePlan& plan) -> absl::StatusOr<StageResults> {
+      StageResults results;
+      for (const pb::Task& task : plan.tasks) {
+        const std::string prefix = absl::StrCat("audit/", plan.name, "-", task.id().index());
+        ASSIGN_OR_RETURN(results.emplace_back(), RunTask(task, prefix, *store_));
+      }
+      return results;
+    };
+    return ScoreAnswers(manifest_, denylist, sample_, *store_, "audit", run_stage);
+  }
+
+  pb::BuildSpec spec_;
+  pb::VersionManifest manifest_;
+  pb::AnswerSample sample_;
+};
+
+TEST_F(AnswerScoringTest, ScoresEachAnswerAtItsOwnKWithoutTheInputFiles) {
+  std::filesystem::remove(spec_.inputs(0));
+  AddAnswer(1, {0});
+  AddAnswer(1, {1});
+  AddAnswer(4, {900, 3, 0, 1});
+  AddAnswer(500, MakeIdRange(50, 500));
+  EXPECT_THAT(ScoreSample().value(), ElementsAre(1, 0, 0.75, 0.9));
+}
+
+TEST_F(AnswerScoringTest, RemovesExcludedAndDeniedRowsFromTheExactSearch) {
+  AddAnswer(2, {300, 301}, MakeIdRange(0, 300));
+  AddAnswer(2, {301, 302}, MakeIdRange(0, 300));
+  EXPECT_THAT(ScoreSample().value(), ElementsAre(1, 0.5));
+  sample_.mutable_answers(0)->set_ids(0, 303);
+  EXPECT_THAT(ScoreSample({300}).value(), ElementsAre(0.5, 1));
+}
+
+TEST_F(AnswerScoringTest, CountsTiesAtTheKthDistanceAsHits) {
+  AddAnswer(3, {1'199, 1'100, 1'050}, MakeIdRange(0, 1'000));
+  AddAnswer(2, {998, 1'100}, MakeIdRange(0, 998));
+  EXPECT_THAT(ScoreSample().value(), ElementsAre(1, 0.5));
+}
+
+TEST_F(AnswerScoringTest, TruncatedAnswersAndUnknownIdsAreMisses) {
+  AddAnswer(4, {0, 1});
+  AddAnswer(4, {0, 1, 2, 5'000});
+  AddAnswer(2'000, MakeIdRange(0, 1'200));
+  EXPECT_THAT(ScoreSample().value(), ElementsAre(0.5, 0.75, 1));
+}
+
+TEST_F(AnswerScoringTest, VersionWithoutStoredRowsNeedsItsInputFiles) {
+  manifest_.clear_stored_rows();
+  AddAnswer(2, {0, 2});
+  EXPECT_THAT(ScoreSample().value(), ElementsAre(0.5));
+  std::filesystem::remove(spec_.inputs(0));
+  EXPECT_THAT(ScoreSample(), IsError(absl::StatusCode::kFailedPrecondition, "format 1 or 2"));
+}
+
+}  // namespace
+}  // namespace flashvec

@@ -1,0 +1,176 @@
+#include "build/audit/audit_tasks.h"
+
+#include <algorithm>
+#include <functional>
+#include <mutex>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include "build/stages/snapshot.h"
+#include "catalog/denylist.h"
+#include "index/kernels/bounded_search.h"
+#include "index/kernels/exact_search.h"
+#include "storage/objects/object_ref.h"
+#include "util/parallel.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+// The threads mostly wait for the store.
+constexpr size_t kReadThreadCount = 16;
+
+// Keeps the k nearest neighbors of each answer's query, with ties, in memory proportional to them.
+class NeighborCollector {
+ public:
+  explicit NeighborCollector(const pb::AnswerSample& sample)
+      : sample_(sample), neighbors_(sample.answers().size()) {}
+
+  void AddNeighbor(int answer, const ExactNeighbor& neighbor) {
+    std::vector<ExactNeighbor>& neighbors = neighbors_.at(answer);
+    if (neighbors.size() == neighbors.capacity()) {
+      KeepNearest(sample_.answers(answer).k(), kMaxTieCount, neighbors);
+      neighbors.reserve(neighbors.size() * 3 / 2 + 4);
+    }
+    neighbors.push_back(neighbor);
+  }
+
+  GroundTruth Finish() && {
+    for (int answer = 0; answer < sample_.answers().size(); ++answer) {
+      KeepNearest(sample_.answers(answer).k(), kMaxTieCount, neighbors_[answer]);
+    }
+    return std::move(neighbors_);
+  }
+
+ private:
+  const pb::AnswerSample& sample_;
+  GroundTruth neighbors_;  // Unordered.
+};
+
+absl::Status WriteNeighbors(const GroundTruth& neighbors, TaskContext& context) {
+  std::string records;
+  std::string payload;
+  for (uint32_t answer = 0; answer < neighbors.size(); ++answer) {
+    payload.clear();
+    for (const ExactNeighbor& neighbor : neighbors[answer]) {
+      AppendValue(neighbor.distance, payload);
+      AppendValue(neighbor.id, payload);
+    }
+    if (!payload.empty()) AppendRecord({answer, payload}, records);
+  }
+  return context.WriteBlob(pb::BLOB_AUDIT_NEIGHBORS, 0, records);
+}
+
+absl::StatusOr<std::string> ReadNeighborRecords(ObjectStore& store, const pb::TaskResult& result) {
+  pb::TaskSummary summary;
+  RETURN_IF_ERROR(ReadMessage(store, result.summary(), summary));
+  BlobReader reader(store);
+  reader.AddProducer(result);
+  return reader.Read(summary.blobs().at(0));
+}
+
+void ParseNeighbors(std::string_view records, NeighborCollector& collector) {
+  while (!records.empty()) {
+    for (Record record = ConsumeRecord(records); !record.payload.empty();) {
+      const auto distance = ConsumeValue<double>(record.payload);
+      collector.AddNeighbor(static_cast<int>(record.key),
+                            {distance, ConsumeValue<uint64_t>(record.payload)});
+    }
+  }
+}
+
+absl::Status ReadRows(const TaskContext& context,
+                      absl::FunctionRef<void(const InputBatch&)> consume) {
+  return ReadSnapshot(context.input().snapshot(), context.spec().metric(), context.store(),
+                      [&](const InputBatch& batch) {
+                        consume(batch);
+                        return context.CheckCancelled();
+                      });
+}
+
+// Returns for each query all rows of `batch` that are within its bound and not denied.
+GroundTruth SearchBatch(Metric metric, const InputBatch& batch, const Denylist& denylist,
+                        MatrixView queries, std::span<const ExactNeighbor> bounds) {
+  Matrix vectors(0, queries.dimension());
+  std::vector<uint64_t> ids;
+  for (size_t row = 0; row < batch.ids.size(); ++row) {
+    if (denylist.Contains(batch.ids[row])) continue;
+    vectors.AppendRow(batch.canonical_vectors.row(row));
+    ids.push_back(batch.ids[row]);
+  }
+  if (ids.empty()) return GroundTruth(queries.row_count());
+  return BoundedSearch(metric, vectors, ids).Search(queries, bounds, ids.size());
+}
+
+}  // namespace
+
+absl::Status RunMeasureAnswersTask(TaskContext& context) {
+  pb::AnswerSample sample;
+  RETURN_IF_ERROR(ReadMessage(context.store(), context.input().answers(), sample));
+  absl::flat_hash_map<uint64_t, absl::InlinedVector<int, 4>> answers_by_id;
+  for (int answer = 0; answer < sample.answers().size(); ++answer) {
+    for (const uint64_t id : sample.answers(answer).ids()) answers_by_id[id].push_back(answer);
+  }
+  NeighborCollector collector(sample);
+  RETURN_IF_ERROR(ReadRows(context, [&](const InputBatch& batch) {
+    for (size_t row = 0; row < batch.ids.size(); ++row) {
+      const auto entry = answers_by_id.find(batch.ids[row]);
+      if (entry == answers_by_id.end()) continue;
+      for (const int answer : entry->second) {
+        const double distance =
+            ComputeExactDistance(context.spec().metric(), sample.answers(answer).query(),
+                                 batch.canonical_vectors.row(row));
+        collector.AddNeighbor(answer, {distance, batch.ids[row]});
+      }
+    }
+  }));
+  return WriteNeighbors(std::move(collector).Finish(), context);
+}
+
+absl::Status RunSearchExactlyTask(TaskContext& context) {
+  pb::AnswerSample sample;
+  RETURN_IF_ERROR(ReadMessage(context.store(), context.input().answers(), sample));
+  ASSIGN_OR_RETURN(const Denylist denylist,
+                   Denylist::Read(context.store(), context.spec().denylist()));
+  Matrix queries(0, context.input().snapshot().dimension());
+  std::vector<ExactNeighbor> bounds;
+  for (const pb::SampledAnswer& answer : sample.answers()) {
+    queries.AppendRow(answer.query());
+    bounds.push_back({answer.max_distance(), 0});
+  }
+  NeighborCollector collector(sample);
+  RETURN_IF_ERROR(ReadRows(context, [&](const InputBatch& batch) {
+    const GroundTruth candidates =
+        SearchBatch(context.spec().metric(), batch, denylist, queries, bounds);
+    for (int answer = 0; answer < sample.answers().size(); ++answer) {
+      for (const ExactNeighbor& neighbor : candidates[answer]) {
+        if (std::ranges::binary_search(sample.answers(answer).exclude_ids(), neighbor.id)) continue;
+        collector.AddNeighbor(answer, neighbor);
+      }
+    }
+  }));
+  return WriteNeighbors(std::move(collector).Finish(), context);
+}
+
+absl::StatusOr<GroundTruth> MergeAuditNeighbors(ObjectStore& store, const pb::AnswerSample& sample,
+                                                std::span<const pb::TaskResult> results) {
+  NeighborCollector collector(sample);
+  absl::Status status;
+  std::mutex mutex;
+  RunInParallel(results.size(), kReadThreadCount, [&](size_t index) {
+    const absl::StatusOr<std::string> records = ReadNeighborRecords(store, results[index]);
+    const std::lock_guard lock(mutex);
+    status.Update(records.status());
+    if (records.ok()) ParseNeighbors(*records, collector);
+  });
+  RETURN_IF_ERROR(status);
+  GroundTruth merged = std::move(collector).Finish();
+  for (std::vector<ExactNeighbor>& neighbors : merged) std::ranges::sort(neighbors, std::less<>());
+  return merged;
+}
+
+}  // namespace flashvec

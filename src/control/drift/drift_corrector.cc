@@ -1,0 +1,168 @@
+#include "control/drift/drift_corrector.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+#include <vector>
+
+#include <spdlog/spdlog.h>
+
+#include "build/calibration/calibration.h"
+#include "control/builds/sample_merging.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+constexpr Duration kMaxRecalibrationInterval = std::chrono::hours(6);
+// A correction has helped if no other is needed for this long after the backoff allows one.
+constexpr Duration kBackoffResetTime = std::chrono::hours(2);
+
+// The sample of a correction keeps the usual traffic, since the change may be a burst. The affected
+// queries have a share of their own, or a small kind would hardly change the model.
+constexpr double kUsualTrafficWeight = 0.4;
+constexpr double kRecentTrafficWeight = 0.4;
+constexpr double kAffectedQueriesWeight = 0.2;
+
+v1::GetBuildRequest MakeBuildRequest(const std::string& index, uint64_t version) {
+  v1::GetBuildRequest request;
+  request.set_index(index);
+  request.set_version(version);
+  return request;
+}
+
+// Returns the requests of the unfinished builds of `index` and `model_tag`.
+absl::StatusOr<std::vector<v1::StartBuildRequest>> ListUnfinishedBuilds(
+    BuildManager& builds, const std::string& index, const std::string& model_tag) {
+  v1::ListBuildsRequest list_request;
+  list_request.set_index(index);
+  ASSIGN_OR_RETURN(const v1::ListBuildsResponse listing, builds.ListBuilds(list_request));
+  std::vector<v1::StartBuildRequest> requests;
+  for (const v1::BuildInfo& build : listing.builds()) {
+    if (IsFinal(build.state()) || build.model_tag() != model_tag) continue;
+    ASSIGN_OR_RETURN(requests.emplace_back(),
+                     builds.GetBuildSettings(MakeBuildRequest(index, build.version())));
+  }
+  return requests;
+}
+
+}  // namespace
+
+DriftCorrector::DriftCorrector(const DriftOptions& options, BuildManager& builds,
+                               LiveTraffic& traffic, std::string index, std::string model_tag)
+    : options_(options),
+      builds_(builds),
+      traffic_(traffic),
+      index_(std::move(index)),
+      model_tag_(std::move(model_tag)) {}
+
+absl::Status DriftCorrector::AdvanceCorrection(const v1::VersionInfo& version,
+                                               const std::optional<RecallViolation>& violation) {
+  if (std::exchange(version_, version.version()) != version.version()) {
+    detection_time_.reset();
+    // Any other build may have new data, or another embedding space.
+    if (std::exchange(build_version_, 0) != version_) ResetBackoff();
+  }
+  TrackViolation(version, violation);
+  if (build_version_ != 0) return FollowStartedBuild(version);
+  const TimePoint now = Clock::now();
+  if (!detection_time_ || now < *detection_time_ + options_.min_audit_interval ||
+      now < earliest_start_time_.value_or(now)) {
+    return absl::OkStatus();
+  }
+  return StartRecalibration();
+}
+
+void DriftCorrector::TrackViolation(const v1::VersionInfo& version,
+                                    const std::optional<RecallViolation>& violation) {
+  if (!violation) {
+    detection_time_.reset();
+    return;
+  }
+  affected_queries_ = violation->queries;
+  if (detection_time_) return;
+  spdlog::warn("version {} of index {} misses its recall target of {}: {}", version_, index_,
+               version.summary().recall().target(), violation->description);
+  detection_time_ = Clock::now();
+}
+
+absl::Status DriftCorrector::StartRecalibration() {
+  ASSIGN_OR_RETURN(const auto unfinished, ListUnfinishedBuilds(builds_, index_, model_tag_));
+  if (std::ranges::any_of(unfinished, &v1::StartBuildRequest::recalibrate) ||
+      std::ranges::any_of(unfinished, &v1::StartBuildRequest::rebuild)) {
+    return absl::OkStatus();
+  }
+  const TimePoint now = Clock::now();
+  if (!earliest_start_time_ || now > *earliest_start_time_ + kBackoffResetTime) {
+    interval_ = Duration::zero();
+    corrected_queries_.Clear();
+  }
+  interval_ = std::max(options_.min_recalibration_interval,
+                       std::min(2 * interval_, kMaxRecalibrationInterval));
+  earliest_start_time_ = now + interval_;
+  ScaleWeights(1, affected_queries_);
+  corrected_queries_ = MergeLiveQueries(std::array{corrected_queries_, affected_queries_},
+                                        kMaxCalibrationQueryCount);
+  v1::StartBuildRequest request;
+  request.set_recalibrate(true);
+  return StartBuild(std::move(request));
+}
+
+absl::Status DriftCorrector::FollowStartedBuild(const v1::VersionInfo& version) {
+  const auto started_build = builds_.GetBuild(MakeBuildRequest(index_, build_version_));
+  if (started_build.ok() && !IsFinal(started_build->state())) return absl::OkStatus();
+  // `version` was read before the publication.
+  if (started_build.ok() && started_build->state() == v1::BUILD_STATE_PUBLISHED) {
+    return absl::OkStatus();
+  }
+  build_version_ = 0;
+  RETURN_IF_ERROR(started_build.status());
+  const bool is_out_of_reach =
+      started_build->error_code() == static_cast<int>(absl::StatusCode::kOutOfRange);
+  if (is_rebuild_ || !is_out_of_reach || !options_.rebuild_if_out_of_reach || !detection_time_) {
+    return absl::OkStatus();
+  }
+
+  // A build of newer data would replace the rebuilt version.
+  ASSIGN_OR_RETURN(const auto unfinished, ListUnfinishedBuilds(builds_, index_, model_tag_));
+  // Only the build's record, if etcd still has it, holds the options of a version of format 1 or 2.
+  v1::StartBuildRequest request =
+      builds_.GetBuildSettings(MakeBuildRequest(index_, version.summary().build_version()))
+          .value_or(v1::StartBuildRequest());
+  if (!unfinished.empty() || request.bits_per_dimension() > 0) return absl::OkStatus();
+  request.set_rebuild(true);
+  request.clear_request_id();
+  request.clear_queries_file();
+  request.clear_no_publish();
+  return StartBuild(std::move(request));
+}
+
+absl::Status DriftCorrector::StartBuild(v1::StartBuildRequest request) {
+  ASSIGN_OR_RETURN(pb::LiveQueries usual, traffic_.FetchQueries(index_, model_tag_));
+  ASSIGN_OR_RETURN(pb::LiveQueries recent,
+                   traffic_.FetchQueries(index_, model_tag_, TrafficPeriod::kLastSeconds));
+  pb::LiveQueries affected = corrected_queries_;
+  ScaleWeights(kUsualTrafficWeight, usual);
+  ScaleWeights(kRecentTrafficWeight, recent);
+  ScaleWeights(kAffectedQueriesWeight, affected);
+  const pb::LiveQueries queries =
+      MergeLiveQueries(std::array{std::move(usual), std::move(recent), std::move(affected)},
+                       kMaxCalibrationQueryCount);
+  if (CountLiveQueries(queries) < kMinCalibrationQueryCount) {
+    // Nothing was spent, so the backoff need not grow.
+    interval_ = Duration::zero();
+    return absl::OkStatus();
+  }
+
+  request.set_index(index_);
+  request.set_model_tag(model_tag_);
+  ASSIGN_OR_RETURN(const v1::BuildInfo build, builds_.StartBuildWithQueries(request, queries));
+  build_version_ = build.version();
+  is_rebuild_ = request.rebuild();
+  spdlog::info("build {} {} version {} of index {} on {} live queries", build_version_,
+               is_rebuild_ ? "rebuilds" : "recalibrates", version_, index_,
+               CountLiveQueries(queries));
+  return absl::OkStatus();
+}
+
+}  // namespace flashvec

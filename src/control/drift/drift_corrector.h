@@ -1,0 +1,62 @@
+// Recalibrates, or if necessary rebuilds, the served version of one index and model tag when its
+// audits show that it breaks the recall promise; see docs/recall.md.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include <absl/status/statusor.h>
+
+#include "control/builds/build_manager.h"
+#include "control/builds/live_traffic.h"
+#include "control/drift/audit_verdict.h"
+#include "control/drift/drift_options.h"
+#include "util/clock.h"
+
+namespace flashvec {
+
+// Not thread-safe.
+class DriftCorrector {
+ public:
+  // The references must outlive the corrector.
+  DriftCorrector(const DriftOptions& options, BuildManager& builds, LiveTraffic& traffic,
+                 std::string index, std::string model_tag);
+
+  // Takes the next step that is due, without waiting for a build. `violation` is the latest verdict
+  // on `version`, the served one.
+  absl::Status AdvanceCorrection(const v1::VersionInfo& version,
+                                 const std::optional<RecallViolation>& violation);
+
+  // For a new cause of drift, which earlier corrections say nothing about.
+  void ResetBackoff() { earliest_start_time_.reset(); }
+
+ private:
+  void TrackViolation(const v1::VersionInfo& version,
+                      const std::optional<RecallViolation>& violation);
+  absl::Status StartRecalibration();
+  // Follows a recalibration that is out of reach by a rebuild.
+  absl::Status FollowStartedBuild(const v1::VersionInfo& version);
+  // Does nothing if the nodes have too few queries.
+  absl::Status StartBuild(v1::StartBuildRequest request);
+
+  const DriftOptions& options_;
+  BuildManager& builds_;
+  LiveTraffic& traffic_;
+  const std::string index_;
+  const std::string model_tag_;
+
+  uint64_t version_ = 0;
+  std::optional<TimePoint> detection_time_;
+  // Of the latest violation.
+  pb::LiveQueries affected_queries_;
+  // Of the corrections since the backoff began, so that one does not undo another.
+  pb::LiveQueries corrected_queries_;
+  // The build that was started for `version_`, until it has been seen to end; otherwise 0.
+  uint64_t build_version_ = 0;
+  bool is_rebuild_ = false;
+  std::optional<TimePoint> earliest_start_time_;
+  Duration interval_{0};
+};
+
+}  // namespace flashvec

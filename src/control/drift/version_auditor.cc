@@ -1,0 +1,172 @@
+#include "control/drift/version_auditor.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_cat.h>
+#include <spdlog/spdlog.h>
+
+#include "build/audit/answer_scoring.h"
+#include "catalog/denylist.h"
+#include "catalog/records.h"
+#include "storage/objects/version_files.h"
+#include "util/random.h"
+#include "util/random_id.h"
+#include "util/sample_statistics.h"
+#include "util/status_macros.h"
+#include "util/utf8.h"
+
+namespace flashvec {
+namespace {
+
+constexpr std::string_view kAuditPrefix = "audits";
+
+// Reading a row costs about as much CPU time as comparing it with this many queries.
+constexpr size_t kMaxBatchSize = 2000;
+// A kind with 2% of the traffic has 80 answers.
+constexpr size_t kMaxWindowSize = 4000;
+constexpr uint64_t kLargeDenylistChange = 1000;
+
+// UNAVAILABLE if there is none. Assumes that all workers have the threads of the largest.
+absl::StatusOr<size_t> CountWorkerThreads(TaskDispatcher& dispatcher) {
+  const size_t worker_count = std::ranges::count_if(
+      dispatcher.ListWorkers(),
+      [](const v1::WorkerInfo& worker) { return worker.state() != v1::WORKER_STATE_DOWN; });
+  if (worker_count == 0) return absl::UnavailableError("no worker is running");
+  return worker_count * dispatcher.GetMaxThreadCount();
+}
+
+}  // namespace
+
+VersionAuditor::VersionAuditor(const DriftOptions& options, const BuildContext& context,
+                               LiveTraffic& traffic, const v1::IndexInfo& index,
+                               const v1::VersionInfo& version)
+    : options_(options),
+      context_(context),
+      traffic_(traffic),
+      summary_(version.summary()),
+      window_denied_id_count_(index.denied_id_count()) {
+  report_.set_index(index.name());
+  report_.set_model_tag(summary_.model_tag());
+  report_.set_version(version.version());
+}
+
+bool VersionAuditor::TrackDenylistSize(uint64_t denied_id_count) {
+  const auto [min_count, max_count] = std::minmax(denied_id_count, window_denied_id_count_);
+  if (max_count - min_count < kLargeDenylistChange) return false;
+  window_denied_id_count_ = denied_id_count;
+  window_.clear();
+  violation_.reset();
+  // The nodes first need answers from the new revision.
+  if (!std::exchange(may_start_early_, true)) {
+    early_due_time_ = std::max(early_due_time_, Clock::now() + options_.min_audit_interval / 2);
+  }
+  return true;
+}
+
+bool VersionAuditor::IsAuditDue() const {
+  return Clock::now() >= (may_start_early_ ? early_due_time_ : due_time_);
+}
+
+void VersionAuditor::RunAudit(const std::stop_token& stop_token) {
+  const TimePoint start_time = Clock::now();
+  attempt_seconds_ = 0;
+  const absl::StatusOr<size_t> thread_count = CountWorkerThreads(context_.dispatcher);
+  auto batch = thread_count.ok() ? ScoreBatch(stop_token) : thread_count.status();
+  if (stop_token.stop_requested() || (batch.ok() && batch->empty())) return;
+
+  const double budget_thread_count =
+      options_.audit_worker_share * static_cast<double>(thread_count.value_or(1));
+  may_start_early_ = false;
+  early_due_time_ = std::max(due_time_, start_time);
+  due_time_ = early_due_time_ + std::max(options_.min_audit_interval,
+                                         FromSeconds(attempt_seconds_ / budget_thread_count));
+  if (!batch.ok() && report_.error().empty()) {
+    spdlog::warn("cannot audit version {} of index {}: {}", report_.version(), report_.index(),
+                 batch.status().message());
+  }
+  report_.set_error(SanitizeMessage(batch.status().message()));
+  if (!batch.ok()) return;
+  spdlog::debug("audited {} answers of index {} in {:.2f} s of worker time", batch->size(),
+                report_.index(), attempt_seconds_);
+  EvaluateBatch(*std::move(batch));
+}
+
+absl::StatusOr<std::vector<AuditedAnswer>> VersionAuditor::ScoreBatch(
+    const std::stop_token& stop_token) {
+  ASSIGN_OR_RETURN(const DenylistRevision denylist, context_.fleet.GetDenylist(report_.index()));
+  pb::TakeAnswersRequest request;
+  request.set_index(report_.index());
+  request.set_model_tag(report_.model_tag());
+  request.set_version(report_.version());
+  request.set_denylist_revision(denylist.revision);
+  request.set_max_answer_count(kMaxBatchSize);
+  ASSIGN_OR_RETURN(const pb::AnswerSample sample, traffic_.TakeAnswers(request));
+  std::vector<AuditedAnswer> batch;
+  if (sample.answers().empty()) return batch;
+
+  // This also deletes what late attempts and earlier leaders have left, as will the next audit.
+  const absl::Cleanup delete_objects = [this] {
+    context_.store.DeleteAll(kAuditPrefix).IgnoreError();
+  };
+  const std::string prefix = absl::StrCat(kAuditPrefix, "/", absl::Hex(GenerateRandomId()));
+  ASSIGN_OR_RETURN(const pb::ObjectRef denylist_copy,
+                   CopyDenylist(context_.store, denylist.ref, prefix));
+  ASSIGN_OR_RETURN(const auto manifest, ReadManifest(context_.store, GetManifestRef(summary_)));
+  const auto run_stage = [&](StagePlan plan) {
+    return RunStage(std::move(plan), prefix, stop_token);
+  };
+  ASSIGN_OR_RETURN(
+      const std::vector<double> recalls,
+      ScoreAnswers(manifest, denylist_copy, sample, context_.store, prefix, run_stage));
+  for (const pb::SampledAnswer& answer : sample.answers()) {
+    batch.push_back({.query = {answer.query().begin(), answer.query().end()},
+                     .k = answer.k(),
+                     .excluded_id_count = static_cast<uint32_t>(answer.exclude_ids().size()),
+                     .list_count = answer.list_count(),
+                     .recall = recalls[batch.size()]});
+  }
+  return batch;
+}
+
+absl::StatusOr<StageResults> VersionAuditor::RunStage(StagePlan plan,
+                                                      const std::string& object_prefix,
+                                                      const std::stop_token& stop_token) {
+  v1::BuildStage statistics;
+  statistics.set_name(plan.name);
+  statistics.set_attempt_seconds(attempt_seconds_);
+  StageSchedule schedule(context_.options, absl::StrCat(object_prefix, "/attempts/", plan.name),
+                         std::move(plan.tasks), statistics);
+  StageResults results;
+  RETURN_IF_ERROR(
+      context_.dispatcher.RunStage(std::move(schedule), stop_token, [&](StageUpdate update) {
+        std::ranges::move(update.results, std::back_inserter(results));
+        attempt_seconds_ = update.statistics.attempt_seconds();
+        if (!update.damage_errors.empty()) return update.damage_errors.front();
+        if (update.statistics.running_attempt_count() > 0) return absl::OkStatus();
+        return CountWorkerThreads(context_.dispatcher).status();
+      }));
+  return results;
+}
+
+void VersionAuditor::EvaluateBatch(std::vector<AuditedAnswer> batch) {
+  // It is in the order of the nodes.
+  Random(window_.size()).Shuffle(batch);
+  // The window would dilute a sudden change, and one batch may be too small to show a slight one.
+  std::optional<RecallViolation> batch_violation = FindRecallViolation(batch, summary_);
+  std::ranges::move(batch, std::back_inserter(window_));
+  if (window_.size() > kMaxWindowSize)
+    window_.erase(window_.begin(), window_.end() - kMaxWindowSize);
+  violation_ =
+      batch_violation ? std::move(batch_violation) : FindRecallViolation(window_, summary_);
+
+  SampleMoments recalls;
+  for (const AuditedAnswer& answer : window_) recalls.AddValue(answer.recall);
+  report_.set_query_count(recalls.count());
+  report_.set_recall_mean(recalls.GetMean());
+  report_.set_recall_variance(recalls.GetVariance());
+}
+
+}  // namespace flashvec

@@ -1,0 +1,69 @@
+// Audits the answers of one served version, a batch at a time and within a share of the workers'
+// time; see docs/recall.md.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "build/planning/stage_plan.h"
+#include "control/builds/build_context.h"
+#include "control/builds/live_traffic.h"
+#include "control/drift/audit_verdict.h"
+#include "control/drift/drift_options.h"
+#include "util/clock.h"
+
+namespace flashvec {
+
+// Owns the objects under "audits/", so only one auditor may run at a time. Not thread-safe.
+class VersionAuditor {
+ public:
+  // The first three arguments must outlive the auditor.
+  VersionAuditor(const DriftOptions& options, const BuildContext& context, LiveTraffic& traffic,
+                 const v1::IndexInfo& index, const v1::VersionInfo& version);
+
+  // Returns true if the denylist has grown or shrunk so much that earlier audits no longer apply.
+  // They are then discarded, and the next audit may start early.
+  bool TrackDenylistSize(uint64_t denied_id_count);
+
+  bool IsAuditDue() const;
+
+  // Takes the nodes' sampled answers and blocks until the workers have scored them. A failure
+  // appears in `report()`.
+  void RunAudit(const std::stop_token& stop_token);
+
+  const v1::RecallAudit& report() const { return report_; }
+  // As of the last successful audit.
+  const std::optional<RecallViolation>& violation() const { return violation_; }
+
+ private:
+  absl::StatusOr<std::vector<AuditedAnswer>> ScoreBatch(const std::stop_token& stop_token);
+  absl::StatusOr<StageResults> RunStage(StagePlan plan, const std::string& object_prefix,
+                                        const std::stop_token& stop_token);
+  void EvaluateBatch(std::vector<AuditedAnswer> batch);
+
+  const DriftOptions& options_;
+  const BuildContext& context_;
+  LiveTraffic& traffic_;
+  const v1::VersionSummary summary_;
+
+  // The latest audited answers, oldest batch first.
+  std::vector<AuditedAnswer> window_;
+  uint64_t window_denied_id_count_;
+  v1::RecallAudit report_;
+  std::optional<RecallViolation> violation_;
+
+  // The time that worker threads have spent on the running or the last audit.
+  double attempt_seconds_ = 0;
+  // When the budget will have paid for all audits so far, and for all but the last.
+  TimePoint due_time_;
+  TimePoint early_due_time_;
+  bool may_start_early_ = false;
+};
+
+}  // namespace flashvec

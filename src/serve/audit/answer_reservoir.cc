@@ -1,0 +1,55 @@
+#include "serve/audit/answer_reservoir.h"
+
+#include <iterator>
+#include <ranges>
+#include <utility>
+
+namespace flashvec {
+namespace {
+
+constexpr size_t kMaxAnswerCount = 1000;
+constexpr size_t kMaxBytes = size_t{16} << 20;
+
+}  // namespace
+
+void AnswerReservoir::AddAnswer(const v1::SearchRequest& request,
+                                const v1::SearchResponse& response, double answer_count,
+                                Random& random) {
+  if (response.version() != version_ || response.denylist_revision() != denylist_revision_) {
+    if (response.epoch() < epoch_) return;
+    *this = {};
+    epoch_ = response.epoch();
+    version_ = response.version();
+    denylist_revision_ = response.denylist_revision();
+  }
+  population_size_ += answer_count;
+  const double rank = random.NextUniform() / answer_count;
+  if (rank >= rank_limit_) return;
+
+  pb::SampledAnswer& answer = answers_by_rank_.emplace(rank, pb::SampledAnswer())->second;
+  *answer.mutable_query() = request.query();
+  answer.set_k(request.k());
+  *answer.mutable_exclude_ids() = request.exclude_ids();
+  *answer.mutable_ids() = response.ids();
+  answer.set_list_count(response.cost().lists_scanned());
+  byte_count_ += answer.ByteSizeLong();
+  while (answers_by_rank_.size() > kMaxAnswerCount || byte_count_ > kMaxBytes) {
+    const auto last = answers_by_rank_.extract(std::prev(answers_by_rank_.end()));
+    rank_limit_ = last.key();
+    byte_count_ -= last.mapped().ByteSizeLong();
+  }
+}
+
+pb::AnswerSample AnswerReservoir::TakeAnswers(const pb::TakeAnswersRequest& request) {
+  pb::AnswerSample sample;
+  if (request.version() == version_ && request.denylist_revision() == denylist_revision_) {
+    sample.set_population_size(population_size_);
+    for (auto& [rank, answer] : answers_by_rank_ | std::views::take(request.max_answer_count())) {
+      *sample.add_answers() = std::move(answer);
+    }
+  }
+  *this = {};
+  return sample;
+}
+
+}  // namespace flashvec

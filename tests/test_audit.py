@@ -1,0 +1,84 @@
+"""The audit of the answers that clients got."""
+
+import re
+import urllib.request
+
+import numpy as np
+import pytest
+
+from harness import generate_dataset, search_exactly, wait_until, write_matrix
+
+K = 100
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(nodes=1, settings={"controller.min_audit_interval_s": 0.5})
+
+
+def read_audit_metric(cluster, name, index):
+    """Returns None if the node does not export the series."""
+    address = cluster.read_config("node0")["node"]["http_address"]
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"http://{address}/metrics", timeout=60) as response:
+        match = re.search(rf'flashvec_{name}{{index="{index}".* (\S+)', response.read().decode())
+    return match and float(match[1])
+
+
+def build_small_index(cluster, directory, index):
+    dataset = generate_dataset(directory, 500, dimension=8, query_count=400)
+    cluster.build(index, dataset.base_path, k_range="10:10", encoding="raw")
+    return dataset.queries
+
+
+def test_audit_equals_exact_search_with_exclusions_and_denials(cluster, tmp_path):
+    # Too few queries for a recalibration, so the version stays.
+    dataset = generate_dataset(tmp_path, 10_000, query_count=200)
+    base, queries = np.array(dataset.base), dataset.queries
+    cluster.build("items", dataset.base_path, "ip", queries=dataset.learn_path, k_range=f"{K}:{K}")
+    write_matrix(dataset.base_path, base[::-1])
+    denied_ids = np.arange(0, len(base), 20)
+    cluster.connect_admin().deny_ids("items", denied_ids)
+
+    client, recalls = cluster.connect(), []
+    for query, rows in zip(queries, search_exactly(base, queries, 4000, "ip")[0], strict=True):
+        excluded_ids, remaining_ids = np.split(rows, [len(recalls) % 2 * 3000])
+        ids = client.search("items", query, k=K, exclude_ids=excluded_ids, timeout=60).ids
+        recalls.append(np.isin(ids, remaining_ids[~np.isin(remaining_ids, denied_ids)][:K]).mean())
+
+    # A node skips the rare answer that coincides with a call from the controller.
+    wait_until(lambda: (read_audit_metric(cluster, "audited_queries", "items") or 0) >= 197)
+    audited_recall = read_audit_metric(cluster, "audited_recall", "items")
+    assert audited_recall == pytest.approx(np.mean(recalls), abs=0.003)
+    assert audited_recall < 0.99
+
+
+def test_every_index_of_a_rotating_client_is_audited(cluster, tmp_path):
+    indexes = ["a", "b", "c", "d"]
+    for index in indexes:
+        queries = build_small_index(cluster, tmp_path, index)
+    client = cluster.connect()
+    for query in queries:
+        for index in indexes:
+            client.search(index, query, k=10, timeout=60)
+    wait_until(lambda: all(read_audit_metric(cluster, "audited_recall", i) for i in indexes))
+
+
+def test_audit_without_workers_is_reported_and_resumes(cluster, tmp_path):
+    queries = build_small_index(cluster, tmp_path, "unaudited")
+    cluster.kill("worker0")
+    cluster.kill("worker1")
+    client = cluster.connect()
+
+    def search_and_read_failure():
+        client.search("unaudited", queries[0], k=10, timeout=60)
+        return read_audit_metric(cluster, "audit_failed", "unaudited")
+
+    wait_until(lambda: search_and_read_failure() == 1)
+    assert "no worker is running" in cluster.read_log("controller0")
+    assert read_audit_metric(cluster, "audited_recall", "unaudited") is None
+
+    cluster.restart("worker0", "worker1")
+    wait_until(lambda: search_and_read_failure() == 0)
+    audit_directory = cluster.directory / cluster.read_config()["store"]["uri"] / "audits"
+    wait_until(lambda: not any(files for _, _, files in audit_directory.walk()))
