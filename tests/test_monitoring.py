@@ -56,12 +56,12 @@ def scrape_metrics(cluster, *process_names):
 def test_metrics_count_answers_and_refusals(cluster, dataset):
     before = scrape_metrics(cluster, *NODE_NAMES)
     cluster.search("items", dataset.query_path, 100, limit=30, front_end="grpc")
-    cluster.search("items", dataset.query_path, 5, limit=7, front_end="grpc", check=False)
+    cluster.search("items", dataset.query_path, 5000, limit=7, front_end="grpc", check=False)
     after = scrape_metrics(cluster, *NODE_NAMES)
     for series, expected_increase in {
-        'flashvec_queries_total{code="OK"}': 30,
-        'flashvec_queries_total{code="INVALID_ARGUMENT"}': 7,
-        'flashvec_answer_latency_seconds_bucket{le="+Inf"}': 30,
+        'flashvec_queries_total{index="items",model_tag="",code="OK"}': 30,
+        'flashvec_queries_total{index="items",model_tag="",code="INVALID_ARGUMENT"}': 7,
+        'flashvec_answer_latency_seconds_bucket{index="items",model_tag="",le="+Inf"}': 30,
     }.items():
         assert after[series] - before.get(series, 0) == expected_increase, series
 
@@ -135,7 +135,7 @@ def test_data_needs_a_token_and_is_read_only(cluster, process_name, path):
 def test_status_page_in_a_browser(cluster, dataset, tmp_path):
     load = {"queries": dataset.query_path, "k": 1000, "rate": 100, "duration_s": 600}
     cluster.spawn("bench", "items", recall_queries=0, timeout_ms=10_000, **load)
-    cluster.search("items", dataset.query_path, 5, limit=1, check=False)
+    cluster.search("items", dataset.query_path, 5000, limit=1, check=False)
     with Browser(get_url(cluster, "controller0", "/"), tmp_path / "profile") as browser:
         wait_until(lambda: "UNAUTHENTICATED" in browser.get_text("#connection"))
         assert "items" not in browser.get_text("body")

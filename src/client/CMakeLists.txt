@@ -1,4 +1,4 @@
-flashvec_add_module(client flashvec_index flashvec_rpc)
+flashvec_add_module(client flashvec_dispatch flashvec_index)
 
 # The installable library, flashvec::client. It hides its dependencies, so a program that uses it
 # needs none of their headers. It compiles its own position-independent copy of the few sources that
@@ -11,6 +11,8 @@ list(TRANSFORM messages REPLACE "(.+)" "${PROJECT_BINARY_DIR}/proto/flashvec/\\1
 set_source_files_properties(${messages} PROPERTIES GENERATED ON)
 get_target_property(client_sources flashvec_client SOURCES)
 add_library(flashvec_client_shared SHARED ${client_sources} ${messages}
+  ../dispatch/async/event_loop.cc ../dispatch/cache_replica_table.cc ../dispatch/call_class.cc
+  ../dispatch/dispatcher.cc ../dispatch/endpoint.cc
   ../index/kernels/dense_kernels.cc ../index/kernels/selection.cc ../index/metric.cc
   ../index/routing/cell_geometry.cc ../index/routing/centroid_block.cc
   ../index/routing/centroid_kernels.cc ../index/routing/centroid_tree.cc

@@ -93,7 +93,7 @@ bool Client::WaitUntilRoutesLoaded(std::string_view index, std::string_view mode
   state_->routes->RequestRefresh(index, model_tag, version);
   return PollUntil(
       [&] {
-        return std::ranges::all_of(state_->threads, &ClientThread::IdentifyNodes) &&
+        return std::ranges::all_of(state_->threads, &ClientThread::AreNodesIdentified) &&
                state_->routes->IsLoaded(index, model_tag, version);
       },
       timeout);
@@ -118,6 +118,7 @@ void Client::SearchAsync(const SearchQuery& query, std::function<void(SearchResu
   request.set_index(query.index);
   request.mutable_query()->Add(query.vector.begin(), query.vector.end());
   request.set_k(query.k);
+  request.set_priority(static_cast<v1::Priority>(query.priority));
   request.set_model_tag(query.model_tag);
   request.set_version(query.version);
   request.mutable_exclude_ids()->Add(query.exclude_ids.begin(), query.exclude_ids.end());

@@ -50,8 +50,17 @@ struct ClientOptions {
   size_t max_pending_query_count = 65536;
   // The client loads the routing table of each index that it searches, about 5 MB for 100 million
   // vectors, to find the nodes that hold a query's lists. With a larger table than this, it sends
-  // the index's queries to any node, which needs two more round trips to its peers.
+  // the index's queries to any node, which forwards them.
   size_t max_routing_table_bytes = size_t{256} << 20;
+};
+
+enum class SearchPriority {
+  // kInteractive for a timeout of up to 250 ms, and kBatch above.
+  kFromTimeout = 0,
+  // Runs before all batch queries, and is refused at once if it would wait long.
+  kInteractive = 1,
+  // Uses the capacity that is left, and waits for up to half of its timeout.
+  kBatch = 2,
 };
 
 // The views need to be valid only during the call that takes the query.
@@ -67,6 +76,7 @@ struct SearchQuery {
   std::span<const uint64_t> exclude_ids;
   // Not 0: answer from this version, which must be serving, on standby or a canary.
   uint64_t version = 0;
+  SearchPriority priority = SearchPriority::kFromTimeout;
 };
 
 // A complete answer or an error, never part of an answer.

@@ -2,30 +2,25 @@
 
 #include <algorithm>
 #include <future>
-#include <limits>
 #include <random>
 #include <utility>
 
+#include <absl/algorithm/container.h>
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_cat.h>
 #include <asio/packaged_task.hpp>
 #include <asio/post.hpp>
 
 #include "flashvec/internal/peer.pb.h"
-#include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
 
 using std::chrono::milliseconds;
 
-constexpr Duration kMonitorInterval = milliseconds(1);
-// The monitor visits every pending query, so it runs less often with more than this many.
-constexpr size_t kQueriesPerMonitorInterval = 1024;
-// A hedge may go to a node whose mean latency is this multiple of the remaining time, because most
-// answers are faster than the mean.
-constexpr int kHedgeLatencyMultiple = 2;
-// A query that crashes nodes must not reach all of them.
-constexpr size_t kMaxDeliveredAttemptCount = 3;
+// Another node may take over an address.
+constexpr Duration kNodeKeyLifetime = std::chrono::seconds(5);
+constexpr Duration kNodeKeyRetryDelay = milliseconds(100);
 
 // A timer fires late, so it is set early enough for the error to arrive by the deadline.
 TimePoint GetExpiryTime(TimePoint now, TimePoint deadline) {
@@ -63,12 +58,14 @@ absl::StatusOr<std::unique_ptr<ClientThread>> ClientThread::Start(
     const std::vector<std::string>& addresses, const std::shared_ptr<const Security>& security,
     size_t max_pending_query_count, EpochTable& epochs, RouteDirectory& routes) {
   std::unique_ptr<ClientThread> thread(new ClientThread(max_pending_query_count, epochs, routes));
-  std::vector<std::unique_ptr<RpcChannel>> channels;
-  for (const std::string& address : addresses) {
-    ASSIGN_OR_RETURN(channels.emplace_back(), RpcChannel::Create(thread->context_, address,
-                                                                 security, {.role = Role::kQuery}));
+  for (NodeIndex node = 0; node < addresses.size(); ++node) {
+    ASSIGN_OR_RETURN(auto channel, RpcChannel::Create(thread->context_, addresses[node], security,
+                                                      {.role = Role::kQuery}));
+    thread->dispatcher_->SetChannel(node, std::move(channel));
+    thread->all_nodes_.push_back(node);
+    thread->node_keys_.emplace_back();
+    thread->node_key_trackers_.AddTask(thread->TrackNodeKey(node));
   }
-  thread->nodes_ = std::make_unique<NodeSelector>(std::move(channels), std::random_device()());
   thread->thread_ = std::thread([&context = thread->context_] { context.run(); });
   return thread;
 }
@@ -79,7 +76,7 @@ ClientThread::ClientThread(size_t max_pending_query_count, EpochTable& epochs,
       epochs_(epochs),
       routes_(routes),
       work_guard_(context_.get_executor()),
-      monitor_timer_(context_) {}
+      dispatcher_(std::in_place, loop_, std::random_device()()) {}
 
 ClientThread::~ClientThread() {
   work_guard_.reset();
@@ -88,228 +85,110 @@ ClientThread::~ClientThread() {
 
 void ClientThread::CancelQueries() {
   std::packaged_task<void()> cancel([this] {
-    while (!queries_.empty()) FinishQuery(*queries_.begin()->second, CreateCancelledResult());
-    nodes_.reset();
+    queries_.CancelAll();
+    node_key_trackers_.CancelAll();
+    dispatcher_.reset();
+    loop_.CancelTimer();
   });
   asio::post(context_, std::move(cancel)).wait();
 }
 
-bool ClientThread::IsFullyConnected() {
-  std::packaged_task<bool()> check([this] {
-    return std::ranges::all_of(nodes_->links(),
-                               [](const NodeLink& link) { return link.channel().IsConnected(); });
-  });
+bool ClientThread::CheckAllNodes(const std::function<bool(NodeIndex)>& predicate) {
+  std::packaged_task<bool()> check([&] { return std::ranges::all_of(all_nodes_, predicate); });
   return asio::post(context_, std::move(check)).get();
 }
 
-bool ClientThread::IdentifyNodes() {
-  std::packaged_task<bool()> identify([this] {
-    nodes_->MonitorNodes(Clock::now());
-    return std::ranges::all_of(nodes_->links(), [](const NodeLink& link) {
-      return link.node_key() || !link.channel().IsConnected();
-    });
+bool ClientThread::IsFullyConnected() {
+  return CheckAllNodes(
+      [this](NodeIndex node) { return dispatcher_->GetHealth(node) != Health::kDisconnected; });
+}
+
+bool ClientThread::AreNodesIdentified() {
+  return CheckAllNodes([this](NodeIndex node) {
+    return node_keys_[node] || dispatcher_->GetHealth(node) == Health::kDisconnected;
   });
-  return asio::post(context_, std::move(identify)).get();
+}
+
+Task<> ClientThread::TrackNodeKey(NodeIndex node) {
+  pb::GetNodeKeyRequest request;
+  pb::GetNodeKeyResponse response;
+  while (true) {
+    const CallResult result =
+        co_await dispatcher_->Call({.method = pb::NODE_METHOD_GET_NODE_KEY,
+                                    .replicas = {&node, 1},
+                                    .deadline = loop_.GetTime() + kNodeKeyLifetime},
+                                   request, response);
+    if (result.status.ok()) node_keys_[node] = response.node_key();
+    co_await loop_.SleepFor(result.status.ok() ? kNodeKeyLifetime : kNodeKeyRetryDelay);
+  }
 }
 
 void ClientThread::Search(v1::SearchRequest request, Route route, TimePoint deadline,
                           ResultCallback on_result) {
   asio::post(context_, [this, request = std::move(request), route = std::move(route), deadline,
                         on_result = std::move(on_result)]() mutable {
-    StartQuery(std::move(request), std::move(route), deadline, std::move(on_result));
+    if (!dispatcher_) {
+      on_result(CreateCancelledResult());
+    } else if (queries_.GetRunningCount() >= max_pending_query_count_) {
+      on_result(CreateErrorResult(
+          absl::ResourceExhaustedError("the client has reached its max_pending_query_count")));
+    } else {
+      queries_.AddTask(
+          RunQuery(std::move(request), std::move(route), deadline, std::move(on_result)));
+    }
   });
 }
 
-void ClientThread::StartQuery(v1::SearchRequest request, Route route, TimePoint deadline,
+Task<> ClientThread::RunQuery(v1::SearchRequest request, Route route, TimePoint deadline,
                               ResultCallback on_result) {
-  if (nodes_ == nullptr) {
-    on_result(CreateCancelledResult());
-    return;
+  absl::InlinedVector<NodeIndex, 8> replicas;
+  for (const NodeIndex node : all_nodes_) {
+    if (absl::c_contains(route.replicas, node_keys_[node])) replicas.push_back(node);
   }
-  if (queries_.size() >= max_pending_query_count_) {
-    on_result(CreateErrorResult(
-        absl::ResourceExhaustedError("the client has reached its max_pending_query_count")));
-    return;
-  }
-  const TimePoint now = Clock::now();
-  const uint64_t id = ++last_query_id_;
-  Query& query = *(queries_[id] = std::make_unique<Query>(
-                       id, std::move(request), std::move(route), std::move(on_result), now,
-                       asio::steady_timer(context_, GetExpiryTime(now, deadline))));
-  if (!StartAttempt(query)) {
-    FailAtDeadline(query);
-    return;
-  }
-  ScheduleMonitor();
-  query.timer.async_wait([this, id](const asio::error_code&) {
-    if (const auto entry = queries_.find(id); entry != queries_.end()) {
-      FailAtDeadline(*entry->second);
-    }
-  });
+  absl::Cleanup report_cancellation = [&] { on_result(CreateCancelledResult()); };
+  v1::SearchResponse response;
+  const CallResult call =
+      co_await dispatcher_->Call({.method = pb::NODE_METHOD_SEARCH,
+                                  .replicas = replicas,
+                                  .fallback_nodes = all_nodes_,
+                                  .deadline = GetExpiryTime(loop_.GetTime(), deadline)},
+                                 request, response);
+  std::move(report_cancellation).Cancel();
+  SearchResult result =
+      call.status.ok() ? AcceptAnswer(request, route, response) : CreateErrorResult(call.status);
+  result.attempt_count = call.attempt_count;
+  on_result(std::move(result));
 }
 
-bool ClientThread::StartAttempt(Query& query, NodeRequirements requirements) {
-  const TimePoint now = Clock::now();
-  const int64_t timeout_us = (query.timer.expiry() - now) / std::chrono::microseconds(1);
-  if (timeout_us <= 0 || query.delivered_attempt_count == kMaxDeliveredAttemptCount) return false;
-  requirements.replicas = query.route.replicas;
-  requirements.excluded_nodes = query.tried_nodes;
-  const std::optional<size_t> node = nodes_->SelectNode(requirements, now);
-  if (!node) return false;
-
-  NodeLink& link = nodes_->links()[*node];
-  if (link.channel().IsConnected()) ++query.delivered_attempt_count;
-  query.request.set_timeout_us(std::min<int64_t>(timeout_us, std::numeric_limits<uint32_t>::max()));
-  const CallId call_id = link.channel().Call(
-      pb::NODE_METHOD_SEARCH, query.request,
-      [this, &query, node = *node](const absl::StatusOr<std::string_view>& reply) {
-        HandleReply(query, node, reply);
-      });
-  query.tried_nodes.push_back(*node);
-  query.pending_attempts.push_back({*node, call_id, now});
-  return true;
-}
-
-bool ClientThread::StartBudgetedAttempt(Query& query, const NodeRequirements& requirements) {
-  if (!hedge_policy_.HasBudget() || !StartAttempt(query, requirements)) return false;
-  hedge_policy_.SpendBudget();
-  return true;
-}
-
-bool ClientThread::StartAttemptOnIdleReplica(Query& query, Duration max_latency) {
-  return StartBudgetedAttempt(query,
-                              {.max_latency = max_latency, .worst_health = NodeHealth::kHealthy});
-}
-
-void ClientThread::HandleReply(Query& query, size_t node,
-                               const absl::StatusOr<std::string_view>& reply) {
-  const TimePoint now = Clock::now();
-  const auto* attempt = std::ranges::find(query.pending_attempts, node, &Attempt::node);
-  if (reply.ok() || absl::IsDeadlineExceeded(reply.status())) {
-    nodes_->RecordLatency(node, now - attempt->send_time, /*is_lower_bound=*/!reply.ok(), now);
+SearchResult ClientThread::AcceptAnswer(const v1::SearchRequest& request, const Route& route,
+                                        const v1::SearchResponse& response) {
+  if (response.ids_size() != response.distances_size()) {
+    return CreateErrorResult(absl::InternalError("the node sent a malformed response"));
   }
-  query.pending_attempts.erase(attempt);
-  absl::StatusOr<SearchResult> result = reply.ok() ? ParseAnswer(query, *reply) : reply.status();
-  if (!result.ok()) {
-    HandleError(query, node, result.status());
-  } else if (Clock::now() >= query.timer.expiry()) {
-    FailAtDeadline(query);
-  } else {
-    FinishQuery(query, *std::move(result));
+  if (response.epoch() < request.min_epoch()) {
+    return CreateErrorResult(absl::UnavailableError(
+        absl::StrCat("the node answered from epoch ", response.epoch(),
+                     ", but this client has seen epoch ", request.min_epoch())));
   }
-}
-
-absl::StatusOr<SearchResult> ClientThread::ParseAnswer(const Query& query, std::string_view reply) {
-  if (!response_.ParseFromString(reply) || response_.ids_size() != response_.distances_size()) {
-    return absl::InternalError("the node sent a malformed response");
+  if (response.epoch() > request.min_epoch())
+    epochs_.RecordEpoch(request.index(), response.epoch());
+  if (response.version() != route.version) {
+    routes_.RequestRefresh(request.index(), request.model_tag(), request.version());
   }
-  if (response_.epoch() < query.request.min_epoch()) {
-    return absl::UnavailableError(absl::StrCat("the node answered from epoch ", response_.epoch(),
-                                               ", but this client has seen epoch ",
-                                               query.request.min_epoch()));
+  if (route.region && !response.cache_replica_keys().empty()) {
+    routes_.cache_replicas().RecordReplicas(*route.region, response.cache_replica_keys(),
+                                            loop_.GetTime());
   }
-  if (response_.epoch() > query.request.min_epoch()) {
-    epochs_.RecordEpoch(query.request.index(), response_.epoch());
-  }
-  if (response_.version() != query.route.version) {
-    routes_.RequestRefresh(query.request.index(), query.request.model_tag(),
-                           query.request.version());
-  }
-  if (query.route.region && !response_.cache_replica_keys().empty()) {
-    routes_.cache_replicas().RecordReplicas(*query.route.region, response_.cache_replica_keys(),
-                                            Clock::now());
-  }
-  const v1::SearchCost& cost = response_.cost();
-  return SearchResult{.ids = {response_.ids().begin(), response_.ids().end()},
-                      .distances = {response_.distances().begin(), response_.distances().end()},
-                      .version = response_.version(),
-                      .epoch = response_.epoch(),
-                      .denylist_revision = response_.denylist_revision(),
-                      .lists_scanned = cost.lists_scanned(),
-                      .drive_reads = cost.drive_reads(),
-                      .drive_bytes_read = cost.drive_bytes_read(),
-                      .node_count = cost.node_count()};
-}
-
-void ClientThread::HandleError(Query& query, size_t node, const absl::Status& error) {
-  const TimePoint now = Clock::now();
-  NodeLink& link = nodes_->links()[node];
-  if (absl::IsUnavailable(error)) {
-    // A query whose connection failed no longer loads that node, so repeating it needs no budget.
-    const bool was_refused = link.channel().IsConnected();
-    if (was_refused) link.RecordUnavailable(now);
-    if (was_refused ? StartBudgetedAttempt(query, {}) : StartAttempt(query)) return;
-  } else if (absl::IsResourceExhausted(error)) {
-    link.RecordOverload(now);
-    // Without a route, the overloaded node may be one that every coordinator needs.
-    if (!query.route.replicas.empty() && query.pending_attempts.empty() &&
-        StartAttemptOnIdleReplica(query, query.timer.expiry() - now)) {
-      return;
-    }
-  }
-  // An attempt that is already pending may still succeed.
-  const bool is_node_specific = absl::IsUnavailable(error) || absl::IsResourceExhausted(error);
-  if (!is_node_specific || query.pending_attempts.empty()) {
-    FinishQuery(query, CreateErrorResult(error));
-  }
-}
-
-void ClientThread::FailAtDeadline(Query& query) {
-  FinishQuery(query,
-              CreateErrorResult(absl::DeadlineExceededError("no answer within the timeout")));
-}
-
-void ClientThread::FinishQuery(Query& query, SearchResult result) {
-  const auto entry = queries_.extract(query.id);
-  result.attempt_count = query.tried_nodes.size();
-  const TimePoint now = Clock::now();
-  hedge_policy_.RecordQuery(now - query.start_time, query.timer.expiry() - query.start_time);
-  query.on_result(std::move(result));
-  for (const auto& [node, call_id, send_time] : query.pending_attempts) {
-    nodes_->links()[node].channel().Cancel(call_id);
-    nodes_->RecordLatency(node, now - send_time, /*is_lower_bound=*/true, now);
-  }
-}
-
-void ClientThread::ScheduleMonitor() {
-  // With one node there is nowhere to fail over to.
-  if (nodes_->links().size() == 1 || std::exchange(is_monitor_scheduled_, true)) return;
-  monitor_timer_.expires_after(kMonitorInterval *
-                               (1 + queries_.size() / kQueriesPerMonitorInterval));
-  monitor_timer_.async_wait([this](const asio::error_code&) {
-    is_monitor_scheduled_ = false;
-    if (nodes_ == nullptr) return;
-    HedgeQueries();
-    if (!queries_.empty()) ScheduleMonitor();
-  });
-}
-
-void ClientThread::HedgeQueries() {
-  const TimePoint now = Clock::now();
-  nodes_->MonitorNodes(now);
-  for (const auto& [id, query] : queries_) {
-    if (!hedge_policy_.HasBudget()) return;
-    HedgeQueryIfDue(*query, now);
-  }
-}
-
-void ClientThread::HedgeQueryIfDue(Query& query, TimePoint now) {
-  const Duration timeout = query.timer.expiry() - query.start_time;
-  const Attempt& latest = query.pending_attempts.back();
-  const NodeLink& link = nodes_->links()[latest.node];
-  const Duration age = now - latest.send_time;
-  const bool is_due =
-      link.IsPingOverdue()
-          ? age >= HedgePolicy::GetHedgeDelayOfLateNode(timeout, nodes_->typical_latency())
-          : age >= hedge_policy_.GetHedgeDelay(timeout) && query.pending_attempts.size() == 1;
-  if (!is_due ||
-      StartAttemptOnIdleReplica(query, kHedgeLatencyMultiple * (query.timer.expiry() - now))) {
-    return;
-  }
-  // Another node may reach a replica that this client cannot.
-  if (link.GetHealth(now) >= NodeHealth::kSilent && link.IsPingOverdue()) {
-    StartBudgetedAttempt(query, {.worst_health = NodeHealth::kRefusing});
-  }
+  const v1::SearchCost& cost = response.cost();
+  return {.ids = {response.ids().begin(), response.ids().end()},
+          .distances = {response.distances().begin(), response.distances().end()},
+          .version = response.version(),
+          .epoch = response.epoch(),
+          .denylist_revision = response.denylist_revision(),
+          .lists_scanned = cost.lists_scanned(),
+          .drive_reads = cost.drive_reads(),
+          .drive_bytes_read = cost.drive_bytes_read(),
+          .node_count = cost.node_count()};
 }
 
 }  // namespace flashvec

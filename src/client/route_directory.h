@@ -15,9 +15,9 @@
 #include <utility>
 #include <vector>
 
-#include "client/cache_replica_table.h"
 #include "client/epoch_table.h"
 #include "client/routing_source.h"
+#include "dispatch/cache_replica_table.h"
 #include "util/steady_condition_variable.h"
 
 namespace flashvec {

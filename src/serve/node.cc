@@ -30,8 +30,7 @@ namespace {
 constexpr size_t kMaxThreadCount = 1024;
 constexpr Duration kDrainTimeout = std::chrono::seconds(1);
 
-// Blocks count as hot from 6 to 12 uses a second on this node. Below that, copying a remote list
-// costs more than it saves before popularity moves on; see journal/hot-spots.md.
+// A list is cached from 6 to 12 reads a second.
 constexpr Duration kCacheDecayPeriod = std::chrono::milliseconds(500);
 constexpr uint32_t kCacheHotAccessCount = 6;
 
@@ -180,7 +179,7 @@ class NodeImpl final : public Node {
   void WaitUntilIdle() {
     const TimePoint deadline = Clock::now() + kDrainTimeout;
     while (!std::ranges::all_of(threads_, &ServingThread::IsIdle) && Clock::now() < deadline) {
-      std::this_thread::sleep_for(kTickInterval);
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
     }
   }
 

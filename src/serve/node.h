@@ -26,7 +26,7 @@ struct NodeOptions {
   // The host that other processes use to reach both listeners. Empty selects each listener's host.
   std::string advertised_host;
   size_t thread_count = 1;
-  // 0 turns off the cache and, with it, the takeover of other nodes' hot lists.
+  // 0 turns off the cache and, with it, cache replicas.
   size_t list_cache_bytes = size_t{64} << 20;
   DriveArrayOptions drives;
   DriveReaderOptions drive_reader;

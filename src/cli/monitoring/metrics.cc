@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <map>
+#include <numeric>
 #include <utility>
 #include <vector>
 
@@ -32,8 +33,10 @@ class MetricSet {
   }
 
   void AddHistogram(const std::string& name, const std::string& help,
-                    const v1::LatencyHistogram& source) {
-    auto& histogram = AddMetric(name, help, MetricType::Histogram).histogram;
+                    const v1::LatencyHistogram& source, Labels labels) {
+    prometheus::ClientMetric& metric = AddMetric(name, help, MetricType::Histogram);
+    metric.label = std::move(labels);
+    auto& histogram = metric.histogram;
     histogram.sample_sum = source.sum_seconds();
     for (int bucket = 0; bucket < source.counts_size(); ++bucket) {
       histogram.sample_count += source.counts(bucket);
@@ -58,22 +61,26 @@ class MetricSet {
   std::vector<prometheus::MetricFamily> families_;
 };
 
-void AddQueryMetrics(const v1::NodeStats& stats, MetricSet& metrics) {
+void AddIndexQueryMetrics(const v1::QueryStats& stats, MetricSet& metrics) {
+  const auto& answer_counts = stats.answer_latency().counts();
+  const uint64_t answered_count = std::reduce(answer_counts.begin(), answer_counts.end());
   // rate() misses the first increase of a series that did not exist before.
-  std::map<std::string, uint64_t> counts_by_code = {{"OK", stats.answered_count()},
-                                                    {"DEADLINE_EXCEEDED", 0},
-                                                    {"FAILED_PRECONDITION", 0},
-                                                    {"INVALID_ARGUMENT", 0},
-                                                    {"NOT_FOUND", 0},
-                                                    {"RESOURCE_EXHAUSTED", 0},
-                                                    {"UNAVAILABLE", 0}};
+  std::map<std::string, uint64_t> counts_by_code = {
+      {"OK", answered_count},  {"DEADLINE_EXCEEDED", 0}, {"FAILED_PRECONDITION", 0},
+      {"INVALID_ARGUMENT", 0}, {"NOT_FOUND", 0},         {"RESOURCE_EXHAUSTED", 0},
+      {"UNAVAILABLE", 0}};
   for (const auto& [code, count] : stats.refused_counts()) counts_by_code[code] = count;
   for (const auto& [code, count] : counts_by_code) {
-    metrics.AddValue("queries_total", "Queries that this node coordinated, by status code.", count,
-                     {{"code", code}});
+    metrics.AddValue("queries_total", "Queries from clients, by status code.", count,
+                     {{"index", stats.index()}, {"model_tag", stats.model_tag()}, {"code", code}});
   }
   metrics.AddHistogram("answer_latency_seconds", "Time from arrival to answer.",
-                       stats.answer_latency());
+                       stats.answer_latency(),
+                       {{"index", stats.index()}, {"model_tag", stats.model_tag()}});
+}
+
+void AddQueryMetrics(const v1::NodeStats& stats, MetricSet& metrics) {
+  for (const v1::QueryStats& queries : stats.queries()) AddIndexQueryMetrics(queries, metrics);
   for (const auto& [event, count] : stats.event_counts()) {
     metrics.AddValue("events_total", "Events on the query path.", count, {{"event", event}});
   }

@@ -6,12 +6,10 @@
 #include <string>
 #include <string_view>
 
-#include <absl/functional/any_invocable.h>
 #include <absl/status/statusor.h>
-#include <google/protobuf/message_lite.h>
 #include <asio/io_context.hpp>
 
-#include "rpc/native/frame.h"
+#include "rpc/native/channel.h"
 #include "rpc/security.h"
 #include "util/clock.h"
 
@@ -32,56 +30,29 @@ struct RpcChannelOptions {
 };
 
 // One multiplexed connection to an RpcServer. It starts to connect when it is created and
-// reconnects for as long as it exists. Calls have no timeout: the caller cancels them.
+// reconnects for as long as it exists.
 //
 // Not thread-safe: use and destroy it on the one thread that runs its io_context, or while that
 // context is not running. Callbacks run on that thread, never inside a method of the channel, and
 // may call any method or destroy the channel.
-class RpcChannel {
+class RpcChannel final : public Channel {
  public:
-  // Receives the serialized response, valid until the callback returns, or the server's error.
-  // A failed connection gives UNAVAILABLE, and a refused token UNAUTHENTICATED.
-  using ReplyCallback = absl::AnyInvocable<void(absl::StatusOr<std::string_view> response)>;
-
   // Fails if Security::CheckConnectAddress does. `context` must outlive the channel.
   static absl::StatusOr<std::unique_ptr<RpcChannel>> Create(
       asio::io_context& context, std::string_view address, std::shared_ptr<const Security> security,
       const RpcChannelOptions& options = {});
 
-  // Discards the callbacks of pending calls without running them.
-  ~RpcChannel();
-
-  // Serializes `request` and runs `on_reply` exactly once, unless the call is cancelled. During a
-  // connection attempt the call waits for its outcome; between attempts it fails without delay.
-  // The request is written before Call returns, unless an earlier write is still in progress;
-  // frames that accumulate meanwhile share one system call.
+  ~RpcChannel() override;
   CallId Call(MethodNumber method, const google::protobuf::MessageLite& request,
-              ReplyCallback on_reply);
-
-  // Discards the call's callback and tells the server. Does nothing for a finished call.
-  void Cancel(CallId id);
-
-  // Asks the server's event loop for a pong, which updates the load word and the receive time.
-  // Does nothing while an earlier ping is unanswered.
-  void Ping();
-
-  // True from the server's acceptance of the token until the connection fails.
-  bool IsConnected() const;
-
-  // The time at which the last byte arrived, or TimePoint{} if none has.
-  TimePoint GetLastReceiveTime() const;
-
-  // How long the server has sent nothing while it owed an answer to a call, a cancellation or a
-  // ping; zero if it owes none. A slow call does not imply a dead server, but an unanswered ping
-  // does, so call Ping when this exceeds a round trip and suspect the server if it keeps growing.
-  Duration GetSilenceDuration(TimePoint now) const;
-
-  // The load word of the latest reply or pong.
-  uint32_t GetLoad() const;
-
-  size_t GetPendingCallCount() const;
-
-  const std::string& address() const;
+              ReplyCallback on_reply) override;
+  void Cancel(CallId id) override;
+  void Ping() override;
+  bool IsConnected() const override;
+  TimePoint GetLastReceiveTime() const override;
+  Duration GetSilenceDuration(TimePoint now) const override;
+  uint32_t GetLoad() const override;
+  size_t GetPendingCallCount() const override;
+  const std::string& address() const override;
 
  private:
   class Session;

@@ -1,73 +1,59 @@
 #pragma once
 
 #include <cstddef>
-#include <memory>
-#include <vector>
+#include <utility>
 
-#include <absl/container/flat_hash_map.h>
-
-#include "serve/context/thread_context.h"
-#include "serve/coordinator/bulk_queue.h"
-#include "serve/coordinator/concurrency_limit.h"
+#include "dispatch/async/task_group.h"
+#include "serve/coordinator/query_forwarder.h"
 #include "serve/coordinator/search.h"
 #include "serve/hot_spots/hot_region_tracker.h"
-#include "serve/hot_spots/hot_spot_takeover.h"
+#include "serve/shard/shard_searcher.h"
+#include "util/object_pool.h"
 
 namespace flashvec {
 
-// The entry point of the queries that one thread receives, from either front end: it pins a
-// version, validates and admits each query, runs it, and enforces its deadline. Not thread-safe.
-class Coordinator final : private TickListener {
+// Answers the queries that one thread receives, from either front end or from another node.
+// AnswerQuery is the whole path of a query. Not thread-safe.
+class Coordinator {
  public:
-  using QueryId = BulkQueue::QueryId;
+  using QueryId = TaskId;
 
   // `observer` may be empty.
-  Coordinator(ThreadContext& context, QueryObserver observer);
-  ~Coordinator() override;
+  Coordinator(EventLoop& loop, AdmissionQueue& admission, PeerClient& peers,
+              ShardSearcher& searcher, ThreadCounters& counters, QueryObserver observer)
+      : loop_(loop),
+        admission_(admission),
+        peers_(peers),
+        searcher_(searcher),
+        counters_(counters),
+        observer_(std::move(observer)) {}
 
-  // Runs `on_done` exactly once unless the query is cancelled, possibly before returning.
-  QueryId Search(v1::SearchRequest request, SearchOptions options, SearchCallback on_done);
+  // Runs `on_done` exactly once, possibly before returning.
+  QueryId Search(v1::SearchRequest request, const SearchOptions& options, SearchCallback on_done);
 
-  // Does nothing for a finished query.
-  void Cancel(QueryId id);
+  // A cancelled query ends with UNAVAILABLE. Cancel does nothing for a finished one.
+  void Cancel(QueryId id) { queries_.CancelTask(id); }
+  void CancelAll() { queries_.CancelAll(); }
 
-  // Finishes every running query with `error`.
-  void FailAll(const absl::Status& error);
-
-  size_t GetRunningCount() const { return queries_.size(); }
+  size_t GetRunningCount() const { return queries_.GetRunningCount(); }
 
  private:
-  class Query;
+  Task<> RunQuery(Query query, SearchCallback on_done);
+  Task<absl::Status> AnswerQuery(Query& query);
+  Task<absl::Status> WaitForVersion(Query& query);
+  absl::Status PinVersion(Query& query) const;
+  void RecordHotRegion(Query& query, const QueryPlan& plan);
 
-  std::unique_ptr<Query> AcquireQuery();
-  void ReleaseQuery(Query& query);
-  absl::StatusOr<PinnedVersion> PinVersion(const v1::SearchRequest& request) const;
-  absl::Status Admit(const Query& query, TimePoint now);
-  void AcceptQuery(Query& query, TimePoint now);
-  void StartQuery(Query& query, TimePoint now);
-  void DispatchBulkQueries();
-  void OnTick(TimePoint tick_time) override;
-  void SetUnplanned(Query& query, bool is_unplanned);
-  void RecordPlan(Query& query, size_t byte_count);
-  void FinishQuery(Query& query, absl::Status status);
-
-  ThreadContext& context_;
+  EventLoop& loop_;
+  AdmissionQueue& admission_;
+  PeerClient& peers_;
+  ShardSearcher& searcher_;
+  ThreadCounters& counters_;
   const QueryObserver observer_;
-  HotSpotTakeover takeover_;
-  HotRegionTracker hot_regions_{context_};
-  ConcurrencyLimit concurrency_limit_;
-  BulkQueue bulk_queue_;
-  v1::SearchResponse response_;
-
-  absl::flat_hash_map<QueryId, std::unique_ptr<Query>> queries_;
-  // Kept for their buffers, most recently used last.
-  std::vector<std::unique_ptr<Query>> idle_queries_;
-  QueryId last_query_id_ = 0;
-
-  // Started queries whose lists are not yet chosen, and so not yet in any backlog.
-  int unplanned_count_ = 0;
-  int unplanned_interactive_count_ = 0;
-  double mean_query_bytes_ = 0;
+  QueryForwarder forwarder_{loop_, peers_, counters_};
+  HotRegionTracker hot_regions_{loop_, peers_, counters_};
+  ObjectPool<QueryPlan> plans_{/*max_idle_count=*/64};
+  TaskGroup queries_;
 };
 
 }  // namespace flashvec

@@ -21,6 +21,8 @@ inline constexpr Duration kMaxSearchTimeout = std::chrono::minutes(1);
 struct SearchOptions {
   // The transport's deadline. The request's `timeout_us` may shorten it.
   TimePoint deadline = TimePoint::max();
+  // Another node received the query and chose this one.
+  bool is_forwarded = false;
 };
 
 // Runs on a serving thread and must not block. It may take the contents of the response, which is

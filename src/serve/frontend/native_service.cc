@@ -1,5 +1,6 @@
 #include "serve/frontend/native_service.h"
 
+#include <functional>
 #include <utility>
 
 #include <absl/strings/str_cat.h>
@@ -11,54 +12,57 @@ namespace {
 
 using ServingThreads = std::vector<std::unique_ptr<ServingThread>>;
 
-// Connects `call` to the work that `start` begins: the work's result answers the call, and the
-// call's cancellation cancels the work through `executor`.
-template <typename Executor, typename Start>
-void RunCall(ServerCall call, Executor& executor, Start start) {
-  auto shared_call = std::make_shared<ServerCall>(std::move(call));
-  const auto id = start([shared_call](const auto& response) {
-    if (response.ok()) {
-      shared_call->Reply(**response);
-    } else {
-      shared_call->Fail(response.status());
-    }
-  });
-  const bool is_running = shared_call.use_count() > 1;
-  if (is_running) shared_call->SetCancelCallback([&executor, id] { executor.Cancel(id); });
+// `handle` receives the connection's thread, the parsed request and the call.
+template <typename Request, typename Handler>
+RpcMethod CreateMethod(pb::NodeMethod number, Role role, const ServingThreads& threads,
+                       Handler handle) {
+  return {static_cast<MethodNumber>(number), role,
+          [&threads, handle](size_t index, std::string_view bytes, ServerCall call) {
+            Request request;
+            if (!request.ParseFromString(bytes)) {
+              return call.Fail(absl::InvalidArgumentError(
+                  absl::StrCat("the request is not a valid ", request.GetTypeName())));
+            }
+            handle(*threads[index], std::move(request), std::move(call));
+          }};
 }
 
-void HandleSearch(SearchBalancer& balancer, std::string_view bytes, ServerCall call) {
-  v1::SearchRequest request;
-  if (!request.ParseFromString(bytes)) {
-    return call.Fail(absl::InvalidArgumentError("the request is not a valid SearchRequest"));
-  }
-  RunCall(std::move(call), balancer, [&](SearchCallback on_done) {
-    return balancer.Search(std::move(request), std::move(on_done));
+void HandleSearch(SearchOptions options, ServingThread& thread, v1::SearchRequest request,
+                  ServerCall call) {
+  SearchBalancer& balancer = thread.search_balancer();
+  const auto shared_call = std::make_shared<ServerCall>(std::move(call));
+  const auto id = balancer.Search(std::move(request), options, [shared_call](const auto& response) {
+    response.ok() ? shared_call->Reply(**response) : shared_call->Fail(response.status());
   });
+  shared_call->SetCancelCallback([&balancer, id] { balancer.Cancel(id); });
 }
 
-void HandleShardRequest(ShardService& service, pb::NodeMethod method, std::string_view bytes,
+Task<> AnswerShardRequest(ShardService& service, pb::NodeMethod method, pb::ShardRequest request,
+                          std::shared_ptr<ServerCall> call) {
+  pb::ShardResponse response;
+  const absl::Status status = co_await service.HandleRequest(method, request, response);
+  status.ok() ? call->Reply(response) : call->Fail(status);
+}
+
+void HandleShardRequest(pb::NodeMethod method, ServingThread& thread, pb::ShardRequest request,
                         ServerCall call) {
-  RunCall(std::move(call), service, [&](ShardEndpoint::Callback on_response) {
-    return service.Receive(method, bytes, std::move(on_response));
-  });
+  TaskGroup& tasks = thread.shard_requests();
+  const auto shared_call = std::make_shared<ServerCall>(std::move(call));
+  const TaskId id = tasks.AddTask(
+      AnswerShardRequest(thread.shard_service(), method, std::move(request), shared_call));
+  shared_call->SetCancelCallback([&tasks, id] { tasks.CancelTask(id); });
 }
 
 // Returns a method for clients that `answer` computes from the thread's view, without waiting.
 template <typename Request, typename Answer>
 RpcMethod CreateViewMethod(pb::NodeMethod number, const ServingThreads& threads,
                            const Answer& answer) {
-  return {static_cast<MethodNumber>(number), Role::kQuery,
-          [&threads, answer](size_t index, std::string_view bytes, ServerCall call) {
-            Request request;
-            if (!request.ParseFromString(bytes)) {
-              return call.Fail(absl::InvalidArgumentError(
-                  absl::StrCat("the request is not a valid ", request.GetTypeName())));
-            }
-            const auto response = answer(threads[index]->view(), request);
-            if (!response.ok()) return call.Fail(response.status());
-            call.Reply(*response);
-          }};
+  return CreateMethod<Request>(
+      number, Role::kQuery, threads,
+      [answer](ServingThread& thread, const Request& request, ServerCall call) {
+        const auto response = answer(thread.view(), request);
+        response.ok() ? call.Reply(*response) : call.Fail(response.status());
+      });
 }
 
 void AddRoutingMethods(const ServingThreads& threads, RpcService& service) {
@@ -84,19 +88,17 @@ void AddRoutingMethods(const ServingThreads& threads, RpcService& service) {
 RpcService CreateNativeService(const std::vector<std::unique_ptr<ServingThread>>& threads) {
   RpcService service;
   service.get_load = [&threads](size_t index) { return threads[index]->GetLoadWord(); };
-  service.methods.push_back({pb::NODE_METHOD_SEARCH, Role::kQuery,
-                             [&threads](size_t index, std::string_view request, ServerCall call) {
-                               HandleSearch(threads[index]->search_balancer(), request,
-                                            std::move(call));
-                             }});
+  service.methods.push_back(
+      CreateMethod<v1::SearchRequest>(pb::NODE_METHOD_SEARCH, Role::kQuery, threads,
+                                      std::bind_front(HandleSearch, SearchOptions())));
+  service.methods.push_back(CreateMethod<v1::SearchRequest>(
+      pb::NODE_METHOD_FORWARDED_SEARCH, Role::kCluster, threads,
+      std::bind_front(HandleSearch, SearchOptions{.is_forwarded = true})));
   for (const pb::NodeMethod method :
        {pb::NODE_METHOD_SCORE_GROUPS, pb::NODE_METHOD_SCAN_LISTS, pb::NODE_METHOD_FETCH_GROUPS,
         pb::NODE_METHOD_FETCH_LISTS, pb::NODE_METHOD_COPY_REGION}) {
-    service.methods.push_back(
-        {static_cast<MethodNumber>(method), Role::kCluster,
-         [&threads, method](size_t index, std::string_view request, ServerCall call) {
-           HandleShardRequest(threads[index]->shard_service(), method, request, std::move(call));
-         }});
+    service.methods.push_back(CreateMethod<pb::ShardRequest>(
+        method, Role::kCluster, threads, std::bind_front(HandleShardRequest, method)));
   }
   AddRoutingMethods(threads, service);
   return service;

@@ -20,42 +20,39 @@ constexpr Duration kRefreshInterval = milliseconds(2000);
 
 }  // namespace
 
-CacheReplicaSet::CacheReplicaSet(ThreadContext& context, const ServingView& view, uint32_t home)
-    : context_(context), home_(home) {
-  for (MemberIndex member = kLocalMember + 1; member < view.members.size(); ++member) {
-    candidates_.push_back(std::make_shared<Candidate>(member));
+CacheReplicaSet::CacheReplicaSet(EventLoop& loop, PeerClient& peers, uint32_t home)
+    : loop_(loop), peers_(peers), home_(home) {
+  const std::vector<Member>& members = peers.view()->members;
+  for (MemberIndex member = kLocalMember + 1; member < members.size(); ++member) {
+    candidates_.push_back({.member = member, .node_key = ComputeNodeKey(members[member])});
   }
-  std::ranges::sort(candidates_, {}, [&](const std::shared_ptr<Candidate>& candidate) {
-    return CombineHashes(home, ComputeNodeKey(view.members[candidate->member]));
+  std::ranges::sort(candidates_, {}, [&](const Candidate& candidate) {
+    return CombineHashes(home, candidate.node_key);
   });
 }
 
 bool CacheReplicaSet::IsUsable(const Candidate& candidate, TimePoint now) const {
-  const Peer* peer = context_.peers[candidate.member].get();
-  return peer != nullptr && peer->IsResponsive() && now >= candidate.excluded_until;
+  return peers_.IsAnyResponsive({&candidate.member, 1}) && now >= candidate.excluded_until;
 }
 
 void CacheReplicaSet::Update(const PinnedVersion& pinned, const RegionQuery& query,
                              size_t node_count, TimePoint now, std::vector<uint64_t>& node_keys) {
   const std::vector<MemberIndex>& home_replicas = pinned.version->shards[home_].replicas;
-  // The pinned view may be older than a candidate's membership.
-  const std::vector<Member>& members = context_.view->members;
   bool has_idle_source = true;
-  for (const std::shared_ptr<Candidate>& candidate : candidates_) {
-    if (candidate->source && now >= candidate->next_copy_time) {
-      candidate->source.reset();
-      candidate->excluded_until = now + kFailureRetryDelay;
+  for (Candidate& candidate : candidates_) {
+    if (!IsUsable(candidate, now) || absl::c_contains(home_replicas, candidate.member)) {
+      candidate.source.reset();
+      continue;
     }
-    if (!IsUsable(*candidate, now) || absl::c_contains(home_replicas, candidate->member)) continue;
     if (node_count-- == 0) return;
-    if (candidate->IsReady(now)) {
-      node_keys.push_back(ComputeNodeKey(members[candidate->member]));
-      if (now >= candidate->next_copy_time) StartCopy(pinned, query, candidate, now);
-    } else if (now >= candidate->next_copy_time && has_idle_source) {
-      candidate->source = FindIdleSource(home_replicas.size(), now);
-      has_idle_source = candidate->source.has_value();
-      if (has_idle_source) StartCopy(pinned, query, candidate, now);
+    bool starts_copy = !candidate.copy.IsRunning() && now >= candidate.next_copy_time;
+    if (candidate.IsReady(now)) {
+      node_keys.push_back(candidate.node_key);
+    } else if (starts_copy) {
+      if (has_idle_source) candidate.source = FindIdleSource(home_replicas.size(), now);
+      starts_copy = has_idle_source = candidate.source.has_value();
     }
+    if (starts_copy) candidate.copy = RequestCopy(pinned, query, candidate);
   }
 }
 
@@ -65,41 +62,37 @@ std::optional<MemberIndex> CacheReplicaSet::FindIdleSource(size_t home_replica_c
     return std::ranges::count(candidates_, source, &Candidate::source);
   };
   // The home's replicas come last, because they are the busiest.
-  for (const std::shared_ptr<Candidate>& candidate : candidates_) {
-    if (candidate->IsReady(now) && IsUsable(*candidate, now) &&
-        count_copies(candidate->member) == 0) {
-      return candidate->member;
+  for (const Candidate& candidate : candidates_) {
+    if (candidate.IsReady(now) && IsUsable(candidate, now) && count_copies(candidate.member) == 0) {
+      return candidate.member;
     }
   }
   if (count_copies(kLocalMember) < home_replica_count) return kLocalMember;
   return std::nullopt;
 }
 
-void CacheReplicaSet::StartCopy(const PinnedVersion& pinned, const RegionQuery& query,
-                                const std::shared_ptr<Candidate>& candidate, TimePoint now) {
-  pb::ShardRequest request;
-  request.set_index(pinned.index->name);
-  request.set_version(pinned.data().version());
-  request.set_list_set_id(pinned.data().list_set_id());
-  request.set_shard(home_);
-  request.set_timeout_us(kCopyTimeout / std::chrono::microseconds(1));
+Task<> CacheReplicaSet::RequestCopy(const PinnedVersion& pinned, const RegionQuery& query,
+                                    Candidate& candidate) {
+  pb::ShardRequest request = CreateShardRequest({.pinned = pinned, .shard = home_});
   request.mutable_query()->Assign(query.vector.begin(), query.vector.end());
   request.set_limit(query.k);
-  if (const MemberIndex source = candidate->source.value_or(kLocalMember); source != kLocalMember) {
-    request.set_source_node_id(context_.view->members[source].id);
+  if (const MemberIndex source = candidate.source.value_or(kLocalMember); source != kLocalMember) {
+    request.set_source_node_id(peers_.view()->members[source].id);
   }
-  candidate->next_copy_time = now + kCopyTimeout;
-  context_.peers[candidate->member]->Send(
-      pb::NODE_METHOD_COPY_REGION, request, [candidate](const auto& response) {
-        const TimePoint end_time = Clock::now();
-        candidate->source.reset();
-        candidate->next_copy_time = end_time + (response.ok() ? kRefreshInterval : kBusyRetryDelay);
-        if (response.ok()) {
-          candidate->ready_until = candidate->next_copy_time + kCopyTimeout;
-        } else if (!absl::IsAborted(response.status())) {
-          candidate->excluded_until = end_time + kFailureRetryDelay;
-        }
-      });
+  pb::ShardResponse response;
+  const CallResult result =
+      co_await peers_.dispatcher().Call({.method = pb::NODE_METHOD_COPY_REGION,
+                                         .replicas = {&candidate.member, 1},
+                                         .deadline = loop_.GetTime() + kCopyTimeout},
+                                        request, response);
+  const TimePoint now = loop_.GetTime();
+  candidate.source.reset();
+  candidate.next_copy_time = now + (result.status.ok() ? kRefreshInterval : kBusyRetryDelay);
+  if (result.status.ok()) {
+    candidate.ready_until = candidate.next_copy_time + kCopyTimeout;
+  } else if (!absl::IsAborted(result.status)) {
+    candidate.excluded_until = now + kFailureRetryDelay;
+  }
 }
 
 }  // namespace flashvec

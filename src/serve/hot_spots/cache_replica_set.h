@@ -3,12 +3,11 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
 
-#include "serve/context/thread_context.h"
+#include "serve/peers/peer_client.h"
 
 namespace flashvec {
 
@@ -24,7 +23,8 @@ class CacheReplicaSet {
  public:
   // Orders the candidates by rendezvous hashing, so that the replicas of `home` choose the same
   // nodes without communicating, and the other homes of the same item choose different ones.
-  CacheReplicaSet(ThreadContext& context, const ServingView& view, uint32_t home);
+  CacheReplicaSet(EventLoop& loop, PeerClient& peers, uint32_t home);
+  CacheReplicaSet(const CacheReplicaSet&) = delete;
 
   // Starts the copies that are needed for `node_count` cache replicas, and appends the keys of
   // those that are ready to `node_keys`.
@@ -32,26 +32,29 @@ class CacheReplicaSet {
               TimePoint now, std::vector<uint64_t>& node_keys);
 
  private:
-  // Shared with the callback of its copy.
   struct Candidate {
     bool IsReady(TimePoint now) const { return now < ready_until; }
 
     MemberIndex member = kLocalMember;
+    uint64_t node_key = 0;
     TimePoint ready_until;
     TimePoint excluded_until;
     TimePoint next_copy_time;
     // Set during a first copy. kLocalMember stands for any replica of the home.
     std::optional<MemberIndex> source;
+    Task<> copy;
   };
 
   bool IsUsable(const Candidate& candidate, TimePoint now) const;
   std::optional<MemberIndex> FindIdleSource(size_t home_replica_count, TimePoint now) const;
-  void StartCopy(const PinnedVersion& pinned, const RegionQuery& query,
-                 const std::shared_ptr<Candidate>& candidate, TimePoint now);
+  // Uses `pinned` and `query` only until it returns.
+  Task<> RequestCopy(const PinnedVersion& pinned, const RegionQuery& query, Candidate& candidate);
 
-  ThreadContext& context_;
+  EventLoop& loop_;
+  PeerClient& peers_;
   const uint32_t home_;
-  std::vector<std::shared_ptr<Candidate>> candidates_;
+  // Never resized, because each copy refers to its element.
+  std::vector<Candidate> candidates_;
 };
 
 }  // namespace flashvec

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "index/metric.h"
-#include "serve/calls/block_fetch.h"
+#include "util/hash.h"
 
 namespace flashvec {
 namespace {
@@ -30,7 +30,7 @@ std::vector<uint64_t> HotRegionTracker::RecordQuery(const PinnedVersion& pinned,
                                                     const Sample& sample, TimePoint now) {
   const ShardRoute& route = pinned.version->shards[sample.home];
   const size_t member_count = pinned.view->members.size();
-  if (context_.cache == nullptr || sample.candidate_node_count == 0 || route.local == nullptr ||
+  if (sample.candidate_node_count == 0 || route.local == nullptr ||
       route.replicas.size() >= member_count) {
     return {};
   }
@@ -43,8 +43,8 @@ std::vector<uint64_t> HotRegionTracker::RecordQuery(const PinnedVersion& pinned,
   std::vector<float> center = region.mean_query;
   if (!CanonicalizeVector(pinned.data().manifest().metric(), center).ok()) return {};
   if (!region.replicas) {
-    context_.counters.RecordEvent(Event::kHotRegion);
-    region.replicas.emplace(context_, *pinned.view, sample.home);
+    counters_.RecordEvent(Event::kHotRegion);
+    region.replicas.emplace(loop_, peers_, sample.home);
   }
   std::vector<uint64_t> node_keys;
   region.replicas->Update(pinned, {center, region.max_k}, node_count - route.replicas.size(), now,

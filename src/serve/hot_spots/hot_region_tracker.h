@@ -1,6 +1,6 @@
-// Clients send all queries near a viral item to the replicas of one home shard. Those replicas see
-// the surge first, so they detect it, have other nodes cache the region, and name these nodes in
-// their answers. See journal/hot-spots.md.
+// All queries near a viral item are sent or forwarded to the replicas of one home shard. Those
+// replicas see the surge first, so they detect it, have other nodes cache the region, and name
+// these nodes in their answers. See journal/hot-spots.md.
 #pragma once
 
 #include <cstddef>
@@ -14,7 +14,6 @@
 #include <absl/container/node_hash_map.h>
 
 #include "index/routing/router.h"
-#include "serve/context/thread_context.h"
 #include "serve/hot_spots/cache_replica_set.h"
 
 namespace flashvec {
@@ -32,10 +31,10 @@ class HotRegionTracker {
     uint32_t candidate_node_count = 0;
   };
 
-  explicit HotRegionTracker(ThreadContext& context) : context_(context) {}
+  HotRegionTracker(EventLoop& loop, PeerClient& peers, ThreadCounters& counters)
+      : loop_(loop), peers_(peers), counters_(counters) {}
 
   // Counts a query, and returns the keys of the cache replicas that can answer similar ones.
-  // Does nothing while the cache is off.
   std::vector<uint64_t> RecordQuery(const PinnedVersion& pinned, const Sample& sample,
                                     TimePoint now);
 
@@ -63,7 +62,9 @@ class HotRegionTracker {
                           Region& region);
   void RemoveIdleRegions(TimePoint now);
 
-  ThreadContext& context_;
+  EventLoop& loop_;
+  PeerClient& peers_;
+  ThreadCounters& counters_;
   absl::node_hash_map<RegionKey, Region> regions_;
   TimePoint next_removal_time_;
 };

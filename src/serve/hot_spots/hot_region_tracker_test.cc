@@ -8,6 +8,7 @@
 #include <absl/strings/str_cat.h>
 #include <gmock/gmock.h>
 
+#include "dispatch/async/asio_event_loop.h"
 #include "rpc/testing/loopback_security.h"
 #include "serve/state/node_key.h"
 #include "serve/testing/built_version.h"
@@ -35,16 +36,11 @@ class HotRegionTrackerTest : public ::testing::Test {
           std::make_unique<InProcessNode>(*GetVersion().store, GetVersion().data, shards,
                                           node == node_without_cache ? 0 : kCacheBytes));
     }
-    context_.peers.resize(kNodeCount);
     for (uint32_t node = 0; node < kNodeCount; ++node) {
       nodes_[node]->thread().PostView(CreateView(node));
       nodes_[node]->thread().IsIdle();
-      context_.peers[node] = std::make_shared<Peer>(
-          RpcChannel::Create(context_.io, nodes_[node]->address(), CreateLoopbackSecurity())
-              .value());
     }
-    pinned_view_ = context_.view = CreateView(0);
-    context_.cache = &cache_;
+    peers_.InstallView(pinned_view_ = CreateView(0));
   }
 
   // Member m of a node's view is the node m positions after it.
@@ -81,10 +77,10 @@ class HotRegionTrackerTest : public ::testing::Test {
          .service_time = service_time,
          .candidate_node_count = 1},
         now);
-    context_.io.poll();
+    context_.poll();
     std::set<uint32_t> nodes;
     for (uint32_t node = 0; node < kNodeCount; ++node) {
-      if (std::ranges::count(keys, ComputeNodeKey(context_.view->members[node])) > 0) {
+      if (std::ranges::count(keys, ComputeNodeKey(peers_.view()->members[node])) > 0) {
         nodes.insert(node);
       }
     }
@@ -102,25 +98,28 @@ class HotRegionTrackerTest : public ::testing::Test {
 
   uint64_t CountHotRegions() {
     v1::NodeStats stats;
-    context_.counters.AddTo(stats);
+    counters_.AddTo(stats);
     return stats.event_counts().at("hot_regions");
   }
 
-  v1::SearchResponse Search(uint32_t node) {
+  v1::SearchResponse Search(uint32_t node, uint32_t candidate_node_count = 1) {
     v1::SearchRequest request;
     request.set_index("test");
     const std::span<const float> vector = GetVersion().vectors.row(0);
     request.mutable_query()->Assign(vector.begin(), vector.end());
     request.set_k(kK);
+    request.set_candidate_node_count(candidate_node_count);
     request.set_timeout_us(60'000'000);
     return nodes_[node]->StartSearch(request).get().value();
   }
 
   std::vector<std::unique_ptr<InProcessNode>> nodes_;
-  ListCache cache_;
-  ThreadContext context_;
+  asio::io_context context_;
+  AsioEventLoop loop_{context_};
+  ThreadCounters counters_;
+  PeerClient peers_{context_, loop_, CreateLoopbackSecurity(), {}, counters_};
   std::shared_ptr<const ServingView> pinned_view_;
-  HotRegionTracker tracker_{context_};
+  HotRegionTracker tracker_{loop_, peers_, counters_};
 };
 
 TEST_F(HotRegionTrackerTest, CacheReplicasGiveTheSameAnswerWithoutTheHome) {
@@ -133,6 +132,21 @@ TEST_F(HotRegionTrackerTest, CacheReplicasGiveTheSameAnswerWithoutTheHome) {
     EXPECT_THAT(response.ids(), ElementsAreArray(expected.ids()));
     EXPECT_THAT(response.distances(), ElementsAreArray(expected.distances()));
   }
+}
+
+TEST_F(HotRegionTrackerTest, ForwardedQueriesAlsoUseCacheReplicas) {
+  StartNodes();
+  const v1::SearchResponse expected = Search(0);
+  // Slow drives make the region hot at any rate that this machine achieves.
+  for (const uint32_t drive : {0, 1}) nodes_[0]->drives().SetExtraLatency(drive, milliseconds(2));
+  EXPECT_TRUE(WaitUntil([&] {
+    for (int i = 0; i < 50; ++i) {
+      EXPECT_THAT(Search(1, /*candidate_node_count=*/0).ids(), ElementsAreArray(expected.ids()));
+    }
+    return std::ranges::any_of(std::span(nodes_).subspan(2), [](const auto& node) {
+      return node->GetEventCount("lists_scanned") > 0;
+    });
+  }));
 }
 
 TEST_F(HotRegionTrackerTest, CopiesSpreadFromCacheReplicas) {
@@ -152,7 +166,7 @@ TEST_F(HotRegionTrackerTest, ANodeWithoutACacheIsNoCacheReplica) {
 TEST_F(HotRegionTrackerTest, AQueryMayHavePinnedItsViewBeforeACacheReplicaJoined) {
   StartNodes();
   ASSERT_TRUE(WaitForCacheReplicas({1, 2, 3, 4}));
-  ServingView old_view = *context_.view;
+  ServingView old_view = *peers_.view();
   old_view.members.resize(2);
   pinned_view_ = std::make_shared<ServingView>(old_view);
   EXPECT_TRUE(WaitForCacheReplicas({1, 2, 3, 4}));

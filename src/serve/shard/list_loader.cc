@@ -1,131 +1,128 @@
 #include "serve/shard/list_loader.h"
 
-#include <functional>
-#include <utility>
+#include <algorithm>
+#include <iterator>
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_format.h>
 
 #include "index/encoding/list_format.h"
 #include "serve/state/local_shard.h"
-#include "util/status_macros.h"
 
 namespace flashvec {
+namespace {
 
-ListLoader::~ListLoader() {
-  if (batch_id_) context_.drive_reader->Cancel(*batch_id_);
-  DiscardBacklogBytes();
+// The drives serve the earliest deadline first, so this puts batch reads behind all others.
+constexpr Duration kBatchReadDeadlineOffset = std::chrono::hours(1);
+
+CacheKey MakeCacheKey(const VersionData& version, ListId id) {
+  return {.space = version.list_set_id(), .block = id.Pack()};
 }
 
-absl::Status ListLoader::Start(std::span<const uint64_t> list_ids, bool may_fetch) {
-  list_ids_ = list_ids;
-  may_fetch_ = may_fetch;
-  const TimePoint now = Clock::now();
+}  // namespace
+
+std::vector<ListId> ListLoader::FindMissingLists(const ShardScope& scope,
+                                                 std::span<const ListId> ids) const {
+  std::vector<ListId> missing_ids;
+  std::ranges::remove_copy_if(ids, std::back_inserter(missing_ids), [&](ListId id) {
+    return scope.FindLocalBlock(&LocalShard::FindList, id).has_value() ||
+           (cache_ != nullptr && cache_->Contains(MakeCacheKey(scope.data(), id)));
+  });
+  return missing_ids;
+}
+
+Task<absl::StatusOr<ListLoader::ReadResult>> ListLoader::ReadLists(ShardScope scope,
+                                                                   std::span<const ListId> ids,
+                                                                   AdmissionTicket& ticket,
+                                                                   ListConsumer consume_list) {
+  const VersionData& version = scope.data();
+  const TimePoint start_time = loop_.GetTime();
+  ReadResult result;
+  std::vector<std::pair<size_t, ListCache::Block>> cached_lists;
+  std::vector<size_t> read_indices;
   std::vector<DriveLocation> locations;
-  locations.reserve(list_ids.size());
-  read_indices_.reserve(list_ids.size());
-  if (const ListCache* cache = context_.cache) {
-    for (size_t i = 0; i < list_ids.size(); ++i) cache->PrefetchCounters(GetCacheKey(i));
+  read_indices.reserve(ids.size());
+  locations.reserve(ids.size());
+  if (cache_ != nullptr) {
+    for (const ListId id : ids) cache_->PrefetchCounters(MakeCacheKey(version, id));
   }
-  for (size_t i = 0; i < list_ids.size(); ++i) {
-    if (auto list = context_.cache ? context_.cache->Lookup(GetCacheKey(i), now) : nullptr) {
-      cached_lists_.emplace_back(i, std::move(list));
-    } else if (auto location = scope_.FindLocalList(ListId::Unpack(list_ids[i]))) {
-      read_indices_.push_back(i);
+  for (size_t i = 0; i < ids.size(); ++i) {
+    if (auto list = cache_ ? cache_->Lookup(MakeCacheKey(version, ids[i]), start_time) : nullptr) {
+      cached_lists.emplace_back(i, std::move(list));
+    } else if (const auto location = scope.FindLocalBlock(&LocalShard::FindList, ids[i])) {
+      read_indices.push_back(i);
       locations.push_back(*location);
     } else {
-      missing_indices_.push_back(i);
+      result.missing_ids.push_back(ids[i]);
     }
   }
 
-  const size_t list_bytes = scope_.data().codec().list_bytes();
-  ASSIGN_OR_RETURN(batch_id_,
-                   context_.drive_reader->Submit({
-                       .locations = locations,
-                       .read_bytes = list_bytes,
-                       .deadline = scope_.deadline,
-                       .on_read =
-                           [this](size_t read, const auto& data, std::string_view next_data) {
-                             HandleRead(read_indices_[read], data, next_data);
-                           },
-                       .on_done = std::bind_front(&ListLoader::HandleBatchEnd, this),
-                       .cached_bytes = cached_lists_.size() * list_bytes,
-                   }));
-  backlog_bytes_ = list_ids.size() * list_bytes;
-  context_.backlog.AddBytes(backlog_bytes_, scope_.priority, now);
-  return absl::OkStatus();
-}
-
-CacheKey ListLoader::GetCacheKey(size_t index) const {
-  return MakeCacheKey(scope_.data(), BlockKind::kList, list_ids_[index]);
-}
-
-void ListLoader::HandleRead(size_t index, const absl::StatusOr<std::string_view>& data,
-                            std::string_view next_data) {
-  const VersionData& version = scope_.data();
-  const ListId list_id = ListId::Unpack(list_ids_[index]);
-  if (!data.ok() || !VerifyList(version.codec(), version.list_set_id(), list_id, *data).ok()) {
-    context_.counters.RecordEvent(Event::kDamagedList);
-    context_.report_damaged_list(version, list_id);
-    missing_indices_.push_back(index);
-    return;
-  }
-  const TimePoint now = Clock::now();
-  if (context_.cache != nullptr) context_.cache->Offer(GetCacheKey(index), *data, now);
-  Deliver(index, *data, next_data, now);
-}
-
-void ListLoader::HandleBatchEnd(absl::Status status, const ReadCost& cost) {
-  read_cost_ = cost;
-  batch_id_.reset();
-  if (status.ok() && !missing_indices_.empty()) status = FetchMissingLists();
-  if (status.ok()) {
-    DeliverCachedLists();
-    if (!missing_indices_.empty()) {
-      // Waiting for another node is not this node's load.
-      DiscardBacklogBytes();
+  const auto on_read = [&](size_t read, const absl::StatusOr<std::string_view>& data,
+                           std::string_view next_data) {
+    const ListId id = ids[read_indices[read]];
+    if (!data.ok() || !VerifyList(version.codec(), version.list_set_id(), id, *data).ok()) {
+      counters_.RecordEvent(Event::kDamagedList);
+      report_damage_(version, id);
+      result.missing_ids.push_back(id);
       return;
     }
+    consume_list(read_indices[read], *data, next_data);
+    const TimePoint now = loop_.GetTime();
+    if (cache_ != nullptr) cache_->Offer(MakeCacheKey(version, id), *data, now);
+    ticket.CompleteBytes(data->size(), now);
+  };
+  Signal batch_finished(loop_);
+  absl::Status status;
+  const auto on_done = [&](absl::Status batch_status, const ReadCost& cost) {
+    status = std::move(batch_status);
+    result.cost = cost;
+    for (size_t i = 0; status.ok() && i < cached_lists.size(); ++i) {
+      const auto& [index, list] = cached_lists[i];
+      const bool is_last = i + 1 == cached_lists.size();
+      consume_list(index, *list, is_last ? std::string_view() : *cached_lists[i + 1].second);
+      ticket.CompleteBytes(list->size(), loop_.GetTime());
+    }
+    batch_finished.Notify();
+  };
+
+  const size_t list_bytes = version.codec().list_bytes();
+  const bool is_batch = scope.priority == Priority::kBatch;
+  CO_ASSIGN_OR_RETURN(
+      const DriveReader::BatchId batch_id,
+      drive_reader_.Submit(
+          {.locations = locations,
+           .read_bytes = list_bytes,
+           .deadline = scope.deadline + (is_batch ? kBatchReadDeadlineOffset : Duration()),
+           .on_read = on_read,
+           .on_done = on_done,
+           .cached_bytes = cached_lists.size() * list_bytes}));
+  const absl::Cleanup cancel_batch = [&] { drive_reader_.Cancel(batch_id); };
+  if (!co_await batch_finished.WaitUntil(scope.deadline)) {
+    co_return absl::DeadlineExceededError("the lists were not read before the deadline");
   }
-  consumer_.FinishLoading(std::move(status));
+  CO_RETURN_IF_ERROR(status);
+  counters_.RecordEvent(Event::kListCacheHit, cached_lists.size());
+  co_return result;
 }
 
-absl::Status ListLoader::FetchMissingLists() {
-  if (!may_fetch_ ||
-      missing_indices_.size() * scope_.data().codec().list_bytes() > kMaxFetchBytes) {
-    return absl::DataLossError(absl::StrFormat("%d lists of shard %d are missing or damaged",
-                                               missing_indices_.size(), scope_.shard));
+Task<absl::Status> ListLoader::FetchLists(ShardScope scope, std::span<const ListId> ids,
+                                          ListConsumer consume_list) {
+  const VersionData& version = scope.data();
+  if (ids.size() * version.codec().list_bytes() > kMaxFetchBytes) {
+    co_return absl::DataLossError(
+        absl::StrFormat("%d lists of shard %d are missing or damaged", ids.size(), scope.shard));
   }
-  std::vector<uint64_t> ids;
-  ids.reserve(missing_indices_.size());
-  for (const size_t index : missing_indices_) ids.push_back(list_ids_[index]);
-  return fetch_.emplace(context_).Start(
-      scope_, BlockKind::kList, ids, [this](absl::StatusOr<const BlockFetch::Blocks*> lists) {
-        for (int i = 0; lists.ok() && i < (*lists)->size(); ++i) {
-          consumer_.ConsumeList(missing_indices_[i], (*lists)->Get(i), /*next_data=*/{});
-        }
-        consumer_.FinishLoading(lists.status());
-      });
-}
-
-void ListLoader::DeliverCachedLists() {
-  for (size_t i = 0; i < cached_lists_.size(); ++i) {
-    std::string_view next_data;
-    if (i + 1 < cached_lists_.size()) next_data = *cached_lists_[i + 1].second;
-    Deliver(cached_lists_[i].first, *cached_lists_[i].second, next_data, Clock::now());
+  CO_ASSIGN_OR_RETURN(const pb::ShardResponse response,
+                      co_await peers_.FetchBlocks(scope, pb::NODE_METHOD_FETCH_LISTS,
+                                                  CreateShardRequest(scope, ids)));
+  for (size_t i = 0; i < ids.size(); ++i) {
+    const std::string_view list = response.blocks(i);
+    CO_RETURN_IF_ERROR(VerifyList(version.codec(), version.list_set_id(), ids[i], list));
+    if (cache_ != nullptr) cache_->Insert(MakeCacheKey(version, ids[i]), list, loop_.GetTime());
+    consume_list(i, list, /*next_data=*/{});
   }
-  context_.counters.RecordEvent(Event::kListCacheHit, cached_lists_.size());
-}
-
-void ListLoader::Deliver(size_t index, std::string_view list, std::string_view next_data,
-                         TimePoint now) {
-  consumer_.ConsumeList(index, list, next_data);
-  backlog_bytes_ -= list.size();
-  context_.backlog.CompleteBytes(list.size(), scope_.priority, now);
-}
-
-void ListLoader::DiscardBacklogBytes() {
-  if (backlog_bytes_ == 0) return;
-  context_.backlog.DiscardBytes(std::exchange(backlog_bytes_, 0), scope_.priority, Clock::now());
+  counters_.RecordEvent(Event::kBlockFetched, ids.size());
+  co_return absl::OkStatus();
 }
 
 }  // namespace flashvec

@@ -1,77 +1,73 @@
 #pragma once
 
 #include <cstddef>
-#include <cstdint>
-#include <optional>
+#include <functional>
 #include <span>
 #include <string_view>
 #include <utility>
 #include <vector>
 
-#include <absl/status/status.h>
-
-#include "serve/calls/block_fetch.h"
-#include "serve/context/thread_context.h"
+#include "dispatch/admission_queue.h"
+#include "serve/peers/peer_client.h"
+#include "serve/shard/stall_detector.h"
+#include "storage/drives/drive_reader.h"
+#include "storage/list_cache.h"
 
 namespace flashvec {
 
-class ListConsumer {
- public:
-  virtual ~ListConsumer() = default;
+// Half of the transport's message limit.
+inline constexpr size_t kMaxFetchBytes = size_t{8} << 20;
 
-  // `list` is element `index` of the requested lists. It has passed VerifyList and is valid until
-  // the call returns. `next_data` is empty or memory that is worth prefetching meanwhile.
-  virtual void ConsumeList(size_t index, std::string_view list, std::string_view next_data) = 0;
+using DamageReporter = std::function<void(const VersionData&, ListId)>;
 
-  // With OK, every list has been consumed. May destroy the loader.
-  virtual void FinishLoading(absl::Status status) = 0;
-};
+// `list` is element `index` of the requested lists. It has passed VerifyList and is valid until the
+// call returns. `next_data` is empty or memory that is worth prefetching meanwhile.
+using ListConsumer =
+    std::function<void(size_t index, std::string_view list, std::string_view next_data)>;
 
-// Delivers lists of one shard, in any order, from the cache and one batch of drive reads. Lists
-// that this node lacks, or finds damaged, come from another replica. Destruction cancels the rest.
-// Single-use and not thread-safe.
+// Delivers lists, in any order, from the cache, the drives or another node. Not thread-safe.
 class ListLoader {
  public:
-  // `scope` and `consumer` must outlive the loader.
-  ListLoader(ThreadContext& context, const ShardScope& scope, ListConsumer& consumer)
-      : context_(context), scope_(scope), consumer_(consumer) {}
-  ~ListLoader();
-  ListLoader(const ListLoader&) = delete;
-  ListLoader& operator=(const ListLoader&) = delete;
+  struct ReadResult {
+    ReadCost cost;
+    // The lists that this node lacks or found damaged.
+    std::vector<ListId> missing_ids;
+  };
 
-  // If the result is OK, the consumer is called later. `list_ids` are packed and must outlive the
-  // loader. Serving another node's fetch requires `may_fetch` = false, or two replicas with the
-  // same damaged list would ask each other.
-  absl::Status Start(std::span<const uint64_t> list_ids, bool may_fetch);
+  // `cache` may be null.
+  ListLoader(EventLoop& loop, DriveReader& drive_reader, ListCache* cache,
+             DamageReporter report_damage, PeerClient& peers, ThreadCounters& counters)
+      : loop_(loop),
+        drive_reader_(drive_reader),
+        cache_(cache),
+        report_damage_(std::move(report_damage)),
+        peers_(peers),
+        counters_(counters) {}
 
-  const ReadCost& read_cost() const { return read_cost_; }
+  bool HasCache() const { return cache_ != nullptr; }
+  bool AreDrivesStalled() {
+    return stall_detector_.CheckForStall(drive_reader_.GetOldestReadAge(), loop_.GetTime());
+  }
+
+  // Returns those of `ids` that are neither in a shard of this node nor in its cache.
+  std::vector<ListId> FindMissingLists(const ShardScope& scope, std::span<const ListId> ids) const;
+
+  // Delivers the lists that this node has, with one batch of reads, and reports them to `ticket`.
+  Task<absl::StatusOr<ReadResult>> ReadLists(ShardScope scope, std::span<const ListId> ids,
+                                             AdmissionTicket& ticket, ListConsumer consume_list);
+
+  // Delivers lists from another node, and adds them to the cache.
+  Task<absl::Status> FetchLists(ShardScope scope, std::span<const ListId> ids,
+                                ListConsumer consume_list);
 
  private:
-  CacheKey GetCacheKey(size_t index) const;
-  void HandleRead(size_t index, const absl::StatusOr<std::string_view>& data,
-                  std::string_view next_data);
-  void HandleBatchEnd(absl::Status status, const ReadCost& cost);
-  absl::Status FetchMissingLists();
-  void Deliver(size_t index, std::string_view list, std::string_view next_data, TimePoint now);
-  void DeliverCachedLists();
-  void DiscardBacklogBytes();
-
-  ThreadContext& context_;
-  const ShardScope& scope_;
-  ListConsumer& consumer_;
-  std::span<const uint64_t> list_ids_;
-  bool may_fetch_ = false;
-
-  // Each list's index is in one of these; a failed read is then added to `missing_indices_`.
-  std::vector<std::pair<size_t, ListCache::Block>> cached_lists_;
-  std::vector<size_t> read_indices_;
-  std::vector<size_t> missing_indices_;
-
-  std::optional<DriveReader::BatchId> batch_id_;
-  std::optional<BlockFetch> fetch_;
-  ReadCost read_cost_;
-  // This loader's part of the thread's backlog.
-  size_t backlog_bytes_ = 0;
+  EventLoop& loop_;
+  DriveReader& drive_reader_;
+  ListCache* const cache_;
+  const DamageReporter report_damage_;
+  PeerClient& peers_;
+  ThreadCounters& counters_;
+  StallDetector stall_detector_;
 };
 
 }  // namespace flashvec

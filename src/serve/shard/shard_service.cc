@@ -1,113 +1,154 @@
 #include "serve/shard/shard_service.h"
 
+#include <algorithm>
 #include <chrono>
 #include <utility>
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_format.h>
-#include <asio/post.hpp>
 
-#include "util/status_macros.h"
+#include "serve/shard/region_copier.h"
 
 namespace flashvec {
 namespace {
 
-// Admission control keeps the count far lower unless timeouts are long.
-constexpr size_t kMaxRequestCount = 4096;
+template <typename Id>
+std::vector<Id> UnpackBlockIds(const pb::ShardRequest& request) {
+  std::vector<Id> ids(request.block_ids_size());
+  std::ranges::transform(request.block_ids(), ids.begin(), &Id::Unpack);
+  return ids;
+}
+
+absl::Status CheckNoBlockIsMissing(const ShardScope& scope, size_t missing_count) {
+  if (missing_count == 0) return absl::OkStatus();
+  return absl::DataLossError(
+      absl::StrFormat("%d blocks of shard %d are missing or damaged", missing_count, scope.shard));
+}
 
 }  // namespace
 
-ShardEndpoint::RequestId ShardService::Send(pb::NodeMethod method, const pb::ShardRequest& request,
-                                            Callback on_response) {
-  const RequestId id = Register(std::make_unique<Request>(
-      Request{.method = method, .message = request, .on_response = std::move(on_response)}));
-  asio::post(context_.io, [this, id] { Execute(id); });
-  return id;
-}
-
-ShardEndpoint::RequestId ShardService::Receive(pb::NodeMethod method, std::string_view request,
-                                               Callback on_response) {
-  auto received = std::make_unique<Request>(
-      Request{.method = method, .is_from_peer = true, .on_response = std::move(on_response)});
-  const bool is_valid = received->message.ParseFromString(request);
-  const RequestId id = Register(std::move(received));
-  if (is_valid) {
-    Execute(id);
-  } else {
-    Finish(id, absl::InvalidArgumentError("the request is not a valid ShardRequest"));
+Task<absl::Status> ShardService::HandleRequest(pb::NodeMethod method, const Request& request,
+                                               Response& response) {
+  CO_ASSIGN_OR_RETURN(const PinnedVersion pinned, PinVersion(method, request));
+  const ShardScope scope{
+      .pinned = pinned,
+      .shard = request.shard(),
+      .deadline = loop_.GetTime() + std::chrono::microseconds(request.timeout_us()),
+      .priority = request.is_batch() ? Priority::kBatch : Priority::kInteractive};
+  switch (method) {
+    case pb::NODE_METHOD_SCORE_GROUPS:
+      co_return co_await HandleScoreGroups(scope, request, response);
+    case pb::NODE_METHOD_SCAN_LISTS:
+      co_return co_await HandleScanLists(scope, request, response);
+    case pb::NODE_METHOD_FETCH_GROUPS:
+      co_return HandleFetchGroups(scope, request, response);
+    case pb::NODE_METHOD_FETCH_LISTS:
+      co_return co_await HandleFetchLists(scope, request, response);
+    case pb::NODE_METHOD_COPY_REGION:
+      co_return co_await HandleCopyRegion(scope, request);
+    default:
+      co_return absl::UnimplementedError(
+          absl::StrFormat("method %d is not a shard method", method));
   }
-  return id;
 }
 
-void ShardService::Cancel(RequestId id) {
-  // Destroying a job may cancel other requests, so it must first leave the map.
-  const auto entry = requests_.extract(id);
-}
-
-void ShardService::CancelAll() { std::exchange(requests_, {}); }
-
-ShardEndpoint::RequestId ShardService::Register(std::unique_ptr<Request> request) {
-  request->arrival_time = Clock::now();
-  requests_.emplace(++last_request_id_, std::move(request));
-  return last_request_id_;
-}
-
-absl::StatusOr<ShardScope> ShardService::Validate(const Request& request) {
-  const pb::ShardRequest& message = request.message;
-  if (requests_.size() > kMaxRequestCount) {
-    return absl::ResourceExhaustedError(
-        absl::StrFormat("overloaded: %d shard requests are running", kMaxRequestCount));
-  }
-  ASSIGN_OR_RETURN(const IndexView* index, context_.view->FindIndex(message.index()));
-  const bool is_search_step = request.method == pb::NODE_METHOD_SCORE_GROUPS ||
-                              request.method == pb::NODE_METHOD_SCAN_LISTS;
-  const LoadedVersion* version = index->FindVersion(message.version());
-  if (version == nullptr || version->data->list_set_id() != message.list_set_id() ||
-      message.shard() >= version->shards.size() ||
-      (request.is_from_peer && is_search_step &&
-       version->shards[message.shard()].local == nullptr)) {
-    return absl::FailedPreconditionError(
+absl::StatusOr<PinnedVersion> ShardService::PinVersion(pb::NodeMethod method,
+                                                       const Request& request) const {
+  const bool is_search_step =
+      method == pb::NODE_METHOD_SCORE_GROUPS || method == pb::NODE_METHOD_SCAN_LISTS;
+  const IndexView* index = peers_.view()->FindIndex(request.index()).value_or(nullptr);
+  const LoadedVersion* version = index != nullptr ? index->FindVersion(request.version()) : nullptr;
+  if (version == nullptr || version->data->list_set_id() != request.list_set_id() ||
+      request.shard() >= version->shards.size() ||
+      (is_search_step && version->shards[request.shard()].local == nullptr)) {
+    return absl::UnavailableError(
         absl::StrFormat("the node does not hold shard %d of version %d of index \"%s\"",
-                        message.shard(), message.version(), message.index()));
+                        request.shard(), request.version(), request.index()));
   }
-  const bool needs_query = is_search_step || request.method == pb::NODE_METHOD_COPY_REGION;
   const size_t dimension = version->data->codec().dimension();
-  if (needs_query &&
-      (std::cmp_not_equal(message.query_size(), dimension) || message.limit() == 0)) {
+  if ((is_search_step || method == pb::NODE_METHOD_COPY_REGION) &&
+      (std::cmp_not_equal(request.query_size(), dimension) || request.limit() == 0)) {
     return absl::InvalidArgumentError(absl::StrFormat(
         "query has dimension %d and limit is %d; expected dimension %d and a positive limit",
-        message.query_size(), message.limit(), dimension));
+        request.query_size(), request.limit(), dimension));
   }
-  const Duration timeout = std::chrono::microseconds(message.timeout_us());
-  return ShardScope{.pinned = {.view = context_.view, .index = index, .version = version},
-                    .shard = message.shard(),
-                    .deadline = request.arrival_time + timeout,
-                    .priority = context_.backlog.RecordRequest(timeout, request.arrival_time)};
+  return PinnedVersion{.view = peers_.view(), .index = index, .version = version};
 }
 
-void ShardService::Execute(RequestId id) {
-  const auto entry = requests_.find(id);
-  if (entry == requests_.end()) return;
-  Request& request = *entry->second;
-  absl::StatusOr<ShardScope> scope = Validate(request);
-  if (!scope.ok()) return Finish(id, scope.status());
-  const std::shared_ptr<ShardJob> job = request.job = CreateShardJob(
-      request.method,
-      {.context = context_,
-       .buffers = buffers_,
-       .request = request.message,
-       .scope = *std::move(scope),
-       .on_done = [this, id](absl::Status status) { Finish(id, std::move(status)); }});
-  job->Start();
+Task<absl::Status> ShardService::HandleScoreGroups(ShardScope scope, const Request& request,
+                                                   Response& response) {
+  ShardTask task{.groups = UnpackBlockIds<GroupId>(request), .limit = request.limit()};
+  CO_RETURN_IF_ERROR(co_await searcher_.ScoreGroups(scope, request.query(), task));
+  for (const ScoredList& list : task.candidates) {
+    response.add_ids(list.id.Pack());
+    response.add_distances(list.score);
+    response.add_primary_counts(list.primary_count);
+  }
+  co_return absl::OkStatus();
 }
 
-void ShardService::Finish(RequestId id, absl::Status status) {
-  // The job ends first, so that the response carries a load that no longer includes it.
-  Callback on_response = std::move(requests_.extract(id).mapped()->on_response);
-  if (status.ok()) {
-    on_response(&buffers_.response);
-  } else {
-    on_response(std::move(status));
+Task<absl::Status> ShardService::HandleScanLists(ShardScope scope, const Request& request,
+                                                 Response& response) {
+  ShardTask task{.lists = UnpackBlockIds<ListId>(request), .limit = request.limit()};
+  const size_t byte_count = task.lists.size() * scope.data().codec().list_bytes();
+  AdmissionTicket ticket(admission_, scope.priority);
+  if (absl::Status status = co_await ticket.AdmitScan(scope.deadline, byte_count); !status.ok()) {
+    counters_.RecordEvent(Event::kShardRefusal);
+    co_return status;
   }
+  ticket.StartReading(byte_count);
+  CO_ASSIGN_OR_RETURN(const ReadCost cost,
+                      co_await searcher_.ScanLists(scope, request.query(), task, ticket));
+  response.mutable_ids()->Assign(task.result.ids.begin(), task.result.ids.end());
+  response.mutable_distances()->Assign(task.result.distances.begin(), task.result.distances.end());
+  response.set_is_truncated(task.result.is_truncated);
+  response.set_drive_reads(cost.read_count);
+  response.set_drive_bytes_read(cost.byte_count);
+  co_return absl::OkStatus();
+}
+
+absl::Status ShardService::HandleFetchGroups(const ShardScope& scope, const Request& request,
+                                             Response& response) {
+  const auto groups = searcher_.groups().FindGroups(scope, UnpackBlockIds<GroupId>(request));
+  RETURN_IF_ERROR(CheckNoBlockIsMissing(scope, groups.missing_ids.size()));
+  for (const GroupBlock* block : groups.blocks) response.add_blocks(block->Serialize());
+  return absl::OkStatus();
+}
+
+// Exempt from admission, because a fetch is how other nodes relieve an overloaded one. It fetches
+// nothing itself, or two replicas with the same damaged list would ask each other.
+Task<absl::Status> ShardService::HandleFetchLists(ShardScope scope, const Request& request,
+                                                  Response& response) {
+  const std::vector<ListId> ids = UnpackBlockIds<ListId>(request);
+  const size_t byte_count = ids.size() * scope.data().codec().list_bytes();
+  if (byte_count > kMaxFetchBytes) {
+    co_return absl::InvalidArgumentError(
+        absl::StrFormat("the fetch has %d bytes; the limit is %d", byte_count, kMaxFetchBytes));
+  }
+  for (size_t i = 0; i < ids.size(); ++i) response.add_blocks();
+  const auto copy_list = [&](size_t index, std::string_view list, std::string_view /*next_data*/) {
+    response.set_blocks(static_cast<int>(index), list);
+  };
+  AdmissionTicket ticket(admission_, scope.priority);
+  ticket.StartReading(byte_count);
+  CO_ASSIGN_OR_RETURN(const ListLoader::ReadResult read,
+                      co_await searcher_.lists().ReadLists(scope, ids, ticket, copy_list));
+  co_return CheckNoBlockIsMissing(scope, read.missing_ids.size());
+}
+
+Task<absl::Status> ShardService::HandleCopyRegion(ShardScope scope, const Request& request) {
+  if (!searcher_.lists().HasCache())
+    co_return absl::FailedPreconditionError("the list cache is off");
+  if (std::exchange(is_copying_region_, true))
+    co_return absl::AbortedError("another copy is running");
+  const absl::Cleanup end_copy = [this] { is_copying_region_ = false; };
+
+  const std::vector<Member>& members = scope.pinned.view->members;
+  const auto source = std::ranges::find(members, request.source_node_id(), &Member::id);
+  if (source != members.end()) scope.preferred_member = source - members.begin();
+  CO_RETURN_IF_ERROR(co_await CopyRegion(searcher_, scope, request.query(), request.limit()));
+  counters_.RecordEvent(Event::kRegionCopied);
+  co_return absl::OkStatus();
 }
 
 }  // namespace flashvec

@@ -1,58 +1,45 @@
 #pragma once
 
-#include <cstddef>
-#include <memory>
-#include <string_view>
-#include <vector>
-
-#include <absl/container/flat_hash_map.h>
-
-#include "serve/context/thread_context.h"
-#include "serve/peers/shard_endpoint.h"
-#include "serve/shard/shard_jobs.h"
+#include "flashvec/internal/peer.pb.h"
+#include "serve/shard/shard_searcher.h"
 
 namespace flashvec {
 
-// Executes the shard requests of other nodes and of this thread's own queries. Not thread-safe.
-class ShardService final : public ShardEndpoint {
+// Answers the shard requests of other nodes. Not thread-safe.
+class ShardService {
  public:
-  explicit ShardService(ThreadContext& context) : context_(context) {}
+  ShardService(EventLoop& loop, AdmissionQueue& admission, const PeerClient& peers,
+               ShardSearcher& searcher, ThreadCounters& counters)
+      : loop_(loop),
+        admission_(admission),
+        peers_(peers),
+        searcher_(searcher),
+        counters_(counters) {}
 
-  // For this thread's queries. The work starts on the next turn of the event loop, after the
-  // requests to other nodes have left. `request` need not be for a shard that this node holds.
-  RequestId Send(pb::NodeMethod method, const pb::ShardRequest& request,
-                 Callback on_response) override;
-
-  // For another node's serialized request. May run `on_response` before it returns.
-  RequestId Receive(pb::NodeMethod method, std::string_view request, Callback on_response);
-
-  void Cancel(RequestId id) override;
-
-  size_t GetRunningCount() const { return requests_.size(); }
-
-  // Drops all requests without running their callbacks.
-  void CancelAll();
+  // `method` is one that takes a ShardRequest; peer.proto describes each.
+  Task<absl::Status> HandleRequest(pb::NodeMethod method, const pb::ShardRequest& request,
+                                   pb::ShardResponse& response);
 
  private:
-  struct Request {
-    pb::NodeMethod method = pb::NODE_METHOD_UNSPECIFIED;
-    pb::ShardRequest message;
-    TimePoint arrival_time;
-    bool is_from_peer = false;
-    Callback on_response;
-    // Refers to `message`. Shared so that a job that finishes within Start outlives that call.
-    std::shared_ptr<ShardJob> job;
-  };
+  using Request = pb::ShardRequest;
+  using Response = pb::ShardResponse;
 
-  RequestId Register(std::unique_ptr<Request> request);
-  absl::StatusOr<ShardScope> Validate(const Request& request);
-  void Execute(RequestId id);
-  void Finish(RequestId id, absl::Status status);
+  absl::StatusOr<PinnedVersion> PinVersion(pb::NodeMethod method, const Request& request) const;
 
-  ThreadContext& context_;
-  JobBuffers buffers_;
-  absl::flat_hash_map<RequestId, std::unique_ptr<Request>> requests_;
-  RequestId last_request_id_ = 0;
+  Task<absl::Status> HandleScoreGroups(ShardScope scope, const Request& request,
+                                       Response& response);
+  Task<absl::Status> HandleScanLists(ShardScope scope, const Request& request, Response& response);
+  absl::Status HandleFetchGroups(const ShardScope& scope, const Request& request,
+                                 Response& response);
+  Task<absl::Status> HandleFetchLists(ShardScope scope, const Request& request, Response& response);
+  Task<absl::Status> HandleCopyRegion(ShardScope scope, const Request& request);
+
+  EventLoop& loop_;
+  AdmissionQueue& admission_;
+  const PeerClient& peers_;
+  ShardSearcher& searcher_;
+  ThreadCounters& counters_;
+  bool is_copying_region_ = false;
 };
 
 }  // namespace flashvec

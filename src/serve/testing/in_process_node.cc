@@ -60,10 +60,10 @@ std::shared_ptr<const LocalShard> InProcessNode::GetShard(uint32_t shard) const 
 }
 
 std::future<absl::StatusOr<v1::SearchResponse>> InProcessNode::StartSearch(
-    v1::SearchRequest request) {
+    v1::SearchRequest request, SearchOptions options) {
   std::promise<absl::StatusOr<v1::SearchResponse>> promise;
   auto future = promise.get_future();
-  thread().PostSearch(std::move(request), {},
+  thread().PostSearch(std::move(request), options,
                       [promise = std::move(promise)](const auto& response) mutable {
                         if (response.ok()) {
                           promise.set_value(**response);
@@ -87,9 +87,11 @@ uint32_t InProcessNode::GetLoadWord() {
 
 size_t InProcessNode::CountResponsivePeers() {
   const auto count_peers = [this] {
-    return std::ranges::count_if(thread().peers(), [](const std::shared_ptr<Peer>& peer) {
-      return peer != nullptr && peer->IsResponsive();
-    });
+    size_t count = 0;
+    for (MemberIndex member = 0; member < thread().view().members.size(); ++member) {
+      count += thread().peers().dispatcher().GetHealth(member) == Health::kHealthy;
+    }
+    return count;
   };
   return asio::post(thread().io(), asio::use_future(count_peers)).get();
 }

@@ -33,7 +33,8 @@ class InProcessNode {
   // Thread 0 receives every connection and search, and is the subject of the methods below.
   ServingThread& thread(size_t index = 0) { return *threads_[index]; }
 
-  std::future<absl::StatusOr<v1::SearchResponse>> StartSearch(v1::SearchRequest request);
+  std::future<absl::StatusOr<v1::SearchResponse>> StartSearch(v1::SearchRequest request,
+                                                              SearchOptions options = {});
   uint64_t GetEventCount(const std::string& name) const;
   uint32_t GetLoadWord();
   // The number of other nodes that are connected and not suspected.

@@ -14,18 +14,19 @@ constexpr size_t kMaxComparedSiblingCount = 4;
 
 }  // namespace
 
-SearchBalancer::SearchId SearchBalancer::Search(v1::SearchRequest request, SearchCallback on_done) {
+SearchBalancer::SearchId SearchBalancer::Search(v1::SearchRequest request, SearchOptions options,
+                                                SearchCallback on_done) {
   const SearchId id = ++last_search_id_;
   SearchBalancer& target = AssignTarget();
   const auto query_id = std::make_shared<Coordinator::QueryId>();
   searches_[id] = {.target = &target, .query_id = query_id, .on_done = std::move(on_done)};
   if (&target == this) {
-    *query_id = StartAssigned(std::move(request), {},
+    *query_id = StartAssigned(std::move(request), options,
                               [this, id](auto response) { Finish(id, std::move(response)); });
   } else {
-    asio::post(target.context_, [&target, query_id, request = std::move(request),
+    asio::post(target.context_, [&target, query_id, options, request = std::move(request),
                                  on_done = CreateRemoteCallback(id)]() mutable {
-      *query_id = target.StartAssigned(std::move(request), {}, std::move(on_done));
+      *query_id = target.StartAssigned(std::move(request), options, std::move(on_done));
     });
   }
   return id;
@@ -44,9 +45,9 @@ void SearchBalancer::Cancel(SearchId id) {
 void SearchBalancer::Post(v1::SearchRequest request, SearchOptions options,
                           SearchCallback on_done) {
   SearchBalancer& target = AssignTarget();
-  asio::post(target.context_, [&target, request = std::move(request), options = std::move(options),
+  asio::post(target.context_, [&target, request = std::move(request), options,
                                on_done = std::move(on_done)]() mutable {
-    target.StartAssigned(std::move(request), std::move(options), std::move(on_done));
+    target.StartAssigned(std::move(request), options, std::move(on_done));
   });
 }
 
@@ -77,7 +78,7 @@ Coordinator::QueryId SearchBalancer::StartAssigned(v1::SearchRequest request, Se
                                                    SearchCallback on_done) {
   // The coordinator destroys the callback of a finished query and of a cancelled one.
   absl::Cleanup decrement = [this] { assigned_count_.fetch_sub(1, std::memory_order_relaxed); };
-  return coordinator_.Search(std::move(request), std::move(options),
+  return coordinator_.Search(std::move(request), options,
                              [decrement = std::move(decrement), on_done = std::move(on_done)](
                                  auto response) mutable { on_done(std::move(response)); });
 }

@@ -33,7 +33,7 @@ class SearchBalancer {
 
   // Runs a search on this thread or a less busy one. `on_done` runs on this thread, exactly once
   // unless the search is cancelled, possibly before Search returns.
-  SearchId Search(v1::SearchRequest request, SearchCallback on_done);
+  SearchId Search(v1::SearchRequest request, SearchOptions options, SearchCallback on_done);
 
   // Does nothing for a finished search.
   void Cancel(SearchId id);

@@ -3,12 +3,11 @@
 #include <future>
 #include <utility>
 
-#include <spdlog/spdlog.h>
+#include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
 #include <asio/use_future.hpp>
 
 #include "rpc/native/load_word.h"
-#include "util/random_id.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -18,9 +17,10 @@ absl::StatusOr<std::vector<std::unique_ptr<ServingThread>>> ServingThread::Start
   std::vector<std::unique_ptr<ServingThread>> threads(count);
   std::vector<SearchBalancer*> balancers;
   for (auto& thread : threads) {
-    thread.reset(new ServingThread(options));
-    ASSIGN_OR_RETURN(thread->context_.drive_reader,
-                     DriveReader::Create(thread->io(), *options.drives, options.drive_reader));
+    auto io = std::make_unique<asio::io_context>(/*concurrency_hint=*/1);
+    ASSIGN_OR_RETURN(auto drive_reader,
+                     DriveReader::Create(*io, *options.drives, options.drive_reader));
+    thread.reset(new ServingThread(options, std::move(io), std::move(drive_reader)));
     balancers.push_back(&thread->search_balancer_);
   }
   for (const auto& thread : threads) {
@@ -34,72 +34,49 @@ absl::StatusOr<std::vector<std::unique_ptr<ServingThread>>> ServingThread::Start
   return threads;
 }
 
-ServingThread::ServingThread(ServingThreadOptions options)
-    : security_(std::move(options.security)),
-      peer_channel_options_(options.peer_channel),
-      coordinator_(context_, std::move(options.query_observer)) {
-  context_.cache = options.cache;
-  context_.group_cache = options.group_cache;
-  context_.local_endpoint = &shard_service_;
-  context_.report_damaged_list = std::move(options.report_damaged_list);
-  context_.random = Random(GenerateRandomId());
-}
+ServingThread::ServingThread(const ServingThreadOptions& options,
+                             std::unique_ptr<asio::io_context> io,
+                             std::unique_ptr<DriveReader> drive_reader)
+    : io_(std::move(io)),
+      drive_reader_(std::move(drive_reader)),
+      peers_(*io_, loop_, options.security, options.peer_channel, counters_),
+      groups_(loop_, options.group_cache, peers_, counters_),
+      lists_(loop_, *drive_reader_, options.cache, options.report_damaged_list, peers_, counters_),
+      coordinator_(loop_, admission_, peers_, searcher_, counters_, options.query_observer) {}
 
 ServingThread::~ServingThread() { Stop(); }
 
 void ServingThread::PostView(std::shared_ptr<const ServingView> view) {
-  asio::post(io(), [this, view = std::move(view)]() mutable { InstallView(std::move(view)); });
+  asio::post(io(),
+             [this, view = std::move(view)]() mutable { peers_.InstallView(std::move(view)); });
 }
 
 void ServingThread::PostSearch(v1::SearchRequest request, SearchOptions options,
                                SearchCallback on_done) {
-  search_balancer_.Post(std::move(request), std::move(options), std::move(on_done));
+  search_balancer_.Post(std::move(request), options, std::move(on_done));
 }
 
 bool ServingThread::IsIdle() {
-  return asio::post(io(), asio::use_future([this] {
-                      return coordinator_.GetRunningCount() == 0 &&
-                             shard_service_.GetRunningCount() == 0 &&
-                             search_balancer_.GetPendingCount() == 0;
-                    }))
-      .get();
+  const auto is_idle = [this] {
+    return coordinator_.GetRunningCount() == 0 && shard_requests_.GetRunningCount() == 0 &&
+           search_balancer_.GetPendingCount() == 0;
+  };
+  return asio::post(io(), asio::use_future(is_idle)).get();
 }
 
 void ServingThread::Stop() {
   if (!thread_.joinable()) return;
   asio::post(io(), [this] {
-    const absl::Status error = absl::UnavailableError("the node is shutting down");
-    coordinator_.FailAll(error);
-    search_balancer_.FailAll(error);
-    shard_service_.CancelAll();
+    coordinator_.CancelAll();
+    search_balancer_.FailAll(absl::UnavailableError("the node is shutting down"));
+    shard_requests_.CancelAll();
     io().stop();
   });
   thread_.join();
 }
 
 uint32_t ServingThread::GetLoadWord() {
-  const TimePoint now = Clock::now();
-  return EncodeLoadWord(context_.backlog.GetReportedLoad(now), context_.AreDrivesStalled(now));
-}
-
-void ServingThread::InstallView(std::shared_ptr<const ServingView> view) {
-  if (view->generation < context_.view->generation) return;
-  context_.view = std::move(view);
-  const std::vector<Member>& members = context_.view->members;
-  context_.peers.resize(members.size());
-  for (MemberIndex index = kLocalMember + 1; index < members.size(); ++index) {
-    const Member& member = members[index];
-    std::shared_ptr<Peer>& peer = context_.peers[index];
-    if (peer != nullptr && peer->address() == member.peer_address) continue;
-    peer = nullptr;
-    if (member.peer_address.empty()) continue;
-    auto channel = RpcChannel::Create(io(), member.peer_address, security_, peer_channel_options_);
-    if (channel.ok()) {
-      peer = std::make_shared<Peer>(*std::move(channel));
-    } else {
-      spdlog::error("cannot connect to node {}: {}", member.id, channel.status().message());
-    }
-  }
+  return EncodeLoadWord(admission_.GetLoad(), lists_.AreDrivesStalled());
 }
 
 }  // namespace flashvec

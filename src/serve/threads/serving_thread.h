@@ -1,16 +1,14 @@
 #pragma once
 
 #include <memory>
-#include <optional>
-#include <span>
 #include <thread>
 #include <vector>
 
 #include <absl/status/statusor.h>
-#include <asio/executor_work_guard.hpp>
+#include <asio/io_context.hpp>
 
+#include "dispatch/async/asio_event_loop.h"
 #include "rpc/security.h"
-#include "serve/context/thread_context.h"
 #include "serve/coordinator/coordinator.h"
 #include "serve/shard/shard_service.h"
 #include "serve/threads/search_balancer.h"
@@ -47,28 +45,35 @@ class ServingThread {
   bool IsIdle();
   // Fails the running queries and joins the thread. Nothing may be posted afterwards.
   void Stop();
-  asio::io_context& io() { return context_.io; }
-  const ThreadCounters& counters() const { return context_.counters; }
+  asio::io_context& io() { return *io_; }
+  const ThreadCounters& counters() const { return counters_; }
 
   // For handlers that run on this thread.
   SearchBalancer& search_balancer() { return search_balancer_; }
-  const ServingView& view() const { return *context_.view; }
-  // By MemberIndex; null for this node and for a member without an address.
-  std::span<const std::shared_ptr<Peer>> peers() const { return context_.peers; }
+  const ServingView& view() const { return *peers_.view(); }
+  PeerClient& peers() { return peers_; }
   ShardService& shard_service() { return shard_service_; }
+  TaskGroup& shard_requests() { return shard_requests_; }
   uint32_t GetLoadWord();
 
  private:
-  explicit ServingThread(ServingThreadOptions options);
+  ServingThread(const ServingThreadOptions& options, std::unique_ptr<asio::io_context> io,
+                std::unique_ptr<DriveReader> drive_reader);
 
-  void InstallView(std::shared_ptr<const ServingView> view);
-
-  const std::shared_ptr<const Security> security_;
-  const RpcChannelOptions peer_channel_options_;
-  ThreadContext context_;
-  ShardService shard_service_{context_};
+  // Each member uses only those above it.
+  const std::unique_ptr<asio::io_context> io_;
+  const std::unique_ptr<DriveReader> drive_reader_;
+  AsioEventLoop loop_{*io_};
+  ThreadCounters counters_;
+  AdmissionQueue admission_{loop_};
+  PeerClient peers_;
+  GroupLoader groups_;
+  ListLoader lists_;
+  ShardSearcher searcher_{groups_, lists_, counters_};
+  ShardService shard_service_{loop_, admission_, peers_, searcher_, counters_};
+  TaskGroup shard_requests_;
   Coordinator coordinator_;
-  SearchBalancer search_balancer_{context_.io, coordinator_};
+  SearchBalancer search_balancer_{*io_, coordinator_};
   std::jthread thread_;
 };
 

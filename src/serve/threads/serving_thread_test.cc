@@ -7,12 +7,11 @@
 #include <thread>
 #include <utility>
 
-#include <absl/strings/match.h>
 #include <gmock/gmock.h>
 
+#include "rpc/native/load_word.h"
 #include "rpc/native/rpc_channel.h"
 #include "rpc/testing/loopback_security.h"
-#include "serve/coordinator/bulk_queue.h"
 #include "serve/testing/built_version.h"
 #include "serve/testing/in_process_node.h"
 #include "storage/objects/store_index_source.h"
@@ -37,6 +36,15 @@ v1::SearchRequest MakeRequest(size_t row, uint32_t k, uint32_t timeout_us = kLon
   request.set_k(k);
   request.set_timeout_us(timeout_us);
   return request;
+}
+
+v1::SearchRequest MakeRequestWithHome(uint32_t home) {
+  const VersionData& data = *GetVersion().data;
+  for (size_t row = 0;; ++row) {
+    v1::SearchRequest request = MakeRequest(row, 1000);
+    const HomeKey key = HomeKey::FromQuery(data.router(), request.query(), request.k());
+    if (data.shard_map().FindHome(key) == home) return request;
+  }
 }
 
 class QueryPathTest : public ::testing::Test {
@@ -205,7 +213,7 @@ TEST_F(QueryPathTest, RefusesAtOnceOnlyIfBothReplicasHaveBeenSilentForTheTimeout
   constexpr uint32_t kTimeoutUs = 2'000'000;
   std::this_thread::sleep_for(std::chrono::microseconds(kTimeoutUs));
   EXPECT_THAT(Search(MakeRequest(0, 3000, kTimeoutUs)),
-              IsError(StatusCode::kUnavailable, "no replica of shard 2 responds"));
+              IsError(StatusCode::kUnavailable, "shard 2 answered: none of them responds"));
 
   // A query whose timeout exceeds the duration of the silence waits for the replicas.
   auto later_search = nodes_[0]->StartSearch(MakeRequest(0, 3000));
@@ -297,15 +305,34 @@ TEST_F(QueryPathTest, FetchesDamagedListsFromTheOtherReplica) {
   EXPECT_GT(nodes_[0]->damage_report_count(), 0);
 }
 
-TEST_F(QueryPathTest, TakesOverAHotRegionWithTheSameAnswer) {
-  StartNodes(/*cache_bytes=*/size_t{64} << 20);
-  const v1::SearchRequest request = MakeRequest(0, 3000);
-  ASSERT_TRUE(WaitUntil([&] {
-    ExpectReferenceAnswer(request);
-    const v1::SearchCost cost = Search(request).value().cost();
-    return cost.node_count() == 1 && cost.drive_reads() == 0;
-  }));
-  EXPECT_GT(nodes_[0]->GetEventCount("takeovers"), 0);
+TEST_F(QueryPathTest, ForwardsAQueryOnceToAReplicaOfItsHome) {
+  StartNodes();
+  WaitForResponsivePeers(2);
+  const v1::SearchRequest request = MakeRequestWithHome(2);
+  ExpectReferenceAnswer(request);
+  EXPECT_EQ(nodes_[0]->GetEventCount("forwarded_queries"), 1);
+  v1::NodeStats stats;
+  for (const auto& node : nodes_) node->thread().counters().AddTo(stats);
+  EXPECT_EQ(stats.answered_count(), 1);
+
+  // Whatever its own view says, the receiver does not forward it again.
+  ASSERT_OK_AND_ASSIGN(const v1::SearchResponse response,
+                       nodes_[0]->StartSearch(request, {.is_forwarded = true}).get());
+  EXPECT_THAT(response.ids(), ElementsAreArray(SearchLocally(request).ids));
+  EXPECT_EQ(nodes_[0]->GetEventCount("forwarded_queries"), 1);
+}
+
+TEST_F(QueryPathTest, CoordinatesAQueryItselfIfTheReplicasOfItsHomeAreBehind) {
+  StartNodes();
+  ServingView view = MakeView(0);
+  view.indexes["test"].epoch = kEpoch + 1;
+  PostView(0, std::move(view));
+  WaitForResponsivePeers(2);
+  v1::SearchRequest request = MakeRequestWithHome(2);
+  request.set_timeout_us(4'000'000);
+  ASSERT_OK_AND_ASSIGN(const v1::SearchResponse response, Search(request));
+  EXPECT_EQ(response.epoch(), kEpoch + 1);
+  EXPECT_THAT(response.ids(), ElementsAreArray(SearchLocally(request).ids));
 }
 
 TEST_F(QueryPathTest, RefusesAnOverloadAndThenRecovers) {
@@ -343,34 +370,18 @@ TEST_F(QueryPathTest, AdmitsABurstAfterQueriesWhoseTimeoutIsTooShort) {
   for (auto& search : searches) EXPECT_OK(search.get());
 }
 
-TEST_F(QueryPathTest, AdmitsAnInteractiveQueryBehindBulkQueries) {
+TEST_F(QueryPathTest, AdmitsAnInteractiveQueryBehindBatchQueries) {
   StartNodes();
   ExpectReferenceAnswer(MakeRequest(0, 3000));
   nodes_[0]->Pause();
-  std::vector<std::future<absl::StatusOr<v1::SearchResponse>>> bulk_searches(
-      BulkQueue::kMaxWaitingCount);
-  for (auto& search : bulk_searches) search = nodes_[0]->StartSearch(MakeRequest(0, 3000));
+  std::vector<std::future<absl::StatusOr<v1::SearchResponse>>> batch_searches(
+      AdmissionQueue::kMaxWaitingCount);
+  for (auto& search : batch_searches) search = nodes_[0]->StartSearch(MakeRequest(0, 3000));
   auto search = nodes_[0]->StartSearch(MakeRequest(0, 10, /*timeout_us=*/20'000));
   nodes_[0]->Resume();
   // Whether it also meets its deadline depends on the machine.
   EXPECT_NE(search.get().status().code(), StatusCode::kResourceExhausted);
-  for (auto& bulk_search : bulk_searches) EXPECT_OK(bulk_search.get());
-}
-
-TEST_F(QueryPathTest, RefusesBulkQueriesThatWaitForHalfOfTheirTimeout) {
-  StartNodes();
-  for (const auto& node : nodes_) node->drives().SetExtraLatency(0, std::chrono::seconds(3));
-  // Stalled queries make room for 128 others per second, so most cannot start within 1 s.
-  nodes_[0]->Pause();
-  std::vector<std::future<absl::StatusOr<v1::SearchResponse>>> searches(500);
-  for (auto& search : searches) {
-    search = nodes_[0]->StartSearch(MakeRequest(0, 3000, /*timeout_us=*/2'000'000));
-  }
-  nodes_[0]->Resume();
-  const auto has_expired_in_queue = [](auto& search) {
-    return absl::StrContains(search.get().status().message(), "did not start within");
-  };
-  EXPECT_GE(std::ranges::count_if(searches, has_expired_in_queue), 100);
+  for (auto& batch_search : batch_searches) EXPECT_OK(batch_search.get());
 }
 
 // One node with two threads, whose searches all arrive on one connection to thread 0. They require

@@ -1,0 +1,1 @@
+flashvec_add_module(dispatch flashvec_rpc)

@@ -1,0 +1,98 @@
+#include "dispatch/admission_queue.h"
+
+#include <list>
+#include <optional>
+
+#include <gmock/gmock.h>
+
+#include "dispatch/testing/simulated_network.h"
+#include "util/testing/status_assertions.h"
+
+namespace flashvec {
+namespace {
+
+using absl::StatusCode;
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+// Until it has measured anything, the queue assumes 1 ms for a query.
+class AdmissionQueueTest : public ::testing::Test {
+ protected:
+  struct Request {
+    Request(AdmissionQueue& queue, Priority priority, TimePoint deadline)
+        : ticket(queue, priority), admission(Admit(deadline)) {}
+
+    Task<> Admit(TimePoint deadline) { status = co_await ticket.AdmitQuery(deadline); }
+    bool HasStarted() const { return status && status->ok(); }
+
+    AdmissionTicket ticket;
+    // Unset while the request waits.
+    std::optional<absl::Status> status;
+    Task<> admission;
+  };
+
+  // Returns the last of the requests.
+  Request& AddQueries(size_t count, Priority priority, Duration timeout) {
+    for (size_t i = 0; i < count; ++i)
+      requests_.emplace_back(queue_, priority, simulator_.GetTime() + timeout);
+    return requests_.back();
+  }
+
+  Simulator simulator_;
+  SimulatedProcess process_{simulator_};
+  AdmissionQueue queue_{process_};
+  std::list<Request> requests_;
+};
+
+TEST_F(AdmissionQueueTest, AbsorbsABurstAndRefusesTheRestOnArrival) {
+  EXPECT_FALSE(AddQueries(14, Priority::kInteractive, milliseconds(20)).status);
+  EXPECT_THAT(AddQueries(7, Priority::kInteractive, milliseconds(20)).status.value(),
+              IsError(StatusCode::kResourceExhausted, "overloaded"));
+}
+
+TEST_F(AdmissionQueueTest, BatchWorkDoesNotDelayAnInteractiveQuery) {
+  EXPECT_FALSE(AddQueries(500, Priority::kBatch, seconds(2)).status);
+  EXPECT_EQ(queue_.GetLoad(), Duration::zero());
+  EXPECT_TRUE(AddQueries(1, Priority::kInteractive, seconds(10)).HasStarted());
+}
+
+TEST_F(AdmissionQueueTest, StartsTheEarliestDeadlineFirst) {
+  const Request& later = AddQueries(500, Priority::kBatch, seconds(60));
+  const Request& earlier = AddQueries(1, Priority::kBatch, milliseconds(100));
+  requests_.pop_front();
+  simulator_.RunFor(milliseconds(1));
+  EXPECT_TRUE(earlier.HasStarted());
+  EXPECT_FALSE(later.status);
+}
+
+TEST_F(AdmissionQueueTest, RefusesABatchQueryThatHasWaitedForHalfOfItsTimeout) {
+  const Request& request = AddQueries(100, Priority::kBatch, seconds(2));
+  simulator_.RunFor(milliseconds(999));
+  EXPECT_FALSE(request.status);
+  simulator_.RunFor(milliseconds(1));
+  EXPECT_THAT(request.status.value(), IsError(StatusCode::kResourceExhausted, "within 1000 ms"));
+}
+
+TEST_F(AdmissionQueueTest, BoundsTheWaitingRequests) {
+  EXPECT_FALSE(AddQueries(AdmissionQueue::kMaxWaitingCount, Priority::kBatch, seconds(60)).status);
+  EXPECT_THAT(AddQueries(100, Priority::kBatch, seconds(60)).status.value(),
+              IsError(StatusCode::kResourceExhausted, "1024 waiting"));
+}
+
+TEST_F(AdmissionQueueTest, LoadFollowsTheMeasuredTimePerByteButNotAPause) {
+  constexpr size_t kListBytes = 100'000;
+  AdmissionTicket ticket(queue_, Priority::kInteractive);
+  ticket.StartReading(2010 * kListBytes);
+  for (int i = 0; i < 2000; ++i) {
+    simulator_.RunFor(i == 1990 ? seconds(5) : milliseconds(1));
+    ticket.CompleteBytes(kListBytes, simulator_.GetTime());
+  }
+  EXPECT_NEAR(ToMilliseconds(queue_.GetLoad()), 10, 0.2);
+  ticket.ReleaseBytes();
+  EXPECT_EQ(queue_.GetLoad(), Duration::zero());
+  // An idle thread admits even a query that it expects to be late, or it could never learn better.
+  EXPECT_TRUE(AddQueries(1, Priority::kInteractive, milliseconds(1)).HasStarted());
+}
+
+}  // namespace
+}  // namespace flashvec

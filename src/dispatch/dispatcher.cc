@@ -1,0 +1,291 @@
+#include "dispatch/dispatcher.h"
+
+#include <algorithm>
+#include <bit>
+#include <optional>
+#include <tuple>
+
+#include <absl/container/inlined_vector.h>
+
+namespace flashvec {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+
+// A request that crashes nodes must not reach all of them.
+constexpr size_t kMaxDeliveredAttemptCount = 3;
+// A slow attempt is checked again after an eighth of its age, and at least after this.
+constexpr Duration kMinCheckInterval = microseconds(500);
+
+// Whether another node may answer a request that failed with `error`.
+bool IsNodeSpecific(const absl::Status& error) {
+  return absl::IsUnavailable(error) || absl::IsResourceExhausted(error) ||
+         absl::IsDataLoss(error) || absl::IsUnimplemented(error);
+}
+
+// Timeouts within a power of four share a class.
+int GetTimeoutClass(Duration timeout) {
+  return (std::bit_width(static_cast<uint64_t>(timeout / milliseconds(1)))) / 2;
+}
+
+}  // namespace
+
+// The attempts of one call. Destruction cancels those that are pending.
+class Dispatcher::PendingCall {
+ public:
+  PendingCall(Dispatcher& dispatcher, const CallOptions& options, CallClass& call_class,
+              const RequestSource& prepare_request, Message& response, TimePoint now)
+      : dispatcher_(dispatcher),
+        options_(options),
+        class_(call_class),
+        prepare_request_(prepare_request),
+        response_(response),
+        timeout_(options.deadline - now),
+        now_(now),
+        reply_received_(dispatcher.loop_) {}
+
+  ~PendingCall() {
+    now_ = dispatcher_.loop_.GetTime();
+    bool has_failed_node = false;
+    for (const Attempt& attempt : attempts_) {
+      if (!attempt.is_pending) continue;
+      Endpoint& endpoint = *attempt.endpoint;
+      endpoint.channel().Cancel(attempt.call_id);
+      has_failed_node |= endpoint.GetHealth(now_) >= Health::kDegraded;
+      // The attempt's age is a lower bound of its latency.
+      const double slowdown = class_.ComputeSlowdown(now_ - attempt.send_time);
+      if (slowdown > endpoint.GetSlowdown(now_)) endpoint.RecordSlowdown(slowdown, now_);
+    }
+    class_.FinishCall(timeout_ - GetRemainingTime(), timeout_, !has_failed_node);
+  }
+
+  Task<absl::Status> Run() {
+    if (options_.fails_fast && AreAllNodesSilent()) {
+      co_return absl::UnavailableError("none of them responds to this node");
+    }
+    if (!StartAttempt(ChooseNode(Health::kDisconnected))) {
+      co_return absl::UnavailableError("there is no node to ask");
+    }
+    TimePoint check_time =
+        now_ + std::min(class_.GetPingDelay(timeout_), class_.GetHedgeDelay(timeout_));
+    while (true) {
+      co_await reply_received_.WaitUntil(std::min(check_time, options_.deadline));
+      now_ = dispatcher_.loop_.GetTime();
+      if (now_ >= options_.deadline) {
+        co_return absl::DeadlineExceededError("no answer before the deadline");
+      }
+      if (answering_node_) co_return absl::OkStatus();
+      for (const auto& [endpoint, error] : std::exchange(failures_, {})) {
+        if (!IsNodeSpecific(error)) co_return error;
+        RetryAfterError(*endpoint, error);
+      }
+      const auto latest =
+          std::ranges::find(attempts_.rbegin(), attempts_.rend(), true, &Attempt::is_pending);
+      if (latest == attempts_.rend()) co_return error_;
+      const Duration age = now_ - latest->send_time;
+      HedgeIfSlow(*latest->endpoint, age);
+      check_time = now_ + std::max(kMinCheckInterval, age / 8);
+    }
+  }
+
+  CallResult CreateResult(absl::Status status) const {
+    return {std::move(status), answering_node_.value_or(0),
+            static_cast<uint32_t>(attempts_.size())};
+  }
+
+ private:
+  struct Attempt {
+    NodeIndex node = 0;
+    std::shared_ptr<Endpoint> endpoint;
+    CallId call_id = kNoCallId;
+    TimePoint send_time;
+    bool is_pending = true;
+  };
+  struct Choice {
+    Health health = Health::kHealthy;
+    double cost = 0;
+    NodeIndex node = 0;
+  };
+
+  Duration GetRemainingTime() const { return options_.deadline - now_; }
+
+  // The slowdown and the load reflect all callers, but lag; the pending calls are immediate.
+  double EstimateCost(const Endpoint& endpoint) const {
+    const double seconds = ToSeconds(class_.mean_latency()) * endpoint.GetSlowdown(now_) +
+                           ToSeconds(endpoint.GetLoad(now_));
+    return seconds * static_cast<double>(1 + endpoint.channel().GetPendingCallCount());
+  }
+
+  // Returns the healthiest and then cheapest of `nodes` that is eligible and has not been tried.
+  // It compares only a few healthy ones, so that callers do not all move to the same node.
+  std::optional<Choice> ChooseAmong(std::span<const NodeIndex> nodes, Health worst_health,
+                                    bool needs_spare_capacity = false) const {
+    constexpr int kMaxComparedCount = 4;
+    std::optional<Choice> best;
+    const size_t offset = dispatcher_.random_.NextBelow(nodes.size());
+    int healthy_count = 0;
+    for (size_t i = 0; i < nodes.size() && healthy_count < kMaxComparedCount; ++i) {
+      const NodeIndex node = nodes[(offset + i) % nodes.size()];
+      const Endpoint* endpoint = dispatcher_.FindEndpoint(node);
+      if (endpoint == nullptr || std::ranges::count(attempts_, node, &Attempt::node) > 0) continue;
+      const Choice choice{endpoint->GetHealth(now_), EstimateCost(*endpoint), node};
+      if (choice.health > worst_health) continue;
+      if (needs_spare_capacity && !HasSpareCapacity(*endpoint)) continue;
+      if (choice.health == Health::kHealthy) ++healthy_count;
+      if (!best || std::tie(choice.health, choice.cost) < std::tie(best->health, best->cost)) {
+        best = choice;
+      }
+    }
+    return best;
+  }
+
+  // A suspected replica is better than a fallback node, which may have to ask that same replica.
+  std::optional<Choice> ChooseNode(Health worst_health) const {
+    const std::optional<Choice> replica = ChooseAmong(options_.replicas, worst_health);
+    if (replica && replica->health <= Health::kSuspected) return replica;
+    const std::optional<Choice> fallback = ChooseAmong(options_.fallback_nodes, worst_health);
+    return fallback && (!replica || fallback->health < replica->health) ? fallback : replica;
+  }
+
+  bool HasSpareCapacity(const Endpoint& endpoint) const {
+    return !endpoint.HasRefusedRecently(now_) && endpoint.GetLoad(now_) <= GetRemainingTime() / 2;
+  }
+
+  bool AreAllNodesSilent() const {
+    const auto is_silent = [this](NodeIndex node) {
+      const Endpoint* endpoint = dispatcher_.FindEndpoint(node);
+      return endpoint == nullptr || (endpoint->GetHealth(now_) >= Health::kSilent &&
+                                     endpoint->channel().GetSilenceDuration(now_) > timeout_);
+    };
+    return std::ranges::all_of(options_.replicas, is_silent) &&
+           std::ranges::all_of(options_.fallback_nodes, is_silent);
+  }
+
+  bool StartAttempt(std::optional<Choice> choice) {
+    if (!choice || delivered_count_ == kMaxDeliveredAttemptCount) return false;
+    if (choice->health != Health::kDisconnected) ++delivered_count_;
+    const std::shared_ptr<Endpoint>& endpoint = dispatcher_.endpoints_[choice->node];
+    const auto timeout_us =
+        std::clamp<int64_t>(GetRemainingTime() / microseconds(1), 1, UINT32_MAX);
+    const CallId call_id =
+        endpoint->channel().Call(options_.method, prepare_request_(timeout_us),
+                                 [this, index = attempts_.size()](const auto& reply) {
+                                   RecordReply(attempts_[index], reply);
+                                 });
+    attempts_.push_back({choice->node, endpoint, call_id, now_});
+    return true;
+  }
+
+  // `cost` is taken from the retry budget. It is 0 if the earlier attempt loads no node.
+  void StartFurtherAttempt(std::optional<Choice> choice, DispatchEvent event, double cost) {
+    if (dispatcher_.retry_budget_ < cost || !StartAttempt(choice)) return;
+    dispatcher_.retry_budget_ -= cost;
+    dispatcher_.on_event_(event);
+  }
+
+  void RecordReply(Attempt& attempt, const absl::StatusOr<std::string_view>& reply) {
+    attempt.is_pending = false;
+    if (answering_node_) return;
+    reply_received_.Notify();
+    Endpoint& endpoint = *attempt.endpoint;
+    const TimePoint now = dispatcher_.loop_.GetTime();
+    if (reply.ok() && response_.ParseFromString(*reply)) {
+      answering_node_ = attempt.node;
+      class_.RecordAnswerLatency(now - attempt.send_time);
+    } else {
+      failures_.emplace_back(&endpoint,
+                             reply.ok() ? absl::DataLossError("malformed reply") : reply.status());
+    }
+    if (answering_node_ || absl::IsDeadlineExceeded(reply.status())) {
+      endpoint.RecordSlowdown(class_.ComputeSlowdown(now - attempt.send_time), now);
+    }
+  }
+
+  void RetryAfterError(Endpoint& endpoint, const absl::Status& error) {
+    if (absl::IsResourceExhausted(error)) {
+      error_ = error;
+      endpoint.RecordRefusal(now_);
+      // A fallback node would probably need the overloaded one.
+      return StartFurtherAttempt(
+          ChooseAmong(options_.replicas, Health::kHealthy, /*needs_spare_capacity=*/true),
+          DispatchEvent::kFailover, /*cost=*/1);
+    }
+    if (!absl::IsResourceExhausted(error_)) error_ = absl::UnavailableError(error.message());
+    const bool is_connected = endpoint.channel().IsConnected();
+    if (is_connected && absl::IsUnavailable(error)) endpoint.RecordUnavailable(now_);
+    StartFurtherAttempt(ChooseNode(Health::kDisconnected), DispatchEvent::kFailover,
+                        /*cost=*/is_connected ? 1 : 0);
+  }
+
+  // `endpoint` has had the latest pending attempt for `age`.
+  void HedgeIfSlow(Endpoint& endpoint, Duration age) {
+    endpoint.PingIfSilent(class_.GetPingDelay(timeout_), now_);
+    const Health health = endpoint.GetHealth(now_);
+    if (health >= Health::kSilent || (health == Health::kDegraded && age >= kFailureTimeout)) {
+      const Health better_health =
+          health == Health::kDegraded ? Health::kSuspected : Health::kDegraded;
+      return StartFurtherAttempt(ChooseNode(better_health), DispatchEvent::kHedge, /*cost=*/0);
+    }
+    if (!options_.allows_hedging || class_.IsCongested()) return;
+    const bool is_overdue = age >= class_.GetHedgeDelay(timeout_);
+    if (health == Health::kHealthy && !is_overdue) return;
+    // Of two suspected nodes, either may be the first to resume.
+    StartFurtherAttempt(
+        ChooseAmong(options_.replicas.empty() ? options_.fallback_nodes : options_.replicas,
+                    is_overdue ? Health::kSuspected : Health::kHealthy,
+                    /*needs_spare_capacity=*/true),
+        DispatchEvent::kHedge, /*cost=*/1);
+  }
+
+  Dispatcher& dispatcher_;
+  const CallOptions& options_;
+  CallClass& class_;
+  const RequestSource& prepare_request_;
+  Message& response_;
+  const Duration timeout_;
+  // When the call last resumed.
+  TimePoint now_;
+
+  absl::InlinedVector<Attempt, 2> attempts_;
+  // Attempts on an established connection, which may have cost a node work.
+  size_t delivered_count_ = 0;
+  Signal reply_received_;
+  std::optional<NodeIndex> answering_node_;
+  // The errors that Run has not yet seen, and what it returns if no attempt is left.
+  std::vector<std::pair<Endpoint*, absl::Status>> failures_;
+  absl::Status error_;
+};
+
+void Dispatcher::SetChannel(NodeIndex node, std::unique_ptr<Channel> channel) {
+  if (node >= endpoints_.size()) endpoints_.resize(node + 1);
+  endpoints_[node] = channel != nullptr ? std::make_shared<Endpoint>(std::move(channel)) : nullptr;
+}
+
+const Channel* Dispatcher::FindChannel(NodeIndex node) const {
+  const Endpoint* endpoint = FindEndpoint(node);
+  return endpoint != nullptr ? &endpoint->channel() : nullptr;
+}
+
+Health Dispatcher::GetHealth(NodeIndex node) const {
+  const Endpoint* endpoint = FindEndpoint(node);
+  return endpoint != nullptr ? endpoint->GetHealth(loop_.GetTime()) : Health::kDisconnected;
+}
+
+Task<CallResult> Dispatcher::RunCall(CallOptions options, RequestSource prepare_request,
+                                     Message& response) {
+  const TimePoint now = loop_.GetTime();
+  if (now >= options.deadline) {
+    co_return {.status = absl::DeadlineExceededError("the deadline passed before the request")};
+  }
+  CallClass& call_class = call_classes_[{options.method, GetTimeoutClass(options.deadline - now)}];
+  if (!call_class.TryStartCall(now)) {
+    co_return {.status = absl::ResourceExhaustedError(
+                   "overloaded: many recent requests with a similar timeout were late")};
+  }
+  retry_budget_ = std::min(retry_budget_ + kRetryBudgetPerCall, kMaxRetryBudget);
+  PendingCall call(*this, options, call_class, prepare_request, response, now);
+  co_return call.CreateResult(co_await call.Run());
+}
+
+}  // namespace flashvec

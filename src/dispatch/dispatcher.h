@@ -1,0 +1,110 @@
+// Gets one answer from whichever of several equivalent nodes gives it first. Clients send their
+// queries through it, and nodes everything that they ask of each other. Requests are deterministic,
+// so the dispatcher changes only who answers. See journal/dispatcher.md.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include <absl/container/node_hash_map.h>
+#include <absl/status/status.h>
+
+#include "dispatch/async/event_loop.h"
+#include "dispatch/call_class.h"
+#include "dispatch/endpoint.h"
+#include "util/random.h"
+
+namespace flashvec {
+
+// Chosen by the owner of a dispatcher; the values should be small.
+using NodeIndex = uint32_t;
+
+enum class DispatchEvent {
+  // A further attempt started beside a slow one.
+  kHedge,
+  // A further attempt replaced one that had failed or been refused.
+  kFailover,
+};
+
+// The spans must stay valid until the call ends. Nodes without a channel are ignored.
+struct CallOptions {
+  MethodNumber method = 0;
+  // The nodes that can answer by themselves.
+  std::span<const NodeIndex> replicas;
+  // Asked only if `replicas` is empty or all of them have failed.
+  std::span<const NodeIndex> fallback_nodes;
+  TimePoint deadline;
+  // False for large replies, where a hedge would add to the likely cause of the delay.
+  bool allows_hedging = true;
+  // Fails at once if every node has been silent for longer than the timeout. The fault may be in
+  // the caller's own links, and this leaves its client the time to ask another node.
+  bool fails_fast = false;
+};
+
+struct CallResult {
+  // RESOURCE_EXHAUSTED if the nodes or the network are overloaded, DEADLINE_EXCEEDED at the
+  // deadline, UNAVAILABLE if no node could answer, or the error that any node would return.
+  absl::Status status;
+  // The node that answered.
+  NodeIndex node = 0;
+  uint32_t attempt_count = 0;
+};
+
+// Must outlive its calls. Confined to the thread of its loop.
+class Dispatcher {
+ public:
+  using Message = google::protobuf::MessageLite;
+
+  Dispatcher(
+      EventLoop& loop, uint64_t seed,
+      std::function<void(DispatchEvent)> on_event = [](DispatchEvent) {})
+      : loop_(loop), random_(seed), on_event_(std::move(on_event)) {}
+
+  // Null removes the node. Pending attempts keep the previous channel.
+  void SetChannel(NodeIndex node, std::unique_ptr<Channel> channel);
+  // Returns null for a node without a channel.
+  const Channel* FindChannel(NodeIndex node) const;
+  Health GetHealth(NodeIndex node) const;
+
+  // Each attempt sets the `timeout_us` of `request`, if it has one, to the remaining time.
+  // `response` is valid if the status is OK.
+  template <typename Request>
+  Task<CallResult> Call(const CallOptions& options, Request& request, Message& response) {
+    const auto prepare_request = [&request](uint32_t timeout_us) -> const Message& {
+      if constexpr (requires { request.set_timeout_us(timeout_us); }) {
+        request.set_timeout_us(timeout_us);
+      }
+      return request;
+    };
+    return RunCall(options, prepare_request, response);
+  }
+
+ private:
+  class PendingCall;
+  using RequestSource = std::function<const Message&(uint32_t timeout_us)>;
+
+  // Hedges and retries add at most 10% to the load. The reserve covers the calls that are pending
+  // on a node when it stops.
+  static constexpr double kRetryBudgetPerCall = 0.1;
+  static constexpr double kMaxRetryBudget = 256;
+
+  Task<CallResult> RunCall(CallOptions options, RequestSource prepare_request, Message& response);
+  Endpoint* FindEndpoint(NodeIndex node) const {
+    return node < endpoints_.size() ? endpoints_[node].get() : nullptr;
+  }
+
+  EventLoop& loop_;
+  Random random_;
+  const std::function<void(DispatchEvent)> on_event_;
+  std::vector<std::shared_ptr<Endpoint>> endpoints_;
+  // By method and the logarithm of the timeout.
+  absl::node_hash_map<std::pair<MethodNumber, int>, CallClass> call_classes_;
+  double retry_budget_ = kMaxRetryBudget;
+};
+
+}  // namespace flashvec

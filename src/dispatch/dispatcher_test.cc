@@ -1,0 +1,163 @@
+#include "dispatch/dispatcher.h"
+
+#include <array>
+#include <deque>
+
+#include <gmock/gmock.h>
+
+#include "dispatch/testing/simulated_network.h"
+#include "flashvec/internal/peer.pb.h"
+#include "rpc/native/load_word.h"
+#include "util/testing/status_assertions.h"
+
+namespace flashvec {
+namespace {
+
+using absl::StatusCode;
+using std::chrono::milliseconds;
+
+constexpr std::array<NodeIndex, 5> kNodes = {0, 1, 2, 3, 4};
+constexpr std::span<const NodeIndex> kFirstNode = std::span(kNodes).first(1);
+constexpr std::span<const NodeIndex> kTwoNodes = std::span(kNodes).first(2);
+
+struct StubNode {
+  explicit StubNode(Simulator& simulator) : process(simulator) {}
+
+  Task<SimulatedServer::Reply> Answer() {
+    co_await process.SleepFor(latency);
+    co_return reply;
+  }
+
+  Duration latency = milliseconds(1);
+  SimulatedServer::Reply reply = "";
+  uint32_t load_word = 0;
+  SimulatedProcess process;
+  SimulatedServer server{process,
+                         {.handle_request = [this](auto...) { return Answer(); },
+                          .get_load_word = [this] { return load_word; }}};
+};
+
+class DispatcherTest : public ::testing::Test {
+ protected:
+  DispatcherTest() {
+    for (const NodeIndex node : kNodes) {
+      dispatcher_.SetChannel(node, nodes_.emplace_back(simulator_).server.Connect(process_));
+    }
+  }
+
+  Task<> StartCall(CallOptions options, Duration timeout) {
+    const TimePoint start_time = simulator_.GetTime();
+    options.deadline = start_time + timeout;
+    pb::ShardRequest request;
+    pb::ShardResponse response;
+    result_ = co_await dispatcher_.Call(options, request, response);
+    elapsed_ = simulator_.GetTime() - start_time;
+  }
+
+  const CallResult& Call(const CallOptions& options, Duration timeout = milliseconds(20)) {
+    for (const Task<> call = StartCall(options, timeout); call.IsRunning();) {
+      simulator_.RunFor(milliseconds(1));
+    }
+    simulator_.RunFor(milliseconds(1));
+    return result_;
+  }
+
+  Simulator simulator_;
+  std::deque<StubNode> nodes_;
+  SimulatedProcess process_{simulator_};
+  Dispatcher dispatcher_{process_, /*seed=*/1};
+  CallResult result_;
+  Duration elapsed_{0};
+};
+
+TEST_F(DispatcherTest, FailsAtTheDeadlineAndCancelsTheRequest) {
+  nodes_[0].latency = milliseconds(100);
+  EXPECT_EQ(Call({.replicas = kFirstNode}).status.code(), StatusCode::kDeadlineExceeded);
+  EXPECT_EQ(elapsed_, milliseconds(20));
+  EXPECT_EQ(nodes_[0].server.GetRunningCount(), 0);
+}
+
+TEST_F(DispatcherTest, DestroyingTheTaskCancelsTheRequest) {
+  nodes_[0].latency = milliseconds(100);
+  Task<> call = StartCall({.replicas = kFirstNode}, milliseconds(200));
+  simulator_.RunFor(milliseconds(1));
+  EXPECT_EQ(nodes_[0].server.GetRunningCount(), 1);
+  call = {};
+  simulator_.RunFor(milliseconds(1));
+  EXPECT_EQ(nodes_[0].server.GetRunningCount(), 0);
+}
+
+TEST_F(DispatcherTest, LeavesAPausedNodeWithinMillisecondsWhateverTheTimeout) {
+  nodes_[0].process.Pause();
+  int hedge_count = 0;
+  for (int i = 0; i < 50; ++i) {
+    ASSERT_OK(Call({.replicas = kTwoNodes}, std::chrono::minutes(1)).status);
+    EXPECT_LT(elapsed_, milliseconds(7));
+    hedge_count += result_.attempt_count - 1;
+  }
+  EXPECT_EQ(hedge_count, 1);
+  EXPECT_EQ(dispatcher_.GetHealth(0), Health::kSilent);
+  nodes_[0].process.Resume();
+  simulator_.RunFor(milliseconds(1));
+  EXPECT_EQ(dispatcher_.GetHealth(0), Health::kHealthy);
+}
+
+TEST_F(DispatcherTest, AsksAFallbackNodeOnlyOnceTheReplicasHaveFailed) {
+  const CallOptions options{.replicas = kFirstNode, .fallback_nodes = kTwoNodes};
+  nodes_[0].latency = milliseconds(15);
+  EXPECT_EQ(Call(options).attempt_count, 1);
+  nodes_[0].process.Pause();
+  EXPECT_EQ(Call(options, std::chrono::seconds(1)).node, 1);
+  EXPECT_GE(elapsed_, kFailureTimeout);
+  EXPECT_EQ(Call(options).attempt_count, 1);
+}
+
+TEST_F(DispatcherTest, AvoidsANodeWithStalledDrives) {
+  nodes_[0].latency = std::chrono::hours(1);
+  nodes_[0].load_word = kStalledDrivesFlag;
+  for (int i = 0; i < 40; ++i)
+    EXPECT_EQ(Call({.replicas = kTwoNodes}, std::chrono::minutes(1)).node, 1);
+  EXPECT_EQ(nodes_[0].server.request_count(), 1);
+}
+
+TEST_F(DispatcherTest, DeliversARequestToAtMostThreeNodes) {
+  for (StubNode& node : nodes_) node.reply = absl::UnavailableError("crashed");
+  EXPECT_THAT(Call({.replicas = kNodes}).status, IsError(StatusCode::kUnavailable, "crashed"));
+  EXPECT_EQ(result_.attempt_count, 3);
+}
+
+TEST_F(DispatcherTest, RetriesAMalformedReplyButNotABadRequest) {
+  nodes_[0].reply = "\xff";
+  EXPECT_EQ(Call({.replicas = kFirstNode, .fallback_nodes = kTwoNodes}).node, 1);
+  nodes_[0].reply = absl::InvalidArgumentError("k is 0");
+  EXPECT_EQ(Call({.replicas = kFirstNode, .fallback_nodes = kTwoNodes}).attempt_count, 1);
+  EXPECT_EQ(result_.status, nodes_[0].reply.status());
+}
+
+TEST_F(DispatcherTest, LateCallsLimitOnlyCallsWithASimilarTimeout) {
+  nodes_[0].latency = milliseconds(10);
+  const auto count_refusals = [&](Duration timeout) {
+    std::vector<Task<>> calls(100);
+    for (Task<>& call : calls) call = StartCall({.replicas = kFirstNode}, timeout);
+    const size_t running_count = std::ranges::count_if(calls, &Task<>::IsRunning);
+    simulator_.RunFor(milliseconds(20));
+    return calls.size() - running_count;
+  };
+  for (int i = 0; i < 50; ++i) count_refusals(milliseconds(2));
+  EXPECT_GT(count_refusals(milliseconds(2)), 50);
+  EXPECT_EQ(count_refusals(milliseconds(20)), 0);
+  simulator_.RunFor(milliseconds(200));
+  EXPECT_EQ(count_refusals(milliseconds(2)), 0);
+}
+
+TEST_F(DispatcherTest, FailsFastOnlyAfterASilenceLongerThanTheTimeout) {
+  const CallOptions options{.replicas = kFirstNode, .fails_fast = true};
+  nodes_[0].process.Pause();
+  EXPECT_EQ(Call(options, milliseconds(100)).status.code(), StatusCode::kDeadlineExceeded);
+  EXPECT_EQ(Call(options, milliseconds(50)).status.code(), StatusCode::kUnavailable);
+  EXPECT_EQ(elapsed_, Duration::zero());
+  EXPECT_EQ(Call(options, milliseconds(500)).status.code(), StatusCode::kDeadlineExceeded);
+}
+
+}  // namespace
+}  // namespace flashvec

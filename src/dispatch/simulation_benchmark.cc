@@ -1,0 +1,50 @@
+// The scenarios on which the constants of the dispatcher and the admission queue are tuned. The
+// counters are in virtual time, so they do not depend on the machine. See journal/dispatcher.md.
+#include <benchmark/benchmark.h>
+
+#include "dispatch/testing/cluster_simulation.h"
+
+namespace flashvec {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+void Simulate(benchmark::State& state, Scenario scenario) {
+  scenario.round_trip = std::chrono::microseconds(state.range(0));
+  SimulationResult result;
+  for ([[maybe_unused]] const auto iteration : state) result = RunSimulation(scenario);
+  state.counters = {{"missed_percent", 100 * result.missed_share},
+                    {"timeout_percent", 100 * result.timeout_share},
+                    {"answers_per_second", result.answers_per_second},
+                    {"mean_ms", result.mean_latency_ms},
+                    {"attempts", result.attempts_per_query}};
+}
+
+// A data center's network, and that of shared VMs.
+void AddRoundTrips(benchmark::Benchmark* benchmark) {
+  benchmark->ArgName("round_trip_us")->Arg(200)->Arg(3000)->Iterations(1);
+}
+
+#define SCENARIO(name, ...) \
+  BENCHMARK_CAPTURE(Simulate, name, Scenario{__VA_ARGS__})->Apply(AddRoundTrips)
+
+SCENARIO(no_fault, .queries_per_second = 16'500, .end_time = seconds(15));
+SCENARIO(stalls_two_replicas, .queries_per_second = 5000, .has_heavy_stalls = true,
+         .faulty_nodes = {0}, .end_time = seconds(60));
+SCENARIO(stalls_three_replicas, .replica_count = 3, .queries_per_second = 11'000,
+         .has_heavy_stalls = true, .faulty_nodes = {0}, .end_time = seconds(45));
+SCENARIO(stalls_many_clients, .replica_count = 3, .client_count = 200, .queries_per_second = 11'000,
+         .has_heavy_stalls = true, .faulty_nodes = {0}, .end_time = seconds(30));
+SCENARIO(stalls_two_shards, .replica_count = 3, .queries_per_second = 9000, .two_shard_share = 0.5,
+         .has_heavy_stalls = true, .faulty_nodes = {0}, .end_time = seconds(30));
+SCENARIO(pause, .queries_per_second = 11'000, .fault = FaultKind::kPause, .faulty_nodes = {0},
+         .end_time = seconds(10));
+SCENARIO(slight_overload, .queries_per_second = 23'000);
+SCENARIO(overload, .queries_per_second = 60'000);
+SCENARIO(overload_forwarded, .queries_per_second = 30'000, .clients_route = false);
+SCENARIO(network_overload, .answer_transmission_time = milliseconds(2),
+         .queries_per_second = 20'000, .end_time = seconds(6));
+
+}  // namespace
+}  // namespace flashvec

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <vector>
+
+#include "flashvec/v1/search.pb.h"
+#include "serve/peers/shard_scope.h"
+
+namespace flashvec {
+
+// One search, from its arrival on a serving thread to its answer.
+struct Query {
+  // Work on a shard fails this early, which is about the time to merge and send an answer.
+  static constexpr Duration kReplyMargin = std::chrono::microseconds(200);
+
+  ShardScope CreateScope(uint32_t shard) const {
+    return {.pinned = pinned,
+            .shard = shard,
+            .deadline = deadline - kReplyMargin,
+            .priority = priority};
+  }
+
+  // Validation makes the vector canonical. If that changes it, `original_vector` keeps the
+  // client's.
+  v1::SearchRequest request;
+  std::vector<float> original_vector;
+  TimePoint arrival_time;
+  TimePoint deadline;
+  Priority priority = Priority::kInteractive;
+  // By another node, which counts the query in its metrics.
+  bool is_forwarded = false;
+  PinnedVersion pinned;
+  v1::SearchResponse response;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,166 @@
+#include "serve/coordinator/query_executor.h"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include <absl/algorithm/container.h>
+#include <absl/strings/str_format.h>
+
+namespace flashvec {
+namespace {
+
+// Sending a list costs its replica more than scanning it, so a cache replica runs a task only if it
+// has to fetch a small part of the blocks.
+constexpr double kMaxMissingShare = 0.1;
+
+// Queries that wait for the scores of a failed shard must not keep all others from starting.
+constexpr Duration kMaxScoringReservation = std::chrono::milliseconds(50);
+
+absl::Status ReadTaskOutput(const pb::ShardResponse& response, bool is_scan, ShardTask& task) {
+  if (response.distances_size() != response.ids_size() ||
+      (!is_scan && response.primary_counts_size() != response.ids_size())) {
+    return absl::InternalError(
+        absl::StrFormat("the response of shard %d has arrays of different sizes", task.shard));
+  }
+  if (is_scan) {
+    task.result.ids.assign(response.ids().begin(), response.ids().end());
+    task.result.distances.assign(response.distances().begin(), response.distances().end());
+    task.result.is_truncated = response.is_truncated();
+    return absl::OkStatus();
+  }
+  task.candidates.resize(response.ids_size());
+  for (int i = 0; i < response.ids_size(); ++i) {
+    task.candidates[i] = {.score = response.distances(i),
+                          .id = ListId::Unpack(response.ids(i)),
+                          .primary_count = response.primary_counts(i)};
+  }
+  return absl::OkStatus();
+}
+
+Task<> StoreResult(Task<absl::Status> task, std::optional<absl::Status>& result, Signal& finished) {
+  result = co_await task;
+  finished.Notify();
+}
+
+}  // namespace
+
+bool QueryExecutor::IsShardLocal(uint32_t shard) {
+  const auto task = std::ranges::find(plan_.tasks(), shard, &ShardTask::shard);
+  return task == plan_.tasks().end() || IsTaskLocal(**task);
+}
+
+bool QueryExecutor::IsTaskLocal(const ShardTask& task) {
+  const ShardScope scope = query_.CreateScope(task.shard);
+  ListLoader& lists = searcher_.lists();
+  if (IsScanning() && lists.AreDrivesStalled() && peers_.IsAnyResponsive(scope.route().replicas)) {
+    return false;
+  }
+  if (scope.route().local != nullptr) return true;
+  const double max_missing_share = lists.HasCache() ? kMaxMissingShare : 0;
+  if (IsScanning()) {
+    return lists.FindMissingLists(scope, task.lists).size() <=
+           max_missing_share * task.lists.size();
+  }
+  return searcher_.groups().FindGroups(scope, task.groups).missing_ids.size() <=
+         max_missing_share * task.groups.size();
+}
+
+Task<absl::Status> QueryExecutor::RunStep() {
+  // The requests leave before the local work starts, and a refusal among them cancels that work.
+  std::vector<Task<absl::Status>> runs;
+  absl::InlinedVector<ShardTask*, 4> local_tasks;
+  size_t local_list_count = 0;
+  for (ShardTask* task : plan_.tasks()) {
+    if (IsScanning()) query_.pinned.data().RecordShardLoad(task->shard, task->lists.size());
+    if (IsTaskLocal(*task)) {
+      local_tasks.push_back(task);
+      local_list_count += task->lists.size();
+    } else {
+      runs.push_back(RunRemotely(*task));
+    }
+  }
+  if (IsScanning())
+    ticket_.StartReading(local_list_count * query_.pinned.data().codec().list_bytes());
+  for (ShardTask* task : local_tasks) {
+    runs.push_back(IsScanning() ? ScanWithStallHedge(*task)
+                                : searcher_.ScoreGroups(query_.CreateScope(task->shard),
+                                                        query_.request.query(), *task));
+  }
+  const bool awaits_scores =
+      !IsScanning() && std::ranges::any_of(runs, &Task<absl::Status>::IsRunning);
+  const Task<> release = awaits_scores ? ReleaseTicketAfterDelay() : Task<>();
+  co_return co_await AwaitAll(std::move(runs));
+}
+
+Task<> QueryExecutor::ReleaseTicketAfterDelay() {
+  co_await loop_.SleepFor(kMaxScoringReservation);
+  ticket_.ReleaseBytes();
+}
+
+Task<absl::Status> QueryExecutor::RunRemotely(ShardTask& task) {
+  const ShardScope scope = query_.CreateScope(task.shard);
+  const bool is_scan = IsScanning();
+  pb::ShardRequest request =
+      is_scan ? CreateShardRequest(scope, task.lists) : CreateShardRequest(scope, task.groups);
+  *request.mutable_query() = query_.request.query();
+  request.set_limit(task.limit);
+  pb::ShardResponse response;
+  const CallResult result = co_await peers_.CallShard(
+      scope, is_scan ? pb::NODE_METHOD_SCAN_LISTS : pb::NODE_METHOD_SCORE_GROUPS,
+      std::move(request), response);
+  CO_RETURN_IF_ERROR(result.status);
+  if (!absl::c_contains(involved_members_, result.node)) involved_members_.push_back(result.node);
+  AddReadCost({response.drive_reads(), response.drive_bytes_read()});
+  co_return ReadTaskOutput(response, is_scan, task);
+}
+
+Task<absl::Status> QueryExecutor::ScanLocally(ShardTask& task) {
+  CO_ASSIGN_OR_RETURN(const ReadCost cost,
+                      co_await searcher_.ScanLists(query_.CreateScope(task.shard),
+                                                   query_.request.query(), task, ticket_));
+  AddReadCost(cost);
+  co_return absl::OkStatus();
+}
+
+// Also asks another replica if the drives stall, or if too many of their lists are damaged.
+Task<absl::Status> QueryExecutor::ScanWithStallHedge(ShardTask& task) {
+  Signal finished(loop_);
+  std::optional<absl::Status> local_status;
+  std::optional<absl::Status> remote_status;
+  const Task<> local_scan = StoreResult(ScanLocally(task), local_status, finished);
+  do {
+    co_await finished.WaitUntil(loop_.GetTime() + StallDetector::kCheckInterval);
+  } while (!local_status && !searcher_.lists().AreDrivesStalled());
+  if (local_status && !absl::IsDataLoss(*local_status)) co_return *local_status;
+
+  const Task<> remote_scan = StoreResult(RunRemotely(task), remote_status, finished);
+  while (local_status != absl::OkStatus() && remote_status != absl::OkStatus()) {
+    if (local_status && remote_status) {
+      co_return absl::IsDataLoss(*local_status) ? *remote_status : *local_status;
+    }
+    co_await finished.WaitUntil(TimePoint::max());
+  }
+  co_return absl::OkStatus();
+}
+
+void QueryExecutor::AddReadCost(const ReadCost& cost) {
+  v1::SearchCost& total = *query_.response.mutable_cost();
+  total.set_drive_reads(total.drive_reads() + cost.read_count);
+  total.set_drive_bytes_read(total.drive_bytes_read() + cost.byte_count);
+}
+
+void QueryExecutor::WriteResponse() {
+  const MergedResult& answer = plan_.answer();
+  v1::SearchResponse& response = query_.response;
+  response.set_version(query_.pinned.data().version());
+  response.set_epoch(query_.pinned.index->epoch);
+  response.set_denylist_revision(query_.pinned.index->denylist_revision);
+  response.mutable_ids()->Assign(answer.ids.begin(), answer.ids.end());
+  response.mutable_distances()->Assign(answer.distances.begin(), answer.distances.end());
+  response.mutable_cost()->set_lists_scanned(plan_.scanned_list_count());
+  response.mutable_cost()->set_node_count(involved_members_.size());
+}
+
+}  // namespace flashvec

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "dispatch/admission_queue.h"
+#include "serve/state/serving_view.h"
+#include "serve/state/version_data.h"
+
+namespace flashvec {
+
+// A version that stays loaded, drive extents included, for as long as this exists.
+struct PinnedVersion {
+  const VersionData& data() const { return *version->data; }
+
+  std::shared_ptr<const ServingView> view;
+  const IndexView* index = nullptr;
+  const LoadedVersion* version = nullptr;
+};
+
+// Where, and by when, work on one shard is done.
+struct ShardScope {
+  const ShardRoute& route() const { return pinned.version->shards[shard]; }
+  const VersionData& data() const { return pinned.data(); }
+
+  // Calls a lookup method of LocalShard on this shard or, if that is not local, on the local shards
+  // with the partition of `id`, since overlapping shards have identical blocks. Accepts any id.
+  template <typename Id, typename Result>
+  Result FindLocalBlock(Result (LocalShard::*find)(Id) const, Id id) const {
+    if (route().local != nullptr) return (*route().local.*find)(id);
+    if (id.partition >= data().shard_map().partition_count()) return {};
+    for (const PartitionCopy& copy : data().shard_map().GetCopies(id.partition)) {
+      const LocalShard* other = pinned.version->shards[copy.shard].local.get();
+      if (const Result result = other != nullptr ? (other->*find)(id) : Result()) return result;
+    }
+    return {};
+  }
+
+  const PinnedVersion& pinned;
+  uint32_t shard = 0;
+  TimePoint deadline;
+  Priority priority = Priority::kInteractive;
+  // A peer that has cached the blocks, and is asked before the replicas.
+  std::optional<MemberIndex> preferred_member;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,25 @@
+#include "serve/shard/stall_detector.h"
+
+#include <algorithm>
+
+namespace flashvec {
+namespace {
+
+// A stall within this time after an avoidance period is the same fault. It allows for a client
+// that avoids the node for another 100 ms.
+constexpr Duration kRecurrenceWindow = std::chrono::milliseconds(200);
+
+}  // namespace
+
+bool StallDetector::CheckForStall(Duration oldest_read_age, TimePoint now) {
+  if (oldest_read_age < kStallThreshold) return now < avoidance_end_time_;
+  if (now >= avoidance_end_time_) {
+    avoidance_period_ = now - avoidance_end_time_ < kRecurrenceWindow
+                            ? std::min(2 * avoidance_period_, kMaxAvoidancePeriod)
+                            : kMinAvoidancePeriod;
+  }
+  avoidance_end_time_ = now + avoidance_period_;
+  return true;
+}
+
+}  // namespace flashvec
