@@ -59,9 +59,10 @@ def run_bench(options: argparse.Namespace, arguments: Sequence[object]) -> Itera
     with tempfile.NamedTemporaryFile("r", suffix=".csv") as request_log:
         command = [
             options.binary, "--json", "bench", options.index, "--queries", options.queries,
-            "--timeout-ms", options.timeout_ms, "--threads", options.threads,
-            "--request-log", request_log.name, *arguments,
+            "--threads", options.threads, "--request-log", request_log.name, *arguments,
         ]  # fmt: skip
+        if "--saturate" not in arguments:
+            command += ["--timeout-ms", options.timeout_ms]
         with subprocess.Popen(
             list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
         ) as bench:

@@ -1,0 +1,339 @@
+"""Measures the service level of a local cluster under faults, overload and hot spots.
+
+Builds one dataset with --k-range 1000:3000, measures the saturation rate and the goodput, and runs
+each scenario at a share of them. Prints one JSON line for each measurement. Every node needs a core
+of its own, so the default of 20 nodes needs an idle machine with about 28.
+"""
+
+import argparse
+import json
+import math
+import os
+import random
+import shlex
+import signal
+import tempfile
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+from benchmarks.node_faults import pause_processes, stall_processes
+from benchmarks.overload import draw_second, find_recovery_seconds
+from benchmarks.request_log import BenchRun, run_bench, summarize_requests
+from benchmarks.run_benchmark import INDEX, K_RANGE, find_split, run_flashvec
+
+TIMEOUT_MS = 20
+MAX_MISSED_SHARE = 0.001
+BISECTION_STEP_COUNT = 5
+ZONE_COUNT = 3
+# The load runs this long before a fault, a hot spot or an overload.
+LEAD_SECONDS = 1
+# The time that a cluster has to adapt to a lost zone or a sudden hot spot.
+ADAPTATION_SECONDS = 0.25
+HOT_PERIOD_SECONDS = 3
+BATCH_QUERIES_PER_NODE = 64
+
+
+class Experiment:
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
+        self.directory: Path = options.directory
+        self.duration_s: float = options.duration_s
+
+    def run_command(self, *arguments: object) -> dict[str, Any]:
+        return run_flashvec(self.options.binary, *arguments)
+
+    def start_cluster(self, *arguments: object) -> None:
+        """Starts the processes that are not running."""
+        cluster = self.run_command("cluster", "up", "--directory", self.directory, *arguments)
+        os.environ["FLASHVEC_CONFIG"] = cluster["config"]
+
+    def stop_cluster(self) -> None:
+        self.run_command("cluster", "down", "--directory", self.directory)
+
+    def build_index(self) -> None:
+        self.run_command(
+            "build", INDEX, "--metric", self.options.metric, "--k-range", K_RANGE,
+            "--input", find_split(self.options.dataset, "base"),
+            "--queries", find_split(self.options.dataset, "learn"),
+            *shlex.split(self.options.build_arguments),
+        )  # fmt: skip
+
+    def list_node_pids(self) -> list[int]:
+        nodes = self.run_command("status")["nodes"]
+        return [
+            node["pid"] for node in sorted(nodes, key=lambda node: (len(node["id"]), node["id"]))
+        ]
+
+    def start_load(
+        self, *arguments: object, duration_s: float = 0
+    ) -> AbstractContextManager[BenchRun]:
+        ground_truth = self.options.dataset / "groundtruth.bin"
+        scoring = ("--groundtruth", ground_truth) if ground_truth.exists() else ()
+        return run_bench(self.options, [
+            *arguments, *scoring, "--recall-queries", self.options.recall_queries,
+            "--duration-s", duration_s or self.duration_s, "--seed", random.randrange(2**31),
+        ])  # fmt: skip
+
+    def run_load(self, *arguments: object, duration_s: float = 0) -> BenchRun:
+        with self.start_load(*arguments, duration_s=duration_s) as run:
+            return run
+
+    def print_result(
+        self,
+        name: str,
+        run: BenchRun,
+        windows: Sequence[tuple[float, float]] = (),
+        **fields: object,
+    ) -> None:
+        """`windows` are seconds since the start of `run`; the default is all of it."""
+        windows = windows or [(0, run.report["duration_s"])]
+        requests = [
+            request
+            for start, end in windows
+            for request in run.select_requests(run.start_time + start, run.start_time + end)
+        ]
+        summary = summarize_requests(requests, TIMEOUT_MS)
+        answer_count = summary["requests"] - summary["refused"].total()
+        result = {
+            "answered_qps": round(answer_count / sum(end - start for start, end in windows)),
+            "missed_percent": round(100 * summary["missed"] / summary["requests"], 3),
+            **{key: summary[key] for key in ("refused", "latency_mean_ms", "latency_p999_ms")},
+            **{
+                key: round(run.report[key], 3)
+                for key in ("recall_mean", "nodes_per_query", "cpu_ms_per_query")
+            },
+        }
+        print(json.dumps({"measurement": name, **fields, **result}), flush=True)
+
+    def measure_saturation(self, name: str, *arguments: object) -> float:
+        run = self.run_load("--saturate", *arguments)
+        self.print_result(name, run)
+        return float(run.report["answered_qps"])
+
+    def measure_goodput(self, name: str, saturation_qps: float) -> float:
+        passed_qps, failed_qps = 0.0, saturation_qps
+        for _ in range(BISECTION_STEP_COUNT):
+            rate = (passed_qps + failed_qps) / 2
+            run = self.run_load("--rate", rate)
+            if run.report["meets_service_level"]:
+                passed_qps = rate
+            else:
+                failed_qps = rate
+            if passed_qps in (0, rate):
+                reported_run = run
+        self.print_result(name, reported_run, goodput_qps=round(passed_qps))
+        return passed_qps
+
+    @cached_property
+    def goodput(self) -> float:
+        return self.options.goodput or self.measure_goodput(
+            "goodput", self.measure_saturation("saturation")
+        )
+
+    def measure_fault(
+        self,
+        name: str,
+        fault: AbstractContextManager[None],
+        *arguments: object,
+        load_share: float = 0.7,
+        adaptation_s: float = 0,
+    ) -> None:
+        """Reports the requests from `adaptation_s` after the entry into `fault`."""
+        end_s = LEAD_SECONDS + self.duration_s
+        with self.start_load(
+            "--rate", load_share * self.goodput, *arguments, duration_s=end_s
+        ) as run:
+            time.sleep(LEAD_SECONDS)
+            with fault:
+                time.sleep(max(0, run.start_time + end_s + 0.2 - time.time()))
+        # The load starts some tens of milliseconds after `run.start_time`.
+        self.print_result(name, run, [(LEAD_SECONDS - 0.1 + adaptation_s, end_s)])
+
+    @contextmanager
+    def kill_node(self, pid: int) -> Iterator[None]:
+        os.kill(pid, signal.SIGKILL)
+        yield
+        self.start_cluster()
+
+
+def run_goodput(experiment: Experiment) -> None:
+    if experiment.goodput == 0:
+        raise SystemExit("error: the cluster holds the service level at no rate")
+
+
+def run_stalls(experiment: Experiment) -> None:
+    killed_pid, *pids = random.sample(experiment.list_node_pids(), experiment.options.nodes)
+    with experiment.kill_node(killed_pid), stall_processes(pids):
+        experiment.measure_goodput(
+            "stalls_goodput", experiment.measure_saturation("stalls_saturation")
+        )
+
+
+def run_kills(experiment: Experiment) -> None:
+    for pid in random.sample(experiment.list_node_pids(), experiment.options.trials):
+        experiment.measure_fault("kill", experiment.kill_node(pid))
+
+
+def run_pauses(experiment: Experiment) -> None:
+    for pid in random.sample(experiment.list_node_pids(), experiment.options.trials):
+        experiment.measure_fault("pause", pause_processes([pid]))
+        experiment.start_cluster()
+
+
+def run_zone_loss(experiment: Experiment) -> None:
+    zone = pause_processes(experiment.list_node_pids()[::ZONE_COUNT])
+    experiment.measure_fault("zone_loss", zone, load_share=0.5, adaptation_s=ADAPTATION_SECONDS)
+    experiment.start_cluster()
+
+
+def run_publication(experiment: Experiment) -> None:
+    """Reports the whole `reshard`, whose version the nodes load in full, and the time after it."""
+    rate = 0.7 * experiment.goodput
+    with experiment.start_load("--rate", rate, duration_s=experiment.options.publication_s) as run:
+        experiment.run_command(
+            "reshard", INDEX, "--queries", find_split(experiment.options.dataset, "learn")
+        )
+        switch_s = time.time() - run.start_time
+    if switch_s + experiment.duration_s > experiment.options.publication_s:
+        raise SystemExit(f"error: the publication took {switch_s:.0f} s; raise --publication-s")
+    experiment.print_result("publication_loading", run, [(0, switch_s)], seconds=round(switch_s))
+    experiment.print_result(
+        "publication", run, [(switch_s - 1, switch_s - 1 + experiment.duration_s)]
+    )
+
+
+def run_overload(experiment: Experiment) -> None:
+    end_s = LEAD_SECONDS + math.ceil(experiment.duration_s)
+    for front_end, factor in (("native", 4), ("grpc", 2)):
+        experiment.measure_saturation(f"{front_end}_saturation", "--front-end", front_end)
+        with tempfile.NamedTemporaryFile("w", suffix=".csv") as trace:
+            trace.write("offset_us,query_index,k\n")
+            for second in range(end_s + 2):
+                share = factor if LEAD_SECONDS <= second < end_s else 0.5
+                trace.writelines(
+                    draw_second(
+                        second, share * experiment.goodput, range(experiment.options.query_count)
+                    )
+                )
+            trace.flush()
+            run = experiment.run_load(
+                "--trace", trace.name, "--front-end", front_end, duration_s=end_s + 2
+            )
+        before = summarize_requests(
+            run.select_requests(0, run.start_time + LEAD_SECONDS), TIMEOUT_MS
+        )
+        recovery_s = find_recovery_seconds(
+            run, run.start_time + end_s, before["latency_mean_ms"], TIMEOUT_MS
+        )
+        experiment.print_result(
+            f"{front_end}_overload", run, [(LEAD_SECONDS, end_s)], recovery_s=recovery_s
+        )
+
+
+def run_batch_job(experiment: Experiment) -> None:
+    rate = 0.5 * experiment.goodput
+    concurrency = BATCH_QUERIES_PER_NODE * experiment.options.nodes
+    start = ("--start-time", int(time.time()) + 6)
+    with experiment.start_load(
+        "--saturate", "--concurrency", concurrency, duration_s=experiment.duration_s + 7
+    ) as job:
+        run = experiment.run_load("--rate", rate, *start)
+    experiment.print_result(
+        "beside_batch_job",
+        run,
+        batch_qps=round(job.report["answered_qps"]),
+        batch_refused=job.report["refused"],
+    )
+
+
+def run_hot_spots(experiment: Experiment) -> None:
+    load = (
+        "--rate",
+        0.7 * experiment.goodput,
+        "--hot-start-s",
+        LEAD_SECONDS,
+        "--hot-period-s",
+        HOT_PERIOD_SECONDS,
+    )
+    experiment.stop_cluster()
+    experiment.start_cluster("--list-cache-mb", 64)
+    experiment.print_result("no_hot_spot", experiment.run_load(*load))
+    move_count = math.ceil(experiment.duration_s / HOT_PERIOD_SECONDS)
+    move_times = [LEAD_SECONDS + move * HOT_PERIOD_SECONDS for move in range(move_count)]
+    for name, item_count, ramp_s in (
+        ("hot_item", 1, 1),
+        ("five_hot_items", 5, 1),
+        ("hot_jump", 1, 0),
+    ):
+        adaptation_s = 0 if ramp_s else ADAPTATION_SECONDS
+        windows = [(start + adaptation_s, start + HOT_PERIOD_SECONDS) for start in move_times]
+        run = experiment.run_load(
+            *load, "--hot-items", item_count, "--hot-ramp-s", ramp_s, duration_s=windows[-1][1]
+        )
+        experiment.print_result(name, run, windows)
+
+
+SCENARIOS: dict[str, Callable[[Experiment], None]] = {
+    "goodput": run_goodput,
+    "overload": run_overload,
+    "batch_job": run_batch_job,
+    "pauses": run_pauses,
+    "kills": run_kills,
+    "zone_loss": run_zone_loss,
+    "stalls": run_stalls,
+    "publication": run_publication,
+    # Last, because it turns the list cache on.
+    "hot_spots": run_hot_spots,
+}
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("dataset", type=Path, help="a directory with base, query and learn files")
+    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
+    parser.add_argument("--metric", default="ip")
+    parser.add_argument("--binary", default="flashvec")
+    parser.add_argument("--nodes", type=int, default=20)
+    parser.add_argument(
+        "--directory", type=Path, required=True, help="of the cluster; a later run reuses its index"
+    )
+    parser.add_argument("--duration-s", type=float, default=10, help="of each measurement")
+    parser.add_argument("--publication-s", type=float, default=120, help="of that scenario's load")
+    parser.add_argument("--trials", type=int, default=10, help="of kills and of pauses")
+    parser.add_argument("--goodput", type=float, default=0, help="queries/s; 0 measures it")
+    parser.add_argument("--query-count", type=int, default=10_000, help="rows of the query file")
+    parser.add_argument("--recall-queries", type=int, default=500)
+    parser.add_argument("--threads", type=int, default=4, help="of the load generator")
+    parser.add_argument("--cluster-arguments", default="", help="appended to `cluster up`")
+    parser.add_argument("--build-arguments", default="", help="appended to `build`")
+    options = parser.parse_args()
+    options.index, options.timeout_ms = INDEX, TIMEOUT_MS
+    options.queries = find_split(options.dataset, "query")
+    return options
+
+
+def main() -> None:
+    options = parse_arguments()
+    experiment = Experiment(options)
+    config = options.directory / "cluster.toml"
+    is_new_cluster = not config.exists()
+    try:
+        experiment.start_cluster(
+            "--nodes", options.nodes, "--list-cache-mb", 0, *shlex.split(options.cluster_arguments)
+        )
+        if is_new_cluster:
+            experiment.build_index()
+        for name, run_scenario in SCENARIOS.items():
+            if name in options.scenarios:
+                run_scenario(experiment)
+    finally:
+        if config.exists():
+            experiment.stop_cluster()
+
+
+if __name__ == "__main__":
+    main()
