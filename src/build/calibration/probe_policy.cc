@@ -22,6 +22,9 @@ constexpr size_t kMaxLinkPointCount = 7;
 // A share requirement is met most cheaply by raising the counts of easy queries. Their logarithms
 // are moved by these shares toward that at one point of the link.
 constexpr double kRaiseShares[] = {0.12, 0.25, 0.45};
+// If the hardest queries cannot reach the mean, the rest of their fifth must exceed it. These
+// increases of its logarithms spare the other queries.
+constexpr float kHighCountRaises[] = {0.2F, 0.5F};
 
 // The candidate limits of the list count, as quantiles of the unlimited counts.
 constexpr double kLimitQuantiles[] = {0.95, 0.975, 0.985, 0.99, 0.997, 1};
@@ -97,6 +100,14 @@ pb::ProbeLink RaiseLowCounts(pb::ProbeLink link, double pivot_log_count, double 
   return link;
 }
 
+// The last two of kMaxLinkPointCount points lie in the hardest fifth of the queries.
+pb::ProbeLink RaiseHighCounts(pb::ProbeLink link, float raise) {
+  for (int i = link.log_counts_size() - 2; i < link.log_counts_size(); ++i) {
+    link.set_log_counts(i, link.log_counts(i) + raise);
+  }
+  return link;
+}
+
 class PolicySearch {
  public:
   PolicySearch(std::span<const FitQuery> queries, std::span<const double> difficulties,
@@ -115,11 +126,10 @@ class PolicySearch {
   // The link and the limit interact little, so they are chosen one after the other.
   std::optional<ProbePolicy> FindCheapestPolicy() {
     const pb::ProbeLink link = FitEqualRecallLink();
-    EvaluateShape(link, max_log_count_);
-    for (int pivot = 1; pivot < link.log_counts_size() && !requirements_.shares.empty(); ++pivot) {
-      for (const double share : kRaiseShares) {
-        EvaluateShape(RaiseLowCounts(link, link.log_counts(pivot), share), max_log_count_);
-      }
+    EvaluateLowCountRaises(link);
+    if (link.log_counts_size() == kMaxLinkPointCount) {
+      for (const float raise : kHighCountRaises)
+        EvaluateLowCountRaises(RaiseHighCounts(link, raise));
     }
     if (!best_policy_) return std::nullopt;
     const ProbePolicy unlimited = *best_policy_;
@@ -182,6 +192,15 @@ class PolicySearch {
       if (upper > 0) sums[upper - 1] += lower_share * shortfall;
     }
     return sums;
+  }
+
+  void EvaluateLowCountRaises(const pb::ProbeLink& link) {
+    EvaluateShape(link, max_log_count_);
+    for (int pivot = 1; pivot < link.log_counts_size() && !requirements_.shares.empty(); ++pivot) {
+      for (const double share : kRaiseShares) {
+        EvaluateShape(RaiseLowCounts(link, link.log_counts(pivot), share), max_log_count_);
+      }
+    }
   }
 
   // Shifts `link` by the smallest sufficient offset.
