@@ -33,6 +33,9 @@ anchors depend only on the queries.
 
 On all of `rec`, the first version repeated the build with more bits. The curves of the hardest twentieth
 ended at 1,284 lists with a recall of 0.895. They now extend twice as far, and that stratum may lack 0.01.
+Letting the search raise the hardest fifth alone changed 1.29 / 2.03 / 2.22 MB at k = 1,000 / 2,000 / 3,000
+to 1.54 / 1.85 / 2.05, at 3.5 bits. The loss at k = 1,000 is unexplained; the link is chosen before the
+limit of the count, which may mislead where the largest count is in the thousands.
 
 Counts are a running maximum over the knots, so they cannot fall as k grows. The usual margin of the tail
 rule is dropped where it costs over 15%, since a few flat curves would otherwise set every larger k's count.

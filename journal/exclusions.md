@@ -16,11 +16,15 @@ A second plane of bits that only such requests read would spare the others, but 
 | --- | --- | --- | --- | --- |
 | No exclusions | 370 | 269 | 269 | About 210 |
 | 0.081 | 471 | 302 | 302 | 235 |
-| **0.118, or 0.100 under the inner product** | 370 | 272 | 271 | 235 |
+| 0.118, or 0.100 under the inner product | 370 | 272 | 271 | 235 |
 
 Cells are bytes of lists per row for k = e = 1,000. The first limit cost 10% of the bytes per query or
 more, and left much unused: with many lists, a distance is the mean of more copies than the pilot's three.
-Only the generated set needs its half bit. The limits were checked up to 2.15M rows, and on the densest 6%
+The generated set needs its half bit. So does all of `rec`, unexpectedly: its hardest queries are limited
+by the codes, and k = 2,000 reads 1.85 MB without the half bit and 1.51 MB with it. The chosen limit is
+**0.118, or 0.081 under the inner product**.
+
+The limits were checked up to 2.15M rows, and on the densest 6%
 of 10M generated rows. They have little margin, so the first repeat of a build now adds 0.5 bits, not 1.5.
 
 ## Lists

@@ -56,7 +56,7 @@ double GetExclusionMissFactor(const PilotOptions& pilot) {
 // precision, so there is no further margin.
 bool SupportsExclusions(Metric metric, const PilotOptions& pilot,
                         const MissRates& code_miss_rates) {
-  const double miss_rate = (metric == kInnerProduct ? 0.9 : 0.76) * code_miss_rates.at_k_10;
+  const double miss_rate = (metric == kInnerProduct ? 1.11 : 0.76) * code_miss_rates.at_k_10;
   return GetExclusionMissFactor(pilot) * miss_rate <= GetMissBudget(pilot);
 }
 
