@@ -19,7 +19,6 @@
 #include "build/testing/local_build.h"
 #include "dataset/vector_reader.h"
 #include "index/kernels/exact_search.h"
-#include "index/query/deep_probe.h"
 #include "index/recall_promise.h"
 #include "index/routing/centroid_block.h"
 #include "storage/objects/store_index_source.h"
@@ -53,7 +52,6 @@ constexpr std::string_view kManifestKey = "manifest";
 // One query at one k.
 struct Measurement {
   SearchOutcome outcome;
-  double audited_recall = 0;
   uint64_t routing_bytes = 0;
   // Only with --baselines.
   pb::RecallCurve curve;
@@ -168,10 +166,6 @@ absl::Status MeasureQueries(ObjectStore& store, const pb::VersionManifest& manif
       ASSIGN_OR_RETURN(const LocalAnswer answer, evaluator.SearchWithModel(k, model));
       measurement.routing_bytes = GetThreadScannedCentroidBytes() - start_bytes;
       measurement.outcome = evaluator.ScoreAnswer(k, answer);
-      const ProbeModel deep_model = CreateDeepProbeModel(model, k, answer.scanned_list_count);
-      ASSIGN_OR_RETURN(const LocalAnswer deep_answer, evaluator.SearchWithModel(k, deep_model));
-      measurement.audited_recall =
-          EstimateRecall(manifest.recall_report(), k, ComputeOverlap(answer.ids, deep_answer.ids));
       if (!absl::GetFlag(FLAGS_baselines)) continue;
       RETURN_IF_ERROR(MeasureCurve(model, k, evaluator, measurement));
     }
@@ -232,19 +226,16 @@ void PrintRow(const pb::VersionManifest& manifest, uint32_t k,
   const pb::RecallPromise& promise = manifest.promise();
   const Summary summary = SummarizeRule(measurements, promise.target(), &Measurement::outcome);
   std::vector<double> recalls;
-  SampleMoments audited_recalls;
   std::vector<double> routing_megabytes;
   uint32_t max_list_count = 0;
   for (const Measurement& measurement : measurements) {
     recalls.push_back(measurement.outcome.recall);
     routing_megabytes.push_back(measurement.routing_bytes / 1e6);
-    audited_recalls.AddValue(measurement.audited_recall);
     max_list_count = std::max(max_list_count, measurement.outcome.list_count);
   }
-  absl::PrintF("%6d %7.4f %7.4f %6.3f %6.2f%% %8.1f%% %7s %7d %8.1f %6d", k, summary.recall,
-               audited_recalls.GetMean(), GetQuantile(recalls, kMaxTailShare),
-               100 * summary.tail_share, 100 * summary.on_target_share,
-               MeetsPromise(promise, k, summary) ? "yes" : "NO",
+  absl::PrintF("%6d %7.4f %6.3f %6.2f%% %8.1f%% %7s %7d %8.1f %6d", k, summary.recall,
+               GetQuantile(recalls, kMaxTailShare), 100 * summary.tail_share,
+               100 * summary.on_target_share, MeetsPromise(promise, k, summary) ? "yes" : "NO",
                ProbeModel::FromProto(manifest.probe_model())->GetGroupCount(k), summary.list_count,
                max_list_count);
   absl::PrintF(
@@ -296,7 +287,7 @@ absl::Status RunBenchmark() {
   for (const absl::Status& status : statuses) RETURN_IF_ERROR(status);
 
   absl::PrintF(
-      "     k  recall audited    p01    tail on_target promise  groups    lists    max routing_MB  "
+      "     k  recall    p01    tail on_target promise  groups    lists    max routing_MB  "
       "  max%s\n",
       absl::GetFlag(FLAGS_baselines) ? "    fixed    ratio" : "");
   for (size_t i = 0; i < ks.size(); ++i) PrintRow(manifest, ks[i], measurements[i]);

@@ -209,12 +209,6 @@ ProbeModel ProbeModel::CopyWithFixedCounts(uint32_t group_count, uint32_t list_c
   return model;
 }
 
-ProbeModel ProbeModel::CopyWithoutHomeSkipping() const {
-  ProbeModel model = *this;
-  model.allows_home_skipping_ = false;
-  return model;
-}
-
 double ProbeModel::PredictDifficulty(std::span<const ScoredGroup> nearest_groups) const {
   if (!proto_.has_difficulty() || nearest_groups.empty()) return 1;
   return ClampDifficulty(

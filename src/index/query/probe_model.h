@@ -29,13 +29,9 @@ class ProbeModel {
   static ProbeModel CreateFixed(uint32_t group_count, uint32_t list_count);
 
   // Like CreateFixed, but predicts the same difficulties as this model, so that `group_count` is
-  // that of a typical query. For deep probes and calibration.
+  // that of a typical query. For calibration.
   ProbeModel CopyWithFixedCounts(uint32_t group_count, uint32_t list_count) const;
 
-  // A copy with which no query is confined to its home shard by `home_skipped_share`.
-  ProbeModel CopyWithoutHomeSkipping() const;
-
-  bool allows_home_skipping() const { return allows_home_skipping_; }
   const pb::ProbeModel& proto() const { return proto_; }
 
   // The lists that a query needs relative to a typical query, from 1/4 to 4, as far as the result
@@ -76,7 +72,6 @@ class ProbeModel {
   explicit ProbeModel(pb::ProbeModel proto) : proto_(std::move(proto)) {}
 
   pb::ProbeModel proto_;
-  bool allows_home_skipping_ = true;
 };
 
 // A model of format 1 or 2 keeps the rules that it was calibrated with, and so its answers.

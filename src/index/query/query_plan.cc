@@ -67,7 +67,6 @@ void QueryPlan::Start(const RoutingData& routing, QuerySpec query) {
   routing_.skip_limits.home_skipped_share *= model.GetSkipScale(probe_k_);
   // More lists make up for the groups that an easy query skips, but not for those of a hard one.
   routing_.skip_limits.home_skipped_share /= std::max(difficulty_, kMinSkipDifficulty);
-  if (!routing.probe_model->allows_home_skipping()) routing_.skip_limits.home_skipped_share = 0;
   PlanScoring();
 }
 
