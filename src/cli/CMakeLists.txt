@@ -14,3 +14,4 @@ target_compile_definitions(cli_test PRIVATE
 
 add_executable(flashvec main.cc)
 target_link_libraries(flashvec PRIVATE flashvec_cli)
+target_link_libraries(scale_benchmark PRIVATE absl::flags_parse)

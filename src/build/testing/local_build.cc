@@ -71,7 +71,9 @@ class LocalScheduler {
     Stage& stage = stages_.emplace_back();
     stage.results.resize(plan.tasks.size());
     for (const pb::Task& task : plan.tasks) stage.pending_tasks.insert(task.id().index());
-    build_.stages.push_back({.name = plan.name, .task_count = plan.tasks.size()});
+    build_.stages.push_back({.name = plan.name,
+                             .task_count = plan.tasks.size(),
+                             .task_cpu_seconds = std::vector<double>(plan.tasks.size())});
   }
 
   // Returns false if tasks of earlier stages must run again first.
@@ -115,6 +117,7 @@ class LocalScheduler {
     StageResults committed_results;
     LocalStageStats& stats = build_.stages[stage_index];
     for (size_t index = 0; index < pending.size(); ++index) {
+      stats.task_cpu_seconds[pending[index]] = cpu_seconds[index];
       stats.cpu_seconds += cpu_seconds[index];
       stats.max_task_cpu_seconds = std::max(stats.max_task_cpu_seconds, cpu_seconds[index]);
       if (!results[index].ok()) {

@@ -31,6 +31,8 @@ struct LocalStageStats {
   double cpu_seconds = 0;
   double max_task_cpu_seconds = 0;
   uint64_t bytes_written = 0;
+  // Of the last attempt of each task.
+  std::vector<double> task_cpu_seconds;
 };
 
 struct LocalBuild {
