@@ -234,7 +234,7 @@ TEST_F(BuildTest, UnreachableTargetIsRetriedWithMorePrecision) {
   pb::BuildSpec spec = MakeSpec(kL2, MakeGaussianMatrix(1'000, 32));
   spec.set_encoding(kResidualEncoding);
   spec.set_shard_count(2);
-  // The pilot's choice is normally sufficient, so this replaces its codec by that of a 1-bit build.
+  // The chosen codec is normally sufficient, so this replaces it by that of a 1-bit build.
   pb::BuildSpec coarse_spec = spec;
   coarse_spec.set_bits_per_dimension(1);
   pb::TaskResult coarse_codec;

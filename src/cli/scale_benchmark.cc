@@ -25,6 +25,7 @@
 #include "build/task/task_objects.h"
 #include "build/testing/counting_store.h"
 #include "build/testing/synthetic_tasks.h"
+#include "catalog/denylist.h"
 #include "control/testing/simulated_workers.h"
 #include "dataset/testing/dataset_files.h"
 #include "serve/frontend/routing_service.h"
@@ -33,7 +34,6 @@
 #include "storage/objects/version_files.h"
 #include "util/parallel.h"
 #include "util/status_macros.h"
-#include "catalog/denylist.h"
 
 ABSL_FLAG(std::string, directory, "", "Created and then deleted; best on tmpfs");
 ABSL_FLAG(double, vectors, 2e9, "Of the synthetic build; at least 1e8");
@@ -44,7 +44,8 @@ ABSL_FLAG(uint32_t, threads, 6, "Of this process");
 ABSL_FLAG(uint32_t, worker_threads, 8000, "Of all simulated workers");
 ABSL_FLAG(double, loss_share, 0.05, "Of the workers, in each minute");
 ABSL_FLAG(double, thread_mb_per_s, 50, "Assumed between a worker thread and the store");
-ABSL_FLAG(double, query_seconds, 4.5, "Of a calibration query over S3; journal/build-scheduling.md");
+ABSL_FLAG(double, query_seconds, 4.5,
+          "Of a calibration query over S3; journal/build-scheduling.md");
 ABSL_FLAG(double, node_mb_per_s, 1000, "Assumed for a node that loads a version");
 
 namespace flashvec {
@@ -272,7 +273,8 @@ absl::Status StartNode(ObjectStore& store, const pb::ObjectRef& manifest_ref) {
                node_bytes / 1e12, node_bytes / (1e6 * absl::GetFlag(FLAGS_node_mb_per_s)) / 3600);
 
   ServingView view{.has_catalog = true};
-  view.indexes[manifest.index()] = {.denylist = std::make_shared<const Denylist>(), .current_versions = {{"", manifest.version()}},
+  view.indexes[manifest.index()] = {.denylist = std::make_shared<const Denylist>(),
+                                    .current_versions = {{"", manifest.version()}},
                                     .default_version = manifest.version(),
                                     .versions = {{manifest.version(), {.data = version}}}};
   pb::GetPlacementRequest request;

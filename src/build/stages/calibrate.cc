@@ -11,7 +11,7 @@
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
 #include "build/task/float_matrix.h"
-#include "index/pilot/codec_pilot.h"
+#include "index/codec_selection/codec_selection.h"
 #include "storage/objects/store_index_source.h"
 #include "storage/objects/version_files.h"
 #include "util/status_macros.h"

@@ -8,7 +8,7 @@
 #include "build/stages/stages.h"
 #include "build/task/float_matrix.h"
 #include "build/task/shuffle.h"
-#include "index/pilot/codec_pilot.h"
+#include "index/codec_selection/codec_selection.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

@@ -1,4 +1,4 @@
-#include "index/pilot/pilot_index.h"
+#include "index/codec_selection/sample_index.h"
 
 #include <algorithm>
 #include <set>
@@ -14,7 +14,7 @@
 namespace flashvec {
 namespace {
 
-// These bound the pilot's time to about a second.
+// These bound ChooseCodec's time to about a second.
 constexpr size_t kMaxComponentCount = 4'000'000;
 constexpr size_t kMaxRowCount = 32'000;
 constexpr size_t kMinQueryCount = 100;
@@ -40,7 +40,7 @@ std::vector<std::vector<char>> EncodeCell(const Codec& codec, MatrixView vectors
 
 }  // namespace
 
-PilotIndex::PilotIndex(MatrixView sample, MatrixView queries, const CodecOptions& options)
+SampleIndex::SampleIndex(MatrixView sample, MatrixView queries, const CodecOptions& options)
     : metric_(options.metric), thread_count_(options.thread_count) {
   const bool has_queries = queries.row_count() >= kMinQueryCount;
   const size_t held_out_count = has_queries ? 0 : std::min(sample.row_count() / 4, kMaxQueryCount);
@@ -55,7 +55,7 @@ PilotIndex::PilotIndex(MatrixView sample, MatrixView queries, const CodecOptions
   neighbors_ = SearchExactly(metric_, vectors_, query_vectors_, kNeighborCount);
 }
 
-void PilotIndex::BuildCells(uint64_t seed) {
+void SampleIndex::BuildCells(uint64_t seed) {
   const size_t cell_count = (vectors_.row_count() - 1) / kCellSize + 1;
   std::vector<std::vector<uint32_t>> assignments(kCopyCount);
   RunInParallel(kCopyCount, thread_count_, [&](size_t copy) {
@@ -72,7 +72,7 @@ void PilotIndex::BuildCells(uint64_t seed) {
   }
 }
 
-MissRates PilotIndex::MeasureMissRates(const Codec& codec) const {
+MissRates SampleIndex::MeasureMissRates(const Codec& codec) const {
   std::vector<std::vector<List>> cell_lists(cell_rows_.size());
   RunInParallel(cell_lists.size(), thread_count_, [&](size_t cell) {
     cell_lists[cell] = EncodeCell(codec, vectors_, cell, cell_rows_[cell]);
@@ -80,8 +80,8 @@ MissRates PilotIndex::MeasureMissRates(const Codec& codec) const {
   return {MeasureMissRate(codec, cell_lists, 1), MeasureMissRate(codec, cell_lists, 10)};
 }
 
-double PilotIndex::MeasureMissRate(const Codec& codec,
-                                   std::span<const std::vector<List>> cell_lists, size_t k) const {
+double SampleIndex::MeasureMissRate(const Codec& codec,
+                                    std::span<const std::vector<List>> cell_lists, size_t k) const {
   ShardScanner scanner;
   ShardResult result;
   // Observing no miss does not show that fewer bits would cause none.

@@ -1,12 +1,12 @@
-#include "index/pilot/codec_pilot.h"
+#include "index/codec_selection/codec_selection.h"
 
 #include <cmath>
 #include <limits>
 
 #include <absl/strings/str_format.h>
 
+#include "index/codec_selection/sample_index.h"
 #include "index/encoding/list_layout.h"
-#include "index/pilot/pilot_index.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -22,18 +22,19 @@ constexpr double kInfiniteCost = std::numeric_limits<double>::infinity();
 // std::pow are exactly rounded and so the same on every machine.
 double ComputeFourthRoot(double value) { return std::sqrt(std::sqrt(value)); }
 
-double GetMissBudget(const PilotOptions& pilot) {
+double GetMissBudget(const CodecRequirements& requirements) {
   // Calibration aims above the target, for its confidence interval and for the hardest queries.
-  const double budget = 0.9 * (1 - pilot.recall_target);
-  if (pilot.recall_quantile == 0) return budget;
+  const double budget = 0.9 * (1 - requirements.recall_target);
+  if (requirements.recall_quantile == 0) return budget;
   // Single queries miss up to two or three times as much as the mean.
-  return budget / (pilot.recall_quantile > 0.95 ? 3 : 2);
+  return budget / (requirements.recall_quantile > 0.95 ? 3 : 2);
 }
 
 // Returns the share of neighbors that routing may miss at `k`, given what quantization alone
 // misses. Zero if too little is left.
-double GetRoutingMissRate(size_t k, const PilotOptions& pilot, const MissRates& code_miss_rates) {
-  const double budget = GetMissBudget(pilot);
+double GetRoutingMissRate(size_t k, const CodecRequirements& requirements,
+                          const MissRates& code_miss_rates) {
+  const double budget = GetMissBudget(requirements);
   // A real index at k = 100 to 3,000 loses about what the sample loses at k = 10.
   const double code_miss_rate = k < 10 ? code_miss_rates.at_k_1 : code_miss_rates.at_k_10;
   // For a few neighbors the losses add up, and the confidence interval is wide.
@@ -46,30 +47,30 @@ double GetRoutingMissRate(size_t k, const PilotOptions& pilot, const MissRates& 
 
 // Quantization misranks a fixed share of the k + excluded results of a scan. All of these misses
 // are near the last rank, so they all fall among the k results that the request gets.
-double GetExclusionMissFactor(const PilotOptions& pilot) {
-  return 1 + static_cast<double>(pilot.max_excluded_count) / pilot.min_k;
+double GetExclusionMissFactor(const CodecRequirements& requirements) {
+  return 1 + static_cast<double>(requirements.max_excluded_count) / requirements.min_k;
 }
 
 // A request with exclusions reads several times the usual lists. Routing then misses little, and a
-// distance is the mean of more copies than in the pilot, which helps less under the inner product.
-// The factors are for the hardest queries; see journal/exclusions.md. Every request pays for
-// precision, so there is no further margin.
-bool SupportsExclusions(Metric metric, const PilotOptions& pilot,
+// distance is the mean of more copies than in a SampleIndex, which helps less under the inner
+// product. The factors are for the hardest queries; see journal/exclusions.md. Every request pays
+// for precision, so there is no further margin.
+bool SupportsExclusions(Metric metric, const CodecRequirements& requirements,
                         const MissRates& code_miss_rates) {
   const double miss_rate = (metric == kInnerProduct ? 1.11 : 0.76) * code_miss_rates.at_k_10;
-  return GetExclusionMissFactor(pilot) * miss_rate <= GetMissBudget(pilot);
+  return GetExclusionMissFactor(requirements) * miss_rate <= GetMissBudget(requirements);
 }
 
 // Returns a value proportional to the bytes read per query, with each decade of k weighted equally.
 // The entries that a query scans grow like (list capacity / routing miss rate^3)^(1/4).
 // journal/codec-pilot.md compares this model with real indexes.
-double EstimateCost(const Codec& codec, const PilotOptions& pilot,
+double EstimateCost(const Codec& codec, const CodecRequirements& requirements,
                     const MissRates& code_miss_rates) {
-  if (!SupportsExclusions(codec.metric(), pilot, code_miss_rates)) return kInfiniteCost;
+  if (!SupportsExclusions(codec.metric(), requirements, code_miss_rates)) return kInfiniteCost;
   const auto capacity = static_cast<double>(codec.list_capacity());
   double entry_count = 0;
-  for (size_t k = pilot.min_k; k <= pilot.max_k; k *= 10) {
-    const double miss_rate = GetRoutingMissRate(k, pilot, code_miss_rates);
+  for (size_t k = requirements.min_k; k <= requirements.max_k; k *= 10) {
+    const double miss_rate = GetRoutingMissRate(k, requirements, code_miss_rates);
     if (miss_rate == 0) return kInfiniteCost;
     entry_count += ComputeFourthRoot(capacity / (miss_rate * miss_rate * miss_rate));
   }
@@ -88,7 +89,7 @@ struct Measurement {
 };
 
 // Measures at a precision where misses are frequent enough to count but far from saturation.
-absl::StatusOr<Measurement> MeasureLoss(const Codec& trained, const PilotIndex& index,
+absl::StatusOr<Measurement> MeasureLoss(const Codec& trained, const SampleIndex& index,
                                         CodecOptions options) {
   constexpr double kMaxMissRate = 0.25;
   options.list_bytes = 0;
@@ -122,17 +123,18 @@ absl::StatusOr<Codec> ResizeToRaw(const Codec& trained, CodecOptions options) {
 }
 
 // Returns the cheapest codec with the transforms of `trained`, which may be a raw one.
-absl::StatusOr<Codec> FindCheapestCodec(const Codec& trained, const PilotIndex& index,
-                                        CodecOptions options, const PilotOptions& pilot) {
+absl::StatusOr<Codec> FindCheapestCodec(const Codec& trained, const SampleIndex& index,
+                                        CodecOptions options,
+                                        const CodecRequirements& requirements) {
   ASSIGN_OR_RETURN(const Measurement measurement, MeasureLoss(trained, index, options));
   absl::StatusOr<Codec> best = ResizeToRaw(trained, options);
-  double best_cost = best.ok() ? EstimateCost(*best, pilot, {}) : kInfiniteCost;
+  double best_cost = best.ok() ? EstimateCost(*best, requirements, {}) : kInfiniteCost;
   for (options.bits_per_dimension = kMinBits; options.bits_per_dimension <= kMaxBitsPerDimension;
        options.bits_per_dimension += 0.25) {
     const absl::StatusOr<Codec> codec = ResizeCodec(trained, options);
     if (!codec.ok()) break;  // The entries no longer fit in the requested list size.
     const MissRates miss_rates = PredictMissRates(measurement, GetPaddedBits(*codec));
-    const double cost = EstimateCost(*codec, pilot, miss_rates);
+    const double cost = EstimateCost(*codec, requirements, miss_rates);
     if (cost < best_cost) {
       best = codec;
       best_cost = cost;
@@ -141,36 +143,38 @@ absl::StatusOr<Codec> FindCheapestCodec(const Codec& trained, const PilotIndex& 
   return best;
 }
 
-absl::Status ValidateOptions(const PilotOptions& pilot) {
-  if (pilot.min_k < 1 || pilot.min_k > pilot.max_k) {
-    return absl::InvalidArgumentError(absl::StrFormat(
-        "min_k is %d and max_k is %d; expected 1 <= min_k <= max_k", pilot.min_k, pilot.max_k));
+absl::Status ValidateOptions(const CodecRequirements& requirements) {
+  if (requirements.min_k < 1 || requirements.min_k > requirements.max_k) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("min_k is %d and max_k is %d; expected 1 <= min_k <= max_k",
+                        requirements.min_k, requirements.max_k));
   }
-  if (pilot.recall_target > 0 && pilot.recall_target < 1) return absl::OkStatus();
+  if (requirements.recall_target > 0 && requirements.recall_target < 1) return absl::OkStatus();
   return absl::InvalidArgumentError(absl::StrFormat(
-      "recall_target is %g; expected a value between 0 and 1", pilot.recall_target));
+      "recall_target is %g; expected a value between 0 and 1", requirements.recall_target));
 }
 
 }  // namespace
 
 absl::StatusOr<Codec> ChooseCodec(MatrixView sample, MatrixView queries, CodecOptions options,
-                                  const PilotOptions& pilot) {
-  RETURN_IF_ERROR(ValidateOptions(pilot));
-  if (pilot.precision_step >= kMaxPrecisionStep || sample.row_count() < PilotIndex::kMinRowCount ||
-      GetExclusionMissFactor(pilot) > kMaxExclusionMissFactor) {
+                                  const CodecRequirements& requirements) {
+  RETURN_IF_ERROR(ValidateOptions(requirements));
+  if (requirements.precision_step >= kMaxPrecisionStep ||
+      sample.row_count() < SampleIndex::kMinRowCount ||
+      GetExclusionMissFactor(requirements) > kMaxExclusionMissFactor) {
     options.encoding = kRawEncoding;
   }
   options.bits_per_dimension = kMinBits;
   ASSIGN_OR_RETURN(Codec trained, TrainCodec(sample, options));
   if (options.encoding == kRawEncoding) return trained;
 
-  const PilotIndex index(sample, queries, options);
-  ASSIGN_OR_RETURN(Codec best, FindCheapestCodec(trained, index, options, pilot));
-  if (pilot.precision_step == 0 || best.encoding() == kRawEncoding) return best;
+  const SampleIndex index(sample, queries, options);
+  ASSIGN_OR_RETURN(Codec best, FindCheapestCodec(trained, index, options, requirements));
+  if (requirements.precision_step == 0 || best.encoding() == kRawEncoding) return best;
   const double bits_per_word = 32.0 / static_cast<double>(RoundUp(best.dimension(), kQuadSize));
   options.bits_per_dimension =
-      GetPaddedBits(best) + std::max(kExtraBitsByPrecisionStep[pilot.precision_step],
-                                     bits_per_word * pilot.precision_step);
+      GetPaddedBits(best) + std::max(kExtraBitsByPrecisionStep[requirements.precision_step],
+                                     bits_per_word * requirements.precision_step);
   return options.bits_per_dimension > kMaxBitsPerDimension ? ResizeToRaw(trained, options)
                                                            : ResizeCodec(trained, options);
 }

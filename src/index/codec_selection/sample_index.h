@@ -1,4 +1,4 @@
-// A small in-memory index on which the pilot measures the recall that quantization alone loses.
+// A small in-memory index on which ChooseCodec measures the recall that quantization alone loses.
 #pragma once
 
 #include <cstddef>
@@ -22,14 +22,14 @@ struct MissRates {
 // the quantization error and the gaps between neighbors' distances scale with the lists' radius, so
 // the loss carries over, as long as k is a tiny share of the sample. Results depend neither on the
 // thread count nor on the CPU.
-class PilotIndex {
+class SampleIndex {
  public:
   // The smallest sample that gives a useful measurement.
   static constexpr size_t kMinRowCount = 200;
 
   // Copies what it needs of `sample` and `queries`. If there are few or no queries, it holds out
   // rows of `sample`. Uses the metric, seed and thread count of `options`.
-  PilotIndex(MatrixView sample, MatrixView queries, const CodecOptions& options);
+  SampleIndex(MatrixView sample, MatrixView queries, const CodecOptions& options);
 
   // `codec` has ids of at least 32 bits.
   MissRates MeasureMissRates(const Codec& codec) const;

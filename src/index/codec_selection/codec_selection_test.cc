@@ -1,4 +1,4 @@
-#include "index/pilot/codec_pilot.h"
+#include "index/codec_selection/codec_selection.h"
 
 #include <gtest/gtest.h>
 
@@ -8,16 +8,16 @@
 namespace flashvec {
 namespace {
 
-class CodecPilotTest : public testing::Test {
+class CodecSelectionTest : public testing::Test {
  protected:
-  double ChooseBits(const PilotOptions& pilot) const {
-    return ChooseCodec(sample_, /*queries=*/{}, {}, pilot).value().GetBitsPerDimension();
+  double ChooseBits(const CodecRequirements& requirements) const {
+    return ChooseCodec(sample_, /*queries=*/{}, {}, requirements).value().GetBitsPerDimension();
   }
 
   const Matrix sample_ = MakeAnisotropicVectors(kL2, 3000, 48, 1);
 };
 
-TEST_F(CodecPilotTest, HigherTargetsAndSmallerKGetMoreBits) {
+TEST_F(CodecSelectionTest, HigherTargetsAndSmallerKGetMoreBits) {
   const double bits = ChooseBits({.min_k = 100, .max_k = 100});
   EXPECT_LT(bits, 5);
   EXPECT_GT(ChooseBits({.min_k = 1, .max_k = 100}), bits);
@@ -26,14 +26,14 @@ TEST_F(CodecPilotTest, HigherTargetsAndSmallerKGetMoreBits) {
   EXPECT_LT(ChooseBits({.min_k = 100, .max_k = 100, .recall_target = 0.5}), bits);
 }
 
-TEST_F(CodecPilotTest, MoreExclusionsGetMoreBitsUpToRaw) {
+TEST_F(CodecSelectionTest, MoreExclusionsGetMoreBitsUpToRaw) {
   const double bits = ChooseBits({.min_k = 100, .max_k = 100, .max_excluded_count = 1000});
   EXPECT_GE(bits, ChooseBits({.min_k = 100, .max_k = 100}) + 2);
   EXPECT_LE(bits, kMaxBitsPerDimension);
   EXPECT_EQ(ChooseBits({.max_excluded_count = 10'000}), 32);
 }
 
-TEST_F(CodecPilotTest, EveryPrecisionStepAddsBitsUpToRaw) {
+TEST_F(CodecSelectionTest, EveryPrecisionStepAddsBitsUpToRaw) {
   double previous_bits = 0;
   for (uint32_t step = 0; step <= kMaxPrecisionStep; ++step) {
     const double bits = ChooseBits({.min_k = 10, .max_k = 10, .precision_step = step});
@@ -43,7 +43,7 @@ TEST_F(CodecPilotTest, EveryPrecisionStepAddsBitsUpToRaw) {
   EXPECT_EQ(previous_bits, 32);
 }
 
-TEST_F(CodecPilotTest, ChoiceDoesNotDependOnThreadCount) {
+TEST_F(CodecSelectionTest, ChoiceDoesNotDependOnThreadCount) {
   const Matrix queries = MakeAnisotropicVectors(kL2, 200, 48, 2);
   CodecOptions options{.metric = kInnerProduct, .list_bytes = 8192};
   ASSERT_OK_AND_ASSIGN(const Codec expected, ChooseCodec(sample_, queries, options, {}));
@@ -53,16 +53,16 @@ TEST_F(CodecPilotTest, ChoiceDoesNotDependOnThreadCount) {
   EXPECT_TRUE(codec.ToProto().SerializeAsString() == expected.ToProto().SerializeAsString());
 }
 
-TEST_F(CodecPilotTest, SampleTooSmallToMeasureGetsTheRawEncoding) {
+TEST_F(CodecSelectionTest, SampleTooSmallToMeasureGetsTheRawEncoding) {
   ASSERT_OK_AND_ASSIGN(const Codec codec, ChooseCodec(sample_.view().SliceRows(0, 1), {}, {}, {}));
   EXPECT_EQ(codec.encoding(), kRawEncoding);
 }
 
-TEST_F(CodecPilotTest, AcceptsIdenticalVectors) {
+TEST_F(CodecSelectionTest, AcceptsIdenticalVectors) {
   EXPECT_OK(ChooseCodec(Matrix(1000, 3), {}, {}, {}));
 }
 
-TEST_F(CodecPilotTest, RejectsInvalidOptions) {
+TEST_F(CodecSelectionTest, RejectsInvalidOptions) {
   EXPECT_THAT(ChooseCodec(sample_, {}, {}, {.min_k = 5, .max_k = 4}),
               IsError(absl::StatusCode::kInvalidArgument, "min_k is 5"));
   EXPECT_THAT(ChooseCodec(sample_, {}, {}, {.recall_target = 1.5}),

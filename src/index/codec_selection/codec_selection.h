@@ -11,10 +11,10 @@
 
 namespace flashvec {
 
-// Every step adds precision to the pilot's choice, and this one selects the raw encoding.
+// Every step adds precision to ChooseCodec's choice, and this one selects the raw encoding.
 inline constexpr uint32_t kMaxPrecisionStep = 4;
 
-struct PilotOptions {
+struct CodecRequirements {
   uint32_t min_k = 1;
   uint32_t max_k = 10'000;
   // The most neighbors that a request may exclude.
@@ -31,6 +31,6 @@ struct PilotOptions {
 // reach the recall target over the range of k with the fewest bytes read. `queries` are canonical;
 // if there are none, rows of `sample` serve as queries.
 absl::StatusOr<Codec> ChooseCodec(MatrixView sample, MatrixView queries, CodecOptions options,
-                                  const PilotOptions& pilot);
+                                  const CodecRequirements& requirements);
 
 }  // namespace flashvec
