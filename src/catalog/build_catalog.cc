@@ -88,6 +88,9 @@ absl::Status BuildCatalog::WriteBuild(StoredBuild& build, const BuildChanges& ch
   for (const pb::TaskId& task : changes.discarded_results) {
     transaction.Delete(GetResultKey(prefix, task));
   }
+  if (changes.discarded_stage) {
+    transaction.DeletePrefix(absl::StrCat(GetResultsPrefix(prefix), *changes.discarded_stage, "/"));
+  }
   if (build.record.info().state() != v1::BUILD_STATE_RUNNING) {
     transaction.DeletePrefix(GetResultsPrefix(prefix));
   }

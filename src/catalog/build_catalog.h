@@ -12,6 +12,7 @@
 #include <string>
 #include <string_view>
 #include <vector>
+#include <optional>
 
 #include <absl/status/statusor.h>
 
@@ -46,6 +47,8 @@ struct BuildChanges {
   const v1::StartBuildRequest* request = nullptr;
   std::span<const pb::TaskResult> added_results;
   std::span<const pb::TaskId> discarded_results;
+  // All results of this stage are deleted.
+  std::optional<uint32_t> discarded_stage;
 };
 
 // Every write is fenced by the leader's term, and fails with PERMISSION_DENIED after it. Other

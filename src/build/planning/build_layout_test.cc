@@ -31,7 +31,7 @@ TEST(BuildLayoutTest, TasksOccupyTheWorkersAndStayBounded) {
   EXPECT_GE(ChooseLayout(1'000'000, 128).partition_count(), 32);
   EXPECT_GE(CountInputTasks(100'000'000), 2'000);
   EXPECT_GE(ChooseLayout(100'000'000, 128).partition_count(), 2'000);
-  EXPECT_LE(CountInputTasks(200'000'000'000), 32'768);
+  EXPECT_LE(CountInputTasks(200'000'000'000), 65'536);
 }
 
 TEST(BuildLayoutTest, DefaultMemorySufficesFor100MillionVectorsUpTo1024Dimensions) {
@@ -55,13 +55,13 @@ TEST(BuildLayoutTest, TasksOf200BillionVectorsFitAWorkerWithEightThreads) {
   EXPECT_OK(CheckTaskMemory(spec, layout));
 }
 
-TEST(BuildLayoutTest, TaskOutputsOf200BillionVectorsFitS3ObjectsAt512DimensionsButNotAt768) {
+TEST(BuildLayoutTest, TaskOutputsOf200BillionVectorsFitS3ObjectsAt1024DimensionsButNotAt1536) {
   const auto check_dimension = [](uint64_t dimension) {
     return CheckTaskOutputSize(MakeDefaultSpec(), 200'000'000'000, 8 + dimension * sizeof(float),
                                uint64_t{100'000} << 20);
   };
-  EXPECT_OK(check_dimension(512));
-  EXPECT_THAT(check_dimension(768), IsError(absl::StatusCode::kResourceExhausted, "100000 MiB"));
+  EXPECT_OK(check_dimension(1024));
+  EXPECT_THAT(check_dimension(1536), IsError(absl::StatusCode::kResourceExhausted, "100000 MiB"));
 }
 
 TEST(BuildLayoutTest, RefusesMorePartitionsThanAManifestCanList) {

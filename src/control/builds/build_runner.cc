@@ -16,6 +16,7 @@ namespace flashvec {
 namespace {
 
 constexpr std::chrono::milliseconds kRetryDelay(500);
+constexpr uint32_t kLargeStageTaskCount = 50;
 
 // Repeats `operation` while it returns UNAVAILABLE, until `stop_token` is triggered.
 absl::Status RetryWhileUnavailable(const std::stop_token& stop_token,
@@ -64,7 +65,11 @@ absl::Status BuildRunner::AdvanceToFinalState() {
       return context_.fleet.CheckBuildMayResume(build_.info().index(), build_.info().version());
     }));
   }
-  if (build_.info().state() == v1::BUILD_STATE_RUNNING) RETURN_IF_ERROR(ProduceVersion());
+  if (build_.info().state() == v1::BUILD_STATE_RUNNING) {
+    if (!build_.record().has_manifest()) RETURN_IF_ERROR(ProduceVersion());
+    RETURN_IF_ERROR(DiscardLargeStages());
+    RETURN_IF_ERROR(SaveState(v1::BUILD_STATE_WAITING));
+  }
   if (build_.info().state() == v1::BUILD_STATE_WAITING) RETURN_IF_ERROR(WaitForPredecessors());
   return PublishVersion();
 }
@@ -86,7 +91,16 @@ absl::Status BuildRunner::ProduceVersion() {
   }));
   *build_.record().mutable_manifest() = manifest_ref;
   build_.info().set_progress(1);
-  return SaveState(v1::BUILD_STATE_WAITING);
+  return absl::OkStatus();
+}
+
+// Leaving RUNNING deletes all results in one transaction, during which etcd applies no other.
+absl::Status BuildRunner::DiscardLargeStages() {
+  for (int stage = 0; stage < build_.info().stages_size(); ++stage) {
+    if (build_.info().stages(stage).task_count() < kLargeStageTaskCount) continue;
+    RETURN_IF_ERROR(build_.SaveChanges({.discarded_stage = stage}));
+  }
+  return absl::OkStatus();
 }
 
 // The saved record protects the base version's objects, unless that version expired first.

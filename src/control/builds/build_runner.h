@@ -42,6 +42,7 @@ class BuildRunner {
   void RunBuild();
   absl::Status AdvanceToFinalState();
   absl::Status ProduceVersion();
+  absl::Status DiscardLargeStages();
   absl::Status CheckBaseIsRetained();
   absl::Status WaitForPredecessors();
   absl::Status PublishVersion();
