@@ -67,7 +67,7 @@ double ReadMemoryBytes(std::string_view field) {
   return 1024 * kibibytes;
 }
 
-// Measures the time and the resident memory of this process from its construction on.
+// Measures the CPU time and the resident memory of this process from its construction on.
 class UsageMeter {
  public:
   UsageMeter() {
@@ -75,10 +75,10 @@ class UsageMeter {
     // Resets VmHWM.
     std::ofstream("/proc/self/clear_refs") << "5";
     initial_bytes_ = ReadMemoryBytes("VmRSS:");
-    start_time_ = Clock::now();
+    start_seconds_ = GetProcessCpuSeconds();
   }
 
-  double GetSeconds() const { return ToSeconds(Clock::now() - start_time_); }
+  double GetSeconds() const { return GetProcessCpuSeconds() - start_seconds_; }
   static double GetPeakBytes() { return ReadMemoryBytes("VmHWM:"); }
   double GetAddedBytes() const { return GetPeakBytes() - initial_bytes_; }
 
@@ -88,7 +88,7 @@ class UsageMeter {
 
  private:
   double initial_bytes_ = 0;
-  TimePoint start_time_;
+  double start_seconds_ = 0;
 };
 
 double GetTransferSeconds(double bytes) {
@@ -297,6 +297,7 @@ absl::Status RunBenchmark(const std::filesystem::path& directory) {
   spec.set_copies(absl::GetFlag(FLAGS_copies));
   spec.mutable_promise()->set_min_k(1000);
   spec.mutable_promise()->set_max_k(3000);
+  spec.mutable_promise()->set_max_excluded_ids(1000);
   spec.add_inputs((directory / "profile.fbin").string());
   spec.set_queries_file((directory / "queries.fbin").string());
   RETURN_IF_ERROR(WriteVectors(spec.inputs(0),

@@ -63,6 +63,10 @@ class SyntheticTasks::Attempt {
         return absl::OkStatus();
       case pb::TASK_TRAIN_PARTITIONS:
         return TrainPartitions();
+      case pb::TASK_TRAIN_CODEC:
+        // The profile may have raised the precision.
+        SetCost(1);
+        return context_.WriteMessage(pb::BLOB_CODEC, 0, tasks_.profile_.manifest.codec());
       default:
         break;
     }
@@ -358,11 +362,11 @@ absl::StatusOr<SyntheticResult> SyntheticTasks::RunTask(const pb::Task& task, si
     return Attempt(*this, context, round).Run();
   }
   CountingStore counting_store(store);
-  const TimePoint start_time = Clock::now();
+  const double start_seconds = GetProcessCpuSeconds();
   ASSIGN_OR_RETURN(const pb::TaskResult result,
                    flashvec::RunTask(task, attempt_prefix, counting_store));
   return SyntheticResult{
-      result, ToSeconds(Clock::now() - start_time),
+      result, GetProcessCpuSeconds() - start_seconds,
       static_cast<double>(counting_store.TakeTraffic().read_bytes + result.summary().offset())};
 }
 

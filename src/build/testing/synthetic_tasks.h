@@ -24,7 +24,7 @@ struct SyntheticResult {
   double transferred_bytes = 0;
 };
 
-// Whether tasks of `kind` run their real code.
+// Whether tasks of `kind` run their real code. No other task may run at the same time.
 bool IsRealTask(pb::TaskKind kind);
 
 // Thread-safe.
