@@ -12,7 +12,6 @@
 #include <string>
 #include <string_view>
 #include <vector>
-#include <optional>
 
 #include <absl/status/statusor.h>
 

@@ -117,10 +117,9 @@ class SyntheticBuild {
   absl::StatusOr<pb::ObjectRef> RunStages() {
     absl::PrintF("%-18s %6s %8s %9s %9s %9s %8s %5s\n", "stage", "tasks", "plan s", "plan GiB",
                  "task KB", "task s", "stage s", "busy");
-    StageOutputCache cache;
     while (true) {
       const UsageMeter meter;
-      ASSIGN_OR_RETURN(const StagePlan plan, PlanNextStage(spec_, stages_, store_, &cache));
+      ASSIGN_OR_RETURN(const StagePlan plan, PlanNextStage(spec_, stages_, store_, &cache_));
       const double planning_seconds = meter.GetSeconds();
       const double planning_bytes = UsageMeter::GetPeakBytes();
       elapsed_seconds_ += planning_seconds;
@@ -192,6 +191,7 @@ class SyntheticBuild {
     StageResults& stage = stages_.emplace_back();
     for (absl::StatusOr<SyntheticResult>& result : results) {
       RETURN_IF_ERROR(result.status());
+      cache_.TakeSummaryCopy(result->result);
       stage.push_back(std::move(result->result));
       task_seconds.push_back(search_seconds + result->cpu_seconds +
                              GetTransferSeconds(result->transferred_bytes));
@@ -238,6 +238,7 @@ class SyntheticBuild {
   const SyntheticTasks& tasks_;
   ObjectStore& store_;
   const std::filesystem::path store_directory_;
+  StageOutputCache cache_;
   std::vector<StageResults> stages_;
   std::map<std::string, size_t> rounds_;
 

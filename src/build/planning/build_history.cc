@@ -145,6 +145,8 @@ absl::StatusOr<std::vector<pb::TaskSummary>> BuildHistory::ReadSummaries(
   std::vector<pb::TaskSummary> summaries(results.size());
   std::vector<absl::Status> statuses(results.size());
   RunInParallel(results.size(), kSummaryReadThreadCount, [&](size_t index) {
+    const std::string* copy = cache_.FindSummaryCopy(results[index].summary());
+    if (copy != nullptr && summaries[index].ParseFromString(*copy)) return;
     statuses[index] = ReadMessage(store_, results[index].summary(), summaries[index]);
   });
   size_t blob_count = blobs.size();

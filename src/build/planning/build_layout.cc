@@ -32,10 +32,10 @@ constexpr uint64_t kSampleCopies = 4;
 constexpr uint64_t kIdBucketRows = 2'000'000;
 
 // A measure task loads all lists of a small index. It fetches those of a large one for each query,
-// so smaller tasks cost no extra reads.
+// so smaller tasks cost no extra reads, and occupy more workers.
 uint32_t ChooseQueriesPerTask(uint64_t vector_count) {
   if (vector_count <= 2'000'000) return kCalibrationBlockSize;
-  return vector_count <= 30'000'000 ? kCalibrationBlockSize / 4 : kCalibrationBlockSize / 10;
+  return vector_count <= 30'000'000 ? kCalibrationBlockSize / 4 : kCalibrationBlockSize / 50;
 }
 
 uint32_t CountPartitions(const pb::BuildSpec& spec, const pb::Snapshot& snapshot) {
@@ -125,12 +125,27 @@ uint64_t GetRangeRowCount(size_t dimension) {
 }
 
 uint64_t GetInputTaskRowCount(uint64_t vector_count) {
-  // Two tasks for each of 1,000 workers, and more once a task would take minutes.
+  // Two tasks for each of 1,000 workers, and more once a task would take seconds.
   constexpr uint64_t kTaskCount = 2'000;
   constexpr uint64_t kMinRowCount = 15'000;
-  constexpr uint64_t kMaxRowCount = 4'000'000;
+  constexpr uint64_t kMaxRowCount = 250'000;
   return std::max(std::clamp(vector_count / kTaskCount, kMinRowCount, kMaxRowCount),
                   DivideRoundingUp(vector_count, GetMaxStageTaskCount(vector_count)));
+}
+
+// Guided self-scheduling. With T = `max_task_count`, the tasks of the full size and of the least
+// together number at most 2T/3, and those between them T/6 * ln(7) < T/3.
+std::vector<uint32_t> DivideKeys(uint32_t key_count, size_t max_task_count) {
+  const uint64_t max_size = key_count <= max_task_count
+                                ? 1
+                                : DivideRoundingUp(uint64_t{3} * key_count, 2 * max_task_count);
+  const uint64_t min_size = DivideRoundingUp(max_size, 7);
+  std::vector<uint32_t> sizes;
+  for (uint64_t rest = key_count; rest > 0; rest -= sizes.back()) {
+    sizes.push_back(
+        std::min(rest, std::clamp(DivideRoundingUp(6 * rest, max_task_count), min_size, max_size)));
+  }
+  return sizes;
 }
 
 size_t GetListCacheBytes(const pb::BuildSpec& spec) { return spec.worker_memory_bytes() / 8 * 3; }

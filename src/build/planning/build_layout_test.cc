@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <numeric>
+#include <vector>
 #include "build/planner.h"
 #include "util/testing/status_assertions.h"
 
@@ -32,6 +35,16 @@ TEST(BuildLayoutTest, TasksOccupyTheWorkersAndStayBounded) {
   EXPECT_GE(CountInputTasks(100'000'000), 2'000);
   EXPECT_GE(ChooseLayout(100'000'000, 128).partition_count(), 2'000);
   EXPECT_LE(CountInputTasks(200'000'000'000), 65'536);
+}
+
+TEST(BuildLayoutTest, TasksCoverAllKeysAndShrinkTowardTheEndOfAStage) {
+  for (uint32_t key_count = 1; key_count < 10'000'000; key_count += 1 + key_count / 20) {
+    const std::vector<uint32_t> sizes = DivideKeys(key_count, 8192);
+    EXPECT_EQ(std::reduce(sizes.begin(), sizes.end()), key_count);
+    EXPECT_LE(sizes.size(), 8192) << key_count;
+    EXPECT_TRUE(std::is_sorted(sizes.rbegin(), sizes.rend())) << key_count;
+    EXPECT_LE(sizes[sizes.size() * 9 / 10], 1 + sizes[0] / 7) << key_count;
+  }
 }
 
 TEST(BuildLayoutTest, DefaultMemorySufficesFor100MillionVectorsUpTo1024Dimensions) {

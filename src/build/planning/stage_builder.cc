@@ -1,7 +1,7 @@
 #include "build/planning/stage_builder.h"
 
-#include <algorithm>
 #include <string>
+#include <utility>
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/log/check.h>
@@ -43,12 +43,12 @@ pb::TaskInput& StageBuilder::AddTask(pb::TaskKind kind) {
 
 void StageBuilder::AddKeyedTasks(pb::TaskKind kind, uint32_t key_count,
                                  absl::FunctionRef<void(pb::TaskInput&)> add_inputs) {
-  const auto keys_per_task = static_cast<uint32_t>(
-      DivideRoundingUp(key_count, GetMaxStageTaskCount(history_.layout().vector_count())));
-  for (uint32_t first_key = 0; first_key < key_count; first_key += keys_per_task) {
+  uint32_t first_key = 0;
+  for (const uint32_t task_key_count :
+       DivideKeys(key_count, GetMaxStageTaskCount(history_.layout().vector_count()))) {
     pb::TaskInput& task = AddTask(kind);
-    task.set_first_key(first_key);
-    task.set_key_count(std::min(keys_per_task, key_count - first_key));
+    task.set_first_key(std::exchange(first_key, first_key + task_key_count));
+    task.set_key_count(task_key_count);
     add_inputs(task);
   }
 }

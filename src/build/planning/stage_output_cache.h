@@ -3,7 +3,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <string>
 #include <vector>
+
+#include <absl/container/flat_hash_map.h>
 
 #include "build/task/blob_set.h"
 #include "flashvec/internal/build_task.pb.h"
@@ -31,11 +34,19 @@ class StageOutputCache {
   // Creates an empty entry if there is none. The reference is valid until EvictUnusedEntries.
   Entry& GetEntry(size_t stage);
 
-  // Drops the large entries that have not been requested since the previous call.
+  // Removes `summary_copy` from `result`, and keeps it for the next plan if there is room.
+  void TakeSummaryCopy(pb::TaskResult& result);
+  // Returns null unless a copy of `summary` was kept. Concurrent calls are safe.
+  const std::string* FindSummaryCopy(const pb::ObjectRef& summary) const;
+
+  // Drops the summary copies, and the large entries that have not been requested since the previous
+  // call.
   void EvictUnusedEntries();
 
  private:
   std::map<size_t, Entry> entries_;
+  absl::flat_hash_map<uint64_t, std::string> summary_copies_;  // By checksum.
+  size_t summary_copy_bytes_ = 0;
 };
 
 }  // namespace flashvec

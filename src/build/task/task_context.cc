@@ -19,6 +19,7 @@ namespace {
 
 constexpr size_t kReadThreadCount = 8;
 constexpr size_t kReadAheadBlobCount = 128;
+constexpr size_t kMaxSummaryCopyBytes = 64 << 10;
 constexpr uint64_t kReadAheadBytes = 16 << 20;
 
 // How many of the first `blobs` to read together; at least one.
@@ -206,6 +207,7 @@ absl::StatusOr<pb::TaskResult> TaskContext::Commit() {
   result.set_stage_task_count(input_.stage_task_count());
   *result.mutable_summary() = MakeObjectRef(absl::StrCat(attempt_prefix_, "/", kMainObjectName),
                                             summary_blob.offset(), summary);
+  if (summary.size() <= kMaxSummaryCopyBytes) result.set_summary_copy(summary);
   for (const auto& [name, output] : outputs_) {
     RETURN_IF_ERROR(output.writer->Commit());
     if (name != kMainObjectName) (*result.mutable_transient_object_sizes())[name] = output.size;

@@ -7,7 +7,7 @@
 namespace flashvec {
 
 size_t GetMaxStageTaskCount(uint64_t vector_count) {
-  return std::clamp<uint64_t>(vector_count / 2'000'000, 8192, 65'536);
+  return std::clamp<uint64_t>(vector_count / 500'000, 8192, 65'536);
 }
 
 size_t GetShuffleBufferBytes(const pb::BuildSpec& spec) {

@@ -13,7 +13,7 @@ namespace flashvec {
 
 inline constexpr uint64_t kMebibyte = 1 << 20;
 
-// The most tasks of one stage: 8,192, and up to 65,536 so that a task has at most 2 million of the
+// The most tasks of one stage: 8,192, and up to 65,536 so that a task has about 500,000 of the
 // build's `vector_count` vectors. It bounds the state of a build in etcd and in the controller.
 size_t GetMaxStageTaskCount(uint64_t vector_count);
 

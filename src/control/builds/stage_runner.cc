@@ -100,6 +100,7 @@ class StageRunner {
         context_.dispatcher.RunStage(std::move(schedule), stop_token_, [&](StageUpdate update) {
           std::ranges::move(update.damage_errors, std::back_inserter(damage_errors));
           RecordStatistics(stage_index, std::move(update.statistics));
+          for (pb::TaskResult& result : update.results) output_cache_.TakeSummaryCopy(result);
           return CommitResults(stage_index, plan, update.results);
         }));
     const v1::BuildStage& stage = build_.info().stages(stage_index);

@@ -25,7 +25,6 @@ constexpr uint32_t kMaxLosses = 25;
 constexpr std::chrono::minutes kThrottlingTimeout(60);
 
 constexpr size_t kMaxAttemptsPerTask = 3;
-constexpr int kMissedHeartbeatsForBackup = 3;
 // An overloaded store makes every attempt slow, and unlimited backups would add to its load.
 constexpr size_t kTasksPerSlowBackup = 20;
 
@@ -248,8 +247,8 @@ void StageSchedule::AdvanceTime(TimePoint now) {
 // An attempt is therefore judged by how much longer it has run than the stage's winners needed for
 // the same CPU time, and a large task gets no backup, even on busy machines.
 void StageSchedule::FindStragglers(TimePoint now) {
-  const Duration silence_limit =
-      options_.task_lease * kMissedHeartbeatsForBackup / kHeartbeatsPerLease;
+  // One missed heartbeat: with a loss in every second, each stage would wait this long at its end.
+  const Duration silence_limit = options_.task_lease / kHeartbeatsPerLease * 3 / 2;
   const Duration straggler_delay = GetStragglerDelay();
   const double seconds_per_cpu_second =
       winning_cpu_seconds_ > 0 ? winning_seconds_ / winning_cpu_seconds_ : 1;

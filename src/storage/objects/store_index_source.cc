@@ -31,7 +31,7 @@ size_t GetMaxListBytes(const ObjectStore& store, size_t cache_bytes) {
 absl::StatusOr<std::unique_ptr<StoreIndexSource>> StoreIndexSource::Open(
     ObjectStore& store, const pb::VersionManifest& manifest, size_t cache_bytes) {
   ASSIGN_OR_RETURN(Codec codec, Codec::FromProto(manifest.codec()));
-  ASSIGN_OR_RETURN(auto router, PagedRouter::Open(store, manifest, cache_bytes / 8));
+  ASSIGN_OR_RETURN(auto router, PagedRouter::Open(store, manifest, cache_bytes / 32));
   ASSIGN_OR_RETURN(ShardMap shard_map,
                    ShardMap::Create(manifest.shards(), router->router().partition_count()));
   return absl::WrapUnique(new StoreIndexSource(store, manifest, std::move(codec), std::move(router),

@@ -27,7 +27,7 @@ class StoreIndexSource final : public IndexSource {
   static constexpr size_t kDefaultCacheBytes = size_t{768} << 20;
 
   // `store` and `manifest` must outlive the source. The manifest needs no probe model. The caches
-  // exceed `cache_bytes` by at most an eighth and the data of one call. In a small index, each
+  // exceed `cache_bytes` by at most 1/32 and the data of one call. In a small index, each
   // partition is read once, with one request; otherwise a request covers a run of nearby lists.
   static absl::StatusOr<std::unique_ptr<StoreIndexSource>> Open(
       ObjectStore& store, const pb::VersionManifest& manifest,
