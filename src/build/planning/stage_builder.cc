@@ -32,6 +32,7 @@ StageBuilder::StageBuilder(const BuildHistory& history, pb::StageKind kind)
 }
 
 pb::TaskInput& StageBuilder::AddTask(pb::TaskKind kind) {
+  plan_.tasks.emplace_back();
   pb::TaskInput& task = tasks_.emplace_back();
   task.set_stage_kind(kind_);
   task.set_kind(kind);
@@ -50,6 +51,7 @@ void StageBuilder::AddKeyedTasks(pb::TaskKind kind, uint32_t key_count,
     task.set_first_key(std::exchange(first_key, first_key + task_key_count));
     task.set_key_count(task_key_count);
     add_inputs(task);
+    SerializeBlobs(tasks_.size() - 1);
   }
 }
 
@@ -72,51 +74,52 @@ void StageBuilder::RetainBlob(const pb::Blob& blob) {
   if (IsTransient(blob)) retained_objects_.insert(GetObjectId(blob));
 }
 
-std::vector<TransientInput> StageBuilder::ListTransientInputs() const {
-  std::vector<TransientInput> inputs;
-  absl::flat_hash_map<ObjectId, size_t> input_indices;
-  for (uint32_t task = 0; task < tasks_.size(); ++task) {
-    for (const pb::Blob& blob : tasks_[task].blobs()) {
-      if (!IsTransient(blob)) continue;
-      const ObjectId object = GetObjectId(blob);
-      const auto [position, is_new] = input_indices.try_emplace(object, inputs.size());
-      if (is_new) {
-        const auto& [producer, name] = object;
-        const auto size = producer->transient_object_sizes().find(name);
-        inputs.push_back(
-            {.producer = producer->id(),
-             .key = GetObjectKey(*producer, name),
-             .size = size == producer->transient_object_sizes().end() ? 0 : size->second,
-             .is_last_use = !retained_objects_.contains(object)});
-      }
-      std::vector<uint32_t>& readers = inputs[position->second].reader_tasks;
-      if (readers.empty() || readers.back() != task) readers.push_back(task);
+void StageBuilder::SerializeBlobs(uint32_t task_index) {
+  pb::TaskInput part;
+  part.mutable_blobs()->Swap(tasks_[task_index].mutable_blobs());
+  std::vector<TransientInput>& inputs = plan_.transient_inputs;
+  for (const pb::Blob& blob : part.blobs()) {
+    if (!IsTransient(blob)) continue;
+    const ObjectId object = GetObjectId(blob);
+    const auto [position, is_new] = transient_input_indices_.try_emplace(object, inputs.size());
+    if (is_new) {
+      const auto& [producer, name] = object;
+      const auto size = producer->transient_object_sizes().find(name);
+      inputs.push_back(
+          {.producer = producer->id(),
+           .key = GetObjectKey(*producer, name),
+           .size = size == producer->transient_object_sizes().end() ? 0 : size->second});
     }
+    std::vector<uint32_t>& readers = inputs[position->second].reader_tasks;
+    if (readers.empty() || readers.back() != task_index) readers.push_back(task_index);
   }
-  return inputs;
+  *part.mutable_producers() = history_.reader().ListProducers(part.blobs());
+  CHECK(part.AppendToString(plan_.tasks[task_index].mutable_input()));
 }
 
 StagePlan StageBuilder::Finish() {
-  StagePlan plan;
-  plan.name = absl::AsciiStrToLower(
+  plan_.name = absl::AsciiStrToLower(
       absl::StrReplaceAll(pb::StageKind_Name(kind_), {{"STAGE_", ""}, {"_", "-"}}));
   const ProgressRange progress = EstimateProgress(history_, kind_);
-  plan.progress_begin = progress.begin;
-  plan.progress_end = progress.end;
-  plan.transient_inputs = ListTransientInputs();
-  plan.tasks.resize(tasks_.size());
-  for (size_t index = 0; index < plan.tasks.size(); ++index, tasks_.pop_front()) {
-    pb::TaskInput& input = tasks_.front();
-    input.set_stage_task_count(plan.tasks.size());
-    *input.mutable_producers() = history_.reader().ListProducers(input.blobs());
+  plan_.progress_begin = progress.begin;
+  plan_.progress_end = progress.end;
+  for (size_t index = 0; index < tasks_.size(); ++index) {
+    SerializeBlobs(index);
+    pb::TaskInput& input = tasks_[index];
+    input.set_stage_task_count(tasks_.size());
     input.mutable_directories()->Assign(directories_.begin(), directories_.end());
-    pb::Task& task = plan.tasks[index];
+    pb::Task& task = plan_.tasks[index];
     task.mutable_id()->set_stage(history_.stage_count());
     task.mutable_id()->set_index(index);
     task.set_extra_thread_count(input.extra_thread_count());
-    CHECK(input.SerializeToString(task.mutable_input()));
+    // A parser merges concatenated messages.
+    CHECK(input.AppendToString(task.mutable_input()));
+    task.mutable_input()->shrink_to_fit();
   }
-  return plan;
+  for (const auto& [object, index] : transient_input_indices_) {
+    plan_.transient_inputs[index].is_last_use = !retained_objects_.contains(object);
+  }
+  return std::move(plan_);
 }
 
 }  // namespace flashvec

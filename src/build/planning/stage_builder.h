@@ -49,12 +49,15 @@ class StageBuilder {
   using ObjectId = std::pair<const pb::TaskResult*, std::string_view>;
 
   ObjectId GetObjectId(const pb::Blob& blob) const;
-  std::vector<TransientInput> ListTransientInputs() const;
+  // Records the transient inputs of a task, and moves its blobs to their smaller serialized form.
+  void SerializeBlobs(uint32_t task_index);
 
   const BuildHistory& history_;
   const pb::StageKind kind_;
   pb::BuildSpec spec_;
   std::deque<pb::TaskInput> tasks_;
+  StagePlan plan_;
+  absl::flat_hash_map<ObjectId, size_t> transient_input_indices_;
   std::vector<pb::BlobDirectoryRef> directories_;
   absl::flat_hash_set<ObjectId> retained_objects_;
 };

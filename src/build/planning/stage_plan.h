@@ -18,7 +18,7 @@ struct TransientInput {
   pb::TaskId producer;
   std::string key;
   uint64_t size = 0;
-  // The ascending indices of the tasks that read it.
+  // The indices of the tasks that read it.
   std::vector<uint32_t> reader_tasks;
   // False if it also has segments that a later stage reads.
   bool is_last_use = true;

@@ -113,31 +113,27 @@ absl::Status ShuffleWriter::WriteBuffer() {
 }
 
 size_t ShuffleWriter::SeparateFrequentKeys() {
-  const size_t min_bytes =
-      std::max(kMinFrequentKeyBytes, buffer_.size() / 2 / context_.spec().shuffle_fan_out());
-  std::vector<uint32_t> frequent_keys;
+  const size_t max_key_count = size_t{2} * context_.spec().shuffle_fan_out();
+  const size_t min_bytes = std::max(kMinFrequentKeyBytes, buffer_.size() / max_key_count);
   for (auto record = records_.begin(); record != records_.end();) {
     const uint32_t key = record->key;
     size_t bytes = 0;
     for (; record != records_.end() && record->key == key; ++record) bytes += record->size;
-    if (bytes >= min_bytes) frequent_keys.push_back(key);
+    if (bytes >= min_bytes && frequent_keys_.size() < max_key_count) frequent_keys_.insert(key);
   }
-  const auto other_records =
-      std::ranges::stable_partition(records_, [&](const BufferedRecord& record) {
-        return std::ranges::binary_search(frequent_keys, record.key);
-      });
+  const auto other_records = std::ranges::stable_partition(
+      records_, [&](const BufferedRecord& record) { return frequent_keys_.contains(record.key); });
   return records_.size() - other_records.size();
 }
 
 // A shift is a multiple of the bits that one pass resolves. A smaller one would save no pass, and
 // would make the segments smaller and differ among the writers.
-uint32_t ShuffleWriter::ChooseKeyShift(std::span<const BufferedRecord> records) const {
+uint32_t ShuffleWriter::ChooseKeyShift(std::span<const BufferedRecord> records) {
   const uint32_t fan_out = context_.spec().shuffle_fan_out();
   const uint32_t bits_per_pass = std::bit_width(fan_out) - 1;
-  std::vector<uint32_t> ranges;
-  for (const BufferedRecord& record : records) {
-    if (ranges.empty() || ranges.back() != record.key) ranges.push_back(record.key);
-  }
+  for (const BufferedRecord& record : records) other_keys_.insert(record.key);
+  std::vector<uint32_t> ranges(other_keys_.begin(), other_keys_.end());
+  std::ranges::sort(ranges);
   uint32_t key_shift = 0;
   for (; ranges.size() > fan_out; key_shift += bits_per_pass) {
     for (uint32_t& range : ranges) range >>= bits_per_pass;
