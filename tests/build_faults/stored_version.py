@@ -7,6 +7,7 @@ from pathlib import Path
 from build_faults.messages import parse_message
 
 LIST_HEADER = struct.Struct("<I4sQQII32x")
+ENCODING_RAW = 1
 
 
 @dataclass(frozen=True)
@@ -44,18 +45,23 @@ def read_stored_version(cluster, build):
     return StoredVersion(partition_bytes, primary_ids, {manifest_key, *find_object_keys(manifest)})
 
 
-def decode_primary_ids(manifest, data):
-    """Supports the residual encoding only."""
-    _, magic, list_set_id, _, _, primary_count = LIST_HEADER.unpack_from(data)
-    assert (magic, list_set_id) == (b"FVL\x01", manifest.list_set_id)
-    codec = manifest.codec
+def get_ids_offset(codec):
+    """Raw lists must be of float32."""
+    if codec.encoding == ENCODING_RAW:
+        return LIST_HEADER.size + codec.list_capacity * 4 * codec.dimension
     entry_bytes = 4 * codec.code_words + codec.factor_bytes
     quad_count = (codec.dimension + 3) // 4
     field_count = min(max(3 * codec.code_words, quad_count), 3 * quad_count)
     # The reference point and the field table.
     shared_bytes = 8 * quad_count + 4 * field_count
-    ids_offset = LIST_HEADER.size + codec.list_capacity * entry_bytes + shared_bytes
-    packed_ids = int.from_bytes(data[ids_offset:], "little")
+    return LIST_HEADER.size + codec.list_capacity * entry_bytes + shared_bytes
+
+
+def decode_primary_ids(manifest, data):
+    _, magic, list_set_id, _, _, primary_count = LIST_HEADER.unpack_from(data)
+    assert (magic, list_set_id) == (b"FVL\x01", manifest.list_set_id)
+    codec = manifest.codec
+    packed_ids = int.from_bytes(data[get_ids_offset(codec) :], "little")
     return [(packed_ids >> (i * codec.id_bits)) % 2**codec.id_bits for i in range(primary_count)]
 
 
