@@ -35,7 +35,9 @@ constexpr uint64_t kIdBucketRows = 2'000'000;
 // so smaller tasks cost no extra reads, and occupy more workers.
 uint32_t ChooseQueriesPerTask(uint64_t vector_count) {
   if (vector_count <= 2'000'000) return kCalibrationBlockSize;
-  return vector_count <= 30'000'000 ? kCalibrationBlockSize / 4 : kCalibrationBlockSize / 50;
+  if (vector_count <= 30'000'000) return kCalibrationBlockSize / 4;
+  // Beyond this size, reading the manifest takes longer than a query.
+  return vector_count <= 20'000'000'000 ? 1 : 2;
 }
 
 uint32_t CountPartitions(const pb::BuildSpec& spec, const pb::Snapshot& snapshot) {

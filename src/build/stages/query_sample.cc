@@ -11,9 +11,9 @@
 
 #include "build/calibration/calibration_rounds.h"
 #include "build/planning/build_layout.h"
+#include "build/stages/query_file.h"
 #include "build/stages/weighted_row_sampler.h"
 #include "build/task/float_matrix.h"
-#include "dataset/vector_reader.h"
 #include "flashvec/internal/audit_service.pb.h"
 #include "storage/objects/object_ref.h"
 #include "util/status_macros.h"
@@ -24,24 +24,6 @@ namespace {
 // The sample for the design of the shards, which needs about 3 KB of memory for each query.
 constexpr size_t kMaxTrafficQueryCount = 131'072;
 constexpr size_t kMaxTrafficValueCount = 64 * kMaxTrafficQueryCount;
-
-absl::Status ReadQueryFile(const InputFile& file, Metric metric, size_t input_dimension,
-                           RowConsumer consume) {
-  ASSIGN_OR_RETURN(const auto reader,
-                   VectorReader::Open(file, {.metric = metric, .ignores_ids = true}));
-  const size_t dimension = reader->schema().dimension;
-  if (dimension != 0 && dimension != input_dimension) {
-    return absl::InvalidArgumentError(absl::StrCat("query file ", file.path, " has dimension ",
-                                                   dimension, ", but the input has dimension ",
-                                                   input_dimension));
-  }
-  ASSIGN_OR_RETURN(const auto ranges, reader->SplitRows(GetRangeRowCount(input_dimension)));
-  for (const RowRange& range : ranges) {
-    ASSIGN_OR_RETURN(const VectorBatch batch, reader->ReadRows(range));
-    for (size_t row = 0; row < range.row_count; ++row) consume(batch.vectors.row(row), 1);
-  }
-  return absl::OkStatus();
-}
 
 void ReadLiveQueries(const pb::LiveQueries& queries, Metric metric, size_t dimension,
                      RowConsumer consume) {
@@ -64,19 +46,19 @@ absl::Status ReadQueries(size_t dimension, const TaskContext& context, RowConsum
     return absl::OkStatus();
   }
   ASSIGN_OR_RETURN(const InputFile pattern, context.store().ResolveInput(spec.queries_file()));
-  ASSIGN_OR_RETURN(const std::vector<InputFile> files, ExpandInputPattern(pattern));
-  for (const InputFile& file : files) {
-    RETURN_IF_ERROR(ReadQueryFile(file, spec.metric(), dimension, consume));
-  }
+  ASSIGN_OR_RETURN(const Matrix queries, ReadQueryFiles(pattern, spec.metric(), dimension));
+  for (size_t row = 0; row < queries.row_count(); ++row) consume(queries.row(row), 1);
   return absl::OkStatus();
 }
 
 // A repeated query is drawn once, since it could otherwise be both in the fit and in the gate.
-absl::StatusOr<WeightedRows> SampleQueries(size_t dimension, size_t max_count,
-                                           const TaskContext& context) {
-  return SampleWeightedRows(
-      [&](RowConsumer consume) { return ReadQueries(dimension, context, consume); }, dimension,
-      max_count);
+absl::StatusOr<WeightedRows> SampleQueries(const WeightedRows& log, size_t max_count) {
+  const auto read_rows = [&](RowConsumer consume) {
+    for (size_t row = 0; row < log.weights.size(); ++row)
+      consume(log.rows.row(row), log.weights[row]);
+    return absl::OkStatus();
+  };
+  return SampleWeightedRows(read_rows, log.rows.dimension(), max_count);
 }
 
 // Moves the frequent queries, at most a quarter of all, to the second third, which the fit
@@ -94,7 +76,8 @@ pb::FloatMatrix ArrangeForCalibration(const WeightedRows& sample) {
 
 // Shards fit the queries that they were designed for. The last two thirds of the calibration
 // queries, which set the margin and pass the gate, must be unseen.
-absl::Status WriteTrafficSample(TaskContext& context, MatrixView calibration_queries) {
+absl::Status WriteTrafficSample(TaskContext& context, const WeightedRows& log,
+                                MatrixView calibration_queries) {
   const size_t dimension = calibration_queries.dimension();
   const size_t calibration_count = calibration_queries.row_count();
   absl::flat_hash_set<uint64_t> held_out_hashes;
@@ -103,7 +86,7 @@ absl::Status WriteTrafficSample(TaskContext& context, MatrixView calibration_que
   }
   const size_t traffic_count = std::min(kMaxTrafficQueryCount, kMaxTrafficValueCount / dimension);
   ASSIGN_OR_RETURN(const WeightedRows sample,
-                   SampleQueries(dimension, calibration_count + traffic_count, context));
+                   SampleQueries(log, calibration_count + traffic_count));
   Matrix traffic(0, dimension);
   for (size_t row = 0; row < sample.rows.row_count(); ++row) {
     const std::span<const float> query = sample.rows.row(row);
@@ -117,8 +100,13 @@ absl::Status WriteTrafficSample(TaskContext& context, MatrixView calibration_que
 absl::Status WriteQuerySamples(TaskContext& context, pb::BuildLayout& layout) {
   const pb::BuildSpec& spec = context.spec();
   if (spec.queries_file().empty() && !spec.has_live_queries()) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const WeightedRows sample,
-                   SampleQueries(layout.dimension(), layout.query_count(), context));
+  WeightedRows log{.rows = Matrix(0, layout.dimension())};
+  RETURN_IF_ERROR(
+      ReadQueries(layout.dimension(), context, [&](std::span<const float> query, double weight) {
+        log.rows.AppendRow(query);
+        log.weights.push_back(static_cast<float>(weight));
+      }));
+  ASSIGN_OR_RETURN(const WeightedRows sample, SampleQueries(log, layout.query_count()));
   if (sample.rows.row_count() < kMinCalibrationQueryCount) {
     const std::string message =
         absl::StrCat("the query sample has ", sample.rows.row_count(),
@@ -137,7 +125,8 @@ absl::Status WriteQuerySamples(TaskContext& context, pb::BuildLayout& layout) {
   RETURN_IF_ERROR(context.WriteBlob(pb::BLOB_QUERY_SAMPLE, 0, queries.SerializeAsString()));
   const bool designs_shards =
       spec.shard_count() > 1 && (!spec.has_base_manifest() || spec.reshard());
-  return designs_shards ? WriteTrafficSample(context, ViewFloatMatrix(queries)) : absl::OkStatus();
+  return designs_shards ? WriteTrafficSample(context, log, ViewFloatMatrix(queries))
+                        : absl::OkStatus();
 }
 
 }  // namespace flashvec
