@@ -120,6 +120,8 @@ void FitPilotModel(Samples samples, pb::CalibrationState& state) {
     min_group_count = std::max(min_group_count, knot.group_count());
     knot.set_group_count(min_group_count);
   }
+  // The pilot itself compares group counts, for which it needs the lists of all shards.
+  model.set_uses_score_threshold(true);
 }
 
 absl::Status FitFinalModel(Samples samples, pb::CalibrationState& state) {

@@ -47,11 +47,15 @@ absl::StatusOr<LocalAnswer> LocalSearcher::RunPlan(std::span<const float> query)
 
 absl::Status LocalSearcher::RunScoreTask(std::span<const float> query, ShardTask& task) {
   ASSIGN_OR_RETURN(const auto blocks, source_.GetGroupBlocks(task.groups));
-  ScoreGroups(codec_.metric(), query, blocks, task.limit, task.candidates);
+  ScoreGroups(codec_.metric(), query, blocks, task.GetCandidateLimit(), task.candidates);
   return absl::OkStatus();
 }
 
 absl::Status LocalSearcher::RunScanTask(std::span<const float> query, ShardTask& task) {
+  if (task.threshold) {
+    RETURN_IF_ERROR(RunScoreTask(query, task));
+    task.SelectLists();
+  }
   ASSIGN_OR_RETURN(const auto lists, source_.GetLists(task.lists));
   scanner_.Reset(codec_, query, task.limit);
   for (const std::string_view list : lists) scanner_.Scan(list);

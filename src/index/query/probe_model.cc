@@ -205,6 +205,7 @@ ProbeModel ProbeModel::CreateFixed(uint32_t group_count, uint32_t list_count) {
 
 ProbeModel ProbeModel::CopyWithFixedCounts(uint32_t group_count, uint32_t list_count) const {
   ProbeModel model = CreateFixed(group_count, list_count);
+  model.proto_.set_uses_score_threshold(proto_.uses_score_threshold());
   if (proto_.has_difficulty()) *model.proto_.mutable_difficulty() = proto_.difficulty();
   return model;
 }

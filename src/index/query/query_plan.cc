@@ -1,6 +1,7 @@
 #include "index/query/query_plan.h"
 
 #include <algorithm>
+#include <cmath>
 #include <iterator>
 #include <limits>
 #include <utility>
@@ -25,6 +26,17 @@ constexpr size_t kResultsPerToleratedDenial = 50;
 // An easy query may skip at most twice the manifest's `home_skipped_share`.
 constexpr double kMinSkipDifficulty = 0.5;
 
+// The lists of a home with a smaller share of the groups say too little about the others.
+constexpr double kMinHomeShareForThreshold = 0.2;
+// The `shard` of a placeholder for one list of a deferred shard, and for all remaining ones.
+constexpr uint32_t kOneDeferredList = std::numeric_limits<uint32_t>::max() - 1;
+constexpr uint32_t kAllDeferredLists = kOneDeferredList + 1;
+
+size_t ComputeShardLimit(size_t result_count, uint64_t weight, uint64_t total_weight) {
+  return std::min(result_count,
+                  kLimitPerShare * (result_count * weight / total_weight) + kLimitSlack);
+}
+
 // The denied ids that the shards' limits allow for among the `k` nearest: twice their expected
 // number, plus slack for takedowns of similar items.
 size_t EstimateDeniedResults(size_t k, size_t denied_count, uint64_t vector_count) {
@@ -33,6 +45,22 @@ size_t EstimateDeniedResults(size_t k, size_t denied_count, uint64_t vector_coun
 }
 
 }  // namespace
+
+void ShardTask::SelectLists() {
+  std::vector<ListId> selected_lists;
+  for (const ScoredList& list : candidates) {
+    if (list.score <= threshold->max_score) selected_lists.push_back(list.id);
+  }
+  SetSelectedLists(std::move(selected_lists));
+}
+
+void ShardTask::SetSelectedLists(std::vector<ListId> selected_lists) {
+  lists = std::move(selected_lists);
+  if (std::isfinite(threshold->max_score)) {
+    limit = ComputeShardLimit(limit, lists.size(), threshold->max_list_count);
+  }
+  threshold.reset();
+}
 
 ShardCover FindCandidateGroups(const RoutingData& routing, std::span<const float> query,
                                uint32_t home, size_t group_count, size_t min_primary_count,
@@ -126,7 +154,33 @@ void QueryPlan::PlanScoring() {
   const size_t limit = min_primary_count_ > 0 ? std::numeric_limits<uint32_t>::max()
                                               : model.GetCandidateLimit(probe_k_);
   for (ShardTask& task : active_tasks()) task.limit = limit;
+  deferred_groups_.clear();
+  if (model.proto().uses_score_threshold() && scan_step_count_ == 0 && active_task_count_ > 1)
+    DeferOtherShards();
   EnterStep(Step::kScoreGroups);
+}
+
+void QueryPlan::DeferOtherShards() {
+  const auto home_task = std::ranges::find(active_tasks(), home(), &ShardTask::shard);
+  if (home_task == active_tasks().end()) return;
+  uint64_t home_weight = 0;
+  uint64_t total_weight = 0;
+  // The home's groups are a subsequence of all.
+  for (size_t rank = 0, home_rank = 0; rank < groups_.size(); ++rank) {
+    const uint64_t weight = GetGroupWeight(rank, groups_.size());
+    total_weight += weight;
+    if (home_rank < home_task->groups.size() && home_task->groups[home_rank] == groups_[rank].id) {
+      home_weight += weight;
+      ++home_rank;
+    }
+  }
+  home_share_ = static_cast<double>(home_weight) / static_cast<double>(total_weight);
+  if (home_share_ < kMinHomeShareForThreshold) return;
+  std::iter_swap(home_task, active_tasks().begin());
+  for (const ShardTask& task : active_tasks().subspan(1)) {
+    deferred_groups_.emplace_back(task.shard, task.groups);
+  }
+  active_task_count_ = 1;
 }
 
 void QueryPlan::MergeCandidates() {
@@ -138,6 +192,23 @@ void QueryPlan::MergeCandidates() {
     merge_buffer_.resize(std::min(merge_buffer_.size(), task.limit));
     candidates_.swap(merge_buffer_);
   }
+  if (!deferred_groups_.empty()) InsertPlaceholders(tasks_.front().limit);
+}
+
+// Assumes that the deferred shards' scores are distributed like the home's.
+void QueryPlan::InsertPlaceholders(size_t limit) {
+  merge_buffer_.clear();
+  for (size_t rank = 0; rank < candidates_.size() && merge_buffer_.size() < limit; ++rank) {
+    merge_buffer_.push_back(candidates_[rank]);
+    while (static_cast<double>(merge_buffer_.size() + 1) * home_share_ <=
+           static_cast<double>(rank + 1)) {
+      merge_buffer_.emplace_back(candidates_[rank]).shard = kOneDeferredList;
+    }
+  }
+  merge_buffer_.emplace_back(candidates_.empty() ? ScoredList() : candidates_.back()).shard =
+      kAllDeferredLists;
+  merge_buffer_.resize(std::min(merge_buffer_.size(), limit));
+  candidates_.swap(merge_buffer_);
 }
 
 size_t QueryPlan::CountListsToScan() const {
@@ -159,20 +230,33 @@ void QueryPlan::PlanScans(std::span<const ScoredList> lists) {
   scanned_primary_count_ = 0;
   uint64_t total_weight = 0;
   for (size_t rank = 0; rank < lists.size(); ++rank) {
+    const uint64_t weight = GetRankWeight(rank, lists.size());
+    total_weight += weight;
+    if (lists[rank].shard >= kOneDeferredList) continue;
     ShardTask& task = GetTask(lists[rank].shard);
     task.lists.push_back(lists[rank].id);
     // Until the loop below, `limit` holds the shard's weight.
-    const uint64_t weight = GetRankWeight(rank, lists.size());
     task.limit += weight;
-    total_weight += weight;
     scanned_primary_count_ += lists[rank].primary_count;
   }
   for (ShardTask& task : active_tasks()) {
-    const uint64_t share_of_results = result_count_ * task.limit / total_weight;
-    task.limit = std::min<size_t>(result_count_, kLimitPerShare * share_of_results + kLimitSlack);
+    task.limit = ComputeShardLimit(result_count_, task.limit, total_weight);
   }
-  scanned_list_count_ += lists.size();
+  PlanDeferredScans(lists);
   EnterStep(Step::kScanLists);
+}
+
+void QueryPlan::PlanDeferredScans(std::span<const ScoredList> lists) {
+  ScoreThreshold threshold{lists.back().score, static_cast<uint32_t>(lists.size())};
+  if (lists.back().shard == kAllDeferredLists) {
+    threshold = {std::numeric_limits<float>::infinity(), std::numeric_limits<uint32_t>::max()};
+  }
+  for (const auto& [shard, groups] : deferred_groups_) {
+    ShardTask& task = GetTask(shard);
+    task.groups = groups;
+    task.limit = result_count_;
+    task.threshold = threshold;
+  }
 }
 
 void QueryPlan::PlanAdditionalScans(std::span<const ScoredList> lists) {
@@ -189,6 +273,7 @@ void QueryPlan::PlanAdditionalScans(std::span<const ScoredList> lists) {
 
 void QueryPlan::MergeResults() {
   ++scan_step_count_;
+  for (const ShardTask* task : pending_tasks_) scanned_list_count_ += task->lists.size();
   result_views_.clear();
   for (const ShardTask& task : active_tasks()) {
     result_views_.push_back(ShardResultView::FromResult(task.result));
@@ -214,7 +299,6 @@ void QueryPlan::ChooseStepAfterScan() {
     for (const size_t index : answer_.unproven_shards) {
       ShardTask& task = tasks_[index];
       task.limit = std::max(result_count_, 2 * task.limit);
-      scanned_list_count_ += task.lists.size();
       pending_tasks_.push_back(&task);
     }
     return;
@@ -268,6 +352,7 @@ ShardTask& QueryPlan::GetTask(uint32_t shard) {
   task.groups.clear();
   task.lists.clear();
   task.limit = 0;
+  task.threshold.reset();
   return task;
 }
 

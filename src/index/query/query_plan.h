@@ -7,6 +7,7 @@
 #include <functional>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include <absl/container/flat_hash_set.h>
@@ -49,12 +50,25 @@ struct QuerySpec {
   std::optional<size_t> fixed_probe_k;
 };
 
+// Selects the best lists of a shard, up to both limits.
+struct ScoreThreshold {
+  float max_score = 0;
+  // Also the number of lists that the query expects to read in all shards.
+  uint32_t max_list_count = 0;
+};
+
 // What a step needs from one shard. Each output is a function of the inputs and the version, so
 // any node that has the shard's data may compute it, and may do so more than once.
 struct ShardTask {
+  // The `limit` of ScoreGroups.
+  size_t GetCandidateLimit() const { return threshold ? threshold->max_list_count : limit; }
+  // Both clear `threshold`, and lower `limit` to the lists' share of the results.
+  void SelectLists();
+  void SetSelectedLists(std::vector<ListId> selected_lists);
+
   uint32_t shard = 0;
 
-  // Step::kScoreGroups: `candidates` = ScoreGroups(`groups`, `limit`).
+  // Step::kScoreGroups: `candidates` = ScoreGroups(`groups`, GetCandidateLimit()).
   std::vector<GroupId> groups;
   std::vector<ScoredList> candidates;
 
@@ -63,6 +77,10 @@ struct ShardTask {
   ShardResult result;
 
   size_t limit = 0;
+
+  // Step::kScanLists: if set, the shard first has to choose its `lists`, by scoring `groups` and
+  // calling SelectLists. A node that only receives that choice calls SetSelectedLists.
+  std::optional<ScoreThreshold> threshold;
 };
 
 // Usage:
@@ -78,6 +96,10 @@ struct ShardTask {
 // held fewer than k eligible ids, or denied ids displaced so many results that recall needs more
 // lists. Every decision depends on the arguments of Start alone.
 //
+// If the model `uses_score_threshold`, only the home takes part in the first kScoreGroups step. Its
+// lists stand for those of all shards, and the others read every list that is as good as the home's
+// last. They are therefore asked once, not twice; see journal/query-protocol.md.
+//
 // Not thread-safe. A plan keeps its buffers, so reuse it for later queries.
 class QueryPlan {
  public:
@@ -86,8 +108,8 @@ class QueryPlan {
   // Everything that `routing` and `query` point to must stay alive until the plan is done.
   void Start(const RoutingData& routing, QuerySpec query);
 
-  // Starts at kScanLists and answers from exactly `lists`, a prefix of candidates(). The answer
-  // may hold fewer than k ids.
+  // Starts at kScanLists and answers from exactly `lists`, a prefix of candidates() for the same
+  // vector as in the last Start. The answer may hold fewer than k ids.
   void StartWithLists(const RoutingData& routing, QuerySpec query,
                       std::span<const ScoredList> lists);
 
@@ -106,21 +128,25 @@ class QueryPlan {
   std::span<const ScoredGroup> nearest_groups() const { return nearest_groups_; }
 
   // The best lists of all shards in ascending order, once the first kScoreGroups step is over.
+  // Those of the shards that it did not ask are placeholders, with a `shard` that does not exist.
   std::span<const ScoredList> candidates() const { return candidates_; }
 
   // min(k, eligible rows) ids, once the plan is done.
   const MergedResult& answer() const { return answer_; }
 
-  // Totals over all steps so far.
+  // Totals over the finished steps.
   size_t scanned_list_count() const { return scanned_list_count_; }
   size_t scan_step_count() const { return scan_step_count_; }
 
  private:
   void Reset(const RoutingData& routing, QuerySpec query);
   void PlanScoring();
+  void DeferOtherShards();
   void MergeCandidates();
+  void InsertPlaceholders(size_t limit);
   size_t CountListsToScan() const;
   void PlanScans(std::span<const ScoredList> lists);
+  void PlanDeferredScans(std::span<const ScoredList> lists);
   void PlanAdditionalScans(std::span<const ScoredList> lists);
   void MergeResults();
   void ChooseStepAfterScan();
@@ -153,6 +179,9 @@ class QueryPlan {
   std::vector<ShardTask*> pending_tasks_;
 
   std::vector<ScoredGroup> groups_;
+  // The shards and groups that the scoring step left out, and the home's share of all groups.
+  std::vector<std::pair<uint32_t, std::vector<GroupId>>> deferred_groups_;
+  double home_share_ = 1;
   std::vector<ScoredList> candidates_;
   std::vector<ScoredList> merge_buffer_;
   std::vector<ShardResultView> result_views_;

@@ -150,7 +150,10 @@ absl::Status Coordinator::PinVersion(Query& query) const {
 
 void Coordinator::RecordHotRegion(Query& query, const QueryPlan& plan) {
   if (!searcher_.lists().HasCache()) return;
-  const size_t byte_count = plan.scanned_list_count() * query.pinned.data().codec().list_bytes();
+  size_t byte_count = 0;
+  for (const ShardTask* task : plan.tasks()) {
+    byte_count += task->lists.size() * query.pinned.data().codec().list_bytes();
+  }
   const std::vector<uint64_t> keys =
       hot_regions_.RecordQuery(query.pinned,
                                {.query = {query.request.query(), query.request.k()},

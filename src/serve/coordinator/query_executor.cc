@@ -25,6 +25,7 @@ absl::Status ReadTaskOutput(const pb::ShardResponse& response, bool is_scan, Sha
         absl::StrFormat("the response of shard %d has arrays of different sizes", task.shard));
   }
   if (is_scan) {
+    if (task.threshold) task.SetSelectedLists(UnpackBlockIds<ListId>(response.list_ids()));
     task.result.ids.assign(response.ids().begin(), response.ids().end());
     task.result.distances.assign(response.distances().begin(), response.distances().end());
     task.result.is_truncated = response.is_truncated();
@@ -59,7 +60,7 @@ bool QueryExecutor::IsTaskLocal(const ShardTask& task) {
   }
   if (scope.route().local != nullptr) return true;
   const double max_missing_share = lists.HasCache() ? kMaxMissingShare : 0;
-  if (IsScanning()) {
+  if (IsScanning() && !task.threshold) {
     return lists.FindMissingLists(scope, task.lists).size() <=
            max_missing_share * task.lists.size();
   }
@@ -73,8 +74,8 @@ Task<absl::Status> QueryExecutor::RunStep() {
   absl::InlinedVector<ShardTask*, 4> local_tasks;
   size_t local_list_count = 0;
   for (ShardTask* task : plan_.tasks()) {
-    if (IsScanning()) query_.pinned.data().RecordShardLoad(task->shard, task->lists.size());
-    if (IsTaskLocal(*task)) {
+    if (task->threshold && IsTaskLocal(*task)) CO_RETURN_IF_ERROR(co_await ScoreLocally(*task));
+    if (!task->threshold && IsTaskLocal(*task)) {
       local_tasks.push_back(task);
       local_list_count += task->lists.size();
     } else {
@@ -84,14 +85,20 @@ Task<absl::Status> QueryExecutor::RunStep() {
   if (IsScanning())
     ticket_.StartReading(local_list_count * query_.pinned.data().codec().list_bytes());
   for (ShardTask* task : local_tasks) {
-    runs.push_back(IsScanning() ? ScanWithStallHedge(*task)
-                                : searcher_.ScoreGroups(query_.CreateScope(task->shard),
-                                                        query_.request.query(), *task));
+    runs.push_back(IsScanning() ? ScanWithStallHedge(*task) : ScoreLocally(*task));
   }
   const bool awaits_scores =
       !IsScanning() && std::ranges::any_of(runs, &Task<absl::Status>::IsRunning);
   const Task<> release = awaits_scores ? ReleaseTicketAfterDelay() : Task<>();
-  co_return co_await AwaitAll(std::move(runs));
+  const absl::Status status = co_await AwaitAll(std::move(runs));
+  for (const ShardTask* task : plan_.tasks()) {
+    if (IsScanning()) query_.pinned.data().RecordShardLoad(task->shard, task->lists.size());
+  }
+  co_return status;
+}
+
+Task<absl::Status> QueryExecutor::ScoreLocally(ShardTask& task) {
+  return searcher_.ScoreGroups(query_.CreateScope(task.shard), query_.request.query(), task);
 }
 
 Task<> QueryExecutor::ReleaseTicketAfterDelay() {
@@ -102,14 +109,19 @@ Task<> QueryExecutor::ReleaseTicketAfterDelay() {
 Task<absl::Status> QueryExecutor::RunRemotely(ShardTask& task) {
   const ShardScope scope = query_.CreateScope(task.shard);
   const bool is_scan = IsScanning();
-  pb::ShardRequest request =
-      is_scan ? CreateShardRequest(scope, task.lists) : CreateShardRequest(scope, task.groups);
+  pb::NodeMethod method = pb::NODE_METHOD_SCORE_GROUPS;
+  if (is_scan) method = task.threshold ? pb::NODE_METHOD_SCAN_GROUPS : pb::NODE_METHOD_SCAN_LISTS;
+  pb::ShardRequest request = method == pb::NODE_METHOD_SCAN_LISTS
+                                 ? CreateShardRequest(scope, task.lists)
+                                 : CreateShardRequest(scope, task.groups);
   *request.mutable_query() = query_.request.query();
   request.set_limit(task.limit);
+  if (task.threshold) {
+    request.set_max_score(task.threshold->max_score);
+    request.set_max_list_count(task.threshold->max_list_count);
+  }
   pb::ShardResponse response;
-  const CallResult result = co_await peers_.CallShard(
-      scope, is_scan ? pb::NODE_METHOD_SCAN_LISTS : pb::NODE_METHOD_SCORE_GROUPS,
-      std::move(request), response);
+  const CallResult result = co_await peers_.CallShard(scope, method, std::move(request), response);
   CO_RETURN_IF_ERROR(result.status);
   if (!absl::c_contains(involved_members_, result.node)) involved_members_.push_back(result.node);
   AddReadCost({response.drive_reads(), response.drive_bytes_read()});

@@ -95,8 +95,8 @@ RpcService CreateNativeService(const std::vector<std::unique_ptr<ServingThread>>
       pb::NODE_METHOD_FORWARDED_SEARCH, Role::kCluster, threads,
       std::bind_front(HandleSearch, SearchOptions{.is_forwarded = true})));
   for (const pb::NodeMethod method :
-       {pb::NODE_METHOD_SCORE_GROUPS, pb::NODE_METHOD_SCAN_LISTS, pb::NODE_METHOD_FETCH_GROUPS,
-        pb::NODE_METHOD_FETCH_LISTS, pb::NODE_METHOD_COPY_REGION}) {
+       {pb::NODE_METHOD_SCORE_GROUPS, pb::NODE_METHOD_SCAN_LISTS, pb::NODE_METHOD_SCAN_GROUPS,
+        pb::NODE_METHOD_FETCH_GROUPS, pb::NODE_METHOD_FETCH_LISTS, pb::NODE_METHOD_COPY_REGION}) {
     service.methods.push_back(CreateMethod<pb::ShardRequest>(
         method, Role::kCluster, threads, std::bind_front(HandleShardRequest, method)));
   }

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include <asio/io_context.hpp>
 
@@ -53,6 +55,13 @@ pb::ShardRequest CreateShardRequest(const ShardScope& scope, const Ids& ids) {
   request.mutable_block_ids()->Reserve(ids.size());
   for (const auto id : ids) request.add_block_ids(id.Pack());
   return request;
+}
+
+template <typename Id>
+std::vector<Id> UnpackBlockIds(std::span<const uint64_t> packed_ids) {
+  std::vector<Id> ids(packed_ids.size());
+  std::ranges::transform(packed_ids, ids.begin(), &Id::Unpack);
+  return ids;
 }
 
 }  // namespace flashvec

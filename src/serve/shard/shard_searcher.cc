@@ -8,8 +8,9 @@ Task<absl::Status> ShardSearcher::ScoreGroups(ShardScope scope, std::span<const 
   if (!groups.missing_ids.empty()) {
     CO_RETURN_IF_ERROR(co_await groups_.FetchGroups(scope, groups.missing_ids, groups));
   }
-  flashvec::ScoreGroups(scope.data().codec().metric(), query, groups.blocks, task.limit,
-                        task.candidates);
+  flashvec::ScoreGroups(scope.data().codec().metric(), query, groups.blocks,
+                        task.GetCandidateLimit(), task.candidates);
+  if (task.threshold) task.SelectLists();
   co_return absl::OkStatus();
 }
 

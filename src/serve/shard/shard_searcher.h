@@ -20,7 +20,7 @@ class ShardSearcher {
   GroupLoader& groups() { return groups_; }
   ListLoader& lists() { return lists_; }
 
-  // In both, `query` is canonical.
+  // In both, `query` is canonical. Scoring a task with a threshold selects its lists.
   Task<absl::Status> ScoreGroups(ShardScope scope, std::span<const float> query, ShardTask& task);
   Task<absl::StatusOr<ReadCost>> ScanLists(ShardScope scope, std::span<const float> query,
                                            ShardTask& task, AdmissionTicket& ticket);

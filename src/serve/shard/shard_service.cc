@@ -12,13 +12,6 @@
 namespace flashvec {
 namespace {
 
-template <typename Id>
-std::vector<Id> UnpackBlockIds(const pb::ShardRequest& request) {
-  std::vector<Id> ids(request.block_ids_size());
-  std::ranges::transform(request.block_ids(), ids.begin(), &Id::Unpack);
-  return ids;
-}
-
 absl::Status CheckNoBlockIsMissing(const ShardScope& scope, size_t missing_count) {
   if (missing_count == 0) return absl::OkStatus();
   return absl::DataLossError(
@@ -39,6 +32,7 @@ Task<absl::Status> ShardService::HandleRequest(pb::NodeMethod method, const Requ
     case pb::NODE_METHOD_SCORE_GROUPS:
       co_return co_await HandleScoreGroups(scope, request, response);
     case pb::NODE_METHOD_SCAN_LISTS:
+    case pb::NODE_METHOD_SCAN_GROUPS:
       co_return co_await HandleScanLists(scope, request, response);
     case pb::NODE_METHOD_FETCH_GROUPS:
       co_return HandleFetchGroups(scope, request, response);
@@ -54,8 +48,9 @@ Task<absl::Status> ShardService::HandleRequest(pb::NodeMethod method, const Requ
 
 absl::StatusOr<PinnedVersion> ShardService::PinVersion(pb::NodeMethod method,
                                                        const Request& request) const {
-  const bool is_search_step =
-      method == pb::NODE_METHOD_SCORE_GROUPS || method == pb::NODE_METHOD_SCAN_LISTS;
+  const bool is_search_step = method == pb::NODE_METHOD_SCORE_GROUPS ||
+                              method == pb::NODE_METHOD_SCAN_LISTS ||
+                              method == pb::NODE_METHOD_SCAN_GROUPS;
   const IndexView* index = peers_.view()->FindIndex(request.index()).value_or(nullptr);
   const LoadedVersion* version = index != nullptr ? index->FindVersion(request.version()) : nullptr;
   if (version == nullptr || version->data->list_set_id() != request.list_set_id() ||
@@ -77,7 +72,7 @@ absl::StatusOr<PinnedVersion> ShardService::PinVersion(pb::NodeMethod method,
 
 Task<absl::Status> ShardService::HandleScoreGroups(ShardScope scope, const Request& request,
                                                    Response& response) {
-  ShardTask task{.groups = UnpackBlockIds<GroupId>(request), .limit = request.limit()};
+  ShardTask task{.groups = UnpackBlockIds<GroupId>(request.block_ids()), .limit = request.limit()};
   CO_RETURN_IF_ERROR(co_await searcher_.ScoreGroups(scope, request.query(), task));
   for (const ScoredList& list : task.candidates) {
     response.add_ids(list.id.Pack());
@@ -89,7 +84,15 @@ Task<absl::Status> ShardService::HandleScoreGroups(ShardScope scope, const Reque
 
 Task<absl::Status> ShardService::HandleScanLists(ShardScope scope, const Request& request,
                                                  Response& response) {
-  ShardTask task{.lists = UnpackBlockIds<ListId>(request), .limit = request.limit()};
+  ShardTask task{.limit = request.limit()};
+  if (request.max_list_count() > 0) {
+    task.groups = UnpackBlockIds<GroupId>(request.block_ids());
+    task.threshold = {request.max_score(), request.max_list_count()};
+    CO_RETURN_IF_ERROR(co_await searcher_.ScoreGroups(scope, request.query(), task));
+    for (const ListId id : task.lists) response.add_list_ids(id.Pack());
+  } else {
+    task.lists = UnpackBlockIds<ListId>(request.block_ids());
+  }
   const size_t byte_count = task.lists.size() * scope.data().codec().list_bytes();
   AdmissionTicket ticket(admission_, scope.priority);
   if (absl::Status status = co_await ticket.AdmitScan(scope.deadline, byte_count); !status.ok()) {
@@ -109,7 +112,8 @@ Task<absl::Status> ShardService::HandleScanLists(ShardScope scope, const Request
 
 absl::Status ShardService::HandleFetchGroups(const ShardScope& scope, const Request& request,
                                              Response& response) {
-  const auto groups = searcher_.groups().FindGroups(scope, UnpackBlockIds<GroupId>(request));
+  const auto groups =
+      searcher_.groups().FindGroups(scope, UnpackBlockIds<GroupId>(request.block_ids()));
   RETURN_IF_ERROR(CheckNoBlockIsMissing(scope, groups.missing_ids.size()));
   for (const GroupBlock* block : groups.blocks) response.add_blocks(block->Serialize());
   return absl::OkStatus();
@@ -119,7 +123,7 @@ absl::Status ShardService::HandleFetchGroups(const ShardScope& scope, const Requ
 // nothing itself, or two replicas with the same damaged list would ask each other.
 Task<absl::Status> ShardService::HandleFetchLists(ShardScope scope, const Request& request,
                                                   Response& response) {
-  const std::vector<ListId> ids = UnpackBlockIds<ListId>(request);
+  const std::vector<ListId> ids = UnpackBlockIds<ListId>(request.block_ids());
   const size_t byte_count = ids.size() * scope.data().codec().list_bytes();
   if (byte_count > kMaxFetchBytes) {
     co_return absl::InvalidArgumentError(

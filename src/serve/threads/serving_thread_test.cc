@@ -322,6 +322,24 @@ TEST_F(QueryPathTest, ForwardsAQueryOnceToAReplicaOfItsHome) {
   EXPECT_EQ(nodes_[0]->GetEventCount("forwarded_queries"), 1);
 }
 
+TEST_F(QueryPathTest, OtherShardsChooseTheirListsByTheThresholdOfTheHome) {
+  StartNodes();
+  size_t remote_query_count = 0;
+  for (size_t row = 0; row < 300; ++row) {
+    const v1::SearchRequest request = MakeRequest(row, 100);
+    QueryPlan plan;
+    plan.Start(GetVersion().data->GetRoutingData(), {.vector = request.query(), .k = request.k()});
+    if (plan.tasks().size() > 1) continue;
+    const uint32_t home_node = plan.home();
+    ExpectReferenceAnswer(request, home_node);
+    const v1::SearchCost cost = Search(request, home_node).value().cost();
+    EXPECT_EQ(cost.lists_scanned(), SearchLocally(request).scanned_list_count);
+    remote_query_count += cost.node_count() > 1;
+  }
+  // These reached another node although the scoring step asked only the home.
+  EXPECT_GT(remote_query_count, 30);
+}
+
 TEST_F(QueryPathTest, CoordinatesAQueryItselfIfTheReplicasOfItsHomeAreBehind) {
   StartNodes();
   ServingView view = MakeView(0);
