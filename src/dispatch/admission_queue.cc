@@ -108,7 +108,11 @@ Task<absl::Status> AdmissionTicket::Admit(TimePoint deadline, size_t byte_count)
   const Duration max_wait = FromSeconds(wait_share * ToSeconds(deadline - now));
   const Duration wait = queue_.EstimateWait(priority_, deadline);
   AdmissionQueue::Level& level = queue_.GetLevel(priority_);
-  if (wait > max_wait || level.waiting_tickets.size() == AdmissionQueue::kMaxWaitingCount) {
+  const size_t waiting_scan_count = level.waiting_tickets.size() - level.waiting_query_count;
+  const bool is_full = is_unplanned_query_
+                           ? level.waiting_query_count == AdmissionQueue::kMaxWaitingCount
+                           : waiting_scan_count == AdmissionQueue::kMaxWaitingScanCount;
+  if (wait > max_wait || is_full) {
     co_return absl::ResourceExhaustedError(absl::StrFormat(
         "overloaded: %d us of earlier work and %d waiting requests, with %d us until the deadline",
         wait / microseconds(1), level.waiting_tickets.size(), (deadline - now) / microseconds(1)));
@@ -118,6 +122,7 @@ Task<absl::Status> AdmissionTicket::Admit(TimePoint deadline, size_t byte_count)
   wait_key_ = {deadline, ++queue_.ticket_count_};
   is_waiting_ = true;
   level.waiting_tickets.emplace(wait_key_, this);
+  if (is_unplanned_query_) ++level.waiting_query_count;
   level.waiting_bytes += byte_count_;
   queue_.StartWaitingTickets();
   if (co_await started_.WaitUntil(now + max_wait)) co_return absl::OkStatus();
@@ -129,6 +134,7 @@ void AdmissionTicket::StopWaiting() {
   AdmissionQueue::Level& level = queue_.GetLevel(priority_);
   is_waiting_ = false;
   level.waiting_tickets.erase(wait_key_);
+  if (is_unplanned_query_) --level.waiting_query_count;
   level.waiting_bytes -= byte_count_;
   level.running_bytes += byte_count_;
 }

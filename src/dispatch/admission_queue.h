@@ -28,8 +28,9 @@ class AdmissionTicket;
 // overload keeps the queue short. Confined to one thread.
 class AdmissionQueue {
  public:
-  // For each priority.
+  // Queries of each priority. Scans have their own limit, since a query may cause several.
   static constexpr size_t kMaxWaitingCount = 1024;
+  static constexpr size_t kMaxWaitingScanCount = 4096;
 
   explicit AdmissionQueue(EventLoop& loop) : loop_(loop) {}
 
@@ -47,6 +48,7 @@ class AdmissionQueue {
 
   struct Level {
     absl::btree_map<WaitKey, AdmissionTicket*> waiting_tickets;
+    size_t waiting_query_count = 0;
     size_t waiting_bytes = 0;
     size_t running_bytes = 0;
   };
