@@ -195,7 +195,7 @@ void AddMultiMachineOptions(CLI::App& command, BenchOptions& options) {
 
 void AddScoringOptions(CLI::App& command, BenchOptions& options) {
   command.add_option("--groundtruth", options.ground_truth_file,
-                     "Exact neighbors of the first queries (default: search the build's input)");
+                     "Exact neighbors of the first queries (default: search the stored vectors)");
   command.add_option("--recall-queries", options.scored_query_count,
                      "Score only this many first queries; 0 disables scoring (default: all of "
                      "--groundtruth, or 1000)");

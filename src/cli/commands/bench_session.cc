@@ -36,25 +36,12 @@ absl::Status CheckWorkload(const v1::VersionSummary& version, MatrixView queries
   return absl::OkStatus();
 }
 
-absl::StatusOr<GroundTruth> SearchBuildInput(const StoredVersion& version, MatrixView queries,
-                                             size_t k) {
-  const auto& source = version.manifest.source();
-  BaseVectors base{
-      .reader_options = {.metric = version.manifest.metric(),
-                         .embedding_column = source.embedding_column(),
-                         .id_column = source.id_column(),
-                         .ignores_ids = !source.ids_file().empty() ||
-                                        source.input_options().use_row_index_ids()},
-      .has_numeric_file_order = source.input_options().file_order() == v1::FILE_ORDER_NUMERIC};
-  for (const std::string& input : source.inputs()) {
-    ASSIGN_OR_RETURN(base.patterns.emplace_back(), version.store->ResolveInput(input));
-  }
-  if (!source.ids_file().empty()) {
-    ASSIGN_OR_RETURN(base.ids_file, version.store->ResolveInput(source.ids_file()));
-  }
+absl::StatusOr<GroundTruth> SearchVersionExactly(const StoredVersion& version, MatrixView queries,
+                                                 size_t k) {
   std::cerr << absl::StreamFormat("Computing the exact neighbors of %d queries among %d vectors\n",
                                   queries.row_count(), version.manifest.vector_count());
-  return ComputeExactNeighbors(base, queries, k, GetAvailableCpuCount());
+  return ComputeExactNeighbors(*version.store, version.manifest, queries, k,
+                               GetAvailableCpuCount());
 }
 
 }  // namespace
@@ -110,9 +97,9 @@ absl::Status BenchSession::LoadGroundTruth(const ClusterConnection& cluster) {
   if (!has_file) {
     ASSIGN_OR_RETURN(const StoredVersion stored,
                      cluster.OpenVersion({options_.query.index, version_.version()}));
-    auto exact = SearchBuildInput(stored, queries_.SliceRows(0, query_count), max_k);
+    auto exact = SearchVersionExactly(stored, queries_.SliceRows(0, query_count), max_k);
     RETURN_IF_ERROR(AddContext(exact.status(),
-                               "cannot compute ground truth from the build's input (pass "
+                               "cannot compute ground truth from the stored vectors (pass "
                                "--groundtruth, or --recall-queries 0)"));
     ground_truth_ = *std::move(exact);
     return absl::OkStatus();

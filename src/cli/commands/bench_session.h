@@ -28,7 +28,7 @@ struct BenchOptions {
   std::optional<Duration> timeout;
   // Sending threads, and as many client threads. 0 selects enough for the serving threads.
   size_t thread_count = 0;
-  // Without it, the first `scored_query_count` queries are searched exactly in the build's input.
+  // Without it, the first `scored_query_count` queries are searched exactly in the stored vectors.
   std::string ground_truth_file;
   // 0 disables scoring.
   std::optional<size_t> scored_query_count;
