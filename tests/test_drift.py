@@ -5,7 +5,7 @@ import itertools
 import numpy as np
 import pytest
 
-from harness import generate_dataset, read_matrix, wait_until, write_matrix
+from harness import generate_dataset, read_matrix, search_exactly, wait_until, write_matrix
 from harness.recall import TARGET, assert_promise_holds, measure_recalls
 
 FREQUENT_AUDITS = {"controller.min_audit_interval_s": 2, "controller.audit_worker_share": 0.5}
@@ -26,11 +26,19 @@ def send_until_version_changes(client, queries, k, version):
 
 
 def generate_region(random, count, axis, intrinsic_dimension):
-    """Returns unit vectors around an axis. A higher `intrinsic_dimension` needs more lists."""
+    """Returns unit vectors around an axis. A higher `intrinsic_dimension` is harder."""
     vectors = np.zeros((count, 32), np.float32)
     vectors[:, :intrinsic_dimension] = random.normal(size=(count, intrinsic_dimension))
     vectors[:, axis] = 2 * np.sqrt(intrinsic_dimension)
     return vectors / np.linalg.norm(vectors, axis=1, keepdims=True)
+
+
+def generate_mix(random, easy_count, hard_count):
+    easy, hard = (
+        generate_region(random, easy_count, 30, 6),
+        generate_region(random, hard_count, 31, 30),
+    )
+    return random.permutation(np.concatenate([easy, hard]))
 
 
 def build_and_delete_input(cluster, directory, base, sample, **options):
@@ -42,47 +50,77 @@ def build_and_delete_input(cluster, directory, base, sample, **options):
 
 
 def test_recalibration_restores_recall_after_queries_get_harder(cluster, tmp_path):
-    dataset = generate_dataset(tmp_path / "usual", 60_000, dimension=64)
-    hard = generate_dataset(tmp_path / "hard", 1, dimension=64, query_count=400, query_hardness=1)
-    client = cluster.connect()
+    random = np.random.default_rng(1)
+    base, queries = generate_mix(random, 30_000, 30_000), generate_mix(random, 0, 400)
     for _ in range(2):
-        options = {"queries": dataset.learn_path, "k_range": "30:30", "encoding": "raw"}
-        cluster.build("items", dataset.base_path, "ip", **options)
-    base = np.array(dataset.base)
+        sample = generate_mix(random, 2000, 0)
+        build_and_delete_input(cluster, tmp_path, base, sample, k_range="30:30", encoding="raw")
     # The next day's export.
-    write_matrix(dataset.base_path, base[::-1])
-    recalls, versions = measure_recalls(client, base, hard.queries, 30)
+    write_matrix(tmp_path / "base.fbin", base[::-1])
+    client = cluster.connect()
+    recalls, versions = measure_recalls(client, base, queries, 30)
     assert versions == {2}
     assert recalls.mean() < TARGET - 0.02
 
-    send_until_version_changes(client, read_matrix(hard.learn_path), 30, 2)
-    assert_promise_holds(measure_recalls(client, base, hard.queries, 30)[0], 30)
+    send_until_version_changes(client, generate_mix(random, 0, 5000), 30, 2)
+    assert_promise_holds(measure_recalls(client, base, queries, 30)[0], 30)
     versions = cluster.get_versions_by_state("items")
     assert versions["serving"]["summary"]["build_version"] == 2
     assert versions["standby"]["version"] == 1
 
 
 def test_rebuild_restores_recall_when_the_codes_are_too_coarse(cluster, tmp_path):
-    vectors = np.random.default_rng(1).normal(size=(25_000, 32)).astype(np.float32)
-    vectors /= np.linalg.norm(vectors, axis=1, keepdims=True)
-    base, traffic, queries = np.split(vectors, [20_000, 24_600])
-    # A query that equals an item finds it with the coarsest codes.
-    build_and_delete_input(cluster, tmp_path, base, base[:2000], k_range="1:1")
+    random = np.random.default_rng(1)
+    base, sample = generate_mix(random, 10_000, 10_000), generate_mix(random, 2000, 0)
+    build_and_delete_input(cluster, tmp_path, base, sample, k_range="10:10", max_excluded_ids=0)
 
     client = cluster.connect()
-    send_until_version_changes(client, traffic, 1, 1)
-    assert_promise_holds(measure_recalls(client, base, queries, 1)[0], 1)
+    send_until_version_changes(client, generate_mix(random, 0, 5000), 10, 1)
+    assert_promise_holds(measure_recalls(client, base, generate_mix(random, 0, 400), 10)[0], 10)
     versions = cluster.get_versions_by_state("items")
     assert versions["serving"]["summary"]["build_version"] == versions["serving"]["version"]
     assert versions["standby"]["version"] == 1
 
 
+@pytest.mark.parametrize(("share", "k"), [(0.02, 100), (0.05, 1000)])
+def test_small_kind_of_query_that_misses_the_target_is_corrected(cluster, tmp_path, share, k):
+    random = np.random.default_rng(1)
+    base, hard_queries = generate_mix(random, 30_000, 30_000), generate_mix(random, 0, 200)
+    options = {"k_range": f"{k}:{k}", "encoding": "raw"}
+    build_and_delete_input(cluster, tmp_path, base, generate_mix(random, 2000, 0), **options)
+    client = cluster.connect()
+    assert measure_recalls(client, base, hard_queries[:10], k)[0].mean() < TARGET - 0.03
+
+    hard_count = round(20_000 * share)
+    send_until_version_changes(client, generate_mix(random, 20_000 - hard_count, hard_count), k, 1)
+    assert measure_recalls(client, base, hard_queries, k)[0].mean() >= TARGET - 0.01
+    assert_promise_holds(measure_recalls(client, base, generate_mix(random, 200, 0), k)[0], k)
+
+
+def test_recall_returns_after_a_region_is_denied_and_allow_restores_its_rows(cluster, tmp_path):
+    random = np.random.default_rng(1)
+    base, sample = generate_mix(random, 3000, 10_000), generate_mix(random, 2000, 0)
+    build_and_delete_input(cluster, tmp_path, base, sample, k_range="10:10", max_excluded_ids=0)
+    denied_ids = np.flatnonzero(base[:, 30])
+    queries, traffic = np.split(generate_mix(random, 5000, 0), [400])
+    client, admin = cluster.connect(), cluster.connect_admin()
+    admin.deny_ids("items", denied_ids)
+    eligible_base = base.copy()
+    eligible_base[denied_ids] = 0
+    assert measure_recalls(client, eligible_base, queries[:100], 10)[0].mean() < TARGET - 0.02
+
+    send_until_version_changes(client, traffic, 10, 1)
+    assert_promise_holds(measure_recalls(client, eligible_base, queries, 10)[0], 10)
+    admin.allow_ids("items", denied_ids)
+    nearest_id = search_exactly(base, queries[:1], 1)[0][0, 0]
+    assert nearest_id in denied_ids
+    assert nearest_id in client.search("items", queries[0], k=10, timeout=60).ids
+
+
 def test_burst_does_not_replace_the_live_sample(start_cluster, tmp_path):
     cluster = start_cluster(nodes=1, workers=4, settings={"node.queries_per_recall_audit": 0})
     random = np.random.default_rng(1)
-    base = np.concatenate(
-        [generate_region(random, 20_000, 30, 6), generate_region(random, 20_000, 31, 30)]
-    )
+    base = generate_mix(random, 20_000, 20_000)
     write_matrix(tmp_path / "base.fbin", base)
     options = {"k_range": "100:100", "encoding": "raw"}
     cluster.build("items", tmp_path / "base.fbin", "cosine", **options)
