@@ -1,5 +1,7 @@
 # Noticing and correcting drift
 
+The audit and the sample described here were replaced; see `exact-audit.md`.
+
 The promise is calibrated on a sample of queries. When traffic gets harder, the probe model follows
 only part of the way, because its upper limit and its routing budget stay where they were.
 

@@ -23,7 +23,7 @@ namespace {
 
 constexpr std::string_view kAuditPrefix = "audits";
 
-// Reading a row costs about as much CPU time as comparing it with this many queries.
+// The exact search then takes about 1 µs for each row.
 constexpr size_t kMaxBatchSize = 2000;
 // A kind with 2% of the traffic has 80 answers.
 constexpr size_t kMaxWindowSize = 4000;
