@@ -77,6 +77,9 @@ class NodeImpl final : public Node {
     ASSIGN_OR_RETURN(drives_, DriveArray::Open(options_.drives));
     RETURN_IF_ERROR(StartThreads());
     RETURN_IF_ERROR(StartListeners());
+    if (options_.state.loader_thread_count == 0) {
+      options_.state.loader_thread_count = std::max<size_t>(options_.thread_count, 4);
+    }
     options_.state.on_view_change = [this] { PublishView(); };
     ASSIGN_OR_RETURN(state_, NodeState::Start(options_.state, *security_, etcd, store, *drives_));
     published_state_ = state_.get();

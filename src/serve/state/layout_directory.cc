@@ -22,8 +22,10 @@ PartitionExtents ReserveLayout(const pb::ShardLayout& layout, ExtentAllocator& a
       stripes.push_back({stripe.drive(), stripe.offset()});
     }
     // Fails if the drives have been replaced by fewer or smaller ones.
-    auto extent = allocator.Reserve(stripes, partition.list_count(), layout.bytes_per_list());
-    if (extent.ok()) extents.emplace(partition.partition(), *std::move(extent));
+    auto extent = allocator.Reserve(stripes, partition.block_count(), layout.bytes_per_list());
+    if (extent.ok()) {
+      extents[partition.partition()] = {*std::move(extent), partition.stored_group_bytes()};
+    }
   }
   return extents;
 }
@@ -56,7 +58,8 @@ void LayoutDirectory::SaveLayout(uint64_t shard_id,
     layout.set_bytes_per_list(contents->lists.block_bytes());
     pb::ShardLayout::Partition& saved = *layout.add_partitions();
     saved.set_partition(partition);
-    saved.set_list_count(contents->lists.block_count());
+    saved.set_block_count(contents->lists.block_count());
+    saved.set_stored_group_bytes(contents->stored_group_bytes);
     for (const DriveLocation& location : contents->lists.stripes()) {
       pb::ShardLayout::Stripe& stripe = *saved.add_stripes();
       stripe.set_drive(location.drive);

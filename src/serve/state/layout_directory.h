@@ -12,8 +12,14 @@
 
 namespace flashvec {
 
+// The fields of a LocalPartition that a layout records.
+struct PartitionExtent {
+  StripedExtent lists;
+  uint64_t stored_group_bytes = 0;
+};
+
 // By partition.
-using PartitionExtents = std::map<uint32_t, StripedExtent>;
+using PartitionExtents = std::map<uint32_t, PartitionExtent>;
 
 // One file per shard in an existing directory. Failures are logged.
 class LayoutDirectory {

@@ -37,9 +37,11 @@ struct LocalPartition {
 
   // In group order.
   std::vector<std::optional<GroupBlock>> group_blocks;
-  // Ascending. They fill `lists` without gaps, so the lists of a group are spread over the drives.
+  // Ascending. They have no gaps in `lists`, so the lists of a group are spread over the drives.
   std::vector<ListRun> runs;
   StripedExtent lists;
+  // The size of the copy of `group_blocks` that follows the runs in `lists`, or 0 without one.
+  uint64_t stored_group_bytes = 0;
 };
 
 // Immutable and thread-safe. Versions with the same lists share one LocalShard.

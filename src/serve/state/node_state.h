@@ -40,7 +40,8 @@ struct NodeStateOptions {
   // How long a replaced version or a moved shard stays loaded for other nodes' queries.
   Duration unload_grace_period = std::chrono::seconds(5);
   // Partitions that are loaded at a time. DriveArray throttles them while queries are running.
-  size_t loader_thread_count = 4;
+  // Node replaces 0 with the number of serving threads, or 4 if that is more.
+  size_t loader_thread_count = 0;
   // Called on a background thread after each new view is installed, which also happens when the
   // lease expires or is regained. It must not block.
   std::function<void()> on_view_change;

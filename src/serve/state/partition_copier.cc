@@ -1,21 +1,20 @@
 #include "serve/state/partition_copier.h"
 
 #include <algorithm>
-#include <string>
+#include <vector>
 
+#include <absl/strings/str_cat.h>
 #include <spdlog/spdlog.h>
 
+#include "flashvec/internal/shard_layout.pb.h"
 #include "index/encoding/list_format.h"
 #include "storage/objects/version_files.h"
+#include "util/byte_io.h"
+#include "util/hash.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
-
-// Large batches make efficient requests to the store. Copying and checking one can hold a serving
-// thread's core for milliseconds, so they are smaller under load (journal/publication.md).
-constexpr size_t kBatchBytesWhenIdle = size_t{2} << 20;
-constexpr size_t kBatchBytesUnderLoad = size_t{384} << 10;
 
 // Removes the first `max_count` lists from `run`, or all if it has fewer, and returns them.
 ListRun TakeLists(uint32_t max_count, ListRun& run) {
@@ -26,90 +25,204 @@ ListRun TakeLists(uint32_t max_count, ListRun& run) {
   return prefix;
 }
 
-}  // namespace
+uint64_t CountGroupBlocks(const Codec& codec, uint64_t stored_group_bytes) {
+  return stored_group_bytes == 0 ? 0 : (stored_group_bytes - 1) / codec.list_bytes() + 1;
+}
 
-absl::StatusOr<LocalPartition> PartitionCopier::LoadGroups(uint32_t partition,
-                                                           GroupMask groups) const {
-  ASSIGN_OR_RETURN(const std::vector<std::string> serialized_blocks,
-                   ReadGroupBlocks(store_, version_.manifest(), partition));
+absl::StatusOr<LocalPartition> ParseGroups(const Codec& codec, const auto& serialized_blocks,
+                                           GroupMask groups) {
   LocalPartition contents;
   contents.group_blocks.reserve(serialized_blocks.size());
-  for (uint32_t index = 0; index < serialized_blocks.size(); ++index) {
+  for (const std::string& bytes : serialized_blocks) {
     std::optional<GroupBlock> block;
-    if ((groups & GetGroupBit(index)) != 0) {
-      ASSIGN_OR_RETURN(block,
-                       GroupBlock::Parse(version_.codec().dimension(), serialized_blocks[index]));
+    if ((groups & GetGroupBit(contents.group_blocks.size())) != 0) {
+      ASSIGN_OR_RETURN(block, GroupBlock::Parse(codec.dimension(), bytes));
     }
     contents.AppendGroup(std::move(block));
   }
   return contents;
 }
 
-absl::Status PartitionCopier::CopyLists(const LocalPartition& partition) const {
-  for (const ListRun& run : partition.runs) {
-    RETURN_IF_ERROR(TransferLists(run, partition.lists, /*may_be_intact=*/false));
+}  // namespace
+
+struct PartitionCopier::Batch {
+  std::vector<ListRun> runs;
+  // One for each list of `runs`.
+  std::vector<DriveLocation> locations;
+  std::string buffer;
+};
+
+absl::StatusOr<LocalPartition> PartitionCopier::DownloadGroups(uint32_t partition,
+                                                               GroupMask groups) const {
+  ASSIGN_OR_RETURN(const std::vector<std::string> serialized_blocks,
+                   ReadGroupBlocks(store_, version_.manifest(), partition));
+  ASSIGN_OR_RETURN(LocalPartition contents,
+                   ParseGroups(version_.codec(), serialized_blocks, groups));
+  contents.stored_group_bytes = SerializeGroups(partition, groups, contents).size();
+  return contents;
+}
+
+absl::StatusOr<LocalPartition> PartitionCopier::RestoreGroups(uint32_t partition, GroupMask groups,
+                                                              const PartitionExtent& extent) const {
+  const auto create_error = [partition] {
+    return absl::DataLossError(
+        absl::StrCat("the drives have no intact centroids of partition ", partition));
+  };
+  const uint64_t block_count = CountGroupBlocks(version_.codec(), extent.stored_group_bytes);
+  if (extent.stored_group_bytes < sizeof(uint64_t) || block_count > extent.lists.block_count()) {
+    return create_error();
   }
-  return absl::OkStatus();
+  const uint64_t list_count = extent.lists.block_count() - block_count;
+  std::string bytes(block_count * version_.codec().list_bytes(), 0);
+  RETURN_IF_ERROR(drives_.ReadBlocks(extent.lists.LocateRange(list_count, block_count), bytes));
+  bytes.resize(extent.stored_group_bytes);
+  ASSIGN_OR_RETURN(const uint64_t checksum, ByteReader(bytes).ReadValue<uint64_t>());
+  const std::string_view message_bytes = std::string_view(bytes).substr(sizeof(checksum));
+  pb::StoredGroups message;
+  if (HashBytes(message_bytes) != checksum || !message.ParseFromString(message_bytes) ||
+      message.source_checksum() != GetGroupChecksum(partition) || message.group_mask() != groups) {
+    return create_error();
+  }
+  ASSIGN_OR_RETURN(LocalPartition contents,
+                   ParseGroups(version_.codec(), message.blocks(), groups));
+  if (contents.CountLists() != list_count) return create_error();
+  contents.lists = extent.lists;
+  contents.stored_group_bytes = extent.stored_group_bytes;
+  return contents;
+}
+
+uint64_t PartitionCopier::CountBlocks(const LocalPartition& contents) const {
+  return contents.CountLists() + CountGroupBlocks(version_.codec(), contents.stored_group_bytes);
+}
+
+absl::Status PartitionCopier::WriteGroups(uint32_t partition, GroupMask groups,
+                                          const LocalPartition& contents,
+                                          const StripedExtent* old_extent) const {
+  const size_t block_bytes = version_.codec().list_bytes();
+  const std::string bytes = SerializeGroups(partition, groups, contents);
+  std::vector<DriveLocation> locations;
+  std::string blocks;
+  for (uint64_t block = contents.CountLists(); block < CountBlocks(contents); ++block) {
+    const DriveLocation location = contents.lists.Locate(block);
+    if (old_extent != nullptr && old_extent->Locate(block) == location) continue;
+    locations.push_back(location);
+    blocks.append(bytes, (block - contents.CountLists()) * block_bytes, block_bytes);
+  }
+  blocks.resize(locations.size() * block_bytes);
+  return drives_.WriteBlocks(locations, blocks);
+}
+
+absl::Status PartitionCopier::CopyLists(std::span<const ListRun> runs,
+                                        const StripedExtent& extent) const {
+  return ForEachBatch(runs, extent, [this](Batch& batch) { return CopyBatch(batch); });
 }
 
 absl::Status PartitionCopier::CopyRelocatedLists(const LocalPartition& partition,
                                                  const StripedExtent& old_extent) const {
+  std::vector<ListRun> units;
   for (ListRun run : partition.runs) {
     while (run.list_count > 0) {
       const ListRun unit = TakeLists(kStripeUnitBlocks - run.first_block % kStripeUnitBlocks, run);
       if (partition.lists.Locate(unit.first_block) == old_extent.Locate(unit.first_block)) continue;
-      RETURN_IF_ERROR(TransferLists(unit, partition.lists, /*may_be_intact=*/false));
+      units.push_back(unit);
     }
   }
-  return absl::OkStatus();
+  return CopyLists(units, partition.lists);
+}
+
+absl::Status PartitionCopier::VerifyLists(const LocalPartition& partition,
+                                          uint32_t max_list_count) const {
+  std::vector<ListRun> runs;
+  for (ListRun run : partition.runs) {
+    if (run.first_block >= max_list_count) break;
+    runs.push_back(TakeLists(max_list_count - run.first_block, run));
+  }
+  return ForEachBatch(runs, partition.lists, [this](Batch& batch) { return VerifyBatch(batch); });
 }
 
 absl::Status PartitionCopier::RepairLists(std::span<const ListRun> runs,
                                           const StripedExtent& extent) const {
-  for (const ListRun& run : runs) {
-    RETURN_IF_ERROR(TransferLists(run, extent, /*may_be_intact=*/true));
-  }
-  return absl::OkStatus();
+  bool is_damage_logged = false;
+  return ForEachBatch(runs, extent, [&](Batch& batch) {
+    const absl::Status status = VerifyBatch(batch);
+    if (status.ok()) return absl::OkStatus();
+    if (!std::exchange(is_damage_logged, true)) {
+      spdlog::warn("repairing version {} of index {}: {}", version_.version(),
+                   version_.manifest().index(), status.message());
+    }
+    return CopyBatch(batch);
+  });
 }
 
-absl::Status PartitionCopier::TransferLists(ListRun run, const StripedExtent& extent,
-                                            bool may_be_intact) const {
-  const size_t list_bytes = version_.codec().list_bytes();
-  const size_t batch_bytes =
-      drives_.AreQueriesActive() ? kBatchBytesUnderLoad : kBatchBytesWhenIdle;
-  const uint32_t max_batch_size = std::max<size_t>(batch_bytes / list_bytes, 1);
-  std::string buffer;
-  bool is_damage_logged = false;
-  while (run.list_count > 0) {
+std::string PartitionCopier::SerializeGroups(uint32_t partition, GroupMask groups,
+                                             const LocalPartition& contents) const {
+  pb::StoredGroups message;
+  message.set_source_checksum(GetGroupChecksum(partition));
+  message.set_group_mask(groups);
+  for (const std::optional<GroupBlock>& block : contents.group_blocks) {
+    message.add_blocks(block ? block->Serialize() : "");
+  }
+  const std::string message_bytes = message.SerializeAsString();
+  std::string bytes;
+  AppendValue<uint64_t>(HashBytes(message_bytes), bytes);
+  return bytes + message_bytes;
+}
+
+uint64_t PartitionCopier::GetGroupChecksum(uint32_t partition) const {
+  return version_.manifest().partitions(static_cast<int>(partition)).group_blocks().checksum();
+}
+
+absl::Status PartitionCopier::ForEachBatch(std::span<const ListRun> runs,
+                                           const StripedExtent& extent,
+                                           absl::FunctionRef<absl::Status(Batch&)> process) const {
+  Batch batch;
+  ListRun remainder;
+  while (!runs.empty() || remainder.list_count > 0) {
     if (stop_token_.stop_requested()) return absl::CancelledError("the node is stopping");
-    const auto [batch_start, first_block, batch_size] = TakeLists(max_batch_size, run);
-    const std::vector<DriveLocation> locations = extent.LocateRange(first_block, batch_size);
-    if (may_be_intact) {
-      buffer.resize(batch_size * list_bytes);
-      const absl::Status status = VerifyBatch(batch_start, locations, buffer);
-      if (status.ok()) continue;
-      if (!std::exchange(is_damage_logged, true)) {
-        spdlog::warn("repairing version {} of index {}: {}", version_.version(),
-                     version_.manifest().index(), status.message());
+    const size_t max_list_count =
+        std::max<size_t>(drives_.GetBatchBytes() / version_.codec().list_bytes(), 1);
+    batch.runs.clear();
+    batch.locations.clear();
+    while (batch.locations.size() < max_list_count && (!runs.empty() || remainder.list_count > 0)) {
+      if (remainder.list_count == 0) {
+        remainder = runs.front();
+        runs = runs.subspan(1);
+      }
+      const ListRun run = TakeLists(max_list_count - batch.locations.size(), remainder);
+      batch.runs.push_back(run);
+      for (uint32_t i = 0; i < run.list_count; ++i) {
+        batch.locations.push_back(extent.Locate(run.first_block + i));
       }
     }
-    ASSIGN_OR_RETURN(
-        buffer, ReadLists(store_, version_.manifest(), version_.codec(), batch_start, batch_size));
-    RETURN_IF_ERROR(drives_.WriteBlocks(locations, buffer));
-    RETURN_IF_ERROR(VerifyBatch(batch_start, locations, buffer));
+    RETURN_IF_ERROR(process(batch));
   }
   return absl::OkStatus();
 }
 
-absl::Status PartitionCopier::VerifyBatch(ListId first_list,
-                                          std::span<const DriveLocation> locations,
-                                          std::span<char> buffer) const {
-  RETURN_IF_ERROR(drives_.ReadBlocks(locations, buffer));
+absl::Status PartitionCopier::CopyBatch(Batch& batch) const {
+  batch.buffer.clear();
+  for (const ListRun& run : batch.runs) {
+    ASSIGN_OR_RETURN(
+        const std::string lists,
+        ReadLists(store_, version_.manifest(), version_.codec(), run.first_list, run.list_count));
+    batch.buffer += lists;
+  }
+  RETURN_IF_ERROR(drives_.WriteBlocks(batch.locations, batch.buffer));
+  return VerifyBatch(batch);
+}
+
+absl::Status PartitionCopier::VerifyBatch(Batch& batch) const {
   const size_t list_bytes = version_.codec().list_bytes();
-  for (uint32_t position = 0; position < locations.size(); ++position) {
-    RETURN_IF_ERROR(VerifyList(version_.codec(), version_.list_set_id(),
-                               {first_list.partition, first_list.index + position},
-                               buffer.subspan(position * list_bytes, list_bytes)));
+  batch.buffer.resize(batch.locations.size() * list_bytes);
+  RETURN_IF_ERROR(drives_.ReadBlocks(batch.locations, batch.buffer));
+  std::span<char> lists = batch.buffer;
+  for (const ListRun& run : batch.runs) {
+    for (uint32_t i = 0; i < run.list_count; ++i) {
+      RETURN_IF_ERROR(VerifyList(version_.codec(), version_.list_set_id(),
+                                 {run.first_list.partition, run.first_list.index + i},
+                                 lists.first(list_bytes)));
+      lists = lists.subspan(list_bytes);
+    }
   }
   return absl::OkStatus();
 }

@@ -1,15 +1,17 @@
-// Copies a partition's lists from the object store to the drives, and checks and repairs them
-// there.
+// Copies a partition's lists and centroids from the object store to the drives, and checks and
+// repairs them there.
 #pragma once
 
 #include <cstdint>
 #include <span>
 #include <stop_token>
+#include <string>
 #include <utility>
-#include <vector>
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
+#include "serve/state/layout_directory.h"
 #include "serve/state/local_shard.h"
 #include "serve/state/version_data.h"
 #include "storage/drives/drive_array.h"
@@ -27,24 +29,47 @@ class PartitionCopier {
                   std::stop_token stop_token)
       : version_(version), store_(store), drives_(drives), stop_token_(std::move(stop_token)) {}
 
-  // Returns the `groups` of `partition`, still without an extent.
-  absl::StatusOr<LocalPartition> LoadGroups(uint32_t partition, GroupMask groups) const;
+  // Reads the `groups` of `partition` from the store. The result has no extent yet.
+  absl::StatusOr<LocalPartition> DownloadGroups(uint32_t partition, GroupMask groups) const;
 
-  // Writes every list of `partition` to its extent.
-  absl::Status CopyLists(const LocalPartition& partition) const;
+  // Reads them from the copy that WriteGroups left in `extent`. Returns DATA_LOSS unless that copy
+  // is intact and has exactly these groups of this version.
+  absl::StatusOr<LocalPartition> RestoreGroups(uint32_t partition, GroupMask groups,
+                                               const PartitionExtent& extent) const;
+
+  // The size of an extent for the lists and the groups of `contents`.
+  uint64_t CountBlocks(const LocalPartition& contents) const;
+
+  // Writes the groups of `contents` behind its lists, unless its `stored_group_bytes` is 0.
+  // Omits the blocks that have the same location in `old_extent`, if that is not null.
+  absl::Status WriteGroups(uint32_t partition, GroupMask groups, const LocalPartition& contents,
+                           const StripedExtent* old_extent) const;
+
+  // Writes the lists of `runs` to `extent`.
+  absl::Status CopyLists(std::span<const ListRun> runs, const StripedExtent& extent) const;
 
   // Writes the lists of `partition` whose location differs from that in `old_extent`.
   absl::Status CopyRelocatedLists(const LocalPartition& partition,
                                   const StripedExtent& old_extent) const;
+
+  // Returns DATA_LOSS if one of the first `max_list_count` lists of `partition` is damaged.
+  absl::Status VerifyLists(const LocalPartition& partition, uint32_t max_list_count) const;
 
   // Verifies the lists of `runs`, and rewrites the damaged ones in place. Queries may read the
   // extent meanwhile: an intact list is only ever overwritten with the same bytes.
   absl::Status RepairLists(std::span<const ListRun> runs, const StripedExtent& extent) const;
 
  private:
-  absl::Status TransferLists(ListRun run, const StripedExtent& extent, bool may_be_intact) const;
-  absl::Status VerifyBatch(ListId first_list, std::span<const DriveLocation> locations,
-                           std::span<char> buffer) const;
+  // Lists that are passed to the drives in one call.
+  struct Batch;
+
+  std::string SerializeGroups(uint32_t partition, GroupMask groups,
+                              const LocalPartition& contents) const;
+  uint64_t GetGroupChecksum(uint32_t partition) const;
+  absl::Status ForEachBatch(std::span<const ListRun> runs, const StripedExtent& extent,
+                            absl::FunctionRef<absl::Status(Batch&)> process) const;
+  absl::Status CopyBatch(Batch& batch) const;
+  absl::Status VerifyBatch(Batch& batch) const;
 
   const VersionData& version_;
   ObjectStore& store_;

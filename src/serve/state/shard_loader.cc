@@ -14,6 +14,8 @@ namespace {
 
 // Dropping a report loses nothing: the next query that reads the list repeats it.
 constexpr size_t kMaxDamageReportCount = 1024;
+// Bounds the part of a download that a crash repeats.
+constexpr Duration kLayoutSaveInterval = std::chrono::seconds(30);
 
 std::string DescribeShard(const ShardAssignment& assignment) {
   return absl::StrFormat("shard %d of version %d of index %s", assignment.shard,
@@ -36,7 +38,7 @@ ShardLoader::ShardLoader(const Options& options, ObjectStore& store, DriveArray&
     : unload_grace_period_(options.unload_grace_period),
       change_signal_(change_signal),
       allocator_(drives.GetCapacities()),
-      resources_{store, drives, allocator_, options.thread_count},
+      resources_{store, drives, allocator_, options.thread_count, options.restart_sample_bytes},
       layouts_(options.layout_directory),
       thread_([this](const std::stop_token& stop_token) { RunUntilStopped(stop_token); }) {}
 
@@ -74,7 +76,7 @@ void ShardLoader::RunUntilStopped(const std::stop_token& stop_token) {
   }
   // Lets a restart continue an unfinished download.
   for (const auto& [shard_id, slot] : slots_) {
-    if (slot.replica && slot.replica->HasWork() && !slot.replica->HasUnverifiedExtents()) {
+    if (slot.replica && slot.replica->HasUrgentWork() && !slot.replica->HasUnverifiedExtents()) {
       layouts_.SaveLayout(shard_id, slot.replica->partitions());
     }
   }
@@ -144,7 +146,8 @@ void ShardLoader::PublishStatuses() {
 std::optional<uint64_t> ShardLoader::ChooseNextShard() const {
   const auto get_rank = [this](uint64_t shard_id) {
     const Slot& slot = slots_.at(shard_id);
-    return std::pair(!slot.assignment.is_serving, slot.last_step_time);
+    return std::tuple(!slot.replica->HasUrgentWork(), !slot.assignment.is_serving,
+                      slot.last_step_time);
   };
   std::optional<uint64_t> best_id;
   for (const auto& [shard_id, slot] : slots_) {
@@ -160,11 +163,12 @@ std::optional<uint64_t> ShardLoader::ChooseNextShard() const {
 void ShardLoader::RunStep(uint64_t shard_id, const std::stop_token& stop_token) {
   Slot& slot = slots_.at(shard_id);
   const std::shared_ptr<const LocalShard> old_shard = slot.replica->local_shard();
+  const bool is_urgent = slot.replica->HasUrgentWork();
   absl::Status status;
   const auto run_step = [&] {
     status = slot.replica->RunStep(*slot.assignment.version, resources_, stop_token);
   };
-  if (slot.assignment.is_serving) {
+  if (slot.assignment.is_serving && is_urgent) {
     run_step();
   } else {
     RunBehindQueries(resources_.drives, run_step);
@@ -173,10 +177,16 @@ void ShardLoader::RunStep(uint64_t shard_id, const std::stop_token& stop_token) 
   slot.last_step_time = Clock::now();
   slot.retry.RecordAttempt(AddContext(status, "cannot load " + DescribeShard(slot.assignment)),
                            slot.last_step_time);
-  if (slot.replica->local_shard() != old_shard) {
+  const bool is_save_due = slot.replica->HasUrgentWork() && !slot.replica->HasUnverifiedExtents() &&
+                           slot.last_step_time - slot.last_save_time > kLayoutSaveInterval;
+  if (slot.replica->local_shard() != old_shard || is_save_due) {
     layouts_.SaveLayout(shard_id, slot.replica->partitions());
-    if (status.ok()) spdlog::info("verified {}", DescribeShard(slot.assignment));
+    slot.last_save_time = slot.last_step_time;
   }
+  if (slot.replica->local_shard() != old_shard)
+    spdlog::info("loaded {}", DescribeShard(slot.assignment));
+  if (!is_urgent && !slot.replica->HasWork())
+    spdlog::info("verified {}", DescribeShard(slot.assignment));
 }
 
 }  // namespace flashvec

@@ -47,6 +47,8 @@ class ShardLoader {
     std::filesystem::path layout_directory;
     Duration unload_grace_period;
     size_t thread_count = 1;
+    // See ReplicaResources.
+    uint64_t restart_sample_bytes = uint64_t{64} << 20;
   };
 
   // `change_signal` is notified when a status changes. The references must outlive the loader.
@@ -70,6 +72,7 @@ class ShardLoader {
     ShardAssignment assignment;
     std::optional<TimePoint> unload_time;
     TimePoint last_step_time;
+    TimePoint last_save_time;
     RetryState retry;
   };
 

@@ -27,7 +27,10 @@ class ShardLoaderTest : public ::testing::Test {
     const size_t row_size = drive_count * kStripeUnitBlocks;
     size_t row_count = 0;
     for (const uint32_t partition : manifest.shards(shard).partitions()) {
-      row_count += (manifest.partitions(partition).list_count() + row_size - 1) / row_size;
+      const pb::PartitionManifest& contents = manifest.partitions(partition);
+      const size_t group_block_count =
+          1 + (contents.group_blocks().size() + 32) / manifest.codec().list_bytes();
+      row_count += (contents.list_count() + group_block_count + row_size - 1) / row_size;
     }
     return row_count * kStripeUnitBlocks * GetVersion().data->codec().list_bytes();
   }
@@ -189,6 +192,76 @@ TEST_F(ShardLoaderTest, ARestartWritesNothingUnlessListsAreDamaged) {
   shard = LoadShard(0);
   EXPECT_EQ(CountDamagedLists(*shard), 0);
   EXPECT_LT(CountBytesWritten(), 2 * initial_bytes);
+}
+
+// Drives a ShardReplica step by step, after a restart that samples one list of each partition.
+class RestartTest : public ShardLoaderTest {
+ protected:
+  void SetUp() override {
+    StartLoader();
+    old_shard_ = LoadShard(0);
+    loader_.reset();
+    allocator_.emplace(drives_->array().GetCapacities());
+    extents_ =
+        LayoutDirectory(layout_directory_.path()).ReserveExtents(*allocator_).at(GetShardId(0));
+  }
+
+  absl::Status RunStep(ObjectStore& store) {
+    if (!replica_) replica_.emplace(*GetVersion().data, 0, std::move(extents_));
+    return replica_->RunStep(*GetVersion().data, {store, drives_->array(), *allocator_}, {});
+  }
+
+  void RunUntilServed(ObjectStore& store) {
+    while (!replica_ || replica_->local_shard() == nullptr) ASSERT_OK(RunStep(store));
+  }
+
+  void ExpectIntactWhenServed() {
+    ASSERT_NO_FATAL_FAILURE(RunUntilServed(*GetVersion().store));
+    EXPECT_EQ(CountDamagedLists(*replica_->local_shard()), 0);
+    for (const auto& [partition, contents] : old_shard_->partitions()) {
+      EXPECT_EQ(replica_->local_shard()->FindGroupBlock({partition, 0})->Serialize(),
+                old_shard_->FindGroupBlock({partition, 0})->Serialize());
+    }
+  }
+
+  std::shared_ptr<const LocalShard> old_shard_;
+  std::optional<ExtentAllocator> allocator_;
+  PartitionExtents extents_;
+  std::optional<ShardReplica> replica_;
+};
+
+TEST_F(RestartTest, ServesFromTheDrivesAloneAndVerifiesAfterwards) {
+  DamageList(*old_shard_, ListListIds(*old_shard_).back());
+  const TemporaryDirectory empty_directory;
+  ASSERT_OK_AND_ASSIGN(const auto empty_store, ObjectStore::Open({.uri = empty_directory.path()}));
+  ASSERT_NO_FATAL_FAILURE(RunUntilServed(*empty_store));
+  EXPECT_FALSE(replica_->IsDegraded());
+  EXPECT_EQ(CountDamagedLists(*replica_->local_shard()), 1);
+  while (replica_->HasWork()) ASSERT_OK(RunStep(*GetVersion().store));
+  ExpectIntactWhenServed();
+}
+
+TEST_F(RestartTest, VerifiesEverythingFirstIfASampledListIsDamaged) {
+  DamageList(*old_shard_, ListListIds(*old_shard_).front());
+  DamageList(*old_shard_, ListListIds(*old_shard_).back());
+  ExpectIntactWhenServed();
+}
+
+TEST_F(RestartTest, VerifiesEverythingFirstIfCentroidsAreDamaged) {
+  const LocalPartition& contents = *old_shard_->partitions().begin()->second;
+  const DriveLocation location = contents.lists.Locate(contents.CountLists());
+  std::string page(kDrivePageBytes, 0);
+  ASSERT_OK(drives_->array().ReadBlocks({&location, 1}, page));
+  page[100] ^= 1;
+  ASSERT_OK(drives_->array().WriteBlocks({&location, 1}, page));
+  DamageList(*old_shard_, ListListIds(*old_shard_).back());
+  ExpectIntactWhenServed();
+}
+
+TEST_F(RestartTest, RejectsTheIntactCentroidsOfAnotherPartition) {
+  ASSERT_GE(extents_.size(), 2);
+  std::swap(extents_.begin()->second, extents_.rbegin()->second);
+  ExpectIntactWhenServed();
 }
 
 TEST_F(ShardLoaderTest, ARestartReleasesShardsThatAreNoLongerAssigned) {

@@ -1,12 +1,23 @@
 #include "serve/state/shard_replica.h"
 
 #include <algorithm>
+#include <atomic>
+#include <optional>
 #include <utility>
+
+#include <spdlog/spdlog.h>
 
 #include "util/parallel.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
+namespace {
+
+// A step starts no further partition after this time, so that other shards and repairs get a turn.
+constexpr Duration kStepDuration = std::chrono::seconds(1);
+constexpr size_t kMaxStepPartitionsPerThread = 64;
+
+}  // namespace
 
 ShardReplica::ShardReplica(const VersionData& version, uint32_t shard,
                            PartitionExtents unverified_extents) {
@@ -16,9 +27,10 @@ ShardReplica::ShardReplica(const VersionData& version, uint32_t shard,
     if (version.manifest().partitions(partition).list_count() == 0) continue;
     group_masks_[partition] = GetGroupMask(manifest, i);
     pending_partitions_.insert(partition);
-    StripedExtent& extent = unverified_extents[partition];
-    if (extent.block_bytes() == version.codec().list_bytes()) {
+    PartitionExtent& extent = unverified_extents[partition];
+    if (extent.lists.block_bytes() == version.codec().list_bytes()) {
       unverified_extents_[partition] = std::move(extent);
+      restorable_partitions_.insert(partition);
     }
   }
 }
@@ -31,6 +43,7 @@ void ShardReplica::AddDamagedList(ListId list_id) {
   if (++damaged_list_count_ < kDamagedListsPerScrub) return;
   damaged_list_count_ = 0;
   damaged_lists_.clear();
+  restored_partitions_.clear();
   for (const auto& [partition, contents] : partitions_) pending_partitions_.insert(partition);
 }
 
@@ -38,7 +51,9 @@ void ShardReplica::SetFailedDrives(std::vector<uint32_t> failed_drives) {
   if (failed_drives == failed_drives_) return;
   failed_drives_ = std::move(failed_drives);
   std::erase_if(unverified_extents_,
-                [this](const auto& entry) { return UsesFailedDrive(entry.second); });
+                [this](const auto& entry) { return UsesFailedDrive(entry.second.lists); });
+  std::erase_if(restorable_partitions_,
+                [this](uint32_t partition) { return !unverified_extents_.contains(partition); });
   for (const auto& [partition, contents] : partitions_) {
     if (UsesFailedDrive(contents->lists)) pending_partitions_.insert(partition);
   }
@@ -50,7 +65,18 @@ absl::Status ShardReplica::RunStep(const VersionData& version, const ReplicaReso
                                    const std::stop_token& stop_token) {
   const PartitionCopier copier(version, resources.store, resources.drives, stop_token);
   if (!damaged_lists_.empty()) return RepairDamagedLists(copier);
-  const absl::Status status = ProcessPartitions(version, copier, resources);
+  const auto load = [&](uint32_t partition) {
+    return LoadPartition(partition, version, copier, resources.allocator);
+  };
+  if (pending_partitions_.empty()) {
+    return ProcessPartitions(restored_partitions_, resources.thread_count, load);
+  }
+  absl::Status status;
+  if (restorable_partitions_.empty()) {
+    status = ProcessPartitions(pending_partitions_, resources.thread_count, load);
+  } else {
+    RestorePartitions(version, copier, resources);
+  }
   if (pending_partitions_.empty()) local_shard_ = std::make_shared<const LocalShard>(partitions_);
   return status;
 }
@@ -72,53 +98,98 @@ absl::Status ShardReplica::RepairDamagedLists(const PartitionCopier& copier) {
   return absl::OkStatus();
 }
 
-absl::Status ShardReplica::ProcessPartitions(const VersionData& version,
-                                             const PartitionCopier& copier,
-                                             const ReplicaResources& resources) {
-  std::vector<uint32_t> batch(std::min(resources.thread_count, pending_partitions_.size()));
-  std::copy_n(pending_partitions_.begin(), batch.size(), batch.begin());
-  std::vector<absl::StatusOr<std::shared_ptr<const LocalPartition>>> results(batch.size());
-  RunInParallel(batch.size(), resources.thread_count, [&](size_t position) {
-    results[position] = ProcessPartition(batch[position], version, copier, resources.allocator);
+// Calls `process` concurrently for the first partitions of `queue`, and removes those that succeed.
+absl::Status ShardReplica::ProcessPartitions(std::set<uint32_t>& queue, size_t thread_count,
+                                             absl::FunctionRef<PartitionResult(uint32_t)> process) {
+  std::vector<uint32_t> batch(std::min(thread_count * kMaxStepPartitionsPerThread, queue.size()));
+  std::copy_n(queue.begin(), batch.size(), batch.begin());
+  std::vector<std::optional<PartitionResult>> results(batch.size());
+  const TimePoint end_time = Clock::now() + kStepDuration;
+  std::atomic<bool> has_failed = false;
+  RunInParallel(batch.size(), thread_count, [&](size_t position) {
+    if (position >= thread_count && (has_failed || Clock::now() > end_time)) return;
+    if (!results[position].emplace(process(batch[position])).ok()) has_failed = true;
   });
   absl::Status status;
   for (size_t position = 0; position < batch.size(); ++position) {
-    status.Update(results[position].status());
-    if (!results[position].ok()) continue;
-    partitions_[batch[position]] = *std::move(results[position]);
-    pending_partitions_.erase(batch[position]);
+    const std::optional<PartitionResult>& result = results[position];
+    if (!result) continue;
+    status.Update(result->status());
+    if (!result->ok()) continue;
+    partitions_[batch[position]] = **result;
+    queue.erase(batch[position]);
     unverified_extents_.erase(batch[position]);
   }
   return status;
 }
 
-// Runs concurrently for distinct partitions, so it must not change the structure of any member.
-absl::StatusOr<std::shared_ptr<const LocalPartition>> ShardReplica::ProcessPartition(
-    uint32_t partition, const VersionData& version, const PartitionCopier& copier,
-    ExtentAllocator& allocator) {
+void ShardReplica::RestorePartitions(const VersionData& version, const PartitionCopier& copier,
+                                     const ReplicaResources& resources) {
+  const uint32_t sample_list_count =
+      1 + resources.restart_sample_bytes / version.codec().list_bytes() / group_masks_.size();
+  const absl::Status status = ProcessPartitions(
+      restorable_partitions_, resources.thread_count, [&](uint32_t partition) -> PartitionResult {
+        ASSIGN_OR_RETURN(LocalPartition contents,
+                         copier.RestoreGroups(partition, group_masks_.at(partition),
+                                              unverified_extents_.at(partition)));
+        RETURN_IF_ERROR(copier.VerifyLists(contents, sample_list_count));
+        return std::make_shared<const LocalPartition>(std::move(contents));
+      });
+  if (!status.ok()) {
+    // The partitions that were restored so far are still pending.
+    spdlog::warn("verifying a whole shard of version {} of index {} before serving it: {}",
+                 version.version(), version.manifest().index(), status.message());
+    restorable_partitions_.clear();
+  } else if (restorable_partitions_.empty()) {
+    for (const auto& [partition, contents] : partitions_) {
+      if (UsesFailedDrive(contents->lists)) continue;
+      pending_partitions_.erase(partition);
+      if (contents->CountLists() > sample_list_count) restored_partitions_.insert(partition);
+    }
+  }
+}
+
+// Returns `partition` with every list verified, on drives that have not failed.
+ShardReplica::PartitionResult ShardReplica::LoadPartition(uint32_t partition,
+                                                          const VersionData& version,
+                                                          const PartitionCopier& copier,
+                                                          ExtentAllocator& allocator) const {
+  const GroupMask groups = group_masks_.at(partition);
   const auto loaded = partitions_.find(partition);
   if (loaded != partitions_.end() && !UsesFailedDrive(loaded->second->lists)) {
-    RETURN_IF_ERROR(copier.RepairLists(loaded->second->runs, loaded->second->lists));
+    const LocalPartition& contents = *loaded->second;
+    RETURN_IF_ERROR(copier.RepairLists(contents.runs, contents.lists));
+    if (!copier.RestoreGroups(partition, groups, {contents.lists, contents.stored_group_bytes})
+             .ok()) {
+      RETURN_IF_ERROR(copier.WriteGroups(partition, groups, contents, /*old_extent=*/nullptr));
+    }
     return loaded->second;
   }
+  LocalPartition contents;
   if (loaded != partitions_.end()) {
-    auto relocated = std::make_shared<LocalPartition>(*loaded->second);
-    ASSIGN_OR_RETURN(relocated->lists, allocator.Relocate(loaded->second->lists));
-    RETURN_IF_ERROR(copier.CopyRelocatedLists(*relocated, loaded->second->lists));
-    return relocated;
-  }
-  auto contents = std::make_shared<LocalPartition>();
-  ASSIGN_OR_RETURN(*contents, copier.LoadGroups(partition, group_masks_.at(partition)));
-  const uint32_t list_count = contents->CountLists();
-  if (const auto extent = unverified_extents_.find(partition);
-      extent != unverified_extents_.end() && extent->second.block_count() == list_count) {
-    RETURN_IF_ERROR(copier.RepairLists(contents->runs, extent->second));
-    contents->lists = std::move(extent->second);
+    contents = *loaded->second;
+    ASSIGN_OR_RETURN(contents.lists, allocator.Relocate(loaded->second->lists));
+    RETURN_IF_ERROR(copier.CopyRelocatedLists(contents, loaded->second->lists));
   } else {
-    ASSIGN_OR_RETURN(contents->lists, allocator.Allocate(list_count, version.codec().list_bytes()));
-    RETURN_IF_ERROR(copier.CopyLists(*contents));
+    ASSIGN_OR_RETURN(contents, copier.DownloadGroups(partition, groups));
+    const auto extent = unverified_extents_.find(partition);
+    const uint64_t old_block_count =
+        extent == unverified_extents_.end() ? 0 : extent->second.lists.block_count();
+    // An extent from before format 3 has no room for the groups.
+    if (old_block_count == contents.CountLists() && old_block_count > 0)
+      contents.stored_group_bytes = 0;
+    if (old_block_count == copier.CountBlocks(contents)) {
+      contents.lists = extent->second.lists;
+      RETURN_IF_ERROR(copier.RepairLists(contents.runs, contents.lists));
+    } else {
+      ASSIGN_OR_RETURN(contents.lists, allocator.Allocate(copier.CountBlocks(contents),
+                                                          version.codec().list_bytes()));
+      RETURN_IF_ERROR(copier.CopyLists(contents.runs, contents.lists));
+    }
   }
-  return contents;
+  RETURN_IF_ERROR(copier.WriteGroups(
+      partition, groups, contents, loaded == partitions_.end() ? nullptr : &loaded->second->lists));
+  return std::make_shared<const LocalPartition>(std::move(contents));
 }
 
 }  // namespace flashvec

@@ -91,8 +91,7 @@ Drive::Drive(std::filesystem::path path, FileDescriptor file, uint64_t capacity_
     : path_(std::move(path)),
       file_(std::move(file)),
       capacity_bytes_(capacity_bytes),
-      limiter_(options.profile),
-      background_limiter_({.bytes_per_second = options.background_bytes_per_second}) {}
+      limiter_(options.profile) {}
 
 int64_t Drive::RunBlockingTransfer(absl::FunctionRef<int64_t()> system_call) {
   std::unique_lock lock(mutex_);

@@ -31,8 +31,6 @@ class Drive {
   int descriptor() const { return file_.get(); }
   uint64_t capacity_bytes() const { return capacity_bytes_; }
   DriveLimiter& limiter() { return limiter_; }
-  // Paces background transfers while queries are active.
-  DriveLimiter& background_limiter() { return background_limiter_; }
 
   // Tracks the service time of the reads that wait in the queues of all serving threads.
   void AddQueuedTime(Duration change) {
@@ -67,7 +65,6 @@ class Drive {
   const FileDescriptor file_;
   const uint64_t capacity_bytes_;
   DriveLimiter limiter_;
-  DriveLimiter background_limiter_;
   std::atomic<Duration::rep> queued_ticks_ = 0;
 
   mutable std::mutex mutex_;

@@ -1,6 +1,7 @@
 #include "storage/drives/drive_array.h"
 
 #include <algorithm>
+#include <cmath>
 #include <cstdlib>
 #include <cstring>
 #include <numeric>
@@ -20,9 +21,16 @@ using std::chrono::milliseconds;
 
 // Background transfers yield to queries for this long after a query's read.
 constexpr Duration kQueryActivityPeriod = milliseconds(200);
-// A query's read can wait behind one background transfer: 0.5 ms on a reference drive.
-constexpr size_t kTransferBytesUnderLoad = size_t{64} << 10;
-constexpr size_t kTransferBytesWhenIdle = size_t{256} << 10;
+// The share of each drive's time that background transfers occupy meanwhile.
+constexpr double kBackgroundTimeShare = 0.05;
+// A query's read can wait behind one background transfer, which is sized to take this long.
+constexpr double kTransferSecondsUnderLoad = 0.5e-3;
+constexpr double kTransferSecondsWhenIdle = 2e-3;
+constexpr size_t kMinTransferBytes = size_t{64} << 10;
+constexpr size_t kMaxTransferBytes = size_t{1} << 20;
+// A transfer that appears slower has mostly waited for a core or for a stalled drive.
+constexpr double kMinTransferBytesPerSecond = 20e6;
+constexpr double kThroughputSampleWeight = 1.0 / 16;
 // A transfer waits at most this long for an idle drive, so saturation cannot stop a repair.
 constexpr Duration kMaxIdleWait = milliseconds(25);
 
@@ -53,7 +61,9 @@ absl::StatusOr<std::unique_ptr<DriveArray>> DriveArray::Open(const DriveArrayOpt
 }
 
 DriveArray::DriveArray(DriveArrayOptions options, std::vector<std::unique_ptr<Drive>> drives)
-    : options_(std::move(options)), drives_(std::move(drives)) {}
+    : options_(std::move(options)),
+      drives_(std::move(drives)),
+      next_transfer_times_(drives_.size()) {}
 
 DriveArray::~DriveArray() = default;
 
@@ -111,9 +121,21 @@ bool DriveArray::AreQueriesActive() const {
   return Clock::now() - last_query_time_.load() < kQueryActivityPeriod;
 }
 
+// Copying and checking a batch can hold a serving thread's core, so under load it has a transfer
+// for only half of the drives (journal/publication.md).
+size_t DriveArray::GetBatchBytes() const {
+  return GetMaxTransferBytes() * (AreQueriesActive() ? (drive_count() + 1) / 2 : drive_count());
+}
+
+size_t DriveArray::GetMaxTransferBytes() const {
+  const double seconds = AreQueriesActive() ? kTransferSecondsUnderLoad : kTransferSecondsWhenIdle;
+  return std::clamp(static_cast<size_t>(seconds * transfer_bytes_per_second_), kMinTransferBytes,
+                    kMaxTransferBytes);
+}
+
 std::vector<DriveArray::Transfer> DriveArray::PlanTransfers(
     std::span<const DriveLocation> locations, size_t block_bytes) const {
-  const size_t max_bytes = AreQueriesActive() ? kTransferBytesUnderLoad : kTransferBytesWhenIdle;
+  const size_t max_bytes = GetMaxTransferBytes();
   std::vector<size_t> order(locations.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::sort(order, {},
@@ -137,19 +159,35 @@ std::vector<DriveArray::Transfer> DriveArray::PlanTransfers(
   return transfers;
 }
 
-void DriveArray::WaitForBackgroundTurn(Drive& drive, size_t byte_count) const {
+void DriveArray::WaitForBackgroundTurn(uint32_t drive, size_t byte_count) {
   if (!AreQueriesActive()) {
-    std::this_thread::sleep_for(drive.limiter().GetBacklog(Clock::now()) - kMaxDriveBacklog);
+    std::this_thread::sleep_for(drives_[drive]->limiter().GetBacklog(Clock::now()) -
+                                kMaxDriveBacklog);
     return;
   }
-  std::this_thread::sleep_for(drive.background_limiter().GetBacklog(Clock::now()));
+  const DriveProfile pace{.bytes_per_second =
+                              std::min(kBackgroundTimeShare * transfer_bytes_per_second_,
+                                       options_.background_bytes_per_second)};
+  std::unique_lock lock(pacing_mutex_);
+  const TimePoint start_time = std::max(next_transfer_times_[drive], Clock::now());
+  next_transfer_times_[drive] = start_time + pace.GetServiceTime(byte_count);
+  lock.unlock();
+  std::this_thread::sleep_until(start_time);
   const TimePoint wait_limit = Clock::now() + kMaxIdleWait;
   for (TimePoint now = Clock::now(); now < wait_limit; now = Clock::now()) {
-    const Duration delay = drive.GetQueueDelay(now);
+    const Duration delay = drives_[drive]->GetQueueDelay(now);
     if (delay == Duration::zero()) break;
     std::this_thread::sleep_until(std::min(now + delay, wait_limit));
   }
-  drive.background_limiter().Reserve(Clock::now(), byte_count);
+}
+
+// Concurrent calls may lose a sample.
+void DriveArray::RecordTransferTime(size_t byte_count, Duration transfer_time) {
+  const double sample =
+      std::max(static_cast<double>(byte_count) / ToSeconds(transfer_time + Duration(1)),
+               kMinTransferBytesPerSecond);
+  transfer_bytes_per_second_ =
+      std::lerp(transfer_bytes_per_second_.load(), sample, kThroughputSampleWeight);
 }
 
 absl::Status DriveArray::RunTransfers(
@@ -159,8 +197,8 @@ absl::Status DriveArray::RunTransfers(
   CHECK_EQ(total_bytes % (locations.size() * kDrivePageBytes), 0U);
   const size_t block_bytes = total_bytes / locations.size();
   const std::unique_ptr<char, decltype(&std::free)> buffer(
-      static_cast<char*>(
-          std::aligned_alloc(kDrivePageBytes, std::max(block_bytes, kTransferBytesWhenIdle))),
+      static_cast<char*>(std::aligned_alloc(
+          kDrivePageBytes, std::clamp(kMaxTransferBytes, block_bytes, total_bytes))),
       &std::free);
   CHECK(buffer != nullptr);
 
@@ -168,10 +206,14 @@ absl::Status DriveArray::RunTransfers(
   for (const Transfer& transfer : PlanTransfers(locations, block_bytes)) {
     Drive& drive = *drives_[transfer.start.drive];
     const size_t byte_count = transfer.block_indices.size() * block_bytes;
-    WaitForBackgroundTurn(drive, byte_count);
+    WaitForBackgroundTurn(transfer.start.drive, byte_count);
     completion_time = std::max(completion_time, drive.limiter().Reserve(Clock::now(), byte_count));
-    drive.AddStatistics({.busy_time = profile().GetServiceTime(byte_count)});
+    const Duration service_time = profile().GetServiceTime(byte_count);
+    drive.AddStatistics({.busy_time = service_time});
+    const TimePoint start_time = Clock::now();
     RETURN_IF_ERROR(execute(transfer, {buffer.get(), byte_count}));
+    RecordTransferTime(byte_count,
+                       service_time > Duration::zero() ? service_time : Clock::now() - start_time);
   }
   std::this_thread::sleep_until(completion_time);
   return absl::OkStatus();

@@ -1,11 +1,14 @@
 // A node's drives. Queries read them through a DriveReader; loading and verification use the
-// blocking methods here, which yield to queries.
+// blocking methods here, which yield to queries: while those run, background transfers occupy a
+// fixed share of each drive's time, at the throughput that earlier transfers have shown.
 #pragma once
 
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
+#include <limits>
 #include <memory>
+#include <mutex>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -31,8 +34,9 @@ struct DriveArrayOptions {
   // and they block reads of the same file while the file system allocates.
   bool preallocate = true;
   DriveProfile profile;
-  // Limit on WriteBlocks and ReadBlocks, for each drive, while queries are reading the array.
-  double background_bytes_per_second = 4e6;
+  // A further limit on WriteBlocks and ReadBlocks, for each drive, while queries are reading the
+  // array. Set it only if downloads congest the network (journal/loading-and-restart.md).
+  double background_bytes_per_second = std::numeric_limits<double>::infinity();
 };
 
 // A transfer cannot be cancelled, so after this long it is only reported.
@@ -77,13 +81,16 @@ class DriveArray {
 
   // Writes block i of `blocks`, which holds locations.size() blocks of one size (a multiple of
   // kDrivePageBytes), to locations[i]. `blocks` needs no alignment. The drives work in parallel and
-  // blocks that are adjacent on a drive share a transfer, so pass a megabyte or more at a time.
+  // blocks that are adjacent on a drive share a transfer, so pass GetBatchBytes() at a time.
   // An error names the drive and increases its `error_count`, except RESOURCE_EXHAUSTED from a
   // full file system.
   absl::Status WriteBlocks(std::span<const DriveLocation> locations, std::string_view blocks);
 
   // The inverse of WriteBlocks.
   absl::Status ReadBlocks(std::span<const DriveLocation> locations, std::span<char> blocks);
+
+  // The preferred size of the next WriteBlocks or ReadBlocks. It grows with the drives' throughput.
+  size_t GetBatchBytes() const;
 
   // True if a query read the array within the last 200 ms.
   bool AreQueriesActive() const;
@@ -101,10 +108,12 @@ class DriveArray {
   // Adjacent blocks of one drive that are read or written together.
   struct Transfer;
 
+  size_t GetMaxTransferBytes() const;
   std::vector<Transfer> PlanTransfers(std::span<const DriveLocation> locations,
                                       size_t block_bytes) const;
   // Blocks until a background transfer of `byte_count` bytes may start on `drive`.
-  void WaitForBackgroundTurn(Drive& drive, size_t byte_count) const;
+  void WaitForBackgroundTurn(uint32_t drive, size_t byte_count);
+  void RecordTransferTime(size_t byte_count, Duration transfer_time);
   // Calls `execute` for each planned transfer in its turn, with an aligned buffer of its size.
   absl::Status RunTransfers(
       std::span<const DriveLocation> locations, size_t total_bytes,
@@ -113,6 +122,12 @@ class DriveArray {
   const DriveArrayOptions options_;
   const std::vector<std::unique_ptr<Drive>> drives_;
   std::atomic<TimePoint> last_query_time_{};
+  // A moving average over single background transfers.
+  std::atomic<double> transfer_bytes_per_second_ = kReferenceDriveProfile.bytes_per_second;
+
+  std::mutex pacing_mutex_;
+  // For each drive, the earliest start of the next paced transfer.
+  std::vector<TimePoint> next_transfer_times_;
 };
 
 }  // namespace flashvec

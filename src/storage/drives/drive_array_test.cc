@@ -79,15 +79,27 @@ TEST(DriveArrayTest, WritesCountAgainstTheProfile) {
 }
 
 TEST(DriveArrayTest, WritesArePacedWhileQueriesAreActive) {
-  TestDrives drives(1, kCapacity);
+  TestDrives drives(1, kCapacity, kReferenceDriveProfile);
   const StripedExtent extent =
       ExtentAllocator(drives.array().GetCapacities()).Allocate(kCapacity / kPage, kPage).value();
   const TimePoint start = Clock::now();
   drives.array().RecordQueryActivity(start + std::chrono::hours(1));
   ASSERT_OK(drives.array().WriteBlocks(extent.LocateRange(0, extent.block_count()),
                                        std::string(kCapacity, 'x')));
-  EXPECT_GE(ToSeconds(Clock::now() - start),
-            0.9 * kCapacity / drives.options().background_bytes_per_second);
+  EXPECT_GE(Clock::now() - start, 18 * kReferenceDriveProfile.GetServiceTime(kCapacity));
+}
+
+TEST(DriveArrayTest, BatchSizeFollowsTheThroughputOfTheDrives) {
+  const auto measure_batch_bytes = [](double bytes_per_second) {
+    TestDrives drives(2, kCapacity, {.bytes_per_second = bytes_per_second});
+    drives.array().RecordQueryActivity(Clock::now() + std::chrono::hours(1));
+    const DriveLocation location;
+    for (int i = 0; i < 100; ++i) {
+      EXPECT_OK(drives.array().WriteBlocks({&location, 1}, std::string(kPage, 'x')));
+    }
+    return static_cast<double>(drives.array().GetBatchBytes());
+  };
+  EXPECT_NEAR(measure_batch_bytes(2e9) / measure_batch_bytes(2e8), 10, 0.5);
 }
 
 // A mount claims its device in the same way as O_EXCL.

@@ -1,8 +1,12 @@
 #include "storage/objects/object_ref.h"
 
+#include <algorithm>
+#include <vector>
+
 #include <absl/strings/str_cat.h>
 
 #include "util/hash.h"
+#include "util/parallel.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 #include "util/streaming_hash.h"
@@ -23,6 +27,36 @@ absl::Status CheckChecksum(const pb::ObjectRef& ref, uint64_t checksum) {
       absl::DataLossError(absl::StrCat("checksum mismatch in object ", ref.key(), " at offset ",
                                        ref.offset(), ", size ", ref.size())),
       ref.key());
+}
+
+// One S3 connection delivers about 90 MB/s, and a router can have 15 GB.
+constexpr uint64_t kPartBytes = uint64_t{16} << 20;
+constexpr size_t kMaxConnectionCount = 32;
+// Limits the buffers of the parts in flight to an eighth of the result.
+constexpr size_t kMinPartsPerConnection = 8;
+
+absl::StatusOr<std::string> ReadInParts(ObjectStore& store, const pb::ObjectRef& ref) {
+  const size_t part_count = (ref.size() + kPartBytes - 1) / kPartBytes;
+  const size_t connection_count =
+      std::min(part_count / kMinPartsPerConnection, kMaxConnectionCount);
+  if (connection_count <= 1) return ReadRequiredRange(store, ref.key(), ref.offset(), ref.size());
+  // Fails before the allocation if the object is smaller than `ref` claims.
+  RETURN_IF_ERROR(ReadRequiredRange(store, ref.key(), ref.offset() + ref.size() - 1, 1).status());
+  std::string bytes(ref.size(), 0);
+  std::vector<absl::Status> statuses(connection_count);
+  const auto read_parts = [&](size_t first_part) -> absl::Status {
+    for (size_t part = first_part; part < part_count; part += connection_count) {
+      const uint64_t offset = part * kPartBytes;
+      ASSIGN_OR_RETURN(const std::string part_bytes,
+                       ReadRequiredRange(store, ref.key(), ref.offset() + offset,
+                                         std::min(kPartBytes, ref.size() - offset)));
+      std::ranges::copy(part_bytes, &bytes[offset]);
+    }
+    return absl::OkStatus();
+  };
+  RunInParallel(connection_count, connection_count, [&](size_t i) { statuses[i] = read_parts(i); });
+  for (const absl::Status& status : statuses) RETURN_IF_ERROR(status);
+  return bytes;
 }
 
 }  // namespace
@@ -46,8 +80,7 @@ absl::StatusOr<std::string> ReadRequiredRange(ObjectStore& store, const std::str
 }
 
 absl::StatusOr<std::string> ReadObjectRef(ObjectStore& store, const pb::ObjectRef& ref) {
-  ASSIGN_OR_RETURN(std::string bytes,
-                   ReadRequiredRange(store, ref.key(), ref.offset(), ref.size()));
+  ASSIGN_OR_RETURN(std::string bytes, ReadInParts(store, ref));
   RETURN_IF_ERROR(CheckChecksum(ref, HashBytes(bytes)));
   return bytes;
 }
