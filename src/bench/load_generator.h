@@ -18,6 +18,7 @@ struct LoadOptions {
   std::string index;
   std::string model_tag;
   uint64_t version = 0;
+  bool skip_search = false;
   Duration timeout = std::chrono::milliseconds(20);
   // Threads that send an open-loop schedule.
   size_t thread_count = 1;

@@ -64,6 +64,7 @@ class GrpcTransport final : public SearchTransport {
     call->request.set_timeout_us(query.timeout.count());
     call->request.set_model_tag(query.model_tag);
     call->request.set_version(query.version);
+    call->request.set_skip_search(query.skip_search);
     call->request.mutable_exclude_ids()->Assign(query.exclude_ids.begin(), query.exclude_ids.end());
     SetCallTimeout(call->context, query.timeout);
     SelectStub().async()->Search(

@@ -121,6 +121,7 @@ void Client::SearchAsync(const SearchQuery& query, std::function<void(SearchResu
   request.set_priority(static_cast<v1::Priority>(query.priority));
   request.set_model_tag(query.model_tag);
   request.set_version(query.version);
+  request.set_skip_search(query.skip_search);
   request.mutable_exclude_ids()->Add(query.exclude_ids.begin(), query.exclude_ids.end());
   request.set_min_epoch(state_->epochs.GetEpoch(query.index));
   Route route =

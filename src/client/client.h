@@ -77,6 +77,8 @@ struct SearchQuery {
   // Not 0: answer from this version, which must be serving, on standby or a canary.
   uint64_t version = 0;
   SearchPriority priority = SearchPriority::kFromTimeout;
+  // For measuring the network and the machines: the node replies with `k` zeros at once.
+  bool skip_search = false;
 };
 
 // A complete answer or an error, never part of an answer.

@@ -170,6 +170,9 @@ void AddWorkloadOptions(CLI::App& command, BenchArguments& arguments) {
   command.add_option("--zipf", workload.zipf_exponent, "Skew of query popularity; 0 is uniform")
       ->check(MakeRangeValidator(0, 10));
   command.add_option("--seed", workload.seed);
+  command.add_flag("--control", arguments.options.is_control,
+                   "Nodes send replies of the same size without searching, which measures the "
+                   "network and the machines");
 
   HotSpotOptions& hot_spot = workload.hot_spot;
   command.add_option("--hot-items", hot_spot.item_count,

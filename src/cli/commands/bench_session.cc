@@ -91,7 +91,7 @@ absl::Status BenchSession::LoadGroundTruth(const ClusterConnection& cluster) {
   const size_t query_count =
       std::min(queries_.row_count(),
                options_.scored_query_count.value_or(has_file ? SIZE_MAX : kDefaultExactQueryCount));
-  if (query_count == 0) return absl::OkStatus();
+  if (query_count == 0 || options_.is_control) return absl::OkStatus();
   const size_t max_k = options_.workload.max_k;
 
   if (!has_file) {
@@ -119,6 +119,7 @@ LoadOptions BenchSession::GetLoadOptions(Duration default_timeout) const {
   return {.index = options_.query.index,
           .model_tag = options_.query.model_tag,
           .version = options_.query.version,
+          .skip_search = options_.is_control,
           .timeout = options_.timeout.value_or(default_timeout),
           .thread_count = options_.thread_count,
           .scored_query_count = ground_truth_.size()};

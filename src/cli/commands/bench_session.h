@@ -36,6 +36,8 @@ struct BenchOptions {
   std::optional<absl::Time> start_time;
   // Each Poisson run follows this much load at the same rate, which is not measured.
   Duration warmup_duration{0};
+  // The nodes reply without searching, and recall is not scored.
+  bool is_control = false;
   // Each run replaces this file, unless the path is empty.
   std::filesystem::path run_file;
 };

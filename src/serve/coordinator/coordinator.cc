@@ -44,6 +44,14 @@ QuerySpec CreateQuerySpec(const Query& query) {
           .is_denied = [denylist](uint64_t id) { return denylist->Contains(id); }};
 }
 
+void WriteZeroResponse(const PinnedVersion& pinned, uint32_t k, v1::SearchResponse& response) {
+  response.Clear();
+  response.set_version(pinned.data().version());
+  response.set_epoch(pinned.index->epoch);
+  response.mutable_ids()->Resize(static_cast<int>(k), 0);
+  response.mutable_distances()->Resize(static_cast<int>(k), 0);
+}
+
 }  // namespace
 
 Coordinator::QueryId Coordinator::Search(v1::SearchRequest request, const SearchOptions& options,
@@ -90,6 +98,10 @@ Task<absl::Status> Coordinator::AnswerQuery(Query& query) {
     query.original_vector.assign(query.request.query().begin(), query.request.query().end());
   }
   CO_RETURN_IF_ERROR(ValidateSearchRequest(version.manifest(), query.request));
+  if (query.request.skip_search()) {
+    WriteZeroResponse(query.pinned, query.request.k(), query.response);
+    co_return absl::OkStatus();
+  }
 
   // A client that routes has nearly always chosen well, so its query is admitted first, and a
   // refusal costs no routing. Any other query is probably another node's.
