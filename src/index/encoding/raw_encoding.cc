@@ -8,6 +8,7 @@
 #include <absl/log/check.h>
 
 #include "index/encoding/list_layout.h"
+#include "util/prefetch.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "index/encoding/raw_encoding.cc"
@@ -39,45 +40,78 @@ Floats LoadComponents(const char* bytes) {
   }
 }
 
-template <typename Component>
-void ScoreColumns(const Codec& codec, std::span<const float> query, const char* columns,
-                  size_t entry_count, float* distances) {
+// One list and the query.
+struct RawScan {
+  std::span<const float> query;
+  // Inner product only: subtracted from the entries. Empty stands for zeros.
+  std::span<const float> origin;
+  const char* columns;
+  size_t capacity;
+  float distance_scale;
+  // The memory that remains to be prefetched.
+  std::span<const char> next_data;
+};
+
+// Covers the entries in [first_entry, end) with tiles of kVectorCount vectors, whose sums stay in
+// registers, and one smaller tile.
+template <typename Component, bool kIsInnerProduct, size_t kVectorCount = 4>
+void ScoreTiles(RawScan scan, size_t first_entry, size_t end, float* distances) {
   const FloatTag tag;
-  const Metric metric = codec.metric();
-  const size_t column_bytes = codec.list_capacity() * sizeof(Component);
-  const std::span<const float> origin = metric == kInnerProduct ? codec.GetDistanceOrigin() : query;
-  std::fill_n(distances, RoundUp(entry_count, kLanes), 0);
-  for (size_t i = 0; i < query.size(); ++i) {
-    const Floats component = hn::Set(tag, query[i]);
-    const Floats origin_component = hn::Set(tag, origin.empty() ? 0 : origin[i]);
-    const char* column = columns + i * column_bytes;
-    for (size_t entry = 0; entry < entry_count; entry += kLanes) {
-      const Floats values = LoadComponents<Component>(column + entry * sizeof(Component));
-      const Floats difference = hn::Sub(values, origin_component);
-      const Floats sums = hn::LoadU(tag, distances + entry);
-      hn::StoreU(metric == kInnerProduct ? hn::Sub(sums, hn::Mul(difference, component))
-                                         : hn::Add(sums, hn::Mul(difference, difference)),
-                 tag, distances + entry);
+  constexpr size_t kVectorBytes = kLanes * sizeof(Component);
+  for (; first_entry + kVectorCount * kLanes <= end; first_entry += kVectorCount * kLanes) {
+    Floats sums[kVectorCount];
+    HWY_UNROLL(4)
+    for (Floats& sum : sums) sum = hn::Zero(tag);
+    for (size_t i = 0; i < scan.query.size(); ++i) {
+      PrefetchPrefix<kVectorCount * kVectorBytes>(scan.next_data);
+      const Floats component = hn::Set(tag, scan.query[i]);
+      const Floats origin =
+          kIsInnerProduct ? hn::Set(tag, scan.origin.empty() ? 0 : scan.origin[i]) : component;
+      const char* column = scan.columns + (i * scan.capacity + first_entry) * sizeof(Component);
+      HWY_UNROLL(4)
+      for (size_t v = 0; v < kVectorCount; ++v) {
+        const Floats difference =
+            hn::Sub(LoadComponents<Component>(column + v * kVectorBytes), origin);
+        sums[v] = kIsInnerProduct ? hn::Sub(sums[v], hn::Mul(difference, component))
+                                  : hn::Add(sums[v], hn::Mul(difference, difference));
+      }
+    }
+    const Floats max_distance = hn::Set(tag, kMaxDistance);
+    HWY_UNROLL(4)
+    for (size_t v = 0; v < kVectorCount; ++v) {
+      const Floats scaled = hn::Mul(sums[v], hn::Set(tag, scan.distance_scale));
+      hn::StoreU(hn::IfThenElse(hn::Lt(hn::Abs(scaled), max_distance), scaled, max_distance), tag,
+                 distances + first_entry + v * kLanes);
     }
   }
-  const Floats scale = hn::Set(tag, metric == kCosine ? 0.5F : 1.0F);
-  const Floats max_distance = hn::Set(tag, kMaxDistance);
-  for (size_t entry = 0; entry < entry_count; entry += kLanes) {
-    const Floats sums = hn::Mul(hn::LoadU(tag, distances + entry), scale);
-    hn::StoreU(hn::IfThenElse(hn::Lt(hn::Abs(sums), max_distance), sums, max_distance), tag,
-               distances + entry);
+  if constexpr (kVectorCount > 1) {
+    ScoreTiles<Component, kIsInnerProduct, kVectorCount - 1>(scan, first_entry, end, distances);
   }
 }
 
-void ScoreRawList(const Codec& codec, std::span<const float> query, const char* columns,
-                  size_t entry_count, float* distances) {
+template <typename Component>
+void ScoreColumns(Metric metric, const RawScan& scan, size_t entry_count, float* distances) {
+  const size_t end = RoundUp(entry_count, kLanes);
+  if (metric == kInnerProduct) return ScoreTiles<Component, true>(scan, 0, end, distances);
+  ScoreTiles<Component, false>(scan, 0, end, distances);
+}
+
+void ScoreRawList(const Codec& codec, std::span<const float> query, const char* list,
+                  size_t entry_count, std::span<const char> next_data, float* distances) {
+  const Metric metric = codec.metric();
+  const RawScan scan{.query = query,
+                     .origin = codec.GetDistanceOrigin(),
+                     .columns = list + ListLayout::kCodesOffset,
+                     .capacity = codec.list_capacity(),
+                     .distance_scale = metric == kCosine ? 0.5F : 1.0F,
+                     .next_data = next_data};
   switch (codec.ToProto().raw_type()) {
     case pb::RAW_TYPE_UINT8:
-      return ScoreColumns<uint8_t>(codec, query, columns, entry_count, distances);
+      return ScoreColumns<uint8_t>(metric, scan, entry_count, distances);
     case pb::RAW_TYPE_INT8:
-      return ScoreColumns<int8_t>(codec, query, columns, entry_count, distances);
+      return ScoreColumns<int8_t>(metric, scan, entry_count, distances);
     default:
-      return ScoreColumns<float>(codec, query, columns, entry_count, distances);
+      return ScoreColumns<float>(metric, scan, entry_count, distances);
   }
 }
 
@@ -120,9 +154,8 @@ void EncodeRawEntries(const Codec& codec, MatrixView vectors, char* list) {
 }
 
 void ScoreRawEntries(const Codec& codec, std::span<const float> query, const char* list,
-                     size_t entry_count, float* distances) {
-  HWY_DYNAMIC_DISPATCH(ScoreRawList)(codec, query, list + ListLayout::kCodesOffset, entry_count,
-                                     distances);
+                     size_t entry_count, std::span<const char> next_data, float* distances) {
+  HWY_DYNAMIC_DISPATCH(ScoreRawList)(codec, query, list, entry_count, next_data, distances);
 }
 
 }  // namespace flashvec

@@ -53,24 +53,35 @@ class Field {
  public:
   static constexpr uint32_t kScaleCodeCount = 64;
 
+  // The first bit of each member. Each ends where the next begins, and `quad` begins at bit 0.
+  static constexpr int kWordBit = 10;
+  static constexpr int kShiftBit = 21;
+  static constexpr int kWidthBit = 24;
+  static constexpr int kScaleBit = 26;
+  // The difference between the bit patterns of consecutive scales is 1 << kScaleStepBit.
+  static constexpr int kScaleStepBit = 21;
+
   Field() = default;
   Field(uint32_t quad, uint32_t word, uint32_t shift, uint32_t width, uint32_t scale_code)
-      : bits_(quad | word << 10 | shift << 21 | (width - 1) << 24 | scale_code << 26) {}
+      : bits_(quad | word << kWordBit | shift << kShiftBit | (width - 1) << kWidthBit |
+              scale_code << kScaleBit) {}
 
   // 2^-16 to 7/8, in four steps per octave.
   static float DecodeScale(uint32_t scale_code) {
-    return std::bit_cast<float>(std::bit_cast<uint32_t>(0x1p-16F) + (scale_code << 21));
+    return std::bit_cast<float>(std::bit_cast<uint32_t>(0x1p-16F) + (scale_code << kScaleStepBit));
   }
 
-  uint32_t quad() const { return bits_ % 1024; }
+  uint32_t quad() const { return GetBits(0, kWordBit); }
   // The code of the quad's i-th dimension is `width` bits from bit `shift` of byte i of this word.
-  uint32_t word() const { return (bits_ >> 10) % 2048; }
-  uint32_t shift() const { return (bits_ >> 21) % 8; }
-  uint32_t width() const { return (bits_ >> 24) % 4 + 1; }
+  uint32_t word() const { return GetBits(kWordBit, kShiftBit); }
+  uint32_t shift() const { return GetBits(kShiftBit, kWidthBit); }
+  uint32_t width() const { return GetBits(kWidthBit, kScaleBit) + 1; }
   // The value of one unit of a level.
-  float scale() const { return DecodeScale(bits_ >> 26); }
+  float scale() const { return DecodeScale(bits_ >> kScaleBit); }
 
  private:
+  uint32_t GetBits(int begin, int end) const { return bits_ % (1U << end) >> begin; }
+
   uint32_t bits_ = 0;
 };
 static_assert(GetQuadCount(kMaxDimension) <= 1024 && GetMaxCodeWords(kMaxDimension) <= 2048);

@@ -6,7 +6,6 @@
 
 #include "index/encoding/residual_format.h"
 #include "index/encoding/transform.h"
-#include "index/encoding/trellis.h"
 #include "util/prefetch.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -15,20 +14,17 @@
 // highway.h must follow foreach_target.h.
 #include <hwy/highway.h>
 
+#include "index/encoding/trellis_decoder.h"
+
 HWY_BEFORE_NAMESPACE();
 namespace flashvec::HWY_NAMESPACE {
 namespace {
 
-namespace hn = hwy::HWY_NAMESPACE;
-
 // Every 32-bit lane holds one entry, and its four bytes hold the four dimensions of a field.
-using FloatTag = hn::CappedTag<float, kMaxLaneCount>;
-using IntTag = hn::RebindToSigned<FloatTag>;
-using WordTag = hn::RebindToUnsigned<FloatTag>;
-using ByteTag = hn::Repartition<uint8_t, FloatTag>;
+using FloatTag = hn::RebindToFloat<WordTag>;
+using IntTag = hn::RebindToSigned<WordTag>;
 using Floats = hn::Vec<FloatTag>;
 using Ints = hn::Vec<IntTag>;
-using Words = hn::Vec<WordTag>;
 constexpr size_t kLanes = hn::MaxLanes(FloatTag());
 constexpr size_t kVectorBytes = kLanes * sizeof(uint32_t);
 
@@ -36,7 +32,6 @@ constexpr size_t kVectorBytes = kLanes * sizeof(uint32_t);
 using QuadTag = hn::FixedTag<float, kQuadSize>;
 using QuadVector = hn::Vec<QuadTag>;
 
-using FieldPlan = ResidualScorer::FieldPlan;
 using Scratch = ResidualScorer::Scratch;
 
 // A wide weight is two int8 values, and takes two products.
@@ -52,7 +47,11 @@ struct ListPlan {
   Metric metric = kL2;
   ResidualHeader header;
 
-  std::span<const FieldPlan> fields;
+  // A multiple of TrellisDecoder::kUnrollFactor. An added field has zero weights.
+  size_t field_count = 0;
+  const uint32_t* column_offsets = nullptr;
+  const uint32_t* shift_indices = nullptr;
+  const uint32_t* width_indices = nullptr;
   const int8_t* high_weights = nullptr;
   const int8_t* low_weights = nullptr;
   int32_t high_weight_sum = 0;
@@ -75,71 +74,125 @@ float SumQuad(QuadVector vector) {
   return (lanes[0] + lanes[1]) + (lanes[2] + lanes[3]);
 }
 
-QuadVector LoadReferenceCodes(const char* reference, size_t first) {
-  const hn::Rebind<int16_t, QuadTag> short_tag;
+template <typename Tag>
+HWY_INLINE hn::Vec<Tag> LoadReferenceCodes(Tag tag, const char* reference, size_t first) {
+  const hn::Rebind<int16_t, Tag> short_tag;
+  const hn::Repartition<uint8_t, decltype(short_tag)> byte_tag;
   const auto* bytes = reinterpret_cast<const uint8_t*>(reference) + first * sizeof(int16_t);
-  const auto codes = hn::BitCast(short_tag, hn::LoadU(hn::Full64<uint8_t>(), bytes));
-  return hn::ConvertTo(QuadTag(), hn::PromoteTo(hn::RebindToSigned<QuadTag>(), codes));
+  const auto codes = hn::BitCast(short_tag, hn::LoadU(byte_tag, bytes));
+  return hn::ConvertTo(tag, hn::PromoteTo(hn::RebindToSigned<Tag>(), codes));
+}
+
+// Adds the quads of `values` to `sums`, the lowest first.
+template <typename Vector>
+HWY_INLINE QuadVector AddQuads(QuadVector sums, Vector values) {
+  if constexpr (hn::MaxLanes(hn::DFromV<Vector>()) == kQuadSize) {
+    return hn::Add(sums, values);
+  } else {
+    const hn::Half<hn::DFromV<Vector>> tag;
+    return AddQuads(AddQuads(sums, hn::LowerHalf(tag, values)), hn::UpperHalf(tag, values));
+  }
+}
+
+// Calls visit(tag, first dimension) for whole vectors, and then for the remaining quads.
+template <typename Visitor>
+HWY_INLINE void VisitDimensions(size_t padded_dimension, const Visitor& visit) {
+  size_t i = 0;
+  for (; i + kLanes <= padded_dimension; i += kLanes) visit(FloatTag(), i);
+  for (; i < padded_dimension; i += kQuadSize) visit(QuadTag(), i);
 }
 
 // residual = query - reference point.
 void SubtractReference(const float* query, const char* reference, std::span<float> residual,
                        ListPlan& plan) {
-  const QuadTag tag;
-  const QuadVector scale = hn::Set(tag, plan.header.reference_scale);
-  QuadVector squares = hn::Zero(tag);
-  for (size_t i = 0; i < residual.size(); i += kQuadSize) {
-    const QuadVector difference =
-        hn::Sub(hn::LoadU(tag, query + i), hn::Mul(LoadReferenceCodes(reference, i), scale));
+  const float scale = plan.header.reference_scale;
+  QuadVector squares = hn::Zero(QuadTag());
+  VisitDimensions(residual.size(), [&](auto tag, size_t i) HWY_ATTR {
+    const auto point = hn::Mul(LoadReferenceCodes(tag, reference, i), hn::Set(tag, scale));
+    const auto difference = hn::Sub(hn::LoadU(tag, query + i), point);
     hn::StoreU(difference, tag, &residual[i]);
-    squares = hn::Add(squares, hn::Mul(difference, difference));
-  }
+    squares = AddQuads(squares, hn::Mul(difference, difference));
+  });
   plan.reference_distance = SumQuad(squares);
 }
 
 // residual = query - its projection onto the reference point.
 void SubtractProjection(const float* query, const char* reference, std::span<float> residual,
                         ListPlan& plan) {
-  const QuadTag tag;
-  QuadVector products = hn::Zero(tag);
-  QuadVector squares = hn::Zero(tag);
-  for (size_t i = 0; i < residual.size(); i += kQuadSize) {
-    const QuadVector codes = LoadReferenceCodes(reference, i);
-    products = hn::Add(products, hn::Mul(codes, hn::LoadU(tag, query + i)));
-    squares = hn::Add(squares, hn::Mul(codes, codes));
-  }
+  QuadVector products = hn::Zero(QuadTag());
+  QuadVector squares = hn::Zero(QuadTag());
+  VisitDimensions(residual.size(), [&](auto tag, size_t i) HWY_ATTR {
+    const auto codes = LoadReferenceCodes(tag, reference, i);
+    products = AddQuads(products, hn::Mul(codes, hn::LoadU(tag, query + i)));
+    squares = AddQuads(squares, hn::Mul(codes, codes));
+  });
   const float product = SumQuad(products);
   const float squared_norm = std::max(SumQuad(squares), 1.0F);
   plan.reference_distance = -product * plan.header.reference_scale;
   plan.radial_component = product / std::sqrt(squared_norm);
-  const QuadVector multiple = hn::Set(tag, product / squared_norm);
-  for (size_t i = 0; i < residual.size(); i += kQuadSize) {
-    const QuadVector projection = hn::Mul(LoadReferenceCodes(reference, i), multiple);
+  const float multiple = product / squared_norm;
+  VisitDimensions(residual.size(), [&](auto tag, size_t i) HWY_ATTR {
+    const auto projection = hn::Mul(LoadReferenceCodes(tag, reference, i), hn::Set(tag, multiple));
     hn::StoreU(hn::Sub(hn::LoadU(tag, query + i), projection), tag, &residual[i]);
-  }
+  });
 }
 
-// Fills scratch.fields and scratch.weights, and returns the largest magnitude of a weight.
-float PlanFields(const char* field_table, Scratch& scratch, ListPlan& plan) {
+template <int kBegin, int kEnd>
+HWY_INLINE Words ExtractBits(Words words) {
+  return hn::ShiftRight<32 - kEnd + kBegin>(hn::ShiftLeft<32 - kEnd>(words));
+}
+
+// Fills the arrays of `scratch` that have an element for each field.
+void UnpackFields(const char* field_table, Scratch& scratch, ListPlan& plan) {
+  static constexpr auto kPhases = [] {
+    std::array<uint32_t, kLanes + TrellisDecoder::kPhaseCount> phases{};
+    for (size_t i = 0; i < phases.size(); ++i) phases[i] = i % TrellisDecoder::kPhaseCount;
+    return phases;
+  }();
+  const WordTag tag;
+  const size_t count = plan.header.field_count;
+  const auto* bytes = reinterpret_cast<const uint8_t*>(field_table);
+  const Words min_scale = hn::BitCast(tag, hn::Set(FloatTag(), Field::DecodeScale(0)));
+  for (size_t i = 0; i < count; i += kLanes) {
+    const Words fields = hn::BitCast(
+        tag, hn::LoadN(ByteTag(), bytes + i * sizeof(Field), (count - i) * sizeof(Field)));
+    const Words phases = hn::LoadU(tag, &kPhases[i % TrellisDecoder::kPhaseCount]);
+    const Words quads = ExtractBits<0, Field::kWordBit>(fields);
+    const Words words = ExtractBits<Field::kWordBit, Field::kShiftBit>(fields);
+    const Words shifts = ExtractBits<Field::kShiftBit, Field::kWidthBit>(fields);
+    const Words widths = ExtractBits<Field::kWidthBit, Field::kScaleBit>(fields);
+    const Words scale_codes = hn::ShiftRight<Field::kScaleBit>(fields);
+    hn::StoreU(hn::Mul(words, hn::Set(tag, plan.capacity * sizeof(uint32_t))), tag,
+               &scratch.column_offsets[i]);
+    hn::StoreU(hn::MulAdd(phases, hn::Set(tag, kShiftCount), shifts), tag,
+               &scratch.shift_indices[i]);
+    hn::StoreU(hn::MulAdd(phases, hn::Set(tag, kMaxFieldWidth), widths), tag,
+               &scratch.width_indices[i]);
+    hn::StoreU(hn::Mul(quads, hn::Set(tag, kQuadSize)), tag, &scratch.first_dimensions[i]);
+    const Words scales = hn::Add(min_scale, hn::ShiftLeft<Field::kScaleStepBit>(scale_codes));
+    hn::StoreU(hn::BitCast(FloatTag(), scales), FloatTag(), &scratch.scales[i]);
+  }
+  plan.field_count = RoundUp(count, TrellisDecoder::kUnrollFactor);
+  plan.column_offsets = scratch.column_offsets.data();
+  plan.shift_indices = scratch.shift_indices.data();
+  plan.width_indices = scratch.width_indices.data();
+}
+
+// Fills scratch.weights, and returns the largest magnitude of a weight.
+float ComputeWeights(size_t field_count, Scratch& scratch) {
   const QuadTag tag;
   const float* residual = scratch.query_residual.data();
-  const std::span<FieldPlan> fields(scratch.fields.data(), plan.header.field_count);
+  const uint32_t* first_dimensions = scratch.first_dimensions.data();
+  const float* scales = scratch.scales.data();
   float* weights = scratch.weights.data();
-  const uint32_t column_bytes = plan.capacity * sizeof(uint32_t);
   QuadVector max_weights = hn::Zero(tag);
-  for (size_t i = 0; i < fields.size(); ++i) {
-    const Field field = LoadField(field_table, i);
-    fields[i] = {field.word() * column_bytes, field.shift(),
-                 kLevelTables[field.width() - 1].data()};
+  for (size_t i = 0; i < field_count; ++i) {
     const QuadVector weight =
-        hn::Mul(hn::LoadU(tag, residual + field.quad() * kQuadSize), hn::Set(tag, field.scale()));
+        hn::Mul(hn::LoadU(tag, residual + first_dimensions[i]), hn::Set(tag, scales[i]));
     hn::StoreU(weight, tag, weights + i * kQuadSize);
     max_weights = hn::Max(max_weights, hn::Abs(weight));
   }
-  hn::StoreU(hn::Zero(FloatTag()), FloatTag(), weights + fields.size() * kQuadSize);
-  // The kernel takes fields in pairs. The added one has zero weights.
-  scratch.fields[fields.size()] = fields[0];
-  plan.fields = {fields.data(), RoundUp(fields.size(), 2)};
+  hn::StoreU(hn::Zero(FloatTag()), FloatTag(), weights + field_count * kQuadSize);
   return hn::ReduceMax(tag, max_weights);
 }
 
@@ -151,7 +204,7 @@ void QuantizeWeights(float max_weight, Scratch& scratch, ListPlan& plan) {
   const Floats divisor = hn::Set(tag, max_weight > 0 ? max_weight : 1);
   Ints high_sums = hn::Zero(IntTag());
   Ints low_sums = hn::Zero(IntTag());
-  for (size_t i = 0; i < plan.fields.size() * kQuadSize; i += kLanes) {
+  for (size_t i = 0; i < plan.field_count * kQuadSize; i += kLanes) {
     const Floats ratio = hn::Div(hn::LoadU(tag, &scratch.weights[i]), divisor);
     const Ints weight = hn::NearestInt(hn::Mul(ratio, hn::Set(tag, kMaxInteger)));
     const Ints half = hn::Set(IntTag(), 1 << (kLowWeightBits - 1));
@@ -169,30 +222,11 @@ void QuantizeWeights(float max_weight, Scratch& scratch, ListPlan& plan) {
   plan.product_scale = max_weight / (2 * INT8_MAX);
 }
 
-// Returns the field's codes in the low bits of each byte. Up to three higher bits belong to other
-// fields, and the level tables ignore them.
-HWY_INLINE Words ExtractCodes(const char* words, const FieldPlan& field) {
-  const WordTag tag;
-  const auto bytes = hn::LoadU(ByteTag(), reinterpret_cast<const uint8_t*>(words + field.offset));
-  return hn::And(hn::Shr(hn::BitCast(tag, bytes), hn::Set(tag, field.shift)),
-                 hn::Set(tag, 0x0f0f0f0fU));
-}
+// Ints is a vector of 64-bit lanes to GCC, which would copy such a sum twice in every iteration.
+using Sums = int32_t __attribute__((vector_size(kVectorBytes)));
 
-// Uses the low 4 bits of each index, whose high bit is clear.
-HWY_INLINE Words LookUpBytes(Words table, Words indices) {
-#if HWY_ARCH_X86 && HWY_TARGET <= HWY_SSSE3
-  return hn::TableLookupBytes(table, indices);  // PSHUFB ignores bits 4 to 6.
-#else
-  return hn::TableLookupBytes(table, hn::And(indices, hn::Set(WordTag(), 0x0f0f0f0fU)));
-#endif
-}
-
-// Returns kMaxLevel in the bytes whose code is odd, and 0 in the others.
-HWY_INLINE Words ExpandLowBits(Words codes) {
-  return hn::TableLookupBytes(hn::Set(WordTag(), kMaxLevel * 0x01000100U), codes);
-}
-
-HWY_INLINE Ints AddProducts(Words levels, const int8_t* weights, Ints sums) {
+HWY_INLINE Sums AddProducts(Words levels, const int8_t* weights, Sums old_sums) {
+  auto sums = __builtin_bit_cast(Ints, old_sums);
   const auto unsigned_bytes = hn::BitCast(ByteTag(), levels);
   const auto signed_bytes = hn::BitCast(
       hn::Repartition<int8_t, IntTag>(),
@@ -201,26 +235,31 @@ HWY_INLINE Ints AddProducts(Words levels, const int8_t* weights, Ints sums) {
   // Without VNNI the general operation takes 8 instructions. 7-bit levels cannot saturate these 3.
   const hn::Repartition<int16_t, IntTag> short_tag;
   const auto pairs = hn::SatWidenMulPairwiseAdd(short_tag, unsigned_bytes, signed_bytes);
-  return hn::Add(sums, hn::WidenMulPairwiseAdd(IntTag(), pairs, hn::Set(short_tag, 1)));
+  sums = hn::Add(sums, hn::WidenMulPairwiseAdd(IntTag(), pairs, hn::Set(short_tag, 1)));
 #else
-  return hn::SumOfMulQuadAccumulate(IntTag(), unsigned_bytes, signed_bytes, sums);
+  sums = hn::SumOfMulQuadAccumulate(IntTag(), unsigned_bytes, signed_bytes, sums);
 #endif
+  return __builtin_bit_cast(Sums, sums);
 }
 
 // Turns the sum of weight * level into twice the sum of weight * (level - kZeroLevel).
-HWY_INLINE Floats CenterProducts(Ints sums, int32_t weight_sum) {
+HWY_INLINE Floats CenterProducts(Sums raw_sums, int32_t weight_sum) {
+  const auto sums = __builtin_bit_cast(Ints, raw_sums);
   const Ints offset = hn::Mul(hn::Set(IntTag(), weight_sum), hn::Set(IntTag(), kMaxLevel));
   return hn::ConvertTo(FloatTag(), hn::Sub(hn::Add(sums, sums), offset));
 }
 
 // Applies the factors of the entries from `first_entry` to their codes' products with the query.
+template <size_t kFactorBytes>
 HWY_INLINE Floats EstimateDistances(const ListPlan& plan, size_t first_entry, Floats products) {
   const FloatTag tag;
   const WordTag word_tag;
   const auto* columns = reinterpret_cast<const uint8_t*>(plan.factors) + first_entry;
   Words factors = hn::Zero(word_tag);
-  for (size_t byte = plan.factor_bytes; byte-- > 0;) {
-    const auto bytes = hn::LoadU(hn::Rebind<uint8_t, WordTag>(), columns + byte * plan.capacity);
+  HWY_UNROLL(4)
+  for (size_t i = 1; i <= kFactorBytes; ++i) {
+    const uint8_t* column = columns + (kFactorBytes - i) * plan.capacity;
+    const auto bytes = hn::LoadU(hn::Rebind<uint8_t, WordTag>(), column);
     factors = hn::Or(hn::ShiftLeft<8>(factors), hn::PromoteTo(word_tag, bytes));
   }
   const ResidualHeader& header = plan.header;
@@ -229,7 +268,8 @@ HWY_INLINE Floats EstimateDistances(const ListPlan& plan, size_t first_entry, Fl
   const Words steps = hn::Mul(low_codes, hn::Set(word_tag, header.magnitude_step));
   const Floats magnitudes =
       hn::Sub(hn::BitCast(tag, hn::Add(hn::BitCast(word_tag, offset), steps)), offset);
-  const Ints high_codes = hn::BitCast(IntTag(), hn::ShiftRightSame(factors, plan.magnitude_bits));
+  const Ints high_codes =
+      hn::BitCast(IntTag(), hn::Shr(factors, hn::Set(word_tag, plan.magnitude_bits)));
   const Floats coefficients =
       hn::Add(hn::Set(tag, header.coefficient_min),
               hn::Mul(hn::ConvertTo(tag, high_codes), hn::Set(tag, header.coefficient_step)));
@@ -247,45 +287,69 @@ HWY_INLINE Floats EstimateDistances(const ListPlan& plan, size_t first_entry, Fl
   return hn::IfThenElse(hn::Lt(hn::Abs(distances), max_distance), distances, max_distance);
 }
 
+// Replaces the products in the first `end` elements of `values` by distances. `plan` is a copy, so
+// that the stores cannot alias it.
+template <size_t kFactorBytes = kMinFactorBytes>
+HWY_INLINE void ApplyFactors(ListPlan plan, size_t end, float* values) {
+  if constexpr (kFactorBytes < kMaxFactorBytes) {
+    if (plan.factor_bytes > kFactorBytes) return ApplyFactors<kFactorBytes + 1>(plan, end, values);
+  }
+  for (size_t entry = 0; entry < end; entry += kLanes) {
+    PrefetchPrefix<4 * kVectorBytes>(plan.next_data);
+    const Floats products = hn::LoadU(FloatTag(), values + entry);
+    hn::StoreU(EstimateDistances<kFactorBytes>(plan, entry, products), FloatTag(), values + entry);
+  }
+}
+
+HWY_INLINE Words LoadWords(const char* bytes) {
+  return hn::BitCast(WordTag(), hn::LoadU(ByteTag(), reinterpret_cast<const uint8_t*>(bytes)));
+}
+
 // Writes the inner products of the query and the codes of kVectorCount * kLanes entries. A field
-// costs each vector 8 AVX-512 instructions, and its constants are loaded once for the tile.
+// costs each vector a load and 4 AVX-512 operations, and its constants are loaded once for the
+// tile.
 template <size_t kVectorCount, bool kHasWideWeights>
 HWY_NOINLINE void MultiplyTile(ListPlan& plan, size_t first_entry, float* products) {
   const char* words = plan.codes + first_entry * sizeof(uint32_t);
-  Ints high_sums[kVectorCount];
-  Ints low_sums[kVectorCount];
-  // The trellis state, which starts as that at the end of the cyclic first layer.
-  Words previous[kVectorCount];
-  Words second_previous[kVectorCount];
-  const size_t last = plan.header.first_layer_size - 1;
+  Sums high_sums[kVectorCount];
+  Sums low_sums[kVectorCount];
+  TrellisDecoder::State states[kVectorCount];
   HWY_UNROLL(8)
   for (size_t v = 0; v < kVectorCount; ++v) {
-    high_sums[v] = low_sums[v] = hn::Zero(IntTag());
-    previous[v] = ExpandLowBits(ExtractCodes(words + v * kVectorBytes, plan.fields[last]));
-    second_previous[v] = ExpandLowBits(
-        ExtractCodes(words + v * kVectorBytes, plan.fields[last == 0 ? 0 : last - 1]));
+    high_sums[v] = low_sums[v] = Sums{};
+    states[v] = TrellisDecoder::CreateState();
   }
-  // Replaces `older` by the low bits of field i, so that the two arrays alternate without moves.
-  const auto add_field = [&](size_t i, const Words* newer, Words* older) HWY_ATTR
-      __attribute__((always_inline)) {
-        const FieldPlan& field = plan.fields[i];
-        const Words table = hn::BitCast(WordTag(), hn::LoadDup128(ByteTag(), field.levels));
-        HWY_UNROLL(8)
-        for (size_t v = 0; v < kVectorCount; ++v) {
-          const Words codes = ExtractCodes(words + v * kVectorBytes, field);
-          const Words levels = hn::Xor(LookUpBytes(table, hn::Xor(codes, older[v])), newer[v]);
-          older[v] = ExpandLowBits(codes);
-          high_sums[v] = AddProducts(levels, plan.high_weights + i * kQuadSize, high_sums[v]);
-          if constexpr (kHasWideWeights) {
-            low_sums[v] = AddProducts(levels, plan.low_weights + i * kQuadSize, low_sums[v]);
-          }
-        }
-      };
+  // The first layer is cyclic: its last two fields are also the steps -2 and -1.
+  HWY_UNROLL(2)
+  for (size_t distance = 2; distance > 0; --distance) {
+    const size_t i = std::max<size_t>(plan.header.first_layer_size, distance) - distance;
+    const size_t phase = (2 * TrellisDecoder::kPhaseCount - distance) % TrellisDecoder::kPhaseCount;
+    const TrellisDecoder decoder(phase * kShiftCount + plan.shift_indices[i] % kShiftCount,
+                                 phase * kMaxFieldWidth + plan.width_indices[i] % kMaxFieldWidth);
+    const char* column = words + plan.column_offsets[i];
+    HWY_UNROLL(8)
+    for (size_t v = 0; v < kVectorCount; ++v) {
+      decoder.DecodeLevels(LoadWords(column + v * kVectorBytes), states[v]);
+    }
+  }
+  constexpr size_t kUnrollFactor = TrellisDecoder::kUnrollFactor;
   std::span<const char> next_data = plan.next_data;
-  for (size_t i = 0; i < plan.fields.size(); i += 2) {
-    PrefetchPrefix<kVectorCount * kVectorBytes / 2>(next_data);
-    add_field(i, previous, second_previous);
-    add_field(i + 1, second_previous, previous);
+  for (size_t first = 0; first < plan.field_count; first += kUnrollFactor) {
+    PrefetchPrefix<kUnrollFactor * kVectorCount * kVectorBytes / 4>(next_data);
+    HWY_UNROLL(2)
+    for (size_t step = 0; step < kUnrollFactor; ++step) {
+      const size_t i = first + step;
+      const TrellisDecoder decoder(plan.shift_indices[i], plan.width_indices[i]);
+      const char* column = words + plan.column_offsets[i];
+      HWY_UNROLL(8)
+      for (size_t v = 0; v < kVectorCount; ++v) {
+        const Words levels = decoder.DecodeLevels(LoadWords(column + v * kVectorBytes), states[v]);
+        high_sums[v] = AddProducts(levels, plan.high_weights + i * kQuadSize, high_sums[v]);
+        if constexpr (kHasWideWeights) {
+          low_sums[v] = AddProducts(levels, plan.low_weights + i * kQuadSize, low_sums[v]);
+        }
+      }
+    }
   }
   plan.next_data = next_data;
   HWY_UNROLL(8)
@@ -331,20 +395,19 @@ void ScoreResidualList(const Codec& codec, const ListHeader& header, const char*
   } else {
     SubtractReference(query, list + layout.reference_offset, scratch.query_residual, plan);
   }
-  QuantizeWeights(PlanFields(list + layout.fields_offset, scratch, plan), scratch, plan);
-  // Each vector of a tile occupies three registers, or four with wide weights.
-  constexpr bool kHas32Registers = HWY_MAX_BYTES >= 64;
+  UnpackFields(list + layout.fields_offset, scratch, plan);
+  QuantizeWeights(ComputeWeights(plan.header.field_count, scratch), scratch, plan);
+  // Each vector of a tile occupies registers for its trellis state and for one or two sums.
+  constexpr size_t kRegisterCount = HWY_MAX_BYTES >= 64 ? 21 : 9;
+  constexpr size_t kStateSize = sizeof(TrellisDecoder::State) / sizeof(Words);
   const size_t end = RoundUp(header.entry_count, kLanes);
   if (plan.header.needs_wide_weights != 0) {
-    MultiplyTiles<kHas32Registers ? 5 : 2, true>(plan, 0, end, distances);
+    MultiplyTiles<kRegisterCount / (kStateSize + 2), true>(plan, 0, end, distances);
   } else {
-    MultiplyTiles<kHas32Registers ? 7 : 3, false>(plan, 0, end, distances);
+    MultiplyTiles<std::min<size_t>(kRegisterCount / (kStateSize + 1), 8), false>(plan, 0, end,
+                                                                                 distances);
   }
-  for (size_t entry = 0; entry < end; entry += kLanes) {
-    PrefetchPrefix<4 * kVectorBytes>(plan.next_data);
-    const Floats products = hn::LoadU(FloatTag(), distances + entry);
-    hn::StoreU(EstimateDistances(plan, entry, products), FloatTag(), distances + entry);
-  }
+  ApplyFactors(plan, end, distances);
 }
 
 }  // namespace
@@ -363,9 +426,14 @@ void ResidualScorer::Reset(const Codec& codec, std::span<const float> query) {
   is_transformed_.assign(codec.transforms().size(), false);
   transformed_queries_.resize(codec.transforms().size() * padded_dimension);
 
-  const size_t max_weight_count = kMaxLayerCount * padded_dimension + kMaxLaneCount;
+  const size_t max_field_count = RoundUp(GetMaxFieldCount(codec.ToProto()), kMaxLaneCount);
+  const size_t max_weight_count = max_field_count * kQuadSize + kMaxLaneCount;
   scratch_.query_residual.resize(padded_dimension);
-  scratch_.fields.resize(max_weight_count / kQuadSize);
+  scratch_.column_offsets.resize(max_field_count);
+  scratch_.shift_indices.resize(max_field_count);
+  scratch_.width_indices.resize(max_field_count);
+  scratch_.first_dimensions.resize(max_field_count);
+  scratch_.scales.resize(max_field_count);
   scratch_.weights.resize(max_weight_count);
   scratch_.high_weights.resize(max_weight_count);
   scratch_.low_weights.resize(max_weight_count);

@@ -14,19 +14,17 @@ namespace flashvec {
 // Not thread-safe. Allocates only while its buffers grow.
 class ResidualScorer {
  public:
-  // How the kernel extracts and weights one field.
-  struct FieldPlan {
-    // From the first code word to the field's column.
-    uint32_t offset;
-    uint32_t shift;
-    // A row of kLevelTables.
-    const uint8_t* levels;
-  };
-
   // The buffers that scoring one list overwrites.
   struct Scratch {
     std::vector<float> query_residual;
-    std::vector<FieldPlan> fields;
+    // For each field: the offset of its column from the first code word, the arguments of its
+    // TrellisDecoder, its first dimension and its scale.
+    std::vector<uint32_t> column_offsets;
+    std::vector<uint32_t> shift_indices;
+    std::vector<uint32_t> width_indices;
+    std::vector<uint32_t> first_dimensions;
+    std::vector<float> scales;
+    // For each dimension of each field.
     std::vector<float> weights;
     std::vector<int8_t> high_weights;
     std::vector<int8_t> low_weights;
