@@ -159,9 +159,11 @@ TEST_P(ScanTest, IdenticalVectorsGetTheirDistanceAndTieById) {
     std::ranges::reverse(lists);
     const std::vector<Neighbor> neighbors = ScanLists(codec, distinct.row(1), lists, 700);
     ASSERT_EQ(neighbors.size(), 700);
+    const std::span<const float> origin = codec.GetDistanceOrigin();
+    const float offset = origin.empty() ? 0 : ComputeDistance(metric_, distinct.row(1), origin);
     for (size_t i = 0; i < neighbors.size(); ++i) {
       EXPECT_EQ(neighbors[i].id, i);
-      EXPECT_NEAR(neighbors[i].distance, expected, 1e-3);
+      EXPECT_NEAR(neighbors[i].distance + offset, expected, 1e-3);
     }
   }
 }
