@@ -78,19 +78,25 @@ void MergeShardResults(std::span<const ShardResultView> results, size_t k,
   const std::span<const uint64_t> ids = CollectEntries(results, scratch);
   SortEntries(ids, scratch.sort_keys);
 
-  merged.ids.clear();
-  merged.distances.clear();
+  merged.ids.resize(std::min(k, ids.size()));
+  merged.distances.resize(merged.ids.size());
+  // Local copies, because `is_excluded` could modify `merged` as far as the compiler knows.
+  const std::span merged_ids(merged.ids);
+  const std::span merged_distances(merged.distances);
+  size_t count = 0;
   merged.excluded_count = 0;
   for (const uint64_t key : scratch.sort_keys) {
     const uint64_t id = ids[GetSortKeyIndex(key)];
-    if (is_excluded(id)) {
+    if (is_excluded(id)) [[unlikely]] {
       ++merged.excluded_count;
       continue;
     }
-    merged.ids.push_back(id);
-    merged.distances.push_back(GetSortKeyScore(key));
-    if (merged.ids.size() == k) break;
+    merged_ids[count] = id;
+    merged_distances[count] = GetSortKeyScore(key);
+    if (++count == k) break;
   }
+  merged.ids.resize(count);
+  merged.distances.resize(count);
 
   merged.unproven_shards.clear();
   for (size_t shard = 0; shard < results.size(); ++shard) {
