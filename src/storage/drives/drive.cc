@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sched.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
@@ -75,6 +76,19 @@ absl::StatusOr<FileDescriptor> OpenExclusively(const std::filesystem::path& path
   return file;
 }
 
+void AddToTotals(const DriveStatistics& increase, DriveStatistics& totals) {
+  totals.read_count += increase.read_count;
+  totals.bytes_read += increase.bytes_read;
+  totals.coalesced_read_count += increase.coalesced_read_count;
+  totals.dropped_read_count += increase.dropped_read_count;
+  totals.background_bytes_read += increase.background_bytes_read;
+  totals.bytes_written += increase.bytes_written;
+  totals.error_count += increase.error_count;
+  totals.busy_time += increase.busy_time;
+  totals.total_read_latency += increase.total_read_latency;
+  totals.overdue_transfer_count += increase.overdue_transfer_count;
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Drive>> Drive::Open(const std::filesystem::path& path,
@@ -142,29 +156,29 @@ absl::Status Drive::CreateReadError(uint64_t offset, size_t byte_count, int64_t 
 }
 
 void Drive::AddStatistics(const DriveStatistics& increase) {
-  const std::lock_guard lock(mutex_);
-  statistics_.read_count += increase.read_count;
-  statistics_.bytes_read += increase.bytes_read;
-  statistics_.coalesced_read_count += increase.coalesced_read_count;
-  statistics_.dropped_read_count += increase.dropped_read_count;
-  statistics_.background_bytes_read += increase.background_bytes_read;
-  statistics_.bytes_written += increase.bytes_written;
-  statistics_.error_count += increase.error_count;
-  statistics_.busy_time += increase.busy_time;
-  statistics_.total_read_latency += increase.total_read_latency;
-  statistics_.overdue_transfer_count += increase.overdue_transfer_count;
+  CpuStatistics& part = cpu_statistics_[::sched_getcpu() % cpu_statistics_.size()];
+  const std::lock_guard lock(part.mutex);
+  AddToTotals(increase, part.totals);
 }
 
 void Drive::AddBusyInterval(TimePoint start, TimePoint end) {
-  const std::lock_guard lock(mutex_);
-  if (end <= last_busy_time_) return;
-  statistics_.busy_time += end - std::max(start, last_busy_time_);
-  last_busy_time_ = end;
+  start = std::chrono::floor<std::chrono::milliseconds>(start);
+  end = std::chrono::floor<std::chrono::milliseconds>(end);
+  if (start == end) return;
+  for (TimePoint last_end = last_busy_time_.load(); last_end < end;) {
+    if (last_busy_time_.compare_exchange_weak(last_end, end)) {
+      return AddStatistics({.busy_time = end - std::max(start, last_end)});
+    }
+  }
 }
 
 DriveStatistics Drive::GetStatistics() const {
+  DriveStatistics statistics;
+  for (const CpuStatistics& part : cpu_statistics_) {
+    const std::lock_guard lock(part.mutex);
+    AddToTotals(part.totals, statistics);
+  }
   const std::lock_guard lock(mutex_);
-  DriveStatistics statistics = statistics_;
   statistics.overdue_transfer_count +=
       std::distance(blocking_transfer_start_times_.begin(),
                     blocking_transfer_start_times_.upper_bound(Clock::now() - kTransferTimeout));

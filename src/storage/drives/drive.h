@@ -1,6 +1,7 @@
 // One drive of a DriveArray: its file and the state that all threads share.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
@@ -14,6 +15,7 @@
 #include "storage/drives/drive_array.h"
 #include "storage/drives/drive_limiter.h"
 #include "util/file_descriptor.h"
+#include "util/prefetch.h"
 
 namespace flashvec {
 
@@ -50,11 +52,18 @@ class Drive {
   absl::Status CreateReadError(uint64_t offset, size_t byte_count, int64_t result) const;
 
   void AddStatistics(const DriveStatistics& increase);
-  // Adds to `busy_time` the part of the interval after every interval added before.
+  // Adds to `busy_time` the part of the interval after every interval added before. Both ends are
+  // rounded down to milliseconds, which is unbiased and lets most calls write no shared memory.
   void AddBusyInterval(TimePoint start, TimePoint end);
   DriveStatistics GetStatistics() const;
 
  private:
+  // Every poll of every thread adds to the statistics, so each CPU has its own part of them.
+  struct alignas(kCacheLineBytes) CpuStatistics {
+    mutable std::mutex mutex;
+    DriveStatistics totals;
+  };
+
   Drive(std::filesystem::path path, FileDescriptor file, uint64_t capacity_bytes,
         const DriveArrayOptions& options);
 
@@ -67,9 +76,10 @@ class Drive {
   DriveLimiter limiter_;
   std::atomic<Duration::rep> queued_ticks_ = 0;
 
+  std::array<CpuStatistics, 128> cpu_statistics_;
+  std::atomic<TimePoint> last_busy_time_{};
+
   mutable std::mutex mutex_;
-  DriveStatistics statistics_;
-  TimePoint last_busy_time_;
   std::multiset<TimePoint> blocking_transfer_start_times_;
 };
 
