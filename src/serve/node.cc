@@ -112,7 +112,8 @@ class NodeImpl final : public Node {
       cache_ = std::make_unique<ListCache>(
           ListCacheOptions{.capacity_bytes = options_.list_cache_bytes - group_bytes,
                            .decay_period = kCacheDecayPeriod,
-                           .hot_access_count = kCacheHotAccessCount});
+                           .hot_access_count = kCacheHotAccessCount,
+                           .thread_count = options_.thread_count});
     }
     const ServingThreadOptions thread_options = {
         .security = security_,

@@ -18,11 +18,13 @@
 namespace flashvec {
 namespace {
 
-constexpr size_t kSegmentCount = 16;
-// A saturated reference node reads about 30,000 lists in the two default periods that a count
-// covers, which leaves most counters at 0. Larger nodes have larger caches, and more counters.
-constexpr size_t kMinCounterCount = size_t{1} << 17;
-constexpr size_t kCapacityBytesPerCounter = 4096;
+// A thread reads at most about 250,000 lists a second. With a decay period of up to 0.5 s, that is
+// one access for every two counters in each period, and under 0.1% of such keys appear to be hot.
+constexpr size_t kCountersPerThread = size_t{1} << 18;
+
+// Each segment has a mutex, and must be large enough for several lists.
+constexpr size_t kSegmentsPerThread = 16;
+constexpr size_t kMinSegmentBytes = size_t{4} << 20;
 
 uint64_t HashKey(const CacheKey& key) { return CombineHashes(key.space, key.block); }
 
@@ -59,7 +61,8 @@ class ListCache::FrequencySketch {
   }
 
  private:
-  static constexpr uint32_t kCountBits = 12;
+  // A saturated counter is not written, so the cache lines of the hottest keys stay shared.
+  static constexpr uint32_t kCountBits = 8;
   static constexpr uint32_t kCountMask = (1U << kCountBits) - 1;
   static constexpr uint32_t kPeriodMask = ~0U >> kCountBits;
 
@@ -82,8 +85,8 @@ class ListCache::FrequencySketch {
   std::vector<std::atomic<uint32_t>> counters_;
 };
 
-// Evicts by the CLOCK algorithm. A hit then writes only its map slot, where moving an entry within
-// an LRU list would miss the CPU's cache on three nodes.
+// Evicts by the CLOCK algorithm. A hit then writes at most its map slot, where moving an entry
+// within an LRU list would miss the CPU's cache on three nodes.
 struct alignas(kCacheLineBytes) ListCache::Segment {
   struct Entry {
     Block block;
@@ -108,10 +111,10 @@ struct alignas(kCacheLineBytes) ListCache::Segment {
 
 ListCache::ListCache(const ListCacheOptions& options)
     : options_(options),
-      sketch_(std::make_unique<FrequencySketch>(
-          std::max(kMinCounterCount, options.capacity_bytes / kCapacityBytesPerCounter),
-          options.decay_period)),
-      segments_(kSegmentCount) {
+      sketch_(std::make_unique<FrequencySketch>(options.thread_count * kCountersPerThread,
+                                                options.decay_period)),
+      segments_(std::clamp(options.capacity_bytes / kMinSegmentBytes, kSegmentsPerThread,
+                           options.thread_count * kSegmentsPerThread)) {
   CHECK(options.decay_period > Duration::zero());
   for (auto& segment : segments_) segment = std::make_unique<Segment>();
 }
@@ -119,24 +122,19 @@ ListCache::ListCache(const ListCacheOptions& options)
 ListCache::~ListCache() = default;
 
 ListCache::Segment& ListCache::GetSegment(const CacheKey& key) const {
-  return *segments_[(HashKey(key) >> 60) % kSegmentCount];
+  return *segments_[(HashKey(key) >> 32) * segments_.size() >> 32];
 }
 
 void ListCache::PrefetchCounters(const CacheKey& key) const { sketch_->PrefetchCounters(key); }
 
 ListCache::Block ListCache::Lookup(const CacheKey& key, TimePoint now) {
   sketch_->Increment(key, now);
-  if (options_.capacity_bytes == 0) return nullptr;
   Segment& segment = GetSegment(key);
   const std::lock_guard lock(segment.mutex);
   const auto found = segment.entries.find(key);
   if (found == segment.entries.end()) return nullptr;
-  found->second.is_referenced = true;
+  if (!found->second.is_referenced) found->second.is_referenced = true;
   return found->second.block;
-}
-
-bool ListCache::RecordAccess(const CacheKey& key, TimePoint now) {
-  return sketch_->Increment(key, now) >= options_.hot_access_count;
 }
 
 bool ListCache::Contains(const CacheKey& key) const {
@@ -146,7 +144,6 @@ bool ListCache::Contains(const CacheKey& key) const {
 }
 
 bool ListCache::Offer(const CacheKey& key, std::string_view bytes, TimePoint now) {
-  if (options_.capacity_bytes == 0) return false;
   const uint32_t count = sketch_->GetCount(key, now);
   return count >= options_.hot_access_count && Admit(key, bytes, count, now);
 }
@@ -157,7 +154,7 @@ bool ListCache::Insert(const CacheKey& key, std::string_view bytes, TimePoint no
 
 bool ListCache::Admit(const CacheKey& key, std::string_view bytes, uint32_t priority,
                       TimePoint now) {
-  const size_t capacity = options_.capacity_bytes / kSegmentCount;
+  const size_t capacity = options_.capacity_bytes / segments_.size();
   if (bytes.size() + kEntryOverheadBytes > capacity) return false;
   Segment& segment = GetSegment(key);
   const std::lock_guard lock(segment.mutex);

@@ -28,13 +28,14 @@ struct CacheKey {
 };
 
 struct ListCacheOptions {
-  // 0 stores nothing, but still counts accesses.
   size_t capacity_bytes = size_t{64} << 20;
   // Access counts halve once per period, so a key accessed r times a second has a count between
   // r and 2r times this period.
   Duration decay_period = std::chrono::milliseconds(100);
-  // The access count from which a key is hot, and may be admitted.
+  // The access count from which a key is hot, and may be admitted. Counts stop at 255.
   uint32_t hot_access_count = 4;
+  // The serving threads. The access counters and the locks are sized for their highest lookup rate.
+  size_t thread_count = 1;
 };
 
 // Thread-safe. Methods take the current time so that a query reads the clock once.
@@ -50,16 +51,13 @@ class ListCache {
   explicit ListCache(const ListCacheOptions& options = {});
   ~ListCache();
 
-  // Speeds up a later Lookup or RecordAccess. Call it for all keys of a query first, so that their
+  // Speeds up a later Lookup. Call it for all keys of a query first, so that their
   // cache misses overlap.
   void PrefetchCounters(const CacheKey& key) const;
 
-  // Counts an access to `key` and returns its block, or null.
+  // Counts an access to `key` and returns its block, or null. The counts are a sketch, which
+  // rarely overestimates.
   Block Lookup(const CacheKey& key, TimePoint now);
-
-  // Counts an access without a lookup, and returns whether `key` is now hot. Lock-free. The
-  // counts are a sketch, which rarely overestimates.
-  bool RecordAccess(const CacheKey& key, TimePoint now);
 
   // Counts no access.
   bool Contains(const CacheKey& key) const;
@@ -70,7 +68,7 @@ class ListCache {
   bool Offer(const CacheKey& key, std::string_view bytes, TimePoint now);
 
   // Like Offer, but admits the block whatever its access count, unless it exceeds the capacity of
-  // one of the cache's segments (a sixteenth of the whole).
+  // one of the cache's segments (at least 4 MiB or a sixteenth of the whole).
   bool Insert(const CacheKey& key, std::string_view bytes, TimePoint now);
 
  private:

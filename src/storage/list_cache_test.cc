@@ -28,6 +28,11 @@ bool AccessBlock(ListCache& cache, uint64_t number, TimePoint now) {
   return block != nullptr;
 }
 
+bool IsHotAfterLookup(ListCache& cache, uint64_t number, TimePoint now) {
+  cache.Lookup({1, number}, now);
+  return cache.Offer({1, number}, "list", now);
+}
+
 void AccessRange(ListCache& cache, uint64_t first, uint64_t count, int repetitions, TimePoint now) {
   for (int repetition = 0; repetition < repetitions; ++repetition) {
     for (uint64_t number = first; number < first + count; ++number) AccessBlock(cache, number, now);
@@ -51,24 +56,30 @@ TEST(ListCacheTest, AdmitsAKeyOnceItIsHot) {
   EXPECT_FALSE(cache.Contains({2, 7}));
 }
 
-TEST(ListCacheTest, CountsHalveEachPeriodEvenWithoutCapacity) {
-  const ListCacheOptions options{.capacity_bytes = 0};
+TEST(ListCacheTest, CountsHalveEachPeriod) {
+  const ListCacheOptions options;
   ListCache cache(options);
   AccessRange(cache, 7, 1, 8, kNow);
-  EXPECT_FALSE(cache.Contains({1, 7}));
   // The counts are 8 + 1, then 9 / 2 + 1, then 5 / 2 + 1.
-  EXPECT_TRUE(cache.RecordAccess({1, 7}, kNow));
-  EXPECT_TRUE(cache.RecordAccess({1, 7}, kNow + options.decay_period));
-  EXPECT_FALSE(cache.RecordAccess({1, 7}, kNow + 2 * options.decay_period));
+  EXPECT_TRUE(IsHotAfterLookup(cache, 7, kNow));
+  EXPECT_TRUE(IsHotAfterLookup(cache, 7, kNow + options.decay_period));
+  EXPECT_FALSE(IsHotAfterLookup(cache, 7, kNow + 2 * options.decay_period));
 }
 
-TEST(ListCacheTest, UniformTrafficIsNotHot) {
-  ListCache cache;
-  int hot_count = 0;
-  for (uint64_t number = 0; number < 50'000; ++number) {
-    hot_count += cache.RecordAccess({1, number}, kNow);
+TEST(ListCacheTest, UniformTrafficOfSaturatedThreadsIsNotHot) {
+  constexpr Duration kTimePerList = std::chrono::microseconds(4);
+  constexpr Duration kDecayPeriod = std::chrono::milliseconds(500);
+  for (const int thread_count : {1, 8}) {
+    ListCache cache({.decay_period = kDecayPeriod,
+                     .hot_access_count = 6,
+                     .thread_count = static_cast<size_t>(thread_count)});
+    const int64_t lookup_count = 3 * kDecayPeriod / kTimePerList * thread_count;
+    int hot_count = 0;
+    for (int64_t number = 0; number < lookup_count; ++number) {
+      hot_count += IsHotAfterLookup(cache, number, kNow + number * kTimePerList / thread_count);
+    }
+    EXPECT_LT(hot_count, lookup_count / 1000) << thread_count << " threads";
   }
-  EXPECT_LT(hot_count, 50);
 }
 
 TEST(ListCacheTest, KeepsHotterEntriesUntilTheirTrafficMoves) {
