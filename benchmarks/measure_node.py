@@ -2,6 +2,7 @@
 
 The cluster in --directory is kept between invocations, so two commits with a directory each can be
 measured alternately. `build` must come first. The script uses only the command line of flashvec.
+Releases before 0.3.0 need --build-arguments "".
 """
 
 import argparse
@@ -16,7 +17,13 @@ from pathlib import Path
 from benchmarks.run_benchmark import K_RANGE, METRICS, find_split, run_flashvec
 
 FIRST_NODE_CPU = 8
-COST_RATES = {"sift": {1000: 450, 3000: 280}, "text": {1000: 1000, 3000: 700}}
+THREAD_COUNT = 16
+COST_RATES = {
+    "sift": {1000: 450, 3000: 280},
+    "text": {1000: 1000, 3000: 700},
+    "rec": {1000: 450, 3000: 280},
+    "preset": {1000: 700, 3000: 450},
+}
 COST_ARGUMENTS = ("--limit", 2000, "--zipf", 0, "--timeout-ms", 500)
 
 
@@ -68,13 +75,20 @@ class NodeBenchmark:
 
     def run_bench(self, label: str, dataset: str, *arguments: object) -> None:
         directory = self.options.data_directory / dataset
+        ground_truth = directory / "groundtruth.bin"
+        recall_arguments = (
+            ("--groundtruth", ground_truth) if ground_truth.exists() else ("--recall-queries", 500)
+        )
         report = run_flashvec(
             self.options.binary, "--config", self.config, "bench", dataset,
-            "--queries", find_split(directory, "query"),
-            "--groundtruth", directory / "groundtruth.bin",
+            "--queries", find_split(directory, "query"), *recall_arguments,
             "--duration-s", self.options.duration_s, *arguments,
         )  # fmt: skip
         refused_share = report["refused"] / (report["answered"] + report["refused"])
+        if "--find-goodput" in arguments:
+            label += (
+                f" goodput {report['goodput_qps']:.0f} saturation {report['saturation_qps']:.0f}"
+            )
         print(
             f"{dataset} {label}: {report['answered_qps']:.0f}/s refused {refused_share:.3%}"
             f" mean {report['latency_mean_ms']:.1f} p99.9 {report['latency_p999_ms']:.1f}"
@@ -117,10 +131,20 @@ class NodeBenchmark:
                     rate, dataset, "--rate", rate, "--timeout-ms", self.options.timeout_ms
                 )
 
+    def measure_goodput(self) -> None:
+        with self.start_node():
+            for dataset in self.options.datasets:
+                self.run_bench("reference", dataset, "--find-goodput")
+
+    def measure_memory_goodput(self) -> None:
+        with self.use_memory_backed_drives(), self.start_node("unlimited", THREAD_COUNT):
+            for dataset in self.options.datasets:
+                self.run_bench(f"{THREAD_COUNT} threads", dataset, "--find-goodput")
+
     def measure_threads(self) -> None:
         with self.use_memory_backed_drives():
-            with self.start_node("unlimited", thread_count=16):
-                self.measure_saturation("16 threads")
+            with self.start_node("unlimited", THREAD_COUNT):
+                self.measure_saturation(f"{THREAD_COUNT} threads")
             with self.start_node("unlimited"):
                 self.measure_saturation("1 thread")
                 self.measure_saturation("gRPC", "--front-end", "grpc")
@@ -131,8 +155,13 @@ class NodeBenchmark:
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("step", choices=("build", "cost", "rates", "threads"))
-    parser.add_argument("--data-directory", type=Path, required=True, help="holds sift and text")
+    parser.add_argument(
+        "step",
+        choices=("build", "cost", "rates", "goodput", "memory-goodput", "threads"),
+        help=f"the last two use unlimited drives in /dev/shm, and up to {THREAD_COUNT} threads; "
+        "the others one thread and reference drives on the disk",
+    )
+    parser.add_argument("--data-directory", type=Path, required=True, help="parent of --datasets")
     parser.add_argument("--directory", type=Path, required=True, help="of the cluster, on a disk")
     parser.add_argument("--build-arguments", default="--max-excluded-ids 1000")
     parser.add_argument("--binary", default="flashvec")
@@ -150,6 +179,8 @@ def main() -> None:
         "build": benchmark.build_indexes,
         "cost": benchmark.measure_cost,
         "rates": benchmark.measure_rates,
+        "goodput": benchmark.measure_goodput,
+        "memory-goodput": benchmark.measure_memory_goodput,
         "threads": benchmark.measure_threads,
     }
     try:
