@@ -1,0 +1,1 @@
+"""A benchmark of the build and of serving on several machines; see README.md."""

@@ -1,0 +1,130 @@
+"""The generator's preset as build input, and its exact neighbors, computed without flashvec."""
+
+import argparse
+import functools
+import io
+import os
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from . import store
+from .host import Host
+
+PART_ROW_COUNT = 500_000
+BLOCK_ROW_COUNT = 10_000
+UNSEEN_QUERY_COUNT = 100_000
+SCORED_QUERY_COUNT = 1000
+NEIGHBOR_COUNT = 3000
+QUERY_LOG_KEY = "query-log.fbin"
+
+# [query, neighbor]. The high half orders the neighbors by distance, and the low half is the id.
+NeighborKeys = NDArray[np.int64]
+MISSING_KEY = np.int64(np.float32(np.inf).view(np.int32)) << 32
+
+
+def get_input_prefix(vector_count: int) -> str:
+    return f"input-{vector_count}"
+
+
+def get_ground_truth_key(vector_count: int) -> str:
+    return f"neighbors-{vector_count}/groundtruth.bin"
+
+
+def generate_rows(host: Host, path: Path, kind: str, first_row: int, row_count: int) -> bytes:
+    arguments = ["--kind", kind, "--first-row", first_row, "--count", row_count, "--threads", 1]
+    host.run_flashvec("generate", "--output", path, *arguments)
+    return path.read_bytes()
+
+
+def generate_unseen_queries(host: Host) -> Path:
+    path = host.directory / "query.fbin"
+    if not path.exists():
+        generate_rows(host, path, "queries", 0, UNSEEN_QUERY_COUNT)
+    return path
+
+
+def parse_matrix(contents: bytes) -> NDArray[np.float32]:
+    row_count, dimension = np.frombuffer(contents, np.uint32, 2)
+    return np.frombuffer(contents, np.float32, offset=8).reshape(row_count, dimension)
+
+
+def flip_negative_bits(bits: NDArray[np.int32]) -> NDArray[np.int32]:
+    """Maps the bits of float32 values to integers in the same order, and back."""
+    return np.where(bits < 0, bits ^ np.int32(0x7FFFFFFF), bits)
+
+
+def merge_neighbors(left: NeighborKeys, right: NeighborKeys) -> NeighborKeys:
+    """The last column of the result is the farthest neighbor."""
+    return np.partition(np.hstack((left, right)), NEIGHBOR_COUNT - 1)[:, :NEIGHBOR_COUNT]
+
+
+def add_neighbors(
+    neighbors: NeighborKeys, distances: NDArray[np.float32], first_id: int
+) -> NeighborKeys:
+    max_distances = flip_negative_bits((neighbors[:, -1:] >> 32).astype(np.int32)).view(np.float32)
+    rows, columns = np.divmod(np.flatnonzero(distances < max_distances), distances.shape[1])
+    ranks = np.arange(len(rows)) - np.searchsorted(rows, rows)
+    candidates = np.full((len(neighbors), ranks.max(initial=0) + 1), MISSING_KEY)
+    ordered_bits = flip_negative_bits(distances[rows, columns].view(np.int32)).astype(np.int64)
+    candidates[rows, ranks] = ordered_bits << 32 | first_id + columns
+    return merge_neighbors(neighbors, candidates)
+
+
+def process_parts(host: Host, vector_count: int, first_rows: range) -> NeighborKeys:
+    """Generates, uploads and searches the parts that begin at `first_rows`."""
+    queries = parse_matrix(generate_unseen_queries(host).read_bytes())[:SCORED_QUERY_COUNT]
+    neighbors = np.full((len(queries), NEIGHBOR_COUNT), MISSING_KEY)
+    for first_row in first_rows:
+        path = host.directory / f"part-{first_row // PART_ROW_COUNT:05}.fbin"
+        row_count = min(PART_ROW_COUNT, vector_count - first_row)
+        contents = generate_rows(host, path, "items", first_row, row_count)
+        path.unlink()
+        store.write_object(host, f"{get_input_prefix(vector_count)}/{path.name}", contents)
+        vectors = parse_matrix(contents)
+        for offset in range(0, row_count, BLOCK_ROW_COUNT):
+            distances = -queries @ vectors[offset : offset + BLOCK_ROW_COUNT].T
+            neighbors = add_neighbors(neighbors, distances, first_row + offset)
+    return neighbors
+
+
+def generate_input(host: Host, options: argparse.Namespace) -> None:
+    """On the workers: upload a share of the input, and its exact neighbors by inner product."""
+    host_index = host.workers.index(host.name)
+    first_rows = range(0, options.vectors, PART_ROW_COUNT)[host_index :: len(host.workers)]
+    generate_unseen_queries(host)
+    process_count = len(os.sched_getaffinity(0))
+    with ProcessPoolExecutor(process_count) as executor:
+        results = executor.map(
+            functools.partial(process_parts, host, options.vectors),
+            (first_rows[index::process_count] for index in range(process_count)),
+        )
+        neighbors = functools.reduce(merge_neighbors, results)
+    store.write_object(host, f"neighbors-{options.vectors}/{host_index}", neighbors.tobytes())
+
+
+def generate_query_log(host: Host, options: argparse.Namespace) -> None:
+    """On the controller: upload logged queries, none of which the load generators send."""
+    path = host.directory / QUERY_LOG_KEY
+    contents = generate_rows(host, path, "queries", UNSEEN_QUERY_COUNT, options.count)
+    path.unlink()
+    store.write_object(host, QUERY_LOG_KEY, contents)
+
+
+def merge_ground_truth(host: Host, options: argparse.Namespace) -> None:
+    """On the controller, after `generate`: merge the workers' exact neighbors."""
+
+    def read_neighbors(host_index: int) -> NeighborKeys:
+        contents = store.read_object(host, f"neighbors-{options.vectors}/{host_index}")
+        return np.frombuffer(contents, np.int64).reshape(-1, NEIGHBOR_COUNT)
+
+    with ThreadPoolExecutor(4) as executor:
+        results = executor.map(read_neighbors, range(len(host.workers)))
+        neighbors = np.sort(functools.reduce(merge_neighbors, results))
+    output = io.BytesIO()
+    output.write(np.array(neighbors.shape, np.uint32).tobytes())
+    output.write(neighbors.astype(np.uint32).tobytes())
+    output.write(flip_negative_bits((neighbors >> 32).astype(np.int32)).tobytes())
+    store.write_object(host, get_ground_truth_key(options.vectors), output.getvalue())

@@ -1,0 +1,130 @@
+"""Starts the processes of a host's roles, and preempts its workers."""
+
+import argparse
+import json
+import os
+import random
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from . import store
+from .host import Host, wait_for_listener
+
+ETCD_PORT, ETCD_PEER_PORT, CONTROLLER_PORT, NATIVE_PORT, GRPC_PORT = range(5341, 5346)
+DRIVE_COUNT = 12
+# Longer than a task's lease.
+PREEMPTION_S = 15
+
+
+def write_config(host: Host) -> None:
+    sections: dict[str, dict[str, object]] = {
+        "cluster": {"controllers": [f"{host.controller}:{CONTROLLER_PORT}"]},
+        "etcd": {"endpoints": [f"{host.controller}:{ETCD_PORT}"]},
+        "store": {
+            "uri": f"s3://{store.BUCKET}/store",
+            "s3_endpoint": store.get_endpoint(host),
+            "s3_region": "us-east-1",
+            "s3_access_key": store.ACCESS_KEY,
+            "s3_secret_key": store.SECRET_KEY,
+        },
+        "security": {"allow_insecure": True},
+        # A node that a benchmark stops stays down, and its replicas are not recreated.
+        "controller": {"node_replacement_delay_s": 86_400},
+    }
+    host.config_path.write_text(
+        "".join(
+            f"{section}.{key} = {json.dumps(value)}\n"
+            for section, settings in sections.items()
+            for key, value in settings.items()
+        )
+    )
+
+
+def create_role_command(
+    host: Host, role: str, settings: dict[str, object], options: argparse.Namespace
+) -> list[str]:
+    assignments = [f"{key}={json.dumps(value)}" for key, value in settings.items()] + options.set
+    return host.create_command(role, *(f"--set={assignment}" for assignment in assignments))
+
+
+def start_controller(host: Host, options: argparse.Namespace) -> None:
+    client_url, peer_url = (f"http://{host.address}:{port}" for port in (ETCD_PORT, ETCD_PEER_PORT))
+    host.start_process("etcd", [
+        "etcd", "--data-dir=etcd", "--log-level=warn", f"--initial-cluster=default={peer_url}",
+        f"--listen-client-urls={client_url}", f"--advertise-client-urls={client_url}",
+        f"--listen-peer-urls={peer_url}", f"--initial-advertise-peer-urls={peer_url}",
+    ])  # fmt: skip
+    wait_for_listener(host.name, ETCD_PORT)
+    settings: dict[str, object] = {"controller.address": f"{host.address}:{CONTROLLER_PORT}"}
+    host.start_process("controller", create_role_command(host, "controller", settings, options))
+
+
+def start_node(host: Host, options: argparse.Namespace) -> None:
+    """Starts a reference node: all of its threads share the host's last core."""
+    drive_directory = options.drive_directory or host.directory / "drives"
+    settings = {
+        "node.id": host.name,
+        "node.native_address": f"{host.address}:{NATIVE_PORT}",
+        "node.grpc_address": f"{host.address}:{GRPC_PORT}",
+        "node.state_directory": str(host.directory / "state"),
+        "node.drives": [str(drive_directory / str(index)) for index in range(DRIVE_COUNT)],
+        "node.drive_size_mb": options.drive_size_mb,
+        "node.drive_profile": "reference",
+        "node.list_cache_mb": 0,
+    }
+    command = create_role_command(host, "serve", settings, options)
+    wait_for_listener(host.controller, ETCD_PORT)
+    host.start_process("node", ["taskset", "--cpu-list", max(os.sched_getaffinity(0)), *command])
+    wait_for_listener(host.name, NATIVE_PORT)
+
+
+def start_worker(host: Host, process_name: str, options: argparse.Namespace) -> None:
+    settings: dict[str, object] = {"worker.id": f"{host.name}-{process_name}"}
+    host.start_process(process_name, create_role_command(host, "worker", settings, options))
+
+
+def start_roles(host: Host, options: argparse.Namespace) -> None:
+    """On every host: start the processes of its roles that are not running."""
+    write_config(host)
+    if host.name == host.controller:
+        store.start_metadata_servers(host)
+    if host.name in host.stores:
+        store.start_volume_server(host)
+    if host.name in (host.controller, *host.workers, *host.nodes, *host.generators):
+        store.start_gateway(host)
+    if host.name == host.controller:
+        start_controller(host, options)
+    if host.name in host.nodes:
+        start_node(host, options)
+    if host.name in host.workers:
+        for index in range(options.workers_per_host):
+            start_worker(host, f"worker{index}", options)
+
+
+def stop_processes(host: Host, options: argparse.Namespace) -> None:
+    """On any host: kill the processes that `start` started."""
+    for process_name in host.list_processes(options.prefix):
+        host.kill_process(process_name)
+
+
+def preempt_workers(host: Host, options: argparse.Namespace) -> None:
+    """On the workers: kill or pause workers at random, and print a line for each fault."""
+    end_time = time.monotonic() + options.duration_s
+
+    def preempt_repeatedly(process_name: str) -> None:
+        while True:
+            delay_s = random.expovariate(options.share_per_minute / 60)
+            if time.monotonic() + delay_s > end_time:
+                return
+            time.sleep(delay_s)
+            fault = random.choice((signal.SIGKILL, signal.SIGSTOP))
+            print(f"{time.time():.0f} {fault.name} {host.name}-{process_name}", flush=True)
+            host.signal_process(process_name, fault)
+            time.sleep(PREEMPTION_S)
+            host.signal_process(process_name, signal.SIGCONT)
+            start_worker(host, process_name, options)
+
+    process_names = host.list_processes("worker")
+    with ThreadPoolExecutor(len(process_names)) as executor:
+        list(executor.map(preempt_repeatedly, process_names))
