@@ -24,6 +24,8 @@ constexpr double kRamTransfersPerByteRead = 2;
 constexpr double kRoutingBytesPerQuery = 1e6;
 // Over a narrower range, noise dominates the slope.
 constexpr double kMinFitRange = 1.5;
+// Builds of the same data, calibrated on different queries, differ by about this share of lists.
+constexpr double kListCountNoise = 0.03;
 
 using Points = std::vector<std::pair<double, double>>;
 
@@ -64,6 +66,25 @@ double GetRemoteNodeCount(const CostMeasurement& run) { return run.nodes_per_que
 double GetLocalCpuMs(const CostMeasurement& run, const GrowthModel& growth) {
   return std::max(0.0,
                   run.cpu_ms_per_query - growth.cpu_ms_per_remote_node * GetRemoteNodeCount(run));
+}
+
+// The exponent tends to rise with size, so one fit over all sizes would understate it.
+void FitSizeExponent(Points lists_by_size, GrowthModel& model) {
+  std::ranges::sort(lists_by_size, std::greater());
+  std::pair<double, double> larger = lists_by_size.front();
+  std::vector<double> bounds;
+  for (const auto& smaller : lists_by_size) {
+    const std::optional<double> exponent = FitExponent({smaller, larger});
+    if (!exponent) continue;
+    if (bounds.empty()) model.size_exponent = std::max(0.0, *exponent);
+    const double error = kListCountNoise / std::log(larger.first / smaller.first);
+    bounds.insert(bounds.end(),
+                  {std::max(0.0, *exponent - error), std::max(0.0, *exponent) + error});
+    larger = smaller;
+  }
+  if (bounds.empty()) return;
+  model.min_size_exponent = std::ranges::min(bounds);
+  model.max_size_exponent = std::ranges::max(bounds);
 }
 
 void FitFanOut(std::span<const CostMeasurement> measurements, GrowthModel& model) {
@@ -153,7 +174,7 @@ GrowthModel FitGrowthModel(std::span<const CostMeasurement> measurements, Growth
     cpu_by_bytes.emplace_back(run.bytes_per_query, GetLocalCpuMs(run, defaults));
   }
   GrowthModel model = defaults;
-  model.size_exponent = FitExponent(lists_by_size).value_or(defaults.size_exponent);
+  FitSizeExponent(std::move(lists_by_size), model);
   if (HasEnoughRange(cpu_by_bytes)) {
     model.fixed_cpu_ms = std::max(0.0, FitLine(cpu_by_bytes).intercept);
   }
@@ -173,6 +194,7 @@ FleetEstimate CapacityModel::EstimateFleet(uint32_t server_count) const {
   const auto capacity = std::ranges::find(demands, false, &ResourceDemand::is_throughput);
   if (capacity->server_count <= live_count) {
     estimate.goodput_qps = requirements.rate_qps * live_count / throughput->server_count;
+    estimate.saturation_qps = estimate.goodput_qps / requirements.max_utilization;
   }
   return estimate;
 }

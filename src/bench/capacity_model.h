@@ -32,6 +32,9 @@ struct GrowthModel {
   // Lists and reads are proportional to vector_count^size_exponent * k^k_exponent.
   double size_exponent = 0.3;
   double k_exponent = 0.55;
+  // The values of size_exponent that the measurements leave possible.
+  double min_size_exponent = 0.1;
+  double max_size_exponent = 0.4;
   // The nodes of a query other than its home are proportional to
   // shard_count^fan_out_exponent * vector_count^fan_out_size_exponent.
   double fan_out_exponent = 1.4;
@@ -41,10 +44,11 @@ struct GrowthModel {
   double cpu_ms_per_remote_node = 0.5;
 };
 
-// Replaces the values of `defaults` that `measurements` determine by least-squares fits:
-// size_exponent if vector counts differ, fan_out_size_exponent if they do at the largest shard
-// count, fan_out_exponent if shard counts differ, and fixed_cpu_ms if bytes per query do. Runs
-// without remote nodes say nothing about fan-out. `measurements` must not be empty.
+// Replaces the values of `defaults` that `measurements` determine. If vector counts differ,
+// size_exponent is the growth between the largest two, and its range covers the growth between all
+// adjacent ones. Least-squares fits give fan_out_size_exponent if vector counts differ at the
+// largest shard count, fan_out_exponent if shard counts differ, and fixed_cpu_ms if bytes per query
+// do. Runs without remote nodes say nothing about fan-out. `measurements` must not be empty.
 GrowthModel FitGrowthModel(std::span<const CostMeasurement> measurements, GrowthModel defaults);
 
 struct ServerHardware {
@@ -88,8 +92,10 @@ struct FleetEstimate {
   double nodes_per_query = 0;
   // Descending, so the first is the binding resource.
   std::vector<ResourceDemand> demands;
-  // The highest rate with the spares down, or 0 if the index does not fit.
+  // The highest rates with the spares down, at `max_utilization` and at full utilization. Both are
+  // 0 if the index does not fit.
   double goodput_qps = 0;
+  double saturation_qps = 0;
 };
 
 struct CapacityModel {

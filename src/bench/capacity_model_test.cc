@@ -1,5 +1,8 @@
 #include "bench/capacity_model.h"
 
+#include <array>
+#include <cmath>
+
 #include <gmock/gmock.h>
 
 #include "util/testing/status_assertions.h"
@@ -87,6 +90,25 @@ TEST(CapacityModelTest, FitsOnlyTheExponentsThatTheMeasurementsDetermine) {
   growth = FitGrowthModel(std::array{kMeasurement, larger}, {.fan_out_size_exponent = -0.5});
   EXPECT_EQ(growth.fan_out_size_exponent, -0.5);
   EXPECT_NEAR(growth.fan_out_exponent, 0.25, 1e-9);
+}
+
+TEST(CapacityModelTest, TheExponentRangeCoversTheGrowthBetweenAdjacentSizes) {
+  std::array runs = {kMeasurement, kMeasurement, kMeasurement, kMeasurement};
+  runs[0].vector_count *= 100;
+  runs[0].lists_per_query *= std::pow(10, 0.1 + 0.2);
+  runs[2].vector_count *= 10;
+  runs[2].lists_per_query *= std::pow(10, 0.1);
+  GrowthModel growth = FitGrowthModel(runs, {});
+  EXPECT_NEAR(growth.size_exponent, 0.2, 1e-9);
+  EXPECT_NEAR(growth.min_size_exponent, 0.087, 0.001);
+  EXPECT_NEAR(growth.max_size_exponent, 0.213, 0.001);
+
+  // A larger index is never predicted to be cheaper.
+  runs[0].lists_per_query = kMeasurement.lists_per_query;
+  growth = FitGrowthModel(runs, {});
+  EXPECT_EQ(growth.size_exponent, 0);
+  EXPECT_EQ(growth.min_size_exponent, 0);
+  EXPECT_NEAR(growth.max_size_exponent, 0.113, 0.001);
 }
 
 TEST(CapacityModelTest, FitsTheFixedCpuTimeAndIgnoresTheFanOutOfLocalRuns) {

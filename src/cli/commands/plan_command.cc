@@ -65,7 +65,10 @@ absl::StatusOr<CapacityModel> BuildModel(const PlanArguments& arguments) {
                       .hardware = arguments.hardware,
                       .requirements = arguments.requirements};
   GrowthModel& growth = model.growth;
-  growth.size_exponent = arguments.size_exponent.value_or(growth.size_exponent);
+  if (arguments.size_exponent) {
+    growth.size_exponent = growth.min_size_exponent = growth.max_size_exponent =
+        *arguments.size_exponent;
+  }
   growth.fan_out_exponent = arguments.fan_out_exponent.value_or(growth.fan_out_exponent);
   growth.fan_out_size_exponent =
       arguments.fan_out_size_exponent.value_or(growth.fan_out_size_exponent);
@@ -76,47 +79,75 @@ absl::StatusOr<CapacityModel> BuildModel(const PlanArguments& arguments) {
   return model;
 }
 
-CommandResult FormatPlan(const CapacityModel& model, const FleetEstimate& fleet) {
+// For the expected, the lowest and the highest size exponent.
+struct EstimateRange {
+  FleetEstimate expected;
+  FleetEstimate best;
+  FleetEstimate worst;
+};
+
+CommandResult FormatPlan(const CapacityModel& model, const EstimateRange& range,
+                         bool is_fleet_fixed) {
+  const auto& [fleet, best, worst] = range;
+  const GrowthModel& growth = model.growth;
   const double size_ratio = model.requirements.vector_count / model.reference.vector_count;
-  CommandResult result{.json = {{"servers", fleet.server_count},
-                                {"binding_resource", fleet.demands.front().name},
-                                {"goodput_qps", fleet.goodput_qps},
-                                {"reads_per_query", fleet.reads_per_query},
-                                {"bytes_read_per_query", fleet.bytes_per_query},
-                                {"cpu_ms_per_query", fleet.cpu_ms_per_query},
-                                {"nodes_per_query", fleet.nodes_per_query},
-                                {"size_ratio", size_ratio},
-                                {"size_exponent", model.growth.size_exponent},
-                                {"fan_out_exponent", model.growth.fan_out_exponent},
-                                {"fan_out_size_exponent", model.growth.fan_out_size_exponent},
-                                {"fixed_cpu_ms", model.growth.fixed_cpu_ms}}};
+  CommandResult result{
+      .json = {{"servers", fleet.server_count},
+               {"servers_range", {best.server_count, worst.server_count}},
+               {"binding_resource", fleet.demands.front().name},
+               {"goodput_qps", fleet.goodput_qps},
+               {"saturation_qps", fleet.saturation_qps},
+               {"reads_per_query", fleet.reads_per_query},
+               {"bytes_read_per_query", fleet.bytes_per_query},
+               {"cpu_ms_per_query", fleet.cpu_ms_per_query},
+               {"nodes_per_query", fleet.nodes_per_query},
+               {"size_ratio", size_ratio},
+               {"size_exponent", growth.size_exponent},
+               {"size_exponent_range", {growth.min_size_exponent, growth.max_size_exponent}},
+               {"fan_out_exponent", growth.fan_out_exponent},
+               {"fan_out_size_exponent", growth.fan_out_size_exponent},
+               {"fixed_cpu_ms", growth.fixed_cpu_ms}}};
   std::vector<std::vector<std::string>> rows = {{"RESOURCE", "SERVERS NEEDED, WITHOUT SPARES"}};
   for (const ResourceDemand& demand : fleet.demands) {
     result.json["servers_by_resource"][demand.name] = demand.server_count;
     rows.push_back({std::string(demand.name), absl::StrFormat("%.1f", demand.server_count)});
   }
+  std::string range_text =
+      absl::StrFormat("%d to %d servers", best.server_count, worst.server_count);
+  if (is_fleet_fixed) {
+    result.json["goodput_qps_range"] = {worst.goodput_qps, best.goodput_qps};
+    range_text = absl::StrFormat("%.0f to %.0f queries/s", worst.goodput_qps, best.goodput_qps);
+  }
   result.text = absl::StrFormat(
-      "%d servers sustain %.0f queries/s with %d down. The binding resource is %s.\n"
+      "%d servers sustain %.0f queries/s with %d down, and saturate at %.0f. The binding resource "
+      "is %s.\n"
       "Per query: %.2f MB in %.0f reads, %.2f ms of CPU, %.2f nodes.\n"
       "This is an extrapolation to %.3g times the measured size, with reads growing as size^%.3f.\n"
-      "\n%s",
+      "Range: %s, for exponents from %.3f to %.3f.\n\n%s",
       fleet.server_count, fleet.goodput_qps, model.requirements.spare_server_count,
-      fleet.demands.front().name, fleet.bytes_per_query / 1e6, fleet.reads_per_query,
-      fleet.cpu_ms_per_query, fleet.nodes_per_query, size_ratio, model.growth.size_exponent,
+      fleet.saturation_qps, fleet.demands.front().name, fleet.bytes_per_query / 1e6,
+      fleet.reads_per_query, fleet.cpu_ms_per_query, fleet.nodes_per_query, size_ratio,
+      growth.size_exponent, range_text, growth.min_size_exponent, growth.max_size_exponent,
       FormatTable(rows));
   return result;
 }
 
 absl::StatusOr<CommandResult> RunPlan(const GlobalOptions&, const PlanArguments& arguments) {
   ASSIGN_OR_RETURN(const CapacityModel model, BuildModel(arguments));
-  if (!arguments.server_count) {
-    ASSIGN_OR_RETURN(const FleetEstimate fleet, model.FindSmallestFleet());
-    return FormatPlan(model, fleet);
-  }
-  if (*arguments.server_count <= model.requirements.spare_server_count) {
+  if (arguments.server_count && *arguments.server_count <= model.requirements.spare_server_count) {
     return absl::InvalidArgumentError("--servers must exceed --spare-servers");
   }
-  return FormatPlan(model, model.EstimateFleet(*arguments.server_count));
+  const auto estimate_fleet = [&](double size_exponent) -> absl::StatusOr<FleetEstimate> {
+    CapacityModel variant = model;
+    variant.growth.size_exponent = size_exponent;
+    if (arguments.server_count) return variant.EstimateFleet(*arguments.server_count);
+    return variant.FindSmallestFleet();
+  };
+  EstimateRange range;
+  ASSIGN_OR_RETURN(range.expected, estimate_fleet(model.growth.size_exponent));
+  ASSIGN_OR_RETURN(range.best, estimate_fleet(model.growth.min_size_exponent));
+  ASSIGN_OR_RETURN(range.worst, estimate_fleet(model.growth.max_size_exponent));
+  return FormatPlan(model, range, arguments.server_count.has_value());
 }
 
 CLI::Option* AddQuantity(CLI::App& command, const std::string& name, double& field,
