@@ -25,7 +25,6 @@ dependencies:
   - libparquet=24
   - libprotobuf=6.33
   - liburing
-  - metis
   - nlohmann_json
   - openssl
   - prometheus-cpp

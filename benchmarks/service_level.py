@@ -323,7 +323,8 @@ def main() -> None:
     is_new_cluster = not config.exists()
     try:
         experiment.start_cluster(
-            "--nodes", options.nodes, "--list-cache-mb", 0, *shlex.split(options.cluster_arguments)
+            *("--nodes", options.nodes, "--zones", ZONE_COUNT, "--list-cache-mb", 0),
+            *shlex.split(options.cluster_arguments),
         )
         if is_new_cluster:
             experiment.build_index()

@@ -14,6 +14,10 @@ pytest.register_assert_rewrite("harness")
 
 from harness import Cluster  # noqa: E402
 
+# By default every node of a small cluster would hold all of a small index, and no query would need
+# a second node.
+Cluster.default_settings = {"controller.shards_per_node": 1}
+
 
 @contextlib.contextmanager
 def open_cluster_factory(tmp_path_factory):

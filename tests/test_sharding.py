@@ -2,11 +2,12 @@
 
 import pytest
 
-from harness import generate_dataset
+from harness import generate_dataset, wait_until
 from harness.recall import assert_promise_holds, measure_recalls
 
 K = 100
 OPTIONS = {"metric": "ip", "k_range": f"{K}:{K}"}
+DEFAULT_SHARDS = {"controller.shards_per_node": 0}
 
 
 @pytest.fixture(scope="module")
@@ -53,7 +54,38 @@ def test_reshard_keeps_more_queries_on_one_node_and_the_promise(start_cluster, d
 
 
 def test_default_overlap_leaves_drive_space_for_three_versions(start_cluster, dataset):
-    cluster = start_cluster(nodes=6, workers=4, drives_per_node=1, drive_size_mb=40)
+    cluster = start_cluster(
+        nodes=6, workers=4, drives_per_node=1, drive_size_mb=40, settings=DEFAULT_SHARDS
+    )
     for _ in range(3):
         cluster.build("items", dataset.base_path, queries=dataset.learn_path, **OPTIONS)
     assert cluster.get_versions_by_state("items")["serving"]["version"] == 3
+
+
+def test_replicas_span_zones_and_every_home_gives_the_same_answer(start_cluster, dataset):
+    cluster = start_cluster(nodes=9, workers=4, zones=3, list_cache_mb=0, settings=DEFAULT_SHARDS)
+    cluster.build(
+        "items", dataset.base_path, queries=dataset.learn_path, shard_overlap=3.5, **OPTIONS
+    )
+    admin = cluster.connect_admin()
+
+    def list_replica_zones():
+        (version,) = admin.get_index("items").versions
+        return [
+            sorted(int(node_id.removeprefix("node")) % 3 for node_id in shard.ready_nodes)
+            for shard in version.shards
+        ]
+
+    wait_until(lambda: list_replica_zones() == [[0, 1, 2]] * 3)
+
+    def search_from(node_number):
+        client = cluster.connect(f"node{node_number}")
+        results = client.search_batch("items", dataset.queries, k=K, timeout=60)
+        return [(result.ids.tolist(), result.distances.tolist()) for result in results]
+
+    # The nodes of one zone hold different shards.
+    expected_answers = search_from(0)
+    assert search_from(3) == search_from(6) == expected_answers
+    for node_number in (0, 3, 6):
+        cluster.kill(f"node{node_number}")
+    assert search_from(1) == expected_answers

@@ -37,6 +37,7 @@ void FillDefaults(pb::BuildSpec& spec) {
   }
   if (spec.copies() == 0) spec.set_copies(ClusteringOptions().copies);
   if (spec.shard_count() == 0) spec.set_shard_count(1);
+  if (spec.replica_count() == 0) spec.set_replica_count(2);
   if (spec.worker_memory_bytes() == 0) spec.set_worker_memory_bytes(uint64_t{2} << 30);
   if (spec.shuffle_fan_out() == 0) spec.set_shuffle_fan_out(256);
 }

@@ -119,6 +119,10 @@ std::vector<pb::ShardRecord> CreateShardRecords(const pb::VersionManifest& manif
       list_bytes = manifest.shards(shard).estimated_list_count() * manifest.codec().list_bytes();
     }
     shards[shard].set_list_bytes(list_bytes);
+    if (const uint32_t replica_count = manifest.shards(shard).min_replica_count()) {
+      shards[shard].set_min_replica_count(replica_count);
+      content_hash = CombineHashes(content_hash, replica_count);
+    }
   }
   for (size_t shard = 0; shard < shards.size(); ++shard) {
     shards[shard].set_id(CombineHashes(content_hash, shard));

@@ -5,8 +5,7 @@ flashvec_add_module(client flashvec_dispatch flashvec_index)
 # it needs, which keeps gRPC and most of the server's message descriptors out of it.
 find_package(OpenSSL REQUIRED)
 find_package(hwy CONFIG REQUIRED)
-set(messages v1/input v1/metric v1/search internal/client_routing internal/codec
-             internal/manifest internal/probe_model)
+set(messages v1/metric v1/search internal/client_routing)
 list(TRANSFORM messages REPLACE "(.+)" "${PROJECT_BINARY_DIR}/proto/flashvec/\\1.pb.cc")
 set_source_files_properties(${messages} PROPERTIES GENERATED ON)
 get_target_property(client_sources flashvec_client SOURCES)
@@ -16,7 +15,7 @@ add_library(flashvec_client_shared SHARED ${client_sources} ${messages}
   ../index/kernels/dense_kernels.cc ../index/kernels/selection.cc ../index/metric.cc
   ../index/routing/cell_geometry.cc ../index/routing/centroid_block.cc
   ../index/routing/centroid_kernels.cc ../index/routing/centroid_tree.cc
-  ../index/routing/router.cc ../index/routing/shard_map.cc
+  ../index/routing/home_table.cc
   ../rpc/address.cc ../rpc/native/connection.cc ../rpc/native/frame.cc
   ../rpc/native/rpc_channel.cc ../rpc/native/tls_session.cc ../rpc/security.cc
   ../util/hash.cc ../util/status.cc ../util/steady_condition_variable.cc)
@@ -28,7 +27,7 @@ target_link_libraries(flashvec_client_shared PRIVATE protobuf::libprotobuf OpenS
                       absl::synchronization hwy::hwy hwy::hwy_contrib ${XXHASH_LIBRARY})
 target_compile_definitions(flashvec_client_shared PRIVATE
                            $<TARGET_PROPERTY:flashvec_index,INTERFACE_COMPILE_DEFINITIONS>)
-# The linker discards the functions that build a router, and with them their dependencies.
+# The linker discards the functions that build a home table, and with them their dependencies.
 target_compile_options(flashvec_client_shared PRIVATE -ffunction-sections -fdata-sections)
 target_link_options(flashvec_client_shared PRIVATE LINKER:--gc-sections,--no-undefined
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

@@ -125,7 +125,7 @@ void Client::SearchAsync(const SearchQuery& query, std::function<void(SearchResu
   request.mutable_exclude_ids()->Add(query.exclude_ids.begin(), query.exclude_ids.end());
   request.set_min_epoch(state_->epochs.GetEpoch(query.index));
   Route route =
-      state_->routes->FindRoute(query.index, query.model_tag, query.version, query.vector, query.k);
+      state_->routes->FindRoute(query.index, query.model_tag, query.version, query.vector);
   if (route.region) request.set_candidate_node_count(route.replicas.size());
   const size_t thread = state_->next_thread++ % state_->threads.size();
   state_->threads[thread]->Search(std::move(request), std::move(route), deadline,

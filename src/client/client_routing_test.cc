@@ -156,10 +156,15 @@ TEST_F(ClientRoutingTest, UsesTheCacheReplicasOfARegionWhileAnswersNameThem) {
   });
   EXPECT_TRUE(WaitUntil([&] { return Search(0).ok() && candidate_node_count_ == 3; }));
   EXPECT_TRUE(WaitForAnswersFrom(0, {1, 2, 4}));
-  // The same home, but another nearest group.
+  // The same home, but another cell.
   EXPECT_TRUE(WaitForAnswersFrom(0.3F, {1, 2}));
   cluster_.SetHandler(1, nullptr);
   EXPECT_TRUE(WaitForAnswersFrom(0, {1, 2}));
+}
+
+TEST_F(ClientRoutingTest, SendsQueriesToTheReplicasOfAllOfTheirHomes) {
+  ConnectAndLoadRoutes();
+  EXPECT_TRUE(WaitForAnswersFrom(0.5F, {1, 2, 3}));
 }
 
 TEST_F(ClientRoutingTest, PrefersTheFasterReplica) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <optional>
 
+#include <absl/algorithm/container.h>
+
 #include "util/hash.h"
 #include "util/status_macros.h"
 
@@ -19,6 +21,14 @@ constexpr Duration kRetryDelay = milliseconds(100);
 constexpr Duration kDownloadTimeSlice = milliseconds(50);
 constexpr Duration kMaxIdleTime = std::chrono::minutes(10);
 
+// Returns std::nullopt for a `query` that a node would refuse.
+std::optional<QueryLocation> LocateQuery(const HomeTable& table, std::span<const float> query) {
+  if (query.size() != table.dimension()) return std::nullopt;
+  std::vector<float> canonical_query(query.begin(), query.end());
+  if (!CanonicalizeVector(table.metric(), canonical_query).ok()) return std::nullopt;
+  return table.LocateQuery(canonical_query);
+}
+
 }  // namespace
 
 RouteDirectory::RouteDirectory(std::vector<std::string> addresses,
@@ -33,7 +43,7 @@ RouteDirectory::RouteDirectory(std::vector<std::string> addresses,
       }) {}
 
 Route RouteDirectory::FindRoute(std::string_view index, std::string_view model_tag,
-                                uint64_t version, std::span<const float> query, size_t k) {
+                                uint64_t version, std::span<const float> query) {
   std::unique_lock lock(mutex_);
   const auto entry = entries_.find(Name{std::string(index), std::string(model_tag), version});
   if (entry == entries_.end()) return {};
@@ -46,11 +56,15 @@ Route RouteDirectory::FindRoute(std::string_view index, std::string_view model_t
   if (routes == nullptr) return route;
   const auto& shards = routes->placement.shards();
   std::optional<QueryLocation> location;
-  if (shards.size() == 1) location.emplace();
-  if (routes->table != nullptr) location = routes->table->LocateQuery(query, k);
-  if (!location || std::cmp_greater_equal(location->home, shards.size())) return route;
-  const auto& node_keys = shards[static_cast<int>(location->home)].node_keys();
-  route.replicas.assign(node_keys.begin(), node_keys.end());
+  if (shards.size() == 1) location = {.homes = {0}};
+  if (routes->table != nullptr) location = LocateQuery(*routes->table, query);
+  if (!location) return route;
+  for (const uint32_t home : location->homes) {
+    if (std::cmp_greater_equal(home, shards.size())) continue;
+    for (const uint64_t key : shards[static_cast<int>(home)].node_keys()) {
+      if (!absl::c_contains(route.replicas, key)) route.replicas.push_back(key);
+    }
+  }
   if (routes->table != nullptr) {
     route.region = CombineHashes(routes->placement.table_id(), location->region);
     cache_replicas_.AppendReplicas(*route.region, now, route.replicas);
@@ -129,7 +143,7 @@ absl::Status RouteDirectory::ReadPlacement(const Name& name, Entry& entry, Routi
 }
 
 bool RouteDirectory::IsTableMissing(const Entry& entry, const pb::VersionPlacement& version) const {
-  return version.shards_size() > 1 && version.table_bytes() <= max_table_bytes_ &&
+  return version.table_bytes() > 0 && version.table_bytes() <= max_table_bytes_ &&
          !entry.tables.contains(version.table_id());
 }
 

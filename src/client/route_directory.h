@@ -25,8 +25,8 @@ namespace flashvec {
 struct Route {
   // The version that was current when the placement was read; 0 if none has been read.
   uint64_t version = 0;
-  // The replicas of the query's home shard, and the cache replicas of its region. Empty if the home
-  // is unknown.
+  // The replicas of the query's homes, and the cache replicas of its region. Empty if the homes
+  // are unknown.
   NodeKeys replicas;
   // Identifies similar queries of the same routing table. Unset without a table.
   std::optional<uint64_t> region;
@@ -41,7 +41,7 @@ class RouteDirectory {
                  size_t max_table_bytes, const EpochTable& epochs);
 
   Route FindRoute(std::string_view index, std::string_view model_tag, uint64_t version,
-                  std::span<const float> query, size_t k);
+                  std::span<const float> query);
 
   CacheReplicaTable& cache_replicas() { return cache_replicas_; }
 
@@ -64,8 +64,8 @@ class RouteDirectory {
 
   struct Routes {
     pb::VersionPlacement placement;
-    // Null for a version with one shard and for a table above the limit.
-    std::shared_ptr<const RoutingTable> table;
+    // Null for a version without a table and for a table above the limit.
+    std::shared_ptr<const HomeTable> table;
   };
 
   struct Entry {
@@ -78,7 +78,7 @@ class RouteDirectory {
 
     // Used only by the directory's thread. The maps are keyed by table id.
     pb::GetPlacementResponse placement;
-    std::map<uint64_t, std::shared_ptr<const RoutingTable>> tables;
+    std::map<uint64_t, std::shared_ptr<const HomeTable>> tables;
     std::map<uint64_t, std::string> partial_tables;
   };
 

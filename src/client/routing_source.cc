@@ -64,7 +64,7 @@ absl::StatusOr<pb::GetPlacementResponse> RoutingSource::FetchPlacement(
       absl::StrFormat("the node has no placement of epoch %d", min_epoch));
 }
 
-absl::StatusOr<std::shared_ptr<const RoutingTable>> RoutingSource::FetchTableChunk(
+absl::StatusOr<std::shared_ptr<const HomeTable>> RoutingSource::FetchTableChunk(
     const std::string& index, const pb::VersionPlacement& version, std::string& bytes) {
   pb::GetTableChunkRequest request;
   request.set_index(index);
@@ -78,11 +78,12 @@ absl::StatusOr<std::shared_ptr<const RoutingTable>> RoutingSource::FetchTableChu
     return nullptr;
   }
   bytes += response.chunk();
-  if (bytes.size() < response.size()) return nullptr;
-  if (HashBytes(bytes) != response.checksum()) {
-    return absl::DataLossError("the routing table does not match its checksum");
+  if (bytes.size() < version.table_bytes()) return nullptr;
+  if (HashBytes(bytes) != version.table_id()) {
+    return absl::DataLossError("the home table does not match its checksum");
   }
-  return RoutingTable::Parse(bytes);
+  ASSIGN_OR_RETURN(HomeTable table, HomeTable::Parse(bytes, version.shards().size()));
+  return std::make_shared<const HomeTable>(std::move(table));
 }
 
 }  // namespace flashvec

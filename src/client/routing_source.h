@@ -10,8 +10,8 @@
 #include <absl/status/statusor.h>
 #include <asio/io_context.hpp>
 
-#include "client/routing_table.h"
 #include "flashvec/internal/client_routing.pb.h"
+#include "index/routing/home_table.h"
 #include "rpc/native/rpc_channel.h"
 #include "util/random.h"
 
@@ -31,7 +31,7 @@ class RoutingSource {
 
   // Appends the next chunk of the table to `bytes`, which starts empty, and returns the table once
   // it is complete. Returns null before that, after a delay if the node is busy.
-  absl::StatusOr<std::shared_ptr<const RoutingTable>> FetchTableChunk(
+  absl::StatusOr<std::shared_ptr<const HomeTable>> FetchTableChunk(
       const std::string& index, const pb::VersionPlacement& version, std::string& bytes);
 
  private:

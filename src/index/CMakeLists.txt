@@ -1,11 +1,10 @@
 find_package(Eigen3 CONFIG REQUIRED)
 find_package(hwy CONFIG REQUIRED)
 find_library(ISAL_LIBRARY isal REQUIRED)
-find_library(METIS_LIBRARY metis REQUIRED)
 
 flashvec_add_module(index
   flashvec_proto flashvec_util Eigen3::Eigen hwy::hwy hwy::hwy_contrib
-  ${ISAL_LIBRARY} ${METIS_LIBRARY})
+  ${ISAL_LIBRARY})
 
 # Eigen would otherwise derive its blocking, and so its order of summation, from the CPU's caches.
 target_compile_definitions(flashvec_index PUBLIC EIGEN_NO_CPUID)

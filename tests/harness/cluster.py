@@ -26,10 +26,13 @@ class Cluster:
     and so on, and each has a directory with its `log` and `config.toml`.
     """
 
+    # For keys that the `settings` of a cluster lack.
+    default_settings = {}
+
     def __init__(self, directory, *, nodes=2, workers=2, settings=None, **options):
         self.directory = Path(directory)
         self.config_path = self.directory / "cluster.toml"
-        self._settings = settings or {}
+        self._settings = self.default_settings | (settings or {})
         self._options = {"nodes": nodes, "workers": workers, **options}
         self._cleanup = contextlib.ExitStack()
 

@@ -81,8 +81,11 @@ uint64_t EstimateGrowingTaskMemory(const pb::BuildLayout& layout, pb::TaskKind k
     case pb::TASK_BUILD_ROUTER:
       return EstimateTrainingMemory(layout, layout.partition_count());
     case pb::TASK_DESIGN_SHARDS:
-      // The partition graph, as a message and as vertices, and the sizes of the groups.
-      return kFixedTaskBytes + uint64_t{layout.partition_count()} * (1800 + 2 * layout.dimension());
+      // For each partition: its sizes, its centroid, the proposals and manifests of the shards, and
+      // the queries that need it. A router that is loaded takes about four times its size with the
+      // same data for its groups.
+      return kFixedTaskBytes + uint64_t{layout.partition_count()} * (800 + 2 * layout.dimension()) +
+             4 * std::min(kMaxDesignRouterBytes, layout.vector_count() * layout.dimension() / 1500);
     case pb::TASK_MEASURE:
       // The manifest and the upper levels of the router, each also in serialized form.
       return kFixedTaskBytes + uint64_t{layout.partition_count()} * (900 + 2 * layout.dimension());

@@ -12,6 +12,10 @@
 
 namespace flashvec {
 
+// With a larger router, a sample of queries cannot tell the groups of a partition apart, and shards
+// are designed from whole partitions.
+inline constexpr uint64_t kMaxDesignRouterBytes = uint64_t{512} << 20;
+
 // The queries of one BLOB_QUERY_BLOCK. A multiple of every BuildLayout.queries_per_task.
 inline constexpr uint32_t kQueryBlockSize = 500;
 

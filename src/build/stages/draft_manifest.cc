@@ -59,6 +59,7 @@ void AddListOptions(const pb::BuildSpec& spec, pb::BuildOptions& options) {
 }
 
 void SetShardOptions(const pb::BuildSpec& spec, pb::BuildOptions& options) {
+  options.set_shard_count(spec.node_count() > 0 ? 0 : spec.shard_count());
   options.set_shard_overlap(spec.shard_overlap());
   options.clear_home_skipped_share();
   if (spec.has_home_skipped_share()) options.set_home_skipped_share(spec.home_skipped_share());
@@ -131,6 +132,7 @@ absl::Status SetDesignedShards(BuildHistory& history, pb::VersionManifest& manif
                    history.reader().ReadMessage<pb::ShardCut>(output->blobs.Get(pb::BLOB_SHARDS)));
   SetShardOptions(history.spec(), *manifest.mutable_build_options());
   *manifest.mutable_shards() = cut.shards();
+  manifest.set_home_table(cut.home_table());
   ASSIGN_OR_RETURN(const double skipped_share, ChooseSkippedShare(history));
   manifest.set_home_skipped_share(skipped_share);
   manifest.set_max_skipped_share(skipped_share);

@@ -6,7 +6,6 @@
 #include "build/stages/proposal_records.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
-#include "index/clustering/shard_cut.h"
 #include "index/encoding/list_format.h"
 #include "storage/objects/version_files.h"
 #include "util/hash.h"
@@ -73,9 +72,7 @@ absl::Status PackPartition(const Codec& codec, uint32_t partition, TaskContext& 
   AppendRecord({partition, layout.router_section}, router_sections);
   pb::PartitionSummary& vertex = *graph.add_partitions();
   vertex.set_list_count(summary.list_count());
-  const auto& edges = model.neighbors();
-  vertex.mutable_neighbors()->Add(edges.begin(),
-                                  edges.begin() + std::min(edges.size(), kShardCutEdgeCount));
+  *vertex.mutable_group_sizes() = model.group_sizes();
   return absl::OkStatus();
 }
 

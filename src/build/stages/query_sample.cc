@@ -15,15 +15,12 @@
 #include "build/stages/weighted_row_sampler.h"
 #include "build/task/float_matrix.h"
 #include "flashvec/internal/audit_service.pb.h"
+#include "index/clustering/shard_design.h"
 #include "storage/objects/object_ref.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
-
-// The sample for the design of the shards, which needs about 3 KB of memory for each query.
-constexpr size_t kMaxTrafficQueryCount = 131'072;
-constexpr size_t kMaxTrafficValueCount = 64 * kMaxTrafficQueryCount;
 
 void ReadLiveQueries(const pb::LiveQueries& queries, Metric metric, size_t dimension,
                      RowConsumer consume) {
@@ -74,17 +71,18 @@ pb::FloatMatrix ArrangeForCalibration(const WeightedRows& sample) {
   return queries;
 }
 
-// Shards fit the queries that they were designed for. The last two thirds of the calibration
-// queries, which set the margin and pass the gate, must be unseen.
+// Shards fit the queries that they were designed for. The calibration queries must therefore be
+// unseen, apart from their first third if the log has few others.
 absl::Status WriteTrafficSample(TaskContext& context, const WeightedRows& log,
                                 MatrixView calibration_queries) {
   const size_t dimension = calibration_queries.dimension();
   const size_t calibration_count = calibration_queries.row_count();
   absl::flat_hash_set<uint64_t> held_out_hashes;
-  for (size_t row = calibration_count / 3; row < calibration_count; ++row) {
+  const bool is_log_small = log.weights.size() < 2 * calibration_count;
+  for (size_t row = is_log_small ? calibration_count / 3 : 0; row < calibration_count; ++row) {
     held_out_hashes.insert(HashRow(calibration_queries.row(row)));
   }
-  const size_t traffic_count = std::min(kMaxTrafficQueryCount, kMaxTrafficValueCount / dimension);
+  const size_t traffic_count = GetMaxDesignQueryCount(dimension);
   ASSIGN_OR_RETURN(const WeightedRows sample,
                    SampleQueries(log, calibration_count + traffic_count));
   Matrix traffic(0, dimension);

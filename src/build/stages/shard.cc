@@ -1,13 +1,16 @@
+#include "build/stages/shard.h"
+
 #include <algorithm>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "build/planning/build_layout.h"
 #include "build/planning/stage_builder.h"
 #include "build/stages/draft_manifest.h"
 #include "build/stages/stages.h"
 #include "build/task/float_matrix.h"
-#include "index/clustering/shard_overlap.h"
+#include "index/clustering/shard_design.h"
 #include "storage/objects/object_ref.h"
 #include "storage/objects/paged_router.h"
 #include "util/status_macros.h"
@@ -15,77 +18,105 @@
 namespace flashvec {
 namespace {
 
-// Loading time grows with the overlap, and more gains little; see journal/shard-overlap.md.
-constexpr double kMaxDefaultOverlap = 6;
-// The RAM that a replica may use for each vector of up to kMemoryCapDimension components.
+// Loading time grows with the copies, and more gain little; see journal/shard-scheme.md.
+constexpr double kMaxDefaultCopyCount = 12;
+// For each vector of up to kBudgetDimension components: the drive space of a version with all of
+// its replicas, and the RAM of each configured replica.
+constexpr double kFlashBudgetBytes = 1'150;
 constexpr double kMemoryCapBytes = 8;
-constexpr double kMemoryCapDimension = 128;
+constexpr double kBudgetDimension = 128;
 
-// The most that the drives and the memory cap allow. With two replicas, a node holds two shards and
-// the router, so a shard is also kept to half of the index.
-double ChooseOverlap(const pb::BuildSpec& spec, const pb::VersionManifest& lists) {
-  if (spec.shard_overlap() > 0) return spec.shard_overlap();
+// The most copies of the index that the nodes together may hold.
+double ChooseCopyCount(const pb::BuildSpec& spec, const pb::VersionManifest& lists) {
+  const double replica_count = spec.replica_count();
+  if (spec.shard_overlap() > 0) return spec.shard_overlap() * replica_count;
   double list_bytes = 1;
   double centroid_bytes = 1;
   for (const pb::PartitionManifest& partition : lists.partitions()) {
     list_bytes += static_cast<double>(partition.lists().size());
     centroid_bytes += static_cast<double>(partition.group_blocks().size());
   }
-  const double nodes_per_replica = spec.shard_count() / 2.0;
-  const double max_memory_bytes = static_cast<double>(lists.vector_count()) * kMemoryCapBytes *
-                                  std::max(1.0, lists.dimension() / kMemoryCapDimension);
-  const double router_bytes = nodes_per_replica * static_cast<double>(lists.router().size());
-  double overlap = std::min(
-      {kMaxDefaultOverlap, nodes_per_replica, (max_memory_bytes - router_bytes) / centroid_bytes});
+  const double budget_scale = static_cast<double>(lists.vector_count()) *
+                              std::max(1.0, lists.dimension() / kBudgetDimension);
+  // Every node holds the router.
+  const auto router_bytes = static_cast<double>(spec.shard_count() * lists.router().size());
+  double flash_bytes = kFlashBudgetBytes * budget_scale;
   if (spec.has_max_overlapping_bytes()) {
-    overlap = std::min(overlap, static_cast<double>(spec.max_overlapping_bytes()) / list_bytes);
+    flash_bytes =
+        std::min(flash_bytes, static_cast<double>(spec.max_overlapping_bytes()) * replica_count);
   }
-  return std::max(overlap, 1.0);
+  return std::min(
+      {kMaxDefaultCopyCount, flash_bytes / list_bytes,
+       (kMemoryCapBytes * budget_scale * replica_count - router_bytes) / centroid_bytes});
 }
 
-absl::StatusOr<std::vector<PartitionVertex>> ReadPartitionGraph(const TaskContext& context) {
-  pb::PartitionGraph graph;
-  RETURN_IF_ERROR(ReadMessage(context.store(), context.input().partition_graph(), graph));
-  std::vector<PartitionVertex> vertices;
-  for (const pb::PartitionSummary& partition : graph.partitions()) {
-    vertices.push_back(
-        {partition.list_count(), {partition.neighbors().begin(), partition.neighbors().end()}});
+pb::ShardCut CreateSingleShard(const ShardScheme& scheme, uint32_t partition_count) {
+  pb::ShardCut cut;
+  pb::ShardManifest& shard = *cut.add_shards();
+  shard.set_min_replica_count(scheme.GetReplicaCount(0));
+  for (uint32_t partition = 0; partition < partition_count; ++partition) {
+    shard.add_partitions(partition);
   }
-  return vertices;
+  return cut;
 }
 
+// Holds the group centroids only if they take at most kMaxDesignRouterBytes.
 absl::StatusOr<std::unique_ptr<PagedRouter>> OpenRouter(const TaskContext& context) {
   pb::VersionManifest lists;
   *lists.mutable_router() = context.input().router();
   if (context.input().has_router_directory()) {
     *lists.mutable_router_directory() = context.input().router_directory();
   }
-  return PagedRouter::Open(context.store(), lists, context.spec().worker_memory_bytes() / 2);
+  return PagedRouter::Open(context.store(), lists, 2 * kMaxDesignRouterBytes);
 }
 
-absl::StatusOr<std::vector<HomeKey>> RouteTrafficSample(const TaskContext& context,
-                                                        const Router& router) {
-  std::vector<HomeKey> keys;
-  if (context.blobs().Find(pb::BLOB_TRAFFIC_SAMPLE).empty()) return keys;
+absl::StatusOr<Matrix> ReadLoggedQueries(const TaskContext& context) {
+  if (context.blobs().Find(pb::BLOB_TRAFFIC_SAMPLE).empty()) return Matrix();
   ASSIGN_OR_RETURN(const auto sample,
                    context.ReadMessage<pb::FloatMatrix>(pb::BLOB_TRAFFIC_SAMPLE));
-  const MatrixView queries = ViewFloatMatrix(sample);
-  for (size_t row = 0; row < queries.row_count(); ++row) {
-    RETURN_IF_ERROR(context.CheckCancelled());
-    keys.push_back(HomeKey::FromQuery(router, queries.row(row), context.spec().promise().max_k()));
-  }
-  return keys;
+  return Matrix(ViewFloatMatrix(sample));
 }
 
 }  // namespace
 
+ShardScheme ResolveShardScheme(const pb::BuildSpec& spec, const pb::VersionManifest& lists) {
+  const double copy_count = ChooseCopyCount(spec, lists);
+  if (spec.node_count() > 0) {
+    return ChooseShardScheme(spec.node_count(), spec.replica_count(), copy_count);
+  }
+  double overlap = copy_count / spec.replica_count();
+  // Shards that were asked for should differ, so by default each has at most half of the index.
+  if (spec.shard_overlap() == 0) overlap = std::min(overlap, spec.shard_count() / 2.0);
+  return {.shard_count = spec.shard_count(), .overlap = std::max(overlap, 1.0)};
+}
+
+absl::StatusOr<ShardUnits> ReadShardUnits(ObjectStore& store, const pb::ObjectRef& partition_graph,
+                                          const Router& router, bool splits_partitions) {
+  pb::PartitionGraph graph;
+  RETURN_IF_ERROR(ReadMessage(store, partition_graph, graph));
+  ShardUnits units;
+  for (pb::PartitionSummary& partition : *graph.mutable_partitions()) {
+    // Formats 1 and 2 do not record the sizes, which are about equal.
+    const uint32_t group_count =
+        splits_partitions ? router.GetGroupCount(units.partition_count()) : 0;
+    partition.mutable_group_sizes()->Resize(static_cast<int>(group_count), 1);
+    units.AddPartition(partition.list_count(), partition.group_sizes());
+  }
+  return units;
+}
+
 absl::StatusOr<StagePlan> PlanShardStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const StageOutput* pin, history.GetOutput(pb::STAGE_PIN));
+  ASSIGN_OR_RETURN(const StageOutput* scan, history.GetOutput(pb::STAGE_SCAN));
   ASSIGN_OR_RETURN(pb::VersionManifest lists, DescribeLists(history));
   RETURN_IF_ERROR(AddPartitionGraph(history, lists));
   StageBuilder stage(history, pb::STAGE_SHARD);
   pb::TaskInput& task = stage.AddTask(pb::TASK_DESIGN_SHARDS);
-  task.set_shard_overlap(ChooseOverlap(history.spec(), lists));
+  const ShardScheme scheme = ResolveShardScheme(history.spec(), lists);
+  task.set_shard_count(scheme.shard_count);
+  task.set_shard_overlap(scheme.overlap);
+  task.set_shard_node_count(scheme.node_count);
+  AddBlobs(scan->blobs.Find(pb::BLOB_CORE_SAMPLE), task);
   *task.mutable_partition_graph() = lists.partition_graph();
   *task.mutable_router() = lists.router();
   if (lists.has_router_directory()) *task.mutable_router_directory() = lists.router_directory();
@@ -97,15 +128,28 @@ absl::StatusOr<StagePlan> PlanShardStage(BuildHistory& history) {
 }
 
 absl::Status RunDesignShardsTask(TaskContext& context) {
-  ASSIGN_OR_RETURN(const auto router, OpenRouter(context));
-  ShardDesignInput input;
-  ASSIGN_OR_RETURN(input.partitions, ReadPartitionGraph(context));
-  ASSIGN_OR_RETURN(input.queries, RouteTrafficSample(context, router->router()));
-  ASSIGN_OR_RETURN(const auto group_sizes, router->ReadPrimaryCounts());
-  input.group_sizes.assign(group_sizes.begin(), group_sizes.end());
+  const pb::TaskInput& task = context.input();
+  const ShardScheme scheme{task.shard_count(), task.shard_overlap(), task.shard_node_count()};
+  ASSIGN_OR_RETURN(const auto paged_router, OpenRouter(context));
+  const Router& router = paged_router->router();
+  if (scheme.shard_count == 1) {
+    return context.WriteMessage(pb::BLOB_SHARDS, 0,
+                                CreateSingleShard(scheme, router.partition_count()));
+  }
+  ASSIGN_OR_RETURN(const ShardUnits units,
+                   ReadShardUnits(context.store(), task.partition_graph(), router,
+                                  task.router().size() <= kMaxDesignRouterBytes));
+  ASSIGN_OR_RETURN(const Matrix logged_queries, ReadLoggedQueries(context));
+  ASSIGN_OR_RETURN(const VectorRecords rows, context.ReadVectors(pb::BLOB_CORE_SAMPLE));
+  // Without a log, the first rows are the calibration queries, which must be unseen.
+  const size_t first_row = std::min<size_t>(context.layout().query_count(), rows.ids.size() / 2);
+  const MatrixView base_vectors =
+      rows.vectors.view().SliceRows(first_row, rows.ids.size() - first_row);
+  ASSIGN_OR_RETURN(ShardDesign design, DesignShards({router, units, logged_queries, base_vectors},
+                                                    scheme, context.stop_token()));
   pb::ShardCut cut;
-  ASSIGN_OR_RETURN(*cut.mutable_shards(), DesignShards(input, context.spec().shard_count(),
-                                                       context.input().shard_overlap()));
+  *cut.mutable_shards() = std::move(design.shards);
+  cut.set_home_table(design.home_table.Serialize());
   return context.WriteMessage(pb::BLOB_SHARDS, 0, cut);
 }
 

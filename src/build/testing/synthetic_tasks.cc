@@ -15,7 +15,6 @@
 #include "build/task/task_limits.h"
 #include "build/testing/counting_store.h"
 #include "index/clustering/partition_tree.h"
-#include "index/clustering/shard_cut.h"
 #include "index/routing/router.h"
 #include "util/clock.h"
 #include "util/random.h"
@@ -293,18 +292,11 @@ class SyntheticTasks::Attempt {
 
   absl::Status WritePartitionGraph() {
     pb::PartitionGraph graph;
-    const uint32_t stride =
-        std::max<uint32_t>(1, layout_.coarse_cluster_count() / kShardCutEdgeCount);
     RETURN_IF_ERROR(context_.ForEachKey([&](uint32_t partition) {
       Random random(partition);
       pb::PartitionSummary& vertex = *graph.add_partitions();
       vertex.set_list_count(300 + random.NextBelow(100));
-      for (uint32_t rank = 0; rank < kShardCutEdgeCount; ++rank) {
-        pb::PartitionEdge& edge = *vertex.add_neighbors();
-        edge.set_partition((partition + 1 + rank * stride + random.NextBelow(stride)) %
-                           layout_.partition_count());
-        edge.set_weight(10'000 / (1 + rank));
-      }
+      vertex.mutable_group_sizes()->Resize(static_cast<int>(vertex.list_count() / 50), 50);
       return absl::OkStatus();
     }));
     return context_.WriteMessage(pb::BLOB_PARTITION_GRAPH, input_.first_key(), graph);

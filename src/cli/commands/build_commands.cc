@@ -239,7 +239,8 @@ void AddShardOptions(CLI::App& command, v1::StartBuildRequest& request) {
            "Default: chosen from the number of nodes")
       ->check(MakeRangeValidator(1, 1e9));
   AddField(command, "--shard-overlap", request, &Request::set_shard_overlap,
-           "The total size of the shards, as a multiple of the index's (default: up to 6)")
+           "The copies of the index on all nodes, divided by controller.replicas (default: as "
+           "space allows)")
       ->check(MakeRangeValidator(1, 64));
   AddField(command, "--skipped-share", request, &Request::set_home_skipped_share,
            "More trades reads for fewer nodes per query (default: from the recall target)")

@@ -120,6 +120,8 @@ void AddUpCommand(CommandLine& command_line, CLI::App& parent) {
       ->check(CLI::Range(1, 7));
   command.add_option("--drives-per-node", layout.drive_count, "Drive files of each new node")
       ->check(CLI::Range(1, 64));
+  command.add_option("--zones", layout.zone_count, "Zones that new nodes join in turn")
+      ->check(CLI::Range(1, 64));
   AddSettingOptions(command, layout.assignments);
   command
       .add_option("--only", arguments.options.process_names,

@@ -67,6 +67,7 @@ Settings BindNodeSettings(Config& config) {
   NodeOptions& node = config.node;
   return {
       {"node.id", BindString(node.state.node_id)},
+      {"node.zone", BindString(node.state.zone)},
       {"node.native_address", BindAddress(node.native_address)},
       {"node.grpc_address", BindAddress(node.grpc_address)},
       {"node.http_address", BindAddress(config.node_http_address)},
@@ -112,7 +113,7 @@ Settings BindControllerSettings(Config& config) {
       {"controller.min_audit_interval_s", BindSeconds(controller.drift.min_audit_interval, 0.1)},
       {"controller.rebuild_on_drift", BindBool(controller.drift.rebuild_if_out_of_reach)},
       {"controller.replicas", BindInteger(fleet.replica_count, 1, 64)},
-      {"controller.shards_per_node", BindInteger(fleet.shards_per_node, 1, 16)},
+      {"controller.shards_per_node", BindInteger(fleet.shards_per_node, 0, 16)},
       {"controller.node_replacement_delay_s", BindSeconds(fleet.node_replacement_delay, 0)},
       {"controller.publication_straggler_timeout_s", BindSeconds(fleet.straggler_timeout, 0)},
       {"controller.stored_versions", BindInteger(fleet.stored_version_count, 1, 1000)},

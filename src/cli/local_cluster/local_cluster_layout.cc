@@ -63,21 +63,23 @@ class LayoutBuilder {
         name, "controller", toml::table{{"address", address}, {"http_address", ReserveAddress()}});
   }
 
-  absl::Status AddNode(uint32_t drive_count) {
-    const std::string name = GetProcessName(ProcessRole::kNode, config_.native_addresses.size());
+  absl::Status AddNode(uint32_t drive_count, uint32_t zone_count) {
+    const size_t number = config_.native_addresses.size();
+    const std::string name = GetProcessName(ProcessRole::kNode, number);
     const fs::path drive_directory = config_.local_cluster.drive_directory / name;
     toml::array drives;
     for (uint32_t drive = 0; drive < drive_count; ++drive) {
       drives.push_back((drive_directory / absl::StrCat("drive", drive)).string());
     }
-    return WriteProcessConfig(
-        name, "node",
-        toml::table{{"id", name},
-                    {"native_address", config_.native_addresses.emplace_back(ReserveAddress())},
-                    {"grpc_address", config_.grpc_addresses.emplace_back(ReserveAddress())},
-                    {"http_address", ReserveAddress()},
-                    {"state_directory", "state"},
-                    {"drives", drives}});
+    toml::table settings{
+        {"id", name},
+        {"native_address", config_.native_addresses.emplace_back(ReserveAddress())},
+        {"grpc_address", config_.grpc_addresses.emplace_back(ReserveAddress())},
+        {"http_address", ReserveAddress()},
+        {"state_directory", "state"},
+        {"drives", drives}};
+    if (zone_count > 1) settings.insert("zone", absl::StrCat("zone", number % zone_count));
+    return WriteProcessConfig(name, "node", settings);
   }
 
   absl::Status AddWorker() {
@@ -133,7 +135,8 @@ absl::Status AddProcesses(const fs::path& directory, const LayoutOptions& option
     builder.AddEtcdMember();
   }
   for (; controller_count > 0; --controller_count) RETURN_IF_ERROR(builder.AddController());
-  for (; node_count > 0; --node_count) RETURN_IF_ERROR(builder.AddNode(options.drive_count));
+  for (; node_count > 0; --node_count)
+    RETURN_IF_ERROR(builder.AddNode(options.drive_count, options.zone_count));
   for (; worker_count > 0; --worker_count) RETURN_IF_ERROR(builder.AddWorker());
   return absl::OkStatus();
 }

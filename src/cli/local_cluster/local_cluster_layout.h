@@ -40,6 +40,8 @@ struct LayoutOptions {
   std::optional<uint32_t> worker_count;
   // Of each new node.
   uint32_t drive_count = 12;
+  // A new node with the number n is in zone n % `zone_count`.
+  uint32_t zone_count = 1;
   // "section.key=value", stored in cluster.toml.
   std::vector<std::string> assignments;
 };

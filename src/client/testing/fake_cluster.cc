@@ -5,35 +5,28 @@
 #include <absl/log/check.h>
 
 #include "flashvec/internal/peer.pb.h"
-#include "index/routing/centroid_block.h"
-#include "index/routing/router.h"
+#include "index/routing/home_table.h"
 #include "util/hash.h"
 
 namespace flashvec {
 namespace {
 
 constexpr size_t kChunkBytes = 500;
-constexpr size_t kGroupsPerPartition = 32;
+constexpr size_t kCellsPerShard = 32;
 
 std::string SerializeTable(size_t shard_count, uint64_t version) {
-  pb::RoutingTable table;
-  std::vector<std::string> sections;
-  for (size_t partition = 0; partition < shard_count; ++partition) {
-    table.add_shards();
-    Cells groups(1);
-    while (groups.size() < kGroupsPerPartition) {
-      const float centroid = static_cast<float>(partition + groups.size() * 0.001);
-      groups.Append({&centroid, 1}, /*radius=*/0.001F, /*bias=*/0);
-    }
-    sections.push_back(
-        EncodeRouterSection(kL2, groups, std::vector<uint32_t>(kGroupsPerPartition, 1)));
+  Cells cells(1);
+  while (cells.size() < shard_count * kCellsPerShard) {
+    const float centroid = static_cast<float>(cells.size()) / kCellsPerShard;
+    cells.Append({&centroid, 1}, /*radius=*/0.01F, /*bias=*/0);
   }
-  for (size_t partition = 0; partition < shard_count; ++partition) {
-    table.mutable_shards(static_cast<int>((partition + version) % shard_count))
-        ->add_partitions(partition);
+  HomeTable table(kL2, cells);
+  for (uint32_t cell = 0; cell < table.cell_count(); ++cell) {
+    ShardList homes = {static_cast<uint32_t>((cell / kCellsPerShard + version) % shard_count)};
+    if (cell % kCellsPerShard == kCellsPerShard / 2) homes.push_back((homes[0] + 1) % shard_count);
+    table.SetHomes(cell, homes);
   }
-  table.set_router(Router::Build(kL2, 1, sections).value().Serialize());
-  return table.SerializeAsString();
+  return table.Serialize();
 }
 
 template <typename Request, typename Answer>
@@ -118,8 +111,9 @@ pb::GetPlacementResponse FakeCluster::GetPlacement() {
   for (const uint64_t version : versions_) {
     pb::VersionPlacement& placement = *response.add_versions();
     placement.set_version(version);
-    placement.set_table_id(version);
-    placement.set_table_bytes(SerializeTable(replicas_.size(), version).size());
+    const std::string table = SerializeTable(replicas_.size(), version);
+    placement.set_table_id(HashBytes(table));
+    placement.set_table_bytes(table.size());
     for (const auto& node_keys : replicas_) {
       placement.add_shards()->mutable_node_keys()->Assign(node_keys.begin(), node_keys.end());
     }
@@ -134,8 +128,6 @@ pb::GetTableChunkResponse FakeCluster::GetTableChunk(const pb::GetTableChunkRequ
   if (is_busy) return response;
   const std::string bytes = SerializeTable(replicas_.size(), request.version());
   response.set_chunk(bytes.substr(request.offset(), kChunkBytes));
-  response.set_size(bytes.size());
-  response.set_checksum(HashBytes(bytes));
   if (is_corrupt_) response.mutable_chunk()->back() ^= 1;
   if (request.offset() + kChunkBytes >= bytes.size()) ++download_counts_[request.version()];
   return response;

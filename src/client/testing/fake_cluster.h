@@ -15,8 +15,9 @@
 namespace flashvec {
 
 // FakeNodes that also serve placements and routing tables. Node i has the key i. Vectors have one
-// dimension, and in version v the home of the vector {p} is shard (p + v) % node_count. Shard s is
-// on the nodes s and s + 1 unless SetReplicas has moved it. Thread-safe.
+// dimension, and in version v the home of the vector {p} is shard (p + v) % node_count. The
+// vector {p + 0.5} has the next shard as a second home. Shard s is on the nodes s and s + 1 unless
+// SetReplicas has moved it. Thread-safe.
 class FakeCluster {
  public:
   explicit FakeCluster(size_t node_count);

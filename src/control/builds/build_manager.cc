@@ -180,6 +180,8 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
   info.set_start_unix_seconds(std::time(nullptr));
   ASSIGN_OR_RETURN(const ShardSizes sizes, fleet_->ChooseShardSizes());
   record.set_shard_count(request.shard_count() != 0 ? request.shard_count() : sizes.shard_count);
+  record.set_node_count(request.shard_count() != 0 ? 0 : sizes.node_count);
+  record.set_replica_count(sizes.replica_count);
   record.set_max_overlapping_bytes(sizes.max_overlapping_bytes);
   record.set_max_extra_thread_count(dispatcher_.GetMaxThreadCount() - 1);
   if (request.recalibrate() || request.rebuild()) {

@@ -19,7 +19,7 @@ void InheritBuildOptions(const pb::VersionManifest& base, v1::StartBuildRequest&
   request.set_list_bytes(options.list_bytes());
   request.set_bits_per_dimension(options.bits_per_dimension());
   request.set_partition_vector_count(options.partition_vector_count());
-  request.set_shard_count(base.shards().size());
+  request.set_shard_count(options.shard_count());
   request.set_shard_overlap(options.shard_overlap());
   if (options.has_home_skipped_share()) {
     request.set_home_skipped_share(options.home_skipped_share());
@@ -34,6 +34,8 @@ absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& reque
   spec.set_version(record.info().version());
   spec.set_object_prefix(record.object_prefix());
   spec.set_shard_count(record.shard_count());
+  spec.set_node_count(record.node_count());
+  spec.set_replica_count(record.replica_count());
   spec.set_max_overlapping_bytes(record.max_overlapping_bytes());
   spec.set_min_vector_count(record.min_vector_count());
   spec.set_max_extra_thread_count(record.max_extra_thread_count());

@@ -8,13 +8,12 @@
 namespace flashvec {
 
 struct FleetOptions {
-  // Replicas of each shard, or the number of nodes if that is smaller.
+  // The least number of replicas of each shard, or the number of nodes if that is smaller.
   uint32_t replica_count = 2;
-  // Shards of a new build for each node. On 40 simulated nodes with one down, 2 lowers the busiest
-  // node's load from 1.11 to 1.03 times its healthy share (journal/placement.md). It is 1 because 2
-  // also raises the shard requests of a query by a third. Use 2 when drives, not CPUs, are the
-  // limit.
-  uint32_t shards_per_node = 1;
+  // If not 0, a new build has this many shards for each node, with `replica_count` replicas.
+  // Smaller shards fit on nodes of unequal size and move in smaller steps. It is 0, which lets the
+  // build choose, because fewer shards keep more queries on one node (journal/shard-scheme.md).
+  uint32_t shards_per_node = 0;
   // How long a node may be down before its replicas are recreated on other nodes.
   Duration node_replacement_delay = std::chrono::minutes(5);
   // How long a publication waits for the remaining live nodes once every shard has one replica.

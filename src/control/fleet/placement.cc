@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
+#include <set>
 #include <tuple>
 #include <utility>
 
@@ -22,6 +24,11 @@ constexpr double kMinGapRatio = 0.1;
 
 double GetReplicaLoad(const pb::ShardPlacement& shard) {
   return shard.load_share() / std::max(shard.nodes_size(), 1);
+}
+
+// Relative to the other shards of the version, until load has been measured.
+double GetExpectedLoad(const pb::ShardPlacement& shard) {
+  return shard.min_replica_count() > 0 ? shard.min_replica_count() : shard.list_bytes();
 }
 
 uint64_t SumListBytes(ShardSet shards) {
@@ -50,38 +57,48 @@ size_t CountSharedShards(ShardSet shards, const pb::ShardPlacement& shard,
 }  // namespace
 
 absl::Status Placer::PlaceShards(ShardSet shards) {
-  std::vector<std::string> ring;
-  for (const auto& [node_id, node] : nodes_) {
-    if (node.AcceptsReplicas()) ring.push_back(node_id);
-  }
+  const std::vector<std::string> ring = CreateRing();
   if (ring.empty()) return absl::UnavailableError("no serving node is available");
-  // A version with few shards uses only the start of the ring.
-  std::ranges::stable_sort(
-      ring, {}, [this](const std::string& node_id) { return nodes_.at(node_id).assigned_bytes; });
 
+  const bool has_several_zones = std::ranges::any_of(ring, [&](const std::string& node_id) {
+    return nodes_.at(node_id).zone != nodes_.at(ring.front()).zone;
+  });
   const PlacementNodes original_nodes = nodes_;
-  const size_t replica_count = std::min<size_t>(replica_count_, ring.size());
-  const double total_bytes = SumListBytes(shards);
+  const size_t required_count = std::min<size_t>(replica_count_, ring.size());
+  double total_load = 0;
+  for (const pb::ShardPlacement* shard : shards) total_load += GetExpectedLoad(*shard);
+  size_t next_position = 0;
   for (size_t shard_index = 0; shard_index < shards.size(); ++shard_index) {
     pb::ShardPlacement& shard = *shards[shard_index];
-    shard.set_load_share(shard.list_bytes() / total_bytes);
-    for (size_t replica = 0; replica < replica_count; ++replica) {
-      std::string node_id = ring[GetRingPosition(shard_index, replica, shards.size(), ring.size())];
-      if (!CanAccept(shard, node_id, kMaxFillRatio)) {
+    shard.set_load_share(GetExpectedLoad(shard) / total_load);
+    for (size_t replica = 0; replica < std::min(GetReplicaCount(shard), ring.size()); ++replica) {
+      // Shards with a replica count of their own were designed to have a node each.
+      std::string node_id =
+          ring[shard.min_replica_count() > 0
+                   ? next_position++ % ring.size()
+                   : GetRingPosition(shard_index, replica, shards.size(), ring.size())];
+      const bool can_accept = CanAccept(shard, node_id, kMaxFillRatio);
+      const bool is_in_one_zone =
+          replica + 1 == GetReplicaCount(shard) && CountZoneReplicas(shard, node_id) == replica;
+      if (!can_accept || (is_in_one_zone && has_several_zones)) {
         node_id = ChooseNode(shards, shard, kMaxFillRatio);
       }
-      if (node_id.empty()) {
+      if (!node_id.empty()) {
+        AddReplica(shard, node_id);
+      } else if (replica < required_count) {
         nodes_ = original_nodes;
-        return CreateNoSpaceError(shards, replica_count);
+        return CreateNoSpaceError(shards, required_count);
       }
-      AddReplica(shard, node_id);
     }
   }
   return absl::OkStatus();
 }
 
 void Placer::RestoreReplicas(ShardSet shards, bool is_loading) {
-  for (pb::ShardPlacement* shard : shards) RestoreShard(shards, *shard, is_loading);
+  for (pb::ShardPlacement* shard : shards) {
+    RestoreShard(shards, *shard, is_loading);
+    SpreadOverZones(shards, *shard);
+  }
 }
 
 void Placer::ReplaceReplica(ShardSet shards, pb::ShardPlacement& shard,
@@ -96,6 +113,41 @@ void Placer::ReplaceReplica(ShardSet shards, pb::ShardPlacement& shard,
 void Placer::BalanceReplicas(ShardSet shards) {
   while (MoveBestReplica(shards)) {
   }
+}
+
+size_t Placer::GetReplicaCount(const pb::ShardPlacement& shard) const {
+  return std::max(replica_count_, shard.min_replica_count());
+}
+
+double Placer::GetMeanReplicaLoad(ShardSet shards) const {
+  size_t replica_count = 0;
+  for (const pb::ShardPlacement* shard : shards) replica_count += GetReplicaCount(*shard);
+  return 1.0 / replica_count;
+}
+
+// Spaces the nodes of each zone evenly. The emptiest come first, because a version with few shards
+// uses only the start of the ring.
+std::vector<std::string> Placer::CreateRing() const {
+  std::map<std::string, std::set<std::pair<uint64_t, std::string>>> zones;
+  for (const auto& [node_id, node] : nodes_) {
+    if (node.AcceptsReplicas()) zones[node.zone].emplace(node.assigned_bytes, node_id);
+  }
+  std::multimap<double, std::string> positions;
+  for (const auto& [zone, nodes] : zones) {
+    for (size_t rank = 0; const auto& [assigned_bytes, node_id] : nodes) {
+      positions.emplace((rank++ + 0.5) / nodes.size(), node_id);
+    }
+  }
+  const auto node_ids = std::views::values(positions);
+  return {node_ids.begin(), node_ids.end()};
+}
+
+size_t Placer::CountZoneReplicas(const pb::ShardPlacement& shard,
+                                 const std::string& node_id) const {
+  return std::ranges::count_if(shard.nodes(), [&](const std::string& other_id) {
+    const PlacementNode& other = nodes_.at(other_id);
+    return !other.is_leaving && other.zone == nodes_.at(node_id).zone;
+  });
 }
 
 size_t Placer::CountAcceptingNodes() const {
@@ -125,9 +177,10 @@ std::string Placer::ChooseNode(ShardSet shards, const pb::ShardPlacement& shard,
                                double max_fill_ratio) const {
   const NodeLoads loads = ComputeNodeLoads(shards);
   // Loads within half of an average replica count as equal.
-  const double load_step = 1.0 / (shards.size() * replica_count_);
+  const double load_step = GetMeanReplicaLoad(shards);
   const auto get_cost = [&](const std::string& node_id) {
-    return std::tuple(!ContainsNode(shard.retiring_nodes(), node_id),
+    return std::tuple(CountZoneReplicas(shard, node_id),
+                      !ContainsNode(shard.retiring_nodes(), node_id),
                       std::lround(loads.at(node_id) / load_step),
                       CountSharedShards(shards, shard, node_id), nodes_.at(node_id).assigned_bytes);
   };
@@ -167,12 +220,12 @@ void Placer::RestoreShard(ShardSet shards, pb::ShardPlacement& shard, bool is_lo
   const size_t remaining_node_count =
       std::ranges::count_if(nodes_, [](const auto& entry) { return !entry.second.is_leaving; });
   const size_t required_count = std::min<size_t>(replica_count_, remaining_node_count);
-  size_t target_count = replica_count_ + shard.extra_replica_count();
+  size_t target_count = GetReplicaCount(shard) + shard.extra_replica_count();
   const bool needs_available_node = is_loading && !has_available_node;
   if (needs_available_node) target_count = std::max(target_count, remaining_nodes.size() + 1);
 
   while (remaining_nodes.size() < target_count) {
-    const bool is_extra = remaining_nodes.size() >= replica_count_ && !needs_available_node;
+    const bool is_extra = remaining_nodes.size() >= GetReplicaCount(shard) && !needs_available_node;
     std::string node_id =
         ChooseNode(shards, shard, is_extra ? kMaxFillRatioForExtraReplicas : kMaxFillRatio);
     if (node_id.empty()) break;
@@ -186,8 +239,21 @@ void Placer::RestoreShard(ShardSet shards, pb::ShardPlacement& shard, bool is_lo
   if (remaining_nodes.size() > target_count) {
     const NodeLoads loads = ComputeNodeLoads(shards);
     RetireReplica(shard, std::ranges::max(remaining_nodes, {}, [&](const std::string& node_id) {
-                    return std::pair(!nodes_.at(node_id).is_available, loads.at(node_id));
+                    return std::tuple(!nodes_.at(node_id).is_available,
+                                      CountZoneReplicas(shard, node_id), loads.at(node_id));
                   }));
+  }
+}
+
+void Placer::SpreadOverZones(ShardSet shards, pb::ShardPlacement& shard) {
+  const size_t replica_count = shard.nodes().size();
+  if (replica_count < 2 || CountZoneReplicas(shard, shard.nodes(0)) < replica_count) return;
+  const auto can_add_zone = [&](const auto& entry) {
+    return entry.second.zone != nodes_.at(shard.nodes(0)).zone && !entry.second.is_full &&
+           CanAccept(shard, entry.first, kMaxFillRatio);
+  };
+  if (std::ranges::any_of(nodes_, can_add_zone)) {
+    ReplaceReplica(shards, shard, std::string(shard.nodes(0)));
   }
 }
 
@@ -195,7 +261,7 @@ bool Placer::MoveBestReplica(ShardSet shards) {
   const size_t node_count = CountAcceptingNodes();
   if (node_count == 0) return false;
   const NodeLoads loads = ComputeNodeLoads(shards);
-  const double mean_replica_load = 1.0 / (shards.size() * replica_count_);
+  const double mean_replica_load = GetMeanReplicaLoad(shards);
   const double min_load_gap = std::max(mean_replica_load / 2, kMinGapRatio / node_count);
   double mean_bytes = 0;
   for (const auto& [node_id, node] : nodes_) mean_bytes += 1.0 * node.assigned_bytes / node_count;
@@ -211,6 +277,10 @@ bool Placer::MoveBestReplica(ShardSet shards) {
     const double load = GetReplicaLoad(*shard);
     const double bytes = shard->list_bytes();
     for (const std::string& source_id : shard->nodes()) {
+      if (nodes_.at(source_id).zone != nodes_.at(target_id).zone &&
+          CountZoneReplicas(*shard, target_id) >= CountZoneReplicas(*shard, source_id)) {
+        continue;
+      }
       const double load_gap = loads.at(source_id) - loads.at(target_id) - load;
       const double byte_gap =
           1.0 * nodes_.at(source_id).assigned_bytes - nodes_.at(target_id).assigned_bytes - bytes;

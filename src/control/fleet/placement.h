@@ -26,6 +26,7 @@ struct PlacementNode {
   // Of the replicas of all indexes.
   uint64_t assigned_bytes = 0;
   uint64_t retiring_bytes = 0;
+  std::string zone;
 };
 
 // By node id. It must include the `nodes` of every placement that a Placer is given.
@@ -41,16 +42,16 @@ class Placer {
   Placer(uint32_t replica_count, PlacementNodes& nodes)
       : replica_count_(replica_count), nodes_(nodes) {}
 
-  // Assigns `shards`, which have only their list_bytes set, along a ring of nodes. Each node then
-  // shares shards with both neighbors, so load-aware routing can pass a failed node's load around
-  // the whole ring. On an error, no space is taken and `shards` must be discarded:
+  // Assigns `shards`, which have only list_bytes and min_replica_count set, along a ring of nodes
+  // in which the zones alternate. Replicas beyond `replica_count` are left out if they do not fit.
+  // On an error, no space is taken and `shards` must be discarded:
   //   UNAVAILABLE         no node accepts replicas
   //   RESOURCE_EXHAUSTED  too little drive space
   absl::Status PlaceShards(ShardSet shards);
 
   // Replaces the replicas on leaving and overfull nodes, and brings each shard to its replica
-  // count. With `is_loading`, a shard whose nodes are all unavailable also gets a replica
-  // elsewhere.
+  // count and into two zones. With `is_loading`, a shard whose nodes are all unavailable also gets
+  // a replica elsewhere.
   void RestoreReplicas(ShardSet shards, bool is_loading);
 
   // Moves the replica of `shard` on `node_id`, if there is one and another node can take it.
@@ -63,15 +64,22 @@ class Placer {
  private:
   using NodeLoads = std::map<std::string, double, std::less<>>;
 
+  size_t GetReplicaCount(const pb::ShardPlacement& shard) const;
+  double GetMeanReplicaLoad(ShardSet shards) const;
   size_t CountAcceptingNodes() const;
+  std::vector<std::string> CreateRing() const;
+  // The replicas of `shard` in the zone of `node_id`, apart from those on leaving nodes.
+  size_t CountZoneReplicas(const pb::ShardPlacement& shard, const std::string& node_id) const;
   NodeLoads ComputeNodeLoads(ShardSet shards) const;
   bool CanAccept(const pb::ShardPlacement& shard, const std::string& node_id,
                  double max_fill_ratio) const;
-  // Returns the least loaded node that can accept `shard`, or an empty string.
+  // Returns the least loaded node that can accept `shard` in the zones with the fewest of its
+  // replicas, or an empty string.
   std::string ChooseNode(ShardSet shards, const pb::ShardPlacement& shard,
                          double max_fill_ratio) const;
   absl::Status CreateNoSpaceError(ShardSet shards, size_t replica_count) const;
   void RestoreShard(ShardSet shards, pb::ShardPlacement& shard, bool is_loading);
+  void SpreadOverZones(ShardSet shards, pb::ShardPlacement& shard);
   bool MoveBestReplica(ShardSet shards);
   void AddReplica(pb::ShardPlacement& shard, const std::string& node_id);
   void RetireReplica(pb::ShardPlacement& shard, const std::string& node_id);

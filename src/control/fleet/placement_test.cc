@@ -81,6 +81,16 @@ class PlacementTest : public ::testing::Test {
     return {*counts.begin(), *counts.rbegin()};
   }
 
+  size_t GetMinZoneCount(const Shards& shards) const {
+    size_t min_count = nodes_.size();
+    for (const pb::ShardPlacement* shard : shards) {
+      std::set<std::string> zones;
+      for (const std::string& node_id : shard->nodes()) zones.insert(nodes_.at(node_id).zone);
+      min_count = std::min(min_count, zones.size());
+    }
+    return min_count;
+  }
+
   static std::set<std::string> FindReplicaPeers(const Shards& shards, const std::string& node_id) {
     std::set<std::string> replica_peers;
     for (const pb::ShardPlacement* shard : shards) {
@@ -239,6 +249,48 @@ TEST_F(PlacementTest, ConvergesWithDistinctReplicasAfterRandomChanges) {
       EXPECT_FALSE(ContainsNode(shard->nodes(), "n01"));
     }
   }
+}
+
+TEST_F(PlacementTest, GivesEachNodeOneOfTheShardsWithAReplicaCountOfTheirOwn) {
+  AddNodes(10, /*capacity_bytes=*/kShardBytes * 3 / 2);
+  const Shards shards = CreateShards(3);
+  for (pb::ShardPlacement* shard : shards) shard->set_min_replica_count(shard == shards[0] ? 4 : 3);
+  nodes_.at("n03").is_available = false;
+  ASSERT_OK(placer_.PlaceShards(shards));
+  EXPECT_THAT(shards[2]->nodes(), SizeIs(2));
+
+  nodes_.at("n03").is_available = true;
+  EXPECT_EQ(BalanceUntilStable(shards), 0);
+  EXPECT_EQ(GetReplicaCountRange(), std::pair(1UL, 1UL));
+  EXPECT_THAT(shards[0]->nodes(), SizeIs(4));
+  EXPECT_THAT(shards[2]->nodes(), SizeIs(3));
+}
+
+TEST_F(PlacementTest, ReplicasSpanZonesOfAnySize) {
+  for (const std::string zones : {"aaaabbbbcccc", "aaaaaabbbbbb", "aaaaaaabbbbb", "aaaaaaaaaabc"}) {
+    nodes_.clear();
+    AddNodes(zones.size());
+    for (size_t index = 0; auto& [node_id, node] : nodes_) node.zone = zones[index++];
+    for (const uint32_t min_replica_count : {0, 3}) {
+      const Shards shards = CreateShards(min_replica_count == 0 ? 36 : 4);
+      for (pb::ShardPlacement* shard : shards) shard->set_min_replica_count(min_replica_count);
+      ASSERT_OK(placer_.PlaceShards(shards));
+      const size_t expected_count = zones == "aaaabbbbcccc" && min_replica_count == 3 ? 3 : 2;
+      EXPECT_EQ(GetMinZoneCount(shards), expected_count) << zones;
+      BalanceUntilStable(shards);
+      EXPECT_EQ(GetMinZoneCount(shards), expected_count) << zones;
+    }
+  }
+}
+
+TEST_F(PlacementTest, MovesReplicasWhenNodesNameTheirZonesLater) {
+  AddNodes(8);
+  const Shards shards = PlaceShards(8);
+  for (auto& [node_id, node] : nodes_) node.zone = node_id < "n04" ? "a" : "b";
+  EXPECT_EQ(GetMinZoneCount(shards), 1);
+  BalanceUntilStable(shards);
+  EXPECT_EQ(GetMinZoneCount(shards), 2);
+  EXPECT_EQ(GetReplicaCountRange(), std::pair(2UL, 2UL));
 }
 
 }  // namespace

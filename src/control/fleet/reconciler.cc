@@ -48,6 +48,7 @@ absl::Status PlaceVersion(pb::IndexRecord& index, uint64_t version, Placer& plac
     if (shard.list_bytes() == 0) continue;
     shards.push_back(&placements[shard.id()]);
     shards.back()->set_list_bytes(shard.list_bytes());
+    shards.back()->set_min_replica_count(shard.min_replica_count());
   }
   RETURN_IF_ERROR(placer.PlaceShards(shards));
   index.mutable_placements()->insert(placements.begin(), placements.end());
@@ -126,6 +127,7 @@ PlacementNodes Reconciler::CollectNodes(const Catalog& catalog, TimePoint now) {
     PlacementNode& node = nodes[node_id];
     node.is_available = catalog.IsNodeAvailable(node_id);
     node.is_leaving = catalog.IsNodeDraining(node_id);
+    if (const auto* record = catalog.FindNode(node_id)) node.zone = record->zone();
     if (node.is_available) {
       node.capacity_bytes = catalog.FindNode(node_id)->drive_capacity_bytes();
       if (!ListShardsWithoutSpace(*catalog.FindNode(node_id)).empty()) full_times_[node_id] = now;

@@ -12,6 +12,9 @@ namespace {
 constexpr double kShareTolerance = 0.2;
 // An extra replica is removed when the others would stay under this share of the load limit.
 constexpr double kReplicaRemovalRatio = 0.7;
+// A shard with a replica count of its own has a node for each replica, so it is hot only if these
+// have this many times the mean load.
+constexpr double kHotNodeRatio = 1.5;
 
 // The extra replicas needed to keep each replica's share of `rate` within `max_replica_rate`.
 uint32_t CountExtraReplicas(double rate, double max_replica_rate, uint32_t replica_count,
@@ -65,7 +68,9 @@ void ShardLoadTracker::UpdatePlacements(pb::IndexRecord& index, uint64_t version
       std::max(total_rate_ / std::max<size_t>(node_count, 1), options_.min_lists_per_second);
   for (const auto& [shard, rate] : shard_rates) {
     const auto count_extra_replicas = [&](double limit) {
-      return CountExtraReplicas(rate, limit, options_.replica_count, node_count);
+      return CountExtraReplicas(
+          rate, shard->min_replica_count() > 0 ? kHotNodeRatio * limit : limit,
+          std::max(options_.replica_count, shard->min_replica_count()), node_count);
     };
     shard->set_extra_replica_count(
         std::clamp(shard->extra_replica_count(), count_extra_replicas(max_replica_rate),

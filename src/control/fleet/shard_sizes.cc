@@ -21,9 +21,12 @@ ShardSizes ComputeShardSizes(const FleetOptions& options, const Catalog& catalog
   }
   // A publication holds three versions, and the fourth quarter is for failures and hot shards.
   const uint64_t version_bytes = std::min(capacity_bytes / 4, free_bytes / 2);
-  return {
-      .shard_count = node_count <= options.replica_count ? 1 : node_count * options.shards_per_node,
-      .max_overlapping_bytes = version_bytes / options.replica_count};
+  return {.shard_count = node_count <= options.replica_count
+                             ? 1
+                             : node_count * std::max(options.shards_per_node, 1U),
+          .node_count = options.shards_per_node == 0 ? node_count : 0,
+          .replica_count = options.replica_count,
+          .max_overlapping_bytes = version_bytes / options.replica_count};
 }
 
 }  // namespace flashvec

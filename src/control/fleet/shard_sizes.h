@@ -10,6 +10,8 @@ namespace flashvec {
 // The fields of BuildSpec with the same names.
 struct ShardSizes {
   uint32_t shard_count = 1;
+  uint32_t node_count = 0;
+  uint32_t replica_count = 0;
   uint64_t max_overlapping_bytes = 0;
 };
 

@@ -63,14 +63,14 @@ void ShardTask::SetSelectedLists(std::vector<ListId> selected_lists) {
 }
 
 ShardCover FindCandidateGroups(const RoutingData& routing, std::span<const float> query,
-                               uint32_t home, size_t group_count, size_t min_primary_count,
+                               const ShardList& homes, size_t group_count, size_t min_primary_count,
                                std::vector<ScoredGroup>& groups) {
   const ShardMap& map = *routing.shard_map;
   routing.router->FindGroups(query, group_count, min_primary_count, groups);
-  if (map.shard_count() == 1) return {home};
+  if (map.shard_count() == 1) return {.homes = homes};
   const bool is_exhaustive = groups.size() == routing.router->group_count();
   ShardCover cover =
-      map.FindCover(home, groups, is_exhaustive ? SkipLimits() : routing.skip_limits);
+      map.FindCover(homes, groups, is_exhaustive ? SkipLimits() : routing.skip_limits);
   std::erase_if(groups, [&](const ScoredGroup& group) { return !map.FindShard(cover, group.id); });
   return cover;
 }
@@ -78,7 +78,8 @@ ShardCover FindCandidateGroups(const RoutingData& routing, std::span<const float
 void QueryPlan::Start(const RoutingData& routing, QuerySpec query) {
   Reset(routing, std::move(query));
   FindNearestGroups(*routing.router, query_.vector, nearest_groups_);
-  home_ = routing.shard_map->FindHome(HomeKey::FromNearestGroups(nearest_groups_, query_.k));
+  homes_ = routing.shard_map->FindHomes(query_.vector, nearest_groups_, query_.k);
+  if (query_.is_shard_local) std::ranges::partition(homes_, query_.is_shard_local);
   difficulty_ = routing.probe_model->PredictDifficulty(nearest_groups_);
   const ProbeModel& model = *routing.probe_model;
   ComputeAffinities(model.proto().anchors(), routing.router->metric(), query_.vector, affinities_);
@@ -144,11 +145,12 @@ void QueryPlan::Reset(const RoutingData& routing, QuerySpec query) {
 void QueryPlan::PlanScoring() {
   const ProbeModel& model = *routing_.probe_model;
   const ShardCover cover = FindCandidateGroups(
-      routing_, query_.vector, home_, model.GetGroupCount(probe_k_, difficulty_),
+      routing_, query_.vector, homes_, model.GetGroupCount(probe_k_, difficulty_),
       std::max(min_primary_count_, query_.k + planned_excluded_count_), groups_);
+  homes_ = cover.homes;
   active_task_count_ = 0;
   for (const ScoredGroup& group : groups_) {
-    GetTask(routing_.shard_map->FindShard(cover, group.id).value_or(home_))
+    GetTask(routing_.shard_map->FindShard(cover, group.id).value_or(home()))
         .groups.push_back(group.id);
   }
   const size_t limit = min_primary_count_ > 0 ? std::numeric_limits<uint32_t>::max()

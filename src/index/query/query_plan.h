@@ -33,7 +33,7 @@ struct RoutingData {
 // Finds the best `group_count` groups and returns the shards to ask for them. Replaces `groups`
 // with those that these shards hold, best first. A search that reaches every group skips none.
 ShardCover FindCandidateGroups(const RoutingData& routing, std::span<const float> query,
-                               uint32_t home, size_t group_count, size_t min_primary_count,
+                               const ShardList& homes, size_t group_count, size_t min_primary_count,
                                std::vector<ScoredGroup>& groups);
 
 struct QuerySpec {
@@ -43,6 +43,8 @@ struct QuerySpec {
   // The denylist. `is_denied` is needed only if `denied_count` is positive.
   size_t denied_count = 0;
   std::function<bool(uint64_t)> is_denied;
+  // Optional. Selects one of several homes, which does not change the answer.
+  std::function<bool(uint32_t)> is_shard_local;
 
   // For calibration. The id of a query that is an indexed vector, treated as absent from the index.
   std::optional<uint64_t> own_id;
@@ -113,7 +115,9 @@ class QueryPlan {
   void StartWithLists(const RoutingData& routing, QuerySpec query,
                       std::span<const ScoredList> lists);
 
-  uint32_t home() const { return home_; }
+  uint32_t home() const { return homes_.front(); }
+  // The shards that could each do the tasks of home(), which is the first.
+  const ShardList& homes() const { return homes_; }
   // The candidate groups of the latest scoring step, best first.
   std::span<const ScoredGroup> groups() const { return groups_; }
 
@@ -157,7 +161,7 @@ class QueryPlan {
   RoutingData routing_;
   QuerySpec query_;
   std::vector<ScoredGroup> nearest_groups_;
-  uint32_t home_ = 0;
+  ShardList homes_ = {0};
   double difficulty_ = 1;
   std::vector<float> affinities_;
   absl::flat_hash_set<uint64_t> exclude_ids_;

@@ -263,6 +263,16 @@ size_t Router::GetMemoryBytes() const {
   return bytes;
 }
 
+std::vector<uint32_t> Router::FindPartitions(std::span<const float> query, size_t count) const {
+  thread_local QueryState state;
+  query = PrepareRoutingQuery(metric(), query, state.query);
+  const std::span<const ScoredLeaf> leaves = levels_->tree.FindLeaves(query, count, state.tree);
+  std::vector<uint32_t> partitions;
+  partitions.reserve(leaves.size());
+  for (const ScoredLeaf& best : leaves) partitions.push_back(levels_->leaf_partitions[best.leaf]);
+  return partitions;
+}
+
 void Router::FindGroups(std::span<const float> query, size_t group_count, size_t min_primary_count,
                         std::vector<ScoredGroup>& groups) const {
   thread_local QueryState state;

@@ -115,6 +115,9 @@ class Router {
   void FindGroups(std::span<const float> query, size_t group_count, size_t min_primary_count,
                   std::vector<ScoredGroup>& groups) const;
 
+  // Returns the `count` best partitions for the canonical `query`, best first. Reads no group.
+  std::vector<uint32_t> FindPartitions(std::span<const float> query, size_t count) const;
+
  private:
   struct Levels;
 

@@ -9,6 +9,7 @@
 #include <absl/log/check.h>
 
 #include "index/routing/group_block.h"
+#include "index/routing/home_table.h"
 #include "index/routing/router.h"
 
 namespace flashvec {
@@ -26,6 +27,15 @@ void FuzzRouter(std::string_view bytes) {
   for (const auto& [score, id] : groups) {
     CHECK(std::isfinite(score) && id.index < router->GetGroupCount(id.partition));
   }
+}
+
+void FuzzHomeTable(std::string_view bytes) {
+  constexpr uint32_t kShardCount = 4;
+  const auto table = HomeTable::Parse(bytes, kShardCount);
+  if (!table.ok()) return;
+  CHECK(table->Serialize() == bytes);
+  const std::vector query(table->dimension(), kMaxComponentMagnitude);
+  CHECK_LT(table->LocateQuery(query).homes.at(0), kShardCount);
 }
 
 void FuzzGroupBlock(size_t dimension, std::string_view bytes) {
@@ -47,6 +57,7 @@ void FuzzGroupBlock(size_t dimension, std::string_view bytes) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string_view bytes(reinterpret_cast<const char*>(data), size);
   flashvec::FuzzRouter(bytes);
+  flashvec::FuzzHomeTable(bytes);
   for (const size_t dimension : {1, 9}) flashvec::FuzzGroupBlock(dimension, bytes);
   return 0;
 }

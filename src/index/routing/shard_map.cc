@@ -4,6 +4,7 @@
 #include <functional>
 #include <numeric>
 #include <ranges>
+#include <tuple>
 #include <utility>
 
 #include <absl/strings/str_format.h>
@@ -14,11 +15,10 @@
 namespace flashvec {
 namespace {
 
-constexpr size_t kHomeGroupCount = 48;
-constexpr size_t kHashedGroupCount = 8;
+constexpr size_t kNearestGroupCount = 48;
 
-// Without the pseudorandom term, a penalty would move all queries of a region or none.
-constexpr int32_t kMaxHomeJitter = kFullCoverage / 32;
+// The unit of ShardManifest.home_penalty.
+constexpr int32_t kFullCoverage = 1 << 16;
 
 struct WeightedGroup {
   GroupId id;
@@ -47,26 +47,21 @@ absl::Status ValidateShard(const pb::ShardManifest& shard, uint32_t partition_co
 
 void FindNearestGroups(const Router& router, std::span<const float> canonical_query,
                        std::vector<ScoredGroup>& groups) {
-  router.FindGroups(canonical_query, kHomeGroupCount, /*min_primary_count=*/0, groups);
+  router.FindGroups(canonical_query, kNearestGroupCount, /*min_primary_count=*/0, groups);
 }
 
-HomeKey HomeKey::FromQuery(const Router& router, std::span<const float> canonical_query, size_t k) {
-  thread_local std::vector<ScoredGroup> groups;
-  FindNearestGroups(router, canonical_query, groups);
-  return FromNearestGroups(groups, k);
-}
-
-HomeKey HomeKey::FromNearestGroups(std::span<const ScoredGroup> groups, size_t k) {
-  HomeKey key{.groups = std::vector<GroupId>(groups.size()), .hash = k};
-  std::ranges::transform(groups, key.groups.begin(), &ScoredGroup::id);
-  for (const GroupId group : key.groups | std::views::take(kHashedGroupCount)) {
-    key.hash = CombineHashes(key.hash, group.Pack());
-  }
-  return key;
-}
-
-absl::StatusOr<ShardMap> ShardMap::Create(const ShardManifests& shards, uint32_t partition_count) {
+absl::StatusOr<ShardMap> ShardMap::Create(const pb::VersionManifest& manifest,
+                                          uint32_t partition_count) {
+  const ShardManifests& shards = manifest.shards();
   ShardMap map;
+  if (!manifest.home_table().empty()) {
+    ASSIGN_OR_RETURN(HomeTable table, HomeTable::Parse(manifest.home_table(), shards.size()));
+    if (table.dimension() != manifest.dimension()) {
+      return absl::DataLossError(absl::StrFormat("home table has dimension %d; expected %d",
+                                                 table.dimension(), manifest.dimension()));
+    }
+    map.home_table_ = std::move(table);
+  }
   std::vector<uint32_t>& first_copies = map.first_copies_;
   first_copies.resize(size_t{partition_count} + 1);
   for (const pb::ShardManifest& shard : shards) {
@@ -85,8 +80,10 @@ absl::StatusOr<ShardMap> ShardMap::Create(const ShardManifests& shards, uint32_t
     }
   }
   for (uint32_t partition = 0; partition < partition_count; ++partition) {
-    if (std::ranges::count(map.GetCopies(partition), kAllGroups, &PartitionCopy::groups) == 0) {
-      return absl::DataLossError(absl::StrFormat("partition %d is whole in no shard", partition));
+    GroupMask held_groups = 0;
+    for (const PartitionCopy& copy : map.GetCopies(partition)) held_groups |= copy.groups;
+    if (held_groups != kAllGroups) {
+      return absl::DataLossError(absl::StrFormat("partition %d has groups in no shard", partition));
     }
   }
   return map;
@@ -109,47 +106,80 @@ void ShardMap::AddToShards(GroupId group, uint64_t weight, ShardWeights& weights
   }
 }
 
-uint32_t ShardMap::FindHome(const HomeKey& key) const {
-  return ChooseHome(ListHomeCandidates(key), penalties_);
+bool ShardMap::IsGroupShared(const ShardList& shards, GroupId group) const {
+  return std::ranges::all_of(shards, [&](uint32_t shard) { return HoldsGroup(shard, group); });
 }
 
-HomeCandidates ShardMap::ListHomeCandidates(const HomeKey& key) const {
+ShardMap::ShardWeights ShardMap::ComputeCoverages(std::span<const ScoredGroup> groups) const {
   ShardWeights weights(shard_count());
-  uint64_t total_weight = 0;
-  for (size_t rank = 0; rank < key.groups.size(); ++rank) {
-    const uint64_t weight = GetGroupWeight(rank, key.groups.size());
-    AddToShards(key.groups[rank], weight, weights);
-    total_weight += weight;
+  for (size_t rank = 0; rank < groups.size(); ++rank) {
+    AddToShards(groups[rank].id, GetGroupWeight(rank, groups.size()), weights);
   }
-  HomeCandidates candidates;
-  for (uint32_t shard = 0; shard < shard_count(); ++shard) {
-    if (weights[shard] == 0) continue;
-    const uint64_t coverage = weights[shard] * kFullCoverage / total_weight;
-    const uint64_t jitter = CombineHashes(key.hash, shard) % kMaxHomeJitter;
-    candidates.push_back({shard, static_cast<int32_t>(coverage + jitter)});
-  }
-  return candidates;
+  return weights;
 }
 
-bool ShardMap::IsHomeSufficient(uint32_t home, std::span<const ScoredGroup> groups,
-                                const SkipLimits& limits) const {
-  const size_t count = std::min<size_t>(groups.size(), limits.home_group_count);
+QueryLocation ShardMap::LocateQuery(const Router& router, std::span<const float> canonical_query,
+                                    size_t k) const {
+  if (home_table_) return home_table_->LocateQuery(canonical_query);
+  thread_local std::vector<ScoredGroup> groups;
+  FindNearestGroups(router, canonical_query, groups);
+  return LocateByCoverage(groups, k);
+}
+
+ShardList ShardMap::FindHomes(std::span<const float> canonical_query,
+                              std::span<const ScoredGroup> nearest_groups, size_t k) const {
+  return home_table_ ? home_table_->LocateQuery(canonical_query).homes
+                     : LocateByCoverage(nearest_groups, k).homes;
+}
+
+// The rule of formats 1 and 2: the one home has the highest coverage, plus a pseudorandom term and
+// less its penalty.
+QueryLocation ShardMap::LocateByCoverage(std::span<const ScoredGroup> nearest_groups,
+                                         size_t k) const {
+  constexpr size_t kHashedGroupCount = 8;
+  constexpr int32_t kMaxJitter = kFullCoverage / 32;
+  if (nearest_groups.empty()) return {.homes = {0}};
+  uint64_t hash = k;
+  uint64_t total_weight = 0;
+  for (size_t rank = 0; rank < nearest_groups.size(); ++rank) {
+    if (rank < kHashedGroupCount) hash = CombineHashes(hash, nearest_groups[rank].id.Pack());
+    total_weight += GetGroupWeight(rank, nearest_groups.size());
+  }
+  const ShardWeights weights = ComputeCoverages(nearest_groups);
+  const uint32_t home =
+      std::ranges::max(std::views::iota(0U, shard_count()), {}, [&](uint32_t shard) {
+        const auto score = static_cast<int32_t>(weights[shard] * kFullCoverage / total_weight +
+                                                CombineHashes(hash, shard) % kMaxJitter);
+        return std::tuple(weights[shard] > 0, score - penalties_[shard], shard);
+      });
+  return {.homes = {home}, .region = CombineHashes(nearest_groups.front().id.Pack(), home)};
+}
+
+bool ShardMap::AreHomesSufficient(const ShardList& homes, std::span<const ScoredGroup> best_groups,
+                                  double skipped_share) const {
   double total_weight = 0;
   double missing_weight = 0;
-  for (size_t rank = 0; rank < count; ++rank) {
-    const auto weight = static_cast<double>(GetGroupWeight(rank, count));
+  for (size_t rank = 0; rank < best_groups.size(); ++rank) {
+    const auto weight = static_cast<double>(GetGroupWeight(rank, best_groups.size()));
     total_weight += weight;
-    if (!HoldsGroup(home, groups[rank].id)) missing_weight += weight;
+    if (!IsGroupShared(homes, best_groups[rank].id)) missing_weight += weight;
   }
-  return missing_weight < limits.home_skipped_share * total_weight;
+  return missing_weight < skipped_share * total_weight;
 }
 
-// The first other shard costs round trips. Further ones cost only messages, and the queries that
+// The first other shard costs a round trip. Further ones cost only messages, and the queries that
 // need them are the hard ones, which suffer most from skipped groups. Hence the two limits.
-ShardCover ShardMap::FindCover(uint32_t home, std::span<const ScoredGroup> groups,
+ShardCover ShardMap::FindCover(const ShardList& homes, std::span<const ScoredGroup> groups,
                                const SkipLimits& limits) const {
-  ShardCover cover = {home};
-  if (IsHomeSufficient(home, groups, limits)) return cover;
+  const auto best_groups = groups.first(std::min<size_t>(groups.size(), limits.home_group_count));
+  ShardCover cover = {.homes = homes};
+  if (AreHomesSufficient(homes, best_groups, limits.home_skipped_share)) return cover;
+  if (homes.size() > 1) {
+    const ShardWeights weights = ComputeCoverages(best_groups);
+    const auto get_rank = [&](uint32_t shard) { return std::pair(weights[shard], shard); };
+    cover.homes = {std::ranges::max(homes, {}, get_rank)};
+    if (AreHomesSufficient(cover.homes, best_groups, limits.home_skipped_share)) return cover;
+  }
   std::vector<WeightedGroup> remaining;
   const auto sum_remaining = [&] {
     uint64_t sum = 0;
@@ -160,32 +190,24 @@ ShardCover ShardMap::FindCover(uint32_t home, std::span<const ScoredGroup> group
     remaining.push_back({groups[rank].id, GetGroupWeight(rank, groups.size())});
   }
   const double max_skipped_weight = sum_remaining() * limits.max_skipped_share;
-  while (true) {
+  for (uint32_t shard = cover.homes.front();;) {
     std::erase_if(remaining,
-                  [&](const WeightedGroup& group) { return HoldsGroup(cover.back(), group.id); });
+                  [&](const WeightedGroup& group) { return HoldsGroup(shard, group.id); });
     if (sum_remaining() <= max_skipped_weight) return cover;
     ShardWeights weights(shard_count());
     for (const WeightedGroup& group : remaining) AddToShards(group.id, group.weight, weights);
     // The last of equal shards.
-    cover.push_back(weights.rend() - std::max_element(weights.rbegin(), weights.rend()) - 1);
+    shard = weights.rend() - std::max_element(weights.rbegin(), weights.rend()) - 1;
+    cover.other_shards.push_back(shard);
   }
 }
 
 std::optional<uint32_t> ShardMap::FindShard(const ShardCover& cover, GroupId group) const {
-  for (const uint32_t shard : cover) {
+  if (IsGroupShared(cover.homes, group)) return cover.homes.front();
+  for (const uint32_t shard : cover.other_shards) {
     if (HoldsGroup(shard, group)) return shard;
   }
   return std::nullopt;
-}
-
-uint32_t ChooseHome(std::span<const HomeCandidate> candidates, std::span<const int32_t> penalties) {
-  if (candidates.empty()) return 0;
-  return std::ranges::max(candidates, {},
-                          [&](const HomeCandidate& candidate) {
-                            return std::pair(candidate.score - penalties[candidate.shard],
-                                             candidate.shard);
-                          })
-      .shard;
 }
 
 }  // namespace flashvec

@@ -1,5 +1,5 @@
 // Which shards a query uses. Shards overlap, so that most queries find nearly all of their lists in
-// one of them, the query's home; see journal/shard-overlap.md. Probe models are calibrated with
+// each of their homes; see journal/shard-overlap.md. Probe models are calibrated with
 // these rules, so they are part of the index format.
 #pragma once
 
@@ -13,6 +13,7 @@
 #include <absl/status/statusor.h>
 
 #include "flashvec/internal/manifest.pb.h"
+#include "index/routing/home_table.h"
 #include "index/routing/router.h"
 
 namespace flashvec {
@@ -42,9 +43,6 @@ inline GroupMask GetGroupMask(const pb::ShardManifest& shard, int position) {
   return shard.group_masks().empty() ? kAllGroups : shard.group_masks(position);
 }
 
-// The unit of a query's coverage by a shard, and of ShardManifest.home_penalty.
-inline constexpr int32_t kFullCoverage = 1 << 16;
-
 inline constexpr double kMaxSkippedShare = 0.5;
 
 // The fields of VersionManifest with the same names. The defaults skip nothing.
@@ -59,33 +57,18 @@ struct SkipLimits {
   uint32_t home_group_count = 0;
 };
 
-// Replaces `groups` with the few best groups of a query, on which its home and its predicted
-// difficulty depend.
+// Replaces `groups` with the few best groups of a query, on which its predicted
+// difficulty depends.
 void FindNearestGroups(const Router& router, std::span<const float> canonical_query,
                        std::vector<ScoredGroup>& groups);
 
-// All that the choice of a home depends on. It is cheap enough for a client to compute.
-struct HomeKey {
-  static HomeKey FromQuery(const Router& router, std::span<const float> canonical_query, size_t k);
-  static HomeKey FromNearestGroups(std::span<const ScoredGroup> groups, size_t k);
-
-  std::vector<GroupId> groups;  // Best first.
-  // Of the best groups and k. Several shards cover most queries about equally well, and this
-  // spreads the requests near a popular item over all of them.
-  uint64_t hash = 0;
+// The shards that a query uses.
+struct ShardCover {
+  // Interchangeable: the query takes from one of them the groups that all of them hold.
+  ShardList homes;
+  // By priority. Empty if there are several homes.
+  ShardList other_shards;
 };
-
-struct HomeCandidate {
-  uint32_t shard = 0;
-  // The shard's coverage of the query, plus a pseudorandom term. The home is the candidate with the
-  // highest score after its penalty is subtracted.
-  int32_t score = 0;
-};
-
-using HomeCandidates = absl::InlinedVector<HomeCandidate, 32>;
-
-// The shards that a query uses, by priority. The first is the home.
-using ShardCover = absl::InlinedVector<uint32_t, 8>;
 
 struct PartitionCopy {
   uint32_t shard = 0;
@@ -97,9 +80,10 @@ class ShardMap {
  public:
   using ShardManifests = google::protobuf::RepeatedPtrField<pb::ShardManifest>;
 
-  // Returns DATA_LOSS unless each shard's partitions are ascending and below `partition_count`,
-  // every partition is whole in a shard, and no penalty exceeds kFullCoverage in magnitude.
-  static absl::StatusOr<ShardMap> Create(const ShardManifests& shards, uint32_t partition_count);
+  // Uses the shards and the home table of `manifest`. Returns DATA_LOSS if they are malformed, if a
+  // partition is not below `partition_count`, or if a group is in no shard.
+  static absl::StatusOr<ShardMap> Create(const pb::VersionManifest& manifest,
+                                         uint32_t partition_count);
 
   uint32_t shard_count() const { return penalties_.size(); }
   uint32_t partition_count() const { return first_copies_.size() - 1; }
@@ -107,17 +91,20 @@ class ShardMap {
   // In ascending order of shards.
   std::span<const PartitionCopy> GetCopies(uint32_t partition) const;
 
-  // The router of `key` must have partition_count() partitions.
-  uint32_t FindHome(const HomeKey& key) const;
+  // `router` is that of the version. It and `k` matter only without a home table.
+  QueryLocation LocateQuery(const Router& router, std::span<const float> canonical_query,
+                            size_t k) const;
+  // The homes of LocateQuery, for a caller that has the result of FindNearestGroups.
+  ShardList FindHomes(std::span<const float> canonical_query,
+                      std::span<const ScoredGroup> nearest_groups, size_t k) const;
 
-  // The shards that hold a group of `key`.
-  HomeCandidates ListHomeCandidates(const HomeKey& key) const;
-
-  // The shards to ask for the lists of `groups`, which are best first.
-  ShardCover FindCover(uint32_t home, std::span<const ScoredGroup> groups,
+  // The shards to ask for the lists of `groups`, which are best first. The result keeps `homes` if
+  // the groups that they share suffice, and otherwise has one home, whatever their order.
+  ShardCover FindCover(const ShardList& homes, std::span<const ScoredGroup> groups,
                        const SkipLimits& limits) const;
 
-  // The first shard of `cover` that holds `group`.
+  // The first home of `cover` if all of its homes hold `group`, or else the first other shard that
+  // does.
   std::optional<uint32_t> FindShard(const ShardCover& cover, GroupId group) const;
 
  private:
@@ -126,17 +113,19 @@ class ShardMap {
   ShardMap() = default;
 
   bool HoldsGroup(uint32_t shard, GroupId group) const;
+  bool IsGroupShared(const ShardList& shards, GroupId group) const;
   void AddToShards(GroupId group, uint64_t weight, ShardWeights& weights) const;
-  bool IsHomeSufficient(uint32_t home, std::span<const ScoredGroup> groups,
-                        const SkipLimits& limits) const;
+  // For each shard, the sum of GetGroupWeight over those of `groups` that it holds.
+  ShardWeights ComputeCoverages(std::span<const ScoredGroup> groups) const;
+  QueryLocation LocateByCoverage(std::span<const ScoredGroup> nearest_groups, size_t k) const;
+  bool AreHomesSufficient(const ShardList& homes, std::span<const ScoredGroup> best_groups,
+                          double skipped_share) const;
 
   // The copies of partition p are copies_[first_copies_[p], first_copies_[p + 1]).
   std::vector<uint32_t> first_copies_;
   std::vector<PartitionCopy> copies_;
   std::vector<int32_t> penalties_;
+  std::optional<HomeTable> home_table_;
 };
-
-// The best of `candidates`, or shard 0 if there is none. `penalties` has a value for each shard.
-uint32_t ChooseHome(std::span<const HomeCandidate> candidates, std::span<const int32_t> penalties);
 
 }  // namespace flashvec

@@ -13,13 +13,30 @@ using ::testing::ElementsAre;
 using ::testing::Gt;
 using ::testing::Pair;
 
-absl::StatusOr<ShardMap> CreateMap(const std::vector<std::vector<uint32_t>>& shards,
+constexpr int32_t kFullCoverage = 1 << 16;
+
+absl::StatusOr<ShardMap> CreateMap(const ShardMap::ShardManifests& shards,
                                    uint32_t partition_count) {
+  pb::VersionManifest manifest;
+  *manifest.mutable_shards() = shards;
+  return ShardMap::Create(manifest, partition_count);
+}
+
+absl::StatusOr<ShardMap> CreateMap(std::initializer_list<std::vector<uint32_t>> shards,
+                                   uint32_t partition_count,
+                                   const std::vector<int32_t>& penalties = {}) {
   ShardMap::ShardManifests manifests;
   for (const std::vector<uint32_t>& partitions : shards) {
     manifests.Add()->mutable_partitions()->Assign(partitions.begin(), partitions.end());
   }
-  return ShardMap::Create(manifests, partition_count);
+  for (int shard = 0; const int32_t penalty : penalties) {
+    manifests[shard++].set_home_penalty(penalty);
+  }
+  return CreateMap(manifests, partition_count);
+}
+
+auto IsCover(const ShardList& homes, const ShardList& other_shards = {}) {
+  return ::testing::FieldsAre(homes, other_shards);
 }
 
 // One group of each of `partitions`, best first.
@@ -31,27 +48,26 @@ std::vector<ScoredGroup> CreateGroups(const std::vector<uint32_t>& partitions) {
 
 TEST(ShardMapTest, RejectsInvalidShards) {
   constexpr auto kDataLoss = absl::StatusCode::kDataLoss;
-  EXPECT_THAT(CreateMap({{0}, {2}}, 3), IsError(kDataLoss, "partition 1 is whole in no shard"));
+  EXPECT_THAT(CreateMap({{0}, {2}}, 3), IsError(kDataLoss, "partition 1 has groups in no shard"));
   EXPECT_THAT(CreateMap({{0, 1, 1}}, 2), IsError(kDataLoss, "ascending"));
   EXPECT_THAT(CreateMap({{0, 1, 2}}, 2), IsError(kDataLoss, "below 2"));
   ShardMap::ShardManifests manifests;
   manifests.Add()->set_home_penalty(kFullCoverage + 1);
-  EXPECT_THAT(ShardMap::Create(manifests, 0), IsError(kDataLoss, "home_penalty is 65537"));
+  EXPECT_THAT(CreateMap(manifests, 0), IsError(kDataLoss, "home_penalty is 65537"));
   manifests[0].set_home_penalty(0);
   manifests[0].add_group_masks(0b101);
-  EXPECT_THAT(ShardMap::Create(manifests, 0), IsError(kDataLoss, "1 group masks for 0 partitions"));
+  EXPECT_THAT(CreateMap(manifests, 0), IsError(kDataLoss, "1 group masks for 0 partitions"));
   manifests[0].add_partitions(0);
-  EXPECT_THAT(ShardMap::Create(manifests, 1),
-              IsError(kDataLoss, "partition 0 is whole in no shard"));
+  EXPECT_THAT(CreateMap(manifests, 1), IsError(kDataLoss, "partition 0 has groups in no shard"));
 }
 
 TEST(ShardMapTest, CoverAddsShardsUntilOnlyTheSkippedShareRemains) {
   ASSERT_OK_AND_ASSIGN(const ShardMap map, CreateMap({{0}, {1}, {0, 1, 2}, {3}}, 4));
   // The ranks have 84%, 9%, 3% and 2% of the weight.
   const std::vector<ScoredGroup> groups = CreateGroups({0, 1, 2, 3});
-  EXPECT_THAT(map.FindCover(0, groups, {.max_skipped_share = 0.2}), ElementsAre(0));
-  EXPECT_THAT(map.FindCover(0, groups, {.max_skipped_share = 0.03}), ElementsAre(0, 2));
-  EXPECT_THAT(map.FindCover(0, groups, {}), ElementsAre(0, 2, 3));
+  EXPECT_THAT(map.FindCover({0}, groups, {.max_skipped_share = 0.2}), IsCover({0}));
+  EXPECT_THAT(map.FindCover({0}, groups, {.max_skipped_share = 0.03}), IsCover({0}, {2}));
+  EXPECT_THAT(map.FindCover({0}, groups, {}), IsCover({0}, {2, 3}));
 }
 
 TEST(ShardMapTest, GroupBelongsToTheFirstShardOfTheCoverThatHoldsIt) {
@@ -61,11 +77,11 @@ TEST(ShardMapTest, GroupBelongsToTheFirstShardOfTheCoverThatHoldsIt) {
     shard.add_partitions(0);
     shard.add_group_masks(mask);
   }
-  ASSERT_OK_AND_ASSIGN(const ShardMap map, ShardMap::Create(manifests, 1));
-  EXPECT_EQ(map.FindShard({1, 0}, {0, 1}), 1U);
-  EXPECT_EQ(map.FindShard({1, 0}, {0, 65}), 1U);
-  EXPECT_EQ(map.FindShard({1, 0}, {0, 2}), 0U);
-  EXPECT_EQ(map.FindShard({1}, {0, 2}), std::nullopt);
+  ASSERT_OK_AND_ASSIGN(const ShardMap map, CreateMap(manifests, 1));
+  EXPECT_EQ(map.FindShard({{1}, {0}}, {0, 1}), 1U);
+  EXPECT_EQ(map.FindShard({{1}, {0}}, {0, 65}), 1U);
+  EXPECT_EQ(map.FindShard({{1}, {0}}, {0, 2}), 0U);
+  EXPECT_EQ(map.FindShard({.homes = {1}}, {0, 2}), std::nullopt);
 }
 
 TEST(ShardMapTest, SkipsLowRankedGroupsFirst) {
@@ -74,21 +90,34 @@ TEST(ShardMapTest, SkipsLowRankedGroupsFirst) {
   groups[0].id.partition = 1;
   groups[98].id.partition = 2;
   groups[99].id.partition = 3;
-  EXPECT_THAT(map.FindCover(0, groups, {.max_skipped_share = 0.05}), ElementsAre(0, 1));
-  EXPECT_THAT(map.FindCover(0, groups, {.max_skipped_share = 0.0015}), ElementsAre(0, 1, 2));
-  EXPECT_THAT(map.FindCover(0, groups, {}), ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(map.FindCover({0}, groups, {.max_skipped_share = 0.05}), IsCover({0}, {1}));
+  EXPECT_THAT(map.FindCover({0}, groups, {.max_skipped_share = 0.0015}), IsCover({0}, {1, 2}));
+  EXPECT_THAT(map.FindCover({0}, groups, {}), IsCover({0}, {1, 2, 3}));
   // The best group has 16% of the weight of the best 48.
-  EXPECT_THAT(map.FindCover(0, groups, {0.05, 0.2, 48}), ElementsAre(0));
-  EXPECT_THAT(map.FindCover(0, groups, {0.05, 0.1, 48}), ElementsAre(0, 1));
+  EXPECT_THAT(map.FindCover({0}, groups, {0.05, 0.2, 48}), IsCover({0}));
+  EXPECT_THAT(map.FindCover({0}, groups, {0.05, 0.1, 48}), IsCover({0}, {1}));
 }
 
-TEST(ShardMapTest, HomeIsTheBestCoveringShardAndPenaltiesDivideTies) {
-  ASSERT_OK_AND_ASSIGN(const ShardMap map, CreateMap({{0}, {0, 1}, {0, 1}}, 2));
+TEST(ShardMapTest, SeveralHomesUseOnlySharedGroupsOrNarrowToTheBestInAnyOrder) {
+  ASSERT_OK_AND_ASSIGN(const ShardMap map, CreateMap({{0, 3}, {0, 1}, {2}}, 4));
+  // The ranks have 84%, 9%, 3% and 2% of the weight.
+  const std::vector<ScoredGroup> groups = CreateGroups({0, 1, 2, 3});
+  for (const ShardList& homes : {ShardList{0, 1}, ShardList{1, 0}}) {
+    const ShardCover cover = map.FindCover(homes, groups, {0, 0.2, 4});
+    EXPECT_THAT(cover, IsCover(homes));
+    EXPECT_EQ(map.FindShard(cover, {0, 0}), homes.front());
+    EXPECT_EQ(map.FindShard(cover, {1, 0}), std::nullopt);
+    EXPECT_THAT(map.FindCover(homes, groups, {0, 0.1, 4}), IsCover({1}));
+    EXPECT_THAT(map.FindCover(homes, groups, {0, 0.01, 4}), IsCover({1}, {2, 0}));
+  }
+}
+
+TEST(ShardMapTest, WithoutATableTheHomeCoversMostAndPenaltiesDivideTies) {
   const auto count_homes = [&](const std::vector<int32_t>& penalties) {
+    const ShardMap map = CreateMap({{0}, {0, 1}, {0, 1}}, 2, penalties).value();
     std::map<uint32_t, int> counts;
-    for (uint64_t hash = 0; hash < 1000; ++hash) {
-      ++counts[ChooseHome(map.ListHomeCandidates({{{0, 0}, {1, 0}, {1, 1}, {1, 2}}, hash}),
-                          penalties)];
+    for (size_t k = 0; k < 1000; ++k) {
+      ++counts[map.FindHomes({}, CreateGroups({0, 1, 1, 1}), k).front()];
     }
     return counts;
   };

@@ -37,11 +37,14 @@ Priority GetPriority(const v1::SearchRequest& request, Duration timeout) {
 
 QuerySpec CreateQuerySpec(const Query& query) {
   const Denylist* denylist = query.pinned.index->denylist.get();
-  return {.vector = query.request.query(),
-          .k = query.request.k(),
-          .exclude_ids = query.request.exclude_ids(),
-          .denied_count = denylist->size(),
-          .is_denied = [denylist](uint64_t id) { return denylist->Contains(id); }};
+  return {
+      .vector = query.request.query(),
+      .k = query.request.k(),
+      .exclude_ids = query.request.exclude_ids(),
+      .denied_count = denylist->size(),
+      .is_denied = [denylist](uint64_t id) { return denylist->Contains(id); },
+      .is_shard_local = [version = query.pinned.version](
+                            uint32_t shard) { return version->shards[shard].local != nullptr; }};
 }
 
 void WriteZeroResponse(const PinnedVersion& pinned, uint32_t k, v1::SearchResponse& response) {
@@ -117,7 +120,7 @@ Task<absl::Status> Coordinator::AnswerQuery(Query& query) {
   QueryExecutor executor(loop_, peers_, searcher_, query, *plan, ticket);
   if (may_forward && is_routed && !executor.IsShardLocal(plan->home())) {
     ticket.ReleaseBytes();
-    if (const auto status = co_await forwarder_.TryForward(query)) co_return *status;
+    if (const auto status = co_await forwarder_.TryForward(query, plan->homes())) co_return *status;
   }
 
   for (; plan->step() != QueryPlan::Step::kDone; plan->Advance()) {

@@ -23,6 +23,12 @@ v1::SearchRequest CreateForwardedRequest(const Query& query, size_t candidate_no
   return request;
 }
 
+void AppendDistinct(std::span<const MemberIndex> source, std::vector<MemberIndex>& members) {
+  for (const MemberIndex member : source) {
+    if (!absl::c_contains(members, member)) members.push_back(member);
+  }
+}
+
 void AppendMembers(const ServingView& view, const NodeKeys& keys,
                    std::vector<MemberIndex>& members) {
   for (MemberIndex member = 0; !keys.empty() && member < view.members.size(); ++member) {
@@ -35,18 +41,22 @@ void AppendMembers(const ServingView& view, const NodeKeys& keys,
 
 }  // namespace
 
-Task<std::optional<absl::Status>> QueryForwarder::TryForward(Query& query) {
+Task<std::optional<absl::Status>> QueryForwarder::TryForward(Query& query, ShardList homes) {
   const VersionData& version = query.pinned.data();
-  const HomeKey key =
-      HomeKey::FromQuery(version.router(), query.request.query(), query.request.k());
-  const ShardScope home = query.CreateScope(version.shard_map().FindHome(key));
-  if (home.route().local != nullptr || key.groups.empty()) co_return std::nullopt;
+  const QueryLocation location =
+      version.shard_map().LocateQuery(version.router(), query.request.query(), query.request.k());
+  std::vector<MemberIndex> members;
+  std::vector<MemberIndex> fallback_members;
+  for (const uint32_t home : homes.empty() ? location.homes : homes) {
+    const ShardRoute& route = query.pinned.version->shards[home];
+    if (route.local != nullptr) co_return std::nullopt;
+    AppendDistinct(route.replicas, members);
+    AppendDistinct(route.fallback_replicas, fallback_members);
+  }
 
-  const uint64_t region =
-      CombineHashes(CombineHashes(version.list_set_id(), key.groups.front().Pack()), home.shard);
+  const uint64_t region = CombineHashes(version.shard_ids().front(), location.region);
   NodeKeys cache_replica_keys;
   cache_replicas_.AppendReplicas(region, loop_.GetTime(), cache_replica_keys);
-  std::vector<MemberIndex> members = home.route().replicas;
   AppendMembers(*peers_.view(), cache_replica_keys, members);
   if (!peers_.IsAnyResponsive(members)) co_return std::nullopt;
 
@@ -56,8 +66,8 @@ Task<std::optional<absl::Status>> QueryForwarder::TryForward(Query& query) {
   const CallResult result =
       co_await peers_.dispatcher().Call({.method = pb::NODE_METHOD_FORWARDED_SEARCH,
                                          .replicas = members,
-                                         .fallback_nodes = home.route().fallback_replicas,
-                                         .deadline = home.deadline},
+                                         .fallback_nodes = fallback_members,
+                                         .deadline = query.CreateScope(0).deadline},
                                         request, response);
   if (absl::IsUnavailable(result.status)) co_return std::nullopt;
   if (result.status.ok()) {

@@ -9,16 +9,16 @@
 namespace flashvec {
 
 // Sends a whole query to the nodes that a routing client would have chosen: the replicas of its
-// home and, during a hot spot, the cache replicas that their answers name. Not thread-safe.
+// homes and, during a hot spot, the cache replicas that their answers name. Not thread-safe.
 class QueryForwarder {
  public:
   QueryForwarder(EventLoop& loop, PeerClient& peers, ThreadCounters& counters)
       : loop_(loop), peers_(peers), counters_(counters) {}
 
   // With OK, the answer is in `query.response`. Returns std::nullopt if this node has to run the
-  // query: it holds the home, or no replica of the home can coordinate, for example without a
-  // lease.
-  Task<std::optional<absl::Status>> TryForward(Query& query);
+  // query: it holds a home, or no replica of a home can coordinate, for example without a
+  // lease. `homes` are those of the query's plan, if it has one.
+  Task<std::optional<absl::Status>> TryForward(Query& query, ShardList homes = {});
 
  private:
   EventLoop& loop_;

@@ -70,12 +70,8 @@ void AddRoutingMethods(const ServingThreads& threads, RpcService& service) {
   service.methods.push_back(CreateViewMethod<pb::GetNodeKeyRequest>(
       pb::NODE_METHOD_GET_NODE_KEY, threads,
       [](const ServingView& view, const auto& /*request*/) { return GetNodeKey(view); }));
-  service.methods.push_back(CreateViewMethod<pb::GetPlacementRequest>(
-      pb::NODE_METHOD_GET_PLACEMENT, threads,
-      [tables](const ServingView& view, const auto& request) {
-        tables->ReleaseIdleTables(Clock::now());
-        return GetPlacement(view, request);
-      }));
+  service.methods.push_back(CreateViewMethod<pb::GetPlacementRequest>(pb::NODE_METHOD_GET_PLACEMENT,
+                                                                      threads, &GetPlacement));
   service.methods.push_back(CreateViewMethod<pb::GetTableChunkRequest>(
       pb::NODE_METHOD_GET_TABLE_CHUNK, threads,
       [tables](const ServingView& view, const auto& request) {

@@ -1,13 +1,11 @@
 #include "serve/frontend/routing_service.h"
 
 #include <string_view>
-#include <utility>
 
 #include <absl/strings/str_format.h>
 
 #include "serve/state/node_key.h"
 #include "serve/state/version_data.h"
-#include "util/hash.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -16,22 +14,12 @@ namespace {
 // 32 MB/s for each node, in chunks that delay the reply behind them by 1 ms at 1 Gbit/s.
 constexpr size_t kChunkBytes = size_t{128} << 10;
 constexpr Duration kChunkInterval = std::chrono::milliseconds(4);
-constexpr Duration kTableRetentionTime = std::chrono::seconds(10);
-
-uint64_t ComputeTableId(const VersionData& version) {
-  uint64_t id = version.manifest().router().checksum();
-  for (const uint64_t shard_id : version.shard_ids()) id = CombineHashes(id, shard_id);
-  for (const pb::ShardManifest& shard : version.manifest().shards()) {
-    id = CombineHashes(id, shard.home_penalty());
-  }
-  return id;
-}
 
 void DescribePlacement(const ServingView& view, const LoadedVersion& version,
                        pb::VersionPlacement& placement) {
   placement.set_version(version.data->version());
-  placement.set_table_id(ComputeTableId(*version.data));
-  placement.set_table_bytes(version.data->manifest().router().size());
+  placement.set_table_id(version.data->home_table_checksum());
+  placement.set_table_bytes(version.data->manifest().home_table().size());
   for (const ShardRoute& route : version.shards) {
     pb::ShardReplicas& replicas = *placement.add_shards();
     // Without etcd every node is unavailable in the view, and still serves.
@@ -40,11 +28,6 @@ void DescribePlacement(const ServingView& view, const LoadedVersion& version,
       replicas.add_node_keys(ComputeNodeKey(view.members[member]));
     }
   }
-}
-
-template <typename Future>
-bool IsReady(const Future& future) {
-  return future.wait_for(Duration::zero()) == std::future_status::ready;
 }
 
 }  // namespace
@@ -73,53 +56,27 @@ absl::StatusOr<pb::GetPlacementResponse> GetPlacement(const ServingView& view,
   return response;
 }
 
-RoutingTableServer::SerializedTable RoutingTableServer::SerializeTable(const VersionData& version) {
-  pb::RoutingTable table;
-  table.set_router(version.router().Serialize());
-  *table.mutable_shards() = version.manifest().shards();
-  std::string bytes = table.SerializeAsString();
-  const uint64_t checksum = HashBytes(bytes);
-  return {.bytes = std::move(bytes), .checksum = checksum};
-}
-
 absl::StatusOr<pb::GetTableChunkResponse> RoutingTableServer::GetChunk(
     const ServingView& view, const pb::GetTableChunkRequest& request, TimePoint now) {
   ASSIGN_OR_RETURN(const IndexView* index, view.FindIndex(request.index()));
   const LoadedVersion* version = index->FindVersion(request.version());
-  if (version == nullptr || ComputeTableId(*version->data) != request.table_id()) {
+  if (version == nullptr || version->data->home_table_checksum() != request.table_id()) {
     return absl::NotFoundError(
         absl::StrFormat("this node has no version %d of index \"%s\" with table_id %#x",
                         request.version(), index->name, request.table_id()));
   }
   const std::lock_guard lock(mutex_);
-  Entry& entry = entries_[request.table_id()];
-  entry.request_time = now;
-  if (!entry.table.valid()) {
-    // The future keeps its function, which therefore releases the version when it returns.
-    entry.table = std::async(std::launch::async, [data = version->data]() mutable {
-      return SerializeTable(*std::exchange(data, nullptr));
-    });
-  }
   pb::GetTableChunkResponse response;
-  if (!IsReady(entry.table) || now < next_chunk_time_) return response;
+  if (now < next_chunk_time_) return response;
 
-  const SerializedTable& table = entry.table.get();
-  if (request.offset() >= table.bytes.size()) {
-    return absl::OutOfRangeError(absl::StrFormat("offset is %d; the routing table has %d bytes",
-                                                 request.offset(), table.bytes.size()));
+  const std::string_view table = version->data->manifest().home_table();
+  if (request.offset() >= table.size()) {
+    return absl::OutOfRangeError(absl::StrFormat("offset is %d; the home table has %d bytes",
+                                                 request.offset(), table.size()));
   }
   next_chunk_time_ = now + kChunkInterval;
-  response.set_chunk(std::string_view(table.bytes).substr(request.offset(), kChunkBytes));
-  response.set_size(table.bytes.size());
-  response.set_checksum(table.checksum);
+  response.set_chunk(table.substr(request.offset(), kChunkBytes));
   return response;
-}
-
-void RoutingTableServer::ReleaseIdleTables(TimePoint now) {
-  const std::lock_guard lock(mutex_);
-  std::erase_if(entries_, [now](const auto& entry) {
-    return now - entry.second.request_time > kTableRetentionTime && IsReady(entry.second.table);
-  });
 }
 
 }  // namespace flashvec

@@ -1,12 +1,7 @@
 // Answers the requests of client_routing.proto; see journal/client-routing.md.
 #pragma once
 
-#include <cstdint>
-#include <future>
-#include <map>
-#include <memory>
 #include <mutex>
-#include <string>
 
 #include <absl/status/statusor.h>
 
@@ -22,9 +17,8 @@ absl::StatusOr<pb::GetNodeKeyResponse> GetNodeKey(const ServingView& view);
 absl::StatusOr<pb::GetPlacementResponse> GetPlacement(const ServingView& view,
                                                       const pb::GetPlacementRequest& request);
 
-// Serves routing tables in chunks, at a limited rate for the whole node, so that any number of
-// clients can download a new table without delaying queries. A table is serialized on a thread of
-// its own when it is first requested. Thread-safe; only the destructor blocks.
+// Serves home tables in chunks, at a limited rate for the whole node, so that any number of
+// clients can download a new table without delaying queries. Thread-safe.
 class RoutingTableServer {
  public:
   // Returns NOT_FOUND if `view` lacks the table, and OUT_OF_RANGE for an offset outside it.
@@ -32,25 +26,8 @@ class RoutingTableServer {
                                                      const pb::GetTableChunkRequest& request,
                                                      TimePoint now);
 
-  // Frees the tables that no client has requested recently.
-  void ReleaseIdleTables(TimePoint now);
-
  private:
-  struct SerializedTable {
-    std::string bytes;
-    uint64_t checksum = 0;
-  };
-
-  struct Entry {
-    std::shared_future<SerializedTable> table;
-    TimePoint request_time;
-  };
-
-  static SerializedTable SerializeTable(const VersionData& version);
-
   std::mutex mutex_;
-  // By table id.
-  std::map<uint64_t, Entry> entries_;
   TimePoint next_chunk_time_;
 };
 

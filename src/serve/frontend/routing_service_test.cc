@@ -5,7 +5,6 @@
 #include "serve/testing/built_version.h"
 #include "util/hash.h"
 #include "util/testing/status_assertions.h"
-#include "util/testing/wait_until.h"
 
 namespace flashvec {
 namespace {
@@ -31,16 +30,6 @@ class RoutingServiceTest : public ::testing::Test {
     chunk_request_.set_table_id(GetPlacement(view_, placement_request_)->versions(0).table_id());
   }
 
-  pb::GetTableChunkResponse WaitForChunk() {
-    pb::GetTableChunkResponse response;
-    EXPECT_TRUE(WaitUntil([&] {
-      now_ += std::chrono::milliseconds(10);
-      response = server_.GetChunk(view_, chunk_request_, now_).value();
-      return !response.chunk().empty();
-    }));
-    return response;
-  }
-
   ServingView view_{.has_catalog = true, .members = {{.id = "local"}, {.id = "peer"}}};
   pb::GetPlacementRequest placement_request_;
   pb::GetTableChunkRequest chunk_request_;
@@ -63,23 +52,18 @@ TEST_F(RoutingServiceTest, ListsUnavailableReplicasOnlyIfAShardHasNoOther) {
 }
 
 TEST_F(RoutingServiceTest, ServesTheTableAtALimitedRate) {
-  const pb::GetTableChunkResponse response = WaitForChunk();
-  EXPECT_EQ(response.size(), response.chunk().size());
-  EXPECT_EQ(response.checksum(), HashBytes(response.chunk()));
-  pb::RoutingTable table;
-  ASSERT_TRUE(table.ParseFromString(response.chunk()));
-  EXPECT_EQ(table.router(), GetVersion().data->router().Serialize());
-  EXPECT_EQ(table.shards_size(), BuiltVersion::kShardCount);
+  const std::string& table = GetVersion().data->manifest().home_table();
+  EXPECT_EQ(chunk_request_.table_id(), HashBytes(table));
+  EXPECT_EQ(server_.GetChunk(view_, chunk_request_, now_)->chunk(), table);
   EXPECT_EQ(server_.GetChunk(view_, chunk_request_, now_)->chunk(), "");
 
-  now_ += std::chrono::hours(1);
-  server_.ReleaseIdleTables(now_);
+  now_ += std::chrono::seconds(1);
   chunk_request_.set_offset(5);
-  EXPECT_EQ(WaitForChunk().chunk(), response.chunk().substr(5));
+  EXPECT_EQ(server_.GetChunk(view_, chunk_request_, now_)->chunk(), table.substr(5));
 }
 
 TEST_F(RoutingServiceTest, RefusesAnUnknownTableOrOffset) {
-  chunk_request_.set_offset(WaitForChunk().size());
+  chunk_request_.set_offset(GetVersion().data->manifest().home_table().size());
   EXPECT_THAT(server_.GetChunk(view_, chunk_request_, now_ + std::chrono::seconds(1)),
               IsError(StatusCode::kOutOfRange, "offset"));
   chunk_request_.set_table_id(1);

@@ -72,7 +72,7 @@ class HotRegionTrackerTest : public ::testing::Test {
     const std::vector<uint64_t> keys = tracker_.RecordQuery(
         {pinned_view_, &index, index.FindVersion(1)},
         {.query = {vector, kK},
-         .home = data.shard_map().FindHome(HomeKey::FromQuery(data.router(), vector, kK)),
+         .home = data.shard_map().LocateQuery(data.router(), vector, kK).homes.front(),
          .groups = groups,
          .service_time = service_time,
          .candidate_node_count = 1},

@@ -51,7 +51,7 @@ TasksByShard ChooseGroups(const ShardScope& scope, std::span<const float> query,
   // Nearby queries may be harder than an easy central one.
   const double difficulty = std::max(1.0, model.PredictDifficulty(groups));
   const ShardCover cover = FindCandidateGroups(
-      routing, query, scope.shard, ScaleCount(model.GetGroupCount(k, difficulty), kGroupMargin),
+      routing, query, {scope.shard}, ScaleCount(model.GetGroupCount(k, difficulty), kGroupMargin),
       /*min_primary_count=*/0, groups);
 
   TasksByShard tasks;

@@ -39,6 +39,7 @@ constexpr std::chrono::seconds kPersistentFailureMargin(2);
 pb::NodeRecord CreateIdentity(const NodeStateOptions& options) {
   pb::NodeRecord record;
   record.set_id(options.node_id);
+  record.set_zone(options.zone);
   record.set_pid(getpid());
   record.set_incarnation(GenerateRandomId());
   *record.mutable_addresses() = options.addresses;

@@ -30,6 +30,8 @@ class Security;
 struct NodeStateOptions {
   // Unique in the cluster and the same after a restart; see ValidateName.
   std::string node_id;
+  // See pb::NodeRecord.
+  std::string zone;
   // Where other processes reach this node's listeners.
   v1::NodeAddresses addresses;
   // Holds the node's copy of the catalog, and records which shards are on the drives, so that a

@@ -4,6 +4,7 @@
 
 #include "catalog/records.h"
 #include "storage/objects/version_files.h"
+#include "util/hash.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -14,8 +15,7 @@ absl::StatusOr<std::shared_ptr<const VersionData>> VersionData::Load(
   ASSIGN_OR_RETURN(Codec codec, Codec::FromProto(manifest.codec()));
   ASSIGN_OR_RETURN(ProbeModel probe_model, ProbeModel::FromProto(manifest.probe_model()));
   ASSIGN_OR_RETURN(Router router, ReadRouter(store, manifest));
-  ASSIGN_OR_RETURN(ShardMap shard_map,
-                   ShardMap::Create(manifest.shards(), router.partition_count()));
+  ASSIGN_OR_RETURN(ShardMap shard_map, ShardMap::Create(manifest, router.partition_count()));
   return std::make_shared<const VersionData>(std::move(manifest), std::move(codec),
                                              std::move(router), std::move(shard_map),
                                              std::move(probe_model));
@@ -24,6 +24,7 @@ absl::StatusOr<std::shared_ptr<const VersionData>> VersionData::Load(
 VersionData::VersionData(pb::VersionManifest manifest, Codec codec, Router router,
                          ShardMap shard_map, ProbeModel probe_model)
     : manifest_(std::move(manifest)),
+      home_table_checksum_(HashBytes(manifest_.home_table())),
       codec_(std::move(codec)),
       router_(std::move(router)),
       shard_map_(std::move(shard_map)),

@@ -35,6 +35,7 @@ class VersionData {
   const Codec& codec() const { return codec_; }
   const Router& router() const { return router_; }
   const ShardMap& shard_map() const { return shard_map_; }
+  uint64_t home_table_checksum() const { return home_table_checksum_; }
   const ProbeModel& probe_model() const { return probe_model_; }
 
   RoutingData GetRoutingData() const {
@@ -59,6 +60,7 @@ class VersionData {
 
  private:
   const pb::VersionManifest manifest_;
+  const uint64_t home_table_checksum_;
   const Codec codec_;
   const Router router_;
   const ShardMap shard_map_;

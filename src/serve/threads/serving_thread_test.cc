@@ -42,8 +42,9 @@ v1::SearchRequest MakeRequestWithHome(uint32_t home) {
   const VersionData& data = *GetVersion().data;
   for (size_t row = 0;; ++row) {
     v1::SearchRequest request = MakeRequest(row, 1000);
-    const HomeKey key = HomeKey::FromQuery(data.router(), request.query(), request.k());
-    if (data.shard_map().FindHome(key) == home) return request;
+    const QueryLocation location =
+        data.shard_map().LocateQuery(data.router(), request.query(), request.k());
+    if (location.homes == ShardList{home}) return request;
   }
 }
 

@@ -33,7 +33,7 @@ absl::StatusOr<std::unique_ptr<StoreIndexSource>> StoreIndexSource::Open(
   ASSIGN_OR_RETURN(Codec codec, Codec::FromProto(manifest.codec()));
   ASSIGN_OR_RETURN(auto router, PagedRouter::Open(store, manifest, cache_bytes / 32));
   ASSIGN_OR_RETURN(ShardMap shard_map,
-                   ShardMap::Create(manifest.shards(), router->router().partition_count()));
+                   ShardMap::Create(manifest, router->router().partition_count()));
   return absl::WrapUnique(new StoreIndexSource(store, manifest, std::move(codec), std::move(router),
                                                std::move(shard_map), cache_bytes));
 }

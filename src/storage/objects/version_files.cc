@@ -22,7 +22,7 @@ absl::Status ValidateManifest(const pb::VersionManifest& manifest) {
     return absl::DataLossError(
         absl::StrCat("a skipped share is ", share, "; expected 0 to ", kMaxSkippedShare));
   }
-  RETURN_IF_ERROR(ShardMap::Create(manifest.shards(), manifest.partitions_size()).status());
+  RETURN_IF_ERROR(ShardMap::Create(manifest, manifest.partitions_size()).status());
   for (int index = 0; index < manifest.partitions_size(); ++index) {
     const pb::PartitionManifest& partition = manifest.partitions(index);
     if (partition.lists().size() !=

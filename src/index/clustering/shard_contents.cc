@@ -1,0 +1,130 @@
+#include "index/clustering/shard_contents.h"
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+#include <numeric>
+
+namespace flashvec {
+namespace {
+
+// A shard proposes at most this many times the number of average units that it can hold.
+constexpr double kProposalsPerHeldUnit = 3;
+
+struct Proposal {
+  float demand_per_list = 0;
+  uint32_t unit = 0;
+  uint32_t shard = 0;
+
+  auto operator<=>(const Proposal&) const = default;
+};
+
+// Returns the `limit` best proposals of each shard and the best one for each unit, best first.
+std::vector<Proposal> RankProposals(const ShardUnits& units, uint32_t shard_count, size_t limit,
+                                    ShardContents::DemandFunction compute_demands) {
+  // Starts with the best one for each unit.
+  std::vector<Proposal> proposals(units.size());
+  std::vector<float> demands(units.size());
+  for (uint32_t shard = 0; shard < shard_count; ++shard) {
+    compute_demands(shard, demands);
+    const size_t begin = proposals.size();
+    for (uint32_t unit = 0; unit < units.size(); ++unit) {
+      if (demands[unit] == 0 || units.GetListCount(unit) == 0) continue;
+      proposals.push_back(
+          {static_cast<float>(demands[unit] / units.GetListCount(unit)), unit, shard});
+      proposals[unit] = std::max(proposals[unit], proposals.back());
+    }
+    if (const auto own = std::span(proposals).subspan(begin); own.size() > limit) {
+      std::ranges::nth_element(own, own.first(limit).end(), std::greater<>());
+      proposals.resize(begin + limit);
+    }
+  }
+  std::erase(proposals, Proposal());
+  std::ranges::sort(proposals, std::greater<>());
+  proposals.erase(std::ranges::unique(proposals).begin(), proposals.end());
+  return proposals;
+}
+
+}  // namespace
+
+void ShardUnits::AddPartition(uint32_t list_count, std::span<const uint32_t> group_sizes) {
+  const size_t first_unit = size();
+  list_counts_.resize(first_unit + std::clamp<size_t>(group_sizes.size(), 1, kGroupMaskBits));
+  if (group_sizes.empty()) list_counts_.back() = static_cast<float>(list_count);
+  const double total_size = std::accumulate(group_sizes.begin(), group_sizes.end(), 0.0);
+  for (size_t i = 0; i < group_sizes.size(); ++i) {
+    list_counts_[first_unit + i % kGroupMaskBits] +=
+        static_cast<float>(list_count / total_size * group_sizes[i]);
+  }
+  first_units_.push_back(size());
+  total_list_count_ += list_count;
+}
+
+uint32_t ShardUnits::GetUnit(GroupId group) const {
+  return std::min(first_units_[group.partition] + group.index % kGroupMaskBits,
+                  first_units_[group.partition + 1] - 1);
+}
+
+ShardContents::ShardContents(const ShardUnits& units, uint32_t shard_count, double overlap,
+                             DemandFunction compute_demands)
+    : units_(units), shards_by_unit_(units.size()), list_counts_(shard_count) {
+  const double max_list_count = overlap * units.total_list_count() / shard_count;
+  const auto proposal_limit =
+      static_cast<size_t>(kProposalsPerHeldUnit * overlap * units.size() / shard_count);
+  // The space that the first copies of all units leave.
+  double spare_list_count = (overlap - 1) * units.total_list_count();
+  for (const auto& [demand, unit, shard] :
+       RankProposals(units, shard_count, proposal_limit, compute_demands)) {
+    const double list_count = units.GetListCount(unit);
+    if (list_counts_[shard] + list_count > max_list_count) continue;
+    if (!shards_by_unit_[unit].empty()) {
+      if (list_count > spare_list_count) continue;
+      spare_list_count -= list_count;
+    }
+    AddUnit(unit, shard);
+  }
+  AddRemainingUnits(max_list_count - spare_list_count / shard_count);
+}
+
+void ShardContents::AddUnit(uint32_t unit, uint32_t shard) {
+  shards_by_unit_[unit].push_back(shard);
+  list_counts_[shard] += units_.GetListCount(unit);
+}
+
+// Fills one shard after the other, because consecutive units are close to each other.
+void ShardContents::AddRemainingUnits(double target_list_count) {
+  uint32_t shard = 0;
+  for (uint32_t unit = 0; unit < units_.size(); ++unit) {
+    if (!shards_by_unit_[unit].empty()) continue;
+    if (list_counts_[shard] + units_.GetListCount(unit) > target_list_count) {
+      shard = std::ranges::min_element(list_counts_) - list_counts_.begin();
+    }
+    AddUnit(unit, shard);
+  }
+}
+
+ShardMap::ShardManifests ShardContents::CreateManifests() const {
+  ShardMap::ShardManifests manifests;
+  for (const double list_count : list_counts_) {
+    manifests.Add()->set_estimated_list_count(static_cast<uint64_t>(std::ceil(list_count)));
+  }
+  for (uint32_t partition = 0; partition < units_.partition_count(); ++partition) {
+    const uint32_t first_unit = units_.GetFirstUnit(partition);
+    const uint32_t unit_count = units_.GetFirstUnit(partition + 1) - first_unit;
+    for (uint32_t bit = 0; bit < unit_count; ++bit) {
+      // The last unit takes the remaining bits, so that the masks of a partition add up to all.
+      const GroupMask mask = bit + 1 < unit_count ? GetGroupBit(bit) : kAllGroups << bit;
+      for (const uint16_t shard : GetShards(first_unit + bit)) {
+        pb::ShardManifest& manifest = manifests[shard];
+        if (manifest.partitions().empty() || *manifest.partitions().rbegin() != partition) {
+          manifest.add_partitions(partition);
+          manifest.add_group_masks(0);
+        }
+        *manifest.mutable_group_masks()->rbegin() |= mask;
+      }
+    }
+  }
+  return manifests;
+}
+
+}  // namespace flashvec

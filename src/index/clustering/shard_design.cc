@@ -1,0 +1,291 @@
+#include "index/clustering/shard_design.h"
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+#include <numeric>
+#include <ranges>
+#include <utility>
+#include <vector>
+
+#include <absl/algorithm/container.h>
+
+#include "index/kernels/kmeans.h"
+#include "index/routing/cell_geometry.h"
+#include "util/hash.h"
+
+namespace flashvec {
+namespace {
+
+constexpr size_t kMaxQueryCount = 262'144;
+constexpr size_t kMaxQueryValueCount = 64 * kMaxQueryCount;
+// More queries tell nothing new about a small index.
+constexpr size_t kMaxQueriesPerUnit = 100;
+constexpr size_t kQueriesPerCell = 8;
+// The base vectors together count as this many logged queries.
+constexpr double kBaseVectorWeight = 2'000;
+
+// A query needs its best kMinNeededUnitCount units. In an index that is too large for the sample,
+// it stands for its neighborhood: it needs so many that an average unit has kQueriesPerUnit
+// queries.
+constexpr size_t kMinNeededUnitCount = 48;
+constexpr size_t kMaxNeededUnitCount = 512;
+constexpr size_t kQueriesPerUnit = 8;
+constexpr size_t kSearchedUnitsPerNeededUnit = 2;
+
+// Beside the demand of its own cells, a shard meets with these weights that of the cells for which
+// it is second best, and an equal part of all demand. Spare space thus goes to further homes.
+constexpr double kSecondHomeWeight = 0.05;
+constexpr double kSharedDemandWeight = 0.02;
+constexpr size_t kMaxHomeCount = 3;
+// The next three are shares of what a cell needs.
+constexpr double kMaxLossOfFurtherHomes = 0.005;
+constexpr float kMaxJitter = 0.002F;
+constexpr double kMaxPenalty = 0.2;
+
+constexpr size_t kRoundCount = 10;
+constexpr size_t kPenaltyStepCount = 60;
+constexpr double kInitialPenaltyStep = 0.05;
+constexpr double kPenaltyStepDecay = 0.9;
+
+struct SampledQuery {
+  double weight = 0;
+  // Best first. Those after the needed ones predict the needs of similar queries.
+  std::vector<uint32_t> units;
+};
+
+struct Cell {
+  std::vector<SampledQuery> queries;
+  double weight = 0;
+  // For each shard, how well it covers the queries, from 0 to 1.
+  std::vector<float> scores;
+  // By descending preference.
+  ShardList best_shards;
+};
+
+// Like k-means, it alternates between the best shards for the cells' homes and the best homes for
+// the shards.
+class ShardDesigner {
+ public:
+  ShardDesigner(const ShardUnits& units, const ShardScheme& scheme, std::vector<Cell> cells,
+                size_t needed_unit_count)
+      : units_(units),
+        scheme_(scheme),
+        cells_(std::move(cells)),
+        needed_unit_count_(needed_unit_count),
+        shared_demands_(units.size()),
+        penalties_(scheme.shard_count) {
+    double total_weight = 0;
+    for (size_t rank = 0; rank < needed_unit_count; ++rank) {
+      total_weight += static_cast<double>(GetGroupWeight(rank, needed_unit_count));
+    }
+    for (size_t rank = 0; rank < kSearchedUnitsPerNeededUnit * needed_unit_count; ++rank) {
+      rank_weights_.push_back(static_cast<double>(GetGroupWeight(rank, needed_unit_count)) /
+                              total_weight);
+    }
+    for (const Cell& cell : cells_) {
+      AddDemands(cell, kSharedDemandWeight / scheme.shard_count, shared_demands_);
+    }
+  }
+
+  ShardContents RunRound() {
+    ShardContents contents(units_, scheme_.shard_count, scheme_.overlap,
+                           std::bind_front(&ShardDesigner::ComputeDemands, this));
+    for (size_t cell = 0; cell < cells_.size(); ++cell) ScoreShards(contents, cell);
+    BalanceLoad();
+    for (Cell& cell : cells_) RankShards(cell);
+    return contents;
+  }
+
+  // The best shard, and further ones while their intersection covers the cell nearly as well.
+  ShardList ChooseHomes(const ShardContents& contents, uint32_t cell_index) const {
+    const Cell& cell = cells_[cell_index];
+    ShardList homes = {cell.best_shards.front()};
+    const double max_loss =
+        ComputeLoss(contents, cell, homes) + kMaxLossOfFurtherHomes * cell.weight;
+    for (const uint32_t shard : cell.best_shards | std::views::drop(1)) {
+      homes.push_back(shard);
+      if (ComputeLoss(contents, cell, homes) >= max_loss) homes.pop_back();
+    }
+    return homes;
+  }
+
+ private:
+  std::span<const uint32_t> GetNeededUnits(const SampledQuery& query) const {
+    return std::span(query.units).first(std::min(needed_unit_count_, query.units.size()));
+  }
+
+  void AddDemands(const Cell& cell, double factor, std::span<float> demands) const {
+    for (const SampledQuery& query : cell.queries) {
+      for (size_t rank = 0; rank < query.units.size(); ++rank) {
+        demands[query.units[rank]] +=
+            static_cast<float>(factor * query.weight * rank_weights_[rank]);
+      }
+    }
+  }
+
+  void ComputeDemands(uint32_t shard, std::span<float> demands) const {
+    std::ranges::copy(shared_demands_, demands.begin());
+    for (const Cell& cell : cells_) {
+      const ShardList& best = cell.best_shards;
+      if (best[0] == shard) AddDemands(cell, 1, demands);
+      if (best.size() > 1 && best[1] == shard) AddDemands(cell, kSecondHomeWeight, demands);
+    }
+  }
+
+  // The weight of the needed units that any of `shards` lacks.
+  double ComputeLoss(const ShardContents& contents, const Cell& cell,
+                     const ShardList& shards) const {
+    double loss = 0;
+    for (const SampledQuery& query : cell.queries) {
+      for (size_t rank = 0; const uint32_t unit : GetNeededUnits(query)) {
+        const auto holds_unit = [&](uint32_t shard) {
+          return absl::c_contains(contents.GetShards(unit), shard);
+        };
+        if (!std::ranges::all_of(shards, holds_unit)) loss += query.weight * rank_weights_[rank];
+        ++rank;
+      }
+    }
+    return loss;
+  }
+
+  void ScoreShards(const ShardContents& contents, size_t cell_index) {
+    Cell& cell = cells_[cell_index];
+    cell.scores.resize(scheme_.shard_count);
+    // Without a pseudorandom term, a penalty would move all of the fully covered cells or none.
+    for (uint32_t shard = 0; shard < scheme_.shard_count; ++shard) {
+      cell.scores[shard] =
+          kMaxJitter * static_cast<float>(CombineHashes(cell_index, shard) % 1024) / 1024;
+    }
+    for (const SampledQuery& query : cell.queries) {
+      for (size_t rank = 0; const uint32_t unit : GetNeededUnits(query)) {
+        const auto weight = static_cast<float>(rank_weights_[rank++] * query.weight / cell.weight);
+        for (const uint16_t shard : contents.GetShards(unit)) cell.scores[shard] += weight;
+      }
+    }
+  }
+
+  auto GetPreference(const Cell& cell) const {
+    return [&](uint32_t shard) { return std::pair(cell.scores[shard] - penalties_[shard], shard); };
+  }
+
+  // Raises the penalties of the shards with more than their share of the queries and lowers the
+  // others', in shrinking steps.
+  void BalanceLoad() {
+    const auto shards = std::views::iota(0U, scheme_.shard_count);
+    double step = kInitialPenaltyStep;
+    for (size_t i = 0; i < kPenaltyStepCount; ++i, step *= kPenaltyStepDecay) {
+      std::vector<double> loads(shards.size());
+      for (const Cell& cell : cells_) {
+        loads[std::ranges::max(shards, {}, GetPreference(cell))] += cell.weight;
+      }
+      const double total_load = std::accumulate(loads.begin(), loads.end(), 0.0);
+      for (const uint32_t shard : shards) {
+        const double excess = loads[shard] / (total_load * scheme_.GetLoadShare(shard)) - 1;
+        penalties_[shard] =
+            std::clamp(penalties_[shard] + step * std::min(excess, 1.0), -kMaxPenalty, kMaxPenalty);
+      }
+    }
+  }
+
+  void RankShards(Cell& cell) const {
+    cell.best_shards.resize(std::min<size_t>(kMaxHomeCount, scheme_.shard_count));
+    std::ranges::partial_sort_copy(std::views::iota(0U, scheme_.shard_count), cell.best_shards,
+                                   std::greater<>(), GetPreference(cell), GetPreference(cell));
+  }
+
+  const ShardUnits& units_;
+  const ShardScheme scheme_;
+  std::vector<Cell> cells_;
+  const size_t needed_unit_count_;
+  // Those of the needed units add up to 1.
+  std::vector<double> rank_weights_;
+  std::vector<float> shared_demands_;
+  std::vector<double> penalties_;
+};
+
+std::vector<uint32_t> FindUnits(const ShardDesignInput& input, std::span<const float> query,
+                                size_t count) {
+  if (input.units.size() == input.units.partition_count()) {
+    return input.router.FindPartitions(query, count);
+  }
+  std::vector<ScoredGroup> groups;
+  input.router.FindGroups(query, count, /*min_primary_count=*/0, groups);
+  std::vector<uint32_t> units(groups.size());
+  for (size_t i = 0; i < groups.size(); ++i) units[i] = input.units.GetUnit(groups[i].id);
+  return units;
+}
+
+// Returns routing queries: the logged ones, then base vectors.
+Matrix SelectQueries(const ShardDesignInput& input) {
+  Matrix queries(0, input.router.dimension());
+  const size_t max_count = std::min(GetMaxDesignQueryCount(queries.dimension()),
+                                    kMaxQueriesPerUnit * input.units.size());
+  std::vector<float> buffer;
+  for (const MatrixView source : {input.logged_queries, input.base_vectors}) {
+    for (size_t row = 0; row < source.row_count() && queries.row_count() < max_count; ++row) {
+      queries.AppendRow(PrepareRoutingQuery(input.router.metric(), source.row(row), buffer));
+    }
+  }
+  return queries;
+}
+
+Cells ClusterQueries(MatrixView queries, size_t cell_count) {
+  const Clustering clustering = RunKMeans(queries, cell_count, /*seed=*/0);
+  Cells cells(queries.dimension());
+  for (const auto& members : ListClusterMembers(clustering.assignments, cell_count)) {
+    AppendMeanCell(GatherRows(queries, members), cells);
+  }
+  return cells;
+}
+
+}  // namespace
+
+size_t GetMaxDesignQueryCount(size_t dimension) {
+  return std::min(kMaxQueryCount, kMaxQueryValueCount / dimension);
+}
+
+absl::StatusOr<ShardDesign> DesignShards(const ShardDesignInput& input, const ShardScheme& scheme,
+                                         const std::stop_token& stop_token) {
+  const absl::Status cancellation = absl::CancelledError("the design of the shards was cancelled");
+  const Matrix queries = SelectQueries(input);
+  const size_t query_count = queries.row_count();
+  const size_t logged_count = input.logged_queries.row_count();
+  const size_t needed_unit_count = std::clamp(kQueriesPerUnit * input.units.size() / query_count,
+                                              kMinNeededUnitCount, kMaxNeededUnitCount);
+
+  std::vector<Cell> cells(1 + query_count / kQueriesPerCell);
+  const Cells clusters = ClusterQueries(queries, cells.size());
+  HomeTable table(input.router.metric(), clusters);
+  for (size_t row = 0; row < query_count; ++row) {
+    if (stop_token.stop_requested()) return cancellation;
+    const double weight =
+        row < logged_count
+            ? 1
+            : std::min(1.0, kBaseVectorWeight / static_cast<double>(query_count - logged_count));
+    Cell& cell = cells[table.LocateQuery(queries.row(row)).region];
+    cell.queries.push_back({weight, FindUnits(input, queries.row(row),
+                                              kSearchedUnitsPerNeededUnit * needed_unit_count)});
+    cell.weight += weight;
+  }
+  const Clustering initial_homes =
+      RunKMeans(clusters.centroids, std::min<size_t>(scheme.shard_count, cells.size()), /*seed=*/0);
+  for (size_t i = 0; i < cells.size(); ++i) cells[i].best_shards = {initial_homes.assignments[i]};
+
+  ShardDesigner designer(input.units, scheme, std::move(cells), needed_unit_count);
+  for (size_t round = 1; round < kRoundCount; ++round) {
+    designer.RunRound();
+    if (stop_token.stop_requested()) return cancellation;
+  }
+  const ShardContents contents = designer.RunRound();
+  for (uint32_t cell = 0; cell < table.cell_count(); ++cell) {
+    table.SetHomes(cell, designer.ChooseHomes(contents, cell));
+  }
+  ShardDesign design{contents.CreateManifests(), std::move(table)};
+  for (uint32_t shard = 0; pb::ShardManifest& manifest : design.shards) {
+    manifest.set_min_replica_count(scheme.GetReplicaCount(shard++));
+  }
+  return design;
+}
+
+}  // namespace flashvec
