@@ -157,8 +157,9 @@ void VersionAuditor::EvaluateBatch(std::vector<AuditedAnswer> batch) {
   // The window would dilute a sudden change, and one batch may be too small to show a slight one.
   std::optional<RecallViolation> batch_violation = FindRecallViolation(batch, summary_);
   std::ranges::move(batch, std::back_inserter(window_));
-  if (window_.size() > kMaxWindowSize)
+  if (window_.size() > kMaxWindowSize) {
     window_.erase(window_.begin(), window_.end() - kMaxWindowSize);
+  }
   violation_ =
       batch_violation ? std::move(batch_violation) : FindRecallViolation(window_, summary_);
 
