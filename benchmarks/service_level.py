@@ -34,7 +34,8 @@ LEAD_SECONDS = 1
 # The time that a cluster has to adapt to a lost zone or a sudden hot spot.
 ADAPTATION_SECONDS = 0.25
 HOT_PERIOD_SECONDS = 3
-BATCH_QUERIES_PER_NODE = 64
+# With the default of 8, the busiest nodes collect the queries and the others are partly idle.
+CLOSED_LOOP_QUERIES_PER_NODE = 64
 
 
 class Experiment:
@@ -109,8 +110,11 @@ class Experiment:
         }
         print(json.dumps({"measurement": name, **fields, **result}), flush=True)
 
+    def get_closed_loop_arguments(self) -> list[object]:
+        return ["--saturate", "--concurrency", CLOSED_LOOP_QUERIES_PER_NODE * self.options.nodes]
+
     def measure_saturation(self, name: str, *arguments: object) -> float:
-        run = self.run_load("--saturate", *arguments)
+        run = self.run_load(*self.get_closed_loop_arguments(), *arguments)
         self.print_result(name, run)
         return float(run.report["answered_qps"])
 
@@ -235,16 +239,23 @@ def run_overload(experiment: Experiment) -> None:
 
 
 def run_batch_job(experiment: Experiment) -> None:
-    rate = 0.5 * experiment.goodput
-    concurrency = BATCH_QUERIES_PER_NODE * experiment.options.nodes
-    start = ("--start-time", int(time.time()) + 6)
-    with experiment.start_load(
-        "--saturate", "--concurrency", concurrency, duration_s=experiment.duration_s + 7
-    ) as job:
-        run = experiment.run_load("--rate", rate, *start)
+    duration_s = experiment.duration_s
+    load = experiment.start_load(
+        "--rate", 0.5 * experiment.goodput, duration_s=duration_s + 2 * LEAD_SECONDS
+    )
+    job_arguments = [
+        *experiment.get_closed_loop_arguments(),
+        "--duration-s",
+        duration_s,
+        "--recall-queries",
+        0,
+    ]
+    with load as run, run_bench(experiment.options, job_arguments) as job:
+        start_s = job.start_time - run.start_time
     experiment.print_result(
         "beside_batch_job",
         run,
+        [(start_s, start_s + duration_s)],
         batch_qps=round(job.report["answered_qps"]),
         batch_refused=job.report["refused"],
     )

@@ -170,8 +170,9 @@ SearchResult ClientThread::AcceptAnswer(const v1::SearchRequest& request, const 
         absl::StrCat("the node answered from epoch ", response.epoch(),
                      ", but this client has seen epoch ", request.min_epoch())));
   }
-  if (response.epoch() > request.min_epoch())
+  if (response.epoch() > request.min_epoch()) {
     epochs_.RecordEpoch(request.index(), response.epoch());
+  }
   if (response.version() != route.version) {
     routes_.RequestRefresh(request.index(), request.model_tag(), request.version());
   }

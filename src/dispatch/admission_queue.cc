@@ -18,13 +18,13 @@ constexpr Duration kMaxRunningWork = milliseconds(8);
 
 // The longest wait, as a share of the request's remaining time.
 constexpr double kMaxInteractiveWaitShare = 0.8;
-constexpr double kMaxOverloadedWaitShare = 0.2;
+constexpr double kMaxOverloadedWaitShare = 0.15;
 constexpr double kMaxBatchWaitShare = 0.5;
 
 // The offered utilizations between which the longest wait of a query falls.
 constexpr double kMinOverloadUtilization = 1.0;
 constexpr double kFullOverloadUtilization = 1.3;
-constexpr Duration kUtilizationDecayTime = milliseconds(100);
+constexpr Duration kUtilizationDecayTime = milliseconds(150);
 
 // About 50 ms of a reference node's reads.
 constexpr double kWindowBytes = 64e6;
@@ -37,8 +37,9 @@ constexpr Duration kMaxProgressGap = milliseconds(2);
 Duration AdmissionQueue::EstimateWait(Priority priority, TimePoint deadline) const {
   const Level& level = levels_[static_cast<size_t>(priority)];
   size_t byte_count = level.running_bytes;
-  if (priority == Priority::kBatch)
+  if (priority == Priority::kBatch) {
     byte_count += levels_[0].running_bytes + levels_[0].waiting_bytes;
+  }
   if (const auto& tickets = level.waiting_tickets; !tickets.empty()) {
     const size_t earlier_count = tickets.upper_bound({deadline, UINT64_MAX}) - tickets.begin();
     byte_count += level.waiting_bytes * earlier_count / tickets.size();
@@ -70,8 +71,9 @@ void AdmissionQueue::StartWaitingTickets() {
   size_t higher_priority_bytes = 0;
   for (Level& level : levels_) {
     while (!level.waiting_tickets.empty()) {
-      if (EstimateServiceTime(higher_priority_bytes + level.running_bytes) > kMaxRunningWork)
+      if (EstimateServiceTime(higher_priority_bytes + level.running_bytes) > kMaxRunningWork) {
         return;
+      }
       AdmissionTicket& ticket = *level.waiting_tickets.begin()->second;
       ticket.StopWaiting();
       ticket.started_.Notify();
@@ -96,8 +98,9 @@ Task<absl::Status> AdmissionTicket::AdmitScan(TimePoint deadline, size_t byte_co
 
 Task<absl::Status> AdmissionTicket::Admit(TimePoint deadline, size_t byte_count) {
   const TimePoint now = queue_.loop_.GetTime();
-  if (now >= deadline)
+  if (now >= deadline) {
     co_return absl::DeadlineExceededError("the deadline passed before admission");
+  }
 
   double wait_share = kMaxBatchWaitShare;
   if (priority_ == Priority::kInteractive) {

@@ -33,8 +33,9 @@ class AdmissionQueueTest : public ::testing::Test {
 
   // Returns the last of the requests.
   Request& AddQueries(size_t count, Priority priority, Duration timeout) {
-    for (size_t i = 0; i < count; ++i)
+    for (size_t i = 0; i < count; ++i) {
       requests_.emplace_back(queue_, priority, simulator_.GetTime() + timeout);
+    }
     return requests_.back();
   }
 

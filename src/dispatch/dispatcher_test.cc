@@ -33,7 +33,7 @@ struct StubNode {
   uint32_t load_word = 0;
   SimulatedProcess process;
   SimulatedServer server{process,
-                         {.handle_request = [this](auto...) { return Answer(); },
+                         {.handle_request = [this](const auto&...) { return Answer(); },
                           .get_load_word = [this] { return load_word; }}};
 };
 
@@ -115,8 +115,9 @@ TEST_F(DispatcherTest, AsksAFallbackNodeOnlyOnceTheReplicasHaveFailed) {
 TEST_F(DispatcherTest, AvoidsANodeWithStalledDrives) {
   nodes_[0].latency = std::chrono::hours(1);
   nodes_[0].load_word = kStalledDrivesFlag;
-  for (int i = 0; i < 40; ++i)
+  for (int i = 0; i < 40; ++i) {
     EXPECT_EQ(Call({.replicas = kTwoNodes}, std::chrono::minutes(1)).node, 1);
+  }
   EXPECT_EQ(nodes_[0].server.request_count(), 1);
 }
 

@@ -42,6 +42,7 @@ SCENARIO(pause, .queries_per_second = 11'000, .fault = FaultKind::kPause, .fault
          .end_time = seconds(10));
 SCENARIO(slight_overload, .queries_per_second = 23'000);
 SCENARIO(overload, .queries_per_second = 60'000);
+SCENARIO(overload_two_shards, .queries_per_second = 40'000, .two_shard_share = 0.5);
 SCENARIO(overload_forwarded, .queries_per_second = 30'000, .clients_route = false);
 SCENARIO(network_overload, .answer_transmission_time = milliseconds(2),
          .queries_per_second = 20'000, .end_time = seconds(6));

@@ -63,8 +63,9 @@ TEST_P(SimulationTest, ThreeReplicasSurviveHeavyStallsWithOneNodeDown) {
 TEST_P(SimulationTest, RecoversFromALostZoneWithin250Milliseconds) {
   scenario_.queries_per_second = 0.5 * kGoodput;
   scenario_.fault = FaultKind::kPause;
-  for (size_t node = 0; node < scenario_.node_count; node += 3)
+  for (size_t node = 0; node < scenario_.node_count; node += 3) {
     scenario_.faulty_nodes.push_back(node);
+  }
   scenario_.measurement_start_time = scenario_.fault_time + milliseconds(250);
   ExpectServiceLevel(scenario_);
 }

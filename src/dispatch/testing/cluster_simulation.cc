@@ -165,14 +165,16 @@ class ClusterSimulation {
       }
       nodes_.emplace_back(simulator_, scenario, placement_, random_.NextBits());
     }
-    for (size_t i = 0; i <= scenario.client_count; ++i)
+    for (size_t i = 0; i <= scenario.client_count; ++i) {
       clients_.emplace_back(process_, random_.NextBits());
+    }
     for (const NodeIndex index : all_nodes_) {
       SimulatedServer& server = nodes_[index].server();
       for (Dispatcher& client : clients_) client.SetChannel(index, server.Connect(process_));
       for (SimulatedNode& peer : nodes_) {
-        if (&peer != &nodes_[index])
+        if (&peer != &nodes_[index]) {
           peer.dispatcher().SetChannel(index, server.Connect(peer.process()));
+        }
       }
     }
   }

@@ -157,8 +157,9 @@ void QueryPlan::PlanScoring() {
                                               : model.GetCandidateLimit(probe_k_);
   for (ShardTask& task : active_tasks()) task.limit = limit;
   deferred_groups_.clear();
-  if (model.proto().uses_score_threshold() && scan_step_count_ == 0 && active_task_count_ > 1)
+  if (model.proto().uses_score_threshold() && scan_step_count_ == 0 && active_task_count_ > 1) {
     DeferOtherShards();
+  }
   EnterStep(Step::kScoreGroups);
 }
 
@@ -280,8 +281,9 @@ void QueryPlan::MergeResults() {
   for (const ShardTask& task : active_tasks()) {
     result_views_.push_back(ShardResultView::FromResult(task.result));
   }
-  if (!previous_lists_.empty())
+  if (!previous_lists_.empty()) {
     result_views_.push_back(ShardResultView::FromResult(previous_answer_));
+  }
   bool has_own_id = false;
   const auto is_excluded = [&](uint64_t id) {
     has_own_id |= id == query_.own_id;

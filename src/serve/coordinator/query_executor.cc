@@ -82,8 +82,9 @@ Task<absl::Status> QueryExecutor::RunStep() {
       runs.push_back(RunRemotely(*task));
     }
   }
-  if (IsScanning())
+  if (IsScanning()) {
     ticket_.StartReading(local_list_count * query_.pinned.data().codec().list_bytes());
+  }
   for (ShardTask* task : local_tasks) {
     runs.push_back(IsScanning() ? ScanWithStallHedge(*task) : ScoreLocally(*task));
   }

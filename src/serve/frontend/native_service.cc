@@ -15,7 +15,7 @@ using ServingThreads = std::vector<std::unique_ptr<ServingThread>>;
 // `handle` receives the connection's thread, the parsed request and the call.
 template <typename Request, typename Handler>
 RpcMethod CreateMethod(pb::NodeMethod number, Role role, const ServingThreads& threads,
-                       Handler handle) {
+                       const Handler& handle) {
   return {static_cast<MethodNumber>(number), role,
           [&threads, handle](size_t index, std::string_view bytes, ServerCall call) {
             Request request;

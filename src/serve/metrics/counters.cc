@@ -23,8 +23,9 @@ void ThreadCounters::RecordQuery(std::string_view index, std::string_view model_
     entry = queries_.try_emplace({std::string(index), std::string(model_tag)}).first;
   }
   QueryCounters& counters = entry->second;
-  if (code != absl::StatusCode::kOk)
+  if (code != absl::StatusCode::kOk) {
     return Increase(counters.refusal_counts[static_cast<size_t>(code)], 1);
+  }
   const auto bound = std::ranges::lower_bound(kLatencyBoundsMs, ToMilliseconds(latency));
   Increase(counters.latency_counts[bound - kLatencyBoundsMs.begin()], 1);
   Increase(counters.latency_sum_ns, std::chrono::nanoseconds(latency).count());

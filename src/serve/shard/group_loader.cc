@@ -30,8 +30,9 @@ Task<absl::Status> GroupLoader::FetchGroups(ShardScope scope, std::span<const Gr
   for (size_t i = 0; i < ids.size(); ++i) {
     CO_ASSIGN_OR_RETURN(GroupBlock block,
                         GroupBlock::Parse(scope.data().codec().dimension(), response.blocks(i)));
-    if (cache_ != nullptr)
+    if (cache_ != nullptr) {
       cache_->Insert(scope.data().list_set_id(), ids[i], block, loop_.GetTime());
+    }
     groups.fetched_blocks.push_back(std::make_unique<GroupBlock>(std::move(block)));
     groups.blocks.push_back(groups.fetched_blocks.back().get());
   }

@@ -59,8 +59,9 @@ TasksByShard ChooseGroups(const ShardScope& scope, std::span<const float> query,
     ShardTask& task = tasks[routing.shard_map->FindShard(cover, group.id).value_or(scope.shard)];
     task.groups.push_back(group.id);
   }
-  for (auto& [shard, task] : tasks)
+  for (auto& [shard, task] : tasks) {
     task.limit = ScaleCount(model.GetCandidateLimit(k), kListMargin);
+  }
   return tasks;
 }
 

@@ -141,10 +141,12 @@ Task<absl::Status> ShardService::HandleFetchLists(ShardScope scope, const Reques
 }
 
 Task<absl::Status> ShardService::HandleCopyRegion(ShardScope scope, const Request& request) {
-  if (!searcher_.lists().HasCache())
+  if (!searcher_.lists().HasCache()) {
     co_return absl::FailedPreconditionError("the list cache is off");
-  if (std::exchange(is_copying_region_, true))
+  }
+  if (std::exchange(is_copying_region_, true)) {
     co_return absl::AbortedError("another copy is running");
+  }
   const absl::Cleanup end_copy = [this] { is_copying_region_ = false; };
 
   const std::vector<Member>& members = scope.pinned.view->members;
