@@ -263,7 +263,7 @@ TEST_F(BuildFaultTest, VectorChangedUnderAValidChecksumBlocksPublication) {
       segment.set_checksum(HashBytes(std::string_view(bytes).substr(0, segment.size())));
     });
   };
-  EXPECT_THAT(BuildWithFault("cluster", change_component),
+  EXPECT_THAT(BuildWithFault("store-rows", change_component),
               IsError(StatusCode::kFailedPrecondition, "stored rows"));
 }
 

@@ -107,13 +107,18 @@ absl::StatusOr<StagePlan> PlanSuccessor(BuildHistory& history) {
     case pb::STAGE_BUILD_TREE:
       return PlanAssignStage(history);
     case pb::STAGE_ASSIGN:
-      if (!history.spec().has_base_manifest()) return PlanClusterStage(history);
+      if (!history.spec().has_base_manifest()) return PlanStoreRowsStage(history);
       return history.spec().reshard() ? PlanShardStage(history) : PlanMeasureStage(history);
+    case pb::STAGE_STORE_ROWS:
+      return PlanSearchStage(history);
+    case pb::STAGE_SEARCH:
     case pb::STAGE_RAISE_PRECISION:
       return PlanClusterStage(history);
     case pb::STAGE_CLUSTER:
-    case pb::STAGE_REFINE:
-      return PlanRefineOrSpillStage(history);
+    case pb::STAGE_TRIAL:
+      return PlanPriceStage(history);
+    case pb::STAGE_PRICE:
+      return PlanTrialOrSpillStage(history);
     case pb::STAGE_SPILL:
       return PlanPackStage(history);
     case pb::STAGE_PACK:

@@ -7,6 +7,7 @@
 
 #include "build/audit/audit_tasks.h"
 #include "build/stages/exact_neighbors.h"
+#include "build/stages/query_assignment.h"
 #include "build/stages/stages.h"
 #include "build/task/build_error.h"
 #include "build/task/shuffle.h"
@@ -30,8 +31,12 @@ constexpr std::pair<pb::TaskKind, TaskFunction> kTaskFunctions[] = {
     {pb::TASK_TRAIN_PARTITIONS, RunTrainPartitionsTask},
     {pb::TASK_BUILD_TREE, RunBuildTreeTask},
     {pb::TASK_ASSIGN, RunAssignTask},
+    {pb::TASK_ASSIGN_QUERIES, RunAssignQueriesTask},
+    {pb::TASK_STORE_ROWS, RunStoreRowsTask},
+    {pb::TASK_SEARCH, RunSearchTask},
     {pb::TASK_CLUSTER, RunClusterTask},
-    {pb::TASK_REFINE, RunRefineTask},
+    {pb::TASK_PRICE, RunPriceTask},
+    {pb::TASK_TRIAL, RunTrialTask},
     {pb::TASK_SPILL, RunSpillTask},
     {pb::TASK_PACK, RunPackTask},
     {pb::TASK_VERIFY, RunVerifyTask},

@@ -14,9 +14,9 @@ target_compile_definitions(flashvec_index PUBLIC EIGEN_NO_CPUID)
 target_compile_definitions(flashvec_index PUBLIC
   "HWY_DISABLED_TARGETS=(HWY_ALL_SVE|HWY_RVV|HWY_SSSE3|HWY_AVX3_SPR|HWY_AVX10_2)")
 
-# At -O2 GCC vectorizes no loop of unknown length, such as the decoding of spill inputs.
+# At -O2 GCC vectorizes no loop of unknown length, such as the decoding of quantized rows.
 set_source_files_properties(
   routing/cell_geometry.cc clustering/copy_chooser.cc
   kernels/kmeans.cc
-  clustering/spill_batch.cc clustering/spill_inputs.cc
+  clustering/score_space.cc clustering/training_queries.cc
   PROPERTIES COMPILE_OPTIONS $<$<CONFIG:Release>:-O3>)

@@ -92,13 +92,6 @@ absl::StatusOr<const StageOutput*> BuildHistory::GetOutput(
   return ReadOutput(stage);
 }
 
-absl::StatusOr<const StageOutput*> BuildHistory::GetFirstOutput(pb::StageKind kind) {
-  CHECK_GT(CountStages(kind), 0) << "no complete " << pb::StageKind_Name(kind);
-  size_t stage = 0;
-  while (GetStageKind(stage) != kind) ++stage;
-  return ReadOutput(stage);
-}
-
 absl::StatusOr<size_t> BuildHistory::CountFailedCalibrations() const {
   size_t count = 0;
   for (size_t stage = stages_.size(); stage-- > 0;) {

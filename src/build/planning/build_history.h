@@ -45,8 +45,6 @@ class BuildHistory {
   // The output of the last stage of any of `kinds`, which must exist. Valid as long as the history.
   absl::StatusOr<const StageOutput*> GetOutput(std::initializer_list<pb::StageKind> kinds);
   absl::StatusOr<const StageOutput*> GetOutput(pb::StageKind kind) { return GetOutput({kind}); }
-  // The same for the first stage of `kind`.
-  absl::StatusOr<const StageOutput*> GetFirstOutput(pb::StageKind kind);
 
   // Counts the calibrate stages since the last raise-precision stage that found the recall target
   // unreachable.

@@ -9,7 +9,7 @@ namespace {
 constexpr double kTrainProgress = 0.01;
 constexpr double kAssignProgress = 0.03;
 constexpr double kClusterProgress = 0.08;
-constexpr double kRefineProgress = 0.14;
+constexpr double kTrialProgress = 0.14;
 constexpr double kSpillProgress = 0.48;
 constexpr double kPackProgress = 0.78;
 constexpr double kVerifyProgress = 0.87;
@@ -38,12 +38,18 @@ ProgressRange GetStageRange(const BuildHistory& history, pb::StageKind kind, siz
     case pb::STAGE_ASSIGN:
       return {kAssignProgress,
               history.spec().has_base_manifest() ? kMeasureProgress : kClusterProgress};
+    case pb::STAGE_STORE_ROWS:
+    case pb::STAGE_SEARCH:
     case pb::STAGE_RAISE_PRECISION:
       return {kClusterProgress, kClusterProgress};
     case pb::STAGE_CLUSTER:
-      return {kClusterProgress, kRefineProgress};
-    case pb::STAGE_REFINE:
-      return get_round_range({kRefineProgress, kSpillProgress}, pb::STAGE_CLUSTER);
+      return {kClusterProgress, kTrialProgress};
+    case pb::STAGE_PRICE: {
+      const double progress = GetStageRange(history, pb::STAGE_TRIAL, 0).begin;
+      return {progress, progress};
+    }
+    case pb::STAGE_TRIAL:
+      return get_round_range({kTrialProgress, kSpillProgress}, pb::STAGE_CLUSTER);
     case pb::STAGE_SPILL:
       return {kSpillProgress, kPackProgress};
     case pb::STAGE_PACK:

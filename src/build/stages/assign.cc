@@ -6,6 +6,7 @@
 
 #include "build/planning/stage_builder.h"
 #include "build/stages/exact_neighbors.h"
+#include "build/stages/query_assignment.h"
 #include "build/stages/snapshot.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
@@ -60,6 +61,7 @@ absl::StatusOr<StagePlan> PlanAssignStage(BuildHistory& history) {
     AddBlobs(train->blobs.Find(pb::BLOB_QUERY_BLOCK), task);
     if (tree) AddBlob(tree->blob, task);
   }
+  if (tree) RETURN_IF_ERROR(AddQueryAssignmentTasks(history, tree->blob, stage));
   return stage.Finish();
 }
 
@@ -71,6 +73,7 @@ absl::Status RunAssignTask(TaskContext& context) {
   }
   ASSIGN_OR_RETURN(NeighborCandidateWriter neighbors, NeighborCandidateWriter::Create(context));
   ShuffleWriter vectors(context, pb::BLOB_VECTORS);
+  ShuffleWriter queries(context, pb::BLOB_OWNED_QUERIES);
   const VectorFormat format = context.GetVectorFormat();
   pb::MultisetDigest digest;
   RETURN_IF_ERROR(ReadSnapshot(context.input().snapshot(), context.spec().metric(), context.store(),
@@ -78,11 +81,14 @@ absl::Status RunAssignTask(TaskContext& context) {
                                  AddRowsToDigest(batch, digest);
                                  if (tree) {
                                    RETURN_IF_ERROR(AssignBatch(batch, *tree, format, vectors));
+                                   RETURN_IF_ERROR(
+                                       AssignStandInQueries(context.spec(), batch, *tree, queries));
                                  }
                                  return neighbors.AddBatch(batch);
                                }));
   RETURN_IF_ERROR(CheckRowDigest(context.input(), digest));
   RETURN_IF_ERROR(vectors.Flush());
+  RETURN_IF_ERROR(queries.Flush());
   return neighbors.Flush();
 }
 

@@ -1,17 +1,14 @@
-#include <map>
-#include <set>
-#include <string>
 #include <utility>
 #include <vector>
 
 #include <absl/functional/function_ref.h>
-#include <absl/log/check.h>
 
 #include "build/planning/stage_builder.h"
+#include "build/stages/partition_messages.h"
 #include "build/stages/proposal_records.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
-#include "build/task/shuffle.h"
+#include "index/clustering/list_prices.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -22,160 +19,198 @@ absl::StatusOr<ClusteringOptions> ReadClusteringOptions(const TaskContext& conte
   return GetClusteringOptions(context.spec(), codec);
 }
 
-// Later stages then read a partition with a few requests instead of one per shuffle segment. The
-// version keeps these segments as its stored rows.
-absl::Status WriteStoredRows(const VectorRecords& records, uint32_t partition,
-                             TaskContext& context) {
-  ShuffleWriter writer(context, pb::BLOB_STORED_ROWS);
-  for (const std::string_view payload : records.payloads) {
-    RETURN_IF_ERROR(writer.Add(partition, payload));
-  }
-  return writer.Flush();
+// Adds the tasks for all partitions, with the codec and the number of finished trials.
+absl::Status AddPartitionTasks(BuildHistory& history, pb::TaskKind kind, StageBuilder& stage,
+                               absl::FunctionRef<void(pb::TaskInput&)> add_inputs) {
+  ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
+  ASSIGN_OR_RETURN(const PartitionTreeBlob tree, GetTreeBlob(history));
+  const size_t trial_count = history.CountStages(pb::STAGE_TRIAL, pb::STAGE_CLUSTER);
+  stage.AddKeyedTasks(kind, tree.partition_count, [&](pb::TaskInput& task) {
+    AddBlob(codec, task);
+    task.set_round(trial_count);
+    add_inputs(task);
+  });
+  return absl::OkStatus();
 }
 
-// Holds one kind of message for a partition and its neighbors. Consecutive partitions are close to
-// each other, so the next one needs most of the same messages.
-template <typename Message>
-class NeighborhoodCache {
- public:
-  NeighborhoodCache(TaskContext& context, pb::BlobKind kind) : context_(context), kind_(kind) {}
-
-  // Returns the messages of `partition` and then of its neighbors, valid until the next call.
-  absl::StatusOr<std::vector<const Message*>> Load(uint32_t partition) {
-    RETURN_IF_ERROR(LoadMissing({partition}));
-    const Message& own = messages_.at(partition);
-    std::set<uint32_t> needed = {partition};
-    for (const pb::PartitionEdge& edge : own.neighbors()) needed.insert(edge.partition());
-    std::erase_if(messages_, [&](const auto& entry) { return !needed.contains(entry.first); });
-    RETURN_IF_ERROR(LoadMissing(needed));
-    std::vector<const Message*> result = {&own};
-    for (const pb::PartitionEdge& edge : own.neighbors()) {
-      result.push_back(&messages_.at(edge.partition()));
-    }
-    return result;
-  }
-
- private:
-  absl::Status LoadMissing(const std::set<uint32_t>& partitions) {
-    std::vector<pb::Blob> blobs;
-    for (const uint32_t partition : partitions) {
-      if (messages_.contains(partition)) continue;
-      ASSIGN_OR_RETURN(blobs.emplace_back(), context_.FindBlob(kind_, partition));
-    }
-    return context_.ReadBlobs(blobs, [&](const pb::Blob& blob, const std::string& bytes) {
-      CHECK(messages_[blob.key()].ParseFromString(bytes));
-      return absl::OkStatus();
-    });
-  }
-
-  TaskContext& context_;
-  pb::BlobKind kind_;
-  std::map<uint32_t, Message> messages_;
-};
-
-// Calls `visit` for each partition of a refine or spill task with the inputs of the task's round.
-absl::Status ForEachNeighborhood(
+// Calls `visit` for each partition of a trial or spill task.
+absl::Status ForEachChoice(
     TaskContext& context,
-    absl::FunctionRef<absl::Status(uint32_t, const PartitionNeighborhood&, const VectorRecords&)>
-        visit) {
-  NeighborhoodCache<pb::PartitionModel> models(context, pb::BLOB_MODEL);
-  NeighborhoodCache<pb::SpillState> states(context, pb::BLOB_SPILL_STATE);
-  const uint32_t round = context.input().round();
+    absl::FunctionRef<absl::Status(const ChoiceInputs&, const VectorRecords&)> visit) {
+  ByPartition<pb::TrainingQueries> queries;
+  ByPartition<pb::TrainingCells> cells;
+  ByPartition<pb::PriceState> states;
   return context.ForEachKey([&](uint32_t partition) -> absl::Status {
-    PartitionNeighborhood neighborhood;
-    if (round > 0) {
-      ASSIGN_OR_RETURN(neighborhood.states, states.Load(partition));
-    }
-    if (IsPriceRound(round)) return visit(partition, neighborhood, VectorRecords());
-    ASSIGN_OR_RETURN(neighborhood.models, models.Load(partition));
+    ASSIGN_OR_RETURN(const auto model,
+                     context.ReadMessage<pb::ListModel>(pb::BLOB_MODEL, partition));
+    std::vector<uint32_t> owners = GetQueryOwners(model);
+    const std::vector<uint32_t> list_owners = GetListOwners(model);
+    RETURN_IF_ERROR(LoadMessages(context, pb::BLOB_TRAINING_QUERIES, owners, queries));
+    RETURN_IF_ERROR(LoadMessages(context, pb::BLOB_TRAINING_CELLS, list_owners, cells));
+    owners.insert(owners.end(), list_owners.begin(), list_owners.end());
+    RETURN_IF_ERROR(LoadMessages(context, pb::BLOB_PRICE_STATE, owners, states));
     ASSIGN_OR_RETURN(const VectorRecords records,
                      context.ReadVectors(pb::BLOB_STORED_ROWS, partition));
-    return visit(partition, neighborhood, records);
+    return visit({model, records.vectors, queries, cells, states}, records);
   });
 }
 
-// A cluster stage after a raise of the precision reads the rows that the first one has stored.
-pb::BlobKind GetClusterInputKind(uint32_t precision_step) {
-  return precision_step == 0 ? pb::BLOB_VECTORS : pb::BLOB_STORED_ROWS;
-}
+// Computes the PriceState of each partition of a price task.
+class PriceStateWriter {
+ public:
+  PriceStateWriter(TaskContext& context, const ClusteringOptions& options)
+      : context_(context), options_(options), trial_count_(context.input().round()) {}
+
+  absl::Status WriteState(uint32_t partition) {
+    ASSIGN_OR_RETURN(pb::PriceState state, ComputePrices(partition));
+    if (FitsReadRamps(trial_count_)) {
+      RETURN_IF_ERROR(SetReadRamps(partition, state));
+    }
+    return context_.WriteMessage(pb::BLOB_PRICE_STATE, partition, state);
+  }
+
+ private:
+  absl::StatusOr<pb::PriceState> ComputePrices(uint32_t partition) const {
+    ASSIGN_OR_RETURN(const auto cells,
+                     context_.ReadMessage<pb::TrainingCells>(pb::BLOB_TRAINING_CELLS, partition));
+    pb::PriceState state;
+    state.mutable_list_prices()->Resize(cells.biases_size(), cells.initial_price());
+    if (trial_count_ == 0) return state;
+    ASSIGN_OR_RETURN(state, context_.ReadMessage<pb::PriceState>(pb::BLOB_PRICE_STATE, partition));
+    ASSIGN_OR_RETURN(const auto demands,
+                     ReceiveMessages<pb::CopyDemand>(context_, pb::BLOB_COPY_DEMANDS, partition));
+    UpdatePrices(options_, cells, demands, state);
+    return state;
+  }
+
+  absl::Status SetReadRamps(uint32_t partition, pb::PriceState& state) {
+    ASSIGN_OR_RETURN(const auto queries, context_.ReadMessage<pb::TrainingQueries>(
+                                             pb::BLOB_TRAINING_QUERIES, partition));
+    ASSIGN_OR_RETURN(const auto results,
+                     context_.ReadMessage<pb::SampledResults>(pb::BLOB_SAMPLED_RESULTS, partition));
+    RETURN_IF_ERROR(LoadMessages(context_, pb::BLOB_TRAINING_CELLS, results.partitions(), cells_));
+    if (trial_count_ > 0) {
+      RETURN_IF_ERROR(
+          LoadMessages(context_, pb::BLOB_SAMPLED_CHOICES, results.partitions(), choices_));
+    }
+    FitReadRamps(options_, queries, results, cells_, choices_, state);
+    return absl::OkStatus();
+  }
+
+  TaskContext& context_;
+  const ClusteringOptions options_;
+  const uint32_t trial_count_;
+  ByPartition<pb::TrainingCells> cells_;
+  ByPartition<pb::SampledChoices> choices_;
+};
 
 }  // namespace
 
 absl::StatusOr<StagePlan> PlanClusterStage(BuildHistory& history) {
-  ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
   ASSIGN_OR_RETURN(const PartitionTreeBlob tree, GetTreeBlob(history));
-  const uint32_t precision_step = history.CountStages(pb::STAGE_CLUSTER);
-  ASSIGN_OR_RETURN(
-      const StageOutput* vectors,
-      history.GetFirstOutput(precision_step == 0 ? pb::STAGE_ASSIGN : pb::STAGE_CLUSTER));
+  ASSIGN_OR_RETURN(const BlobSet* stored_rows, GetStoredRowBlobs(history));
+  ASSIGN_OR_RETURN(const StageOutput* search, history.GetOutput(pb::STAGE_SEARCH));
+  double query_weight = 0;
+  for (const pb::TaskSummary& summary : search->summaries) query_weight += summary.query_weight();
   StageBuilder stage(history, pb::STAGE_CLUSTER);
-  stage.AddKeyedTasks(pb::TASK_CLUSTER, tree.partition_count, [&](pb::TaskInput& task) {
-    AddBlob(codec, task);
+  RETURN_IF_ERROR(AddPartitionTasks(history, pb::TASK_CLUSTER, stage, [&](pb::TaskInput& task) {
     AddBlob(tree.blob, task);
-    task.set_round(precision_step);
-    AddKeyedBlobs(vectors->blobs, GetClusterInputKind(precision_step), task);
-  });
+    task.set_query_weight(query_weight);
+    AddKeyedBlobs(*stored_rows, pb::BLOB_STORED_ROWS, task);
+    AddKeyedBlobs(search->blobs, pb::BLOB_QUERY_SUBSETS, task);
+  }));
+  RETURN_IF_ERROR(stage.AddDirectory(search->blobs, pb::BLOB_TRAINING_QUERIES));
   return stage.Finish();
 }
 
 absl::Status RunClusterTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const ClusteringOptions options, ReadClusteringOptions(context));
   ASSIGN_OR_RETURN(const PartitionTree tree, ReadPartitionTree(context));
-  const pb::BlobKind input_kind = GetClusterInputKind(context.input().round());
+  const double weight_per_row =
+      context.input().query_weight() / static_cast<double>(context.layout().vector_count());
+  ByPartition<pb::TrainingQueries> queries;
   return context.ForEachKey([&](uint32_t partition) -> absl::Status {
-    ASSIGN_OR_RETURN(const VectorRecords records, context.ReadVectors(input_kind, partition));
-    const pb::PartitionModel model = ClusterPartition(options, tree, partition, records.vectors);
-    if (input_kind == pb::BLOB_VECTORS) {
-      RETURN_IF_ERROR(WriteStoredRows(records, partition, context));
-    }
+    ASSIGN_OR_RETURN(const VectorRecords records,
+                     context.ReadVectors(pb::BLOB_STORED_ROWS, partition));
+    ASSIGN_OR_RETURN(auto subsets,
+                     ReceiveMessages<pb::QuerySubset>(context, pb::BLOB_QUERY_SUBSETS, partition));
+    pb::ListModel model = StartListModel(tree, partition, records.vectors, std::move(subsets));
+    RETURN_IF_ERROR(
+        LoadMessages(context, pb::BLOB_TRAINING_QUERIES, GetQueryOwners(model), queries));
+    RETURN_IF_ERROR(context.WriteMessage(
+        pb::BLOB_TRAINING_CELLS, partition,
+        ClusterPartition(options, records.vectors, queries, weight_per_row, model)));
     return context.WriteMessage(pb::BLOB_MODEL, partition, model);
   });
 }
 
-absl::StatusOr<StagePlan> PlanRefineOrSpillStage(BuildHistory& history) {
-  ASSIGN_OR_RETURN(const pb::Blob codec_blob, GetCodecBlob(history));
-  ASSIGN_OR_RETURN(const auto codec, history.reader().ReadMessage<pb::Codec>(codec_blob));
+absl::StatusOr<StagePlan> PlanPriceStage(BuildHistory& history) {
+  const size_t trial_count = history.CountStages(pb::STAGE_TRIAL, pb::STAGE_CLUSTER);
+  ASSIGN_OR_RETURN(const StageOutput* search, history.GetOutput(pb::STAGE_SEARCH));
   ASSIGN_OR_RETURN(const StageOutput* cluster, history.GetOutput(pb::STAGE_CLUSTER));
-  ASSIGN_OR_RETURN(const StageOutput* previous,
-                   history.GetOutput({pb::STAGE_CLUSTER, pb::STAGE_REFINE}));
-  ASSIGN_OR_RETURN(const BlobSet* stored_rows, GetStoredRowBlobs(history));
-  const size_t round = history.CountStages(pb::STAGE_REFINE, pb::STAGE_CLUSTER);
-  const bool refines = round < GetRefinementRoundCount(GetClusteringOptions(history.spec(), codec));
-
-  StageBuilder stage(history, refines ? pb::STAGE_REFINE : pb::STAGE_SPILL);
-  if (round > 0) RETURN_IF_ERROR(stage.AddDirectory(previous->blobs, pb::BLOB_SPILL_STATE));
-  if (!IsPriceRound(round)) RETURN_IF_ERROR(stage.AddDirectory(cluster->blobs, pb::BLOB_MODEL));
-  const size_t partition_count = cluster->blobs.Find(pb::BLOB_MODEL).size();
-  stage.AddKeyedTasks(refines ? pb::TASK_REFINE : pb::TASK_SPILL, partition_count,
-                      [&](pb::TaskInput& task) {
-                        task.set_round(round);
-                        AddBlob(codec_blob, task);
-                        if (!IsPriceRound(round))
-                          AddKeyedBlobs(*stored_rows, pb::BLOB_STORED_ROWS, task);
-                      });
+  // Before the first trial these two are the cluster stage, which has no blobs of their kinds.
+  ASSIGN_OR_RETURN(const StageOutput* price,
+                   history.GetOutput({pb::STAGE_CLUSTER, pb::STAGE_PRICE}));
+  ASSIGN_OR_RETURN(const StageOutput* trial,
+                   history.GetOutput({pb::STAGE_CLUSTER, pb::STAGE_TRIAL}));
+  StageBuilder stage(history, pb::STAGE_PRICE);
+  RETURN_IF_ERROR(AddPartitionTasks(history, pb::TASK_PRICE, stage, [&](pb::TaskInput& task) {
+    AddKeyedBlobs(search->blobs, pb::BLOB_TRAINING_QUERIES, task);
+    AddKeyedBlobs(search->blobs, pb::BLOB_SAMPLED_RESULTS, task);
+    AddKeyedBlobs(cluster->blobs, pb::BLOB_TRAINING_CELLS, task);
+    AddKeyedBlobs(price->blobs, pb::BLOB_PRICE_STATE, task);
+    AddKeyedBlobs(trial->blobs, pb::BLOB_COPY_DEMANDS, task);
+  }));
+  if (!FitsReadRamps(trial_count)) return stage.Finish();
+  RETURN_IF_ERROR(stage.AddDirectory(cluster->blobs, pb::BLOB_TRAINING_CELLS));
+  if (trial_count > 0) RETURN_IF_ERROR(stage.AddDirectory(trial->blobs, pb::BLOB_SAMPLED_CHOICES));
   return stage.Finish();
 }
 
-absl::Status RunRefineTask(TaskContext& context) {
+absl::Status RunPriceTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const ClusteringOptions options, ReadClusteringOptions(context));
-  return ForEachNeighborhood(
-      context, [&](uint32_t partition, const PartitionNeighborhood& neighborhood,
-                   const VectorRecords& records) {
-        const pb::SpillState state =
-            RefineSpillState(options, context.input().round(), neighborhood, records.vectors);
-        return context.WriteMessage(pb::BLOB_SPILL_STATE, partition, state);
-      });
+  PriceStateWriter writer(context, options);
+  return context.ForEachKey([&](uint32_t partition) { return writer.WriteState(partition); });
+}
+
+absl::StatusOr<StagePlan> PlanTrialOrSpillStage(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const BlobSet* stored_rows, GetStoredRowBlobs(history));
+  ASSIGN_OR_RETURN(const StageOutput* search, history.GetOutput(pb::STAGE_SEARCH));
+  ASSIGN_OR_RETURN(const StageOutput* cluster, history.GetOutput(pb::STAGE_CLUSTER));
+  ASSIGN_OR_RETURN(const StageOutput* price, history.GetOutput(pb::STAGE_PRICE));
+  const bool is_trial =
+      history.CountStages(pb::STAGE_TRIAL, pb::STAGE_CLUSTER) <
+      GetTrialCount(GetClusteringOptions(history.spec()), history.layout().vector_count());
+  StageBuilder stage(history, is_trial ? pb::STAGE_TRIAL : pb::STAGE_SPILL);
+  RETURN_IF_ERROR(AddPartitionTasks(history, is_trial ? pb::TASK_TRIAL : pb::TASK_SPILL, stage,
+                                    [&](pb::TaskInput& task) {
+                                      AddKeyedBlobs(*stored_rows, pb::BLOB_STORED_ROWS, task);
+                                      AddKeyedBlobs(cluster->blobs, pb::BLOB_MODEL, task);
+                                    }));
+  RETURN_IF_ERROR(stage.AddDirectory(search->blobs, pb::BLOB_TRAINING_QUERIES));
+  RETURN_IF_ERROR(stage.AddDirectory(cluster->blobs, pb::BLOB_TRAINING_CELLS));
+  RETURN_IF_ERROR(stage.AddDirectory(price->blobs, pb::BLOB_PRICE_STATE));
+  return stage.Finish();
+}
+
+absl::Status RunTrialTask(TaskContext& context) {
+  ASSIGN_OR_RETURN(const ClusteringOptions options, ReadClusteringOptions(context));
+  ShuffleWriter writer(context, pb::BLOB_COPY_DEMANDS);
+  RETURN_IF_ERROR(ForEachChoice(context, [&](const ChoiceInputs& inputs, const VectorRecords&) {
+    const Trial trial = RunTrial(options, inputs, context.input().round());
+    RETURN_IF_ERROR(SendMessages(trial.demands, writer));
+    return context.WriteMessage(pb::BLOB_SAMPLED_CHOICES, inputs.model.partition(), trial.choices);
+  }));
+  return writer.Flush();
 }
 
 absl::Status RunSpillTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const ClusteringOptions options, ReadClusteringOptions(context));
   ShuffleWriter writer(context, pb::BLOB_PROPOSALS);
-  RETURN_IF_ERROR(ForEachNeighborhood(
-      context, [&](uint32_t partition, const PartitionNeighborhood& neighborhood,
-                   const VectorRecords& records) {
-        return WriteProposals(partition, records,
-                              ProposeListEntries(options, neighborhood, records.vectors), writer,
-                              context);
+  RETURN_IF_ERROR(
+      ForEachChoice(context, [&](const ChoiceInputs& inputs, const VectorRecords& records) {
+        return WriteProposals(inputs.model.partition(), records,
+                              ProposeListEntries(options, inputs), writer, context);
       }));
   return writer.Flush();
 }

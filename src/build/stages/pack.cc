@@ -51,8 +51,7 @@ std::string EncodeLists(const Codec& codec, uint64_t list_set_id, const VectorRe
 
 absl::Status PackPartition(const Codec& codec, uint32_t partition, TaskContext& context,
                            std::string& router_sections, pb::PartitionGraph& graph) {
-  ASSIGN_OR_RETURN(const auto model,
-                   context.ReadMessage<pb::PartitionModel>(pb::BLOB_MODEL, partition));
+  ASSIGN_OR_RETURN(const auto model, context.ReadMessage<pb::ListModel>(pb::BLOB_MODEL, partition));
   ASSIGN_OR_RETURN(const ReceivedProposals received, ReadProposals(context, partition));
   const auto& [records, proposals] = received;
   PartitionLayout layout = FillLists(GetClusteringOptions(context.spec(), codec.ToProto()), model,

@@ -34,20 +34,6 @@ void ReadLiveQueries(const pb::LiveQueries& queries, Metric metric, size_t dimen
   }
 }
 
-absl::Status ReadQueries(size_t dimension, const TaskContext& context, RowConsumer consume) {
-  const pb::BuildSpec& spec = context.spec();
-  if (spec.queries_file().empty()) {
-    pb::LiveQueries queries;
-    RETURN_IF_ERROR(ReadMessage(context.store(), spec.live_queries(), queries));
-    ReadLiveQueries(queries, spec.metric(), dimension, consume);
-    return absl::OkStatus();
-  }
-  ASSIGN_OR_RETURN(const InputFile pattern, context.store().ResolveInput(spec.queries_file()));
-  ASSIGN_OR_RETURN(const Matrix queries, ReadQueryFiles(pattern, spec.metric(), dimension));
-  for (size_t row = 0; row < queries.row_count(); ++row) consume(queries.row(row), 1);
-  return absl::OkStatus();
-}
-
 // A repeated query is drawn once, since it could otherwise be both in the fit and in the gate.
 absl::StatusOr<WeightedRows> SampleQueries(const WeightedRows& log, size_t max_count) {
   const auto read_rows = [&](RowConsumer consume) {
@@ -94,6 +80,20 @@ absl::Status WriteTrafficSample(TaskContext& context, const WeightedRows& log,
 }
 
 }  // namespace
+
+absl::Status ReadQueries(size_t dimension, const TaskContext& context, RowConsumer consume) {
+  const pb::BuildSpec& spec = context.spec();
+  if (spec.queries_file().empty()) {
+    pb::LiveQueries queries;
+    RETURN_IF_ERROR(ReadMessage(context.store(), spec.live_queries(), queries));
+    ReadLiveQueries(queries, spec.metric(), dimension, consume);
+    return absl::OkStatus();
+  }
+  ASSIGN_OR_RETURN(const InputFile pattern, context.store().ResolveInput(spec.queries_file()));
+  ASSIGN_OR_RETURN(const Matrix queries, ReadQueryFiles(pattern, spec.metric(), dimension));
+  for (size_t row = 0; row < queries.row_count(); ++row) consume(queries.row(row), 1);
+  return absl::OkStatus();
+}
 
 absl::Status WriteQuerySamples(TaskContext& context, pb::BuildLayout& layout) {
   const pb::BuildSpec& spec = context.spec();

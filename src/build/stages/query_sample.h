@@ -2,6 +2,7 @@
 
 #include <absl/status/status.h>
 
+#include "build/stages/weighted_row_sampler.h"
 #include "build/task/task_context.h"
 
 namespace flashvec {
@@ -15,5 +16,8 @@ namespace flashvec {
 // and a recalibration is FAILED_PRECONDITION. An invalid row or dimension is INVALID_ARGUMENT in a
 // file, and is skipped among live queries, which may have been meant for another version.
 absl::Status WriteQuerySamples(TaskContext& context, pb::BuildLayout& layout);
+
+// Passes every canonical query of the spec's query file, or else of its live queries, to `consume`.
+absl::Status ReadQueries(size_t dimension, const TaskContext& context, RowConsumer consume);
 
 }  // namespace flashvec

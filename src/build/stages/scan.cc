@@ -8,6 +8,7 @@
 #include "build/planning/build_layout.h"
 #include "build/planning/stage_builder.h"
 #include "build/space/row_sample.h"
+#include "build/stages/query_assignment.h"
 #include "build/stages/query_sample.h"
 #include "build/stages/snapshot.h"
 #include "build/stages/stage_products.h"
@@ -171,6 +172,7 @@ absl::Status RunPinTask(TaskContext& context) {
       spec, layout,
       absl::StrCat(spec.queries_file().empty() ? "the nodes' live sample" : spec.queries_file(),
                    " has fewer than ", kMinCalibrationQueryCount, " distinct ones")));
+  RETURN_IF_ERROR(PinQueryLog(context, layout));
   return context.WriteMessage(pb::BLOB_SNAPSHOT, 0, snapshot);
 }
 

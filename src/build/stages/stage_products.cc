@@ -46,8 +46,11 @@ absl::StatusOr<PartitionTreeBlob> GetTreeBlob(BuildHistory& history) {
 }
 
 absl::StatusOr<const BlobSet*> GetStoredRowBlobs(BuildHistory& history) {
-  ASSIGN_OR_RETURN(const StageOutput* cluster, history.GetFirstOutput(pb::STAGE_CLUSTER));
-  return &cluster->blobs;
+  if (history.CountStages(pb::STAGE_STORE_ROWS) == 0) {
+    return absl::FailedPreconditionError("the build was started by another release");
+  }
+  ASSIGN_OR_RETURN(const StageOutput* output, history.GetOutput(pb::STAGE_STORE_ROWS));
+  return &output->blobs;
 }
 
 absl::StatusOr<Codec> ReadCodec(const TaskContext& context) {

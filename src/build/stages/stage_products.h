@@ -43,6 +43,7 @@ absl::StatusOr<const BlobSet*> GetStoredRowBlobs(BuildHistory& history);
 absl::StatusOr<Codec> ReadCodec(const TaskContext& context);
 absl::StatusOr<PartitionTree> ReadPartitionTree(const TaskContext& context);
 
-ClusteringOptions GetClusteringOptions(const pb::BuildSpec& spec, const pb::Codec& codec);
+// The steps before ClusterPartition need no `codec`.
+ClusteringOptions GetClusteringOptions(const pb::BuildSpec& spec, const pb::Codec& codec = {});
 
 }  // namespace flashvec

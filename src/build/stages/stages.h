@@ -44,12 +44,21 @@ absl::Status RunBuildTreeTask(TaskContext& context);
 absl::StatusOr<StagePlan> PlanAssignStage(BuildHistory& history);
 absl::Status RunAssignTask(TaskContext& context);
 
-// cluster.cc: finds each partition's lists and proposes each vector to the lists near it.
+// search.cc: stores each partition's rows, and finds the partitions that each training query needs.
+absl::StatusOr<StagePlan> PlanStoreRowsStage(BuildHistory& history);
+absl::StatusOr<StagePlan> PlanSearchStage(BuildHistory& history);
+absl::Status RunStoreRowsTask(TaskContext& context);
+absl::Status RunSearchTask(TaskContext& context);
+
+// cluster.cc: finds each partition's lists and proposes each row to the lists that its queries
+// read.
 absl::StatusOr<StagePlan> PlanClusterStage(BuildHistory& history);
-// A refinement round, or the spill stage after the last one.
-absl::StatusOr<StagePlan> PlanRefineOrSpillStage(BuildHistory& history);
+absl::StatusOr<StagePlan> PlanPriceStage(BuildHistory& history);
+// A trial, or the spill stage after the last one.
+absl::StatusOr<StagePlan> PlanTrialOrSpillStage(BuildHistory& history);
 absl::Status RunClusterTask(TaskContext& context);
-absl::Status RunRefineTask(TaskContext& context);
+absl::Status RunPriceTask(TaskContext& context);
+absl::Status RunTrialTask(TaskContext& context);
 absl::Status RunSpillTask(TaskContext& context);
 
 // pack.cc: fills and encodes the lists.

@@ -7,7 +7,8 @@
 
 #include <absl/log/check.h>
 
-#include "index/clustering/spill_inputs.h"
+#include "index/clustering/row_demand.h"
+#include "index/clustering/training_queries.h"
 #include "index/kernels/kmeans.h"
 #include "index/routing/cell_geometry.h"
 #include "index/routing/group_block.h"
@@ -19,25 +20,27 @@ namespace {
 
 constexpr size_t kMeanGroupSize = 48;
 // These bound the memory of a task and the number of partitions that it reads and writes.
-constexpr size_t kNeighborhoodValueCount = 32'000'000;
-constexpr size_t kMinNeighborCount = 8;
 constexpr size_t kMaxNeighborCount = 96;
+constexpr size_t kMaxQueryOwnerCount = 160;
+constexpr uint32_t kVotesPerRow = 16;
 constexpr int kPathPassCount = 6;
-// Without copies to fill them, lists need slack so that most primaries get their nearest one.
+// Lists need slack so that most primaries get their nearest one.
 constexpr double kMaxPrimaryShare = 0.85;
+// A row is hot if its demand is at least this share of the mean.
+constexpr double kMinHotDemand = 0.14;
+// Fewer cold rows than this share would make wide lists, and take little room in the hot ones.
+constexpr double kMinColdShare = 0.2;
+// A hot row adds room for `copies` * sqrt(kDemandScale * its relative demand) entries. The mean is
+// then just below `copies` for data whose demand varies as little as that of image descriptors.
+constexpr double kDemandScale = 1.7;
+// The limit of that room for each row of a partition, relative to `copies`. It bounds the memory of
+// a task.
+constexpr double kMaxRelativeCopies = 3;
+// The gain of a row's last copy, relative to the mean gain of its entries.
+constexpr double kInitialPriceShare = 0.11;
 
-size_t ChooseListCount(const ClusteringOptions& options, size_t vector_count) {
-  const double primaries_per_list =
-      options.list_capacity * std::min(kMaxPrimaryShare, 1.0 / options.copies);
-  return std::min(vector_count, static_cast<size_t>(std::ceil(vector_count / primaries_per_list)));
-}
-
-// A spill task decodes the list centroids and training queries of all neighbors.
-size_t GetNeighborLimit(const ClusteringOptions& options, MatrixView vectors) {
-  const size_t row_count = ChooseListCount(options, vectors.row_count()) +
-                           vectors.row_count() / GetTrainingQueryStride(options);
-  return std::clamp(kNeighborhoodValueCount / (row_count * vectors.dimension()), kMinNeighborCount,
-                    kMaxNeighborCount);
+size_t CountLists(const pb::ListModel& model) {
+  return std::reduce(model.group_sizes().begin(), model.group_sizes().end());
 }
 
 // Moves the last members of each overfull list to the nearest list that has room.
@@ -85,18 +88,81 @@ void OrderAlongPath(MatrixView centroids, std::vector<uint32_t>& lists) {
   lists = std::move(path);
 }
 
-// Sets the groups and primary lists of `model`, numbering the lists group by group.
-void GroupLists(const Clustering& lists, uint64_t seed, pb::PartitionModel& model) {
-  const size_t group_count = (lists.centroids.row_count() + kMeanGroupSize - 1) / kMeanGroupSize;
-  const Clustering groups = RunKMeans(lists.centroids, group_count, seed);
-  std::vector<uint32_t> indices(lists.centroids.row_count());
-  uint32_t next_index = 0;
+// Clusters `points`, which stand for the `rows` of a partition, into new lists and groups of
+// `model` with room for `entry_count` entries. `weights` are those of RunKMeans.
+void AddLists(const ClusteringOptions& options, MatrixView points, std::span<const uint32_t> rows,
+              std::span<const float> weights, double entry_count, pb::ListModel& model) {
+  if (rows.empty()) return;
+  const size_t list_count = std::min<size_t>(
+      rows.size(),
+      std::ceil(std::max(entry_count, rows.size() / kMaxPrimaryShare) / options.list_capacity));
+  Clustering lists = RunKMeans(points, list_count, model.partition(), weights);
+  LimitPrimaries(points, options.list_capacity, lists);
+
+  const size_t group_count = hwy::DivCeil(list_count, kMeanGroupSize);
+  const Clustering groups = RunKMeans(lists.centroids, group_count, model.partition());
+  std::vector<uint32_t> indices(list_count);
+  uint32_t next_index = CountLists(model);
   for (auto& members : ListClusterMembers(groups.assignments, group_count)) {
     OrderAlongPath(lists.centroids, members);
     model.add_group_sizes(members.size());
     for (const uint32_t list : members) indices[list] = next_index++;
   }
-  for (const uint32_t list : lists.assignments) model.add_primary_lists(indices[list]);
+  for (size_t i = 0; i < rows.size(); ++i) {
+    model.set_primary_lists(rows[i], indices[lists.assignments[i]]);
+  }
+}
+
+// Returns the cells of the lists of `model`; see MakeHotListCells.
+Cells MakeCells(Metric metric, const pb::ListModel& model, MatrixView vectors, ListRows primaries,
+                ListRows entries) {
+  const size_t hot_count = model.hot_list_count();
+  const size_t hot_entry_count = std::min(hot_count, entries.size());
+  Cells cells = MakeHotListCells(metric, model.max_centroid_norm(), vectors,
+                                 primaries.first(hot_count), entries.first(hot_entry_count));
+  const Cells cold = MakeColdListCells(metric, vectors, primaries.subspan(hot_count),
+                                       entries.subspan(hot_entry_count));
+  for (size_t i = 0; i < cold.size(); ++i)
+    cells.Append(cold.centroids.row(i), cold.radii[i], cold.biases[i]);
+  return cells;
+}
+
+std::vector<double> MeasureDemands(Metric metric, const pb::ListModel& model, MatrixView vectors,
+                                   const ByPartition<pb::TrainingQueries>& queries) {
+  const ScoreSpace space(metric, ComputeCenter(vectors));
+  std::vector<double> demands(vectors.row_count());
+  RowDemand(space, model, queries)
+      .ForEachRow(vectors, [&](size_t row, std::span<const RowDemand::Need> needs) {
+        demands[row] = SumWeights(needs);
+      });
+  return demands;
+}
+
+// Divides the rows into hot and cold ones, and adds the lists of both.
+void AddAllLists(const ClusteringOptions& options, MatrixView vectors,
+                 std::span<const double> demands, pb::ListModel& model) {
+  std::vector<uint32_t> rows = MakeIndexRange(demands.size());
+  size_t cold_count = std::ranges::stable_partition(rows, [&](uint32_t row) {
+                        return demands[row] >= kMinHotDemand * model.mean_demand();
+                      }).size();
+  if (cold_count < kMinColdShare * rows.size()) cold_count = 0;
+  const auto hot_rows = std::span(rows).first(rows.size() - cold_count);
+  const auto cold_rows = std::span(rows).last(cold_count);
+
+  std::vector<float> entry_counts;
+  for (const uint32_t row : hot_rows) {
+    entry_counts.push_back(std::max(
+        1.0, options.copies * std::sqrt(kDemandScale * demands[row] / model.mean_demand())));
+  }
+  const double entry_count =
+      std::min(std::accumulate(entry_counts.begin(), entry_counts.end(), 0.0),
+               kMaxRelativeCopies * options.copies * rows.size());
+  model.mutable_primary_lists()->Resize(rows.size(), 0);
+  AddLists(options, MakeRoutingQueries(options.metric, GatherRows(vectors, hot_rows)), hot_rows,
+           entry_counts, entry_count, model);
+  model.set_hot_list_count(CountLists(model));
+  AddLists(options, GatherRows(vectors, cold_rows), cold_rows, /*weights=*/{}, /*entry_count=*/0,
+           model);
 }
 
 // Returns the indices of the proposals that each list accepts.
@@ -142,51 +208,73 @@ void EncodeRoutingData(Metric metric, uint32_t partition, const Cells& cells,
 
 }  // namespace
 
-pb::PartitionModel ClusterPartition(const ClusteringOptions& options, const PartitionTree& tree,
-                                    uint32_t partition, MatrixView vectors) {
-  pb::PartitionModel model;
+pb::ListModel StartListModel(const PartitionTree& tree, uint32_t partition, MatrixView vectors,
+                             std::vector<pb::QuerySubset> subsets) {
+  pb::ListModel model;
   model.set_partition(partition);
-  if (vectors.row_count() == 0) return model;
-  for (auto& edge : tree.FindNeighbors(partition, vectors, GetNeighborLimit(options, vectors))) {
-    *model.add_neighbors() = std::move(edge);
+  model.set_max_centroid_norm(tree.max_norm());
+  std::ranges::sort(subsets, std::greater<>(), [](const pb::QuerySubset& subset) {
+    return std::pair(subset.result_count(), subset.owner());
+  });
+  subsets.resize(std::min(subsets.size(), kMaxQueryOwnerCount));
+  PartitionVotes votes = tree.VoteForPartitions(vectors, kVotesPerRow);
+  for (auto& [neighbor, weight] : votes) weight = weight / 64 + 1;
+  for (pb::QuerySubset& subset : subsets) {
+    for (const pb::PartitionEdge& edge : subset.neighbors())
+      votes[edge.partition()] += edge.weight();
+    subset.clear_neighbors();
+    *model.add_query_subsets() = std::move(subset);
   }
-
-  const uint64_t seed = CombineHashes(options.seed, partition);
-  Clustering lists = RunKMeans(vectors, ChooseListCount(options, vectors.row_count()), seed);
-  LimitPrimaries(vectors, options.list_capacity, lists);
-  GroupLists(lists, seed, model);
-  if (options.copies > 1) AddSpillInputs(options, vectors, model);
+  votes.erase(partition);
+  const auto neighbors = RankPartitions(votes, kMaxNeighborCount);
+  model.mutable_neighbors()->Assign(neighbors.begin(), neighbors.end());
   return model;
 }
 
-PartitionLayout FillLists(const ClusteringOptions& options, const pb::PartitionModel& model,
-                          std::span<const EntryProposal> proposals, MatrixView vectors) {
-  auto members = AcceptProposals(proposals, CountLists(model), options.list_capacity);
-
-  PartitionLayout layout;
-  Cells primary_cells(vectors.dimension());
-  Cells entry_cells(vectors.dimension());
-  std::vector<uint16_t> primary_counts;
-  std::vector<uint32_t> group_ends;
-  size_t list = 0;
-  for (const uint32_t group_size : model.group_sizes()) {
-    for (const size_t end = list + group_size; list < end; ++list) {
-      Matrix primaries(0, vectors.dimension());
-      Matrix entries(0, vectors.dimension());
-      for (const uint32_t index : members[list]) {
-        entries.AppendRow(vectors.row(proposals[index].row));
-        if (proposals[index].is_primary) primaries.AppendRow(vectors.row(proposals[index].row));
-      }
-      // Only lost proposals leave a list without primaries. Verification reports them.
-      if (primaries.row_count() == 0) continue;
-      AppendMeanCell(primaries, primary_cells);
-      AppendMeanCell(entries, entry_cells);
-      primary_counts.push_back(primaries.row_count());
-      layout.list_members.push_back(std::move(members[list]));
-    }
-    group_ends.push_back(primary_counts.size());
+pb::TrainingCells ClusterPartition(const ClusteringOptions& options, MatrixView vectors,
+                                   const ByPartition<pb::TrainingQueries>& queries,
+                                   double query_weight_per_row, pb::ListModel& model) {
+  // The stand-ins alone have a mean demand of 1, unless their owners had too many.
+  model.set_mean_demand(std::max(1.0, query_weight_per_row * options.sample_stride));
+  const std::vector<double> demands = MeasureDemands(options.metric, model, vectors, queries);
+  for (uint32_t row = 0; row < demands.size(); ++row) {
+    if (demands[row] > 0) model.add_needed_rows(row);
   }
-  const Cells cells = MakeListCells(GetPairFunction(options.metric), primary_cells, entry_cells);
+  AddAllLists(options, vectors, demands, model);
+
+  const size_t list_count = CountLists(model);
+  const Cells cells = MakeCells(options.metric, model, vectors,
+                                ListClusterMembers(model.primary_lists(), list_count), {});
+  pb::TrainingCells result;
+  *result.mutable_centroids() = QuantizeRows(cells.centroids);
+  result.mutable_biases()->Assign(cells.biases.begin(), cells.biases.end());
+  result.set_hot_list_count(model.hot_list_count());
+  const double demand_per_entry = std::accumulate(demands.begin(), demands.end(), 0.0) /
+                                  ((model.hot_list_count() + 1.0) * options.list_capacity);
+  const double min_demand_per_entry =
+      model.mean_demand() * std::sqrt(kMinHotDemand) / options.copies;
+  result.set_initial_price(kInitialPriceShare * std::max(demand_per_entry, min_demand_per_entry));
+  return result;
+}
+
+PartitionLayout FillLists(const ClusteringOptions& options, const pb::ListModel& model,
+                          std::span<const EntryProposal> proposals, MatrixView vectors) {
+  std::vector<uint32_t> group_ends(model.group_sizes_size());
+  std::partial_sum(model.group_sizes().begin(), model.group_sizes().end(), group_ends.begin());
+  const size_t list_count = group_ends.empty() ? 0 : group_ends.back();
+  PartitionLayout layout{.list_members =
+                             AcceptProposals(proposals, list_count, options.list_capacity)};
+  std::vector<std::vector<uint32_t>> primaries(list_count);
+  std::vector<std::vector<uint32_t>> entries(list_count);
+  std::vector<uint16_t> primary_counts;
+  for (size_t list = 0; list < list_count; ++list) {
+    for (const uint32_t index : layout.list_members[list]) {
+      entries[list].push_back(proposals[index].row);
+      if (proposals[index].is_primary) primaries[list].push_back(proposals[index].row);
+    }
+    primary_counts.push_back(primaries[list].size());
+  }
+  const Cells cells = MakeCells(options.metric, model, vectors, primaries, entries);
   EncodeRoutingData(options.metric, model.partition(), cells, primary_counts, group_ends, layout);
   return layout;
 }

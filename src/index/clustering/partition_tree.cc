@@ -1,7 +1,7 @@
 #include "index/clustering/partition_tree.h"
 
 #include <algorithm>
-#include <map>
+#include <cmath>
 #include <utility>
 
 #include <absl/log/check.h>
@@ -26,7 +26,9 @@ constexpr uint64_t kMinPartitionsPerShard = 5;
 // Also the largest number of partitions that share a set of identical vectors.
 constexpr size_t kAssignmentCandidateCount = 32;
 constexpr size_t kVotingVectorCount = 2'048;
-constexpr uint32_t kVotesPerVector = 16;
+// Seen from a point this many times farther from the origin than any centroid, the order of the
+// centroids by distance is nearly that by inner product.
+constexpr float kQueryNormRatio = 32;
 
 // Appends to `centroids` one copy of a vector for each `rows_per_partition` of its occurrences in
 // `sample`, and returns the rows of all other vectors. k-means would produce slightly different
@@ -75,31 +77,49 @@ Matrix TrainPartitionCentroids(MatrixView sample, uint32_t partition_count, uint
   return centroids;
 }
 
-PartitionTree::PartitionTree(size_t dimension, std::shared_ptr<const CentroidTree> tree)
-    : dimension_(dimension), tree_(std::move(tree)) {}
+std::vector<pb::PartitionEdge> RankPartitions(const PartitionVotes& votes, size_t limit) {
+  std::vector<std::pair<uint32_t, uint32_t>> ranked(votes.begin(), votes.end());
+  std::ranges::stable_sort(ranked, std::greater<>(), [](const auto& vote) { return vote.second; });
+  std::vector<pb::PartitionEdge> edges(std::min(limit, ranked.size()));
+  for (size_t i = 0; i < edges.size(); ++i) {
+    edges[i].set_partition(ranked[i].first);
+    edges[i].set_weight(ranked[i].second);
+  }
+  return edges;
+}
+
+PartitionTree::PartitionTree(size_t dimension, float max_norm,
+                             std::shared_ptr<const CentroidTree> tree)
+    : dimension_(dimension), max_norm_(max_norm), tree_(std::move(tree)) {}
 
 PartitionTree PartitionTree::Build(MatrixView centroids) {
   CHECK_GT(centroids.row_count(), 0U);
   Cells cells(centroids.dimension());
   cells.centroids.ReserveRows(centroids.row_count());
-  for (size_t i = 0; i < centroids.row_count(); ++i) cells.Append(centroids.row(i), 0, 0);
-  return {centroids.dimension(),
+  float max_squared_norm = 0;
+  for (size_t i = 0; i < centroids.row_count(); ++i) {
+    cells.Append(centroids.row(i), 0, 0);
+    max_squared_norm = std::max(max_squared_norm, ComputeSquaredNorm(centroids.row(i)));
+  }
+  return {centroids.dimension(), std::sqrt(max_squared_norm),
           std::make_shared<CentroidTree>(PairFunction::kSquaredDistance, cells)};
 }
 
 absl::StatusOr<PartitionTree> PartitionTree::Parse(std::string_view bytes) {
   ByteReader reader(bytes);
   ASSIGN_OR_RETURN(const uint16_t dimension, reader.ReadValue<uint16_t>());
+  ASSIGN_OR_RETURN(const float max_norm, reader.ReadValue<float>());
   ASSIGN_OR_RETURN(CentroidTree tree,
                    CentroidTree::Read(PairFunction::kSquaredDistance, dimension, reader));
   RETURN_IF_ERROR(reader.ExpectEnd());
   if (tree.leaf_count() == 0) return absl::DataLossError("partition tree has no partitions");
-  return PartitionTree(dimension, std::make_shared<CentroidTree>(std::move(tree)));
+  return PartitionTree(dimension, max_norm, std::make_shared<CentroidTree>(std::move(tree)));
 }
 
 std::string PartitionTree::Serialize() const {
   std::string bytes;
   AppendValue<uint16_t>(dimension_, bytes);
+  AppendValue(max_norm_, bytes);
   tree_->AppendTo(bytes);
   return bytes;
 }
@@ -119,27 +139,39 @@ std::vector<uint32_t> PartitionTree::AssignPartitions(MatrixView vectors,
   return partitions;
 }
 
-std::vector<pb::PartitionEdge> PartitionTree::FindNeighbors(uint32_t partition, MatrixView vectors,
-                                                            size_t limit) const {
+Matrix PartitionTree::LocateQueries(Metric metric, MatrixView queries) const {
+  Matrix points(queries);
+  if (metric != kInnerProduct) return points;
+  for (float& value : std::span(points.data(), points.row_count() * points.dimension())) {
+    value *= kQueryNormRatio * max_norm_;
+  }
+  return points;
+}
+
+std::vector<uint32_t> PartitionTree::SpreadPoints(MatrixView points,
+                                                  std::span<const uint64_t> hashes,
+                                                  size_t choice_count) const {
   CentroidTree::SearchState state;
-  std::map<uint32_t, uint32_t> votes;
-  const size_t voter_count = std::min(kVotingVectorCount, vectors.row_count());
+  std::vector<uint32_t> partitions(hashes.size());
+  for (size_t row = 0; row < hashes.size(); ++row) {
+    const auto best = tree_->FindLeaves(points.row(row), kAssignmentCandidateCount, state);
+    partitions[row] = best[hashes[row] % std::min(choice_count, best.size())].leaf;
+  }
+  return partitions;
+}
+
+PartitionVotes PartitionTree::VoteForPartitions(MatrixView points, uint32_t vote_count) const {
+  CentroidTree::SearchState state;
+  PartitionVotes votes;
+  const size_t voter_count = std::min(kVotingVectorCount, points.row_count());
   for (size_t voter = 0; voter < voter_count; ++voter) {
-    const auto vector = vectors.row(voter * vectors.row_count() / voter_count);
+    const auto point = points.row(voter * points.row_count() / voter_count);
     uint32_t rank = 0;
-    for (const ScoredLeaf& best : tree_->FindLeaves(vector, kVotesPerVector, state)) {
-      if (best.leaf != partition) votes[best.leaf] += kVotesPerVector / ++rank;
+    for (const ScoredLeaf& best : tree_->FindLeaves(point, vote_count, state)) {
+      votes[best.leaf] += vote_count / ++rank;
     }
   }
-  std::vector<pb::PartitionEdge> edges;
-  for (const auto& [neighbor, weight] : votes) {
-    pb::PartitionEdge& edge = edges.emplace_back();
-    edge.set_partition(neighbor);
-    edge.set_weight(weight);
-  }
-  std::ranges::stable_sort(edges, std::greater<>(), &pb::PartitionEdge::weight);
-  edges.resize(std::min(limit, edges.size()));
-  return edges;
+  return votes;
 }
 
 }  // namespace flashvec

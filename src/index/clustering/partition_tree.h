@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -12,7 +13,8 @@
 
 #include <absl/status/statusor.h>
 
-#include "flashvec/internal/routing.pb.h"
+#include "flashvec/internal/clustering.pb.h"
+#include "index/metric.h"
 #include "util/matrix.h"
 
 namespace flashvec {
@@ -35,6 +37,12 @@ uint32_t ChoosePartitionCount(uint64_t vector_count, uint32_t shard_count);
 // to each other.
 Matrix TrainPartitionCentroids(MatrixView sample, uint32_t partition_count, uint64_t seed);
 
+// A positive weight for each of some partitions.
+using PartitionVotes = std::map<uint32_t, uint32_t>;
+
+// Returns the `limit` partitions with the most votes, by descending weight.
+std::vector<pb::PartitionEdge> RankPartitions(const PartitionVotes& votes, size_t limit);
+
 // Finds the partitions nearest to a base vector in time logarithmic in their number. Takes about
 // dimension / 2 + 20 bytes for each partition. Immutable, cheap to copy and thread-safe.
 class PartitionTree {
@@ -53,15 +61,25 @@ class PartitionTree {
   // receive no vector.
   std::vector<uint32_t> AssignPartitions(MatrixView vectors, std::span<const uint64_t> ids) const;
 
-  // Returns at most `limit` other partitions near `vectors`, the members of `partition`, by
-  // descending weight.
-  std::vector<pb::PartitionEdge> FindNeighbors(uint32_t partition, MatrixView vectors,
-                                               size_t limit) const;
+  // Returns, for each of the RoutingQueries `queries`, a point whose nearest partitions are those
+  // with the best centroids for the query under `metric`.
+  Matrix LocateQueries(Metric metric, MatrixView queries) const;
+
+  // Returns for each of `points` one of its `choice_count` nearest partitions, chosen by its hash.
+  std::vector<uint32_t> SpreadPoints(MatrixView points, std::span<const uint64_t> hashes,
+                                     size_t choice_count) const;
+
+  // A sample of `points` votes for its `vote_count` nearest partitions each.
+  PartitionVotes VoteForPartitions(MatrixView points, uint32_t vote_count) const;
+
+  float max_norm() const { return max_norm_; }
 
  private:
-  PartitionTree(size_t dimension, std::shared_ptr<const CentroidTree> tree);
+  PartitionTree(size_t dimension, float max_norm, std::shared_ptr<const CentroidTree> tree);
 
-  size_t dimension_;  // Of the centroids.
+  // Of the centroids.
+  size_t dimension_;
+  float max_norm_;
   std::shared_ptr<const CentroidTree> tree_;
 };
 

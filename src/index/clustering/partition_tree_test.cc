@@ -52,10 +52,10 @@ TEST(PartitionTreeTest, HeaviestNeighborsAreInTheSameCluster) {
   const Matrix vectors = MakeClusteredVectors(6000, 16, 4, 0.01F, 1);
   const PartitionTree tree = TrainTree(vectors, 24);
   const auto rows = ListPartitionRows(tree, vectors);
-  const auto edges = tree.FindNeighbors(0, GatherRows(vectors, rows[0]), 3);
-  ASSERT_EQ(edges.size(), 3U);
+  const auto edges = RankPartitions(tree.VoteForPartitions(GatherRows(vectors, rows[0]), 16), 4);
+  ASSERT_EQ(edges.size(), 4U);
+  EXPECT_EQ(edges[0].partition(), 0U);
   for (const pb::PartitionEdge& edge : edges) {
-    EXPECT_NE(edge.partition(), 0U);
     EXPECT_LT(ComputeDistance(kL2, vectors.row(rows[0][0]), vectors.row(rows[edge.partition()][0])),
               0.1);
   }

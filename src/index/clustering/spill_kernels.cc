@@ -1,6 +1,7 @@
 #include "index/clustering/spill_kernels.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "index/kernels/panel_transpose.h"
 
@@ -57,13 +58,10 @@ void QuantizeVector(std::span<const float> vector, const float* center, size_t i
   result.constants[index] = hn::ReduceSum(int_tag, squared_sum) * scale * scale;
 }
 
-void QuantizeKernel(MatrixView vectors, std::span<const uint32_t> indices, const float* center,
-                    ByteVectors& result) {
-  constexpr size_t kPrefetchDistance = 8;
-  for (size_t i = 0; i < indices.size(); ++i) {
-    const auto ahead = vectors.row(indices[std::min(i + kPrefetchDistance, indices.size() - 1)]);
-    for (size_t j = 0; j < ahead.size(); j += 16) hwy::Prefetch(&ahead[j]);
-    QuantizeVector(vectors.row(indices[i]), center, i, result);
+void QuantizeKernel(MatrixView vectors, const float* center, ByteVectors& result) {
+  const size_t first_index = result.size() - vectors.row_count();
+  for (size_t row = 0; row < vectors.row_count(); ++row) {
+    QuantizeVector(vectors.row(row), center, first_index + row, result);
   }
 }
 
@@ -165,35 +163,36 @@ void ComputeByteScoresKernel(const ByteVectors& rows, std::span<const uint32_t> 
   }
 }
 
-void ApplyRampsKernel(std::span<const float> ends, const float* slopes, size_t stride,
-                      float* scores) {
+void ApplyRampsKernel(const float* scores, std::span<const float> ends, const float* slopes,
+                      std::span<int16_t> probabilities) {
   const FloatTag tag;
-  for (size_t row = 0; row < ends.size(); ++row, scores += stride) {
-    const auto end = hn::Set(tag, ends[row]);
-    const auto slope = hn::Set(tag, slopes[row]);
-    for (size_t i = 0; i < stride; i += hn::Lanes(tag)) {
-      const auto value = hn::Mul(hn::Sub(hn::LoadU(tag, scores + i), end), slope);
-      hn::StoreU(hn::Clamp(value, hn::Zero(tag), hn::Set(tag, 1)), tag, scores + i);
+  const hn::Rebind<int16_t, FloatTag> short_tag;
+  for (size_t first = 0; first < probabilities.size(); first += ends.size()) {
+    for (size_t i = 0; i < ends.size(); i += hn::Lanes(tag)) {
+      const auto value =
+          hn::Mul(hn::Sub(hn::LoadU(tag, scores + first + i), hn::LoadU(tag, &ends[i])),
+                  hn::LoadU(tag, slopes + i));
+      const auto scaled =
+          hn::Mul(hn::Clamp(value, hn::Zero(tag), hn::Set(tag, 1)), hn::Set(tag, kFullProbability));
+      hn::StoreU(hn::DemoteTo(short_tag, hn::ConvertInRangeTo(IntTag(), scaled)), short_tag,
+                 &probabilities[first + i]);
     }
   }
 }
 
-void SumWeightedRowsKernel(const float* rows, std::span<const float> weights,
-                           std::span<float> sums) {
-  const FloatTag tag;
-  const size_t lanes = hn::Lanes(tag);
-  for (size_t column = 0; column < sums.size(); column += 2 * lanes) {
-    auto low_sum = hn::Zero(tag);
-    auto high_sum = hn::Zero(tag);
-    for (size_t row = 0; row < weights.size(); ++row) {
-      const float* values = rows + row * sums.size() + column;
-      const auto weight = hn::Set(tag, weights[row]);
-      low_sum = hn::Add(low_sum, hn::Mul(weight, hn::LoadU(tag, values)));
-      high_sum = hn::Add(high_sum, hn::Mul(weight, hn::LoadU(tag, values + lanes)));
-    }
-    hn::StoreU(low_sum, tag, &sums[column]);
-    hn::StoreU(high_sum, tag, &sums[column + lanes]);
+int32_t ComputeDotProductKernel(std::span<const int16_t> left, const int16_t* right) {
+#if HWY_TARGET == HWY_SCALAR
+  return std::inner_product(left.begin(), left.end(), right, 0);
+#else
+  const IntTag tag;
+  const hn::Repartition<int16_t, IntTag> short_tag;
+  Ints sum = hn::Zero(tag);
+  for (size_t i = 0; i < left.size(); i += hn::Lanes(short_tag)) {
+    sum = hn::Add(sum, hn::WidenMulPairwiseAdd(tag, hn::LoadU(short_tag, &left[i]),
+                                               hn::LoadU(short_tag, right + i)));
   }
+  return hn::ReduceSum(tag, sum);
+#endif
 }
 
 }  // namespace
@@ -207,25 +206,24 @@ namespace {
 HWY_EXPORT(QuantizeKernel);
 HWY_EXPORT(ComputeByteScoresKernel);
 HWY_EXPORT(ApplyRampsKernel);
-HWY_EXPORT(SumWeightedRowsKernel);
+HWY_EXPORT(ComputeDotProductKernel);
 
 // Finite, so that a ramp with slope 0 does not turn it into NaN.
 constexpr float kPaddingScore = 1e38F;
 
 }  // namespace
 
-void ByteVectors::Assign(MatrixView vectors, std::span<const uint32_t> indices,
-                         std::span<const float> center) {
-  word_count = hwy::DivCeil(vectors.dimension(), 4);
-  words.resize(indices.size() * word_count);
-  scales.resize(indices.size());
-  offsets.resize(indices.size());
-  constants.resize(indices.size());
-  HWY_DYNAMIC_DISPATCH(QuantizeKernel)(vectors, indices, center.data(), *this);
+void ByteVectors::Append(MatrixView vectors, std::span<const float> center) {
+  const size_t count = size() + vectors.row_count();
+  word_count = hwy::DivCeil(center.size(), 4);
+  words.resize(count * word_count);
+  scales.resize(count);
+  offsets.resize(count);
+  constants.resize(count);
+  HWY_DYNAMIC_DISPATCH(QuantizeKernel)(vectors, center.data(), *this);
 }
 
-void BytePanels::Assign(const ByteVectors& vectors, std::span<const uint32_t> indices,
-                        std::span<const float> biases) {
+void BytePanels::Assign(const ByteVectors& vectors, std::span<const uint32_t> indices) {
   const size_t column_count = hwy::RoundUpTo(indices.size(), kPanelWidth);
   const size_t word_count = vectors.word_count;
   words.resize(column_count * word_count);
@@ -239,7 +237,7 @@ void BytePanels::Assign(const ByteVectors& vectors, std::span<const uint32_t> in
     const size_t index = indices[column];
     scales[column] = vectors.scales[index];
     offsets[column] = vectors.offsets[index];
-    constants[column] = vectors.constants[index] + biases[index];
+    constants[column] = vectors.constants[index];
   }
 }
 
@@ -249,13 +247,13 @@ void ComputeByteScores(const ByteVectors& rows, std::span<const uint32_t> row_in
   HWY_DYNAMIC_DISPATCH(ComputeByteScoresKernel)(rows, row_indices, columns, scores.data());
 }
 
-void ApplyRamps(std::span<const float> ends, std::span<const float> slopes, size_t stride,
-                float* scores) {
-  HWY_DYNAMIC_DISPATCH(ApplyRampsKernel)(ends, slopes.data(), stride, scores);
+void ApplyRamps(const float* scores, std::span<const float> ends, std::span<const float> slopes,
+                std::span<int16_t> probabilities) {
+  HWY_DYNAMIC_DISPATCH(ApplyRampsKernel)(scores, ends, slopes.data(), probabilities);
 }
 
-void SumWeightedRows(const float* rows, std::span<const float> weights, std::span<float> sums) {
-  HWY_DYNAMIC_DISPATCH(SumWeightedRowsKernel)(rows, weights, sums);
+int32_t ComputeDotProduct(std::span<const int16_t> left, const int16_t* right) {
+  return HWY_DYNAMIC_DISPATCH(ComputeDotProductKernel)(left, right);
 }
 
 }  // namespace flashvec

@@ -16,8 +16,7 @@ namespace flashvec {
 // and, with 8-bit dot-product instructions, six times cheaper than float32 ones. Seven bits keep
 // the 16-bit intermediate sums of AVX2 from saturating.
 struct ByteVectors {
-  // Replaces the contents with the rows of `vectors` at `indices`.
-  void Assign(MatrixView vectors, std::span<const uint32_t> indices, std::span<const float> center);
+  void Append(MatrixView vectors, std::span<const float> center);
 
   size_t size() const { return scales.size(); }
 
@@ -32,9 +31,8 @@ struct ByteVectors {
 struct BytePanels {
   static constexpr size_t kPanelWidth = 32;
 
-  // Replaces the contents with `vectors` at `indices`. `biases` is indexed like `vectors`.
-  void Assign(const ByteVectors& vectors, std::span<const uint32_t> indices,
-              std::span<const float> biases);
+  // Replaces the contents with `vectors` at `indices`.
+  void Assign(const ByteVectors& vectors, std::span<const uint32_t> indices);
 
   // The number of columns, padded to whole panels.
   size_t stride() const { return scales.size(); }
@@ -42,7 +40,7 @@ struct BytePanels {
   hwy::AlignedVector<uint32_t> words;  // [panel, word_count, kPanelWidth]
   std::vector<float> scales;
   std::vector<int32_t> offsets;
-  std::vector<float> constants;  // Including the bias.
+  std::vector<float> constants;
 };
 
 // Sets `scores`, [row_indices.size(), columns.stride()], to the sum of both constants minus twice
@@ -51,13 +49,15 @@ struct BytePanels {
 void ComputeByteScores(const ByteVectors& rows, std::span<const uint32_t> row_indices,
                        const BytePanels& columns, hwy::AlignedVector<float>& scores);
 
-// Replaces each of `scores`, [ends.size(), stride], with (score - ends[row]) * slopes[row] clamped
-// to [0, 1]. `stride` is a multiple of BytePanels::kPanelWidth.
-void ApplyRamps(std::span<const float> ends, std::span<const float> slopes, size_t stride,
-                float* scores);
+// The fixed-point value of a probability of 1.
+inline constexpr int16_t kFullProbability = 127;
 
-// Sets `sums` to the sum over all rows of weights[row] * `rows`[row]. The size of `sums`, which is
-// that of a row, is a multiple of BytePanels::kPanelWidth.
-void SumWeightedRows(const float* rows, std::span<const float> weights, std::span<float> sums);
+// Sets `probabilities`, [row count, ends.size()], to (score - ends[column]) * slopes[column]
+// clamped to [0, 1], in fixed point. ends.size() is a multiple of BytePanels::kPanelWidth.
+void ApplyRamps(const float* scores, std::span<const float> ends, std::span<const float> slopes,
+                std::span<int16_t> probabilities);
+
+// The size of `left` is a multiple of BytePanels::kPanelWidth, and the result must fit.
+int32_t ComputeDotProduct(std::span<const int16_t> left, const int16_t* right);
 
 }  // namespace flashvec

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 
 #include <gmock/gmock.h>
 
@@ -13,12 +14,12 @@ namespace {
 
 constexpr std::array<uint32_t, 5> kIndices = {6, 0, 3, 2, 5};
 
-// Returns [kIndices.size(), kPanelWidth] scores of rows kIndices against themselves, with bias 2.
+// Returns [kIndices.size(), kPanelWidth] scores of rows kIndices against themselves.
 std::vector<float> ScoreSelectedRows(MatrixView vectors) {
   ByteVectors bytes;
-  bytes.Assign(vectors, std::vector<uint32_t>{0, 1, 2, 3, 4, 5, 6}, vectors.row(0));
+  bytes.Append(vectors, vectors.row(0));
   BytePanels panels;
-  panels.Assign(bytes, kIndices, std::vector<float>(bytes.size(), 2));
+  panels.Assign(bytes, kIndices);
   hwy::AlignedVector<float> scores;
   ComputeByteScores(bytes, kIndices, panels, scores);
   return {scores.data(), scores.data() + kIndices.size() * panels.stride()};
@@ -33,7 +34,7 @@ TEST(SpillKernelsTest, ByteScoresApproximateDistancesIdenticallyOnEveryTarget) {
       for (size_t j = 0; j < kIndices.size(); ++j) {
         const float distance =
             ComputeSquaredDistance(vectors.row(kIndices[i]), vectors.row(kIndices[j]));
-        EXPECT_NEAR(row[j], distance + 2, 0.02 * dimension);
+        EXPECT_NEAR(row[j], distance, 0.02 * dimension);
       }
       EXPECT_GT(row[kIndices.size()], 1e37);
     }
@@ -41,24 +42,20 @@ TEST(SpillKernelsTest, ByteScoresApproximateDistancesIdenticallyOnEveryTarget) {
   }
 }
 
-TEST(SpillKernelsTest, RampsAndWeightedSumsEqualPlainLoopOnEveryTarget) {
+TEST(SpillKernelsTest, RampsAndDotProductsEqualPlainLoopOnEveryTarget) {
   const Matrix scores = MakeAnisotropicVectors(kL2, 3, 64, 1);
-  const std::vector<float> ends = {0.5F, 0, 1};
-  const std::vector<float> slopes = {-1.3F, -0.7F, 0};
-  const std::vector<float> weights = {0.3F, 0.9F, 2};
-  std::vector<float> expected(64);
-  for (size_t row = 0; row < 3; ++row) {
-    for (size_t i = 0; i < 64; ++i) {
-      expected[i] +=
-          weights[row] * std::clamp((scores.row(row)[i] - ends[row]) * slopes[row], 0.0F, 1.0F);
-    }
+  const Matrix ramps = MakeAnisotropicVectors(kL2, 2, 64, 2);
+  std::vector<int16_t> expected;
+  for (size_t i = 0; i < size_t{3} * 64; ++i) {
+    const float value = (scores.data()[i] - ramps.row(0)[i % 64]) * ramps.row(1)[i % 64];
+    expected.push_back(static_cast<int16_t>(std::clamp(value, 0.0F, 1.0F) * kFullProbability));
   }
   ForEachSimdTarget([&] {
-    Matrix probabilities = scores;
-    ApplyRamps(ends, slopes, 64, probabilities.data());
-    std::vector<float> sums(64);
-    SumWeightedRows(probabilities.data(), weights, sums);
-    EXPECT_EQ(sums, expected);
+    std::vector<int16_t> actual(expected.size());
+    ApplyRamps(scores.data(), ramps.row(0), ramps.row(1), actual);
+    EXPECT_EQ(actual, expected);
+    EXPECT_EQ(ComputeDotProduct(std::span(actual).first(96), &actual[96]),
+              std::inner_product(actual.begin() + 96, actual.end(), actual.begin(), 0));
   });
 }
 

@@ -26,6 +26,14 @@ constexpr size_t kMaxSizeRatio = 4;
 
 using Members = std::vector<std::vector<uint32_t>>;
 
+using Weights = std::span<const float>;
+
+double SumWeights(Weights weights, std::span<const uint32_t> rows) {
+  double sum = 0;
+  for (const uint32_t row : rows) sum += weights[row];
+  return sum;
+}
+
 // k-means++ on a subsample.
 Matrix ChooseInitialCentroids(MatrixView points, size_t cluster_count, Random& random) {
   std::vector<uint32_t> rows(points.row_count());
@@ -75,54 +83,69 @@ std::vector<uint32_t> SplitInHalf(MatrixView points, std::vector<uint32_t>& rows
 
 // Gives the centroids of the smallest clusters to halves of the largest. The points of a dissolved
 // cluster belong to none afterwards. If `only_empty` is set, no points are affected that way.
-void Rebalance(MatrixView points, bool only_empty, Members& members, Random& random) {
-  std::vector<std::pair<size_t, uint32_t>> sizes;
-  sizes.reserve(members.size());
-  for (uint32_t i = 0; i < members.size(); ++i) sizes.emplace_back(members[i].size(), i);
-  std::priority_queue largest(sizes.begin(), sizes.end());
+void Rebalance(MatrixView points, Weights weights, bool only_empty, Members& members,
+               Random& random) {
+  std::vector<std::pair<double, uint32_t>> sizes;
+  std::priority_queue<std::pair<double, uint32_t>> largest;
+  const auto push_if_divisible = [&](uint32_t i) {
+    if (members[i].size() > 1) largest.emplace(SumWeights(weights, members[i]), i);
+  };
+  for (uint32_t i = 0; i < members.size(); ++i) {
+    sizes.emplace_back(SumWeights(weights, members[i]), i);
+    push_if_divisible(i);
+  }
   std::ranges::sort(sizes);
   for (const auto& [size, small] : sizes) {
+    if (largest.empty()) break;
     const auto [largest_size, large] = largest.top();
     if (size > 0 && (only_empty || largest_size < kMaxSizeRatio * size)) break;
     largest.pop();
     members[small] = SplitInHalf(points, members[large], random);
-    largest.emplace(members[small].size(), small);
-    largest.emplace(members[large].size(), large);
+    push_if_divisible(small);
+    push_if_divisible(large);
   }
 }
 
-template <typename Rows>
-void ComputeMeanOfRows(MatrixView points, const Rows& rows, std::span<float> mean) {
+template <typename Rows, typename GetWeight>
+void ComputeMeanOfRows(MatrixView points, const Rows& rows, GetWeight get_weight,
+                       std::span<float> mean) {
   std::vector<double> sum(points.dimension());
+  double total_weight = 0;
   for (const size_t row : rows) {
     const float* point = points.row(row).data();
-    for (size_t i = 0; i < sum.size(); ++i) sum[i] += point[i];
+    const double weight = get_weight(row);
+    for (size_t i = 0; i < sum.size(); ++i) sum[i] += weight * point[i];
+    total_weight += weight;
   }
-  const auto count = static_cast<double>(std::size(rows));
-  for (size_t i = 0; i < sum.size(); ++i) mean[i] = static_cast<float>(sum[i] / count);
+  for (size_t i = 0; i < sum.size(); ++i) mean[i] = static_cast<float>(sum[i] / total_weight);
 }
 
 // Lloyd's algorithm. Returns the members whose means are the final `centroids`.
-Members Iterate(MatrixView points, int iteration_count, Matrix& centroids, Random& random) {
+Members Iterate(MatrixView points, Weights weights, int iteration_count, Matrix& centroids,
+                Random& random) {
   Members members;
   for (int iteration = 1; iteration <= iteration_count; ++iteration) {
     members = ListClusterMembers(FindNearestColumns(points, PackedVectors(centroids)),
                                  centroids.row_count());
-    Rebalance(points, /*only_empty=*/iteration == iteration_count, members, random);
+    Rebalance(points, weights, /*only_empty=*/iteration == iteration_count, members, random);
     for (size_t i = 0; i < members.size(); ++i) {
-      ComputeMeanOfRows(points, members[i], centroids.row(i));
+      ComputeMeanOfRows(
+          points, members[i], [&](size_t row) { return weights[row]; }, centroids.row(i));
     }
   }
   return members;
 }
 
 // Gives each branch one cluster, and each further cluster to the branch whose clusters are largest.
-std::vector<size_t> ApportionClusters(const Members& branches, size_t cluster_count) {
+std::vector<size_t> ApportionClusters(const Members& branches, Weights weights,
+                                      size_t cluster_count) {
   std::vector<size_t> counts(branches.size(), 1);
+  std::vector<double> sizes;
+  for (const auto& rows : branches) sizes.push_back(SumWeights(weights, rows));
   std::priority_queue<std::pair<double, size_t>> mean_sizes;
   const auto push_branch = [&](size_t i) {
     if (counts[i] == branches[i].size()) return;
-    mean_sizes.emplace(static_cast<double>(branches[i].size()) / (counts[i] + 0.5), i);
+    mean_sizes.emplace(sizes[i] / (counts[i] + 0.5), i);
   };
   for (size_t i = 0; i < branches.size(); ++i) push_branch(i);
   for (size_t assigned = branches.size(); assigned < cluster_count; ++assigned) {
@@ -135,22 +158,26 @@ std::vector<size_t> ApportionClusters(const Members& branches, size_t cluster_co
 }
 
 // Appends `cluster_count` centroids to `centroids` and returns their members.
-Members Subdivide(MatrixView points, size_t cluster_count, Matrix& centroids, Random& random) {
+Members Subdivide(MatrixView points, Weights weights, size_t cluster_count, Matrix& centroids,
+                  Random& random) {
   const size_t branch_count =
       cluster_count <= kMaxBranching
           ? cluster_count
           : std::min(kMaxBranching, static_cast<size_t>(std::sqrt(cluster_count)));
   Matrix branch_centroids = ChooseInitialCentroids(points, branch_count, random);
-  Members branches = Iterate(points, kIterationCount, branch_centroids, random);
+  Members branches = Iterate(points, weights, kIterationCount, branch_centroids, random);
   if (branch_count == cluster_count) {
     centroids.AppendRows(branch_centroids);
     return branches;
   }
 
-  const std::vector<size_t> counts = ApportionClusters(branches, cluster_count);
+  const std::vector<size_t> counts = ApportionClusters(branches, weights, cluster_count);
   Members members;
   for (size_t i = 0; i < branch_count; ++i) {
-    for (auto& rows : Subdivide(GatherRows(points, branches[i]), counts[i], centroids, random)) {
+    std::vector<float> branch_weights;
+    for (const uint32_t row : branches[i]) branch_weights.push_back(weights[row]);
+    for (auto& rows :
+         Subdivide(GatherRows(points, branches[i]), branch_weights, counts[i], centroids, random)) {
       for (uint32_t& row : rows) row = branches[i][row];
       members.push_back(std::move(rows));
     }
@@ -160,14 +187,16 @@ Members Subdivide(MatrixView points, size_t cluster_count, Matrix& centroids, Ra
 
 }  // namespace
 
-Clustering RunKMeans(MatrixView points, size_t cluster_count, uint64_t seed) {
+Clustering RunKMeans(MatrixView points, size_t cluster_count, uint64_t seed, Weights weights) {
+  const std::vector<float> unit_weights(weights.empty() ? points.row_count() : 0, 1);
+  if (weights.empty()) weights = unit_weights;
   CHECK_GE(cluster_count, 1U);
   CHECK_LE(cluster_count, points.row_count());
   Random random(seed);
   Clustering result{Matrix(0, points.dimension()), std::vector<uint32_t>(points.row_count())};
-  Members members = Subdivide(points, cluster_count, result.centroids, random);
+  Members members = Subdivide(points, weights, cluster_count, result.centroids, random);
   if (cluster_count <= kMaxGlobalClusterCount) {
-    members = Iterate(points, kGlobalIterationCount, result.centroids, random);
+    members = Iterate(points, weights, kGlobalIterationCount, result.centroids, random);
   }
   for (uint32_t cluster = 0; cluster < cluster_count; ++cluster) {
     for (const uint32_t row : members[cluster]) result.assignments[row] = cluster;
@@ -183,7 +212,8 @@ std::vector<std::vector<uint32_t>> ListClusterMembers(std::span<const uint32_t> 
 }
 
 void ComputeMean(MatrixView points, std::span<float> mean) {
-  ComputeMeanOfRows(points, std::views::iota(size_t{0}, points.row_count()), mean);
+  ComputeMeanOfRows(
+      points, std::views::iota(size_t{0}, points.row_count()), [](size_t) { return 1; }, mean);
 }
 
 }  // namespace flashvec

@@ -12,30 +12,28 @@
 namespace flashvec {
 namespace {
 
-// A list's score is a weighted sum of the query's scores against three points, and a bias. See
-// journal/list-ranking.md.
+// A list's score is a weighted sum of the query's squared distances from three points, and a bias.
+// See journal/list-ranking.md.
 struct ListScoreWeights {
   // Of the mean of the entries, and of the local mean. The mean of the primaries has the rest of 1.
   float entry_mean = 0;
   float local_mean = 0;
-  // Of the squared radii for a squared distance, and of radius / sqrt(dimension) for inner product.
+  // Of the squared radii.
   float primary_radius = 0;
   float entry_radius = 0;
-  // Of the root mean square norm of the primaries. For inner product only.
-  float norm = 0;
 };
 
 // A negative weight of the local mean favors lists at the edge of a query's region, whose entries
 // its other lists repeat least.
-constexpr ListScoreWeights kDistanceWeights = {
+constexpr ListScoreWeights kFinishedWeights = {
     .entry_mean = 0.35F, .local_mean = -0.48F, .primary_radius = 0.27F, .entry_radius = 0.2F};
-constexpr ListScoreWeights kProductWeights = {.entry_mean = 0.55F,
-                                              .local_mean = -0.65F,
-                                              .primary_radius = -1,
-                                              .entry_radius = -1.3F,
-                                              .norm = -0.28F};
-constexpr ListScoreWeights kDistanceTrainingWeights = {.local_mean = -0.3F, .primary_radius = 0.4F};
-constexpr ListScoreWeights kProductTrainingWeights = {.primary_radius = -2};
+constexpr ListScoreWeights kTrainingWeights = {.local_mean = -0.3F, .primary_radius = 0.4F};
+
+// Under inner product, a cold list's score is this many standard deviations above its mean product.
+constexpr float kColdListZScore = 2;
+// Relative to the longest partition centroid. With less, queries read cold lists that they do not
+// need.
+constexpr float kHotListNorm = 1.4F;
 
 // The local mean of a list is that of this many nearest lists, itself included.
 constexpr size_t kLocalListCount = 16;
@@ -85,10 +83,9 @@ Matrix ComputeLocalMeans(const Cells& primaries, std::span<const float> radii) {
   return local_means;
 }
 
-// A weighted sum of scores against several points equals the score against their weighted mean,
-// plus, for a squared distance, their weighted squared distances from that mean.
-Cells CombineCells(PairFunction function, const ListScoreWeights& weights, const Cells& primaries,
-                   const Cells& entries) {
+// A weighted sum of squared distances from several points equals that from their weighted mean,
+// plus their own weighted squared distances from that mean.
+Cells CombineCells(const ListScoreWeights& weights, const Cells& primaries, const Cells& entries) {
   const size_t dimension = primaries.centroids.dimension();
   const Matrix local_means = ComputeLocalMeans(primaries, entries.radii);
   Cells cells(dimension);
@@ -105,22 +102,27 @@ Cells CombineCells(PairFunction function, const ListScoreWeights& weights, const
     }
     const float primary_radius = primaries.radii[list];
     const float entry_radius = entries.radii[list];
-    float bias = 0;
-    if (function == PairFunction::kSquaredDistance) {
-      bias = weights.entry_mean * ComputeSquaredDistance(entry_mean, primary_mean) +
-             weights.local_mean * ComputeSquaredDistance(local_mean, primary_mean) -
-             ComputeSquaredDistance(centroid, primary_mean) +
-             weights.primary_radius * primary_radius * primary_radius +
-             weights.entry_radius * entry_radius * entry_radius;
-    } else {
-      bias = (weights.primary_radius * primary_radius + weights.entry_radius * entry_radius) /
-                 std::sqrt(static_cast<float>(dimension)) +
-             weights.norm *
-                 std::sqrt(ComputeSquaredNorm(primary_mean) + primary_radius * primary_radius);
-    }
+    const float bias = weights.entry_mean * ComputeSquaredDistance(entry_mean, primary_mean) +
+                       weights.local_mean * ComputeSquaredDistance(local_mean, primary_mean) -
+                       ComputeSquaredDistance(centroid, primary_mean) +
+                       weights.primary_radius * primary_radius * primary_radius +
+                       weights.entry_radius * entry_radius * entry_radius;
     cells.Append(centroid, entry_radius, bias);
   }
   return cells;
+}
+
+Cells MakeMeanCells(MatrixView points, ListRows lists) {
+  Cells cells(points.dimension());
+  for (const auto& rows : lists) AppendMeanCell(GatherRows(points, rows), cells);
+  return cells;
+}
+
+// Returns cells that are scored by squared distance.
+Cells MakeDistanceCells(MatrixView points, ListRows primaries, ListRows entries) {
+  const Cells means = MakeMeanCells(points, primaries);
+  return entries.empty() ? CombineCells(kTrainingWeights, means, means)
+                         : CombineCells(kFinishedWeights, means, MakeMeanCells(points, entries));
 }
 
 }  // namespace
@@ -149,16 +151,39 @@ void AppendMeanCell(MatrixView points, Cells& cells) {
   cells.Append(mean, static_cast<float>(std::sqrt(variance)), /*bias=*/0);
 }
 
-Cells MakeTrainingCells(PairFunction function, const Cells& primaries) {
-  const bool is_distance = function == PairFunction::kSquaredDistance;
-  return CombineCells(function, is_distance ? kDistanceTrainingWeights : kProductTrainingWeights,
-                      primaries, primaries);
+Matrix MakeRoutingQueries(Metric metric, MatrixView vectors) {
+  Matrix queries(0, vectors.dimension());
+  queries.ReserveRows(vectors.row_count());
+  std::vector<float> buffer;
+  for (size_t row = 0; row < vectors.row_count(); ++row) {
+    queries.AppendRow(PrepareRoutingQuery(metric, vectors.row(row), buffer));
+  }
+  return queries;
 }
 
-Cells MakeListCells(PairFunction function, const Cells& primaries, const Cells& entries) {
-  const bool is_distance = function == PairFunction::kSquaredDistance;
-  return CombineCells(function, is_distance ? kDistanceWeights : kProductWeights, primaries,
-                      entries);
+Cells MakeHotListCells(Metric metric, float max_centroid_norm, MatrixView vectors,
+                       ListRows primaries, ListRows entries) {
+  if (metric != kInnerProduct) return MakeDistanceCells(vectors, primaries, entries);
+  Cells cells = MakeDistanceCells(MakeRoutingQueries(metric, vectors), primaries, entries);
+  // For a unit-length query, a squared distance d becomes the score norm * (d / 2 - 1).
+  const float norm = std::min(kHotListNorm * max_centroid_norm, kMaxComponentMagnitude / 4);
+  for (size_t list = 0; list < cells.size(); ++list) {
+    const std::span<float> centroid = cells.centroids.row(list);
+    cells.biases[list] = norm * (ComputeSquaredNorm(centroid) + cells.biases[list] - 1) / 2;
+    cells.radii[list] *= norm;
+    for (float& value : centroid) value *= norm;
+  }
+  return cells;
+}
+
+Cells MakeColdListCells(Metric metric, MatrixView vectors, ListRows primaries, ListRows entries) {
+  if (metric != kInnerProduct) return MakeDistanceCells(vectors, primaries, entries);
+  Cells cells = MakeMeanCells(vectors, primaries);
+  for (size_t list = 0; list < cells.size(); ++list) {
+    cells.biases[list] =
+        -kColdListZScore * cells.radii[list] / std::sqrt(static_cast<float>(vectors.dimension()));
+  }
+  return cells;
 }
 
 void AppendParentCell(PairFunction function, const Cells& children, Cells& parents) {

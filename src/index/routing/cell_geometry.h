@@ -1,6 +1,7 @@
 // What the metric means for routing: the centroid and bias that stand for a set of vectors.
 #pragma once
 
+#include <cstdint>
 #include <span>
 #include <vector>
 
@@ -15,18 +16,26 @@ namespace flashvec {
 std::span<const float> PrepareRoutingQuery(Metric metric, std::span<const float> query,
                                            std::vector<float>& buffer);
 
+// The same for each of `vectors`.
+Matrix MakeRoutingQueries(Metric metric, MatrixView vectors);
+
 // Appends to `cells` the mean and the radius of the non-empty `points`, with no bias.
 void AppendMeanCell(MatrixView points, Cells& cells);
 
-// In the next two functions, `primaries` and `entries` have the AppendMeanCell of each list of one
-// partition: that of its primaries, and that of all its entries.
+// For each of some lists of one partition, the non-empty indices of its rows.
+using ListRows = std::span<const std::vector<uint32_t>>;
 
-// Returns the cells by which the build assumes that queries will rank the lists when it places
-// copies.
-Cells MakeTrainingCells(PairFunction function, const Cells& primaries);
+// The next two functions return the cells by which queries rank lists. Without `entries`, they
+// return those by which training queries do so, before the lists have copies.
 
-// Returns the cells by which queries rank the finished lists.
-Cells MakeListCells(PairFunction function, const Cells& primaries, const Cells& entries);
+// A hot list holds what the queries near its primaries need. Under inner product only their
+// directions count, and the list scores like a row in that direction that is longer than most.
+Cells MakeHotListCells(Metric metric, float max_centroid_norm, MatrixView vectors,
+                       ListRows primaries, ListRows entries);
+
+// A cold list holds little but its primaries, and its score predicts their best one. A query reads
+// it if no hot list is near.
+Cells MakeColdListCells(Metric metric, MatrixView vectors, ListRows primaries, ListRows entries);
 
 // Appends to `parents` a cell whose score predicts the best score of the non-empty `children`.
 void AppendParentCell(PairFunction function, const Cells& children, Cells& parents);

@@ -17,20 +17,27 @@ Cells MakeCells(std::initializer_list<float> positions) {
   return cells;
 }
 
-TEST(CellGeometryTest, MovesListCentroidsAwayFromTheirNeighbors) {
-  const Cells lists = MakeCells({9, 10, 11});
-  for (const PairFunction function :
-       {PairFunction::kSquaredDistance, PairFunction::kNegatedDotProduct}) {
-    const Cells cells = MakeListCells(function, lists, lists);
-    EXPECT_LT(cells.centroids.row(0)[0], 9);
-    EXPECT_FLOAT_EQ(cells.centroids.row(1)[0], 10);
-    EXPECT_GT(cells.centroids.row(2)[0], 11);
+// Lists in one dimension, each with one row on either side of its position.
+Cells MakeListCells(std::initializer_list<float> positions) {
+  Matrix vectors(0, 1);
+  std::vector<std::vector<uint32_t>> lists;
+  for (const float position : positions) {
+    const auto row = static_cast<uint32_t>(vectors.row_count());
+    lists.push_back({row, row + 1});
+    for (const float value : {position - 1, position + 1}) vectors.AppendRow({&value, 1});
   }
+  return MakeHotListCells(kL2, /*max_centroid_norm=*/0, vectors, lists, lists);
+}
+
+TEST(CellGeometryTest, MovesListCentroidsAwayFromTheirNeighbors) {
+  const Cells cells = MakeListCells({9, 10, 11});
+  EXPECT_LT(cells.centroids.row(0)[0], 9);
+  EXPECT_FLOAT_EQ(cells.centroids.row(1)[0], 10);
+  EXPECT_GT(cells.centroids.row(2)[0], 11);
 }
 
 TEST(CellGeometryTest, IgnoresListsOfADistantCluster) {
-  const Cells lists = MakeCells({0, 1000});
-  const Cells cells = MakeListCells(PairFunction::kSquaredDistance, lists, lists);
+  const Cells cells = MakeListCells({0, 1000});
   EXPECT_FLOAT_EQ(cells.centroids.row(0)[0], 0);
   EXPECT_FLOAT_EQ(cells.centroids.row(1)[0], 1000);
 }

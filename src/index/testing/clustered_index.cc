@@ -5,6 +5,9 @@
 #include <string>
 #include <utility>
 
+#include "index/clustering/list_prices.h"
+#include "index/clustering/score_space.h"
+#include "index/clustering/training_queries.h"
 #include "index/kernels/exact_search.h"
 #include "index/kernels/kmeans.h"
 #include "util/random.h"
@@ -12,34 +15,85 @@
 namespace flashvec {
 namespace {
 
-using States = std::vector<pb::SpillState>;
-using Models = std::vector<pb::PartitionModel>;
+// Runs the steps for all partitions, one step after another.
+class ListTrainer {
+ public:
+  ListTrainer(const ClusteringOptions& options, const PartitionTree& tree,
+              std::span<const Matrix> partitions)
+      : options_(options), tree_(tree), partitions_(partitions) {}
 
-PartitionNeighborhood GetNeighborhood(const Models& models, const States& states,
-                                      uint32_t partition) {
-  PartitionNeighborhood neighborhood;
-  const auto add_partition = [&](uint32_t index) {
-    neighborhood.models.push_back(&models[index]);
-    if (!states.empty()) neighborhood.states.push_back(&states[index]);
-  };
-  add_partition(partition);
-  for (const auto& edge : models[partition].neighbors()) add_partition(edge.partition());
-  return neighborhood;
-}
+  void SearchQueries(MatrixView vectors, MatrixView logged_queries) {
+    std::vector<uint32_t> stand_in_rows = MakeIndexRange(vectors.row_count());
+    std::erase_if(stand_in_rows, [&](uint32_t row) { return !IsStandInQuery(options_, row); });
+    std::vector collectors(partitions_.size(),
+                           QueryCollector(options_.metric, vectors.dimension()));
+    const auto send_queries = [&](MatrixView queries, bool is_logged) {
+      for (size_t row = 0;
+           const uint32_t owner : AssignQueryOwners(options_.metric, tree_, queries)) {
+        collectors[owner].Add(queries.row(row++), is_logged);
+      }
+    };
+    send_queries(GatherRows(vectors, stand_in_rows), /*is_logged=*/false);
+    send_queries(logged_queries, /*is_logged=*/true);
 
-States RunRefinementRounds(const ClusteringOptions& options, const Models& models,
-                           std::span<const Matrix> partitions) {
-  States states;
-  for (uint32_t round = 0; round < GetRefinementRoundCount(options); ++round) {
-    States refined;
-    for (uint32_t i = 0; i < partitions.size(); ++i) {
-      refined.push_back(
-          RefineSpillState(options, round, GetNeighborhood(models, states, i), partitions[i]));
+    ByPartition<pb::QuantizedRows> samples;
+    for (uint32_t i = 0; i < partitions_.size(); ++i)
+      samples[i] = SampleRows(options_, partitions_[i]);
+    for (uint32_t i = 0; i < partitions_.size(); ++i) {
+      const OwnedQueries owned = collectors[i].Finish(tree_);
+      for (const double weight : owned.weights)
+        query_weight_per_row_ += weight / vectors.row_count();
+      SampleSearch search = SearchSamples(options_.metric, i, owned, samples);
+      queries_[i] = std::move(search.queries);
+      results_[i] = std::move(search.results);
+      for (auto& [partition, subset] : search.subsets)
+        subsets_[partition].push_back(std::move(subset));
     }
-    states = std::move(refined);
   }
-  return states;
-}
+
+  void ClusterPartitions() {
+    for (uint32_t i = 0; i < partitions_.size(); ++i) {
+      models_[i] = StartListModel(tree_, i, partitions_[i], subsets_[i]);
+      cells_[i] =
+          ClusterPartition(options_, partitions_[i], queries_, query_weight_per_row_, models_[i]);
+      states_[i].mutable_list_prices()->Resize(cells_[i].biases_size(), cells_[i].initial_price());
+    }
+  }
+
+  void SettlePrices(uint32_t trial_count) {
+    ByPartition<pb::SampledChoices> choices;
+    for (uint32_t trial_index = 0;; ++trial_index) {
+      for (auto& [i, state] : states_) {
+        if (!FitsReadRamps(trial_index)) break;
+        FitReadRamps(options_, queries_[i], results_[i], cells_, choices, state);
+      }
+      if (trial_index == trial_count) return;
+      ByPartition<std::vector<pb::CopyDemand>> demands;
+      for (uint32_t i = 0; i < partitions_.size(); ++i) {
+        Trial trial = RunTrial(options_, GetInputs(i), trial_index);
+        choices[i] = std::move(trial.choices);
+        for (auto& [owner, demand] : trial.demands) demands[owner].push_back(std::move(demand));
+      }
+      for (auto& [i, state] : states_) UpdatePrices(options_, cells_[i], demands[i], state);
+    }
+  }
+
+  ChoiceInputs GetInputs(uint32_t partition) const {
+    return {models_.at(partition), partitions_[partition], queries_, cells_, states_};
+  }
+
+ private:
+  const ClusteringOptions& options_;
+  const PartitionTree& tree_;
+  const std::span<const Matrix> partitions_;
+  double query_weight_per_row_ = 0;
+  ByPartition<pb::TrainingQueries> queries_;
+  ByPartition<pb::SampledResults> results_;
+  ByPartition<std::vector<pb::QuerySubset>> subsets_;
+  ByPartition<pb::ListModel> models_;
+  ByPartition<pb::TrainingCells> cells_;
+  ByPartition<pb::PriceState> states_;
+};
 
 }  // namespace
 
@@ -74,7 +128,7 @@ double ClusteredIndex::MeasureRecall(MatrixView vectors, MatrixView queries, siz
 }
 
 ClusteredIndex BuildClusteredIndex(const ClusteringOptions& options, MatrixView vectors,
-                                   uint32_t partition_count) {
+                                   uint32_t partition_count, MatrixView logged_queries) {
   const auto tree = PartitionTree::Build(TrainPartitionCentroids(vectors, partition_count, 1));
   std::vector<uint64_t> ids(vectors.row_count());
   std::iota(ids.begin(), ids.end(), 0);
@@ -82,26 +136,25 @@ ClusteredIndex BuildClusteredIndex(const ClusteringOptions& options, MatrixView 
   std::vector<Matrix> partitions;
   partitions.reserve(rows.size());
   for (const auto& members : rows) partitions.push_back(GatherRows(vectors, members));
-  Models models;
-  for (uint32_t i = 0; i < partitions.size(); ++i) {
-    models.push_back(ClusterPartition(options, tree, i, partitions[i]));
-  }
-  const States states = RunRefinementRounds(options, models, partitions);
+  ListTrainer trainer(options, tree, partitions);
+  trainer.SearchQueries(vectors, logged_queries);
+  trainer.ClusterPartitions();
+  trainer.SettlePrices(GetTrialCount(options, /*row_count=*/UINT64_MAX));
 
-  std::vector<std::vector<EntryProposal>> received(models.size());
-  for (uint32_t i = 0; i < models.size(); ++i) {
-    for (EntryProposal proposal :
-         ProposeListEntries(options, GetNeighborhood(models, states, i), partitions[i])) {
+  std::vector<std::vector<EntryProposal>> received(partitions.size());
+  for (uint32_t i = 0; i < partitions.size(); ++i) {
+    for (EntryProposal proposal : ProposeListEntries(options, trainer.GetInputs(i))) {
       proposal.row = rows[i][proposal.row];
       received[proposal.list.partition].push_back(proposal);
     }
   }
 
   std::vector<std::string> sections;
-  std::vector<std::vector<GroupBlock>> groups(models.size());
-  std::vector<std::vector<std::vector<ClusteredIndex::Entry>>> lists(models.size());
-  for (uint32_t i = 0; i < models.size(); ++i) {
-    const PartitionLayout layout = FillLists(options, models[i], received[i], vectors);
+  std::vector<std::vector<GroupBlock>> groups(partitions.size());
+  std::vector<std::vector<std::vector<ClusteredIndex::Entry>>> lists(partitions.size());
+  for (uint32_t i = 0; i < partitions.size(); ++i) {
+    const PartitionLayout layout =
+        FillLists(options, trainer.GetInputs(i).model, received[i], vectors);
     sections.push_back(layout.router_section);
     for (const std::string& bytes : layout.group_blocks) {
       groups[i].push_back(GroupBlock::Parse(vectors.dimension(), bytes).value());

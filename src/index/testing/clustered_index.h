@@ -35,7 +35,7 @@ struct ClusteredIndex {
 
 // `vectors` are canonical and not empty.
 ClusteredIndex BuildClusteredIndex(const ClusteringOptions& options, MatrixView vectors,
-                                   uint32_t partition_count);
+                                   uint32_t partition_count, MatrixView logged_queries = {});
 
 // Points around `cluster_count` fixed centers whose components have standard deviation 1. `spread`
 // is the standard deviation around a center.

@@ -1,0 +1,59 @@
+// How the tasks of the clustering stages exchange messages between partitions.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include <absl/log/check.h>
+
+#include "build/task/shuffle.h"
+#include "index/clustering/clustering_options.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+
+// Makes `messages` hold exactly those of the distinct `partitions`, from the task's directory of
+// `kind`. Reads only the missing ones: consecutive partitions are close to each other, and need
+// mostly the same.
+template <typename Message>
+absl::Status LoadMessages(TaskContext& context, pb::BlobKind kind,
+                          std::span<const uint32_t> partitions, ByPartition<Message>& messages) {
+  std::erase_if(messages, [&](const auto& entry) {
+    return std::ranges::count(partitions, entry.first) == 0;
+  });
+  std::vector<pb::Blob> blobs;
+  for (const uint32_t partition : partitions) {
+    if (!messages.try_emplace(partition).second) continue;
+    ASSIGN_OR_RETURN(blobs.emplace_back(), context.FindBlob(kind, partition));
+  }
+  return context.ReadBlobs(blobs, [&](const pb::Blob& blob, const std::string& bytes) {
+    CHECK(messages[blob.key()].ParseFromString(bytes));
+    return absl::OkStatus();
+  });
+}
+
+// Sends each of `messages` to its partition.
+template <typename Message>
+absl::Status SendMessages(const ByPartition<Message>& messages, ShuffleWriter& writer) {
+  for (const auto& [partition, message] : messages) {
+    RETURN_IF_ERROR(writer.Add(partition, message.SerializeAsString()));
+  }
+  return absl::OkStatus();
+}
+
+// Returns what was sent to `partition`, in an order that depends on the shuffle.
+template <typename Message>
+absl::StatusOr<std::vector<Message>> ReceiveMessages(const TaskContext& context, pb::BlobKind kind,
+                                                     uint32_t partition) {
+  std::vector<Message> messages;
+  RETURN_IF_ERROR(context.ReadRecords(context.blobs().Find(kind, partition), [&](Record record) {
+    CHECK(messages.emplace_back().ParseFromString(record.payload));
+    return absl::OkStatus();
+  }));
+  return messages;
+}
+
+}  // namespace flashvec

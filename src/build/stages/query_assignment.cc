@@ -1,0 +1,144 @@
+// The payload of a record is one byte, which is 1 for a logged query, and the canonical vector.
+#include "build/stages/query_assignment.h"
+
+#include <string>
+#include <utility>
+#include <vector>
+
+#include <absl/container/flat_hash_set.h>
+
+#include "build/stages/query_sample.h"
+#include "build/stages/stage_products.h"
+#include "build/task/float_matrix.h"
+#include "util/hash.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+// A larger log is sampled. More queries would cost more CPU than they save reads.
+constexpr uint64_t kMinRowsPerLoggedQuery = 12;
+constexpr uint64_t kMinQueriesPerTask = 100'000;
+constexpr uint64_t kMaxTaskCount = 1'000;
+
+absl::Status SendQueries(Metric metric, const PartitionTree& tree, MatrixView queries,
+                         bool is_logged, ShuffleWriter& writer) {
+  const std::vector<uint32_t> owners = AssignQueryOwners(metric, tree, queries);
+  std::string payload;
+  for (size_t row = 0; row < owners.size(); ++row) {
+    payload.assign(1, static_cast<char>(is_logged));
+    AppendArray(queries.row(row), payload);
+    RETURN_IF_ERROR(writer.Add(owners[row], payload));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status PinQueryLog(TaskContext& context, const pb::BuildLayout& layout) {
+  if (layout.query_source() != pb::QUERY_SOURCE_FILE || context.spec().has_base_manifest()) {
+    return absl::OkStatus();
+  }
+  // Unlike the input, a sample of queries need not be complete or ordered.
+  pb::BuildSpec log_spec;
+  log_spec.add_inputs(context.spec().queries_file());
+  v1::InputOptions& options = *log_spec.mutable_input_options();
+  options.set_file_order(v1::FILE_ORDER_LISTED);
+  options.set_use_row_index_ids(true);
+  options.set_allow_incomplete_export(true);
+  options.set_allow_table_files(true);
+  std::vector<std::string> warnings;
+  ASSIGN_OR_RETURN(const pb::Snapshot log, PinSnapshot(log_spec, context.store(), warnings));
+  return context.WriteMessage(pb::BLOB_QUERY_LOG, 0, log);
+}
+
+absl::Status AddQueryAssignmentTasks(BuildHistory& history, const pb::Blob& tree,
+                                     StageBuilder& stage) {
+  const pb::QuerySource source = history.layout().query_source();
+  if (source == pb::QUERY_SOURCE_BASE_VECTORS || history.spec().copies() == 1)
+    return absl::OkStatus();
+  ASSIGN_OR_RETURN(const StageOutput* pin, history.GetOutput(pb::STAGE_PIN));
+  const auto add_task = [&]() -> pb::TaskInput& {
+    pb::TaskInput& task = stage.AddTask(pb::TASK_ASSIGN_QUERIES);
+    AddBlob(tree, task);
+    AddBlob(pin->blobs.Get(pb::BLOB_QUERY_SAMPLE), task);
+    return task;
+  };
+  if (source != pb::QUERY_SOURCE_FILE) {
+    add_task();
+    return absl::OkStatus();
+  }
+  ASSIGN_OR_RETURN(const auto log,
+                   history.reader().ReadMessage<pb::Snapshot>(pin->blobs.Get(pb::BLOB_QUERY_LOG)));
+  for (pb::Snapshot& part :
+       SplitSnapshot(log, std::max(kMinQueriesPerTask, log.vector_count() / kMaxTaskCount))) {
+    *add_task().mutable_snapshot() = std::move(part);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status RunAssignQueriesTask(TaskContext& context) {
+  const Metric metric = context.spec().metric();
+  const size_t dimension = context.layout().dimension();
+  ASSIGN_OR_RETURN(const PartitionTree tree, ReadPartitionTree(context));
+  ASSIGN_OR_RETURN(const auto sample, context.ReadMessage<pb::FloatMatrix>(pb::BLOB_QUERY_SAMPLE));
+  // Lists fit the queries that they were trained on, so those of the calibration must stay unseen.
+  absl::flat_hash_set<uint64_t> held_out_hashes;
+  const MatrixView held_out = ViewFloatMatrix(sample);
+  for (size_t row = 0; row < held_out.row_count(); ++row)
+    held_out_hashes.insert(HashRow(held_out.row(row)));
+  const uint64_t max_count = context.layout().vector_count() / kMinRowsPerLoggedQuery;
+  ShuffleWriter writer(context, pb::BLOB_OWNED_QUERIES);
+  const auto send_sample = [&](MatrixView queries, uint64_t log_size) {
+    Matrix sampled(0, dimension);
+    for (size_t row = 0; row < queries.row_count(); ++row) {
+      const uint64_t hash = HashRow(queries.row(row));
+      if (MixBits(hash) % log_size < max_count && !held_out_hashes.contains(hash)) {
+        sampled.AppendRow(queries.row(row));
+      }
+    }
+    RETURN_IF_ERROR(context.CheckCancelled());
+    return SendQueries(metric, tree, sampled, /*is_logged=*/true, writer);
+  };
+
+  if (context.input().has_snapshot()) {
+    const pb::Snapshot& log = context.input().snapshot();
+    RETURN_IF_ERROR(ReadSnapshot(log, metric, context.store(), [&](const InputBatch& batch) {
+      return send_sample(batch.canonical_vectors, log.vector_count());
+    }));
+  } else {
+    Matrix queries(0, dimension);
+    RETURN_IF_ERROR(ReadQueries(dimension, context, [&](std::span<const float> query, double) {
+      queries.AppendRow(query);
+    }));
+    RETURN_IF_ERROR(send_sample(queries, queries.row_count()));
+  }
+  return writer.Flush();
+}
+
+absl::Status AssignStandInQueries(const pb::BuildSpec& spec, const InputBatch& batch,
+                                  const PartitionTree& tree, ShuffleWriter& writer) {
+  const ClusteringOptions options = GetClusteringOptions(spec);
+  Matrix queries(0, batch.canonical_vectors.dimension());
+  for (size_t row = 0; row < batch.ids.size(); ++row) {
+    if (IsStandInQuery(options, batch.ids[row]))
+      queries.AppendRow(batch.canonical_vectors.row(row));
+  }
+  return SendQueries(spec.metric(), tree, queries, /*is_logged=*/false, writer);
+}
+
+absl::StatusOr<OwnedQueries> ReadOwnedQueries(const TaskContext& context, const PartitionTree& tree,
+                                              uint32_t partition) {
+  std::vector<float> query(context.layout().dimension());
+  QueryCollector collector(context.spec().metric(), query.size());
+  RETURN_IF_ERROR(context.ReadRecords(
+      context.blobs().Find(pb::BLOB_OWNED_QUERIES, partition), [&](Record record) {
+        const bool is_logged = ConsumeValue<uint8_t>(record.payload) != 0;
+        for (float& value : query) value = ConsumeValue<float>(record.payload);
+        collector.Add(query, is_logged);
+        return absl::OkStatus();
+      }));
+  return collector.Finish(tree);
+}
+
+}  // namespace flashvec

@@ -1,0 +1,71 @@
+#include <string_view>
+
+#include "build/planning/stage_builder.h"
+#include "build/stages/partition_messages.h"
+#include "build/stages/query_assignment.h"
+#include "build/stages/stage_products.h"
+#include "build/stages/stages.h"
+#include "index/clustering/training_queries.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+
+absl::StatusOr<StagePlan> PlanStoreRowsStage(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const PartitionTreeBlob tree, GetTreeBlob(history));
+  ASSIGN_OR_RETURN(const StageOutput* assign, history.GetOutput(pb::STAGE_ASSIGN));
+  StageBuilder stage(history, pb::STAGE_STORE_ROWS);
+  stage.AddKeyedTasks(pb::TASK_STORE_ROWS, tree.partition_count, [&](pb::TaskInput& task) {
+    AddKeyedBlobs(assign->blobs, pb::BLOB_VECTORS, task);
+  });
+  return stage.Finish();
+}
+
+// Later stages read a partition's stored rows with a few requests instead of one per shuffle
+// segment, and the version keeps them.
+absl::Status RunStoreRowsTask(TaskContext& context) {
+  const ClusteringOptions options = GetClusteringOptions(context.spec());
+  return context.ForEachKey([&](uint32_t partition) -> absl::Status {
+    ASSIGN_OR_RETURN(const VectorRecords records, context.ReadVectors(pb::BLOB_VECTORS, partition));
+    ShuffleWriter writer(context, pb::BLOB_STORED_ROWS);
+    for (const std::string_view payload : records.payloads) {
+      RETURN_IF_ERROR(writer.Add(partition, payload));
+    }
+    RETURN_IF_ERROR(writer.Flush());
+    return context.WriteMessage(pb::BLOB_PARTITION_SAMPLE, partition,
+                                SampleRows(options, records.vectors));
+  });
+}
+
+absl::StatusOr<StagePlan> PlanSearchStage(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const PartitionTreeBlob tree, GetTreeBlob(history));
+  ASSIGN_OR_RETURN(const StageOutput* assign, history.GetOutput(pb::STAGE_ASSIGN));
+  ASSIGN_OR_RETURN(const BlobSet* stored_rows, GetStoredRowBlobs(history));
+  StageBuilder stage(history, pb::STAGE_SEARCH);
+  RETURN_IF_ERROR(stage.AddDirectory(*stored_rows, pb::BLOB_PARTITION_SAMPLE));
+  stage.AddKeyedTasks(pb::TASK_SEARCH, tree.partition_count, [&](pb::TaskInput& task) {
+    AddBlob(tree.blob, task);
+    AddKeyedBlobs(assign->blobs, pb::BLOB_OWNED_QUERIES, task);
+  });
+  return stage.Finish();
+}
+
+absl::Status RunSearchTask(TaskContext& context) {
+  ASSIGN_OR_RETURN(const PartitionTree tree, ReadPartitionTree(context));
+  ShuffleWriter writer(context, pb::BLOB_QUERY_SUBSETS);
+  ByPartition<pb::QuantizedRows> samples;
+  double total_weight = 0;
+  RETURN_IF_ERROR(context.ForEachKey([&](uint32_t partition) -> absl::Status {
+    ASSIGN_OR_RETURN(const OwnedQueries queries, ReadOwnedQueries(context, tree, partition));
+    RETURN_IF_ERROR(
+        LoadMessages(context, pb::BLOB_PARTITION_SAMPLE, queries.searched_partitions, samples));
+    const SampleSearch search = SearchSamples(context.spec().metric(), partition, queries, samples);
+    for (const float weight : queries.weights) total_weight += weight;
+    RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_TRAINING_QUERIES, partition, search.queries));
+    RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_SAMPLED_RESULTS, partition, search.results));
+    return SendMessages(search.subsets, writer);
+  }));
+  context.summary().set_query_weight(total_weight);
+  return writer.Flush();
+}
+
+}  // namespace flashvec

@@ -1,0 +1,27 @@
+// The settings and the basic types of the steps in list_clustering.h.
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "index/metric.h"
+
+namespace flashvec {
+
+struct ClusteringOptions {
+  Metric metric = kL2;
+  // The number of entries that fit in a list, from 1 to 65,535.
+  uint32_t list_capacity = 200;
+  // The number of entries, the primary included, for a row of mean demand. The mean over all rows
+  // is lower the more their demand varies. With 1, nothing is copied.
+  uint32_t copies = 8;
+  // One row in this many is sampled, and one stands in for a query. The lists are trained for up to
+  // about 125 times as many results.
+  uint32_t sample_stride = 24;
+};
+
+// One message for each of some partitions. A function that takes one says which it needs.
+template <typename Message>
+using ByPartition = std::map<uint32_t, Message>;
+
+}  // namespace flashvec

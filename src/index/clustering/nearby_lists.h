@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "flashvec/internal/clustering.pb.h"
+#include "index/clustering/clustering_options.h"
+#include "index/clustering/score_space.h"
+#include "index/types.h"
+
+namespace flashvec {
+
+// The lists of several partitions, as targets whose scores include their biases.
+struct NearbyLists {
+  NearbyLists(const ScoreSpace& space, std::span<const uint32_t> partitions,
+              const ByPartition<pb::TrainingCells>& cells) {
+    for (const uint32_t partition : partitions) {
+      space.AppendTargets(DecodeRows(cells.at(partition).centroids()), vectors);
+      for (uint32_t index = 0; const float bias : cells.at(partition).biases()) {
+        vectors.constants[ids.size()] += bias;
+        ids.push_back({partition, index++});
+      }
+    }
+  }
+
+  ByteVectors vectors;
+  std::vector<ListId> ids;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,60 @@
+// Joins the rows of a partition with the training queries that need them.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include <absl/functional/function_ref.h>
+
+#include "flashvec/internal/clustering.pb.h"
+#include "index/clustering/clustering_options.h"
+#include "index/clustering/score_space.h"
+
+namespace flashvec {
+
+// The factor that turns a score minus the end of the ramp at `index` into its probability.
+float GetRampSlope(const pb::ScoreRamps& ramps, size_t index);
+
+// The training queries that have results in one partition.
+class RowDemand {
+ public:
+  struct Query {
+    uint32_t owner;
+    uint32_t index;  // Among those of the owner.
+    float weight;
+    float result_end;
+    float result_slope;
+  };
+
+  // The demand of one query for one row.
+  struct Need {
+    uint32_t query;  // Index into queries().
+    float weight;    // That of the query, times the value of the row as its result.
+  };
+
+  // `queries` has the owners of `model.query_subsets`. `space` must outlive the object.
+  RowDemand(const ScoreSpace& space, const pb::ListModel& model,
+            const ByPartition<pb::TrainingQueries>& queries);
+
+  std::span<const Query> queries() const { return queries_; }
+  void ScaleWeight(size_t query, float factor) { queries_[query].weight *= factor; }
+  // Their scores are relative to `result_end`.
+  const ByteVectors& vectors() const { return vectors_; }
+
+  // Calls `visit` with each index of `rows`, in ascending order, and the needs for that row.
+  void ForEachRow(MatrixView rows,
+                  absl::FunctionRef<void(size_t, std::span<const Need>)> visit) const;
+
+ private:
+  const ScoreSpace& space_;
+  std::vector<Query> queries_;
+  ByteVectors vectors_;
+  ByteScanner scanner_{vectors_};
+};
+
+// The demand for a row.
+double SumWeights(std::span<const RowDemand::Need> needs);
+
+}  // namespace flashvec

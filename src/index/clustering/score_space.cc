@@ -1,0 +1,197 @@
+#include "index/clustering/score_space.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <limits>
+#include <numeric>
+#include <utility>
+
+#include "index/kernels/kmeans.h"
+#include "index/kernels/selection.h"
+#include "index/routing/cell_geometry.h"
+
+namespace flashvec {
+namespace {
+
+// The scores of a tile of probes against a chunk of vectors stay in the L2 cache.
+constexpr size_t kChunkSize = 1024;
+constexpr size_t kTileSize = 48;
+
+float ComputeProduct(std::span<const float> left, std::span<const float> right) {
+  // Independent partial sums, in a fixed order, let the compiler vectorize the loop.
+  std::array<float, 8> sums = {};
+  size_t first = 0;
+  for (; first + sums.size() <= left.size(); first += sums.size()) {
+    for (size_t i = 0; i < sums.size(); ++i) sums[i] += left[first + i] * right[first + i];
+  }
+  for (; first < left.size(); ++first) sums[0] += left[first] * right[first];
+  return std::accumulate(sums.begin(), sums.end(), 0.0F);
+}
+
+// The matches of one probe so far.
+struct ProbeState {
+  float max_score = 0;
+  std::vector<Match> matches;
+};
+
+// Calls `prune` for a probe after each chunk, and `finish` with its position after the last.
+void ScanChunks(std::span<const BytePanels> chunks, std::span<const uint32_t> indices,
+                const ByteVectors& probes, std::span<const uint32_t> probe_indices, float max_score,
+                absl::FunctionRef<void(ProbeState&)> prune,
+                absl::FunctionRef<void(size_t, ProbeState&)> finish) {
+  std::array<ProbeState, kTileSize> states;
+  std::array<uint32_t, kChunkSize> columns;
+  hwy::AlignedVector<float> scores;
+  for (size_t first = 0; first < probe_indices.size(); first += kTileSize) {
+    const auto tile =
+        probe_indices.subspan(first, std::min(kTileSize, probe_indices.size() - first));
+    for (ProbeState& state : states) {
+      state.max_score = max_score;
+      state.matches.clear();
+    }
+    for (size_t chunk = 0; chunk < chunks.size(); ++chunk) {
+      const auto chunk_indices = indices.subspan(chunk * kChunkSize);
+      ComputeByteScores(probes, tile, chunks[chunk], scores);
+      for (size_t i = 0; i < tile.size(); ++i) {
+        const std::span row(&scores[i * chunks[chunk].stride()],
+                            std::min(kChunkSize, chunk_indices.size()));
+        const size_t count = SelectInRange(row, -HUGE_VALF, states[i].max_score, 0, columns.data());
+        for (const uint32_t column : std::span(columns).first(count)) {
+          states[i].matches.push_back({row[column], chunk_indices[column]});
+        }
+        prune(states[i]);
+      }
+    }
+    for (size_t i = 0; i < tile.size(); ++i) finish(first + i, states[i]);
+  }
+}
+
+}  // namespace
+
+std::vector<uint32_t> MakeIndexRange(size_t count) {
+  std::vector<uint32_t> indices(count);
+  std::iota(indices.begin(), indices.end(), 0);
+  return indices;
+}
+
+std::vector<float> ComputeCenter(MatrixView rows) {
+  std::vector<float> center(rows.dimension());
+  if (rows.row_count() > 0) ComputeMean(rows, center);
+  return center;
+}
+
+pb::QuantizedRows QuantizeRows(MatrixView rows) {
+  pb::QuantizedRows result;
+  const std::vector<float> center = ComputeCenter(rows);
+  result.mutable_center()->Assign(center.begin(), center.end());
+  std::string& codes = *result.mutable_codes();
+  std::vector<float> residual(rows.dimension());
+  for (size_t row = 0; row < rows.row_count(); ++row) {
+    std::ranges::transform(rows.row(row), center, residual.begin(), std::minus<>());
+    float magnitude = 1e-30F;
+    for (const float value : residual) magnitude = std::max(magnitude, std::abs(value));
+    const float scale = magnitude / 127;
+    result.add_scales(scale);
+    for (const float value : residual) {
+      codes.push_back(static_cast<char>(static_cast<int>(value / scale + 128.5F) - 128));
+    }
+  }
+  return result;
+}
+
+Matrix DecodeRows(const pb::QuantizedRows& rows, std::span<const uint32_t> indices) {
+  Matrix result(indices.size(), rows.center_size());
+  const float* center = rows.center().data();
+  for (size_t row = 0; row < indices.size(); ++row) {
+    const std::span<float> values = result.row(row);
+    const auto* codes =
+        reinterpret_cast<const int8_t*>(&rows.codes()[indices[row] * values.size()]);
+    const float scale = rows.scales(indices[row]);
+    for (size_t i = 0; i < values.size(); ++i) values[i] = center[i] + scale * codes[i];
+  }
+  return result;
+}
+
+Matrix DecodeRows(const pb::QuantizedRows& rows) {
+  return DecodeRows(rows, MakeIndexRange(rows.scales_size()));
+}
+
+ScoreSpace::ScoreSpace(Metric metric, std::span<const float> center)
+    : is_product_(metric == kInnerProduct), target_center_(center.begin(), center.end()) {
+  std::vector<float> buffer;
+  const std::span<const float> query = PrepareRoutingQuery(metric, center, buffer);
+  query_center_.assign(query.begin(), query.end());
+}
+
+// With the centers p and c, -q.x = (p.c - q.c) + (-p.x) - (q - p).(x - c).
+void ScoreSpace::AppendQueries(MatrixView queries, ByteVectors& result) const {
+  const size_t first = result.size();
+  result.Append(queries, query_center_);
+  if (!is_product_) return;
+  const float center_product = ComputeProduct(query_center_, target_center_);
+  for (size_t row = 0; row < queries.row_count(); ++row) {
+    result.scales[first + row] /= 2;
+    result.constants[first + row] =
+        center_product - ComputeProduct(queries.row(row), target_center_);
+  }
+}
+
+void ScoreSpace::AppendTargets(MatrixView targets, ByteVectors& result) const {
+  const size_t first = result.size();
+  result.Append(targets, target_center_);
+  for (size_t row = 0; is_product_ && row < targets.row_count(); ++row) {
+    result.constants[first + row] = -ComputeProduct(query_center_, targets.row(row));
+  }
+}
+
+void ScoreSpace::AddQuery(const ByteVectors& queries, size_t index, float weight,
+                          std::span<float> sum) const {
+  const auto* codes = reinterpret_cast<const uint8_t*>(&queries.words[index * queries.word_count]);
+  const float scale = queries.scales[index] * (is_product_ ? 2.0F : 1.0F);
+  const float* center = query_center_.data();
+  for (size_t i = 0; i < sum.size(); ++i) sum[i] += weight * (center[i] + scale * (codes[i] - 64));
+}
+
+ByteScanner::ByteScanner(const ByteVectors& vectors, std::vector<uint32_t> indices)
+    : indices_(std::move(indices)) {
+  for (size_t first = 0; first < indices_.size(); first += kChunkSize) {
+    chunks_.emplace_back().Assign(
+        vectors, std::span(indices_).subspan(first, std::min(kChunkSize, indices_.size() - first)));
+  }
+}
+
+void ByteScanner::FindBest(const ByteVectors& probes, std::span<const uint32_t> probe_indices,
+                           size_t count, Visitor visit) const {
+  Selector selector;
+  std::vector<float> scores;
+  std::vector<Match> best;
+  const auto keep_best = [&](std::vector<Match>& matches) {
+    scores.resize(matches.size());
+    std::ranges::transform(matches, scores.begin(), &Match::score);
+    best.clear();
+    for (const uint32_t i : selector.SelectSmallest(scores, count)) best.push_back(matches[i]);
+    matches.swap(best);
+  };
+  ScanChunks(
+      chunks_, indices_, probes, probe_indices, HUGE_VALF,
+      [&](ProbeState& state) {
+        if (state.matches.size() <= 3 * count) return;
+        keep_best(state.matches);
+        state.max_score = std::nextafter(state.matches.back().score, -HUGE_VALF);
+      },
+      [&](size_t position, ProbeState& state) {
+        keep_best(state.matches);
+        visit(position, state.matches);
+      });
+}
+
+void ByteScanner::FindNegative(const ByteVectors& probes, std::span<const uint32_t> probe_indices,
+                               Visitor visit) const {
+  ScanChunks(
+      chunks_, indices_, probes, probe_indices, -std::numeric_limits<float>::min(),
+      [](ProbeState&) {},
+      [&](size_t position, ProbeState& state) { visit(position, state.matches); });
+}
+
+}  // namespace flashvec

@@ -1,0 +1,66 @@
+// Finds how far the results of each training query reach, and in which partitions they lie, by
+// searching a sample of the rows. Steps 1 to 3 of list_clustering.h.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "flashvec/internal/clustering.pb.h"
+#include "index/clustering/clustering_options.h"
+#include "index/clustering/partition_tree.h"
+#include "util/matrix.h"
+
+namespace flashvec {
+
+// Whether the row with `id` stands in for the queries that the log lacks.
+bool IsStandInQuery(const ClusteringOptions& options, uint64_t id);
+
+// Returns the partition that owns each of the canonical `queries`: one with some of its results.
+std::vector<uint32_t> AssignQueryOwners(Metric metric, const PartitionTree& tree,
+                                        MatrixView queries);
+
+// Every row of a partition whose index is a multiple of the sample stride.
+pb::QuantizedRows SampleRows(const ClusteringOptions& options, MatrixView vectors);
+
+struct OwnedQueries {
+  Matrix vectors;  // Routing queries.
+  std::vector<float> weights;
+  // The partitions whose samples they search.
+  std::vector<uint32_t> searched_partitions;
+};
+
+// Keeps a bounded, uniform sample of the distinct queries that a partition owns, whatever their
+// order. Where queries crowd, more of them would tell nothing new.
+class QueryCollector {
+ public:
+  QueryCollector(Metric metric, size_t dimension) : metric_(metric), dimension_(dimension) {}
+
+  // `query` is canonical.
+  void Add(std::span<const float> query, bool is_logged);
+
+  OwnedQueries Finish(const PartitionTree& tree) const;
+
+ private:
+  using QueriesByHash = std::map<uint64_t, std::vector<float>>;
+
+  Metric metric_;
+  size_t dimension_;
+  QueriesByHash logged_queries_;
+  QueriesByHash stand_in_queries_;
+};
+
+struct SampleSearch {
+  pb::TrainingQueries queries;
+  pb::SampledResults results;
+  // For the partitions that hold the results.
+  ByPartition<pb::QuerySubset> subsets;
+};
+
+// `samples` has the SampleRows of `queries.searched_partitions`.
+SampleSearch SearchSamples(Metric metric, uint32_t partition, const OwnedQueries& queries,
+                           const ByPartition<pb::QuantizedRows>& samples);
+
+}  // namespace flashvec
