@@ -365,11 +365,14 @@ HWY_NOINLINE void MultiplyTile(ListPlan& plan, size_t first_entry, float* produc
   }
 }
 
-// Covers the entries in [first_entry, end) with full tiles and one smaller tile.
+// Covers the entries in [first_entry, end) with the fewest tiles, of nearly equal sizes: a tile of
+// one or two vectors would wait for the latency of its sums.
 template <size_t kVectorCount, bool kHasWideWeights>
 void MultiplyTiles(ListPlan& plan, size_t first_entry, size_t end, float* products) {
-  for (; first_entry + kVectorCount * kLanes <= end; first_entry += kVectorCount * kLanes) {
+  constexpr size_t kTileSize = kVectorCount * kLanes;
+  while (end - first_entry > hwy::DivCeil(end - first_entry, kTileSize) * (kTileSize - kLanes)) {
     MultiplyTile<kVectorCount, kHasWideWeights>(plan, first_entry, products);
+    first_entry += kTileSize;
   }
   if constexpr (kVectorCount > 1) {
     MultiplyTiles<kVectorCount - 1, kHasWideWeights>(plan, first_entry, end, products);

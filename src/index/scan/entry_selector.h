@@ -24,7 +24,7 @@ class EntrySelector {
   // Adds the list whose distances were just written. They are finite and at most kMaxDistance.
   void AddList(uint64_t packed_list_id, size_t entry_count, const char* packed_ids);
 
-  // Overwrites `result` with the `limit` nearest ids. Call it once after each Reset.
+  // Overwrites `result` with the `limit` nearest ids of the lists added since Reset.
   void Select(size_t limit, ShardResult& result);
 
  private:
