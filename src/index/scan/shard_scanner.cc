@@ -1,5 +1,6 @@
 #include "index/scan/shard_scanner.h"
 
+#include <algorithm>
 #include <vector>
 
 #include <absl/log/check.h>
@@ -8,8 +9,22 @@
 #include "index/encoding/raw_encoding.h"
 #include "index/encoding/residual_scorer.h"
 #include "index/scan/entry_selector.h"
+#include "util/prefetch.h"
 
 namespace flashvec {
+namespace {
+
+// The kernels prefetch in address order, so each page would wait for its address translation and
+// its first lines in turn. This starts all pages of a list together; see journal/scan-kernel.md.
+[[gnu::always_inline]] inline void PrefetchPageStarts(std::span<const char> data) {
+  constexpr size_t kPageBytes = 4096;
+  constexpr size_t kMaxPageCount = 4;
+  for (size_t page = 0; page < std::min(data.size() / kPageBytes, kMaxPageCount); ++page) {
+    Prefetch(&data[page * kPageBytes], kPageBytes / 4);
+  }
+}
+
+}  // namespace
 
 struct ShardScanner::State {
   const Codec* codec = nullptr;
@@ -37,6 +52,7 @@ void ShardScanner::Reset(const Codec& codec, std::span<const float> query, size_
 void ShardScanner::Scan(std::span<const char> list, std::span<const char> next_data) {
   const Codec& codec = *state_->codec;
   CHECK_EQ(list.size(), codec.list_bytes());
+  PrefetchPageStarts(next_data);
   const auto header = LoadUnaligned<ListHeader>(list.data());
   float* distances = state_->selector.ReserveDistances(header.entry_count);
   if (codec.encoding() == kResidualEncoding) {

@@ -32,8 +32,8 @@ class ShardScanner {
   // once. `next_data` is prefetched meanwhile, and is not read.
   void Scan(std::span<const char> list, std::span<const char> next_data = {});
 
-  // Overwrites `result`, reusing its capacity, with min(limit, distinct ids scanned) entries. The query
-  // may continue with further lists; the next Finish then covers all lists since Reset.
+  // Overwrites `result`, reusing its capacity, with min(limit, distinct ids scanned) entries. The
+  // query may continue with further lists; the next Finish then covers all lists since Reset.
   void Finish(ShardResult& result);
 
  private:
