@@ -59,3 +59,30 @@ has to retry sets it to 0.
 A shard returns at most 4 × its share of the rank-weighted lists × k, plus 96. When the merge cannot
 prove that this cutoff was safe, the shard is scanned again. That happened for 0.1% of `text` queries
 on 8 shards and for under 0.05% on 40. Other factors were not tried.
+
+## One round with a score threshold
+
+With overlapping shards, the 7% of queries that needed a second node were half of the slow answers on 40 VMs,
+because they paid two more round trips.
+
+| Option | Assessment |
+| --- | --- |
+| Send the home's candidates, and let the other shard run the exact plan | Not built. Exact only for two shards; more need an exchange between all of them |
+| The other shards scan generously, and the home discards the excess | Not built. A distance depends on the set of scanned lists, so the answer would still change |
+| **The home predicts from its own lists, and sends the score of its last one** | The lists read are still a prefix of the global order. Only the count is estimated |
+
+The home's candidates are stretched by the inverse of its share of the weighted groups, so that their features
+resemble those of all shards. A home with under a fifth, and every repeated step, uses two rounds. The rule is a
+field of the probe model, so stored versions keep their answers.
+
+`rec` in 20 shards at overlap 2, where 52% of queries use several nodes; 2,000 queries, k = 1,000 / 3,000:
+
+| Rule | Lists per query | Recall | Its first percentile |
+| --- | --- | --- | --- |
+| Two rounds | 148 / 261 | 0.940 / 0.938 | 0.847 / 0.857 |
+| Threshold, also in the pilot round of calibration | 185 / 460 | 0.939 / 0.931 | 0.828 / 0.839 |
+| **Threshold, from the fit round on** | 144 / 255 | 0.936 / 0.933 | 0.831 / 0.842 |
+
+In the second row the pilot compared group counts while the other shards always had the largest, so it chose far
+too few groups. The last row also has a small change to calibration's margin (0dd76ce), so it shows only that
+the cost at equal recall is a few percent at most.

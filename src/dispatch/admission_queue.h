@@ -1,5 +1,5 @@
 // Decides when the work of one serving thread starts, and refuses what would start too late. See
-// journal/admission-control.md.
+// journal/dispatcher.md.
 #pragma once
 
 #include <array>

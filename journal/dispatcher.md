@@ -1,0 +1,79 @@
+# One dispatcher and one admission queue
+
+This replaces the mechanisms of [admission-control.md](admission-control.md),
+[failure-detection.md](failure-detection.md), [client-routing.md](client-routing.md) and the first design in
+[hot-spots.md](hot-spots.md). Those entries still say why each behavior is needed.
+
+## Problem
+
+Only the C++ client reached a query's home in one hop. On 40 VMs gRPC had 56% of its rate and a mean of 11 ms
+or more. Offered 26,000 queries/s, 70% of the misses were timeouts, and the mean was 11.9 ms. Hedges and
+failure detection were written once for the client and once for nodes, three mechanisms limited overload, and
+none could run without a real clock, so every comparison needed VMs whose noise exceeded the effect.
+
+## Design
+
+| Before | Now | Lesson that it keeps |
+| --- | --- | --- |
+| `ReplicaCall`, `Peer`, `HedgeBudget`, `Ticker`; `NodeLink`, `NodeSelector`, `HedgePolicy` | `Dispatcher`, `Endpoint` | A suspected replica still beats a node without the shard. A call fails fast only after a silence longer than its timeout. Fetches are not hedged |
+| `Backlog`, `BulkQueue` | `AdmissionQueue` | Time per byte is measured. Little work runs at once, or routing starves the scans. An idle thread admits anything |
+| `ConcurrencyLimit` | The dispatcher's congestion window | A queue in the network is invisible to admission. Hopeless timeouts limit only their own kind |
+| Two calls to the home from the entry node | One forward of the whole query | |
+| Every coordinator copies hot blocks | A forwarding node uses cache replicas, as the client does | The home sees a hot spot first |
+| Callbacks that may destroy their caller | Coroutines that are cancelled by destruction | |
+
+- **Forwarding had lost once** ([query-protocol.md](query-protocol.md)), when the home still asked six other
+  shards. Now the home usually answers alone.
+- **The newest-first order of the bulk queue is gone.** It repaired a queue that admitted more than it could
+  start. A queue that refuses by the predicted wait has no such excess.
+- **Overload is detected from the offered work**, refused queries included. Two signals were rejected on paper.
+  "The queue has not drained for 100 ms" ends as soon as the shortened queue does drain, so it oscillates. The
+  share of refusals sustains itself: a queue of four refuses 14% at a utilization of 0.9.
+- **Coroutines are the project's own, in about 250 lines.** Asio's cancel by resuming with an error, so each
+  suspension needs a cancellation path, and its parallel groups are experimental. Not built.
+- **A query without a priority still gets one from its timeout.** Otherwise a batch job that omits the field
+  would compete with interactive queries.
+
+## Tuning in simulation
+
+`simulation_benchmark` has 21 nodes, 1 ms per query, four clients and the heavy stalls of
+`benchmarks/node_faults.py` with one node down. It has no popularity skew, drives or cache replicas. One seed;
+the share missed, with a round trip of 3 ms:
+
+| Variant | 2 replicas, 5,000/s | 3 replicas, 11,000/s | The same, 200 clients | 3 replicas, half on two shards, 9,000/s |
+| --- | --- | --- | --- | --- |
+| The former client's constants | 0.144% | 0.037% | 0.119% | 0.074% |
+| **Hedge from 25% of the timeout, not 35%** | 0.143% | 0.029% | 0.114% | 0.055% |
+| Also hedge 8% of calls, not 5% | 0.132% | 0.029% | 0.105% | 0.042% |
+| Hedge at 45% at the latest, not 65% | 0.136% | 0.029% | 0.103% | 0.048% |
+| Ping after 0.7 mean latencies, not 1.5 | 0.134% | 0.026% | 0.105% | 0.050% |
+| No suspicion before 30 ms | 0.138% | 0.037% | 0.114% | 0.073% |
+| **Remember a slow node for 2 s, not 0.5 s** | 0.140% | 0.037% | 0.098% | 0.055% |
+
+- No constant makes two replicas hold the service level on that network; a third replica does. With a round trip
+  of 0.2 ms the first two columns are 0.058% and 0.001%.
+- The guess that pings matter at a timeout of 20 ms was wrong: the hedge comes first. They matter for long
+  timeouts. Earlier pings would accompany most queries, and the simulation charges no CPU for them.
+- The earlier latest hedge raised the misses without a fault, at 16,500 queries/s, from 0.003% to 0.015%.
+
+The longest wait under overload, with the same round trip. Cells are answers/s and their mean in ms:
+
+| Share of the timeout | 23,000/s offered | 60,000/s | 30,000/s, forwarded |
+| --- | --- | --- | --- |
+| 20% | 20,230, 9.1 | 19,850, 7.7 | 19,610, 10.0 |
+| **15%** | 20,100, 8.5 | 19,830, 6.7 | 19,340, 9.2 |
+| 10% | 19,480, 7.2 | 19,770, 5.7 | 18,730, 8.3 |
+
+With links that carry 10,500 answers/s and 20,000 offered:
+
+| Variant | Answers/s |
+| --- | --- |
+| No congestion window | 0 |
+| The window | 6,030 |
+| A decrease in proportion to the late share, and a faster increase | 6,500 |
+| **Also no hedges while the window is limited** | 8,530 |
+
+The guess was that the window oscillated. The loss was hedges, whose answers cross the link even if cancelled.
+
+A unit test found one fault that the simulation had not: scans and queries shared the limit of 1,024 waiting
+requests, so the scans of admitted batch queries were refused. They now have separate limits.
