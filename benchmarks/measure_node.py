@@ -158,8 +158,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "step",
         choices=("build", "cost", "rates", "goodput", "memory-goodput", "threads"),
-        help=f"the last two use unlimited drives in /dev/shm, and up to {THREAD_COUNT} threads; "
-        "the others one thread and reference drives on the disk",
+        help=f"the last two use unlimited drives in /dev/shm and up to {THREAD_COUNT} threads;"
+        " the others use reference drives on the disk and one thread",
     )
     parser.add_argument("--data-directory", type=Path, required=True, help="parent of --datasets")
     parser.add_argument("--directory", type=Path, required=True, help="of the cluster, on a disk")
