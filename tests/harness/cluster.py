@@ -9,6 +9,7 @@ import subprocess
 import tempfile
 import tomllib
 from pathlib import Path
+from typing import ClassVar
 
 import flashvec
 from harness.command import ENVIRONMENT, make_command, run_command, run_flashvec, wait_until
@@ -27,7 +28,7 @@ class Cluster:
     """
 
     # For keys that the `settings` of a cluster lack.
-    default_settings = {}
+    default_settings: ClassVar = {}
 
     def __init__(self, directory, *, nodes=2, workers=2, settings=None, **options):
         self.directory = Path(directory)
