@@ -73,6 +73,15 @@ bool IsAnisotropic(MatrixView rows) {
                         FindBestMatches(RotateRandomly(rows), rows)) >= kMinClearWinRate;
 }
 
+// Rows far from the origin can be so nearly parallel that float32 cannot rank their cosines.
+bool HaveDistinctDirections(MatrixView rows) {
+  constexpr float kMinSquaredDistance = 1e-8F;
+  const Matrix directions = NormalizeRows(rows);
+  const Matrix distances = ComputePairs(
+      PairFunction::kSquaredDistance, directions.view().SliceRows(0, 1), PackedVectors(directions));
+  return std::ranges::max(distances.row(0)) > kMinSquaredDistance;
+}
+
 MatrixView LimitRows(MatrixView rows, size_t max_count = kRowSampleSize) {
   return rows.SliceRows(0, std::min(rows.row_count(), max_count));
 }
@@ -86,7 +95,7 @@ bool AreQueriesUnrelated(MatrixView queries, MatrixView rows) {
   const std::vector<Match> chance_matches = FindBestMatches(RotateRandomly(queries), rows);
   return ComputeWinRate(matches, chance_matches) <= kMaxChanceWinRate &&
          ComputeWinRate(matches, chance_matches, &Match::z_score) <= kMaxChanceWinRate &&
-         IsAnisotropic(queries) && IsAnisotropic(rows);
+         IsAnisotropic(queries) && IsAnisotropic(rows) && HaveDistinctDirections(rows);
 }
 
 bool DoQueriesPreferOtherRows(MatrixView queries, MatrixView rows, MatrixView other_rows) {
