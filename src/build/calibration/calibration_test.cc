@@ -1,6 +1,7 @@
 #include "build/calibration/calibration.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <vector>
 
@@ -96,6 +97,23 @@ TEST_F(CalibrationTest, DoesNotDependOnTheDivisionIntoBlocks) {
   ASSERT_OK_AND_ASSIGN(const auto second, RunUntilRound(pb::CALIBRATION_ROUND_DONE, 25));
   EXPECT_EQ(first.SerializeAsString(), second.SerializeAsString());
   EXPECT_EQ(first.report().query_count(), 100U);
+}
+
+TEST_F(CalibrationTest, ResumedScanGivesTheAnswerOfANewScan) {
+  ASSERT_NO_FATAL_FAILURE(BuildGeneratedIndex());
+  LocalSearcher searcher = source_->CreateSearcher();
+  ASSERT_OK_AND_ASSIGN(const auto candidates,
+                       searcher.FindCandidates(ProbeModel::CreateFixed(100, 20), queries_.row(0)));
+  for (const auto& [row, k, list_count] : std::vector<std::array<size_t, 3>>{
+           {0, 50, 2}, {0, 50, 9}, {0, 50, 9}, {0, 50, 3}, {0, 99, 4}, {1, 99, 20}}) {
+    const QuerySpec query{queries_.row(row), k};
+    const auto lists = std::span(candidates).first(list_count);
+    ASSERT_OK_AND_ASSIGN(const LocalAnswer answer, searcher.SearchLists(query, lists));
+    ASSERT_OK_AND_ASSIGN(const LocalAnswer expected,
+                         source_->CreateSearcher().SearchLists(query, lists));
+    EXPECT_EQ(answer.ids, expected.ids);
+    EXPECT_EQ(answer.distances, expected.distances);
+  }
 }
 
 TEST_F(CalibrationTest, GateRefusesDamagedLists) {

@@ -169,7 +169,9 @@ absl::StatusOr<pb::RecallCurve> MeasureFitCurve(const pb::RecallPromise& promise
   const bool is_smooth = k >= kMinSmoothK;
   const size_t step_divisor = is_smooth ? 4 : 2;
   CurveBuilder builder(evaluator, k, GetFinalFeatureListCount(knot), candidates);
-  RETURN_IF_ERROR(builder.AddPoint(pilot_count));
+  // A step upward scans only the additional lists, and a step downward all of them.
+  const size_t first_count = pilot_count * 2 / 3;
+  RETURN_IF_ERROR(builder.AddPoint(first_count));
   // The few queries in the tail decide the count of many, and their curves often stay flat and then
   // jump, so they get small steps throughout.
   const double tail_level = k >= kTailRuleMinK ? promise.target() - kTailRecallGap : 0;
@@ -183,8 +185,8 @@ absl::StatusOr<pb::RecallCurve> MeasureFitCurve(const pb::RecallPromise& promise
            (is_smooth && (!IsRecallBelow(recall, promise.target()) ||
                           builder.HasStoppedGrowing(promise.target())));
   }));
-  RETURN_IF_ERROR(builder.ExtendDownward(step_divisor, [&](size_t list_count, float recall) {
-    return list_count <= pilot_count * 2 / 3 && IsRecallBelow(recall, promise.target());
+  RETURN_IF_ERROR(builder.ExtendDownward(step_divisor, [&](size_t /*list_count*/, float recall) {
+    return IsRecallBelow(recall, promise.target());
   }));
   return builder.ToProto();
 }

@@ -1,5 +1,6 @@
 #include "index/query/local_searcher.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "util/status_macros.h"
@@ -33,9 +34,12 @@ void LocalSearcher::StartPlan(const ProbeModel& model, const QuerySpec& query) {
 
 absl::StatusOr<LocalAnswer> LocalSearcher::RunPlan(std::span<const float> query) {
   for (; plan_.step() != QueryPlan::Step::kDone; plan_.Advance()) {
-    for (ShardTask* task : plan_.tasks()) {
-      RETURN_IF_ERROR(plan_.step() == QueryPlan::Step::kScoreGroups ? RunScoreTask(query, *task)
-                                                                    : RunScanTask(query, *task));
+    scans_.resize(std::max(scans_.size(), plan_.tasks().size()));
+    for (size_t i = 0; i < plan_.tasks().size(); ++i) {
+      ShardTask& task = *plan_.tasks()[i];
+      RETURN_IF_ERROR(plan_.step() == QueryPlan::Step::kScoreGroups
+                          ? RunScoreTask(query, task)
+                          : RunScanTask(query, scans_[i], task));
     }
   }
   return LocalAnswer{.ids = plan_.answer().ids,
@@ -51,15 +55,24 @@ absl::Status LocalSearcher::RunScoreTask(std::span<const float> query, ShardTask
   return absl::OkStatus();
 }
 
-absl::Status LocalSearcher::RunScanTask(std::span<const float> query, ShardTask& task) {
+absl::Status LocalSearcher::RunScanTask(std::span<const float> query, ResumableScan& scan,
+                                        ShardTask& task) {
   if (task.threshold) {
     RETURN_IF_ERROR(RunScoreTask(query, task));
     task.SelectLists();
   }
-  ASSIGN_OR_RETURN(const auto lists, source_.GetLists(task.lists));
-  scanner_.Reset(codec_, query, task.limit);
-  for (const std::string_view list : lists) scanner_.Scan(list);
-  scanner_.Finish(task.result);
+  if (scan.limit != task.limit || !std::ranges::equal(scan.query, query) ||
+      std::ranges::mismatch(scan.lists, task.lists).in1 != scan.lists.end()) {
+    scan.scanner.Reset(codec_, query, task.limit);
+    scan.query.assign(query.begin(), query.end());
+    scan.limit = task.limit;
+    scan.lists.clear();
+  }
+  ASSIGN_OR_RETURN(const auto lists,
+                   source_.GetLists(std::span(task.lists).subspan(scan.lists.size())));
+  for (const std::string_view list : lists) scan.scanner.Scan(list);
+  scan.lists = task.lists;
+  scan.scanner.Finish(task.result);
   return absl::OkStatus();
 }
 

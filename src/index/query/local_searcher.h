@@ -61,16 +61,25 @@ class LocalSearcher {
                                           std::span<const ScoredList> lists);
 
  private:
+  // The lists that `scanner` has scanned for `query` and `limit`. A recall curve searches growing
+  // prefixes of the same candidates, so its next search scans only the additional lists.
+  struct ResumableScan {
+    ShardScanner scanner;
+    std::vector<float> query;
+    size_t limit = 0;
+    std::vector<ListId> lists;
+  };
+
   void StartPlan(const ProbeModel& model, const QuerySpec& query);
   absl::StatusOr<LocalAnswer> RunPlan(std::span<const float> query);
   absl::Status RunScoreTask(std::span<const float> query, ShardTask& task);
-  absl::Status RunScanTask(std::span<const float> query, ShardTask& task);
+  absl::Status RunScanTask(std::span<const float> query, ResumableScan& scan, ShardTask& task);
 
   Codec codec_;
   RoutingData routing_;
   IndexSource& source_;
   QueryPlan plan_;
-  ShardScanner scanner_;
+  std::vector<ResumableScan> scans_;  // One for each task of a step.
 };
 
 }  // namespace flashvec

@@ -22,8 +22,10 @@ uint32_t GetMaxListGap(const ObjectStore& store) { return store.is_remote() ? 16
 
 // Different queries share few lists, so with a local store, a cache beyond the lists of one deep
 // query costs more in page faults than it saves in reads.
-size_t GetMaxListBytes(const ObjectStore& store, size_t cache_bytes) {
-  return store.is_remote() ? cache_bytes / 8 * 7 : std::min(cache_bytes / 2, size_t{64} << 20);
+size_t GetMaxListBytes(const ObjectStore& store, size_t cache_bytes, size_t list_bytes) {
+  constexpr size_t kDeepQueryListCount = 8192;
+  return store.is_remote() ? cache_bytes / 8 * 7
+                           : std::min(cache_bytes / 2, kDeepQueryListCount * list_bytes);
 }
 
 }  // namespace
@@ -46,7 +48,7 @@ StoreIndexSource::StoreIndexSource(ObjectStore& store, const pb::VersionManifest
       codec_(std::move(codec)),
       router_(std::move(router)),
       shard_map_(std::move(shard_map)),
-      max_list_bytes_(GetMaxListBytes(store, cache_bytes)),
+      max_list_bytes_(GetMaxListBytes(store, cache_bytes, codec_.list_bytes())),
       max_block_bytes_(cache_bytes - max_list_bytes_) {
   uint64_t total_bytes = 0;
   for (const pb::PartitionManifest& partition : manifest.partitions()) {
