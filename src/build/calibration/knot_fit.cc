@@ -26,8 +26,13 @@ using Queries = std::span<const FitQuery>;
 constexpr Margin kUsualMargin = {.standard_error_count = 2.33, .fresh_query_count = 2000};
 constexpr Margin kMinMargin = {.standard_error_count = 1.645};
 
+// The usual margin of a stratum, in standard errors. No regression equalizes the strata of requests
+// with exclusions, and a few hundred queries can hide a cluster that lacks 0.1 at k = 1.
+constexpr double kStratumErrorCount = 1;
+constexpr double kExclusionStratumErrorCount = 2;
+
 // A few queries whose recall hardly grows with their lists can make the usual margin of a share or
-// a stratum arbitrarily costly. It may raise the cost by at most this factor.
+// a stratum arbitrarily costly. From kMinSmoothK, it may raise the cost by at most this factor.
 constexpr double kMaxMarginCostRatio = 1.15;
 
 double GetMaxMeanRecall(Queries queries) {
@@ -51,18 +56,20 @@ std::vector<ShareRequirement> GetShareRequirements(const pb::RecallPromise& prom
 absl::StatusOr<ProbePolicy> ChoosePolicyWithMargin(decltype(ChooseProbePolicy)& search,
                                                    const pb::RecallPromise& promise, uint32_t k,
                                                    Queries queries,
-                                                   std::span<const double> difficulties) {
+                                                   std::span<const double> difficulties,
+                                                   double usual_stratum_error_count) {
   const auto choose_policy = [&](Margin mean_margin, Margin share_margin,
-                                 double stratum_tolerance) {
+                                 double stratum_error_count) {
     return search(queries, difficulties,
                   {promise.target(), GetShareRequirements(promise, k), mean_margin, share_margin,
-                   stratum_tolerance});
+                   stratum_error_count});
   };
-  if (const auto reduced = choose_policy(kUsualMargin, kMinMargin, 2)) {
-    const auto usual = choose_policy(kUsualMargin, kUsualMargin, 1);
+  const auto usual = choose_policy(kUsualMargin, kUsualMargin, usual_stratum_error_count);
+  if (usual && k < kMinSmoothK) return *usual;
+  if (const auto reduced = choose_policy(kUsualMargin, kMinMargin, usual_stratum_error_count - 1)) {
     return usual && usual->cost <= kMaxMarginCostRatio * reduced->cost ? *usual : *reduced;
   }
-  if (const auto minimal = choose_policy(kMinMargin, kMinMargin, 3)) return *minimal;
+  if (const auto minimal = choose_policy(kMinMargin, kMinMargin, -1)) return *minimal;
   return absl::OutOfRangeError(absl::StrFormat(
       "no list count keeps the recall promise with target %g at k=%d; with the most lists tried, "
       "%d sample queries have a mean recall of %.3f",
@@ -71,7 +78,7 @@ absl::StatusOr<ProbePolicy> ChoosePolicyWithMargin(decltype(ChooseProbePolicy)& 
 
 void SetListCounts(const pb::ProbeRegression& difficulty, const ProbePolicy& policy,
                    pb::ProbeKnot& knot) {
-  knot.set_max_list_count(RoundListCount(policy.max_log_count));
+  knot.set_max_list_count(RoundListCount(policy.GetMaxLogCount()));
   knot.clear_regressions();
   *knot.add_regressions() = difficulty;
   *knot.mutable_link() = policy.link;
@@ -108,7 +115,7 @@ absl::Status FitFinalKnot(const pb::RecallPromise& promise, Queries queries, pb:
       FitDifficultyRegression(queries, GetReachableRecall(queries, promise.target()));
   ASSIGN_OR_RETURN(const ProbePolicy policy,
                    ChoosePolicyWithMargin(ChooseProbePolicy, promise, knot.k(), queries,
-                                          fit.held_out_predictions));
+                                          fit.held_out_predictions, kStratumErrorCount));
   knot.set_feature_list_count(GetFinalFeatureListCount(knot));
   SetListCounts(fit.regression, policy, knot);
   return absl::OkStatus();
@@ -121,14 +128,14 @@ absl::Status FitExclusionPoint(const pb::RecallPromise& promise, uint32_t exclud
     return PortableLog2(query.curve->first_list_count());
   });
   // The lists of a probe k already follow each query's difficulty.
-  const absl::StatusOr<ProbePolicy> policy =
-      ChoosePolicyWithMargin(ChooseConstantPolicy, promise, knot.k(), queries, difficulties);
+  const absl::StatusOr<ProbePolicy> policy = ChoosePolicyWithMargin(
+      ChooseConstantPolicy, promise, knot.k(), queries, difficulties, kExclusionStratumErrorCount);
   RETURN_IF_ERROR(
       AddContext(policy.status(),
                  absl::StrFormat("with %d excluded ids (see --max-excluded-ids)", excluded_count)));
   auto& points = *knot.mutable_exclusions();
   const auto probe_k =
-      std::max<size_t>({RoundListCount(policy->GetLogCount(0)), knot.k() + excluded_count,
+      std::max<size_t>({RoundListCount(policy->GetMaxLogCount()), knot.k() + excluded_count,
                         points.empty() ? 0 : points.rbegin()->probe_k()});
   if (points.empty() || points.rbegin()->excluded_count() < excluded_count) {
     points.Add()->set_excluded_count(excluded_count);

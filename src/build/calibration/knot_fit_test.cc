@@ -107,6 +107,36 @@ TEST(KnotFitTest, BringsTheQuantileOfQueriesToTheTarget) {
   EXPECT_LE(result.on_target_share, 0.94);
 }
 
+// At k = 1 a recall is 0 or 1, so 25 queries say little about their cluster.
+TEST(KnotFitTest, KeepsTheTargetWithExclusionsForAClusterThatMissesMoreOften) {
+  const auto get_miss_rate = [](uint32_t cluster, double probe_k) {
+    return (cluster == 0 ? 300 : 100) / probe_k;
+  };
+  pb::RecallPromise promise;
+  promise.set_target(0.9);
+  SampleMoments cluster_recalls;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Random random(seed);
+    std::vector<pb::RecallCurve> curves(500);
+    std::vector<FitQuery> queries;
+    for (pb::RecallCurve& curve : curves) {
+      const uint32_t cluster = queries.size() % kQueryClusterCount;
+      const double quantile = static_cast<double>(random.NextBelow(10'000)) / 10'000;
+      curve.set_first_list_count(10);
+      for (uint32_t probe_k = 400; probe_k < 100'000; probe_k += probe_k / 2) {
+        curve.add_list_counts(probe_k);
+        curve.add_recalls(quantile >= get_miss_rate(cluster, probe_k) ? 1 : 0);
+      }
+      queries.push_back({.curve = &curve, .cluster = cluster});
+    }
+    pb::ProbeKnot knot;
+    knot.set_k(1);
+    ASSERT_OK(FitExclusionPoint(promise, /*excluded_count=*/399, queries, knot));
+    cluster_recalls.AddValue(1 - get_miss_rate(0, knot.exclusions(0).probe_k()));
+  }
+  EXPECT_GE(cluster_recalls.GetMean(), 0.89);
+}
+
 TEST(KnotFitTest, ReportsATargetBeyondTheCodesPrecision) {
   EXPECT_THAT(FitAndApply(10, 400, 0, /*max_recall=*/0.89),
               IsError(absl::StatusCode::kOutOfRange, "at k=10"));
