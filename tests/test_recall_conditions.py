@@ -81,6 +81,8 @@ def test_gate_is_accurate_for_inner_products_far_from_the_origin(build_index, tm
 def test_default_limit_of_exclusions_keeps_the_promise(build_index, tmp_path):
     base, log, queries = generate_splits(tmp_path, 30_000)
     index = build_index(base, log, queries[:150], "ip", 11_000, k_range="10:1000")
+    # Two replicas fit the flash budget.
+    assert index.build["summary"]["list_bytes"] <= 1150 / 2 * len(base)
     for k, excluded_count in ((10, 10_000), (50, 700), (1000, 10_000)):
         assert_promise_holds(index.measure_recalls(k, index.exact.neighbors[:, :excluded_count]), k)
 
@@ -90,7 +92,7 @@ def test_declared_limit_of_exclusions_keeps_the_promise_and_is_enforced(narrow_i
     for k in (100, 173):
         assert_promise_holds(narrow_index.measure_recalls(k, nearest_ids[:, :300]), k)
         assert_promise_holds(narrow_index.measure_recalls(k, narrow_index.search(k).ids), k)
-    # The raw encoding would need 8 copies of 128 bytes.
+    # The raw encoding would need 4 copies of 128 bytes.
     assert narrow_index.build["summary"]["list_bytes"] < 400 * 40_000
     client = narrow_index.cluster.connect()
     with pytest.raises(flashvec.InvalidArgumentError, match="300, the --max-excluded-ids"):

@@ -11,7 +11,6 @@
 #include "build/planning/stage_builder.h"
 #include "build/stages/stages.h"
 #include "build/task/shuffle.h"
-#include "index/clustering/list_clustering.h"
 #include "index/encoding/codec.h"
 #include "index/recall_promise.h"
 #include "index/routing/shard_map.h"
@@ -35,7 +34,6 @@ void FillDefaults(pb::BuildSpec& spec) {
       !spec.has_rebuilt_manifest()) {
     promise.set_max_excluded_ids(kMaxExcludeIdCount);
   }
-  if (spec.copies() == 0) spec.set_copies(ClusteringOptions().copies);
   if (spec.shard_count() == 0) spec.set_shard_count(1);
   if (spec.replica_count() == 0) spec.set_replica_count(2);
   if (spec.worker_memory_bytes() == 0) spec.set_worker_memory_bytes(uint64_t{2} << 30);
@@ -67,7 +65,7 @@ absl::Status ValidateListOptions(const pb::BuildSpec& spec) {
     return absl::InvalidArgumentError(absl::StrCat(
         "bits_per_dimension is ", spec.bits_per_dimension(), ", but must be positive"));
   }
-  RETURN_IF_ERROR(CheckRange("copies", spec.copies(), 1, kMaxCopies));
+  if (spec.copies() > 0) RETURN_IF_ERROR(CheckRange("copies", spec.copies(), 1, kMaxCopies));
   return CheckRange("shuffle_fan_out", spec.shuffle_fan_out(), 2, 4096);
 }
 

@@ -44,8 +44,8 @@ std::vector<uint32_t> GetKnotKs(const pb::RecallPromise& promise, uint64_t vecto
 }
 
 void EnterRound(pb::CalibrationRound round, pb::CalibrationState& state) {
-  const QueryRange queries =
-      GetRoundQueries(round, state.total_query_count(), state.vector_count());
+  const QueryRange queries = GetRoundQueries(state.report().promise(), round,
+                                             state.total_query_count(), state.vector_count());
   state.set_round(round);
   state.set_first_query(queries.begin);
   state.set_query_count(queries.size());
@@ -223,6 +223,7 @@ pb::CalibrationState StartCalibration(const pb::RecallPromise& promise, Metric m
   state.set_metric(metric);
   *state.mutable_report()->mutable_promise() = promise;
   state.mutable_report()->set_query_source(source);
+  state.mutable_model()->mutable_anchors();  // See UsesFormat2Rules.
   for (const uint32_t k : GetKnotKs(promise, vector_count)) {
     pb::ProbeKnot& knot = *state.mutable_model()->add_knots();
     knot.set_k(k);

@@ -5,19 +5,33 @@
 namespace flashvec {
 namespace {
 
+// Fewer cannot establish the tail rule.
+constexpr size_t kTailRuleQueryCount = 600;
+
 size_t RoundDownToBlocks(size_t query_count) {
   return std::max<size_t>(query_count / kCalibrationBlockSize, 1) * kCalibrationBlockSize;
 }
 
-}  // namespace
-
-size_t GetCalibrationQueryCount(uint64_t vector_count) {
-  const size_t min_count = std::clamp<uint64_t>(vector_count / 4, kMinCalibrationQueryCount, 2000);
-  return RoundDownToBlocks(
-      std::clamp<uint64_t>(vector_count / 50, min_count, kMaxCalibrationQueryCount));
+// These searches are the costliest. A wider margin costs little in a small index, and the recall of
+// one query is noisy only at a small k.
+size_t GetExclusionQueryCount(const pb::RecallPromise& promise, uint64_t vector_count) {
+  return std::min<uint64_t>(vector_count / 200, promise.min_k() < 100 ? 1500 : kTailRuleQueryCount);
 }
 
-QueryRange GetRoundQueries(pb::CalibrationRound round, size_t query_count, uint64_t vector_count) {
+}  // namespace
+
+size_t GetCalibrationQueryCount(const pb::RecallPromise& promise, uint64_t vector_count) {
+  // Limits the ground truth to about 700 MB.
+  constexpr uint64_t kMaxNeighborCount = 60'000'000;
+  const size_t min_count =
+      std::clamp<uint64_t>(vector_count / 4, kMinCalibrationQueryCount, kTailRuleQueryCount);
+  const uint64_t count =
+      std::min(vector_count / 25, kMaxNeighborCount / std::max(promise.max_k(), 1U));
+  return RoundDownToBlocks(std::clamp<uint64_t>(count, min_count, kMaxCalibrationQueryCount));
+}
+
+QueryRange GetRoundQueries(const pb::RecallPromise& promise, pb::CalibrationRound round,
+                           size_t query_count, uint64_t vector_count) {
   const size_t fit_begin = RoundDownToBlocks(query_count / 15);
   const size_t gate_begin = RoundDownToBlocks(query_count) - RoundDownToBlocks(query_count / 6);
   switch (round) {
@@ -26,8 +40,8 @@ QueryRange GetRoundQueries(pb::CalibrationRound round, size_t query_count, uint6
     case pb::CALIBRATION_ROUND_FIT:
       return {fit_begin, gate_begin};
     case pb::CALIBRATION_ROUND_EXCLUSIONS:
-      // These searches are the costliest, and in a small index a wider margin costs little.
-      return {0, RoundDownToBlocks(std::min<uint64_t>({vector_count / 200, 1500, gate_begin}))};
+      return {0, RoundDownToBlocks(
+                     std::min(GetExclusionQueryCount(promise, vector_count), gate_begin))};
     case pb::CALIBRATION_ROUND_GATE:
       return {gate_begin, query_count};
     default:
@@ -38,7 +52,7 @@ QueryRange GetRoundQueries(pb::CalibrationRound round, size_t query_count, uint6
 GroundTruthSpec GetGroundTruthSpec(const pb::RecallPromise& promise, size_t query_index,
                                    size_t query_count, uint64_t vector_count) {
   const auto is_in_round = [&](pb::CalibrationRound round) {
-    return GetRoundQueries(round, query_count, vector_count).Contains(query_index);
+    return GetRoundQueries(promise, round, query_count, vector_count).Contains(query_index);
   };
   const bool is_gate_query = is_in_round(pb::CALIBRATION_ROUND_GATE);
   const bool has_exclusions = is_gate_query || is_in_round(pb::CALIBRATION_ROUND_EXCLUSIONS);

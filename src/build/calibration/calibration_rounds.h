@@ -21,7 +21,7 @@ inline constexpr float kFrequentQueryWeight = 4;
 
 // How many sample queries to use for an index of `vector_count` vectors. Fewer queries, down to
 // kMinCalibrationQueryCount, keep the promise with a larger margin.
-size_t GetCalibrationQueryCount(uint64_t vector_count);
+size_t GetCalibrationQueryCount(const pb::RecallPromise& promise, uint64_t vector_count);
 
 struct QueryRange {
   size_t begin = 0;
@@ -33,7 +33,8 @@ struct QueryRange {
 
 // The pilot gets a fifteenth of `query_count` queries, the gate the last sixth, and the fit the
 // rest. The exclusion round repeats the first queries of the pilot and the fit.
-QueryRange GetRoundQueries(pb::CalibrationRound round, size_t query_count, uint64_t vector_count);
+QueryRange GetRoundQueries(const pb::RecallPromise& promise, pb::CalibrationRound round,
+                           size_t query_count, uint64_t vector_count);
 
 struct GroundTruthSpec {
   // The k of the exact search, which includes a base vector's own entry.

@@ -94,8 +94,9 @@ absl::Status MeasureGateOutcomes(const pb::CalibrationState& state, const ProbeM
 
   const uint32_t excluded_count =
       GetMaxExcludedCount(state.report().promise(), state.vector_count());
-  const QueryRange exclusion_queries = GetRoundQueries(
-      pb::CALIBRATION_ROUND_EXCLUSIONS, state.total_query_count(), state.vector_count());
+  const QueryRange exclusion_queries =
+      GetRoundQueries(state.report().promise(), pb::CALIBRATION_ROUND_EXCLUSIONS,
+                      state.total_query_count(), state.vector_count());
   if (excluded_count == 0 || query_index - state.first_query() >= exclusion_queries.size() / 3) {
     return absl::OkStatus();
   }

@@ -38,7 +38,7 @@ TEST(GroupCountTest, StopsAtTheByteLimit) {
 }
 
 TEST(GroupCountTest, CountsTheAdditionalGroupsOfHardQueries) {
-  EXPECT_THAT(ChooseForIdenticalQueries(1000, 5000, 0.01, /*difficulty=*/4), IsBetween(92, 100));
+  EXPECT_THAT(ChooseForIdenticalQueries(1000, 5000, 0.01, /*difficulty=*/2), IsBetween(92, 100));
 }
 
 TEST(GroupCountTest, RaisesTheByteLimitForLargeK) {

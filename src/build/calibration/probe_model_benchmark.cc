@@ -35,6 +35,9 @@ ABSL_FLAG(std::string, directory, "", "The object store, which the caller delete
 ABSL_FLAG(std::string, mode, "build",
           "build; or recalibrate or evaluate the last build in --directory");
 ABSL_FLAG(uint32_t, max_excluded_ids, 0, "The most ids that one request may exclude");
+ABSL_FLAG(double, bits_per_dimension, 0, "The precision of the codes; 0 for the pilot's choice");
+ABSL_FLAG(uint32_t, list_bytes, 0, "The size of a list; 0 for the pilot's choice");
+ABSL_FLAG(uint32_t, copies, 0, "The mean number of lists that hold a vector; 0 for the default");
 ABSL_FLAG(double, target, 0.9, "The recall target");
 ABSL_FLAG(double, quantile, 0, "The share of queries that must reach the target");
 ABSL_FLAG(std::vector<std::string>, k,
@@ -91,6 +94,9 @@ absl::StatusOr<pb::VersionManifest> BuildIndex(ObjectStore& store, Metric metric
   const std::string learn = absl::GetFlag(FLAGS_learn);
   if (!learn.empty()) spec.set_queries_file(MakeLocalFile(learn).path);
   spec.set_metric(metric);
+  spec.set_bits_per_dimension(absl::GetFlag(FLAGS_bits_per_dimension));
+  spec.set_list_bytes(absl::GetFlag(FLAGS_list_bytes));
+  spec.set_copies(absl::GetFlag(FLAGS_copies));
   spec.mutable_promise()->set_target(absl::GetFlag(FLAGS_target));
   spec.mutable_promise()->set_quantile(absl::GetFlag(FLAGS_quantile));
   spec.mutable_promise()->set_min_k(ks.front());

@@ -6,6 +6,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "build/calibration/calibration.h"
+#include "index/clustering/list_clustering.h"
 #include "index/clustering/partition_tree.h"
 #include "storage/objects/object_ref.h"
 #include "util/status_macros.h"
@@ -33,11 +34,16 @@ constexpr uint64_t kIdBucketRows = 2'000'000;
 
 // A measure task loads all lists of a small index. It fetches those of a large one for each query,
 // so smaller tasks cost no extra reads, and occupy more workers.
-uint32_t ChooseQueriesPerTask(uint64_t vector_count) {
-  if (vector_count <= 2'000'000) return kCalibrationBlockSize;
-  if (vector_count <= 30'000'000) return kCalibrationBlockSize / 4;
+uint32_t ChooseQueriesPerTask(uint64_t vector_count, uint32_t dimension) {
+  if (vector_count * dimension <= 10'000'000) return kCalibrationBlockSize;
+  if (vector_count <= 30'000'000) return kCalibrationBlockSize / (dimension <= 512 ? 4 : 10);
   // Beyond this size, reading the manifest takes longer than a query.
   return vector_count <= 20'000'000'000 ? 1 : 2;
+}
+
+// The default count depends on the codec, which is trained later.
+uint32_t GetMaxCopyCount(const pb::BuildSpec& spec) {
+  return spec.copies() > 0 ? spec.copies() : ClusteringOptions().copies;
 }
 
 uint32_t CountPartitions(const pb::BuildSpec& spec, const pb::Snapshot& snapshot) {
@@ -55,7 +61,7 @@ uint32_t CountPartitions(const pb::BuildSpec& spec, const pb::Snapshot& snapshot
 uint64_t EstimatePartitionTaskMemory(const pb::BuildSpec& spec, const pb::BuildLayout& layout) {
   // A pack task holds the vectors of about four partitions, as records and as a matrix, and lists
   // that are at worst raw. The largest partition is about 1.5 times the mean.
-  const uint64_t partition_copies = (8 + spec.copies()) * 3 / 2;
+  const uint64_t partition_copies = (8 + GetMaxCopyCount(spec)) * 3 / 2;
   const uint64_t partition_rows = layout.vector_count() / layout.partition_count();
   const uint64_t row_bytes = GetLoadedRowBytes(layout.dimension());
   // The PartitionTree, and the bytes that it is parsed from.
@@ -120,8 +126,8 @@ pb::BuildLayout ChooseBuildLayout(const pb::BuildSpec& spec, const pb::Snapshot&
   }
 
   layout.set_query_source(pb::QUERY_SOURCE_BASE_VECTORS);
-  layout.set_query_count(GetCalibrationQueryCount(vector_count));
-  layout.set_queries_per_task(ChooseQueriesPerTask(vector_count));
+  layout.set_query_count(GetCalibrationQueryCount(spec.promise(), vector_count));
+  layout.set_queries_per_task(ChooseQueriesPerTask(vector_count, snapshot.dimension()));
   return layout;
 }
 
@@ -199,8 +205,8 @@ absl::Status CheckTaskMemory(const pb::BuildSpec& spec, const pb::BuildLayout& l
 absl::Status CheckTaskOutputSize(const pb::BuildSpec& spec, uint64_t vector_count,
                                  uint64_t vector_bytes, uint64_t max_object_bytes) {
   // A spill task sends each vector to about four partitions, and raw lists hold every copy.
-  const uint64_t copies =
-      spec.encoding() == pb::ENCODING_RAW ? spec.copies() : std::min(spec.copies(), 4U);
+  const uint64_t copies = spec.encoding() == pb::ENCODING_RAW ? GetMaxCopyCount(spec)
+                                                              : std::min(GetMaxCopyCount(spec), 4U);
   // A task of a shuffle pass may have twice its share.
   const uint64_t bytes = 2 * DivideRoundingUp(vector_count, GetMaxStageTaskCount(vector_count)) *
                          vector_bytes * copies;

@@ -126,7 +126,8 @@ absl::Status RunCheckSpaceTask(TaskContext& context) {
 
   if (other->has_value() && layout.query_source() == pb::QUERY_SOURCE_LIVE_SAMPLE) {
     layout.set_query_source(pb::QUERY_SOURCE_BASE_VECTORS);
-    layout.set_query_count(GetCalibrationQueryCount(layout.vector_count()));
+    layout.set_query_count(
+        GetCalibrationQueryCount(context.spec().promise(), layout.vector_count()));
     RETURN_IF_ERROR(CheckQuerySource(context.spec(), layout,
                                      "the nodes' live sample is from another embedding space"));
   }

@@ -11,6 +11,7 @@
 #include "build/stages/stages.h"
 #include "build/task/float_matrix.h"
 #include "index/clustering/shard_design.h"
+#include "index/codec_selection/codec_selection.h"
 #include "storage/objects/object_ref.h"
 #include "storage/objects/paged_router.h"
 #include "util/status_macros.h"
@@ -20,11 +21,8 @@ namespace {
 
 // Loading time grows with the copies, and more gain little; see journal/shard-scheme.md.
 constexpr double kMaxDefaultCopyCount = 12;
-// For each vector of up to kBudgetDimension components: the drive space of a version with all of
-// its replicas, and the RAM of each configured replica.
-constexpr double kFlashBudgetBytes = 1'150;
+// For each vector of up to kBudgetDimension components: the RAM of each configured replica.
 constexpr double kMemoryCapBytes = 8;
-constexpr double kBudgetDimension = 128;
 
 // The most copies of the index that the nodes together may hold.
 double ChooseCopyCount(const pb::BuildSpec& spec, const pb::VersionManifest& lists) {

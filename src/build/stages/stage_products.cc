@@ -6,6 +6,7 @@
 #include "build/planning/build_layout.h"
 #include "build/stages/snapshot.h"
 #include "build/verification/multiset_digest.h"
+#include "index/codec_selection/codec_selection.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -65,7 +66,10 @@ absl::StatusOr<PartitionTree> ReadPartitionTree(const TaskContext& context) {
 }
 
 ClusteringOptions GetClusteringOptions(const pb::BuildSpec& spec, const pb::Codec& codec) {
-  return {.metric = spec.metric(), .list_capacity = codec.list_capacity(), .copies = spec.copies()};
+  return {.metric = spec.metric(),
+          .list_capacity = codec.list_capacity(),
+          .copies = spec.copies() > 0 ? spec.copies()
+                                      : ChooseCopyCount(codec, ClusteringOptions().copies)};
 }
 
 }  // namespace flashvec

@@ -179,4 +179,12 @@ absl::StatusOr<Codec> ChooseCodec(MatrixView sample, MatrixView queries, CodecOp
                                                            : ResizeCodec(trained, options);
 }
 
+uint32_t ChooseCopyCount(const pb::Codec& codec, uint32_t max_count) {
+  const double replica_bytes =
+      kFlashBudgetBytes / 2 * std::max(1.0, codec.dimension() / kBudgetDimension);
+  const auto count =
+      static_cast<uint32_t>(replica_bytes * codec.list_capacity() / codec.list_bytes());
+  return std::clamp(count, 1U, max_count);
+}
+
 }  // namespace flashvec

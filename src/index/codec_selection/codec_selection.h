@@ -14,6 +14,11 @@ namespace flashvec {
 // Every step adds precision to ChooseCodec's choice, and this one selects the raw encoding.
 inline constexpr uint32_t kMaxPrecisionStep = 4;
 
+// For each vector of up to kBudgetDimension components, and proportionally more above: the drive
+// space of a version with all of its replicas.
+inline constexpr double kFlashBudgetBytes = 1'150;
+inline constexpr double kBudgetDimension = 128;
+
 struct CodecRequirements {
   uint32_t min_k = 1;
   uint32_t max_k = 10'000;
@@ -32,5 +37,9 @@ struct CodecRequirements {
 // if there are none, rows of `sample` serve as queries.
 absl::StatusOr<Codec> ChooseCodec(MatrixView sample, MatrixView queries, CodecOptions options,
                                   const CodecRequirements& requirements);
+
+// The mean number of lists that hold a vector: up to `max_count`, as far as two replicas of the
+// lists fit the flash budget.
+uint32_t ChooseCopyCount(const pb::Codec& codec, uint32_t max_count);
 
 }  // namespace flashvec

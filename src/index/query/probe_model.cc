@@ -160,7 +160,9 @@ double ClampDifficulty(double log_difficulty) {
 }
 
 size_t ScaleGroupCount(size_t typical_count, double difficulty) {
-  const size_t count = std::llround(static_cast<double>(typical_count) * std::sqrt(difficulty));
+  // The groups that an easy query could save cost little, and its difficulty may be mispredicted.
+  const size_t count = std::llround(static_cast<double>(typical_count) *
+                                    std::max(difficulty, std::sqrt(difficulty)));
   return std::max(count, std::min(typical_count, kMinScaledGroupCount));
 }
 
@@ -207,6 +209,7 @@ ProbeModel ProbeModel::CopyWithFixedCounts(uint32_t group_count, uint32_t list_c
   ProbeModel model = CreateFixed(group_count, list_count);
   model.proto_.set_uses_score_threshold(proto_.uses_score_threshold());
   if (proto_.has_difficulty()) *model.proto_.mutable_difficulty() = proto_.difficulty();
+  if (!UsesFormat2Rules(proto_)) model.proto_.mutable_anchors();
   return model;
 }
 
@@ -239,6 +242,7 @@ double ProbeModel::GetSkipScale(size_t k) const {
 size_t ProbeModel::GetGroupCount(size_t k, double difficulty) const {
   const size_t typical_count = KnotInterpolator(proto_, k).InterpolateCount(
       [](const pb::ProbeKnot& knot) { return PortableLog2(knot.group_count()); });
+  if (UsesFormat2Rules(proto_) && difficulty > 1) difficulty = std::sqrt(difficulty);
   return ScaleGroupCount(typical_count, difficulty);
 }
 

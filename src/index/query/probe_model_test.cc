@@ -110,7 +110,7 @@ TEST(ProbeModelTest, FixedModelIgnoresK) {
   }
 }
 
-TEST(ProbeModelTest, ScalesTheGroupCountWithTheSquareRootOfTheDifficulty) {
+TEST(ProbeModelTest, ScalesTheGroupCountWithTheDifficulty) {
   pb::ProbeModel proto;
   AddKnot(10, 200, proto);
   const std::vector<ScoredGroup> groups = {{1, {0, 0}}, {2, {0, 1}}};
@@ -127,6 +127,10 @@ TEST(ProbeModelTest, ScalesTheGroupCountWithTheSquareRootOfTheDifficulty) {
     proto.mutable_difficulty()->set_intercept(log_difficulty);
     EXPECT_EQ(count_groups(), expected_count);
   }
+  proto.mutable_anchors();
+  EXPECT_EQ(count_groups(), 50U);
+  proto.mutable_difficulty()->set_intercept(1e30F);
+  EXPECT_EQ(count_groups(), 400U);
   proto.mutable_difficulty()->add_weights(0);
   EXPECT_THAT(ProbeModel::FromProto(proto),
               IsError(absl::StatusCode::kInvalidArgument, "malformed difficulty"));
