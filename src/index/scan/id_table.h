@@ -7,9 +7,9 @@
 
 namespace flashvec {
 
-// Numbers distinct ids consecutively. A query inserts thousands of ids, of which an unpredictable
-// third are new and a tenth collide, so unlike in a general hash map neither case is a branch. The
-// table keeps its memory when it is reset. Not thread-safe.
+// Numbers distinct ids in order of first insertion. A query inserts thousands of ids, of which an
+// unpredictable third are new, so unlike in a general hash map that case is not a branch. The table
+// keeps its memory when it is reset. Not thread-safe.
 class IdTable {
  public:
   // Empties the table. It grows if many more than `expected_size` distinct ids are inserted.
@@ -22,16 +22,13 @@ class IdTable {
   std::span<const uint64_t> ids() const { return {ids_.data(), size_}; }
 
  private:
-  // Returns the index of `id`. Requires room for one more id.
-  uint32_t InsertWithProbing(uint64_t id);
+  // Requires room for `ids` in all three arrays. `ids` may be a prefix of `ids_` if `size_` is 0.
+  void InsertReserved(std::span<const uint64_t> ids);
 
   // Indices into `ids_`, with linear probing. The size is a power of two.
   std::vector<uint32_t> slots_;
-  int hash_shift_ = 0;
   std::vector<uint64_t> ids_;
   std::vector<uint32_t> indices_;
-  // The positions in the argument of Insert whose first slot belongs to another id.
-  std::vector<uint32_t> collisions_;
   size_t size_ = 0;
 };
 

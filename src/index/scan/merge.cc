@@ -33,7 +33,8 @@ std::span<const uint64_t> CollectEntries(std::span<const ShardResultView> result
     for (size_t i = 0; i < keys.size(); ++i) keys[i] = MakeSortKey(results[0].distances[i], i);
     return results[0].ids;
   }
-  scratch.id_table.Reset(entry_count);
+  // Each id is inserted once or twice, which does not repay the clearing of a sparser table.
+  scratch.id_table.Reset(entry_count / 2);
   keys.clear();
   for (const ShardResultView& result : results) {
     const std::span<const uint32_t> indices = scratch.id_table.Insert(result.ids);
