@@ -70,3 +70,45 @@ All with the batches of 1,536.
 
 `assign` (17 µs) and `pack` (26 µs) are unchanged. `pack` transforms a vector once for each of its
 copies, about 8 µs in all, and `memmove` takes 12 µs across the build.
+
+## Whole builds of release 0.2.0
+
+A build of all of `sift` (10.8 million rows, 128 dimensions, uint8) takes 156 to 351 µs of CPU per vector
+on shared 32-core Zen 5 VMs. The cause of the spread is unknown.
+
+| VM | Workers | Store | CPU µs per vector | Seconds |
+| --- | --- | --- | --- | --- |
+| A | 24 | tmpfs | 156 | 92 |
+| A, two more runs | | | 244, 247 | |
+| B | 30 | Disk | 351 | 150 |
+
+The next table uses the fastest run, and is per vector. The columns for the first million rows come from this command:
+
+```
+out/release/bin/local_build_benchmark STORE_DIRECTORY 6 'inputs: "/data/base.u8bin" metric: METRIC_L2
+  queries_file: "/data/learn.u8bin" promise {min_k: 1000 max_k: 3000} shard_count: 4'
+```
+
+| Stage | CPU µs, 10.8M | CPU µs, 1M | Bytes written, 1M | Bytes read from the store, 1M | Expected as the input grows |
+| --- | --- | --- | --- | --- | --- |
+| `scan` | 2.4 | 1 | 22 | 0 | Constant CPU |
+| `train` | 1.2 | 15 | 5 | 346 | A fixed total |
+| `assign` | 9.6 | 17 | 316 | 195 | Falls toward 140 bytes written |
+| `shuffle` | 0.9 | 0 | 0 | 0 | One more pass for each factor of 128 in partitions |
+| `cluster` | 14.8 | 15 | 149 | 242 | Constant |
+| `refine` | 50.1 | 53 | 6 | 3,420 | Constant CPU |
+| `spill` | 39.5 | 51 | 513 | 739 | Constant CPU |
+| `pack` | 21.1 | 26 | 373 | 625 | Constant |
+| `verify` | 0.8 | 1 | 0 | 475 | Constant |
+| `measure`, `calibrate` | 15.9 | 89 | 2 | 20,410 | The total grows only with the lists per query |
+| Total | 156 | 268 | 1,389 | 26,450 | |
+
+The cost per vector falls as the input grows. These builds of the generated 64-dimensional preset ran
+on virtual machines over S3, with 40 shards and shared workers. They are from commit 3c168a0, whose
+`refine` and `spill` take about twice the CPU of the table above. The largest took 531 s on 288 cores.
+
+| Vectors | CPU µs per vector | Without calibration |
+| --- | --- | --- |
+| 1 million | 1,461 | 710 |
+| 10 million | 362 | 235 |
+| 100 million | 211 | 188 |

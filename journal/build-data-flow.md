@@ -70,10 +70,10 @@ one input both ways and compares all checksums.
   precision after a gate refusal gave the same 0.856 with raw lists, and was dropped. The cause was the
   interpolation of very small list counts.
 
-## Not done
+## Later changes
 
-Intermediate objects stay until the build ends, since the planner rereads the summaries in them. Deleting
-them earlier would cut the peak storage at 200 billion by more than half.
+`build-scale.md` has the early deletion of intermediate objects, the fan-out of 256, and what replaced
+`SummaryCache`.
 
 ## Cost and memory
 

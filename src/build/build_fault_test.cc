@@ -41,8 +41,9 @@ void WriteOutput(ObjectStore& store, const pb::TaskResult& result, std::string_v
 std::vector<std::string> ListTransientKeys(const StageResults& results) {
   std::vector<std::string> keys;
   for (const pb::TaskResult& result : results) {
-    for (const auto& [name, size] : result.transient_object_sizes())
+    for (const auto& [name, size] : result.transient_object_sizes()) {
       keys.push_back(GetObjectKey(result, name));
+    }
   }
   return keys;
 }

@@ -225,8 +225,9 @@ class SyntheticBuild {
     BlobReader reader(store_);
     for (const pb::TaskResult& producer : input.producers()) reader.AddProducer(producer);
     for (const pb::Blob& blob : input.blobs()) {
-      if (blob.kind() != pb::BLOB_ROUTER_SECTIONS && blob.kind() != pb::BLOB_PARTITION_CENTROIDS)
+      if (blob.kind() != pb::BLOB_ROUTER_SECTIONS && blob.kind() != pb::BLOB_PARTITION_CENTROIDS) {
         continue;
+      }
       const int file = open((store_directory_ / reader.GetObjectRef(blob).key()).c_str(), O_WRONLY);
       PCHECK(fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                        static_cast<off_t>(blob.offset()), static_cast<off_t>(blob.size())) == 0);
@@ -259,8 +260,9 @@ absl::Status StartNode(ObjectStore& store, const pb::ObjectRef& manifest_ref) {
   ASSIGN_OR_RETURN(const auto version, VersionData::Load(store, manifest_ref));
   std::vector<ShardReplica> replicas;
   replicas.reserve(kReplicaCount);
-  for (uint32_t shard = 0; shard < kReplicaCount; ++shard)
+  for (uint32_t shard = 0; shard < kReplicaCount; ++shard) {
     replicas.emplace_back(*version, shard, PartitionExtents());
+  }
   node_meter.PrintUsage("a node's manifest, router and shard state");
 
   const pb::VersionManifest& manifest = version->manifest();

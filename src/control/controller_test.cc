@@ -206,8 +206,9 @@ TEST_F(ControllerTest, RecomputesDeletedInputsOfAnOutputThatIsLost) {
     pb::TaskInput input;
     EXPECT_TRUE(input.ParseFromString(task.input()));
     if (input.kind() == pb::TASK_VERIFY && !has_deleted->exchange(true)) {
-      for (const pb::TaskResult& producer : input.producers())
+      for (const pb::TaskResult& producer : input.producers()) {
         EXPECT_OK(store.Delete(producer.summary().key()));
+      }
     }
     return RunTask(task, prefix, store, stop_token);
   });

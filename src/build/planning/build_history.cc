@@ -34,8 +34,9 @@ absl::Status CheckTaskId(const pb::TaskId& actual, size_t stage, size_t index) {
 // A recomputed task has the same summary, so this outlasts a recomputation.
 uint64_t ComputeFingerprint(const StageResults& results) {
   uint64_t hash = 0;
-  for (const pb::TaskResult& result : results)
+  for (const pb::TaskResult& result : results) {
     hash = CombineHashes(hash, result.summary().checksum());
+  }
   return hash;
 }
 

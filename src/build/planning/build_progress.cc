@@ -5,7 +5,8 @@
 namespace flashvec {
 namespace {
 
-// The progress at the start of each group of stages, rounded from the costs in docs/building.md.
+// The progress at the start of each group of stages, rounded from the costs in
+// journal/build-cpu.md.
 constexpr double kTrainProgress = 0.01;
 constexpr double kAssignProgress = 0.03;
 constexpr double kClusterProgress = 0.08;

@@ -27,8 +27,9 @@ TEST(QueryFileTest, ReadsASmallLogWholeAndALargeOneEvenly) {
 
   ASSERT_OK_AND_ASSIGN(const Matrix sample, ReadQueryFiles(file, kL2, 1, kRowCount / 10));
   ASSERT_NEAR(sample.row_count(), 10'000, 10);
-  for (size_t row = 0; row < sample.row_count(); ++row)
+  for (size_t row = 0; row < sample.row_count(); ++row) {
     ASSERT_NEAR(sample.row(row)[0], 10.0 * row, 100);
+  }
 }
 
 }  // namespace

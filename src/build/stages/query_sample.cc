@@ -37,8 +37,9 @@ void ReadLiveQueries(const pb::LiveQueries& queries, Metric metric, size_t dimen
 // A repeated query is drawn once, since it could otherwise be both in the fit and in the gate.
 absl::StatusOr<WeightedRows> SampleQueries(const WeightedRows& log, size_t max_count) {
   const auto read_rows = [&](RowConsumer consume) {
-    for (size_t row = 0; row < log.weights.size(); ++row)
+    for (size_t row = 0; row < log.weights.size(); ++row) {
       consume(log.rows.row(row), log.weights[row]);
+    }
     return absl::OkStatus();
   };
   return SampleWeightedRows(read_rows, log.rows.dimension(), max_count);

@@ -181,8 +181,9 @@ absl::Status RunBuildTreeTask(TaskContext& context) {
   ASSIGN_OR_RETURN(auto coarse_clusters,
                    context.ReadMessages<pb::FloatMatrix>(pb::BLOB_PARTITION_CENTROIDS));
   Matrix centroids(0, coarse_clusters.at(0).dimension());
-  for (const pb::FloatMatrix& coarse_cluster : coarse_clusters)
+  for (const pb::FloatMatrix& coarse_cluster : coarse_clusters) {
     centroids.AppendRows(ViewFloatMatrix(coarse_cluster));
+  }
   coarse_clusters.clear();
   return WriteTree(centroids, context);
 }

@@ -50,8 +50,9 @@ std::string GetAttemptPrefix(std::string_view stage_prefix, uint32_t task_index,
 }
 
 std::optional<pb::TaskId> FindProducer(std::string_view object_prefix, std::string_view key) {
-  if (!absl::ConsumePrefix(&key, absl::StrCat(object_prefix, kAttemptsDirectory)))
+  if (!absl::ConsumePrefix(&key, absl::StrCat(object_prefix, kAttemptsDirectory))) {
     return std::nullopt;
+  }
   const std::pair<std::string_view, std::string_view> fields =
       absl::StrSplit(key, absl::ByAnyChar("/-"));
   uint32_t stage = 0;

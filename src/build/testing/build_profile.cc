@@ -53,10 +53,12 @@ absl::StatusOr<BuildProfile> ProfileBuild(const pb::BuildSpec& spec, ObjectStore
       tasks.key_count += input.key_count();
       tasks.read_bytes +=
           static_cast<double>(traffic.read_bytes) * cpu_seconds / build.stages[stage].cpu_seconds;
-      if (input.has_snapshot())
+      if (input.has_snapshot()) {
         tasks.read_bytes += input_bytes / static_cast<double>(results.size());
-      for (const pb::Blob& blob : summary.blobs())
+      }
+      for (const pb::Blob& blob : summary.blobs()) {
         tasks.written_bytes[blob.kind()] += GetBlobBytes(blob);
+      }
     }
     for (auto& [kinds, tasks] : stage_tasks) profile.rounds[kinds].push_back(std::move(tasks));
   }

@@ -86,8 +86,9 @@ class LocalScheduler {
         return !stages_[stage_index].pending_tasks.contains(task.id().index());
       });
       ASSIGN_OR_RETURN(const auto producers, collector_.FindMissingInputs(plan));
-      for (const pb::TaskId& task : producers)
+      for (const pb::TaskId& task : producers) {
         stages_[task.stage()].pending_tasks.insert(task.index());
+      }
       build_.restored_task_count += producers.size();
       if (!producers.empty()) return false;
     }
@@ -125,8 +126,9 @@ class LocalScheduler {
         continue;
       }
       stats.bytes_written += results[index]->summary().offset() + results[index]->summary().size();
-      for (const auto& [name, size] : results[index]->transient_object_sizes())
+      for (const auto& [name, size] : results[index]->transient_object_sizes()) {
         stats.bytes_written += size;
+      }
       committed_results.push_back(*results[index]);
       stage.results[pending[index]] = *results[index];
       stage.pending_tasks.erase(pending[index]);

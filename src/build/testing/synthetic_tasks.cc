@@ -11,6 +11,7 @@
 
 #include "build/run_task.h"
 #include "build/task/float_matrix.h"
+#include "build/task/shuffle.h"
 #include "build/task/task_context.h"
 #include "build/task/task_limits.h"
 #include "build/testing/counting_store.h"
@@ -47,8 +48,9 @@ class SyntheticTasks::Attempt {
 
   absl::StatusOr<SyntheticResult> Run() {
     RETURN_IF_ERROR(WriteOutput());
-    for (const pb::Blob& blob : context_.summary().blobs())
+    for (const pb::Blob& blob : context_.summary().blobs()) {
       result_.transferred_bytes += static_cast<double>(blob.size());
+    }
     ASSIGN_OR_RETURN(result_.result, context_.Commit());
     return result_;
   }
@@ -59,7 +61,7 @@ class SyntheticTasks::Attempt {
       case pb::TASK_SHUFFLE:
       case pb::TASK_ROUTE_SAMPLE:
         RedistributeSegments();
-        return absl::OkStatus();
+        return WriteCoreSample(SumRecordCounts(context_.blobs().Find(pb::BLOB_CORE_SAMPLE)));
       case pb::TASK_TRAIN_PARTITIONS:
         return TrainPartitions();
       case pb::TASK_TRAIN_CODEC:
@@ -74,8 +76,9 @@ class SyntheticTasks::Attempt {
           absl::StrCat("the profile has no ", pb::TaskKind_Name(input_.kind())));
     }
     if (input_.has_snapshot()) return ProcessInputRows();
-    if (std::cmp_equal(profile_->key_count, tasks_.profile_.manifest.partitions().size()))
+    if (std::cmp_equal(profile_->key_count, tasks_.profile_.manifest.partitions().size())) {
       return ProcessPartitions();
+    }
     return RepeatProfiledOutput();
   }
 
@@ -102,13 +105,15 @@ class SyntheticTasks::Attempt {
     blob.set_size(std::llround(bytes));
     blob.set_offset(std::exchange(next_offset_, next_offset_ + blob.size()));
     blob.set_checksum(MixBits(next_offset_ + key));
-    if (is_segment)
+    if (is_segment) {
       blob.set_record_count(1 + blob.size() / context_.GetVectorFormat().payload_bytes());
+    }
   }
 
   uint32_t CountKeys(pb::BlobKind kind) const {
-    if (kind == pb::BLOB_NEIGHBORS)
+    if (kind == pb::BLOB_NEIGHBORS) {
       return DivideRoundingUp(layout_.query_count(), layout_.queries_per_task());
+    }
     return kind == pb::BLOB_TREE_SAMPLE ? layout_.coarse_cluster_count()
                                         : layout_.partition_count();
   }
@@ -127,13 +132,27 @@ class SyntheticTasks::Attempt {
     }
   }
 
+  // The shard design reads it.
+  absl::Status WriteCoreSample(size_t row_count) {
+    if (row_count == 0) return absl::OkStatus();
+    const uint64_t first_id = uint64_t{context_.summary().id().index()} << 32;
+    const Matrix rows = tasks_.generator_.GenerateItems(first_id, row_count);
+    ShuffleWriter writer(context_, pb::BLOB_CORE_SAMPLE);
+    for (size_t row = 0; row < row_count; ++row) {
+      std::string payload;
+      context_.GetVectorFormat().Append(first_id + row, rows.row(row), payload);
+      RETURN_IF_ERROR(writer.Add(0, payload));
+    }
+    return writer.Flush();
+  }
+
   void RedistributeSegments() {
     const bool is_pass = input_.kind() == pb::TASK_SHUFFLE;
     for (BlobSpan rest = context_.blobs().GetAll(); !rest.empty();) {
       const BlobSpan group = ConsumeGroup(rest);
       const auto bytes = static_cast<double>(SumBlobBytes(group));
       result_.transferred_bytes += bytes;
-      if (group[0].record_count() == 0) continue;
+      if (group[0].record_count() == 0 || group[0].kind() == pb::BLOB_CORE_SAMPLE) continue;
       ScatterBytes(group[0].kind(), is_pass ? group[0].key() : 0,
                    is_pass ? 1 << group[0].key_shift() : UINT32_MAX, bytes);
     }
@@ -205,13 +224,17 @@ class SyntheticTasks::Attempt {
              static_cast<double>(layout_.vector_count());
     };
     if (input_.kind() == pb::TASK_SCAN) {
-      ScatterBytes(pb::BLOB_CORE_SAMPLE, 0, 1, get_sample_bytes(layout_.core_sample_count()));
       ScatterBytes(pb::BLOB_TREE_SAMPLE,
                    context_.summary().id().index() % layout_.coarse_cluster_count(), 1,
                    get_sample_bytes(layout_.tree_sample_count()));
-      return absl::OkStatus();
+      return WriteCoreSample(
+          DivideRoundingUp(row_count * layout_.core_sample_count(), layout_.vector_count()));
     }
-    ScatterBytes(pb::BLOB_VECTORS, 0, UINT32_MAX, bytes);
+    for (const auto& [kind, profile_bytes] : profile_->written_bytes) {
+      if (kind == pb::BLOB_NEIGHBORS) continue;
+      ScatterBytes(kind, 0, UINT32_MAX,
+                   GetProfileShare(row_count) * static_cast<double>(profile_bytes));
+    }
     ScatterBytes(pb::BLOB_NEIGHBORS, 0, UINT32_MAX,
                  rows * layout_.query_count() * kNeighborBytesPerQueryAndSample /
                      static_cast<double>(layout_.core_sample_count()));
@@ -235,6 +258,8 @@ class SyntheticTasks::Attempt {
         RETURN_IF_ERROR(WritePartitionGraph());
       } else if (kind == pb::BLOB_PROPOSALS) {
         ListProposals(bytes);
+      } else if (kind == pb::BLOB_QUERY_SUBSETS || kind == pb::BLOB_COPY_DEMANDS) {
+        ScatterBytes(kind, 0, UINT32_MAX, bytes);
       } else {
         RETURN_IF_ERROR(context_.ForEachKey([&](uint32_t partition) {
           ListPartitionBlobs(kind, partition, bytes / input_.key_count());
@@ -266,8 +291,9 @@ class SyntheticTasks::Attempt {
     }
     const bool is_stored = kind == pb::BLOB_STORED_ROWS;
     const int count = is_stored ? static_cast<int>(std::ceil(bytes / kStoredSegmentBytes)) : 1;
-    for (int index = 0; index < count; ++index)
+    for (int index = 0; index < count; ++index) {
       ListBlob(kind, partition, 0, bytes / count, is_stored);
+    }
   }
 
   absl::Status WriteRouterSections() {
@@ -314,8 +340,9 @@ class SyntheticTasks::Attempt {
     summary.clear_id();
     summary.clear_blobs();
     if (summary.has_layout()) *summary.mutable_layout() = layout_;
-    if (input_.kind() == pb::TASK_TRAIN_TREE)
+    if (input_.kind() == pb::TASK_TRAIN_TREE) {
       summary.set_partition_count(layout_.coarse_cluster_count());
+    }
     context_.summary().MergeFrom(summary);
     return absl::OkStatus();
   }

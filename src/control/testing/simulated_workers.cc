@@ -65,8 +65,9 @@ absl::StatusOr<v1::BuildStage> SimulateStage(std::span<const double> task_second
 
   for (; !schedule.IsFinished(); now += kTimeStep) {
     for (SimulatedThread& thread : threads) {
-      if (thread.assignment && now >= std::min(thread.end_time, thread.next_heartbeat_time))
+      if (thread.assignment && now >= std::min(thread.end_time, thread.next_heartbeat_time)) {
         advance_attempt(thread);
+      }
     }
     schedule.AdvanceTime(now);
     for (SimulatedThread& thread : threads) {

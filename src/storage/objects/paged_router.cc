@@ -95,8 +95,9 @@ absl::Status PagedRouter::LoadGroups(std::span<const uint32_t> partitions,
   const uint32_t page_size = directory_.partitions_per_page();
   std::vector<uint32_t> missing_pages;
   for (const uint32_t partition : partitions) {
-    if (pages_.try_emplace(partition / page_size).second)
+    if (pages_.try_emplace(partition / page_size).second) {
       missing_pages.push_back(partition / page_size);
+    }
   }
   std::vector<absl::StatusOr<std::vector<PartitionGroups>>> contents(missing_pages.size());
   RunInParallel(missing_pages.size(), store_.is_remote() ? kRemoteReadThreadCount : 1,

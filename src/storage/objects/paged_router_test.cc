@@ -26,8 +26,9 @@ class PagedRouterTest : public ::testing::Test {
     for (uint32_t partition = 0; partition < kPartitionCount; ++partition) {
       const Matrix centroids = MakeGaussianMatrix(partition % 5, kDimension, partition);
       Cells groups(kDimension);
-      for (size_t row = 0; row < centroids.row_count(); ++row)
+      for (size_t row = 0; row < centroids.row_count(); ++row) {
         groups.Append(centroids.row(row), 1, 0);
+      }
       sections_.push_back(EncodeRouterSection(kL2, groups, std::vector(groups.size(), partition)));
       ASSERT_OK(writer.AddSection(sections_.back(), [&](std::string_view part) {
         bytes_ += part;

@@ -1,0 +1,72 @@
+# Building 200 billion vectors
+
+**Problem.** The store held every intermediate object until a build ended. By arithmetic, at 200
+billion vectors the controller would hold 50 GB of summaries and each `measure` task a 15 GB router.
+On 100 million vectors, 44% of 1,008 workers were busy. All figures below are from single runs on a
+machine with twice as many runnable threads as cores.
+
+## Store space
+
+Peak of `du` as a multiple of the input, on the 64-dimensional preset.
+
+| Build | 8 copies | 3 copies |
+| --- | --- | --- |
+| 1M rows in 400 partitions, k = 100, before | 9.0 | |
+| The same with deletion, and no vectors in proposals to their own partition | 5.1 | 3.3 |
+| 3M rows in 75 partitions, k = 100 | 3.3 | 2.2 |
+| The same on a cluster, k from 1,000 to 3,000 with 1,000 exclusions | 3.46 (reported: 3.48) | |
+
+Leaving out those vectors alone cut the proposals from 1,027 to 762 bytes per vector. The goal of 3 is
+missed with 8 copies, because of the proposals that remain.
+
+| Question | Chosen | Rejected on paper |
+| --- | --- | --- |
+| What is deleted? | Each single-use kind has its own object | The whole output: the planner needs its summary, and `assign` also writes neighbors that are read last |
+| When? | When the object's last reader commits | At the end of the stage: all lists would exist beside all proposals |
+| How is it recorded? | Not at all. A resumed stage lists the store and discards all missing producers at once | A mark in etcd can disagree with the store. Letting readers find the gaps takes a planning round for each of thousands of producers |
+| Smaller proposals? | Left exact | 16-bit values would halve them but change the lists. Packing in waves bounds them at any copy count, for three barriers and one read of the rows per wave |
+
+The price is that a lost output of `cluster` repeats all of `assign`.
+
+## The controller
+
+| What grew | Now |
+| --- | --- |
+| One reference for each 2 MB segment, 52 million | One index for a writer's segments of a key range, and about 800 ranges for each task |
+| 96 edges for each partition, and each task's list of its neighbors' blobs | Tasks look neighbors up in a paged directory; `pack` writes the graph and a task concatenates it |
+| Every shuffle pass was replayed for each plan | Parsed outputs are cached and advanced one pass at a time |
+| Every `measure` task listed all `pack` results, to name a damaged one | A Status payload carries the object's key |
+
+Key ranges are now multiples of the 8 bits that a pass resolves, which cut the reads of the 1M build's
+pass from 6,262 to 186, and needs one pass instead of two at 2 billion. Keys with a large share of a
+buffer skip the pass.
+
+At 200 billion the planner peaked at 12.6 GiB and took up to 56 s, both for `pack`. Building the tree
+took 82 CPU s and 7.7 GiB, the router 95 s and 4.8 GiB, and opening the version for `measure` 5 s and
+4.6 GiB. The shard design of that commit, a graph cut, took 205 s and 20.2 GiB, over the goal of 16; it
+has since been replaced. The tree is slowest for its size just under 524,288 partitions, where k-means
+still iterates over all centroids: 53 s of wall time at 20 billion.
+
+## Busy workers
+
+Simulated by `scale_benchmark` for 2 billion vectors with 3 copies on 1,000 threads, 5% of which are lost
+each minute. A calibration query is assumed to take the 4.5 s that it took over S3, and the store has no
+limit on requests. Each run measures its own rates, so compare shares and not seconds.
+
+| State | Whole build | `scan` | `assign` | `spill` | `pack` | Largest `measure` round |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 41.1% | 49% | 53% | 80% | 70% | 23% |
+| Input tasks of 250,000 rows, shrinking partition tasks, a backup after 1.5 s, 2 queries a task | 66.2% | 67% | 85% | 86% | 76% | 68% |
+| 1 query a task | 70.5% | 68% | 85% | 83% | 72% | 67% |
+
+The second run's calibration happened to take six rounds and the others four, which explains much of the
+last step. Nearly all of the gain is from the smaller `measure` and input tasks. Shrinking tasks and
+earlier backups were expected to matter as much, but together gave only 2 to 6 points in `spill` and
+`pack`, and nothing in `refine`. They were not measured apart.
+
+Two changes are outside the simulation and unmeasured. Reports carry their summaries, which saves up to
+8,192 reads between stages. `pin` reads the query log once on eight connections; reading 512 MB four
+times on one had taken 54 s on VMs.
+
+Duplicating every remaining task when workers are idle was rejected: it raises the busy share without
+doing work, and adds load to the store. Overlapping stages was not tried.
