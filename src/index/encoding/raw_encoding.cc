@@ -8,7 +8,6 @@
 #include <absl/log/check.h>
 
 #include "index/encoding/list_layout.h"
-#include "util/prefetch.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "index/encoding/raw_encoding.cc"
@@ -48,14 +47,12 @@ struct RawScan {
   const char* columns;
   size_t capacity;
   float distance_scale;
-  // The memory that remains to be prefetched.
-  std::span<const char> next_data;
 };
 
 // Covers the entries in [first_entry, end) with tiles of kVectorCount vectors, whose sums stay in
 // registers, and one smaller tile.
 template <typename Component, bool kIsInnerProduct, size_t kVectorCount = 4>
-void ScoreTiles(RawScan scan, size_t first_entry, size_t end, float* distances) {
+void ScoreTiles(const RawScan& scan, size_t first_entry, size_t end, float* distances) {
   const FloatTag tag;
   constexpr size_t kVectorBytes = kLanes * sizeof(Component);
   for (; first_entry + kVectorCount * kLanes <= end; first_entry += kVectorCount * kLanes) {
@@ -63,7 +60,6 @@ void ScoreTiles(RawScan scan, size_t first_entry, size_t end, float* distances) 
     HWY_UNROLL(4)
     for (Floats& sum : sums) sum = hn::Zero(tag);
     for (size_t i = 0; i < scan.query.size(); ++i) {
-      PrefetchPrefix<kVectorCount * kVectorBytes>(scan.next_data);
       const Floats component = hn::Set(tag, scan.query[i]);
       const Floats origin =
           kIsInnerProduct ? hn::Set(tag, scan.origin.empty() ? 0 : scan.origin[i]) : component;
@@ -97,14 +93,13 @@ void ScoreColumns(Metric metric, const RawScan& scan, size_t entry_count, float*
 }
 
 void ScoreRawList(const Codec& codec, std::span<const float> query, const char* list,
-                  size_t entry_count, std::span<const char> next_data, float* distances) {
+                  size_t entry_count, float* distances) {
   const Metric metric = codec.metric();
   const RawScan scan{.query = query,
                      .origin = codec.GetDistanceOrigin(),
                      .columns = list + ListLayout::kCodesOffset,
                      .capacity = codec.list_capacity(),
-                     .distance_scale = metric == kCosine ? 0.5F : 1.0F,
-                     .next_data = next_data};
+                     .distance_scale = metric == kCosine ? 0.5F : 1.0F};
   switch (codec.ToProto().raw_type()) {
     case pb::RAW_TYPE_UINT8:
       return ScoreColumns<uint8_t>(metric, scan, entry_count, distances);
@@ -154,8 +149,8 @@ void EncodeRawEntries(const Codec& codec, MatrixView vectors, char* list) {
 }
 
 void ScoreRawEntries(const Codec& codec, std::span<const float> query, const char* list,
-                     size_t entry_count, std::span<const char> next_data, float* distances) {
-  HWY_DYNAMIC_DISPATCH(ScoreRawList)(codec, query, list, entry_count, next_data, distances);
+                     size_t entry_count, float* distances) {
+  HWY_DYNAMIC_DISPATCH(ScoreRawList)(codec, query, list, entry_count, distances);
 }
 
 }  // namespace flashvec

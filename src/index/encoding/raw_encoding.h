@@ -13,9 +13,8 @@ namespace flashvec {
 void EncodeRawEntries(const Codec& codec, MatrixView vectors, char* list);
 
 // Writes the distances from the canonical `query` to the first `entry_count` entries, the same on
-// every CPU. May overwrite `distances` up to the next multiple of kMaxLaneCount. Prefetches
-// `next_data` meanwhile.
+// every CPU. May overwrite `distances` up to the next multiple of kMaxLaneCount.
 void ScoreRawEntries(const Codec& codec, std::span<const float> query, const char* list,
-                     size_t entry_count, std::span<const char> next_data, float* distances);
+                     size_t entry_count, float* distances);
 
 }  // namespace flashvec

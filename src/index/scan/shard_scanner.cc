@@ -58,7 +58,7 @@ void ShardScanner::Scan(std::span<const char> list, std::span<const char> next_d
   if (codec.encoding() == kResidualEncoding) {
     state_->residual_scorer.ScoreList(header, list.data(), next_data, distances);
   } else {
-    ScoreRawEntries(codec, state_->query, list.data(), header.entry_count, next_data, distances);
+    ScoreRawEntries(codec, state_->query, list.data(), header.entry_count, distances);
   }
   state_->selector.AddList(header.packed_list_id, header.entry_count,
                            list.data() + codec.layout().ids_offset);
