@@ -22,6 +22,7 @@ dependencies:
   - libarrow=24
   - libgrpc=1.78
   - libhwy=1.4
+  - libnghttp2>=1.67
   - libparquet=24
   - libprotobuf=6.33
   - liburing

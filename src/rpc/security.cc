@@ -14,6 +14,7 @@
 #include <openssl/sha.h>
 
 #include "rpc/address.h"
+#include "rpc/bearer_token.h"
 #include "rpc/tls_material.h"
 #include "util/status_macros.h"
 
@@ -83,6 +84,23 @@ absl::StatusOr<std::string> ReadPemFile(std::string_view option_name,
   return contents.str();
 }
 
+// gRPC clients require that the server selects HTTP/2, and some of them have only TLS 1.2.
+void AcceptGrpcClients(SSL_CTX* context) {
+  SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
+  SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM");
+  SSL_CTX_set_alpn_select_cb(
+      context,
+      [](SSL*, const unsigned char** selected, unsigned char* selected_size,
+         const unsigned char* offered, unsigned offered_size, void*) {
+        static constexpr std::array<unsigned char, 3> kProtocols = {2, 'h', '2'};
+        const int result =
+            SSL_select_next_proto(const_cast<unsigned char**>(selected), selected_size,
+                                  kProtocols.data(), kProtocols.size(), offered, offered_size);
+        return result == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_NOACK;
+      },
+      nullptr);
+}
+
 absl::Status CreateTlsContexts(const SecurityOptions& options, Security::TlsMaterial& tls) {
   std::string subject;
   try {
@@ -98,6 +116,7 @@ absl::Status CreateTlsContexts(const SecurityOptions& options, Security::TlsMate
     if (!tls.certificate_pem.empty()) {
       subject = absl::StrCat("tls_certificate_file ", options.tls_certificate_file.string());
       asio::ssl::context& context = tls.server_context.emplace(asio::ssl::context::tlsv13_server);
+      AcceptGrpcClients(context.native_handle());
       context.use_certificate_chain(asio::buffer(tls.certificate_pem));
       subject = absl::StrCat("tls_key_file ", options.tls_key_file.string());
       // Without a callback, OpenSSL would prompt on the terminal for an encrypted key.
@@ -183,10 +202,7 @@ absl::StatusOr<RoleSet> Security::Authenticate(std::string_view token) const {
 }
 
 absl::Status Security::AuthorizeHeader(std::string_view authorization, Role required_role) const {
-  constexpr std::string_view kScheme = "Bearer ";
-  const bool has_scheme = absl::StartsWithIgnoreCase(authorization, kScheme);
-  ASSIGN_OR_RETURN(const RoleSet roles,
-                   Authenticate(has_scheme ? authorization.substr(kScheme.size()) : ""));
+  ASSIGN_OR_RETURN(const RoleSet roles, Authenticate(ParseBearerToken(authorization)));
   return roles.Require(required_role);
 }
 

@@ -1,5 +1,7 @@
 #include "serve/node.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <atomic>
 #include <functional>
@@ -28,6 +30,7 @@ namespace flashvec {
 namespace {
 
 constexpr size_t kMaxThreadCount = 1024;
+constexpr size_t kMaxDescriptorCount = 65536;
 constexpr Duration kDrainTimeout = std::chrono::seconds(1);
 
 // A list is cached from 6 to 12 reads a second.
@@ -43,6 +46,16 @@ absl::StatusOr<std::string> GetAdvertisedAddress(const std::string& bound_addres
         "other nodes cannot connect to %s; set advertised_host", address.ToString()));
   }
   return address.ToString();
+}
+
+// A sixteenth of the descriptors is left for files and event loops. Each thread of each other node
+// has one incoming connection, and this node has as many outgoing ones.
+RpcServerOptions CreateServerOptions(const std::string& address) {
+  const size_t descriptor_count = std::min<size_t>(sysconf(_SC_OPEN_MAX), kMaxDescriptorCount);
+  const size_t peer_connection_count = descriptor_count * 3 / 16;
+  return {.address = address,
+          .max_connection_count = descriptor_count * 15 / 16 - peer_connection_count,
+          .reserved_connection_count = peer_connection_count};
 }
 
 absl::flat_hash_set<uint64_t> CollectListSetIds(const ServingView& view) {
@@ -64,9 +77,10 @@ class NodeImpl final : public Node {
     is_stopping_ = true;
     PublishView();
     if (state_ != nullptr) state_->Withdraw();
+    if (rpc_server_ != nullptr) rpc_server_->Drain();
     if (grpc_server_ != nullptr) grpc_server_->Shutdown(kDrainTimeout);
     WaitUntilIdle();
-    if (native_server_ != nullptr) native_server_->Stop();
+    if (rpc_server_ != nullptr) rpc_server_->Stop();
     for (const auto& thread : threads_) thread->Stop();
     // The state outlives the threads, whose views hold its extents, and must not post to them.
     const std::lock_guard lock(view_mutex_);
@@ -139,35 +153,33 @@ class NodeImpl final : public Node {
     std::vector<asio::io_context*> contexts;
     contexts.reserve(threads_.size());
     for (const auto& thread : threads_) contexts.push_back(&thread->io());
-    ASSIGN_OR_RETURN(native_server_,
-                     RpcServer::Start({.address = options_.native_address}, security_,
-                                      CreateNativeService(threads_), contexts));
 
-    search_service_ = CreateGrpcSearchService(*security_, std::bind_front(&NodeImpl::Search, this));
+    search_service_ = CreateGrpcSearchService();
     node_service_ = CreateGrpcNodeService(*security_, [this] { return GetStats(); });
     audit_service_ = CreateAuditService(*security_, sampler_);
     sync_service_ = CreateCatalogSyncService(*security_, [this] {
       NodeState* state = published_state_;
       return state == nullptr ? nullptr : &state->GetCatalog();
     });
-    ASSIGN_OR_RETURN(grpc_server_, GrpcServer::Start({.address = options_.grpc_address}, *security_,
-                                                     {search_service_.get(), node_service_.get(),
-                                                      audit_service_.get(), sync_service_.get()}));
+    grpc_server_ = GrpcServer::StartInProcess(
+        {search_service_.get(), node_service_.get(), audit_service_.get(), sync_service_.get()});
     grpc_server_->SetServing(false);
+
+    // Both addresses accept both protocols.
+    RpcService service = CreateNativeService(threads_);
+    service.create_http2_session = CreateGrpcFrontEnd(grpc_server_->CreateInProcessChannel());
+    ASSIGN_OR_RETURN(rpc_server_, RpcServer::Start(CreateServerOptions(options_.native_address),
+                                                   security_, std::move(service), contexts));
+    ASSIGN_OR_RETURN(const std::string grpc_address,
+                     rpc_server_->AddListener(options_.grpc_address));
 
     v1::NodeAddresses& addresses = options_.state.addresses;
     ASSIGN_OR_RETURN(*addresses.mutable_native(),
-                     GetAdvertisedAddress(native_server_->address(), options_.advertised_host));
+                     GetAdvertisedAddress(rpc_server_->address(), options_.advertised_host));
     ASSIGN_OR_RETURN(*addresses.mutable_grpc(),
-                     GetAdvertisedAddress(grpc_server_->address(), options_.advertised_host));
+                     GetAdvertisedAddress(grpc_address, options_.advertised_host));
     addresses.set_peer(addresses.native());
     return absl::OkStatus();
-  }
-
-  void Search(v1::SearchRequest request, SearchOptions options, SearchCallback on_done) {
-    const size_t index = next_thread_index_.fetch_add(1, std::memory_order_relaxed);
-    threads_[index % threads_.size()]->PostSearch(std::move(request), std::move(options),
-                                                  std::move(on_done));
   }
 
   void PublishView() {
@@ -201,9 +213,8 @@ class NodeImpl final : public Node {
   std::atomic<NodeState*> published_state_ = nullptr;
   std::unique_ptr<NodeState> state_;
   std::vector<std::unique_ptr<ServingThread>> threads_;
-  std::atomic<size_t> next_thread_index_ = 0;
 
-  std::unique_ptr<RpcServer> native_server_;
+  std::unique_ptr<RpcServer> rpc_server_;
   std::unique_ptr<grpc::Service> search_service_;
   std::unique_ptr<grpc::Service> node_service_;
   std::unique_ptr<grpc::Service> audit_service_;

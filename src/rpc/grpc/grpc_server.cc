@@ -79,6 +79,14 @@ void ApplyLimits(const GrpcServerOptions& options, grpc::ServerBuilder& builder)
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MIN_RECV_PING_INTERVAL_WITHOUT_DATA_MS, 1000);
 }
 
+void RegisterPlugins() {
+  static std::once_flag plugins_registered;
+  std::call_once(plugins_registered, [] {
+    grpc::EnableDefaultHealthCheckService(true);
+    grpc::reflection::InitProtoReflectionServerBuilderPlugin();
+  });
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<GrpcServer>> GrpcServer::Start(
@@ -87,12 +95,7 @@ absl::StatusOr<std::unique_ptr<GrpcServer>> GrpcServer::Start(
   RETURN_IF_ERROR(security.CheckListenAddress(options.address));
   ASSIGN_OR_RETURN(HostPort host_port, ParseHostPort(options.address));
 
-  static std::once_flag plugins_registered;
-  std::call_once(plugins_registered, [] {
-    grpc::EnableDefaultHealthCheckService(true);
-    grpc::reflection::InitProtoReflectionServerBuilderPlugin();
-  });
-
+  RegisterPlugins();
   grpc::ServerBuilder builder;
   ApplyLimits(options, builder);
   auto quota = std::make_unique<GrpcMemoryQuota>(options);
@@ -109,6 +112,23 @@ absl::StatusOr<std::unique_ptr<GrpcServer>> GrpcServer::Start(
   host_port.port = static_cast<uint16_t>(port);
   return std::unique_ptr<GrpcServer>(
       new GrpcServer(std::move(quota), std::move(server), host_port.ToString()));
+}
+
+std::unique_ptr<GrpcServer> GrpcServer::StartInProcess(
+    const std::vector<grpc::Service*>& services) {
+  const GrpcServerOptions options;
+  RegisterPlugins();
+  grpc::ServerBuilder builder;
+  ApplyLimits(options, builder);
+  builder.SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(options.max_thread_count));
+  for (grpc::Service* service : services) builder.RegisterService(service);
+  return std::unique_ptr<GrpcServer>(new GrpcServer(nullptr, builder.BuildAndStart(), ""));
+}
+
+std::shared_ptr<grpc::Channel> GrpcServer::CreateInProcessChannel() {
+  grpc::ChannelArguments arguments;
+  arguments.SetMaxReceiveMessageSize(-1);
+  return server_->InProcessChannel(arguments);
 }
 
 GrpcServer::GrpcServer(std::unique_ptr<GrpcMemoryQuota> quota, std::unique_ptr<grpc::Server> server,

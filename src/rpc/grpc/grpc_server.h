@@ -39,11 +39,16 @@ class GrpcServer {
       const GrpcServerOptions& options, const Security& security,
       const std::vector<grpc::Service*>& services);
 
+  // Like Start, but without a listener: the calls come through CreateInProcessChannel.
+  static std::unique_ptr<GrpcServer> StartInProcess(const std::vector<grpc::Service*>& services);
+
   // Calls Shutdown without a grace period.
   ~GrpcServer();
 
   // "host:port" with the bound port.
   const std::string& address() const { return address_; }
+
+  std::shared_ptr<grpc::Channel> CreateInProcessChannel();
 
   // Sets the answer to health checks, which is SERVING at the start.
   void SetServing(bool is_serving);

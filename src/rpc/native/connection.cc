@@ -127,17 +127,27 @@ absl::Status Connection::SendMessage(const FrameHeader& header,
   return absl::OkStatus();
 }
 
+void Connection::AppendOutput(std::string_view bytes) {
+  if (char* output = ExtendOutput(bytes.size())) bytes.copy(output, bytes.size());
+}
+
 char* Connection::AppendFrame(const FrameHeader& header, size_t payload_bytes) {
+  char* output = ExtendOutput(kFrameHeaderBytes + payload_bytes);
+  if (output == nullptr) return nullptr;
+  EncodeFrameHeader(header, static_cast<uint32_t>(payload_bytes), output);
+  return output + kFrameHeaderBytes;
+}
+
+char* Connection::ExtendOutput(size_t byte_count) {
   const size_t offset = queued_output_.size();
-  const size_t end = offset + kFrameHeaderBytes + payload_bytes;
+  const size_t end = offset + byte_count;
   if (active_output_.size() + end > limits_.max_pending_output_bytes) {
     Close(absl::UnavailableError(absl::StrCat("the peer has left more than ",
                                               limits_.max_pending_output_bytes, " bytes unread")));
   }
   if (!IsOpen()) return nullptr;
   queued_output_.resize(end);
-  EncodeFrameHeader(header, static_cast<uint32_t>(payload_bytes), &queued_output_[offset]);
-  return &queued_output_[offset + kFrameHeaderBytes];
+  return &queued_output_[offset];
 }
 
 // Asio attempts the write immediately but defers its handler. So the first frame of a burst leaves

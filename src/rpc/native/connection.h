@@ -38,6 +38,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void SendFrame(const FrameHeader& header, std::string_view payload = {});
   absl::Status SendMessage(const FrameHeader& header, const google::protobuf::MessageLite& message);
 
+  // For a protocol other than frames: the first queues `bytes`, and the second sends the queue.
+  void AppendOutput(std::string_view bytes);
+  void WriteOutput();
+
   // Discards unsent output and delivers no more frames. The first reason is the one reported.
   void Close(absl::Status reason);
 
@@ -53,6 +57,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool IsOpen() const { return close_reason_.ok(); }
   void SetMaxInputPayloadBytes(size_t bytes) { parser_.set_max_payload_bytes(bytes); }
 
+  // For OnBytesReceived. The second hides the bytes from the frame parser.
+  std::string_view PeekInput() const { return parser_.GetUnparsedInput(); }
+  std::string_view TakeInput() { return parser_.RemoveInput(PeekInput().size()); }
+
   // Keeps reading without parsing. Closing a socket with unread input would reset the connection,
   // and the peer could lose the frame that explains the error.
   void DiscardInput() { is_discarding_input_ = true; }
@@ -62,9 +70,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void ReadInput();
   void DecryptInput(std::string_view ciphertext);
   void DeliverFrames();
-  // Returns where to write the payload, or null if the connection is closed.
+  // Both return where to write the bytes, or null if the connection is closed.
+  char* ExtendOutput(size_t byte_count);
   char* AppendFrame(const FrameHeader& header, size_t payload_bytes);
-  void WriteOutput();
   void EncryptOutput();
   void HandleSocketError(const asio::error_code& error);
 

@@ -89,6 +89,8 @@ class FrameParser {
   // them with their plaintext. The result is valid until PrepareInput.
   std::string_view RemoveInput(size_t byte_count);
 
+  std::string_view GetUnparsedInput() const { return {buffer_.data() + begin_, end_ - begin_}; }
+
   // Returns the next frame, or std::nullopt if it is incomplete. Returns RESOURCE_EXHAUSTED for a
   // payload over the limit and INVALID_ARGUMENT for an invalid header; both are permanent.
   absl::StatusOr<std::optional<Frame>> ParseFrame();

@@ -28,8 +28,8 @@ size_t CountConnections(const ServerState& state) {
 }
 
 void StartSession(const std::shared_ptr<ServerState>& state, size_t thread_index, tcp protocol,
-                  FileDescriptor descriptor) {
-  const auto session = std::make_shared<ServerSession>(state, thread_index);
+                  FileDescriptor descriptor, bool is_reserved) {
+  const auto session = std::make_shared<ServerSession>(state, thread_index, is_reserved);
   asio::error_code error;
   if (state->is_stopped || session->socket().assign(protocol, descriptor.get(), error)) return;
   descriptor.Release();
@@ -51,10 +51,10 @@ class RpcServer::Listener : public std::enable_shared_from_this<Listener> {
   uint16_t GetPort() const { return endpoint_.port(); }
 
   void Accept() {
-    if (state_->is_stopped) return;
+    if (!acceptor_.is_open()) return;
     acceptor_.async_accept(
         [self = shared_from_this()](const asio::error_code& error, tcp::socket socket) {
-          if (self->state_->is_stopped) return;
+          if (!self->acceptor_.is_open()) return;
           if (error) {
             self->RetryAccept(error);
             return;
@@ -87,22 +87,24 @@ class RpcServer::Listener : public std::enable_shared_from_this<Listener> {
   }
 
   void AssignToThread(tcp::socket socket) {
-    if (CountConnections(*state_) >= state_->options.max_connection_count) {
-      if (Clock::now() >= next_warning_time_) {
-        spdlog::warn("refusing connections on port {}: the limit of {} is reached", GetPort(),
-                     state_->options.max_connection_count);
-        next_warning_time_ = Clock::now() + kWarningInterval;
-      }
-      return;
+    const RpcServerOptions& options = state_->options;
+    const size_t connection_count = CountConnections(*state_);
+    const size_t client_limit = options.max_connection_count - options.reserved_connection_count;
+    const bool is_reserved = connection_count >= client_limit;
+    if (is_reserved && Clock::now() >= next_warning_time_) {
+      spdlog::warn("refusing connections of clients on port {}: the limit of {} is reached",
+                   GetPort(), client_limit);
+      next_warning_time_ = Clock::now() + kWarningInterval;
     }
+    if (connection_count >= options.max_connection_count) return;
     const auto thread = std::ranges::min_element(state_->threads, {}, [](const auto& candidate) {
       return candidate.connection_count.load();
     });
     ++thread->connection_count;
     asio::post(*thread->context, [state = state_, index = thread - state_->threads.begin(),
-                                  protocol = endpoint_.protocol(),
+                                  protocol = endpoint_.protocol(), is_reserved,
                                   descriptor = FileDescriptor(socket.release())]() mutable {
-      StartSession(state, index, protocol, std::move(descriptor));
+      StartSession(state, index, protocol, std::move(descriptor), is_reserved);
     });
   }
 
@@ -117,39 +119,50 @@ absl::StatusOr<std::unique_ptr<RpcServer>> RpcServer::Start(
     const RpcServerOptions& options, std::shared_ptr<const Security> security, RpcService service,
     const std::vector<asio::io_context*>& contexts) {
   CHECK(!contexts.empty());
-  RETURN_IF_ERROR(security->CheckListenAddress(options.address));
-  ASSIGN_OR_RETURN(HostPort address, ParseHostPort(options.address));
-
   auto state = std::make_shared<ServerState>(options, std::move(security), std::move(service),
                                              std::vector<ServerState::Thread>(contexts.size()));
   for (size_t i = 0; i < contexts.size(); ++i) state->threads[i].context = contexts[i];
-
-  std::shared_ptr<Listener> listener;
-  try {
-    listener = std::make_shared<Listener>(state, address);
-  } catch (const std::system_error& error) {
-    return absl::UnavailableError(
-        absl::StrCat("cannot listen on ", options.address, ": ", error.what()));
-  }
-  address.port = listener->GetPort();
-  std::unique_ptr<RpcServer> server(new RpcServer(std::move(state), listener, address.ToString()));
-  asio::post(*contexts.front(), [listener = std::move(listener)] { listener->Accept(); });
+  std::unique_ptr<RpcServer> server(new RpcServer(std::move(state)));
+  ASSIGN_OR_RETURN(server->address_, server->AddListener(options.address));
   return server;
 }
 
-RpcServer::RpcServer(std::shared_ptr<ServerState> state, std::weak_ptr<Listener> listener,
-                     std::string address)
-    : state_(std::move(state)), listener_(std::move(listener)), address_(std::move(address)) {}
+absl::StatusOr<std::string> RpcServer::AddListener(const std::string& address) {
+  RETURN_IF_ERROR(state_->security->CheckListenAddress(address));
+  ASSIGN_OR_RETURN(HostPort host_port, ParseHostPort(address));
+  std::shared_ptr<Listener> listener;
+  try {
+    listener = std::make_shared<Listener>(state_, host_port);
+  } catch (const std::system_error& error) {
+    return absl::UnavailableError(absl::StrCat("cannot listen on ", address, ": ", error.what()));
+  }
+  host_port.port = listener->GetPort();
+  listeners_.push_back(listener);
+  asio::post(*state_->threads.front().context,
+             [listener = std::move(listener)] { listener->Accept(); });
+  return host_port.ToString();
+}
 
 RpcServer::~RpcServer() { Stop(); }
 
 size_t RpcServer::GetConnectionCount() const { return CountConnections(*state_); }
 
+void RpcServer::Drain() {
+  asio::post(*state_->threads.front().context, [listeners = listeners_] {
+    for (const auto& weak_listener : listeners) {
+      if (const auto listener = weak_listener.lock()) listener->Close();
+    }
+  });
+  for (ServerState::Thread& thread : state_->threads) {
+    asio::post(*thread.context, [state = state_, &thread] {
+      for (ServerSession* session : thread.sessions) session->Drain();
+    });
+  }
+}
+
 void RpcServer::Stop() {
   if (state_->is_stopped.exchange(true)) return;
-  asio::post(*state_->threads.front().context, [weak_listener = listener_] {
-    if (const auto listener = weak_listener.lock()) listener->Close();
-  });
+  Drain();
   for (ServerState::Thread& thread : state_->threads) {
     asio::post(*thread.context, [state = state_, &thread] {
       for (ServerSession* session : thread.sessions) {

@@ -1,5 +1,6 @@
 // The server side of the native transport: framed protobuf calls, multiplexed over persistent TCP
-// connections and answered in any order. rpc/native/frame.h specifies the wire format.
+// connections and answered in any order. rpc/native/frame.h specifies the wire format. The same
+// listeners can accept gRPC; see rpc/grpc/grpc_session.h.
 #pragma once
 
 #include <cstdint>
@@ -20,6 +21,7 @@
 
 namespace flashvec {
 
+class Http2Session;
 class ServerSession;
 struct ServerState;
 
@@ -29,11 +31,14 @@ struct ServerState;
 class ServerCall {
  public:
   ServerCall() = default;
-  ServerCall(std::shared_ptr<ServerSession> session, CallId id);
+  ServerCall(std::shared_ptr<ServerSession> session, CallId id, TimePoint deadline);
   ServerCall(ServerCall&& other) noexcept = default;
   ServerCall& operator=(ServerCall&& other) noexcept;
   // Answers UNAVAILABLE if nothing has been answered.
   ~ServerCall();
+
+  // TimePoint::max() unless the transport carries a deadline, as gRPC does.
+  TimePoint deadline() const { return deadline_; }
 
   void Reply(const google::protobuf::MessageLite& response);
   void Fail(const absl::Status& error);
@@ -45,6 +50,7 @@ class ServerCall {
  private:
   std::shared_ptr<ServerSession> session_;
   CallId id_ = kNoCallId;
+  TimePoint deadline_ = TimePoint::max();
 };
 
 struct RpcMethod {
@@ -61,6 +67,8 @@ struct RpcServerOptions {
   ConnectionLimits limits;
   // Further connections are closed at once.
   size_t max_connection_count = 20'000;
+  // The last this many of them need the cluster token, so that clients cannot lock out other nodes.
+  size_t reserved_connection_count = 0;
   // Unanswered calls on one connection; further calls fail with RESOURCE_EXHAUSTED.
   size_t max_calls_per_connection = 16384;
   // A connection that has not presented a valid token by then is closed.
@@ -69,10 +77,14 @@ struct RpcServerOptions {
   Duration idle_timeout = std::chrono::seconds(60);
 };
 
+using Http2SessionFactory = std::function<std::unique_ptr<Http2Session>(ServerSession&)>;
+
 struct RpcService {
   std::vector<RpcMethod> methods;
   // Optional. Returns the load word that every reply and pong of that thread carries.
   std::function<uint32_t(size_t thread_index)> get_load;
+  // Optional. Runs for each connection that starts with the preface of HTTP/2.
+  Http2SessionFactory create_http2_session;
 };
 
 class RpcServer {
@@ -90,21 +102,27 @@ class RpcServer {
   // "host:port" with the bound port.
   const std::string& address() const { return address_; }
 
+  // Also listens on `address`, with the same service and limits, and returns it with the bound
+  // port. Not thread-safe.
+  absl::StatusOr<std::string> AddListener(const std::string& address);
+
   size_t GetConnectionCount() const;
 
-  // Posts the closing of the listener and of every connection to the contexts, without waiting.
+  // Posts the closing of the listeners, and asks gRPC clients to start no more calls. Thread-safe.
+  void Drain();
+
+  // Posts the closing of the listeners and of every connection to the contexts, without waiting.
   // Closing cancels unanswered calls, and leaves the contexts with no work from this server.
   // Handlers may run until then. Thread-safe.
   void Stop();
 
  private:
   class Listener;
-  RpcServer(std::shared_ptr<ServerState> state, std::weak_ptr<Listener> listener,
-            std::string address);
+  explicit RpcServer(std::shared_ptr<ServerState> state) : state_(std::move(state)) {}
 
   std::shared_ptr<ServerState> state_;
-  // Owned by its pending operation, so that it is destroyed by its context.
-  std::weak_ptr<Listener> listener_;
+  // Each is owned by its pending operation, so that it is destroyed by its context.
+  std::vector<std::weak_ptr<Listener>> listeners_;
   std::string address_;
 };
 

@@ -13,6 +13,8 @@ namespace flashvec {
 namespace {
 
 constexpr size_t kMaxErrorMessageBytes = 4096;
+// As the start of a native frame, these bytes would announce a hello of 541 MB.
+constexpr std::string_view kHttp2PrefaceStart = "PRI ";
 
 asio::ssl::context* GetServerTlsContext(const Security& security) {
   std::optional<asio::ssl::context>& context = security.tls().server_context;
@@ -21,11 +23,13 @@ asio::ssl::context* GetServerTlsContext(const Security& security) {
 
 }  // namespace
 
-ServerSession::ServerSession(std::shared_ptr<ServerState> server, size_t thread_index)
+ServerSession::ServerSession(std::shared_ptr<ServerState> server, size_t thread_index,
+                             bool is_reserved)
     : Connection(*server->threads[thread_index].context, GetServerTlsContext(*server->security),
                  server->options.limits),
       server_(std::move(server)),
       thread_index_(thread_index),
+      is_reserved_(is_reserved),
       timer_(socket().get_executor()) {
   server_->threads[thread_index_].sessions.insert(this);
 }
@@ -49,7 +53,9 @@ void ServerSession::CloseUnlessActiveWithin(Duration timeout) {
   timer_.expires_after(timeout);
   timer_.async_wait([self = GetSharedPointer()](const asio::error_code& error) {
     if (error || !self->IsOpen()) return;
-    if (self->roles_ && self->has_received_bytes_) {
+    if (self->is_admitted_ && self->has_received_bytes_) {
+      // An idle gRPC client sends no pings, but acknowledges them.
+      if (self->http2_) self->http2_->SendPing();
       self->CloseUnlessActiveWithin(self->server_->options.idle_timeout);
     } else {
       self->Close(absl::DeadlineExceededError("the client is silent or unauthenticated"));
@@ -57,11 +63,37 @@ void ServerSession::CloseUnlessActiveWithin(Duration timeout) {
   });
 }
 
+void ServerSession::Drain() {
+  if (http2_) http2_->SendGoaway();
+}
+
+void ServerSession::OnBytesReceived() {
+  has_received_bytes_ = true;
+  const Http2SessionFactory& create_session = server_->service.create_http2_session;
+  if (!roles_ && !http2_ && create_session && PeekInput().starts_with(kHttp2PrefaceStart)) {
+    http2_ = create_session(*this);
+    // gRPC has a token for each call, and a client may connect long before its first one.
+    is_admitted_ = !is_reserved_;
+  }
+  if (http2_) http2_->HandleInput(TakeInput());
+}
+
+absl::StatusOr<RoleSet> ServerSession::Authenticate(std::string_view token) {
+  ASSIGN_OR_RETURN(const RoleSet roles, server_->security->Authenticate(token));
+  if (is_reserved_ && !is_admitted_ && !roles.Require(Role::kCluster).ok()) {
+    return absl::UnavailableError(absl::StrCat(
+        "the server has reached its limit of ",
+        options().max_connection_count - options().reserved_connection_count, " connections"));
+  }
+  is_admitted_ = true;
+  return roles;
+}
+
 void ServerSession::OnFrame(const Frame& frame) {
   if (!roles_) {
     HandleHello(frame);
   } else if (frame.header.type == FrameType::kRequest) {
-    HandleRequest(frame);
+    StartCall(frame.header.call_id, frame.header.method, *roles_, frame.payload, TimePoint::max());
   } else if (frame.header.type == FrameType::kCancel) {
     CancelCall(frame.header.call_id);
     SendFrame(CreateHeader(FrameType::kPong));
@@ -79,8 +111,7 @@ void ServerSession::HandleHello(const Frame& frame) {
         absl::StrCat("the first frame must be a hello of protocol ", kProtocolName)));
     return;
   }
-  const absl::StatusOr<RoleSet> roles =
-      server_->security->Authenticate(frame.payload.substr(kProtocolName.size()));
+  const absl::StatusOr<RoleSet> roles = Authenticate(frame.payload.substr(kProtocolName.size()));
   if (!roles.ok()) {
     OnProtocolError(roles.status());
     return;
@@ -90,13 +121,14 @@ void ServerSession::HandleHello(const Frame& frame) {
   SendFrame(CreateHeader(FrameType::kPong));
 }
 
-absl::StatusOr<const RpcMethod*> ServerSession::AdmitRequest(const FrameHeader& header) const {
+absl::StatusOr<const RpcMethod*> ServerSession::AdmitRequest(MethodNumber number,
+                                                             RoleSet roles) const {
   const std::vector<RpcMethod>& methods = server_->service.methods;
-  const auto method = std::ranges::find(methods, header.method, &RpcMethod::number);
+  const auto method = std::ranges::find(methods, number, &RpcMethod::number);
   if (method == methods.end()) {
-    return absl::UnimplementedError(absl::StrCat("unknown method ", header.method));
+    return absl::UnimplementedError(absl::StrCat("unknown method ", number));
   }
-  RETURN_IF_ERROR(roles_->Require(method->required_role));
+  RETURN_IF_ERROR(roles.Require(method->required_role));
   if (calls_.size() >= server_->options.max_calls_per_connection) {
     return absl::ResourceExhaustedError(
         absl::StrCat("the connection has ", calls_.size(), " unanswered calls"));
@@ -104,15 +136,15 @@ absl::StatusOr<const RpcMethod*> ServerSession::AdmitRequest(const FrameHeader& 
   return &*method;
 }
 
-void ServerSession::HandleRequest(const Frame& frame) {
-  const CallId id = frame.header.call_id;
-  const absl::StatusOr<const RpcMethod*> method = AdmitRequest(frame.header);
+void ServerSession::StartCall(CallId id, MethodNumber number, RoleSet roles,
+                              std::string_view request, TimePoint deadline) {
+  const absl::StatusOr<const RpcMethod*> method = AdmitRequest(number, roles);
   if (!method.ok()) {
     SendError(FrameType::kReply, id, method.status());
   } else if (!calls_.try_emplace(id).second) {
     OnProtocolError(absl::InvalidArgumentError(absl::StrCat("call id ", id, " is in use")));
   } else {
-    (*method)->handler(thread_index_, frame.payload, ServerCall(GetSharedPointer(), id));
+    (*method)->handler(thread_index_, request, ServerCall(GetSharedPointer(), id, deadline));
   }
 }
 
@@ -124,6 +156,7 @@ void ServerSession::CancelCall(CallId id) {
 void ServerSession::OnProtocolError(const absl::Status& error) {
   DiscardInput();
   roles_.reset();
+  is_admitted_ = false;
   SendError(FrameType::kReject, kNoCallId, error);
   CloseUnlessActiveWithin(server_->options.handshake_timeout);
 }
@@ -131,6 +164,7 @@ void ServerSession::OnProtocolError(const absl::Status& error) {
 void ServerSession::OnClosed(const absl::Status& /*reason*/) {
   timer_.cancel();
   Unregister();
+  http2_.reset();
   // A callback may answer other calls, which must then not be cancelled.
   std::vector<CallId> ids;
   ids.reserve(calls_.size());
@@ -143,6 +177,10 @@ void ServerSession::OnClosed(const absl::Status& /*reason*/) {
 void ServerSession::Reply(CallId id, const google::protobuf::MessageLite& response) {
   const auto call = calls_.extract(id);
   if (!call) return;
+  if (http2_) {
+    http2_->SendReply(id, response);
+    return;
+  }
   const absl::Status status = SendMessage(CreateHeader(FrameType::kReply, id), response);
   if (!status.ok()) SendError(FrameType::kReply, id, status);
 }
@@ -164,17 +202,22 @@ FrameHeader ServerSession::CreateHeader(FrameType type, CallId id) const {
 }
 
 void ServerSession::SendError(FrameType type, CallId id, const absl::Status& error) {
+  if (http2_) {
+    http2_->SendStatus(id, error);
+    return;
+  }
   FrameHeader header = CreateHeader(type, id);
   header.status_code = error.code();
   SendFrame(header, error.message().substr(0, kMaxErrorMessageBytes));
 }
 
-ServerCall::ServerCall(std::shared_ptr<ServerSession> session, CallId id)
-    : session_(std::move(session)), id_(id) {}
+ServerCall::ServerCall(std::shared_ptr<ServerSession> session, CallId id, TimePoint deadline)
+    : session_(std::move(session)), id_(id), deadline_(deadline) {}
 
 ServerCall& ServerCall::operator=(ServerCall&& other) noexcept {
   const ServerCall replaced(std::exchange(session_, std::move(other.session_)),
-                            std::exchange(id_, other.id_));
+                            std::exchange(id_, other.id_),
+                            std::exchange(deadline_, other.deadline_));
   return *this;
 }
 

@@ -385,6 +385,20 @@ TEST_F(TransportTest, LimitsConnectionsAndPendingCalls) {
   EXPECT_THAT(Call(*Connect(), kEcho), IsError(StatusCode::kUnavailable, ""));
 }
 
+TEST_F(TransportTest, ReservesConnectionsForTheClusterToken) {
+  server_security_ = {.query_token = kTestQueryToken, .cluster_token = kTestClusterToken};
+  server_options_.max_connection_count = 2;
+  server_options_.reserved_connection_count = 1;
+  channel_options_.role = Role::kQuery;
+  StartServer();
+  const auto client = Connect({.query_token = kTestQueryToken});
+  ASSERT_OK(Call(*client, kEcho).status());
+  EXPECT_THAT(Call(*Connect({.query_token = kTestQueryToken}), kEcho),
+              IsError(StatusCode::kUnavailable, "limit of 1 connections"));
+  RunUntil([&] { return server_->GetConnectionCount() == 1; });
+  EXPECT_OK(Call(*Connect({.cluster_token = kTestClusterToken}), kClusterEcho).status());
+}
+
 TEST_F(TransportTest, ClosesAConnectionThatDoesNotReadItsReplies) {
   server_options_.limits.max_pending_output_bytes = 2 << 20;
   StartServer();

@@ -29,9 +29,6 @@ struct SearchOptions {
 // valid until it returns.
 using SearchCallback = absl::AnyInvocable<void(absl::StatusOr<v1::SearchResponse*> response)>;
 
-// Thread-safe. Runs the callback exactly once.
-using SearchFunction = std::function<void(v1::SearchRequest, SearchOptions, SearchCallback)>;
-
 // Sees every answered query that names no version, with its canonical vector. Each serving thread
 // calls its own copy, which must be fast.
 using QueryObserver =

@@ -2,37 +2,13 @@
 
 #include <utility>
 
+#include "flashvec/internal/peer.pb.h"
 #include "flashvec/v1/node_service.grpc.pb.h"
 #include "flashvec/v1/search.grpc.pb.h"
 #include "rpc/grpc/grpc_server.h"
-#include "rpc/grpc/grpc_status.h"
 
 namespace flashvec {
 namespace {
-
-class GrpcSearchService final : public v1::SearchService::CallbackService {
- public:
-  GrpcSearchService(const Security& security, SearchFunction search)
-      : security_(security), search_(std::move(search)) {}
-
-  grpc::ServerUnaryReactor* Search(grpc::CallbackServerContext* context,
-                                   const v1::SearchRequest* request,
-                                   v1::SearchResponse* response) override {
-    const absl::Status status = AuthorizeCall(security_, *context, Role::kQuery);
-    if (!status.ok()) return FinishCall(*context, status);
-    grpc::ServerUnaryReactor* reactor = context->DefaultReactor();
-    search_(*request, {.deadline = GetCallDeadline(*context)},
-            [reactor, response](const absl::StatusOr<v1::SearchResponse*>& answer) {
-              if (answer.ok()) response->Swap(*answer);
-              reactor->Finish(ToGrpcStatus(answer.status()));
-            });
-    return reactor;
-  }
-
- private:
-  const Security& security_;
-  const SearchFunction search_;
-};
 
 class GrpcNodeService final : public v1::NodeService::CallbackService {
  public:
@@ -54,9 +30,14 @@ class GrpcNodeService final : public v1::NodeService::CallbackService {
 
 }  // namespace
 
-std::unique_ptr<grpc::Service> CreateGrpcSearchService(const Security& security,
-                                                       SearchFunction search) {
-  return std::make_unique<GrpcSearchService>(security, std::move(search));
+Http2SessionFactory CreateGrpcFrontEnd(std::shared_ptr<grpc::Channel> relay_channel) {
+  return CreateGrpcSessionFactory(
+      {.native_methods = {{"/flashvec.v1.SearchService/Search", pb::NODE_METHOD_SEARCH}},
+       .relay_channel = std::move(relay_channel)});
+}
+
+std::unique_ptr<grpc::Service> CreateGrpcSearchService() {
+  return std::make_unique<v1::SearchService::CallbackService>();
 }
 
 std::unique_ptr<grpc::Service> CreateGrpcNodeService(const Security& security,

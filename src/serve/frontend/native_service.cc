@@ -30,6 +30,7 @@ RpcMethod CreateMethod(pb::NodeMethod number, Role role, const ServingThreads& t
 void HandleSearch(SearchOptions options, ServingThread& thread, v1::SearchRequest request,
                   ServerCall call) {
   SearchBalancer& balancer = thread.search_balancer();
+  options.deadline = call.deadline();
   const auto shared_call = std::make_shared<ServerCall>(std::move(call));
   const auto id = balancer.Search(std::move(request), options, [shared_call](const auto& response) {
     response.ok() ? shared_call->Reply(**response) : shared_call->Fail(response.status());

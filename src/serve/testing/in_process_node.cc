@@ -63,14 +63,17 @@ std::future<absl::StatusOr<v1::SearchResponse>> InProcessNode::StartSearch(
     v1::SearchRequest request, SearchOptions options) {
   std::promise<absl::StatusOr<v1::SearchResponse>> promise;
   auto future = promise.get_future();
-  thread().PostSearch(std::move(request), options,
-                      [promise = std::move(promise)](const auto& response) mutable {
-                        if (response.ok()) {
-                          promise.set_value(**response);
-                        } else {
-                          promise.set_value(response.status());
-                        }
-                      });
+  SearchCallback on_done = [promise = std::move(promise)](const auto& response) mutable {
+    if (response.ok()) {
+      promise.set_value(**response);
+    } else {
+      promise.set_value(response.status());
+    }
+  };
+  asio::post(thread().io(),
+             [this, request = std::move(request), options, on_done = std::move(on_done)]() mutable {
+               thread().search_balancer().Search(std::move(request), options, std::move(on_done));
+             });
   return future;
 }
 

@@ -42,15 +42,6 @@ void SearchBalancer::Cancel(SearchId id) {
              });
 }
 
-void SearchBalancer::Post(v1::SearchRequest request, SearchOptions options,
-                          SearchCallback on_done) {
-  SearchBalancer& target = AssignTarget();
-  asio::post(target.context_, [&target, request = std::move(request), options,
-                               on_done = std::move(on_done)]() mutable {
-    target.StartAssigned(std::move(request), options, std::move(on_done));
-  });
-}
-
 void SearchBalancer::FailAll(const absl::Status& error) {
   while (!searches_.empty()) Finish(searches_.begin()->first, error);
 }
@@ -62,8 +53,7 @@ SearchBalancer& SearchBalancer::AssignTarget() {
   uint32_t count_limit = (assigned_count_.load(std::memory_order_relaxed) + 1) / 2;
   for (size_t i = std::min(siblings_.size(), kMaxComparedSiblingCount); i > 0 && count_limit > 0;
        --i) {
-    SearchBalancer* sibling =
-        siblings_[next_sibling_index_.fetch_add(1, std::memory_order_relaxed) % siblings_.size()];
+    SearchBalancer* sibling = siblings_[next_sibling_index_++ % siblings_.size()];
     const uint32_t count = sibling->assigned_count_.load(std::memory_order_relaxed);
     if (count < count_limit) {
       target = sibling;

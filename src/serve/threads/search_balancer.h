@@ -19,7 +19,7 @@
 
 namespace flashvec {
 
-// One for each serving thread, and confined to that thread except for Post. Siblings post to each
+// One for each serving thread, and confined to that thread. Siblings post to each
 // other, so none may be destroyed until all of their contexts have stopped.
 class SearchBalancer {
  public:
@@ -37,9 +37,6 @@ class SearchBalancer {
 
   // Does nothing for a finished search.
   void Cancel(SearchId id);
-
-  // Like Search, but thread-safe, and `on_done` runs on the thread that runs the search.
-  void Post(v1::SearchRequest request, SearchOptions options, SearchCallback on_done);
 
   // Finishes every unfinished call of Search with `error`.
   void FailAll(const absl::Status& error);
@@ -69,10 +66,10 @@ class SearchBalancer {
   std::vector<SearchBalancer*> siblings_;
   absl::flat_hash_map<SearchId, PendingSearch> searches_;
   SearchId last_search_id_ = 0;
+  size_t next_sibling_index_ = 0;
 
   // The searches that run on this thread or are posted to it.
   alignas(ABSL_CACHELINE_SIZE) std::atomic<uint32_t> assigned_count_ = 0;
-  std::atomic<size_t> next_sibling_index_ = 0;
 };
 
 }  // namespace flashvec

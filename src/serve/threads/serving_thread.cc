@@ -8,6 +8,7 @@
 #include <asio/use_future.hpp>
 
 #include "rpc/native/load_word.h"
+#include "serve/threads/cpu_affinity.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -16,14 +17,19 @@ absl::StatusOr<std::vector<std::unique_ptr<ServingThread>>> ServingThread::Start
     const ServingThreadOptions& options, size_t count) {
   std::vector<std::unique_ptr<ServingThread>> threads(count);
   std::vector<SearchBalancer*> balancers;
-  for (auto& thread : threads) {
+  const std::vector<CpuList> cpus = AssignCpusToThreads(GetAllowedCpusByNumaNode(), count);
+  for (size_t index = 0; index < count; ++index) {
+    auto& thread = threads[index];
+    const ScopedCpuAffinity affinity(cpus[index]);
     auto io = std::make_unique<asio::io_context>(/*concurrency_hint=*/1);
     ASSIGN_OR_RETURN(auto drive_reader,
                      DriveReader::Create(*io, *options.drives, options.drive_reader));
     thread.reset(new ServingThread(options, std::move(io), std::move(drive_reader)));
     balancers.push_back(&thread->search_balancer_);
   }
-  for (const auto& thread : threads) {
+  for (size_t index = 0; index < count; ++index) {
+    const auto& thread = threads[index];
+    const ScopedCpuAffinity affinity(cpus[index]);
     thread->search_balancer_.SetSiblings(balancers);
     thread->thread_ = std::jthread([&io = thread->io()] {
       pthread_setname_np(pthread_self(), "serving");
@@ -49,11 +55,6 @@ ServingThread::~ServingThread() { Stop(); }
 void ServingThread::PostView(std::shared_ptr<const ServingView> view) {
   asio::post(io(),
              [this, view = std::move(view)]() mutable { peers_.InstallView(std::move(view)); });
-}
-
-void ServingThread::PostSearch(v1::SearchRequest request, SearchOptions options,
-                               SearchCallback on_done) {
-  search_balancer_.Post(std::move(request), options, std::move(on_done));
 }
 
 bool ServingThread::IsIdle() {

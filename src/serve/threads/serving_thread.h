@@ -40,7 +40,6 @@ class ServingThread {
 
   // Thread-safe.
   void PostView(std::shared_ptr<const ServingView> view);
-  void PostSearch(v1::SearchRequest request, SearchOptions options, SearchCallback on_done);
   // Blocks for one turn of the event loop.
   bool IsIdle();
   // Fails the running queries and joins the thread. Nothing may be posted afterwards.

@@ -403,6 +403,31 @@ TEST_F(QueryPathTest, AdmitsAnInteractiveQueryBehindBatchQueries) {
   for (auto& batch_search : batch_searches) EXPECT_OK(batch_search.get());
 }
 
+TEST_F(QueryPathTest, EightThreadsShareABurstAndGiveTheSameAnswers) {
+  constexpr size_t kThreadCount = 8;
+  StartNodes(/*cache_bytes=*/size_t{4} << 20, kThreadCount);
+  for (size_t index = 1; index < kThreadCount; ++index) {
+    nodes_[0]->thread(index).PostView(std::make_shared<ServingView>(MakeView(0)));
+  }
+  ASSERT_OK_AND_ASSIGN(const auto expected, nodes_[0]->StartSearch(MakeRequest(0, 100)).get());
+  nodes_[0]->Pause();
+  std::vector<std::future<absl::StatusOr<v1::SearchResponse>>> searches(400);
+  for (auto& search : searches) search = nodes_[0]->StartSearch(MakeRequest(0, 100));
+  nodes_[0]->Resume();
+  for (auto& search : searches) {
+    ASSERT_OK_AND_ASSIGN(const auto response, search.get());
+    EXPECT_TRUE(std::ranges::equal(response.ids(), expected.ids()));
+  }
+  size_t used_thread_count = 0;
+  for (size_t index = 0; index < kThreadCount; ++index) {
+    v1::NodeStats stats;
+    nodes_[0]->thread(index).counters().AddTo(stats);
+    used_thread_count +=
+        stats.event_counts().at("lists_scanned") + stats.event_counts().at("forwarded_queries") > 0;
+  }
+  EXPECT_GT(used_thread_count, 2);
+}
+
 // One node with two threads, whose searches all arrive on one connection to thread 0. They require
 // a future epoch, so each one stays on its thread until that thread gets the next view.
 class SearchBalancerTest : public QueryPathTest {

@@ -1,0 +1,420 @@
+#include "rpc/grpc/grpc_session.h"
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <limits>
+#include <optional>
+#include <utility>
+
+#include <absl/container/node_hash_map.h>
+#include <absl/log/check.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_cat.h>
+#include <nghttp2/nghttp2.h>
+
+#include "rpc/bearer_token.h"
+#include "rpc/grpc/grpc_wire.h"
+#include "rpc/grpc/relayed_call.h"
+#include "rpc/native/server_session.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+using StreamId = int32_t;
+
+constexpr int32_t kReceiveWindowBytes = 4 << 20;
+// Limits on the calls that need no token: their number on a connection, and the input of each.
+constexpr size_t kMaxPublicCallCount = 32;
+constexpr size_t kMaxPublicRequestBytes = size_t{16} << 10;
+
+struct SharedState {
+  const GrpcSessionOptions options;
+  // The sum of Stream::charged_bytes.
+  std::atomic<size_t> buffered_bytes = 0;
+};
+
+struct RequestHeaders {
+  StreamId id = 0;
+  std::string path;
+  std::string authorization;
+  TimePoint deadline = TimePoint::max();
+};
+
+struct Stream {
+  StreamId id = 0;
+  TimePoint deadline;
+  RoleSet roles;
+  bool is_public = false;
+
+  // An accepted call has one of these. `native_method` is reset when its handler starts.
+  std::optional<MethodNumber> native_method;
+  std::shared_ptr<RelayedCall> relayed_call;
+
+  // The start of an incomplete message.
+  std::string input;
+  size_t charged_bytes = 0;
+  size_t received_bytes = 0;
+
+  std::string output;
+  size_t output_offset = 0;
+  bool has_response_headers = false;
+  // Set when the call has ended. It is sent after `output`, and further input is discarded.
+  std::optional<absl::Status> status;
+};
+
+std::string_view ToStringView(const uint8_t* bytes, size_t size) {
+  return {reinterpret_cast<const char*>(bytes), size};
+}
+
+// nghttp2 copies both strings, and modifies neither.
+nghttp2_nv CreateHeader(std::string_view name, std::string_view value) {
+  const auto get_bytes = [](std::string_view text) {
+    return reinterpret_cast<uint8_t*>(const_cast<char*>(text.data()));
+  };
+  return {get_bytes(name), get_bytes(value), name.size(), value.size(), NGHTTP2_NV_FLAG_NONE};
+}
+
+bool IsEndOfStream(const nghttp2_frame& frame) {
+  return (frame.hd.type == NGHTTP2_HEADERS || frame.hd.type == NGHTTP2_DATA) &&
+         (frame.hd.flags & NGHTTP2_FLAG_END_STREAM) != 0;
+}
+
+bool IsRequestHeaders(const nghttp2_frame& frame) {
+  return frame.hd.type == NGHTTP2_HEADERS && frame.headers.cat == NGHTTP2_HCAT_REQUEST;
+}
+
+class GrpcSession final : public Http2Session {
+ public:
+  GrpcSession(std::shared_ptr<SharedState> shared, ServerSession& connection)
+      : shared_(std::move(shared)), connection_(connection) {
+    nghttp2_session_callbacks* callbacks = nullptr;
+    nghttp2_option* option = nullptr;
+    CHECK_EQ(nghttp2_session_callbacks_new(&callbacks), 0);
+    CHECK_EQ(nghttp2_option_new(&option), 0);
+    SetCallbacks(callbacks);
+    // A client resets the stream of every call that times out. The default limit of 33 resets a
+    // second would disconnect it during an overload.
+    constexpr uint64_t kUnlimited = std::numeric_limits<uint32_t>::max();
+    nghttp2_option_set_stream_reset_rate_limit(option, kUnlimited, kUnlimited);
+    nghttp2_option_set_glitch_rate_limit(option, kUnlimited, kUnlimited);
+    CHECK_EQ(nghttp2_session_server_new2(&session_, callbacks, this, option), 0);
+    nghttp2_option_del(option);
+    nghttp2_session_callbacks_del(callbacks);
+
+    const std::array<nghttp2_settings_entry, 2> settings = {
+        {{NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS,
+          static_cast<uint32_t>(connection_.options().max_calls_per_connection)},
+         {NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, kReceiveWindowBytes}}};
+    nghttp2_submit_settings(session_, NGHTTP2_FLAG_NONE, settings.data(), settings.size());
+    nghttp2_session_set_local_window_size(session_, NGHTTP2_FLAG_NONE, 0, kReceiveWindowBytes);
+  }
+
+  ~GrpcSession() override {
+    for (auto& [id, stream] : streams_) ReleaseStream(stream);
+    nghttp2_session_del(session_);
+  }
+
+  void HandleInput(std::string_view bytes) override {
+    is_inside_nghttp2_ = true;
+    const nghttp2_ssize result = nghttp2_session_mem_recv2(
+        session_, reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size());
+    is_inside_nghttp2_ = false;
+    result < 0 ? CloseConnection(result) : FlushOutput();
+  }
+
+  void SendReply(CallId id, const google::protobuf::MessageLite& response) override {
+    Stream* stream = FindRunningStream(static_cast<StreamId>(id));
+    if (stream == nullptr) return;
+    response.SerializeWithCachedSizesToArray(
+        reinterpret_cast<uint8_t*>(AppendMessage(*stream, response.ByteSizeLong())));
+    FinishCall(*stream, absl::OkStatus());
+    FlushOutput();
+  }
+
+  void SendStatus(CallId id, const absl::Status& status) override {
+    if (Stream* stream = FindRunningStream(static_cast<StreamId>(id))) FinishCall(*stream, status);
+    FlushOutput();
+  }
+
+  void SendPing() override {
+    nghttp2_submit_ping(session_, NGHTTP2_FLAG_NONE, nullptr);
+    FlushOutput();
+  }
+
+  void SendGoaway() override {
+    nghttp2_submit_goaway(session_, NGHTTP2_FLAG_NONE,
+                          nghttp2_session_get_last_proc_stream_id(session_), NGHTTP2_NO_ERROR,
+                          nullptr, 0);
+    FlushOutput();
+  }
+
+ private:
+  static GrpcSession& GetSelf(void* user_data) { return *static_cast<GrpcSession*>(user_data); }
+
+  static void SetCallbacks(nghttp2_session_callbacks* callbacks) {
+    nghttp2_session_callbacks_set_on_header_callback(
+        callbacks,
+        [](nghttp2_session*, const nghttp2_frame* frame, const uint8_t* name, size_t name_size,
+           const uint8_t* value, size_t value_size, uint8_t, void* self) {
+          GetSelf(self).OnHeader(*frame, ToStringView(name, name_size),
+                                 ToStringView(value, value_size));
+          return 0;
+        });
+    nghttp2_session_callbacks_set_on_data_chunk_recv_callback(
+        callbacks,
+        [](nghttp2_session*, uint8_t, StreamId id, const uint8_t* bytes, size_t size, void* self) {
+          GetSelf(self).OnData(id, ToStringView(bytes, size));
+          return 0;
+        });
+    nghttp2_session_callbacks_set_on_frame_recv_callback(
+        callbacks, [](nghttp2_session*, const nghttp2_frame* frame, void* self) {
+          GetSelf(self).OnFrameReceived(*frame);
+          return 0;
+        });
+    nghttp2_session_callbacks_set_on_stream_close_callback(
+        callbacks, [](nghttp2_session*, StreamId id, uint32_t, void* self) {
+          GetSelf(self).OnStreamClosed(id);
+          return 0;
+        });
+    // Stops the upload of a request that has been answered early.
+    nghttp2_session_callbacks_set_on_frame_send_callback(
+        callbacks, [](nghttp2_session* session, const nghttp2_frame* frame, void*) {
+          const StreamId id = frame->hd.stream_id;
+          if (IsEndOfStream(*frame) && nghttp2_session_get_stream_remote_close(session, id) == 0) {
+            nghttp2_submit_rst_stream(session, NGHTTP2_FLAG_NONE, id, NGHTTP2_NO_ERROR);
+          }
+          return 0;
+        });
+  }
+
+  Stream* FindRunningStream(StreamId id) {
+    const auto entry = streams_.find(id);
+    return entry == streams_.end() || entry->second.status ? nullptr : &entry->second;
+  }
+
+  void OnHeader(const nghttp2_frame& frame, std::string_view name, std::string_view value) {
+    if (!IsRequestHeaders(frame)) return;
+    if (headers_.id != frame.hd.stream_id) headers_ = {.id = frame.hd.stream_id};
+    if (name == ":path") {
+      headers_.path = value;
+    } else if (name == "authorization" && std::ranges::all_of(value, absl::ascii_isprint)) {
+      headers_.authorization = value;
+    } else if (name == "grpc-timeout") {
+      if (const auto timeout = ParseGrpcTimeout(value)) headers_.deadline = Clock::now() + *timeout;
+    }
+  }
+
+  void OnFrameReceived(const nghttp2_frame& frame) {
+    const StreamId id = frame.hd.stream_id;
+    if (IsRequestHeaders(frame)) {
+      Stream& stream = streams_[id] = {.id = id, .deadline = headers_.deadline};
+      if (const absl::Status status = AcceptCall(stream); !status.ok()) FinishCall(stream, status);
+    }
+    Stream* stream = IsEndOfStream(frame) ? FindRunningStream(id) : nullptr;
+    if (stream == nullptr) return;
+    if (stream->relayed_call) {
+      stream->relayed_call->FinishWrites();
+    } else if (stream->native_method) {
+      FinishCall(*stream, absl::InvalidArgumentError("the call has no complete request message"));
+    }
+  }
+
+  void OnData(StreamId id, std::string_view bytes) {
+    Stream* stream = FindRunningStream(id);
+    if (stream == nullptr) return;
+    if (const absl::Status status = ReadMessages(*stream, bytes); !status.ok()) {
+      FinishCall(*stream, status);
+    }
+  }
+
+  void OnStreamClosed(StreamId id) {
+    if (auto entry = streams_.extract(id)) ReleaseStream(entry.mapped());
+    connection_.CancelCall(id);
+  }
+
+  // Runs before any byte of the request is buffered.
+  absl::Status AcceptCall(Stream& stream) {
+    const std::string& path = headers_.path;
+    if (!std::ranges::all_of(path, absl::ascii_isgraph)) {
+      return absl::UnimplementedError("the method's path is not printable ASCII");
+    }
+    if (path.starts_with("/grpc.health.") || path.starts_with("/grpc.reflection.")) {
+      stream.is_public = true;
+      if (++public_call_count_ > kMaxPublicCallCount) {
+        return absl::ResourceExhaustedError(absl::StrCat("the connection has ", kMaxPublicCallCount,
+                                                         " running health and reflection calls"));
+      }
+    } else {
+      ASSIGN_OR_RETURN(stream.roles,
+                       connection_.Authenticate(ParseBearerToken(headers_.authorization)));
+    }
+    const auto& native_methods = shared_->options.native_methods;
+    if (const auto method = native_methods.find(path); method != native_methods.end()) {
+      stream.native_method = method->second;
+    } else {
+      StartRelayedCall(stream);
+    }
+    return absl::OkStatus();
+  }
+
+  void StartRelayedCall(Stream& stream) {
+    const auto send_message = [this, &stream](std::string_view message) {
+      if (!stream.status) std::ranges::copy(message, AppendMessage(stream, message.size()));
+      FlushOutput();
+    };
+    const auto send_status = [this, id = stream.id](const absl::Status& status) {
+      SendStatus(id, status);
+    };
+    stream.relayed_call = std::make_shared<RelayedCall>(
+        connection_.context(), RelayedCall::Callbacks{send_message, send_status});
+    stream.relayed_call->Start(shared_->options.relay_channel, headers_.path,
+                               headers_.authorization, stream.deadline);
+  }
+
+  absl::Status ReadMessages(Stream& stream, std::string_view bytes) {
+    const size_t max_bytes =
+        stream.is_public ? kMaxPublicRequestBytes : connection_.options().limits.max_message_bytes;
+    stream.received_bytes += bytes.size();
+    if (stream.received_bytes > kGrpcPrefixBytes + max_bytes) {
+      return absl::ResourceExhaustedError(
+          absl::StrCat("the call's requests exceed the limit of ", max_bytes, " bytes"));
+    }
+    stream.input.append(bytes);
+    while (true) {
+      ASSIGN_OR_RETURN(const auto message, ParseGrpcMessage(stream.input, max_bytes));
+      if (!message) break;
+      if (stream.relayed_call) {
+        stream.relayed_call->WriteMessage(*message);
+      } else if (const auto method = std::exchange(stream.native_method, std::nullopt)) {
+        connection_.StartCall(stream.id, *method, stream.roles, *message, stream.deadline);
+      }
+      stream.input.erase(0, kGrpcPrefixBytes + message->size());
+      stream.input.shrink_to_fit();
+    }
+    if (stream.is_public) return absl::OkStatus();
+    ChargeBytes(stream, stream.input.size());
+    if (stream.input.empty() || shared_->buffered_bytes <= shared_->options.max_buffer_bytes) {
+      return absl::OkStatus();
+    }
+    return absl::ResourceExhaustedError(absl::StrCat("incomplete requests exceed the limit of ",
+                                                     shared_->options.max_buffer_bytes, " bytes"));
+  }
+
+  void ChargeBytes(Stream& stream, size_t byte_count) {
+    if (byte_count == stream.charged_bytes) return;
+    shared_->buffered_bytes += byte_count - std::exchange(stream.charged_bytes, byte_count);
+  }
+
+  void ReleaseStream(Stream& stream) {
+    ChargeBytes(stream, 0);
+    unsent_bytes_ -= stream.output.size() - stream.output_offset;
+    if (stream.is_public) --public_call_count_;
+    if (stream.relayed_call) stream.relayed_call->Cancel();
+  }
+
+  // Returns where to write the message.
+  char* AppendMessage(Stream& stream, size_t message_bytes) {
+    if (std::exchange(stream.has_response_headers, true)) {
+      nghttp2_session_resume_data(session_, stream.id);
+    } else {
+      const std::array headers = {CreateHeader(":status", "200"),
+                                  CreateHeader("content-type", "application/grpc")};
+      const nghttp2_data_provider2 provider = {
+          .source = {.ptr = &stream},
+          .read_callback = [](nghttp2_session*, StreamId, uint8_t* buffer, size_t size,
+                              uint32_t* flags, nghttp2_data_source* source, void* self) {
+            return GetSelf(self).FillDataFrame(*static_cast<Stream*>(source->ptr),
+                                               {reinterpret_cast<char*>(buffer), size}, *flags);
+          }};
+      nghttp2_submit_response2(session_, stream.id, headers.data(), headers.size(), &provider);
+    }
+    unsent_bytes_ += kGrpcPrefixBytes + message_bytes;
+    return AppendGrpcMessage(message_bytes, stream.output);
+  }
+
+  nghttp2_ssize FillDataFrame(Stream& stream, std::span<char> payload, uint32_t& flags) {
+    const size_t byte_count =
+        stream.output.copy(payload.data(), payload.size(), stream.output_offset);
+    stream.output_offset += byte_count;
+    unsent_bytes_ -= byte_count;
+    if (stream.output_offset == stream.output.size()) {
+      stream.output.clear();
+      stream.output_offset = 0;
+      if (stream.status) {
+        flags |= NGHTTP2_DATA_FLAG_EOF | NGHTTP2_DATA_FLAG_NO_END_STREAM;
+        SubmitStatus(stream, *stream.status);
+      } else if (byte_count == 0) {
+        stream.relayed_call->ReadMessage();
+        return NGHTTP2_ERR_DEFERRED;
+      }
+    }
+    return static_cast<nghttp2_ssize>(byte_count);
+  }
+
+  void FinishCall(Stream& stream, const absl::Status& status) {
+    if (stream.status) return;
+    stream.status = status;
+    if (stream.has_response_headers) {
+      nghttp2_session_resume_data(session_, stream.id);
+    } else {
+      SubmitStatus(stream, status);
+    }
+  }
+
+  void SubmitStatus(const Stream& stream, const absl::Status& status) {
+    const std::string code = absl::StrCat(status.raw_code());
+    const std::string message = EncodeGrpcStatusMessage(status.message());
+    const std::array headers = {
+        CreateHeader(":status", "200"), CreateHeader("content-type", "application/grpc"),
+        CreateHeader("grpc-status", code), CreateHeader("grpc-message", message)};
+    if (stream.has_response_headers) {
+      const std::span trailers = std::span(headers).last<2>();
+      nghttp2_submit_trailer(session_, stream.id, trailers.data(), trailers.size());
+    } else {
+      nghttp2_submit_response2(session_, stream.id, headers.data(), headers.size(), nullptr);
+    }
+  }
+
+  // May destroy streams. Does nothing in a callback of nghttp2, whose caller flushes.
+  void FlushOutput() {
+    if (std::exchange(is_inside_nghttp2_, true)) return;
+    const uint8_t* bytes = nullptr;
+    nghttp2_ssize result = 0;
+    while ((result = nghttp2_session_mem_send2(session_, &bytes)) > 0) {
+      connection_.AppendOutput(ToStringView(bytes, result));
+    }
+    is_inside_nghttp2_ = false;
+    connection_.WriteOutput();
+    if (result < 0) CloseConnection(result);
+    if (unsent_bytes_ > connection_.options().limits.max_pending_output_bytes) {
+      CloseConnection(NGHTTP2_ERR_FLOW_CONTROL);
+    }
+  }
+
+  void CloseConnection(nghttp2_ssize error_code) {
+    connection_.Close(absl::UnavailableError(nghttp2_strerror(static_cast<int>(error_code))));
+  }
+
+  const std::shared_ptr<SharedState> shared_;
+  ServerSession& connection_;
+  nghttp2_session* session_ = nullptr;
+  bool is_inside_nghttp2_ = false;
+  // HTTP/2 does not interleave the headers of two streams.
+  RequestHeaders headers_;
+  absl::node_hash_map<StreamId, Stream> streams_;
+  size_t public_call_count_ = 0;
+  // The output of all streams that the client's flow control holds back.
+  size_t unsent_bytes_ = 0;
+};
+
+}  // namespace
+
+Http2SessionFactory CreateGrpcSessionFactory(GrpcSessionOptions options) {
+  return [shared = std::make_shared<SharedState>(std::move(options))](ServerSession& connection) {
+    return std::make_unique<GrpcSession>(shared, connection);
+  };
+}
+
+}  // namespace flashvec

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <string_view>
+
+#include <absl/status/status.h>
+#include <google/protobuf/message_lite.h>
+
+#include "rpc/native/frame.h"
+
+namespace flashvec {
+
+// Replaces the native framing of a ServerSession whose client speaks HTTP/2. It is implemented in
+// rpc/grpc/grpc_session.h.
+class Http2Session {
+ public:
+  virtual ~Http2Session() = default;
+
+  virtual void HandleInput(std::string_view bytes) = 0;
+  // Both answer a call of ServerSession::StartCall.
+  virtual void SendReply(CallId id, const google::protobuf::MessageLite& response) = 0;
+  virtual void SendStatus(CallId id, const absl::Status& status) = 0;
+  virtual void SendPing() = 0;
+  // Tells the client to start no more calls. The running ones continue.
+  virtual void SendGoaway() = 0;
+};
+
+}  // namespace flashvec
