@@ -1,4 +1,4 @@
-"""Prints the latency that the Python client adds to a query, compared with gRPC from C++.
+"""Prints the latency that the Python client adds to a query, compared with the C++ client.
 
 Alternates between the two on the cluster of FLASHVEC_CONFIG, with one query in flight.
 """
@@ -21,7 +21,7 @@ def time_cpp_client(options: argparse.Namespace) -> float:
     """Returns the median latency in milliseconds."""
     command = [
         "flashvec", "--json", "bench", options.index, f"--queries={options.queries}", "-k",
-        str(options.k), "--front-end=grpc", "--saturate", "--concurrency=1", "--zipf=0",
+        str(options.k), "--saturate", "--concurrency=1", "--zipf=0",
         "--recall-queries=0", f"--duration-s={ROUND_SECONDS}",
     ]  # fmt: skip
     report = json.loads(subprocess.run(command, capture_output=True, check=True).stdout)

@@ -3,7 +3,7 @@
 #
 # Writes to OUTPUT_DIRECTORY (default dist/) the Python wheel and a relocatable archive with
 # flashvec, etcd, the C++ client, their libraries, the public protos, the deployment files and the
-# manual. The archive needs only the glibc of the machine that it runs on.
+# manual. Both need only the glibc of the machine that they run on.
 set -euo pipefail
 
 repository=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
@@ -42,6 +42,7 @@ tar --create --gzip --owner=0 --group=0 --directory "$staging" \
   --file "$output_directory/$name.tar.gz" "$name"
 
 # A copy keeps setuptools from writing into the checkout.
-cp -r "$repository"/{python,proto} "$staging/"
-pip wheel --quiet --no-deps --no-build-isolation --wheel-dir "$output_directory" "$staging/python"
+cp -r "$repository"/{python,proto,scripts} "$staging/"
+FLASHVEC_BINARY=$(realpath "$binary") \
+  pip wheel --quiet --no-deps --no-build-isolation --wheel-dir "$output_directory" "$staging/python"
 ls "$output_directory/$name.tar.gz" "$output_directory"/flashvec-*.whl

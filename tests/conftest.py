@@ -12,7 +12,22 @@ if "PYTEST_XDIST_WORKER" not in os.environ:
     generate_stubs()
 pytest.register_assert_rewrite("harness")
 
-from harness import Cluster  # noqa: E402
+from harness import REPOSITORY, Cluster, run_command  # noqa: E402
+
+
+def link_client_library():
+    """Gives the package in python/ its C++ client. Python cannot load a sanitized one."""
+    build_directory = REPOSITORY / "out/release"
+    run_command("cmake", "--build", build_directory, "--target", "flashvec_client_shared")
+    link = REPOSITORY / "python/flashvec/lib/libflashvec_client.so"
+    if not link.is_symlink():
+        link.parent.mkdir(exist_ok=True)
+        link.unlink(missing_ok=True)
+        link.symlink_to(os.path.relpath(build_directory / "src/client" / link.name, link.parent))
+
+
+if "PYTEST_XDIST_WORKER" not in os.environ:
+    link_client_library()
 
 # By default every node of a small cluster would hold all of a small index, and no query would need
 # a second node.

@@ -1,7 +1,9 @@
-"""The C++ client sends queries to their home, and hot spots to cache replicas."""
+"""The C++ and Python clients send queries to their home, and hot spots to cache replicas."""
 
+import grpc
 import pytest
 
+from flashvec.v1.node_service_pb2 import NodeStats
 from harness import generate_dataset, wait_until
 
 CLUSTER_SIZE = 5
@@ -30,6 +32,15 @@ def run_bench(cluster, dataset, k=10, **options):
     )
 
 
+def count_forwarded_queries(cluster):
+    count = 0
+    for address in cluster.read_config()["cluster"]["grpc_addresses"]:
+        with grpc.insecure_channel(address, [("grpc.enable_http_proxy", 0)]) as channel:
+            response = channel.unary_unary("/flashvec.v1.NodeService/GetNodeStats")(b"", timeout=60)
+        count += dict(NodeStats.FromString(response).event_counts)["forwarded_queries"]
+    return count
+
+
 def test_routed_queries_need_fewer_nodes_for_the_same_answers(start_cluster, dataset):
     cluster = start_index(start_cluster, dataset, list_cache_mb=0)
 
@@ -44,6 +55,15 @@ def test_routed_queries_need_fewer_nodes_for_the_same_answers(start_cluster, dat
         for front_end in ("native", "grpc")
     )
     assert native_rows == grpc_rows
+
+    client = cluster.connect()
+
+    def is_python_client_routing():
+        initial_count = count_forwarded_queries(cluster)
+        client.search_batch("items", dataset.queries, 10, timeout=60)
+        return count_forwarded_queries(cluster) - initial_count < 0.1 * len(dataset.queries)
+
+    wait_until(is_python_client_routing)
 
 
 def test_hot_spot_is_copied_to_other_nodes(start_cluster, dataset):

@@ -2,23 +2,37 @@
 
 import asyncio
 import socket
-import time
-from unittest.mock import Mock
+import sys
+from concurrent.futures import ThreadPoolExecutor
 
-import grpc
 import numpy as np
 import pytest
 
 import flashvec
-from flashvec._base_client import AttemptTimeouts, Epochs, SearchCall
 from flashvec.v1 import admin_service_pb2, build_service_pb2
-from harness import search_exactly, wait_until
+from harness import REPOSITORY, run_command, search_exactly, wait_until
 
 ROW_COUNT = 2000
 TIMEOUT = 60
 VECTORS = np.random.default_rng(1).normal(size=(ROW_COUNT, 12)).astype(np.float32)
 IDS = np.array([0, 2**32, 2**53 + 1, 2**63, 2**64 - 1, *range(5, ROW_COUNT)], np.uint64)
 BUILD_OPTIONS = {"k_range": (1, 3000), "use_raw_encoding": True}
+FORK_SCRIPT = """
+import os, sys, flashvec, pytest
+
+def find_nearest_id(client):
+    return client.search("items", [1] * 12, 1, timeout=60).ids[0]
+
+client = flashvec.Client.from_config(sys.argv[1])
+expected_id = find_nearest_id(client)
+if os.fork() == 0:
+    with pytest.raises(RuntimeError, match="fork"):
+        find_nearest_id(client)
+    client = flashvec.Client.from_config(sys.argv[1])
+else:
+    assert os.wait()[1] == 0
+assert find_nearest_id(client) == expected_id
+"""
 
 
 @pytest.fixture(scope="module")
@@ -90,6 +104,8 @@ def test_batches_match_single_queries_in_both_clients(cluster):
         ({"exclude_ids": [2**64]}, flashvec.InvalidArgumentError, "64-bit"),
         ({"exclude_ids": np.zeros(1 << 21, int)}, flashvec.InvalidArgumentError, "2097152 ids"),
         ({"model_tag": "other"}, flashvec.FailedPreconditionError, "other"),
+        ({"priority": "low"}, flashvec.InvalidArgumentError, "priority is 'low'"),
+        ({"time_out": 1}, TypeError, "time_out"),
         ({"timeout": 0}, flashvec.InvalidArgumentError, "timeout"),
         ({"timeout": 1e-6}, flashvec.DeadlineExceededError, None),
     ],
@@ -178,25 +194,43 @@ def test_client_fails_over_from_paused_and_dead_nodes(cluster):
     cluster.start()
 
 
-@pytest.mark.parametrize(
-    ("latency", "remaining", "expected"), [(0.002, 0.02, 0.01), (0.004, 0.02, 0.02), (1, 0.2, 0.1)]
-)
-def test_attempt_leaves_time_for_another_node_if_answers_are_fast(latency, remaining, expected):
-    timeouts = AttemptTimeouts()
-    for _ in range(100):
-        timeouts.record_latency(latency)
-    assert timeouts.compute_timeout(remaining) == expected
+def test_threads_share_a_client_of_either_address(cluster):
+    for key in ("native_addresses", "grpc_addresses"):
+        addresses = cluster.read_config()["cluster"][key]
+        with flashvec.Client(addresses) as client, ThreadPoolExecutor(8) as pool:
+            futures = [
+                pool.submit(client.search, "items", query, 1, timeout=TIMEOUT)
+                for query in VECTORS[:200]
+            ]
+            expected = client.search_batch("items", VECTORS[:200], 1, timeout=TIMEOUT)
+            assert [future.result().ids for future in futures] == [
+                result.ids for result in expected
+            ]
+        with pytest.raises(ValueError, match="closed"):
+            client.search("items", VECTORS[0], 1)
 
 
-def test_attempts_that_time_out_restore_the_whole_timeout():
-    timeouts = AttemptTimeouts()
-    for _ in range(100):
-        timeouts.record_latency(0.001)
-    error = Mock(code=lambda: grpc.StatusCode.DEADLINE_EXCEEDED, details=lambda: "")
-    call = SearchCall(Mock(), [], 0.0, Epochs(), timeouts, attempt_start=time.monotonic() - 0.01)
-    for _ in range(2):
-        call.handle_error(Mock(), error)
-    assert timeouts.compute_timeout(0.02) == 0.02
+def test_forked_process_needs_its_own_client_and_exits(cluster):
+    environment = {"PYTHONPATH": REPOSITORY / "python"}
+    run_command(sys.executable, "-c", FORK_SCRIPT, cluster.config_path, env=environment)
+
+
+def test_pending_searches_can_be_cancelled_or_closed():
+    async def run_searches(address):
+        client = flashvec.AsyncClient(address)
+        cancelled_task, closed_task = (
+            asyncio.create_task(client.search("items", VECTORS[0], 1, timeout=TIMEOUT))
+            for _ in range(2)
+        )
+        await asyncio.sleep(0)
+        cancelled_task.cancel()
+        await client.close()
+        with pytest.raises(flashvec.CancelledError):
+            await closed_task
+        assert cancelled_task.cancelled()
+
+    with socket.create_server(("127.0.0.1", 0)) as silent_server:
+        asyncio.run(run_searches(f"127.0.0.1:{silent_server.getsockname()[1]}"))
 
 
 def test_publish_fails_over_from_a_paused_leader(start_cluster, input_directory):

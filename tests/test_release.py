@@ -28,6 +28,8 @@ def test_archive_and_wheel_build_an_index_from_parquet(tmp_path):
     get_output("pip", "install", "--no-index", "--no-deps", "--target=site", wheel, **ENVIRONMENT)
     assert sys.prefix not in get_output("ldd", "bin/flashvec", PATH="/usr/bin:/bin")
     assert sys.prefix not in get_output("ldd", "lib/libflashvec_client.so", PATH="/usr/bin:/bin")
+    wheel_library = "site/flashvec/lib/libflashvec_client.so"
+    assert sys.prefix not in get_output("ldd", wheel_library, PATH="/usr/bin:/bin")
     example_variables = ENVIRONMENT | {"CMAKE_PREFIX_PATH": tmp_path}
     get_output("cmake", "-GNinja", "-Sexamples/cpp", "-Bbuild", **example_variables)
     get_output("cmake", "--build", "build", **example_variables)

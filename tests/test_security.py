@@ -2,18 +2,21 @@
 
 import contextlib
 import http.client
+import itertools
 import resource
 import signal
 import socket
 import ssl
 import struct
 import types
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import grpc
 import pytest
 
 import flashvec
+from flashvec.v1.search_pb2 import SearchRequest, SearchResponse
 from harness import create_certificate, generate_dataset, run_command, wait_until
 from harness.command import BINARY
 
@@ -33,7 +36,7 @@ QUERY_METHODS = {
 }
 
 FRAME_HEADER = struct.Struct("<IBBHQI")
-HELLO, REQUEST, REPLY, PONG, REJECT = 1, 2, 3, 6, 7
+HELLO, REQUEST, REPLY, PING, PONG, REJECT = 1, 2, 3, 5, 6, 7
 SEARCH_METHOD, PEER_METHODS = 1, range(2, 6)
 
 
@@ -260,6 +263,59 @@ def test_grpc_calls_succeed_with_thousands_of_tls_clients(secured):
         for _ in range(2500):
             channel = channels.enter_context(open_grpc_channel(secured, address))
             assert call_grpc(channel, "/grpc.health.v1.Health/Check", None) == grpc.StatusCode.OK
+
+
+def test_node_with_96_threads_answers_10000_tls_connections(secured):
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    cluster, query = secured.cluster, secured.dataset.queries[0]
+    expected_ids = (
+        cluster.connect().search("items", query, 10, timeout=TIMEOUT_SECONDS).ids.tolist()
+    )
+    cluster.kill("node0", signal.SIGTERM)
+    cluster.start(threads_per_node=96)
+    assert cluster.read_config()["node"]["threads"] == 96
+    request = SearchRequest(index="items", query=query, k=10, timeout_us=TIMEOUT_SECONDS * 10**6)
+    search_frame = encode_frame(REQUEST, request.SerializeToString(), SEARCH_METHOD)
+
+    def check_answer(connection):
+        with connection.makefile("rb") as stream:
+            size, frame_type, code, *_ = FRAME_HEADER.unpack(stream.read(FRAME_HEADER.size))
+            while frame_type == PONG:
+                size, frame_type, code, *_ = FRAME_HEADER.unpack(stream.read(FRAME_HEADER.size))
+            payload = stream.read(size)
+        assert code == 0, payload
+        assert SearchResponse.FromString(payload).ids == expected_ids
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(8) as pool:
+
+        def open_connection(_):
+            connection = stack.enter_context(
+                connect_socket(secured.node["native_address"], secured.tls_context)
+            )
+            connection.sendall(encode_hello(TOKENS["query"]))
+            return connection
+
+        connections = []
+        while len(connections) < 10_000:
+            connections += pool.map(open_connection, range(2000))
+            # The node closes a connection that is silent for a minute.
+            for connection in connections:
+                connection.sendall(encode_frame(PING))
+        for batch in itertools.batched(connections, 500):
+            for connection in batch:
+                connection.sendall(search_frame)
+            for connection in batch:
+                check_answer(connection)
+
+
+def test_python_client_reports_a_wrong_token(secured):
+    for token in (None, "short", WRONG_TOKEN):
+        client = flashvec.Client(
+            secured.node["grpc_address"], token=token, tls_ca_file=secured.certificate_path
+        )
+        with client, pytest.raises(flashvec.UnauthenticatedError):
+            client.search("items", secured.dataset.queries[0], k=10, timeout=TIMEOUT_SECONDS)
 
 
 @pytest.mark.parametrize("process", ["node", "controller"])

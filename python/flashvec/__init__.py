@@ -21,7 +21,7 @@ from flashvec._errors import (
     UnauthenticatedError,
     UnavailableError,
 )
-from flashvec._messages import SearchResult
+from flashvec._messages import SearchOptions, SearchResult
 
 __all__ = [
     "AdminClient",
@@ -36,6 +36,7 @@ __all__ = [
     "NotFoundError",
     "PermissionDeniedError",
     "ResourceExhaustedError",
+    "SearchOptions",
     "SearchResult",
     "UnauthenticatedError",
     "UnavailableError",

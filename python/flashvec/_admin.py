@@ -16,7 +16,13 @@ from flashvec._connection import (
     list_addresses,
     read_config,
 )
-from flashvec._errors import FAILOVER_CODES, FlashvecError, InvalidArgumentError, make_error
+from flashvec._errors import (
+    FAILOVER_CODES,
+    STATUS_CODES,
+    FlashvecError,
+    InvalidArgumentError,
+    make_error,
+)
 from flashvec._messages import Ids, convert_ids
 from flashvec.v1 import admin_service_pb2 as admin_pb
 from flashvec.v1 import build_service_pb2 as build_pb
@@ -34,7 +40,6 @@ _FILE_ORDERS = {
     "numeric": input_pb2.FILE_ORDER_NUMERIC,
     "listed": input_pb2.FILE_ORDER_LISTED,
 }
-_STATUS_CODES = {code.value[0]: code for code in grpc.StatusCode}
 _REQUEST_TIMEOUT_SECONDS = 15.0
 # Publish answers only when the nodes have loaded the version.
 _PUBLISH_TIMEOUT_SECONDS = 24 * 3600.0
@@ -69,7 +74,7 @@ class AdminClient:
         credentials = Credentials(token, tls_ca_file, allow_insecure)
         self._metadata = credentials.get_metadata()
         self._channels = [
-            credentials.open_channel(grpc, address) for address in list_addresses(controllers)
+            credentials.open_channel(address) for address in list_addresses(controllers)
         ]
         self._leader_index = 0
         self._failover_timeout = failover_timeout
@@ -175,7 +180,7 @@ class AdminClient:
                 on_progress(build)
             if build.state >= build_pb.BUILD_STATE_PUBLISHED:
                 if build.error_code:
-                    raise make_error(_STATUS_CODES[build.error_code], build.error)
+                    raise make_error(STATUS_CODES[build.error_code], build.error)
                 return build
 
     def build(

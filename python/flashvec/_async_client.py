@@ -1,54 +1,32 @@
 """The asyncio search client."""
 
 import asyncio
-from typing import Self
+import itertools
+from typing import Self, Unpack
 
-import grpc
 import numpy.typing as npt
 
 from flashvec._base_client import (
-    CONNECT_TIMEOUT_SECONDS,
+    CONNECT_POLL_INTERVAL_SECONDS,
     DEFAULT_BATCH_CONCURRENCY,
-    DEFAULT_TIMEOUT_SECONDS,
     BaseClient,
-    Node,
     check_concurrency,
 )
-from flashvec._messages import Ids, SearchResult, convert_ids, convert_queries
+from flashvec._errors import FlashvecError
+from flashvec._messages import SearchOptions, SearchResult, convert_queries, create_request_encoder
+from flashvec._native import CompletionQueue, Outcome
 
 
 class AsyncClient(BaseClient):
-    """Client for one event loop, in which it must be created. `async with` connects in advance."""
-
-    _grpc_api = grpc.aio
+    """Client for one event loop. `async with` connects in advance."""
 
     async def search(
-        self,
-        index: str,
-        query: npt.ArrayLike,
-        k: int,
-        *,
-        timeout: float = DEFAULT_TIMEOUT_SECONDS,
-        model_tag: str = "",
-        version: int = 0,
-        exclude_ids: Ids | None = None,
-        min_epoch: int = 0,
+        self, index: str, query: npt.ArrayLike, k: int, **options: Unpack[SearchOptions]
     ) -> SearchResult:
         """See Client.search."""
         vector = convert_queries(query, axis_count=1)
-        call = self._prepare_call(
-            index, vector, k, timeout, model_tag, version, exclude_ids, min_epoch
-        )
-        while True:
-            node, attempt_timeout = call.start_attempt()
-            try:
-                response = await node.search(
-                    call.request, timeout=attempt_timeout, metadata=self._metadata
-                )
-            except grpc.RpcError as error:
-                call.handle_error(node, error)
-            else:
-                return call.handle_response(node, response)
+        encode_request = create_request_encoder(index, k, **options)
+        return await self._run_request(encode_request(vector))
 
     async def search_batch(
         self,
@@ -56,31 +34,18 @@ class AsyncClient(BaseClient):
         queries: npt.ArrayLike,
         k: int,
         *,
-        timeout: float = DEFAULT_TIMEOUT_SECONDS,
-        model_tag: str = "",
-        version: int = 0,
-        exclude_ids: Ids | None = None,
-        min_epoch: int = 0,
         concurrency: int = DEFAULT_BATCH_CONCURRENCY,
+        **options: Unpack[SearchOptions],
     ) -> list[SearchResult]:
         """See Client.search_batch."""
         check_concurrency(concurrency)
         rows = enumerate(convert_queries(queries, axis_count=2))
-        shared_ids = None if exclude_ids is None else convert_ids(exclude_ids)
+        encode_request = create_request_encoder(index, k, **options)
         results: dict[int, SearchResult] = {}
 
         async def search_remaining_rows() -> None:
             for row, vector in rows:
-                results[row] = await self.search(
-                    index,
-                    vector,
-                    k,
-                    timeout=timeout,
-                    model_tag=model_tag,
-                    version=version,
-                    exclude_ids=shared_ids,
-                    min_epoch=min_epoch,
-                )
+                results[row] = await self._run_request(encode_request(vector))
 
         tasks = [asyncio.create_task(search_remaining_rows()) for _ in range(concurrency)]
         try:
@@ -91,18 +56,41 @@ class AsyncClient(BaseClient):
         return [results[row] for row in range(len(results))]
 
     async def close(self) -> None:
-        for node in self._nodes:
-            await node.channel.close()
+        self._native_client.close()
 
     async def __aenter__(self) -> Self:
-        async def connect_node(node: Node) -> None:
-            try:
-                await node.check_health(b"", timeout=CONNECT_TIMEOUT_SECONDS)
-            except grpc.RpcError:
-                node.record_failure()
-
-        await asyncio.gather(*map(connect_node, self._nodes))
+        while self._is_connecting():
+            await asyncio.sleep(CONNECT_POLL_INTERVAL_SECONDS)
         return self
 
     async def __aexit__(self, *exception: object) -> None:
         await self.close()
+
+    def _finish_initialization(self) -> None:
+        self._queue = CompletionQueue()
+        self._tags = itertools.count()
+        self._futures: dict[int, asyncio.Future[Outcome]] = {}
+
+    async def _run_request(self, request: bytes) -> SearchResult:
+        loop = asyncio.get_running_loop()
+        tag = next(self._tags)
+        self._native_client.start_search(request, self._queue, tag)
+        # The loop references the client only during searches, so an unclosed one can be collected.
+        if not self._futures:
+            loop.add_reader(self._queue.descriptor, self._resolve_futures)
+        self._futures[tag] = loop.create_future()
+        try:
+            outcome = await self._futures[tag]
+        finally:
+            del self._futures[tag]
+            if not self._futures:
+                loop.remove_reader(self._queue.descriptor)
+        if isinstance(outcome, FlashvecError):
+            raise outcome
+        return outcome
+
+    def _resolve_futures(self) -> None:
+        for tag, outcome in self._queue.read_outcomes().items():
+            future = self._futures.get(tag)
+            if future is not None and not future.cancelled():
+                future.set_result(outcome)

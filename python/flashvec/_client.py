@@ -1,73 +1,40 @@
 """The synchronous search client."""
 
-from collections import deque
-from collections.abc import Sequence
-from typing import Any, Self
+import contextlib
+import itertools
+import time
+from collections.abc import Iterable
+from typing import Self, Unpack
 
-import grpc
 import numpy.typing as npt
 
 from flashvec._base_client import (
-    CONNECT_TIMEOUT_SECONDS,
+    CONNECT_POLL_INTERVAL_SECONDS,
     DEFAULT_BATCH_CONCURRENCY,
-    DEFAULT_TIMEOUT_SECONDS,
     BaseClient,
-    Node,
-    SearchCall,
     check_concurrency,
 )
-from flashvec._connection import PathLike
-from flashvec._messages import Ids, SearchResult, convert_ids, convert_queries
+from flashvec._errors import FlashvecError
+from flashvec._messages import SearchOptions, SearchResult, convert_queries, create_request_encoder
+from flashvec._native import CompletionQueue, Outcome
 
 
 class Client(BaseClient):
-    """Spreads queries over the nodes and fails over between them. Thread-safe."""
+    """Sends each query to a node that holds its lists, and around slow or failed ones. Thread-safe.
 
-    _grpc_api = grpc
-
-    def __init__(
-        self,
-        addresses: str | Sequence[str],
-        *,
-        token: str | None = None,
-        tls_ca_file: PathLike | None = None,
-        allow_insecure: bool = False,
-    ) -> None:
-        """Waits up to a second for the connections, and succeeds even if nodes are down."""
-        super().__init__(
-            addresses, token=token, tls_ca_file=tls_ca_file, allow_insecure=allow_insecure
-        )
-        checks = [
-            node.check_health.future(b"", timeout=CONNECT_TIMEOUT_SECONDS) for node in self._nodes
-        ]
-        for node, check in zip(self._nodes, checks, strict=True):
-            if check.exception() is not None:
-                node.record_failure()
+    The constructor waits up to a second for the connections, and succeeds even if nodes are down.
+    """
 
     def search(
-        self,
-        index: str,
-        query: npt.ArrayLike,
-        k: int,
-        *,
-        timeout: float = DEFAULT_TIMEOUT_SECONDS,
-        model_tag: str = "",
-        version: int = 0,
-        exclude_ids: Ids | None = None,
-        min_epoch: int = 0,
+        self, index: str, query: npt.ArrayLike, k: int, **options: Unpack[SearchOptions]
     ) -> SearchResult:
         """Returns the `k` nearest ids, or raises a FlashvecError; there are no partial answers.
 
-        `query` has shape (dimension,) and any real dtype. `timeout` is in seconds, over all
-        attempts. `model_tag` names the embedding model of `query`. `exclude_ids` do not count
-        toward `k`. The answer's epoch is at least `min_epoch`, and at least that of every earlier
-        answer of this client. A `version` other than 0 selects a canary or standby version.
+        `query` has shape (dimension,) and any real dtype. SearchOptions describes `options`.
         """
         vector = convert_queries(query, axis_count=1)
-        call = self._prepare_call(
-            index, vector, k, timeout, model_tag, version, exclude_ids, min_epoch
-        )
-        return self._run_attempts(call)
+        encode_request = create_request_encoder(index, k, **options)
+        return self._run_requests([encode_request(vector)], concurrency=1)[0]
 
     def search_batch(
         self,
@@ -75,12 +42,8 @@ class Client(BaseClient):
         queries: npt.ArrayLike,
         k: int,
         *,
-        timeout: float = DEFAULT_TIMEOUT_SECONDS,
-        model_tag: str = "",
-        version: int = 0,
-        exclude_ids: Ids | None = None,
-        min_epoch: int = 0,
         concurrency: int = DEFAULT_BATCH_CONCURRENCY,
+        **options: Unpack[SearchOptions],
     ) -> list[SearchResult]:
         """Is like `search` for each row of `queries`, `concurrency` at a time.
 
@@ -89,25 +52,11 @@ class Client(BaseClient):
         """
         check_concurrency(concurrency)
         vectors = convert_queries(queries, axis_count=2)
-        shared_ids = None if exclude_ids is None else convert_ids(exclude_ids)
-        results = []
-        pending: deque[tuple[SearchCall, Node, Any]] = deque()
-        for vector in vectors:
-            if len(pending) == concurrency:
-                results.append(self._finish_call(*pending.popleft()))
-            call = self._prepare_call(
-                index, vector, k, timeout, model_tag, version, shared_ids, min_epoch
-            )
-            node, attempt_timeout = call.start_attempt()
-            future = node.search.future(
-                call.request, timeout=attempt_timeout, metadata=self._metadata
-            )
-            pending.append((call, node, future))
-        return results + [self._finish_call(*attempt) for attempt in pending]
+        encode_request = create_request_encoder(index, k, **options)
+        return self._run_requests(map(encode_request, vectors), concurrency)
 
     def close(self) -> None:
-        for node in self._nodes:
-            node.channel.close()
+        self._native_client.close()
 
     def __enter__(self) -> Self:
         return self
@@ -115,20 +64,26 @@ class Client(BaseClient):
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def _run_attempts(self, call: SearchCall) -> SearchResult:
-        while True:
-            node, timeout = call.start_attempt()
-            try:
-                response = node.search(call.request, timeout=timeout, metadata=self._metadata)
-            except grpc.RpcError as error:
-                call.handle_error(node, error)
-            else:
-                return call.handle_response(node, response)
+    def _finish_initialization(self) -> None:
+        while self._is_connecting():
+            time.sleep(CONNECT_POLL_INTERVAL_SECONDS)
 
-    def _finish_call(self, call: SearchCall, node: Node, future: Any) -> SearchResult:
-        """Waits for the first attempt of `call`, and makes further ones if it fails."""
-        try:
-            return call.handle_response(node, future.result())
-        except grpc.RpcError as error:
-            call.handle_error(node, error)
-        return self._run_attempts(call)
+    def _run_requests(self, requests: Iterable[bytes], concurrency: int) -> list[SearchResult]:
+        unsent_requests = enumerate(requests)
+        outcomes: dict[int, Outcome] = {}
+        results: list[SearchResult] = []
+        sent_count = 0
+        with contextlib.closing(CompletionQueue()) as queue:
+            while True:
+                free_count = concurrency - (sent_count - len(results))
+                for row, request in itertools.islice(unsent_requests, free_count):
+                    self._native_client.start_search(request, queue, tag=row)
+                    sent_count += 1
+                if len(results) == sent_count:
+                    return results
+                while len(results) not in outcomes:
+                    outcomes |= queue.read_outcomes()
+                outcome = outcomes.pop(len(results))
+                if isinstance(outcome, FlashvecError):
+                    raise outcome
+                results.append(outcome)

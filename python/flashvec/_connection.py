@@ -86,14 +86,13 @@ class Credentials:
     def get_metadata(self) -> tuple[tuple[str, str], ...]:
         return (("authorization", f"Bearer {self.token}"),) if self.token else ()
 
-    def open_channel(self, api: Any, address: str) -> Any:
-        """`api` is the module `grpc` or `grpc.aio`, whose Channel is returned."""
+    def open_channel(self, address: str) -> grpc.Channel:
         is_loopback = _is_loopback(address)
         if self.tls_ca_file is not None:
             tls = grpc.ssl_channel_credentials(Path(self.tls_ca_file).read_bytes())
-            return api.secure_channel(address, tls, _CHANNEL_OPTIONS)
+            return grpc.secure_channel(address, tls, _CHANNEL_OPTIONS)
         if not is_loopback and not self.allow_insecure:
             raise InvalidArgumentError(
                 f"{address} is not a loopback address; pass tls_ca_file, or allow_insecure=True"
             )
-        return api.insecure_channel(address, _CHANNEL_OPTIONS)
+        return grpc.insecure_channel(address, _CHANNEL_OPTIONS)

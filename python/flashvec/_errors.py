@@ -2,7 +2,9 @@
 
 import grpc
 
-# Another server may answer the call. A gRPC server that is shutting down cancels the calls that
+STATUS_CODES = {code.value[0]: code for code in grpc.StatusCode}
+
+# Another controller may answer the call. A gRPC server that is shutting down cancels the calls that
 # arrive before its GOAWAY frame. Retrying RESOURCE_EXHAUSTED would add to the overload.
 FAILOVER_CODES = (
     grpc.StatusCode.UNAVAILABLE,

@@ -1,9 +1,9 @@
 """Conversions between NumPy arrays and the search messages."""
 
 import operator
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
-from typing import Any, SupportsIndex
+from typing import Any, Literal, SupportsIndex, TypedDict
 
 import numpy as np
 import numpy.typing as npt
@@ -15,6 +15,32 @@ from flashvec.v1 import search_pb2
 
 Ids = Iterable[int] | npt.NDArray[np.integer[Any]]
 Vectors = npt.NDArray[np.float32]
+Priority = Literal["interactive", "batch"] | None
+
+_DEFAULT_TIMEOUT_SECONDS = 5.0
+_MAX_TIMEOUT_SECONDS = 3600.0
+_PRIORITIES = {
+    None: search_pb2.PRIORITY_UNSPECIFIED,
+    "interactive": search_pb2.PRIORITY_INTERACTIVE,
+    "batch": search_pb2.PRIORITY_BATCH,
+}
+
+
+class SearchOptions(TypedDict, total=False):
+    """The keyword arguments of `search` and `search_batch`."""
+
+    # In seconds, over all attempts; 5 by default.
+    timeout: float
+    # The embedding model of the query.
+    model_tag: str
+    # Other than 0, it selects a canary or standby version.
+    version: int
+    # These do not count toward `k`.
+    exclude_ids: Ids | None
+    # The answer's epoch is at least this, and at least that of every earlier answer of the client.
+    min_epoch: int
+    # By default "interactive" for a timeout of up to 0.25 s, and "batch" above.
+    priority: Priority
 
 
 @dataclass(frozen=True, eq=False)
@@ -84,12 +110,50 @@ def convert_ids(ids: Ids) -> npt.NDArray[np.uint64]:
     else:
         # NumPy would convert a list that mixes negative and large ids to float64.
         array = np.array([_convert_id(value) for value in ids], dtype="<u8")
-    # gRPC would report RESOURCE_EXHAUSTED, which callers take for overload and retry.
+    # The transport would report RESOURCE_EXHAUSTED, which callers take for overload and retry.
     if array.nbytes >= MAX_REQUEST_BYTES:
         raise InvalidArgumentError(
             f"{array.size} ids exceed the {MAX_REQUEST_BYTES} bytes of a request"
         )
     return array
+
+
+def create_request_encoder(
+    index: str,
+    k: int,
+    *,
+    timeout: float = _DEFAULT_TIMEOUT_SECONDS,
+    model_tag: str = "",
+    version: int = 0,
+    exclude_ids: Ids | None = None,
+    min_epoch: int = 0,
+    priority: Priority = None,
+) -> Callable[[Vectors], bytes]:
+    """Returns a function from one query of `convert_queries` to its serialized SearchRequest."""
+    if not 0 < k < 2**32:
+        raise InvalidArgumentError(f"k is {k}; expected a positive 32-bit integer")
+    if not 0 < timeout <= _MAX_TIMEOUT_SECONDS:
+        raise InvalidArgumentError(
+            f"timeout is {timeout}; expected seconds above 0 and up to {_MAX_TIMEOUT_SECONDS:g}"
+        )
+    if priority not in _PRIORITIES:
+        raise InvalidArgumentError(f"priority is {priority!r}; expected interactive or batch")
+    request = RawSearchRequest(
+        index=index,
+        k=k,
+        timeout_us=max(1, int(timeout * 1e6)),
+        model_tag=model_tag,
+        version=version,
+        exclude_ids=b"" if exclude_ids is None else convert_ids(exclude_ids).tobytes(),
+        min_epoch=min_epoch,
+        priority=_PRIORITIES[priority],
+    )
+
+    def encode_request(query: Vectors) -> bytes:
+        request.query = query.tobytes()
+        return bytes(request.SerializeToString())
+
+    return encode_request
 
 
 def convert_response(response: Any) -> SearchResult:

@@ -60,6 +60,16 @@ struct Client::State {
     return absl::OkStatus();
   }
 
+  void StartSearch(v1::SearchRequest request, TimePoint deadline,
+                   ClientThread::ResultCallback on_result) {
+    request.set_min_epoch(std::max(request.min_epoch(), epochs.GetEpoch(request.index())));
+    Route route =
+        routes->FindRoute(request.index(), request.model_tag(), request.version(), request.query());
+    if (route.region) request.set_candidate_node_count(route.replicas.size());
+    threads[next_thread++ % threads.size()]->Search(std::move(request), std::move(route), deadline,
+                                                    std::move(on_result));
+  }
+
   // A callback may start a query on any thread, so none may exit before all have cancelled theirs.
   ~State() {
     for (const auto& thread : threads) thread->CancelQueries();
@@ -86,6 +96,10 @@ bool Client::WaitUntilConnected(std::chrono::milliseconds timeout) {
   return PollUntil(
       [&] { return std::ranges::all_of(state_->threads, &ClientThread::IsFullyConnected); },
       timeout);
+}
+
+bool Client::IsConnecting() const {
+  return std::ranges::any_of(state_->threads, &ClientThread::IsConnecting);
 }
 
 bool Client::WaitUntilRoutesLoaded(std::string_view index, std::string_view model_tag,
@@ -123,13 +137,18 @@ void Client::SearchAsync(const SearchQuery& query, std::function<void(SearchResu
   request.set_version(query.version);
   request.set_skip_search(query.skip_search);
   request.mutable_exclude_ids()->Add(query.exclude_ids.begin(), query.exclude_ids.end());
-  request.set_min_epoch(state_->epochs.GetEpoch(query.index));
-  Route route =
-      state_->routes->FindRoute(query.index, query.model_tag, query.version, query.vector);
-  if (route.region) request.set_candidate_node_count(route.replicas.size());
-  const size_t thread = state_->next_thread++ % state_->threads.size();
-  state_->threads[thread]->Search(std::move(request), std::move(route), deadline,
-                                  std::move(on_result));
+  state_->StartSearch(std::move(request), deadline, std::move(on_result));
+}
+
+void Client::SearchSerialized(std::string_view request,
+                              std::function<void(SearchResult)> on_result) {
+  v1::SearchRequest message;
+  if (!message.ParseFromString(request)) {
+    on_result(CreateErrorResult(absl::InvalidArgumentError("request is not a SearchRequest")));
+    return;
+  }
+  const TimePoint deadline = Clock::now() + std::chrono::microseconds(message.timeout_us());
+  state_->StartSearch(std::move(message), deadline, std::move(on_result));
 }
 
 }  // namespace flashvec

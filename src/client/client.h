@@ -123,6 +123,9 @@ class Client {
   // Optional: it keeps connection set-up out of the first queries' timeouts.
   bool WaitUntilConnected(std::chrono::milliseconds timeout);
 
+  // Whether the first attempt to reach some node has neither succeeded nor failed yet.
+  bool IsConnecting() const;
+
   // Waits until the queries of `index`, `model_tag` and `version` are routed, or their table is
   // known to be too large, and returns false if `timeout` passes first. Optional: otherwise the
   // first answer starts the download, and queries go to any node meanwhile.
@@ -135,6 +138,10 @@ class Client {
   // Runs `on_result` exactly once, on a thread of the client, which it must not block. An answer
   // that arrives after the timeout is reported as kDeadlineExceeded.
   void SearchAsync(const SearchQuery& query, std::function<void(SearchResult)> on_result);
+
+  // For bindings to other languages: like SearchAsync, for a serialized flashvec.v1.SearchRequest,
+  // which must have a `timeout_us`. If it is malformed, `on_result` runs at once.
+  void SearchSerialized(std::string_view request, std::function<void(SearchResult)> on_result);
 
  private:
   struct State;

@@ -112,13 +112,14 @@ bool ClientThread::AreNodesIdentified() {
 Task<> ClientThread::TrackNodeKey(NodeIndex node) {
   pb::GetNodeKeyRequest request;
   pb::GetNodeKeyResponse response;
-  while (true) {
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
     const CallResult result =
         co_await dispatcher_->Call({.method = pb::NODE_METHOD_GET_NODE_KEY,
                                     .replicas = {&node, 1},
                                     .deadline = loop_.GetTime() + kNodeKeyLifetime},
                                    request, response);
     if (result.status.ok()) node_keys_[node] = response.node_key();
+    if (is_first_attempt) ++attempted_node_count_;
     co_await loop_.SleepFor(result.status.ok() ? kNodeKeyLifetime : kNodeKeyRetryDelay);
   }
 }

@@ -1,6 +1,7 @@
 // One event loop of a Client, with its own connection to every node.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -41,6 +42,8 @@ class ClientThread {
 
   void Search(v1::SearchRequest request, Route route, TimePoint deadline, ResultCallback on_result);
 
+  bool IsConnecting() const { return attempted_node_count_ < all_nodes_.size(); }
+
   // Both block for one turn of the event loop.
   bool IsFullyConnected();
   // Whether the key of every connected node is known.
@@ -68,6 +71,7 @@ class ClientThread {
   // 0, 1, ..., and the key of the node that last answered at each address.
   std::vector<NodeIndex> all_nodes_;
   std::vector<std::optional<NodeKey>> node_keys_;
+  std::atomic<size_t> attempted_node_count_ = 0;
   TaskGroup node_key_trackers_;
   TaskGroup queries_;
   std::thread thread_;

@@ -1,4 +1,4 @@
-"""Records and checks a history of any cluster. Run it with PYTHONPATH=.:python:tests.
+"""Records and checks a history of any cluster. Needs the package and PYTHONPATH=.:tests.
 
 1. `prepare` writes the input files. Copy them to --input-location if that is another location.
 2. `record` creates an index, and queries and changes it for --duration-s. Inject faults meanwhile,

@@ -73,7 +73,7 @@ class NodeClient:
         settings = read_config(target.config_paths)
         credentials = Credentials(**get_security_arguments(settings, ("query",)))
         self._metadata = credentials.get_metadata()
-        self._channel = credentials.open_channel(grpc, address)
+        self._channel = credentials.open_channel(address)
         self._search = self._channel.unary_unary(
             "/flashvec.v1.SearchService/Search",
             RawSearchRequest.SerializeToString,
@@ -101,7 +101,7 @@ class NodeClient:
 
 
 class PythonClient:
-    """flashvec.Client, which rotates over all nodes and tracks the epoch itself."""
+    """flashvec.Client, which uses all nodes and tracks the epoch itself."""
 
     def __init__(
         self, target: Target, history: History, name: str, *, has_session: bool = True

@@ -1,0 +1,152 @@
+"""The C++ client, through the functions of src/client/c_interface.cc."""
+
+import ctypes
+import functools
+import os
+import threading
+import weakref
+from collections.abc import Sequence
+from ctypes import POINTER, c_bool, c_char_p, c_int, c_int64, c_size_t, c_uint64, c_void_p
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import numpy.typing as npt
+
+from flashvec._connection import Credentials
+from flashvec._errors import STATUS_CODES, FlashvecError, InvalidArgumentError, make_error
+from flashvec._messages import SearchResult
+
+Outcome = SearchResult | FlashvecError
+
+_LIBRARY_PATH = Path(__file__).parent / "lib" / "libflashvec_client.so"
+_MAX_ERROR_BYTES = 4096
+
+
+class _Completion(ctypes.Structure):
+    _fields_ = (
+        ("tag", c_uint64),
+        ("code", c_int64),
+        ("error_message", c_char_p),
+        ("result_count", c_uint64),
+        ("ids", c_void_p),
+        ("distances", c_void_p),
+        ("version", c_uint64),
+        ("epoch", c_uint64),
+        ("denylist_revision", c_uint64),
+    )
+
+
+# The result type and the parameter types of each function.
+_SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
+    "FlashvecCreateClient": (
+        c_void_p,
+        [POINTER(c_char_p), c_size_t, c_char_p, c_char_p, c_bool, c_char_p, c_size_t],
+    ),
+    "FlashvecDestroyClient": (None, [c_void_p]),
+    "FlashvecIsConnecting": (c_bool, [c_void_p]),
+    "FlashvecCreateQueue": (c_void_p, [c_int]),
+    "FlashvecDestroyQueue": (None, [c_void_p]),
+    "FlashvecStartSearch": (None, [c_void_p, c_char_p, c_size_t, c_void_p, c_uint64]),
+    "FlashvecPopCompletion": (None, [c_void_p, POINTER(_Completion)]),
+}
+
+
+@functools.cache
+def _load_library() -> ctypes.PyDLL:
+    # PyDLL keeps the GIL: no function waits for the network, and regaining it can take 5 ms.
+    library = ctypes.PyDLL(str(_LIBRARY_PATH))
+    for name, signature in _SIGNATURES.items():
+        function = getattr(library, name)
+        function.restype, function.argtypes = signature
+    return library
+
+
+def _copy_array(address: int | None, count: int, dtype: npt.DTypeLike) -> npt.NDArray[Any]:
+    return np.frombuffer(
+        ctypes.string_at(address or 0, count * np.dtype(dtype).itemsize), dtype
+    ).copy()
+
+
+def _convert_completion(completion: _Completion) -> Outcome:
+    if completion.code != 0:
+        message = completion.error_message.decode(errors="replace")
+        return make_error(STATUS_CODES[completion.code], message)
+    return SearchResult(
+        ids=_copy_array(completion.ids, completion.result_count, np.uint64),
+        distances=_copy_array(completion.distances, completion.result_count, np.float32),
+        version=completion.version,
+        epoch=completion.epoch,
+        denylist_revision=completion.denylist_revision,
+    )
+
+
+class CompletionQueue:
+    """Receives the outcomes of searches, and may be closed before them. Not thread-safe."""
+
+    def __init__(self) -> None:
+        self._library = _load_library()
+        # Readable while there are outcomes. The library closes it after the last search.
+        self.descriptor = os.eventfd(0)
+        self.handle = self._library.FlashvecCreateQueue(self.descriptor)
+        self._finalizer = weakref.finalize(self, self._library.FlashvecDestroyQueue, self.handle)
+        # A daemon thread may still be reading the queue when the interpreter exits.
+        self._finalizer.atexit = False  # type: ignore[misc]
+
+    def close(self) -> None:
+        self._finalizer()
+
+    def read_outcomes(self) -> dict[int, Outcome]:
+        """Waits for at least one outcome, and returns all by their tags."""
+        completion = _Completion()
+        outcomes = {}
+        for _ in range(os.eventfd_read(self.descriptor)):
+            self._library.FlashvecPopCompletion(self.handle, completion)
+            outcomes[completion.tag] = _convert_completion(completion)
+        return outcomes
+
+
+class NativeClient:
+    """Owns a flashvec::Client. Thread-safe."""
+
+    def __init__(self, addresses: Sequence[str], credentials: Credentials) -> None:
+        self._library = _load_library()
+        self._process_id = os.getpid()
+        self._lock = threading.Lock()
+        error = ctypes.create_string_buffer(_MAX_ERROR_BYTES)
+        self._handle: int | None = self._library.FlashvecCreateClient(
+            (c_char_p * len(addresses))(*(address.encode() for address in addresses)),
+            len(addresses),
+            (credentials.token or "").encode(),
+            os.fsencode(credentials.tls_ca_file or ""),
+            credentials.allow_insecure,
+            error,
+            len(error),
+        )
+        if self._handle is None:
+            raise InvalidArgumentError(error.value.decode(errors="replace"))
+
+    def is_connecting(self) -> bool:
+        with self._lock:
+            return bool(self._library.FlashvecIsConnecting(self._get_handle()))
+
+    def start_search(self, request: bytes, queue: CompletionQueue, tag: int) -> None:
+        """`queue` receives one outcome with `tag`, at the latest when the request times out."""
+        if os.getpid() != self._process_id:
+            raise RuntimeError("the client was created before a fork; create one in this process")
+        with self._lock:
+            self._library.FlashvecStartSearch(
+                self._get_handle(), request, len(request), queue.handle, tag
+            )
+
+    def close(self) -> None:
+        """Does nothing in a forked process, which lacks the threads that it would wait for."""
+        if os.getpid() == self._process_id:
+            with self._lock:
+                handle, self._handle = self._handle, None
+                self._library.FlashvecDestroyClient(handle)
+
+    def _get_handle(self) -> int:
+        if self._handle is None:
+            raise ValueError("the client is closed")
+        return self._handle
