@@ -180,7 +180,12 @@ std::optional<ProbePolicy> ChooseProbePolicy(std::span<const FitQuery> queries,
                                              std::span<const double> difficulties,
                                              const RecallRequirements& requirements) {
   const PolicySearch search(queries, difficulties, requirements);
-  return search.RaiseUntilSufficient(search.FitEqualRecallPolicy(requirements.GetStratumRecall()));
+  // A small sample cannot tell all kinds of query apart, so none of them starts below the target.
+  const bool is_sample_small = queries.size() < kMaxLinkPointCount * kQueriesPerLinkPoint;
+  const double recall = is_sample_small && requirements.stratum_error_count
+                            ? requirements.mean_recall + requirements.GetStratumGap() / 2
+                            : requirements.GetStratumRecall();
+  return search.RaiseUntilSufficient(search.FitEqualRecallPolicy(recall));
 }
 
 std::optional<ProbePolicy> ChooseConstantPolicy(std::span<const FitQuery> queries,
