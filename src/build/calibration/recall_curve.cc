@@ -55,6 +55,24 @@ class CurveBuilder {
     }
   }
 
+  // Narrows the interval in which the curve reaches `target`, if it does so in a jump. Similar
+  // queries jump at the same count, so their errors of interpolation would not cancel.
+  absl::Status LocateJump(double target) {
+    constexpr float kMinJump = 0.09F;
+    while (true) {
+      const auto upper = std::ranges::find_if(recall_by_list_count_, [&](const auto& point) {
+        return !IsRecallBelow(point.second, target);
+      });
+      if (upper == recall_by_list_count_.begin() || upper == recall_by_list_count_.end()) break;
+      const auto [lower_count, lower_recall] = *std::prev(upper);
+      if (upper->second - lower_recall < kMinJump ||
+          upper->first <= lower_count + 1 + lower_count / 32)
+        break;
+      RETURN_IF_ERROR(AddPoint((lower_count + upper->first) / 2));
+    }
+    return absl::OkStatus();
+  }
+
   // Whether the second half of the lists of the highest point added a negligible recall.
   bool HasStoppedGrowing(double target) const {
     const auto [list_count, recall] = *recall_by_list_count_.rbegin();
@@ -188,6 +206,7 @@ absl::StatusOr<pb::RecallCurve> MeasureFitCurve(const pb::RecallPromise& promise
   RETURN_IF_ERROR(builder.ExtendDownward(step_divisor, [&](size_t /*list_count*/, float recall) {
     return IsRecallBelow(recall, promise.target());
   }));
+  RETURN_IF_ERROR(builder.LocateJump(promise.target()));
   return builder.ToProto();
 }
 
