@@ -23,6 +23,11 @@ constexpr double kAffinityPriorVariance = 1;
 constexpr double kMinNoiseVariance = 0.1;
 constexpr double kDifficultyNoiseVariance = 0.3;
 
+// Within kTailRampRadius of the tail level, a change of recall counts this many times more. That
+// gives more lists to the kinds of query whose need varies most; see journal/policy-search.md.
+constexpr double kTailWeight = 15;
+constexpr double kTailRampRadius = kTailRecallGap / 2;
+
 constexpr int kNewtonStepCount = 8;
 // Recall curves are far from linear, so a step is shortened to this share, and to this root mean
 // square change of the predictions.
@@ -107,12 +112,16 @@ struct Linearization {
 };
 
 Linearization LinearizeCurves(std::span<const InterpolatedCurve> curves,
-                              const VectorXd& predictions, double recall_level) {
+                              const VectorXd& predictions, double recall_level,
+                              std::optional<double> tail_level) {
   VectorXd shortfalls(predictions.size());
   VectorXd slopes(predictions.size());
   for (Eigen::Index i = 0; i < predictions.size(); ++i) {
     const auto get_recall = [&](double offset) {
-      return curves[i].GetRecall(PortableExp2(predictions[i] + offset));
+      const double recall = curves[i].GetRecall(PortableExp2(predictions[i] + offset));
+      if (!tail_level) return recall;
+      return recall - kTailWeight * std::clamp(*tail_level + kTailRampRadius - recall, 0.0,
+                                               2 * kTailRampRadius);
     };
     shortfalls[i] = recall_level - get_recall(0);
     slopes[i] = std::max(0.0, get_recall(0.5) - get_recall(-0.5));
@@ -141,8 +150,8 @@ pb::ProbeRegression ToRegression(const VectorXd& coefficients) {
 
 }  // namespace
 
-DifficultyRegression FitDifficultyRegression(std::span<const FitQuery> queries,
-                                             double recall_level) {
+DifficultyRegression FitDifficultyRegression(std::span<const FitQuery> queries, double recall_level,
+                                             std::optional<double> tail_level) {
   std::vector<InterpolatedCurve> curves;
   curves.reserve(queries.size());
   for (const FitQuery& query : queries) curves.emplace_back(*query.curve);
@@ -153,7 +162,7 @@ DifficultyRegression FitDifficultyRegression(std::span<const FitQuery> queries,
   VectorXd coefficients = FitToDifficulties(inputs, GetDifficulties(queries, recall_level));
   for (int step = 0;; ++step) {
     const VectorXd predictions = inputs.transpose() * coefficients;
-    const Linearization linear = LinearizeCurves(curves, predictions, recall_level);
+    const Linearization linear = LinearizeCurves(curves, predictions, recall_level, tail_level);
     const RidgeSolver solver(inputs, linear.weights, linear.noise_variance);
     if (step == kNewtonStepCount) {
       const Eigen::ArrayXd leverages = solver.ComputeLeverages();

@@ -35,6 +35,9 @@ constexpr double kExclusionStratumErrorCount = 2;
 // a stratum arbitrarily costly. From kMinSmoothK, it may raise the cost by at most this factor.
 constexpr double kMaxMarginCostRatio = 1.15;
 
+// The tail of a smaller sample has too few queries to learn from.
+constexpr size_t kMinTailFitQueryCount = 2000;
+
 double GetMaxMeanRecall(Queries queries) {
   SampleMoments recalls;
   for (const FitQuery& query : queries) recalls.AddValue(*query.curve->recalls().rbegin());
@@ -111,8 +114,11 @@ void FitPilotKnot(const pb::RecallPromise& promise, const pb::ProbeRegression& g
 }
 
 absl::Status FitFinalKnot(const pb::RecallPromise& promise, Queries queries, pb::ProbeKnot& knot) {
+  std::optional<double> tail_level;
+  if (knot.k() >= kTailRuleMinK && queries.size() >= kMinTailFitQueryCount)
+    tail_level = promise.target() - kTailRecallGap;
   const DifficultyRegression fit =
-      FitDifficultyRegression(queries, GetReachableRecall(queries, promise.target()));
+      FitDifficultyRegression(queries, GetReachableRecall(queries, promise.target()), tail_level);
   ASSIGN_OR_RETURN(const ProbePolicy policy,
                    ChoosePolicyWithMargin(ChooseProbePolicy, promise, knot.k(), queries,
                                           fit.held_out_predictions, kStratumErrorCount));
