@@ -16,6 +16,8 @@
 namespace flashvec {
 namespace {
 
+// In a fleet of this size, each server holds the whole index.
+constexpr uint32_t kMinServerCount = 2;
 constexpr uint32_t kMaxServerCount = 1'000'000;
 // A node keeps the centroids of its lists in RAM.
 constexpr double kRamBytesPerListByte = 0.02;
@@ -92,25 +94,24 @@ void FitFanOut(std::span<const CostMeasurement> measurements, GrowthModel& model
   std::ranges::copy_if(measurements, std::back_inserter(runs),
                        [](const CostMeasurement& run) { return GetRemoteNodeCount(run) > 0; });
   if (runs.empty()) return;
-  const double max_shard_count =
-      std::ranges::max(runs, {}, &CostMeasurement::shard_count).shard_count;
+  const double max_node_count = std::ranges::max(runs, {}, &CostMeasurement::node_count).node_count;
   Points by_size;
   for (const CostMeasurement& run : runs) {
-    if (run.shard_count == max_shard_count) {
+    if (run.node_count == max_node_count) {
       by_size.emplace_back(run.vector_count, GetRemoteNodeCount(run));
     }
   }
   model.fan_out_size_exponent = FitExponent(by_size).value_or(model.fan_out_size_exponent);
 
-  Points by_shard_count;
+  Points by_node_count;
   for (const CostMeasurement& run : runs) {
-    by_shard_count.emplace_back(
-        run.shard_count,
+    by_node_count.emplace_back(
+        run.node_count,
         GetRemoteNodeCount(run) / std::pow(run.vector_count, model.fan_out_size_exponent));
   }
   // In a fleet of a few nodes, one node holds most of the index, which exaggerates the growth.
   model.fan_out_exponent =
-      std::min(kMaxFanOutExponent, FitExponent(by_shard_count).value_or(model.fan_out_exponent));
+      std::min(kMaxFanOutExponent, FitExponent(by_node_count).value_or(model.fan_out_exponent));
 }
 
 // Sets the costs per query of `estimate`.
@@ -123,14 +124,13 @@ void ExtrapolateCosts(const CapacityModel& model, FleetEstimate& estimate) {
   estimate.reads_per_query = reference.reads_per_query * read_growth;
   estimate.bytes_per_query = reference.bytes_per_query * byte_growth;
 
-  const double shard_count =
-      estimate.server_count <= requirements.replica_count ? 1 : estimate.server_count;
+  const double node_count = estimate.server_count <= kMinServerCount ? 1 : estimate.server_count;
   const double fan_out_growth =
-      std::pow(shard_count / reference.shard_count, growth.fan_out_exponent) *
+      std::pow(node_count / reference.node_count, growth.fan_out_exponent) *
       std::pow(size_ratio, growth.fan_out_size_exponent);
   // At most, each read is on its own remote node.
   const double remote_node_count = std::min(
-      {GetRemoteNodeCount(reference) * fan_out_growth, shard_count - 1, estimate.reads_per_query});
+      {GetRemoteNodeCount(reference) * fan_out_growth, node_count - 1, estimate.reads_per_query});
   estimate.nodes_per_query = 1 + remote_node_count;
 
   const double local_cpu_ms = GetLocalCpuMs(reference, growth);
@@ -144,10 +144,10 @@ std::vector<ResourceDemand> ComputeDemands(const CapacityModel& model, const Fle
   const double rate = requirements.rate_qps / requirements.max_utilization;
   const double ram_traffic =
       kRoutingBytesPerQuery + kRamTransfersPerByteRead * costs.bytes_per_query;
-  const double component_count = requirements.vector_count * requirements.dimension *
-                                 requirements.replica_count * requirements.version_count;
-  const double flash_bytes =
-      component_count * reference.list_bytes / (reference.vector_count * reference.dimension);
+  const double component_count =
+      requirements.vector_count * requirements.dimension * requirements.version_count;
+  const double flash_bytes = component_count * reference.replicated_list_bytes /
+                             (reference.vector_count * reference.dimension);
   const double drive_count = hardware.drive_count;
   std::vector<ResourceDemand> demands = {
       {"cpu", rate * costs.cpu_ms_per_query / 1e3 / hardware.core_count, true},
@@ -201,7 +201,7 @@ FleetEstimate CapacityModel::EstimateFleet(uint32_t server_count) const {
 
 absl::StatusOr<FleetEstimate> CapacityModel::FindSmallestFleet() const {
   // The cost of a query grows with the fleet, so each estimate is a lower bound of the next.
-  double server_count = std::max(requirements.replica_count, requirements.spare_server_count + 1);
+  double server_count = std::max(kMinServerCount, requirements.spare_server_count + 1);
   while (server_count <= kMaxServerCount) {
     FleetEstimate estimate = EstimateFleet(static_cast<uint32_t>(server_count));
     const double required_count =

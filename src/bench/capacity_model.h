@@ -15,9 +15,9 @@ struct CostMeasurement {
   double vector_count = 0;
   double dimension = 0;
   double mean_k = 0;
-  double shard_count = 0;
-  // Of one replica of all shards, so it includes their overlap.
-  double list_bytes = 0;
+  double node_count = 0;
+  // Of all replicas of all shards.
+  double replicated_list_bytes = 0;
   double lists_per_query = 0;
   double reads_per_query = 0;
   double bytes_per_query = 0;
@@ -36,7 +36,7 @@ struct GrowthModel {
   double min_size_exponent = 0.1;
   double max_size_exponent = 0.4;
   // The nodes of a query other than its home are proportional to
-  // shard_count^fan_out_exponent * vector_count^fan_out_size_exponent.
+  // node_count^fan_out_exponent * vector_count^fan_out_size_exponent.
   double fan_out_exponent = 1.4;
   double fan_out_size_exponent = -0.65;
   // CPU time is the sum of these two and a term that is proportional to bytes.
@@ -47,7 +47,7 @@ struct GrowthModel {
 // Replaces the values of `defaults` that `measurements` determine. If vector counts differ,
 // size_exponent is the growth between the largest two, and its range covers the growth between all
 // adjacent ones. Least-squares fits give fan_out_size_exponent if vector counts differ at the
-// largest shard count, fan_out_exponent if shard counts differ, and fixed_cpu_ms if bytes per query
+// largest node count, fan_out_exponent if node counts differ, and fixed_cpu_ms if bytes per query
 // do. Runs without remote nodes say nothing about fan-out. `measurements` must not be empty.
 GrowthModel FitGrowthModel(std::span<const CostMeasurement> measurements, GrowthModel defaults);
 
@@ -68,7 +68,6 @@ struct FleetRequirements {
   double rate_qps = 0;
   // The share of a throughput limit that can be used within the latency targets.
   double max_utilization = 0.7;
-  uint32_t replica_count = 2;
   // The served version, its rollback version and the one being loaded.
   uint32_t version_count = 3;
   // Servers that may be down.

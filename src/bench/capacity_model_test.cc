@@ -13,8 +13,8 @@ namespace {
 constexpr CostMeasurement kMeasurement{.vector_count = 1e6,
                                        .dimension = 64,
                                        .mean_k = 2000,
-                                       .shard_count = 4,
-                                       .list_bytes = 3e8,
+                                       .node_count = 4,
+                                       .replicated_list_bytes = 6e8,
                                        .lists_per_query = 120,
                                        .reads_per_query = 100,
                                        .bytes_per_query = 1e6,
@@ -85,7 +85,7 @@ TEST(CapacityModelTest, FitsOnlyTheExponentsThatTheMeasurementsDetermine) {
   EXPECT_NEAR(growth.fan_out_size_exponent, 0, 1e-9);
   EXPECT_EQ(growth.fan_out_exponent, 0.7);
 
-  larger.shard_count *= 16;
+  larger.node_count *= 16;
   larger.nodes_per_query = 1 + 2.0 / 10;
   growth = FitGrowthModel(std::array{kMeasurement, larger}, {.fan_out_size_exponent = -0.5});
   EXPECT_EQ(growth.fan_out_size_exponent, -0.5);

@@ -33,8 +33,8 @@ absl::StatusOr<CostMeasurement> ReadMeasurement(const std::filesystem::path& pat
   const std::pair<const char*, double*> fields[] = {
       {"/index/vector_count", &measurement.vector_count},
       {"/index/dimension", &measurement.dimension},
-      {"/index/shard_count", &measurement.shard_count},
-      {"/index/list_bytes", &measurement.list_bytes},
+      {"/index/node_count", &measurement.node_count},
+      {"/index/replicated_list_bytes", &measurement.replicated_list_bytes},
       {"/k_mean", &measurement.mean_k},
       {"/lists_per_query", &measurement.lists_per_query},
       {"/reads_per_query", &measurement.reads_per_query},
@@ -58,7 +58,7 @@ absl::StatusOr<CapacityModel> BuildModel(const PlanArguments& arguments) {
     ASSIGN_OR_RETURN(measurements.emplace_back(), ReadMeasurement(path));
   }
   const auto get_scale = [](const auto& run) {
-    return std::pair(run.vector_count, run.shard_count);
+    return std::pair(run.vector_count, run.node_count);
   };
   CapacityModel model{.reference = std::ranges::max(measurements, {}, get_scale),
                       .growth = FitGrowthModel(measurements, arguments.growth),
@@ -164,7 +164,6 @@ void AddRequirementOptions(CLI::App& command, PlanArguments& arguments) {
   command.add_option("--servers", arguments.server_count, "Predict the goodput of this fleet");
   command.add_option("--utilization", requirements.max_utilization, "Goodput / saturation rate")
       ->check(MakeRangeValidator(0.01, 1));
-  command.add_option("--replicas", requirements.replica_count)->check(CLI::Range(1, 64));
   command.add_option("--versions", requirements.version_count, "Loaded at one time")
       ->check(CLI::Range(1, 64));
   command
@@ -190,7 +189,7 @@ void AddPlanCommand(CommandLine& command_line) {
   command
       .add_option("--measurement", arguments.measurement_files,
                   "Outputs of bench --json with the list cache off. The largest index is the "
-                  "reference, and several sizes or shard counts determine the exponents")
+                  "reference, and several sizes or node counts determine the exponents")
       ->required()
       ->check(CLI::ExistingFile)
       ->default_str("");

@@ -1,5 +1,7 @@
 #include "cli/output/bench_report.h"
 
+#include <set>
+
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 #include <absl/strings/str_join.h>
@@ -21,11 +23,19 @@ double ComputeOfferedRate(const BenchReport& report) {
 }
 
 Json ConvertVersion(const v1::VersionInfo& version) {
+  std::set<std::string> nodes;
+  uint64_t replicated_bytes = 0;
+  for (const v1::ShardInfo& shard : version.shards()) {
+    nodes.insert(shard.assigned_nodes().begin(), shard.assigned_nodes().end());
+    replicated_bytes += shard.list_bytes() * shard.assigned_nodes_size();
+  }
   return {{"version", version.version()},
           {"vector_count", version.summary().vector_count()},
           {"dimension", version.summary().dimension()},
           {"shard_count", version.shards_size()},
-          {"list_bytes", version.summary().list_bytes()}};
+          {"list_bytes", version.summary().list_bytes()},
+          {"replicated_list_bytes", replicated_bytes},
+          {"node_count", nodes.size()}};
 }
 
 Json ConvertNodes(const ClusterUsage& usage) {
