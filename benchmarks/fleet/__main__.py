@@ -14,7 +14,7 @@ os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 # Every request goes to a host of the benchmark.
 os.environ["no_proxy"] = os.environ["NO_PROXY"] = "*"
 
-from . import build, dataset, load, roles
+from . import answers, build, dataset, load, roles
 from .host import Host
 
 
@@ -72,11 +72,13 @@ def create_parser() -> argparse.ArgumentParser:
     load_step.add_argument("--lead-time-s", type=float, default=8, help="to load routing tables")
     load_step.add_argument("arguments", nargs="*", help="for `flashvec bench`, after --")
     report = add_step("report", load.print_report)
+    check = add_step("check-answers", answers.check_answers)
+    check.add_argument("--duration-s", type=float, required=True)
 
     stop = add_step("stop", roles.stop_processes)
     stop.add_argument("prefix", nargs="?", default="", help="of their names, such as node")
 
-    for step in (generate, merge, build_step, load_step):
+    for step in (generate, merge, build_step, load_step, check):
         step.add_argument("--vectors", type=parse_count, required=True)
     for step in (load_step, report):
         step.add_argument("--name", required=True, help="unique to the run")

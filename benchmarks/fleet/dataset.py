@@ -33,6 +33,17 @@ def get_ground_truth_key(vector_count: int) -> str:
     return f"neighbors-{vector_count}/groundtruth.bin"
 
 
+def download_ground_truth(host: Host, vector_count: int) -> Path:
+    path = host.directory / f"groundtruth-{vector_count}.bin"
+    if not path.exists():
+        path.write_bytes(store.read_object(host, get_ground_truth_key(vector_count)))
+    return path
+
+
+def read_neighbor_ids(path: Path) -> NDArray[np.uint32]:
+    return np.fromfile(path, np.uint32, offset=8).reshape(-1, NEIGHBOR_COUNT)[:SCORED_QUERY_COUNT]
+
+
 def generate_rows(host: Host, path: Path, kind: str, first_row: int, row_count: int) -> bytes:
     arguments = ["--kind", kind, "--first-row", first_row, "--count", row_count, "--threads", 1]
     host.run_flashvec("generate", "--output", path, *arguments)

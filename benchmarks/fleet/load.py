@@ -30,10 +30,7 @@ def agree_on_start_time(host: Host, run_name: str, lead_time_s: float) -> int:
 def send_load(host: Host, options: argparse.Namespace) -> None:
     """On the generators: send a share of the rate, and upload the measurements."""
     query_path = dataset.generate_unseen_queries(host)
-    ground_truth_path = host.directory / f"groundtruth-{options.vectors}.bin"
-    if not ground_truth_path.exists():
-        ground_truth_key = dataset.get_ground_truth_key(options.vectors)
-        ground_truth_path.write_bytes(store.read_object(host, ground_truth_key))
+    ground_truth_path = dataset.download_ground_truth(host, options.vectors)
     run_path = host.directory / "latest.run"
     start_time = agree_on_start_time(host, options.name, options.lead_time_s)
     host.run_flashvec(

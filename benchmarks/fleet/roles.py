@@ -89,8 +89,8 @@ def start_roles(host: Host, options: argparse.Namespace) -> None:
     write_config(host)
     if host.name == host.controller:
         store.start_metadata_servers(host)
-    if host.name in host.stores:
-        store.start_volume_server(host)
+    elif host.name in host.stores:
+        store.start_data_server(host)
     if host.name in (host.controller, *host.workers, *host.nodes, *host.generators):
         store.start_gateway(host)
     if host.name == host.controller:

@@ -34,27 +34,33 @@ def start_metadata_servers(host: Host) -> None:
         "weed", "filer", *listener, f"-port={FILER_PORT}", f"-master={host.name}:{MASTER_PORT}",
         "-localSocket=filer.sock",
     ])  # fmt: skip
+    # For the filer's change log.
+    start_volume_server(host, collection="", volume_count=1)
 
 
-def start_volume_server(host: Host) -> None:
-    """Creates all volumes in advance, because the master would spread them unevenly."""
-    is_new = not (host.directory / "volumes").exists()
-    (host.directory / "volumes").mkdir(exist_ok=True)
+def start_data_server(host: Host) -> None:
     free_volume_count = shutil.disk_usage(host.directory).free / (VOLUME_SIZE_MB << 20)
-    volume_count = int(free_volume_count - (1 - MIN_COMPACTED_GARBAGE_SHARE))
+    start_volume_server(host, BUCKET, int(free_volume_count - (1 - MIN_COMPACTED_GARBAGE_SHARE)))
+
+
+def start_volume_server(host: Host, collection: str, volume_count: int) -> None:
+    """Creates all volumes in advance, because the master would spread them unevenly."""
+    (host.directory / "volumes").mkdir(exist_ok=True)
     host.start_process("store-volume", [
         "weed", "volume", f"-ip={host.name}", f"-ip.bind={host.address}", f"-port={VOLUME_PORT}",
         f"-master={host.controller}:{MASTER_PORT}", "-dir=volumes", f"-max={volume_count}",
     ])  # fmt: skip
 
     def create_volumes() -> bool:
-        query = f"collection={BUCKET}&count={volume_count}&dataNode={host.name}:{VOLUME_PORT}"
+        missing_count = volume_count - len(list(host.directory.glob("volumes/*.dat")))
+        if missing_count <= 0:
+            return True
+        query = f"collection={collection}&count={missing_count}&dataNode={host.name}:{VOLUME_PORT}"
         with contextlib.suppress(OSError):
-            return bool(call_master(host, f"vol/grow?{query}"))
+            call_master(host, f"vol/grow?{query}")
         return False
 
-    if is_new:
-        wait_until(create_volumes, "the master to create volumes")
+    wait_until(create_volumes, "the master to create volumes")
 
 
 def start_gateway(host: Host) -> None:
