@@ -9,6 +9,8 @@ the service level. Forwarding from the entry node had already lost to the plain 
 
 ## The table
 
+This section describes 0.2.0; [home-table.md](home-table.md) has the table that replaced the router.
+
 The home is a function of the query, the router and the shards, so the client holds the same
 `Router` and `ShardMap` as a node and runs the same code.
 

@@ -1,5 +1,7 @@
 # Placement of shards on nodes and of lists on drives
 
+The ring is now the default only with fewer than three copies of the index; see [shard-scheme.md](shard-scheme.md).
+
 ## Problem
 
 The target is goodput with one of 40 nodes down, and a query should touch at most 8 nodes. Two replicas

@@ -1,5 +1,7 @@
 # Overlapping shards and the home of a query
 
+Since 0.3.0, homes come from a [small table](home-table.md), and [shard-scheme.md](shard-scheme.md) has the default sizes.
+
 ## Problem
 
 On 40 VMs with a round trip of 2.4 ms the goodput was 0: a query took three round trips and about 25

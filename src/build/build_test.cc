@@ -226,7 +226,7 @@ TEST_F(BuildTest, UnreachableTargetIsRetriedWithLessSkippingInTheSameShards) {
   spec.set_shard_count(16);
   spec.set_shard_overlap(1);
   ASSERT_OK_AND_ASSIGN(const LocalBuild build, Build(spec));
-  EXPECT_LT(build.manifest.max_skipped_share(), 0.05);
+  EXPECT_LT(build.manifest.home_skipped_share(), 0.05);
   EXPECT_EQ(std::ranges::count(build.stages, "shard", &LocalStageStats::name), 1);
 }
 
@@ -247,7 +247,7 @@ TEST_F(BuildTest, UnreachableTargetIsRetriedWithMorePrecision) {
   };
   ASSERT_OK_AND_ASSIGN(const LocalBuild build, Build(spec, {.on_stage_complete = replace_codec}));
   EXPECT_THAT(build.stages, HasStage("raise-precision"));
-  EXPECT_DOUBLE_EQ(build.manifest.max_skipped_share(), 0.05);
+  EXPECT_DOUBLE_EQ(build.manifest.home_skipped_share(), 0.05);
   EXPECT_EQ(ReadPrimaryIds(build.manifest), MakeRowIndices(1'000));
 }
 

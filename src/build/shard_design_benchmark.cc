@@ -28,7 +28,7 @@
 namespace flashvec {
 namespace {
 
-// For each query, the nodes that may do each of its tasks, and the task's share of the work.
+// For each task of each query, the nodes that may do it and its estimated cost.
 using Tasks = std::vector<std::pair<std::set<uint32_t>, double>>;
 
 absl::StatusOr<Matrix> ReadVectors(ObjectStore& store, const std::string& path,
@@ -51,6 +51,18 @@ std::set<uint32_t> ListNodes(const pb::VersionManifest& manifest, const ShardLis
     if (shard_count >= node_count) nodes.insert({shard % node_count, (shard + 1) % node_count});
   }
   return nodes;
+}
+
+double ComputeWorkShare(const QueryPlan& plan, const ShardTask& task) {
+  const std::span<const ScoredGroup> groups = plan.groups();
+  double task_weight = 0;
+  double total_weight = 0;
+  for (size_t rank = 0; rank < groups.size(); ++rank) {
+    const auto weight = static_cast<double>(GetGroupWeight(rank, groups.size()));
+    total_weight += weight;
+    if (std::ranges::count(task.groups, groups[rank].id) > 0) task_weight += weight;
+  }
+  return task_weight / total_weight;
 }
 
 // The load of the busiest node as a multiple of the mean over all nodes, if each task goes to its
@@ -84,11 +96,12 @@ absl::Status PrintOutcome(const pb::VersionManifest& manifest, const Router& rou
     const ShardList homes = map.LocateQuery(router, queries.row(row), k).homes;
     lookup_time += Clock::now() - start_time;
     plan.Start(routing, {.vector = queries.row(row), .k = k});
+    const double difficulty = model.PredictDifficulty(plan.nearest_groups());
     for (const ShardTask* task : plan.tasks()) {
       tasks.emplace_back(
           ListNodes(manifest, task->shard == plan.home() ? plan.homes() : ShardList{task->shard},
                     node_count),
-          task->groups.size());
+          difficulty * ComputeWorkShare(plan, *task));
     }
     const std::set<uint32_t> choices = ListNodes(manifest, homes, node_count);
     const auto choice_count = static_cast<double>(choices.size());
@@ -124,6 +137,8 @@ absl::Status RunBenchmark(std::span<const std::string> arguments) {
   ASSIGN_OR_RETURN(const std::string bytes, store->Read(arguments[1]));
   pb::VersionManifest manifest;
   if (!manifest.ParseFromString(bytes)) return absl::DataLossError("the manifest is malformed");
+  // So that the first step of a plan has the tasks of all of its shards.
+  manifest.mutable_probe_model()->clear_uses_score_threshold();
   ASSIGN_OR_RETURN(const Router router, ReadRouter(*store, manifest));
   ASSIGN_OR_RETURN(const ShardUnits units,
                    ReadShardUnits(*store, manifest.partition_graph(), router,

@@ -135,7 +135,8 @@ absl::Status SetDesignedShards(BuildHistory& history, pb::VersionManifest& manif
   manifest.set_home_table(cut.home_table());
   ASSIGN_OR_RETURN(const double skipped_share, ChooseSkippedShare(history));
   manifest.set_home_skipped_share(skipped_share);
-  manifest.set_max_skipped_share(skipped_share);
+  // The queries that need several shards are the hard ones, and one more shard costs them little.
+  manifest.set_max_skipped_share(skipped_share / 3);
   manifest.set_home_group_count(
       std::max(kMinHomeGroupCount, history.spec().promise().max_k() / kResultsPerHomeGroup));
   return absl::OkStatus();

@@ -1,9 +1,11 @@
 #include "index/clustering/shard_contents.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
-#include <functional>
 #include <numeric>
+
+#include <hwy/contrib/sort/vqsort.h>
 
 namespace flashvec {
 namespace {
@@ -11,13 +13,14 @@ namespace {
 // A shard proposes at most this many times the number of average units that it can hold.
 constexpr double kProposalsPerHeldUnit = 3;
 
-struct Proposal {
-  float demand_per_list = 0;
-  uint32_t unit = 0;
-  uint32_t shard = 0;
+// A copy of a unit in a shard. From the highest bits, it has the demand for each list as a
+// bfloat16, the unit and the shard, so that proposals sort as integers.
+using Proposal = uint64_t;
 
-  auto operator<=>(const Proposal&) const = default;
-};
+Proposal MakeProposal(float demand_per_list, uint32_t unit, uint16_t shard) {
+  return uint64_t{std::bit_cast<uint32_t>(demand_per_list) >> 16} << 48 | uint64_t{unit} << 16 |
+         shard;
+}
 
 // Returns the `limit` best proposals of each shard and the best one for each unit, best first.
 std::vector<Proposal> RankProposals(const ShardUnits& units, uint32_t shard_count, size_t limit,
@@ -31,16 +34,16 @@ std::vector<Proposal> RankProposals(const ShardUnits& units, uint32_t shard_coun
     for (uint32_t unit = 0; unit < units.size(); ++unit) {
       if (demands[unit] == 0 || units.GetListCount(unit) == 0) continue;
       proposals.push_back(
-          {static_cast<float>(demands[unit] / units.GetListCount(unit)), unit, shard});
+          MakeProposal(static_cast<float>(demands[unit] / units.GetListCount(unit)), unit, shard));
       proposals[unit] = std::max(proposals[unit], proposals.back());
     }
     if (const auto own = std::span(proposals).subspan(begin); own.size() > limit) {
-      std::ranges::nth_element(own, own.first(limit).end(), std::greater<>());
+      hwy::VQSort(own.data(), own.size(), hwy::SortDescending());
       proposals.resize(begin + limit);
     }
   }
   std::erase(proposals, Proposal());
-  std::ranges::sort(proposals, std::greater<>());
+  hwy::VQSort(proposals.data(), proposals.size(), hwy::SortDescending());
   proposals.erase(std::ranges::unique(proposals).begin(), proposals.end());
   return proposals;
 }
@@ -73,8 +76,10 @@ ShardContents::ShardContents(const ShardUnits& units, uint32_t shard_count, doub
       static_cast<size_t>(kProposalsPerHeldUnit * overlap * units.size() / shard_count);
   // The space that the first copies of all units leave.
   double spare_list_count = (overlap - 1) * units.total_list_count();
-  for (const auto& [demand, unit, shard] :
+  for (const Proposal proposal :
        RankProposals(units, shard_count, proposal_limit, compute_demands)) {
+    const auto unit = static_cast<uint32_t>(proposal >> 16);
+    const auto shard = static_cast<uint16_t>(proposal);
     const double list_count = units.GetListCount(unit);
     if (list_counts_[shard] + list_count > max_list_count) continue;
     if (!shards_by_unit_[unit].empty()) {

@@ -37,26 +37,37 @@ constexpr size_t kSearchedUnitsPerNeededUnit = 2;
 // it is second best, and an equal part of all demand. Spare space thus goes to further homes.
 constexpr double kSecondHomeWeight = 0.05;
 constexpr double kSharedDemandWeight = 0.02;
-constexpr size_t kMaxHomeCount = 3;
+// A group inherits up to this multiple of its partition's demand, and less the more that demand
+// exceeds kPriorPartitionDemand, which is in queries.
+constexpr double kInheritedDemandWeight = 3;
+constexpr double kPriorPartitionDemand = 0.3;
+
+constexpr size_t kMaxHomeCount = 8;
 // The next three are shares of what a cell needs.
 constexpr double kMaxLossOfFurtherHomes = 0.005;
 constexpr float kMaxJitter = 0.002F;
-constexpr double kMaxPenalty = 0.2;
+constexpr double kMaxPenalty = 0.5;
 
-constexpr size_t kRoundCount = 10;
+constexpr size_t kRoundCount = 6;
+// Of a query to the median query, as in the probe model.
+constexpr double kMaxCostRatio = 4;
+
 constexpr size_t kPenaltyStepCount = 60;
 constexpr double kInitialPenaltyStep = 0.05;
 constexpr double kPenaltyStepDecay = 0.9;
 
 struct SampledQuery {
-  double weight = 0;
+  double weight = 1;
   // Best first. Those after the needed ones predict the needs of similar queries.
   std::vector<uint32_t> units;
+  // The estimated CPU time, relative to the median.
+  double cost = 1;
 };
 
 struct Cell {
   std::vector<SampledQuery> queries;
   double weight = 0;
+  double load = 0;
   // For each shard, how well it covers the queries, from 0 to 1.
   std::vector<float> scores;
   // By descending preference.
@@ -73,7 +84,7 @@ class ShardDesigner {
         scheme_(scheme),
         cells_(std::move(cells)),
         needed_unit_count_(needed_unit_count),
-        shared_demands_(units.size()),
+        total_demands_(units.size()),
         penalties_(scheme.shard_count) {
     double total_weight = 0;
     for (size_t rank = 0; rank < needed_unit_count; ++rank) {
@@ -83,16 +94,14 @@ class ShardDesigner {
       rank_weights_.push_back(static_cast<double>(GetGroupWeight(rank, needed_unit_count)) /
                               total_weight);
     }
-    for (const Cell& cell : cells_) {
-      AddDemands(cell, kSharedDemandWeight / scheme.shard_count, shared_demands_);
-    }
+    for (const Cell& cell : cells_) AddDemands(cell, 1, total_demands_);
   }
 
   ShardContents RunRound() {
     ShardContents contents(units_, scheme_.shard_count, scheme_.overlap,
                            std::bind_front(&ShardDesigner::ComputeDemands, this));
     for (size_t cell = 0; cell < cells_.size(); ++cell) ScoreShards(contents, cell);
-    BalanceLoad();
+    BalanceLoad(ComputeRemoteLoads(contents));
     for (Cell& cell : cells_) RankShards(cell);
     return contents;
   }
@@ -125,11 +134,33 @@ class ShardDesigner {
   }
 
   void ComputeDemands(uint32_t shard, std::span<float> demands) const {
-    std::ranges::copy(shared_demands_, demands.begin());
+    std::ranges::fill(demands, 0);
     for (const Cell& cell : cells_) {
       const ShardList& best = cell.best_shards;
       if (best[0] == shard) AddDemands(cell, 1, demands);
       if (best.size() > 1 && best[1] == shard) AddDemands(cell, kSecondHomeWeight, demands);
+    }
+    for (uint32_t partition = 0; partition < units_.partition_count(); ++partition) {
+      SmoothDemands(units_.GetFirstUnit(partition), units_.GetFirstUnit(partition + 1), demands);
+    }
+  }
+
+  // A sample misses many of the groups that a shard needs. They are mostly the popular groups of
+  // the partitions that it does need.
+  void SmoothDemands(uint32_t first_unit, uint32_t end_unit, std::span<float> demands) const {
+    double shard_demand = 0;
+    double total_demand = kPriorPartitionDemand;
+    for (uint32_t unit = first_unit; unit < end_unit; ++unit) {
+      shard_demand += demands[unit];
+      total_demand += total_demands_[unit];
+    }
+    const double inherited_demand = kInheritedDemandWeight * shard_demand * kPriorPartitionDemand /
+                                    (kPriorPartitionDemand + total_demand);
+    for (uint32_t unit = first_unit; unit < end_unit; ++unit) {
+      const double popularity =
+          (total_demands_[unit] + kPriorPartitionDemand / (end_unit - first_unit)) / total_demand;
+      const double shared_demand = kSharedDemandWeight / scheme_.shard_count * total_demands_[unit];
+      demands[unit] += static_cast<float>(inherited_demand * popularity + shared_demand);
     }
   }
 
@@ -169,21 +200,43 @@ class ShardDesigner {
     return [&](uint32_t shard) { return std::pair(cell.scores[shard] - penalties_[shard], shard); };
   }
 
-  // Raises the penalties of the shards with more than their share of the queries and lowers the
+  // For each shard, the load that it gets from other homes' queries, less what its own put on
+  // others.
+  std::vector<double> ComputeRemoteLoads(const ShardContents& contents) const {
+    std::vector<double> loads(scheme_.shard_count);
+    for (const Cell& cell : cells_) {
+      const uint32_t home = cell.best_shards.front();
+      for (const SampledQuery& query : cell.queries) {
+        for (size_t rank = 0; const uint32_t unit : GetNeededUnits(query)) {
+          const double load = query.weight * query.cost * rank_weights_[rank++];
+          const std::span<const uint16_t> shards = contents.GetShards(unit);
+          if (absl::c_contains(shards, home)) continue;
+          loads[home] -= load;
+          for (const uint16_t shard : shards)
+            loads[shard] += load / static_cast<double>(shards.size());
+        }
+      }
+    }
+    return loads;
+  }
+
+  // Raises the penalties of the shards with more than their share of the load and lowers the
   // others', in shrinking steps.
-  void BalanceLoad() {
+  void BalanceLoad(const std::vector<double>& remote_loads) {
     const auto shards = std::views::iota(0U, scheme_.shard_count);
+    // Without overlap, another home has none of a query's lists and so takes little of its load.
+    const double max_penalty = std::min(kMaxPenalty, 0.1 + 2 * (scheme_.overlap - 1));
     double step = kInitialPenaltyStep;
     for (size_t i = 0; i < kPenaltyStepCount; ++i, step *= kPenaltyStepDecay) {
-      std::vector<double> loads(shards.size());
+      std::vector<double> loads = remote_loads;
       for (const Cell& cell : cells_) {
-        loads[std::ranges::max(shards, {}, GetPreference(cell))] += cell.weight;
+        loads[std::ranges::max(shards, {}, GetPreference(cell))] += cell.load;
       }
       const double total_load = std::accumulate(loads.begin(), loads.end(), 0.0);
       for (const uint32_t shard : shards) {
         const double excess = loads[shard] / (total_load * scheme_.GetLoadShare(shard)) - 1;
         penalties_[shard] =
-            std::clamp(penalties_[shard] + step * std::min(excess, 1.0), -kMaxPenalty, kMaxPenalty);
+            std::clamp(penalties_[shard] + step * std::min(excess, 1.0), -max_penalty, max_penalty);
       }
     }
   }
@@ -200,20 +253,29 @@ class ShardDesigner {
   const size_t needed_unit_count_;
   // Those of the needed units add up to 1.
   std::vector<double> rank_weights_;
-  std::vector<float> shared_demands_;
+  std::vector<float> total_demands_;
   std::vector<double> penalties_;
 };
 
-std::vector<uint32_t> FindUnits(const ShardDesignInput& input, std::span<const float> query,
-                                size_t count) {
+// The less the scores of a query's best groups differ, the more lists it reads.
+double EstimateCost(std::span<const ScoredGroup> groups) {
+  const auto get_score = [&](size_t rank) -> double {
+    return groups[std::min(rank, groups.size()) - 1].score;
+  };
+  const double range = get_score(kMinNeededUnitCount) - get_score(4);
+  return range > 0 ? 1 / (range * range) : 1;
+}
+
+SampledQuery RouteQuery(const ShardDesignInput& input, std::span<const float> query,
+                        size_t unit_count) {
   if (input.units.size() == input.units.partition_count()) {
-    return input.router.FindPartitions(query, count);
+    return {.units = input.router.FindPartitions(query, unit_count)};
   }
   std::vector<ScoredGroup> groups;
-  input.router.FindGroups(query, count, /*min_primary_count=*/0, groups);
+  input.router.FindGroups(query, unit_count, /*min_primary_count=*/0, groups);
   std::vector<uint32_t> units(groups.size());
   for (size_t i = 0; i < groups.size(); ++i) units[i] = input.units.GetUnit(groups[i].id);
-  return units;
+  return {.units = std::move(units), .cost = EstimateCost(groups)};
 }
 
 // Returns routing queries: the logged ones, then base vectors.
@@ -257,16 +319,26 @@ absl::StatusOr<ShardDesign> DesignShards(const ShardDesignInput& input, const Sh
   std::vector<Cell> cells(1 + query_count / kQueriesPerCell);
   const Cells clusters = ClusterQueries(queries, cells.size());
   HomeTable table(input.router.metric(), clusters);
+  std::vector<double> costs;
   for (size_t row = 0; row < query_count; ++row) {
     if (stop_token.stop_requested()) return cancellation;
-    const double weight =
-        row < logged_count
-            ? 1
-            : std::min(1.0, kBaseVectorWeight / static_cast<double>(query_count - logged_count));
-    Cell& cell = cells[table.LocateQuery(queries.row(row)).region];
-    cell.queries.push_back({weight, FindUnits(input, queries.row(row),
-                                              kSearchedUnitsPerNeededUnit * needed_unit_count)});
-    cell.weight += weight;
+    SampledQuery query =
+        RouteQuery(input, queries.row(row), kSearchedUnitsPerNeededUnit * needed_unit_count);
+    if (row >= logged_count) {
+      query.weight =
+          std::min(1.0, kBaseVectorWeight / static_cast<double>(query_count - logged_count));
+    }
+    if (row < logged_count || logged_count == 0) costs.push_back(query.cost);
+    cells[table.LocateQuery(queries.row(row)).region].queries.push_back(std::move(query));
+  }
+  std::ranges::sort(costs);
+  for (Cell& cell : cells) {
+    for (SampledQuery& query : cell.queries) {
+      query.cost =
+          std::clamp(query.cost / costs[costs.size() / 2], 1 / kMaxCostRatio, kMaxCostRatio);
+      cell.weight += query.weight;
+      cell.load += query.weight * query.cost;
+    }
   }
   const Clustering initial_homes =
       RunKMeans(clusters.centroids, std::min<size_t>(scheme.shard_count, cells.size()), /*seed=*/0);
