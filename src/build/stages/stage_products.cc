@@ -65,11 +65,17 @@ absl::StatusOr<PartitionTree> ReadPartitionTree(const TaskContext& context) {
   return PartitionTree::Parse(bytes);
 }
 
+ClusteringOptions GetClusteringOptions(const pb::BuildSpec& spec) {
+  ClusteringOptions options{.metric = spec.metric()};
+  if (spec.copies() > 0) options.copies = spec.copies();
+  return options;
+}
+
 ClusteringOptions GetClusteringOptions(const pb::BuildSpec& spec, const pb::Codec& codec) {
-  return {.metric = spec.metric(),
-          .list_capacity = codec.list_capacity(),
-          .copies = spec.copies() > 0 ? spec.copies()
-                                      : ChooseCopyCount(codec, ClusteringOptions().copies)};
+  ClusteringOptions options = GetClusteringOptions(spec);
+  options.list_capacity = codec.list_capacity();
+  if (spec.copies() == 0) options.copies = ChooseCopyCount(codec, options.copies);
+  return options;
 }
 
 }  // namespace flashvec

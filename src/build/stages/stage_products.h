@@ -44,6 +44,7 @@ absl::StatusOr<Codec> ReadCodec(const TaskContext& context);
 absl::StatusOr<PartitionTree> ReadPartitionTree(const TaskContext& context);
 
 // The steps before ClusterPartition need no `codec`.
-ClusteringOptions GetClusteringOptions(const pb::BuildSpec& spec, const pb::Codec& codec = {});
+ClusteringOptions GetClusteringOptions(const pb::BuildSpec& spec);
+ClusteringOptions GetClusteringOptions(const pb::BuildSpec& spec, const pb::Codec& codec);
 
 }  // namespace flashvec

@@ -3,35 +3,29 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <ranges>
 #include <span>
 #include <utility>
 
 #include "index/clustering/list_prices.h"
 #include "index/clustering/nearby_lists.h"
 #include "index/clustering/row_demand.h"
-#include "index/kernels/kmeans.h"
 #include "index/kernels/selection.h"
-#include "index/routing/cell_geometry.h"
 
 namespace flashvec {
 namespace {
 
 // A trial uses one row in this many.
 constexpr uint32_t kTrialStride = 4;
-// Similar rows form a batch, and look for candidates among the best lists of its center.
-constexpr size_t kMeanBatchSize = 256;
-constexpr size_t kBatchListCount = 4096;
 // The lists and the queries that a row of mean demand considers. Both grow with its effort, the
 // square root of its relative demand.
 constexpr double kCandidateCount = 64;
-constexpr double kQueryCount = 160;
+constexpr double kQueryCount = 192;
 constexpr double kMaxEffort = 8;
-// Candidates are the best lists for a blend of the row and the mean of this many of its queries.
-constexpr size_t kProbeQueryCount = 32;
-constexpr float kProbeQueryShare = 0.5F;
 // The fixed-point value of the largest weight. No gain overflows.
 constexpr float kMaxWeight = 4095;
+// Of 128. A query that reads one copy keeps the rest of its weight. That limits overfitting, and a
+// second copy improves the distance estimate.
+constexpr int kCoverage = 116;
 // Tiles of scores fit in the L2 cache.
 constexpr size_t kTileSize = 16;
 
@@ -61,8 +55,7 @@ class CopyChooser {
  public:
   // Appends to `proposals`. The arguments must outlive the chooser.
   CopyChooser(Metric metric, const ChoiceInputs& inputs, std::vector<EntryProposal>& proposals)
-      : metric_(metric),
-        inputs_(inputs),
+      : inputs_(inputs),
         proposals_(proposals),
         space_(metric, ComputeCenter(inputs.vectors)),
         demand_(space_, inputs.model, inputs.queries),
@@ -79,26 +72,18 @@ class CopyChooser {
       read_ramps_.push_back(
           {ramps.ends(query.index) - query.result_end, GetRampSlope(ramps, query.index)});
     }
+    IndexRoutes();
   }
 
-  // `rows` is not empty.
   void ProposeCopies(std::span<const uint32_t> rows) {
-    const size_t batch_count =
-        lists_.ids.size() > kBatchListCount ? hwy::DivCeil(rows.size(), kMeanBatchSize) : 1;
-    const Clustering batches = RunKMeans(
-        MakeRoutingQueries(metric_, GatherRows(inputs_.vectors, rows)), batch_count, /*seed=*/0);
-    auto members = ListClusterMembers(batches.assignments, batch_count);
-    ByteVectors centers;
-    space_.AppendQueries(batches.centroids, centers);
-    const auto propose_batch = [&](size_t batch, std::span<const Match> matches) {
-      batch_lists_.clear();
-      for (const Match& match : matches) batch_lists_.push_back(match.index);
-      batch_panels_.Assign(lists_.vectors, batch_lists_);
-      for (uint32_t& member : members[batch]) member = rows[member];
-      ProposeBatch(members[batch]);
-    };
-    ByteScanner(lists_.vectors)
-        .FindBest(centers, MakeIndexRange(batch_count), kBatchListCount, propose_batch);
+    demand_.ForEachRow(GatherRows(inputs_.vectors, rows),
+                       [&](size_t i, std::span<const RowDemand::Need> needs) {
+                         const Row row = SampleNeeds(rows[i], needs, inputs_.model.mean_demand());
+                         if (row.needs.empty()) return;
+                         FindCandidates(row);
+                         ComputeReadProbabilities(row.needs);
+                         ChooseCandidates(row);
+                       });
   }
 
  private:
@@ -107,47 +92,50 @@ class CopyChooser {
     float slope;
   };
 
-  void ProposeBatch(std::span<const uint32_t> rows) {
-    std::vector<Row> tile;
-    demand_.ForEachRow(GatherRows(inputs_.vectors, rows),
-                       [&](size_t i, std::span<const RowDemand::Need> needs) {
-                         Row row = SampleNeeds(rows[i], needs, inputs_.model.mean_demand());
-                         if (!row.needs.empty()) tile.push_back(std::move(row));
-                         if (tile.size() == kTileSize || i + 1 == rows.size())
-                           ProposeTile(std::exchange(tile, {}));
-                       });
-  }
-
-  void ProposeTile(std::span<const Row> rows) {
-    ComputeByteScores(MakeProbes(rows), MakeIndexRange(rows.size()), batch_panels_, list_scores_);
-    for (size_t i = 0; i < rows.size(); ++i) {
-      const Row& row = rows[i];
-      const std::span scores(&list_scores_[i * batch_panels_.stride()], batch_lists_.size());
-      candidates_.assign(1, inputs_.model.primary_lists(row.index));
-      for (const uint32_t column :
-           selector_.SelectSmallest(scores, kCandidateCount * row.effort * std::sqrt(row.effort))) {
-        if (batch_lists_[column] != candidates_[0]) candidates_.push_back(batch_lists_[column]);
+  void IndexRoutes() {
+    uint32_t owner = UINT32_MAX;
+    std::vector<uint32_t> first_indices;
+    for (const RowDemand::Query& query : demand_.queries()) {
+      const pb::PriceState& state = inputs_.states.at(query.owner);
+      if (std::exchange(owner, query.owner) != query.owner) {
+        first_indices.clear();
+        for (const uint32_t partition : state.route_partitions())
+          first_indices.push_back(lists_.FindIndex({partition, 0}));
       }
-      ComputeReadProbabilities(row.needs);
-      ChooseCandidates(row);
-    }
-  }
-
-  ByteVectors MakeProbes(std::span<const Row> rows) const {
-    Matrix probes = MakeRoutingQueries(
-        metric_, GatherRows(inputs_.vectors, std::views::transform(rows, &Row::index)));
-    for (size_t i = 0; i < rows.size(); ++i) {
-      const auto& needs = rows[i].needs;
-      const size_t count = std::min(needs.size(), kProbeQueryCount);
-      for (float& value : probes.row(i)) value *= 1 - kProbeQueryShare;
-      for (size_t j = 0; j < count; ++j) {
-        space_.AddQuery(demand_.vectors(), needs[j * needs.size() / count].query,
-                        kProbeQueryShare / count, probes.row(i));
+      route_length_ = state.route_lists_size() / state.difficulties_size();
+      for (const uint32_t list :
+           std::span(state.route_lists()).subspan(query.index * route_length_, route_length_)) {
+        const uint32_t count = first_indices.size();
+        routes_.push_back(
+            std::min<uint32_t>(first_indices[list % count] + list / count, lists_.ids.size()));
       }
     }
-    ByteVectors result;
-    space_.AppendQueries(probes, result);
-    return result;
+    votes_.resize(lists_.ids.size() + 1);
+  }
+
+  // The candidates are the lists that are most frequent in the routes of the row's queries.
+  void FindCandidates(const Row& row) {
+    voted_lists_.resize(row.needs.size() * route_length_ + 1);
+    size_t count = 0;
+    const uint32_t primary = inputs_.model.primary_lists(row.index);
+    votes_.back() = votes_[primary] = 1;
+    for (const RowDemand::Need& need : row.needs) {
+      for (const uint32_t list : std::span(&routes_[need.query * route_length_], route_length_)) {
+        voted_lists_[count] = list;
+        count += votes_[list] == 0 ? 1 : 0;
+        votes_[list] += need.weight;
+      }
+    }
+    votes_.back() = votes_[primary] = 0;
+    negated_votes_.resize(count);
+    for (size_t i = 0; i < count; ++i) {
+      negated_votes_[i] = -std::exchange(votes_[voted_lists_[i]], 0);
+    }
+    candidates_.assign(1, primary);
+    for (const uint32_t i : selector_.SelectSmallest(
+             negated_votes_, kCandidateCount * row.effort * std::sqrt(row.effort))) {
+      candidates_.push_back(voted_lists_[i]);
+    }
   }
 
   void ComputeReadProbabilities(std::span<const RowDemand::Need> needs) {
@@ -190,7 +178,8 @@ class CopyChooser {
       const int16_t* probabilities = &probabilities_[candidate * stride];
       for (int16_t& weight : weights_) {
         weight -=
-            static_cast<int16_t>(4 * weight) * static_cast<int16_t>(128 * *probabilities++) >> 16;
+            static_cast<int16_t>(4 * weight) * static_cast<int16_t>(kCoverage * *probabilities++) >>
+            16;
       }
     };
 
@@ -218,7 +207,6 @@ class CopyChooser {
     }
   }
 
-  const Metric metric_;
   const ChoiceInputs& inputs_;
   std::vector<EntryProposal>& proposals_;
   const ScoreSpace space_;
@@ -227,12 +215,14 @@ class CopyChooser {
   std::vector<float> prices_;         // For each of `lists_`.
   std::vector<ReadRamp> read_ramps_;  // For each query of `demand_`.
 
-  // The state of one batch.
-  std::vector<uint32_t> batch_lists_;
-  BytePanels batch_panels_;
-  hwy::AlignedVector<float> list_scores_;
+  // [query, route_length_]: indices into `lists_`, or its size for a list of another partition.
+  std::vector<uint32_t> routes_;
+  size_t route_length_ = 0;
 
   // The state of one row.
+  std::vector<float> votes_;  // For each value of `routes_`.
+  std::vector<uint32_t> voted_lists_;
+  std::vector<float> negated_votes_;
   std::vector<uint32_t> candidates_;  // Indices into `lists_`. The first is the primary list.
   std::vector<uint32_t> queries_;
   BytePanels query_panels_;

@@ -27,17 +27,17 @@ constexpr int kPathPassCount = 6;
 // Lists need slack so that most primaries get their nearest one.
 constexpr double kMaxPrimaryShare = 0.85;
 // A row is hot if its demand is at least this share of the mean.
-constexpr double kMinHotDemand = 0.14;
+constexpr double kMinHotDemand = 0.2;
 // Fewer cold rows than this share would make wide lists, and take little room in the hot ones.
-constexpr double kMinColdShare = 0.2;
-// A hot row adds room for `copies` * sqrt(kDemandScale * its relative demand) entries. The mean is
-// then just below `copies` for data whose demand varies as little as that of image descriptors.
-constexpr double kDemandScale = 1.7;
+constexpr double kMinColdShare = 0.5;
+// A hot row adds room for `copies` entries. Above this relative demand, its room grows with the
+// square root. Dense lists repeat each other, and crowd out the far ones that a hard query needs.
+constexpr double kHighDemand = 3;
 // The limit of that room for each row of a partition, relative to `copies`. It bounds the memory of
 // a task.
 constexpr double kMaxRelativeCopies = 3;
 // The gain of a row's last copy, relative to the mean gain of its entries.
-constexpr double kInitialPriceShare = 0.11;
+constexpr double kInitialPriceShare = 0.1;
 
 size_t CountLists(const pb::ListModel& model) {
   return std::reduce(model.group_sizes().begin(), model.group_sizes().end());
@@ -152,7 +152,8 @@ void AddAllLists(const ClusteringOptions& options, MatrixView vectors,
   std::vector<float> entry_counts;
   for (const uint32_t row : hot_rows) {
     entry_counts.push_back(std::max(
-        1.0, options.copies * std::sqrt(kDemandScale * demands[row] / model.mean_demand())));
+        1.0, options.copies *
+                 std::sqrt(std::max(1.0, demands[row] / model.mean_demand() / kHighDemand))));
   }
   const double entry_count =
       std::min(std::accumulate(entry_counts.begin(), entry_counts.end(), 0.0),

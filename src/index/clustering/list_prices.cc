@@ -19,7 +19,7 @@ constexpr uint32_t kTrialCount = 4;
 constexpr uint32_t kSmallIndexTrialCount = 2;
 constexpr uint64_t kMaxSmallIndexRowCount = 200'000;
 // The demand, relative to capacity, at which nearly all lists fill despite sampling noise.
-constexpr double kTargetDemand = 1.1;
+constexpr double kTargetDemand = 1.15;
 // Rows switch readily between similar lists but hardly change their number of copies. So a list's
 // own excess demand moves its price less than that of the whole neighborhood does.
 constexpr double kListExponent = 0.38;
@@ -29,12 +29,14 @@ constexpr double kNeighborhoodExponent = 0.8;
 // The number of lists that a query reads: a guess, and then what it needed in the first trial for
 // kMeasuredRecall.
 constexpr double kInitialReadCount = 50;
-constexpr double kMaxReadCount = 200;
+constexpr double kMaxReadCount = 400;
 constexpr double kMeasuredRecall = 0.8;
 constexpr double kOwnShare = 0.3;
 constexpr double kOwnerShare = 0.7;
 constexpr double kDifficultyExponent = 0.7;
-constexpr double kReadScale = 1.3;
+constexpr size_t kRouteListCount = 16;
+constexpr double kRouteSpread = 0.1;
+constexpr double kReadScale = 1.6;
 // The ends of a read ramp, relative to the read count. Narrow ramps overfit the training queries.
 constexpr double kReadRampStart = 0.1;
 constexpr double kReadRampEnd = 3;
@@ -49,19 +51,14 @@ double GetLogExcess(double demand_ratio) {
 std::vector<std::vector<uint32_t>> IndexChoices(const NearbyLists& lists,
                                                 std::span<const uint32_t> partitions,
                                                 const ByPartition<pb::SampledChoices>& choices) {
-  absl::flat_hash_map<uint32_t, uint32_t> first_indices;
-  for (uint32_t i = 0; i < lists.ids.size(); ++i) {
-    if (lists.ids[i].index == 0) first_indices[lists.ids[i].partition] = i;
-  }
   std::vector<std::vector<uint32_t>> lists_by_row;
   for (const uint32_t partition : partitions) {
     auto packed_id = choices.at(partition).lists().begin();
     for (const uint32_t list_count : choices.at(partition).list_counts()) {
       std::vector<uint32_t>& indices = lists_by_row.emplace_back();
       for (uint32_t i = 0; i < list_count; ++i) {
-        const ListId id = ListId::Unpack(*packed_id++);
-        const auto first = first_indices.find(id.partition);
-        if (first != first_indices.end()) indices.push_back(first->second + id.index);
+        const uint32_t index = lists.FindIndex(ListId::Unpack(*packed_id++));
+        if (index < lists.ids.size()) indices.push_back(index);
       }
     }
   }
@@ -131,14 +128,27 @@ void FitReadRamps(const ClusteringOptions& options, const pb::TrainingQueries& q
 
   pb::ScoreRamps& ramps = *state.mutable_read_ramps();
   ramps.Clear();
-  scanner.FindBest(probes, indices, kReadRampEnd * std::ranges::max(read_counts) + 2,
-                   [&](size_t query, std::span<const Match> route) {
-                     const double end_rank =
-                         std::min<double>(kReadRampEnd * read_counts[query],
-                                          std::min(route.size() - 1, lists.ids.size() / 3 + 1));
-                     ramps.add_starts(route[end_rank * kReadRampStart / kReadRampEnd].score);
-                     ramps.add_ends(route[end_rank].score);
-                   });
+  state.clear_route_lists();
+  *state.mutable_route_partitions() = results.partitions();
+  absl::flat_hash_map<uint32_t, uint32_t> positions;
+  for (const uint32_t partition : results.partitions())
+    positions.emplace(partition, positions.size());
+  scanner.FindBest(
+      probes, indices, kReadRampEnd * std::ranges::max(read_counts) + 2,
+      [&](size_t query, std::span<const Match> route) {
+        const double end_rank =
+            std::min<double>(kReadRampEnd * read_counts[query],
+                             std::min(route.size() - 1, lists.ids.size() / 6 + 1));
+        ramps.add_starts(route[end_rank * kReadRampStart / kReadRampEnd].score);
+        ramps.add_ends(route[end_rank].score);
+        for (size_t i = 0; i < kRouteListCount; ++i) {
+          const double share = 1.0 * i / kRouteListCount;
+          const ListId id =
+              lists.ids[route[std::min(end_rank, i + share * share * kRouteSpread * end_rank)]
+                            .index];
+          state.add_route_lists(id.index * positions.size() + positions.at(id.partition));
+        }
+      });
 }
 
 void UpdatePrices(const ClusteringOptions& options, const pb::TrainingCells& cells,

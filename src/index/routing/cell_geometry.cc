@@ -33,7 +33,7 @@ constexpr ListScoreWeights kTrainingWeights = {.local_mean = -0.3F, .primary_rad
 constexpr float kColdListZScore = 2;
 // Relative to the longest partition centroid. With less, queries read cold lists that they do not
 // need.
-constexpr float kHotListNorm = 1.4F;
+constexpr float kHotListNorm = 1.3F;
 
 // The local mean of a list is that of this many nearest lists, itself included.
 constexpr size_t kLocalListCount = 16;
