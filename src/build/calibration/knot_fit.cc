@@ -115,8 +115,9 @@ void FitPilotKnot(const pb::RecallPromise& promise, const pb::ProbeRegression& g
 
 absl::Status FitFinalKnot(const pb::RecallPromise& promise, Queries queries, pb::ProbeKnot& knot) {
   std::optional<double> tail_level;
-  if (knot.k() >= kTailRuleMinK && queries.size() >= kMinTailFitQueryCount)
+  if (knot.k() >= kTailRuleMinK && queries.size() >= kMinTailFitQueryCount) {
     tail_level = promise.target() - kTailRecallGap;
+  }
   const DifficultyRegression fit =
       FitDifficultyRegression(queries, GetReachableRecall(queries, promise.target()), tail_level);
   ASSIGN_OR_RETURN(const ProbePolicy policy,

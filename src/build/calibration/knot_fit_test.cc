@@ -57,8 +57,9 @@ absl::StatusOr<FreshResult> FitAndApply(uint32_t k, size_t query_count, double q
   std::vector<SimulatedQuery> queries;
   queries.reserve(query_count);
   std::vector<FitQuery> fit_queries(query_count);
-  for (FitQuery& query : fit_queries)
+  for (FitQuery& query : fit_queries) {
     query.curve = &queries.emplace_back(random, max_recall).curve();
+  }
   pb::RecallPromise promise;
   promise.set_target(0.9);
   promise.set_quantile(quantile);
@@ -86,10 +87,10 @@ absl::StatusOr<FreshResult> FitAndApply(uint32_t k, size_t query_count, double q
 TEST(KnotFitTest, KeepsThePromiseWithASmallMargin) {
   ASSERT_OK_AND_ASSIGN(const FreshResult result, FitAndApply(kTailRuleMinK, 4400));
   EXPECT_GE(result.recall, 0.9);
-  EXPECT_LE(result.recall, 0.908);
+  EXPECT_LE(result.recall, 0.905);
   EXPECT_LE(result.tail_share, kMaxTailShare);
   // The mean need is 128 * exp(ln(2)^2 / 2) = 163, and a fixed count needs 285 for the tail rule.
-  EXPECT_LE(result.list_count, 1.1 * 163);
+  EXPECT_LE(result.list_count, 1.03 * 163);
   EXPECT_GE(result.hard_query_recalls.GetMean(), 0.898);
 }
 

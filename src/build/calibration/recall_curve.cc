@@ -66,8 +66,9 @@ class CurveBuilder {
       if (upper == recall_by_list_count_.begin() || upper == recall_by_list_count_.end()) break;
       const auto [lower_count, lower_recall] = *std::prev(upper);
       if (upper->second - lower_recall < kMinJump ||
-          upper->first <= lower_count + 1 + lower_count / 32)
+          upper->first <= lower_count + 1 + lower_count / 32) {
         break;
+      }
       RETURN_IF_ERROR(AddPoint((lower_count + upper->first) / 2));
     }
     return absl::OkStatus();

@@ -59,8 +59,9 @@ std::vector<double> RequirementChecker::ComputeSlacks(std::span<const double> re
   std::vector<double> slacks = {mean_slack};
   for (const auto& [level, share] : requirements_.shares) {
     std::vector<double> successes(recalls.size());
-    for (size_t i = 0; i < recalls.size(); ++i)
+    for (size_t i = 0; i < recalls.size(); ++i) {
       successes[i] = IsRecallBelow(recalls[i], level) ? 0 : 1;
+    }
     slacks.push_back(kShareSlackScale *
                      std::max(GetLowerBound(successes, requirements_.share_margin) - share,
                               GetMinRecallSlack(recalls, level)));
