@@ -13,6 +13,8 @@
 #include "util/random_id.h"
 #include "util/status.h"
 
+#include "util/backoff.h"
+
 namespace flashvec {
 namespace {
 
@@ -43,7 +45,7 @@ absl::Status GetAttemptStatus(const pb::AttemptReport& report, const pb::Task& t
 }  // namespace
 
 Duration GetRetryDelay(const BuildControlOptions& options, uint32_t failure_count) {
-  return std::min(options.retry_delay * (1 << std::min(failure_count - 1, 16U)), kMaxRetryDelay);
+  return ComputeBackoff(options.retry_delay, kMaxRetryDelay, failure_count - 1);
 }
 
 StageSchedule::StageSchedule(const BuildControlOptions& options, std::string stage_prefix,

@@ -6,6 +6,8 @@
 #include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
+#include "util/backoff.h"
+
 namespace flashvec {
 namespace {
 
@@ -50,9 +52,9 @@ void WorkerRegistry::RecordFailure(uint64_t session_id, std::string_view error, 
   // The other threads' attempts started before the quarantine, so they must not extend it.
   if (now < entry.quarantine_end_time) return;
   if (++entry.consecutive_failure_count < kFailuresBeforeQuarantine) return;
-  const uint32_t backoff_exponent = std::min(
-      entry.consecutive_failure_count - kFailuresBeforeQuarantine, kMaxQuarantineDoublings);
-  const Duration duration = options_.quarantine_duration * (1 << backoff_exponent);
+  const Duration duration = ComputeBackoff(
+      options_.quarantine_duration, options_.quarantine_duration * (1 << kMaxQuarantineDoublings),
+      entry.consecutive_failure_count - kFailuresBeforeQuarantine);
   entry.quarantine_end_time = now + duration;
   spdlog::warn("worker {} is quarantined for {:.0f} s after {} failed attempts: {}",
                entry.info.id(), ToSeconds(duration), entry.consecutive_failure_count, error);

@@ -11,11 +11,13 @@
 #include "util/random.h"
 #include "util/random_id.h"
 
+#include "util/backoff.h"
+
 namespace flashvec {
 namespace {
 
-constexpr double kInitialBackoffSeconds = 0.05;
-constexpr double kMaxBackoffSeconds = 1;
+constexpr Duration kInitialBackoff = std::chrono::milliseconds(50);
+constexpr Duration kMaxBackoff = std::chrono::seconds(1);
 
 // A server that shuts down cancels its calls.
 bool IsRetriable(grpc::StatusCode code) {
@@ -39,8 +41,7 @@ absl::StatusOr<std::unique_ptr<LeaderChannel>> LeaderChannel::Create(
 
 absl::Status LeaderChannel::SendUntilAnswered(const LeaderCallOptions& options, Sender send) {
   const TimePoint start_time = Clock::now();
-  for (double backoff = kInitialBackoffSeconds;;
-       backoff = std::min(2 * backoff, kMaxBackoffSeconds)) {
+  for (uint64_t retry_count = 0;; ++retry_count) {
     std::vector<std::string> errors;
     const size_t first_index = leader_index_;
     for (size_t offset = 0; offset < channels_.size(); ++offset) {
@@ -62,7 +63,8 @@ absl::Status LeaderChannel::SendUntilAnswered(const LeaderCallOptions& options, 
     }
     // The jitter spreads out the reconnections of a fleet of workers.
     const double jitter = 0.5 + 0.5 * Random(GenerateRandomId()).NextUniform();
-    SleepUnlessStopped(FromSeconds(backoff * jitter), options.stop_token);
+    const Duration backoff = ComputeBackoff(kInitialBackoff, kMaxBackoff, retry_count);
+    SleepUnlessStopped(FromSeconds(ToSeconds(backoff) * jitter), options.stop_token);
   }
 }
 

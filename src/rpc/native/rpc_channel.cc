@@ -17,6 +17,8 @@
 #include "util/status.h"
 #include "util/status_macros.h"
 
+#include "util/backoff.h"
+
 namespace flashvec {
 namespace {
 
@@ -37,8 +39,7 @@ class RpcChannel::Session : public std::enable_shared_from_this<Session> {
         address_(server_.ToString()),
         security_(std::move(security)),
         options_(options),
-        timer_(context),
-        reconnect_delay_(options.min_reconnect_delay) {}
+        timer_(context) {}
 
   void Connect();
   void Shutdown();
@@ -71,7 +72,8 @@ class RpcChannel::Session : public std::enable_shared_from_this<Session> {
   asio::steady_timer timer_;
   // Identifies the scheduled action, since a timer that has expired cannot be cancelled.
   uint64_t timer_generation_ = 0;
-  Duration reconnect_delay_;
+  // Since the last established connection.
+  uint64_t reconnect_count_ = 0;
 
   // Null between connection attempts, when `disconnect_reason_` fails new calls.
   std::shared_ptr<Link> link_;
@@ -223,7 +225,7 @@ void RpcChannel::Session::HandleFrame(const Frame& frame) {
   } else if (header.type == FrameType::kPong) {
     is_ping_pending_ = false;
     if (!std::exchange(is_connected_, true)) {
-      reconnect_delay_ = options_.min_reconnect_delay;
+      reconnect_count_ = 0;
       Schedule(options_.keepalive_interval, &Session::CheckKeepalive);
     }
   } else if (header.type == FrameType::kReject && absl::IsUnauthenticated(status)) {
@@ -252,8 +254,9 @@ void RpcChannel::Session::Disconnect(const absl::Status& reason) {
   disconnect_reason_ = AddContext(reason, address_);
   std::exchange(link_, nullptr)->Close(disconnect_reason_);
   is_connected_ = false;
-  Schedule(reconnect_delay_, &Session::Connect);
-  reconnect_delay_ = std::min(2 * reconnect_delay_, options_.max_reconnect_delay);
+  Schedule(ComputeBackoff(options_.min_reconnect_delay, options_.max_reconnect_delay,
+                          reconnect_count_++),
+           &Session::Connect);
 
   // A callback may cancel other calls, start new ones or destroy the channel.
   std::vector<CallId> ids;

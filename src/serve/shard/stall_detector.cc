@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "util/backoff.h"
+
 namespace flashvec {
 namespace {
 
@@ -14,11 +16,10 @@ constexpr Duration kRecurrenceWindow = std::chrono::milliseconds(200);
 bool StallDetector::CheckForStall(Duration oldest_read_age, TimePoint now) {
   if (oldest_read_age < kStallThreshold) return now < avoidance_end_time_;
   if (now >= avoidance_end_time_) {
-    avoidance_period_ = now - avoidance_end_time_ < kRecurrenceWindow
-                            ? std::min(2 * avoidance_period_, kMaxAvoidancePeriod)
-                            : kMinAvoidancePeriod;
+    recurrence_count_ = now - avoidance_end_time_ < kRecurrenceWindow ? recurrence_count_ + 1 : 0;
   }
-  avoidance_end_time_ = now + avoidance_period_;
+  avoidance_end_time_ =
+      now + ComputeBackoff(kMinAvoidancePeriod, kMaxAvoidancePeriod, recurrence_count_);
   return true;
 }
 

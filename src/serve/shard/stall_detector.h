@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
 
 #include "util/clock.h"
 
@@ -25,7 +26,7 @@ class StallDetector {
   bool CheckForStall(Duration oldest_read_age, TimePoint now);
 
  private:
-  Duration avoidance_period_ = kMinAvoidancePeriod;
+  uint64_t recurrence_count_ = 0;
   TimePoint avoidance_end_time_;
 };
 
