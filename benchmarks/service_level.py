@@ -70,17 +70,18 @@ class Experiment:
         ]
 
     def start_load(
-        self, *arguments: object, duration_s: float = 0
+        self, *arguments: object, duration_s: float = 0, seed: int = 0
     ) -> AbstractContextManager[BenchRun]:
         ground_truth = self.options.dataset / "groundtruth.bin"
         scoring = ("--groundtruth", ground_truth) if ground_truth.exists() else ()
         return run_bench(self.options, [
             *arguments, *scoring, "--recall-queries", self.options.recall_queries,
-            "--duration-s", duration_s or self.duration_s, "--seed", random.randrange(2**31),
+            "--duration-s", duration_s or self.duration_s,
+            "--seed", seed or random.randrange(2**31),
         ])  # fmt: skip
 
-    def run_load(self, *arguments: object, duration_s: float = 0) -> BenchRun:
-        with self.start_load(*arguments, duration_s=duration_s) as run:
+    def run_load(self, *arguments: object, duration_s: float = 0, seed: int = 0) -> BenchRun:
+        with self.start_load(*arguments, duration_s=duration_s, seed=seed) as run:
             return run
 
     def print_result(
@@ -105,7 +106,12 @@ class Experiment:
             **{key: summary[key] for key in ("refused", "latency_mean_ms", "latency_p999_ms")},
             **{
                 key: round(run.report[key], 3)
-                for key in ("recall_mean", "nodes_per_query", "cpu_ms_per_query")
+                for key in (
+                    "recall_mean",
+                    "nodes_per_query",
+                    "cpu_ms_per_query",
+                    "send_delay_p999_ms",
+                )
             },
         }
         print(json.dumps({"measurement": name, **fields, **result}), flush=True)
@@ -145,11 +151,12 @@ class Experiment:
         *arguments: object,
         load_share: float = 0.7,
         adaptation_s: float = 0,
+        seed: int = 0,
     ) -> None:
         """Reports the requests from `adaptation_s` after the entry into `fault`."""
         end_s = LEAD_SECONDS + self.duration_s
         with self.start_load(
-            "--rate", load_share * self.goodput, *arguments, duration_s=end_s
+            "--rate", load_share * self.goodput, *arguments, duration_s=end_s, seed=seed
         ) as run:
             time.sleep(LEAD_SECONDS)
             with fault:
@@ -287,6 +294,22 @@ def run_hot_spots(experiment: Experiment) -> None:
         )
         experiment.print_result(name, run, windows)
 
+    # The same seed gives the same item, so the first run identifies its busiest node.
+    hot_item = ("--hot-items", 1, "--hot-start-s", 0, "--hot-ramp-s", 0, "--hot-period-s", 3600)
+    seed = random.randrange(1, 2**31)
+    run = experiment.run_load("--rate", 200, *hot_item, duration_s=2, seed=seed)
+    node_id = max(run.report["nodes"], key=lambda node: node["cpu_seconds"])["id"]
+    (pid,) = (
+        node["pid"] for node in experiment.run_command("status")["nodes"] if node["id"] == node_id
+    )
+    experiment.measure_fault(
+        "hot_node_killed",
+        experiment.kill_node(pid),
+        *hot_item,
+        adaptation_s=ADAPTATION_SECONDS,
+        seed=seed,
+    )
+
 
 SCENARIOS: dict[str, Callable[[Experiment], None]] = {
     "goodput": run_goodput,
@@ -318,9 +341,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--goodput", type=float, default=0, help="queries/s; 0 measures it")
     parser.add_argument("--query-count", type=int, default=10_000, help="rows of the query file")
     parser.add_argument("--recall-queries", type=int, default=500)
-    parser.add_argument("--threads", type=int, default=4, help="of the load generator")
+    parser.add_argument("--threads", type=int, default=8, help="of the load generator")
     parser.add_argument("--cluster-arguments", default="", help="appended to `cluster up`")
-    parser.add_argument("--build-arguments", default="", help="appended to `build`")
+    parser.add_argument(
+        "--build-arguments", default="--max-excluded-ids 1000", help="appended to `build`"
+    )
     options = parser.parse_args()
     options.index, options.timeout_ms = INDEX, TIMEOUT_MS
     options.queries = find_split(options.dataset, "query")
@@ -335,6 +360,8 @@ def main() -> None:
     try:
         experiment.start_cluster(
             *("--nodes", options.nodes, "--zones", ZONE_COUNT, "--list-cache-mb", 0),
+            # An audit would run on the cores of the nodes.
+            *("--set", "node.queries_per_recall_audit=0"),
             *shlex.split(options.cluster_arguments),
         )
         if is_new_cluster:

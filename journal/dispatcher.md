@@ -77,3 +77,24 @@ The guess was that the window oscillated. The loss was hedges, whose answers cro
 
 A unit test found one fault that the simulation had not: scans and queries shared the limit of 1,024 waiting
 requests, so the scans of admitted batch queries were refused. They now have separate limits.
+
+## Popular hard queries
+
+On 20 real nodes at a third of their capacity, 0.02% to 0.12% of the queries timed out although the mean was 3 ms,
+and the list cache removed nearly all of that. The simulation had shown nothing, because it had no popular query
+that is also hard. With those (`hard_queries`, three replicas, a round trip of 0.2 ms):
+
+| Variant | Missed at 9,000/s | Attempts per query | With stalls, at 7,000/s |
+| --- | --- | --- | --- |
+| As above | 0.121% | 1.034 | 0.141% |
+| **A node that responds is hedged only after half of the timeout** | 0.108% | 1.005 | 0.131% |
+| It is never hedged | 0.097% | 1.001 | 0.126% |
+| **Half, and a query is refused before its reads if its lists cannot finish** | 0.079% | 1.005 | 0.104% |
+| That, with the offered work averaged over 300 ms instead of 150 | 0.069% | 1.005 | 0.096% |
+| That, with overload from a utilization of 1.2 instead of 1 | 0.068% | 1.005 | 0.095% |
+| That, without overload detection | 0.056% | 1.004 | 0.087% |
+
+Never hedging a responsive node raised the misses under stalls from 0.036% to 0.138% at a round trip of 3 ms. The
+check before the reads had existed before this design, and dropping it was a mistake. Short bursts are mistaken for
+overload, but with 250 ms and 1.1 the test of forwarded queries at 1.3 times the capacity had a mean of 11.5 ms,
+so both stayed.

@@ -17,10 +17,15 @@ def dataset(tmp_path_factory):
     return generate_dataset(tmp_path_factory.mktemp("dataset"), 60_000, dimension=8)
 
 
-def start_index(start_cluster, dataset, k=10, **options):
+def start_index(start_cluster, dataset, k=10, metric="l2", **options):
     cluster = start_cluster(nodes=CLUSTER_SIZE, **options)
     cluster.build(
-        "items", dataset.base_path, k_range=f"{k}:{k}", shards=CLUSTER_SIZE, skipped_share=0.3
+        "items",
+        dataset.base_path,
+        metric,
+        k_range=f"{k}:{k}",
+        shards=CLUSTER_SIZE,
+        skipped_share=0.3,
     )
     return cluster
 
@@ -41,8 +46,10 @@ def count_forwarded_queries(cluster):
     return count
 
 
-def test_routed_queries_need_fewer_nodes_for_the_same_answers(start_cluster, dataset):
-    cluster = start_index(start_cluster, dataset, list_cache_mb=0)
+@pytest.mark.parametrize("metric", ["l2", "cosine"])
+def test_routed_queries_need_fewer_nodes_for_the_same_answers(start_cluster, dataset, metric):
+    # A forwarded cosine query must not be normalized twice.
+    cluster = start_index(start_cluster, dataset, metric=metric, list_cache_mb=0)
 
     def count_nodes(front_end):
         report = run_bench(cluster, dataset, rate=100, zipf=0, front_end=front_end)

@@ -16,6 +16,9 @@ using std::chrono::milliseconds;
 // thread's time on routing new queries instead of finishing the running ones.
 constexpr Duration kMaxRunningWork = milliseconds(8);
 
+// Behind so little, any request may try, or an estimate that is too high could never be corrected.
+constexpr Duration kMaxIdleWork = milliseconds(2);
+
 // The longest wait, as a share of the request's remaining time.
 constexpr double kMaxInteractiveWaitShare = 0.8;
 constexpr double kMaxOverloadedWaitShare = 0.15;
@@ -140,6 +143,17 @@ void AdmissionTicket::StopWaiting() {
   if (is_unplanned_query_) --level.waiting_query_count;
   level.waiting_bytes -= byte_count_;
   level.running_bytes += byte_count_;
+}
+
+absl::Status AdmissionTicket::CheckDeadline(size_t byte_count) const {
+  const Duration remaining_time = wait_key_.first - queue_.loop_.GetTime();
+  const Duration wait =
+      queue_.EstimateServiceTime(queue_.GetLevel(priority_).running_bytes - byte_count_);
+  const Duration service_time = queue_.EstimateServiceTime(byte_count);
+  if (wait <= kMaxIdleWork || wait + service_time <= remaining_time) return absl::OkStatus();
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "overloaded: %d us of earlier work and %d us of new work, with %d us until the deadline",
+      wait / microseconds(1), service_time / microseconds(1), remaining_time / microseconds(1)));
 }
 
 void AdmissionTicket::StartReading(size_t byte_count) {

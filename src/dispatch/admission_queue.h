@@ -89,6 +89,10 @@ class AdmissionTicket {
   Task<absl::Status> AdmitQuery(TimePoint deadline);
   Task<absl::Status> AdmitScan(TimePoint deadline, size_t byte_count);
 
+  // Returns RESOURCE_EXHAUSTED if an admitted request turns out to have so many bytes that it
+  // cannot finish behind the running work. Another node may still have the time.
+  absl::Status CheckDeadline(size_t byte_count) const;
+
   // Replaces the request's remaining work. A ticket that skipped admission may also call it.
   void StartReading(size_t byte_count);
   void CompleteBytes(size_t byte_count, TimePoint now);

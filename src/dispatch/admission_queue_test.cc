@@ -51,6 +51,15 @@ TEST_F(AdmissionQueueTest, AbsorbsABurstAndRefusesTheRestOnArrival) {
               IsError(StatusCode::kResourceExhausted, "overloaded"));
 }
 
+TEST_F(AdmissionQueueTest, RefusesAHardQueryOnlyIfOtherWorkMakesItLate) {
+  const AdmissionTicket& ticket = AddQueries(1, Priority::kInteractive, milliseconds(20)).ticket;
+  EXPECT_OK(ticket.CheckDeadline(/*byte_count=*/30'000'000));
+  AddQueries(6, Priority::kInteractive, milliseconds(20));
+  EXPECT_OK(ticket.CheckDeadline(/*byte_count=*/13'000'000));
+  EXPECT_THAT(ticket.CheckDeadline(/*byte_count=*/15'000'000),
+              IsError(StatusCode::kResourceExhausted, "new work"));
+}
+
 TEST_F(AdmissionQueueTest, BatchWorkDoesNotDelayAnInteractiveQuery) {
   EXPECT_FALSE(AddQueries(500, Priority::kBatch, seconds(2)).status);
   EXPECT_EQ(queue_.GetLoad(), Duration::zero());

@@ -18,6 +18,10 @@ constexpr size_t kMaxDeliveredAttemptCount = 3;
 // A slow attempt is checked again after an eighth of its age, and at least after this.
 constexpr Duration kMinCheckInterval = microseconds(500);
 
+// A node that still responds is probably working on a hard query, which would take as long on any
+// other. It keeps this share of the timeout before a hedge.
+constexpr double kResponsiveNodeTimeoutShare = 0.5;
+
 // Whether another node may answer a request that failed with `error`.
 bool IsNodeSpecific(const absl::Status& error) {
   return absl::IsUnavailable(error) || absl::IsResourceExhausted(error) ||
@@ -228,7 +232,10 @@ class Dispatcher::PendingCall {
       return StartFurtherAttempt(ChooseNode(better_health), DispatchEvent::kHedge, /*cost=*/0);
     }
     if (!options_.allows_hedging || class_.IsCongested()) return;
-    const bool is_overdue = age >= class_.GetHedgeDelay(timeout_);
+    const Duration hedge_delay = class_.GetHedgeDelay(timeout_);
+    const bool is_responsive = now_ - endpoint.channel().GetLastReceiveTime() < hedge_delay;
+    const bool is_overdue =
+        age >= hedge_delay && (!is_responsive || age >= kResponsiveNodeTimeoutShare * timeout_);
     if (health == Health::kHealthy && !is_overdue) return;
     // Of two suspected nodes, either may be the first to resume.
     StartFurtherAttempt(

@@ -38,6 +38,11 @@ SCENARIO(stalls_many_clients, .replica_count = 3, .client_count = 200, .queries_
          .has_heavy_stalls = true, .faulty_nodes = {0}, .end_time = seconds(30));
 SCENARIO(stalls_two_shards, .replica_count = 3, .queries_per_second = 9000, .two_shard_share = 0.5,
          .has_heavy_stalls = true, .faulty_nodes = {0}, .end_time = seconds(30));
+SCENARIO(hard_queries, .replica_count = 3, .queries_per_second = 9000,
+         .has_popular_hard_queries = true, .end_time = seconds(90));
+SCENARIO(hard_queries_and_stalls, .replica_count = 3, .queries_per_second = 7000,
+         .has_popular_hard_queries = true, .has_heavy_stalls = true, .faulty_nodes = {0},
+         .end_time = seconds(90));
 SCENARIO(pause, .queries_per_second = 11'000, .fault = FaultKind::kPause, .faulty_nodes = {0},
          .end_time = seconds(10));
 SCENARIO(slight_overload, .queries_per_second = 23'000);

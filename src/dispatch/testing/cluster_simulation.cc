@@ -31,6 +31,9 @@ constexpr double kMeanQueryBytes = 1e6;
 // The 99th percentile is then 4.6 times the median, as on the 100M preset.
 constexpr double kQueryBytesLogDeviation = 0.65;
 constexpr double kMaxQueryBytes = 6e6;
+constexpr double kHardQueryBytesLogDeviation = 0.9;
+constexpr double kMaxHardQueryBytes = 12e6;
+constexpr uint64_t kQueryCount = 10'000;
 constexpr size_t kSliceBytes = 250'000;
 constexpr Duration kRequestCpuTime = microseconds(20);
 
@@ -38,6 +41,13 @@ using Placement = std::vector<std::vector<NodeIndex>>;
 
 Duration DrawExponential(Random& random, double mean_seconds) {
   return FromSeconds(-mean_seconds * std::log1p(-random.NextUniform()));
+}
+
+// Inverts the continuous approximation of Zipf(0.9).
+uint64_t DrawZipfRank(Random& random) {
+  const double root =
+      std::lerp(std::pow(0.5, 0.1), std::pow(kQueryCount, 0.1), random.NextUniform());
+  return std::llround(std::pow(root, 10));
 }
 
 class SimulatedNode {
@@ -107,6 +117,7 @@ class SimulatedNode {
 
   Task<absl::Status> ScanLocally(size_t byte_count, Priority priority, TimePoint deadline,
                                  AdmissionTicket& ticket) {
+    CO_RETURN_IF_ERROR(ticket.CheckDeadline(byte_count));
     ticket.StartReading(byte_count);
     Scan scan{byte_count, ticket, Signal(process_)};
     const auto entry = scans_.emplace(std::pair(priority, deadline), &scan);
@@ -208,16 +219,27 @@ class ClusterSimulation {
            GetElapsedTime() < scenario_.end_time;
   }
 
+  void DrawQuery(Random& random, double max_bytes, pb::ShardRequest& request) const {
+    request.set_shard(random.NextBelow(placement_.size()));
+    const double deviation =
+        scenario_.has_popular_hard_queries ? kHardQueryBytesLogDeviation : kQueryBytesLogDeviation;
+    const double factor = std::exp(deviation * random.NextGaussian() - deviation * deviation / 2);
+    request.set_limit(std::min(kMeanQueryBytes * factor, max_bytes));
+    // Not on a node of the home.
+    const uint32_t second_shard = (request.shard() + 2 + random.NextBelow(2)) % placement_.size();
+    if (random.NextUniform() < scenario_.two_shard_share) request.add_block_ids(second_shard);
+  }
+
   Task<CallResult> SendQuery(Dispatcher& client, bool is_batch) {
     pb::ShardRequest request;
     request.set_is_batch(is_batch);
-    request.set_shard(random_.NextBelow(placement_.size()));
-    const double deviation = kQueryBytesLogDeviation;
-    const double factor = std::exp(deviation * random_.NextGaussian() - deviation * deviation / 2);
-    request.set_limit(std::min(kMeanQueryBytes * factor, kMaxQueryBytes));
-    // Not on a node of the home.
-    const uint32_t second_shard = (request.shard() + 2 + random_.NextBelow(2)) % placement_.size();
-    if (random_.NextUniform() < scenario_.two_shard_share) request.add_block_ids(second_shard);
+    if (scenario_.has_popular_hard_queries) {
+      Random query_random(DrawZipfRank(random_) +
+                          kQueryCount * (GetElapsedTime() / std::chrono::seconds(1)));
+      DrawQuery(query_random, kMaxHardQueryBytes, request);
+    } else {
+      DrawQuery(random_, kMaxQueryBytes, request);
+    }
 
     CallOptions options{.method = pb::NODE_METHOD_SEARCH,
                         .fallback_nodes = all_nodes_,

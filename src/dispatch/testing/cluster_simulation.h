@@ -23,6 +23,8 @@ struct Scenario {
 
   // A query takes 1 ms of a core on average and has a timeout of 20 ms.
   double queries_per_second = 10'000;
+  // Popularity is Zipf(0.9) over 10,000 queries, which change every second. Some take 12 ms.
+  bool has_popular_hard_queries = false;
   // Queries that also need a second shard.
   double two_shard_share = 0.05;
   // Otherwise they send each query to any node, as gRPC clients do.

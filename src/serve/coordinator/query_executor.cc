@@ -83,7 +83,9 @@ Task<absl::Status> QueryExecutor::RunStep() {
     }
   }
   if (IsScanning()) {
-    ticket_.StartReading(local_list_count * query_.pinned.data().codec().list_bytes());
+    const size_t byte_count = local_list_count * query_.pinned.data().codec().list_bytes();
+    CO_RETURN_IF_ERROR(ticket_.CheckDeadline(byte_count));
+    ticket_.StartReading(byte_count);
   }
   for (ShardTask* task : local_tasks) {
     runs.push_back(IsScanning() ? ScanWithStallHedge(*task) : ScoreLocally(*task));
