@@ -72,7 +72,10 @@ With 3 million groups and 200,000 logged queries, the generated data has 98.1% w
 partitions. The build uses whole partitions once the router exceeds 512 MiB, so that loss is real at the largest
 sizes. Searching the groups in many tasks would remove it.
 
-Sorting the proposals as packed integers halved the time of those designs, and six rounds save another quarter.
+Sorting the proposals as packed integers halved the time of those designs, and six rounds save up to a quarter more.
+
+With 5 million `sift` vectors as partitions, as many as 200 billion vectors have, and no log, the design takes 50 to
+81 s on one thread and 3.5 GiB, with a router of 2.2 GB. The table has 0.8 MB, and the busiest of 40 nodes 1.10 times the mean load.
 
 ## Balance
 

@@ -212,8 +212,9 @@ class ShardDesigner {
           const std::span<const uint16_t> shards = contents.GetShards(unit);
           if (absl::c_contains(shards, home)) continue;
           loads[home] -= load;
-          for (const uint16_t shard : shards)
+          for (const uint16_t shard : shards) {
             loads[shard] += load / static_cast<double>(shards.size());
+          }
         }
       }
     }
@@ -309,7 +310,7 @@ size_t GetMaxDesignQueryCount(size_t dimension) {
 
 absl::StatusOr<ShardDesign> DesignShards(const ShardDesignInput& input, const ShardScheme& scheme,
                                          const std::stop_token& stop_token) {
-  const absl::Status cancellation = absl::CancelledError("the design of the shards was cancelled");
+  absl::Status cancellation = absl::CancelledError("the design of the shards was cancelled");
   const Matrix queries = SelectQueries(input);
   const size_t query_count = queries.row_count();
   const size_t logged_count = input.logged_queries.row_count();
