@@ -33,6 +33,17 @@ if "PYTEST_XDIST_WORKER" not in os.environ:
 # a second node.
 Cluster.default_settings = {"controller.shards_per_node": 1}
 
+# These take minutes, and each of their tests starts its own cluster.
+DISTRIBUTED_FILE_NAMES = ("test_acknowledged_changes.py", "test_serving_faults.py")
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """Keeps the tests of every other file in one process, because they may share a cluster."""
+    for item in items:
+        if item.path.name not in DISTRIBUTED_FILE_NAMES:
+            item.add_marker(pytest.mark.xdist_group(item.path.stem))
+
 
 @contextlib.contextmanager
 def open_cluster_factory(tmp_path_factory):

@@ -78,7 +78,9 @@ def test_allocated_drive_space_is_that_of_the_assigned_replicas(cluster):
 
     assigned_bytes = sum_series(scrape_metrics(cluster, "controller0"), "flashvec_node_assigned")
     metrics = scrape_metrics(cluster, *NODE_NAMES)
-    assert sum_series(metrics, "flashvec_drive_allocated_bytes") == assigned_bytes > 0
+    # The assigned bytes are those of the lists. A node stores their centroids behind them.
+    centroid_bytes = sum_series(metrics, "flashvec_drive_allocated_bytes") - assigned_bytes
+    assert 0 < centroid_bytes < assigned_bytes / 50
     assert sum_series(metrics, "flashvec_drive_allocated_extents") >= len(NODE_NAMES)
 
 
