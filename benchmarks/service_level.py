@@ -112,6 +112,7 @@ class Experiment:
                     "cpu_ms_per_query",
                     "send_delay_p999_ms",
                 )
+                if run.report[key] is not None
             },
         }
         print(json.dumps({"measurement": name, **fields, **result}), flush=True)

@@ -98,3 +98,14 @@ Never hedging a responsive node raised the misses under stalls from 0.036% to 0.
 check before the reads had existed before this design, and dropping it was a mistake. Short bursts are mistaken for
 overload, but with 250 ms and 1.1 the test of forwarded queries at 1.3 times the capacity had a mean of 11.5 ms,
 so both stayed.
+
+## Slow is not congested
+
+The first congestion window shrank while over 15% of calls used three quarters of their timeout, much as the former
+concurrency limit did. On 40 VMs with an index of 4 ms of CPU per query, the cluster answered 3,200 queries/s of
+8,000 or 15,600 with its nodes a third busy. That is about what the smallest window allows: such queries are slow at
+any load, so it never grew. A simulated round trip of 16 ms reproduced it, with 82% refused.
+
+The window now follows the answer rate times the timeout, so only timeouts shrink it, and it applies only after a
+collapse. That simulation refuses under 0.1%. With the saturated links above it answers 7,170/s, or 8,060/s when a
+timeout counts twice, against the first rule's 8,530.

@@ -20,12 +20,13 @@ constexpr double kMinHedgeDelayShare = 0.25;
 constexpr double kMaxHedgeDelayShare = 0.65;
 constexpr double kHedgeDelayStep = 0.005;
 
-// An interval is congested if many of its calls used most of their timeout. A few slow ones are
-// hard queries.
 constexpr Duration kIntervalDuration = std::chrono::milliseconds(100);
-constexpr double kSlowTimeoutShare = 0.75;
-constexpr double kMaxSlowShare = 0.15;
-constexpr size_t kMinSlowCount = 8;
+// A call that timed out counts this many times, because its answer occupies the network even later.
+constexpr double kTimedOutCallWeight = 2;
+// An unlimited window is limited only by a collapse, not by some hard queries.
+constexpr double kMaxCollapsedFactor = 0.6;
+constexpr double kMinCollapsedTimeouts = 16;
+constexpr double kWindowGrowthGain = 0.1;
 constexpr size_t kMinCongestionWindow = 4;
 
 Duration ScaleDuration(Duration duration, double factor) {
@@ -65,29 +66,35 @@ bool CallClass::TryStartCall(TimePoint now) {
   return true;
 }
 
-void CallClass::FinishCall(Duration elapsed, Duration timeout, bool is_congestion_sample) {
+void CallClass::FinishCall(Duration elapsed, Duration timeout, Outcome outcome) {
   --pending_count_;
-  ++interval_.call_count;
-  if (is_congestion_sample && elapsed > ScaleDuration(timeout, kSlowTimeoutShare)) {
-    ++interval_.slow_count;
+  if (outcome != Outcome::kOther) {
+    if (outcome == Outcome::kAnswered) ++interval_.answer_count;
+    interval_.used_timeouts += outcome == Outcome::kAnswered
+                                   ? ToSeconds(elapsed) / ToSeconds(timeout)
+                                   : kTimedOutCallWeight;
   }
   const double error = (elapsed > GetHedgeDelay(timeout) ? 1 : 0) - kHedgedShare;
   hedge_delay_share_ = std::clamp(hedge_delay_share_ + kHedgeDelayStep * error, kMinHedgeDelayShare,
                                   kMaxHedgeDelayShare);
 }
 
-// One congested interval can be a pause of this process, so the window shrinks from the second on.
+// The window tends to the answer rate times the timeout: more pending calls than that cannot all be
+// answered in time. Calls that are merely slow never shrink it. One congested interval can be a
+// pause of this process, so it shrinks from the second on.
 void CallClass::AdjustCongestionWindow() {
-  const double slow_share = interval_.slow_count / std::max<double>(interval_.call_count, 1);
-  const bool is_congested = interval_.slow_count >= kMinSlowCount && slow_share > kMaxSlowShare;
-  if (std::exchange(was_congested_, is_congested) && is_congested) {
-    const size_t used_window = std::min(congestion_window_, interval_.max_pending_count);
-    congestion_window_ =
-        std::max(static_cast<size_t>(used_window * (1 - slow_share / 3)), kMinCongestionWindow);
-  } else if (interval_.max_pending_count < congestion_window_) {
+  const double factor =
+      std::clamp((interval_.answer_count + 1) / (interval_.used_timeouts + 1), 0.5, 4.0);
+  const bool is_congested =
+      factor < kMaxCollapsedFactor && interval_.used_timeouts >= kMinCollapsedTimeouts;
+  const bool is_lasting = std::exchange(was_congested_, is_congested) && is_congested;
+  const size_t used_window = std::min(congestion_window_, interval_.max_pending_count);
+  if (is_lasting || (IsCongested() && factor < 1)) {
+    congestion_window_ = std::max(static_cast<size_t>(used_window * factor), kMinCongestionWindow);
+  } else if (used_window < congestion_window_) {
     congestion_window_ = kUnlimitedWindow;
-  } else if (!is_congested) {
-    congestion_window_ += congestion_window_ / (interval_.slow_count == 0 ? 2 : 16) + 1;
+  } else {
+    congestion_window_ += 1 + static_cast<size_t>(kWindowGrowthGain * used_window * (factor - 1));
   }
 }
 

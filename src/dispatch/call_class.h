@@ -11,6 +11,9 @@ namespace flashvec {
 // timeout is very long or too short therefore affects only calls like its own.
 class CallClass {
  public:
+  // kOther includes a timeout that a failed node explains.
+  enum class Outcome { kAnswered, kTimedOut, kOther };
+
   Duration mean_latency() const { return mean_latency_; }
 
   // The silence after which a node is pinged, and the age at which an attempt is hedged.
@@ -25,16 +28,16 @@ class CallClass {
   // queue cannot see a queue in the network, which would otherwise grow until every call is late.
   bool TryStartCall(TimePoint now);
   bool IsCongested() const { return congestion_window_ != kUnlimitedWindow; }
-  // `is_congestion_sample` is false if a failed node explains the time that the call took.
-  void FinishCall(Duration elapsed, Duration timeout, bool is_congestion_sample);
+  void FinishCall(Duration elapsed, Duration timeout, Outcome outcome);
 
  private:
   static constexpr size_t kUnlimitedWindow = SIZE_MAX;
 
   struct Interval {
     TimePoint start_time;
-    size_t call_count = 0;
-    size_t slow_count = 0;
+    size_t answer_count = 0;
+    // The sum, over answers and timeouts, of the share of its timeout that each call used.
+    double used_timeouts = 0;
     size_t max_pending_count = 0;
   };
 

@@ -61,7 +61,10 @@ class Dispatcher::PendingCall {
       const double slowdown = class_.ComputeSlowdown(now_ - attempt.send_time);
       if (slowdown > endpoint.GetSlowdown(now_)) endpoint.RecordSlowdown(slowdown, now_);
     }
-    class_.FinishCall(timeout_ - GetRemainingTime(), timeout_, !has_failed_node);
+    using enum CallClass::Outcome;
+    const CallClass::Outcome failure = has_timed_out_ && !has_failed_node ? kTimedOut : kOther;
+    class_.FinishCall(timeout_ - GetRemainingTime(), timeout_,
+                      answering_node_ ? kAnswered : failure);
   }
 
   Task<absl::Status> Run() {
@@ -93,7 +96,8 @@ class Dispatcher::PendingCall {
     }
   }
 
-  CallResult CreateResult(absl::Status status) const {
+  CallResult Finish(absl::Status status) {
+    has_timed_out_ = absl::IsDeadlineExceeded(status);
     return {std::move(status), answering_node_.value_or(0),
             static_cast<uint32_t>(attempts_.size())};
   }
@@ -259,6 +263,7 @@ class Dispatcher::PendingCall {
   size_t delivered_count_ = 0;
   Signal reply_received_;
   std::optional<NodeIndex> answering_node_;
+  bool has_timed_out_ = false;
   // The errors that Run has not yet seen, and what it returns if no attempt is left.
   std::vector<std::pair<Endpoint*, absl::Status>> failures_;
   absl::Status error_;
@@ -288,11 +293,11 @@ Task<CallResult> Dispatcher::RunCall(CallOptions options, RequestSource prepare_
   CallClass& call_class = call_classes_[{options.method, GetTimeoutClass(options.deadline - now)}];
   if (!call_class.TryStartCall(now)) {
     co_return {.status = absl::ResourceExhaustedError(
-                   "overloaded: many recent requests with a similar timeout were late")};
+                   "overloaded: many recent requests with a similar timeout timed out")};
   }
   retry_budget_ = std::min(retry_budget_ + kRetryBudgetPerCall, kMaxRetryBudget);
   PendingCall call(*this, options, call_class, prepare_request, response, now);
-  co_return call.CreateResult(co_await call.Run());
+  co_return call.Finish(co_await call.Run());
 }
 
 }  // namespace flashvec

@@ -101,6 +101,13 @@ TEST_P(SimulationTest, DoesNotCollapseWhenTheNetworkIsTheBottleneck) {
   EXPECT_GE(RunSimulation(scenario_).answers_per_second, 0.7 * network_capacity);
 }
 
+TEST_P(SimulationTest, DoesNotMistakeALongRoundTripForCongestion) {
+  scenario_.round_trip = milliseconds(16);
+  scenario_.queries_per_second = 0.25 * kSaturationRate;
+  const SimulationResult result = RunSimulation(scenario_);
+  EXPECT_LE(result.missed_share - result.timeout_share, 0.001);
+}
+
 TEST_P(SimulationTest, ABatchJobUsesOnlyTheCapacityThatIsLeft) {
   scenario_.queries_per_second = 0.5 * kGoodput;
   scenario_.batch_concurrency = 2000;
