@@ -169,3 +169,44 @@ these runs use neither. Bytes, reads and recall were as above.
 The saturation rate of `sift` is 15% to 16% higher in both, with disjoint ranges. The median of e8ecb13's first
 row is 19% above the baseline's, while its runs of 60 s took 11% less CPU; the host's noise in runs of 5 s is the
 probable cause.
+
+## Memory-backed drives
+
+Releases are also compared with unlimited drives in tmpfs, where the CPU binds. This is the profile of
+034a1ee at saturation on the first 2 million `sift` vectors, 99 lists and 1.22 MB per query, on a Zen 5 VM
+with a load average of 50.
+
+| Stage | µs | What binds it |
+| --- | --- | --- |
+| tmpfs: copying | 301 | DRAM latency, a page at a time: 4.0 GB/s, where direct reads on the idle VM reach 4.8 |
+| tmpfs: finding the pages | 206 | Cache misses on the page index and the reference counts |
+| Other kernel time: io_uring, TCP, context switches | 134 | |
+| Scan | 115 | Loads and arithmetic ([scan-kernel.md](scan-kernel.md)) |
+| Selection | 115 | About 40 instructions for each of 7,500 entries |
+| Routing | 95 | 0.55 MB from DRAM at 12 GB/s, and pointer chasing |
+| Transforms | 42 | 8 matrices of 32 KiB from L3 or DRAM |
+| Checksum | 41 | Carry-less multiplication |
+| Merge and sort | 31 | |
+| Everything else, no function above 10 µs | 183 | Mostly cache misses, since the lists flush L2 |
+| **Total** | **1,263** | |
+
+The kernel takes half, so 1.3 times the throughput would need 47% less time in user space, where no stage has
+more than a fifth. Five alternating runs of 4 threads, with the same stored indexes, in CPU ms per query:
+
+| Data | 034a1ee | 27648c7 | Median ratio |
+| --- | --- | --- | --- |
+| `sift`, 2 million | 0.68, 0.76, 0.86, 0.79, 0.72 | 0.68, 0.70, 0.78, 0.76, 0.66 | 0.92 |
+| `rec` | 0.96, 0.99, 0.97, 1.03, 0.93 | 0.92, 0.80, 0.97, 0.85, 0.88 | 0.95 |
+
+The second column has the changes of [scan-kernel.md](scan-kernel.md#a-second-pass-over-the-kernels), those of
+[shared-state.md](shared-state.md) and the new [dispatcher](dispatcher.md). Further gains need fewer bytes.
+
+Mapping a tmpfs drive and scanning its pages in place would remove the first two rows, 40% of the time. It
+was not built: tmpfs stands in for fast flash here, and flash would gain nothing.
+
+| Attempt | Result |
+| --- | --- |
+| Rounds of 4, 8, 16 and 64 reads instead of 32, to keep the query's state in L2 | +5% to +10%, +1% to +6%, 0 to +3% and -3% to +2% CPU per list |
+| No prefetching of lists that the kernel has just copied | -2% to +3% |
+| `MADV_COLLAPSE` of the heap | About 8 µs of 1,220, all in routing |
+| Fewer system calls | Not tried: sending is 3.5% of the CPU, `epoll_wait` 1.4% and timers 0.3% |

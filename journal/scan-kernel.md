@@ -85,3 +85,58 @@ recall 0.90 on `text` at 3 bits:
 Shards return their entries unsorted. The merge deduplicates in a hash table, sorts 64-bit (distance,
 index) keys with VQSort, and sorts runs of equal distances by id. Cutoffs are compared as (distance,
 id) pairs. With distances alone, thousands of identical vectors would leave every cutoff unproven.
+
+## A second pass over the kernels
+
+The goal was 30% more queries per core with bit-identical answers. The result is 5% to 8%;
+[node-roofline.md](node-roofline.md#memory-backed-drives) has the reason. The VM had a load average of 35
+to 70, which makes these times about 1.5 times those above.
+
+Separate runs differed by more than any of these changes. Two methods worked: running the binaries at the
+same time on one CPU, so that they alternate every time slice, and counting `perf` samples by function;
+and switching variants every three queries within one process. Times are µs for the 260 lists of
+`scan_benchmark`, unless a row names a dataset.
+
+| Change | Stage | Before | After |
+| --- | --- | --- | --- |
+| Trellis decoding with GFNI and VBMI | Products | 138 | 131 |
+| Vector types that match the instructions, which removes four register copies per vector | Products | 131 | 123 |
+| Whole vectors for the reference point and the field table; constants of the factors in registers | Set-up and factors | 66 | 53-57 |
+| The same with AVX2 | Set-up and factors | 78 | 64 |
+| Prefetching the first KiB of each page of the next list | Checksum and scan, from DRAM | 314, 383, 376 | 280, 342, 332 |
+| The same | Checksum and scan, from cache | 293, 287, 270 | 299, 290, 268 |
+| 8 slots for each id instead of 4 | Id table in a node, `rec` and `sift` | 32, 34 | 25, 24 |
+| Raw sums in registers, 64-d lists of 16 KiB | Checksum and scan, from cache and DRAM | 227, 460 | 158, 380 |
+| The same, lists of 52 KiB | The same | 852, 1,330 | 786, 1,238 |
+
+Together, the residual scan with its checksum went from 392 to 344 µs in cache and from 486 to 423 µs from
+DRAM. Tiles of equal sizes were not timed; the tiles of one vector that they replace took 7 µs of a query.
+
+### Three instructions for a trellis step
+
+A level depends on 6 bits: the code, and the low bits of the two previous codes. `vpermb` looks up 64
+bytes, so the state can be the index itself. Shifting the history would take a fourth instruction.
+Instead step i writes its low bit to position i mod 3, and there is a table for each position.
+`gf2p8affineqb` extracts the code and places its bits, and `vpternlog` merges them into the state.
+
+The guess was that 4 operations instead of 7 would take 40% less time. They take 11% less from L3 and 20%
+less from L2, because loads now bind: a column has 223 entries, so nearly every load spans two cache lines.
+Forcing aligned addresses, with wrong results, went from 113 to 87 µs. A capacity that is a multiple of 16
+would thus save 1% of a query's CPU and waste about 3% of its bytes.
+
+### What did not pay
+
+| Attempt | Result |
+| --- | --- |
+| An id table that defers collisions to a second pass (ff6cd4c, removed in cbc3e5b) | 18 against 23 µs in a microbenchmark. In a node 28 and 27 µs, and with 8 slots 25 and 23: no better than the larger table alone |
+| An id table without clearing, in which the first writer of a slot wins and the others are rehashed | 13 against 23 µs in the microbenchmark. Not incremental, and a `rec` query takes 1.5 rounds |
+| Prefetching the id table and the sums | No change |
+| Prefetching the next raw list (6373c9e, removed in 537be6f) | 332 against 380 µs at 16 KiB, but 1,493 against 1,238 at 52 KiB, which exceeds the L1 cache |
+| Three ways to prefetch a transform | 21 to 24 against 19 µs for the 8 transforms of a `sift` query |
+| Prefetching the page starts of centroid blocks | 42 against 48 µs on `rec`, 50 against 48 on `sift` |
+| Checking the field table without branches, at -O3 | 21 against 7 µs |
+| -O3 for the selector and the merge | No change |
+
+The checksum is now as expensive as the products, about 90 µs, and bound by carry-less multiplication.
+Interleaving the `crc32` instruction might halve that on Zen 5, for about 2% of a query. It would replace a
+library call by a kernel for one CPU model, and was not built.
