@@ -12,8 +12,8 @@ struct ClusteringOptions {
   Metric metric = kL2;
   // The number of entries that fit in a list, from 1 to 65,535.
   uint32_t list_capacity = 200;
-  // The number of entries, the primary included, for a row of mean demand. The mean over all rows
-  // is lower the more their demand varies. With 1, nothing is copied.
+  // The room for each hot row, in entries. A cold row has one entry, and the hottest rows get some
+  // of the room that this saves. With 1, nothing is trained.
   uint32_t copies = 8;
   // One row in this many is sampled, and one stands in for a query. The lists are trained for up to
   // about 125 times as many results.

@@ -10,6 +10,7 @@
 #include "index/clustering/nearby_lists.h"
 #include "index/clustering/row_demand.h"
 #include "index/kernels/selection.h"
+#include "index/routing/cell_geometry.h"
 
 namespace flashvec {
 namespace {
@@ -19,13 +20,18 @@ constexpr uint32_t kTrialStride = 4;
 // The lists and the queries that a row of mean demand considers. Both grow with its effort, the
 // square root of its relative demand.
 constexpr double kCandidateCount = 64;
-constexpr double kQueryCount = 192;
+constexpr double kQueryCount = 256;
 constexpr double kMaxEffort = 8;
+// Candidates come from this many times as many lists, those that the row's queries read most.
+constexpr size_t kVotedListsPerCandidate = 4;
+// Votes are noisy, so a list's rank by distance from the row counts as much as a rank by votes that
+// is this many times better.
+constexpr float kVoteRankFactor = 4;
+// For the same reason, the price rises between these factors from the first candidate to the last.
+constexpr float kFirstPriceFactor = 0.8F;
+constexpr float kLastPriceFactor = 1.5F;
 // The fixed-point value of the largest weight. No gain overflows.
 constexpr float kMaxWeight = 4095;
-// Of 128. A query that reads one copy keeps the rest of its weight. That limits overfitting, and a
-// second copy improves the distance estimate.
-constexpr int kCoverage = 116;
 // Tiles of scores fit in the L2 cache.
 constexpr size_t kTileSize = 16;
 
@@ -55,7 +61,8 @@ class CopyChooser {
  public:
   // Appends to `proposals`. The arguments must outlive the chooser.
   CopyChooser(Metric metric, const ChoiceInputs& inputs, std::vector<EntryProposal>& proposals)
-      : inputs_(inputs),
+      : metric_(metric),
+        inputs_(inputs),
         proposals_(proposals),
         space_(metric, ComputeCenter(inputs.vectors)),
         demand_(space_, inputs.model, inputs.queries),
@@ -113,8 +120,9 @@ class CopyChooser {
     votes_.resize(lists_.ids.size() + 1);
   }
 
-  // The candidates are the lists that are most frequent in the routes of the row's queries.
-  void FindCandidates(const Row& row) {
+  // Finds the `limit` lists, other than the primary one, that the routes of the row's queries
+  // contain most often for their price.
+  void FindFrequentLists(const Row& row, size_t limit) {
     voted_lists_.resize(row.needs.size() * route_length_ + 1);
     size_t count = 0;
     const uint32_t primary = inputs_.model.primary_lists(row.index);
@@ -129,13 +137,31 @@ class CopyChooser {
     votes_.back() = votes_[primary] = 0;
     negated_votes_.resize(count);
     for (size_t i = 0; i < count; ++i) {
-      negated_votes_[i] = -std::exchange(votes_[voted_lists_[i]], 0);
+      negated_votes_[i] = -std::exchange(votes_[voted_lists_[i]], 0) / prices_[voted_lists_[i]];
     }
-    candidates_.assign(1, primary);
-    for (const uint32_t i : selector_.SelectSmallest(
-             negated_votes_, kCandidateCount * row.effort * std::sqrt(row.effort))) {
-      candidates_.push_back(voted_lists_[i]);
+    frequent_lists_.clear();
+    for (const uint32_t i : selector_.SelectSmallest(negated_votes_, limit)) {
+      frequent_lists_.push_back(voted_lists_[i]);
     }
+  }
+
+  // Orders the frequent lists by the better of their ranks by votes and by distance from the row.
+  void FindCandidates(const Row& row) {
+    const auto limit = static_cast<size_t>(kCandidateCount * row.effort * std::sqrt(row.effort));
+    FindFrequentLists(row, kVotedListsPerCandidate * limit);
+    ByteVectors probe;
+    space_.AppendQueries(MakeRoutingQueries(metric_, inputs_.vectors.SliceRows(row.index, 1)),
+                         probe);
+    query_panels_.Assign(probe, MakeIndexRange(1));
+    ComputeByteScores(lists_.vectors, frequent_lists_, query_panels_, scores_);
+    std::vector<float> keys(frequent_lists_.size());
+    for (size_t i = 0; i < keys.size(); ++i) keys[i] = scores_[i * query_panels_.stride()];
+    for (size_t rank = 0; const uint32_t i : selector_.SelectSmallest(keys, keys.size())) {
+      keys[i] = std::min<float>(rank++, kVoteRankFactor * i);
+    }
+    candidates_.assign(1, inputs_.model.primary_lists(row.index));
+    for (const uint32_t i : selector_.SelectSmallest(keys, limit))
+      candidates_.push_back(frequent_lists_[i]);
   }
 
   void ComputeReadProbabilities(std::span<const RowDemand::Need> needs) {
@@ -169,17 +195,18 @@ class CopyChooser {
     for (size_t i = 0; i < row.needs.size(); ++i) {
       weights_[i] = static_cast<int16_t>(row.needs[i].weight / weight_unit);
     }
+    const float price_slope = (kLastPriceFactor - kFirstPriceFactor) / candidates_.size();
     const auto compute_surplus = [&](uint32_t candidate) {
       return ComputeDotProduct(weights_, &probabilities_[candidate * stride]) *
                  (weight_unit / kFullProbability) -
-             prices_[candidates_[candidate]];
+             prices_[candidates_[candidate]] * (kFirstPriceFactor + price_slope * candidate);
     };
     const auto cover_queries = [&](uint32_t candidate) {
       const int16_t* probabilities = &probabilities_[candidate * stride];
+      // weight * probability / 128, as the high half of a 16-bit product.
       for (int16_t& weight : weights_) {
         weight -=
-            static_cast<int16_t>(4 * weight) * static_cast<int16_t>(kCoverage * *probabilities++) >>
-            16;
+            static_cast<int16_t>(4 * weight) * static_cast<int16_t>(128 * *probabilities++) >> 16;
       }
     };
 
@@ -207,6 +234,7 @@ class CopyChooser {
     }
   }
 
+  const Metric metric_;
   const ChoiceInputs& inputs_;
   std::vector<EntryProposal>& proposals_;
   const ScoreSpace space_;
@@ -223,6 +251,7 @@ class CopyChooser {
   std::vector<float> votes_;  // For each value of `routes_`.
   std::vector<uint32_t> voted_lists_;
   std::vector<float> negated_votes_;
+  std::vector<uint32_t> frequent_lists_;
   std::vector<uint32_t> candidates_;  // Indices into `lists_`. The first is the primary list.
   std::vector<uint32_t> queries_;
   BytePanels query_panels_;

@@ -28,7 +28,8 @@ constexpr int kPathPassCount = 6;
 constexpr double kMaxPrimaryShare = 0.85;
 // A row is hot if its demand is at least this share of the mean.
 constexpr double kMinHotDemand = 0.2;
-// Fewer cold rows than this share would make wide lists, and take little room in the hot ones.
+// With fewer cold rows than this share, all are hot: they take little room there, and hard queries
+// need them.
 constexpr double kMinColdShare = 0.5;
 // A hot row adds room for `copies` entries. Above this relative demand, its room grows with the
 // square root. Dense lists repeat each other, and crowd out the far ones that a hard query needs.

@@ -1,6 +1,7 @@
 #include "index/clustering/list_clustering.h"
 
 #include <cmath>
+#include <ranges>
 #include <set>
 
 #include <gmock/gmock.h>
@@ -119,6 +120,48 @@ TEST(ListClusteringTest, RoutesInnerProductWithOnlyNegativeScores) {
   const ClusteredIndex index =
       BuildClusteredIndex({.metric = kInnerProduct, .list_capacity = 100, .copies = 4}, vectors, 4);
   EXPECT_GT(index.MeasureRecall(vectors, queries, 100, 20), 0.9);  // Of 400 lists.
+}
+
+// Rows of one topic whose norms vary, so that under inner product the longest answer all its
+// queries.
+Matrix MakeTopicVectors(size_t row_count, uint64_t seed) {
+  Matrix vectors = MakeClusteredVectors(row_count, 16, 1, 0.5F, seed);
+  ScaleByLogNormal(vectors, 0.5F);
+  return vectors;
+}
+
+Matrix NegateRows(Matrix rows) {
+  for (float& value : std::span(rows.data(), rows.row_count() * rows.dimension())) value = -value;
+  return rows;
+}
+
+constexpr ClusteringOptions kTopicOptions = {
+    .metric = kInnerProduct, .list_capacity = 50, .sample_stride = 4};
+
+TEST(ListClusteringTest, CopiesFollowDemandAndUnneededRowsStayFindable) {
+  const Matrix vectors = MakeTopicVectors(20'000, 1);
+  const Matrix queries = MakeTopicVectors(100, 2);
+  const ClusteredIndex index = BuildClusteredIndex(kTopicOptions, vectors, 8);
+  EXPECT_GT(CheckLists(index, vectors.row_count(), 50), 0.8);
+
+  std::vector<int> entry_counts(vectors.row_count());
+  for (const auto& entry : index.lists | std::views::join | std::views::join)
+    ++entry_counts[entry.row];
+  EXPECT_GT(std::ranges::count(entry_counts, 1), 17'000);
+  EXPECT_GT(std::ranges::max(entry_counts), 20);
+  // The results alone fill 4 lists, and all rows 400.
+  EXPECT_GT(index.MeasureRecall(vectors, queries, 200, 24), 0.9);
+  EXPECT_GT(index.MeasureRecall(vectors, NegateRows(queries), 200, 40), 0.9);
+}
+
+TEST(ListClusteringTest, QueryLogRaisesRecallOfQueriesUnlikeTheRows) {
+  const Matrix vectors = MakeClusteredVectors(8000, 16, 1, 0.5F, 1);
+  const Matrix logged = MakeAnisotropicVectors(kL2, 1000, 16, 2);
+  const Matrix queries = MakeAnisotropicVectors(kL2, 100, 16, 3);
+  const ClusteringOptions options{.list_capacity = 50, .sample_stride = 6};
+  EXPECT_GT(
+      BuildClusteredIndex(options, vectors, 4, logged).MeasureRecall(vectors, queries, 200, 20),
+      BuildClusteredIndex(options, vectors, 4).MeasureRecall(vectors, queries, 200, 20) + 0.05);
 }
 
 TEST(ListClusteringTest, IsIdenticalOnEveryTarget) {

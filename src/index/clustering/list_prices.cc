@@ -30,13 +30,16 @@ constexpr double kNeighborhoodExponent = 0.8;
 // kMeasuredRecall.
 constexpr double kInitialReadCount = 50;
 constexpr double kMaxReadCount = 400;
-constexpr double kMeasuredRecall = 0.8;
+constexpr double kMeasuredRecall = 0.88;
+// A query's own measurement is noisy, so the mean of its partition has the rest of the weight.
 constexpr double kOwnShare = 0.3;
-constexpr double kOwnerShare = 0.7;
+// The recall target is higher than kMeasuredRecall, and so is the largest k.
+constexpr double kReadScale = 1.5;
+// A found result saves a hard query more reads, so its weight grows with this power of its count.
 constexpr double kDifficultyExponent = 0.7;
+// A query publishes this many lists of its route, spread over this share of its read ramp.
 constexpr size_t kRouteListCount = 16;
 constexpr double kRouteSpread = 0.1;
-constexpr double kReadScale = 1.6;
 // The ends of a read ramp, relative to the read count. Narrow ramps overfit the training queries.
 constexpr double kReadRampStart = 0.1;
 constexpr double kReadRampEnd = 3;
@@ -89,6 +92,28 @@ class ReadCounter {
   std::vector<uint32_t> rank_by_list_;
 };
 
+// Returns the number of lists that each of `probes` reads, and sets their difficulties in `state`.
+std::vector<double> MeasureReadCounts(const ByteScanner& lists, const ByteVectors& probes,
+                                      std::span<const uint32_t> result_rows, ReadCounter counter,
+                                      pb::PriceState& state) {
+  const size_t result_count = result_rows.size() / probes.size();
+  std::vector<double> log_ratios;
+  const auto measure_query = [&](size_t query, std::span<const Match> route) {
+    const auto rows = result_rows.subspan(query * result_count, result_count);
+    log_ratios.push_back(PortableLog2(counter.CountReads(route, rows) / kInitialReadCount));
+  };
+  lists.FindBest(probes, MakeIndexRange(probes.size()), kMaxReadCount, measure_query);
+  const double mean = std::accumulate(log_ratios.begin(), log_ratios.end(), 0.0) / probes.size();
+  std::vector<double> read_counts;
+  state.clear_difficulties();
+  for (const double log_ratio : log_ratios) {
+    read_counts.push_back(kReadScale * kInitialReadCount *
+                          PortableExp2(mean + kOwnShare * (log_ratio - mean)));
+    state.add_difficulties(PortableExp2(kDifficultyExponent * log_ratio));
+  }
+  return read_counts;
+}
+
 }  // namespace
 
 uint32_t GetTrialCount(const ClusteringOptions& options, uint64_t row_count) {
@@ -105,50 +130,36 @@ void FitReadRamps(const ClusteringOptions& options, const pb::TrainingQueries& q
   ByteVectors probes;
   space.AppendQueries(DecodeRows(queries.vectors()), probes);
   const ByteScanner scanner(lists.vectors);
-  const std::vector<uint32_t> indices = MakeIndexRange(probes.size());
   std::vector<double> read_counts(probes.size(), kInitialReadCount);
   state.mutable_difficulties()->Resize(probes.size(), 1);
   if (!choices.empty()) {
-    ReadCounter counter(IndexChoices(lists, results.partitions(), choices), lists.ids.size());
-    const size_t result_count = results.rows().size() / probes.size();
-    std::vector<double> log_ratios;
-    scanner.FindBest(
-        probes, indices, kMaxReadCount, [&](size_t query, std::span<const Match> route) {
-          const auto rows = std::span(results.rows()).subspan(query * result_count, result_count);
-          log_ratios.push_back(PortableLog2(counter.CountReads(route, rows) / kInitialReadCount));
-        });
-    const double mean =
-        std::accumulate(log_ratios.begin(), log_ratios.end(), 0.0) / log_ratios.size();
-    for (const uint32_t query : indices) {
-      read_counts[query] *=
-          kReadScale * PortableExp2(kOwnShare * log_ratios[query] + kOwnerShare * mean);
-      state.set_difficulties(query, PortableExp2(kDifficultyExponent * log_ratios[query]));
-    }
+    read_counts = MeasureReadCounts(
+        scanner, probes, results.rows(),
+        {IndexChoices(lists, results.partitions(), choices), lists.ids.size()}, state);
   }
 
-  pb::ScoreRamps& ramps = *state.mutable_read_ramps();
-  ramps.Clear();
+  state.clear_read_ramps();
   state.clear_route_lists();
   *state.mutable_route_partitions() = results.partitions();
   absl::flat_hash_map<uint32_t, uint32_t> positions;
-  for (const uint32_t partition : results.partitions())
+  for (const uint32_t partition : results.partitions()) {
     positions.emplace(partition, positions.size());
-  scanner.FindBest(
-      probes, indices, kReadRampEnd * std::ranges::max(read_counts) + 2,
-      [&](size_t query, std::span<const Match> route) {
-        const double end_rank =
-            std::min<double>(kReadRampEnd * read_counts[query],
-                             std::min(route.size() - 1, lists.ids.size() / 6 + 1));
-        ramps.add_starts(route[end_rank * kReadRampStart / kReadRampEnd].score);
-        ramps.add_ends(route[end_rank].score);
-        for (size_t i = 0; i < kRouteListCount; ++i) {
-          const double share = 1.0 * i / kRouteListCount;
-          const ListId id =
-              lists.ids[route[std::min(end_rank, i + share * share * kRouteSpread * end_rank)]
-                            .index];
-          state.add_route_lists(id.index * positions.size() + positions.at(id.partition));
-        }
-      });
+  }
+  const auto add_query = [&](size_t query, std::span<const Match> route) {
+    // In a small index, a query that read everything would not tell the lists apart.
+    const size_t max_rank = std::min(route.size() - 1, lists.ids.size() / 6 + 1);
+    const double end_rank = std::min<double>(kReadRampEnd * read_counts[query], max_rank);
+    state.mutable_read_ramps()->add_starts(route[end_rank * kReadRampStart / kReadRampEnd].score);
+    state.mutable_read_ramps()->add_ends(route[end_rank].score);
+    for (size_t i = 0; i < kRouteListCount; ++i) {
+      const double share = static_cast<double>(i) / kRouteListCount;
+      const double rank = std::min(end_rank, i + share * share * kRouteSpread * end_rank);
+      const ListId id = lists.ids[route[rank].index];
+      state.add_route_lists(id.index * positions.size() + positions.at(id.partition));
+    }
+  };
+  scanner.FindBest(probes, MakeIndexRange(probes.size()),
+                   kReadRampEnd * std::ranges::max(read_counts) + 2, add_query);
 }
 
 void UpdatePrices(const ClusteringOptions& options, const pb::TrainingCells& cells,

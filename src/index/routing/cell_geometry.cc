@@ -141,13 +141,14 @@ std::span<const float> PrepareRoutingQuery(Metric metric, std::span<const float>
 
 void AppendMeanCell(MatrixView points, Cells& cells) {
   std::vector<float> mean(points.dimension());
-  ComputeMean(points, mean);
+  // Only lost proposals leave a list empty. Verification reports them.
+  if (points.row_count() > 0) ComputeMean(points, mean);
   double sum = 0;
   for (size_t i = 0; i < points.row_count(); ++i) {
     sum += ComputeSquaredDistance(points.row(i), mean);
   }
   // Bessel's correction: the mean of few points is nearer to them than to others like them.
-  const double variance = sum / std::max<size_t>(1, points.row_count() - 1);
+  const double variance = sum / (std::max<size_t>(2, points.row_count()) - 1);
   cells.Append(mean, static_cast<float>(std::sqrt(variance)), /*bias=*/0);
 }
 

@@ -19,10 +19,10 @@ std::span<const float> PrepareRoutingQuery(Metric metric, std::span<const float>
 // The same for each of `vectors`.
 Matrix MakeRoutingQueries(Metric metric, MatrixView vectors);
 
-// Appends to `cells` the mean and the radius of the non-empty `points`, with no bias.
+// Appends to `cells` the mean and the radius of `points`, with no bias.
 void AppendMeanCell(MatrixView points, Cells& cells);
 
-// For each of some lists of one partition, the non-empty indices of its rows.
+// For each of some lists of one partition, the indices of its rows.
 using ListRows = std::span<const std::vector<uint32_t>>;
 
 // The next two functions return the cells by which queries rank lists. Without `entries`, they
