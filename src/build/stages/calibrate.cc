@@ -3,6 +3,8 @@
 #include <utility>
 #include <vector>
 
+#include <absl/log/log.h>
+
 #include "build/calibration/calibration.h"
 #include "build/planning/build_layout.h"
 #include "build/planning/stage_builder.h"
@@ -145,6 +147,7 @@ absl::Status RunCalibrateTask(TaskContext& context) {
                    context.ReadMessages<pb::CalibrationSamples>(pb::BLOB_RECALL_SAMPLES));
   const absl::StatusOr<pb::CalibrationState> next = FinishCalibrationRound(state, samples);
   if (absl::IsOutOfRange(next.status())) {
+    LOG(WARNING) << "calibration failed: " << next.status().message();
     context.summary().set_unreachable_target(next.status().message());
     return absl::OkStatus();
   }
