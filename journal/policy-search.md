@@ -10,7 +10,9 @@ so I expected to build those. A default build also left a cell of queries at 0.7
 
 I saved the fit curves of 23,100 `rec`, 19,100 `text` and 9,100 generated queries, and replayed each predictor
 on 4,500 or 6,000 held-out ones, with equal recall at every difficulty and at most 0.57% in the tail. `rec` and
-`text` have the lists of release 0.2.0's algorithm, and the 4M generated rows the first lists trained on demand.
+`text` have the lists of release 0.2.0's algorithm. The 4M generated rows have lists trained on demand, but with
+no stand-in queries or trials, because my choice of the copy count returned 1 for an empty codec. I noticed that
+too late to repeat those runs, so their gains may not carry over.
 Cells are the standard error of the prediction in doublings / mean lists.
 
 | Predictor, 4,600 training queries | `rec`, k = 2,000 | `text`, k = 1,000 | Generated, k = 1,000 |
@@ -77,6 +79,21 @@ Without exclusions, the lowest cells were 0.892 or more, so the 0.88 that 600 qu
 Starting low failed a test with 400 fit queries, whose link has two points: a region got 0.895. Small samples
 now start above the target. Nearly identical queries exposed another error: all their curves jumped from 0.6
 to 1 between the same two points, and interpolation chose a count before the jump.
+
+## Bits and list size
+
+| Lists | Choice | Mean lists | MB per query |
+| --- | --- | --- | --- |
+| `rec`, k = 2,000, old algorithm and search | **4 bits, 8 KiB** | 182 | 1.49 |
+| | 6 bits, 12 KiB | 160 | 1.97 |
+| `rec`, k = 2,000, `afd8637` | **4 bits, 8 KiB** | 161 | 1.31 |
+| | 4 bits, 12 KiB | 106 | 1.30 |
+| Generated, as above, k = 1,000 / 3,000 | **3 bits, 8 KiB** | 82 / 162 | 0.67 / 1.33 |
+| | 4 bits, 8 KiB | 97 / 202 | 0.79 / 1.65 |
+| | 3 bits, 4 KiB | 169 / 357 | 0.69 / 1.46 |
+
+I expected smaller lists to save bytes, and with trained lists they do not. 12 KiB saves a third of the reads on
+`rec` at equal bytes. The default stays, since that is one run on one dataset.
 
 ## Copies of large entries
 

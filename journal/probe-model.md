@@ -154,3 +154,44 @@ A limit is nearly free until the queries that it cuts off fill the 1% tail, so o
 count cannot fall below 2 to 3 times the mean. The search now also tries the 95th, 97.5th and 98.5th
 percentiles, and pays one list for every 25 that it takes off the limit. The margin costs 2% more than
 the least that the promise permits, which bounds what more calibration queries could gain. It stays.
+
+## Results
+
+These figures are from release 0.2.0, in which easy queries compensated for hard ones. Each row
+is one build with default settings, checked on 2,000 unseen queries against exact search:
+
+```sh
+out/release/bin/probe_model_benchmark --base DIR/base.fbin --learn DIR/learn.fbin \
+    --queries DIR/query.fbin --metric cosine --directory /tmp/store --baselines
+```
+
+The figures are counts, so they do not depend on the machine. Cells are mean recall / mean lists. The
+last column is the largest share of queries more than 0.10 below the target at any k >= 1,000.
+
+| Data | Target | k = 1 | 10 | 100 | 1,000 | 1,537 | 3,000 | 10,000 | Tail |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `text` | 0.90 | 0.911 / 11 | 0.905 / 10 | 0.905 / 16 | 0.911 / 47 | 0.905 / 58 | 0.903 / 83 | 0.904 / 198 | 0.90% |
+| Generated, inner product, 2M | 0.90 | 0.934 / 8 | 0.927 / 8 | 0.907 / 11 | 0.903 / 50 | 0.903 / 68 | 0.903 / 114 | 0.904 / 317 | 0.30% |
+| `sift` (1) | 0.90 | 0.901 / 29 | 0.906 / 30 | 0.903 / 48 | 0.902 / 135 | 0.903 / 160 | 0.902 / 223 | 0.903 / 469 | 0.60% |
+| 200,000 sentences, all-MiniLM-L6-v2, 384-d (1) | 0.90 | 0.917 / 13 | 0.907 / 11 | 0.904 / 15 | 0.902 / 52 | 0.902 / 71 | 0.903 / 121 | 0.903 / 358 | 0.95% |
+| `text`, first 500,000 | 0.80 | 0.833 / 8 | 0.870 / 8 | 0.832 / 8 | 0.828 / 22 | 0.829 / 28 | 0.808 / 41 | 0.811 / 119 | 0.70% |
+| | 0.95 | 0.959 / 11 | 0.955 / 12 | 0.955 / 20 | 0.954 / 55 | 0.954 / 72 | 0.953 / 113 | 0.953 / 309 | 0.60% |
+| | 0.99 | 0.994 / 36 | 0.993 / 34 | 0.992 / 49 | 0.992 / 129 | 0.992 / 166 | 0.992 / 257 | 0.993 / 712 | 0.05% |
+
+(1) Built by release 0.1.0. With `--k 1000,1700,3000`, this release gives `sift` 0.903 / 136 at
+k = 1,000 and 0.902 / 226 at k = 3,000, with a tail of 0.60%.
+
+The next table compares mean lists with two baselines: a fixed count, and SPANN's rule of a distance
+ratio with an upper limit. Both are tuned on the test queries themselves, with no margin. The quantile
+rows add `--k 1000,3000 --quantile 0.9`.
+
+| Data | Requirement | k | Probe model | Fixed count | Distance ratio |
+| --- | --- | --- | --- | --- | --- |
+| `text` | Default promise | 1,000 | 47 | 101 | 101 |
+| | | 3,000 | 83 | 159 | 159 |
+| `text` | 90% of queries reach 0.90 | 1,000 | 63 | 104 | 104 |
+| | | 3,000 | 114 | 167 | 167 |
+| `sift` (1) | 90% of queries reach 0.90 | 1,000 | 209 | 331 | 325 |
+| | | 3,000 | 361 | 556 | 550 |
+
+At k <= 100 the model gains little, and at k = 1 its margin can make it read more than the baselines.

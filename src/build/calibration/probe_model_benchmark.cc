@@ -1,6 +1,6 @@
 // Builds an index in this process and checks its recall promise on queries that the build never
 // saw. With --baselines, also compares the probe model's list counts with a fixed count and with
-// SPANN's distance-ratio rule. docs/recall.md has the command lines.
+// SPANN's distance-ratio rule. journal/probe-model.md has a command line.
 #include <algorithm>
 #include <cmath>
 #include <cstdio>
