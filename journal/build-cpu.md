@@ -1,5 +1,7 @@
 # CPU cost of a build
 
+[demand-training.md](demand-training.md) has since replaced the choice of copies that this entry describes.
+
 The budget for `sift` is 150 µs of CPU per vector. With [learned spilling](spilling.md), the first
 million vectors cost 385 µs, 212 of them in `refine` and `spill`. The constraint was at most 1.5% more
 reads per query.

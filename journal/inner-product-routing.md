@@ -1,5 +1,7 @@
 # Clustering and routing for inner product
 
+[demand-training.md](demand-training.md) has since replaced the choice of copies that this entry describes.
+
 Under inner product a few long vectors answer most queries, and Euclidean neighborhoods say little
 about which vectors a query needs. Figures are as in [spilling.md](spilling.md), on one million
 generated 64-d vectors with the generator's queries, which come from another distribution. Norms are

@@ -35,6 +35,8 @@ Fewer repeats also mean fewer estimates to average. With the real scanner and eq
 
 ## Inner product
 
+[demand-training.md](demand-training.md) has since replaced these weights.
+
 The same shift works only together with a bonus for the norm of the list's vectors.
 
 | Weights of the entries' mean, the local mean and the norm | Preset, 5M | Preset with sigma 0.6, 1M | `text` with sigma 0.1 and noisy queries, 1M |

@@ -1,5 +1,7 @@
 # Which lists hold a vector
 
+[demand-training.md](demand-training.md) has since replaced the choice of copies that this entry describes.
+
 Lists read per query is the main cost of the system. With SOAR spilling, all of `sift` needed 178 and
 318 lists (k = 1,000 and 3,000) for recall 0.90 with exact distances and a fixed probe count. The
 targets are 190 and 330 reads *after* coding loss, the calibration margin and the tail rule.
