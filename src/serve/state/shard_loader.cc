@@ -183,8 +183,9 @@ void ShardLoader::RunStep(uint64_t shard_id, const std::stop_token& stop_token) 
     layouts_.SaveLayout(shard_id, slot.replica->partitions());
     slot.last_save_time = slot.last_step_time;
   }
-  if (slot.replica->local_shard() != old_shard)
+  if (slot.replica->local_shard() != old_shard) {
     spdlog::info("loaded {}", DescribeShard(slot.assignment));
+  }
   if (!is_urgent && !slot.replica->HasWork())
     spdlog::info("verified {}", DescribeShard(slot.assignment));
 }

@@ -176,8 +176,9 @@ ShardReplica::PartitionResult ShardReplica::LoadPartition(uint32_t partition,
     const uint64_t old_block_count =
         extent == unverified_extents_.end() ? 0 : extent->second.lists.block_count();
     // An extent from before format 3 has no room for the groups.
-    if (old_block_count == contents.CountLists() && old_block_count > 0)
+    if (old_block_count == contents.CountLists() && old_block_count > 0) {
       contents.stored_group_bytes = 0;
+    }
     if (old_block_count == copier.CountBlocks(contents)) {
       contents.lists = extent->second.lists;
       RETURN_IF_ERROR(copier.RepairLists(contents.runs, contents.lists));
