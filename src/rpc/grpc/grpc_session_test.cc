@@ -7,10 +7,13 @@
 
 #include <gtest/gtest.h>
 #include <asio/executor_work_guard.hpp>
+#include <asio/ip/tcp.hpp>
 #include <asio/post.hpp>
+#include <asio/write.hpp>
 
 #include "flashvec/v1/node_service.grpc.pb.h"
 #include "flashvec/v1/search.grpc.pb.h"
+#include "rpc/address.h"
 #include "rpc/grpc/grpc_channel.h"
 #include "rpc/grpc/grpc_server.h"
 #include "rpc/grpc/grpc_status.h"
@@ -189,6 +192,20 @@ TEST_F(GrpcSessionTest, KeepsOtherCallsRunningThroughCancellationsAndADrain) {
     ASSERT_TRUE(WaitUntil([&] { return search.code >= 0; }));
     EXPECT_EQ(search.code, &search == &searches.front() ? grpc::OK : grpc::CANCELLED);
   }
+}
+
+TEST_F(GrpcSessionTest, ClosesAConnectionWithoutATokenThatDoesNotRead) {
+  using std::string_literals::operator""s;
+  StartServer();
+  const std::string empty_settings = "\0\0\0\x04\0\0\0\0\0"s;
+  const std::string ping = "\0\0\x08\x06\0\0\0\0\0"s + std::string(8, '\0');
+  std::string frames = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + empty_settings;
+  // More than the kernel buffers, and less than ConnectionLimits::max_pending_output_bytes.
+  while (frames.size() < size_t{60} << 20) frames += ping;
+  asio::ip::tcp::socket socket(context_);
+  socket.connect({asio::ip::address_v4::loopback(), ParseHostPort(server_->address())->port});
+  EXPECT_THROW(asio::write(socket, asio::buffer(frames)), std::system_error);
+  EXPECT_OK(RunSearch(1).status());
 }
 
 TEST(GrpcWireTest, ParsesTimeouts) {

@@ -55,6 +55,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   virtual void OnClosed(const absl::Status& reason) = 0;
 
   bool IsOpen() const { return close_reason_.ok(); }
+  void SetMaxPendingOutputBytes(size_t bytes) { limits_.max_pending_output_bytes = bytes; }
   void SetMaxInputPayloadBytes(size_t bytes) { parser_.set_max_payload_bytes(bytes); }
 
   // For OnBytesReceived. The second hides the bytes from the frame parser.
@@ -76,7 +77,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void EncryptOutput();
   void HandleSocketError(const asio::error_code& error);
 
-  const ConnectionLimits limits_;
+  ConnectionLimits limits_;
   asio::ip::tcp::socket socket_;
   std::unique_ptr<TlsSession> tls_;
   FrameParser parser_;

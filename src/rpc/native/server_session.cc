@@ -13,6 +13,7 @@ namespace flashvec {
 namespace {
 
 constexpr size_t kMaxErrorMessageBytes = 4096;
+constexpr size_t kMaxUnauthenticatedOutputBytes = size_t{256} << 10;
 // As the start of a native frame, these bytes would announce a hello of 541 MB.
 constexpr std::string_view kHttp2PrefaceStart = "PRI ";
 
@@ -42,8 +43,9 @@ void ServerSession::Unregister() {
 }
 
 void ServerSession::Serve() {
-  // An unauthenticated peer cannot make the server buffer more than a token.
+  // An unauthenticated peer cannot make the server buffer more than a token and a few replies.
   SetMaxInputPayloadBytes(kProtocolName.size() + kMaxTokenBytes);
+  SetMaxPendingOutputBytes(kMaxUnauthenticatedOutputBytes);
   CloseUnlessActiveWithin(server_->options.handshake_timeout);
   StartAsServer();
 }
@@ -86,6 +88,7 @@ absl::StatusOr<RoleSet> ServerSession::Authenticate(std::string_view token) {
         options().max_connection_count - options().reserved_connection_count, " connections"));
   }
   is_admitted_ = true;
+  SetMaxPendingOutputBytes(options().limits.max_pending_output_bytes);
   return roles;
 }
 
