@@ -4,7 +4,6 @@
 
 #include <filesystem>
 #include <string>
-#include <utility>
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
@@ -50,15 +49,12 @@ std::vector<CpuList> GetAllowedCpusByNumaNode() {
 
 std::vector<CpuList> AssignCpusToThreads(const std::vector<CpuList>& numa_nodes,
                                          size_t thread_count) {
-  std::vector<std::pair<int, const CpuList*>> cpus;
-  for (const CpuList& numa_node : numa_nodes) {
-    for (const int cpu : numa_node) cpus.emplace_back(cpu, &numa_node);
-  }
+  std::vector<const CpuList*> node_by_cpu;
+  for (const CpuList& node : numa_nodes) node_by_cpu.insert(node_by_cpu.end(), node.size(), &node);
   std::vector<CpuList> assignment(thread_count);
-  if (cpus.empty() || 2 * thread_count < cpus.size()) return assignment;
+  if (node_by_cpu.empty() || 2 * thread_count < node_by_cpu.size()) return assignment;
   for (size_t thread = 0; thread < thread_count; ++thread) {
-    const auto [cpu, numa_node] = cpus[thread * cpus.size() / thread_count];
-    assignment[thread] = thread_count == cpus.size() ? CpuList{cpu} : *numa_node;
+    assignment[thread] = *node_by_cpu[thread * node_by_cpu.size() / thread_count];
   }
   return assignment;
 }

@@ -11,8 +11,8 @@ using CpuList = std::vector<int>;
 // Returns the CPUs that the calling thread may use, grouped by NUMA node.
 std::vector<CpuList> GetAllowedCpusByNumaNode();
 
-// Returns the CPUs of each thread. With one thread for each CPU, that is one CPU. With at least
-// half as many, it is one NUMA node. Fewer threads probably share the machine with other processes,
+// Returns the CPUs of each thread. With at least half as many threads as CPUs, they are those of
+// one NUMA node. Fewer threads probably share the machine with other processes,
 // and their lists are empty, which leaves the placement to the kernel.
 std::vector<CpuList> AssignCpusToThreads(const std::vector<CpuList>& numa_nodes,
                                          size_t thread_count);

@@ -7,9 +7,8 @@ namespace {
 
 using CpuLists = std::vector<CpuList>;
 
-TEST(CpuAffinityTest, AssignsOneCpuOneNumaNodeOrNothingByTheThreadCount) {
+TEST(CpuAffinityTest, DividesThreadsAmongNumaNodesUnlessTheyAreFew) {
   const CpuLists numa_nodes = {{0, 2, 4}, {1, 3, 5}};
-  EXPECT_EQ(AssignCpusToThreads(numa_nodes, 6), (CpuLists{{0}, {2}, {4}, {1}, {3}, {5}}));
   EXPECT_EQ(AssignCpusToThreads(numa_nodes, 4),
             (CpuLists{numa_nodes[0], numa_nodes[0], numa_nodes[1], numa_nodes[1]}));
   EXPECT_EQ(AssignCpusToThreads(numa_nodes, 2), CpuLists(2));
