@@ -1,15 +1,18 @@
 """The Python package against a real cluster."""
 
 import asyncio
+import contextlib
 import socket
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
+import grpc
 import numpy as np
 import pytest
 
 import flashvec
-from flashvec.v1 import admin_service_pb2, build_service_pb2
+from flashvec._connection import Credentials
+from flashvec.v1 import admin_service_pb2, build_service_pb2, search_pb2
 from harness import REPOSITORY, run_command, search_exactly, wait_until
 
 ROW_COUNT = 2000
@@ -114,6 +117,24 @@ def test_each_error_has_its_type(cluster, arguments, error_type, message):
     defaults = {"index": "items", "query": VECTORS[0], "k": 10, "timeout": TIMEOUT}
     with pytest.raises(error_type, match=message):
         cluster.connect().search(**(defaults | arguments))
+
+
+def test_grpc_call_near_its_deadline_has_an_answer_or_an_error(cluster):
+    address = cluster.read_config("node0")["node"]["grpc_address"]
+    request = search_pb2.SearchRequest(index="items", query=VECTORS[0], k=10).SerializeToString()
+
+    def count_missing_responses(_):
+        missing_count = 0
+        with Credentials(None, None, False).open_channel(address) as channel:
+            search = channel.unary_unary("/flashvec.v1.SearchService/Search")
+            assert search(request, timeout=TIMEOUT)
+            for timeout in np.linspace(0.0003, 0.003, 1000):
+                with contextlib.suppress(grpc.RpcError):
+                    missing_count += search(request, timeout=timeout) is None
+        return missing_count
+
+    with ThreadPoolExecutor(8) as pool:
+        assert sum(pool.map(count_missing_responses, range(8))) == 0
 
 
 def test_batch_names_the_row_that_overflows(cluster):

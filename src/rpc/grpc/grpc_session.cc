@@ -370,7 +370,9 @@ class GrpcSession final : public Http2Session {
         CreateHeader(":status", "200"), CreateHeader("content-type", "application/grpc"),
         CreateHeader("grpc-status", code), CreateHeader("grpc-message", message)};
     if (stream.has_response_headers) {
-      const std::span trailers = std::span(headers).last<2>();
+      // With a grpc-message next to OK, even an empty one, gRPC's client returns OK without the
+      // response if its deadline expires just as that arrives.
+      const std::span trailers = std::span(headers).subspan(2, status.ok() ? 1 : 2);
       nghttp2_submit_trailer(session_, stream.id, trailers.data(), trailers.size());
     } else {
       nghttp2_submit_response2(session_, stream.id, headers.data(), headers.size(), nullptr);
