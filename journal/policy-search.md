@@ -67,7 +67,7 @@ hardest twentieth of `rec` 0.011 of recall. A general constrained optimizer on t
 
 A stratum used to pass unless it was significantly short, and 25 queries at k = 1 never are. It now needs a
 lower confidence bound. On 100,000 rows of `text` with defaults, for k = 1 with the previous answer of 10,000
-excluded, and 3,000 unseen queries:
+excluded, 3,000 unseen queries, and the lists of release 0.2.0's algorithm:
 
 | | Recall | Lowest cell | Lists |
 | --- | --- | --- | --- |
