@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import socket
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -124,17 +125,19 @@ def test_grpc_call_near_its_deadline_has_an_answer_or_an_error(cluster):
     request = search_pb2.SearchRequest(index="items", query=VECTORS[0], k=10).SerializeToString()
 
     def count_missing_responses(_):
+        # Threads that compete for one CPU read their replies late.
+        os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
         missing_count = 0
         with Credentials(None, None, False).open_channel(address) as channel:
             search = channel.unary_unary("/flashvec.v1.SearchService/Search")
             assert search(request, timeout=TIMEOUT)
-            for timeout in np.linspace(0.0003, 0.003, 1000):
+            for timeout in np.linspace(0.0003, 0.003, 400):
                 with contextlib.suppress(grpc.RpcError):
                     missing_count += search(request, timeout=timeout) is None
         return missing_count
 
-    with ThreadPoolExecutor(8) as pool:
-        assert sum(pool.map(count_missing_responses, range(8))) == 0
+    with ThreadPoolExecutor(32) as pool:
+        assert sum(pool.map(count_missing_responses, range(32))) == 0
 
 
 def test_batch_names_the_row_that_overflows(cluster):
