@@ -3,6 +3,34 @@
 **Problem.** A k=3,000 answer has 6,000 numbers, and the client may add only 0.5 ms to a query.
 Figures are from a 32-core machine with a load average of 60-75, Python 3.12 and protobuf 6.33.
 
+## Binding the C++ client
+
+Up to 0.2.0 the client used gRPC with failover logic of its own, which the later sections measure. It neither
+routed nor hedged, so most of its queries were forwarded.
+
+| Option | Assessment |
+| --- | --- |
+| Port routing and hedging to Python | A second dispatcher to keep equal |
+| nanobind or pybind11 | Not built. The stable ABI of nanobind starts at Python 3.12, and the package supports 3.11 |
+| Seven C functions through ctypes | Chosen. One 8 MB wheel for every interpreter; a request is a serialized message, so a new field needs no binding |
+
+Results arrive in a queue with an eventfd, which a thread reads or an event loop polls, so the client's threads
+never take the GIL. The wheel's libraries get a prefix on their file names and also on their symbols:
+libstdc++ has 106 `STB_GNU_UNIQUE` symbols, which the loader shares even between private copies.
+
+1,000 queries/s, in the runs of [grpc-front-end.md](grpc-front-end.md#measurements), whose host was busy:
+
+| | 034a1ee | 90a405c |
+| --- | --- | --- |
+| The nodes' CPU per query, Python over C++ | 1.76, 1.82, 1.74 | 1.23, 1.07, 1.24 |
+| Of 3,000 queries, those over 20 ms with a node paused | 5, 15, 8 | 9, 2, 13 |
+
+Ten nodes with 300,000 vectors on a shared machine gave ratios of 0.97, 0.85 and 1.03, and forwarded 7 to 9 of
+Python's 7,000 queries. Pauses were inconclusive there. Python missed 2 to 314 of 3,000, and at most one without
+a pause. The C++ client missed none, in three runs that paused other nodes for less time. When both were
+compared on the same nodes, the machine was so loaded that Python missed 31-52% even without a pause, and C++ 1-3%
+with one.
+
 ## Decoding one response
 
 | Method | Time, best of 5 |

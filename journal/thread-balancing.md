@@ -43,3 +43,19 @@ so the limit is probably the VM's shared cores, caches or memory.
 
 The drives' statistics are behind one mutex for each drive, which was the first suspect for the rest. With
 five threads, locking and unlocking took 4 µs of 1,061 per query, so it was left alone.
+
+## Pinning and NUMA
+
+500,000 preset vectors, unlimited memory-backed drives, 28 of 32 CPUs, three runs of 3 s on a busy host. The
+generator had four connections to each node, so 24 of the 28 threads got their queries only from siblings.
+
+| | Queries/s | CPU ms per query |
+| --- | --- | --- |
+| 28 nodes of one thread, each with all lists | 17,954, 33,549, 30,006 | 1.02, 0.78, 0.87 |
+| 28 threads, each pinned to one CPU (90a405c) | 20,007, 20,366, 20,397 | 0.89, 0.88, 0.89 |
+| 28 threads, not pinned | 20,705, 27,274, 17,469 | 0.88, 0.85, 0.92 |
+
+Threads cost no more CPU per query than processes, but only 16 to 23 were busy, so the goal of 0.9 is missed.
+The four connections are the suspect; a run with one for each thread is still to be made. Pinning gained
+nothing and was removed. A thread is still bound to one NUMA node, from before its buffers are allocated, if the
+node has at least half as many threads as CPUs. That gain is not measured.
