@@ -185,7 +185,7 @@ class Dispatcher::PendingCall {
     return true;
   }
 
-  // `cost` is taken from the retry budget. It is 0 if the earlier attempt loads no node.
+  // `cost` is taken from the retry budget.
   void StartFurtherAttempt(std::optional<Choice> choice, DispatchEvent event, double cost) {
     if (dispatcher_.retry_budget_ < cost || !StartAttempt(choice)) return;
     dispatcher_.retry_budget_ -= cost;
@@ -233,7 +233,9 @@ class Dispatcher::PendingCall {
     if (health >= Health::kSilent || (health == Health::kDegraded && age >= kFailureTimeout)) {
       const Health better_health =
           health == Health::kDegraded ? Health::kSuspected : Health::kDegraded;
-      return StartFurtherAttempt(ChooseNode(better_health), DispatchEvent::kHedge, /*cost=*/0);
+      // An empty budget may delay this, but must not leave the call on a failed node for good.
+      return StartFurtherAttempt(ChooseNode(better_health), DispatchEvent::kHedge,
+                                 /*cost=*/age < timeout_ / 2 ? 1 : 0);
     }
     if (!options_.allows_hedging || class_.IsCongested()) return;
     const Duration hedge_delay = class_.GetHedgeDelay(timeout_);
