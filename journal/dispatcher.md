@@ -109,3 +109,18 @@ any load, so it never grew. A simulated round trip of 16 ms reproduced it, with 
 The window now follows the answer rate times the timeout, so only timeouts shrink it, and it applies only after a
 collapse. That simulation refuses under 0.1%. With the saturated links above it answers 7,170/s, or 8,060/s when a
 timeout counts twice, against the first rule's 8,530.
+
+## On 20 nodes
+
+Single runs of 5 s with `benchmarks/service_level.py`, against 034a1ee at overlap 2: the 10M preset at 8dc2039 and
+`rec` at 330b48b. Both commits also have new shards and a stricter recall promise, so no run isolates this design.
+
+- Under a fourfold overload the mean fell from 11.4 to 7.1 ms at the same rate, and with one node down and heavy
+  stalls the goodput rose from 850 to 4,850 queries/s.
+- **The goodput of `rec` was 4,900 against 6,900.** The bisection's first run, at 5,230, failed, and the run at 4,900
+  missed nothing. Whether that was one bad run or a regression is not known.
+- **Overload through gRPC had a mean of 19.7 ms on the preset and 9.5 ms on `rec`.** The first used four generator
+  threads and the second eight, and the nodes used 20 to 24 of the 32 cores. The queue was not located.
+
+Hedges away from a failed node were at first exempt from the retry budget. On a loaded machine, a test of that budget
+then saw up to 8,900 requests for 5,000 queries. They are now exempt only after half of the timeout.
