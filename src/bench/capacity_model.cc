@@ -26,7 +26,7 @@ constexpr double kRamTransfersPerByteRead = 2;
 constexpr double kRoutingBytesPerQuery = 1e6;
 // Over a narrower range, noise dominates the slope.
 constexpr double kMinFitRange = 1.5;
-// Builds of the same data, calibrated on different queries, differ by about this share of lists.
+// The assumed relative error of the ratio of two measurements of lists per query.
 constexpr double kListCountNoise = 0.03;
 
 using Points = std::vector<std::pair<double, double>>;
