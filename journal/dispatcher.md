@@ -124,3 +124,11 @@ Single runs of 5 s with `benchmarks/service_level.py`, against 034a1ee at overla
 
 Hedges away from a failed node were at first exempt from the retry budget. On a loaded machine, a test of that budget
 then saw up to 8,900 requests for 5,000 queries. They are now exempt only after half of the timeout.
+
+A lightly loaded client could also leave a healthy node unused for minutes, because an idle node's slowdown decays to
+1 and that of the nodes in use can stay below it. Slowdowns under 1.25 now count as equal. In simulation that raises
+the misses under stalls, with three replicas and a round trip of 3 ms, from 0.037% to 0.056%.
+
+**Open:** on 39 VMs with 100M vectors, 330b48b refused 26% of 15,600 queries/s with its nodes 60% busy, yet answered
+17,800 of 31,200. An untested explanation: 15% of the timeout is only one such query, and at that concurrency the time
+per byte is overestimated, so the node keeps looking overloaded. A queue of two would lose 28% at that load.

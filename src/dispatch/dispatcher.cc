@@ -22,6 +22,9 @@ constexpr Duration kMinCheckInterval = microseconds(500);
 // other. It keeps this share of the timeout before a hedge.
 constexpr double kResponsiveNodeTimeoutShare = 0.5;
 
+// Faster nodes count as equal, or the ones in use could keep an idle node from ever being chosen.
+constexpr double kMinSignificantSlowdown = 1.25;
+
 // Whether another node may answer a request that failed with `error`.
 bool IsNodeSpecific(const absl::Status& error) {
   return absl::IsUnavailable(error) || absl::IsResourceExhausted(error) ||
@@ -120,7 +123,8 @@ class Dispatcher::PendingCall {
 
   // The slowdown and the load reflect all callers, but lag; the pending calls are immediate.
   double EstimateCost(const Endpoint& endpoint) const {
-    const double seconds = ToSeconds(class_.mean_latency()) * endpoint.GetSlowdown(now_) +
+    const double seconds = ToSeconds(class_.mean_latency()) *
+                               std::max(endpoint.GetSlowdown(now_), kMinSignificantSlowdown) +
                            ToSeconds(endpoint.GetLoad(now_));
     return seconds * static_cast<double>(1 + endpoint.channel().GetPendingCallCount());
   }
