@@ -9,6 +9,7 @@
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
 #include "index/clustering/list_prices.h"
+#include "index/clustering/routing_shift.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -55,34 +56,38 @@ absl::Status ForEachChoice(
   });
 }
 
-// Computes the PriceState of each partition of a price task.
+// Computes the prices and the routing of each partition of a price task.
 class PriceStateWriter {
  public:
   PriceStateWriter(TaskContext& context, const ClusteringOptions& options)
       : context_(context), options_(options), trial_count_(context.input().round()) {}
 
   absl::Status WriteState(uint32_t partition) {
-    ASSIGN_OR_RETURN(pb::PriceState state, ComputePrices(partition));
-    if (FitsReadRamps(trial_count_)) {
-      RETURN_IF_ERROR(SetReadRamps(partition, state));
+    ASSIGN_OR_RETURN(const auto model,
+                     context_.ReadMessage<pb::ListModel>(pb::BLOB_MODEL, partition));
+    ASSIGN_OR_RETURN(const auto cells,
+                     context_.ReadMessage<pb::TrainingCells>(pb::BLOB_TRAINING_CELLS, partition));
+    pb::PriceState state;
+    pb::RoutingShifts shifts;
+    state.mutable_list_prices()->Resize(cells.biases_size(), cells.initial_price());
+    if (trial_count_ > 0) {
+      ASSIGN_OR_RETURN(state,
+                       context_.ReadMessage<pb::PriceState>(pb::BLOB_PRICE_STATE, partition));
+      ASSIGN_OR_RETURN(shifts,
+                       context_.ReadMessage<pb::RoutingShifts>(pb::BLOB_ROUTING_SHIFTS, partition));
+      ASSIGN_OR_RETURN(const auto demands,
+                       ReceiveMessages<pb::CopyDemand>(context_, pb::BLOB_COPY_DEMANDS, partition));
+      UpdatePrices(options_, cells, demands, state);
+      AddRoutingShift(demands, shifts);
     }
+    if (FitsReadRamps(trial_count_)) RETURN_IF_ERROR(SetReadRamps(partition, state));
+    RETURN_IF_ERROR(context_.WriteMessage(pb::BLOB_ROUTING_SHIFTS, partition, shifts));
+    RETURN_IF_ERROR(context_.WriteMessage(pb::BLOB_TRAINING_CELLS, partition,
+                                          ShiftCells(options_.metric, model, shifts, cells)));
     return context_.WriteMessage(pb::BLOB_PRICE_STATE, partition, state);
   }
 
  private:
-  absl::StatusOr<pb::PriceState> ComputePrices(uint32_t partition) const {
-    ASSIGN_OR_RETURN(const auto cells,
-                     context_.ReadMessage<pb::TrainingCells>(pb::BLOB_TRAINING_CELLS, partition));
-    pb::PriceState state;
-    state.mutable_list_prices()->Resize(cells.biases_size(), cells.initial_price());
-    if (trial_count_ == 0) return state;
-    ASSIGN_OR_RETURN(state, context_.ReadMessage<pb::PriceState>(pb::BLOB_PRICE_STATE, partition));
-    ASSIGN_OR_RETURN(const auto demands,
-                     ReceiveMessages<pb::CopyDemand>(context_, pb::BLOB_COPY_DEMANDS, partition));
-    UpdatePrices(options_, cells, demands, state);
-    return state;
-  }
-
   absl::Status SetReadRamps(uint32_t partition, pb::PriceState& state) {
     ASSIGN_OR_RETURN(const auto queries, context_.ReadMessage<pb::TrainingQueries>(
                                              pb::BLOB_TRAINING_QUERIES, partition));
@@ -158,7 +163,9 @@ absl::StatusOr<StagePlan> PlanPriceStage(BuildHistory& history) {
     AddKeyedBlobs(search->blobs, pb::BLOB_TRAINING_QUERIES, task);
     AddKeyedBlobs(search->blobs, pb::BLOB_SAMPLED_RESULTS, task);
     AddKeyedBlobs(cluster->blobs, pb::BLOB_TRAINING_CELLS, task);
+    AddKeyedBlobs(cluster->blobs, pb::BLOB_MODEL, task);
     AddKeyedBlobs(price->blobs, pb::BLOB_PRICE_STATE, task);
+    AddKeyedBlobs(price->blobs, pb::BLOB_ROUTING_SHIFTS, task);
     AddKeyedBlobs(trial->blobs, pb::BLOB_COPY_DEMANDS, task);
   }));
   if (!FitsReadRamps(trial_count)) return stage.Finish();
@@ -188,16 +195,17 @@ absl::StatusOr<StagePlan> PlanTrialOrSpillStage(BuildHistory& history) {
                                       AddKeyedBlobs(cluster->blobs, pb::BLOB_MODEL, task);
                                     }));
   RETURN_IF_ERROR(stage.AddDirectory(search->blobs, pb::BLOB_TRAINING_QUERIES));
-  RETURN_IF_ERROR(stage.AddDirectory(cluster->blobs, pb::BLOB_TRAINING_CELLS));
+  RETURN_IF_ERROR(stage.AddDirectory(price->blobs, pb::BLOB_TRAINING_CELLS));
   RETURN_IF_ERROR(stage.AddDirectory(price->blobs, pb::BLOB_PRICE_STATE));
   return stage.Finish();
 }
 
 absl::Status RunTrialTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const ClusteringOptions options, ReadClusteringOptions(context));
+  const uint32_t trial_count = GetTrialCount(options, context.layout().vector_count());
   ShuffleWriter writer(context, pb::BLOB_COPY_DEMANDS);
   RETURN_IF_ERROR(ForEachChoice(context, [&](const ChoiceInputs& inputs, const VectorRecords&) {
-    const Trial trial = RunTrial(options, inputs, context.input().round());
+    const Trial trial = RunTrial(options, inputs, context.input().round(), trial_count);
     RETURN_IF_ERROR(SendMessages(trial.demands, writer));
     return context.WriteMessage(pb::BLOB_SAMPLED_CHOICES, inputs.model.partition(), trial.choices);
   }));

@@ -52,10 +52,12 @@ std::string EncodeLists(const Codec& codec, uint64_t list_set_id, const VectorRe
 absl::Status PackPartition(const Codec& codec, uint32_t partition, TaskContext& context,
                            std::string& router_sections, pb::PartitionGraph& graph) {
   ASSIGN_OR_RETURN(const auto model, context.ReadMessage<pb::ListModel>(pb::BLOB_MODEL, partition));
+  ASSIGN_OR_RETURN(const auto shifts,
+                   context.ReadMessage<pb::RoutingShifts>(pb::BLOB_ROUTING_SHIFTS, partition));
   ASSIGN_OR_RETURN(const ReceivedProposals received, ReadProposals(context, partition));
   const auto& [records, proposals] = received;
   PartitionLayout layout = FillLists(GetClusteringOptions(context.spec(), codec.ToProto()), model,
-                                     proposals, records.vectors);
+                                     shifts, proposals, records.vectors);
   RETURN_IF_ERROR(context.CheckCancelled());
 
   pb::PartitionSummary& summary = *context.summary().add_partitions();
@@ -81,6 +83,7 @@ absl::StatusOr<StagePlan> PlanPackStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
   ASSIGN_OR_RETURN(const pb::TaskSummary scan, SumScanSummaries(history));
   ASSIGN_OR_RETURN(const StageOutput* models, history.GetOutput(pb::STAGE_CLUSTER));
+  ASSIGN_OR_RETURN(const StageOutput* price, history.GetOutput(pb::STAGE_PRICE));
   ASSIGN_OR_RETURN(const StageOutput* spill, history.GetOutput(pb::STAGE_SPILL));
   ASSIGN_OR_RETURN(const BlobSet* stored_rows, GetStoredRowBlobs(history));
   const BlobSpan model_blobs = models->blobs.Find(pb::BLOB_MODEL);
@@ -91,6 +94,7 @@ absl::StatusOr<StagePlan> PlanPackStage(BuildHistory& history) {
     task.set_list_set_id(list_set_id);
     AddBlob(codec, task);
     AddKeyedBlobs(models->blobs, pb::BLOB_MODEL, task);
+    AddKeyedBlobs(price->blobs, pb::BLOB_ROUTING_SHIFTS, task);
     AddKeyedBlobs(*stored_rows, pb::BLOB_STORED_ROWS, task);
     AddKeyedBlobs(spill->blobs, pb::BLOB_OWN_PROPOSALS, task);
     AddKeyedBlobs(spill->blobs, pb::BLOB_PROPOSALS, task);

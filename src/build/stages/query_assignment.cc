@@ -55,8 +55,9 @@ absl::Status PinQueryLog(TaskContext& context, const pb::BuildLayout& layout) {
 absl::Status AddQueryAssignmentTasks(BuildHistory& history, const pb::Blob& tree,
                                      StageBuilder& stage) {
   const pb::QuerySource source = history.layout().query_source();
-  if (source == pb::QUERY_SOURCE_BASE_VECTORS || history.spec().copies() == 1)
+  if (source == pb::QUERY_SOURCE_BASE_VECTORS || history.spec().copies() == 1) {
     return absl::OkStatus();
+  }
   ASSIGN_OR_RETURN(const StageOutput* pin, history.GetOutput(pb::STAGE_PIN));
   const auto add_task = [&]() -> pb::TaskInput& {
     pb::TaskInput& task = stage.AddTask(pb::TASK_ASSIGN_QUERIES);
@@ -85,8 +86,9 @@ absl::Status RunAssignQueriesTask(TaskContext& context) {
   // Lists fit the queries that they were trained on, so those of the calibration must stay unseen.
   absl::flat_hash_set<uint64_t> held_out_hashes;
   const MatrixView held_out = ViewFloatMatrix(sample);
-  for (size_t row = 0; row < held_out.row_count(); ++row)
+  for (size_t row = 0; row < held_out.row_count(); ++row) {
     held_out_hashes.insert(HashRow(held_out.row(row)));
+  }
   const uint64_t max_count = context.layout().vector_count() / kMinRowsPerLoggedQuery;
   ShuffleWriter writer(context, pb::BLOB_OWNED_QUERIES);
   const auto send_sample = [&](MatrixView queries, uint64_t log_size) {
@@ -121,8 +123,9 @@ absl::Status AssignStandInQueries(const pb::BuildSpec& spec, const InputBatch& b
   const ClusteringOptions options = GetClusteringOptions(spec);
   Matrix queries(0, batch.canonical_vectors.dimension());
   for (size_t row = 0; row < batch.ids.size(); ++row) {
-    if (IsStandInQuery(options, batch.ids[row]))
+    if (IsStandInQuery(options, batch.ids[row])) {
       queries.AppendRow(batch.canonical_vectors.row(row));
+    }
   }
   return SendQueries(spec.metric(), tree, queries, /*is_logged=*/false, writer);
 }

@@ -8,6 +8,7 @@
 
 #include "index/clustering/list_prices.h"
 #include "index/clustering/nearby_lists.h"
+#include "index/clustering/routing_shift.h"
 #include "index/clustering/row_demand.h"
 #include "index/kernels/selection.h"
 #include "index/routing/cell_geometry.h"
@@ -57,6 +58,10 @@ Row SampleNeeds(uint32_t index, std::span<const RowDemand::Need> needs, double m
   return row;
 }
 
+float GetWeightUnit(const Row& row) {
+  return std::ranges::max(row.needs, {}, &RowDemand::Need::weight).weight / kMaxWeight;
+}
+
 class CopyChooser {
  public:
   // Appends to `proposals`. The arguments must outlive the chooser.
@@ -69,8 +74,9 @@ class CopyChooser {
         lists_(space_, GetListOwners(inputs.model), inputs.cells) {
     const float factor = GetPriceFactor(inputs.model, inputs.states);
     for (const uint32_t owner : GetListOwners(inputs.model)) {
-      for (const float price : inputs.states.at(owner).list_prices())
+      for (const float price : inputs.states.at(owner).list_prices()) {
         prices_.push_back(factor * price);
+      }
     }
     for (const RowDemand::Query& query : demand_.queries()) {
       const pb::ScoreRamps& ramps = inputs.states.at(query.owner).read_ramps();
@@ -82,7 +88,8 @@ class CopyChooser {
     IndexRoutes();
   }
 
-  void ProposeCopies(std::span<const uint32_t> rows) {
+  // `gainers`, if not null, gets the queries that gain from each entry, by ListId::Pack.
+  void ProposeCopies(std::span<const uint32_t> rows, QueryMeanBuilder* gainers) {
     demand_.ForEachRow(GatherRows(inputs_.vectors, rows),
                        [&](size_t i, std::span<const RowDemand::Need> needs) {
                          const Row row = SampleNeeds(rows[i], needs, inputs_.model.mean_demand());
@@ -90,7 +97,31 @@ class CopyChooser {
                          FindCandidates(row);
                          ComputeReadProbabilities(row.needs);
                          ChooseCandidates(row);
+                         if (gainers != nullptr) AddGainers(row, *gainers);
                        });
+  }
+
+  // Only queries that may or may not read a list respond to a change of its score, so one that
+  // reads it with the probability p counts p (1 - p) times.
+  pb::QueryMeans FindReaders() const {
+    ByteVectors queries = demand_.vectors();
+    for (size_t i = 0; i < queries.size(); ++i) queries.constants[i] -= read_ramps_[i].end;
+    QueryMeanBuilder readers(inputs_.vectors.dimension());
+    const auto add_readers = [&](size_t list, std::span<const Match> matches) {
+      std::vector<uint32_t> indices;
+      std::vector<float> weights;
+      for (const auto& [score, index] : matches) {
+        const float probability = std::min(1.0F, score * read_ramps_[index].slope);
+        const RowDemand::Query& query = demand_.queries()[index];
+        indices.push_back(index);
+        weights.push_back(inputs_.queries.at(query.owner).weights(query.index) * probability *
+                          (1 - probability));
+      }
+      readers.AddQueries(list, space_.DecodeQueries(queries, indices), weights);
+    };
+    const std::vector<uint32_t> lists = MakeIndexRange(inputs_.model.hot_list_count());
+    ByteScanner(queries).FindNegative(lists_.vectors, lists, add_readers);
+    return readers.GetMeans(std::vector<uint64_t>(lists.begin(), lists.end()));
   }
 
  private:
@@ -106,8 +137,9 @@ class CopyChooser {
       const pb::PriceState& state = inputs_.states.at(query.owner);
       if (std::exchange(owner, query.owner) != query.owner) {
         first_indices.clear();
-        for (const uint32_t partition : state.route_partitions())
+        for (const uint32_t partition : state.route_partitions()) {
           first_indices.push_back(lists_.FindIndex({partition, 0}));
+        }
       }
       route_length_ = state.route_lists_size() / state.difficulties_size();
       for (const uint32_t list :
@@ -160,8 +192,9 @@ class CopyChooser {
       keys[i] = std::min<float>(rank++, kVoteRankFactor * i);
     }
     candidates_.assign(1, inputs_.model.primary_lists(row.index));
-    for (const uint32_t i : selector_.SelectSmallest(keys, limit))
+    for (const uint32_t i : selector_.SelectSmallest(keys, limit)) {
       candidates_.push_back(frequent_lists_[i]);
+    }
   }
 
   void ComputeReadProbabilities(std::span<const RowDemand::Need> needs) {
@@ -189,8 +222,7 @@ class CopyChooser {
   // A lazy greedy choice: gains only fall, so only the best candidate's needs to be current.
   void ChooseCandidates(const Row& row) {
     const size_t stride = query_panels_.stride();
-    const float weight_unit =
-        std::ranges::max(row.needs, {}, &RowDemand::Need::weight).weight / kMaxWeight;
+    const float weight_unit = GetWeightUnit(row);
     weights_.assign(stride, 0);
     for (size_t i = 0; i < row.needs.size(); ++i) {
       weights_[i] = static_cast<int16_t>(row.needs[i].weight / weight_unit);
@@ -203,6 +235,7 @@ class CopyChooser {
     };
     const auto cover_queries = [&](uint32_t candidate) {
       const int16_t* probabilities = &probabilities_[candidate * stride];
+      chosen_.push_back(candidate);
       // weight * probability / 128, as the high half of a 16-bit product.
       for (int16_t& weight : weights_) {
         weight -=
@@ -210,6 +243,7 @@ class CopyChooser {
       }
     };
 
+    chosen_.clear();
     cover_queries(0);
     heap_.clear();
     for (uint32_t candidate = 1; candidate < candidates_.size(); ++candidate) {
@@ -231,6 +265,18 @@ class CopyChooser {
       const uint32_t list = candidates_[candidate];
       proposals_.push_back({row.index, lists_.ids[list], surplus + prices_[list]});
       cover_queries(candidate);
+    }
+  }
+
+  // The remaining weight of a query includes the factor 1 - p of FindReaders.
+  void AddGainers(const Row& row, QueryMeanBuilder& gainers) const {
+    const Matrix queries = space_.DecodeQueries(demand_.vectors(), queries_);
+    const float unit = GetWeightUnit(row) / kFullProbability;
+    std::vector<float> gains(queries_.size());
+    for (const uint32_t candidate : chosen_) {
+      const int16_t* probabilities = &probabilities_[candidate * query_panels_.stride()];
+      for (size_t i = 0; i < gains.size(); ++i) gains[i] = unit * (weights_[i] * probabilities[i]);
+      gainers.AddQueries(lists_.ids[candidates_[candidate]].Pack(), queries, gains);
     }
   }
 
@@ -261,12 +307,20 @@ class CopyChooser {
   hwy::AlignedVector<int16_t> probabilities_;  // [candidate, query]
   hwy::AlignedVector<int16_t> weights_;        // What the chosen lists leave of each query's.
   std::vector<std::pair<float, uint32_t>> heap_;
+  std::vector<uint32_t> chosen_;  // Indices into `candidates_`.
   Selector selector_;
 };
 
-// Returns the proposals of the rows that `is_chosen` accepts, by ascending row.
+struct RoutingMeans {
+  QueryMeanBuilder gainers;
+  pb::QueryMeans readers;
+};
+
+// Returns the proposals of the rows that `is_chosen` accepts, by ascending row. `means` may be
+// null.
 std::vector<EntryProposal> ProposeRows(const ClusteringOptions& options, const ChoiceInputs& inputs,
-                                       absl::FunctionRef<bool(uint32_t)> is_chosen) {
+                                       absl::FunctionRef<bool(uint32_t)> is_chosen,
+                                       RoutingMeans* means) {
   const pb::ListModel& model = inputs.model;
   std::vector<EntryProposal> proposals;
   for (uint32_t row = 0; row < inputs.vectors.row_count(); ++row) {
@@ -276,7 +330,10 @@ std::vector<EntryProposal> ProposeRows(const ClusteringOptions& options, const C
   }
   std::vector<uint32_t> rows;
   std::ranges::copy_if(model.needed_rows(), std::back_inserter(rows), is_chosen);
-  if (!rows.empty()) CopyChooser(options.metric, inputs, proposals).ProposeCopies(rows);
+  if (rows.empty()) return proposals;
+  CopyChooser chooser(options.metric, inputs, proposals);
+  chooser.ProposeCopies(rows, means == nullptr ? nullptr : &means->gainers);
+  if (means != nullptr) means->readers = chooser.FindReaders();
   std::ranges::stable_sort(proposals, {}, &EntryProposal::row);
   return proposals;
 }
@@ -295,7 +352,8 @@ std::vector<uint32_t> GetListOwners(const pb::ListModel& model) {
   return owners;
 }
 
-Trial RunTrial(const ClusteringOptions& options, const ChoiceInputs& inputs, uint32_t trial_index) {
+Trial RunTrial(const ClusteringOptions& options, const ChoiceInputs& inputs, uint32_t trial_index,
+               uint32_t trial_count) {
   const auto is_counted = [&](uint32_t row) {
     return row % kTrialStride == trial_index % kTrialStride;
   };
@@ -306,8 +364,11 @@ Trial RunTrial(const ClusteringOptions& options, const ChoiceInputs& inputs, uin
   trial.choices.mutable_list_counts()->Resize(
       hwy::DivCeil(inputs.vectors.row_count(), options.sample_stride), 0);
   std::map<ListId, uint32_t> entry_counts;
-  for (const EntryProposal& proposal : ProposeRows(
-           options, inputs, [&](uint32_t row) { return is_counted(row) || is_sampled(row); })) {
+  const auto is_chosen = [&](uint32_t row) { return is_counted(row) || is_sampled(row); };
+  const bool trains_routing = trial_index > 0 && trial_index + 1 < trial_count;
+  RoutingMeans means{QueryMeanBuilder(inputs.vectors.dimension())};
+  for (const EntryProposal& proposal :
+       ProposeRows(options, inputs, is_chosen, trains_routing ? &means : nullptr)) {
     if (is_counted(proposal.row)) entry_counts[proposal.list] += kTrialStride;
     if (!is_sampled(proposal.row)) continue;
     ++(*trial.choices.mutable_list_counts())[proposal.row / options.sample_stride];
@@ -317,12 +378,21 @@ Trial RunTrial(const ClusteringOptions& options, const ChoiceInputs& inputs, uin
     trial.demands[list.partition].add_lists(list.index);
     trial.demands[list.partition].add_entry_counts(entry_count);
   }
+  if (!trains_routing) return trial;
+
+  *trial.demands[inputs.model.partition()].mutable_readers() = std::move(means.readers);
+  for (auto& [owner, demand] : trial.demands) {
+    std::vector<uint64_t> lists;
+    for (const uint32_t index : demand.lists()) lists.push_back(ListId{owner, index}.Pack());
+    demand.set_source(inputs.model.partition());
+    *demand.mutable_gainers() = means.gainers.GetMeans(lists);
+  }
   return trial;
 }
 
 std::vector<EntryProposal> ProposeListEntries(const ClusteringOptions& options,
                                               const ChoiceInputs& inputs) {
-  return ProposeRows(options, inputs, [](uint32_t) { return true; });
+  return ProposeRows(options, inputs, [](uint32_t) { return true; }, /*means=*/nullptr);
 }
 
 }  // namespace flashvec

@@ -42,8 +42,10 @@ struct Trial {
   pb::SampledChoices choices;
 };
 
-// Chooses lists for a sample of the rows, which differs for each `trial_index`.
-Trial RunTrial(const ClusteringOptions& options, const ChoiceInputs& inputs, uint32_t trial_index);
+// Chooses lists for a sample of the rows, which differs for each `trial_index`. All but the first
+// and the last of the `trial_count` trials also train the routing.
+Trial RunTrial(const ClusteringOptions& options, const ChoiceInputs& inputs, uint32_t trial_index,
+               uint32_t trial_count);
 
 // Returns proposals by ascending row, at most one for each row and list. Every row has exactly one
 // primary proposal. It names a list of the row's own partition, and no list gets more primaries

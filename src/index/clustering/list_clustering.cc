@@ -7,6 +7,7 @@
 
 #include <absl/log/check.h>
 
+#include "index/clustering/routing_shift.h"
 #include "index/clustering/row_demand.h"
 #include "index/clustering/training_queries.h"
 #include "index/kernels/kmeans.h"
@@ -123,8 +124,9 @@ Cells MakeCells(Metric metric, const pb::ListModel& model, MatrixView vectors, L
                                  primaries.first(hot_count), entries.first(hot_entry_count));
   const Cells cold = MakeColdListCells(metric, vectors, primaries.subspan(hot_count),
                                        entries.subspan(hot_entry_count));
-  for (size_t i = 0; i < cold.size(); ++i)
+  for (size_t i = 0; i < cold.size(); ++i) {
     cells.Append(cold.centroids.row(i), cold.radii[i], cold.biases[i]);
+  }
   return cells;
 }
 
@@ -222,8 +224,9 @@ pb::ListModel StartListModel(const PartitionTree& tree, uint32_t partition, Matr
   PartitionVotes votes = tree.VoteForPartitions(vectors, kVotesPerRow);
   for (auto& [neighbor, weight] : votes) weight = weight / 64 + 1;
   for (pb::QuerySubset& subset : subsets) {
-    for (const pb::PartitionEdge& edge : subset.neighbors())
+    for (const pb::PartitionEdge& edge : subset.neighbors()) {
       votes[edge.partition()] += edge.weight();
+    }
     subset.clear_neighbors();
     *model.add_query_subsets() = std::move(subset);
   }
@@ -260,7 +263,8 @@ pb::TrainingCells ClusterPartition(const ClusteringOptions& options, MatrixView 
 }
 
 PartitionLayout FillLists(const ClusteringOptions& options, const pb::ListModel& model,
-                          std::span<const EntryProposal> proposals, MatrixView vectors) {
+                          const pb::RoutingShifts& shifts, std::span<const EntryProposal> proposals,
+                          MatrixView vectors) {
   std::vector<uint32_t> group_ends(model.group_sizes_size());
   std::partial_sum(model.group_sizes().begin(), model.group_sizes().end(), group_ends.begin());
   const size_t list_count = group_ends.empty() ? 0 : group_ends.back();
@@ -276,7 +280,8 @@ PartitionLayout FillLists(const ClusteringOptions& options, const pb::ListModel&
     }
     primary_counts.push_back(primaries[list].size());
   }
-  const Cells cells = MakeCells(options.metric, model, vectors, primaries, entries);
+  Cells cells = MakeCells(options.metric, model, vectors, primaries, entries);
+  ShiftCells(options.metric, model, shifts, cells);
   EncodeRoutingData(options.metric, model.partition(), cells, primary_counts, group_ends, layout);
   return layout;
 }

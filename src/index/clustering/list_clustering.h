@@ -10,6 +10,7 @@
 //   5. FitReadRamps,        Finds how many lists each query reads, and sets a price for each list
 //   at
 //      UpdatePrices         which its demand just exceeds its capacity.
+//      AddRoutingShift      Turns each list toward the queries that gained from it.
 //   6. RunTrial             Estimates the demand at those prices. Repeats with step 5.
 //   7. ProposeListEntries   Offers each row to the lists that its queries read.
 //   8. FillLists            Accepts the best offers, and makes the routing data.
@@ -62,6 +63,7 @@ pb::TrainingCells ClusterPartition(const ClusteringOptions& options, MatrixView 
 // `proposals` are all those for the lists of `model`, in a reproducible order, with `row`
 // renumbered to index `vectors`.
 PartitionLayout FillLists(const ClusteringOptions& options, const pb::ListModel& model,
-                          std::span<const EntryProposal> proposals, MatrixView vectors);
+                          const pb::RoutingShifts& shifts, std::span<const EntryProposal> proposals,
+                          MatrixView vectors);
 
 }  // namespace flashvec

@@ -145,8 +145,9 @@ TEST(ListClusteringTest, CopiesFollowDemandAndUnneededRowsStayFindable) {
   EXPECT_GT(CheckLists(index, vectors.row_count(), 50), 0.8);
 
   std::vector<int> entry_counts(vectors.row_count());
-  for (const auto& entry : index.lists | std::views::join | std::views::join)
+  for (const auto& entry : index.lists | std::views::join | std::views::join) {
     ++entry_counts[entry.row];
+  }
   EXPECT_GT(std::ranges::count(entry_counts, 1), 17'000);
   EXPECT_GT(std::ranges::max(entry_counts), 20);
   // The results alone fill 4 lists, and all rows 400.

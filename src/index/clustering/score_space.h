@@ -36,8 +36,8 @@ class ScoreSpace {
   void AppendQueries(MatrixView queries, ByteVectors& result) const;
   void AppendTargets(MatrixView targets, ByteVectors& result) const;
 
-  // Adds to `sum` the query at `index`, times `weight`.
-  void AddQuery(const ByteVectors& queries, size_t index, float weight, std::span<float> sum) const;
+  // The approximate inverse of AppendQueries.
+  Matrix DecodeQueries(const ByteVectors& queries, std::span<const uint32_t> indices) const;
 
  private:
   bool is_product_;

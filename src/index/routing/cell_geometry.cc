@@ -125,6 +125,10 @@ Cells MakeDistanceCells(MatrixView points, ListRows primaries, ListRows entries)
                          : CombineCells(kFinishedWeights, means, MakeMeanCells(points, entries));
 }
 
+float GetHotListNorm(float max_centroid_norm) {
+  return std::min(kHotListNorm * max_centroid_norm, kMaxComponentMagnitude / 4);
+}
+
 }  // namespace
 
 std::span<const float> PrepareRoutingQuery(Metric metric, std::span<const float> query,
@@ -167,7 +171,7 @@ Cells MakeHotListCells(Metric metric, float max_centroid_norm, MatrixView vector
   if (metric != kInnerProduct) return MakeDistanceCells(vectors, primaries, entries);
   Cells cells = MakeDistanceCells(MakeRoutingQueries(metric, vectors), primaries, entries);
   // For a unit-length query, a squared distance d becomes the score norm * (d / 2 - 1).
-  const float norm = std::min(kHotListNorm * max_centroid_norm, kMaxComponentMagnitude / 4);
+  const float norm = GetHotListNorm(max_centroid_norm);
   for (size_t list = 0; list < cells.size(); ++list) {
     const std::span<float> centroid = cells.centroids.row(list);
     cells.biases[list] = norm * (ComputeSquaredNorm(centroid) + cells.biases[list] - 1) / 2;
@@ -175,6 +179,21 @@ Cells MakeHotListCells(Metric metric, float max_centroid_norm, MatrixView vector
     for (float& value : centroid) value *= norm;
   }
   return cells;
+}
+
+void MoveHotListCell(Metric metric, float max_centroid_norm, std::span<const float> offset,
+                     std::span<const float> query, size_t list, Cells& cells) {
+  const std::span<float> centroid = cells.centroids.row(list);
+  const auto compute_score = [&] {
+    return ComputeDistance(metric == kInnerProduct ? kInnerProduct : kL2, query, centroid);
+  };
+  const float score = compute_score();
+  const float scale = metric == kInnerProduct ? GetHotListNorm(max_centroid_norm) : 1;
+  for (size_t i = 0; i < centroid.size(); ++i) {
+    centroid[i] = std::clamp(centroid[i] + scale * offset[i], -kMaxComponentMagnitude,
+                             kMaxComponentMagnitude);
+  }
+  cells.biases[list] += score - compute_score();
 }
 
 Cells MakeColdListCells(Metric metric, MatrixView vectors, ListRows primaries, ListRows entries) {

@@ -33,6 +33,11 @@ using ListRows = std::span<const std::vector<uint32_t>>;
 Cells MakeHotListCells(Metric metric, float max_centroid_norm, MatrixView vectors,
                        ListRows primaries, ListRows entries);
 
+// Moves the cell of a hot `list` by `offset`, a difference of routing queries, without changing its
+// score for the routing query `query`.
+void MoveHotListCell(Metric metric, float max_centroid_norm, std::span<const float> offset,
+                     std::span<const float> query, size_t list, Cells& cells);
+
 // A cold list holds little but its primaries, and its score predicts their best one. A query reads
 // it if no hot list is near.
 Cells MakeColdListCells(Metric metric, MatrixView vectors, ListRows primaries, ListRows entries);

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "index/clustering/list_prices.h"
+#include "index/clustering/routing_shift.h"
 #include "index/clustering/score_space.h"
 #include "index/clustering/training_queries.h"
 #include "index/kernels/exact_search.h"
@@ -37,17 +38,20 @@ class ListTrainer {
     send_queries(logged_queries, /*is_logged=*/true);
 
     ByPartition<pb::QuantizedRows> samples;
-    for (uint32_t i = 0; i < partitions_.size(); ++i)
+    for (uint32_t i = 0; i < partitions_.size(); ++i) {
       samples[i] = SampleRows(options_, partitions_[i]);
+    }
     for (uint32_t i = 0; i < partitions_.size(); ++i) {
       const OwnedQueries owned = collectors[i].Finish(tree_);
-      for (const double weight : owned.weights)
+      for (const double weight : owned.weights) {
         query_weight_per_row_ += weight / vectors.row_count();
+      }
       SampleSearch search = SearchSamples(options_.metric, i, owned, samples);
       queries_[i] = std::move(search.queries);
       results_[i] = std::move(search.results);
-      for (auto& [partition, subset] : search.subsets)
+      for (auto& [partition, subset] : search.subsets) {
         subsets_[partition].push_back(std::move(subset));
+      }
     }
   }
 
@@ -61,6 +65,7 @@ class ListTrainer {
   }
 
   void SettlePrices(uint32_t trial_count) {
+    const ByPartition<pb::TrainingCells> initial_cells = cells_;
     ByPartition<pb::SampledChoices> choices;
     for (uint32_t trial_index = 0;; ++trial_index) {
       for (auto& [i, state] : states_) {
@@ -70,17 +75,23 @@ class ListTrainer {
       if (trial_index == trial_count) return;
       ByPartition<std::vector<pb::CopyDemand>> demands;
       for (uint32_t i = 0; i < partitions_.size(); ++i) {
-        Trial trial = RunTrial(options_, GetInputs(i), trial_index);
+        Trial trial = RunTrial(options_, GetInputs(i), trial_index, trial_count);
         choices[i] = std::move(trial.choices);
         for (auto& [owner, demand] : trial.demands) demands[owner].push_back(std::move(demand));
       }
-      for (auto& [i, state] : states_) UpdatePrices(options_, cells_[i], demands[i], state);
+      for (auto& [i, state] : states_) {
+        UpdatePrices(options_, cells_[i], demands[i], state);
+        AddRoutingShift(demands[i], shifts_[i]);
+        cells_[i] = ShiftCells(options_.metric, models_[i], shifts_[i], initial_cells.at(i));
+      }
     }
   }
 
   ChoiceInputs GetInputs(uint32_t partition) const {
     return {models_.at(partition), partitions_[partition], queries_, cells_, states_};
   }
+
+  const pb::RoutingShifts& GetShifts(uint32_t partition) { return shifts_[partition]; }
 
  private:
   const ClusteringOptions& options_;
@@ -93,6 +104,7 @@ class ListTrainer {
   ByPartition<pb::ListModel> models_;
   ByPartition<pb::TrainingCells> cells_;
   ByPartition<pb::PriceState> states_;
+  ByPartition<pb::RoutingShifts> shifts_;
 };
 
 }  // namespace
@@ -154,7 +166,7 @@ ClusteredIndex BuildClusteredIndex(const ClusteringOptions& options, MatrixView 
   std::vector<std::vector<std::vector<ClusteredIndex::Entry>>> lists(partitions.size());
   for (uint32_t i = 0; i < partitions.size(); ++i) {
     const PartitionLayout layout =
-        FillLists(options, trainer.GetInputs(i).model, received[i], vectors);
+        FillLists(options, trainer.GetInputs(i).model, trainer.GetShifts(i), received[i], vectors);
     sections.push_back(layout.router_section);
     for (const std::string& bytes : layout.group_blocks) {
       groups[i].push_back(GroupBlock::Parse(vectors.dimension(), bytes).value());
