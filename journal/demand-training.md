@@ -45,6 +45,8 @@ The gate's mean reads of 8 KiB at k = 1,000 / 3,000, from one `local_build_bench
 | --- | --- | --- | --- |
 | Preset, 10M | 45.8 / 93.7 | 38.7 / 80.2 | 335 |
 | `rec` | 86.2 / 166.1 | 85.0 / 160.8 | 590 |
+| The longest 4.4M rows of a topic of 44M | | 22.9 / 46.5 | 197 |
+| The same of a topic of 880M | | 25.6 / 53.4 | 230 |
 
 The preset at 100M rows and 40 nodes, with afd8637 and 2M logged queries, read 139 lists and 1.24 MB, with
 a 99th percentile of 453 lists; the previous lists needed 188, 1.75 MB and 997. Its build took 286 CPU µs
