@@ -95,3 +95,28 @@ saturation, which would be 7,300 queries/s on 40, and the measured value is 0.
 For 200 billion vectors, the model gives 126 servers from 10M and 100M, 104 from all three sizes, and 75
 from 10-node runs at saturation. The old cost of a remote node would give 105 instead of 126. If the size
 exponent keeps rising, all of these are too low.
+
+## A range, and trained lists
+
+`plan` now takes the size exponent from the two largest sizes, because one fit over all sizes had hidden its rise, and
+prints the result for the lowest and the highest exponent between adjacent sizes. It takes the replicas and the number
+of nodes from the measurement, since a build chooses its own shards. [fleet-runs.md](fleet-runs.md) has the runs.
+
+| Highest rate of 39 nodes | Predicted from | Predicted | Measured | Error |
+| --- | --- | --- | --- | --- |
+| 500M, timeout of 100 ms | The same index at 8,000 queries/s | 18,913 | 18,748 | +1% |
+| The same | 100M alone, with the default exponent | 14,595 (12,400 to 20,100) | 18,748 | -22% |
+| 500M, timeout of 20 ms | The same index | 18,913 | 14,437 | +31% |
+| 100M, timeout of 20 ms | The same index at 10,000 queries/s | 23,164 | 17,858 | +30% |
+
+The first row is partly luck: at saturation a query took 1.62 ms instead of 2.06, and the median node used 83% of its core.
+The model knows nothing of refusals, so it is too high under a short timeout.
+
+| Data, sizes | Lists | MB | CPU ms | Nodes per query | Servers with the default fan-out exponent |
+| --- | --- | --- | --- | --- | --- |
+| Preset, 100M and 500M on 40 VMs | 146, 165 | 1.21, 1.40 | 1.68, 2.06 | 1.09, 1.10 | 73 |
+| `rec`, 0.2M and 2M on 10 nodes of one loaded machine | 105, 162 | 0.88, 1.46 | 2.60, 2.65 | 2.53, 1.78 | 261 |
+| `sift`, the same | 62, 135 | 0.79, 1.73 | 3.33, 3.62 | 5.58, 3.65 | 65,105 |
+
+The last figure is the model diverging: more servers mean more nodes per query, which need more servers. The manual therefore
+holds the nodes per query constant for `rec` and `sift`.

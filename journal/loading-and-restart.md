@@ -45,3 +45,15 @@ first, and any damage there selects the full verification.
 
 The first version did not rewrite damaged centroids in a scrub, which the next restart would have paid for with
 a full verification. The existing test of damage under load found that.
+
+## Measurements
+
+Reference nodes on VMs, with all threads on one core; one run each.
+
+| Case | Result |
+| --- | --- |
+| 9.7 GB loaded without queries, from SeaweedFS | 126 s |
+| That node killed and started, with the nine others | Both shards served 1.0 s after it listened |
+| A node with 5.4 GB of the served version and 1.9 GB of its standby | Served 3.8 s after the start command, and had verified every list after 29 s |
+
+Neither a full-size restart nor the new pacing under queries was measured on VMs.
