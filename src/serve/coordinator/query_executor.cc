@@ -79,7 +79,7 @@ Task<absl::Status> QueryExecutor::RunStep() {
       local_tasks.push_back(task);
       local_list_count += task->lists.size();
     } else {
-      runs.push_back(RunRemotely(*task));
+      runs.push_back(RunRemotelyOrOnStalledDrives(*task));
     }
   }
   if (IsScanning()) {
@@ -129,6 +129,16 @@ Task<absl::Status> QueryExecutor::RunRemotely(ShardTask& task) {
   if (!absl::c_contains(involved_members_, result.node)) involved_members_.push_back(result.node);
   AddReadCost({response.drive_reads(), response.drive_bytes_read()});
   co_return ReadTaskOutput(response, is_scan, task);
+}
+
+// Stalled drives are still better than an error if no other replica answers.
+Task<absl::Status> QueryExecutor::RunRemotelyOrOnStalledDrives(ShardTask& task) {
+  const absl::Status status = co_await RunRemotely(task);
+  if (!absl::IsUnavailable(status) || query_.CreateScope(task.shard).route().local == nullptr) {
+    co_return status;
+  }
+  if (task.threshold) CO_RETURN_IF_ERROR(co_await ScoreLocally(task));
+  co_return co_await ScanLocally(task);
 }
 
 Task<absl::Status> QueryExecutor::ScanLocally(ShardTask& task) {

@@ -238,6 +238,17 @@ TEST_F(QueryPathTest, LeavesScansToOtherReplicasWhileADriveIsStalled) {
   }
 }
 
+TEST_F(QueryPathTest, ScansStalledDrivesIfNoOtherReplicaAnswers) {
+  StartNodes();
+  nodes_[0]->drives().SetExtraLatency(/*drive=*/0, std::chrono::milliseconds(500));
+  ExpectReferenceAnswer(MakeRequest(0, 3000));
+  ServingView view = MakeView(1);
+  view.indexes["test"].versions.clear();
+  PostView(1, std::move(view));
+  nodes_[1]->thread().IsIdle();
+  ExpectReferenceAnswer(MakeRequest(0, 3000));
+}
+
 TEST_F(QueryPathTest, FailsOverUntilNoReplicaIsLeft) {
   StartNodes();
   nodes_[1]->StopListening();
