@@ -25,8 +25,9 @@ absl::Status PrintResult(const absl::StatusOr<CommandResult>& result, bool print
     std::cout << result->text;
   }
   // EPIPE means that the reader, such as `head`, needs no more output.
-  if (!std::cout.flush() && errno != EPIPE)
+  if (!std::cout.flush() && errno != EPIPE) {
     return absl::ErrnoToStatus(errno, "cannot write to stdout");
+  }
   return result->status;
 }
 

@@ -29,8 +29,9 @@ class ExclusionScorer {
   // `ranking` is an answer without exclusions.
   double ComputeRecall(std::span<const uint64_t> ranking, size_t k) {
     for (; answer_.size() < k && ranking_index_ < ranking.size(); ++ranking_index_) {
-      if (!excluded_ids_.contains(ranking[ranking_index_]))
+      if (!excluded_ids_.contains(ranking[ranking_index_])) {
         answer_.push_back(ranking[ranking_index_]);
+      }
     }
     return scorer_.ComputeRecall(answer_, k);
   }

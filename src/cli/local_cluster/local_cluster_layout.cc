@@ -135,8 +135,9 @@ absl::Status AddProcesses(const fs::path& directory, const LayoutOptions& option
     builder.AddEtcdMember();
   }
   for (; controller_count > 0; --controller_count) RETURN_IF_ERROR(builder.AddController());
-  for (; node_count > 0; --node_count)
+  for (; node_count > 0; --node_count) {
     RETURN_IF_ERROR(builder.AddNode(options.drive_count, options.zone_count));
+  }
   for (; worker_count > 0; --worker_count) RETURN_IF_ERROR(builder.AddWorker());
   return absl::OkStatus();
 }

@@ -60,8 +60,9 @@ float GetFloat32Threshold(Metric metric, MatrixView query, double max_norm, doub
 
 double ComputeExactDistance(Metric metric, std::span<const float> left,
                             std::span<const float> right) {
-  if (metric == kInnerProduct)
+  if (metric == kInnerProduct) {
     return -SumTerms(left, right, [](double a, double b) { return a * b; });
+  }
   const double sum = SumTerms(left, right, [](double a, double b) { return (a - b) * (a - b); });
   return metric == kCosine ? sum / 2 : sum;
 }

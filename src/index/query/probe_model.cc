@@ -222,8 +222,9 @@ double ProbeModel::PredictDifficulty(std::span<const ScoredGroup> nearest_groups
 size_t ProbeModel::GetProbeK(size_t k, size_t excluded_count) const {
   if (excluded_count == 0) return k;
   const auto count = static_cast<double>(excluded_count);
-  if (proto_.knots(0).exclusions().empty())
+  if (proto_.knots(0).exclusions().empty()) {
     return k + static_cast<size_t>(kProbeKPerExcludedId * count);
+  }
   return KnotInterpolator(proto_, k).InterpolateCount(
       [count](const pb::ProbeKnot& knot) { return PortableLog2(InterpolateProbeK(knot, count)); });
 }

@@ -38,8 +38,9 @@ pb::QueryAnchors TrainQueryAnchors(MatrixView queries, size_t anchor_count) {
   anchors.set_bandwidth(std::max<double>(GetQuantile(gaps, 0.5) / kLogAffinityRatio,
                                          std::numeric_limits<float>::min()));
   for (size_t i = 0; i < queries.dimension(); ++i) {
-    for (size_t anchor = 0; anchor < anchor_count; ++anchor)
+    for (size_t anchor = 0; anchor < anchor_count; ++anchor) {
       anchors.add_values(centroids.row(anchor)[i]);
+    }
   }
   return anchors;
 }

@@ -186,8 +186,9 @@ void ShardLoader::RunStep(uint64_t shard_id, const std::stop_token& stop_token) 
   if (slot.replica->local_shard() != old_shard) {
     spdlog::info("loaded {}", DescribeShard(slot.assignment));
   }
-  if (!is_urgent && !slot.replica->HasWork())
+  if (!is_urgent && !slot.replica->HasWork()) {
     spdlog::info("verified {}", DescribeShard(slot.assignment));
+  }
 }
 
 }  // namespace flashvec
