@@ -91,11 +91,17 @@ class PolicySearch {
       if (!IsRecallBelow(std::ranges::min(current.slacks), 0)) return policy;
       std::optional<int> point;
       float increase = kMinTrialIncrease;
-      while (!(point = FindBestPoint(policy, current, increase))) {
-        if (increase > max_log_count_) return std::nullopt;
+      while (!(point = FindBestPoint(policy, current, increase)) && increase <= max_log_count_) {
         increase *= 2;
       }
-      policy = RaiseLinkPoint(policy, *point, kAppliedIncreaseShare * increase);
+      if (point) {
+        policy = RaiseLinkPoint(policy, *point, kAppliedIncreaseShare * increase);
+      } else if (policy.link.min_log_count() < max_log_count_) {
+        // Only the minimum reaches a query whose prediction is far below the first point.
+        policy.link.set_min_log_count(policy.link.min_log_count() + 1);
+      } else {
+        return std::nullopt;
+      }
     }
   }
 
