@@ -31,7 +31,8 @@ def build_options(tmp_path_factory):
     dataset = generate_dataset(directory, ROW_COUNT, dimension=16, seed=SEED)
     write_matrix(directory / "ids.u64bin", IDS[:, None])
     options = {"input": dataset.base_path, "ids": directory / "ids.u64bin", "metric": "l2"}
-    return options | {"k_range": "10:20", "partition_vectors": 1000}
+    # The default limit of exclusions would select the raw encoding, which trains no quantizer.
+    return options | {"k_range": "10:20", "max_excluded_ids": 0, "partition_vectors": 1000}
 
 
 @pytest.fixture(scope="module")

@@ -126,3 +126,22 @@ def test_lists_outlive_their_version_while_a_recalibration_shares_them(
     builds = [cluster.build("items", input_path, **OPTIONS) for _ in range(3)]
     retained_keys = set().union(*(read_stored_version(cluster, build).keys for build in builds))
     wait_until(lambda: list_build_keys(cluster) == retained_keys)
+
+
+def test_build_succeeds_after_the_version_that_it_is_compared_with_is_deleted(
+    start_cluster, write_rows
+):
+    cluster = start_cluster(
+        nodes=1, workers=1, settings={"controller.garbage_collection_interval_s": 0.5}
+    )
+    input_path = write_rows(1000)
+    old_build = cluster.build("items", input_path, model_tag="old", **OPTIONS)
+    old_keys = read_stored_version(cluster, old_build).keys
+    cluster.kill("worker0")
+    start_build(cluster, input_path, model_tag="new")
+    cluster.run("unpublish", "items", model_tag="old", delete_versions=True)
+    wait_until(lambda: old_keys.isdisjoint(list_build_keys(cluster)))
+
+    cluster.start()
+    retained_keys = read_stored_version(cluster, cluster.run_json("attach", "items")).keys
+    wait_until(lambda: list_build_keys(cluster) == retained_keys)

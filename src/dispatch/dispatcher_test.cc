@@ -127,6 +127,31 @@ TEST_F(DispatcherTest, DeliversARequestToAtMostThreeNodes) {
   EXPECT_EQ(result_.attempt_count, 3);
 }
 
+TEST_F(DispatcherTest, RetriesAddAtMostATenthToTheLoad) {
+  for (StubNode& node : nodes_) node.reply = absl::DataLossError("damaged");
+  const auto count_retries = [&](int call_count) {
+    uint32_t retry_count = 0;
+    for (int i = 0; i < call_count; ++i) {
+      retry_count += Call({.replicas = kNodes}).attempt_count - 1;
+    }
+    return retry_count;
+  };
+  // Exhausts the initial budget.
+  count_retries(200);
+  EXPECT_NEAR(count_retries(1000), 100, 1);
+}
+
+TEST_F(DispatcherTest, HedgesAddAtMostATenthToTheLoad) {
+  for (StubNode& node : nodes_) node.latency = milliseconds(18);
+  uint32_t hedge_count = 0;
+  // The first 400 calls exhaust the initial budget.
+  for (int i = 0; i < 1400; ++i) {
+    ASSERT_OK(Call({.replicas = kTwoNodes}).status);
+    if (i >= 400) hedge_count += result_.attempt_count - 1;
+  }
+  EXPECT_NEAR(hedge_count, 100, 1);
+}
+
 TEST_F(DispatcherTest, RetriesAMalformedReplyButNotABadRequest) {
   nodes_[0].reply = "\xff";
   EXPECT_EQ(Call({.replicas = kFirstNode, .fallback_nodes = kTwoNodes}).node, 1);

@@ -30,10 +30,11 @@ class Workload:
     row_count: int
     dimension: int
     k_range: tuple[int, int]
-    # Explicit, since the default depends on the nodes that are up when a build starts.
+    # 0 selects the default, which requires that no node is added or removed.
     shard_count: int
     # 0 selects the default.
     partition_vector_count: int = 0
+    shard_overlap: float = 0
 
     @property
     def queries_path(self) -> Path:
@@ -73,8 +74,11 @@ class Workload:
             queries=f"{self.input_location}/learn.fbin",
             recall_target=RECALL_TARGET,
             k_range=self.k_range,
+            # The default would select the raw encoding, and leave the quantizer unchecked.
+            max_excluded_ids=0,
             publish=publish,
             shard_count=self.shard_count,
+            shard_overlap=self.shard_overlap,
             partition_vector_count=self.partition_vector_count,
         )
         return int(build.version)
