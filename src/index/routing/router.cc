@@ -250,10 +250,6 @@ uint32_t Router::GetGroupCount(uint32_t partition) const {
   return levels_->group_counts[partition];
 }
 
-std::span<const uint32_t> Router::GetPrimaryCounts(uint32_t partition) const {
-  return levels_->partitions[partition].primary_counts;
-}
-
 size_t Router::GetMemoryBytes() const {
   size_t bytes = levels_->tree.GetMemoryBytes() +
                  (levels_->leaf_partitions.size() + group_count()) * sizeof(uint32_t);

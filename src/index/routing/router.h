@@ -92,9 +92,8 @@ class Router {
       std::function<bool(std::span<const uint32_t>, std::vector<const PartitionGroups*>&)>;
 
   // Returns a router that holds only the levels above the groups, and gets those from `loader`. It
-  // is as thread-safe as `loader`, supports neither Serialize nor GetPrimaryCounts, and finds one
-  // arbitrary group if `loader` fails. `header_and_tree` are from RouterEncoder; `group_counts` is
-  // by partition.
+  // is as thread-safe as `loader`, does not support Serialize, and finds one arbitrary group if
+  // `loader` fails. `header_and_tree` are from RouterEncoder; `group_counts` is by partition.
   static absl::StatusOr<Router> ParseUpperLevels(std::string_view header_and_tree,
                                                  std::vector<uint32_t> group_counts,
                                                  GroupLoader loader);
@@ -104,8 +103,6 @@ class Router {
   uint32_t partition_count() const;
   uint64_t group_count() const;
   uint32_t GetGroupCount(uint32_t partition) const;
-  // For each group of `partition`, the number of primaries in its lists.
-  std::span<const uint32_t> GetPrimaryCounts(uint32_t partition) const;
   size_t GetMemoryBytes() const;
 
   // Replaces `groups` with the `group_count` best groups for the canonical `query`, best first,

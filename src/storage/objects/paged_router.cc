@@ -18,7 +18,6 @@ namespace {
 
 // At most about 25 KB at 128 dimensions. Consecutive partitions are close to each other.
 constexpr int kPartitionsPerPage = 8;
-constexpr int kPagesPerSequentialRead = 1024;
 constexpr size_t kRemoteReadThreadCount = 16;
 
 }  // namespace
@@ -101,7 +100,7 @@ absl::Status PagedRouter::LoadGroups(std::span<const uint32_t> partitions,
   }
   std::vector<absl::StatusOr<std::vector<PartitionGroups>>> contents(missing_pages.size());
   RunInParallel(missing_pages.size(), store_.is_remote() ? kRemoteReadThreadCount : 1,
-                [&](size_t i) { contents[i] = ReadPages(static_cast<int>(missing_pages[i]), 1); });
+                [&](size_t i) { contents[i] = ReadPage(missing_pages[i]); });
   for (size_t i = 0; i < missing_pages.size(); ++i) {
     ASSIGN_OR_RETURN(pages_.at(missing_pages[i]), std::move(contents[i]));
     page_bytes_ += directory_.pages(static_cast<int>(missing_pages[i])).size();
@@ -113,49 +112,25 @@ absl::Status PagedRouter::LoadGroups(std::span<const uint32_t> partitions,
   return absl::OkStatus();
 }
 
-absl::StatusOr<std::vector<PartitionGroups>> PagedRouter::ReadPages(int first_page,
-                                                                    int page_count) const {
-  const auto pages =
-      directory_.pages() | std::views::drop(first_page) | std::views::take(page_count);
-  uint64_t size = 0;
-  for (const pb::ObjectRef& page : pages) size += page.size();
+absl::StatusOr<std::vector<PartitionGroups>> PagedRouter::ReadPage(uint32_t page_index) const {
+  const pb::ObjectRef& page = directory_.pages(static_cast<int>(page_index));
   ASSIGN_OR_RETURN(const std::string bytes,
                    ReadRequiredRange(store_, router_ref_.key(),
-                                     router_ref_.offset() + pages.front().offset(), size));
-  std::string_view rest = bytes;
-  for (const pb::ObjectRef& page : pages) {
-    if (HashBytes(rest.substr(0, page.size())) != page.checksum()) {
-      return AddObjectContext(absl::DataLossError(absl::StrCat(
-                                  "checksum mismatch in the router at offset ", page.offset())),
-                              router_ref_.key());
-    }
-    rest.remove_prefix(page.size());
+                                     router_ref_.offset() + page.offset(), page.size()));
+  if (HashBytes(bytes) != page.checksum()) {
+    return AddObjectContext(absl::DataLossError(absl::StrCat(
+                                "checksum mismatch in the router at offset ", page.offset())),
+                            router_ref_.key());
   }
 
   ByteReader reader(bytes);
   const uint32_t page_size = directory_.partitions_per_page();
   std::vector<PartitionGroups> partitions(
-      std::min(page_count * page_size, router_->partition_count() - first_page * page_size));
+      std::min(page_size, router_->partition_count() - page_index * page_size));
   for (PartitionGroups& groups : partitions) {
     ASSIGN_OR_RETURN(groups, PartitionGroups::Read(router_->dimension(), reader));
   }
   return partitions;
-}
-
-absl::StatusOr<std::vector<std::vector<uint32_t>>> PagedRouter::ReadPrimaryCounts() const {
-  RETURN_IF_ERROR(status_);
-  std::vector<std::vector<uint32_t>> counts;
-  for (int page = 0; page < directory_.pages().size(); page += kPagesPerSequentialRead) {
-    ASSIGN_OR_RETURN(std::vector<PartitionGroups> partitions,
-                     ReadPages(page, kPagesPerSequentialRead));
-    for (PartitionGroups& groups : partitions) counts.push_back(std::move(groups.primary_counts));
-  }
-  // Without pages, the whole router is in memory.
-  while (counts.size() < router_->partition_count()) {
-    const std::span<const uint32_t> primary_counts = router_->GetPrimaryCounts(counts.size());
-    counts.emplace_back(primary_counts.begin(), primary_counts.end());
-  }
-  return counts;
 }
 
 }  // namespace flashvec

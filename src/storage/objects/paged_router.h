@@ -56,16 +56,12 @@ class PagedRouter {
   // The first error of a read; see object_ref.h.
   const absl::Status& status() const { return status_; }
 
-  // Router::GetPrimaryCounts of every partition, or status() if that is an error. Reads all pages.
-  absl::StatusOr<std::vector<std::vector<uint32_t>>> ReadPrimaryCounts() const;
-
  private:
   PagedRouter(ObjectStore& store, pb::ObjectRef router_ref, size_t cache_bytes);
 
   absl::Status LoadGroups(std::span<const uint32_t> partitions,
                           std::vector<const PartitionGroups*>& groups);
-  // With one request.
-  absl::StatusOr<std::vector<PartitionGroups>> ReadPages(int first_page, int page_count) const;
+  absl::StatusOr<std::vector<PartitionGroups>> ReadPage(uint32_t page_index) const;
 
   ObjectStore& store_;
   const pb::ObjectRef router_ref_;
