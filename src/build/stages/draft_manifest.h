@@ -17,7 +17,7 @@ inline constexpr size_t kMaxCalibrationAttempts = 3;
 // recalibration.
 absl::StatusOr<pb::VersionManifest> DescribeLists(BuildHistory& history);
 
-// If `manifest` has no partition graph, as in format 1, writes one without edges and refers to it.
+// If `manifest` has no partition graph, as in format 1, writes one and refers to it.
 absl::Status AddPartitionGraph(BuildHistory& history, pb::VersionManifest& manifest);
 
 // Returns the manifest of the latest verified lists, or of the base version in a recalibration,

@@ -17,14 +17,16 @@ namespace {
 // Covers everything that the bytes of the lists depend on, and nothing else: not the index name,
 // the version, the object keys or the worker memory.
 uint64_t ComputeListSetId(const pb::BuildSpec& spec, const pb::MultisetDigest& row_digest,
-                          const pb::Blob& codec, BlobSpan models) {
+                          const pb::Blob& codec, std::initializer_list<BlobSpan> spill_inputs) {
   uint64_t hash = kFormatVersion;
   for (const uint64_t value :
        {row_digest.first_sum(), row_digest.second_sum(), codec.checksum(), uint64_t{spec.copies()},
         uint64_t{spec.promise().min_k()}, uint64_t{spec.promise().max_k()}}) {
     hash = CombineHashes(hash, value);
   }
-  for (const pb::Blob& model : models) hash = CombineHashes(hash, model.checksum());
+  for (const BlobSpan blobs : spill_inputs) {
+    for (const pb::Blob& blob : blobs) hash = CombineHashes(hash, blob.checksum());
+  }
   return hash;
 }
 
@@ -83,12 +85,15 @@ absl::StatusOr<StagePlan> PlanPackStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
   ASSIGN_OR_RETURN(const pb::TaskSummary scan, SumScanSummaries(history));
   ASSIGN_OR_RETURN(const StageOutput* models, history.GetOutput(pb::STAGE_CLUSTER));
+  ASSIGN_OR_RETURN(const StageOutput* search, history.GetOutput(pb::STAGE_SEARCH));
   ASSIGN_OR_RETURN(const StageOutput* price, history.GetOutput(pb::STAGE_PRICE));
   ASSIGN_OR_RETURN(const StageOutput* spill, history.GetOutput(pb::STAGE_SPILL));
   ASSIGN_OR_RETURN(const BlobSet* stored_rows, GetStoredRowBlobs(history));
   const BlobSpan model_blobs = models->blobs.Find(pb::BLOB_MODEL);
   const uint64_t list_set_id =
-      ComputeListSetId(history.spec(), scan.row_digest(), codec, model_blobs);
+      ComputeListSetId(history.spec(), scan.row_digest(), codec,
+                       {model_blobs, search->blobs.Find(pb::BLOB_TRAINING_QUERIES),
+                        price->blobs.Find(pb::BLOB_PRICE_STATE)});
   StageBuilder stage(history, pb::STAGE_PACK);
   stage.AddKeyedTasks(pb::TASK_PACK, model_blobs.size(), [&](pb::TaskInput& task) {
     task.set_list_set_id(list_set_id);
