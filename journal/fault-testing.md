@@ -299,7 +299,15 @@ The ten distinct contents had a mean recall of 0.903 to 0.908 on 1,000 unseen qu
 | Outside the rules, 2.5 S through gRPC got 0.46 S of answers in run 5, and refusals for 0.4 s afterwards | One trial, whose generators were up to 0.7 s late. gRPC's own saturation rate was not measured |
 
 Not covered: indexes much larger than the list caches, real drives and their failure, the 20 ms service
-level, three replicas, `drop`, etcd's space quota, mixed releases, systemd and the asynchronous Python client.
+level, `drop`, etcd's space quota, mixed releases, systemd and the asynchronous Python client.
+
+## Coverage that new defaults removed
+
+- The default of 10,000 exclusions selects the raw encoding for the small inputs of the build and serving
+  fault tests, so they passed without training or scanning a quantizer. They now declare no exclusions.
+- Every history had one shard for each of four nodes, and the default scheme needs six nodes for two
+  overlapping shards. A history of nine nodes in three zones now covers it. Its first run found that a gRPC
+  search could return OK without a response; see [grpc-front-end.md](grpc-front-end.md).
 
 ## Soak
 
