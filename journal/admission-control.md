@@ -45,7 +45,7 @@ quick failures and has a floor.
 
 Offered four times their goodput of 3,967 queries/s at the 20 ms deadline, eight two-core VMs answered 1.90, 1.96
 and 1.75 times it, and recovered within 0.15 s. The multiple is lower on quieter machines, whose goodput is nearer
-to saturation; see [docs/benchmarks.md](../docs/benchmarks.md).
+to saturation; see [benchmarks-0.2.0.md](benchmarks-0.2.0.md).
 
 ## Hedging
 

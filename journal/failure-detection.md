@@ -33,7 +33,7 @@ processes on two busy cores, 5 of 38 runs failed before and 0 of 360 after.
 
 ## Results
 
-[docs/benchmarks.md](../docs/benchmarks.md) has the figures for lost links and the slow disk: at most
+[benchmarks-0.2.0.md](benchmarks-0.2.0.md) has the figures for lost links and the slow disk: at most
 0.007% instead of 4% and 6%. The client's routing and hedging changed at the same time
 ([client-routing.md](client-routing.md)), and only 5% of the queries still need a second node. No run
 separates those gains from the ones here.

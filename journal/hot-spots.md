@@ -108,7 +108,7 @@ caused 0 or 1 copies in 8 s, so the earlier loss from copying popular queries is
 
 ### Forty nodes
 
-[benchmarks.md](../docs/benchmarks.md#hot-spots) has the runs on 100M vectors. At 10,900 queries/s, one
+[benchmarks-0.2.0.md](benchmarks-0.2.0.md#hot-spots) has the runs on 100M vectors. At 10,900 queries/s, one
 item over 1 s missed 3.8% with only its several homes, and 0.08% with cache replicas. After an instant
 jump the misses were 2.1% in the first 100 ms, 0.85% up to 175 ms and 0.06% up to 250 ms.
 

@@ -120,7 +120,7 @@ fewer `sift` queries than the baseline. The last column gained mostly by reading
 ### At 87ae7a6
 
 The comparison was repeated with both datasets and 60 s at four rates, in the order `baseline`, 87ae7a6,
-three times, on another idle Zen 3 VM. [docs/benchmarks.md](../docs/benchmarks.md#one-reference-node) has
+three times, on another idle Zen 3 VM. [benchmarks-0.2.0.md](benchmarks-0.2.0.md#one-reference-node) has
 the commands. Cells list the three rounds.
 
 | | `baseline` | 87ae7a6 | Ratio of medians |
