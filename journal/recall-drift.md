@@ -91,3 +91,9 @@ build is unfinished, since it would otherwise publish old data over newer data.
 Ten versions of 60,000 generated rows, each with 10% churn, 0.1 more drift and a new rotation, served
 2,000 unseen queries each with a mean recall of 0.903-0.951 at k = 10 and 0.906-0.909 at k = 1,000,
 where at most 0.70% of queries were below 0.80.
+
+## One run of release 0.2.0
+
+It used two reference nodes and two workers on a loaded machine, 300,000 generated vectors, k from 100 to 1,000
+and 780 queries/s. A shift to `--query-hardness 1` lowered recall from 0.905 to 0.867. It was detected after 36 s,
+recalibration missed the target after 63 s, and the rebuilt version served from 120 s with a recall of 0.905.
