@@ -129,6 +129,37 @@ A lightly loaded client could also leave a healthy node unused for minutes, beca
 1 and that of the nodes in use can stay below it. Slowdowns under 1.25 now count as equal. In simulation that raises
 the misses under stalls, with three replicas and a round trip of 3 ms, from 0.037% to 0.056%.
 
-**Open:** on 39 VMs with 100M vectors, 330b48b refused 26% of 15,600 queries/s with its nodes 60% busy, yet answered
-17,800 of 31,200. An untested explanation: 15% of the timeout is only one such query, and at that concurrency the time
-per byte is overestimated, so the node keeps looking overloaded. A queue of two would lose 28% at that load.
+## Client stalls are not congestion
+
+On 39 VMs with 100M vectors, 330b48b refused 26% of 15,600 queries/s with its nodes 60% busy. The clients' congestion
+windows caused 241,996 of the 245,159 refusals. Generators whose VM stalled lost 38% to 84%, and the others 2% to 7%.
+
+A call now measures its local delay: its wait for the client's thread, and how late its timers fire. Above 10% of the
+timeout, the call can only increase the window. In `client_stalls`, at round trips of 0.2 and 3 ms:
+
+| Variant | Refused by the client | Answers/s of 8,000 |
+| --- | --- | --- |
+| Before | 6.1%, 10.2% | 4,890, 3,550 |
+| Locally delayed timeouts are ignored | 4.3%, 9.0% | 4,930, 3,540 |
+| **Every locally delayed call counts as an answer with zero latency** | 0, 0 | 5,060, 3,590 |
+
+Ignoring timeouts was not enough, because a reply that was read after a stall counted with its whole elapsed time,
+which can be many times a shortened timeout. The window stays, since saturated links answer nothing without it;
+`network_overload` is unchanged at 7,990 and 7,660 answers/s. The simulation does not reach the VMs' 38% to 84%, and a
+stall of the network alone still counts as congestion.
+
+## A minimum queue length
+
+With 3 ms per query, 15% of the timeout is one service time, and nodes on VMs refused about 10% at a utilization of 0.6.
+`slow_queries` misses only 0.14% there, because it detects no overload. The first column therefore multiplies the
+offered work by 2.2, a temporary change that stands for an overestimated time per byte. Round trips of 0.2 and 3 ms:
+
+| Minimum wait limit, in service times | Missed under false overload | Twofold overload: answers/s | Its mean, ms | Mean of `overload` (1 ms queries) |
+| --- | --- | --- | --- | --- |
+| 0 | 8.0%, 9.2% | 6,650, 6,560 | 4.9, 7.8 | 3.8, 6.7 |
+| **2** | 2.2%, 2.3% | 6,920, 6,840 | 7.5, 10.6 | 3.8, 6.7 |
+| 3 | 0.6%, 1.1% | 7,030, 6,930 | 10.3, 13.2 | 4.0, 6.9 |
+
+Two leaves 1 ms queries unchanged and keeps 3 ms queries under 8 ms on the faster network.
+
+**Open:** whether real nodes overestimate the offered work has not been measured.

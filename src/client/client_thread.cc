@@ -127,33 +127,34 @@ Task<> ClientThread::TrackNodeKey(NodeIndex node) {
 void ClientThread::Search(v1::SearchRequest request, Route route, TimePoint deadline,
                           ResultCallback on_result) {
   asio::post(context_, [this, request = std::move(request), route = std::move(route), deadline,
-                        on_result = std::move(on_result)]() mutable {
+                        enqueue_time = Clock::now(), on_result = std::move(on_result)]() mutable {
     if (!dispatcher_) {
       on_result(CreateCancelledResult());
     } else if (queries_.GetRunningCount() >= max_pending_query_count_) {
       on_result(CreateErrorResult(
           absl::ResourceExhaustedError("the client has reached its max_pending_query_count")));
     } else {
-      queries_.AddTask(
-          RunQuery(std::move(request), std::move(route), deadline, std::move(on_result)));
+      queries_.AddTask(RunQuery(std::move(request), std::move(route), enqueue_time, deadline,
+                                std::move(on_result)));
     }
   });
 }
 
-Task<> ClientThread::RunQuery(v1::SearchRequest request, Route route, TimePoint deadline,
-                              ResultCallback on_result) {
+Task<> ClientThread::RunQuery(v1::SearchRequest request, Route route, TimePoint enqueue_time,
+                              TimePoint deadline, ResultCallback on_result) {
   absl::InlinedVector<NodeIndex, 8> replicas;
   for (const NodeIndex node : all_nodes_) {
     if (absl::c_contains(route.replicas, node_keys_[node])) replicas.push_back(node);
   }
   absl::Cleanup report_cancellation = [&] { on_result(CreateCancelledResult()); };
   v1::SearchResponse response;
-  const CallResult call =
-      co_await dispatcher_->Call({.method = pb::NODE_METHOD_SEARCH,
-                                  .replicas = replicas,
-                                  .fallback_nodes = all_nodes_,
-                                  .deadline = GetExpiryTime(loop_.GetTime(), deadline)},
-                                 request, response);
+  const TimePoint now = loop_.GetTime();
+  const CallResult call = co_await dispatcher_->Call({.method = pb::NODE_METHOD_SEARCH,
+                                                      .replicas = replicas,
+                                                      .fallback_nodes = all_nodes_,
+                                                      .deadline = GetExpiryTime(now, deadline),
+                                                      .queue_delay = now - enqueue_time},
+                                                     request, response);
   std::move(report_cancellation).Cancel();
   SearchResult result =
       call.status.ok() ? AcceptAnswer(request, route, response) : CreateErrorResult(call.status);

@@ -52,8 +52,8 @@ class ClientThread {
  private:
   ClientThread(size_t max_pending_query_count, EpochTable& epochs, RouteDirectory& routes);
 
-  Task<> RunQuery(v1::SearchRequest request, Route route, TimePoint deadline,
-                  ResultCallback on_result);
+  Task<> RunQuery(v1::SearchRequest request, Route route, TimePoint enqueue_time,
+                  TimePoint deadline, ResultCallback on_result);
   SearchResult AcceptAnswer(const v1::SearchRequest& request, const Route& route,
                             const v1::SearchResponse& response);
   Task<> TrackNodeKey(NodeIndex node);

@@ -23,6 +23,9 @@ constexpr Duration kMaxIdleWork = milliseconds(2);
 constexpr double kMaxInteractiveWaitShare = 0.8;
 constexpr double kMaxOverloadedWaitShare = 0.15;
 constexpr double kMaxBatchWaitShare = 0.5;
+// The longest wait is at least this many mean service times, up to half of the remaining time. A
+// shorter queue overflows on random arrivals while the thread is often idle.
+constexpr double kMinQueueLength = 2;
 
 // The offered utilizations between which the longest wait of a query falls.
 constexpr double kMinOverloadUtilization = 1.0;
@@ -111,7 +114,10 @@ Task<absl::Status> AdmissionTicket::Admit(TimePoint deadline, size_t byte_count)
     wait_share = std::lerp(kMaxInteractiveWaitShare, kMaxOverloadedWaitShare,
                            is_unplanned_query_ ? overload : 0);
   }
-  const Duration max_wait = FromSeconds(wait_share * ToSeconds(deadline - now));
+  const Duration min_wait_limit = std::min(
+      queue_.EstimateServiceTime(kMinQueueLength * queue_.mean_query_bytes_), (deadline - now) / 2);
+  const Duration max_wait =
+      std::max(FromSeconds(wait_share * ToSeconds(deadline - now)), min_wait_limit);
   const Duration wait = queue_.EstimateWait(priority_, deadline);
   AdmissionQueue::Level& level = queue_.GetLevel(priority_);
   const size_t waiting_scan_count = level.waiting_tickets.size() - level.waiting_query_count;

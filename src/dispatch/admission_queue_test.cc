@@ -51,6 +51,16 @@ TEST_F(AdmissionQueueTest, AbsorbsABurstAndRefusesTheRestOnArrival) {
               IsError(StatusCode::kResourceExhausted, "overloaded"));
 }
 
+TEST_F(AdmissionQueueTest, AllowsAWaitOfTwoServiceTimesUnderOverload) {
+  AddQueries(1, Priority::kInteractive, milliseconds(20))
+      .ticket.StartReading(/*byte_count=*/4'000'000);
+  AddQueries(200, Priority::kInteractive, milliseconds(20));
+  requests_.clear();
+  EXPECT_TRUE(AddQueries(3, Priority::kInteractive, milliseconds(20)).HasStarted());
+  EXPECT_THAT(AddQueries(1, Priority::kInteractive, milliseconds(20)).status.value(),
+              IsError(StatusCode::kResourceExhausted, "overloaded"));
+}
+
 TEST_F(AdmissionQueueTest, RefusesAHardQueryOnlyIfOtherWorkMakesItLate) {
   const AdmissionTicket& ticket = AddQueries(1, Priority::kInteractive, milliseconds(20)).ticket;
   EXPECT_OK(ticket.CheckDeadline(/*byte_count=*/30'000'000));

@@ -68,7 +68,10 @@ bool CallClass::TryStartCall(TimePoint now) {
 
 void CallClass::FinishCall(Duration elapsed, Duration timeout, Outcome outcome) {
   --pending_count_;
-  if (outcome != Outcome::kOther) {
+  if (outcome == Outcome::kDelayedLocally) {
+    // Counts as an answer with zero latency, so a stall can only increase the window.
+    ++interval_.answer_count;
+  } else if (outcome != Outcome::kOther) {
     if (outcome == Outcome::kAnswered) ++interval_.answer_count;
     interval_.used_timeouts += outcome == Outcome::kAnswered
                                    ? ToSeconds(elapsed) / ToSeconds(timeout)
@@ -81,7 +84,7 @@ void CallClass::FinishCall(Duration elapsed, Duration timeout, Outcome outcome) 
 
 // The window tends to the answer rate times the timeout: more pending calls than that cannot all be
 // answered in time. Calls that are merely slow never shrink it. One congested interval can be a
-// pause of this process, so it shrinks from the second on.
+// transient network stall, so it shrinks from the second on.
 void CallClass::AdjustCongestionWindow() {
   const double factor =
       std::clamp((interval_.answer_count + 1) / (interval_.used_timeouts + 1), 0.5, 4.0);

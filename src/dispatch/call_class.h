@@ -11,8 +11,9 @@ namespace flashvec {
 // timeout is very long or too short therefore affects only calls like its own.
 class CallClass {
  public:
-  // kOther includes a timeout that a failed node explains.
-  enum class Outcome { kAnswered, kTimedOut, kOther };
+  // kOther includes a timeout that a failed node explains. kDelayedLocally is any call during which
+  // this process stalled.
+  enum class Outcome { kAnswered, kTimedOut, kDelayedLocally, kOther };
 
   Duration mean_latency() const { return mean_latency_; }
 

@@ -25,6 +25,10 @@ constexpr double kResponsiveNodeTimeoutShare = 0.5;
 // Faster nodes count as equal, or the ones in use could keep an idle node from ever being chosen.
 constexpr double kMinSignificantSlowdown = 1.25;
 
+// A call that this process delayed by more than this share of its timeout is no evidence of
+// congestion: it was sent late, or its reply was not read in time.
+constexpr double kMaxLocalDelayShare = 0.1;
+
 // Whether another node may answer a request that failed with `error`.
 bool IsNodeSpecific(const absl::Status& error) {
   return absl::IsUnavailable(error) || absl::IsResourceExhausted(error) ||
@@ -50,6 +54,7 @@ class Dispatcher::PendingCall {
         response_(response),
         timeout_(options.deadline - now),
         now_(now),
+        max_local_delay_(options.queue_delay),
         reply_received_(dispatcher.loop_) {}
 
   ~PendingCall() {
@@ -65,9 +70,10 @@ class Dispatcher::PendingCall {
       if (slowdown > endpoint.GetSlowdown(now_)) endpoint.RecordSlowdown(slowdown, now_);
     }
     using enum CallClass::Outcome;
-    const CallClass::Outcome failure = has_timed_out_ && !has_failed_node ? kTimedOut : kOther;
-    class_.FinishCall(timeout_ - GetRemainingTime(), timeout_,
-                      answering_node_ ? kAnswered : failure);
+    CallClass::Outcome outcome = has_timed_out_ && !has_failed_node ? kTimedOut : kOther;
+    if (answering_node_) outcome = kAnswered;
+    if (max_local_delay_ > kMaxLocalDelayShare * timeout_) outcome = kDelayedLocally;
+    class_.FinishCall(timeout_ - GetRemainingTime(), timeout_, outcome);
   }
 
   Task<absl::Status> Run() {
@@ -80,8 +86,10 @@ class Dispatcher::PendingCall {
     TimePoint check_time =
         now_ + std::min(class_.GetPingDelay(timeout_), class_.GetHedgeDelay(timeout_));
     while (true) {
-      co_await reply_received_.WaitUntil(std::min(check_time, options_.deadline));
+      const TimePoint wakeup_time = std::min(check_time, options_.deadline);
+      co_await reply_received_.WaitUntil(wakeup_time);
       now_ = dispatcher_.loop_.GetTime();
+      max_local_delay_ = std::max(max_local_delay_, now_ - wakeup_time);
       if (now_ >= options_.deadline) {
         co_return absl::DeadlineExceededError("no answer before the deadline");
       }
@@ -263,6 +271,8 @@ class Dispatcher::PendingCall {
   const Duration timeout_;
   // When the call last resumed.
   TimePoint now_;
+  // The maximum of `options_.queue_delay` and the delay of each timer wakeup.
+  Duration max_local_delay_;
 
   absl::InlinedVector<Attempt, 2> attempts_;
   // Attempts on an established connection, which may have cost a node work.

@@ -16,6 +16,7 @@ void Simulate(benchmark::State& state, Scenario scenario) {
   for ([[maybe_unused]] const auto iteration : state) result = RunSimulation(scenario);
   state.counters = {{"missed_percent", 100 * result.missed_share},
                     {"timeout_percent", 100 * result.timeout_share},
+                    {"client_refusal_percent", 100 * result.client_refusal_share},
                     {"answers_per_second", result.answers_per_second},
                     {"mean_ms", result.mean_latency_ms},
                     {"attempts", result.attempts_per_query}};
@@ -45,6 +46,12 @@ SCENARIO(hard_queries_and_stalls, .replica_count = 3, .queries_per_second = 7000
          .end_time = seconds(90));
 SCENARIO(pause, .queries_per_second = 11'000, .fault = FaultKind::kPause, .faulty_nodes = {0},
          .end_time = seconds(10));
+SCENARIO(client_stalls, .queries_per_second = 8000, .has_client_stalls = true,
+         .end_time = seconds(10));
+SCENARIO(slow_queries, .mean_service_time = milliseconds(3), .queries_per_second = 4200);
+SCENARIO(slow_queries_near_saturation, .mean_service_time = milliseconds(3),
+         .queries_per_second = 6300);
+SCENARIO(slow_queries_overload, .mean_service_time = milliseconds(3), .queries_per_second = 14'000);
 SCENARIO(slight_overload, .queries_per_second = 23'000);
 SCENARIO(overload, .queries_per_second = 60'000);
 SCENARIO(overload_two_shards, .queries_per_second = 40'000, .two_shard_share = 0.5);

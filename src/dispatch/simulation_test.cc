@@ -108,6 +108,13 @@ TEST_P(SimulationTest, DoesNotMistakeALongRoundTripForCongestion) {
   EXPECT_LE(result.missed_share - result.timeout_share, 0.001);
 }
 
+TEST_P(SimulationTest, DoesNotMistakeClientStallsForCongestion) {
+  scenario_.round_trip = milliseconds(3);
+  scenario_.queries_per_second = 0.4 * kSaturationRate;
+  scenario_.has_client_stalls = true;
+  EXPECT_EQ(RunSimulation(scenario_).client_refusal_share, 0);
+}
+
 TEST_P(SimulationTest, ABatchJobUsesOnlyTheCapacityThatIsLeft) {
   scenario_.queries_per_second = 0.5 * kGoodput;
   scenario_.batch_concurrency = 2000;

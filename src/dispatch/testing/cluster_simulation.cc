@@ -177,11 +177,11 @@ class ClusterSimulation {
       nodes_.emplace_back(simulator_, scenario, placement_, random_.NextBits());
     }
     for (size_t i = 0; i <= scenario.client_count; ++i) {
-      clients_.emplace_back(process_, random_.NextBits());
+      clients_.emplace_back(client_process_, random_.NextBits());
     }
     for (const NodeIndex index : all_nodes_) {
       SimulatedServer& server = nodes_[index].server();
-      for (Dispatcher& client : clients_) client.SetChannel(index, server.Connect(process_));
+      for (Dispatcher& client : clients_) client.SetChannel(index, server.Connect(client_process_));
       for (SimulatedNode& peer : nodes_) {
         if (&peer != &nodes_[index]) {
           peer.dispatcher().SetChannel(index, server.Connect(peer.process()));
@@ -194,12 +194,14 @@ class ClusterSimulation {
     tasks_.AddTask(GenerateLoad());
     tasks_.AddTask(InjectFault());
     if (scenario_.has_heavy_stalls) tasks_.AddTask(InjectStalls());
+    if (scenario_.has_client_stalls) tasks_.AddTask(InjectClientStalls());
     for (size_t i = 0; i < scenario_.batch_concurrency; ++i) tasks_.AddTask(SendBatchQueries());
     simulator_.RunFor(scenario_.end_time + kTimeout);
 
     const double seconds = ToSeconds(scenario_.end_time - scenario_.measurement_start_time);
     return {.missed_share = 1 - answer_count_ / query_count_,
             .timeout_share = timeout_count_ / query_count_,
+            .client_refusal_share = client_refusal_count_ / query_count_,
             .answers_per_second = answer_count_ / seconds,
             .mean_latency_ms = ToMilliseconds(total_latency_) / answer_count_,
             .attempts_per_query = attempt_count_ / query_count_,
@@ -224,13 +226,17 @@ class ClusterSimulation {
     const double deviation =
         scenario_.has_popular_hard_queries ? kHardQueryBytesLogDeviation : kQueryBytesLogDeviation;
     const double factor = std::exp(deviation * random.NextGaussian() - deviation * deviation / 2);
-    request.set_limit(std::min(kMeanQueryBytes * factor, max_bytes));
+    request.set_limit(std::min(kMeanQueryBytes * factor, max_bytes) *
+                      ToMilliseconds(scenario_.mean_service_time));
     // Not on a node of the home.
     const uint32_t second_shard = (request.shard() + 2 + random.NextBelow(2)) % placement_.size();
     if (random.NextUniform() < scenario_.two_shard_share) request.add_block_ids(second_shard);
   }
 
   Task<CallResult> SendQuery(Dispatcher& client, bool is_batch) {
+    const TimePoint start_time = simulator_.GetTime();
+    // Suspends until the end of the current stall, if any.
+    if (scenario_.has_client_stalls) co_await client_process_.SleepFor(nanoseconds(1));
     pb::ShardRequest request;
     request.set_is_batch(is_batch);
     if (scenario_.has_popular_hard_queries) {
@@ -243,7 +249,8 @@ class ClusterSimulation {
 
     CallOptions options{.method = pb::NODE_METHOD_SEARCH,
                         .fallback_nodes = all_nodes_,
-                        .deadline = simulator_.GetTime() + (is_batch ? kBatchTimeout : kTimeout)};
+                        .deadline = start_time + (is_batch ? kBatchTimeout : kTimeout),
+                        .queue_delay = simulator_.GetTime() - start_time};
     if (scenario_.clients_route) options.replicas = placement_[request.shard()];
     pb::ShardResponse response;
     co_return co_await client.Call(options, request, response);
@@ -258,6 +265,9 @@ class ClusterSimulation {
     query_count_ += 1;
     attempt_count_ += result.attempt_count;
     if (absl::IsDeadlineExceeded(result.status)) timeout_count_ += 1;
+    if (absl::IsResourceExhausted(result.status) && result.attempt_count == 0) {
+      client_refusal_count_ += 1;
+    }
     if (!result.status.ok()) co_return;
     answer_count_ += 1;
     total_latency_ += simulator_.GetTime() - send_time;
@@ -305,6 +315,16 @@ class ClusterSimulation {
     }
   }
 
+  Task<> InjectClientStalls() {
+    Random random(~scenario_.seed);
+    while (true) {
+      client_process_.Pause();
+      co_await process_.SleepFor(microseconds(10'000 + random.NextBelow(20'000)));
+      client_process_.Resume();
+      co_await process_.SleepFor(DrawExponential(random, 0.010));
+    }
+  }
+
   Task<> StallForOnePeriod(SimulatedProcess& node, Random random) {
     for (const TimePoint end_time = simulator_.GetTime() + kStallPeriod;
          simulator_.GetTime() < end_time;) {
@@ -322,14 +342,17 @@ class ClusterSimulation {
   // The replicas of each shard.
   Placement placement_;
   std::deque<SimulatedNode> nodes_;
-  // Runs the clients, of which the last sends the batch queries, and the faults.
+  // Runs the load generator and the faults.
   SimulatedProcess process_{simulator_};
+  // Runs the clients, of which the last sends the batch queries.
+  SimulatedProcess client_process_{simulator_};
   std::deque<Dispatcher> clients_;
 
   double query_count_ = 0;
   double attempt_count_ = 0;
   double answer_count_ = 0;
   double timeout_count_ = 0;
+  double client_refusal_count_ = 0;
   Duration total_latency_{0};
   double batch_answer_count_ = 0;
   size_t batch_error_count_ = 0;

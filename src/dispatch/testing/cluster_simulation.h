@@ -21,7 +21,8 @@ struct Scenario {
   Duration round_trip = std::chrono::microseconds(200);
   Duration answer_transmission_time{0};
 
-  // A query takes 1 ms of a core on average and has a timeout of 20 ms.
+  // The CPU time of a query. Its timeout is 20 ms.
+  Duration mean_service_time = std::chrono::milliseconds(1);
   double queries_per_second = 10'000;
   // Popularity is Zipf(0.9) over 10,000 queries, which change every second. Some take 12 ms.
   bool has_popular_hard_queries = false;
@@ -34,6 +35,8 @@ struct Scenario {
 
   // Every 3 s, four nodes are chosen to stall for 5 to 15 ms at a time, with gaps of 15 ms.
   bool has_heavy_stalls = false;
+  // The clients' process stalls for 10 to 30 ms at a time, with gaps of 10 ms.
+  bool has_client_stalls = false;
   FaultKind fault = FaultKind::kKill;
   std::vector<size_t> faulty_nodes;
   Duration fault_time = std::chrono::milliseconds(500);
@@ -52,6 +55,8 @@ struct SimulationResult {
   // Of the interactive queries. A miss is a refusal or a timeout.
   double missed_share = 0;
   double timeout_share = 0;
+  // Refused by a client's congestion window, without an attempt.
+  double client_refusal_share = 0;
   double answers_per_second = 0;
   double mean_latency_ms = 0;
   double attempts_per_query = 0;
