@@ -210,3 +210,19 @@ was not built: tmpfs stands in for fast flash here, and flash would gain nothing
 | No prefetching of lists that the kernel has just copied | -2% to +3% |
 | `MADV_COLLAPSE` of the heap | About 8 µs of 1,220, all in routing |
 | Fewer system calls | Not tried: sending is 3.5% of the CPU, `epoll_wait` 1.4% and timers 0.3% |
+
+## Goodput with lists trained on demand
+
+034a1ee against f6f6f54, which has no trained routing vectors yet: 16 threads, unlimited memory-backed drives, three
+alternating runs with trials of 2 s on a quiet machine.
+
+| Data | 034a1ee | f6f6f54 | Ratio of medians | Goal |
+| --- | --- | --- | --- | --- |
+| Preset, 10M | 18,170, 18,316, 19,918 | 20,829, 21,450, 19,142 | 1.14 | 2 |
+| `rec` | 11,648, 11,698, 11,082 | 12,714, 12,273, 10,656 | 1.05 | 1.7 |
+| `sift` | 7,864, 7,262, 7,806 | Its build did not finish in the time allowed | | 1.3 |
+
+`rec` saturates 1.26 times higher, but misses the service level above 11.4 busy cores, where 034a1ee holds 14.7. The
+cause is not known. Two guesses: a thread hands a query only to one with less than half of its queue, and the load
+that a reply reports is that of the receiving thread alone. Either could also explain why 28 threads reach only 0.69
+times the rate of 28 one-thread nodes.
