@@ -190,6 +190,12 @@ class ClusterSimulation {
     }
   }
 
+  // A cancelled call sends a message to its node, so all calls end before any node is destroyed.
+  ~ClusterSimulation() {
+    tasks_.CancelAll();
+    for (SimulatedNode& node : nodes_) node.server().Kill();
+  }
+
   SimulationResult Run() {
     tasks_.AddTask(GenerateLoad());
     tasks_.AddTask(InjectFault());
