@@ -33,7 +33,13 @@ import numpy as np
 
 from benchmarks.datasets.matrix_file import read_matrix, write_matrix
 from benchmarks.exact_search import ExactSearch
-from benchmarks.run_benchmark import INDEX, METRICS, find_split, run_flashvec
+from benchmarks.run_benchmark import (
+    INDEX,
+    find_split,
+    parse_dataset_arguments,
+    run_cluster,
+    run_flashvec,
+)
 from flashvec.v1 import search_pb2
 
 TARGET = 0.9
@@ -209,27 +215,18 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--cluster-arguments", default="", help="appended to `cluster up`")
     parser.add_argument("--work-directory", type=Path, help="parent of the temporary cluster")
     parser.add_argument("--cache-directory", type=Path, help="of ground truth; default: dataset")
-    options = parser.parse_args()
-    options.metric = options.metric or METRICS.get(options.dataset.resolve().name)
-    if options.metric is None:
-        parser.error(f"--metric is required for {options.dataset}")
-    return options
+    return parse_dataset_arguments(parser)
 
 
 def main() -> None:
     options = parse_arguments()
     with tempfile.TemporaryDirectory(prefix="flashvec-", dir=options.work_directory) as directory:
-        cluster_directory = Path(directory, "cluster")
-        try:
-            run_flashvec(
-                options.binary, "cluster", "up", "--directory", cluster_directory, "--nodes", 1,
-                "--workers", options.workers, "--list-cache-mb", 0, "--drive-profile", "unlimited",
-                *shlex.split(options.cluster_arguments),
-            )  # fmt: skip
+        arguments = shlex.split(options.cluster_arguments)
+        with run_cluster(
+            options.binary, Path(directory, "cluster"), "--nodes", 1, "--workers", options.workers,
+            "--drive-profile", "unlimited", *arguments,
+        ):  # fmt: skip
             has_passed = build_and_check(options, Path(directory))
-        finally:
-            if (cluster_directory / "cluster.toml").exists():
-                run_flashvec(options.binary, "cluster", "down", "--directory", cluster_directory)
     sys.exit(0 if has_passed else 1)
 
 

@@ -14,7 +14,7 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from benchmarks.run_benchmark import K_RANGE, METRICS, find_split, run_flashvec
+from benchmarks.run_benchmark import K_RANGE, METRICS, find_split, run_cluster, run_flashvec
 
 FIRST_NODE_CPU = 8
 THREAD_COUNT = 16
@@ -40,15 +40,11 @@ class NodeBenchmark:
         node_cpus = range(FIRST_NODE_CPU, FIRST_NODE_CPU + thread_count)
         # The load generator and the other processes inherit this affinity.
         os.sched_setaffinity(0, self.cpus.difference(node_cpus))
-        try:
-            run_flashvec(
-                binary, "cluster", "up", "--directory", directory, "--nodes", 1,
-                "--list-cache-mb", 0, "--threads-per-node", thread_count,
-                "--node-cpus", f"{node_cpus[0]}-{node_cpus[-1]}", *arguments,
-            )  # fmt: skip
+        with run_cluster(
+            binary, directory, "--nodes", 1, "--threads-per-node", thread_count,
+            "--node-cpus", f"{node_cpus[0]}-{node_cpus[-1]}", *arguments,
+        ):  # fmt: skip
             yield
-        finally:
-            run_flashvec(binary, "cluster", "down", "--directory", directory)
 
     def start_node(
         self, drive_profile: str = "reference", thread_count: int = 1

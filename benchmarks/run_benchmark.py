@@ -6,11 +6,13 @@ only the command line of flashvec, so one copy of this script can measure any co
 """
 
 import argparse
+import contextlib
 import json
 import shlex
 import subprocess
 import sys
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -34,6 +36,27 @@ def run_flashvec(binary: str, *arguments: object) -> dict[str, Any]:
     process = subprocess.run(command, stdout=subprocess.PIPE, check=True)
     result: dict[str, Any] = json.loads(process.stdout)
     return result
+
+
+@contextlib.contextmanager
+def run_cluster(binary: str, directory: Path, *arguments: object) -> Iterator[dict[str, Any]]:
+    """Starts a local cluster without a list cache, and stops it even if its start fails."""
+    try:
+        yield run_flashvec(
+            binary, "cluster", "up", "--directory", directory, "--list-cache-mb", 0, *arguments
+        )
+    finally:
+        if (directory / "cluster.toml").exists():
+            run_flashvec(binary, "cluster", "down", "--directory", directory)
+
+
+def parse_dataset_arguments(parser: argparse.ArgumentParser) -> argparse.Namespace:
+    """Parses the command line. `metric` defaults to that of the name of `dataset`."""
+    options = parser.parse_args()
+    options.metric = options.metric or METRICS.get(options.dataset.resolve().name)
+    if options.metric is None:
+        parser.error(f"--metric is required for {options.dataset}")
+    return options
 
 
 def find_split(dataset_directory: Path, name: str) -> Path:
@@ -97,28 +120,21 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--build-arguments", default="--max-excluded-ids 1000", help="appended to `build`"
     )
-    options = parser.parse_args()
-    options.metric = options.metric or METRICS.get(options.dataset.resolve().name)
-    if options.metric is None:
-        parser.error(f"--metric is required for {options.dataset}")
-    return options
+    return parse_dataset_arguments(parser)
 
 
 def main() -> None:
     options = parse_arguments()
     with tempfile.TemporaryDirectory(prefix="flashvec-", dir=options.work_directory) as directory:
         try:
-            cluster = run_flashvec(
-                options.binary, "cluster", "up", "--directory", directory, "--nodes", options.nodes,
-                "--list-cache-mb", 0, *shlex.split(options.cluster_arguments),
-            )  # fmt: skip
-            build = build_index(options, cluster["config"])
-            queries = measure_queries(options, cluster["config"])
+            with run_cluster(
+                options.binary, Path(directory), "--nodes", options.nodes,
+                *shlex.split(options.cluster_arguments),
+            ) as cluster:  # fmt: skip
+                build = build_index(options, cluster["config"])
+                queries = measure_queries(options, cluster["config"])
         except subprocess.CalledProcessError:
             sys.exit("error: the last command failed")
-        finally:
-            if Path(directory, "cluster.toml").exists():
-                run_flashvec(options.binary, "cluster", "down", "--directory", directory)
     header = {"dataset": options.dataset.resolve().name, "nodes": options.nodes, "build": build}
     print(json.dumps(header | queries, indent=2))
 
