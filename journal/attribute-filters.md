@@ -1,10 +1,5 @@
 # Attribute filters
 
-**Not in the product.** Commit 1d94962 has the whole implementation, with its manual, tests and benchmark, and
-05a2fc3 removes it. It needs a second batch of reads for some queries. An independent filter reads 2.2 to 2.5 times the
-unfiltered lists at 50% and 13 times at 10%, against goals of 1.8 and 5. It was measured before routing vectors were
-trained, and neither clang-tidy, the build's unit tests nor a fault history has passed with it.
-
 Over-fetching for a category with 10% of the items gave a recall of 0.38 at k = 15,000. A filter inside the
 search must know how many lists to read, but the probe model is calibrated without filters, and no calibration
 can cover every conjunction.

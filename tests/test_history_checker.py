@@ -7,7 +7,7 @@ import pytest
 from history import events
 from history.checker import Checker
 from history.events import History
-from history.workload import ID_STRIDE
+from history.workload import FILTERED_REQUESTS, ID_STRIDE
 
 K = 4
 # The entries of each list, as (row, distance). Shard 0 has lists 0 and 1, and shard 1 has list 2.
@@ -112,6 +112,13 @@ def test_answer_that_names_the_wrong_version(history):
 def test_inexact_answer(history, entries):
     add_search(history, entries)
     assert find_violated_promises(history) == {"exact answer"}
+
+
+def test_ineligible_id_even_if_the_reference_has_it(history):
+    request, entries = FILTERED_REQUESTS[0], scan_lists(1)
+    history.add_event(events.ReferenceAnswer(1, [], request, add_answer(history, entries)))
+    add_search(history, entries, request=request)
+    assert find_violated_promises(history) == {"filter"}
 
 
 def test_repeated_id(history):

@@ -11,6 +11,7 @@ from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
 
 from flashvec._connection import MAX_REQUEST_BYTES
 from flashvec._errors import InvalidArgumentError
+from flashvec._filters import MAX_FILTER_BYTES, Filter, convert_filter
 from flashvec.v1 import search_pb2
 
 Ids = Iterable[int] | npt.NDArray[np.integer[Any]]
@@ -37,6 +38,8 @@ class SearchOptions(TypedDict, total=False):
     version: int
     # These do not count toward `k`.
     exclude_ids: Ids | None
+    # Conditions on attributes, such as {"country": "us", "price": {"$lt": 50}}.
+    filter: Filter | None
     # The answer's epoch is at least this, and at least that of every earlier answer of the client.
     min_epoch: int
     # By default "interactive" for a timeout of up to 0.25 s, and "batch" above.
@@ -126,6 +129,7 @@ def create_request_encoder(
     model_tag: str = "",
     version: int = 0,
     exclude_ids: Ids | None = None,
+    filter: Filter | None = None,
     min_epoch: int = 0,
     priority: Priority = None,
 ) -> Callable[[Vectors], bytes]:
@@ -146,8 +150,13 @@ def create_request_encoder(
         version=version,
         exclude_ids=b"" if exclude_ids is None else convert_ids(exclude_ids).tobytes(),
         min_epoch=min_epoch,
+        filter=None if filter is None else convert_filter(filter),
         priority=_PRIORITIES[priority],
     )
+    if filter and (byte_count := request.filter.ByteSize()) > MAX_FILTER_BYTES:
+        raise InvalidArgumentError(
+            f"filter has {byte_count} bytes; the limit is {MAX_FILTER_BYTES}"
+        )
 
     def encode_request(query: Vectors) -> bytes:
         request.query = query.tobytes()

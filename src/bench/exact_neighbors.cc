@@ -7,6 +7,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "build/stages/attributes.h"
 #include "build/stages/snapshot.h"
 #include "build/task/stored_rows.h"
 #include "index/kernels/exact_search.h"
@@ -18,8 +19,10 @@ namespace flashvec {
 
 absl::StatusOr<GroundTruth> ComputeExactNeighbors(ObjectStore& store,
                                                   const pb::VersionManifest& manifest,
-                                                  MatrixView queries, size_t k,
-                                                  size_t thread_count) {
+                                                  MatrixView queries, size_t k, size_t thread_count,
+                                                  const v1::Filter& filter) {
+  const AttributeColumns& attributes = manifest.codec().attributes();
+  ASSIGN_OR_RETURN(const CodeFilter code_filter, CodeFilter::Compile(attributes, filter));
   const Metric metric = manifest.metric();
   Matrix canonical_queries(queries);
   for (size_t row = 0; row < queries.row_count(); ++row) {
@@ -36,9 +39,11 @@ absl::StatusOr<GroundTruth> ComputeExactNeighbors(ObjectStore& store,
   }
   ASSIGN_OR_RETURN(const pb::Snapshot snapshot, ReadVersionSnapshot(store, manifest));
   RETURN_IF_ERROR(ReadSnapshot(snapshot, metric, store, [&](const InputBatch& batch) {
-    RunInParallel(searches.size(), thread_count, [&](size_t index) {
-      searches[index].AddVectors(batch.canonical_vectors, batch.ids);
-    });
+    const VectorBatch rows = SelectEligibleRows(batch, EncodeAttributes(attributes, batch),
+                                                code_filter, [](uint64_t /*id*/) { return false; });
+    if (rows.ids.empty()) return absl::OkStatus();
+    RunInParallel(searches.size(), thread_count,
+                  [&](size_t index) { searches[index].AddVectors(rows.vectors, rows.ids); });
     return absl::OkStatus();
   }));
 

@@ -6,6 +6,7 @@
 #include <absl/status/statusor.h>
 
 #include "flashvec/internal/manifest.pb.h"
+#include "flashvec/v1/search.pb.h"
 #include "index/kernels/exact_neighbor.h"
 #include "storage/objects/object_store.h"
 #include "util/matrix.h"
@@ -14,10 +15,10 @@ namespace flashvec {
 
 // Searches the original rows of a version by brute force, one block at a time, so memory does not
 // grow with its size. `queries` have its dimension, and need not be canonical. The result includes
-// ties with the k-th neighbor.
+// ties with the k-th neighbor, and only rows that match `filter`.
 absl::StatusOr<GroundTruth> ComputeExactNeighbors(ObjectStore& store,
                                                   const pb::VersionManifest& manifest,
-                                                  MatrixView queries, size_t k,
-                                                  size_t thread_count);
+                                                  MatrixView queries, size_t k, size_t thread_count,
+                                                  const v1::Filter& filter = {});
 
 }  // namespace flashvec

@@ -44,7 +44,8 @@ class LoadRun {
         .timeout = std::chrono::duration_cast<std::chrono::microseconds>(options_.timeout),
         .model_tag = options_.model_tag,
         .version = options_.version,
-        .skip_search = options_.skip_search};
+        .skip_search = options_.skip_search,
+        .filter = options_.filter};
     outcome.send_delay = GetTimeSinceScheduled(outcome.request);
     transport_.SearchAsync(query, [this, &outcome, on_finished](SearchResult result) {
       Record(std::move(result), outcome);

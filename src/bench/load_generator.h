@@ -19,6 +19,7 @@ struct LoadOptions {
   std::string model_tag;
   uint64_t version = 0;
   bool skip_search = false;
+  std::vector<FilterCondition> filter;
   Duration timeout = std::chrono::milliseconds(20);
   // Threads that send an open-loop schedule.
   size_t thread_count = 1;

@@ -7,6 +7,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/filter_message.h"
 #include "flashvec/v1/search.grpc.pb.h"
 #include "rpc/grpc/grpc_channel.h"
 #include "rpc/grpc/grpc_deadline.h"
@@ -66,6 +67,7 @@ class GrpcTransport final : public SearchTransport {
     call->request.set_version(query.version);
     call->request.set_skip_search(query.skip_search);
     call->request.mutable_exclude_ids()->Assign(query.exclude_ids.begin(), query.exclude_ids.end());
+    if (!query.filter.empty()) *call->request.mutable_filter() = CreateFilterMessage(query.filter);
     SetCallTimeout(call->context, query.timeout);
     SelectStub().async()->Search(
         &call->context, &call->request, &call->response,

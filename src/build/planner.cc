@@ -1,5 +1,6 @@
 #include "build/planner.h"
 
+#include <algorithm>
 #include <cmath>
 #include <utility>
 
@@ -11,6 +12,7 @@
 #include "build/planning/stage_builder.h"
 #include "build/stages/stages.h"
 #include "build/task/shuffle.h"
+#include "index/attributes/attribute_tuple.h"
 #include "index/encoding/codec.h"
 #include "index/recall_promise.h"
 #include "index/routing/shard_map.h"
@@ -67,6 +69,20 @@ absl::Status ValidateListOptions(const pb::BuildSpec& spec) {
   }
   if (spec.copies() > 0) RETURN_IF_ERROR(CheckRange("copies", spec.copies(), 1, kMaxCopies));
   return CheckRange("shuffle_fan_out", spec.shuffle_fan_out(), 2, 4096);
+}
+
+absl::Status ValidateAttributeColumns(const v1::InputOptions& options) {
+  const auto& names = options.attribute_columns();
+  for (const std::string& name : names) {
+    if (std::ranges::count(names, name) == 1) continue;
+    return absl::InvalidArgumentError(absl::StrCat("attribute_columns repeats '", name, "'"));
+  }
+  if (const std::string& name = options.selective_attribute();
+      !name.empty() && std::ranges::count(names, name) == 0) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("selective_attribute is '", name, "'; expected one of attribute_columns"));
+  }
+  return CheckRange("the number of attribute_columns", names.size(), 0, kMaxAttributeColumnCount);
 }
 
 // Empty if the last stage left nothing to shuffle.
@@ -146,6 +162,7 @@ absl::StatusOr<pb::BuildSpec> NormalizeBuildSpec(pb::BuildSpec spec) {
   }
   RETURN_IF_ERROR(ValidateRecallPromise(spec.promise()));
   RETURN_IF_ERROR(ValidateListOptions(spec));
+  RETURN_IF_ERROR(ValidateAttributeColumns(spec.input_options()));
   RETURN_IF_ERROR(ValidateShardOptions(spec));
   return spec;
 }

@@ -12,6 +12,7 @@
 
 #include "client/client_thread.h"
 #include "client/epoch_table.h"
+#include "client/filter_message.h"
 #include "client/route_directory.h"
 #include "rpc/security.h"
 #include "util/status_macros.h"
@@ -136,6 +137,7 @@ void Client::SearchAsync(const SearchQuery& query, std::function<void(SearchResu
   request.set_model_tag(query.model_tag);
   request.set_version(query.version);
   request.set_skip_search(query.skip_search);
+  if (!query.filter.empty()) *request.mutable_filter() = CreateFilterMessage(query.filter);
   request.mutable_exclude_ids()->Add(query.exclude_ids.begin(), query.exclude_ids.end());
   state_->StartSearch(std::move(request), deadline, std::move(on_result));
 }

@@ -10,6 +10,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <variant>
 #include <vector>
 
 namespace flashvec {
@@ -63,6 +64,29 @@ enum class SearchPriority {
   kBatch = 2,
 };
 
+// Must be of the attribute's type.
+using AttributeValue = std::variant<bool, int64_t, std::string>;
+
+// Strings are ordered bytewise, and false precedes true.
+enum class FilterOperator {
+  kEqual = 1,
+  kNotEqual = 2,
+  kIn = 3,
+  kNotIn = 4,
+  kLess = 5,
+  kLessOrEqual = 6,
+  kGreater = 7,
+  kGreaterOrEqual = 8,
+};
+
+// A row whose attribute is null meets no condition on it.
+struct FilterCondition {
+  std::string attribute;
+  FilterOperator op = FilterOperator::kEqual;
+  // Any number for kIn and kNotIn, and otherwise one.
+  std::vector<AttributeValue> values;
+};
+
 // The views need to be valid only during the call that takes the query.
 struct SearchQuery {
   std::string_view index;
@@ -79,6 +103,8 @@ struct SearchQuery {
   SearchPriority priority = SearchPriority::kFromTimeout;
   // For measuring the network and the machines: the node replies with `k` zeros at once.
   bool skip_search = false;
+  // The answer has only rows that meet all of these conditions.
+  std::span<const FilterCondition> filter;
 };
 
 // A complete answer or an error, never part of an answer.

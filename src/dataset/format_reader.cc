@@ -8,6 +8,7 @@
 #include <absl/strings/str_format.h>
 #include <absl/strings/str_join.h>
 
+#include "index/attributes/attribute_tuple.h"
 #include "index/types.h"
 #include "util/status_macros.h"
 
@@ -55,6 +56,13 @@ absl::Status MakeRowError(uint64_t row, std::string_view problem) {
 absl::Status MakeRowDimensionError(uint64_t row, uint64_t actual, size_t expected) {
   return MakeRowError(
       row, absl::StrFormat("the dimension is %d, but that of row 0 is %d", actual, expected));
+}
+
+absl::Status AppendAttribute(uint64_t row, std::string_view column,
+                             const absl::StatusOr<std::string>& key, std::string& tuple) {
+  absl::Status status = key.ok() ? AppendKey(*key, tuple) : key.status();
+  if (status.ok()) return status;
+  return MakeRowError(row, absl::StrCat("attribute '", column, "': ", status.message()));
 }
 
 absl::Status ExpandSparseVector(uint64_t row, std::span<const uint64_t> indices,
@@ -109,6 +117,7 @@ absl::StatusOr<ColumnSelection> SelectColumns(std::span<const ColumnDescription>
   ASSIGN_OR_RETURN(selection.id_index, FindIdColumn(columns, options.id_column));
   if (selection.id_index) return selection;
   for (const ColumnDescription& column : columns) {
+    if (std::ranges::count(options.attribute_columns, column.name) > 0) continue;
     // pandas converts an integer column with a missing value to floating point.
     const bool is_candidate = column.can_hold_ids || absl::EndsWithIgnoreCase(column.name, "id");
     if (is_candidate && !column.is_number_list) selection.id_candidates.push_back(column.name);

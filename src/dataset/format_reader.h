@@ -34,6 +34,10 @@ absl::Status ValidateRowRange(const RowRange& range, uint64_t file_row_count);
 absl::Status MakeRowError(uint64_t row, std::string_view problem);
 absl::Status MakeRowDimensionError(uint64_t row, uint64_t actual, size_t expected);
 
+// Appends `key` to `tuple`. An error of either names `row` and `column`.
+absl::Status AppendAttribute(uint64_t row, std::string_view column,
+                             const absl::StatusOr<std::string>& key, std::string& tuple);
+
 // The field "type" of a Spark ML vector whose "values" are all of its components.
 inline constexpr int kSparkDenseVectorType = 1;
 

@@ -10,6 +10,7 @@
 #include "dataset/format_reader.h"
 #include "dataset/json_text.h"
 #include "dataset/scalar_type.h"
+#include "index/attributes/attribute_tuple.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -77,6 +78,18 @@ std::optional<uint64_t> DecodeId(simdjson::dom::element element) {
   if (element.get(unsigned_id) == simdjson::SUCCESS) return unsigned_id;
   if (element.get(signed_id) == simdjson::SUCCESS) return signed_id;
   return std::nullopt;
+}
+
+absl::StatusOr<std::string> DecodeAttributeKey(simdjson::dom::object object,
+                                               std::string_view name) {
+  simdjson::dom::element value;
+  if (object[name].get(value) != simdjson::SUCCESS || value.is_null()) return std::string();
+  if (value.is_bool()) return MakeBooleanKey(value.get_bool().value_unsafe());
+  if (value.is_string()) return MakeStringKey(value.get_string().value_unsafe());
+  if (value.is_int64()) return MakeIntegerKey(value.get_int64().value_unsafe());
+  if (value.is_number()) return MakeNumberKey(value.get_double().value_unsafe());
+  return absl::InvalidArgumentError(
+      "the value is nested; expected a string, an integer or a boolean");
 }
 
 // One number suffices, so that an invalid component is reported as such.
@@ -149,6 +162,7 @@ class JsonLinesReader final : public VectorReader {
     if (schema_.has_ids) id_field_ = columns[*selection.id_index].name;
     schema_.id_candidates = selection.id_candidates;
     ignores_ids_ = options.ignores_ids;
+    attribute_fields_ = options.attribute_columns;
     ASSIGN_OR_RETURN(const Embedding embedding, GetEmbedding(0, object));
     schema_.dimension = embedding.dimension;
     return ValidateDimension(schema_.dimension);
@@ -179,6 +193,11 @@ class JsonLinesReader final : public VectorReader {
       ASSIGN_OR_RETURN(const simdjson::dom::object object, ParseObject(row, line));
       RETURN_IF_ERROR(AppendEmbedding(row, object, batch.vectors));
       if (!ignores_ids_) RETURN_IF_ERROR(AppendId(row, object, batch.ids));
+      if (!attribute_fields_.empty()) batch.attribute_tuples.emplace_back();
+      for (const std::string& name : attribute_fields_) {
+        RETURN_IF_ERROR(AppendAttribute(row, name, DecodeAttributeKey(object, name),
+                                        batch.attribute_tuples.back()));
+      }
     }
     return batch;
   }
@@ -252,6 +271,7 @@ class JsonLinesReader final : public VectorReader {
   std::string embedding_field_;
   std::string id_field_ = "id";
   bool ignores_ids_ = false;
+  std::vector<std::string> attribute_fields_;
 };
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include <arrow/type_traits.h>
 
 #include "dataset/format_reader.h"
+#include "dataset/parquet_attributes.h"
 #include "dataset/parquet_table.h"
 #include "dataset/scalar_type.h"
 #include "util/status_macros.h"
@@ -115,6 +116,9 @@ class ParquetReader final : public VectorReader {
     // pandas cannot infer the column types of a part without rows.
     if (table_.row_count() == 0) return absl::OkStatus();
     RETURN_IF_ERROR(ResolveColumns(options));
+    for (const std::string& name : options.attribute_columns) {
+      RETURN_IF_ERROR(OpenAttributeColumn(source, name));
+    }
     ASSIGN_OR_RETURN(const Embedding embedding, ReadEmbedding(0));
     schema_.dimension = embedding.dimension;
     return ValidateDimension(schema_.dimension);
@@ -148,6 +152,9 @@ class ParquetReader final : public VectorReader {
     for (size_t i = 0; i < range.row_count; ++i) {
       const uint64_t row = range.first_row + i;
       RETURN_IF_ERROR(DecodeEmbedding(row, result.vectors.row(i)));
+      if (!attribute_tables_.empty()) {
+        RETURN_IF_ERROR(ReadAttributes(row, result.attribute_tuples.emplace_back()));
+      }
       if (!schema_.has_ids) continue;
       ASSIGN_OR_RETURN(result.ids[i], table_.ReadId(row));
     }
@@ -170,6 +177,27 @@ class ParquetReader final : public VectorReader {
     schema_.id_candidates = std::move(selection.id_candidates);
     if (const auto& index = table_.range_index(); index && index->IsRowCounter()) {
       schema_.row_counter_start = index->start;
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status OpenAttributeColumn(const ByteSource& source, const std::string& name) {
+    const arrow::FieldVector& fields = table_.fields();
+    const auto field = std::ranges::find(fields, name, &arrow::Field::name);
+    if (field == fields.end()) {
+      return MakeColumnError(table_.DescribeColumns(),
+                             absl::StrCat("no column is named '", name, "'"));
+    }
+    ParquetTable& table = attribute_tables_.emplace_back(name, ParquetTable()).second;
+    RETURN_IF_ERROR(table.Open(source));
+    table.SelectValueColumn(field - fields.begin());
+    return absl::OkStatus();
+  }
+
+  absl::Status ReadAttributes(uint64_t row, std::string& tuple) {
+    for (auto& [name, table] : attribute_tables_) {
+      ASSIGN_OR_RETURN(const ArrowCell cell, table.ReadValue(row));
+      RETURN_IF_ERROR(AppendAttribute(row, name, DecodeAttributeKey(cell), tuple));
     }
     return absl::OkStatus();
   }
@@ -201,6 +229,8 @@ class ParquetReader final : public VectorReader {
   }
 
   ParquetTable table_;
+  // One for each attribute, with its name.
+  std::vector<std::pair<std::string, ParquetTable>> attribute_tables_;
   VectorSchema schema_;
 };
 

@@ -1,6 +1,7 @@
 #include "dataset/vector_reader.h"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include <absl/strings/str_format.h>
@@ -28,6 +29,9 @@ absl::StatusOr<std::unique_ptr<VectorReader>> OpenFormatReader(const InputFile& 
   ASSIGN_OR_RETURN(const FileFormat format, DetectFileFormat(file.path, source));
   if (format == FileFormat::kParquet) return OpenParquetReader(source, options);
   if (format == FileFormat::kJsonLines) return OpenJsonLinesReader(source, options);
+  if (!options.attribute_columns.empty()) {
+    return absl::InvalidArgumentError("--attribute-columns needs Parquet or JSON Lines input");
+  }
   return OpenDenseReader(source, format);
 }
 
@@ -81,6 +85,7 @@ absl::Status AppendBatch(VectorBatch batch, VectorBatch& result) {
   }
   result.vectors.AppendRows(batch.vectors);
   result.ids.insert(result.ids.end(), batch.ids.begin(), batch.ids.end());
+  std::ranges::move(batch.attribute_tuples, std::back_inserter(result.attribute_tuples));
   return absl::OkStatus();
 }
 

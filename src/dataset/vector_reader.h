@@ -39,6 +39,8 @@ struct VectorReaderOptions {
   std::string id_column;
   // Neither selects nor validates an id column.
   bool ignores_ids = false;
+  // Parquet and JSON Lines. A field that a JSON row lacks is null.
+  std::vector<std::string> attribute_columns;
 };
 
 struct VectorSchema {
@@ -68,6 +70,8 @@ struct RowRange {
 struct VectorBatch {
   Matrix vectors;             // [row_count, dimension]
   std::vector<uint64_t> ids;  // [row_count] if the schema has ids, otherwise empty
+  // [row_count] if there are attribute columns; see index/attributes/attribute_tuple.h.
+  std::vector<std::string> attribute_tuples;
 };
 
 // Not thread-safe; open one reader per thread.

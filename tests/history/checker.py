@@ -13,7 +13,7 @@ from history import events
 from history.denylists import Denylists
 from history.events import RAW_CLIENT_PREFIX, History, Search
 from history.switch_order import Switch, find_unexplained_search
-from history.workload import ID_STRIDE
+from history.workload import CATEGORY_COUNT, FILTERED_REQUESTS, ID_STRIDE
 
 # The errors that docs/api.md allows for a valid request.
 TRANSIENT_CODES = ("DEADLINE_EXCEEDED", "RESOURCE_EXHAUSTED", "UNAVAILABLE")
@@ -66,6 +66,7 @@ class Checker:
             "one version": self._check_id_ranges,
             "exact answer": self._check_answers,
             "distinct ordered ids": self._check_answer_order,
+            "filter": self._check_filters,
             "denylist": self._check_denied_ids,
             "deadline": self._check_deadlines,
             "explicit error": self._check_error_codes,
@@ -126,6 +127,13 @@ class Checker:
                 yield f"answer {number} repeats an id"
             elif not all(earlier < later for earlier, later in itertools.pairwise(entries)):
                 yield f"answer {number} is not ordered by distance and then by id"
+
+    def _check_filters(self) -> Iterator[str]:
+        for search in self._answered:
+            assert search.answer is not None
+            ids = self._answers[search.answer].ids if search.request in FILTERED_REQUESTS else []
+            if any(id % ID_STRIDE % CATEGORY_COUNT for id in ids):
+                yield f"an id does not match the filter of {search}"
 
     def _check_denied_ids(self) -> Iterator[str]:
         get_ids = functools.cache(self._denylists.get_ids)

@@ -13,6 +13,7 @@ import grpc
 
 import flashvec
 from flashvec._connection import Credentials, get_security_arguments, read_config
+from flashvec._filters import convert_filter
 from flashvec._messages import RawSearchRequest, RawSearchResponse, SearchResult, convert_response
 from history.events import RAW_CLIENT_PREFIX, History, Search, get_time
 from history.workload import QUERY_COUNT, Workload
@@ -82,11 +83,15 @@ class NodeClient:
 
     def send_requests(self, generator: random.Random) -> None:
         request = generator.randrange(len(self._target.workload.requests))
-        query, k = self._target.workload.requests[request]
+        query, k, conditions = self._target.workload.requests[request]
         timeout = generator.choice(TIMEOUTS_SECONDS)
         min_epoch = generator.choice((0, self._get_min_epoch()))
         message = RawSearchRequest(
-            index=self._target.index, query=query.tobytes(), k=k, min_epoch=min_epoch
+            index=self._target.index,
+            query=query.tobytes(),
+            k=k,
+            filter=convert_filter(conditions),
+            min_epoch=min_epoch,
         )
         search = Search(self.name, request, get_time(), 0, "OK", "", timeout, min_epoch)
         try:
@@ -114,13 +119,15 @@ class PythonClient:
 
     def send_requests(self, generator: random.Random) -> None:
         request = generator.randrange(len(self._target.workload.requests))
-        query, k = self._target.workload.requests[request]
+        query, k, conditions = self._target.workload.requests[request]
         timeout = generator.choice(TIMEOUTS_SECONDS[1:])
         search = Search(
             self.name, request, get_time(), 0, "OK", timeout=timeout, has_session=self._has_session
         )
         try:
-            result = self._client.search(self._target.index, query, k, timeout=timeout)
+            result = self._client.search(
+                self._target.index, query, k, filter=conditions, timeout=timeout
+            )
         except flashvec.FlashvecError as error:
             record_error(self._history, search, error.code, str(error))
         else:
@@ -159,18 +166,19 @@ class NativeClient:
 
     def send_requests(self, generator: random.Random) -> None:
         workload = self._target.workload
-        k_index = generator.randrange(len(workload.k_range))
+        kind_index = generator.randrange(len(workload.request_kinds))
+        k, conditions = workload.request_kinds[kind_index]
         timeout = generator.choice(TIMEOUTS_SECONDS)
         start_time = get_time()
         with tempfile.TemporaryDirectory() as directory:
             output_path = Path(directory, "rows.jsonl")
             process = self._target.run_command(
                 "search", self._target.index, "--queries", workload.queries_path,
-                "-k", workload.k_range[k_index], "--output", output_path, "--details",
+                "-k", k, "--filter", json.dumps(conditions), "--output", output_path, "--details",
                 "--timeout-ms", 1000 * timeout,
             )  # fmt: skip
             lines = output_path.read_text().splitlines() if output_path.exists() else []
-        run = Search(self.name, k_index * QUERY_COUNT, start_time, get_time(), "OK")
+        run = Search(self.name, kind_index * QUERY_COUNT, start_time, get_time(), "OK")
         if len(lines) != QUERY_COUNT:
             record_error(self._history, run, f"EXIT_{process.returncode}", process.stderr)
         searches = [self._parse_row(replace(run, timeout=timeout), line) for line in lines]

@@ -52,9 +52,14 @@ def record_reference_answers(target: Target, history: History) -> None:
                     epoch = admin.allow_ids(index, removed_ids).epoch
                 recalls = []
                 for request in sorted(requests):
-                    query, k = workload.requests[request]
+                    query, k, conditions = workload.requests[request]
                     result = client.search(
-                        index, query, k, timeout=QUERY_TIMEOUT_SECONDS, min_epoch=epoch
+                        index,
+                        query,
+                        k,
+                        filter=conditions,
+                        timeout=QUERY_TIMEOUT_SECONDS,
+                        min_epoch=epoch,
                     )
                     answer = history.add_answer(result.ids, result.distances)
                     history.add_event(ReferenceAnswer(snapshot, list(batches), request, answer))

@@ -8,9 +8,11 @@ from pathlib import Path
 
 import numpy as np
 import numpy.typing as npt
+import pyarrow as pa
+import pyarrow.parquet as pq
 
 import flashvec
-from benchmarks.datasets.matrix_file import read_matrix, write_matrix
+from benchmarks.datasets.matrix_file import read_matrix
 
 # Enough for the served, the standby and the loading version to have different ids.
 SNAPSHOT_COUNT = 3
@@ -19,6 +21,10 @@ ID_STRIDE = 1 << 32
 QUERY_COUNT = 32
 LEARN_QUERY_COUNT = 1500
 RECALL_TARGET = 0.9
+# Row r has the attribute `category` = r % CATEGORY_COUNT.
+CATEGORY_COUNT = 2
+FILTER = {"category": 0}
+FILTERED_REQUESTS = range(2 * QUERY_COUNT, 3 * QUERY_COUNT)
 
 
 @dataclass(frozen=True)
@@ -40,10 +46,16 @@ class Workload:
     def queries_path(self) -> Path:
         return self.directory / "queries.fbin"
 
+    @property
+    def request_kinds(self) -> list[tuple[int, dict[str, int]]]:
+        """Pairs of k and a filter."""
+        return [*((k, {}) for k in self.k_range), (self.k_range[0], FILTER)]
+
     @functools.cached_property
-    def requests(self) -> list[tuple[npt.NDArray[np.float32], int]]:
-        """Every query with the smallest k, and then every query with the largest."""
-        return [(query, k) for k in self.k_range for query in read_matrix(self.queries_path)]
+    def requests(self) -> list[tuple[npt.NDArray[np.float32], int, dict[str, int]]]:
+        """Every query with the first of `request_kinds`, then with the second, and so on."""
+        queries = read_matrix(self.queries_path)
+        return [(query, *kind) for kind in self.request_kinds for query in queries]
 
     @functools.cached_property
     def exact_ids(self) -> list[list[npt.NDArray[np.uint64]]]:
@@ -60,7 +72,13 @@ class Workload:
         for snapshot in range(SNAPSHOT_COUNT):
             first_row = snapshot * self.row_count
             self._generate(f"base{snapshot}.fbin", "items", first_row, self.row_count)
-            write_matrix(self.directory / f"ids{snapshot}.u64bin", self.get_ids(snapshot))
+            base = read_matrix(self.directory / f"base{snapshot}.fbin")
+            columns = {
+                "id": self.get_ids(snapshot),
+                "embedding": pa.FixedSizeListArray.from_arrays(np.ravel(base), self.dimension),
+                "category": np.arange(self.row_count) % CATEGORY_COUNT,
+            }
+            pq.write_table(pa.table(columns), self.directory / f"base{snapshot}.parquet")
 
     def start_build(
         self, admin: flashvec.AdminClient, index: str, snapshot: int, *, publish: bool = True
@@ -68,9 +86,9 @@ class Workload:
         """Returns the number of the new version."""
         build = admin.start_build(
             index,
-            f"{self.input_location}/base{snapshot}.fbin",
+            f"{self.input_location}/base{snapshot}.parquet",
             "ip",
-            ids=f"{self.input_location}/ids{snapshot}.u64bin",
+            attribute_columns=["category"],
             queries=f"{self.input_location}/learn.fbin",
             recall_target=RECALL_TARGET,
             k_range=self.k_range,
@@ -91,7 +109,11 @@ class Workload:
 
     def _search_exactly(self, snapshot: int) -> list[npt.NDArray[np.uint64]]:
         base, ids = read_matrix(self.directory / f"base{snapshot}.fbin"), self.get_ids(snapshot)
-        return [ids[np.argsort(-(base @ query))[:k]] for query, k in self.requests]
+        neighbors = []
+        for query, k, conditions in self.requests:
+            step = CATEGORY_COUNT if conditions else 1
+            neighbors.append(ids[::step][np.argsort(-(base[::step] @ query))[:k]])
+        return neighbors
 
 
 def write_workload(workload: Workload) -> None:

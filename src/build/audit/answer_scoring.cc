@@ -35,6 +35,7 @@ pb::AnswerSample PrepareAnswers(const pb::AnswerSample& sample) {
     pb::SampledAnswer& copy = *prepared.add_answers();
     *copy.mutable_query() = answer.query();
     copy.set_k(answer.k());
+    *copy.mutable_filter() = answer.filter();
     *copy.mutable_exclude_ids() = answer.exclude_ids();
     std::ranges::sort(*copy.mutable_exclude_ids());
     copy.mutable_ids()->Add(answer.ids().end() - std::min(answer.ids().size(), kBoundingIdCount),
@@ -69,6 +70,7 @@ absl::StatusOr<std::vector<double>> ScoreAnswers(const pb::VersionManifest& mani
       snapshot, std::max(kMinTaskRowCount, GetInputTaskRowCount(snapshot.vector_count())));
 
   pb::AnswerSample answers = PrepareAnswers(sample);
+  *answers.mutable_attributes() = manifest.codec().attributes();
   const auto find_neighbors = [&](pb::TaskKind kind,
                                   const std::string& name) -> absl::StatusOr<GroundTruth> {
     pb::TaskInput input;

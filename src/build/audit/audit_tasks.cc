@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <string>
 #include <utility>
@@ -10,6 +11,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include "build/stages/attributes.h"
 #include "build/stages/snapshot.h"
 #include "catalog/denylist.h"
 #include "index/kernels/bounded_search.h"
@@ -92,18 +94,44 @@ absl::Status ReadRows(const TaskContext& context,
                       });
 }
 
-// Returns for each query all rows of `batch` that are within its bound and not denied.
-GroundTruth SearchBatch(Metric metric, const InputBatch& batch, const Denylist& denylist,
-                        MatrixView queries, std::span<const ExactNeighbor> bounds) {
-  Matrix vectors(0, queries.dimension());
-  std::vector<uint64_t> ids;
-  for (size_t row = 0; row < batch.ids.size(); ++row) {
-    if (denylist.Contains(batch.ids[row])) continue;
-    vectors.AppendRow(batch.canonical_vectors.row(row));
-    ids.push_back(batch.ids[row]);
+// The sampled answers that have one filter.
+struct AnswerGroup {
+  CodeFilter filter;
+  std::vector<int> answer_indices;
+  Matrix queries;
+  std::vector<ExactNeighbor> bounds;
+};
+
+// The keys are the serialized filters.
+absl::StatusOr<std::map<std::string, AnswerGroup>> GroupAnswers(const pb::AnswerSample& sample) {
+  std::map<std::string, AnswerGroup> groups;
+  for (int index = 0; index < sample.answers().size(); ++index) {
+    const pb::SampledAnswer& answer = sample.answers(index);
+    AnswerGroup& group = groups[answer.filter().SerializeAsString()];
+    if (group.answer_indices.empty()) {
+      ASSIGN_OR_RETURN(group.filter, CodeFilter::Compile(sample.attributes(), answer.filter()));
+      group.queries = Matrix(0, answer.query().size());
+    }
+    group.answer_indices.push_back(index);
+    group.queries.AppendRow(answer.query());
+    group.bounds.push_back({answer.max_distance(), 0});
   }
-  if (ids.empty()) return GroundTruth(queries.row_count());
-  return BoundedSearch(metric, vectors, ids).Search(queries, bounds, ids.size());
+  return groups;
+}
+
+// Collects for each answer of `group` the `rows` that are within its bound and not excluded.
+void SearchRows(Metric metric, const VectorBatch& rows, const pb::AnswerSample& sample,
+                const AnswerGroup& group, NeighborCollector& collector) {
+  if (rows.ids.empty()) return;
+  const GroundTruth candidates = BoundedSearch(metric, rows.vectors, rows.ids)
+                                     .Search(group.queries, group.bounds, rows.ids.size());
+  for (size_t i = 0; i < candidates.size(); ++i) {
+    const int answer = group.answer_indices[i];
+    for (const ExactNeighbor& neighbor : candidates[i]) {
+      if (std::ranges::binary_search(sample.answers(answer).exclude_ids(), neighbor.id)) continue;
+      collector.AddNeighbor(answer, neighbor);
+    }
+  }
 }
 
 }  // namespace
@@ -136,21 +164,14 @@ absl::Status RunSearchExactlyTask(TaskContext& context) {
   RETURN_IF_ERROR(ReadMessage(context.store(), context.input().answers(), sample));
   ASSIGN_OR_RETURN(const Denylist denylist,
                    Denylist::Read(context.store(), context.spec().denylist()));
-  Matrix queries(0, context.input().snapshot().dimension());
-  std::vector<ExactNeighbor> bounds;
-  for (const pb::SampledAnswer& answer : sample.answers()) {
-    queries.AppendRow(answer.query());
-    bounds.push_back({answer.max_distance(), 0});
-  }
+  const auto is_denied = [&denylist](uint64_t id) { return denylist.Contains(id); };
+  ASSIGN_OR_RETURN(const auto groups, GroupAnswers(sample));
   NeighborCollector collector(sample);
   RETURN_IF_ERROR(ReadRows(context, [&](const InputBatch& batch) {
-    const GroundTruth candidates =
-        SearchBatch(context.spec().metric(), batch, denylist, queries, bounds);
-    for (int answer = 0; answer < sample.answers().size(); ++answer) {
-      for (const ExactNeighbor& neighbor : candidates[answer]) {
-        if (std::ranges::binary_search(sample.answers(answer).exclude_ids(), neighbor.id)) continue;
-        collector.AddNeighbor(answer, neighbor);
-      }
+    const std::vector<uint64_t> codes = EncodeAttributes(sample.attributes(), batch);
+    for (const auto& [key, group] : groups) {
+      SearchRows(context.spec().metric(), SelectEligibleRows(batch, codes, group.filter, is_denied),
+                 sample, group, collector);
     }
   }));
   return WriteNeighbors(std::move(collector).Finish(), context);

@@ -25,6 +25,7 @@ absl::Status AssignBatch(const InputBatch& batch, const PartitionTree& tree,
   for (size_t row = 0; row < partitions.size(); ++row) {
     payload.clear();
     format.Append(batch.ids[row], batch.stored_vectors.row(row), payload);
+    if (!batch.attribute_tuples.empty()) payload += batch.attribute_tuples[row];
     RETURN_IF_ERROR(writer.Add(partitions[row], payload));
   }
   return absl::OkStatus();

@@ -3,9 +3,11 @@
 #include <vector>
 
 #include "build/planning/stage_builder.h"
+#include "build/stages/attributes.h"
 #include "build/stages/proposal_records.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
+#include "build/stages/value_lists.h"
 #include "index/encoding/list_format.h"
 #include "storage/objects/version_files.h"
 #include "util/hash.h"
@@ -32,6 +34,7 @@ uint64_t ComputeListSetId(const pb::BuildSpec& spec, const pb::MultisetDigest& r
 
 // Returns the partition's lists and counts their entries in `summary`.
 std::string EncodeLists(const Codec& codec, uint64_t list_set_id, const VectorRecords& records,
+                        std::span<const uint64_t> attribute_codes,
                         std::span<const EntryProposal> proposals, const PartitionLayout& layout,
                         pb::PartitionSummary& summary) {
   std::string lists(layout.list_members.size() * codec.list_bytes(), '\0');
@@ -45,7 +48,8 @@ std::string EncodeLists(const Codec& codec, uint64_t list_set_id, const VectorRe
     }
     summary.set_entry_count(summary.entry_count() + entries.size());
     EncodeList(codec, list_set_id, {summary.partition(), index}, entries, records.vectors,
-               std::span(lists).subspan(index * codec.list_bytes(), codec.list_bytes()));
+               std::span(lists).subspan(index * codec.list_bytes(), codec.list_bytes()),
+               attribute_codes);
   }
   summary.set_list_count(layout.list_members.size());
   return lists;
@@ -56,17 +60,21 @@ absl::Status PackPartition(const Codec& codec, uint32_t partition, TaskContext& 
   ASSIGN_OR_RETURN(const auto model, context.ReadMessage<pb::ListModel>(pb::BLOB_MODEL, partition));
   ASSIGN_OR_RETURN(const auto shifts,
                    context.ReadMessage<pb::RoutingShifts>(pb::BLOB_ROUTING_SHIFTS, partition));
-  ASSIGN_OR_RETURN(const ReceivedProposals received, ReadProposals(context, partition));
-  const auto& [records, proposals] = received;
+  ASSIGN_OR_RETURN(ReceivedProposals received, ReadProposals(context, partition));
+  auto& [records, proposals] = received;
   PartitionLayout layout = FillLists(GetClusteringOptions(context.spec(), codec.ToProto()), model,
                                      shifts, proposals, records.vectors);
+  const std::vector<uint64_t> attribute_codes =
+      EncodeAttributes(codec.ToProto().attributes(), context.GetVectorFormat(), records);
+  AppendValueLists(codec, partition, records.vectors, attribute_codes, proposals, layout);
   RETURN_IF_ERROR(context.CheckCancelled());
 
   pb::PartitionSummary& summary = *context.summary().add_partitions();
   summary.set_partition(partition);
-  RETURN_IF_ERROR(context.WriteBlob(
-      pb::BLOB_LISTS, partition,
-      EncodeLists(codec, context.input().list_set_id(), records, proposals, layout, summary)));
+  const std::string lists = EncodeLists(codec, context.input().list_set_id(), records,
+                                        attribute_codes, proposals, layout, summary);
+  RETURN_IF_ERROR(context.WriteBlob(pb::BLOB_LISTS, partition, lists));
+  RETURN_IF_ERROR(AddAttributeSummaries(codec, lists, layout.group_blocks));
 
   pb::GroupBlocks group_blocks;
   for (std::string& block : layout.group_blocks) group_blocks.add_blocks(std::move(block));

@@ -6,6 +6,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "index/attributes/attribute_tuple.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -58,9 +59,11 @@ absl::StatusOr<ReceivedProposals> ReadProposals(const TaskContext& context, uint
                                       return absl::OkStatus();
                                     }));
   std::string_view own_rest = own_records;
+  const int attribute_count = context.spec().input_options().attribute_columns_size();
   const size_t vector_bytes = context.GetVectorFormat().payload_bytes();
   for (uint32_t row = 0; row < received.records.payloads.size(); ++row) {
     std::string_view bytes = received.records.payloads[row].substr(vector_bytes);
+    for (int column = 0; column < attribute_count; ++column) ConsumeKey(bytes);
     // A stored row without proposals gets no primary entry, which the verify stage finds.
     if (bytes.empty() && !own_rest.empty()) bytes = ConsumeRecord(own_rest).payload;
     ParseProposals(bytes, partition, row, received.proposals);

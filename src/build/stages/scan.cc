@@ -8,6 +8,7 @@
 #include "build/planning/build_layout.h"
 #include "build/planning/stage_builder.h"
 #include "build/space/row_sample.h"
+#include "build/stages/attributes.h"
 #include "build/stages/query_assignment.h"
 #include "build/stages/query_sample.h"
 #include "build/stages/snapshot.h"
@@ -65,6 +66,7 @@ class RowScanner {
       : context_(context),
         layout_(context.layout()),
         format_(context.GetVectorFormat()),
+        attributes_(context.spec()),
         ids_(context, pb::BLOB_IDS),
         row_sample_(context, pb::BLOB_SAMPLED_ROWS),
         core_sample_(context, pb::BLOB_CORE_SAMPLE),
@@ -73,6 +75,7 @@ class RowScanner {
   absl::Status AddBatch(const InputBatch& batch) {
     pb::TaskSummary& summary = context_.summary();
     AddRowsToDigest(batch, *summary.mutable_row_digest());
+    RETURN_IF_ERROR(attributes_.AddBatch(batch));
     for (size_t row = 0; row < batch.ids.size(); ++row) {
       const uint64_t id = batch.ids[row];
       AddToDigest(id, *summary.mutable_id_digest());
@@ -84,6 +87,7 @@ class RowScanner {
   }
 
   absl::Status Flush() {
+    RETURN_IF_ERROR(attributes_.WriteKeys(context_));
     RETURN_IF_ERROR(ids_.Flush());
     RETURN_IF_ERROR(row_sample_.Flush());
     RETURN_IF_ERROR(core_sample_.Flush());
@@ -118,6 +122,7 @@ class RowScanner {
   TaskContext& context_;
   const pb::BuildLayout& layout_;
   const VectorFormat format_;
+  AttributeCollector attributes_;
   ShuffleWriter ids_;
   ShuffleWriter row_sample_;
   ShuffleWriter core_sample_;

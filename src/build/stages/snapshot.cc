@@ -68,11 +68,13 @@ absl::StatusOr<std::unique_ptr<VectorReader>> OpenReader(const pb::Snapshot& sna
                                                          const std::string& uri,
                                                          ObjectStore& store) {
   ASSIGN_OR_RETURN(const InputFile file, store.ResolveInput(uri));
+  const auto& attributes = snapshot.attribute_columns();
   // kL2 leaves the values as they are stored.
   return VectorReader::Open(file, {.metric = kL2,
                                    .embedding_column = snapshot.embedding_column(),
                                    .id_column = snapshot.id_column(),
-                                   .ignores_ids = snapshot.ignores_id_column()});
+                                   .ignores_ids = snapshot.ignores_id_column(),
+                                   .attribute_columns = {attributes.begin(), attributes.end()}});
 }
 
 struct InspectedFile {
@@ -180,7 +182,7 @@ absl::StatusOr<InputBatch> ReadBatch(const pb::Snapshot& snapshot, const pb::Sna
   ASSIGN_OR_RETURN(VectorBatch rows,
                    reader.ReadRows({range.first_row(), range.row_count(), range.byte_offset()}));
   InputBatch batch{file.first_row() + range.first_row(), std::move(rows.ids), rows.vectors,
-                   std::move(rows.vectors)};
+                   std::move(rows.vectors), std::move(rows.attribute_tuples)};
   for (size_t row = 0; row < range.row_count(); ++row) {
     const absl::Status status = CanonicalizeVector(metric, batch.canonical_vectors.row(row));
     if (!status.ok()) return AddContext(status, DescribeRow(snapshot, batch.first_row + row));
@@ -220,7 +222,7 @@ absl::Status ReadStoredSnapshot(const pb::Snapshot& snapshot, Metric metric, Obj
     for (const pb::SnapshotRange& range : file.ranges()) {
       ASSIGN_OR_RETURN(VectorBatch rows, ReadStoredRows(store, snapshot, file, range));
       InputBatch batch{file.first_row() + range.first_row(), std::move(rows.ids), rows.vectors,
-                       std::move(rows.vectors)};
+                       std::move(rows.vectors), std::move(rows.attribute_tuples)};
       // Under the other metrics, a valid vector is already canonical.
       for (size_t row = 0; metric == kCosine && row < range.row_count(); ++row) {
         RETURN_IF_ERROR(CanonicalizeVector(metric, batch.canonical_vectors.row(row)));
@@ -239,6 +241,7 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore&
   snapshot.set_embedding_column(spec.embedding_column());
   snapshot.set_id_column(spec.id_column());
   const v1::InputOptions& options = spec.input_options();
+  *snapshot.mutable_attribute_columns() = options.attribute_columns();
   const std::array id_sources = {!spec.ids_file().empty(), !spec.id_column().empty(),
                                  options.use_row_index_ids()};
   if (std::ranges::count(id_sources, true) > 1) {
@@ -310,7 +313,7 @@ std::string DescribeRow(const pb::Snapshot& snapshot, uint64_t row) {
 }
 
 void AddRowsToDigest(const InputBatch& batch, pb::MultisetDigest& digest) {
-  AddRowsToDigest(batch.ids, batch.stored_vectors, digest);
+  AddRowsToDigest(batch.ids, batch.stored_vectors, digest, batch.attribute_tuples);
 }
 
 absl::Status ReadSnapshot(const pb::Snapshot& snapshot, Metric metric, ObjectStore& store,

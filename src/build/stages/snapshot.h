@@ -38,6 +38,8 @@ struct InputBatch {
   std::vector<uint64_t> ids;
   Matrix stored_vectors;
   Matrix canonical_vectors;
+  // See VectorBatch.
+  std::vector<std::string> attribute_tuples;
 };
 
 // Adds a hash of each row's id and stored values.

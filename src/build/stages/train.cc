@@ -4,6 +4,7 @@
 #include "build/calibration/exclusion_curve.h"
 #include "build/planning/build_layout.h"
 #include "build/planning/stage_builder.h"
+#include "build/stages/attributes.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
 #include "build/task/float_matrix.h"
@@ -27,6 +28,8 @@ absl::Status AddCodecTask(BuildHistory& history, uint32_t precision_step, StageB
   pb::TaskInput& task = stage.AddTask(pb::TASK_TRAIN_CODEC);
   task.set_round(precision_step);
   task.set_max_id(scan.max_id());
+  ASSIGN_OR_RETURN(const StageOutput* scan_output, history.GetOutput(pb::STAGE_SCAN));
+  AddBlobs(scan_output->blobs.Find(pb::BLOB_ATTRIBUTE_KEYS), task);
   return AddSampleBlobs(history, task);
 }
 
@@ -51,6 +54,7 @@ absl::StatusOr<Codec> FitCodec(const TaskContext& context, MatrixView sample) {
                        .list_bytes = spec.list_bytes()};
   options.raw_type =
       GetRawType(spec.metric(), static_cast<ElementType>(context.layout().element_type()));
+  ASSIGN_OR_RETURN(options.attributes, AttributeCollector(spec).BuildColumns(context));
   if (spec.bits_per_dimension() > 0) {
     options.bits_per_dimension = spec.bits_per_dimension();
     return TrainCodec(sample, options);

@@ -20,7 +20,8 @@ absl::Status DigestStoredRows(TaskContext& context) {
       context.blobs().Find(pb::BLOB_STORED_ROWS), [&](const pb::Blob&, const std::string& segment) {
         const VectorBatch rows = DecodeStoredRows(segment, layout.dimension(),
                                                   static_cast<ElementType>(layout.element_type()));
-        AddRowsToDigest(rows.ids, rows.vectors, *context.summary().mutable_row_digest());
+        AddRowsToDigest(rows.ids, rows.vectors, *context.summary().mutable_row_digest(),
+                        rows.attribute_tuples);
         return absl::OkStatus();
       });
 }

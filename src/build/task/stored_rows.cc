@@ -54,6 +54,7 @@ VectorBatch DecodeStoredRows(std::string_view segment, size_t dimension, Element
   rows.ids.resize(payloads.size());
   for (size_t row = 0; row < payloads.size(); ++row) {
     rows.ids[row] = format.Consume(payloads[row], rows.vectors.row(row));
+    if (!payloads[row].empty()) rows.attribute_tuples.emplace_back(payloads[row]);
   }
   return rows;
 }

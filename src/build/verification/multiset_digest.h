@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "flashvec/internal/manifest.pb.h"
@@ -19,13 +20,15 @@ inline void AddToDigest(uint64_t value, pb::MultisetDigest& digest) {
   digest.set_second_sum(digest.second_sum() + CombineHashes(2, value));
 }
 
-// Adds a hash of each row's id and values.
+// Adds a hash of each row's id, values and attributes, if it has any.
 inline void AddRowsToDigest(std::span<const uint64_t> ids, MatrixView vectors,
-                            pb::MultisetDigest& digest) {
+                            pb::MultisetDigest& digest,
+                            std::span<const std::string> attribute_tuples = {}) {
   for (size_t row = 0; row < ids.size(); ++row) {
     const std::span<const float> vector = vectors.row(row);
     const std::string_view bytes(reinterpret_cast<const char*>(vector.data()), vector.size_bytes());
-    AddToDigest(CombineHashes(ids[row], HashBytes(bytes)), digest);
+    const uint64_t seed = attribute_tuples.empty() ? 0 : HashBytes(attribute_tuples[row]);
+    AddToDigest(CombineHashes(ids[row], HashBytes(bytes, seed)), digest);
   }
 }
 

@@ -48,7 +48,7 @@ absl::StatusOr<pb::MultisetDigest> DigestStoredFile(ObjectStore& store,
   pb::MultisetDigest digest;
   for (const pb::SnapshotRange& range : file.ranges()) {
     ASSIGN_OR_RETURN(const VectorBatch rows, ReadStoredRows(store, snapshot, file, range));
-    AddRowsToDigest(rows.ids, rows.vectors, digest);
+    AddRowsToDigest(rows.ids, rows.vectors, digest, rows.attribute_tuples);
   }
   return digest;
 }

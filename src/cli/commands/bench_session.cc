@@ -8,6 +8,7 @@
 #include <absl/time/clock.h>
 
 #include "bench/exact_neighbors.h"
+#include "client/filter_message.h"
 #include "dataset/ground_truth.h"
 #include "util/parallel.h"
 #include "util/status.h"
@@ -37,11 +38,11 @@ absl::Status CheckWorkload(const v1::VersionSummary& version, MatrixView queries
 }
 
 absl::StatusOr<GroundTruth> SearchVersionExactly(const StoredVersion& version, MatrixView queries,
-                                                 size_t k) {
+                                                 size_t k, const v1::Filter& filter) {
   std::cerr << absl::StreamFormat("Computing the exact neighbors of %d queries among %d vectors\n",
                                   queries.row_count(), version.manifest.vector_count());
-  return ComputeExactNeighbors(*version.store, version.manifest, queries, k,
-                               GetAvailableCpuCount());
+  return ComputeExactNeighbors(*version.store, version.manifest, queries, k, GetAvailableCpuCount(),
+                               filter);
 }
 
 }  // namespace
@@ -97,7 +98,8 @@ absl::Status BenchSession::LoadGroundTruth(const ClusterConnection& cluster) {
   if (!has_file) {
     ASSIGN_OR_RETURN(const StoredVersion stored,
                      cluster.OpenVersion({options_.query.index, version_.version()}));
-    auto exact = SearchVersionExactly(stored, queries_.SliceRows(0, query_count), max_k);
+    auto exact = SearchVersionExactly(stored, queries_.SliceRows(0, query_count), max_k,
+                                      CreateFilterMessage(options_.query.filter));
     RETURN_IF_ERROR(AddContext(exact.status(),
                                "cannot compute ground truth from the stored vectors (pass "
                                "--groundtruth, or --recall-queries 0)"));
@@ -107,7 +109,9 @@ absl::Status BenchSession::LoadGroundTruth(const ClusterConnection& cluster) {
   ASSIGN_OR_RETURN(ground_truth_, ReadGroundTruth(MakeLocalFile(options_.ground_truth_file)));
   ground_truth_.resize(std::min(ground_truth_.size(), query_count));
   const size_t neighbor_count = ground_truth_.empty() ? 0 : ground_truth_.front().size();
-  if (neighbor_count < std::min<uint64_t>(max_k, version_.summary().vector_count())) {
+  // A filter may match fewer than k rows.
+  if (options_.query.filter.empty() &&
+      neighbor_count < std::min<uint64_t>(max_k, version_.summary().vector_count())) {
     return absl::InvalidArgumentError(
         absl::StrFormat("%s has %d neighbors per query, but k is up to %d",
                         options_.ground_truth_file, neighbor_count, max_k));
@@ -120,6 +124,7 @@ LoadOptions BenchSession::GetLoadOptions(Duration default_timeout) const {
           .model_tag = options_.query.model_tag,
           .version = options_.query.version,
           .skip_search = options_.is_control,
+          .filter = options_.query.filter,
           .timeout = options_.timeout.value_or(default_timeout),
           .thread_count = options_.thread_count,
           .scored_query_count = ground_truth_.size()};

@@ -174,6 +174,22 @@ void AddInputOptions(CLI::App& command, BuildArguments& arguments) {
                      "Parquet and JSON Lines (default: the only list of numbers)");
   command.add_option("--id-column", *request.mutable_id_column(),
                      "Parquet and JSON Lines (default: id)");
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--attribute-columns",
+          [&request](const std::vector<std::string>& names) {
+            request.mutable_input_options()->mutable_attribute_columns()->Assign(names.begin(),
+                                                                                 names.end());
+          },
+          "Parquet and JSON Lines: the comma-separated columns that filters may name")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  // A filter for 10% of the rows then reads a fifth of the lists, and one for 1% a hundredth. It
+  // costs one more copy of the rows, so set it if such filters are common; see
+  // journal/attribute-filters.md.
+  command.add_option("--selective-attribute",
+                     *request.mutable_input_options()->mutable_selective_attribute(),
+                     "One of --attribute-columns, whose values also get lists of their own");
   command.add_option("--model-tag", *request.mutable_model_tag(), "Names the embedding model");
 }
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "cli/commands/filter_argument.h"
 #include "dataset/vector_reader.h"
 #include "util/status_macros.h"
 
@@ -17,6 +18,16 @@ void AddQueryOptions(CLI::App& command, QueryArguments& arguments) {
       ->check(MakeRangeValidator(1, std::numeric_limits<uint32_t>::max()))
       ->default_str("");
   command.add_option("--model-tag", arguments.model_tag, "The embedding model of the queries");
+  command.add_option_function<std::string>(
+      "--filter",
+      [&arguments](const std::string& text) {
+        auto filter = ParseFilter(text);
+        if (!filter.ok()) {
+          throw CLI::ValidationError("--filter", std::string(filter.status().message()));
+        }
+        arguments.filter = *std::move(filter);
+      },
+      R"(Conditions on attributes, such as {"country": "us", "price": {"$lt": 50}})");
   command
       .add_option("--version", arguments.version,
                   "A canary or standby version to query instead of the served one")

@@ -4,11 +4,13 @@
 #include <cstdint>
 #include <limits>
 #include <string>
+#include <vector>
 
 #include <absl/status/statusor.h>
 
 #include "cli/cluster_connection.h"
 #include "cli/command.h"
+#include "client/client.h"
 #include "util/matrix.h"
 
 namespace flashvec {
@@ -17,6 +19,7 @@ struct QueryArguments {
   std::string index;
   std::string model_tag;
   uint64_t version = 0;
+  std::vector<FilterCondition> filter;
   std::string queries_file;
   std::string embedding_column;
   uint64_t max_query_count = std::numeric_limits<uint32_t>::max();

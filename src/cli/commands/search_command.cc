@@ -67,7 +67,8 @@ absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
       .timeout = std::chrono::microseconds(static_cast<int64_t>(arguments.timeout_ms * 1e3)),
       .model_tag = arguments.query.model_tag,
       .exclude_ids = exclude_ids,
-      .version = arguments.query.version};
+      .version = arguments.query.version,
+      .filter = arguments.query.filter};
   std::deque<std::future<TimedResult>> pending_results;
   size_t failed_count = 0;
   absl::Status first_error;

@@ -94,6 +94,7 @@ absl::StatusOr<Measurement> MeasureLoss(const Codec& trained, const SampleIndex&
   constexpr double kMaxMissRate = 0.25;
   options.list_bytes = 0;
   options.max_id = UINT32_MAX;
+  options.attributes.Clear();
   Measurement measurement;
   for (const double bits : {3.5, 6.0, 9.0, kMaxBitsPerDimension}) {
     options.bits_per_dimension = bits;

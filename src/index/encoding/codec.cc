@@ -45,6 +45,15 @@ absl::Status ValidateFields(const pb::Codec& proto) {
     RETURN_IF_ERROR(CheckRange("the size of center", proto.center_size(), proto.dimension(),
                                proto.dimension()));
   }
+  for (const pb::AttributeColumn& column : proto.attributes()) {
+    const uint64_t key_count = column.keys_size();
+    if (column.max_code() == 0 ||
+        key_count != (column.is_integer_range() ? 1 : column.max_code())) {
+      return absl::InvalidArgumentError(
+          absl::StrFormat("attribute '%s' has %d keys and max_code %d", column.name(), key_count,
+                          column.max_code()));
+    }
+  }
   if (!IsValidIdWidth(proto.id_bits())) {
     return absl::InvalidArgumentError(
         absl::StrFormat("id_bits is %d; expected 1 to 57, or 64", proto.id_bits()));
@@ -103,6 +112,7 @@ absl::StatusOr<pb::Codec> ChooseShape(size_t dimension, const CodecOptions& opti
   proto.set_dimension(dimension);
   proto.set_encoding(options.encoding);
   proto.set_id_bits(GetIdWidth(options.max_id));
+  *proto.mutable_attributes() = options.attributes;
   if (options.encoding == kRawEncoding) {
     proto.set_raw_type(options.raw_type);
   } else {

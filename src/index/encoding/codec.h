@@ -74,6 +74,7 @@ struct CodecOptions {
   double bits_per_dimension = 4;
   uint64_t seed = 0;
   size_t thread_count = 1;
+  google::protobuf::RepeatedPtrField<pb::AttributeColumn> attributes;
 };
 
 // Fits a codec to `sample`, a uniform sample of at least one canonical base vector. The result does

@@ -27,6 +27,18 @@ void WriteIds(const Codec& codec, std::span<const ListEntry> entries, std::span<
   std::memcpy(list.data() + codec.layout().ids_offset, packed.data(), byte_count);
 }
 
+void WriteAttributeCodes(const Codec& codec, std::span<const ListEntry> entries,
+                         std::span<const uint64_t> codes, std::span<char> list) {
+  const auto& columns = codec.ToProto().attributes();
+  for (int column = 0; column < columns.size(); ++column) {
+    const size_t code_bits = GetIdWidth(columns[column].max_code());
+    for (size_t i = 0; i < entries.size(); ++i) {
+      WritePackedId(codes[size_t{entries[i].row} * columns.size() + column], code_bits, i,
+                    &list[codec.layout().attribute_offsets[column]]);
+    }
+  }
+}
+
 // Returns the defect of a list that has the codec's size.
 absl::Status CheckContents(const Codec& codec, uint64_t list_set_id, ListId list_id,
                            std::span<const char> list) {
@@ -59,7 +71,9 @@ absl::Status CheckContents(const Codec& codec, uint64_t list_set_id, ListId list
 }  // namespace
 
 void EncodeList(const Codec& codec, uint64_t list_set_id, ListId list_id,
-                std::span<const ListEntry> entries, MatrixView vectors, std::span<char> list) {
+                std::span<const ListEntry> entries, MatrixView vectors, std::span<char> list,
+                std::span<const uint64_t> attribute_codes) {
+  CHECK_EQ(attribute_codes.size(), vectors.row_count() * codec.ToProto().attributes_size());
   CHECK_EQ(list.size(), codec.list_bytes());
   CHECK_LE(entries.size(), codec.list_capacity());
   std::vector<ListEntry> sorted(entries.begin(), entries.end());
@@ -85,6 +99,7 @@ void EncodeList(const Codec& codec, uint64_t list_set_id, ListId list_id,
     header.residual = EncodeResidualEntries(codec, members, list.data());
   }
   WriteIds(codec, sorted, list);
+  WriteAttributeCodes(codec, sorted, attribute_codes, list);
   StoreUnaligned(header, list.data());
   StoreUnaligned(ComputeListChecksum(list), list.data());
 }

@@ -26,9 +26,11 @@ struct ListEntry {
 
 // Overwrites all codec.list_bytes() bytes of `list`. `entries` has at most codec.list_capacity()
 // elements, possibly none, with distinct ids that fit in codec.id_bits(). `vectors` are canonical.
-// The bytes depend neither on the order of `entries` nor on the CPU.
+// The bytes depend neither on the order of `entries` nor on the CPU. `attribute_codes` are
+// [row of `vectors`, attribute of `codec`].
 void EncodeList(const Codec& codec, uint64_t list_set_id, ListId list_id,
-                std::span<const ListEntry> entries, MatrixView vectors, std::span<char> list);
+                std::span<const ListEntry> entries, MatrixView vectors, std::span<char> list,
+                std::span<const uint64_t> attribute_codes = {});
 
 // Returns DATA_LOSS, naming what differs, unless `list` has the codec's size, an intact checksum, a
 // well-formed header and the given identity. Any bytes are safe to pass, and bytes that it accepts

@@ -26,8 +26,14 @@ ListLayout ComputeListLayout(const pb::Codec& codec) {
   layout.reference_offset = layout.factors_offset + capacity * factor_bytes;
   layout.fields_offset = layout.reference_offset + quad_count * kQuadSize * sizeof(int16_t);
   layout.ids_offset = layout.fields_offset + field_count * sizeof(Field);
-  layout.required_bytes = std::max(layout.ids_offset + GetPackedIdBytes(capacity, codec.id_bits()),
-                                   layout.reference_offset + kMaxLaneCount * sizeof(uint32_t));
+  size_t end_offset = layout.ids_offset + GetPackedIdBytes(capacity, codec.id_bits());
+  for (const pb::AttributeColumn& column : codec.attributes()) {
+    layout.attribute_offsets.push_back(end_offset);
+    end_offset += GetPackedIdBytes(capacity, GetIdWidth(column.max_code()));
+  }
+  if (!codec.attributes().empty()) end_offset += kPackedIdPadding;
+  layout.required_bytes =
+      std::max(end_offset, layout.reference_offset + kMaxLaneCount * sizeof(uint32_t));
   return layout;
 }
 

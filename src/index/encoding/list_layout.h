@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <cstring>
 #include <span>
+#include <vector>
 
 #include "flashvec/internal/codec.pb.h"
 
@@ -64,6 +65,8 @@ struct ListLayout {
   size_t reference_offset = 0;
   size_t fields_offset = 0;
   size_t ids_offset = 0;
+  // For each attribute, its codes, which are packed like ids.
+  std::vector<size_t> attribute_offsets;
   // The smallest valid `list_bytes`, which covers a full SIMD load at the end of any column.
   size_t required_bytes = 0;
 };

@@ -96,6 +96,7 @@ void QueryPlan::Start(const RoutingData& routing, QuerySpec query) {
   routing_.skip_limits.home_skipped_share *= model.GetSkipScale(probe_k_);
   // More lists make up for the groups that an easy query skips, but not for those of a hard one.
   routing_.skip_limits.home_skipped_share /= std::max(difficulty_, kMinSkipDifficulty);
+  if (query_.filter != nullptr) return StartFiltered();
   PlanScoring();
 }
 
@@ -108,7 +109,9 @@ void QueryPlan::StartWithLists(const RoutingData& routing, QuerySpec query,
 
 void QueryPlan::Advance() {
   CHECK(step_ != Step::kDone);
-  if (step_ == Step::kScoreGroups) {
+  if (query_.filter != nullptr) {
+    AdvanceFiltered();
+  } else if (step_ == Step::kScoreGroups) {
     MergeCandidates();
     const std::span<const ScoredList> lists = candidates().first(CountListsToScan());
     if (previous_lists_.empty()) {
@@ -140,23 +143,33 @@ void QueryPlan::Reset(const RoutingData& routing, QuerySpec query) {
   has_fixed_lists_ = false;
   scanned_list_count_ = 0;
   scan_step_count_ = 0;
+  filtered_search_.reset();
+  exceeds_ranking_limit_ = false;
 }
 
-void QueryPlan::PlanScoring() {
-  const ProbeModel& model = *routing_.probe_model;
+void QueryPlan::SelectGroups(size_t group_count) {
   const ShardCover cover = FindCandidateGroups(
-      routing_, query_.vector, homes_, model.GetGroupCount(probe_k_, difficulty_),
+      routing_, query_.vector, homes_, group_count,
       std::max(min_primary_count_, query_.k + planned_excluded_count_), groups_);
+  AssignGroups(cover);
+}
+
+void QueryPlan::AssignGroups(const ShardCover& cover) {
   homes_ = cover.homes;
   active_task_count_ = 0;
   for (const ScoredGroup& group : groups_) {
     GetTask(routing_.shard_map->FindShard(cover, group.id).value_or(home()))
         .groups.push_back(group.id);
   }
+  deferred_groups_.clear();
+}
+
+void QueryPlan::PlanScoring() {
+  const ProbeModel& model = *routing_.probe_model;
+  SelectGroups(model.GetGroupCount(probe_k_, difficulty_));
   const size_t limit = min_primary_count_ > 0 ? std::numeric_limits<uint32_t>::max()
                                               : model.GetCandidateLimit(probe_k_);
   for (ShardTask& task : active_tasks()) task.limit = limit;
-  deferred_groups_.clear();
   if (model.proto().uses_score_threshold() && scan_step_count_ == 0 && active_task_count_ > 1) {
     DeferOtherShards();
   }
@@ -275,8 +288,6 @@ void QueryPlan::PlanAdditionalScans(std::span<const ScoredList> lists) {
 }
 
 void QueryPlan::MergeResults() {
-  ++scan_step_count_;
-  for (const ShardTask* task : pending_tasks_) scanned_list_count_ += task->lists.size();
   result_views_.clear();
   for (const ShardTask& task : active_tasks()) {
     result_views_.push_back(ShardResultView::FromResult(task.result));
@@ -284,6 +295,12 @@ void QueryPlan::MergeResults() {
   if (!previous_lists_.empty()) {
     result_views_.push_back(ShardResultView::FromResult(previous_answer_));
   }
+  MergeResultViews();
+}
+
+void QueryPlan::MergeResultViews() {
+  ++scan_step_count_;
+  for (const ShardTask* task : pending_tasks_) scanned_list_count_ += task->lists.size();
   bool has_own_id = false;
   const auto is_excluded = [&](uint64_t id) {
     has_own_id |= id == query_.own_id;
@@ -356,6 +373,7 @@ ShardTask& QueryPlan::GetTask(uint32_t shard) {
   task.groups.clear();
   task.lists.clear();
   task.limit = 0;
+  task.filter = query_.filter;
   task.threshold.reset();
   return task;
 }

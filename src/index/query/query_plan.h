@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 #include <utility>
@@ -12,6 +13,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "index/query/filtered_search.h"
 #include "index/query/probe_model.h"
 #include "index/routing/group_block.h"
 #include "index/routing/router.h"
@@ -19,6 +21,8 @@
 #include "index/scan/merge.h"
 
 namespace flashvec {
+
+class CodeFilter;
 
 // The parts of a version that every node holds.
 struct RoutingData {
@@ -28,6 +32,7 @@ struct RoutingData {
   uint64_t vector_count = 0;
   SkipLimits skip_limits;
   std::span<const float> distance_origin;  // Codec::GetDistanceOrigin.
+  double recall_target = 0;                // Needed only for a query with a filter.
 };
 
 // Finds the best `group_count` groups and returns the shards to ask for them. Replaces `groups`
@@ -50,6 +55,9 @@ struct QuerySpec {
   std::optional<uint64_t> own_id;
   // For calibration. Reads exactly the lists of this k, so the answer may hold fewer than k ids.
   std::optional<size_t> fixed_probe_k;
+
+  // Optional. A LocalSearcher does not support it.
+  const CodeFilter* filter = nullptr;
 };
 
 // Selects the best lists of a shard, up to both limits.
@@ -83,6 +91,12 @@ struct ShardTask {
   // Step::kScanLists: if set, the shard first has to choose its `lists`, by scoring `groups` and
   // calling SelectLists. A node that only receives that choice calls SetSelectedLists.
   std::optional<ScoreThreshold> threshold;
+
+  // If set, Step::kScoreGroups also needs `eligible_shares` = EstimateEligibleShares(`candidates`),
+  // and Step::kScanLists needs `result` and `sources` from a FilteredScanner.
+  const CodeFilter* filter = nullptr;
+  std::vector<float> eligible_shares;
+  ResultSources sources;
 };
 
 // Usage:
@@ -142,8 +156,17 @@ class QueryPlan {
   size_t scanned_list_count() const { return scanned_list_count_; }
   size_t scan_step_count() const { return scan_step_count_; }
 
+  // With a filter: a lower bound of the lists of the steps after the current one.
+  size_t CountLaterLists() const {
+    return filtered_search_ ? filtered_search_->CountPendingLists() : 0;
+  }
+  // With a filter: the plan cannot continue, since it needs more than kMaxRankedListCount lists.
+  bool exceeds_ranking_limit() const { return exceeds_ranking_limit_; }
+
  private:
   void Reset(const RoutingData& routing, QuerySpec query);
+  void SelectGroups(size_t group_count);
+  void AssignGroups(const ShardCover& cover);
   void PlanScoring();
   void DeferOtherShards();
   void MergeCandidates();
@@ -153,10 +176,19 @@ class QueryPlan {
   void PlanDeferredScans(std::span<const ScoredList> lists);
   void PlanAdditionalScans(std::span<const ScoredList> lists);
   void MergeResults();
+  void MergeResultViews();
   void ChooseStepAfterScan();
   void EnterStep(Step step);
   ShardTask& GetTask(uint32_t shard);
   std::span<ShardTask> active_tasks() { return {tasks_.data(), active_task_count_}; }
+
+  // In query_plan_filtered.cc.
+  void StartFiltered();
+  void PlanFilteredScoring(size_t unscaled_list_count);
+  void SelectValueGroups();
+  void AdvanceFiltered();
+  void MergeFilteredCandidates();
+  void MergeFilteredResults();
 
   RoutingData routing_;
   QuerySpec query_;
@@ -195,6 +227,13 @@ class QueryPlan {
   ShardResult previous_answer_;
   size_t scanned_list_count_ = 0;
   size_t scan_step_count_ = 0;
+
+  // With a filter, from the end of the first step.
+  std::unique_ptr<FilteredSearch> filtered_search_;
+  // The groups and lists that are ranked, as a multiple of those without the filter.
+  size_t ranking_scale_ = 1;
+  bool exceeds_ranking_limit_ = false;
+  bool uses_value_lists_ = false;
 };
 
 }  // namespace flashvec

@@ -27,6 +27,11 @@ absl::StatusOr<GroupBlock> GroupBlock::Parse(size_t dimension, std::string_view 
   ASSIGN_OR_RETURN(const uint64_t packed_list, reader.ReadValue<uint64_t>());
   ASSIGN_OR_RETURN(CentroidBlock centroids, CentroidBlock::Read(dimension, reader));
   ASSIGN_OR_RETURN(auto primary_counts, reader.ReadArray<uint16_t>(centroids.size()));
+  std::string_view summary;
+  if (absl::Status end_status = reader.ExpectEnd(); !end_status.ok()) {
+    summary = reader.ReadBytes(reader.ReadValue<uint32_t>().value_or(0)).value_or("");
+    if (summary.empty()) return end_status;
+  }
   RETURN_IF_ERROR(reader.ExpectEnd());
   const ListId first_list = ListId::Unpack(packed_list);
   if (centroids.size() == 0 ||
@@ -34,7 +39,9 @@ absl::StatusOr<GroupBlock> GroupBlock::Parse(size_t dimension, std::string_view 
     return absl::DataLossError(absl::StrFormat("group block has %d lists starting at index %d",
                                                centroids.size(), first_list.index));
   }
-  return GroupBlock(first_list, std::move(centroids), std::move(primary_counts));
+  GroupBlock block(first_list, std::move(centroids), std::move(primary_counts));
+  if (!summary.empty()) block.set_attribute_summary(summary);
+  return block;
 }
 
 std::string GroupBlock::Serialize() const {
@@ -42,11 +49,16 @@ std::string GroupBlock::Serialize() const {
   AppendValue(first_list_.Pack(), bytes);
   centroids_.AppendTo(bytes);
   AppendArray(primary_counts_, bytes);
+  if (attribute_summary_) {
+    AppendValue(static_cast<uint32_t>(attribute_summary_->size()), bytes);
+    bytes += *attribute_summary_;
+  }
   return bytes;
 }
 
 size_t GroupBlock::GetMemoryBytes() const {
-  return sizeof(*this) + centroids_.GetDataBytes() + std::span(primary_counts_).size_bytes();
+  return sizeof(*this) + centroids_.GetDataBytes() + std::span(primary_counts_).size_bytes() +
+         attribute_summary().size();
 }
 
 void ScoreGroups(Metric metric, std::span<const float> query,

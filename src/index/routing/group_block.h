@@ -4,6 +4,7 @@
 #include <compare>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -48,10 +49,19 @@ class GroupBlock {
   std::span<const uint16_t> primary_counts() const { return primary_counts_; }
   size_t GetMemoryBytes() const;
 
+  // See index/attributes/group_summary.h. Empty if the version has no attributes.
+  std::string_view attribute_summary() const {
+    return attribute_summary_ ? *attribute_summary_ : std::string_view();
+  }
+  void set_attribute_summary(std::string_view summary) {
+    attribute_summary_ = std::make_shared<const std::string>(summary);
+  }
+
  private:
   ListId first_list_;
   CentroidBlock centroids_;
   std::vector<uint16_t> primary_counts_;
+  std::shared_ptr<const std::string> attribute_summary_;
 };
 
 // Replaces `lists` with the `limit` best lists of the distinct `blocks` for the canonical `query`,

@@ -30,6 +30,7 @@ void AnswerReservoir::AddAnswer(const v1::SearchRequest& request,
   *answer.mutable_query() = request.query();
   answer.set_k(request.k());
   *answer.mutable_exclude_ids() = request.exclude_ids();
+  if (request.has_filter()) *answer.mutable_filter() = request.filter();
   *answer.mutable_ids() = response.ids();
   answer.set_list_count(response.cost().lists_scanned());
   byte_count_ += answer.ByteSizeLong();

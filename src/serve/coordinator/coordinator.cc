@@ -7,6 +7,7 @@
 #include <absl/strings/str_format.h>
 
 #include "index/metric.h"
+#include "serve/coordinator/filter_cost.h"
 #include "serve/coordinator/query_executor.h"
 #include "serve/coordinator/request_validation.h"
 
@@ -37,14 +38,14 @@ Priority GetPriority(const v1::SearchRequest& request, Duration timeout) {
 
 QuerySpec CreateQuerySpec(const Query& query) {
   const Denylist* denylist = query.pinned.index->denylist.get();
-  return {
-      .vector = query.request.query(),
-      .k = query.request.k(),
-      .exclude_ids = query.request.exclude_ids(),
-      .denied_count = denylist->size(),
-      .is_denied = [denylist](uint64_t id) { return denylist->Contains(id); },
-      .is_shard_local = [version = query.pinned.version](
-                            uint32_t shard) { return version->shards[shard].local != nullptr; }};
+  return {.vector = query.request.query(),
+          .k = query.request.k(),
+          .exclude_ids = query.request.exclude_ids(),
+          .denied_count = denylist->size(),
+          .is_denied = [denylist](uint64_t id) { return denylist->Contains(id); },
+          .is_shard_local = [version = query.pinned.version](
+                                uint32_t shard) { return version->shards[shard].local != nullptr; },
+          .filter = query.filter.get()};
 }
 
 void WriteZeroResponse(const PinnedVersion& pinned, uint32_t k, v1::SearchResponse& response) {
@@ -101,6 +102,7 @@ Task<absl::Status> Coordinator::AnswerQuery(Query& query) {
     query.original_vector.assign(query.request.query().begin(), query.request.query().end());
   }
   CO_RETURN_IF_ERROR(ValidateSearchRequest(version.manifest(), query.request));
+  CO_ASSIGN_OR_RETURN(query.filter, version.CompileFilter(query.request.filter()));
   if (query.request.skip_search()) {
     WriteZeroResponse(query.pinned, query.request.k(), query.response);
     co_return absl::OkStatus();
@@ -124,8 +126,12 @@ Task<absl::Status> Coordinator::AnswerQuery(Query& query) {
   }
 
   for (; plan->step() != QueryPlan::Step::kDone; plan->Advance()) {
+    if (query.filter != nullptr) {
+      CO_RETURN_IF_ERROR(CheckFilterCost(*plan, version.codec().list_bytes(), admission_,
+                                         query.deadline - loop_.GetTime()));
+    }
     if (plan->step() == QueryPlan::Step::kScanLists) {
-      if (plan->scan_step_count() == 0) RecordHotRegion(query, *plan);
+      if (plan->scan_step_count() == 0 && query.filter == nullptr) RecordHotRegion(query, *plan);
       if (plan->scan_step_count() > 0) counters_.RecordEvent(Event::kRepeatedScan);
     }
     CO_RETURN_IF_ERROR(co_await executor.RunStep());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "flashvec/v1/search.pb.h"
@@ -29,6 +30,8 @@ struct Query {
   // By another node, which counts the query in its metrics.
   bool is_forwarded = false;
   PinnedVersion pinned;
+  // That of `request`, if it has one, for the pinned version.
+  std::unique_ptr<const CodeFilter> filter;
   v1::SearchResponse response;
 };
 

@@ -18,12 +18,28 @@ constexpr double kMaxMissingShare = 0.1;
 // Queries that wait for the scores of a failed shard must not keep all others from starting.
 constexpr Duration kMaxScoringReservation = std::chrono::milliseconds(50);
 
+absl::Status ReadFilterOutput(const pb::ShardResponse& response, bool is_scan, ShardTask& task) {
+  const auto& shares = response.eligible_shares();
+  const auto& counts = response.copy_counts();
+  const auto& indices = response.first_list_indices();
+  // A node of an earlier release ignores the filter, and sends none of these.
+  if ((is_scan ? counts.size() : shares.size()) != response.ids_size() ||
+      indices.size() != counts.size() ||
+      std::ranges::any_of(indices, [&](uint32_t index) { return index >= task.lists.size(); })) {
+    return absl::InternalError(absl::StrFormat("shard %d did not apply the filter", task.shard));
+  }
+  task.eligible_shares.assign(shares.begin(), shares.end());
+  task.sources = {{counts.begin(), counts.end()}, {indices.begin(), indices.end()}};
+  return absl::OkStatus();
+}
+
 absl::Status ReadTaskOutput(const pb::ShardResponse& response, bool is_scan, ShardTask& task) {
   if (response.distances_size() != response.ids_size() ||
       (!is_scan && response.primary_counts_size() != response.ids_size())) {
     return absl::InternalError(
         absl::StrFormat("the response of shard %d has arrays of different sizes", task.shard));
   }
+  if (task.filter != nullptr) RETURN_IF_ERROR(ReadFilterOutput(response, is_scan, task));
   if (is_scan) {
     if (task.threshold) task.SetSelectedLists(UnpackBlockIds<ListId>(response.list_ids()));
     task.result.ids.assign(response.ids().begin(), response.ids().end());
@@ -119,6 +135,7 @@ Task<absl::Status> QueryExecutor::RunRemotely(ShardTask& task) {
                                  : CreateShardRequest(scope, task.groups);
   *request.mutable_query() = query_.request.query();
   request.set_limit(task.limit);
+  if (task.filter != nullptr) *request.mutable_filter() = query_.request.filter();
   if (task.threshold) {
     request.set_max_score(task.threshold->max_score);
     request.set_max_list_count(task.threshold->max_list_count);

@@ -72,19 +72,24 @@ absl::StatusOr<PinnedVersion> ShardService::PinVersion(pb::NodeMethod method,
 
 Task<absl::Status> ShardService::HandleScoreGroups(ShardScope scope, const Request& request,
                                                    Response& response) {
-  ShardTask task{.groups = UnpackBlockIds<GroupId>(request.block_ids()), .limit = request.limit()};
+  CO_ASSIGN_OR_RETURN(const auto filter, scope.data().CompileFilter(request.filter()));
+  ShardTask task{.groups = UnpackBlockIds<GroupId>(request.block_ids()),
+                 .limit = request.limit(),
+                 .filter = filter.get()};
   CO_RETURN_IF_ERROR(co_await searcher_.ScoreGroups(scope, request.query(), task));
   for (const ScoredList& list : task.candidates) {
     response.add_ids(list.id.Pack());
     response.add_distances(list.score);
     response.add_primary_counts(list.primary_count);
   }
+  response.mutable_eligible_shares()->Add(task.eligible_shares.begin(), task.eligible_shares.end());
   co_return absl::OkStatus();
 }
 
 Task<absl::Status> ShardService::HandleScanLists(ShardScope scope, const Request& request,
                                                  Response& response) {
-  ShardTask task{.limit = request.limit()};
+  CO_ASSIGN_OR_RETURN(const auto filter, scope.data().CompileFilter(request.filter()));
+  ShardTask task{.limit = request.limit(), .filter = filter.get()};
   if (request.max_list_count() > 0) {
     task.groups = UnpackBlockIds<GroupId>(request.block_ids());
     task.threshold = {request.max_score(), request.max_list_count()};
@@ -105,6 +110,9 @@ Task<absl::Status> ShardService::HandleScanLists(ShardScope scope, const Request
   response.mutable_ids()->Assign(task.result.ids.begin(), task.result.ids.end());
   response.mutable_distances()->Assign(task.result.distances.begin(), task.result.distances.end());
   response.set_is_truncated(task.result.is_truncated);
+  const auto& [copy_counts, first_list_indices] = task.sources;
+  response.mutable_copy_counts()->Add(copy_counts.begin(), copy_counts.end());
+  response.mutable_first_list_indices()->Add(first_list_indices.begin(), first_list_indices.end());
   response.set_drive_reads(cost.read_count);
   response.set_drive_bytes_read(cost.byte_count);
   co_return absl::OkStatus();

@@ -10,6 +10,7 @@
 #include <absl/status/statusor.h>
 
 #include "flashvec/internal/manifest.pb.h"
+#include "index/attributes/code_filter.h"
 #include "index/encoding/codec.h"
 #include "index/query/probe_model.h"
 #include "index/query/query_plan.h"
@@ -44,8 +45,12 @@ class VersionData {
             .shard_map = &shard_map_,
             .vector_count = manifest_.vector_count(),
             .skip_limits = SkipLimits::FromManifest(manifest_),
-            .distance_origin = codec_.GetDistanceOrigin()};
+            .distance_origin = codec_.GetDistanceOrigin(),
+            .recall_target = GetMeanRecallTarget()};
   }
+
+  // Returns null for a filter without conditions, or the errors of CodeFilter::Compile.
+  absl::StatusOr<std::unique_ptr<const CodeFilter>> CompileFilter(const v1::Filter& filter) const;
 
   // The catalog's ids of the shards, indexed by shard number.
   std::span<const uint64_t> shard_ids() const { return shard_ids_; }
@@ -59,6 +64,12 @@ class VersionData {
   uint64_t TakeShardLoad(uint32_t shard) const { return shard_loads_[shard].exchange(0); }
 
  private:
+  // Single queries miss up to three times as much as the mean, so a quantile needs a higher mean.
+  double GetMeanRecallTarget() const {
+    const pb::RecallPromise& promise = manifest_.promise();
+    return promise.quantile() > 0 ? (2 + promise.target()) / 3 : promise.target();
+  }
+
   const pb::VersionManifest manifest_;
   const uint64_t home_table_checksum_;
   const Codec codec_;

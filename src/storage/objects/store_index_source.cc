@@ -103,7 +103,8 @@ absl::Status StoreIndexSource::LoadGroupBlocks(std::span<const GroupId> groups) 
 
 absl::Status StoreIndexSource::CacheGroupBlocks(uint32_t partition,
                                                 std::span<const std::string> serialized_blocks) {
-  if (serialized_blocks.size() != router_->router().GetGroupCount(partition)) {
+  // The router lacks the group of any value lists.
+  if (serialized_blocks.size() < router_->router().GetGroupCount(partition)) {
     return absl::DataLossError(absl::StrCat("partition ", partition, " has ",
                                             serialized_blocks.size(), " group blocks instead of ",
                                             router_->router().GetGroupCount(partition)));

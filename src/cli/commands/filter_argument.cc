@@ -1,0 +1,95 @@
+#include "cli/commands/filter_argument.h"
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+#include <string>
+
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
+
+#include "cli/command.h"
+#include "util/status.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+// In the order of FilterOperator.
+constexpr std::string_view kOperatorNames[] = {"$eq", "$ne",  "$in", "$nin",
+                                               "$lt", "$lte", "$gt", "$gte"};
+
+absl::StatusOr<AttributeValue> ParseValue(const Json& value) {
+  if (value.is_boolean()) return value.get<bool>();
+  if (value.is_string()) return value.get<std::string>();
+  if (value.is_number_float()) {
+    const auto number = value.get<double>();
+    if (std::abs(number) < 0x1p53 && number == std::trunc(number)) return value.get<int64_t>();
+  } else if (value.is_number() && (!value.is_number_unsigned() || value.get<int64_t>() >= 0)) {
+    return value.get<int64_t>();
+  }
+  return absl::InvalidArgumentError(
+      absl::StrCat("a value is ", value.is_structured() ? "nested" : value.dump(),
+                   "; expected a string, a signed 64-bit integer or a boolean"));
+}
+
+absl::StatusOr<FilterCondition> ParseCondition(const std::string& attribute, std::string_view name,
+                                               const Json& operand) {
+  const auto* entry = std::ranges::find(kOperatorNames, name);
+  if (entry == std::end(kOperatorNames)) {
+    return absl::InvalidArgumentError(absl::StrCat("the operator is '", name, "'; expected one of ",
+                                                   absl::StrJoin(kOperatorNames, ", ")));
+  }
+  FilterCondition condition{attribute, static_cast<FilterOperator>(entry - kOperatorNames + 1)};
+  if (condition.op != FilterOperator::kIn && condition.op != FilterOperator::kNotIn) {
+    ASSIGN_OR_RETURN(condition.values.emplace_back(), ParseValue(operand));
+    return condition;
+  }
+  if (!operand.is_array()) return absl::InvalidArgumentError(absl::StrCat(name, " needs an array"));
+  for (const Json& value : operand) {
+    ASSIGN_OR_RETURN(condition.values.emplace_back(), ParseValue(value));
+  }
+  return condition;
+}
+
+// The parser would keep only the last of two equal keys, and so drop a condition.
+absl::StatusOr<Json> ParseObject(std::string_view text) {
+  std::vector<std::set<std::string>> key_sets;
+  bool has_repeated_key = false;
+  const auto check_key = [&](int /*depth*/, Json::parse_event_t event, const Json& value) {
+    if (event == Json::parse_event_t::object_start) key_sets.emplace_back();
+    if (event == Json::parse_event_t::object_end) key_sets.pop_back();
+    if (event == Json::parse_event_t::key) {
+      has_repeated_key |= !key_sets.back().insert(value.get<std::string>()).second;
+    }
+    return true;
+  };
+  Json object = Json::parse(text, check_key, /*allow_exceptions=*/false);
+  if (object.is_object() && !has_repeated_key) return object;
+  return absl::InvalidArgumentError(
+      R"(expected a JSON object without repeated keys, such as {"price": {"$gt": 5, "$lt": 50}})");
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<FilterCondition>> ParseFilter(std::string_view text) {
+  ASSIGN_OR_RETURN(const Json object, ParseObject(text));
+  std::vector<FilterCondition> conditions;
+  for (const auto& item : object.items()) {
+    const auto add_condition = [&](std::string_view name, const Json& operand) {
+      const auto condition = ParseCondition(item.key(), name, operand);
+      if (condition.ok()) conditions.push_back(*condition);
+      return AddContext(condition.status(), absl::StrCat("attribute '", item.key(), "'"));
+    };
+    if (!item.value().is_object() || item.value().empty()) {
+      RETURN_IF_ERROR(add_condition("$eq", item.value()));
+      continue;
+    }
+    for (const auto& operation : item.value().items()) {
+      RETURN_IF_ERROR(add_condition(operation.key(), operation.value()));
+    }
+  }
+  return conditions;
+}
+
+}  // namespace flashvec

@@ -1,0 +1,63 @@
+// A request's filter, translated to the attribute codes of one version.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include <absl/status/statusor.h>
+
+#include "flashvec/v1/search.pb.h"
+#include "index/attributes/attribute_dictionary.h"
+
+namespace flashvec {
+
+inline constexpr size_t kMaxFilterConditionCount = 64;
+// Both over all conditions.
+inline constexpr size_t kMaxFilterValueCount = 4096;
+inline constexpr size_t kMaxFilterBytes = size_t{128} << 10;
+
+// The codes above `lower` and up to `upper`, so never that of a null.
+struct CodeRange {
+  uint64_t lower = 0;
+  uint64_t upper = 0;
+};
+
+// The conjunction of all conditions on one column.
+struct ColumnFilter {
+  bool ContainsCode(uint64_t code) const {
+    const auto range = std::ranges::lower_bound(ranges, code, {}, &CodeRange::upper);
+    return range != ranges.end() && range->lower < code;
+  }
+
+  int column_index = 0;
+  std::vector<CodeRange> ranges;  // Non-empty, disjoint and ascending.
+};
+
+// Immutable and thread-safe. The default accepts every row.
+class CodeFilter {
+ public:
+  // Returns INVALID_ARGUMENT for a filter above a limit, an unknown attribute or operator, or a
+  // value of another type than its attribute.
+  static absl::StatusOr<CodeFilter> Compile(const AttributeColumns& columns,
+                                            const v1::Filter& filter);
+
+  std::span<const ColumnFilter> columns() const { return columns_; }
+
+  // Whether a condition is on an attribute with value lists.
+  bool can_use_value_lists() const { return can_use_value_lists_; }
+
+  // Whether some column has no value that meets its conditions.
+  bool IsUnsatisfiable() const;
+
+  // `codes` has one element for each attribute of the version.
+  bool MatchesRow(std::span<const uint64_t> codes) const;
+
+ private:
+  std::vector<ColumnFilter> columns_;
+  bool can_use_value_lists_ = false;
+};
+
+}  // namespace flashvec
