@@ -69,7 +69,7 @@ class ShardDesignTest : public ::testing::Test {
     std::vector<ScoredGroup> groups;
     for (size_t row = 0; row < kQueryCount; ++row) {
       FindNearestGroups(router_, queries.row(row), groups);
-      const ShardList homes = map.FindHomes(queries.row(row), groups, /*k=*/10);
+      const ShardList homes = map.LocateQuery(queries.row(row), groups, /*k=*/10).homes;
       const ShardCover cover = map.FindCover(homes, groups, {0.05, 0.05, 48});
       if (cover.homes == homes && cover.other_shards.empty()) {
         outcome.home_share += 1.0 / kQueryCount;

@@ -126,10 +126,10 @@ QueryLocation ShardMap::LocateQuery(const Router& router, std::span<const float>
   return LocateByCoverage(groups, k);
 }
 
-ShardList ShardMap::FindHomes(std::span<const float> canonical_query,
-                              std::span<const ScoredGroup> nearest_groups, size_t k) const {
-  return home_table_ ? home_table_->LocateQuery(canonical_query).homes
-                     : LocateByCoverage(nearest_groups, k).homes;
+QueryLocation ShardMap::LocateQuery(std::span<const float> canonical_query,
+                                    std::span<const ScoredGroup> nearest_groups, size_t k) const {
+  return home_table_ ? home_table_->LocateQuery(canonical_query)
+                     : LocateByCoverage(nearest_groups, k);
 }
 
 // The rule of formats 1 and 2: the one home has the highest coverage, plus a pseudorandom term and

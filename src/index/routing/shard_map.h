@@ -94,9 +94,9 @@ class ShardMap {
   // `router` is that of the version. It and `k` matter only without a home table.
   QueryLocation LocateQuery(const Router& router, std::span<const float> canonical_query,
                             size_t k) const;
-  // The homes of LocateQuery, for a caller that has the result of FindNearestGroups.
-  ShardList FindHomes(std::span<const float> canonical_query,
-                      std::span<const ScoredGroup> nearest_groups, size_t k) const;
+  // The same for a caller that has the result of FindNearestGroups.
+  QueryLocation LocateQuery(std::span<const float> canonical_query,
+                            std::span<const ScoredGroup> nearest_groups, size_t k) const;
 
   // The shards to ask for the lists of `groups`, which are best first. The result keeps `homes` if
   // the groups that they share suffice, and otherwise has one home, whatever their order.

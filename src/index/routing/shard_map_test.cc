@@ -117,7 +117,7 @@ TEST(ShardMapTest, WithoutATableTheHomeCoversMostAndPenaltiesDivideTies) {
     const ShardMap map = CreateMap({{0}, {0, 1}, {0, 1}}, 2, penalties).value();
     std::map<uint32_t, int> counts;
     for (size_t k = 0; k < 1000; ++k) {
-      ++counts[map.FindHomes({}, CreateGroups({0, 1, 1, 1}), k).front()];
+      ++counts[map.LocateQuery({}, CreateGroups({0, 1, 1, 1}), k).homes.front()];
     }
     return counts;
   };

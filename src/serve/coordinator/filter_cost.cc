@@ -14,22 +14,15 @@ constexpr std::string_view kRemedies =
 
 absl::Status CheckFilterCost(const QueryPlan& plan, size_t list_bytes,
                              const AdmissionQueue& admission, Duration remaining_time) {
-  if (plan.exceeds_ranking_limit()) {
-    return absl::ResourceExhaustedError(
-        absl::StrFormat("the filter matches too few rows in the query's nearest %d lists; %s",
-                        kMaxRankedListCount, kRemedies));
-  }
-  size_t list_count = plan.CountLaterLists();
+  size_t list_count = 0;
   size_t max_task_list_count = 0;
   for (const ShardTask* task : plan.tasks()) {
     list_count += task->lists.size();
     max_task_list_count = std::max(max_task_list_count, task->lists.size());
   }
   // The shards read in parallel.
-  const size_t serial_list_count =
-      max_task_list_count + plan.CountLaterLists() / plan.tasks().size();
   const Duration time =
-      admission.EstimateServiceTime(static_cast<double>(serial_list_count * list_bytes));
+      admission.EstimateServiceTime(static_cast<double>(max_task_list_count * list_bytes));
   if (list_count == 0 || time <= remaining_time) return absl::OkStatus();
   return absl::ResourceExhaustedError(absl::StrFormat(
       "the filter needs at least %d more lists, or about %.1f ms, but %.1f ms of the timeout "

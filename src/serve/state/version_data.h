@@ -45,8 +45,7 @@ class VersionData {
             .shard_map = &shard_map_,
             .vector_count = manifest_.vector_count(),
             .skip_limits = SkipLimits::FromManifest(manifest_),
-            .distance_origin = codec_.GetDistanceOrigin(),
-            .recall_target = GetMeanRecallTarget()};
+            .distance_origin = codec_.GetDistanceOrigin()};
   }
 
   // Returns null for a filter without conditions, or the errors of CodeFilter::Compile.
@@ -64,12 +63,6 @@ class VersionData {
   uint64_t TakeShardLoad(uint32_t shard) const { return shard_loads_[shard].exchange(0); }
 
  private:
-  // Single queries miss up to three times as much as the mean, so a quantile needs a higher mean.
-  double GetMeanRecallTarget() const {
-    const pb::RecallPromise& promise = manifest_.promise();
-    return promise.quantile() > 0 ? (2 + promise.target()) / 3 : promise.target();
-  }
-
   const pb::VersionManifest manifest_;
   const uint64_t home_table_checksum_;
   const Codec codec_;

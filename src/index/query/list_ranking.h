@@ -1,0 +1,82 @@
+// The first half of a query: from its vector to its best lists in all shards.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "index/query/probe_model.h"
+#include "index/query/shard_task.h"
+#include "index/routing/shard_map.h"
+
+namespace flashvec {
+
+// The parts of a version that every node holds.
+struct RoutingData {
+  const Router* router = nullptr;
+  const ProbeModel* probe_model = nullptr;
+  const ShardMap* shard_map = nullptr;
+  uint64_t vector_count = 0;
+  SkipLimits skip_limits;
+  std::span<const float> distance_origin;  // Codec::GetDistanceOrigin.
+};
+
+// Finds the best `group_count` groups and returns the shards to ask for them. Replaces `groups`
+// with those that these shards hold, best first. A search that reaches every group skips none.
+ShardCover FindCandidateGroups(const RoutingData& routing, std::span<const float> query,
+                               const ShardList& homes, size_t group_count, size_t min_primary_count,
+                               std::vector<ScoredGroup>& groups);
+
+struct RankingOptions {
+  // See Router::FindGroups.
+  size_t group_count = 0;
+  size_t min_primary_count = 0;
+  size_t candidate_limit = 0;
+  // Allows the home's lists to stand for those of all shards. The other shards are then deferred:
+  // they are not asked for scores, and later read every list that is as good as the home's last.
+  // That saves a round trip; see journal/query-protocol.md.
+  bool may_defer_shards = false;
+};
+
+// Usage: Start, fill the `candidates` of tasks(), MergeCandidates. Not thread-safe.
+class ListRanking {
+ public:
+  void Start(const RoutingData& routing, std::span<const float> query, const ShardList& homes,
+             const RankingOptions& options);
+
+  // Those `homes` of Start that can each do the task of the first.
+  const ShardList& homes() const { return cover_.homes; }
+  // Best first.
+  std::span<const ScoredGroup> groups() const { return groups_; }
+
+  // At least one.
+  std::span<ShardTask> tasks() { return tasks_.tasks().first(scored_task_count_); }
+  std::span<const ShardTask> deferred_tasks() const {
+    return tasks_.tasks().subspan(scored_task_count_);
+  }
+
+  void MergeCandidates();
+
+  // The best lists, ascending. With deferred shards, the home's lists are repeated, so that the
+  // index of each estimates its rank in all shards.
+  std::span<const ScoredList> candidates() const { return candidates_; }
+
+  // Selects the lists of a deferred shard that rank among the first `count` >= 1 candidates.
+  ScoreThreshold GetThreshold(size_t count) const;
+
+ private:
+  void RepeatHomeCandidates();
+
+  ShardCover cover_ = {.homes = {0}};
+  std::vector<ScoredGroup> groups_;
+  // The home's share of the weight of `groups_`.
+  double home_share_ = 1;
+  ShardTaskVector tasks_;
+  size_t scored_task_count_ = 0;
+  size_t candidate_limit_ = 0;
+  std::vector<ScoredList> candidates_;
+  std::vector<ScoredList> buffer_;
+};
+
+}  // namespace flashvec

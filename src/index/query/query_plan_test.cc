@@ -1,0 +1,130 @@
+#include "index/query/query_plan.h"
+
+#include <array>
+#include <numeric>
+
+#include <gmock/gmock.h>
+
+namespace flashvec {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::ElementsAreArray;
+
+// On a line, partition p is at p and has one group with one list, whose ids start at p * kListSize.
+// An id is also its distance. The shards alternate, and the query is at 0.
+constexpr uint32_t kPartitionCount = 64;
+constexpr uint32_t kListSize = 100;
+constexpr std::array kQuery = {0.F};
+
+Router CreateRouter() {
+  std::vector<std::string> sections;
+  for (uint32_t partition = 0; partition < kPartitionCount; ++partition) {
+    Cells groups(1);
+    groups.Append(std::array{static_cast<float>(partition)}, /*radius=*/0, /*bias=*/0);
+    sections.push_back(EncodeRouterSection(kL2, groups, std::array{kListSize}));
+  }
+  return Router::Build(kL2, 1, sections).value();
+}
+
+ShardMap CreateShardMap() {
+  pb::VersionManifest manifest;
+  const std::array shards = {manifest.add_shards(), manifest.add_shards()};
+  for (uint32_t partition = 0; partition < kPartitionCount; ++partition) {
+    shards[partition % 2]->add_partitions(partition);
+  }
+  return ShardMap::Create(manifest, kPartitionCount).value();
+}
+
+void ScoreTask(ShardTask& task) {
+  task.candidates.clear();
+  for (const GroupId group : task.groups) {
+    task.candidates.push_back(
+        {static_cast<float>(group.partition), {group.partition, 0}, kListSize});
+  }
+  std::ranges::sort(task.candidates);
+  task.candidates.resize(std::min(task.candidates.size(), task.GetCandidateLimit()));
+}
+
+void ScanTask(ShardTask& task) {
+  if (task.threshold) {
+    ScoreTask(task);
+    task.SelectLists();
+  }
+  const size_t id_count = task.lists.size() * kListSize;
+  task.result = {.is_truncated = id_count > task.limit};
+  for (size_t i = 0; i < std::min(id_count, task.limit); ++i) {
+    task.result.ids.push_back(task.lists[i / kListSize].partition * kListSize + i % kListSize);
+    task.result.distances.push_back(static_cast<float>(task.result.ids.back()));
+  }
+}
+
+std::vector<uint64_t> MakeIdRange(uint64_t first_id, size_t count) {
+  std::vector<uint64_t> ids(count);
+  std::iota(ids.begin(), ids.end(), first_id);
+  return ids;
+}
+
+class QueryPlanTest : public ::testing::Test {
+ protected:
+  // Returns the number of tasks of each step.
+  std::vector<size_t> RunPlan(uint32_t list_count, QuerySpec query, bool uses_threshold = false) {
+    pb::ProbeModel proto = ProbeModel::CreateFixed(/*group_count=*/32, list_count).proto();
+    proto.mutable_knots(0)->set_k(query.k);
+    proto.mutable_knots(0)->set_feature_list_count(2 * list_count);
+    proto.mutable_anchors();
+    proto.set_uses_score_threshold(uses_threshold);
+    const ProbeModel model = ProbeModel::FromProto(proto).value();
+    query.vector = kQuery;
+    plan_.Start({&router_, &model, &shard_map_, kPartitionCount * kListSize}, query);
+    std::vector<size_t> task_counts;
+    for (; plan_.step() != QueryPlan::Step::kDone; plan_.Advance()) {
+      task_counts.push_back(plan_.tasks().size());
+      for (ShardTask* task : plan_.tasks()) {
+        (plan_.step() == QueryPlan::Step::kScoreGroups ? ScoreTask : ScanTask)(*task);
+      }
+    }
+    return task_counts;
+  }
+
+  const Router router_ = CreateRouter();
+  const ShardMap shard_map_ = CreateShardMap();
+  QueryPlan plan_;
+};
+
+TEST_F(QueryPlanTest, ThresholdSavesTheScoringTaskOfTheOtherShard) {
+  EXPECT_THAT(RunPlan(/*list_count=*/5, {.k = 450}), ElementsAre(2, 2));
+  EXPECT_THAT(RunPlan(/*list_count=*/5, {.k = 450}, /*uses_threshold=*/true), ElementsAre(1, 2));
+  EXPECT_THAT(plan_.answer().ids, ElementsAreArray(MakeIdRange(0, 450)));
+  EXPECT_EQ(plan_.scanned_list_count(), 5);
+}
+
+TEST_F(QueryPlanTest, RepeatsBothStepsIfTheListsHoldFewerThanKIds) {
+  EXPECT_THAT(RunPlan(/*list_count=*/2, {.k = 450}), ElementsAre(2, 2, 2, 2));
+  EXPECT_THAT(plan_.answer().ids, ElementsAreArray(MakeIdRange(0, 450)));
+}
+
+TEST_F(QueryPlanTest, ReadsOnlyAdditionalListsForExpectedDenials) {
+  RunPlan(/*list_count=*/10,
+          {.k = 450, .denied_count = 640, .is_denied = [](uint64_t id) { return id % 10 == 0; }});
+  EXPECT_EQ(plan_.answer().ids.back(), 499);
+  EXPECT_EQ(plan_.answer().excluded_count, 50);
+  EXPECT_EQ(plan_.scan_step_count(), 2);
+  // The probe k grows by three times the 50 denied ids.
+  EXPECT_EQ(plan_.scanned_list_count(), 13);
+}
+
+TEST_F(QueryPlanTest, FindsTheIdsBehindADeniedRegion) {
+  RunPlan(/*list_count=*/2,
+          {.k = 50, .denied_count = 1000, .is_denied = [](uint64_t id) { return id < 1000; }},
+          /*uses_threshold=*/true);
+  EXPECT_THAT(plan_.answer().ids, ElementsAreArray(MakeIdRange(1000, 50)));
+}
+
+TEST_F(QueryPlanTest, ReturnsAllIdsIfKIsLarger) {
+  RunPlan(/*list_count=*/2, {.k = 10'000}, /*uses_threshold=*/true);
+  EXPECT_EQ(plan_.answer().ids, MakeIdRange(0, size_t{kPartitionCount} * kListSize));
+}
+
+}  // namespace
+}  // namespace flashvec

@@ -1,0 +1,45 @@
+// The second half of a query: the scans that its answer is merged from.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include <absl/functional/function_ref.h>
+
+#include "index/query/shard_task.h"
+
+namespace flashvec {
+
+// `result_count` is the number of results that all scans together must yield. Not thread-safe.
+class ScanSet {
+ public:
+  // Adding scans appends to it, and invalidates it.
+  std::span<ShardTask> tasks() { return tasks_.tasks(); }
+
+  // Of the lists of AddLists. The scans hold at least this many distinct ids.
+  uint64_t primary_count() const { return primary_count_; }
+
+  void Clear();
+
+  // Adds one scan for each shard, of those of the ascending `lists` that no scan has yet.
+  void AddLists(std::span<const ScoredList> lists, size_t result_count);
+
+  // Adds a scan of the lists that `threshold` selects in the groups of `scoring_task`.
+  void AddGroups(const ShardTask& scoring_task, ScoreThreshold threshold, size_t result_count);
+
+  // Calls MergeShardResults with the results of tasks().
+  void MergeResults(size_t k, absl::FunctionRef<bool(uint64_t)> is_excluded, MergedResult& merged);
+
+ private:
+  ShardTaskVector tasks_;
+  uint64_t primary_count_ = 0;
+
+  // Buffers.
+  std::vector<ListId> scanned_lists_;
+  std::vector<ScoredList> new_lists_;
+  std::vector<ShardResultView> results_;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,54 @@
+#include "index/query/shard_task.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace flashvec {
+namespace {
+
+// A shard that holds the share s of the rank-weighted lists returns at most
+// kLimitPerShare * s * k + kLimitSlack results. A result has several copies, so a shard sees more
+// than its share of them. See journal/query-protocol.md.
+constexpr size_t kLimitPerShare = 4;
+constexpr size_t kLimitSlack = 96;
+
+}  // namespace
+
+size_t ComputeShardLimit(size_t result_count, uint64_t weight, uint64_t total_weight) {
+  return std::min(result_count,
+                  kLimitPerShare * (result_count * weight / total_weight) + kLimitSlack);
+}
+
+void ShardTask::SelectLists() {
+  std::vector<ListId> selected_lists;
+  for (const ScoredList& list : candidates) {
+    if (list.score <= threshold->max_score) selected_lists.push_back(list.id);
+  }
+  SetSelectedLists(std::move(selected_lists));
+}
+
+void ShardTask::SetSelectedLists(std::vector<ListId> selected_lists) {
+  lists = std::move(selected_lists);
+  if (std::isfinite(threshold->max_score)) {
+    limit = ComputeShardLimit(limit, lists.size(), threshold->max_list_count);
+  }
+  threshold.reset();
+}
+
+ShardTask& ShardTaskVector::FindOrAddTask(uint32_t shard, size_t first_index) {
+  // A query touches few shards, and the first ones most often.
+  for (ShardTask& task : tasks().subspan(first_index)) {
+    if (task.shard == shard) return task;
+  }
+  if (size_ == tasks_.size()) tasks_.emplace_back();
+  ShardTask& task = tasks_[size_++];
+  task.shard = shard;
+  task.groups.clear();
+  task.lists.clear();
+  task.limit = 0;
+  task.threshold.reset();
+  return task;
+}
+
+}  // namespace flashvec
