@@ -13,11 +13,13 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_format.h>
 
+#include "flashvec/v1/node_service.grpc.pb.h"
+#include "flashvec/v1/search.grpc.pb.h"
 #include "rpc/address.h"
 #include "rpc/grpc/grpc_server.h"
+#include "rpc/grpc/grpc_session.h"
 #include "rpc/native/rpc_server.h"
 #include "serve/audit/audit_service.h"
-#include "serve/frontend/grpc_services.h"
 #include "serve/frontend/native_service.h"
 #include "serve/node_stats.h"
 #include "serve/state/catalog_sync_service.h"
@@ -68,7 +70,7 @@ absl::flat_hash_set<uint64_t> CollectListSetIds(const ServingView& view) {
   return list_set_ids;
 }
 
-class NodeImpl final : public Node {
+class NodeImpl final : public Node, v1::NodeService::CallbackService {
  public:
   NodeImpl(NodeOptions options, std::shared_ptr<const Security> security)
       : options_(std::move(options)), security_(std::move(security)) {}
@@ -118,6 +120,14 @@ class NodeImpl final : public Node {
   }
 
  private:
+  grpc::ServerUnaryReactor* GetNodeStats(grpc::CallbackServerContext* context,
+                                         const v1::GetNodeStatsRequest* /*request*/,
+                                         v1::NodeStats* response) override {
+    const absl::Status status = AuthorizeCall(*security_, *context, Role::kQuery);
+    if (status.ok()) *response = GetStats();
+    return FinishCall(*context, status);
+  }
+
   absl::Status StartThreads() {
     RETURN_IF_ERROR(CheckRange("thread_count", options_.thread_count, 1, kMaxThreadCount));
     if (options_.list_cache_bytes > 0) {
@@ -154,20 +164,20 @@ class NodeImpl final : public Node {
     contexts.reserve(threads_.size());
     for (const auto& thread : threads_) contexts.push_back(&thread->io());
 
-    search_service_ = CreateGrpcSearchService();
-    node_service_ = CreateGrpcNodeService(*security_, [this] { return GetStats(); });
     audit_service_ = CreateAuditService(*security_, sampler_);
     sync_service_ = CreateCatalogSyncService(*security_, [this] {
       NodeState* state = published_state_;
       return state == nullptr ? nullptr : &state->GetCatalog();
     });
     grpc_server_ = GrpcServer::StartInProcess(
-        {search_service_.get(), node_service_.get(), audit_service_.get(), sync_service_.get()});
+        {&search_service_, this, audit_service_.get(), sync_service_.get()});
     grpc_server_->SetServing(false);
 
     // Both addresses accept both protocols.
     RpcService service = CreateNativeService(threads_);
-    service.create_http2_session = CreateGrpcFrontEnd(grpc_server_->CreateInProcessChannel());
+    service.create_http2_session = CreateGrpcSessionFactory(
+        {.native_methods = {{"/flashvec.v1.SearchService/Search", pb::NODE_METHOD_SEARCH}},
+         .relay_channel = grpc_server_->CreateInProcessChannel()});
     ASSIGN_OR_RETURN(rpc_server_, RpcServer::Start(CreateServerOptions(options_.native_address),
                                                    security_, std::move(service), contexts));
     ASSIGN_OR_RETURN(const std::string grpc_address,
@@ -215,8 +225,8 @@ class NodeImpl final : public Node {
   std::vector<std::unique_ptr<ServingThread>> threads_;
 
   std::unique_ptr<RpcServer> rpc_server_;
-  std::unique_ptr<grpc::Service> search_service_;
-  std::unique_ptr<grpc::Service> node_service_;
+  // Receives no calls; it makes reflection list the service.
+  v1::SearchService::CallbackService search_service_;
   std::unique_ptr<grpc::Service> audit_service_;
   std::unique_ptr<grpc::Service> sync_service_;
   std::unique_ptr<GrpcServer> grpc_server_;

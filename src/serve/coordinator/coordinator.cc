@@ -58,25 +58,15 @@ void WriteZeroResponse(const PinnedVersion& pinned, uint32_t k, v1::SearchRespon
 
 }  // namespace
 
-Coordinator::QueryId Coordinator::Search(v1::SearchRequest request, const SearchOptions& options,
-                                         SearchCallback on_done) {
-  const TimePoint now = loop_.GetTime();
-  const TimePoint deadline = ComputeDeadline(request, options.deadline, now);
-  const Priority priority = GetPriority(request, deadline - now);
-  return queries_.AddTask(RunQuery({.request = std::move(request),
-                                    .arrival_time = now,
-                                    .deadline = deadline,
-                                    .priority = priority,
-                                    .is_forwarded = options.is_forwarded},
-                                   std::move(on_done)));
-}
-
-Task<> Coordinator::RunQuery(Query query, SearchCallback on_done) {
-  absl::Cleanup report_cancellation = [&] {
-    on_done(absl::UnavailableError("the node cancelled the query"));
-  };
+SearchTask Coordinator::Search(v1::SearchRequest request, SearchOptions options) {
+  Query query{.request = std::move(request),
+              .arrival_time = loop_.GetTime(),
+              .is_forwarded = options.is_forwarded};
+  query.deadline = ComputeDeadline(query.request, options.deadline, query.arrival_time);
+  query.priority = GetPriority(query.request, query.deadline - query.arrival_time);
+  ++running_query_count_;
+  const absl::Cleanup decrement_count = [this] { --running_query_count_; };
   absl::Status status = co_await AnswerQuery(query);
-  std::move(report_cancellation).Cancel();
 
   const TimePoint now = loop_.GetTime();
   if (status.ok() && now > query.deadline) {
@@ -90,7 +80,8 @@ Task<> Coordinator::RunQuery(Query query, SearchCallback on_done) {
         pinned.version != nullptr ? pinned.data().manifest().model_tag() : std::string_view(),
         status.code(), now - query.arrival_time);
   }
-  on_done(status.ok() ? absl::StatusOr<v1::SearchResponse*>(&query.response) : status);
+  CO_RETURN_IF_ERROR(status);
+  co_return std::move(query.response);
 }
 
 Task<absl::Status> Coordinator::AnswerQuery(Query& query) {
@@ -147,7 +138,7 @@ Task<absl::Status> Coordinator::WaitForVersion(Query& query) {
   if (query.is_forwarded) max_wait = std::min(max_wait, kMaxForwardedVersionWait);
   absl::Status status = PinVersion(query);
   while (absl::IsUnavailable(status) && loop_.GetTime() < query.arrival_time + max_wait &&
-         GetRunningCount() <= AdmissionQueue::kMaxWaitingCount) {
+         running_query_count_ <= AdmissionQueue::kMaxWaitingCount) {
     co_await loop_.SleepFor(kVersionPollInterval);
     status = PinVersion(query);
   }

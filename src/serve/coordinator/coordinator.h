@@ -3,7 +3,6 @@
 #include <cstddef>
 #include <utility>
 
-#include "dispatch/async/task_group.h"
 #include "serve/coordinator/query_forwarder.h"
 #include "serve/coordinator/search.h"
 #include "serve/hot_spots/hot_region_tracker.h"
@@ -16,8 +15,6 @@ namespace flashvec {
 // AnswerQuery is the whole path of a query. Not thread-safe.
 class Coordinator {
  public:
-  using QueryId = TaskId;
-
   // `observer` may be empty.
   Coordinator(EventLoop& loop, AdmissionQueue& admission, PeerClient& peers,
               ShardSearcher& searcher, ThreadCounters& counters, QueryObserver observer)
@@ -28,17 +25,9 @@ class Coordinator {
         counters_(counters),
         observer_(std::move(observer)) {}
 
-  // Runs `on_done` exactly once, possibly before returning.
-  QueryId Search(v1::SearchRequest request, const SearchOptions& options, SearchCallback on_done);
-
-  // A cancelled query ends with UNAVAILABLE. Cancel does nothing for a finished one.
-  void Cancel(QueryId id) { queries_.CancelTask(id); }
-  void CancelAll() { queries_.CancelAll(); }
-
-  size_t GetRunningCount() const { return queries_.GetRunningCount(); }
+  SearchTask Search(v1::SearchRequest request, SearchOptions options);
 
  private:
-  Task<> RunQuery(Query query, SearchCallback on_done);
   Task<absl::Status> AnswerQuery(Query& query);
   Task<absl::Status> WaitForVersion(Query& query);
   absl::Status PinVersion(Query& query) const;
@@ -53,7 +42,7 @@ class Coordinator {
   QueryForwarder forwarder_{loop_, peers_, counters_};
   HotRegionTracker hot_regions_{loop_, peers_, counters_};
   ObjectPool<QueryPlan> plans_{/*max_idle_count=*/64};
-  TaskGroup queries_;
+  size_t running_query_count_ = 0;
 };
 
 }  // namespace flashvec

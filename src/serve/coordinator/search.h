@@ -5,9 +5,9 @@
 #include <cstddef>
 #include <functional>
 
-#include <absl/functional/any_invocable.h>
 #include <absl/status/statusor.h>
 
+#include "dispatch/async/task.h"
 #include "flashvec/v1/search.pb.h"
 #include "util/clock.h"
 
@@ -25,9 +25,7 @@ struct SearchOptions {
   bool is_forwarded = false;
 };
 
-// Runs on a serving thread and must not block. It may take the contents of the response, which is
-// valid until it returns.
-using SearchCallback = absl::AnyInvocable<void(absl::StatusOr<v1::SearchResponse*> response)>;
+using SearchTask = Task<absl::StatusOr<v1::SearchResponse>>;
 
 // Sees every answered query that names no version, with its canonical vector. Each serving thread
 // calls its own copy, which must be fast.

@@ -63,17 +63,14 @@ std::future<absl::StatusOr<v1::SearchResponse>> InProcessNode::StartSearch(
     v1::SearchRequest request, SearchOptions options) {
   std::promise<absl::StatusOr<v1::SearchResponse>> promise;
   auto future = promise.get_future();
-  SearchCallback on_done = [promise = std::move(promise)](const auto& response) mutable {
-    if (response.ok()) {
-      promise.set_value(**response);
-    } else {
-      promise.set_value(response.status());
-    }
+  const auto store_response = [](SearchTask search, auto response) -> Task<> {
+    response.set_value(co_await search);
   };
-  asio::post(thread().io(),
-             [this, request = std::move(request), options, on_done = std::move(on_done)]() mutable {
-               thread().search_balancer().Search(std::move(request), options, std::move(on_done));
-             });
+  asio::post(thread().io(), [=, this, request = std::move(request),
+                             promise = std::move(promise)]() mutable {
+    thread().requests().AddTask(store_response(
+        thread().search_balancer().Search(std::move(request), options), std::move(promise)));
+  });
   return future;
 }
 

@@ -1,6 +1,7 @@
 #include "serve/threads/search_balancer.h"
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include <absl/cleanup/cleanup.h>
@@ -9,87 +10,79 @@
 namespace flashvec {
 namespace {
 
-// Reading a sibling's count is a cache miss, so a choice compares only this many.
-constexpr size_t kMaxComparedSiblingCount = 4;
+// Reading a sibling's load is a cache miss, so a choice compares only this many.
+constexpr size_t kMaxComparedSiblingCount = 8;
+// Accounts for what AdmissionQueue::GetLoad omits: batch searches, and those not yet started.
+constexpr Duration kLoadPerSearch = std::chrono::microseconds(250);
+// A transfer costs two wake-ups, so the sibling must have half of the load, or this much less.
+constexpr Duration kMinLoadDifference = std::chrono::milliseconds(2);
 
 }  // namespace
 
-SearchBalancer::SearchId SearchBalancer::Search(v1::SearchRequest request, SearchOptions options,
-                                                SearchCallback on_done) {
-  const SearchId id = ++last_search_id_;
-  SearchBalancer& target = AssignTarget();
-  const auto query_id = std::make_shared<Coordinator::QueryId>();
-  searches_[id] = {.target = &target, .query_id = query_id, .on_done = std::move(on_done)};
-  if (&target == this) {
-    *query_id = StartAssigned(std::move(request), options,
-                              [this, id](auto response) { Finish(id, std::move(response)); });
-  } else {
-    asio::post(target.context_, [&target, query_id, options, request = std::move(request),
-                                 on_done = CreateRemoteCallback(id)]() mutable {
-      *query_id = target.StartAssigned(std::move(request), options, std::move(on_done));
-    });
-  }
-  return id;
-}
+struct SearchBalancer::Transfer {
+  v1::SearchRequest request;
+  SearchOptions options;
+  std::optional<absl::StatusOr<v1::SearchResponse>> response;
+  // Confined to the thread that runs the search.
+  TaskId task_id = 0;
+  // Confined to the thread that received the search. Null once it has stopped waiting.
+  Signal* finished = nullptr;
+};
 
-void SearchBalancer::Cancel(SearchId id) {
-  const auto entry = searches_.extract(id);
-  if (!entry) return;
-  // A context runs the handlers that one thread posts in order, so the query has started by then.
-  asio::post(entry.mapped().target->context_,
-             [target = entry.mapped().target, query_id = entry.mapped().query_id] {
-               target->coordinator_.Cancel(*query_id);
-             });
-}
-
-void SearchBalancer::FailAll(const absl::Status& error) {
-  while (!searches_.empty()) Finish(searches_.begin()->first, error);
-}
-
-// A transfer costs two wake-ups, so it needs a sibling with fewer than half as many searches. That
-// is any idle sibling of a busy thread, but rarely one of equally loaded threads.
-SearchBalancer& SearchBalancer::AssignTarget() {
+SearchTask SearchBalancer::Search(v1::SearchRequest request, SearchOptions options) {
   SearchBalancer* target = this;
-  uint32_t count_limit = (assigned_count_.load(std::memory_order_relaxed) + 1) / 2;
-  for (size_t i = std::min(siblings_.size(), kMaxComparedSiblingCount); i > 0 && count_limit > 0;
-       --i) {
+  const Duration own_load(load_ticks_.load(std::memory_order_relaxed));
+  Duration load_limit = std::max(own_load / 2, own_load - kMinLoadDifference);
+  for (size_t i = std::min(siblings_.size(), kMaxComparedSiblingCount);
+       i > 0 && load_limit > Duration::zero(); --i) {
     SearchBalancer* sibling = siblings_[next_sibling_index_++ % siblings_.size()];
-    const uint32_t count = sibling->assigned_count_.load(std::memory_order_relaxed);
-    if (count < count_limit) {
-      target = sibling;
-      count_limit = count;
-    }
+    const Duration load(sibling->load_ticks_.load(std::memory_order_relaxed));
+    if (load < load_limit) target = sibling;
+    load_limit = std::min(load_limit, load);
   }
-  target->assigned_count_.fetch_add(1, std::memory_order_relaxed);
-  return *target;
+  target->load_ticks_ += kLoadPerSearch.count();
+  if (target == this) return SearchOnThisThread(std::move(request), options);
+  return SearchOnSibling(*target, std::make_shared<Transfer>(std::move(request), options));
 }
 
-Coordinator::QueryId SearchBalancer::StartAssigned(v1::SearchRequest request, SearchOptions options,
-                                                   SearchCallback on_done) {
-  // The coordinator destroys the callback of a finished query and of a cancelled one.
-  absl::Cleanup decrement = [this] { assigned_count_.fetch_sub(1, std::memory_order_relaxed); };
-  return coordinator_.Search(std::move(request), options,
-                             [decrement = std::move(decrement), on_done = std::move(on_done)](
-                                 auto response) mutable { on_done(std::move(response)); });
-}
-
-SearchCallback SearchBalancer::CreateRemoteCallback(SearchId id) {
-  return [this, id](const absl::StatusOr<v1::SearchResponse*>& response) {
-    v1::SearchResponse message;
-    if (response.ok()) message.Swap(*response);
-    asio::post(context_,
-               [this, id, status = response.status(), message = std::move(message)]() mutable {
-                 if (status.ok()) {
-                   Finish(id, &message);
-                 } else {
-                   Finish(id, std::move(status));
-                 }
-               });
+SearchTask SearchBalancer::SearchOnThisThread(v1::SearchRequest request, SearchOptions options) {
+  const absl::Cleanup remove_load = [this] {
+    load_ticks_ -= kLoadPerSearch.count();
+    PublishLoad();
   };
+  // A search usually chooses its lists before it first suspends.
+  const SearchTask search = coordinator_.Search(std::move(request), options);
+  PublishLoad();
+  co_return co_await search;
 }
 
-void SearchBalancer::Finish(SearchId id, absl::StatusOr<v1::SearchResponse*> response) {
-  if (auto entry = searches_.extract(id)) entry.mapped().on_done(std::move(response));
+SearchTask SearchBalancer::SearchOnSibling(SearchBalancer& sibling,
+                                           std::shared_ptr<Transfer> transfer) {
+  Signal finished(loop_);
+  transfer->finished = &finished;
+  asio::post(sibling.context_, [this, &sibling, transfer] {
+    transfer->task_id = sibling.tasks_.AddTask(sibling.RunTransfer(*this, transfer));
+  });
+  // A context runs the handlers that one thread posts in order, so the task has started by then.
+  const absl::Cleanup cancel_search = [&] {
+    if (std::exchange(transfer->finished, nullptr) == nullptr) return;
+    asio::post(sibling.context_,
+               [&sibling, transfer] { sibling.tasks_.CancelTask(transfer->task_id); });
+  };
+  co_await finished.WaitUntil(TimePoint::max());
+  co_return *std::move(transfer->response);
+}
+
+Task<> SearchBalancer::RunTransfer(SearchBalancer& origin, std::shared_ptr<Transfer> transfer) {
+  transfer->response = co_await SearchOnThisThread(std::move(transfer->request), transfer->options);
+  asio::post(origin.context_, [transfer] {
+    if (Signal* finished = std::exchange(transfer->finished, nullptr)) finished->Notify();
+  });
+}
+
+void SearchBalancer::PublishLoad() {
+  const Duration load = admission_.GetLoad();
+  load_ticks_ += (load - std::exchange(published_admission_load_, load)).count();
 }
 
 }  // namespace flashvec

@@ -1,75 +1,56 @@
 // Spreads a node's searches over its serving threads, whichever thread receives them. Otherwise a
-// connection could use only one core, and the slowest thread would limit a client's throughput. See
-// journal/thread-balancing.md.
+// connection could use only one core, and searches would queue behind a hard one while other
+// threads are idle. See journal/thread-balancing.md.
 #pragma once
 
 #include <atomic>
-#include <cstddef>
-#include <cstdint>
 #include <memory>
-#include <utility>
 #include <vector>
 
-#include <absl/base/optimization.h>
-#include <absl/container/flat_hash_map.h>
-#include <asio/io_context.hpp>
-
+#include "dispatch/async/task_group.h"
 #include "serve/coordinator/coordinator.h"
-#include "serve/coordinator/search.h"
 
 namespace flashvec {
 
-// One for each serving thread, and confined to that thread. Siblings post to each
-// other, so none may be destroyed until all of their contexts have stopped.
+// One for each serving thread, and confined to that thread. Siblings post to each other, so none
+// may be destroyed until all of their contexts have stopped.
 class SearchBalancer {
  public:
-  using SearchId = uint64_t;
+  // The searches that siblings transfer to this thread run in `tasks`.
+  SearchBalancer(asio::io_context& context, EventLoop& loop, const AdmissionQueue& admission,
+                 Coordinator& coordinator, TaskGroup& tasks)
+      : context_(context),
+        loop_(loop),
+        admission_(admission),
+        coordinator_(coordinator),
+        tasks_(tasks) {}
 
-  SearchBalancer(asio::io_context& context, Coordinator& coordinator)
-      : context_(context), coordinator_(coordinator) {}
+  // Must precede the first search.
+  void AddSibling(SearchBalancer& sibling) { siblings_.push_back(&sibling); }
 
-  // `siblings` are the balancers of all threads of the node. Must precede the first search.
-  void SetSiblings(std::vector<SearchBalancer*> siblings) { siblings_ = std::move(siblings); }
-
-  // Runs a search on this thread or a less busy one. `on_done` runs on this thread, exactly once
-  // unless the search is cancelled, possibly before Search returns.
-  SearchId Search(v1::SearchRequest request, SearchOptions options, SearchCallback on_done);
-
-  // Does nothing for a finished search.
-  void Cancel(SearchId id);
-
-  // Finishes every unfinished call of Search with `error`.
-  void FailAll(const absl::Status& error);
-
-  // Returns the number of unfinished calls of Search.
-  size_t GetPendingCount() const { return searches_.size(); }
+  // Runs Coordinator::Search on this thread or a less loaded one.
+  SearchTask Search(v1::SearchRequest request, SearchOptions options);
 
  private:
-  struct PendingSearch {
-    SearchBalancer* target = nullptr;
-    // The pointee is confined to the thread of `target`.
-    std::shared_ptr<Coordinator::QueryId> query_id;
-    SearchCallback on_done;
-  };
+  struct Transfer;
 
-  // Chooses the balancer that runs the next search, and increments its `assigned_count_`.
-  SearchBalancer& AssignTarget();
-  // Starts a search that AssignTarget assigned to this balancer.
-  Coordinator::QueryId StartAssigned(v1::SearchRequest request, SearchOptions options,
-                                     SearchCallback on_done);
-  // Returns the callback by which another thread finishes search `id`.
-  SearchCallback CreateRemoteCallback(SearchId id);
-  void Finish(SearchId id, absl::StatusOr<v1::SearchResponse*> response);
+  SearchTask SearchOnThisThread(v1::SearchRequest request, SearchOptions options);
+  SearchTask SearchOnSibling(SearchBalancer& sibling, std::shared_ptr<Transfer> transfer);
+  Task<> RunTransfer(SearchBalancer& origin, std::shared_ptr<Transfer> transfer);
+  void PublishLoad();
 
   asio::io_context& context_;
+  EventLoop& loop_;
+  const AdmissionQueue& admission_;
   Coordinator& coordinator_;
+  TaskGroup& tasks_;
   std::vector<SearchBalancer*> siblings_;
-  absl::flat_hash_map<SearchId, PendingSearch> searches_;
-  SearchId last_search_id_ = 0;
   size_t next_sibling_index_ = 0;
+  Duration published_admission_load_{0};
 
-  // The searches that run on this thread or are posted to it.
-  alignas(ABSL_CACHELINE_SIZE) std::atomic<uint32_t> assigned_count_ = 0;
+  // `published_admission_load_`, plus kLoadPerSearch for each search that runs on this thread or is
+  // posted to it.
+  alignas(ABSL_CACHELINE_SIZE) std::atomic<Duration::rep> load_ticks_ = 0;
 };
 
 }  // namespace flashvec

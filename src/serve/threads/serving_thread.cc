@@ -16,7 +16,6 @@ namespace flashvec {
 absl::StatusOr<std::vector<std::unique_ptr<ServingThread>>> ServingThread::StartGroup(
     const ServingThreadOptions& options, size_t count) {
   std::vector<std::unique_ptr<ServingThread>> threads(count);
-  std::vector<SearchBalancer*> balancers;
   const std::vector<CpuList> cpus = AssignCpusToThreads(GetAllowedCpusByNumaNode(), count);
   for (size_t index = 0; index < count; ++index) {
     auto& thread = threads[index];
@@ -25,12 +24,13 @@ absl::StatusOr<std::vector<std::unique_ptr<ServingThread>>> ServingThread::Start
     ASSIGN_OR_RETURN(auto drive_reader,
                      DriveReader::Create(*io, *options.drives, options.drive_reader));
     thread.reset(new ServingThread(options, std::move(io), std::move(drive_reader)));
-    balancers.push_back(&thread->search_balancer_);
   }
   for (size_t index = 0; index < count; ++index) {
     const auto& thread = threads[index];
     const ScopedCpuAffinity affinity(cpus[index]);
-    thread->search_balancer_.SetSiblings(balancers);
+    for (size_t offset = 1; offset < count; ++offset) {
+      thread->search_balancer_.AddSibling(threads[(index + offset) % count]->search_balancer_);
+    }
     thread->thread_ = std::jthread([&io = thread->io()] {
       pthread_setname_np(pthread_self(), "serving");
       const auto work_guard = asio::make_work_guard(io);
@@ -58,19 +58,14 @@ void ServingThread::PostView(std::shared_ptr<const ServingView> view) {
 }
 
 bool ServingThread::IsIdle() {
-  const auto is_idle = [this] {
-    return coordinator_.GetRunningCount() == 0 && shard_requests_.GetRunningCount() == 0 &&
-           search_balancer_.GetPendingCount() == 0;
-  };
+  const auto is_idle = [this] { return requests_.GetRunningCount() == 0; };
   return asio::post(io(), asio::use_future(is_idle)).get();
 }
 
 void ServingThread::Stop() {
   if (!thread_.joinable()) return;
   asio::post(io(), [this] {
-    coordinator_.CancelAll();
-    search_balancer_.FailAll(absl::UnavailableError("the node is shutting down"));
-    shard_requests_.CancelAll();
+    requests_.CancelAll();
     io().stop();
   });
   thread_.join();

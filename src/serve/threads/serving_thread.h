@@ -52,7 +52,7 @@ class ServingThread {
   const ServingView& view() const { return *peers_.view(); }
   PeerClient& peers() { return peers_; }
   ShardService& shard_service() { return shard_service_; }
-  TaskGroup& shard_requests() { return shard_requests_; }
+  TaskGroup& requests() { return requests_; }
   uint32_t GetLoadWord();
 
  private:
@@ -70,9 +70,9 @@ class ServingThread {
   ListLoader lists_;
   ShardSearcher searcher_{groups_, lists_, counters_};
   ShardService shard_service_{loop_, admission_, peers_, searcher_, counters_};
-  TaskGroup shard_requests_;
+  TaskGroup requests_;
   Coordinator coordinator_;
-  SearchBalancer search_balancer_{*io_, coordinator_};
+  SearchBalancer search_balancer_{*io_, loop_, admission_, coordinator_, requests_};
   std::jthread thread_;
 };
 
