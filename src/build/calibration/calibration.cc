@@ -8,6 +8,7 @@
 
 #include "build/calibration/difficulty_regression.h"
 #include "build/calibration/exclusion_curve.h"
+#include "build/calibration/filter_round.h"
 #include "build/calibration/gate_round.h"
 #include "build/calibration/knot_fit.h"
 #include "build/calibration/query_evaluator.h"
@@ -156,18 +157,24 @@ absl::Status FitExclusions(Samples samples, pb::CalibrationState& state) {
 
 // Updates the model or the report of `state`, and returns the next round.
 absl::StatusOr<pb::CalibrationRound> ReduceRound(Samples samples, pb::CalibrationState& state) {
+  const pb::CalibrationRound round_after_exclusions =
+      samples[0]->has_filters() ? pb::CALIBRATION_ROUND_FILTERS : pb::CALIBRATION_ROUND_GATE;
   switch (state.round()) {
     case pb::CALIBRATION_ROUND_PILOT:
       FitPilotModel(samples, state);
       return pb::CALIBRATION_ROUND_FIT;
     case pb::CALIBRATION_ROUND_FIT:
       RETURN_IF_ERROR(FitFinalModel(samples, state));
-      return GetExclusionCases(state).empty() ? pb::CALIBRATION_ROUND_GATE
+      return GetExclusionCases(state).empty() ? round_after_exclusions
                                               : pb::CALIBRATION_ROUND_EXCLUSIONS;
     case pb::CALIBRATION_ROUND_EXCLUSIONS:
       RETURN_IF_ERROR(FitExclusions(samples, state));
+      return round_after_exclusions;
+    case pb::CALIBRATION_ROUND_FILTERS:
+      RETURN_IF_ERROR(FitFilterKnots(samples, state));
       return pb::CALIBRATION_ROUND_GATE;
     default:
+      RETURN_IF_ERROR(ApplyFilterGate(samples, state.report().promise()));
       ASSIGN_OR_RETURN(const bool has_passed, ApplyGate(samples, state));
       return has_passed ? pb::CALIBRATION_ROUND_DONE : pb::CALIBRATION_ROUND_GATE;
   }
@@ -251,6 +258,13 @@ absl::StatusOr<pb::CalibrationSamples> MeasureCalibrationQueries(
     sample.set_weight(queries.weights.empty() ? 1 : queries.weights[i]);
     sample.mutable_vector()->Assign(query.vector.begin(), query.vector.end());
     NormalizeQuery(state.metric(), {sample.mutable_vector()->mutable_data(), query.vector.size()});
+    sample.set_has_filters(!searcher.codec().ToProto().attributes().empty());
+    if (!queries.filter_cases.empty()) {
+      RETURN_IF_ERROR(MeasureFilterCases(state, model, searcher,
+                                         {.vector = query.vector, .own_id = query.own_id},
+                                         queries.filter_cases[i], sample));
+    }
+    if (state.round() == pb::CALIBRATION_ROUND_FILTERS) continue;
     QueryEvaluator evaluator(searcher, query, queries.exact_neighbors[i]);
     RETURN_IF_ERROR(MeasureQuery(state, model, queries.first_query + i, evaluator, sample));
   }

@@ -1,8 +1,8 @@
 // Fits a version's probe model and decides whether the version keeps its recall promise.
 //
-// There are four rounds: a pilot, the fit of the model and its margin, the fit for excluded ids,
-// and the publication gate. A round is measured in parallel, in blocks of queries, and then reduced
-// in a few seconds:
+// There are up to five rounds: a pilot, the fit of the model and its margin, the fits for excluded
+// ids and for filters, and the publication gate. A round is measured in parallel, in blocks of
+// queries, and then reduced in a few seconds:
 //
 //   pb::CalibrationState state = StartCalibration(promise, metric, source, ...);
 //   while (state.round() != pb::CALIBRATION_ROUND_DONE) {
@@ -31,6 +31,7 @@
 
 namespace flashvec {
 
+struct FilterCase;    // build/calibration/filter_round.h
 class LocalSearcher;  // index/query/local_searcher.h
 
 // Returns INVALID_ARGUMENT, naming the field, for a promise outside the supported ranges.
@@ -54,6 +55,8 @@ struct CalibrationQueries {
   // The denylist, as in QuerySpec. Only for the gate round.
   size_t denied_count = 0;
   std::function<bool(uint64_t)> is_denied;
+  // For each query. Only for the filter and gate rounds of an index with attributes.
+  std::span<const std::vector<FilterCase>> filter_cases;
 };
 
 // Searches `queries`, which belong to the round of `state`, on the calling thread. Returns the

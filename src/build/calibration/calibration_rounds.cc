@@ -42,11 +42,23 @@ QueryRange GetRoundQueries(const pb::RecallPromise& promise, pb::CalibrationRoun
     case pb::CALIBRATION_ROUND_EXCLUSIONS:
       return {0, RoundDownToBlocks(
                      std::min(GetExclusionQueryCount(promise, vector_count), gate_begin))};
+    case pb::CALIBRATION_ROUND_FILTERS:
+      return {0, RoundDownToBlocks(
+                     std::min(std::clamp<size_t>(vector_count / 500, 200, 1000), gate_begin))};
     case pb::CALIBRATION_ROUND_GATE:
       return {gate_begin, query_count};
     default:
       return {query_count, query_count};
   }
+}
+
+bool HasSampledFilters(size_t query_index, size_t query_count, uint64_t vector_count) {
+  const QueryRange fit =
+      GetRoundQueries({}, pb::CALIBRATION_ROUND_FILTERS, query_count, vector_count);
+  const QueryRange gate =
+      GetRoundQueries({}, pb::CALIBRATION_ROUND_GATE, query_count, vector_count);
+  return fit.Contains(query_index) ||
+         QueryRange{gate.begin, gate.begin + kCalibrationBlockSize}.Contains(query_index);
 }
 
 GroundTruthSpec GetGroundTruthSpec(const pb::RecallPromise& promise, size_t query_index,

@@ -32,9 +32,12 @@ struct QueryRange {
 };
 
 // The pilot gets a fifteenth of `query_count` queries, the gate the last sixth, and the fit the
-// rest. The exclusion round repeats the first queries of the pilot and the fit.
+// rest. The exclusion and filter rounds repeat the first queries of the pilot and the fit.
 QueryRange GetRoundQueries(const pb::RecallPromise& promise, pb::CalibrationRound round,
                            size_t query_count, uint64_t vector_count);
+
+// True for the queries of the filter round, and for the first block of the gate.
+bool HasSampledFilters(size_t query_index, size_t query_count, uint64_t vector_count);
 
 struct GroundTruthSpec {
   // The k of the exact search, which includes a base vector's own entry.

@@ -6,7 +6,6 @@
 #include <Eigen/Cholesky>
 
 #include "build/calibration/interpolated_curve.h"
-#include "index/query/probe_features.h"
 #include "index/recall_promise.h"
 #include "util/portable_math.h"
 
@@ -17,9 +16,8 @@ using Eigen::MatrixXd;
 using Eigen::VectorXd;
 
 // The ridge penalty of a coefficient is the variance of the labels' noise divided by its prior
-// variance. Score features are logarithms of nearly collinear quantities.
-constexpr double kScorePriorVariance = 1;
-constexpr double kAffinityPriorVariance = 1;
+// variance.
+constexpr double kPriorVariance = 1;
 constexpr double kMinNoiseVariance = 0.1;
 constexpr double kDifficultyNoiseVariance = 0.3;
 
@@ -59,7 +57,8 @@ VectorXd GetDifficulties(std::span<const FitQuery> queries, double recall_level)
 // Returns one column for each query: 1, its `get_features` and its affinities.
 template <typename Function>
 MatrixXd BuildInputs(std::span<const FitQuery> queries, Function get_features) {
-  MatrixXd inputs(1 + kProbeFeatureCount + queries[0].affinities.size(), queries.size());
+  MatrixXd inputs(1 + get_features(*queries[0].curve).size() + queries[0].affinities.size(),
+                  queries.size());
   double* value = inputs.data();
   for (const FitQuery& query : queries) {
     *value++ = 1;
@@ -74,9 +73,8 @@ class RidgeSolver {
  public:
   RidgeSolver(const MatrixXd& inputs, const VectorXd& weights, double noise_variance)
       : root_weights_(weights.cwiseSqrt()), weighted_inputs_(inputs * root_weights_.asDiagonal()) {
-    VectorXd penalties = VectorXd::Constant(inputs.rows(), noise_variance / kAffinityPriorVariance);
+    VectorXd penalties = VectorXd::Constant(inputs.rows(), noise_variance / kPriorVariance);
     penalties[0] = 0;
-    penalties.segment<kProbeFeatureCount>(1).fill(noise_variance / kScorePriorVariance);
     MatrixXd gram = penalties.asDiagonal();
     gram.selfadjointView<Eigen::Lower>().rankUpdate(weighted_inputs_);
     cholesky_.compute(gram);
@@ -135,14 +133,14 @@ Linearization LinearizeCurves(std::span<const InterpolatedCurve> curves,
       .noise_variance = std::max(kMinNoiseVariance, (shortfalls / mean_slope).cwiseAbs2().mean())};
 }
 
-pb::ProbeRegression ToRegression(const VectorXd& coefficients) {
+pb::ProbeRegression ToRegression(const VectorXd& coefficients, size_t affinity_count) {
   const std::span weights(coefficients.data() + 1, coefficients.size() - 1);
   pb::ProbeRegression regression;
   regression.set_intercept(static_cast<float>(coefficients[0]));
-  for (const double weight : weights.first(kProbeFeatureCount)) {
+  for (const double weight : weights.first(weights.size() - affinity_count)) {
     regression.add_weights(static_cast<float>(weight));
   }
-  for (const double weight : weights.subspan(kProbeFeatureCount)) {
+  for (const double weight : weights.last(affinity_count)) {
     regression.add_affinity_weights(static_cast<float>(weight));
   }
   return regression;
@@ -168,7 +166,8 @@ DifficultyRegression FitDifficultyRegression(std::span<const FitQuery> queries, 
       const Eigen::ArrayXd leverages = solver.ComputeLeverages();
       const VectorXd held_out =
           predictions.array() - linear.residuals.array() * leverages / (1 - leverages);
-      return {ToRegression(coefficients), {held_out.begin(), held_out.end()}};
+      return {ToRegression(coefficients, queries[0].affinities.size()),
+              {held_out.begin(), held_out.end()}};
     }
     const VectorXd change = solver.SolveCoefficients(predictions + linear.residuals) - coefficients;
     const double length = std::sqrt((inputs.transpose() * change).cwiseAbs2().mean());
@@ -182,7 +181,8 @@ pb::ProbeRegression FitGroupDifficultyRegression(std::span<const FitQuery> queri
     return std::span<const float>(curve.group_features());
   });
   const VectorXd difficulties = GetDifficulties(queries, recall_level);
-  return ToRegression(FitToDifficulties(inputs, difficulties.array() - difficulties.mean()));
+  return ToRegression(FitToDifficulties(inputs, difficulties.array() - difficulties.mean()),
+                      queries[0].affinities.size());
 }
 
 }  // namespace flashvec

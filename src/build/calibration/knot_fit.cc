@@ -48,13 +48,6 @@ double GetReachableRecall(Queries queries, double recall) {
   return std::min(recall, 0.995 * GetMaxMeanRecall(queries));
 }
 
-std::vector<ShareRequirement> GetShareRequirements(const pb::RecallPromise& promise, uint32_t k) {
-  std::vector<ShareRequirement> shares;
-  if (k >= kTailRuleMinK) shares.push_back({promise.target() - kTailRecallGap, 1 - kMaxTailShare});
-  if (promise.quantile() > 0) shares.push_back({promise.target(), promise.quantile()});
-  return shares;
-}
-
 // Returns OUT_OF_RANGE if no policy keeps `promise`.
 absl::StatusOr<ProbePolicy> ChoosePolicyWithMargin(decltype(ChooseProbePolicy)& search,
                                                    const pb::RecallPromise& promise, uint32_t k,

@@ -26,6 +26,13 @@ double GetMinRecallSlack(std::span<const double> recalls, double level) {
 
 }  // namespace
 
+std::vector<ShareRequirement> GetShareRequirements(const pb::RecallPromise& promise, uint32_t k) {
+  std::vector<ShareRequirement> shares;
+  if (k >= kTailRuleMinK) shares.push_back({promise.target() - kTailRecallGap, 1 - kMaxTailShare});
+  if (promise.quantile() > 0) shares.push_back({promise.target(), promise.quantile()});
+  return shares;
+}
+
 double RecallRequirements::GetStratumGap() const { return std::min(0.01, (1 - mean_recall) / 5); }
 
 RequirementChecker::RequirementChecker(std::span<const FitQuery> queries,

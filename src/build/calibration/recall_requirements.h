@@ -16,6 +16,8 @@ struct ShareRequirement {
   double share = 0;
 };
 
+std::vector<ShareRequirement> GetShareRequirements(const pb::RecallPromise& promise, uint32_t k);
+
 // A requirement must hold by this many standard errors of the difference between the calibration
 // sample and a fresh sample of `fresh_query_count` queries. 0 means no margin.
 struct Margin {

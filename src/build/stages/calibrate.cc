@@ -44,10 +44,17 @@ absl::StatusOr<pb::CalibrationState> ReadState(const TaskContext& context) {
 
 absl::StatusOr<pb::CalibrationSamples> MeasureQueries(const TaskContext& context,
                                                       const pb::CalibrationState& state,
-                                                      const CalibrationQueries& queries) {
+                                                      const pb::QueryBlock& block,
+                                                      CalibrationQueries queries) {
   ASSIGN_OR_RETURN(const auto manifest, ReadManifest(context.store(), context.input().manifest()));
   ASSIGN_OR_RETURN(const auto source, StoreIndexSource::Open(context.store(), manifest,
                                                              GetListCacheBytes(context.spec())));
+  std::vector<std::vector<FilterCase>> filter_cases;
+  if (state.round() == pb::CALIBRATION_ROUND_FILTERS ||
+      state.round() == pb::CALIBRATION_ROUND_GATE) {
+    ASSIGN_OR_RETURN(filter_cases, ReadFilterCases(context, block, manifest.codec().attributes()));
+  }
+  queries.filter_cases = filter_cases;
   LocalSearcher searcher = source->CreateSearcher();
   return MeasureCalibrationQueries(state, searcher, queries, context.stop_token());
 }
@@ -124,7 +131,8 @@ absl::Status RunMeasureTask(TaskContext& context) {
   queries.denied_count = denylist.size();
   queries.is_denied = [&denylist](uint64_t id) { return denylist.Contains(id); };
 
-  ASSIGN_OR_RETURN(const pb::CalibrationSamples samples, MeasureQueries(context, state, queries));
+  ASSIGN_OR_RETURN(const pb::CalibrationSamples samples,
+                   MeasureQueries(context, state, block, queries));
   return context.WriteMessage(pb::BLOB_RECALL_SAMPLES, first_query, samples);
 }
 

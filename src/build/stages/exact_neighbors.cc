@@ -2,20 +2,31 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
+#include <numbers>
 #include <optional>
 #include <string>
 #include <utility>
 
 #include "build/calibration/calibration_rounds.h"
 #include "build/planning/build_layout.h"
+#include "build/stages/filter_sampler.h"
 #include "build/task/float_matrix.h"
 #include "index/kernels/exact_search.h"
+#include "util/hash.h"
+#include "util/portable_math.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
 
 static_assert(kQueryBlockSize % kCalibrationBlockSize == 0);
+
+// A sampled filter matches at least this share of the rows, and this many of the core sample.
+constexpr double kMinFilterShare = 1.0 / 1024;
+constexpr size_t kMinFilterRowCount = 32;
+// It is measured up to the k whose results lie among about this many nearest rows.
+constexpr uint64_t kMaxFilterDepth = 320'000;
 
 GroundTruthSpec GetSpec(const TaskContext& context, size_t query) {
   return GetGroundTruthSpec(context.spec().promise(), query, context.layout().query_count(),
@@ -68,15 +79,119 @@ absl::StatusOr<pb::QueryBlock> SelectQueries(const TaskContext& context,
   return block;
 }
 
-void AppendBounds(Metric metric, MatrixView queries, const VectorRecords& sample, size_t rank,
-                  size_t tie_count, pb::QueryBlock& block) {
-  ExactSearch search(metric, queries, rank, tie_count);
+// `sample` has the eligible ones among `sample_count` rows. `output` is a QueryBlock or a
+// SampledFilter.
+template <typename Message>
+void AppendBounds(const TaskContext& context, MatrixView queries, const VectorRecords& sample,
+                  size_t sample_count, size_t depth, Message& output) {
+  const uint64_t vector_count = context.layout().vector_count();
+  const size_t rank = GetBoundRank(depth, sample_count, vector_count);
+  const size_t tie_count = GetBoundRank(depth + kMaxTieCount, sample_count, vector_count) - rank;
+  ExactSearch search(context.spec().metric(), queries, rank, tie_count);
   search.AddVectors(sample.vectors, sample.ids);
   for (std::vector<ExactNeighbor>& neighbors : std::move(search).FinishUnordered()) {
     const ExactNeighbor bound = KeepNearest(rank, tie_count, neighbors);
-    block.add_bound_distances(bound.distance);
-    block.add_bound_ids(bound.id);
+    output.add_bound_distances(bound.distance);
+    output.add_bound_ids(bound.id);
   }
+}
+
+// Spreads the shares of successive filters evenly, and densest where queries are cheap.
+double ChooseFilterShare(const TaskContext& context, uint32_t filter_index) {
+  const double max_depth = std::min(context.layout().vector_count() / 2 + 1, kMaxFilterDepth);
+  const double min_share =
+      std::clamp(context.spec().promise().min_k() / max_depth, kMinFilterShare, 0.25);
+  const double position = std::fmod((filter_index + 1) * std::numbers::phi, 1);
+  return PortableExp2(position * std::sqrt(position) * PortableLog2(min_share));
+}
+
+absl::Status AddSampledFilters(const TaskContext& context, const VectorRecords& sample,
+                               pb::QueryBlock& block) {
+  const pb::BuildLayout& layout = context.layout();
+  const pb::RecallPromise& promise = context.spec().promise();
+  KeyTable keys;
+  const size_t vector_bytes = context.GetVectorFormat().payload_bytes();
+  for (const std::string_view payload : sample.payloads)
+    keys.AppendRow(payload.substr(vector_bytes));
+  const FilterSampler sampler(keys);
+  for (uint32_t offset = 0; offset < context.input().key_count(); offset += kQueriesPerFilter) {
+    const uint32_t query = context.input().first_key() + offset;
+    if (!HasSampledFilters(query, layout.query_count(), layout.vector_count())) continue;
+    RETURN_IF_ERROR(context.CheckCancelled());
+    const double share = ChooseFilterShare(context, query / kQueriesPerFilter);
+    for (const uint32_t kind : sampler.ListKinds()) {
+      pb::SampledFilter filter = sampler.SampleFilter(kind, share, CombineHashes(query, kind));
+      const std::vector<size_t> rows = keys.FindMatchingRows(filter);
+      if (rows.size() < kMinFilterRowCount) continue;
+      filter.set_first_query(query);
+      filter.set_max_k(std::clamp<uint64_t>(kMaxFilterDepth * rows.size() / keys.row_count(),
+                                            promise.min_k(), promise.max_k()));
+      VectorRecords eligible{.vectors = GatherRows(sample.vectors, rows)};
+      for (const size_t row : rows) eligible.ids.push_back(sample.ids[row]);
+      AppendBounds(context, ViewFloatMatrix(block.vectors()).SliceRows(offset, kQueriesPerFilter),
+                   eligible, sample.ids.size(), filter.max_k() + 1, filter);
+      *block.add_filters() = std::move(filter);
+    }
+  }
+  return absl::OkStatus();
+}
+
+// `keys` and `search` are those of `batch`.
+GroundTruth SearchEligibleRows(Metric metric, const InputBatch& batch, const KeyTable& keys,
+                               const BoundedSearch& search, MatrixView queries,
+                               const pb::SampledFilter& filter) {
+  std::vector<ExactNeighbor> bounds(queries.row_count());
+  for (int i = 0; i < std::ssize(bounds); ++i)
+    bounds[i] = {filter.bound_distances(i), filter.bound_ids(i)};
+  // In a large input few rows are within a bound, and in a small one most are within all.
+  std::vector<std::optional<bool>> matches(batch.ids.size());
+  GroundTruth candidates;
+  for (const std::vector<uint32_t>& rows : search.FindCandidates(queries, bounds)) {
+    const size_t query = candidates.size();
+    std::vector<ExactNeighbor>& neighbors = candidates.emplace_back();
+    for (const uint32_t row : rows) {
+      if (!matches[row].has_value()) matches[row] = keys.MatchesRow(filter, row);
+      if (matches[row] == false) continue;
+      const ExactNeighbor neighbor{
+          ComputeExactDistance(metric, queries.row(query), batch.canonical_vectors.row(row)),
+          batch.ids[row]};
+      if (neighbor <= bounds[query]) neighbors.push_back(neighbor);
+    }
+    KeepNearest(filter.max_k() + 1, kMaxTieCount, neighbors);
+  }
+  return candidates;
+}
+
+// The exact neighbors of one search, while their candidates are read.
+struct NeighborList {
+  size_t depth;
+  std::vector<ExactNeighbor>* neighbors;
+};
+
+// By query and search index.
+using NeighborLists = std::map<std::pair<uint64_t, uint64_t>, NeighborList>;
+
+// Skips the candidates of searches that `lists` lacks.
+absl::Status ReduceCandidates(const TaskContext& context, const NeighborLists& lists) {
+  if (lists.empty()) return absl::OkStatus();
+  RETURN_IF_ERROR(context.ReadRecords(context.blobs().Find(pb::BLOB_NEIGHBORS), [&](Record record) {
+    const uint64_t query = ConsumeVarint(record.payload);
+    const auto list = lists.find({query, ConsumeVarint(record.payload)});
+    if (list == lists.end()) return absl::OkStatus();
+    const auto [depth, neighbors] = list->second;
+    while (!record.payload.empty()) {
+      const auto distance = ConsumeValue<double>(record.payload);
+      neighbors->push_back({distance, ConsumeVarint(record.payload)});
+    }
+    if (neighbors->size() > 2 * (depth + kMaxTieCount))
+      KeepNearest(depth, kMaxTieCount, *neighbors);
+    return absl::OkStatus();
+  }));
+  for (const auto& [key, list] : lists) {
+    KeepNearest(list.depth, kMaxTieCount, *list.neighbors);
+    std::ranges::sort(*list.neighbors);
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -90,17 +205,15 @@ absl::Status RunBoundQueriesTask(TaskContext& context) {
   const auto allowed_sample = RemoveDeniedRows(denylist, sample.vectors, sample.ids);
   ASSIGN_OR_RETURN(pb::QueryBlock block, SelectQueries(context, sample));
   const MatrixView queries = ViewFloatMatrix(block.vectors());
-  const uint64_t vector_count = context.layout().vector_count();
   for (size_t first = 0; first < queries.row_count(); first += kBatchSize) {
     RETURN_IF_ERROR(context.CheckCancelled());
     const GroundTruthSpec spec = GetSpec(context, context.input().first_key() + first);
-    const size_t rank = GetBoundRank(spec.depth, sample.ids.size(), vector_count);
-    AppendBounds(context.spec().metric(),
+    AppendBounds(context,
                  queries.SliceRows(first, std::min(kBatchSize, queries.row_count() - first)),
-                 spec.skips_denied_ids && allowed_sample ? *allowed_sample : sample, rank,
-                 GetBoundRank(spec.depth + kMaxTieCount, sample.ids.size(), vector_count) - rank,
-                 block);
+                 spec.skips_denied_ids && allowed_sample ? *allowed_sample : sample,
+                 sample.ids.size(), spec.depth, block);
   }
+  RETURN_IF_ERROR(AddSampledFilters(context, sample, block));
   return context.WriteMessage(pb::BLOB_QUERY_BLOCK, context.input().first_key(), block);
 }
 
@@ -127,7 +240,7 @@ absl::Status NeighborCandidateWriter::AddBatch(const InputBatch& batch) {
       RETURN_IF_ERROR(SearchQueries(query, *allowed_search));
     }
   }
-  return absl::OkStatus();
+  return SearchFilters(batch, search);
 }
 
 absl::Status NeighborCandidateWriter::SearchQueries(uint32_t first_query,
@@ -144,19 +257,44 @@ absl::Status NeighborCandidateWriter::SearchQueries(uint32_t first_query,
       search.Search(ViewFloatMatrix(block.vectors()).SliceRows(begin, bounds.size()), bounds,
                     GetSpec(context_, first_query).depth, kMaxTieCount);
 
-  std::string payload;
   for (uint32_t index = 0; index < candidates.size(); ++index) {
-    if (candidates[index].empty()) continue;
-    const uint32_t query = first_query + index;
-    payload.clear();
-    AppendVarint(query, payload);
-    for (const ExactNeighbor& neighbor : candidates[index]) {
-      AppendValue(neighbor.distance, payload);
-      AppendVarint(neighbor.id, payload);
-    }
-    RETURN_IF_ERROR(writer_.Add(GetNeighborKey(context_.layout(), query), payload));
+    RETURN_IF_ERROR(WriteCandidates(first_query + index, /*search_index=*/0, candidates[index]));
   }
   return absl::OkStatus();
+}
+
+absl::Status NeighborCandidateWriter::SearchFilters(const InputBatch& batch,
+                                                    const BoundedSearch& search) {
+  KeyTable keys;
+  for (const std::string& tuple : batch.attribute_tuples) keys.AppendRow(tuple);
+  for (const pb::QueryBlock& block : blocks_) {
+    for (const pb::SampledFilter& filter : block.filters()) {
+      RETURN_IF_ERROR(context_.CheckCancelled());
+      const MatrixView queries =
+          ViewFloatMatrix(block.vectors())
+              .SliceRows(filter.first_query() % kQueryBlockSize, kQueriesPerFilter);
+      const GroundTruth candidates =
+          SearchEligibleRows(context_.spec().metric(), batch, keys, search, queries, filter);
+      for (uint32_t i = 0; i < kQueriesPerFilter; ++i) {
+        RETURN_IF_ERROR(
+            WriteCandidates(filter.first_query() + i, filter.kind() + 1, candidates[i]));
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status NeighborCandidateWriter::WriteCandidates(uint32_t query, uint32_t search_index,
+                                                      std::span<const ExactNeighbor> candidates) {
+  if (candidates.empty()) return absl::OkStatus();
+  std::string payload;
+  AppendVarint(query, payload);
+  AppendVarint(search_index, payload);
+  for (const ExactNeighbor& neighbor : candidates) {
+    AppendValue(neighbor.distance, payload);
+    AppendVarint(neighbor.id, payload);
+  }
+  return writer_.Add(GetNeighborKey(context_.layout(), query), payload);
 }
 
 uint32_t GetNeighborKey(const pb::BuildLayout& layout, uint32_t query) {
@@ -166,23 +304,30 @@ uint32_t GetNeighborKey(const pb::BuildLayout& layout, uint32_t query) {
 absl::StatusOr<GroundTruth> ReadExactNeighbors(const TaskContext& context) {
   const size_t depth = GetSpec(context, context.input().first_key()).depth;
   GroundTruth exact_neighbors(context.input().key_count());
-  RETURN_IF_ERROR(context.ReadRecords(context.blobs().Find(pb::BLOB_NEIGHBORS), [&](Record record) {
-    const uint64_t index = ConsumeVarint(record.payload) - context.input().first_key();
-    // The last block of a round may end before the queries of its key do.
-    if (index >= exact_neighbors.size()) return absl::OkStatus();
-    std::vector<ExactNeighbor>& neighbors = exact_neighbors[index];
-    while (!record.payload.empty()) {
-      const auto distance = ConsumeValue<double>(record.payload);
-      neighbors.push_back({distance, ConsumeVarint(record.payload)});
-    }
-    if (neighbors.size() > 2 * (depth + kMaxTieCount)) KeepNearest(depth, kMaxTieCount, neighbors);
-    return absl::OkStatus();
-  }));
-  for (std::vector<ExactNeighbor>& neighbors : exact_neighbors) {
-    KeepNearest(depth, kMaxTieCount, neighbors);
-    std::ranges::sort(neighbors);
+  NeighborLists lists;
+  for (uint32_t query = context.input().first_key(); auto& neighbors : exact_neighbors) {
+    lists[{query++, 0}] = {depth, &neighbors};
   }
+  RETURN_IF_ERROR(ReduceCandidates(context, lists));
   return exact_neighbors;
+}
+
+absl::StatusOr<std::vector<std::vector<FilterCase>>> ReadFilterCases(
+    const TaskContext& context, const pb::QueryBlock& block, const AttributeColumns& columns) {
+  std::vector<std::vector<FilterCase>> cases_by_query(context.input().key_count());
+  NeighborLists lists;
+  for (uint32_t query = context.input().first_key(); auto& cases : cases_by_query) {
+    for (const pb::SampledFilter& filter : block.filters()) {
+      if (query - filter.first_query() >= kQueriesPerFilter) continue;
+      cases.push_back({filter.kind(), CompileSampledFilter(columns, filter), filter.max_k()});
+    }
+    for (FilterCase& filter_case : cases) {
+      lists[{query, filter_case.kind + 1}] = {filter_case.max_k + 1, &filter_case.exact_neighbors};
+    }
+    ++query;
+  }
+  RETURN_IF_ERROR(ReduceCandidates(context, lists));
+  return cases_by_query;
 }
 
 }  // namespace flashvec

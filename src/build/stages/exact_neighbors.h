@@ -4,6 +4,8 @@
 // bound from the core sample: the neighbor at the rank that the sample reaches, with near
 // certainty, only beyond the query's true top k. All tasks together then send a small multiple of k
 // candidates per query through the shuffle, whatever the order of the input.
+//
+// If the rows have attributes, some queries also get sampled filters, and the same for each.
 #pragma once
 
 #include <cstdint>
@@ -11,6 +13,7 @@
 
 #include <absl/status/statusor.h>
 
+#include "build/calibration/filter_round.h"
 #include "build/stages/snapshot.h"
 #include "build/task/shuffle.h"
 #include "build/task/task_context.h"
@@ -38,6 +41,10 @@ class NeighborCandidateWriter {
 
   // Searches for up to kCalibrationBlockSize queries.
   absl::Status SearchQueries(uint32_t first_query, const BoundedSearch& search);
+  absl::Status SearchFilters(const InputBatch& batch, const BoundedSearch& search);
+  // `search_index` is 0 without a filter, and otherwise the filter's kind plus 1.
+  absl::Status WriteCandidates(uint32_t query, uint32_t search_index,
+                               std::span<const ExactNeighbor> candidates);
 
   TaskContext& context_;
   ShuffleWriter writer_;
@@ -50,5 +57,8 @@ uint32_t GetNeighborKey(const pb::BuildLayout& layout, uint32_t query);
 
 // Reduces the candidates of the queries that are the task's keys.
 absl::StatusOr<GroundTruth> ReadExactNeighbors(const TaskContext& context);
+// The same under their sampled filters, which are in `block`.
+absl::StatusOr<std::vector<std::vector<FilterCase>>> ReadFilterCases(
+    const TaskContext& context, const pb::QueryBlock& block, const AttributeColumns& columns);
 
 }  // namespace flashvec

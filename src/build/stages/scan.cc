@@ -81,7 +81,7 @@ class RowScanner {
       AddToDigest(id, *summary.mutable_id_digest());
       summary.set_max_id(std::max(summary.max_id(), id));
       RETURN_IF_ERROR(AddId(id, batch.first_row + row));
-      RETURN_IF_ERROR(AddToSamples(id, batch.stored_vectors.row(row)));
+      RETURN_IF_ERROR(AddToSamples(batch, row));
     }
     return context_.CheckCancelled();
   }
@@ -103,16 +103,20 @@ class RowScanner {
     return ids_.Add(GetBucket(id, layout_.id_bucket_count()), payload_);
   }
 
-  absl::Status AddToSamples(uint64_t id, std::span<const float> vector) {
+  absl::Status AddToSamples(const InputBatch& batch, size_t row) {
+    const uint64_t id = batch.ids[row];
     const bool is_core = IsSampled(id, layout_.core_sample_count(), layout_.vector_count());
     const bool is_in_tree_sample =
         IsSampled(id, layout_.tree_sample_count(), layout_.vector_count());
     const bool is_in_row_sample = IsInRowSample(id, layout_.vector_count());
     if (!is_core && !is_in_tree_sample && !is_in_row_sample) return absl::OkStatus();
     payload_.clear();
-    format_.Append(id, vector, payload_);
+    format_.Append(id, batch.stored_vectors.row(row), payload_);
     if (is_in_row_sample) RETURN_IF_ERROR(row_sample_.Add(0, payload_));
-    if (is_core) RETURN_IF_ERROR(core_sample_.Add(0, payload_));
+    if (is_core) {
+      const auto& tuples = batch.attribute_tuples;
+      RETURN_IF_ERROR(core_sample_.Add(0, tuples.empty() ? payload_ : payload_ + tuples[row]));
+    }
     if (!is_in_tree_sample) return absl::OkStatus();
     // A bucket only divides the work of routing the sample, and one per task saves requests.
     return tree_sample_.Add(context_.summary().id().index() % layout_.coarse_cluster_count(),

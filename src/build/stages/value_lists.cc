@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
+#include <utility>
 
+#include "index/kernels/kmeans.h"
 #include "index/routing/cell_geometry.h"
 #include "index/routing/group_block.h"
 
@@ -11,19 +14,37 @@ namespace {
 
 using Rows = std::vector<uint32_t>;
 
-// A value with more rows than a list holds is split evenly. Smaller, adjacent values share a list.
-std::vector<Rows> SplitIntoLists(const std::map<uint64_t, Rows>& rows_by_code, size_t capacity) {
+// Appends the fewest lists that hold `rows`, of equal size, by recursive bisection.
+void AppendClusters(MatrixView vectors, std::span<uint32_t> rows, size_t capacity,
+                    std::vector<Rows>& lists) {
+  const size_t list_count = (rows.size() + capacity - 1) / capacity;
+  if (list_count == 1) {
+    lists.emplace_back(rows.begin(), rows.end());
+    return;
+  }
+  const Matrix centroids = RunKMeans(GatherRows(vectors, rows), 2, /*seed=*/0).centroids;
+  std::vector<std::pair<float, uint32_t>> order;
+  for (const uint32_t row : rows) {
+    order.emplace_back(ComputeDistance(kL2, vectors.row(row), centroids.row(0)) -
+                           ComputeDistance(kL2, vectors.row(row), centroids.row(1)),
+                       row);
+  }
+  std::ranges::sort(order);
+  std::ranges::copy(std::views::values(order), rows.begin());
+  const size_t middle = rows.size() * (list_count / 2) / list_count;
+  AppendClusters(vectors, rows.first(middle), capacity, lists);
+  AppendClusters(vectors, rows.subspan(middle), capacity, lists);
+}
+
+// A value with more rows than a list holds is clustered. Smaller, adjacent values share a list.
+std::vector<Rows> SplitIntoLists(MatrixView vectors, std::map<uint64_t, Rows>& rows_by_code,
+                                 size_t capacity) {
   std::vector<Rows> lists;
-  for (const auto& [code, rows] : rows_by_code) {
+  for (auto& [code, rows] : rows_by_code) {
     if (!lists.empty() && lists.back().size() + rows.size() <= capacity) {
       lists.back().insert(lists.back().end(), rows.begin(), rows.end());
-      continue;
-    }
-    const size_t first_list = lists.size();
-    const size_t list_count = (rows.size() + capacity - 1) / capacity;
-    lists.resize(first_list + list_count);
-    for (size_t i = 0; i < rows.size(); ++i) {
-      lists[first_list + i * list_count / rows.size()].push_back(rows[i]);
+    } else {
+      AppendClusters(vectors, rows, capacity, lists);
     }
   }
   return lists;
@@ -48,7 +69,7 @@ void AppendValueLists(const Codec& codec, uint32_t partition, MatrixView vectors
           row);
     }
   }
-  const std::vector<Rows> lists = SplitIntoLists(rows_by_code, codec.list_capacity());
+  const std::vector<Rows> lists = SplitIntoLists(vectors, rows_by_code, codec.list_capacity());
 
   const Cells cells = MakeColdListCells(codec.metric(), vectors, lists, lists);
   const GroupBlock block({partition, static_cast<uint32_t>(layout.list_members.size())},

@@ -52,7 +52,7 @@ absl::StatusOr<CodeRange> FindValue(const pb::AttributeColumn& column,
     return absl::InvalidArgumentError(
         absl::StrFormat("a value has type %s; expected %s", type, expected));
   }
-  return CodeRange{CountSmallerValues(column, key), CountSmallerValues(column, key + '\0')};
+  return FindCodeRange(column, key, key);
 }
 
 // `ranges` are ascending and disjoint, as is the result. Both may have empty ranges.
@@ -114,6 +114,11 @@ absl::StatusOr<CodeRanges> CompileCondition(const pb::AttributeColumn& column,
 
 }  // namespace
 
+CodeRange FindCodeRange(const pb::AttributeColumn& column, const std::string& min_key,
+                        const std::string& max_key) {
+  return {CountSmallerValues(column, min_key), CountSmallerValues(column, max_key + '\0')};
+}
+
 absl::StatusOr<CodeFilter> CodeFilter::Compile(const AttributeColumns& columns,
                                                const v1::Filter& filter) {
   RETURN_IF_ERROR(CheckFilterSize(filter));
@@ -124,15 +129,19 @@ absl::StatusOr<CodeFilter> CodeFilter::Compile(const AttributeColumns& columns,
     if (!ranges.ok()) {
       return AddContext(ranges.status(), "filter on attribute '" + condition.attribute() + "'");
     }
-    auto column = std::ranges::find(result.columns_, index, &ColumnFilter::column_index);
-    if (column == result.columns_.end()) {
-      column =
-          result.columns_.insert(column, ColumnFilter{index, {{0, columns[index].max_code()}}});
-    }
-    result.can_use_value_lists_ |= columns[index].has_value_lists();
-    column->ranges = IntersectRanges(column->ranges, *ranges);
+    result.AddCondition(columns, index, *ranges);
   }
   return result;
+}
+
+void CodeFilter::AddCondition(const AttributeColumns& columns, int column_index,
+                              const std::vector<CodeRange>& ranges) {
+  auto column = std::ranges::find(columns_, column_index, &ColumnFilter::column_index);
+  if (column == columns_.end()) {
+    column = columns_.insert(column, {column_index, {{0, columns[column_index].max_code()}}});
+  }
+  can_use_value_lists_ |= columns[column_index].has_value_lists();
+  column->ranges = IntersectRanges(column->ranges, ranges);
 }
 
 bool CodeFilter::IsUnsatisfiable() const {

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <string>
 #include <vector>
 
 #include <absl/status/statusor.h>
@@ -25,6 +26,10 @@ struct CodeRange {
   uint64_t upper = 0;
 };
 
+// The range is empty, at the position of the keys, if no row has a value from one to the other.
+CodeRange FindCodeRange(const pb::AttributeColumn& column, const std::string& min_key,
+                        const std::string& max_key);
+
 // The conjunction of all conditions on one column.
 struct ColumnFilter {
   bool ContainsCode(uint64_t code) const {
@@ -43,6 +48,10 @@ class CodeFilter {
   // value of another type than its attribute.
   static absl::StatusOr<CodeFilter> Compile(const AttributeColumns& columns,
                                             const v1::Filter& filter);
+
+  // `ranges` are disjoint and ascending.
+  void AddCondition(const AttributeColumns& columns, int column_index,
+                    const std::vector<CodeRange>& ranges);
 
   std::span<const ColumnFilter> columns() const { return columns_; }
 

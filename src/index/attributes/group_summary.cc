@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
+#include <cmath>
 #include <iterator>
 #include <ranges>
 
@@ -15,41 +17,50 @@
 namespace flashvec {
 namespace {
 
-constexpr uint64_t kMaxBucketCount = 32;
+// Of one attribute, and of all.
+constexpr size_t kMaxBucketCount = 32;
+constexpr size_t kMaxTotalBucketCount = 96;
+// A bucket at the level v holds the share (v / kMaxLevel)^2 of the list capacity.
+constexpr size_t kLevelBits = 4;
+constexpr uint32_t kMaxLevel = 15;
 constexpr size_t kSamplesPerList = 2;
+// The first byte of a summary is 1 for value lists.
+constexpr size_t kSummaryHeaderBytes = 1;
+// The match rate of a group's samples includes this many matches at the rate of all groups.
+constexpr float kPriorMatchCount = 3;
 
-// The two packed arrays of one column.
+// The part of one attribute in the summary of one list.
 struct ColumnSection {
-  // The buckets of the codes in `range`.
-  uint64_t GetBucketMask(CodeRange range) const {
-    return (uint64_t{2} << (range.upper - 1) / codes_per_bucket) -
-           (uint64_t{1} << range.lower / codes_per_bucket);
+  size_t GetBucket(uint64_t code) const { return (code - 1) / codes_per_bucket; }
+  uint64_t ReadSample(const char* summary, size_t sample) const {
+    return ReadPackedId(summary + samples_offset, code_bits, sample);
   }
 
   uint64_t codes_per_bucket;
-  size_t mask_bits;
+  size_t bucket_count;
   size_t code_bits;
-  size_t masks_offset;
+  size_t levels_offset;
   size_t samples_offset;
   bool has_value_lists;
 };
 
 struct SummaryLayout {
-  SummaryLayout(const Codec& codec, size_t list_count) {
-    for (const pb::AttributeColumn& column : codec.ToProto().attributes()) {
-      const size_t mask_bits = std::min(column.max_code(), kMaxBucketCount);
+  explicit SummaryLayout(const AttributeColumns& columns) {
+    for (const pb::AttributeColumn& column : columns) {
+      const auto bucket_count = std::min<size_t>(
+          {column.max_code(), kMaxBucketCount, kMaxTotalBucketCount / columns.size()});
       const size_t code_bits = GetIdWidth(column.max_code());
-      const size_t samples_offset = byte_count + GetPackedIdBytes(list_count, mask_bits);
-      sections.push_back({(column.max_code() - 1) / kMaxBucketCount + 1, mask_bits, code_bits,
-                          byte_count, samples_offset, column.has_value_lists()});
-      byte_count = samples_offset + GetPackedIdBytes(list_count * kSamplesPerList, code_bits);
+      const size_t samples_offset = list_bytes + GetPackedIdBytes(bucket_count, kLevelBits);
+      sections.push_back({(column.max_code() - 1) / bucket_count + 1, bucket_count, code_bits,
+                          list_bytes, samples_offset, column.has_value_lists()});
+      list_bytes = samples_offset + GetPackedIdBytes(kSamplesPerList, code_bits);
     }
-    byte_count += kPackedIdPadding;
   }
 
+  size_t GetListOffset(size_t list) const { return kSummaryHeaderBytes + list * list_bytes; }
+
   absl::InlinedVector<ColumnSection, kMaxAttributeColumnCount> sections;
-  // The first byte is 1 for value lists.
-  size_t byte_count = 1;
+  size_t list_bytes = 0;
 };
 
 using SampledEntries = std::array<size_t, kSamplesPerList>;
@@ -69,109 +80,188 @@ SampledEntries ChooseSamples(const Codec& codec, const char* list, bool is_value
   return {first, last};
 }
 
-// Whether `column` accepts a code from the first to the second sample of a value list.
-bool OverlapsSamples(const ColumnFilter& column, const ColumnSection& section,
-                     std::string_view summary, size_t list) {
-  const auto read_sample = [&](size_t sample) {
-    return ReadPackedId(&summary[section.samples_offset], section.code_bits,
-                        list * kSamplesPerList + sample);
-  };
-  const auto range = std::ranges::lower_bound(column.ranges, read_sample(0), {}, &CodeRange::upper);
-  return range != column.ranges.end() && range->lower < read_sample(1);
+// Rounds at random, so that the sum over many lists has no bias, but never down to 0.
+uint32_t QuantizeShare(double share, uint64_t hash) {
+  if (share == 0) return 0;
+  const double square = share * kMaxLevel * kMaxLevel;
+  const auto level = static_cast<uint32_t>(std::sqrt(square));
+  const bool rounds_up = (hash >> 32) * 0x1p-32 * (2 * level + 1) < square - level * level;
+  return std::max(1U, level + (rounds_up ? 1 : 0));
 }
 
-// Returns the share of each list of `block`. `bucket_masks` is parallel to filter.columns().
-std::vector<float> EstimateGroupShares(const Codec& codec, const CodeFilter& filter,
-                                       std::span<const uint64_t> bucket_masks,
-                                       const GroupBlock& block) {
-  const SummaryLayout layout(codec, block.list_count());
-  const std::string_view summary = block.attribute_summary();
-  std::vector<float> shares(block.list_count(), 0);
-  // A malformed summary excludes no list.
-  if (summary.size() != layout.byte_count) return shares;
-
-  float sample_count = 0;
-  float match_count = 0;
-  for (size_t list = 0; list < shares.size(); ++list) {
-    for (size_t i = 0; i < bucket_masks.size(); ++i) {
-      const ColumnSection& section = layout.sections[filter.columns()[i].column_index];
-      const uint64_t mask = ReadPackedId(&summary[section.masks_offset], section.mask_bits, list);
-      if ((mask & bucket_masks[i]) == 0) shares[list] = kNoEligibleEntry;
-      if (summary[0] != 0 && section.has_value_lists &&
-          !OverlapsSamples(filter.columns()[i], section, summary, list)) {
-        shares[list] = kNoEligibleEntry;
-      }
+void SummarizeList(const Codec& codec, const SummaryLayout& layout, const char* list,
+                   bool is_value_list, char* summary) {
+  const auto header = LoadUnaligned<ListHeader>(list);
+  if (header.entry_count == 0) return;
+  const SampledEntries sampled_entries = ChooseSamples(codec, list, is_value_list);
+  for (size_t column = 0; const ColumnSection& section : layout.sections) {
+    const char* codes = list + codec.layout().attribute_offsets[column++];
+    std::array<double, kMaxBucketCount> counts = {};
+    for (size_t entry = 0; entry < header.entry_count; ++entry) {
+      const uint64_t code = ReadPackedId(codes, section.code_bits, entry);
+      if (code > 0) ++counts[section.GetBucket(code)];
     }
-    if (shares[list] == kNoEligibleEntry) continue;
-    for (size_t sample = list * kSamplesPerList; sample < (list + 1) * kSamplesPerList; ++sample) {
-      const auto matches_sample = [&](const ColumnFilter& column) {
-        const ColumnSection& section = layout.sections[column.column_index];
-        return column.ContainsCode(
-            ReadPackedId(&summary[section.samples_offset], section.code_bits, sample));
-      };
-      ++sample_count;
-      if (std::ranges::all_of(filter.columns(), matches_sample)) ++match_count;
+    for (size_t bucket = 0; bucket < section.bucket_count; ++bucket) {
+      WritePackedId(QuantizeShare(counts[bucket] / codec.list_capacity(),
+                                  CombineHashes(header.packed_list_id, bucket)),
+                    kLevelBits, bucket, summary + section.levels_offset);
+    }
+    for (size_t sample = 0; sample < kSamplesPerList; ++sample) {
+      WritePackedId(ReadPackedId(codes, section.code_bits, sampled_entries[sample]),
+                    section.code_bits, sample, summary + section.samples_offset);
     }
   }
-  if (match_count > 0) std::ranges::replace(shares, 0.0F, match_count / sample_count);
-  return shares;
+}
+
+// The conditions on one attribute, applied to the summaries of lists.
+class SummaryCondition {
+ public:
+  SummaryCondition(const ColumnFilter& filter, const ColumnSection& section)
+      : filter_(&filter), section_(section) {
+    for (const CodeRange& range : filter.ranges) {
+      buckets_ |= (uint64_t{2} << section.GetBucket(range.upper)) -
+                  (uint64_t{1} << section.GetBucket(range.lower + 1));
+    }
+  }
+
+  // The share of the buckets that have an accepted code.
+  float SumBuckets(const char* summary) const {
+    uint64_t sum = 0;
+    for (uint64_t rest = buckets_; rest != 0; rest &= rest - 1) {
+      const uint64_t level =
+          ReadPackedId(summary + section_.levels_offset, kLevelBits, std::countr_zero(rest));
+      sum += level * level;
+    }
+    return static_cast<float>(sum) / (kMaxLevel * kMaxLevel);
+  }
+
+  bool IsSampleInBuckets(const char* summary, size_t sample) const {
+    const uint64_t code = section_.ReadSample(summary, sample);
+    return code > 0 && (buckets_ >> section_.GetBucket(code) % kMaxBucketCount & 1) != 0;
+  }
+
+  bool AcceptsSample(const char* summary, size_t sample) const {
+    return filter_->ContainsCode(section_.ReadSample(summary, sample));
+  }
+
+  // Whether no code from the first to the second sample of a value list is accepted.
+  bool ExcludesValueList(const char* summary) const {
+    if (!section_.has_value_lists) return false;
+    const auto range = std::ranges::lower_bound(filter_->ranges, section_.ReadSample(summary, 0),
+                                                {}, &CodeRange::upper);
+    return range == filter_->ranges.end() || range->lower >= section_.ReadSample(summary, 1);
+  }
+
+ private:
+  const ColumnFilter* filter_;
+  ColumnSection section_;
+  uint64_t buckets_ = 0;
+};
+
+// Of the samples that lie in the buckets of their list's bound, and of those that match.
+struct SampleCounts {
+  float trial_count = 0;
+  float match_count = 0;
+};
+
+struct GroupSummary {
+  uint64_t first_list;     // Packed.
+  std::string_view bytes;  // Empty if they are malformed, which excludes no list.
+  SampleCounts samples;
+
+  bool has_value_lists() const { return bytes.starts_with('\1'); }
+};
+
+// Returns the least share that the histogram of a condition allows.
+float BoundEligibleShare(std::span<const SummaryCondition> conditions, const char* summary,
+                         GroupSummary& group) {
+  float bound = HUGE_VALF;
+  const SummaryCondition* tightest = conditions.data();
+  for (const SummaryCondition& condition : conditions) {
+    if (group.has_value_lists() && condition.ExcludesValueList(summary)) return 0;
+    if (const float share = condition.SumBuckets(summary); share < bound) {
+      bound = share;
+      tightest = &condition;
+    }
+  }
+  for (size_t sample = 0; bound > 0 && sample < kSamplesPerList; ++sample) {
+    if (!tightest->IsSampleInBuckets(summary, sample)) continue;
+    ++group.samples.trial_count;
+    const auto accepts_sample = [&](const auto& other) {
+      return other.AcceptsSample(summary, sample);
+    };
+    if (std::ranges::all_of(conditions, accepts_sample)) ++group.samples.match_count;
+  }
+  return bound;
+}
+
+// One standard error below the observed rate: an overestimate would lower the recall of every query
+// with this filter.
+float EstimateMatchRate(std::span<const GroupSummary> groups) {
+  SampleCounts total = {.trial_count = 1, .match_count = 1};
+  for (const GroupSummary& group : groups) {
+    total.trial_count += group.samples.trial_count;
+    total.match_count += group.samples.match_count;
+  }
+  const float error = std::sqrt(total.match_count * (1 - total.match_count / total.trial_count));
+  return std::max(total.match_count - error, 0.1F) / total.trial_count;
 }
 
 }  // namespace
 
+size_t GetListSummaryBytes(const AttributeColumns& columns) {
+  return SummaryLayout(columns).list_bytes;
+}
+
 std::string SummarizeAttributes(const Codec& codec, std::string_view lists, bool are_value_lists) {
   const size_t list_count = lists.size() / codec.list_bytes();
-  const SummaryLayout layout(codec, list_count);
-  std::string summary(layout.byte_count, '\0');
+  const SummaryLayout layout(codec.ToProto().attributes());
+  std::string summary(layout.GetListOffset(list_count) + kPackedIdPadding, '\0');
   summary[0] = are_value_lists ? 1 : 0;
-  for (size_t index = 0; index < list_count; ++index) {
-    const char* list = &lists[index * codec.list_bytes()];
-    const auto header = LoadUnaligned<ListHeader>(list);
-    if (header.entry_count == 0) continue;
-    const SampledEntries sampled_entries = ChooseSamples(codec, list, are_value_lists);
-    for (size_t column = 0; column < layout.sections.size(); ++column) {
-      const ColumnSection& section = layout.sections[column];
-      const char* codes = list + codec.layout().attribute_offsets[column];
-      uint64_t mask = 0;
-      for (size_t entry = 0; entry < header.entry_count; ++entry) {
-        const uint64_t code = ReadPackedId(codes, section.code_bits, entry);
-        if (code > 0) mask |= section.GetBucketMask({code - 1, code});
-      }
-      WritePackedId(mask, section.mask_bits, index, &summary[section.masks_offset]);
-      for (size_t sample = 0; sample < kSamplesPerList; ++sample) {
-        const size_t entry = sampled_entries[sample];
-        WritePackedId(ReadPackedId(codes, section.code_bits, entry), section.code_bits,
-                      index * kSamplesPerList + sample, &summary[section.samples_offset]);
-      }
-    }
+  for (size_t list = 0; list < list_count; ++list) {
+    SummarizeList(codec, layout, &lists[list * codec.list_bytes()], are_value_lists,
+                  &summary[layout.GetListOffset(list)]);
   }
   return summary;
 }
 
 void EstimateEligibleShares(const Codec& codec, const CodeFilter& filter,
                             std::span<const GroupBlock* const> blocks,
-                            std::span<const ScoredList> lists, std::vector<float>& shares) {
-  const SummaryLayout layout(codec, /*list_count=*/0);
-  std::vector<uint64_t> bucket_masks;
+                            std::vector<ScoredList>& lists, std::vector<float>& shares) {
+  const SummaryLayout layout(codec.ToProto().attributes());
+  std::vector<SummaryCondition> conditions;
   for (const ColumnFilter& column : filter.columns()) {
-    uint64_t& mask = bucket_masks.emplace_back();
-    for (const CodeRange& range : column.ranges) {
-      mask |= layout.sections[column.column_index].GetBucketMask(range);
-    }
+    conditions.emplace_back(column, layout.sections[column.column_index]);
   }
+  std::vector<GroupSummary> groups;
+  for (const GroupBlock* block : blocks) {
+    const std::string_view bytes = block->attribute_summary();
+    const bool is_valid =
+        bytes.size() == layout.GetListOffset(block->list_count()) + kPackedIdPadding;
+    groups.push_back({block->first_list().Pack(), is_valid ? bytes : ""});
+  }
+  std::ranges::sort(groups, {}, &GroupSummary::first_list);
 
-  std::vector<const GroupBlock*> sorted_blocks(blocks.begin(), blocks.end());
-  std::ranges::sort(sorted_blocks, {}, &GroupBlock::first_list);
-  std::vector<std::vector<float>> shares_by_block(blocks.size());
   shares.clear();
+  std::vector<const GroupSummary*> list_groups;
   for (const ScoredList& list : lists) {
-    const auto block =
-        std::prev(std::ranges::upper_bound(sorted_blocks, list.id, {}, &GroupBlock::first_list));
-    std::vector<float>& block_shares = shares_by_block[block - sorted_blocks.begin()];
-    if (block_shares.empty()) {
-      block_shares = EstimateGroupShares(codec, filter, bucket_masks, **block);
-    }
-    shares.push_back(block_shares[list.id.index - (*block)->first_list().index]);
+    const uint64_t id = list.id.Pack();
+    GroupSummary& group =
+        *std::prev(std::ranges::upper_bound(groups, id, {}, &GroupSummary::first_list));
+    const size_t offset = layout.GetListOffset(id - group.first_list);
+    const float bound =
+        group.bytes.empty() ? 1 : BoundEligibleShare(conditions, &group.bytes[offset], group);
+    if (bound == 0 && group.has_value_lists()) continue;
+    lists[shares.size()] = list;
+    shares.push_back(bound);
+    list_groups.push_back(&group);
+  }
+  lists.resize(shares.size());
+
+  const float prior_trial_count = kPriorMatchCount / EstimateMatchRate(groups);
+  for (size_t i = 0; i < shares.size(); ++i) {
+    const auto [trial_count, match_count] = list_groups[i]->samples;
+    shares[i] *= (match_count + kPriorMatchCount) / (trial_count + prior_trial_count);
   }
 }
 

@@ -1,8 +1,9 @@
-// What RAM holds of the attributes: for each list, the value ranges that occur in it and two
-// sampled entries; see docs/format.md. The ranges prove that a list has no eligible entry, and the
-// samples of a group estimate the eligible share of its other lists.
+// What RAM holds of the attributes: for each list, a coarse histogram of each attribute and two
+// sampled entries; see docs/format.md. A histogram bounds the eligible entries of its list, and the
+// samples of many lists estimate how many of those meet the whole filter.
 #pragma once
 
+#include <cstddef>
 #include <span>
 #include <string>
 #include <string_view>
@@ -14,17 +15,17 @@
 
 namespace flashvec {
 
-// The eligible share of a list that certainly has no eligible entry. An estimate may be 0.
-inline constexpr float kNoEligibleEntry = -1;
+size_t GetListSummaryBytes(const AttributeColumns& columns);
 
 // `lists` are the concatenated lists of one group, from EncodeList. The samples of a value list are
 // its entries with the smallest and the largest value.
 std::string SummarizeAttributes(const Codec& codec, std::string_view lists, bool are_value_lists);
 
-// Replaces `shares` with the eligible share of the entries of each of `lists`, which are in
-// `blocks`.
+// Replaces `shares` with the expected eligible entries of each of `lists`, which are in `blocks`,
+// as a share of the list capacity. A share is 0 only if the list certainly has none. Such a list is
+// removed if it is a value list, as nearly all are.
 void EstimateEligibleShares(const Codec& codec, const CodeFilter& filter,
                             std::span<const GroupBlock* const> blocks,
-                            std::span<const ScoredList> lists, std::vector<float>& shares);
+                            std::vector<ScoredList>& lists, std::vector<float>& shares);
 
 }  // namespace flashvec

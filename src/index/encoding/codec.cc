@@ -86,7 +86,9 @@ absl::Status ChooseListSize(size_t requested_bytes, pb::Codec& proto) {
       return RoundUp(ComputeListLayout(proto).required_bytes, kListAlignment);
     };
     const size_t min_bytes = get_list_bytes(kMinCapacity);
-    const size_t preferred_bytes = get_list_bytes(kMinDefaultCapacity);
+    // A few attributes do not make the lists larger, which would cost more bytes than their codes.
+    const size_t preferred_bytes = get_list_bytes(
+        proto.attributes().empty() ? kMinDefaultCapacity : kMinDefaultCapacity * 4 / 5);
     requested_bytes = std::max(min_bytes, std::min(preferred_bytes, kMaxDefaultListBytes));
   }
   RETURN_IF_ERROR(CheckListBytes(requested_bytes));

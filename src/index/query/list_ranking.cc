@@ -9,6 +9,17 @@ namespace {
 // The lists of a home with a smaller share of the groups say too little about the others.
 constexpr double kMinHomeShareToDefer = 0.2;
 
+ShardCover FindValueGroups(const RoutingData& routing, std::span<const float> query,
+                           const ShardList& homes, size_t group_count,
+                           std::vector<ScoredGroup>& groups) {
+  groups.clear();
+  for (const uint32_t partition : routing.router->FindPartitions(query, group_count)) {
+    groups.push_back({.id = {partition, routing.router->GetGroupCount(partition)}});
+  }
+  if (routing.shard_map->shard_count() == 1) return {.homes = homes};
+  return routing.shard_map->FindCover(homes, groups, SkipLimits());
+}
+
 }  // namespace
 
 ShardCover FindCandidateGroups(const RoutingData& routing, std::span<const float> query,
@@ -26,8 +37,10 @@ ShardCover FindCandidateGroups(const RoutingData& routing, std::span<const float
 
 void ListRanking::Start(const RoutingData& routing, std::span<const float> query,
                         const ShardList& homes, const RankingOptions& options) {
-  cover_ = FindCandidateGroups(routing, query, homes, options.group_count,
-                               options.min_primary_count, groups_);
+  cover_ = options.ranks_value_lists
+               ? FindValueGroups(routing, query, homes, options.group_count, groups_)
+               : FindCandidateGroups(routing, query, homes, options.group_count,
+                                     options.min_primary_count, groups_);
   const uint32_t home = cover_.homes.front();
   tasks_.Clear();
   uint64_t home_weight = 0;

@@ -37,6 +37,8 @@ struct RankingOptions {
   // they are not asked for scores, and later read every list that is as good as the home's last.
   // That saves a round trip; see journal/query-protocol.md.
   bool may_defer_shards = false;
+  // Ranks the value lists of the best `group_count` partitions instead; see docs/format.md.
+  bool ranks_value_lists = false;
 };
 
 // Usage: Start, fill the `candidates` of tasks(), MergeCandidates. Not thread-safe.

@@ -6,6 +6,12 @@
 #include "util/status_macros.h"
 
 namespace flashvec {
+namespace {
+
+// Bounds the memory that the source must hold at once.
+constexpr size_t kListsPerFetch = 2048;
+
+}  // namespace
 
 absl::StatusOr<LocalAnswer> LocalSearcher::Search(const ProbeModel& model, const QuerySpec& query) {
   StartPlan(model, query);
@@ -20,6 +26,15 @@ absl::StatusOr<std::vector<ScoredList>> LocalSearcher::FindCandidates(
   return std::vector(plan_.candidates().begin(), plan_.candidates().end());
 }
 
+absl::StatusOr<const FilteredRanking*> LocalSearcher::RankFilteredLists(const ProbeModel& model,
+                                                                        const QuerySpec& query) {
+  for (StartPlan(model, query); plan_.step() == QueryPlan::Step::kScoreGroups; plan_.Advance()) {
+    if (plan_.filtered_ranking().width() > kMaxRankedListCount) return nullptr;
+    for (ShardTask* task : plan_.tasks()) RETURN_IF_ERROR(RunScoreTask(query.vector, *task));
+  }
+  return &plan_.filtered_ranking();
+}
+
 absl::StatusOr<LocalAnswer> LocalSearcher::SearchLists(const QuerySpec& query,
                                                        std::span<const ScoredList> lists) {
   plan_.StartWithLists(routing_, query, lists);
@@ -29,6 +44,10 @@ absl::StatusOr<LocalAnswer> LocalSearcher::SearchLists(const QuerySpec& query,
 void LocalSearcher::StartPlan(const ProbeModel& model, const QuerySpec& query) {
   RoutingData routing = routing_;
   routing.probe_model = &model;
+  // Another filter may have had the same address.
+  if (query.filter != nullptr) {
+    for (ResumableScan& scan : scans_) scan.limit = 0;
+  }
   plan_.Start(routing, query);
 }
 
@@ -51,7 +70,7 @@ absl::StatusOr<LocalAnswer> LocalSearcher::RunPlan(std::span<const float> query)
 
 absl::Status LocalSearcher::RunScoreTask(std::span<const float> query, ShardTask& task) {
   ASSIGN_OR_RETURN(const auto blocks, source_.GetGroupBlocks(task.groups));
-  ScoreGroups(codec_.metric(), query, blocks, task.GetCandidateLimit(), task.candidates);
+  task.ScoreBlocks(codec_, query, blocks);
   return absl::OkStatus();
 }
 
@@ -61,16 +80,20 @@ absl::Status LocalSearcher::RunScanTask(std::span<const float> query, ResumableS
     RETURN_IF_ERROR(RunScoreTask(query, task));
     task.SelectLists();
   }
-  if (scan.limit != task.limit || !std::ranges::equal(scan.query, query) ||
+  if (scan.limit != task.limit || scan.filter != task.filter ||
+      !std::ranges::equal(scan.query, query) ||
       std::ranges::mismatch(scan.lists, task.lists).in1 != scan.lists.end()) {
-    scan.scanner.Reset(codec_, query, task.limit);
+    scan.scanner.Reset(codec_, query, task.limit, task.filter);
+    scan.filter = task.filter;
     scan.query.assign(query.begin(), query.end());
     scan.limit = task.limit;
     scan.lists.clear();
   }
-  ASSIGN_OR_RETURN(const auto lists,
-                   source_.GetLists(std::span(task.lists).subspan(scan.lists.size())));
-  for (const std::string_view list : lists) scan.scanner.Scan(list);
+  for (size_t first = scan.lists.size(); first < task.lists.size(); first += kListsPerFetch) {
+    const size_t count = std::min(kListsPerFetch, task.lists.size() - first);
+    ASSIGN_OR_RETURN(const auto lists, source_.GetLists({&task.lists[first], count}));
+    for (const std::string_view list : lists) scan.scanner.Scan(list);
+  }
   scan.lists = task.lists;
   scan.scanner.Finish(task.result);
   return absl::OkStatus();

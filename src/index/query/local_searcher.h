@@ -53,6 +53,13 @@ class LocalSearcher {
   absl::StatusOr<std::vector<ScoredList>> FindCandidates(const ProbeModel& fixed_model,
                                                          std::span<const float> query);
 
+  // The same for a query with a filter. The result is valid until the next call other than
+  // SearchLists, and null if a node would refuse to rank so many lists.
+  absl::StatusOr<const FilteredRanking*> RankFilteredLists(const ProbeModel& model,
+                                                           const QuerySpec& query);
+
+  const Codec& codec() const { return codec_; }
+
   // The result of FindNearestGroups for the query of the last Search or FindCandidates.
   std::span<const ScoredGroup> nearest_groups() const { return plan_.nearest_groups(); }
 
@@ -61,12 +68,13 @@ class LocalSearcher {
                                           std::span<const ScoredList> lists);
 
  private:
-  // The lists that `scanner` has scanned for `query` and `limit`. A recall curve searches growing
+  // The lists that `scanner` has scanned for these arguments. A recall curve searches growing
   // prefixes of the same candidates, so its next search scans only the additional lists.
   struct ResumableScan {
     ShardScanner scanner;
     std::vector<float> query;
     size_t limit = 0;
+    const CodeFilter* filter = nullptr;
     std::vector<ListId> lists;
   };
 

@@ -8,6 +8,7 @@
 #include <absl/log/check.h>
 #include <absl/strings/str_cat.h>
 
+#include "index/query/filter_model.h"
 #include "index/query/probe_features.h"
 #include "util/portable_math.h"
 
@@ -190,6 +191,9 @@ absl::StatusOr<ProbeModel> ProbeModel::FromProto(const pb::ProbeModel& proto) {
           absl::StrCat("the probe model has a malformed knot at k=", knot.k()));
     }
     previous_k = knot.k();
+  }
+  if (!std::ranges::all_of(proto.filter_knots(), IsValidFilterKnot)) {
+    return absl::InvalidArgumentError("the probe model has a malformed filter knot");
   }
   return ProbeModel(proto);
 }

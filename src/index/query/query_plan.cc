@@ -6,6 +6,7 @@
 
 #include <absl/log/check.h>
 
+#include "index/attributes/code_filter.h"
 #include "index/query/query_anchors.h"
 
 namespace flashvec {
@@ -56,6 +57,7 @@ void QueryPlan::Start(const RoutingData& routing, QuerySpec query) {
   region_ = region;
   if (query_.is_shard_local) std::ranges::partition(homes, query_.is_shard_local);
   PlanScoring(homes);
+  if (query_.filter != nullptr && query_.filter->IsUnsatisfiable()) PlanScans({});
 }
 
 void QueryPlan::StartWithLists(const RoutingData& routing, QuerySpec query,
@@ -70,7 +72,7 @@ void QueryPlan::Advance() {
   CHECK(step_ != Step::kDone);
   if (step_ == Step::kScoreGroups) {
     ranking_.MergeCandidates();
-    PlanScans(candidates().first(CountListsToScan()));
+    ChooseStepAfterScoring();
   } else {
     MergeResults();
     ChooseStepAfterScan();
@@ -84,7 +86,10 @@ void QueryPlan::Reset(const RoutingData& routing, QuerySpec query) {
   exclude_ids_.insert(query_.exclude_ids.begin(), query_.exclude_ids.end());
   budget_ = {.excluded_count = exclude_ids_.size(),
              .result_count = query_.k + exclude_ids_.size() + (query_.own_id ? 1 : 0) +
-                             EstimateDeniedResults(query_, routing.vector_count)};
+                             EstimateDeniedResults(query_, routing.vector_count),
+             .filter_budget = query_.fixed_filter_budget};
+  answer_.ids.clear();
+  answer_.distances.clear();
   scans_.Clear();
   scanned_list_count_ = 0;
   scan_step_count_ = 0;
@@ -98,8 +103,27 @@ void QueryPlan::PlanScoring(const ShardList& homes) {
       .candidate_limit = budget_.min_primary_count > 0 ? std::numeric_limits<uint32_t>::max()
                                                        : model.GetCandidateLimit(budget_.probe_k),
       .may_defer_shards = model.proto().uses_score_threshold() && scan_step_count_ == 0};
+  if (query_.filter == nullptr) return StartRanking(homes, options);
+  filtered_ranking_.Start(routing_, {.filter = query_.filter,
+                                     .probe_k = budget_.probe_k,
+                                     .group_count = options.group_count,
+                                     .budget = budget_.filter_budget});
+  StartRanking(homes, filtered_ranking_.GetOptions());
+}
+
+void QueryPlan::StartRanking(const ShardList& homes, const RankingOptions& options) {
   ranking_.Start(routing_, query_.vector, homes, options);
   EnterStep(Step::kScoreGroups, ranking_.tasks());
+}
+
+void QueryPlan::ChooseStepAfterScoring() {
+  if (query_.filter == nullptr) {
+    PlanScans(candidates().first(CountListsToScan()));
+  } else if (filtered_ranking_.AddRanking(ranking_, CountListsToScan())) {
+    PlanScans(filtered_ranking_.GetLists(filtered_ranking_.budget()));
+  } else {
+    StartRanking(homes(), filtered_ranking_.GetOptions());
+  }
 }
 
 size_t QueryPlan::CountListsToScan() const {
@@ -121,10 +145,7 @@ void QueryPlan::PlanScans(std::span<const ScoredList> lists) {
     scans_.AddGroups(task, ranking_.GetThreshold(lists.size()), budget_.result_count);
   }
   EnterStep(Step::kScanLists, scans_.tasks().subspan(finished_count));
-  if (pending_tasks_.empty()) {
-    CHECK_GT(finished_count, 0U);
-    FinishAnswer();
-  }
+  if (pending_tasks_.empty()) FinishAnswer();
 }
 
 void QueryPlan::MergeResults() {
@@ -146,7 +167,7 @@ void QueryPlan::ChooseStepAfterScan() {
   const bool needs_more_results = needed_result_count > budget_.result_count;
   if (!needs_more_results && !answer_.unproven_shards.empty()) return RaiseUnprovenLimits();
 
-  const bool is_short = answer_.ids.size() < k && scans_.primary_count() < routing_.vector_count;
+  const bool is_short = answer_.ids.size() < k && !HasScannedAllRows();
   const bool needs_more_lists =
       answer_.excluded_count > budget_.excluded_count + k / kResultsPerToleratedDenial;
   if (has_fixed_lists_ || !(needs_more_results || is_short || needs_more_lists)) {
@@ -158,8 +179,17 @@ void QueryPlan::ChooseStepAfterScan() {
         std::max(budget_.probe_k, routing_.probe_model->GetProbeK(k, answer_.excluded_count));
   }
   if (needs_more_results) budget_.result_count = 2 * needed_result_count;
+  if (query_.filter != nullptr && is_short) {
+    budget_.filter_budget =
+        std::min<uint64_t>(uint64_t{4} * filtered_ranking_.budget(), kUnlimitedFilterBudget);
+  }
   if (needs_more_results || is_short) DiscardScans();
   PlanScoring(homes());
+}
+
+bool QueryPlan::HasScannedAllRows() const {
+  return query_.filter != nullptr ? filtered_ranking_.IsExhaustive(filtered_ranking_.budget())
+                                  : scans_.primary_count() >= routing_.vector_count;
 }
 
 void QueryPlan::RaiseUnprovenLimits() {
@@ -182,7 +212,7 @@ void QueryPlan::DiscardScans() {
 void QueryPlan::EnterStep(Step step, std::span<ShardTask> tasks) {
   step_ = step;
   pending_tasks_.clear();
-  for (ShardTask& task : tasks) pending_tasks_.push_back(&task);
+  for (ShardTask& task : tasks) pending_tasks_.emplace_back(&task)->filter = query_.filter;
 }
 
 void QueryPlan::FinishAnswer() {

@@ -11,6 +11,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "index/query/filtered_ranking.h"
 #include "index/query/list_ranking.h"
 #include "index/query/scan_set.h"
 
@@ -31,8 +32,10 @@ struct QuerySpec {
   // For calibration. Reads exactly the lists of this k, so the answer may hold fewer than k ids.
   std::optional<size_t> fixed_probe_k;
 
-  // Optional. A LocalSearcher does not support it.
+  // Optional. Has at least one condition.
   const CodeFilter* filter = nullptr;
+  // For calibration. If positive, replaces the predicted budget of the filter.
+  uint32_t fixed_filter_budget = 0;
 };
 
 // Usage:
@@ -45,8 +48,9 @@ struct QuerySpec {
 //
 // Nearly every query takes one kScoreGroups step and one kScanLists step. If a shard's limit may
 // have cut off a result, its scan is repeated with a higher one. If the scans held too few eligible
-// ids, the plan raises its budget and takes both steps again. Every decision depends on the
-// arguments of Start alone.
+// ids, the plan raises its budget and takes both steps again. A query with a filter may take
+// several kScoreGroups steps before its scan. Every decision depends on the arguments of Start
+// alone.
 //
 // Not thread-safe. A plan keeps its buffers, so reuse it for later queries.
 class QueryPlan {
@@ -82,6 +86,9 @@ class QueryPlan {
   // See ListRanking::candidates. Valid once the first kScoreGroups step is over.
   std::span<const ScoredList> candidates() const { return ranking_.candidates(); }
 
+  // Of the last Start with a filter.
+  const FilteredRanking& filtered_ranking() const { return filtered_ranking_; }
+
   // min(k, eligible rows) ids, once the plan is done.
   const MergedResult& answer() const { return answer_; }
 
@@ -100,11 +107,16 @@ class QueryPlan {
     size_t result_count = 0;
     // If positive, the scanned lists must hold this many primaries, and so this many distinct ids.
     size_t min_primary_count = 0;
+    // If positive, replaces the predicted budget of the filter.
+    uint32_t filter_budget = 0;
   };
 
   void Reset(const RoutingData& routing, QuerySpec query);
   void PlanScoring(const ShardList& homes);
+  void StartRanking(const ShardList& homes, const RankingOptions& options);
+  void ChooseStepAfterScoring();
   size_t CountListsToScan() const;
+  bool HasScannedAllRows() const;
   void PlanScans(std::span<const ScoredList> lists);
   void MergeResults();
   void ChooseStepAfterScan();
@@ -126,6 +138,7 @@ class QueryPlan {
 
   Budget budget_;
   ListRanking ranking_;
+  FilteredRanking filtered_ranking_;
   ScanSet scans_;
   MergedResult answer_;
 

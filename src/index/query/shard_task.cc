@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "index/attributes/group_summary.h"
+
 namespace flashvec {
 namespace {
 
@@ -18,6 +20,13 @@ constexpr size_t kLimitSlack = 96;
 size_t ComputeShardLimit(size_t result_count, uint64_t weight, uint64_t total_weight) {
   return std::min(result_count,
                   kLimitPerShare * (result_count * weight / total_weight) + kLimitSlack);
+}
+
+void ShardTask::ScoreBlocks(const Codec& codec, std::span<const float> query,
+                            std::span<const GroupBlock* const> blocks) {
+  ScoreGroups(codec.metric(), query, blocks, GetCandidateLimit(), candidates);
+  if (filter != nullptr)
+    EstimateEligibleShares(codec, *filter, blocks, candidates, eligible_shares);
 }
 
 void ShardTask::SelectLists() {

@@ -13,6 +13,7 @@
 
 namespace flashvec {
 
+class Codec;
 class CodeFilter;
 
 // Selects the best lists of a shard, up to both limits.
@@ -27,6 +28,9 @@ struct ScoreThreshold {
 struct ShardTask {
   // The `limit` of ScoreGroups.
   size_t GetCandidateLimit() const { return threshold ? threshold->max_list_count : limit; }
+  // Sets `candidates` from the `blocks` of `groups`.
+  void ScoreBlocks(const Codec& codec, std::span<const float> query,
+                   std::span<const GroupBlock* const> blocks);
   // Both clear `threshold`, and lower `limit` to the lists' share of the results.
   void SelectLists();
   void SetSelectedLists(std::vector<ListId> selected_lists);
@@ -47,11 +51,9 @@ struct ShardTask {
   // calling SelectLists. A node that only receives that choice calls SetSelectedLists.
   std::optional<ScoreThreshold> threshold;
 
-  // If set, Step::kScoreGroups also needs `eligible_shares` = EstimateEligibleShares(`candidates`),
-  // and Step::kScanLists needs `result` and `sources` from a FilteredScanner.
+  // If set, the scan applies it, and ScoreBlocks also sets the `eligible_shares` of `candidates`.
   const CodeFilter* filter = nullptr;
   std::vector<float> eligible_shares;
-  ResultSources sources;
 };
 
 // The `limit` of a scan whose lists have `weight` of the `total_weight` of a query's lists.

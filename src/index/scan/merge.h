@@ -20,14 +20,6 @@ struct ShardResult {
   bool is_truncated = false;
 };
 
-// Where a filtered scan found each id of its ShardResult.
-struct ResultSources {
-  // The entries whose mean is the id's distance.
-  std::vector<uint32_t> copy_counts;
-  // The first of the task's lists that has the id.
-  std::vector<uint32_t> first_list_indices;
-};
-
 // A ShardResult that is stored elsewhere, for example in a reply message.
 struct ShardResultView {
   std::span<const uint64_t> ids;

@@ -8,6 +8,7 @@
 #include "index/encoding/list_layout.h"
 #include "index/encoding/raw_encoding.h"
 #include "index/encoding/residual_scorer.h"
+#include "index/scan/entry_filter.h"
 #include "index/scan/entry_selector.h"
 #include "util/prefetch.h"
 
@@ -30,6 +31,8 @@ struct ShardScanner::State {
   const Codec* codec = nullptr;
   std::vector<float> query;
   size_t limit = 0;
+  const CodeFilter* filter = nullptr;
+  EntryFilter entry_filter;
   ResidualScorer residual_scorer;
   EntrySelector selector;
 };
@@ -39,12 +42,14 @@ ShardScanner::~ShardScanner() = default;
 ShardScanner::ShardScanner(ShardScanner&&) noexcept = default;
 ShardScanner& ShardScanner::operator=(ShardScanner&&) noexcept = default;
 
-void ShardScanner::Reset(const Codec& codec, std::span<const float> query, size_t limit) {
+void ShardScanner::Reset(const Codec& codec, std::span<const float> query, size_t limit,
+                         const CodeFilter* filter) {
   CHECK_EQ(query.size(), codec.dimension());
   CHECK_GE(limit, 1U);
   state_->codec = &codec;
   state_->query.assign(query.begin(), query.end());
   state_->limit = limit;
+  state_->filter = filter;
   if (codec.encoding() == kResidualEncoding) state_->residual_scorer.Reset(codec, state_->query);
   state_->selector.Reset(codec.id_bits());
 }
@@ -54,14 +59,22 @@ void ShardScanner::Scan(std::span<const char> list, std::span<const char> next_d
   CHECK_EQ(list.size(), codec.list_bytes());
   PrefetchPageStarts(next_data);
   const auto header = LoadUnaligned<ListHeader>(list.data());
+  size_t entry_count = header.entry_count;
+  if (state_->filter != nullptr) {
+    entry_count =
+        state_->entry_filter.FindEntries(codec, *state_->filter, list.data(), entry_count);
+    if (entry_count == 0) return;
+  }
   float* distances = state_->selector.ReserveDistances(header.entry_count);
   if (codec.encoding() == kResidualEncoding) {
     state_->residual_scorer.ScoreList(header, list.data(), next_data, distances);
   } else {
     ScoreRawEntries(codec, state_->query, list.data(), header.entry_count, distances);
   }
-  state_->selector.AddList(header.packed_list_id, header.entry_count,
-                           list.data() + codec.layout().ids_offset);
+  const char* ids = state_->filter != nullptr
+                        ? state_->entry_filter.CompactEntries(codec, list.data(), distances)
+                        : list.data() + codec.layout().ids_offset;
+  state_->selector.AddList(header.packed_list_id, entry_count, ids);
 }
 
 void ShardScanner::Finish(ShardResult& result) { state_->selector.Select(state_->limit, result); }

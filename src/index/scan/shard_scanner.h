@@ -10,6 +10,8 @@
 
 namespace flashvec {
 
+class CodeFilter;
+
 // Serves one query at a time: Reset, any number of Scan calls, Finish. Not thread-safe. Its buffers
 // are kept between queries, so a pooled scanner stops allocating once it has seen its largest
 // query.
@@ -25,8 +27,10 @@ class ShardScanner {
   ShardScanner& operator=(ShardScanner&&) noexcept;
 
   // Starts a query for the `limit` >= 1 nearest ids, abandoning any unfinished one. `query` is
-  // canonical and is copied. `codec` must stay alive until the last Scan or Finish call.
-  void Reset(const Codec& codec, std::span<const float> query, size_t limit);
+  // canonical and is copied. `codec` and the optional `filter`, which the ids must meet, must stay
+  // alive until the last Scan or Finish call.
+  void Reset(const Codec& codec, std::span<const float> query, size_t limit,
+             const CodeFilter* filter = nullptr);
 
   // `list` must have passed VerifyList, and may be overwritten once this returns. Pass each list
   // once. `next_data` is prefetched meanwhile, and is not read.

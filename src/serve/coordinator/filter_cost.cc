@@ -8,27 +8,32 @@ namespace flashvec {
 namespace {
 
 constexpr std::string_view kRemedies =
-    "lower k, widen the filter, or build an index of only these rows";
+    "lower k, widen the filter, or build with --selective-attribute or from only these rows";
+
+// Ranking a list takes about as long as reading this many bytes.
+constexpr size_t kBytesPerRankedList = 200;
 
 }  // namespace
 
 absl::Status CheckFilterCost(const QueryPlan& plan, size_t list_bytes,
                              const AdmissionQueue& admission, Duration remaining_time) {
-  size_t list_count = 0;
-  size_t max_task_list_count = 0;
-  for (const ShardTask* task : plan.tasks()) {
-    list_count += task->lists.size();
-    max_task_list_count = std::max(max_task_list_count, task->lists.size());
+  const bool is_ranking = plan.step() == QueryPlan::Step::kScoreGroups;
+  size_t list_count = is_ranking ? plan.filtered_ranking().width() : 0;
+  if (list_count > kMaxRankedListCount) {
+    return absl::ResourceExhaustedError(
+        absl::StrFormat("the filter matches too few rows in the query's nearest %d lists; %s",
+                        kMaxRankedListCount, kRemedies));
   }
   // The shards read in parallel.
-  const Duration time =
-      admission.EstimateServiceTime(static_cast<double>(max_task_list_count * list_bytes));
-  if (list_count == 0 || time <= remaining_time) return absl::OkStatus();
+  for (const ShardTask* task : plan.tasks()) list_count = std::max(list_count, task->lists.size());
+  const Duration time = admission.EstimateServiceTime(
+      static_cast<double>(list_count * (is_ranking ? kBytesPerRankedList : list_bytes)));
+  if (time <= remaining_time) return absl::OkStatus();
   return absl::ResourceExhaustedError(absl::StrFormat(
-      "the filter needs at least %d more lists, or about %.1f ms, but %.1f ms of the timeout "
-      "remain; raise the timeout, %s",
-      list_count, 1e3 * ToSeconds(time), 1e3 * std::max(0.0, ToSeconds(remaining_time)),
-      kRemedies));
+      "the filter needs to %s %d lists, or about %.1f ms, but %.1f ms of the timeout remain; raise "
+      "the timeout, %s",
+      is_ranking ? "rank" : "read", list_count, 1e3 * ToSeconds(time),
+      1e3 * std::max(0.0, ToSeconds(remaining_time)), kRemedies));
 }
 
 }  // namespace flashvec

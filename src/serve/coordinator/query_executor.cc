@@ -18,28 +18,14 @@ constexpr double kMaxMissingShare = 0.1;
 // Queries that wait for the scores of a failed shard must not keep all others from starting.
 constexpr Duration kMaxScoringReservation = std::chrono::milliseconds(50);
 
-absl::Status ReadFilterOutput(const pb::ShardResponse& response, bool is_scan, ShardTask& task) {
-  const auto& shares = response.eligible_shares();
-  const auto& counts = response.copy_counts();
-  const auto& indices = response.first_list_indices();
-  // A node of an earlier release ignores the filter, and sends none of these.
-  if ((is_scan ? counts.size() : shares.size()) != response.ids_size() ||
-      indices.size() != counts.size() ||
-      std::ranges::any_of(indices, [&](uint32_t index) { return index >= task.lists.size(); })) {
-    return absl::InternalError(absl::StrFormat("shard %d did not apply the filter", task.shard));
-  }
-  task.eligible_shares.assign(shares.begin(), shares.end());
-  task.sources = {{counts.begin(), counts.end()}, {indices.begin(), indices.end()}};
-  return absl::OkStatus();
-}
-
 absl::Status ReadTaskOutput(const pb::ShardResponse& response, bool is_scan, ShardTask& task) {
   if (response.distances_size() != response.ids_size() ||
-      (!is_scan && response.primary_counts_size() != response.ids_size())) {
+      (!is_scan && response.primary_counts_size() != response.ids_size()) ||
+      (!is_scan && task.filter != nullptr &&
+       response.eligible_shares_size() != response.ids_size())) {
     return absl::InternalError(
         absl::StrFormat("the response of shard %d has arrays of different sizes", task.shard));
   }
-  if (task.filter != nullptr) RETURN_IF_ERROR(ReadFilterOutput(response, is_scan, task));
   if (is_scan) {
     if (task.threshold) task.SetSelectedLists(UnpackBlockIds<ListId>(response.list_ids()));
     task.result.ids.assign(response.ids().begin(), response.ids().end());
@@ -47,6 +33,7 @@ absl::Status ReadTaskOutput(const pb::ShardResponse& response, bool is_scan, Sha
     task.result.is_truncated = response.is_truncated();
     return absl::OkStatus();
   }
+  task.eligible_shares.assign(response.eligible_shares().begin(), response.eligible_shares().end());
   task.candidates.resize(response.ids_size());
   for (int i = 0; i < response.ids_size(); ++i) {
     task.candidates[i] = {.score = response.distances(i),

@@ -110,9 +110,6 @@ Task<absl::Status> ShardService::HandleScanLists(ShardScope scope, const Request
   response.mutable_ids()->Assign(task.result.ids.begin(), task.result.ids.end());
   response.mutable_distances()->Assign(task.result.distances.begin(), task.result.distances.end());
   response.set_is_truncated(task.result.is_truncated);
-  const auto& [copy_counts, first_list_indices] = task.sources;
-  response.mutable_copy_counts()->Add(copy_counts.begin(), copy_counts.end());
-  response.mutable_first_list_indices()->Add(first_list_indices.begin(), first_list_indices.end());
   response.set_drive_reads(cost.read_count);
   response.set_drive_bytes_read(cost.byte_count);
   co_return absl::OkStatus();

@@ -1,0 +1,32 @@
+// Predicts the budget of a filtered query: the eligible entries that it reads, relative to all
+// entries that it would read without the filter. See journal/attribute-filters.md.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+#include "flashvec/internal/probe_model.pb.h"
+#include "index/attributes/attribute_tuple.h"
+
+namespace flashvec {
+
+class CodeFilter;
+
+// The budget that stands for as many entries as the unfiltered query reads.
+inline constexpr uint32_t kUnitFilterBudget = 4096;
+inline constexpr uint32_t kUnlimitedFilterBudget = UINT32_MAX;
+
+// The kind of a filter on one attribute is the index of its column, and this that of all others.
+inline constexpr uint32_t kConjunctionKind = kMaxAttributeColumnCount;
+
+inline constexpr size_t kFilterFeatureCount = 14;
+using FilterFeatures = std::array<float, kFilterFeatureCount>;
+
+bool IsValidFilterKnot(const pb::FilterKnot& knot);
+
+// A conjunction gets the largest budget of its own kind and those of its attributes.
+uint32_t PredictFilterBudget(const pb::ProbeModel& model, const CodeFilter& filter,
+                             bool uses_value_lists, size_t k, const FilterFeatures& features);
+
+}  // namespace flashvec

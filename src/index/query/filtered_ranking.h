@@ -1,0 +1,88 @@
+// Chooses the lists of a query with a filter, before any read; see journal/attribute-filters.md.
+//
+// The *mass* of some lists is the sum of their eligible shares: their eligible entries, in full
+// lists. The ranking widens until it has several times the mass of the unfiltered query. Its lists
+// are reordered by their expected results, and the query reads the mass that its budget stands for.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "index/query/filter_model.h"
+#include "index/query/list_ranking.h"
+
+namespace flashvec {
+
+// The most lists that a filtered query ranks, which bounds its memory and its messages.
+inline constexpr size_t kMaxRankedListCount = 500'000;
+
+// Usage: Start, and then rank with GetOptions() until AddRanking returns true. Not thread-safe.
+class FilteredRanking {
+ public:
+  struct Query {
+    const CodeFilter* filter = nullptr;
+    size_t probe_k = 0;
+    // That of the query without the filter.
+    size_t group_count = 0;
+    // If positive, replaces the prediction.
+    uint32_t budget = 0;
+  };
+
+  // What `routing` and `query` point to must stay alive until the last call.
+  void Start(const RoutingData& routing, const Query& query);
+
+  RankingOptions GetOptions() const;
+  // The lists that GetOptions() covers, approximately.
+  size_t width() const { return width_; }
+
+  // `ranking` has merged its candidates, of which the unfiltered query would read
+  // `unfiltered_list_count`. Returns whether the lists are chosen.
+  bool AddRanking(ListRanking& ranking, size_t unfiltered_list_count);
+
+  // The rest is valid once the lists are chosen.
+  uint32_t budget() const { return query_.budget; }
+  const FilterFeatures& features() const { return features_; }
+  bool uses_value_lists() const { return uses_value_lists_; }
+
+  // Best first. Empty only if no row is eligible.
+  std::span<const ScoredList> GetLists(uint32_t budget) const;
+  // Whether a query with `budget` would need no wider ranking.
+  bool IsWideEnough(uint32_t budget) const;
+  // Whether the lists of `budget` hold every eligible row of the version.
+  bool IsExhaustive(uint32_t budget) const {
+    return is_complete_ && GetLists(budget).size() == lists_.size();
+  }
+
+ private:
+  void OrderLists(ListRanking& ranking);
+  bool ShouldUseValueLists() const;
+  void ComputeFeatures(std::span<const ScoredList> candidates);
+  void Widen(double needed_mass);
+  double GetMass(uint32_t budget) const { return unfiltered_mass_ * budget / kUnitFilterBudget; }
+  double GetTotalMass() const { return masses_.empty() ? 0 : masses_.back(); }
+  // The shortest prefix of `lists_` with `mass`, or all.
+  size_t CountLists(double mass) const;
+
+  RoutingData routing_;
+  Query query_;
+  size_t width_ = 0;
+  bool uses_value_lists_ = false;
+  // 0 before the first ranking.
+  double unfiltered_mass_ = 0;
+  bool has_features_ = false;
+  FilterFeatures features_ = {};
+
+  // The ranking has every list of the version.
+  bool is_complete_ = false;
+  // So few rows are eligible that the answer needs most of them.
+  bool needs_all_lists_ = false;
+  // The lists that may have eligible entries, best first. For each, its index among the candidates,
+  // and the mass up to and including it.
+  std::vector<ScoredList> lists_;
+  std::vector<uint32_t> ranks_;
+  std::vector<double> masses_;
+};
+
+}  // namespace flashvec

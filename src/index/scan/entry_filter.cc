@@ -1,0 +1,57 @@
+#include "index/scan/entry_filter.h"
+
+#include <numeric>
+
+#include "index/attributes/code_filter.h"
+#include "index/encoding/packed_ids.h"
+
+namespace flashvec {
+namespace {
+
+// Has no branch on the outcome, which is unpredictable.
+template <typename Predicate>
+void KeepPositions(const char* codes, size_t code_bits, Predicate accepts_code,
+                   std::vector<uint32_t>& positions) {
+  uint32_t* end = positions.data();
+  for (const uint32_t position : positions) {
+    *end = position;
+    end += accepts_code(ReadPackedId(codes, code_bits, position)) ? 1 : 0;
+  }
+  positions.resize(end - positions.data());
+}
+
+}  // namespace
+
+size_t EntryFilter::FindEntries(const Codec& codec, const CodeFilter& filter, const char* list,
+                                size_t entry_count) {
+  positions_.resize(entry_count);
+  std::iota(positions_.begin(), positions_.end(), 0);
+  for (const ColumnFilter& column : filter.columns()) {
+    const char* codes = list + codec.layout().attribute_offsets[column.column_index];
+    const size_t bits = GetIdWidth(codec.ToProto().attributes(column.column_index).max_code());
+    if (column.ranges.size() == 1) {
+      const auto is_in_range = [range = column.ranges[0]](uint64_t code) {
+        return range.upper - code < range.upper - range.lower;
+      };
+      KeepPositions(codes, bits, is_in_range, positions_);
+    } else {
+      const auto is_in_ranges = [&](uint64_t code) { return column.ContainsCode(code); };
+      KeepPositions(codes, bits, is_in_ranges, positions_);
+    }
+  }
+  return positions_.size();
+}
+
+const char* EntryFilter::CompactEntries(const Codec& codec, const char* list, float* distances) {
+  const size_t id_bits = codec.id_bits();
+  const char* ids = list + codec.layout().ids_offset;
+  packed_ids_.assign(GetPackedIdBytes(positions_.size(), id_bits) + kPackedIdPadding, 0);
+  char* packed_ids = packed_ids_.data();
+  for (size_t i = 0; const uint32_t position : positions_) {
+    distances[i] = distances[position];
+    WritePackedId(ReadPackedId(ids, id_bits, position), id_bits, i++, packed_ids);
+  }
+  return packed_ids;
+}
+
+}  // namespace flashvec

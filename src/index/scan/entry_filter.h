@@ -1,0 +1,30 @@
+// Reduces a list to the entries that meet a filter, for a ShardScanner.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "index/encoding/codec.h"
+
+namespace flashvec {
+
+class CodeFilter;
+
+// Not thread-safe. Allocates only while its buffers grow.
+class EntryFilter {
+ public:
+  // Returns the number of eligible entries among the `entry_count` of `list`.
+  size_t FindEntries(const Codec& codec, const CodeFilter& filter, const char* list,
+                     size_t entry_count);
+
+  // Moves the `distances` of those entries to the front, and returns their packed ids, which are
+  // valid until the next call.
+  const char* CompactEntries(const Codec& codec, const char* list, float* distances);
+
+ private:
+  std::vector<uint32_t> positions_;
+  std::vector<char> packed_ids_;
+};
+
+}  // namespace flashvec
