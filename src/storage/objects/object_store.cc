@@ -15,7 +15,7 @@
 #include <arrow/result.h>
 
 #include "storage/objects/durable_file_writer.h"
-#include "storage/objects/s3_bulk_delete.h"
+#include "storage/objects/s3_deleter.h"
 #include "storage/objects/s3_filesystem.h"
 #include "util/status_macros.h"
 
@@ -98,16 +98,6 @@ class ArrowStore : public ObjectStore {
     return objects;
   }
 
-  absl::Status Delete(std::string_view key) override {
-    ASSIGN_OR_RETURN(const std::string path, GetPath(key));
-    return IgnoreIfMissing(filesystem_->DeleteFile(path), path);
-  }
-
-  absl::Status DeleteAll(std::string_view prefix) override {
-    ASSIGN_OR_RETURN(const std::string path, GetPath(prefix));
-    return IgnoreIfMissing(filesystem_->DeleteDir(path), path);
-  }
-
   absl::StatusOr<InputFile> ResolveInput(std::string_view uri) override {
     if (absl::ConsumePrefix(&uri, kS3Scheme)) {
       RETURN_IF_ERROR(s3_filesystem_.status());
@@ -140,13 +130,6 @@ class ArrowStore : public ObjectStore {
     return info->size();
   }
 
-  absl::Status IgnoreIfMissing(const arrow::Status& status, const std::string& path) const {
-    if (status.ok()) return absl::OkStatus();
-    const auto info = filesystem_->GetFileInfo(path);
-    const bool is_missing = info.ok() && info->type() == arrow::fs::FileType::NotFound;
-    return is_missing ? absl::OkStatus() : ToUnavailable(status);
-  }
-
   const std::shared_ptr<arrow::fs::FileSystem> filesystem_;
   const std::string root_;
   // For inputs. An error unless S3 is configured.
@@ -172,13 +155,27 @@ class DirectoryStore final : public ArrowStore {
 
   // Also removes the directories that become empty, since a build leaves one for each attempt.
   absl::Status Delete(std::string_view key) override {
-    RETURN_IF_ERROR(ArrowStore::Delete(key));
-    std::filesystem::path directory = (std::filesystem::path(root()) / key).parent_path();
+    ASSIGN_OR_RETURN(const std::string path, GetPath(key));
+    RETURN_IF_ERROR(IgnoreIfMissing(filesystem().DeleteFile(path), path));
+    std::filesystem::path directory = std::filesystem::path(path).parent_path();
     std::error_code not_empty;
     while (directory != root() && std::filesystem::remove(directory, not_empty)) {
       directory = directory.parent_path();
     }
     return absl::OkStatus();
+  }
+
+  absl::Status DeleteAll(std::string_view prefix) override {
+    ASSIGN_OR_RETURN(const std::string path, GetPath(prefix));
+    return IgnoreIfMissing(filesystem().DeleteDir(path), path);
+  }
+
+ private:
+  absl::Status IgnoreIfMissing(const arrow::Status& status, const std::string& path) const {
+    if (status.ok()) return absl::OkStatus();
+    const auto info = filesystem().GetFileInfo(path);
+    const bool is_missing = info.ok() && info->type() == arrow::fs::FileType::NotFound;
+    return is_missing ? absl::OkStatus() : ToUnavailable(status);
   }
 };
 
@@ -217,7 +214,9 @@ class S3Store final : public ArrowStore {
  public:
   S3Store(const std::shared_ptr<arrow::fs::FileSystem>& filesystem, std::string root,
           uint64_t max_object_bytes)
-      : ArrowStore(filesystem, std::move(root), filesystem), max_object_bytes_(max_object_bytes) {}
+      : ArrowStore(filesystem, std::move(root), filesystem),
+        deleter_(*filesystem),
+        max_object_bytes_(max_object_bytes) {}
 
   absl::StatusOr<std::unique_ptr<ObjectWriter>> Create(std::string_view key) override {
     ASSIGN_OR_RETURN(const std::string path, GetPath(key));
@@ -228,12 +227,18 @@ class S3Store final : public ArrowStore {
 
   absl::Status DeleteAll(std::string_view prefix) override {
     ASSIGN_OR_RETURN(const std::string path, GetPath(prefix));
-    return DeleteS3Prefix(filesystem(), path);
+    return deleter_.DeletePrefix(path);
+  }
+
+  absl::Status Delete(std::string_view key) override {
+    ASSIGN_OR_RETURN(const std::string path, GetPath(key));
+    return deleter_.DeleteObject(path);
   }
 
   uint64_t max_object_bytes() const override { return max_object_bytes_; }
 
  private:
+  const S3Deleter deleter_;
   const uint64_t max_object_bytes_;
 };
 

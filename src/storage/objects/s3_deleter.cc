@@ -1,4 +1,4 @@
-#include "storage/objects/s3_bulk_delete.h"
+#include "storage/objects/s3_deleter.h"
 
 #include <memory>
 #include <string>
@@ -10,6 +10,7 @@
 #include <aws/core/client/RetryStrategy.h>
 #include <aws/core/utils/HashingUtils.h>
 #include <aws/s3/S3Client.h>
+#include <aws/s3/model/DeleteObjectRequest.h>
 #include <aws/s3/model/DeleteObjectsRequest.h>
 #include <aws/s3/model/ListObjectsV2Request.h>
 
@@ -94,22 +95,39 @@ absl::Status DeleteObjects(const Aws::S3::S3Client& client, const std::string& b
                                              errors.front().GetMessage()));
 }
 
+// Returns the bucket and the key.
+std::pair<std::string, std::string> SplitPath(std::string_view path) {
+  return absl::StrSplit(path, absl::MaxSplits('/', 1));
+}
+
 }  // namespace
 
-absl::Status DeleteS3Prefix(const arrow::fs::FileSystem& filesystem, std::string_view path) {
-  const auto client =
-      CreateClient(dynamic_cast<const arrow::fs::S3FileSystem&>(filesystem).options());
-  const auto [bucket, prefix] =
-      std::pair<std::string, std::string>(absl::StrSplit(path, absl::MaxSplits('/', 1)));
+S3Deleter::S3Deleter(const arrow::fs::FileSystem& filesystem)
+    : client_(CreateClient(dynamic_cast<const arrow::fs::S3FileSystem&>(filesystem).options())) {}
+
+absl::Status S3Deleter::DeleteObject(std::string_view path) const {
+  const auto [bucket, key] = SplitPath(path);
+  const model::DeleteObjectOutcome outcome =
+      client_->DeleteObject(model::DeleteObjectRequest().WithBucket(bucket).WithKey(key));
+  // Some services report a missing object.
+  if (outcome.IsSuccess() || outcome.GetError().GetErrorType() == Aws::S3::S3Errors::NO_SUCH_KEY) {
+    return absl::OkStatus();
+  }
+  return absl::UnavailableError(
+      absl::StrCat("cannot delete object ", key, ": ", outcome.GetError().GetMessage()));
+}
+
+absl::Status S3Deleter::DeletePrefix(std::string_view path) const {
+  const auto [bucket, prefix] = SplitPath(path);
   model::ListObjectsV2Request request;
   request.WithBucket(bucket).WithPrefix(prefix + "/").WithMaxKeys(kMaxKeysPerDeletion);
   while (true) {
-    const model::ListObjectsV2Outcome page = client->ListObjectsV2(request);
+    const model::ListObjectsV2Outcome page = client_->ListObjectsV2(request);
     if (!page.IsSuccess()) {
       return absl::UnavailableError(
           absl::StrCat("cannot list ", path, ": ", page.GetError().GetMessage()));
     }
-    RETURN_IF_ERROR(DeleteObjects(*client, bucket, page.GetResult().GetContents()));
+    RETURN_IF_ERROR(DeleteObjects(*client_, bucket, page.GetResult().GetContents()));
     if (!page.GetResult().GetIsTruncated()) return absl::OkStatus();
     request.SetContinuationToken(page.GetResult().GetNextContinuationToken());
   }
