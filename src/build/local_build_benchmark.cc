@@ -15,8 +15,8 @@
 #include <absl/strings/str_format.h>
 #include <google/protobuf/text_format.h>
 
-#include "build/testing/counting_store.h"
 #include "build/testing/local_build.h"
+#include "storage/objects/counting_store.h"
 #include "util/status_macros.h"
 
 namespace flashvec {

@@ -13,6 +13,7 @@
 #include "build/task/build_error.h"
 #include "flashvec/internal/worker_service.grpc.pb.h"
 #include "rpc/grpc/leader_channel.h"
+#include "storage/objects/counting_store.h"
 #include "util/host_name.h"
 #include "util/periodic_thread.h"
 #include "util/random_id.h"
@@ -79,13 +80,19 @@ class PollingWorker final : public Worker {
     std::stop_source attempt_stop = attempts_.Add(assignment.attempt_id());
     const std::stop_callback stop_on_shutdown(shutdown_.get_token(),
                                               [&] { attempt_stop.request_stop(); });
+    const TimePoint start_time = Clock::now();
+    CountingStore store(*store_);
     absl::StatusOr<pb::TaskResult> result = options_.run_task(
-        assignment.task(), assignment.attempt_prefix(), *store_, attempt_stop.get_token());
+        assignment.task(), assignment.attempt_prefix(), store, attempt_stop.get_token());
 
     pb::AttemptReport report;
     report.set_attempt_id(assignment.attempt_id());
     report.set_cpu_seconds(attempts_.GetCpuSeconds(assignment.attempt_id()));
     if (result.ok()) {
+      const StoreTraffic traffic = store.TakeTraffic();
+      spdlog::info("{} took {:.2f} s, {:.2f} CPU s, and {} reads of {} bytes",
+                   assignment.attempt_prefix(), ToSeconds(Clock::now() - start_time),
+                   report.cpu_seconds(), traffic.read_count, traffic.read_bytes);
       *report.mutable_result() = *std::move(result);
     } else if (attempt_stop.stop_requested()) {
       report.set_error_code(static_cast<int>(absl::StatusCode::kCancelled));

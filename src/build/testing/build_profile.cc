@@ -5,8 +5,8 @@
 #include <absl/log/check.h>
 
 #include "build/task/blob_set.h"
-#include "build/testing/counting_store.h"
 #include "build/testing/local_build.h"
+#include "storage/objects/counting_store.h"
 #include "storage/objects/object_ref.h"
 #include "util/status_macros.h"
 
