@@ -74,11 +74,12 @@ def create_parser() -> argparse.ArgumentParser:
     report = add_step("report", load.print_report)
     check = add_step("check-answers", answers.check_answers)
     check.add_argument("--duration-s", type=float, required=True)
+    recall = add_step("measure-recall", answers.print_recall)
 
     stop = add_step("stop", roles.stop_processes)
     stop.add_argument("prefix", nargs="?", default="", help="of their names, such as node")
 
-    for step in (generate, merge, build_step, load_step, check):
+    for step in (generate, merge, build_step, load_step, check, recall):
         step.add_argument("--vectors", type=parse_count, required=True)
     for step in (load_step, report):
         step.add_argument("--name", required=True, help="unique to the run")

@@ -2,7 +2,6 @@
 
 import argparse
 import json
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -10,13 +9,6 @@ from . import dataset, store
 from .host import INDEX_NAME, Host
 
 SAMPLE_INTERVAL_S = 2
-COMPACTION_INTERVAL_S = 10
-
-
-def compact_repeatedly(host: Host) -> None:
-    while True:
-        time.sleep(COMPACTION_INTERVAL_S)
-        store.compact_volumes(host)
 
 
 def run_build(host: Host, options: argparse.Namespace) -> None:
@@ -26,7 +18,6 @@ def run_build(host: Host, options: argparse.Namespace) -> None:
         f"--input=s3://{store.BUCKET}/{dataset.get_input_prefix(options.vectors)}",
         f"--queries=s3://{store.BUCKET}/{dataset.QUERY_LOG_KEY}", *options.arguments,
     ]  # fmt: skip
-    threading.Thread(target=compact_repeatedly, args=(host,), daemon=True).start()
     samples = [store.measure_usage(host)]
     with ThreadPoolExecutor() as executor:
         output = executor.submit(host.run_flashvec, *arguments)
@@ -34,12 +25,12 @@ def run_build(host: Host, options: argparse.Namespace) -> None:
             time.sleep(SAMPLE_INTERVAL_S)
             samples.append(store.measure_usage(host))
     build = json.loads(output.result())
-    object_bytes, disk_bytes = zip(*samples, strict=True)
+    object_bytes = list(map(sum, samples))
     build["usage"] = {
         "cpu_us_per_vector": build["cpu_seconds"] / options.vectors * 1e6,
         "store_initial_bytes": object_bytes[0],
         "store_peak_bytes": max(object_bytes),
         "store_final_bytes": object_bytes[-1],
-        "store_peak_disk_bytes": max(disk_bytes),
+        "server_peak_bytes": max(map(max, samples)),
     }
     print(json.dumps(build))

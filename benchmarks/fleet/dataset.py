@@ -14,9 +14,11 @@ from . import store
 from .host import Host
 
 PART_ROW_COUNT = 500_000
-BLOCK_ROW_COUNT = 10_000
+MAX_BLOCK_ROW_COUNT = 50_000
+BLOCK_QUERY_COUNT = 100
 UNSEEN_QUERY_COUNT = 100_000
-SCORED_QUERY_COUNT = 1000
+# The share of them below a recall limit has a standard error of 0.16% at 1%.
+SCORED_QUERY_COUNT = 4000
 NEIGHBOR_COUNT = 3000
 QUERY_LOG_KEY = "query-log.fbin"
 
@@ -88,6 +90,8 @@ def process_parts(host: Host, vector_count: int, first_rows: range) -> NeighborK
     """Generates, uploads and searches the parts that begin at `first_rows`."""
     queries = parse_matrix(generate_unseen_queries(host).read_bytes())[:SCORED_QUERY_COUNT]
     neighbors = np.full((len(queries), NEIGHBOR_COUNT), MISSING_KEY)
+    # At first every row is a candidate.
+    block_row_count = NEIGHBOR_COUNT
     for first_row in first_rows:
         path = host.directory / f"part-{first_row // PART_ROW_COUNT:05}.fbin"
         row_count = min(PART_ROW_COUNT, vector_count - first_row)
@@ -95,9 +99,15 @@ def process_parts(host: Host, vector_count: int, first_rows: range) -> NeighborK
         path.unlink()
         store.write_object(host, f"{get_input_prefix(vector_count)}/{path.name}", contents)
         vectors = parse_matrix(contents)
-        for offset in range(0, row_count, BLOCK_ROW_COUNT):
-            distances = -queries @ vectors[offset : offset + BLOCK_ROW_COUNT].T
-            neighbors = add_neighbors(neighbors, distances, first_row + offset)
+        offset = 0
+        while offset < row_count:
+            block = vectors[offset : offset + block_row_count]
+            for first_query in range(0, len(queries), BLOCK_QUERY_COUNT):
+                rows = slice(first_query, first_query + BLOCK_QUERY_COUNT)
+                distances = -queries[rows] @ block.T
+                neighbors[rows] = add_neighbors(neighbors[rows], distances, first_row + offset)
+            offset += block_row_count
+            block_row_count = min(2 * block_row_count, MAX_BLOCK_ROW_COUNT)
     return neighbors
 
 

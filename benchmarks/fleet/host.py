@@ -91,7 +91,7 @@ class Host:
 
     def signal_process(self, process_name: str, signal_number: signal.Signals) -> None:
         if (pid := self.find_pid(process_name)) is not None:
-            os.kill(pid, signal_number)
+            os.killpg(pid, signal_number)
 
     def kill_process(self, process_name: str) -> None:
         self.signal_process(process_name, signal.SIGKILL)

@@ -1,11 +1,14 @@
 """Starts the processes of a host's roles, and preempts its workers."""
 
 import argparse
+import contextlib
 import json
 import os
 import random
 import signal
+import subprocess
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from . import store
@@ -13,6 +16,7 @@ from .host import Host, wait_for_listener
 
 ETCD_PORT, ETCD_PEER_PORT, CONTROLLER_PORT, NATIVE_PORT, GRPC_PORT = range(5341, 5346)
 DRIVE_COUNT = 12
+FIRST_WORKER_GROUP_ID = 53_000
 # Longer than a task's lease.
 PREEMPTION_S = 15
 
@@ -79,18 +83,24 @@ def start_node(host: Host, options: argparse.Namespace) -> None:
     wait_for_listener(host.name, NATIVE_PORT)
 
 
+def get_group_id(process_name: str) -> int:
+    """The firewall identifies a worker's packets by this id."""
+    return FIRST_WORKER_GROUP_ID + int(process_name.removeprefix("worker"))
+
+
 def start_worker(host: Host, process_name: str, options: argparse.Namespace) -> None:
     settings: dict[str, object] = {"worker.id": f"{host.name}-{process_name}"}
-    host.start_process(process_name, create_role_command(host, "worker", settings, options))
+    command = create_role_command(host, "worker", settings, options)
+    set_group = ["setpriv", f"--regid={get_group_id(process_name)}", "--keep-groups"]
+    # The gateway must not wait for a core.
+    host.start_process(process_name, ["nice", *set_group, *command])
 
 
 def start_roles(host: Host, options: argparse.Namespace) -> None:
     """On every host: start the processes of its roles that are not running."""
     write_config(host)
-    if host.name == host.controller:
-        store.start_metadata_servers(host)
-    elif host.name in host.stores:
-        store.start_data_server(host)
+    if host.name in host.stores:
+        store.start_server(host)
     if host.name in (host.controller, *host.workers, *host.nodes, *host.generators):
         store.start_gateway(host)
     if host.name == host.controller:
@@ -108,8 +118,36 @@ def stop_processes(host: Host, options: argparse.Namespace) -> None:
         host.kill_process(process_name)
 
 
+@contextlib.contextmanager
+def kill_worker(host: Host, process_name: str) -> Iterator[None]:
+    host.kill_process(process_name)
+    yield
+
+
+@contextlib.contextmanager
+def pause_worker(host: Host, process_name: str) -> Iterator[None]:
+    host.signal_process(process_name, signal.SIGSTOP)
+    yield
+    host.signal_process(process_name, signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def cut_off_worker(host: Host, process_name: str) -> Iterator[None]:
+    table = f"table inet flashvec_{process_name}"
+    rules = f"""{table} {{
+      chain output {{
+        type filter hook output priority 0
+        meta skgid {get_group_id(process_name)} drop
+      }}
+    }}
+    """
+    subprocess.run(["nft", "--file", "-"], input=rules, text=True, check=True)
+    yield
+    subprocess.run(["nft", f"delete {table}"], check=True)
+
+
 def preempt_workers(host: Host, options: argparse.Namespace) -> None:
-    """On the workers: kill or pause workers at random, and print a line for each fault."""
+    """On the workers: kill, pause or cut off workers at random, and print a line for each fault."""
     end_time = time.monotonic() + options.duration_s
 
     def preempt_repeatedly(process_name: str) -> None:
@@ -118,11 +156,10 @@ def preempt_workers(host: Host, options: argparse.Namespace) -> None:
             if time.monotonic() + delay_s > end_time:
                 return
             time.sleep(delay_s)
-            fault = random.choice((signal.SIGKILL, signal.SIGSTOP))
-            print(f"{time.time():.0f} {fault.name} {host.name}-{process_name}", flush=True)
-            host.signal_process(process_name, fault)
-            time.sleep(PREEMPTION_S)
-            host.signal_process(process_name, signal.SIGCONT)
+            fault = random.choice((kill_worker, pause_worker, cut_off_worker))
+            print(f"{time.time():.0f} {fault.__name__} {host.name}-{process_name}", flush=True)
+            with fault(host, process_name):
+                time.sleep(PREEMPTION_S)
             start_worker(host, process_name, options)
 
     process_names = host.list_processes("worker")
