@@ -144,6 +144,10 @@ uint64_t GetInputTaskRowCount(uint64_t vector_count) {
                   DivideRoundingUp(vector_count, GetMaxStageTaskCount(vector_count)));
 }
 
+size_t GetMaxKeyedTaskCount(uint64_t vector_count) {
+  return std::clamp<uint64_t>(vector_count / 350'000, 512, GetMaxStageTaskCount(vector_count));
+}
+
 // Guided self-scheduling. With T = `max_task_count`, the tasks of the full size and of the least
 // together number at most 2T/3, and those between them T/6 * ln(7) < T/3.
 std::vector<uint32_t> DivideKeys(uint32_t key_count, size_t max_task_count) {

@@ -46,7 +46,7 @@ void StageBuilder::AddKeyedTasks(pb::TaskKind kind, uint32_t key_count,
                                  absl::FunctionRef<void(pb::TaskInput&)> add_inputs) {
   uint32_t first_key = 0;
   for (const uint32_t task_key_count :
-       DivideKeys(key_count, GetMaxStageTaskCount(history_.layout().vector_count()))) {
+       DivideKeys(key_count, GetMaxKeyedTaskCount(history_.layout().vector_count()))) {
     pb::TaskInput& task = AddTask(kind);
     task.set_first_key(std::exchange(first_key, first_key + task_key_count));
     task.set_key_count(task_key_count);

@@ -31,7 +31,7 @@ class StageBuilder {
   // The reference stays valid until Finish.
   pb::TaskInput& AddTask(pb::TaskKind kind);
 
-  // Adds at most GetMaxStageTaskCount tasks that divide the keys below `key_count`, and
+  // Adds at most GetMaxKeyedTaskCount tasks that divide the keys below `key_count`, and
   // passes each to `add_inputs`.
   void AddKeyedTasks(pb::TaskKind kind, uint32_t key_count,
                      absl::FunctionRef<void(pb::TaskInput&)> add_inputs);

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/log/check.h>
 
 #include "build/task/shuffle.h"
@@ -15,20 +16,29 @@
 
 namespace flashvec {
 
-// Makes `messages` hold exactly those of the distinct `partitions`, from the task's directory of
-// `kind`. Reads only the missing ones: consecutive partitions are close to each other, and need
-// mostly the same.
+// Adds those of `partitions` to `messages`, from the task's directory of `kind`. The others stay
+// while they fit a share of the task's memory: consecutive partitions are close to each other, and
+// need mostly the same.
 template <typename Message>
 absl::Status LoadMessages(TaskContext& context, pb::BlobKind kind,
                           std::span<const uint32_t> partitions, ByPartition<Message>& messages) {
-  std::erase_if(messages, [&](const auto& entry) {
-    return std::ranges::count(partitions, entry.first) == 0;
-  });
+  const absl::flat_hash_set<uint32_t> needed_partitions(partitions.begin(), partitions.end());
+  uint64_t unneeded_bytes = 0;
+  for (const auto& [partition, message] : messages) {
+    if (needed_partitions.contains(partition)) continue;
+    ASSIGN_OR_RETURN(const pb::Blob blob, context.FindBlob(kind, partition));
+    unneeded_bytes += blob.size();
+  }
+  if (unneeded_bytes > context.spec().worker_memory_bytes() / 16) {
+    std::erase_if(messages,
+                  [&](const auto& entry) { return !needed_partitions.contains(entry.first); });
+  }
   std::vector<pb::Blob> blobs;
   for (const uint32_t partition : partitions) {
     if (!messages.try_emplace(partition).second) continue;
     ASSIGN_OR_RETURN(blobs.emplace_back(), context.FindBlob(kind, partition));
   }
+  std::ranges::sort(blobs, {}, &pb::Blob::key);
   return context.ReadBlobs(blobs, [&](const pb::Blob& blob, const std::string& bytes) {
     CHECK(messages[blob.key()].ParseFromString(bytes));
     return absl::OkStatus();

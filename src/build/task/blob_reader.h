@@ -7,11 +7,16 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/status/statusor.h>
 
+#include "build/task/blob_set.h"
 #include "flashvec/internal/build_task.pb.h"
 #include "storage/objects/object_store.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
+
+// Removes and returns the first of `blobs`, and those after it that closely follow it in the same
+// object.
+BlobSpan ConsumeNearbyBlobs(BlobSpan& blobs);
 
 // Reads blobs from the objects of committed attempts. Damage is DATA_LOSS that names the producer
 // for ClassifyBuildError. The const methods are thread-safe.
@@ -29,6 +34,8 @@ class BlobReader {
   pb::ObjectRef GetObjectRef(const pb::Blob& blob) const;
 
   absl::StatusOr<std::string> Read(const pb::Blob& blob) const;
+  // Reads `blobs`, a result of ConsumeNearbyBlobs, with one request.
+  absl::StatusOr<std::vector<std::string>> ReadNearbyBlobs(BlobSpan blobs) const;
 
   template <typename Message>
   absl::StatusOr<Message> ReadMessage(const pb::Blob& blob) const {

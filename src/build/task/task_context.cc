@@ -18,9 +18,10 @@ namespace flashvec {
 namespace {
 
 constexpr size_t kReadThreadCount = 8;
-constexpr size_t kReadAheadBlobCount = 128;
+constexpr size_t kReadAheadBlobCount = 256;
 constexpr size_t kMaxSummaryCopyBytes = 64 << 10;
-constexpr uint64_t kReadAheadBytes = 16 << 20;
+constexpr uint64_t kReadAheadBytes = 32 << 20;
+constexpr size_t kMaxDeferredBytes = 32 << 20;
 
 // How many of the first `blobs` to read together; at least one.
 size_t CountReadAheadBlobs(BlobSpan blobs) {
@@ -31,6 +32,20 @@ size_t CountReadAheadBlobs(BlobSpan blobs) {
     if (bytes > kReadAheadBytes) break;
   }
   return count;
+}
+
+absl::StatusOr<std::vector<std::string>> ReadInParallel(const BlobReader& reader, BlobSpan blobs) {
+  std::vector<BlobSpan> requests;
+  while (!blobs.empty()) requests.push_back(ConsumeNearbyBlobs(blobs));
+  std::vector<absl::StatusOr<std::vector<std::string>>> responses(requests.size());
+  RunInParallel(requests.size(), kReadThreadCount,
+                [&](size_t index) { responses[index] = reader.ReadNearbyBlobs(requests[index]); });
+  std::vector<std::string> contents;
+  for (absl::StatusOr<std::vector<std::string>>& response : responses) {
+    RETURN_IF_ERROR(response.status());
+    std::ranges::move(*response, std::back_inserter(contents));
+  }
+  return contents;
 }
 
 void SortByIdHash(std::vector<std::string_view>& payloads) {
@@ -86,17 +101,15 @@ absl::Status TaskContext::ReadBlobs(
     BlobSpan blobs, absl::FunctionRef<absl::Status(const pb::Blob&, std::string)> consume) const {
   while (!blobs.empty()) {
     RETURN_IF_ERROR(CheckCancelled());
-    std::vector<absl::StatusOr<std::string>> contents(CountReadAheadBlobs(blobs));
-    RunInParallel(contents.size(), kReadThreadCount,
-                  [&](size_t index) { contents[index] = reader_.Read(blobs[index]); });
+    ASSIGN_OR_RETURN(std::vector<std::string> contents,
+                     ReadInParallel(reader_, blobs.first(CountReadAheadBlobs(blobs))));
     for (size_t index = 0; index < contents.size(); ++index) {
-      RETURN_IF_ERROR(contents[index].status());
       if (blobs[index].indexed_size() == 0) {
-        RETURN_IF_ERROR(consume(blobs[index], *std::move(contents[index])));
+        RETURN_IF_ERROR(consume(blobs[index], std::move(contents[index])));
         continue;
       }
       pb::BlobList segments;
-      CHECK(segments.ParseFromString(*contents[index]));
+      CHECK(segments.ParseFromString(contents[index]));
       RETURN_IF_ERROR(
           ReadBlobs(std::vector(segments.blobs().begin(), segments.blobs().end()), consume));
     }
@@ -192,11 +205,22 @@ absl::Status TaskContext::WriteBlob(pb::BlobKind kind, uint32_t key, std::string
 
 absl::Status TaskContext::WriteMessage(pb::BlobKind kind, uint32_t key,
                                        const google::protobuf::MessageLite& message) {
-  ASSIGN_OR_RETURN(const std::string bytes, SerializeMessage(message));
-  return WriteBlob(kind, key, bytes);
+  ASSIGN_OR_RETURN(std::string bytes, SerializeMessage(message));
+  deferred_bytes_ += bytes.size();
+  deferred_messages_.emplace(std::pair(kind, key), std::move(bytes));
+  return deferred_bytes_ > kMaxDeferredBytes ? WriteDeferredMessages() : CheckCancelled();
+}
+
+absl::Status TaskContext::WriteDeferredMessages() {
+  deferred_bytes_ = 0;
+  for (const auto& [id, bytes] : std::exchange(deferred_messages_, {})) {
+    RETURN_IF_ERROR(WriteBlob(id.first, id.second, bytes));
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<pb::TaskResult> TaskContext::Commit() {
+  RETURN_IF_ERROR(WriteDeferredMessages());
   ASSIGN_OR_RETURN(const std::string summary, SerializeMessage(summary_));
   pb::Blob summary_blob;
   RETURN_IF_ERROR(WriteUnlistedBlob(summary, summary_blob));

@@ -7,6 +7,7 @@
 #include <stop_token>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include <absl/functional/function_ref.h>
@@ -92,7 +93,8 @@ class TaskContext {
     return ReadVectors({kind}, key);
   }
 
-  // Append `bytes` to the output, and list them in the summary.
+  // Append `bytes` to the output, and list them in the summary. Messages are deferred and ordered
+  // by kind, so that one request can read those of consecutive keys.
   absl::Status WriteBlob(pb::BlobKind kind, uint32_t key, std::string_view bytes);
   absl::Status WriteMessage(pb::BlobKind kind, uint32_t key,
                             const google::protobuf::MessageLite& message);
@@ -117,6 +119,7 @@ class TaskContext {
 
   absl::Status StreamUnlistedBlob(absl::FunctionRef<absl::Status(AppendFunction)> produce,
                                   pb::Blob& blob);
+  absl::Status WriteDeferredMessages();
 
   pb::TaskInput input_;
   BlobSet blobs_;
@@ -125,6 +128,8 @@ class TaskContext {
   std::map<pb::BlobKind, BlobDirectoryReader> directories_;
   std::string attempt_prefix_;
   std::map<std::string_view, OutputObject> outputs_;  // By name; see task_objects.h.
+  std::multimap<std::pair<pb::BlobKind, uint32_t>, std::string> deferred_messages_;
+  size_t deferred_bytes_ = 0;
   std::stop_token stop_token_;
   pb::TaskSummary summary_;
 };

@@ -85,6 +85,24 @@ absl::StatusOr<std::string> ReadObjectRef(ObjectStore& store, const pb::ObjectRe
   return bytes;
 }
 
+absl::StatusOr<std::vector<std::string>> ReadObjectRefs(ObjectStore& store,
+                                                        std::span<const pb::ObjectRef> refs) {
+  std::vector<std::string> contents;
+  if (refs.size() == 1) {
+    ASSIGN_OR_RETURN(contents.emplace_back(), ReadObjectRef(store, refs[0]));
+    return contents;
+  }
+  const uint64_t offset = refs[0].offset();
+  ASSIGN_OR_RETURN(const std::string range,
+                   ReadRequiredRange(store, refs[0].key(), offset,
+                                     refs.back().offset() + refs.back().size() - offset));
+  for (const pb::ObjectRef& ref : refs) {
+    contents.push_back(range.substr(ref.offset() - offset, ref.size()));
+    RETURN_IF_ERROR(CheckChecksum(ref, HashBytes(contents.back())));
+  }
+  return contents;
+}
+
 absl::Status VerifyObjectRef(ObjectStore& store, const pb::ObjectRef& ref) {
   constexpr uint64_t kChunkBytes = 64 << 20;
   StreamingHash checksum;

@@ -4,8 +4,10 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include <absl/status/statusor.h>
 
@@ -28,6 +30,10 @@ absl::StatusOr<std::string> ReadRequiredRange(ObjectStore& store, const std::str
                                               uint64_t offset, uint64_t size);
 
 absl::StatusOr<std::string> ReadObjectRef(ObjectStore& store, const pb::ObjectRef& ref);
+
+// Like ReadObjectRef for each of `refs`, ascending ranges of one object, but with one request.
+absl::StatusOr<std::vector<std::string>> ReadObjectRefs(ObjectStore& store,
+                                                        std::span<const pb::ObjectRef> refs);
 
 // Returns the error of ReadObjectRef, if any, holding only part of the range at a time.
 absl::Status VerifyObjectRef(ObjectStore& store, const pb::ObjectRef& ref);
