@@ -11,7 +11,6 @@
 #include <absl/status/status.h>
 
 #include "client/client_thread.h"
-#include "client/epoch_table.h"
 #include "client/filter_message.h"
 #include "client/route_directory.h"
 #include "rpc/security.h"
@@ -50,12 +49,9 @@ struct Client::State {
                      Security::Load({.tls_ca_file = options.tls_ca_file,
                                      .query_token = options.token,
                                      .allow_insecure = options.allow_insecure}));
-    routes.emplace(options.addresses, security, options.max_routing_table_bytes, epochs);
+    routes.emplace(options, security);
     while (threads.size() < options.thread_count) {
-      ASSIGN_OR_RETURN(auto thread,
-                       ClientThread::Start(options.addresses, security,
-                                           options.max_pending_query_count / options.thread_count,
-                                           epochs, *routes));
+      ASSIGN_OR_RETURN(auto thread, ClientThread::Start(options, security, *routes));
       threads.push_back(std::move(thread));
     }
     return absl::OkStatus();
@@ -63,10 +59,7 @@ struct Client::State {
 
   void StartSearch(v1::SearchRequest request, TimePoint deadline,
                    ClientThread::ResultCallback on_result) {
-    request.set_min_epoch(std::max(request.min_epoch(), epochs.GetEpoch(request.index())));
-    Route route =
-        routes->FindRoute(request.index(), request.model_tag(), request.version(), request.query());
-    if (route.region) request.set_candidate_node_count(route.replicas.size());
+    Route route = routes->RouteRequest(request);
     threads[next_thread++ % threads.size()]->Search(std::move(request), std::move(route), deadline,
                                                     std::move(on_result));
   }
@@ -76,7 +69,6 @@ struct Client::State {
     for (const auto& thread : threads) thread->CancelQueries();
   }
 
-  EpochTable epochs;
   std::optional<RouteDirectory> routes;
   std::vector<std::unique_ptr<ClientThread>> threads;
   std::atomic<size_t> next_thread = 0;
@@ -105,11 +97,12 @@ bool Client::IsConnecting() const {
 
 bool Client::WaitUntilRoutesLoaded(std::string_view index, std::string_view model_tag,
                                    std::chrono::milliseconds timeout, uint64_t version) {
-  state_->routes->RequestRefresh(index, model_tag, version);
+  const VersionSelector selector{std::string(index), std::string(model_tag), version};
+  state_->routes->RequestRefresh(selector);
   return PollUntil(
       [&] {
         return std::ranges::all_of(state_->threads, &ClientThread::AreNodesIdentified) &&
-               state_->routes->IsLoaded(index, model_tag, version);
+               state_->routes->IsLoaded(selector);
       },
       timeout);
 }

@@ -12,6 +12,7 @@
 #include <asio/post.hpp>
 
 #include "flashvec/internal/peer.pb.h"
+#include "rpc/native/rpc_channel.h"
 
 namespace flashvec {
 namespace {
@@ -55,12 +56,13 @@ SearchResult CreateErrorResult(const absl::Status& error) {
 }
 
 absl::StatusOr<std::unique_ptr<ClientThread>> ClientThread::Start(
-    const std::vector<std::string>& addresses, const std::shared_ptr<const Security>& security,
-    size_t max_pending_query_count, EpochTable& epochs, RouteDirectory& routes) {
-  std::unique_ptr<ClientThread> thread(new ClientThread(max_pending_query_count, epochs, routes));
-  for (NodeIndex node = 0; node < addresses.size(); ++node) {
-    ASSIGN_OR_RETURN(auto channel, RpcChannel::Create(thread->context_, addresses[node], security,
-                                                      {.role = Role::kQuery}));
+    const ClientOptions& options, const std::shared_ptr<const Security>& security,
+    RouteDirectory& routes) {
+  std::unique_ptr<ClientThread> thread(
+      new ClientThread(options.max_pending_query_count / options.thread_count, routes));
+  for (NodeIndex node = 0; node < options.addresses.size(); ++node) {
+    ASSIGN_OR_RETURN(auto channel, RpcChannel::Create(thread->context_, options.addresses[node],
+                                                      security, {.role = Role::kQuery}));
     thread->dispatcher_->SetChannel(node, std::move(channel));
     thread->all_nodes_.push_back(node);
     thread->node_keys_.emplace_back();
@@ -70,10 +72,8 @@ absl::StatusOr<std::unique_ptr<ClientThread>> ClientThread::Start(
   return thread;
 }
 
-ClientThread::ClientThread(size_t max_pending_query_count, EpochTable& epochs,
-                           RouteDirectory& routes)
+ClientThread::ClientThread(size_t max_pending_query_count, RouteDirectory& routes)
     : max_pending_query_count_(max_pending_query_count),
-      epochs_(epochs),
       routes_(routes),
       work_guard_(context_.get_executor()),
       dispatcher_(std::in_place, loop_, std::random_device()()) {}
@@ -172,16 +172,7 @@ SearchResult ClientThread::AcceptAnswer(const v1::SearchRequest& request, const 
         absl::StrCat("the node answered from epoch ", response.epoch(),
                      ", but this client has seen epoch ", request.min_epoch())));
   }
-  if (response.epoch() > request.min_epoch()) {
-    epochs_.RecordEpoch(request.index(), response.epoch());
-  }
-  if (response.version() != route.version) {
-    routes_.RequestRefresh(request.index(), request.model_tag(), request.version());
-  }
-  if (route.region && !response.cache_replica_keys().empty()) {
-    routes_.cache_replicas().RecordReplicas(*route.region, response.cache_replica_keys(),
-                                            loop_.GetTime());
-  }
+  routes_.RecordAnswer(request, route, response);
   const v1::SearchCost& cost = response.cost();
   return {.ids = {response.ids().begin(), response.ids().end()},
           .distances = {response.distances().begin(), response.distances().end()},

@@ -12,13 +12,7 @@
 #include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
 
-#include "client/client.h"
-#include "client/epoch_table.h"
 #include "client/route_directory.h"
-#include "dispatch/async/asio_event_loop.h"
-#include "dispatch/async/task_group.h"
-#include "dispatch/dispatcher.h"
-#include "flashvec/v1/search.pb.h"
 
 namespace flashvec {
 
@@ -29,10 +23,10 @@ class ClientThread {
  public:
   using ResultCallback = std::function<void(SearchResult)>;
 
-  // `epochs` and `routes` must outlive the thread.
+  // `routes` must outlive the thread.
   static absl::StatusOr<std::unique_ptr<ClientThread>> Start(
-      const std::vector<std::string>& addresses, const std::shared_ptr<const Security>& security,
-      size_t max_pending_query_count, EpochTable& epochs, RouteDirectory& routes);
+      const ClientOptions& options, const std::shared_ptr<const Security>& security,
+      RouteDirectory& routes);
 
   // Joins the thread; CancelQueries must have been called.
   ~ClientThread();
@@ -50,7 +44,7 @@ class ClientThread {
   bool AreNodesIdentified();
 
  private:
-  ClientThread(size_t max_pending_query_count, EpochTable& epochs, RouteDirectory& routes);
+  ClientThread(size_t max_pending_query_count, RouteDirectory& routes);
 
   Task<> RunQuery(v1::SearchRequest request, Route route, TimePoint enqueue_time,
                   TimePoint deadline, ResultCallback on_result);
@@ -60,7 +54,6 @@ class ClientThread {
   bool CheckAllNodes(const std::function<bool(NodeIndex)>& predicate);
 
   const size_t max_pending_query_count_;
-  EpochTable& epochs_;
   RouteDirectory& routes_;
 
   asio::io_context context_{1};

@@ -1,12 +1,14 @@
 #include "client/route_directory.h"
 
 #include <algorithm>
-#include <optional>
+#include <random>
 
 #include <absl/algorithm/container.h>
+#include <asio/executor_work_guard.hpp>
 
+#include "flashvec/internal/peer.pb.h"
+#include "rpc/native/rpc_channel.h"
 #include "util/hash.h"
-#include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
@@ -17,168 +19,183 @@ using std::chrono::milliseconds;
 constexpr Duration kRefreshInterval = milliseconds(500);
 constexpr Duration kMinRefreshInterval = milliseconds(10);
 constexpr Duration kRetryDelay = milliseconds(100);
-// Bounds how long a download delays the refresh of placements.
-constexpr Duration kDownloadTimeSlice = milliseconds(50);
+constexpr Duration kCallTimeout = milliseconds(1000);
+constexpr uint64_t kMaxBusyDelayUs = 10'000;
 constexpr Duration kMaxIdleTime = std::chrono::minutes(10);
 
-// Returns std::nullopt for a `query` that a node would refuse.
-std::optional<QueryLocation> LocateQuery(const HomeTable& table, std::span<const float> query) {
-  if (query.size() != table.dimension()) return std::nullopt;
+// Returns no homes for a `query` that a node would refuse.
+QueryLocation LocateQuery(const HomeTable& table, std::span<const float> query) {
+  if (query.size() != table.dimension()) return {};
   std::vector<float> canonical_query(query.begin(), query.end());
-  if (!CanonicalizeVector(table.metric(), canonical_query).ok()) return std::nullopt;
+  if (!CanonicalizeVector(table.metric(), canonical_query).ok()) return {};
   return table.LocateQuery(canonical_query);
 }
 
 }  // namespace
 
-RouteDirectory::RouteDirectory(std::vector<std::string> addresses,
-                               std::shared_ptr<const Security> security, size_t max_table_bytes,
-                               const EpochTable& epochs)
-    : max_table_bytes_(max_table_bytes),
-      epochs_(epochs),
-      thread_([this, addresses = std::move(addresses),
-               security = std::move(security)](const std::stop_token& stop_token) {
-        RoutingSource source(addresses, security, stop_token);
-        RunRefreshes(source, stop_token);
-      }) {}
+RouteDirectory::RouteDirectory(ClientOptions options, std::shared_ptr<const Security> security)
+    : options_(std::move(options)),
+      security_(std::move(security)),
+      random_(std::random_device()()),
+      thread_([this, work_guard = asio::make_work_guard(context_)] { context_.run(); }) {}
 
-Route RouteDirectory::FindRoute(std::string_view index, std::string_view model_tag,
-                                uint64_t version, std::span<const float> query) {
-  std::unique_lock lock(mutex_);
-  const auto entry = entries_.find(Name{std::string(index), std::string(model_tag), version});
-  if (entry == entries_.end()) return {};
+Route RouteDirectory::RouteRequest(v1::SearchRequest& request) {
   const TimePoint now = Clock::now();
+  std::unique_lock lock(mutex_);
+  if (const auto epoch = epochs_.find(request.index()); epoch != epochs_.end()) {
+    request.set_min_epoch(std::max(request.min_epoch(), epoch->second));
+  }
+  const auto entry = entries_.find({request.index(), request.model_tag(), request.version()});
+  if (entry == entries_.end()) return {};
   entry->second.use_time = now;
   Route route{.version = entry->second.current_version};
   const std::shared_ptr<const Routes> routes = entry->second.routes;
   lock.unlock();
 
-  if (routes == nullptr) return route;
   const auto& shards = routes->placement.shards();
-  std::optional<QueryLocation> location;
-  if (shards.size() == 1) location = {.homes = {0}};
-  if (routes->table != nullptr) location = LocateQuery(*routes->table, query);
-  if (!location) return route;
-  for (const uint32_t home : location->homes) {
+  if (routes->table == nullptr && shards.size() != 1) return route;
+  const QueryLocation location = routes->table != nullptr
+                                     ? LocateQuery(*routes->table, request.query())
+                                     : QueryLocation{.homes = {0}};
+  for (const uint32_t home : location.homes) {
     if (std::cmp_greater_equal(home, shards.size())) continue;
     for (const uint64_t key : shards[static_cast<int>(home)].node_keys()) {
       if (!absl::c_contains(route.replicas, key)) route.replicas.push_back(key);
     }
   }
-  if (routes->table != nullptr) {
-    route.region = CombineHashes(routes->placement.table_id(), location->region);
+  if (routes->table != nullptr && !location.homes.empty()) {
+    route.region = CombineHashes(routes->placement.table_id(), location.region);
     cache_replicas_.AppendReplicas(*route.region, now, route.replicas);
+    request.set_candidate_node_count(route.replicas.size());
   }
   return route;
 }
 
-void RouteDirectory::RequestRefresh(std::string_view index, std::string_view model_tag,
-                                    uint64_t version) {
-  const std::lock_guard lock(mutex_);
-  Entry& entry = entries_[Name{std::string(index), std::string(model_tag), version}];
-  entry.use_time = Clock::now();
-  const TimePoint earliest_time = entry.refresh_time + kMinRefreshInterval;
-  if (entry.next_refresh_time < earliest_time && entry.refresh_time != TimePoint()) return;
-  entry.next_refresh_time = earliest_time;
-  has_refresh_request_ = true;
-  refresh_requested_.NotifyAll();
+void RouteDirectory::RecordAnswer(const v1::SearchRequest& request, const Route& route,
+                                  const v1::SearchResponse& response) {
+  if (response.epoch() > request.min_epoch()) {
+    const std::lock_guard lock(mutex_);
+    uint64_t& epoch = epochs_[request.index()];
+    epoch = std::max(epoch, response.epoch());
+  }
+  if (response.version() != route.version) {
+    RequestRefresh({request.index(), request.model_tag(), request.version()});
+  }
+  if (route.region) {
+    cache_replicas_.RecordReplicas(*route.region, response.cache_replica_keys(), Clock::now());
+  }
 }
 
-bool RouteDirectory::IsLoaded(std::string_view index, std::string_view model_tag,
-                              uint64_t version) {
+void RouteDirectory::RequestRefresh(VersionSelector selector) {
+  asio::post(context_, [this, selector = std::move(selector)] {
+    std::unique_lock lock(mutex_);
+    Entry& entry = entries_[selector];
+    lock.unlock();
+    if (entry.refresh_requested != nullptr) return entry.refresh_requested->Notify();
+    refresh_tasks_.AddTask(RefreshWhileUsed(selector, entry));
+  });
+}
+
+bool RouteDirectory::IsLoaded(const VersionSelector& selector) {
   const std::lock_guard lock(mutex_);
-  const auto entry = entries_.find(Name{std::string(index), std::string(model_tag), version});
-  return entry != entries_.end() && entry->second.routes != nullptr &&
+  const auto entry = entries_.find(selector);
+  return entry != entries_.end() && entry->second.current_version != 0 &&
          entry->second.routes->placement.version() == entry->second.current_version;
 }
 
-void RouteDirectory::RunRefreshes(RoutingSource& source, const std::stop_token& stop_token) {
-  std::unique_lock lock(mutex_);
-  while (!stop_token.stop_requested()) {
-    const TimePoint now = Clock::now();
-    std::erase_if(entries_,
-                  [now](const auto& entry) { return now - entry.second.use_time > kMaxIdleTime; });
-    const auto next = std::ranges::min_element(
-        entries_, {}, [](const auto& entry) { return entry.second.next_refresh_time; });
-    const TimePoint next_time =
-        next == entries_.end() ? now + kMaxIdleTime : next->second.next_refresh_time;
-    if (next_time > now) {
-      refresh_requested_.WaitUntil(lock, stop_token, next_time,
-                                   [this] { return std::exchange(has_refresh_request_, false); });
-      continue;
-    }
-    auto& [name, entry] = *next;
-    entry.refresh_time = now;
-    // RequestRefresh may lower it meanwhile.
-    entry.next_refresh_time = TimePoint::max();
-    lock.unlock();
-    const Duration delay = Refresh(name, entry, source);
-    lock.lock();
-    entry.next_refresh_time = std::min(entry.next_refresh_time, Clock::now() + delay);
+Task<> RouteDirectory::RefreshWhileUsed(VersionSelector selector, Entry& entry) {
+  Signal refresh_requested(loop_);
+  entry.refresh_requested = &refresh_requested;
+  for (Downloads downloads;;) {
+    const absl::Status status = co_await RefreshRoutes(selector, entry, downloads);
+    co_await loop_.SleepFor(kMinRefreshInterval);
+    co_await refresh_requested.WaitUntil(
+        loop_.GetTime() + (absl::IsUnavailable(status) ? kRetryDelay : kRefreshInterval));
+    const std::lock_guard lock(mutex_);
+    if (loop_.GetTime() - entry.use_time < kMaxIdleTime) continue;
+    entries_.erase(selector);
+    co_return;
   }
 }
 
-Duration RouteDirectory::Refresh(const Name& name, Entry& entry, RoutingSource& source) {
-  const absl::Status status = ReadPlacement(name, entry, source);
-  if (!status.ok()) return absl::IsUnavailable(status) ? kRetryDelay : kRefreshInterval;
-  PublishRoutes(entry);
-  const absl::StatusOr<bool> is_complete = LoadTables(name, entry, source);
-  if (!is_complete.ok()) return kRefreshInterval;
-  return *is_complete ? kRefreshInterval : Duration::zero();
-}
-
-absl::Status RouteDirectory::ReadPlacement(const Name& name, Entry& entry, RoutingSource& source) {
+Task<absl::Status> RouteDirectory::RefreshRoutes(const VersionSelector& selector, Entry& entry,
+                                                 Downloads& downloads) {
   pb::GetPlacementRequest request;
-  request.set_index(name.index);
-  request.set_model_tag(name.model_tag);
-  request.set_version(name.version);
-  ASSIGN_OR_RETURN(entry.placement, source.FetchPlacement(request, epochs_.GetEpoch(name.index)));
-  const auto is_obsolete = [&](const auto& table) {
-    return std::ranges::count(entry.placement.versions(), table.first,
+  request.set_index(selector.index);
+  request.set_model_tag(selector.model_tag);
+  request.set_version(selector.version);
+  pb::GetPlacementResponse response;
+  CO_RETURN_IF_ERROR(co_await CallNode(pb::NODE_METHOD_GET_PLACEMENT, request, response));
+  if (const std::lock_guard lock(mutex_);
+      response.epoch() < epochs_[selector.index] || response.versions().empty()) {
+    DisconnectFromNode();
+    co_return absl::UnavailableError("the node is behind the epoch of the client");
+  }
+
+  std::erase_if(downloads, [&](const auto& download) {
+    return std::ranges::count(response.versions(), download.first,
                               &pb::VersionPlacement::table_id) == 0;
-  };
-  std::erase_if(entry.tables, is_obsolete);
-  std::erase_if(entry.partial_tables, is_obsolete);
-  return absl::OkStatus();
-}
-
-bool RouteDirectory::IsTableMissing(const Entry& entry, const pb::VersionPlacement& version) const {
-  return version.table_bytes() > 0 && version.table_bytes() <= max_table_bytes_ &&
-         !entry.tables.contains(version.table_id());
-}
-
-absl::StatusOr<bool> RouteDirectory::LoadTables(const Name& name, Entry& entry,
-                                                RoutingSource& source) {
-  const TimePoint deadline = Clock::now() + kDownloadTimeSlice;
-  for (const pb::VersionPlacement& version : entry.placement.versions()) {
-    while (IsTableMissing(entry, version)) {
-      if (Clock::now() > deadline) return false;
-      auto table =
-          source.FetchTableChunk(name.index, version, entry.partial_tables[version.table_id()]);
-      if (table.ok() && *table == nullptr) continue;
-      entry.partial_tables.erase(version.table_id());
-      RETURN_IF_ERROR(table.status());
-      entry.tables[version.table_id()] = *std::move(table);
-      PublishRoutes(entry);
-    }
+  });
+  // The current version comes first.
+  const auto missing = std::ranges::find_if(response.versions(), [&](const auto& version) {
+    return version.table_bytes() > 0 && version.table_bytes() <= options_.max_routing_table_bytes &&
+           downloads[version.table_id()].table == nullptr;
+  });
+  if (missing != response.versions().end() && !downloads[missing->table_id()].task.IsRunning()) {
+    Download& download = downloads[missing->table_id()];
+    download.task = DownloadTable(selector.index, *missing, download, *entry.refresh_requested);
   }
-  return true;
-}
 
-// Until the current version's table is loaded, the previous routes stay in use. They still spread
-// the load, and they are right for the shards that the two versions share.
-void RouteDirectory::PublishRoutes(Entry& entry) {
-  const pb::VersionPlacement& current = entry.placement.versions(0);
-  std::shared_ptr<const Routes> routes;
-  if (!IsTableMissing(entry, current)) {
-    const auto table = entry.tables.find(current.table_id());
-    routes = std::make_shared<const Routes>(current,
-                                            table == entry.tables.end() ? nullptr : table->second);
-  }
+  // Until the current version's table is loaded, the previous routes stay in use. They still spread
+  // the load, and they are right for the shards that the two versions share.
+  const pb::VersionPlacement& current = response.versions(0);
+  auto routes = std::make_shared<const Routes>(current, downloads[current.table_id()].table);
   const std::lock_guard lock(mutex_);
   entry.current_version = current.version();
-  // The replaced routes are destroyed after the lock is released.
-  if (routes != nullptr) entry.routes.swap(routes);
+  if (missing != response.versions().begin()) entry.routes.swap(routes);
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> RouteDirectory::DownloadTable(std::string index, pb::VersionPlacement version,
+                                                 Download& download, Signal& finished) {
+  pb::GetTableChunkRequest request;
+  request.set_index(index);
+  request.set_version(version.version());
+  request.set_table_id(version.table_id());
+  std::string bytes;
+  while (bytes.size() < version.table_bytes()) {
+    request.set_offset(bytes.size());
+    pb::GetTableChunkResponse response;
+    CO_RETURN_IF_ERROR(co_await CallNode(pb::NODE_METHOD_GET_TABLE_CHUNK, request, response));
+    bytes += response.chunk();
+    if (!response.chunk().empty()) continue;
+    co_await loop_.SleepFor(std::chrono::microseconds(random_.NextBelow(kMaxBusyDelayUs)));
+  }
+  if (HashBytes(bytes) != version.table_id()) {
+    co_return absl::DataLossError("the home table does not match its checksum");
+  }
+  CO_ASSIGN_OR_RETURN(HomeTable table, HomeTable::Parse(bytes, version.shards().size()));
+  download.table = std::make_shared<const HomeTable>(std::move(table));
+  finished.Notify();
+  co_return absl::OkStatus();
+}
+
+// Starts with a random node, and moves to the next after a failure.
+template <typename Request>
+Task<absl::Status> RouteDirectory::CallNode(MethodNumber method, Request& request,
+                                            Dispatcher::Message& response) {
+  const NodeIndex node = 0;
+  if (dispatcher_.FindChannel(node) == nullptr) {
+    const auto& address = options_.addresses[next_address_index_++ % options_.addresses.size()];
+    CO_ASSIGN_OR_RETURN(auto channel,
+                        RpcChannel::Create(context_, address, security_, {.role = Role::kQuery}));
+    dispatcher_.SetChannel(node, std::move(channel));
+  }
+  const CallResult result = co_await dispatcher_.Call(
+      {.method = method, .replicas = {&node, 1}, .deadline = loop_.GetTime() + kCallTimeout},
+      request, response);
+  if (!result.status.ok()) DisconnectFromNode();
+  co_return result.status;
 }
 
 }  // namespace flashvec

@@ -2,23 +2,24 @@
 // route costs only time. See journal/client-routing.md.
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
-#include <span>
 #include <string>
-#include <string_view>
 #include <thread>
-#include <utility>
 #include <vector>
 
-#include "client/epoch_table.h"
-#include "client/routing_source.h"
+#include "client/client.h"
+#include "dispatch/async/asio_event_loop.h"
+#include "dispatch/async/task_group.h"
 #include "dispatch/cache_replica_table.h"
-#include "util/steady_condition_variable.h"
+#include "dispatch/dispatcher.h"
+#include "flashvec/internal/client_routing.pb.h"
+#include "flashvec/v1/search.pb.h"
+#include "index/routing/home_table.h"
+#include "rpc/security.h"
 
 namespace flashvec {
 
@@ -32,36 +33,36 @@ struct Route {
   std::optional<uint64_t> region;
 };
 
-// Keeps the placement and the routing tables of every index and model tag that is in use up to
-// date, on a thread of its own. Thread-safe, and no method waits for the network.
+// The fields of a request that select its version.
+struct VersionSelector {
+  auto operator<=>(const VersionSelector&) const = default;
+
+  std::string index;
+  std::string model_tag;
+  uint64_t version = 0;
+};
+
+// Keeps the epoch, the placement and the home tables of every index that is in use up to date. It
+// has its own thread and connection, so that no answer waits behind a download. Thread-safe, and no
+// method waits for the network.
 class RouteDirectory {
  public:
-  // Tables above `max_table_bytes` are not loaded. `epochs` must outlive this object.
-  RouteDirectory(std::vector<std::string> addresses, std::shared_ptr<const Security> security,
-                 size_t max_table_bytes, const EpochTable& epochs);
+  RouteDirectory(ClientOptions options, std::shared_ptr<const Security> security);
+  ~RouteDirectory() { context_.stop(); }
 
-  Route FindRoute(std::string_view index, std::string_view model_tag, uint64_t version,
-                  std::span<const float> query);
+  // Also sets the `min_epoch` and `candidate_node_count` of `request`.
+  Route RouteRequest(v1::SearchRequest& request);
+  void RecordAnswer(const v1::SearchRequest& request, const Route& route,
+                    const v1::SearchResponse& response);
 
-  CacheReplicaTable& cache_replicas() { return cache_replicas_; }
-
-  // Reads the placement at once, and from then on periodically while FindRoute is called for it.
-  void RequestRefresh(std::string_view index, std::string_view model_tag, uint64_t version);
+  // Reads the placement at once, and from then on periodically while requests have `selector`.
+  void RequestRefresh(VersionSelector selector);
 
   // Returns whether the routes are those of the latest placement that was read, or that version's
   // table is above the limit.
-  bool IsLoaded(std::string_view index, std::string_view model_tag, uint64_t version);
+  bool IsLoaded(const VersionSelector& selector);
 
  private:
-  // The fields of a request that select its version.
-  struct Name {
-    auto operator<=>(const Name&) const = default;
-
-    std::string index;
-    std::string model_tag;
-    uint64_t version = 0;
-  };
-
   struct Routes {
     pb::VersionPlacement placement;
     // Null for a version without a table and for a table above the limit.
@@ -69,37 +70,47 @@ class RouteDirectory {
   };
 
   struct Entry {
-    // Guarded by `mutex_`.
-    std::shared_ptr<const Routes> routes;
+    std::shared_ptr<const Routes> routes = std::make_shared<Routes>();
     uint64_t current_version = 0;
-    TimePoint use_time;
-    TimePoint refresh_time;
-    TimePoint next_refresh_time;
-
-    // Used only by the directory's thread. The maps are keyed by table id.
-    pb::GetPlacementResponse placement;
-    std::map<uint64_t, std::shared_ptr<const HomeTable>> tables;
-    std::map<uint64_t, std::string> partial_tables;
+    TimePoint use_time = Clock::now();
+    // Of the entry's RefreshWhileUsed.
+    Signal* refresh_requested = nullptr;
   };
 
-  void RunRefreshes(RoutingSource& source, const std::stop_token& stop_token);
-  // Returns the delay until the next call for `entry`.
-  Duration Refresh(const Name& name, Entry& entry, RoutingSource& source);
-  absl::Status ReadPlacement(const Name& name, Entry& entry, RoutingSource& source);
-  // Downloads for a limited time, the current version's table first. Returns whether all are
-  // loaded.
-  absl::StatusOr<bool> LoadTables(const Name& name, Entry& entry, RoutingSource& source);
-  bool IsTableMissing(const Entry& entry, const pb::VersionPlacement& version) const;
-  void PublishRoutes(Entry& entry);
+  struct Download {
+    // Null until `task` has succeeded.
+    std::shared_ptr<const HomeTable> table;
+    Task<absl::Status> task;
+  };
+  // By table id.
+  using Downloads = std::map<uint64_t, Download>;
 
-  const size_t max_table_bytes_;
-  const EpochTable& epochs_;
+  Task<> RefreshWhileUsed(VersionSelector selector, Entry& entry);
+  Task<absl::Status> RefreshRoutes(const VersionSelector& selector, Entry& entry,
+                                   Downloads& downloads);
+  Task<absl::Status> DownloadTable(std::string index, pb::VersionPlacement version,
+                                   Download& download, Signal& finished);
+  template <typename Request>
+  Task<absl::Status> CallNode(MethodNumber method, Request& request, Dispatcher::Message& response);
+  void DisconnectFromNode() { dispatcher_.SetChannel(0, nullptr); }
+
+  const ClientOptions options_;
+  const std::shared_ptr<const Security> security_;
   CacheReplicaTable cache_replicas_;
+
   std::mutex mutex_;
-  SteadyConditionVariable refresh_requested_;
-  bool has_refresh_request_ = false;
-  // Only the directory's thread erases elements.
-  std::map<Name, Entry> entries_;
+  // The highest epoch that the client has seen of each index.
+  absl::flat_hash_map<std::string, uint64_t> epochs_;
+  // Only `thread_` inserts and erases elements.
+  std::map<VersionSelector, Entry> entries_;
+
+  // Used only by `thread_`.
+  asio::io_context context_{1};
+  AsioEventLoop loop_{context_};
+  Random random_;
+  size_t next_address_index_ = random_.NextBelow(options_.addresses.size());
+  Dispatcher dispatcher_{loop_, random_.NextBits()};
+  TaskGroup refresh_tasks_;
   std::jthread thread_;
 };
 

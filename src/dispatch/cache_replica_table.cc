@@ -8,6 +8,7 @@ namespace flashvec {
 
 void CacheReplicaTable::RecordReplicas(uint64_t region, std::span<const NodeKey> node_keys,
                                        TimePoint now) {
+  if (node_keys.empty()) return;
   const std::lock_guard lock(mutex_);
   if (now >= next_removal_time_) {
     next_removal_time_ = now + kLifetime;
