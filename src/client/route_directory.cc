@@ -66,8 +66,8 @@ Route RouteDirectory::RouteRequest(v1::SearchRequest& request) {
   if (routes->table != nullptr && !location.homes.empty()) {
     route.region = CombineHashes(routes->placement.table_id(), location.region);
     cache_replicas_.AppendReplicas(*route.region, now, route.replicas);
-    request.set_candidate_node_count(route.replicas.size());
   }
+  request.set_candidate_node_count(route.replicas.size());
   return route;
 }
 

@@ -12,25 +12,30 @@ namespace {
 using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
-// Enough to keep the drives and the core busy across a network round trip. More would spend the
-// thread's time on routing new queries instead of finishing the running ones.
-constexpr Duration kMaxRunningWork = milliseconds(8);
+// A request starts once it is behind this little work. One with a short timeout therefore starts on
+// arrival: its size is known at once, and its scans on other nodes wait concurrently.
+constexpr Duration kMaxRunningWork = milliseconds(16);
 
 // Behind so little, any request may try, or an estimate that is too high could never be corrected.
 constexpr Duration kMaxIdleWork = milliseconds(2);
 
-// The longest wait, as a share of the request's remaining time.
-constexpr double kMaxInteractiveWaitShare = 0.8;
-constexpr double kMaxOverloadedWaitShare = 0.15;
-constexpr double kMaxBatchWaitShare = 0.5;
-// The longest wait is at least this many mean service times, up to half of the remaining time. A
-// shorter queue overflows on random arrivals while the thread is often idle.
-constexpr double kMinQueueLength = 2;
+// By when a request must be expected to finish, as a share of its remaining time.
+constexpr double kMaxInteractiveShare = 0.9;
+constexpr double kMaxBatchShare = 0.5;
 
-// The offered utilizations between which the longest wait of a query falls.
-constexpr double kMinOverloadUtilization = 1.0;
-constexpr double kFullOverloadUtilization = 1.3;
-constexpr Duration kUtilizationDecayTime = milliseconds(150);
+// The longest estimated wait of a query, as a share of its timeout. The actual wait is longer,
+// because later queries are planned meanwhile.
+constexpr double kMaxWaitShare = 0.55;
+// Each query spends credit in proportion to how far its wait exceeds this share of its timeout, or
+// earns it. A refusal counts as the whole timeout. The unit is the thread's time.
+constexpr double kTargetWaitShare = 0.2;
+constexpr double kMaxCreditSeconds = 0.2;
+// The credit that extends the longest wait by one timeout.
+constexpr double kCreditSecondsPerTimeout = 0.05;
+// The longest wait without credit, as a share of the timeout. It is at least kMinQueueLength mean
+// service times, since a shorter queue overflows on random arrivals while the thread is often idle.
+constexpr double kMinWaitShare = 0.1;
+constexpr double kMinQueueLength = 2;
 
 // About 50 ms of a reference node's reads.
 constexpr double kWindowBytes = 64e6;
@@ -38,128 +43,99 @@ constexpr size_t kMeanQueryCount = 64;
 // A longer gap between two lists is a pause of the process or a stalled drive, not service time.
 constexpr Duration kMaxProgressGap = milliseconds(2);
 
+absl::Status CreateRefusal(std::string_view reason, Duration wait, Duration remaining_time) {
+  return absl::ResourceExhaustedError(
+      absl::StrFormat("overloaded: %s behind %d us of earlier work, with %d us until the deadline",
+                      reason, wait / microseconds(1), remaining_time / microseconds(1)));
+}
+
 }  // namespace
 
-Duration AdmissionQueue::EstimateWait(Priority priority, TimePoint deadline) const {
-  const Level& level = levels_[static_cast<size_t>(priority)];
-  size_t byte_count = level.running_bytes;
-  if (priority == Priority::kBatch) {
-    byte_count += levels_[0].running_bytes + levels_[0].waiting_bytes;
-  }
-  if (const auto& tickets = level.waiting_tickets; !tickets.empty()) {
-    const size_t earlier_count = tickets.upper_bound({deadline, UINT64_MAX}) - tickets.begin();
-    byte_count += level.waiting_bytes * earlier_count / tickets.size();
-  }
-  return EstimateServiceTime(byte_count);
-}
-
-double AdmissionQueue::RecordArrival(size_t byte_count, TimePoint now) {
-  const double decay_seconds = ToSeconds(kUtilizationDecayTime);
-  const Duration gap = now - std::exchange(last_arrival_time_, now);
-  offered_utilization_ = offered_utilization_ * std::exp(-ToSeconds(gap) / decay_seconds) +
-                         ToSeconds(EstimateServiceTime(byte_count)) / decay_seconds;
-  return std::clamp((offered_utilization_ - kMinOverloadUtilization) /
-                        (kFullOverloadUtilization - kMinOverloadUtilization),
-                    0.0, 1.0);
-}
-
-void AdmissionQueue::RecordProgress(size_t byte_count, TimePoint read_start_time, TimePoint now) {
-  const Duration gap = now - std::max(std::exchange(last_progress_time_, now), read_start_time);
-  window_seconds_ += ToSeconds(std::min(gap, kMaxProgressGap));
-  window_bytes_ += static_cast<double>(byte_count);
-  if (window_bytes_ > kWindowBytes) {
-    window_bytes_ /= 2;
-    window_seconds_ /= 2;
-  }
+bool AdmissionQueue::SpendCredit(double wait_share, Duration timeout) {
+  const double service_seconds = ToSeconds(EstimateServiceTime(mean_query_bytes_));
+  const double max_wait_share =
+      std::max(kMinWaitShare, kMinQueueLength * service_seconds / ToSeconds(timeout)) +
+      (kMaxCreditSeconds - spent_credit_seconds_) / kCreditSecondsPerTimeout;
+  const bool may_wait = wait_share <= std::min(max_wait_share, kMaxWaitShare);
+  const double cost = service_seconds * ((may_wait ? wait_share : 1) - kTargetWaitShare);
+  spent_credit_seconds_ = std::clamp(spent_credit_seconds_ + cost, 0.0, kMaxCreditSeconds);
+  return may_wait;
 }
 
 void AdmissionQueue::StartWaitingTickets() {
-  size_t higher_priority_bytes = 0;
-  for (Level& level : levels_) {
-    while (!level.waiting_tickets.empty()) {
-      if (EstimateServiceTime(higher_priority_bytes + level.running_bytes) > kMaxRunningWork) {
-        return;
-      }
-      AdmissionTicket& ticket = *level.waiting_tickets.begin()->second;
-      ticket.StopWaiting();
-      ticket.started_.Notify();
-    }
-    higher_priority_bytes += level.running_bytes;
+  size_t byte_count = 0;
+  for (const auto& [position, ticket] : tickets_) {
+    if (EstimateServiceTime(byte_count) > kMaxRunningWork) return;
+    ticket->started_.Notify();
+    byte_count += ticket->byte_count_;
   }
+}
+
+AdmissionTicket::AdmissionTicket(AdmissionQueue& queue, Priority priority, TimePoint deadline)
+    : queue_(queue), position_(priority, deadline, ++queue.ticket_count_), started_(queue.loop_) {
+  queue_.tickets_.emplace(position_, this);
 }
 
 AdmissionTicket::~AdmissionTicket() {
-  if (is_waiting_) StopWaiting();
+  queue_.tickets_.erase(position_);
   ReleaseBytes();
 }
 
-Task<absl::Status> AdmissionTicket::AdmitQuery(TimePoint deadline) {
+// Includes the requests with a slightly later deadline. A hedge or a retry would otherwise overtake
+// them, although they were admitted without the time for that.
+Duration AdmissionTicket::EstimateWait() const {
+  AdmissionQueue::Position last_position = position_;
+  get<TimePoint>(last_position) += kMaxRunningWork;
+  size_t byte_count = 0;
+  for (const auto& [position, ticket] : queue_.tickets_) {
+    if (position > last_position) break;
+    if (ticket != this) byte_count += ticket->byte_count_;
+  }
+  return queue_.EstimateServiceTime(byte_count);
+}
+
+Task<absl::Status> AdmissionTicket::AdmitQuery() {
   is_unplanned_query_ = true;
-  return Admit(deadline, static_cast<size_t>(queue_.mean_query_bytes_));
+  return AdmitScan(0);
 }
 
-Task<absl::Status> AdmissionTicket::AdmitScan(TimePoint deadline, size_t byte_count) {
-  return Admit(deadline, byte_count);
-}
-
-Task<absl::Status> AdmissionTicket::Admit(TimePoint deadline, size_t byte_count) {
-  const TimePoint now = queue_.loop_.GetTime();
-  if (now >= deadline) {
+Task<absl::Status> AdmissionTicket::AdmitScan(size_t byte_count) {
+  const Duration timeout = GetRemainingTime();
+  if (timeout <= Duration::zero()) {
     co_return absl::DeadlineExceededError("the deadline passed before admission");
   }
-
-  double wait_share = kMaxBatchWaitShare;
-  if (priority_ == Priority::kInteractive) {
-    const double overload = queue_.RecordArrival(byte_count, now);
-    wait_share = std::lerp(kMaxInteractiveWaitShare, kMaxOverloadedWaitShare,
-                           is_unplanned_query_ ? overload : 0);
+  const Duration wait = EstimateWait();
+  const auto& tickets = queue_.tickets_;
+  const size_t request_count =
+      tickets.upper_bound({get<Priority>(position_), TimePoint::max(), 0}) - tickets.begin() - 1;
+  if (request_count >= AdmissionQueue::kMaxWaitingCount * (is_unplanned_query_ ? 1 : 4)) {
+    co_return CreateRefusal(absl::StrFormat("%d waiting requests", request_count), wait, timeout);
   }
-  const Duration min_wait_limit = std::min(
-      queue_.EstimateServiceTime(kMinQueueLength * queue_.mean_query_bytes_), (deadline - now) / 2);
+  if (is_unplanned_query_ && IsInteractive() &&
+      !queue_.SpendCredit(ToSeconds(wait) / ToSeconds(timeout), timeout)) {
+    co_return CreateRefusal("a query", wait, timeout);
+  }
+  CO_RETURN_IF_ERROR(CheckDeadline(byte_count));
+
+  SetBytes(is_unplanned_query_ ? static_cast<size_t>(queue_.mean_query_bytes_) : byte_count);
+  if (wait <= kMaxRunningWork) co_return absl::OkStatus();
   const Duration max_wait =
-      std::max(FromSeconds(wait_share * ToSeconds(deadline - now)), min_wait_limit);
-  const Duration wait = queue_.EstimateWait(priority_, deadline);
-  AdmissionQueue::Level& level = queue_.GetLevel(priority_);
-  const size_t waiting_scan_count = level.waiting_tickets.size() - level.waiting_query_count;
-  const bool is_full = is_unplanned_query_
-                           ? level.waiting_query_count == AdmissionQueue::kMaxWaitingCount
-                           : waiting_scan_count == AdmissionQueue::kMaxWaitingScanCount;
-  if (wait > max_wait || is_full) {
-    co_return absl::ResourceExhaustedError(absl::StrFormat(
-        "overloaded: %d us of earlier work and %d waiting requests, with %d us until the deadline",
-        wait / microseconds(1), level.waiting_tickets.size(), (deadline - now) / microseconds(1)));
-  }
-
-  byte_count_ = byte_count;
-  wait_key_ = {deadline, ++queue_.ticket_count_};
-  is_waiting_ = true;
-  level.waiting_tickets.emplace(wait_key_, this);
-  if (is_unplanned_query_) ++level.waiting_query_count;
-  level.waiting_bytes += byte_count_;
-  queue_.StartWaitingTickets();
-  if (co_await started_.WaitUntil(now + max_wait)) co_return absl::OkStatus();
+      FromSeconds(ToSeconds(timeout) * (IsInteractive() ? kMaxInteractiveShare : kMaxBatchShare));
+  if (co_await started_.WaitUntil(queue_.loop_.GetTime() + max_wait)) co_return absl::OkStatus();
   co_return absl::ResourceExhaustedError(absl::StrFormat(
       "overloaded: the request did not start within %d ms", max_wait / milliseconds(1)));
 }
 
-void AdmissionTicket::StopWaiting() {
-  AdmissionQueue::Level& level = queue_.GetLevel(priority_);
-  is_waiting_ = false;
-  level.waiting_tickets.erase(wait_key_);
-  if (is_unplanned_query_) --level.waiting_query_count;
-  level.waiting_bytes -= byte_count_;
-  level.running_bytes += byte_count_;
-}
-
 absl::Status AdmissionTicket::CheckDeadline(size_t byte_count) const {
-  const Duration remaining_time = wait_key_.first - queue_.loop_.GetTime();
-  const Duration wait =
-      queue_.EstimateServiceTime(queue_.GetLevel(priority_).running_bytes - byte_count_);
+  const Duration wait = EstimateWait();
   const Duration service_time = queue_.EstimateServiceTime(byte_count);
-  if (wait <= kMaxIdleWork || wait + service_time <= remaining_time) return absl::OkStatus();
-  return absl::ResourceExhaustedError(absl::StrFormat(
-      "overloaded: %d us of earlier work and %d us of new work, with %d us until the deadline",
-      wait / microseconds(1), service_time / microseconds(1), remaining_time / microseconds(1)));
+  const Duration remaining_time = GetRemainingTime();
+  const double max_share = IsInteractive() ? kMaxInteractiveShare : kMaxBatchShare;
+  if (wait <= kMaxIdleWork || wait + service_time <= max_share * remaining_time) {
+    return absl::OkStatus();
+  }
+  return CreateRefusal(absl::StrFormat("%d us of new work", service_time / microseconds(1)), wait,
+                       remaining_time);
 }
 
 void AdmissionTicket::StartReading(size_t byte_count) {
@@ -168,17 +144,30 @@ void AdmissionTicket::StartReading(size_t byte_count) {
     queue_.mean_query_bytes_ = std::lerp(queue_.mean_query_bytes_, byte_count, 1.0 / sample_count);
   }
   read_start_time_ = queue_.loop_.GetTime();
-  SetRunningBytes(byte_count);
+  SetBytes(byte_count);
+  queue_.StartWaitingTickets();
 }
 
 void AdmissionTicket::CompleteBytes(size_t byte_count, TimePoint now) {
-  queue_.RecordProgress(byte_count, read_start_time_, now);
-  SetRunningBytes(byte_count_ - std::min(byte_count, byte_count_));
+  const TimePoint previous_time = std::exchange(queue_.last_progress_time_, now);
+  const Duration gap = now - std::max(previous_time, read_start_time_);
+  queue_.window_seconds_ += ToSeconds(std::min(gap, kMaxProgressGap));
+  queue_.window_bytes_ += static_cast<double>(byte_count);
+  if (queue_.window_bytes_ > kWindowBytes) {
+    queue_.window_bytes_ /= 2;
+    queue_.window_seconds_ /= 2;
+  }
+  SetBytes(byte_count_ - std::min(byte_count, byte_count_));
 }
 
-void AdmissionTicket::SetRunningBytes(size_t byte_count) {
-  queue_.GetLevel(priority_).running_bytes += byte_count - std::exchange(byte_count_, byte_count);
+void AdmissionTicket::ReleaseBytes() {
+  SetBytes(0);
   queue_.StartWaitingTickets();
+}
+
+void AdmissionTicket::SetBytes(size_t byte_count) {
+  if (IsInteractive()) queue_.interactive_bytes_ += byte_count - byte_count_;
+  byte_count_ = byte_count;
 }
 
 }  // namespace flashvec

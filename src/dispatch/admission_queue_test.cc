@@ -20,9 +20,9 @@ class AdmissionQueueTest : public ::testing::Test {
  protected:
   struct Request {
     Request(AdmissionQueue& queue, Priority priority, TimePoint deadline)
-        : ticket(queue, priority), admission(Admit(deadline)) {}
+        : ticket(queue, priority, deadline), admission(Admit()) {}
 
-    Task<> Admit(TimePoint deadline) { status = co_await ticket.AdmitQuery(deadline); }
+    Task<> Admit() { status = co_await ticket.AdmitQuery(); }
     bool HasStarted() const { return status && status->ok(); }
 
     AdmissionTicket ticket;
@@ -39,6 +39,12 @@ class AdmissionQueueTest : public ::testing::Test {
     return requests_.back();
   }
 
+  // Returns how many of `count` simultaneous queries are admitted, and then ends them all.
+  size_t CountAdmittedQueries(size_t count) {
+    AddQueries(count, Priority::kInteractive, milliseconds(20));
+    return std::ranges::count_if(std::exchange(requests_, {}), &Request::HasStarted);
+  }
+
   Simulator simulator_;
   SimulatedProcess process_{simulator_};
   AdmissionQueue queue_{process_};
@@ -46,8 +52,27 @@ class AdmissionQueueTest : public ::testing::Test {
 };
 
 TEST_F(AdmissionQueueTest, AbsorbsABurstAndRefusesTheRestOnArrival) {
-  EXPECT_FALSE(AddQueries(14, Priority::kInteractive, milliseconds(20)).status);
-  EXPECT_THAT(AddQueries(7, Priority::kInteractive, milliseconds(20)).status.value(),
+  EXPECT_TRUE(AddQueries(11, Priority::kInteractive, milliseconds(20)).HasStarted());
+  EXPECT_THAT(AddQueries(3, Priority::kInteractive, milliseconds(20)).status.value(),
+              IsError(StatusCode::kResourceExhausted, "overloaded"));
+}
+
+TEST_F(AdmissionQueueTest, ShortensTheQueueOnlyDuringASustainedOverload) {
+  for (int burst = 0; burst < 10; ++burst) EXPECT_GE(CountAdmittedQueries(20), 11);
+  CountAdmittedQueries(500);
+  EXPECT_LE(CountAdmittedQueries(20), 3);
+  for (int i = 0; i < 200; ++i) EXPECT_EQ(CountAdmittedQueries(1), 1);
+  EXPECT_GE(CountAdmittedQueries(20), 11);
+}
+
+TEST_F(AdmissionQueueTest, LongTimeoutsDoNotDelayShortOnes) {
+  EXPECT_FALSE(AddQueries(50, Priority::kInteractive, milliseconds(200)).status);
+  EXPECT_TRUE(AddQueries(10, Priority::kInteractive, milliseconds(20)).HasStarted());
+}
+
+TEST_F(AdmissionQueueTest, ALateHedgeDoesNotOvertakeAFullQueue) {
+  AddQueries(10, Priority::kInteractive, milliseconds(20));
+  EXPECT_THAT(AddQueries(1, Priority::kInteractive, milliseconds(8)).status.value(),
               IsError(StatusCode::kResourceExhausted, "overloaded"));
 }
 
@@ -65,7 +90,7 @@ TEST_F(AdmissionQueueTest, RefusesAHardQueryOnlyIfOtherWorkMakesItLate) {
   const AdmissionTicket& ticket = AddQueries(1, Priority::kInteractive, milliseconds(20)).ticket;
   EXPECT_OK(ticket.CheckDeadline(/*byte_count=*/30'000'000));
   AddQueries(6, Priority::kInteractive, milliseconds(20));
-  EXPECT_OK(ticket.CheckDeadline(/*byte_count=*/13'000'000));
+  EXPECT_OK(ticket.CheckDeadline(/*byte_count=*/11'000'000));
   EXPECT_THAT(ticket.CheckDeadline(/*byte_count=*/15'000'000),
               IsError(StatusCode::kResourceExhausted, "new work"));
 }
@@ -95,13 +120,27 @@ TEST_F(AdmissionQueueTest, RefusesABatchQueryThatHasWaitedForHalfOfItsTimeout) {
 
 TEST_F(AdmissionQueueTest, BoundsTheWaitingRequests) {
   EXPECT_FALSE(AddQueries(AdmissionQueue::kMaxWaitingCount, Priority::kBatch, seconds(60)).status);
-  EXPECT_THAT(AddQueries(100, Priority::kBatch, seconds(60)).status.value(),
+  EXPECT_THAT(AddQueries(1, Priority::kBatch, seconds(60)).status.value(),
               IsError(StatusCode::kResourceExhausted, "1024 waiting"));
+}
+
+TEST_F(AdmissionQueueTest, IgnoresTheWaitForAStalledDrive) {
+  constexpr size_t kListBytes = 10'000;
+  // Of each query's two lists, one takes 10 us and the other is abandoned after 10 ms.
+  for (int query = 0; query < 100; ++query) {
+    AdmissionTicket ticket(queue_, Priority::kInteractive, simulator_.GetTime() + seconds(1));
+    ticket.StartReading(2 * kListBytes);
+    simulator_.RunFor(std::chrono::microseconds(10));
+    ticket.CompleteBytes(kListBytes, simulator_.GetTime());
+    simulator_.RunFor(milliseconds(10));
+  }
+  EXPECT_NEAR(ToMilliseconds(queue_.EstimateServiceTime(100 * kListBytes)), 1, 0.01);
+  EXPECT_EQ(queue_.GetLoad(), Duration::zero());
 }
 
 TEST_F(AdmissionQueueTest, LoadFollowsTheMeasuredTimePerByteButNotAPause) {
   constexpr size_t kListBytes = 100'000;
-  AdmissionTicket ticket(queue_, Priority::kInteractive);
+  AdmissionTicket ticket(queue_, Priority::kInteractive, simulator_.GetTime() + seconds(60));
   ticket.StartReading(2010 * kListBytes);
   for (int i = 0; i < 2000; ++i) {
     simulator_.RunFor(i == 1990 ? seconds(5) : milliseconds(1));

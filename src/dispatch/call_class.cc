@@ -19,6 +19,7 @@ constexpr double kHedgedShare = 0.05;
 constexpr double kMinHedgeDelayShare = 0.25;
 constexpr double kMaxHedgeDelayShare = 0.65;
 constexpr double kHedgeDelayStep = 0.005;
+constexpr double kRetryBudgetPerCall = 0.1;
 
 constexpr Duration kIntervalDuration = std::chrono::milliseconds(100);
 // A call that timed out counts this many times, because its answer occupies the network even later.
@@ -63,6 +64,7 @@ bool CallClass::TryStartCall(TimePoint now) {
   }
   if (pending_count_ >= congestion_window_) return false;
   interval_.max_pending_count = std::max(interval_.max_pending_count, ++pending_count_);
+  retry_budget_ = std::min(retry_budget_ + kRetryBudgetPerCall, kMaxRetryBudget);
   return true;
 }
 

@@ -25,6 +25,10 @@ class CallClass {
   double ComputeSlowdown(Duration latency) const;
   void RecordAnswerLatency(Duration latency);
 
+  // Hedges and retries add at most 10% to the calls.
+  double retry_budget() const { return retry_budget_; }
+  void SpendRetryBudget(double cost) { retry_budget_ -= cost; }
+
   // Counts a call as pending, or returns false if the congestion window is full. A node's admission
   // queue cannot see a queue in the network, which would otherwise grow until every call is late.
   bool TryStartCall(TimePoint now);
@@ -33,6 +37,8 @@ class CallClass {
 
  private:
   static constexpr size_t kUnlimitedWindow = SIZE_MAX;
+  // Covers the calls that are pending on a node when it stops.
+  static constexpr double kMaxRetryBudget = 256;
 
   struct Interval {
     TimePoint start_time;
@@ -48,6 +54,7 @@ class CallClass {
   int answer_count_ = 0;
   // Of the timeout.
   double hedge_delay_share_ = 0.35;
+  double retry_budget_ = kMaxRetryBudget;
 
   size_t pending_count_ = 0;
   size_t congestion_window_ = kUnlimitedWindow;

@@ -22,6 +22,10 @@ constexpr Duration kMinCheckInterval = microseconds(500);
 // other. It keeps this share of the timeout before a hedge.
 constexpr double kResponsiveNodeTimeoutShare = 0.5;
 
+// A retry after a refusal goes only to a node that is expected to answer within this share of the
+// remaining time. Otherwise it would take more from other calls than it gains.
+constexpr double kMaxRetryLatencyShare = 0.8;
+
 // Faster nodes count as equal, or the ones in use could keep an idle node from ever being chosen.
 constexpr double kMinSignificantSlowdown = 1.25;
 
@@ -129,19 +133,17 @@ class Dispatcher::PendingCall {
 
   Duration GetRemainingTime() const { return options_.deadline - now_; }
 
-  // The slowdown and the load reflect all callers, but lag; the pending calls are immediate.
-  double EstimateCost(const Endpoint& endpoint) const {
-    const double seconds = ToSeconds(class_.mean_latency()) *
-                               std::max(endpoint.GetSlowdown(now_), kMinSignificantSlowdown) +
-                           ToSeconds(endpoint.GetLoad(now_));
-    return seconds * static_cast<double>(1 + endpoint.channel().GetPendingCallCount());
+  double EstimateLatencySeconds(const Endpoint& endpoint) const {
+    return ToSeconds(class_.mean_latency()) *
+               std::max(endpoint.GetSlowdown(now_), kMinSignificantSlowdown) +
+           ToSeconds(endpoint.GetLoad(now_));
   }
 
   // Returns the healthiest and then cheapest of `nodes` that is eligible and has not been tried.
   // It compares only a few healthy ones, so that callers do not all move to the same node.
   std::optional<Choice> ChooseAmong(std::span<const NodeIndex> nodes, Health worst_health,
                                     bool needs_spare_capacity = false) const {
-    constexpr int kMaxComparedCount = 4;
+    constexpr int kMaxComparedCount = 8;
     std::optional<Choice> best;
     const size_t offset = dispatcher_.random_.NextBelow(nodes.size());
     int healthy_count = 0;
@@ -149,9 +151,13 @@ class Dispatcher::PendingCall {
       const NodeIndex node = nodes[(offset + i) % nodes.size()];
       const Endpoint* endpoint = dispatcher_.FindEndpoint(node);
       if (endpoint == nullptr || std::ranges::count(attempts_, node, &Attempt::node) > 0) continue;
-      const Choice choice{endpoint->GetHealth(now_), EstimateCost(*endpoint), node};
-      if (choice.health > worst_health) continue;
-      if (needs_spare_capacity && !HasSpareCapacity(*endpoint)) continue;
+      const double latency_seconds = EstimateLatencySeconds(*endpoint);
+      // The latency reflects all callers, but lags; the pending calls are immediate.
+      const Choice choice{endpoint->GetHealth(now_),
+                          latency_seconds * (1.0 + endpoint->channel().GetPendingCallCount()),
+                          node};
+      const bool is_busy = latency_seconds > kMaxRetryLatencyShare * ToSeconds(GetRemainingTime());
+      if (choice.health > worst_health || (needs_spare_capacity && is_busy)) continue;
       if (choice.health == Health::kHealthy) ++healthy_count;
       if (!best || std::tie(choice.health, choice.cost) < std::tie(best->health, best->cost)) {
         best = choice;
@@ -166,10 +172,6 @@ class Dispatcher::PendingCall {
     if (replica && replica->health <= Health::kSuspected) return replica;
     const std::optional<Choice> fallback = ChooseAmong(options_.fallback_nodes, worst_health);
     return fallback && (!replica || fallback->health < replica->health) ? fallback : replica;
-  }
-
-  bool HasSpareCapacity(const Endpoint& endpoint) const {
-    return !endpoint.HasRefusedRecently(now_) && endpoint.GetLoad(now_) <= GetRemainingTime() / 2;
   }
 
   bool AreAllNodesSilent() const {
@@ -199,8 +201,8 @@ class Dispatcher::PendingCall {
 
   // `cost` is taken from the retry budget.
   void StartFurtherAttempt(std::optional<Choice> choice, DispatchEvent event, double cost) {
-    if (dispatcher_.retry_budget_ < cost || !StartAttempt(choice)) return;
-    dispatcher_.retry_budget_ -= cost;
+    if (class_.retry_budget() < cost || !StartAttempt(choice)) return;
+    class_.SpendRetryBudget(cost);
     dispatcher_.on_event_(event);
   }
 
@@ -225,7 +227,6 @@ class Dispatcher::PendingCall {
   void RetryAfterError(Endpoint& endpoint, const absl::Status& error) {
     if (absl::IsResourceExhausted(error)) {
       error_ = error;
-      endpoint.RecordRefusal(now_);
       // A fallback node would probably need the overloaded one.
       return StartFurtherAttempt(
           ChooseAmong(options_.replicas, Health::kHealthy, /*needs_spare_capacity=*/true),
@@ -259,7 +260,7 @@ class Dispatcher::PendingCall {
     StartFurtherAttempt(
         ChooseAmong(options_.replicas.empty() ? options_.fallback_nodes : options_.replicas,
                     is_overdue ? Health::kSuspected : Health::kHealthy,
-                    /*needs_spare_capacity=*/true),
+                    /*needs_spare_capacity=*/is_responsive && health == Health::kHealthy),
         DispatchEvent::kHedge, /*cost=*/1);
   }
 
@@ -311,7 +312,6 @@ Task<CallResult> Dispatcher::RunCall(CallOptions options, RequestSource prepare_
     co_return {.status = absl::ResourceExhaustedError(
                    "overloaded: many recent requests with a similar timeout timed out")};
   }
-  retry_budget_ = std::min(retry_budget_ + kRetryBudgetPerCall, kMaxRetryBudget);
   PendingCall call(*this, options, call_class, prepare_request, response, now);
   co_return call.Finish(co_await call.Run());
 }

@@ -90,11 +90,6 @@ class Dispatcher {
   class PendingCall;
   using RequestSource = std::function<const Message&(uint32_t timeout_us)>;
 
-  // Hedges and retries add at most 10% to the load. The reserve covers the calls that are pending
-  // on a node when it stops.
-  static constexpr double kRetryBudgetPerCall = 0.1;
-  static constexpr double kMaxRetryBudget = 256;
-
   Task<CallResult> RunCall(CallOptions options, RequestSource prepare_request, Message& response);
   Endpoint* FindEndpoint(NodeIndex node) const {
     return node < endpoints_.size() ? endpoints_[node].get() : nullptr;
@@ -106,7 +101,6 @@ class Dispatcher {
   std::vector<std::shared_ptr<Endpoint>> endpoints_;
   // By method and the logarithm of the timeout.
   absl::node_hash_map<std::pair<MethodNumber, int>, CallClass> call_classes_;
-  double retry_budget_ = kMaxRetryBudget;
 };
 
 }  // namespace flashvec

@@ -142,14 +142,34 @@ TEST_F(DispatcherTest, RetriesAddAtMostATenthToTheLoad) {
 }
 
 TEST_F(DispatcherTest, HedgesAddAtMostATenthToTheLoad) {
-  for (StubNode& node : nodes_) node.latency = milliseconds(18);
   uint32_t hedge_count = 0;
-  // The first 400 calls exhaust the initial budget.
+  // Both nodes are paused for most of each call. The first 400 calls exhaust the initial budget.
   for (int i = 0; i < 1400; ++i) {
+    for (StubNode& node : nodes_) {
+      node.process.Pause();
+      simulator_.ScheduleAction(simulator_.GetTime() + milliseconds(17),
+                                [&node] { node.process.Resume(); });
+    }
     ASSERT_OK(Call({.replicas = kTwoNodes}).status);
     if (i >= 400) hedge_count += result_.attempt_count - 1;
   }
   EXPECT_NEAR(hedge_count, 100, 1);
+}
+
+TEST_F(DispatcherTest, DoesNotHedgeAResponsiveNodeToOneThatWouldBeLate) {
+  for (StubNode& node : nodes_) node.latency = milliseconds(18);
+  ASSERT_OK(Call({.replicas = kTwoNodes}).status);
+  for (int i = 0; i < 20; ++i) EXPECT_EQ(Call({.replicas = kTwoNodes}).attempt_count, 1);
+}
+
+TEST_F(DispatcherTest, RetriesARefusalOnAReplicaThatHasJustRefusedAnotherCall) {
+  for (StubNode& node : nodes_) node.reply = absl::ResourceExhaustedError("overloaded");
+  EXPECT_EQ(Call({.replicas = kTwoNodes}).attempt_count, 2);
+  EXPECT_EQ(Call({.replicas = kTwoNodes}).attempt_count, 2);
+  // Not if that replica reports a load that leaves no time.
+  for (StubNode& node : nodes_) node.load_word = EncodeLoadWord(milliseconds(18), false);
+  Call({.replicas = kTwoNodes});
+  EXPECT_EQ(Call({.replicas = kTwoNodes}).attempt_count, 1);
 }
 
 TEST_F(DispatcherTest, RetriesAMalformedReplyButNotABadRequest) {

@@ -12,7 +12,6 @@ using std::chrono::milliseconds;
 
 constexpr Duration kMinPingTimeout = milliseconds(1);
 constexpr Duration kDegradedAvoidanceTime = milliseconds(100);
-constexpr Duration kRefusalAvoidanceTime = milliseconds(20);
 
 // Old observations lose their weight, or a node that was slow once would never be asked again.
 constexpr Duration kLoadDecayTime = milliseconds(20);
@@ -59,10 +58,6 @@ Duration Endpoint::GetLoad(TimePoint now) const {
 
 double Endpoint::GetSlowdown(TimePoint now) const {
   return std::lerp(1.0, slowdown_, GetDecayFactor(now - slowdown_time_, kSlowdownDecayTime));
-}
-
-bool Endpoint::HasRefusedRecently(TimePoint now) const {
-  return now < refusal_time_ + kRefusalAvoidanceTime;
 }
 
 void Endpoint::RecordSlowdown(double slowdown, TimePoint now) {

@@ -41,10 +41,8 @@ class Endpoint {
   Duration GetLoad(TimePoint now) const;
   // The node's recent latency as a multiple of that of all nodes.
   double GetSlowdown(TimePoint now) const;
-  bool HasRefusedRecently(TimePoint now) const;
 
   void RecordSlowdown(double slowdown, TimePoint now);
-  void RecordRefusal(TimePoint now) { refusal_time_ = now; }
   void RecordUnavailable(TimePoint now) { unavailable_time_ = now; }
 
  private:
@@ -57,7 +55,6 @@ class Endpoint {
   // A moving average, which decays toward 1 from `slowdown_time_`.
   double slowdown_ = 1;
   TimePoint slowdown_time_;
-  TimePoint refusal_time_;
   TimePoint unavailable_time_;
 };
 

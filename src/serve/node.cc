@@ -10,7 +10,6 @@
 #include <utility>
 #include <vector>
 
-#include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_format.h>
 
 #include "flashvec/v1/node_service.grpc.pb.h"
@@ -58,16 +57,6 @@ RpcServerOptions CreateServerOptions(const std::string& address) {
   return {.address = address,
           .max_connection_count = descriptor_count * 15 / 16 - peer_connection_count,
           .reserved_connection_count = peer_connection_count};
-}
-
-absl::flat_hash_set<uint64_t> CollectListSetIds(const ServingView& view) {
-  absl::flat_hash_set<uint64_t> list_set_ids;
-  for (const auto& [name, index] : view.indexes) {
-    for (const auto& [number, version] : index.versions) {
-      list_set_ids.insert(version.data->list_set_id());
-    }
-  }
-  return list_set_ids;
 }
 
 class NodeImpl final : public Node, v1::NodeService::CallbackService {
@@ -199,7 +188,6 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
     const std::shared_ptr<const ServingView> view = state->GetView();
     for (const auto& thread : threads_) thread->PostView(view);
     grpc_server_->SetServing(!is_stopping_ && view->IsCurrent());
-    if (group_cache_ != nullptr) group_cache_->RetainListSets(CollectListSetIds(*view));
   }
 
   void WaitUntilIdle() {

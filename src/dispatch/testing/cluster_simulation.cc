@@ -17,6 +17,7 @@
 #include "dispatch/testing/simulated_network.h"
 #include "flashvec/internal/peer.pb.h"
 #include "rpc/native/load_word.h"
+#include "util/hash.h"
 
 namespace flashvec {
 namespace {
@@ -26,13 +27,12 @@ using std::chrono::milliseconds;
 using std::chrono::nanoseconds;
 
 // A request is a pb::ShardRequest whose `limit` is its bytes, of which a core does one per
-// nanosecond, and whose `block_ids` name a further shard.
+// nanosecond, and whose `block_ids` name further shards.
 constexpr double kMeanQueryBytes = 1e6;
 // The 99th percentile is then 4.6 times the median, as on the 100M preset.
 constexpr double kQueryBytesLogDeviation = 0.65;
 constexpr double kMaxQueryBytes = 6e6;
-constexpr double kHardQueryBytesLogDeviation = 0.9;
-constexpr double kMaxHardQueryBytes = 12e6;
+constexpr double kHardQueryBytesLogDeviation = 0.75;
 constexpr uint64_t kQueryCount = 10'000;
 constexpr size_t kSliceBytes = 250'000;
 constexpr Duration kRequestCpuTime = microseconds(20);
@@ -56,6 +56,7 @@ class SimulatedNode {
                 uint64_t seed)
       : process_(simulator),
         placement_(placement),
+        planning_share_(scenario.planning_share),
         dispatcher_(process_, seed),
         server_(process_,
                 {.handle_request = std::bind_front(&SimulatedNode::HandleRequest, this),
@@ -89,18 +90,24 @@ class SimulatedNode {
     }
 
     const Priority priority = request.is_batch() ? Priority::kBatch : Priority::kInteractive;
-    AdmissionTicket ticket(admission_, priority);
+    AdmissionTicket ticket(admission_, priority, deadline);
     const Task<absl::Status> admission = method == pb::NODE_METHOD_SCAN_LISTS
-                                             ? ticket.AdmitScan(deadline, request.limit())
-                                             : ticket.AdmitQuery(deadline);
+                                             ? ticket.AdmitScan(request.limit())
+                                             : ticket.AdmitQuery();
     CO_RETURN_IF_ERROR(co_await admission);
     std::vector<Task<absl::Status>> scans;
     size_t local_bytes = request.limit();
-    if (!request.block_ids().empty()) {
-      request.set_shard(request.block_ids(0));
-      request.clear_block_ids();
-      request.set_limit(local_bytes / 4);
-      local_bytes -= request.limit();
+    if (method != pb::NODE_METHOD_SCAN_LISTS) {
+      const auto planning_bytes = static_cast<size_t>(planning_share_ * request.limit());
+      request_cpu_time_ += nanoseconds(planning_bytes);
+      local_bytes -= planning_bytes;
+    }
+    const auto other_shards = std::move(*request.mutable_block_ids());
+    request.set_limit(local_bytes / 4 / std::max(other_shards.size(), 1));
+    local_bytes -= size_t{request.limit()} * other_shards.size();
+    CO_RETURN_IF_ERROR(ticket.CheckDeadline(local_bytes));
+    for (const uint64_t shard : other_shards) {
+      request.set_shard(shard);
       scans.push_back(CallShard(pb::NODE_METHOD_SCAN_LISTS, request, deadline));
     }
     scans.push_back(ScanLocally(local_bytes, priority, deadline, ticket));
@@ -117,7 +124,6 @@ class SimulatedNode {
 
   Task<absl::Status> ScanLocally(size_t byte_count, Priority priority, TimePoint deadline,
                                  AdmissionTicket& ticket) {
-    CO_RETURN_IF_ERROR(ticket.CheckDeadline(byte_count));
     ticket.StartReading(byte_count);
     Scan scan{byte_count, ticket, Signal(process_)};
     const auto entry = scans_.emplace(std::pair(priority, deadline), &scan);
@@ -155,6 +161,7 @@ class SimulatedNode {
 
   SimulatedProcess process_;
   const Placement& placement_;
+  const double planning_share_;
   AdmissionQueue admission_{process_};
   Dispatcher dispatcher_;
   std::multimap<std::pair<Priority, TimePoint>, Scan*> scans_;
@@ -172,7 +179,9 @@ class ClusterSimulation {
     std::iota(all_nodes_.begin(), all_nodes_.end(), 0);
     for (const NodeIndex index : all_nodes_) {
       for (size_t i = 0; i < scenario.replica_count; ++i) {
-        placement_[index].push_back((index + kReplicaOffsets.at(i)) % scenario.node_count);
+        const size_t replica = scenario.has_adjacent_replicas ? index * scenario.replica_count + i
+                                                              : index + kReplicaOffsets.at(i);
+        placement_[index].push_back(replica % scenario.node_count);
       }
       nodes_.emplace_back(simulator_, scenario, placement_, random_.NextBits());
     }
@@ -201,6 +210,9 @@ class ClusterSimulation {
     tasks_.AddTask(InjectFault());
     if (scenario_.has_heavy_stalls) tasks_.AddTask(InjectStalls());
     if (scenario_.has_client_stalls) tasks_.AddTask(InjectClientStalls());
+    for (size_t i = 0; scenario_.has_cpu_steal && i < nodes_.size(); ++i) {
+      if (!absl::c_contains(scenario_.faulty_nodes, i)) tasks_.AddTask(StealCpu(i));
+    }
     for (size_t i = 0; i < scenario_.batch_concurrency; ++i) tasks_.AddTask(SendBatchQueries());
     simulator_.RunFor(scenario_.end_time + kTimeout);
 
@@ -227,16 +239,19 @@ class ClusterSimulation {
            GetElapsedTime() < scenario_.end_time;
   }
 
-  void DrawQuery(Random& random, double max_bytes, pb::ShardRequest& request) const {
+  void DrawQuery(Random& random, pb::ShardRequest& request) const {
     request.set_shard(random.NextBelow(placement_.size()));
     const double deviation =
         scenario_.has_popular_hard_queries ? kHardQueryBytesLogDeviation : kQueryBytesLogDeviation;
     const double factor = std::exp(deviation * random.NextGaussian() - deviation * deviation / 2);
-    request.set_limit(std::min(kMeanQueryBytes * factor, max_bytes) *
+    request.set_limit(std::min(kMeanQueryBytes * factor, kMaxQueryBytes) *
                       ToMilliseconds(scenario_.mean_service_time));
     // Not on a node of the home.
-    const uint32_t second_shard = (request.shard() + 2 + random.NextBelow(2)) % placement_.size();
-    if (random.NextUniform() < scenario_.two_shard_share) request.add_block_ids(second_shard);
+    const uint32_t second_shard = request.shard() + 2 + random.NextBelow(2);
+    if (random.NextUniform() >= scenario_.multi_shard_share) return;
+    for (size_t i = 0; i < scenario_.other_shard_count; ++i) {
+      request.add_block_ids((second_shard + i) % placement_.size());
+    }
   }
 
   Task<CallResult> SendQuery(Dispatcher& client, bool is_batch) {
@@ -248,9 +263,9 @@ class ClusterSimulation {
     if (scenario_.has_popular_hard_queries) {
       Random query_random(DrawZipfRank(random_) +
                           kQueryCount * (GetElapsedTime() / std::chrono::seconds(1)));
-      DrawQuery(query_random, kMaxHardQueryBytes, request);
+      DrawQuery(query_random, request);
     } else {
-      DrawQuery(random_, kMaxQueryBytes, request);
+      DrawQuery(random_, request);
     }
 
     CallOptions options{.method = pb::NODE_METHOD_SEARCH,
@@ -328,6 +343,20 @@ class ClusterSimulation {
       co_await process_.SleepFor(microseconds(10'000 + random.NextBelow(20'000)));
       client_process_.Resume();
       co_await process_.SleepFor(DrawExponential(random, 0.010));
+    }
+  }
+
+  Task<> StealCpu(size_t node) {
+    Random random(CombineHashes(scenario_.seed, node));
+    while (true) {
+      const double share = std::min(0.03 * std::exp(1.4 * random.NextGaussian()), 0.6);
+      for (const TimePoint end_time = simulator_.GetTime() + kStallPeriod;
+           simulator_.GetTime() < end_time;) {
+        co_await process_.SleepFor(DrawExponential(random, 0.002 * (1 - share) / share));
+        nodes_[node].process().Pause();
+        co_await process_.SleepFor(DrawExponential(random, 0.002));
+        nodes_[node].process().Resume();
+      }
     }
   }
 

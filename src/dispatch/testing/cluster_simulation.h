@@ -17,17 +17,24 @@ struct Scenario {
   // The zone of a node is its index modulo 3, and a shard's replicas are in different zones.
   size_t node_count = 21;
   size_t replica_count = 2;
+  // The replicas of shard s are the nodes from s * replica_count on, so with three replicas the
+  // nodes form disjoint groups.
+  bool has_adjacent_replicas = false;
   size_t client_count = 4;
   Duration round_trip = std::chrono::microseconds(200);
   Duration answer_transmission_time{0};
 
   // The CPU time of a query. Its timeout is 20 ms.
   Duration mean_service_time = std::chrono::milliseconds(1);
+  // The part of it that chooses the lists, and precedes all scans of the thread.
+  double planning_share = 0;
   double queries_per_second = 10'000;
-  // Popularity is Zipf(0.9) over 10,000 queries, which change every second. Some take 12 ms.
+  // Popularity is Zipf(0.9) over 10,000 queries, which change every second. Their costs vary as on
+  // `rec`.
   bool has_popular_hard_queries = false;
-  // Queries that also need a second shard.
-  double two_shard_share = 0.05;
+  // Queries that have a quarter of their lists in `other_shard_count` further shards.
+  double multi_shard_share = 0.05;
+  size_t other_shard_count = 1;
   // Otherwise they send each query to any node, as gRPC clients do.
   bool clients_route = true;
   // A further client keeps this many batch queries pending.
@@ -37,6 +44,9 @@ struct Scenario {
   bool has_heavy_stalls = false;
   // The clients' process stalls for 10 to 30 ms at a time, with gaps of 10 ms.
   bool has_client_stalls = false;
+  // Like VMs on shared hosts, every node loses its core for 2 ms at a time on average. The lost
+  // share changes every 3 s; its median is 3%, and it exceeds 30% for one node in twenty.
+  bool has_cpu_steal = false;
   FaultKind fault = FaultKind::kKill;
   std::vector<size_t> faulty_nodes;
   Duration fault_time = std::chrono::milliseconds(500);

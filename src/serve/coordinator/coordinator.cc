@@ -17,6 +17,7 @@ namespace {
 constexpr Duration kVersionPollInterval = std::chrono::milliseconds(1);
 // The node that forwarded the query has the version, and can coordinate instead.
 constexpr Duration kMaxForwardedVersionWait = std::chrono::milliseconds(2);
+constexpr Duration kBlockCopyTimeout = std::chrono::milliseconds(500);
 // For a request without a priority.
 constexpr Duration kMaxInteractiveTimeout = std::chrono::milliseconds(250);
 
@@ -80,16 +81,25 @@ SearchTask Coordinator::Search(v1::SearchRequest request, SearchOptions options)
         pinned.version != nullptr ? pinned.data().manifest().model_tag() : std::string_view(),
         status.code(), now - query.arrival_time);
   }
+  v1::SearchResponse response = std::move(query.response);
+  if (query.is_hot && query.lacks_blocks && !block_copy_.IsRunning()) {
+    block_copy_ = CopyBlocks(std::move(query));
+  }
   CO_RETURN_IF_ERROR(status);
-  co_return std::move(query.response);
+  co_return response;
+}
+
+Task<> Coordinator::CopyBlocks(Query query) {
+  query.copies_blocks = true;
+  query.deadline = loop_.GetTime() + kBlockCopyTimeout;
+  const absl::Status status = co_await ExecuteQuery(query, /*may_forward=*/false);
+  if (status.ok()) counters_.RecordEvent(Event::kRegionCopied);
 }
 
 Task<absl::Status> Coordinator::AnswerQuery(Query& query) {
   CO_RETURN_IF_ERROR(co_await WaitForVersion(query));
   const VersionData& version = query.pinned.data();
-  const std::vector<ShardRoute>& shards = query.pinned.version->shards;
-  const bool may_forward = !query.is_forwarded && (shards.size() > 1 || shards[0].local == nullptr);
-  if (may_forward && version.manifest().metric() == kCosine) {
+  if (!query.is_forwarded && version.manifest().metric() == kCosine) {
     query.original_vector.assign(query.request.query().begin(), query.request.query().end());
   }
   CO_RETURN_IF_ERROR(ValidateSearchRequest(version.manifest(), query.request));
@@ -100,18 +110,28 @@ Task<absl::Status> Coordinator::AnswerQuery(Query& query) {
   }
 
   // A client that routes has nearly always chosen well, so its query is admitted first, and a
-  // refusal costs no routing. Any other query is probably another node's.
+  // refusal costs no routing. For any other query, this node chooses the replica.
   const bool is_routed = query.request.candidate_node_count() > 0;
-  if (may_forward && !is_routed) {
-    if (const auto status = co_await forwarder_.TryForward(query)) co_return *status;
+  if (!is_routed && !query.is_forwarded) {
+    const bool is_busy = admission_.GetLoad() > (query.deadline - query.arrival_time) / 2;
+    if (const auto status = co_await forwarder_.TryForward(query, {}, is_busy)) co_return *status;
   }
-  AdmissionTicket ticket(admission_, query.priority);
-  CO_RETURN_IF_ERROR(co_await ticket.AdmitQuery(query.deadline));
+  co_return co_await ExecuteQuery(query, /*may_forward=*/is_routed && !query.is_forwarded);
+}
 
+Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
+  AdmissionTicket ticket(admission_, query.priority, query.deadline);
+  CO_RETURN_IF_ERROR(co_await ticket.AdmitQuery());
+
+  const VersionData& version = query.pinned.data();
   const auto plan = plans_.AcquireObject();
   plan->Start(version.GetRoutingData(), CreateQuerySpec(query));
+  const uint64_t region = CombineHashes(version.shard_ids().front(), plan->region());
+  const double region_rate =
+      searcher_.lists().HasCache() ? hot_regions_.RecordQuery(region, loop_.GetTime()) : 0;
+  query.is_hot = region_rate > 0;
   QueryExecutor executor(loop_, peers_, searcher_, query, *plan, ticket);
-  if (may_forward && is_routed && !executor.IsShardLocal(plan->home())) {
+  if (may_forward && !executor.IsShardLocal(plan->home())) {
     ticket.ReleaseBytes();
     if (const auto status = co_await forwarder_.TryForward(query, plan->homes())) co_return *status;
   }
@@ -121,13 +141,21 @@ Task<absl::Status> Coordinator::AnswerQuery(Query& query) {
       CO_RETURN_IF_ERROR(CheckFilterCost(*plan, version.codec().list_bytes(), admission_,
                                          query.deadline - loop_.GetTime()));
     }
-    if (plan->step() == QueryPlan::Step::kScanLists) {
-      if (plan->scan_step_count() == 0 && query.filter == nullptr) RecordHotRegion(query, *plan);
-      if (plan->scan_step_count() > 0) counters_.RecordEvent(Event::kRepeatedScan);
+    if (plan->step() == QueryPlan::Step::kScanLists && plan->scan_step_count() > 0) {
+      counters_.RecordEvent(Event::kRepeatedScan);
     }
     CO_RETURN_IF_ERROR(co_await executor.RunStep());
   }
+  if (query.copies_blocks) co_return absl::OkStatus();
   executor.WriteResponse();
+  // The client spreads the region's queries over its candidates, so each one stands for that many.
+  const Duration service_time =
+      admission_.EstimateServiceTime(plan->scanned_list_count() * version.codec().list_bytes());
+  const NodeKeys keys = ChooseCacheReplicas(
+      peers_, region, region_rate * ToSeconds(service_time) * query.request.candidate_node_count(),
+      query.CreateScope(plan->home()).route().replicas);
+  query.response.mutable_cache_replica_keys()->Assign(keys.begin(), keys.end());
+  if (!keys.empty()) counters_.RecordEvent(Event::kHotRegion);
   if (observer_ && query.request.version() == 0) observer_(version, query.request, query.response);
   co_return absl::OkStatus();
 }
@@ -158,23 +186,6 @@ absl::Status Coordinator::PinVersion(Query& query) const {
   ASSIGN_OR_RETURN(pinned.version,
                    pinned.index->SelectVersion(request.model_tag(), request.version()));
   return absl::OkStatus();
-}
-
-void Coordinator::RecordHotRegion(Query& query, const QueryPlan& plan) {
-  if (!searcher_.lists().HasCache()) return;
-  size_t byte_count = 0;
-  for (const ShardTask* task : plan.tasks()) {
-    byte_count += task->lists.size() * query.pinned.data().codec().list_bytes();
-  }
-  const std::vector<uint64_t> keys =
-      hot_regions_.RecordQuery(query.pinned,
-                               {.query = {query.request.query(), query.request.k()},
-                                .home = plan.home(),
-                                .groups = plan.groups(),
-                                .service_time = admission_.EstimateServiceTime(byte_count),
-                                .candidate_node_count = query.request.candidate_node_count()},
-                               loop_.GetTime());
-  query.response.mutable_cache_replica_keys()->Assign(keys.begin(), keys.end());
 }
 
 }  // namespace flashvec

@@ -3,9 +3,9 @@
 #include <cstddef>
 #include <utility>
 
+#include "serve/coordinator/hot_region_tracker.h"
 #include "serve/coordinator/query_forwarder.h"
 #include "serve/coordinator/search.h"
-#include "serve/hot_spots/hot_region_tracker.h"
 #include "serve/shard/shard_searcher.h"
 #include "util/object_pool.h"
 
@@ -31,7 +31,8 @@ class Coordinator {
   Task<absl::Status> AnswerQuery(Query& query);
   Task<absl::Status> WaitForVersion(Query& query);
   absl::Status PinVersion(Query& query) const;
-  void RecordHotRegion(Query& query, const QueryPlan& plan);
+  Task<absl::Status> ExecuteQuery(Query& query, bool may_forward);
+  Task<> CopyBlocks(Query query);
 
   EventLoop& loop_;
   AdmissionQueue& admission_;
@@ -40,9 +41,10 @@ class Coordinator {
   ThreadCounters& counters_;
   const QueryObserver observer_;
   QueryForwarder forwarder_{loop_, peers_, counters_};
-  HotRegionTracker hot_regions_{loop_, peers_, counters_};
+  HotRegionTracker hot_regions_;
   ObjectPool<QueryPlan> plans_{/*max_idle_count=*/64};
   size_t running_query_count_ = 0;
+  Task<> block_copy_;
 };
 
 }  // namespace flashvec

@@ -29,6 +29,11 @@ struct Query {
   Priority priority = Priority::kInteractive;
   // By another node, which counts the query in its metrics.
   bool is_forwarded = false;
+  // The repetition of a query, which only fills the cache.
+  bool copies_blocks = false;
+  // Set while it runs: whether its region is hot, and whether another node had to run a task.
+  bool is_hot = false;
+  bool lacks_blocks = false;
   PinnedVersion pinned;
   // That of `request`, if it has one, for the pinned version.
   std::unique_ptr<const CodeFilter> filter;

@@ -57,45 +57,41 @@ bool QueryExecutor::IsShardLocal(uint32_t shard) {
 
 bool QueryExecutor::IsTaskLocal(const ShardTask& task) {
   const ShardScope scope = query_.CreateScope(task.shard);
-  ListLoader& lists = searcher_.lists();
-  if (IsScanning() && lists.AreDrivesStalled() && peers_.IsAnyResponsive(scope.route().replicas)) {
-    return false;
-  }
-  if (scope.route().local != nullptr) return true;
-  const double max_missing_share = lists.HasCache() ? kMaxMissingShare : 0;
-  if (IsScanning() && !task.threshold) {
-    return lists.FindMissingLists(scope, task.lists).size() <=
-           max_missing_share * task.lists.size();
-  }
-  return searcher_.groups().FindGroups(scope, task.groups).missing_ids.size() <=
-         max_missing_share * task.groups.size();
+  if (scope.route().local != nullptr || query_.copies_blocks) return true;
+  const ListLoader& lists = searcher_.lists();
+  const bool needs_lists = IsScanning() && !task.threshold;
+  const size_t missing_count = needs_lists
+                                   ? lists.FindMissingLists(scope, task.lists).size()
+                                   : searcher_.FindGroups(scope, task.groups).missing_ids.size();
+  const size_t block_count = needs_lists ? task.lists.size() : task.groups.size();
+  const bool is_local = missing_count <= (lists.HasCache() ? kMaxMissingShare * block_count : 0);
+  query_.lacks_blocks |= !is_local;
+  return is_local;
 }
 
 Task<absl::Status> QueryExecutor::RunStep() {
-  // The requests leave before the local work starts, and a refusal among them cancels that work.
-  std::vector<Task<absl::Status>> runs;
-  absl::InlinedVector<ShardTask*, 4> local_tasks;
-  size_t local_list_count = 0;
+  absl::InlinedVector<ShardTask*, 8> local_tasks;
+  absl::InlinedVector<ShardTask*, 8> remote_tasks;
+  size_t byte_count = 0;
   for (ShardTask* task : plan_.tasks()) {
     if (task->threshold && IsTaskLocal(*task)) CO_RETURN_IF_ERROR(co_await ScoreLocally(*task));
-    if (!task->threshold && IsTaskLocal(*task)) {
-      local_tasks.push_back(task);
-      local_list_count += task->lists.size();
-    } else {
-      runs.push_back(RunRemotelyOrOnStalledDrives(*task));
-    }
+    const bool is_local = !task->threshold && IsTaskLocal(*task);
+    (is_local ? local_tasks : remote_tasks).push_back(task);
+    if (is_local) byte_count += task->lists.size() * query_.pinned.data().codec().list_bytes();
   }
   if (IsScanning()) {
-    const size_t byte_count = local_list_count * query_.pinned.data().codec().list_bytes();
     CO_RETURN_IF_ERROR(ticket_.CheckDeadline(byte_count));
     ticket_.StartReading(byte_count);
   }
+
+  // The requests leave before the local work starts, and a refusal among them cancels that work.
+  std::vector<Task<absl::Status>> runs;
+  for (ShardTask* task : remote_tasks) runs.push_back(RunRemotely(*task));
   for (ShardTask* task : local_tasks) {
     runs.push_back(IsScanning() ? ScanWithStallHedge(*task) : ScoreLocally(*task));
   }
-  const bool awaits_scores =
-      !IsScanning() && std::ranges::any_of(runs, &Task<absl::Status>::IsRunning);
-  const Task<> release = awaits_scores ? ReleaseTicketAfterDelay() : Task<>();
+  const Task<> release =
+      IsScanning() || remote_tasks.empty() ? Task<>() : ReleaseTicketAfterDelay();
   const absl::Status status = co_await AwaitAll(std::move(runs));
   for (const ShardTask* task : plan_.tasks()) {
     if (IsScanning()) query_.pinned.data().RecordShardLoad(task->shard, task->lists.size());
@@ -135,16 +131,6 @@ Task<absl::Status> QueryExecutor::RunRemotely(ShardTask& task) {
   co_return ReadTaskOutput(response, is_scan, task);
 }
 
-// Stalled drives are still better than an error if no other replica answers.
-Task<absl::Status> QueryExecutor::RunRemotelyOrOnStalledDrives(ShardTask& task) {
-  const absl::Status status = co_await RunRemotely(task);
-  if (!absl::IsUnavailable(status) || query_.CreateScope(task.shard).route().local == nullptr) {
-    co_return status;
-  }
-  if (task.threshold) CO_RETURN_IF_ERROR(co_await ScoreLocally(task));
-  co_return co_await ScanLocally(task);
-}
-
 Task<absl::Status> QueryExecutor::ScanLocally(ShardTask& task) {
   CO_ASSIGN_OR_RETURN(const ReadCost cost,
                       co_await searcher_.ScanLists(query_.CreateScope(task.shard),
@@ -153,15 +139,15 @@ Task<absl::Status> QueryExecutor::ScanLocally(ShardTask& task) {
   co_return absl::OkStatus();
 }
 
-// Also asks another replica if the drives stall, or if too many of their lists are damaged.
+// Also asks another replica while the drives are stalled, or if no intact copy of a list arrives.
 Task<absl::Status> QueryExecutor::ScanWithStallHedge(ShardTask& task) {
   Signal finished(loop_);
   std::optional<absl::Status> local_status;
   std::optional<absl::Status> remote_status;
   const Task<> local_scan = StoreResult(ScanLocally(task), local_status, finished);
-  do {
+  while (!local_status && !searcher_.lists().AreDrivesStalled()) {
     co_await finished.WaitUntil(loop_.GetTime() + StallDetector::kCheckInterval);
-  } while (!local_status && !searcher_.lists().AreDrivesStalled());
+  }
   if (local_status && !absl::IsDataLoss(*local_status)) co_return *local_status;
 
   const Task<> remote_scan = StoreResult(RunRemotely(task), remote_status, finished);

@@ -34,7 +34,6 @@ class QueryExecutor {
   bool IsScanning() const { return plan_.step() == QueryPlan::Step::kScanLists; }
   bool IsTaskLocal(const ShardTask& task);
   Task<absl::Status> RunRemotely(ShardTask& task);
-  Task<absl::Status> RunRemotelyOrOnStalledDrives(ShardTask& task);
   Task<absl::Status> ScoreLocally(ShardTask& task);
   Task<absl::Status> ScanLocally(ShardTask& task);
   Task<absl::Status> ScanWithStallHedge(ShardTask& task);

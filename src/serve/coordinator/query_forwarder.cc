@@ -4,7 +4,6 @@
 
 #include <absl/algorithm/container.h>
 
-#include "serve/state/node_key.h"
 #include "util/hash.h"
 
 namespace flashvec {
@@ -29,35 +28,35 @@ void AppendDistinct(std::span<const MemberIndex> source, std::vector<MemberIndex
   }
 }
 
-void AppendMembers(const ServingView& view, const NodeKeys& keys,
-                   std::vector<MemberIndex>& members) {
-  for (MemberIndex member = 0; !keys.empty() && member < view.members.size(); ++member) {
-    if (absl::c_contains(keys, ComputeNodeKey(view.members[member])) &&
-        !absl::c_contains(members, member)) {
-      members.push_back(member);
-    }
-  }
-}
-
 }  // namespace
 
-Task<std::optional<absl::Status>> QueryForwarder::TryForward(Query& query, ShardList homes) {
+Task<std::optional<absl::Status>> QueryForwarder::TryForward(Query& query, ShardList homes,
+                                                             bool is_busy) {
   const VersionData& version = query.pinned.data();
+  const std::vector<ShardRoute>& shards = query.pinned.version->shards;
   const QueryLocation location =
-      version.shard_map().LocateQuery(version.router(), query.request.query(), query.request.k());
+      shards.size() == 1 ? QueryLocation{.homes = {0}}
+                         : version.shard_map().LocateQuery(version.router(), query.request.query(),
+                                                           query.request.k());
   std::vector<MemberIndex> members;
   std::vector<MemberIndex> fallback_members;
+  bool holds_home = false;
   for (const uint32_t home : homes.empty() ? location.homes : homes) {
-    const ShardRoute& route = query.pinned.version->shards[home];
-    if (route.local != nullptr) co_return std::nullopt;
-    AppendDistinct(route.replicas, members);
-    AppendDistinct(route.fallback_replicas, fallback_members);
+    holds_home |= shards[home].local != nullptr;
+    if (holds_home && !is_busy) co_return std::nullopt;
+    AppendDistinct(shards[home].replicas, members);
+    AppendDistinct(shards[home].fallback_replicas, fallback_members);
   }
 
   const uint64_t region = CombineHashes(version.shard_ids().front(), location.region);
   NodeKeys cache_replica_keys;
   cache_replicas_.AppendReplicas(region, loop_.GetTime(), cache_replica_keys);
-  AppendMembers(*peers_.view(), cache_replica_keys, members);
+  const std::vector<Member>& all_members = peers_.view()->members;
+  for (MemberIndex i = 0; !cache_replica_keys.empty() && i < all_members.size(); ++i) {
+    if (absl::c_contains(cache_replica_keys, ComputeNodeKey(all_members[i]))) {
+      AppendDistinct({&i, 1}, members);
+    }
+  }
   if (!peers_.IsAnyResponsive(members)) co_return std::nullopt;
 
   counters_.RecordEvent(Event::kForwardedQuery);
@@ -70,10 +69,9 @@ Task<std::optional<absl::Status>> QueryForwarder::TryForward(Query& query, Shard
                                          .deadline = query.CreateScope(0).deadline},
                                         request, response);
   if (absl::IsUnavailable(result.status)) co_return std::nullopt;
+  if (holds_home && absl::IsResourceExhausted(result.status)) co_return std::nullopt;
   if (result.status.ok()) {
-    if (!response.cache_replica_keys().empty()) {
-      cache_replicas_.RecordReplicas(region, response.cache_replica_keys(), loop_.GetTime());
-    }
+    cache_replicas_.RecordReplicas(region, response.cache_replica_keys(), loop_.GetTime());
     response.mutable_cost()->set_node_count(response.cost().node_count() + 1);
     query.response = std::move(response);
   }

@@ -16,9 +16,10 @@ class QueryForwarder {
       : loop_(loop), peers_(peers), counters_(counters) {}
 
   // With OK, the answer is in `query.response`. Returns std::nullopt if this node has to run the
-  // query: it holds a home, or no replica of a home can coordinate, for example without a
-  // lease. `homes` are those of the query's plan, if it has one.
-  Task<std::optional<absl::Status>> TryForward(Query& query, ShardList homes = {});
+  // query: no other replica of a home can coordinate, for example without a lease, or it holds a
+  // home and either is not busy or the others refuse. `homes` are those of the query's plan, if
+  // any.
+  Task<std::optional<absl::Status>> TryForward(Query& query, ShardList homes, bool is_busy = false);
 
  private:
   EventLoop& loop_;

@@ -86,7 +86,7 @@ RpcService CreateNativeService(const ServingThreads& threads) {
                                                  get_table_chunk)};
   for (const pb::NodeMethod method :
        {pb::NODE_METHOD_SCORE_GROUPS, pb::NODE_METHOD_SCAN_LISTS, pb::NODE_METHOD_SCAN_GROUPS,
-        pb::NODE_METHOD_FETCH_GROUPS, pb::NODE_METHOD_FETCH_LISTS, pb::NODE_METHOD_COPY_REGION}) {
+        pb::NODE_METHOD_FETCH_GROUPS, pb::NODE_METHOD_FETCH_LISTS}) {
     methods.push_back(CreateMethod<pb::ShardRequest>(method, Role::kCluster, threads,
                                                      std::bind_front(HandleShardRequest, method)));
   }

@@ -4,7 +4,6 @@
 
 #include <absl/strings/str_format.h>
 
-#include "serve/state/node_key.h"
 #include "serve/state/version_data.h"
 #include "util/status_macros.h"
 

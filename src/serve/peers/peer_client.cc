@@ -47,16 +47,13 @@ bool PeerClient::IsAnyResponsive(std::span<const MemberIndex> members) const {
 
 Task<CallResult> PeerClient::CallShard(ShardScope scope, pb::NodeMethod method,
                                        pb::ShardRequest request, pb::ShardResponse& response) {
-  CallOptions options{.method = static_cast<MethodNumber>(method),
-                      .replicas = scope.route().replicas,
-                      .fallback_nodes = scope.route().fallback_replicas,
-                      .deadline = scope.deadline,
-                      .allows_hedging = method != pb::NODE_METHOD_FETCH_GROUPS &&
-                                        method != pb::NODE_METHOD_FETCH_LISTS,
-                      .fails_fast = true};
-  if (scope.preferred_member) {
-    options.fallback_nodes = std::exchange(options.replicas, {&*scope.preferred_member, 1});
-  }
+  const CallOptions options{.method = static_cast<MethodNumber>(method),
+                            .replicas = scope.route().replicas,
+                            .fallback_nodes = scope.route().fallback_replicas,
+                            .deadline = scope.deadline,
+                            .allows_hedging = method != pb::NODE_METHOD_FETCH_GROUPS &&
+                                              method != pb::NODE_METHOD_FETCH_LISTS,
+                            .fails_fast = true};
   CallResult result = co_await dispatcher_.Call(options, request, response);
   absl::Status& status = result.status;
   if (!status.ok() && !absl::IsResourceExhausted(status) && !absl::IsDeadlineExceeded(status)) {

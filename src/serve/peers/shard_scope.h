@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <memory>
-#include <optional>
 
 #include "dispatch/admission_queue.h"
 #include "serve/state/serving_view.h"
@@ -41,8 +40,6 @@ struct ShardScope {
   uint32_t shard = 0;
   TimePoint deadline;
   Priority priority = Priority::kInteractive;
-  // A peer that has cached the blocks, and is asked before the replicas.
-  std::optional<MemberIndex> preferred_member;
 };
 
 }  // namespace flashvec

@@ -7,50 +7,42 @@ namespace {
 
 constexpr uint64_t kListSetId = 1;
 
-GroupBlock CreateBlock(uint32_t first_list) {
+std::shared_ptr<const GroupBlock> CreateBlock(uint32_t first_list) {
   Cells cells(1);
   cells.Append(std::vector{1.0F}, /*radius=*/1, /*bias=*/0);
-  return {{.index = first_list}, CentroidBlock(GetPairFunction(kL2), cells), {1}};
+  return std::make_shared<GroupBlock>(
+      GroupBlock{{.index = first_list}, CentroidBlock(GetPairFunction(kL2), cells), {1}});
+}
+
+GroupSet FindGroups(GroupCache& cache, uint64_t list_set_id, std::vector<GroupId> ids) {
+  GroupSet groups{.missing_ids = std::move(ids)};
+  cache.FindGroups(list_set_id, groups);
+  return groups;
 }
 
 TEST(GroupCacheTest, FindsOnlyTheInsertedGroupsOfTheSameLists) {
   GroupCache cache(size_t{1} << 20);
-  cache.Insert(kListSetId, {3, 5}, CreateBlock(50), Clock::now());
-  cache.Insert(kListSetId, {3, 1}, CreateBlock(10), Clock::now());
-  GroupCacheReader reader(&cache, kListSetId, Clock::now());
-  EXPECT_EQ(reader.FindGroup({3, 5})->first_list().index, 50);
-  EXPECT_EQ(reader.FindGroup({3, 1})->first_list().index, 10);
-  for (const GroupId id : {GroupId{3, 2}, {3, 6}, {4, 5}}) EXPECT_EQ(reader.FindGroup(id), nullptr);
-  EXPECT_EQ(GroupCacheReader(&cache, kListSetId + 1, Clock::now()).FindGroup({3, 5}), nullptr);
+  cache.Insert(kListSetId, {3, 5}, CreateBlock(50));
+  cache.Insert(kListSetId, {3, 1}, CreateBlock(10));
+  const GroupSet groups = FindGroups(cache, kListSetId, {{3, 5}, {3, 2}, {3, 1}, {4, 5}});
+  ASSERT_EQ(groups.blocks.size(), 2);
+  EXPECT_EQ(groups.blocks[0]->first_list().index, 50);
+  EXPECT_EQ(groups.blocks[1]->first_list().index, 10);
+  EXPECT_EQ(groups.missing_ids, (std::vector<GroupId>{{3, 2}, {4, 5}}));
+  EXPECT_TRUE(FindGroups(cache, kListSetId + 1, {{3, 5}}).blocks.empty());
 }
 
-TEST(GroupCacheTest, EvictsTheLeastRecentlyUsedPartitionsAndKeepsBlocksInUse) {
-  GroupCache cache(8 * CreateBlock(0).GetMemoryBytes());
-  TimePoint now = Clock::now() + std::chrono::hours(1);
-  cache.Insert(kListSetId, {1, 0}, CreateBlock(7), now);
-  GroupCacheReader reader(&cache, kListSetId, Clock::now());
-  const GroupBlock* block = reader.FindGroup({1, 0});
-  cache.Insert(kListSetId, {0, 0}, CreateBlock(0), now);
-  for (uint32_t partition = 2; partition < 100; ++partition) {
-    EXPECT_NE(cache.FindPartition(kListSetId, 0, now += std::chrono::seconds(1)), nullptr);
-    cache.Insert(kListSetId, {partition, 0}, CreateBlock(0), now);
+TEST(GroupCacheTest, EvictsTheOldestBlocksAndKeepsBlocksInUse) {
+  GroupCache cache(8 * CreateBlock(0)->GetMemoryBytes());
+  cache.Insert(kListSetId, {0, 0}, CreateBlock(7));
+  const GroupSet used_groups = FindGroups(cache, kListSetId, {{0, 0}});
+  for (uint32_t partition = 1; partition < 100; ++partition) {
+    // The second insertion uses no capacity.
+    for (int i = 0; i < 2; ++i) cache.Insert(kListSetId, {partition, 0}, CreateBlock(0));
   }
-  EXPECT_EQ(cache.FindPartition(kListSetId, 1, now), nullptr);
-  EXPECT_EQ(cache.FindPartition(kListSetId, 90, now), nullptr);
-  EXPECT_NE(cache.FindPartition(kListSetId, 99, now), nullptr);
-  EXPECT_EQ(block->first_list().index, 7);
-}
-
-TEST(GroupCacheTest, RemovedListSetsFreeTheirCapacity) {
-  GroupCache cache(2 * CreateBlock(0).GetMemoryBytes());
-  TimePoint now = Clock::now();
-  cache.Insert(kListSetId, {0, 0}, CreateBlock(0), now);
-  for (uint64_t list_set_id = kListSetId + 1; list_set_id < 10; ++list_set_id) {
-    cache.Insert(list_set_id, {0, 0}, CreateBlock(0), now += std::chrono::seconds(1));
-    cache.RetainListSets({kListSetId});
-    EXPECT_EQ(cache.FindPartition(list_set_id, 0, now), nullptr);
-  }
-  EXPECT_NE(cache.FindPartition(kListSetId, 0, now), nullptr);
+  EXPECT_EQ(FindGroups(cache, kListSetId, {{0, 0}, {91, 0}, {92, 0}, {99, 0}}).missing_ids,
+            (std::vector<GroupId>{{0, 0}, {91, 0}}));
+  EXPECT_EQ(used_groups.blocks.at(0)->first_list().index, 7);
 }
 
 }  // namespace

@@ -15,6 +15,9 @@ namespace {
 // The drives serve the earliest deadline first, so this puts batch reads behind all others.
 constexpr Duration kBatchReadDeadlineOffset = std::chrono::hours(1);
 
+// Delays the replies behind it by 4 ms at 1 Gbit/s.
+constexpr size_t kFetchChunkBytes = size_t{512} << 10;
+
 CacheKey MakeCacheKey(const VersionData& version, ListId id) {
   return {.space = version.list_set_id(), .block = id.Pack()};
 }
@@ -108,15 +111,15 @@ Task<absl::StatusOr<ListLoader::ReadResult>> ListLoader::ReadLists(ShardScope sc
 Task<absl::Status> ListLoader::FetchLists(ShardScope scope, std::span<const ListId> ids,
                                           ListConsumer consume_list) {
   const VersionData& version = scope.data();
-  if (ids.size() * version.codec().list_bytes() > kMaxFetchBytes) {
-    co_return absl::DataLossError(
-        absl::StrFormat("%d lists of shard %d are missing or damaged", ids.size(), scope.shard));
-  }
-  CO_ASSIGN_OR_RETURN(const pb::ShardResponse response,
-                      co_await peers_.FetchBlocks(scope, pb::NODE_METHOD_FETCH_LISTS,
-                                                  CreateShardRequest(scope, ids)));
+  const size_t chunk_size = kFetchChunkBytes / version.codec().list_bytes() + 1;
+  pb::ShardResponse response;
   for (size_t i = 0; i < ids.size(); ++i) {
-    const std::string_view list = response.blocks(i);
+    if (i % chunk_size == 0) {
+      const auto chunk = ids.subspan(i, std::min(chunk_size, ids.size() - i));
+      CO_ASSIGN_OR_RETURN(response, co_await peers_.FetchBlocks(scope, pb::NODE_METHOD_FETCH_LISTS,
+                                                                CreateShardRequest(scope, chunk)));
+    }
+    const std::string_view list = response.blocks(i % chunk_size);
     CO_RETURN_IF_ERROR(VerifyList(version.codec(), version.list_set_id(), ids[i], list));
     if (cache_ != nullptr) cache_->Insert(MakeCacheKey(version, ids[i]), list, loop_.GetTime());
     consume_list(i, list, /*next_data=*/{});

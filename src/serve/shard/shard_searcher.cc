@@ -1,13 +1,42 @@
 #include "serve/shard/shard_searcher.h"
 
+#include "serve/state/local_shard.h"
+
 namespace flashvec {
+
+GroupSet ShardSearcher::FindGroups(const ShardScope& scope, std::span<const GroupId> ids) const {
+  GroupSet groups;
+  groups.blocks.reserve(ids.size());
+  for (const GroupId id : ids) {
+    const GroupBlock* block = scope.FindLocalBlock(&LocalShard::FindGroupBlock, id);
+    block != nullptr ? groups.blocks.push_back(block) : groups.missing_ids.push_back(id);
+  }
+  if (group_cache_ != nullptr && !groups.missing_ids.empty()) {
+    group_cache_->FindGroups(scope.data().list_set_id(), groups);
+  }
+  return groups;
+}
+
+Task<absl::Status> ShardSearcher::FetchMissingGroups(ShardScope scope, GroupSet& groups) {
+  const std::vector<GroupId> ids = std::exchange(groups.missing_ids, {});
+  CO_ASSIGN_OR_RETURN(const pb::ShardResponse response,
+                      co_await peers_.FetchBlocks(scope, pb::NODE_METHOD_FETCH_GROUPS,
+                                                  CreateShardRequest(scope, ids)));
+  for (size_t i = 0; i < ids.size(); ++i) {
+    CO_ASSIGN_OR_RETURN(GroupBlock block,
+                        GroupBlock::Parse(scope.data().codec().dimension(), response.blocks(i)));
+    groups.AddCopy(std::make_shared<const GroupBlock>(std::move(block)));
+    if (group_cache_ == nullptr) continue;
+    group_cache_->Insert(scope.data().list_set_id(), ids[i], groups.copies.back());
+  }
+  counters_.RecordEvent(Event::kBlockFetched, ids.size());
+  co_return absl::OkStatus();
+}
 
 Task<absl::Status> ShardSearcher::ScoreGroups(ShardScope scope, std::span<const float> query,
                                               ShardTask& task) {
-  GroupLoader::Groups groups = groups_.FindGroups(scope, task.groups);
-  if (!groups.missing_ids.empty()) {
-    CO_RETURN_IF_ERROR(co_await groups_.FetchGroups(scope, groups.missing_ids, groups));
-  }
+  GroupSet groups = FindGroups(scope, task.groups);
+  if (!groups.missing_ids.empty()) CO_RETURN_IF_ERROR(co_await FetchMissingGroups(scope, groups));
   task.ScoreBlocks(scope.data().codec(), query, groups.blocks);
   if (task.threshold) task.SelectLists();
   co_return absl::OkStatus();

@@ -4,7 +4,7 @@
 
 #include "index/query/query_plan.h"
 #include "index/scan/shard_scanner.h"
-#include "serve/shard/group_loader.h"
+#include "serve/shard/group_cache.h"
 #include "serve/shard/list_loader.h"
 #include "util/object_pool.h"
 
@@ -14,11 +14,15 @@ namespace flashvec {
 // Blocks that this node lacks come from the shard's replicas. Not thread-safe.
 class ShardSearcher {
  public:
-  ShardSearcher(GroupLoader& groups, ListLoader& lists, ThreadCounters& counters)
-      : groups_(groups), lists_(lists), counters_(counters) {}
+  // `group_cache` may be null.
+  ShardSearcher(GroupCache* group_cache, ListLoader& lists, PeerClient& peers,
+                ThreadCounters& counters)
+      : group_cache_(group_cache), lists_(lists), peers_(peers), counters_(counters) {}
 
-  GroupLoader& groups() { return groups_; }
   ListLoader& lists() { return lists_; }
+
+  // Looks in this node's shards and its cache. The blocks of its shards are in the order of `ids`.
+  GroupSet FindGroups(const ShardScope& scope, std::span<const GroupId> ids) const;
 
   // In both, `query` is canonical. Scoring a task with a threshold selects its lists.
   Task<absl::Status> ScoreGroups(ShardScope scope, std::span<const float> query, ShardTask& task);
@@ -26,8 +30,11 @@ class ShardSearcher {
                                            ShardTask& task, AdmissionTicket& ticket);
 
  private:
-  GroupLoader& groups_;
+  Task<absl::Status> FetchMissingGroups(ShardScope scope, GroupSet& groups);
+
+  GroupCache* const group_cache_;
   ListLoader& lists_;
+  PeerClient& peers_;
   ThreadCounters& counters_;
   // Each keeps the buffers of the largest query that it has seen.
   ObjectPool<ShardScanner> scanners_{/*max_idle_count=*/32};

@@ -4,10 +4,7 @@
 #include <chrono>
 #include <utility>
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_format.h>
-
-#include "serve/shard/region_copier.h"
 
 namespace flashvec {
 namespace {
@@ -38,8 +35,6 @@ Task<absl::Status> ShardService::HandleRequest(pb::NodeMethod method, const Requ
       co_return HandleFetchGroups(scope, request, response);
     case pb::NODE_METHOD_FETCH_LISTS:
       co_return co_await HandleFetchLists(scope, request, response);
-    case pb::NODE_METHOD_COPY_REGION:
-      co_return co_await HandleCopyRegion(scope, request);
     default:
       co_return absl::UnimplementedError(
           absl::StrFormat("method %d is not a shard method", method));
@@ -55,13 +50,13 @@ absl::StatusOr<PinnedVersion> ShardService::PinVersion(pb::NodeMethod method,
   const LoadedVersion* version = index != nullptr ? index->FindVersion(request.version()) : nullptr;
   if (version == nullptr || version->data->list_set_id() != request.list_set_id() ||
       request.shard() >= version->shards.size() ||
-      (is_search_step && version->shards[request.shard()].local == nullptr)) {
+      version->shards[request.shard()].local == nullptr) {
     return absl::UnavailableError(
         absl::StrFormat("the node does not hold shard %d of version %d of index \"%s\"",
                         request.shard(), request.version(), request.index()));
   }
   const size_t dimension = version->data->codec().dimension();
-  if ((is_search_step || method == pb::NODE_METHOD_COPY_REGION) &&
+  if (is_search_step &&
       (std::cmp_not_equal(request.query_size(), dimension) || request.limit() == 0)) {
     return absl::InvalidArgumentError(absl::StrFormat(
         "query has dimension %d and limit is %d; expected dimension %d and a positive limit",
@@ -99,8 +94,8 @@ Task<absl::Status> ShardService::HandleScanLists(ShardScope scope, const Request
     task.lists = UnpackBlockIds<ListId>(request.block_ids());
   }
   const size_t byte_count = task.lists.size() * scope.data().codec().list_bytes();
-  AdmissionTicket ticket(admission_, scope.priority);
-  if (absl::Status status = co_await ticket.AdmitScan(scope.deadline, byte_count); !status.ok()) {
+  AdmissionTicket ticket(admission_, scope.priority, scope.deadline);
+  if (absl::Status status = co_await ticket.AdmitScan(byte_count); !status.ok()) {
     counters_.RecordEvent(Event::kShardRefusal);
     co_return status;
   }
@@ -117,8 +112,7 @@ Task<absl::Status> ShardService::HandleScanLists(ShardScope scope, const Request
 
 absl::Status ShardService::HandleFetchGroups(const ShardScope& scope, const Request& request,
                                              Response& response) {
-  const auto groups =
-      searcher_.groups().FindGroups(scope, UnpackBlockIds<GroupId>(request.block_ids()));
+  const auto groups = searcher_.FindGroups(scope, UnpackBlockIds<GroupId>(request.block_ids()));
   RETURN_IF_ERROR(CheckNoBlockIsMissing(scope, groups.missing_ids.size()));
   for (const GroupBlock* block : groups.blocks) response.add_blocks(block->Serialize());
   return absl::OkStatus();
@@ -138,28 +132,11 @@ Task<absl::Status> ShardService::HandleFetchLists(ShardScope scope, const Reques
   const auto copy_list = [&](size_t index, std::string_view list, std::string_view /*next_data*/) {
     response.set_blocks(static_cast<int>(index), list);
   };
-  AdmissionTicket ticket(admission_, scope.priority);
+  AdmissionTicket ticket(admission_, scope.priority, scope.deadline);
   ticket.StartReading(byte_count);
   CO_ASSIGN_OR_RETURN(const ListLoader::ReadResult read,
                       co_await searcher_.lists().ReadLists(scope, ids, ticket, copy_list));
   co_return CheckNoBlockIsMissing(scope, read.missing_ids.size());
-}
-
-Task<absl::Status> ShardService::HandleCopyRegion(ShardScope scope, const Request& request) {
-  if (!searcher_.lists().HasCache()) {
-    co_return absl::FailedPreconditionError("the list cache is off");
-  }
-  if (std::exchange(is_copying_region_, true)) {
-    co_return absl::AbortedError("another copy is running");
-  }
-  const absl::Cleanup end_copy = [this] { is_copying_region_ = false; };
-
-  const std::vector<Member>& members = scope.pinned.view->members;
-  const auto source = std::ranges::find(members, request.source_node_id(), &Member::id);
-  if (source != members.end()) scope.preferred_member = source - members.begin();
-  CO_RETURN_IF_ERROR(co_await CopyRegion(searcher_, scope, request.query(), request.limit()));
-  counters_.RecordEvent(Event::kRegionCopied);
-  co_return absl::OkStatus();
 }
 
 }  // namespace flashvec

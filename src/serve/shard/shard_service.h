@@ -32,14 +32,12 @@ class ShardService {
   absl::Status HandleFetchGroups(const ShardScope& scope, const Request& request,
                                  Response& response);
   Task<absl::Status> HandleFetchLists(ShardScope scope, const Request& request, Response& response);
-  Task<absl::Status> HandleCopyRegion(ShardScope scope, const Request& request);
 
   EventLoop& loop_;
   AdmissionQueue& admission_;
   const PeerClient& peers_;
   ShardSearcher& searcher_;
   ThreadCounters& counters_;
-  bool is_copying_region_ = false;
 };
 
 }  // namespace flashvec

@@ -15,6 +15,7 @@
 
 #include "catalog/denylist.h"
 #include "serve/state/serving_lease.h"
+#include "util/hash.h"
 
 namespace flashvec {
 
@@ -33,6 +34,9 @@ struct Member {
   // false for a working node that cannot reach etcd.
   bool is_available = false;
 };
+
+// How messages name a node to clients, which may reach it by any address.
+inline uint64_t ComputeNodeKey(const Member& member) { return HashBytes(member.id); }
 
 struct ShardRoute {
   // Available nodes that have loaded and verified the shard, possibly including kLocalMember.

@@ -46,8 +46,8 @@ ServingThread::ServingThread(const ServingThreadOptions& options,
     : io_(std::move(io)),
       drive_reader_(std::move(drive_reader)),
       peers_(*io_, loop_, options.security, options.peer_channel, counters_),
-      groups_(loop_, options.group_cache, peers_, counters_),
       lists_(loop_, *drive_reader_, options.cache, options.report_damaged_list, peers_, counters_),
+      searcher_(options.group_cache, lists_, peers_, counters_),
       coordinator_(loop_, admission_, peers_, searcher_, counters_, options.query_observer) {}
 
 ServingThread::~ServingThread() { Stop(); }

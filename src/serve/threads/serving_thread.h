@@ -66,9 +66,8 @@ class ServingThread {
   ThreadCounters counters_;
   AdmissionQueue admission_{loop_};
   PeerClient peers_;
-  GroupLoader groups_;
   ListLoader lists_;
-  ShardSearcher searcher_{groups_, lists_, counters_};
+  ShardSearcher searcher_;
   ShardService shard_service_{loop_, admission_, peers_, searcher_, counters_};
   TaskGroup requests_;
   Coordinator coordinator_;
