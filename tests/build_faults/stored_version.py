@@ -59,7 +59,7 @@ def get_ids_offset(codec):
 
 def decode_primary_ids(manifest, data):
     _, magic, list_set_id, _, _, primary_count = LIST_HEADER.unpack_from(data)
-    assert (magic, list_set_id) == (b"FVL\x01", manifest.list_set_id)
+    assert (magic, list_set_id) == (b"FVL\x03", manifest.list_set_id)
     codec = manifest.codec
     packed_ids = int.from_bytes(data[get_ids_offset(codec) :], "little")
     return [(packed_ids >> (i * codec.id_bits)) % 2**codec.id_bits for i in range(primary_count)]

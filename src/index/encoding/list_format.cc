@@ -47,7 +47,7 @@ absl::Status CheckContents(const Codec& codec, uint64_t list_set_id, ListId list
     return absl::DataLossError(
         absl::StrFormat("checksum is %08x; the header has %08x", checksum, header.checksum));
   }
-  if (header.magic != kListMagic) {
+  if (header.magic != kListMagic && header.magic != kCrcListMagic) {
     return absl::DataLossError(
         absl::StrFormat("magic number is %08x; expected %08x", header.magic, kListMagic));
   }

@@ -13,6 +13,7 @@
 #include "index/encoding/list_layout.h"
 #include "index/encoding/residual_format.h"
 #include "index/testing/list_fixtures.h"
+#include "util/hash.h"
 #include "util/testing/status_assertions.h"
 
 namespace flashvec {
@@ -153,6 +154,10 @@ class FrozenListTest : public testing::TestWithParam<FrozenList> {
 TEST_P(FrozenListTest, EncoderWritesTheFrozenBytes) {
   const std::vector<ListEntry> entries = {{2047, 0, true}, {5, 1, false}, {1000, 2, true}};
   std::string list = EncodeTestList(codec_, kListId, entries, {values_.data(), 3, 6});
+  EXPECT_EQ(list.substr(4, 4), "FVL\3");
+  EXPECT_EQ(LoadUnaligned<uint32_t>(list.data()), static_cast<uint32_t>(HashBytes(list.substr(4))));
+  StoreUnaligned(kCrcListMagic, &list[4]);
+  StoreUnaligned(ComputeListChecksum(list), list.data());
   list.erase(list.find_last_not_of('\0') + 1);
   EXPECT_EQ(absl::BytesToHexString(list), GetParam().hex);
 }

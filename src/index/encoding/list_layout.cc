@@ -6,6 +6,7 @@
 
 #include "index/encoding/packed_ids.h"
 #include "index/encoding/residual_format.h"
+#include "util/hash.h"
 
 namespace flashvec {
 
@@ -39,6 +40,9 @@ ListLayout ComputeListLayout(const pb::Codec& codec) {
 
 uint32_t ComputeListChecksum(std::span<const char> list) {
   const std::span<const char> covered = list.subspan(sizeof(ListHeader::checksum));
+  if (LoadUnaligned<uint32_t>(covered.data()) != kCrcListMagic) {
+    return static_cast<uint32_t>(HashBytes({covered.data(), covered.size()}));
+  }
   // ISA-L only reads the buffer, and leaves the two inversions of CRC32C to the caller.
   auto* bytes = reinterpret_cast<unsigned char*>(const_cast<char*>(covered.data()));
   return ~crc32_iscsi(bytes, static_cast<int>(covered.size()), ~0U);

@@ -15,7 +15,9 @@ namespace flashvec {
 static_assert(std::endian::native == std::endian::little, "lists are little-endian");
 
 // "FVL" and the format version.
-inline constexpr uint32_t kListMagic = 0x014c5646;
+inline constexpr uint32_t kListMagic = 0x034c5646;
+// The lists of formats 1 and 2 differ only in their checksum, which is CRC32C.
+inline constexpr uint32_t kCrcListMagic = 0x014c5646;
 
 // The four consecutive transformed dimensions that share a code width and a scale.
 inline constexpr size_t kQuadSize = 4;
@@ -46,7 +48,7 @@ struct ResidualHeader {
 };
 
 struct ListHeader {
-  // CRC32C of all later bytes of the list.
+  // The low half of HashBytes of all later bytes of the list.
   uint32_t checksum = 0;
   uint32_t magic = kListMagic;
   uint64_t list_set_id = 0;
