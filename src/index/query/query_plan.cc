@@ -157,7 +157,8 @@ void QueryPlan::MergeResults() {
     return id == query_.own_id || exclude_ids_.contains(id) ||
            (query_.denied_count > 0 && query_.is_denied(id));
   };
-  scans_.MergeResults(query_.k, is_excluded, answer_);
+  const bool has_exclusions = query_.own_id || !exclude_ids_.empty() || query_.denied_count > 0;
+  scans_.MergeResults(query_.k, has_exclusions ? IdPredicate(is_excluded) : std::nullopt, answer_);
   if (has_own_id) --answer_.excluded_count;
 }
 

@@ -49,8 +49,7 @@ void ScanSet::AddGroups(const ShardTask& scoring_task, ScoreThreshold threshold,
   task.threshold = threshold;
 }
 
-void ScanSet::MergeResults(size_t k, absl::FunctionRef<bool(uint64_t)> is_excluded,
-                           MergedResult& merged) {
+void ScanSet::MergeResults(size_t k, IdPredicate is_excluded, MergedResult& merged) {
   results_.clear();
   for (const ShardTask& task : tasks()) {
     results_.push_back(ShardResultView::FromResult(task.result));

@@ -11,6 +11,7 @@
 #include "index/kernels/kmeans.h"
 #include "index/routing/centroid_kernels.h"
 #include "util/byte_io.h"
+#include "util/grow_to.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -188,7 +189,8 @@ void CentroidBlock::AppendTo(std::string& bytes) const {
   AppendArray(std::span(data_).first(BlockLayout(size_, dimension_, is_quantized_).end), bytes);
 }
 
-void CentroidBlock::Score(PairFunction function, std::span<const float> query, float* scores,
+void CentroidBlock::Score(PairFunction function, std::span<const float> query,
+                          RoundedQuery& rounded, float* scores,
                           const CentroidBlock* prefetch_block) const {
   if (size_ == 0) return;
   CHECK_EQ(query.size(), dimension_);
@@ -199,7 +201,7 @@ void CentroidBlock::Score(PairFunction function, std::span<const float> query, f
                                        &data_[layout.scales], &data_[layout.biases]};
     std::span<const float> prefetch_data;
     if (prefetch_block != nullptr) prefetch_data = prefetch_block->data_;
-    ScoreQuantizedCentroids(function, query, centroids, prefetch_data, scores);
+    ScoreQuantizedCentroids(function, query, rounded, centroids, prefetch_data, scores);
     return;
   }
   ComputePairsTransposed(function, query, data_.data(), size_, scores);
@@ -230,22 +232,25 @@ std::span<const ScoredCell> BlockScanner::FindBestCells(
   const size_t score_count = chunk_origins_.size() * kChunkSize;
   scores_.resize(std::max(scores_.size(), score_count + CentroidBlock::kScorePadding));
 
+  RoundedQuery rounded;
   float* scores = scores_.data();
   for (size_t i = 0; i < blocks.size(); ++i) {
     const size_t size = blocks[i]->size();
     const size_t next = i + kPrefetchDistance;
-    blocks[i]->Score(function, query, scores, next < blocks.size() ? blocks[next] : nullptr);
+    blocks[i]->Score(function, query, rounded, scores,
+                     next < blocks.size() ? blocks[next] : nullptr);
     std::fill_n(scores + size, kChunkSize, std::numeric_limits<float>::infinity());
     scores += (size + kChunkSize - 1) / kChunkSize * kChunkSize;
   }
 
-  best_cells_.clear();
-  for (const uint32_t index :
-       selector_.SelectSmallest({scores_.data(), score_count}, std::min(limit, cell_count))) {
+  const std::span<const uint32_t> indices =
+      selector_.SelectSmallest({scores_.data(), score_count}, std::min(limit, cell_count));
+  GrowTo(indices.size(), best_cells_);
+  std::ranges::transform(indices, best_cells_.begin(), [this](uint32_t index) {
     const auto [block, first_cell] = chunk_origins_[index / kChunkSize];
-    best_cells_.push_back({scores_[index], block, first_cell + index % kChunkSize});
-  }
-  return best_cells_;
+    return ScoredCell{scores_[index], block, first_cell + index % kChunkSize};
+  });
+  return {best_cells_.data(), indices.size()};
 }
 
 uint64_t GetThreadScannedCentroidBytes() { return thread_scanned_bytes; }

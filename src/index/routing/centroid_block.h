@@ -17,6 +17,7 @@
 namespace flashvec {
 
 class ByteReader;
+struct RoundedQuery;
 
 // Regions of space to route to. A cell's score for a query is a PairFunction of the query and the
 // cell's centroid, plus the cell's bias. Lower is better.
@@ -57,9 +58,9 @@ class CentroidBlock {
 
   // Writes the score of each cell to `scores`, which has room for size() + kScorePadding values.
   // Bit-identical on every CPU model. Meanwhile loads `prefetch_block`, if not null, into the CPU
-  // cache.
-  void Score(PairFunction function, std::span<const float> query, float* scores,
-             const CentroidBlock* prefetch_block = nullptr) const;
+  // cache. Calls with the same `function` and `query` may share `rounded`.
+  void Score(PairFunction function, std::span<const float> query, RoundedQuery& rounded,
+             float* scores, const CentroidBlock* prefetch_block = nullptr) const;
 
   // Starts the address translation for both ends of the block, which takes longer than its scan.
   void PrefetchPages() const;

@@ -5,6 +5,7 @@
 
 #include <gmock/gmock.h>
 
+#include "index/routing/centroid_kernels.h"
 #include "index/testing/clustered_index.h"
 #include "index/testing/list_fixtures.h"
 #include "util/byte_io.h"
@@ -22,7 +23,8 @@ Cells MakeCells(MatrixView centroids, float radius, float bias = 0) {
 std::vector<float> ScoreBlock(const CentroidBlock& block, PairFunction function,
                               std::span<const float> query) {
   std::vector<float> scores(block.size() + CentroidBlock::kScorePadding);
-  block.Score(function, query, scores.data());
+  RoundedQuery rounded;
+  block.Score(function, query, rounded, scores.data());
   scores.resize(block.size());
   return scores;
 }

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "index/types.h"
 #include "util/prefetch.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -18,65 +17,57 @@ namespace {
 namespace hn = hwy::HWY_NAMESPACE;
 // Float sums use this many interleaved partial sums on every target.
 constexpr size_t kMaxLanes = 16;
-// The tree over partitions adds components to the vectors of an inner-product index.
-constexpr size_t kMaxPaddedDimension = kMaxDimension + kMaxLanes;
 using FloatTag = hn::CappedTag<float, kMaxLanes>;
 using IntTag = hn::RebindToSigned<FloatTag>;
 
-struct RoundedQuery {
-  float anchor_score;  // The pair function of the query and the anchor.
-  float step;          // The value of one unit of `values`.
-  int32_t sum;         // Of `values`.
-  HWY_ALIGN int8_t values[kMaxPaddedDimension];
-};
-
-// Returns the components that are multiplied with the residuals, from index `first` on.
-template <PairFunction kFunction>
-HWY_INLINE hn::Vec<FloatTag> LoadOperand(std::span<const float> query, const float* anchor,
-                                         size_t first, hn::Vec<FloatTag>& anchor_score) {
+// Returns zeros beyond the end of `vector`.
+HWY_INLINE hn::Vec<FloatTag> LoadComponents(std::span<const float> vector, size_t first) {
   const FloatTag tag;
-  const size_t count = query.size() - std::min(first, query.size());
-  first = std::min(first, query.size());
-  const auto left = hn::LoadN(tag, query.data() + first, count);
-  const auto right = hn::LoadN(tag, anchor + first, count);
-  if constexpr (kFunction == PairFunction::kSquaredDistance) {
-    const auto difference = hn::Sub(left, right);
-    anchor_score = hn::Add(anchor_score, hn::Mul(difference, difference));
-    return difference;
-  } else {
-    anchor_score = hn::Sub(anchor_score, hn::Mul(left, right));
-    return left;
-  }
+  if (first + hn::Lanes(tag) <= vector.size()) return hn::LoadU(tag, &vector[first]);
+  first = std::min(first, vector.size());
+  return hn::LoadN(tag, vector.data() + first, vector.size() - first);
 }
 
 template <PairFunction kFunction>
-HWY_INLINE void RoundQuery(std::span<const float> query, const float* anchor,
+HWY_INLINE float ScoreAnchor(std::span<const float> query, std::span<const float> anchor) {
+  const FloatTag tag;
+  HWY_ALIGN float partial_sums[kMaxLanes];
+  for (size_t lane = 0; lane < kMaxLanes; lane += hn::Lanes(tag)) {
+    auto sums = hn::Zero(tag);
+    for (size_t i = lane; i < query.size(); i += kMaxLanes) {
+      const auto left = LoadComponents(query, i);
+      const auto right = LoadComponents(anchor, i);
+      if constexpr (kFunction == PairFunction::kSquaredDistance) {
+        sums = hn::Add(sums, hn::Mul(hn::Sub(left, right), hn::Sub(left, right)));
+      } else {
+        sums = hn::Sub(sums, hn::Mul(left, right));
+      }
+    }
+    hn::Store(sums, tag, partial_sums + lane);
+  }
+  float score = 0;
+  for (const float partial_sum : partial_sums) score += partial_sum;
+  return score;
+}
+
+// Rounds `query` minus `origin`, which may be empty.
+HWY_INLINE void RoundQuery(std::span<const float> query, std::span<const float> origin,
                            RoundedQuery& rounded) {
   const FloatTag tag;
   const hn::Rebind<int8_t, FloatTag> byte_tag;
-  const size_t lanes = hn::Lanes(tag);
-  const size_t padded_dimension = hwy::RoundUpTo(query.size(), kMaxLanes);
-  HWY_ALIGN float operand[kMaxPaddedDimension];
-  HWY_ALIGN float partial_sums[kMaxLanes];
+  const auto load_difference = [&](size_t i) HWY_ATTR {
+    return hn::Sub(LoadComponents(query, i), LoadComponents(origin, i));
+  };
   auto magnitude = hn::Zero(tag);
-  for (size_t lane = 0; lane < kMaxLanes; lane += lanes) {
-    auto anchor_score = hn::Zero(tag);
-    for (size_t i = lane; i < padded_dimension; i += kMaxLanes) {
-      const auto values = LoadOperand<kFunction>(query, anchor, i, anchor_score);
-      magnitude = hn::Max(magnitude, hn::Abs(values));
-      hn::Store(values, tag, operand + i);
-    }
-    hn::Store(anchor_score, tag, partial_sums + lane);
+  for (size_t i = 0; i < query.size(); i += hn::Lanes(tag)) {
+    magnitude = hn::Max(magnitude, hn::Abs(load_difference(i)));
   }
-  rounded.anchor_score = 0;
-  for (const float partial_sum : partial_sums) rounded.anchor_score += partial_sum;
-
   // The lower bound keeps the reciprocal finite.
   rounded.step = std::max(hn::ReduceMax(tag, magnitude) / 127, 1e-30F);
   const auto inverse_step = hn::Set(tag, 1 / rounded.step);
   auto sum = hn::Zero(IntTag());
-  for (size_t i = 0; i < padded_dimension; i += lanes) {
-    const auto values = hn::NearestInt(hn::Mul(hn::Load(tag, operand + i), inverse_step));
+  for (size_t i = 0; i < hwy::RoundUpTo(query.size(), kComponentsPerWord); i += hn::Lanes(tag)) {
+    const auto values = hn::NearestInt(hn::Mul(load_difference(i), inverse_step));
     sum = hn::Add(sum, values);
     hn::StoreU(hn::DemoteTo(byte_tag, values), byte_tag, rounded.values + i);
   }
@@ -132,8 +123,8 @@ class CodeProducts {
 // Scores kVectorCount vectors of centroids from index `first`. Their sums are independent, which
 // hides the latency of the multiplications. A product is worth `factor` / 2 in the score.
 template <size_t kVectorCount>
-HWY_INLINE void ScoreVectors(const RoundedQuery& query, size_t word_count, float factor,
-                             const QuantizedCentroids& centroids, size_t first,
+HWY_INLINE void ScoreVectors(const RoundedQuery& query, size_t word_count, float anchor_score,
+                             float factor, const QuantizedCentroids& centroids, size_t first,
                              std::span<const char>& next_data, float* scores) {
   const FloatTag tag;
   const size_t lanes = hn::Lanes(tag);
@@ -157,17 +148,22 @@ HWY_INLINE void ScoreVectors(const RoundedQuery& query, size_t word_count, float
     // Twice the dot product with (code - 7.5).
     const auto centered = hn::Sub(hn::Add(sum, sum), hn::Set(IntTag(), 15 * query.sum));
     const auto scale = hn::Mul(hn::LoadU(tag, centroids.scales + cell), hn::Set(tag, factor));
-    const auto base =
-        hn::Add(hn::LoadU(tag, centroids.biases + cell), hn::Set(tag, query.anchor_score));
+    const auto base = hn::Add(hn::LoadU(tag, centroids.biases + cell), hn::Set(tag, anchor_score));
     hn::StoreU(hn::Sub(base, hn::Mul(hn::ConvertTo(tag, centered), scale)), tag, scores + cell);
   }
 }
 
 template <PairFunction kFunction>
-void ScoreCentroids(std::span<const float> query, const QuantizedCentroids& centroids,
-                    std::span<const float> prefetch_data, float* scores) {
-  RoundedQuery rounded;
-  RoundQuery<kFunction>(query, centroids.anchor, rounded);
+void ScoreCentroids(std::span<const float> query, RoundedQuery& rounded,
+                    const QuantizedCentroids& centroids, std::span<const float> prefetch_data,
+                    float* scores) {
+  const std::span anchor(centroids.anchor, query.size());
+  if constexpr (kFunction == PairFunction::kSquaredDistance) {
+    RoundQuery(query, anchor, rounded);
+  } else if (rounded.step == 0) {
+    RoundQuery(query, {}, rounded);
+  }
+  const float anchor_score = ScoreAnchor<kFunction>(query, anchor);
   // |q - a - r|^2 = |q - a|^2 - 2 (q - a).r + |r|^2, and -q.(a + r) = -q.a - q.r.
   const float factor =
       kFunction == PairFunction::kSquaredDistance ? rounded.step : rounded.step / 2;
@@ -177,21 +173,23 @@ void ScoreCentroids(std::span<const float> query, const QuantizedCentroids& cent
                       prefetch_data.size_bytes());
   size_t first = 0;
   for (; first + lanes < centroids.count; first += 2 * lanes) {
-    ScoreVectors<2>(rounded, word_count, factor, centroids, first, next_data, scores);
+    ScoreVectors<2>(rounded, word_count, anchor_score, factor, centroids, first, next_data, scores);
   }
   if (first < centroids.count) {
-    ScoreVectors<1>(rounded, word_count, factor, centroids, first, next_data, scores);
+    ScoreVectors<1>(rounded, word_count, anchor_score, factor, centroids, first, next_data, scores);
   }
   Prefetch(next_data.data(), next_data.size());
 }
 
 void ScoreCentroidsKernel(PairFunction function, std::span<const float> query,
-                          const QuantizedCentroids& centroids, std::span<const float> prefetch_data,
-                          float* scores) {
+                          RoundedQuery& rounded, const QuantizedCentroids& centroids,
+                          std::span<const float> prefetch_data, float* scores) {
   if (function == PairFunction::kSquaredDistance) {
-    ScoreCentroids<PairFunction::kSquaredDistance>(query, centroids, prefetch_data, scores);
+    ScoreCentroids<PairFunction::kSquaredDistance>(query, rounded, centroids, prefetch_data,
+                                                   scores);
   } else {
-    ScoreCentroids<PairFunction::kNegatedDotProduct>(query, centroids, prefetch_data, scores);
+    ScoreCentroids<PairFunction::kNegatedDotProduct>(query, rounded, centroids, prefetch_data,
+                                                     scores);
   }
 }
 
@@ -206,9 +204,10 @@ HWY_EXPORT(ScoreCentroidsKernel);
 }  // namespace
 
 void ScoreQuantizedCentroids(PairFunction function, std::span<const float> query,
-                             const QuantizedCentroids& centroids,
+                             RoundedQuery& rounded, const QuantizedCentroids& centroids,
                              std::span<const float> prefetch_data, float* scores) {
-  HWY_DYNAMIC_DISPATCH(ScoreCentroidsKernel)(function, query, centroids, prefetch_data, scores);
+  HWY_DYNAMIC_DISPATCH(ScoreCentroidsKernel)(function, query, rounded, centroids, prefetch_data,
+                                             scores);
 }
 
 }  // namespace flashvec

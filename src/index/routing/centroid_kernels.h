@@ -6,6 +6,7 @@
 #include <span>
 
 #include "index/kernels/dense_kernels.h"
+#include "index/types.h"
 
 namespace flashvec {
 
@@ -23,11 +24,21 @@ struct QuantizedCentroids {
   const float* biases;   // [count]; for kSquaredDistance, includes the residual's squared norm.
 };
 
+// A query in 8 bits. Under kNegatedDotProduct, it is the same for all blocks.
+struct RoundedQuery {
+  // The tree over partitions adds components to the vectors of an inner-product index.
+  static constexpr size_t kMaxPaddedDimension = kMaxDimension + 16;
+
+  float step = 0;   // The value of one unit of `values`, or 0 before the first block.
+  int32_t sum = 0;  // Of `values`.
+  int8_t values[kMaxPaddedDimension];
+};
+
 // Writes the scores of `centroids`, and up to 15 meaningless values after them. The query (minus
-// the anchor, for kSquaredDistance) is rounded to 8 bits, so the bulk of the arithmetic is exact
-// integer dot products. `prefetch_data` is loaded into the CPU cache between those products.
+// the anchor, for kSquaredDistance) is rounded into `rounded`, so the bulk of the arithmetic is
+// exact integer dot products. `prefetch_data` is loaded into the CPU cache between those products.
 void ScoreQuantizedCentroids(PairFunction function, std::span<const float> query,
-                             const QuantizedCentroids& centroids,
+                             RoundedQuery& rounded, const QuantizedCentroids& centroids,
                              std::span<const float> prefetch_data, float* scores);
 
 }  // namespace flashvec

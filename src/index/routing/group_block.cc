@@ -83,14 +83,15 @@ void ScoreGroups(Metric metric, std::span<const float> query,
     absl::PrefetchToLocalCache(group->primary_counts().data());
   }
 
-  lists.clear();
-  for (const ScoredCell& best : state.scanner.FindBestCells(
-           GetPairFunction(metric), PrepareRoutingQuery(metric, query, state.query),
-           state.centroids, limit)) {
-    const GroupBlock& group = *state.groups[best.block].second;
+  const std::span<const ScoredCell> cells = state.scanner.FindBestCells(
+      GetPairFunction(metric), PrepareRoutingQuery(metric, query, state.query), state.centroids,
+      limit);
+  lists.resize(cells.size());
+  std::ranges::transform(cells, lists.begin(), [groups = state.groups.data()](ScoredCell best) {
+    const GroupBlock& group = *groups[best.block].second;
     const ListId id{group.first_list().partition, group.first_list().index + best.cell};
-    lists.push_back({best.score, id, group.primary_counts()[best.cell]});
-  }
+    return ScoredList{best.score, id, group.primary_counts()[best.cell]};
+  });
 }
 
 }  // namespace flashvec

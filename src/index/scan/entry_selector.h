@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "index/scan/copy_averager.h"
 #include "index/scan/merge.h"
 
 namespace flashvec {
@@ -24,7 +25,7 @@ class EntrySelector {
   // Adds the list whose distances were just written. They are finite and at most kMaxDistance.
   void AddList(uint64_t packed_list_id, size_t entry_count, const char* packed_ids);
 
-  // Overwrites `result` with the `limit` nearest ids of the lists added since Reset.
+  // Overwrites `result` with the `limit` nearest ids of the lists added since Reset, in order.
   void Select(size_t limit, ShardResult& result);
 
  private:
@@ -35,12 +36,8 @@ class EntrySelector {
     uint32_t end;
   };
 
-  // The distinct ids accumulated so far, and the buffers of Select. One for each thread.
-  struct Candidates;
-
-  // Accumulates the entries with a distance in [min_distance, max_distance].
-  void AccumulateEntries(float min_distance, float max_distance, Candidates& candidates) const;
-  void AccumulatePositions(size_t position_count, Candidates& candidates) const;
+  // Adds the entries with a distance in [min_distance, max_distance] to `averager`.
+  void AddEntries(float min_distance, float max_distance, CopyAverager& averager) const;
   void PrefetchEntries(size_t begin, size_t end) const;
 
   size_t id_bits_ = 0;

@@ -11,13 +11,22 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::ElementsAreArray;
 
+std::vector<uint32_t> InsertIds(IdTable& table, std::span<const uint64_t> ids) {
+  std::vector<uint32_t> indices(ids.size());
+  table.Insert(
+      ids.size(), [&](size_t i) { return ids[i]; },
+      [&](size_t i, uint32_t index) { indices[i] = index; });
+  return indices;
+}
+
 TEST(IdTableTest, NumbersIdsInOrderOfFirstInsertion) {
   IdTable table;
   table.Reset(/*expected_size=*/3);
-  EXPECT_THAT(table.Insert(std::vector<uint64_t>{7, UINT64_MAX, 7, 0}), ElementsAre(0, 1, 0, 2));
+  EXPECT_THAT(InsertIds(table, std::vector<uint64_t>{7, UINT64_MAX, 7, 0}),
+              ElementsAre(0, 1, 0, 2));
   EXPECT_THAT(table.ids(), ElementsAre(7, UINT64_MAX, 0));
   table.Reset(/*expected_size=*/3);
-  EXPECT_THAT(table.Insert(std::vector<uint64_t>{0}), ElementsAre(0));
+  EXPECT_THAT(InsertIds(table, std::vector<uint64_t>{0}), ElementsAre(0));
 }
 
 TEST(IdTableTest, KeepsIndicesWhenItGrows) {
@@ -27,7 +36,7 @@ TEST(IdTableTest, KeepsIndicesWhenItGrows) {
   table.Reset(/*expected_size=*/0);
   for (const size_t count : {1, 10, 300, 5000}) {
     const std::span<const uint64_t> prefix(ids.data(), count);
-    EXPECT_THAT(table.Insert(prefix), ElementsAreArray(prefix));
+    EXPECT_THAT(InsertIds(table, prefix), ElementsAreArray(prefix));
   }
   EXPECT_THAT(table.ids(), ElementsAreArray(ids));
 }

@@ -1,64 +1,52 @@
 #include "index/scan/merge.h"
 
 #include <algorithm>
+#include <limits>
 
 #include <absl/log/check.h>
 #include <hwy/contrib/sort/vqsort.h>
 
-#include "index/kernels/sort_key.h"
+#include "index/kernels/selection.h"
 #include "index/scan/id_table.h"
 #include "index/types.h"
 
 namespace flashvec {
 namespace {
 
-struct MergeScratch {
-  IdTable id_table;
-  // For each distinct id, the sort key of its smallest distance and its index.
-  std::vector<uint64_t> sort_keys;
-};
+bool IsSorted(const ShardResultView& result) {
+  for (size_t i = 0; (i = FindNonIncreasingPair(result.distances, i) + 1) < result.ids.size();) {
+    if (result.distances[i - 1] > result.distances[i] || result.ids[i - 1] > result.ids[i])
+      return false;
+  }
+  return true;
+}
 
-// Returns the distinct ids of `results`, and fills `scratch.sort_keys`.
-std::span<const uint64_t> CollectEntries(std::span<const ShardResultView> results,
-                                         MergeScratch& scratch) {
+// Returns the distinct ids of `results` in order, each with its smallest distance. The view is
+// valid until the thread's next call.
+ShardResultView SortEntries(std::span<const ShardResultView> results) {
   size_t entry_count = 0;
   for (const ShardResultView& result : results) {
     CHECK_EQ(result.ids.size(), result.distances.size());
     entry_count += result.ids.size();
   }
-  std::vector<uint64_t>& keys = scratch.sort_keys;
-  // The ids of one result are already distinct.
-  if (results.size() == 1) {
-    keys.resize(entry_count);
-    for (size_t i = 0; i < keys.size(); ++i) keys[i] = MakeSortKey(results[0].distances[i], i);
-    return results[0].ids;
-  }
+  if (results.size() == 1 && IsSorted(results[0])) return results[0];
+
+  thread_local IdTable id_table;
+  thread_local std::vector<float> min_distances;
+  thread_local ShardResult sorted;
   // Each id is inserted once or twice, which does not repay the clearing of a sparser table.
-  scratch.id_table.Reset(entry_count / 2);
-  keys.clear();
+  id_table.Reset(entry_count / 2);
+  min_distances.assign(entry_count, std::numeric_limits<float>::infinity());
   for (const ShardResultView& result : results) {
-    const std::span<const uint32_t> indices = scratch.id_table.Insert(result.ids);
-    keys.resize(scratch.id_table.size(), UINT64_MAX);
-    for (size_t i = 0; i < indices.size(); ++i) {
-      keys[indices[i]] = std::min(keys[indices[i]], MakeSortKey(result.distances[i], indices[i]));
-    }
+    id_table.Insert(
+        result.ids.size(), [ids = result.ids](size_t i) { return ids[i]; },
+        [distances = result.distances, minima = min_distances.data()](size_t i, uint32_t index) {
+          minima[index] = std::min(minima[index], distances[i]);
+        });
   }
-  return scratch.id_table.ids();
-}
-
-// Sorts 64-bit keys by distance, half the size of (distance, id) pairs, and then the rare runs of
-// equal distances by id.
-void SortEntries(std::span<const uint64_t> ids, std::vector<uint64_t>& keys) {
-  hwy::VQSort(keys.data(), keys.size(), hwy::SortAscending());
-
-  const auto is_tied = [](uint64_t left, uint64_t right) { return left >> 32 == right >> 32; };
-  for (auto begin = keys.begin();
-       (begin = std::adjacent_find(begin, keys.end(), is_tied)) != keys.end();) {
-    const auto end =
-        std::find_if_not(begin, keys.end(), [&](uint64_t key) { return is_tied(key, *begin); });
-    std::ranges::sort(begin, end, {}, [ids](uint64_t key) { return ids[GetSortKeyIndex(key)]; });
-    begin = end;
-  }
+  SelectNearest({id_table.ids(), std::span(min_distances).first(id_table.size())}, entry_count,
+                sorted);
+  return ShardResultView::FromResult(sorted);
 }
 
 // Omitted ids follow all returned ones, so one returned entry that does not precede `last` proves
@@ -72,32 +60,47 @@ bool ReachesNeighbor(const ShardResultView& result, Neighbor last) {
 
 }  // namespace
 
-void MergeShardResults(std::span<const ShardResultView> results, size_t k,
-                       absl::FunctionRef<bool(uint64_t)> is_excluded, MergedResult& merged) {
-  CHECK_GE(k, 1U);
-  thread_local MergeScratch scratch;
-  const std::span<const uint64_t> ids = CollectEntries(results, scratch);
-  SortEntries(ids, scratch.sort_keys);
-
-  merged.ids.resize(std::min(k, ids.size()));
-  merged.distances.resize(merged.ids.size());
-  // Local copies, because `is_excluded` could modify `merged` as far as the compiler knows.
-  const std::span merged_ids(merged.ids);
-  const std::span merged_distances(merged.distances);
-  size_t count = 0;
-  merged.excluded_count = 0;
-  for (const uint64_t key : scratch.sort_keys) {
-    const uint64_t id = ids[GetSortKeyIndex(key)];
-    if (is_excluded(id)) [[unlikely]] {
-      ++merged.excluded_count;
-      continue;
-    }
-    merged_ids[count] = id;
-    merged_distances[count] = GetSortKeyScore(key);
-    if (++count == k) break;
+void SelectNearest(const ShardResultView& entries, size_t limit, ShardResult& result) {
+  thread_local Selector selector;
+  const std::span<const uint32_t> order =
+      selector.SelectSmallest(entries.distances, entries.ids.size());
+  const std::span<const float> distances = selector.smallest_scores();
+  const auto find_tie_end = [distances](size_t end) {
+    while (end < distances.size() && distances[end] == distances[end - 1]) ++end;
+    return end;
+  };
+  limit = std::min(limit, order.size());
+  // The ids decide which of the entries at the last distance are kept.
+  result.ids.resize(find_tie_end(limit));
+  std::ranges::transform(order.first(result.ids.size()), result.ids.begin(),
+                         [ids = entries.ids](uint32_t index) { return ids[index]; });
+  for (size_t begin = 0, end = 0; (begin = FindNonIncreasingPair(distances, end)) < limit;) {
+    end = find_tie_end(begin + 1);
+    hwy::VQSort(&result.ids[begin], end - begin, hwy::SortAscending());
   }
-  merged.ids.resize(count);
-  merged.distances.resize(count);
+  result.ids.resize(limit);
+  result.distances.assign(distances.data(), distances.data() + limit);
+  result.is_truncated = order.size() > limit;
+}
+
+void MergeShardResults(std::span<const ShardResultView> results, size_t k, IdPredicate is_excluded,
+                       MergedResult& merged) {
+  CHECK_GE(k, 1U);
+  const ShardResultView entries = SortEntries(results);
+  merged.ids.clear();
+  merged.distances.clear();
+  merged.excluded_count = 0;
+  // Copies the runs between excluded ids.
+  for (size_t begin = 0; begin < entries.ids.size() && merged.ids.size() < k;) {
+    const std::span ids =
+        entries.ids.subspan(begin, std::min(entries.ids.size() - begin, k - merged.ids.size()));
+    const auto run_end = is_excluded ? std::ranges::find_if(ids, *is_excluded) : ids.end();
+    const std::span distances = entries.distances.subspan(begin, run_end - ids.begin());
+    merged.ids.insert(merged.ids.end(), ids.begin(), run_end);
+    merged.distances.insert(merged.distances.end(), distances.begin(), distances.end());
+    if (run_end != ids.end()) ++merged.excluded_count;
+    begin += distances.size() + 1;
+  }
 
   merged.unproven_shards.clear();
   for (size_t shard = 0; shard < results.size(); ++shard) {

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -31,6 +32,10 @@ struct ShardResultView {
   }
 };
 
+// Overwrites `result` with the first `limit` >= 1 of `entries` in (distance, id) order.
+// Thread-safe.
+void SelectNearest(const ShardResultView& entries, size_t limit, ShardResult& result);
+
 struct MergedResult {
   // At most k distinct ids in (distance, id) order, each with its smallest distance on any shard.
   std::vector<uint64_t> ids;
@@ -43,10 +48,13 @@ struct MergedResult {
   std::vector<size_t> unproven_shards;
 };
 
+// std::nullopt is false for every id, and saves the calls.
+using IdPredicate = std::optional<absl::FunctionRef<bool(uint64_t)>>;
+
 // Overwrites `merged`, reusing its capacity. Ids for which `is_excluded` is true are skipped; it is
 // called at most once per id, nearest first. The answer does not depend on the order of `results`.
-// Thread-safe: scratch memory is thread-local.
-void MergeShardResults(std::span<const ShardResultView> results, size_t k,
-                       absl::FunctionRef<bool(uint64_t)> is_excluded, MergedResult& merged);
+// A single result that is in order is only copied. Thread-safe: scratch memory is thread-local.
+void MergeShardResults(std::span<const ShardResultView> results, size_t k, IdPredicate is_excluded,
+                       MergedResult& merged);
 
 }  // namespace flashvec

@@ -14,6 +14,8 @@ namespace {
 
 // The drives serve the earliest deadline first, so this puts batch reads behind all others.
 constexpr Duration kBatchReadDeadlineOffset = std::chrono::hours(1);
+// Reading the clock for every list would take 1% of a query's time.
+constexpr size_t kProgressReportBytes = size_t{64} << 10;
 
 // Delays the replies behind it by 4 ms at 1 Gbit/s.
 constexpr size_t kFetchChunkBytes = size_t{512} << 10;
@@ -60,6 +62,13 @@ Task<absl::StatusOr<ListLoader::ReadResult>> ListLoader::ReadLists(ShardScope sc
     }
   }
 
+  size_t unreported_bytes = 0;
+  const auto deliver_list = [&](size_t index, std::string_view list, std::string_view next_data) {
+    consume_list(index, list, next_data);
+    unreported_bytes += list.size();
+    if (unreported_bytes < kProgressReportBytes) return;
+    ticket.CompleteBytes(std::exchange(unreported_bytes, 0), loop_.GetTime());
+  };
   const auto on_read = [&](size_t read, const absl::StatusOr<std::string_view>& data,
                            std::string_view next_data) {
     const ListId id = ids[read_indices[read]];
@@ -69,10 +78,8 @@ Task<absl::StatusOr<ListLoader::ReadResult>> ListLoader::ReadLists(ShardScope sc
       result.missing_ids.push_back(id);
       return;
     }
-    consume_list(read_indices[read], *data, next_data);
-    const TimePoint now = loop_.GetTime();
-    if (cache_ != nullptr) cache_->Offer(MakeCacheKey(version, id), *data, now);
-    ticket.CompleteBytes(data->size(), now);
+    deliver_list(read_indices[read], *data, next_data);
+    if (cache_ != nullptr) cache_->Offer(MakeCacheKey(version, id), *data, start_time);
   };
   Signal batch_finished(loop_);
   absl::Status status;
@@ -82,9 +89,9 @@ Task<absl::StatusOr<ListLoader::ReadResult>> ListLoader::ReadLists(ShardScope sc
     for (size_t i = 0; status.ok() && i < cached_lists.size(); ++i) {
       const auto& [index, list] = cached_lists[i];
       const bool is_last = i + 1 == cached_lists.size();
-      consume_list(index, *list, is_last ? std::string_view() : *cached_lists[i + 1].second);
-      ticket.CompleteBytes(list->size(), loop_.GetTime());
+      deliver_list(index, *list, is_last ? std::string_view() : *cached_lists[i + 1].second);
     }
+    if (unreported_bytes > 0) ticket.CompleteBytes(unreported_bytes, loop_.GetTime());
     batch_finished.Notify();
   };
 

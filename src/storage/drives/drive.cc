@@ -20,13 +20,17 @@
 namespace flashvec {
 namespace {
 
-// With O_NONBLOCK, io_uring reads a tmpfs file inline instead of on a worker thread, at half the
-// CPU time. On a device, some kernels would fail the reads with EAGAIN instead.
-void EnableInlineReadsOnTmpfs(int descriptor) {
+// Both flags only save CPU time, so a failure is ignored.
+void SetRegularFileFlags(int descriptor) {
+  const auto add_flag = [&](int flag) {
+    ::fcntl(descriptor, F_SETFL, ::fcntl(descriptor, F_GETFL) | flag);
+  };
+  add_flag(O_NOATIME);
+  // With O_NONBLOCK, io_uring reads a tmpfs file inline instead of on a worker thread, at half the
+  // CPU time. On a device, some kernels would fail the reads with EAGAIN instead.
   struct statfs file_system{};
-  if (::fstatfs(descriptor, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC) {
-    ::fcntl(descriptor, F_SETFL, ::fcntl(descriptor, F_GETFL) | O_NONBLOCK);
-  }
+  if (::fstatfs(descriptor, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC)
+    add_flag(O_NONBLOCK);
 }
 
 // Prepares and sizes a regular file, or checks a device's size, and returns the usable bytes.
@@ -43,7 +47,7 @@ absl::StatusOr<uint64_t> PrepareCapacity(int descriptor, const DriveArrayOptions
                                                    " and the current size is ", size, " bytes"));
   }
   if (!S_ISREG(file_status.st_mode)) return capacity;
-  EnableInlineReadsOnTmpfs(descriptor);
+  SetRegularFileFlags(descriptor);
   if (options.preallocate ? ::fallocate(descriptor, 0, 0, capacity) != 0
                           : size < capacity && ::ftruncate(descriptor, capacity) != 0) {
     return absl::ErrnoToStatus(errno, absl::StrCat("cannot allocate ", capacity, " bytes"));
