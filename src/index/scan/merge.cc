@@ -52,7 +52,7 @@ ShardResultView SortEntries(std::span<const ShardResultView> results) {
 // Omitted ids follow all returned ones, so one returned entry that does not precede `last` proves
 // that they all follow `last`.
 bool ReachesNeighbor(const ShardResultView& result, Neighbor last) {
-  for (size_t i = 0; i < result.ids.size(); ++i) {
+  for (size_t i = result.ids.size(); i-- > 0;) {
     if (Neighbor{result.distances[i], result.ids[i]} >= last) return true;
   }
   return false;

@@ -11,58 +11,43 @@
 namespace flashvec {
 namespace {
 
-CpuList GetAllowedCpus() {
-  cpu_set_t set = {};
-  sched_getaffinity(0, sizeof(set), &set);
-  CpuList cpus;
-  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &set)) cpus.push_back(cpu);
+int FindNumaNode(int cpu) {
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(
+           absl::StrCat("/sys/devices/system/cpu/cpu", cpu), error)) {
+    const std::string name = entry.path().filename();
+    if (int node = 0; name.starts_with("node") && absl::SimpleAtoi(name.substr(4), &node))
+      return node;
   }
-  return cpus;
-}
-
-// A failure costs only locality.
-void SetAllowedCpus(const CpuList& cpus) {
-  if (cpus.empty()) return;
-  cpu_set_t set = {};
-  for (const int cpu : cpus) CPU_SET(cpu, &set);
-  sched_setaffinity(0, sizeof(set), &set);
+  return 0;
 }
 
 }  // namespace
 
-std::vector<CpuList> GetAllowedCpusByNumaNode() {
-  std::vector<CpuList> numa_nodes;
-  for (const int cpu : GetAllowedCpus()) {
-    size_t node = 0;
-    std::error_code error;
-    for (const auto& entry : std::filesystem::directory_iterator(
-             absl::StrCat("/sys/devices/system/cpu/cpu", cpu), error)) {
-      const std::string name = entry.path().filename();
-      if (name.starts_with("node") && absl::SimpleAtoi(name.substr(4), &node)) break;
-    }
-    if (node >= numa_nodes.size()) numa_nodes.resize(node + 1);
-    numa_nodes[node].push_back(cpu);
+std::vector<int> ChooseCpus(const std::multimap<int, int>& cpus_by_numa_node, size_t thread_index,
+                            size_t thread_count) {
+  const auto first_cpu_index =
+      static_cast<int>(thread_index * cpus_by_numa_node.size() / thread_count);
+  const int chosen_node = std::next(cpus_by_numa_node.begin(), first_cpu_index)->first;
+  std::vector<int> cpus;
+  for (const auto& [node, cpu] : cpus_by_numa_node) {
+    if (node == chosen_node || 2 * thread_count < cpus_by_numa_node.size()) cpus.push_back(cpu);
   }
-  return numa_nodes;
+  return cpus;
 }
 
-std::vector<CpuList> AssignCpusToThreads(const std::vector<CpuList>& numa_nodes,
-                                         size_t thread_count) {
-  std::vector<const CpuList*> node_by_cpu;
-  for (const CpuList& node : numa_nodes) node_by_cpu.insert(node_by_cpu.end(), node.size(), &node);
-  std::vector<CpuList> assignment(thread_count);
-  if (node_by_cpu.empty() || 2 * thread_count < node_by_cpu.size()) return assignment;
-  for (size_t thread = 0; thread < thread_count; ++thread) {
-    assignment[thread] = *node_by_cpu[thread * node_by_cpu.size() / thread_count];
+// A failure of either system call costs only locality.
+void BindToNumaNode(size_t thread_index, size_t thread_count) {
+  cpu_set_t cpu_set;
+  if (sched_getaffinity(0, sizeof(cpu_set), &cpu_set) != 0) return;
+  std::multimap<int, int> cpus_by_numa_node;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &cpu_set)) cpus_by_numa_node.emplace(FindNumaNode(cpu), cpu);
   }
-  return assignment;
+  CPU_ZERO(&cpu_set);
+  for (const int cpu : ChooseCpus(cpus_by_numa_node, thread_index, thread_count))
+    CPU_SET(cpu, &cpu_set);
+  sched_setaffinity(0, sizeof(cpu_set), &cpu_set);
 }
-
-ScopedCpuAffinity::ScopedCpuAffinity(const CpuList& cpus) : previous_cpus_(GetAllowedCpus()) {
-  SetAllowedCpus(cpus);
-}
-
-ScopedCpuAffinity::~ScopedCpuAffinity() { SetAllowedCpus(previous_cpus_); }
 
 }  // namespace flashvec

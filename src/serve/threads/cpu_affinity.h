@@ -2,32 +2,18 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
 #include <vector>
 
 namespace flashvec {
 
-using CpuList = std::vector<int>;
+// Returns the CPUs of one NUMA node, so that each gets threads in proportion to its CPUs. Fewer
+// threads than half of the CPUs probably share the machine with other processes, and get all CPUs.
+std::vector<int> ChooseCpus(const std::multimap<int, int>& cpus_by_numa_node, size_t thread_index,
+                            size_t thread_count);
 
-// Returns the CPUs that the calling thread may use, grouped by NUMA node.
-std::vector<CpuList> GetAllowedCpusByNumaNode();
-
-// Returns the CPUs of each thread. With at least half as many threads as CPUs, they are those of
-// one NUMA node. Fewer threads probably share the machine with other processes,
-// and their lists are empty, which leaves the placement to the kernel.
-std::vector<CpuList> AssignCpusToThreads(const std::vector<CpuList>& numa_nodes,
-                                         size_t thread_count);
-
-// Restricts the calling thread to `cpus`, unless that is empty, until its destruction. Meanwhile,
-// the memory that the thread touches first is local to them, and new threads inherit them.
-class ScopedCpuAffinity {
- public:
-  explicit ScopedCpuAffinity(const CpuList& cpus);
-  ScopedCpuAffinity(const ScopedCpuAffinity&) = delete;
-  ScopedCpuAffinity& operator=(const ScopedCpuAffinity&) = delete;
-  ~ScopedCpuAffinity();
-
- private:
-  const CpuList previous_cpus_;
-};
+// Restricts the calling thread, and those that it starts, to ChooseCpus of its allowed CPUs. The
+// memory that they touch first is then local to those CPUs.
+void BindToNumaNode(size_t thread_index, size_t thread_count);
 
 }  // namespace flashvec

@@ -5,23 +5,16 @@
 namespace flashvec {
 namespace {
 
-using CpuLists = std::vector<CpuList>;
+using ::testing::ElementsAre;
 
 TEST(CpuAffinityTest, DividesThreadsAmongNumaNodesUnlessTheyAreFew) {
-  const CpuLists numa_nodes = {{0, 2, 4}, {1, 3, 5}};
-  EXPECT_EQ(AssignCpusToThreads(numa_nodes, 4),
-            (CpuLists{numa_nodes[0], numa_nodes[0], numa_nodes[1], numa_nodes[1]}));
-  EXPECT_EQ(AssignCpusToThreads(numa_nodes, 2), CpuLists(2));
-}
-
-TEST(CpuAffinityTest, RestoresThePreviousCpus) {
-  const CpuLists numa_nodes = GetAllowedCpusByNumaNode();
-  const CpuList last_cpu = {numa_nodes.back().back()};
-  {
-    const ScopedCpuAffinity affinity(last_cpu);
-    EXPECT_EQ(GetAllowedCpusByNumaNode().back(), last_cpu);
-  }
-  EXPECT_EQ(GetAllowedCpusByNumaNode(), numa_nodes);
+  const std::multimap<int, int> cpus = {{0, 0}, {1, 1}, {0, 2}, {1, 3}, {0, 4}, {1, 5}};
+  for (const size_t index : {0, 1})
+    EXPECT_THAT(ChooseCpus(cpus, index, /*thread_count=*/4), ElementsAre(0, 2, 4));
+  for (const size_t index : {2, 3})
+    EXPECT_THAT(ChooseCpus(cpus, index, /*thread_count=*/4), ElementsAre(1, 3, 5));
+  EXPECT_THAT(ChooseCpus(cpus, /*thread_index=*/1, /*thread_count=*/2),
+              ElementsAre(0, 2, 4, 1, 3, 5));
 }
 
 }  // namespace

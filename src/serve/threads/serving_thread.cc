@@ -16,26 +16,26 @@ namespace flashvec {
 absl::StatusOr<std::vector<std::unique_ptr<ServingThread>>> ServingThread::StartGroup(
     const ServingThreadOptions& options, size_t count) {
   std::vector<std::unique_ptr<ServingThread>> threads(count);
-  const std::vector<CpuList> cpus = AssignCpusToThreads(GetAllowedCpusByNumaNode(), count);
-  for (size_t index = 0; index < count; ++index) {
-    auto& thread = threads[index];
-    const ScopedCpuAffinity affinity(cpus[index]);
+  const auto start_thread = [&](size_t index) -> absl::Status {
+    BindToNumaNode(index, count);
     auto io = std::make_unique<asio::io_context>(/*concurrency_hint=*/1);
     ASSIGN_OR_RETURN(auto drive_reader,
                      DriveReader::Create(*io, *options.drives, options.drive_reader));
-    thread.reset(new ServingThread(options, std::move(io), std::move(drive_reader)));
-  }
-  for (size_t index = 0; index < count; ++index) {
-    const auto& thread = threads[index];
-    const ScopedCpuAffinity affinity(cpus[index]);
-    for (size_t offset = 1; offset < count; ++offset) {
-      thread->search_balancer_.AddSibling(threads[(index + offset) % count]->search_balancer_);
-    }
-    thread->thread_ = std::jthread([&io = thread->io()] {
+    threads[index].reset(new ServingThread(options, std::move(io), std::move(drive_reader)));
+    threads[index]->thread_ = std::jthread([&io = threads[index]->io()] {
       pthread_setname_np(pthread_self(), "serving");
       const auto work_guard = asio::make_work_guard(io);
       io.run();
     });
+    return absl::OkStatus();
+  };
+  for (size_t index = 0; index < count; ++index) {
+    // On a temporary thread, so that the caller keeps its CPUs.
+    RETURN_IF_ERROR(std::async(std::launch::async, start_thread, index).get());
+    for (size_t other = 0; other < index; ++other) {
+      threads[index]->search_balancer_.AddSibling(threads[other]->search_balancer_);
+      threads[other]->search_balancer_.AddSibling(threads[index]->search_balancer_);
+    }
   }
   return threads;
 }
