@@ -65,7 +65,7 @@ uint64_t EstimatePartitionTaskMemory(const pb::BuildSpec& spec, const pb::BuildL
   const uint64_t partition_rows = layout.vector_count() / layout.partition_count();
   const uint64_t row_bytes = GetLoadedRowBytes(layout.dimension());
   // The PartitionTree, and the bytes that it is parsed from.
-  const uint64_t tree_bytes = uint64_t{layout.partition_count()} * (layout.dimension() + 40);
+  const uint64_t tree_bytes = uint64_t{layout.partition_count()} * 2 * (layout.dimension() + 48);
   return kFixedTaskBytes +
          std::max({partition_copies * partition_rows * row_bytes,
                    kSampleCopies * layout.core_sample_count() * row_bytes, tree_bytes});

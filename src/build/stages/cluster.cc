@@ -139,7 +139,7 @@ absl::Status RunClusterTask(TaskContext& context) {
                      context.ReadVectors(pb::BLOB_STORED_ROWS, partition));
     ASSIGN_OR_RETURN(auto subsets,
                      ReceiveMessages<pb::QuerySubset>(context, pb::BLOB_QUERY_SUBSETS, partition));
-    pb::ListModel model = StartListModel(tree, partition, records.vectors, std::move(subsets));
+    pb::ListModel model = StartListModel(tree, partition, std::move(subsets));
     RETURN_IF_ERROR(
         LoadMessages(context, pb::BLOB_TRAINING_QUERIES, GetQueryOwners(model), queries));
     RETURN_IF_ERROR(context.WriteMessage(

@@ -33,8 +33,8 @@ absl::Status AddCodecTask(BuildHistory& history, uint32_t precision_step, StageB
   return AddSampleBlobs(history, task);
 }
 
-absl::Status WriteTree(MatrixView centroids, TaskContext& context) {
-  const PartitionTree tree = PartitionTree::Build(centroids);
+absl::Status WriteTree(Cells cells, TaskContext& context) {
+  const PartitionTree tree = PartitionTree::Build(context.spec().metric(), std::move(cells));
   context.summary().set_partition_count(tree.partition_count());
   return context.WriteBlob(pb::BLOB_TREE, 0, tree.Serialize());
 }
@@ -111,7 +111,7 @@ absl::Status RunTrainTreeTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const VectorRecords sample, context.ReadVectors(pb::BLOB_CORE_SAMPLE));
   const uint32_t count =
       layout.coarse_cluster_count() > 1 ? layout.coarse_cluster_count() : layout.partition_count();
-  return WriteTree(TrainPartitionCentroids(sample.vectors, count, 0), context);
+  return WriteTree(TrainPartitionCells(sample.vectors, count, 0), context);
 }
 
 absl::StatusOr<StagePlan> PlanRouteSampleStage(BuildHistory& history) {
@@ -165,10 +165,12 @@ absl::Status RunTrainPartitionsTask(TaskContext& context) {
     const uint64_t share =
         (sample.ids.size() * layout.partition_count() + layout.tree_sample_count() / 2) /
         layout.tree_sample_count();
-    const Matrix centroids =
-        TrainPartitionCentroids(sample.vectors, std::max<uint64_t>(share, 1), coarse_cluster);
-    return context.WriteMessage(pb::BLOB_PARTITION_CENTROIDS, coarse_cluster,
-                                ToFloatMatrix(centroids));
+    const Cells cells =
+        TrainPartitionCells(sample.vectors, std::max<uint64_t>(share, 1), coarse_cluster);
+    pb::PartitionCells message;
+    *message.mutable_centroids() = ToFloatMatrix(cells.centroids);
+    message.mutable_radii()->Assign(cells.radii.begin(), cells.radii.end());
+    return context.WriteMessage(pb::BLOB_PARTITION_CENTROIDS, coarse_cluster, message);
   });
 }
 
@@ -183,13 +185,15 @@ absl::StatusOr<StagePlan> PlanBuildTreeStage(BuildHistory& history) {
 
 absl::Status RunBuildTreeTask(TaskContext& context) {
   ASSIGN_OR_RETURN(auto coarse_clusters,
-                   context.ReadMessages<pb::FloatMatrix>(pb::BLOB_PARTITION_CENTROIDS));
-  Matrix centroids(0, coarse_clusters.at(0).dimension());
-  for (const pb::FloatMatrix& coarse_cluster : coarse_clusters) {
-    centroids.AppendRows(ViewFloatMatrix(coarse_cluster));
+                   context.ReadMessages<pb::PartitionCells>(pb::BLOB_PARTITION_CENTROIDS));
+  Cells cells(context.layout().dimension());
+  for (const pb::PartitionCells& coarse_cluster : coarse_clusters) {
+    for (size_t row = 0; const float radius : coarse_cluster.radii()) {
+      cells.Append(ViewFloatMatrix(coarse_cluster.centroids()).row(row++), radius, /*bias=*/0);
+    }
   }
   coarse_clusters.clear();
-  return WriteTree(centroids, context);
+  return WriteTree(std::move(cells), context);
 }
 
 }  // namespace flashvec

@@ -194,13 +194,15 @@ class SyntheticTasks::Attempt {
     static const double kTrainingSeconds = [&] {
       const Matrix rows = tasks_.generator_.GenerateItems(0, SumRecordCounts(sample));
       const TimePoint start_time = Clock::now();
-      TrainPartitionCentroids(rows, centroids.row_count(), 0);
+      TrainPartitionCells(rows, centroids.row_count(), 0);
       return ToSeconds(Clock::now() - start_time);
     }();
     result_.cpu_seconds = kTrainingSeconds;
     result_.transferred_bytes = static_cast<double>(SumBlobBytes(sample));
-    return context_.WriteMessage(pb::BLOB_PARTITION_CENTROIDS, input_.first_key(),
-                                 ToFloatMatrix(centroids));
+    pb::PartitionCells cells;
+    *cells.mutable_centroids() = ToFloatMatrix(centroids);
+    cells.mutable_radii()->Resize(centroids.row_count(), 0.5F);
+    return context_.WriteMessage(pb::BLOB_PARTITION_CENTROIDS, input_.first_key(), cells);
   }
 
   void CountRows(uint64_t row_count) {

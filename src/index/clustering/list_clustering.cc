@@ -23,7 +23,6 @@ constexpr size_t kMeanGroupSize = 48;
 // These bound the memory of a task and the number of partitions that it reads and writes.
 constexpr size_t kMaxNeighborCount = 96;
 constexpr size_t kMaxQueryOwnerCount = 160;
-constexpr uint32_t kVotesPerRow = 16;
 constexpr int kPathPassCount = 6;
 // Lists need slack so that most primaries get their nearest one.
 constexpr double kMaxPrimaryShare = 0.85;
@@ -212,7 +211,7 @@ void EncodeRoutingData(Metric metric, uint32_t partition, const Cells& cells,
 
 }  // namespace
 
-pb::ListModel StartListModel(const PartitionTree& tree, uint32_t partition, MatrixView vectors,
+pb::ListModel StartListModel(const PartitionTree& tree, uint32_t partition,
                              std::vector<pb::QuerySubset> subsets) {
   pb::ListModel model;
   model.set_partition(partition);
@@ -221,8 +220,7 @@ pb::ListModel StartListModel(const PartitionTree& tree, uint32_t partition, Matr
     return std::pair(subset.result_count(), subset.owner());
   });
   subsets.resize(std::min(subsets.size(), kMaxQueryOwnerCount));
-  PartitionVotes votes = tree.VoteForPartitions(vectors, kVotesPerRow);
-  for (auto& [neighbor, weight] : votes) weight = weight / 64 + 1;
+  PartitionVotes votes;
   for (pb::QuerySubset& subset : subsets) {
     for (const pb::PartitionEdge& edge : subset.neighbors()) {
       votes[edge.partition()] += edge.weight();

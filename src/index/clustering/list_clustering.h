@@ -51,7 +51,7 @@ struct PartitionLayout {
 
 // Returns a model without lists. `subsets` are all that SearchSamples made for `partition`, in any
 // order.
-pb::ListModel StartListModel(const PartitionTree& tree, uint32_t partition, MatrixView vectors,
+pb::ListModel StartListModel(const PartitionTree& tree, uint32_t partition,
                              std::vector<pb::QuerySubset> subsets);
 
 // Completes `model`. `queries` has its query owners. `query_weight_per_row` is the total weight of

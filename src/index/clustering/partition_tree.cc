@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
 #include <utility>
 
 #include <absl/log/check.h>
 #include <absl/strings/str_format.h>
 
 #include "index/kernels/kmeans.h"
+#include "index/routing/cell_geometry.h"
 #include "index/routing/centroid_tree.h"
 #include "index/types.h"
 #include "util/byte_io.h"
@@ -26,15 +28,19 @@ constexpr uint64_t kMinPartitionsPerShard = 5;
 // Also the largest number of partitions that share a set of identical vectors.
 constexpr size_t kAssignmentCandidateCount = 32;
 constexpr size_t kVotingVectorCount = 2'048;
-// Seen from a point this many times farther from the origin than any centroid, the order of the
-// centroids by distance is nearly that by inner product.
-constexpr float kQueryNormRatio = 32;
+// Under inner product, a partition's best rows exceed its centroid's product with a unit-length
+// query by about this share of its radius. The centroids alone favor narrow partitions: those of
+// frequent kinds of row, which a query for a rare kind hardly needs.
+constexpr float kBestRowRadiusShare = 0.5F;
+// Under inner product a few partitions are the best for most queries, so a query's owner is the
+// nearest in direction of this many.
+constexpr size_t kOwnerCandidateCount = 16;
 
-// Appends to `centroids` one copy of a vector for each `rows_per_partition` of its occurrences in
+// Appends to `cells` one copy of a vector for each `rows_per_partition` of its occurrences in
 // `sample`, and returns the rows of all other vectors. k-means would produce slightly different
 // centroids for such a set, and the nearest one would receive all of it.
 std::vector<uint32_t> SeparateFrequentVectors(MatrixView sample, size_t rows_per_partition,
-                                              Matrix& centroids) {
+                                              Cells& cells) {
   std::vector<std::pair<uint64_t, uint32_t>> hashes;
   for (uint32_t row = 0; row < sample.row_count(); ++row) {
     const std::span<const float> vector = sample.row(row);
@@ -46,7 +52,7 @@ std::vector<uint32_t> SeparateFrequentVectors(MatrixView sample, size_t rows_per
   for (size_t first = 0, end = 0; first < hashes.size(); first = end) {
     while (end < hashes.size() && hashes[end].first == hashes[first].first) ++end;
     const size_t copy_count = (end - first) / rows_per_partition;
-    for (size_t i = 0; i < copy_count; ++i) centroids.AppendRow(sample.row(hashes[first].second));
+    for (size_t i = 0; i < copy_count; ++i) cells.Append(sample.row(hashes[first].second), 0, 0);
     for (size_t i = first + copy_count * rows_per_partition; i < end; ++i) {
       other_rows.push_back(hashes[i].second);
     }
@@ -64,17 +70,21 @@ uint32_t ChoosePartitionCount(uint64_t vector_count, uint32_t shard_count) {
   return std::max({for_size, shard_count > 1 ? for_balance : 1, uint64_t{1}});
 }
 
-Matrix TrainPartitionCentroids(MatrixView sample, uint32_t partition_count, uint64_t seed) {
+Cells TrainPartitionCells(MatrixView sample, uint32_t partition_count, uint64_t seed) {
   const size_t count = std::min<size_t>(partition_count, sample.row_count());
   CHECK_GT(count, 0U);
-  Matrix centroids(0, sample.dimension());
+  Cells cells(sample.dimension());
   // Leaves at least one centroid, and one row for each centroid, to k-means.
   const size_t rows_per_partition = sample.row_count() / count + 1;
-  std::vector<uint32_t> rows = SeparateFrequentVectors(sample, rows_per_partition, centroids);
-  const size_t remaining_count = count - centroids.row_count();
+  std::vector<uint32_t> rows = SeparateFrequentVectors(sample, rows_per_partition, cells);
+  const size_t remaining_count = count - cells.size();
   for (uint32_t row = 0; rows.size() < remaining_count; ++row) rows.push_back(row);
-  centroids.AppendRows(RunKMeans(GatherRows(sample, rows), remaining_count, seed).centroids);
-  return centroids;
+  const Matrix points = GatherRows(sample, rows);
+  for (const auto& members :
+       ListClusterMembers(RunKMeans(points, remaining_count, seed).assignments, remaining_count)) {
+    AppendMeanCell(GatherRows(points, members), cells);
+  }
+  return cells;
 }
 
 std::vector<pb::PartitionEdge> RankPartitions(const PartitionVotes& votes, size_t limit) {
@@ -88,43 +98,77 @@ std::vector<pb::PartitionEdge> RankPartitions(const PartitionVotes& votes, size_
   return edges;
 }
 
-PartitionTree::PartitionTree(size_t dimension, float max_norm,
-                             std::shared_ptr<const CentroidTree> tree)
-    : dimension_(dimension), max_norm_(max_norm), tree_(std::move(tree)) {}
+struct PartitionTree::Trees {
+  const CentroidTree& GetQueryTree() const { return by_product ? *by_product : by_distance; }
 
-PartitionTree PartitionTree::Build(MatrixView centroids) {
-  CHECK_GT(centroids.row_count(), 0U);
-  Cells cells(centroids.dimension());
-  cells.centroids.ReserveRows(centroids.row_count());
-  float max_squared_norm = 0;
-  for (size_t i = 0; i < centroids.row_count(); ++i) {
-    cells.Append(centroids.row(i), 0, 0);
-    max_squared_norm = std::max(max_squared_norm, ComputeSquaredNorm(centroids.row(i)));
+  uint16_t dimension;
+  float max_norm;
+  CentroidTree by_distance;
+  // Only under inner product, with the norm and the bias of each leaf.
+  std::optional<CentroidTree> by_product;
+  std::vector<float> norms;
+  std::vector<float> biases;
+};
+
+PartitionTree::PartitionTree(Trees trees) : trees_(std::make_shared<Trees>(std::move(trees))) {}
+
+PartitionTree PartitionTree::Build(Metric metric, Cells cells) {
+  CHECK_GT(cells.size(), 0U);
+  std::vector<float> norms(cells.size());
+  for (size_t i = 0; i < norms.size(); ++i) {
+    norms[i] = std::sqrt(ComputeSquaredNorm(cells.centroids.row(i)));
   }
-  return {centroids.dimension(), std::sqrt(max_squared_norm),
-          std::make_shared<CentroidTree>(PairFunction::kSquaredDistance, cells)};
+  // Without radii, the centroids keep the precision that tells neighbors apart.
+  const std::vector<float> radii = std::exchange(cells.radii, std::vector<float>(norms.size()));
+  Trees trees{static_cast<uint16_t>(cells.centroids.dimension()), std::ranges::max(norms),
+              CentroidTree(PairFunction::kSquaredDistance, cells)};
+  if (metric == kInnerProduct) {
+    for (size_t i = 0; i < norms.size(); ++i) cells.biases[i] = -kBestRowRadiusShare * radii[i];
+    trees.by_product.emplace(PairFunction::kNegatedDotProduct, cells);
+    trees.norms = std::move(norms);
+    trees.biases = std::move(cells.biases);
+  }
+  return PartitionTree(std::move(trees));
 }
 
 absl::StatusOr<PartitionTree> PartitionTree::Parse(std::string_view bytes) {
   ByteReader reader(bytes);
   ASSIGN_OR_RETURN(const uint16_t dimension, reader.ReadValue<uint16_t>());
   ASSIGN_OR_RETURN(const float max_norm, reader.ReadValue<float>());
-  ASSIGN_OR_RETURN(CentroidTree tree,
+  ASSIGN_OR_RETURN(CentroidTree by_distance,
                    CentroidTree::Read(PairFunction::kSquaredDistance, dimension, reader));
+  const size_t partition_count = by_distance.leaf_count();
+  Trees trees{dimension, max_norm, std::move(by_distance)};
+  ASSIGN_OR_RETURN(const uint8_t has_products, reader.ReadValue<uint8_t>());
+  if (has_products != 0) {
+    ASSIGN_OR_RETURN(trees.by_product,
+                     CentroidTree::Read(PairFunction::kNegatedDotProduct, dimension, reader));
+    ASSIGN_OR_RETURN(trees.norms, reader.ReadArray<float>(partition_count));
+    ASSIGN_OR_RETURN(trees.biases, reader.ReadArray<float>(partition_count));
+  }
   RETURN_IF_ERROR(reader.ExpectEnd());
-  if (tree.leaf_count() == 0) return absl::DataLossError("partition tree has no partitions");
-  return PartitionTree(dimension, max_norm, std::make_shared<CentroidTree>(std::move(tree)));
+  if (partition_count == 0 || trees.GetQueryTree().leaf_count() != partition_count) {
+    return absl::DataLossError(
+        absl::StrFormat("partition tree has %d leaves for rows and %d for queries", partition_count,
+                        trees.GetQueryTree().leaf_count()));
+  }
+  return PartitionTree(std::move(trees));
 }
 
 std::string PartitionTree::Serialize() const {
   std::string bytes;
-  AppendValue<uint16_t>(dimension_, bytes);
-  AppendValue(max_norm_, bytes);
-  tree_->AppendTo(bytes);
+  AppendValue(trees_->dimension, bytes);
+  AppendValue(trees_->max_norm, bytes);
+  trees_->by_distance.AppendTo(bytes);
+  AppendValue<uint8_t>(trees_->by_product ? 1 : 0, bytes);
+  if (trees_->by_product) trees_->GetQueryTree().AppendTo(bytes);
+  AppendArray(trees_->norms, bytes);
+  AppendArray(trees_->biases, bytes);
   return bytes;
 }
 
-uint32_t PartitionTree::partition_count() const { return tree_->leaf_count(); }
+uint32_t PartitionTree::partition_count() const { return trees_->by_distance.leaf_count(); }
+float PartitionTree::max_norm() const { return trees_->max_norm; }
 
 std::vector<uint32_t> PartitionTree::AssignPartitions(MatrixView vectors,
                                                       std::span<const uint64_t> ids) const {
@@ -132,42 +176,37 @@ std::vector<uint32_t> PartitionTree::AssignPartitions(MatrixView vectors,
   CentroidTree::SearchState state;
   std::vector<uint32_t> partitions(ids.size());
   for (size_t row = 0; row < ids.size(); ++row) {
-    const auto best = tree_->FindLeaves(vectors.row(row), kAssignmentCandidateCount, state);
+    const auto best =
+        trees_->by_distance.FindLeaves(vectors.row(row), kAssignmentCandidateCount, state);
     const size_t tie_count = std::ranges::count(best, best[0].score, &ScoredLeaf::score);
     partitions[row] = best[MixBits(ids[row]) % tie_count].leaf;
   }
   return partitions;
 }
 
-Matrix PartitionTree::LocateQueries(Metric metric, MatrixView queries) const {
-  Matrix points(queries);
-  if (metric != kInnerProduct) return points;
-  for (float& value : std::span(points.data(), points.row_count() * points.dimension())) {
-    value *= kQueryNormRatio * max_norm_;
-  }
-  return points;
-}
-
-std::vector<uint32_t> PartitionTree::SpreadPoints(MatrixView points,
-                                                  std::span<const uint64_t> hashes,
-                                                  size_t choice_count) const {
+std::vector<uint32_t> PartitionTree::AssignQueryOwners(MatrixView queries) const {
+  const auto get_negated_cosine = [&](const ScoredLeaf& best) {
+    return (best.score - trees_->biases[best.leaf]) / std::max(trees_->norms[best.leaf], 1e-30F);
+  };
   CentroidTree::SearchState state;
-  std::vector<uint32_t> partitions(hashes.size());
-  for (size_t row = 0; row < hashes.size(); ++row) {
-    const auto best = tree_->FindLeaves(points.row(row), kAssignmentCandidateCount, state);
-    partitions[row] = best[hashes[row] % std::min(choice_count, best.size())].leaf;
+  std::vector<uint32_t> owners(queries.row_count());
+  for (size_t row = 0; row < owners.size(); ++row) {
+    const auto best =
+        trees_->GetQueryTree().FindLeaves(queries.row(row), kOwnerCandidateCount, state);
+    owners[row] =
+        (trees_->by_product ? std::ranges::min(best, {}, get_negated_cosine) : best[0]).leaf;
   }
-  return partitions;
+  return owners;
 }
 
-PartitionVotes PartitionTree::VoteForPartitions(MatrixView points, uint32_t vote_count) const {
+PartitionVotes PartitionTree::VoteForPartitions(MatrixView queries, uint32_t vote_count) const {
   CentroidTree::SearchState state;
   PartitionVotes votes;
-  const size_t voter_count = std::min(kVotingVectorCount, points.row_count());
+  const size_t voter_count = std::min(kVotingVectorCount, queries.row_count());
   for (size_t voter = 0; voter < voter_count; ++voter) {
-    const auto point = points.row(voter * points.row_count() / voter_count);
+    const auto query = queries.row(voter * queries.row_count() / voter_count);
     uint32_t rank = 0;
-    for (const ScoredLeaf& best : tree_->FindLeaves(point, vote_count, state)) {
+    for (const ScoredLeaf& best : trees_->GetQueryTree().FindLeaves(query, vote_count, state)) {
       votes[best.leaf] += vote_count / ++rank;
     }
   }

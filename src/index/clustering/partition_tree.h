@@ -15,11 +15,10 @@
 
 #include "flashvec/internal/clustering.pb.h"
 #include "index/metric.h"
+#include "index/routing/centroid_block.h"
 #include "util/matrix.h"
 
 namespace flashvec {
-
-class CentroidTree;
 
 // The sample size that TrainPartitionCentroids should get for each partition.
 inline constexpr size_t kSampleRowsPerPartition = 256;
@@ -28,14 +27,14 @@ inline constexpr size_t kSampleRowsPerPartition = 256;
 // At least 1.
 uint32_t ChoosePartitionCount(uint64_t vector_count, uint32_t shard_count);
 
-// Returns min(partition_count, sample rows) centroids that divide the canonical, non-empty `sample`
+// Returns min(partition_count, sample rows) cells that divide the canonical, non-empty `sample`
 // into parts of similar size.
 //
 // If the sample for all partitions is too large for one process, train a coarse tree of coarse
 // clusters, distribute the sample with its AssignPartitions, train each coarse cluster's share of
-// the partitions separately, and concatenate the centroids. Consecutive partitions are then close
+// the partitions separately, and concatenate the cells. Consecutive partitions are then close
 // to each other.
-Matrix TrainPartitionCentroids(MatrixView sample, uint32_t partition_count, uint64_t seed);
+Cells TrainPartitionCells(MatrixView sample, uint32_t partition_count, uint64_t seed);
 
 // A positive weight for each of some partitions.
 using PartitionVotes = std::map<uint32_t, uint32_t>;
@@ -43,12 +42,13 @@ using PartitionVotes = std::map<uint32_t, uint32_t>;
 // Returns the `limit` partitions with the most votes, by descending weight.
 std::vector<pb::PartitionEdge> RankPartitions(const PartitionVotes& votes, size_t limit);
 
-// Finds the partitions nearest to a base vector in time logarithmic in their number. Takes about
-// dimension / 2 + 20 bytes for each partition. Immutable, cheap to copy and thread-safe.
+// Finds the partitions of a row or of a query's results, in time logarithmic in their number. Takes
+// about dimension / 2 + 20 bytes for each partition, and twice that under inner product. Immutable,
+// cheap to copy and thread-safe.
 class PartitionTree {
  public:
-  // Partition i is row i of `centroids`, which come from TrainPartitionCentroids.
-  static PartitionTree Build(MatrixView centroids);
+  // Partition i is cell i of `cells`, which come from TrainPartitionCells.
+  static PartitionTree Build(Metric metric, Cells cells);
 
   // Returns DATA_LOSS if `bytes` are not a result of Serialize.
   static absl::StatusOr<PartitionTree> Parse(std::string_view bytes);
@@ -61,26 +61,23 @@ class PartitionTree {
   // receive no vector.
   std::vector<uint32_t> AssignPartitions(MatrixView vectors, std::span<const uint64_t> ids) const;
 
-  // Returns, for each of the RoutingQueries `queries`, a point whose nearest partitions are those
-  // with the best centroids for the query under `metric`.
-  Matrix LocateQueries(Metric metric, MatrixView queries) const;
+  // Returns for each of the routing queries `queries` a partition that has some of its results, and
+  // that similar queries get too.
+  std::vector<uint32_t> AssignQueryOwners(MatrixView queries) const;
 
-  // Returns for each of `points` one of its `choice_count` nearest partitions, chosen by its hash.
-  std::vector<uint32_t> SpreadPoints(MatrixView points, std::span<const uint64_t> hashes,
-                                     size_t choice_count) const;
-
-  // A sample of `points` votes for its `vote_count` nearest partitions each.
-  PartitionVotes VoteForPartitions(MatrixView points, uint32_t vote_count) const;
-
-  float max_norm() const { return max_norm_; }
-
- private:
-  PartitionTree(size_t dimension, float max_norm, std::shared_ptr<const CentroidTree> tree);
+  // A sample of the routing queries `queries` votes for the `vote_count` partitions with their best
+  // results each.
+  PartitionVotes VoteForPartitions(MatrixView queries, uint32_t vote_count) const;
 
   // Of the centroids.
-  size_t dimension_;
-  float max_norm_;
-  std::shared_ptr<const CentroidTree> tree_;
+  float max_norm() const;
+
+ private:
+  struct Trees;
+
+  explicit PartitionTree(Trees trees);
+
+  std::shared_ptr<const Trees> trees_;
 };
 
 }  // namespace flashvec

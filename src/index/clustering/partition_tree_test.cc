@@ -22,8 +22,8 @@ std::vector<std::vector<uint32_t>> ListPartitionRows(const PartitionTree& tree,
   return ListClusterMembers(tree.AssignPartitions(vectors, ids), tree.partition_count());
 }
 
-PartitionTree TrainTree(MatrixView sample, uint32_t partition_count) {
-  return PartitionTree::Build(TrainPartitionCentroids(sample, partition_count, 1));
+PartitionTree TrainTree(MatrixView sample, uint32_t partition_count, Metric metric = kL2) {
+  return PartitionTree::Build(metric, TrainPartitionCells(sample, partition_count, 1));
 }
 
 TEST(PartitionTreeTest, ChoosesEnoughPartitionsForShards) {
@@ -61,8 +61,23 @@ TEST(PartitionTreeTest, HeaviestNeighborsAreInTheSameCluster) {
   }
 }
 
+TEST(PartitionTreeTest, InnerProductQueriesFindWidePartitionsWithShortCentroids) {
+  Cells cells(2);
+  cells.Append(std::vector{1.0F, 0.0F}, /*radius=*/1, 0);
+  cells.Append(std::vector{1.2F, 1.2F}, /*radius=*/0.1F, 0);
+  cells.Append(std::vector{3.0F, 3.0F}, /*radius=*/0.1F, 0);
+  ASSERT_OK_AND_ASSIGN(
+      const auto tree,
+      PartitionTree::Parse(PartitionTree::Build(kInnerProduct, cells).Serialize()));
+  const MatrixView query = cells.centroids.view().SliceRows(0, 1);
+  const PartitionVotes votes = tree.VoteForPartitions(query, 2);
+  EXPECT_THAT(votes, testing::ElementsAre(testing::Key(0), testing::Key(2)));
+  EXPECT_THAT(tree.AssignQueryOwners(query), testing::ElementsAre(0));
+}
+
 TEST(PartitionTreeTest, RejectsTruncatedBytes) {
-  const std::string bytes = TrainTree(MakeClusteredVectors(50, 4, 2, 1, 1), 3).Serialize();
+  const std::string bytes =
+      TrainTree(MakeClusteredVectors(50, 4, 2, 1, 1), 3, kInnerProduct).Serialize();
   for (size_t size = 0; size < bytes.size(); ++size) {
     EXPECT_THAT(PartitionTree::Parse(bytes.substr(0, size)),
                 IsError(absl::StatusCode::kDataLoss, ""));

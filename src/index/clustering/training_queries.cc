@@ -14,8 +14,6 @@ namespace {
 
 constexpr uint64_t kStandInSeed = 21;
 constexpr float kLoggedQueryWeight = 2;
-// Under inner product a few partitions have the best centroid for most queries.
-constexpr size_t kOwnerChoiceCount = 2;
 // Of each kind of query that a partition owns, in vector components.
 constexpr size_t kMaxOwnedValueCount = 524288;
 constexpr uint32_t kVotesPerQuery = 128;
@@ -84,7 +82,8 @@ class SubsetBuilder {
       subset.set_owner(owner);
       PartitionVotes votes;
       for (size_t other = 0; other < partitions_.size(); ++other) {
-        const uint32_t weight = shared_counts_[source * partitions_.size() + other] / kSearchDepth;
+        const uint32_t weight =
+            hwy::DivCeil(shared_counts_[source * partitions_.size() + other], kSearchDepth);
         if (other != source && weight > 0) votes[partitions_[other]] = weight;
       }
       const auto edges = RankPartitions(votes, kMaxSubsetNeighborCount);
@@ -108,10 +107,7 @@ bool IsStandInQuery(const ClusteringOptions& options, uint64_t id) {
 
 std::vector<uint32_t> AssignQueryOwners(Metric metric, const PartitionTree& tree,
                                         MatrixView queries) {
-  std::vector<uint64_t> hashes(queries.row_count());
-  for (size_t row = 0; row < hashes.size(); ++row) hashes[row] = HashVector(queries.row(row));
-  return tree.SpreadPoints(tree.LocateQueries(metric, MakeRoutingQueries(metric, queries)), hashes,
-                           kOwnerChoiceCount);
+  return tree.AssignQueryOwners(MakeRoutingQueries(metric, queries));
 }
 
 pb::QuantizedRows SampleRows(const ClusteringOptions& options, MatrixView vectors) {
@@ -135,8 +131,7 @@ OwnedQueries QueryCollector::Finish(const PartitionTree& tree) const {
   OwnedQueries result{.vectors = MakeRoutingQueries(metric_, vectors)};
   result.weights.resize(logged_queries_.size(), kLoggedQueryWeight);
   result.weights.resize(vectors.row_count(), 1);
-  const PartitionVotes votes =
-      tree.VoteForPartitions(tree.LocateQueries(metric_, result.vectors), kVotesPerQuery);
+  const PartitionVotes votes = tree.VoteForPartitions(result.vectors, kVotesPerQuery);
   for (const pb::PartitionEdge& edge : RankPartitions(votes, kMaxSearchedPartitionCount)) {
     result.searched_partitions.push_back(edge.partition());
   }

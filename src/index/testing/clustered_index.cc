@@ -57,7 +57,7 @@ class ListTrainer {
 
   void ClusterPartitions() {
     for (uint32_t i = 0; i < partitions_.size(); ++i) {
-      models_[i] = StartListModel(tree_, i, partitions_[i], subsets_[i]);
+      models_[i] = StartListModel(tree_, i, subsets_[i]);
       cells_[i] =
           ClusterPartition(options_, partitions_[i], queries_, query_weight_per_row_, models_[i]);
       states_[i].mutable_list_prices()->Resize(cells_[i].biases_size(), cells_[i].initial_price());
@@ -141,7 +141,8 @@ double ClusteredIndex::MeasureRecall(MatrixView vectors, MatrixView queries, siz
 
 ClusteredIndex BuildClusteredIndex(const ClusteringOptions& options, MatrixView vectors,
                                    uint32_t partition_count, MatrixView logged_queries) {
-  const auto tree = PartitionTree::Build(TrainPartitionCentroids(vectors, partition_count, 1));
+  const auto tree =
+      PartitionTree::Build(options.metric, TrainPartitionCells(vectors, partition_count, 1));
   std::vector<uint64_t> ids(vectors.row_count());
   std::iota(ids.begin(), ids.end(), 0);
   const auto rows = ListClusterMembers(tree.AssignPartitions(vectors, ids), tree.partition_count());
