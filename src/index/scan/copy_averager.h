@@ -13,12 +13,15 @@ namespace flashvec {
 // every CPU. Not thread-safe. Allocates only while its buffers grow.
 class CopyAverager {
  public:
+  // AddEntries reads up to this many bytes past the last id.
+  static constexpr size_t kIdPaddingBytes = 64;
+
   struct Buffers {
     IdTable id_table;
     // For each id, the sum of its distances and their number.
     std::vector<double> totals;
-    std::vector<uint32_t> positions;
-    std::vector<float> distances;
+    std::vector<uint64_t> selected_ids;
+    std::vector<double> selected_distances;
   };
 
   void Reset(size_t expected_id_count);
@@ -35,6 +38,7 @@ class CopyAverager {
 
  private:
   Buffers buffers_;
+  std::vector<float> means_;
 };
 
 }  // namespace flashvec

@@ -53,7 +53,7 @@ void EntrySelector::AddList(uint64_t packed_list_id, size_t entry_count, const c
   CHECK_LE(end, UINT32_MAX);
   std::fill(distances_.data() + begin + entry_count, distances_.data() + end, kInfinity);
   for (size_t i = begin; i < end; i += kSampleStride) sample_.push_back(distances_[i]);
-  GrowTo(GetPackedIdBytes(end, id_bits_) + kPackedIdPadding, packed_ids_);
+  GrowTo(GetPackedIdBytes(end, id_bits_) + CopyAverager::kIdPaddingBytes, packed_ids_);
   std::memcpy(&packed_ids_[GetPackedIdBytes(begin, id_bits_)], packed_ids,
               GetPackedIdBytes(entry_count, id_bits_));
   lists_.push_back({packed_list_id, static_cast<uint32_t>(begin), static_cast<uint32_t>(end)});

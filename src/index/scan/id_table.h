@@ -16,49 +16,55 @@ class IdTable {
   // Empties the table. It grows if many more than `expected_size` distinct ids are inserted.
   void Reset(size_t expected_size);
 
-  // For each i below `count`, inserts get_id(i) and calls visit(i, the id's index in ids()).
-  template <typename GetId, typename Visit>
-  void Insert(size_t count, GetId get_id, Visit visit) {
-    Reserve(size_ + count);
-    // Local copies, because the stores below could alias the members.
-    uint32_t* slots = slots_.data();
-    uint64_t* ids = ids_.data();
-    auto size = static_cast<uint32_t>(size_);
-    const uint64_t slot_mask = slots_.size() - 1;
-    const int shift = std::countl_zero(slot_mask);
-    for (size_t i = 0; i < count; ++i) {
-      // An empty slot stands for the next index, at which the comparison then succeeds.
-      const uint64_t id = ids[size] = get_id(i);
-      uint64_t slot = id * 0x9e3779b97f4a7c15 >> shift;
-      uint32_t content = slots[slot];
-      while (ids[ResolveSlot(content, size)] != id) [[unlikely]] {
-        slot = (slot + 1) & slot_mask;
-        content = slots[slot];
-      }
-      visit(i, slots[slot] = ResolveSlot(content, size));
-      size += content >> 31;
-    }
-    size_ = size;
+  // Calls visit(i, the index of ids[i] in ids()) after inserting each element.
+  template <typename Visit>
+  void Insert(std::span<const uint64_t> ids, Visit visit) {
+    Reserve(size_ + ids.size());
+    wide_slots_.empty() ? InsertReserved(narrow_slots_, ids, visit)
+                        : InsertReserved(wide_slots_, ids, visit);
   }
 
   size_t size() const { return size_; }
   std::span<const uint64_t> ids() const { return {ids_.data(), size_}; }
 
  private:
-  static constexpr uint32_t kEmptySlot = UINT32_MAX;
-
-  // Returns `next_index` for an empty slot, else its `content`, which is below 2^31. GCC would
-  // compile a comparison to a branch.
-  static uint32_t ResolveSlot(uint32_t content, uint32_t next_index) {
-    return content & (next_index | ((content >> 31) - 1));
-  }
-
   void Reserve(size_t max_size);
 
-  // Indices into `ids_`, with linear probing. The size is a power of two.
-  std::vector<uint32_t> slots_;
+  // `ids` may be a prefix of `ids_` if `size_` is 0.
+  template <typename Slot, typename Visit>
+  void InsertReserved(std::vector<Slot>& slot_vector, std::span<const uint64_t> ids, Visit visit) {
+    // Local copies, because the stores below could alias the members.
+    Slot* slots = slot_vector.data();
+    uint64_t* stored_ids = ids_.data();
+    size_t size = size_;
+    const uint64_t slot_mask = slot_vector.size() - 1;
+    const int shift = std::countl_zero(slot_mask);
+    for (size_t i = 0; i < ids.size(); ++i) {
+      // An empty slot stands for the next index, at which the comparison then succeeds. GCC would
+      // compile a conditional expression to a branch.
+      const auto get_index = [size](int64_t content) {
+        return content + ((size + 1) & (content >> 63));
+      };
+      const uint64_t id = stored_ids[size] = ids[i];
+      uint64_t slot = id * 0x9e3779b97f4a7c15 >> shift;
+      while (stored_ids[get_index(slots[slot])] != id) [[unlikely]] {
+        slot = (slot + 1) & slot_mask;
+      }
+      const int64_t content = slots[slot];
+      slots[slot] = static_cast<Slot>(get_index(content));
+      visit(i, get_index(content));
+      size -= content >> 63;
+    }
+    size_ = size;
+  }
+
+  // Indices into `ids_` or -1, with linear probing. The narrow ones are used while they suffice,
+  // and then the wide ones are empty. The size is a power of two.
+  std::vector<int16_t> narrow_slots_;
+  std::vector<int32_t> wide_slots_;
   std::vector<uint64_t> ids_;
   size_t size_ = 0;
+  size_t capacity_ = 0;
 };
 
 }  // namespace flashvec

@@ -13,9 +13,7 @@ using ::testing::ElementsAreArray;
 
 std::vector<uint32_t> InsertIds(IdTable& table, std::span<const uint64_t> ids) {
   std::vector<uint32_t> indices(ids.size());
-  table.Insert(
-      ids.size(), [&](size_t i) { return ids[i]; },
-      [&](size_t i, uint32_t index) { indices[i] = index; });
+  table.Insert(ids, [&](size_t i, size_t index) { indices[i] = index; });
   return indices;
 }
 
@@ -30,11 +28,11 @@ TEST(IdTableTest, NumbersIdsInOrderOfFirstInsertion) {
 }
 
 TEST(IdTableTest, KeepsIndicesWhenItGrows) {
-  std::vector<uint64_t> ids(5000);
+  std::vector<uint64_t> ids(70000);
   std::iota(ids.begin(), ids.end(), 0);
   IdTable table;
   table.Reset(/*expected_size=*/0);
-  for (const size_t count : {1, 10, 300, 5000}) {
+  for (const size_t count : {1, 10, 300, 5000, 32767, 32769, 70000}) {
     const std::span<const uint64_t> prefix(ids.data(), count);
     EXPECT_THAT(InsertIds(table, prefix), ElementsAreArray(prefix));
   }

@@ -38,11 +38,10 @@ ShardResultView SortEntries(std::span<const ShardResultView> results) {
   id_table.Reset(entry_count / 2);
   min_distances.assign(entry_count, std::numeric_limits<float>::infinity());
   for (const ShardResultView& result : results) {
-    id_table.Insert(
-        result.ids.size(), [ids = result.ids](size_t i) { return ids[i]; },
-        [distances = result.distances, minima = min_distances.data()](size_t i, uint32_t index) {
-          minima[index] = std::min(minima[index], distances[i]);
-        });
+    id_table.Insert(result.ids, [distances = result.distances, minima = min_distances.data()](
+                                    size_t i, size_t index) {
+      minima[index] = std::min(minima[index], distances[i]);
+    });
   }
   SelectNearest({id_table.ids(), std::span(min_distances).first(id_table.size())}, entry_count,
                 sorted);
