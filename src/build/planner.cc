@@ -126,6 +126,9 @@ absl::StatusOr<StagePlan> PlanSuccessor(BuildHistory& history) {
     case pb::STAGE_STORE_ROWS:
       return PlanSearchStage(history);
     case pb::STAGE_SEARCH:
+      return NeedsSizeListsStage(history.spec()) ? PlanSizeListsStage(history)
+                                                 : PlanClusterStage(history);
+    case pb::STAGE_SIZE_LISTS:
     case pb::STAGE_RAISE_PRECISION:
       return PlanClusterStage(history);
     case pb::STAGE_CLUSTER:

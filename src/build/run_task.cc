@@ -34,6 +34,7 @@ constexpr std::pair<pb::TaskKind, TaskFunction> kTaskFunctions[] = {
     {pb::TASK_ASSIGN_QUERIES, RunAssignQueriesTask},
     {pb::TASK_STORE_ROWS, RunStoreRowsTask},
     {pb::TASK_SEARCH, RunSearchTask},
+    {pb::TASK_SIZE_LISTS, RunSizeListsTask},
     {pb::TASK_CLUSTER, RunClusterTask},
     {pb::TASK_PRICE, RunPriceTask},
     {pb::TASK_TRIAL, RunTrialTask},

@@ -8,6 +8,7 @@
 // multiple of the index. With fewer shards than nodes, each node holds one; otherwise shards have
 // two replicas on a ring. "0:0" selects the version's own shards.
 #include <algorithm>
+#include <cmath>
 #include <cstdlib>
 #include <numeric>
 #include <set>
@@ -21,15 +22,31 @@
 #include "dataset/vector_reader.h"
 #include "index/clustering/shard_design.h"
 #include "index/query/query_plan.h"
+#include "storage/objects/store_index_source.h"
 #include "storage/objects/version_files.h"
 #include "util/clock.h"
+#include "util/random.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
 
-// For each task of each query, the nodes that may do it and its estimated cost.
-using Tasks = std::vector<std::pair<std::set<uint32_t>, double>>;
+// The CPU times of a reference node, in ms. A task in a further shard costs its messages, its own
+// scanner and a merge.
+constexpr double kQueryTime = 0.2;
+constexpr double kListTime = 0.0055;
+constexpr double kFurtherTaskTime = 0.15;
+// Leaves a quarter of the service level's 20 ms to the network and to imperfect dispatching.
+constexpr double kMaxLatency = 15;
+constexpr double kZipfExponent = 0.9;
+constexpr size_t kSimulatedSeconds = 60;
+
+struct Task {
+  std::vector<uint32_t> nodes;  // Those that may do it, ascending.
+  double cpu_time = 0;
+};
+// The first task of each query is that of its homes.
+using TasksByQuery = std::vector<std::vector<Task>>;
 
 absl::StatusOr<Matrix> ReadVectors(ObjectStore& store, const std::string& path,
                                    const Router& router) {
@@ -42,79 +59,114 @@ absl::StatusOr<Matrix> ReadVectors(ObjectStore& store, const std::string& path,
   return std::move(batch.vectors);
 }
 
-std::set<uint32_t> ListNodes(const pb::VersionManifest& manifest, const ShardList& shards,
-                             uint32_t node_count) {
+std::vector<uint32_t> ListNodes(const pb::VersionManifest& manifest, const ShardList& shards,
+                                uint32_t node_count) {
   const uint32_t shard_count = manifest.shards().size();
   std::set<uint32_t> nodes;
   for (const uint32_t shard : shards) {
     for (uint32_t node = shard; node < node_count; node += shard_count) nodes.insert(node);
     if (shard_count >= node_count) nodes.insert({shard % node_count, (shard + 1) % node_count});
   }
-  return nodes;
+  return {nodes.begin(), nodes.end()};
 }
 
-double ComputeWorkShare(const QueryPlan& plan, const ShardTask& task) {
-  const std::span<const ScoredGroup> groups = plan.groups();
-  double task_weight = 0;
-  double total_weight = 0;
-  for (size_t rank = 0; rank < groups.size(); ++rank) {
-    const auto weight = static_cast<double>(GetGroupWeight(rank, groups.size()));
-    total_weight += weight;
-    if (std::ranges::count(task.groups, groups[rank].id) > 0) task_weight += weight;
+// Whether 99.9% of Zipf-distributed requests at `rate` per second finish within kMaxLatency. Each
+// second has its own popularities and its own failed node, and each task joins the shortest queue.
+bool MeetsServiceLevel(const TasksByQuery& tasks, uint32_t node_count, double rate) {
+  std::vector<double> weight_sums;
+  for (double sum = 0; weight_sums.size() < tasks.size();) {
+    weight_sums.push_back(sum += std::pow(weight_sums.size() + 1, -kZipfExponent));
   }
-  return task_weight / total_weight;
+  std::vector<uint32_t> ranking(tasks.size());
+  std::iota(ranking.begin(), ranking.end(), 0);
+  double allowed_miss_count = 0.001 * rate * kSimulatedSeconds;
+  for (size_t second = 0; second < kSimulatedSeconds; ++second) {
+    Random random(second);
+    random.Shuffle(ranking);
+    std::vector<double> idle_times(node_count);
+    idle_times[second % node_count] = HUGE_VAL;
+    for (double time = 0; (time -= 1000 / rate * std::log1p(-random.NextUniform())) < 1000;) {
+      const double position = random.NextUniform() * weight_sums.back();
+      const size_t rank = std::ranges::lower_bound(weight_sums, position) - weight_sums.begin();
+      double start_time = time;
+      double end_time = time;
+      for (const Task& task : tasks[ranking[rank]]) {
+        double& idle_time = idle_times[std::ranges::min(
+            task.nodes, {}, [&](uint32_t node) { return idle_times[node]; })];
+        const double wait_time = std::max(0.0, idle_time - time);
+        idle_time = time + wait_time + task.cpu_time;
+        end_time = std::max(end_time, start_time + wait_time + task.cpu_time);
+        if (&task == tasks[ranking[rank]].data()) start_time += wait_time + kQueryTime;
+      }
+      if (end_time - time > kMaxLatency && --allowed_miss_count < 0) return false;
+    }
+  }
+  return true;
 }
 
-// The load of the busiest node as a multiple of the mean over all nodes, if each task goes to its
-// least loaded live node.
-double ComputePeakLoad(const Tasks& tasks, uint32_t node_count, uint32_t failed_node) {
-  std::vector<double> loads(node_count);
-  for (const auto& [nodes, load] : tasks) {
-    loads[std::ranges::min(nodes, {}, [&](uint32_t node) {
-      return std::pair(node == failed_node, loads[node]);
-    })] += load;
+double SimulateGoodput(const TasksByQuery& tasks, uint32_t node_count, double saturation_rate) {
+  double rate = 0;
+  for (int step = 1; step <= 7; ++step) {
+    const double next_rate = rate + std::ldexp(saturation_rate, -step);
+    if (MeetsServiceLevel(tasks, node_count, next_rate)) rate = next_rate;
   }
-  return std::ranges::max(loads) * node_count / std::accumulate(loads.begin(), loads.end(), 0.0);
+  return rate;
+}
+
+// Runs `plan` until every task of its first scan step has its lists.
+absl::Status SelectLists(Metric metric, std::span<const float> query, IndexSource& source,
+                         QueryPlan& plan) {
+  for (;; plan.Advance()) {
+    const bool is_scan = plan.step() == QueryPlan::Step::kScanLists;
+    for (ShardTask* task : plan.tasks()) {
+      if (is_scan && !task->threshold) continue;
+      ASSIGN_OR_RETURN(const auto blocks, source.GetGroupBlocks(task->groups));
+      ScoreGroups(metric, query, blocks, task->GetCandidateLimit(), task->candidates);
+      if (is_scan) task->SelectLists();
+    }
+    if (is_scan) return absl::OkStatus();
+  }
 }
 
 absl::Status PrintOutcome(const pb::VersionManifest& manifest, const Router& router,
-                          MatrixView queries, uint32_t node_count) {
+                          IndexSource& source, MatrixView queries, uint32_t node_count) {
   ASSIGN_OR_RETURN(const ShardMap map, ShardMap::Create(manifest, router.partition_count()));
   ASSIGN_OR_RETURN(const ProbeModel model, ProbeModel::FromProto(manifest.probe_model()));
   const RoutingData routing{&router, &model, &map, manifest.vector_count(),
                             SkipLimits::FromManifest(manifest)};
   const double query_share = 1 / static_cast<double>(queries.row_count());
-  double one_shard_share = 0;
   double one_node_share = 0;
+  double two_round_share = 0;
   double mean_choice_count = 0;
-  Duration lookup_time{};
-  Tasks tasks;
+  double mean_task_count = 0;
+  double mean_list_count = 0;
+  double mean_cpu_time = 0;
+  TasksByQuery tasks(queries.row_count());
   QueryPlan plan;
   for (size_t row = 0; row < queries.row_count(); ++row) {
-    const size_t k = 1000 + row * 7 % 2001;
-    const TimePoint start_time = Clock::now();
-    const ShardList homes = map.LocateQuery(router, queries.row(row), k).homes;
-    lookup_time += Clock::now() - start_time;
-    plan.Start(routing, {.vector = queries.row(row), .k = k});
-    const double difficulty = model.PredictDifficulty(plan.nearest_groups());
+    plan.Start(routing, {.vector = queries.row(row), .k = 1000 + row * 7 % 2001});
+    if (plan.tasks().size() > 1) two_round_share += query_share;
+    RETURN_IF_ERROR(SelectLists(router.metric(), queries.row(row), source, plan));
+    const std::vector<uint32_t> choices = ListNodes(manifest, plan.homes(), node_count);
+    tasks[row] = {{choices, kQueryTime}};
     for (const ShardTask* task : plan.tasks()) {
-      tasks.emplace_back(
-          ListNodes(manifest, task->shard == plan.home() ? plan.homes() : ShardList{task->shard},
-                    node_count),
-          difficulty * ComputeWorkShare(plan, *task));
+      if (!task->is_home) {
+        tasks[row].push_back({ListNodes(manifest, {task->shard}, node_count), kFurtherTaskTime});
+      }
+      const auto list_count = static_cast<double>(task->lists.size());
+      (task->is_home ? tasks[row].front() : tasks[row].back()).cpu_time += kListTime * list_count;
+      mean_list_count += query_share * list_count;
     }
-    const std::set<uint32_t> choices = ListNodes(manifest, homes, node_count);
     const auto choice_count = static_cast<double>(choices.size());
-    mean_choice_count += query_share * choice_count;
-    if (plan.tasks().size() > 1) continue;
-    one_shard_share += query_share;
     for (const uint32_t node : choices) {
-      if (tasks.back().first.contains(node)) one_node_share += query_share / choice_count;
+      const auto is_local = [&](const Task& task) {
+        return std::ranges::binary_search(task.nodes, node);
+      };
+      if (std::ranges::all_of(tasks[row], is_local)) one_node_share += query_share / choice_count;
     }
-  }
-  double peak_load = 0;
-  for (uint32_t node = 0; node < node_count; ++node) {
-    peak_load = std::max(peak_load, ComputePeakLoad(tasks, node_count, node));
+    mean_choice_count += query_share * choice_count;
+    mean_task_count += query_share * static_cast<double>(tasks[row].size());
+    for (const Task& task : tasks[row]) mean_cpu_time += query_share * task.cpu_time;
   }
   double byte_count = 0;
   for (uint32_t shard = 0; const pb::ShardManifest& contents : manifest.shards()) {
@@ -123,12 +175,13 @@ absl::Status PrintOutcome(const pb::VersionManifest& manifest, const Router& rou
                             contents.estimated_list_count() * manifest.codec().list_bytes());
   }
   absl::PrintF(
-      "%4.0f B/vector, one node %.1f%%, one shard %.1f%%, %.2f shards, %.1f choices, peak load "
-      "%.2f, %.2f with one down, table %d KB, %.1f us\n",
+      "%4.0f B/vector, one node %.1f%%, two rounds %.1f%%, %.2f tasks, %.1f choices, %.1f lists, "
+      "%.2f CPU ms, "
+      "goodput %.0f, table %d KB\n",
       byte_count / static_cast<double>(manifest.vector_count()), 100 * one_node_share,
-      100 * one_shard_share, query_share * static_cast<double>(tasks.size()), mean_choice_count,
-      ComputePeakLoad(tasks, node_count, node_count), peak_load,
-      manifest.home_table().size() / 1000, 1e6 * query_share * ToSeconds(lookup_time));
+      100 * two_round_share, mean_task_count, mean_choice_count, mean_list_count, mean_cpu_time,
+      SimulateGoodput(tasks, node_count, 1000 * node_count / mean_cpu_time),
+      manifest.home_table().size() / 1000);
   return absl::OkStatus();
 }
 
@@ -137,12 +190,11 @@ absl::Status RunBenchmark(std::span<const std::string> arguments) {
   ASSIGN_OR_RETURN(const std::string bytes, store->Read(arguments[1]));
   pb::VersionManifest manifest;
   if (!manifest.ParseFromString(bytes)) return absl::DataLossError("the manifest is malformed");
-  // So that the first step of a plan has the tasks of all of its shards.
-  manifest.mutable_probe_model()->clear_uses_score_threshold();
+  ASSIGN_OR_RETURN(const auto source, StoreIndexSource::Open(*store, manifest));
   ASSIGN_OR_RETURN(const Router router, ReadRouter(*store, manifest));
-  ASSIGN_OR_RETURN(const ShardUnits units,
-                   ReadShardUnits(*store, manifest.partition_graph(), router,
-                                  /*splits_partitions=*/true));
+  ASSIGN_OR_RETURN(
+      const ShardUnits units,
+      ReadShardUnits(*store, manifest.partition_graph(), router, ShardUnits::Granularity::kGroups));
   ASSIGN_OR_RETURN(const Matrix logged_queries, ReadVectors(*store, arguments[2], router));
   ASSIGN_OR_RETURN(const Matrix base_vectors, ReadVectors(*store, arguments[3], router));
   ASSIGN_OR_RETURN(const Matrix unseen_queries, ReadVectors(*store, arguments[4], router));
@@ -163,7 +215,7 @@ absl::Status RunBenchmark(std::span<const std::string> arguments) {
       version.set_home_table(design.home_table.Serialize());
     }
     absl::PrintF("%-7s %4.1f s, ", argument, ToSeconds(Clock::now() - start_time));
-    RETURN_IF_ERROR(PrintOutcome(version, router, unseen_queries, node_count));
+    RETURN_IF_ERROR(PrintOutcome(version, router, *source, unseen_queries, node_count));
   }
   return absl::OkStatus();
 }

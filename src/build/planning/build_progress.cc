@@ -41,6 +41,7 @@ ProgressRange GetStageRange(const BuildHistory& history, pb::StageKind kind, siz
               history.spec().has_base_manifest() ? kMeasureProgress : kClusterProgress};
     case pb::STAGE_STORE_ROWS:
     case pb::STAGE_SEARCH:
+    case pb::STAGE_SIZE_LISTS:
     case pb::STAGE_RAISE_PRECISION:
       return {kClusterProgress, kClusterProgress};
     case pb::STAGE_CLUSTER:

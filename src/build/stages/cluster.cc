@@ -1,3 +1,5 @@
+#include <algorithm>
+#include <functional>
 #include <utility>
 #include <vector>
 
@@ -6,6 +8,7 @@
 #include "build/planning/stage_builder.h"
 #include "build/stages/partition_messages.h"
 #include "build/stages/proposal_records.h"
+#include "build/stages/shard.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
 #include "index/clustering/list_prices.h"
@@ -14,6 +17,11 @@
 
 namespace flashvec {
 namespace {
+
+// The sample of the size-lists stage. Its lists are small, so that their number is precise.
+constexpr uint32_t kMaxSampledPartitionCount = 1024;
+constexpr size_t kSampledRowsPerPartition = 2048;
+constexpr uint32_t kSampledListCapacity = 32;
 
 absl::StatusOr<ClusteringOptions> ReadClusteringOptions(const TaskContext& context) {
   ASSIGN_OR_RETURN(const auto codec, context.ReadMessage<pb::Codec>(pb::BLOB_CODEC));
@@ -32,6 +40,46 @@ absl::Status AddPartitionTasks(BuildHistory& history, pb::TaskKind kind, StageBu
     add_inputs(task);
   });
   return absl::OkStatus();
+}
+
+// Returns a function that adds the inputs of ClusterRows to a task of `stage`.
+absl::StatusOr<std::function<void(pb::TaskInput&)>> PrepareClusterInputs(BuildHistory& history,
+                                                                         StageBuilder& stage) {
+  ASSIGN_OR_RETURN(const PartitionTreeBlob tree, GetTreeBlob(history));
+  ASSIGN_OR_RETURN(const BlobSet* stored_rows, GetStoredRowBlobs(history));
+  ASSIGN_OR_RETURN(const StageOutput* search, history.GetOutput(pb::STAGE_SEARCH));
+  double query_weight = 0;
+  for (const pb::TaskSummary& summary : search->summaries) query_weight += summary.query_weight();
+  RETURN_IF_ERROR(stage.AddDirectory(search->blobs, pb::BLOB_TRAINING_QUERIES));
+  return [=](pb::TaskInput& task) {
+    AddBlob(tree.blob, task);
+    task.set_query_weight(query_weight);
+    AddKeyedBlobs(*stored_rows, pb::BLOB_STORED_ROWS, task);
+    AddKeyedBlobs(search->blobs, pb::BLOB_QUERY_SUBSETS, task);
+  };
+}
+
+// Clusters up to `max_row_count` random rows of each partition of the task.
+absl::Status ClusterRows(
+    TaskContext& context, const ClusteringOptions& options, size_t max_row_count,
+    absl::FunctionRef<absl::Status(const pb::ListModel&, const pb::TrainingCells&)> consume) {
+  ASSIGN_OR_RETURN(const PartitionTree tree, ReadPartitionTree(context));
+  const double weight_per_row =
+      context.input().query_weight() / static_cast<double>(context.layout().vector_count());
+  ByPartition<pb::TrainingQueries> queries;
+  return context.ForEachKey([&](uint32_t partition) -> absl::Status {
+    ASSIGN_OR_RETURN(const VectorRecords records,
+                     context.ReadVectors(pb::BLOB_STORED_ROWS, partition));
+    const MatrixView rows =
+        records.vectors.view().SliceRows(0, std::min(max_row_count, records.ids.size()));
+    ASSIGN_OR_RETURN(auto subsets,
+                     ReceiveMessages<pb::QuerySubset>(context, pb::BLOB_QUERY_SUBSETS, partition));
+    pb::ListModel model = StartListModel(tree, partition, std::move(subsets));
+    RETURN_IF_ERROR(
+        LoadMessages(context, pb::BLOB_TRAINING_QUERIES, GetQueryOwners(model), queries));
+    const pb::TrainingCells cells = ClusterPartition(options, rows, queries, weight_per_row, model);
+    return consume(model, cells);
+  });
 }
 
 // Calls `visit` for each partition of a trial or spill task.
@@ -111,42 +159,70 @@ class PriceStateWriter {
 
 }  // namespace
 
-absl::StatusOr<StagePlan> PlanClusterStage(BuildHistory& history) {
+bool NeedsSizeListsStage(const pb::BuildSpec& spec) {
+  return spec.copies() == 0 && spec.shard_overlap() == 0 &&
+         spec.node_count() > spec.replica_count();
+}
+
+absl::StatusOr<StagePlan> PlanSizeListsStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const PartitionTreeBlob tree, GetTreeBlob(history));
-  ASSIGN_OR_RETURN(const BlobSet* stored_rows, GetStoredRowBlobs(history));
-  ASSIGN_OR_RETURN(const StageOutput* search, history.GetOutput(pb::STAGE_SEARCH));
-  double query_weight = 0;
-  for (const pb::TaskSummary& summary : search->summaries) query_weight += summary.query_weight();
+  StageBuilder stage(history, pb::STAGE_SIZE_LISTS);
+  ASSIGN_OR_RETURN(const auto add_inputs, PrepareClusterInputs(history, stage));
+  const uint64_t task_count = std::min<uint64_t>(tree.partition_count, kMaxSampledPartitionCount);
+  for (uint64_t index = 0; index < task_count; ++index) {
+    pb::TaskInput& task = stage.AddTask(pb::TASK_SIZE_LISTS);
+    task.set_first_key(index * tree.partition_count / task_count);
+    task.set_key_count(1);
+    add_inputs(task);
+  }
+  return stage.Finish();
+}
+
+absl::Status RunSizeListsTask(TaskContext& context) {
+  ClusteringOptions options = GetClusteringOptions(context.spec());
+  options.list_capacity = kSampledListCapacity;
+  const auto record_space = [&](const pb::ListModel& model, const pb::TrainingCells& cells) {
+    pb::ListSpace& space = *context.summary().mutable_list_space();
+    const uint64_t hot_count = model.hot_list_count();
+    space.set_row_count(model.primary_lists_size());
+    space.set_hot_entry_count(hot_count * options.list_capacity);
+    space.set_cold_entry_count((cells.biases_size() - hot_count) * options.list_capacity);
+    return absl::OkStatus();
+  };
+  return ClusterRows(context, options, kSampledRowsPerPartition, record_space);
+}
+
+absl::StatusOr<StagePlan> PlanClusterStage(BuildHistory& history) {
+  pb::ListSpace space;
+  if (history.CountStages(pb::STAGE_SIZE_LISTS) > 0) {
+    ASSIGN_OR_RETURN(const StageOutput* sizes, history.GetOutput(pb::STAGE_SIZE_LISTS));
+    for (const pb::TaskSummary& summary : sizes->summaries) {
+      const pb::ListSpace& part = summary.list_space();
+      space.set_row_count(space.row_count() + part.row_count());
+      space.set_hot_entry_count(space.hot_entry_count() + part.hot_entry_count());
+      space.set_cold_entry_count(space.cold_entry_count() + part.cold_entry_count());
+    }
+  }
   StageBuilder stage(history, pb::STAGE_CLUSTER);
+  ASSIGN_OR_RETURN(const auto add_inputs, PrepareClusterInputs(history, stage));
   RETURN_IF_ERROR(AddPartitionTasks(history, pb::TASK_CLUSTER, stage, [&](pb::TaskInput& task) {
-    AddBlob(tree.blob, task);
-    task.set_query_weight(query_weight);
-    AddKeyedBlobs(*stored_rows, pb::BLOB_STORED_ROWS, task);
-    AddKeyedBlobs(search->blobs, pb::BLOB_QUERY_SUBSETS, task);
+    add_inputs(task);
+    *task.mutable_list_space() = space;
   }));
-  RETURN_IF_ERROR(stage.AddDirectory(search->blobs, pb::BLOB_TRAINING_QUERIES));
   return stage.Finish();
 }
 
 absl::Status RunClusterTask(TaskContext& context) {
-  ASSIGN_OR_RETURN(const ClusteringOptions options, ReadClusteringOptions(context));
-  ASSIGN_OR_RETURN(const PartitionTree tree, ReadPartitionTree(context));
-  const double weight_per_row =
-      context.input().query_weight() / static_cast<double>(context.layout().vector_count());
-  ByPartition<pb::TrainingQueries> queries;
-  return context.ForEachKey([&](uint32_t partition) -> absl::Status {
-    ASSIGN_OR_RETURN(const VectorRecords records,
-                     context.ReadVectors(pb::BLOB_STORED_ROWS, partition));
-    ASSIGN_OR_RETURN(auto subsets,
-                     ReceiveMessages<pb::QuerySubset>(context, pb::BLOB_QUERY_SUBSETS, partition));
-    pb::ListModel model = StartListModel(tree, partition, std::move(subsets));
-    RETURN_IF_ERROR(
-        LoadMessages(context, pb::BLOB_TRAINING_QUERIES, GetQueryOwners(model), queries));
-    RETURN_IF_ERROR(context.WriteMessage(
-        pb::BLOB_TRAINING_CELLS, partition,
-        ClusterPartition(options, records.vectors, queries, weight_per_row, model)));
-    return context.WriteMessage(pb::BLOB_MODEL, partition, model);
-  });
+  ASSIGN_OR_RETURN(const auto codec, context.ReadMessage<pb::Codec>(pb::BLOB_CODEC));
+  ClusteringOptions options = GetClusteringOptions(context.spec(), codec);
+  options.copies =
+      std::min(options.copies, ComputeMaxListCopies(context.spec(), context.layout().vector_count(),
+                                                    codec, context.input().list_space()));
+  const auto write_model = [&](const pb::ListModel& model, const pb::TrainingCells& cells) {
+    RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_TRAINING_CELLS, model.partition(), cells));
+    return context.WriteMessage(pb::BLOB_MODEL, model.partition(), model);
+  };
+  return ClusterRows(context, options, /*max_row_count=*/SIZE_MAX, write_model);
 }
 
 absl::StatusOr<StagePlan> PlanPriceStage(BuildHistory& history) {

@@ -84,6 +84,7 @@ absl::Status PackPartition(const Codec& codec, uint32_t partition, TaskContext& 
   pb::PartitionSummary& vertex = *graph.add_partitions();
   vertex.set_list_count(summary.list_count());
   *vertex.mutable_group_sizes() = model.group_sizes();
+  vertex.set_hot_list_count(model.hot_list_count());
   return absl::OkStatus();
 }
 

@@ -1,8 +1,10 @@
 #include "build/stages/shard.h"
 
 #include <algorithm>
+#include <cmath>
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "build/planning/build_layout.h"
@@ -10,6 +12,7 @@
 #include "build/stages/draft_manifest.h"
 #include "build/stages/stages.h"
 #include "build/task/float_matrix.h"
+#include "index/clustering/clustering_options.h"
 #include "index/clustering/shard_design.h"
 #include "index/codec_selection/codec_selection.h"
 #include "storage/objects/object_ref.h"
@@ -19,10 +22,24 @@
 namespace flashvec {
 namespace {
 
-// Loading time grows with the copies, and more gain little; see journal/shard-scheme.md.
-constexpr double kMaxDefaultCopyCount = 12;
+// Fewer cost a query more lists than the shards' overlap saves; see journal/shard-scheme.md.
+constexpr double kMinListCopies = 4;
+// Allows for the error of a sampled pb::ListSpace.
+constexpr double kListSpaceMargin = 1.05;
 // For each vector of up to kBudgetDimension components: the RAM of each configured replica.
 constexpr double kMemoryCapBytes = 8;
+
+// The number of vectors, in those of at most kBudgetDimension components.
+double ScaleVectorCount(uint64_t vector_count, uint32_t dimension) {
+  return static_cast<double>(vector_count) * std::max(1.0, dimension / kBudgetDimension);
+}
+
+// The drive space of a version on all nodes.
+double ComputeFlashBytes(const pb::BuildSpec& spec, double scaled_vector_count) {
+  const double bytes = kFlashBudgetBytes * scaled_vector_count;
+  if (!spec.has_max_overlapping_bytes()) return bytes;
+  return std::min(bytes, static_cast<double>(spec.max_overlapping_bytes()) * spec.replica_count());
+}
 
 // The most copies of the index that the nodes together may hold.
 double ChooseCopyCount(const pb::BuildSpec& spec, const pb::VersionManifest& lists) {
@@ -34,18 +51,11 @@ double ChooseCopyCount(const pb::BuildSpec& spec, const pb::VersionManifest& lis
     list_bytes += static_cast<double>(partition.lists().size());
     centroid_bytes += static_cast<double>(partition.group_blocks().size());
   }
-  const double budget_scale = static_cast<double>(lists.vector_count()) *
-                              std::max(1.0, lists.dimension() / kBudgetDimension);
+  const double vector_count = ScaleVectorCount(lists.vector_count(), lists.dimension());
   // Every node holds the router.
   const auto router_bytes = static_cast<double>(spec.shard_count() * lists.router().size());
-  double flash_bytes = kFlashBudgetBytes * budget_scale;
-  if (spec.has_max_overlapping_bytes()) {
-    flash_bytes =
-        std::min(flash_bytes, static_cast<double>(spec.max_overlapping_bytes()) * replica_count);
-  }
-  return std::min(
-      {kMaxDefaultCopyCount, flash_bytes / list_bytes,
-       (kMemoryCapBytes * budget_scale * replica_count - router_bytes) / centroid_bytes});
+  return std::min(ComputeFlashBytes(spec, vector_count) / list_bytes,
+                  (kMemoryCapBytes * vector_count * replica_count - router_bytes) / centroid_bytes);
 }
 
 pb::ShardCut CreateSingleShard(const ShardScheme& scheme, uint32_t partition_count) {
@@ -77,6 +87,24 @@ absl::StatusOr<Matrix> ReadLoggedQueries(const TaskContext& context) {
 
 }  // namespace
 
+double ComputeMaxListCopies(const pb::BuildSpec& spec, uint64_t vector_count,
+                            const pb::Codec& codec, const pb::ListSpace& space) {
+  if (space.hot_entry_count() == 0) return HUGE_VAL;
+  // The size of the lists of the index that one entry of the sample stands for.
+  const double entry_bytes = kListSpaceMargin * codec.list_bytes() / codec.list_capacity() *
+                             static_cast<double>(vector_count) /
+                             static_cast<double>(space.row_count());
+  const double hot_bytes =
+      entry_bytes * static_cast<double>(space.hot_entry_count()) * spec.node_count();
+  const double cold_bytes = entry_bytes * static_cast<double>(space.cold_entry_count()) *
+                            spec.node_count() /
+                            CountShards(spec.node_count(), spec.replica_count());
+  const double flash_bytes =
+      ComputeFlashBytes(spec, ScaleVectorCount(vector_count, codec.dimension()));
+  return std::max(kMinListCopies,
+                  ClusteringOptions().copies * (flash_bytes - cold_bytes) / hot_bytes);
+}
+
 ShardScheme ResolveShardScheme(const pb::BuildSpec& spec, const pb::VersionManifest& lists) {
   const double copy_count = ChooseCopyCount(spec, lists);
   if (spec.node_count() > 0) {
@@ -89,16 +117,22 @@ ShardScheme ResolveShardScheme(const pb::BuildSpec& spec, const pb::VersionManif
 }
 
 absl::StatusOr<ShardUnits> ReadShardUnits(ObjectStore& store, const pb::ObjectRef& partition_graph,
-                                          const Router& router, bool splits_partitions) {
+                                          const Router& router,
+                                          ShardUnits::Granularity granularity) {
   pb::PartitionGraph graph;
   RETURN_IF_ERROR(ReadMessage(store, partition_graph, graph));
-  ShardUnits units;
+  ShardUnits units(granularity);
   for (pb::PartitionSummary& partition : *graph.mutable_partitions()) {
-    // Formats 1 and 2 do not record the sizes, which are about equal.
-    const uint32_t group_count =
-        splits_partitions ? router.GetGroupCount(units.partition_count()) : 0;
-    partition.mutable_group_sizes()->Resize(static_cast<int>(group_count), 1);
-    units.AddPartition(partition.list_count(), partition.group_sizes());
+    const uint32_t group_count = router.GetGroupCount(units.partition_count());
+    if (std::cmp_not_equal(partition.group_sizes_size(), group_count)) {
+      // Formats 1 and 2 do not record the sizes, which are about equal.
+      partition.clear_group_sizes();
+      for (uint32_t group = 0; group < group_count; ++group) {
+        partition.add_group_sizes((partition.list_count() + group) / group_count);
+      }
+    }
+    units.AddPartition(
+        {partition.list_count(), partition.group_sizes(), partition.hot_list_count()});
   }
   return units;
 }
@@ -136,7 +170,9 @@ absl::Status RunDesignShardsTask(TaskContext& context) {
   }
   ASSIGN_OR_RETURN(const ShardUnits units,
                    ReadShardUnits(context.store(), task.partition_graph(), router,
-                                  task.router().size() <= kMaxDesignRouterBytes));
+                                  task.router().size() <= kMaxDesignRouterBytes
+                                      ? ShardUnits::Granularity::kGroups
+                                      : ShardUnits::Granularity::kPartitions));
   ASSIGN_OR_RETURN(const Matrix logged_queries, ReadLoggedQueries(context));
   ASSIGN_OR_RETURN(const VectorRecords rows, context.ReadVectors(pb::BLOB_CORE_SAMPLE));
   // Without a log, the first rows are the calibration queries, which must be unseen.

@@ -2,19 +2,25 @@
 
 #include <absl/status/statusor.h>
 
-#include "flashvec/internal/build.pb.h"
+#include "flashvec/internal/build_task.pb.h"
 #include "index/clustering/shard_contents.h"
 #include "index/clustering/shard_scheme.h"
 #include "storage/objects/object_store.h"
 
 namespace flashvec {
 
+// The most ClusteringOptions::copies with which every node has room for all hot lists and its share
+// of the cold ones, but at least 4. Infinite if `space` has no hot entries.
+double ComputeMaxListCopies(const pb::BuildSpec& spec, uint64_t vector_count,
+                            const pb::Codec& codec, const pb::ListSpace& space);
+
 // The scheme that `spec` asks for. What it leaves open is chosen within the drive space, the flash
 // budget and the memory cap.
 ShardScheme ResolveShardScheme(const pb::BuildSpec& spec, const pb::VersionManifest& lists);
 
-// Without `splits_partitions`, each partition is one unit. Returns the errors of ReadMessage.
+// Returns the errors of ReadMessage.
 absl::StatusOr<ShardUnits> ReadShardUnits(ObjectStore& store, const pb::ObjectRef& partition_graph,
-                                          const Router& router, bool splits_partitions);
+                                          const Router& router,
+                                          ShardUnits::Granularity granularity);
 
 }  // namespace flashvec

@@ -20,6 +20,9 @@ TEST(ShardStageTest, DefaultCopiesKeepWithinTheFlashBudgetTheDrivesAndTheMemoryC
     return scheme.overlap * scheme.node_count / scheme.shard_count;
   };
   EXPECT_NEAR(count_copies(), 5, 1e-3);
+  partition.mutable_lists()->set_size(57'500'000);
+  EXPECT_NEAR(count_copies(), 20, 1e-3);
+  partition.mutable_lists()->set_size(230'000'000);
   lists.set_dimension(256);
   EXPECT_NEAR(count_copies(), 10, 1e-3);
   spec.set_max_overlapping_bytes(4 * partition.lists().size());
@@ -30,6 +33,28 @@ TEST(ShardStageTest, DefaultCopiesKeepWithinTheFlashBudgetTheDrivesAndTheMemoryC
   EXPECT_NEAR(count_copies(), 4, 1e-3);
   spec.set_shard_overlap(3);
   EXPECT_NEAR(count_copies(), 6, 1e-3);
+}
+
+TEST(ShardStageTest, ListCopiesLeaveEveryNodeRoomForAllHotLists) {
+  pb::Codec codec;
+  codec.set_dimension(64);
+  codec.set_list_bytes(8000);
+  codec.set_list_capacity(320);
+  // With 8 copies, 35 hot and 25 cold bytes for each vector.
+  pb::ListSpace space;
+  space.set_row_count(1000);
+  space.set_hot_entry_count(1400);
+  space.set_cold_entry_count(1000);
+  pb::BuildSpec spec;
+  spec.set_node_count(39);
+  spec.set_replica_count(2);
+  const double copies = ComputeMaxListCopies(spec, 1'000'000, codec, space);
+  const double bytes_per_vector = 39 * 35 * copies / 8 + 3 * 25;
+  EXPECT_LT(bytes_per_vector, 1150);
+  EXPECT_GT(bytes_per_vector, 1050);
+  spec.set_node_count(200);
+  EXPECT_EQ(ComputeMaxListCopies(spec, 1'000'000, codec, space), 4);
+  EXPECT_GT(ComputeMaxListCopies(spec, 1'000'000, codec, pb::ListSpace()), 8);
 }
 
 }  // namespace

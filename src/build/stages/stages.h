@@ -51,11 +51,14 @@ absl::Status RunStoreRowsTask(TaskContext& context);
 absl::Status RunSearchTask(TaskContext& context);
 
 // cluster.cc: finds each partition's lists and proposes each row to the lists that its queries
-// read.
+// read. For a fleet, it first clusters a sample to choose the number of copies.
+bool NeedsSizeListsStage(const pb::BuildSpec& spec);
+absl::StatusOr<StagePlan> PlanSizeListsStage(BuildHistory& history);
 absl::StatusOr<StagePlan> PlanClusterStage(BuildHistory& history);
 absl::StatusOr<StagePlan> PlanPriceStage(BuildHistory& history);
 // A trial, or the spill stage after the last one.
 absl::StatusOr<StagePlan> PlanTrialOrSpillStage(BuildHistory& history);
+absl::Status RunSizeListsTask(TaskContext& context);
 absl::Status RunClusterTask(TaskContext& context);
 absl::Status RunPriceTask(TaskContext& context);
 absl::Status RunTrialTask(TaskContext& context);

@@ -14,7 +14,7 @@ struct ClusteringOptions {
   uint32_t list_capacity = 200;
   // The room for each hot row, in entries. A cold row has one entry, and the hottest rows get some
   // of the room that this saves. With 1, nothing is trained.
-  uint32_t copies = 8;
+  double copies = 8;
   // One row in this many is sampled, and one stands in for a query. The lists are trained for up to
   // about 125 times as many results.
   uint32_t sample_stride = 24;

@@ -86,7 +86,7 @@ TEST(ListClusteringTest, DegenerateInputKeepsInvariants) {
         SCOPED_TRACE(testing::Message() << vectors.row_count() << " x " << vectors.dimension()
                                         << ", capacity " << capacity << ", copies " << copies);
         const ClusteringOptions options{
-            .metric = metric, .list_capacity = capacity, .copies = copies};
+            .metric = metric, .list_capacity = capacity, .copies = 1.0 * copies};
         CheckLists(BuildClusteredIndex(options, vectors, 4), vectors.row_count(), capacity);
       }
     }

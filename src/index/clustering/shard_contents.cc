@@ -1,6 +1,7 @@
 #include "index/clustering/shard_contents.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 #include <numeric>
@@ -50,27 +51,33 @@ std::vector<Proposal> RankProposals(const ShardUnits& units, uint32_t shard_coun
 
 }  // namespace
 
-void ShardUnits::AddPartition(uint32_t list_count, std::span<const uint32_t> group_sizes) {
-  const size_t first_unit = size();
-  list_counts_.resize(first_unit + std::clamp<size_t>(group_sizes.size(), 1, kGroupMaskBits));
-  if (group_sizes.empty()) list_counts_.back() = static_cast<float>(list_count);
-  const double total_size = std::accumulate(group_sizes.begin(), group_sizes.end(), 0.0);
-  for (size_t i = 0; i < group_sizes.size(); ++i) {
-    list_counts_[first_unit + i % kGroupMaskBits] +=
-        static_cast<float>(list_count / total_size * group_sizes[i]);
+void ShardUnits::AddPartition(const PartitionSizes& partition) {
+  const std::span<const uint32_t> sizes = partition.group_sizes;
+  const uint32_t bit_count = std::clamp<size_t>(sizes.size(), 1, kGroupMaskBits);
+  std::array<uint32_t, kGroupMaskBits> sizes_by_bit = {};
+  for (size_t i = 0; i < sizes.size(); ++i) sizes_by_bit[i % kGroupMaskBits] += sizes[i];
+  sizes_by_bit[std::min<size_t>(sizes.size() % kGroupMaskBits, bit_count - 1)] +=
+      partition.list_count - std::reduce(sizes.begin(), sizes.end());
+  for (uint32_t bit = 0, first_list = 0; bit < bit_count; first_list += sizes_by_bit[bit++]) {
+    if (bit == 0 || first_list == partition.hot_list_count ||
+        granularity_ == Granularity::kGroups) {
+      // A new unit takes all remaining bits from the previous one.
+      if (bit > 0) group_masks_.back() &= ~(kAllGroups << bit);
+      group_masks_.push_back(kAllGroups << bit);
+      list_counts_.push_back(0);
+    }
+    list_counts_.back() += static_cast<float>(sizes_by_bit[bit]);
   }
   first_units_.push_back(size());
-  total_list_count_ += list_count;
-}
-
-uint32_t ShardUnits::GetUnit(GroupId group) const {
-  return std::min(first_units_[group.partition] + group.index % kGroupMaskBits,
-                  first_units_[group.partition + 1] - 1);
+  total_list_count_ += partition.list_count;
 }
 
 ShardContents::ShardContents(const ShardUnits& units, uint32_t shard_count, double overlap,
                              DemandFunction compute_demands)
-    : units_(units), shards_by_unit_(units.size()), list_counts_(shard_count) {
+    : units_(units),
+      words_per_unit_((shard_count + 63) / 64),
+      shard_bits_(units.size() * words_per_unit_),
+      list_counts_(shard_count) {
   const double max_list_count = overlap * units.total_list_count() / shard_count;
   const auto proposal_limit =
       static_cast<size_t>(kProposalsPerHeldUnit * overlap * units.size() / shard_count);
@@ -82,7 +89,7 @@ ShardContents::ShardContents(const ShardUnits& units, uint32_t shard_count, doub
     const auto shard = static_cast<uint16_t>(proposal);
     const double list_count = units.GetListCount(unit);
     if (list_counts_[shard] + list_count > max_list_count) continue;
-    if (!shards_by_unit_[unit].empty()) {
+    if (CountShards(unit) > 0) {
       if (list_count > spare_list_count) continue;
       spare_list_count -= list_count;
     }
@@ -91,8 +98,16 @@ ShardContents::ShardContents(const ShardUnits& units, uint32_t shard_count, doub
   AddRemainingUnits(max_list_count - spare_list_count / shard_count);
 }
 
+uint32_t ShardContents::CountShards(uint32_t unit) const {
+  uint32_t count = 0;
+  for (size_t word = 0; word < words_per_unit_; ++word) {
+    count += std::popcount(shard_bits_[unit * words_per_unit_ + word]);
+  }
+  return count;
+}
+
 void ShardContents::AddUnit(uint32_t unit, uint32_t shard) {
-  shards_by_unit_[unit].push_back(shard);
+  shard_bits_[unit * words_per_unit_ + shard / 64] |= uint64_t{1} << shard % 64;
   list_counts_[shard] += units_.GetListCount(unit);
 }
 
@@ -100,7 +115,7 @@ void ShardContents::AddUnit(uint32_t unit, uint32_t shard) {
 void ShardContents::AddRemainingUnits(double target_list_count) {
   uint32_t shard = 0;
   for (uint32_t unit = 0; unit < units_.size(); ++unit) {
-    if (!shards_by_unit_[unit].empty()) continue;
+    if (CountShards(unit) > 0) continue;
     if (list_counts_[shard] + units_.GetListCount(unit) > target_list_count) {
       shard = std::ranges::min_element(list_counts_) - list_counts_.begin();
     }
@@ -114,19 +129,16 @@ ShardMap::ShardManifests ShardContents::CreateManifests() const {
     manifests.Add()->set_estimated_list_count(static_cast<uint64_t>(std::ceil(list_count)));
   }
   for (uint32_t partition = 0; partition < units_.partition_count(); ++partition) {
-    const uint32_t first_unit = units_.GetFirstUnit(partition);
-    const uint32_t unit_count = units_.GetFirstUnit(partition + 1) - first_unit;
-    for (uint32_t bit = 0; bit < unit_count; ++bit) {
-      // The last unit takes the remaining bits, so that the masks of a partition add up to all.
-      const GroupMask mask = bit + 1 < unit_count ? GetGroupBit(bit) : kAllGroups << bit;
-      for (const uint16_t shard : GetShards(first_unit + bit)) {
-        pb::ShardManifest& manifest = manifests[shard];
+    for (uint32_t unit = units_.GetFirstUnit(partition); unit < units_.GetFirstUnit(partition + 1);
+         ++unit) {
+      ForEachShard(unit, [&](uint32_t shard) {
+        pb::ShardManifest& manifest = manifests[static_cast<int>(shard)];
         if (manifest.partitions().empty() || *manifest.partitions().rbegin() != partition) {
           manifest.add_partitions(partition);
           manifest.add_group_masks(0);
         }
-        *manifest.mutable_group_masks()->rbegin() |= mask;
-      }
+        *manifest.mutable_group_masks()->rbegin() |= units_.GetGroupMask(unit);
+      });
     }
   }
   return manifests;

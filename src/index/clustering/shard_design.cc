@@ -8,11 +8,9 @@
 #include <utility>
 #include <vector>
 
-#include <absl/algorithm/container.h>
-
 #include "index/kernels/kmeans.h"
 #include "index/routing/cell_geometry.h"
-#include "util/hash.h"
+#include "util/random.h"
 
 namespace flashvec {
 namespace {
@@ -33,28 +31,40 @@ constexpr size_t kMaxNeededUnitCount = 512;
 constexpr size_t kQueriesPerUnit = 8;
 constexpr size_t kSearchedUnitsPerNeededUnit = 2;
 
-// Beside the demand of its own cells, a shard meets with these weights that of the cells for which
-// it is second best, and an equal part of all demand. Spare space thus goes to further homes.
-constexpr double kSecondHomeWeight = 0.05;
+// With a second home, load can move between shards, away from a failed node or a popular query.
+// Making the load of one query movable is worth this many queries that then need a second task.
+constexpr double kMovableLoadValue = 0.75;
+// Of the load that the best home can take alone.
+constexpr double kMinMovableShare = 0.3;
+// A typical query whose homes lack this share of its needs has an even chance of a second task.
+constexpr double kToleratedLoss = 0.05;
+constexpr size_t kMaxHomeCount = 8;
+
+// A shard meets with these weights the demand of the cells for which it is best, second and third,
+// and an equal part of all demand. Spare space thus goes to further homes.
+constexpr std::array kDemandWeightsByRank = {1.0, 0.3, 0.05};
 constexpr double kSharedDemandWeight = 0.02;
 // A group inherits up to this multiple of its partition's demand, and less the more that demand
 // exceeds kPriorPartitionDemand, which is in queries.
 constexpr double kInheritedDemandWeight = 3;
 constexpr double kPriorPartitionDemand = 0.3;
 
-constexpr size_t kMaxHomeCount = 8;
 // The next three are shares of what a cell needs.
 constexpr double kMaxLossOfFurtherHomes = 0.005;
-constexpr float kMaxJitter = 0.002F;
+constexpr double kMinJitter = 0.002;
 constexpr double kMaxPenalty = 0.5;
 
 constexpr size_t kRoundCount = 6;
 // Of a query to the median query, as in the probe model.
 constexpr double kMaxCostRatio = 4;
+// RunKMeans needs positive weights.
+constexpr float kMinCellLoad = 1e-3F;
 
-constexpr size_t kPenaltyStepCount = 60;
-constexpr double kInitialPenaltyStep = 0.05;
-constexpr double kPenaltyStepDecay = 0.9;
+constexpr size_t kPenaltyStepCount = 30;
+constexpr double kInitialPenaltyStep = 0.1;
+constexpr double kPenaltyStepDecay = 0.82;
+// Without a pseudorandom term, a step would move all of the fully covered cells or none.
+constexpr double kJitterPerStep = 4;
 
 struct SampledQuery {
   double weight = 1;
@@ -70,8 +80,19 @@ struct Cell {
   double load = 0;
   // For each shard, how well it covers the queries, from 0 to 1.
   std::vector<float> scores;
+  // For each shard, a pseudorandom value from 0 to 1.
+  std::vector<float> jitters;
   // By descending preference.
   ShardList best_shards;
+  // How many of them are homes whatever the others are: 1 or 2.
+  size_t main_home_count = 1;
+};
+
+// What the units that all of some shards hold do for the queries of a cell. Weighted sums.
+struct Coverage {
+  double loss = 0;  // The share of the needed units that is missing.
+  double load = 0;
+  double one_task_count = 0;
 };
 
 // Like k-means, it alternates between the best shards for the cells' homes and the best homes for
@@ -85,7 +106,8 @@ class ShardDesigner {
         cells_(std::move(cells)),
         needed_unit_count_(needed_unit_count),
         total_demands_(units.size()),
-        penalties_(scheme.shard_count) {
+        penalties_(scheme.shard_count),
+        excess_loads_(scheme.shard_count) {
     double total_weight = 0;
     for (size_t rank = 0; rank < needed_unit_count; ++rank) {
       total_weight += static_cast<double>(GetGroupWeight(rank, needed_unit_count));
@@ -94,32 +116,45 @@ class ShardDesigner {
       rank_weights_.push_back(static_cast<double>(GetGroupWeight(rank, needed_unit_count)) /
                               total_weight);
     }
-    for (const Cell& cell : cells_) AddDemands(cell, 1, total_demands_);
+    Random random(/*seed=*/0);
+    for (Cell& cell : cells_) {
+      AddDemands(cell, 1, total_demands_);
+      cell.jitters.resize(scheme.shard_count);
+      std::ranges::generate(cell.jitters, [&] { return random.NextUniform(); });
+    }
   }
 
   ShardContents RunRound() {
     ShardContents contents(units_, scheme_.shard_count, scheme_.overlap,
                            std::bind_front(&ShardDesigner::ComputeDemands, this));
-    for (size_t cell = 0; cell < cells_.size(); ++cell) ScoreShards(contents, cell);
+    for (Cell& cell : cells_) ScoreShards(contents, cell);
     BalanceLoad(ComputeRemoteLoads(contents));
-    for (Cell& cell : cells_) RankShards(cell);
+    for (Cell& cell : cells_) {
+      RankShards(kMaxHomeCount, kMinJitter, cell);
+      cell.main_home_count = IsSecondHomeWorthwhile(contents, cell) ? 2 : 1;
+    }
     return contents;
   }
 
-  // The best shard, and further ones while their intersection covers the cell nearly as well.
+  // The main homes, and further ones while their intersection covers the cell nearly as well.
   ShardList ChooseHomes(const ShardContents& contents, uint32_t cell_index) const {
     const Cell& cell = cells_[cell_index];
-    ShardList homes = {cell.best_shards.front()};
+    const std::span<const uint32_t> main_homes = GetMainHomes(cell);
+    ShardList homes(main_homes.begin(), main_homes.end());
     const double max_loss =
-        ComputeLoss(contents, cell, homes) + kMaxLossOfFurtherHomes * cell.weight;
-    for (const uint32_t shard : cell.best_shards | std::views::drop(1)) {
+        ComputeCoverage(contents, cell, homes).loss + kMaxLossOfFurtherHomes * cell.weight;
+    for (const uint32_t shard : cell.best_shards | std::views::drop(main_homes.size())) {
       homes.push_back(shard);
-      if (ComputeLoss(contents, cell, homes) >= max_loss) homes.pop_back();
+      if (ComputeCoverage(contents, cell, homes).loss >= max_loss) homes.pop_back();
     }
     return homes;
   }
 
  private:
+  std::span<const uint32_t> GetMainHomes(const Cell& cell) const {
+    return std::span(cell.best_shards).first(cell.main_home_count);
+  }
+
   std::span<const uint32_t> GetNeededUnits(const SampledQuery& query) const {
     return std::span(query.units).first(std::min(needed_unit_count_, query.units.size()));
   }
@@ -137,17 +172,24 @@ class ShardDesigner {
     std::ranges::fill(demands, 0);
     for (const Cell& cell : cells_) {
       const ShardList& best = cell.best_shards;
-      if (best[0] == shard) AddDemands(cell, 1, demands);
-      if (best.size() > 1 && best[1] == shard) AddDemands(cell, kSecondHomeWeight, demands);
+      const size_t rank = std::ranges::find(best, shard) - best.begin();
+      if (rank < std::min(best.size(), kDemandWeightsByRank.size())) {
+        AddDemands(cell, kDemandWeightsByRank[rank], demands);
+      }
     }
+    // No penalty can attract queries to a shard that has none of their units.
+    const double shared_weight =
+        std::max(kSharedDemandWeight, -excess_loads_[shard]) / scheme_.shard_count;
     for (uint32_t partition = 0; partition < units_.partition_count(); ++partition) {
-      SmoothDemands(units_.GetFirstUnit(partition), units_.GetFirstUnit(partition + 1), demands);
+      SmoothDemands(units_.GetFirstUnit(partition), units_.GetFirstUnit(partition + 1),
+                    shared_weight, demands);
     }
   }
 
   // A sample misses many of the groups that a shard needs. They are mostly the popular groups of
   // the partitions that it does need.
-  void SmoothDemands(uint32_t first_unit, uint32_t end_unit, std::span<float> demands) const {
+  void SmoothDemands(uint32_t first_unit, uint32_t end_unit, double shared_weight,
+                     std::span<float> demands) const {
     double shard_demand = 0;
     double total_demand = kPriorPartitionDemand;
     for (uint32_t unit = first_unit; unit < end_unit; ++unit) {
@@ -159,45 +201,43 @@ class ShardDesigner {
     for (uint32_t unit = first_unit; unit < end_unit; ++unit) {
       const double popularity =
           (total_demands_[unit] + kPriorPartitionDemand / (end_unit - first_unit)) / total_demand;
-      const double shared_demand = kSharedDemandWeight / scheme_.shard_count * total_demands_[unit];
+      const double shared_demand = shared_weight * total_demands_[unit];
       demands[unit] += static_cast<float>(inherited_demand * popularity + shared_demand);
     }
   }
 
-  // The weight of the needed units that any of `shards` lacks.
-  double ComputeLoss(const ShardContents& contents, const Cell& cell,
-                     const ShardList& shards) const {
-    double loss = 0;
+  Coverage ComputeCoverage(const ShardContents& contents, const Cell& cell,
+                           std::span<const uint32_t> shards) const {
+    Coverage coverage;
     for (const SampledQuery& query : cell.queries) {
+      double loss = 0;
       for (size_t rank = 0; const uint32_t unit : GetNeededUnits(query)) {
-        const auto holds_unit = [&](uint32_t shard) {
-          return absl::c_contains(contents.GetShards(unit), shard);
-        };
-        if (!std::ranges::all_of(shards, holds_unit)) loss += query.weight * rank_weights_[rank];
-        ++rank;
+        loss += rank_weights_[rank++] * static_cast<double>(!contents.IsUnitShared(shards, unit));
       }
+      const double relative_loss = loss * query.cost / kToleratedLoss;
+      coverage.loss += query.weight * loss;
+      coverage.load += query.weight * query.cost * (1 - loss);
+      coverage.one_task_count += query.weight / (1 + relative_loss * relative_loss);
     }
-    return loss;
+    return coverage;
   }
 
-  void ScoreShards(const ShardContents& contents, size_t cell_index) {
-    Cell& cell = cells_[cell_index];
-    cell.scores.resize(scheme_.shard_count);
-    // Without a pseudorandom term, a penalty would move all of the fully covered cells or none.
-    for (uint32_t shard = 0; shard < scheme_.shard_count; ++shard) {
-      cell.scores[shard] =
-          kMaxJitter * static_cast<float>(CombineHashes(cell_index, shard) % 1024) / 1024;
-    }
+  bool IsSecondHomeWorthwhile(const ShardContents& contents, const Cell& cell) const {
+    if (cell.best_shards.size() < 2) return false;
+    const Coverage best = ComputeCoverage(contents, cell, std::span(cell.best_shards).first(1));
+    const Coverage both = ComputeCoverage(contents, cell, std::span(cell.best_shards).first(2));
+    return both.load > kMinMovableShare * best.load &&
+           kMovableLoadValue * both.load > best.one_task_count - both.one_task_count;
+  }
+
+  void ScoreShards(const ShardContents& contents, Cell& cell) const {
+    cell.scores.assign(scheme_.shard_count, 0);
     for (const SampledQuery& query : cell.queries) {
       for (size_t rank = 0; const uint32_t unit : GetNeededUnits(query)) {
         const auto weight = static_cast<float>(rank_weights_[rank++] * query.weight / cell.weight);
-        for (const uint16_t shard : contents.GetShards(unit)) cell.scores[shard] += weight;
+        contents.ForEachShard(unit, [&](uint32_t shard) { cell.scores[shard] += weight; });
       }
     }
-  }
-
-  auto GetPreference(const Cell& cell) const {
-    return [&](uint32_t shard) { return std::pair(cell.scores[shard] - penalties_[shard], shard); };
   }
 
   // For each shard, the load that it gets from other homes' queries, less what its own put on
@@ -205,18 +245,19 @@ class ShardDesigner {
   std::vector<double> ComputeRemoteLoads(const ShardContents& contents) const {
     std::vector<double> loads(scheme_.shard_count);
     for (const Cell& cell : cells_) {
-      const uint32_t home = cell.best_shards.front();
+      const std::span<const uint32_t> homes = GetMainHomes(cell);
+      double remote_load = 0;
       for (const SampledQuery& query : cell.queries) {
         for (size_t rank = 0; const uint32_t unit : GetNeededUnits(query)) {
           const double load = query.weight * query.cost * rank_weights_[rank++];
-          const std::span<const uint16_t> shards = contents.GetShards(unit);
-          if (absl::c_contains(shards, home)) continue;
-          loads[home] -= load;
-          for (const uint16_t shard : shards) {
-            loads[shard] += load / static_cast<double>(shards.size());
-          }
+          if (contents.IsUnitShared(homes, unit)) continue;
+          remote_load += load;
+          const double shard_load = load / contents.CountShards(unit);
+          contents.ForEachShard(unit, [&](uint32_t shard) { loads[shard] += shard_load; });
         }
       }
+      for (const uint32_t home : homes)
+        loads[home] -= remote_load / static_cast<double>(homes.size());
     }
     return loads;
   }
@@ -230,22 +271,30 @@ class ShardDesigner {
     double step = kInitialPenaltyStep;
     for (size_t i = 0; i < kPenaltyStepCount; ++i, step *= kPenaltyStepDecay) {
       std::vector<double> loads = remote_loads;
-      for (const Cell& cell : cells_) {
-        loads[std::ranges::max(shards, {}, GetPreference(cell))] += cell.load;
+      for (Cell& cell : cells_) {
+        RankShards(cell.main_home_count, std::max(kMinJitter, kJitterPerStep * step), cell);
+        for (const uint32_t shard : cell.best_shards) {
+          loads[shard] += cell.load / static_cast<double>(cell.best_shards.size());
+        }
       }
       const double total_load = std::accumulate(loads.begin(), loads.end(), 0.0);
       for (const uint32_t shard : shards) {
         const double excess = loads[shard] / (total_load * scheme_.GetLoadShare(shard)) - 1;
+        excess_loads_[shard] = excess;
         penalties_[shard] =
             std::clamp(penalties_[shard] + step * std::min(excess, 1.0), -max_penalty, max_penalty);
       }
     }
   }
 
-  void RankShards(Cell& cell) const {
-    cell.best_shards.resize(std::min<size_t>(kMaxHomeCount, scheme_.shard_count));
+  void RankShards(size_t count, double jitter, Cell& cell) const {
+    const auto get_preference = [&](uint32_t shard) {
+      return std::pair(cell.scores[shard] + jitter * cell.jitters[shard] - penalties_[shard],
+                       shard);
+    };
+    cell.best_shards.resize(std::min<size_t>(count, scheme_.shard_count));
     std::ranges::partial_sort_copy(std::views::iota(0U, scheme_.shard_count), cell.best_shards,
-                                   std::greater<>(), GetPreference(cell), GetPreference(cell));
+                                   std::greater<>(), get_preference, get_preference);
   }
 
   const ShardUnits& units_;
@@ -256,6 +305,8 @@ class ShardDesigner {
   std::vector<double> rank_weights_;
   std::vector<float> total_demands_;
   std::vector<double> penalties_;
+  // What the penalties leave, relative to each shard's share of the load.
+  std::vector<double> excess_loads_;
 };
 
 // The less the scores of a query's best groups differ, the more lists it reads.
@@ -269,8 +320,10 @@ double EstimateCost(std::span<const ScoredGroup> groups) {
 
 SampledQuery RouteQuery(const ShardDesignInput& input, std::span<const float> query,
                         size_t unit_count) {
-  if (input.units.size() == input.units.partition_count()) {
-    return {.units = input.router.FindPartitions(query, unit_count)};
+  if (input.units.granularity() == ShardUnits::Granularity::kPartitions) {
+    std::vector<uint32_t> units = input.router.FindPartitions(query, unit_count);
+    for (uint32_t& unit : units) unit = input.units.GetFirstUnit(/*partition=*/unit);
+    return {.units = std::move(units)};
   }
   std::vector<ScoredGroup> groups;
   input.router.FindGroups(query, unit_count, /*min_primary_count=*/0, groups);
@@ -333,6 +386,7 @@ absl::StatusOr<ShardDesign> DesignShards(const ShardDesignInput& input, const Sh
     cells[table.LocateQuery(queries.row(row)).region].queries.push_back(std::move(query));
   }
   std::ranges::sort(costs);
+  std::vector<float> loads;
   for (Cell& cell : cells) {
     for (SampledQuery& query : cell.queries) {
       query.cost =
@@ -340,9 +394,10 @@ absl::StatusOr<ShardDesign> DesignShards(const ShardDesignInput& input, const Sh
       cell.weight += query.weight;
       cell.load += query.weight * query.cost;
     }
+    loads.push_back(std::max(static_cast<float>(cell.load), kMinCellLoad));
   }
-  const Clustering initial_homes =
-      RunKMeans(clusters.centroids, std::min<size_t>(scheme.shard_count, cells.size()), /*seed=*/0);
+  const Clustering initial_homes = RunKMeans(
+      clusters.centroids, std::min<size_t>(scheme.shard_count, cells.size()), /*seed=*/0, loads);
   for (size_t i = 0; i < cells.size(); ++i) cells[i].best_shards = {initial_homes.assignments[i]};
 
   ShardDesigner designer(input.units, scheme, std::move(cells), needed_unit_count);

@@ -20,7 +20,7 @@ namespace flashvec {
 size_t GetMaxDesignQueryCount(size_t dimension);
 
 struct ShardDesignInput {
-  // Its groups are searched only if there are more units than partitions.
+  // Its groups are searched only for units of Granularity::kGroups.
   const Router& router;
   const ShardUnits& units;
   // Both are canonical and in random order, and at least one has rows. The base vectors stand in

@@ -11,6 +11,8 @@
 namespace flashvec {
 namespace {
 
+using Granularity = ShardUnits::Granularity;
+
 // The partitions are the unit squares of a grid, each with four groups of one list.
 constexpr uint32_t kSide = 48;
 constexpr uint32_t kListCount = 4 * kSide * kSide;
@@ -41,16 +43,16 @@ Matrix DrawPoints(size_t count, double side, uint64_t seed) {
 class ShardDesignTest : public ::testing::Test {
  protected:
   struct Outcome {
-    double home_share = 0;  // Of the queries that each of their homes answers alone.
+    double home_share = 0;  // Of the queries that a random one of their homes answers alone.
     double mean_home_count = 0;
     std::vector<double> load_shares;
   };
 
   pb::VersionManifest Design(const ShardScheme& scheme, MatrixView logged_queries,
-                             bool splits_partitions = true) const {
-    ShardUnits units;
+                             Granularity granularity = Granularity::kGroups) const {
+    ShardUnits units(granularity);
     while (units.partition_count() < router_.partition_count()) {
-      units.AddPartition(4, std::vector<uint32_t>(splits_partitions ? 4 : 0, 1));
+      units.AddPartition({.list_count = 4, .group_sizes = std::array{1U, 1U, 1U, 1U}});
     }
     const ShardDesign design =
         DesignShards({router_, units, logged_queries, DrawPoints(3000, kSide, 1)}, scheme).value();
@@ -71,11 +73,17 @@ class ShardDesignTest : public ::testing::Test {
       FindNearestGroups(router_, queries.row(row), groups);
       const ShardList homes = map.LocateQuery(queries.row(row), groups, /*k=*/10).homes;
       const ShardCover cover = map.FindCover(homes, groups, {0.05, 0.05, 48});
-      if (cover.homes == homes && cover.other_shards.empty()) {
-        outcome.home_share += 1.0 / kQueryCount;
+      for (const uint32_t home : homes) {
+        if (cover.other_shards.empty() || cover.other_shards == ShardList{home}) {
+          outcome.home_share += 1.0 / kQueryCount / static_cast<double>(homes.size());
+        }
       }
       outcome.mean_home_count += static_cast<double>(homes.size()) / kQueryCount;
-      outcome.load_shares[homes.front()] += 1.0 / kQueryCount;
+      const auto get_node_load = [&](uint32_t shard) {
+        return outcome.load_shares[shard] /
+               std::max(1U, manifest.shards(static_cast<int>(shard)).min_replica_count());
+      };
+      outcome.load_shares[std::ranges::min(homes, {}, get_node_load)] += 1.0 / kQueryCount;
     }
     return outcome;
   }
@@ -85,10 +93,12 @@ class ShardDesignTest : public ::testing::Test {
 
 TEST_F(ShardDesignTest, OverlapKeepsQueriesAtHomeWithinItsSpaceAlsoWithoutALog) {
   EXPECT_LT(RouteUnseenQueries(Design({8, 1}, {}), kSide).home_share, 0.9);
-  for (const bool splits_partitions : {true, false}) {
-    const pb::VersionManifest manifest = Design({8, 2}, {}, splits_partitions);
+  for (const Granularity granularity : {Granularity::kGroups, Granularity::kPartitions}) {
+    const pb::VersionManifest manifest = Design({8, 2}, {}, granularity);
     const Outcome outcome = RouteUnseenQueries(manifest, kSide);
-    EXPECT_GT(outcome.home_share, 0.97);
+    // The design gives up a few points of that share for second homes.
+    EXPECT_GT(outcome.home_share, 0.9);
+    EXPECT_GT(outcome.mean_home_count, 1.5);
     // The design balances estimated costs, which are lower at the border of the grid.
     EXPECT_LT(std::ranges::max(outcome.load_shares), 1.3 / 8);
     for (const pb::ShardManifest& shard : manifest.shards()) {
@@ -114,9 +124,9 @@ TEST_F(ShardDesignTest, ConcentratedQueriesGetSeveralHomesAndLoadFollowsTheRepli
 
 TEST_F(ShardDesignTest, IsDeterministicAndAcceptsIdenticalQueriesAndMoreShardsThanCells) {
   const Matrix queries(1000, 2);
-  const pb::VersionManifest manifest = Design({600, 1}, queries, /*splits_partitions=*/false);
+  const pb::VersionManifest manifest = Design({600, 1}, queries, Granularity::kPartitions);
   EXPECT_OK(ShardMap::Create(manifest, router_.partition_count()));
-  EXPECT_EQ(Design({600, 1}, queries, /*splits_partitions=*/false).SerializeAsString(),
+  EXPECT_EQ(Design({600, 1}, queries, Granularity::kPartitions).SerializeAsString(),
             manifest.SerializeAsString());
 }
 
@@ -128,6 +138,21 @@ TEST_F(ShardDesignTest, HomeTableRejectsTruncationAndUnknownShards) {
   for (size_t size = 0; size < bytes.size(); size += 7) {
     EXPECT_FALSE(HomeTable::Parse(bytes.substr(0, size), 4).ok()) << size;
   }
+}
+
+TEST(ShardUnitsTest, SeparatesHotGroupsFromColdOnesAndCountsTheListsAfterTheLastGroup) {
+  ShardUnits units(Granularity::kPartitions);
+  units.AddPartition(
+      {.list_count = 110, .group_sizes = std::array{1U, 2U, 3U, 4U}, .hot_list_count = 3});
+  units.AddPartition({.list_count = 5, .group_sizes = std::array{2U, 3U}, .hot_list_count = 5});
+  units.AddPartition({});
+  ASSERT_EQ(units.size(), 4);
+  EXPECT_EQ(units.GetGroupMask(0), 0b11);
+  EXPECT_EQ(units.GetListCount(0), 3);
+  EXPECT_EQ(units.GetGroupMask(1), kAllGroups << 2);
+  EXPECT_EQ(units.GetListCount(1), 107);
+  EXPECT_EQ(units.GetGroupMask(2), kAllGroups);
+  EXPECT_EQ(units.GetGroupMask(3), kAllGroups);
 }
 
 TEST(ShardSchemeTest, SpendsSpaceOnAThirdReplicaAndNeverExceedsIt) {

@@ -24,6 +24,9 @@ struct ShardScheme {
   uint32_t node_count = 0;
 };
 
+// The number of shards, at least 1, if each node holds one.
+uint32_t CountShards(uint32_t node_count, uint32_t min_replica_count);
+
 // Returns the best scheme for `node_count` >= 1 nodes that together may hold `copy_count` times the
 // index, or `min_replica_count` times if that is more.
 ShardScheme ChooseShardScheme(uint32_t node_count, uint32_t min_replica_count, double copy_count);

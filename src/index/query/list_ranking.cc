@@ -1,13 +1,15 @@
 #include "index/query/list_ranking.h"
 
 #include <algorithm>
+#include <functional>
 #include <limits>
+#include <tuple>
 
 namespace flashvec {
 namespace {
 
-// The lists of a home with a smaller share of the groups say too little about the others.
-constexpr double kMinHomeShareToDefer = 0.2;
+// The lists of a smaller share of the groups say too little about the others.
+constexpr double kMinScoredShare = 0.5;
 
 ShardCover FindValueGroups(const RoutingData& routing, std::span<const float> query,
                            const ShardList& homes, size_t group_count,
@@ -41,55 +43,64 @@ void ListRanking::Start(const RoutingData& routing, std::span<const float> query
                ? FindValueGroups(routing, query, homes, options.group_count, groups_)
                : FindCandidateGroups(routing, query, homes, options.group_count,
                                      options.min_primary_count, groups_);
-  const uint32_t home = cover_.homes.front();
+  const uint64_t total_weight = CreateTasks(*routing.shard_map);
+  scored_task_count_ = 0;
+  for (uint64_t weight = 0; const ShardTask& task : tasks_.tasks()) {
+    ++scored_task_count_;
+    weight += task.weight;
+    scored_share_ = static_cast<double>(weight) / static_cast<double>(total_weight);
+    if (options.may_defer_shards && scored_share_ >= kMinScoredShare) break;
+  }
+  candidate_limit_ = options.candidate_limit;
+  for (ShardTask& task : tasks()) task.limit = candidate_limit_;
+}
+
+uint64_t ListRanking::CreateTasks(const ShardMap& map) {
+  const CoverPart home = {cover_.homes.front(), /*is_home=*/true};
   tasks_.Clear();
-  uint64_t home_weight = 0;
   uint64_t total_weight = 0;
   for (size_t rank = 0; const ScoredGroup& group : groups_) {
-    const uint32_t shard = cover_.other_shards.empty()
-                               ? home
-                               : routing.shard_map->FindShard(cover_, group.id).value_or(home);
-    tasks_.FindOrAddTask(shard).groups.push_back(group.id);
+    ShardTask& task = tasks_.FindOrAddTask(
+        cover_.other_shards.empty() ? home : map.FindShard(cover_, group.id).value_or(home));
     const uint64_t weight = GetGroupWeight(rank++, groups_.size());
+    task.groups.push_back(group.id);
+    task.weight += weight;
     total_weight += weight;
-    if (shard == home) home_weight += weight;
   }
-  home_share_ = static_cast<double>(home_weight) / static_cast<double>(total_weight);
-  candidate_limit_ = options.candidate_limit;
-  for (ShardTask& task : tasks_.tasks()) task.limit = candidate_limit_;
-
-  scored_task_count_ = tasks_.size();
-  if (options.may_defer_shards && tasks_.size() > 1 && home_share_ >= kMinHomeShareToDefer) {
-    std::iter_swap(tasks().begin(), std::ranges::find(tasks(), home, &ShardTask::shard));
-    scored_task_count_ = 1;
-  }
+  std::ranges::sort(tasks_.tasks(), std::greater<>(), [](const ShardTask& task) {
+    return std::tuple(task.is_home, task.weight, task.shard);
+  });
+  return total_weight;
 }
 
 void ListRanking::MergeCandidates() {
   candidates_.clear();
   for (ShardTask& task : tasks()) {
-    for (ScoredList& list : task.candidates) list.shard = task.shard;
+    for (ScoredList& list : task.candidates) {
+      list.shard = task.shard;
+      list.is_home = task.is_home;
+    }
     buffer_.resize(candidates_.size() + task.candidates.size());
     std::ranges::merge(candidates_, task.candidates, buffer_.begin());
     buffer_.resize(std::min(buffer_.size(), candidate_limit_));
     candidates_.swap(buffer_);
   }
-  if (!deferred_tasks().empty()) RepeatHomeCandidates();
+  if (!deferred_tasks().empty()) RepeatCandidates();
 }
 
-// Assumes that the deferred shards' scores are distributed like the home's.
-void ListRanking::RepeatHomeCandidates() {
+// Assumes that the deferred shards' scores are distributed like the others'.
+void ListRanking::RepeatCandidates() {
   buffer_.clear();
   for (size_t i = 0; i < candidates_.size() && buffer_.size() < candidate_limit_; ++i) {
-    const auto estimated_count = static_cast<size_t>(static_cast<double>(i + 1) / home_share_);
+    const auto estimated_count = static_cast<size_t>(static_cast<double>(i + 1) / scored_share_);
     buffer_.resize(std::min(estimated_count, candidate_limit_), candidates_[i]);
   }
   candidates_.swap(buffer_);
 }
 
 ScoreThreshold ListRanking::GetThreshold(size_t count) const {
-  const bool is_home_exhausted = count == candidates_.size() && count < candidate_limit_;
-  if (is_home_exhausted) {
+  const bool are_scored_shards_exhausted = count == candidates_.size() && count < candidate_limit_;
+  if (are_scored_shards_exhausted) {
     return {std::numeric_limits<float>::infinity(), std::numeric_limits<uint32_t>::max()};
   }
   return {candidates_[count - 1].score, static_cast<uint32_t>(count)};

@@ -33,9 +33,9 @@ struct RankingOptions {
   size_t group_count = 0;
   size_t min_primary_count = 0;
   size_t candidate_limit = 0;
-  // Allows the home's lists to stand for those of all shards. The other shards are then deferred:
-  // they are not asked for scores, and later read every list that is as good as the home's last.
-  // That saves a round trip; see journal/query-protocol.md.
+  // Allows the lists of the main shards, usually the home alone, to stand for those of all. The
+  // other shards are then deferred: they are not asked for scores, and later read every list that
+  // is as good as the last one chosen. That saves a round trip; see journal/query-protocol.md.
   bool may_defer_shards = false;
   // Ranks the value lists of the best `group_count` partitions instead; see docs/format.md.
   bool ranks_value_lists = false;
@@ -47,7 +47,6 @@ class ListRanking {
   void Start(const RoutingData& routing, std::span<const float> query, const ShardList& homes,
              const RankingOptions& options);
 
-  // Those `homes` of Start that can each do the task of the first.
   const ShardList& homes() const { return cover_.homes; }
   // Best first.
   std::span<const ScoredGroup> groups() const { return groups_; }
@@ -60,7 +59,7 @@ class ListRanking {
 
   void MergeCandidates();
 
-  // The best lists, ascending. With deferred shards, the home's lists are repeated, so that the
+  // The best lists, ascending. With deferred shards, the others' lists are repeated, so that the
   // index of each estimates its rank in all shards.
   std::span<const ScoredList> candidates() const { return candidates_; }
 
@@ -68,12 +67,14 @@ class ListRanking {
   ScoreThreshold GetThreshold(size_t count) const;
 
  private:
-  void RepeatHomeCandidates();
+  // Orders the tasks by descending weight, after that of the homes. Returns their total weight.
+  uint64_t CreateTasks(const ShardMap& map);
+  void RepeatCandidates();
 
   ShardCover cover_ = {.homes = {0}};
   std::vector<ScoredGroup> groups_;
-  // The home's share of the weight of `groups_`.
-  double home_share_ = 1;
+  // The share of tasks() in the weight of `groups_`.
+  double scored_share_ = 1;
   ShardTaskVector tasks_;
   size_t scored_task_count_ = 0;
   size_t candidate_limit_ = 0;

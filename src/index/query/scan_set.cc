@@ -28,22 +28,21 @@ void ScanSet::AddLists(std::span<const ScoredList> lists, size_t result_count) {
   for (size_t rank = 0; const ScoredList& list : new_lists_) {
     const uint64_t weight = GetRankWeight(rank++, new_lists_.size());
     total_weight += weight;
-    ShardTask& task = tasks_.FindOrAddTask(list.shard, first_index);
+    ShardTask& task = tasks_.FindOrAddTask({list.shard, list.is_home}, first_index);
     // A repetition stands for a list of another shard; see ListRanking::candidates.
     if (!task.lists.empty() && task.lists.back() == list.id) continue;
     task.lists.push_back(list.id);
-    // Until the loop below, `limit` holds the shard's weight.
-    task.limit += weight;
+    task.weight += weight;
     primary_count_ += list.primary_count;
   }
   for (ShardTask& task : tasks().subspan(first_index)) {
-    task.limit = ComputeShardLimit(result_count, task.limit, total_weight);
+    task.limit = ComputeShardLimit(result_count, task.weight, total_weight);
   }
 }
 
 void ScanSet::AddGroups(const ShardTask& scoring_task, ScoreThreshold threshold,
                         size_t result_count) {
-  ShardTask& task = tasks_.FindOrAddTask(scoring_task.shard, /*first_index=*/tasks_.size());
+  ShardTask& task = tasks_.FindOrAddTask({scoring_task.shard}, /*first_index=*/tasks_.size());
   task.groups = scoring_task.groups;
   task.limit = result_count;
   task.threshold = threshold;

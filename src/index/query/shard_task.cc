@@ -45,16 +45,18 @@ void ShardTask::SetSelectedLists(std::vector<ListId> selected_lists) {
   threshold.reset();
 }
 
-ShardTask& ShardTaskVector::FindOrAddTask(uint32_t shard, size_t first_index) {
+ShardTask& ShardTaskVector::FindOrAddTask(CoverPart part, size_t first_index) {
   // A query touches few shards, and the first ones most often.
   for (ShardTask& task : tasks().subspan(first_index)) {
-    if (task.shard == shard) return task;
+    if (task.shard == part.shard && task.is_home == part.is_home) return task;
   }
   if (size_ == tasks_.size()) tasks_.emplace_back();
   ShardTask& task = tasks_[size_++];
-  task.shard = shard;
+  task.shard = part.shard;
+  task.is_home = part.is_home;
   task.groups.clear();
   task.lists.clear();
+  task.weight = 0;
   task.limit = 0;
   task.threshold.reset();
   return task;

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "index/routing/group_block.h"
-#include "index/routing/router.h"
+#include "index/routing/shard_map.h"
 #include "index/scan/merge.h"
 
 namespace flashvec {
@@ -35,7 +35,11 @@ struct ShardTask {
   void SelectLists();
   void SetSelectedLists(std::vector<ListId> selected_lists);
 
+  // See CoverPart.
   uint32_t shard = 0;
+  bool is_home = false;
+  // The sum of the rank weights of `groups` or `lists`.
+  uint64_t weight = 0;
 
   // Step::kScoreGroups: `candidates` = ScoreGroups(`groups`, GetCandidateLimit()).
   std::vector<GroupId> groups;
@@ -68,9 +72,9 @@ class ShardTaskVector {
 
   void Clear() { size_ = 0; }
 
-  // Returns the task of `shard` among those from `first_index` on, or else appends one without
+  // Returns the task of `part` among those from `first_index` on, or else appends one without
   // inputs, which invalidates references to the others.
-  ShardTask& FindOrAddTask(uint32_t shard, size_t first_index = 0);
+  ShardTask& FindOrAddTask(CoverPart part, size_t first_index = 0);
 
  private:
   std::vector<ShardTask> tasks_;

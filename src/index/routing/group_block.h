@@ -26,7 +26,9 @@ struct ScoredList {
   float score = 0;
   ListId id;
   uint32_t primary_count = 0;
-  uint32_t shard = 0;  // The one that scored the list, which the caller of ScoreGroups sets.
+  // Of the ShardTask that scored the list. The caller of ScoreGroups sets them.
+  uint16_t shard = 0;
+  bool is_home = false;
 
   auto operator<=>(const ScoredList&) const = default;
 };

@@ -172,13 +172,14 @@ bool ShardMap::AreHomesSufficient(const ShardList& homes, std::span<const Scored
 ShardCover ShardMap::FindCover(const ShardList& homes, std::span<const ScoredGroup> groups,
                                const SkipLimits& limits) const {
   const auto best_groups = groups.first(std::min<size_t>(groups.size(), limits.home_group_count));
-  ShardCover cover = {.homes = homes};
-  if (AreHomesSufficient(homes, best_groups, limits.home_skipped_share)) return cover;
+  if (AreHomesSufficient(homes, best_groups, limits.home_skipped_share)) return {.homes = homes};
   if (homes.size() > 1) {
     const ShardWeights weights = ComputeCoverages(best_groups);
     const auto get_rank = [&](uint32_t shard) { return std::pair(weights[shard], shard); };
-    cover.homes = {std::ranges::max(homes, {}, get_rank)};
-    if (AreHomesSufficient(cover.homes, best_groups, limits.home_skipped_share)) return cover;
+    const ShardList best_home = {std::ranges::max(homes, {}, get_rank)};
+    if (AreHomesSufficient(best_home, best_groups, limits.home_skipped_share)) {
+      return {homes, best_home};
+    }
   }
   std::vector<WeightedGroup> remaining;
   const auto sum_remaining = [&] {
@@ -190,22 +191,25 @@ ShardCover ShardMap::FindCover(const ShardList& homes, std::span<const ScoredGro
     remaining.push_back({groups[rank].id, GetGroupWeight(rank, groups.size())});
   }
   const double max_skipped_weight = sum_remaining() * limits.max_skipped_share;
-  for (uint32_t shard = cover.homes.front();;) {
-    std::erase_if(remaining,
-                  [&](const WeightedGroup& group) { return HoldsGroup(shard, group.id); });
-    if (sum_remaining() <= max_skipped_weight) return cover;
+  std::erase_if(remaining,
+                [&](const WeightedGroup& group) { return IsGroupShared(homes, group.id); });
+  ShardList other_shards;
+  while (sum_remaining() > max_skipped_weight) {
     ShardWeights weights(shard_count());
     for (const WeightedGroup& group : remaining) AddToShards(group.id, group.weight, weights);
     // The last of equal shards.
-    shard = weights.rend() - std::max_element(weights.rbegin(), weights.rend()) - 1;
-    cover.other_shards.push_back(shard);
+    const uint32_t shard = weights.rend() - std::max_element(weights.rbegin(), weights.rend()) - 1;
+    other_shards.push_back(shard);
+    std::erase_if(remaining,
+                  [&](const WeightedGroup& group) { return HoldsGroup(shard, group.id); });
   }
+  return {homes, other_shards};
 }
 
-std::optional<uint32_t> ShardMap::FindShard(const ShardCover& cover, GroupId group) const {
-  if (IsGroupShared(cover.homes, group)) return cover.homes.front();
+std::optional<CoverPart> ShardMap::FindShard(const ShardCover& cover, GroupId group) const {
+  if (IsGroupShared(cover.homes, group)) return CoverPart{cover.homes.front(), /*is_home=*/true};
   for (const uint32_t shard : cover.other_shards) {
-    if (HoldsGroup(shard, group)) return shard;
+    if (HoldsGroup(shard, group)) return CoverPart{shard};
   }
   return std::nullopt;
 }

@@ -66,8 +66,17 @@ void FindNearestGroups(const Router& router, std::span<const float> canonical_qu
 struct ShardCover {
   // Interchangeable: the query takes from one of them the groups that all of them hold.
   ShardList homes;
-  // By priority. Empty if there are several homes.
+  // For the remaining groups, by priority. One of several homes may be among them.
   ShardList other_shards;
+};
+
+// One of the shards of a ShardCover.
+struct CoverPart {
+  uint32_t shard = 0;
+  // Any of the homes can replace `shard`.
+  bool is_home = false;
+
+  bool operator==(const CoverPart&) const = default;
 };
 
 struct PartitionCopy {
@@ -98,14 +107,14 @@ class ShardMap {
   QueryLocation LocateQuery(std::span<const float> canonical_query,
                             std::span<const ScoredGroup> nearest_groups, size_t k) const;
 
-  // The shards to ask for the lists of `groups`, which are best first. The result keeps `homes` if
-  // the groups that they share suffice, and otherwise has one home, whatever their order.
+  // The shards to ask for the lists of `groups`, which are best first. The other shards do not
+  // depend on the order of `homes`.
   ShardCover FindCover(const ShardList& homes, std::span<const ScoredGroup> groups,
                        const SkipLimits& limits) const;
 
   // The first home of `cover` if all of its homes hold `group`, or else the first other shard that
   // does.
-  std::optional<uint32_t> FindShard(const ShardCover& cover, GroupId group) const;
+  std::optional<CoverPart> FindShard(const ShardCover& cover, GroupId group) const;
 
  private:
   using ShardWeights = absl::InlinedVector<uint64_t, 64>;

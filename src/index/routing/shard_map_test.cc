@@ -78,9 +78,9 @@ TEST(ShardMapTest, GroupBelongsToTheFirstShardOfTheCoverThatHoldsIt) {
     shard.add_group_masks(mask);
   }
   ASSERT_OK_AND_ASSIGN(const ShardMap map, CreateMap(manifests, 1));
-  EXPECT_EQ(map.FindShard({{1}, {0}}, {0, 1}), 1U);
-  EXPECT_EQ(map.FindShard({{1}, {0}}, {0, 65}), 1U);
-  EXPECT_EQ(map.FindShard({{1}, {0}}, {0, 2}), 0U);
+  EXPECT_EQ(map.FindShard({{1}, {0}}, {0, 1}), CoverPart(1, /*is_home=*/true));
+  EXPECT_EQ(map.FindShard({{1}, {0}}, {0, 65}), CoverPart(1, /*is_home=*/true));
+  EXPECT_EQ(map.FindShard({{1}, {0}}, {0, 2}), CoverPart(0));
   EXPECT_EQ(map.FindShard({.homes = {1}}, {0, 2}), std::nullopt);
 }
 
@@ -98,17 +98,18 @@ TEST(ShardMapTest, SkipsLowRankedGroupsFirst) {
   EXPECT_THAT(map.FindCover({0}, groups, {0.05, 0.1, 48}), IsCover({0}, {1}));
 }
 
-TEST(ShardMapTest, SeveralHomesUseOnlySharedGroupsOrNarrowToTheBestInAnyOrder) {
+TEST(ShardMapTest, SeveralHomesProvideOnlyTheirSharedGroupsInAnyOrder) {
   ASSERT_OK_AND_ASSIGN(const ShardMap map, CreateMap({{0, 3}, {0, 1}, {2}}, 4));
   // The ranks have 84%, 9%, 3% and 2% of the weight.
   const std::vector<ScoredGroup> groups = CreateGroups({0, 1, 2, 3});
   for (const ShardList& homes : {ShardList{0, 1}, ShardList{1, 0}}) {
     const ShardCover cover = map.FindCover(homes, groups, {0, 0.2, 4});
     EXPECT_THAT(cover, IsCover(homes));
-    EXPECT_EQ(map.FindShard(cover, {0, 0}), homes.front());
+    EXPECT_EQ(map.FindShard(cover, {0, 0}), CoverPart(homes.front(), /*is_home=*/true));
     EXPECT_EQ(map.FindShard(cover, {1, 0}), std::nullopt);
-    EXPECT_THAT(map.FindCover(homes, groups, {0, 0.1, 4}), IsCover({1}));
-    EXPECT_THAT(map.FindCover(homes, groups, {0, 0.01, 4}), IsCover({1}, {2, 0}));
+    EXPECT_THAT(map.FindCover(homes, groups, {0, 0.1, 4}), IsCover(homes, {1}));
+    EXPECT_EQ(map.FindShard({homes, {1}}, {1, 0}), CoverPart(1));
+    EXPECT_THAT(map.FindCover(homes, groups, {0, 0.01, 4}), IsCover(homes, {1, 2, 0}));
   }
 }
 

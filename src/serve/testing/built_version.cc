@@ -1,6 +1,7 @@
 #include "serve/testing/built_version.h"
 
 #include "build/testing/local_build.h"
+#include "storage/objects/object_ref.h"
 
 namespace flashvec {
 
@@ -11,7 +12,15 @@ BuiltVersion::BuiltVersion() {
   spec.set_partition_vector_count(500);
   spec.mutable_promise()->set_min_k(10);
   spec.mutable_promise()->set_max_k(10'000);
-  manifest_ref = RunLocalBuild(spec, *store).value().manifest_ref;
+  pb::VersionManifest manifest = RunLocalBuild(spec, *store).value().manifest;
+  // Every node holds one of any two homes, so only queries with one home are ever forwarded.
+  HomeTable table = HomeTable::Parse(manifest.home_table(), kShardCount).value();
+  for (size_t row = 0; row < table.cell_count() / 2; ++row) {
+    const QueryLocation location = table.LocateQuery(vectors.row(row));
+    table.SetHomes(location.region, {location.homes.front()});
+  }
+  manifest.set_home_table(table.Serialize());
+  manifest_ref = WriteObject(*store, "manifest", manifest.SerializeAsString()).value();
   data = VersionData::Load(*store, manifest_ref).value();
 }
 
