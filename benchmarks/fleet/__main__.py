@@ -52,6 +52,7 @@ def create_parser() -> argparse.ArgumentParser:
     start = add_step("start", roles.start_roles)
     start.add_argument("--workers-per-host", type=int, default=len(os.sched_getaffinity(0)))
     start.add_argument("--drive-size-mb", type=int, default=1024, help="of each of 12 drives")
+    start.add_argument("--node-cpu", type=int, default=max(os.sched_getaffinity(0)))
     start.add_argument("--drive-directory", type=Path)
 
     query_log = add_step("generate-query-log", dataset.generate_query_log)

@@ -3,7 +3,6 @@
 import argparse
 import contextlib
 import json
-import os
 import random
 import signal
 import subprocess
@@ -65,7 +64,7 @@ def start_controller(host: Host, options: argparse.Namespace) -> None:
 
 
 def start_node(host: Host, options: argparse.Namespace) -> None:
-    """Starts a reference node: all of its threads share the host's last core."""
+    """Starts a reference node: all of its threads share one core."""
     drive_directory = options.drive_directory or host.directory / "drives"
     settings = {
         "node.id": host.name,
@@ -79,7 +78,7 @@ def start_node(host: Host, options: argparse.Namespace) -> None:
     }
     command = create_role_command(host, "serve", settings, options)
     wait_for_listener(host.controller, ETCD_PORT)
-    host.start_process("node", ["taskset", "--cpu-list", max(os.sched_getaffinity(0)), *command])
+    host.start_process("node", ["taskset", "--cpu-list", options.node_cpu, *command])
     wait_for_listener(host.name, NATIVE_PORT)
 
 
