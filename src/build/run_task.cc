@@ -43,6 +43,7 @@ constexpr std::pair<pb::TaskKind, TaskFunction> kTaskFunctions[] = {
     {pb::TASK_VERIFY, RunVerifyTask},
     {pb::TASK_BUILD_ROUTER, RunBuildRouterTask},
     {pb::TASK_JOIN_GRAPH, RunJoinGraphTask},
+    {pb::TASK_VERIFY_ROWS, RunVerifyRowsTask},
     {pb::TASK_VERIFY_METADATA, RunVerifyMetadataTask},
     {pb::TASK_DESIGN_SHARDS, RunDesignShardsTask},
     {pb::TASK_MEASURE, RunMeasureTask},

@@ -144,25 +144,6 @@ uint64_t GetInputTaskRowCount(uint64_t vector_count) {
                   DivideRoundingUp(vector_count, GetMaxStageTaskCount(vector_count)));
 }
 
-size_t GetMaxKeyedTaskCount(uint64_t vector_count) {
-  return std::clamp<uint64_t>(vector_count / 350'000, 512, GetMaxStageTaskCount(vector_count));
-}
-
-// Guided self-scheduling. With T = `max_task_count`, the tasks of the full size and of the least
-// together number at most 2T/3, and those between them T/6 * ln(7) < T/3.
-std::vector<uint32_t> DivideKeys(uint32_t key_count, size_t max_task_count) {
-  const uint64_t max_size = key_count <= max_task_count
-                                ? 1
-                                : DivideRoundingUp(uint64_t{3} * key_count, 2 * max_task_count);
-  const uint64_t min_size = DivideRoundingUp(max_size, 7);
-  std::vector<uint32_t> sizes;
-  for (uint64_t rest = key_count; rest > 0; rest -= sizes.back()) {
-    sizes.push_back(
-        std::min(rest, std::clamp(DivideRoundingUp(6 * rest, max_task_count), min_size, max_size)));
-  }
-  return sizes;
-}
-
 size_t GetListCacheBytes(const pb::BuildSpec& spec) { return spec.worker_memory_bytes() / 8 * 3; }
 
 uint32_t CountExtraThreads(const pb::BuildSpec& spec, const pb::BuildLayout& layout,

@@ -28,15 +28,6 @@ uint64_t GetRangeRowCount(size_t dimension);
 // The rows that one task reads from the input.
 uint64_t GetInputTaskRowCount(uint64_t vector_count);
 
-// The most tasks of a stage that works on partitions. Consecutive partitions need mostly the same
-// data of other partitions, which a task reads once, so a task of a large build has several.
-size_t GetMaxKeyedTaskCount(uint64_t vector_count);
-
-// Returns the key count of each of at most `max_task_count` tasks. The first have 1.5 times the
-// mean and the last a seventh of that, so that workers finish a stage together and a late loss
-// costs little.
-std::vector<uint32_t> DivideKeys(uint32_t key_count, size_t max_task_count);
-
 // The capacity of a measure task's cache of lists and group blocks.
 size_t GetListCacheBytes(const pb::BuildSpec& spec);
 

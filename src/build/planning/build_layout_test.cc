@@ -37,16 +37,6 @@ TEST(BuildLayoutTest, TasksOccupyTheWorkersAndStayBounded) {
   EXPECT_LE(CountInputTasks(200'000'000'000), 65'536);
 }
 
-TEST(BuildLayoutTest, TasksCoverAllKeysAndShrinkTowardTheEndOfAStage) {
-  for (uint32_t key_count = 1; key_count < 10'000'000; key_count += 1 + key_count / 20) {
-    const std::vector<uint32_t> sizes = DivideKeys(key_count, 8192);
-    EXPECT_EQ(std::reduce(sizes.begin(), sizes.end()), key_count);
-    EXPECT_LE(sizes.size(), 8192) << key_count;
-    EXPECT_TRUE(std::is_sorted(sizes.rbegin(), sizes.rend())) << key_count;
-    EXPECT_LE(sizes[sizes.size() * 9 / 10], 1 + sizes[0] / 7) << key_count;
-  }
-}
-
 TEST(BuildLayoutTest, DefaultMemorySufficesFor100MillionVectorsUpTo1024Dimensions) {
   const pb::BuildSpec spec = MakeDefaultSpec();
   for (const uint32_t dimension : {1, 64, 128, 256, 1'024}) {

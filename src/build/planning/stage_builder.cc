@@ -10,6 +10,7 @@
 
 #include "build/planning/build_layout.h"
 #include "build/planning/build_progress.h"
+#include "build/planning/key_division.h"
 #include "build/task/blob_directory.h"
 #include "build/task/task_objects.h"
 
@@ -46,7 +47,8 @@ void StageBuilder::AddKeyedTasks(pb::TaskKind kind, uint32_t key_count,
                                  absl::FunctionRef<void(pb::TaskInput&)> add_inputs) {
   uint32_t first_key = 0;
   for (const uint32_t task_key_count :
-       DivideKeys(key_count, GetMaxKeyedTaskCount(history_.layout().vector_count()))) {
+       DivideKeys(EstimateKeyCosts(key_count, cost_blobs_),
+                  GetMaxKeyedTaskCount(history_.layout().vector_count()))) {
     pb::TaskInput& task = AddTask(kind);
     task.set_first_key(std::exchange(first_key, first_key + task_key_count));
     task.set_key_count(task_key_count);

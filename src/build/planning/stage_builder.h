@@ -31,6 +31,10 @@ class StageBuilder {
   // The reference stays valid until Finish.
   pb::TaskInput& AddTask(pb::TaskKind kind);
 
+  // Makes AddKeyedTasks assume that the work for a key grows with its bytes in `blobs`. Under inner
+  // product, a few partitions have most of the training queries.
+  void SetCostBlobs(BlobSpan blobs) { cost_blobs_ = blobs; }
+
   // Adds at most GetMaxKeyedTaskCount tasks that divide the keys below `key_count`, and
   // passes each to `add_inputs`.
   void AddKeyedTasks(pb::TaskKind kind, uint32_t key_count,
@@ -56,6 +60,7 @@ class StageBuilder {
   const pb::StageKind kind_;
   pb::BuildSpec spec_;
   std::deque<pb::TaskInput> tasks_;
+  BlobSpan cost_blobs_;
   StagePlan plan_;
   absl::flat_hash_map<ObjectId, size_t> transient_input_indices_;
   std::vector<pb::BlobDirectoryRef> directories_;

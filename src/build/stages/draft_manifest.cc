@@ -111,7 +111,6 @@ absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history)
       reader.GetObjectRef(verify->blobs.Get(pb::BLOB_PARTITION_GRAPH));
   for (const pb::TaskSummary& summary : verify->summaries) {
     MergeDigest(summary.id_digest(), *manifest.mutable_id_digest());
-    MergeDigest(summary.row_digest(), *manifest.mutable_stored_rows()->mutable_row_digest());
   }
   return manifest;
 }
@@ -142,6 +141,15 @@ absl::Status SetDesignedShards(BuildHistory& history, pb::VersionManifest& manif
   return absl::OkStatus();
 }
 
+// Sums the digests of the tasks that read the stored rows back; see AddRemainingVerifyTasks.
+absl::Status SetRowDigest(BuildHistory& history, pb::StoredRows& stored_rows) {
+  ASSIGN_OR_RETURN(const StageOutput* output, history.GetOutput(pb::STAGE_SHARD));
+  for (const pb::TaskSummary& summary : output->summaries) {
+    MergeDigest(summary.row_digest(), *stored_rows.mutable_row_digest());
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<pb::VersionManifest> DescribeLists(BuildHistory& history) {
@@ -167,6 +175,8 @@ absl::StatusOr<pb::VersionManifest> AssembleDraftManifest(BuildHistory& history)
   if (history.CountStages(pb::STAGE_SHARD) > 0) {
     RETURN_IF_ERROR(SetDesignedShards(history, manifest));
   }
+  if (!spec.has_base_manifest())
+    RETURN_IF_ERROR(SetRowDigest(history, *manifest.mutable_stored_rows()));
   ASSIGN_OR_RETURN(const pb::TaskSummary scan, SumScanSummaries(history));
   if (const absl::Status status = CheckExactlyOnce(manifest.id_digest(), scan.id_digest());
       !status.ok()) {

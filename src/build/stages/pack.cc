@@ -104,6 +104,7 @@ absl::StatusOr<StagePlan> PlanPackStage(BuildHistory& history) {
                        {model_blobs, search->blobs.Find(pb::BLOB_TRAINING_QUERIES),
                         price->blobs.Find(pb::BLOB_PRICE_STATE)});
   StageBuilder stage(history, pb::STAGE_PACK);
+  stage.SetCostBlobs(spill->blobs.Find(pb::BLOB_PROPOSALS));
   stage.AddKeyedTasks(pb::TASK_PACK, model_blobs.size(), [&](pb::TaskInput& task) {
     task.set_list_set_id(list_set_id);
     AddBlob(codec, task);

@@ -155,7 +155,7 @@ absl::StatusOr<StagePlan> PlanShardStage(BuildHistory& history) {
   if (history.layout().query_source() != pb::QUERY_SOURCE_BASE_VECTORS) {
     AddBlobs(pin->blobs.Find(pb::BLOB_TRAFFIC_SAMPLE), task);
   }
-  if (!history.spec().has_base_manifest()) RETURN_IF_ERROR(AddVerifyMetadataTask(history, stage));
+  if (!history.spec().has_base_manifest()) RETURN_IF_ERROR(AddRemainingVerifyTasks(history, stage));
   return stage.Finish();
 }
 

@@ -68,14 +68,15 @@ absl::Status RunSpillTask(TaskContext& context);
 absl::StatusOr<StagePlan> PlanPackStage(BuildHistory& history);
 absl::Status RunPackTask(TaskContext& context);
 
-// verify.cc: reads the lists and the stored rows back, and meanwhile assembles the router and the
-// partition graph.
+// verify.cc: reads the lists back, and meanwhile assembles the router and the partition graph.
 absl::StatusOr<StagePlan> PlanVerifyStage(BuildHistory& history);
 absl::Status RunVerifyTask(TaskContext& context);
 absl::Status RunBuildRouterTask(TaskContext& context);
 absl::Status RunJoinGraphTask(TaskContext& context);
-// For the next stage: a task that reads the router and the partition graph back.
-absl::Status AddVerifyMetadataTask(BuildHistory& history, StageBuilder& stage);
+// For the next stage, whose own task occupies one worker: tasks that read the router, the partition
+// graph and the stored rows back.
+absl::Status AddRemainingVerifyTasks(BuildHistory& history, StageBuilder& stage);
+absl::Status RunVerifyRowsTask(TaskContext& context);
 absl::Status RunVerifyMetadataTask(TaskContext& context);
 
 // shard.cc: divides the partitions among overlapping shards.

@@ -12,26 +12,10 @@
 #include "util/status_macros.h"
 
 namespace flashvec {
-namespace {
-
-absl::Status DigestStoredRows(TaskContext& context) {
-  const pb::BuildLayout& layout = context.layout();
-  return context.ReadBlobs(
-      context.blobs().Find(pb::BLOB_STORED_ROWS), [&](const pb::Blob&, const std::string& segment) {
-        const VectorBatch rows = DecodeStoredRows(segment, layout.dimension(),
-                                                  static_cast<ElementType>(layout.element_type()));
-        AddRowsToDigest(rows.ids, rows.vectors, *context.summary().mutable_row_digest(),
-                        rows.attribute_tuples);
-        return absl::OkStatus();
-      });
-}
-
-}  // namespace
 
 absl::StatusOr<StagePlan> PlanVerifyStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
   ASSIGN_OR_RETURN(const StageOutput* pack, history.GetOutput(pb::STAGE_PACK));
-  ASSIGN_OR_RETURN(const BlobSet* stored_rows, GetStoredRowBlobs(history));
   const size_t partition_count = pack->blobs.Find(pb::BLOB_LISTS).size();
   StageBuilder stage(history, pb::STAGE_VERIFY);
   // The longest task starts first.
@@ -44,14 +28,12 @@ absl::StatusOr<StagePlan> PlanVerifyStage(BuildHistory& history) {
     AddBlob(codec, task);
     AddKeyedBlobs(pack->blobs, pb::BLOB_LISTS, task);
     AddKeyedBlobs(pack->blobs, pb::BLOB_GROUP_BLOCKS, task);
-    AddKeyedBlobs(*stored_rows, pb::BLOB_STORED_ROWS, task);
   });
   return stage.Finish();
 }
 
 absl::Status RunVerifyTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const Codec codec, ReadCodec(context));
-  RETURN_IF_ERROR(DigestStoredRows(context));
   return context.ForEachKey([&](uint32_t partition) -> absl::Status {
     const BlobReader& reader = context.reader();
     ASSIGN_OR_RETURN(
@@ -87,10 +69,27 @@ absl::Status RunJoinGraphTask(TaskContext& context) {
   });
 }
 
-absl::Status AddVerifyMetadataTask(BuildHistory& history, StageBuilder& stage) {
+absl::Status AddRemainingVerifyTasks(BuildHistory& history, StageBuilder& stage) {
   ASSIGN_OR_RETURN(const StageOutput* verify, history.GetOutput(pb::STAGE_VERIFY));
   AddBlobs(verify->blobs.GetAll(), stage.AddTask(pb::TASK_VERIFY_METADATA));
+  ASSIGN_OR_RETURN(const PartitionTreeBlob tree, GetTreeBlob(history));
+  ASSIGN_OR_RETURN(const BlobSet* stored_rows, GetStoredRowBlobs(history));
+  stage.AddKeyedTasks(pb::TASK_VERIFY_ROWS, tree.partition_count, [&](pb::TaskInput& task) {
+    AddKeyedBlobs(*stored_rows, pb::BLOB_STORED_ROWS, task);
+  });
   return absl::OkStatus();
+}
+
+absl::Status RunVerifyRowsTask(TaskContext& context) {
+  const pb::BuildLayout& layout = context.layout();
+  return context.ReadBlobs(
+      context.blobs().Find(pb::BLOB_STORED_ROWS), [&](const pb::Blob&, const std::string& segment) {
+        const VectorBatch rows = DecodeStoredRows(segment, layout.dimension(),
+                                                  static_cast<ElementType>(layout.element_type()));
+        AddRowsToDigest(rows.ids, rows.vectors, *context.summary().mutable_row_digest(),
+                        rows.attribute_tuples);
+        return absl::OkStatus();
+      });
 }
 
 absl::Status RunVerifyMetadataTask(TaskContext& context) {
