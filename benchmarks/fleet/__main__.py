@@ -65,6 +65,7 @@ def create_parser() -> argparse.ArgumentParser:
     preempt.add_argument("--duration-s", type=float, required=True)
     build_step = add_step("build", build.run_build)
     build_step.add_argument("arguments", nargs="*", help="for `flashvec build`, after --")
+    ids = add_step("check-ids", build.check_ids)
 
     load_step = add_step("load", load.send_load)
     load_step.add_argument("--rate", type=float, required=True, help="of all generators together")
@@ -80,7 +81,7 @@ def create_parser() -> argparse.ArgumentParser:
     stop = add_step("stop", roles.stop_processes)
     stop.add_argument("prefix", nargs="?", default="", help="of their names, such as node")
 
-    for step in (generate, merge, build_step, load_step, check, recall):
+    for step in (generate, merge, build_step, ids, load_step, check, recall):
         step.add_argument("--vectors", type=parse_count, required=True)
     for step in (load_step, report):
         step.add_argument("--name", required=True, help="unique to the run")

@@ -1,14 +1,17 @@
-"""Runs a build, and measures its use of the store from outside."""
+"""Runs a build, and measures its use of the store and checks its ids from outside."""
 
 import argparse
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
+
 from . import dataset, store
 from .host import INDEX_NAME, Host
 
 SAMPLE_INTERVAL_S = 2
+ID_BATCH_SIZE = 1 << 24
 
 
 def run_build(host: Host, options: argparse.Namespace) -> None:
@@ -34,3 +37,18 @@ def run_build(host: Host, options: argparse.Namespace) -> None:
         "server_peak_bytes": max(map(max, samples)),
     }
     print(json.dumps(build))
+
+
+def check_ids(host: Host, options: argparse.Namespace) -> None:
+    """On the controller: compare the served version's primary ids with the input's row indices."""
+    path = host.directory / "ids.u64bin"
+    host.run_flashvec("export-ids", INDEX_NAME, "--threads", 32, "--output", path)
+    ids = np.memmap(path, np.int64, mode="r", offset=8)
+    path.unlink()
+    is_present = np.zeros(options.vectors, bool)
+    for first_index in range(0, len(ids), ID_BATCH_SIZE):
+        is_present[ids[first_index : first_index + ID_BATCH_SIZE]] = True
+    distinct_count = int(np.count_nonzero(is_present))
+    print(json.dumps({"id_count": len(ids), "distinct_id_count": distinct_count}))
+    if not len(ids) == distinct_count == options.vectors:
+        raise SystemExit(f"error: expected each of {options.vectors} ids exactly once")
