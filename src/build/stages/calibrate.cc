@@ -62,7 +62,10 @@ absl::StatusOr<pb::CalibrationSamples> MeasureQueries(const TaskContext& context
 absl::StatusOr<bool> CanSkipLess(BuildHistory& history) {
   if (history.CountStages(pb::STAGE_SHARD) == 0) return false;
   ASSIGN_OR_RETURN(const size_t failure_count, history.CountFailedCalibrations());
-  return history.spec().shard_count() > 1 && failure_count < kMaxCalibrationAttempts;
+  ASSIGN_OR_RETURN(const StageOutput* output, history.GetOutput(pb::STAGE_SHARD));
+  ASSIGN_OR_RETURN(const auto cut,
+                   history.reader().ReadMessage<pb::ShardCut>(output->blobs.Get(pb::BLOB_SHARDS)));
+  return cut.shards_size() > 1 && failure_count < kMaxCalibrationAttempts;
 }
 
 absl::StatusOr<bool> CanRaisePrecision(BuildHistory& history) {

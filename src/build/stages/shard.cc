@@ -10,6 +10,7 @@
 #include "build/planning/build_layout.h"
 #include "build/planning/stage_builder.h"
 #include "build/stages/draft_manifest.h"
+#include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
 #include "build/task/float_matrix.h"
 #include "index/clustering/clustering_options.h"
@@ -24,6 +25,9 @@ namespace {
 
 // Fewer cost a query more lists than the shards' overlap saves; see journal/shard-scheme.md.
 constexpr double kMinListCopies = 4;
+// With this many, a query reads no more lists than it would in shards.
+constexpr double kMinUnshardedListCopies = 6;
+constexpr uint32_t kTypicalBitsPerDimension = 3;
 // Allows for the error of a sampled pb::ListSpace.
 constexpr double kListSpaceMargin = 1.05;
 // For each vector of up to kBudgetDimension components: the RAM of each configured replica.
@@ -94,15 +98,30 @@ double ComputeMaxListCopies(const pb::BuildSpec& spec, uint64_t vector_count,
   const double entry_bytes = kListSpaceMargin * codec.list_bytes() / codec.list_capacity() *
                              static_cast<double>(vector_count) /
                              static_cast<double>(space.row_count());
-  const double hot_bytes =
-      entry_bytes * static_cast<double>(space.hot_entry_count()) * spec.node_count();
-  const double cold_bytes = entry_bytes * static_cast<double>(space.cold_entry_count()) *
-                            spec.node_count() /
-                            CountShards(spec.node_count(), spec.replica_count());
-  const double flash_bytes =
-      ComputeFlashBytes(spec, ScaleVectorCount(vector_count, codec.dimension()));
-  return std::max(kMinListCopies,
-                  ClusteringOptions().copies * (flash_bytes - cold_bytes) / hot_bytes);
+  const double hot_bytes_per_copy =
+      entry_bytes * static_cast<double>(space.hot_entry_count()) / ClusteringOptions().copies;
+  const double cold_bytes = entry_bytes * static_cast<double>(space.cold_entry_count());
+  const double node_bytes =
+      ComputeFlashBytes(spec, ScaleVectorCount(vector_count, codec.dimension())) /
+      spec.node_count();
+  const double unsharded_copies = (node_bytes - cold_bytes) / hot_bytes_per_copy;
+  if (unsharded_copies >= kMinUnshardedListCopies) return unsharded_copies;
+  const uint32_t shard_count = CountShards(spec.node_count(), spec.replica_count());
+  return std::max(kMinListCopies, (node_bytes - cold_bytes / shard_count) / hot_bytes_per_copy);
+}
+
+double EstimateListCopies(const pb::BuildSpec& spec, const pb::BuildLayout& layout) {
+  const double copies = GetClusteringOptions(spec).copies;
+  if (!NeedsSizeListsStage(spec)) return copies;
+  pb::Codec typical_codec;
+  typical_codec.set_dimension(layout.dimension());
+  typical_codec.set_list_capacity(1);
+  typical_codec.set_list_bytes(sizeof(uint64_t) +
+                               layout.dimension() * kTypicalBitsPerDimension / 8);
+  pb::ListSpace space;
+  space.set_row_count(1);
+  space.set_hot_entry_count(static_cast<uint64_t>(copies));
+  return std::min(copies, ComputeMaxListCopies(spec, layout.vector_count(), typical_codec, space));
 }
 
 ShardScheme ResolveShardScheme(const pb::BuildSpec& spec, const pb::VersionManifest& lists) {

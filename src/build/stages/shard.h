@@ -10,9 +10,13 @@
 namespace flashvec {
 
 // The most ClusteringOptions::copies with which every node has room for all hot lists and its share
-// of the cold ones, but at least 4. Infinite if `space` has no hot entries.
+// of the cold ones, or for all lists if that costs little. At least 4, and infinite if `space` has
+// no hot entries.
 double ComputeMaxListCopies(const pb::BuildSpec& spec, uint64_t vector_count,
                             const pb::Codec& codec, const pb::ListSpace& space);
+
+// ClusteringOptions::copies, before the codec is known, if all rows turn out to be hot.
+double EstimateListCopies(const pb::BuildSpec& spec, const pb::BuildLayout& layout);
 
 // The scheme that `spec` asks for. What it leaves open is chosen within the drive space, the flash
 // budget and the memory cap.

@@ -52,6 +52,8 @@ TEST(ShardStageTest, ListCopiesLeaveEveryNodeRoomForAllHotLists) {
   const double bytes_per_vector = 39 * 35 * copies / 8 + 3 * 25;
   EXPECT_LT(bytes_per_vector, 1150);
   EXPECT_GT(bytes_per_vector, 1050);
+  spec.set_node_count(20);
+  EXPECT_NEAR(20 * (35 * ComputeMaxListCopies(spec, 1'000'000, codec, space) / 8 + 25), 1100, 50);
   spec.set_node_count(200);
   EXPECT_EQ(ComputeMaxListCopies(spec, 1'000'000, codec, space), 4);
   EXPECT_GT(ComputeMaxListCopies(spec, 1'000'000, codec, pb::ListSpace()), 8);

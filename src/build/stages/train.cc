@@ -5,6 +5,7 @@
 #include "build/planning/build_layout.h"
 #include "build/planning/stage_builder.h"
 #include "build/stages/attributes.h"
+#include "build/stages/shard.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
 #include "build/task/float_matrix.h"
@@ -73,7 +74,8 @@ absl::StatusOr<Codec> FitCodec(const TaskContext& context, MatrixView sample) {
        .max_excluded_count = GetMaxExcludedCount(spec.promise(), context.layout().vector_count()),
        .recall_target = spec.promise().target(),
        .recall_quantile = spec.promise().quantile(),
-       .precision_step = context.input().round()});
+       .precision_step = context.input().round(),
+       .copies = EstimateListCopies(spec, context.layout())});
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 #include "index/clustering/shard_design.h"
 
 #include <algorithm>
-#include <cmath>
+#include <array>
 #include <functional>
 #include <numeric>
 #include <ranges>
@@ -9,27 +9,11 @@
 #include <vector>
 
 #include "index/kernels/kmeans.h"
-#include "index/routing/cell_geometry.h"
 #include "util/random.h"
+#include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
-
-constexpr size_t kMaxQueryCount = 262'144;
-constexpr size_t kMaxQueryValueCount = 64 * kMaxQueryCount;
-// More queries tell nothing new about a small index.
-constexpr size_t kMaxQueriesPerUnit = 100;
-constexpr size_t kQueriesPerCell = 8;
-// The base vectors together count as this many logged queries.
-constexpr double kBaseVectorWeight = 2'000;
-
-// A query needs its best kMinNeededUnitCount units. In an index that is too large for the sample,
-// it stands for its neighborhood: it needs so many that an average unit has kQueriesPerUnit
-// queries.
-constexpr size_t kMinNeededUnitCount = 48;
-constexpr size_t kMaxNeededUnitCount = 512;
-constexpr size_t kQueriesPerUnit = 8;
-constexpr size_t kSearchedUnitsPerNeededUnit = 2;
 
 // With a second home, load can move between shards, away from a failed node or a popular query.
 // Making the load of one query movable is worth this many queries that then need a second task.
@@ -38,7 +22,11 @@ constexpr double kMovableLoadValue = 0.75;
 constexpr double kMinMovableShare = 0.3;
 // A typical query whose homes lack this share of its needs has an even chance of a second task.
 constexpr double kToleratedLoss = 0.05;
-constexpr size_t kMaxHomeCount = 8;
+// The few queries of a cell underestimate what each further home costs unseen ones. The second
+// limit applies if the units that all shards hold suffice for kMinCommonShare of all queries.
+constexpr size_t kMaxHomeCount = 3;
+constexpr size_t kMaxCommonHomeCount = 16;
+constexpr double kMinCommonShare = 0.95;
 
 // A shard meets with these weights the demand of the cells for which it is best, second and third,
 // and an equal part of all demand. Spare space thus goes to further homes.
@@ -55,8 +43,6 @@ constexpr double kMinJitter = 0.002;
 constexpr double kMaxPenalty = 0.5;
 
 constexpr size_t kRoundCount = 6;
-// Of a query to the median query, as in the probe model.
-constexpr double kMaxCostRatio = 4;
 // RunKMeans needs positive weights.
 constexpr float kMinCellLoad = 1e-3F;
 
@@ -65,14 +51,6 @@ constexpr double kInitialPenaltyStep = 0.1;
 constexpr double kPenaltyStepDecay = 0.82;
 // Without a pseudorandom term, a step would move all of the fully covered cells or none.
 constexpr double kJitterPerStep = 4;
-
-struct SampledQuery {
-  double weight = 1;
-  // Best first. Those after the needed ones predict the needs of similar queries.
-  std::vector<uint32_t> units;
-  // The estimated CPU time, relative to the median.
-  double cost = 1;
-};
 
 struct Cell {
   std::vector<SampledQuery> queries;
@@ -136,9 +114,32 @@ class ShardDesigner {
     return contents;
   }
 
+  void SetHomes(const ShardContents& contents, HomeTable& table) {
+    const size_t max_count =
+        ComputeCommonShare(contents) >= kMinCommonShare ? kMaxCommonHomeCount : kMaxHomeCount;
+    for (uint32_t index = 0; Cell& cell : cells_) {
+      RankShards(max_count, kMinJitter, cell);
+      table.SetHomes(index++, ChooseHomes(contents, cell));
+    }
+  }
+
+ private:
+  // The share of the queries for which the units that all shards hold suffice.
+  double ComputeCommonShare(const ShardContents& contents) const {
+    const auto is_common = [&](uint32_t unit) {
+      return contents.CountShards(unit) == scheme_.shard_count;
+    };
+    double covered_weight = 0;
+    double total_weight = 0;
+    for (const Cell& cell : cells_) {
+      covered_weight += ComputeCoverage(cell, is_common).one_task_count;
+      total_weight += cell.weight;
+    }
+    return covered_weight / total_weight;
+  }
+
   // The main homes, and further ones while their intersection covers the cell nearly as well.
-  ShardList ChooseHomes(const ShardContents& contents, uint32_t cell_index) const {
-    const Cell& cell = cells_[cell_index];
+  ShardList ChooseHomes(const ShardContents& contents, const Cell& cell) const {
     const std::span<const uint32_t> main_homes = GetMainHomes(cell);
     ShardList homes(main_homes.begin(), main_homes.end());
     const double max_loss =
@@ -150,7 +151,6 @@ class ShardDesigner {
     return homes;
   }
 
- private:
   std::span<const uint32_t> GetMainHomes(const Cell& cell) const {
     return std::span(cell.best_shards).first(cell.main_home_count);
   }
@@ -208,11 +208,17 @@ class ShardDesigner {
 
   Coverage ComputeCoverage(const ShardContents& contents, const Cell& cell,
                            std::span<const uint32_t> shards) const {
+    return ComputeCoverage(cell,
+                           [&](uint32_t unit) { return contents.IsUnitShared(shards, unit); });
+  }
+
+  template <typename Predicate>
+  Coverage ComputeCoverage(const Cell& cell, Predicate is_held) const {
     Coverage coverage;
     for (const SampledQuery& query : cell.queries) {
       double loss = 0;
       for (size_t rank = 0; const uint32_t unit : GetNeededUnits(query)) {
-        loss += rank_weights_[rank++] * static_cast<double>(!contents.IsUnitShared(shards, unit));
+        loss += rank_weights_[rank++] * static_cast<double>(!is_held(unit));
       }
       const double relative_loss = loss * query.cost / kToleratedLoss;
       coverage.loss += query.weight * loss;
@@ -256,8 +262,9 @@ class ShardDesigner {
           contents.ForEachShard(unit, [&](uint32_t shard) { loads[shard] += shard_load; });
         }
       }
-      for (const uint32_t home : homes)
+      for (const uint32_t home : homes) {
         loads[home] -= remote_load / static_cast<double>(homes.size());
+      }
     }
     return loads;
   }
@@ -309,107 +316,38 @@ class ShardDesigner {
   std::vector<double> excess_loads_;
 };
 
-// The less the scores of a query's best groups differ, the more lists it reads.
-double EstimateCost(std::span<const ScoredGroup> groups) {
-  const auto get_score = [&](size_t rank) -> double {
-    return groups[std::min(rank, groups.size()) - 1].score;
-  };
-  const double range = get_score(kMinNeededUnitCount) - get_score(4);
-  return range > 0 ? 1 / (range * range) : 1;
-}
-
-SampledQuery RouteQuery(const ShardDesignInput& input, std::span<const float> query,
-                        size_t unit_count) {
-  if (input.units.granularity() == ShardUnits::Granularity::kPartitions) {
-    std::vector<uint32_t> units = input.router.FindPartitions(query, unit_count);
-    for (uint32_t& unit : units) unit = input.units.GetFirstUnit(/*partition=*/unit);
-    return {.units = std::move(units)};
-  }
-  std::vector<ScoredGroup> groups;
-  input.router.FindGroups(query, unit_count, /*min_primary_count=*/0, groups);
-  std::vector<uint32_t> units(groups.size());
-  for (size_t i = 0; i < groups.size(); ++i) units[i] = input.units.GetUnit(groups[i].id);
-  return {.units = std::move(units), .cost = EstimateCost(groups)};
-}
-
-// Returns routing queries: the logged ones, then base vectors.
-Matrix SelectQueries(const ShardDesignInput& input) {
-  Matrix queries(0, input.router.dimension());
-  const size_t max_count = std::min(GetMaxDesignQueryCount(queries.dimension()),
-                                    kMaxQueriesPerUnit * input.units.size());
-  std::vector<float> buffer;
-  for (const MatrixView source : {input.logged_queries, input.base_vectors}) {
-    for (size_t row = 0; row < source.row_count() && queries.row_count() < max_count; ++row) {
-      queries.AppendRow(PrepareRoutingQuery(input.router.metric(), source.row(row), buffer));
-    }
-  }
-  return queries;
-}
-
-Cells ClusterQueries(MatrixView queries, size_t cell_count) {
-  const Clustering clustering = RunKMeans(queries, cell_count, /*seed=*/0);
-  Cells cells(queries.dimension());
-  for (const auto& members : ListClusterMembers(clustering.assignments, cell_count)) {
-    AppendMeanCell(GatherRows(queries, members), cells);
-  }
-  return cells;
-}
-
-}  // namespace
-
-size_t GetMaxDesignQueryCount(size_t dimension) {
-  return std::min(kMaxQueryCount, kMaxQueryValueCount / dimension);
-}
-
-absl::StatusOr<ShardDesign> DesignShards(const ShardDesignInput& input, const ShardScheme& scheme,
-                                         const std::stop_token& stop_token) {
-  absl::Status cancellation = absl::CancelledError("the design of the shards was cancelled");
-  const Matrix queries = SelectQueries(input);
-  const size_t query_count = queries.row_count();
-  const size_t logged_count = input.logged_queries.row_count();
-  const size_t needed_unit_count = std::clamp(kQueriesPerUnit * input.units.size() / query_count,
-                                              kMinNeededUnitCount, kMaxNeededUnitCount);
-
-  std::vector<Cell> cells(1 + query_count / kQueriesPerCell);
-  const Cells clusters = ClusterQueries(queries, cells.size());
-  HomeTable table(input.router.metric(), clusters);
-  std::vector<double> costs;
-  for (size_t row = 0; row < query_count; ++row) {
-    if (stop_token.stop_requested()) return cancellation;
-    SampledQuery query =
-        RouteQuery(input, queries.row(row), kSearchedUnitsPerNeededUnit * needed_unit_count);
-    if (row >= logged_count) {
-      query.weight =
-          std::min(1.0, kBaseVectorWeight / static_cast<double>(query_count - logged_count));
-    }
-    if (row < logged_count || logged_count == 0) costs.push_back(query.cost);
-    cells[table.LocateQuery(queries.row(row)).region].queries.push_back(std::move(query));
-  }
-  std::ranges::sort(costs);
+// Takes the queries of `demand`. The first homes are clusters of cells with similar loads.
+std::vector<Cell> CreateCells(size_t shard_count, ShardDemand& demand) {
+  std::vector<Cell> cells;
   std::vector<float> loads;
-  for (Cell& cell : cells) {
-    for (SampledQuery& query : cell.queries) {
-      query.cost =
-          std::clamp(query.cost / costs[costs.size() / 2], 1 / kMaxCostRatio, kMaxCostRatio);
+  for (std::vector<SampledQuery>& queries : demand.queries_by_cell) {
+    Cell& cell = cells.emplace_back(Cell{.queries = std::move(queries)});
+    for (const SampledQuery& query : cell.queries) {
       cell.weight += query.weight;
       cell.load += query.weight * query.cost;
     }
     loads.push_back(std::max(static_cast<float>(cell.load), kMinCellLoad));
   }
-  const Clustering initial_homes = RunKMeans(
-      clusters.centroids, std::min<size_t>(scheme.shard_count, cells.size()), /*seed=*/0, loads);
-  for (size_t i = 0; i < cells.size(); ++i) cells[i].best_shards = {initial_homes.assignments[i]};
+  const Clustering homes =
+      RunKMeans(demand.cell_centroids, std::min(shard_count, cells.size()), /*seed=*/0, loads);
+  for (size_t i = 0; i < cells.size(); ++i) cells[i].best_shards = {homes.assignments[i]};
+  return cells;
+}
 
-  ShardDesigner designer(input.units, scheme, std::move(cells), needed_unit_count);
+}  // namespace
+
+absl::StatusOr<ShardDesign> DesignShards(const ShardDesignInput& input, const ShardScheme& scheme,
+                                         const std::stop_token& stop_token) {
+  ASSIGN_OR_RETURN(ShardDemand demand, SampleShardDemand(input, stop_token));
+  ShardDesigner designer(input.units, scheme, CreateCells(scheme.shard_count, demand),
+                         demand.needed_unit_count);
   for (size_t round = 1; round < kRoundCount; ++round) {
     designer.RunRound();
-    if (stop_token.stop_requested()) return cancellation;
+    if (stop_token.stop_requested()) return absl::CancelledError("the shard design was cancelled");
   }
   const ShardContents contents = designer.RunRound();
-  for (uint32_t cell = 0; cell < table.cell_count(); ++cell) {
-    table.SetHomes(cell, designer.ChooseHomes(contents, cell));
-  }
-  ShardDesign design{contents.CreateManifests(), std::move(table)};
+  designer.SetHomes(contents, demand.table);
+  ShardDesign design{contents.CreateManifests(), std::move(demand.table)};
   for (uint32_t shard = 0; pb::ShardManifest& manifest : design.shards) {
     manifest.set_min_replica_count(scheme.GetReplicaCount(shard++));
   }

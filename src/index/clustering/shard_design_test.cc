@@ -122,6 +122,14 @@ TEST_F(ShardDesignTest, ConcentratedQueriesGetSeveralHomesAndLoadFollowsTheRepli
   }
 }
 
+TEST_F(ShardDesignTest, EveryShardIsAHomeIfEachHasRoomForAllThatQueriesNeed) {
+  const pb::VersionManifest manifest =
+      Design({.shard_count = 6, .overlap = 4}, DrawPoints(50'000, kSide / 4.0, 2));
+  const Outcome outcome = RouteUnseenQueries(manifest, kSide / 4.0);
+  EXPECT_GT(outcome.home_share, 0.99);
+  EXPECT_GT(outcome.mean_home_count, 5.9);
+}
+
 TEST_F(ShardDesignTest, IsDeterministicAndAcceptsIdenticalQueriesAndMoreShardsThanCells) {
   const Matrix queries(1000, 2);
   const pb::VersionManifest manifest = Design({600, 1}, queries, Granularity::kPartitions);

@@ -10,6 +10,8 @@ namespace {
 
 // The lists of a smaller share of the groups say too little about the others.
 constexpr double kMinScoredShare = 0.5;
+// A query reads lists from about one in this many of its groups.
+constexpr size_t kCandidatesPerReadGroup = 3;
 
 ShardCover FindValueGroups(const RoutingData& routing, std::span<const float> query,
                            const ShardList& homes, size_t group_count,
@@ -62,7 +64,7 @@ uint64_t ListRanking::CreateTasks(const ShardMap& map) {
   for (size_t rank = 0; const ScoredGroup& group : groups_) {
     ShardTask& task = tasks_.FindOrAddTask(
         cover_.other_shards.empty() ? home : map.FindShard(cover_, group.id).value_or(home));
-    const uint64_t weight = GetGroupWeight(rank++, groups_.size());
+    const uint64_t weight = GetGroupWeight(rank++, 1 + groups_.size() / kCandidatesPerReadGroup);
     task.groups.push_back(group.id);
     task.weight += weight;
     total_weight += weight;

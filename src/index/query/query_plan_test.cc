@@ -96,7 +96,8 @@ TEST_F(QueryPlanTest, ThresholdSavesTheScoringTaskOfTheOtherShard) {
   EXPECT_THAT(RunPlan(/*list_count=*/5, {.k = 450}), ElementsAre(2, 2));
   EXPECT_THAT(RunPlan(/*list_count=*/5, {.k = 450}, /*uses_threshold=*/true), ElementsAre(1, 2));
   EXPECT_THAT(plan_.answer().ids, ElementsAreArray(MakeIdRange(0, 450)));
-  EXPECT_EQ(plan_.scanned_list_count(), 5);
+  // The other shard's number of lists is only estimated.
+  EXPECT_NEAR(plan_.scanned_list_count(), 6, 1);
 }
 
 TEST_F(QueryPlanTest, RepeatsBothStepsIfTheListsHoldFewerThanKIds) {

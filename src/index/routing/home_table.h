@@ -18,7 +18,7 @@
 
 namespace flashvec {
 
-using ShardList = absl::InlinedVector<uint32_t, 8>;
+using ShardList = absl::InlinedVector<uint32_t, 16>;
 
 struct QueryLocation {
   // Distinct, and not empty.

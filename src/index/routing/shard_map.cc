@@ -81,7 +81,13 @@ absl::StatusOr<ShardMap> ShardMap::Create(const pb::VersionManifest& manifest,
   }
   for (uint32_t partition = 0; partition < partition_count; ++partition) {
     GroupMask held_groups = 0;
-    for (const PartitionCopy& copy : map.GetCopies(partition)) held_groups |= copy.groups;
+    const std::span<const PartitionCopy> copies = map.GetCopies(partition);
+    GroupMask common_groups = copies.size() == map.shard_count() ? kAllGroups : 0;
+    for (const PartitionCopy& copy : copies) {
+      held_groups |= copy.groups;
+      common_groups &= copy.groups;
+    }
+    map.common_groups_.push_back(common_groups);
     if (held_groups != kAllGroups) {
       return absl::DataLossError(absl::StrFormat("partition %d has groups in no shard", partition));
     }
@@ -107,7 +113,8 @@ void ShardMap::AddToShards(GroupId group, uint64_t weight, ShardWeights& weights
 }
 
 bool ShardMap::IsGroupShared(const ShardList& shards, GroupId group) const {
-  return std::ranges::all_of(shards, [&](uint32_t shard) { return HoldsGroup(shard, group); });
+  return (common_groups_[group.partition] & GetGroupBit(group.index)) != 0 ||
+         std::ranges::all_of(shards, [&](uint32_t shard) { return HoldsGroup(shard, group); });
 }
 
 ShardMap::ShardWeights ShardMap::ComputeCoverages(std::span<const ScoredGroup> groups) const {

@@ -133,6 +133,8 @@ class ShardMap {
   // The copies of partition p are copies_[first_copies_[p], first_copies_[p + 1]).
   std::vector<uint32_t> first_copies_;
   std::vector<PartitionCopy> copies_;
+  // By partition: the groups that every shard holds.
+  std::vector<GroupMask> common_groups_;
   std::vector<int32_t> penalties_;
   std::optional<HomeTable> home_table_;
 };
