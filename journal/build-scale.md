@@ -70,3 +70,34 @@ times on one had taken 54 s on VMs.
 
 Duplicating every remaining task when workers are idle was rejected: it raises the busy share without
 doing work, and adds load to the store. Overlapping stages was not tried.
+
+## Bytes, not requests
+
+A build of 500 million vectors kept 1,014 workers waiting for most of 1,206 s. The first guess was the number of
+requests, so each worker now logs the reads of each attempt. At 100 million preset vectors, with an input of 26 GB:
+
+| Stage | One partition for each task: GB, reads | Several, with retained and merged reads: GB, reads |
+| --- | --- | --- |
+| `search` | 35, 337,000 | 19, 147,000 |
+| Its shuffle | 0.1, 95,000 | 0.3, 3,000 |
+| `cluster` | 89, 434,000 | 56, 124,000 |
+| The second `price` | 21, 782,000 | 13, 294,000 |
+| Each `trial` | 158, 828,000 | 88, 319,000 |
+
+A one-core store VM moved about 150 MB/s, so the bytes bound the stages before the requests did. Each partition read all
+training queries of 160 owners. Three changes were measured only together: a task has several consecutive
+partitions, keeps their neighbors' messages within a sixteenth of its memory for each kind, and reads adjacent blobs with one
+request, for which writers order their messages by kind. I expected a factor of five from up to eight partitions and got two,
+because consecutive partitions share only half of their owners.
+
+| Other change | Reason |
+| --- | --- |
+| An S3 deletion is one request | Arrow sends three, the last of which writes a directory marker |
+| The stored rows are verified during the shard design | That task ran alone for 25 to 60 s |
+| Tasks have equal estimated costs instead of equal partition counts | One partition's `cluster` took 0.2 to 5 times the mean, and 16 adjacent ones up to twice |
+
+| Rejected on paper | Reason |
+| --- | --- |
+| A cache in the worker, with tasks returning to it in each trial | A worker's share of 200 billion vectors does not fit its memory |
+| Prefetching the next partition | Five workers on three cores already kept them over 95% busy in `cluster` |
+| Starting the tasks that were slowest in the previous stage first | It cannot split a task that is longer than the rest of its stage |

@@ -7,10 +7,11 @@
 #include <cstdint>
 #include <iterator>
 #include <limits>
-#include <map>
 #include <numbers>
-#include <set>
 #include <utility>
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "util/hash.h"
 #include "util/portable_math.h"
@@ -40,8 +41,8 @@ uint64_t HashRow(std::span<const float> row) {
 
 absl::StatusOr<WeightedRows> SampleWeightedRows(RowSource source, size_t dimension,
                                                 size_t max_count) {
-  std::map<uint64_t, DrawnRow> rows_by_hash;
-  std::set<std::pair<double, uint64_t>> keys_and_hashes;
+  absl::flat_hash_map<uint64_t, DrawnRow> rows_by_hash;
+  absl::btree_set<std::pair<double, uint64_t>> keys_and_hashes;
   double threshold = std::numeric_limits<double>::infinity();
   Random random(/*seed=*/1);
   RETURN_IF_ERROR(source([&](std::span<const float> values, double weight) {
@@ -52,7 +53,7 @@ absl::StatusOr<WeightedRows> SampleWeightedRows(RowSource source, size_t dimensi
     if (key >= row.key) return;
     keys_and_hashes.erase({row.key, hash});
     keys_and_hashes.emplace(key, hash);
-    row = {.key = key, .values = {values.begin(), values.end()}};
+    row.key = key;
     if (rows_by_hash.size() <= max_count) return;
     const auto last = std::prev(keys_and_hashes.end());
     threshold = last->first;
@@ -61,17 +62,22 @@ absl::StatusOr<WeightedRows> SampleWeightedRows(RowSource source, size_t dimensi
   }));
   RETURN_IF_ERROR(source([&](std::span<const float> values, double weight) {
     const auto entry = rows_by_hash.find(HashRow(values));
-    if (entry != rows_by_hash.end()) entry->second.weight += weight;
+    if (entry == rows_by_hash.end()) return;
+    entry->second.weight += weight;
+    entry->second.values.assign(values.begin(), values.end());
   }));
 
+  std::vector<std::pair<uint64_t, DrawnRow>> rows(std::move_iterator(rows_by_hash.begin()),
+                                                  std::move_iterator(rows_by_hash.end()));
+  std::ranges::sort(rows, {}, [](const auto& entry) { return entry.first; });
   SampleMoments weights;
-  for (auto& [hash, row] : rows_by_hash) {
+  for (auto& [hash, row] : rows) {
     if (row.weight == 0) return absl::UnavailableError("the queries changed while they were read");
     row.weight /= GetDrawProbability(row.weight * threshold);
     weights.AddValue(row.weight);
   }
   WeightedRows sample{.rows = Matrix(0, dimension)};
-  for (const auto& [hash, row] : rows_by_hash) {
+  for (const auto& [hash, row] : rows) {
     sample.rows.AppendRow(row.values);
     sample.weights.push_back(static_cast<float>(row.weight / weights.GetMean()));
   }
