@@ -26,8 +26,7 @@ from benchmarks.request_log import BenchRun, run_bench, summarize_requests
 from benchmarks.run_benchmark import INDEX, K_RANGE, find_split, run_flashvec
 
 TIMEOUT_MS = 20
-MAX_MISSED_SHARE = 0.001
-BISECTION_STEP_COUNT = 5
+OTHER_INDEX = "other"
 ZONE_COUNT = 3
 # The load runs this long before a fault, a hot spot or an overload.
 LEAD_SECONDS = 1
@@ -36,6 +35,12 @@ ADAPTATION_SECONDS = 0.25
 HOT_PERIOD_SECONDS = 3
 # With the default of 8, the busiest nodes collect the queries and the others are partly idle.
 CLOSED_LOOP_QUERIES_PER_NODE = 64
+
+
+def select_fields(report: dict[str, Any], *keys: str) -> dict[str, float]:
+    keys += ("recall_mean", "nodes_per_query", "cpu_ms_per_query", "send_delay_p999_ms")
+    keys += ("drive_utilization_mean", "drive_utilization_max")
+    return {key: round(report[key], 3) for key in keys if report[key] is not None}
 
 
 class Experiment:
@@ -55,13 +60,15 @@ class Experiment:
     def stop_cluster(self) -> None:
         self.run_command("cluster", "down", "--directory", self.directory)
 
-    def build_index(self) -> None:
-        self.run_command(
+    def build_index(self, *arguments: object) -> int:
+        """Returns the new version."""
+        build = self.run_command(
             "build", INDEX, "--metric", self.options.metric, "--k-range", K_RANGE,
             "--input", find_split(self.options.dataset, "base"),
             "--queries", find_split(self.options.dataset, "learn"),
-            *shlex.split(self.options.build_arguments),
+            *shlex.split(self.options.build_arguments), *arguments,
         )  # fmt: skip
+        return int(build["version"])
 
     def list_node_pids(self) -> list[int]:
         nodes = self.run_command("status")["nodes"]
@@ -69,16 +76,31 @@ class Experiment:
             node["pid"] for node in sorted(nodes, key=lambda node: (len(node["id"]), node["id"]))
         ]
 
+    def find_busiest_pid(self, *arguments: object, seed: int = 0) -> int:
+        run = self.run_load(*arguments, duration_s=2, seed=seed)
+        node_id = max(run.report["nodes"], key=lambda node: node["cpu_seconds"])["id"]
+        nodes = self.run_command("status")["nodes"]
+        return next(int(node["pid"]) for node in nodes if node["id"] == node_id)
+
+    def choose_faulty_pids(self) -> list[int]:
+        """Returns one node for each trial: the busiest, and then random ones."""
+        busiest_pid = self.find_busiest_pid("--rate", 0.7 * self.goodput, "--zipf", 0)
+        other_pids = [pid for pid in self.list_node_pids() if pid != busiest_pid]
+        return [busiest_pid, *random.sample(other_pids, self.options.trials - 1)]
+
+    def get_load_arguments(self, duration_s: float, seed: int = 0) -> list[object]:
+        ground_truth = self.options.dataset / "groundtruth.bin"
+        scoring = ("--groundtruth", ground_truth) if ground_truth.exists() else ()
+        return [
+            *scoring, "--recall-queries", self.options.recall_queries,
+            "--duration-s", duration_s, "--seed", seed or random.randrange(2**31),
+        ]  # fmt: skip
+
     def start_load(
         self, *arguments: object, duration_s: float = 0, seed: int = 0
     ) -> AbstractContextManager[BenchRun]:
-        ground_truth = self.options.dataset / "groundtruth.bin"
-        scoring = ("--groundtruth", ground_truth) if ground_truth.exists() else ()
-        return run_bench(self.options, [
-            *arguments, *scoring, "--recall-queries", self.options.recall_queries,
-            "--duration-s", duration_s or self.duration_s,
-            "--seed", seed or random.randrange(2**31),
-        ])  # fmt: skip
+        load_arguments = self.get_load_arguments(duration_s or self.duration_s, seed)
+        return run_bench(self.options, [*arguments, *load_arguments])
 
     def run_load(self, *arguments: object, duration_s: float = 0, seed: int = 0) -> BenchRun:
         with self.start_load(*arguments, duration_s=duration_s, seed=seed) as run:
@@ -104,46 +126,31 @@ class Experiment:
             "answered_qps": round(answer_count / sum(end - start for start, end in windows)),
             "missed_percent": round(100 * summary["missed"] / summary["requests"], 3),
             **{key: summary[key] for key in ("refused", "latency_mean_ms", "latency_p999_ms")},
-            **{
-                key: round(run.report[key], 3)
-                for key in (
-                    "recall_mean",
-                    "nodes_per_query",
-                    "cpu_ms_per_query",
-                    "send_delay_p999_ms",
-                )
-                if run.report[key] is not None
-            },
+            **select_fields(run.report),
         }
         print(json.dumps({"measurement": name, **fields, **result}), flush=True)
 
     def get_closed_loop_arguments(self) -> list[object]:
         return ["--saturate", "--concurrency", CLOSED_LOOP_QUERIES_PER_NODE * self.options.nodes]
 
-    def measure_saturation(self, name: str, *arguments: object) -> float:
-        run = self.run_load(*self.get_closed_loop_arguments(), *arguments)
-        self.print_result(name, run)
-        return float(run.report["answered_qps"])
+    def measure_saturation(self, name: str, *arguments: object) -> None:
+        self.print_result(name, self.run_load(*self.get_closed_loop_arguments(), *arguments))
 
-    def measure_goodput(self, name: str, saturation_qps: float) -> float:
-        passed_qps, failed_qps = 0.0, saturation_qps
-        for _ in range(BISECTION_STEP_COUNT):
-            rate = (passed_qps + failed_qps) / 2
-            run = self.run_load("--rate", rate)
-            if run.report["meets_service_level"]:
-                passed_qps = rate
-            else:
-                failed_qps = rate
-            if passed_qps in (0, rate):
-                reported_run = run
-        self.print_result(name, reported_run, goodput_qps=round(passed_qps))
-        return passed_qps
+    def measure_goodput(self, prefix: str = "") -> float:
+        self.measure_saturation(f"{prefix}saturation")
+        report = self.run_command(
+            "bench", INDEX, "--queries", self.options.queries, "--threads", self.options.threads,
+            "--find-goodput", "--concurrency", CLOSED_LOOP_QUERIES_PER_NODE * self.options.nodes,
+            *self.get_load_arguments(self.options.goodput_duration_s),
+        )  # fmt: skip
+        fields = select_fields(report, "goodput_qps", "latency_mean_ms", "bytes_read_per_query")
+        result = {"measurement": f"{prefix}goodput", **fields, "trials": report["trials"]}
+        print(json.dumps(result), flush=True)
+        return float(report["goodput_qps"])
 
     @cached_property
     def goodput(self) -> float:
-        return self.options.goodput or self.measure_goodput(
-            "goodput", self.measure_saturation("saturation")
-        )
+        return self.options.goodput or self.measure_goodput()
 
     def measure_fault(
         self,
@@ -171,6 +178,11 @@ class Experiment:
         yield
         self.start_cluster()
 
+    @contextmanager
+    def publish_version(self, version: int) -> Iterator[None]:
+        self.run_command("publish", INDEX, version)
+        yield
+
 
 def run_goodput(experiment: Experiment) -> None:
     if experiment.goodput == 0:
@@ -180,18 +192,16 @@ def run_goodput(experiment: Experiment) -> None:
 def run_stalls(experiment: Experiment) -> None:
     killed_pid, *pids = random.sample(experiment.list_node_pids(), experiment.options.nodes)
     with experiment.kill_node(killed_pid), stall_processes(pids):
-        experiment.measure_goodput(
-            "stalls_goodput", experiment.measure_saturation("stalls_saturation")
-        )
+        experiment.measure_goodput("stalls_")
 
 
 def run_kills(experiment: Experiment) -> None:
-    for pid in random.sample(experiment.list_node_pids(), experiment.options.trials):
+    for pid in experiment.choose_faulty_pids():
         experiment.measure_fault("kill", experiment.kill_node(pid))
 
 
 def run_pauses(experiment: Experiment) -> None:
-    for pid in random.sample(experiment.list_node_pids(), experiment.options.trials):
+    for pid in experiment.choose_faulty_pids():
         experiment.measure_fault("pause", pause_processes([pid]))
         experiment.start_cluster()
 
@@ -203,12 +213,13 @@ def run_zone_loss(experiment: Experiment) -> None:
 
 
 def run_publication(experiment: Experiment) -> None:
-    """Reports the whole `reshard`, whose version the nodes load in full, and the time after it."""
+    """The first trial loads a new version in full. The others switch between it and the old one."""
+    versions = experiment.run_command("versions", INDEX)["versions"]
+    (old_version,) = (entry["version"] for entry in versions if entry["state"] == "serving")
+    new_version = experiment.build_index("--no-publish")
     rate = 0.7 * experiment.goodput
     with experiment.start_load("--rate", rate, duration_s=experiment.options.publication_s) as run:
-        experiment.run_command(
-            "reshard", INDEX, "--queries", find_split(experiment.options.dataset, "learn")
-        )
+        experiment.run_command("publish", INDEX, new_version)
         switch_s = time.time() - run.start_time
     if switch_s + experiment.duration_s > experiment.options.publication_s:
         raise SystemExit(f"error: the publication took {switch_s:.0f} s; raise --publication-s")
@@ -216,6 +227,9 @@ def run_publication(experiment: Experiment) -> None:
     experiment.print_result(
         "publication", run, [(switch_s - 1, switch_s - 1 + experiment.duration_s)]
     )
+    for trial in range(1, experiment.options.trials):
+        version = old_version if trial % 2 else new_version
+        experiment.measure_fault("publication", experiment.publish_version(version))
 
 
 def run_overload(experiment: Experiment) -> None:
@@ -246,27 +260,29 @@ def run_overload(experiment: Experiment) -> None:
         )
 
 
-def run_batch_job(experiment: Experiment) -> None:
-    duration_s = experiment.duration_s
-    load = experiment.start_load(
-        "--rate", 0.5 * experiment.goodput, duration_s=duration_s + 2 * LEAD_SECONDS
-    )
+def run_batch_jobs(experiment: Experiment) -> None:
+    options, duration_s = experiment.options, experiment.duration_s
+    experiment.run_command(
+        "build", OTHER_INDEX, "--metric", options.metric, "--k-range", K_RANGE,
+        "--input", find_split(options.dataset, "learn"),
+    )  # fmt: skip
     job_arguments = [
-        *experiment.get_closed_loop_arguments(),
-        "--duration-s",
-        duration_s,
-        "--recall-queries",
-        0,
-    ]
-    with load as run, run_bench(experiment.options, job_arguments) as job:
-        start_s = job.start_time - run.start_time
-    experiment.print_result(
-        "beside_batch_job",
-        run,
-        [(start_s, start_s + duration_s)],
-        batch_qps=round(job.report["answered_qps"]),
-        batch_refused=job.report["refused"],
-    )
+        *experiment.get_closed_loop_arguments(), "--duration-s", duration_s, "--recall-queries", 0,
+    ]  # fmt: skip
+    for index in (INDEX, OTHER_INDEX):
+        load = experiment.start_load(
+            "--rate", 0.5 * experiment.goodput, duration_s=duration_s + 2 * LEAD_SECONDS
+        )
+        job_options = argparse.Namespace(**{**vars(options), "index": index})
+        with load as run, run_bench(job_options, job_arguments) as job:
+            start_s = job.start_time - run.start_time
+        experiment.print_result(
+            f"beside_batch_job_on_{index}",
+            run,
+            [(start_s, start_s + duration_s)],
+            batch_qps=round(job.report["answered_qps"]),
+            batch_refused=job.report["refused"],
+        )
 
 
 def run_hot_spots(experiment: Experiment) -> None:
@@ -298,11 +314,7 @@ def run_hot_spots(experiment: Experiment) -> None:
     # The same seed gives the same item, so the first run identifies its busiest node.
     hot_item = ("--hot-items", 1, "--hot-start-s", 0, "--hot-ramp-s", 0, "--hot-period-s", 3600)
     seed = random.randrange(1, 2**31)
-    run = experiment.run_load("--rate", 200, *hot_item, duration_s=2, seed=seed)
-    node_id = max(run.report["nodes"], key=lambda node: node["cpu_seconds"])["id"]
-    (pid,) = (
-        node["pid"] for node in experiment.run_command("status")["nodes"] if node["id"] == node_id
-    )
+    pid = experiment.find_busiest_pid("--rate", 200, *hot_item, seed=seed)
     experiment.measure_fault(
         "hot_node_killed",
         experiment.kill_node(pid),
@@ -315,7 +327,7 @@ def run_hot_spots(experiment: Experiment) -> None:
 SCENARIOS: dict[str, Callable[[Experiment], None]] = {
     "goodput": run_goodput,
     "overload": run_overload,
-    "batch_job": run_batch_job,
+    "batch_jobs": run_batch_jobs,
     "pauses": run_pauses,
     "kills": run_kills,
     "zone_loss": run_zone_loss,
@@ -337,6 +349,7 @@ def parse_arguments() -> argparse.Namespace:
         "--directory", type=Path, required=True, help="of the cluster; a later run reuses its index"
     )
     parser.add_argument("--duration-s", type=float, default=10, help="of each measurement")
+    parser.add_argument("--goodput-duration-s", type=float, default=60, help="of its last trial")
     parser.add_argument("--publication-s", type=float, default=120, help="of that scenario's load")
     parser.add_argument("--trials", type=int, default=10, help="of kills and of pauses")
     parser.add_argument("--goodput", type=float, default=0, help="queries/s; 0 measures it")
