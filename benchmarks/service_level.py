@@ -371,8 +371,13 @@ def main() -> None:
     experiment = Experiment(options)
     config = options.directory / "cluster.toml"
     is_new_cluster = not config.exists()
+    cpus = sorted(os.sched_getaffinity(0))
+    if len(cpus) <= options.nodes:
+        raise SystemExit(f"error: --nodes is {options.nodes}, but there are only {len(cpus)} CPUs")
     try:
         experiment.start_cluster(
+            *("--node-cpus", ",".join(map(str, cpus[: options.nodes]))),
+            *("--worker-cpus", ",".join(map(str, cpus))),
             *("--nodes", options.nodes, "--zones", ZONE_COUNT, "--list-cache-mb", 0),
             # An audit would run on the cores of the nodes.
             *("--set", "node.queries_per_recall_audit=0"),
@@ -380,6 +385,8 @@ def main() -> None:
         )
         if is_new_cluster:
             experiment.build_index()
+        # The load generators inherit it.
+        os.sched_setaffinity(0, cpus[options.nodes :])
         for name, run_scenario in SCENARIOS.items():
             if name in options.scenarios:
                 run_scenario(experiment)
