@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <future>
-#include <random>
 #include <utility>
 
 #include <absl/algorithm/container.h>
@@ -63,32 +62,20 @@ absl::StatusOr<std::unique_ptr<ClientThread>> ClientThread::Start(
   for (NodeIndex node = 0; node < options.addresses.size(); ++node) {
     ASSIGN_OR_RETURN(auto channel, RpcChannel::Create(thread->context_, options.addresses[node],
                                                       security, {.role = Role::kQuery}));
-    thread->dispatcher_->SetChannel(node, std::move(channel));
+    thread->dispatcher_.SetChannel(node, std::move(channel));
     thread->all_nodes_.push_back(node);
     thread->node_keys_.emplace_back();
     thread->node_key_trackers_.AddTask(thread->TrackNodeKey(node));
   }
-  thread->thread_ = std::thread([&context = thread->context_] { context.run(); });
+  // The timers of the channels keep the context running.
+  thread->thread_ = std::jthread([&context = thread->context_] { context.run(); });
   return thread;
-}
-
-ClientThread::ClientThread(size_t max_pending_query_count, RouteDirectory& routes)
-    : max_pending_query_count_(max_pending_query_count),
-      routes_(routes),
-      work_guard_(context_.get_executor()),
-      dispatcher_(std::in_place, loop_, std::random_device()()) {}
-
-ClientThread::~ClientThread() {
-  work_guard_.reset();
-  if (thread_.joinable()) thread_.join();
 }
 
 void ClientThread::CancelQueries() {
   std::packaged_task<void()> cancel([this] {
+    is_cancelled_ = true;
     queries_.CancelAll();
-    node_key_trackers_.CancelAll();
-    dispatcher_.reset();
-    loop_.CancelTimer();
   });
   asio::post(context_, std::move(cancel)).wait();
 }
@@ -100,12 +87,12 @@ bool ClientThread::CheckAllNodes(const std::function<bool(NodeIndex)>& predicate
 
 bool ClientThread::IsFullyConnected() {
   return CheckAllNodes(
-      [this](NodeIndex node) { return dispatcher_->GetHealth(node) != Health::kDisconnected; });
+      [this](NodeIndex node) { return dispatcher_.GetHealth(node) != Health::kDisconnected; });
 }
 
 bool ClientThread::AreNodesIdentified() {
   return CheckAllNodes([this](NodeIndex node) {
-    return node_keys_[node] || dispatcher_->GetHealth(node) == Health::kDisconnected;
+    return node_keys_[node] || dispatcher_.GetHealth(node) == Health::kDisconnected;
   });
 }
 
@@ -114,10 +101,10 @@ Task<> ClientThread::TrackNodeKey(NodeIndex node) {
   pb::GetNodeKeyResponse response;
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     const CallResult result =
-        co_await dispatcher_->Call({.method = pb::NODE_METHOD_GET_NODE_KEY,
-                                    .replicas = {&node, 1},
-                                    .deadline = loop_.GetTime() + kNodeKeyLifetime},
-                                   request, response);
+        co_await dispatcher_.Call({.method = pb::NODE_METHOD_GET_NODE_KEY,
+                                   .replicas = {&node, 1},
+                                   .deadline = loop_.GetTime() + kNodeKeyLifetime},
+                                  request, response);
     if (result.status.ok()) node_keys_[node] = response.node_key();
     if (is_first_attempt) ++attempted_node_count_;
     co_await loop_.SleepFor(result.status.ok() ? kNodeKeyLifetime : kNodeKeyRetryDelay);
@@ -127,34 +114,32 @@ Task<> ClientThread::TrackNodeKey(NodeIndex node) {
 void ClientThread::Search(v1::SearchRequest request, Route route, TimePoint deadline,
                           ResultCallback on_result) {
   asio::post(context_, [this, request = std::move(request), route = std::move(route), deadline,
-                        enqueue_time = Clock::now(), on_result = std::move(on_result)]() mutable {
-    if (!dispatcher_) {
+                        on_result = std::move(on_result)]() mutable {
+    if (is_cancelled_) {
       on_result(CreateCancelledResult());
     } else if (queries_.GetRunningCount() >= max_pending_query_count_) {
       on_result(CreateErrorResult(
           absl::ResourceExhaustedError("the client has reached its max_pending_query_count")));
     } else {
-      queries_.AddTask(RunQuery(std::move(request), std::move(route), enqueue_time, deadline,
-                                std::move(on_result)));
+      queries_.AddTask(
+          RunQuery(std::move(request), std::move(route), deadline, std::move(on_result)));
     }
   });
 }
 
-Task<> ClientThread::RunQuery(v1::SearchRequest request, Route route, TimePoint enqueue_time,
-                              TimePoint deadline, ResultCallback on_result) {
+Task<> ClientThread::RunQuery(v1::SearchRequest request, Route route, TimePoint deadline,
+                              ResultCallback on_result) {
   absl::InlinedVector<NodeIndex, 8> replicas;
   for (const NodeIndex node : all_nodes_) {
     if (absl::c_contains(route.replicas, node_keys_[node])) replicas.push_back(node);
   }
   absl::Cleanup report_cancellation = [&] { on_result(CreateCancelledResult()); };
   v1::SearchResponse response;
-  const TimePoint now = loop_.GetTime();
-  const CallResult call = co_await dispatcher_->Call({.method = pb::NODE_METHOD_SEARCH,
-                                                      .replicas = replicas,
-                                                      .fallback_nodes = all_nodes_,
-                                                      .deadline = GetExpiryTime(now, deadline),
-                                                      .queue_delay = now - enqueue_time},
-                                                     request, response);
+  const CallOptions options{.method = pb::NODE_METHOD_SEARCH,
+                            .replicas = replicas,
+                            .fallback_nodes = all_nodes_,
+                            .deadline = GetExpiryTime(loop_.GetTime(), deadline)};
+  const CallResult call = co_await dispatcher_.Call(options, request, response);
   std::move(report_cancellation).Cancel();
   SearchResult result =
       call.status.ok() ? AcceptAnswer(request, route, response) : CreateErrorResult(call.status);

@@ -5,12 +5,9 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <random>
 #include <thread>
 #include <vector>
-
-#include <absl/status/statusor.h>
-#include <asio/executor_work_guard.hpp>
-#include <asio/io_context.hpp>
 
 #include "client/route_directory.h"
 
@@ -29,7 +26,9 @@ class ClientThread {
       RouteDirectory& routes);
 
   // Joins the thread; CancelQueries must have been called.
-  ~ClientThread();
+  ~ClientThread() {
+    asio::post(context_, [this] { context_.stop(); });
+  }
 
   // Finishes the pending queries, and all later ones, with kCancelled.
   void CancelQueries();
@@ -44,10 +43,11 @@ class ClientThread {
   bool AreNodesIdentified();
 
  private:
-  ClientThread(size_t max_pending_query_count, RouteDirectory& routes);
+  ClientThread(size_t max_pending_query_count, RouteDirectory& routes)
+      : max_pending_query_count_(max_pending_query_count), routes_(routes) {}
 
-  Task<> RunQuery(v1::SearchRequest request, Route route, TimePoint enqueue_time,
-                  TimePoint deadline, ResultCallback on_result);
+  Task<> RunQuery(v1::SearchRequest request, Route route, TimePoint deadline,
+                  ResultCallback on_result);
   SearchResult AcceptAnswer(const v1::SearchRequest& request, const Route& route,
                             const v1::SearchResponse& response);
   Task<> TrackNodeKey(NodeIndex node);
@@ -57,17 +57,16 @@ class ClientThread {
   RouteDirectory& routes_;
 
   asio::io_context context_{1};
-  asio::executor_work_guard<asio::io_context::executor_type> work_guard_;
   AsioEventLoop loop_{context_};
-  // Empty after CancelQueries.
-  std::optional<Dispatcher> dispatcher_;
+  Dispatcher dispatcher_{loop_, std::random_device()()};
+  bool is_cancelled_ = false;
   // 0, 1, ..., and the key of the node that last answered at each address.
   std::vector<NodeIndex> all_nodes_;
   std::vector<std::optional<NodeKey>> node_keys_;
   std::atomic<size_t> attempted_node_count_ = 0;
   TaskGroup node_key_trackers_;
   TaskGroup queries_;
-  std::thread thread_;
+  std::jthread thread_;
 };
 
 }  // namespace flashvec

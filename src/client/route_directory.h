@@ -9,7 +9,6 @@
 #include <optional>
 #include <string>
 #include <thread>
-#include <vector>
 
 #include "client/client.h"
 #include "dispatch/async/asio_event_loop.h"

@@ -29,7 +29,7 @@ constexpr double kMaxWaitShare = 0.55;
 // Each query spends credit in proportion to how far its wait exceeds this share of its timeout, or
 // earns it. A refusal counts as the whole timeout. The unit is the thread's time.
 constexpr double kTargetWaitShare = 0.2;
-constexpr double kMaxCreditSeconds = 0.2;
+constexpr double kMaxCreditSeconds = 0.3;
 // The credit that extends the longest wait by one timeout.
 constexpr double kCreditSecondsPerTimeout = 0.05;
 // The longest wait without credit, as a share of the timeout. It is at least kMinQueueLength mean

@@ -79,7 +79,7 @@ TEST_F(AdmissionQueueTest, ALateHedgeDoesNotOvertakeAFullQueue) {
 TEST_F(AdmissionQueueTest, AllowsAWaitOfTwoServiceTimesUnderOverload) {
   AddQueries(1, Priority::kInteractive, milliseconds(20))
       .ticket.StartReading(/*byte_count=*/4'000'000);
-  AddQueries(200, Priority::kInteractive, milliseconds(20));
+  AddQueries(400, Priority::kInteractive, milliseconds(20));
   requests_.clear();
   EXPECT_TRUE(AddQueries(3, Priority::kInteractive, milliseconds(20)).HasStarted());
   EXPECT_THAT(AddQueries(1, Priority::kInteractive, milliseconds(20)).status.value(),

@@ -10,8 +10,7 @@ void CacheReplicaTable::RecordReplicas(uint64_t region, std::span<const NodeKey>
                                        TimePoint now) {
   if (node_keys.empty()) return;
   const std::lock_guard lock(mutex_);
-  if (now >= next_removal_time_) {
-    next_removal_time_ = now + kLifetime;
+  if (!regions_.contains(region)) {
     absl::erase_if(regions_, [now](const auto& entry) {
       return std::ranges::all_of(entry.second,
                                  [now](const auto& node) { return node.second <= now; });

@@ -30,7 +30,6 @@ class CacheReplicaTable {
   mutable std::mutex mutex_;
   // The expiry time of each node of each region.
   absl::flat_hash_map<uint64_t, absl::flat_hash_map<NodeKey, TimePoint>> regions_;
-  TimePoint next_removal_time_;
 };
 
 }  // namespace flashvec

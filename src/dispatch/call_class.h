@@ -1,7 +1,7 @@
 #pragma once
 
 #include <cstddef>
-#include <cstdint>
+#include <limits>
 
 #include "util/clock.h"
 
@@ -17,9 +17,8 @@ class CallClass {
 
   Duration mean_latency() const { return mean_latency_; }
 
-  // The silence after which a node is pinged, and the age at which an attempt is hedged.
+  // The silence after which a node is pinged.
   Duration GetPingDelay(Duration timeout) const;
-  Duration GetHedgeDelay(Duration timeout) const;
 
   // Returns `latency` as a bounded multiple of the mean.
   double ComputeSlowdown(Duration latency) const;
@@ -32,34 +31,21 @@ class CallClass {
   // Counts a call as pending, or returns false if the congestion window is full. A node's admission
   // queue cannot see a queue in the network, which would otherwise grow until every call is late.
   bool TryStartCall(TimePoint now);
-  bool IsCongested() const { return congestion_window_ != kUnlimitedWindow; }
-  void FinishCall(Duration elapsed, Duration timeout, Outcome outcome);
+  bool IsCongested() const { return congestion_window_ < 2.0 * pending_count_; }
+  void FinishCall(Duration elapsed, Duration timeout, Outcome outcome, TimePoint now);
 
  private:
-  static constexpr size_t kUnlimitedWindow = SIZE_MAX;
+  static constexpr double kUnlimitedWindow = std::numeric_limits<double>::infinity();
   // Covers the calls that are pending on a node when it stops.
   static constexpr double kMaxRetryBudget = 256;
 
-  struct Interval {
-    TimePoint start_time;
-    size_t answer_count = 0;
-    // The sum, over answers and timeouts, of the share of its timeout that each call used.
-    double used_timeouts = 0;
-    size_t max_pending_count = 0;
-  };
-
-  void AdjustCongestionWindow();
-
   Duration mean_latency_ = std::chrono::milliseconds(2);
   int answer_count_ = 0;
-  // Of the timeout.
-  double hedge_delay_share_ = 0.35;
   double retry_budget_ = kMaxRetryBudget;
 
   size_t pending_count_ = 0;
-  size_t congestion_window_ = kUnlimitedWindow;
-  Interval interval_;
-  bool was_congested_ = false;
+  double congestion_window_ = kUnlimitedWindow;
+  TimePoint last_timeout_time_;
 };
 
 }  // namespace flashvec

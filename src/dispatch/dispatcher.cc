@@ -19,18 +19,17 @@ constexpr size_t kMaxDeliveredAttemptCount = 3;
 constexpr Duration kMinCheckInterval = microseconds(500);
 
 // A node that still responds is probably working on a hard query, which would take as long on any
-// other. It keeps this share of the timeout before a hedge.
-constexpr double kResponsiveNodeTimeoutShare = 0.5;
-
-// A retry after a refusal goes only to a node that is expected to answer within this share of the
-// remaining time. Otherwise it would take more from other calls than it gains.
-constexpr double kMaxRetryLatencyShare = 0.8;
+// other. It keeps this share of the timeout before a hedge; a later one could not finish.
+constexpr double kHedgeDelayShare = 0.55;
+// The part of the retry budget that is left to calls whose node has failed or refused, and again
+// to those whose node is suspected.
+constexpr double kReservedRetryBudget = 64;
 
 // Faster nodes count as equal, or the ones in use could keep an idle node from ever being chosen.
 constexpr double kMinSignificantSlowdown = 1.25;
 
-// A call that this process delayed by more than this share of its timeout is no evidence of
-// congestion: it was sent late, or its reply was not read in time.
+// A timeout is no evidence of congestion if a timer of the call was late by more than this share of
+// the timeout: this process stalled, and may not have read the reply.
 constexpr double kMaxLocalDelayShare = 0.1;
 
 // Whether another node may answer a request that failed with `error`.
@@ -58,7 +57,6 @@ class Dispatcher::PendingCall {
         response_(response),
         timeout_(options.deadline - now),
         now_(now),
-        max_local_delay_(options.queue_delay),
         reply_received_(dispatcher.loop_) {}
 
   ~PendingCall() {
@@ -74,10 +72,10 @@ class Dispatcher::PendingCall {
       if (slowdown > endpoint.GetSlowdown(now_)) endpoint.RecordSlowdown(slowdown, now_);
     }
     using enum CallClass::Outcome;
-    CallClass::Outcome outcome = has_timed_out_ && !has_failed_node ? kTimedOut : kOther;
-    if (answering_node_) outcome = kAnswered;
-    if (max_local_delay_ > kMaxLocalDelayShare * timeout_) outcome = kDelayedLocally;
-    class_.FinishCall(timeout_ - GetRemainingTime(), timeout_, outcome);
+    CallClass::Outcome outcome = answering_node_ ? kAnswered : kOther;
+    if (now_ >= options_.deadline && !has_failed_node) outcome = kTimedOut;
+    if (has_process_stalled_) outcome = kDelayedLocally;
+    class_.FinishCall(std::min(timeout_, timeout_ - GetRemainingTime()), timeout_, outcome, now_);
   }
 
   Task<absl::Status> Run() {
@@ -87,13 +85,12 @@ class Dispatcher::PendingCall {
     if (!StartAttempt(ChooseNode(Health::kDisconnected))) {
       co_return absl::UnavailableError("there is no node to ask");
     }
-    TimePoint check_time =
-        now_ + std::min(class_.GetPingDelay(timeout_), class_.GetHedgeDelay(timeout_));
+    TimePoint check_time = now_ + class_.GetPingDelay(timeout_);
     while (true) {
       const TimePoint wakeup_time = std::min(check_time, options_.deadline);
       co_await reply_received_.WaitUntil(wakeup_time);
       now_ = dispatcher_.loop_.GetTime();
-      max_local_delay_ = std::max(max_local_delay_, now_ - wakeup_time);
+      has_process_stalled_ |= now_ - wakeup_time > kMaxLocalDelayShare * timeout_;
       if (now_ >= options_.deadline) {
         co_return absl::DeadlineExceededError("no answer before the deadline");
       }
@@ -111,8 +108,7 @@ class Dispatcher::PendingCall {
     }
   }
 
-  CallResult Finish(absl::Status status) {
-    has_timed_out_ = absl::IsDeadlineExceeded(status);
+  CallResult Finish(absl::Status status) const {
     return {std::move(status), answering_node_.value_or(0),
             static_cast<uint32_t>(attempts_.size())};
   }
@@ -133,16 +129,15 @@ class Dispatcher::PendingCall {
 
   Duration GetRemainingTime() const { return options_.deadline - now_; }
 
-  double EstimateLatencySeconds(const Endpoint& endpoint) const {
-    return ToSeconds(class_.mean_latency()) *
-               std::max(endpoint.GetSlowdown(now_), kMinSignificantSlowdown) +
+  double EstimateLatencySeconds(const Endpoint& endpoint, double min_slowdown) const {
+    return ToSeconds(class_.mean_latency()) * std::max(endpoint.GetSlowdown(now_), min_slowdown) +
            ToSeconds(endpoint.GetLoad(now_));
   }
 
   // Returns the healthiest and then cheapest of `nodes` that is eligible and has not been tried.
   // It compares only a few healthy ones, so that callers do not all move to the same node.
   std::optional<Choice> ChooseAmong(std::span<const NodeIndex> nodes, Health worst_health,
-                                    bool needs_spare_capacity = false) const {
+                                    bool must_meet_deadline = false) const {
     constexpr int kMaxComparedCount = 8;
     std::optional<Choice> best;
     const size_t offset = dispatcher_.random_.NextBelow(nodes.size());
@@ -151,13 +146,15 @@ class Dispatcher::PendingCall {
       const NodeIndex node = nodes[(offset + i) % nodes.size()];
       const Endpoint* endpoint = dispatcher_.FindEndpoint(node);
       if (endpoint == nullptr || std::ranges::count(attempts_, node, &Attempt::node) > 0) continue;
-      const double latency_seconds = EstimateLatencySeconds(*endpoint);
       // The latency reflects all callers, but lags; the pending calls are immediate.
-      const Choice choice{endpoint->GetHealth(now_),
-                          latency_seconds * (1.0 + endpoint->channel().GetPendingCallCount()),
-                          node};
-      const bool is_busy = latency_seconds > kMaxRetryLatencyShare * ToSeconds(GetRemainingTime());
-      if (choice.health > worst_health || (needs_spare_capacity && is_busy)) continue;
+      const double cost = EstimateLatencySeconds(*endpoint, kMinSignificantSlowdown) *
+                          (1.0 + endpoint->channel().GetPendingCallCount());
+      const Choice choice{endpoint->GetHealth(now_), cost, node};
+      if (choice.health > worst_health) continue;
+      if (must_meet_deadline &&
+          EstimateLatencySeconds(*endpoint, 0) > ToSeconds(GetRemainingTime())) {
+        continue;
+      }
       if (choice.health == Health::kHealthy) ++healthy_count;
       if (!best || std::tie(choice.health, choice.cost) < std::tie(best->health, best->cost)) {
         best = choice;
@@ -229,7 +226,7 @@ class Dispatcher::PendingCall {
       error_ = error;
       // A fallback node would probably need the overloaded one.
       return StartFurtherAttempt(
-          ChooseAmong(options_.replicas, Health::kHealthy, /*needs_spare_capacity=*/true),
+          ChooseAmong(options_.replicas, Health::kHealthy, /*must_meet_deadline=*/true),
           DispatchEvent::kFailover, /*cost=*/1);
     }
     if (!absl::IsResourceExhausted(error_)) error_ = absl::UnavailableError(error.message());
@@ -251,16 +248,14 @@ class Dispatcher::PendingCall {
                                  /*cost=*/age < timeout_ / 2 ? 1 : 0);
     }
     if (!options_.allows_hedging || class_.IsCongested()) return;
-    const Duration hedge_delay = class_.GetHedgeDelay(timeout_);
-    const bool is_responsive = now_ - endpoint.channel().GetLastReceiveTime() < hedge_delay;
-    const bool is_overdue =
-        age >= hedge_delay && (!is_responsive || age >= kResponsiveNodeTimeoutShare * timeout_);
+    const bool is_overdue = age >= kHedgeDelayShare * timeout_;
     if (health == Health::kHealthy && !is_overdue) return;
+    if (class_.retry_budget() < kReservedRetryBudget * (health == Health::kHealthy ? 2 : 1)) return;
     // Of two suspected nodes, either may be the first to resume.
     StartFurtherAttempt(
         ChooseAmong(options_.replicas.empty() ? options_.fallback_nodes : options_.replicas,
                     is_overdue ? Health::kSuspected : Health::kHealthy,
-                    /*needs_spare_capacity=*/is_responsive && health == Health::kHealthy),
+                    /*must_meet_deadline=*/health == Health::kHealthy),
         DispatchEvent::kHedge, /*cost=*/1);
   }
 
@@ -272,15 +267,13 @@ class Dispatcher::PendingCall {
   const Duration timeout_;
   // When the call last resumed.
   TimePoint now_;
-  // The maximum of `options_.queue_delay` and the delay of each timer wakeup.
-  Duration max_local_delay_;
+  bool has_process_stalled_ = false;
 
   absl::InlinedVector<Attempt, 2> attempts_;
   // Attempts on an established connection, which may have cost a node work.
   size_t delivered_count_ = 0;
   Signal reply_received_;
   std::optional<NodeIndex> answering_node_;
-  bool has_timed_out_ = false;
   // The errors that Run has not yet seen, and what it returns if no attempt is left.
   std::vector<std::pair<Endpoint*, absl::Status>> failures_;
   absl::Status error_;

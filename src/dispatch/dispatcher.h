@@ -3,7 +3,6 @@
 // so the dispatcher changes only who answers. See journal/dispatcher.md.
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -39,8 +38,6 @@ struct CallOptions {
   // Asked only if `replicas` is empty or all of them have failed.
   std::span<const NodeIndex> fallback_nodes;
   TimePoint deadline;
-  // How long the request has already waited in this process, which shortened its timeout.
-  Duration queue_delay{0};
   // False for large replies, where a hedge would add to the likely cause of the delay.
   bool allows_hedging = true;
   // Fails at once if every node has been silent for longer than the timeout. The fault may be in

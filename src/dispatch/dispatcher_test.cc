@@ -143,15 +143,11 @@ TEST_F(DispatcherTest, RetriesAddAtMostATenthToTheLoad) {
 
 TEST_F(DispatcherTest, HedgesAddAtMostATenthToTheLoad) {
   uint32_t hedge_count = 0;
-  // Both nodes are paused for most of each call. The first 400 calls exhaust the initial budget.
-  for (int i = 0; i < 1400; ++i) {
-    for (StubNode& node : nodes_) {
-      node.process.Pause();
-      simulator_.ScheduleAction(simulator_.GetTime() + milliseconds(17),
-                                [&node] { node.process.Resume(); });
-    }
+  // A sixth of the calls are slow. The first 5,000 calls exhaust the initial budget.
+  for (int i = 0; i < 6000; ++i) {
+    for (StubNode& node : nodes_) node.latency = milliseconds(i % 6 == 0 ? 15 : 1);
     ASSERT_OK(Call({.replicas = kTwoNodes}).status);
-    if (i >= 400) hedge_count += result_.attempt_count - 1;
+    if (i >= 5000) hedge_count += result_.attempt_count - 1;
   }
   EXPECT_NEAR(hedge_count, 100, 1);
 }
@@ -167,7 +163,7 @@ TEST_F(DispatcherTest, RetriesARefusalOnAReplicaThatHasJustRefusedAnotherCall) {
   EXPECT_EQ(Call({.replicas = kTwoNodes}).attempt_count, 2);
   EXPECT_EQ(Call({.replicas = kTwoNodes}).attempt_count, 2);
   // Not if that replica reports a load that leaves no time.
-  for (StubNode& node : nodes_) node.load_word = EncodeLoadWord(milliseconds(18), false);
+  for (StubNode& node : nodes_) node.load_word = EncodeLoadWord(milliseconds(25), false);
   Call({.replicas = kTwoNodes});
   EXPECT_EQ(Call({.replicas = kTwoNodes}).attempt_count, 1);
 }

@@ -45,7 +45,7 @@ class HotDriveTest : public ::testing::Test {
     auto view = std::make_shared<ServingView>();
     view->has_catalog = true;
     view->generation = 1;
-    view->members.push_back({.peer_address = node->address(), .is_available = true});
+    view->members.push_back({.peer_address = node->address()});
     LoadedVersion version{.data = data_, .shards = std::vector<ShardRoute>(1)};
     version.shards[0].replicas = {kLocalMember};
     version.shards[0].local = node->GetShard(0);

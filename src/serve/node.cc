@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <functional>
 #include <mutex>
 #include <thread>
 #include <utility>
@@ -18,13 +17,12 @@
 #include "rpc/grpc/grpc_server.h"
 #include "rpc/grpc/grpc_session.h"
 #include "rpc/native/rpc_server.h"
-#include "serve/audit/audit_service.h"
+#include "serve/frontend/grpc_services.h"
 #include "serve/frontend/native_service.h"
-#include "serve/node_stats.h"
-#include "serve/state/catalog_sync_service.h"
 #include "serve/state/version_data.h"
 #include "serve/threads/serving_thread.h"
 #include "util/check_range.h"
+#include "util/process_memory.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -99,12 +97,11 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
     stats.set_node_id(options_.state.node_id);
     stats.set_uptime_seconds(ToSeconds(Clock::now() - start_time_));
     stats.set_thread_count(threads_.size());
-    AddProcessStats(stats);
+    stats.set_cpu_seconds(GetProcessCpuSeconds());
+    stats.set_resident_bytes(GetResidentBytes());
     for (const auto& thread : threads_) thread->counters().AddTo(stats);
-    AddDriveStats(*drives_, published_state_, stats);
-    for (v1::RecallAudit& audit : sampler_.GetAudits()) {
-      *stats.add_recall_audits() = std::move(audit);
-    }
+    if (const NodeState* state = published_state_) state->AddDriveStats(stats);
+    *stats.mutable_recall_audits() = sampler_.GetLastReport().audits();
     return stats;
   }
 
@@ -138,12 +135,7 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
             [this](const VersionData& version, ListId list) {
               if (NodeState* state = published_state_) state->ReportDamagedList(version, list);
             },
-        .query_observer =
-            [recorder = TrafficSampler::Recorder(sampler_)](
-                const VersionData& version, const v1::SearchRequest& request,
-                const v1::SearchResponse& response) mutable {
-              recorder.RecordAnswer(version.manifest(), request, response);
-            }};
+        .sampler = &sampler_};
     ASSIGN_OR_RETURN(threads_, ServingThread::StartGroup(thread_options, options_.thread_count));
     return absl::OkStatus();
   }
@@ -153,13 +145,8 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
     contexts.reserve(threads_.size());
     for (const auto& thread : threads_) contexts.push_back(&thread->io());
 
-    audit_service_ = CreateAuditService(*security_, sampler_);
-    sync_service_ = CreateCatalogSyncService(*security_, [this] {
-      NodeState* state = published_state_;
-      return state == nullptr ? nullptr : &state->GetCatalog();
-    });
-    grpc_server_ = GrpcServer::StartInProcess(
-        {&search_service_, this, audit_service_.get(), sync_service_.get()});
+    grpc_server_ =
+        GrpcServer::StartInProcess({&search_service_, this, &audit_service_, &sync_service_});
     grpc_server_->SetServing(false);
 
     // Both addresses accept both protocols.
@@ -215,8 +202,8 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
   std::unique_ptr<RpcServer> rpc_server_;
   // Receives no calls; it makes reflection list the service.
   v1::SearchService::CallbackService search_service_;
-  std::unique_ptr<grpc::Service> audit_service_;
-  std::unique_ptr<grpc::Service> sync_service_;
+  AuditService audit_service_{*security_, sampler_};
+  CatalogSyncService sync_service_{*security_, published_state_};
   std::unique_ptr<GrpcServer> grpc_server_;
 };
 

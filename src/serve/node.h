@@ -2,7 +2,6 @@
 // queries that it receives and searches its shards for other nodes; see docs/architecture.md.
 #pragma once
 
-#include <chrono>
 #include <cstddef>
 #include <memory>
 #include <string>

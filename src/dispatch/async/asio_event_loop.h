@@ -17,9 +17,6 @@ class AsioEventLoop final : public EventLoop {
 
   TimePoint GetTime() const override { return Clock::now(); }
 
-  // Once no task waits, this leaves the context without work from the loop.
-  void CancelTimer() { timer_.cancel(); }
-
  private:
   // Nearly every wait ends before its deadline. The timer is therefore only ever advanced, and an
   // expiry with nothing due costs less than a system call for each wait would.

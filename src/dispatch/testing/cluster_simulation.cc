@@ -209,7 +209,10 @@ class ClusterSimulation {
     tasks_.AddTask(GenerateLoad());
     tasks_.AddTask(InjectFault());
     if (scenario_.has_heavy_stalls) tasks_.AddTask(InjectStalls());
-    if (scenario_.has_client_stalls) tasks_.AddTask(InjectClientStalls());
+    if (scenario_.has_client_stalls) {
+      tasks_.AddTask(
+          StallProcess(client_process_, ~scenario_.seed, 10'000, 0.01, scenario_.end_time));
+    }
     for (size_t i = 0; scenario_.has_cpu_steal && i < nodes_.size(); ++i) {
       if (!absl::c_contains(scenario_.faulty_nodes, i)) tasks_.AddTask(StealCpu(i));
     }
@@ -260,18 +263,16 @@ class ClusterSimulation {
     if (scenario_.has_client_stalls) co_await client_process_.SleepFor(nanoseconds(1));
     pb::ShardRequest request;
     request.set_is_batch(is_batch);
+    std::optional<Random> popular_query;
     if (scenario_.has_popular_hard_queries) {
-      Random query_random(DrawZipfRank(random_) +
-                          kQueryCount * (GetElapsedTime() / std::chrono::seconds(1)));
-      DrawQuery(query_random, request);
-    } else {
-      DrawQuery(random_, request);
+      const uint64_t second = GetElapsedTime() / std::chrono::seconds(1);
+      popular_query.emplace(DrawZipfRank(random_) + kQueryCount * second);
     }
+    DrawQuery(popular_query ? *popular_query : random_, request);
 
     CallOptions options{.method = pb::NODE_METHOD_SEARCH,
                         .fallback_nodes = all_nodes_,
-                        .deadline = start_time + (is_batch ? kBatchTimeout : kTimeout),
-                        .queue_delay = simulator_.GetTime() - start_time};
+                        .deadline = start_time + (is_batch ? kBatchTimeout : kTimeout)};
     if (scenario_.clients_route) options.replicas = placement_[request.shard()];
     pb::ShardResponse response;
     co_return co_await client.Call(options, request, response);
@@ -330,43 +331,30 @@ class ClusterSimulation {
     while (true) {
       random.Shuffle(nodes);
       for (size_t i = 0; i < kStallingNodeCount; ++i) {
-        tasks_.AddTask(StallForOnePeriod(nodes_[nodes[i]].process(), Random(random.NextBits())));
+        tasks_.AddTask(
+            StallProcess(nodes_[nodes[i]].process(), random.NextBits(), 5000, 0.015, kStallPeriod));
       }
       co_await process_.SleepFor(kStallPeriod);
     }
   }
 
-  Task<> InjectClientStalls() {
-    Random random(~scenario_.seed);
-    while (true) {
-      client_process_.Pause();
-      co_await process_.SleepFor(microseconds(10'000 + random.NextBelow(20'000)));
-      client_process_.Resume();
-      co_await process_.SleepFor(DrawExponential(random, 0.010));
-    }
-  }
-
   Task<> StealCpu(size_t node) {
-    Random random(CombineHashes(scenario_.seed, node));
-    while (true) {
+    for (Random random(CombineHashes(scenario_.seed, node));;) {
       const double share = std::min(0.03 * std::exp(1.4 * random.NextGaussian()), 0.6);
-      for (const TimePoint end_time = simulator_.GetTime() + kStallPeriod;
-           simulator_.GetTime() < end_time;) {
-        co_await process_.SleepFor(DrawExponential(random, 0.002 * (1 - share) / share));
-        nodes_[node].process().Pause();
-        co_await process_.SleepFor(DrawExponential(random, 0.002));
-        nodes_[node].process().Resume();
-      }
+      co_await StallProcess(nodes_[node].process(), random.NextBits(), 1500, 0.003 / share - 0.003,
+                            kStallPeriod);
     }
   }
 
-  Task<> StallForOnePeriod(SimulatedProcess& node, Random random) {
-    for (const TimePoint end_time = simulator_.GetTime() + kStallPeriod;
-         simulator_.GetTime() < end_time;) {
-      node.Pause();
-      co_await process_.SleepFor(microseconds(5000 + random.NextBelow(10'000)));
-      node.Resume();
-      co_await process_.SleepFor(DrawExponential(random, 0.015));
+  // A stall lasts one to three times `min_stall_us`.
+  Task<> StallProcess(SimulatedProcess& process, uint64_t seed, uint64_t min_stall_us,
+                      double mean_gap_seconds, Duration duration) {
+    Random random(seed);
+    for (const Duration end_time = GetElapsedTime() + duration; GetElapsedTime() < end_time;) {
+      process.Pause();
+      co_await process_.SleepFor(microseconds(min_stall_us + random.NextBelow(2 * min_stall_us)));
+      process.Resume();
+      co_await process_.SleepFor(DrawExponential(random, mean_gap_seconds));
     }
   }
 

@@ -44,7 +44,7 @@ struct Scenario {
   bool has_heavy_stalls = false;
   // The clients' process stalls for 10 to 30 ms at a time, with gaps of 10 ms.
   bool has_client_stalls = false;
-  // Like VMs on shared hosts, every node loses its core for 2 ms at a time on average. The lost
+  // Like VMs on shared hosts, every node loses its core for 3 ms at a time on average. The lost
   // share changes every 3 s; its median is 3%, and it exceeds 30% for one node in twenty.
   bool has_cpu_steal = false;
   FaultKind fault = FaultKind::kKill;

@@ -75,9 +75,4 @@ pb::LiveQueries QueryReservoir::GetQueries(size_t max_query_count, TimePoint now
   return queries;
 }
 
-void QueryReservoir::Clear() {
-  entries_.clear();
-  entry_by_hash_.clear();
-}
-
 }  // namespace flashvec

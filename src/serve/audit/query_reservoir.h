@@ -34,7 +34,7 @@ class QueryReservoir {
   // The weights estimate decayed request counts, so those of several nodes can be added.
   pb::LiveQueries GetQueries(size_t max_query_count, TimePoint now) const;
 
-  void Clear();
+  void Clear() { *this = {max_query_count_, half_life_}; }
 
  private:
   struct Entry {

@@ -57,13 +57,10 @@ class TrafficSampler::Stream {
     }
   }
 
-  void ClearIfUnused() {
+  // Also clears an unused stream.
+  bool PollForAnswers() {
     const std::lock_guard lock(mutex_);
     if (Clock::now() - period_start_time_ > kStreamRetention) ClearSamples();
-  }
-
-  bool HasAnswers() {
-    const std::lock_guard lock(mutex_);
     return !answers_.empty();
   }
 
@@ -133,11 +130,10 @@ TrafficSampler::Stream& TrafficSampler::GetStream(const std::string& index,
 
 pb::ReportAuditsResponse TrafficSampler::ReportAudits(const pb::ReportAuditsRequest& request) {
   const std::lock_guard lock(mutex_);
-  audits_.assign(request.audits().begin(), request.audits().end());
+  last_report_ = request;
   pb::ReportAuditsResponse response;
   for (const auto& [key, stream] : streams_) {
-    stream->ClearIfUnused();
-    if (!stream->HasAnswers()) continue;
+    if (!stream->PollForAnswers()) continue;
     pb::ReportAuditsResponse::Stream& pending = *response.add_pending_streams();
     pending.set_index(key.first);
     pending.set_model_tag(key.second);
@@ -153,9 +149,9 @@ pb::LiveQueries TrafficSampler::GetLiveQueries(const pb::GetLiveQueriesRequest& 
   return GetStream(request.index(), request.model_tag()).GetQueries(request);
 }
 
-std::vector<v1::RecallAudit> TrafficSampler::GetAudits() const {
+pb::ReportAuditsRequest TrafficSampler::GetLastReport() const {
   const std::lock_guard lock(mutex_);
-  return audits_;
+  return last_report_;
 }
 
 }  // namespace flashvec

@@ -8,7 +8,6 @@
 #include <mutex>
 #include <string>
 #include <utility>
-#include <vector>
 
 #include <absl/container/flat_hash_map.h>
 
@@ -29,7 +28,7 @@ class TrafficSampler {
   class Stream;
 
  public:
-  // The input of one serving thread. Not thread-safe, but copies are independent.
+  // The input of one serving thread. Not thread-safe.
   class Recorder {
    public:
     // `sampler` must outlive the recorder.
@@ -54,8 +53,7 @@ class TrafficSampler {
   pb::AnswerSample TakeAnswers(const pb::TakeAnswersRequest& request);
   pb::LiveQueries GetLiveQueries(const pb::GetLiveQueriesRequest& request);
 
-  // Those of the last ReportAudits.
-  std::vector<v1::RecallAudit> GetAudits() const;
+  pb::ReportAuditsRequest GetLastReport() const;
 
  private:
   Stream& GetStream(const std::string& index, const std::string& model_tag);
@@ -64,7 +62,7 @@ class TrafficSampler {
   mutable std::mutex mutex_;
   // By index and model tag. An unused stream is emptied, but never erased.
   std::map<std::pair<std::string, std::string>, std::unique_ptr<Stream>> streams_;
-  std::vector<v1::RecallAudit> audits_;
+  pb::ReportAuditsRequest last_report_;
 };
 
 }  // namespace flashvec

@@ -6,14 +6,16 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_format.h>
 
-#include "index/metric.h"
 #include "serve/coordinator/filter_cost.h"
 #include "serve/coordinator/query_executor.h"
+#include "serve/coordinator/query_forwarder.h"
 #include "serve/coordinator/request_validation.h"
 
 namespace flashvec {
 namespace {
 
+constexpr Duration kDefaultSearchTimeout = std::chrono::seconds(1);
+constexpr Duration kMaxSearchTimeout = std::chrono::minutes(1);
 constexpr Duration kVersionPollInterval = std::chrono::milliseconds(1);
 // The node that forwarded the query has the version, and can coordinate instead.
 constexpr Duration kMaxForwardedVersionWait = std::chrono::milliseconds(2);
@@ -61,7 +63,7 @@ void WriteZeroResponse(const PinnedVersion& pinned, uint32_t k, v1::SearchRespon
 
 SearchTask Coordinator::Search(v1::SearchRequest request, SearchOptions options) {
   Query query{.request = std::move(request),
-              .arrival_time = loop_.GetTime(),
+              .arrival_time = context_.loop.GetTime(),
               .is_forwarded = options.is_forwarded};
   query.deadline = ComputeDeadline(query.request, options.deadline, query.arrival_time);
   query.priority = GetPriority(query.request, query.deadline - query.arrival_time);
@@ -69,14 +71,14 @@ SearchTask Coordinator::Search(v1::SearchRequest request, SearchOptions options)
   const absl::Cleanup decrement_count = [this] { --running_query_count_; };
   absl::Status status = co_await AnswerQuery(query);
 
-  const TimePoint now = loop_.GetTime();
+  const TimePoint now = context_.loop.GetTime();
   if (status.ok() && now > query.deadline) {
     status = absl::DeadlineExceededError("the answer was complete only after the deadline");
   }
   if (!query.is_forwarded) {
     // Only names from the catalog become labels, so a client cannot create series.
     const PinnedVersion& pinned = query.pinned;
-    counters_.RecordQuery(
+    context_.counters.RecordQuery(
         pinned.index != nullptr ? pinned.index->name : std::string_view(),
         pinned.version != nullptr ? pinned.data().manifest().model_tag() : std::string_view(),
         status.code(), now - query.arrival_time);
@@ -91,17 +93,14 @@ SearchTask Coordinator::Search(v1::SearchRequest request, SearchOptions options)
 
 Task<> Coordinator::CopyBlocks(Query query) {
   query.copies_blocks = true;
-  query.deadline = loop_.GetTime() + kBlockCopyTimeout;
+  query.deadline = context_.loop.GetTime() + kBlockCopyTimeout;
   const absl::Status status = co_await ExecuteQuery(query, /*may_forward=*/false);
-  if (status.ok()) counters_.RecordEvent(Event::kRegionCopied);
+  if (status.ok()) context_.counters.RecordEvent(Event::kRegionCopied);
 }
 
 Task<absl::Status> Coordinator::AnswerQuery(Query& query) {
   CO_RETURN_IF_ERROR(co_await WaitForVersion(query));
   const VersionData& version = query.pinned.data();
-  if (!query.is_forwarded && version.manifest().metric() == kCosine) {
-    query.original_vector.assign(query.request.query().begin(), query.request.query().end());
-  }
   CO_RETURN_IF_ERROR(ValidateSearchRequest(version.manifest(), query.request));
   CO_ASSIGN_OR_RETURN(query.filter, version.CompileFilter(query.request.filter()));
   if (query.request.skip_search()) {
@@ -113,14 +112,15 @@ Task<absl::Status> Coordinator::AnswerQuery(Query& query) {
   // refusal costs no routing. For any other query, this node chooses the replica.
   const bool is_routed = query.request.candidate_node_count() > 0;
   if (!is_routed && !query.is_forwarded) {
-    const bool is_busy = admission_.GetLoad() > (query.deadline - query.arrival_time) / 2;
-    if (const auto status = co_await forwarder_.TryForward(query, {}, is_busy)) co_return *status;
+    const bool is_busy = context_.admission.GetLoad() > (query.deadline - query.arrival_time) / 2;
+    if (const auto status = co_await TryForward(context_, cache_replicas_, query, is_busy))
+      co_return *status;
   }
   co_return co_await ExecuteQuery(query, /*may_forward=*/is_routed && !query.is_forwarded);
 }
 
 Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
-  AdmissionTicket ticket(admission_, query.priority, query.deadline);
+  AdmissionTicket ticket(context_.admission, query.priority, query.deadline);
   CO_RETURN_IF_ERROR(co_await ticket.AdmitQuery());
 
   const VersionData& version = query.pinned.data();
@@ -128,35 +128,39 @@ Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
   plan->Start(version.GetRoutingData(), CreateQuerySpec(query));
   const uint64_t region = CombineHashes(version.shard_ids().front(), plan->region());
   const double region_rate =
-      searcher_.lists().HasCache() ? hot_regions_.RecordQuery(region, loop_.GetTime()) : 0;
+      searcher_.lists().HasCache() ? hot_regions_.RecordQuery(region, context_.loop.GetTime()) : 0;
   query.is_hot = region_rate > 0;
-  QueryExecutor executor(loop_, peers_, searcher_, query, *plan, ticket);
+  QueryExecutor executor(searcher_, query, *plan, ticket);
   if (may_forward && !executor.IsShardLocal(plan->home())) {
     ticket.ReleaseBytes();
-    if (const auto status = co_await forwarder_.TryForward(query, plan->homes())) co_return *status;
+    if (const auto status = co_await TryForward(context_, cache_replicas_, query))
+      co_return *status;
   }
 
   for (; plan->step() != QueryPlan::Step::kDone; plan->Advance()) {
     if (query.filter != nullptr) {
-      CO_RETURN_IF_ERROR(CheckFilterCost(*plan, version.codec().list_bytes(), admission_,
-                                         query.deadline - loop_.GetTime()));
+      CO_RETURN_IF_ERROR(CheckFilterCost(*plan, version.codec().list_bytes(), context_.admission,
+                                         query.deadline - context_.loop.GetTime()));
     }
     if (plan->step() == QueryPlan::Step::kScanLists && plan->scan_step_count() > 0) {
-      counters_.RecordEvent(Event::kRepeatedScan);
+      context_.counters.RecordEvent(Event::kRepeatedScan);
     }
     CO_RETURN_IF_ERROR(co_await executor.RunStep());
   }
   if (query.copies_blocks) co_return absl::OkStatus();
   executor.WriteResponse();
   // The client spreads the region's queries over its candidates, so each one stands for that many.
-  const Duration service_time =
-      admission_.EstimateServiceTime(plan->scanned_list_count() * version.codec().list_bytes());
+  const Duration service_time = context_.admission.EstimateServiceTime(
+      plan->scanned_list_count() * version.codec().list_bytes());
   const NodeKeys keys = ChooseCacheReplicas(
-      peers_, region, region_rate * ToSeconds(service_time) * query.request.candidate_node_count(),
+      context_.peers, region,
+      region_rate * ToSeconds(service_time) * query.request.candidate_node_count(),
       query.CreateScope(plan->home()).route().replicas);
   query.response.mutable_cache_replica_keys()->Assign(keys.begin(), keys.end());
-  if (!keys.empty()) counters_.RecordEvent(Event::kHotRegion);
-  if (observer_ && query.request.version() == 0) observer_(version, query.request, query.response);
+  if (!keys.empty()) context_.counters.RecordEvent(Event::kHotRegion);
+  if (query.request.version() == 0) {
+    recorder_.RecordAnswer(version.manifest(), query.request, query.response);
+  }
   co_return absl::OkStatus();
 }
 
@@ -165,9 +169,9 @@ Task<absl::Status> Coordinator::WaitForVersion(Query& query) {
   Duration max_wait = (query.deadline - query.arrival_time) / 4;
   if (query.is_forwarded) max_wait = std::min(max_wait, kMaxForwardedVersionWait);
   absl::Status status = PinVersion(query);
-  while (absl::IsUnavailable(status) && loop_.GetTime() < query.arrival_time + max_wait &&
+  while (absl::IsUnavailable(status) && context_.loop.GetTime() < query.arrival_time + max_wait &&
          running_query_count_ <= AdmissionQueue::kMaxWaitingCount) {
-    co_await loop_.SleepFor(kVersionPollInterval);
+    co_await context_.loop.SleepFor(kVersionPollInterval);
     status = PinVersion(query);
   }
   co_return status;
@@ -175,7 +179,7 @@ Task<absl::Status> Coordinator::WaitForVersion(Query& query) {
 
 absl::Status Coordinator::PinVersion(Query& query) const {
   const v1::SearchRequest& request = query.request;
-  PinnedVersion& pinned = query.pinned = {.view = peers_.view()};
+  PinnedVersion& pinned = query.pinned = {.view = context_.peers.view()};
   RETURN_IF_ERROR(pinned.view->CheckLease());
   ASSIGN_OR_RETURN(pinned.index, pinned.view->FindIndex(request.index()));
   if (pinned.index->epoch < request.min_epoch()) {

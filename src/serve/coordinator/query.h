@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <vector>
 
 #include "flashvec/v1/search.pb.h"
 #include "serve/peers/shard_scope.h"
@@ -20,10 +19,9 @@ struct Query {
             .priority = priority};
   }
 
-  // Validation makes the vector canonical. If that changes it, `original_vector` keeps the
-  // client's.
+  // Validation makes its vector canonical.
   v1::SearchRequest request;
-  std::vector<float> original_vector;
+  google::protobuf::RepeatedField<float> original_vector = request.query();
   TimePoint arrival_time;
   TimePoint deadline;
   Priority priority = Priority::kInteractive;

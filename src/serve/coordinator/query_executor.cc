@@ -104,7 +104,7 @@ Task<absl::Status> QueryExecutor::ScoreLocally(ShardTask& task) {
 }
 
 Task<> QueryExecutor::ReleaseTicketAfterDelay() {
-  co_await loop_.SleepFor(kMaxScoringReservation);
+  co_await context_.loop.SleepFor(kMaxScoringReservation);
   ticket_.ReleaseBytes();
 }
 
@@ -113,9 +113,9 @@ Task<absl::Status> QueryExecutor::RunRemotely(ShardTask& task) {
   const bool is_scan = IsScanning();
   pb::NodeMethod method = pb::NODE_METHOD_SCORE_GROUPS;
   if (is_scan) method = task.threshold ? pb::NODE_METHOD_SCAN_GROUPS : pb::NODE_METHOD_SCAN_LISTS;
-  pb::ShardRequest request = method == pb::NODE_METHOD_SCAN_LISTS
-                                 ? CreateShardRequest(scope, task.lists)
-                                 : CreateShardRequest(scope, task.groups);
+  pb::ShardRequest request;
+  *request.mutable_block_ids() =
+      method == pb::NODE_METHOD_SCAN_LISTS ? PackBlockIds(task.lists) : PackBlockIds(task.groups);
   *request.mutable_query() = query_.request.query();
   request.set_limit(task.limit);
   if (task.filter != nullptr) *request.mutable_filter() = query_.request.filter();
@@ -124,7 +124,8 @@ Task<absl::Status> QueryExecutor::RunRemotely(ShardTask& task) {
     request.set_max_list_count(task.threshold->max_list_count);
   }
   pb::ShardResponse response;
-  const CallResult result = co_await peers_.CallShard(scope, method, std::move(request), response);
+  const CallResult result =
+      co_await context_.peers.CallShard(scope, method, std::move(request), response);
   CO_RETURN_IF_ERROR(result.status);
   if (!absl::c_contains(involved_members_, result.node)) involved_members_.push_back(result.node);
   AddReadCost({response.drive_reads(), response.drive_bytes_read()});
@@ -139,22 +140,20 @@ Task<absl::Status> QueryExecutor::ScanLocally(ShardTask& task) {
   co_return absl::OkStatus();
 }
 
-// Also asks another replica while the drives are stalled, or if no intact copy of a list arrives.
+// Also asks another replica while the drives are stalled.
 Task<absl::Status> QueryExecutor::ScanWithStallHedge(ShardTask& task) {
-  Signal finished(loop_);
+  Signal finished(context_.loop);
   std::optional<absl::Status> local_status;
   std::optional<absl::Status> remote_status;
   const Task<> local_scan = StoreResult(ScanLocally(task), local_status, finished);
   while (!local_status && !searcher_.lists().AreDrivesStalled()) {
-    co_await finished.WaitUntil(loop_.GetTime() + StallDetector::kCheckInterval);
+    co_await finished.WaitUntil(context_.loop.GetTime() + StallDetector::kCheckInterval);
   }
-  if (local_status && !absl::IsDataLoss(*local_status)) co_return *local_status;
+  if (local_status) co_return *local_status;
 
   const Task<> remote_scan = StoreResult(RunRemotely(task), remote_status, finished);
   while (local_status != absl::OkStatus() && remote_status != absl::OkStatus()) {
-    if (local_status && remote_status) {
-      co_return absl::IsDataLoss(*local_status) ? *remote_status : *local_status;
-    }
+    if (local_status && remote_status) co_return *local_status;
     co_await finished.WaitUntil(TimePoint::max());
   }
   co_return absl::OkStatus();

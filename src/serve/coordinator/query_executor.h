@@ -12,14 +12,8 @@ namespace flashvec {
 // blocks, and otherwise on a replica of its shard. Not thread-safe.
 class QueryExecutor {
  public:
-  QueryExecutor(EventLoop& loop, PeerClient& peers, ShardSearcher& searcher, Query& query,
-                QueryPlan& plan, AdmissionTicket& ticket)
-      : loop_(loop),
-        peers_(peers),
-        searcher_(searcher),
-        query_(query),
-        plan_(plan),
-        ticket_(ticket) {}
+  QueryExecutor(ShardSearcher& searcher, Query& query, QueryPlan& plan, AdmissionTicket& ticket)
+      : searcher_(searcher), query_(query), plan_(plan), ticket_(ticket) {}
 
   // Whether the current step's task for `shard` would run on this thread.
   bool IsShardLocal(uint32_t shard);
@@ -40,9 +34,8 @@ class QueryExecutor {
   Task<> ReleaseTicketAfterDelay();
   void AddReadCost(const ReadCost& cost);
 
-  EventLoop& loop_;
-  PeerClient& peers_;
   ShardSearcher& searcher_;
+  ThreadContext& context_ = searcher_.context();
   Query& query_;
   QueryPlan& plan_;
   AdmissionTicket& ticket_;

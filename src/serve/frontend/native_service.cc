@@ -6,6 +6,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "serve/frontend/routing_service.h"
+#include "serve/shard/shard_service.h"
 
 namespace flashvec {
 namespace {
@@ -44,15 +45,6 @@ SearchTask HandleSearch(bool is_forwarded, ServingThread& thread, v1::SearchRequ
   return thread.search_balancer().Search(std::move(request), {deadline, is_forwarded});
 }
 
-Task<absl::StatusOr<pb::ShardResponse>> HandleShardRequest(pb::NodeMethod method,
-                                                           ServingThread& thread,
-                                                           pb::ShardRequest request,
-                                                           TimePoint /*deadline*/) {
-  pb::ShardResponse response;
-  CO_RETURN_IF_ERROR(co_await thread.shard_service().HandleRequest(method, request, response));
-  co_return response;
-}
-
 // Returns a method for clients that `answer` computes from the thread's view, without waiting.
 template <typename Request, typename Answer>
 RpcMethod CreateViewMethod(pb::NodeMethod number, const ServingThreads& threads,
@@ -87,8 +79,10 @@ RpcService CreateNativeService(const ServingThreads& threads) {
   for (const pb::NodeMethod method :
        {pb::NODE_METHOD_SCORE_GROUPS, pb::NODE_METHOD_SCAN_LISTS, pb::NODE_METHOD_SCAN_GROUPS,
         pb::NODE_METHOD_FETCH_GROUPS, pb::NODE_METHOD_FETCH_LISTS}) {
-    methods.push_back(CreateMethod<pb::ShardRequest>(method, Role::kCluster, threads,
-                                                     std::bind_front(HandleShardRequest, method)));
+    const auto answer = [method](ServingThread& thread, pb::ShardRequest request, TimePoint) {
+      return AnswerShardRequest(thread.searcher(), method, std::move(request));
+    };
+    methods.push_back(CreateMethod<pb::ShardRequest>(method, Role::kCluster, threads, answer));
   }
   return {.methods = std::move(methods),
           .get_load = [&threads](size_t index) { return threads[index]->GetLoadWord(); }};

@@ -47,6 +47,11 @@ bool PeerClient::IsAnyResponsive(std::span<const MemberIndex> members) const {
 
 Task<CallResult> PeerClient::CallShard(ShardScope scope, pb::NodeMethod method,
                                        pb::ShardRequest request, pb::ShardResponse& response) {
+  request.set_index(scope.pinned.index->name);
+  request.set_version(scope.data().version());
+  request.set_list_set_id(scope.data().list_set_id());
+  request.set_shard(scope.shard);
+  request.set_is_batch(scope.priority == Priority::kBatch);
   const CallOptions options{.method = static_cast<MethodNumber>(method),
                             .replicas = scope.route().replicas,
                             .fallback_nodes = scope.route().fallback_replicas,
@@ -65,23 +70,15 @@ Task<CallResult> PeerClient::CallShard(ShardScope scope, pb::NodeMethod method,
 
 Task<absl::StatusOr<pb::ShardResponse>> PeerClient::FetchBlocks(ShardScope scope,
                                                                 pb::NodeMethod method,
-                                                                pb::ShardRequest request) {
-  const int block_count = request.block_ids_size();
+                                                                PackedIds ids) {
+  const int block_count = ids.size();
+  pb::ShardRequest request;
+  *request.mutable_block_ids() = std::move(ids);
   pb::ShardResponse response;
   CO_RETURN_IF_ERROR((co_await CallShard(scope, method, std::move(request), response)).status);
   if (response.blocks_size() == block_count) co_return response;
   co_return absl::DataLossError(absl::StrFormat("a replica returned %d blocks instead of %d",
                                                 response.blocks_size(), block_count));
-}
-
-pb::ShardRequest CreateShardRequest(const ShardScope& scope) {
-  pb::ShardRequest request;
-  request.set_index(scope.pinned.index->name);
-  request.set_version(scope.data().version());
-  request.set_list_set_id(scope.data().list_set_id());
-  request.set_shard(scope.shard);
-  request.set_is_batch(scope.priority == Priority::kBatch);
-  return request;
 }
 
 }  // namespace flashvec

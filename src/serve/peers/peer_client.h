@@ -15,6 +15,9 @@
 
 namespace flashvec {
 
+// Of groups or of lists.
+using PackedIds = google::protobuf::RepeatedField<uint64_t>;
+
 // One serving thread's view of the cluster, and its calls to the other nodes. Not thread-safe.
 class PeerClient {
  public:
@@ -30,13 +33,13 @@ class PeerClient {
   // Whether another node among `members` shows no sign of a failure beyond a short pause.
   bool IsAnyResponsive(std::span<const MemberIndex> members) const;
 
-  // Sends `request`, from CreateShardRequest, to another node with the shard. Errors:
+  // Sends `request`, with the fields of `scope`, to another node with the shard. Errors:
   // RESOURCE_EXHAUSTED, DEADLINE_EXCEEDED or UNAVAILABLE.
   Task<CallResult> CallShard(ShardScope scope, pb::NodeMethod method, pb::ShardRequest request,
                              pb::ShardResponse& response);
-  // CallShard for a fetch. The response has one block for each of the request's ids.
+  // CallShard for a fetch. The response has one block for each of `ids`.
   Task<absl::StatusOr<pb::ShardResponse>> FetchBlocks(ShardScope scope, pb::NodeMethod method,
-                                                      pb::ShardRequest request);
+                                                      PackedIds ids);
 
  private:
   asio::io_context& context_;
@@ -46,15 +49,10 @@ class PeerClient {
   std::shared_ptr<const ServingView> view_ = std::make_shared<ServingView>();
 };
 
-pb::ShardRequest CreateShardRequest(const ShardScope& scope);
-
-// `ids` are those of groups or of lists.
-template <typename Ids>
-pb::ShardRequest CreateShardRequest(const ShardScope& scope, const Ids& ids) {
-  pb::ShardRequest request = CreateShardRequest(scope);
-  request.mutable_block_ids()->Reserve(ids.size());
-  for (const auto id : ids) request.add_block_ids(id.Pack());
-  return request;
+PackedIds PackBlockIds(const auto& ids) {
+  PackedIds packed_ids;
+  for (const auto id : ids) packed_ids.Add(id.Pack());
+  return packed_ids;
 }
 
 template <typename Id>

@@ -4,7 +4,6 @@
 #include <iterator>
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/strings/str_format.h>
 
 #include "index/encoding/list_format.h"
 #include "serve/state/local_shard.h"
@@ -41,7 +40,7 @@ Task<absl::StatusOr<ListLoader::ReadResult>> ListLoader::ReadLists(ShardScope sc
                                                                    AdmissionTicket& ticket,
                                                                    ListConsumer consume_list) {
   const VersionData& version = scope.data();
-  const TimePoint start_time = loop_.GetTime();
+  const TimePoint start_time = context_.loop.GetTime();
   ReadResult result;
   std::vector<std::pair<size_t, ListCache::Block>> cached_lists;
   std::vector<size_t> read_indices;
@@ -67,21 +66,21 @@ Task<absl::StatusOr<ListLoader::ReadResult>> ListLoader::ReadLists(ShardScope sc
     consume_list(index, list, next_data);
     unreported_bytes += list.size();
     if (unreported_bytes < kProgressReportBytes) return;
-    ticket.CompleteBytes(std::exchange(unreported_bytes, 0), loop_.GetTime());
+    ticket.CompleteBytes(std::exchange(unreported_bytes, 0), context_.loop.GetTime());
   };
   const auto on_read = [&](size_t read, const absl::StatusOr<std::string_view>& data,
                            std::string_view next_data) {
     const ListId id = ids[read_indices[read]];
     if (!data.ok() || !VerifyList(version.codec(), version.list_set_id(), id, *data).ok()) {
-      counters_.RecordEvent(Event::kDamagedList);
-      report_damage_(version, id);
+      context_.counters.RecordEvent(Event::kDamagedList);
+      context_.options.report_damaged_list(version, id);
       result.missing_ids.push_back(id);
       return;
     }
     deliver_list(read_indices[read], *data, next_data);
     if (cache_ != nullptr) cache_->Offer(MakeCacheKey(version, id), *data, start_time);
   };
-  Signal batch_finished(loop_);
+  Signal batch_finished(context_.loop);
   absl::Status status;
   const auto on_done = [&](absl::Status batch_status, const ReadCost& cost) {
     status = std::move(batch_status);
@@ -91,7 +90,7 @@ Task<absl::StatusOr<ListLoader::ReadResult>> ListLoader::ReadLists(ShardScope sc
       const bool is_last = i + 1 == cached_lists.size();
       deliver_list(index, *list, is_last ? std::string_view() : *cached_lists[i + 1].second);
     }
-    if (unreported_bytes > 0) ticket.CompleteBytes(unreported_bytes, loop_.GetTime());
+    if (unreported_bytes > 0) ticket.CompleteBytes(unreported_bytes, context_.loop.GetTime());
     batch_finished.Notify();
   };
 
@@ -99,19 +98,19 @@ Task<absl::StatusOr<ListLoader::ReadResult>> ListLoader::ReadLists(ShardScope sc
   const bool is_batch = scope.priority == Priority::kBatch;
   CO_ASSIGN_OR_RETURN(
       const DriveReader::BatchId batch_id,
-      drive_reader_.Submit(
+      context_.drive_reader->Submit(
           {.locations = locations,
            .read_bytes = list_bytes,
            .deadline = scope.deadline + (is_batch ? kBatchReadDeadlineOffset : Duration()),
            .on_read = on_read,
            .on_done = on_done,
            .cached_bytes = cached_lists.size() * list_bytes}));
-  const absl::Cleanup cancel_batch = [&] { drive_reader_.Cancel(batch_id); };
+  const absl::Cleanup cancel_batch = [&] { context_.drive_reader->Cancel(batch_id); };
   if (!co_await batch_finished.WaitUntil(scope.deadline)) {
     co_return absl::DeadlineExceededError("the lists were not read before the deadline");
   }
   CO_RETURN_IF_ERROR(status);
-  counters_.RecordEvent(Event::kListCacheHit, cached_lists.size());
+  context_.counters.RecordEvent(Event::kListCacheHit, cached_lists.size());
   co_return result;
 }
 
@@ -123,15 +122,16 @@ Task<absl::Status> ListLoader::FetchLists(ShardScope scope, std::span<const List
   for (size_t i = 0; i < ids.size(); ++i) {
     if (i % chunk_size == 0) {
       const auto chunk = ids.subspan(i, std::min(chunk_size, ids.size() - i));
-      CO_ASSIGN_OR_RETURN(response, co_await peers_.FetchBlocks(scope, pb::NODE_METHOD_FETCH_LISTS,
-                                                                CreateShardRequest(scope, chunk)));
+      CO_ASSIGN_OR_RETURN(response, co_await context_.peers.FetchBlocks(
+                                        scope, pb::NODE_METHOD_FETCH_LISTS, PackBlockIds(chunk)));
     }
     const std::string_view list = response.blocks(i % chunk_size);
     CO_RETURN_IF_ERROR(VerifyList(version.codec(), version.list_set_id(), ids[i], list));
-    if (cache_ != nullptr) cache_->Insert(MakeCacheKey(version, ids[i]), list, loop_.GetTime());
+    if (cache_ != nullptr)
+      cache_->Insert(MakeCacheKey(version, ids[i]), list, context_.loop.GetTime());
     consume_list(i, list, /*next_data=*/{});
   }
-  counters_.RecordEvent(Event::kBlockFetched, ids.size());
+  context_.counters.RecordEvent(Event::kBlockFetched, ids.size());
   co_return absl::OkStatus();
 }
 

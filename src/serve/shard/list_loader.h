@@ -4,21 +4,12 @@
 #include <functional>
 #include <span>
 #include <string_view>
-#include <utility>
 #include <vector>
 
-#include "dispatch/admission_queue.h"
-#include "serve/peers/peer_client.h"
 #include "serve/shard/stall_detector.h"
-#include "storage/drives/drive_reader.h"
-#include "storage/list_cache.h"
+#include "serve/shard/thread_context.h"
 
 namespace flashvec {
-
-// Half of the transport's message limit.
-inline constexpr size_t kMaxFetchBytes = size_t{8} << 20;
-
-using DamageReporter = std::function<void(const VersionData&, ListId)>;
 
 // `list` is element `index` of the requested lists. It has passed VerifyList and is valid until the
 // call returns. `next_data` is empty or memory that is worth prefetching meanwhile.
@@ -34,19 +25,12 @@ class ListLoader {
     std::vector<ListId> missing_ids;
   };
 
-  // `cache` may be null.
-  ListLoader(EventLoop& loop, DriveReader& drive_reader, ListCache* cache,
-             DamageReporter report_damage, PeerClient& peers, ThreadCounters& counters)
-      : loop_(loop),
-        drive_reader_(drive_reader),
-        cache_(cache),
-        report_damage_(std::move(report_damage)),
-        peers_(peers),
-        counters_(counters) {}
+  explicit ListLoader(ThreadContext& context) : context_(context) {}
 
   bool HasCache() const { return cache_ != nullptr; }
   bool AreDrivesStalled() {
-    return stall_detector_.CheckForStall(drive_reader_.GetOldestReadAge(), loop_.GetTime());
+    return stall_detector_.CheckForStall(context_.drive_reader->GetOldestReadAge(),
+                                         context_.loop.GetTime());
   }
 
   // Returns those of `ids` that are neither in a shard of this node nor in its cache.
@@ -61,12 +45,8 @@ class ListLoader {
                                 ListConsumer consume_list);
 
  private:
-  EventLoop& loop_;
-  DriveReader& drive_reader_;
-  ListCache* const cache_;
-  const DamageReporter report_damage_;
-  PeerClient& peers_;
-  ThreadCounters& counters_;
+  ThreadContext& context_;
+  ListCache* const cache_ = context_.options.cache;
   StallDetector stall_detector_;
 };
 

@@ -19,9 +19,9 @@ GroupSet ShardSearcher::FindGroups(const ShardScope& scope, std::span<const Grou
 
 Task<absl::Status> ShardSearcher::FetchMissingGroups(ShardScope scope, GroupSet& groups) {
   const std::vector<GroupId> ids = std::exchange(groups.missing_ids, {});
-  CO_ASSIGN_OR_RETURN(const pb::ShardResponse response,
-                      co_await peers_.FetchBlocks(scope, pb::NODE_METHOD_FETCH_GROUPS,
-                                                  CreateShardRequest(scope, ids)));
+  CO_ASSIGN_OR_RETURN(
+      const pb::ShardResponse response,
+      co_await context_.peers.FetchBlocks(scope, pb::NODE_METHOD_FETCH_GROUPS, PackBlockIds(ids)));
   for (size_t i = 0; i < ids.size(); ++i) {
     CO_ASSIGN_OR_RETURN(GroupBlock block,
                         GroupBlock::Parse(scope.data().codec().dimension(), response.blocks(i)));
@@ -29,7 +29,7 @@ Task<absl::Status> ShardSearcher::FetchMissingGroups(ShardScope scope, GroupSet&
     if (group_cache_ == nullptr) continue;
     group_cache_->Insert(scope.data().list_set_id(), ids[i], groups.copies.back());
   }
-  counters_.RecordEvent(Event::kBlockFetched, ids.size());
+  context_.counters.RecordEvent(Event::kBlockFetched, ids.size());
   co_return absl::OkStatus();
 }
 
@@ -56,7 +56,7 @@ Task<absl::StatusOr<ReadCost>> ShardSearcher::ScanLists(ShardScope scope,
     CO_RETURN_IF_ERROR(co_await lists_.FetchLists(scope, read.missing_ids, scan_list));
   }
   scanner->Finish(task.result);
-  counters_.RecordEvent(Event::kListScanned, task.lists.size());
+  context_.counters.RecordEvent(Event::kListScanned, task.lists.size());
   co_return read.cost;
 }
 

@@ -4,7 +4,6 @@
 
 #include "index/query/query_plan.h"
 #include "index/scan/shard_scanner.h"
-#include "serve/shard/group_cache.h"
 #include "serve/shard/list_loader.h"
 #include "util/object_pool.h"
 
@@ -14,11 +13,9 @@ namespace flashvec {
 // Blocks that this node lacks come from the shard's replicas. Not thread-safe.
 class ShardSearcher {
  public:
-  // `group_cache` may be null.
-  ShardSearcher(GroupCache* group_cache, ListLoader& lists, PeerClient& peers,
-                ThreadCounters& counters)
-      : group_cache_(group_cache), lists_(lists), peers_(peers), counters_(counters) {}
+  explicit ShardSearcher(ThreadContext& context) : context_(context) {}
 
+  ThreadContext& context() { return context_; }
   ListLoader& lists() { return lists_; }
 
   // Looks in this node's shards and its cache. The blocks of its shards are in the order of `ids`.
@@ -32,10 +29,9 @@ class ShardSearcher {
  private:
   Task<absl::Status> FetchMissingGroups(ShardScope scope, GroupSet& groups);
 
-  GroupCache* const group_cache_;
-  ListLoader& lists_;
-  PeerClient& peers_;
-  ThreadCounters& counters_;
+  ThreadContext& context_;
+  GroupCache* const group_cache_ = context_.options.group_cache;
+  ListLoader lists_{context_};
   // Each keeps the buffers of the largest query that it has seen.
   ObjectPool<ShardScanner> scanners_{/*max_idle_count=*/32};
 };

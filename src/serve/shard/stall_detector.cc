@@ -1,7 +1,5 @@
 #include "serve/shard/stall_detector.h"
 
-#include <algorithm>
-
 #include "util/backoff.h"
 
 namespace flashvec {

@@ -69,10 +69,15 @@ bool IsSlow(const Activity& activity, const Activity& median) {
 bool DriveMonitor::AddSample(std::span<const DriveStatistics> statistics, TimePoint now) {
   drives_.resize(statistics.size());
   const std::vector<uint32_t> old_failed_drives = GetFailedDrives();
-  for (DriveHealth& drive : drives_) {
-    if (drive.failure_time && now - *drive.failure_time >= kExclusionTime) {
-      drive.failure_time.reset();
-    }
+  const bool is_error_window_over = now - error_window_start_ >= kErrorWindow;
+  if (is_error_window_over) error_window_start_ = now;
+  for (size_t i = 0; i < drives_.size(); ++i) {
+    DriveHealth& drive = drives_[i];
+    if (drive.failure_time <= now - kExclusionTime) drive.failure_time.reset();
+    drive.window_error_count = statistics[i].error_count - drive.initial_error_count;
+    if (is_error_window_over) drive.initial_error_count = statistics[i].error_count;
+    const bool is_overdue = statistics[i].overdue_transfer_count > 0;
+    drive.overdue_sample_count = is_overdue ? drive.overdue_sample_count + 1 : 0;
   }
   const auto exclude_drives = [&](std::vector<uint32_t> suspects, std::string_view reason) {
     std::erase_if(suspects, [this](uint32_t drive) { return drives_[drive].failure_time; });
@@ -83,8 +88,10 @@ bool DriveMonitor::AddSample(std::span<const DriveStatistics> statistics, TimePo
       drives_[drive].slow_window_count = 0;
     }
   };
-  exclude_drives(FindDrivesWithErrors(statistics, now), "repeated I/O errors");
-  exclude_drives(FindHungDrives(statistics), "a read or write does not complete");
+  exclude_drives(FindDrivesAtLimit(&DriveHealth::window_error_count, kMaxErrorCount),
+                 "repeated I/O errors");
+  exclude_drives(FindDrivesAtLimit(&DriveHealth::overdue_sample_count, kMaxOverdueSampleCount),
+                 "a read or write does not complete");
   exclude_drives(FindSlowDrives(statistics, now), "it is much slower than the other drives");
   return GetFailedDrives() != old_failed_drives;
 }
@@ -97,34 +104,14 @@ std::vector<uint32_t> DriveMonitor::GetFailedDrives() const {
   return failed_drives;
 }
 
-std::vector<uint32_t> DriveMonitor::FindDrivesWithErrors(
-    std::span<const DriveStatistics> statistics, TimePoint now) {
+std::vector<uint32_t> DriveMonitor::FindDrivesAtLimit(uint64_t DriveHealth::* count,
+                                                      uint64_t limit) const {
   std::vector<uint32_t> suspects;
-  size_t affected_count = 0;
-  const bool is_window_over = now - error_window_start_ >= kErrorWindow;
   for (uint32_t drive = 0; drive < drives_.size(); ++drive) {
-    const uint64_t error_count = statistics[drive].error_count - drives_[drive].error_count;
-    if (error_count > 0) ++affected_count;
-    if (error_count >= kMaxErrorCount) suspects.push_back(drive);
-    if (is_window_over) drives_[drive].error_count = statistics[drive].error_count;
+    if (drives_[drive].*count >= limit) suspects.push_back(drive);
   }
-  if (is_window_over) error_window_start_ = now;
   // A fault common to all drives takes some of them past the limit a little before the others.
-  if (affected_count > drives_.size() / 3) return {};
-  return suspects;
-}
-
-// FindSlowDrives cannot find these: no drive is read while a StallDetector sees their transfers.
-std::vector<uint32_t> DriveMonitor::FindHungDrives(std::span<const DriveStatistics> statistics) {
-  std::vector<uint32_t> suspects;
-  size_t affected_count = 0;
-  for (uint32_t drive = 0; drive < drives_.size(); ++drive) {
-    uint64_t& sample_count = drives_[drive].overdue_sample_count;
-    sample_count = statistics[drive].overdue_transfer_count > 0 ? sample_count + 1 : 0;
-    if (sample_count > 0) ++affected_count;
-    if (sample_count >= kMaxOverdueSampleCount) suspects.push_back(drive);
-  }
-  if (affected_count > drives_.size() / 3) return {};
+  if (drives_.size() - std::ranges::count(drives_, 0, count) > drives_.size() / 3) return {};
   return suspects;
 }
 

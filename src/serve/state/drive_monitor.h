@@ -28,8 +28,9 @@ class DriveMonitor {
  private:
   struct DriveHealth {
     // At the start of the current window of each detector.
-    uint64_t error_count = 0;
+    uint64_t initial_error_count = 0;
     DriveStatistics statistics;
+    uint64_t window_error_count = 0;
     // Weighted, and consecutive among the windows in which the drive had a request.
     double slow_window_count = 0;
     // Consecutive samples with an overdue transfer.
@@ -37,9 +38,7 @@ class DriveMonitor {
     std::optional<TimePoint> failure_time;
   };
 
-  std::vector<uint32_t> FindDrivesWithErrors(std::span<const DriveStatistics> statistics,
-                                             TimePoint now);
-  std::vector<uint32_t> FindHungDrives(std::span<const DriveStatistics> statistics);
+  std::vector<uint32_t> FindDrivesAtLimit(uint64_t DriveHealth::* count, uint64_t limit) const;
   std::vector<uint32_t> FindSlowDrives(std::span<const DriveStatistics> statistics, TimePoint now);
 
   std::vector<DriveHealth> drives_;

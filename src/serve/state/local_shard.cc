@@ -16,13 +16,13 @@ void LocalPartition::AppendGroup(std::optional<GroupBlock> block) {
   group_blocks.push_back(std::move(block));
 }
 
-std::optional<ListRun> LocalPartition::FindList(ListId id) const {
+std::optional<uint32_t> LocalPartition::FindBlock(ListId id) const {
   const auto next_run = std::ranges::upper_bound(runs, id, {}, &ListRun::first_list);
   if (next_run == runs.begin()) return std::nullopt;
   const ListRun& run = *std::prev(next_run);
   const uint32_t offset = id.index - run.first_list.index;
   if (offset >= run.list_count) return std::nullopt;
-  return ListRun{.first_list = id, .first_block = run.first_block + offset, .list_count = 1};
+  return run.first_block + offset;
 }
 
 const GroupBlock* LocalShard::FindGroupBlock(GroupId id) const {
@@ -35,9 +35,9 @@ const GroupBlock* LocalShard::FindGroupBlock(GroupId id) const {
 std::optional<DriveLocation> LocalShard::FindList(ListId id) const {
   const auto entry = partitions_.find(id.partition);
   if (entry == partitions_.end()) return std::nullopt;
-  const std::optional<ListRun> run = entry->second->FindList(id);
-  if (!run) return std::nullopt;
-  return entry->second->lists.Locate(run->first_block);
+  const std::optional<uint32_t> block = entry->second->FindBlock(id);
+  if (!block) return std::nullopt;
+  return entry->second->lists.Locate(*block);
 }
 
 }  // namespace flashvec

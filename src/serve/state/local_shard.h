@@ -32,8 +32,8 @@ struct LocalPartition {
     return runs.empty() ? 0 : runs.back().first_block + runs.back().list_count;
   }
 
-  // The run of the one list `id`, if the shard holds it.
-  std::optional<ListRun> FindList(ListId id) const;
+  // The block of `lists` with the list `id`, if the shard holds it.
+  std::optional<uint32_t> FindBlock(ListId id) const;
 
   // In group order.
   std::vector<std::optional<GroupBlock>> group_blocks;

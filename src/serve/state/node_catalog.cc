@@ -33,7 +33,7 @@ void NodeCatalog::ObserveReplica(const CatalogReplica& replica) {
     latest_ = {replica.establishment_status(), replica.records()};
     change_signal_.Notify();
   }
-  latest_.lease->SetExpiry(replica.ComputeLeaseExpiry());
+  latest_.lease->expiry = replica.ComputeLeaseExpiry();
 }
 
 NodeCatalog::Snapshot NodeCatalog::GetSnapshot() const {
@@ -44,7 +44,7 @@ NodeCatalog::Snapshot NodeCatalog::GetSnapshot() const {
 void NodeCatalog::MarkInstalled(const Snapshot& snapshot) {
   const std::lock_guard lock(mutex_);
   if (installed_.lease == snapshot.lease) return;
-  installed_.lease->Revoke();
+  installed_.lease->expiry = LeaseTime::min();
   installed_ = snapshot;
   install_signal_.Notify();
 }

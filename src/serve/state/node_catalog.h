@@ -5,7 +5,6 @@
 #include <filesystem>
 #include <memory>
 #include <mutex>
-#include <string>
 #include <thread>
 
 #include <absl/status/statusor.h>
@@ -13,7 +12,7 @@
 #include "catalog/denylist.h"
 #include "catalog/replication/catalog_sync.h"
 #include "serve/state/catalog_directory.h"
-#include "serve/state/serving_lease.h"
+#include "serve/state/serving_view.h"
 #include "serve/state/wake_signal.h"
 
 namespace flashvec {

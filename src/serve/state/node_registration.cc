@@ -1,6 +1,5 @@
 #include "serve/state/node_registration.h"
 
-#include <string>
 #include <utility>
 
 #include <google/protobuf/util/message_differencer.h>

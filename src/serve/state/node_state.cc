@@ -46,14 +46,6 @@ pb::NodeRecord CreateIdentity(const NodeStateOptions& options) {
   return record;
 }
 
-absl::StatusOr<std::shared_ptr<const VersionData>> LoadVersion(ObjectStore& store,
-                                                               const DriveArray& drives,
-                                                               const pb::ObjectRef& ref) {
-  absl::StatusOr<std::shared_ptr<const VersionData>> version;
-  RunBehindQueries(drives, [&] { version = VersionData::Load(store, ref); });
-  return version;
-}
-
 // The watcher and the loaders only signal a change. One thread, which never waits for I/O, turns
 // their state into the view and the node record, so a pointer switch is applied at once.
 class CatalogNodeState final : public NodeState {
@@ -64,13 +56,15 @@ class CatalogNodeState final : public NodeState {
         identity_(CreateIdentity(options_)),
         drives_(drives),
         view_(std::make_shared<const ServingView>(
-            ServingView{.members = {{.id = options_.node_id, .is_available = true}}})),
+            ServingView{.members = {{.id = options_.node_id}}})),
         node_catalog_(identity_, options_.state_directory, security, store, change_signal_),
         denylist_loader_(
             [this](const pb::ObjectRef& ref) { return node_catalog_.LoadDenylist(ref); },
             Duration::zero(), change_signal_),
         version_loader_(
-            [&store, &drives](const pb::ObjectRef& ref) { return LoadVersion(store, drives, ref); },
+            [&store, &drives](const pb::ObjectRef& ref) {
+              return RunBehindQueries(drives, [&] { return VersionData::Load(store, ref); });
+            },
             options_.unload_grace_period, change_signal_),
         shard_loader_(
             {options_.state_directory, options_.unload_grace_period, options_.loader_thread_count},
@@ -105,13 +99,24 @@ class CatalogNodeState final : public NodeState {
     }
   }
 
-  std::vector<uint32_t> GetFailedDrives() const override {
+  void AddDriveStats(v1::NodeStats& stats) const override {
+    const std::vector<DriveAllocation> allocations = shard_loader_.GetDriveAllocations();
+    auto& event_counts = *stats.mutable_event_counts();
+    for (const DriveStatistics& source : drives_.GetStatistics()) {
+      const DriveAllocation& allocation = allocations[stats.drives_size()];
+      v1::DriveStats& drive = *stats.add_drives();
+      drive.set_read_count(source.read_count);
+      drive.set_bytes_read(source.bytes_read);
+      drive.set_bytes_written(source.bytes_written);
+      drive.set_busy_seconds(ToSeconds(source.busy_time));
+      drive.set_allocated_bytes(allocation.allocated_bytes);
+      drive.set_allocated_extent_count(allocation.stripe_count);
+      event_counts["coalesced_reads"] += source.coalesced_read_count;
+      event_counts["dropped_reads"] += source.dropped_read_count;
+      event_counts["drive_errors"] += source.error_count;
+    }
     const std::lock_guard lock(mutex_);
-    return failed_drives_;
-  }
-
-  std::vector<DriveAllocation> GetDriveAllocations() const override {
-    return shard_loader_.GetDriveAllocations();
+    for (const int index : failed_drives_) stats.mutable_drives(index)->set_failed(true);
   }
 
   void Withdraw() override {
@@ -276,9 +281,6 @@ absl::StatusOr<std::unique_ptr<NodeState>> NodeState::Start(NodeStateOptions opt
                                                             EtcdClient& etcd, ObjectStore& store,
                                                             DriveArray& drives) {
   RETURN_IF_ERROR(ValidateName("node_id", options.node_id));
-  if (options.loader_thread_count == 0) {
-    return absl::InvalidArgumentError("loader_thread_count must be at least 1");
-  }
   std::error_code error;
   std::filesystem::create_directories(options.state_directory, error);
   if (error) {

@@ -4,19 +4,17 @@
 #pragma once
 
 #include <chrono>
-#include <cstdint>
 #include <filesystem>
 #include <functional>
 #include <memory>
 #include <string>
-#include <vector>
 
 #include <absl/status/statusor.h>
 
 #include "flashvec/v1/admin_service.pb.h"
+#include "flashvec/v1/node_service.pb.h"
 #include "index/types.h"
 #include "serve/state/serving_view.h"
-#include "storage/drives/extent_allocator.h"
 #include "util/clock.h"
 
 namespace flashvec {
@@ -71,11 +69,8 @@ class NodeState {
   // and slow drives need no report: they are detected from DriveArray::GetStatistics.
   virtual void ReportDamagedList(const VersionData& version, ListId list_id) = 0;
 
-  // Indices of the drives that are out of service.
-  virtual std::vector<uint32_t> GetFailedDrives() const = 0;
-
-  // One for each drive. It includes replaced shards, until their grace period and last query end.
-  virtual std::vector<DriveAllocation> GetDriveAllocations() const = 0;
+  // Allocations include replaced shards, until their grace period and last query end.
+  virtual void AddDriveStats(v1::NodeStats& stats) const = 0;
 
   // Begins a graceful shutdown: marks the node unavailable, so that other nodes stop choosing it,
   // and waits until they have had time to notice (under a second if etcd is reachable). The node

@@ -1,6 +1,5 @@
 #include "serve/state/partition_copier.h"
 
-#include <algorithm>
 #include <vector>
 
 #include <absl/strings/str_cat.h>
@@ -15,15 +14,6 @@
 
 namespace flashvec {
 namespace {
-
-// Removes the first `max_count` lists from `run`, or all if it has fewer, and returns them.
-ListRun TakeLists(uint32_t max_count, ListRun& run) {
-  const ListRun prefix = {run.first_list, run.first_block, std::min(max_count, run.list_count)};
-  run.first_list.index += prefix.list_count;
-  run.first_block += prefix.list_count;
-  run.list_count -= prefix.list_count;
-  return prefix;
-}
 
 uint64_t CountGroupBlocks(const Codec& codec, uint64_t stored_group_bytes) {
   return stored_group_bytes == 0 ? 0 : (stored_group_bytes - 1) / codec.list_bytes() + 1;
@@ -46,8 +36,7 @@ absl::StatusOr<LocalPartition> ParseGroups(const Codec& codec, const auto& seria
 }  // namespace
 
 struct PartitionCopier::Batch {
-  std::vector<ListRun> runs;
-  // One for each list of `runs`.
+  std::vector<ListId> ids;
   std::vector<DriveLocation> locations;
   std::string buffer;
 };
@@ -112,38 +101,25 @@ absl::Status PartitionCopier::WriteGroups(uint32_t partition, GroupMask groups,
   return drives_.WriteBlocks(locations, blocks);
 }
 
-absl::Status PartitionCopier::CopyLists(std::span<const ListRun> runs,
-                                        const StripedExtent& extent) const {
-  return ForEachBatch(runs, extent, [this](Batch& batch) { return CopyBatch(batch); });
-}
-
-absl::Status PartitionCopier::CopyRelocatedLists(const LocalPartition& partition,
-                                                 const StripedExtent& old_extent) const {
-  std::vector<ListRun> units;
-  for (ListRun run : partition.runs) {
-    while (run.list_count > 0) {
-      const ListRun unit = TakeLists(kStripeUnitBlocks - run.first_block % kStripeUnitBlocks, run);
-      if (partition.lists.Locate(unit.first_block) == old_extent.Locate(unit.first_block)) continue;
-      units.push_back(unit);
-    }
-  }
-  return CopyLists(units, partition.lists);
+absl::Status PartitionCopier::CopyLists(const LocalPartition& partition,
+                                        const StripedExtent* old_extent) const {
+  const auto is_new = [&](uint32_t block) {
+    return old_extent == nullptr || old_extent->Locate(block) != partition.lists.Locate(block);
+  };
+  return ForEachBatch(partition, is_new, [this](Batch& batch) { return CopyBatch(batch); });
 }
 
 absl::Status PartitionCopier::VerifyLists(const LocalPartition& partition,
                                           uint32_t max_list_count) const {
-  std::vector<ListRun> runs;
-  for (ListRun run : partition.runs) {
-    if (run.first_block >= max_list_count) break;
-    runs.push_back(TakeLists(max_list_count - run.first_block, run));
-  }
-  return ForEachBatch(runs, partition.lists, [this](Batch& batch) { return VerifyBatch(batch); });
+  const auto is_sampled = [&](uint32_t block) { return block < max_list_count; };
+  return ForEachBatch(partition, is_sampled, [this](Batch& batch) { return VerifyBatch(batch); });
 }
 
-absl::Status PartitionCopier::RepairLists(std::span<const ListRun> runs,
-                                          const StripedExtent& extent) const {
+absl::Status PartitionCopier::RepairLists(const LocalPartition& partition,
+                                          std::optional<uint32_t> block) const {
   bool is_damage_logged = false;
-  return ForEachBatch(runs, extent, [&](Batch& batch) {
+  const auto is_selected = [&](uint32_t other) { return other == block.value_or(other); };
+  return ForEachBatch(partition, is_selected, [&](Batch& batch) {
     const absl::Status status = VerifyBatch(batch);
     if (status.ok()) return absl::OkStatus();
     if (!std::exchange(is_damage_logged, true)) {
@@ -172,40 +148,36 @@ uint64_t PartitionCopier::GetGroupChecksum(uint32_t partition) const {
   return version_.manifest().partitions(static_cast<int>(partition)).group_blocks().checksum();
 }
 
-absl::Status PartitionCopier::ForEachBatch(std::span<const ListRun> runs,
-                                           const StripedExtent& extent,
+absl::Status PartitionCopier::ForEachBatch(const LocalPartition& partition,
+                                           absl::FunctionRef<bool(uint32_t block)> is_selected,
                                            absl::FunctionRef<absl::Status(Batch&)> process) const {
   Batch batch;
-  ListRun remainder;
-  while (!runs.empty() || remainder.list_count > 0) {
-    if (stop_token_.stop_requested()) return absl::CancelledError("the node is stopping");
-    const size_t max_list_count =
-        std::max<size_t>(drives_.GetBatchBytes() / version_.codec().list_bytes(), 1);
-    batch.runs.clear();
-    batch.locations.clear();
-    while (batch.locations.size() < max_list_count && (!runs.empty() || remainder.list_count > 0)) {
-      if (remainder.list_count == 0) {
-        remainder = runs.front();
-        runs = runs.subspan(1);
-      }
-      const ListRun run = TakeLists(max_list_count - batch.locations.size(), remainder);
-      batch.runs.push_back(run);
-      for (uint32_t i = 0; i < run.list_count; ++i) {
-        batch.locations.push_back(extent.Locate(run.first_block + i));
-      }
+  for (const ListRun& run : partition.runs) {
+    for (uint32_t i = 0; i < run.list_count; ++i) {
+      if (stop_token_.stop_requested()) return absl::CancelledError("the node is stopping");
+      if (!is_selected(run.first_block + i)) continue;
+      batch.ids.push_back({run.first_list.partition, run.first_list.index + i});
+      batch.locations.push_back(partition.lists.Locate(run.first_block + i));
+      if ((batch.ids.size() + 1) * version_.codec().list_bytes() <= drives_.GetBatchBytes())
+        continue;
+      RETURN_IF_ERROR(process(batch));
+      batch.ids.clear();
+      batch.locations.clear();
     }
-    RETURN_IF_ERROR(process(batch));
   }
-  return absl::OkStatus();
+  return batch.ids.empty() ? absl::OkStatus() : process(batch);
 }
 
 absl::Status PartitionCopier::CopyBatch(Batch& batch) const {
   batch.buffer.clear();
-  for (const ListRun& run : batch.runs) {
+  // Consecutive lists share a request.
+  for (size_t begin = 0, end = 1; begin < batch.ids.size(); ++end) {
+    if (end < batch.ids.size() && batch.ids[end].index == batch.ids[end - 1].index + 1) continue;
     ASSIGN_OR_RETURN(
         const std::string lists,
-        ReadLists(store_, version_.manifest(), version_.codec(), run.first_list, run.list_count));
+        ReadLists(store_, version_.manifest(), version_.codec(), batch.ids[begin], end - begin));
     batch.buffer += lists;
+    begin = end;
   }
   RETURN_IF_ERROR(drives_.WriteBlocks(batch.locations, batch.buffer));
   return VerifyBatch(batch);
@@ -215,14 +187,9 @@ absl::Status PartitionCopier::VerifyBatch(Batch& batch) const {
   const size_t list_bytes = version_.codec().list_bytes();
   batch.buffer.resize(batch.locations.size() * list_bytes);
   RETURN_IF_ERROR(drives_.ReadBlocks(batch.locations, batch.buffer));
-  std::span<char> lists = batch.buffer;
-  for (const ListRun& run : batch.runs) {
-    for (uint32_t i = 0; i < run.list_count; ++i) {
-      RETURN_IF_ERROR(VerifyList(version_.codec(), version_.list_set_id(),
-                                 {run.first_list.partition, run.first_list.index + i},
-                                 lists.first(list_bytes)));
-      lists = lists.subspan(list_bytes);
-    }
+  for (size_t i = 0; i < batch.ids.size(); ++i) {
+    RETURN_IF_ERROR(VerifyList(version_.codec(), version_.list_set_id(), batch.ids[i],
+                               std::span(batch.buffer).subspan(i * list_bytes, list_bytes)));
   }
   return absl::OkStatus();
 }

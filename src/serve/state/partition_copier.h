@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 #include <stop_token>
 #include <string>
 #include <utility>
@@ -45,19 +44,16 @@ class PartitionCopier {
   absl::Status WriteGroups(uint32_t partition, GroupMask groups, const LocalPartition& contents,
                            const StripedExtent* old_extent) const;
 
-  // Writes the lists of `runs` to `extent`.
-  absl::Status CopyLists(std::span<const ListRun> runs, const StripedExtent& extent) const;
-
-  // Writes the lists of `partition` whose location differs from that in `old_extent`.
-  absl::Status CopyRelocatedLists(const LocalPartition& partition,
-                                  const StripedExtent& old_extent) const;
+  // Writes the lists of `partition`, and omits blocks like WriteGroups.
+  absl::Status CopyLists(const LocalPartition& partition, const StripedExtent* old_extent) const;
 
   // Returns DATA_LOSS if one of the first `max_list_count` lists of `partition` is damaged.
   absl::Status VerifyLists(const LocalPartition& partition, uint32_t max_list_count) const;
 
-  // Verifies the lists of `runs`, and rewrites the damaged ones in place. Queries may read the
-  // extent meanwhile: an intact list is only ever overwritten with the same bytes.
-  absl::Status RepairLists(std::span<const ListRun> runs, const StripedExtent& extent) const;
+  // Verifies all lists or only `block`, and rewrites the damaged ones in place. Queries may read
+  // the extent meanwhile: an intact list is only ever overwritten with the same bytes.
+  absl::Status RepairLists(const LocalPartition& partition,
+                           std::optional<uint32_t> block = {}) const;
 
  private:
   // Lists that are passed to the drives in one call.
@@ -66,7 +62,8 @@ class PartitionCopier {
   std::string SerializeGroups(uint32_t partition, GroupMask groups,
                               const LocalPartition& contents) const;
   uint64_t GetGroupChecksum(uint32_t partition) const;
-  absl::Status ForEachBatch(std::span<const ListRun> runs, const StripedExtent& extent,
+  absl::Status ForEachBatch(const LocalPartition& partition,
+                            absl::FunctionRef<bool(uint32_t block)> is_selected,
                             absl::FunctionRef<absl::Status(Batch&)> process) const;
   absl::Status CopyBatch(Batch& batch) const;
   absl::Status VerifyBatch(Batch& batch) const;

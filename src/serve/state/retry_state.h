@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <chrono>
-#include <string_view>
 
 #include <absl/status/status.h>
 #include <spdlog/spdlog.h>
@@ -13,6 +12,8 @@ namespace flashvec {
 
 // The consecutive failures of loading one item, which is retried without limit.
 struct RetryState {
+  bool operator==(const RetryState&) const = default;
+
   // An OK `status` ends the run of failures.
   void RecordAttempt(const absl::Status& status, TimePoint now) {
     if (error.ok()) first_failure_time = now;
@@ -20,6 +21,7 @@ struct RetryState {
     error = status;
     failure_duration = now - first_failure_time;
     next_attempt_time = now + std::clamp<Duration>(failure_duration / 4, kMinDelay, kMaxDelay);
+    if (status.ok()) *this = {};
   }
 
   bool IsAttemptDue(TimePoint now) const { return error.ok() || now >= next_attempt_time; }

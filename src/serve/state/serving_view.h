@@ -3,6 +3,7 @@
 // including the drive extents of its local shards.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -14,7 +15,7 @@
 #include <absl/status/statusor.h>
 
 #include "catalog/denylist.h"
-#include "serve/state/serving_lease.h"
+#include "catalog/replication/lease_clock.h"
 #include "util/hash.h"
 
 namespace flashvec {
@@ -30,9 +31,6 @@ struct Member {
   std::string id;
   // Empty once the node has been removed from the cluster.
   std::string peer_address;
-  // Holds its etcd lease and is not shutting down. This lags a failure by seconds, and is also
-  // false for a working node that cannot reach etcd.
-  bool is_available = false;
 };
 
 // How messages name a node to clients, which may reach it by any address.
@@ -81,6 +79,13 @@ struct IndexView {
   std::map<uint64_t, std::string> selectable_versions;
   // By version number: current, standby, about to be published, or recently replaced.
   std::map<uint64_t, LoadedVersion> versions;
+};
+
+// Until when one state of the catalog is certain to have every acknowledged change.
+struct ServingLease {
+  bool IsValid() const { return GetLeaseTime() < expiry.load(); }
+
+  std::atomic<LeaseTime> expiry = LeaseTime::min();
 };
 
 struct ServingView {

@@ -22,15 +22,6 @@ std::string DescribeShard(const ShardAssignment& assignment) {
                          assignment.version->version(), assignment.version->manifest().index());
 }
 
-bool AreStatusesEqual(const ShardStatuses& left, const ShardStatuses& right) {
-  const auto get_fields = [](const ShardStatuses::value_type& entry) {
-    const ShardStatus& status = entry.second;
-    return std::tie(entry.first, status.local_shard, status.is_degraded, status.retry.error,
-                    status.retry.failure_duration);
-  };
-  return std::ranges::equal(left, right, {}, get_fields, get_fields);
-}
-
 }  // namespace
 
 ShardLoader::ShardLoader(const Options& options, ObjectStore& store, DriveArray& drives,
@@ -139,7 +130,7 @@ void ShardLoader::PublishStatuses() {
     if (!slot.replica) continue;
     statuses[shard_id] = {slot.replica->local_shard(), slot.replica->IsDegraded(), slot.retry};
   }
-  if (!AreStatusesEqual(statuses, statuses_)) change_signal_.Notify();
+  if (statuses != statuses_) change_signal_.Notify();
   statuses_ = std::move(statuses);
 }
 
@@ -164,15 +155,12 @@ void ShardLoader::RunStep(uint64_t shard_id, const std::stop_token& stop_token) 
   Slot& slot = slots_.at(shard_id);
   const std::shared_ptr<const LocalShard> old_shard = slot.replica->local_shard();
   const bool is_urgent = slot.replica->HasUrgentWork();
-  absl::Status status;
   const auto run_step = [&] {
-    status = slot.replica->RunStep(*slot.assignment.version, resources_, stop_token);
+    return slot.replica->RunStep(*slot.assignment.version, resources_, stop_token);
   };
-  if (slot.assignment.is_serving && is_urgent) {
-    run_step();
-  } else {
-    RunBehindQueries(resources_.drives, run_step);
-  }
+  const bool is_needed = slot.assignment.is_serving && is_urgent;
+  const absl::Status status =
+      is_needed ? run_step() : RunBehindQueries(resources_.drives, run_step);
   if (absl::IsCancelled(status)) return;
   slot.last_step_time = Clock::now();
   slot.retry.RecordAttempt(AddContext(status, "cannot load " + DescribeShard(slot.assignment)),

@@ -28,6 +28,8 @@ struct ShardAssignment {
 };
 
 struct ShardStatus {
+  bool operator==(const ShardStatus&) const = default;
+
   // Null until the shard is loaded.
   std::shared_ptr<const LocalShard> local_shard;
   bool is_degraded = false;

@@ -90,9 +90,7 @@ absl::Status ShardReplica::RepairDamagedLists(const PartitionCopier& copier) {
   while (!damaged_lists_.empty()) {
     const ListId list_id = *damaged_lists_.begin();
     const LocalPartition& partition = *partitions_.at(list_id.partition);
-    if (const std::optional<ListRun> run = partition.FindList(list_id)) {
-      RETURN_IF_ERROR(copier.RepairLists({&*run, 1}, partition.lists));
-    }
+    RETURN_IF_ERROR(copier.RepairLists(partition, partition.FindBlock(list_id)));
     damaged_lists_.erase(list_id);
   }
   return absl::OkStatus();
@@ -158,7 +156,7 @@ ShardReplica::PartitionResult ShardReplica::LoadPartition(uint32_t partition,
   const auto loaded = partitions_.find(partition);
   if (loaded != partitions_.end() && !UsesFailedDrive(loaded->second->lists)) {
     const LocalPartition& contents = *loaded->second;
-    RETURN_IF_ERROR(copier.RepairLists(contents.runs, contents.lists));
+    RETURN_IF_ERROR(copier.RepairLists(contents));
     if (!copier.RestoreGroups(partition, groups, {contents.lists, contents.stored_group_bytes})
              .ok()) {
       RETURN_IF_ERROR(copier.WriteGroups(partition, groups, contents, /*old_extent=*/nullptr));
@@ -169,7 +167,7 @@ ShardReplica::PartitionResult ShardReplica::LoadPartition(uint32_t partition,
   if (loaded != partitions_.end()) {
     contents = *loaded->second;
     ASSIGN_OR_RETURN(contents.lists, allocator.Relocate(loaded->second->lists));
-    RETURN_IF_ERROR(copier.CopyRelocatedLists(contents, loaded->second->lists));
+    RETURN_IF_ERROR(copier.CopyLists(contents, &loaded->second->lists));
   } else {
     ASSIGN_OR_RETURN(contents, copier.DownloadGroups(partition, groups));
     const auto extent = unverified_extents_.find(partition);
@@ -181,11 +179,11 @@ ShardReplica::PartitionResult ShardReplica::LoadPartition(uint32_t partition,
     }
     if (old_block_count == copier.CountBlocks(contents)) {
       contents.lists = extent->second.lists;
-      RETURN_IF_ERROR(copier.RepairLists(contents.runs, contents.lists));
+      RETURN_IF_ERROR(copier.RepairLists(contents));
     } else {
       ASSIGN_OR_RETURN(contents.lists, allocator.Allocate(copier.CountBlocks(contents),
                                                           version.codec().list_bytes()));
-      RETURN_IF_ERROR(copier.CopyLists(contents.runs, contents.lists));
+      RETURN_IF_ERROR(copier.CopyLists(contents, /*old_extent=*/nullptr));
     }
   }
   RETURN_IF_ERROR(copier.WriteGroups(

@@ -31,54 +31,37 @@ bool IsEarlierRecord(const pb::NodeRecord& record, const pb::NodeRecord& other) 
   return HasReplaced(other, record) && !HasReplaced(record, other);
 }
 
-class ViewBuilder {
- public:
-  ViewBuilder(const Catalog& catalog, const LoadedState& state, const pb::NodeRecord& local_record,
-              bool are_node_records_stale)
-      : catalog_(catalog),
-        state_(state),
-        local_record_(local_record),
-        are_node_records_stale_(are_node_records_stale) {}
-
+struct ViewBuilder {
   ServingView Build(const ServingView& previous) {
     ServingView view{.generation = previous.generation + 1, .has_catalog = true};
     view.members = BuildMembers(previous.members);
-    for (const auto& [name, index] : catalog_.indexes) {
+    for (const auto& [name, index] : catalog.indexes) {
       if (!IsDropped(*index)) view.indexes.emplace(name, BuildIndex(*index));
     }
-    for (const auto& [checksum, entry] : state_.versions) {
+    for (const auto& [checksum, entry] : state.versions) {
       if (entry.value == nullptr) continue;
       const std::string& name = entry.value->manifest().index();
       if (const auto index = view.indexes.find(name); index != view.indexes.end()) {
         index->second.versions[entry.value->version()] =
-            BuildVersion(*catalog_.FindIndex(name), entry.value, checksum);
+            BuildVersion(*catalog.FindIndex(name), entry.value, checksum);
       }
     }
     return view;
   }
 
- private:
   const pb::NodeRecord* FindNode(const std::string& node_id) const {
-    return node_id == local_record_.id() ? &local_record_ : catalog_.FindNode(node_id);
-  }
-
-  bool IsAvailable(const std::string& node_id) const {
-    return node_id == local_record_.id() ? !local_record_.is_withdrawn()
-                                         : catalog_.IsNodeAvailable(node_id);
+    return node_id == local_record.id() ? &local_record : catalog.FindNode(node_id);
   }
 
   std::vector<Member> BuildMembers(const std::vector<Member>& previous_members) {
     std::vector<Member> members;
     const auto add_member = [&](const std::string& node_id) {
-      if (!member_indices_.emplace(node_id, members.size()).second) return;
-      Member& member = members.emplace_back(Member{.id = node_id});
-      if (const pb::NodeRecord* node = FindNode(node_id)) {
-        member.peer_address = node->addresses().peer();
-        member.is_available = IsAvailable(node_id);
-      }
+      if (!member_indices.emplace(node_id, members.size()).second) return;
+      const pb::NodeRecord* node = FindNode(node_id);
+      members.push_back({node_id, node != nullptr ? node->addresses().peer() : ""});
     };
     for (const Member& member : previous_members) add_member(member.id);
-    for (const auto& [node_id, node] : catalog_.nodes) add_member(node_id);
+    for (const auto& [node_id, node] : catalog.nodes) add_member(node_id);
     return members;
   }
 
@@ -86,7 +69,7 @@ class ViewBuilder {
     IndexView view{.name = index.name(),
                    .epoch = index.epoch(),
                    .denylist_revision = index.denylist_revision()};
-    view.denylist = index.has_denylist() ? state_.denylists.at(index.denylist().checksum()).value
+    view.denylist = index.has_denylist() ? state.denylists.at(index.denylist().checksum()).value
                                          : std::make_shared<const Denylist>();
     for (const auto& [model_tag, tag] : index.tags()) {
       if (tag.current_version() != 0) view.current_versions[model_tag] = tag.current_version();
@@ -105,7 +88,7 @@ class ViewBuilder {
     LoadedVersion version{.data = std::move(data)};
     for (const uint64_t shard_id : version.data->shard_ids()) {
       ShardRoute& route = version.shards.emplace_back();
-      if (const auto status = state_.shards.find(shard_id); status != state_.shards.end()) {
+      if (const auto status = state.shards.find(shard_id); status != state.shards.end()) {
         route.local = status->second.local_shard;
       }
       const auto placement = index.placements().find(shard_id);
@@ -115,21 +98,22 @@ class ViewBuilder {
         if (node == nullptr) continue;
         const bool is_loaded =
             HasLoadedItem(*node, shard_id) && HasLoadedItem(*node, manifest_checksum);
-        if (!is_loaded && (!are_node_records_stale_ || node == &local_record_)) continue;
-        const bool is_preferred =
-            is_loaded && IsAvailable(node_id) && !IsShardDegraded(*node, shard_id);
+        if (!is_loaded && (!are_node_records_stale || node == &local_record)) continue;
+        const bool is_available =
+            node == &local_record ? !node->is_withdrawn() : catalog.IsNodeAvailable(node_id);
+        const bool is_preferred = is_loaded && is_available && !IsShardDegraded(*node, shard_id);
         (is_preferred ? route.replicas : route.fallback_replicas)
-            .push_back(member_indices_.at(node_id));
+            .push_back(member_indices.at(node_id));
       }
     }
     return version;
   }
 
-  const Catalog& catalog_;
-  const LoadedState& state_;
-  const pb::NodeRecord& local_record_;
-  const bool are_node_records_stale_;
-  absl::flat_hash_map<std::string, MemberIndex> member_indices_;
+  const Catalog& catalog;
+  const LoadedState& state;
+  const pb::NodeRecord& local_record;
+  const bool are_node_records_stale;
+  absl::flat_hash_map<std::string, MemberIndex> member_indices;
 };
 
 }  // namespace
@@ -216,7 +200,7 @@ void RecordLoadedState(const LoadedState& state, Duration persistent_failure_tim
 
 ServingView BuildView(const ServingView& previous, const Catalog& catalog, const LoadedState& state,
                       const pb::NodeRecord& local_record, bool are_node_records_stale) {
-  return ViewBuilder(catalog, state, local_record, are_node_records_stale).Build(previous);
+  return ViewBuilder{catalog, state, local_record, are_node_records_stale}.Build(previous);
 }
 
 }  // namespace flashvec

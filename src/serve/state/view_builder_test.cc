@@ -97,7 +97,7 @@ TEST_F(ViewBuilderTest, MemberIndicesSurviveMembershipChanges) {
   EraseNode(*index_.mutable_placements()->at(shard_id_).mutable_nodes(), "b");
   nodes_["0"].set_id("0");
   EXPECT_THAT(BuildRoute().replicas, ElementsAre(kMemberC));
-  EXPECT_FALSE(view_.members[kMemberB].is_available);
+  EXPECT_EQ(view_.members[kMemberB].peer_address, "");
   EXPECT_EQ(view_.members.back().id, "0");
 }
 

@@ -1,26 +1,33 @@
 #pragma once
 
-#include <chrono>
-#include <stop_token>
+#include <utility>
 
-#include "util/file_descriptor.h"
+#include "util/steady_condition_variable.h"
 
 namespace flashvec {
 
-// An auto-reset event for one background thread. Notify takes no lock, and timeouts are on the
-// monotonic clock. Thread-safe.
+// An auto-reset event for one background thread. Thread-safe.
 class WakeSignal {
  public:
-  WakeSignal();
-
-  void Notify();
+  void Notify() {
+    const std::lock_guard lock(mutex_);
+    is_notified_ = true;
+    condition_.NotifyAll();
+  }
 
   // Waits for a Notify since the previous call, or for `timeout`. Returns false once a stop has
   // been requested.
-  bool WaitForNotification(std::chrono::milliseconds timeout, const std::stop_token& stop_token);
+  bool WaitForNotification(Duration timeout, const std::stop_token& stop_token) {
+    std::unique_lock lock(mutex_);
+    condition_.WaitUntil(lock, stop_token, Clock::now() + timeout,
+                         [this] { return std::exchange(is_notified_, false); });
+    return !stop_token.stop_requested();
+  }
 
  private:
-  const FileDescriptor event_;
+  std::mutex mutex_;
+  SteadyConditionVariable condition_;
+  bool is_notified_ = false;
 };
 
 }  // namespace flashvec

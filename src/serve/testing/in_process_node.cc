@@ -1,6 +1,5 @@
 #include "serve/testing/in_process_node.h"
 
-#include <algorithm>
 #include <chrono>
 #include <utility>
 
@@ -42,7 +41,8 @@ InProcessNode::InProcessNode(ObjectStore& store, const std::shared_ptr<const Ver
                   .peer_channel = {.keepalive_interval = std::chrono::seconds(20)},
                   .cache = cache_ ? &*cache_ : nullptr,
                   .group_cache = group_cache_ ? &*group_cache_ : nullptr,
-                  .report_damaged_list = [this](auto&&...) { ++damage_report_count_; }},
+                  .report_damaged_list = [this](auto&&...) { ++damage_report_count_; },
+                  .sampler = &sampler_},
                  thread_count)
                  .value();
   server_ = RpcServer::Start({}, security, CreateNativeService(threads_), {&thread().io()}).value();

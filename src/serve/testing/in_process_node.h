@@ -55,6 +55,7 @@ class InProcessNode {
   std::map<uint32_t, std::shared_ptr<const LocalShard>> shards_;
   std::optional<ListCache> cache_;
   std::optional<GroupCache> group_cache_;
+  TrafficSampler sampler_{{}};
   std::atomic<size_t> damage_report_count_ = 0;
   std::vector<std::unique_ptr<ServingThread>> threads_;
   std::unique_ptr<RpcServer> server_;

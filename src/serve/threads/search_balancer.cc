@@ -58,15 +58,15 @@ SearchTask SearchBalancer::SearchOnThisThread(v1::SearchRequest request, SearchO
 
 SearchTask SearchBalancer::SearchOnSibling(SearchBalancer& sibling,
                                            std::shared_ptr<Transfer> transfer) {
-  Signal finished(loop_);
+  Signal finished(context_.loop);
   transfer->finished = &finished;
-  asio::post(sibling.context_, [this, &sibling, transfer] {
+  asio::post(*sibling.context_.io, [this, &sibling, transfer] {
     transfer->task_id = sibling.tasks_.AddTask(sibling.RunTransfer(*this, transfer));
   });
   // A context runs the handlers that one thread posts in order, so the task has started by then.
   const absl::Cleanup cancel_search = [&] {
     if (std::exchange(transfer->finished, nullptr) == nullptr) return;
-    asio::post(sibling.context_,
+    asio::post(*sibling.context_.io,
                [&sibling, transfer] { sibling.tasks_.CancelTask(transfer->task_id); });
   };
   co_await finished.WaitUntil(TimePoint::max());
@@ -75,13 +75,13 @@ SearchTask SearchBalancer::SearchOnSibling(SearchBalancer& sibling,
 
 Task<> SearchBalancer::RunTransfer(SearchBalancer& origin, std::shared_ptr<Transfer> transfer) {
   transfer->response = co_await SearchOnThisThread(std::move(transfer->request), transfer->options);
-  asio::post(origin.context_, [transfer] {
+  asio::post(*origin.context_.io, [transfer] {
     if (Signal* finished = std::exchange(transfer->finished, nullptr)) finished->Notify();
   });
 }
 
 void SearchBalancer::PublishLoad() {
-  const Duration load = admission_.GetLoad();
+  const Duration load = context_.admission.GetLoad();
   load_ticks_ += (load - std::exchange(published_admission_load_, load)).count();
 }
 

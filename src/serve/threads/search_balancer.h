@@ -17,13 +17,8 @@ namespace flashvec {
 class SearchBalancer {
  public:
   // The searches that siblings transfer to this thread run in `tasks`.
-  SearchBalancer(asio::io_context& context, EventLoop& loop, const AdmissionQueue& admission,
-                 Coordinator& coordinator, TaskGroup& tasks)
-      : context_(context),
-        loop_(loop),
-        admission_(admission),
-        coordinator_(coordinator),
-        tasks_(tasks) {}
+  SearchBalancer(ThreadContext& context, Coordinator& coordinator, TaskGroup& tasks)
+      : context_(context), coordinator_(coordinator), tasks_(tasks) {}
 
   // Must precede the first search.
   void AddSibling(SearchBalancer& sibling) { siblings_.push_back(&sibling); }
@@ -39,9 +34,7 @@ class SearchBalancer {
   Task<> RunTransfer(SearchBalancer& origin, std::shared_ptr<Transfer> transfer);
   void PublishLoad();
 
-  asio::io_context& context_;
-  EventLoop& loop_;
-  const AdmissionQueue& admission_;
+  ThreadContext& context_;
   Coordinator& coordinator_;
   TaskGroup& tasks_;
   std::vector<SearchBalancer*> siblings_;

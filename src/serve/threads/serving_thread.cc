@@ -40,21 +40,12 @@ absl::StatusOr<std::vector<std::unique_ptr<ServingThread>>> ServingThread::Start
   return threads;
 }
 
-ServingThread::ServingThread(const ServingThreadOptions& options,
-                             std::unique_ptr<asio::io_context> io,
-                             std::unique_ptr<DriveReader> drive_reader)
-    : io_(std::move(io)),
-      drive_reader_(std::move(drive_reader)),
-      peers_(*io_, loop_, options.security, options.peer_channel, counters_),
-      lists_(loop_, *drive_reader_, options.cache, options.report_damaged_list, peers_, counters_),
-      searcher_(options.group_cache, lists_, peers_, counters_),
-      coordinator_(loop_, admission_, peers_, searcher_, counters_, options.query_observer) {}
-
 ServingThread::~ServingThread() { Stop(); }
 
 void ServingThread::PostView(std::shared_ptr<const ServingView> view) {
-  asio::post(io(),
-             [this, view = std::move(view)]() mutable { peers_.InstallView(std::move(view)); });
+  asio::post(io(), [this, view = std::move(view)]() mutable {
+    context_.peers.InstallView(std::move(view));
+  });
 }
 
 bool ServingThread::IsIdle() {
@@ -72,7 +63,7 @@ void ServingThread::Stop() {
 }
 
 uint32_t ServingThread::GetLoadWord() {
-  return EncodeLoadWord(admission_.GetLoad(), lists_.AreDrivesStalled());
+  return EncodeLoadWord(context_.admission.GetLoad(), searcher_.lists().AreDrivesStalled());
 }
 
 }  // namespace flashvec

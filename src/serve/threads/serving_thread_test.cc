@@ -65,7 +65,7 @@ class QueryPathTest : public ::testing::Test {
     LoadedVersion version{.data = GetVersion().data, .shards = std::vector<ShardRoute>(kNodeCount)};
     for (MemberIndex member = 0; member < kNodeCount; ++member) {
       const InProcessNode& other = *nodes_[(node + member) % kNodeCount];
-      view.members.push_back({.peer_address = other.address(), .is_available = true});
+      view.members.push_back({.peer_address = other.address()});
       for (uint32_t shard = 0; shard < kNodeCount; ++shard) {
         if (other.GetShard(shard)) version.shards[shard].replicas.push_back(member);
         version.shards[shard].local = nodes_[node]->GetShard(shard);
@@ -299,7 +299,7 @@ TEST_F(QueryPathTest, ANodeWithoutALeaseRefusesQueriesButAnswersShardRequests) {
   EXPECT_THAT(Search(request, 1), IsError(StatusCode::kUnavailable, "serving lease"));
   EXPECT_OK(Search(MakeRequest(0, 3000)));
 
-  lease->SetExpiry(LeaseTime::max());
+  lease->expiry = LeaseTime::max();
   EXPECT_OK(Search(MakeRequest(0, 3000), 1));
 }
 
