@@ -318,10 +318,11 @@ class ShardDesigner {
 
 // Takes the queries of `demand`. The first homes are clusters of cells with similar loads.
 std::vector<Cell> CreateCells(size_t shard_count, ShardDemand& demand) {
-  std::vector<Cell> cells;
+  std::vector<Cell> cells(demand.queries_by_cell.size());
   std::vector<float> loads;
   for (std::vector<SampledQuery>& queries : demand.queries_by_cell) {
-    Cell& cell = cells.emplace_back(Cell{.queries = std::move(queries)});
+    Cell& cell = cells[loads.size()];
+    cell.queries = std::move(queries);
     for (const SampledQuery& query : cell.queries) {
       cell.weight += query.weight;
       cell.load += query.weight * query.cost;
