@@ -16,7 +16,7 @@ clients both take the homes from the cell, so no query is misrouted. The partiti
 
 A cell gets further homes while the groups that *all* of its homes hold lack at most 0.5% more than the best
 one. A query then uses only those groups, so every home computes the same answer. If they do not suffice for
-one query, it narrows to its best home, and another home forwards it.
+one query, it asks further shards; see [Second homes](#second-homes).
 
 All figures are from `shard_design_benchmark`, which routes 10,000 unseen queries by the real query plan.
 "One node" is the share that the node chosen by the client answers alone. A *synthetic* router takes
@@ -69,13 +69,51 @@ demand from its partition. Synthetic routers of 600,000 groups, 13 shards:
 | The same with 5 rounds instead of 10 | 95.1% | 48.0% |
 
 With 3 million groups and 200,000 logged queries, the generated data has 98.1% with groups and 91.2% with whole
-partitions. The build uses whole partitions once the router exceeds 512 MiB, so that loss is real at the largest
-sizes. Searching the groups in many tasks would remove it.
+partitions. The build cannot search the groups once the router exceeds 512 MiB. I expected to need many tasks for
+that search, but the whole loss is the cold lists that a partition drags along. With the real 100M preset at 1,138 bytes per vector:
+
+| Units | One of 40 nodes |
+| --- | --- |
+| Groups | 97.8% |
+| Whole partitions | 84.3% |
+| **The hot lists of a partition, and its cold ones** | 97.7% |
+
+That does nothing for `sift`, whose lists are all hot.
 
 Sorting the proposals as packed integers halved the time of those designs, and six rounds save up to a quarter more.
 
 With 5 million `sift` vectors as partitions, as many as 200 billion vectors have, and no log, the design takes 50 to
 81 s on one thread and 3.5 GiB, with a router of 2.2 GB. The table has 0.8 MB, and the busiest of 40 nodes 1.10 times the mean load.
+
+## Second homes
+
+On real indexes, 92% to 99% of the queries had one home. Its three replicas then had to absorb a failure or the most
+popular query, which is 6% of the requests and may cost five times the mean. A query also narrowed to its best home
+if the shared groups did not suffice, so a hard one never had a choice. The shared groups are now always one task, which
+any home can do, and the best home's further groups are another.
+
+`shard_design_benchmark` with the probe model of one shard; [shard-scheme.md](shard-scheme.md) describes its simulation.
+Cells are the share on one node, and the goodput.
+
+| Homes | `rec` with 3 copies, 20 nodes | 10M preset, 40 nodes |
+| --- | --- | --- |
+| One, and further ones that cost nothing | 76%, 6,500 | 80%, 23,500 |
+| At least two, whose demand counts equally | 68%, 9,600 | |
+| At least two, the second with weight 0.3 | 67%, 10,000 | 71%, 47,100 |
+| At least three | 51%, 5,900 | 57%, 40,300 |
+
+On a grid with overlap 2, where one home answers over 97% of the queries, the groups that two homes share sufficed for 47%.
+A cell therefore gets its second home only if the load that becomes movable outweighs the queries that then need
+a second task. Hard queries usually get one: they are heavy, and need several tasks anyway.
+
+| Value of movable load | 0.25 | 0.5 | 1 |
+| --- | --- | --- | --- |
+| `rec` with 4 copies | 60%, 8,700 | 58%, 9,200 | 56%, 10,300 |
+| `sift`, 6.2 copies of the index | 52%, 10,900 | 47%, 10,500 | 46%, 10,300 |
+
+The shipped value is 0.75. Further homes look free to a cell's eight queries and are not: on the 100M preset, limits of
+2, 3, 4 and 16 homes gave 98.6%, 97.6%, 96.8% and 95.1% on one node. The limit is three, unless the groups that all
+shards hold serve nearly all queries.
 
 ## Balance
 
@@ -104,3 +142,17 @@ The shipped limit is 0.5. `rec` remains unbalanced: a second pass with the fitte
 | One shard in all | 138 | 238 | 1 |
 
 They now skip a third of what the home may.
+
+## Predicting the loss of a skipped group
+
+The fixed weights by rank are far from the truth: on `rec`, the best two groups have 63% of the rank-weighted lists of the
+easiest quarter of the queries, and 18% of the hardest. Better weights still gain almost nothing. The table is an offline
+replay of 3,000 queries at k = 2,000. Cells are the mean and the 99th percentile of the share of the answer that a query
+loses, when the same 83% to 89% of the queries stay at home.
+
+| Weight of a group | `rec` | 10M preset | `sift` |
+| --- | --- | --- | --- |
+| **By rank, scaled by the query's difficulty** | 0.0045, 0.057 | 0.0031, 0.049 | 0.0054, 0.046 |
+| A softmax of the scores | 0.0045, 0.056 | 0.0025, 0.046 | 0.0055, 0.047 |
+| The same, fitted to the lists that the home selects | 0.0042, 0.052 | 0.0025, 0.038 | 0.0053, 0.046 |
+| Its true selected lists, which the home cannot know | 0.0038, 0.039 | 0.0017, 0.027 | 0.0047, 0.035 |

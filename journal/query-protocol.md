@@ -72,7 +72,7 @@ because they paid two more round trips.
 | **The home predicts from its own lists, and sends the score of its last one** | The lists read are still a prefix of the global order. Only the count is estimated |
 
 The home's candidates are stretched by the inverse of its share of the weighted groups, so that their features
-resemble those of all shards. A home with under a fifth, and every repeated step, uses two rounds. The rule is a
+resemble those of all shards. Every repeated step uses two rounds. The rule is a
 field of the probe model, so stored versions keep their answers.
 
 `rec` in 20 shards at overlap 2, where 52% of queries use several nodes; 2,000 queries, k = 1,000 / 3,000:
@@ -86,3 +86,21 @@ field of the probe model, so stored versions keep their answers.
 In the second row the pilot compared group counts while the other shards always had the largest, so it chose far
 too few groups. The last row also has a small change to calibration's margin (0dd76ce), so it shows only that
 the cost at equal recall is a few percent at most.
+
+The groups that [two homes](home-table.md#second-homes) share often lack a query's best ones, and then say little about
+the rest. So the first round scores shards until they have a given share of the weighted groups. `rec` with 4 copies on
+20 nodes, which reads about 141 lists in one shard:
+
+| Scored share | Lists per query | Queries that score a second task |
+| --- | --- | --- |
+| The homes alone if they have a fifth, else all shards | 169 | |
+| The same, but a query whose homes share under 60% uses only its best home | 155, and a third less simulated goodput | |
+| 75% | 148 | 38% |
+| 50% | 154 | 17% |
+| **50%, with weights that fall three times as fast, and fewer second homes** | 153 | 11% |
+
+## One set of scans
+
+The plan had three ways to repeat a scan, each with its own state. It now keeps its finished scans in a set. A repeated step
+raises the limit of some, or adds the lists that none has read; it empties the set first if all limits were too low.
+That last case could also keep the scans, but versions of formats 1 and 2 would then change their answers.

@@ -43,6 +43,46 @@ nodes stop for 5-15 ms every 25 ms. Queries/s at which 0.1% miss 20 ms:
 - Replicating the most needed groups on many nodes is no separate option: shards take the groups with the
   most demand for their size, which puts those into many shards, and their queries get several homes.
 
+## Copies inside the lists, or overlap
+
+With that scheme `rec` on 20 nodes had 0.7 times the goodput of release 0.2.0, and 92% of the 100M preset's queries
+used one of 40 nodes. A limit of 12 copies left the latter a third of its flash unused; it is gone.
+
+The benchmark now selects each query's real lists and simulates the nodes' queues: 0.2 ms for a query, 5.5 µs for
+a list, 0.15 ms for each further task, Zipf(0.9), one node down, and 99.9% within 15 ms. It has one seed, and similar
+designs differ by 10% in its goodput. "Lists" is the mean for k from 1,000 to 3,000, and each figure has its own calibration.
+
+| `rec` on 20 nodes, `--copies` | Share of the lists on a node | Lists, one shard | Lists, sharded | One node | Tasks | Simulated goodput |
+| --- | --- | --- | --- | --- | --- | --- |
+| Release 0.2.0, overlap 2 | | | 197 | 46% | 3.3 | 5,500 |
+| 8, one home | 20% | 121 | 143 | 48% | 2.9 | 4,800 |
+| 3, one home | 53% | 160 | 168 | 75% | 1.4 | 6,700 |
+| **4, [second homes](home-table.md#second-homes)** | 40% | about 141 | 153 | 58% | 2.2 | 10,700 |
+| 2 | about 80% | about 225 | | | | |
+| 8, on every node, at 4.9 times the budget | 100% | 121 | | 100% | 1 | 17,400 |
+
+Sharding cost 19% more lists when a node held a fifth of them, which took back most of what the last four copies
+gain. Below four, the lists grow faster than the fan-out falls. The last row bounds every design.
+
+The preset needs no such compromise. At 100M, 49% of its lists are hot, and the result changes abruptly once a node
+has room for them. These rows use the same lists and probe model:
+
+| Bytes per vector on 40 nodes | One node | Nodes to choose from | Simulated goodput |
+| --- | --- | --- | --- |
+| 759 | 90.3% | 7.6 | 29,200 |
+| 1,138 | 97.8% | 9.2 | 40,400 |
+| 1,455 | 100.0% | 40 | 46,400 |
+
+So the build lowers the copies until the hot lists fit. Their size is known only from the rows' demand, so the stage
+`size-lists` clusters 2,048 rows of up to 1,024 partitions. Repeating `cluster` instead would cost `sift` 13% of its build.
+
+A distance is the mean of the copies that a query reads, so fewer copies are less precise. I had overlooked that: with
+four, `sift` failed the calibration of exclusions, and was built again with more bits. The choice of the codec now
+allows for it under `l2` and `cosine`. `rec` passed with 2, 3 and 4 copies.
+
+A different content for every node was not built. Ten shards on `rec` keep 2 to 7 points more queries on one node than six
+do, and have a lower goodput. Repair and placement would also have to work on groups instead of shards.
+
 ## Zones
 
 The nodes of each zone are spaced evenly on the ring, and a shard takes consecutive nodes. Two zones for each

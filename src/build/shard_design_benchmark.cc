@@ -1,10 +1,10 @@
-// Designs shards for a stored version, routes unseen queries over them without reading a list, and
-// prints one row for each scheme:
+// Designs shards for a stored version, routes unseen queries over them without reading a list,
+// simulates the queues of the nodes, and prints one row for each scheme:
 //
 //   shard_design_benchmark STORE_DIRECTORY MANIFEST_KEY LOGGED_QUERIES BASE_VECTORS UNSEEN_QUERIES
-//       NODE_COUNT SHARD_COUNT:COPY_COUNT...
+//       NODES SHARDS:COPIES...
 //
-// The three vector files may be "-" for none. COPY_COUNT is the drive space of all nodes as a
+// The three vector files may be "-" for none. COPIES is the drive space of all nodes as a
 // multiple of the index. With fewer shards than nodes, each node holds one; otherwise shards have
 // two replicas on a ring. "0:0" selects the version's own shards.
 #include <algorithm>
@@ -227,7 +227,7 @@ int main(int argc, char** argv) {
   if (argc < 8) {
     absl::FPrintF(stderr,
                   "usage: %s STORE_DIRECTORY MANIFEST_KEY LOGGED_QUERIES BASE_VECTORS "
-                  "UNSEEN_QUERIES NODE_COUNT SHARD_COUNT:COPY_COUNT...\n",
+                  "UNSEEN_QUERIES NODES SHARDS:COPIES...\n",
                   argv[0]);
     return EXIT_FAILURE;
   }

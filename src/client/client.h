@@ -49,7 +49,7 @@ struct ClientOptions {
   size_t thread_count = 1;
   // Further queries fail with kResourceExhausted.
   size_t max_pending_query_count = 65536;
-  // The client loads the home table of each index that it searches, at most 9 MB,
+  // The client loads the home table of each index that it searches, at most 10 MB,
   // to find the nodes that hold a query's lists. With a larger table than this, it sends
   // the index's queries to any node, which forwards them.
   size_t max_routing_table_bytes = size_t{256} << 20;

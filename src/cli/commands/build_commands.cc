@@ -236,7 +236,7 @@ void AddIndexOptions(CLI::App& command, BuildArguments& arguments) {
       ->check(CLI::IsMember({"residual", "raw"}));
   const CLI::Validator is_positive = MakeRangeValidator(1, 1e9);
   AddField(command, "--copies", request, &Request::set_copies,
-           "The mean number of lists that hold one vector (default: up to 8, by their size)")
+           "The mean number of lists that hold one vector (default: up to 8, as space allows)")
       ->check(is_positive);
   AddField(command, "--list-bytes", request, &Request::set_list_bytes,
            "A multiple of 4096 (default: chosen on a sample)")

@@ -15,7 +15,7 @@
 
 namespace flashvec {
 
-// The most queries that a design uses. It bounds the home table to 9 MB.
+// The most queries that a design uses. It bounds the home table to 10 MB.
 size_t GetMaxDesignQueryCount(size_t dimension);
 
 struct ShardDesignInput {

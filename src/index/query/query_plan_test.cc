@@ -12,7 +12,7 @@ using ::testing::ElementsAre;
 using ::testing::ElementsAreArray;
 
 // On a line, partition p is at p and has one group with one list, whose ids start at p * kListSize.
-// An id is also its distance. The shards alternate, and the query is at 0.
+// An id is also its distance. The query is at 0.
 constexpr uint32_t kPartitionCount = 64;
 constexpr uint32_t kListSize = 100;
 constexpr std::array kQuery = {0.F};
@@ -27,12 +27,29 @@ Router CreateRouter() {
   return Router::Build(kL2, 1, sections).value();
 }
 
-ShardMap CreateShardMap() {
+ShardMap CreateDisjointShards() {
   pb::VersionManifest manifest;
   const std::array shards = {manifest.add_shards(), manifest.add_shards()};
   for (uint32_t partition = 0; partition < kPartitionCount; ++partition) {
     shards[partition % 2]->add_partitions(partition);
   }
+  return ShardMap::Create(manifest, kPartitionCount).value();
+}
+
+// Both are homes. Shard 0 has every partition, and shard 1 lacks every fourth.
+ShardMap CreateOverlappingShards() {
+  pb::VersionManifest manifest;
+  const std::array shards = {manifest.add_shards(), manifest.add_shards()};
+  for (uint32_t partition = 0; partition < kPartitionCount; ++partition) {
+    shards[0]->add_partitions(partition);
+    if (partition % 4 != 3) shards[1]->add_partitions(partition);
+  }
+  Cells cells(1);
+  cells.Append(kQuery, /*radius=*/0, /*bias=*/0);
+  HomeTable table(kL2, cells);
+  table.SetHomes(0, {0, 1});
+  manifest.set_dimension(1);
+  manifest.set_home_table(table.Serialize());
   return ShardMap::Create(manifest, kPartitionCount).value();
 }
 
@@ -88,7 +105,7 @@ class QueryPlanTest : public ::testing::Test {
   }
 
   const Router router_ = CreateRouter();
-  const ShardMap shard_map_ = CreateShardMap();
+  ShardMap shard_map_ = CreateDisjointShards();
   QueryPlan plan_;
 };
 
@@ -98,6 +115,19 @@ TEST_F(QueryPlanTest, ThresholdSavesTheScoringTaskOfTheOtherShard) {
   EXPECT_THAT(plan_.answer().ids, ElementsAreArray(MakeIdRange(0, 450)));
   // The other shard's number of lists is only estimated.
   EXPECT_NEAR(plan_.scanned_list_count(), 6, 1);
+}
+
+// Distances depend on which lists are scanned together.
+TEST_F(QueryPlanTest, EveryHomeScansTheSharedListsApartFromTheOthers) {
+  shard_map_ = CreateOverlappingShards();
+  for (const uint32_t home : {0, 1}) {
+    const auto is_local = [home](uint32_t shard) { return shard == home; };
+    EXPECT_THAT(
+        RunPlan(/*list_count=*/8, {.k = 450, .is_shard_local = is_local}, /*uses_threshold=*/true),
+        ElementsAre(1, 2));
+    EXPECT_EQ(plan_.home(), home);
+    EXPECT_THAT(plan_.answer().ids, ElementsAreArray(MakeIdRange(0, 450)));
+  }
 }
 
 TEST_F(QueryPlanTest, RepeatsBothStepsIfTheListsHoldFewerThanKIds) {
