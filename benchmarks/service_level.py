@@ -264,7 +264,8 @@ def run_batch_jobs(experiment: Experiment) -> None:
     options, duration_s = experiment.options, experiment.duration_s
     experiment.run_command(
         "build", OTHER_INDEX, "--metric", options.metric, "--k-range", K_RANGE,
-        "--input", find_split(options.dataset, "learn"),
+        "--input", find_split(options.dataset, "learn"), "--queries", options.queries,
+        *shlex.split(options.build_arguments),
     )  # fmt: skip
     job_arguments = [
         *experiment.get_closed_loop_arguments(), "--duration-s", duration_s, "--recall-queries", 0,
