@@ -16,6 +16,7 @@
 #include "index/kernels/kmeans.h"
 #include "index/query/query_anchors.h"
 #include "index/recall_promise.h"
+#include "util/sample_statistics.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -61,8 +62,8 @@ std::vector<ExclusionCase> GetExclusionCases(const pb::CalibrationState& state) 
 // above all in a small index, where a wider margin costs little.
 bool IsQueryMeasured(const pb::CalibrationState& state, size_t query_index, uint32_t k) {
   if (k < 100) return true;
-  const uint64_t sampled_count = std::clamp<uint64_t>(state.vector_count() / 100, 400,
-                                                      k > 3000 ? 1500 : kMaxCalibrationQueryCount);
+  const uint64_t sampled_count =
+      std::clamp<uint64_t>(state.vector_count() / 100, 400, k > 3000 ? 1500 : UINT64_MAX);
   return query_index % kCalibrationBlockSize * state.query_count() / kCalibrationBlockSize <
          sampled_count;
 }
@@ -121,6 +122,12 @@ void FitPilotModel(Samples samples, pb::CalibrationState& state) {
     min_group_count = std::max(min_group_count, knot.group_count());
     knot.set_group_count(min_group_count);
   }
+  // The penalty saves lists where results come from many groups, and costs some elsewhere.
+  SampleMoments gains;
+  for (const pb::QuerySample* sample : samples)
+    gains.AddValue(sample->curves().rbegin()->penalty_gain());
+  if (gains.GetMean() > 2 * gains.GetStandardError())
+    model.set_redundancy_penalty(kRedundancyPenalty);
   // The pilot itself compares group counts, for which it needs the lists of all shards.
   model.set_uses_score_threshold(true);
 }

@@ -27,7 +27,10 @@ size_t GetCalibrationQueryCount(const pb::RecallPromise& promise, uint64_t vecto
       std::clamp<uint64_t>(vector_count / 4, kMinCalibrationQueryCount, kTailRuleQueryCount);
   const uint64_t count =
       std::min(vector_count / 25, kMaxNeighborCount / std::max(promise.max_k(), 1U));
-  return RoundDownToBlocks(std::clamp<uint64_t>(count, min_count, kMaxCalibrationQueryCount));
+  // More queries narrow the margins and tell more kinds of query apart, and add little to a large
+  // build.
+  const uint64_t max_count = kMaxCalibrationQueryCount * (vector_count >= 50'000'000 ? 2 : 1);
+  return RoundDownToBlocks(std::clamp<uint64_t>(count, min_count, max_count));
 }
 
 QueryRange GetRoundQueries(const pb::RecallPromise& promise, pb::CalibrationRound round,

@@ -13,7 +13,7 @@ namespace flashvec {
 namespace {
 
 // Scoring a group takes RAM bandwidth and CPU; reading a list takes flash bandwidth too.
-constexpr double kListsPerGroupCost = 0.04;
+constexpr double kListsPerGroupCost = 0.025;
 // Routing's share of a query's RAM bandwidth, for k up to kMaxBudgetedK.
 constexpr double kMaxRoutingBytes = 1e6;
 constexpr double kMaxBudgetedK = 3000;
@@ -53,7 +53,10 @@ RoutingBudget EvaluateBudget(uint32_t group_count, double miss_rate,
     const double loss = InterpolateAt(count, query.curve->routing_losses());
     losses.AddValue(loss);
     // Near the target, the miss rate is about inversely proportional to the list count.
-    costs.AddValue(query.list_count * loss / miss_rate + kListsPerGroupCost * count);
+    // A large loss costs more than in proportion, since the tail rule makes other queries pay too.
+    const double loss_share = loss / miss_rate;
+    costs.AddValue(query.list_count * loss_share * (1 + 2 * std::clamp(loss_share, 0.0, 1.0)) +
+                   kListsPerGroupCost * count);
     scanned_bytes.AddValue(InterpolateAt(count, query.curve->routing_bytes()));
   }
   return {.group_count = group_count,

@@ -121,12 +121,32 @@ absl::StatusOr<pb::RecallCurve> MeasurePilotCurve(const pb::RecallPromise& promi
   return builder.ToProto();
 }
 
-// Compares the routing budgets at the first point that reaches the target, or else the last point.
+// The first point that reaches `target`, or else the last. Ways of routing are compared there.
+int FindTargetPoint(double target, const pb::RecallCurve& curve) {
+  int point = 0;
+  while (point + 1 < curve.recalls_size() && IsRecallBelow(curve.recalls(point), target)) ++point;
+  return point;
+}
+
+absl::Status MeasurePenaltyGain(double target, const ProbeModel& model, QueryEvaluator& evaluator,
+                                pb::RecallCurve& curve) {
+  pb::ProbeModel proto = model.proto();
+  proto.set_redundancy_penalty(kRedundancyPenalty);
+  ASSIGN_OR_RETURN(const ProbeModel penalized_model, ProbeModel::FromProto(proto));
+  const int point = FindTargetPoint(target, curve);
+  ASSIGN_OR_RETURN(const std::vector<ScoredList> lists,
+                   evaluator.FindCandidates(penalized_model, kPilotGroupCounts.back(),
+                                            curve.list_counts(point)));
+  ASSIGN_OR_RETURN(const SearchOutcome outcome,
+                   evaluator.EvaluateLists(model.GetMaxKnotK(), lists));
+  curve.set_penalty_gain((outcome.recall - curve.recalls(point)) * lists.size());
+  return absl::OkStatus();
+}
+
 absl::Status MeasureRoutingLosses(double target, uint32_t k,
                                   std::span<const std::vector<ScoredList>> candidates_by_budget,
                                   QueryEvaluator& evaluator, pb::RecallCurve& curve) {
-  int point = 0;
-  while (point + 1 < curve.recalls_size() && IsRecallBelow(curve.recalls(point), target)) ++point;
+  const int point = FindTargetPoint(target, curve);
   const auto get_prefix = [&](std::span<const ScoredList> candidates) {
     return candidates.first(std::min<size_t>(candidates.size(), curve.list_counts(point)));
   };
@@ -166,6 +186,7 @@ absl::Status MeasurePilotCurves(const pb::RecallPromise& promise, const ProbeMod
     curves[i].mutable_group_features()->Assign(group_features.begin(), group_features.end());
     previous_list_count = *curves[i].list_counts().rbegin();
   }
+  RETURN_IF_ERROR(MeasurePenaltyGain(promise.target(), model, evaluator, curves.back()));
   sample.mutable_curves()->Add(curves.begin(), curves.end());
   return absl::OkStatus();
 }

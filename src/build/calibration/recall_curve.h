@@ -18,6 +18,9 @@ inline constexpr uint32_t kMinSmoothK = 100;
 inline constexpr std::array<uint32_t, 10> kPilotGroupCounts = {8,   16,  32,  64,  96,
                                                                144, 216, 324, 512, 1024};
 
+// The strength that the pilot compares with none.
+inline constexpr float kRedundancyPenalty = 0.5F;
+
 // Appends to `sample` one curve for each knot of `model`, of which only k and the feature list
 // count are set. A curve extends until recall is well above the target or has stopped growing.
 absl::Status MeasurePilotCurves(const pb::RecallPromise& promise, const ProbeModel& model,

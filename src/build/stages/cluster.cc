@@ -8,10 +8,12 @@
 #include "build/planning/stage_builder.h"
 #include "build/stages/partition_messages.h"
 #include "build/stages/proposal_records.h"
+#include "build/stages/query_assignment.h"
 #include "build/stages/shard.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
 #include "index/clustering/list_prices.h"
+#include "index/clustering/query_routes.h"
 #include "index/clustering/routing_shift.h"
 #include "util/status_macros.h"
 
@@ -62,100 +64,81 @@ absl::StatusOr<std::function<void(pb::TaskInput&)>> PrepareClusterInputs(BuildHi
 // Clusters up to `max_row_count` random rows of each partition of the task.
 absl::Status ClusterRows(
     TaskContext& context, const ClusteringOptions& options, size_t max_row_count,
-    absl::FunctionRef<absl::Status(const pb::ListModel&, const pb::TrainingCells&)> consume) {
+    absl::FunctionRef<absl::Status(const ClusteredPartition&, MatrixView)> consume) {
   ASSIGN_OR_RETURN(const PartitionTree tree, ReadPartitionTree(context));
   const double weight_per_row =
       context.input().query_weight() / static_cast<double>(context.layout().vector_count());
-  ByPartition<pb::TrainingQueries> queries;
+  ByPartition<pb::TrainingQueries> owned_queries;
   return context.ForEachKey([&](uint32_t partition) -> absl::Status {
     ASSIGN_OR_RETURN(const VectorRecords records,
                      context.ReadVectors(pb::BLOB_STORED_ROWS, partition));
     const MatrixView rows =
         records.vectors.view().SliceRows(0, std::min(max_row_count, records.ids.size()));
-    ASSIGN_OR_RETURN(auto subsets,
-                     ReceiveMessages<pb::QuerySubset>(context, pb::BLOB_QUERY_SUBSETS, partition));
-    pb::ListModel model = StartListModel(tree, partition, std::move(subsets));
-    RETURN_IF_ERROR(
-        LoadMessages(context, pb::BLOB_TRAINING_QUERIES, GetQueryOwners(model), queries));
-    const pb::TrainingCells cells = ClusterPartition(options, rows, queries, weight_per_row, model);
-    return consume(model, cells);
+    ASSIGN_OR_RETURN(const ReceivedQueries queries,
+                     ReceiveQueries(context, pb::BLOB_QUERY_SUBSETS, partition, owned_queries));
+    return consume(ClusterPartition(options, tree, partition, rows, queries, weight_per_row), rows);
   });
 }
 
 // Calls `visit` for each partition of a trial or spill task.
-absl::Status ForEachChoice(
-    TaskContext& context,
-    absl::FunctionRef<absl::Status(const ChoiceInputs&, const VectorRecords&)> visit) {
-  ByPartition<pb::TrainingQueries> queries;
-  ByPartition<pb::TrainingCells> cells;
-  ByPartition<pb::PriceState> states;
+absl::Status ForEachChoice(TaskContext& context,
+                           absl::FunctionRef<absl::Status(const ChoiceInputs&)> visit) {
+  ByPartition<pb::TrainingQueries> owned_queries;
+  ByPartition<pb::ListState> states;
   return context.ForEachKey([&](uint32_t partition) -> absl::Status {
     ASSIGN_OR_RETURN(const auto model,
                      context.ReadMessage<pb::ListModel>(pb::BLOB_MODEL, partition));
-    std::vector<uint32_t> owners = GetQueryOwners(model);
-    const std::vector<uint32_t> list_owners = GetListOwners(model);
-    RETURN_IF_ERROR(LoadMessages(context, pb::BLOB_TRAINING_QUERIES, owners, queries));
-    RETURN_IF_ERROR(LoadMessages(context, pb::BLOB_TRAINING_CELLS, list_owners, cells));
-    owners.insert(owners.end(), list_owners.begin(), list_owners.end());
-    RETURN_IF_ERROR(LoadMessages(context, pb::BLOB_PRICE_STATE, owners, states));
-    ASSIGN_OR_RETURN(const VectorRecords records,
-                     context.ReadVectors(pb::BLOB_STORED_ROWS, partition));
-    return visit({model, records.vectors, queries, cells, states}, records);
+    ASSIGN_OR_RETURN(const ReceivedQueries queries,
+                     ReceiveQueries(context, pb::BLOB_ROUTED_SUBSETS, partition, owned_queries));
+    const ChoiceInputs inputs{model, queries, FindNeighbors(partition, queries), states};
+    RETURN_IF_ERROR(
+        LoadMessages(context, pb::BLOB_LIST_STATE, ListPartitions(inputs.neighbors), states));
+    return visit(inputs);
   });
 }
 
-// Computes the prices and the routing of each partition of a price task.
-class PriceStateWriter {
- public:
-  PriceStateWriter(TaskContext& context, const ClusteringOptions& options)
-      : context_(context), options_(options), trial_count_(context.input().round()) {}
-
-  absl::Status WriteState(uint32_t partition) {
+// Writes the prices and the routing of a partition's lists after the last trial, if there was one.
+absl::Status UpdateLists(const ClusteringOptions& options, uint32_t partition,
+                         TaskContext& context) {
+  ASSIGN_OR_RETURN(auto state, context.ReadMessage<pb::ListState>(pb::BLOB_LIST_STATE, partition));
+  pb::RoutingShifts shifts;
+  if (context.input().round() > 0) {
     ASSIGN_OR_RETURN(const auto model,
-                     context_.ReadMessage<pb::ListModel>(pb::BLOB_MODEL, partition));
-    ASSIGN_OR_RETURN(const auto cells,
-                     context_.ReadMessage<pb::TrainingCells>(pb::BLOB_TRAINING_CELLS, partition));
-    pb::PriceState state;
-    pb::RoutingShifts shifts;
-    state.mutable_list_prices()->Resize(cells.biases_size(), cells.initial_price());
-    if (trial_count_ > 0) {
-      ASSIGN_OR_RETURN(state,
-                       context_.ReadMessage<pb::PriceState>(pb::BLOB_PRICE_STATE, partition));
-      ASSIGN_OR_RETURN(shifts,
-                       context_.ReadMessage<pb::RoutingShifts>(pb::BLOB_ROUTING_SHIFTS, partition));
-      ASSIGN_OR_RETURN(const auto demands,
-                       ReceiveMessages<pb::CopyDemand>(context_, pb::BLOB_COPY_DEMANDS, partition));
-      UpdatePrices(options_, cells, demands, state);
-      AddRoutingShift(demands, shifts);
-    }
-    if (FitsReadRamps(trial_count_)) RETURN_IF_ERROR(SetReadRamps(partition, state));
-    RETURN_IF_ERROR(context_.WriteMessage(pb::BLOB_ROUTING_SHIFTS, partition, shifts));
-    RETURN_IF_ERROR(context_.WriteMessage(pb::BLOB_TRAINING_CELLS, partition,
-                                          ShiftCells(options_.metric, model, shifts, cells)));
-    return context_.WriteMessage(pb::BLOB_PRICE_STATE, partition, state);
+                     context.ReadMessage<pb::ListModel>(pb::BLOB_MODEL, partition));
+    ASSIGN_OR_RETURN(shifts,
+                     context.ReadMessage<pb::RoutingShifts>(pb::BLOB_ROUTING_SHIFTS, partition));
+    ASSIGN_OR_RETURN(const auto demands,
+                     ReceiveMessages<pb::CopyDemand>(context, pb::BLOB_COPY_DEMANDS, partition));
+    UpdatePrices(options, model, demands, state);
+    TrainRouting(options.metric, model, demands, shifts, state);
   }
+  RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_ROUTING_SHIFTS, partition, shifts));
+  return context.WriteMessage(pb::BLOB_LIST_STATE, partition, state);
+}
 
- private:
-  absl::Status SetReadRamps(uint32_t partition, pb::PriceState& state) {
-    ASSIGN_OR_RETURN(const auto queries, context_.ReadMessage<pb::TrainingQueries>(
-                                             pb::BLOB_TRAINING_QUERIES, partition));
+// Sends the queries that the partitions of a price task own to the next stage, with their routes.
+absl::Status SendRoutedQueries(TaskContext& context) {
+  ByPartition<pb::ListState> states;
+  ByPartition<pb::SampledChoices> choices;
+  ShuffleWriter writer(context, pb::BLOB_ROUTED_SUBSETS);
+  RETURN_IF_ERROR(context.ForEachKey([&](uint32_t partition) -> absl::Status {
+    ASSIGN_OR_RETURN(auto queries, context.ReadMessage<pb::TrainingQueries>(
+                                       pb::BLOB_TRAINING_QUERIES, partition));
     ASSIGN_OR_RETURN(const auto results,
-                     context_.ReadMessage<pb::SampledResults>(pb::BLOB_SAMPLED_RESULTS, partition));
-    RETURN_IF_ERROR(LoadMessages(context_, pb::BLOB_TRAINING_CELLS, results.partitions(), cells_));
-    if (trial_count_ > 0) {
-      RETURN_IF_ERROR(
-          LoadMessages(context_, pb::BLOB_SAMPLED_CHOICES, results.partitions(), choices_));
+                     context.ReadMessage<pb::SampledResults>(pb::BLOB_SAMPLED_RESULTS, partition));
+    if (RoutesQueries(context.input().round())) {
+      RETURN_IF_ERROR(LoadMessages(context, pb::BLOB_LIST_STATE, results.partitions(), states));
+      if (context.input().round() > 0) {
+        RETURN_IF_ERROR(
+            LoadMessages(context, pb::BLOB_SAMPLED_CHOICES, results.partitions(), choices));
+      }
+      RouteQueries(context.spec().metric(), results, states, choices, queries);
     }
-    FitReadRamps(options_, queries, results, cells_, choices_, state);
-    return absl::OkStatus();
-  }
-
-  TaskContext& context_;
-  const ClusteringOptions options_;
-  const uint32_t trial_count_;
-  ByPartition<pb::TrainingCells> cells_;
-  ByPartition<pb::SampledChoices> choices_;
-};
+    RETURN_IF_ERROR(SendMessages(DivideQueries(queries, results), writer));
+    return context.WriteMessage(pb::BLOB_TRAINING_QUERIES, partition, queries);
+  }));
+  return writer.Flush();
+}
 
 }  // namespace
 
@@ -181,12 +164,13 @@ absl::StatusOr<StagePlan> PlanSizeListsStage(BuildHistory& history) {
 absl::Status RunSizeListsTask(TaskContext& context) {
   ClusteringOptions options = GetClusteringOptions(context.spec());
   options.list_capacity = kSampledListCapacity;
-  const auto record_space = [&](const pb::ListModel& model, const pb::TrainingCells& cells) {
+  const auto record_space = [&](const ClusteredPartition& clustered, MatrixView) {
+    const auto& [model, state] = clustered;
     pb::ListSpace& space = *context.summary().mutable_list_space();
     const uint64_t hot_count = model.hot_list_count();
     space.set_row_count(model.primary_lists_size());
     space.set_hot_entry_count(hot_count * options.list_capacity);
-    space.set_cold_entry_count((cells.biases_size() - hot_count) * options.list_capacity);
+    space.set_cold_entry_count((state.biases_size() - hot_count) * options.list_capacity);
     return absl::OkStatus();
   };
   return ClusterRows(context, options, kSampledRowsPerPartition, record_space);
@@ -218,8 +202,11 @@ absl::Status RunClusterTask(TaskContext& context) {
   options.copies =
       std::min(options.copies, ComputeMaxListCopies(context.spec(), context.layout().vector_count(),
                                                     codec, context.input().list_space()));
-  const auto write_model = [&](const pb::ListModel& model, const pb::TrainingCells& cells) {
-    RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_TRAINING_CELLS, model.partition(), cells));
+  const auto write_model = [&](const ClusteredPartition& clustered, MatrixView rows) {
+    const auto& [model, state] = clustered;
+    RETURN_IF_ERROR(
+        context.WriteMessage(pb::BLOB_TRIAL_ROWS, model.partition(), SelectTrialRows(model, rows)));
+    RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_LIST_STATE, model.partition(), state));
     return context.WriteMessage(pb::BLOB_MODEL, model.partition(), model);
   };
   return ClusterRows(context, options, /*max_row_count=*/SIZE_MAX, write_model);
@@ -229,36 +216,36 @@ absl::StatusOr<StagePlan> PlanPriceStage(BuildHistory& history) {
   const size_t trial_count = history.CountStages(pb::STAGE_TRIAL, pb::STAGE_CLUSTER);
   ASSIGN_OR_RETURN(const StageOutput* search, history.GetOutput(pb::STAGE_SEARCH));
   ASSIGN_OR_RETURN(const StageOutput* cluster, history.GetOutput(pb::STAGE_CLUSTER));
-  // Before the first trial these two are the cluster stage, which has no blobs of their kinds.
+  // Before the first trial these two are the cluster stage, which has only the states.
   ASSIGN_OR_RETURN(const StageOutput* price,
                    history.GetOutput({pb::STAGE_CLUSTER, pb::STAGE_PRICE}));
   ASSIGN_OR_RETURN(const StageOutput* trial,
                    history.GetOutput({pb::STAGE_CLUSTER, pb::STAGE_TRIAL}));
   StageBuilder stage(history, pb::STAGE_PRICE);
   RETURN_IF_ERROR(AddPartitionTasks(history, pb::TASK_PRICE, stage, [&](pb::TaskInput& task) {
-    AddKeyedBlobs(search->blobs, pb::BLOB_TRAINING_QUERIES, task);
+    AddKeyedBlobs((RoutesQueries(trial_count) ? search : price)->blobs, pb::BLOB_TRAINING_QUERIES,
+                  task);
     AddKeyedBlobs(search->blobs, pb::BLOB_SAMPLED_RESULTS, task);
-    AddKeyedBlobs(cluster->blobs, pb::BLOB_TRAINING_CELLS, task);
     AddKeyedBlobs(cluster->blobs, pb::BLOB_MODEL, task);
-    AddKeyedBlobs(price->blobs, pb::BLOB_PRICE_STATE, task);
+    AddKeyedBlobs(price->blobs, pb::BLOB_LIST_STATE, task);
     AddKeyedBlobs(price->blobs, pb::BLOB_ROUTING_SHIFTS, task);
     AddKeyedBlobs(trial->blobs, pb::BLOB_COPY_DEMANDS, task);
   }));
-  if (!FitsReadRamps(trial_count)) return stage.Finish();
-  RETURN_IF_ERROR(stage.AddDirectory(cluster->blobs, pb::BLOB_TRAINING_CELLS));
+  if (!RoutesQueries(trial_count)) return stage.Finish();
+  RETURN_IF_ERROR(stage.AddDirectory(price->blobs, pb::BLOB_LIST_STATE));
   if (trial_count > 0) RETURN_IF_ERROR(stage.AddDirectory(trial->blobs, pb::BLOB_SAMPLED_CHOICES));
   return stage.Finish();
 }
 
 absl::Status RunPriceTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const ClusteringOptions options, ReadClusteringOptions(context));
-  PriceStateWriter writer(context, options);
-  return context.ForEachKey([&](uint32_t partition) { return writer.WriteState(partition); });
+  RETURN_IF_ERROR(context.ForEachKey(
+      [&](uint32_t partition) { return UpdateLists(options, partition, context); }));
+  return SendRoutedQueries(context);
 }
 
 absl::StatusOr<StagePlan> PlanTrialOrSpillStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const BlobSet* stored_rows, GetStoredRowBlobs(history));
-  ASSIGN_OR_RETURN(const StageOutput* search, history.GetOutput(pb::STAGE_SEARCH));
   ASSIGN_OR_RETURN(const StageOutput* cluster, history.GetOutput(pb::STAGE_CLUSTER));
   ASSIGN_OR_RETURN(const StageOutput* price, history.GetOutput(pb::STAGE_PRICE));
   const bool is_trial =
@@ -267,12 +254,16 @@ absl::StatusOr<StagePlan> PlanTrialOrSpillStage(BuildHistory& history) {
   StageBuilder stage(history, is_trial ? pb::STAGE_TRIAL : pb::STAGE_SPILL);
   RETURN_IF_ERROR(AddPartitionTasks(history, is_trial ? pb::TASK_TRIAL : pb::TASK_SPILL, stage,
                                     [&](pb::TaskInput& task) {
-                                      AddKeyedBlobs(*stored_rows, pb::BLOB_STORED_ROWS, task);
+                                      if (is_trial) {
+                                        AddKeyedBlobs(cluster->blobs, pb::BLOB_TRIAL_ROWS, task);
+                                      } else {
+                                        AddKeyedBlobs(*stored_rows, pb::BLOB_STORED_ROWS, task);
+                                      }
+                                      AddKeyedBlobs(price->blobs, pb::BLOB_ROUTED_SUBSETS, task);
                                       AddKeyedBlobs(cluster->blobs, pb::BLOB_MODEL, task);
                                     }));
-  RETURN_IF_ERROR(stage.AddDirectory(search->blobs, pb::BLOB_TRAINING_QUERIES));
-  RETURN_IF_ERROR(stage.AddDirectory(price->blobs, pb::BLOB_TRAINING_CELLS));
-  RETURN_IF_ERROR(stage.AddDirectory(price->blobs, pb::BLOB_PRICE_STATE));
+  RETURN_IF_ERROR(stage.AddDirectory(price->blobs, pb::BLOB_TRAINING_QUERIES));
+  RETURN_IF_ERROR(stage.AddDirectory(price->blobs, pb::BLOB_LIST_STATE));
   return stage.Finish();
 }
 
@@ -280,8 +271,10 @@ absl::Status RunTrialTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const ClusteringOptions options, ReadClusteringOptions(context));
   const uint32_t trial_count = GetTrialCount(options, context.layout().vector_count());
   ShuffleWriter writer(context, pb::BLOB_COPY_DEMANDS);
-  RETURN_IF_ERROR(ForEachChoice(context, [&](const ChoiceInputs& inputs, const VectorRecords&) {
-    const Trial trial = RunTrial(options, inputs, context.input().round(), trial_count);
+  RETURN_IF_ERROR(ForEachChoice(context, [&](const ChoiceInputs& inputs) -> absl::Status {
+    ASSIGN_OR_RETURN(const auto rows, context.ReadMessage<pb::RowSubset>(pb::BLOB_TRIAL_ROWS,
+                                                                         inputs.model.partition()));
+    const Trial trial = RunTrial(options, inputs, rows, context.input().round(), trial_count);
     RETURN_IF_ERROR(SendMessages(trial.demands, writer));
     return context.WriteMessage(pb::BLOB_SAMPLED_CHOICES, inputs.model.partition(), trial.choices);
   }));
@@ -289,13 +282,14 @@ absl::Status RunTrialTask(TaskContext& context) {
 }
 
 absl::Status RunSpillTask(TaskContext& context) {
-  ASSIGN_OR_RETURN(const ClusteringOptions options, ReadClusteringOptions(context));
   ShuffleWriter writer(context, pb::BLOB_PROPOSALS);
-  RETURN_IF_ERROR(
-      ForEachChoice(context, [&](const ChoiceInputs& inputs, const VectorRecords& records) {
-        return WriteProposals(inputs.model.partition(), records,
-                              ProposeListEntries(options, inputs), writer, context);
-      }));
+  RETURN_IF_ERROR(ForEachChoice(context, [&](const ChoiceInputs& inputs) -> absl::Status {
+    ASSIGN_OR_RETURN(const VectorRecords records,
+                     context.ReadVectors(pb::BLOB_STORED_ROWS, inputs.model.partition()));
+    return WriteProposals(inputs.model.partition(), records,
+                          ProposeListEntries(context.spec().metric(), inputs, records.vectors),
+                          writer, context);
+  }));
   return writer.Flush();
 }
 

@@ -102,7 +102,7 @@ absl::StatusOr<StagePlan> PlanPackStage(BuildHistory& history) {
   const uint64_t list_set_id =
       ComputeListSetId(history.spec(), scan.row_digest(), codec,
                        {model_blobs, search->blobs.Find(pb::BLOB_TRAINING_QUERIES),
-                        price->blobs.Find(pb::BLOB_PRICE_STATE)});
+                        price->blobs.Find(pb::BLOB_LIST_STATE)});
   StageBuilder stage(history, pb::STAGE_PACK);
   stage.SetCostBlobs(spill->blobs.Find(pb::BLOB_PROPOSALS));
   stage.AddKeyedTasks(pb::TASK_PACK, model_blobs.size(), [&](pb::TaskInput& task) {

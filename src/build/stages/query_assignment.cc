@@ -1,12 +1,14 @@
 // The payload of a record is one byte, which is 1 for a logged query, and the canonical vector.
 #include "build/stages/query_assignment.h"
 
+#include <algorithm>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include <absl/container/flat_hash_set.h>
 
+#include "build/stages/partition_messages.h"
 #include "build/stages/query_sample.h"
 #include "build/stages/stage_products.h"
 #include "build/task/float_matrix.h"
@@ -142,6 +144,34 @@ absl::StatusOr<OwnedQueries> ReadOwnedQueries(const TaskContext& context, const 
         return absl::OkStatus();
       }));
   return collector.Finish(tree);
+}
+
+absl::StatusOr<ReceivedQueries> ReceiveQueries(TaskContext& context, pb::BlobKind kind,
+                                               uint32_t partition,
+                                               ByPartition<pb::TrainingQueries>& owned_queries) {
+  ReceivedQueries received(kind == pb::BLOB_QUERY_SUBSETS ? kDemandQueryStride : 1);
+  std::vector<pb::QuerySubset> indexed_subsets;
+  RETURN_IF_ERROR(context.ReadRecords(context.blobs().Find(kind, partition), [&](Record record) {
+    pb::QuerySubset subset;
+    CHECK(subset.ParseFromString(record.payload));
+    if (subset.has_queries()) {
+      received.Add(std::move(subset), owned_queries);
+    } else {
+      indexed_subsets.push_back(std::move(subset));
+    }
+    return absl::OkStatus();
+  }));
+  // Batches bound the memory, since any number of owners may need the partition.
+  constexpr size_t kBatchSize = 64;
+  for (std::span rest(indexed_subsets); !rest.empty();) {
+    const std::span batch = rest.first(std::min(kBatchSize, rest.size()));
+    rest = rest.subspan(batch.size());
+    std::vector<uint32_t> owners(batch.size());
+    std::ranges::transform(batch, owners.begin(), &pb::QuerySubset::owner);
+    RETURN_IF_ERROR(LoadMessages(context, pb::BLOB_TRAINING_QUERIES, owners, owned_queries));
+    for (pb::QuerySubset& subset : batch) received.Add(std::move(subset), owned_queries);
+  }
+  return received;
 }
 
 }  // namespace flashvec

@@ -1,4 +1,5 @@
-// Sends the training queries, both logged ones and stand-in rows, to the partitions that own them.
+// Sends the training queries, both logged ones and stand-in rows, to the partitions that own them,
+// and from there to those of their results.
 #pragma once
 
 #include <cstdint>
@@ -8,6 +9,7 @@
 #include "build/planning/stage_builder.h"
 #include "build/stages/snapshot.h"
 #include "build/task/shuffle.h"
+#include "index/clustering/query_exchange.h"
 #include "index/clustering/training_queries.h"
 
 namespace flashvec {
@@ -27,5 +29,10 @@ absl::Status AssignStandInQueries(const pb::BuildSpec& spec, const InputBatch& b
 // Reads what was sent to `partition`.
 absl::StatusOr<OwnedQueries> ReadOwnedQueries(const TaskContext& context, const PartitionTree& tree,
                                               uint32_t partition);
+
+// Collects the QuerySubset messages of `kind` for `partition`. `owned_queries` is a cache.
+absl::StatusOr<ReceivedQueries> ReceiveQueries(TaskContext& context, pb::BlobKind kind,
+                                               uint32_t partition,
+                                               ByPartition<pb::TrainingQueries>& owned_queries);
 
 }  // namespace flashvec

@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <string_view>
 
 #include "build/planning/stage_builder.h"
@@ -13,8 +14,12 @@ namespace flashvec {
 absl::StatusOr<StagePlan> PlanStoreRowsStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const PartitionTreeBlob tree, GetTreeBlob(history));
   ASSIGN_OR_RETURN(const StageOutput* assign, history.GetOutput(pb::STAGE_ASSIGN));
+  ASSIGN_OR_RETURN(const StageOutput* train, history.GetOutput(pb::STAGE_TRAIN));
+  const pb::TaskSummary& tree_task =
+      train->summaries[train->blobs.Get(pb::BLOB_TREE).producer_index()];
   StageBuilder stage(history, pb::STAGE_STORE_ROWS);
   stage.AddKeyedTasks(pb::TASK_STORE_ROWS, tree.partition_count, [&](pb::TaskInput& task) {
+    task.set_long_row_norm(tree_task.long_row_norm());
     AddKeyedBlobs(assign->blobs, pb::BLOB_VECTORS, task);
   });
   return stage.Finish();
@@ -24,16 +29,22 @@ absl::StatusOr<StagePlan> PlanStoreRowsStage(BuildHistory& history) {
 // segment, and the version keeps them.
 absl::Status RunStoreRowsTask(TaskContext& context) {
   const ClusteringOptions options = GetClusteringOptions(context.spec());
-  return context.ForEachKey([&](uint32_t partition) -> absl::Status {
+  ShuffleWriter long_row_writer(context, pb::BLOB_LONG_ROWS);
+  RETURN_IF_ERROR(context.ForEachKey([&](uint32_t partition) -> absl::Status {
     ASSIGN_OR_RETURN(const VectorRecords records, context.ReadVectors(pb::BLOB_VECTORS, partition));
     ShuffleWriter writer(context, pb::BLOB_STORED_ROWS);
     for (const std::string_view payload : records.payloads) {
       RETURN_IF_ERROR(writer.Add(partition, payload));
     }
     RETURN_IF_ERROR(writer.Flush());
-    return context.WriteMessage(pb::BLOB_PARTITION_SAMPLE, partition,
-                                SampleRows(options, records.vectors));
-  });
+    const pb::QuantizedRows sample = SampleRows(options, records.vectors);
+    RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_PARTITION_SAMPLE, partition, sample));
+    const pb::RowSubset long_rows =
+        SelectLongRows(partition, sample, context.input().long_row_norm());
+    if (long_rows.vectors().scales().empty()) return absl::OkStatus();
+    return long_row_writer.Add(0, long_rows.SerializeAsString());
+  }));
+  return long_row_writer.Flush();
 }
 
 absl::StatusOr<StagePlan> PlanSearchStage(BuildHistory& history) {
@@ -44,6 +55,7 @@ absl::StatusOr<StagePlan> PlanSearchStage(BuildHistory& history) {
   RETURN_IF_ERROR(stage.AddDirectory(*stored_rows, pb::BLOB_PARTITION_SAMPLE));
   stage.AddKeyedTasks(pb::TASK_SEARCH, tree.partition_count, [&](pb::TaskInput& task) {
     AddBlob(tree.blob, task);
+    AddBlobs(stored_rows->Find(pb::BLOB_LONG_ROWS), task);
     AddKeyedBlobs(assign->blobs, pb::BLOB_OWNED_QUERIES, task);
   });
   return stage.Finish();
@@ -52,17 +64,20 @@ absl::StatusOr<StagePlan> PlanSearchStage(BuildHistory& history) {
 absl::Status RunSearchTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const PartitionTree tree, ReadPartitionTree(context));
   ShuffleWriter writer(context, pb::BLOB_QUERY_SUBSETS);
+  ASSIGN_OR_RETURN(auto long_rows, ReceiveMessages<pb::RowSubset>(context, pb::BLOB_LONG_ROWS, 0));
+  std::ranges::sort(long_rows, {}, &pb::RowSubset::partition);
   ByPartition<pb::QuantizedRows> samples;
   double total_weight = 0;
   RETURN_IF_ERROR(context.ForEachKey([&](uint32_t partition) -> absl::Status {
     ASSIGN_OR_RETURN(const OwnedQueries queries, ReadOwnedQueries(context, tree, partition));
     RETURN_IF_ERROR(
         LoadMessages(context, pb::BLOB_PARTITION_SAMPLE, queries.searched_partitions, samples));
-    const SampleSearch search = SearchSamples(context.spec().metric(), partition, queries, samples);
-    for (const float weight : queries.weights) total_weight += weight;
+    const SampleSearch search =
+        SearchSamples(context.spec().metric(), partition, queries, samples, long_rows);
+    total_weight += search.query_weight;
     RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_TRAINING_QUERIES, partition, search.queries));
     RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_SAMPLED_RESULTS, partition, search.results));
-    return SendMessages(search.subsets, writer);
+    return SendMessages(DivideQueries(search.queries, search.results, kDemandQueryStride), writer);
   }));
   context.summary().set_query_weight(total_weight);
   return writer.Flush();

@@ -10,6 +10,7 @@
 #include "build/stages/stages.h"
 #include "build/task/float_matrix.h"
 #include "build/task/shuffle.h"
+#include "index/clustering/training_queries.h"
 #include "index/codec_selection/codec_selection.h"
 #include "util/status_macros.h"
 
@@ -113,6 +114,8 @@ absl::Status RunTrainTreeTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const VectorRecords sample, context.ReadVectors(pb::BLOB_CORE_SAMPLE));
   const uint32_t count =
       layout.coarse_cluster_count() > 1 ? layout.coarse_cluster_count() : layout.partition_count();
+  context.summary().set_long_row_norm(
+      FindLongRowNorm(GetClusteringOptions(context.spec()), sample.vectors, layout.vector_count()));
   return WriteTree(TrainPartitionCells(sample.vectors, count, 0), context);
 }
 

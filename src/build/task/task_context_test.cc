@@ -26,7 +26,7 @@ class TaskContextTest : public ::testing::Test {
     for (uint32_t key = 0; key < kKeyCount; ++key) {
       pb::ObjectRef message;
       message.set_size(100 + key);
-      ASSERT_OK(producer.WriteMessage(pb::BLOB_PRICE_STATE, key, message));
+      ASSERT_OK(producer.WriteMessage(pb::BLOB_LIST_STATE, key, message));
       message.set_key(std::string(1 << 20, 'x'));
       ASSERT_OK(producer.WriteMessage(pb::BLOB_MODEL, key, message));
     }
@@ -36,7 +36,7 @@ class TaskContextTest : public ::testing::Test {
 
   absl::StatusOr<std::vector<pb::ObjectRef>> ReadSmallMessages() {
     return TaskContext({}, input_, store_, "consumer", {})
-        .ReadMessages<pb::ObjectRef>(pb::BLOB_PRICE_STATE);
+        .ReadMessages<pb::ObjectRef>(pb::BLOB_LIST_STATE);
   }
 
   TemporaryDirectory directory_;
@@ -58,7 +58,7 @@ TEST_F(TaskContextTest, NamesTheProducerOfACorruptBlobInsideARequest) {
   const std::string& key = input_.producers(0).summary().key();
   const BlobSet blobs({input_.blobs().begin(), input_.blobs().end()});
   std::string object = store_.Read(key).value();
-  object[blobs.Get(pb::BLOB_PRICE_STATE, 2).offset() + 1] ^= 1;
+  object[blobs.Get(pb::BLOB_LIST_STATE, 2).offset() + 1] ^= 1;
   ASSERT_OK(store_.Write(key, object));
 
   const auto error = ClassifyBuildError(ReadSmallMessages().status());

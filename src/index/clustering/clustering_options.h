@@ -16,7 +16,7 @@ struct ClusteringOptions {
   // of the room that this saves. With 1, nothing is trained.
   double copies = 8;
   // One row in this many is sampled, and one stands in for a query. The lists are trained for up to
-  // about 125 times as many results.
+  // about 125 times as many results. Even.
   uint32_t sample_stride = 24;
 };
 

@@ -8,6 +8,8 @@
 
 #include "index/clustering/list_prices.h"
 #include "index/clustering/nearby_lists.h"
+#include "index/clustering/partition_tree.h"
+#include "index/clustering/query_routes.h"
 #include "index/clustering/routing_shift.h"
 #include "index/clustering/row_demand.h"
 #include "index/kernels/selection.h"
@@ -16,8 +18,11 @@
 namespace flashvec {
 namespace {
 
-// A trial uses one row in this many.
+// A trial uses one row in this many. The trials alternate between two such samples.
 constexpr uint32_t kTrialStride = 4;
+// Neighbors are dropped from the last while they have less than this share of the votes.
+constexpr double kDroppedVoteShare = 0.002;
+constexpr size_t kMaxNeighborCount = 512;
 // The lists and the queries that a row of mean demand considers. Both grow with its effort, the
 // square root of its relative demand.
 constexpr double kCandidateCount = 64;
@@ -39,27 +44,35 @@ constexpr size_t kTileSize = 16;
 // A row that chooses lists.
 struct Row {
   uint32_t index;
+  MatrixView vector;
   double effort;
   std::vector<RowDemand::Need> needs;  // Not empty.
 };
 
-// Samples `needs` with probabilities proportional to their weights, and preserves the total.
-Row SampleNeeds(uint32_t index, std::span<const RowDemand::Need> needs, double mean_demand) {
-  const double demand = SumWeights(needs);
-  Row row{index, std::clamp(std::sqrt(demand / mean_demand), 1.0, kMaxEffort)};
-  const auto min_weight = static_cast<float>(demand / (kQueryCount * row.effort));
+// Keeps up to about `count` of `needs`, with probabilities proportional to their weights, and
+// preserves the total.
+std::vector<RowDemand::Need> SampleNeeds(std::span<const RowDemand::Need> needs, double count) {
+  std::vector<RowDemand::Need> sample;
+  const auto min_weight = static_cast<float>(SumWeights(needs) / count);
   float skipped_weight = min_weight / 2;
   for (const RowDemand::Need& need : needs) {
     skipped_weight += std::min(need.weight, min_weight);
     if (skipped_weight <= min_weight) continue;
     skipped_weight -= min_weight;
-    row.needs.push_back({need.query, std::max(need.weight, min_weight)});
+    sample.push_back({need.query, std::max(need.weight, min_weight)});
   }
-  return row;
+  return sample;
 }
 
 float GetWeightUnit(const Row& row) {
   return std::ranges::max(row.needs, {}, &RowDemand::Need::weight).weight / kMaxWeight;
+}
+
+Matrix DecodeQueries(const ReceivedQueries& received, size_t dimension) {
+  Matrix queries(0, dimension);
+  for (const auto& [owner, subset] : received.subsets())
+    queries.AppendRows(DecodeRows(subset.queries().vectors()));
+  return queries;
 }
 
 class CopyChooser {
@@ -69,44 +82,48 @@ class CopyChooser {
       : metric_(metric),
         inputs_(inputs),
         proposals_(proposals),
-        space_(metric, ComputeCenter(inputs.vectors)),
-        demand_(space_, inputs.model, inputs.queries),
-        lists_(space_, GetListOwners(inputs.model), inputs.cells) {
-    const float factor = GetPriceFactor(inputs.model, inputs.states);
-    for (const uint32_t owner : GetListOwners(inputs.model)) {
-      for (const float price : inputs.states.at(owner).list_prices()) {
+        space_(metric, inputs.model.center()),
+        demand_(space_, inputs.queries),
+        lists_(space_, ListPartitions(inputs.neighbors), inputs.states) {
+    const float factor = GetPriceFactor(inputs.neighbors, inputs.states);
+    for (const pb::PartitionEdge& edge : inputs.neighbors) {
+      for (const float price : inputs.states.at(edge.partition()).prices()) {
         prices_.push_back(factor * price);
       }
     }
     for (const RowDemand::Query& query : demand_.queries()) {
-      const pb::ScoreRamps& ramps = inputs.states.at(query.owner).read_ramps();
-      demand_.ScaleWeight(read_ramps_.size(),
-                          inputs.states.at(query.owner).difficulties(query.index));
+      const pb::ScoreRamps& ramps = query.source->read_ramps();
+      demand_.ScaleWeight(read_ramps_.size(), query.source->difficulties(query.index));
       read_ramps_.push_back(
           {ramps.ends(query.index) - query.result_end, GetRampSlope(ramps, query.index)});
     }
     IndexRoutes();
   }
 
-  // `gainers`, if not null, gets the queries that gain from each entry, by ListId::Pack.
-  void ProposeCopies(std::span<const uint32_t> rows, QueryMeanBuilder* gainers) {
-    demand_.ForEachRow(GatherRows(inputs_.vectors, rows),
-                       [&](size_t i, std::span<const RowDemand::Need> needs) {
-                         const Row row = SampleNeeds(rows[i], needs, inputs_.model.mean_demand());
-                         if (row.needs.empty()) return;
-                         FindCandidates(row);
-                         ComputeReadProbabilities(row.needs);
-                         ChooseCandidates(row);
-                         if (gainers != nullptr) AddGainers(row, *gainers);
-                       });
+  // `vectors` are those of `rows`. `gainers`, if not null, gets the queries that gain from each
+  // entry, by ListId::Pack.
+  void ProposeCopies(std::span<const uint32_t> rows, MatrixView vectors,
+                     QueryMeanBuilder* gainers) {
+    if (gainers != nullptr) decoded_queries_ = DecodeQueries(inputs_.queries, vectors.dimension());
+    demand_.ForEachRow(vectors, [&](size_t i, std::span<const RowDemand::Need> needs) {
+      const double effort =
+          std::clamp(std::sqrt(SumWeights(needs) / inputs_.model.mean_demand()), 1.0, kMaxEffort);
+      const Row row{rows[i], vectors.SliceRows(i, 1), effort,
+                    SampleNeeds(needs, kQueryCount * effort)};
+      if (row.needs.empty()) return;
+      FindCandidates(row);
+      ComputeReadProbabilities(row.needs);
+      ChooseCandidates(row);
+      if (gainers != nullptr) AddGainers(row, *gainers);
+    });
   }
 
   // Only queries that may or may not read a list respond to a change of its score, so one that
-  // reads it with the probability p counts p (1 - p) times.
+  // reads it with the probability p counts p (1 - p) times. Follows a ProposeCopies with gainers.
   pb::QueryMeans FindReaders() const {
     ByteVectors queries = demand_.vectors();
     for (size_t i = 0; i < queries.size(); ++i) queries.constants[i] -= read_ramps_[i].end;
-    QueryMeanBuilder readers(inputs_.vectors.dimension());
+    QueryMeanBuilder readers(inputs_.model.center_size());
     const auto add_readers = [&](size_t list, std::span<const Match> matches) {
       std::vector<uint32_t> indices;
       std::vector<float> weights;
@@ -114,10 +131,9 @@ class CopyChooser {
         const float probability = std::min(1.0F, score * read_ramps_[index].slope);
         const RowDemand::Query& query = demand_.queries()[index];
         indices.push_back(index);
-        weights.push_back(inputs_.queries.at(query.owner).weights(query.index) * probability *
-                          (1 - probability));
+        weights.push_back(query.source->weights(query.index) * probability * (1 - probability));
       }
-      readers.AddQueries(list, space_.DecodeQueries(queries, indices), weights);
+      readers.AddQueries(list, decoded_queries_, indices, weights);
     };
     const std::vector<uint32_t> lists = MakeIndexRange(inputs_.model.hot_list_count());
     ByteScanner(queries).FindNegative(lists_.vectors, lists, add_readers);
@@ -131,19 +147,14 @@ class CopyChooser {
   };
 
   void IndexRoutes() {
-    uint32_t owner = UINT32_MAX;
-    std::vector<uint32_t> first_indices;
-    for (const RowDemand::Query& query : demand_.queries()) {
-      const pb::PriceState& state = inputs_.states.at(query.owner);
-      if (std::exchange(owner, query.owner) != query.owner) {
-        first_indices.clear();
-        for (const uint32_t partition : state.route_partitions()) {
-          first_indices.push_back(lists_.FindIndex({partition, 0}));
-        }
+    for (const auto& [owner, subset] : inputs_.queries.subsets()) {
+      const pb::TrainingQueries& queries = subset.queries();
+      std::vector<uint32_t> first_indices;
+      for (const uint32_t partition : queries.route_partitions()) {
+        first_indices.push_back(lists_.FindIndex({partition, 0}));
       }
-      route_length_ = state.route_lists_size() / state.difficulties_size();
-      for (const uint32_t list :
-           std::span(state.route_lists()).subspan(query.index * route_length_, route_length_)) {
+      route_length_ = queries.route_lists_size() / queries.weights_size();
+      for (const uint32_t list : queries.route_lists()) {
         const uint32_t count = first_indices.size();
         routes_.push_back(
             std::min<uint32_t>(first_indices[list % count] + list / count, lists_.ids.size()));
@@ -182,8 +193,7 @@ class CopyChooser {
     const auto limit = static_cast<size_t>(kCandidateCount * row.effort * std::sqrt(row.effort));
     FindFrequentLists(row, kVotedListsPerCandidate * limit);
     ByteVectors probe;
-    space_.AppendQueries(MakeRoutingQueries(metric_, inputs_.vectors.SliceRows(row.index, 1)),
-                         probe);
+    space_.AppendQueries(MakeRoutingQueries(metric_, row.vector), probe);
     query_panels_.Assign(probe, MakeIndexRange(1));
     ComputeByteScores(lists_.vectors, frequent_lists_, query_panels_, scores_);
     std::vector<float> keys(frequent_lists_.size());
@@ -270,13 +280,20 @@ class CopyChooser {
 
   // The remaining weight of a query includes the factor 1 - p of FindReaders.
   void AddGainers(const Row& row, QueryMeanBuilder& gainers) const {
-    const Matrix queries = space_.DecodeQueries(demand_.vectors(), queries_);
     const float unit = GetWeightUnit(row) / kFullProbability;
     std::vector<float> gains(queries_.size());
+    std::vector<uint32_t> indices(queries_.size());
     for (const uint32_t candidate : chosen_) {
       const int16_t* probabilities = &probabilities_[candidate * query_panels_.stride()];
-      for (size_t i = 0; i < gains.size(); ++i) gains[i] = unit * (weights_[i] * probabilities[i]);
-      gainers.AddQueries(lists_.ids[candidates_[candidate]].Pack(), queries, gains);
+      size_t count = 0;
+      for (size_t i = 0; i < gains.size(); ++i) {
+        const int gain = weights_[i] * probabilities[i];
+        gains[count] = unit * gain;
+        indices[count] = queries_[i];
+        count += gain > 0 ? 1 : 0;
+      }
+      gainers.AddQueries(lists_.ids[candidates_[candidate]].Pack(), decoded_queries_,
+                         std::span(indices).first(count), gains);
     }
   }
 
@@ -288,6 +305,7 @@ class CopyChooser {
   const NearbyLists lists_;
   std::vector<float> prices_;         // For each of `lists_`.
   std::vector<ReadRamp> read_ramps_;  // For each query of `demand_`.
+  Matrix decoded_queries_;            // Likewise, if the routing is trained.
 
   // [query, route_length_]: indices into `lists_`, or its size for a list of another partition.
   std::vector<uint32_t> routes_;
@@ -311,65 +329,85 @@ class CopyChooser {
   Selector selector_;
 };
 
-struct RoutingMeans {
-  QueryMeanBuilder gainers;
-  pb::QueryMeans readers;
-};
-
-// Returns the proposals of the rows that `is_chosen` accepts, by ascending row. `means` may be
-// null.
-std::vector<EntryProposal> ProposeRows(const ClusteringOptions& options, const ChoiceInputs& inputs,
-                                       absl::FunctionRef<bool(uint32_t)> is_chosen,
-                                       RoutingMeans* means) {
-  const pb::ListModel& model = inputs.model;
+std::vector<EntryProposal> ProposePrimaries(const pb::ListModel& model) {
   std::vector<EntryProposal> proposals;
-  for (uint32_t row = 0; row < inputs.vectors.row_count(); ++row) {
-    if (!is_chosen(row)) continue;
-    proposals.push_back(
-        {.row = row, .list = {model.partition(), model.primary_lists(row)}, .is_primary = true});
+  for (uint32_t row = 0; const uint32_t list : model.primary_lists()) {
+    proposals.push_back({.row = row++, .list = {model.partition(), list}, .is_primary = true});
   }
-  std::vector<uint32_t> rows;
-  std::ranges::copy_if(model.needed_rows(), std::back_inserter(rows), is_chosen);
-  if (rows.empty()) return proposals;
-  CopyChooser chooser(options.metric, inputs, proposals);
-  chooser.ProposeCopies(rows, means == nullptr ? nullptr : &means->gainers);
-  if (means != nullptr) means->readers = chooser.FindReaders();
-  std::ranges::stable_sort(proposals, {}, &EntryProposal::row);
   return proposals;
 }
 
 }  // namespace
 
-std::vector<uint32_t> GetQueryOwners(const pb::ListModel& model) {
-  std::vector<uint32_t> owners;
-  for (const pb::QuerySubset& subset : model.query_subsets()) owners.push_back(subset.owner());
-  return owners;
+std::vector<pb::PartitionEdge> FindNeighbors(uint32_t partition, const ReceivedQueries& queries) {
+  PartitionVotes votes;
+  for (const auto& [owner, subset] : queries.subsets()) {
+    const auto& partitions = subset.queries().route_partitions();
+    const auto& lists = subset.queries().route_lists();
+    std::vector<uint64_t> counts(partitions.size());
+    for (const uint32_t list : lists) ++counts[list % counts.size()];
+    for (int i = 0; i < partitions.size(); ++i) {
+      if (counts[i] > 0)
+        votes[partitions[i]] += counts[i] * subset.result_count() / lists.size() + 1;
+    }
+  }
+  votes.erase(partition);
+  std::vector<pb::PartitionEdge> neighbors = RankPartitions(votes, kMaxNeighborCount);
+  double dropped_weight = 0;
+  for (const pb::PartitionEdge& edge : neighbors)
+    dropped_weight += kDroppedVoteShare * edge.weight();
+  while (!neighbors.empty() && neighbors.back().weight() < dropped_weight) {
+    dropped_weight -= neighbors.back().weight();
+    neighbors.pop_back();
+  }
+  pb::PartitionEdge own;
+  own.set_partition(partition);
+  own.set_weight(neighbors.empty() ? 1 : neighbors[0].weight());
+  neighbors.insert(neighbors.begin(), own);
+  return neighbors;
 }
 
-std::vector<uint32_t> GetListOwners(const pb::ListModel& model) {
-  std::vector<uint32_t> owners = {model.partition()};
-  for (const pb::PartitionEdge& edge : model.neighbors()) owners.push_back(edge.partition());
-  return owners;
+pb::RowSubset SelectTrialRows(const pb::ListModel& model, MatrixView vectors) {
+  pb::RowSubset subset;
+  for (const uint32_t row : model.needed_rows()) {
+    if (row % (kTrialStride / 2) == 0) subset.add_rows(row);
+  }
+  *subset.mutable_vectors() = QuantizeRows(GatherRows(vectors, subset.rows()));
+  return subset;
 }
 
-Trial RunTrial(const ClusteringOptions& options, const ChoiceInputs& inputs, uint32_t trial_index,
-               uint32_t trial_count) {
+Trial RunTrial(const ClusteringOptions& options, const ChoiceInputs& inputs,
+               const pb::RowSubset& rows, uint32_t trial_index, uint32_t trial_count) {
+  const pb::ListModel& model = inputs.model;
   const auto is_counted = [&](uint32_t row) {
-    return row % kTrialStride == trial_index % kTrialStride;
+    return row % kTrialStride == trial_index % 2 * (kTrialStride / 2);
   };
   const auto is_sampled = [&](uint32_t row) {
-    return FitsReadRamps(trial_index + 1) && row % options.sample_stride == 0;
+    return RoutesQueries(trial_index + 1) && row % options.sample_stride == 0;
   };
+  std::vector<uint32_t> positions;
+  std::vector<uint32_t> chosen_rows;
+  for (int i = 0; i < rows.rows_size(); ++i) {
+    if (!is_counted(rows.rows(i)) && !is_sampled(rows.rows(i))) continue;
+    positions.push_back(i);
+    chosen_rows.push_back(rows.rows(i));
+  }
+  const bool trains_routing = trial_index >= 1 && trial_index + 1 < trial_count;
+  QueryMeanBuilder gainers(model.center_size());
+  std::vector<EntryProposal> proposals = ProposePrimaries(model);
+  CopyChooser chooser(options.metric, inputs, proposals);
+  chooser.ProposeCopies(chosen_rows, DecodeRows(rows.vectors(), positions),
+                        trains_routing ? &gainers : nullptr);
+  std::ranges::stable_sort(proposals, {}, &EntryProposal::row);
+
   Trial trial;
   trial.choices.mutable_list_counts()->Resize(
-      hwy::DivCeil(inputs.vectors.row_count(), options.sample_stride), 0);
+      hwy::DivCeil(model.primary_lists_size(), options.sample_stride), 0);
   std::map<ListId, uint32_t> entry_counts;
-  const auto is_chosen = [&](uint32_t row) { return is_counted(row) || is_sampled(row); };
-  const bool trains_routing = trial_index > 0 && trial_index + 1 < trial_count;
-  RoutingMeans means{QueryMeanBuilder(inputs.vectors.dimension())};
-  for (const EntryProposal& proposal :
-       ProposeRows(options, inputs, is_chosen, trains_routing ? &means : nullptr)) {
-    if (is_counted(proposal.row)) entry_counts[proposal.list] += kTrialStride;
+  for (const EntryProposal& proposal : proposals) {
+    if (proposal.is_primary || is_counted(proposal.row)) {
+      entry_counts[proposal.list] += proposal.is_primary ? 1 : kTrialStride;
+    }
     if (!is_sampled(proposal.row)) continue;
     ++(*trial.choices.mutable_list_counts())[proposal.row / options.sample_stride];
     trial.choices.add_lists(proposal.list.Pack());
@@ -380,19 +418,24 @@ Trial RunTrial(const ClusteringOptions& options, const ChoiceInputs& inputs, uin
   }
   if (!trains_routing) return trial;
 
-  *trial.demands[inputs.model.partition()].mutable_readers() = std::move(means.readers);
+  *trial.demands[model.partition()].mutable_readers() = chooser.FindReaders();
   for (auto& [owner, demand] : trial.demands) {
     std::vector<uint64_t> lists;
     for (const uint32_t index : demand.lists()) lists.push_back(ListId{owner, index}.Pack());
     demand.set_source(inputs.model.partition());
-    *demand.mutable_gainers() = means.gainers.GetMeans(lists);
+    *demand.mutable_gainers() = gainers.GetMeans(lists);
   }
   return trial;
 }
 
-std::vector<EntryProposal> ProposeListEntries(const ClusteringOptions& options,
-                                              const ChoiceInputs& inputs) {
-  return ProposeRows(options, inputs, [](uint32_t) { return true; }, /*means=*/nullptr);
+std::vector<EntryProposal> ProposeListEntries(Metric metric, const ChoiceInputs& inputs,
+                                              MatrixView vectors) {
+  std::vector<EntryProposal> proposals = ProposePrimaries(inputs.model);
+  const std::span<const uint32_t> rows = inputs.model.needed_rows();
+  CopyChooser(metric, inputs, proposals)
+      .ProposeCopies(rows, GatherRows(vectors, rows), /*gainers=*/nullptr);
+  std::ranges::stable_sort(proposals, {}, &EntryProposal::row);
+  return proposals;
 }
 
 }  // namespace flashvec

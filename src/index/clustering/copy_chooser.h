@@ -10,6 +10,7 @@
 
 #include "flashvec/internal/clustering.pb.h"
 #include "index/clustering/clustering_options.h"
+#include "index/clustering/query_exchange.h"
 #include "index/types.h"
 #include "util/matrix.h"
 
@@ -23,34 +24,34 @@ struct EntryProposal {
   bool is_primary = false;
 };
 
-// The partitions that own the training queries of `model`.
-std::vector<uint32_t> GetQueryOwners(const pb::ListModel& model);
-
-// The partitions whose lists the rows of `model` can choose, its own first.
-std::vector<uint32_t> GetListOwners(const pb::ListModel& model);
+// The partitions whose lists the rows of `partition` can choose: its own, and then those that its
+// `queries` read most.
+std::vector<pb::PartitionEdge> FindNeighbors(uint32_t partition, const ReceivedQueries& queries);
 
 struct ChoiceInputs {
   const pb::ListModel& model;
-  MatrixView vectors;
-  const ByPartition<pb::TrainingQueries>& queries;  // Of the query owners.
-  const ByPartition<pb::TrainingCells>& cells;      // Of the list owners.
-  const ByPartition<pb::PriceState>& states;        // Of both.
+  const ReceivedQueries& queries;  // From RouteQueries.
+  std::vector<pb::PartitionEdge> neighbors;
+  const ByPartition<pb::ListState>& states;  // Of the neighbors.
 };
 
+// The rows that the trials use, which are far smaller than the partition's `vectors`.
+pb::RowSubset SelectTrialRows(const pb::ListModel& model, MatrixView vectors);
+
 struct Trial {
-  ByPartition<pb::CopyDemand> demands;  // For the list owners.
+  ByPartition<pb::CopyDemand> demands;  // For the neighbors.
   pb::SampledChoices choices;
 };
 
-// Chooses lists for a sample of the rows, which differs for each `trial_index`. All but the first
+// Chooses lists for about half of the SelectTrialRows `rows`. All but the first
 // and the last of the `trial_count` trials also train the routing.
-Trial RunTrial(const ClusteringOptions& options, const ChoiceInputs& inputs, uint32_t trial_index,
-               uint32_t trial_count);
+Trial RunTrial(const ClusteringOptions& options, const ChoiceInputs& inputs,
+               const pb::RowSubset& rows, uint32_t trial_index, uint32_t trial_count);
 
 // Returns proposals by ascending row, at most one for each row and list. Every row has exactly one
 // primary proposal. It names a list of the row's own partition, and no list gets more primaries
 // than fit.
-std::vector<EntryProposal> ProposeListEntries(const ClusteringOptions& options,
-                                              const ChoiceInputs& inputs);
+std::vector<EntryProposal> ProposeListEntries(Metric metric, const ChoiceInputs& inputs,
+                                              MatrixView vectors);
 
 }  // namespace flashvec

@@ -9,7 +9,6 @@
 
 #include "index/clustering/routing_shift.h"
 #include "index/clustering/row_demand.h"
-#include "index/clustering/training_queries.h"
 #include "index/kernels/kmeans.h"
 #include "index/routing/cell_geometry.h"
 #include "index/routing/group_block.h"
@@ -20,9 +19,6 @@ namespace flashvec {
 namespace {
 
 constexpr size_t kMeanGroupSize = 48;
-// These bound the memory of a task and the number of partitions that it reads and writes.
-constexpr size_t kMaxNeighborCount = 96;
-constexpr size_t kMaxQueryOwnerCount = 160;
 constexpr int kPathPassCount = 6;
 // Lists need slack so that most primaries get their nearest one.
 constexpr double kMaxPrimaryShare = 0.85;
@@ -130,10 +126,10 @@ Cells MakeCells(Metric metric, const pb::ListModel& model, MatrixView vectors, L
 }
 
 std::vector<double> MeasureDemands(Metric metric, const pb::ListModel& model, MatrixView vectors,
-                                   const ByPartition<pb::TrainingQueries>& queries) {
-  const ScoreSpace space(metric, ComputeCenter(vectors));
+                                   const ReceivedQueries& queries) {
+  const ScoreSpace space(metric, model.center());
   std::vector<double> demands(vectors.row_count());
-  RowDemand(space, model, queries)
+  RowDemand(space, queries)
       .ForEachRow(vectors, [&](size_t row, std::span<const RowDemand::Need> needs) {
         demands[row] = SumWeights(needs);
       });
@@ -211,52 +207,35 @@ void EncodeRoutingData(Metric metric, uint32_t partition, const Cells& cells,
 
 }  // namespace
 
-pb::ListModel StartListModel(const PartitionTree& tree, uint32_t partition,
-                             std::vector<pb::QuerySubset> subsets) {
-  pb::ListModel model;
+ClusteredPartition ClusterPartition(const ClusteringOptions& options, const PartitionTree& tree,
+                                    uint32_t partition, MatrixView vectors,
+                                    const ReceivedQueries& queries, double query_weight_per_row) {
+  ClusteredPartition result;
+  auto& [model, state] = result;
   model.set_partition(partition);
   model.set_max_centroid_norm(tree.max_norm());
-  std::ranges::sort(subsets, std::greater<>(), [](const pb::QuerySubset& subset) {
-    return std::pair(subset.result_count(), subset.owner());
-  });
-  subsets.resize(std::min(subsets.size(), kMaxQueryOwnerCount));
-  PartitionVotes votes;
-  for (pb::QuerySubset& subset : subsets) {
-    for (const pb::PartitionEdge& edge : subset.neighbors()) {
-      votes[edge.partition()] += edge.weight();
-    }
-    subset.clear_neighbors();
-    *model.add_query_subsets() = std::move(subset);
-  }
-  votes.erase(partition);
-  const auto neighbors = RankPartitions(votes, kMaxNeighborCount);
-  model.mutable_neighbors()->Assign(neighbors.begin(), neighbors.end());
-  return model;
-}
-
-pb::TrainingCells ClusterPartition(const ClusteringOptions& options, MatrixView vectors,
-                                   const ByPartition<pb::TrainingQueries>& queries,
-                                   double query_weight_per_row, pb::ListModel& model) {
+  const std::vector<float> center = ComputeCenter(vectors);
+  model.mutable_center()->Assign(center.begin(), center.end());
   // The stand-ins alone have a mean demand of 1, unless their owners had too many.
   model.set_mean_demand(std::max(1.0, query_weight_per_row * options.sample_stride));
   const std::vector<double> demands = MeasureDemands(options.metric, model, vectors, queries);
-  for (uint32_t row = 0; row < demands.size(); ++row) {
-    if (demands[row] > 0) model.add_needed_rows(row);
-  }
   AddAllLists(options, vectors, demands, model);
+  for (uint32_t row = 0; row < demands.size(); ++row) {
+    if (demands[row] > 0 || model.primary_lists(row) < model.hot_list_count())
+      model.add_needed_rows(row);
+  }
 
   const size_t list_count = CountLists(model);
   const Cells cells = MakeCells(options.metric, model, vectors,
                                 ListClusterMembers(model.primary_lists(), list_count), {});
-  pb::TrainingCells result;
-  *result.mutable_centroids() = QuantizeRows(cells.centroids);
-  result.mutable_biases()->Assign(cells.biases.begin(), cells.biases.end());
-  result.set_hot_list_count(model.hot_list_count());
+  *state.mutable_centroids() = QuantizeRows(cells.centroids);
+  state.mutable_biases()->Assign(cells.biases.begin(), cells.biases.end());
   const double demand_per_entry = std::accumulate(demands.begin(), demands.end(), 0.0) /
                                   ((model.hot_list_count() + 1.0) * options.list_capacity);
   const double min_demand_per_entry =
       model.mean_demand() * std::sqrt(kMinHotDemand) / options.copies;
-  result.set_initial_price(kInitialPriceShare * std::max(demand_per_entry, min_demand_per_entry));
+  state.mutable_prices()->Resize(
+      list_count, kInitialPriceShare * std::max(demand_per_entry, min_demand_per_entry));
   return result;
 }
 
@@ -279,7 +258,8 @@ PartitionLayout FillLists(const ClusteringOptions& options, const pb::ListModel&
     primary_counts.push_back(primaries[list].size());
   }
   Cells cells = MakeCells(options.metric, model, vectors, primaries, entries);
-  ShiftCells(options.metric, model, shifts, cells);
+  for (const pb::RoutingShift& step : shifts.steps())
+    ShiftCells(options.metric, model, step, cells);
   EncodeRoutingData(options.metric, model.partition(), cells, primary_counts, group_ends, layout);
   return layout;
 }

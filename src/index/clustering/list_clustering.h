@@ -7,10 +7,9 @@
 //   3. SearchSamples        Finds the reach of each query, and tells the partitions within it.
 //   4. ClusterPartition     Measures each row's demand, and clusters the rows into lists. Hot rows
 //                           get lists with room for copies; cold ones fill lists of their own.
-//   5. FitReadRamps,        Finds how many lists each query reads, and sets a price for each list
-//   at
-//      UpdatePrices         which its demand just exceeds its capacity.
-//      AddRoutingShift      Turns each list toward the queries that gained from it.
+//   5. RouteQueries         Finds the lists that each query reads.
+//      UpdatePrices         Sets a price for each list at which its demand just exceeds its room.
+//      TrainRouting         Turns each list toward the queries that gained from it.
 //   6. RunTrial             Estimates the demand at those prices. Repeats with step 5.
 //   7. ProposeListEntries   Offers each row to the lists that its queries read.
 //   8. FillLists            Accepts the best offers, and makes the routing data.
@@ -49,16 +48,16 @@ struct PartitionLayout {
   std::string router_section;
 };
 
-// Returns a model without lists. `subsets` are all that SearchSamples made for `partition`, in any
-// order.
-pb::ListModel StartListModel(const PartitionTree& tree, uint32_t partition,
-                             std::vector<pb::QuerySubset> subsets);
+struct ClusteredPartition {
+  pb::ListModel model;
+  pb::ListState state;
+};
 
-// Completes `model`. `queries` has its query owners. `query_weight_per_row` is the total weight of
-// the index's training queries divided by its row count.
-pb::TrainingCells ClusterPartition(const ClusteringOptions& options, MatrixView vectors,
-                                   const ByPartition<pb::TrainingQueries>& queries,
-                                   double query_weight_per_row, pb::ListModel& model);
+// `queries` are from SearchSamples. `query_weight_per_row` is the total weight of the index's
+// training queries divided by its row count.
+ClusteredPartition ClusterPartition(const ClusteringOptions& options, const PartitionTree& tree,
+                                    uint32_t partition, MatrixView vectors,
+                                    const ReceivedQueries& queries, double query_weight_per_row);
 
 // `proposals` are all those for the lists of `model`, in a reproducible order, with `row`
 // renumbered to index `vectors`.

@@ -16,11 +16,11 @@ namespace flashvec {
 // The lists of several partitions, as targets whose scores include their biases.
 struct NearbyLists {
   NearbyLists(const ScoreSpace& space, std::span<const uint32_t> partitions,
-              const ByPartition<pb::TrainingCells>& cells) {
+              const ByPartition<pb::ListState>& states) {
     for (const uint32_t partition : partitions) {
       first_indices[partition] = ids.size();
-      space.AppendTargets(DecodeRows(cells.at(partition).centroids()), vectors);
-      for (uint32_t index = 0; const float bias : cells.at(partition).biases()) {
+      space.AppendTargets(DecodeRows(states.at(partition).centroids()), vectors);
+      for (uint32_t index = 0; const float bias : states.at(partition).biases()) {
         vectors.constants[ids.size()] += bias;
         ids.push_back({partition, index++});
       }

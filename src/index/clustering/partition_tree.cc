@@ -98,6 +98,12 @@ std::vector<pb::PartitionEdge> RankPartitions(const PartitionVotes& votes, size_
   return edges;
 }
 
+std::vector<uint32_t> ListPartitions(std::span<const pb::PartitionEdge> edges) {
+  std::vector<uint32_t> partitions(edges.size());
+  std::ranges::transform(edges, partitions.begin(), &pb::PartitionEdge::partition);
+  return partitions;
+}
+
 struct PartitionTree::Trees {
   const CentroidTree& GetQueryTree() const { return by_product ? *by_product : by_distance; }
 

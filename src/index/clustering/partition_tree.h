@@ -42,6 +42,8 @@ using PartitionVotes = std::map<uint32_t, uint32_t>;
 // Returns the `limit` partitions with the most votes, by descending weight.
 std::vector<pb::PartitionEdge> RankPartitions(const PartitionVotes& votes, size_t limit);
 
+std::vector<uint32_t> ListPartitions(std::span<const pb::PartitionEdge> edges);
+
 // Finds the partitions of a row or of a query's results, in time logarithmic in their number. Takes
 // about dimension / 2 + 20 bytes for each partition, and twice that under inner product. Immutable,
 // cheap to copy and thread-safe.

@@ -15,17 +15,12 @@ constexpr float kStepSize = 0.4F;
 
 }  // namespace
 
-void QueryMeanBuilder::AddQueries(uint64_t list, MatrixView queries,
+void QueryMeanBuilder::AddQueries(uint64_t list, MatrixView queries, std::span<const uint32_t> rows,
                                   std::span<const float> weights) {
   Sum& sum = sums_[list];
   sum.values.resize(dimension_);
-  for (size_t row = 0; row < weights.size(); ++row) {
-    const float weight = weights[row];
-    if (weight == 0) continue;
-    const float* query = queries.row(row).data();
-    for (float& value : sum.values) value += weight * *query++;
-    sum.weight += weight;
-  }
+  AddWeightedRows(queries, rows, weights, sum.values);
+  sum.weight = std::accumulate(weights.begin(), weights.begin() + rows.size(), sum.weight);
 }
 
 pb::QueryMeans QueryMeanBuilder::GetMeans(std::span<const uint64_t> lists) const {
@@ -43,7 +38,9 @@ pb::QueryMeans QueryMeanBuilder::GetMeans(std::span<const uint64_t> lists) const
   return result;
 }
 
-void AddRoutingShift(std::span<const pb::CopyDemand> demands, pb::RoutingShifts& shifts) {
+void TrainRouting(Metric metric, const pb::ListModel& model,
+                  std::span<const pb::CopyDemand> demands, pb::RoutingShifts& shifts,
+                  pb::ListState& state) {
   const auto own = std::ranges::find_if(demands, &pb::CopyDemand::has_readers);
   if (own == demands.end()) return;
   const Matrix reader_means = DecodeRows(own->readers().means());
@@ -56,8 +53,8 @@ void AddRoutingShift(std::span<const pb::CopyDemand> demands, pb::RoutingShifts&
   QueryMeanBuilder builder(reader_means.dimension());
   for (const auto& [source, gainers] : gainers_by_source) {
     const Matrix means = DecodeRows(gainers->means());
-    for (int i = 0; i < gainers->lists_size(); ++i) {
-      builder.AddQueries(gainers->lists(i), means.view().SliceRows(i, 1),
+    for (uint32_t i = 0; i < means.row_count(); ++i) {
+      builder.AddQueries(gainers->lists(i), means, {&i, 1},
                          std::span(gainers->weights()).subspan(i, 1));
     }
   }
@@ -76,30 +73,23 @@ void AddRoutingShift(std::span<const pb::CopyDemand> demands, pb::RoutingShifts&
     ++i;
   }
   *step.mutable_offsets() = QuantizeRows(offsets);
+
+  Cells cells(model.center_size());
+  cells.centroids = DecodeRows(state.centroids());
+  cells.biases.assign(state.biases().begin(), state.biases().end());
+  ShiftCells(metric, model, step, cells);
+  *state.mutable_centroids() = QuantizeRows(cells.centroids);
+  state.mutable_biases()->Assign(cells.biases.begin(), cells.biases.end());
 }
 
-void ShiftCells(Metric metric, const pb::ListModel& model, const pb::RoutingShifts& shifts,
+void ShiftCells(Metric metric, const pb::ListModel& model, const pb::RoutingShift& step,
                 Cells& cells) {
-  for (const pb::RoutingShift& step : shifts.steps()) {
-    const Matrix offsets = DecodeRows(step.offsets());
-    const Matrix reader_means = DecodeRows(step.readers().means());
-    for (int i = 0; i < step.readers().lists_size(); ++i) {
-      MoveHotListCell(metric, model.max_centroid_norm(), offsets.row(i), reader_means.row(i),
-                      step.readers().lists(i), cells);
-    }
+  const Matrix offsets = DecodeRows(step.offsets());
+  const Matrix reader_means = DecodeRows(step.readers().means());
+  for (int i = 0; i < step.readers().lists_size(); ++i) {
+    MoveHotListCell(metric, model.max_centroid_norm(), offsets.row(i), reader_means.row(i),
+                    step.readers().lists(i), cells);
   }
-}
-
-pb::TrainingCells ShiftCells(Metric metric, const pb::ListModel& model,
-                             const pb::RoutingShifts& shifts, pb::TrainingCells cells) {
-  if (shifts.steps().empty()) return cells;
-  Cells decoded(cells.centroids().center_size());
-  decoded.centroids = DecodeRows(cells.centroids());
-  decoded.biases.assign(cells.biases().begin(), cells.biases().end());
-  ShiftCells(metric, model, shifts, decoded);
-  *cells.mutable_centroids() = QuantizeRows(decoded.centroids);
-  cells.mutable_biases()->Assign(decoded.biases.begin(), decoded.biases.end());
-  return cells;
 }
 
 }  // namespace flashvec

@@ -20,8 +20,10 @@ class QueryMeanBuilder {
  public:
   explicit QueryMeanBuilder(size_t dimension) : dimension_(dimension) {}
 
-  // `list` is a ListId::Pack. `weights` has one value, at least 0, for each of `queries`.
-  void AddQueries(uint64_t list, MatrixView queries, std::span<const float> weights);
+  // `list` is a ListId::Pack. `weights` has one value, at least 0, for each of the `rows` of
+  // `queries`.
+  void AddQueries(uint64_t list, MatrixView queries, std::span<const uint32_t> rows,
+                  std::span<const float> weights);
 
   pb::QueryMeans GetMeans(std::span<const uint64_t> lists) const;
 
@@ -35,14 +37,14 @@ class QueryMeanBuilder {
   absl::flat_hash_map<uint64_t, Sum> sums_;
 };
 
-// Adds a step to `shifts` if `demands`, all that a trial sent to one partition in any order, have
-// the means for one.
-void AddRoutingShift(std::span<const pb::CopyDemand> demands, pb::RoutingShifts& shifts);
+// Applies a step to `state` and adds it to `shifts`, if `demands`, all that a trial sent to one
+// partition in any order, have the means for one.
+void TrainRouting(Metric metric, const pb::ListModel& model,
+                  std::span<const pb::CopyDemand> demands, pb::RoutingShifts& shifts,
+                  pb::ListState& state);
 
-// Applies all steps to the cells of the partition's lists.
-void ShiftCells(Metric metric, const pb::ListModel& model, const pb::RoutingShifts& shifts,
+// `cells` are those of the partition's lists.
+void ShiftCells(Metric metric, const pb::ListModel& model, const pb::RoutingShift& step,
                 Cells& cells);
-pb::TrainingCells ShiftCells(Metric metric, const pb::ListModel& model,
-                             const pb::RoutingShifts& shifts, pb::TrainingCells cells);
 
 }  // namespace flashvec

@@ -5,9 +5,6 @@
 namespace flashvec {
 namespace {
 
-// Beyond this many components in all, a partition uses a sample of its queries.
-constexpr size_t kMaxQueryValueCount = 24'000'000;
-
 // `depth` is 0 at the end of a result ramp and 1 at its start. The best results count most, since
 // a query with a small k needs them in its first few lists.
 float GetResultValue(float depth) {
@@ -21,29 +18,17 @@ float GetRampSlope(const pb::ScoreRamps& ramps, size_t index) {
   return -1 / std::max(ramps.ends(index) - ramps.starts(index), 1e-30F);
 }
 
-RowDemand::RowDemand(const ScoreSpace& space, const pb::ListModel& model,
-                     const ByPartition<pb::TrainingQueries>& queries)
-    : space_(space) {
-  size_t value_count = 0;
-  for (const pb::QuerySubset& subset : model.query_subsets()) {
-    value_count +=
-        subset.queries().size() * size_t{1} * queries.at(subset.owner()).vectors().center().size();
-  }
-  const size_t stride = value_count / kMaxQueryValueCount + 1;
-  size_t position = 0;
-  for (const pb::QuerySubset& subset : model.query_subsets()) {
-    const pb::TrainingQueries& owned = queries.at(subset.owner());
-    std::vector<uint32_t> indices;
-    for (const uint32_t index : subset.queries()) {
-      if (position++ % stride != 0) continue;
-      indices.push_back(index);
-      queries_.push_back({.owner = subset.owner(),
-                          .index = index,
-                          .weight = owned.weights(index) * stride,
-                          .result_end = owned.result_ramps().ends(index),
-                          .result_slope = GetRampSlope(owned.result_ramps(), index)});
+RowDemand::RowDemand(const ScoreSpace& space, const ReceivedQueries& received) : space_(space) {
+  for (const auto& [owner, subset] : received.subsets()) {
+    const pb::TrainingQueries& source = subset.queries();
+    for (int index = 0; index < source.weights_size(); ++index) {
+      queries_.push_back({.source = &source,
+                          .index = static_cast<uint32_t>(index),
+                          .weight = source.weights(index) * received.stride(),
+                          .result_end = source.result_ramps().ends(index),
+                          .result_slope = GetRampSlope(source.result_ramps(), index)});
     }
-    space.AppendQueries(DecodeRows(owned.vectors(), indices), vectors_);
+    space.AppendQueries(DecodeRows(source.vectors()), vectors_);
   }
   for (size_t i = 0; i < queries_.size(); ++i) vectors_.constants[i] -= queries_[i].result_end;
   scanner_ = ByteScanner(vectors_);

@@ -9,7 +9,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "flashvec/internal/clustering.pb.h"
-#include "index/clustering/clustering_options.h"
+#include "index/clustering/query_exchange.h"
 #include "index/clustering/score_space.h"
 
 namespace flashvec {
@@ -21,8 +21,8 @@ float GetRampSlope(const pb::ScoreRamps& ramps, size_t index);
 class RowDemand {
  public:
   struct Query {
-    uint32_t owner;
-    uint32_t index;  // Among those of the owner.
+    const pb::TrainingQueries* source;
+    uint32_t index;  // In `source`.
     float weight;
     float result_end;
     float result_slope;
@@ -34,9 +34,8 @@ class RowDemand {
     float weight;    // That of the query, times the value of the row as its result.
   };
 
-  // `queries` has the owners of `model.query_subsets`. `space` must outlive the object.
-  RowDemand(const ScoreSpace& space, const pb::ListModel& model,
-            const ByPartition<pb::TrainingQueries>& queries);
+  // Both arguments must outlive the object.
+  RowDemand(const ScoreSpace& space, const ReceivedQueries& received);
 
   std::span<const Query> queries() const { return queries_; }
   void ScaleWeight(size_t query, float factor) { queries_[query].weight *= factor; }

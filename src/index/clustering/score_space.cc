@@ -145,20 +145,6 @@ void ScoreSpace::AppendTargets(MatrixView targets, ByteVectors& result) const {
   }
 }
 
-Matrix ScoreSpace::DecodeQueries(const ByteVectors& queries,
-                                 std::span<const uint32_t> indices) const {
-  Matrix result(indices.size(), query_center_.size());
-  const float* center = query_center_.data();
-  for (size_t row = 0; row < indices.size(); ++row) {
-    const auto* codes =
-        reinterpret_cast<const uint8_t*>(&queries.words[indices[row] * queries.word_count]);
-    const float scale = queries.scales[indices[row]] * (is_product_ ? 2.0F : 1.0F);
-    const std::span<float> values = result.row(row);
-    for (size_t i = 0; i < values.size(); ++i) values[i] = center[i] + scale * (codes[i] - 64);
-  }
-  return result;
-}
-
 ByteScanner::ByteScanner(const ByteVectors& vectors, std::vector<uint32_t> indices)
     : indices_(std::move(indices)) {
   for (size_t first = 0; first < indices_.size(); first += kChunkSize) {

@@ -36,9 +36,6 @@ class ScoreSpace {
   void AppendQueries(MatrixView queries, ByteVectors& result) const;
   void AppendTargets(MatrixView targets, ByteVectors& result) const;
 
-  // The approximate inverse of AppendQueries.
-  Matrix DecodeQueries(const ByteVectors& queries, std::span<const uint32_t> indices) const;
-
  private:
   bool is_product_;
   std::vector<float> target_center_;

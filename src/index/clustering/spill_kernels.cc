@@ -195,6 +195,29 @@ int32_t ComputeDotProductKernel(std::span<const int16_t> left, const int16_t* ri
 #endif
 }
 
+void AddWeightedRowsKernel(MatrixView vectors, std::span<const uint32_t> rows,
+                           std::span<const float> weights, std::span<float> sum) {
+  const FloatTag tag;
+  const size_t lanes = hn::Lanes(tag);
+  size_t first = 0;
+  for (; first + 2 * lanes <= sum.size(); first += 2 * lanes) {
+    auto low = hn::LoadU(tag, &sum[first]);
+    auto high = hn::LoadU(tag, &sum[first + lanes]);
+    for (size_t i = 0; i < rows.size(); ++i) {
+      const float* values = &vectors.row(rows[i])[first];
+      const auto weight = hn::Set(tag, weights[i]);
+      low = hn::Add(low, hn::Mul(weight, hn::LoadU(tag, values)));
+      high = hn::Add(high, hn::Mul(weight, hn::LoadU(tag, values + lanes)));
+    }
+    hn::StoreU(low, tag, &sum[first]);
+    hn::StoreU(high, tag, &sum[first + lanes]);
+  }
+  for (size_t i = 0; first < sum.size() && i < rows.size(); ++i) {
+    const std::span<const float> values = vectors.row(rows[i]);
+    for (size_t j = first; j < sum.size(); ++j) sum[j] += weights[i] * values[j];
+  }
+}
+
 }  // namespace
 }  // namespace flashvec::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -203,6 +226,7 @@ HWY_AFTER_NAMESPACE();
 namespace flashvec {
 namespace {
 
+HWY_EXPORT(AddWeightedRowsKernel);
 HWY_EXPORT(QuantizeKernel);
 HWY_EXPORT(ComputeByteScoresKernel);
 HWY_EXPORT(ApplyRampsKernel);
@@ -254,6 +278,11 @@ void ApplyRamps(const float* scores, std::span<const float> ends, std::span<cons
 
 int32_t ComputeDotProduct(std::span<const int16_t> left, const int16_t* right) {
   return HWY_DYNAMIC_DISPATCH(ComputeDotProductKernel)(left, right);
+}
+
+void AddWeightedRows(MatrixView vectors, std::span<const uint32_t> rows,
+                     std::span<const float> weights, std::span<float> sum) {
+  HWY_DYNAMIC_DISPATCH(AddWeightedRowsKernel)(vectors, rows, weights, sum);
 }
 
 }  // namespace flashvec

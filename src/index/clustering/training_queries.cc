@@ -5,9 +5,12 @@
 #include <iterator>
 #include <utility>
 
+#include <absl/container/flat_hash_set.h>
+
 #include "index/clustering/score_space.h"
 #include "index/routing/cell_geometry.h"
 #include "util/hash.h"
+#include "util/sample_statistics.h"
 
 namespace flashvec {
 namespace {
@@ -17,7 +20,14 @@ constexpr float kLoggedQueryWeight = 2;
 // Of each kind of query that a partition owns, in vector components.
 constexpr size_t kMaxOwnedValueCount = 524288;
 constexpr uint32_t kVotesPerQuery = 128;
-constexpr size_t kMaxSearchedPartitionCount = 160;
+constexpr size_t kMaxSearchedPartitionCount = 128;
+// The limits of the long rows: for the components of their sample, and for their share of all rows.
+constexpr double kMaxLongValueCount = 8'000'000;
+constexpr double kMaxLongRowShare = 0.1;
+// An owner adds batches of stand-ins until it has this many for each of its sampled rows that its
+// queries need. In a large index under inner product, few are needed.
+constexpr size_t kStandInsPerNeededRow = 4;
+constexpr size_t kBatchSize = 96;
 
 // The ranks among the sampled rows between which the probability of being a result falls to 0. A
 // wide ramp covers a range of k, and smooths the demand for the sake of unseen queries.
@@ -29,7 +39,6 @@ constexpr size_t kSearchDepth = 320;
 constexpr size_t kMeasuredResultCount = 96;
 // Below this squared distance for each component, in quantization steps, scores are mostly noise.
 constexpr float kMinSquaredSteps = 2;
-constexpr size_t kMaxSubsetNeighborCount = 48;
 
 uint64_t HashVector(std::span<const float> vector) {
   return HashBytes({reinterpret_cast<const char*>(vector.data()), vector.size_bytes()});
@@ -37,67 +46,68 @@ uint64_t HashVector(std::span<const float> vector) {
 
 // The concatenated samples of several partitions.
 struct SampledRows {
+  void Append(const ScoreSpace& space, uint32_t partition, const pb::QuantizedRows& sample) {
+    space.AppendTargets(DecodeRows(sample), vectors);
+    steps.insert(steps.end(), sample.scales().begin(), sample.scales().end());
+    sources.resize(vectors.size(), partitions.size());
+    partitions.push_back(partition);
+  }
+
+  std::vector<uint32_t> partitions;
   ByteVectors vectors;
   std::vector<float> steps;       // Of their quantization in the samples.
-  std::vector<uint32_t> sources;  // Indices into the partitions.
+  std::vector<uint32_t> sources;  // Indices into `partitions`.
 };
 
-SampledRows GatherSamples(const ScoreSpace& space, std::span<const uint32_t> partitions,
-                          const ByPartition<pb::QuantizedRows>& samples) {
-  SampledRows result;
-  for (uint32_t source = 0; source < partitions.size(); ++source) {
-    const pb::QuantizedRows& sample = samples.at(partitions[source]);
-    space.AppendTargets(DecodeRows(sample), result.vectors);
-    result.steps.insert(result.steps.end(), sample.scales().begin(), sample.scales().end());
-    result.sources.resize(result.vectors.size(), source);
-  }
-  return result;
-}
-
-// Collects the QuerySubset of each searched partition.
+// Collects the QuerySubset of each partition with results.
 class SubsetBuilder {
  public:
-  explicit SubsetBuilder(std::span<const uint32_t> partitions)
-      : partitions_(partitions),
-        subsets_(partitions.size()),
-        shared_counts_(partitions.size() * partitions.size()) {}
+  // `rows` must outlive the builder.
+  SubsetBuilder(const SampledRows& rows, uint32_t owner)
+      : rows_(rows), owner_(owner), subsets_(rows.partitions.size()) {}
 
-  // `result_counts` has the number of the query's results in each partition.
-  void AddQuery(uint32_t query, std::span<const uint32_t> result_counts) {
-    for (size_t source = 0; source < partitions_.size(); ++source) {
-      const uint32_t count = result_counts[source];
-      if (count == 0) continue;
-      subsets_[source].add_queries(query);
-      subsets_[source].set_result_count(subsets_[source].result_count() + count);
-      uint32_t* shared_count = &shared_counts_[source * partitions_.size()];
-      for (const uint32_t other_count : result_counts) *shared_count++ += count * other_count;
+  // Queries come in ascending order.
+  void AddQuery(uint32_t query, std::span<const Match> results) {
+    for (const Match& result : results) {
+      const uint32_t source = rows_.sources[result.index];
+      pb::QuerySubset& subset = subsets_[source];
+      if (subset.indices().empty() || *subset.indices().rbegin() != query)
+        subset.add_indices(query);
+      subset.set_result_count(subset.result_count() + 1);
+      if (rows_.partitions[source] == owner_) own_results_.insert(result.index);
     }
   }
 
-  ByPartition<pb::QuerySubset> Finish(uint32_t owner) && {
-    ByPartition<pb::QuerySubset> result;
-    for (size_t source = 0; source < partitions_.size(); ++source) {
-      if (subsets_[source].queries().empty()) continue;
-      pb::QuerySubset& subset = result[partitions_[source]] = std::move(subsets_[source]);
-      subset.set_owner(owner);
-      PartitionVotes votes;
-      for (size_t other = 0; other < partitions_.size(); ++other) {
-        const uint32_t weight =
-            hwy::DivCeil(shared_counts_[source * partitions_.size() + other], kSearchDepth);
-        if (other != source && weight > 0) votes[partitions_[other]] = weight;
-      }
-      const auto edges = RankPartitions(votes, kMaxSubsetNeighborCount);
-      subset.mutable_neighbors()->Assign(edges.begin(), edges.end());
+  // The number of the owner's sampled rows that are results.
+  size_t CountOwnResults() const { return own_results_.size(); }
+
+  void Finish(pb::SampledResults& results) && {
+    for (size_t source = 0; source < subsets_.size(); ++source) {
+      if (subsets_[source].indices().empty()) continue;
+      subsets_[source].set_owner(owner_);
+      results.add_result_partitions(rows_.partitions[source]);
+      *results.add_subsets() = std::move(subsets_[source]);
     }
-    return result;
   }
 
  private:
-  std::span<const uint32_t> partitions_;
+  const SampledRows& rows_;
+  uint32_t owner_;
   std::vector<pb::QuerySubset> subsets_;
-  // For two partitions, the number of pairs of their rows that are results of one query.
-  std::vector<uint32_t> shared_counts_;
+  absl::flat_hash_set<uint32_t> own_results_;
 };
+
+// Appends the first `count` of `matches` among the first `near_row_count` rows to `results`, and
+// repeats them if there are too few.
+void AddMeasuredResults(std::span<const Match> matches, size_t near_row_count, size_t count,
+                        pb::SampledResults& results) {
+  std::vector<uint32_t> rows;
+  for (const Match& match : matches) {
+    if (match.index < near_row_count && rows.size() < count) rows.push_back(match.index);
+  }
+  if (rows.empty()) rows.push_back(0);
+  for (size_t i = 0; i < count; ++i) results.add_rows(rows[i % rows.size()]);
+}
 
 }  // namespace
 
@@ -118,6 +128,30 @@ pb::QuantizedRows SampleRows(const ClusteringOptions& options, MatrixView vector
   return QuantizeRows(sample);
 }
 
+float FindLongRowNorm(const ClusteringOptions& options, MatrixView sample, uint64_t row_count) {
+  if (options.metric != kInnerProduct) return HUGE_VALF;
+  std::vector<double> norms(sample.row_count());
+  for (size_t row = 0; row < norms.size(); ++row)
+    norms[row] = std::sqrt(ComputeSquaredNorm(sample.row(row)));
+  const double max_count = kMaxLongValueCount / sample.dimension() * options.sample_stride;
+  // Quantization changes a norm by less than this factor, so rows of equal norms are not long.
+  constexpr double kMargin = 1.01;
+  return kMargin * GetQuantile(norms, 1 - std::min(kMaxLongRowShare, max_count / row_count));
+}
+
+pb::RowSubset SelectLongRows(uint32_t partition, const pb::QuantizedRows& sample,
+                             float long_row_norm) {
+  const Matrix vectors = DecodeRows(sample);
+  std::vector<uint32_t> rows = MakeIndexRange(vectors.row_count());
+  std::erase_if(rows, [&](uint32_t row) {
+    return std::sqrt(ComputeSquaredNorm(vectors.row(row))) <= long_row_norm;
+  });
+  pb::RowSubset subset;
+  subset.set_partition(partition);
+  *subset.mutable_vectors() = QuantizeRows(GatherRows(vectors, rows));
+  return subset;
+}
+
 void QueryCollector::Add(std::span<const float> query, bool is_logged) {
   QueriesByHash& queries = is_logged ? logged_queries_ : stand_in_queries_;
   queries.try_emplace(HashVector(query), query.begin(), query.end());
@@ -128,25 +162,28 @@ OwnedQueries QueryCollector::Finish(const PartitionTree& tree) const {
   Matrix vectors(0, dimension_);
   for (const auto& [hash, query] : logged_queries_) vectors.AppendRow(query);
   for (const auto& [hash, query] : stand_in_queries_) vectors.AppendRow(query);
-  OwnedQueries result{.vectors = MakeRoutingQueries(metric_, vectors)};
-  result.weights.resize(logged_queries_.size(), kLoggedQueryWeight);
-  result.weights.resize(vectors.row_count(), 1);
-  const PartitionVotes votes = tree.VoteForPartitions(result.vectors, kVotesPerQuery);
-  for (const pb::PartitionEdge& edge : RankPartitions(votes, kMaxSearchedPartitionCount)) {
-    result.searched_partitions.push_back(edge.partition());
-  }
+  OwnedQueries result{MakeRoutingQueries(metric_, vectors), logged_queries_.size()};
+  result.searched_partitions = ListPartitions(RankPartitions(
+      tree.VoteForPartitions(result.vectors, kVotesPerQuery), kMaxSearchedPartitionCount));
   return result;
 }
 
 SampleSearch SearchSamples(Metric metric, uint32_t partition, const OwnedQueries& queries,
-                           const ByPartition<pb::QuantizedRows>& samples) {
+                           const ByPartition<pb::QuantizedRows>& samples,
+                           std::span<const pb::RowSubset> long_rows) {
   const std::vector<uint32_t>& partitions = queries.searched_partitions;
   const auto nearest = std::ranges::find_if(
       partitions, [&](uint32_t other) { return !samples.at(other).scales().empty(); });
   if (nearest == partitions.end()) return {};
   const ScoreSpace space(metric, samples.at(*nearest).center());
-  const SampledRows rows = GatherSamples(space, partitions, samples);
-  if (rows.sources.size() < 2) return {};
+  SampledRows rows;
+  for (const uint32_t other : partitions) rows.Append(space, other, samples.at(other));
+  const size_t near_row_count = rows.sources.size();
+  if (near_row_count < 2) return {};
+  for (const pb::RowSubset& far : long_rows) {
+    if (std::ranges::count(partitions, far.partition()) == 0)
+      rows.Append(space, far.partition(), far.vectors());
+  }
   ByteVectors probes;
   space.AppendQueries(queries.vectors, probes);
 
@@ -156,19 +193,20 @@ SampleSearch SearchSamples(Metric metric, uint32_t partition, const OwnedQueries
   const size_t start_rank = scale_rank(kResultRampStart);
 
   SampleSearch search;
-  *search.queries.mutable_vectors() = QuantizeRows(queries.vectors);
   *search.results.mutable_center() = samples.at(*nearest).center();
   search.results.mutable_partitions()->Assign(partitions.begin(), partitions.end());
-  SubsetBuilder subsets(partitions);
-  std::vector<uint32_t> result_counts;
-  const auto add_query = [&](size_t query, std::span<const Match> matches) {
+  SubsetBuilder subsets(rows, partition);
+  size_t query_count = 0;
+  const auto add_query = [&](size_t, std::span<const Match> matches) {
+    const size_t query = query_count++;
+    const float weight = query < queries.logged_count ? kLoggedQueryWeight : 1;
+    search.query_weight += weight;
     search.queries.mutable_result_ramps()->add_starts(matches[start_rank].score);
     search.queries.mutable_result_ramps()->add_ends(matches[end_rank].score);
     // The weight is divided among the query's expected results.
-    search.queries.add_weights(queries.weights[query] * 2 / (start_rank + end_rank + 1));
-    for (const Match& match : matches.first(scale_rank(kMeasuredResultCount - 1) + 1)) {
-      search.results.add_rows(match.index);
-    }
+    search.queries.add_weights(weight * 2 / (start_rank + end_rank + 1));
+    AddMeasuredResults(matches, near_row_count, scale_rank(kMeasuredResultCount - 1) + 1,
+                       search.results);
     // The results of such a query stay cold. They are identical, or in a cluster that is smaller
     // than a partition and far from all other rows.
     const float step = std::max(probes.scales[query], 2 * rows.steps[matches[0].index]);
@@ -176,13 +214,19 @@ SampleSearch SearchSamples(Metric metric, uint32_t partition, const OwnedQueries
                                                                      queries.vectors.dimension()) {
       return;
     }
-    result_counts.assign(partitions.size(), 0);
-    for (const Match& match : matches) ++result_counts[rows.sources[match.index]];
-    subsets.AddQuery(query, result_counts);
+    subsets.AddQuery(query, matches);
   };
-  ByteScanner(rows.vectors)
-      .FindBest(probes, MakeIndexRange(probes.size()), kSearchDepth, add_query);
-  search.subsets = std::move(subsets).Finish(partition);
+  const ByteScanner scanner(rows.vectors);
+  const std::vector<uint32_t> indices = MakeIndexRange(probes.size());
+  while (query_count < indices.size() &&
+         query_count <= queries.logged_count + kStandInsPerNeededRow * subsets.CountOwnResults()) {
+    const auto rest = std::span(indices).subspan(query_count);
+    scanner.FindBest(probes, rest.first(std::min(kBatchSize, rest.size())), kSearchDepth,
+                     add_query);
+  }
+  *search.queries.mutable_vectors() =
+      QuantizeRows(queries.vectors.view().SliceRows(0, query_count));
+  std::move(subsets).Finish(search.results);
   return search;
 }
 

@@ -25,9 +25,18 @@ std::vector<uint32_t> AssignQueryOwners(Metric metric, const PartitionTree& tree
 // Every row of a partition whose index is a multiple of the sample stride.
 pb::QuantizedRows SampleRows(const ClusteringOptions& options, MatrixView vectors);
 
+// Under inner product the longest rows are results of queries far from them, so every query
+// searches their sample. Returns the norm that they exceed, from a uniform `sample` of `row_count`
+// rows.
+float FindLongRowNorm(const ClusteringOptions& options, MatrixView sample, uint64_t row_count);
+
+// Those of the SampleRows that exceed `long_row_norm`, without their indices.
+pb::RowSubset SelectLongRows(uint32_t partition, const pb::QuantizedRows& sample,
+                             float long_row_norm);
+
 struct OwnedQueries {
-  Matrix vectors;  // Routing queries.
-  std::vector<float> weights;
+  Matrix vectors;  // Routing queries: the logged ones, and then the stand-ins in random order.
+  size_t logged_count = 0;
   // The partitions whose samples they search.
   std::vector<uint32_t> searched_partitions;
 };
@@ -55,12 +64,13 @@ class QueryCollector {
 struct SampleSearch {
   pb::TrainingQueries queries;
   pb::SampledResults results;
-  // For the partitions that hold the results.
-  ByPartition<pb::QuerySubset> subsets;
+  double query_weight = 0;
 };
 
-// `samples` has the SampleRows of `queries.searched_partitions`.
+// `samples` has the SampleRows of `queries.searched_partitions`, and `long_rows` the SelectLongRows
+// of all partitions in ascending order. Drops the stand-ins that `partition` does not need.
 SampleSearch SearchSamples(Metric metric, uint32_t partition, const OwnedQueries& queries,
-                           const ByPartition<pb::QuantizedRows>& samples);
+                           const ByPartition<pb::QuantizedRows>& samples,
+                           std::span<const pb::RowSubset> long_rows);
 
 }  // namespace flashvec

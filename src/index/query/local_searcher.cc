@@ -44,6 +44,7 @@ absl::StatusOr<LocalAnswer> LocalSearcher::SearchLists(const QuerySpec& query,
 void LocalSearcher::StartPlan(const ProbeModel& model, const QuerySpec& query) {
   RoutingData routing = routing_;
   routing.probe_model = &model;
+  redundancy_penalty_ = model.proto().redundancy_penalty();
   // Another filter may have had the same address.
   if (query.filter != nullptr) {
     for (ResumableScan& scan : scans_) scan.limit = 0;
@@ -70,7 +71,7 @@ absl::StatusOr<LocalAnswer> LocalSearcher::RunPlan(std::span<const float> query)
 
 absl::Status LocalSearcher::RunScoreTask(std::span<const float> query, ShardTask& task) {
   ASSIGN_OR_RETURN(const auto blocks, source_.GetGroupBlocks(task.groups));
-  task.ScoreBlocks(codec_, query, blocks);
+  task.ScoreBlocks(codec_, redundancy_penalty_, query, blocks);
   return absl::OkStatus();
 }
 

@@ -86,6 +86,7 @@ class LocalSearcher {
   Codec codec_;
   RoutingData routing_;
   IndexSource& source_;
+  float redundancy_penalty_ = 0;  // Of the last model.
   QueryPlan plan_;
   std::vector<ResumableScan> scans_;  // One for each task of a step.
 };

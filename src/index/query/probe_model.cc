@@ -172,6 +172,11 @@ absl::StatusOr<ProbeModel> ProbeModel::FromProto(const pb::ProbeModel& proto) {
   if (proto.has_difficulty() && !IsValidRegression(proto.difficulty(), 0)) {
     return absl::InvalidArgumentError("the probe model has a malformed difficulty regression");
   }
+  if (!(proto.redundancy_penalty() >= 0 && proto.redundancy_penalty() <= 1)) {
+    return absl::InvalidArgumentError(absl::StrCat("the probe model has the redundancy_penalty ",
+                                                   proto.redundancy_penalty(),
+                                                   "; expected 0 to 1"));
+  }
   const pb::QueryAnchors& anchors = proto.anchors();
   const auto is_in_range = [](float value) { return std::abs(value) <= kMaxComponentMagnitude; };
   if (anchors.count() > 0 &&
@@ -212,6 +217,7 @@ ProbeModel ProbeModel::CreateFixed(uint32_t group_count, uint32_t list_count) {
 ProbeModel ProbeModel::CopyWithFixedCounts(uint32_t group_count, uint32_t list_count) const {
   ProbeModel model = CreateFixed(group_count, list_count);
   model.proto_.set_uses_score_threshold(proto_.uses_score_threshold());
+  model.proto_.set_redundancy_penalty(proto_.redundancy_penalty());
   if (proto_.has_difficulty()) *model.proto_.mutable_difficulty() = proto_.difficulty();
   if (!UsesFormat2Rules(proto_)) model.proto_.mutable_anchors();
   return model;

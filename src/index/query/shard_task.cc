@@ -22,9 +22,11 @@ size_t ComputeShardLimit(size_t result_count, uint64_t weight, uint64_t total_we
                   kLimitPerShare * (result_count * weight / total_weight) + kLimitSlack);
 }
 
-void ShardTask::ScoreBlocks(const Codec& codec, std::span<const float> query,
+void ShardTask::ScoreBlocks(const Codec& codec, float redundancy_penalty,
+                            std::span<const float> query,
                             std::span<const GroupBlock* const> blocks) {
-  ScoreGroups(codec.metric(), query, blocks, GetCandidateLimit(), candidates);
+  ScoreGroups(codec.metric(), query, blocks, GetCandidateLimit(), candidates,
+              {redundancy_penalty, codec.list_capacity()});
   if (filter != nullptr)
     EstimateEligibleShares(codec, *filter, blocks, candidates, eligible_shares);
 }

@@ -28,8 +28,8 @@ struct ScoreThreshold {
 struct ShardTask {
   // The `limit` of ScoreGroups.
   size_t GetCandidateLimit() const { return threshold ? threshold->max_list_count : limit; }
-  // Sets `candidates` from the `blocks` of `groups`.
-  void ScoreBlocks(const Codec& codec, std::span<const float> query,
+  // Sets `candidates` from the `blocks` of `groups`, with the probe model's `redundancy_penalty`.
+  void ScoreBlocks(const Codec& codec, float redundancy_penalty, std::span<const float> query,
                    std::span<const GroupBlock* const> blocks);
   // Both clear `threshold`, and lower `limit` to the lists' share of the results.
   void SelectLists();

@@ -43,19 +43,21 @@ constexpr float kMaxLocalDistance = 2.5F;
 
 // The best of the children's inner products lies about this many standard deviations above their
 // mean.
-constexpr float kMaxChildZScore = 2.5F;
+constexpr float kMaxChildZScore = 3.5F;
 // A wide cell has fewer lists near a query than its centroid suggests. Its squared distance is
 // raised by this share of its variance.
 constexpr float kParentVarianceWeight = 0.25F;
 
 // Returns weights that sum to 1. Under inner product queries mostly read the lists of the longest
-// vectors, so a child's weight grows with the 8th power of its norm.
+// vectors, so a child's weight grows with the 8th power of its best product with any query.
 std::vector<double> GetChildWeights(PairFunction function, const Cells& children) {
   std::vector<double> weights(children.size(), 1);
   for (size_t i = 0; function == PairFunction::kNegatedDotProduct && i < weights.size(); ++i) {
     // The lower bound keeps the sum positive.
-    const double squared_norm = std::max(ComputeSquaredNorm(children.centroids.row(i)), 1e-30F);
-    weights[i] = squared_norm * squared_norm * squared_norm * squared_norm;
+    const double product = std::max(
+        std::sqrt(ComputeSquaredNorm(children.centroids.row(i))) - children.biases[i], 1e-15F);
+    const double square = product * product;
+    weights[i] = square * square * square * square;
   }
   const double total = std::accumulate(weights.begin(), weights.end(), 0.0);
   for (double& weight : weights) weight /= total;

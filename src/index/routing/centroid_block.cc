@@ -216,7 +216,8 @@ void CentroidBlock::PrefetchPages() const {
 
 std::span<const ScoredCell> BlockScanner::FindBestCells(
     PairFunction function, std::span<const float> query,
-    std::span<const CentroidBlock* const> blocks, size_t limit) {
+    std::span<const CentroidBlock* const> blocks, size_t limit,
+    std::span<const float> spread_factors) {
   // Each block's scores start at a chunk boundary, so that a table maps a score to its cell.
   constexpr uint32_t kChunkSize = 16;
   chunk_origins_.clear();
@@ -239,6 +240,7 @@ std::span<const ScoredCell> BlockScanner::FindBestCells(
     const size_t next = i + kPrefetchDistance;
     blocks[i]->Score(function, query, rounded, scores,
                      next < blocks.size() ? blocks[next] : nullptr);
+    if (!spread_factors.empty()) SpreadScores(spread_factors[i], {scores, size});
     std::fill_n(scores + size, kChunkSize, std::numeric_limits<float>::infinity());
     scores += (size + kChunkSize - 1) / kChunkSize * kChunkSize;
   }

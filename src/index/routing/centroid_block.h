@@ -85,9 +85,12 @@ struct ScoredCell {
 class BlockScanner {
  public:
   // Returns the `limit` best cells, ordered by score, block and cell. Valid until the next call.
+  // `spread_factors`, one for each block if any, multiply the gaps between its cells and its best
+  // one.
   std::span<const ScoredCell> FindBestCells(PairFunction function, std::span<const float> query,
                                             std::span<const CentroidBlock* const> blocks,
-                                            size_t limit);
+                                            size_t limit,
+                                            std::span<const float> spread_factors = {});
 
  private:
   std::vector<float> scores_;

@@ -193,6 +193,19 @@ void ScoreCentroidsKernel(PairFunction function, std::span<const float> query,
   }
 }
 
+void SpreadScoresKernel(float factor, std::span<float> scores) {
+  const FloatTag tag;
+  auto lowest = hn::Set(tag, scores[0]);
+  for (size_t i = 0; i < scores.size(); i += hn::Lanes(tag)) {
+    lowest = hn::Min(lowest, hn::LoadNOr(lowest, tag, &scores[i], scores.size() - i));
+  }
+  lowest = hn::MinOfLanes(tag, lowest);
+  for (size_t i = 0; i < scores.size(); i += hn::Lanes(tag)) {
+    const auto differences = hn::Sub(hn::LoadU(tag, &scores[i]), lowest);
+    hn::StoreU(hn::Add(lowest, hn::Mul(differences, hn::Set(tag, factor))), tag, &scores[i]);
+  }
+}
+
 }  // namespace
 }  // namespace flashvec::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -201,6 +214,7 @@ HWY_AFTER_NAMESPACE();
 namespace flashvec {
 namespace {
 HWY_EXPORT(ScoreCentroidsKernel);
+HWY_EXPORT(SpreadScoresKernel);
 }  // namespace
 
 void ScoreQuantizedCentroids(PairFunction function, std::span<const float> query,
@@ -208,6 +222,10 @@ void ScoreQuantizedCentroids(PairFunction function, std::span<const float> query
                              std::span<const float> prefetch_data, float* scores) {
   HWY_DYNAMIC_DISPATCH(ScoreCentroidsKernel)(function, query, rounded, centroids, prefetch_data,
                                              scores);
+}
+
+void SpreadScores(float factor, std::span<float> scores) {
+  HWY_DYNAMIC_DISPATCH(SpreadScoresKernel)(factor, scores);
 }
 
 }  // namespace flashvec

@@ -41,4 +41,8 @@ void ScoreQuantizedCentroids(PairFunction function, std::span<const float> query
                              RoundedQuery& rounded, const QuantizedCentroids& centroids,
                              std::span<const float> prefetch_data, float* scores);
 
+// Multiplies the difference between each of `scores` and the lowest by `factor`. `scores` is not
+// empty, and up to 15 values after it may change too.
+void SpreadScores(float factor, std::span<float> scores);
+
 }  // namespace flashvec

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <numeric>
 #include <utility>
 
 #include <absl/base/prefetch.h>
@@ -18,7 +19,9 @@ GroupBlock::GroupBlock(ListId first_list, CentroidBlock centroids,
                        std::vector<uint16_t> primary_counts)
     : first_list_(first_list),
       centroids_(std::move(centroids)),
-      primary_counts_(std::move(primary_counts)) {
+      primary_counts_(std::move(primary_counts)),
+      mean_primary_count_(std::accumulate(primary_counts_.begin(), primary_counts_.end(), 0.0) /
+                          std::max<size_t>(1, primary_counts_.size())) {
   CHECK_EQ(centroids_.size(), primary_counts_.size());
 }
 
@@ -63,11 +66,12 @@ size_t GroupBlock::GetMemoryBytes() const {
 
 void ScoreGroups(Metric metric, std::span<const float> query,
                  std::span<const GroupBlock* const> blocks, size_t limit,
-                 std::vector<ScoredList>& lists) {
+                 std::vector<ScoredList>& lists, RedundancyPenalty penalty) {
   thread_local struct {
     std::vector<float> query;
     std::vector<std::pair<uint64_t, const GroupBlock*>> groups;  // With their first lists.
     std::vector<const CentroidBlock*> centroids;
+    std::vector<float> spread_factors;
     BlockScanner scanner;
   } state;
 
@@ -78,14 +82,19 @@ void ScoreGroups(Metric metric, std::span<const float> query,
   }
   std::ranges::sort(state.groups, {}, [](const auto& group) { return group.first; });
   state.centroids.clear();
+  state.spread_factors.clear();
   for (const auto& [first_list, group] : state.groups) {
     state.centroids.push_back(&group->centroids());
     absl::PrefetchToLocalCache(group->primary_counts().data());
+    if (penalty.strength == 0) continue;
+    const float copy_share =
+        std::max(0.0F, 1 - group->mean_primary_count() / penalty.list_capacity);
+    state.spread_factors.push_back(1 + penalty.strength * copy_share);
   }
 
   const std::span<const ScoredCell> cells = state.scanner.FindBestCells(
       GetPairFunction(metric), PrepareRoutingQuery(metric, query, state.query), state.centroids,
-      limit);
+      limit, state.spread_factors);
   lists.resize(cells.size());
   std::ranges::transform(cells, lists.begin(), [groups = state.groups.data()](ScoredCell best) {
     const GroupBlock& group = *groups[best.block].second;

@@ -49,6 +49,7 @@ class GroupBlock {
   uint32_t list_count() const { return primary_counts_.size(); }
   const CentroidBlock& centroids() const { return centroids_; }
   std::span<const uint16_t> primary_counts() const { return primary_counts_; }
+  float mean_primary_count() const { return mean_primary_count_; }
   size_t GetMemoryBytes() const;
 
   // See index/attributes/group_summary.h. Empty if the version has no attributes.
@@ -63,7 +64,16 @@ class GroupBlock {
   ListId first_list_;
   CentroidBlock centroids_;
   std::vector<uint16_t> primary_counts_;
+  float mean_primary_count_;
   std::shared_ptr<const std::string> attribute_summary_;
+};
+
+// The lists of a group have copies of the same rows, so after a few of them, the best lists of
+// another group may add more results. The gap between a list and the best of its group therefore
+// grows by `strength` times the share of the group's capacity that is left for copies.
+struct RedundancyPenalty {
+  float strength = 0;
+  size_t list_capacity = 1;
 };
 
 // Replaces `lists` with the `limit` best lists of the distinct `blocks` for the canonical `query`,
@@ -73,6 +83,6 @@ class GroupBlock {
 // once they and `lists` have grown.
 void ScoreGroups(Metric metric, std::span<const float> query,
                  std::span<const GroupBlock* const> blocks, size_t limit,
-                 std::vector<ScoredList>& lists);
+                 std::vector<ScoredList>& lists, RedundancyPenalty penalty = {});
 
 }  // namespace flashvec

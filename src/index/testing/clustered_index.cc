@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "index/clustering/list_prices.h"
+#include "index/clustering/query_routes.h"
 #include "index/clustering/routing_shift.h"
 #include "index/clustering/score_space.h"
 #include "index/clustering/training_queries.h"
@@ -38,72 +39,81 @@ class ListTrainer {
     send_queries(logged_queries, /*is_logged=*/true);
 
     ByPartition<pb::QuantizedRows> samples;
+    std::vector<pb::RowSubset> long_rows;
+    const float long_row_norm = FindLongRowNorm(options_, vectors, vectors.row_count());
     for (uint32_t i = 0; i < partitions_.size(); ++i) {
       samples[i] = SampleRows(options_, partitions_[i]);
+      long_rows.push_back(SelectLongRows(i, samples[i], long_row_norm));
     }
     for (uint32_t i = 0; i < partitions_.size(); ++i) {
-      const OwnedQueries owned = collectors[i].Finish(tree_);
-      for (const double weight : owned.weights) {
-        query_weight_per_row_ += weight / vectors.row_count();
-      }
-      SampleSearch search = SearchSamples(options_.metric, i, owned, samples);
-      queries_[i] = std::move(search.queries);
-      results_[i] = std::move(search.results);
-      for (auto& [partition, subset] : search.subsets) {
-        subsets_[partition].push_back(std::move(subset));
-      }
+      const SampleSearch& search = searches_[i] =
+          SearchSamples(options_.metric, i, collectors[i].Finish(tree_), samples, long_rows);
+      query_weight_per_row_ += search.query_weight / vectors.row_count();
+      SendQueries(i, search.queries, kDemandQueryStride);
     }
   }
 
   void ClusterPartitions() {
     for (uint32_t i = 0; i < partitions_.size(); ++i) {
-      models_[i] = StartListModel(tree_, i, subsets_[i]);
-      cells_[i] =
-          ClusterPartition(options_, partitions_[i], queries_, query_weight_per_row_, models_[i]);
-      states_[i].mutable_list_prices()->Resize(cells_[i].biases_size(), cells_[i].initial_price());
+      auto [model, state] =
+          ClusterPartition(options_, tree_, i, partitions_[i], received_[i], query_weight_per_row_);
+      models_[i] = std::move(model);
+      states_[i] = std::move(state);
     }
   }
 
   void SettlePrices(uint32_t trial_count) {
-    const ByPartition<pb::TrainingCells> initial_cells = cells_;
     ByPartition<pb::SampledChoices> choices;
-    for (uint32_t trial_index = 0;; ++trial_index) {
-      for (auto& [i, state] : states_) {
-        if (!FitsReadRamps(trial_index)) break;
-        FitReadRamps(options_, queries_[i], results_[i], cells_, choices, state);
-      }
-      if (trial_index == trial_count) return;
+    SendRoutedQueries(choices);
+    for (uint32_t trial_index = 0; trial_index < trial_count; ++trial_index) {
       ByPartition<std::vector<pb::CopyDemand>> demands;
       for (uint32_t i = 0; i < partitions_.size(); ++i) {
-        Trial trial = RunTrial(options_, GetInputs(i), trial_index, trial_count);
+        Trial trial = RunTrial(options_, GetInputs(i), SelectTrialRows(models_[i], partitions_[i]),
+                               trial_index, trial_count);
         choices[i] = std::move(trial.choices);
         for (auto& [owner, demand] : trial.demands) demands[owner].push_back(std::move(demand));
       }
+      if (RoutesQueries(trial_index + 1)) SendRoutedQueries(choices);
       for (auto& [i, state] : states_) {
-        UpdatePrices(options_, cells_[i], demands[i], state);
-        AddRoutingShift(demands[i], shifts_[i]);
-        cells_[i] = ShiftCells(options_.metric, models_[i], shifts_[i], initial_cells.at(i));
+        UpdatePrices(options_, models_[i], demands[i], state);
+        TrainRouting(options_.metric, models_[i], demands[i], shifts_[i], state);
       }
     }
   }
 
-  ChoiceInputs GetInputs(uint32_t partition) const {
-    return {models_.at(partition), partitions_[partition], queries_, cells_, states_};
+  ChoiceInputs GetInputs(uint32_t partition) {
+    const ReceivedQueries& queries = received_[partition];
+    return {models_.at(partition), queries, FindNeighbors(partition, queries), states_};
   }
 
   const pb::RoutingShifts& GetShifts(uint32_t partition) { return shifts_[partition]; }
 
  private:
+  void SendQueries(uint32_t owner, const pb::TrainingQueries& queries, uint32_t stride) {
+    const ByPartition<pb::TrainingQueries> owned_queries = {{owner, queries}};
+    for (const auto& [partition, subset] :
+         DivideQueries(queries, searches_[owner].results, stride)) {
+      received_.try_emplace(partition, stride).first->second.Add(subset, owned_queries);
+    }
+  }
+
+  void SendRoutedQueries(const ByPartition<pb::SampledChoices>& choices) {
+    received_.clear();
+    for (const auto& [owner, search] : searches_) {
+      pb::TrainingQueries queries = search.queries;
+      RouteQueries(options_.metric, search.results, states_, choices, queries);
+      SendQueries(owner, queries, /*stride=*/1);
+    }
+  }
+
   const ClusteringOptions& options_;
   const PartitionTree& tree_;
   const std::span<const Matrix> partitions_;
   double query_weight_per_row_ = 0;
-  ByPartition<pb::TrainingQueries> queries_;
-  ByPartition<pb::SampledResults> results_;
-  ByPartition<std::vector<pb::QuerySubset>> subsets_;
+  ByPartition<SampleSearch> searches_;
+  ByPartition<ReceivedQueries> received_;
   ByPartition<pb::ListModel> models_;
-  ByPartition<pb::TrainingCells> cells_;
-  ByPartition<pb::PriceState> states_;
+  ByPartition<pb::ListState> states_;
   ByPartition<pb::RoutingShifts> shifts_;
 };
 
@@ -156,7 +166,8 @@ ClusteredIndex BuildClusteredIndex(const ClusteringOptions& options, MatrixView 
 
   std::vector<std::vector<EntryProposal>> received(partitions.size());
   for (uint32_t i = 0; i < partitions.size(); ++i) {
-    for (EntryProposal proposal : ProposeListEntries(options, trainer.GetInputs(i))) {
+    for (EntryProposal proposal :
+         ProposeListEntries(options.metric, trainer.GetInputs(i), partitions[i])) {
       proposal.row = rows[i][proposal.row];
       received[proposal.list.partition].push_back(proposal);
     }

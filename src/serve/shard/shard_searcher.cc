@@ -37,7 +37,8 @@ Task<absl::Status> ShardSearcher::ScoreGroups(ShardScope scope, std::span<const 
                                               ShardTask& task) {
   GroupSet groups = FindGroups(scope, task.groups);
   if (!groups.missing_ids.empty()) CO_RETURN_IF_ERROR(co_await FetchMissingGroups(scope, groups));
-  task.ScoreBlocks(scope.data().codec(), query, groups.blocks);
+  task.ScoreBlocks(scope.data().codec(), scope.data().probe_model().proto().redundancy_penalty(),
+                   query, groups.blocks);
   if (task.threshold) task.SelectLists();
   co_return absl::OkStatus();
 }
