@@ -234,7 +234,8 @@ TEST_F(BuildFaultTest, VerifyNamesDamageToAFinishedVersion) {
   ASSERT_OK_AND_ASSIGN(const LocalBuild build, Build(spec_));
   for (const std::string& key : ListVersionKeys(build.manifest)) {
     const std::string bytes = store_->Read(key).value();
-    for (const std::string& damaged : {"x" + bytes.substr(1), bytes.substr(0, 10)}) {
+    for (const std::string& damaged :
+         {static_cast<char>(bytes[0] ^ 1) + bytes.substr(1), bytes.substr(0, 10)}) {
       ASSERT_OK(store_->Write(key, damaged));
       EXPECT_THAT(VerifyVersion(*store_, build.manifest, 2), IsError(StatusCode::kDataLoss, key));
     }

@@ -11,7 +11,8 @@ namespace flashvec {
 namespace {
 
 // Every query needs 1,000 lists. Its recall loss is `loss_at_100_groups` with 100 groups, and falls
-// with the square of the group count. For a loss of 0.01 the cost is least at 368 groups.
+// with the square of the group count. For a loss of 0.01 the cost is least at 434 groups,
+// and among kPilotGroupCounts at 512.
 uint32_t ChooseForIdenticalQueries(uint32_t k, uint64_t bytes_per_group, double loss_at_100_groups,
                                    double difficulty = 1) {
   pb::RecallCurve curve;
@@ -30,7 +31,7 @@ auto IsBetween(uint32_t min_count, uint32_t max_count) {
 }
 
 TEST(GroupCountTest, MinimizesCostBelowTheByteLimit) {
-  EXPECT_THAT(ChooseForIdenticalQueries(1000, 1000, 0.01), IsBetween(320, 400));
+  EXPECT_THAT(ChooseForIdenticalQueries(1000, 1000, 0.01), IsBetween(430, 512));
 }
 
 TEST(GroupCountTest, StopsAtTheByteLimit) {
@@ -42,11 +43,11 @@ TEST(GroupCountTest, CountsTheAdditionalGroupsOfHardQueries) {
 }
 
 TEST(GroupCountTest, RaisesTheByteLimitForLargeK) {
-  EXPECT_THAT(ChooseForIdenticalQueries(10'000, 5000, 0.01), IsBetween(320, 400));
+  EXPECT_THAT(ChooseForIdenticalQueries(10'000, 5000, 0.01), IsBetween(430, 512));
 }
 
 TEST(GroupCountTest, ExceedsTheByteLimitToKeepRecall) {
-  EXPECT_THAT(ChooseForIdenticalQueries(1000, 20'000, 0.01), IsBetween(320, 400));
+  EXPECT_THAT(ChooseForIdenticalQueries(1000, 20'000, 0.01), IsBetween(430, 512));
 }
 
 TEST(GroupCountTest, KeepsAMinimumOnlyForTheTailRule) {
