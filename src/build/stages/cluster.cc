@@ -36,6 +36,9 @@ absl::Status AddPartitionTasks(BuildHistory& history, pb::TaskKind kind, StageBu
   ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
   ASSIGN_OR_RETURN(const PartitionTreeBlob tree, GetTreeBlob(history));
   const size_t trial_count = history.CountStages(pb::STAGE_TRIAL, pb::STAGE_CLUSTER);
+  ASSIGN_OR_RETURN(const StageOutput* search, history.GetOutput(pb::STAGE_SEARCH));
+  stage.SetCostBlobs(search->blobs.Find(kind == pb::TASK_PRICE ? pb::BLOB_TRAINING_QUERIES
+                                                               : pb::BLOB_QUERY_SUBSETS));
   stage.AddKeyedTasks(kind, tree.partition_count, [&](pb::TaskInput& task) {
     AddBlob(codec, task);
     task.set_round(trial_count);

@@ -53,6 +53,7 @@ absl::StatusOr<StagePlan> PlanSearchStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const BlobSet* stored_rows, GetStoredRowBlobs(history));
   StageBuilder stage(history, pb::STAGE_SEARCH);
   RETURN_IF_ERROR(stage.AddDirectory(*stored_rows, pb::BLOB_PARTITION_SAMPLE));
+  stage.SetCostBlobs(assign->blobs.Find(pb::BLOB_OWNED_QUERIES));
   stage.AddKeyedTasks(pb::TASK_SEARCH, tree.partition_count, [&](pb::TaskInput& task) {
     AddBlob(tree.blob, task);
     AddBlobs(stored_rows->Find(pb::BLOB_LONG_ROWS), task);
