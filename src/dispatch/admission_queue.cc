@@ -15,6 +15,10 @@ using std::chrono::milliseconds;
 // A request starts once it is behind this little work. One with a short timeout therefore starts on
 // arrival: its size is known at once, and its scans on other nodes wait concurrently.
 constexpr Duration kMaxRunningWork = milliseconds(16);
+// The same for batch requests within kInteractiveTrafficGap of an interactive one. Their planning
+// and shared reads are not preempted, so each running one delays the interactive requests.
+constexpr Duration kMaxSharedBatchWork = microseconds(500);
+constexpr Duration kInteractiveTrafficGap = milliseconds(100);
 
 // Behind so little, any request may try, or an estimate that is too high could never be corrected.
 constexpr Duration kMaxIdleWork = milliseconds(2);
@@ -65,7 +69,7 @@ bool AdmissionQueue::SpendCredit(double wait_share, Duration timeout) {
 void AdmissionQueue::StartWaitingTickets() {
   size_t byte_count = 0;
   for (const auto& [position, ticket] : tickets_) {
-    if (EstimateServiceTime(byte_count) > kMaxRunningWork) return;
+    if (!ticket->MayStartBehind(EstimateServiceTime(byte_count))) return;
     ticket->started_.Notify();
     byte_count += ticket->byte_count_;
   }
@@ -74,6 +78,7 @@ void AdmissionQueue::StartWaitingTickets() {
 AdmissionTicket::AdmissionTicket(AdmissionQueue& queue, Priority priority, TimePoint deadline)
     : queue_(queue), position_(priority, deadline, ++queue.ticket_count_), started_(queue.loop_) {
   queue_.tickets_.emplace(position_, this);
+  if (IsInteractive()) queue_.shared_until_ = queue_.loop_.GetTime() + kInteractiveTrafficGap;
 }
 
 AdmissionTicket::~AdmissionTicket() {
@@ -92,6 +97,11 @@ Duration AdmissionTicket::EstimateWait() const {
     if (ticket != this) byte_count += ticket->byte_count_;
   }
   return queue_.EstimateServiceTime(byte_count);
+}
+
+bool AdmissionTicket::MayStartBehind(Duration work) const {
+  const bool is_shared = !IsInteractive() && queue_.loop_.GetTime() < queue_.shared_until_;
+  return work <= (is_shared ? kMaxSharedBatchWork : kMaxRunningWork);
 }
 
 Task<absl::Status> AdmissionTicket::AdmitQuery() {
@@ -118,7 +128,7 @@ Task<absl::Status> AdmissionTicket::AdmitScan(size_t byte_count) {
   CO_RETURN_IF_ERROR(CheckDeadline(byte_count));
 
   SetBytes(is_unplanned_query_ ? static_cast<size_t>(queue_.mean_query_bytes_) : byte_count);
-  if (wait <= kMaxRunningWork) co_return absl::OkStatus();
+  if (MayStartBehind(wait)) co_return absl::OkStatus();
   const Duration max_wait =
       FromSeconds(ToSeconds(timeout) * (IsInteractive() ? kMaxInteractiveShare : kMaxBatchShare));
   if (co_await started_.WaitUntil(queue_.loop_.GetTime() + max_wait)) co_return absl::OkStatus();

@@ -53,6 +53,7 @@ class AdmissionQueue {
   absl::btree_map<Position, AdmissionTicket*> tickets_;
   uint64_t ticket_count_ = 0;
   size_t interactive_bytes_ = 0;
+  TimePoint shared_until_;
   double spent_credit_seconds_ = 0;
 
   // What a query reads on this thread, on average.
@@ -91,6 +92,7 @@ class AdmissionTicket {
   Duration GetRemainingTime() const { return get<TimePoint>(position_) - queue_.loop_.GetTime(); }
   bool IsInteractive() const { return get<Priority>(position_) == Priority::kInteractive; }
   Duration EstimateWait() const;
+  bool MayStartBehind(Duration work) const;
   void SetBytes(size_t byte_count);
 
   AdmissionQueue& queue_;

@@ -101,6 +101,15 @@ TEST_F(AdmissionQueueTest, BatchWorkDoesNotDelayAnInteractiveQuery) {
   EXPECT_TRUE(AddQueries(1, Priority::kInteractive, seconds(10)).HasStarted());
 }
 
+TEST_F(AdmissionQueueTest, RunsOneBatchQueryAtATimeOnlyBesideInteractiveTraffic) {
+  CountAdmittedQueries(1);
+  EXPECT_TRUE(AddQueries(1, Priority::kBatch, seconds(2)).HasStarted());
+  EXPECT_FALSE(AddQueries(1, Priority::kBatch, seconds(2)).status);
+  requests_.clear();
+  simulator_.RunFor(seconds(1));
+  EXPECT_TRUE(AddQueries(10, Priority::kBatch, seconds(2)).HasStarted());
+}
+
 TEST_F(AdmissionQueueTest, StartsTheEarliestDeadlineFirst) {
   const Request& later = AddQueries(500, Priority::kBatch, seconds(60));
   const Request& earlier = AddQueries(1, Priority::kBatch, milliseconds(100));
