@@ -2,7 +2,8 @@
 
 This replaces the mechanisms of [admission-control.md](admission-control.md),
 [failure-detection.md](failure-detection.md), [client-routing.md](client-routing.md) and the first design in
-[hot-spots.md](hot-spots.md). Those entries still say why each behavior is needed.
+[hot-spots.md](hot-spots.md). Those entries still say why each behavior is needed, and [goodput.md](goodput.md)
+has the later changes.
 
 ## Problem
 

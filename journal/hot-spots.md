@@ -116,3 +116,23 @@ Normal traffic there starts 4 to 8 regions and 4 to 17 copies a second, of 160 t
 missed 0.2 to 0.8%, against 0.1 to 0.2% with the cache off some minutes earlier. Three seconds without
 cache replicas missed 0.69%, so the copies are not the evident cause. The cache was not alternated with
 runs without it, and `kMaxUtilizationPerNode` was compared only on ten nodes, where 0.15 and 0.3 did not differ.
+
+## Third design: copies on demand
+
+The second design had a copy method, a planner for what to copy, margins, a doubling tree and a state for each candidate.
+Commit 254b863 removed them, with about 600 lines.
+
+- A region is a cell of the home table, so it needs no signature.
+- Answers name cache replicas by rendezvous hashing, without waiting for a copy.
+- A node that lacks blocks for a hot query has it answered as usual, and then repeats it in the background, fetching every
+  missing block. Later queries extend the copy, so it needs no margin. The home also copies from its other shards this way.
+
+20 nodes over loopback at 70% of their goodput, with two moves in each run. Cells are the share missed and the p99.9 in ms:
+
+| Data | Normal traffic | One item | Five | From 250 ms after a jump | After killing the busiest node |
+| --- | --- | --- | --- | --- | --- |
+| 3M generated | 0, 7.4 | 0, 6.5 | 0, 4.6 | 0, 3.7 | 0, 3.1 |
+| `rec` | 0, 10.9 | 0, 6.0 | 0, 7.4 | 0, 5.1 | 0, 5.3 |
+
+All copies now come from the homes. On the VMs' tunnels, 37 copies of 1.5 MB from three nodes would take 140 ms; that is
+arithmetic, and this design was not measured there.

@@ -16,7 +16,7 @@ everything else.
   same handler, and the other shards would start that much later.
 - Every reply carries the node's backlog, so choosing a replica needs no extra message.
 
-`client_benchmark` sends a 128-d query and receives 24 KB over loopback. CPU is the sum of the caller,
+`client_benchmark` (removed by 6468928) sends a 128-d query and receives 24 KB over loopback. CPU is the sum of the caller,
 one client thread and the servers. Two runs, on a 32-core VM with a load average of 80-100:
 
 | | In flight | CPU µs per call | Calls/s |

@@ -1,6 +1,7 @@
 #include "client/client_thread.h"
 
 #include <algorithm>
+#include <array>
 #include <future>
 #include <utility>
 
@@ -28,20 +29,12 @@ TimePoint GetExpiryTime(TimePoint now, TimePoint deadline) {
 }
 
 ErrorCode ToErrorCode(absl::StatusCode code) {
-  switch (code) {
-    case absl::StatusCode::kCancelled:
-    case absl::StatusCode::kInvalidArgument:
-    case absl::StatusCode::kDeadlineExceeded:
-    case absl::StatusCode::kNotFound:
-    case absl::StatusCode::kPermissionDenied:
-    case absl::StatusCode::kResourceExhausted:
-    case absl::StatusCode::kFailedPrecondition:
-    case absl::StatusCode::kUnavailable:
-    case absl::StatusCode::kUnauthenticated:
-      return static_cast<ErrorCode>(code);
-    default:
-      return ErrorCode::kInternal;
-  }
+  using enum ErrorCode;
+  constexpr std::array kPublicCodes = {kCancelled,          kInvalidArgument,  kDeadlineExceeded,
+                                       kNotFound,           kPermissionDenied, kResourceExhausted,
+                                       kFailedPrecondition, kUnavailable,      kUnauthenticated};
+  const auto error_code = static_cast<ErrorCode>(code);
+  return absl::c_contains(kPublicCodes, error_code) ? error_code : kInternal;
 }
 
 SearchResult CreateCancelledResult() {
