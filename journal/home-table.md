@@ -141,7 +141,13 @@ The shipped limit is 0.5. `rec` remains unbalanced: a second pass with the fitte
 | 1.5% | 143 | 263 | 2.29 |
 | One shard in all | 138 | 238 | 1 |
 
-They now skip a third of what the home may.
+They now skip a third of what the home may. With 4 copies and second homes, the optimum is flat:
+
+| Share for the homes, and for the others | 0, 0 | **5%, 1.7%** | 5%, 3.5% | 5%, 6% | 8%, 3.5% |
+| --- | --- | --- | --- | --- | --- |
+| Lists | 148 | 153 | 155 | 157 | 151 |
+| Tasks | 4.29 | 2.24 | 2.07 | 1.95 | 2.10 |
+| Simulated CPU ms | 1.51 | 1.23 | 1.21 | 1.20 | 1.20 |
 
 ## Predicting the loss of a skipped group
 

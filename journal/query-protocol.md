@@ -99,6 +99,20 @@ the rest. So the first round scores shards until they have a given share of the 
 | 50% | 154 | 17% |
 | **50%, with weights that fall three times as fast, and fewer second homes** | 153 | 11% |
 
+## An id in several shards
+
+A scan averages the estimates of an id's copies, but the merge kept the smallest distance of any shard, which favors
+the ids with an underestimated copy. It showed when 2M `sift` rows in six shards failed the calibration of exclusions, even
+without skipping, while the same lists in one shard passed. The merge now takes the mean, except for formats 1 and 2.
+
+| Lists per query, 4 copies, 20 nodes | One shard | Smallest | **Mean** |
+| --- | --- | --- | --- |
+| `rec` | about 141 | 153.1 | 149.5 |
+| `sift` | 127.7 | Fails | 132.2 |
+
+A mean could push an id past the last result of a truncated shard, which would then be scanned again. It is
+therefore limited to just below that result.
+
 ## One set of scans
 
 The plan had three ways to repeat a scan, each with its own state. It now keeps its finished scans in a set. A repeated step

@@ -35,6 +35,8 @@ void QueryPlan::Start(const RoutingData& routing, QuerySpec query) {
   has_fixed_lists_ = query_.fixed_probe_k.has_value();
   const ProbeModel& model = *routing.probe_model;
   FindNearestGroups(*routing.router, query_.vector, nearest_groups_);
+  duplicate_rule_ =
+      UsesFormat2Rules(model.proto()) ? DuplicateRule::kSmallest : DuplicateRule::kMean;
   difficulty_ = model.PredictDifficulty(nearest_groups_);
   ComputeAffinities(model.proto().anchors(), routing.router->metric(), query_.vector, affinities_);
 
@@ -158,7 +160,8 @@ void QueryPlan::MergeResults() {
            (query_.denied_count > 0 && query_.is_denied(id));
   };
   const bool has_exclusions = query_.own_id || !exclude_ids_.empty() || query_.denied_count > 0;
-  scans_.MergeResults(query_.k, has_exclusions ? IdPredicate(is_excluded) : std::nullopt, answer_);
+  scans_.MergeResults(query_.k, has_exclusions ? IdPredicate(is_excluded) : std::nullopt,
+                      duplicate_rule_, answer_);
   if (has_own_id) --answer_.excluded_count;
 }
 

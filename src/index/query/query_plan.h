@@ -140,6 +140,7 @@ class QueryPlan {
   ListRanking ranking_;
   FilteredRanking filtered_ranking_;
   ScanSet scans_;
+  DuplicateRule duplicate_rule_ = DuplicateRule::kMean;
   MergedResult answer_;
 
   Step step_ = Step::kDone;

@@ -48,12 +48,13 @@ void ScanSet::AddGroups(const ShardTask& scoring_task, ScoreThreshold threshold,
   task.threshold = threshold;
 }
 
-void ScanSet::MergeResults(size_t k, IdPredicate is_excluded, MergedResult& merged) {
+void ScanSet::MergeResults(size_t k, IdPredicate is_excluded, DuplicateRule rule,
+                           MergedResult& merged) {
   results_.clear();
   for (const ShardTask& task : tasks()) {
     results_.push_back(ShardResultView::FromResult(task.result));
   }
-  MergeShardResults(results_, k, is_excluded, merged);
+  MergeShardResults(results_, k, is_excluded, merged, rule);
 }
 
 }  // namespace flashvec

@@ -30,7 +30,7 @@ class ScanSet {
   void AddGroups(const ShardTask& scoring_task, ScoreThreshold threshold, size_t result_count);
 
   // Calls MergeShardResults with the results of tasks().
-  void MergeResults(size_t k, IdPredicate is_excluded, MergedResult& merged);
+  void MergeResults(size_t k, IdPredicate is_excluded, DuplicateRule rule, MergedResult& merged);
 
  private:
   ShardTaskVector tasks_;

@@ -1,6 +1,7 @@
 #include "index/scan/merge.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include <absl/log/check.h>
@@ -21,9 +22,27 @@ bool IsSorted(const ShardResultView& result) {
   return true;
 }
 
-// Returns the distinct ids of `results` in order, each with its smallest distance. The view is
+// The largest distance that precedes the last entry of every truncated result.
+float FindProvenDistance(std::span<const ShardResultView> results) {
+  float distance = std::numeric_limits<float>::infinity();
+  for (const ShardResultView& result : results) {
+    if (result.is_truncated && !result.ids.empty()) {
+      distance = std::min(distance, std::ranges::max(result.distances));
+    }
+  }
+  return std::nextafter(distance, -std::numeric_limits<float>::infinity());
+}
+
+// The distances of one id.
+struct Estimates {
+  double sum = 0;
+  float smallest = std::numeric_limits<float>::infinity();
+  uint32_t count = 0;
+};
+
+// Returns the distinct ids of `results` in order. The view is
 // valid until the thread's next call.
-ShardResultView SortEntries(std::span<const ShardResultView> results) {
+ShardResultView SortEntries(std::span<const ShardResultView> results, DuplicateRule rule) {
   size_t entry_count = 0;
   for (const ShardResultView& result : results) {
     CHECK_EQ(result.ids.size(), result.distances.size());
@@ -32,19 +51,28 @@ ShardResultView SortEntries(std::span<const ShardResultView> results) {
   if (results.size() == 1 && IsSorted(results[0])) return results[0];
 
   thread_local IdTable id_table;
-  thread_local std::vector<float> min_distances;
+  thread_local std::vector<Estimates> estimates;
+  thread_local std::vector<float> distances;
   thread_local ShardResult sorted;
   // Each id is inserted once or twice, which does not repay the clearing of a sparser table.
   id_table.Reset(entry_count / 2);
-  min_distances.assign(entry_count, std::numeric_limits<float>::infinity());
+  estimates.assign(entry_count, {});
   for (const ShardResultView& result : results) {
-    id_table.Insert(result.ids, [distances = result.distances, minima = min_distances.data()](
+    id_table.Insert(result.ids, [values = result.distances, by_index = estimates.data()](
                                     size_t i, size_t index) {
-      minima[index] = std::min(minima[index], distances[i]);
+      Estimates& id = by_index[index];
+      id = {id.sum + values[i], std::min(id.smallest, values[i]), id.count + 1};
     });
   }
-  SelectNearest({id_table.ids(), std::span(min_distances).first(id_table.size())}, entry_count,
-                sorted);
+  const float max_mean = rule == DuplicateRule::kMean ? FindProvenDistance(results)
+                                                      : -std::numeric_limits<float>::infinity();
+  distances.resize(id_table.size());
+  std::ranges::transform(
+      std::span(estimates).first(distances.size()), distances.begin(),
+      [max_mean](const Estimates& id) {
+        return std::max(id.smallest, std::min(static_cast<float>(id.sum / id.count), max_mean));
+      });
+  SelectNearest({id_table.ids(), distances}, entry_count, sorted);
   return ShardResultView::FromResult(sorted);
 }
 
@@ -83,9 +111,9 @@ void SelectNearest(const ShardResultView& entries, size_t limit, ShardResult& re
 }
 
 void MergeShardResults(std::span<const ShardResultView> results, size_t k, IdPredicate is_excluded,
-                       MergedResult& merged) {
+                       MergedResult& merged, DuplicateRule rule) {
   CHECK_GE(k, 1U);
-  const ShardResultView entries = SortEntries(results);
+  const ShardResultView entries = SortEntries(results, rule);
   merged.ids.clear();
   merged.distances.clear();
   merged.excluded_count = 0;

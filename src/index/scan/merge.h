@@ -37,7 +37,7 @@ struct ShardResultView {
 void SelectNearest(const ShardResultView& entries, size_t limit, ShardResult& result);
 
 struct MergedResult {
-  // At most k distinct ids in (distance, id) order, each with its smallest distance on any shard.
+  // At most k distinct ids in (distance, id) order.
   std::vector<uint64_t> ids;
   std::vector<float> distances;
   // The distinct excluded ids that precede the k-th result, or all of them if there is no k-th.
@@ -51,10 +51,19 @@ struct MergedResult {
 // std::nullopt is false for every id, and saves the calls.
 using IdPredicate = std::optional<absl::FunctionRef<bool(uint64_t)>>;
 
+// The distance of an id that is in several results.
+enum class DuplicateRule {
+  kSmallest,
+  // More precise. It stays below the end of every truncated result if the smallest one does, so it
+  // causes no further scans.
+  kMean,
+};
+
 // Overwrites `merged`, reusing its capacity. Ids for which `is_excluded` is true are skipped; it is
-// called at most once per id, nearest first. The answer does not depend on the order of `results`.
-// A single result that is in order is only copied. Thread-safe: scratch memory is thread-local.
+// called at most once per id, nearest first. The order of `results` affects only the rounding of
+// means. A single result that is in order is only copied. Thread-safe: scratch memory is
+// thread-local.
 void MergeShardResults(std::span<const ShardResultView> results, size_t k, IdPredicate is_excluded,
-                       MergedResult& merged);
+                       MergedResult& merged, DuplicateRule rule = DuplicateRule::kSmallest);
 
 }  // namespace flashvec

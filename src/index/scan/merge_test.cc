@@ -34,6 +34,17 @@ TEST(MergeTest, SortsByDistanceThenIdAndKeepsEachIdsMinimum) {
   EXPECT_THAT(merged.unproven_shards, IsEmpty());
 }
 
+TEST(MergeTest, MeanOfDuplicatesLeavesATruncatedResultProven) {
+  const ShardResult home = {{1, 2, 3}, {1, 2, 3}, /*is_truncated=*/true};
+  const ShardResult other = {{1, 2}, {4, 9}};
+  const std::vector views = {ShardResultView::FromResult(home), ShardResultView::FromResult(other)};
+  MergedResult merged;
+  MergeShardResults(views, /*k=*/3, std::nullopt, merged, DuplicateRule::kMean);
+  EXPECT_THAT(merged.ids, ElementsAre(1, 2, 3));
+  EXPECT_THAT(merged.distances, ElementsAre(2.5, ::testing::FloatEq(3), 3));
+  EXPECT_THAT(merged.unproven_shards, IsEmpty());
+}
+
 TEST(MergeTest, CountsTheExcludedIdsBeforeTheLastResult) {
   const MergedResult merged = MergeResults({{{1, 2, 3, 4, 5}, {1, 2, 3, 4, 5}}, {{1}, {1}}}, 2,
                                            [](uint64_t id) { return id % 2 == 1; });
