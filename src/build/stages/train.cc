@@ -35,8 +35,13 @@ absl::Status AddCodecTask(BuildHistory& history, uint32_t precision_step, StageB
   return AddSampleBlobs(history, task);
 }
 
+float GetNormWeight(const TaskContext& context) {
+  return ChooseNormWeight(context.spec().metric(), context.layout().partition_count());
+}
+
 absl::Status WriteTree(Cells cells, TaskContext& context) {
-  const PartitionTree tree = PartitionTree::Build(context.spec().metric(), std::move(cells));
+  const PartitionTree tree =
+      PartitionTree::Build(context.spec().metric(), std::move(cells), GetNormWeight(context));
   context.summary().set_partition_count(tree.partition_count());
   return context.WriteBlob(pb::BLOB_TREE, 0, tree.Serialize());
 }
@@ -116,7 +121,7 @@ absl::Status RunTrainTreeTask(TaskContext& context) {
       layout.coarse_cluster_count() > 1 ? layout.coarse_cluster_count() : layout.partition_count();
   context.summary().set_long_row_norm(
       FindLongRowNorm(GetClusteringOptions(context.spec()), sample.vectors, layout.vector_count()));
-  return WriteTree(TrainPartitionCells(sample.vectors, count, 0), context);
+  return WriteTree(TrainPartitionCells(sample.vectors, count, 0, GetNormWeight(context)), context);
 }
 
 absl::StatusOr<StagePlan> PlanRouteSampleStage(BuildHistory& history) {
@@ -170,8 +175,8 @@ absl::Status RunTrainPartitionsTask(TaskContext& context) {
     const uint64_t share =
         (sample.ids.size() * layout.partition_count() + layout.tree_sample_count() / 2) /
         layout.tree_sample_count();
-    const Cells cells =
-        TrainPartitionCells(sample.vectors, std::max<uint64_t>(share, 1), coarse_cluster);
+    const Cells cells = TrainPartitionCells(sample.vectors, std::max<uint64_t>(share, 1),
+                                            coarse_cluster, GetNormWeight(context));
     pb::PartitionCells message;
     *message.mutable_centroids() = ToFloatMatrix(cells.centroids);
     message.mutable_radii()->Assign(cells.radii.begin(), cells.radii.end());

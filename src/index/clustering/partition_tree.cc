@@ -14,6 +14,7 @@
 #include "index/types.h"
 #include "util/byte_io.h"
 #include "util/hash.h"
+#include "util/portable_math.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -35,6 +36,29 @@ constexpr float kBestRowRadiusShare = 0.5F;
 // Under inner product a few partitions are the best for most queries, so a query's owner is the
 // nearest in direction of this many.
 constexpr size_t kOwnerCandidateCount = 16;
+
+// Beyond this many partitions, the results of a frequent kind of inner-product query would lie in
+// more than a training query searches.
+constexpr double kMaxUnweightedPartitionCount = 50'000;
+
+Matrix AppendComponents(MatrixView vectors, std::span<const float> components) {
+  Matrix points(vectors.row_count(), vectors.dimension() + 1);
+  for (size_t row = 0; row < points.row_count(); ++row) {
+    *std::ranges::copy(vectors.row(row), points.row(row).begin()).out = components[row];
+  }
+  return points;
+}
+
+// Returns `vectors`, or a copy in `buffer` with their weighted norms as one more component.
+MatrixView AppendNorms(MatrixView vectors, float norm_weight, Matrix& buffer) {
+  if (norm_weight == 0) return vectors;
+  std::vector<float> norms(vectors.row_count());
+  for (size_t row = 0; row < norms.size(); ++row) {
+    norms[row] = std::min(norm_weight * std::sqrt(ComputeSquaredNorm(vectors.row(row))),
+                          kMaxComponentMagnitude);
+  }
+  return buffer = AppendComponents(vectors, norms);
+}
 
 // Appends to `cells` one copy of a vector for each `rows_per_partition` of its occurrences in
 // `sample`, and returns the rows of all other vectors. k-means would produce slightly different
@@ -70,7 +94,13 @@ uint32_t ChoosePartitionCount(uint64_t vector_count, uint32_t shard_count) {
   return std::max({for_size, shard_count > 1 ? for_balance : 1, uint64_t{1}});
 }
 
-Cells TrainPartitionCells(MatrixView sample, uint32_t partition_count, uint64_t seed) {
+float ChooseNormWeight(Metric metric, uint32_t partition_count) {
+  if (metric != kInnerProduct || partition_count <= kMaxUnweightedPartitionCount) return 0;
+  return PortableLog2(partition_count / kMaxUnweightedPartitionCount) / 2;
+}
+
+Cells TrainPartitionCells(MatrixView sample, uint32_t partition_count, uint64_t seed,
+                          float norm_weight) {
   const size_t count = std::min<size_t>(partition_count, sample.row_count());
   CHECK_GT(count, 0U);
   Cells cells(sample.dimension());
@@ -80,9 +110,13 @@ Cells TrainPartitionCells(MatrixView sample, uint32_t partition_count, uint64_t 
   const size_t remaining_count = count - cells.size();
   for (uint32_t row = 0; rows.size() < remaining_count; ++row) rows.push_back(row);
   const Matrix points = GatherRows(sample, rows);
-  for (const auto& members :
-       ListClusterMembers(RunKMeans(points, remaining_count, seed).assignments, remaining_count)) {
+  Matrix buffer;
+  const Clustering clustering =
+      RunKMeans(AppendNorms(points, norm_weight, buffer), remaining_count, seed);
+  for (size_t cluster = 0;
+       const auto& members : ListClusterMembers(clustering.assignments, remaining_count)) {
     AppendMeanCell(GatherRows(points, members), cells);
+    if (norm_weight > 0) cells.biases.back() = clustering.centroids.row(cluster++).back();
   }
   return cells;
 }
@@ -109,6 +143,7 @@ struct PartitionTree::Trees {
 
   uint16_t dimension;
   float max_norm;
+  float norm_weight;
   CentroidTree by_distance;
   // Only under inner product, with the norm and the bias of each leaf.
   std::optional<CentroidTree> by_product;
@@ -118,7 +153,7 @@ struct PartitionTree::Trees {
 
 PartitionTree::PartitionTree(Trees trees) : trees_(std::make_shared<Trees>(std::move(trees))) {}
 
-PartitionTree PartitionTree::Build(Metric metric, Cells cells) {
+PartitionTree PartitionTree::Build(Metric metric, Cells cells, float norm_weight) {
   CHECK_GT(cells.size(), 0U);
   std::vector<float> norms(cells.size());
   for (size_t i = 0; i < norms.size(); ++i) {
@@ -126,8 +161,14 @@ PartitionTree PartitionTree::Build(Metric metric, Cells cells) {
   }
   // Without radii, the centroids keep the precision that tells neighbors apart.
   const std::vector<float> radii = std::exchange(cells.radii, std::vector<float>(norms.size()));
+  Cells extended(0);
+  if (norm_weight > 0) {
+    extended.centroids = AppendComponents(cells.centroids, cells.biases);
+    extended.radii = extended.biases = cells.radii;
+  }
   Trees trees{static_cast<uint16_t>(cells.centroids.dimension()), std::ranges::max(norms),
-              CentroidTree(PairFunction::kSquaredDistance, cells)};
+              norm_weight,
+              CentroidTree(PairFunction::kSquaredDistance, norm_weight > 0 ? extended : cells)};
   if (metric == kInnerProduct) {
     for (size_t i = 0; i < norms.size(); ++i) cells.biases[i] = -kBestRowRadiusShare * radii[i];
     trees.by_product.emplace(PairFunction::kNegatedDotProduct, cells);
@@ -141,10 +182,12 @@ absl::StatusOr<PartitionTree> PartitionTree::Parse(std::string_view bytes) {
   ByteReader reader(bytes);
   ASSIGN_OR_RETURN(const uint16_t dimension, reader.ReadValue<uint16_t>());
   ASSIGN_OR_RETURN(const float max_norm, reader.ReadValue<float>());
+  ASSIGN_OR_RETURN(const float norm_weight, reader.ReadValue<float>());
   ASSIGN_OR_RETURN(CentroidTree by_distance,
-                   CentroidTree::Read(PairFunction::kSquaredDistance, dimension, reader));
+                   CentroidTree::Read(PairFunction::kSquaredDistance,
+                                      dimension + (norm_weight == 0 ? 0 : 1), reader));
   const size_t partition_count = by_distance.leaf_count();
-  Trees trees{dimension, max_norm, std::move(by_distance)};
+  Trees trees{dimension, max_norm, norm_weight, std::move(by_distance)};
   ASSIGN_OR_RETURN(const uint8_t has_products, reader.ReadValue<uint8_t>());
   if (has_products != 0) {
     ASSIGN_OR_RETURN(trees.by_product,
@@ -165,6 +208,7 @@ std::string PartitionTree::Serialize() const {
   std::string bytes;
   AppendValue(trees_->dimension, bytes);
   AppendValue(trees_->max_norm, bytes);
+  AppendValue(trees_->norm_weight, bytes);
   trees_->by_distance.AppendTo(bytes);
   AppendValue<uint8_t>(trees_->by_product ? 1 : 0, bytes);
   if (trees_->by_product) trees_->GetQueryTree().AppendTo(bytes);
@@ -180,10 +224,12 @@ std::vector<uint32_t> PartitionTree::AssignPartitions(MatrixView vectors,
                                                       std::span<const uint64_t> ids) const {
   CHECK_EQ(vectors.row_count(), ids.size());
   CentroidTree::SearchState state;
+  Matrix buffer;
+  const MatrixView points = AppendNorms(vectors, trees_->norm_weight, buffer);
   std::vector<uint32_t> partitions(ids.size());
   for (size_t row = 0; row < ids.size(); ++row) {
     const auto best =
-        trees_->by_distance.FindLeaves(vectors.row(row), kAssignmentCandidateCount, state);
+        trees_->by_distance.FindLeaves(points.row(row), kAssignmentCandidateCount, state);
     const size_t tie_count = std::ranges::count(best, best[0].score, &ScoredLeaf::score);
     partitions[row] = best[MixBits(ids[row]) % tie_count].leaf;
   }

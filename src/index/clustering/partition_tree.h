@@ -1,5 +1,6 @@
 // Divides a snapshot into partitions, the units of build work and of sharding. Partitions are
-// Euclidean clusters under every metric; for inner product, that also separates norms.
+// Euclidean clusters under every metric; for inner product, that also separates norms. In a very
+// large index a row's norm is one more component, so that the few long rows stay in few partitions.
 #pragma once
 
 #include <cstddef>
@@ -27,14 +28,18 @@ inline constexpr size_t kSampleRowsPerPartition = 256;
 // At least 1.
 uint32_t ChoosePartitionCount(uint64_t vector_count, uint32_t shard_count);
 
+// The factor of that component in an index with `partition_count` partitions, or 0 for none.
+float ChooseNormWeight(Metric metric, uint32_t partition_count);
+
 // Returns min(partition_count, sample rows) cells that divide the canonical, non-empty `sample`
-// into parts of similar size.
+// into parts of similar size. Their biases are the means of the component of `norm_weight`.
 //
 // If the sample for all partitions is too large for one process, train a coarse tree of coarse
 // clusters, distribute the sample with its AssignPartitions, train each coarse cluster's share of
 // the partitions separately, and concatenate the cells. Consecutive partitions are then close
 // to each other.
-Cells TrainPartitionCells(MatrixView sample, uint32_t partition_count, uint64_t seed);
+Cells TrainPartitionCells(MatrixView sample, uint32_t partition_count, uint64_t seed,
+                          float norm_weight = 0);
 
 // A positive weight for each of some partitions.
 using PartitionVotes = std::map<uint32_t, uint32_t>;
@@ -49,8 +54,8 @@ std::vector<uint32_t> ListPartitions(std::span<const pb::PartitionEdge> edges);
 // cheap to copy and thread-safe.
 class PartitionTree {
  public:
-  // Partition i is cell i of `cells`, which come from TrainPartitionCells.
-  static PartitionTree Build(Metric metric, Cells cells);
+  // Partition i is cell i of `cells`, which come from TrainPartitionCells with `norm_weight`.
+  static PartitionTree Build(Metric metric, Cells cells, float norm_weight = 0);
 
   // Returns DATA_LOSS if `bytes` are not a result of Serialize.
   static absl::StatusOr<PartitionTree> Parse(std::string_view bytes);

@@ -75,6 +75,24 @@ TEST(PartitionTreeTest, InnerProductQueriesFindWidePartitionsWithShortCentroids)
   EXPECT_THAT(tree.AssignQueryOwners(query), testing::ElementsAre(0));
 }
 
+TEST(PartitionTreeTest, LargestIndexKeepsLongRowsInFewPartitions) {
+  const Matrix vectors = MakeClusteredVectors(10'000, 16, 1, 2, 1);
+  std::vector<uint32_t> rows(vectors.row_count());
+  std::iota(rows.begin(), rows.end(), 0);
+  std::ranges::sort(rows, {}, [&](uint32_t row) { return -ComputeSquaredNorm(vectors.row(row)); });
+  const Matrix long_vectors = GatherRows(vectors, std::span(rows).first(300));
+  const auto count_partitions = [&](float norm_weight) {
+    const auto tree = PartitionTree::Parse(
+        PartitionTree::Build(kInnerProduct, TrainPartitionCells(vectors, 60, 1, norm_weight),
+                             norm_weight)
+            .Serialize());
+    return std::ranges::count_if(ListPartitionRows(tree.value(), long_vectors),
+                                 [](const auto& members) { return !members.empty(); });
+  };
+  EXPECT_EQ(ChooseNormWeight(kL2, 5'000'000), 0);
+  EXPECT_LT(2 * count_partitions(ChooseNormWeight(kInnerProduct, 5'000'000)), count_partitions(0));
+}
+
 TEST(PartitionTreeTest, RejectsTruncatedBytes) {
   const std::string bytes =
       TrainTree(MakeClusteredVectors(50, 4, 2, 1, 1), 3, kInnerProduct).Serialize();
