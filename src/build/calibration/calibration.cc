@@ -124,10 +124,12 @@ void FitPilotModel(Samples samples, pb::CalibrationState& state) {
   }
   // The penalty saves lists where results come from many groups, and costs some elsewhere.
   SampleMoments gains;
-  for (const pb::QuerySample* sample : samples)
+  for (const pb::QuerySample* sample : samples) {
     gains.AddValue(sample->curves().rbegin()->penalty_gain());
-  if (gains.GetMean() > 2 * gains.GetStandardError())
+  }
+  if (gains.GetMean() > 2 * gains.GetStandardError()) {
     model.set_redundancy_penalty(kRedundancyPenalty);
+  }
   // The pilot itself compares group counts, for which it needs the lists of all shards.
   model.set_uses_score_threshold(true);
 }

@@ -70,8 +70,9 @@ float GetWeightUnit(const Row& row) {
 
 Matrix DecodeQueries(const ReceivedQueries& received, size_t dimension) {
   Matrix queries(0, dimension);
-  for (const auto& [owner, subset] : received.subsets())
+  for (const auto& [owner, subset] : received.subsets()) {
     queries.AppendRows(DecodeRows(subset.queries().vectors()));
+  }
   return queries;
 }
 
@@ -347,15 +348,17 @@ std::vector<pb::PartitionEdge> FindNeighbors(uint32_t partition, const ReceivedQ
     std::vector<uint64_t> counts(partitions.size());
     for (const uint32_t list : lists) ++counts[list % counts.size()];
     for (int i = 0; i < partitions.size(); ++i) {
-      if (counts[i] > 0)
+      if (counts[i] > 0) {
         votes[partitions[i]] += counts[i] * subset.result_count() / lists.size() + 1;
+      }
     }
   }
   votes.erase(partition);
   std::vector<pb::PartitionEdge> neighbors = RankPartitions(votes, kMaxNeighborCount);
   double dropped_weight = 0;
-  for (const pb::PartitionEdge& edge : neighbors)
+  for (const pb::PartitionEdge& edge : neighbors) {
     dropped_weight += kDroppedVoteShare * edge.weight();
+  }
   while (!neighbors.empty() && neighbors.back().weight() < dropped_weight) {
     dropped_weight -= neighbors.back().weight();
     neighbors.pop_back();

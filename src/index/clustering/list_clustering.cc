@@ -221,8 +221,9 @@ ClusteredPartition ClusterPartition(const ClusteringOptions& options, const Part
   const std::vector<double> demands = MeasureDemands(options.metric, model, vectors, queries);
   AddAllLists(options, vectors, demands, model);
   for (uint32_t row = 0; row < demands.size(); ++row) {
-    if (demands[row] > 0 || model.primary_lists(row) < model.hot_list_count())
+    if (demands[row] > 0 || model.primary_lists(row) < model.hot_list_count()) {
       model.add_needed_rows(row);
+    }
   }
 
   const size_t list_count = CountLists(model);
@@ -258,8 +259,9 @@ PartitionLayout FillLists(const ClusteringOptions& options, const pb::ListModel&
     primary_counts.push_back(primaries[list].size());
   }
   Cells cells = MakeCells(options.metric, model, vectors, primaries, entries);
-  for (const pb::RoutingShift& step : shifts.steps())
+  for (const pb::RoutingShift& step : shifts.steps()) {
     ShiftCells(options.metric, model, step, cells);
+  }
   EncodeRoutingData(options.metric, model.partition(), cells, primary_counts, group_ends, layout);
   return layout;
 }

@@ -49,8 +49,9 @@ pb::TrainingQueries SelectQueries(const pb::TrainingQueries& queries,
   pb::TrainingQueries result;
   pb::QuantizedRows& vectors = *result.mutable_vectors();
   *vectors.mutable_center() = queries.vectors().center();
-  for (const uint32_t index : indices)
+  for (const uint32_t index : indices) {
     *vectors.mutable_codes() += GetCodes(queries.vectors(), index);
+  }
   select(queries.vectors().scales(), vectors.mutable_scales());
   select(queries.weights(), result.mutable_weights());
   select(queries.difficulties(), result.mutable_difficulties());
@@ -103,8 +104,9 @@ void ReceivedQueries::Add(pb::QuerySubset subset,
   while (byte_count_ > kMaxReceivedBytes) {
     stride_ *= 2;
     byte_count_ = 0;
-    for (auto& [key, kept] : subsets_)
+    for (auto& [key, kept] : subsets_) {
       byte_count_ += SampleQueries(stride_, *kept.mutable_queries());
+    }
     std::erase_if(subsets_,
                   [](const auto& entry) { return entry.second.queries().weights().empty(); });
   }

@@ -71,8 +71,9 @@ class SubsetBuilder {
     for (const Match& result : results) {
       const uint32_t source = rows_.sources[result.index];
       pb::QuerySubset& subset = subsets_[source];
-      if (subset.indices().empty() || *subset.indices().rbegin() != query)
+      if (subset.indices().empty() || *subset.indices().rbegin() != query) {
         subset.add_indices(query);
+      }
       subset.set_result_count(subset.result_count() + 1);
       if (rows_.partitions[source] == owner_) own_results_.insert(result.index);
     }
@@ -131,8 +132,9 @@ pb::QuantizedRows SampleRows(const ClusteringOptions& options, MatrixView vector
 float FindLongRowNorm(const ClusteringOptions& options, MatrixView sample, uint64_t row_count) {
   if (options.metric != kInnerProduct) return HUGE_VALF;
   std::vector<double> norms(sample.row_count());
-  for (size_t row = 0; row < norms.size(); ++row)
+  for (size_t row = 0; row < norms.size(); ++row) {
     norms[row] = std::sqrt(ComputeSquaredNorm(sample.row(row)));
+  }
   const double max_count = kMaxLongValueCount / sample.dimension() * options.sample_stride;
   // Quantization changes a norm by less than this factor, so rows of equal norms are not long.
   constexpr double kMargin = 1.01;
@@ -181,8 +183,9 @@ SampleSearch SearchSamples(Metric metric, uint32_t partition, const OwnedQueries
   const size_t near_row_count = rows.sources.size();
   if (near_row_count < 2) return {};
   for (const pb::RowSubset& far : long_rows) {
-    if (std::ranges::count(partitions, far.partition()) == 0)
+    if (std::ranges::count(partitions, far.partition()) == 0) {
       rows.Append(space, far.partition(), far.vectors());
+    }
   }
   ByteVectors probes;
   space.AppendQueries(queries.vectors, probes);

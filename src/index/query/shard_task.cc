@@ -27,8 +27,9 @@ void ShardTask::ScoreBlocks(const Codec& codec, float redundancy_penalty,
                             std::span<const GroupBlock* const> blocks) {
   ScoreGroups(codec.metric(), query, blocks, GetCandidateLimit(), candidates,
               {redundancy_penalty, codec.list_capacity()});
-  if (filter != nullptr)
+  if (filter != nullptr) {
     EstimateEligibleShares(codec, *filter, blocks, candidates, eligible_shares);
+  }
 }
 
 void ShardTask::SelectLists() {
