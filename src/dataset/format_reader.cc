@@ -4,9 +4,11 @@
 
 #include <absl/log/check.h>
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 #include <absl/strings/str_join.h>
+#include <arrow/util/uri.h>
 
 #include "index/attributes/attribute_tuple.h"
 #include "index/types.h"
@@ -56,6 +58,21 @@ absl::Status MakeRowError(uint64_t row, std::string_view problem) {
 absl::Status MakeRowDimensionError(uint64_t row, uint64_t actual, size_t expected) {
   return MakeRowError(
       row, absl::StrFormat("the dimension is %d, but that of row 0 is %d", actual, expected));
+}
+
+std::optional<std::string> FindPartitionKey(std::string_view path, std::string_view column) {
+  const std::string prefix = absl::StrCat("/", column, "=");
+  path = path.substr(0, path.rfind('/'));
+  const size_t position = path.rfind(prefix);
+  if (position == std::string_view::npos) return std::nullopt;
+  path.remove_prefix(position + prefix.size());
+  const std::string value = arrow::util::UriUnescape(path.substr(0, path.find('/')));
+  if (value == "__HIVE_DEFAULT_PARTITION__") return std::string();
+  if (value == "true" || value == "false") return MakeBooleanKey(value == "true");
+  if (int64_t number = 0; absl::SimpleAtoi(value, &number) && absl::StrCat(number) == value) {
+    return MakeIntegerKey(number);
+  }
+  return MakeStringKey(value);
 }
 
 absl::Status AppendAttribute(uint64_t row, std::string_view column,

@@ -21,10 +21,11 @@ namespace flashvec {
 
 absl::StatusOr<std::unique_ptr<VectorReader>> OpenDenseReader(const ByteSource& source,
                                                               FileFormat format);
-absl::StatusOr<std::unique_ptr<VectorReader>> OpenParquetReader(const ByteSource& source,
+absl::StatusOr<std::unique_ptr<VectorReader>> OpenParquetReader(std::string_view path,
+                                                                const ByteSource& source,
                                                                 const VectorReaderOptions& options);
 absl::StatusOr<std::unique_ptr<VectorReader>> OpenJsonLinesReader(
-    const ByteSource& source, const VectorReaderOptions& options);
+    std::string_view path, const ByteSource& source, const VectorReaderOptions& options);
 
 absl::Status ValidateDimension(uint64_t dimension);
 
@@ -37,6 +38,10 @@ absl::Status MakeRowDimensionError(uint64_t row, uint64_t actual, size_t expecte
 // Appends `key` to `tuple`. An error of either names `row` and `column`.
 absl::Status AppendAttribute(uint64_t row, std::string_view column,
                              const absl::StatusOr<std::string>& key, std::string& tuple);
+
+// The attribute key of the innermost directory "`column`=value" of `path`. Hive, Spark and Arrow
+// store a partition column only there.
+std::optional<std::string> FindPartitionKey(std::string_view path, std::string_view column);
 
 // The field "type" of a Spark ML vector whose "values" are all of its components.
 inline constexpr int kSparkDenseVectorType = 1;

@@ -80,10 +80,17 @@ std::optional<uint64_t> DecodeId(simdjson::dom::element element) {
   return std::nullopt;
 }
 
+struct AttributeField {
+  std::string name;
+  // For a row without the field.
+  std::string default_key;
+};
+
 absl::StatusOr<std::string> DecodeAttributeKey(simdjson::dom::object object,
-                                               std::string_view name) {
+                                               const AttributeField& field) {
   simdjson::dom::element value;
-  if (object[name].get(value) != simdjson::SUCCESS || value.is_null()) return std::string();
+  if (object[field.name].get(value) != simdjson::SUCCESS) return field.default_key;
+  if (value.is_null()) return std::string();
   if (value.is_bool()) return MakeBooleanKey(value.get_bool().value_unsafe());
   if (value.is_string()) return MakeStringKey(value.get_string().value_unsafe());
   if (value.is_int64()) return MakeIntegerKey(value.get_int64().value_unsafe());
@@ -143,7 +150,7 @@ class JsonLinesReader final : public VectorReader {
   explicit JsonLinesReader(ByteSource source) : source_(std::move(source)) {}
 
   // Infers the schema from the first row.
-  absl::Status Initialize(const VectorReaderOptions& options) {
+  absl::Status Initialize(std::string_view path, const VectorReaderOptions& options) {
     LineCursor cursor(source_, 0);
     ASSIGN_OR_RETURN(const std::string_view line, cursor.ReadLine());
     if (line.empty()) return absl::OkStatus();
@@ -162,7 +169,9 @@ class JsonLinesReader final : public VectorReader {
     if (schema_.has_ids) id_field_ = columns[*selection.id_index].name;
     schema_.id_candidates = selection.id_candidates;
     ignores_ids_ = options.ignores_ids;
-    attribute_fields_ = options.attribute_columns;
+    for (const std::string& name : options.attribute_columns) {
+      attribute_fields_.push_back({name, FindPartitionKey(path, name).value_or("")});
+    }
     ASSIGN_OR_RETURN(const Embedding embedding, GetEmbedding(0, object));
     schema_.dimension = embedding.dimension;
     return ValidateDimension(schema_.dimension);
@@ -194,8 +203,8 @@ class JsonLinesReader final : public VectorReader {
       RETURN_IF_ERROR(AppendEmbedding(row, object, batch.vectors));
       if (!ignores_ids_) RETURN_IF_ERROR(AppendId(row, object, batch.ids));
       if (!attribute_fields_.empty()) batch.attribute_tuples.emplace_back();
-      for (const std::string& name : attribute_fields_) {
-        RETURN_IF_ERROR(AppendAttribute(row, name, DecodeAttributeKey(object, name),
+      for (const AttributeField& field : attribute_fields_) {
+        RETURN_IF_ERROR(AppendAttribute(row, field.name, DecodeAttributeKey(object, field),
                                         batch.attribute_tuples.back()));
       }
     }
@@ -271,15 +280,15 @@ class JsonLinesReader final : public VectorReader {
   std::string embedding_field_;
   std::string id_field_ = "id";
   bool ignores_ids_ = false;
-  std::vector<std::string> attribute_fields_;
+  std::vector<AttributeField> attribute_fields_;
 };
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<VectorReader>> OpenJsonLinesReader(
-    const ByteSource& source, const VectorReaderOptions& options) {
+    std::string_view path, const ByteSource& source, const VectorReaderOptions& options) {
   auto reader = std::make_unique<JsonLinesReader>(source);
-  RETURN_IF_ERROR(reader->Initialize(options));
+  RETURN_IF_ERROR(reader->Initialize(path, options));
   return reader;
 }
 

@@ -109,15 +109,23 @@ absl::Status CheckNoNulls(uint64_t row, const ListRow& list, std::string_view el
   return absl::OkStatus();
 }
 
+struct AttributeSource {
+  std::string name;
+  ParquetTable table;
+  // If set, the value of every row, and `table` is not open.
+  std::optional<std::string> partition_key;
+};
+
 class ParquetReader final : public VectorReader {
  public:
-  absl::Status Initialize(const ByteSource& source, const VectorReaderOptions& options) {
+  absl::Status Initialize(std::string_view path, const ByteSource& source,
+                          const VectorReaderOptions& options) {
     RETURN_IF_ERROR(table_.Open(source));
     // pandas cannot infer the column types of a part without rows.
     if (table_.row_count() == 0) return absl::OkStatus();
     RETURN_IF_ERROR(ResolveColumns(options));
     for (const std::string& name : options.attribute_columns) {
-      RETURN_IF_ERROR(OpenAttributeColumn(source, name));
+      RETURN_IF_ERROR(OpenAttributeColumn(path, source, name));
     }
     ASSIGN_OR_RETURN(const Embedding embedding, ReadEmbedding(0));
     schema_.dimension = embedding.dimension;
@@ -152,7 +160,7 @@ class ParquetReader final : public VectorReader {
     for (size_t i = 0; i < range.row_count; ++i) {
       const uint64_t row = range.first_row + i;
       RETURN_IF_ERROR(DecodeEmbedding(row, result.vectors.row(i)));
-      if (!attribute_tables_.empty()) {
+      if (!attributes_.empty()) {
         RETURN_IF_ERROR(ReadAttributes(row, result.attribute_tuples.emplace_back()));
       }
       if (!schema_.has_ids) continue;
@@ -181,21 +189,28 @@ class ParquetReader final : public VectorReader {
     return absl::OkStatus();
   }
 
-  absl::Status OpenAttributeColumn(const ByteSource& source, const std::string& name) {
+  absl::Status OpenAttributeColumn(std::string_view path, const ByteSource& source,
+                                   const std::string& name) {
     const arrow::FieldVector& fields = table_.fields();
     const auto field = std::ranges::find(fields, name, &arrow::Field::name);
+    AttributeSource& attribute = attributes_.emplace_back(name);
     if (field == fields.end()) {
+      attribute.partition_key = FindPartitionKey(path, name);
+      if (attribute.partition_key) return absl::OkStatus();
       return MakeColumnError(table_.DescribeColumns(),
                              absl::StrCat("no column is named '", name, "'"));
     }
-    ParquetTable& table = attribute_tables_.emplace_back(name, ParquetTable()).second;
-    RETURN_IF_ERROR(table.Open(source));
-    table.SelectValueColumn(field - fields.begin());
+    RETURN_IF_ERROR(attribute.table.Open(source));
+    attribute.table.SelectValueColumn(field - fields.begin());
     return absl::OkStatus();
   }
 
   absl::Status ReadAttributes(uint64_t row, std::string& tuple) {
-    for (auto& [name, table] : attribute_tables_) {
+    for (auto& [name, table, partition_key] : attributes_) {
+      if (partition_key) {
+        RETURN_IF_ERROR(AppendAttribute(row, name, *partition_key, tuple));
+        continue;
+      }
       ASSIGN_OR_RETURN(const ArrowCell cell, table.ReadValue(row));
       RETURN_IF_ERROR(AppendAttribute(row, name, DecodeAttributeKey(cell), tuple));
     }
@@ -229,17 +244,16 @@ class ParquetReader final : public VectorReader {
   }
 
   ParquetTable table_;
-  // One for each attribute, with its name.
-  std::vector<std::pair<std::string, ParquetTable>> attribute_tables_;
+  std::vector<AttributeSource> attributes_;
   VectorSchema schema_;
 };
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<VectorReader>> OpenParquetReader(
-    const ByteSource& source, const VectorReaderOptions& options) {
+    std::string_view path, const ByteSource& source, const VectorReaderOptions& options) {
   auto reader = std::make_unique<ParquetReader>();
-  RETURN_IF_ERROR(reader->Initialize(source, options));
+  RETURN_IF_ERROR(reader->Initialize(path, source, options));
   return reader;
 }
 

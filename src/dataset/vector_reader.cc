@@ -27,8 +27,8 @@ absl::StatusOr<std::unique_ptr<VectorReader>> OpenFormatReader(const InputFile& 
                                                                const VectorReaderOptions& options) {
   ASSIGN_OR_RETURN(const ByteSource source, ByteSource::Open(file));
   ASSIGN_OR_RETURN(const FileFormat format, DetectFileFormat(file.path, source));
-  if (format == FileFormat::kParquet) return OpenParquetReader(source, options);
-  if (format == FileFormat::kJsonLines) return OpenJsonLinesReader(source, options);
+  if (format == FileFormat::kParquet) return OpenParquetReader(file.path, source, options);
+  if (format == FileFormat::kJsonLines) return OpenJsonLinesReader(file.path, source, options);
   if (!options.attribute_columns.empty()) {
     return absl::InvalidArgumentError("--attribute-columns needs Parquet or JSON Lines input");
   }
