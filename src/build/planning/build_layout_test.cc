@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 #include <vector>
+#include "build/calibration/calibration_rounds.h"
 #include "build/planner.h"
 #include "util/testing/status_assertions.h"
 
@@ -35,6 +36,29 @@ TEST(BuildLayoutTest, TasksOccupyTheWorkersAndStayBounded) {
   EXPECT_GE(CountInputTasks(100'000'000), 2'000);
   EXPECT_GE(ChooseLayout(100'000'000, 128).partition_count(), 2'000);
   EXPECT_LE(CountInputTasks(200'000'000'000), 65'536);
+}
+
+TEST(BuildLayoutTest, SmallInputOfManyDimensionsIsMeasuredByManyTasks) {
+  const pb::BuildLayout layout = ChooseLayout(15'000, 4096);
+  for (const auto round : {pb::CALIBRATION_ROUND_PILOT, pb::CALIBRATION_ROUND_FIT,
+                           pb::CALIBRATION_ROUND_EXCLUSIONS, pb::CALIBRATION_ROUND_GATE}) {
+    const QueryRange queries = GetRoundQueries(MakeDefaultSpec().promise(), round,
+                                               layout.query_count(), layout.vector_count());
+    EXPECT_GE(queries.size() / layout.queries_per_task(), 10) << round;
+  }
+}
+
+TEST(BuildLayoutTest, LargestKLimitsTheExactNeighborsOfCalibration) {
+  pb::RecallPromise promise = MakeDefaultSpec().promise();
+  promise.set_max_k(100'000);
+  for (const uint64_t vector_count : {1'000'000UL, 200'000'000'000UL}) {
+    const size_t query_count = GetCalibrationQueryCount(promise, vector_count);
+    uint64_t neighbor_count = 0;
+    for (size_t query = 0; query < query_count; ++query) {
+      neighbor_count += GetGroundTruthSpec(promise, query, query_count, vector_count).depth;
+    }
+    EXPECT_LE(neighbor_count, 70'000'000) << vector_count;
+  }
 }
 
 TEST(BuildLayoutTest, DefaultMemorySufficesFor100MillionVectorsUpTo1024Dimensions) {
