@@ -1,120 +1,181 @@
-"""Measures the recall and the cost of filtered queries against a filtered exact search.
+"""Checks the recall promise and the cost of filtered queries against an independent exact search.
 
-Adds independent and correlated attributes to the first rows of a dataset, builds an index of them
-on the cluster of FLASHVEC_CONFIG, and prints one table row for each filter.
+Adds three attributes to a dataset, and builds it on a local cluster in --directory:
+
+  price    independent of the vectors, and uniform from 0 to 9,999
+  country  independent, with values for 50%, 10%, 1% and 0.01% of the rows
+  topic    from 0 to 9,999 in the order of ten k-means cells, so a range is far from most queries
+
+Prints one row for each filter, and the audit's figure for all. The exit status is 1 if a filter
+has a mean recall below the target. With an index in --directory, the build is skipped.
 """
 
 import argparse
-import subprocess
+import json
+import shlex
+import sys
+import tomllib
 from pathlib import Path
 
 import grpc
 import numpy as np
-import numpy.typing as npt
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from benchmarks.check_recall import TARGET, report_audit
 from benchmarks.datasets.matrix_file import read_matrix
-from flashvec._connection import read_config
-from flashvec._filters import Filter
-from flashvec._messages import RawSearchResponse, create_request_encoder
+from benchmarks.exact_search import ExactSearch
+from benchmarks.run_benchmark import (
+    INDEX,
+    find_split,
+    parse_dataset_arguments,
+    run_cluster,
+    run_flashvec,
+)
+from flashvec._filters import Filter, convert_filter
+from flashvec.v1.search_pb2 import SearchRequest, SearchResponse
 
-# Every attribute is about uniform from 0 to this, so a bound selects a known share of the rows.
 VALUE_COUNT = 10_000
-CLUSTER_COUNT = 100
-SHARES = (0.5, 0.1, 0.01, 0.0001)
+CELL_COUNT = 10
+MIN_K, MAX_K = 1000, 3000
+SHARES = {"us": 0.5, "de": 0.1, "nz": 0.01, "va": 0.0001, "none": 0.0}
+OTHER_COUNTRY_COUNT = 50
+HEADER = "filter                      share recall  error   tail   lists      MB   ratio"
 
 
-def create_attributes(base: npt.NDArray[np.float32]) -> dict[str, npt.NDArray[np.int64]]:
+def create_attributes(base: np.ndarray) -> dict[str, np.ndarray]:
     generator = np.random.default_rng(0)
-    directions = base / np.linalg.norm(base, axis=1, keepdims=True)
-    centers = directions[generator.choice(len(base), CLUSTER_COUNT)]
-    sort_keys = {
-        "independent": generator.random(len(base)),
-        # Whole clusters, most of which are far from a query.
-        "cluster": (directions @ centers.T).argmax(axis=1),
-        # A cap of the sphere: one region, which is far from most queries.
-        "region": -(directions @ centers[0]),
-    }
+    sample = base[:30_000] / np.linalg.norm(base[:30_000], axis=1, keepdims=True)
+    centroids = sample[:CELL_COUNT]
+    for _ in range(10):
+        cells = (sample @ centroids.T).argmax(axis=1)
+        centroids = np.array([sample[cells == cell].sum(axis=0) for cell in np.unique(cells)])
+        centroids /= np.linalg.norm(centroids, axis=1, keepdims=True)
+    ranks = (base @ centroids.T).argmax(axis=1).argsort(kind="stable").argsort()
+    other_share = (1 - sum(SHARES.values())) / OTHER_COUNTRY_COUNT
+    shares = SHARES | {f"c{number}": other_share for number in range(OTHER_COUNTRY_COUNT)}
     return {
-        name: keys.argsort(kind="stable").argsort() * VALUE_COUNT // len(base)
-        for name, keys in sort_keys.items()
+        "price": generator.integers(VALUE_COUNT, size=len(base)),
+        "country": generator.choice(list(shares), len(base), p=list(shares.values())),
+        "topic": ranks * VALUE_COUNT // len(base),
     }
 
 
-def build_index(arguments: argparse.Namespace) -> None:
-    base = np.array(read_matrix(arguments.dataset / "base.fbin")[: arguments.rows])
-    attributes = create_attributes(base)
+def list_filters(attributes: dict[str, np.ndarray]) -> list[tuple[Filter, np.ndarray]]:
+    """Returns each filter with the mask of its rows. The first has no condition."""
+    filters: list[tuple[Filter, np.ndarray]] = [({}, attributes["price"] >= 0)]
+    for name, values in attributes.items():
+        for country, share in SHARES.items():
+            if name == "country":
+                filters.append(({name: country}, values == country))
+            else:
+                bound = round(share * VALUE_COUNT)
+                filters.append(({name: {"$lt": bound}}, values < bound))
+    return filters
+
+
+def build_index(
+    options: argparse.Namespace, base: np.ndarray, attributes: dict[str, np.ndarray]
+) -> None:
+    result_path = options.directory / "build.json"
+    if result_path.exists():
+        return
+    input_path = options.directory / "input.parquet"
     embeddings = pa.FixedSizeListArray.from_arrays(base.ravel(), base.shape[1])
-    path = arguments.output_directory / f"{arguments.index}.parquet"
-    pq.write_table(pa.table({"embedding": embeddings, **attributes}), path, row_group_size=50_000)
-    command = [
-        "flashvec", "build", arguments.index, "--input", path, "--metric", arguments.metric,
-        "--queries", arguments.dataset / "learn.fbin", "--attribute-columns", ",".join(attributes),
-        "--k-range", arguments.k, "--max-excluded-ids", 0,
-        "--selective-attribute", arguments.selective_attribute,
-    ]  # fmt: skip
-    subprocess.run(list(map(str, command)), check=True)
+    pq.write_table(pa.table({"embedding": embeddings, **attributes}), input_path, 50_000)
+    build = run_flashvec(
+        options.binary, "--config", options.directory / "cluster.toml", "build", INDEX,
+        "--input", input_path, "--metric", options.metric,
+        "--queries", find_split(options.dataset, "learn"),
+        "--attribute-columns", ",".join(attributes), "--k-range", f"{MIN_K}:{MAX_K}",
+        "--max-excluded-ids", 1000, *shlex.split(options.build_arguments),
+    )  # fmt: skip
+    result_path.write_text(json.dumps(build))
+    input_path.unlink()
 
 
-def measure_filters(arguments: argparse.Namespace) -> None:
-    table = pq.read_table(arguments.output_directory / f"{arguments.index}.parquet")
-    base = table["embedding"].combine_chunks().flatten().to_numpy().reshape(len(table), -1)
-    queries = read_matrix(arguments.dataset / "query.fbin")[: arguments.query_count]
-    products = queries @ base.T
-    min_k, max_k = map(int, arguments.k.split(":"))
-    ks = np.geomspace(min_k, max_k, len(queries)).round().astype(int)
-    address = read_config(())["cluster.grpc_addresses"][0]
-    channel = grpc.insecure_channel(address, [("grpc.enable_http_proxy", 0)])
-    search = channel.unary_unary(
-        "/flashvec.v1.SearchService/Search", None, RawSearchResponse.FromString
+def measure_filter(
+    options: argparse.Namespace,
+    channel: grpc.Channel,
+    base: np.ndarray,
+    conditions: Filter,
+    mask: np.ndarray,
+) -> np.ndarray:
+    """Returns the recall, the lists and the bytes of each query."""
+    # Each query with such a filter reads much of the index.
+    query_count = options.query_count // (1 if mask.mean() > 0.005 else 20)
+    queries = read_matrix(find_split(options.dataset, "query"))[:query_count]
+    eligible_ids = np.flatnonzero(mask)
+    if mask.any():
+        exact = ExactSearch(base[mask], queries, options.metric, MAX_K, options.directory)
+    call_search = channel.unary_unary(
+        "/flashvec.v1.SearchService/Search",
+        SearchRequest.SerializeToString,
+        SearchResponse.FromString,
     )
-
-    def print_row(name: str, conditions: Filter, eligible_ids: npt.NDArray[np.intp]) -> None:
-        recalls, list_counts = [], []
-        for query, k, row in zip(queries, ks, products, strict=True):
-            encode_request = create_request_encoder(
-                arguments.index, k, filter=conditions, timeout=60
-            )
-            response = search(encode_request(query))
-            ids = np.frombuffer(response.ids, "<i8")
-            assert len(np.unique(ids)) == len(ids) == min(k, len(eligible_ids))
-            assert (eligible_ids[eligible_ids.searchsorted(ids)] == ids).all()
-            last_product = np.partition(row[eligible_ids], -len(ids))[-len(ids)]
-            recalls.append(np.mean(row[ids] >= last_product))
-            list_counts.append(response.cost.lists_scanned)
-        print(
-            f"| {name} | {np.mean(recalls):.3f} | {np.quantile(recalls, 0.01):.3f} "
-            f"| {np.mean(list_counts):.0f} |",
-            flush=True,
+    outcomes = []
+    for index, k in enumerate(np.linspace(MIN_K, MAX_K, len(queries), dtype=int)):
+        request = SearchRequest(
+            index=INDEX,
+            query=queries[index].tolist(),
+            k=k,
+            filter=convert_filter(conditions),
+            timeout_us=60_000_000,
         )
+        response = call_search(request)
+        ids = np.array(response.ids, np.int64)
+        assert len(np.unique(ids)) == len(ids) == min(k, len(eligible_ids))
+        assert mask[ids].all()
+        rows = eligible_ids.searchsorted(ids)
+        recall = exact.compute_recall(index, k, rows, rows[:0]) if len(rows) else 1
+        outcomes.append((recall, response.cost.lists_scanned, response.cost.drive_bytes_read))
+    return np.transpose(outcomes)
 
-    print("| Filter | Mean recall | 1st percentile | Lists |")
-    print_row("none", {}, np.arange(len(table)))
-    for name in table.column_names[1:]:
-        for share in SHARES:
-            bound = round(share * VALUE_COUNT)
-            eligible_ids = np.flatnonzero(table[name].to_numpy() < bound)
-            print_row(f"{name} {100 * share:g}%", {name: {"$lt": bound}}, eligible_ids)
+
+def check_index(options: argparse.Namespace) -> bool:
+    base = np.array(read_matrix(find_split(options.dataset, "base"))[: options.row_count])
+    attributes = create_attributes(base)
+    build_index(options, base, attributes)
+    (node_config_path,) = options.directory.glob("node*/*.toml")
+    node = tomllib.loads(node_config_path.read_text())["node"]
+    print(HEADER)
+    has_passed = True
+    with grpc.insecure_channel(node["grpc_address"], [("grpc.enable_http_proxy", 0)]) as channel:
+        for conditions, mask in list_filters(attributes):
+            recalls, lists, byte_counts = measure_filter(options, channel, base, conditions, mask)
+            if not conditions:
+                unfiltered_bytes = byte_counts.mean()
+            has_passed &= bool(recalls.mean() >= TARGET)
+            print(
+                f"{json.dumps(conditions):25} {mask.mean():7.2%} {recalls.mean():.4f}",
+                f"{recalls.std() / np.sqrt(len(recalls)):.4f}",
+                f"{np.mean(recalls < TARGET - 0.1 - 1e-9):6.2%} {lists.mean():7.0f}",
+                f"{byte_counts.mean() / 1e6:7.3f} {byte_counts.mean() / unfiltered_bytes:7.2f}",
+                flush=True,
+            )
+    report_audit(node["http_address"], timeout_s=60)
+    return has_passed
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("index")
-    parser.add_argument("--dataset", type=Path, required=True)
-    parser.add_argument(
-        "--metric", required=True, choices=("ip", "cosine"), help="cosine needs rows of unit length"
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("--output-directory", type=Path, required=True)
-    parser.add_argument("--rows", type=int, default=500_000)
-    parser.add_argument("-k", default="1000:3000")
-    parser.add_argument("--query-count", type=int, default=500)
-    parser.add_argument("--selective-attribute", default="")
-    parser.add_argument("--skip-build", action="store_true")
-    arguments = parser.parse_args()
-    if not arguments.skip_build:
-        build_index(arguments)
-    measure_filters(arguments)
+    parser.add_argument("dataset", type=Path, help="a directory with base, query and learn files")
+    parser.add_argument("--directory", type=Path, required=True, help="of the cluster")
+    parser.add_argument("--metric", help="default: that of a directory named sift, text or rec")
+    parser.add_argument("--binary", default="flashvec")
+    parser.add_argument("--row-count", type=int, help="index only the first rows")
+    parser.add_argument("--query-count", type=int, default=1000)
+    parser.add_argument("--build-arguments", default="", help="such as --selective-attribute=topic")
+    parser.add_argument("--workers", type=int, default=4)
+    options = parse_dataset_arguments(parser)
+    with run_cluster(
+        options.binary, options.directory, "--nodes", 1, "--workers", options.workers,
+        "--threads-per-node", 1, "--drive-profile", "reference",
+    ):  # fmt: skip
+        has_passed = check_index(options)
+    sys.exit(0 if has_passed else 1)
 
 
 if __name__ == "__main__":

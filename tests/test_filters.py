@@ -195,6 +195,47 @@ def test_invalid_attribute_fails_the_build(cluster, tmp_path, values, message):
     )
 
 
+@pytest.mark.parametrize("layout", ["parquet", "partitioned parquet", "partitioned jsonl"])
+def test_exports_give_the_same_attributes(cluster, tmp_path, layout):
+    names = ["a/b c+d", "100%", '\'; "$ne": {', "日本", None]
+    table = pa.table({
+        "id": range(60),
+        "vector": [[row, 0.0] for row in range(60)],
+        "name": names * 12,
+        "tier": [-1, 7] * 30,
+        "is_new": [True, False, False] * 20,
+        # As pandas writes integers with nulls.
+        "price": [float("nan"), 2.0, 3.0, 4.0] * 15,
+    })  # fmt: skip
+    partition_columns = None if layout == "parquet" else ["name", "tier", "is_new"]
+    pq.write_to_dataset(table, tmp_path, partition_columns)
+    if layout.endswith("jsonl"):
+        for path in list(tmp_path.rglob("*.parquet")):
+            write_json_lines(path.with_suffix(".json"), pq.ParquetFile(path).read().to_pylist())
+            path.unlink()
+    cluster.build("exports", tmp_path, attribute_columns="name,tier,is_new,price", k_range="60:60")
+
+    def search_ids(**conditions):
+        return client.search("exports", [0, 0], 60, filter=conditions, timeout=60).ids.tolist()
+
+    client = cluster.connect()
+    for offset, name in enumerate(names[:-1]):
+        assert search_ids(name=name) == list(range(offset, 60, 5))
+    assert search_ids(name={"$nin": names[:-1]}) == []
+    assert search_ids(tier=-1, is_new=True, price={"$ne": 0}) == list(range(6, 60, 12))
+
+
+def test_too_wide_attributes_fail_the_build(cluster, tmp_path):
+    values = np.arange(100_001) << 45
+    columns = {name: values for name in "abcde"}
+    vectors = pa.FixedSizeListArray.from_arrays(np.arange(len(values), dtype=np.float32), 1)
+    pq.write_table(pa.table({"vector": vectors, **columns}), tmp_path / "rows.parquet")
+    assert "320 bits for each row; the limit is 256" in cluster.run_failing(
+        "build", "invalid", input=tmp_path, metric="l2", attribute_columns=",".join(columns),
+        k_range="10:10", max_excluded_ids=0,
+    )  # fmt: skip
+
+
 def test_attributes_outlive_the_input_for_rebuilds_and_audits(start_cluster, tmp_path):
     cluster = start_cluster(nodes=1, settings={"controller.min_audit_interval_s": 0.5})
     rows = [{"id": row, "vector": [row, 0], "tag": row % 4 * 2**40} for row in range(2000)]

@@ -30,14 +30,20 @@ constexpr uint32_t kMaxBudget = 32 * kUnitFilterBudget;
 // With fewer curves, a knot is left out.
 constexpr size_t kMinCurveCount = 40;
 
+// The regression aims this share of the miss rate above the target, near the final mean. An offset
+// alone would raise steep curves more than flat ones, and so the variance between filters.
+constexpr double kFitLevelShare = 0.1;
+
 struct FilterMargin {
   Margin margin;
   // The mean recall of a filter must reach the target at this many standard deviations below that
   // of all filters.
-  double filter_deviation_count;
+  double filter_deviation_count = 0;
+  // Is added to the base-2 logarithm of the budget.
+  double extra_offset = 0;
 };
-// Where quantization leaves no room for one margin, the fit takes the next.
-constexpr FilterMargin kMargins[] = {{{2.33, 2000}, 2.33}, {{1.645}, 1.645}, {{1.645}, 1}};
+// Where quantization or a small sample leaves no room for one margin, the fit takes the next.
+constexpr FilterMargin kMargins[] = {{{2.33, 2000}, 3}, {{1.645}, 2.33}, {{}, 1.645, 1}};
 
 // The ends of the range, and the powers of 10 that are well within it.
 std::vector<uint32_t> GetFilterKs(const pb::ProbeModel& model) {
@@ -165,13 +171,15 @@ std::optional<double> FindOffset(const pb::RecallPromise& promise, const FilterM
     }
     requirements.mean_recall =
         promise.target() + margin.filter_deviation_count * EstimateFilterDeviation(sample, recalls);
-    if (!IsRecallBelow(std::ranges::min(checker.ComputeSlacks(recalls)), 0)) return offset;
+    if (!IsRecallBelow(std::ranges::min(checker.ComputeSlacks(recalls)), 0))
+      return offset + margin.extra_offset;
   }
   return std::nullopt;
 }
 
 absl::Status FitKnot(const pb::RecallPromise& promise, KnotSample& sample) {
-  const DifficultyRegression fit = FitDifficultyRegression(sample.queries, promise.target());
+  const DifficultyRegression fit = FitDifficultyRegression(
+      sample.queries, promise.target() + kFitLevelShare * (1 - promise.target()));
   pb::FilterKnot& knot = sample.knot;
   *knot.mutable_weights() = fit.regression.weights();
   for (int i = 0; i < knot.weights_size(); ++i) {

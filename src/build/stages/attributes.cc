@@ -1,12 +1,35 @@
 #include "build/stages/attributes.h"
 
 #include <algorithm>
+#include <optional>
+#include <ranges>
+
+#include <absl/strings/str_format.h>
 
 #include "index/attributes/attribute_tuple.h"
 #include "index/attributes/group_summary.h"
+#include "index/encoding/packed_ids.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
+namespace {
+
+constexpr size_t kQuantileCount = 128;
+
+// `codes` are [row, column].
+void SetQuantiles(std::span<const uint64_t> codes, AttributeColumns& columns) {
+  for (int column = 0; column < columns.size() && !codes.empty(); ++column) {
+    std::vector<uint64_t> sorted_codes;
+    for (size_t i = column; i < codes.size(); i += columns.size()) sorted_codes.push_back(codes[i]);
+    std::ranges::sort(sorted_codes);
+    for (size_t i = 0; i < kQuantileCount; ++i) {
+      columns[column].add_quantiles(
+          sorted_codes[(2 * i + 1) * sorted_codes.size() / (2 * kQuantileCount)]);
+    }
+  }
+}
+
+}  // namespace
 
 AttributeCollector::AttributeCollector(const pb::BuildSpec& spec) {
   for (const std::string& name : spec.input_options().attribute_columns()) {
@@ -29,7 +52,8 @@ absl::Status AttributeCollector::WriteKeys(TaskContext& context) const {
   return absl::OkStatus();
 }
 
-absl::StatusOr<AttributeColumns> AttributeCollector::BuildColumns(const TaskContext& context) {
+absl::StatusOr<AttributeColumns> AttributeCollector::BuildColumns(const TaskContext& context,
+                                                                  const VectorRecords& sample) {
   const auto import_keys = [this](const pb::Blob& blob, const std::string& bytes) {
     pb::AttributeColumn exported;
     CHECK(exported.ParseFromString(bytes));
@@ -37,13 +61,18 @@ absl::StatusOr<AttributeColumns> AttributeCollector::BuildColumns(const TaskCont
   };
   RETURN_IF_ERROR(context.ReadBlobs(context.blobs().Find(pb::BLOB_ATTRIBUTE_KEYS), import_keys));
   AttributeColumns columns;
+  size_t bit_count = 0;
   for (const DictionaryBuilder& builder : builders_) {
     pb::AttributeColumn& column = *columns.Add();
     ASSIGN_OR_RETURN(column, builder.BuildColumn());
-    column.set_has_value_lists(column.name() ==
-                               context.spec().input_options().selective_attribute());
+    bit_count += GetIdWidth(column.max_code());
   }
-  return columns;
+  SetQuantiles(EncodeAttributes(columns, context.GetVectorFormat(), sample), columns);
+  if (bit_count <= kMaxAttributeBitCount) return columns;
+  return absl::InvalidArgumentError(
+      absl::StrFormat("the codes of --attribute-columns need %d bits for each row; the limit is "
+                      "%d. Omit a column, or round its values",
+                      bit_count, kMaxAttributeBitCount));
 }
 
 std::vector<uint64_t> EncodeAttributes(const AttributeColumns& columns, const InputBatch& batch) {
@@ -63,16 +92,19 @@ std::vector<uint64_t> EncodeAttributes(const AttributeColumns& columns, const Ve
 
 absl::Status AddAttributeSummaries(const Codec& codec, std::string_view lists,
                                    std::span<std::string> group_blocks) {
-  if (codec.ToProto().attributes().empty()) return absl::OkStatus();
-  const bool has_value_lists =
-      std::ranges::any_of(codec.ToProto().attributes(), &pb::AttributeColumn::has_value_lists);
-  for (std::string& bytes : group_blocks) {
+  const AttributeColumns& columns = codec.ToProto().attributes();
+  if (columns.empty()) return absl::OkStatus();
+  // The last groups are those of the value lists, in the order of their columns.
+  int column = columns.size();
+  for (std::string& bytes : std::views::reverse(group_blocks)) {
+    std::optional<int> value_column;
+    while (!value_column && column > 0) {
+      if (HasValueLists(columns[--column])) value_column = column;
+    }
     ASSIGN_OR_RETURN(GroupBlock block, GroupBlock::Parse(codec.dimension(), bytes));
-    block.set_attribute_summary(
-        SummarizeAttributes(codec,
-                            lists.substr(block.first_list().index * codec.list_bytes(),
-                                         block.list_count() * codec.list_bytes()),
-                            has_value_lists && &bytes == &group_blocks.back()));
+    const std::string_view group_lists = lists.substr(block.first_list().index * codec.list_bytes(),
+                                                      block.list_count() * codec.list_bytes());
+    block.set_attribute_summary(SummarizeAttributes(codec, group_lists, value_column));
     bytes = block.Serialize();
   }
   return absl::OkStatus();

@@ -26,8 +26,9 @@ class AttributeCollector {
   absl::Status AddBatch(const InputBatch& batch);
   absl::Status WriteKeys(TaskContext& context) const;
 
-  // Merges what the scan tasks wrote.
-  absl::StatusOr<AttributeColumns> BuildColumns(const TaskContext& context);
+  // Merges what the scan tasks wrote. The quantiles are those of `sample`.
+  absl::StatusOr<AttributeColumns> BuildColumns(const TaskContext& context,
+                                                const VectorRecords& sample);
 
  private:
   std::vector<DictionaryBuilder> builders_;

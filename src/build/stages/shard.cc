@@ -13,6 +13,7 @@
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
 #include "build/task/float_matrix.h"
+#include "index/attributes/attribute_dictionary.h"
 #include "index/clustering/clustering_options.h"
 #include "index/clustering/shard_design.h"
 #include "index/codec_selection/codec_selection.h"
@@ -100,7 +101,10 @@ double ComputeMaxListCopies(const pb::BuildSpec& spec, uint64_t vector_count,
                              static_cast<double>(space.row_count());
   const double hot_bytes_per_copy =
       entry_bytes * static_cast<double>(space.hot_entry_count()) / ClusteringOptions().copies;
-  const double cold_bytes = entry_bytes * static_cast<double>(space.cold_entry_count());
+  const double value_copies =
+      kCopiesPerValueListColumn * std::ranges::count_if(codec.attributes(), HasValueLists);
+  const double cold_bytes = entry_bytes * (static_cast<double>(space.cold_entry_count()) +
+                                           value_copies * static_cast<double>(space.row_count()));
   const double node_bytes =
       ComputeFlashBytes(spec, ScaleVectorCount(vector_count, codec.dimension())) /
       spec.node_count();

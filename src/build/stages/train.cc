@@ -8,6 +8,7 @@
 #include "build/stages/shard.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
+#include "build/stages/value_lists.h"
 #include "build/task/float_matrix.h"
 #include "build/task/shuffle.h"
 #include "index/clustering/training_queries.h"
@@ -53,7 +54,8 @@ pb::RawType GetRawType(Metric metric, ElementType element_type) {
   return pb::RAW_TYPE_FLOAT32;
 }
 
-absl::StatusOr<Codec> FitCodec(const TaskContext& context, MatrixView sample) {
+absl::StatusOr<Codec> FitCodec(const TaskContext& context, const VectorRecords& records) {
+  const MatrixView sample = records.vectors;
   const pb::BuildSpec& spec = context.spec();
   CodecOptions options{.metric = spec.metric(),
                        .encoding = spec.encoding(),
@@ -61,7 +63,7 @@ absl::StatusOr<Codec> FitCodec(const TaskContext& context, MatrixView sample) {
                        .list_bytes = spec.list_bytes()};
   options.raw_type =
       GetRawType(spec.metric(), static_cast<ElementType>(context.layout().element_type()));
-  ASSIGN_OR_RETURN(options.attributes, AttributeCollector(spec).BuildColumns(context));
+  ASSIGN_OR_RETURN(options.attributes, AttributeCollector(spec).BuildColumns(context, records));
   if (spec.bits_per_dimension() > 0) {
     options.bits_per_dimension = spec.bits_per_dimension();
     return TrainCodec(sample, options);
@@ -110,8 +112,10 @@ absl::StatusOr<StagePlan> PlanRaisePrecisionStage(BuildHistory& history) {
 
 absl::Status RunTrainCodecTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const VectorRecords sample, context.ReadVectors(pb::BLOB_CORE_SAMPLE));
-  ASSIGN_OR_RETURN(const Codec codec, FitCodec(context, sample.vectors));
-  return context.WriteMessage(pb::BLOB_CODEC, 0, codec.ToProto());
+  ASSIGN_OR_RETURN(const Codec codec, FitCodec(context, sample));
+  pb::Codec proto = codec.ToProto();
+  ChooseValueLists(context.spec(), proto);
+  return context.WriteMessage(pb::BLOB_CODEC, 0, proto);
 }
 
 absl::Status RunTrainTreeTask(TaskContext& context) {

@@ -5,12 +5,24 @@
 #include <ranges>
 #include <utility>
 
+#include "build/stages/stage_products.h"
+#include "index/attributes/attribute_tuple.h"
+#include "index/attributes/code_filter.h"
+#include "index/codec_selection/codec_selection.h"
 #include "index/kernels/kmeans.h"
 #include "index/routing/cell_geometry.h"
 #include "index/routing/group_block.h"
 
 namespace flashvec {
 namespace {
+
+// Bounds the RAM for the lists' centroids and summaries.
+constexpr size_t kMaxValueListColumnCount = 3;
+// A range of integers covers many values, and needs fewer lists if these are divided by position.
+constexpr uint32_t kListsPerIntegerBand = 6;
+
+// Without these bits, far filters cannot reach the recall target; see journal/attribute-filters.md.
+constexpr double kAddedBitsPerDimension = 1.5;
 
 using Rows = std::vector<uint32_t>;
 
@@ -36,41 +48,25 @@ void AppendClusters(MatrixView vectors, std::span<uint32_t> rows, size_t capacit
   AppendClusters(vectors, rows.subspan(middle), capacity, lists);
 }
 
-// A value with more rows than a list holds is clustered. Smaller, adjacent values share a list.
-std::vector<Rows> SplitIntoLists(MatrixView vectors, std::map<uint64_t, Rows>& rows_by_code,
-                                 size_t capacity) {
-  std::vector<Rows> lists;
-  for (auto& [code, rows] : rows_by_code) {
-    if (!lists.empty() && lists.back().size() + rows.size() <= capacity) {
-      lists.back().insert(lists.back().end(), rows.begin(), rows.end());
-    } else {
-      AppendClusters(vectors, rows, capacity, lists);
+// A value that fills a list is a band of its own.
+std::vector<Rows> SplitIntoBands(const std::map<uint64_t, Rows>& rows_by_code, size_t capacity,
+                                 size_t lists_per_band) {
+  std::vector<Rows> bands;
+  size_t free_count = 0;
+  for (const auto& [code, rows] : rows_by_code) {
+    if (rows.size() > free_count || rows.size() >= capacity) {
+      bands.emplace_back();
+      free_count = rows.size() >= capacity ? rows.size() : capacity * lists_per_band;
     }
+    bands.back().insert(bands.back().end(), rows.begin(), rows.end());
+    free_count -= rows.size();
   }
-  return lists;
+  return bands;
 }
 
-}  // namespace
-
-void AppendValueLists(const Codec& codec, uint32_t partition, MatrixView vectors,
-                      std::span<const uint64_t> attribute_codes,
-                      std::vector<EntryProposal>& proposals, PartitionLayout& layout) {
-  const auto& columns = codec.ToProto().attributes();
-  const auto column = std::ranges::find_if(columns, &pb::AttributeColumn::has_value_lists);
-  if (column == columns.end() || layout.list_members.empty()) return;
-
-  // In the order of their primary lists, so that consecutive rows are near each other.
-  std::map<uint64_t, Rows> rows_by_code;
-  for (const Rows& members : layout.list_members) {
-    for (const uint32_t member : members) {
-      if (!proposals[member].is_primary) continue;
-      const size_t row = proposals[member].row;
-      rows_by_code[attribute_codes[row * columns.size() + (column - columns.begin())]].push_back(
-          row);
-    }
-  }
-  const std::vector<Rows> lists = SplitIntoLists(vectors, rows_by_code, codec.list_capacity());
-
+void AppendGroup(const Codec& codec, uint32_t partition, MatrixView vectors,
+                 const std::vector<Rows>& lists, std::vector<EntryProposal>& proposals,
+                 PartitionLayout& layout) {
   const Cells cells = MakeColdListCells(codec.metric(), vectors, lists, lists);
   const GroupBlock block({partition, static_cast<uint32_t>(layout.list_members.size())},
                          CentroidBlock(GetPairFunction(codec.metric()), cells),
@@ -82,6 +78,62 @@ void AppendValueLists(const Codec& codec, uint32_t partition, MatrixView vectors
       members.push_back(proposals.size());
       proposals.push_back({.row = row, .is_primary = false});
     }
+  }
+}
+
+// False if every filter on it would match too many rows, as for a boolean that is true for half.
+bool CanUseValueLists(const pb::AttributeColumn& column) {
+  for (uint64_t code = 0; code < column.max_code(); ++code) {
+    if (EstimateRowShare(column, {.ranges = {{code, code + 1}}}) < kMaxValueListRowShare)
+      return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+void ChooseValueLists(const pb::BuildSpec& spec, pb::Codec& codec) {
+  size_t column_count = 0;
+  for (pb::AttributeColumn& column : *codec.mutable_attributes()) {
+    if (column.name() != spec.input_options().selective_attribute()) continue;
+    column.set_is_selective(true);
+    column.set_lists_per_band(1);
+    ++column_count;
+  }
+  const double spare_copies =
+      ComputeAffordableCopies(codec) * 2 / std::max(2U, spec.replica_count()) -
+      GetClusteringOptions(spec, codec).copies;
+  for (pb::AttributeColumn& column : *codec.mutable_attributes()) {
+    if (column.is_selective() || !CanUseValueLists(column)) continue;
+    if (++column_count > kMaxValueListColumnCount ||
+        kCopiesPerValueListColumn * column_count > spare_copies)
+      break;
+    column.set_lists_per_band(IsIntegerKey(column.keys(0)) ? kListsPerIntegerBand : 1);
+  }
+  if (std::ranges::any_of(codec.attributes(), HasValueLists)) {
+    RaiseValueListPrecision(kAddedBitsPerDimension, codec);
+  }
+}
+
+void AppendValueLists(const Codec& codec, uint32_t partition, MatrixView vectors,
+                      std::span<const uint64_t> attribute_codes,
+                      std::vector<EntryProposal>& proposals, PartitionLayout& layout) {
+  const AttributeColumns& columns = codec.ToProto().attributes();
+  const size_t capacity = codec.GetValueListCodec().list_capacity();
+  for (int column = 0; column < columns.size(); ++column) {
+    if (!HasValueLists(columns[column]) || layout.list_members.empty()) continue;
+    std::map<uint64_t, Rows> rows_by_code;
+    for (const EntryProposal& entry : proposals) {
+      if (!entry.is_primary) continue;
+      const uint64_t code = attribute_codes[size_t{entry.row} * columns.size() + column];
+      // No filter matches a null, but a group must have a list.
+      if (code > 0 || rows_by_code.empty()) rows_by_code[code].push_back(entry.row);
+    }
+    std::vector<Rows> lists;
+    for (Rows& band : SplitIntoBands(rows_by_code, capacity, columns[column].lists_per_band())) {
+      AppendClusters(vectors, band, capacity, lists);
+    }
+    AppendGroup(codec, partition, vectors, lists, proposals, layout);
   }
 }
 

@@ -1,18 +1,23 @@
-// The lists of --selective-attribute: one more copy of a partition's rows, ordered by their values.
-// They form a last group that the router lacks, so only filtered queries read them.
+// Value lists: one more copy of a partition's rows for an attribute, divided by its values. Those
+// of each attribute form a group that the router lacks, so only filtered queries read them.
 #pragma once
 
 #include <cstdint>
 #include <span>
 #include <vector>
 
+#include "flashvec/internal/build.pb.h"
 #include "index/clustering/list_clustering.h"
 #include "index/encoding/codec.h"
 
 namespace flashvec {
 
-// Appends the lists and their group block to `layout`, and their entries to `proposals`, if an
-// attribute of `codec` has value lists. `attribute_codes` are [row of `vectors`, attribute].
+// Gives value lists to the selective attribute of `spec`, and then to other attributes of `codec`
+// as far as the flash budget allows.
+void ChooseValueLists(const pb::BuildSpec& spec, pb::Codec& codec);
+
+// Appends the lists and their group blocks to `layout`, and their entries to `proposals`.
+// `attribute_codes` are [row of `vectors`, attribute].
 void AppendValueLists(const Codec& codec, uint32_t partition, MatrixView vectors,
                       std::span<const uint64_t> attribute_codes,
                       std::vector<EntryProposal>& proposals, PartitionLayout& layout);

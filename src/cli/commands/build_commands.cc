@@ -184,9 +184,9 @@ void AddInputOptions(CLI::App& command, BuildArguments& arguments) {
           "Parquet and JSON Lines: the comma-separated columns that filters may name")
       ->delimiter(',')
       ->allow_extra_args(false);
-  // A filter for 10% of the rows then reads a fifth of the lists, and one for 1% a hundredth. It
-  // costs one more copy of the rows, so set it if such filters are common; see
-  // journal/attribute-filters.md.
+  // A value with 1% of the rows then costs about as much as no filter. Its lists take flash from
+  // the copies if none is spare, and ranges cost more, so set it if filters on single values are
+  // common; see journal/attribute-filters.md.
   command.add_option("--selective-attribute",
                      *request.mutable_input_options()->mutable_selective_attribute(),
                      "One of --attribute-columns, whose values also get lists of their own");

@@ -21,6 +21,11 @@ using AttributeColumns = google::protobuf::RepeatedPtrField<pb::AttributeColumn>
 // Every node holds the dictionaries. An integer column with more values needs none.
 inline constexpr size_t kMaxDictionarySize = 100'000;
 
+// Of the codes of one row. It bounds the RAM for the summary of a list.
+inline constexpr size_t kMaxAttributeBitCount = 256;
+
+inline bool HasValueLists(const pb::AttributeColumn& column) { return column.lists_per_band() > 0; }
+
 // Collects the distinct keys of one column. The result does not depend on their order. Errors are
 // INVALID_ARGUMENT and name the column.
 class DictionaryBuilder {

@@ -119,6 +119,16 @@ CodeRange FindCodeRange(const pb::AttributeColumn& column, const std::string& mi
   return {CountSmallerValues(column, min_key), CountSmallerValues(column, max_key + '\0')};
 }
 
+double EstimateRowShare(const pb::AttributeColumn& column, const ColumnFilter& filter) {
+  // The share of the codes counts like one more quantile, which ranks the rarest conditions.
+  double count = 0;
+  for (const CodeRange& range : filter.ranges) {
+    count += static_cast<double>(range.upper - range.lower) / column.max_code();
+  }
+  for (const uint64_t code : column.quantiles()) count += filter.ContainsCode(code) ? 1 : 0;
+  return count / (column.quantiles_size() + 1);
+}
+
 absl::StatusOr<CodeFilter> CodeFilter::Compile(const AttributeColumns& columns,
                                                const v1::Filter& filter) {
   RETURN_IF_ERROR(CheckFilterSize(filter));
@@ -140,8 +150,13 @@ void CodeFilter::AddCondition(const AttributeColumns& columns, int column_index,
   if (column == columns_.end()) {
     column = columns_.insert(column, {column_index, {{0, columns[column_index].max_code()}}});
   }
-  can_use_value_lists_ |= columns[column_index].has_value_lists();
   column->ranges = IntersectRanges(column->ranges, ranges);
+  if (!HasValueLists(columns[column_index])) return;
+  if (const double share = EstimateRowShare(columns[column_index], *column);
+      share < value_group_share_) {
+    value_group_share_ = share;
+    value_group_ = std::count_if(columns.begin(), columns.begin() + column_index, HasValueLists);
+  }
 }
 
 bool CodeFilter::IsUnsatisfiable() const {

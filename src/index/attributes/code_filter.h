@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -41,6 +42,12 @@ struct ColumnFilter {
   std::vector<CodeRange> ranges;  // Non-empty, disjoint and ascending.
 };
 
+// Value lists have no copies, so they cost more than other lists for a condition with this share.
+inline constexpr double kMaxValueListRowShare = 0.35;
+
+// The share of all rows that `filter` accepts, to about 1%.
+double EstimateRowShare(const pb::AttributeColumn& column, const ColumnFilter& filter);
+
 // Immutable and thread-safe. The default accepts every row.
 class CodeFilter {
  public:
@@ -55,8 +62,9 @@ class CodeFilter {
 
   std::span<const ColumnFilter> columns() const { return columns_; }
 
-  // Whether a condition is on an attribute with value lists.
-  bool can_use_value_lists() const { return can_use_value_lists_; }
+  // Among the groups of value lists that each partition has, the index of the one with the fewest
+  // rows to read. Nothing if none is of use.
+  std::optional<uint32_t> value_group() const { return value_group_; }
 
   // Whether some column has no value that meets its conditions.
   bool IsUnsatisfiable() const;
@@ -66,7 +74,8 @@ class CodeFilter {
 
  private:
   std::vector<ColumnFilter> columns_;
-  bool can_use_value_lists_ = false;
+  std::optional<uint32_t> value_group_;
+  double value_group_share_ = kMaxValueListRowShare;
 };
 
 }  // namespace flashvec

@@ -24,7 +24,7 @@ constexpr size_t kMaxTotalBucketCount = 96;
 constexpr size_t kLevelBits = 4;
 constexpr uint32_t kMaxLevel = 15;
 constexpr size_t kSamplesPerList = 2;
-// The first byte of a summary is 1 for value lists.
+// The first byte of a summary is 0, or for value lists, the index of their column plus 1.
 constexpr size_t kSummaryHeaderBytes = 1;
 // The match rate of a group's samples includes this many matches at the rate of all groups.
 constexpr float kPriorMatchCount = 3;
@@ -41,7 +41,6 @@ struct ColumnSection {
   size_t code_bits;
   size_t levels_offset;
   size_t samples_offset;
-  bool has_value_lists;
 };
 
 struct SummaryLayout {
@@ -52,33 +51,22 @@ struct SummaryLayout {
       const size_t code_bits = GetIdWidth(column.max_code());
       const size_t samples_offset = list_bytes + GetPackedIdBytes(bucket_count, kLevelBits);
       sections.push_back({(column.max_code() - 1) / bucket_count + 1, bucket_count, code_bits,
-                          list_bytes, samples_offset, column.has_value_lists()});
+                          list_bytes, samples_offset});
       list_bytes = samples_offset + GetPackedIdBytes(kSamplesPerList, code_bits);
     }
   }
 
   size_t GetListOffset(size_t list) const { return kSummaryHeaderBytes + list * list_bytes; }
+  // Value lists are followed by the smallest and the largest code of each.
+  size_t GetGroupBytes(size_t list_count, std::optional<int> value_column) const {
+    const size_t code_bits = value_column ? sections[*value_column].code_bits : 0;
+    return GetListOffset(list_count) + GetPackedIdBytes(2 * list_count, code_bits) +
+           kPackedIdPadding;
+  }
 
   absl::InlinedVector<ColumnSection, kMaxAttributeColumnCount> sections;
   size_t list_bytes = 0;
 };
-
-using SampledEntries = std::array<size_t, kSamplesPerList>;
-
-SampledEntries ChooseSamples(const Codec& codec, const char* list, bool is_value_list) {
-  const auto header = LoadUnaligned<ListHeader>(list);
-  if (!is_value_list) {
-    return {CombineHashes(0, header.packed_list_id) % header.entry_count,
-            CombineHashes(1, header.packed_list_id) % header.entry_count};
-  }
-  const auto& columns = codec.ToProto().attributes();
-  const auto column = std::ranges::find_if(columns, &pb::AttributeColumn::has_value_lists);
-  const char* codes = list + codec.layout().attribute_offsets[column - columns.begin()];
-  const auto [first, last] = std::ranges::minmax(
-      std::views::iota(0U, header.entry_count), {},
-      [&](size_t entry) { return ReadPackedId(codes, GetIdWidth(column->max_code()), entry); });
-  return {first, last};
-}
 
 // Rounds at random, so that the sum over many lists has no bias, but never down to 0.
 uint32_t QuantizeShare(double share, uint64_t hash) {
@@ -90,10 +78,9 @@ uint32_t QuantizeShare(double share, uint64_t hash) {
 }
 
 void SummarizeList(const Codec& codec, const SummaryLayout& layout, const char* list,
-                   bool is_value_list, char* summary) {
+                   char* summary) {
   const auto header = LoadUnaligned<ListHeader>(list);
   if (header.entry_count == 0) return;
-  const SampledEntries sampled_entries = ChooseSamples(codec, list, is_value_list);
   for (size_t column = 0; const ColumnSection& section : layout.sections) {
     const char* codes = list + codec.layout().attribute_offsets[column++];
     std::array<double, kMaxBucketCount> counts = {};
@@ -107,8 +94,9 @@ void SummarizeList(const Codec& codec, const SummaryLayout& layout, const char* 
                     kLevelBits, bucket, summary + section.levels_offset);
     }
     for (size_t sample = 0; sample < kSamplesPerList; ++sample) {
-      WritePackedId(ReadPackedId(codes, section.code_bits, sampled_entries[sample]),
-                    section.code_bits, sample, summary + section.samples_offset);
+      const size_t entry = CombineHashes(sample, header.packed_list_id) % header.entry_count;
+      WritePackedId(ReadPackedId(codes, section.code_bits, entry), section.code_bits, sample,
+                    summary + section.samples_offset);
     }
   }
 }
@@ -144,14 +132,6 @@ class SummaryCondition {
     return filter_->ContainsCode(section_.ReadSample(summary, sample));
   }
 
-  // Whether no code from the first to the second sample of a value list is accepted.
-  bool ExcludesValueList(const char* summary) const {
-    if (!section_.has_value_lists) return false;
-    const auto range = std::ranges::lower_bound(filter_->ranges, section_.ReadSample(summary, 0),
-                                                {}, &CodeRange::upper);
-    return range == filter_->ranges.end() || range->lower >= section_.ReadSample(summary, 1);
-  }
-
  private:
   const ColumnFilter* filter_;
   ColumnSection section_;
@@ -165,11 +145,37 @@ struct SampleCounts {
 };
 
 struct GroupSummary {
-  uint64_t first_list;     // Packed.
-  std::string_view bytes;  // Empty if they are malformed, which excludes no list.
-  SampleCounts samples;
+  GroupSummary(const GroupBlock& block, const SummaryLayout& layout, const CodeFilter& filter)
+      : first_list(block.first_list().Pack()) {
+    const std::string_view summary = block.attribute_summary();
+    if (summary.empty() || static_cast<uint8_t>(summary[0]) > layout.sections.size()) return;
+    const auto value_column = summary[0] == 0 ? std::nullopt : std::optional(summary[0] - 1);
+    if (summary.size() != layout.GetGroupBytes(block.list_count(), value_column)) return;
+    bytes = summary.data();
+    for (const ColumnFilter& column : filter.columns()) {
+      if (column.column_index != value_column) continue;
+      value_filter = &column;
+      code_bounds = bytes + layout.GetListOffset(block.list_count());
+      code_bits = layout.sections[column.column_index].code_bits;
+    }
+  }
 
-  bool has_value_lists() const { return bytes.starts_with('\1'); }
+  bool ExcludesValueList(size_t list) const {
+    if (value_filter == nullptr) return false;
+    const auto range = std::ranges::lower_bound(value_filter->ranges,
+                                                ReadPackedId(code_bounds, code_bits, 2 * list), {},
+                                                &CodeRange::upper);
+    return range == value_filter->ranges.end() ||
+           range->lower >= ReadPackedId(code_bounds, code_bits, 2 * list + 1);
+  }
+
+  uint64_t first_list;          // Packed.
+  const char* bytes = nullptr;  // Null if they are malformed, which excludes no list.
+  SampleCounts samples;
+  // Only for value lists.
+  const ColumnFilter* value_filter = nullptr;
+  const char* code_bounds = nullptr;
+  size_t code_bits = 0;
 };
 
 // Returns the least share that the histogram of a condition allows.
@@ -178,7 +184,6 @@ float BoundEligibleShare(std::span<const SummaryCondition> conditions, const cha
   float bound = HUGE_VALF;
   const SummaryCondition* tightest = conditions.data();
   for (const SummaryCondition& condition : conditions) {
-    if (group.has_value_lists() && condition.ExcludesValueList(summary)) return 0;
     if (const float share = condition.SumBuckets(summary); share < bound) {
       bound = share;
       tightest = &condition;
@@ -209,18 +214,26 @@ float EstimateMatchRate(std::span<const GroupSummary> groups) {
 
 }  // namespace
 
-size_t GetListSummaryBytes(const AttributeColumns& columns) {
-  return SummaryLayout(columns).list_bytes;
-}
-
-std::string SummarizeAttributes(const Codec& codec, std::string_view lists, bool are_value_lists) {
+std::string SummarizeAttributes(const Codec& codec, std::string_view lists,
+                                std::optional<int> value_column) {
   const size_t list_count = lists.size() / codec.list_bytes();
   const SummaryLayout layout(codec.ToProto().attributes());
-  std::string summary(layout.GetListOffset(list_count) + kPackedIdPadding, '\0');
-  summary[0] = are_value_lists ? 1 : 0;
-  for (size_t list = 0; list < list_count; ++list) {
-    SummarizeList(codec, layout, &lists[list * codec.list_bytes()], are_value_lists,
-                  &summary[layout.GetListOffset(list)]);
+  std::string summary(layout.GetGroupBytes(list_count, value_column), '\0');
+  summary[0] = static_cast<char>(value_column.value_or(-1) + 1);
+  for (size_t index = 0; index < list_count; ++index) {
+    const char* list = &lists[index * codec.list_bytes()];
+    const auto header = LoadUnaligned<ListHeader>(list);
+    const Codec& list_codec = codec.GetListCodec(header.primary_count);
+    SummarizeList(list_codec, layout, list, &summary[layout.GetListOffset(index)]);
+    if (!value_column) continue;
+    const char* codes = list + list_codec.layout().attribute_offsets[*value_column];
+    const size_t code_bits = layout.sections[*value_column].code_bits;
+    const auto read_code = [&](size_t entry) { return ReadPackedId(codes, code_bits, entry); };
+    const auto entries = std::views::iota(0U, header.entry_count);
+    const auto [min_code, max_code] =
+        std::ranges::minmax(std::views::transform(entries, read_code));
+    WritePackedId(min_code, code_bits, 2 * index, &summary[layout.GetListOffset(list_count)]);
+    WritePackedId(max_code, code_bits, 2 * index + 1, &summary[layout.GetListOffset(list_count)]);
   }
   return summary;
 }
@@ -234,12 +247,8 @@ void EstimateEligibleShares(const Codec& codec, const CodeFilter& filter,
     conditions.emplace_back(column, layout.sections[column.column_index]);
   }
   std::vector<GroupSummary> groups;
-  for (const GroupBlock* block : blocks) {
-    const std::string_view bytes = block->attribute_summary();
-    const bool is_valid =
-        bytes.size() == layout.GetListOffset(block->list_count()) + kPackedIdPadding;
-    groups.push_back({block->first_list().Pack(), is_valid ? bytes : ""});
-  }
+  groups.reserve(blocks.size());
+  for (const GroupBlock* block : blocks) groups.emplace_back(*block, layout, filter);
   std::ranges::sort(groups, {}, &GroupSummary::first_list);
 
   shares.clear();
@@ -248,10 +257,11 @@ void EstimateEligibleShares(const Codec& codec, const CodeFilter& filter,
     const uint64_t id = list.id.Pack();
     GroupSummary& group =
         *std::prev(std::ranges::upper_bound(groups, id, {}, &GroupSummary::first_list));
+    if (group.ExcludesValueList(id - group.first_list)) continue;
     const size_t offset = layout.GetListOffset(id - group.first_list);
     const float bound =
-        group.bytes.empty() ? 1 : BoundEligibleShare(conditions, &group.bytes[offset], group);
-    if (bound == 0 && group.has_value_lists()) continue;
+        group.bytes == nullptr ? 1 : BoundEligibleShare(conditions, &group.bytes[offset], group);
+    if (bound == 0 && group.value_filter != nullptr) continue;
     lists[shares.size()] = list;
     shares.push_back(bound);
     list_groups.push_back(&group);

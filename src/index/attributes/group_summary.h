@@ -3,7 +3,7 @@
 // samples of many lists estimate how many of those meet the whole filter.
 #pragma once
 
-#include <cstddef>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -15,11 +15,10 @@
 
 namespace flashvec {
 
-size_t GetListSummaryBytes(const AttributeColumns& columns);
-
-// `lists` are the concatenated lists of one group, from EncodeList. The samples of a value list are
-// its entries with the smallest and the largest value.
-std::string SummarizeAttributes(const Codec& codec, std::string_view lists, bool are_value_lists);
+// `lists` are the concatenated lists of one group, from EncodeList. `value_column` is set for the
+// value lists of that attribute.
+std::string SummarizeAttributes(const Codec& codec, std::string_view lists,
+                                std::optional<int> value_column);
 
 // Replaces `shares` with the expected eligible entries of each of `lists`, which are in `blocks`,
 // as a share of the list capacity. A share is 0 only if the list certainly has none. Such a list is

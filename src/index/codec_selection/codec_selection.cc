@@ -183,12 +183,17 @@ absl::StatusOr<Codec> ChooseCodec(MatrixView sample, MatrixView queries, CodecOp
                                                            : ResizeCodec(trained, options);
 }
 
-uint32_t ChooseCopyCount(const pb::Codec& codec, uint32_t max_count) {
+double ComputeAffordableCopies(const pb::Codec& codec) {
   const double replica_bytes =
       kFlashBudgetBytes / 2 * std::max(1.0, codec.dimension() / kBudgetDimension);
-  const auto count =
-      static_cast<uint32_t>(replica_bytes * codec.list_capacity() / codec.list_bytes());
-  return std::clamp(count, 1U, max_count);
+  return replica_bytes * codec.list_capacity() / codec.list_bytes();
+}
+
+uint32_t ChooseCopyCount(const pb::Codec& codec, uint32_t max_count) {
+  const auto column_count =
+      std::ranges::count_if(codec.attributes(), &pb::AttributeColumn::is_selective);
+  const double count = ComputeAffordableCopies(codec) - kCopiesPerValueListColumn * column_count;
+  return static_cast<uint32_t>(std::clamp<double>(count, 1, max_count));
 }
 
 }  // namespace flashvec

@@ -40,6 +40,12 @@ struct CodecRequirements {
 absl::StatusOr<Codec> ChooseCodec(MatrixView sample, MatrixView queries, CodecOptions options,
                                   const CodecRequirements& requirements);
 
+// The room of one attribute's value lists, which are more precise and not all full.
+inline constexpr double kCopiesPerValueListColumn = 1.5;
+
+// The entries for each vector with which two replicas of the lists fill the flash budget.
+double ComputeAffordableCopies(const pb::Codec& codec);
+
 // The mean number of lists that hold a vector: up to `max_count`, as far as two replicas of the
 // lists fit the flash budget.
 uint32_t ChooseCopyCount(const pb::Codec& codec, uint32_t max_count);

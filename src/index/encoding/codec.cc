@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
 #include <vector>
 
 #include <absl/strings/str_format.h>
@@ -147,12 +148,21 @@ void SetDistantCenter(MatrixView sample, pb::Codec& proto) {
   }
 }
 
+pb::Codec MakeValueListProto(pb::Codec proto) {
+  proto.set_code_words(proto.value_list_code_words());
+  proto.clear_value_list_code_words();
+  proto.set_factor_bytes(ChooseFactorBytes(32.0 * proto.code_words() / proto.dimension()));
+  FillList(proto.list_bytes(), proto);
+  return proto;
+}
+
 }  // namespace
 
 struct Codec::State {
   pb::Codec proto;
   ListLayout layout;
   std::vector<Transform> transforms;  // Views of `proto`.
+  std::optional<Codec> value_list_codec;
 };
 
 absl::StatusOr<Codec> Codec::FromProto(const pb::Codec& proto) {
@@ -163,7 +173,15 @@ absl::StatusOr<Codec> Codec::FromProto(const pb::Codec& proto) {
                      Transform::Create(message, proto.metric(), proto.dimension()));
     state->transforms.push_back(transform);
   }
+  if (proto.value_list_code_words() > 0) {
+    ASSIGN_OR_RETURN(state->value_list_codec, FromProto(MakeValueListProto(proto)));
+  }
   return Codec(std::move(state));
+}
+
+const Codec& Codec::GetValueListCodec() const {
+  const std::optional<Codec>& codec = state_->value_list_codec;
+  return codec ? *codec : *this;
 }
 
 const pb::Codec& Codec::ToProto() const { return state_->proto; }
@@ -200,6 +218,15 @@ absl::StatusOr<Codec> ResizeCodec(const Codec& trained, const CodecOptions& opti
     *proto.mutable_transforms() = trained.ToProto().transforms();
   }
   return Codec::FromProto(proto);
+}
+
+void RaiseValueListPrecision(double bits_per_dimension, pb::Codec& proto) {
+  if (proto.encoding() != kResidualEncoding) return;
+  const auto added_words =
+      static_cast<size_t>(std::ceil(bits_per_dimension * proto.dimension() / 32));
+  proto.set_value_list_code_words(
+      std::min<size_t>(proto.code_words() + added_words, GetMaxCodeWords(proto.dimension())));
+  if (MakeValueListProto(proto).list_capacity() == 0) proto.clear_value_list_code_words();
 }
 
 }  // namespace flashvec

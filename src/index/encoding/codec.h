@@ -50,6 +50,12 @@ class Codec {
   // The mean size of one component's code, without ids and factors.
   double GetBitsPerDimension() const;
 
+  // A list without primaries is a value list, which may have more precise codes and fewer entries.
+  const Codec& GetValueListCodec() const;
+  const Codec& GetListCodec(size_t primary_count) const {
+    return primary_count > 0 ? *this : GetValueListCodec();
+  }
+
   // For the encoders and scorers in index/encoding.
   const ListLayout& layout() const;
   std::span<const Transform> transforms() const;
@@ -85,5 +91,8 @@ absl::StatusOr<Codec> TrainCodec(MatrixView sample, const CodecOptions& options)
 // Like TrainCodec, but keeps the transforms of `trained`, which has the metric of `options`. They
 // do not depend on the precision or the list size, and take nearly all of the training time.
 absl::StatusOr<Codec> ResizeCodec(const Codec& trained, const CodecOptions& options);
+
+// Adds about `bits_per_dimension` to the codes of value lists, if they are residual and have room.
+void RaiseValueListPrecision(double bits_per_dimension, pb::Codec& proto);
 
 }  // namespace flashvec

@@ -40,9 +40,10 @@ void WriteAttributeCodes(const Codec& codec, std::span<const ListEntry> entries,
 }
 
 // Returns the defect of a list that has the codec's size.
-absl::Status CheckContents(const Codec& codec, uint64_t list_set_id, ListId list_id,
+absl::Status CheckContents(const Codec& version_codec, uint64_t list_set_id, ListId list_id,
                            std::span<const char> list) {
   const auto header = LoadUnaligned<ListHeader>(list.data());
+  const Codec& codec = version_codec.GetListCodec(header.primary_count);
   if (const uint32_t checksum = ComputeListChecksum(list); checksum != header.checksum) {
     return absl::DataLossError(
         absl::StrFormat("checksum is %08x; the header has %08x", checksum, header.checksum));
@@ -70,9 +71,11 @@ absl::Status CheckContents(const Codec& codec, uint64_t list_set_id, ListId list
 
 }  // namespace
 
-void EncodeList(const Codec& codec, uint64_t list_set_id, ListId list_id,
+void EncodeList(const Codec& version_codec, uint64_t list_set_id, ListId list_id,
                 std::span<const ListEntry> entries, MatrixView vectors, std::span<char> list,
                 std::span<const uint64_t> attribute_codes) {
+  const Codec& codec =
+      version_codec.GetListCodec(std::ranges::count_if(entries, &ListEntry::is_primary));
   CHECK_EQ(attribute_codes.size(), vectors.row_count() * codec.ToProto().attributes_size());
   CHECK_EQ(list.size(), codec.list_bytes());
   CHECK_LE(entries.size(), codec.list_capacity());
@@ -115,8 +118,9 @@ absl::Status VerifyList(const Codec& codec, uint64_t list_set_id, ListId list_id
       absl::StrFormat("list %d:%d: %s", list_id.partition, list_id.index, status.message()));
 }
 
-ListIds DecodeListIds(const Codec& codec, std::span<const char> list) {
+ListIds DecodeListIds(const Codec& version_codec, std::span<const char> list) {
   const auto header = LoadUnaligned<ListHeader>(list.data());
+  const Codec& codec = version_codec.GetListCodec(header.primary_count);
   const size_t byte_count = GetPackedIdBytes(header.entry_count, codec.id_bits());
   std::vector<char> packed(byte_count + kPackedIdPadding);
   std::memcpy(packed.data(), list.data() + codec.layout().ids_offset, byte_count);

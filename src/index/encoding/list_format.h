@@ -27,8 +27,8 @@ struct ListEntry {
 // Overwrites all codec.list_bytes() bytes of `list`. `entries` has at most codec.list_capacity()
 // elements, possibly none, with distinct ids that fit in codec.id_bits(). `vectors` are canonical.
 // The bytes depend neither on the order of `entries` nor on the CPU. `attribute_codes` are
-// [row of `vectors`, attribute of `codec`].
-void EncodeList(const Codec& codec, uint64_t list_set_id, ListId list_id,
+// [row of `vectors`, attribute]. `codec` is version_codec.GetListCodec for the entries.
+void EncodeList(const Codec& version_codec, uint64_t list_set_id, ListId list_id,
                 std::span<const ListEntry> entries, MatrixView vectors, std::span<char> list,
                 std::span<const uint64_t> attribute_codes = {});
 
@@ -47,6 +47,6 @@ struct ListIds {
 };
 
 // `list` must have passed VerifyList.
-ListIds DecodeListIds(const Codec& codec, std::span<const char> list);
+ListIds DecodeListIds(const Codec& version_codec, std::span<const char> list);
 
 }  // namespace flashvec

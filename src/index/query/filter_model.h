@@ -5,9 +5,11 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 #include "flashvec/internal/probe_model.pb.h"
 #include "index/attributes/attribute_tuple.h"
+#include "index/routing/group_block.h"
 
 namespace flashvec {
 
@@ -20,8 +22,18 @@ inline constexpr uint32_t kUnlimitedFilterBudget = UINT32_MAX;
 // The kind of a filter on one attribute is the index of its column, and this that of all others.
 inline constexpr uint32_t kConjunctionKind = kMaxAttributeColumnCount;
 
-inline constexpr size_t kFilterFeatureCount = 14;
+inline constexpr size_t kFilterFeatureCount = 33;
 using FilterFeatures = std::array<float, kFilterFeatureCount>;
+
+struct EligibleList {
+  uint32_t rank = 0;  // Its index among the candidates.
+  float share = 0;    // Positive; see EstimateEligibleShares.
+};
+
+// `lists` are in the order of reading, and not empty. The features are finite.
+FilterFeatures ComputeFilterFeatures(std::span<const ScoredList> candidates,
+                                     std::span<const EligibleList> lists,
+                                     double unfiltered_list_count);
 
 bool IsValidFilterKnot(const pb::FilterKnot& knot);
 

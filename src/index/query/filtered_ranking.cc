@@ -1,13 +1,13 @@
 #include "index/query/filtered_ranking.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include <hwy/contrib/sort/vqsort.h>
 
 #include "index/attributes/code_filter.h"
 #include "index/kernels/sort_key.h"
-#include "util/portable_math.h"
 
 namespace flashvec {
 namespace {
@@ -30,12 +30,6 @@ constexpr double kRankedMassRatio = 2;
 // Above this eligible share of the nearest lists, their copies save more reads than value lists do.
 constexpr double kMaxShareForValueLists = 0.2;
 
-float ComputeLogRatio(double numerator, double denominator) {
-  // The argument order maps NaN, which equal or infinite scores cause, to the lower limit.
-  return static_cast<float>(
-      PortableLog2(std::min(0x1p16, std::max(0x1p-16, numerator / denominator))));
-}
-
 }  // namespace
 
 void FilteredRanking::Start(const RoutingData& routing, const Query& query) {
@@ -52,7 +46,7 @@ RankingOptions FilteredRanking::GetOptions() const {
   if (uses_value_lists_) {
     return {.group_count = hwy::DivCeil(width_, kCandidatesPerValuePartition),
             .candidate_limit = std::numeric_limits<uint32_t>::max(),
-            .ranks_value_lists = true};
+            .value_group = query_.filter->value_group()};
   }
   return {
       .group_count = std::max(kMinGroupRatio * query_.group_count, width_ / kCandidatesPerGroup),
@@ -72,7 +66,11 @@ bool FilteredRanking::AddRanking(ListRanking& ranking, size_t unfiltered_list_co
       return false;
     }
     if (lists_.empty()) return true;
-    ComputeFeatures(ranking.candidates());
+    features_ = ComputeFilterFeatures(
+        ranking.candidates(),
+        std::span(eligible_lists_).first(CountLists(kFeatureMassRatio * unfiltered_mass_)),
+        unfiltered_mass_);
+    has_features_ = true;
   }
   if (query_.budget == 0) {
     query_.budget = PredictFilterBudget(routing_.probe_model->proto(), *query_.filter,
@@ -91,28 +89,34 @@ bool FilteredRanking::IsWideEnough(uint32_t budget) const {
   return is_complete_ || GetTotalMass() >= kRankedMassRatio * GetMass(budget);
 }
 
-// The results in a list grow with its share, and fall about with the square of its rank.
+// The results in a list grow with its share, and fall about as its rank to the power of 1.5.
 void FilteredRanking::OrderLists(ListRanking& ranking) {
   const std::span<const ScoredList> candidates = ranking.candidates();
   // The candidates of each task are a subsequence of the merged ones.
-  std::vector<const float*> next_shares(routing_.shard_map->shard_count());
-  for (const ShardTask& task : ranking.tasks())
-    next_shares[task.shard] = task.eligible_shares.data();
+  std::vector<const float*> next_shares(size_t{2} * routing_.shard_map->shard_count());
+  const auto get_task_index = [](const auto& item) {
+    return 2 * item.shard + (item.is_home ? 1 : 0);
+  };
+  for (const ShardTask& task : ranking.tasks()) {
+    next_shares[get_task_index(task)] = task.eligible_shares.data();
+  }
   std::vector<float> shares(candidates.size());
   std::vector<uint64_t> keys;
   for (uint32_t rank = 0; rank < candidates.size(); ++rank) {
-    shares[rank] = *next_shares[candidates[rank].shard]++;
+    shares[rank] = *next_shares[get_task_index(candidates[rank])]++;
     const auto position = static_cast<float>(rank + 1);
-    if (shares[rank] > 0) keys.push_back(MakeSortKey(position * position / shares[rank], rank));
+    if (shares[rank] > 0)
+      keys.push_back(MakeSortKey(position * std::sqrt(position) / shares[rank], rank));
   }
   hwy::VQSort(keys.data(), keys.size(), hwy::SortAscending());
 
   lists_.clear();
-  ranks_.clear();
+  eligible_lists_.clear();
   masses_.clear();
   double eligible_row_count = 0;
   for (const uint64_t key : keys) {
-    const uint32_t rank = ranks_.emplace_back(GetSortKeyIndex(key));
+    const uint32_t rank = GetSortKeyIndex(key);
+    eligible_lists_.push_back({rank, shares[rank]});
     lists_.push_back(candidates[rank]);
     masses_.push_back(GetTotalMass() + shares[rank]);
     eligible_row_count += double{shares[rank]} * candidates[rank].primary_count;
@@ -126,43 +130,8 @@ void FilteredRanking::OrderLists(ListRanking& ranking) {
 
 bool FilteredRanking::ShouldUseValueLists() const {
   double mass = 0;
-  for (size_t i = 0; i < lists_.size(); ++i) {
-    if (ranks_[i] < unfiltered_mass_) mass += masses_[i] - (i > 0 ? masses_[i - 1] : 0);
-  }
-  return query_.filter->can_use_value_lists() && mass < kMaxShareForValueLists * unfiltered_mass_;
-}
-
-void FilteredRanking::ComputeFeatures(std::span<const ScoredList> candidates) {
-  const auto get_score = [&](double rank) -> double {
-    return candidates[std::min(static_cast<size_t>(rank), candidates.size() - 1)].score;
-  };
-  const auto get_score_gap = [&](double rank) {
-    return get_score(2 * rank + 4) - get_score(rank / 4);
-  };
-  auto* feature = features_.begin();
-  *feature++ = ComputeLogRatio(unfiltered_mass_, 1);
-  *feature++ =
-      std::min(0.0F, ComputeLogRatio(GetTotalMass(), kFeatureMassRatio * unfiltered_mass_));
-  for (const double mass : {unfiltered_mass_ / 4, unfiltered_mass_}) {
-    const size_t list_count = CountLists(mass);
-    double rank_sum = 0;
-    double primary_count = 0;
-    for (size_t i = 0; i < list_count; ++i) {
-      rank_sum += (masses_[i] - (i > 0 ? masses_[i - 1] : 0)) * (ranks_[i] + 0.5);
-      primary_count += lists_[i].primary_count + 1;
-    }
-    const double mean_rank = rank_sum / masses_[list_count - 1];
-    // Both are 0 without a filter, and the second also if all lists have the same share.
-    const float log_sparsity = ComputeLogRatio(list_count, masses_[list_count - 1]);
-    const float log_displacement = ComputeLogRatio(2 * mean_rank, list_count);
-    *feature++ = log_sparsity;
-    *feature++ = std::min(log_sparsity, 3.0F);
-    *feature++ = log_displacement;
-    *feature++ = std::min(log_displacement, 1.0F);
-    *feature++ = ComputeLogRatio(primary_count, list_count);
-    *feature++ = ComputeLogRatio(get_score_gap(mean_rank), get_score_gap(unfiltered_mass_ / 2));
-  }
-  has_features_ = true;
+  for (const auto [rank, share] : eligible_lists_) mass += rank < unfiltered_mass_ ? share : 0;
+  return query_.filter->value_group() && mass < kMaxShareForValueLists * unfiltered_mass_;
 }
 
 void FilteredRanking::Widen(double needed_mass) {

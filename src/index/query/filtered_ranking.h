@@ -58,7 +58,6 @@ class FilteredRanking {
  private:
   void OrderLists(ListRanking& ranking);
   bool ShouldUseValueLists() const;
-  void ComputeFeatures(std::span<const ScoredList> candidates);
   void Widen(double needed_mass);
   double GetMass(uint32_t budget) const { return unfiltered_mass_ * budget / kUnitFilterBudget; }
   double GetTotalMass() const { return masses_.empty() ? 0 : masses_.back(); }
@@ -78,10 +77,9 @@ class FilteredRanking {
   bool is_complete_ = false;
   // So few rows are eligible that the answer needs most of them.
   bool needs_all_lists_ = false;
-  // The lists that may have eligible entries, best first. For each, its index among the candidates,
-  // and the mass up to and including it.
+  // The candidates that may have eligible entries, best first, and the mass through each.
+  std::vector<EligibleList> eligible_lists_;
   std::vector<ScoredList> lists_;
-  std::vector<uint32_t> ranks_;
   std::vector<double> masses_;
 };
 

@@ -14,11 +14,11 @@ constexpr double kMinScoredShare = 0.5;
 constexpr size_t kCandidatesPerReadGroup = 3;
 
 ShardCover FindValueGroups(const RoutingData& routing, std::span<const float> query,
-                           const ShardList& homes, size_t group_count,
+                           const ShardList& homes, size_t group_count, uint32_t value_group,
                            std::vector<ScoredGroup>& groups) {
   groups.clear();
   for (const uint32_t partition : routing.router->FindPartitions(query, group_count)) {
-    groups.push_back({.id = {partition, routing.router->GetGroupCount(partition)}});
+    groups.push_back({.id = {partition, routing.router->GetGroupCount(partition) + value_group}});
   }
   if (routing.shard_map->shard_count() == 1) return {.homes = homes};
   return routing.shard_map->FindCover(homes, groups, SkipLimits());
@@ -41,10 +41,10 @@ ShardCover FindCandidateGroups(const RoutingData& routing, std::span<const float
 
 void ListRanking::Start(const RoutingData& routing, std::span<const float> query,
                         const ShardList& homes, const RankingOptions& options) {
-  cover_ = options.ranks_value_lists
-               ? FindValueGroups(routing, query, homes, options.group_count, groups_)
-               : FindCandidateGroups(routing, query, homes, options.group_count,
-                                     options.min_primary_count, groups_);
+  cover_ = options.value_group ? FindValueGroups(routing, query, homes, options.group_count,
+                                                 *options.value_group, groups_)
+                               : FindCandidateGroups(routing, query, homes, options.group_count,
+                                                     options.min_primary_count, groups_);
   const uint64_t total_weight = CreateTasks(*routing.shard_map);
   scored_task_count_ = 0;
   for (uint64_t weight = 0; const ShardTask& task : tasks_.tasks()) {

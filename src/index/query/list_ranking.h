@@ -37,8 +37,9 @@ struct RankingOptions {
   // other shards are then deferred: they are not asked for scores, and later read every list that
   // is as good as the last one chosen. That saves a round trip; see journal/query-protocol.md.
   bool may_defer_shards = false;
-  // Ranks the value lists of the best `group_count` partitions instead; see docs/format.md.
-  bool ranks_value_lists = false;
+  // If set, ranks these value lists of the best `group_count` partitions instead; see
+  // CodeFilter::value_group.
+  std::optional<uint32_t> value_group;
 };
 
 // Usage: Start, fill the `candidates` of tasks(), MergeCandidates. Not thread-safe.

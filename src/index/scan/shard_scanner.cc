@@ -1,6 +1,7 @@
 #include "index/scan/shard_scanner.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include <absl/log/check.h>
@@ -34,6 +35,7 @@ struct ShardScanner::State {
   const CodeFilter* filter = nullptr;
   EntryFilter entry_filter;
   ResidualScorer residual_scorer;
+  const Codec* scorer_codec = nullptr;  // Of its last Reset in this query.
   EntrySelector selector;
 };
 
@@ -50,15 +52,15 @@ void ShardScanner::Reset(const Codec& codec, std::span<const float> query, size_
   state_->query.assign(query.begin(), query.end());
   state_->limit = limit;
   state_->filter = filter;
-  if (codec.encoding() == kResidualEncoding) state_->residual_scorer.Reset(codec, state_->query);
+  state_->scorer_codec = nullptr;
   state_->selector.Reset(codec.id_bits());
 }
 
 void ShardScanner::Scan(std::span<const char> list, std::span<const char> next_data) {
-  const Codec& codec = *state_->codec;
-  CHECK_EQ(list.size(), codec.list_bytes());
+  CHECK_EQ(list.size(), state_->codec->list_bytes());
   PrefetchPageStarts(next_data);
   const auto header = LoadUnaligned<ListHeader>(list.data());
+  const Codec& codec = state_->codec->GetListCodec(header.primary_count);
   size_t entry_count = header.entry_count;
   if (state_->filter != nullptr) {
     entry_count =
@@ -67,6 +69,9 @@ void ShardScanner::Scan(std::span<const char> list, std::span<const char> next_d
   }
   float* distances = state_->selector.ReserveDistances(header.entry_count);
   if (codec.encoding() == kResidualEncoding) {
+    if (std::exchange(state_->scorer_codec, &codec) != &codec) {
+      state_->residual_scorer.Reset(codec, state_->query);
+    }
     state_->residual_scorer.ScoreList(header, list.data(), next_data, distances);
   } else {
     ScoreRawEntries(codec, state_->query, list.data(), header.entry_count, distances);

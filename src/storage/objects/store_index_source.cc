@@ -103,7 +103,7 @@ absl::Status StoreIndexSource::LoadGroupBlocks(std::span<const GroupId> groups) 
 
 absl::Status StoreIndexSource::CacheGroupBlocks(uint32_t partition,
                                                 std::span<const std::string> serialized_blocks) {
-  // The router lacks the group of any value lists.
+  // The router lacks the groups of any value lists.
   if (serialized_blocks.size() < router_->router().GetGroupCount(partition)) {
     return absl::DataLossError(absl::StrCat("partition ", partition, " has ",
                                             serialized_blocks.size(), " group blocks instead of ",

@@ -1,0 +1,123 @@
+// Filtered searches of a whole build.
+#include <algorithm>
+#include <fstream>
+#include <string>
+#include <vector>
+
+#include <absl/strings/str_format.h>
+#include <absl/strings/str_join.h>
+#include <gmock/gmock.h>
+
+#include "build/testing/build_fixture.h"
+#include "index/attributes/code_filter.h"
+#include "index/kernels/exact_search.h"
+#include "index/query/recall_scorer.h"
+#include "storage/objects/store_index_source.h"
+
+namespace flashvec {
+namespace {
+
+constexpr size_t kRowCount = 20'000;
+constexpr size_t kDimension = 12;
+constexpr size_t kQueryCount = 100;
+constexpr uint32_t kK = 100;
+// The columns. `price` is independent of the vectors, and `region` follows their first component.
+constexpr int kPrice = 0;
+constexpr int kRegion = 1;
+
+struct RangeCondition {
+  int column;
+  int64_t min_value;
+  int64_t max_value;
+};
+
+class FilterBuildTest : public BuildFixture {
+ protected:
+  int64_t GetValue(int column, size_t row) const {
+    return column == kPrice ? static_cast<int64_t>(row % 1000)
+                            : std::lround(100 * vectors_.row(row)[0]);
+  }
+
+  pb::BuildSpec WriteInput() {
+    pb::BuildSpec spec = MakeSpec(kL2, MatrixView(vectors_).SliceRows(0, 1));
+    spec.set_inputs(0, GetPath("rows.jsonl").string());
+    std::ofstream file(spec.inputs(0));
+    for (size_t row = 0; row < kRowCount; ++row) {
+      file << absl::StrFormat("{\"vector\": [%s], \"price\": %d, \"region\": %d}\n",
+                              absl::StrJoin(vectors_.row(row), ","), GetValue(kPrice, row),
+                              GetValue(kRegion, row));
+    }
+    for (const char* name : {"price", "region"})
+      spec.mutable_input_options()->add_attribute_columns(name);
+    spec.mutable_promise()->set_min_k(kK);
+    spec.mutable_promise()->set_max_k(kK);
+    spec.mutable_promise()->set_max_excluded_ids(0);
+    spec.set_partition_vector_count(2000);
+    spec.set_list_bytes(4096);
+    spec.set_copies(3);
+    return spec;
+  }
+
+  const Matrix vectors_ = MakeGaussianMatrix(kRowCount + kQueryCount, kDimension);
+};
+
+TEST_F(FilterBuildTest, OneScanOfFewListsKeepsThePromise) {
+  ASSERT_OK_AND_ASSIGN(const LocalBuild build, Build(WriteInput()));
+  ASSERT_OK_AND_ASSIGN(const auto source, StoreIndexSource::Open(*store_, build.manifest));
+  ASSERT_OK_AND_ASSIGN(const auto model, ProbeModel::FromProto(build.manifest.probe_model()));
+  LocalSearcher searcher = source->CreateSearcher();
+  const AttributeColumns& columns = build.manifest.codec().attributes();
+  const MatrixView queries = MatrixView(vectors_).SliceRows(kRowCount, kQueryCount);
+  size_t index_list_count = 0;
+  for (const auto& partition : build.manifest.partitions())
+    index_list_count += partition.list_count();
+
+  // About 50%, 10% and 2% of the rows for each attribute, and then fewer than kK.
+  const RangeCondition conditions[] = {
+      {kPrice, 0, 499},    {kPrice, 130, 229},    {kPrice, 7, 26}, {kRegion, 0, 999},
+      {kRegion, 128, 999}, {kRegion, -999, -205}, {kPrice, 7, 7}};
+  for (const auto& [column, min_value, max_value] : conditions) {
+    SCOPED_TRACE(absl::StrFormat("column %d from %d to %d", column, min_value, max_value));
+    CodeFilter filter;
+    filter.AddCondition(
+        columns, column,
+        {FindCodeRange(columns[column], MakeIntegerKey(min_value), MakeIntegerKey(max_value))});
+    std::vector<uint64_t> ids = MakeRowIndices(kRowCount);
+    std::erase_if(ids, [&](uint64_t id) {
+      return GetValue(column, id) < min_value || GetValue(column, id) > max_value;
+    });
+    ExactSearch exact_search(kL2, queries, kK);
+    exact_search.AddVectors(GatherRows(vectors_, ids), ids);
+    const GroundTruth exact_neighbors = std::move(exact_search).Finish();
+
+    double recall_sum = 0;
+    size_t list_count = 0;
+    for (size_t i = 0; i < kQueryCount; ++i) {
+      ASSERT_OK_AND_ASSIGN(
+          LocalAnswer answer,
+          searcher.Search(model, {.vector = queries.row(i), .k = kK, .filter = &filter}));
+      ASSERT_EQ(answer.scan_step_count, 1);
+      ASSERT_EQ(answer.ids.size(), exact_neighbors[i].size());
+      recall_sum += RecallScorer(exact_neighbors[i]).ComputeRecall(answer.ids, kK);
+      list_count += answer.scanned_list_count;
+      std::ranges::sort(answer.ids);
+      ASSERT_TRUE(std::ranges::includes(ids, answer.ids));
+    }
+    EXPECT_GE(recall_sum / kQueryCount, 0.9);
+    EXPECT_LE(list_count / kQueryCount,
+              ids.size() < kK ? index_list_count : index_list_count * 2 / 3);
+  }
+
+  // A budget that is far too low costs further scans, but no id.
+  CodeFilter filter;
+  filter.AddCondition(columns, kPrice, {{0, 40}});
+  ASSERT_OK_AND_ASSIGN(
+      const LocalAnswer answer,
+      searcher.Search(
+          model, {.vector = queries.row(0), .k = 20, .filter = &filter, .fixed_filter_budget = 1}));
+  EXPECT_GT(answer.scan_step_count, 1);
+  EXPECT_EQ(answer.ids.size(), 20);
+}
+
+}  // namespace
+}  // namespace flashvec
