@@ -76,9 +76,8 @@ has room for them. These rows use the same lists and probe model:
 So the build lowers the copies until the hot lists fit. Their size is known only from the rows' demand, so the stage
 `size-lists` clusters 2,048 rows of up to 1,024 partitions. Repeating `cluster` instead would cost `sift` 13% of its build.
 
-A distance is the mean of the copies that a query reads, so fewer copies are less precise. I had overlooked that: with
-four, `sift` failed the calibration of exclusions, and was built again with more bits. The choice of the codec now
-allows for it under `l2` and `cosine`. `rec` passed with 2, 3 and 4 copies.
+With four copies, `sift` failed the calibration of exclusions. I blamed the mean of fewer copies and gave such lists 9% more
+bits (5a67867), which failed too. The cause was [the merge](query-protocol.md#an-id-in-several-shards), and the bits are as before.
 
 A different content for every node was not built. Ten shards on `rec` keep 2 to 7 points more queries on one node than six
 do, and have a lower goodput. Repair and placement would also have to work on groups instead of shards.

@@ -10,7 +10,6 @@
 #include "build/planning/build_layout.h"
 #include "build/planning/stage_builder.h"
 #include "build/stages/draft_manifest.h"
-#include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
 #include "build/task/float_matrix.h"
 #include "index/attributes/attribute_dictionary.h"
@@ -28,7 +27,6 @@ namespace {
 constexpr double kMinListCopies = 4;
 // With this many, a query reads no more lists than it would in shards.
 constexpr double kMinUnshardedListCopies = 6;
-constexpr uint32_t kTypicalBitsPerDimension = 3;
 // Allows for the error of a sampled pb::ListSpace.
 constexpr double kListSpaceMargin = 1.05;
 // For each vector of up to kBudgetDimension components: the RAM of each configured replica.
@@ -112,20 +110,6 @@ double ComputeMaxListCopies(const pb::BuildSpec& spec, uint64_t vector_count,
   if (unsharded_copies >= kMinUnshardedListCopies) return unsharded_copies;
   const uint32_t shard_count = CountShards(spec.node_count(), spec.replica_count());
   return std::max(kMinListCopies, (node_bytes - cold_bytes / shard_count) / hot_bytes_per_copy);
-}
-
-double EstimateListCopies(const pb::BuildSpec& spec, const pb::BuildLayout& layout) {
-  const double copies = GetClusteringOptions(spec).copies;
-  if (!NeedsSizeListsStage(spec)) return copies;
-  pb::Codec typical_codec;
-  typical_codec.set_dimension(layout.dimension());
-  typical_codec.set_list_capacity(1);
-  typical_codec.set_list_bytes(sizeof(uint64_t) +
-                               layout.dimension() * kTypicalBitsPerDimension / 8);
-  pb::ListSpace space;
-  space.set_row_count(1);
-  space.set_hot_entry_count(static_cast<uint64_t>(copies));
-  return std::min(copies, ComputeMaxListCopies(spec, layout.vector_count(), typical_codec, space));
 }
 
 ShardScheme ResolveShardScheme(const pb::BuildSpec& spec, const pb::VersionManifest& lists) {

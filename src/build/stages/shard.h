@@ -15,9 +15,6 @@ namespace flashvec {
 double ComputeMaxListCopies(const pb::BuildSpec& spec, uint64_t vector_count,
                             const pb::Codec& codec, const pb::ListSpace& space);
 
-// ClusteringOptions::copies, before the codec is known, if all rows turn out to be hot.
-double EstimateListCopies(const pb::BuildSpec& spec, const pb::BuildLayout& layout);
-
 // The scheme that `spec` asks for. What it leaves open is chosen within the drive space, the flash
 // budget and the memory cap.
 ShardScheme ResolveShardScheme(const pb::BuildSpec& spec, const pb::VersionManifest& lists);

@@ -5,7 +5,6 @@
 #include "build/planning/build_layout.h"
 #include "build/planning/stage_builder.h"
 #include "build/stages/attributes.h"
-#include "build/stages/shard.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
 #include "build/stages/value_lists.h"
@@ -82,8 +81,7 @@ absl::StatusOr<Codec> FitCodec(const TaskContext& context, const VectorRecords& 
        .max_excluded_count = GetMaxExcludedCount(spec.promise(), context.layout().vector_count()),
        .recall_target = spec.promise().target(),
        .recall_quantile = spec.promise().quantile(),
-       .precision_step = context.input().round(),
-       .copies = EstimateListCopies(spec, context.layout())});
+       .precision_step = context.input().round()});
 }
 
 }  // namespace

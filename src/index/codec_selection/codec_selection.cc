@@ -57,10 +57,7 @@ double GetExclusionMissFactor(const CodecRequirements& requirements) {
 // for precision, so there is no further margin.
 bool SupportsExclusions(Metric metric, const CodecRequirements& requirements,
                         const MissRates& code_miss_rates) {
-  const double factor = metric == kInnerProduct
-                            ? 1.11
-                            : 0.76 * ComputeFourthRoot(8 / std::min(requirements.copies, 8.0));
-  const double miss_rate = factor * code_miss_rates.at_k_10;
+  const double miss_rate = (metric == kInnerProduct ? 1.11 : 0.76) * code_miss_rates.at_k_10;
   return GetExclusionMissFactor(requirements) * miss_rate <= GetMissBudget(requirements);
 }
 

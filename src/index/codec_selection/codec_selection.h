@@ -30,8 +30,6 @@ struct CodecRequirements {
   // 0 for the first build. A build that cannot reach `recall_target` with any probe count is
   // repeated with the next step.
   uint32_t precision_step = 0;
-  // The expected ClusteringOptions::copies. The mean of fewer copies is a less precise distance.
-  double copies = 8;
 };
 
 // Like TrainCodec, but replaces `options.bits_per_dimension` by the precision that is expected to

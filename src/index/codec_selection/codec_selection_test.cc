@@ -30,8 +30,6 @@ TEST_F(CodecSelectionTest, MoreExclusionsGetMoreBitsUpToRaw) {
   const double bits = ChooseBits({.min_k = 100, .max_k = 100, .max_excluded_count = 1000});
   EXPECT_GE(bits, ChooseBits({.min_k = 100, .max_k = 100}) + 2);
   EXPECT_LE(bits, kMaxBitsPerDimension);
-  EXPECT_GT(ChooseBits({.min_k = 100, .max_k = 100, .max_excluded_count = 1000, .copies = 1}),
-            bits);
   EXPECT_EQ(ChooseBits({.max_excluded_count = 10'000}), 32);
 }
 
