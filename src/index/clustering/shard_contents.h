@@ -16,7 +16,7 @@ namespace flashvec {
 // The lists of a partition.
 struct PartitionSizes {
   uint32_t list_count = 0;
-  // Any lists after these groups are one more group.
+  // Any further lists, such as value lists, count as one more group.
   std::span<const uint32_t> group_sizes;
   // They are those of the first groups.
   uint32_t hot_list_count = 0;

@@ -161,6 +161,12 @@ TEST(ShardUnitsTest, SeparatesHotGroupsFromColdOnesAndCountsTheListsAfterTheLast
   EXPECT_EQ(units.GetListCount(1), 107);
   EXPECT_EQ(units.GetGroupMask(2), kAllGroups);
   EXPECT_EQ(units.GetGroupMask(3), kAllGroups);
+
+  ShardUnits groups(Granularity::kGroups);
+  groups.AddPartition({.list_count = 10, .group_sizes = std::array{1U, 2U}});
+  ASSERT_EQ(groups.size(), 3);
+  EXPECT_EQ(groups.GetGroupMask(2), kAllGroups << 2);
+  EXPECT_EQ(groups.GetListCount(2), 7);
 }
 
 TEST(ShardSchemeTest, SpendsSpaceOnAThirdReplicaAndNeverExceedsIt) {
