@@ -55,13 +55,11 @@ void ShardUnits::AddPartition(const PartitionSizes& partition) {
   const std::span<const uint32_t> sizes = partition.group_sizes;
   // Value lists follow the groups of the router, and no unfiltered query needs them.
   const uint32_t value_list_count = partition.list_count - std::reduce(sizes.begin(), sizes.end());
+  const uint32_t bit_count =
+      std::clamp<size_t>(sizes.size() + (value_list_count > 0 ? 1 : 0), 1, kGroupMaskBits);
   std::array<uint32_t, kGroupMaskBits> sizes_by_bit = {};
-  size_t group_count = 0;
-  for (const uint32_t size : sizes) sizes_by_bit[group_count++ % kGroupMaskBits] += size;
-  if (const uint32_t rest = partition.list_count - std::reduce(sizes.begin(), sizes.end())) {
-    sizes_by_bit[group_count++ % kGroupMaskBits] += rest;
-  }
-  const uint32_t bit_count = std::clamp<size_t>(group_count, 1, kGroupMaskBits);
+  for (size_t i = 0; i < sizes.size(); ++i) sizes_by_bit[i % kGroupMaskBits] += sizes[i];
+  sizes_by_bit[sizes.size() % kGroupMaskBits] += value_list_count;
   for (uint32_t bit = 0, first_list = 0; bit < bit_count; first_list += sizes_by_bit[bit++]) {
     if (bit == 0 || first_list == partition.hot_list_count ||
         granularity_ == Granularity::kGroups) {
