@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include "build/testing/build_fixture.h"
+#include "util/testing/gaussian_matrix.h"
+#include "util/testing/status_assertions.h"
+
 namespace flashvec {
 namespace {
 
@@ -57,6 +61,25 @@ TEST(ShardStageTest, ListCopiesLeaveEveryNodeRoomForAllHotLists) {
   spec.set_node_count(200);
   EXPECT_EQ(ComputeMaxListCopies(spec, 1'000'000, codec, space), 4);
   EXPECT_GT(ComputeMaxListCopies(spec, 1'000'000, codec, pb::ListSpace()), 8);
+}
+
+using SizeListsStageTest = BuildFixture;
+
+TEST_F(SizeListsStageTest, ListsNearlyFillTheSpaceOfANode) {
+  constexpr size_t kRowCount = 20'000;
+  pb::BuildSpec spec = MakeSpec(kL2, MakeGaussianMatrix(kRowCount, 4));
+  spec.set_partition_vector_count(5'000);
+  spec.set_shard_count(10);
+  spec.set_node_count(10);
+  ASSERT_OK_AND_ASSIGN(const LocalBuild build, Build(spec));
+  uint64_t list_bytes = 0;
+  for (const pb::PartitionManifest& partition : build.manifest.partitions()) {
+    list_bytes += partition.lists().size();
+  }
+  // Eight copies would take over 128 bytes for each row.
+  EXPECT_LE(list_bytes, 115 * kRowCount);
+  EXPECT_GT(list_bytes, 100 * kRowCount);
+  EXPECT_EQ(build.manifest.shards_size(), 1);
 }
 
 }  // namespace

@@ -16,8 +16,9 @@ namespace {
 
 bool IsSorted(const ShardResultView& result) {
   for (size_t i = 0; (i = FindNonIncreasingPair(result.distances, i) + 1) < result.ids.size();) {
-    if (result.distances[i - 1] > result.distances[i] || result.ids[i - 1] > result.ids[i])
+    if (result.distances[i - 1] > result.distances[i] || result.ids[i - 1] > result.ids[i]) {
       return false;
+    }
   }
   return true;
 }
