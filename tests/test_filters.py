@@ -227,7 +227,7 @@ def test_exports_give_the_same_attributes(cluster, tmp_path, layout):
 
 def test_too_wide_attributes_fail_the_build(cluster, tmp_path):
     values = np.arange(100_001) << 45
-    columns = {name: values for name in "abcde"}
+    columns = dict.fromkeys("abcde", values)
     vectors = pa.FixedSizeListArray.from_arrays(np.arange(len(values), dtype=np.float32), 1)
     pq.write_table(pa.table({"vector": vectors, **columns}), tmp_path / "rows.parquet")
     assert "320 bits for each row; the limit is 256" in cluster.run_failing(

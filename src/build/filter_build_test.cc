@@ -47,8 +47,9 @@ class FilterBuildTest : public BuildFixture {
                               absl::StrJoin(vectors_.row(row), ","), GetValue(kPrice, row),
                               GetValue(kRegion, row));
     }
-    for (const char* name : {"price", "region"})
+    for (const char* name : {"price", "region"}) {
       spec.mutable_input_options()->add_attribute_columns(name);
+    }
     spec.mutable_promise()->set_min_k(kK);
     spec.mutable_promise()->set_max_k(kK);
     spec.mutable_promise()->set_max_excluded_ids(0);
@@ -69,8 +70,9 @@ TEST_F(FilterBuildTest, OneScanOfFewListsKeepsThePromise) {
   const AttributeColumns& columns = build.manifest.codec().attributes();
   const MatrixView queries = MatrixView(vectors_).SliceRows(kRowCount, kQueryCount);
   size_t index_list_count = 0;
-  for (const auto& partition : build.manifest.partitions())
+  for (const auto& partition : build.manifest.partitions()) {
     index_list_count += partition.list_count();
+  }
 
   // About 50%, 10% and 2% of the rows for each attribute, and then fewer than kK.
   const RangeCondition conditions[] = {

@@ -25,7 +25,7 @@ namespace {
 
 // The ends of a curve.
 constexpr uint32_t kMinBudget = kUnitFilterBudget / 256;
-constexpr uint32_t kMaxBudget = 32 * kUnitFilterBudget;
+constexpr uint32_t kMaxBudget = 256 * kUnitFilterBudget;
 
 // With fewer curves, a knot is left out.
 constexpr size_t kMinCurveCount = 40;
@@ -171,8 +171,9 @@ std::optional<double> FindOffset(const pb::RecallPromise& promise, const FilterM
     }
     requirements.mean_recall =
         promise.target() + margin.filter_deviation_count * EstimateFilterDeviation(sample, recalls);
-    if (!IsRecallBelow(std::ranges::min(checker.ComputeSlacks(recalls)), 0))
+    if (!IsRecallBelow(std::ranges::min(checker.ComputeSlacks(recalls)), 0)) {
       return offset + margin.extra_offset;
+    }
   }
   return std::nullopt;
 }

@@ -111,8 +111,9 @@ absl::Status AddSampledFilters(const TaskContext& context, const VectorRecords& 
   const pb::RecallPromise& promise = context.spec().promise();
   KeyTable keys;
   const size_t vector_bytes = context.GetVectorFormat().payload_bytes();
-  for (const std::string_view payload : sample.payloads)
+  for (const std::string_view payload : sample.payloads) {
     keys.AppendRow(payload.substr(vector_bytes));
+  }
   const FilterSampler sampler(keys);
   for (uint32_t offset = 0; offset < context.input().key_count(); offset += kQueriesPerFilter) {
     const uint32_t query = context.input().first_key() + offset;
@@ -183,8 +184,9 @@ absl::Status ReduceCandidates(const TaskContext& context, const NeighborLists& l
       const auto distance = ConsumeValue<double>(record.payload);
       neighbors->push_back({distance, ConsumeVarint(record.payload)});
     }
-    if (neighbors->size() > 2 * (depth + kMaxTieCount))
+    if (neighbors->size() > 2 * (depth + kMaxTieCount)) {
       KeepNearest(depth, kMaxTieCount, *neighbors);
+    }
     return absl::OkStatus();
   }));
   for (const auto& [key, list] : lists) {

@@ -84,8 +84,9 @@ void AppendGroup(const Codec& codec, uint32_t partition, MatrixView vectors,
 // False if every filter on it would match too many rows, as for a boolean that is true for half.
 bool CanUseValueLists(const pb::AttributeColumn& column) {
   for (uint64_t code = 0; code < column.max_code(); ++code) {
-    if (EstimateRowShare(column, {.ranges = {{code, code + 1}}}) < kMaxValueListRowShare)
+    if (EstimateRowShare(column, {.ranges = {{code, code + 1}}}) < kMaxValueListRowShare) {
       return true;
+    }
   }
   return false;
 }

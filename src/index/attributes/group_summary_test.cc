@@ -36,8 +36,9 @@ std::string EncodeLists(const Codec& codec) {
     std::vector<uint64_t> codes;
     for (uint32_t row = 0; row < vectors.row_count(); ++row) {
       entries.push_back({row, row});
-      for (const uint64_t max_code : kMaxCodes)
+      for (const uint64_t max_code : kMaxCodes) {
         codes.push_back(CombineHashes(list, codes.size()) % (max_code + 1));
+      }
     }
     EncodeList(codec, 0, {0, list}, entries, vectors,
                {&lists[list * codec.list_bytes()], codec.list_bytes()}, codes);
@@ -65,8 +66,9 @@ TEST(GroupSummaryTest, SharesEstimateTheEligibleEntriesAndExcludeNone) {
                                                {{0, {{1, 3}}}, {1, {{0, 5000}}}}};
   for (const std::vector<ColumnFilter>& conditions : filters) {
     CodeFilter filter;
-    for (const auto& [column, ranges] : conditions)
+    for (const auto& [column, ranges] : conditions) {
       filter.AddCondition(codec.ToProto().attributes(), column, ranges);
+    }
     std::vector<float> shares;
     EstimateEligibleShares(codec, filter, std::array{&std::as_const(block)}, candidates, shares);
     double expected_sum = 0;

@@ -13,7 +13,7 @@ namespace {
 
 // For a kind of which calibration had too few queries. Value lists have no copies, and need more.
 constexpr uint32_t kDefaultBudget = 4 * kUnitFilterBudget;
-constexpr uint32_t kDefaultValueListBudget = 16 * kUnitFilterBudget;
+constexpr uint32_t kDefaultValueListBudget = 64 * kUnitFilterBudget;
 
 float ComputeLogRatio(double numerator, double denominator) {
   // The argument order maps NaN, which equal or infinite scores cause, to the lower limit.
@@ -95,9 +95,8 @@ std::optional<double> InterpolateLogBudget(const pb::ProbeModel& model, uint32_t
 
 }  // namespace
 
-FilterFeatures ComputeFilterFeatures(std::span<const ScoredList> candidates,
-                                     std::span<const EligibleList> lists,
-                                     double unfiltered_list_count) {
+FilterFeatures ComputeFilterFeatures(const FilterFeatureInputs& inputs) {
+  const auto& [candidates, lists, unfiltered_list_count, local_share, mass_per_group] = inputs;
   const auto get_score = [&](double rank) -> double {
     return candidates[std::min(static_cast<size_t>(rank), candidates.size() - 1)].score;
   };
@@ -112,6 +111,8 @@ FilterFeatures ComputeFilterFeatures(std::span<const ScoredList> candidates,
   *feature++ = ComputeLogRatio(unfiltered_list_count, 1);
   *feature++ = ComputeLogRatio(SummarizePrefix(candidates, lists, HUGE_VAL).share_sum,
                                unfiltered_list_count);
+  *feature++ = ComputeLogRatio(local_share + 0x1p-10, 1);
+  *feature++ = ComputeLogRatio(mass_per_group, 1);
   for (const Prefix& prefix : {quarter, whole}) {
     *feature++ = prefix.GetLogSparsity();
     *feature++ = prefix.GetLogDisplacement();

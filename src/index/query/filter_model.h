@@ -22,7 +22,7 @@ inline constexpr uint32_t kUnlimitedFilterBudget = UINT32_MAX;
 // The kind of a filter on one attribute is the index of its column, and this that of all others.
 inline constexpr uint32_t kConjunctionKind = kMaxAttributeColumnCount;
 
-inline constexpr size_t kFilterFeatureCount = 33;
+inline constexpr size_t kFilterFeatureCount = 37;
 using FilterFeatures = std::array<float, kFilterFeatureCount>;
 
 struct EligibleList {
@@ -30,10 +30,19 @@ struct EligibleList {
   float share = 0;    // Positive; see EstimateEligibleShares.
 };
 
-// `lists` are in the order of reading, and not empty. The features are finite.
-FilterFeatures ComputeFilterFeatures(std::span<const ScoredList> candidates,
-                                     std::span<const EligibleList> lists,
-                                     double unfiltered_list_count);
+struct FilterFeatureInputs {
+  std::span<const ScoredList> candidates;
+  // In the order of reading, and not empty.
+  std::span<const EligibleList> lists;
+  // Of the lists that the unfiltered query reads.
+  double unfiltered_list_count = 0;
+  double local_share = 0;
+  // The sum of all eligible shares, divided by the ranked groups.
+  double mass_per_group = 0;
+};
+
+// The features are finite.
+FilterFeatures ComputeFilterFeatures(const FilterFeatureInputs& inputs);
 
 bool IsValidFilterKnot(const pb::FilterKnot& knot);
 

@@ -22,10 +22,12 @@ constexpr size_t kCandidatesPerValuePartition = 64;
 constexpr double kMinWidthGrowth = 2;
 constexpr double kMaxWidthGrowth = 8;
 
-// The features describe a ranking with this multiple of the unfiltered query's mass.
-constexpr double kFeatureMassRatio = 3;
-// Lists beyond the ranking would precede its last ones, so a query reads at most half of its mass.
+// Lists beyond the ranking would precede its last ones, so it has a multiple of the mass to read.
+// That of value lists is larger, since it chooses whole partitions.
 constexpr double kRankedMassRatio = 2;
+constexpr double kRankedValueMassRatio = 5;
+// The features describe the ranking for this multiple of the unfiltered query's mass.
+constexpr double kFeatureMassRatio = 1.5;
 
 // Above this eligible share of the nearest lists, their copies save more reads than value lists do.
 constexpr double kMaxShareForValueLists = 0.2;
@@ -57,19 +59,23 @@ bool FilteredRanking::AddRanking(ListRanking& ranking, size_t unfiltered_list_co
   OrderLists(ranking);
   if (unfiltered_mass_ == 0) {
     unfiltered_mass_ = static_cast<double>(unfiltered_list_count);
-    uses_value_lists_ = ShouldUseValueLists();
+    local_share_ = ComputeLocalShare();
+    uses_value_lists_ = query_.filter->value_group() && local_share_ < kMaxShareForValueLists;
     if (uses_value_lists_) return false;
   }
   if (!has_features_) {
-    if (!is_complete_ && GetTotalMass() < kFeatureMassRatio * unfiltered_mass_) {
-      Widen(kFeatureMassRatio * unfiltered_mass_);
+    const double ranked_mass = GetRankedMass(kFeatureMassRatio * unfiltered_mass_);
+    if (!is_complete_ && GetTotalMass() < ranked_mass) {
+      Widen(ranked_mass);
       return false;
     }
     if (lists_.empty()) return true;
-    features_ = ComputeFilterFeatures(
-        ranking.candidates(),
-        std::span(eligible_lists_).first(CountLists(kFeatureMassRatio * unfiltered_mass_)),
-        unfiltered_mass_);
+    features_ =
+        ComputeFilterFeatures({.candidates = ranking.candidates(),
+                               .lists = std::span(eligible_lists_).first(CountLists(ranked_mass)),
+                               .unfiltered_list_count = unfiltered_mass_,
+                               .local_share = local_share_,
+                               .mass_per_group = GetTotalMass() / ranking.groups().size()});
     has_features_ = true;
   }
   if (query_.budget == 0) {
@@ -77,7 +83,7 @@ bool FilteredRanking::AddRanking(ListRanking& ranking, size_t unfiltered_list_co
                                         uses_value_lists_, query_.probe_k, features_);
   }
   if (IsWideEnough(query_.budget)) return true;
-  Widen(kRankedMassRatio * GetMass(query_.budget));
+  Widen(GetRankedMass(GetMass(query_.budget)));
   return false;
 }
 
@@ -86,7 +92,7 @@ std::span<const ScoredList> FilteredRanking::GetLists(uint32_t budget) const {
 }
 
 bool FilteredRanking::IsWideEnough(uint32_t budget) const {
-  return is_complete_ || GetTotalMass() >= kRankedMassRatio * GetMass(budget);
+  return is_complete_ || GetTotalMass() >= GetRankedMass(GetMass(budget));
 }
 
 // The results in a list grow with its share, and fall about as its rank to the power of 1.5.
@@ -105,8 +111,8 @@ void FilteredRanking::OrderLists(ListRanking& ranking) {
   for (uint32_t rank = 0; rank < candidates.size(); ++rank) {
     shares[rank] = *next_shares[get_task_index(candidates[rank])]++;
     const auto position = static_cast<float>(rank + 1);
-    if (shares[rank] > 0)
-      keys.push_back(MakeSortKey(position * std::sqrt(position) / shares[rank], rank));
+    if (shares[rank] == 0) continue;
+    keys.push_back(MakeSortKey(position * std::sqrt(position) / shares[rank], rank));
   }
   hwy::VQSort(keys.data(), keys.size(), hwy::SortAscending());
 
@@ -128,10 +134,14 @@ void FilteredRanking::OrderLists(ListRanking& ranking) {
       is_complete_ && !uses_value_lists_ && eligible_row_count < 1.5 * query_.probe_k + 32;
 }
 
-bool FilteredRanking::ShouldUseValueLists() const {
+double FilteredRanking::GetRankedMass(double mass) const {
+  return mass * (uses_value_lists_ ? kRankedValueMassRatio : kRankedMassRatio);
+}
+
+double FilteredRanking::ComputeLocalShare() const {
   double mass = 0;
   for (const auto [rank, share] : eligible_lists_) mass += rank < unfiltered_mass_ ? share : 0;
-  return query_.filter->value_group() && mass < kMaxShareForValueLists * unfiltered_mass_;
+  return mass / unfiltered_mass_;
 }
 
 void FilteredRanking::Widen(double needed_mass) {

@@ -57,7 +57,9 @@ class FilteredRanking {
 
  private:
   void OrderLists(ListRanking& ranking);
-  bool ShouldUseValueLists() const;
+  double ComputeLocalShare() const;
+  // The mass that a ranking needs if a query reads `mass`.
+  double GetRankedMass(double mass) const;
   void Widen(double needed_mass);
   double GetMass(uint32_t budget) const { return unfiltered_mass_ * budget / kUnitFilterBudget; }
   double GetTotalMass() const { return masses_.empty() ? 0 : masses_.back(); }
@@ -70,6 +72,8 @@ class FilteredRanking {
   bool uses_value_lists_ = false;
   // 0 before the first ranking.
   double unfiltered_mass_ = 0;
+  // The eligible share of the lists that the unfiltered query reads.
+  double local_share_ = 0;
   bool has_features_ = false;
   FilterFeatures features_ = {};
 
