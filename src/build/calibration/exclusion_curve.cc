@@ -60,7 +60,8 @@ struct OpenCurve {
     const size_t last = list_counts.size() - 1;
     const double miss_rate = 1 - target;
     if (!IsRecallBelow(curve->recalls(last), 1 - miss_rate / 3)) return true;
-    const size_t list_limit = std::max(kMinEntryLimit / list_capacity, kMaxListRatio * list_counts[0]);
+    const size_t list_limit =
+        std::max(kMinEntryLimit / list_capacity, kMaxListRatio * list_counts[0]);
     if (list_counts[last] >= list_limit) return true;
     // Quantization keeps some neighbors out of reach.
     const auto half =
@@ -145,7 +146,8 @@ absl::Status MeasureExclusionCurves(double target, const ProbeModel& model,
         is_extrapolated && ranking.scanned_list_count == previous_list_count;
     previous_list_count = ranking.scanned_list_count;
     std::erase_if(open_curves, [&](const OpenCurve& open) {
-      return open.IsComplete(target, evaluator.list_capacity()) || (has_read_all_lists && !open.list_counts.empty());
+      return open.IsComplete(target, evaluator.list_capacity()) ||
+             (has_read_all_lists && !open.list_counts.empty());
     });
   }
   return absl::OkStatus();

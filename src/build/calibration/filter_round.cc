@@ -59,9 +59,9 @@ std::vector<uint32_t> GetFilterKs(const pb::ProbeModel& model) {
 bool IsCurveComplete(double target, uint32_t k, const pb::RecallCurve& curve) {
   const int last = curve.recalls_size() - 1;
   const double recall = curve.recalls(last);
-  // Quantization keeps some neighbors out of reach.
+  // Quantization keeps some neighbors out of reach. Below the target, a flat curve may still jump.
   return recall >= (1 + target) / 2 || curve.list_counts(last) >= kMaxBudget ||
-         (k >= kMinSmoothK && last >= 3 && recall > target / 2 &&
+         (k >= kMinSmoothK && last >= 3 && recall >= target &&
           recall - curve.recalls(last - 3) < (1 - target) / 20);
 }
 
@@ -106,11 +106,11 @@ struct KnotSample {
   std::vector<FitQuery> queries;
   std::vector<size_t> filter_indices;  // For each query, ascending.
 
+  std::string attribute;  // Empty for conjunctions.
+
   std::string Describe() const {
     return absl::StrFormat("with filters on %s at k=%d",
-                           knot.kind() == kConjunctionKind
-                               ? "several attributes"
-                               : absl::StrCat("attribute column ", knot.kind() + 1),
+                           attribute.empty() ? "several attributes" : "'" + attribute + "'",
                            knot.k());
   }
 };
@@ -125,6 +125,7 @@ auto GroupCurvesByKnot(std::span<const pb::QuerySample* const> samples) {
       sample.knot.set_kind(curve.kind());
       sample.knot.set_uses_value_lists(curve.uses_value_lists());
       sample.knot.set_k(curve.k());
+      sample.attribute = curve.attribute();
       sample.queries.push_back({.curve = &curve.curve()});
       sample.filter_indices.push_back(query / kQueriesPerFilter);
     }
@@ -214,6 +215,10 @@ absl::Status MeasureFilterCases(const pb::CalibrationState& state, const ProbeMo
       pb::FilterCurve& curve = *sample.add_filter_curves();
       curve.set_kind(filter_case.kind);
       curve.set_k(k);
+      if (filter_case.kind != kConjunctionKind) {
+        curve.set_attribute(
+            searcher.codec().ToProto().attributes(static_cast<int>(filter_case.kind)).name());
+      }
       RETURN_IF_ERROR(state.round() == pb::CALIBRATION_ROUND_GATE
                           ? MeasureOutcome(model, searcher, query, evaluator, curve)
                           : MeasureCurve(state.report().promise().target(), model, searcher, query,

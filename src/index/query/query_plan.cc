@@ -106,6 +106,8 @@ void QueryPlan::PlanScoring(const ShardList& homes) {
                                                        : model.GetCandidateLimit(budget_.probe_k),
       .may_defer_shards = model.proto().uses_score_threshold() && scan_step_count_ == 0};
   if (query_.filter == nullptr) return StartRanking(homes, options);
+  // The groups that a home lacks may have all eligible rows.
+  routing_.skip_limits = {};
   filtered_ranking_.Start(routing_, {.filter = query_.filter,
                                      .probe_k = budget_.probe_k,
                                      .group_count = options.group_count,
