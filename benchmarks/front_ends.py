@@ -69,7 +69,10 @@ async def measure_python_client(options: argparse.Namespace, node_pids: list[int
 
     async with flashvec.AsyncClient.from_config() as client:
         await client.search_batch(options.index, queries[:1000], K)
-        await run_load(client, "Python")
+        # Alternately, because the nodes' periodic work is a large part of their time at this rate.
+        for _ in range(3):
+            run_bench(options, "C++", "--rate", PYTHON_RATE, "-k", K, "--zipf", 0)
+            await run_load(client, "Python")
         with pause_processes([random.choice(node_pids)]):
             await run_load(client, "Python, one node paused")
 
@@ -86,7 +89,6 @@ def main() -> None:
     run_bench(options, "native saturation", *closed_loop)
     report = run_bench(options, "gRPC saturation", *closed_loop, "--front-end", "grpc")
     run_bench(options, "gRPC at 2x", "--rate", 2 * report["answered_qps"], "--front-end", "grpc")
-    run_bench(options, "C++", "--rate", PYTHON_RATE, "-k", K, "--zipf", 0)
     asyncio.run(measure_python_client(options, node_pids))
 
 
