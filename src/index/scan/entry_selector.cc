@@ -6,7 +6,6 @@
 #include <limits>
 #include <span>
 
-#include <absl/log/check.h>
 #include <hwy/contrib/sort/vqsort.h>
 
 #include "index/encoding/list_layout.h"
@@ -26,6 +25,10 @@ constexpr size_t kSampleStride = kMaxLaneCount;
 // The lists that passed through after a list have evicted its distances and ids from the L2 cache.
 constexpr size_t kPrefetchDistanceLists = 4;
 
+constexpr size_t kMinChunkSize = 16384;
+constexpr size_t kMaxIdleChunkCount = 256;
+thread_local std::vector<std::vector<float>> idle_chunks;
+
 // Reorders `keys`.
 float SelectKey(std::vector<float>& keys, size_t rank) {
   hwy::VQSelect(keys.data(), keys.size(), rank, hwy::SortAscending());
@@ -37,38 +40,51 @@ float SelectKey(std::vector<float>& keys, size_t rank) {
 void EntrySelector::Reset(size_t id_bits) {
   id_bits_ = id_bits;
   entry_count_ = 0;
-  padded_count_ = 0;
+  free_space_ = {};
+  for (; !chunks_.empty(); chunks_.pop_back()) {
+    if (idle_chunks.size() < kMaxIdleChunkCount) idle_chunks.push_back(std::move(chunks_.back()));
+  }
   lists_.clear();
   sample_.clear();
 }
 
+size_t EntrySelector::GetStoredSize(size_t entry_count) const {
+  const size_t padded_count = RoundUp(entry_count, kMaxLaneCount);
+  return padded_count +
+         RoundUp(GetPackedIdBytes(padded_count, id_bits_), kCacheLineBytes) / sizeof(float);
+}
+
 float* EntrySelector::ReserveDistances(size_t entry_count) {
-  GrowTo(padded_count_ + RoundUp(entry_count, kMaxLaneCount), distances_);
-  return distances_.data() + padded_count_;
+  const size_t size = GetStoredSize(entry_count) + CopyAverager::kIdPaddingBytes / sizeof(float);
+  if (free_space_.size() < size) {
+    std::vector<float>& chunk = chunks_.emplace_back();
+    if (!idle_chunks.empty()) {
+      chunk.swap(idle_chunks.back());
+      idle_chunks.pop_back();
+    }
+    GrowTo(std::max(kMinChunkSize, size + kCacheLineBytes / sizeof(float)), chunk);
+    const size_t unaligned_bytes = -reinterpret_cast<uintptr_t>(chunk.data()) % kCacheLineBytes;
+    free_space_ = std::span(chunk).subspan(unaligned_bytes / sizeof(float));
+  }
+  return free_space_.data();
 }
 
 void EntrySelector::AddList(uint64_t packed_list_id, size_t entry_count, const char* packed_ids) {
-  const size_t begin = padded_count_;
-  const size_t end = begin + RoundUp(entry_count, kMaxLaneCount);
-  CHECK_LE(end, UINT32_MAX);
-  std::fill(distances_.data() + begin + entry_count, distances_.data() + end, kInfinity);
-  for (size_t i = begin; i < end; i += kSampleStride) sample_.push_back(distances_[i]);
-  GrowTo(GetPackedIdBytes(end, id_bits_) + CopyAverager::kIdPaddingBytes, packed_ids_);
-  std::memcpy(&packed_ids_[GetPackedIdBytes(begin, id_bits_)], packed_ids,
-              GetPackedIdBytes(entry_count, id_bits_));
-  lists_.push_back({packed_list_id, static_cast<uint32_t>(begin), static_cast<uint32_t>(end)});
+  const std::span distances = free_space_.first(RoundUp(entry_count, kMaxLaneCount));
+  std::ranges::fill(distances.subspan(entry_count), kInfinity);
+  for (size_t i = 0; i < distances.size(); i += kSampleStride) sample_.push_back(distances[i]);
+  std::memcpy(&free_space_[distances.size()], packed_ids, GetPackedIdBytes(entry_count, id_bits_));
+  lists_.push_back({packed_list_id, distances});
   entry_count_ += entry_count;
-  padded_count_ = end;
+  const size_t size = GetStoredSize(entry_count);
+  free_space_ = free_space_.subspan(size);
   // Otherwise the stores for the next list would miss the cache.
-  if (const size_t next_end = 2 * end - begin;
-      next_end <= distances_.size() && GetPackedIdBytes(next_end, id_bits_) <= packed_ids_.size()) {
-    PrefetchEntries(end, next_end);
-  }
+  Prefetch(free_space_.data(), std::min(size, free_space_.size()) * sizeof(float));
 }
 
 void EntrySelector::Select(size_t limit, ShardResult& result) {
   // Floating-point sums then do not depend on the order in which reads completed.
-  std::ranges::sort(lists_, {}, &ListRange::packed_list_id);
+  std::ranges::sort(lists_, {}, &StoredList::packed_list_id);
   // The threshold must lie beyond the limit-th id by more than the estimates' errors. Otherwise the
   // means near the cutoff would include only the copies that are underestimated.
   const double target_id_count = static_cast<double>(limit) * 1.3 + 100;
@@ -94,19 +110,14 @@ void EntrySelector::AddEntries(float min_distance, float max_distance,
                                CopyAverager& averager) const {
   for (size_t i = 0; i < lists_.size(); ++i) {
     if (const size_t later = i + kPrefetchDistanceLists; later < lists_.size()) {
-      PrefetchEntries(lists_[later].begin, lists_[later].end);
+      const std::span distances = lists_[later].distances;
+      Prefetch(distances.data(), GetStoredSize(distances.size()) * sizeof(float));
     }
-    const ListRange& list = lists_[i];
-    averager.AddEntries({distances_.data() + list.begin, list.end - list.begin},
-                        packed_ids_.data() + GetPackedIdBytes(list.begin, id_bits_), id_bits_,
-                        min_distance, max_distance);
+    const std::span distances = lists_[i].distances;
+    averager.AddEntries(distances,
+                        reinterpret_cast<const char*>(distances.data() + distances.size()),
+                        id_bits_, min_distance, max_distance);
   }
-}
-
-void EntrySelector::PrefetchEntries(size_t begin, size_t end) const {
-  Prefetch(distances_.data() + begin, (end - begin) * sizeof(float));
-  Prefetch(packed_ids_.data() + GetPackedIdBytes(begin, id_bits_),
-           GetPackedIdBytes(end - begin, id_bits_));
 }
 
 }  // namespace flashvec

@@ -14,7 +14,10 @@ namespace flashvec {
 // then estimates a threshold from a sample, and decodes and averages only the entries below it. A
 // running threshold would discard little: with 8 copies and k = 2,000, one entry in six is needed.
 //
-// Not thread-safe. Allocates only while its buffers grow.
+// Entries are stored in chunks, which Reset returns to a pool of the calling thread. One array for
+// each selector would grow to the largest query, and cause page faults in every burst of queries.
+//
+// Not thread-safe.
 class EntrySelector {
  public:
   void Reset(size_t id_bits);
@@ -29,25 +32,24 @@ class EntrySelector {
   void Select(size_t limit, ShardResult& result);
 
  private:
-  // A range of `distances_` and `packed_ids_`.
-  struct ListRange {
+  // The padded distances of a list, which its packed ids follow.
+  struct StoredList {
     uint64_t packed_list_id;
-    uint32_t begin;
-    uint32_t end;
+    std::span<const float> distances;
   };
 
   // Adds the entries with a distance in [min_distance, max_distance] to `averager`.
   void AddEntries(float min_distance, float max_distance, CopyAverager& averager) const;
-  void PrefetchEntries(size_t begin, size_t end) const;
+  // Returns the elements of a chunk that a list of `entry_count` entries occupies.
+  size_t GetStoredSize(size_t entry_count) const;
 
   size_t id_bits_ = 0;
   size_t entry_count_ = 0;
-  // The elements in use of `distances_` and `packed_ids_`, with every list's padding.
-  size_t padded_count_ = 0;
-  std::vector<ListRange> lists_;
-  std::vector<float> distances_;
-  std::vector<char> packed_ids_;
-  // Every kSampleStride-th element of `distances_`, in any order.
+  std::vector<StoredList> lists_;
+  std::vector<std::vector<float>> chunks_;
+  // The unused end of the last chunk.
+  std::span<float> free_space_;
+  // Every kSampleStride-th distance, in any order.
   std::vector<float> sample_;
 };
 

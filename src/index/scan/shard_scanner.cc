@@ -84,4 +84,6 @@ void ShardScanner::Scan(std::span<const char> list, std::span<const char> next_d
 
 void ShardScanner::Finish(ShardResult& result) { state_->selector.Select(state_->limit, result); }
 
+void ShardScanner::ReleaseEntries() { state_->selector.Reset(/*id_bits=*/0); }
+
 }  // namespace flashvec

@@ -40,6 +40,9 @@ class ShardScanner {
   // query may continue with further lists; the next Finish then covers all lists since Reset.
   void Finish(ShardResult& result);
 
+  // Ends the query, and lets the thread's other scanners reuse the memory of its entries.
+  void ReleaseEntries();
+
  private:
   struct State;
   std::unique_ptr<State> state_;

@@ -57,6 +57,7 @@ Task<absl::StatusOr<ReadCost>> ShardSearcher::ScanLists(ShardScope scope,
     CO_RETURN_IF_ERROR(co_await lists_.FetchLists(scope, read.missing_ids, scan_list));
   }
   scanner->Finish(task.result);
+  scanner->ReleaseEntries();
   context_.counters.RecordEvent(Event::kListScanned, task.lists.size());
   co_return read.cost;
 }

@@ -32,7 +32,6 @@ class ShardSearcher {
   ThreadContext& context_;
   GroupCache* const group_cache_ = context_.options.group_cache;
   ListLoader lists_{context_};
-  // Each keeps the buffers of the largest query that it has seen.
   ObjectPool<ShardScanner> scanners_{/*max_idle_count=*/32};
 };
 
