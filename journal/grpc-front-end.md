@@ -37,6 +37,18 @@ gRPC reaches over 90% of the native rate. The goal of 1.6 times its earlier rate
 machine gRPC's threads had spare cores, and it already reached 61-88% of the native rate. The goal of 8 ms
 under overload is missed too; how much of that latency arose in the load generator was not measured.
 
+With each node bound to one core, on an idle Zen 3 VM:
+
+| | 034a1ee | 1fb07d5 |
+| --- | --- | --- |
+| Native saturation, queries/s | 23,184, 25,870, 27,470 | 25,624, 26,623, 23,025 |
+| gRPC saturation | 16,513, 15,669, 16,448 | 23,062, 23,430, 20,259 |
+| Native CPU, ms per query | 0.80, 0.75, 0.71 | 0.66, 0.64, 0.73 |
+| gRPC CPU | 1.18, 1.22, 1.21 | 0.77, 0.76, 0.87 |
+
+That is 1.40 times the earlier rate, and 88% to 90% of the native one. gRPC and forwarding add 0.12 ms instead of 0.47. The
+goal of 1.6 would need all of the native rate, so the search now bounds it, not the front end.
+
 ## An empty header lost answers
 
 The first version sent `grpc-message` with every status, empty for OK, which the protocol permits. In the fault

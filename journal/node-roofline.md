@@ -222,7 +222,68 @@ alternating runs with trials of 2 s on a quiet machine.
 | `rec` | 11,648, 11,698, 11,082 | 12,714, 12,273, 10,656 | 1.05 | 1.7 |
 | `sift` | 7,864, 7,262, 7,806 | Its build did not finish in the time allowed | | 1.3 |
 
-`rec` saturates 1.26 times higher, but misses the service level above 11.4 busy cores, where 034a1ee holds 14.7. The
-cause is not known. Two guesses: a thread hands a query only to one with less than half of its queue, and the load
-that a reply reports is that of the receiving thread alone. Either could also explain why 28 threads reach only 0.69
-times the rate of 28 one-thread nodes.
+`rec` saturated 1.26 times higher, but missed the service level above 11.4 busy cores, where 034a1ee holds 14.7.
+
+The comparison was repeated with 1fb07d5 on an idle Zen 3 VM. That commit has trained routing vectors, XXH3, the
+[third pass over selection](scan-kernel.md#a-third-pass-over-selection) and [balancing by work](thread-balancing.md#balancing-by-work).
+
+| Data | 034a1ee | 1fb07d5 | Ratio of medians | The same for saturation |
+| --- | --- | --- | --- | --- |
+| Preset, 10M | 18,968, 18,094, 18,597 | 26,572, 26,774, 25,118 | 1.43 | 1.46 |
+| `rec` | 11,590, 11,614, 11,475 | 11,485, 11,189, 18,434 | 0.99 | 1.51 |
+| `sift` | 8,611, 7,957, 8,690 | 7,711, 8,398, 7,606 | 0.90 | 0.98 |
+
+`sift` took 7% less CPU time per byte, and read 17% more bytes (medians; 7% in one run).
+
+### Page faults in bursts
+
+`rec` still missed 0.1% of its queries at 60% of saturation, so the balancer and the admission queue, the first two
+guesses, were not the whole cause. A trace of context switches showed two serving threads on one CPU for up to 30 ms,
+which was too rare, and one `memset` of 30 ms. A trace of page faults then showed 70,000 in 8 s, 95% of them from
+growing the arrays of pooled scanners. A thread keeps 32 scanners, each grew to the hardest query that it had seen, and
+only a burst reaches the deeper ones. The thread was thus slowest when its queue was longest.
+
+| | Resident MB after 7 s, from about 400 at the start |
+| --- | --- |
+| One array for each scanner | 727 to 853 |
+| A scanner is taken only when the first list arrives | 646, 668. Queued queries probably get shared reads early |
+| **Chunks of 64 KiB from a pool of the thread** (6d3c4b5) | 514, 531 |
+
+On reserved cores of a busy Zen 5 VM, the goodput of `rec` is then 21,481, 22,404 and 19,966 with 13.2 to 14.7 busy
+cores, against 13,638 and 13,496 for 034a1ee, whose first run did not start. Before, one search there ended at 11.6 cores.
+
+## The profile at 60 lists
+
+The 10M preset at saturation with 16 threads, 68aa4fd on Zen 5: 43 reads and 0.48 MB per query, in lists that still had
+CRC32C.
+
+| Stage | µs | What binds it |
+| --- | --- | --- |
+| tmpfs: copying, finding the pages | 87, 67 | DRAM latency |
+| io_uring | 16 | |
+| TCP, and waking the client | 41 | |
+| Averaging copies | 74 | 8,700 hash insertions. 62 after 1fb07d5 |
+| Routing | 46 | Cache and TLB misses on 70 blocks |
+| Transforms and scan | 43 | Arithmetic |
+| Sorting, also for routing | 28 | |
+| Scheduling reads | 28 | Cache misses; no instruction has over 2 µs |
+| Checksum | 15 | |
+| Probe model | 9 | |
+| Allocation, copies, event loop | 46 | |
+| **Total** | **499** | |
+
+Twice the goodput of 034a1ee needs about 30% less. With these bytes the kernel's 211 µs are fixed, so user space would
+have to halve, and its largest stage is a quarter of it. The other way is fewer bytes, and these did not deliver:
+
+| Attempt | Result |
+| --- | --- |
+| `rec` with lists of 16 KiB instead of 8 | 50 reads instead of 91, 8% more bytes, 12% less time in the binary, and no less in all |
+| `rec` with 3 bits instead of 4, and no exclusions | No list count keeps the promise. A second plane of bits for exclusions would thus save it nothing |
+| [Transforms fitted to the queries](residual-codes.md#transforms-fitted-to-the-queries) | Less precise |
+| `MADV_COLLAPSE` of the heap, again | 333 against 330 µs in the binary |
+
+`O_NOATIME` removed 6 µs of a `rec` query's kernel profile. Reporting progress every 64 KiB instead of every list
+removed about 3 µs of reading the clock.
+
+Two copies of the same drives in tmpfs differ by 6% in CPU time per query, all of it in the kernel. Comparisons of
+small changes therefore ran two nodes on one CPU at once, and compared `perf` samples by function.

@@ -38,8 +38,18 @@ Since alternating runs were so noisy, flashvec and ScaNN also ran at the same ti
 | ScaNN, batches | 1.61, 1.76, 1.60, 1.41, 1.44, 1.51, 1.83 | 0.61 (0.47 to 0.82) |
 
 The goal was half of ScaNN's time. The simultaneous runs meet it against single queries, but the alternating
-runs give 0.81, 0.65 and 0.35, and it is missed against batches. It is therefore not established; an idle
-machine would decide it.
+runs give 0.81, 0.65 and 0.35, and it is missed against batches. It was therefore repeated with
+flashvec 6d3c4b5, alternately on one reserved core. ScaNN's two best indexes were rebuilt and tuned again.
+
+| `rec` | CPU ms | flashvec's share |
+| --- | --- | --- |
+| flashvec | 0.72, 0.75, 0.69 | |
+| 16,000 leaves with SOAR, 590 searched, 5,000 reordered: single queries | 1.96, 1.75, 1.69 | **0.37, 0.43, 0.41** |
+| The same in batches of 100 | 1.49, 1.99, 1.43 | 0.48, 0.38, 0.48 |
+| 6,000 leaves, 902 searched, 5,000 reordered: single queries | 2.36, 2.44, 1.83 | 0.30, 0.31, 0.38 |
+| The same in batches of 100 | 1.09, 1.33, 1.05 | **0.66, 0.56, 0.66** |
+
+The goal is met against single queries, which is what a node answers, and missed against the best batches.
 
 The peers have one search effort for all queries, so the tail rule costs them a mean recall of 0.93 to 0.97.
 For a mean of 0.90 alone, SPANN needs about 1,000 reads on `rec` and 700 on `sift`; single runs with 650 and

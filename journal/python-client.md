@@ -31,6 +31,10 @@ a pause. The C++ client missed none, in three runs that paused other nodes for l
 compared on the same nodes, the machine was so loaded that Python missed 31-52% even without a pause, and C++ 1-3%
 with one.
 
+Single pairs of runs gave 1.24, 1.36 and 0.88 at 1fb07d5, and the following runs with a paused node 1.09, 1.00 and 0.87. The
+benchmark now alternates the clients. At 6d3c4b5 on reserved cores, C++ cost the nodes 1.18, 1.45 and 1.24 ms, and Python
+1.18, 1.21 and 1.32. With a node paused, Python missed 0, 0, 2, 0 and 0 of 3,000 in five runs at these commits.
+
 ## Decoding one response
 
 | Method | Time, best of 5 |

@@ -112,3 +112,22 @@ One entry 10,000 times longer than the others moved its list's mean so far that 
 erred by more than 10%. The reference point is now a trimmed mean, and all are within 10%, with
 unchanged precision on the three datasets. Under inner product, such an entry still coarsens the
 radial coefficient of its lists, which has a linear scale.
+
+## Transforms fitted to the queries
+
+Under the inner product, rows may take any invertible transform if the query takes its inverse transpose. The guess was
+that whitening the queries would put the error where no query looks. This was modelled with ideal quantizers on 1,600
+pairs of a query and a real list that it needs. Cells are bits of precision, relative to the present codes.
+
+| Transform | `rec` | Preset, 10M |
+| --- | --- | --- |
+| Regions of directions instead of vectors | 0.00 | -0.01 |
+| Regions of the rows that queries need | -0.01 | -0.07 |
+| Whitened by the covariance of all queries | -0.03 | -0.21 |
+| By that of the region's queries | -0.11 | -0.21 |
+| Half as much | +0.02 | -0.02 |
+| Orthogonal, with an isotropic share of 0.3 instead of 1 in the allocation | 0.00 | +0.06 |
+| The same, and the radial coefficient cancels the error for the list's mean query | +0.08 | +0.11 |
+
+Each list's own allocation of bits probably has that gain already. The last row is worth under one byte of an entry's 29
+or 37, and needs queries in the pack stage, so none was built.

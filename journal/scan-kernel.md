@@ -82,8 +82,8 @@ recall 0.90 on `text` at 3 bits:
 
 ## Merge
 
-Shards return their entries unsorted. The merge deduplicates in a hash table, sorts 64-bit (distance,
-index) keys with VQSort, and sorts runs of equal distances by id. Cutoffs are compared as (distance,
+Shards at first returned their entries unsorted. The merge deduplicated in a hash table, sorted 64-bit (distance,
+index) keys with VQSort, and sorted runs of equal distances by id. Cutoffs are compared as (distance,
 id) pairs. With distances alone, thousands of identical vectors would leave every cutoff unproven.
 
 ## A second pass over the kernels
@@ -140,3 +140,42 @@ would thus save 1% of a query's CPU and waste about 3% of its bytes.
 The checksum is now as expensive as the products, about 90 µs, and bound by carry-less multiplication.
 Interleaving the `crc32` instruction might halve that on Zen 5, for about 2% of a query. It would replace a
 library call by a kernel for one CPU model, and was not built.
+
+## A third pass over selection
+
+With trained lists, half of a preset query's 17,200 entries lie below the threshold, and a third of `rec`'s 24,700.
+Selection and sorting had become the largest stage in user space. Times are µs per preset query, from two nodes on one
+CPU of a busy Zen 5 VM, so compare them only within a row. The answers are unchanged.
+
+| Change | Before | After |
+| --- | --- | --- |
+| One loop instead of three for unpacking, inserting and adding | 67 | 63 |
+| Ids unpacked with SIMD, and 16 slots of 16 bits for each id instead of 8 of 32 | 92 | 77 |
+| The same with AVX2 | 88 | 75 |
+| An inner-product query is rounded once, not for every centroid block | 26 | 22 |
+| All of the binary and VQSort: the first and the last row, and one sort by 32-bit keys in the shard instead of a selection there and a sort by 64-bit keys in the merge | 317 | 302 |
+
+A key has a linear bucket of the distance above the entry's index, and only buckets with several entries are sorted again.
+
+The first row was 20% in a microbenchmark on recorded queries, and a loss in a node until it was compiled with BMI2. A
+prototype of the second row with AVX-512 intrinsics, a SIMD hash and a `cmov` in assembly went from 94 to 57 µs, of which
+the slots gave 8; the portable loop has 26 instructions. These lost in the microbenchmark, where the single loop took 38 µs:
+
+| Attempt | µs |
+| --- | --- |
+| No clearing and no branches: a slot keeps its first writer, and the others are rehashed | 44 |
+| Three loops without branches, with collisions deferred | 43 |
+| Prefetching the slots | 38 |
+| No load of the id that was just stored | 43 against 40 |
+
+### XXH3
+
+µs per MiB in lists of 8 KiB, from L2. The figure for Zen 3 is from [node-roofline.md](node-roofline.md#roofline).
+
+| | CRC32C, ISA-L | XXH3, AVX2 | XXH3, AVX-512 |
+| --- | --- | --- | --- |
+| Zen 5 | 22 | 21 | 15 |
+| Zen 3 | 92 | Not measured | |
+
+Format 3 therefore uses XXH3. It gives up CRC's certainty for short bursts, and misses any error with a probability of
+2^-32. The packaged library has only the SSE2 kernel, so `util/hash.cc` instantiates the others from its header.

@@ -55,7 +55,25 @@ generator had four connections to each node, so 24 of the 28 threads got their q
 | 28 threads, each pinned to one CPU (90a405c) | 20,007, 20,366, 20,397 | 0.89, 0.88, 0.89 |
 | 28 threads, not pinned | 20,705, 27,274, 17,469 | 0.88, 0.85, 0.92 |
 
-Threads cost no more CPU per query than processes, but only 16 to 23 were busy, so the goal of 0.9 is missed.
-The four connections are the suspect; a run with one for each thread is still to be made. Pinning gained
+Threads cost no more CPU per query than processes, but only 16 to 23 were busy, so the goal of 0.9 was missed.
+Pinning gained
 nothing and was removed. A thread is still bound to one NUMA node, from before its buffers are allocated, if the
 node has at least half as many threads as CPUs. That gain is not measured.
+
+## Balancing by work
+
+The hardest 1% of `rec`'s queries read eight times the lists of the median, so counts say little. A thread refused a
+query behind 16 ms of work while the node's mean latency was 4 ms. Each thread now publishes its admitted work plus
+250 µs for each search, when a search starts and when it ends. The receiver compares eight siblings, and hands over
+if one has half of its load, or 2 ms less. The parts were not timed separately.
+
+`benchmarks.thread_scaling` on an idle Zen 3 VM at 1fb07d5, again with four connections:
+
+| | Queries/s | CPU ms per query | Busy cores |
+| --- | --- | --- | --- |
+| 28 nodes of one thread | 50,232, 51,400, 49,949 | 0.53, 0.54, 0.54 | 26.3 to 27.3 |
+| 28 threads | 54,196, 57,905, 54,443 | 0.47, 0.46, 0.48 | 25.3 to 26.7 |
+
+The threads share one copy of the index in the L3 cache, which probably explains their lead. Too few connections was a
+wrong guess: 25 threads answered 53,800 to 56,400 queries/s through four, and 55,700 to 58,500 through 25. One client
+thread with its one connection reached 21,000.
