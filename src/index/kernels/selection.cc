@@ -181,8 +181,9 @@ std::span<const uint32_t> Selector::SelectSmallest(std::span<const float> scores
   const uint32_t index_mask = (uint32_t{1} << index_bits) - 1;
   GrowTo(key_count, indices_);
   smallest_scores_.resize(key_count);
-  for (size_t i = 0; i < key_count; ++i)
+  for (size_t i = 0; i < key_count; ++i) {
     smallest_scores_[i] = scores[indices_[i] = keys[i] & index_mask];
+  }
   for (size_t begin = 0, end = 0;
        (begin = FindNonIncreasingPair(smallest_scores_, end)) < key_count;) {
     const uint32_t bucket = keys[begin] >> index_bits;
@@ -198,8 +199,9 @@ std::span<const uint32_t> Selector::SelectSmallest(std::span<const float> scores
 void Selector::SortRange(size_t begin, size_t end) {
   if (std::is_sorted(smallest_scores_.data() + begin, smallest_scores_.data() + end)) return;
   keys_.clear();
-  for (size_t i = begin; i < end; ++i)
+  for (size_t i = begin; i < end; ++i) {
     keys_.push_back(MakeSortKey(smallest_scores_[i], indices_[i]));
+  }
   hwy::VQSort(keys_.data(), keys_.size(), hwy::SortAscending());
   for (size_t i = begin; i < end; ++i) {
     smallest_scores_[i] = GetSortKeyScore(keys_[i - begin]);

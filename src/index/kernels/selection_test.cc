@@ -49,8 +49,9 @@ TEST(SelectionTest, OrdersCloseScoresBesideOutliersAndInfinities) {
     for (const float outlier : {1e9F, -3e38F, 3e38F, HUGE_VALF, -HUGE_VALF}) {
       for (const float scale : {1e-42F, 1.0F, 1e37F}) {
         std::vector<float> scores(300);
-        for (float& score : scores)
+        for (float& score : scores) {
           score = random.NextBelow(9) == 0 ? outlier : scale * random.NextGaussian();
+        }
         ExpectStableSortOrder(scores, scores.size());
       }
     }

@@ -36,8 +36,9 @@ TEST(CopyAveragerTest, AveragesTheCopiesInRangeForEveryIdWidthAndTarget) {
       averager.AddEntries(distances, packed_ids.data(), id_bits, 2, 4);
       averager.AddEntries(distances, packed_ids.data(), id_bits, 5, 7);
       std::map<uint64_t, float> means;
-      for (size_t i = 0; const float mean : averager.ComputeMeans())
+      for (size_t i = 0; const float mean : averager.ComputeMeans()) {
         means[averager.ids()[i++]] = mean;
+      }
       EXPECT_EQ(means, expected) << id_bits << " bits";
     });
   }

@@ -75,8 +75,9 @@ class CatalogSyncService final : public pb::CatalogSyncService::Service {
     return AnswerClusterCall(
         security_, *context, *response->mutable_contents(), [&]() -> absl::StatusOr<std::string> {
           ASSIGN_OR_RETURN(const NodeCatalog* catalog, GetCatalog());
-          if (auto bytes = catalog->directory().ReadDenylist(request->checksum()))
+          if (auto bytes = catalog->directory().ReadDenylist(request->checksum())) {
             return *std::move(bytes);
+          }
           return absl::NotFoundError("this node has no denylist with that checksum");
         });
   }

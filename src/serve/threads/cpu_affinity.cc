@@ -16,8 +16,9 @@ int FindNumaNode(int cpu) {
   for (const auto& entry : std::filesystem::directory_iterator(
            absl::StrCat("/sys/devices/system/cpu/cpu", cpu), error)) {
     const std::string name = entry.path().filename();
-    if (int node = 0; name.starts_with("node") && absl::SimpleAtoi(name.substr(4), &node))
+    if (int node = 0; name.starts_with("node") && absl::SimpleAtoi(name.substr(4), &node)) {
       return node;
+    }
   }
   return 0;
 }
@@ -45,8 +46,9 @@ void BindToNumaNode(size_t thread_index, size_t thread_count) {
     if (CPU_ISSET(cpu, &cpu_set)) cpus_by_numa_node.emplace(FindNumaNode(cpu), cpu);
   }
   CPU_ZERO(&cpu_set);
-  for (const int cpu : ChooseCpus(cpus_by_numa_node, thread_index, thread_count))
+  for (const int cpu : ChooseCpus(cpus_by_numa_node, thread_index, thread_count)) {
     CPU_SET(cpu, &cpu_set);
+  }
   sched_setaffinity(0, sizeof(cpu_set), &cpu_set);
 }
 

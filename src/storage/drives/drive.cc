@@ -29,8 +29,9 @@ void SetRegularFileFlags(int descriptor) {
   // With O_NONBLOCK, io_uring reads a tmpfs file inline instead of on a worker thread, at half the
   // CPU time. On a device, some kernels would fail the reads with EAGAIN instead.
   struct statfs file_system{};
-  if (::fstatfs(descriptor, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC)
+  if (::fstatfs(descriptor, &file_system) == 0 && file_system.f_type == TMPFS_MAGIC) {
     add_flag(O_NONBLOCK);
+  }
 }
 
 // Prepares and sizes a regular file, or checks a device's size, and returns the usable bytes.
