@@ -14,9 +14,9 @@ namespace flashvec {
 namespace {
 
 constexpr uint32_t kExcludedCountStep = 4;
-// A curve ends at this multiple of its first list count, but not below kMinEntryLimit.
+// A curve ends at this multiple of its first list count, but not below kMinListLimit.
 constexpr size_t kMaxListRatio = 16;
-constexpr size_t kMinEntryLimit = 110'000;
+constexpr size_t kMinListLimit = 512;
 
 // Scores the answers of requests that exclude the same ids.
 class ExclusionScorer {
@@ -55,14 +55,12 @@ struct OpenCurve {
   pb::RecallCurve* curve = nullptr;
   std::vector<size_t> list_counts;  // For each point.
 
-  bool IsComplete(double target, size_t list_capacity) const {
+  bool IsComplete(double target) const {
     if (list_counts.empty()) return false;
     const size_t last = list_counts.size() - 1;
     const double miss_rate = 1 - target;
     if (!IsRecallBelow(curve->recalls(last), 1 - miss_rate / 3)) return true;
-    const size_t list_limit =
-        std::max(kMinEntryLimit / list_capacity, kMaxListRatio * list_counts[0]);
-    if (list_counts[last] >= list_limit) return true;
+    if (list_counts[last] >= std::max(kMinListLimit, kMaxListRatio * list_counts[0])) return true;
     // Quantization keeps some neighbors out of reach.
     const auto half =
         std::ranges::upper_bound(list_counts, list_counts[last] / 2) - list_counts.begin();
@@ -146,8 +144,7 @@ absl::Status MeasureExclusionCurves(double target, const ProbeModel& model,
         is_extrapolated && ranking.scanned_list_count == previous_list_count;
     previous_list_count = ranking.scanned_list_count;
     std::erase_if(open_curves, [&](const OpenCurve& open) {
-      return open.IsComplete(target, evaluator.list_capacity()) ||
-             (has_read_all_lists && !open.list_counts.empty());
+      return open.IsComplete(target) || (has_read_all_lists && !open.list_counts.empty());
     });
   }
   return absl::OkStatus();

@@ -34,8 +34,6 @@ class QueryEvaluator {
     return searcher_.FindCandidates(model.CopyWithFixedCounts(group_count, limit), query_.vector);
   }
 
-  size_t list_capacity() const { return searcher_.codec().list_capacity(); }
-
   // Valid after FindCandidates, until the searcher is used for another query.
   std::span<const ScoredGroup> nearest_groups() const { return searcher_.nearest_groups(); }
 
