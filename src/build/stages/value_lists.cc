@@ -24,6 +24,9 @@ constexpr uint32_t kListsPerIntegerBand = 6;
 // Without these bits, far filters cannot reach the recall target; see journal/attribute-filters.md.
 constexpr double kAddedBitsPerDimension = 1.5;
 
+// Filters for at least this share of the rows cost little without value lists.
+constexpr double kMaxValueListRowShare = 0.35;
+
 using Rows = std::vector<uint32_t>;
 
 // Appends the fewest lists that hold `rows`, of equal size, by recursive bisection.

@@ -153,7 +153,7 @@ void CodeFilter::AddCondition(const AttributeColumns& columns, int column_index,
   column->ranges = IntersectRanges(column->ranges, ranges);
   if (!HasValueLists(columns[column_index])) return;
   if (const double share = EstimateRowShare(columns[column_index], *column);
-      share < value_group_share_) {
+      !value_group_ || share < value_group_share_) {
     value_group_share_ = share;
     value_group_ = std::count_if(columns.begin(), columns.begin() + column_index, HasValueLists);
   }

@@ -42,9 +42,6 @@ struct ColumnFilter {
   std::vector<CodeRange> ranges;  // Non-empty, disjoint and ascending.
 };
 
-// Value lists have no copies, so they cost more than other lists for a condition with this share.
-inline constexpr double kMaxValueListRowShare = 0.35;
-
 // The share of all rows that `filter` accepts, to about 1%.
 double EstimateRowShare(const pb::AttributeColumn& column, const ColumnFilter& filter);
 
@@ -63,7 +60,7 @@ class CodeFilter {
   std::span<const ColumnFilter> columns() const { return columns_; }
 
   // Among the groups of value lists that each partition has, the index of the one with the fewest
-  // rows to read. Nothing if none is of use.
+  // rows to read. Nothing if no condition is on an attribute with value lists.
   std::optional<uint32_t> value_group() const { return value_group_; }
 
   // Whether some column has no value that meets its conditions.
@@ -75,7 +72,7 @@ class CodeFilter {
  private:
   std::vector<ColumnFilter> columns_;
   std::optional<uint32_t> value_group_;
-  double value_group_share_ = kMaxValueListRowShare;
+  double value_group_share_ = 0;
 };
 
 }  // namespace flashvec
