@@ -2,6 +2,7 @@
 // builds are stored and not published; tests/ covers publication and process faults.
 #include "control/controller.h"
 
+#include <array>
 #include <atomic>
 #include <limits>
 #include <set>
@@ -200,12 +201,14 @@ TEST_F(ControllerTest, RecomputesDeletedInputsOfAnOutputThatIsLost) {
   const std::vector<uint64_t> expected_checksums = GetListChecksums(RunBuild());
   worker_.reset();
 
-  // The first verify task loses the lists and the stored rows.
-  StartWorker([has_deleted = std::make_shared<std::atomic<bool>>(false)](
+  // The first task that verifies lists loses them, and so does the first for the stored rows.
+  StartWorker([has_deleted = std::make_shared<std::array<std::atomic<bool>, 2>>()](
                   const pb::Task& task, auto prefix, auto& store, const auto& stop_token) {
     pb::TaskInput input;
     EXPECT_TRUE(input.ParseFromString(task.input()));
-    if (input.kind() == pb::TASK_VERIFY && !has_deleted->exchange(true)) {
+    const bool verifies_rows = input.kind() == pb::TASK_VERIFY_ROWS;
+    if ((input.kind() == pb::TASK_VERIFY || verifies_rows) &&
+        !has_deleted->at(verifies_rows ? 1 : 0).exchange(true)) {
       for (const pb::TaskResult& producer : input.producers()) {
         EXPECT_OK(store.Delete(producer.summary().key()));
       }
