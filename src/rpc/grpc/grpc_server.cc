@@ -158,13 +158,4 @@ grpc::ServerUnaryReactor* FinishCall(grpc::CallbackServerContext& context,
   return reactor;
 }
 
-TimePoint GetCallDeadline(const grpc::ServerContextBase& context) {
-  // An infinite deadline converts to the largest number of seconds.
-  constexpr int64_t kMaxTimeoutSeconds = int64_t{365} * 24 * 3600;
-  const gpr_timespec timeout = gpr_convert_clock_type(context.raw_deadline(), GPR_TIMESPAN);
-  if (timeout.tv_sec > kMaxTimeoutSeconds) return TimePoint::max();
-  if (timeout.tv_sec < 0) return Clock::now();
-  return Clock::now() + std::chrono::seconds(timeout.tv_sec) + Duration(timeout.tv_nsec);
-}
-
 }  // namespace flashvec

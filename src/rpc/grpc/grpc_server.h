@@ -74,7 +74,4 @@ absl::Status AuthorizeCall(const Security& security, const grpc::ServerContextBa
 grpc::ServerUnaryReactor* FinishCall(grpc::CallbackServerContext& context,
                                      const absl::Status& status);
 
-// Returns the call's deadline on the monotonic clock, or TimePoint::max() if it has none.
-TimePoint GetCallDeadline(const grpc::ServerContextBase& context);
-
 }  // namespace flashvec

@@ -36,7 +36,7 @@ class ClusterOnlyService : public v1::NodeService::Service {
 
   grpc::Status GetNodeStats(grpc::ServerContext* context, const v1::GetNodeStatsRequest*,
                             v1::NodeStats* response) override {
-    response->set_uptime_seconds(ToSeconds(GetCallDeadline(*context) - Clock::now()));
+    response->set_uptime_seconds(ToSeconds(context->deadline() - std::chrono::system_clock::now()));
     return ToGrpcStatus(AuthorizeCall(security_, *context, Role::kCluster));
   }
 

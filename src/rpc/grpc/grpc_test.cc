@@ -1,5 +1,4 @@
 // Tests of GrpcServer and CreateGrpcChannel together.
-#include <atomic>
 
 #include <gtest/gtest.h>
 
@@ -24,21 +23,18 @@ class AdminOnlyService : public v1::SearchService::Service {
 
   grpc::Status Search(grpc::ServerContext* context, const v1::SearchRequest*,
                       v1::SearchResponse*) override {
-    deadline = GetCallDeadline(*context);
     return ToGrpcStatus(AuthorizeCall(*security, *context, Role::kAdmin));
   }
 
   const std::shared_ptr<const Security> security;
-  std::atomic<TimePoint> deadline;
 };
 
 absl::Status Call(const GrpcServer& server, const SecurityOptions& options,
-                  std::optional<Role> role, const v1::SearchRequest& request = {},
-                  std::optional<Duration> timeout = kTimeout) {
+                  std::optional<Role> role, const v1::SearchRequest& request = {}) {
   ASSIGN_OR_RETURN(const auto channel,
                    CreateGrpcChannel(server.address(), *Security::Load(options).value(), role));
   grpc::ClientContext context;
-  if (timeout) SetCallTimeout(context, *timeout);
+  SetCallTimeout(context, kTimeout);
   v1::SearchResponse response;
   return FromGrpcStatus(v1::SearchService::NewStub(channel)->Search(&context, request, &response));
 }
@@ -92,15 +88,6 @@ TEST(GrpcTest, RefusesAMissingTokenBeforeItReceivesTheRequest) {
   request.mutable_query()->Resize(1000, 1);
   EXPECT_EQ(Call(*server, options, std::nullopt, request).code(), StatusCode::kUnauthenticated);
   EXPECT_EQ(Call(*server, options, Role::kAdmin, request).code(), StatusCode::kResourceExhausted);
-}
-
-TEST(GrpcTest, ConvertsDeadlinesToTheMonotonicClock) {
-  AdminOnlyService service({});
-  ASSERT_OK_AND_ASSIGN(const auto server, GrpcServer::Start({}, *service.security, {&service}));
-  ASSERT_OK(Call(*server, {}, Role::kAdmin, {}, std::chrono::hours(10)));
-  EXPECT_NEAR(ToSeconds(service.deadline.load() - Clock::now()), 10 * 3600, 1800);
-  ASSERT_OK(Call(*server, {}, Role::kAdmin, {}, std::nullopt));
-  EXPECT_EQ(service.deadline.load(), TimePoint::max());
 }
 
 }  // namespace
