@@ -54,6 +54,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     CHECK_LE(batch->vectors.row_count() * (may_be_sparse ? 1 : batch->vectors.dimension()), size);
     CHECK(batch->ids.empty() || batch->ids.size() == batch->vectors.row_count());
   }
+  if (const auto batch = ReadVectors(file, {.attribute_columns = {"a", "b"}}); batch.ok()) {
+    CHECK_EQ(batch->attribute_tuples.size(), batch->vectors.row_count());
+  }
   if (const auto id_count = CountIds(file); id_count.ok()) CHECK_OK(ReadIds(file, 0, *id_count));
   ReadGroundTruth(file).IgnoreError();
   if (const auto ids = ReadIdList(file); ids.ok()) CHECK_LE(ids->size(), size);
