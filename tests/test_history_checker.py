@@ -7,11 +7,18 @@ import pytest
 from history import events
 from history.checker import Checker
 from history.events import History
-from history.workload import FILTERED_REQUESTS, ID_STRIDE
+from history.workload import ID_STRIDE, QUERY_COUNT
 
 K = 4
 # The entries of each list, as (row, distance). Shard 0 has lists 0 and 1, and shard 1 has list 2.
 LISTS = ([(0, 0.0), (3, 3.0)], [(1, 1.0), (5, 5.0)], [(2, 2.0), (4, 4.0), (6, 6.0)])
+ROW_COUNT = 7
+KINDS = (
+    events.RequestKind(K, {}, ROW_COUNT, 1, []),
+    events.RequestKind(K, {"category": 0}, ROW_COUNT, 2, []),
+    events.RequestKind(K, {}, ROW_COUNT, 1, [ID_STRIDE + 3]),
+    events.RequestKind(K, {"seller": 0}, ROW_COUNT, 3, [ID_STRIDE + 3]),
+)
 DENIED_ID = ID_STRIDE + 1
 STALE_VERSION_PROMISES = {"acknowledged epoch", "switch order"}
 
@@ -52,6 +59,7 @@ def history():
     """Publishes version 1 at time 0 and version 2 at 10, and denies an id at 30."""
     history = History([events.Build(1, 0), events.Build(2, 1), events.Build(3, 2)])
     history.events += [
+        *KINDS,
         events.Publication(0, 1, 1, version=1),
         events.Operation("publish", 0, 1, "", 1, 1, 0, 0),
         events.Publication(10, 11, 2, version=2),
@@ -105,7 +113,6 @@ def test_answer_that_names_the_wrong_version(history):
     [
         pytest.param(scan_lists(1, (0, 1)), id="dropped_shard"),
         pytest.param(scan_lists(1, (0, 2)), id="skipped_list"),
-        pytest.param(sorted(scan_lists(1))[: K - 1], id="truncated"),
         pytest.param([(distance + 1e-6, id) for distance, id in scan_lists(1)], id="distances"),
     ],
 )
@@ -114,11 +121,27 @@ def test_inexact_answer(history, entries):
     assert find_violated_promises(history) == {"exact answer"}
 
 
-def test_ineligible_id_even_if_the_reference_has_it(history):
-    request, entries = FILTERED_REQUESTS[0], scan_lists(1)
+def test_truncated_answer(history):
+    add_search(history, sorted(scan_lists(1))[: K - 1])
+    assert find_violated_promises(history) == {"exact answer", "complete answer"}
+
+
+@pytest.mark.parametrize(
+    ("kind_index", "rows", "promises"),
+    [
+        pytest.param(0, [0, 1, 2], {"complete answer"}, id="truncated"),
+        pytest.param(1, [0, 1, 2, 4], {"eligible ids"}, id="unfiltered"),
+        pytest.param(2, [0, 1, 2, 3], {"eligible ids"}, id="excluded"),
+        pytest.param(3, [0, 6], set(), id="all_eligible_rows"),
+        pytest.param(3, [0], {"complete answer"}, id="some_eligible_rows"),
+    ],
+)
+def test_answer_that_equals_the_reference(history, kind_index, rows, promises):
+    request = kind_index * QUERY_COUNT + 1
+    entries = [(float(row), ID_STRIDE + row) for row in rows]
     history.add_event(events.ReferenceAnswer(1, [], request, add_answer(history, entries)))
     add_search(history, entries, request=request)
-    assert find_violated_promises(history) == {"filter"}
+    assert find_violated_promises(history) == promises
 
 
 def test_repeated_id(history):
@@ -276,6 +299,23 @@ def test_other_violation(history, event, promise):
 def test_only_a_raw_call_to_a_stopping_node_may_be_cancelled(history, client, code, time, promises):
     history.add_event(events.Search(client, 0, 41, 41, "CANCELLED"))
     history.add_event(events.Search(client, 0, time, time, code))
+    assert find_violated_promises(history) == promises
+
+
+@pytest.mark.parametrize(
+    ("failed_client", "timeout", "max_failure_share", "promises"),
+    [
+        ("python", 0.5, 0.4, {"availability"}),
+        ("python", 0.5, 0.5, set()),
+        ("python", 0.05, 0, set()),
+        ("grpc node", 0.5, 0, set()),
+    ],
+)
+def test_failures_in_a_fault_period(history, failed_client, timeout, max_failure_share, promises):
+    history.add_event(events.FaultPeriod("kill", 19, 21, max_failure_share))
+    assert find_violated_promises(history) == {"availability"}
+    add_search(history, scan_lists(1), timeout=0.5)
+    history.add_event(events.Search(failed_client, 0, 20, 20, "UNAVAILABLE", timeout=timeout))
     assert find_violated_promises(history) == promises
 
 

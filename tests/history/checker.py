@@ -10,10 +10,10 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from history import events
-from history.denylists import Denylists
+from history.denylists import Batches, Denylists
 from history.events import RAW_CLIENT_PREFIX, History, Search
 from history.switch_order import Switch, find_unexplained_search
-from history.workload import CATEGORY_COUNT, FILTERED_REQUESTS, ID_STRIDE
+from history.workload import ID_STRIDE, QUERY_COUNT
 
 # The errors that docs/api.md allows for a valid request.
 TRANSIENT_CODES = ("DEADLINE_EXCEEDED", "RESOURCE_EXHAUSTED", "UNAVAILABLE")
@@ -41,6 +41,28 @@ class EpochTimeline:
         return self._epochs[bisect.bisect_left(self._times, time)]
 
 
+def split_by_kind(values: list[float]) -> list[list[float]]:
+    """`values` has one element for each request."""
+    return [values[start : start + QUERY_COUNT] for start in range(0, len(values), QUERY_COUNT)]
+
+
+def list_failover_searches(history: History) -> list[Search]:
+    return [
+        search
+        for search in history.get_events(Search)
+        if search.timeout == events.FAILOVER_SEARCH_TIMEOUT_SECONDS
+        and not search.client.startswith(RAW_CLIENT_PREFIX)
+    ]
+
+
+def select_searches(searches: list[Search], period: events.FaultPeriod) -> list[Search]:
+    return [
+        search
+        for search in searches
+        if period.start_time <= search.start_time and search.end_time < period.end_time
+    ]
+
+
 class Checker:
     """`deadline_tolerance` is the seconds by which the recorder may see an outcome late."""
 
@@ -55,6 +77,7 @@ class Checker:
             *history.get_events(events.Rollback),
         ]
         self._denylists = Denylists(history)
+        self._kinds = history.get_events(events.RequestKind)
         self._snapshots = {
             build.version: build.snapshot for build in history.get_events(events.Build)
         }
@@ -66,7 +89,8 @@ class Checker:
             "one version": self._check_id_ranges,
             "exact answer": self._check_answers,
             "distinct ordered ids": self._check_answer_order,
-            "filter": self._check_filters,
+            "complete answer": self._check_id_counts,
+            "eligible ids": self._check_filters_and_exclusions,
             "denylist": self._check_denied_ids,
             "deadline": self._check_deadlines,
             "explicit error": self._check_error_codes,
@@ -77,6 +101,7 @@ class Checker:
             "durability": self._check_operations,
             "exactly once": self._check_exports,
             "recall": self._check_recall,
+            "availability": self._check_availability,
             "recovery": self._check_recovery,
         }
         return [Violation(promise, text) for promise, check in checks.items() for text in check()]
@@ -128,12 +153,36 @@ class Checker:
             elif not all(earlier < later for earlier, later in itertools.pairwise(entries)):
                 yield f"answer {number} is not ordered by distance and then by id"
 
-    def _check_filters(self) -> Iterator[str]:
+    def _check_id_counts(self) -> Iterator[str]:
+        @functools.cache
+        def compute_id_count(kind_index: int, snapshot: int | None, batches: Batches) -> int:
+            kind = self._kinds[kind_index]
+            rows = range(0, kind.row_count, kind.row_step)
+            removed_count = sum(
+                id // ID_STRIDE == snapshot and id % ID_STRIDE in rows
+                for id in self._denylists.get_ids(batches).union(kind.excluded_ids)
+            )
+            return min(kind.k, len(rows) - removed_count)
+
         for search in self._answered:
+            assert search.answer is not None and search.version is not None
+            snapshot = self._snapshots.get(search.version)
+            id_counts = {
+                compute_id_count(search.request // QUERY_COUNT, snapshot, batches)
+                for batches in self._denylists.list_allowed(search)
+            }
+            if len(self._answers[search.answer].ids) not in id_counts:
+                yield f"expected a number of ids in {id_counts} in {search}"
+
+    def _check_filters_and_exclusions(self) -> Iterator[str]:
+        searches = {(search.request, search.answer): search for search in self._answered}
+        for search in searches.values():
             assert search.answer is not None
-            ids = self._answers[search.answer].ids if search.request in FILTERED_REQUESTS else []
-            if any(id % ID_STRIDE % CATEGORY_COUNT for id in ids):
+            kind, ids = self._kinds[search.request // QUERY_COUNT], self._answers[search.answer].ids
+            if any(id % ID_STRIDE % kind.row_step for id in ids):
                 yield f"an id does not match the filter of {search}"
+            if not set(kind.excluded_ids).isdisjoint(ids):
+                yield f"an excluded id in {search}"
 
     def _check_denied_ids(self) -> Iterator[str]:
         get_ids = functools.cache(self._denylists.get_ids)
@@ -226,11 +275,21 @@ class Checker:
                 yield str(export)
 
     def _check_recall(self) -> Iterator[str]:
+        """Checks all requests together, and each kind alone."""
         for reference in self._history.get_events(events.ReferenceRecall):
-            mean = statistics.mean(reference.recalls)
-            standard_error = statistics.stdev(reference.recalls) / math.sqrt(len(reference.recalls))
-            if mean + RECALL_STANDARD_ERRORS * standard_error < reference.target:
-                yield f"snapshot {reference.snapshot} has recall {mean:.3f} < {reference.target}"
+            for recalls in (reference.recalls, *split_by_kind(reference.recalls)):
+                mean = statistics.mean(recalls)
+                standard_error = statistics.stdev(recalls) / math.sqrt(len(recalls))
+                if mean + RECALL_STANDARD_ERRORS * standard_error < reference.target:
+                    yield f"recall {mean:.3f} < {reference.target} in snapshot {reference.snapshot}"
+
+    def _check_availability(self) -> Iterator[str]:
+        searches = list_failover_searches(self._history)
+        for period in self._history.get_events(events.FaultPeriod):
+            sent = select_searches(searches, period)
+            failed = [search for search in sent if search.code != "OK"]
+            if not sent or len(failed) > period.max_failure_share * len(sent):
+                yield f"{len(failed)} of {len(sent)} searches failed in {period}: {failed[:3]}"
 
     def _check_recovery(self) -> Iterator[str]:
         last_answer_times = {search.client: search.start_time for search in self._answered}
@@ -246,6 +305,7 @@ class Checker:
 def summarize_history(history: History) -> dict[str, object]:
     """Returns how much a history covers, since an empty one violates little."""
     searches, operations = history.get_events(Search), history.get_events(events.Operation)
+    failover_searches = list_failover_searches(history)
     return {
         "searches": collections.Counter(
             f"{search.client.split()[0]} {search.code}" for search in searches
@@ -254,10 +314,16 @@ def summarize_history(history: History) -> dict[str, object]:
             f"{operation.name} {operation.error.partition(':')[0] or 'OK'}"
             for operation in operations
         ),
+        "failover_searches": {
+            period.description: collections.Counter(
+                search.code for search in select_searches(failover_searches, period)
+            )
+            for period in history.get_events(events.FaultPeriod)
+        },
         "answering_versions": len({search.version for search in searches} - {None}),
         "exported_versions": len(history.get_events(events.Export)),
-        "recall": [
-            round(statistics.mean(reference.recalls), 4)
+        "recall_by_snapshot_and_kind": [
+            [round(statistics.mean(recalls), 3) for recalls in split_by_kind(reference.recalls)]
             for reference in history.get_events(events.ReferenceRecall)
         ],
     }

@@ -1,5 +1,6 @@
 """The ways to send a query. Each call of `send_requests` adds Search events."""
 
+import asyncio
 import json
 import random
 import subprocess
@@ -7,19 +8,26 @@ import tempfile
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import Protocol
+from typing import Any, Protocol
 
 import grpc
+import numpy as np
 
 import flashvec
 from flashvec._connection import Credentials, get_security_arguments, read_config
 from flashvec._filters import convert_filter
 from flashvec._messages import RawSearchRequest, RawSearchResponse, SearchResult, convert_response
-from history.events import RAW_CLIENT_PREFIX, History, Search, get_time
+from history.events import (
+    FAILOVER_SEARCH_TIMEOUT_SECONDS,
+    RAW_CLIENT_PREFIX,
+    History,
+    Search,
+    get_time,
+)
 from history.workload import QUERY_COUNT, Workload
 
-# With the first, many deadlines expire while a query is running. The last allows a failover.
-TIMEOUTS_SECONDS = (0.005, 0.05, 0.5)
+# With the first, many deadlines expire while a query is running.
+TIMEOUTS_SECONDS = (0.005, 0.05, FAILOVER_SEARCH_TIMEOUT_SECONDS)
 
 
 @dataclass(frozen=True)
@@ -83,14 +91,15 @@ class NodeClient:
 
     def send_requests(self, generator: random.Random) -> None:
         request = generator.randrange(len(self._target.workload.requests))
-        query, k, conditions = self._target.workload.requests[request]
+        query, kind = self._target.workload.requests[request]
         timeout = generator.choice(TIMEOUTS_SECONDS)
         min_epoch = generator.choice((0, self._get_min_epoch()))
         message = RawSearchRequest(
             index=self._target.index,
             query=query.tobytes(),
-            k=k,
-            filter=convert_filter(conditions),
+            k=kind.k,
+            filter=convert_filter(kind.filter),
+            exclude_ids=np.array(kind.excluded_ids, np.uint64).tobytes(),
             min_epoch=min_epoch,
         )
         search = Search(self.name, request, get_time(), 0, "OK", "", timeout, min_epoch)
@@ -108,6 +117,8 @@ class NodeClient:
 class PythonClient:
     """flashvec.Client, which uses all nodes and tracks the epoch itself."""
 
+    _client_type: Any = flashvec.Client
+
     def __init__(
         self, target: Target, history: History, name: str, *, has_session: bool = True
     ) -> None:
@@ -115,26 +126,44 @@ class PythonClient:
         self._has_session = has_session
         self._target = target
         self._history = history
-        self._client = flashvec.Client.from_config(*target.config_paths)
+        self._client = self._client_type.from_config(*target.config_paths)
 
     def send_requests(self, generator: random.Random) -> None:
         request = generator.randrange(len(self._target.workload.requests))
-        query, k, conditions = self._target.workload.requests[request]
+        query, kind = self._target.workload.requests[request]
         timeout = generator.choice(TIMEOUTS_SECONDS[1:])
         search = Search(
             self.name, request, get_time(), 0, "OK", timeout=timeout, has_session=self._has_session
         )
         try:
-            result = self._client.search(
-                self._target.index, query, k, filter=conditions, timeout=timeout
-            )
+            options = {"filter": kind.filter, "exclude_ids": kind.excluded_ids, "timeout": timeout}
+            call = self._client.search(self._target.index, query, kind.k, **options)
+            result = self._finish_call(call)
         except flashvec.FlashvecError as error:
             record_error(self._history, search, error.code, str(error))
         else:
             record_result(self._history, search, result)
 
     def close(self) -> None:
-        self._client.close()
+        self._finish_call(self._client.close())
+
+    def _finish_call(self, call: Any) -> Any:
+        return call
+
+
+class AsyncPythonClient(PythonClient):
+    _client_type = flashvec.AsyncClient
+
+    def __init__(self, target: Target, history: History, name: str) -> None:
+        super().__init__(target, history, name)
+        self._loop = asyncio.new_event_loop()
+
+    def close(self) -> None:
+        super().close()
+        self._loop.close()
+
+    def _finish_call(self, call: Any) -> Any:
+        return self._loop.run_until_complete(call)
 
 
 class NewPythonClient:
@@ -167,15 +196,18 @@ class NativeClient:
     def send_requests(self, generator: random.Random) -> None:
         workload = self._target.workload
         kind_index = generator.randrange(len(workload.request_kinds))
-        k, conditions = workload.request_kinds[kind_index]
+        kind = workload.request_kinds[kind_index]
         timeout = generator.choice(TIMEOUTS_SECONDS)
         start_time = get_time()
         with tempfile.TemporaryDirectory() as directory:
             output_path = Path(directory, "rows.jsonl")
+            ids_path = Path(directory, "ids.txt")
+            ids_path.write_text("\n".join(map(str, kind.excluded_ids)))
             process = self._target.run_command(
                 "search", self._target.index, "--queries", workload.queries_path,
-                "-k", k, "--filter", json.dumps(conditions), "--output", output_path, "--details",
-                "--timeout-ms", 1000 * timeout,
+                "-k", kind.k, "--filter", json.dumps(kind.filter), "--output", output_path,
+                "--details", "--timeout-ms", 1000 * timeout,
+                *(["--exclude-ids", ids_path] if kind.excluded_ids else []),
             )  # fmt: skip
             lines = output_path.read_text().splitlines() if output_path.exists() else []
         run = Search(self.name, kind_index * QUERY_COUNT, start_time, get_time(), "OK")

@@ -16,11 +16,25 @@ import numpy.typing as npt
 
 # Begins the name of a client that calls one node over gRPC and never retries.
 RAW_CLIENT_PREFIX = "grpc "
+# The timeout of the searches that have time to try another node.
+FAILOVER_SEARCH_TIMEOUT_SECONDS = 0.5
 _CLOCK_OFFSET = time.time() - time.monotonic()
 
 
 def get_time() -> float:
     return time.monotonic() + _CLOCK_OFFSET
+
+
+@dataclass(frozen=True)
+class RequestKind:
+    """The fields that the requests for all queries of the workload share."""
+
+    k: int
+    # The filter matches the rows in range(0, row_count, row_step) of each snapshot.
+    filter: dict[str, int]
+    row_count: int
+    row_step: int
+    excluded_ids: list[int]
 
 
 @dataclass(frozen=True)
@@ -135,6 +149,16 @@ class Stall:
 
 
 @dataclass(frozen=True)
+class FaultPeriod:
+    """Faults that may fail at most `max_failure_share` of the searches with time for a failover."""
+
+    description: str
+    start_time: float
+    end_time: float
+    max_failure_share: float
+
+
+@dataclass(frozen=True)
 class Recovery:
     """All faults had ended at `start_time`, and `clients` were given time to get answers."""
 
@@ -162,7 +186,8 @@ class ReferenceRecall:
 
 
 Event = (
-    Answer
+    RequestKind
+    | Answer
     | Search
     | Build
     | Publication
@@ -171,6 +196,7 @@ Event = (
     | Operation
     | Export
     | Stall
+    | FaultPeriod
     | Recovery
     | ReferenceAnswer
     | ReferenceRecall

@@ -43,6 +43,8 @@ class Role:
     # Names of the methods of Operator, which it repeats in random orders.
     actions: Sequence[str]
     failover_timeout: float = FAILOVER_TIMEOUT_SECONDS
+    # In seconds.
+    action_interval: float = 0.2
 
 
 _COMMAND_ACTIONS = ("deny_ids", "roll_back", "publish_version")
@@ -79,7 +81,7 @@ class Operator:
         self._target = target
         self._history = history
         self._generator = generator
-        self._role = role
+        self.role = role
         self._admin = connect_admin(target, role.failover_timeout)
         self._status_admin = connect_admin(target)
         self._index_info = admin_pb.IndexInfo()
@@ -93,7 +95,7 @@ class Operator:
 
     def run_next_action(self) -> None:
         if not self._pending_actions:
-            self._pending_actions = list(self._role.actions)
+            self._pending_actions = list(self.role.actions)
             self._generator.shuffle(self._pending_actions)
         if not self._index_info.versions:
             self._index_info = self._status_admin.get_index(self._target.index)

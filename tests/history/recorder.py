@@ -10,6 +10,7 @@ from typing import Self
 
 from flashvec._connection import read_config
 from history.clients import (
+    AsyncPythonClient,
     NativeClient,
     NewPythonClient,
     NodeClient,
@@ -23,7 +24,6 @@ from history.workload import SNAPSHOT_COUNT
 
 REQUEST_INTERVAL_SECONDS = 0.01
 NEW_CLIENT_INTERVAL_SECONDS = 0.5
-ACTION_INTERVAL_SECONDS = 0.2
 STALL_INTERVAL_SECONDS = 0.02
 # Only a cluster that does not recover reaches it, even on a loaded machine.
 RECOVERY_TIMEOUT_SECONDS = 120.0
@@ -48,6 +48,8 @@ class Recorder:
 
     def __enter__(self) -> Self:
         target, history = self._target, self._history
+        for kind in target.workload.request_kinds:
+            history.add_event(kind)
         for _ in range(self._initial_version_count):
             self._operators[0].run_action("build_and_publish")
         self._clients = [
@@ -56,13 +58,13 @@ class Recorder:
                 for address in read_config(target.config_paths)["cluster.grpc_addresses"]
             ),
             PythonClient(target, history, "python 0"),
-            PythonClient(target, history, "python 1"),
+            AsyncPythonClient(target, history, "python 1"),
             NativeClient(target, history),
             NewPythonClient(target, history),
         ]
         self._start_loop(self._record_stall, 0)
         for operator in self._operators:
-            self._start_loop(operator.run_next_action, ACTION_INTERVAL_SECONDS)
+            self._start_loop(operator.run_next_action, operator.role.action_interval)
         for index, client in enumerate(self._clients):
             reconnects = isinstance(client, NativeClient | NewPythonClient)
             self._start_loop(

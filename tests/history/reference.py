@@ -52,12 +52,13 @@ def record_reference_answers(target: Target, history: History) -> None:
                     epoch = admin.allow_ids(index, removed_ids).epoch
                 recalls = []
                 for request in sorted(requests):
-                    query, k, conditions = workload.requests[request]
+                    query, kind = workload.requests[request]
                     result = client.search(
                         index,
                         query,
-                        k,
-                        filter=conditions,
+                        kind.k,
+                        filter=kind.filter,
+                        exclude_ids=kind.excluded_ids,
                         timeout=QUERY_TIMEOUT_SECONDS,
                         min_epoch=epoch,
                     )

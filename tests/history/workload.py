@@ -3,7 +3,7 @@
 import functools
 import json
 import subprocess
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
@@ -13,6 +13,7 @@ import pyarrow.parquet as pq
 
 import flashvec
 from benchmarks.datasets.matrix_file import read_matrix
+from history.events import RequestKind
 
 # Enough for the served, the standby and the loading version to have different ids.
 SNAPSHOT_COUNT = 3
@@ -21,10 +22,9 @@ ID_STRIDE = 1 << 32
 QUERY_COUNT = 32
 LEARN_QUERY_COUNT = 1500
 RECALL_TARGET = 0.9
-# Row r has the attribute `category` = r % CATEGORY_COUNT.
-CATEGORY_COUNT = 2
-FILTER = {"category": 0}
-FILTERED_REQUESTS = range(2 * QUERY_COUNT, 3 * QUERY_COUNT)
+# Each attribute of row r is r modulo its number of values.
+ATTRIBUTE_VALUE_COUNTS = {"category": 2, "seller": 20}
+SELECTIVE_ATTRIBUTE = "seller"
 
 
 @dataclass(frozen=True)
@@ -41,26 +41,36 @@ class Workload:
     # 0 selects the default.
     partition_vector_count: int = 0
     shard_overlap: float = 0
+    # One kind of request excludes this many of the nearest rows of every query in every snapshot.
+    # With exclusions, a small index gets the raw encoding, which leaves the quantizer unchecked.
+    excluded_neighbor_count: int = 0
 
     @property
     def queries_path(self) -> Path:
         return self.directory / "queries.fbin"
 
-    @property
-    def request_kinds(self) -> list[tuple[int, dict[str, int]]]:
-        """Pairs of k and a filter."""
-        return [*((k, {}) for k in self.k_range), (self.k_range[0], FILTER)]
+    @functools.cached_property
+    def request_kinds(self) -> list[RequestKind]:
+        min_k, max_k = self.k_range
+        kinds = [self._create_kind(min_k), self._create_kind(max_k)]
+        kinds += map(self._create_kind, self.k_range, ATTRIBUTE_VALUE_COUNTS)
+        if self.excluded_neighbor_count:
+            nearest = [self._create_kind(self.excluded_neighbor_count)]
+            ids = [self._search_exactly(snapshot, nearest) for snapshot in range(SNAPSHOT_COUNT)]
+            kinds.append(replace(kinds[0], excluded_ids=np.unique(ids).tolist()))
+        return kinds
 
     @functools.cached_property
-    def requests(self) -> list[tuple[npt.NDArray[np.float32], int, dict[str, int]]]:
+    def requests(self) -> list[tuple[npt.NDArray[np.float32], RequestKind]]:
         """Every query with the first of `request_kinds`, then with the second, and so on."""
         queries = read_matrix(self.queries_path)
-        return [(query, *kind) for kind in self.request_kinds for query in queries]
+        return [(query, kind) for kind in self.request_kinds for query in queries]
 
     @functools.cached_property
     def exact_ids(self) -> list[list[npt.NDArray[np.uint64]]]:
         """The true nearest ids, by snapshot and request."""
-        return [self._search_exactly(snapshot) for snapshot in range(SNAPSHOT_COUNT)]
+        kinds = self.request_kinds
+        return [self._search_exactly(snapshot, kinds) for snapshot in range(SNAPSHOT_COUNT)]
 
     def get_ids(self, snapshot: int) -> npt.NDArray[np.uint64]:
         return np.arange(self.row_count, dtype=np.uint64) + np.uint64(snapshot * ID_STRIDE)
@@ -76,8 +86,9 @@ class Workload:
             columns = {
                 "id": self.get_ids(snapshot),
                 "embedding": pa.FixedSizeListArray.from_arrays(np.ravel(base), self.dimension),
-                "category": np.arange(self.row_count) % CATEGORY_COUNT,
             }
+            for name, value_count in ATTRIBUTE_VALUE_COUNTS.items():
+                columns[name] = np.arange(self.row_count) % value_count
             pq.write_table(pa.table(columns), self.directory / f"base{snapshot}.parquet")
 
     def start_build(
@@ -88,12 +99,12 @@ class Workload:
             index,
             f"{self.input_location}/base{snapshot}.parquet",
             "ip",
-            attribute_columns=["category"],
+            attribute_columns=list(ATTRIBUTE_VALUE_COUNTS),
+            selective_attribute=SELECTIVE_ATTRIBUTE,
             queries=f"{self.input_location}/learn.fbin",
             recall_target=RECALL_TARGET,
             k_range=self.k_range,
-            # The default would select the raw encoding, and leave the quantizer unchecked.
-            max_excluded_ids=0,
+            max_excluded_ids=len(self.request_kinds[-1].excluded_ids),
             publish=publish,
             shard_count=self.shard_count,
             shard_overlap=self.shard_overlap,
@@ -107,12 +118,21 @@ class Workload:
         flags = [f"--{flag}={value}" for flag, value in options.items()]
         subprocess.run([self.binary, "generate", *flags], check=True, capture_output=True)
 
-    def _search_exactly(self, snapshot: int) -> list[npt.NDArray[np.uint64]]:
+    def _create_kind(self, k: int, attribute: str = "") -> RequestKind:
+        row_step = ATTRIBUTE_VALUE_COUNTS.get(attribute, 1)
+        return RequestKind(k, {attribute: 0} if attribute else {}, self.row_count, row_step, [])
+
+    def _search_exactly(
+        self, snapshot: int, kinds: list[RequestKind]
+    ) -> list[npt.NDArray[np.uint64]]:
         base, ids = read_matrix(self.directory / f"base{snapshot}.fbin"), self.get_ids(snapshot)
-        neighbors = []
-        for query, k, conditions in self.requests:
-            step = CATEGORY_COUNT if conditions else 1
-            neighbors.append(ids[::step][np.argsort(-(base[::step] @ query))[:k]])
+        distances = -read_matrix(self.queries_path) @ base.T
+        neighbors: list[npt.NDArray[np.uint64]] = []
+        for kind in kinds:
+            rows = np.arange(0, self.row_count, kind.row_step)
+            rows = rows[~np.isin(ids[rows], np.array(kind.excluded_ids, np.uint64))]
+            count = min(kind.k, len(rows))
+            neighbors.extend(ids[rows[np.argpartition(distances[:, rows], count - 1)[:, :count]]])
         return neighbors
 
 

@@ -3,7 +3,6 @@
 import contextlib
 import functools
 import json
-import os
 import select
 import shutil
 import socket
@@ -13,7 +12,7 @@ import threading
 import pyarrow.fs
 
 from harness import Cluster, run_command
-from harness.minio import ACCESS_KEY, SECRET_KEY, run_minio
+from harness.minio import open_bucket, run_minio
 
 
 class ProxyHandler(socketserver.BaseRequestHandler):
@@ -93,14 +92,7 @@ class ProxiedCluster(Cluster):
 
     @functools.cached_property
     def store(self):
-        os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
-        filesystem = pyarrow.fs.S3FileSystem(
-            access_key=ACCESS_KEY,
-            secret_key=SECRET_KEY,
-            region="us-east-1",
-            endpoint_override=self._settings["store.s3_endpoint"],
-        )
-        return pyarrow.fs.SubTreeFileSystem("bucket/store", filesystem)
+        return open_bucket(self._settings["store.s3_endpoint"], "store")
 
     def find_newest_object(self, prefix):
         return max(info.path for info in self.store.get_file_info(pyarrow.fs.FileSelector(prefix)))

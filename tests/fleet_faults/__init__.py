@@ -1,0 +1,1 @@
+"""A fault schedule for a cluster with one process on each machine."""
