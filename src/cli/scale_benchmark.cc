@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <deque>
 #include <filesystem>
 #include <fstream>
 #include <map>
@@ -126,6 +127,7 @@ class SyntheticBuild {
       max_controller_bytes_ = std::max(max_controller_bytes_, planning_bytes);
       if (plan.manifest) return *plan.manifest;
       ASSIGN_OR_RETURN(const std::vector<double> task_seconds, RunTasks(plan));
+      DeleteObsoleteObjects(plan.name);
       ASSIGN_OR_RETURN(
           const v1::BuildStage stage,
           SimulateStage(task_seconds, {absl::GetFlag(FLAGS_worker_threads),
@@ -235,12 +237,27 @@ class SyntheticBuild {
     }
   }
 
+  // Deletes the objects of the plan that has just run, and the outputs that it has replaced.
+  void DeleteObsoleteObjects(const std::string& stage_name) {
+    std::filesystem::remove_all(store_directory_ / spec_.object_prefix() / "plan");
+    if (stage_name == "price" || stage_name == "trial") {
+      for (size_t stage = 0; stage < output_names_.size(); ++stage) {
+        if (output_names_[stage] != stage_name) continue;
+        std::filesystem::remove_all(store_directory_ /
+                                    GetStagePrefix(spec_.object_prefix(), stage));
+      }
+    }
+    output_names_.push_back(stage_name == "shuffle" ? output_names_.back() : stage_name);
+  }
+
   const pb::BuildSpec& spec_;
   const SyntheticTasks& tasks_;
   ObjectStore& store_;
   const std::filesystem::path store_directory_;
   StageOutputCache cache_;
   std::vector<StageResults> stages_;
+  // For each stage, its name or that of the stage whose output it shuffles.
+  std::vector<std::string> output_names_;
   std::map<std::string, size_t> rounds_;
 
   size_t task_count_ = 0;
@@ -258,19 +275,20 @@ class SyntheticBuild {
 absl::Status StartNode(ObjectStore& store, const pb::ObjectRef& manifest_ref) {
   const UsageMeter node_meter;
   ASSIGN_OR_RETURN(const auto version, VersionData::Load(store, manifest_ref));
-  std::vector<ShardReplica> replicas;
-  replicas.reserve(kReplicaCount);
-  for (uint32_t shard = 0; shard < kReplicaCount; ++shard) {
+  const pb::VersionManifest& manifest = version->manifest();
+  uint32_t replica_count = 0;
+  double node_bytes = 0;
+  for (const pb::ShardManifest& shard : manifest.shards()) {
+    const uint32_t count = std::max(kReplicaCount, shard.min_replica_count());
+    replica_count += count;
+    node_bytes += static_cast<double>(count * shard.estimated_list_count()) *
+                  manifest.codec().list_bytes() / kNodeCount;
+  }
+  std::deque<ShardReplica> replicas;
+  for (uint32_t shard = 0; shard < replica_count / kNodeCount; ++shard) {
     replicas.emplace_back(*version, shard, PartitionExtents());
   }
   node_meter.PrintUsage("a node's manifest, router and shard state");
-
-  const pb::VersionManifest& manifest = version->manifest();
-  double list_bytes = 0;
-  for (const pb::ShardManifest& shard : manifest.shards()) {
-    list_bytes += static_cast<double>(shard.estimated_list_count()) * manifest.codec().list_bytes();
-  }
-  const double node_bytes = list_bytes * kReplicaCount / kNodeCount;
   absl::PrintF("manifest: %d MB; router: %d MB; load: %.2f TB for each node in %.2f h\n",
                manifest_ref.size() / 1'000'000, manifest.router().size() / 1'000'000,
                node_bytes / 1e12, node_bytes / (1e6 * absl::GetFlag(FLAGS_node_mb_per_s)) / 3600);
@@ -319,7 +337,7 @@ absl::Status RunBenchmark(const std::filesystem::path& directory) {
   spec.set_inputs(0, (directory / "input").string());
   spec.clear_partition_vector_count();
   spec.set_shard_count(kNodeCount);
-  spec.set_shard_overlap(2);
+  spec.set_node_count(kNodeCount);
   spec.set_max_extra_thread_count(7);
   WriteEmptyInput(spec.inputs(0), static_cast<uint64_t>(absl::GetFlag(FLAGS_vectors)), dimension);
   SyntheticBuild build(spec, tasks, *store, directory / "store");
