@@ -19,6 +19,9 @@ namespace {
 
 // The threads mostly wait for the store.
 constexpr size_t kSummaryReadThreadCount = 32;
+// The blobs of this many summaries exist twice.
+constexpr size_t kSummaryBatchSize = 4096;
+constexpr size_t kMinSerializedBlobBytes = 16;
 
 // Returns DATA_LOSS for the task at (`stage`, `index`) unless `actual` names it.
 absl::Status CheckTaskId(const pb::TaskId& actual, size_t stage, size_t index) {
@@ -137,20 +140,26 @@ absl::StatusOr<std::vector<pb::TaskSummary>> BuildHistory::ReadSummaries(
     size_t stage, std::vector<pb::Blob>& blobs) const {
   const StageResults& results = stages_[stage];
   std::vector<pb::TaskSummary> summaries(results.size());
-  std::vector<absl::Status> statuses(results.size());
-  RunInParallel(results.size(), kSummaryReadThreadCount, [&](size_t index) {
-    const std::string* copy = cache_.FindSummaryCopy(results[index].summary());
-    if (copy != nullptr && summaries[index].ParseFromString(*copy)) return;
-    statuses[index] = ReadMessage(store_, results[index].summary(), summaries[index]);
-  });
-  size_t blob_count = blobs.size();
-  for (const pb::TaskSummary& summary : summaries) blob_count += summary.blobs().size();
-  blobs.reserve(blob_count);
-  for (size_t index = 0; index < results.size(); ++index) {
-    RETURN_IF_ERROR(AttributeDataLoss(statuses[index], results[index].id()));
-    RETURN_IF_ERROR(CheckTaskId(summaries[index].id(), stage, index));
-    auto task_blobs = std::move(*summaries[index].mutable_blobs());
-    std::ranges::move(task_blobs, std::back_inserter(blobs));
+  // An upper bound. Pages that are never written take no memory, and growth would need a copy.
+  size_t max_blob_count = blobs.size();
+  for (const pb::TaskResult& result : results) {
+    max_blob_count += result.summary().size() / kMinSerializedBlobBytes;
+  }
+  blobs.reserve(max_blob_count);
+  for (size_t first = 0; first < results.size(); first += kSummaryBatchSize) {
+    std::vector<absl::Status> statuses(std::min(kSummaryBatchSize, results.size() - first));
+    RunInParallel(statuses.size(), kSummaryReadThreadCount, [&](size_t offset) {
+      const pb::ObjectRef& ref = results[first + offset].summary();
+      const std::string* copy = cache_.FindSummaryCopy(ref);
+      if (copy != nullptr && summaries[first + offset].ParseFromString(*copy)) return;
+      statuses[offset] = ReadMessage(store_, ref, summaries[first + offset]);
+    });
+    for (size_t index = first; index < first + statuses.size(); ++index) {
+      RETURN_IF_ERROR(AttributeDataLoss(statuses[index - first], results[index].id()));
+      RETURN_IF_ERROR(CheckTaskId(summaries[index].id(), stage, index));
+      auto task_blobs = std::move(*summaries[index].mutable_blobs());
+      std::ranges::move(task_blobs, std::back_inserter(blobs));
+    }
   }
   return summaries;
 }
