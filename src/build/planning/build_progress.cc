@@ -6,14 +6,14 @@ namespace flashvec {
 namespace {
 
 // The progress at the start of each group of stages, rounded from the costs in
-// journal/build-cpu.md.
-constexpr double kTrainProgress = 0.01;
-constexpr double kAssignProgress = 0.03;
-constexpr double kClusterProgress = 0.08;
-constexpr double kTrialProgress = 0.14;
-constexpr double kSpillProgress = 0.48;
-constexpr double kPackProgress = 0.78;
-constexpr double kVerifyProgress = 0.87;
+// journal/fleet-runs.md.
+constexpr double kTrainProgress = 0.03;
+constexpr double kAssignProgress = 0.04;
+constexpr double kClusterProgress = 0.18;
+constexpr double kTrialProgress = 0.3;
+constexpr double kSpillProgress = 0.65;
+constexpr double kPackProgress = 0.8;
+constexpr double kVerifyProgress = 0.85;
 constexpr double kMeasureProgress = 0.88;
 
 // Of a stage that repeats an unknown number of times, each round takes 30% of what is left.
