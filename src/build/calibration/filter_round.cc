@@ -165,7 +165,7 @@ std::optional<double> FindOffset(const pb::RecallPromise& promise, const FilterM
   for (const FitQuery& query : sample.queries) curves.emplace_back(*query.curve);
   std::vector<double> recalls(curves.size());
   constexpr int kStepsPerDoubling = 64;
-  for (int step = 0; step < 8 * kStepsPerDoubling; ++step) {
+  for (int step = -kStepsPerDoubling / 4; step < 8 * kStepsPerDoubling; ++step) {
     const double offset = static_cast<double>(step) / kStepsPerDoubling;
     for (size_t i = 0; i < curves.size(); ++i) {
       recalls[i] = curves[i].GetRecall(PortableExp2(predictions[i] + offset));

@@ -62,6 +62,8 @@ class CodeFilter {
   // Among the groups of value lists that each partition has, the index of the one with the fewest
   // rows to read. Nothing if no condition is on an attribute with value lists.
   std::optional<uint32_t> value_group() const { return value_group_; }
+  // The share of the rows that the conditions on its attribute accept, or else 1.
+  double value_group_share() const { return value_group_share_; }
 
   // Whether some column has no value that meets its conditions.
   bool IsUnsatisfiable() const;
@@ -72,7 +74,7 @@ class CodeFilter {
  private:
   std::vector<ColumnFilter> columns_;
   std::optional<uint32_t> value_group_;
-  double value_group_share_ = 0;
+  double value_group_share_ = 1;
 };
 
 }  // namespace flashvec

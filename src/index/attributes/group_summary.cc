@@ -4,9 +4,9 @@
 #include <array>
 #include <bit>
 #include <cmath>
-#include <iterator>
 #include <ranges>
 
+#include <absl/base/prefetch.h>
 #include <absl/container/inlined_vector.h>
 
 #include "index/attributes/attribute_tuple.h"
@@ -28,6 +28,8 @@ constexpr size_t kSamplesPerList = 2;
 constexpr size_t kSummaryHeaderBytes = 1;
 // The match rate of a group's samples includes this many matches at the rate of all groups.
 constexpr float kPriorMatchCount = 3;
+
+constexpr size_t kPrefetchDistance = 12;
 
 // The part of one attribute in the summary of one list.
 struct ColumnSection {
@@ -160,6 +162,13 @@ struct GroupSummary {
     }
   }
 
+  void PrefetchList(const SummaryLayout& layout, ListId id) const {
+    // The code bounds exclude most value lists.
+    if (bytes == nullptr || value_filter != nullptr) return;
+    absl::PrefetchToLocalCache(bytes + layout.GetListOffset(id.Pack() - first_list));
+    absl::PrefetchToLocalCache(bytes + layout.GetListOffset(id.Pack() - first_list + 1));
+  }
+
   bool ExcludesValueList(size_t list) const {
     if (value_filter == nullptr) return false;
     const auto range = std::ranges::lower_bound(value_filter->ranges,
@@ -212,6 +221,22 @@ float EstimateMatchRate(std::span<const GroupSummary> groups) {
   return std::max(total.match_count - error, 0.1F) / total.trial_count;
 }
 
+// Returns the group of each of `lists`. The search has no branch, since their order is random.
+std::vector<GroupSummary*> FindGroups(std::span<GroupSummary> groups,
+                                      std::span<const ScoredList> lists) {
+  std::vector<uint64_t> first_lists(groups.size());
+  std::ranges::transform(groups, first_lists.begin(), &GroupSummary::first_list);
+  std::vector<GroupSummary*> result(lists.size());
+  std::ranges::transform(lists, result.begin(), [&](const ScoredList& list) {
+    size_t index = 0;
+    for (size_t count = groups.size(); count > 1; count -= count / 2) {
+      index += count / 2 * static_cast<size_t>(first_lists[index + count / 2] <= list.id.Pack());
+    }
+    return &groups[index];
+  });
+  return result;
+}
+
 }  // namespace
 
 std::string SummarizeAttributes(const Codec& codec, std::string_view lists,
@@ -252,19 +277,21 @@ void EstimateEligibleShares(const Codec& codec, const CodeFilter& filter,
   std::ranges::sort(groups, {}, &GroupSummary::first_list);
 
   shares.clear();
-  std::vector<const GroupSummary*> list_groups;
-  for (const ScoredList& list : lists) {
-    const uint64_t id = list.id.Pack();
-    GroupSummary& group =
-        *std::prev(std::ranges::upper_bound(groups, id, {}, &GroupSummary::first_list));
+  std::vector<GroupSummary*> list_groups = FindGroups(groups, lists);
+  for (size_t i = 0; i < lists.size(); ++i) {
+    if (const size_t next = i + kPrefetchDistance; next < lists.size()) {
+      list_groups[next]->PrefetchList(layout, lists[next].id);
+    }
+    const uint64_t id = lists[i].id.Pack();
+    GroupSummary& group = *list_groups[i];
     if (group.ExcludesValueList(id - group.first_list)) continue;
     const size_t offset = layout.GetListOffset(id - group.first_list);
     const float bound =
         group.bytes == nullptr ? 1 : BoundEligibleShare(conditions, &group.bytes[offset], group);
     if (bound == 0 && group.value_filter != nullptr) continue;
-    lists[shares.size()] = list;
+    lists[shares.size()] = lists[i];
+    list_groups[shares.size()] = &group;
     shares.push_back(bound);
-    list_groups.push_back(&group);
   }
   lists.resize(shares.size());
 

@@ -50,6 +50,10 @@ RankingOptions FilteredRanking::GetOptions() const {
             .candidate_limit = std::numeric_limits<uint32_t>::max(),
             .value_group = query_.filter->value_group()};
   }
+  if (unfiltered_mass_ == 0 && query_.filter->value_group_share() < kMaxShareForValueLists) {
+    // This ranking will probably only show that the query should use value lists.
+    return {.group_count = query_.group_count, .candidate_limit = width_ / kInitialWidthRatio};
+  }
   return {
       .group_count = std::max(kMinGroupRatio * query_.group_count, width_ / kCandidatesPerGroup),
       .candidate_limit = width_};
@@ -61,7 +65,9 @@ bool FilteredRanking::AddRanking(ListRanking& ranking, size_t unfiltered_list_co
     unfiltered_mass_ = static_cast<double>(unfiltered_list_count);
     local_share_ = ComputeLocalShare();
     uses_value_lists_ = query_.filter->value_group() && local_share_ < kMaxShareForValueLists;
-    if (uses_value_lists_) return false;
+    if (uses_value_lists_ || query_.filter->value_group_share() < kMaxShareForValueLists) {
+      return false;
+    }
   }
   if (!has_features_) {
     const double ranked_mass = GetRankedMass(kFeatureMassRatio * unfiltered_mass_);
@@ -129,7 +135,7 @@ void FilteredRanking::OrderLists(ListRanking& ranking) {
   }
   is_complete_ = uses_value_lists_ ? ranking.groups().size() < GetOptions().group_count
                                    : ranking.groups().size() == routing_.router->group_count() &&
-                                         candidates.size() < width_;
+                                         candidates.size() < GetOptions().candidate_limit;
   needs_all_lists_ =
       is_complete_ && !uses_value_lists_ && eligible_row_count < 1.5 * query_.probe_k + 32;
 }

@@ -24,6 +24,7 @@ void KeepPositions(const char* codes, size_t code_bits, Predicate accepts_code,
 
 size_t EntryFilter::FindEntries(const Codec& codec, const CodeFilter& filter, const char* list,
                                 size_t entry_count) {
+  entry_count_ = entry_count;
   positions_.resize(entry_count);
   std::iota(positions_.begin(), positions_.end(), 0);
   for (const ColumnFilter& column : filter.columns()) {
@@ -45,13 +46,19 @@ size_t EntryFilter::FindEntries(const Codec& codec, const CodeFilter& filter, co
 const char* EntryFilter::CompactEntries(const Codec& codec, const char* list, float* distances) {
   const size_t id_bits = codec.id_bits();
   const char* ids = list + codec.layout().ids_offset;
-  packed_ids_.assign(GetPackedIdBytes(positions_.size(), id_bits) + kPackedIdPadding, 0);
-  char* packed_ids = packed_ids_.data();
-  for (size_t i = 0; const uint32_t position : positions_) {
-    distances[i] = distances[position];
-    WritePackedId(ReadPackedId(ids, id_bits, position), id_bits, i++, packed_ids);
+  if (positions_.size() == entry_count_) return ids;
+  // Whole words, since the overlapping stores of WritePackedId would stall each load.
+  packed_ids_.assign(positions_.size() * id_bits / 64 + 2, 0);
+  const float* all_distances = distances;
+  uint64_t* words = packed_ids_.data();
+  for (size_t bit = 0; const uint32_t position : positions_) {
+    *distances++ = all_distances[position];
+    const uint64_t id = ReadPackedId(ids, id_bits, position);
+    words[bit / 64] |= id << bit % 64;
+    words[bit / 64 + 1] = id >> 1 >> (63 - bit % 64);
+    bit += id_bits;
   }
-  return packed_ids;
+  return reinterpret_cast<const char*>(words);
 }
 
 }  // namespace flashvec

@@ -24,7 +24,8 @@ class EntryFilter {
 
  private:
   std::vector<uint32_t> positions_;
-  std::vector<char> packed_ids_;
+  std::vector<uint64_t> packed_ids_;
+  size_t entry_count_ = 0;
 };
 
 }  // namespace flashvec
