@@ -99,7 +99,9 @@ void RequirementChecker::AppendStratumSlacks(std::span<const double> recalls, do
             : requirements_.GetStratumRecall() + margin;
     slacks.push_back(overall.GetMean() + deviation - min_recall);
     const double other_count = static_cast<double>(recalls.size()) - size;
-    slacks.push_back(mean_slack + deviation * 2 * size / std::max(2 * size, other_count));
+    // `mean_slack` already has a margin, so a negative one allows for the noise of the deviation.
+    slacks.push_back(mean_slack + (deviation - 2 * std::min(0.0, margin)) * 2 * size /
+                                      std::max(2 * size, other_count));
   }
 }
 

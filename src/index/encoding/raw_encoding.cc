@@ -39,6 +39,9 @@ Floats LoadComponents(const char* bytes) {
   }
 }
 
+// One float32 sum over thousands of dimensions misranks a fifth of adjacent distant neighbors.
+constexpr size_t kBlockSize = 256;
+
 // One list and the query.
 struct RawScan {
   std::span<const float> query;
@@ -47,6 +50,8 @@ struct RawScan {
   const char* columns;
   size_t capacity;
   float distance_scale;
+  // The terms of this many dimensions are summed by themselves first.
+  size_t block_size;
 };
 
 // Covers the entries in [first_entry, end) with tiles of kVectorCount vectors, whose sums stay in
@@ -56,26 +61,34 @@ void ScoreTiles(const RawScan& scan, size_t first_entry, size_t end, float* dist
   const FloatTag tag;
   constexpr size_t kVectorBytes = kLanes * sizeof(Component);
   for (; first_entry + kVectorCount * kLanes <= end; first_entry += kVectorCount * kLanes) {
-    Floats sums[kVectorCount];
+    Floats totals[kVectorCount];
     HWY_UNROLL(4)
-    for (Floats& sum : sums) sum = hn::Zero(tag);
-    for (size_t i = 0; i < scan.query.size(); ++i) {
-      const Floats component = hn::Set(tag, scan.query[i]);
-      const Floats origin =
-          kIsInnerProduct ? hn::Set(tag, scan.origin.empty() ? 0 : scan.origin[i]) : component;
-      const char* column = scan.columns + (i * scan.capacity + first_entry) * sizeof(Component);
+    for (Floats& total : totals) total = hn::Zero(tag);
+    for (size_t first = 0; first < scan.query.size(); first += scan.block_size) {
+      Floats sums[kVectorCount];
       HWY_UNROLL(4)
-      for (size_t v = 0; v < kVectorCount; ++v) {
-        const Floats difference =
-            hn::Sub(LoadComponents<Component>(column + v * kVectorBytes), origin);
-        sums[v] = kIsInnerProduct ? hn::Sub(sums[v], hn::Mul(difference, component))
-                                  : hn::Add(sums[v], hn::Mul(difference, difference));
+      for (Floats& sum : sums) sum = hn::Zero(tag);
+      const size_t block_end = std::min(first + scan.block_size, scan.query.size());
+      for (size_t i = first; i < block_end; ++i) {
+        const Floats component = hn::Set(tag, scan.query[i]);
+        const Floats origin =
+            kIsInnerProduct ? hn::Set(tag, scan.origin.empty() ? 0 : scan.origin[i]) : component;
+        const char* column = scan.columns + (i * scan.capacity + first_entry) * sizeof(Component);
+        HWY_UNROLL(4)
+        for (size_t v = 0; v < kVectorCount; ++v) {
+          const Floats difference =
+              hn::Sub(LoadComponents<Component>(column + v * kVectorBytes), origin);
+          sums[v] = kIsInnerProduct ? hn::Sub(sums[v], hn::Mul(difference, component))
+                                    : hn::Add(sums[v], hn::Mul(difference, difference));
+        }
       }
+      HWY_UNROLL(4)
+      for (size_t v = 0; v < kVectorCount; ++v) totals[v] = hn::Add(totals[v], sums[v]);
     }
     const Floats max_distance = hn::Set(tag, kMaxDistance);
     HWY_UNROLL(4)
     for (size_t v = 0; v < kVectorCount; ++v) {
-      const Floats scaled = hn::Mul(sums[v], hn::Set(tag, scan.distance_scale));
+      const Floats scaled = hn::Mul(totals[v], hn::Set(tag, scan.distance_scale));
       hn::StoreU(hn::IfThenElse(hn::Lt(hn::Abs(scaled), max_distance), scaled, max_distance), tag,
                  distances + first_entry + v * kLanes);
     }
@@ -95,11 +108,14 @@ void ScoreColumns(Metric metric, const RawScan& scan, size_t entry_count, float*
 void ScoreRawList(const Codec& codec, std::span<const float> query, const char* list,
                   size_t entry_count, float* distances) {
   const Metric metric = codec.metric();
+  // Lists of formats 1 and 2 keep their distances.
+  const bool has_one_block = LoadUnaligned<ListHeader>(list).magic == kCrcListMagic;
   const RawScan scan{.query = query,
                      .origin = codec.GetDistanceOrigin(),
                      .columns = list + ListLayout::kCodesOffset,
                      .capacity = codec.list_capacity(),
-                     .distance_scale = metric == kCosine ? 0.5F : 1.0F};
+                     .distance_scale = metric == kCosine ? 0.5F : 1.0F,
+                     .block_size = has_one_block ? query.size() : kBlockSize};
   switch (codec.ToProto().raw_type()) {
     case pb::RAW_TYPE_UINT8:
       return ScoreColumns<uint8_t>(metric, scan, entry_count, distances);

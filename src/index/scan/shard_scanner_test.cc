@@ -12,6 +12,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "index/kernels/exact_search.h"
 #include "index/testing/list_fixtures.h"
 #include "util/random.h"
 #include "util/testing/status_assertions.h"
@@ -276,6 +277,18 @@ TEST_F(CopiesTest, EmptyListsGiveAnEmptyResult) {
   const std::string list = EncodeTestList(codec_, {}, {}, vectors_);
   EXPECT_THAT(ScanLists(codec_, query_.row(0), {&list, 1}, 5), testing::IsEmpty());
   EXPECT_THAT(ScanLists(codec_, query_.row(0), {}, 5), testing::IsEmpty());
+}
+
+TEST(RawScanTest, DistancesStayPreciseWithManyDimensions) {
+  const Matrix vectors = MakeAnisotropicVectors(kCosine, 64, 4096, /*seed=*/1);
+  const Codec codec = TrainCodec(vectors, {.metric = kCosine, .encoding = kRawEncoding}).value();
+  double error_sum = 0;
+  for (const Neighbor& neighbor :
+       ScanLists(codec, vectors.row(0), EncodeRows(codec, vectors), 64)) {
+    error_sum += std::abs(neighbor.distance -
+                          ComputeExactDistance(kCosine, vectors.row(0), vectors.row(neighbor.id)));
+  }
+  EXPECT_LT(error_sum / 64, 2e-7);
 }
 
 }  // namespace
