@@ -50,7 +50,7 @@ The gate's mean reads of 8 KiB at k = 1,000 / 3,000, from one `local_build_bench
 
 The preset at 100M rows and 40 nodes, with afd8637 and 2M logged queries, read 139 lists and 1.24 MB, with
 a 99th percentile of 453 lists; the previous lists needed 188, 1.75 MB and 997. Its build took 286 CPU µs
-for each vector. **The goals for the preset, 0.42 MB at 10M and 0.48 MB at 100M, are missed.**
+for each vector. The goals were 0.42 MB at 10M and 0.48 MB at 100M.
 
 Traffic unlike the log, on one million preset rows, through `flashvec bench` with 200 queries. The absent
 topic is a tight cell of queries whose nearest 4% of the log were removed.
@@ -83,22 +83,10 @@ I expected exact demand to beat the old heuristic everywhere. It lost by 20% on 
 converged and the choice was regularized: a row has only about 200 queries for its 8 copies. I then
 nearly discarded trained routing, because the two sets that are quickest to build gain nothing from it.
 
-## What to try next
-
-1. Find why the preset costs twice as much at 100M as at 10M, when one topic of the same density is cheap.
-   The suspects are the limits of 96 neighbors and 160 searched partitions, which a second topic may not
-   fit, and the number of groups scored: at 10M, 96 groups instead of all doubled the 99th percentile.
-2. Rank for diversity. The preset's hardest queries have two topics, and read a hundred lists of the first
-   before any of the second. Adding 0.15 ln(rank within its group) times the score gap between ranks 20
-   and 200 to each list saved 7% on the preset and 2% on `rec`, and nothing on `sift`, without retraining.
-   It needs a flag in the group block, and training that knows of it.
-3. More routing steps, with the read ramps fitted again, and group centroids trained in the same way.
-4. Start the hot lists from cells of the logged queries, which can tell second topics apart.
+[training-reach.md](training-reach.md) continues with why 100M rows cost twice as much as 10M.
 
 ## Limits
 
-- A partition keeps at most 8,192 logged queries and as many stand-ins at 64 dimensions, but its `search`
-  task still streams all that are sent to it, and under inner product that number grows with the index.
 - Training ignores how often a logged query repeats, and suits k up to about 3,000 whatever the range of k.
 - Scores have 7 bits relative to a partition's center. Under a squared distance, a cluster that is too
   tight for that stays cold.

@@ -26,10 +26,13 @@ def send_until_version_changes(client, queries, k, version):
 
 
 def generate_region(random, count, axis, intrinsic_dimension):
-    """Returns unit vectors around an axis. A higher `intrinsic_dimension` is harder."""
+    """Returns unit vectors around an axis. A higher `intrinsic_dimension` is harder.
+
+    It is also tighter, so that its queries are no outliers and only an audit can detect them.
+    """
     vectors = np.zeros((count, 32), np.float32)
     vectors[:, :intrinsic_dimension] = random.normal(size=(count, intrinsic_dimension))
-    vectors[:, axis] = 2 * np.sqrt(intrinsic_dimension)
+    vectors[:, axis] = intrinsic_dimension
     return vectors / np.linalg.norm(vectors, axis=1, keepdims=True)
 
 

@@ -32,6 +32,8 @@ constexpr size_t kQueriesPerAnchor = 24;
 constexpr size_t kMaxAnchorValueCount = 32'768;
 constexpr size_t kMinAnchorLimit = 32;
 
+constexpr double kOutlierShare = 0.005;
+
 using Samples = std::span<const pb::QuerySample* const>;
 
 // A k above the vector count has the answer of that count, so no knot lies beyond it.
@@ -134,8 +136,19 @@ void FitPilotModel(Samples samples, pb::CalibrationState& state) {
   model.set_uses_score_threshold(true);
 }
 
+void FitOutlierScores(Samples samples, pb::ProbeModel& model) {
+  std::vector<double> scores;
+  for (const pb::QuerySample* sample : samples) {
+    if (!sample->curves(0).recalls().empty()) scores.push_back(sample->curves(0).best_list_score());
+  }
+  const double min_score = GetQuantile(scores, 1 - kOutlierShare);
+  model.set_min_outlier_score(min_score);
+  model.set_max_outlier_score(min_score + (min_score - GetQuantile(scores, 0.5)) / 4);
+}
+
 absl::Status FitFinalModel(Samples samples, pb::CalibrationState& state) {
   pb::ProbeModel& model = *state.mutable_model();
+  FitOutlierScores(samples, model);
   const size_t anchor_limit =
       std::max(kMinAnchorLimit, kMaxAnchorValueCount / samples[0]->vector_size());
   *model.mutable_anchors() = TrainQueryAnchors(

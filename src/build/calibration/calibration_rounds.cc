@@ -29,7 +29,7 @@ size_t GetCalibrationQueryCount(const pb::RecallPromise& promise, uint64_t vecto
       std::min(vector_count / 25, kMaxNeighborCount / std::max(promise.max_k(), 1U));
   // More queries narrow the margins and tell more kinds of query apart, and add little to a large
   // build.
-  const uint64_t max_count = kMaxCalibrationQueryCount * (vector_count >= 50'000'000 ? 2 : 1);
+  const uint64_t max_count = kMaxCalibrationQueryCount * (vector_count >= 10'000'000 ? 2 : 1);
   return RoundDownToBlocks(std::clamp<uint64_t>(count, min_count, max_count));
 }
 

@@ -87,6 +87,7 @@ class CurveBuilder {
     const ProbeFeatures features =
         ComputeProbeFeatures(candidates_.first(std::min(candidates_.size(), feature_list_count_)));
     curve.mutable_features()->Assign(features.begin(), features.end());
+    curve.set_best_list_score(candidates_[0].score);
     for (const auto& [list_count, recall] : recall_by_list_count_) {
       curve.add_list_counts(list_count);
       curve.add_recalls(recall);

@@ -17,6 +17,9 @@ namespace {
 
 constexpr uint32_t kMaxCount = std::numeric_limits<uint32_t>::max();
 constexpr double kMaxLogDifficulty = 2;
+constexpr double kMaxOutlierFactor = 3;
+// An outlier gets no lists beyond about this many, which would cost it its deadline.
+constexpr double kMaxOutlierListCount = 640;
 // Calibration measures no smaller group count, so no query's count is scaled below it.
 constexpr size_t kMinScaledGroupCount = 8;
 // Beyond the last exclusion point. The answer consists of the farthest results of the scan, which
@@ -227,6 +230,15 @@ double ProbeModel::PredictDifficulty(std::span<const ScoredGroup> nearest_groups
   if (!proto_.has_difficulty() || nearest_groups.empty()) return 1;
   return ClampDifficulty(
       EvaluateRegression(proto_.difficulty(), ComputeGroupFeatures(nearest_groups)));
+}
+
+double ProbeModel::GetOutlierFactor(size_t k, double best_list_score) const {
+  const double range = double{proto_.max_outlier_score()} - proto_.min_outlier_score();
+  if (!(range > 0)) return 1;
+  // The argument order maps NaN to 0.
+  const double excess = std::max(0.0, (best_list_score - proto_.min_outlier_score()) / range);
+  if (excess == 0) return 1;
+  return std::min(std::lerp(1.0, kMaxOutlierFactor, std::min(1.0, excess)), std::max(1.0, kMaxOutlierListCount / GetCandidateLimit(k)));
 }
 
 size_t ProbeModel::GetProbeK(size_t k, size_t excluded_count) const {

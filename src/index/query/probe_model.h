@@ -38,6 +38,11 @@ class ProbeModel {
   // of FindNearestGroups shows it. A hard query's results are spread over more groups.
   double PredictDifficulty(std::span<const ScoredGroup> nearest_groups) const;
 
+  // The factor, from 1 to 3, for the `k` of a query that is farther from all lists than the
+  // sample queries were. Calibration says nothing about such a query, and it tends to need more
+  // lists.
+  double GetOutlierFactor(size_t k, double best_list_score) const;
+
   // The k whose groups and lists keep the promise for `k` results after `excluded_count` ids.
   size_t GetProbeK(size_t k, size_t excluded_count) const;
 

@@ -168,5 +168,18 @@ TEST(ProbeFeaturesTest, AreFiniteForDegenerateScores) {
   }
 }
 
+TEST(ProbeModelTest, RaisesTheProbeKOnlyBeyondTheScoresOfTheSample) {
+  pb::ProbeModel proto = ProbeModel::CreateFixed(1, 1).proto();
+  const auto get_factor = [&](float score) {
+    return ProbeModel::FromProto(proto).value().GetOutlierFactor(1, score);
+  };
+  EXPECT_EQ(get_factor(5), 1);
+  proto.set_min_outlier_score(-2);
+  proto.set_max_outlier_score(-1);
+  EXPECT_EQ(get_factor(-3), 1);
+  EXPECT_EQ(get_factor(-1.5F), 2);
+  EXPECT_EQ(get_factor(5), 3);
+}
+
 }  // namespace
 }  // namespace flashvec

@@ -42,6 +42,7 @@ void QueryPlan::Start(const RoutingData& routing, QuerySpec query) {
 
   budget_.probe_k =
       query_.fixed_probe_k.value_or(model.GetProbeK(query_.k, budget_.excluded_count));
+  may_be_outlier_ = !has_fixed_lists_;
   if (UsesFormat2Rules(model.proto())) {
     const size_t denied_count = EstimateDeniedResults(query_, routing.vector_count);
     budget_.probe_k += denied_count;
@@ -122,12 +123,20 @@ void QueryPlan::StartRanking(const ShardList& homes, const RankingOptions& optio
 
 void QueryPlan::ChooseStepAfterScoring() {
   if (query_.filter == nullptr) {
+    if (RaiseProbeKOfOutlier()) return PlanScoring(homes());
     PlanScans(candidates().first(CountListsToScan()));
   } else if (filtered_ranking_.AddRanking(ranking_, CountListsToScan())) {
     PlanScans(filtered_ranking_.GetLists(filtered_ranking_.budget()));
   } else {
     StartRanking(homes(), filtered_ranking_.GetOptions());
   }
+}
+
+bool QueryPlan::RaiseProbeKOfOutlier() {
+  if (!std::exchange(may_be_outlier_, false) || candidates().empty()) return false;
+  const double factor = routing_.probe_model->GetOutlierFactor(budget_.probe_k, candidates()[0].score);
+  budget_.probe_k = static_cast<size_t>(factor * static_cast<double>(budget_.probe_k));
+  return factor > 1;
 }
 
 size_t QueryPlan::CountListsToScan() const {

@@ -115,6 +115,8 @@ class QueryPlan {
   void PlanScoring(const ShardList& homes);
   void StartRanking(const ShardList& homes, const RankingOptions& options);
   void ChooseStepAfterScoring();
+  // Returns whether the groups must be scored again.
+  bool RaiseProbeKOfOutlier();
   size_t CountListsToScan() const;
   bool HasScannedAllRows() const;
   void PlanScans(std::span<const ScoredList> lists);
@@ -129,6 +131,7 @@ class QueryPlan {
   QuerySpec query_;
   absl::flat_hash_set<uint64_t> exclude_ids_;
   bool has_fixed_lists_ = false;
+  bool may_be_outlier_ = false;
   uint64_t region_ = 0;
 
   // The inputs of the probe model.
