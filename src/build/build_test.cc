@@ -266,6 +266,17 @@ TEST_F(BuildTest, RecalibrationSharesTheListsOfItsBase) {
   EXPECT_EQ(build.manifest.recall_report().query_source(), pb::QUERY_SOURCE_LIVE_SAMPLE);
 }
 
+TEST_F(BuildTest, RecalibrationOmitsTheQueriesThatTheListsWereTrainedOn) {
+  pb::BuildSpec spec = MakeSpec(kCosine, MakeGaussianMatrix(2'000, 8));
+  const Matrix log = MakeGaussianMatrix(650, 8, 2);
+  spec.set_queries_file(GetPath("queries.fbin").string());
+  ASSERT_OK(WriteVectors(spec.queries_file(), log));
+  ASSERT_OK_AND_ASSIGN(const LocalBuild base, Build(spec));
+  EXPECT_THAT(Build(MakeRecalibrationSpec(base, Matrix(log.view().SliceRows(0, 330)))),
+              IsError(StatusCode::kFailedPrecondition, "that the lists were not trained on"));
+  EXPECT_OK(Build(MakeRecalibrationSpec(base, log)));
+}
+
 TEST_F(BuildTest, RecalibratesReshardsAndRebuildsWithoutTheInputFiles) {
   pb::BuildSpec base_spec = MakeSpec(kCosine, MakeGaussianMatrix(2'000, 8));
   ASSERT_OK_AND_ASSIGN(const LocalBuild base, Build(base_spec));

@@ -97,6 +97,11 @@ absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history)
   RETURN_IF_ERROR(reader.Read(row_sample).status());
   *manifest.mutable_row_sample() = reader.GetObjectRef(row_sample);
   manifest.set_space_version(space->summaries[0].space_version());
+  ASSIGN_OR_RETURN(const StageOutput* pin, history.GetOutput(pb::STAGE_PIN));
+  for (const pb::Blob& hashes : pin->blobs.Find(pb::BLOB_TRAINED_QUERIES)) {
+    RETURN_IF_ERROR(reader.Read(hashes).status());
+    *manifest.mutable_trained_queries() = reader.GetObjectRef(hashes);
+  }
   ASSIGN_OR_RETURN(const pb::Blob snapshot, GetSnapshotBlob(history));
   *manifest.mutable_snapshot() = reader.GetObjectRef(snapshot);
   RETURN_IF_ERROR(AddStoredRows(history, snapshot, *manifest.mutable_stored_rows()));

@@ -6,20 +6,15 @@
 #include <utility>
 #include <vector>
 
-#include <absl/container/flat_hash_set.h>
-
 #include "build/stages/partition_messages.h"
 #include "build/stages/query_sample.h"
 #include "build/stages/stage_products.h"
 #include "build/task/float_matrix.h"
-#include "util/hash.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
 
-// A larger log is sampled. More queries would cost more CPU than they save reads.
-constexpr uint64_t kMinRowsPerLoggedQuery = 12;
 constexpr uint64_t kMinQueriesPerTask = 100'000;
 constexpr uint64_t kMaxTaskCount = 1'000;
 
@@ -64,7 +59,7 @@ absl::Status AddQueryAssignmentTasks(BuildHistory& history, const pb::Blob& tree
   const auto add_task = [&]() -> pb::TaskInput& {
     pb::TaskInput& task = stage.AddTask(pb::TASK_ASSIGN_QUERIES);
     AddBlob(tree, task);
-    AddBlob(pin->blobs.Get(pb::BLOB_QUERY_SAMPLE), task);
+    AddBlob(pin->blobs.Get(pb::BLOB_TRAINED_QUERIES), task);
     return task;
   };
   if (source != pb::QUERY_SOURCE_FILE) {
@@ -84,20 +79,13 @@ absl::Status RunAssignQueriesTask(TaskContext& context) {
   const Metric metric = context.spec().metric();
   const size_t dimension = context.layout().dimension();
   ASSIGN_OR_RETURN(const PartitionTree tree, ReadPartitionTree(context));
-  ASSIGN_OR_RETURN(const auto sample, context.ReadMessage<pb::FloatMatrix>(pb::BLOB_QUERY_SAMPLE));
-  // Lists fit the queries that they were trained on, so those of the calibration must stay unseen.
-  absl::flat_hash_set<uint64_t> held_out_hashes;
-  const MatrixView held_out = ViewFloatMatrix(sample);
-  for (size_t row = 0; row < held_out.row_count(); ++row) {
-    held_out_hashes.insert(HashRow(held_out.row(row)));
-  }
-  const uint64_t max_count = context.layout().vector_count() / kMinRowsPerLoggedQuery;
+  ASSIGN_OR_RETURN(const auto trained,
+                   context.ReadMessage<pb::QueryHashes>(pb::BLOB_TRAINED_QUERIES));
   ShuffleWriter writer(context, pb::BLOB_OWNED_QUERIES);
-  const auto send_sample = [&](MatrixView queries, uint64_t log_size) {
+  const auto send_sample = [&](MatrixView queries) {
     Matrix sampled(0, dimension);
     for (size_t row = 0; row < queries.row_count(); ++row) {
-      const uint64_t hash = HashRow(queries.row(row));
-      if (MixBits(hash) % log_size < max_count && !held_out_hashes.contains(hash)) {
+      if (std::ranges::binary_search(trained.hashes(), HashRow(queries.row(row)))) {
         sampled.AppendRow(queries.row(row));
       }
     }
@@ -108,14 +96,14 @@ absl::Status RunAssignQueriesTask(TaskContext& context) {
   if (context.input().has_snapshot()) {
     const pb::Snapshot& log = context.input().snapshot();
     RETURN_IF_ERROR(ReadSnapshot(log, metric, context.store(), [&](const InputBatch& batch) {
-      return send_sample(batch.canonical_vectors, log.vector_count());
+      return send_sample(batch.canonical_vectors);
     }));
   } else {
     Matrix queries(0, dimension);
     RETURN_IF_ERROR(ReadQueries(dimension, context, [&](std::span<const float> query, double) {
       queries.AppendRow(query);
     }));
-    RETURN_IF_ERROR(send_sample(queries, queries.row_count()));
+    RETURN_IF_ERROR(send_sample(queries));
   }
   return writer.Flush();
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdint>
+#include <iterator>
 #include <numeric>
 #include <vector>
 
@@ -17,10 +18,15 @@
 #include "flashvec/internal/audit_service.pb.h"
 #include "index/clustering/shard_design.h"
 #include "storage/objects/object_ref.h"
+#include "storage/objects/version_files.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
+
+// A larger log is sampled for training. More queries would cost more CPU than they save reads.
+constexpr uint64_t kMinRowsPerTrainedQuery = 12;
+constexpr uint64_t kMaxTrainedQueryCount = 16'000'000;
 
 void ReadLiveQueries(const pb::LiveQueries& queries, Metric metric, size_t dimension,
                      RowConsumer consume) {
@@ -35,9 +41,11 @@ void ReadLiveQueries(const pb::LiveQueries& queries, Metric metric, size_t dimen
 }
 
 // A repeated query is drawn once, since it could otherwise be both in the fit and in the gate.
-absl::StatusOr<WeightedRows> SampleQueries(const WeightedRows& log, size_t max_count) {
+absl::StatusOr<WeightedRows> SampleQueries(const WeightedRows& log, size_t max_count,
+                                           const pb::QueryHashes& omitted = {}) {
   const auto read_rows = [&](RowConsumer consume) {
     for (size_t row = 0; row < log.weights.size(); ++row) {
+      if (std::ranges::binary_search(omitted.hashes(), HashRow(log.rows.row(row)))) continue;
       consume(log.rows.row(row), log.weights[row]);
     }
     return absl::OkStatus();
@@ -80,6 +88,37 @@ absl::Status WriteTrafficSample(TaskContext& context, const WeightedRows& log,
   return context.WriteBlob(pb::BLOB_TRAFFIC_SAMPLE, 0, ToFloatMatrix(traffic).SerializeAsString());
 }
 
+pb::QueryHashes ChooseTrainedQueries(MatrixView log, MatrixView calibration_queries,
+                                     uint64_t vector_count) {
+  const auto sort_hashes = [](MatrixView queries) {
+    std::vector<uint64_t> hashes(queries.row_count());
+    for (size_t row = 0; row < hashes.size(); ++row) hashes[row] = HashRow(queries.row(row));
+    std::ranges::sort(hashes);
+    hashes.erase(std::ranges::unique(hashes).begin(), hashes.end());
+    return hashes;
+  };
+  std::vector<uint64_t> hashes;
+  std::ranges::set_difference(sort_hashes(log), sort_hashes(calibration_queries),
+                              std::back_inserter(hashes));
+  hashes.resize(
+      std::min({hashes.size(), vector_count / kMinRowsPerTrainedQuery, kMaxTrainedQueryCount}));
+  pb::QueryHashes trained;
+  trained.mutable_hashes()->Assign(hashes.begin(), hashes.end());
+  return trained;
+}
+
+// Those of the lists that a recalibration shares, and none for new lists.
+absl::StatusOr<pb::QueryHashes> ReadTrainedQueries(const TaskContext& context) {
+  pb::QueryHashes trained;
+  if (!context.spec().has_base_manifest()) return trained;
+  ASSIGN_OR_RETURN(const pb::VersionManifest base,
+                   ReadManifest(context.store(), context.spec().base_manifest()));
+  if (base.has_trained_queries()) {
+    RETURN_IF_ERROR(ReadMessage(context.store(), base.trained_queries(), trained));
+  }
+  return trained;
+}
+
 }  // namespace
 
 absl::Status ReadQueries(size_t dimension, const TaskContext& context, RowConsumer consume) {
@@ -105,11 +144,13 @@ absl::Status WriteQuerySamples(TaskContext& context, pb::BuildLayout& layout) {
         log.rows.AppendRow(query);
         log.weights.push_back(static_cast<float>(weight));
       }));
-  ASSIGN_OR_RETURN(const WeightedRows sample, SampleQueries(log, layout.query_count()));
+  ASSIGN_OR_RETURN(const pb::QueryHashes trained, ReadTrainedQueries(context));
+  ASSIGN_OR_RETURN(const WeightedRows sample, SampleQueries(log, layout.query_count(), trained));
   if (sample.rows.row_count() < kMinCalibrationQueryCount) {
     const std::string message =
-        absl::StrCat("the query sample has ", sample.rows.row_count(),
-                     " distinct valid queries, and calibration needs ", kMinCalibrationQueryCount);
+        absl::StrCat("the query sample has ", sample.rows.row_count(), " distinct valid queries",
+                     trained.hashes().empty() ? "" : " that the lists were not trained on",
+                     ", and calibration needs ", kMinCalibrationQueryCount);
     if (spec.has_base_manifest()) {
       return absl::FailedPreconditionError(message + "; pass more with --queries");
     }
@@ -122,6 +163,11 @@ absl::Status WriteQuerySamples(TaskContext& context, pb::BuildLayout& layout) {
   layout.set_query_count(sample.rows.row_count());
   const pb::FloatMatrix queries = ArrangeForCalibration(sample);
   RETURN_IF_ERROR(context.WriteBlob(pb::BLOB_QUERY_SAMPLE, 0, queries.SerializeAsString()));
+  if (!spec.has_base_manifest()) {
+    RETURN_IF_ERROR(
+        context.WriteMessage(pb::BLOB_TRAINED_QUERIES, 0,
+                             ChooseTrainedQueries(log.rows, sample.rows, layout.vector_count())));
+  }
   const bool designs_shards =
       spec.shard_count() > 1 && (!spec.has_base_manifest() || spec.reshard());
   return designs_shards ? WriteTrafficSample(context, log, ViewFloatMatrix(queries))

@@ -12,6 +12,10 @@ namespace flashvec {
 // updates the query source and count of `layout`. If the build has several shards, it also writes a
 // larger sample for their design.
 //
+// Lists give the queries that they were trained on a higher recall than others. A build therefore
+// writes which of the other queries it trains on, and no later calibration of its lists draws
+// those.
+//
 // With fewer than kMinCalibrationQueryCount distinct queries, a build falls back to base vectors
 // and a recalibration is FAILED_PRECONDITION. An invalid row or dimension is INVALID_ARGUMENT in a
 // file, and is skipped among live queries, which may have been meant for another version.

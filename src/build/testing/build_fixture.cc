@@ -65,6 +65,7 @@ std::string BuildFixture::DescribeContents(pb::VersionManifest manifest) {
   manifest.clear_snapshot();
   // Like the snapshot, it records whether the ids were explicit.
   manifest.clear_row_sample();
+  manifest.clear_trained_queries();
   manifest.clear_build_options();
   manifest.mutable_stored_rows()->clear_snapshot();
   manifest.mutable_stored_rows()->clear_object_keys();

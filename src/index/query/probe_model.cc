@@ -238,7 +238,8 @@ double ProbeModel::GetOutlierFactor(size_t k, double best_list_score) const {
   // The argument order maps NaN to 0.
   const double excess = std::max(0.0, (best_list_score - proto_.min_outlier_score()) / range);
   if (excess == 0) return 1;
-  return std::min(std::lerp(1.0, kMaxOutlierFactor, std::min(1.0, excess)), std::max(1.0, kMaxOutlierListCount / GetCandidateLimit(k)));
+  return std::min(std::lerp(1.0, kMaxOutlierFactor, std::min(1.0, excess)),
+                  std::max(1.0, kMaxOutlierListCount / GetCandidateLimit(k)));
 }
 
 size_t ProbeModel::GetProbeK(size_t k, size_t excluded_count) const {

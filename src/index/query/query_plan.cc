@@ -134,7 +134,8 @@ void QueryPlan::ChooseStepAfterScoring() {
 
 bool QueryPlan::RaiseProbeKOfOutlier() {
   if (!std::exchange(may_be_outlier_, false) || candidates().empty()) return false;
-  const double factor = routing_.probe_model->GetOutlierFactor(budget_.probe_k, candidates()[0].score);
+  const double factor =
+      routing_.probe_model->GetOutlierFactor(budget_.probe_k, candidates()[0].score);
   budget_.probe_k = static_cast<size_t>(factor * static_cast<double>(budget_.probe_k));
   return factor > 1;
 }
