@@ -94,9 +94,34 @@ changes gain nothing, since 160 of 250 partitions were searched anyway.
 
 More training queries are the one input that still pays: 590,000 instead of 190,000 took the prototype from 48.7 to 44.1.
 
+## Traffic unlike the log
+
+The 10M preset through `flashvec bench`, with 1,000 queries of each kind scored. The absent topic is 2% of the traffic, and
+the nearest 4% of the log were removed.
+
+| Recall (lists read) | Usual | Negated | Absent topic |
+| --- | --- | --- | --- |
+| Release 0.2.0 | 0.903 (90) | 0.831 (189) | 0.922 (67) |
+| 32ddcb1 | 0.906 (56) | 0.877 (148) | 0.905 (35) |
+| More lists for a query far from all anchors | 0.907 (55) | 0.889 (170) | 0.905 (35) |
+| Far from all groups | 0.907 (56) | 0.878 (151) | 0.905 (35) |
+| **Far from all lists,** with 12,000 calibration queries | 0.905 (55) | 0.901 (247) | 0.906 (35) |
+
+With the second row and 2% negated queries, 200 s of audits started no correction: 0.877 is within the noise of what a kind
+of query may lack. Anchors and groups are too coarse to tell those queries from the usual hard ones. On `sift` the rule
+gave a few queries 2,200 lists, which no deadline allows, so it now stops at about 640. The last row was measured without that limit.
+
+## Recalibration on trained queries
+
+Raising the calibration sample from 6,000 to 12,000 exposed a wrong result. A recalibration of `sift` with the build's own
+log then drew 6,000 queries that the lists had been trained on. Its gate reported 0.911, and unseen queries had 0.897. A grown
+log or the nodes' live sample overlaps in the same way. A version now keeps the hashes of its trained queries, at most 16 million.
+Reserving a range of hashes for calibration would need no storage, but would leave too few of a live sample.
+
 ## What bounds the rest
 
 The probe model is near its limit. At k = 3,000 it reads 157 lists on `rec` and 82 on the 10M preset, where knowing each
 query's need for a coverage of 0.91 would take 164 and 83. The codes lose under 0.01 of recall, and nothing for the easiest
 two fifths of the queries, because exclusions set their precision: an entry takes 30 bytes on the preset and 38 on `rec`.
+On `sift` it is the reverse: its hardest twentieth loses 0.07 to codes of 2.5 bits and reads 617 lists at k = 1,000.
 Fewer bits for the lists of easy queries, or a second layer that only requests with exclusions read, were not built.
