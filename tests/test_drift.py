@@ -44,20 +44,25 @@ def generate_mix(random, easy_count, hard_count):
     return random.permutation(np.concatenate([easy, hard]))
 
 
-def build_and_delete_input(cluster, directory, base, sample, **options):
+def build_and_delete_input(cluster, directory, base, sample, metric="cosine", **options):
     write_matrix(directory / "base.fbin", base)
     write_matrix(directory / "sample.fbin", sample)
     options["queries"] = directory / "sample.fbin"
-    cluster.build("items", directory / "base.fbin", "cosine", **options)
+    cluster.build("items", directory / "base.fbin", metric, **options)
     (directory / "base.fbin").unlink()
 
 
-def test_recalibration_restores_recall_after_queries_get_harder(cluster, tmp_path):
+@pytest.mark.parametrize("metric", ["cosine", "ip"])
+def test_recalibration_restores_recall_after_queries_get_harder(cluster, tmp_path, metric):
     random = np.random.default_rng(1)
     base, queries = generate_mix(random, 30_000, 30_000), generate_mix(random, 0, 400)
+    if metric == "ip":
+        base *= random.uniform(1, 1.02, (len(base), 1))
     for _ in range(2):
         sample = generate_mix(random, 2000, 0)
-        build_and_delete_input(cluster, tmp_path, base, sample, k_range="30:30", encoding="raw")
+        build_and_delete_input(
+            cluster, tmp_path, base, sample, metric, k_range="30:30", encoding="raw"
+        )
     # The next day's export.
     write_matrix(tmp_path / "base.fbin", base[::-1])
     client = cluster.connect()
@@ -72,14 +77,17 @@ def test_recalibration_restores_recall_after_queries_get_harder(cluster, tmp_pat
     assert versions["standby"]["version"] == 1
 
 
-def test_rebuild_restores_recall_when_the_codes_are_too_coarse(cluster, tmp_path):
+@pytest.mark.parametrize("k", [1, 10])
+def test_rebuild_restores_recall_when_the_codes_are_too_coarse(cluster, tmp_path, k):
     random = np.random.default_rng(1)
-    base, sample = generate_mix(random, 10_000, 10_000), generate_mix(random, 2000, 0)
-    build_and_delete_input(cluster, tmp_path, base, sample, k_range="10:10", max_excluded_ids=0)
+    base = generate_mix(random, 10_000, 10_000)
+    # At k = 1, a query that equals an item finds it with the coarsest codes.
+    sample = base[:2000] if k == 1 else generate_mix(random, 2000, 0)
+    build_and_delete_input(cluster, tmp_path, base, sample, k_range=f"{k}:{k}", max_excluded_ids=0)
 
     client = cluster.connect()
-    send_until_version_changes(client, generate_mix(random, 0, 5000), 10, 1)
-    assert_promise_holds(measure_recalls(client, base, generate_mix(random, 0, 400), 10)[0], 10)
+    send_until_version_changes(client, generate_mix(random, 0, 5000), k, 1)
+    assert_promise_holds(measure_recalls(client, base, generate_mix(random, 0, 400), k)[0], k)
     versions = cluster.get_versions_by_state("items")
     assert versions["serving"]["summary"]["build_version"] == versions["serving"]["version"]
     assert versions["standby"]["version"] == 1
