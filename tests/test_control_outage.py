@@ -194,6 +194,27 @@ def test_cancelled_build_does_not_resume_from_an_etcd_snapshot(start_cluster, tm
     assert cluster.build("items", dataset.base_path, k_range="10:10")["state"] == "published"
 
 
+def test_published_build_is_not_reported_as_failed_after_an_etcd_snapshot(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, workers=0, settings=SETTINGS)
+    dataset = generate_dataset(tmp_path, 2000, dimension=16)
+    admin = cluster.connect_admin()
+    for _ in range(2):
+        admin.start_build("items", dataset.base_path, "l2", k_range=(10, 10))
+    save_etcd_snapshot(cluster)
+    cluster.start(workers=1)
+    admin.wait_for_build("items", 2)
+    admin.rollback("items")
+
+    cluster.kill("controller0")
+    restart_etcd_from_snapshot(cluster)
+    cluster.start()
+
+    for version in (1, 2):
+        assert cluster.run_json("attach", "items", version)["state"] == "published"
+        cluster.run("verify", "items", version)
+    assert cluster.get_versions_by_state("items")["serving"]["version"] == 1
+
+
 def test_build_waits_while_etcd_is_full(start_cluster, tmp_path, monkeypatch):
     monkeypatch.setitem(ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(8 << 20))
     cluster = start_cluster(nodes=1, workers=0)

@@ -60,10 +60,18 @@ absl::Status BuildRunner::AdvanceToFinalState() {
   if (request_) {
     RETURN_IF_ERROR(build_.SaveChanges({.request = &*request_}));
   } else {
+    std::optional<pb::ObjectRef> registered_manifest;
     RETURN_IF_ERROR(RetryWhileUnavailable(term_stop_.get_token(), [&]() -> absl::Status {
       ASSIGN_OR_RETURN(request_, context_.catalog.ReadRequest(initial_record_.object_prefix()));
-      return context_.fleet.CheckBuildMayResume(build_.info().index(), build_.info().version());
+      ASSIGN_OR_RETURN(registered_manifest, context_.fleet.CheckBuildMayResume(
+                                                build_.info().index(), build_.info().version()));
+      return absl::OkStatus();
     }));
+    // A record from an old etcd snapshot is behind the index, which may be serving the version.
+    if (registered_manifest) {
+      RETURN_IF_ERROR(RecordManifest(*registered_manifest, term_stop_.get_token()));
+      RETURN_IF_ERROR(SaveState(v1::BUILD_STATE_PUBLISHING));
+    }
   }
   if (build_.info().state() == v1::BUILD_STATE_RUNNING) {
     if (!build_.record().has_manifest()) RETURN_IF_ERROR(ProduceVersion());
@@ -84,6 +92,11 @@ absl::Status BuildRunner::ProduceVersion() {
   }));
   ASSIGN_OR_RETURN(const pb::ObjectRef manifest_ref,
                    RunStages(context_, spec, results, build_, stop_token));
+  return RecordManifest(manifest_ref, stop_token);
+}
+
+absl::Status BuildRunner::RecordManifest(const pb::ObjectRef& manifest_ref,
+                                         const std::stop_token& stop_token) {
   RETURN_IF_ERROR(RetryWhileUnavailable(stop_token, [&]() -> absl::Status {
     ASSIGN_OR_RETURN(const auto manifest, ReadManifest(context_.store, manifest_ref));
     build_.info().set_vector_count(manifest.vector_count());

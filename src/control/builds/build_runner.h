@@ -42,6 +42,7 @@ class BuildRunner {
   void RunBuild();
   absl::Status AdvanceToFinalState();
   absl::Status ProduceVersion();
+  absl::Status RecordManifest(const pb::ObjectRef& manifest_ref, const std::stop_token& stop_token);
   absl::Status DiscardLargeStages();
   absl::Status CheckBaseIsRetained();
   absl::Status WaitForPredecessors();

@@ -44,13 +44,16 @@ class EtcdFleetManager final : public FleetManager {
     return entry->last_reserved_version();
   }
 
-  absl::Status CheckBuildMayResume(std::string_view index, uint64_t version) override {
+  absl::StatusOr<std::optional<pb::ObjectRef>> CheckBuildMayResume(std::string_view index,
+                                                                   uint64_t version) override {
     ASSIGN_OR_RETURN(const Catalog catalog, leader_.StoreIndexes());
     const pb::IndexRecord* record = catalog.FindIndex(index);
-    if (record == nullptr || version > record->last_restored_version()) return absl::OkStatus();
+    if (record == nullptr) return std::nullopt;
+    if (record->versions().contains(version)) return GetManifestRef(record->versions().at(version));
+    if (version > record->last_restored_version()) return std::nullopt;
     return absl::FailedPreconditionError(
-        "etcd returned to a snapshot in which this build was unfinished; repeat the build unless "
-        "the index has its version");
+        "etcd returned to a snapshot in which this build was unfinished, and the index does not "
+        "have its version; repeat the build");
   }
 
   absl::Status InvalidateSnapshots(std::string_view index) override {

@@ -53,9 +53,11 @@ class FleetManager {
   // version of `shard_count` shards.
   virtual absl::StatusOr<uint64_t> ReserveVersion(std::string_view index, uint32_t shard_count) = 0;
 
-  // FAILED_PRECONDITION if `index` was restored after `version` was reserved. The
-  // build's record is then from an old etcd snapshot, and the build may have ended since.
-  virtual absl::Status CheckBuildMayResume(std::string_view index, uint64_t version) = 0;
+  // Returns the manifest of `version` if it is registered. Otherwise FAILED_PRECONDITION if `index`
+  // was restored after `version` was reserved: the build's record is then from an old etcd
+  // snapshot, and the build may have been cancelled since.
+  virtual absl::StatusOr<std::optional<pb::ObjectRef>> CheckBuildMayResume(std::string_view index,
+                                                                           uint64_t version) = 0;
 
   // Puts the stored record of `index` ahead of every earlier etcd snapshot, so that no build
   // resumes from one of them.
