@@ -34,6 +34,10 @@ constexpr size_t kMinCurveCount = 40;
 // alone would raise steep curves more than flat ones, and so the variance between filters.
 constexpr double kFitLevelShare = 0.1;
 
+// The worst queries of value lists crowd in the widest filters, so the level of a share rises by
+// this part of its miss rate.
+constexpr double kValueListTailMargin = 0.15;
+
 struct FilterMargin {
   Margin margin;
   // The mean recall of a filter must reach the target at this many standard deviations below that
@@ -160,8 +164,14 @@ std::optional<double> FindOffset(const pb::RecallPromise& promise, const FilterM
   RecallRequirements requirements{.shares = GetShareRequirements(promise, sample.knot.k()),
                                   .mean_margin = margin.margin,
                                   .share_margin = {.standard_error_count = 1}};
+  for (ShareRequirement& share : requirements.shares) {
+    if (sample.knot.uses_value_lists()) {
+      share.recall_level += kValueListTailMargin * (1 - share.recall_level);
+    }
+  }
   const RequirementChecker checker(sample.queries, predictions, requirements);
   std::vector<InterpolatedCurve> curves;
+  curves.reserve(sample.queries.size());
   for (const FitQuery& query : sample.queries) curves.emplace_back(*query.curve);
   std::vector<double> recalls(curves.size());
   constexpr int kStepsPerDoubling = 64;
@@ -180,8 +190,13 @@ std::optional<double> FindOffset(const pb::RecallPromise& promise, const FilterM
 }
 
 absl::Status FitKnot(const pb::RecallPromise& promise, KnotSample& sample) {
+  // The tail rule sets the margin of value lists.
+  std::optional<double> tail_level;
+  if (sample.knot.uses_value_lists() && sample.knot.k() >= kTailRuleMinK) {
+    tail_level = promise.target() - kTailRecallGap;
+  }
   const DifficultyRegression fit = FitDifficultyRegression(
-      sample.queries, promise.target() + kFitLevelShare * (1 - promise.target()));
+      sample.queries, promise.target() + kFitLevelShare * (1 - promise.target()), tail_level);
   pb::FilterKnot& knot = sample.knot;
   *knot.mutable_weights() = fit.regression.weights();
   for (int i = 0; i < knot.weights_size(); ++i) {
@@ -242,6 +257,7 @@ absl::Status ApplyFilterGate(std::span<const pb::QuerySample* const> samples,
                              const pb::RecallPromise& promise) {
   for (const auto& [key, sample] : GroupCurvesByKnot(samples)) {
     std::vector<SearchOutcome> outcomes;
+    outcomes.reserve(sample.queries.size());
     for (const FitQuery& query : sample.queries) {
       outcomes.push_back({query.curve->list_counts(0), query.curve->recalls(0)});
     }

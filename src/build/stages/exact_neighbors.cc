@@ -142,8 +142,9 @@ GroundTruth SearchEligibleRows(Metric metric, const InputBatch& batch, const Key
                                const BoundedSearch& search, MatrixView queries,
                                const pb::SampledFilter& filter) {
   std::vector<ExactNeighbor> bounds(queries.row_count());
-  for (int i = 0; i < std::ssize(bounds); ++i)
+  for (int i = 0; i < std::ssize(bounds); ++i) {
     bounds[i] = {filter.bound_distances(i), filter.bound_ids(i)};
+  }
   // In a large input few rows are within a bound, and in a small one most are within all.
   std::vector<std::optional<bool>> matches(batch.ids.size());
   GroundTruth candidates;

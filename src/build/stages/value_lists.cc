@@ -109,9 +109,9 @@ void ChooseValueLists(const pb::BuildSpec& spec, pb::Codec& codec) {
       GetClusteringOptions(spec, codec).copies;
   for (pb::AttributeColumn& column : *codec.mutable_attributes()) {
     if (column.is_selective() || !CanUseValueLists(column)) continue;
-    if (++column_count > kMaxValueListColumnCount ||
-        kCopiesPerValueListColumn * column_count > spare_copies)
-      break;
+    ++column_count;
+    if (column_count > kMaxValueListColumnCount) break;
+    if (kCopiesPerValueListColumn * column_count > spare_copies) break;
     column.set_lists_per_band(IsIntegerKey(column.keys(0)) ? kListsPerIntegerBand : 1);
   }
   if (std::ranges::any_of(codec.attributes(), HasValueLists)) {
