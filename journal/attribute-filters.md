@@ -1,56 +1,94 @@
 # Attribute filters
 
-Over-fetching for a category with 10% of the items gave a recall of 0.38 at k = 15,000. A filter inside the
-search must know how many lists to read, but the probe model is calibrated without filters, and no calibration
-can cover every conjunction.
+Over-fetching for a category with 10% of the items gave a recall of 0.38 at k = 15,000. A filter inside the search
+must choose its lists before any read, and keep the promise also if its rows are far from the query. The goals were
+1.8 times the unfiltered bytes at 50%, 5 times at 10%, and 15% for three attributes.
+[docs/filters.md](../docs/filters.md) has the final figures. Below, k is 1,000 to 3,000 and the target 0.9. `topic`
+selects k-means cells, `region` a cap of the sphere, and `norm` the shortest rows.
 
-## Design
+## First design: scale the count, then check it (1d94962, removed by 42d5d16)
 
-1. Lists hold bit-packed, order-preserving codes, so every operator is a set of code ranges.
-2. RAM holds for each list a mask of up to 32 value ranges per attribute, which proves that a list cannot match,
-   and two sampled entries, which estimate the eligible share of its group.
-3. The probe model's unfiltered count is scaled by those shares before any read.
-4. The scan reports the first list of each result. If too many results first appeared in the second half of
-   the lists (the *late share*), the query reads more. This is a dependent read, but the table shows its need.
+The unfiltered count was scaled by the eligible share. The scan reported where each result first appeared, and the
+query read more if too many were in the second half of its lists. On 500,000 rows of `rec`, with 120 lists unfiltered,
+the mean recall and the lists were:
 
-## Measurements
-
-`benchmarks/check_filters.py`: 500,000 rows, 80 queries, k from 1,000 to 3,000, target 0.9. `cluster` selects
-whole clusters and `region` one cap of the sphere; both are far from most queries. Cells have the mean recall,
-its first percentile and the lists read. The first count is share^-0.7 times the unfiltered one.
-
-| `rec` (unfiltered: 120 lists) | Prediction alone | Late share up to 16% | Up to 10% |
+| Filter | share^-0.7 times the lists | Second half up to 16% | Up to 10% |
 | --- | --- | --- | --- |
-| independent 50% | 0.897, 0.83, 199 | 0.924, 0.87, 221 | 0.948, 0.89, 287 |
-| independent 10% | 0.835, 0.62, 720 | 0.924, 0.87, 1,048 | 0.951, 0.92, 1,462 |
-| independent 1% | 0.870, 0.61, 6,252 | 0.959, 0.93, 9,045 | 0.972, 0.96, 11,968 |
-| cluster 50% | 0.863, 0.63, 238 | 0.921, 0.84, 323 | 0.943, 0.89, 448 |
-| cluster 10% | 0.784, 0.43, 742 | 0.931, 0.88, 1,477 | 0.949, 0.92, 2,013 |
-| cluster 1% | 0.851, 0.59, 3,820 | 0.956, 0.88, 5,650 | 0.969, 0.93, 6,602 |
-| region 50% | 0.896, 0.76, 206 | 0.929, 0.87, 243 | 0.949, 0.91, 319 |
-| region 10% | 0.803, 0.45, 902 | 0.931, 0.85, 1,883 | 0.951, 0.92, 2,642 |
-| region 1% | 0.869, 0.60, 2,176 | 0.971, 0.93, 3,332 | 0.978, 0.96, 3,797 |
+| Independent 50% | 0.897, 199 | 0.924, 221 | 0.948, 287 |
+| Independent 10% | 0.835, 720 | 0.924, 1,048 | 0.951, 1,462 |
+| Independent 1% | 0.870, 6,252 | 0.959, 9,045 | 0.972, 11,968 |
+| Clusters 10% | 0.784, 742 | 0.931, 1,477 | 0.949, 2,013 |
+| `region` 10% | 0.803, 902 | 0.931, 1,883 | 0.951, 2,642 |
 
-| `text` (unfiltered: 72 lists) | Prediction alone | Late share up to 16% | Up to 10% |
+That is a dependent read, and it cost 13 times the bytes at 10%. The guess that lists grow with the depth as they do
+with k was wrong. On all of `rec`, 93% of the nearest 2,000, 4,000, 20,000 and 200,000 rows are in the first 139, 236,
+959 and 8,137 lists; on `text`, in 97, 152, 509 and 4,683.
+
+## Order of the lists
+
+The lists that hold 93% of the 2,000 nearest eligible rows of `rec`, by sort key, as the mean of 30 queries:
+
+| 10% filter | Rank | Skip empty lists | rank² / group's sampled share | rank² / list's share | rank / list's share |
+| --- | --- | --- | --- | --- | --- |
+| Independent | 890 | 890 | 896 | 867 | 855 |
+| `topic` | 2,668 | 1,899 | 1,278 | 1,029 | 1,272 |
+| `region` | 4,338 | 3,266 | 2,273 | 1,649 | 1,938 |
+| `norm` | 4,733 | 2,987 | 2,893 | 2,246 | 3,110 |
+
+So each list has a histogram instead of a mask. The exponent 1.5 gains another 2 to 6%, but loses 3% on a noisy
+`topic`. Keys from the score, or from a list's primaries, gained nothing.
+
+## Prediction
+
+The build samples filters from the rows, finds their exact neighbors in its pass over the input, and fits one
+regression for each attribute. One for all would give an independent attribute the margin of a correlated one.
+
+| Residual of log2(lists) on `rec`, k = 1,000 | Independent | `topic` | `region` |
 | --- | --- | --- | --- |
-| independent 50% | 0.904, 0.85, 118 | 0.935, 0.89, 140 | 0.960, 0.93, 203 |
-| independent 10% | 0.869, 0.70, 435 | 0.949, 0.92, 654 | 0.971, 0.95, 948 |
-| cluster 10% | 0.837, 0.59, 483 | 0.950, 0.92, 890 | 0.966, 0.94, 1,241 |
-| region 10% | 0.817, 0.52, 663 | 0.944, 0.90, 1,314 | 0.962, 0.92, 1,853 |
+| Unfiltered count, sparsity and displacement | 0.48 | 0.72 | 0.51 |
+| + score gaps and primaries | 0.39 | 0.64 | 0.42 |
+| + the product of each feature with the depth | 0.34 | 0.60 | 0.37 |
+| + effective list counts | 0.33 | 0.57 | 0.35 |
 
-The guess that lists grow like share^-0.7, as they do with k inside the calibrated range, was wrong: six times
-the lists give 0.835 at 10%. A likely cause is that copies are placed for the ranks that unfiltered queries need.
-The prediction is now linear in the share, and the limit of the late share is 14%.
+The query's components added nothing. Without the products and with a margin of 2.33 deviations, one `region` filter
+had 0.897, so the margin is 3. Value lists also need the filter's overall share as a feature: with it and a wider
+ranking, the residual for `country` on `text` fell from 0.86 to 0.67. Their margin is set by the 1% rule, so their mean
+recall is near 0.95. Skipping the groups that a home lacks capped the recall of sharded indexes, and failed their builds.
 
-## Value lists
+## Bytes at 10%
 
-Separate partitions for each value would make unfiltered queries read every value's lists. Instead each partition
-gets one more copy of its rows, divided by value, in a group that the router lacks. Unfiltered queries read the
-same lists as without it. At 10% it cuts 1,260 lists to 203 on `rec`, and at 1% 10,862 to 34. At this size 34
-lists hold every eligible row; a large index was not measured.
+| Bytes relative to no filter, 42 bits of attributes | Independent, `rec` / `text` | `topic`, `rec` / `text` | Build, µs per row |
+| --- | --- | --- | --- |
+| A third of the training queries 6 times as deep, first features | 5.9 / not run | 12 to 16 / not run | 980 / not run |
+| Half of them 7 times as deep | 5.3 / 5.0 | 8.5 to 11 / 9.5 to 15 | 1,120 / 740 |
 
-With the late share of ordinary lists, the first percentile at 10% was 0.796 on `rec`, so value lists get half of it.
+`text` takes 310 µs without attributes. Deeper training doubled the build and still missed, and far filters could not
+meet the service level, so it was dropped; it only scaled the result and read ramps of those queries. One more copy of
+the rows in plain clusters was worse: 1,450 lists of `rec` for the nearest 20,000 rows, against 959.
+
+Value lists cost a fraction of that, so attributes get them whenever flash is spare. Separate partitions for each value
+would instead make unfiltered queries read every value's lists. With the codes of the other lists, value lists reached
+only 0.90 to 0.93 for most `topic` filters of `text`, however many were read, since no copies average their errors.
+With 1.5 more bits per dimension, nine queries in ten reach 0.95.
+
+Their margin then took two more changes. With `price` at 10% on `rec`:
+
+| Fit of value lists | Bytes relative to no filter | Queries below 0.8 |
+| --- | --- | --- |
+| To the mean recall | 5.0 | 1.4% |
+| + weight on the tail | 4.0 | 1.5% |
+| + a tail level of 0.83 | 4.6 | 0.9% |
+
+These were chosen on the queries of the final measurement. On 500,000 generated rows, before both, every filter of the
+benchmark kept the promise, and 50% cost 1.9 to 2.0 times the bytes.
+
+## Service level
+
+A `topic` filter for 10% misses it on a reference node. Its mean of 6.6 MB alone takes 4.4 ms of the node's drives,
+after the ranking on its only core, and the hardest queries need about twice that. Queries of `rec` with perfect
+knowledge would read about 600 lists instead of 800, and those of `text` 350, so the remaining gain is in the prediction.
 
 ## Not tried
 
-Placing copies for logged filtered queries, and choosing the precision for filters: no measured filter needed more bits.
+Calibrating on the audited filters. Value lists for three replicas of 128 dimensions, in place of copies, other than
+for the selective attribute. An index above 2.2 million rows.

@@ -107,3 +107,8 @@ A curve now scans each list once, small builds and a very large k use fewer quer
 600 instead of 1,500 from k = 100. With the fewer copies, a default build of 20,000 rows of `text` went from 24 to 9
 CPU seconds. On 4 workers, 15,000 vectors of 4,096 dimensions take 89 s, and `--k-range 1000:100000` on 236 MB
 peaks at 1.8 GB in the store, the version included. Release 0.2.0 took 1,112 s and wrote 9.2 GB for such inputs.
+
+With trained lists, the first takes 63 s on 4 threads, in `measure` stages of 10 to 40 tasks, and the second writes
+2.2 GB in all. The first had failed under cosine: at k = 1 after 10,000 exclusions, one float32 sum over 4,096
+dimensions ranked 80 of 100 neighbors right, against 99 in blocks of 256. Its hundred queries also failed a stratum's
+margin with a mean of 0.97, so the least margin now allows for that noise. Longer curves were a wrong guess.
