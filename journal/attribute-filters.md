@@ -85,8 +85,8 @@ benchmark kept the promise, and 50% cost 1.9 to 2.0 times the bytes.
 ## Service level
 
 A `topic` filter for 10% misses it on a reference node. Its mean of 6.6 MB alone takes 4.4 ms of the node's drives,
-after the ranking on its only core, and the hardest queries need about twice that. Queries of `rec` with perfect
-knowledge would read about 600 lists instead of 800, and those of `text` 350, so the remaining gain is in the prediction.
+after the ranking on its only core, and the hardest queries need about twice that. Its mean recall is 0.95, so a better
+prediction could read fewer lists.
 
 ## Not tried
 
