@@ -11,6 +11,7 @@
 #include <vector>
 
 #include <absl/log/check.h>
+#include <absl/strings/str_split.h>
 
 #include "index/attributes/attribute_tuple.h"
 #include "index/attributes/code_filter.h"
@@ -43,10 +44,28 @@ bool MeetsCondition(const v1::AttributeValue& value, const v1::FilterCondition& 
   return results[condition.op() - v1::FILTER_OPERATOR_EQ];
 }
 
+// The first byte selects the type. Each line is an operator's byte and values separated by commas.
+v1::Filter DecodeFilter(std::string_view bytes) {
+  v1::Filter message;
+  for (const std::string_view line : absl::StrSplit(bytes.substr(1), '\n', absl::SkipEmpty())) {
+    v1::FilterCondition& condition = *message.add_conditions();
+    condition.set_op(static_cast<v1::FilterOperator>(line[0] & 15));
+    for (const std::string_view text : absl::StrSplit(line.substr(1), ',')) {
+      int64_t number = 0;
+      text.copy(reinterpret_cast<char*>(&number), sizeof(number));
+      v1::AttributeValue& value = *condition.add_values();
+      value.set_int_value(number);
+      if (bytes[0] % 3 == 1) value.set_bool_value(number % 2 != 0);
+      if (bytes[0] % 3 == 2) value.set_string_value(text);
+    }
+  }
+  return message;
+}
+
 // The only attribute has an empty name, and its rows are the values of the last condition.
 void FuzzConditions(std::string_view bytes) {
-  v1::Filter message;
-  if (!message.ParseFromString(bytes) || message.conditions().empty()) return;
+  v1::Filter message = DecodeFilter(bytes);
+  if (message.conditions_size() < 2) return;
   const auto rows = message.conditions().rbegin()->values();
   message.mutable_conditions()->RemoveLast();
   DictionaryBuilder builder("");
@@ -54,7 +73,7 @@ void FuzzConditions(std::string_view bytes) {
     if (!builder.AddKey(MakeKey(row)).ok()) return;
   }
   const auto column = builder.BuildColumn();
-  if (!column.ok() || message.conditions().empty()) return;
+  if (!column.ok()) return;
   AttributeColumns columns;
   *columns.Add() = *column;
   const auto filter = CodeFilter::Compile(columns, message);
@@ -97,12 +116,14 @@ void FuzzDictionary(std::string_view bytes) {
 }
 
 void FuzzSummary(std::string_view bytes) {
-  const auto block = GroupBlock::Parse(/*dimension=*/1, bytes);
-  if (!block.ok()) return;
+  Cells cells(1);
+  for (const float value : {0.0F, 1.0F}) cells.Append({&value, 1}, 1, 0);
+  GroupBlock block({}, CentroidBlock({}, cells), {1, 1});
+  block.set_attribute_summary(bytes);
   CodeFilter filter;
   filter.AddCondition(GetSeedCodec().ToProto().attributes(), 0, {{1, 3}});
   filter.AddCondition(GetSeedCodec().ToProto().attributes(), 1, {{0, 5}, {500, 1000}});
-  const GroupBlock* blocks[] = {&*block};
+  const GroupBlock* blocks[] = {&block};
   std::vector<ScoredList> lists;
   ScoreGroups(kL2, std::vector{1.0F}, blocks, SIZE_MAX, lists);
   std::vector<float> shares;
@@ -115,6 +136,7 @@ void FuzzSummary(std::string_view bytes) {
 }  // namespace flashvec
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  if (size == 0) return 0;
   const std::string_view bytes(reinterpret_cast<const char*>(data), size);
   flashvec::FuzzConditions(bytes);
   flashvec::FuzzDictionary(bytes);

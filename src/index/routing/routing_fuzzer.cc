@@ -2,6 +2,7 @@
 #include <cmath>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -38,6 +39,20 @@ void FuzzHomeTable(std::string_view bytes) {
   CHECK_LT(table->LocateQuery(query).homes.at(0), kShardCount);
 }
 
+// Each two bytes of `edits` are an offset in a valid table and a new value.
+void FuzzEditedHomeTable(std::span<const uint8_t> edits) {
+  static const std::string seed = [] {
+    Cells cells(2);
+    for (const float value : {-1.0F, 0.0F, 3.0F}) cells.Append(std::vector{value, 1.0F}, 1, 0);
+    return HomeTable(kL2, cells).Serialize();
+  }();
+  std::string bytes = seed;
+  for (size_t i = 0; i + 2 <= edits.size(); i += 2) {
+    bytes[edits[i] % bytes.size()] = static_cast<char>(edits[i + 1]);
+  }
+  FuzzHomeTable(bytes);
+}
+
 void FuzzGroupBlock(size_t dimension, std::string_view bytes) {
   const auto block = GroupBlock::Parse(dimension, bytes);
   if (!block.ok()) return;
@@ -58,6 +73,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string_view bytes(reinterpret_cast<const char*>(data), size);
   flashvec::FuzzRouter(bytes);
   flashvec::FuzzHomeTable(bytes);
+  flashvec::FuzzEditedHomeTable({data, size});
   for (const size_t dimension : {1, 9}) flashvec::FuzzGroupBlock(dimension, bytes);
   return 0;
 }

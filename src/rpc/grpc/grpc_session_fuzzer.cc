@@ -26,7 +26,7 @@ std::string EncodeHeader(std::string_view name, std::string_view value) {
 
 // Each record of `input` has a byte each for the type, the flags, the stream and the size of a
 // frame, and then its payload. A type from 128 stands for the valid headers of a call, with the
-// payload as the timeout or the token.
+// payload as the timeout or the token, and one from 64 for a whole message.
 std::string EncodeFrames(std::string_view input) {
   std::string frames = NGHTTP2_CLIENT_MAGIC + std::string{0, 0, 0, NGHTTP2_SETTINGS, 0, 0, 0, 0, 0};
   while (input.size() >= 4) {
@@ -39,9 +39,12 @@ std::string EncodeFrames(std::string_view input) {
                              EncodeHeader(":path", kPaths[type % std::size(kPaths)]),
                              EncodeHeader(type >= 192 ? "authorization" : "grpc-timeout", payload));
       type = NGHTTP2_HEADERS;
+    } else if (type >= 64) {
+      payload.insert(0, {0, 0, 0, 0, static_cast<char>(payload.size())});
+      type = NGHTTP2_DATA;
     }
     frames += {0, 0, static_cast<char>(payload.size()), static_cast<char>(type), input[1]};
-    frames += std::string{0, 0, 0, input[2]} + payload;
+    frames += std::string{0, 0, 0, static_cast<char>(input[2] & 15)} + payload;
     input.remove_prefix(record_bytes);
   }
   return frames;
