@@ -89,7 +89,8 @@ class Workload:
             }
             for name, value_count in ATTRIBUTE_VALUE_COUNTS.items():
                 columns[name] = np.arange(self.row_count) % value_count
-            pq.write_table(pa.table(columns), self.directory / f"base{snapshot}.parquet")
+            path = self.directory / f"base{snapshot}.parquet"
+            pq.write_table(pa.table(columns), path, row_group_size=50_000)
 
     def start_build(
         self, admin: flashvec.AdminClient, index: str, snapshot: int, *, publish: bool = True
