@@ -64,7 +64,7 @@ def call_hosts(hosts: list[str], port: int, operation_name: str, argument: objec
         with urllib.request.urlopen(url, json.dumps(argument).encode()) as response:
             return json.load(response)
 
-    with ThreadPoolExecutor(len(hosts)) as executor:
+    with ThreadPoolExecutor(16) as executor:
         return list(executor.map(call_host, hosts))
 
 
