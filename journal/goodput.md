@@ -94,3 +94,17 @@ Without interactive queries in the last 100 ms, the limit stays 16 ms.
 
 A scan used to skip stalled drives, and returned to them, outside the admission queue, if no replica answered. It now always
 starts locally with its ticket, and is hedged at once. Callers avoid the node, so few scans run twice.
+
+## Result
+
+[docs/benchmarks.md](../docs/benchmarks.md#20-nodes-under-faults) has the full run. The goodput is 74% of the saturation rate on
+the 10M preset and 60% on `rec`, so the aim of 80% is missed, and `rec` has 1.5 times the goodput of 0.2.0 instead of 2.5.
+
+- A closed loop shares the reads of popular queries, so it takes 10% to 15% less CPU per query. At its goodput, the preset
+  keeps the cores 87% busy.
+- `rec` takes 1.4 ms of these cores, so even its saturation rate is only 2.6 times the old goodput.
+- Under stalls, `rec` failed trials of 60 s at 5,870, 5,580, 5,160 and 4,580 queries/s with 0.2% to 1.1% missed, after
+  holding 5,870 for 6 s. The likely cause is a period in which both remaining replicas of one shard stall; it was not traced.
+- A run on a shared Zen 5 machine at 416b19b saturated at 22,300 queries/s, but held only 9,350 for 20 s. Its CPU time per
+  query varied between 0.9 and 1.5 ms.
+- The publication of a rebuilt `rec` took under half a second, so it says little about loading under queries.
