@@ -180,8 +180,9 @@ absl::StatusOr<pb::VersionManifest> AssembleDraftManifest(BuildHistory& history)
   if (history.CountStages(pb::STAGE_SHARD) > 0) {
     RETURN_IF_ERROR(SetDesignedShards(history, manifest));
   }
-  if (!spec.has_base_manifest())
+  if (!spec.has_base_manifest()) {
     RETURN_IF_ERROR(SetRowDigest(history, *manifest.mutable_stored_rows()));
+  }
   ASSIGN_OR_RETURN(const pb::TaskSummary scan, SumScanSummaries(history));
   if (const absl::Status status = CheckExactlyOnce(manifest.id_digest(), scan.id_digest());
       !status.ok()) {
