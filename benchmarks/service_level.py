@@ -60,10 +60,10 @@ class Experiment:
     def stop_cluster(self) -> None:
         self.run_command("cluster", "down", "--directory", self.directory)
 
-    def build_index(self, *arguments: object) -> int:
+    def build_index(self, *arguments: object, k_range: str = K_RANGE) -> int:
         """Returns the new version."""
         build = self.run_command(
-            "build", INDEX, "--metric", self.options.metric, "--k-range", K_RANGE,
+            "build", INDEX, "--metric", self.options.metric, "--k-range", k_range,
             "--input", find_split(self.options.dataset, "base"),
             "--queries", find_split(self.options.dataset, "learn"),
             *shlex.split(self.options.build_arguments), *arguments,
@@ -216,7 +216,8 @@ def run_publication(experiment: Experiment) -> None:
     """The first trial loads a new version in full. The others switch between it and the old one."""
     versions = experiment.run_command("versions", INDEX)["versions"]
     (old_version,) = (entry["version"] for entry in versions if entry["state"] == "serving")
-    new_version = experiment.build_index("--no-publish")
+    # With the same k range, the lists would be identical, and the nodes would load nothing.
+    new_version = experiment.build_index("--no-publish", k_range="999:3000")
     rate = 0.7 * experiment.goodput
     with experiment.start_load("--rate", rate, duration_s=experiment.options.publication_s) as run:
         experiment.run_command("publish", INDEX, new_version)

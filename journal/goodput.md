@@ -107,4 +107,4 @@ the 10M preset and 60% on `rec`, so the aim of 80% is missed, and `rec` has 1.5 
   holding 5,870 for 6 s. The likely cause is a period in which both remaining replicas of one shard stall; it was not traced.
 - A run on a shared Zen 5 machine at 416b19b saturated at 22,300 queries/s, but held only 9,350 for 20 s. Its CPU time per
   query varied between 0.9 and 1.5 ms.
-- The publication of a rebuilt `rec` took under half a second, so it says little about loading under queries.
+- The publication of a rebuilt `rec` loaded nothing, because its lists were identical. The driver now changes the k range.

@@ -113,8 +113,8 @@ Task<absl::Status> Coordinator::AnswerQuery(Query& query) {
   const bool is_routed = query.request.candidate_node_count() > 0;
   if (!is_routed && !query.is_forwarded) {
     const bool is_busy = context_.admission.GetLoad() > (query.deadline - query.arrival_time) / 2;
-    if (const auto status = co_await TryForward(context_, cache_replicas_, query, is_busy))
-      co_return *status;
+    const auto status = co_await TryForward(context_, cache_replicas_, query, is_busy);
+    if (status) co_return *status;
   }
   co_return co_await ExecuteQuery(query, /*may_forward=*/is_routed && !query.is_forwarded);
 }
@@ -133,8 +133,8 @@ Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
   QueryExecutor executor(searcher_, query, *plan, ticket);
   if (may_forward && !executor.IsShardLocal(plan->home())) {
     ticket.ReleaseBytes();
-    if (const auto status = co_await TryForward(context_, cache_replicas_, query))
-      co_return *status;
+    const auto status = co_await TryForward(context_, cache_replicas_, query);
+    if (status) co_return *status;
   }
 
   for (; plan->step() != QueryPlan::Step::kDone; plan->Advance()) {

@@ -127,8 +127,8 @@ Task<absl::Status> ListLoader::FetchLists(ShardScope scope, std::span<const List
     }
     const std::string_view list = response.blocks(i % chunk_size);
     CO_RETURN_IF_ERROR(VerifyList(version.codec(), version.list_set_id(), ids[i], list));
-    if (cache_ != nullptr)
-      cache_->Insert(MakeCacheKey(version, ids[i]), list, context_.loop.GetTime());
+    const CacheKey key = MakeCacheKey(version, ids[i]);
+    if (cache_ != nullptr) cache_->Insert(key, list, context_.loop.GetTime());
     consume_list(i, list, /*next_data=*/{});
   }
   context_.counters.RecordEvent(Event::kBlockFetched, ids.size());

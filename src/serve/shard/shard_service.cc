@@ -29,8 +29,8 @@ ResponseTask RunTask(ShardSearcher& searcher, ShardScope scope, pb::NodeMethod m
   }
   CO_ASSIGN_OR_RETURN(const auto filter, scope.data().CompileFilter(request.filter()));
   ShardTask task{.limit = request.limit(), .filter = filter.get()};
-  if (request.max_list_count() > 0)
-    task.threshold = {request.max_score(), request.max_list_count()};
+  const ScoreThreshold threshold{request.max_score(), request.max_list_count()};
+  if (threshold.max_list_count > 0) task.threshold = threshold;
   pb::ShardResponse response;
   if (method == pb::NODE_METHOD_SCAN_LISTS) {
     task.lists = UnpackBlockIds<ListId>(request.block_ids());

@@ -158,8 +158,8 @@ absl::Status PartitionCopier::ForEachBatch(const LocalPartition& partition,
       if (!is_selected(run.first_block + i)) continue;
       batch.ids.push_back({run.first_list.partition, run.first_list.index + i});
       batch.locations.push_back(partition.lists.Locate(run.first_block + i));
-      if ((batch.ids.size() + 1) * version_.codec().list_bytes() <= drives_.GetBatchBytes())
-        continue;
+      const size_t next_batch_bytes = (batch.ids.size() + 1) * version_.codec().list_bytes();
+      if (next_batch_bytes <= drives_.GetBatchBytes()) continue;
       RETURN_IF_ERROR(process(batch));
       batch.ids.clear();
       batch.locations.clear();
