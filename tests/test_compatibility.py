@@ -1,7 +1,8 @@
 """The data that earlier releases stored opens and gives the same answers.
 
-The archives in data/ are frozen. Release 0.1.0 wrote cluster-0.1.0.tar.xz, in format 1, and commit
-fabf74b wrote cluster-format-2.tar.xz. Each is from three nodes with two drives each:
+The archives in data/ are frozen. Release 0.1.0 wrote cluster-0.1.0.tar.xz, in format 1, commit
+fabf74b cluster-format-2.tar.xz, and release 0.3.0 cluster-format-3.tar.xz. Each is from three nodes
+with two drives each:
 
     store/             two indexes in several shards, and their catalog backups
     node0/ to node2/   drive files and shard layouts
@@ -12,7 +13,7 @@ fabf74b wrote cluster-format-2.tar.xz. Each is from three nodes with two drives 
 The index `items` is for inner product and has a denylist. `tagged` has a model tag, and serves
 version 2 (L2) with version 1 (cosine, raw encoding) on standby. In format 2 the shards
 overlap, one holds a part of a partition, and the answers depend on the home penalties and on both
-skipped shares.
+skipped shares. In format 3 `items` has attributes, and filtered_answers.json the ids by filter.
 """
 
 import base64
@@ -28,10 +29,11 @@ from harness.command import REPOSITORY
 
 DATA_DIRECTORY = REPOSITORY / "tests" / "data"
 NODE_NAMES = ("node0", "node1", "node2")
+ARCHIVE_NAMES = ("cluster-0.1.0.tar.xz", "cluster-format-2.tar.xz", "cluster-format-3.tar.xz")
 VERSIONS = [("items", 1), ("tagged", 1), ("tagged", 2)]
 
 
-@pytest.fixture(scope="module", params=["cluster-0.1.0.tar.xz", "cluster-format-2.tar.xz"])
+@pytest.fixture(scope="module", params=ARCHIVE_NAMES)
 def release_directory(request, tmp_path_factory):
     directory = tmp_path_factory.mktemp("release")
     with tarfile.open(DATA_DIRECTORY / request.param) as archive:
@@ -82,6 +84,11 @@ def check_all_versions(cluster, release_directory):
     for index, version in VERSIONS:
         cluster.run("verify", index, version)
     check_answers(cluster, release_directory, "items", 1)
+    for path in release_directory.glob("filtered_answers.json"):
+        for conditions, expected_ids in json.loads(path.read_text()).items():
+            k = len(expected_ids[0])
+            rows = cluster.search("items", release_directory / "queries.fbin", k, filter=conditions)
+            assert [row["ids"] for row in rows] == expected_ids
     check_answers(cluster, release_directory, "tagged", 2)
     cluster.run("rollback", "tagged")
     check_answers(cluster, release_directory, "tagged", 1)
