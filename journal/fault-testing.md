@@ -301,6 +301,35 @@ The ten distinct contents had a mean recall of 0.903 to 0.908 on 1,000 unseen qu
 Not covered: indexes much larger than the list caches, real drives and their failure, the 20 ms service
 level, `drop`, etcd's space quota, mixed releases, systemd and the asynchronous Python client.
 
+## With filters, the replicated catalog and one driver for all machines
+
+The earlier runs on VMs were scripts outside the repository, with a remote call for each fault. In
+`tests/fleet_faults` every machine derives the same schedule from a seed and injects its own faults. A run is then one
+command, and can be rehearsed in 23 network namespaces of one machine.
+
+The reference indexes share every deterministic bug, and before this a short answer was caught only by comparison
+with them. The checker now derives each answer's length from the row count, the filter, the exclusions and the denylist.
+It also checks the recall of each kind of request alone, and the availability in each round.
+
+### Findings
+
+| Finding | Seen | Change |
+| --- | --- | --- |
+| J. Filtered answers depended on the entry node, and builds of one input with an attribute differed in their calibration | All five histories of `test_serving_faults.py` at fb35daa. In the four that were kept, only filtered requests had two answers from one version | 416b19b, made before the tests had ended |
+| K. A build of 80,000 rows with an attribute of two values failed after four increases of the precision, because filtered queries skipped groups | Rehearsal 1 | Filtered queries skip none |
+| L. A published and serving build was reported as `failed`, which means that nothing was published, after etcd returned to a snapshot in which it was running. 0.2.0 does the same | Rehearsal 2, as a violated `switch order` | fd862f3 |
+
+Rehearsal 2 also had 15 outcomes up to 5 s late. The five that were printed are from one interval before the first fault,
+at a load average of about 500, and include raw calls whose deadline gRPC itself enforces. Rehearsal 3, at 2247363 with
+32,000 rows and a tolerance of 1 s, had 255,785 answers and no violation.
+
+### Upgrade
+
+The README's and the tutorial's commands of 0.2.0 run unchanged. So do the Python calls of its API page, with either
+release's package, except the `ip` build without queries, which the changelog names. Four nodes, two controllers and two
+workers were upgraded one at a time in the changelog's order, while the command lines of both releases searched: all
+32,000 queries got the ids that they had before.
+
 ## Coverage that new defaults removed
 
 - The default of 10,000 exclusions selects the raw encoding for the small inputs of the build and serving
