@@ -85,3 +85,19 @@ goes directly to etcd. With a forced delay of 3.5 s, the old harness fails and t
 Sanitized binaries once had a command timeout of 3,600 s, and now have the usual 600 s. That was decided from
 the tests with large builds, which take at most 188 s under TSan, and overlooked the README's commands. They
 are one script, and their test took 600 s and 549 s under TSan, so it will time out on a slower machine.
+
+## Before 0.3.0
+
+Only a part of the suite ran, on a loaded machine.
+
+| Commit | Preset | Tests | Reports |
+| --- | --- | --- | --- |
+| fb35daa | TSan | The unit tests of `util`, `storage`, `rpc`, `control`, `serve`, `client` and `bench` | 0 |
+| fd862f3 | TSan | Those of `rpc`, `serve` and `client`, the `processes` and `catalog` histories, and `test_client_routing.py` until a limit of 20 minutes | 1: the growth of a hash table inside gRPC, through the executable's copy of a template. Judged false, and suppressed |
+| abb4493 | ASan, UBSan | The unit tests of `index` and `serve`, and the first three minutes of those two histories | 0 |
+
+Seven fuzzers ran for 150 s each and found nothing, but `-print_coverage` showed that this meant little for two of them:
+without a corpus, no input had been a valid home table, or a filter with rows to compare. The first now edits a valid
+table, and the second decodes its conditions from lines of text. In another 120 s, the filter, routing, gRPC session and
+file reader fuzzers ran 341,000, 1.4 million, 17,000 and 91,000 inputs and found nothing. The session's fuzzer is slow, and
+rarely gets as far as a reply. Parquet columns and the JSON of `--filter`, which libraries parse, have no fuzzer.
