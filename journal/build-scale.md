@@ -101,3 +101,12 @@ because consecutive partitions share only half of their owners.
 | A cache in the worker, with tasks returning to it in each trial | A worker's share of 200 billion vectors does not fit its memory |
 | Prefetching the next partition | Five workers on three cores already kept them over 95% busy in `cluster` |
 | Starting the tasks that were slowest in the previous stage first | It cannot split a task that is longer than the rest of its stage |
+
+## 200 billion again
+
+`scale_benchmark` at 412d4b6 with the benchmark's changes of ba6bef4, on quiet 8-core VMs;
+[building.md](../docs/building.md#cost-and-scale) has the results. With
+three copies the process reached 17.2 GiB in the shuffle after `spill` and 18.1 GiB in `pack`, over the goal of 16, of which
+about 2 GiB is the profiled build. The planner held a stage's segment references twice while it parsed the summaries. It now
+parses them in batches, and **that change is unmeasured**. Planning one stage took up to 137 s. Two runs filled their 24 GB
+disk at `pack` or just after it, and the outputs of some finished stages were deleted by hand.

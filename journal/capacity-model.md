@@ -120,3 +120,24 @@ The model knows nothing of refusals, so it is too high under a short timeout.
 
 The last figure is the model diverging: more servers mean more nodes per query, which need more servers. The manual therefore
 holds the nodes per query constant for `rec` and `sift`.
+
+## 2 billion vectors
+
+The model was not changed for these runs.
+
+| 39 nodes | Predicted from | Predicted | Measured | Error |
+| --- | --- | --- | --- | --- |
+| Highest rate at 2 billion, timeout of 100 ms | The same index at 15,600 queries/s | 33,396 | 35,890 | -7% |
+| The same | 100M alone, with the default exponent | 16,773 | 35,890 | -53% |
+| Goodput at 2 billion | The same index | 23,377 | 15,600, in one run of three | +50% |
+
+The default exponent of 0.3 is far from this dataset's 0.09, so one size is not enough. The goodput was not searched for.
+
+From 100M and 2 billion, the three runs at 15,600 queries/s give 42, 41 and 41 servers. Their bytes differ too little to fit the
+fixed CPU time, so all of it grows with the bytes. With the control's 0.14 ms as the fixed part the result is 40, and from the
+CPU time at saturation it is 33.
+
+`rec` and `sift` were first measured at 500 queries/s, which overloaded the one VM, and then at 100 and 60: 81 and 142 lists for
+`rec` at 0.2M and 2M, and 75 and 177 for `sift` at 0.4M and 4M. The results, 620 and 11,000 servers, are far above the
+earlier 240 and 2,584. The exponents rose by 0.05 and 0.03, and the nearly idle nodes took 3.7 and 11.5 ms for a query.
+`sift` at 4M also read 3.7 MB, of which its lists explain only 2.2; the cause was not found.
