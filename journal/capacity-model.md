@@ -140,4 +140,4 @@ CPU time at saturation it is 33.
 `rec` and `sift` were first measured at 500 queries/s, which overloaded the one VM, and then at 100 and 60: 81 and 142 lists for
 `rec` at 0.2M and 2M, and 75 and 177 for `sift` at 0.4M and 4M. The results, 620 and 11,000 servers, are far above the
 earlier 240 and 2,584. The exponents rose by 0.05 and 0.03, and the nearly idle nodes took 3.7 and 11.5 ms for a query.
-`sift` at 4M also read 3.7 MB, of which its lists explain only 2.2; the cause was not found.
+`sift` also read 21 KB for each list at 4M, against 12 KB at 0.4M; whether its build chose larger lists was not checked.
