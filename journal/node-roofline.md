@@ -287,3 +287,16 @@ removed about 3 µs of reading the clock.
 
 Two copies of the same drives in tmpfs differ by 6% in CPU time per query, all of it in the kernel. Comparisons of
 small changes therefore ran two nodes on one CPU at once, and compared `perf` samples by function.
+
+## At cd98774
+
+Three more alternating runs on the idle machine, with trials of 2 s. The ratios are of medians, against 034a1ee.
+
+| Data | Goodput | Ratio | Saturation ratio | Busy cores at the goodput, and 034a1ee's |
+| --- | --- | --- | --- | --- |
+| Preset, 10M | 26,344, 26,410, 26,410 | 1.39 | 1.30 | 14.2 to 14.5; 14.3 to 15.2 |
+| `rec` | 10,672, 11,940, 11,941 | 1.08 | 1.46 | 8.0 to 10.0; 14.0 to 14.7 |
+| `sift` | 7,598, 6,842, 4,805 | 0.85 | 0.95 | 8.1 to 13.2; 13.2 to 14.5 |
+
+Reusing the scanners' memory gave `rec` 1.58 on Zen 5, but that did not carry over: here it still misses the service level
+with six cores idle. The cause is not known. The largest queries, of over 800 lists on `rec` and `sift`, are the next suspect.
