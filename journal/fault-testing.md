@@ -323,6 +323,30 @@ Rehearsal 2 also had 15 outcomes up to 5 s late. The five that were printed are 
 at a load average of about 500, and include raw calls whose deadline gRPC itself enforces. Rehearsal 3, at 2247363 with
 32,000 rows and a tolerance of 1 s, had 255,785 answers and no violation.
 
+### On 23 VMs
+
+One run at eec35c4 with seed 3, two-core nodes, 4,000 unrecorded queries/s and a tolerance of 0.1 s. After the schedule,
+three wall clocks were stepped by 5 minutes, and all nodes and etcd members lost power together. Each node held 75 to 142 MB,
+with a list cache of 4 MiB. **No answer was wrong, but the check of availability failed, and has been neither fixed nor repeated.**
+
+| | 500,000 rows, 3 shards, one operator | 125,000 rows, 9 shards, racing operators |
+| --- | --- | --- |
+| Requests; answers | 131,910; 60,259 | 90,565; 25,186 |
+| Violations other than `availability` | 0 | 0. The reference was stopped early, so 2,485 answers were compared only with each other |
+| Rounds above their limit of failures, of 18 | **6** | **15** |
+| Worst round | 19%: a node paused in the round after another's drives were damaged | 13% among the 14 that were printed: a killed zone |
+| Failures with faults of workers; with graceful restarts | 0 of 399; 0 of 291 | **4 of 453; 2 of 251** |
+
+The causes below are inferences; no fault-free period or saturation rate was measured.
+
+- In five of the first history's six rounds, nearly all failures were `RESOURCE_EXHAUSTED`. The counted queries have a timeout
+  of 0.5 s, so they are batch queries, and yield to the unrecorded interactive load. That load is a fixed rate, and was
+  probably near saturation with two replicas and a node down. The next run should set it from a measured saturation rate.
+- In the sixth, 46 queries timed out. The damaged node was still repairing that index 41 to 44 s after the damage, and about 30 s
+  after the store had returned, so the pause probably hit the only intact replica. The shard has about 60 MB. Repair uses only
+  idle CPU time and 5% of the drives' time, which leaves a loaded node impaired for long.
+- Replaying about 60 denylists on a reference index takes two minutes for each snapshot, one request at a time.
+
 ### Upgrade
 
 The README's and the tutorial's commands of 0.2.0 run unchanged. So do the Python calls of its API page, with either
