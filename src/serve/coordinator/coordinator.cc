@@ -84,8 +84,8 @@ SearchTask Coordinator::Search(v1::SearchRequest request, SearchOptions options)
         status.code(), now - query.arrival_time);
   }
   v1::SearchResponse response = std::move(query.response);
-  if (query.is_hot && query.lacks_blocks && !block_copy_.IsRunning()) {
-    block_copy_ = CopyBlocks(std::move(query));
+  if (query.is_hot && query.lacks_blocks && block_copies_.GetRunningCount() == 0) {
+    block_copies_.AddTask(CopyBlocks(std::move(query)));
   }
   CO_RETURN_IF_ERROR(status);
   co_return response;

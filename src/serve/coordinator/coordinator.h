@@ -2,6 +2,7 @@
 
 #include <cstddef>
 
+#include "dispatch/async/task_group.h"
 #include "serve/coordinator/hot_region_tracker.h"
 #include "serve/coordinator/query.h"
 #include "serve/shard/shard_searcher.h"
@@ -40,7 +41,8 @@ class Coordinator {
   HotRegionTracker hot_regions_;
   ObjectPool<QueryPlan> plans_{/*max_idle_count=*/64};
   size_t running_query_count_ = 0;
-  Task<> block_copy_;
+  // At most one. A finished Task would keep its Query, and so every version of the pinned view.
+  TaskGroup block_copies_;
 };
 
 }  // namespace flashvec

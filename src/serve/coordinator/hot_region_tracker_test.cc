@@ -116,6 +116,24 @@ TEST_F(HotSpotTest, CacheReplicasGiveTheSameAnswerWithoutTheHome) {
   for (uint32_t node = 1; node < kNodeCount; ++node) SendBurst(node);
 }
 
+TEST_F(HotSpotTest, AFinishedCopyReleasesItsView) {
+  StartNodes();
+  const auto post_view = [&](uint64_t generation) -> std::weak_ptr<const ServingView> {
+    const auto view = std::make_shared<ServingView>(*CreateView(1));
+    view->generation = generation;
+    nodes_[1]->thread().PostView(view);
+    return view;
+  };
+  const std::weak_ptr<const ServingView> copied_view = post_view(1);
+  ASSERT_TRUE(WaitUntil([&] {
+    SendBurst(1);
+    return nodes_[1]->GetEventCount("regions_copied") > 0;
+  }));
+  ASSERT_FALSE(copied_view.expired());
+  post_view(2);
+  EXPECT_TRUE(WaitUntil([&] { return copied_view.expired(); }));
+}
+
 TEST_F(HotSpotTest, ForwardedQueriesAlsoUseCacheReplicas) {
   StartNodes();
   // Slow drives make the region hot at any rate that this machine achieves.
