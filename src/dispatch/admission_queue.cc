@@ -67,10 +67,12 @@ bool AdmissionQueue::SpendCredit(double wait_share, Duration timeout) {
 }
 
 void AdmissionQueue::StartWaitingTickets() {
+  if (waiting_count_ == 0) return;
   size_t byte_count = 0;
   for (const auto& [position, ticket] : tickets_) {
     if (!ticket->MayStartBehind(EstimateServiceTime(byte_count))) return;
-    ticket->started_.Notify();
+    if (ticket->is_waiting_) ticket->started_.Notify();
+    ticket->SetWaiting(false);
     byte_count += ticket->byte_count_;
   }
 }
@@ -83,6 +85,7 @@ AdmissionTicket::AdmissionTicket(AdmissionQueue& queue, Priority priority, TimeP
 
 AdmissionTicket::~AdmissionTicket() {
   queue_.tickets_.erase(position_);
+  SetWaiting(false);
   ReleaseBytes();
 }
 
@@ -131,6 +134,7 @@ Task<absl::Status> AdmissionTicket::AdmitScan(size_t byte_count) {
   if (MayStartBehind(wait)) co_return absl::OkStatus();
   const Duration max_wait =
       FromSeconds(ToSeconds(timeout) * (IsInteractive() ? kMaxInteractiveShare : kMaxBatchShare));
+  SetWaiting(true);
   if (co_await started_.WaitUntil(queue_.loop_.GetTime() + max_wait)) co_return absl::OkStatus();
   co_return absl::ResourceExhaustedError(absl::StrFormat(
       "overloaded: the request did not start within %d ms", max_wait / milliseconds(1)));
@@ -168,11 +172,17 @@ void AdmissionTicket::CompleteBytes(size_t byte_count, TimePoint now) {
     queue_.window_seconds_ /= 2;
   }
   SetBytes(byte_count_ - std::min(byte_count, byte_count_));
+  queue_.StartWaitingTickets();
 }
 
 void AdmissionTicket::ReleaseBytes() {
   SetBytes(0);
   queue_.StartWaitingTickets();
+}
+
+void AdmissionTicket::SetWaiting(bool is_waiting) {
+  if (std::exchange(is_waiting_, is_waiting)) --queue_.waiting_count_;
+  if (is_waiting) ++queue_.waiting_count_;
 }
 
 void AdmissionTicket::SetBytes(size_t byte_count) {

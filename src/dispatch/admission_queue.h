@@ -46,12 +46,15 @@ class AdmissionQueue {
 
   // Returns whether a query may wait for this share of its timeout.
   bool SpendCredit(double wait_share, Duration timeout);
+  // Must follow every decrease of a ticket's bytes. The ticket may then wait for another node, whose
+  // own tickets may wait for a request in this queue.
   void StartWaitingTickets();
 
   EventLoop& loop_;
   // Both waiting and running ones.
   absl::btree_map<Position, AdmissionTicket*> tickets_;
   uint64_t ticket_count_ = 0;
+  size_t waiting_count_ = 0;
   size_t interactive_bytes_ = 0;
   TimePoint shared_until_;
   double spent_credit_seconds_ = 0;
@@ -93,11 +96,13 @@ class AdmissionTicket {
   bool IsInteractive() const { return get<Priority>(position_) == Priority::kInteractive; }
   Duration EstimateWait() const;
   bool MayStartBehind(Duration work) const;
+  void SetWaiting(bool is_waiting);
   void SetBytes(size_t byte_count);
 
   AdmissionQueue& queue_;
   const AdmissionQueue::Position position_;
   Signal started_;
+  bool is_waiting_ = false;
   // A query that has not yet chosen its lists.
   bool is_unplanned_query_ = false;
   size_t byte_count_ = 0;

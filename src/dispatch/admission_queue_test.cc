@@ -110,6 +110,19 @@ TEST_F(AdmissionQueueTest, RunsOneBatchQueryAtATimeOnlyBesideInteractiveTraffic)
   EXPECT_TRUE(AddQueries(10, Priority::kBatch, seconds(2)).HasStarted());
 }
 
+TEST_F(AdmissionQueueTest, StartsAWaitingRequestWhenEarlierReadsComplete) {
+  constexpr size_t kByteCount = 20'000'000;
+  AdmissionTicket& running = AddQueries(1, Priority::kBatch, seconds(2)).ticket;
+  running.StartReading(kByteCount);
+  const Request& waiting = AddQueries(1, Priority::kBatch, seconds(2));
+  simulator_.RunFor(milliseconds(1));
+  ASSERT_FALSE(waiting.status);
+  // The ticket outlives its reads while the query waits for the scan of another node.
+  running.CompleteBytes(kByteCount, simulator_.GetTime());
+  simulator_.RunFor(milliseconds(1));
+  EXPECT_TRUE(waiting.HasStarted());
+}
+
 TEST_F(AdmissionQueueTest, StartsTheEarliestDeadlineFirst) {
   const Request& later = AddQueries(500, Priority::kBatch, seconds(60));
   const Request& earlier = AddQueries(1, Priority::kBatch, milliseconds(100));

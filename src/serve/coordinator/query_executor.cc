@@ -87,8 +87,10 @@ Task<absl::Status> QueryExecutor::RunStep() {
   // The requests leave before the local work starts, and a refusal among them cancels that work.
   std::vector<Task<absl::Status>> runs;
   for (ShardTask* task : remote_tasks) runs.push_back(RunRemotely(*task));
-  for (ShardTask* task : local_tasks) {
-    runs.push_back(IsScanning() ? ScanWithStallHedge(*task) : ScoreLocally(*task));
+  if (IsScanning()) {
+    runs.push_back(RunLocalScans(local_tasks));
+  } else {
+    for (ShardTask* task : local_tasks) runs.push_back(ScoreLocally(*task));
   }
   const Task<> release =
       IsScanning() || remote_tasks.empty() ? Task<>() : ReleaseTicketAfterDelay();
@@ -130,6 +132,15 @@ Task<absl::Status> QueryExecutor::RunRemotely(ShardTask& task) {
   if (!absl::c_contains(involved_members_, result.node)) involved_members_.push_back(result.node);
   AddReadCost({response.drive_reads(), response.drive_bytes_read()});
   co_return ReadTaskOutput(response, is_scan, task);
+}
+
+Task<absl::Status> QueryExecutor::RunLocalScans(std::span<ShardTask* const> tasks) {
+  std::vector<Task<absl::Status>> scans;
+  for (ShardTask* task : tasks) scans.push_back(ScanWithStallHedge(*task));
+  const absl::Status status = co_await AwaitAll(std::move(scans));
+  // The ticket still has the bytes of any lists that another replica sent or scanned.
+  ticket_.ReleaseBytes();
+  co_return status;
 }
 
 Task<absl::Status> QueryExecutor::ScanLocally(ShardTask& task) {

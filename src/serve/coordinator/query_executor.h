@@ -29,6 +29,7 @@ class QueryExecutor {
   bool IsTaskLocal(const ShardTask& task);
   Task<absl::Status> RunRemotely(ShardTask& task);
   Task<absl::Status> ScoreLocally(ShardTask& task);
+  Task<absl::Status> RunLocalScans(std::span<ShardTask* const> tasks);
   Task<absl::Status> ScanLocally(ShardTask& task);
   Task<absl::Status> ScanWithStallHedge(ShardTask& task);
   Task<> ReleaseTicketAfterDelay();
