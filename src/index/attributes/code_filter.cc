@@ -15,19 +15,6 @@ namespace {
 
 using CodeRanges = std::vector<CodeRange>;
 
-absl::Status CheckFilterSize(const v1::Filter& filter) {
-  const auto check_limit = [](std::string_view unit, size_t count, size_t limit) {
-    return count <= limit ? absl::OkStatus()
-                          : absl::InvalidArgumentError(absl::StrFormat(
-                                "filter has %d %s; the limit is %d", count, unit, limit));
-  };
-  size_t value_count = 0;
-  for (const auto& condition : filter.conditions()) value_count += condition.values_size();
-  RETURN_IF_ERROR(check_limit("conditions", filter.conditions_size(), kMaxFilterConditionCount));
-  RETURN_IF_ERROR(check_limit("values", value_count, kMaxFilterValueCount));
-  return check_limit("bytes", filter.ByteSizeLong(), kMaxFilterBytes);
-}
-
 absl::StatusOr<int> FindColumn(const AttributeColumns& columns, std::string_view name) {
   std::vector<std::string_view> names;
   for (const pb::AttributeColumn& column : columns) {
@@ -113,6 +100,19 @@ absl::StatusOr<CodeRanges> CompileCondition(const pb::AttributeColumn& column,
 }
 
 }  // namespace
+
+absl::Status CheckFilterSize(const v1::Filter& filter) {
+  const auto check_limit = [](std::string_view unit, size_t count, size_t limit) {
+    return count <= limit ? absl::OkStatus()
+                          : absl::InvalidArgumentError(absl::StrFormat(
+                                "filter has %d %s; the limit is %d", count, unit, limit));
+  };
+  size_t value_count = 0;
+  for (const auto& condition : filter.conditions()) value_count += condition.values_size();
+  RETURN_IF_ERROR(check_limit("conditions", filter.conditions_size(), kMaxFilterConditionCount));
+  RETURN_IF_ERROR(check_limit("values", value_count, kMaxFilterValueCount));
+  return check_limit("bytes", filter.ByteSizeLong(), kMaxFilterBytes);
+}
 
 CodeRange FindCodeRange(const pb::AttributeColumn& column, const std::string& min_key,
                         const std::string& max_key) {

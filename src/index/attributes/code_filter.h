@@ -21,6 +21,9 @@ inline constexpr size_t kMaxFilterConditionCount = 64;
 inline constexpr size_t kMaxFilterValueCount = 4096;
 inline constexpr size_t kMaxFilterBytes = size_t{128} << 10;
 
+// Returns INVALID_ARGUMENT if `filter` exceeds one of these limits.
+absl::Status CheckFilterSize(const v1::Filter& filter);
+
 // The codes above `lower` and up to `upper`, so never that of a null.
 struct CodeRange {
   uint64_t lower = 0;
