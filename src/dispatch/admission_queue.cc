@@ -158,14 +158,19 @@ void AdmissionTicket::StartReading(size_t byte_count) {
     queue_.mean_query_bytes_ = std::lerp(queue_.mean_query_bytes_, byte_count, 1.0 / sample_count);
   }
   read_start_time_ = queue_.loop_.GetTime();
+  has_completed_bytes_ = false;
   SetBytes(byte_count);
   queue_.StartWaitingTickets();
 }
 
 void AdmissionTicket::CompleteBytes(size_t byte_count, TimePoint now) {
   const TimePoint previous_time = std::exchange(queue_.last_progress_time_, now);
-  const Duration gap = now - std::max(previous_time, read_start_time_);
-  queue_.window_seconds_ += ToSeconds(std::min(gap, kMaxProgressGap));
+  const Duration gap = std::min(now - std::max(previous_time, read_start_time_), kMaxProgressGap);
+  if (std::exchange(has_completed_bytes_, true)) {
+    service_time_sample_.byte_count += byte_count;
+    service_time_sample_.duration += gap;
+  }
+  queue_.window_seconds_ += ToSeconds(gap);
   queue_.window_bytes_ += static_cast<double>(byte_count);
   if (queue_.window_bytes_ > kWindowBytes) {
     queue_.window_bytes_ /= 2;

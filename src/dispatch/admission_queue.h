@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <tuple>
+#include <utility>
 
 #include <absl/container/btree_map.h>
 #include <absl/status/status.h>
@@ -17,6 +18,12 @@ namespace flashvec {
 enum class Priority : uint8_t { kInteractive, kBatch };
 
 class AdmissionTicket;
+
+// The time of a thread that `byte_count` bytes of lists took.
+struct ServiceTimeSample {
+  size_t byte_count = 0;
+  Duration duration{0};
+};
 
 // Requests run in the order of priority and deadline. Work is measured in the bytes of its lists,
 // times the time per byte that the thread achieves while it has lists to read. That follows
@@ -46,8 +53,8 @@ class AdmissionQueue {
 
   // Returns whether a query may wait for this share of its timeout.
   bool SpendCredit(double wait_share, Duration timeout);
-  // Must follow every decrease of a ticket's bytes. The ticket may then wait for another node, whose
-  // own tickets may wait for a request in this queue.
+  // Must follow every decrease of a ticket's bytes. The ticket may then wait for another node,
+  // whose own tickets may wait for a request in this queue.
   void StartWaitingTickets();
 
   EventLoop& loop_;
@@ -89,6 +96,10 @@ class AdmissionTicket {
   // For a request that waits for another node, which is not this thread's load.
   void ReleaseBytes();
 
+  // Returns and resets the sum over the calls of CompleteBytes. It omits the first call after each
+  // StartReading, whose time includes the fixed latency of a batch of reads.
+  ServiceTimeSample TakeServiceTimeSample() { return std::exchange(service_time_sample_, {}); }
+
  private:
   friend class AdmissionQueue;
 
@@ -107,6 +118,8 @@ class AdmissionTicket {
   bool is_unplanned_query_ = false;
   size_t byte_count_ = 0;
   TimePoint read_start_time_;
+  bool has_completed_bytes_ = false;
+  ServiceTimeSample service_time_sample_;
 };
 
 }  // namespace flashvec

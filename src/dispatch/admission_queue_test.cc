@@ -160,6 +160,20 @@ TEST_F(AdmissionQueueTest, IgnoresTheWaitForAStalledDrive) {
   EXPECT_EQ(queue_.GetLoad(), Duration::zero());
 }
 
+TEST_F(AdmissionQueueTest, TheServiceTimeSampleOmitsTheLatencyOfTheFirstRead) {
+  constexpr size_t kListBytes = 100'000;
+  AdmissionTicket ticket(queue_, Priority::kInteractive, simulator_.GetTime() + seconds(1));
+  ticket.StartReading(3 * kListBytes);
+  for (const int gap_us : {900, 100, 100}) {
+    simulator_.RunFor(std::chrono::microseconds(gap_us));
+    ticket.CompleteBytes(kListBytes, simulator_.GetTime());
+  }
+  const ServiceTimeSample sample = ticket.TakeServiceTimeSample();
+  EXPECT_EQ(sample.byte_count, 2 * kListBytes);
+  EXPECT_EQ(sample.duration, std::chrono::microseconds(200));
+  EXPECT_EQ(ticket.TakeServiceTimeSample().byte_count, 0);
+}
+
 TEST_F(AdmissionQueueTest, LoadFollowsTheMeasuredTimePerByteButNotAPause) {
   constexpr size_t kListBytes = 100'000;
   AdmissionTicket ticket(queue_, Priority::kInteractive, simulator_.GetTime() + seconds(60));

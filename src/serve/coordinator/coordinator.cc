@@ -139,8 +139,9 @@ Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
 
   for (; plan->step() != QueryPlan::Step::kDone; plan->Advance()) {
     if (query.filter != nullptr) {
-      CO_RETURN_IF_ERROR(CheckFilterCost(*plan, version.codec().list_bytes(), context_.admission,
-                                         query.deadline - context_.loop.GetTime()));
+      CO_RETURN_IF_ERROR(CheckFilterCost(*plan, version.codec().list_bytes(),
+                                         searcher_.GetScanTimeEstimator(version.codec()),
+                                         context_.loop.GetTime(), query.deadline));
     }
     if (plan->step() == QueryPlan::Step::kScanLists && plan->scan_step_count() > 0) {
       context_.counters.RecordEvent(Event::kRepeatedScan);

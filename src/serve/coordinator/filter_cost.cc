@@ -15,8 +15,8 @@ constexpr size_t kBytesPerRankedList = 200;
 
 }  // namespace
 
-absl::Status CheckFilterCost(const QueryPlan& plan, size_t list_bytes,
-                             const AdmissionQueue& admission, Duration remaining_time) {
+absl::Status CheckFilterCost(const QueryPlan& plan, size_t list_bytes, ScanTimeEstimator& estimator,
+                             TimePoint now, TimePoint deadline) {
   const bool is_ranking = plan.step() == QueryPlan::Step::kScoreGroups;
   size_t list_count = is_ranking ? plan.filtered_ranking().width() : 0;
   if (list_count > kMaxRankedListCount) {
@@ -26,9 +26,11 @@ absl::Status CheckFilterCost(const QueryPlan& plan, size_t list_bytes,
   }
   // The shards read in parallel.
   for (const ShardTask* task : plan.tasks()) list_count = std::max(list_count, task->lists.size());
-  const Duration time = admission.EstimateServiceTime(
-      static_cast<double>(list_count * (is_ranking ? kBytesPerRankedList : list_bytes)));
+  const Duration time =
+      estimator.EstimateTime(list_count * (is_ranking ? kBytesPerRankedList : list_bytes));
+  const Duration remaining_time = deadline - now;
   if (time <= remaining_time) return absl::OkStatus();
+  if (remaining_time > Duration::zero()) estimator.RecordRefusal(now);
   return absl::ResourceExhaustedError(absl::StrFormat(
       "the filter needs to %s %d lists, or about %.1f ms, but %.1f ms of the timeout remain; raise "
       "the timeout, %s",

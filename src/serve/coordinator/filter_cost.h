@@ -2,14 +2,14 @@
 
 #include <absl/status/status.h>
 
-#include "dispatch/admission_queue.h"
 #include "index/query/query_plan.h"
+#include "serve/shard/scan_time_estimator.h"
 
 namespace flashvec {
 
 // Returns RESOURCE_EXHAUSTED, with what would help, unless the remaining work of a filtered `plan`
-// can finish within `remaining_time`. Call it before each step.
-absl::Status CheckFilterCost(const QueryPlan& plan, size_t list_bytes,
-                             const AdmissionQueue& admission, Duration remaining_time);
+// can finish by `deadline`. Call it before each step.
+absl::Status CheckFilterCost(const QueryPlan& plan, size_t list_bytes, ScanTimeEstimator& estimator,
+                             TimePoint now, TimePoint deadline);
 
 }  // namespace flashvec

@@ -1,5 +1,7 @@
 #include "serve/shard/shard_searcher.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "serve/state/local_shard.h"
 
 namespace flashvec {
@@ -46,6 +48,11 @@ Task<absl::Status> ShardSearcher::ScoreGroups(ShardScope scope, std::span<const 
 Task<absl::StatusOr<ReadCost>> ShardSearcher::ScanLists(ShardScope scope,
                                                         std::span<const float> query,
                                                         ShardTask& task, AdmissionTicket& ticket) {
+  // Also if the scan misses its deadline or is cancelled.
+  const absl::Cleanup record_service_time = [&] {
+    if (task.filter == nullptr) return;
+    GetScanTimeEstimator(scope.data().codec()).AddSample(ticket.TakeServiceTimeSample());
+  };
   const auto scanner = scanners_.AcquireObject();
   scanner->Reset(scope.data().codec(), query, task.limit, task.filter);
   const auto scan_list = [&](size_t /*index*/, std::string_view list, std::string_view next_data) {

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <map>
 #include <span>
+#include <utility>
 
 #include "index/query/query_plan.h"
 #include "index/scan/shard_scanner.h"
 #include "serve/shard/list_loader.h"
+#include "serve/shard/scan_time_estimator.h"
 #include "util/object_pool.h"
 
 namespace flashvec {
@@ -17,6 +20,10 @@ class ShardSearcher {
 
   ThreadContext& context() { return context_; }
   ListLoader& lists() { return lists_; }
+  // For filtered scans.
+  ScanTimeEstimator& GetScanTimeEstimator(const Codec& codec) {
+    return scan_time_estimators_[{codec.list_bytes(), codec.list_capacity()}];
+  }
 
   // Looks in this node's shards and its cache. The blocks of its shards are in the order of `ids`.
   GroupSet FindGroups(const ShardScope& scope, std::span<const GroupId> ids) const;
@@ -33,6 +40,8 @@ class ShardSearcher {
   GroupCache* const group_cache_ = context_.options.group_cache;
   ListLoader lists_{context_};
   ObjectPool<ShardScanner> scanners_{/*max_idle_count=*/32};
+  // By the bytes and the entries of a list, which successive versions of an index usually share.
+  std::map<std::pair<size_t, size_t>, ScanTimeEstimator> scan_time_estimators_;
 };
 
 }  // namespace flashvec
