@@ -15,6 +15,7 @@
 #include "build/task/task_objects.h"
 #include "build/testing/build_fixture.h"
 #include "build/verification/verify_version.h"
+#include "dataset/testing/dataset_files.h"
 #include "flashvec/internal/build_task.pb.h"
 #include "storage/objects/version_files.h"
 #include "util/hash.h"
@@ -101,6 +102,20 @@ void RewriteSummary(ObjectStore& store, pb::TaskResult& result,
               ReadOutput(store, result).substr(0, result.summary().offset()) + bytes);
   result.mutable_summary()->set_size(bytes.size());
   result.mutable_summary()->set_checksum(HashBytes(bytes));
+}
+
+// Changes the first blob of `kind` in place, and repairs the checksums of the blob and the summary.
+void RewriteBlob(ObjectStore& store, pb::TaskResult& result, pb::BlobKind kind,
+                 const std::function<void(std::span<char>)>& change) {
+  RewriteSummary(store, result, [&](pb::TaskSummary& summary) {
+    const auto blob = std::ranges::find(*summary.mutable_blobs(), kind, &pb::Blob::kind);
+    ASSERT_NE(blob, summary.mutable_blobs()->end());
+    const std::string key = GetObjectKey(result, GetObjectName(*blob));
+    std::string bytes = store.Read(key).value();
+    change(std::span(bytes).subspan(blob->offset(), blob->size()));
+    ASSERT_OK(store.Write(key, bytes));
+    blob->set_checksum(HashBytes(std::string_view(bytes).substr(blob->offset(), blob->size())));
+  });
 }
 
 class BuildFaultTest : public BuildFixture {
@@ -256,17 +271,71 @@ TEST_F(BuildFaultTest, VerifyNamesDamageToAFinishedVersion) {
 
 TEST_F(BuildFaultTest, VectorChangedUnderAValidChecksumBlocksPublication) {
   const auto change_component = [&](StageResults& results) {
-    RewriteSummary(*store_, results[0], [&](pb::TaskSummary& summary) {
-      pb::Blob& segment = *summary.mutable_blobs(0);
-      ASSERT_EQ(segment.kind(), pb::BLOB_STORED_ROWS);
-      std::string bytes = ReadOutput(*store_, results[0]);
-      bytes[segment.size() - sizeof(float)] ^= 1;
-      WriteOutput(*store_, results[0], bytes);
-      segment.set_checksum(HashBytes(std::string_view(bytes).substr(0, segment.size())));
-    });
+    RewriteBlob(*store_, results[0], pb::BLOB_STORED_ROWS,
+                [](std::span<char> segment) { segment[segment.size() - sizeof(float)] ^= 1; });
   };
   EXPECT_THAT(BuildWithFault("store-rows", change_component),
               IsError(StatusCode::kFailedPrecondition, "stored rows"));
+}
+
+TEST_F(BuildFaultTest, RecomputedPinOfChangedFilesFailsTheBuild) {
+  spec_.set_queries_file(GetPath("queries.fbin").string());
+  const auto build_with_rewrite = [&](const std::string& stage, const std::string& path,
+                                      const Matrix& vectors) {
+    EXPECT_OK(WriteVectors(spec_.queries_file(), MakeGaussianMatrix(450, 4)));
+    pb::TaskResult pin_result;
+    return Build(spec_, {.on_stage_complete = [&](const StagePlan& plan, StageResults& results) {
+                   if (plan.name == "pin") pin_result = results[0];
+                   if (plan.name != stage) return;
+                   DropOutput(*store_, pin_result, pin_result);
+                   EXPECT_OK(WriteVectors(path, vectors));
+                 }});
+  };
+  const auto is_refused = IsError(StatusCode::kFailedPrecondition, "stage pin was recomputed");
+  EXPECT_THAT(build_with_rewrite("assign", spec_.inputs(0), Matrix(kRowCount, 4)), is_refused);
+  for (const char* stage : {"scan", "check-space", "train"}) {
+    EXPECT_THAT(build_with_rewrite(stage, spec_.queries_file(), MakeGaussianMatrix(100, 4)),
+                is_refused)
+        << stage;
+  }
+}
+
+TEST_F(BuildFaultTest, MalformedBlobUnderAValidChecksumFailsTheBuild) {
+  spec_.clear_shuffle_fan_out();
+  const std::pair<const char*, pb::BlobKind> blobs[] = {
+      {"scan", pb::BLOB_IDS},
+      {"scan", pb::BLOB_CORE_SAMPLE},
+      {"assign", pb::BLOB_VECTORS},
+      {"assign", pb::BLOB_OWNED_QUERIES},
+      {"assign", pb::BLOB_NEIGHBORS},
+      {"store-rows", pb::BLOB_STORED_ROWS},
+      {"search", pb::BLOB_QUERY_SUBSETS},
+      {"spill", pb::BLOB_PROPOSALS},
+      {"spill", pb::BLOB_OWN_PROPOSALS},
+      {"pack", pb::BLOB_ROUTER_SECTIONS},
+      {"measure", pb::BLOB_RECALL_SAMPLES},
+  };
+  for (const auto& [stage, kind] : blobs) {
+    // An endless varint, and records with an empty payload.
+    for (const char byte : {'\xff', '\0'}) {
+      const auto fill_blob = [&](StageResults& results) {
+        RewriteBlob(*store_, results[0], kind,
+                    [&](std::span<char> bytes) { std::ranges::fill(bytes, byte); });
+      };
+      EXPECT_FALSE(BuildWithFault(stage, fill_blob).ok()) << pb::BlobKind_Name(kind);
+    }
+  }
+}
+
+TEST_F(BuildFaultTest, SummaryWithoutItsBlobsFailsTheBuild) {
+  spec_.clear_shuffle_fan_out();
+  const auto clear_blobs = [&](StageResults& results) {
+    RewriteSummary(*store_, results[0], [](pb::TaskSummary& summary) { summary.clear_blobs(); });
+  };
+  for (const char* stage : {"pin", "scan", "check-space", "train", "assign", "store-rows", "search",
+                            "cluster", "price", "spill", "pack", "verify"}) {
+    EXPECT_FALSE(BuildWithFault(stage, clear_blobs).ok()) << stage;
+  }
 }
 
 TEST_F(BuildFaultTest, AttemptsWriteIdenticalBytesAndCancelledOnesWriteNothing) {

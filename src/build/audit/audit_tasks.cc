@@ -72,17 +72,24 @@ absl::StatusOr<std::string> ReadNeighborRecords(ObjectStore& store, const pb::Ta
   RETURN_IF_ERROR(ReadMessage(store, result.summary(), summary));
   BlobReader reader(store);
   reader.AddProducer(result);
-  return reader.Read(summary.blobs().at(0));
+  if (summary.blobs_size() != 1 || !reader.HasProducer(summary.blobs(0))) {
+    return MakeMalformedRecordError("the summary of an exact search does not list its neighbors");
+  }
+  return reader.Read(summary.blobs(0));
 }
 
-void ParseNeighbors(std::string_view records, NeighborCollector& collector) {
+absl::Status ParseNeighbors(std::string_view records, size_t answer_count,
+                            NeighborCollector& collector) {
   while (!records.empty()) {
-    for (Record record = ConsumeRecord(records); !record.payload.empty();) {
-      const auto distance = ConsumeValue<double>(record.payload);
-      collector.AddNeighbor(static_cast<int>(record.key),
-                            {distance, ConsumeValue<uint64_t>(record.payload)});
+    ASSIGN_OR_RETURN(Record record, ConsumeRecord(records));
+    if (record.key >= answer_count) return MakeMalformedRecordError("unknown answer index");
+    while (!record.payload.empty()) {
+      ASSIGN_OR_RETURN(const double distance, ConsumeValue<double>(record.payload));
+      ASSIGN_OR_RETURN(const uint64_t id, ConsumeValue<uint64_t>(record.payload));
+      collector.AddNeighbor(static_cast<int>(record.key), {distance, id});
     }
   }
+  return absl::OkStatus();
 }
 
 absl::Status ReadRows(const TaskContext& context,
@@ -186,7 +193,7 @@ absl::StatusOr<GroundTruth> MergeAuditNeighbors(ObjectStore& store, const pb::An
     const absl::StatusOr<std::string> records = ReadNeighborRecords(store, results[index]);
     const std::lock_guard lock(mutex);
     status.Update(records.status());
-    if (records.ok()) ParseNeighbors(*records, collector);
+    if (records.ok()) status.Update(ParseNeighbors(*records, sample.answers().size(), collector));
   });
   RETURN_IF_ERROR(status);
   GroundTruth merged = std::move(collector).Finish();

@@ -4,8 +4,9 @@
 #include <iterator>
 #include <utility>
 
-#include <absl/log/check.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_replace.h>
 
 #include "build/task/build_error.h"
 #include "build/task/task_limits.h"
@@ -34,7 +35,7 @@ absl::Status CheckTaskId(const pb::TaskId& actual, size_t stage, size_t index) {
                            expected);
 }
 
-// A recomputed task has the same summary, so this outlasts a recomputation.
+// A recomputed task has the same summary unless the files that it reads have changed.
 uint64_t ComputeFingerprint(const StageResults& results) {
   uint64_t hash = 0;
   for (const pb::TaskResult& result : results) {
@@ -45,6 +46,11 @@ uint64_t ComputeFingerprint(const StageResults& results) {
 
 }  // namespace
 
+std::string GetStageName(pb::StageKind kind) {
+  return absl::AsciiStrToLower(
+      absl::StrReplaceAll(pb::StageKind_Name(kind), {{"STAGE_", ""}, {"_", "-"}}));
+}
+
 BuildHistory::BuildHistory(pb::BuildSpec spec, std::span<const StageResults> stages,
                            ObjectStore& store, StageOutputCache& cache)
     : spec_(std::move(spec)), stages_(stages), store_(store), cache_(cache), reader_(store) {}
@@ -54,17 +60,30 @@ absl::Status BuildHistory::Initialize() {
     const StageResults& results = stages_[stage];
     for (size_t index = 0; index < results.size(); ++index) {
       RETURN_IF_ERROR(CheckTaskId(results[index].id(), stage, index));
+      RETURN_IF_ERROR(CheckFingerprint(results[index]));
       reader_.AddProducer(results[index]);
     }
     if (results.empty() || results[0].stage_task_count() != results.size()) {
       return absl::FailedPreconditionError(absl::StrCat("stage ", stage, " has ", results.size(),
                                                         " results, which is not its task count"));
     }
+    fingerprint_ = CombineHashes(fingerprint_, ComputeFingerprint(results));
   }
   if (stages_.empty()) return absl::OkStatus();
   ASSIGN_OR_RETURN(const StageOutput* output, GetOutput({pb::STAGE_PIN, pb::STAGE_CHECK_SPACE}));
   layout_ = output->summaries[0].layout();
   return absl::OkStatus();
+}
+
+absl::Status BuildHistory::CheckFingerprint(const pb::TaskResult& result) const {
+  if (result.history_fingerprint() == fingerprint_) return absl::OkStatus();
+  if (result.history_fingerprint() == 0 || result.id().stage() == 0) {
+    return absl::FailedPreconditionError("the build was started by another release");
+  }
+  return absl::FailedPreconditionError(absl::StrCat(
+      "a lost output of stage ", GetStageName(GetStageKind(result.id().stage() - 1)),
+      " was recomputed with another result than later stages have used; the files of --input, "
+      "--ids or --queries, or the served version, changed during the build"));
 }
 
 pb::StageKind BuildHistory::GetStageKind(size_t stage) const {
@@ -89,11 +108,11 @@ size_t BuildHistory::CountStages(pb::StageKind kind, pb::StageKind since) const 
 
 absl::StatusOr<const StageOutput*> BuildHistory::GetOutput(
     std::initializer_list<pb::StageKind> kinds) {
-  size_t stage = stages_.size();
-  do {
-    CHECK_GT(stage--, 0) << "no complete " << pb::StageKind_Name(*kinds.begin());
-  } while (std::ranges::count(kinds, GetStageKind(stage)) == 0);
-  return ReadOutput(stage);
+  for (size_t stage = stages_.size(); stage-- > 0;) {
+    if (std::ranges::count(kinds, GetStageKind(stage)) > 0) return ReadOutput(stage);
+  }
+  return absl::FailedPreconditionError("the build has no complete stage " +
+                                       GetStageName(*kinds.begin()));
 }
 
 absl::StatusOr<size_t> BuildHistory::CountFailedCalibrations() const {
@@ -158,6 +177,12 @@ absl::StatusOr<std::vector<pb::TaskSummary>> BuildHistory::ReadSummaries(
       RETURN_IF_ERROR(AttributeDataLoss(statuses[index - first], results[index].id()));
       RETURN_IF_ERROR(CheckTaskId(summaries[index].id(), stage, index));
       auto task_blobs = std::move(*summaries[index].mutable_blobs());
+      for (const pb::Blob& blob : task_blobs) {
+        if (blob.producer_stage() == stage && blob.producer_index() == index) continue;
+        return absl::FailedPreconditionError(
+            absl::StrCat("the summary of task ", stage, ".", index, " lists a blob of task ",
+                         blob.producer_stage(), ".", blob.producer_index()));
+      }
       std::ranges::move(task_blobs, std::back_inserter(blobs));
     }
   }

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <initializer_list>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -17,6 +18,9 @@
 
 namespace flashvec {
 
+// For display, such as "store-rows".
+std::string GetStageName(pb::StageKind kind);
+
 // The planner's view of the complete stages of a build. Reads summaries on demand and keeps them.
 // Not thread-safe.
 class BuildHistory {
@@ -25,8 +29,8 @@ class BuildHistory {
   BuildHistory(pb::BuildSpec spec, std::span<const StageResults> stages, ObjectStore& store,
                StageOutputCache& cache);
 
-  // Checks that every result belongs where it is and reads the layout. Must succeed before any
-  // other method is called.
+  // Checks that every result belongs where it is and was computed from the present results of the
+  // earlier stages, and reads the layout. Must succeed before any other method is called.
   absl::Status Initialize();
 
   const pb::BuildSpec& spec() const { return spec_; }
@@ -35,6 +39,8 @@ class BuildHistory {
   const BlobReader& reader() const { return reader_; }
   ObjectStore& store() const { return store_; }
   size_t stage_count() const { return stages_.size(); }
+  // The TaskResult::history_fingerprint of the next stage.
+  uint64_t fingerprint() const { return fingerprint_; }
 
   // Skips shuffle passes. STAGE_UNSPECIFIED before the first stage.
   pb::StageKind GetLastStageKind() const;
@@ -42,7 +48,8 @@ class BuildHistory {
   // Counts the stages of `kind` after the last one of kind `since`, or all if there is none.
   size_t CountStages(pb::StageKind kind, pb::StageKind since = pb::STAGE_UNSPECIFIED) const;
 
-  // The output of the last stage of any of `kinds`, which must exist. Valid as long as the history.
+  // The output of the last stage of any of `kinds`, or FAILED_PRECONDITION. Valid as long as the
+  // history.
   absl::StatusOr<const StageOutput*> GetOutput(std::initializer_list<pb::StageKind> kinds);
   absl::StatusOr<const StageOutput*> GetOutput(pb::StageKind kind) { return GetOutput({kind}); }
 
@@ -61,6 +68,7 @@ class BuildHistory {
 
  private:
   pb::StageKind GetStageKind(size_t stage) const;
+  absl::Status CheckFingerprint(const pb::TaskResult& result) const;
   absl::StatusOr<const StageOutput*> ReadOutput(size_t stage) const;
   // Moves the blobs of the summaries to `blobs`.
   absl::StatusOr<std::vector<pb::TaskSummary>> ReadSummaries(size_t stage,
@@ -72,6 +80,7 @@ class BuildHistory {
   StageOutputCache& cache_;
   BlobReader reader_;
   pb::BuildLayout layout_;
+  uint64_t fingerprint_ = 1;
 };
 
 }  // namespace flashvec

@@ -15,7 +15,9 @@ std::vector<uint64_t> EstimateKeyCosts(uint32_t key_count, BlobSpan blobs) {
   // A task samples the queries of a partition that has very many.
   constexpr uint64_t kMaxRelativeBytes = 12;
   std::vector<uint64_t> costs(key_count);
-  for (const pb::Blob& blob : blobs) costs.at(blob.key()) += GetBlobBytes(blob);
+  for (const pb::Blob& blob : blobs) {
+    if (blob.key() < key_count) costs[blob.key()] += GetBlobBytes(blob);
+  }
   const uint64_t mean_bytes = 1 + SumBlobBytes(blobs) / std::max(key_count, 1U);
   for (uint64_t& cost : costs) {
     cost = mean_bytes + 2 * std::min(cost, kMaxRelativeBytes * mean_bytes);

@@ -5,8 +5,6 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/log/check.h>
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
 
 #include "build/planning/build_layout.h"
 #include "build/planning/build_progress.h"
@@ -36,6 +34,7 @@ pb::TaskInput& StageBuilder::AddTask(pb::TaskKind kind) {
   plan_.tasks.emplace_back();
   pb::TaskInput& task = tasks_.emplace_back();
   task.set_stage_kind(kind_);
+  task.set_history_fingerprint(history_.fingerprint());
   task.set_kind(kind);
   *task.mutable_spec() = spec_;
   *task.mutable_layout() = history_.layout();
@@ -58,7 +57,8 @@ void StageBuilder::AddKeyedTasks(pb::TaskKind kind, uint32_t key_count,
 }
 
 absl::Status StageBuilder::AddDirectory(const BlobSet& blobs, pb::BlobKind kind) {
-  const EncodedBlobDirectory encoded = EncodeBlobDirectory(blobs.Find(kind), history_.reader());
+  ASSIGN_OR_RETURN(const EncodedBlobDirectory encoded,
+                   EncodeBlobDirectory(blobs.Find(kind), history_.reader()));
   ASSIGN_OR_RETURN(const pb::ObjectRef object,
                    history_.WritePlanObject("directory", encoded.bytes));
   pb::BlobDirectoryRef& ref = directories_.emplace_back();
@@ -100,8 +100,7 @@ void StageBuilder::SerializeBlobs(uint32_t task_index) {
 }
 
 StagePlan StageBuilder::Finish() {
-  plan_.name = absl::AsciiStrToLower(
-      absl::StrReplaceAll(pb::StageKind_Name(kind_), {{"STAGE_", ""}, {"_", "-"}}));
+  plan_.name = GetStageName(kind_);
   const ProgressRange progress = EstimateProgress(history_, kind_);
   plan_.progress_begin = progress.begin;
   plan_.progress_end = progress.end;

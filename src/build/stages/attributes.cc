@@ -39,7 +39,8 @@ AttributeCollector::AttributeCollector(const pb::BuildSpec& spec) {
 
 absl::Status AttributeCollector::AddBatch(const InputBatch& batch) {
   for (std::string_view tuple : batch.attribute_tuples) {
-    for (DictionaryBuilder& builder : builders_) RETURN_IF_ERROR(builder.AddKey(ConsumeKey(tuple)));
+    ASSIGN_OR_RETURN(std::string_view keys, ConsumeAttributeTuple(builders_.size(), tuple));
+    for (DictionaryBuilder& builder : builders_) RETURN_IF_ERROR(builder.AddKey(ConsumeKey(keys)));
   }
   return absl::OkStatus();
 }
@@ -56,8 +57,9 @@ absl::StatusOr<AttributeColumns> AttributeCollector::BuildColumns(const TaskCont
                                                                   const VectorRecords& sample) {
   const auto import_keys = [this](const pb::Blob& blob, const std::string& bytes) {
     pb::AttributeColumn exported;
-    CHECK(exported.ParseFromString(bytes));
-    return builders_.at(blob.key()).ImportKeys(exported);
+    RETURN_IF_ERROR(ParseTaskMessage(bytes, exported));
+    if (blob.key() >= builders_.size()) return MakeMalformedRecordError("unknown attribute column");
+    return builders_[blob.key()].ImportKeys(exported);
   };
   RETURN_IF_ERROR(context.ReadBlobs(context.blobs().Find(pb::BLOB_ATTRIBUTE_KEYS), import_keys));
   AttributeColumns columns;

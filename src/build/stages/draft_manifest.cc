@@ -33,10 +33,12 @@ absl::Status AddPartitions(BuildHistory& history, pb::VersionManifest& manifest)
     partition.set_list_count(summary.list_count());
     partition.set_primary_count(summary.primary_count());
     partition.set_entry_count(summary.entry_count());
-    *partition.mutable_lists() =
-        history.reader().GetObjectRef(pack->blobs.Get(pb::BLOB_LISTS, summary.partition()));
-    *partition.mutable_group_blocks() =
-        history.reader().GetObjectRef(pack->blobs.Get(pb::BLOB_GROUP_BLOCKS, summary.partition()));
+    ASSIGN_OR_RETURN(
+        *partition.mutable_lists(),
+        history.reader().FindObjectRef(pack->blobs, pb::BLOB_LISTS, summary.partition()));
+    ASSIGN_OR_RETURN(
+        *partition.mutable_group_blocks(),
+        history.reader().FindObjectRef(pack->blobs, pb::BLOB_GROUP_BLOCKS, summary.partition()));
   }
   return absl::OkStatus();
 }
@@ -79,9 +81,6 @@ absl::Status AddStoredRows(BuildHistory& history, const pb::Blob& input_blob,
 // The digests of the result are those of the primaries and the rows that the verify stage read
 // back.
 absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history) {
-  if (history.CountStages(pb::STAGE_CHECK_SPACE) == 0) {
-    return absl::FailedPreconditionError("the build was started by another release");
-  }
   const BlobReader& reader = history.reader();
   pb::VersionManifest manifest;
   manifest.set_metric(history.spec().metric());
@@ -92,7 +91,7 @@ absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history)
   RETURN_IF_ERROR(AddPartitions(history, manifest));
 
   ASSIGN_OR_RETURN(const StageOutput* space, history.GetOutput(pb::STAGE_CHECK_SPACE));
-  const pb::Blob& row_sample = space->blobs.Get(pb::BLOB_ROW_SAMPLE);
+  ASSIGN_OR_RETURN(const pb::Blob row_sample, space->blobs.FindUnique(pb::BLOB_ROW_SAMPLE));
   // No task reads it, so only this read gets a damaged one recomputed.
   RETURN_IF_ERROR(reader.Read(row_sample).status());
   *manifest.mutable_row_sample() = reader.GetObjectRef(row_sample);
@@ -109,11 +108,12 @@ absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history)
   ASSIGN_OR_RETURN(*manifest.mutable_codec(), reader.ReadMessage<pb::Codec>(codec));
 
   ASSIGN_OR_RETURN(const StageOutput* verify, history.GetOutput(pb::STAGE_VERIFY));
-  *manifest.mutable_router() = reader.GetObjectRef(verify->blobs.Get(pb::BLOB_ROUTER));
-  *manifest.mutable_router_directory() =
-      reader.GetObjectRef(verify->blobs.Get(pb::BLOB_ROUTER_DIRECTORY));
-  *manifest.mutable_partition_graph() =
-      reader.GetObjectRef(verify->blobs.Get(pb::BLOB_PARTITION_GRAPH));
+  ASSIGN_OR_RETURN(*manifest.mutable_router(),
+                   reader.FindObjectRef(verify->blobs, pb::BLOB_ROUTER));
+  ASSIGN_OR_RETURN(*manifest.mutable_router_directory(),
+                   reader.FindObjectRef(verify->blobs, pb::BLOB_ROUTER_DIRECTORY));
+  ASSIGN_OR_RETURN(*manifest.mutable_partition_graph(),
+                   reader.FindObjectRef(verify->blobs, pb::BLOB_PARTITION_GRAPH));
   for (const pb::TaskSummary& summary : verify->summaries) {
     MergeDigest(summary.id_digest(), *manifest.mutable_id_digest());
   }
@@ -132,8 +132,8 @@ absl::StatusOr<double> ChooseSkippedShare(const BuildHistory& history) {
 
 absl::Status SetDesignedShards(BuildHistory& history, pb::VersionManifest& manifest) {
   ASSIGN_OR_RETURN(const StageOutput* output, history.GetOutput(pb::STAGE_SHARD));
-  ASSIGN_OR_RETURN(const auto cut,
-                   history.reader().ReadMessage<pb::ShardCut>(output->blobs.Get(pb::BLOB_SHARDS)));
+  ASSIGN_OR_RETURN(const pb::Blob cut_blob, output->blobs.FindUnique(pb::BLOB_SHARDS));
+  ASSIGN_OR_RETURN(const auto cut, history.reader().ReadMessage<pb::ShardCut>(cut_blob));
   SetShardOptions(history.spec(), *manifest.mutable_build_options());
   *manifest.mutable_shards() = cut.shards();
   manifest.set_home_table(cut.home_table());

@@ -177,13 +177,15 @@ using NeighborLists = std::map<std::pair<uint64_t, uint64_t>, NeighborList>;
 absl::Status ReduceCandidates(const TaskContext& context, const NeighborLists& lists) {
   if (lists.empty()) return absl::OkStatus();
   RETURN_IF_ERROR(context.ReadRecords(context.blobs().Find(pb::BLOB_NEIGHBORS), [&](Record record) {
-    const uint64_t query = ConsumeVarint(record.payload);
-    const auto list = lists.find({query, ConsumeVarint(record.payload)});
+    ASSIGN_OR_RETURN(const uint64_t query, ConsumeVarint(record.payload));
+    ASSIGN_OR_RETURN(const uint64_t search_index, ConsumeVarint(record.payload));
+    const auto list = lists.find({query, search_index});
     if (list == lists.end()) return absl::OkStatus();
     const auto [depth, neighbors] = list->second;
     while (!record.payload.empty()) {
-      const auto distance = ConsumeValue<double>(record.payload);
-      neighbors->push_back({distance, ConsumeVarint(record.payload)});
+      ASSIGN_OR_RETURN(const double distance, ConsumeValue<double>(record.payload));
+      ASSIGN_OR_RETURN(const uint64_t id, ConsumeVarint(record.payload));
+      neighbors->push_back({distance, id});
     }
     if (neighbors->size() > 2 * (depth + kMaxTieCount)) {
       KeepNearest(depth, kMaxTieCount, *neighbors);

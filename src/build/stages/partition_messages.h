@@ -8,7 +8,6 @@
 #include <vector>
 
 #include <absl/container/flat_hash_set.h>
-#include <absl/log/check.h>
 
 #include "build/task/shuffle.h"
 #include "index/clustering/clustering_options.h"
@@ -40,8 +39,7 @@ absl::Status LoadMessages(TaskContext& context, pb::BlobKind kind,
   }
   std::ranges::sort(blobs, {}, &pb::Blob::key);
   return context.ReadBlobs(blobs, [&](const pb::Blob& blob, const std::string& bytes) {
-    CHECK(messages[blob.key()].ParseFromString(bytes));
-    return absl::OkStatus();
+    return ParseTaskMessage(bytes, messages[blob.key()]);
   });
 }
 
@@ -60,8 +58,7 @@ absl::StatusOr<std::vector<Message>> ReceiveMessages(const TaskContext& context,
                                                      uint32_t partition) {
   std::vector<Message> messages;
   RETURN_IF_ERROR(context.ReadRecords(context.blobs().Find(kind, partition), [&](Record record) {
-    CHECK(messages.emplace_back().ParseFromString(record.payload));
-    return absl::OkStatus();
+    return ParseTaskMessage(record.payload, messages.emplace_back());
   }));
   return messages;
 }

@@ -6,21 +6,22 @@
 
 #include <absl/strings/str_cat.h>
 
-#include "index/attributes/attribute_tuple.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
 
-void ParseProposals(std::string_view bytes, uint32_t partition, uint32_t row,
-                    std::vector<EntryProposal>& proposals) {
+absl::Status ParseProposals(std::string_view bytes, uint32_t partition, uint32_t row,
+                            std::vector<EntryProposal>& proposals) {
   while (!bytes.empty()) {
-    const uint64_t list_and_flag = ConsumeVarint(bytes);
+    ASSIGN_OR_RETURN(const uint64_t list_and_flag, ConsumeVarint(bytes));
+    ASSIGN_OR_RETURN(const float utility, ConsumeValue<float>(bytes));
     proposals.push_back({.row = row,
                          .list = {partition, static_cast<uint32_t>(list_and_flag / 2)},
-                         .utility = ConsumeValue<float>(bytes),
+                         .utility = utility,
                          .is_primary = list_and_flag % 2 == 1});
   }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -63,10 +64,13 @@ absl::StatusOr<ReceivedProposals> ReadProposals(const TaskContext& context, uint
   const size_t vector_bytes = context.GetVectorFormat().payload_bytes();
   for (uint32_t row = 0; row < received.records.payloads.size(); ++row) {
     std::string_view bytes = received.records.payloads[row].substr(vector_bytes);
-    for (int column = 0; column < attribute_count; ++column) ConsumeKey(bytes);
+    RETURN_IF_ERROR(ConsumeAttributeTuple(attribute_count, bytes).status());
     // A stored row without proposals gets no primary entry, which the verify stage finds.
-    if (bytes.empty() && !own_rest.empty()) bytes = ConsumeRecord(own_rest).payload;
-    ParseProposals(bytes, partition, row, received.proposals);
+    if (bytes.empty() && !own_rest.empty()) {
+      ASSIGN_OR_RETURN(const Record record, ConsumeRecord(own_rest));
+      bytes = record.payload;
+    }
+    RETURN_IF_ERROR(ParseProposals(bytes, partition, row, received.proposals));
   }
   if (own_rest.empty()) return received;
   return absl::FailedPreconditionError(absl::StrCat(

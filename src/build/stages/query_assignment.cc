@@ -2,6 +2,7 @@
 #include "build/stages/query_assignment.h"
 
 #include <algorithm>
+#include <cstring>
 #include <string>
 #include <utility>
 #include <vector>
@@ -56,18 +57,19 @@ absl::Status AddQueryAssignmentTasks(BuildHistory& history, const pb::Blob& tree
     return absl::OkStatus();
   }
   ASSIGN_OR_RETURN(const StageOutput* pin, history.GetOutput(pb::STAGE_PIN));
+  ASSIGN_OR_RETURN(const pb::Blob trained_queries, pin->blobs.FindUnique(pb::BLOB_TRAINED_QUERIES));
   const auto add_task = [&]() -> pb::TaskInput& {
     pb::TaskInput& task = stage.AddTask(pb::TASK_ASSIGN_QUERIES);
     AddBlob(tree, task);
-    AddBlob(pin->blobs.Get(pb::BLOB_TRAINED_QUERIES), task);
+    AddBlob(trained_queries, task);
     return task;
   };
   if (source != pb::QUERY_SOURCE_FILE) {
     add_task();
     return absl::OkStatus();
   }
-  ASSIGN_OR_RETURN(const auto log,
-                   history.reader().ReadMessage<pb::Snapshot>(pin->blobs.Get(pb::BLOB_QUERY_LOG)));
+  ASSIGN_OR_RETURN(const pb::Blob log_blob, pin->blobs.FindUnique(pb::BLOB_QUERY_LOG));
+  ASSIGN_OR_RETURN(const auto log, history.reader().ReadMessage<pb::Snapshot>(log_blob));
   for (pb::Snapshot& part :
        SplitSnapshot(log, std::max(kMinQueriesPerTask, log.vector_count() / kMaxTaskCount))) {
     *add_task().mutable_snapshot() = std::move(part);
@@ -126,9 +128,11 @@ absl::StatusOr<OwnedQueries> ReadOwnedQueries(const TaskContext& context, const 
   QueryCollector collector(context.spec().metric(), query.size());
   RETURN_IF_ERROR(context.ReadRecords(
       context.blobs().Find(pb::BLOB_OWNED_QUERIES, partition), [&](Record record) {
-        const bool is_logged = ConsumeValue<uint8_t>(record.payload) != 0;
-        for (float& value : query) value = ConsumeValue<float>(record.payload);
-        collector.Add(query, is_logged);
+        ASSIGN_OR_RETURN(const uint8_t logged_flag, ConsumeValue<uint8_t>(record.payload));
+        ASSIGN_OR_RETURN(const std::string_view components,
+                         ConsumeBytes(query.size() * sizeof(float), record.payload));
+        std::memcpy(query.data(), components.data(), components.size());
+        collector.Add(query, logged_flag != 0);
         return absl::OkStatus();
       }));
   return collector.Finish(tree);
@@ -141,7 +145,7 @@ absl::StatusOr<ReceivedQueries> ReceiveQueries(TaskContext& context, pb::BlobKin
   std::vector<pb::QuerySubset> indexed_subsets;
   RETURN_IF_ERROR(context.ReadRecords(context.blobs().Find(kind, partition), [&](Record record) {
     pb::QuerySubset subset;
-    CHECK(subset.ParseFromString(record.payload));
+    RETURN_IF_ERROR(ParseTaskMessage(record.payload, subset));
     if (subset.has_queries()) {
       received.Add(std::move(subset), owned_queries);
     } else {

@@ -225,8 +225,8 @@ absl::Status RunCheckIdsTask(TaskContext& context) {
   return context.ForEachKey([&](uint32_t bucket) {
     absl::flat_hash_map<uint64_t, uint64_t> row_by_id;
     return context.ReadRecords(context.blobs().Find(pb::BLOB_IDS, bucket), [&](Record record) {
-      const uint64_t id = ConsumeVarint(record.payload);
-      const uint64_t row = ConsumeVarint(record.payload);
+      ASSIGN_OR_RETURN(const uint64_t id, ConsumeVarint(record.payload));
+      ASSIGN_OR_RETURN(const uint64_t row, ConsumeVarint(record.payload));
       const auto [entry, is_new] = row_by_id.emplace(id, row);
       return is_new ? absl::OkStatus() : MakeRepeatedIdError(context, id, entry->second, row);
     });

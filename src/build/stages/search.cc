@@ -15,8 +15,8 @@ absl::StatusOr<StagePlan> PlanStoreRowsStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const PartitionTreeBlob tree, GetTreeBlob(history));
   ASSIGN_OR_RETURN(const StageOutput* assign, history.GetOutput(pb::STAGE_ASSIGN));
   ASSIGN_OR_RETURN(const StageOutput* train, history.GetOutput(pb::STAGE_TRAIN));
-  const pb::TaskSummary& tree_task =
-      train->summaries[train->blobs.Get(pb::BLOB_TREE).producer_index()];
+  ASSIGN_OR_RETURN(const pb::Blob trained_tree, train->blobs.FindUnique(pb::BLOB_TREE));
+  const pb::TaskSummary& tree_task = train->summaries[trained_tree.producer_index()];
   StageBuilder stage(history, pb::STAGE_STORE_ROWS);
   stage.AddKeyedTasks(pb::TASK_STORE_ROWS, tree.partition_count, [&](pb::TaskInput& task) {
     task.set_long_row_norm(tree_task.long_row_norm());

@@ -13,7 +13,7 @@ namespace flashvec {
 
 absl::StatusOr<pb::Blob> GetSnapshotBlob(BuildHistory& history) {
   ASSIGN_OR_RETURN(const StageOutput* pin, history.GetOutput(pb::STAGE_PIN));
-  return pin->blobs.Get(pb::BLOB_SNAPSHOT);
+  return pin->blobs.FindUnique(pb::BLOB_SNAPSHOT);
 }
 
 absl::StatusOr<std::vector<pb::Snapshot>> ReadSnapshotParts(BuildHistory& history) {
@@ -36,20 +36,17 @@ absl::StatusOr<pb::TaskSummary> SumScanSummaries(BuildHistory& history) {
 absl::StatusOr<pb::Blob> GetCodecBlob(BuildHistory& history) {
   ASSIGN_OR_RETURN(const StageOutput* output,
                    history.GetOutput({pb::STAGE_TRAIN, pb::STAGE_RAISE_PRECISION}));
-  return output->blobs.Get(pb::BLOB_CODEC);
+  return output->blobs.FindUnique(pb::BLOB_CODEC);
 }
 
 absl::StatusOr<PartitionTreeBlob> GetTreeBlob(BuildHistory& history) {
   ASSIGN_OR_RETURN(const StageOutput* output,
                    history.GetOutput({pb::STAGE_TRAIN, pb::STAGE_BUILD_TREE}));
-  const pb::Blob& blob = output->blobs.Get(pb::BLOB_TREE);
+  ASSIGN_OR_RETURN(const pb::Blob blob, output->blobs.FindUnique(pb::BLOB_TREE));
   return PartitionTreeBlob{blob, output->summaries[blob.producer_index()].partition_count()};
 }
 
 absl::StatusOr<const BlobSet*> GetStoredRowBlobs(BuildHistory& history) {
-  if (history.CountStages(pb::STAGE_STORE_ROWS) == 0) {
-    return absl::FailedPreconditionError("the build was started by another release");
-  }
   ASSIGN_OR_RETURN(const StageOutput* output, history.GetOutput(pb::STAGE_STORE_ROWS));
   return &output->blobs;
 }
@@ -60,8 +57,8 @@ absl::StatusOr<Codec> ReadCodec(const TaskContext& context) {
 }
 
 absl::StatusOr<PartitionTree> ReadPartitionTree(const TaskContext& context) {
-  ASSIGN_OR_RETURN(const std::string bytes,
-                   context.reader().Read(context.blobs().Get(pb::BLOB_TREE)));
+  ASSIGN_OR_RETURN(const pb::Blob blob, context.blobs().FindUnique(pb::BLOB_TREE));
+  ASSIGN_OR_RETURN(const std::string bytes, context.reader().Read(blob));
   return PartitionTree::Parse(bytes);
 }
 

@@ -147,7 +147,7 @@ absl::Status RunRouteSampleTask(TaskContext& context) {
   RETURN_IF_ERROR(
       context.ReadRecords(context.blobs().Find(pb::BLOB_TREE_SAMPLE), [&](Record record) {
         std::string_view payload = record.payload;
-        const uint64_t id = format.Consume(payload, vector.row(0));
+        ASSIGN_OR_RETURN(const uint64_t id, format.Consume(payload, vector.row(0)));
         return writer.Add(coarse_clusters.AssignPartitions(vector, {&id, 1})[0], record.payload);
       }));
   return writer.Flush();

@@ -36,11 +36,13 @@ absl::Status RunVerifyTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const Codec codec, ReadCodec(context));
   return context.ForEachKey([&](uint32_t partition) -> absl::Status {
     const BlobReader& reader = context.reader();
-    ASSIGN_OR_RETURN(
-        const PartitionAudit audit,
-        AuditPartition(context.store(), codec, context.input().list_set_id(), partition,
-                       reader.GetObjectRef(context.blobs().Get(pb::BLOB_LISTS, partition)),
-                       reader.GetObjectRef(context.blobs().Get(pb::BLOB_GROUP_BLOCKS, partition))));
+    ASSIGN_OR_RETURN(const pb::ObjectRef lists,
+                     reader.FindObjectRef(context.blobs(), pb::BLOB_LISTS, partition));
+    ASSIGN_OR_RETURN(const pb::ObjectRef group_blocks,
+                     reader.FindObjectRef(context.blobs(), pb::BLOB_GROUP_BLOCKS, partition));
+    ASSIGN_OR_RETURN(const PartitionAudit audit,
+                     AuditPartition(context.store(), codec, context.input().list_set_id(),
+                                    partition, lists, group_blocks));
     for (const uint64_t id : audit.primary_ids) {
       AddToDigest(id, *context.summary().mutable_id_digest());
     }
@@ -84,8 +86,9 @@ absl::Status RunVerifyRowsTask(TaskContext& context) {
   const pb::BuildLayout& layout = context.layout();
   return context.ReadBlobs(
       context.blobs().Find(pb::BLOB_STORED_ROWS), [&](const pb::Blob&, const std::string& segment) {
-        const VectorBatch rows = DecodeStoredRows(segment, layout.dimension(),
-                                                  static_cast<ElementType>(layout.element_type()));
+        ASSIGN_OR_RETURN(const VectorBatch rows,
+                         DecodeStoredRows(segment, layout.dimension(),
+                                          static_cast<ElementType>(layout.element_type())));
         AddRowsToDigest(rows.ids, rows.vectors, *context.summary().mutable_row_digest(),
                         rows.attribute_tuples);
         return absl::OkStatus();

@@ -21,8 +21,8 @@ struct EncodedBlobDirectory {
   pb::ObjectRef ref;
 };
 
-// blobs[i] must have the key i.
-EncodedBlobDirectory EncodeBlobDirectory(BlobSpan blobs, const BlobReader& reader);
+// Returns FAILED_PRECONDITION unless blobs[i] has the key i.
+absl::StatusOr<EncodedBlobDirectory> EncodeBlobDirectory(BlobSpan blobs, const BlobReader& reader);
 
 // Reads pages on demand and keeps them. Not thread-safe.
 class BlobDirectoryReader {
@@ -31,7 +31,7 @@ class BlobDirectoryReader {
   BlobDirectoryReader(ObjectStore& store, pb::ObjectRef ref)
       : store_(store), ref_(std::move(ref)) {}
 
-  // Also adds the blob's producer to `reader`. The directory must have `key`.
+  // Also adds the blob's producer to `reader`. A missing `key` is FAILED_PRECONDITION.
   absl::StatusOr<pb::Blob> FindBlob(uint32_t key, BlobReader& reader);
 
  private:

@@ -62,6 +62,12 @@ pb::ObjectRef BlobReader::GetObjectRef(const pb::Blob& blob) const {
   return ref;
 }
 
+absl::StatusOr<pb::ObjectRef> BlobReader::FindObjectRef(const BlobSet& blobs, pb::BlobKind kind,
+                                                        uint32_t key) const {
+  ASSIGN_OR_RETURN(const pb::Blob blob, blobs.FindUnique(kind, key));
+  return GetObjectRef(blob);
+}
+
 absl::StatusOr<std::string> BlobReader::Read(const pb::Blob& blob) const {
   absl::StatusOr<std::string> bytes = ReadObjectRef(store_, GetObjectRef(blob));
   RETURN_IF_ERROR(AttributeDataLoss(bytes.status(), GetProducer(blob).id()));

@@ -27,11 +27,17 @@ class BlobReader {
   // Must be called for the producer of every blob that is passed to the other methods.
   void AddProducer(const pb::TaskResult& result);
 
+  bool HasProducer(const pb::Blob& blob) const {
+    return producers_.contains({blob.producer_stage(), blob.producer_index()});
+  }
   const pb::TaskResult& GetProducer(const pb::Blob& blob) const;
   // What another reader needs of the producers of `blobs`.
   google::protobuf::RepeatedPtrField<pb::TaskResult> ListProducers(
       const google::protobuf::RepeatedPtrField<pb::Blob>& blobs) const;
   pb::ObjectRef GetObjectRef(const pb::Blob& blob) const;
+  // The GetObjectRef of BlobSet::FindUnique.
+  absl::StatusOr<pb::ObjectRef> FindObjectRef(const BlobSet& blobs, pb::BlobKind kind,
+                                              uint32_t key = 0) const;
 
   absl::StatusOr<std::string> Read(const pb::Blob& blob) const;
   // Reads `blobs`, a result of ConsumeNearbyBlobs, with one request.

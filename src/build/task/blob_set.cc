@@ -4,6 +4,7 @@
 #include <utility>
 
 #include <absl/log/check.h>
+#include <absl/strings/str_format.h>
 
 namespace flashvec {
 
@@ -41,6 +42,14 @@ BlobSpan BlobSet::Find(pb::BlobKind kind, uint32_t first_key, uint32_t key_count
     });
   };
   return {find_first(first_key), find_first(uint64_t{first_key} + key_count)};
+}
+
+absl::StatusOr<pb::Blob> BlobSet::FindUnique(pb::BlobKind kind, uint32_t key) const {
+  const BlobSpan blobs = Find(kind, key);
+  if (blobs.size() == 1) return blobs.front();
+  return absl::FailedPreconditionError(
+      absl::StrFormat("the task outputs have %d blobs of kind %s with key %d; expected 1",
+                      blobs.size(), pb::BlobKind_Name(kind), key));
 }
 
 const pb::Blob& BlobSet::Get(pb::BlobKind kind, uint32_t key) const {

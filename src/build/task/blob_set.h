@@ -5,6 +5,8 @@
 #include <tuple>
 #include <vector>
 
+#include <absl/status/statusor.h>
+
 #include "flashvec/internal/build_task.pb.h"
 
 namespace flashvec {
@@ -37,6 +39,8 @@ class BlobSet {
   BlobSpan Find(pb::BlobKind kind) const { return Find(kind, 0, UINT32_MAX); }
   // The blobs whose first key is in [first_key, first_key + key_count).
   BlobSpan Find(pb::BlobKind kind, uint32_t first_key, uint32_t key_count = 1) const;
+  // Returns FAILED_PRECONDITION unless there is exactly one such blob.
+  absl::StatusOr<pb::Blob> FindUnique(pb::BlobKind kind, uint32_t key = 0) const;
   // There must be exactly one such blob.
   const pb::Blob& Get(pb::BlobKind kind, uint32_t key = 0) const;
 

@@ -1,6 +1,6 @@
 #include "build/task/record_format.h"
 
-#include <absl/log/check.h>
+#include <absl/strings/str_cat.h>
 
 #include "dataset/scalar_type.h"
 
@@ -22,22 +22,32 @@ void NarrowComponents(std::span<const float> components, char* output) {
 
 }  // namespace
 
+absl::Status MakeMalformedRecordError(std::string_view problem) {
+  return absl::FailedPreconditionError(
+      absl::StrCat("malformed record under a valid checksum: ", problem));
+}
+
 void AppendVarint(uint64_t value, std::string& output) {
   for (; value >= 0x80; value >>= 7) output.push_back(static_cast<char>(value | 0x80));
   output.push_back(static_cast<char>(value));
 }
 
-uint64_t ConsumeVarint(std::string_view& input) {
+absl::StatusOr<uint64_t> ConsumeVarint(std::string_view& input) {
   uint64_t value = 0;
-  for (int shift = 0;; shift += 7) {
-    const auto byte = ConsumeValue<uint8_t>(input);
+  for (int shift = 0; shift < 64 && !input.empty(); shift += 7) {
+    const auto byte = static_cast<uint8_t>(input.front());
+    input.remove_prefix(1);
     value |= uint64_t{byte & 0x7fU} << shift;
     if (byte < 0x80) return value;
   }
+  return MakeMalformedRecordError("a varint is truncated or exceeds 64 bits");
 }
 
-std::string_view ConsumeBytes(size_t size, std::string_view& input) {
-  CHECK_LE(size, input.size());
+absl::StatusOr<std::string_view> ConsumeBytes(size_t size, std::string_view& input) {
+  if (size > input.size()) {
+    return MakeMalformedRecordError(
+        absl::StrCat(input.size(), " bytes remain; expected at least ", size));
+  }
   const std::string_view bytes = input.substr(0, size);
   input.remove_prefix(size);
   return bytes;
@@ -49,10 +59,21 @@ void AppendRecord(Record record, std::string& segment) {
   segment.append(record.payload);
 }
 
-Record ConsumeRecord(std::string_view& segment) {
-  const auto key = static_cast<uint32_t>(ConsumeVarint(segment));
-  const size_t size = ConsumeVarint(segment);
-  return {key, ConsumeBytes(size, segment)};
+absl::StatusOr<Record> ConsumeRecord(std::string_view& segment) {
+  ASSIGN_OR_RETURN(const uint64_t key, ConsumeVarint(segment));
+  ASSIGN_OR_RETURN(const size_t size, ConsumeVarint(segment));
+  ASSIGN_OR_RETURN(const std::string_view payload, ConsumeBytes(size, segment));
+  return Record{static_cast<uint32_t>(key), payload};
+}
+
+absl::StatusOr<std::string_view> ConsumeAttributeTuple(size_t column_count,
+                                                       std::string_view& input) {
+  const std::string_view start = input;
+  for (size_t column = 0; column < column_count; ++column) {
+    ASSIGN_OR_RETURN(const uint8_t key_size, ConsumeValue<uint8_t>(input));
+    RETURN_IF_ERROR(ConsumeBytes(key_size, input).status());
+  }
+  return start.substr(0, start.size() - input.size());
 }
 
 VectorFormat::VectorFormat(Metric metric, size_t dimension, ElementType element_type)
@@ -78,12 +99,16 @@ void VectorFormat::Append(uint64_t id, std::span<const float> stored, std::strin
   }
 }
 
-uint64_t VectorFormat::Consume(std::string_view& input, std::span<float> canonical) const {
-  const auto id = ConsumeValue<uint64_t>(input);
-  const std::string_view components = ConsumeBytes(dimension_ * element_bytes_, input);
+absl::StatusOr<uint64_t> VectorFormat::Consume(std::string_view& input,
+                                               std::span<float> canonical) const {
+  ASSIGN_OR_RETURN(const uint64_t id, ConsumeValue<uint64_t>(input));
+  ASSIGN_OR_RETURN(const std::string_view components,
+                   ConsumeBytes(dimension_ * element_bytes_, input));
   DecodeComponents(element_type_, &components.front(), canonical);
   // Under the other metrics, a valid vector is already canonical.
-  if (metric_ == kCosine) CHECK_OK(CanonicalizeVector(metric_, canonical));
+  if (metric_ != kCosine) return id;
+  const absl::Status status = CanonicalizeVector(metric_, canonical);
+  if (!status.ok()) return MakeMalformedRecordError(status.message());
   return id;
 }
 

@@ -3,6 +3,8 @@
 #include <string>
 #include <vector>
 
+#include <absl/strings/str_cat.h>
+
 #include "build/task/record_format.h"
 #include "storage/objects/object_ref.h"
 #include "util/status_macros.h"
@@ -44,19 +46,26 @@ absl::StatusOr<pb::Snapshot> ReadVersionSnapshot(ObjectStore& store,
   return snapshot;
 }
 
-VectorBatch DecodeStoredRows(std::string_view segment, size_t dimension, ElementType element_type) {
-  std::vector<std::string_view> payloads;
-  while (!segment.empty()) payloads.push_back(ConsumeRecord(segment).payload);
+absl::StatusOr<VectorBatch> DecodeStoredRows(std::string_view segment, size_t dimension,
+                                             ElementType element_type) {
   // kL2 leaves the values as they are stored.
   const VectorFormat format(kL2, dimension, element_type);
+  std::vector<std::string_view> payloads;
+  while (!segment.empty()) {
+    ASSIGN_OR_RETURN(const Record record, ConsumeRecord(segment));
+    if (record.payload.size() < format.payload_bytes())
+      return MakeMalformedRecordError("a stored row is truncated");
+    payloads.push_back(record.payload);
+  }
   VectorBatch rows;
   rows.vectors = Matrix(payloads.size(), dimension);
   rows.ids.resize(payloads.size());
   for (size_t row = 0; row < payloads.size(); ++row) {
-    rows.ids[row] = format.Consume(payloads[row], rows.vectors.row(row));
+    ASSIGN_OR_RETURN(rows.ids[row], format.Consume(payloads[row], rows.vectors.row(row)));
     if (!payloads[row].empty()) rows.attribute_tuples.emplace_back(payloads[row]);
   }
-  return rows;
+  if (rows.attribute_tuples.empty() || rows.attribute_tuples.size() == rows.ids.size()) return rows;
+  return MakeMalformedRecordError("only some stored rows have attributes");
 }
 
 absl::StatusOr<VectorBatch> ReadStoredRows(ObjectStore& store, const pb::Snapshot& snapshot,
@@ -68,8 +77,12 @@ absl::StatusOr<VectorBatch> ReadStoredRows(ObjectStore& store, const pb::Snapsho
   ref.set_size(range.byte_count());
   ref.set_checksum(range.checksum());
   ASSIGN_OR_RETURN(const std::string segment, ReadObjectRef(store, ref));
-  return DecodeStoredRows(segment, snapshot.dimension(),
-                          static_cast<ElementType>(snapshot.element_type()));
+  ASSIGN_OR_RETURN(VectorBatch rows,
+                   DecodeStoredRows(segment, snapshot.dimension(),
+                                    static_cast<ElementType>(snapshot.element_type())));
+  if (rows.ids.size() == range.row_count()) return rows;
+  return MakeMalformedRecordError(absl::StrCat("a segment of ", ref.key(), " has ", rows.ids.size(),
+                                               " rows; expected ", range.row_count()));
 }
 
 }  // namespace flashvec

@@ -24,7 +24,8 @@ absl::StatusOr<pb::Snapshot> ReadVersionSnapshot(ObjectStore& store,
                                                  const pb::VersionManifest& manifest);
 
 // The vectors have the values of the input; they are not canonical.
-VectorBatch DecodeStoredRows(std::string_view segment, size_t dimension, ElementType element_type);
+absl::StatusOr<VectorBatch> DecodeStoredRows(std::string_view segment, size_t dimension,
+                                             ElementType element_type);
 
 // Reads and decodes one range of a stored `snapshot`. Returns the errors of ReadObjectRef.
 absl::StatusOr<VectorBatch> ReadStoredRows(ObjectStore& store, const pb::Snapshot& snapshot,

@@ -48,18 +48,25 @@ absl::StatusOr<std::vector<std::string>> ReadInParallel(const BlobReader& reader
   return contents;
 }
 
-void SortByIdHash(std::vector<std::string_view>& payloads) {
+absl::Status SortByIdHash(std::vector<std::string_view>& payloads) {
   std::vector<std::pair<uint64_t, std::string_view>> sorted;
   sorted.reserve(payloads.size());
   for (const std::string_view payload : payloads) {
     std::string_view prefix = payload;
-    sorted.emplace_back(MixBits(ConsumeValue<uint64_t>(prefix)), payload);
+    ASSIGN_OR_RETURN(const uint64_t id, ConsumeValue<uint64_t>(prefix));
+    sorted.emplace_back(MixBits(id), payload);
   }
   std::ranges::sort(sorted);
   for (size_t row = 0; row < sorted.size(); ++row) payloads[row] = sorted[row].second;
+  return absl::OkStatus();
 }
 
 }  // namespace
+
+absl::Status ParseTaskMessage(std::string_view bytes, google::protobuf::MessageLite& message) {
+  if (message.ParseFromString(bytes)) return absl::OkStatus();
+  return MakeMalformedRecordError(absl::StrCat("cannot parse a ", message.GetTypeName()));
+}
 
 TaskContext::TaskContext(const pb::TaskId& id, pb::TaskInput input, ObjectStore& store,
                          std::string attempt_prefix, std::stop_token stop_token)
@@ -109,7 +116,11 @@ absl::Status TaskContext::ReadBlobs(
         continue;
       }
       pb::BlobList segments;
-      CHECK(segments.ParseFromString(contents[index]));
+      RETURN_IF_ERROR(ParseTaskMessage(contents[index], segments));
+      for (const pb::Blob& segment : segments.blobs()) {
+        if (reader_.HasProducer(segment)) continue;
+        return MakeMalformedRecordError("an index lists a segment of an unknown task");
+      }
       RETURN_IF_ERROR(
           ReadBlobs(std::vector(segments.blobs().begin(), segments.blobs().end()), consume));
     }
@@ -122,7 +133,8 @@ absl::Status TaskContext::ReadRecords(BlobSpan segments,
                                       absl::FunctionRef<absl::Status(Record)> consume) const {
   return ReadBlobs(segments, [&](const pb::Blob&, const std::string& segment) {
     for (std::string_view rest = segment; !rest.empty();) {
-      RETURN_IF_ERROR(consume(ConsumeRecord(rest)));
+      ASSIGN_OR_RETURN(const Record record, ConsumeRecord(rest));
+      RETURN_IF_ERROR(consume(record));
     }
     return absl::OkStatus();
   });
@@ -146,16 +158,21 @@ absl::StatusOr<VectorRecords> TaskContext::ReadVectors(std::initializer_list<pb:
   RETURN_IF_ERROR(ReadBlobs(segments, [&](const pb::Blob&, std::string segment) {
     records.segments.push_back(std::make_unique<const std::string>(std::move(segment)));
     for (std::string_view rest = *records.segments.back(); !rest.empty();) {
-      records.payloads.push_back(ConsumeRecord(rest).payload);
+      ASSIGN_OR_RETURN(const Record record, ConsumeRecord(rest));
+      records.payloads.push_back(record.payload);
     }
     return absl::OkStatus();
   }));
-  SortByIdHash(records.payloads);
+  if (records.payloads.size() != row_count) {
+    return MakeMalformedRecordError(
+        absl::StrCat(name, " has ", records.payloads.size(), " records; expected ", row_count));
+  }
+  RETURN_IF_ERROR(SortByIdHash(records.payloads));
   records.vectors = Matrix(row_count, format.dimension());
   records.ids.resize(row_count);
   for (size_t row = 0; row < row_count; ++row) {
     std::string_view payload = records.payloads[row];
-    records.ids[row] = format.Consume(payload, records.vectors.row(row));
+    ASSIGN_OR_RETURN(records.ids[row], format.Consume(payload, records.vectors.row(row)));
   }
   if (const auto repeated = std::ranges::adjacent_find(records.ids);
       repeated != records.ids.end()) {
@@ -229,6 +246,7 @@ absl::StatusOr<pb::TaskResult> TaskContext::Commit() {
   *result.mutable_id() = summary_.id();
   result.set_stage_kind(input_.stage_kind());
   result.set_stage_task_count(input_.stage_task_count());
+  result.set_history_fingerprint(input_.history_fingerprint());
   *result.mutable_summary() = MakeObjectRef(absl::StrCat(attempt_prefix_, "/", kMainObjectName),
                                             summary_blob.offset(), summary);
   if (summary.size() <= kMaxSummaryCopyBytes) result.set_summary_copy(summary);

@@ -11,7 +11,6 @@
 #include <vector>
 
 #include <absl/functional/function_ref.h>
-#include <absl/log/check.h>
 #include <absl/status/statusor.h>
 
 #include "build/task/blob_directory.h"
@@ -33,6 +32,9 @@ struct VectorRecords {
   std::vector<std::string_view> payloads;
   std::vector<std::unique_ptr<const std::string>> segments;
 };
+
+// Returns FAILED_PRECONDITION if `bytes`, which another task wrote, are malformed.
+absl::Status ParseTaskMessage(std::string_view bytes, google::protobuf::MessageLite& message);
 
 // One attempt of a task: its inputs and the objects that it writes. Every read and write returns
 // CANCELLED after a stop request. Not thread-safe.
@@ -59,7 +61,8 @@ class TaskContext {
   // Reads the only input blob of `kind` and `key`.
   template <typename Message>
   absl::StatusOr<Message> ReadMessage(pb::BlobKind kind, uint32_t key = 0) const {
-    return reader_.ReadMessage<Message>(blobs_.Get(kind, key));
+    ASSIGN_OR_RETURN(const pb::Blob blob, blobs_.FindUnique(kind, key));
+    return reader_.ReadMessage<Message>(blob);
   }
 
   // Reads all input blobs of `kind`, in key order.
@@ -67,8 +70,7 @@ class TaskContext {
   absl::StatusOr<std::vector<Message>> ReadMessages(pb::BlobKind kind) const {
     std::vector<Message> messages;
     RETURN_IF_ERROR(ReadBlobs(blobs_.Find(kind), [&](const pb::Blob&, const std::string& bytes) {
-      CHECK(messages.emplace_back().ParseFromString(bytes));
-      return absl::OkStatus();
+      return ParseTaskMessage(bytes, messages.emplace_back());
     }));
     return messages;
   }
