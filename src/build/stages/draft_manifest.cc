@@ -98,6 +98,8 @@ absl::StatusOr<pb::VersionManifest> DescribeVerifiedLists(BuildHistory& history)
   manifest.set_space_version(space->summaries[0].space_version());
   ASSIGN_OR_RETURN(const StageOutput* pin, history.GetOutput(pb::STAGE_PIN));
   for (const pb::Blob& hashes : pin->blobs.Find(pb::BLOB_TRAINED_QUERIES)) {
+    // The check of the space may have discarded the live sample.
+    if (history.layout().query_source() == pb::QUERY_SOURCE_BASE_VECTORS) break;
     RETURN_IF_ERROR(reader.Read(hashes).status());
     *manifest.mutable_trained_queries() = reader.GetObjectRef(hashes);
   }
