@@ -5,15 +5,14 @@
 #include <vector>
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
-#include <absl/strings/strip.h>
-#include <arrow/array.h>
-#include <arrow/csv/reader.h>
-#include <arrow/io/interfaces.h>
 
-#include "dataset/arrow_status.h"
+#include "dataset/line_cursor.h"
+#include "dataset/scalar_type.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 
@@ -22,12 +21,12 @@ namespace {
 
 constexpr uint64_t kMaxHeaderBytes = uint64_t{1} << 16;
 constexpr size_t kMaxFieldCount = 1024;
+constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
-bool IsComment(std::string_view line) { return line == "#" || line.starts_with("# "); }
-
-bool IsBlankOrComment(std::string_view line) {
-  line = absl::StripAsciiWhitespace(line);
-  return line.empty() || IsComment(line);
+// A tab is not indentation if it may follow an empty first field.
+bool IsComment(std::string_view line, char delimiter) {
+  line.remove_prefix(line.find_first_not_of(delimiter == '\t' ? " " : " \t"));
+  return line == "#" || line.starts_with("# ");
 }
 
 struct Dialect {
@@ -49,57 +48,99 @@ Dialect DetectDialect(std::string_view first_line) {
   return {};
 }
 
-absl::StatusOr<std::shared_ptr<arrow::csv::StreamingReader>> OpenReader(const ByteSource& source,
-                                                                        const Dialect& dialect) {
-  if (dialect.field_count > kMaxFieldCount) {
-    return absl::InvalidArgumentError(absl::StrCat("the first row has ", dialect.field_count,
-                                                   " fields; the limit is ", kMaxFieldCount));
-  }
-  auto read_options = arrow::csv::ReadOptions::Defaults();
-  // Only a serial read knows the row of an error.
-  read_options.use_threads = false;
-  auto parse_options = arrow::csv::ParseOptions::Defaults();
-  parse_options.delimiter = dialect.delimiter;
-  parse_options.newlines_in_values = true;
-  parse_options.invalid_row_handler = [](const arrow::csv::InvalidRow& row) {
-    return IsBlankOrComment(row.text) ? arrow::csv::InvalidRowResult::Skip
-                                      : arrow::csv::InvalidRowResult::Error;
-  };
-  auto convert_options = arrow::csv::ConvertOptions::Defaults();
-  for (size_t column = 0; column < dialect.field_count; ++column) {
-    read_options.column_names.push_back(absl::StrCat(column));
-    convert_options.column_types[absl::StrCat(column)] = arrow::binary();
-  }
-  ASSIGN_OR_RETURN(const auto stream, FromArrow(arrow::io::RandomAccessFile::GetStream(
-                                          source.arrow_file(), 0, source.size())));
-  return FromArrow(arrow::csv::StreamingReader::Make(arrow::io::default_io_context(), stream,
-                                                     read_options, parse_options, convert_options));
+absl::Status MakeQuoteError() {
+  return absl::InvalidArgumentError(
+      "a double quote is not closed in its row, so the following rows would be part of one field; "
+      "remove the quote, or quote the whole field and double the quotes inside it");
 }
 
-// Arrow keeps quotes that follow a space.
+// Returns the index of the first quote from `position` on that is not doubled, or npos.
+size_t FindClosingQuote(std::string_view text, size_t position) {
+  position = text.find('"', position);
+  while (position != std::string_view::npos && text.substr(position).starts_with("\"\"")) {
+    position = text.find('"', position + 2);
+  }
+  return position;
+}
+
 std::string_view TrimField(std::string_view field) {
   field = absl::StripAsciiWhitespace(field);
   const bool is_quoted = field.size() >= 2 && field.starts_with('"') && field.ends_with('"');
-  return is_quoted ? field.substr(1, field.size() - 2) : field;
+  return is_quoted ? absl::StripAsciiWhitespace(field.substr(1, field.size() - 2)) : field;
 }
 
-absl::Status ConsumeRows(arrow::csv::StreamingReader& reader,
-                         absl::FunctionRef<absl::Status(CsvRow)> consume) {
-  std::vector<std::string_view> fields;
-  uint64_t row_number = 1;
-  while (true) {
-    ASSIGN_OR_RETURN(const auto batch, FromArrow(reader.Next()));
-    if (batch == nullptr) return absl::OkStatus();
-    const arrow::ArrayVector& columns = batch->columns();
-    for (int64_t index = 0; index < batch->num_rows(); ++index, ++row_number) {
-      fields.clear();
-      for (const auto& column : columns) {
-        fields.push_back(TrimField(static_cast<const arrow::BinaryArray&>(*column).GetView(index)));
-      }
-      if (std::ranges::all_of(fields, IsBlankOrComment)) continue;
-      const absl::Status status = consume(fields);
-      if (!status.ok()) return AddContext(status, absl::StrCat("Row #", row_number));
+// Splits `row`, after appending the lines of `cursor` that its quoted fields span. A quote is
+// ordinary text unless it starts a field.
+absl::Status SplitRow(char delimiter, LineCursor& cursor, std::string& row,
+                      std::vector<std::string>& fields) {
+  fields.clear();
+  for (size_t start = 0; start <= row.size();) {
+    size_t quote = start;
+    const size_t initial_size = row.size();
+    if (row[start] == '"') quote = FindClosingQuote(row, start + 1);
+    while (quote == std::string::npos) {
+      ASSIGN_OR_RETURN(const std::string_view line, cursor.ReadLine());
+      if (line.empty() || row.size() > kMaxLineBytes) return MakeQuoteError();
+      absl::StrAppend(&row, "\n", line);
+      quote = FindClosingQuote(row, row.size() - line.size());
     }
+    const size_t end = std::min(row.find(delimiter, quote), row.size());
+    const std::string_view text = row;
+    if (row.size() > initial_size &&
+        absl::StripAsciiWhitespace(text.substr(quote, end - quote)) != "\"") {
+      return MakeQuoteError();
+    }
+    fields.push_back(
+        absl::StrReplaceAll(TrimField(text.substr(start, end - start)), {{"\"\"", "\""}}));
+    start = end + 1;
+  }
+  return absl::OkStatus();
+}
+
+// Whether two lines of `row` have all fields and an integer in the same column. A writer that does
+// not escape quotes then wrote them as two rows.
+bool ContainsSeveralRows(std::string_view row, const Dialect& dialect) {
+  if (!absl::StrContains(row, '\n')) return false;
+  std::vector<int> integer_counts(dialect.field_count);
+  for (const std::string_view line : absl::StrSplit(row, '\n')) {
+    const std::vector<std::string_view> fields = absl::StrSplit(line, dialect.delimiter);
+    if (fields.size() < dialect.field_count) continue;
+    for (size_t column = 0; column < dialect.field_count; ++column) {
+      // Surplus delimiters may precede or follow the column.
+      const size_t shifted_column = column + fields.size() - dialect.field_count;
+      const bool is_integer = ParseId(TrimField(fields[column])).ok() ||
+                              ParseId(TrimField(fields[shifted_column])).ok();
+      if (is_integer && ++integer_counts[column] > 1) return true;
+    }
+  }
+  return false;
+}
+
+absl::Status ConsumeRows(LineCursor& cursor, uint64_t& row_number,
+                         absl::FunctionRef<absl::Status(CsvRow)> consume) {
+  Dialect dialect;
+  std::string row;
+  std::vector<std::string> fields;
+  while (true) {
+    ASSIGN_OR_RETURN(row, cursor.ReadLine());
+    if (row.empty()) return absl::OkStatus();
+    if (IsComment(row, dialect.delimiter)) continue;
+    if (row_number == 1) dialect = DetectDialect(row);
+    if (dialect.field_count > kMaxFieldCount) {
+      return absl::InvalidArgumentError(absl::StrCat("the first row has ", dialect.field_count,
+                                                     " fields; the limit is ", kMaxFieldCount));
+    }
+    RETURN_IF_ERROR(SplitRow(dialect.delimiter, cursor, row, fields));
+    if (ContainsSeveralRows(row, dialect)) return MakeQuoteError();
+    if (fields.size() != dialect.field_count) {
+      return absl::InvalidArgumentError(absl::StrCat("Expected ", dialect.field_count,
+                                                     " columns, got ", fields.size(), ": ",
+                                                     absl::CHexEscape(row.substr(0, 64))));
+    }
+    if (!std::ranges::all_of(fields, &std::string::empty)) {
+      RETURN_IF_ERROR(consume(std::vector<std::string_view>(fields.begin(), fields.end())));
+    }
+    ++row_number;
   }
 }
 
@@ -112,14 +153,10 @@ absl::Status ReadCsvRows(const ByteSource& source,
   if (absl::StrContains(prefix, '\0')) {
     return absl::InvalidArgumentError("the file is binary or UTF-16; expected UTF-8 text");
   }
-  for (const std::string_view line :
-       absl::StrSplit(absl::StripPrefix(prefix, "\xef\xbb\xbf"), absl::ByAnyChar("\r\n"))) {
-    if (IsBlankOrComment(line)) continue;
-    ASSIGN_OR_RETURN(const auto reader, OpenReader(source, DetectDialect(line)));
-    return ConsumeRows(*reader, consume);
-  }
-  if (prefix.size() == source.size()) return absl::OkStatus();
-  return absl::InvalidArgumentError(absl::StrCat("no row in the first ", prefix.size(), " bytes"));
+  LineCursor cursor(source, prefix.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0, "\r\n");
+  uint64_t row_number = 1;
+  const absl::Status status = ConsumeRows(cursor, row_number, consume);
+  return AddContext(status, absl::StrCat("Row #", row_number));
 }
 
 }  // namespace flashvec

@@ -1,4 +1,4 @@
-// Reads delimited text through Arrow.
+// Reads delimited text. Arrow's parser has no comments, and accepts a quote that is never closed.
 #pragma once
 
 #include <span>
@@ -16,7 +16,8 @@ using CsvRow = std::span<const std::string_view>;
 
 // Passes each row, including any header, to `consume`, and returns the first error with its row
 // number (counted from 1). The first row determines the field count and the delimiter: a comma,
-// semicolon, tab or '|'. Blank rows and lines that start with "# " are skipped.
+// semicolon, tab or '|'. Blank rows and lines that start with "# " are skipped. A double
+// quote that is not closed, or whose field would contain further rows, is INVALID_ARGUMENT.
 absl::Status ReadCsvRows(const ByteSource& source, absl::FunctionRef<absl::Status(CsvRow)> consume);
 
 }  // namespace flashvec

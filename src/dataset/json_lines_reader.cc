@@ -3,69 +3,18 @@
 #include <optional>
 #include <utility>
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_cat.h>
 #include <simdjson.h>
 
 #include "dataset/format_reader.h"
 #include "dataset/json_text.h"
+#include "dataset/line_cursor.h"
 #include "dataset/scalar_type.h"
 #include "index/attributes/attribute_tuple.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
-
-// Also the size of one read.
-constexpr size_t kMaxLineBytes = size_t{4} << 20;
-
-// Iterates over the non-blank lines of a file from a byte offset.
-class LineCursor {
- public:
-  LineCursor(const ByteSource& source, uint64_t offset) : source_(source), chunk_offset_(offset) {}
-
-  // Returns an empty line at the end of the file. A line is valid until the next call, and is
-  // followed by the padding that simdjson requires.
-  absl::StatusOr<std::string_view> ReadLine() {
-    while (true) {
-      size_t end = chunk_.find('\n', position_);
-      if (end == std::string_view::npos && chunk_offset_ + chunk_.size() < source_.size()) {
-        RETURN_IF_ERROR(ReadChunk());
-        continue;
-      }
-      if (position_ >= chunk_.size()) return std::string_view();
-      end = std::min(end, chunk_.size());
-      line_offset_ = chunk_offset_ + position_;
-      const std::string_view line = chunk_.substr(position_, end - position_);
-      position_ = end + 1;
-      if (!absl::StripAsciiWhitespace(line).empty()) return line;
-    }
-  }
-
-  // The byte offset of the line that ReadLine returned last.
-  uint64_t line_offset() const { return line_offset_; }
-
- private:
-  // Reads again from the start of the incomplete line.
-  absl::Status ReadChunk() {
-    if (position_ == 0 && !chunk_.empty()) {
-      return absl::InvalidArgumentError(
-          absl::StrCat("the line at byte ", chunk_offset_, " exceeds ", kMaxLineBytes, " bytes"));
-    }
-    chunk_offset_ += std::exchange(position_, 0);
-    const size_t byte_count = std::min(kMaxLineBytes, source_.size() - chunk_offset_);
-    buffer_.resize(byte_count + simdjson::SIMDJSON_PADDING);
-    chunk_ = {buffer_.data(), byte_count};
-    return source_.ReadInto(chunk_offset_, {buffer_.data(), byte_count});
-  }
-
-  const ByteSource& source_;
-  std::vector<char> buffer_;
-  std::string_view chunk_;
-  uint64_t chunk_offset_;
-  size_t position_ = 0;
-  uint64_t line_offset_ = 0;
-};
 
 // Producers that have no 64-bit integers, such as JavaScript, write ids as decimal strings.
 std::optional<uint64_t> DecodeId(simdjson::dom::element element) {
