@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <optional>
+#include <regex>
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 
@@ -26,18 +28,38 @@ absl::Status CheckIdCount(uint64_t id_count, const IdListOptions& options) {
       absl::StrCat("the file exceeds the limit of ", options.max_id_count, " ids"));
 }
 
-absl::StatusOr<size_t> SelectIdColumn(std::span<const ColumnDescription> columns,
-                                      const IdListOptions& options) {
+// Whether the last word of `name` is "id" or "ids", as in "item_id" and "itemId" but not "is_paid".
+bool IsIdName(const std::string& name) {
+  static const std::regex kIdName(R"((\w{1,64}[-_. ])?[iI][dD]s?|\w{0,64}[a-z]I[dD]s?)");
+  return std::regex_match(name, kIdName);
+}
+
+struct IdColumnSelection {
+  size_t id_index = 0;
+  // An unnamed pandas index. It may hold the ids instead, unless its values are the row indices.
+  std::optional<size_t> row_counter_index;
+};
+
+absl::StatusOr<IdColumnSelection> SelectIdColumn(std::span<const ColumnDescription> columns,
+                                                 const IdListOptions& options) {
   ASSIGN_OR_RETURN(const std::optional<size_t> index, FindIdColumn(columns, options.id_column));
-  if (index) return *index;
-  if (columns.size() == 1) return 0;
+  if (index || columns.size() == 1) return IdColumnSelection{index.value_or(0)};
   // By default pandas adds its unnamed index: first in CSV, and last in Parquet.
   for (size_t i = 0; columns.size() == 2 && i < 2; ++i) {
     const ColumnDescription& other = columns[1 - i];
     if (!other.name.empty() && other.name != kUnnamedPandasIndex) continue;
-    if (!other.can_hold_ids || absl::EndsWithIgnoreCase(columns[i].name, "id")) return i;
+    if (!other.can_hold_ids) return IdColumnSelection{i};
+    if (IsIdName(columns[i].name)) return IdColumnSelection{i, 1 - i};
   }
   return MakeColumnError(columns, "no column is named 'id', so set --id-column");
+}
+
+absl::Status CheckRowCounter(const absl::StatusOr<uint64_t>& value, uint64_t row,
+                             std::span<const ColumnDescription> columns) {
+  if (value.ok() && *value == row) return absl::OkStatus();
+  return MakeColumnError(
+      columns, absl::StrCat("the unnamed index could hold the ids, so set --id-column to ",
+                            kUnnamedPandasIndex, " for it, or to the other column"));
 }
 
 absl::StatusOr<Ids> ReadParquetIds(const ByteSource& source, const IdListOptions& options) {
@@ -46,46 +68,86 @@ absl::StatusOr<Ids> ReadParquetIds(const ByteSource& source, const IdListOptions
   RETURN_IF_ERROR(CheckIdCount(table.row_count(), options));
   Ids ids(table.row_count());
   if (ids.empty()) return ids;
-  ASSIGN_OR_RETURN(const size_t id_index, SelectIdColumn(table.DescribeColumns(), options));
-  RETURN_IF_ERROR(table.SelectIdColumn(id_index));
+  std::vector<ColumnDescription> columns = table.DescribeColumns();
+  // pandas also stores consecutive ids as a range.
+  if (const auto& index = table.range_index(); index && index->start != 0)
+    columns.back().can_hold_ids = true;
+  ASSIGN_OR_RETURN(const IdColumnSelection selection, SelectIdColumn(columns, options));
+  if (selection.row_counter_index) {
+    ParquetTable counter;
+    RETURN_IF_ERROR(counter.Open(source));
+    RETURN_IF_ERROR(counter.SelectIdColumn(*selection.row_counter_index));
+    for (size_t row = 0; row < ids.size(); ++row) {
+      RETURN_IF_ERROR(CheckRowCounter(counter.ReadId(row), row, columns));
+    }
+  }
+  RETURN_IF_ERROR(table.SelectIdColumn(selection.id_index));
   for (size_t row = 0; row < ids.size(); ++row) {
     ASSIGN_OR_RETURN(ids[row], table.ReadId(row));
   }
   return ids;
 }
 
-// A malformed first id, such as "12x" or "B00123", must not pass for a header.
+// A malformed first id, such as "12x", "[7]" or "B00123", must not pass for a header.
 bool IsColumnName(std::string_view field) {
-  return !field.empty() && !absl::StrContains("0123456789+-.", field[0]) &&
+  const auto is_letter = [](char byte) {
+    return absl::ascii_isalpha(byte) || !absl::ascii_isascii(byte);
+  };
+  return std::ranges::any_of(field, is_letter) && !absl::StrContains("0123456789+-.", field[0]) &&
          std::ranges::count_if(field, absl::ascii_isdigit) <= 1;
+}
+
+bool IsHeader(CsvRow fields, const IdListOptions& options) {
+  // pandas names a column by its index if it has no name.
+  if (!options.id_column.empty() && std::ranges::count(fields, options.id_column) > 0) return true;
+  const auto is_id = [](std::string_view field) { return ParseId(field).ok(); };
+  return std::ranges::any_of(fields, IsColumnName) && std::ranges::none_of(fields, is_id);
+}
+
+// A failed export leaves an empty file or an error message, and a takedown must not then succeed.
+absl::Status CheckEmptyList(std::span<const ColumnDescription> columns,
+                            const IdListOptions& options) {
+  if (columns.empty()) {
+    return absl::InvalidArgumentError(
+        "the file is empty; a list without ids needs the header 'id'");
+  }
+  const std::string& name = columns[0].name;
+  if (columns.size() > 1 || name == options.id_column ||
+      (IsIdName(name) && !absl::StrContains(name, ' '))) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(
+      absl::StrCat("the file has no ids, only the line '", absl::CHexEscape(name.substr(0, 64)),
+                   "'; a list without ids needs the header 'id', or that of --id-column"));
 }
 
 absl::StatusOr<Ids> ReadTextIds(const ByteSource& source, const IdListOptions& options) {
   Ids ids;
-  std::optional<size_t> id_index;
+  std::vector<ColumnDescription> columns;
+  IdColumnSelection selection;
   RETURN_IF_ERROR(ReadCsvRows(source, [&](CsvRow fields) -> absl::Status {
-    if (!id_index) {
-      const auto is_id = [](std::string_view field) { return ParseId(field).ok(); };
-      if (std::ranges::any_of(fields, IsColumnName) && std::ranges::none_of(fields, is_id)) {
-        std::vector<ColumnDescription> columns;
-        for (const std::string_view name : fields) {
-          columns.push_back({.name = std::string(name), .can_hold_ids = true});
-        }
-        ASSIGN_OR_RETURN(id_index, SelectIdColumn(columns, options));
-        return absl::OkStatus();
+    if (ids.empty() && columns.empty() && IsHeader(fields, options)) {
+      for (const std::string_view name : fields) {
+        columns.push_back(
+            {.name = name.empty() && columns.empty() ? kUnnamedPandasIndex : std::string(name),
+             .can_hold_ids = true});
       }
-      if (fields.size() > 1) {
-        return absl::InvalidArgumentError(absl::StrCat(
-            fields.size(), " fields and no header; write one id per line, or name a column 'id'"));
-      }
-      id_index = 0;
+      ASSIGN_OR_RETURN(selection, SelectIdColumn(columns, options));
+      return absl::OkStatus();
     }
-    ASSIGN_OR_RETURN(ids.emplace_back(), ParseId(fields[*id_index]));
+    if (columns.empty() && fields.size() > 1) {
+      return absl::InvalidArgumentError(absl::StrCat(
+          fields.size(), " fields and no header; write one id per line, or name a column 'id'"));
+    }
+    // A trailing delimiter also makes an unnamed column, of empty fields.
+    if (const auto index = selection.row_counter_index; index && !fields[*index].empty()) {
+      RETURN_IF_ERROR(CheckRowCounter(ParseId(fields[*index]), ids.size(), columns));
+    }
+    ASSIGN_OR_RETURN(ids.emplace_back(), ParseId(fields[selection.id_index]));
     return CheckIdCount(ids.size(), options);
   }));
-  if (id_index) return ids;
-  // A failed export leaves such a file, and a takedown must not then succeed.
-  return absl::InvalidArgumentError("the file is empty; a list without ids needs the header 'id'");
+  if (ids.empty()) RETURN_IF_ERROR(CheckEmptyList(columns, options));
+  return ids;
 }
 
 absl::StatusOr<Ids> ReadTableIds(const InputFile& file, const IdListOptions& options) {

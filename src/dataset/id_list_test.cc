@@ -12,7 +12,11 @@ TEST_F(IdListTest, ReadsTextAsItIsSaved) {
   for (const char* text :
        {"7\n-1", "\xef\xbb\xbf 7 \r\n\r\n18446744073709551615\r\n", "# a, b\n7\n# c\n-1\n",
         "item_id\n7\n-1\n", ",item_id\n0,7\n1,-1\n", "Reason; ID\n\"a;\nb\"; \"7\"\n;\nc;-1\n",
-        "id\tcount\n7\t1\n \n-1\t2\n"}) {
+        "id\tcount\n7\t1\n \n-1\t2\n", "7\r-1\r", "7\n# see,\"ticket\n-1\n",
+        "reason,id\nspam,7\n# spam,21\nspam,-1\n", "# day, source\nid,reason\n7,a\n# 21,b\n-1,c\n",
+        "id,title\n7,27\" monitor\n-1,\"New\" edition\n",
+        "id,note\n7,\"a \"\"b\"\",\n12\n# c\"\n-1,d\n",
+        "note\ttitle\tid\n\t# 1\t7\n\"# 2\"\t\t-1\n"}) {
     SCOPED_TRACE(text);
     ASSERT_OK_AND_ASSIGN(const auto ids, ReadIdList(WriteFile("ids.txt", text)));
     EXPECT_THAT(ids, ElementsAre(7, UINT64_MAX));
@@ -20,11 +24,24 @@ TEST_F(IdListTest, ReadsTextAsItIsSaved) {
   EXPECT_THAT(ReadIdList(WriteFile("ids", "7")).value(), ElementsAre(7));
   EXPECT_THAT(ReadIdList(WriteFile("ids", "id")).value(), ElementsAre());
   EXPECT_THAT(ReadIdList(WriteFile("a.csv", "id,item\n1,7"), {"item"}).value(), ElementsAre(7));
+  EXPECT_THAT(ReadIdList(WriteFile("a.csv", "item_id\n")).value(), ElementsAre());
+  EXPECT_THAT(ReadIdList(WriteFile("a.csv", "sku\n"), {"sku"}).value(), ElementsAre());
+  EXPECT_THAT(ReadIdList(WriteFile("a.csv", "0\n7\n"), {"0"}).value(), ElementsAre(7));
 }
 
 TEST_F(IdListTest, RefusesAmbiguousAndMalformedText) {
   const std::pair<std::string, const char*> cases[] = {
       {"user_id,item_id\n1,2\n", "set --id-column; the columns are 'user_id', 'item_id'"},
+      {"id\ttitle\n1\t\"Limited\n2\tb\n", "Row #2: a double quote is not closed"},
+      {"id,title\n1,\"Limited\n2,27\" monitor\n3,c\n", "Row #2: a double quote is not closed"},
+      {"id,title\n1,\"Limited\n2,monitor 27\"\n3,c\n", "Row #2: a double quote is not closed"},
+      {"title,id\n\"Limited,1\nmonitor 27\",2\n", "Row #2: a double quote is not closed"},
+      {"ERROR: permission denied\n", "no ids"},
+      {"Invalid id\n", "no ids"},
+      {"null\n", "no ids"},
+      {"[7]\n", "id '[7]'"},
+      {",is_paid\n0,1\n1,0\n", "set --id-column"},
+      {",seller_id\n17,1\n23,2\n", "set --id-column"},
       {"\n", "the file is empty"},
       {"1,2\n3,4\n", "2 fields and no header"},
       {"1,spam\n", "2 fields and no header"},
