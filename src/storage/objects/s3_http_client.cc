@@ -1,7 +1,10 @@
 #include "storage/objects/s3_http_client.h"
 
+#include <iterator>
 #include <memory>
+#include <string>
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <aws/core/http/HttpClientFactory.h>
 #include <aws/core/http/HttpResponse.h>
@@ -13,6 +16,22 @@ namespace {
 
 namespace http = Aws::Http;
 using RateLimiter = Aws::Utils::RateLimits::RateLimiterInterface;
+
+// A gateway may answer with an empty body, or with a 404 of its own. The SDK and Arrow would take
+// either for the last page of the listing.
+bool IsMalformedListing(const http::HttpRequest& request, const http::HttpResponse& response) {
+  const http::HttpResponseCode code = response.GetResponseCode();
+  const bool is_not_found = code == http::HttpResponseCode::NOT_FOUND;
+  if (response.HasClientError() || (static_cast<int>(code) / 100 != 2 && !is_not_found) ||
+      !absl::StrContains(request.GetQueryString(), "list-type=2")) {
+    return false;
+  }
+  Aws::IOStream& stream = response.GetResponseBody();
+  const std::string body(std::istreambuf_iterator<char>(stream), {});
+  stream.seekg(0);
+  stream.clear();
+  return !absl::StrContains(body, is_not_found ? "<Code>NoSuch" : "ListBucket");
+}
 
 class S3HttpClient final : public http::CurlHttpClient {
  public:
@@ -27,6 +46,11 @@ class S3HttpClient final : public http::CurlHttpClient {
         code == http::HttpResponseCode::TOO_MANY_REQUESTS) {
       response->SetClientErrorType(Aws::Client::CoreErrors::SLOW_DOWN);
       response->SetClientErrorMessage(absl::StrCat("HTTP status ", static_cast<int>(code)));
+    } else if (IsMalformedListing(*request, *response)) {
+      // The SDK retries this type.
+      response->SetClientErrorType(Aws::Client::CoreErrors::NETWORK_CONNECTION);
+      response->SetClientErrorMessage(absl::StrCat(
+          "the response with HTTP status ", static_cast<int>(code), " is not an S3 listing"));
     }
     return response;
   }
