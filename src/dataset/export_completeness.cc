@@ -57,8 +57,10 @@ absl::StatusOr<bool> PrecedesCommit(const InputListing& listing, const path& dir
   if (entry.IsDirectory()) {
     arrow::fs::FileSelector selector;
     selector.base_dir = entry.path();
-    selector.recursive = selector.allow_not_found = true;
-    ASSIGN_OR_RETURN(files, FromArrow(listing.filesystem().GetFileInfo(selector)));
+    selector.recursive = true;
+    auto listed_files = FromArrow(listing.filesystem().GetFileInfo(selector));
+    if (absl::IsNotFound(listed_files.status())) return true;
+    ASSIGN_OR_RETURN(files, std::move(listed_files));
   }
   return std::ranges::none_of(
       files, [&](const FileInfo& file) { return file.IsFile() && file.mtime() > marker->mtime(); });
@@ -131,7 +133,13 @@ absl::Status CheckSkippedFiles(const InputListing& listing) {
     if (std::regex_match(extension, kTemporaryExtension)) {
       return MakeIncompleteError(file.path() + " is a temporary file");
     }
-    if (std::regex_match(extension, kDataExtension) || IsPartName(file.base_name())) {
+    const path original = StripCompressionExtension(file.path());
+    // Neither can be inspected for vectors. Trino gives compressed JSON no other extension.
+    const bool is_compressed_data =
+        original != file.path() && (GetFileFormat(original.string()).ok() ||
+                                    (extension == ".gz" && !original.has_extension()));
+    if (is_compressed_data || std::regex_match(original.extension().string(), kDataExtension) ||
+        IsPartName(file.base_name())) {
       return MakeSkippedDataError(file.path());
     }
   }

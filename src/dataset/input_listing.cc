@@ -3,6 +3,7 @@
 #include <fnmatch.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <regex>
 #include <system_error>
 #include <utility>
@@ -11,9 +12,11 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <arrow/util/io_util.h>
 
 #include "dataset/arrow_status.h"
 #include "dataset/file_format.h"
+#include "util/status.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -48,19 +51,70 @@ absl::StatusOr<bool> IsVectorFile(const std::shared_ptr<FileSystem>& filesystem,
 
 // Skipping a compressed vector file, as other files are skipped, would drop its rows silently.
 absl::Status CheckNotCompressed(FileSystem& filesystem, const FileInfo& file) {
-  for (const std::string_view suffix : {".gz", ".bz2", ".xz", ".zst", ".lz4", ".snappy", ".zip"}) {
-    if (!file.path().ends_with(suffix)) continue;
-    const std::string path(absl::StripSuffix(file.path(), suffix));
-    if (!IsVectorFileName(FileInfo(path).base_name())) break;
-    ASSIGN_OR_RETURN(const FileInfo original, FromArrow(filesystem.GetFileInfo(path)));
-    if (original.IsFile()) break;
-    return absl::InvalidArgumentError(
-        absl::StrCat(file.path(), ": compressed files are not supported; decompress it"));
+  const std::string path(StripCompressionExtension(file.path()));
+  if (path == file.path() || !IsVectorFileName(FileInfo(path).base_name())) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const FileInfo original, FromArrow(filesystem.GetFileInfo(path)));
+  if (original.IsFile()) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrCat(
+      file.path(), ": compressed files are not supported; decompress it",
+      path.ends_with(".parquet") ? ", or rename it to *.parquet if only its pages are compressed"
+                                 : ""));
+}
+
+// The target may be a directory of any name, or be on a volume that is not mounted.
+absl::Status CheckNotDangling(const FileInfo& entry) {
+  if (entry.type() != arrow::fs::FileType::NotFound) return absl::OkStatus();
+  return absl::NotFoundError(
+      entry.path() +
+      ": the target of this symbolic link does not exist; restore it, or remove the link");
+}
+
+absl::Status CheckDepth(const FileInfo& directory, int depth) {
+  if (depth <= kMaxDirectoryDepth) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      absl::StrCat(directory.path(), ": more than ", kMaxDirectoryDepth, " nested directories"));
+}
+
+// Arrow's own listing omits dangling symbolic links. Here they have the type NotFound.
+absl::StatusOr<InputListing::Entries> ListLocalDirectory(FileSystem& filesystem,
+                                                         const std::string& directory) {
+  ASSIGN_OR_RETURN(
+      const auto names,
+      FromArrow(arrow::internal::ListDir(arrow::internal::PlatformFilename(directory))));
+  InputListing::Entries entries;
+  for (const auto& name : names) {
+    const std::string path = std::filesystem::path(directory) / name.ToString();
+    ASSIGN_OR_RETURN(FileInfo entry, FromArrow(filesystem.GetFileInfo(path)));
+    if (std::error_code error;
+        entry.type() != arrow::fs::FileType::NotFound || std::filesystem::is_symlink(path, error)) {
+      entries.push_back(std::move(entry));
+    }
   }
-  return absl::OkStatus();
+  return entries;
+}
+
+// With `allow_not_found`, Arrow would take HTTP status 404 on any page for the end of the listing.
+// Without it that is UNAVAILABLE, and only a prefix without keys is NOT_FOUND.
+absl::StatusOr<InputListing::Entries> ListRemoteDirectory(FileSystem& filesystem,
+                                                          const std::string& directory) {
+  arrow::fs::FileSelector selector;
+  selector.base_dir = directory;
+  absl::StatusOr<InputListing::Entries> entries = FromArrow(filesystem.GetFileInfo(selector));
+  if (absl::IsNotFound(entries.status())) return InputListing::Entries();
+  return entries;
 }
 
 }  // namespace
+
+std::string_view StripCompressionExtension(std::string_view path) {
+  for (const std::string_view extension :
+       {".7z", ".br", ".bz2", ".bzip2", ".deflate", ".gz", ".gzip", ".lz", ".lz4", ".lzma", ".lzo",
+        ".snappy", ".sz", ".xz", ".z", ".zip", ".zlib", ".zst", ".zstd"}) {
+    if (absl::EndsWithIgnoreCase(path, extension))
+      return path.substr(0, path.size() - extension.size());
+  }
+  return path;
+}
 
 bool IsHidden(const FileInfo& entry) {
   const std::string name = entry.base_name();
@@ -92,6 +146,8 @@ absl::StatusOr<std::vector<std::string>> InputListing::ExpandPattern(const std::
   Entries files;
   for (const FileInfo& match : matches) RETURN_IF_ERROR(CollectFiles(match, 0, files));
   std::ranges::sort(files, FileInfo::ByPath());
+  // With **, a glob matches both a directory and the files below it.
+  files.erase(std::ranges::unique(files, {}, &FileInfo::path).begin(), files.end());
   ASSIGN_OR_RETURN(std::vector<std::string> paths, SelectVectorFiles(files));
   if (paths.empty()) {
     return absl::NotFoundError(pattern + ": contains no file with a vector file extension");
@@ -101,18 +157,18 @@ absl::StatusOr<std::vector<std::string>> InputListing::ExpandPattern(const std::
 }
 
 absl::StatusOr<std::span<const FileInfo>> InputListing::ListDirectory(std::string_view directory) {
-  arrow::fs::FileSelector selector;
-  selector.base_dir = directory == "/" ? directory : absl::StripSuffix(directory, "/");
-  selector.allow_not_found = true;
-  if (!entries_by_directory_.contains(selector.base_dir)) {
-    ASSIGN_OR_RETURN(Entries entries, FromArrow(filesystem_->GetFileInfo(selector)));
+  const std::string path(directory == "/" ? directory : absl::StripSuffix(directory, "/"));
+  if (!entries_by_directory_.contains(path)) {
+    ASSIGN_OR_RETURN(Entries entries, filesystem_->type_name() == "local"
+                                          ? ListLocalDirectory(*filesystem_, path)
+                                          : ListRemoteDirectory(*filesystem_, path));
     std::ranges::sort(entries, FileInfo::ByPath());
-    entries_by_directory_[selector.base_dir] = std::move(entries);
+    entries_by_directory_[path] = std::move(entries);
   }
-  return entries_by_directory_[selector.base_dir];
+  return entries_by_directory_[path];
 }
 
-// Lists one directory level for each component from the first one with a wildcard.
+// Lists only the directories from the first component with a wildcard on.
 absl::StatusOr<InputListing::Entries> InputListing::MatchGlob(const std::string& glob) {
   const size_t wildcard = glob.find_first_of(kGlobCharacters);
   const size_t separator = glob.rfind('/', wildcard);
@@ -122,29 +178,43 @@ absl::StatusOr<InputListing::Entries> InputListing::MatchGlob(const std::string&
   const std::vector<std::string> components =
       absl::StrSplit(glob.substr(separator), '/', absl::SkipEmpty());
   for (const std::string& component : components) {
-    const bool accepts_hidden = component.starts_with('.') || component.starts_with('_');
+    if (component != "**" && absl::StrContains(component, "**")) {
+      return absl::InvalidArgumentError(glob +
+                                        ": ** must be a whole path component, as in **/*.parquet");
+    }
     for (const FileInfo& parent : std::exchange(matches, {})) {
-      if (!parent.IsDirectory()) continue;
-      ASSIGN_OR_RETURN(const auto entries, ListDirectory(parent.path()));
-      std::ranges::copy_if(entries, std::back_inserter(matches), [&](const FileInfo& entry) {
-        return (accepts_hidden || !IsHidden(entry)) &&
-               fnmatch(component.c_str(), entry.base_name().c_str(), 0) == 0;
-      });
+      RETURN_IF_ERROR(AddContext(MatchComponent(parent, component, 0, matches), glob));
     }
   }
   return matches;
+}
+
+absl::Status InputListing::MatchComponent(const FileInfo& parent, const std::string& component,
+                                          int depth, Entries& matches) {
+  if (!parent.IsDirectory()) return CheckNotDangling(parent);
+  RETURN_IF_ERROR(CheckDepth(parent, depth));
+  const bool is_recursive = component == "**";
+  const bool accepts_hidden = component.starts_with('.') || component.starts_with('_');
+  if (is_recursive) matches.push_back(parent);
+  ASSIGN_OR_RETURN(const auto entries, ListDirectory(parent.path()));
+  for (const FileInfo& entry : entries) {
+    if (IsHidden(entry) && !accepts_hidden) continue;
+    if (is_recursive) {
+      RETURN_IF_ERROR(MatchComponent(entry, component, depth + 1, matches));
+    } else if (fnmatch(component.c_str(), entry.base_name().c_str(), 0) == 0) {
+      matches.push_back(entry);
+    }
+  }
+  return absl::OkStatus();
 }
 
 // Adds `entry`, or the visible files below it, to `files`.
 absl::Status InputListing::CollectFiles(const FileInfo& entry, int depth, Entries& files) {
   if (!entry.IsDirectory()) {
     files.push_back(entry);
-    return absl::OkStatus();
+    return CheckNotDangling(entry);
   }
-  if (depth > kMaxDirectoryDepth) {
-    return absl::InvalidArgumentError(
-        absl::StrCat(entry.path(), ": more than ", kMaxDirectoryDepth, " nested directories"));
-  }
+  RETURN_IF_ERROR(CheckDepth(entry, depth));
   ASSIGN_OR_RETURN(const auto children, ListDirectory(entry.path()));
   for (const FileInfo& child : children) {
     if (!IsHidden(child)) RETURN_IF_ERROR(CollectFiles(child, depth + 1, files));
@@ -157,6 +227,10 @@ absl::StatusOr<std::vector<std::string>> InputListing::SelectVectorFiles(const E
   Entries other_files;
   for (const FileInfo& file : files) {
     ASSIGN_OR_RETURN(const bool is_vector_file, IsVectorFile(filesystem_, file));
+    // Opening a named pipe would block.
+    if (!file.IsFile() && (is_vector_file || HasJsonExtension(file.path()))) {
+      return absl::InvalidArgumentError(file.path() + ": not a regular file");
+    }
     if (is_vector_file) {
       paths.push_back(file.path());
     } else {

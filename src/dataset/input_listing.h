@@ -19,6 +19,9 @@ bool IsHidden(const arrow::fs::FileInfo& entry);
 // Whether `name` is one that Hadoop, Spark or Hive gives an output file: part-00000* or 000000_0*.
 bool IsPartName(const std::string& name);
 
+// Returns `path` without the extension of a compression format, such as ".gz", if it has one.
+std::string_view StripCompressionExtension(std::string_view path);
+
 // Whether `status` is a local or S3 filesystem's error for a missing permission.
 bool IsAccessDenied(const absl::Status& status);
 
@@ -33,10 +36,13 @@ class InputListing {
   //   - a file, whatever characters its name contains;
   //   - a directory: every vector file below it, except names that start with '.' or '_';
   //   - a glob with *, ? or [...] in any component, whose matches are such files or directories.
-  // A .json file is metadata if there are other vector files. Returns NOT_FOUND if no file is left.
+  //     The component ** matches any number of directories, including none.
+  // A .json file is metadata if there are other vector files. Returns NOT_FOUND if no file is left,
+  // and for a dangling symbolic link.
   absl::StatusOr<std::vector<std::string>> ExpandPattern(const std::string& pattern);
 
-  // The result is sorted by name, and lives as long as this object. A missing directory is empty.
+  // The result is sorted by name, and lives as long as this object. A missing local directory
+  // is NOT_FOUND.
   absl::StatusOr<std::span<const arrow::fs::FileInfo>> ListDirectory(std::string_view directory);
 
   arrow::fs::FileSystem& filesystem() const { return *filesystem_; }
@@ -49,6 +55,8 @@ class InputListing {
 
  private:
   absl::StatusOr<Entries> MatchGlob(const std::string& glob);
+  absl::Status MatchComponent(const arrow::fs::FileInfo& parent, const std::string& component,
+                              int depth, Entries& matches);
   absl::Status CollectFiles(const arrow::fs::FileInfo& entry, int depth, Entries& files);
   absl::StatusOr<std::vector<std::string>> SelectVectorFiles(const Entries& files);
 

@@ -1,3 +1,5 @@
+#include <sys/stat.h>
+
 #include "dataset/testing/reader_fixture.h"
 
 namespace flashvec {
@@ -34,6 +36,28 @@ TEST_F(InputListingTest, ExpandsDirectoriesAndGlobs) {
   EXPECT_THAT(ExpandToNames("d/*/?.parquet"),
               ElementsAre("d/day=1/a.parquet", "d/day=2/b.parquet"));
   EXPECT_THAT(ExpandToNames("d/day=[2-9]"), ElementsAre("d/day=2/b.parquet"));
+}
+
+TEST_F(InputListingTest, RecursiveWildcardMatchesEveryDepthOnce) {
+  for (const char* name : {"d/a.npy", "d/x/b.npy", "d/x/y/c.npy", "d/x/_temporary/d.npy"}) {
+    WriteFile(name, "");
+  }
+  for (const char* pattern : {"d/**/*.npy", "d/**", "d/**/*", "d/**/**/*.npy"}) {
+    EXPECT_THAT(ExpandToNames(pattern), ElementsAre("d/a.npy", "d/x/b.npy", "d/x/y/c.npy"));
+  }
+  EXPECT_THAT(ExpandInputPattern(MakePattern("d/**.npy")), IsInvalid("whole path component"));
+}
+
+TEST_F(InputListingTest, RefusesDanglingLinksAndNamedPipes) {
+  WriteFile("d/region=1/a.npy", "");
+  std::filesystem::create_symlink("unmounted", directory_.path() / "d/region=2");
+  for (const char* pattern : {"d", "d/*", "d/*/a.npy", "d/**/*.npy"}) {
+    EXPECT_THAT(ExpandInputPattern(MakePattern(pattern)),
+                IsError(absl::StatusCode::kNotFound, "region=2: the target of this symbolic link"));
+  }
+  EXPECT_THAT(ExpandToNames("d/*=1"), ElementsAre("d/region=1/a.npy"));
+  ASSERT_EQ(mkfifo(MakePattern("log.jsonl").path.c_str(), 0600), 0);
+  EXPECT_THAT(ExpandInputPattern(MakePattern("log.jsonl")), IsInvalid("not a regular file"));
 }
 
 TEST_F(InputListingTest, RefusesToSkipACompressedFileWithoutItsOriginal) {
