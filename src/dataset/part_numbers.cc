@@ -11,19 +11,24 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_format.h>
 
+#include "dataset/input_listing.h"
+
 namespace flashvec {
 namespace {
 
 using Kind = PartFile::Kind;
 
-// Numbers that are further apart on average are row offsets or keys.
-constexpr uint64_t kMaxMeanPartNumberStep = 8;
+// Numbers that are all further apart are row offsets or keys.
+constexpr uint64_t kMaxPartNumberStep = 9;
+// Hadoop, Spark, Hive and Beam pad a file counter to at least this many digits.
+constexpr size_t kMinCounterDigitCount = 5;
 
 struct Part {
   const PartFile* file = nullptr;
   uint64_t number = 0;
   // The N of "-of-N", or 0.
   uint64_t declared_count = 0;
+  size_t digit_count = 0;
 };
 
 // Any number in a name may be the part number, so a file joins one series for each. The key of a
@@ -40,7 +45,8 @@ std::map<std::string, std::vector<Part>> GroupByPrefix(std::span<const PartFile>
       uint32_t declared_count = 0;
       if (!absl::SimpleAtoi(match->str(1), &number)) continue;
       if ((*match)[2].matched && !absl::SimpleAtoi(match->str(2), &declared_count)) continue;
-      series[name.substr(0, match->position())].push_back({&file, number, declared_count});
+      series[name.substr(0, match->position())].push_back(
+          {&file, number, declared_count, match->str(1).size()});
     }
   }
   return series;
@@ -64,17 +70,37 @@ std::map<std::string, std::vector<Part>> GroupByExport(std::span<const Part> ser
   return exports;
 }
 
-// Whether `numbers`, which follow `prefix`, count files from 0 or 1.
-bool ArePartNumbers(const std::string& prefix, const std::set<uint64_t>& numbers) {
+// Whether `numbers`, which follow `prefix`, count files from 0 or 1. `part` has one of them.
+bool ArePartNumbers(const std::string& prefix, const Part& part,
+                    const std::set<uint64_t>& numbers) {
   static const std::regex kPartPrefix(R"((part(-[mr])?|shard|chunk|batch|rank)[-_. ]?$)",
                                       std::regex::icase);
-  static const std::regex kDatePrefix(R"((^|\D)(19|20)\d\d[-_.](\d\d[-_.])?$)");
-  const uint64_t last_number = *numbers.rbegin();
-  if (std::regex_search(prefix, kPartPrefix)) {
-    return last_number < kMaxMeanPartNumberStep * (numbers.size() - 1);
+  // 2048 is a dimension more often than a year.
+  static const std::regex kDatePrefix(R"((^|\D)(?!2048)(19|20)\d\d[-_.](\d\d[-_.])?$)");
+  uint64_t min_step = UINT64_MAX;
+  for (auto next = std::next(numbers.begin()); next != numbers.end(); ++next) {
+    min_step = std::min(min_step, *next - *std::prev(next));
   }
-  return *numbers.begin() <= 1 && last_number < 2 * numbers.size() &&
-         !std::regex_search(prefix, kDatePrefix);
+  const uint64_t first_number = *numbers.begin();
+  // A date, a time or a job number has fewer leading zeros.
+  const bool is_padded = part.digit_count >= kMinCounterDigitCount && first_number < 1000;
+  if (std::regex_search(prefix, kPartPrefix)) {
+    return min_step <= kMaxPartNumberStep &&
+           (is_padded || first_number < kMaxPartNumberStep * numbers.size());
+  }
+  if (part.digit_count == 2 && first_number > 0 && std::regex_search(prefix, kDatePrefix))
+    return false;
+  if (min_step == 1) return first_number <= 1 || is_padded;
+  return first_number <= 1 && *numbers.rbegin() < 2 * numbers.size();
+}
+
+// The names of Hadoop, Spark and Hive count from 0. Others may count from 0 or 1.
+uint64_t GetFirstRequiredNumber(const std::string& prefix, const Part& part) {
+  static const std::regex kHadoopPrefix("(part-([mr]-)?)?");
+  const bool counts_from_zero =
+      part.declared_count == 0 && part.digit_count >= kMinCounterDigitCount &&
+      IsPartName(part.file->name) && std::regex_match(prefix, kHadoopPrefix);
+  return counts_from_zero ? 0 : 1;
 }
 
 std::optional<std::string> FindGap(const std::string& prefix, std::span<const Part> parts) {
@@ -99,7 +125,7 @@ std::optional<std::string> FindGap(const std::string& prefix, std::span<const Pa
     numbers.insert(part.number);
     if (part.file->kind != Kind::kUnreadable) readable_numbers.insert(part.number);
   }
-  if (declared_count == 0 && !ArePartNumbers(prefix, numbers)) return std::nullopt;
+  if (declared_count == 0 && !ArePartNumbers(prefix, *selected, numbers)) return std::nullopt;
   for (const Part& part : parts) {
     if (part.declared_count != declared_count || readable_numbers.contains(part.number)) continue;
     return absl::StrFormat("part %d has no vector file, only %s/%s", part.number,
@@ -107,7 +133,7 @@ std::optional<std::string> FindGap(const std::string& prefix, std::span<const Pa
   }
   if (declared_count == 0 && is_committed) return std::nullopt;
 
-  uint64_t missing_number = 1;
+  uint64_t missing_number = GetFirstRequiredNumber(prefix, *selected);
   while (numbers.contains(missing_number)) ++missing_number;
   const std::string series = absl::StrFormat("%s/%s*", selected->file->directory, prefix);
   const bool has_gap = missing_number < *numbers.rbegin();
