@@ -26,6 +26,15 @@ std::vector<size_t> FindColumns(std::span<const ColumnDescription> columns, Pred
   return indices;
 }
 
+// 2 for a name such as "embedding", 1 for one such as "title_embedding", and otherwise 0.
+int RankEmbeddingName(std::string_view name) {
+  if (absl::EndsWithIgnoreCase(name, "s")) name.remove_suffix(1);
+  for (const std::string_view word : {"embedding", "embed", "emb", "vector", "vec"}) {
+    if (absl::EndsWithIgnoreCase(name, word)) return name.size() == word.size() ? 2 : 1;
+  }
+  return 0;
+}
+
 }  // namespace
 
 absl::Status MakeColumnError(std::span<const ColumnDescription> columns, std::string_view problem) {
@@ -60,7 +69,8 @@ absl::Status MakeRowDimensionError(uint64_t row, uint64_t actual, size_t expecte
       row, absl::StrFormat("the dimension is %d, but that of row 0 is %d", actual, expected));
 }
 
-std::optional<std::string> FindPartitionKey(std::string_view path, std::string_view column) {
+std::optional<std::string> FindPartitionKey(std::string_view path, std::string_view column,
+                                            const VectorReaderOptions& options) {
   const std::string prefix = absl::StrCat("/", column, "=");
   path = path.substr(0, path.rfind('/'));
   const size_t position = path.rfind(prefix);
@@ -68,6 +78,7 @@ std::optional<std::string> FindPartitionKey(std::string_view path, std::string_v
   path.remove_prefix(position + prefix.size());
   const std::string value = arrow::util::UriUnescape(path.substr(0, path.find('/')));
   if (value == "__HIVE_DEFAULT_PARTITION__") return std::string();
+  if (std::ranges::count(options.string_partition_columns, column) > 0) return MakeStringKey(value);
   if (value == "true" || value == "false") return MakeBooleanKey(value == "true");
   if (int64_t number = 0; absl::SimpleAtoi(value, &number) && absl::StrCat(number) == value) {
     return MakeIntegerKey(number);
@@ -114,6 +125,22 @@ void AppendEvenRanges(const RowRange& rows, uint64_t max_row_count, std::vector<
   }
 }
 
+absl::Status CheckEmbeddingIsUnambiguous(std::span<const ColumnDescription> columns,
+                                         std::string_view selected_name) {
+  const int selected_rank = RankEmbeddingName(selected_name);
+  for (const ColumnDescription& column : columns) {
+    if (column.name == selected_name || !column.can_encode_vector) continue;
+    const int rank = RankEmbeddingName(column.name);
+    if (rank < selected_rank || (rank == selected_rank && !column.contains_vector)) continue;
+    return MakeColumnError(
+        columns,
+        absl::StrFormat("the embeddings could be in '%s', or in '%s', which is not a flat list of "
+                        "numbers in every row; convert it, or set --embedding-column",
+                        selected_name, column.name));
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<ColumnSelection> SelectColumns(std::span<const ColumnDescription> columns,
                                               const VectorReaderOptions& options) {
   const std::string& embedding_name = options.embedding_column;
@@ -130,6 +157,9 @@ absl::StatusOr<ColumnSelection> SelectColumns(std::span<const ColumnDescription>
   }
 
   ColumnSelection selection{embeddings[0]};
+  if (embedding_name.empty()) {
+    RETURN_IF_ERROR(CheckEmbeddingIsUnambiguous(columns, columns[embeddings[0]].name));
+  }
   if (options.ignores_ids) return selection;
   ASSIGN_OR_RETURN(selection.id_index, FindIdColumn(columns, options.id_column));
   if (selection.id_index) return selection;

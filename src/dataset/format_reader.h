@@ -41,7 +41,8 @@ absl::Status AppendAttribute(uint64_t row, std::string_view column,
 
 // The attribute key of the innermost directory "`column`=value" of `path`. Hive, Spark and Arrow
 // store a partition column only there.
-std::optional<std::string> FindPartitionKey(std::string_view path, std::string_view column);
+std::optional<std::string> FindPartitionKey(std::string_view path, std::string_view column,
+                                            const VectorReaderOptions& options = {});
 
 // The field "type" of a Spark ML vector whose "values" are all of its components.
 inline constexpr int kSparkDenseVectorType = 1;
@@ -60,6 +61,11 @@ struct ColumnDescription {
   bool is_number_list = false;
   // False for types that identify nothing, such as booleans, times and fractions.
   bool can_hold_ids = false;
+  // False for a number, a boolean or a time. Text, bytes, nested values and nulls may stand for a
+  // vector.
+  bool can_encode_vector = false;
+  // Whether it has a list at any depth that could be an embedding.
+  bool contains_vector = false;
 };
 
 struct ColumnSelection {
@@ -75,6 +81,11 @@ absl::Status MakeColumnError(std::span<const ColumnDescription> columns, std::st
 // Returns the index of the column `name`, or if that is empty, of any "id" in any letter case.
 absl::StatusOr<std::optional<size_t>> FindIdColumn(std::span<const ColumnDescription> columns,
                                                    std::string_view name);
+
+// Returns INVALID_ARGUMENT if another of `columns` is as likely to hold the embeddings as the list
+// of numbers `selected_name`, by its name and type.
+absl::Status CheckEmbeddingIsUnambiguous(std::span<const ColumnDescription> columns,
+                                         std::string_view selected_name);
 
 // Applies the column rules of VectorReaderOptions. Errors list the available columns.
 absl::StatusOr<ColumnSelection> SelectColumns(std::span<const ColumnDescription> columns,

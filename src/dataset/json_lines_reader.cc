@@ -1,5 +1,6 @@
 // Reads JSON Lines through simdjson. Blank lines are not rows.
 #include <algorithm>
+#include <cmath>
 #include <optional>
 #include <utility>
 
@@ -43,19 +44,35 @@ absl::StatusOr<std::string> DecodeAttributeKey(simdjson::dom::object object,
   if (value.is_bool()) return MakeBooleanKey(value.get_bool().value_unsafe());
   if (value.is_string()) return MakeStringKey(value.get_string().value_unsafe());
   if (value.is_int64()) return MakeIntegerKey(value.get_int64().value_unsafe());
-  if (value.is_number()) return MakeNumberKey(value.get_double().value_unsafe());
+  if (double number = 0; value.get(number) == simdjson::SUCCESS) {
+    return MakeNumberKey(std::abs(number) == kJsonInfinity ? number * HUGE_VAL : number);
+  }
   return absl::InvalidArgumentError(
       "the value is nested; expected a string, an integer or a boolean");
 }
 
-// One number suffices, so that an invalid component is reported as such.
+// One finite number suffices, so that an invalid component is reported as such.
 bool ContainsNumbers(simdjson::dom::element element) {
   simdjson::dom::array array;
   if (element.get(array) != simdjson::SUCCESS) return false;
   for (const simdjson::dom::element value : array) {
-    if (value.is_number()) return true;
+    double number = 0;
+    if (value.get(number) == simdjson::SUCCESS && std::abs(number) != kJsonInfinity) return true;
   }
   return false;
+}
+
+// The size of the longest list of numbers at any depth of `element`.
+size_t GetMaxNumberListSize(simdjson::dom::element element) {
+  size_t size = 0;
+  if (simdjson::dom::array array; element.get(array) == simdjson::SUCCESS) {
+    if (ContainsNumbers(element)) return array.size();
+    for (const simdjson::dom::element value : array)
+      size = std::max(size, GetMaxNumberListSize(value));
+  } else if (simdjson::dom::object object; element.get(object) == simdjson::SUCCESS) {
+    for (const auto field : object) size = std::max(size, GetMaxNumberListSize(field.value));
+  }
+  return size;
 }
 
 // {"type": 1, "values": [...]}, or {"type": 0, "size": n, "indices": [...], "values": [...]}.
@@ -75,6 +92,7 @@ absl::Status DecodeNumbers(uint64_t row, simdjson::dom::array numbers, std::span
   for (const simdjson::dom::element element : numbers) {
     double value = 0;
     if (element.get(value) != simdjson::SUCCESS) {
+      output[index] = NAN;
       return MakeRowError(row, absl::StrCat("component ", index, " is not a number"));
     }
     output[index++] = static_cast<float>(value);
@@ -118,12 +136,15 @@ class JsonLinesReader final : public VectorReader {
     if (schema_.has_ids) id_field_ = columns[*selection.id_index].name;
     schema_.id_candidates = selection.id_candidates;
     ignores_ids_ = options.ignores_ids;
+    is_embedding_field_inferred_ = options.embedding_column.empty();
+    accepts_invalid_vectors_ = options.accepts_invalid_vectors;
     for (const std::string& name : options.attribute_columns) {
-      attribute_fields_.push_back({name, FindPartitionKey(path, name).value_or("")});
+      attribute_fields_.push_back({name, FindPartitionKey(path, name, options).value_or("")});
     }
     ASSIGN_OR_RETURN(const Embedding embedding, GetEmbedding(0, object));
     schema_.dimension = embedding.dimension;
-    return ValidateDimension(schema_.dimension);
+    RETURN_IF_ERROR(ValidateDimension(schema_.dimension));
+    return CheckOtherFields(0, object);
   }
 
   const VectorSchema& schema() const override { return schema_; }
@@ -150,6 +171,7 @@ class JsonLinesReader final : public VectorReader {
       if (line.empty()) return MakeRowError(row, "the file ends before this row");
       ASSIGN_OR_RETURN(const simdjson::dom::object object, ParseObject(row, line));
       RETURN_IF_ERROR(AppendEmbedding(row, object, batch.vectors));
+      RETURN_IF_ERROR(CheckOtherFields(row, object));
       if (!ignores_ids_) RETURN_IF_ERROR(AppendId(row, object, batch.ids));
       if (!attribute_fields_.empty()) batch.attribute_tuples.emplace_back();
       for (const AttributeField& field : attribute_fields_) {
@@ -173,6 +195,19 @@ class JsonLinesReader final : public VectorReader {
     if (error == simdjson::SUCCESS) return object;
     return MakeRowError(row, absl::StrCat("expected one JSON object on the line, in UTF-8 (",
                                           simdjson::error_message(error), ")"));
+  }
+
+  // The field with the embeddings may be null or missing in the first row.
+  absl::Status CheckOtherFields(uint64_t row, simdjson::dom::object object) const {
+    if (!is_embedding_field_inferred_) return absl::OkStatus();
+    std::vector<ColumnDescription> columns;
+    for (const auto [name, value] : object) {
+      columns.push_back({.name = std::string(name),
+                         .can_encode_vector = !value.is_number() && !value.is_bool(),
+                         .contains_vector = GetMaxNumberListSize(value) >= schema_.dimension});
+    }
+    const absl::Status status = CheckEmbeddingIsUnambiguous(columns, embedding_field_);
+    return status.ok() ? status : MakeRowError(row, status.message());
   }
 
   absl::StatusOr<Embedding> GetEmbedding(uint64_t row, simdjson::dom::object object) const {
@@ -202,7 +237,11 @@ class JsonLinesReader final : public VectorReader {
       return MakeRowDimensionError(row, embedding.dimension, schema_.dimension);
     }
     vectors.ResizeRows(vectors.row_count() + 1);
-    return DecodeEmbedding(row, embedding, vectors.row(vectors.row_count() - 1));
+    const std::span<float> vector = vectors.row(vectors.row_count() - 1);
+    const absl::Status status = DecodeEmbedding(row, embedding, vector);
+    const auto is_nan = [](float component) { return std::isnan(component); };
+    return accepts_invalid_vectors_ && std::ranges::any_of(vector, is_nan) ? absl::OkStatus()
+                                                                           : status;
   }
 
   absl::Status AppendId(uint64_t row, simdjson::dom::object object,
@@ -229,6 +268,8 @@ class JsonLinesReader final : public VectorReader {
   std::string embedding_field_;
   std::string id_field_ = "id";
   bool ignores_ids_ = false;
+  bool is_embedding_field_inferred_ = false;
+  bool accepts_invalid_vectors_ = false;
   std::vector<AttributeField> attribute_fields_;
 };
 

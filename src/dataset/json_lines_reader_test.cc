@@ -29,6 +29,42 @@ TEST_F(JsonLinesReaderTest, IgnoresNonFiniteNumbersInUnusedFields) {
   EXPECT_THAT(batch.ids, ElementsAre(7));
 }
 
+TEST_F(JsonLinesReaderTest, IgnoresLargeNumbersAndUnpairedSurrogatesInUnusedFields) {
+  ASSERT_OK_AND_ASSIGN(
+      const VectorBatch batch,
+      ReadBytes("a.json",
+                R"({"hash": 340282366920938463463374607431768211455, "score": -1e999,)"
+                R"( "title": "\ude00 \ud83d", "\ud83d\ude00": 18446744073709551615, "v": [1e-3]})",
+                {.id_column = "\U0001f600"}));
+  EXPECT_THAT(batch.ids, ElementsAre(UINT64_MAX));
+  EXPECT_THAT(GetValues(batch.vectors), ElementsAre(1e-3F));
+  EXPECT_THAT(ReadBytes("a.json", R"({"id": 18446744073709551616, "v": [1]})"),
+              IsInvalid("expected a 64-bit integer"));
+}
+
+TEST_F(JsonLinesReaderTest, RefusesAnInfiniteAttribute) {
+  const VectorReaderOptions options{.attribute_columns = {"price"}};
+  EXPECT_OK(ReadBytes("a.json", R"({"price": NaN, "v": [1]})", options));
+  EXPECT_THAT(ReadBytes("a.json", R"({"price": -Infinity, "v": [1]})", options),
+              IsInvalid("attribute 'price': -inf"));
+}
+
+TEST_F(JsonLinesReaderTest, RefusesToGuessTheEmbeddingField) {
+  for (const char* text :
+       {R"({"embedding": null, "bbox": [1, 2]})", R"({"embedding": "[1, 2, 3]", "bbox": [1, 2]})",
+        R"({"output": {"values": [1, 2, 3]}, "bbox": [1, 2]})",
+        "{\"bbox\": [1, 2]}\n{\"clip\": [1, 2, 3], \"bbox\": [1, 2]}"}) {
+    EXPECT_THAT(ReadBytes("a.jsonl", text), IsInvalid("set --embedding-column")) << text;
+    EXPECT_OK(ReadBytes("a.jsonl", text, {.embedding_column = "bbox"}));
+  }
+  for (const char* text :
+       {R"({"embedding": [1, 2], "boxes": [[1, 2, 3]], "image_embedding": null})",
+        "{\"v\": [1, 2], \"embedding_model\": \"m\", \"has_vector\": true}\n{\"v\": [1, 2], "
+        "\"tags\": [7]}"}) {
+    EXPECT_OK(ReadBytes("a.jsonl", text));
+  }
+}
+
 TEST_F(JsonLinesReaderTest, ReadsDenseAndSparseSparkVectors) {
   const std::string dense_row = R"({"v": {"type": 1, "values": [1, 2]}})"
                                 "\n";

@@ -1,23 +1,68 @@
 #include "dataset/json_text.h"
 
+#include <cmath>
+#include <cstdint>
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
 #include <absl/strings/strip.h>
 
+#include "dataset/scalar_type.h"
+
 namespace flashvec {
+namespace {
+
+constexpr size_t kUnicodeEscapeBytes = 6;
+constexpr uint32_t kFirstHighSurrogate = 0xd800;
+constexpr uint32_t kFirstLowSurrogate = 0xdc00;
+
+bool StartsWithSurrogate(std::string_view text, uint32_t first_code) {
+  uint32_t code = 0;
+  return text.starts_with("\\u") && absl::SimpleHexAtoi(text.substr(2, 4), &code) &&
+         code / 1024 == first_code / 1024;
+}
+
+// `json` starts with a backslash.
+std::string_view ConsumeEscape(std::string_view& json) {
+  const bool is_high = StartsWithSurrogate(json, kFirstHighSurrogate);
+  const bool is_pair =
+      is_high && StartsWithSurrogate(json.substr(kUnicodeEscapeBytes), kFirstLowSurrogate);
+  if (!is_pair && (is_high || StartsWithSurrogate(json, kFirstLowSurrogate))) {
+    json.remove_prefix(kUnicodeEscapeBytes);
+    return "\\ufffd";
+  }
+  const std::string_view escape = json.substr(0, is_pair ? 2 * kUnicodeEscapeBytes : 2);
+  json.remove_prefix(escape.size());
+  return escape;
+}
+
+std::string RewriteLiteral(std::string_view literal) {
+  double value = 0;
+  if (!absl::SimpleAtod(literal, &value)) return std::string(literal);
+  if (std::isnan(value)) return "null";
+  if (std::isinf(value)) return absl::StrCat(std::copysign(kJsonInfinity, value));
+  const bool is_integer = literal.find_first_of(".eE") == std::string_view::npos;
+  return absl::StrCat(literal, is_integer && !ParseId(literal).ok() ? ".0" : "");
+}
+
+}  // namespace
 
 std::string ReplaceNonFiniteNumbers(std::string_view json) {
   std::string result;
   bool is_in_string = false;
   while (!json.empty()) {
-    if (!is_in_string &&
-        (absl::ConsumePrefix(&json, "NaN") || absl::ConsumePrefix(&json, "Infinity") ||
-         absl::ConsumePrefix(&json, "-Infinity"))) {
-      result.append("null");
-      continue;
+    const std::string_view literal =
+        json.substr(0, is_in_string ? 0 : json.find_first_of("\"{}[],: \t\r\n"));
+    if (!literal.empty()) {
+      result.append(RewriteLiteral(literal));
+      json.remove_prefix(literal.size());
+    } else if (json[0] == '\\') {
+      result.append(ConsumeEscape(json));
+    } else {
+      if (json[0] == '"') is_in_string = !is_in_string;
+      result.push_back(json[0]);
+      json.remove_prefix(1);
     }
-    if (json[0] == '"') is_in_string = !is_in_string;
-    const std::string_view token = json.substr(0, json[0] == '\\' ? 2 : 1);
-    result.append(token);
-    json.remove_prefix(token.size());
   }
   return result;
 }

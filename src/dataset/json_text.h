@@ -5,8 +5,11 @@
 
 namespace flashvec {
 
-// Python's json module writes NaN, Infinity and -Infinity, which are not JSON. Returns `json` with
-// null for each of them that is outside a string.
+// Stands for an infinite number, which simdjson cannot represent.
+inline constexpr double kJsonInfinity = 1e308;
+
+// Rewrites what Python and JavaScript write but simdjson refuses: NaN as null, infinite numbers as
+// kJsonInfinity, integers beyond 64 bits as fractions, and unpaired surrogates as U+FFFD.
 std::string ReplaceNonFiniteNumbers(std::string_view json);
 
 }  // namespace flashvec

@@ -48,6 +48,17 @@ std::optional<ScalarType> GetComponentType(const std::shared_ptr<arrow::DataType
   return GetListScalarType(type->field(3)->type());
 }
 
+// Whether `type` has a list of fractions at any depth.
+bool ContainsFractionList(const std::shared_ptr<arrow::DataType>& type) {
+  const arrow::DataType& storage_type = GetStorageType(type);
+  return std::ranges::any_of(storage_type.fields(), [&](const auto& field) {
+    const arrow::Type::type id = field->type()->id();
+    return (storage_type.id() != arrow::Type::STRUCT &&
+            (arrow::is_floating(id) || arrow::is_decimal(id))) ||
+           ContainsFractionList(field->type());
+  });
+}
+
 // One row of a list array: `length` values from index `offset` of `values`.
 struct ListRow {
   const arrow::Array* values;
@@ -120,12 +131,12 @@ class ParquetReader final : public VectorReader {
  public:
   absl::Status Initialize(std::string_view path, const ByteSource& source,
                           const VectorReaderOptions& options) {
-    RETURN_IF_ERROR(table_.Open(source));
+    RETURN_IF_ERROR(table_.Open(source, options.max_decoder_bytes));
     // pandas cannot infer the column types of a part without rows.
     if (table_.row_count() == 0) return absl::OkStatus();
     RETURN_IF_ERROR(ResolveColumns(options));
     for (const std::string& name : options.attribute_columns) {
-      RETURN_IF_ERROR(OpenAttributeColumn(path, source, name));
+      RETURN_IF_ERROR(OpenAttributeColumn(path, source, name, options));
     }
     ASSIGN_OR_RETURN(const Embedding embedding, ReadEmbedding(0));
     schema_.dimension = embedding.dimension;
@@ -175,6 +186,8 @@ class ParquetReader final : public VectorReader {
     std::vector<ColumnDescription> columns = table_.DescribeColumns();
     for (size_t i = 0; i < fields.size(); ++i) {
       columns[i].is_number_list = GetComponentType(fields[i]->type()).has_value();
+      columns[i].can_encode_vector = !arrow::is_primitive(fields[i]->type()->id());
+      columns[i].contains_vector = ContainsFractionList(fields[i]->type());
     }
     ASSIGN_OR_RETURN(ColumnSelection selection, SelectColumns(columns, options));
     ASSIGN_OR_RETURN(schema_.element_type,
@@ -190,12 +203,12 @@ class ParquetReader final : public VectorReader {
   }
 
   absl::Status OpenAttributeColumn(std::string_view path, const ByteSource& source,
-                                   const std::string& name) {
+                                   const std::string& name, const VectorReaderOptions& options) {
     const arrow::FieldVector& fields = table_.fields();
     const auto field = std::ranges::find(fields, name, &arrow::Field::name);
     AttributeSource& attribute = attributes_.emplace_back(name);
     if (field == fields.end()) {
-      attribute.partition_key = FindPartitionKey(path, name);
+      attribute.partition_key = FindPartitionKey(path, name, options);
       if (attribute.partition_key) return absl::OkStatus();
       return MakeColumnError(table_.DescribeColumns(),
                              absl::StrCat("no column is named '", name, "'"));

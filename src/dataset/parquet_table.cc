@@ -24,13 +24,19 @@ namespace {
 
 using parquet::arrow::SchemaField;
 
-// Together they bound memory use whatever the size of a row group.
+// Together they bound memory use whatever the size of a row group, apart from one page.
 constexpr int64_t kDecodeBatchRowCount = 1024;
 constexpr int64_t kStreamBufferBytes = int64_t{4} << 20;
 
 // The Parquet library reports corrupt content as an I/O error, which a build would retry. Only an
 // error with an operating system or S3 cause is worth a retry.
 absl::Status FromParquet(const arrow::Status& status) {
+  // The library rethrows some failed allocations as I/O errors.
+  if (status.message().find("MemoryPool bytes_allocated cap exceeded") != std::string::npos) {
+    return absl::ResourceExhaustedError(
+        "its pages are too large for the memory limit; export it with smaller row groups, or raise "
+        "--worker-memory-mb");
+  }
   const bool is_transport_error =
       status.detail() != nullptr || status.message().find("AWS Error") != std::string::npos;
   if (status.ok() || is_transport_error) return FromArrow(status);
@@ -106,8 +112,10 @@ const char* GetValueBytes(const arrow::Array& array, int64_t index) {
          (array.offset() + index) * array.type()->byte_width();
 }
 
-absl::Status ParquetTable::Open(const ByteSource& source) {
-  parquet::ReaderProperties file_properties;
+absl::Status ParquetTable::Open(const ByteSource& source, int64_t max_decoder_bytes) {
+  counting_pool_ = std::make_unique<arrow::ProxyMemoryPool>(arrow::default_memory_pool());
+  capped_pool_ = std::make_unique<arrow::CappedMemoryPool>(counting_pool_.get(), max_decoder_bytes);
+  parquet::ReaderProperties file_properties(capped_pool_.get());
   file_properties.enable_buffered_stream();
   file_properties.set_buffer_size(kStreamBufferBytes);
   file_properties.set_page_checksum_verification(true);
@@ -116,7 +124,8 @@ absl::Status ParquetTable::Open(const ByteSource& source) {
   arrow_properties.set_batch_size(kDecodeBatchRowCount);
   parquet::arrow::FileReaderBuilder builder;
   RETURN_IF_ERROR(FromParquet(builder.Open(source.arrow_file(), file_properties)));
-  RETURN_IF_ERROR(FromParquet(builder.properties(arrow_properties)->Build(&file_)));
+  RETURN_IF_ERROR(FromParquet(
+      builder.memory_pool(capped_pool_.get())->properties(arrow_properties)->Build(&file_)));
 
   const parquet::FileMetaData& metadata = *file_->parquet_reader()->metadata();
   for (int group = 0; group < metadata.num_row_groups(); ++group) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include <absl/status/statusor.h>
+#include <arrow/memory_pool.h>
 #include <arrow/record_batch.h>
 #include <parquet/arrow/reader.h>
 
@@ -32,7 +33,8 @@ struct ArrowCell {
 // must be selected before the first read. Errors name the row but not the file.
 class ParquetTable {
  public:
-  absl::Status Open(const ByteSource& source);
+  // See VectorReaderOptions for `max_decoder_bytes`.
+  absl::Status Open(const ByteSource& source, int64_t max_decoder_bytes = INT64_MAX);
 
   uint64_t row_count() const { return row_group_starts_.back(); }
   // Ends with `row_count`.
@@ -55,6 +57,9 @@ class ParquetTable {
   absl::Status SeekToRow(uint64_t row);
   absl::Status OpenRowGroup(uint64_t row);
 
+  // The first pool counts this table's allocations, and the second limits them.
+  std::unique_ptr<arrow::ProxyMemoryPool> counting_pool_;
+  std::unique_ptr<arrow::CappedMemoryPool> capped_pool_;
   std::unique_ptr<parquet::arrow::FileReader> file_;
   arrow::FieldVector fields_;
   std::vector<uint64_t> row_group_starts_ = {0};

@@ -38,8 +38,12 @@ absl::StatusOr<std::unique_ptr<VectorReader>> OpenFormatReader(const InputFile& 
 // Adds what is common to all formats: canonical vectors, and the file's path in every error.
 class CanonicalizingReader final : public VectorReader {
  public:
-  CanonicalizingReader(std::unique_ptr<VectorReader> reader, std::string path, Metric metric)
-      : reader_(std::move(reader)), path_(std::move(path)), metric_(metric) {}
+  CanonicalizingReader(std::unique_ptr<VectorReader> reader, std::string path,
+                       const VectorReaderOptions& options)
+      : reader_(std::move(reader)),
+        path_(std::move(path)),
+        metric_(options.metric),
+        accepts_invalid_vectors_(options.accepts_invalid_vectors) {}
 
   const VectorSchema& schema() const override { return reader_->schema(); }
 
@@ -56,7 +60,7 @@ class CanonicalizingReader final : public VectorReader {
     ASSIGN_OR_RETURN(VectorBatch batch, reader_->ReadRows(range));
     for (size_t row = 0; row < batch.vectors.row_count(); ++row) {
       const absl::Status status = CanonicalizeVector(metric_, batch.vectors.row(row));
-      if (status.ok()) continue;
+      if (status.ok() || accepts_invalid_vectors_) continue;
       const bool was_narrowed = schema().element_type == ElementType::kFloat64;
       return MakeRowError(
           range.first_row + row,
@@ -68,6 +72,7 @@ class CanonicalizingReader final : public VectorReader {
   const std::unique_ptr<VectorReader> reader_;
   const std::string path_;
   const Metric metric_;
+  const bool accepts_invalid_vectors_;
 };
 
 absl::Status AppendBatch(VectorBatch batch, VectorBatch& result) {
@@ -94,7 +99,7 @@ absl::Status AppendBatch(VectorBatch batch, VectorBatch& result) {
 absl::StatusOr<std::unique_ptr<VectorReader>> VectorReader::Open(
     const InputFile& file, const VectorReaderOptions& options) {
   ASSIGN_OR_RETURN(auto reader, AddPathToError(OpenFormatReader(file, options), file.path));
-  return std::make_unique<CanonicalizingReader>(std::move(reader), file.path, options.metric);
+  return std::make_unique<CanonicalizingReader>(std::move(reader), file.path, options);
 }
 
 absl::StatusOr<std::vector<InputFile>> ExpandInputPattern(const InputFile& pattern) {

@@ -32,7 +32,8 @@ struct VectorReaderOptions {
   // Rows are returned in the canonical form for this metric (see CanonicalizeVector); kL2 leaves
   // the values as they are.
   Metric metric = kL2;
-  // Parquet and JSON Lines. Empty selects the only list of numbers in a row.
+  // Parquet and JSON Lines. Empty selects the only list of numbers in a row, unless another column
+  // is as likely to hold the embeddings in a form that cannot be read.
   std::string embedding_column;
   // Parquet and JSON Lines. Empty selects "id" if the file has it. Negative ids are stored as
   // their 64-bit two's complement.
@@ -41,6 +42,12 @@ struct VectorReaderOptions {
   bool ignores_ids = false;
   // Parquet and JSON Lines. A field that a JSON row lacks is null.
   std::vector<std::string> attribute_columns;
+  // The attributes whose partition directories hold strings, even where a value reads as a number.
+  std::vector<std::string> string_partition_columns;
+  // Returns vectors that CanonicalizeVector refuses, for a caller that reports them one by one.
+  bool accepts_invalid_vectors = false;
+  // Parquet. A file whose pages need more memory to decode a column is RESOURCE_EXHAUSTED.
+  int64_t max_decoder_bytes = std::numeric_limits<int64_t>::max();
 };
 
 struct VectorSchema {
