@@ -163,6 +163,14 @@ TEST_F(BuildInputTest, ChangeThatKeepsSizeAndTimeFailsTheBuild) {
               IsError(StatusCode::kFailedPrecondition, "vectors.fbin changed"));
 }
 
+TEST_F(BuildInputTest, EmptyPartThatIsFilledFailsTheBuild) {
+  pb::BuildSpec spec = MakeSpec(kL2, vectors_);
+  spec.add_inputs(WriteInputFile(GetPath("b.jsonl"), "").path);
+  const auto fill_part = [&] { WriteInputFile(spec.inputs(1), R"({"v": [1, 2, 3, 4]})"); };
+  EXPECT_THAT(Build(spec, RunAfterStage("pin", fill_part)),
+              IsError(StatusCode::kFailedPrecondition, "b.jsonl changed"));
+}
+
 TEST_F(BuildInputTest, TasksStartAtParquetRowGroups) {
   pb::BuildSpec spec;
   spec.add_inputs(

@@ -1,10 +1,14 @@
 #include "build/stages/input_files.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <filesystem>
 #include <map>
+#include <regex>
+#include <set>
 
-#include <absl/strings/ascii.h>
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 
 #include "dataset/export_completeness.h"
@@ -16,29 +20,69 @@
 namespace flashvec {
 namespace {
 
-// One numbered part may serve as the query sample. Any other query file is probably not of items.
+std::string GetScheme(const std::string& uri) { return uri.starts_with('/') ? "" : "s3://"; }
+
+// The parts of one export have paths that differ only in partition values, hashes and numbers.
+std::string MaskPartNumbers(const std::string& uri) {
+  static const std::regex kVariableText(R"(=[^/]*/|[-_./][0-9a-f]{4,}(?![[:alnum:]])|[-_./]?\d+)");
+  return std::regex_replace(uri, kVariableText, "#");
+}
+
+// The whole input, a file that --input names, or a numbered part may serve as the query sample. Any
+// other query file is probably not of items.
 absl::Status CheckQueriesAreNotItems(const pb::BuildSpec& spec,
-                                     const std::vector<std::string>& uris) {
+                                     const std::vector<std::string>& uris, ObjectStore& store) {
   const std::string& queries = spec.queries_file();
-  if (uris.size() == 1 || std::ranges::count(uris, queries) == 0 ||
-      std::ranges::count(spec.inputs(), queries) > 0 ||
-      std::ranges::any_of(std::filesystem::path(queries).stem().string(), absl::ascii_isdigit)) {
-    return absl::OkStatus();
+  if (queries.empty()) return absl::OkStatus();
+  std::set<std::string> named_inputs;
+  for (const std::string& input : spec.inputs()) named_inputs.insert(GetFileIdentity(input));
+  if (named_inputs.contains(GetFileIdentity(queries))) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const InputFile pattern, store.ResolveInput(queries));
+  ASSIGN_OR_RETURN(const auto paths, InputListing(pattern.filesystem).ExpandPattern(pattern.path));
+  std::set<std::string> query_files;
+  for (const std::string& path : paths)
+    query_files.insert(GetFileIdentity(GetScheme(queries) + path));
+
+  std::vector<std::string> item_uris;
+  std::vector<std::string> query_uris;
+  for (const std::string& uri : uris) {
+    const std::string identity = GetFileIdentity(uri);
+    const bool is_query_file = query_files.contains(identity) && !named_inputs.contains(identity);
+    (is_query_file ? query_uris : item_uris).push_back(uri);
   }
-  return absl::InvalidArgumentError(absl::StrFormat(
-      "the input includes the query file %s; move it or select the items with a glob, or to index "
-      "it, list each file in --input",
-      queries));
+  if (item_uris.empty() || query_uris.empty()) return absl::OkStatus();
+  std::set<std::string> item_series;
+  for (const std::string& uri : item_uris) item_series.insert(MaskPartNumbers(uri));
+  for (const std::string& uri : query_uris) {
+    if (item_series.contains(MaskPartNumbers(uri))) continue;
+    return absl::InvalidArgumentError(
+        absl::StrFormat("the input includes the query file %s; move it or select the items with a "
+                        "glob, or to index "
+                        "it, list each file in --input",
+                        uri));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
+
+std::string GetFileIdentity(const std::string& uri) {
+  struct stat status{};
+  if (!uri.starts_with('/') || stat(uri.c_str(), &status) != 0) return uri;
+  // Some network filesystems, which have no hard links, repeat inode numbers.
+  if (S_ISREG(status.st_mode) && status.st_nlink > 1)
+    return absl::StrCat(status.st_dev, ":", status.st_ino);
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::canonical(uri, error);
+  return error ? uri : path.string();
+}
 
 absl::StatusOr<InputUris> ListInputFiles(const pb::BuildSpec& spec, ObjectStore& store) {
   InputUris uris;
   std::map<std::string, InputListing> listing_by_scheme;
   for (const std::string& input : spec.inputs()) {
     ASSIGN_OR_RETURN(const InputFile pattern, store.ResolveInput(input));
-    const std::string scheme = input.starts_with('/') ? "" : "s3://";
+    const std::string scheme = GetScheme(input);
     InputListing& listing = listing_by_scheme.try_emplace(scheme, pattern.filesystem).first->second;
     ASSIGN_OR_RETURN(const std::vector<std::string> paths, listing.ExpandPattern(pattern.path));
     for (const std::string& path : paths) uris.selected.push_back(scheme + path);
@@ -54,12 +98,16 @@ absl::StatusOr<InputUris> ListInputFiles(const pb::BuildSpec& spec, ObjectStore&
     for (const auto& file : listing.skipped_files()) uris.skipped.push_back(scheme + file.path());
   }
 
-  std::erase(uris.selected, spec.ids_file());
+  if (!spec.ids_file().empty()) {
+    const std::string ids_file = GetFileIdentity(spec.ids_file());
+    std::erase_if(uris.selected,
+                  [&](const std::string& uri) { return GetFileIdentity(uri) == ids_file; });
+  }
+  const std::set<std::string> selected_uris(uris.selected.begin(), uris.selected.end());
   std::erase_if(uris.skipped, [&](const std::string& uri) {
-    return uri == spec.ids_file() || uri == spec.queries_file() ||
-           std::ranges::count(uris.selected, uri) > 0;
+    return uri == spec.ids_file() || uri == spec.queries_file() || selected_uris.contains(uri);
   });
-  RETURN_IF_ERROR(CheckQueriesAreNotItems(spec, uris.selected));
+  RETURN_IF_ERROR(CheckQueriesAreNotItems(spec, uris.selected, store));
   if (options.file_order() == v1::FILE_ORDER_NUMERIC) {
     std::ranges::stable_sort(uris.selected, {}, MakeNumericSortKey);
   }

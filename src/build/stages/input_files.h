@@ -18,6 +18,9 @@ struct InputUris {
   std::vector<std::string> skipped;
 };
 
+// Returns a key that is equal for the URIs of one file, also through symbolic and hard links.
+std::string GetFileIdentity(const std::string& uri);
+
 // Expands the inputs of `spec`. Returns INVALID_ARGUMENT for the files of a table format and for an
 // incomplete export, unless the input options allow them.
 absl::StatusOr<InputUris> ListInputFiles(const pb::BuildSpec& spec, ObjectStore& store);

@@ -40,6 +40,7 @@ absl::Status PinQueryLog(TaskContext& context, const pb::BuildLayout& layout) {
   // Unlike the input, a sample of queries need not be complete or ordered.
   pb::BuildSpec log_spec;
   log_spec.add_inputs(context.spec().queries_file());
+  log_spec.set_worker_memory_bytes(context.spec().worker_memory_bytes());
   v1::InputOptions& options = *log_spec.mutable_input_options();
   options.set_file_order(v1::FILE_ORDER_LISTED);
   options.set_use_row_index_ids(true);

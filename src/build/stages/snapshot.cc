@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <numeric>
 #include <set>
 #include <utility>
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 #include <arrow/filesystem/filesystem.h>
@@ -17,9 +19,11 @@
 #include "dataset/arrow_status.h"
 #include "dataset/export_completeness.h"
 #include "dataset/file_order.h"
+#include "dataset/format_reader.h"
 #include "dataset/id_reader.h"
 #include "dataset/pandas_index.h"
 #include "dataset/vector_reader.h"
+#include "index/attributes/attribute_tuple.h"
 #include "util/parallel.h"
 #include "util/status.h"
 #include "util/status_macros.h"
@@ -65,16 +69,20 @@ absl::Status CheckFileUnchanged(const pb::PinnedFile& pinned, ObjectStore& store
 }
 
 absl::StatusOr<std::unique_ptr<VectorReader>> OpenReader(const pb::Snapshot& snapshot,
-                                                         const std::string& uri,
-                                                         ObjectStore& store) {
+                                                         const std::string& uri, ObjectStore& store,
+                                                         int64_t max_decoder_bytes = INT64_MAX) {
   ASSIGN_OR_RETURN(const InputFile file, store.ResolveInput(uri));
   const auto& attributes = snapshot.attribute_columns();
+  const auto& string_columns = snapshot.string_partition_columns();
   // kL2 leaves the values as they are stored.
-  return VectorReader::Open(file, {.metric = kL2,
-                                   .embedding_column = snapshot.embedding_column(),
-                                   .id_column = snapshot.id_column(),
-                                   .ignores_ids = snapshot.ignores_id_column(),
-                                   .attribute_columns = {attributes.begin(), attributes.end()}});
+  return VectorReader::Open(
+      file, {.metric = kL2,
+             .embedding_column = snapshot.embedding_column(),
+             .id_column = snapshot.id_column(),
+             .ignores_ids = snapshot.ignores_id_column(),
+             .attribute_columns = {attributes.begin(), attributes.end()},
+             .string_partition_columns = {string_columns.begin(), string_columns.end()},
+             .max_decoder_bytes = max_decoder_bytes});
 }
 
 struct InspectedFile {
@@ -84,9 +92,9 @@ struct InspectedFile {
 };
 
 absl::Status InspectFile(const pb::Snapshot& snapshot, const std::string& uri, ObjectStore& store,
-                         InspectedFile& result) {
+                         int64_t max_decoder_bytes, InspectedFile& result) {
   ASSIGN_OR_RETURN(*result.file.mutable_file(), PinFile(uri, store));
-  ASSIGN_OR_RETURN(const auto reader, OpenReader(snapshot, uri, store));
+  ASSIGN_OR_RETURN(const auto reader, OpenReader(snapshot, uri, store, max_decoder_bytes));
   result.schema = reader->schema();
   if (result.schema.dimension == 0) return absl::OkStatus();
   ASSIGN_OR_RETURN(const auto ranges, reader->SplitRows(GetRangeRowCount(result.schema.dimension)));
@@ -99,6 +107,36 @@ absl::Status InspectFile(const pb::Snapshot& snapshot, const std::string& uri, O
     result.row_count += range.row_count;
   }
   return absl::OkStatus();
+}
+
+// Opening a Parquet file decodes its first page, which may be a whole row group. The threads share
+// half of `memory_bytes`, and the files that need more are opened again by fewer threads.
+absl::StatusOr<std::vector<InspectedFile>> InspectFiles(const pb::Snapshot& snapshot,
+                                                        const std::vector<std::string>& uris,
+                                                        uint64_t memory_bytes, ObjectStore& store) {
+  std::vector<InspectedFile> files(uris.size());
+  std::vector<absl::Status> statuses(uris.size(), absl::ResourceExhaustedError(""));
+  for (size_t thread_count = kFileThreadCount; thread_count > 0; thread_count /= 4) {
+    const auto max_decoder_bytes = static_cast<int64_t>(memory_bytes / 2 / thread_count);
+    RunInParallel(uris.size(), thread_count, [&](size_t index) {
+      if (!absl::IsResourceExhausted(statuses[index])) return;
+      statuses[index] = InspectFile(snapshot, uris[index], store, max_decoder_bytes, files[index]);
+    });
+  }
+  for (const absl::Status& status : statuses) RETURN_IF_ERROR(status);
+  return files;
+}
+
+// An attribute has one type, so month=10 is a string if month=01 is.
+void FindStringPartitionColumns(const std::vector<std::string>& uris, pb::Snapshot& snapshot) {
+  for (const std::string& column : snapshot.attribute_columns()) {
+    std::set<std::string_view> type_names;
+    for (const std::string& uri : uris) {
+      const std::string key = FindPartitionKey(uri, column).value_or("");
+      if (!key.empty()) type_names.insert(GetKeyTypeName(key));
+    }
+    if (type_names.size() > 1) snapshot.add_string_partition_columns(column);
+  }
 }
 
 // Row indices must not silently replace ids that a file holds under another name.
@@ -143,11 +181,14 @@ absl::Status AppendFile(InspectedFile inspected, pb::Snapshot& snapshot) {
 // For an input whose ids depend on the positions of its rows.
 absl::Status CheckRowPositions(const pb::Snapshot& snapshot, v1::FileOrder file_order) {
   std::vector<std::string> uris;
-  std::set<std::string_view> distinct_uris;
+  std::map<std::string, std::string> uri_by_identity;
   for (const pb::SnapshotFile& file : snapshot.files()) {
     uris.push_back(file.file().uri());
-    if (distinct_uris.insert(file.file().uri()).second) continue;
-    return absl::InvalidArgumentError(absl::StrCat("--input selects ", uris.back(), " twice"));
+    const auto [entry, is_new] = uri_by_identity.emplace(GetFileIdentity(uris.back()), uris.back());
+    if (is_new) continue;
+    return absl::InvalidArgumentError(
+        absl::StrCat("--input selects ", uris.back(), " twice",
+                     entry->second == uris.back() ? "" : ", also as " + entry->second));
   }
   return file_order == v1::FILE_ORDER_UNSPECIFIED ? CheckFileOrderIsUnambiguous(uris)
                                                   : absl::OkStatus();
@@ -156,7 +197,7 @@ absl::Status CheckRowPositions(const pb::Snapshot& snapshot, v1::FileOrder file_
 // A .json file next to other vector files is metadata, unless it has vectors like theirs.
 absl::Status CheckHoldsNoVectors(const pb::Snapshot& snapshot, const std::string& uri,
                                  ObjectStore& store) {
-  if (!uri.ends_with(".json")) return absl::OkStatus();
+  if (!absl::EndsWithIgnoreCase(uri, ".json")) return absl::OkStatus();
   const auto reader = OpenReader(snapshot, uri, store);
   if (absl::IsInvalidArgument(reader.status())) return absl::OkStatus();
   RETURN_IF_ERROR(reader.status());
@@ -249,12 +290,17 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore&
   }
   snapshot.set_ignores_id_column(!spec.ids_file().empty() || options.use_row_index_ids());
   ASSIGN_OR_RETURN(const InputUris uris, ListInputFiles(spec, store));
-  std::vector<InspectedFile> files(uris.selected.size());
-  RETURN_IF_ERROR(ForEachFile(files.size(), [&](size_t index) {
-    return InspectFile(snapshot, uris.selected[index], store, files[index]);
-  }));
+  FindStringPartitionColumns(uris.selected, snapshot);
+  const uint64_t memory_bytes =
+      spec.worker_memory_bytes() > 0 ? spec.worker_memory_bytes() : UINT64_MAX;
+  ASSIGN_OR_RETURN(std::vector<InspectedFile> files,
+                   InspectFiles(snapshot, uris.selected, memory_bytes, store));
   for (InspectedFile& file : files) {
-    if (file.row_count > 0) RETURN_IF_ERROR(AppendFile(std::move(file), snapshot));
+    if (file.row_count == 0) {
+      *snapshot.add_empty_files() = file.file.file();
+    } else {
+      RETURN_IF_ERROR(AppendFile(std::move(file), snapshot));
+    }
   }
   if (snapshot.vector_count() == 0) {
     return absl::InvalidArgumentError(absl::StrCat("the input has no rows: ", spec.inputs(0)));
@@ -276,6 +322,9 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore&
 absl::Status CheckSnapshotUnchanged(const pb::Snapshot& snapshot, ObjectStore& store) {
   if (snapshot.is_stored()) return absl::OkStatus();
   if (snapshot.has_ids_file()) RETURN_IF_ERROR(CheckFileUnchanged(snapshot.ids_file(), store));
+  RETURN_IF_ERROR(ForEachFile(snapshot.empty_files().size(), [&](size_t index) {
+    return CheckFileUnchanged(snapshot.empty_files(static_cast<int>(index)), store);
+  }));
   return ForEachFile(snapshot.files().size(), [&](size_t index) {
     return CheckFileUnchanged(snapshot.files(static_cast<int>(index)).file(), store);
   });
@@ -284,6 +333,7 @@ absl::Status CheckSnapshotUnchanged(const pb::Snapshot& snapshot, ObjectStore& s
 std::vector<pb::Snapshot> SplitSnapshot(const pb::Snapshot& snapshot, uint64_t min_row_count) {
   pb::Snapshot empty_part = snapshot;
   empty_part.clear_files();
+  empty_part.clear_empty_files();
   std::vector<pb::Snapshot> parts;
   uint64_t part_row_count = min_row_count;
   for (const pb::SnapshotFile& file : snapshot.files()) {
