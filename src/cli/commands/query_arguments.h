@@ -28,6 +28,8 @@ struct QueryArguments {
 
 void AddQueryOptions(CLI::App& command, QueryArguments& arguments);
 
-absl::StatusOr<Matrix> ReadQueries(const QueryArguments& arguments);
+// See VectorReaderOptions for `accepts_invalid_vectors`.
+absl::StatusOr<Matrix> ReadQueries(const QueryArguments& arguments,
+                                   bool accepts_invalid_vectors = false);
 
 }  // namespace flashvec

@@ -10,6 +10,7 @@
 #include "cli/commands/id_arguments.h"
 #include "cli/commands/query_arguments.h"
 #include "cli/output/result_writer.h"
+#include "dataset/vector_reader.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 
@@ -46,15 +47,25 @@ CommandResult MakeResult(const SearchArguments& arguments, size_t query_count, s
                                                             failed_count, query_count))};
 }
 
+absl::Status CheckOutputIsNotInput(const SearchArguments& arguments) {
+  const auto check_file = [&](const std::string& path, std::string_view option) {
+    if (std::error_code missing; !std::filesystem::equivalent(arguments.output, path, missing))
+      return absl::OkStatus();
+    return absl::InvalidArgumentError(
+        absl::StrFormat("--output would overwrite %s: %s", option, arguments.output));
+  };
+  ASSIGN_OR_RETURN(const auto files,
+                   ExpandInputPattern(MakeLocalFile(arguments.query.queries_file)));
+  for (const InputFile& file : files) RETURN_IF_ERROR(check_file(file.path, "--queries"));
+  return check_file(arguments.exclude_ids_file, "--exclude-ids");
+}
+
 absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
                                         const SearchArguments& arguments) {
-  if (std::error_code missing;
-      std::filesystem::equivalent(arguments.output, arguments.query.queries_file, missing)) {
-    return absl::InvalidArgumentError("--output would overwrite --queries: " +
-                                      arguments.output.string());
-  }
+  RETURN_IF_ERROR(CheckOutputIsNotInput(arguments));
   ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
-  ASSIGN_OR_RETURN(const Matrix queries, ReadQueries(arguments.query));
+  ASSIGN_OR_RETURN(const Matrix queries,
+                   ReadQueries(arguments.query, /*accepts_invalid_vectors=*/true));
   ASSIGN_OR_RETURN(const auto exclude_ids,
                    ReadIdArguments({}, arguments.exclude_ids_file, arguments.id_column));
   ASSIGN_OR_RETURN(const auto transport, cluster.ConnectToNodes(arguments.query.front_end, 1));
