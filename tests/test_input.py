@@ -136,9 +136,106 @@ def test_id_lists_as_text_csv_and_parquet(cluster, tmp_path):
     (tmp_path / "a.txt").write_text("1003\n1007\n")
     (tmp_path / "a.csv").write_text("user, item\n1001, 1003\n1002, 1007\n")
     write_table(tmp_path / "a.parquet", {"item_id": [1003, 1007], "__index_level_0__": [3, 7]})
-    for name, id_column in (("a.txt", None), ("a.csv", "item"), ("a.parquet", None)):
+    write_table(tmp_path / "b.parquet", {"item_id": [1003, 1007], "__index_level_0__": [0, 1]})
+    write_table(tmp_path / "c.parquet", {"is_paid": [0, 1], "__index_level_0__": [1003, 1007]})
+    (tmp_path / "b.csv").write_text(",seller_id\n1003,1001\n1007,1002\n")
+    for name in ("a.parquet", "c.parquet", "b.csv"):
+        assert "set --id-column" in cluster.run_failing("deny", "items", ids=tmp_path / name)
+    for name, id_column in (
+        ("a.txt", None),
+        ("a.csv", "item"),
+        ("a.parquet", "item_id"),
+        ("b.parquet", None),
+        ("c.parquet", "__index_level_0__"),
+        ("b.csv", "__index_level_0__"),
+    ):
         rows = cluster.search("items", queries, 1, exclude_ids=tmp_path / name, id_column=id_column)
         assert set(IDS) - {row["ids"][0] for row in rows} == {1003, 1007}
         cluster.run("deny", "items", ids=tmp_path / name, id_column=id_column)
         assert set(IDS) - set(search_ids(cluster)) == {1003, 1007}
         cluster.run("allow", "items", ids=tmp_path / name, id_column=id_column)
+
+
+def test_search_does_not_overwrite_its_inputs(cluster, tmp_path):
+    queries = write_table(tmp_path / "queries/part-0.parquet", {"v": list(VECTORS)})
+    cluster.build("items", queries, **OPTIONS)
+    excluded = write_table(tmp_path / "excluded.parquet", {"id": [1]})
+    for pattern in (queries.parent, queries.parent / "*.parquet"):
+        for output in (queries, excluded):
+            contents = output.read_bytes()
+            options = {"queries": pattern, "k": 1, "exclude_ids": excluded, "output": output}
+            assert "would overwrite" in cluster.run_failing("search", "items", **options)
+            assert output.read_bytes() == contents
+
+
+def test_search_writes_an_error_row_for_a_non_finite_query(cluster, tmp_path):
+    cluster.build("items", write_table(tmp_path / "a.parquet", {"v": list(VECTORS)}), **OPTIONS)
+    queries = VECTORS[:3].copy()
+    queries[1, 2] = np.nan
+    np.save(tmp_path / "q.npy", queries)
+    (tmp_path / "q.jsonl").write_text("\n".join(json.dumps({"v": v}) for v in queries.tolist()))
+    for name in ("q.npy", "q.jsonl"):
+        output = tmp_path / f"{name}.results.jsonl"
+        cluster.run_failing(
+            "search", "items", queries=tmp_path / name, k=1, output=output, timeout_ms=60_000
+        )
+        rows = [json.loads(line) for line in output.read_text().splitlines()]
+        assert [rows[0]["ids"], rows[2]["ids"]] == [[0], [2]]
+        assert "component 2" in str(rows[1]["error"])
+
+
+@pytest.mark.parametrize(
+    ("query_file", "pattern"),
+    [("queries_1k", "queries_1k.parquet"), ("queries/part-0", "queries"), ("queries", "quer*")],
+)
+def test_query_files_among_the_input_are_refused(cluster, tmp_path, query_file, pattern):
+    for name in ("part-0", query_file):
+        write_table(tmp_path / f"{name}.parquet", {"v": list(VECTORS)})
+    assert "includes the query file" in get_refusal(cluster, tmp_path, queries=tmp_path / pattern)
+
+
+def test_one_part_or_the_whole_input_may_be_the_query_sample(cluster, tmp_path):
+    for number, part in enumerate(np.split(VECTORS, 2)):
+        np.save(tmp_path / f"part-{number}.npy", part)
+    for pattern in ("part-1.npy", "*.npy"):
+        assert build_and_search_ids(cluster, tmp_path, queries=tmp_path / pattern) == ROW_INDICES
+
+
+def test_file_reached_twice_through_a_link_is_refused(cluster, tmp_path):
+    path = write_table(tmp_path / "day1/a.parquet", {"v": list(VECTORS)})
+    (tmp_path / "latest").symlink_to("day1")
+    assert f"twice, also as {path}" in get_refusal(cluster, tmp_path)
+    (tmp_path / "day1/b.parquet").hardlink_to(path)
+    assert f"twice, also as {path}" in get_refusal(cluster, tmp_path / "day1")
+
+
+def test_unreadable_embedding_column_is_not_replaced_by_another_list(cluster, tmp_path):
+    rows = VECTORS.tolist()
+    for name, embeddings in (
+        ("embedding", [[row] for row in rows]),
+        ("embedding", [json.dumps(row) for row in rows]),
+        ("title_embedding", [row.tobytes() for row in VECTORS]),
+        ("output", [{"model": "m", "values": row} for row in rows]),
+    ):
+        path = write_table(tmp_path / "a.parquet", {"id": IDS, name: embeddings, "bbox": rows})
+        assert "set --embedding-column" in get_refusal(cluster, path)
+    assert build_and_search_ids(cluster, path, embedding_column="bbox") == IDS
+
+
+def test_partition_values_of_mixed_types_are_strings(cluster, tmp_path):
+    for month, rows in (("09", slice(60)), ("10", slice(60, None))):
+        columns = {"id": IDS[rows], "v": list(VECTORS[rows])}
+        write_table(tmp_path / f"month={month}/a.parquet", columns)
+    cluster.build("months", tmp_path, attribute_columns="month", **OPTIONS)
+    result = cluster.connect().search(
+        "months", VECTORS[70], k=1, filter={"month": "10"}, timeout=60
+    )
+    assert list(result.ids) == [IDS[70]]
+
+
+def test_parquet_page_beyond_the_worker_memory_is_refused(cluster, tmp_path):
+    path = tmp_path / "a.parquet"
+    vectors = pa.FixedSizeListArray.from_arrays(np.ones(36 << 20, np.float32), 4096)
+    options = {"compression": "zstd", "use_dictionary": False, "data_page_size": 1 << 30}
+    pq.write_table(pa.table({"v": vectors}), path, **options)
+    assert "pages are too large" in get_refusal(cluster, path, worker_memory_mb=256)
