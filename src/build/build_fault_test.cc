@@ -7,16 +7,21 @@
 #include <utility>
 #include <vector>
 
+#include <absl/strings/str_format.h>
+#include <absl/strings/str_join.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "build/run_task.h"
 #include "build/task/build_error.h"
+#include "build/task/record_format.h"
 #include "build/task/task_objects.h"
 #include "build/testing/build_fixture.h"
 #include "build/verification/verify_version.h"
 #include "dataset/testing/dataset_files.h"
 #include "flashvec/internal/build_task.pb.h"
+#include "index/encoding/list_layout.h"
+#include "index/encoding/packed_ids.h"
 #include "storage/objects/version_files.h"
 #include "util/hash.h"
 #include "util/status.h"
@@ -276,6 +281,89 @@ TEST_F(BuildFaultTest, VectorChangedUnderAValidChecksumBlocksPublication) {
   };
   EXPECT_THAT(BuildWithFault("store-rows", change_component),
               IsError(StatusCode::kFailedPrecondition, "stored rows"));
+}
+
+class SwappedEntriesTest : public BuildFaultTest {
+ protected:
+  // Every row has its own attribute value.
+  SwappedEntriesTest() {
+    const Matrix vectors = MakeGaussianMatrix(kRowCount, 4);
+    std::string text;
+    for (size_t row = 0; row < kRowCount; ++row) {
+      absl::StrAppendFormat(&text, "{\"id\": %d, \"price\": %d, \"v\": [%s]}\n", row, 40 * row,
+                            absl::StrJoin(vectors.row(row), ","));
+    }
+    spec_.clear_ids_file();
+    spec_.clear_shuffle_fan_out();
+    spec_.set_inputs(0, WriteInputFile(GetPath("items.jsonl"), text).path);
+    spec_.mutable_input_options()->add_attribute_columns("price");
+  }
+
+  // Applies `change` to the first list, and repairs its checksum.
+  absl::StatusOr<LocalBuild> BuildWithChangedList(
+      const std::function<void(const Codec&, char*)>& change) {
+    pb::Codec codec_proto;
+    return Build(
+        spec_, {.on_stage_complete = [&](const StagePlan& plan, StageResults& results) {
+          if (plan.name == "train") {
+            RewriteBlob(*store_, results[0], pb::BLOB_CODEC, [&](std::span<char> bytes) {
+              EXPECT_TRUE(
+                  codec_proto.ParseFromString(std::string_view(bytes.data(), bytes.size())));
+            });
+          }
+          if (plan.name != "pack") return;
+          const Codec codec = Codec::FromProto(codec_proto).value();
+          RewriteBlob(*store_, results[0], pb::BLOB_LISTS, [&](std::span<char> lists) {
+            change(codec, lists.data());
+            StoreUnaligned(ComputeListChecksum(lists.first(codec.list_bytes())), lists.data());
+          });
+        }});
+  }
+};
+
+TEST_F(SwappedEntriesTest, VectorsInAListBlockPublication) {
+  const auto swap_codes = [](const Codec& codec, char* list) {
+    for (size_t offset = 0; offset < GetCodeBytes(codec.ToProto()); offset += 4) {
+      char* column = list + ListLayout::kCodesOffset + offset * codec.list_capacity();
+      std::swap_ranges(column, column + 4, column + 4);
+    }
+  };
+  for (const Encoding encoding : {kRawEncoding, kResidualEncoding}) {
+    spec_.set_encoding(encoding);
+    EXPECT_THAT(BuildWithChangedList(swap_codes),
+                IsError(StatusCode::kFailedPrecondition, "list 0:0 does not encode"));
+  }
+}
+
+TEST_F(SwappedEntriesTest, AttributesInAListBlockPublication) {
+  const auto swap_attributes = [](const Codec& codec, char* list) {
+    char* codes = list + codec.layout().attribute_offsets[0];
+    const size_t bit_count = GetIdWidth(codec.ToProto().attributes(0).max_code());
+    const uint64_t difference =
+        ReadPackedId(codes, bit_count, 0) ^ ReadPackedId(codes, bit_count, 1);
+    StoreUnaligned(LoadUnaligned<uint64_t>(codes) ^ difference ^ (difference << bit_count), codes);
+  };
+  EXPECT_THAT(BuildWithChangedList(swap_attributes),
+              IsError(StatusCode::kFailedPrecondition, "list 0:0 does not encode"));
+}
+
+TEST_F(SwappedEntriesTest, SpillCopiesBlockPublication) {
+  // The offsets and sizes of the vector and of the attribute tuple in a payload.
+  for (const std::pair<int, int>& field : {std::pair(8, 16), std::pair(24, 10)}) {
+    const auto swap_fields = [&](std::span<char> segment) {
+      std::string_view rest(segment.data(), segment.size());
+      const auto consume_field = [&] {
+        return &segment[ConsumeRecord(rest)->payload.data() - segment.data() + field.first];
+      };
+      char* first = consume_field();
+      std::swap_ranges(first, first + field.second, consume_field());
+    };
+    const auto change_proposals = [&](StageResults& results) {
+      RewriteBlob(*store_, results[0], pb::BLOB_PROPOSALS, swap_fields);
+    };
+    EXPECT_THAT(BuildWithFault("spill", change_proposals),
+                IsError(StatusCode::kFailedPrecondition, "spill copies"));
+  }
 }
 
 TEST_F(BuildFaultTest, RecomputedPinOfChangedFilesFailsTheBuild) {

@@ -157,6 +157,21 @@ absl::Status SetRowDigest(BuildHistory& history, pb::StoredRows& stored_rows) {
   return absl::OkStatus();
 }
 
+// The verify stage has compared the lists with the stored rows and with these copies of them.
+absl::Status CheckSpillCopies(BuildHistory& history) {
+  ASSIGN_OR_RETURN(const StageOutput* verify, history.GetOutput(pb::STAGE_VERIFY));
+  pb::MultisetDigest sent_rows;
+  pb::MultisetDigest received_rows;
+  for (const pb::TaskSummary& summary : verify->summaries) {
+    MergeDigest(summary.sent_row_digest(), sent_rows);
+    MergeDigest(summary.received_row_digest(), received_rows);
+  }
+  if (AreDigestsEqual(sent_rows, received_rows)) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrCat(
+      "the ", received_rows.count(), " spill copies that partitions received are not the ",
+      sent_rows.count(), " copies of stored rows that they sent"));
+}
+
 }  // namespace
 
 absl::StatusOr<pb::VersionManifest> DescribeLists(BuildHistory& history) {
@@ -199,6 +214,7 @@ absl::StatusOr<pb::VersionManifest> AssembleDraftManifest(BuildHistory& history)
       !AreDigestsEqual(manifest.stored_rows().row_digest(), scan.row_digest())) {
     return absl::FailedPreconditionError("the stored rows are not the rows of the input snapshot");
   }
+  if (!spec.has_base_manifest()) RETURN_IF_ERROR(CheckSpillCopies(history));
   manifest.set_format_version(kFormatVersion);
   manifest.set_index(spec.index());
   manifest.set_version(spec.version());

@@ -1,6 +1,10 @@
+#include <bit>
+#include <numeric>
 #include <string>
 #include <utility>
 #include <vector>
+
+#include <absl/strings/str_cat.h>
 
 #include "build/planning/stage_builder.h"
 #include "build/stages/attributes.h"
@@ -55,13 +59,33 @@ std::string EncodeLists(const Codec& codec, uint64_t list_set_id, const VectorRe
   return lists;
 }
 
+// The preconditions of FillLists and EncodeList that a faulty spill task could break.
+absl::Status ValidateProposals(const Codec& codec, const pb::ListModel& model,
+                               const ReceivedProposals& received) {
+  std::vector<size_t> primary_counts(
+      std::reduce(model.group_sizes().begin(), model.group_sizes().end()));
+  for (const EntryProposal& proposal : received.proposals) {
+    const uint64_t id = received.records.ids[proposal.row];
+    const uint32_t list_index = proposal.list.index;
+    if (std::cmp_greater(std::bit_width(id), codec.id_bits()) ||
+        list_index >= primary_counts.size() ||
+        (proposal.is_primary && ++primary_counts[list_index] > codec.list_capacity())) {
+      return MakeMalformedRecordError(
+          absl::StrCat("list ", proposal.list.partition, ":", list_index, " cannot hold id ", id));
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status PackPartition(const Codec& codec, uint32_t partition, TaskContext& context,
                            std::string& router_sections, pb::PartitionGraph& graph) {
   ASSIGN_OR_RETURN(const auto model, context.ReadMessage<pb::ListModel>(pb::BLOB_MODEL, partition));
   ASSIGN_OR_RETURN(const auto shifts,
                    context.ReadMessage<pb::RoutingShifts>(pb::BLOB_ROUTING_SHIFTS, partition));
   ASSIGN_OR_RETURN(ReceivedProposals received, ReadProposals(context, partition));
-  auto& [records, proposals] = received;
+  RETURN_IF_ERROR(ValidateProposals(codec, model, received));
+  const VectorRecords& records = received.records;
+  std::vector<EntryProposal>& proposals = received.proposals;
   PartitionLayout layout = FillLists(GetClusteringOptions(context.spec(), codec.ToProto()), model,
                                      shifts, proposals, records.vectors);
   const std::vector<uint64_t> attribute_codes =
@@ -104,6 +128,8 @@ absl::StatusOr<StagePlan> PlanPackStage(BuildHistory& history) {
                        {model_blobs, search->blobs.Find(pb::BLOB_TRAINING_QUERIES),
                         price->blobs.Find(pb::BLOB_LIST_STATE)});
   StageBuilder stage(history, pb::STAGE_PACK);
+  // The verify stage reads the proposals again.
+  for (const pb::Blob& blob : spill->blobs.GetAll()) stage.RetainBlob(blob);
   stage.SetCostBlobs(spill->blobs.Find(pb::BLOB_PROPOSALS));
   stage.AddKeyedTasks(pb::TASK_PACK, model_blobs.size(), [&](pb::TaskInput& task) {
     task.set_list_set_id(list_set_id);

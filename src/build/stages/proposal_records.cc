@@ -6,6 +6,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "build/verification/multiset_digest.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -24,6 +25,17 @@ absl::Status ParseProposals(std::string_view bytes, uint32_t partition, uint32_t
   return absl::OkStatus();
 }
 
+// `proposals` are ordered by list.
+size_t CountOtherPartitions(std::span<const EntryProposal> proposals, uint32_t own_partition) {
+  size_t count = 0;
+  for (size_t index = 0; index < proposals.size(); ++index) {
+    const uint32_t partition = proposals[index].list.partition;
+    if (index > 0 && partition == proposals[index - 1].list.partition) continue;
+    if (partition != own_partition) ++count;
+  }
+  return count;
+}
+
 }  // namespace
 
 absl::Status WriteProposals(uint32_t partition, const VectorRecords& records,
@@ -36,9 +48,11 @@ absl::Status WriteProposals(uint32_t partition, const VectorRecords& records,
     const auto row_end = std::ranges::find_if(
         next, proposals.end(), [row](const EntryProposal& other) { return other.row != row; });
     std::ranges::sort(next, row_end, {}, &EntryProposal::list);
+    const size_t other_partition_count = CountOtherPartitions({next, row_end}, partition);
     while (next != row_end) {
       const uint32_t destination = next->list.partition;
       payload = destination == partition ? "" : records.payloads[row];
+      if (destination == partition) AppendVarint(other_partition_count, payload);
       for (; next != row_end && next->list.partition == destination; ++next) {
         AppendVarint(2 * uint64_t{next->list.index} + (next->is_primary ? 1 : 0), payload);
         AppendValue(next->utility, payload);
@@ -63,12 +77,18 @@ absl::StatusOr<ReceivedProposals> ReadProposals(const TaskContext& context, uint
   const int attribute_count = context.spec().input_options().attribute_columns_size();
   const size_t vector_bytes = context.GetVectorFormat().payload_bytes();
   for (uint32_t row = 0; row < received.records.payloads.size(); ++row) {
-    std::string_view bytes = received.records.payloads[row].substr(vector_bytes);
+    const std::string_view payload = received.records.payloads[row];
+    std::string_view bytes = payload.substr(vector_bytes);
     RETURN_IF_ERROR(ConsumeAttributeTuple(attribute_count, bytes).status());
+    const uint64_t row_hash = HashBytes(payload.substr(0, payload.size() - bytes.size()));
     // A stored row without proposals gets no primary entry, which the verify stage finds.
-    if (bytes.empty() && !own_rest.empty()) {
+    if (!bytes.empty()) {
+      AddToDigest(row_hash, received.received_row_digest);
+    } else if (!own_rest.empty()) {
       ASSIGN_OR_RETURN(const Record record, ConsumeRecord(own_rest));
       bytes = record.payload;
+      ASSIGN_OR_RETURN(const uint64_t other_partition_count, ConsumeVarint(bytes));
+      AddToDigest(row_hash, received.sent_row_digest, other_partition_count);
     }
     RETURN_IF_ERROR(ParseProposals(bytes, partition, row, received.proposals));
   }

@@ -1,7 +1,7 @@
 // The payload of BLOB_PROPOSALS: a vector record followed by its proposals to the lists of one
 // partition, each a varint of 2 * list index + is_primary and a float32 utility. Proposals to the
 // vector's own partition need no vector: BLOB_OWN_PROPOSALS has a record of them for each stored
-// row.
+// row, which starts with a varint of the number of other partitions that the row was sent to.
 #pragma once
 
 #include <cstdint>
@@ -26,6 +26,10 @@ struct ReceivedProposals {
   VectorRecords records;
   // By ascending row of `records`.
   std::vector<EntryProposal> proposals;
+  // See TaskSummary. Over all partitions, they are equal if every vector that was sent has the id,
+  // components and attributes of a stored row.
+  pb::MultisetDigest sent_row_digest;
+  pb::MultisetDigest received_row_digest;
 };
 
 absl::StatusOr<ReceivedProposals> ReadProposals(const TaskContext& context, uint32_t partition);

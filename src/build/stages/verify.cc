@@ -2,6 +2,8 @@
 #include <utility>
 
 #include "build/planning/stage_builder.h"
+#include "build/stages/attributes.h"
+#include "build/stages/proposal_records.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
 #include "build/task/stored_rows.h"
@@ -16,6 +18,8 @@ namespace flashvec {
 absl::StatusOr<StagePlan> PlanVerifyStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const pb::Blob codec, GetCodecBlob(history));
   ASSIGN_OR_RETURN(const StageOutput* pack, history.GetOutput(pb::STAGE_PACK));
+  ASSIGN_OR_RETURN(const StageOutput* spill, history.GetOutput(pb::STAGE_SPILL));
+  ASSIGN_OR_RETURN(const BlobSet* stored_rows, GetStoredRowBlobs(history));
   const size_t partition_count = pack->blobs.Find(pb::BLOB_LISTS).size();
   StageBuilder stage(history, pb::STAGE_VERIFY);
   // The longest task starts first.
@@ -23,11 +27,15 @@ absl::StatusOr<StagePlan> PlanVerifyStage(BuildHistory& history) {
   router.set_key_count(partition_count);
   AddBlobs(pack->blobs.Find(pb::BLOB_ROUTER_SECTIONS), router);
   AddBlobs(pack->blobs.Find(pb::BLOB_PARTITION_GRAPH), stage.AddTask(pb::TASK_JOIN_GRAPH));
+  stage.SetCostBlobs(spill->blobs.Find(pb::BLOB_PROPOSALS));
   stage.AddKeyedTasks(pb::TASK_VERIFY, partition_count, [&](pb::TaskInput& task) {
     task.set_list_set_id(pack->summaries[0].list_set_id());
     AddBlob(codec, task);
     AddKeyedBlobs(pack->blobs, pb::BLOB_LISTS, task);
     AddKeyedBlobs(pack->blobs, pb::BLOB_GROUP_BLOCKS, task);
+    AddKeyedBlobs(*stored_rows, pb::BLOB_STORED_ROWS, task);
+    AddKeyedBlobs(spill->blobs, pb::BLOB_OWN_PROPOSALS, task);
+    AddKeyedBlobs(spill->blobs, pb::BLOB_PROPOSALS, task);
   });
   return stage.Finish();
 }
@@ -40,9 +48,15 @@ absl::Status RunVerifyTask(TaskContext& context) {
                      reader.FindObjectRef(context.blobs(), pb::BLOB_LISTS, partition));
     ASSIGN_OR_RETURN(const pb::ObjectRef group_blocks,
                      reader.FindObjectRef(context.blobs(), pb::BLOB_GROUP_BLOCKS, partition));
+    ASSIGN_OR_RETURN(const ReceivedProposals received, ReadProposals(context, partition));
+    MergeDigest(received.sent_row_digest, *context.summary().mutable_sent_row_digest());
+    MergeDigest(received.received_row_digest, *context.summary().mutable_received_row_digest());
+    const std::vector<uint64_t> attribute_codes =
+        EncodeAttributes(codec.ToProto().attributes(), context.GetVectorFormat(), received.records);
+    const PartitionRows rows{received.records.ids, received.records.vectors, attribute_codes};
     ASSIGN_OR_RETURN(const PartitionAudit audit,
                      AuditPartition(context.store(), codec, context.input().list_set_id(),
-                                    partition, lists, group_blocks));
+                                    partition, lists, group_blocks, &rows));
     for (const uint64_t id : audit.primary_ids) {
       AddToDigest(id, *context.summary().mutable_id_digest());
     }

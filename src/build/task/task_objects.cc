@@ -14,7 +14,7 @@ namespace {
 constexpr std::string_view kAttemptsDirectory = "/attempts/";
 
 // The kinds whose blobs one stage reads, after any shuffle passes, and their objects' names. If a
-// second stage read them, it would find them deleted and their producers would run again.
+// second stage reads them, the first must call StageBuilder::RetainBlob.
 constexpr std::pair<pb::BlobKind, std::string_view> kSingleUseKinds[] = {
     {pb::BLOB_IDS, "ids"},
     {pb::BLOB_TREE_SAMPLE, "tree-sample"},

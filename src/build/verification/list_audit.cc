@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/strings/str_cat.h>
 
 #include "build/verification/multiset_digest.h"
@@ -32,12 +33,34 @@ absl::Status CheckGroupBlocks(const pb::GroupBlocks& blocks, size_t dimension, u
                                           " disagree with the primary counts of its lists"));
 }
 
+using RowById = absl::flat_hash_map<uint64_t, uint32_t>;
+
+// The encoding is lossy but deterministic, so only repeating it is an exact test.
+bool EncodesRowsOfIds(const Codec& codec, uint64_t list_set_id, ListId list_id,
+                      std::span<const char> list, const ListIds& ids, const PartitionRows& rows,
+                      const RowById& row_by_id) {
+  std::vector<ListEntry> entries;
+  for (const uint64_t id : ids.ids) {
+    const auto row = row_by_id.find(id);
+    if (row == row_by_id.end()) return false;
+    entries.push_back({id, row->second, entries.size() < ids.primary_count});
+  }
+  std::string expected_list(list.size(), '\0');
+  EncodeList(codec, list_set_id, list_id, entries, rows.vectors, expected_list,
+             rows.attribute_codes);
+  return expected_list == std::string_view(list.data(), list.size());
+}
+
 }  // namespace
 
 absl::StatusOr<PartitionAudit> AuditPartition(ObjectStore& store, const Codec& codec,
                                               uint64_t list_set_id, uint32_t partition,
                                               const pb::ObjectRef& lists,
-                                              const pb::ObjectRef& group_blocks) {
+                                              const pb::ObjectRef& group_blocks,
+                                              const PartitionRows* rows) {
+  RowById row_by_id;
+  for (uint32_t row = 0; rows != nullptr && row < rows->ids.size(); ++row)
+    row_by_id[rows->ids[row]] = row;
   ASSIGN_OR_RETURN(const std::string bytes, ReadObjectRef(store, lists));
   PartitionAudit audit;
   std::vector<uint16_t> primary_counts;
@@ -46,6 +69,12 @@ absl::StatusOr<PartitionAudit> AuditPartition(ObjectStore& store, const Codec& c
     const absl::Status status = VerifyList(codec, list_set_id, {partition, index}, list);
     if (!status.ok()) return AddObjectContext(status, lists.key());
     const ListIds ids = DecodeListIds(codec, list);
+    if (rows != nullptr &&
+        !EncodesRowsOfIds(codec, list_set_id, {partition, index}, list, ids, *rows, row_by_id)) {
+      return absl::FailedPreconditionError(
+          absl::StrCat(lists.key(), ": list ", partition, ":", index,
+                       " does not encode the vectors and attributes of its ids"));
+    }
     std::ranges::copy(ids.primaries(), std::back_inserter(audit.primary_ids));
     audit.entry_count += ids.ids.size();
     primary_counts.push_back(ids.primary_count);

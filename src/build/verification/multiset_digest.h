@@ -14,10 +14,10 @@
 
 namespace flashvec {
 
-inline void AddToDigest(uint64_t value, pb::MultisetDigest& digest) {
-  digest.set_count(digest.count() + 1);
-  digest.set_first_sum(digest.first_sum() + CombineHashes(1, value));
-  digest.set_second_sum(digest.second_sum() + CombineHashes(2, value));
+inline void AddToDigest(uint64_t value, pb::MultisetDigest& digest, uint64_t count = 1) {
+  digest.set_count(digest.count() + count);
+  digest.set_first_sum(digest.first_sum() + count * CombineHashes(1, value));
+  digest.set_second_sum(digest.second_sum() + count * CombineHashes(2, value));
 }
 
 // Adds a hash of each row's id, values and attributes, if it has any.
