@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 
+from flashvec._columns import list_column_values
 from flashvec._errors import InvalidArgumentError
 
 Filter = Mapping[str, Any]
@@ -17,7 +18,9 @@ MAX_FILTER_BYTES = 128 << 10
 
 
 def _convert_value(attribute: str, value: object) -> dict[str, object]:
-    if isinstance(value, np.generic):
+    # NumPy converts these to integers whose unit may not be the attribute's.
+    is_time = isinstance(value, np.datetime64 | np.timedelta64)
+    if isinstance(value, np.generic) and not is_time:
         value = value.item()
     if isinstance(value, float) and value.is_integer() and abs(value) < 2**53:
         value = int(value)
@@ -25,7 +28,7 @@ def _convert_value(attribute: str, value: object) -> dict[str, object]:
         return {"bool_value": value}
     if isinstance(value, str):
         return {"string_value": value}
-    if isinstance(value, numbers.Integral) and -(2**63) <= int(value) < 2**63:
+    if isinstance(value, numbers.Integral) and not is_time and -(2**63) <= int(value) < 2**63:
         return {"int_value": int(value)}
     raise InvalidArgumentError(
         f"filter on attribute {attribute!r}: a value is {value!r:.64}; "
@@ -45,7 +48,7 @@ def _convert_condition(attribute: str, operator: str, operand: object) -> dict[s
             raise InvalidArgumentError(
                 f"filter on attribute {attribute!r}: {operator} needs a list"
             )
-        values = list(operand)
+        values = list_column_values(f"filter on attribute {attribute!r}: {operator}", operand)
     if len(values) > _MAX_VALUE_COUNT:
         raise InvalidArgumentError(
             f"filter has {len(values)} values; the limit is {_MAX_VALUE_COUNT}"

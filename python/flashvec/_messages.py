@@ -9,6 +9,7 @@ import numpy as np
 import numpy.typing as npt
 from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
 
+from flashvec._columns import list_column_values
 from flashvec._connection import MAX_REQUEST_BYTES
 from flashvec._errors import InvalidArgumentError
 from flashvec._filters import MAX_FILTER_BYTES, Filter, convert_filter
@@ -100,6 +101,8 @@ def convert_queries(values: npt.ArrayLike, *, axis_count: int) -> Vectors:
 
 
 def _convert_id(value: SupportsIndex) -> int:
+    if isinstance(value, bool | np.bool_):
+        raise TypeError(f"an id is {value}; expected an integer, not a boolean mask")
     integer = operator.index(value)
     if not -(2**63) <= integer < 2**64:
         raise InvalidArgumentError(f"id {integer} is not a 64-bit integer")
@@ -112,7 +115,8 @@ def convert_ids(ids: Ids) -> npt.NDArray[np.uint64]:
         array = ids.ravel().astype("<u8", copy=False)
     else:
         # NumPy would convert a list that mixes negative and large ids to float64.
-        array = np.array([_convert_id(value) for value in ids], dtype="<u8")
+        values = list_column_values("the list of ids", ids)
+        array = np.array([_convert_id(value) for value in values], dtype="<u8")
     # The transport would report RESOURCE_EXHAUSTED, which callers take for overload and retry.
     if array.nbytes >= MAX_REQUEST_BYTES:
         raise InvalidArgumentError(

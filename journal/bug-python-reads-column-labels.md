@@ -1,0 +1,15 @@
+# Python read a DataFrame as its column labels
+
+**Found by** an independent tester of the clients (a model).
+
+**Symptom.** `deny_ids` of a frame without a header succeeded, denied id 0 and left all listed ids served. `exclude_ids`
+and `$nin` likewise excluded nothing. Bytes were read as one id each.
+
+**Cause.** The conversions iterated over any object, and a DataFrame yields its labels.
+
+**Fix.** One function reads every collection. An object with two axes is converted by NumPy if it has one column, and
+refused otherwise; text and bytes are refused.
+
+**Cost.** None.
+
+**Test.** `tests/test_python_arguments.py`.

@@ -1,0 +1,71 @@
+"""The conversion of id lists and filter values, which needs no cluster."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from flashvec import InvalidArgumentError
+from flashvec._filters import convert_filter
+from flashvec._messages import convert_ids
+
+
+class DataFrameStub:
+    """Has the protocols of a pandas DataFrame, which iterates over its column labels."""
+
+    def __init__(self, columns):
+        self.columns = columns
+        self.shape = np.asarray(self).shape
+
+    def __iter__(self):
+        return iter(self.columns)
+
+    def __array__(self, dtype=None, copy=None):
+        return np.array(list(self.columns.values()), dtype).T
+
+
+@pytest.mark.parametrize(
+    "ids",
+    [
+        DataFrameStub({0: [17, 2**62 + 1]}),
+        DataFrameStub({"id": [17, 2**62 + 1]}),
+        pa.table({"id": [17, 2**62 + 1]}),
+        np.array([[17], [2**62 + 1]], object),
+        memoryview(np.array([17, 2**62 + 1])),
+    ],
+)
+def test_ids_are_the_values_of_a_single_column(ids):
+    assert convert_ids(ids).tolist() == [17, 2**62 + 1]
+
+
+@pytest.mark.parametrize("operator", ["$in", "$nin"])
+def test_filter_values_are_the_values_of_a_single_column(operator):
+    expected = convert_filter({"country": {operator: ["us", "de"]}})
+    frame = DataFrameStub({"country": ["us", "de"]})
+    assert convert_filter({"country": {operator: frame}}) == expected
+
+
+@pytest.mark.parametrize(
+    ("values", "message"),
+    [
+        (DataFrameStub({0: [17], 1: [18]}), "2 columns"),
+        (bytearray(8), "bytearray"),
+        (memoryview(bytes(8)), "memoryview"),
+    ],
+)
+def test_ambiguous_collections_are_refused(values, message):
+    with pytest.raises(TypeError, match=message):
+        convert_ids(values)
+    with pytest.raises(TypeError, match=message):
+        convert_filter({"seller": {"$nin": values}})
+
+
+@pytest.mark.parametrize("ids", [np.array([17]).tobytes(), "", [True, False]])
+def test_bytes_text_and_boolean_masks_are_not_ids(ids):
+    with pytest.raises(TypeError):
+        convert_ids(ids)
+
+
+@pytest.mark.parametrize("value", [np.datetime64("2026-01-01", "ns"), np.timedelta64(5, "ns")])
+def test_times_are_not_converted_to_integers(value):
+    with pytest.raises(InvalidArgumentError, match="signed 64-bit integer"):
+        convert_filter({"released": {"$lt": value}})
