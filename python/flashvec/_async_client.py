@@ -70,27 +70,32 @@ class AsyncClient(BaseClient):
         self._queue = CompletionQueue()
         self._tags = itertools.count()
         self._futures: dict[int, asyncio.Future[Outcome]] = {}
+        # The loop that watches `_queue`.
+        self._reader_loop: asyncio.AbstractEventLoop | None = None
 
     async def _run_request(self, request: bytes) -> SearchResult:
         loop = asyncio.get_running_loop()
         tag = next(self._tags)
         self._native_client.start_search(request, self._queue, tag)
         # The loop references the client only during searches, so an unclosed one can be collected.
-        if not self._futures:
-            loop.add_reader(self._queue.descriptor, self._resolve_futures)
+        if self._reader_loop is not loop:
+            loop.add_reader(
+                self._queue.descriptor, self._queue.deliver_outcomes, self._resolve_future
+            )
+            self._reader_loop = loop
         self._futures[tag] = loop.create_future()
         try:
             outcome = await self._futures[tag]
         finally:
             del self._futures[tag]
             if not self._futures:
+                self._reader_loop = None
                 loop.remove_reader(self._queue.descriptor)
         if isinstance(outcome, FlashvecError):
             raise outcome
         return outcome
 
-    def _resolve_futures(self) -> None:
-        for tag, outcome in self._queue.read_outcomes().items():
-            future = self._futures.get(tag)
-            if future is not None and not future.cancelled():
-                future.set_result(outcome)
+    def _resolve_future(self, tag: int, outcome: Outcome) -> None:
+        future = self._futures.get(tag)
+        if future is not None and not future.done():
+            future.set_result(outcome)

@@ -82,7 +82,8 @@ class Client(BaseClient):
                 if len(results) == sent_count:
                     return results
                 while len(results) not in outcomes:
-                    outcomes |= queue.read_outcomes()
+                    queue.wait_for_outcome()
+                    queue.deliver_outcomes(outcomes.__setitem__)
                 outcome = outcomes.pop(len(results))
                 if isinstance(outcome, FlashvecError):
                     raise outcome

@@ -3,9 +3,9 @@
 import ctypes
 import functools
 import os
-import threading
+import select
 import weakref
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from ctypes import POINTER, c_bool, c_char_p, c_int, c_int64, c_size_t, c_uint64, c_void_p
 from pathlib import Path
 from typing import Any
@@ -43,12 +43,14 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
         c_void_p,
         [POINTER(c_char_p), c_size_t, c_char_p, c_char_p, c_bool, c_char_p, c_size_t],
     ),
+    "FlashvecCloseClient": (None, [c_void_p]),
     "FlashvecDestroyClient": (None, [c_void_p]),
     "FlashvecIsConnecting": (c_bool, [c_void_p]),
     "FlashvecCreateQueue": (c_void_p, [c_int]),
     "FlashvecDestroyQueue": (None, [c_void_p]),
-    "FlashvecStartSearch": (None, [c_void_p, c_char_p, c_size_t, c_void_p, c_uint64]),
-    "FlashvecPopCompletion": (None, [c_void_p, POINTER(_Completion)]),
+    "FlashvecStartSearch": (c_bool, [c_void_p, c_char_p, c_size_t, c_void_p, c_uint64]),
+    "FlashvecPeekCompletion": (c_bool, [c_void_p, POINTER(_Completion)]),
+    "FlashvecPopCompletion": (None, [c_void_p]),
 }
 
 
@@ -96,23 +98,33 @@ class CompletionQueue:
     def close(self) -> None:
         self._finalizer()
 
-    def read_outcomes(self) -> dict[int, Outcome]:
-        """Waits for at least one outcome, and returns all by their tags."""
+    def wait_for_outcome(self) -> None:
+        poller = select.poll()
+        poller.register(self.descriptor, select.POLLIN)
+        poller.poll()
+
+    def deliver_outcomes(self, on_outcome: Callable[[int, Outcome], None]) -> None:
+        """Calls `on_outcome` with each tag and outcome in the queue, without waiting.
+
+        After an exception such as KeyboardInterrupt, the next call may repeat the last outcome.
+        """
         completion = _Completion()
-        outcomes = {}
-        for _ in range(os.eventfd_read(self.descriptor)):
-            self._library.FlashvecPopCompletion(self.handle, completion)
-            outcomes[completion.tag] = _convert_completion(completion)
-        return outcomes
+        while self._library.FlashvecPeekCompletion(self.handle, completion):
+            on_outcome(completion.tag, _convert_completion(completion))
+            self._library.FlashvecPopCompletion(self.handle)
+
+
+def _destroy_client(handle: int, process_id: int) -> None:
+    if os.getpid() == process_id:
+        _load_library().FlashvecDestroyClient(handle)
 
 
 class NativeClient:
-    """Owns a flashvec::Client. Thread-safe."""
+    """Owns a flashvec::Client. Thread-safe, and callable from a signal handler."""
 
     def __init__(self, addresses: Sequence[str], credentials: Credentials) -> None:
         self._library = _load_library()
         self._process_id = os.getpid()
-        self._lock = threading.Lock()
         error = ctypes.create_string_buffer(_MAX_ERROR_BYTES)
         self._handle: int | None = self._library.FlashvecCreateClient(
             (c_char_p * len(addresses))(*(address.encode() for address in addresses)),
@@ -125,28 +137,23 @@ class NativeClient:
         )
         if self._handle is None:
             raise InvalidArgumentError(error.value.decode(errors="replace"))
+        finalizer = weakref.finalize(self, _destroy_client, self._handle, self._process_id)
+        # A daemon thread may still use the handle when the interpreter exits.
+        finalizer.atexit = False  # type: ignore[misc]
 
     def is_connecting(self) -> bool:
-        with self._lock:
-            return bool(self._library.FlashvecIsConnecting(self._get_handle()))
+        return bool(self._library.FlashvecIsConnecting(self._handle))
 
     def start_search(self, request: bytes, queue: CompletionQueue, tag: int) -> None:
         """`queue` receives one outcome with `tag`, at the latest when the request times out."""
         if os.getpid() != self._process_id:
             raise RuntimeError("the client was created before a fork; create one in this process")
-        with self._lock:
-            self._library.FlashvecStartSearch(
-                self._get_handle(), request, len(request), queue.handle, tag
-            )
+        if not self._library.FlashvecStartSearch(
+            self._handle, request, len(request), queue.handle, tag
+        ):
+            raise ValueError("the client is closed")
 
     def close(self) -> None:
         """Does nothing in a forked process, which lacks the threads that it would wait for."""
         if os.getpid() == self._process_id:
-            with self._lock:
-                handle, self._handle = self._handle, None
-                self._library.FlashvecDestroyClient(handle)
-
-    def _get_handle(self) -> int:
-        if self._handle is None:
-            raise ValueError("the client is closed")
-        return self._handle
+            self._library.FlashvecCloseClient(self._handle)

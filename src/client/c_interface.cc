@@ -21,16 +21,22 @@ struct CompletionQueue {
     SearchResult result;
   };
 
-  // Counts the entries that were added since it was last read.
+  // Readable exactly while `entries` is not empty.
   FileDescriptor event;
   std::mutex mutex;
   std::deque<Entry> entries;
-  // What the last Completion points into.
-  Entry last_entry;
 };
 
 // Pending searches share the ownership.
 using CompletionQueueHandle = std::shared_ptr<CompletionQueue>;
+
+// Stays valid after FlashvecCloseClient. The caller therefore needs no lock of its own, on which a
+// Python signal handler could deadlock.
+struct ClientHandle {
+  // Null once closed.
+  std::unique_ptr<Client> client;
+  std::mutex mutex;
+};
 
 struct Completion {
   uint64_t tag;
@@ -47,25 +53,34 @@ struct Completion {
 extern "C" {
 
 // On failure, returns null and writes the message to `error`, which must be filled with zeros.
-Client* FlashvecCreateClient(const char* const* addresses, size_t address_count, const char* token,
-                             const char* tls_ca_file, bool allow_insecure, char* error,
-                             size_t error_size) {
+ClientHandle* FlashvecCreateClient(const char* const* addresses, size_t address_count,
+                                   const char* token, const char* tls_ca_file, bool allow_insecure,
+                                   char* error, size_t error_size) {
   // No node knows a shorter token, so one that requires a token answers UNAUTHENTICATED.
   if (std::string_view(token).size() < kMinTokenBytes) token = "";
   try {
-    return new Client({.addresses = {addresses, addresses + address_count},
-                       .token = token,
-                       .tls_ca_file = tls_ca_file,
-                       .allow_insecure = allow_insecure});
+    return new ClientHandle{.client = std::make_unique<Client>(
+                                ClientOptions{.addresses = {addresses, addresses + address_count},
+                                              .token = token,
+                                              .tls_ca_file = tls_ca_file,
+                                              .allow_insecure = allow_insecure})};
   } catch (const std::exception& exception) {
     std::string_view(exception.what()).copy(error, error_size - 1);
     return nullptr;
   }
 }
 
-void FlashvecDestroyClient(Client* client) { delete client; }
+void FlashvecCloseClient(ClientHandle* handle) {
+  const std::lock_guard lock(handle->mutex);
+  handle->client.reset();
+}
 
-bool FlashvecIsConnecting(const Client* client) { return client->IsConnecting(); }
+void FlashvecDestroyClient(ClientHandle* handle) { delete handle; }
+
+bool FlashvecIsConnecting(ClientHandle* handle) {
+  const std::lock_guard lock(handle->mutex);
+  return handle->client != nullptr && handle->client->IsConnecting();
+}
 
 // Takes the ownership of `event_descriptor`, an eventfd.
 CompletionQueueHandle* FlashvecCreateQueue(int event_descriptor) {
@@ -75,25 +90,29 @@ CompletionQueueHandle* FlashvecCreateQueue(int event_descriptor) {
 
 void FlashvecDestroyQueue(CompletionQueueHandle* queue) { delete queue; }
 
-void FlashvecStartSearch(Client* client, const char* request, size_t request_size,
+// Returns false if the client is closed.
+bool FlashvecStartSearch(ClientHandle* handle, const char* request, size_t request_size,
                          const CompletionQueueHandle* queue, uint64_t tag) {
-  client->SearchSerialized({request, request_size}, [queue = *queue, tag](SearchResult result) {
-    {
-      const std::lock_guard lock(queue->mutex);
-      queue->entries.push_back({tag, std::move(result)});
-    }
-    eventfd_write(queue->event.get(), 1);
-  });
+  const std::lock_guard client_lock(handle->mutex);
+  if (handle->client == nullptr) return false;
+  handle->client->SearchSerialized({request, request_size},
+                                   [queue = *queue, tag](SearchResult result) {
+                                     const std::lock_guard lock(queue->mutex);
+                                     queue->entries.push_back({tag, std::move(result)});
+                                     if (queue->entries.size() == 1)
+                                       eventfd_write(queue->event.get(), 1);
+                                   });
+  return true;
 }
 
-// The queue must have an entry. The pointers in `completion` are valid until the next call.
-void FlashvecPopCompletion(const CompletionQueueHandle* handle, Completion* completion) {
+// Describes the first entry, or returns false if there is none. The pointers in `completion` are
+// valid until FlashvecPopCompletion.
+bool FlashvecPeekCompletion(const CompletionQueueHandle* handle, Completion* completion) {
   CompletionQueue& queue = **handle;
   const std::lock_guard lock(queue.mutex);
-  queue.last_entry = std::move(queue.entries.front());
-  queue.entries.pop_front();
-  const SearchResult& result = queue.last_entry.result;
-  *completion = {.tag = queue.last_entry.tag,
+  if (queue.entries.empty()) return false;
+  const auto& [tag, result] = queue.entries.front();
+  *completion = {.tag = tag,
                  .code = static_cast<int64_t>(result.code),
                  .error_message = result.error_message.c_str(),
                  .result_count = result.ids.size(),
@@ -102,6 +121,16 @@ void FlashvecPopCompletion(const CompletionQueueHandle* handle, Completion* comp
                  .version = result.version,
                  .epoch = result.epoch,
                  .denylist_revision = result.denylist_revision};
+  return true;
+}
+
+// The queue must have an entry.
+void FlashvecPopCompletion(const CompletionQueueHandle* handle) {
+  CompletionQueue& queue = **handle;
+  const std::lock_guard lock(queue.mutex);
+  queue.entries.pop_front();
+  eventfd_t event_count = 0;
+  if (queue.entries.empty()) eventfd_read(queue.event.get(), &event_count);
 }
 
 }  // extern "C"
