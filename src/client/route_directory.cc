@@ -42,13 +42,15 @@ RouteDirectory::RouteDirectory(ClientOptions options, std::shared_ptr<const Secu
 Route RouteDirectory::RouteRequest(v1::SearchRequest& request) {
   const TimePoint now = Clock::now();
   std::unique_lock lock(mutex_);
+  Route route;
   if (const auto epoch = epochs_.find(request.index()); epoch != epochs_.end()) {
+    route.recorded_epoch = epoch->second;
     request.set_min_epoch(std::max(request.min_epoch(), epoch->second));
   }
   const auto entry = entries_.find({request.index(), request.model_tag(), request.version()});
-  if (entry == entries_.end()) return {};
+  if (entry == entries_.end()) return route;
   entry->second.use_time = now;
-  Route route{.version = entry->second.current_version};
+  route.version = entry->second.current_version;
   const std::shared_ptr<const Routes> routes = entry->second.routes;
   lock.unlock();
 
@@ -73,7 +75,7 @@ Route RouteDirectory::RouteRequest(v1::SearchRequest& request) {
 
 void RouteDirectory::RecordAnswer(const v1::SearchRequest& request, const Route& route,
                                   const v1::SearchResponse& response) {
-  if (response.epoch() > request.min_epoch()) {
+  if (response.epoch() > route.recorded_epoch) {
     const std::lock_guard lock(mutex_);
     uint64_t& epoch = epochs_[request.index()];
     epoch = std::max(epoch, response.epoch());

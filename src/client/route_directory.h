@@ -25,6 +25,8 @@ namespace flashvec {
 struct Route {
   // The version that was current when the placement was read; 0 if none has been read.
   uint64_t version = 0;
+  // The highest epoch of the client's earlier answers. The caller's `min_epoch` may be higher.
+  uint64_t recorded_epoch = 0;
   // The replicas of the query's homes, and the cache replicas of its region. Empty if the homes
   // are unknown.
   NodeKeys replicas;
