@@ -40,6 +40,8 @@ absl::StatusOr<pb::GetNodeKeyResponse> GetNodeKey(const ServingView& view) {
 
 absl::StatusOr<pb::GetPlacementResponse> GetPlacement(const ServingView& view,
                                                       const pb::GetPlacementRequest& request) {
+  // Without a lease the placement may be stale, and lists this node although it refuses queries.
+  RETURN_IF_ERROR(view.CheckLease());
   ASSIGN_OR_RETURN(const IndexView* index, view.FindIndex(request.index()));
   ASSIGN_OR_RETURN(const LoadedVersion* current,
                    index->SelectVersion(request.model_tag(), request.version()));

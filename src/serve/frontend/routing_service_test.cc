@@ -51,6 +51,11 @@ TEST_F(RoutingServiceTest, ListsUnavailableReplicasOnlyIfAShardHasNoOther) {
               IsError(StatusCode::kFailedPrecondition, "model_tag"));
 }
 
+TEST_F(RoutingServiceTest, RefusesThePlacementWithoutAServingLease) {
+  view_.lease = std::make_shared<ServingLease>(LeaseTime());
+  EXPECT_THAT(GetPlacement(view_, placement_request_), IsError(StatusCode::kUnavailable, "lease"));
+}
+
 TEST_F(RoutingServiceTest, ServesTheTableAtALimitedRate) {
   const std::string& table = GetVersion().data->manifest().home_table();
   EXPECT_EQ(chunk_request_.table_id(), HashBytes(table));

@@ -101,7 +101,11 @@ struct ViewBuilder {
         if (!is_loaded && (!are_node_records_stale || node == &local_record)) continue;
         const bool is_available =
             node == &local_record ? !node->is_withdrawn() : catalog.IsNodeAvailable(node_id);
-        const bool is_preferred = is_loaded && is_available && !IsShardDegraded(*node, shard_id);
+        // A node without the current denylist refuses the index's queries.
+        const bool has_denylist =
+            !index.has_denylist() || HasLoadedItem(*node, index.denylist().checksum());
+        const bool is_preferred =
+            is_loaded && has_denylist && is_available && !IsShardDegraded(*node, shard_id);
         (is_preferred ? route.replicas : route.fallback_replicas)
             .push_back(member_indices.at(node_id));
       }

@@ -91,6 +91,15 @@ TEST_F(ViewBuilderTest, WithdrawnAndDegradedReplicasAreFallbacks) {
   EXPECT_THAT(BuildRoute().fallback_replicas, ElementsAre(kMemberB, kMemberC));
 }
 
+TEST_F(ViewBuilderTest, AReplicaWithoutTheCurrentDenylistIsAFallback) {
+  constexpr uint64_t kDenylistChecksum = UINT64_MAX;
+  index_.mutable_denylist()->set_checksum(kDenylistChecksum);
+  state_.denylists[kDenylistChecksum].value = std::make_shared<const Denylist>();
+  nodes_["c"].add_loaded_items(kDenylistChecksum);
+  EXPECT_THAT(BuildRoute().replicas, ElementsAre(kMemberC));
+  EXPECT_THAT(BuildRoute().fallback_replicas, ElementsAre(kMemberB));
+}
+
 TEST_F(ViewBuilderTest, MemberIndicesSurviveMembershipChanges) {
   BuildRoute();
   nodes_.erase("b");
