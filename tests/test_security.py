@@ -8,6 +8,7 @@ import signal
 import socket
 import ssl
 import struct
+import threading
 import types
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -16,7 +17,7 @@ import grpc
 import pytest
 
 import flashvec
-from flashvec.v1.search_pb2 import SearchRequest, SearchResponse
+from flashvec.v1.search_pb2 import Filter, SearchRequest, SearchResponse
 from harness import create_certificate, generate_dataset, run_command, wait_until
 from harness.command import BINARY
 
@@ -38,6 +39,7 @@ QUERY_METHODS = {
 FRAME_HEADER = struct.Struct("<IBBHQI")
 HELLO, REQUEST, REPLY, PING, PONG, REJECT = 1, 2, 3, 5, 6, 7
 SEARCH_METHOD, PEER_METHODS = 1, range(2, 6)
+REFLECTION_METHOD = "/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo"
 
 
 @pytest.fixture(scope="module")
@@ -208,6 +210,79 @@ def test_no_listener_answers_in_plaintext(secured):
             connection.sendall(request)
             # The connection is closed, at most after a TLS alert record.
             assert connection.recv(1) in (b"", b"\x15")
+
+
+@pytest.mark.parametrize("process", ["node", "controller"])
+@pytest.mark.parametrize("token", [None, TOKENS["query"]])
+def test_idle_reflection_streams_block_no_other_call(secured, process, token):
+    address, method = {
+        "node": (secured.node["grpc_address"], "/flashvec.pb.CatalogSyncService/GetDenylist"),
+        "controller": (secured.controller["address"], "/flashvec.v1.AdminService/GetClusterStatus"),
+    }[process]
+    metadata = [("authorization", f"Bearer {token}")] if token else []
+    is_finished = threading.Event()
+    with contextlib.ExitStack() as stack:
+        channels = [stack.enter_context(open_grpc_channel(secured, address)) for _ in range(11)]
+        stack.callback(is_finished.set)
+        probe_channel = channels.pop()
+        expected_code = call_grpc(probe_channel, method, TOKENS["cluster"])
+        streams = [
+            channel.stream_stream(REFLECTION_METHOD)(
+                iter(is_finished.wait, True), metadata=metadata
+            )
+            for channel in channels * 32
+        ]
+        wait_until(lambda: sum(stream.done() for stream in streams) >= 64)
+        assert call_grpc(probe_channel, method, TOKENS["cluster"]) == expected_code
+        assert call_grpc(probe_channel, "/grpc.health.v1.Health/Check", None) == grpc.StatusCode.OK
+        if token is None:
+            header = f"authorization: Bearer {TOKENS['query']}"
+            options = ["-cacert", secured.certificate_path, "-H", header]
+            assert "flashvec.v1." in run_command("grpcurl", *options, address, "list").stdout
+
+
+def test_controller_does_not_buffer_a_large_request_without_a_token(secured):
+    with open_grpc_channel(secured, secured.controller["address"]) as channel:
+        check_health = channel.unary_unary("/grpc.health.v1.Health/Check")
+        with pytest.raises(grpc.RpcError, match="limit of 16384"):
+            check_health(bytes(8 << 20), timeout=TIMEOUT_SECONDS)
+
+
+def test_requests_with_unknown_fields_are_refused(secured):
+    # Field 1000, a varint.
+    unknown_field = b"\xc0\x3e\x01"
+    request = SearchRequest(index="items", query=secured.dataset.queries[0], k=10)
+    nested_request = SearchRequest(filter=Filter.FromString(unknown_field))
+    for suffix in (unknown_field, nested_request.SerializeToString()):
+        frame = encode_frame(REQUEST, request.SerializeToString() + suffix, SEARCH_METHOD)
+        code = exchange_frames(secured, encode_hello(TOKENS["query"]) + frame)
+        assert code == grpc.StatusCode.UNIMPLEMENTED
+    with open_grpc_channel(secured, secured.controller["address"]) as channel:
+        method = "/flashvec.v1.AdminService/GetClusterStatus"
+        code = call_grpc(channel, method, TOKENS["query"], unknown_field)
+        assert code == grpc.StatusCode.UNIMPLEMENTED
+
+
+def test_oversized_search_fields_are_refused_before_the_request_waits(secured):
+    pid = secured.cluster.get_pid("node1")
+    peak_before = get_peak_memory_bytes(pid)
+    request = SearchRequest(index="items", query=secured.dataset.queries[0], k=10, min_epoch=1000)
+    empty_conditions = SearchRequest(filter={"conditions": [{}] * 4000}).SerializeToString()
+    address = secured.cluster.read_config("node1")["node"]["grpc_address"]
+    with open_grpc_channel(secured, address) as channel:
+        # Concatenated messages are merged.
+        for suffix in (
+            empty_conditions * 2000,
+            empty_conditions,
+            SearchRequest(exclude_ids=range(100_000)).SerializeToString(),
+            SearchRequest(query=range(100_000)).SerializeToString(),
+            SearchRequest(model_tag="x" * 100_000).SerializeToString(),
+        ):
+            body = request.SerializeToString() + suffix
+            code = call_grpc(channel, "/flashvec.v1.SearchService/Search", TOKENS["query"], body)
+            assert code == grpc.StatusCode.INVALID_ARGUMENT
+    if BINARY.parents[1].name == "release":
+        assert get_peak_memory_bytes(pid) - peak_before < 128 << 20
 
 
 def test_oversized_requests_are_refused_in_bounded_memory(secured):

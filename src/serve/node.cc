@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <atomic>
 #include <mutex>
-#include <thread>
 #include <utility>
 #include <vector>
 
@@ -30,7 +29,8 @@ namespace {
 
 constexpr size_t kMaxThreadCount = 1024;
 constexpr size_t kMaxDescriptorCount = 65536;
-constexpr Duration kDrainTimeout = std::chrono::seconds(1);
+// The longest timeout of a query, and the time to send its answer.
+constexpr Duration kDrainTimeout = std::chrono::seconds(65);
 
 // A list is cached from 6 to 12 reads a second.
 constexpr Duration kCacheDecayPeriod = std::chrono::milliseconds(500);
@@ -66,10 +66,8 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
     is_stopping_ = true;
     PublishView();
     if (state_ != nullptr) state_->Withdraw();
-    if (rpc_server_ != nullptr) rpc_server_->Drain();
-    if (grpc_server_ != nullptr) grpc_server_->Shutdown(kDrainTimeout);
-    WaitUntilIdle();
-    if (rpc_server_ != nullptr) rpc_server_->Stop();
+    if (rpc_server_ != nullptr) rpc_server_->Shutdown(kDrainTimeout);
+    if (grpc_server_ != nullptr) grpc_server_->Shutdown(Duration::zero());
     for (const auto& thread : threads_) thread->Stop();
     // The state outlives the threads, whose views hold its extents, and must not post to them.
     const std::lock_guard lock(view_mutex_);
@@ -153,7 +151,7 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
     RpcService service = CreateNativeService(threads_);
     service.create_http2_session = CreateGrpcSessionFactory(
         {.native_methods = {{"/flashvec.v1.SearchService/Search", pb::NODE_METHOD_SEARCH}},
-         .relay_channel = grpc_server_->CreateInProcessChannel()});
+         .relay_channels = grpc_server_->CreateRelayChannels()});
     ASSIGN_OR_RETURN(rpc_server_, RpcServer::Start(CreateServerOptions(options_.native_address),
                                                    security_, std::move(service), contexts));
     ASSIGN_OR_RETURN(const std::string grpc_address,
@@ -175,13 +173,6 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
     const std::shared_ptr<const ServingView> view = state->GetView();
     for (const auto& thread : threads_) thread->PostView(view);
     grpc_server_->SetServing(!is_stopping_ && view->IsCurrent());
-  }
-
-  void WaitUntilIdle() {
-    const TimePoint deadline = Clock::now() + kDrainTimeout;
-    while (!std::ranges::all_of(threads_, &ServingThread::IsIdle) && Clock::now() < deadline) {
-      std::this_thread::sleep_for(std::chrono::milliseconds(1));
-    }
   }
 
   NodeOptions options_;

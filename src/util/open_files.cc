@@ -1,20 +1,10 @@
 #include "util/open_files.h"
 
-#include <dirent.h>
 #include <sys/resource.h>
 
 #include <cerrno>
 
 namespace flashvec {
-
-absl::StatusOr<size_t> CountOpenFiles() {
-  DIR* directory = ::opendir("/proc/self/fd");
-  if (directory == nullptr) return absl::ErrnoToStatus(errno, "cannot list /proc/self/fd");
-  size_t file_count = 0;
-  while (const dirent* entry = ::readdir(directory)) file_count += entry->d_name[0] != '.';
-  ::closedir(directory);
-  return file_count;
-}
 
 absl::Status RaiseOpenFileLimit() {
   rlimit limit{};

@@ -1,24 +1,30 @@
 #include "rpc/grpc/grpc_server.h"
 
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
 #include <mutex>
+#include <thread>
 #include <utility>
 
-#include <absl/strings/str_cat.h>
-#include <grpc/support/time.h>
+#include <absl/log/check.h>
 #include <grpcpp/ext/proto_server_reflection_plugin.h>
 #include <grpcpp/health_check_service_interface.h>
-#include <grpcpp/security/server_credentials.h>
+#include <grpcpp/resource_quota.h>
 #include <grpcpp/server_builder.h>
+#include <asio/executor_work_guard.hpp>
 
-#include "rpc/address.h"
 #include "rpc/grpc/grpc_deadline.h"
-#include "rpc/grpc/grpc_memory_quota.h"
+#include "rpc/grpc/grpc_session.h"
 #include "rpc/grpc/grpc_status.h"
-#include "rpc/tls_material.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
+
+// The largest response that CreateGrpcChannel accepts.
+constexpr size_t kMaxPendingOutputBytes = size_t{256} << 20;
 
 template <typename Metadata>
 std::string_view FindHeader(const Metadata& metadata, const char* name) {
@@ -27,113 +33,126 @@ std::string_view FindHeader(const Metadata& metadata, const char* name) {
   return {header->second.data(), header->second.size()};
 }
 
-// Refuses a call without a valid token when its headers arrive. A handler runs only after gRPC has
-// buffered the whole request, whatever its size.
-class TokenFilter final : public grpc::AuthMetadataProcessor {
+// Lets other servers list the services of the server that it builds.
+class ReflectingServerBuilder : public grpc::ServerBuilder {
  public:
-  explicit TokenFilter(const Security& security) : security_(security) {}
+  explicit ReflectingServerBuilder(const GrpcServerOptions& options) {
+    SetMaxReceiveMessageSize(options.max_request_bytes);
+    SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(options.max_thread_count));
+    // By default gRPC cancels calls when more than 1,000 wait for a handler, as they do when all
+    // clients call at once.
+    AddChannelArgument("grpc.server.max_pending_requests", options.max_connection_count);
+    AddChannelArgument("grpc.server.max_pending_requests_hard_limit", options.max_connection_count);
+    SetOption(std::make_unique<PluginOption>(*this));
+  }
 
-  bool IsBlocking() const override { return false; }
-
-  grpc::Status Process(const InputMetadata& metadata, grpc::AuthContext* /*context*/,
-                       OutputMetadata* /*consumed*/, OutputMetadata* /*response*/) override {
-    const std::string_view path = FindHeader(metadata, ":path");
-    if (path.starts_with("/grpc.health.") || path.starts_with("/grpc.reflection.")) {
-      return grpc::Status::OK;
-    }
-    return ToGrpcStatus(
-        security_.AuthorizeHeader(FindHeader(metadata, "authorization"), Role::kQuery));
+  // Requires BuildAndStart, whose server must outlive the result.
+  std::unique_ptr<grpc::Server> StartReflectionServer() const {
+    constexpr int kMaxReflectionThreadCount = 32;
+    ReflectingServerBuilder builder({.max_thread_count = kMaxReflectionThreadCount});
+    builder.listed_server_ = listed_server_;
+    return builder.BuildAndStart();
   }
 
  private:
-  const Security& security_;
+  class Plugin final : public grpc::reflection::ProtoServerReflectionPlugin {
+   public:
+    explicit Plugin(ReflectingServerBuilder& builder) : builder_(builder) {}
+
+    void Finish(grpc::ServerInitializer* server) override {
+      if (builder_.listed_server_ == nullptr) builder_.listed_server_ = server;
+      ProtoServerReflectionPlugin::Finish(builder_.listed_server_);
+    }
+
+   private:
+    ReflectingServerBuilder& builder_;
+  };
+
+  // Replaces the reflection plugin that gRPC adds to every builder.
+  class PluginOption final : public grpc::ServerBuilderOption {
+   public:
+    explicit PluginOption(ReflectingServerBuilder& builder) : builder_(builder) {}
+
+    void UpdateArguments(grpc::ChannelArguments* /*arguments*/) override {}
+    void UpdatePlugins(std::vector<std::unique_ptr<grpc::ServerBuilderPlugin>>* plugins) override {
+      auto plugin = std::make_unique<Plugin>(builder_);
+      std::erase_if(*plugins, [&](const auto& other) { return other->name() == plugin->name(); });
+      plugins->push_back(std::move(plugin));
+    }
+
+   private:
+    ReflectingServerBuilder& builder_;
+  };
+
+  grpc::ServerInitializer* listed_server_ = nullptr;
 };
 
-// gRPC supports a metadata processor only with TLS, which every non-loopback listener has.
-std::shared_ptr<grpc::ServerCredentials> CreateCredentials(const Security& security) {
-  const Security::TlsMaterial& tls = security.tls();
-  if (tls.certificate_pem.empty()) return grpc::InsecureServerCredentials();
-  grpc::SslServerCredentialsOptions options;
-  options.pem_key_cert_pairs.push_back({tls.key_pem, tls.certificate_pem});
-  auto credentials = grpc::SslServerCredentials(options);
-  credentials->SetAuthMetadataProcessor(std::make_shared<TokenFilter>(security));
-  return credentials;
-}
-
-void ApplyLimits(const GrpcServerOptions& options, grpc::ServerBuilder& builder) {
-  builder.SetMaxReceiveMessageSize(options.max_request_bytes);
-  builder.AddChannelArgument(GRPC_ARG_MAX_ALLOWED_INCOMING_CONNECTIONS,
-                             options.max_connection_count);
-  // By default gRPC cancels calls when more than 1,000 wait for a handler, as they do when all
-  // clients call at once.
-  builder.AddChannelArgument("grpc.server.max_pending_requests", options.max_connection_count);
-  builder.AddChannelArgument("grpc.server.max_pending_requests_hard_limit",
-                             options.max_connection_count);
-  // A small compressed message could expand far beyond `max_request_bytes` before it is checked.
-  builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_DEFLATE, false);
-  builder.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false);
-  builder.AddChannelArgument(GRPC_ARG_SERVER_HANDSHAKE_TIMEOUT_MS, 5000);
-  // Probes silent clients, and accepts the keepalive pings of CreateGrpcChannel.
-  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 60'000);
-  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_PERMIT_WITHOUT_CALLS, 1);
-  builder.AddChannelArgument(GRPC_ARG_HTTP2_MIN_RECV_PING_INTERVAL_WITHOUT_DATA_MS, 1000);
-}
-
-void RegisterPlugins() {
-  static std::once_flag plugins_registered;
-  std::call_once(plugins_registered, [] {
-    grpc::EnableDefaultHealthCheckService(true);
-    grpc::reflection::InitProtoReflectionServerBuilderPlugin();
-  });
-}
-
 }  // namespace
+
+// Each thread ends once `listener` has stopped and `work_guard` is destroyed.
+struct GrpcServer::FrontEnd {
+  struct Thread {
+    asio::io_context context{1};
+    std::jthread thread;
+    asio::executor_work_guard<asio::io_context::executor_type> work_guard{context.get_executor()};
+  };
+
+  // For the TLS handshakes of workers that all reconnect at once.
+  std::array<Thread, 4> threads;
+  std::unique_ptr<RpcServer> listener;
+};
 
 absl::StatusOr<std::unique_ptr<GrpcServer>> GrpcServer::Start(
     const GrpcServerOptions& options, const Security& security,
     const std::vector<grpc::Service*>& services) {
-  RETURN_IF_ERROR(security.CheckListenAddress(options.address));
-  ASSIGN_OR_RETURN(HostPort host_port, ParseHostPort(options.address));
-
-  RegisterPlugins();
-  grpc::ServerBuilder builder;
-  ApplyLimits(options, builder);
-  auto quota = std::make_unique<GrpcMemoryQuota>(options);
-  builder.SetResourceQuota(quota->resource_quota());
-  // With SO_REUSEPORT, a second process on the same port would silently take half of the calls.
-  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
-  int port = 0;
-  builder.AddListeningPort(options.address, CreateCredentials(security), &port);
-  for (grpc::Service* service : services) builder.RegisterService(service);
-  std::unique_ptr<grpc::Server> server = builder.BuildAndStart();
-  if (server == nullptr) {
-    return absl::UnavailableError(absl::StrCat("cannot listen for gRPC on ", options.address));
+  std::unique_ptr<GrpcServer> server(new GrpcServer(options, services));
+  auto front_end = std::make_unique<FrontEnd>();
+  std::vector<asio::io_context*> contexts;
+  for (FrontEnd::Thread& thread : front_end->threads) {
+    contexts.push_back(&thread.context);
+    thread.thread = std::jthread([&context = thread.context] { context.run(); });
   }
-  host_port.port = static_cast<uint16_t>(port);
-  return std::unique_ptr<GrpcServer>(
-      new GrpcServer(std::move(quota), std::move(server), host_port.ToString()));
+  // An eighth of the descriptors is left for files and outgoing connections.
+  const RpcServerOptions listener_options = {
+      .address = options.address,
+      .limits = {.max_message_bytes = static_cast<size_t>(options.max_request_bytes),
+                 .max_pending_output_bytes = kMaxPendingOutputBytes},
+      .max_connection_count =
+          std::min<size_t>(options.max_connection_count, sysconf(_SC_OPEN_MAX) / 8 * 7)};
+  RpcService service = {.create_http2_session = CreateGrpcSessionFactory(
+                            {.relay_channels = server->CreateRelayChannels()})};
+  const std::shared_ptr<const Security> unowned_security(std::shared_ptr<void>(), &security);
+  ASSIGN_OR_RETURN(front_end->listener, RpcServer::Start(listener_options, unowned_security,
+                                                         std::move(service), contexts));
+  server->address_ = front_end->listener->address();
+  server->front_end_ = std::move(front_end);
+  return server;
 }
 
 std::unique_ptr<GrpcServer> GrpcServer::StartInProcess(
     const std::vector<grpc::Service*>& services) {
-  const GrpcServerOptions options;
-  RegisterPlugins();
-  grpc::ServerBuilder builder;
-  ApplyLimits(options, builder);
-  builder.SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(options.max_thread_count));
-  for (grpc::Service* service : services) builder.RegisterService(service);
-  return std::unique_ptr<GrpcServer>(new GrpcServer(nullptr, builder.BuildAndStart(), ""));
+  return std::unique_ptr<GrpcServer>(new GrpcServer({}, services));
 }
 
-std::shared_ptr<grpc::Channel> GrpcServer::CreateInProcessChannel() {
+RelayChannels GrpcServer::CreateRelayChannels() {
   grpc::ChannelArguments arguments;
   arguments.SetMaxReceiveMessageSize(-1);
-  return server_->InProcessChannel(arguments);
+  return {server_->InProcessChannel(arguments),
+          authenticated_reflection_server_->InProcessChannel(arguments),
+          unauthenticated_reflection_server_->InProcessChannel(arguments)};
 }
 
-GrpcServer::GrpcServer(std::unique_ptr<GrpcMemoryQuota> quota, std::unique_ptr<grpc::Server> server,
-                       std::string address)
-    : quota_(std::move(quota)), server_(std::move(server)), address_(std::move(address)) {}
+GrpcServer::GrpcServer(const GrpcServerOptions& options,
+                       const std::vector<grpc::Service*>& services) {
+  static std::once_flag health_service_enabled;
+  std::call_once(health_service_enabled, grpc::EnableDefaultHealthCheckService, true);
+  ReflectingServerBuilder builder(options);
+  for (grpc::Service* service : services) builder.RegisterService(service);
+  server_ = builder.BuildAndStart();
+  CHECK(server_ != nullptr);
+  authenticated_reflection_server_ = builder.StartReflectionServer();
+  unauthenticated_reflection_server_ = builder.StartReflectionServer();
+}
 
 GrpcServer::~GrpcServer() { Shutdown(Duration::zero()); }
 
@@ -142,7 +161,12 @@ void GrpcServer::SetServing(bool is_serving) {
 }
 
 void GrpcServer::Shutdown(Duration grace_period) {
-  server_->Shutdown(ComputeGrpcDeadline(grace_period));
+  const gpr_timespec deadline = ComputeGrpcDeadline(grace_period);
+  // The connections close first, so that clients see UNAVAILABLE instead of CANCELLED.
+  if (front_end_ != nullptr) front_end_->listener->Shutdown(grace_period);
+  server_->Shutdown(deadline);
+  authenticated_reflection_server_->Shutdown(deadline);
+  unauthenticated_reflection_server_->Shutdown(deadline);
 }
 
 absl::Status AuthorizeCall(const Security& security, const grpc::ServerContextBase& context,

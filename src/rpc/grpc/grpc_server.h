@@ -14,7 +14,7 @@
 
 namespace flashvec {
 
-class GrpcMemoryQuota;
+struct RelayChannels;
 
 struct GrpcServerOptions {
   // Port 0 selects a free port.
@@ -24,13 +24,11 @@ struct GrpcServerOptions {
   int max_connection_count = 20'000;
   // Bounds the threads of synchronous services; further calls fail with RESOURCE_EXHAUSTED.
   int max_thread_count = 256;
-  // gRPC checks the size of a request only after receiving all of it, so this is what bounds its
-  // memory: it cancels calls and closes connections when its buffers exceed this size, in addition
-  // to an allowance for each connection.
-  size_t max_buffer_bytes = size_t{128} << 20;
 };
 
-// A gRPC listener with the health and reflection services, which need no token. Thread-safe.
+// A gRPC listener with the health and reflection services, which need no token. It has the front
+// end of rpc/grpc/grpc_session.h, which checks a call's token and size before it buffers the
+// request. Thread-safe.
 class GrpcServer {
  public:
   // `security` and `services` must outlive the server, and each method must call AuthorizeCall.
@@ -39,7 +37,7 @@ class GrpcServer {
       const GrpcServerOptions& options, const Security& security,
       const std::vector<grpc::Service*>& services);
 
-  // Like Start, but without a listener: the calls come through CreateInProcessChannel.
+  // Like Start, but without a listener: the calls come through CreateRelayChannels.
   static std::unique_ptr<GrpcServer> StartInProcess(const std::vector<grpc::Service*>& services);
 
   // Calls Shutdown without a grace period.
@@ -48,7 +46,8 @@ class GrpcServer {
   // "host:port" with the bound port.
   const std::string& address() const { return address_; }
 
-  std::shared_ptr<grpc::Channel> CreateInProcessChannel();
+  // See rpc/grpc/grpc_session.h.
+  RelayChannels CreateRelayChannels();
 
   // Sets the answer to health checks, which is SERVING at the start.
   void SetServing(bool is_serving);
@@ -58,11 +57,15 @@ class GrpcServer {
   void Shutdown(Duration grace_period);
 
  private:
-  GrpcServer(std::unique_ptr<GrpcMemoryQuota> quota, std::unique_ptr<grpc::Server> server,
-             std::string address);
+  struct FrontEnd;
 
-  std::unique_ptr<GrpcMemoryQuota> quota_;
+  GrpcServer(const GrpcServerOptions& options, const std::vector<grpc::Service*>& services);
+
   std::unique_ptr<grpc::Server> server_;
+  std::unique_ptr<grpc::Server> authenticated_reflection_server_;
+  std::unique_ptr<grpc::Server> unauthenticated_reflection_server_;
+  // Null without a listener.
+  std::unique_ptr<FrontEnd> front_end_;
   std::string address_;
 };
 

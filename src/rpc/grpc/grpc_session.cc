@@ -11,12 +11,14 @@
 #include <absl/log/check.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_replace.h>
 #include <nghttp2/nghttp2.h>
 
 #include "rpc/bearer_token.h"
 #include "rpc/grpc/grpc_wire.h"
 #include "rpc/grpc/relayed_call.h"
 #include "rpc/native/server_session.h"
+#include "rpc/request_encoding.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -28,11 +30,17 @@ constexpr int32_t kReceiveWindowBytes = 4 << 20;
 // Limits on the calls that need no token: their number on a connection, and the input of each.
 constexpr size_t kMaxPublicCallCount = 32;
 constexpr size_t kMaxPublicRequestBytes = size_t{16} << 10;
+// Each connection may have this many, so that no other can block its health checks. Further ones
+// count toward a limit for all connections.
+constexpr size_t kGuaranteedPublicCallCount = 2;
+constexpr size_t kMaxSharedPublicCallCount = 1024;
+// The payload of the ping that follows the first GOAWAY.
+constexpr std::array<uint8_t, 8> kGoawayPingPayload = {1};
 
 struct SharedState {
   const GrpcSessionOptions options;
-  // The sum of Stream::charged_bytes.
-  std::atomic<size_t> buffered_bytes = 0;
+  // The streams with `uses_shared_limit`.
+  std::atomic<size_t> shared_public_call_count = 0;
 };
 
 struct RequestHeaders {
@@ -47,6 +55,10 @@ struct Stream {
   TimePoint deadline;
   RoleSet roles;
   bool is_public = false;
+  bool uses_shared_limit = false;
+  // Set for a relayed call of the public API.
+  const google::protobuf::Descriptor* request_type = nullptr;
+  bool has_request = false;
 
   // An accepted call has one of these. `native_method` is reset when its handler starts.
   std::optional<MethodNumber> native_method;
@@ -83,6 +95,14 @@ bool IsEndOfStream(const nghttp2_frame& frame) {
 
 bool IsRequestHeaders(const nghttp2_frame& frame) {
   return frame.hd.type == NGHTTP2_HEADERS && frame.headers.cat == NGHTTP2_HCAT_REQUEST;
+}
+
+// Returns null unless `path` is that of a method of flashvec.v1.
+const google::protobuf::Descriptor* FindPublicRequestType(std::string_view path) {
+  if (!path.starts_with("/flashvec.v1.")) return nullptr;
+  const auto* method = google::protobuf::DescriptorPool::generated_pool()->FindMethodByName(
+      absl::StrReplaceAll(path.substr(1), {{"/", "."}}));
+  return method != nullptr ? method->input_type() : nullptr;
 }
 
 class GrpcSession final : public Http2Session {
@@ -143,12 +163,24 @@ class GrpcSession final : public Http2Session {
     FlushOutput();
   }
 
+  // RFC 9113, section 6.8: the answer to the ping shows that the client has read the first GOAWAY.
   void SendGoaway() override {
-    nghttp2_submit_goaway(session_, NGHTTP2_FLAG_NONE,
-                          nghttp2_session_get_last_proc_stream_id(session_), NGHTTP2_NO_ERROR,
-                          nullptr, 0);
+    if (std::exchange(is_draining_, true)) return;
+    nghttp2_submit_shutdown_notice(session_);
+    // nghttp2 would send a queued ping first.
+    FlushOutput();
+    nghttp2_submit_ping(session_, NGHTTP2_FLAG_NONE, kGoawayPingPayload.data());
     FlushOutput();
   }
+
+  bool HasRunningCalls() const override {
+    return std::ranges::any_of(streams_, [](const auto& entry) {
+      const Stream& stream = entry.second;
+      return stream.has_request && !stream.is_public && !stream.status;
+    });
+  }
+
+  bool HasOpenStreams() const override { return streams_.size() > public_call_count_; }
 
  private:
   static GrpcSession& GetSelf(void* user_data) { return *static_cast<GrpcSession*>(user_data); }
@@ -207,6 +239,10 @@ class GrpcSession final : public Http2Session {
   }
 
   void OnFrameReceived(const nghttp2_frame& frame) {
+    if (frame.hd.type == NGHTTP2_PING && (frame.hd.flags & NGHTTP2_FLAG_ACK) != 0 && is_draining_ &&
+        std::ranges::equal(frame.ping.opaque_data, kGoawayPingPayload)) {
+      SubmitFinalGoaway();
+    }
     const StreamId id = frame.hd.stream_id;
     if (IsRequestHeaders(frame)) {
       Stream& stream = streams_[id] = {.id = id, .deadline = headers_.deadline};
@@ -221,10 +257,20 @@ class GrpcSession final : public Http2Session {
     }
   }
 
+  void SubmitFinalGoaway() {
+    nghttp2_submit_goaway(session_, NGHTTP2_FLAG_NONE,
+                          nghttp2_session_get_last_proc_stream_id(session_), NGHTTP2_NO_ERROR,
+                          nullptr, 0);
+    for (auto& [id, stream] : streams_) {
+      if (stream.is_public) FinishCall(stream, absl::UnavailableError("the server is stopping"));
+    }
+  }
+
   void OnData(StreamId id, std::string_view bytes) {
     Stream* stream = FindRunningStream(id);
     if (stream == nullptr) return;
     if (const absl::Status status = ReadMessages(*stream, bytes); !status.ok()) {
+      ReleaseInput(*stream);
       FinishCall(*stream, status);
     }
   }
@@ -240,26 +286,47 @@ class GrpcSession final : public Http2Session {
     if (!std::ranges::all_of(path, absl::ascii_isgraph)) {
       return absl::UnimplementedError("the method's path is not printable ASCII");
     }
+    const RelayChannels& channels = shared_->options.relay_channels;
+    const absl::StatusOr<RoleSet> roles =
+        connection_.Authenticate(ParseBearerToken(headers_.authorization));
+    const bool is_health_check =
+        path == "/grpc.health.v1.Health/Check" || path == "/grpc.health.v1.Health/Watch";
     if (path.starts_with("/grpc.health.") || path.starts_with("/grpc.reflection.")) {
-      stream.is_public = true;
-      if (++public_call_count_ > kMaxPublicCallCount) {
-        return absl::ResourceExhaustedError(absl::StrCat("the connection has ", kMaxPublicCallCount,
-                                                         " running health and reflection calls"));
-      }
-    } else {
-      ASSIGN_OR_RETURN(stream.roles,
-                       connection_.Authenticate(ParseBearerToken(headers_.authorization)));
+      RETURN_IF_ERROR(AdmitPublicCall(stream));
+      const auto& reflection_channel =
+          roles.ok() ? channels.authenticated_reflection : channels.unauthenticated_reflection;
+      StartRelayedCall(stream, is_health_check ? channels.services : reflection_channel);
+      return absl::OkStatus();
     }
+    ASSIGN_OR_RETURN(stream.roles, roles);
+    // The handler checks the role too, but only after its request has been parsed.
+    if (path.starts_with("/flashvec.pb.")) RETURN_IF_ERROR(stream.roles.Require(Role::kCluster));
     const auto& native_methods = shared_->options.native_methods;
     if (const auto method = native_methods.find(path); method != native_methods.end()) {
       stream.native_method = method->second;
     } else {
-      StartRelayedCall(stream);
+      stream.request_type = FindPublicRequestType(path);
+      StartRelayedCall(stream, channels.services);
     }
     return absl::OkStatus();
   }
 
-  void StartRelayedCall(Stream& stream) {
+  absl::Status AdmitPublicCall(Stream& stream) {
+    stream.is_public = true;
+    if (++public_call_count_ > kMaxPublicCallCount) {
+      return absl::ResourceExhaustedError(absl::StrCat("the connection has ", kMaxPublicCallCount,
+                                                       " running health and reflection calls"));
+    }
+    stream.uses_shared_limit = public_call_count_ > kGuaranteedPublicCallCount;
+    if (stream.uses_shared_limit &&
+        ++shared_->shared_public_call_count > kMaxSharedPublicCallCount) {
+      return absl::ResourceExhaustedError(absl::StrCat("the server has ", kMaxSharedPublicCallCount,
+                                                       " running health and reflection calls"));
+    }
+    return absl::OkStatus();
+  }
+
+  void StartRelayedCall(Stream& stream, const std::shared_ptr<grpc::Channel>& channel) {
     const auto send_message = [this, &stream](std::string_view message) {
       if (!stream.status) std::ranges::copy(message, AppendMessage(stream, message.size()));
       FlushOutput();
@@ -269,8 +336,7 @@ class GrpcSession final : public Http2Session {
     };
     stream.relayed_call = std::make_shared<RelayedCall>(
         connection_.context(), RelayedCall::Callbacks{send_message, send_status});
-    stream.relayed_call->Start(shared_->options.relay_channel, headers_.path,
-                               headers_.authorization, stream.deadline);
+    stream.relayed_call->Start(channel, headers_.path, headers_.authorization, stream.deadline);
   }
 
   absl::Status ReadMessages(Stream& stream, std::string_view bytes) {
@@ -285,6 +351,10 @@ class GrpcSession final : public Http2Session {
     while (true) {
       ASSIGN_OR_RETURN(const auto message, ParseGrpcMessage(stream.input, max_bytes));
       if (!message) break;
+      if (stream.request_type != nullptr) {
+        RETURN_IF_ERROR(CheckRequestEncoding(*stream.request_type, *message));
+      }
+      stream.has_request = true;
       if (stream.relayed_call) {
         stream.relayed_call->WriteMessage(*message);
       } else if (const auto method = std::exchange(stream.native_method, std::nullopt)) {
@@ -294,23 +364,19 @@ class GrpcSession final : public Http2Session {
       stream.input.shrink_to_fit();
     }
     if (stream.is_public) return absl::OkStatus();
-    ChargeBytes(stream, stream.input.size());
-    if (stream.input.empty() || shared_->buffered_bytes <= shared_->options.max_buffer_bytes) {
-      return absl::OkStatus();
-    }
-    return absl::ResourceExhaustedError(absl::StrCat("incomplete requests exceed the limit of ",
-                                                     shared_->options.max_buffer_bytes, " bytes"));
+    return connection_.ChargeInput(stream.roles, stream.input.size(), stream.charged_bytes);
   }
 
-  void ChargeBytes(Stream& stream, size_t byte_count) {
-    if (byte_count == stream.charged_bytes) return;
-    shared_->buffered_bytes += byte_count - std::exchange(stream.charged_bytes, byte_count);
+  void ReleaseInput(Stream& stream) {
+    std::string().swap(stream.input);
+    connection_.ChargeInput(stream.roles, 0, stream.charged_bytes).IgnoreError();
   }
 
   void ReleaseStream(Stream& stream) {
-    ChargeBytes(stream, 0);
+    ReleaseInput(stream);
     unsent_bytes_ -= stream.output.size() - stream.output_offset;
     if (stream.is_public) --public_call_count_;
+    if (stream.uses_shared_limit) --shared_->shared_public_call_count;
     if (stream.relayed_call) stream.relayed_call->Cancel();
   }
 
@@ -403,6 +469,7 @@ class GrpcSession final : public Http2Session {
   ServerSession& connection_;
   nghttp2_session* session_ = nullptr;
   bool is_inside_nghttp2_ = false;
+  bool is_draining_ = false;
   // HTTP/2 does not interleave the headers of two streams.
   RequestHeaders headers_;
   absl::node_hash_map<StreamId, Stream> streams_;

@@ -14,14 +14,21 @@
 
 namespace flashvec {
 
+// The servers of the calls that are not native methods. They receive each call's deadline and
+// token.
+struct RelayChannels {
+  // Its calls need a valid token, except for health checks; internal services need the cluster
+  // token.
+  std::shared_ptr<grpc::Channel> services;
+  // An open reflection stream occupies a thread of its server, so neither shares one.
+  std::shared_ptr<grpc::Channel> authenticated_reflection;
+  std::shared_ptr<grpc::Channel> unauthenticated_reflection;
+};
+
 struct GrpcSessionOptions {
   // The unary methods that the RpcService answers, by path: "/package.Service/Method".
   absl::flat_hash_map<std::string, MethodNumber> native_methods;
-  // Receives every other call, with its deadline and token. All calls but those of the health and
-  // reflection services need a valid token.
-  std::shared_ptr<grpc::Channel> relay_channel;
-  // For the incomplete requests of all connections; further ones fail with RESOURCE_EXHAUSTED.
-  size_t max_buffer_bytes = size_t{128} << 20;
+  RelayChannels relay_channels;
 };
 
 // Returns a value for RpcService::create_http2_session.

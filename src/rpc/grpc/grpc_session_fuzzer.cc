@@ -54,8 +54,7 @@ void FuzzSession(std::string_view input) {
   static const auto relay_server = GrpcServer::StartInProcess({});
   static LoopbackServer server(
       CreateGrpcSessionFactory({.native_methods = {{kPaths[0], 0}, {kPaths[1], 1}},
-                                .relay_channel = relay_server->CreateInProcessChannel(),
-                                .max_buffer_bytes = 100}));
+                                .relay_channels = relay_server->CreateRelayChannels()}));
   server.SendStream(EncodeFrames(input));
 }
 

@@ -60,7 +60,7 @@ class GrpcSessionTest : public testing::Test {
 
   // A search fails with its `index` as the message, or returns `k` ids, or is held if it has
   // neither.
-  void StartServer(const RpcServerOptions& options = {}) {
+  void StartServer(RpcServerOptions options = {}) {
     const auto handle_search = [this](size_t, std::string_view bytes, ServerCall call) {
       v1::SearchRequest request;
       ASSERT_TRUE(request.ParseFromString(bytes));
@@ -80,8 +80,8 @@ class GrpcSessionTest : public testing::Test {
     RpcService service = {.methods = {{kSearchMethod, Role::kQuery, handle_search}}};
     service.create_http2_session = CreateGrpcSessionFactory(
         {.native_methods = {{"/flashvec.v1.SearchService/Search", kSearchMethod}},
-         .relay_channel = relay_server_->CreateInProcessChannel(),
-         .max_buffer_bytes = 8 << 20});
+         .relay_channels = relay_server_->CreateRelayChannels()});
+    options.max_buffer_bytes = 8 << 20;
     server_ = RpcServer::Start(options, security_, std::move(service), {&context_}).value();
     channel_ = CreateChannel(Role::kQuery);
   }
@@ -192,6 +192,17 @@ TEST_F(GrpcSessionTest, KeepsOtherCallsRunningThroughCancellationsAndADrain) {
     ASSERT_TRUE(WaitUntil([&] { return search.code >= 0; }));
     EXPECT_EQ(search.code, &search == &searches.front() ? grpc::OK : grpc::CANCELLED);
   }
+}
+
+TEST_F(GrpcSessionTest, ShutdownWaitsForRunningCalls) {
+  StartServer();
+  std::deque<PendingSearch> searches(1);
+  StartHeldSearches(searches);
+  const std::jthread shutdown_thread([this] { server_->Shutdown(kTimeout); });
+  EXPECT_TRUE(WaitUntil([&] { return absl::IsUnavailable(RunSearch(1).status()); }));
+  asio::post(context_, [this] { held_calls_.front().Reply(v1::SearchResponse()); });
+  ASSERT_TRUE(WaitUntil([&] { return searches.front().code >= 0; }));
+  EXPECT_EQ(searches.front().code, grpc::OK);
 }
 
 TEST_F(GrpcSessionTest, ClosesAConnectionWithoutATokenThatDoesNotRead) {

@@ -73,6 +73,8 @@ void Connection::ReadInput() {
       self->OnClosed(self->close_reason_);
     }
   };
+  // An empty parser shrinks its buffer.
+  if (is_discarding_input_) TakeInput();
   const std::span<char> space = parser_.PrepareInput();
   socket_.async_read_some(asio::buffer(space.data(), space.size()), std::move(on_read));
 }

@@ -55,6 +55,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   virtual void OnClosed(const absl::Status& reason) = 0;
 
   bool IsOpen() const { return close_reason_.ok(); }
+  bool HasPendingOutput() const { return !active_output_.empty(); }
   void SetMaxPendingOutputBytes(size_t bytes) { limits_.max_pending_output_bytes = bytes; }
   void SetMaxInputPayloadBytes(size_t bytes) { parser_.set_max_payload_bytes(bytes); }
 

@@ -20,8 +20,12 @@ class Http2Session {
   virtual void SendReply(CallId id, const google::protobuf::MessageLite& response) = 0;
   virtual void SendStatus(CallId id, const absl::Status& status) = 0;
   virtual void SendPing() = 0;
-  // Tells the client to start no more calls. The running ones continue.
+  // Tells the client to start no more calls. The running ones continue, and so do those that it
+  // sends before it has read this.
   virtual void SendGoaway() = 0;
+  // Excludes health checks, reflection and calls whose request is incomplete.
+  virtual bool HasRunningCalls() const = 0;
+  virtual bool HasOpenStreams() const = 0;
 };
 
 }  // namespace flashvec

@@ -1,12 +1,14 @@
 #include "rpc/native/rpc_server.h"
 
 #include <algorithm>
+#include <thread>
 #include <utility>
 
 #include <absl/log/check.h>
 #include <absl/strings/str_cat.h>
 #include <spdlog/spdlog.h>
 #include <asio/post.hpp>
+#include <asio/use_future.hpp>
 
 #include "rpc/address.h"
 #include "rpc/native/server_session.h"
@@ -20,6 +22,9 @@ using asio::ip::tcp;
 
 constexpr std::chrono::minutes kWarningInterval(1);
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
+constexpr Duration kDrainPollInterval = std::chrono::milliseconds(5);
+// The connections above the limit whose thread has not yet evicted another.
+constexpr size_t kMaxPendingEvictionCount = 32;
 
 size_t CountConnections(const ServerState& state) {
   size_t count = 0;
@@ -28,8 +33,13 @@ size_t CountConnections(const ServerState& state) {
 }
 
 void StartSession(const std::shared_ptr<ServerState>& state, size_t thread_index, tcp protocol,
-                  FileDescriptor descriptor, bool is_reserved) {
-  const auto session = std::make_shared<ServerSession>(state, thread_index, is_reserved);
+                  FileDescriptor descriptor, bool exceeds_limit) {
+  const auto session = std::make_shared<ServerSession>(state, thread_index);
+  if (exceeds_limit) {
+    ServerSession* oldest_session = state->threads[thread_index].unauthenticated_sessions.front();
+    if (oldest_session == session.get()) return;
+    oldest_session->EvictConnection();
+  }
   asio::error_code error;
   if (state->is_stopped || session->socket().assign(protocol, descriptor.get(), error)) return;
   descriptor.Release();
@@ -90,21 +100,25 @@ class RpcServer::Listener : public std::enable_shared_from_this<Listener> {
     const RpcServerOptions& options = state_->options;
     const size_t connection_count = CountConnections(*state_);
     const size_t client_limit = options.max_connection_count - options.reserved_connection_count;
-    const bool is_reserved = connection_count >= client_limit;
-    if (is_reserved && Clock::now() >= next_warning_time_) {
-      spdlog::warn("refusing connections of clients on port {}: the limit of {} is reached",
-                   GetPort(), client_limit);
+    const bool exceeds_limit = connection_count >= options.max_connection_count;
+    if ((exceeds_limit || state_->client_count >= client_limit) &&
+        Clock::now() >= next_warning_time_) {
+      spdlog::warn(
+          "refusing connections of clients, or evicting unauthenticated ones, on port {}: "
+          "the limit of {} is reached",
+          GetPort(), client_limit);
       next_warning_time_ = Clock::now() + kWarningInterval;
     }
-    if (connection_count >= options.max_connection_count) return;
-    const auto thread = std::ranges::min_element(state_->threads, {}, [](const auto& candidate) {
-      return candidate.connection_count.load();
+    if (connection_count >= options.max_connection_count + kMaxPendingEvictionCount) return;
+    const auto thread = std::ranges::min_element(state_->threads, {}, [&](const auto& candidate) {
+      return exceeds_limit ? -static_cast<int64_t>(candidate.unauthenticated_count)
+                           : static_cast<int64_t>(candidate.connection_count);
     });
     ++thread->connection_count;
     asio::post(*thread->context, [state = state_, index = thread - state_->threads.begin(),
-                                  protocol = endpoint_.protocol(), is_reserved,
+                                  protocol = endpoint_.protocol(), exceeds_limit,
                                   descriptor = FileDescriptor(socket.release())]() mutable {
-      StartSession(state, index, protocol, std::move(descriptor), is_reserved);
+      StartSession(state, index, protocol, std::move(descriptor), exceeds_limit);
     });
   }
 
@@ -158,6 +172,22 @@ void RpcServer::Drain() {
       for (ServerSession* session : thread.sessions) session->Drain();
     });
   }
+}
+
+void RpcServer::Shutdown(Duration timeout) {
+  if (state_->is_stopped) return;
+  const TimePoint deadline = Clock::now() + timeout;
+  Drain();
+  while (GetConnectionCount() > 0 && Clock::now() < deadline) {
+    for (ServerState::Thread& thread : state_->threads) {
+      const auto drain_sessions = [&thread] {
+        for (ServerSession* session : thread.sessions) session->CloseIfDrained();
+      };
+      asio::post(*thread.context, asio::use_future(drain_sessions)).wait();
+    }
+    std::this_thread::sleep_for(kDrainPollInterval);
+  }
+  Stop();
 }
 
 void RpcServer::Stop() {

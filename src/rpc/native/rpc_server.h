@@ -65,12 +65,14 @@ struct RpcServerOptions {
   // Port 0 selects a free port.
   std::string address = "127.0.0.1:0";
   ConnectionLimits limits;
-  // Further connections are closed at once.
+  // A further connection evicts the oldest unauthenticated one, or is closed if there is none.
   size_t max_connection_count = 20'000;
   // The last this many of them need the cluster token, so that clients cannot lock out other nodes.
   size_t reserved_connection_count = 0;
   // Unanswered calls on one connection; further calls fail with RESOURCE_EXHAUSTED.
   size_t max_calls_per_connection = 16384;
+  // For the incomplete requests of each role; further ones fail with RESOURCE_EXHAUSTED.
+  size_t max_buffer_bytes = size_t{128} << 20;
   // A connection that has not presented a valid token by then is closed.
   Duration handshake_timeout = std::chrono::seconds(5);
   // A connection is closed after one to two such periods without input. Idle channels send pings.
@@ -110,6 +112,10 @@ class RpcServer {
 
   // Posts the closing of the listeners, and asks gRPC clients to start no more calls. Thread-safe.
   void Drain();
+
+  // Calls Drain, waits for up to `timeout` until the calls that had started are answered and their
+  // connections closed, and calls Stop. Other threads must be running the contexts.
+  void Shutdown(Duration timeout);
 
   // Posts the closing of the listeners and of every connection to the contexts, without waiting.
   // Closing cancels unanswered calls, and leaves the contexts with no work from this server.

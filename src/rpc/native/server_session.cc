@@ -14,6 +14,12 @@ namespace {
 
 constexpr size_t kMaxErrorMessageBytes = 4096;
 constexpr size_t kMaxUnauthenticatedOutputBytes = size_t{256} << 10;
+// More than one read of a busy connection returns, and than any valid query has.
+constexpr size_t kMaxUnchargedInputBytes = size_t{256} << 10;
+// How long a draining connection stays open after its last call: for the client to close it, and
+// for an incomplete transfer.
+constexpr Duration kLingerTime = std::chrono::seconds(1);
+constexpr Duration kTransferLingerTime = std::chrono::seconds(5);
 // As the start of a native frame, these bytes would announce a hello of 541 MB.
 constexpr std::string_view kHttp2PrefaceStart = "PRI ";
 
@@ -24,15 +30,17 @@ asio::ssl::context* GetServerTlsContext(const Security& security) {
 
 }  // namespace
 
-ServerSession::ServerSession(std::shared_ptr<ServerState> server, size_t thread_index,
-                             bool is_reserved)
+ServerSession::ServerSession(std::shared_ptr<ServerState> server, size_t thread_index)
     : Connection(*server->threads[thread_index].context, GetServerTlsContext(*server->security),
                  server->options.limits),
       server_(std::move(server)),
       thread_index_(thread_index),
-      is_reserved_(is_reserved),
       timer_(socket().get_executor()) {
-  server_->threads[thread_index_].sessions.insert(this);
+  ServerState::Thread& thread = server_->threads[thread_index_];
+  thread.sessions.insert(this);
+  eviction_position_ =
+      thread.unauthenticated_sessions.insert(thread.unauthenticated_sessions.end(), this);
+  ++thread.unauthenticated_count;
 }
 
 ServerSession::~ServerSession() { Unregister(); }
@@ -40,6 +48,22 @@ ServerSession::~ServerSession() { Unregister(); }
 void ServerSession::Unregister() {
   ServerState::Thread& thread = server_->threads[thread_index_];
   thread.connection_count -= thread.sessions.erase(this);
+  RemoveFromEvictionList();
+  if (std::exchange(is_counted_as_client_, false)) --server_->client_count;
+  if (roles_) ChargeInput(*roles_, 0, charged_bytes_).IgnoreError();
+}
+
+void ServerSession::RemoveFromEvictionList() {
+  if (!eviction_position_) return;
+  ServerState::Thread& thread = server_->threads[thread_index_];
+  thread.unauthenticated_sessions.erase(*eviction_position_);
+  eviction_position_.reset();
+  --thread.unauthenticated_count;
+}
+
+void ServerSession::EvictConnection() {
+  Close(absl::UnavailableError("the server has reached its limit of connections"));
+  Unregister();
 }
 
 void ServerSession::Serve() {
@@ -67,6 +91,34 @@ void ServerSession::CloseUnlessActiveWithin(Duration timeout) {
 
 void ServerSession::Drain() {
   if (http2_) http2_->SendGoaway();
+  if (last_busy_time_) return;
+  last_busy_time_ = Clock::now();
+  for (const auto& [id, on_cancel] : calls_) draining_call_ids_.push_back(id);
+}
+
+// A native client keeps sending, and repeats the calls of a closed connection. A gRPC client does
+// neither, and closes the connection itself once it has read its last reply.
+void ServerSession::CloseIfDrained() {
+  Drain();
+  std::erase_if(draining_call_ids_, [this](CallId id) { return !calls_.contains(id); });
+  const TimePoint now = Clock::now();
+  if (http2_ ? http2_->HasRunningCalls() : !draining_call_ids_.empty()) last_busy_time_ = now;
+  Duration linger_time = http2_ || !calls_.empty() ? kLingerTime : Duration::zero();
+  if (HasPendingOutput() || (http2_ && http2_->HasOpenStreams())) linger_time = kTransferLingerTime;
+  if (last_busy_time_ <= now - linger_time) Close(absl::UnavailableError("the server has stopped"));
+}
+
+absl::Status ServerSession::ChargeInput(RoleSet roles, size_t byte_count, size_t& charged_bytes) {
+  if (byte_count == charged_bytes) return absl::OkStatus();
+  Role role = Role::kQuery;
+  for (const Role privileged_role : {Role::kAdmin, Role::kCluster}) {
+    if (roles.Require(privileged_role).ok()) role = privileged_role;
+  }
+  const size_t total_bytes = server_->buffered_bytes[static_cast<size_t>(role)] +=
+      byte_count - std::exchange(charged_bytes, byte_count);
+  if (byte_count == 0 || total_bytes <= options().max_buffer_bytes) return absl::OkStatus();
+  return absl::ResourceExhaustedError(absl::StrCat("incomplete requests exceed the limit of ",
+                                                   options().max_buffer_bytes, " bytes"));
 }
 
 void ServerSession::OnBytesReceived() {
@@ -75,24 +127,34 @@ void ServerSession::OnBytesReceived() {
   if (!roles_ && !http2_ && create_session && PeekInput().starts_with(kHttp2PrefaceStart)) {
     http2_ = create_session(*this);
     // gRPC has a token for each call, and a client may connect long before its first one.
-    is_admitted_ = !is_reserved_;
+    is_admitted_ = true;
   }
   if (http2_) http2_->HandleInput(TakeInput());
+  if (roles_ && PeekInput().size() > kMaxUnchargedInputBytes) {
+    const absl::Status status = ChargeInput(*roles_, PeekInput().size(), charged_bytes_);
+    if (!status.ok()) OnProtocolError(status);
+  }
 }
 
 absl::StatusOr<RoleSet> ServerSession::Authenticate(std::string_view token) {
   ASSIGN_OR_RETURN(const RoleSet roles, server_->security->Authenticate(token));
-  if (is_reserved_ && !is_admitted_ && !roles.Require(Role::kCluster).ok()) {
-    return absl::UnavailableError(absl::StrCat(
-        "the server has reached its limit of ",
-        options().max_connection_count - options().reserved_connection_count, " connections"));
+  if (eviction_position_ && !roles.Require(Role::kCluster).ok()) {
+    const size_t limit = options().max_connection_count - options().reserved_connection_count;
+    if (++server_->client_count > limit) {
+      --server_->client_count;
+      return absl::UnavailableError(
+          absl::StrCat("the server has reached its limit of ", limit, " connections"));
+    }
+    is_counted_as_client_ = true;
   }
+  RemoveFromEvictionList();
   is_admitted_ = true;
   SetMaxPendingOutputBytes(options().limits.max_pending_output_bytes);
   return roles;
 }
 
 void ServerSession::OnFrame(const Frame& frame) {
+  if (roles_) ChargeInput(*roles_, 0, charged_bytes_).IgnoreError();
   if (!roles_) {
     HandleHello(frame);
   } else if (frame.header.type == FrameType::kRequest) {
@@ -158,6 +220,7 @@ void ServerSession::CancelCall(CallId id) {
 
 void ServerSession::OnProtocolError(const absl::Status& error) {
   DiscardInput();
+  if (roles_) ChargeInput(*roles_, 0, charged_bytes_).IgnoreError();
   roles_.reset();
   is_admitted_ = false;
   SendError(FrameType::kReject, kNoCallId, error);

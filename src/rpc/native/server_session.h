@@ -1,7 +1,9 @@
 // One accepted connection of an RpcServer.
 #pragma once
 
+#include <array>
 #include <atomic>
+#include <list>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -22,8 +24,11 @@ struct ServerState {
     asio::io_context* context = nullptr;
     // Includes connections that are accepted but have no session yet.
     std::atomic<size_t> connection_count = 0;
-    // Confined to the thread.
+    // The size of `unauthenticated_sessions`.
+    std::atomic<size_t> unauthenticated_count = 0;
+    // Both are confined to the thread. The second is ordered by age, oldest first.
     absl::flat_hash_set<ServerSession*> sessions;
+    std::list<ServerSession*> unauthenticated_sessions;
   };
 
   RpcServerOptions options;
@@ -31,19 +36,26 @@ struct ServerState {
   RpcService service;
   std::vector<Thread> threads;
   std::atomic<bool> is_stopped = false;
+  // The authenticated connections without the cluster token.
+  std::atomic<size_t> client_count = 0;
+  // The bytes of incomplete requests, by Role.
+  std::array<std::atomic<size_t>, 3> buffered_bytes{};
 };
 
 class ServerSession : public Connection {
  public:
-  // Takes over one unit of the thread's `connection_count`. If `is_reserved`, only the cluster
-  // token is accepted.
-  ServerSession(std::shared_ptr<ServerState> server, size_t thread_index, bool is_reserved);
+  // Takes over one unit of the thread's `connection_count`.
+  ServerSession(std::shared_ptr<ServerState> server, size_t thread_index);
   ~ServerSession() override;
 
   // Requires an assigned socket.
   void Serve();
   // See RpcServer::Drain.
   void Drain();
+  // Calls Drain, and closes the connection if that can no longer fail a call.
+  void CloseIfDrained();
+  // Closes the connection and releases its unit of `connection_count` at once.
+  void EvictConnection();
 
   // For ServerCall. They do nothing unless call `id` is unanswered.
   void Reply(CallId id, const google::protobuf::MessageLite& response);
@@ -54,6 +66,9 @@ class ServerSession : public Connection {
   const RpcServerOptions& options() const { return server_->options; }
   asio::io_context& context() const { return *server_->threads[thread_index_].context; }
   absl::StatusOr<RoleSet> Authenticate(std::string_view token);
+  // Changes the size of an incomplete request from `charged_bytes` to `byte_count`. Returns
+  // RESOURCE_EXHAUSTED if that is not 0 and the requests of `roles` exceed `max_buffer_bytes`.
+  absl::Status ChargeInput(RoleSet roles, size_t byte_count, size_t& charged_bytes);
   void StartCall(CallId id, MethodNumber number, RoleSet roles, std::string_view request,
                  TimePoint deadline);
   // Does nothing unless call `id` is unanswered.
@@ -71,6 +86,7 @@ class ServerSession : public Connection {
   void SendError(FrameType type, CallId id, const absl::Status& error);
   void CloseUnlessActiveWithin(Duration timeout);
   void Unregister();
+  void RemoveFromEvictionList();
 
   std::shared_ptr<ServerSession> GetSharedPointer() {
     return std::static_pointer_cast<ServerSession>(shared_from_this());
@@ -78,7 +94,14 @@ class ServerSession : public Connection {
 
   const std::shared_ptr<ServerState> server_;
   const size_t thread_index_;
-  const bool is_reserved_;
+  // In the thread's `unauthenticated_sessions`.
+  std::optional<std::list<ServerSession*>::iterator> eviction_position_;
+  bool is_counted_as_client_ = false;
+  // Of the native protocol's incomplete frame.
+  size_t charged_bytes_ = 0;
+  // Set by Drain: the native calls that were unanswered then, and when a call was last running.
+  std::vector<CallId> draining_call_ids_;
+  std::optional<TimePoint> last_busy_time_;
   asio::steady_timer timer_;
   // Null for a client of the native protocol.
   std::unique_ptr<Http2Session> http2_;

@@ -399,6 +399,33 @@ TEST_F(TransportTest, ReservesConnectionsForTheClusterToken) {
   EXPECT_OK(Call(*Connect({.cluster_token = kTestClusterToken}), kClusterEcho).status());
 }
 
+TEST_F(TransportTest, EvictsUnauthenticatedConnectionsAtTheConnectionLimit) {
+  server_security_ = {.query_token = kTestQueryToken};
+  server_options_.max_connection_count = 4;
+  server_options_.reserved_connection_count = 1;
+  StartServer();
+  std::vector<asio::ip::tcp::socket> sockets;
+  std::vector<std::unique_ptr<RpcChannel>> channels;
+  while (channels.size() < 3) {
+    for (int i = 0; i < 4; ++i) sockets.push_back(SendRawBytes(""));
+    RunUntil([&] { return server_->GetConnectionCount() == 4; });
+    channels.push_back(Connect(server_security_));
+    for (const auto& channel : channels) ASSERT_OK(Call(*channel, kEcho).status());
+  }
+  RunUntil([&] { return server_->GetConnectionCount() == 4; });
+}
+
+TEST_F(TransportTest, LimitsIncompleteRequestsAndReleasesTheirBudget) {
+  server_options_.max_buffer_bytes = 2 << 20;
+  StartServer();
+  EXPECT_THAT(Call(*Connect(), kEcho, std::string(3 << 20, 'x')),
+              IsError(StatusCode::kUnavailable, "incomplete requests exceed"));
+  const std::array channels = {Connect(), Connect(), Connect()};
+  for (const auto& channel : channels) {
+    EXPECT_OK(Call(*channel, kEcho, std::string(1 << 20, 'x')).status());
+  }
+}
+
 TEST_F(TransportTest, ClosesAConnectionThatDoesNotReadItsReplies) {
   server_options_.limits.max_pending_output_bytes = 2 << 20;
   StartServer();

@@ -35,7 +35,8 @@ class LoopbackServer {
           [pending_call] { pending_call->Fail(absl::CancelledError()); });
     };
     server_ = RpcServer::Start({.limits = {kMaxPayloadBytes, 4 * kMaxPayloadBytes},
-                                .max_calls_per_connection = 4},
+                                .max_calls_per_connection = 4,
+                                .max_buffer_bytes = 100},
                                CreateLoopbackSecurity(),
                                {.methods = {{0, Role::kQuery, echo}, {1, Role::kQuery, hold}},
                                 .create_http2_session = std::move(create_http2_session)},

@@ -5,8 +5,12 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "index/attributes/code_filter.h"
+#include "index/recall_promise.h"
+#include "rpc/request_encoding.h"
 #include "serve/frontend/routing_service.h"
 #include "serve/shard/shard_service.h"
+#include "util/name.h"
 
 namespace flashvec {
 namespace {
@@ -19,6 +23,33 @@ Task<> ReplyWhenFinished(Task<absl::StatusOr<Response>> task, std::shared_ptr<Se
   response.ok() ? call->Reply(*response) : call->Fail(response.status());
 }
 
+// The limits that hold for every index. They bound the memory of a query that waits for a version.
+absl::Status CheckSearchLimits(const v1::SearchRequest& request) {
+  if (request.index().size() > kMaxNameLength) return ValidateName("index", request.index());
+  if (request.model_tag().size() > kMaxNameLength) return ValidateModelTag(request.model_tag());
+  if (std::cmp_greater(request.query_size(), kMaxDimension)) {
+    return absl::InvalidArgumentError(absl::StrCat("query has dimension ", request.query_size(),
+                                                   "; the limit is ", kMaxDimension));
+  }
+  if (std::cmp_greater(request.exclude_ids_size(), kMaxExcludeIdCount)) {
+    return absl::InvalidArgumentError(absl::StrCat(
+        "exclude_ids has ", request.exclude_ids_size(),
+        " ids; the limit is the index's --max-excluded-ids, at most ", kMaxExcludeIdCount));
+  }
+  return request.has_filter() ? CheckFilterSize(request.filter()) : absl::OkStatus();
+}
+
+template <typename Request>
+absl::Status ParseRequest(std::string_view bytes, Request& request) {
+  RETURN_IF_ERROR(CheckRequestEncoding(*Request::descriptor(), bytes));
+  if (!request.ParseFromString(bytes)) {
+    return absl::InvalidArgumentError(
+        absl::StrCat("the request is not a valid ", request.GetTypeName()));
+  }
+  if constexpr (std::is_same_v<Request, v1::SearchRequest>) return CheckSearchLimits(request);
+  return absl::OkStatus();
+}
+
 // `handle` receives the connection's thread, the parsed request and the transport's deadline, and
 // returns a Task of the response. Cancelling the call destroys that task.
 template <typename Request, typename Handler>
@@ -27,9 +58,8 @@ RpcMethod CreateMethod(pb::NodeMethod number, Role role, const ServingThreads& t
   const auto start_task = [&threads, handle](size_t index, std::string_view bytes,
                                              ServerCall call) {
     Request request;
-    if (!request.ParseFromString(bytes)) {
-      return call.Fail(absl::InvalidArgumentError(
-          absl::StrCat("the request is not a valid ", request.GetTypeName())));
+    if (const absl::Status status = ParseRequest(bytes, request); !status.ok()) {
+      return call.Fail(status);
     }
     const auto shared_call = std::make_shared<ServerCall>(std::move(call));
     TaskGroup& tasks = threads[index]->requests();
