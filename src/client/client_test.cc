@@ -53,6 +53,19 @@ int CountResults(Client& client, int count, ErrorCode code) {
   return match_count;
 }
 
+// Completes `request` with the fields of kQuery.
+SearchResult SearchWithMessage(Client& client, v1::SearchRequest request) {
+  request.set_index(kQuery.index);
+  request.set_k(kQuery.k);
+  request.set_timeout_us(kQuery.timeout.count());
+  const auto promise = std::make_shared<std::promise<SearchResult>>();
+  std::future<SearchResult> future = promise->get_future();
+  client.SearchSerialized(request.SerializeAsString(), [promise](SearchResult result) {
+    promise->set_value(std::move(result));
+  });
+  return future.get();
+}
+
 TEST(ClientTest, SendsEveryFieldOverTlsAndReturnsTheAnswer) {
   const TestCertificate certificate;
   const FakeNode node(
@@ -208,6 +221,46 @@ TEST(ClientTest, NeverReturnsAnOlderEpoch) {
   SearchQuery other_query = kQuery;
   other_query.index = "other";
   EXPECT_EQ(client.Search(other_query).epoch, 4U);
+}
+
+TEST(ClientTest, RemembersAnEpochThatTheCallerRequested) {
+  const FakeNode node([](const v1::SearchRequest& request, ServerCall call) {
+    call.Reply(CreateFakeAnswer(request.k(), std::max<uint64_t>(request.min_epoch(), 1)));
+  });
+  Client client({.addresses = {node.address()}});
+  v1::SearchRequest request;
+  request.set_min_epoch(5);
+  EXPECT_EQ(SearchWithMessage(client, request).epoch, 5U);
+  EXPECT_EQ(client.Search(kQuery).epoch, 5U);
+}
+
+TEST(ClientTest, RejectsAnAnswerFromAnotherVersionThanTheRequestedOne) {
+  const FakeNode node(Answer);
+  Client client({.addresses = {node.address()}});
+  SearchQuery query = kQuery;
+  query.version = 7;
+  EXPECT_TRUE(client.Search(query).ok());
+  query.version = 6;
+  EXPECT_THAT(client.Search(query).error_message, testing::HasSubstr("from version 7"));
+}
+
+TEST(ClientTest, AcceptsFilteredAnswersOnlyFromNodesThatImplementFilters) {
+  const FakeNode outdated(
+      [](const v1::SearchRequest&, ServerCall call) { call.Reply(CreateFakeAnswer(1)); }, {}, {},
+      /*is_outdated=*/true);
+  const FakeNode current(Answer);
+  v1::SearchRequest request;
+  request.mutable_filter()->add_conditions()->set_attribute("country");
+
+  Client outdated_client({.addresses = {outdated.address()}});
+  EXPECT_THAT(SearchWithMessage(outdated_client, request).error_message,
+              testing::HasSubstr("earlier release"));
+  EXPECT_TRUE(outdated_client.Search(kQuery).ok());
+
+  Client mixed_client({.addresses = {outdated.address(), current.address()}});
+  for (int i = 0; i < 1000; ++i) {
+    ASSERT_EQ(SearchWithMessage(mixed_client, request).ids.size(), kQuery.k);
+  }
 }
 
 TEST(ClientTest, TimeoutFailsTheQueryAndCancelsItOnTheNode) {

@@ -7,10 +7,10 @@
 
 #include <absl/algorithm/container.h>
 #include <absl/cleanup/cleanup.h>
-#include <absl/strings/str_cat.h>
 #include <asio/packaged_task.hpp>
 #include <asio/post.hpp>
 
+#include "client/answer_validation.h"
 #include "flashvec/internal/peer.pb.h"
 #include "rpc/native/rpc_channel.h"
 
@@ -22,6 +22,9 @@ using std::chrono::milliseconds;
 // Another node may take over an address.
 constexpr Duration kNodeKeyLifetime = std::chrono::seconds(5);
 constexpr Duration kNodeKeyRetryDelay = milliseconds(100);
+// Release 0.3.0 added this method together with the fields of RequiresCurrentServer.
+constexpr RpcChannelOptions kChannelOptions = {.role = Role::kQuery,
+                                               .probe_method = pb::NODE_METHOD_FORWARDED_SEARCH};
 
 // A timer fires late, so it is set early enough for the error to arrive by the deadline.
 TimePoint GetExpiryTime(TimePoint now, TimePoint deadline) {
@@ -54,7 +57,7 @@ absl::StatusOr<std::unique_ptr<ClientThread>> ClientThread::Start(
       new ClientThread(options.max_pending_query_count / options.thread_count, routes));
   for (NodeIndex node = 0; node < options.addresses.size(); ++node) {
     ASSIGN_OR_RETURN(auto channel, RpcChannel::Create(thread->context_, options.addresses[node],
-                                                      security, {.role = Role::kQuery}));
+                                                      security, kChannelOptions));
     thread->dispatcher_.SetChannel(node, std::move(channel));
     thread->all_nodes_.push_back(node);
     thread->node_keys_.emplace_back();
@@ -131,7 +134,9 @@ Task<> ClientThread::RunQuery(v1::SearchRequest request, Route route, TimePoint 
   const CallOptions options{.method = pb::NODE_METHOD_SEARCH,
                             .replicas = replicas,
                             .fallback_nodes = all_nodes_,
-                            .deadline = GetExpiryTime(loop_.GetTime(), deadline)};
+                            .deadline = GetExpiryTime(loop_.GetTime(), deadline),
+                            .waits_for_failover = true,
+                            .requires_current_server = RequiresCurrentServer(request)};
   const CallResult call = co_await dispatcher_.Call(options, request, response);
   std::move(report_cancellation).Cancel();
   SearchResult result =
@@ -142,13 +147,8 @@ Task<> ClientThread::RunQuery(v1::SearchRequest request, Route route, TimePoint 
 
 SearchResult ClientThread::AcceptAnswer(const v1::SearchRequest& request, const Route& route,
                                         const v1::SearchResponse& response) {
-  if (response.ids_size() != response.distances_size()) {
-    return CreateErrorResult(absl::InternalError("the node sent a malformed response"));
-  }
-  if (response.epoch() < request.min_epoch()) {
-    return CreateErrorResult(absl::UnavailableError(
-        absl::StrCat("the node answered from epoch ", response.epoch(),
-                     ", but this client has seen epoch ", request.min_epoch())));
+  if (const absl::Status status = ValidateAnswer(request, response); !status.ok()) {
+    return CreateErrorResult(status);
   }
   routes_.RecordAnswer(request, route, response);
   const v1::SearchCost& cost = response.cost();

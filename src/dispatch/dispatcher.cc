@@ -15,6 +15,12 @@ using std::chrono::milliseconds;
 
 // A request that crashes nodes must not reach all of them.
 constexpr size_t kMaxDeliveredAttemptCount = 3;
+// Also counts the attempts on paused and refusing nodes, of which a failed zone has many.
+constexpr size_t kMaxTotalAttemptCount = 8;
+// Covers several reconnections of a channel, of which a load balancer may send some to a dead node.
+constexpr Duration kReconnectionTimeout = std::chrono::seconds(1);
+// A channel replaces a connection that is silent for this long, unless its process was paused.
+constexpr Duration kStaleConnectionAge = std::chrono::seconds(10);
 // A slow attempt is checked again after an eighth of its age, and at least after this.
 constexpr Duration kMinCheckInterval = microseconds(500);
 
@@ -66,7 +72,10 @@ class Dispatcher::PendingCall {
       if (!attempt.is_pending) continue;
       Endpoint& endpoint = *attempt.endpoint;
       endpoint.channel().Cancel(attempt.call_id);
-      has_failed_node |= endpoint.GetHealth(now_) >= Health::kDegraded;
+      // A congested link still delivers bytes.
+      has_failed_node |= endpoint.GetHealth(now_) >= Health::kDegraded ||
+                         (endpoint.GetHealth(now_) == Health::kSuspected &&
+                          endpoint.channel().GetLastReceiveTime() < attempt.send_time);
       // The attempt's age is a lower bound of its latency.
       const double slowdown = class_.ComputeSlowdown(now_ - attempt.send_time);
       if (slowdown > endpoint.GetSlowdown(now_)) endpoint.RecordSlowdown(slowdown, now_);
@@ -101,7 +110,15 @@ class Dispatcher::PendingCall {
       }
       const auto latest =
           std::ranges::find(attempts_.rbegin(), attempts_.rend(), true, &Attempt::is_pending);
-      if (latest == attempts_.rend()) co_return error_;
+      if (latest == attempts_.rend()) {
+        if (!ContinueFailover()) co_return error_;
+        const Duration elapsed = timeout_ - GetRemainingTime();
+        check_time =
+            now_ + (attempts_.back().is_pending ? class_.GetPingDelay(timeout_)
+                                                : std::max(kMinCheckInterval, elapsed / 8));
+        if (now_ < GetHalfTimeoutTime()) check_time = std::min(check_time, GetHalfTimeoutTime());
+        continue;
+      }
       const Duration age = now_ - latest->send_time;
       HedgeIfSlow(*latest->endpoint, age);
       check_time = now_ + std::max(kMinCheckInterval, age / 8);
@@ -119,7 +136,10 @@ class Dispatcher::PendingCall {
     std::shared_ptr<Endpoint> endpoint;
     CallId call_id = kNoCallId;
     TimePoint send_time;
+    // Sent on an established connection, so it may have cost the node work.
+    bool is_delivered = false;
     bool is_pending = true;
+    bool has_connection_failed = false;
   };
   struct Choice {
     Health health = Health::kHealthy;
@@ -128,6 +148,48 @@ class Dispatcher::PendingCall {
   };
 
   Duration GetRemainingTime() const { return options_.deadline - now_; }
+  TimePoint GetHalfTimeoutTime() const { return options_.deadline - timeout_ / 2; }
+
+  bool IsIncompatible(const Endpoint& endpoint) const {
+    return options_.requires_current_server && endpoint.channel().IsServerOutdated();
+  }
+
+  // Only a first attempt probes an open circuit, because it has the time for a failover.
+  Health GetHealthForCall(const Endpoint& endpoint) const {
+    const bool is_refusing = attempts_.empty() ? endpoint.IsBackingOff(options_.method, now_)
+                                               : endpoint.IsCircuitOpen(options_.method);
+    const Health health = endpoint.GetHealth(now_);
+    if (IsIncompatible(endpoint)) return std::max(health, Health::kSilent);
+    return is_refusing ? std::max(health, Health::kDegraded) : health;
+  }
+
+  // A new connection may lead to a restarted node or, through a load balancer, to another one.
+  bool HasTried(NodeIndex node, const Endpoint& endpoint) const {
+    return std::ranges::any_of(attempts_, [&](const Attempt& attempt) {
+      return attempt.node == node &&
+             !(attempt.has_connection_failed && endpoint.channel().IsConnected());
+    });
+  }
+
+  // Whether the attempt's node replied UNAVAILABLE, and has given no other reply since.
+  bool IsStillRefusing(const Attempt& attempt) const {
+    return !attempt.is_pending && !attempt.has_connection_failed &&
+           attempt.endpoint->IsCircuitOpen(options_.method);
+  }
+
+  bool HasAttemptsLeft() const {
+    size_t total_count = 0;
+    size_t exempt_count = 0;
+    for (const Attempt& attempt : attempts_) {
+      if (!attempt.is_delivered) continue;
+      ++total_count;
+      const Health health = attempt.endpoint->GetHealth(now_);
+      exempt_count += attempt.is_pending ? health == Health::kSuspected || health == Health::kSilent
+                                         : options_.waits_for_failover && IsStillRefusing(attempt);
+    }
+    return total_count < kMaxTotalAttemptCount &&
+           total_count - exempt_count < kMaxDeliveredAttemptCount;
+  }
 
   double EstimateLatencySeconds(const Endpoint& endpoint, double min_slowdown) const {
     return ToSeconds(class_.mean_latency()) * std::max(endpoint.GetSlowdown(now_), min_slowdown) +
@@ -145,11 +207,11 @@ class Dispatcher::PendingCall {
     for (size_t i = 0; i < nodes.size() && healthy_count < kMaxComparedCount; ++i) {
       const NodeIndex node = nodes[(offset + i) % nodes.size()];
       const Endpoint* endpoint = dispatcher_.FindEndpoint(node);
-      if (endpoint == nullptr || std::ranges::count(attempts_, node, &Attempt::node) > 0) continue;
+      if (endpoint == nullptr || HasTried(node, *endpoint)) continue;
       // The latency reflects all callers, but lags; the pending calls are immediate.
       const double cost = EstimateLatencySeconds(*endpoint, kMinSignificantSlowdown) *
                           (1.0 + endpoint->channel().GetPendingCallCount());
-      const Choice choice{endpoint->GetHealth(now_), cost, node};
+      const Choice choice{GetHealthForCall(*endpoint), cost, node};
       if (choice.health > worst_health) continue;
       if (must_meet_deadline &&
           EstimateLatencySeconds(*endpoint, 0) > ToSeconds(GetRemainingTime())) {
@@ -182,8 +244,7 @@ class Dispatcher::PendingCall {
   }
 
   bool StartAttempt(std::optional<Choice> choice) {
-    if (!choice || delivered_count_ == kMaxDeliveredAttemptCount) return false;
-    if (choice->health != Health::kDisconnected) ++delivered_count_;
+    if (!choice || !HasAttemptsLeft()) return false;
     const std::shared_ptr<Endpoint>& endpoint = dispatcher_.endpoints_[choice->node];
     const auto timeout_us =
         std::clamp<int64_t>(GetRemainingTime() / microseconds(1), 1, UINT32_MAX);
@@ -192,7 +253,11 @@ class Dispatcher::PendingCall {
                                  [this, index = attempts_.size()](const auto& reply) {
                                    RecordReply(attempts_[index], reply);
                                  });
-    attempts_.push_back({choice->node, endpoint, call_id, now_});
+    const TimePoint receive_time = endpoint->channel().GetLastReceiveTime();
+    const bool is_stale = receive_time != TimePoint() && now_ - receive_time > kStaleConnectionAge;
+    attempts_.push_back({choice->node, endpoint, call_id, now_,
+                         /*is_delivered=*/choice->health != Health::kDisconnected && !is_stale});
+    endpoint->RecordRequest(options_.method, now_);
     return true;
   }
 
@@ -209,7 +274,16 @@ class Dispatcher::PendingCall {
     reply_received_.Notify();
     Endpoint& endpoint = *attempt.endpoint;
     const TimePoint now = dispatcher_.loop_.GetTime();
-    if (reply.ok() && response_.ParseFromString(*reply)) {
+    attempt.has_connection_failed = !reply.ok() && !endpoint.channel().IsConnected();
+    if (attempt.has_connection_failed) {
+      reconnection_deadline_ = std::max(
+          reconnection_deadline_, endpoint.RecordConnectionFailure(now) + kReconnectionTimeout);
+    } else {
+      endpoint.RecordReply(options_.method, reply.status(), now);
+    }
+    if (IsIncompatible(endpoint) && !attempt.has_connection_failed) {
+      failures_.emplace_back(&endpoint, CreateOutdatedServerError(endpoint.channel().address()));
+    } else if (reply.ok() && response_.ParseFromString(*reply)) {
       answering_node_ = attempt.node;
       class_.RecordAnswerLatency(now - attempt.send_time);
     } else {
@@ -231,9 +305,28 @@ class Dispatcher::PendingCall {
     }
     if (!absl::IsResourceExhausted(error_)) error_ = absl::UnavailableError(error.message());
     const bool is_connected = endpoint.channel().IsConnected();
-    if (is_connected && absl::IsUnavailable(error)) endpoint.RecordUnavailable(now_);
     StartFurtherAttempt(ChooseNode(Health::kDisconnected), DispatchEvent::kFailover,
-                        /*cost=*/is_connected ? 1 : 0);
+                        /*cost=*/is_connected && !IsIncompatible(endpoint) ? 1 : 0);
+  }
+
+  // For a call without a pending attempt: starts one if that has become possible. Returns false if
+  // the call must fail.
+  bool ContinueFailover() {
+    if (!options_.waits_for_failover || !absl::IsUnavailable(error_) || !HasAttemptsLeft() ||
+        has_used_free_failover_) {
+      return false;
+    }
+    const bool is_first_half = now_ < GetHalfTimeoutTime();
+    const std::optional<Choice> choice = ChooseNode(Health::kSuspected);
+    if (attempts_.back().has_connection_failed) {
+      StartFurtherAttempt(ChooseNode(Health::kDegraded), DispatchEvent::kFailover, /*cost=*/0);
+    } else if (choice && IsStillRefusing(attempts_.back())) {
+      // As for a silent node, an empty budget only delays the failover.
+      StartFurtherAttempt(choice, DispatchEvent::kFailover, /*cost=*/is_first_half ? 1 : 0);
+      has_used_free_failover_ = !is_first_half;
+      return true;
+    }
+    return attempts_.back().is_pending || (is_first_half && now_ < reconnection_deadline_);
   }
 
   // `endpoint` has had the latest pending attempt for `age`.
@@ -270,8 +363,8 @@ class Dispatcher::PendingCall {
   bool has_process_stalled_ = false;
 
   absl::InlinedVector<Attempt, 2> attempts_;
-  // Attempts on an established connection, which may have cost a node work.
-  size_t delivered_count_ = 0;
+  TimePoint reconnection_deadline_;
+  bool has_used_free_failover_ = false;
   Signal reply_received_;
   std::optional<NodeIndex> answering_node_;
   // The errors that Run has not yet seen, and what it returns if no attempt is left.

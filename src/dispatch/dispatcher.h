@@ -43,6 +43,12 @@ struct CallOptions {
   // Fails at once if every node has been silent for longer than the timeout. The fault may be in
   // the caller's own links, and this leaves its client the time to ask another node.
   bool fails_fast = false;
+  // For a caller that has no alternative to this call. If no attempt can start, the call waits for
+  // a connection that has just failed, or until a failover needs no retry budget.
+  bool waits_for_failover = false;
+  // The request has a field that a server with Channel::IsServerOutdated ignores. Such a server is
+  // asked last, and its answer counts as UNIMPLEMENTED.
+  bool requires_current_server = false;
 };
 
 struct CallResult {

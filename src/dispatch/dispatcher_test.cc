@@ -19,11 +19,13 @@ using std::chrono::milliseconds;
 constexpr std::array<NodeIndex, 5> kNodes = {0, 1, 2, 3, 4};
 constexpr std::span<const NodeIndex> kFirstNode = std::span(kNodes).first(1);
 constexpr std::span<const NodeIndex> kTwoNodes = std::span(kNodes).first(2);
+constexpr CallOptions kClientOptions = {.replicas = kNodes, .waits_for_failover = true};
 
 struct StubNode {
   explicit StubNode(Simulator& simulator) : process(simulator) {}
 
   Task<SimulatedServer::Reply> Answer() {
+    if (crashes_on_request) process.DeliverAt(process.GetTime(), [this] { server.Kill(); });
     co_await process.SleepFor(latency);
     co_return reply;
   }
@@ -31,6 +33,7 @@ struct StubNode {
   Duration latency = milliseconds(1);
   SimulatedServer::Reply reply = "";
   uint32_t load_word = 0;
+  bool crashes_on_request = false;
   SimulatedProcess process;
   SimulatedServer server{process,
                          {.handle_request = [this](const auto&...) { return Answer(); },
@@ -51,6 +54,7 @@ class DispatcherTest : public ::testing::Test {
     pb::ShardRequest request;
     pb::ShardResponse response;
     result_ = co_await dispatcher_.Call(options, request, response);
+    answer_count_ += result_.status.ok();
     elapsed_ = simulator_.GetTime() - start_time;
   }
 
@@ -68,6 +72,7 @@ class DispatcherTest : public ::testing::Test {
   Dispatcher dispatcher_{process_, /*seed=*/1};
   CallResult result_;
   Duration elapsed_{0};
+  size_t answer_count_ = 0;
 };
 
 TEST_F(DispatcherTest, FailsAtTheDeadlineAndCancelsTheRequest) {
@@ -125,6 +130,91 @@ TEST_F(DispatcherTest, DeliversARequestToAtMostThreeNodes) {
   for (StubNode& node : nodes_) node.reply = absl::UnavailableError("crashed");
   EXPECT_THAT(Call({.replicas = kNodes}).status, IsError(StatusCode::kUnavailable, "crashed"));
   EXPECT_EQ(result_.attempt_count, 3);
+}
+
+TEST_F(DispatcherTest, ARequestCrashesAtMostThreeNodes) {
+  for (StubNode& node : nodes_) node.crashes_on_request = true;
+  EXPECT_THAT(Call(kClientOptions).status, IsError(StatusCode::kUnavailable, "closed"));
+  EXPECT_EQ(result_.attempt_count, 3);
+}
+
+TEST_F(DispatcherTest, AnswersAtAnyCallRateWhileNodesReplyUnavailable) {
+  for (const NodeIndex node : {0, 1, 2}) nodes_[node].reply = absl::UnavailableError("no lease");
+  for (const int interval_ms : {50, 60'000}) {
+    int failover_count = 0;
+    for (int i = 0; i < 3000; ++i) {
+      ASSERT_OK(Call(kClientOptions).status);
+      failover_count += result_.attempt_count - 1;
+      simulator_.RunFor(milliseconds(interval_ms));
+    }
+    EXPECT_LE(failover_count, interval_ms == 50 ? 300 : 3000);
+  }
+  nodes_[0].reply = "";
+  int answer_count = 0;
+  for (int i = 0; i < 100; ++i) answer_count += Call(kClientOptions).node == 0;
+  EXPECT_GT(answer_count, 20);
+}
+
+TEST_F(DispatcherTest, AnswersABurstOfRefusalsThatExceedsTheRetryBudget) {
+  nodes_[0].reply = absl::UnavailableError("no lease");
+  std::vector<Task<>> calls(5000);
+  for (Task<>& call : calls) call = StartCall(kClientOptions, milliseconds(100));
+  simulator_.RunFor(milliseconds(100));
+  EXPECT_EQ(answer_count_, calls.size());
+}
+
+TEST_F(DispatcherTest, FindsTheOnlyNodeThatIsNotPaused) {
+  for (const int timeout_ms : {50, 2000}) {
+    for (int i = 0; i < 10; ++i) {
+      for (const NodeIndex node : {0, 1, 2, 3}) nodes_[node].process.Pause();
+      ASSERT_OK(Call(kClientOptions, milliseconds(timeout_ms)).status);
+      for (StubNode& node : nodes_) node.process.Resume();
+      simulator_.RunFor(std::chrono::minutes(1));
+    }
+  }
+}
+
+TEST_F(DispatcherTest, RepeatsACallOnTheSameAddressAfterAReconnection) {
+  const CallOptions options{.replicas = kFirstNode, .waits_for_failover = true};
+  SimulatedServer& server = nodes_[0].server;
+  nodes_[0].latency = milliseconds(10);
+  simulator_.ScheduleAction(simulator_.GetTime() + milliseconds(5), [&] { server.Kill(); });
+  simulator_.ScheduleAction(simulator_.GetTime() + milliseconds(50), [&] { server.Restart(); });
+  EXPECT_OK(Call(options, std::chrono::minutes(1)).status);
+
+  // Only the first second of an outage delays the error.
+  simulator_.RunFor(milliseconds(100));
+  server.Kill();
+  for (const int max_elapsed_ms : {1200, 1}) {
+    EXPECT_EQ(Call(options, std::chrono::minutes(1)).status.code(), StatusCode::kUnavailable);
+    EXPECT_LT(elapsed_, milliseconds(max_elapsed_ms));
+  }
+}
+
+TEST_F(DispatcherTest, HedgesFromPausedNodesAddAtMostATenthToTheLoad) {
+  uint32_t hedge_count = 0;
+  // The first 1,000 calls exhaust the initial budget.
+  for (int i = 0; i < 2000; ++i) {
+    for (StubNode& node : nodes_) {
+      node.process.Pause();
+      simulator_.ScheduleAction(simulator_.GetTime() + milliseconds(100),
+                                [&node] { node.process.Resume(); });
+    }
+    ASSERT_OK(Call(kClientOptions, milliseconds(500)).status);
+    if (i >= 1000) hedge_count += result_.attempt_count - 1;
+  }
+  EXPECT_LE(hedge_count, 101);
+}
+
+TEST_F(DispatcherTest, DoesNotMistakeAShortNodeStallForCongestion) {
+  ASSERT_OK(Call({.replicas = kFirstNode}).status);
+  nodes_[0].process.Pause();
+  std::vector<Task<>> calls(2800);
+  for (Task<>& call : calls) {
+    call = StartCall({.replicas = kFirstNode}, milliseconds(5));
+    ASSERT_TRUE(call.IsRunning()) << result_.status;
+    simulator_.RunFor(std::chrono::microseconds(10));
+  }
 }
 
 TEST_F(DispatcherTest, RetriesAddAtMostATenthToTheLoad) {

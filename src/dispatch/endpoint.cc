@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "rpc/native/load_word.h"
+#include "util/backoff.h"
 
 namespace flashvec {
 namespace {
@@ -12,6 +13,7 @@ using std::chrono::milliseconds;
 
 constexpr Duration kMinPingTimeout = milliseconds(1);
 constexpr Duration kDegradedAvoidanceTime = milliseconds(100);
+constexpr Duration kMaxProbeInterval = milliseconds(2000);
 
 // Old observations lose their weight, or a node that was slow once would never be asked again.
 constexpr Duration kLoadDecayTime = milliseconds(20);
@@ -63,6 +65,32 @@ double Endpoint::GetSlowdown(TimePoint now) const {
 void Endpoint::RecordSlowdown(double slowdown, TimePoint now) {
   slowdown_ = std::lerp(GetSlowdown(now), slowdown, kSlowdownSampleWeight);
   slowdown_time_ = now;
+}
+
+void Endpoint::RecordReply(MethodNumber method, const absl::Status& status, TimePoint now) {
+  if (absl::IsUnavailable(status)) {
+    unavailable_time_ = now;
+    open_circuits_.try_emplace(method, OpenCircuit{now + kDegradedAvoidanceTime});
+  } else {
+    open_circuits_.erase(method);
+  }
+}
+
+bool Endpoint::IsBackingOff(MethodNumber method, TimePoint now) const {
+  const auto circuit = open_circuits_.find(method);
+  return circuit != open_circuits_.end() && now < circuit->second.next_probe_time;
+}
+
+void Endpoint::RecordRequest(MethodNumber method, TimePoint now) {
+  if (!IsCircuitOpen(method) || IsBackingOff(method, now)) return;
+  OpenCircuit& circuit = open_circuits_[method];
+  circuit.next_probe_time =
+      now + ComputeBackoff(kDegradedAvoidanceTime, kMaxProbeInterval, ++circuit.probe_count);
+}
+
+TimePoint Endpoint::RecordConnectionFailure(TimePoint now) {
+  if (connection_failure_time_ <= channel_->GetLastReceiveTime()) connection_failure_time_ = now;
+  return connection_failure_time_;
 }
 
 }  // namespace flashvec

@@ -6,6 +6,8 @@
 #include <optional>
 #include <utility>
 
+#include <absl/container/flat_hash_map.h>
+
 #include "rpc/native/channel.h"
 #include "util/clock.h"
 
@@ -43,9 +45,23 @@ class Endpoint {
   double GetSlowdown(TimePoint now) const;
 
   void RecordSlowdown(double slowdown, TimePoint now);
-  void RecordUnavailable(TimePoint now) { unavailable_time_ = now; }
+
+  // A circuit breaker for each method. A reply of UNAVAILABLE opens it, and any other closes it.
+  void RecordReply(MethodNumber method, const absl::Status& status, TimePoint now);
+  bool IsCircuitOpen(MethodNumber method) const { return open_circuits_.contains(method); }
+  // An open circuit admits one request in each period of an exponential backoff.
+  bool IsBackingOff(MethodNumber method, TimePoint now) const;
+  void RecordRequest(MethodNumber method, TimePoint now);
+
+  // Returns the time of the first failure since the node last sent a byte.
+  TimePoint RecordConnectionFailure(TimePoint now);
 
  private:
+  struct OpenCircuit {
+    TimePoint next_probe_time;
+    uint64_t probe_count = 0;
+  };
+
   Duration GetPingTimeout() const;
 
   std::unique_ptr<Channel> channel_;
@@ -56,6 +72,8 @@ class Endpoint {
   double slowdown_ = 1;
   TimePoint slowdown_time_;
   TimePoint unavailable_time_;
+  absl::flat_hash_map<MethodNumber, OpenCircuit> open_circuits_;
+  TimePoint connection_failure_time_;
 };
 
 }  // namespace flashvec

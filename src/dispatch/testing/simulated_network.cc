@@ -70,6 +70,7 @@ class SimulatedServer::SimulatedChannel final : public Channel {
   }
 
   bool IsConnected() const override { return is_connected_; }
+  bool IsServerOutdated() const override { return false; }
   TimePoint GetLastReceiveTime() const override { return last_receive_time_; }
   Duration GetSilenceDuration(TimePoint now) const override {
     return now - silence_start_.value_or(now);
@@ -77,6 +78,13 @@ class SimulatedServer::SimulatedChannel final : public Channel {
   uint32_t GetLoad() const override { return load_word_; }
   size_t GetPendingCallCount() const override { return calls_.size(); }
   const std::string& address() const override { return address_; }
+
+  void Reconnect() {
+    is_connected_ = true;
+    is_ping_pending_ = false;
+    last_receive_time_ = client_.GetTime();
+    silence_start_.reset();
+  }
 
   void CloseFromServer() {
     client_.DeliverAt(client_.GetTime() + GetOneWayDelay(), [this] { Disconnect(); });
@@ -146,6 +154,11 @@ void SimulatedServer::Kill() {
   is_killed_ = true;
   requests_.CancelAll();
   for (SimulatedChannel* channel : channels_) channel->CloseFromServer();
+}
+
+void SimulatedServer::Restart() {
+  is_killed_ = false;
+  for (SimulatedChannel* channel : channels_) channel->Reconnect();
 }
 
 }  // namespace flashvec

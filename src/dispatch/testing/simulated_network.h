@@ -75,6 +75,8 @@ class SimulatedServer {
   std::unique_ptr<Channel> Connect(SimulatedProcess& client);
   // Cancels the running requests and closes the connections.
   void Kill();
+  // Reconnects the channels after Kill.
+  void Restart();
 
   size_t request_count() const { return request_count_; }
   size_t GetRunningCount() const { return requests_.GetRunningCount(); }

@@ -7,12 +7,12 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/str_cat.h>
-#include <asio/connect.hpp>
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
 
 #include "rpc/address.h"
 #include "rpc/native/connection.h"
+#include "rpc/native/tcp_connector.h"
 #include "rpc/tls_material.h"
 #include "util/status.h"
 #include "util/status_macros.h"
@@ -26,6 +26,7 @@ using asio::ip::tcp;
 
 // The number of keepalive intervals after which an unanswered ping ends the connection.
 constexpr int kMaxSilentIntervals = 3;
+constexpr std::string_view kMalformedMessage = "\xff";
 
 }  // namespace
 
@@ -74,11 +75,16 @@ class RpcChannel::Session : public std::enable_shared_from_this<Session> {
   uint64_t timer_generation_ = 0;
   // Since the last established connection.
   uint64_t reconnect_count_ = 0;
+  // Selects the first address to try, since one may accept connections and never answer.
+  uint64_t failed_attempt_count_ = 0;
 
   // Null between connection attempts, when `disconnect_reason_` fails new calls.
   std::shared_ptr<Link> link_;
+  // Set until `link_` has a socket.
+  std::shared_ptr<TcpConnector> connector_;
   absl::Status disconnect_reason_;
   bool is_connected_ = false;
+  bool is_server_outdated_ = false;
 
   absl::flat_hash_map<CallId, ReplyCallback> calls_;
   CallId last_call_id_ = kNoCallId;
@@ -95,36 +101,7 @@ class RpcChannel::Session : public std::enable_shared_from_this<Session> {
 class RpcChannel::Session::Link : public Connection {
  public:
   Link(const std::shared_ptr<Session>& session, asio::ssl::context* tls_context)
-      : Connection(session->context_, tls_context, session->options_.limits),
-        session_(session),
-        resolver_(session->context_) {}
-
-  void Connect(const HostPort& server) {
-    auto on_connected = [this, self = shared_from_this(), host = server.host](
-                            const asio::error_code& error, const auto&...) {
-      if (error) {
-        OnClosed(absl::UnavailableError(absl::StrCat("cannot connect: ", error.message())));
-      } else if (IsOpen()) {
-        StartAsClient(host);
-      }
-    };
-    // The resolver runs on a helper thread, which an IP address does not need.
-    asio::error_code parse_error;
-    const asio::ip::address address = asio::ip::make_address(server.host, parse_error);
-    if (!parse_error) {
-      socket().async_connect({address, server.port}, std::move(on_connected));
-      return;
-    }
-    resolver_.async_resolve(server.host, absl::StrCat(server.port), tcp::resolver::numeric_service,
-                            [this, on_connected](const asio::error_code& error,
-                                                 const tcp::resolver::results_type& endpoints) {
-                              if (error || !IsOpen()) {
-                                on_connected(error);
-                              } else {
-                                asio::async_connect(socket(), endpoints, on_connected);
-                              }
-                            });
-  }
+      : Connection(session->context_, tls_context, session->options_.limits), session_(session) {}
 
  private:
   // Returns null if this is no longer the session's link.
@@ -147,7 +124,6 @@ class RpcChannel::Session::Link : public Connection {
   }
 
   std::weak_ptr<Session> session_;
-  tcp::resolver resolver_;
 };
 
 void RpcChannel::Session::Connect() {
@@ -155,15 +131,35 @@ void RpcChannel::Session::Connect() {
   link_ = std::make_shared<Link>(shared_from_this(), tls_context ? &*tls_context : nullptr);
   link_->SendFrame({.type = FrameType::kHello},
                    absl::StrCat(kProtocolName, security_->GetToken(options_.role)));
+  if (options_.probe_method != 0) {
+    calls_.emplace(++last_call_id_, [this](const absl::StatusOr<std::string_view>& reply) {
+      is_server_outdated_ = absl::IsUnimplemented(reply.status());
+    });
+    link_->SendFrame(
+        {.type = FrameType::kRequest, .method = options_.probe_method, .call_id = last_call_id_},
+        kMalformedMessage);
+  }
   is_ping_pending_ = true;
   ExpectAnswer();
-  Schedule(options_.connect_timeout, &Session::FailConnectionAttempt);
-  link_->Connect(server_);
+  const auto start_timeout = [this] {
+    Schedule(options_.connect_timeout, &Session::FailConnectionAttempt);
+  };
+  const auto start_link = [this](absl::StatusOr<tcp::socket> socket) {
+    // A reply callback may destroy the channel.
+    if (!socket.ok()) return shared_from_this()->Disconnect(socket.status());
+    connector_ = nullptr;
+    link_->socket() = *std::move(socket);
+    link_->StartAsClient(server_.host);
+  };
+  connector_ = std::make_shared<TcpConnector>(context_, server_, failed_attempt_count_,
+                                              TcpConnector::Callbacks{start_timeout, start_link});
+  connector_->Start();
 }
 
 void RpcChannel::Session::Shutdown() {
   ++timer_generation_;
   timer_.cancel();
+  connector_ = nullptr;
   if (const auto link = std::move(link_)) link->Close(absl::CancelledError());
   std::exchange(calls_, {});
 }
@@ -253,6 +249,8 @@ void RpcChannel::Session::CheckKeepalive() {
 void RpcChannel::Session::Disconnect(const absl::Status& reason) {
   disconnect_reason_ = AddContext(reason, address_);
   std::exchange(link_, nullptr)->Close(disconnect_reason_);
+  connector_ = nullptr;
+  failed_attempt_count_ += !is_connected_;
   is_connected_ = false;
   Schedule(ComputeBackoff(options_.min_reconnect_delay, options_.max_reconnect_delay,
                           reconnect_count_++),
@@ -291,6 +289,8 @@ void RpcChannel::Cancel(CallId id) { session_->Cancel(id); }
 void RpcChannel::Ping() { session_->Ping(); }
 
 bool RpcChannel::IsConnected() const { return session_->is_connected_; }
+
+bool RpcChannel::IsServerOutdated() const { return session_->is_server_outdated_; }
 
 TimePoint RpcChannel::GetLastReceiveTime() const { return session_->last_receive_time_; }
 

@@ -1,0 +1,28 @@
+#include "client/answer_validation.h"
+
+#include <absl/strings/str_cat.h>
+
+namespace flashvec {
+
+bool RequiresCurrentServer(const v1::SearchRequest& request) {
+  return !request.filter().conditions().empty() || request.version() != 0 || request.skip_search();
+}
+
+absl::Status ValidateAnswer(const v1::SearchRequest& request, const v1::SearchResponse& response) {
+  if (response.ids_size() != response.distances_size()) {
+    return absl::InternalError("the node sent a malformed response");
+  }
+  if (response.epoch() < request.min_epoch()) {
+    return absl::UnavailableError(absl::StrCat("the node answered from epoch ", response.epoch(),
+                                               ", but this client has seen epoch ",
+                                               request.min_epoch()));
+  }
+  if (request.version() != 0 && response.version() != request.version()) {
+    return absl::UnavailableError(
+        absl::StrCat("the node answered from version ", response.version(),
+                     ", but the request names version ", request.version()));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace flashvec
