@@ -14,7 +14,7 @@ def list_column_values(name: str, values: Iterable[Any]) -> list[Any]:
     is_byte_view = isinstance(values, memoryview) and values.itemsize == 1
     if is_byte_view or isinstance(values, str | bytes | bytearray):
         raise TypeError(f"{name} has type {type(values).__name__}; expected a list or an array")
-    shape = getattr(values, "shape", ())
+    shape: tuple[int, ...] = getattr(values, "shape", ())
     if len(shape) != 2:
         return list(values)
     # Iterating over a table yields its column labels or its columns.
