@@ -16,6 +16,19 @@ absl::Status ValidateRequestId(std::string_view request_id) {
       absl::StrFormat("request_id has %d bytes; the limit is %d", request_id.size(), kMaxBytes));
 }
 
+std::string_view GetCommandSuffix(const v1::UpdateDenylistRequest& request) {
+  return request.allow_ids().empty() ? " (deny)" : " (allow)";
+}
+
+std::string_view GetCommandSuffix(const v1::PublishRequest& request) {
+  if (request.mode() == v1::PUBLISH_MODE_SERVE) return "";
+  return request.mode() == v1::PUBLISH_MODE_LOAD ? " (load)" : " (unload)";
+}
+
+std::string_view GetCommandSuffix(const v1::DrainNodeRequest& request) {
+  return request.cancel() ? " (cancel)" : "";
+}
+
 absl::StatusOr<bool> RequestKey::IsRecorded(const pb::RequestLog& log) const {
   RETURN_IF_ERROR(ValidateRequestId(request_id_));
   for (const auto& [type_name, entries] : log.entries()) {
@@ -35,7 +48,7 @@ absl::Status RequestKey::ExecuteOnce(pb::RequestLog& log,
   if (is_recorded) return absl::OkStatus();
   RETURN_IF_ERROR(execute());
   if (request_id_.empty()) return absl::OkStatus();
-  pb::RequestLog::Entries& entries = (*log.mutable_entries())[type_name_];
+  pb::RequestLog::Entries& entries = (*log.mutable_entries())[type_name_ + command_suffix_];
   if (entries.id_hashes_size() >= kRequestLogCapacity) {
     entries.mutable_id_hashes()->erase(entries.id_hashes().begin());
     entries.mutable_request_hashes()->erase(entries.request_hashes().begin());

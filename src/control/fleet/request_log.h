@@ -13,11 +13,17 @@
 
 namespace flashvec {
 
-// A log keeps this many requests of each message type.
+// A log keeps this many requests of each command.
 inline constexpr int kRequestLogCapacity = 1000;
 
 // Returns INVALID_ARGUMENT if `request_id` is too long.
 absl::Status ValidateRequestId(std::string_view request_id);
+
+// Distinguishes the commands that share a request type, as a suffix of the type's name.
+std::string_view GetCommandSuffix(const v1::UpdateDenylistRequest& request);
+std::string_view GetCommandSuffix(const v1::PublishRequest& request);
+std::string_view GetCommandSuffix(const v1::DrainNodeRequest& request);
+inline std::string_view GetCommandSuffix(const google::protobuf::Message&) { return ""; }
 
 // What a pb::RequestLog holds of one request. A request without an id is never recorded.
 class RequestKey {
@@ -25,6 +31,7 @@ class RequestKey {
   template <typename Request>
   explicit RequestKey(const Request& request)
       : type_name_(Request::descriptor()->name()),
+        command_suffix_(GetCommandSuffix(request)),
         request_id_(request.request_id()),
         request_hash_(HashBytes(request.SerializeAsString(), HashBytes(type_name_))) {}
 
@@ -38,6 +45,7 @@ class RequestKey {
 
  private:
   std::string type_name_;
+  std::string command_suffix_;
   std::string request_id_;
   uint64_t request_hash_;
 };
