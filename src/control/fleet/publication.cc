@@ -178,6 +178,12 @@ absl::Status CheckAutomaticPublication(const pb::IndexRecord& index, uint64_t ve
         "a rollback holds automatic publication until `flashvec release`; `flashvec publish` "
         "overrides it");
   }
+  const auto unpublished = index.unpublished_tags().find(GetSummary(index, version).model_tag());
+  if (unpublished != index.unpublished_tags().end() &&
+      version <= unpublished->second.last_reserved_version()) {
+    return absl::FailedPreconditionError(
+        "its model tag was unpublished during the build; `flashvec publish` serves it again");
+  }
   const pb::TagRecord& tag = GetTag(index, version);
   if (const uint64_t base = index.versions().at(version).recalibrated_version(); base != 0) {
     if (tag.current_version() == base && tag.pending_version() == 0) return absl::OkStatus();
@@ -484,6 +490,11 @@ absl::Status UnpublishTag(pb::IndexRecord& index, std::string_view model_tag) {
   const auto entry = index.mutable_tags()->find(model_tag);
   if (entry == index.mutable_tags()->end()) return CreateUnknownTagError(index, model_tag);
   CancelPendingVersion(index, entry->second, "its model tag was unpublished");
+  pb::UnpublishedTag& unpublished = (*index.mutable_unpublished_tags())[model_tag];
+  unpublished.set_last_reserved_version(index.last_reserved_version());
+  if (const uint64_t version = entry->second.current_version(); version != 0) {
+    unpublished.set_last_served_version(version);
+  }
   index.mutable_tags()->erase(entry);
   index.set_epoch(index.epoch() + 1);
   return absl::OkStatus();
@@ -496,6 +507,9 @@ absl::Status DeleteTag(pb::IndexRecord& index, std::string_view model_tag) {
     if (record.summary().model_tag() == model_tag) versions.push_back(version);
   }
   for (const uint64_t version : versions) index.mutable_versions()->erase(version);
+  pb::UnpublishedTag& unpublished = (*index.mutable_unpublished_tags())[model_tag];
+  unpublished.clear_last_served_version();
+  unpublished.set_last_reserved_version(index.last_reserved_version());
   if (index.default_model_tag() == model_tag) index.clear_default_model_tag();
   v1::ReleaseRequest release;
   release.set_model_tag(model_tag);
