@@ -439,13 +439,17 @@ LoadingProgress GetLoadingProgress(const pb::IndexRecord& index, uint64_t versio
 absl::Status RollBackVersion(pb::IndexRecord& index, std::string_view model_tag,
                              const Catalog& catalog) {
   auto& tags = *index.mutable_tags();
-  const auto entry = model_tag.empty() && tags.size() == 1 ? tags.begin() : tags.find(model_tag);
+  const auto is_served = [](const auto& entry) { return entry.second.current_version() != 0; };
+  const auto served_tag_count = std::count_if(tags.begin(), tags.end(), is_served);
+  const auto entry = model_tag.empty() && served_tag_count == 1
+                         ? std::find_if(tags.begin(), tags.end(), is_served)
+                         : tags.find(model_tag);
   if (entry == tags.end()) return CreateUnknownTagError(index, model_tag);
   pb::TagRecord& tag = entry->second;
   if (tag.previous_version() == 0) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "index \"%s\" has no previous version to roll back to%s", index.name(),
-        tags.size() > 1 ? "; `flashvec unpublish --model-tag` withdraws a new tag" : ""));
+        served_tag_count > 1 ? "; `flashvec unpublish --model-tag` withdraws a new tag" : ""));
   }
   // A second rollback must not bring back the version that the first one withdrew.
   if (tag.is_rolled_back()) {
