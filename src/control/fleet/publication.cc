@@ -61,10 +61,27 @@ void RecordRefusal(pb::IndexRecord& index, uint64_t version, const absl::Status&
       reason, absl::StrFormat("version %d of \"%s\" was not published", version, index.name())));
 }
 
+void ClearPendingVersion(pb::TagRecord& tag) {
+  tag.clear_pending_version();
+  tag.clear_is_pending_canary();
+  tag.clear_discards_previous_version();
+  tag.clear_displaced_canary_version();
+}
+
+// Whether the pending `version` replaces the canary of its tag. A correction of drift does not.
+bool DisplacesCanary(const pb::IndexRecord& index, uint64_t version) {
+  const pb::TagRecord& tag = GetTag(index, version);
+  if (tag.canary_version() == 0 || tag.canary_version() == version) return false;
+  const uint64_t served_build = GetServedBuildVersion(index, tag);
+  if (tag.is_pending_canary() || served_build == 0) return true;
+  return served_build != GetSummary(index, version).build_version() &&
+         served_build != index.versions().at(version).rebuilt_version();
+}
+
 void CancelPendingVersion(pb::IndexRecord& index, pb::TagRecord& tag, std::string_view reason) {
   if (tag.pending_version() == 0) return;
   RecordRefusal(index, tag.pending_version(), absl::FailedPreconditionError(reason));
-  tag.clear_pending_version();
+  ClearPendingVersion(tag);
 }
 
 void StartPublication(pb::IndexRecord& index, uint64_t version) {
@@ -75,11 +92,6 @@ void StartPublication(pb::IndexRecord& index, uint64_t version) {
   if (tag.current_version() != version) tag.set_pending_version(version);
   pb::VersionRecord& record = index.mutable_versions()->at(version);
   tag.clear_is_pending_canary();
-  // The drives hold the lists of at most three versions of a tag.
-  if (IsPending(index, version) && tag.canary_version() != version &&
-      record.summary().build_version() != GetServedBuildVersion(index, tag)) {
-    tag.clear_canary_version();
-  }
   record.set_was_publication_requested(true);
   record.clear_refusal();
 }
@@ -109,8 +121,9 @@ void EraseTagIfUnused(pb::IndexRecord& index, uint64_t version) {
 absl::Status LoadCanary(pb::IndexRecord& index, uint64_t version) {
   pb::TagRecord& tag = GetMutableTag(index, version);
   index.mutable_versions()->at(version).clear_refusal();
-  if (tag.current_version() == version || tag.canary_version() == version ||
-      tag.pending_version() == version) {
+  if (tag.current_version() == version || tag.pending_version() == version) return absl::OkStatus();
+  if (tag.canary_version() == version &&
+      (tag.pending_version() == 0 || !DisplacesCanary(index, tag.pending_version()))) {
     return absl::OkStatus();
   }
   if (tag.pending_version() != 0 && !tag.is_pending_canary()) {
@@ -119,7 +132,7 @@ absl::Status LoadCanary(pb::IndexRecord& index, uint64_t version) {
                         tag.pending_version(), version));
   }
   CancelPendingVersion(index, tag, absl::StrFormat("version %d superseded it", version));
-  tag.clear_canary_version();
+  if (tag.canary_version() == version) return absl::OkStatus();
   tag.set_pending_version(version);
   tag.set_is_pending_canary(true);
   return absl::OkStatus();
@@ -127,6 +140,7 @@ absl::Status LoadCanary(pb::IndexRecord& index, uint64_t version) {
 
 absl::Status UnloadCanary(pb::IndexRecord& index, uint64_t version) {
   pb::TagRecord& tag = GetMutableTag(index, version);
+  if (tag.displaced_canary_version() == version) tag.clear_displaced_canary_version();
   if (tag.pending_version() == version && tag.is_pending_canary()) {
     CancelPendingVersion(index, tag, "it was unloaded");
   } else if (tag.canary_version() == version && tag.pending_version() != version) {
@@ -348,20 +362,38 @@ absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest
     StartPublication(index, version);
   }
   if (!IsPending(index, version)) return absl::OkStatus();
-  if (request.discard_rollback_version()) GetMutableTag(index, version).clear_previous_version();
+  if (request.discard_rollback_version()) {
+    GetMutableTag(index, version).set_discards_previous_version(true);
+  }
   if (!request.request_id().empty()) {
     AddWaitingRequest(index, version, HashBytes(request.request_id()));
   }
   return absl::OkStatus();
 }
 
+void UnloadDiscardedVersion(pb::IndexRecord& index, uint64_t version) {
+  pb::TagRecord& tag = GetMutableTag(index, version);
+  if (tag.discards_previous_version()) tag.clear_previous_version();
+}
+
+bool UnloadDisplacedCanary(pb::IndexRecord& index, uint64_t version) {
+  if (!DisplacesCanary(index, version)) return false;
+  pb::TagRecord& tag = GetMutableTag(index, version);
+  tag.set_displaced_canary_version(tag.canary_version());
+  tag.clear_canary_version();
+  return true;
+}
+
 void CompletePublication(pb::IndexRecord& index, uint64_t version) {
   CompleteWaitingRequests(index, version);
   pb::TagRecord& tag = GetMutableTag(index, version);
-  tag.clear_pending_version();
+  const pb::TagRecord pending_tag = tag;
+  if (tag.canary_version() == version || DisplacesCanary(index, version)) {
+    tag.clear_canary_version();
+  }
+  ClearPendingVersion(tag);
   index.set_epoch(index.epoch() + 1);
-  if (tag.is_pending_canary()) return tag.set_canary_version(version);
-  if (tag.canary_version() == version) tag.clear_canary_version();
+  if (pending_tag.is_pending_canary()) return tag.set_canary_version(version);
   // Requests without a tag stay with their model when a tag is added.
   if (const uint64_t default_version = FindServedVersion(index, "");
       default_version != 0 && tag.current_version() == 0 &&
@@ -379,7 +411,14 @@ void CompletePublication(pb::IndexRecord& index, uint64_t version) {
 
 void RefusePublication(pb::IndexRecord& index, uint64_t version, const absl::Status& reason) {
   RecordRefusal(index, version, reason);
-  GetMutableTag(index, version).clear_pending_version();
+  pb::TagRecord& tag = GetMutableTag(index, version);
+  const uint64_t canary_version = tag.displaced_canary_version();
+  ClearPendingVersion(tag);
+  if (index.versions().contains(canary_version) && LoadCanary(index, canary_version).ok()) {
+    absl::StrAppend(index.mutable_versions()->at(version).mutable_refusal()->mutable_message(),
+                    "; it needed the drive space of canary ", canary_version,
+                    ", which is being loaded again");
+  }
   EraseTagIfUnused(index, version);
 }
 

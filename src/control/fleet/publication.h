@@ -55,7 +55,12 @@ absl::Status RequestAutomaticPublication(pb::IndexRecord& index, uint64_t versio
 absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest& request,
                                 const std::optional<SpaceComparison>& space = std::nullopt);
 
-// Ends the publication of the pending `version`. RefusePublication leaves serving as it is.
+// These free drive space for the pending `version`: that of the rollback version if a request has
+// discard_rollback_version, and that of the canary that `version` replaces, if there is one.
+void UnloadDiscardedVersion(pb::IndexRecord& index, uint64_t version);
+bool UnloadDisplacedCanary(pb::IndexRecord& index, uint64_t version);
+
+// Ends the publication of the pending `version`. RefusePublication reloads a displaced canary.
 void CompletePublication(pb::IndexRecord& index, uint64_t version);
 void RefusePublication(pb::IndexRecord& index, uint64_t version, const absl::Status& reason);
 

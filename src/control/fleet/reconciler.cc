@@ -66,6 +66,39 @@ void DeleteUnusedPlacements(pb::IndexRecord& index) {
   }
 }
 
+// Like PlaceVersion, in the drive space that is free once `index` is replaced by `reduced_index`,
+// which has fewer loaded versions. An error leaves `index` and `nodes` unchanged.
+absl::Status PlaceAfterUnloading(pb::IndexRecord reduced_index, uint64_t version,
+                                 uint32_t replica_count, pb::IndexRecord& index,
+                                 PlacementNodes& nodes) {
+  DeleteUnusedPlacements(reduced_index);
+  PlacementNodes reduced_nodes = nodes;
+  for (const auto& [shard_id, shard] : index.placements()) {
+    if (reduced_index.placements().contains(shard_id)) continue;
+    for (auto& [node_id, node] : reduced_nodes) {
+      if (ContainsNode(shard.nodes(), node_id)) node.assigned_bytes -= shard.list_bytes();
+      if (ContainsNode(shard.retiring_nodes(), node_id)) node.retiring_bytes -= shard.list_bytes();
+    }
+  }
+  Placer placer(replica_count, reduced_nodes);
+  RETURN_IF_ERROR(PlaceVersion(reduced_index, version, placer));
+  index = std::move(reduced_index);
+  nodes = std::move(reduced_nodes);
+  return absl::OkStatus();
+}
+
+// Unloads other versions only if the pending `version` then fits.
+absl::Status PlacePendingVersion(pb::IndexRecord& index, uint64_t version, uint32_t replica_count,
+                                 PlacementNodes& nodes) {
+  pb::IndexRecord reduced_index = index;
+  UnloadDiscardedVersion(reduced_index, version);
+  absl::Status status = PlaceAfterUnloading(reduced_index, version, replica_count, index, nodes);
+  if (!absl::IsResourceExhausted(status) || !UnloadDisplacedCanary(reduced_index, version)) {
+    return status;
+  }
+  return PlaceAfterUnloading(std::move(reduced_index), version, replica_count, index, nodes);
+}
+
 bool AreReplicasReady(uint64_t shard_id, const pb::ShardPlacement& placement,
                       const Catalog& catalog) {
   return !placement.nodes().empty() &&
@@ -101,7 +134,7 @@ std::vector<pb::IndexRecord> Reconciler::ReconcileIndexes(const Catalog& catalog
       const std::pair key(index.name(), version);
       PublicationTimer& timer = publication_timers_[key];
       timer = old_timers.contains(key) ? old_timers.at(key) : PublicationTimer{.start_time = now};
-      AdvancePublication(index, version, catalog, quorum_status, placer, timer, now);
+      AdvancePublication(index, version, catalog, quorum_status, nodes, timer, now);
     }
     DeleteUnusedPlacements(index);
     ExpireVersions(index, options_.stored_version_count);
@@ -142,9 +175,10 @@ PlacementNodes Reconciler::CollectNodes(const Catalog& catalog, TimePoint now) {
 
 void Reconciler::AdvancePublication(pb::IndexRecord& index, uint64_t version,
                                     const Catalog& catalog, const absl::Status& quorum_status,
-                                    Placer& placer, PublicationTimer& timer, TimePoint now) const {
+                                    PlacementNodes& nodes, PublicationTimer& timer,
+                                    TimePoint now) const {
   if (FindPlacements(index, version).empty()) {
-    const absl::Status status = PlaceVersion(index, version, placer);
+    const absl::Status status = PlacePendingVersion(index, version, options_.replica_count, nodes);
     if (absl::IsResourceExhausted(status)) {
       RefusePublication(index, version, status);
     } else if (!status.ok() && now - timer.start_time >= options_.straggler_timeout) {
@@ -152,6 +186,7 @@ void Reconciler::AdvancePublication(pb::IndexRecord& index, uint64_t version,
     }
     return;
   }
+  UnloadDiscardedVersion(index, version);
   const LoadingProgress progress = GetLoadingProgress(index, version, catalog);
   if (!progress.failure.ok()) {
     RefusePublication(index, version, progress.failure);

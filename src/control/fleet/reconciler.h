@@ -41,7 +41,7 @@ class Reconciler {
 
   PlacementNodes CollectNodes(const Catalog& catalog, TimePoint now);
   void AdvancePublication(pb::IndexRecord& index, uint64_t version, const Catalog& catalog,
-                          const absl::Status& quorum_status, Placer& placer,
+                          const absl::Status& quorum_status, PlacementNodes& nodes,
                           PublicationTimer& timer, TimePoint now) const;
   void MaintainReplicas(pb::IndexRecord& index, uint64_t version, const Catalog& catalog,
                         const PlacementNodes& nodes, Placer& placer) const;
