@@ -172,6 +172,36 @@ absl::Status CheckVectorCount(const pb::IndexRecord& index, uint64_t version) {
       version, vector_count, kMaxShrinkPercent, served_count, current_version));
 }
 
+// Whether the records alone show that the two versions are in one embedding space.
+bool HaveSameKnownSpace(const pb::IndexRecord& index, uint64_t left, uint64_t right) {
+  const auto refers_to = [&](uint64_t version, uint64_t other_version) {
+    const pb::VersionRecord& record = index.versions().at(version);
+    const uint64_t other_build = GetSummary(index, other_version).build_version();
+    return other_build == record.summary().build_version() ||
+           other_build == record.rebuilt_version() ||
+           other_build == record.same_space_build_version();
+  };
+  return refers_to(left, right) || refers_to(right, left);
+}
+
+void RecordSameSpace(pb::IndexRecord& index, uint64_t version,
+                     const std::optional<SpaceComparison>& space) {
+  if (!space || !space->refusal.ok() || !index.versions().contains(space->served_version)) return;
+  index.mutable_versions()->at(version).set_same_space_build_version(
+      GetSummary(index, space->served_version).build_version());
+}
+
+// A version with the lists that `correction` recalibrates or rebuilds, or null.
+const pb::VersionRecord* FindCorrectedVersion(const pb::IndexRecord& index,
+                                              const pb::VersionRecord& correction) {
+  uint64_t base_version = correction.recalibrated_version();
+  for (const auto& [version, record] : index.versions()) {
+    if (record.summary().build_version() != correction.rebuilt_version()) continue;
+    base_version = std::max(base_version, version);
+  }
+  return index.versions().contains(base_version) ? &index.versions().at(base_version) : nullptr;
+}
+
 absl::Status CheckReplacement(const pb::IndexRecord& index, uint64_t version,
                               const PublicationChecks& checks) {
   // The previous version has been served, so its size is not that of a partial export.
@@ -304,23 +334,18 @@ absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRec
   }
   record.mutable_summary()->set_build_version(build_version);
   record.set_registration_change_count(index.change_count());
+  if (const pb::VersionRecord* base = FindCorrectedVersion(index, record)) {
+    record.set_same_space_build_version(base->same_space_build_version());
+  }
   (*index.mutable_versions())[version] = std::move(record);
   return absl::OkStatus();
 }
 
 uint64_t FindComparedVersion(const pb::IndexRecord& index, uint64_t version) {
   if (!index.versions().contains(version)) return 0;
-  const pb::TagRecord& tag = GetTag(index, version);
-  // Publishing the previous version is a rollback, or undoes one.
-  if (tag.previous_version() == version) return 0;
-  const pb::VersionRecord& record = index.versions().at(version);
-  const uint64_t served_version = FindServedVersion(index, record.summary().model_tag());
-  if (served_version == 0) return 0;
-  const uint64_t served_build = GetSummary(index, served_version).build_version();
-  const bool has_served_space = served_build == record.summary().build_version() ||
-                                served_build == record.rebuilt_version() ||
-                                served_build == record.same_space_build_version();
-  return has_served_space ? 0 : served_version;
+  const uint64_t other_version = FindServedVersion(index, GetSummary(index, version).model_tag());
+  if (!index.versions().contains(other_version)) return 0;
+  return HaveSameKnownSpace(index, version, other_version) ? 0 : other_version;
 }
 
 absl::Status RequestAutomaticPublication(pb::IndexRecord& index, uint64_t version,
@@ -333,6 +358,7 @@ absl::Status RequestAutomaticPublication(pb::IndexRecord& index, uint64_t versio
   if (status.ok()) status = CheckReplacement(index, version, checks);
   if (absl::IsUnavailable(status)) return status;
   if (status.ok()) {
+    RecordSameSpace(index, version, checks.space);
     StartPublication(index, version);
   } else {
     RecordRefusal(index, version, status);
@@ -353,14 +379,11 @@ absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest
   }
   if (request.mode() == v1::PUBLISH_MODE_LOAD) {
     RETURN_IF_ERROR(LoadCanary(index, version));
-    if (space && space->refusal.ok() && index.versions().contains(space->served_version)) {
-      index.mutable_versions()->at(version).set_same_space_build_version(
-          GetSummary(index, space->served_version).build_version());
-    }
   } else {
     RETURN_IF_ERROR(CheckReplacement(index, version, {request.allow_shrink(), space}));
     StartPublication(index, version);
   }
+  RecordSameSpace(index, version, space);
   if (!IsPending(index, version)) return absl::OkStatus();
   if (request.discard_rollback_version()) {
     GetMutableTag(index, version).set_discards_previous_version(true);
