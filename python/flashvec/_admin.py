@@ -271,11 +271,20 @@ class AdminClient:
         model_tag: str = "",
         *,
         delete_versions: bool = False,
+        allow_space_change: bool = False,
         request_id: str = "",
     ) -> admin_pb.IndexInfo:
-        """Stops serving one model tag. Its versions stay stored unless `delete_versions` is set."""
+        """Stops serving one model tag. Its versions stay stored unless `delete_versions` is set.
+
+        Requests without a tag move to a tag of another embedding space only with
+        `allow_space_change`, and are otherwise refused.
+        """
         request = admin_pb.UnpublishRequest(
-            index=index, model_tag=model_tag, delete_versions=delete_versions, request_id=request_id
+            index=index,
+            model_tag=model_tag,
+            delete_versions=delete_versions,
+            allow_space_change=allow_space_change,
+            request_id=request_id,
         )
         return self._change_index("Unpublish", request)
 

@@ -68,7 +68,7 @@ uint64_t FindServedVersion(const pb::IndexRecord& index, std::string_view model_
     if (name == index.default_model_tag()) default_version = tag.current_version();
     served_versions.push_back(tag.current_version());
   }
-  if (!model_tag.empty()) return 0;
+  if (!model_tag.empty() || index.has_last_default_version()) return 0;
   return served_versions.size() == 1 ? served_versions[0] : default_version;
 }
 

@@ -25,7 +25,8 @@ bool HasReplicaOn(const pb::ShardPlacement& placement, std::string_view node_id)
 bool IsDropped(const pb::IndexRecord& index);
 
 // The version that requests with `model_tag` reach, or 0. An empty tag selects the first that is
-// served of: the untagged version, the default tag, and the only tag.
+// served of: the untagged version, the default tag, and the only tag. See also
+// IndexRecord.last_default_version.
 uint64_t FindServedVersion(const pb::IndexRecord& index, std::string_view model_tag);
 
 bool IsPublicationHeld(const pb::IndexRecord& index, std::string_view model_tag);

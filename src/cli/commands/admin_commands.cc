@@ -163,6 +163,10 @@ void AddVersionCommands(CommandLine& command_line) {
   unpublish.add_flag_callback(
       "--delete-versions", [&request = unpublish_request] { request.set_delete_versions(true); },
       "Also delete the tag's versions, which otherwise stay stored");
+  unpublish.add_flag_callback(
+      "--allow-space-change",
+      [&request = unpublish_request] { request.set_allow_space_change(true); },
+      "Move requests without a tag to the remaining tag, even in another embedding space");
   AddIndexCall<&Admin::DropIndex, v1::DropIndexRequest>(
       command_line, "drop", "Delete an index with all of its versions and its denylist");
 }

@@ -67,6 +67,9 @@ std::string FormatIndex(const v1::IndexInfo& index) {
     if (version.is_publication_held() && version.state() == v1::VERSION_STATE_SERVING) {
       notes.emplace_back("publication held");
     }
+    if (index.default_version() == 0 && version.state() == v1::VERSION_STATE_SERVING) {
+      notes.emplace_back("requests without a model tag are refused");
+    }
     if (summary.recall().is_verified_on_base_vectors_only()) {
       notes.emplace_back("recall verified on base vectors only");
     }

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/records.h"
+#include "control/fleet/background_calls.h"
 #include "control/fleet/catalog_leader.h"
 #include "control/fleet/cluster_status.h"
 #include "control/fleet/denylist_updater.h"
@@ -19,6 +20,9 @@
 
 namespace flashvec {
 namespace {
+
+// `unpublish` succeeds without the object store.
+constexpr std::chrono::seconds kSpaceComparisonTimeout(5);
 
 class EtcdFleetManager final : public FleetManager {
  public:
@@ -155,10 +159,17 @@ class EtcdFleetManager final : public FleetManager {
 
   absl::StatusOr<v1::IndexInfo> Unpublish(const v1::UnpublishRequest& request) override {
     RETURN_IF_ERROR(ValidateModelTag(request.model_tag()));
-    return RunCommand(request, [&](pb::IndexRecord& record, const Catalog&) {
-      return request.delete_versions() ? DeleteTag(record, request.model_tag())
-                                       : UnpublishTag(record, request.model_tag());
-    });
+    const RequestKey key(request);
+    const auto unpublish = [&](const Catalog& catalog) {
+      const auto allowed_change = FindAllowedChange(catalog.indexes.at(request.index()), request);
+      return editor_.EditIndexOnce(request.index(), key, [&](pb::IndexRecord& record) {
+        return request.delete_versions()
+                   ? DeleteTag(record, request.model_tag(), allowed_change)
+                   : UnpublishTag(record, request.model_tag(), allowed_change);
+      });
+    };
+    ASSIGN_OR_RETURN(const IndexEntry entry, CommitRequest(request.index(), key, unpublish));
+    return AcknowledgeIndex(*entry);
   }
 
   absl::StatusOr<v1::IndexInfo> DropIndex(const v1::DropIndexRequest& request) override {
@@ -226,6 +237,20 @@ class EtcdFleetManager final : public FleetManager {
     return AcknowledgeIndex(*entry);
   }
 
+  // Returns nullopt unless requests without a tag may move to the tag that remains.
+  std::optional<DefaultVersionChange> FindAllowedChange(const IndexEntry& index,
+                                                        const v1::UnpublishRequest& request) {
+    const auto change = FindDefaultVersionChange(*index, request.model_tag());
+    if (!change || request.allow_space_change()) return change;
+    const absl::Status status = store_calls_.CallWithTimeout(
+        kSpaceComparisonTimeout,
+        [this, index, versions = *change] { return CheckSameSpace(store_, *index, versions); });
+    if (status.ok()) return change;
+    spdlog::warn("requests to index {} without a model tag do not move to version {}: {}",
+                 index->name(), change->new_version, status.message());
+    return std::nullopt;
+  }
+
   // `requested` is a record to which `request` has been applied.
   absl::StatusOr<v1::IndexInfo> FinishPublication(const pb::IndexRecord& requested,
                                                   const v1::PublishRequest& request,
@@ -253,6 +278,7 @@ class EtcdFleetManager final : public FleetManager {
   CatalogEditor& editor_ = leader_.editor();
   DenylistUpdater denylist_updater_;
   ReconcileLoop reconcile_loop_;
+  BackgroundCalls store_calls_;
 };
 
 }  // namespace

@@ -66,6 +66,7 @@ void ClearPendingVersion(pb::TagRecord& tag) {
   tag.clear_is_pending_canary();
   tag.clear_discards_previous_version();
   tag.clear_displaced_canary_version();
+  tag.clear_is_pending_default();
 }
 
 // Whether the pending `version` replaces the canary of its tag. A correction of drift does not.
@@ -84,7 +85,18 @@ void CancelPendingVersion(pb::IndexRecord& index, pb::TagRecord& tag, std::strin
   ClearPendingVersion(tag);
 }
 
-void StartPublication(pb::IndexRecord& index, uint64_t version) {
+// Whether requests without a tag return to the tag of `version`, which is not served.
+bool RestoresDefaultTag(const pb::IndexRecord& index, uint64_t version,
+                        const std::optional<SpaceComparison>& space) {
+  if (GetTag(index, version).current_version() != 0) return false;
+  const uint64_t former_version = FindFormerDefaultVersion(index, version);
+  if (!space) return former_version != 0;
+  return index.versions().contains(former_version) && space->refusal.ok();
+}
+
+void StartPublication(pb::IndexRecord& index, uint64_t version,
+                      const std::optional<SpaceComparison>& space) {
+  const bool restores_default_tag = RestoresDefaultTag(index, version, space);
   pb::TagRecord& tag = GetMutableTag(index, version);
   if (tag.pending_version() != version) {
     CancelPendingVersion(index, tag, absl::StrFormat("version %d superseded it", version));
@@ -92,6 +104,7 @@ void StartPublication(pb::IndexRecord& index, uint64_t version) {
   if (tag.current_version() != version) tag.set_pending_version(version);
   pb::VersionRecord& record = index.mutable_versions()->at(version);
   tag.clear_is_pending_canary();
+  if (restores_default_tag) tag.set_is_pending_default(true);
   record.set_was_publication_requested(true);
   record.clear_refusal();
 }
@@ -213,7 +226,10 @@ absl::Status CheckReplacement(const pb::IndexRecord& index, uint64_t version,
     return absl::UnavailableError(
         "the served version changed while embedding spaces were compared");
   }
-  return checks.space->refusal;
+  // A tag that is added may be in any space; see RestoresDefaultTag.
+  const bool adds_tag = GetTag(index, version).current_version() == 0 &&
+                        !GetSummary(index, version).model_tag().empty();
+  return adds_tag ? absl::OkStatus() : checks.space->refusal;
 }
 
 absl::Status CheckAutomaticPublication(const pb::IndexRecord& index, uint64_t version) {
@@ -343,7 +359,8 @@ absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRec
 
 uint64_t FindComparedVersion(const pb::IndexRecord& index, uint64_t version) {
   if (!index.versions().contains(version)) return 0;
-  const uint64_t other_version = FindServedVersion(index, GetSummary(index, version).model_tag());
+  uint64_t other_version = FindServedVersion(index, GetSummary(index, version).model_tag());
+  if (other_version == 0) other_version = FindFormerDefaultVersion(index, version);
   if (!index.versions().contains(other_version)) return 0;
   return HaveSameKnownSpace(index, version, other_version) ? 0 : other_version;
 }
@@ -353,14 +370,14 @@ absl::Status RequestAutomaticPublication(pb::IndexRecord& index, uint64_t versio
   RETURN_IF_ERROR(CheckVersionExists(index, version));
   pb::VersionRecord& record = index.mutable_versions()->at(version);
   if (record.was_publication_requested()) return absl::OkStatus();
-  record.set_was_publication_requested(true);
   absl::Status status = CheckAutomaticPublication(index, version);
   if (status.ok()) status = CheckReplacement(index, version, checks);
   if (absl::IsUnavailable(status)) return status;
   if (status.ok()) {
     RecordSameSpace(index, version, checks.space);
-    StartPublication(index, version);
+    StartPublication(index, version, checks.space);
   } else {
+    record.set_was_publication_requested(true);
     RecordRefusal(index, version, status);
   }
   return absl::OkStatus();
@@ -381,7 +398,12 @@ absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest
     RETURN_IF_ERROR(LoadCanary(index, version));
   } else {
     RETURN_IF_ERROR(CheckReplacement(index, version, {request.allow_shrink(), space}));
-    StartPublication(index, version);
+    StartPublication(index, version, space);
+    if (request.allow_space_change() && !IsPending(index, version) &&
+        FindServedVersion(index, "") == 0) {
+      SetDefaultTag(index, GetSummary(index, version).model_tag());
+      index.set_epoch(index.epoch() + 1);
+    }
   }
   RecordSameSpace(index, version, space);
   if (!IsPending(index, version)) return absl::OkStatus();
@@ -417,12 +439,15 @@ void CompletePublication(pb::IndexRecord& index, uint64_t version) {
   ClearPendingVersion(tag);
   index.set_epoch(index.epoch() + 1);
   if (pending_tag.is_pending_canary()) return tag.set_canary_version(version);
-  // Requests without a tag stay with their model when a tag is added.
-  if (const uint64_t default_version = FindServedVersion(index, "");
-      default_version != 0 && tag.current_version() == 0 &&
-      GetSummary(index, version).model_tag() != index.default_model_tag()) {
+  const std::string& model_tag = GetSummary(index, version).model_tag();
+  const uint64_t default_version = FindServedVersion(index, "");
+  if (pending_tag.is_pending_default()) {
+    SetDefaultTag(index, model_tag);
+  } else if (default_version != 0 && tag.current_version() == 0) {
+    // Requests without a tag stay with their model when a tag is added.
     index.set_default_model_tag(GetSummary(index, default_version).model_tag());
   }
+  if (model_tag.empty()) index.clear_last_default_version();
   const uint64_t build_version = GetSummary(index, version).build_version();
   if (DisplacesRollbackVersion(index, version)) {
     tag.set_previous_version(tag.current_version());
@@ -552,9 +577,11 @@ void ReleaseHold(pb::IndexRecord& index, const v1::ReleaseRequest& request) {
   index.mutable_held_model_tags()->Assign(held_tags.begin(), held_tags.end());
 }
 
-absl::Status UnpublishTag(pb::IndexRecord& index, std::string_view model_tag) {
+absl::Status UnpublishTag(pb::IndexRecord& index, std::string_view model_tag,
+                          const std::optional<DefaultVersionChange>& allowed_change) {
   const auto entry = index.mutable_tags()->find(model_tag);
   if (entry == index.mutable_tags()->end()) return CreateUnknownTagError(index, model_tag);
+  RETURN_IF_ERROR(ReplaceDefaultTag(index, model_tag, allowed_change));
   CancelPendingVersion(index, entry->second, "its model tag was unpublished");
   pb::UnpublishedTag& unpublished = (*index.mutable_unpublished_tags())[model_tag];
   unpublished.set_last_reserved_version(index.last_reserved_version());
@@ -566,8 +593,11 @@ absl::Status UnpublishTag(pb::IndexRecord& index, std::string_view model_tag) {
   return absl::OkStatus();
 }
 
-absl::Status DeleteTag(pb::IndexRecord& index, std::string_view model_tag) {
-  if (index.tags().contains(model_tag)) RETURN_IF_ERROR(UnpublishTag(index, model_tag));
+absl::Status DeleteTag(pb::IndexRecord& index, std::string_view model_tag,
+                       const std::optional<DefaultVersionChange>& allowed_change) {
+  if (index.tags().contains(model_tag)) {
+    RETURN_IF_ERROR(UnpublishTag(index, model_tag, allowed_change));
+  }
   std::vector<uint64_t> versions;
   for (const auto& [version, record] : index.versions()) {
     if (record.summary().model_tag() == model_tag) versions.push_back(version);
@@ -591,6 +621,8 @@ void ClearIndex(pb::IndexRecord& index) {
   index.set_denylist_revision(index.denylist_revision() + 1);
   ReleaseHold(index, {});
   index.clear_default_model_tag();
+  index.clear_last_default_version();
+  index.clear_unpublished_tags();
   index.clear_denylist();
   index.clear_staged_denylist();
   index.clear_tags();

@@ -10,6 +10,7 @@
 #include <absl/status/status.h>
 
 #include "catalog/catalog.h"
+#include "control/fleet/default_tag.h"
 #include "flashvec/internal/catalog.pb.h"
 #include "flashvec/v1/admin_service.pb.h"
 
@@ -44,7 +45,8 @@ struct PublicationChecks {
   std::optional<SpaceComparison> space;
 };
 
-// The served version whose embedding space `version` must share to replace it, or 0.
+// The version whose embedding space `version` must share to take over its requests. 0 if there is
+// none, or if they are known to share one.
 uint64_t FindComparedVersion(const pb::IndexRecord& index, uint64_t version);
 
 // Makes `version` pending or records why not, unless its publication was requested before.
@@ -93,9 +95,12 @@ LoadingProgress GetLoadingProgress(const pb::IndexRecord& index, uint64_t versio
 absl::Status RollBackVersion(pb::IndexRecord& index, std::string_view model_tag,
                              const Catalog& catalog);
 void ReleaseHold(pb::IndexRecord& index, const v1::ReleaseRequest& request);
-absl::Status UnpublishTag(pb::IndexRecord& index, std::string_view model_tag);
+// See ReplaceDefaultTag for `allowed_change`.
+absl::Status UnpublishTag(pb::IndexRecord& index, std::string_view model_tag,
+                          const std::optional<DefaultVersionChange>& allowed_change = std::nullopt);
 // Unpublishes the tag if it is served, and forgets its versions.
-absl::Status DeleteTag(pb::IndexRecord& index, std::string_view model_tag);
+absl::Status DeleteTag(pb::IndexRecord& index, std::string_view model_tag,
+                       const std::optional<DefaultVersionChange>& allowed_change = std::nullopt);
 void ClearIndex(pb::IndexRecord& index);
 
 // Forgets all but the `stored_version_count` last registered unloaded versions of each tag.

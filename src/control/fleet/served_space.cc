@@ -43,4 +43,15 @@ absl::StatusOr<std::optional<SpaceComparison>> CompareWithServedSpace(
   return SpaceComparison{served_version, MakeSpaceChangeError(served_version, *difference)};
 }
 
+absl::Status CheckSameSpace(ObjectStore& store, const pb::IndexRecord& index,
+                            const DefaultVersionChange& change) {
+  if (!index.versions().contains(change.old_version)) {
+    return absl::NotFoundError("the version that they last reached has been deleted");
+  }
+  ASSIGN_OR_RETURN(const std::string difference,
+                   CompareVersions(store, index.versions().at(change.old_version),
+                                   index.versions().at(change.new_version)));
+  return difference.empty() ? absl::OkStatus() : absl::FailedPreconditionError(difference);
+}
+
 }  // namespace flashvec

@@ -15,4 +15,8 @@ namespace flashvec {
 absl::StatusOr<std::optional<SpaceComparison>> CompareWithServedSpace(
     ObjectStore& store, const Catalog& catalog, const v1::PublishRequest& request);
 
+// Returns OK only if the two versions of `change` exist and are found to share an embedding space.
+absl::Status CheckSameSpace(ObjectStore& store, const pb::IndexRecord& index,
+                            const DefaultVersionChange& change);
+
 }  // namespace flashvec
