@@ -1,7 +1,6 @@
 #include "control/fleet/publication.h"
 
 #include <algorithm>
-#include <map>
 #include <set>
 #include <string>
 #include <utility>
@@ -217,10 +216,12 @@ const pb::VersionRecord* FindCorrectedVersion(const pb::IndexRecord& index,
 
 absl::Status CheckReplacement(const pb::IndexRecord& index, uint64_t version,
                               const PublicationChecks& checks) {
-  // The previous version has been served, so its size is not that of a partial export.
-  if (!checks.allow_shrink && GetTag(index, version).previous_version() != version) {
-    RETURN_IF_ERROR(CheckVectorCount(index, version));
-  }
+  // The size of a version that has been served is not that of a partial export.
+  const auto unpublished = index.unpublished_tags().find(GetSummary(index, version).model_tag());
+  const bool was_served = GetTag(index, version).previous_version() == version ||
+                          (unpublished != index.unpublished_tags().end() &&
+                           unpublished->second.last_served_version() == version);
+  if (!checks.allow_shrink && !was_served) RETURN_IF_ERROR(CheckVectorCount(index, version));
   if (!checks.space) return absl::OkStatus();
   if (checks.space->served_version != FindComparedVersion(index, version)) {
     return absl::UnavailableError(
@@ -351,6 +352,7 @@ absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRec
   record.mutable_summary()->set_build_version(build_version);
   record.set_registration_change_count(index.change_count());
   if (const pb::VersionRecord* base = FindCorrectedVersion(index, record)) {
+    record.set_registration_change_count(base->registration_change_count());
     record.set_same_space_build_version(base->same_space_build_version());
   }
   (*index.mutable_versions())[version] = std::move(record);
@@ -628,24 +630,6 @@ void ClearIndex(pb::IndexRecord& index) {
   index.clear_tags();
   index.clear_versions();
   index.clear_placements();
-}
-
-void ExpireVersions(pb::IndexRecord& index, uint32_t stored_version_count) {
-  const std::vector<uint64_t> loaded_versions = ListLoadedVersions(index);
-  std::map<std::string, std::vector<std::pair<uint64_t, uint64_t>>> stored_versions_by_tag;
-  for (const auto& [version, record] : index.versions()) {
-    if (std::ranges::count(loaded_versions, version) != 0) continue;
-    stored_versions_by_tag[record.summary().model_tag()].emplace_back(
-        record.registration_change_count(), version);
-  }
-  // A version is unloaded between its registration and its publication.
-  const size_t kept_count = std::max(stored_version_count, 1U);
-  for (auto& [model_tag, stored_versions] : stored_versions_by_tag) {
-    std::ranges::sort(stored_versions, std::greater<>());
-    for (size_t rank = kept_count; rank < stored_versions.size(); ++rank) {
-      index.mutable_versions()->erase(stored_versions[rank].second);
-    }
-  }
 }
 
 }  // namespace flashvec

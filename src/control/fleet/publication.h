@@ -103,7 +103,4 @@ absl::Status DeleteTag(pb::IndexRecord& index, std::string_view model_tag,
                        const std::optional<DefaultVersionChange>& allowed_change = std::nullopt);
 void ClearIndex(pb::IndexRecord& index);
 
-// Forgets all but the `stored_version_count` last registered unloaded versions of each tag.
-void ExpireVersions(pb::IndexRecord& index, uint32_t stored_version_count);
-
 }  // namespace flashvec

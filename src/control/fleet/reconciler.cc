@@ -5,6 +5,7 @@
 
 #include "catalog/records.h"
 #include "control/fleet/publication.h"
+#include "control/fleet/retention.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
