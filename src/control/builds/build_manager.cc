@@ -178,17 +178,17 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
   info.set_model_tag(request.model_tag());
   info.set_state(v1::BUILD_STATE_RUNNING);
   info.set_start_unix_seconds(std::time(nullptr));
+  if (request.recalibrate() || request.rebuild()) {
+    RETURN_IF_ERROR(SelectBaseVersion(index, request, record));
+  } else {
+    SelectComparedVersion(request, index, record);
+  }
   ASSIGN_OR_RETURN(const ShardSizes sizes, fleet_->ChooseShardSizes());
   record.set_shard_count(request.shard_count() != 0 ? request.shard_count() : sizes.shard_count);
   record.set_node_count(request.shard_count() != 0 ? 0 : sizes.node_count);
   record.set_replica_count(sizes.replica_count);
   record.set_max_overlapping_bytes(sizes.max_overlapping_bytes);
   record.set_max_extra_thread_count(dispatcher_.GetMaxThreadCount() - 1);
-  if (request.recalibrate() || request.rebuild()) {
-    RETURN_IF_ERROR(SelectBaseVersion(index, request, record));
-  } else {
-    SelectComparedVersion(request, index, record);
-  }
   info.set_input(DescribeInputs(request.inputs()));
 
   // Validation uses a placeholder version, since an invalid request must not create the index.
