@@ -27,7 +27,11 @@ std::string GetResultKey(const std::string& object_prefix, const pb::TaskId& tas
 }  // namespace
 
 std::string CreateObjectPrefix(std::string_view index, uint64_t version) {
-  return absl::StrFormat("%s%s/%d-%016x", kBuildsPrefix, index, version, GenerateRandomId());
+  return FormatObjectPrefix(index, version, GenerateRandomId());
+}
+
+std::string FormatObjectPrefix(std::string_view index, uint64_t version, uint64_t prefix_id) {
+  return absl::StrFormat("%s%s/%d-%016x", kBuildsPrefix, index, version, prefix_id);
 }
 
 std::string_view GetObjectPrefix(std::string_view key) {

@@ -23,6 +23,8 @@ namespace flashvec {
 
 // Returns a prefix that no other build has had, even if a lost catalog repeats the version number.
 std::string CreateObjectPrefix(std::string_view index, uint64_t version);
+// The same with a given random `prefix_id`.
+std::string FormatObjectPrefix(std::string_view index, uint64_t version, uint64_t prefix_id);
 
 // Returns the object prefix of the build that wrote the object `key`, or "" if no build did.
 std::string_view GetObjectPrefix(std::string_view key);

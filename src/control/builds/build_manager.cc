@@ -16,6 +16,8 @@
 #include "control/fleet/request_log.h"
 #include "storage/objects/version_files.h"
 #include "util/name.h"
+#include "util/periodic_thread.h"
+#include "util/random_id.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -40,9 +42,20 @@ absl::Status ValidateRequest(const v1::StartBuildRequest& request) {
   return absl::OkStatus();
 }
 
-void SetVersion(uint64_t version, pb::BuildRecord& record) {
+void SetVersion(uint64_t version, uint64_t prefix_id, pb::BuildRecord& record) {
   record.mutable_info()->set_version(version);
-  record.set_object_prefix(CreateObjectPrefix(record.info().index(), version));
+  record.set_object_prefix(FormatObjectPrefix(record.info().index(), version, prefix_id));
+}
+
+pb::BuildLogEntry CreateBuildLogEntry(const pb::BuildRecord& record) {
+  pb::BuildLogEntry entry;
+  if (!record.request_id().empty()) {
+    entry.set_id_hash(HashBytes(record.request_id()));
+    entry.set_request_hash(record.request_hash());
+  }
+  entry.set_should_publish(record.should_publish());
+  entry.set_object_prefix_id(GenerateRandomId());
+  return entry;
 }
 
 absl::StatusOr<v1::BuildInfo> RequireSaved(std::optional<v1::BuildInfo> info) {
@@ -142,22 +155,25 @@ absl::StatusOr<v1::BuildInfo> BuildManager::StartBuildWithQueries(
     const v1::StartBuildRequest& request, const pb::LiveQueries& live_queries) {
   RETURN_IF_ERROR(ValidateRequest(request));
   std::unique_lock lock(start_mutex_);
-  absl::StatusOr<v1::IndexInfo> index = fleet_->GetIndex(request.index());
-  if (absl::IsNotFound(index.status())) {
-    index.emplace();
-  } else {
-    RETURN_IF_ERROR(index.status());
-    ASSIGN_OR_RETURN(std::optional<v1::BuildInfo> earlier, FindEarlierBuild(request, *index));
-    if (earlier) return *std::move(earlier);
+  ASSIGN_OR_RETURN(const uint64_t earlier_version, FindEarlierBuild(request));
+  if (earlier_version != 0) {
+    lock.unlock();
+    v1::GetBuildRequest get_request;
+    get_request.set_index(request.index());
+    get_request.set_version(earlier_version);
+    return GetBuild(get_request);
   }
+  absl::StatusOr<v1::IndexInfo> index = fleet_->GetIndex(request.index());
+  if (absl::IsNotFound(index.status())) index.emplace();
+  RETURN_IF_ERROR(index.status());
   ASSIGN_OR_RETURN(const RunnerPointer runner, CreateBuild(request, *index, live_queries));
   lock.unlock();
   return RequireSaved(runner->build().WaitUntilSaved(kSaveTimeout));
 }
 
-absl::StatusOr<std::optional<v1::BuildInfo>> BuildManager::FindEarlierBuild(
-    const v1::StartBuildRequest& request, const v1::IndexInfo& index) {
-  if (request.request_id().empty()) return std::nullopt;
+absl::StatusOr<uint64_t> BuildManager::FindEarlierBuild(const v1::StartBuildRequest& request) {
+  if (request.request_id().empty()) return 0;
+  ASSIGN_OR_RETURN(const pb::IndexRecord index, fleet_->ReadIndexRecord(request.index()));
   const RunnerPointer runner = FindRunner([&](const pb::BuildRecord& record) {
     return record.request_id() == request.request_id() && record.info().index() == request.index();
   });
@@ -191,12 +207,13 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
   record.set_max_extra_thread_count(dispatcher_.GetMaxThreadCount() - 1);
   info.set_input(DescribeInputs(request.inputs()));
 
+  const pb::BuildLogEntry log_entry = CreateBuildLogEntry(record);
   // Validation uses a placeholder version, since an invalid request must not create the index.
-  SetVersion(1, record);
+  SetVersion(1, log_entry.object_prefix_id(), record);
   RETURN_IF_ERROR(CreateBuildSpec(request, record).status());
   ASSIGN_OR_RETURN(const uint64_t version,
-                   fleet_->ReserveVersion(request.index(), record.shard_count()));
-  SetVersion(version, record);
+                   fleet_->ReserveVersion(request.index(), record.shard_count(), log_entry));
+  SetVersion(version, log_entry.object_prefix_id(), record);
   if (CountLiveQueries(live_queries) > 0) {
     ASSIGN_OR_RETURN(*record.mutable_live_queries(),
                      WriteObject(context_.store, record.object_prefix() + "/live-queries",
@@ -283,12 +300,31 @@ absl::StatusOr<v1::BuildInfo> BuildManager::GetBuild(const v1::GetBuildRequest& 
   }
   RunnerPointer runner = FindRunner(request.index(), request.version());
   if (runner == nullptr) {
-    ASSIGN_OR_RETURN(const pb::BuildRecord record, FindRecord(request.index(), request.version()));
-    runner = FindRunner(request.index(), record.info().version());
-    if (runner == nullptr) return record.info();
+    const absl::StatusOr<pb::BuildRecord> record = FindRecord(request.index(), request.version());
+    if (absl::IsNotFound(record.status())) {
+      ASSIGN_OR_RETURN(std::optional<v1::BuildInfo> build, FindLostBuild(request));
+      if (build) return *std::move(build);
+    }
+    RETURN_IF_ERROR(record.status());
+    runner = FindRunner(request.index(), record->info().version());
+    if (runner == nullptr) return record->info();
   }
   return RequireSaved(
       runner->build().WaitUntilFinal(FromSeconds(request.wait_seconds()), term_stop_.get_token()));
+}
+
+absl::StatusOr<std::optional<v1::BuildInfo>> BuildManager::FindLostBuild(
+    const v1::GetBuildRequest& request) {
+  ASSIGN_OR_RETURN(const pb::IndexRecord index, fleet_->ReadIndexRecord(request.index()));
+  const bool selects_newest = request.version() == 0 && !index.build_log().empty();
+  std::optional<v1::BuildInfo> build = DescribeLostBuild(
+      index, selects_newest ? index.build_log().rbegin()->version() : request.version());
+  if (build && build->state() == v1::BUILD_STATE_PUBLISHED) {
+    RETURN_IF_ERROR(fleet_->AcknowledgeChanges());
+  } else if (build && !IsFinal(build->state())) {
+    SleepUnlessStopped(FromSeconds(request.wait_seconds()), term_stop_.get_token());
+  }
+  return build;
 }
 
 absl::StatusOr<v1::StartBuildRequest> BuildManager::GetBuildSettings(

@@ -55,8 +55,10 @@ class BuildManager {
                ObjectStore& store, std::shared_ptr<FleetManager> fleet,
                std::shared_ptr<LiveTraffic> traffic);
 
-  absl::StatusOr<std::optional<v1::BuildInfo>> FindEarlierBuild(
-      const v1::StartBuildRequest& request, const v1::IndexInfo& index);
+  // See FindBuildOfRequest.
+  absl::StatusOr<uint64_t> FindEarlierBuild(const v1::StartBuildRequest& request);
+  // GetBuild for a build without a record in etcd; see DescribeLostBuild.
+  absl::StatusOr<std::optional<v1::BuildInfo>> FindLostBuild(const v1::GetBuildRequest& request);
   absl::StatusOr<RunnerPointer> CreateBuild(v1::StartBuildRequest request,
                                             const v1::IndexInfo& index,
                                             const pb::LiveQueries& live_queries);

@@ -8,6 +8,7 @@
 
 #include "control/builds/build_spec.h"
 #include "control/builds/stage_runner.h"
+#include "control/fleet/build_log.h"
 #include "storage/objects/version_files.h"
 #include "util/status_macros.h"
 #include "util/utf8.h"
@@ -48,9 +49,16 @@ void BuildRunner::RequestStop() {
 void BuildRunner::RunBuild() {
   const absl::Status status = AdvanceToFinalState();
   if (status.ok() || term_stop_.stop_requested() || build_.has_lost_ownership()) return;
-  if (work_stop_.stop_requested() && build_.info().state() != v1::BUILD_STATE_PUBLISHING) {
-    SaveState(v1::BUILD_STATE_CANCELLED, absl::CancelledError("the build was cancelled"))
-        .IgnoreError();
+  const bool is_cancelled =
+      status == CreateBuildCancelledError() ||
+      (work_stop_.stop_requested() && build_.info().state() != v1::BUILD_STATE_PUBLISHING);
+  RetryWhileUnavailable(term_stop_.get_token(), [&] {
+    return context_.fleet.RecordBuildFailure(build_.info().index(), build_.info().version(),
+                                             is_cancelled);
+  }).IgnoreError();
+  if (term_stop_.stop_requested()) return;
+  if (is_cancelled) {
+    SaveState(v1::BUILD_STATE_CANCELLED, CreateBuildCancelledError()).IgnoreError();
   } else {
     SaveState(v1::BUILD_STATE_FAILED, status).IgnoreError();
   }
@@ -69,8 +77,10 @@ absl::Status BuildRunner::AdvanceToFinalState() {
     }));
     // A record from an old etcd snapshot is behind the index, which may be serving the version.
     if (registered_manifest) {
-      RETURN_IF_ERROR(RecordManifest(*registered_manifest, term_stop_.get_token()));
+      // The publication may be in progress, so a store error must not fail the build.
+      RecordManifest(*registered_manifest, term_stop_.get_token()).IgnoreError();
       RETURN_IF_ERROR(SaveState(v1::BUILD_STATE_PUBLISHING));
+      return PublishVersion(Clock::now());
     }
   }
   if (build_.info().state() == v1::BUILD_STATE_RUNNING) {
@@ -79,7 +89,13 @@ absl::Status BuildRunner::AdvanceToFinalState() {
     RETURN_IF_ERROR(SaveState(v1::BUILD_STATE_WAITING));
   }
   if (build_.info().state() == v1::BUILD_STATE_WAITING) RETURN_IF_ERROR(WaitForPredecessors());
-  return PublishVersion();
+  const TimePoint start_time = Clock::now();
+  RETURN_IF_ERROR(RetryWhileUnavailable(term_stop_.get_token(), [&] {
+    return context_.fleet.RegisterVersion(build_.record().manifest(),
+                                          {.recalibrated_version = initial_record_.base_version(),
+                                           .rebuilt_version = initial_record_.rebuilt_version()});
+  }));
+  return PublishVersion(start_time);
 }
 
 absl::Status BuildRunner::ProduceVersion() {
@@ -142,14 +158,8 @@ absl::Status BuildRunner::WaitForPredecessors() {
   return SaveState(v1::BUILD_STATE_PUBLISHING);
 }
 
-absl::Status BuildRunner::PublishVersion() {
-  const TimePoint start_time = Clock::now();
+absl::Status BuildRunner::PublishVersion(TimePoint start_time) {
   const std::stop_token stop_token = term_stop_.get_token();
-  RETURN_IF_ERROR(RetryWhileUnavailable(stop_token, [&] {
-    return context_.fleet.RegisterVersion(build_.record().manifest(),
-                                          {.recalibrated_version = initial_record_.base_version(),
-                                           .rebuilt_version = initial_record_.rebuilt_version()});
-  }));
   if (request_->no_publish()) return SaveState(v1::BUILD_STATE_STORED);
 
   v1::PublishRequest request;
@@ -157,8 +167,11 @@ absl::Status BuildRunner::PublishVersion() {
   request.set_version(build_.info().version());
   request.set_allow_shrink(request_->allow_shrink());
   request.set_allow_space_change(request_->allow_space_change());
-  const absl::Status status = RetryWhileUnavailable(
-      stop_token, [&] { return context_.fleet.PublishAutomatically(request, stop_token); });
+  const absl::Status status = RetryWhileUnavailable(stop_token, [&] {
+    const absl::Status result = context_.fleet.PublishAutomatically(request, stop_token);
+    // An unacknowledged switch is neither PUBLISHED nor STORED.
+    return absl::IsUnknown(result) ? absl::UnavailableError(result.message()) : result;
+  });
   if (stop_token.stop_requested()) return absl::CancelledError("the term has ended");
   build_.info().set_publication_seconds(ToSeconds(Clock::now() - start_time));
   return SaveState(status.ok() ? v1::BUILD_STATE_PUBLISHED : v1::BUILD_STATE_STORED, status);

@@ -46,7 +46,7 @@ class BuildRunner {
   absl::Status DiscardLargeStages();
   absl::Status CheckBaseIsRetained();
   absl::Status WaitForPredecessors();
-  absl::Status PublishVersion();
+  absl::Status PublishVersion(TimePoint start_time);
   absl::Status SaveState(v1::BuildState state, const absl::Status& error = absl::OkStatus());
 
   const BuildContext& context_;

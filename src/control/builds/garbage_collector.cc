@@ -8,6 +8,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/records.h"
+#include "control/builds/repeated_request.h"
 #include "storage/objects/version_files.h"
 #include "util/parallel.h"
 #include "util/status_macros.h"
@@ -79,7 +80,7 @@ bool HasRecordExpired(const v1::BuildInfo& build, size_t later_build_count) {
 // build's stages and duration are lost, and the creation of its version stands for its start.
 pb::BuildRecord ReconstructRecord(const std::string& object_prefix,
                                   const v1::BuildInfo& dependent_version,
-                                  const v1::IndexInfo& index) {
+                                  const pb::IndexRecord& index) {
   pb::BuildRecord record;
   record.set_object_prefix(object_prefix);
   v1::BuildInfo& info = *record.mutable_info();
@@ -87,14 +88,9 @@ pb::BuildRecord ReconstructRecord(const std::string& object_prefix,
   info.set_version(ParseBuildVersion(object_prefix));
   info.set_progress(1);
   // Another version may still use the lists of one that has expired.
-  const auto version =
-      std::ranges::find(index.versions(), info.version(), &v1::VersionInfo::version);
-  const bool has_expired = version == index.versions().end();
-  info.set_start_unix_seconds(has_expired ? std::time(nullptr)
-                                          : version->summary().creation_unix_seconds());
-  const bool is_published = !has_expired && version->state() >= v1::VERSION_STATE_SERVING &&
-                            version->state() != v1::VERSION_STATE_CANARY;
-  info.set_state(is_published ? v1::BUILD_STATE_PUBLISHED : v1::BUILD_STATE_STORED);
+  info.set_start_unix_seconds(std::time(nullptr));
+  info.set_state(v1::BUILD_STATE_STORED);
+  info.MergeFrom(DescribeLostBuild(index, info.version()).value_or(v1::BuildInfo()));
   return record;
 }
 
@@ -192,10 +188,15 @@ absl::Status GarbageCollector::AdoptUnrecordedPrefixes(const std::vector<StoredB
   for (const auto& [key, manifest] : live_manifests_) {
     for (const std::string& object_prefix : manifest.object_prefixes) {
       if (!recorded_prefixes.insert(object_prefix).second) continue;
-      ASSIGN_OR_RETURN(const v1::IndexInfo index, fleet_.GetIndex(manifest.version.index()));
-      adopted_builds.push_back({ReconstructRecord(object_prefix, manifest.version, index)});
+      ASSIGN_OR_RETURN(const pb::IndexRecord index,
+                       fleet_.ReadIndexRecord(manifest.version.index()));
+      pb::BuildRecord record = ReconstructRecord(object_prefix, manifest.version, index);
+      // The record must hold the result of a publication that is still in progress.
+      if (IsFinal(record.info().state())) adopted_builds.push_back({std::move(record)});
     }
   }
+  // The state PUBLISHED implies an acknowledged switch.
+  if (!adopted_builds.empty()) RETURN_IF_ERROR(fleet_.AcknowledgeChanges());
   // Builds are listed in the order in which their records were created.
   std::ranges::sort(adopted_builds, {},
                     [](const StoredBuild& build) { return build.record.info().version(); });

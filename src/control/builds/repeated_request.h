@@ -8,18 +8,23 @@
 #include <absl/status/statusor.h>
 
 #include "catalog/build_catalog.h"
-#include "flashvec/v1/admin_service.pb.h"
+#include "flashvec/internal/catalog.pb.h"
 
 namespace flashvec {
 
 // See BuildRecord.request_hash.
 uint64_t HashRequest(const v1::StartBuildRequest& request);
 
-// Returns the build that an earlier request with the same non-empty request_id started, or nullopt
-// if there is none or it failed. `builds` are those of `index`, whose versions name their requests
-// even after etcd has lost the builds. INVALID_ARGUMENT if the earlier request had other fields.
-absl::StatusOr<std::optional<v1::BuildInfo>> FindBuildOfRequest(
-    const v1::StartBuildRequest& request, std::span<const StoredBuild> builds,
-    const v1::IndexInfo& index);
+// Describes a build from its index record alone, for use when etcd has lost the BuildRecord.
+// Returns nullopt unless the build was cancelled or has registered its version.
+std::optional<v1::BuildInfo> DescribeLostBuild(const pb::IndexRecord& index, uint64_t version);
+
+// Returns the version of the build that an earlier request with the same non-empty request_id
+// started, or 0 if there is none, or it failed or was lost. `builds` are those of `index`. Errors:
+//   INVALID_ARGUMENT     the earlier request had other fields
+//   FAILED_PRECONDITION  the index was dropped before that build registered a version
+absl::StatusOr<uint64_t> FindBuildOfRequest(const v1::StartBuildRequest& request,
+                                            std::span<const StoredBuild> builds,
+                                            const pb::IndexRecord& index);
 
 }  // namespace flashvec

@@ -7,6 +7,7 @@
 
 #include "catalog/records.h"
 #include "control/fleet/background_calls.h"
+#include "control/fleet/build_log.h"
 #include "control/fleet/catalog_leader.h"
 #include "control/fleet/cluster_status.h"
 #include "control/fleet/denylist_updater.h"
@@ -36,11 +37,14 @@ class EtcdFleetManager final : public FleetManager {
 
   void Stop() override { editor_.Stop(); }
 
-  absl::StatusOr<uint64_t> ReserveVersion(std::string_view index, uint32_t shard_count) override {
+  absl::StatusOr<uint64_t> ReserveVersion(std::string_view index, uint32_t shard_count,
+                                          pb::BuildLogEntry build) override {
     RETURN_IF_ERROR(ValidateName("index", index));
     RETURN_IF_ERROR(leader_.StoreIndexes().status());
     const auto reserve = [&](pb::IndexRecord& record) {
       record.set_last_reserved_version(record.last_reserved_version() + 1);
+      build.set_version(record.last_reserved_version());
+      AppendBuildLogEntry(record, build);
       return CheckRecordCapacity(record, shard_count);
     };
     ASSIGN_OR_RETURN(const auto entry, editor_.EditIndex(index, reserve, /*may_create=*/true));
@@ -54,6 +58,10 @@ class EtcdFleetManager final : public FleetManager {
     const pb::IndexRecord* record = catalog.FindIndex(index);
     if (record == nullptr) return std::nullopt;
     if (record->versions().contains(version)) return GetManifestRef(record->versions().at(version));
+    const pb::BuildLogEntry* build = FindBuildLogEntry(*record, version);
+    if (build != nullptr && build->state() == pb::BuildLogEntry::STATE_CANCELLED) {
+      return CreateBuildCancelledError();
+    }
     if (version > record->last_restored_version()) return std::nullopt;
     return absl::FailedPreconditionError(
         "etcd returned to a snapshot in which this build was unfinished, and the index does not "
@@ -69,6 +77,26 @@ class EtcdFleetManager final : public FleetManager {
     RETURN_IF_ERROR(editor_.EditIndex(index, count_change, /*may_create=*/true).status());
     return leader_.StoreIndexes().status();
   }
+
+  absl::Status RecordBuildFailure(std::string_view index, uint64_t version,
+                                  bool is_cancelled) override {
+    const auto record_failure = [&](pb::IndexRecord& record) {
+      record.set_change_count(record.change_count() + 1);
+      if (is_cancelled) AdvanceBuildState(record, version, pb::BuildLogEntry::STATE_CANCELLED);
+      return absl::OkStatus();
+    };
+    return editor_.EditIndex(index, record_failure, /*may_create=*/true).status();
+  }
+
+  absl::StatusOr<pb::IndexRecord> ReadIndexRecord(std::string_view index) override {
+    RETURN_IF_ERROR(ValidateName("index", index));
+    ASSIGN_OR_RETURN(Catalog catalog, editor_.Read());
+    pb::IndexRecord record = *catalog.indexes[std::string(index)];
+    record.set_name(index);
+    return record;
+  }
+
+  absl::Status AcknowledgeChanges() override { return leader_.AcknowledgeChanges(); }
 
   absl::StatusOr<ShardSizes> ChooseShardSizes() override {
     ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
@@ -97,7 +125,13 @@ class EtcdFleetManager final : public FleetManager {
   absl::Status PublishAutomatically(const v1::PublishRequest& request,
                                     std::stop_token stop_token) override {
     ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
-    ASSIGN_OR_RETURN(const auto space, CompareWithServedSpace(store_, catalog, request));
+    ASSIGN_OR_RETURN(const pb::IndexRecord* index, GetExistingIndex(catalog, request.index()));
+    // A store error must not become the result of a publication that an earlier call has started.
+    const auto version = index->versions().find(request.version());
+    std::optional<SpaceComparison> space = SpaceComparison();
+    if (version != index->versions().end() && !version->second.was_publication_requested()) {
+      ASSIGN_OR_RETURN(space, CompareWithServedSpace(store_, catalog, request));
+    }
     const auto edit = [&](pb::IndexRecord& record) {
       return RequestAutomaticPublication(record, request.version(),
                                          {request.allow_shrink(), space});

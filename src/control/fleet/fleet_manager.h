@@ -15,6 +15,7 @@
 #include "catalog/etcd_client.h"
 #include "control/fleet/fleet_options.h"
 #include "control/fleet/shard_sizes.h"
+#include "flashvec/internal/catalog.pb.h"
 #include "flashvec/internal/manifest.pb.h"
 #include "flashvec/v1/admin_service.pb.h"
 #include "storage/objects/object_store.h"
@@ -50,18 +51,30 @@ class FleetManager {
 
   // Creates `index` if needed, and returns a number above all that it has had. INVALID_ARGUMENT
   // if `index` fails ValidateName, and RESOURCE_EXHAUSTED if its record has no capacity for a
-  // version of `shard_count` shards.
-  virtual absl::StatusOr<uint64_t> ReserveVersion(std::string_view index, uint32_t shard_count) = 0;
+  // version of `shard_count` shards. Adds `build`, with that number, to the index's build log.
+  virtual absl::StatusOr<uint64_t> ReserveVersion(std::string_view index, uint32_t shard_count,
+                                                  pb::BuildLogEntry build) = 0;
 
-  // Returns the manifest of `version` if it is registered. Otherwise FAILED_PRECONDITION if `index`
-  // was restored after `version` was reserved: the build's record is then from an old etcd
-  // snapshot, and the build may have been cancelled since.
+  // Returns the manifest of `version` if it is registered. Otherwise CANCELLED if the build was
+  // cancelled, and FAILED_PRECONDITION if `index` was restored after `version` was reserved: the
+  // build's record is then from an old etcd snapshot, and the build may have failed since.
   virtual absl::StatusOr<std::optional<pb::ObjectRef>> CheckBuildMayResume(std::string_view index,
                                                                            uint64_t version) = 0;
 
   // Puts the stored record of `index` ahead of every earlier etcd snapshot, so that no build
   // resumes from one of them.
   virtual absl::Status InvalidateSnapshots(std::string_view index) = 0;
+
+  // Changes the record of `index` for a build that has failed or was cancelled, so that it does not
+  // resume from an etcd snapshot. Does not wait for the store or the nodes.
+  virtual absl::Status RecordBuildFailure(std::string_view index, uint64_t version,
+                                          bool is_cancelled) = 0;
+
+  // Also for a dropped index. The record of an unknown index has only its name.
+  virtual absl::StatusOr<pb::IndexRecord> ReadIndexRecord(std::string_view index) = 0;
+
+  // Returns OK once no query is answered without the changes that have been read so far.
+  virtual absl::Status AcknowledgeChanges() = 0;
 
   virtual absl::StatusOr<ShardSizes> ChooseShardSizes() = 0;
 
@@ -75,6 +88,7 @@ class FleetManager {
   //   FAILED_PRECONDITION  refused: publication is held, a newer build is published, there is no
   //                        node, or the nodes cannot load it; the version stays stored
   //   RESOURCE_EXHAUSTED   refused: too little drive space
+  //   UNKNOWN              the version is current in etcd, but too few nodes have applied that
   //   CANCELLED            `stop_token` was triggered; loading continues
   virtual absl::Status PublishAutomatically(const v1::PublishRequest& request,
                                             std::stop_token stop_token) = 0;

@@ -11,6 +11,7 @@
 
 #include "catalog/records.h"
 #include "catalog/replication/membership.h"
+#include "control/fleet/build_log.h"
 #include "control/fleet/request_log.h"
 #include "util/status.h"
 #include "util/status_macros.h"
@@ -356,6 +357,7 @@ absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRec
     record.set_same_space_build_version(base->same_space_build_version());
   }
   (*index.mutable_versions())[version] = std::move(record);
+  AdvanceBuildState(index, version, pb::BuildLogEntry::STATE_REGISTERED);
   return absl::OkStatus();
 }
 
@@ -456,6 +458,7 @@ void CompletePublication(pb::IndexRecord& index, uint64_t version) {
     tag.set_is_rolled_back(false);
   }
   tag.set_current_version(version);
+  AdvanceBuildState(index, version, pb::BuildLogEntry::STATE_PUBLISHED);
   tag.set_newest_build_version(std::max(tag.newest_build_version(), build_version));
 }
 
