@@ -21,6 +21,8 @@ from flashvec._errors import (
     STATUS_CODES,
     FlashvecError,
     InvalidArgumentError,
+    NotFoundError,
+    UnavailableError,
     make_error,
 )
 from flashvec._messages import Ids, convert_ids
@@ -44,6 +46,23 @@ _REQUEST_TIMEOUT_SECONDS = 15.0
 # Publish answers only when the nodes have loaded the version.
 _PUBLISH_TIMEOUT_SECONDS = 24 * 3600.0
 _RETRY_DELAY_SECONDS = 0.1
+# The errors of attempts that reached no leader, as in src/rpc/grpc/leader_channel.cc.
+_UNSENT_PREFIXES = (
+    "this controller is not the leader",
+    "failed to connect to all addresses",
+    "errors resolving",
+    "DNS resolution failed",
+)
+
+
+def _make_unknown_outcome_error(cause: FlashvecError, recovery_hint: str) -> FlashvecError:
+    prefix = "the outcome is unknown: "
+    error_type = UnavailableError if isinstance(cause, UnavailableError) else FlashvecError
+    return error_type(f"{prefix}{str(cause).removeprefix(prefix)}; {recovery_hint}")
+
+
+def _format_retry_hint(request_id: str) -> str:
+    return f"repeat the call with request_id={request_id!r}" if request_id else "repeat the call"
 
 
 def _resolve_location(location: PathLike | None) -> str:
@@ -144,7 +163,7 @@ class AdminClient:
             no_publish=not publish,
             **options,
         )
-        return self._call("BuildService/StartBuild", request, build_pb.BuildInfo)
+        return self._send_change("BuildService/StartBuild", request, build_pb.BuildInfo)
 
     def recalibrate(
         self,
@@ -162,8 +181,8 @@ class AdminClient:
             recalibrate=True,
             **options,
         )
-        started_build = self._call("BuildService/StartBuild", request, build_pb.BuildInfo)
-        return self.wait_for_build(index, started_build.version)
+        started_build = self._send_change("BuildService/StartBuild", request, build_pb.BuildInfo)
+        return self._follow_build(index, started_build.version, request.request_id)
 
     def reshard(self, index: str, **options: Any) -> build_pb.BuildInfo:
         """Is like `recalibrate`, and also designs new shards for the present nodes and queries."""
@@ -176,16 +195,7 @@ class AdminClient:
         on_progress: Callable[[build_pb.BuildInfo], object] | None = None,
     ) -> build_pb.BuildInfo:
         """Returns the finished build or raises its error. Version 0 selects the newest build."""
-        request = build_pb.GetBuildRequest(index=index, version=version, wait_seconds=1)
-        while True:
-            build = self._call("BuildService/GetBuild", request, build_pb.BuildInfo)
-            request.version = build.version
-            if on_progress is not None:
-                on_progress(build)
-            if build.state >= build_pb.BUILD_STATE_PUBLISHED:
-                if build.error_code:
-                    raise make_error(STATUS_CODES[build.error_code], build.error)
-                return build
+        return self._follow_build(index, version, "", on_progress)
 
     def build(
         self,
@@ -195,8 +205,9 @@ class AdminClient:
         **options: Any,
     ) -> build_pb.BuildInfo:
         """Calls `start_build` with these arguments, and then `wait_for_build`."""
+        options["request_id"] = options.get("request_id") or uuid.uuid4().hex
         started_build = self.start_build(index, inputs, metric, **options)
-        return self.wait_for_build(index, started_build.version)
+        return self._follow_build(index, started_build.version, options["request_id"])
 
     def list_builds(self, index: str = "") -> list[build_pb.BuildInfo]:
         request = build_pb.ListBuildsRequest(index=index)
@@ -205,7 +216,7 @@ class AdminClient:
 
     def cancel_build(self, index: str, version: int) -> build_pb.BuildInfo:
         request = build_pb.CancelBuildRequest(index=index, version=version)
-        return self._call("BuildService/CancelBuild", request, build_pb.BuildInfo)
+        return self._send_change("BuildService/CancelBuild", request, build_pb.BuildInfo)
 
     def get_status(self) -> admin_pb.ClusterStatus:
         request = admin_pb.GetClusterStatusRequest()
@@ -316,18 +327,49 @@ class AdminClient:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
+    def _follow_build(
+        self,
+        index: str,
+        version: int,
+        request_id: str,
+        on_progress: Callable[[build_pb.BuildInfo], object] | None = None,
+    ) -> build_pb.BuildInfo:
+        request = build_pb.GetBuildRequest(index=index, version=version, wait_seconds=1)
+        while True:
+            try:
+                build = self._call("BuildService/GetBuild", request, build_pb.BuildInfo)
+            except (NotFoundError, InvalidArgumentError):
+                raise
+            except FlashvecError as error:
+                raise _make_unknown_outcome_error(error, _format_retry_hint(request_id)) from None
+            request.version = build.version
+            if on_progress is not None:
+                on_progress(build)
+            if build.state >= build_pb.BUILD_STATE_PUBLISHED:
+                if build.error_code:
+                    raise make_error(STATUS_CODES[build.error_code], build.error)
+                return build
+
     def _change_index(
         self, method: str, request: Any, timeout: float = _REQUEST_TIMEOUT_SECONDS
     ) -> admin_pb.IndexInfo:
         request.request_id = request.request_id or uuid.uuid4().hex
+        return self._send_change(f"AdminService/{method}", request, admin_pb.IndexInfo, timeout)
+
+    def _send_change(
+        self,
+        method: str,
+        request: Message,
+        response_type: type[Response],
+        timeout: float = _REQUEST_TIMEOUT_SECONDS,
+    ) -> Response:
         try:
-            return self._call(f"AdminService/{method}", request, admin_pb.IndexInfo, timeout)
+            return self._call(method, request, response_type, timeout, is_change=True)
         except FlashvecError as error:
-            if error.code not in ("UNKNOWN", *(code.name for code in FAILOVER_CODES)):
+            if error.code not in ("UNKNOWN", "UNAVAILABLE"):
                 raise
-            prefix = "" if error.code == "UNKNOWN" else "the outcome is unknown: "
-            message = f"{prefix}{error}; repeat the call with request_id={request.request_id!r}"
-            raise make_error(grpc.StatusCode[error.code], message) from None
+            retry_hint = _format_retry_hint(getattr(request, "request_id", ""))
+            raise _make_unknown_outcome_error(error, retry_hint) from None
 
     def _call(
         self,
@@ -335,10 +377,17 @@ class AdminClient:
         request: Message,
         response_type: type[Response],
         timeout: float = _REQUEST_TIMEOUT_SECONDS,
+        *,
+        is_change: bool = False,
     ) -> Response:
-        """Followers answer UNAVAILABLE, and every method is safe to repeat."""
+        """Followers answer UNAVAILABLE, and every method is safe to repeat.
+
+        With `is_change`, an error that follows an attempt with an unknown outcome has the code
+        UNKNOWN, because that attempt may still take effect.
+        """
         deadline = None
         failure_count = 0
+        is_outcome_unknown = False
         while True:
             leader_index = self._leader_index
             send = self._channels[leader_index].unary_unary(f"/flashvec.v1.{method}")
@@ -347,10 +396,16 @@ class AdminClient:
                     send(request.SerializeToString(), timeout=timeout, metadata=self._metadata)
                 )
             except grpc.RpcError as error:
-                deadline = deadline or time.monotonic() + self._failover_timeout
-                failure_count += 1
-                may_retry = failure_count < len(self._channels) or time.monotonic() < deadline
-                if error.code() not in FAILOVER_CODES or not may_retry:
-                    raise make_error(error.code(), error.details()) from None
+                code, message = error.code(), error.details() or ""
+            if code not in FAILOVER_CODES:
+                if is_outcome_unknown and code != grpc.StatusCode.UNKNOWN:
+                    code = grpc.StatusCode.UNKNOWN
+                    message = f"an attempt had no result, and a later one failed ({message})"
+                raise make_error(code, message)
+            is_outcome_unknown |= is_change and not message.startswith(_UNSENT_PREFIXES)
+            deadline = deadline or time.monotonic() + self._failover_timeout
+            failure_count += 1
+            if failure_count >= len(self._channels) and time.monotonic() >= deadline:
+                raise UnavailableError(f"no leading controller answered ({message})")
             self._leader_index = (leader_index + 1) % len(self._channels)
             time.sleep(_RETRY_DELAY_SECONDS)

@@ -5,10 +5,10 @@
 
 #include "cli/cluster_connection.h"
 #include "cli/command.h"
+#include "cli/commands/change_call.h"
 #include "cli/commands/id_arguments.h"
 #include "cli/output/proto_json.h"
 #include "cli/output/status_text.h"
-#include "util/random_id.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -40,25 +40,10 @@ void AddRequestIdOption(CLI::App& command, std::string& request_id) {
                      "Repeating the command with this id changes nothing more");
 }
 
-// Every attempt carries the same request id, so the change happens at most once.
-template <typename Request, typename Response>
-absl::StatusOr<Response> SendChange(const ClusterConnection& cluster,
-                                    grpc::Status (Admin::*method)(grpc::ClientContext*,
-                                                                  const Request&, Response*),
-                                    Request request, const LeaderCallOptions& options = {}) {
-  if (request.request_id().empty()) request.set_request_id(absl::StrCat(GenerateRandomId()));
-  absl::StatusOr<Response> response = cluster.Call(method, request, options);
-  const absl::Status& status = response.status();
-  if (!absl::IsUnavailable(status) && !absl::IsUnknown(status)) return response;
-  return absl::Status(
-      status.code(),
-      absl::StrCat(absl::IsUnknown(status) ? "" : "the outcome is unknown: ", status.message(),
-                   "; repeat the command with --request-id ", request.request_id()));
-}
-
 // Runs a command that is one call and shows the resulting index.
 template <auto kMethod, typename Request>
-absl::StatusOr<CommandResult> RunIndexCall(const GlobalOptions& global, const Request& request) {
+absl::StatusOr<CommandResult> RunIndexCall(const GlobalOptions& global, const Request& arguments) {
+  Request request = arguments;
   ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
   LeaderCallOptions options;
   if (std::is_same_v<Request, v1::PublishRequest>) options.request_timeout = kPublishTimeout;
@@ -100,9 +85,12 @@ absl::StatusOr<CommandResult> RunDrain(const GlobalOptions& global,
   ASSIGN_OR_RETURN(v1::NodeInfo node, SendChange(cluster, &Admin::DrainNode, request));
   while (!arguments.detach && !arguments.cancel && node.state() == v1::NODE_STATE_DRAINING) {
     std::this_thread::sleep_for(kDrainPollInterval);
-    ASSIGN_OR_RETURN(const v1::ClusterStatus status, cluster.GetClusterStatus());
-    const auto match = std::ranges::find(status.nodes(), arguments.node_id, &v1::NodeInfo::id);
-    if (match == status.nodes().end()) return absl::NotFoundError("the node has been removed");
+    const absl::StatusOr<v1::ClusterStatus> status = cluster.GetClusterStatus();
+    if (!status.ok()) {
+      return CreateUnknownOutcomeError(status.status(), FormatRetryHint(request.request_id()));
+    }
+    const auto match = std::ranges::find(status->nodes(), arguments.node_id, &v1::NodeInfo::id);
+    if (match == status->nodes().end()) return absl::NotFoundError("the node has been removed");
     node = *match;
   }
   CommandResult result{
@@ -115,7 +103,8 @@ absl::StatusOr<CommandResult> RunDrain(const GlobalOptions& global,
 }
 
 absl::StatusOr<CommandResult> RunRemoveNode(const GlobalOptions& global,
-                                            const v1::RemoveNodeRequest& request) {
+                                            const v1::RemoveNodeRequest& arguments) {
+  v1::RemoveNodeRequest request = arguments;
   ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
   RETURN_IF_ERROR(SendChange(cluster, &Admin::RemoveNode, request).status());
   return CommandResult{.text = absl::StrCat("Removed node ", request.node_id(), ".\n")};

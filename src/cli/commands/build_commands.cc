@@ -7,11 +7,11 @@
 #include "catalog/build_catalog.h"
 #include "cli/cluster_connection.h"
 #include "cli/command.h"
+#include "cli/commands/change_call.h"
 #include "cli/output/proto_json.h"
 #include "cli/output/status_text.h"
 #include "index/metric.h"
 #include "index/recall_promise.h"
-#include "util/random_id.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -74,8 +74,13 @@ absl::StatusOr<v1::BuildInfo> WaitForBuild(const ClusterConnection& cluster, v1:
 }
 
 absl::StatusOr<CommandResult> FollowBuild(const ClusterConnection& cluster,
-                                          const v1::BuildInfo& started_build) {
-  ASSIGN_OR_RETURN(const v1::BuildInfo build, WaitForBuild(cluster, started_build));
+                                          const v1::BuildInfo& started_build,
+                                          std::string_view recovery_hint) {
+  const absl::StatusOr<v1::BuildInfo> ended_build = WaitForBuild(cluster, started_build);
+  // A build that etcd has lost before it registered its version publishes nothing.
+  if (absl::IsNotFound(ended_build.status())) return ended_build.status();
+  if (!ended_build.ok()) return CreateUnknownOutcomeError(ended_build.status(), recovery_hint);
+  const v1::BuildInfo& build = *ended_build;
   CommandResult result{
       .json = ConvertToJson(build),
       .status = {static_cast<absl::StatusCode>(build.error_code()), build.error()}};
@@ -93,17 +98,16 @@ absl::StatusOr<CommandResult> FollowBuild(const ClusterConnection& cluster,
 
 absl::StatusOr<CommandResult> StartAndFollowBuild(const GlobalOptions& global,
                                                   v1::StartBuildRequest request, bool detach) {
-  if (request.request_id().empty()) request.set_request_id(absl::StrCat(GenerateRandomId()));
   request.set_queries_file(ResolveLocation(request.queries_file()));
   ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
   ASSIGN_OR_RETURN(const v1::BuildInfo build,
-                   cluster.Call(&v1::BuildService::Stub::StartBuild, request));
+                   SendChange(cluster, &v1::BuildService::Stub::StartBuild, request));
   const std::string notice = absl::StrFormat(
       "Building %1$s version %2$d in the cluster; see `flashvec attach|cancel %1$s %2$d`.\n",
       build.index(), build.version());
   if (detach) return CommandResult{.json = ConvertToJson(build), .text = notice};
   std::cerr << notice;
-  return FollowBuild(cluster, build);
+  return FollowBuild(cluster, build, FormatRetryHint(request.request_id()));
 }
 
 absl::StatusOr<CommandResult> RunBuild(const GlobalOptions& global,
@@ -133,7 +137,7 @@ absl::StatusOr<CommandResult> RunAttach(const GlobalOptions& global,
   request.set_version(arguments.version);
   ASSIGN_OR_RETURN(const v1::BuildInfo build,
                    cluster.Call(&v1::BuildService::Stub::GetBuild, request));
-  return FollowBuild(cluster, build);
+  return FollowBuild(cluster, build, "repeat the command");
 }
 
 absl::StatusOr<CommandResult> RunCancel(const GlobalOptions& global,
@@ -143,7 +147,7 @@ absl::StatusOr<CommandResult> RunCancel(const GlobalOptions& global,
   request.set_index(arguments.index);
   request.set_version(arguments.version);
   ASSIGN_OR_RETURN(const v1::BuildInfo build,
-                   cluster.Call(&v1::BuildService::Stub::CancelBuild, request));
+                   SendChange(cluster, &v1::BuildService::Stub::CancelBuild, request));
   return CommandResult{
       .json = ConvertToJson(build),
       .text = absl::StrCat("Cancelled ", build.index(), " version ", build.version(), ".\n")};

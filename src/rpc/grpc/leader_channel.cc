@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 
@@ -24,6 +25,17 @@ bool IsRetriable(grpc::StatusCode code) {
   return code == grpc::UNAVAILABLE || code == grpc::DEADLINE_EXCEEDED || code == grpc::CANCELLED;
 }
 
+// gRPC reports a request that it has not sent only in the message, and so does LeaderScoped. Any
+// other message counts as an unknown outcome. python/flashvec/_admin.py has the same list.
+bool MayHaveReachedLeader(const grpc::Status& status) {
+  constexpr const char* kUnsentPrefixes[] = {"this controller is not the leader",
+                                             "failed to connect to all addresses",
+                                             "errors resolving", "DNS resolution failed"};
+  return std::ranges::none_of(kUnsentPrefixes, [&](const char* prefix) {
+    return absl::StartsWith(status.error_message(), prefix);
+  });
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<LeaderChannel>> LeaderChannel::Create(
@@ -41,6 +53,7 @@ absl::StatusOr<std::unique_ptr<LeaderChannel>> LeaderChannel::Create(
 
 absl::Status LeaderChannel::SendUntilAnswered(const LeaderCallOptions& options, Sender send) {
   const TimePoint start_time = Clock::now();
+  bool is_outcome_unknown = false;
   for (uint64_t retry_count = 0;; ++retry_count) {
     std::vector<std::string> errors;
     const size_t first_index = leader_index_;
@@ -52,8 +65,13 @@ absl::Status LeaderChannel::SendUntilAnswered(const LeaderCallOptions& options, 
       const grpc::Status status = send(channels_[index], context);
       if (!IsRetriable(status.error_code())) {
         leader_index_ = index;
-        return FromGrpcStatus(status);
+        if (status.ok() || status.error_code() == grpc::UNKNOWN || !is_outcome_unknown) {
+          return FromGrpcStatus(status);
+        }
+        return absl::UnknownError(absl::StrCat("an attempt had no result, and a later one failed (",
+                                               status.error_message(), ")"));
       }
+      is_outcome_unknown |= options.is_change && MayHaveReachedLeader(status);
       errors.push_back(absl::StrCat(addresses_[index], ": ", status.error_message()));
     }
     if (options.stop_token.stop_requested()) return absl::CancelledError("the call was stopped");

@@ -27,6 +27,9 @@ struct LeaderCallOptions {
   // No further request starts after this long. The default outlasts a controller failover.
   Duration retry_timeout = std::chrono::seconds(30);
   std::stop_token stop_token;
+  // For a call that changes something. An error that follows an attempt with an unknown outcome
+  // then has the code UNKNOWN, because that attempt may still take effect.
+  bool is_change = false;
 };
 
 // Channels to all controllers. Followers answer UNAVAILABLE, so a call tries each address in turn,
