@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "control/fleet/command_tracker.h"
 #include "flashvec/internal/worker_service.grpc.pb.h"
 #include "flashvec/v1/build_service.grpc.pb.h"
 #include "rpc/grpc/grpc_server.h"
@@ -33,7 +34,8 @@ class BuildService final : public v1::BuildService::Service {
 
   grpc::Status StartBuild(grpc::ServerContext* context, const v1::StartBuildRequest* request,
                           v1::BuildInfo* response) override {
-    return ForwardCall(*context, Role::kAdmin, &BuildManager::StartBuild, *request, *response);
+    return ForwardCall(*context, Role::kAdmin, &BuildManager::StartBuild, *request, *response,
+                       &start_calls_);
   }
   grpc::Status GetBuild(grpc::ServerContext* context, const v1::GetBuildRequest* request,
                         v1::BuildInfo* response) override {
@@ -50,7 +52,8 @@ class BuildService final : public v1::BuildService::Service {
   }
   grpc::Status CancelBuild(grpc::ServerContext* context, const v1::CancelBuildRequest* request,
                            v1::BuildInfo* response) override {
-    return ForwardCall(*context, Role::kAdmin, &BuildManager::CancelBuild, *request, *response);
+    return ForwardCall(*context, Role::kAdmin, &BuildManager::CancelBuild, *request, *response,
+                       &cancel_calls_);
   }
   grpc::Status ListWorkers(grpc::ServerContext* context, const v1::ListWorkersRequest* request,
                            v1::ListWorkersResponse* response) override {
@@ -61,15 +64,21 @@ class BuildService final : public v1::BuildService::Service {
   template <typename Request, typename Response>
   grpc::Status ForwardCall(const grpc::ServerContext& context, Role role,
                            absl::StatusOr<Response> (BuildManager::*method)(const Request&),
-                           const Request& request, Response& response) const {
+                           const Request& request, Response& response,
+                           CommandTracker* tracker = nullptr) const {
     return ToGrpcStatus([&]() -> absl::Status {
       ASSIGN_OR_RETURN(const auto manager, manager_.Get(context, role));
-      ASSIGN_OR_RETURN(response, ((*manager).*method)(request));
-      return absl::OkStatus();
+      const auto handler = [&]() -> absl::Status {
+        ASSIGN_OR_RETURN(response, ((*manager).*method)(request));
+        return absl::OkStatus();
+      };
+      return tracker == nullptr ? handler() : tracker->RunCommand(request, handler);
     }());
   }
 
   const AuthorizedManager manager_;
+  CommandTracker start_calls_{16};
+  CommandTracker cancel_calls_{16};
 };
 
 // Deletes itself when gRPC is done with the call.

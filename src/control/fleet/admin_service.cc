@@ -4,6 +4,7 @@
 #include <stop_token>
 #include <utility>
 
+#include "control/fleet/command_tracker.h"
 #include "flashvec/v1/admin_service.grpc.pb.h"
 #include "rpc/grpc/grpc_server.h"
 #include "rpc/grpc/grpc_status.h"
@@ -34,7 +35,7 @@ class AdminService final : public v1::AdminService::Service {
 
   grpc::Status Publish(grpc::ServerContext* context, const v1::PublishRequest* request,
                        v1::IndexInfo* response) override {
-    return HandleCall(*context, Role::kAdmin, *response, [&](FleetManager& fleet) {
+    return HandleCommand(*context, publish_calls_, *request, *response, [&](FleetManager& fleet) {
       std::stop_source stop_source;
       const PeriodicThread cancellation_poller(kCancellationPollInterval, [&] {
         if (context->IsCancelled()) stop_source.request_stop();
@@ -45,48 +46,48 @@ class AdminService final : public v1::AdminService::Service {
 
   grpc::Status Rollback(grpc::ServerContext* context, const v1::RollbackRequest* request,
                         v1::IndexInfo* response) override {
-    return HandleCall(*context, Role::kAdmin, *response,
-                      [&](FleetManager& fleet) { return fleet.Rollback(*request); });
+    return HandleCommand(*context, other_calls_, *request, *response,
+                         [&](FleetManager& fleet) { return fleet.Rollback(*request); });
   }
 
   grpc::Status Release(grpc::ServerContext* context, const v1::ReleaseRequest* request,
                        v1::IndexInfo* response) override {
-    return HandleCall(*context, Role::kAdmin, *response,
-                      [&](FleetManager& fleet) { return fleet.Release(*request); });
+    return HandleCommand(*context, other_calls_, *request, *response,
+                         [&](FleetManager& fleet) { return fleet.Release(*request); });
   }
 
   grpc::Status Unpublish(grpc::ServerContext* context, const v1::UnpublishRequest* request,
                          v1::IndexInfo* response) override {
-    return HandleCall(*context, Role::kAdmin, *response,
-                      [&](FleetManager& fleet) { return fleet.Unpublish(*request); });
+    return HandleCommand(*context, unpublish_calls_, *request, *response,
+                         [&](FleetManager& fleet) { return fleet.Unpublish(*request); });
   }
 
   grpc::Status DropIndex(grpc::ServerContext* context, const v1::DropIndexRequest* request,
                          v1::IndexInfo* response) override {
-    return HandleCall(*context, Role::kAdmin, *response,
-                      [&](FleetManager& fleet) { return fleet.DropIndex(*request); });
+    return HandleCommand(*context, drop_calls_, *request, *response,
+                         [&](FleetManager& fleet) { return fleet.DropIndex(*request); });
   }
 
   grpc::Status UpdateDenylist(grpc::ServerContext* context,
                               const v1::UpdateDenylistRequest* request,
                               v1::IndexInfo* response) override {
-    return HandleCall(*context, Role::kAdmin, *response,
-                      [&](FleetManager& fleet) { return fleet.UpdateDenylist(*request); });
+    return HandleCommand(*context, denylist_calls_, *request, *response,
+                         [&](FleetManager& fleet) { return fleet.UpdateDenylist(*request); });
   }
 
   grpc::Status DrainNode(grpc::ServerContext* context, const v1::DrainNodeRequest* request,
                          v1::NodeInfo* response) override {
-    return HandleCall(*context, Role::kAdmin, *response,
-                      [&](FleetManager& fleet) { return fleet.DrainNode(*request); });
+    return HandleCommand(*context, other_calls_, *request, *response,
+                         [&](FleetManager& fleet) { return fleet.DrainNode(*request); });
   }
 
   grpc::Status RemoveNode(grpc::ServerContext* context, const v1::RemoveNodeRequest* request,
                           v1::RemoveNodeResponse* response) override {
-    return HandleCall(*context, Role::kAdmin, *response,
-                      [&](FleetManager& fleet) -> absl::StatusOr<v1::RemoveNodeResponse> {
-                        RETURN_IF_ERROR(fleet.RemoveNode(*request));
-                        return v1::RemoveNodeResponse();
-                      });
+    return HandleCommand(*context, other_calls_, *request, *response,
+                         [&](FleetManager& fleet) -> absl::StatusOr<v1::RemoveNodeResponse> {
+                           RETURN_IF_ERROR(fleet.RemoveNode(*request));
+                           return v1::RemoveNodeResponse();
+                         });
   }
 
  private:
@@ -102,8 +103,29 @@ class AdminService final : public v1::AdminService::Service {
     }());
   }
 
+  // HandleCall for a method that changes something.
+  template <typename Request, typename Response, typename Method>
+  grpc::Status HandleCommand(const grpc::ServerContext& context, CommandTracker& tracker,
+                             const Request& request, Response& response, Method method) const {
+    return HandleCall(context, Role::kAdmin, response,
+                      [&](FleetManager& fleet) -> absl::StatusOr<Response> {
+                        absl::StatusOr<Response> result;
+                        RETURN_IF_ERROR(tracker.RunCommand(request, [&] {
+                          result = method(fleet);
+                          return result.status();
+                        }));
+                        return result;
+                      });
+  }
+
   const LeaderScoped<FleetManager>& fleet_;
   const Security& security_;
+  CommandTracker publish_calls_{64};
+  CommandTracker denylist_calls_{64};
+  CommandTracker unpublish_calls_{8};
+  CommandTracker drop_calls_{8};
+  // The commands that need no object store.
+  CommandTracker other_calls_;
 };
 
 }  // namespace

@@ -22,7 +22,8 @@
 namespace flashvec {
 namespace {
 
-// `unpublish` succeeds without the object store.
+// `unpublish` and `drop` succeed without the object store.
+constexpr std::chrono::seconds kCleanupTimeout(5);
 constexpr std::chrono::seconds kSpaceComparisonTimeout(5);
 
 class EtcdFleetManager final : public FleetManager {
@@ -213,7 +214,7 @@ class EtcdFleetManager final : public FleetManager {
                        return absl::OkStatus();
                      }));
     ASSIGN_OR_RETURN(v1::IndexInfo info, AcknowledgeIndex(*entry));
-    denylist_updater_.DeleteOldRevisions(*entry);
+    DeleteOldDenylists(entry);
     return info;
   }
 
@@ -224,7 +225,7 @@ class EtcdFleetManager final : public FleetManager {
                        return denylist_updater_.UpdateDenylist(request, key);
                      }));
     ASSIGN_OR_RETURN(v1::IndexInfo info, AcknowledgeIndex(*entry));
-    denylist_updater_.DeleteOldRevisions(*entry);
+    DeleteOldDenylists(entry);
     return info;
   }
 
@@ -269,6 +270,14 @@ class EtcdFleetManager final : public FleetManager {
   absl::StatusOr<v1::IndexInfo> RunCommand(const Request& request, Edit edit) {
     ASSIGN_OR_RETURN(const IndexEntry entry, CommitEdit(request, edit));
     return AcknowledgeIndex(*entry);
+  }
+
+  void DeleteOldDenylists(const IndexEntry& index) {
+    const auto delete_revisions = [this, index] {
+      denylist_updater_.DeleteOldRevisions(*index);
+      return absl::OkStatus();
+    };
+    store_calls_.CallWithTimeout(kCleanupTimeout, delete_revisions).IgnoreError();
   }
 
   // Returns nullopt unless requests without a tag may move to the tag that remains.
