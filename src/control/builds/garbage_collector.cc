@@ -153,6 +153,7 @@ absl::Status GarbageCollector::CollectGarbage(const std::stop_token& stop_token)
       status.Update(ScanBuild(record, has_expired, stop_token));
     }
   }
+  status.Update(fleet_.MaintainDenylistObjects());
   return status;
 }
 

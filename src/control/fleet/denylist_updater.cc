@@ -109,6 +109,15 @@ absl::Status DenylistUpdater::WaitUntilLoaded(const IndexEntry& staged) {
                    "to etcd; nothing was changed"));
 }
 
+absl::Status DenylistUpdater::RepairRevision(const pb::ObjectRef& ref) {
+  if (ref.size() == 0) return absl::OkStatus();
+  absl::Status status = ReadObjectRef(store_, ref).status();
+  if (!absl::IsNotFound(status) && !absl::IsDataLoss(status)) return status;
+  ASSIGN_OR_RETURN(const std::string bytes, sync_.ReadDenylist(store_, ref));
+  spdlog::warn("restoring a denylist from a node: {}", status.message());
+  return WriteObject(store_, ref.key(), bytes).status();
+}
+
 void DenylistUpdater::DeleteOldRevisions(const pb::IndexRecord& index) {
   const std::string first_used_key =
       index.has_denylist() ? index.denylist().key()

@@ -25,6 +25,9 @@ class DenylistUpdater {
   absl::StatusOr<IndexEntry> UpdateDenylist(const v1::UpdateDenylistRequest& request,
                                             const RequestKey& key);
 
+  // Rewrites the object of `ref` from a node's copy if it is missing or damaged.
+  absl::Status RepairRevision(const pb::ObjectRef& ref);
+
   // Deletes the objects that `index`, which must be acknowledged, has replaced. Failures are
   // logged.
   void DeleteOldRevisions(const pb::IndexRecord& index);

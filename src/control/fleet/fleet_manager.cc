@@ -107,7 +107,22 @@ class EtcdFleetManager final : public FleetManager {
   absl::StatusOr<DenylistRevision> GetDenylist(std::string_view index) override {
     ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
     ASSIGN_OR_RETURN(const pb::IndexRecord* record, GetExistingIndex(catalog, index));
+    // The caller's read of the object reports the error.
+    denylist_updater_.RepairRevision(record->denylist()).IgnoreError();
     return DenylistRevision{record->denylist_revision(), record->denylist()};
+  }
+
+  absl::Status MaintainDenylistObjects() override {
+    ASSIGN_OR_RETURN(const Catalog catalog, leader_.StoreIndexes());
+    absl::Status status;
+    for (const auto& [name, index] : catalog.indexes) {
+      if (index->has_denylist()) {
+        status.Update(denylist_updater_.RepairRevision(index->denylist()));
+      } else if (index->last_dropped_version() != 0) {
+        denylist_updater_.DeleteOldRevisions(*index);
+      }
+    }
+    return status;
   }
 
   absl::Status RegisterVersion(const pb::ObjectRef& manifest_ref, VersionOrigin origin) override {

@@ -78,7 +78,11 @@ class FleetManager {
 
   virtual absl::StatusOr<ShardSizes> ChooseShardSizes() = 0;
 
+  // Restores the denylist's object from a node if the store has lost it.
   virtual absl::StatusOr<DenylistRevision> GetDenylist(std::string_view index) = 0;
+
+  // Restores the lost denylist objects of all indexes, and deletes those that a drop has left.
+  virtual absl::Status MaintainDenylistObjects() = 0;
 
   // Records a finished version, whose index and number are in its manifest, as stored.
   virtual absl::Status RegisterVersion(const pb::ObjectRef& manifest_ref, VersionOrigin origin) = 0;
