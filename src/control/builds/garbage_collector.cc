@@ -69,6 +69,14 @@ absl::Status DeleteUnusedObjects(ObjectStore& store, const std::string& object_p
   return absl::OkStatus();
 }
 
+// A manifest refers only to the objects of its own build and of earlier builds of its index.
+bool MayReferToPrefix(std::string_view manifest_key, std::string_view object_prefix) {
+  const std::string_view own_prefix = GetObjectPrefix(manifest_key);
+  if (ParseBuildVersion(own_prefix) == 0) return true;
+  return object_prefix.starts_with(own_prefix.substr(0, own_prefix.rfind('/') + 1)) &&
+         ParseBuildVersion(object_prefix) <= ParseBuildVersion(own_prefix);
+}
+
 bool HasRecordExpired(const v1::BuildInfo& build, size_t later_build_count) {
   const double age_seconds =
       std::time(nullptr) - build.start_unix_seconds() - build.elapsed_seconds();
@@ -141,30 +149,55 @@ absl::Status GarbageCollector::CollectGarbage(const std::stop_token& stop_token)
     if (record.has_manifest()) refs.push_back(record.manifest());
     if (record.has_base_manifest()) refs.push_back(record.base_manifest());
   }
-  RETURN_IF_ERROR(UpdateLiveManifests(refs));
+  absl::Status status = UpdateLiveManifests(refs);
+  if (absl::IsUnavailable(status)) return status;
 
-  absl::Status status = AdoptUnrecordedPrefixes(builds);
+  status.Update(AdoptUnrecordedPrefixes(builds));
   std::map<std::string, size_t> later_build_counts;
   for (const auto& [record, revision] : std::views::reverse(builds)) {
     if (stop_token.stop_requested()) break;
     const v1::BuildInfo& info = record.info();
     const bool has_expired = HasRecordExpired(info, later_build_counts[info.index()]++);
     if (info.state() != v1::BUILD_STATE_RUNNING) {
-      status.Update(ScanBuild(record, has_expired, stop_token));
+      status.Update(ScanBuild(record.object_prefix(), has_expired, stop_token));
     }
   }
+  status.Update(ScanLostBuilds(builds, stop_token));
   status.Update(fleet_.MaintainDenylistObjects());
   return status;
 }
 
-// An unreadable manifest may refer to any prefix, so it stops the whole collection.
+// These builds cannot resume, so only the retained manifests can refer to their objects.
+absl::Status GarbageCollector::ScanLostBuilds(const std::vector<StoredBuild>& builds,
+                                              const std::stop_token& stop_token) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> prefixes, fleet_.ListPrefixesBeforeRestore());
+  std::set<std::string> lost_prefixes(prefixes.begin(), prefixes.end());
+  for (const StoredBuild& build : builds) lost_prefixes.erase(build.record.object_prefix());
+  for (const std::string& object_prefix : lost_prefixes) {
+    if (stop_token.stop_requested()) break;
+    RETURN_IF_ERROR(ScanBuild(object_prefix, /*has_record_expired=*/false, stop_token));
+  }
+  return absl::OkStatus();
+}
+
+// Returns UNAVAILABLE at once, with an incomplete result. After any other error, each of `refs` is
+// in `live_manifests_` or `unreadable_manifest_keys_`.
 absl::Status GarbageCollector::UpdateLiveManifests(const std::vector<pb::ObjectRef>& refs) {
   std::erase_if(live_manifests_, [&](const auto& entry) {
     return std::ranges::find(refs, entry.first, &pb::ObjectRef::key) == refs.end();
   });
+  unreadable_manifest_keys_.clear();
+  absl::Status status;
   for (const pb::ObjectRef& ref : refs) {
     if (live_manifests_.contains(ref.key())) continue;
-    ASSIGN_OR_RETURN(const pb::VersionManifest manifest, ReadManifest(store_, ref));
+    const absl::StatusOr<pb::VersionManifest> result = ReadManifest(store_, ref);
+    if (absl::IsUnavailable(result.status())) return result.status();
+    if (!result.ok()) {
+      unreadable_manifest_keys_.insert(ref.key());
+      status.Update(result.status());
+      continue;
+    }
+    const pb::VersionManifest& manifest = *result;
     LiveManifest& live = live_manifests_[ref.key()];
     live.ref = ref;
     live.version.set_index(manifest.index());
@@ -178,7 +211,7 @@ absl::Status GarbageCollector::UpdateLiveManifests(const std::vector<pb::ObjectR
     }
     live.object_prefixes.erase("");
   }
-  return absl::OkStatus();
+  return status;
 }
 
 // A catalog that was restored from the object store has versions but no build records.
@@ -209,9 +242,11 @@ absl::Status GarbageCollector::AdoptUnrecordedPrefixes(const std::vector<StoredB
   return absl::OkStatus();
 }
 
-absl::Status GarbageCollector::ScanBuild(const pb::BuildRecord& record, bool has_record_expired,
+absl::Status GarbageCollector::ScanBuild(const std::string& object_prefix, bool has_record_expired,
                                          const std::stop_token& stop_token) {
-  const std::string& object_prefix = record.object_prefix();
+  for (const std::string& key : unreadable_manifest_keys_) {
+    if (MayReferToPrefix(key, object_prefix)) return absl::OkStatus();
+  }
   std::vector<std::string> manifest_keys;
   for (const auto& [key, manifest] : live_manifests_) {
     if (manifest.object_prefixes.contains(object_prefix)) manifest_keys.push_back(key);

@@ -1,7 +1,7 @@
 // Deletes the objects that no retained version and no unfinished build needs: shuffle data and
 // losing attempts once a build's last stage has ended, and the rest once its versions have expired.
 //
-// It touches only the prefixes of builds that etcd has a record of, so an empty or foreign catalog
+// It touches only the prefixes in build records and build logs, so an empty or foreign catalog
 // cannot make it delete anything. An object that is garbage never becomes live again, so a decision
 // stays correct if this process is paused or loses its term before it acts.
 #pragma once
@@ -48,7 +48,9 @@ class GarbageCollector {
   absl::Status CollectGarbage(const std::stop_token& stop_token);
   absl::Status UpdateLiveManifests(const std::vector<pb::ObjectRef>& refs);
   absl::Status AdoptUnrecordedPrefixes(const std::vector<StoredBuild>& builds);
-  absl::Status ScanBuild(const pb::BuildRecord& record, bool has_record_expired,
+  absl::Status ScanLostBuilds(const std::vector<StoredBuild>& builds,
+                              const std::stop_token& stop_token);
+  absl::Status ScanBuild(const std::string& object_prefix, bool has_record_expired,
                          const std::stop_token& stop_token);
 
   const Duration interval_;
@@ -58,6 +60,8 @@ class GarbageCollector {
 
   // By manifest key.
   std::map<std::string, LiveManifest> live_manifests_;
+  // Of retained versions. Every prefix that one of them may refer to is left as it is.
+  std::set<std::string> unreadable_manifest_keys_;
 
   // While the same manifests use a prefix, only an attempt that has lost its lease can add garbage
   // to it, so the prefix is listed again at doubling intervals.

@@ -5,6 +5,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/build_catalog.h"
 #include "catalog/records.h"
 #include "control/fleet/background_calls.h"
 #include "control/fleet/build_log.h"
@@ -154,6 +155,18 @@ class EtcdFleetManager final : public FleetManager {
     };
     ASSIGN_OR_RETURN(const IndexEntry entry, editor_.EditIndex(request.index(), edit));
     return FinishPublication(*entry, request, stop_token).status();
+  }
+
+  absl::StatusOr<std::vector<std::string>> ListPrefixesBeforeRestore() override {
+    ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
+    std::vector<std::string> prefixes;
+    for (const auto& [name, index] : catalog.indexes) {
+      for (const pb::BuildLogEntry& build : index->build_log()) {
+        if (build.version() > index->last_restored_version()) break;
+        prefixes.push_back(FormatObjectPrefix(name, build.version(), build.object_prefix_id()));
+      }
+    }
+    return prefixes;
   }
 
   absl::StatusOr<std::vector<pb::ObjectRef>> ListRetainedManifests() override {

@@ -97,6 +97,9 @@ class FleetManager {
   virtual absl::Status PublishAutomatically(const v1::PublishRequest& request,
                                             std::stop_token stop_token) = 0;
 
+  // The object prefixes of the logged builds that started before etcd last lost data.
+  virtual absl::StatusOr<std::vector<std::string>> ListPrefixesBeforeRestore() = 0;
+
   // The manifests of all registered versions that have not expired.
   virtual absl::StatusOr<std::vector<pb::ObjectRef>> ListRetainedManifests() = 0;
 
