@@ -262,7 +262,7 @@ class EtcdFleetManager final : public FleetManager {
   }
 
   absl::Status RemoveNode(const v1::RemoveNodeRequest& request) override {
-    return DeleteNode(leader_, request);
+    return DeleteNode(leader_, request, lost_members_);
   }
 
  private:
@@ -349,6 +349,7 @@ class EtcdFleetManager final : public FleetManager {
   CatalogEditor& editor_ = leader_.editor();
   DenylistUpdater denylist_updater_;
   ReconcileLoop reconcile_loop_;
+  LostMembers lost_members_;
   BackgroundCalls store_calls_;
 };
 

@@ -23,9 +23,29 @@ absl::Status CheckReplicasCanMove(const Catalog& catalog, const std::string& nod
       absl::StrFormat("no other node is available to take the replicas of \"%s\"", node_id));
 }
 
+bool IsListedAsMember(const pb::ClusterRecord& cluster, const std::string& node_id) {
+  return ContainsNode(cluster.members(), node_id) ||
+         ContainsNode(cluster.previous_members(), node_id);
+}
+
 bool HasShutDown(const Catalog& catalog, const std::string& node_id) {
   const pb::NodeRecord* node = catalog.FindNode(node_id);
   return node != nullptr && node->is_withdrawn() && !catalog.leased_nodes.contains(node_id);
+}
+
+absl::Status CreateMissingNodeError(const std::string& node_id) {
+  return absl::NotFoundError(absl::StrFormat("node \"%s\" does not exist", node_id));
+}
+
+// After the loss of etcd, a lost node has no record and may be named only by the other records.
+bool IsNodeKnown(const Catalog& catalog, const std::string& node_id) {
+  for (const auto& [name, index] : catalog.indexes) {
+    for (const auto& [shard_id, placement] : index->placements()) {
+      if (HasReplicaOn(placement, node_id)) return true;
+    }
+  }
+  return catalog.FindNode(node_id) != nullptr || catalog.IsNodeDraining(node_id) ||
+         IsListedAsMember(*catalog.cluster, node_id);
 }
 
 absl::Status CreateRunningNodeError(const std::string& node_id) {
@@ -89,9 +109,7 @@ absl::StatusOr<v1::NodeInfo> SetNodeDraining(CatalogLeader& leader,
   const std::string& node_id = request.node_id();
   RETURN_IF_ERROR(ValidateName("node_id", node_id));
   ASSIGN_OR_RETURN(Catalog catalog, leader.editor().Read());
-  if (catalog.FindNode(node_id) == nullptr) {
-    return absl::NotFoundError(absl::StrFormat("node \"%s\" does not exist", node_id));
-  }
+  if (catalog.FindNode(node_id) == nullptr) return CreateMissingNodeError(node_id);
   const CatalogEntry<pb::NodeRecord> node = catalog.nodes.at(node_id);
   const RequestKey key(request);
   ASSIGN_OR_RETURN(const bool is_repeated, key.IsRecorded(catalog.cluster->request_log()));
@@ -111,7 +129,8 @@ absl::StatusOr<v1::NodeInfo> SetNodeDraining(CatalogLeader& leader,
   return DescribeNode(*node, catalog);
 }
 
-absl::Status DeleteNode(CatalogLeader& leader, const v1::RemoveNodeRequest& request) {
+absl::Status DeleteNode(CatalogLeader& leader, const v1::RemoveNodeRequest& request,
+                        LostMembers& lost_members) {
   const std::string& node_id = request.node_id();
   RETURN_IF_ERROR(ValidateName("node_id", node_id));
   CatalogEditor& editor = leader.editor();
@@ -119,6 +138,10 @@ absl::Status DeleteNode(CatalogLeader& leader, const v1::RemoveNodeRequest& requ
     // The recovery may be waiting for this node.
     ASSIGN_OR_RETURN(const Catalog catalog, editor.ReadUnchecked());
     if (!catalog.IsNodeAvailable(node_id)) {
+      if (IsListedAsMember(*leader.sync().GetRecords().cluster, node_id)) {
+        const std::lock_guard lock(lost_members.mutex);
+        lost_members.node_ids.insert(node_id);
+      }
       leader.sync().Update(
           [&](CatalogReplica& replica, LeaseTime) { replica.MarkNodeLost(node_id); });
     }
@@ -126,6 +149,10 @@ absl::Status DeleteNode(CatalogLeader& leader, const v1::RemoveNodeRequest& requ
   ASSIGN_OR_RETURN(const Catalog catalog, editor.Read());
   const RequestKey key(request);
   ASSIGN_OR_RETURN(const bool is_repeated, key.IsRecorded(catalog.cluster->request_log()));
+  if (!is_repeated && !IsNodeKnown(catalog, node_id)) {
+    const std::lock_guard lock(lost_members.mutex);
+    if (!lost_members.node_ids.contains(node_id)) return CreateMissingNodeError(node_id);
+  }
   const bool is_available = catalog.IsNodeAvailable(node_id);
   const bool has_rejoined =
       is_repeated && (is_available || ContainsNode(catalog.cluster->members(), node_id));

@@ -1,6 +1,8 @@
 // The operator's commands on nodes; see AdminService.
 #pragma once
 
+#include <mutex>
+
 #include <absl/status/statusor.h>
 
 #include "control/fleet/catalog_leader.h"
@@ -12,7 +14,15 @@ namespace flashvec {
 absl::StatusOr<v1::NodeInfo> SetNodeDraining(CatalogLeader& leader,
                                              const v1::DrainNodeRequest& request);
 
-// Refuses a node that is still running. Succeeds for an unknown node.
-absl::Status DeleteNode(CatalogLeader& leader, const v1::RemoveNodeRequest& request);
+// The members that `force` has named in this term. The recovery may erase them from the catalog
+// before their commands complete.
+struct LostMembers {
+  std::mutex mutex;
+  NodeIdSet node_ids;
+};
+
+// Refuses a node that is still running, and returns NOT_FOUND for an unknown one.
+absl::Status DeleteNode(CatalogLeader& leader, const v1::RemoveNodeRequest& request,
+                        LostMembers& lost_members);
 
 }  // namespace flashvec
