@@ -235,7 +235,7 @@ class AdminClient:
         return self._change_index("Publish", request, _PUBLISH_TIMEOUT_SECONDS)
 
     def unload_version(self, index: str, version: int, **options: Any) -> admin_pb.IndexInfo:
-        """Undoes `load_version`."""
+        """Undoes `load_version`, or stops the publication of a version that is still loading."""
         request = admin_pb.PublishRequest(
             index=index, version=version, mode=admin_pb.PUBLISH_MODE_UNLOAD, **options
         )

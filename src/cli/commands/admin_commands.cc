@@ -1,7 +1,9 @@
 // The commands that change what is served, and where.
+#include <iostream>
 #include <thread>
 
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
 
 #include "cli/cluster_connection.h"
 #include "cli/command.h"
@@ -17,6 +19,8 @@ namespace {
 using Admin = v1::AdminService::Stub;
 
 constexpr auto kDrainPollInterval = std::chrono::milliseconds(200);
+// How long `drain` waits for a node that can take the replicas, as when one is restarting.
+constexpr auto kDrainPlacementTimeout = std::chrono::seconds(30);
 // Publish answers only when the nodes have loaded the version.
 constexpr auto kPublishTimeout = std::chrono::hours(24);
 
@@ -83,6 +87,7 @@ absl::StatusOr<CommandResult> RunDrain(const GlobalOptions& global,
   request.set_cancel(arguments.cancel);
   request.set_request_id(arguments.request_id);
   ASSIGN_OR_RETURN(v1::NodeInfo node, SendChange(cluster, &Admin::DrainNode, request));
+  TimePoint placement_deadline = Clock::now() + kDrainPlacementTimeout;
   while (!arguments.detach && !arguments.cancel && node.state() == v1::NODE_STATE_DRAINING) {
     std::this_thread::sleep_for(kDrainPollInterval);
     const absl::StatusOr<v1::ClusterStatus> status = cluster.GetClusterStatus();
@@ -92,6 +97,19 @@ absl::StatusOr<CommandResult> RunDrain(const GlobalOptions& global,
     const auto match = std::ranges::find(status->nodes(), arguments.node_id, &v1::NodeInfo::id);
     if (match == status->nodes().end()) return absl::NotFoundError("the node has been removed");
     node = *match;
+    // A move that is in progress may free drive space.
+    const bool is_any_node_loading =
+        std::ranges::count(status->nodes(), v1::NODE_STATE_LOADING, &v1::NodeInfo::state) != 0;
+    if (node.unmoved_shard_count() == 0) placement_deadline = Clock::now() + kDrainPlacementTimeout;
+    if (Clock::now() < placement_deadline) continue;
+    const std::string message = absl::StrCat(
+        "node ", node.id(), " is still draining: ", absl::StrJoin(node.errors(), "; "));
+    if (!is_any_node_loading) {
+      return absl::ResourceExhaustedError(message +
+                                          "; add or start nodes, or undo the drain with --cancel");
+    }
+    std::cerr << "flashvec: warning: " << message << '\n';
+    placement_deadline += kDrainPlacementTimeout;
   }
   CommandResult result{
       .json = ConvertToJson(node),
@@ -136,7 +154,8 @@ void AddVersionCommands(CommandLine& command_line) {
   AddPublishCommand(command_line, v1::PUBLISH_MODE_SERVE, "publish", "Serve a stored version");
   AddPublishCommand(command_line, v1::PUBLISH_MODE_LOAD, "load",
                     "Load a version as a canary, for the queries that name it");
-  AddPublishCommand(command_line, v1::PUBLISH_MODE_UNLOAD, "unload", "Undo load");
+  AddPublishCommand(command_line, v1::PUBLISH_MODE_UNLOAD, "unload",
+                    "Undo load, or stop the publication of a loading version");
   auto [rollback, rollback_request] = AddIndexCall<&Admin::Rollback, v1::RollbackRequest>(
       command_line, "rollback", "Serve the previous version, and hold automatic publication");
   rollback.add_option("--model-tag", *rollback_request.mutable_model_tag());

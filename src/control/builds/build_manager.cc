@@ -366,8 +366,9 @@ absl::StatusOr<v1::BuildInfo> BuildManager::CancelBuild(const v1::CancelBuildReq
     return absl::UnavailableError("the cancellation has not taken effect yet");
   }
   return absl::FailedPreconditionError(
-      absl::StrFormat("build %d of index %s is in state %s and cannot be cancelled",
-                      request.version(), request.index(), v1::BuildState_Name(info.state())));
+      absl::StrFormat("build %d of index %s is in state %s and cannot be cancelled%s",
+                      request.version(), request.index(), v1::BuildState_Name(info.state()),
+                      IsFinal(info.state()) ? "" : "; `flashvec unload` stops its publication"));
 }
 
 absl::StatusOr<v1::ListWorkersResponse> BuildManager::ListWorkers(

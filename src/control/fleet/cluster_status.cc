@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include <absl/strings/str_cat.h>
+
 #include "catalog/records.h"
 
 namespace flashvec {
@@ -71,10 +73,18 @@ v1::NodeInfo DescribeNode(const pb::NodeRecord& node, const Catalog& catalog) {
       if (!HasReplicaOn(placement, node.id())) continue;
       info.set_assigned_shard_count(info.assigned_shard_count() + 1);
       info.set_drive_assigned_bytes(info.drive_assigned_bytes() + placement.list_bytes());
+      if (catalog.IsNodeDraining(node.id()) && ContainsNode(placement.nodes(), node.id())) {
+        info.set_unmoved_shard_count(info.unmoved_shard_count() + 1);
+      }
       if (catalog.IsReplicaReady(node.id(), shard_id)) {
         info.set_ready_shard_count(info.ready_shard_count() + 1);
       }
     }
+  }
+  if (info.unmoved_shard_count() > 0) {
+    info.add_errors(
+        absl::StrCat(info.unmoved_shard_count(),
+                     " shards wait for another available node with enough drive space"));
   }
   info.set_state(GetNodeState(node, catalog, info.assigned_shard_count() > 0));
   return info;

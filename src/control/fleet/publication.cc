@@ -154,14 +154,14 @@ absl::Status LoadCanary(pb::IndexRecord& index, uint64_t version) {
 absl::Status UnloadCanary(pb::IndexRecord& index, uint64_t version) {
   pb::TagRecord& tag = GetMutableTag(index, version);
   if (tag.displaced_canary_version() == version) tag.clear_displaced_canary_version();
-  if (tag.pending_version() == version && tag.is_pending_canary()) {
-    CancelPendingVersion(index, tag, "it was unloaded");
-  } else if (tag.canary_version() == version && tag.pending_version() != version) {
+  const bool is_pending = tag.pending_version() == version;
+  if (is_pending) CancelPendingVersion(index, tag, "it was unloaded");
+  if (tag.canary_version() == version) {
     tag.clear_canary_version();
     index.set_epoch(index.epoch() + 1);
-  } else if (std::ranges::count(ListLoadedVersions(index), version) != 0) {
-    return absl::FailedPreconditionError(
-        absl::StrFormat("version %d of index \"%s\" is not a canary", version, index.name()));
+  } else if (!is_pending && std::ranges::count(ListLoadedVersions(index), version) != 0) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "version %d of index \"%s\" is not a canary and is not loading", version, index.name()));
   }
   EraseTagIfUnused(index, version);
   return absl::OkStatus();
@@ -273,15 +273,21 @@ absl::Status CreateUnknownTagError(const pb::IndexRecord& index, std::string_vie
       absl::StrFormat("index \"%s\" does not serve model_tag \"%s\"", index.name(), model_tag));
 }
 
-// The first persistent failure of `node` among `item_ids`, or OK.
-absl::Status FindPersistentFailure(const pb::NodeRecord& node,
-                                   const std::vector<uint64_t>& item_ids) {
+// The first failure of `node` among `item_ids`, or OK.
+absl::Status FindLoadFailure(const pb::NodeRecord& node, const std::vector<uint64_t>& item_ids,
+                             bool must_be_persistent) {
   for (const pb::LoadFailure& failure : node.failures()) {
-    if (failure.is_persistent() && std::ranges::count(item_ids, failure.item_id()) != 0) {
+    if ((failure.is_persistent() || !must_be_persistent) &&
+        std::ranges::count(item_ids, failure.item_id()) != 0) {
       return AddContext(FromErrorRecord(failure.error()), absl::StrCat("node ", node.id()));
     }
   }
   return absl::OkStatus();
+}
+
+absl::Status FindPersistentFailure(const pb::NodeRecord& node,
+                                   const std::vector<uint64_t>& item_ids) {
+  return FindLoadFailure(node, item_ids, /*must_be_persistent=*/true);
 }
 
 // Returns whether a replica of the shard can serve it, or an error if all have failed to load it.
@@ -507,13 +513,27 @@ std::optional<absl::Status> FindRequestResult(const pb::IndexRecord& index,
 LoadingProgress GetLoadingProgress(const pb::IndexRecord& index, uint64_t version,
                                    const Catalog& catalog) {
   LoadingProgress progress{.has_every_shard = true, .has_every_node = true};
+  size_t available_node_count = 0;
+  bool has_loaded_shards = false;
   for (const auto& [node_id, node] : catalog.nodes) {
     if (!catalog.IsNodeAvailable(node_id)) continue;
     const std::vector<uint64_t> item_ids = ListRequiredItems(index, version, node_id);
     const absl::Status failure = FindPersistentFailure(*node, item_ids);
     const auto is_loaded = [&](uint64_t item_id) { return HasLoadedItem(*node, item_id); };
-    progress.has_every_node &= !failure.ok() || std::ranges::all_of(item_ids, is_loaded);
+    ++available_node_count;
+    if (std::ranges::all_of(item_ids, is_loaded)) {
+      // The first item is the manifest.
+      has_loaded_shards |= item_ids.size() > 1;
+      continue;
+    }
+    progress.has_every_node &= !failure.ok();
+    progress.unfinished_nodes[node_id] =
+        FindLoadFailure(*node, item_ids, /*must_be_persistent=*/false);
   }
+  const auto has_failed = [](const auto& entry) { return !entry.second.ok(); };
+  progress.has_finished_majority =
+      2 * progress.unfinished_nodes.size() < available_node_count &&
+      (has_loaded_shards || std::ranges::all_of(progress.unfinished_nodes, has_failed));
   const pb::TagRecord& tag = GetTag(index, version);
   progress.has_every_node |= version == tag.previous_version() || version == tag.canary_version();
   const pb::VersionRecord& record = index.versions().at(version);
@@ -524,6 +544,7 @@ LoadingProgress GetLoadingProgress(const pb::IndexRecord& index, uint64_t versio
                          index.placements().at(shard.id()), catalog);
     if (!is_loaded.ok()) return {.failure = is_loaded.status()};
     progress.has_every_shard &= *is_loaded;
+    if (!*is_loaded) progress.missing_shard_ids.push_back(shard.id());
   }
   return progress;
 }

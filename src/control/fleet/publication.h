@@ -3,9 +3,11 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include <absl/status/status.h>
 
@@ -84,6 +86,13 @@ struct LoadingProgress {
   // Every available node has loaded its part or has failed persistently, or an earlier
   // publication has already waited for that.
   bool has_every_node = false;
+  // The shards without such a replica.
+  std::vector<uint64_t> missing_shard_ids;
+  // The available nodes that have not loaded their part, each with its loading error or OK.
+  std::map<std::string, absl::Status> unfinished_nodes;
+  // `unfinished_nodes` are a minority, and either all report errors or another node has loaded
+  // shards.
+  bool has_finished_majority = false;
 };
 
 // Requires that the shards of `version` have placements.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include <absl/strings/str_cat.h>
+
 #include "catalog/records.h"
 #include "control/fleet/publication.h"
 #include "control/fleet/retention.h"
@@ -100,6 +102,41 @@ absl::Status PlacePendingVersion(pb::IndexRecord& index, uint64_t version, uint3
   return PlaceAfterUnloading(std::move(reduced_index), version, replica_count, index, nodes);
 }
 
+// Moves one replica of each missing shard to a node that has finished loading. The first replica
+// continues, since its node may only be slow. Returns an error for a shard that fits nowhere else
+// and whose nodes all report errors.
+absl::Status MoveMissingShards(pb::IndexRecord& index, uint64_t version,
+                               const LoadingProgress& progress, uint32_t replica_count,
+                               PlacementNodes& nodes) {
+  PlacementNodes target_nodes = nodes;
+  for (const auto& [node_id, error] : progress.unfinished_nodes) {
+    target_nodes.at(node_id).is_available = false;
+  }
+  Placer placer(replica_count, target_nodes);
+  const std::vector<pb::ShardPlacement*> shards = FindPlacements(index, version);
+  for (const uint64_t shard_id : progress.missing_shard_ids) {
+    pb::ShardPlacement& shard = index.mutable_placements()->at(shard_id);
+    if (shard.nodes().empty()) continue;
+    const std::string source_id = *shard.nodes().rbegin();
+    placer.ReplaceReplica(shards, shard, source_id);
+    if (!ContainsNode(shard.nodes(), source_id)) continue;
+    absl::Status failure;
+    bool may_finish = false;
+    for (const auto& [node_id, error] : progress.unfinished_nodes) {
+      if (!ContainsNode(shard.nodes(), node_id)) continue;
+      failure.Update(error);
+      may_finish |= error.ok();
+    }
+    if (may_finish || failure.ok()) continue;
+    return absl::FailedPreconditionError(
+        absl::StrCat("the nodes of a shard cannot load it, and no other node has the drive space: ",
+                     failure.message()));
+  }
+  for (auto& [node_id, node] : target_nodes) node.is_available = nodes.at(node_id).is_available;
+  nodes = std::move(target_nodes);
+  return absl::OkStatus();
+}
+
 bool AreReplicasReady(uint64_t shard_id, const pb::ShardPlacement& placement,
                       const Catalog& catalog) {
   return !placement.nodes().empty() &&
@@ -189,16 +226,26 @@ void Reconciler::AdvancePublication(pb::IndexRecord& index, uint64_t version,
   }
   UnloadDiscardedVersion(index, version);
   const LoadingProgress progress = GetLoadingProgress(index, version, catalog);
+  const TimePoint straggler_deadline =
+      now + std::max(options_.straggler_timeout, now - timer.start_time);
   if (!progress.failure.ok()) {
     RefusePublication(index, version, progress.failure);
   } else if (progress.has_every_shard) {
-    timer.deadline = std::min(timer.deadline,
-                              now + std::max(options_.straggler_timeout, now - timer.start_time));
+    timer.deadline = std::min(timer.deadline, straggler_deadline);
     if (!quorum_status.ok()) {
       if (now >= timer.deadline) RefusePublication(index, version, quorum_status);
     } else if (progress.has_every_node || now >= timer.deadline) {
       CompletePublication(index, version);
     }
+  } else if (progress.has_finished_majority) {
+    timer.move_deadline = std::min(timer.move_deadline, straggler_deadline);
+    if (now < timer.move_deadline) return;
+    timer.move_deadline = straggler_deadline;
+    // The switch does not wait for the same nodes again.
+    timer.deadline = now;
+    const absl::Status status =
+        MoveMissingShards(index, version, progress, options_.replica_count, nodes);
+    if (!status.ok()) RefusePublication(index, version, status);
   }
 }
 

@@ -36,6 +36,8 @@ class Reconciler {
     TimePoint start_time;
     // When waiting for the remaining nodes ends.
     TimePoint deadline = TimePoint::max();
+    // When the shards that only unfinished nodes hold get a replica elsewhere.
+    TimePoint move_deadline = TimePoint::max();
   };
   using PublicationTimers = std::map<std::pair<std::string, uint64_t>, PublicationTimer>;
 
