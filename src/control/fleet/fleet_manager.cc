@@ -119,7 +119,7 @@ class EtcdFleetManager final : public FleetManager {
     for (const auto& [name, index] : catalog.indexes) {
       if (index->has_denylist()) {
         status.Update(denylist_updater_.RepairRevision(index->denylist()));
-      } else if (index->last_dropped_version() != 0) {
+      } else if (index->last_dropped_version() != 0 && !index->has_staged_denylist()) {
         denylist_updater_.DeleteOldRevisions(*index);
       }
     }

@@ -141,6 +141,16 @@ class ReconcilerTest : public ::testing::Test {
     return index_.tags().contains(model_tag) ? index_.tags().at(model_tag).current_version() : 0;
   }
 
+  std::set<uint64_t> ListVersions() const {
+    std::set<uint64_t> versions;
+    for (const auto& [version, record] : index_.versions()) versions.insert(version);
+    return versions;
+  }
+
+  void SetDriveCapacity(uint64_t shard_count) {
+    for (auto& [node_id, node] : nodes_) node.set_drive_capacity_bytes(shard_count * kShardBytes);
+  }
+
   uint32_t CountReplicas(const std::string& node_id) const {
     return DescribeNode(nodes_.at(node_id), catalog_).assigned_shard_count();
   }
@@ -362,7 +372,10 @@ TEST_F(ReconcilerTest, UntaggedRequestsStayWithTheFirstTag) {
   }
   ASSERT_OK(UnpublishTag(index_, "old"));
   EXPECT_EQ(FindServedVersion(index_, ""), 0);
-  ASSERT_OK(UnpublishTag(index_, "newer"));
+  pb::IndexRecord other_space_index = index_;
+  ASSERT_OK(UnpublishTag(other_space_index, "newer"));
+  EXPECT_EQ(FindServedVersion(other_space_index, ""), 0);
+  ASSERT_OK(UnpublishTag(index_, "newer", DefaultVersionChange{3, 2}));
   EXPECT_EQ(FindServedVersion(index_, ""), 2);
   ASSERT_OK(PublishManually(3));
   EXPECT_EQ(FindServedVersion(index_, ""), 3);
@@ -390,7 +403,10 @@ TEST_F(ReconcilerTest, ASpaceComparisonWithAReplacedVersionMustBeRepeated) {
 }
 
 TEST_F(ReconcilerTest, TheSwitchToALoadedVersionNeedsNoSpaceComparison) {
-  PublishVersions(2);
+  PublishVersions(1);
+  ASSERT_OK(RequestAutomaticPublication(index_, RegisterVersion(), {.space = SpaceComparison{1}}));
+  RunRounds();
+  EXPECT_EQ(FindComparedVersion(index_, 1), 0);
   ASSERT_OK(PublishManually(1));
   index_.mutable_tags()->at("").set_is_rolled_back(true);
   EXPECT_EQ(FindComparedVersion(index_, 2), 0);
@@ -422,17 +438,137 @@ TEST_F(ReconcilerTest, ACanaryNeverDisplacesAPublication) {
   ASSERT_OK(RequestAutomaticPublication(index_, RegisterVersion()));
   EXPECT_THAT(PublishInMode(1, v1::PUBLISH_MODE_LOAD),
               IsError(kFailedPrecondition, "being published"));
+  RunRounds();
   EXPECT_THAT(PublishInMode(2, v1::PUBLISH_MODE_UNLOAD),
               IsError(kFailedPrecondition, "not a canary"));
-  RunRounds();
   EXPECT_EQ(GetCurrentVersion(), 2);
+}
+
+TEST_F(ReconcilerTest, UnloadStopsAPublication) {
+  PublishVersions(1);
+  ASSERT_OK(RequestAutomaticPublication(index_, RegisterVersion()));
+  EXPECT_THAT(PublishInMode(2, v1::PUBLISH_MODE_UNLOAD),
+              IsError(kFailedPrecondition, "it was unloaded"));
+  EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(1));
 }
 
 TEST_F(ReconcilerTest, ExpiresTheOldestUnloadedVersions) {
   PublishVersions(7);
-  std::vector<uint64_t> versions;
-  for (const auto& [version, record] : index_.versions()) versions.push_back(version);
-  EXPECT_THAT(versions, UnorderedElementsAre(3, 4, 5, 6, 7));
+  EXPECT_THAT(ListVersions(), UnorderedElementsAre(3, 4, 5, 6, 7));
+}
+
+TEST_F(ReconcilerTest, KeepsTheLastServedVersionOfAnUnpublishedTag) {
+  PublishVersions(2);
+  ASSERT_OK(RollBackVersion(index_, "", catalog_));
+  ASSERT_OK(UnpublishTag(index_, ""));
+  for (int count = 0; count < 5; ++count) RegisterVersion();
+  RunRounds();
+  EXPECT_THAT(ListVersions(), ElementsAre(1, 5, 6, 7));
+  EXPECT_OK(PublishManually(1));
+}
+
+TEST_F(ReconcilerTest, CorrectionsOfDriftDoNotDisplaceStoredBuilds) {
+  RegisterVersion();
+  PublishVersions(2);
+  RegisterVersion();
+  RegisterVersion();
+  for (int count = 0; count < 9; ++count) {
+    VersionSpec spec{.recalibrated_version = GetCurrentVersion()};
+    if (count % 2 == 1) {
+      spec = {.rebuilt_version =
+                  index_.versions().at(GetCurrentVersion()).summary().build_version()};
+    }
+    const uint64_t version = RegisterVersion(spec);
+    RunRound();
+    ASSERT_OK(PublishAutomatically(version));
+  }
+  EXPECT_THAT(ListVersions(), ElementsAre(1, 2, 4, 5, 14));
+
+  ASSERT_OK(RollBackVersion(index_, "", catalog_));
+  EXPECT_THAT(PublishAutomatically(RegisterVersion({.recalibrated_version = 2})),
+              IsError(kFailedPrecondition, "holds"));
+  EXPECT_THAT(ListVersions(), ElementsAre(1, 2, 4, 5, 14));
+}
+
+TEST_F(ReconcilerTest, ABuildThatStartedBeforeAnUnpublishIsNotPublished) {
+  PublishVersions(1);
+  const uint64_t version = RegisterVersion();
+  ASSERT_OK(UnpublishTag(index_, ""));
+  EXPECT_THAT(PublishAutomatically(version), IsError(kFailedPrecondition, "unpublished"));
+  EXPECT_EQ(GetCurrentVersion(), 0);
+  PublishVersions(1);
+}
+
+TEST_F(ReconcilerTest, APublicationWithoutSpaceUnloadsNothing) {
+  SetDriveCapacity(7);
+  PublishVersions(2);
+  ASSERT_OK(PublishInMode(RegisterVersion(), v1::PUBLISH_MODE_LOAD));
+  const uint64_t version = RegisterVersion();
+  index_.mutable_versions()->at(version).mutable_shards(0)->set_list_bytes(7 * kShardBytes);
+  for (const v1::PublishMode mode : {v1::PUBLISH_MODE_SERVE, v1::PUBLISH_MODE_LOAD}) {
+    v1::PublishRequest request;
+    request.set_mode(mode);
+    request.set_discard_rollback_version(true);
+    EXPECT_THAT(PublishManually(version, request),
+                IsError(absl::StatusCode::kResourceExhausted, "too little drive space"));
+    EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(2, 1, 3));
+  }
+}
+
+TEST_F(ReconcilerTest, ACanaryYieldsItsSpaceAndIsLoadedAgainAfterARefusal) {
+  SetDriveCapacity(7);
+  PublishVersions(2);
+  ASSERT_OK(PublishInMode(RegisterVersion(), v1::PUBLISH_MODE_LOAD));
+  ASSERT_OK(RequestAutomaticPublication(index_, RegisterVersion()));
+  RunRound();
+  EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(2, 1, 4));
+  RefusePublication(index_, 4, absl::FailedPreconditionError("no replica can load it"));
+  RunRounds();
+  EXPECT_EQ(index_.tags().at("").canary_version(), 3);
+}
+
+TEST_F(ReconcilerTest, ACanarySurvivesARebuildAfterDrift) {
+  PublishVersions(2);
+  ASSERT_OK(PublishInMode(RegisterVersion(), v1::PUBLISH_MODE_LOAD));
+  ASSERT_OK(PublishAutomatically(RegisterVersion({.rebuilt_version = 2})));
+  EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(4, 1, 3));
+}
+
+TEST_F(ReconcilerTest, RollbackWithoutATagIgnoresTagsThatAreNotServed) {
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_OK(PublishAutomatically(RegisterVersion({.model_tag = "old"})));
+  }
+  for (const char* model_tag : {"new", ""}) {
+    ASSERT_OK(PublishInMode(RegisterVersion({.model_tag = model_tag}), v1::PUBLISH_MODE_LOAD));
+  }
+  ASSERT_OK(RollBackVersion(index_, "", catalog_));
+  EXPECT_EQ(GetCurrentVersion("old"), 1);
+}
+
+TEST_F(ReconcilerTest, MovesAShardWhoseReplicasAreAllOnAStuckMinority) {
+  AddNode("e");
+  stalled_nodes_ = {"a", "b"};
+  EXPECT_FALSE(PublishAutomatically(RegisterVersion()).ok());
+  RunRound(options_.straggler_timeout - seconds(1));
+  RunRounds();
+  EXPECT_EQ(GetCurrentVersion(), 0);
+  RunRound(seconds(1));
+  RunRounds();
+  EXPECT_EQ(GetCurrentVersion(), 1);
+}
+
+TEST_F(ReconcilerTest, RefusesAVersionIfTheShardOfAFailingMinorityFitsNowhereElse) {
+  AddNode("e");
+  SetDriveCapacity(3);
+  nodes_["e"].set_drive_capacity_bytes(2 * kShardBytes);
+  for (const char* node_id : {"a", "b"}) {
+    FailItem(node_id, 1, absl::UnavailableError("the store is unreachable"));
+    nodes_[node_id].mutable_failures(0)->clear_is_persistent();
+  }
+  EXPECT_FALSE(PublishAutomatically(RegisterVersion()).ok());
+  RunRound(options_.straggler_timeout);
+  EXPECT_THAT(GetPublicationResult(index_, 1),
+              IsError(kFailedPrecondition, "the store is unreachable"));
 }
 
 TEST_F(ReconcilerTest, ADroppedIndexRefusesEarlierBuildsAndKeepsItsCounters) {
