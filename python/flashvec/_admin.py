@@ -4,6 +4,7 @@ import os
 import time
 import uuid
 from collections.abc import Callable, Sequence
+from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
 
 import grpc
@@ -68,7 +69,13 @@ def _format_retry_hint(request_id: str) -> str:
 def _resolve_location(location: PathLike | None) -> str:
     """Workers do not share this process's working directory."""
     text = os.fspath(location or "")
-    return os.path.abspath(text) if text and "://" not in text else text
+    if not text or "://" in text:
+        return text
+    # The parent of a symbolic link is that of its target.
+    path = Path()
+    for component in Path(text).absolute().parts:
+        path = path.resolve().parent if component == ".." else path / component
+    return str(path)
 
 
 class AdminClient:

@@ -39,7 +39,17 @@ struct VersionArguments {
 // Workers do not share this process's working directory.
 std::string ResolveLocation(const std::string& location) {
   if (location.empty() || location.find("://") != std::string::npos) return location;
-  return std::filesystem::absolute(location).lexically_normal();
+  // The parent of a symbolic link is that of its target.
+  std::filesystem::path path;
+  for (const std::filesystem::path& component : std::filesystem::absolute(location)) {
+    path /= component;
+    if (component != "..") continue;
+    std::error_code error;  // The worker reports a path that cannot be resolved.
+    std::filesystem::path parent = std::filesystem::weakly_canonical(path, error);
+    if (error) return std::filesystem::absolute(location);
+    path = std::move(parent);
+  }
+  return path.lexically_normal();
 }
 
 // Prints the warnings from `first_index` on, and returns their total number.
