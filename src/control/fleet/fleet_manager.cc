@@ -87,7 +87,10 @@ class EtcdFleetManager final : public FleetManager {
       if (is_cancelled) AdvanceBuildState(record, version, pb::BuildLogEntry::STATE_CANCELLED);
       return absl::OkStatus();
     };
-    return editor_.EditIndex(index, record_failure, /*may_create=*/true).status();
+    RETURN_IF_ERROR(editor_.EditIndex(index, record_failure, /*may_create=*/true).status());
+    // The store may be why the build failed. The nodes receive the record meanwhile.
+    leader_.StoreIndexes().IgnoreError();
+    return absl::OkStatus();
   }
 
   absl::StatusOr<pb::IndexRecord> ReadIndexRecord(std::string_view index) override {

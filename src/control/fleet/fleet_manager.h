@@ -66,7 +66,7 @@ class FleetManager {
   virtual absl::Status InvalidateSnapshots(std::string_view index) = 0;
 
   // Changes the record of `index` for a build that has failed or was cancelled, so that it does not
-  // resume from an etcd snapshot. Does not wait for the store or the nodes.
+  // resume from an etcd snapshot. Succeeds without the store.
   virtual absl::Status RecordBuildFailure(std::string_view index, uint64_t version,
                                           bool is_cancelled) = 0;
 

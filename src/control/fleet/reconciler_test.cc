@@ -487,7 +487,7 @@ TEST_F(ReconcilerTest, CorrectionsOfDriftDoNotDisplaceStoredBuilds) {
   ASSERT_OK(RollBackVersion(index_, "", catalog_));
   EXPECT_THAT(PublishAutomatically(RegisterVersion({.recalibrated_version = 2})),
               IsError(kFailedPrecondition, "holds"));
-  EXPECT_THAT(ListVersions(), ElementsAre(1, 2, 4, 5, 14));
+  EXPECT_THAT(ListVersions(), ElementsAre(1, 2, 4, 5, 14, 15));
 }
 
 TEST_F(ReconcilerTest, ABuildThatStartedBeforeAnUnpublishIsNotPublished) {

@@ -5,11 +5,11 @@
 #include <ranges>
 #include <set>
 #include <string>
-#include <tuple>
 #include <utility>
 #include <vector>
 
 #include "catalog/records.h"
+#include "control/fleet/build_log.h"
 
 namespace flashvec {
 namespace {
@@ -28,10 +28,28 @@ std::set<uint64_t> ListProtectedVersions(const pb::IndexRecord& index) {
   return versions;
 }
 
-// True between the registration of a recalibration or rebuild and the start of its publication.
-bool IsNewCorrection(const pb::VersionRecord& record) {
-  return (record.recalibrated_version() != 0 || record.rebuilt_version() != 0) &&
-         !record.was_publication_requested();
+// Whether `version` is a recalibration or rebuild whose publication is still to start or was
+// refused.
+bool IsUnservedCorrection(const pb::IndexRecord& index, uint64_t version) {
+  const pb::VersionRecord& record = index.versions().at(version);
+  if (record.recalibrated_version() == 0 && record.rebuilt_version() == 0) return false;
+  const pb::BuildLogEntry* build = FindBuildLogEntry(index, version);
+  if (build != nullptr) return build->state() != pb::BuildLogEntry::STATE_PUBLISHED;
+  return !record.was_publication_requested() || record.has_refusal();
+}
+
+// Orders the descending `versions` by input, newest first, and moves those to the end whose input
+// is in `retained_inputs` or is that of a higher version. A registration_change_count identifies an
+// input.
+void SortByInput(const pb::IndexRecord& index, std::set<uint64_t> retained_inputs,
+                 std::vector<uint64_t>& versions) {
+  std::map<uint64_t, std::pair<bool, uint64_t>> ranks;
+  for (const uint64_t version : versions) {
+    const uint64_t input = index.versions().at(version).registration_change_count();
+    ranks[version] = {retained_inputs.insert(input).second, input};
+  }
+  std::ranges::stable_sort(versions, std::greater<>(),
+                           [&](uint64_t version) { return ranks.at(version); });
 }
 
 void ExpireDeletedTags(pb::IndexRecord& index) {
@@ -50,31 +68,22 @@ void ExpireDeletedTags(pb::IndexRecord& index) {
 void ExpireVersions(pb::IndexRecord& index, uint32_t stored_version_count) {
   ExpireDeletedTags(index);
   const std::set<uint64_t> protected_versions = ListProtectedVersions(index);
-  // A registration_change_count identifies an input.
   std::set<uint64_t> retained_inputs;
-  // By model tag and IsNewCorrection. A new correction must neither expire nor displace a build.
+  // By model tag and IsUnservedCorrection. Those must neither expire at once nor displace a build.
   std::map<std::pair<std::string, bool>, std::vector<uint64_t>> version_groups;
   for (const auto& [version, record] : index.versions()) {
     if (protected_versions.contains(version)) {
       retained_inputs.insert(record.registration_change_count());
     } else {
-      version_groups[{record.summary().model_tag(), IsNewCorrection(record)}].push_back(version);
+      version_groups[{record.summary().model_tag(), IsUnservedCorrection(index, version)}]
+          .push_back(version);
     }
   }
   // A version is unloaded between its registration and its publication.
   const size_t kept_count = std::max(stored_version_count, 1U);
   for (auto& [group, versions] : version_groups) {
-    std::ranges::sort(versions, std::greater<>(), [&](uint64_t version) {
-      const pb::VersionRecord& record = index.versions().at(version);
-      return std::tuple(record.registration_change_count(), !record.has_refusal(), version);
-    });
-    std::set<uint64_t> superseded_versions;
-    for (const uint64_t version : versions) {
-      const uint64_t input = index.versions().at(version).registration_change_count();
-      if (!retained_inputs.insert(input).second) superseded_versions.insert(version);
-    }
-    std::ranges::stable_partition(
-        versions, [&](uint64_t version) { return !superseded_versions.contains(version); });
+    std::ranges::sort(versions, std::greater<>());
+    if (!group.second) SortByInput(index, retained_inputs, versions);
     for (const uint64_t version : versions | std::views::drop(kept_count)) {
       index.mutable_versions()->erase(version);
     }
