@@ -11,6 +11,7 @@ import pytest
 import flashvec
 from harness import generate_dataset, wait_until
 from harness.command import ENVIRONMENT
+from harness.etcd_data import restart_etcd_from_snapshot, save_etcd_snapshot
 from harness.served_index import QueryLoad, ServedIndex
 
 NODE_NAMES = ("node0", "node1", "node2")
@@ -26,20 +27,6 @@ def index(start_cluster, tmp_path):
         index.build_version()
         index.check_queries()
     return index
-
-
-def save_etcd_snapshot(cluster):
-    cluster.pause("etcd0")
-    shutil.copytree(cluster.directory / "etcd0" / "data", cluster.directory / "snapshot")
-    cluster.resume("etcd0")
-
-
-def restart_etcd_from_snapshot(cluster):
-    data_directory = cluster.directory / "etcd0" / "data"
-    cluster.kill("etcd0")
-    shutil.rmtree(data_directory)
-    (cluster.directory / "snapshot").rename(data_directory)
-    cluster.restart("etcd0", wait=False)
 
 
 def test_nodes_serve_without_etcd_controller_and_store(index):
@@ -188,10 +175,24 @@ def test_cancelled_build_does_not_resume_from_an_etcd_snapshot(start_cluster, tm
     restart_etcd_from_snapshot(cluster)
     cluster.start(workers=1)
 
-    with pytest.raises(flashvec.FailedPreconditionError, match="returned to a snapshot"):
+    with pytest.raises(flashvec.CancelledError, match="was cancelled"):
         admin.wait_for_build("items", version)
     assert not admin.get_index("items").versions
     assert cluster.build("items", dataset.base_path, k_range="10:10")["state"] == "published"
+
+
+def test_failed_build_does_not_resume_from_an_etcd_snapshot(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, workers=0, settings=SETTINGS)
+    cluster.build("items", tmp_path / "base.fbin", k_range="10:10", detach=True)
+    save_etcd_snapshot(cluster)
+    cluster.start(workers=1)
+    assert "base.fbin" in cluster.run_failing("attach", "items", 1)
+    generate_dataset(tmp_path, 2000, dimension=16)
+
+    cluster.kill("controller0")
+    restart_etcd_from_snapshot(cluster)
+    cluster.start()
+    assert "returned to a snapshot" in cluster.run_failing("attach", "items", 1)
 
 
 def test_published_build_is_not_reported_as_failed_after_an_etcd_snapshot(start_cluster, tmp_path):

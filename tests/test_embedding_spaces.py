@@ -5,6 +5,7 @@ import time
 import numpy as np
 import pytest
 
+import flashvec
 from harness import generate_dataset, read_matrix, write_matrix
 
 ROW_COUNT = 3000
@@ -145,3 +146,63 @@ def test_rollback_holds_only_its_own_tag(cluster, index, old_model, new_model):
     cluster.run("release", index, model_tag="new")
     assert "holds" in get_build_error(cluster, index, old_model.base_path, model_tag="old")
     assert not cluster.connect_admin().release(index, "old").is_publication_held
+
+
+@pytest.fixture
+def two_tags(cluster, index, old_model, new_model):
+    build_version(cluster, index, old_model.base_path, model_tag="old")
+    build_version(cluster, index, new_model.base_path, model_tag="new")
+
+
+def get_default_version(cluster, *arguments, **options):
+    return cluster.run_json(*arguments, **options)["default_version"]
+
+
+@pytest.mark.usefixtures("two_tags")
+def test_unpublish_does_not_move_untagged_callers_to_another_space(cluster, index, old_model):
+    cluster.run("unpublish", index, model_tag="old")
+    with pytest.raises(flashvec.FailedPreconditionError, match="model_tag"):
+        cluster.connect().search(index, old_model.queries[0], 50, timeout=60)
+    cluster.run("publish", index, 1)
+    assert get_answering_version(cluster, index, old_model) == 1
+
+    cluster.run("unpublish", index, model_tag="old", delete_versions=True)
+    assert get_default_version(cluster, "publish", index, 2) == 0
+    cluster.run("publish", index, 2, allow_space_change=True)
+    assert get_answering_version(cluster, index, old_model) == 2
+
+
+@pytest.mark.usefixtures("two_tags")
+def test_allowed_move_of_untagged_callers_can_be_undone(cluster, index):
+    admin = cluster.connect_admin()
+    assert admin.unpublish(index, "old", allow_space_change=True).default_version == 2
+    assert admin.publish(index, 1).default_version == 1
+
+
+def test_reused_tag_name_does_not_move_untagged_callers(cluster, index, old_model, new_model):
+    for model_tag in ("blue", "green"):
+        build_version(cluster, index, old_model.base_path, model_tag=model_tag)
+    assert get_default_version(cluster, "unpublish", index, model_tag="blue") == 2
+    build_version(cluster, index, new_model.base_path, model_tag="blue")
+    assert get_answering_version(cluster, index, old_model) == 2
+
+
+def test_untagged_callers_of_an_unpublished_index_return_only_to_their_space(
+    cluster, index, old_model, new_model
+):
+    build_version(cluster, index, old_model.base_path)
+    cluster.run("unpublish", index)
+    assert "--allow-space-change" in get_build_error(cluster, index, new_model.base_path)
+    build_version(cluster, index, new_model.base_path, model_tag="new")
+    assert get_default_version(cluster, "versions", index) == 0
+    version = build_version(cluster, index, old_model.base_path)
+    assert get_answering_version(cluster, index, old_model) == version
+
+
+def test_loaded_version_of_another_space_needs_an_option(cluster, index, old_model, new_model):
+    build_version(cluster, index, old_model.base_path)
+    build_version(cluster, index, new_model.base_path, allow_space_change=True)
+    assert "--allow-space-change" in cluster.run_failing("publish", index, 1)
+    cluster.run("rollback", index)
+    assert "--allow-space-change" in cluster.run_failing("publish", index, 2)
+    assert get_default_version(cluster, "publish", index, 2, allow_space_change=True) == 2
