@@ -15,12 +15,12 @@ def test_removal_of_an_unknown_node_fails(start_cluster):
     assert "does not exist" in cluster.run_failing("remove-node", "node1")
 
 
-def test_drain_without_space_names_the_cause(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=3, drive_size_mb=16)
-    # Two replicas of 36 to 48 MB fit on three nodes of 33.6 MB, but not on two.
-    input_path = generate_dataset(tmp_path, 30_000, dimension=256).base_path
-    options = {"encoding": "raw", "copies": 1, "shards": 6, "shard_overlap": 1}
-    cluster.build("items", input_path, k_range="10:10", recall_target=0.5, **options)
+def test_drain_without_a_target_node_names_the_cause(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, settings={"controller.node_replacement_delay_s": 3600})
+    input_path = generate_dataset(tmp_path, 2000, dimension=16).base_path
+    options = {"encoding": "raw", "shards": 3, "partition_vectors": 200}
+    cluster.build("items", input_path, k_range="10:10", recall_target=0.8, **options)
+    cluster.kill("node2", signal.SIGTERM)
 
     assert "enough drive space" in cluster.run_failing("drain", "node0")
     assert "enough drive space" in cluster.run("status").stdout
