@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <ranges>
 #include <set>
 #include <tuple>
@@ -29,6 +30,12 @@ double GetReplicaLoad(const pb::ShardPlacement& shard) {
 // Relative to the other shards of the version, until load has been measured.
 double GetExpectedLoad(const pb::ShardPlacement& shard) {
   return shard.min_replica_count() > 0 ? shard.min_replica_count() : shard.list_bytes();
+}
+
+double GetFreeBytes(const PlacementNode& node) {
+  if (!node.AcceptsReplicas()) return 0;
+  return std::max(0.0,
+                  kMaxFillRatio * node.capacity_bytes - node.assigned_bytes - node.retiring_bytes);
 }
 
 uint64_t SumListBytes(ShardSet shards) {
@@ -59,7 +66,16 @@ size_t CountSharedShards(ShardSet shards, const pb::ShardPlacement& shard,
 absl::Status Placer::PlaceShards(ShardSet shards) {
   const std::vector<std::string> ring = CreateRing();
   if (ring.empty()) return absl::UnavailableError("no serving node is available");
+  if (PlaceAlongRing(shards, ring, /*has_optional_replicas=*/true)) return absl::OkStatus();
+  if (!PlaceAlongRing(shards, ring, /*has_optional_replicas=*/false)) {
+    return CreateNoSpaceError(shards, std::min<size_t>(replica_count_, ring.size()));
+  }
+  RestoreReplicas(shards, /*is_loading=*/false);
+  return absl::OkStatus();
+}
 
+bool Placer::PlaceAlongRing(ShardSet shards, const std::vector<std::string>& ring,
+                            bool has_optional_replicas) {
   const bool has_several_zones = std::ranges::any_of(ring, [&](const std::string& node_id) {
     return nodes_.at(node_id).zone != nodes_.at(ring.front()).zone;
   });
@@ -71,7 +87,8 @@ absl::Status Placer::PlaceShards(ShardSet shards) {
   for (size_t shard_index = 0; shard_index < shards.size(); ++shard_index) {
     pb::ShardPlacement& shard = *shards[shard_index];
     shard.set_load_share(GetExpectedLoad(shard) / total_load);
-    for (size_t replica = 0; replica < std::min(GetReplicaCount(shard), ring.size()); ++replica) {
+    const size_t replica_count = has_optional_replicas ? GetReplicaCount(shard) : replica_count_;
+    for (size_t replica = 0; replica < std::min(replica_count, ring.size()); ++replica) {
       // Shards with a replica count of their own were designed to have a node each.
       std::string node_id =
           ring[shard.min_replica_count() > 0
@@ -79,7 +96,7 @@ absl::Status Placer::PlaceShards(ShardSet shards) {
                    : GetRingPosition(shard_index, replica, shards.size(), ring.size())];
       const bool can_accept = CanAccept(shard, node_id, kMaxFillRatio);
       const bool is_in_one_zone =
-          replica + 1 == GetReplicaCount(shard) && CountZoneReplicas(shard, node_id) == replica;
+          replica + 1 == replica_count && CountZoneReplicas(shard, node_id) == replica;
       if (!can_accept || (is_in_one_zone && has_several_zones)) {
         node_id = ChooseNode(shards, shard, kMaxFillRatio);
       }
@@ -87,16 +104,20 @@ absl::Status Placer::PlaceShards(ShardSet shards) {
         AddReplica(shard, node_id);
       } else if (replica < required_count) {
         nodes_ = original_nodes;
-        return CreateNoSpaceError(shards, required_count);
+        for (pb::ShardPlacement* placed_shard : shards) placed_shard->clear_nodes();
+        return false;
       }
     }
   }
-  return absl::OkStatus();
+  return true;
 }
 
 void Placer::RestoreReplicas(ShardSet shards, bool is_loading) {
   for (pb::ShardPlacement* shard : shards) {
-    RestoreShard(shards, *shard, is_loading);
+    RestoreShard(shards, *shard, is_loading, /*has_optional_replicas=*/false);
+  }
+  for (pb::ShardPlacement* shard : shards) {
+    RestoreShard(shards, *shard, is_loading, /*has_optional_replicas=*/true);
     SpreadOverZones(shards, *shard);
   }
 }
@@ -174,7 +195,7 @@ bool Placer::CanAccept(const pb::ShardPlacement& shard, const std::string& node_
 }
 
 std::string Placer::ChooseNode(ShardSet shards, const pb::ShardPlacement& shard,
-                               double max_fill_ratio) const {
+                               double max_fill_ratio, bool allow_full_nodes) const {
   const NodeLoads loads = ComputeNodeLoads(shards);
   // Loads within half of an average replica count as equal.
   const double load_step = GetMeanReplicaLoad(shards);
@@ -186,7 +207,7 @@ std::string Placer::ChooseNode(ShardSet shards, const pb::ShardPlacement& shard,
   };
   std::string best_id;
   for (const auto& [node_id, node] : nodes_) {
-    if (node.is_full || !CanAccept(shard, node_id, max_fill_ratio)) continue;
+    if ((node.is_full && !allow_full_nodes) || !CanAccept(shard, node_id, max_fill_ratio)) continue;
     if (best_id.empty() || get_cost(node_id) < get_cost(best_id)) best_id = node_id;
   }
   return best_id;
@@ -195,9 +216,7 @@ std::string Placer::ChooseNode(ShardSet shards, const pb::ShardPlacement& shard,
 absl::Status Placer::CreateNoSpaceError(ShardSet shards, size_t replica_count) const {
   double free_bytes = 0;
   for (const auto& [node_id, node] : nodes_) {
-    if (!node.AcceptsReplicas()) continue;
-    free_bytes += std::max(
-        0.0, kMaxFillRatio * node.capacity_bytes - node.assigned_bytes - node.retiring_bytes);
+    free_bytes += GetFreeBytes(node);
   }
   return absl::ResourceExhaustedError(absl::StrFormat(
       "too little drive space: %d replicas of %d shards need %.1f MB, and %d available nodes have "
@@ -206,7 +225,8 @@ absl::Status Placer::CreateNoSpaceError(ShardSet shards, size_t replica_count) c
       CountAcceptingNodes(), free_bytes / 1e6));
 }
 
-void Placer::RestoreShard(ShardSet shards, pb::ShardPlacement& shard, bool is_loading) {
+void Placer::RestoreShard(ShardSet shards, pb::ShardPlacement& shard, bool is_loading,
+                          bool has_optional_replicas) {
   std::vector<std::string> remaining_nodes;
   std::vector<std::string> leaving_nodes;
   bool has_available_node = false;
@@ -220,7 +240,8 @@ void Placer::RestoreShard(ShardSet shards, pb::ShardPlacement& shard, bool is_lo
   const size_t remaining_node_count =
       std::ranges::count_if(nodes_, [](const auto& entry) { return !entry.second.is_leaving; });
   const size_t required_count = std::min<size_t>(replica_count_, remaining_node_count);
-  size_t target_count = GetReplicaCount(shard) + shard.extra_replica_count();
+  size_t target_count =
+      has_optional_replicas ? GetReplicaCount(shard) + shard.extra_replica_count() : replica_count_;
   const bool needs_available_node = is_loading && !has_available_node;
   if (needs_available_node) target_count = std::max(target_count, remaining_nodes.size() + 1);
 
@@ -228,10 +249,14 @@ void Placer::RestoreShard(ShardSet shards, pb::ShardPlacement& shard, bool is_lo
     const bool is_extra = remaining_nodes.size() >= GetReplicaCount(shard) && !needs_available_node;
     std::string node_id =
         ChooseNode(shards, shard, is_extra ? kMaxFillRatioForExtraReplicas : kMaxFillRatio);
+    if (node_id.empty() && !is_extra) {
+      node_id = ChooseNode(shards, shard, kMaxFillRatio, /*allow_full_nodes=*/true);
+    }
     if (node_id.empty()) break;
     AddReplica(shard, node_id);
     remaining_nodes.push_back(std::move(node_id));
   }
+  if (!has_optional_replicas) return;
   // Without a replacement, a draining node keeps its replica.
   if (!remaining_nodes.empty() && remaining_nodes.size() >= required_count) {
     for (const std::string& node_id : leaving_nodes) RetireReplica(shard, node_id);
@@ -320,6 +345,19 @@ void Placer::RetireReplica(pb::ShardPlacement& shard, const std::string& node_id
   node.assigned_bytes -= shard.list_bytes();
   node.retiring_bytes += shard.list_bytes();
   shard.add_retiring_nodes(node_id);
+}
+
+uint64_t ComputeMaxReplicaBytes(const PlacementNodes& nodes, size_t replica_count) {
+  // A node has room for n replicas of an nth of its free bytes.
+  std::vector<double> sizes;
+  for (const auto& [node_id, node] : nodes) {
+    for (size_t count = 1; count <= replica_count; ++count) {
+      sizes.push_back(GetFreeBytes(node) / count);
+    }
+  }
+  if (sizes.empty()) return 0;
+  std::ranges::sort(sizes, std::greater<>());
+  return static_cast<uint64_t>(sizes[replica_count - 1]);
 }
 
 void AddReplicaBytes(const pb::IndexRecord& index, PlacementNodes& nodes) {

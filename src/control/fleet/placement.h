@@ -20,7 +20,8 @@ struct PlacementNode {
   bool is_available = false;
   // Draining, or down for longer than the replacement delay.
   bool is_leaving = false;
-  // Has lately had less space than `capacity_bytes` implies, so no replica moves to it.
+  // Has lately had less space than `capacity_bytes` implies, so it gets only a missing replica
+  // that no other node can take.
   bool is_full = false;
   uint64_t capacity_bytes = 0;
   // Of the replicas of all indexes.
@@ -64,6 +65,9 @@ class Placer {
  private:
   using NodeLoads = std::map<std::string, double, std::less<>>;
 
+  // Returns false, having taken no space, unless every shard gets its required replicas.
+  bool PlaceAlongRing(ShardSet shards, const std::vector<std::string>& ring,
+                      bool has_optional_replicas);
   size_t GetReplicaCount(const pb::ShardPlacement& shard) const;
   double GetMeanReplicaLoad(ShardSet shards) const;
   size_t CountAcceptingNodes() const;
@@ -75,10 +79,11 @@ class Placer {
                  double max_fill_ratio) const;
   // Returns the least loaded node that can accept `shard` in the zones with the fewest of its
   // replicas, or an empty string.
-  std::string ChooseNode(ShardSet shards, const pb::ShardPlacement& shard,
-                         double max_fill_ratio) const;
+  std::string ChooseNode(ShardSet shards, const pb::ShardPlacement& shard, double max_fill_ratio,
+                         bool allow_full_nodes = false) const;
   absl::Status CreateNoSpaceError(ShardSet shards, size_t replica_count) const;
-  void RestoreShard(ShardSet shards, pb::ShardPlacement& shard, bool is_loading);
+  void RestoreShard(ShardSet shards, pb::ShardPlacement& shard, bool is_loading,
+                    bool has_optional_replicas);
   void SpreadOverZones(ShardSet shards, pb::ShardPlacement& shard);
   bool MoveBestReplica(ShardSet shards);
   void AddReplica(pb::ShardPlacement& shard, const std::string& node_id);
@@ -87,6 +92,9 @@ class Placer {
   const uint32_t replica_count_;
   PlacementNodes& nodes_;
 };
+
+// The largest size of which `replica_count` replicas fit on the nodes that accept replicas.
+uint64_t ComputeMaxReplicaBytes(const PlacementNodes& nodes, size_t replica_count);
 
 // Adds the replicas of `index` to the byte counts of `nodes`.
 void AddReplicaBytes(const pb::IndexRecord& index, PlacementNodes& nodes);

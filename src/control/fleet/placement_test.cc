@@ -293,5 +293,31 @@ TEST_F(PlacementTest, MovesReplicasWhenNodesNameTheirZonesLater) {
   EXPECT_EQ(GetReplicaCountRange(), std::pair(2UL, 2UL));
 }
 
+TEST_F(PlacementTest, RequiredReplicasArePlacedBeforeOptionalOnes) {
+  AddNodes(7, kShardBytes * 3 / 2);
+  const Shards shards = CreateShards(3);
+  for (pb::ShardPlacement* shard : shards) shard->set_min_replica_count(3);
+  ASSERT_OK(placer_.PlaceShards(shards));
+  EXPECT_THAT(shards[0]->nodes(), SizeIs(3));
+  EXPECT_THAT(shards[1]->nodes(), SizeIs(2));
+  EXPECT_THAT(shards[2]->nodes(), SizeIs(2));
+
+  const std::string lost_node_id = shards[2]->nodes(0);
+  nodes_.at(lost_node_id).is_leaving = true;
+  AddNodes(1, kShardBytes * 3 / 2);
+  placer_.RestoreReplicas(shards, /*is_loading=*/false);
+  EXPECT_THAT(shards[2]->retiring_nodes(), ElementsAre(lost_node_id));
+}
+
+TEST_F(PlacementTest, ANodeThatWasFullTakesAReplicaThatNoOtherCan) {
+  AddNodes(2);
+  const Shards shards = PlaceShards(1);
+  AddNodes(1);
+  nodes_.at("n02").is_full = true;
+  nodes_.at("n01").is_leaving = true;
+  placer_.RestoreReplicas(shards, /*is_loading=*/false);
+  EXPECT_THAT(shards[0]->nodes(), ElementsAre("n00", "n02"));
+}
+
 }  // namespace
 }  // namespace flashvec
