@@ -34,7 +34,11 @@ if "PYTEST_XDIST_WORKER" not in os.environ:
 Cluster.default_settings = {"controller.shards_per_node": 1}
 
 # These take minutes, and each of their tests starts its own cluster.
-DISTRIBUTED_FILE_NAMES = ("test_acknowledged_changes.py", "test_serving_faults.py")
+DISTRIBUTED_FILE_NAMES = (
+    "test_acknowledged_changes.py",
+    "test_node_availability.py",
+    "test_serving_faults.py",
+)
 
 
 @pytest.hookimpl(tryfirst=True)

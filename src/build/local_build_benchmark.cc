@@ -58,7 +58,8 @@ void PrintVersion(const LocalBuild& build) {
 
 absl::Status RunBenchmark(const std::string& store_directory, size_t thread_count,
                           const pb::BuildSpec& spec) {
-  ASSIGN_OR_RETURN(const auto directory, ObjectStore::Open({.uri = store_directory}));
+  ASSIGN_OR_RETURN(const auto directory,
+                   ObjectStore::Open({.uri = store_directory, .create_directory = true}));
   CountingStore store(*directory);
   std::vector<StoreTraffic> traffic;
   const auto record_traffic = [&](const StagePlan& plan, StageResults&) {

@@ -17,6 +17,8 @@
 #include "util/host_name.h"
 #include "util/periodic_thread.h"
 #include "util/random_id.h"
+#include "util/release.h"
+#include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
@@ -38,6 +40,7 @@ pb::WorkerIdentity CreateIdentity(const WorkerOptions& options) {
   identity.set_id(options.id.empty() ? absl::StrCat(identity.host(), "-", identity.pid())
                                      : options.id);
   identity.set_thread_count(options.thread_count);
+  identity.set_release(GetRelease());
   return identity;
 }
 
@@ -63,17 +66,47 @@ class PollingWorker final : public Worker {
   }
 
   void RunTasks() {
+    absl::Status mismatch;
+    while (true) {
+      const absl::Status status = RunTasksUntilError(mismatch);
+      if (!SleepUnlessStopped(kErrorDelay, shutdown_.get_token())) return;
+      spdlog::warn("cannot acquire a task: {}", status.ToString());
+    }
+  }
+
+  // `mismatch` is the last result of CheckController, which `status` shows.
+  absl::Status RunTasksUntilError(absl::Status& mismatch) {
+    pb::HeartbeatRequest heartbeat;
+    *heartbeat.mutable_worker() = identity_;
+    heartbeat.mutable_worker()->set_error(mismatch.message());
+    ASSIGN_OR_RETURN(const pb::HeartbeatResponse handshake,
+                     controller_->Call(&Stub::Heartbeat, heartbeat, GetCallOptions()));
+    mismatch = CheckController(handshake.controller());
+
     pb::AcquireTaskRequest request;
     *request.mutable_worker() = identity_;
-    while (!shutdown_.stop_requested()) {
-      const auto response = controller_->Call(&Stub::AcquireTask, request, GetCallOptions());
-      if (response.ok()) {
-        heartbeat_interval_ = FromSeconds(response->heartbeat_interval_seconds());
-        if (response->has_assignment()) RunAttempt(response->assignment());
-      } else if (SleepUnlessStopped(kErrorDelay, shutdown_.get_token())) {
-        spdlog::warn("cannot acquire a task: {}", response.status().ToString());
+    while (mismatch.ok() && !shutdown_.stop_requested()) {
+      ASSIGN_OR_RETURN(const pb::AcquireTaskResponse response,
+                       controller_->Call(&Stub::AcquireTask, request, GetCallOptions()));
+      heartbeat_interval_ = FromSeconds(response.heartbeat_interval_seconds());
+      mismatch = CheckController(response.controller());
+      if (!response.has_assignment()) continue;
+      if (mismatch.ok()) {
+        RunAttempt(response.assignment());
+      } else {
+        pb::AttemptReport report;
+        report.set_attempt_id(response.assignment().attempt_id());
+        report.set_error_code(static_cast<int>(absl::StatusCode::kCancelled));
+        SendReport(report);
       }
     }
+    return mismatch;
+  }
+
+  absl::Status CheckController(const pb::ControllerIdentity& controller) {
+    RETURN_IF_ERROR(CheckSameRelease(GetRelease(), controller.release()));
+    store_->RequireClusterId(controller.cluster_id());
+    return store_->CheckOwnership();
   }
 
   void RunAttempt(const pb::Assignment& assignment) {
@@ -139,6 +172,14 @@ class PollingWorker final : public Worker {
 };
 
 }  // namespace
+
+absl::Status CheckSameRelease(std::string_view worker_release,
+                              std::string_view controller_release) {
+  if (worker_release == controller_release) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrCat(
+      "the worker is of ", DescribeRelease(worker_release), " and the leading controller of ",
+      DescribeRelease(controller_release), "; it gets no task until they are the same"));
+}
 
 absl::StatusOr<std::unique_ptr<Worker>> Worker::Start(WorkerOptions options,
                                                       const Security& security,

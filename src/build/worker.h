@@ -30,6 +30,10 @@ struct WorkerOptions {
       run_task = RunTask;
 };
 
+// Task outputs have no stable format, so a worker runs only the tasks of a controller of its own
+// release. Returns FAILED_PRECONDITION for any other.
+absl::Status CheckSameRelease(std::string_view worker_release, std::string_view controller_release);
+
 // Talks only to the controllers and the object store, and retries without limit while they are
 // unreachable. It may be killed or paused at any time.
 class Worker {

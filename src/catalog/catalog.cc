@@ -1,8 +1,10 @@
 #include "catalog/catalog.h"
 
 #include <utility>
+#include <vector>
 
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/strip.h>
 #include <spdlog/spdlog.h>
 
@@ -16,6 +18,8 @@ constexpr char kServingPrefix[] = "serving/";
 constexpr std::string_view kIndexPrefix = "serving/indexes/";
 constexpr std::string_view kNodePrefix = "serving/nodes/";
 constexpr std::string_view kNodeLeasePrefix = "serving/leases/";
+// The format of the first release whose nodes replicate the catalog.
+constexpr uint32_t kFirstReplicatedFormat = 3;
 
 template <typename Record>
 absl::StatusOr<CatalogEntry<Record>> ParseEntry(const EtcdEntry& entry) {
@@ -77,9 +81,38 @@ const pb::NodeRecord* Catalog::FindNode(std::string_view node_id) const {
   return entry == nodes.end() ? nullptr : entry->second.record.get();
 }
 
-bool Catalog::IsNodeAvailable(std::string_view node_id) const {
+bool Catalog::IsNodeRunning(std::string_view node_id) const {
   const pb::NodeRecord* node = FindNode(node_id);
   return node != nullptr && !node->is_withdrawn() && leased_nodes.contains(node_id);
+}
+
+bool Catalog::IsNodeAvailable(std::string_view node_id) const {
+  if (!IsNodeRunning(node_id)) return false;
+  const pb::NodeRecord& node = *FindNode(node_id);
+  if (GetMaxFormatVersion(node) < kFirstReplicatedFormat) return true;
+  return ContainsNode(cluster->members(), node_id) && node.catalog_error().empty() &&
+         !silent_nodes.contains(node_id);
+}
+
+uint32_t Catalog::GetMaxFormatVersion(const pb::NodeRecord& node) const {
+  if (node.max_format_version() != 0) return node.max_format_version();
+  // A node of 0.3.0 reports an error until it is a member. Earlier ones serve without being one.
+  const bool replicates_catalog =
+      ContainsNode(cluster->members(), node.id()) || !node.catalog_error().empty();
+  return replicates_catalog ? kFirstReplicatedFormat : kFirstReplicatedFormat - 1;
+}
+
+absl::Status Catalog::CheckNodesReadFormat(uint32_t format_version) const {
+  std::vector<std::string_view> node_ids;
+  for (const auto& [node_id, node] : nodes) {
+    if (IsNodeRunning(node_id) && GetMaxFormatVersion(*node) < format_version) {
+      node_ids.push_back(node_id);
+    }
+  }
+  if (node_ids.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrCat("nodes of an earlier release cannot read format ", format_version, "; upgrade ",
+                   absl::StrJoin(node_ids, ", "), " first"));
 }
 
 bool Catalog::IsNodeDraining(std::string_view node_id) const {

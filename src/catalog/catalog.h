@@ -55,8 +55,14 @@ struct Catalog : CatalogRecords {
   const pb::IndexRecord* FindIndex(std::string_view name) const;
   const pb::NodeRecord* FindNode(std::string_view node_id) const;
 
-  // True if the node holds its lease and is not shutting down.
+  // True if the node holds its lease in etcd and is not shutting down.
+  bool IsNodeRunning(std::string_view node_id) const;
+  // True if it can also serve: it is a member, has a serving lease and can be reached.
   bool IsNodeAvailable(std::string_view node_id) const;
+  // The newest format that `node` reads.
+  uint32_t GetMaxFormatVersion(const pb::NodeRecord& node) const;
+  // Returns FAILED_PRECONDITION, naming them, if running nodes cannot read `format_version`.
+  absl::Status CheckNodesReadFormat(uint32_t format_version) const;
   bool IsNodeDraining(std::string_view node_id) const;
   // True if the node is available and holds an intact copy of the shard.
   bool IsReplicaReady(std::string_view node_id, uint64_t shard_id) const;
@@ -64,6 +70,8 @@ struct Catalog : CatalogRecords {
   EtcdRevision revision = 0;
   std::map<std::string, CatalogEntry<pb::NodeRecord>, std::less<>> nodes;
   std::set<std::string, std::less<>> leased_nodes;
+  // Only in the leader's copies: the nodes that do not answer it.
+  std::set<std::string, std::less<>> silent_nodes;
 };
 
 // A linearizable read.

@@ -133,6 +133,7 @@ std::vector<pb::ShardRecord> CreateShardRecords(const pb::VersionManifest& manif
 pb::VersionRecord CreateVersionRecord(const pb::VersionManifest& manifest,
                                       const pb::ObjectRef& manifest_ref) {
   pb::VersionRecord record;
+  record.set_format_version(manifest.format_version());
   v1::VersionSummary& summary = *record.mutable_summary();
   summary.set_model_tag(manifest.model_tag());
   summary.set_input(DescribeInputs(manifest.source().inputs()));

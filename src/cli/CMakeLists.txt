@@ -7,8 +7,7 @@ find_package(tomlplusplus CONFIG REQUIRED)
 flashvec_add_module(cli
   flashvec_bench flashvec_control flashvec_serve CLI11::CLI11 httplib::httplib
   nlohmann_json::nlohmann_json prometheus-cpp::core tomlplusplus::tomlplusplus)
-target_compile_definitions(flashvec_cli
-  PUBLIC CLI11_COMPILE PRIVATE FLASHVEC_VERSION="${PROJECT_VERSION}")
+target_compile_definitions(flashvec_cli PUBLIC CLI11_COMPILE)
 target_compile_definitions(cli_test PRIVATE
   FLASHVEC_CONFIGURATION_MANUAL="${PROJECT_SOURCE_DIR}/docs/configuration.md")
 

@@ -11,6 +11,7 @@
 
 #include "index/kernels/simd_target.h"
 #include "index/types.h"
+#include "util/release.h"
 
 namespace flashvec {
 namespace {
@@ -35,7 +36,7 @@ absl::Status PrintResult(const absl::StatusOr<CommandResult>& result, bool print
 
 CommandLine::CommandLine()
     : root_("A sharded vector search engine that keeps its index on flash.", "flashvec") {
-  root_.set_version_flag("--version", "flashvec " FLASHVEC_VERSION);
+  root_.set_version_flag("--version", "flashvec " + std::string(GetRelease()));
   root_.require_subcommand(1);
   root_.fallthrough();
   root_.option_defaults()->always_capture_default();

@@ -308,7 +308,8 @@ absl::Status StartNode(ObjectStore& store, const pb::ObjectRef& manifest_ref) {
 
 absl::Status RunBenchmark(const std::filesystem::path& directory) {
   const uint32_t dimension = absl::GetFlag(FLAGS_dimension);
-  ASSIGN_OR_RETURN(const auto store, ObjectStore::Open({.uri = directory / "store"}));
+  ASSIGN_OR_RETURN(const auto store,
+                   ObjectStore::Open({.uri = directory / "store", .create_directory = true}));
   ASSIGN_OR_RETURN(const auto generator, EmbeddingGenerator::Create({.dimension = dimension}));
   pb::BuildSpec spec;
   spec.set_index("items");

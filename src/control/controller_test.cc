@@ -376,5 +376,43 @@ TEST_F(ControllerTest, EachMethodRequiresItsRole) {
   EXPECT_THAT(connect(Role::kAdmin)->Call(&WorkerStub::ReportAttempt, {}), is_denied);
 }
 
+TEST_F(ControllerTest, AWorkerOfAnotherReleaseGetsNoTask) {
+  const uint64_t version = StartBuild();
+  pb::AcquireTaskRequest request;
+  request.mutable_worker()->set_id("old");
+  request.mutable_worker()->set_thread_count(1);
+  EXPECT_THAT(channel_->Call(&pb::WorkerService::Stub::AcquireTask, request),
+              IsError(StatusCode::kFailedPrecondition, "a release before 0.4.0"));
+  ASSERT_OK_AND_ASSIGN(const auto response,
+                       channel_->Call(&Stub::ListWorkers, v1::ListWorkersRequest()));
+  EXPECT_EQ(response.workers(0).state(), v1::WORKER_STATE_QUARANTINED);
+  StartWorker();
+  EXPECT_EQ(WaitForBuild(version).state(), v1::BUILD_STATE_STORED);
+}
+
+TEST_F(ControllerTest, ABuildOfAnotherReleaseIsNotResumed) {
+  const uint64_t version = StartBuild();
+  controller_.reset();
+  ASSERT_OK_AND_ASSIGN(const EtcdRevision revision,
+                       etcd_->Commit(EtcdTransaction().Put("fence", "")));
+  const BuildCatalog catalog(*etcd_, {"fence", revision});
+  StoredBuild build = catalog.ListBuilds().value().front();
+  build.record.clear_release();
+  ASSERT_OK(catalog.WriteBuild(build));
+  StartController();
+  StartWorker();
+  EXPECT_THAT(WaitForBuild(version).error(), testing::HasSubstr("started by a release before"));
+}
+
+TEST_F(ControllerTest, NoBuildStartsWhileANodeCannotReadItsFormat) {
+  pb::NodeRecord node;
+  node.set_id("old");
+  ASSERT_OK(etcd_->Commit(EtcdTransaction()
+                              .Put(GetNodeKey("old"), node.SerializeAsString())
+                              .Put(GetNodeLeaseKey("old"), "")));
+  EXPECT_THAT(channel_->Call(&Stub::StartBuild, request_),
+              IsError(StatusCode::kFailedPrecondition, "upgrade old first"));
+}
+
 }  // namespace
 }  // namespace flashvec

@@ -80,7 +80,7 @@ class HotDriveTest : public ::testing::Test {
   Matrix vectors_{kRowCount, kDimension};
   TemporaryDirectory directory_;
   std::shared_ptr<ObjectStore> store_ =
-      ObjectStore::Open({.uri = directory_.path() / "store"}).value();
+      ObjectStore::Open({.uri = directory_.path() / "store", .create_directory = true}).value();
   std::shared_ptr<const VersionData> data_;
 };
 

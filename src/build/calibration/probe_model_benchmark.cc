@@ -276,7 +276,8 @@ absl::Status RunBenchmark() {
   ASSIGN_OR_RETURN(const VectorBatch queries,
                    ReadVectors(MakeLocalFile(absl::GetFlag(FLAGS_queries)), {metric},
                                absl::GetFlag(FLAGS_query_count)));
-  ASSIGN_OR_RETURN(const auto store, ObjectStore::Open({absl::GetFlag(FLAGS_directory)}));
+  ASSIGN_OR_RETURN(const auto store, ObjectStore::Open({.uri = absl::GetFlag(FLAGS_directory),
+                                                        .create_directory = true}));
   ASSIGN_OR_RETURN(const pb::VersionManifest manifest, BuildIndex(*store, metric, ks));
 
   const size_t query_count = queries.vectors.row_count();

@@ -27,7 +27,8 @@ std::vector<uint64_t> MakeRowIndices(size_t count) {
   return indices;
 }
 
-BuildFixture::BuildFixture() : store_(ObjectStore::Open({.uri = GetPath("store")}).value()) {}
+BuildFixture::BuildFixture()
+    : store_(ObjectStore::Open({.uri = GetPath("store"), .create_directory = true}).value()) {}
 
 pb::BuildSpec BuildFixture::MakeSpec(Metric metric, MatrixView vectors,
                                      std::span<const uint64_t> ids) {

@@ -6,6 +6,10 @@
 #include <absl/base/no_destructor.h>
 #include <absl/strings/str_cat.h>
 
+#include "catalog/records.h"
+#include "storage/objects/object_store.h"
+#include "util/status_macros.h"
+
 namespace flashvec {
 namespace {
 
@@ -28,6 +32,15 @@ CatalogVersion DecodeVersion(const VersionMap& input) {
   return version;
 }
 
+bool IsEmpty(const CatalogRecords& records) {
+  return records.cluster->term() == 0 && records.indexes.empty();
+}
+
+std::string DescribeCluster(uint64_t cluster_id) {
+  return cluster_id == 0 ? "a cluster of an earlier release"
+                         : "cluster " + FormatClusterId(cluster_id);
+}
+
 }  // namespace
 
 CatalogReplica::CatalogReplica(std::string node_id, uint64_t incarnation,
@@ -37,7 +50,8 @@ CatalogReplica::CatalogReplica(std::string node_id, uint64_t incarnation,
       has_disk_copy_(disk_copy.has_value()),
       start_time_(now),
       records_(disk_copy.value_or(CatalogRecords())),
-      version_(GetCatalogVersion(records_)) {
+      version_(GetCatalogVersion(records_)),
+      cluster_id_(GetClusterId(records_)) {
   UpdateEstablishment(now);
 }
 
@@ -47,26 +61,100 @@ const PeerReport& CatalogReplica::GetPeerReport(const std::string& node_id) cons
   return peer == peers_.end() ? *kNoReport : peer->second;
 }
 
-void CatalogReplica::Merge(const CatalogRecords& records) {
+absl::Status CatalogReplica::CheckSameCluster(std::string_view source, uint64_t cluster_id,
+                                              const CatalogVersion& version) const {
+  if (cluster_id == cluster_id_) return absl::OkStatus();
+  // A leader assigns the id only after it has recovered every record, so no earlier copy of the
+  // same cluster is newer. A catalog without an index has nothing to lose.
+  const auto can_follow = [](const CatalogVersion& later, const CatalogVersion& earlier) {
+    return later.size() == 1 || CoversVersion(later, earlier);
+  };
+  if (cluster_id == 0 && can_follow(version_, version)) return absl::OkStatus();
+  if (cluster_id_ == 0 && can_follow(version, version_)) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrCat(source, " belongs to ", DescribeCluster(cluster_id), ", but the catalog from ",
+                   has_disk_copy_ ? "node.state_directory" : "etcd.endpoints", " belongs to ",
+                   DescribeCluster(cluster_id_)));
+}
+
+absl::Status CatalogReplica::CheckStoreCluster() const {
+  if (store_cluster_id_ == 0 || cluster_id_ == 0) return absl::OkStatus();
+  return CheckSameCluster("store.uri", store_cluster_id_, {});
+}
+
+absl::Status CatalogReplica::CheckSender(const pb::SyncMessage& message, uint64_t cluster_id,
+                                         const CatalogRecords& records, LeaseTime now) const {
+  // A node that can never be established must not become a member.
+  if (!is_established()) RETURN_IF_ERROR(CheckStoreCluster());
+  // A node of an earlier release shows the id only in records, and may have newer ones than it
+  // sends.
+  RETURN_IF_ERROR(CheckSameCluster(
+      "the sender", cluster_id,
+      cluster_id == 0 ? GetCatalogVersion(records) : DecodeVersion(message.known_versions())));
+  if (cluster_id == 0 || cluster_id_ != 0 || cluster_id == store_cluster_id_ ||
+      message.node_id() == kLeaderId) {
+    return absl::OkStatus();
+  }
+  // Any node can register in an etcd that has lost the id, so the store decides if it can.
+  const NodeIdList& members = records_.cluster->members();
+  if (store_cluster_id_ == 0 && now - start_time_ >= kEstablishmentGracePeriod &&
+      (members.empty() || ContainsNode(members, message.node_id()))) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError("neither etcd nor the store shows the sender's cluster_id");
+}
+
+void CatalogReplica::Merge(const CatalogRecords& records, uint64_t cluster_id) {
+  if (cluster_id != 0 && std::exchange(cluster_id_, cluster_id) == 0) {
+    is_store_unconfirmed_ = false;
+    store_status_ = absl::OkStatus();
+  }
   if (!MergeRecords(records, records_)) return;
   version_ = GetCatalogVersion(records_);
   ++generation_;
 }
 
-void CatalogReplica::MergeEtcdRecords(const CatalogRecords& records) {
-  Merge(records);
+absl::Status CatalogReplica::MergeEtcdRecords(const CatalogRecords& records) {
+  RETURN_IF_ERROR(
+      CheckSameCluster("etcd.endpoints", GetClusterId(records), GetCatalogVersion(records)));
+  Merge(records, GetClusterId(records));
   has_read_etcd_ = true;
+  return absl::OkStatus();
 }
 
-void CatalogReplica::MergeStoredCatalog(const StoredCatalog& catalog) {
-  Merge(catalog.records);
+absl::Status CatalogReplica::SetStoreClusterId(uint64_t cluster_id) {
+  store_cluster_id_ = cluster_id;
+  return CheckStoreCluster();
+}
+
+absl::Status CatalogReplica::MergeStoredCatalog(const StoredCatalog& catalog) {
+  const CatalogRecords& records = catalog.records;
+  const uint64_t cluster_id = GetClusterId(records);
+  const NodeIdSet members = ListMembersExcept(
+      *records.cluster, [&](const std::string& id) { return lost_nodes_.contains(id); });
+  is_store_unconfirmed_ =
+      cluster_id_ == 0 && (cluster_id != 0 || IsEmpty(records_)) && !members.empty();
+  store_status_ = CheckSameCluster("store.uri", cluster_id, GetCatalogVersion(records));
+  if (is_store_unconfirmed_) {
+    store_status_.Update(absl::FailedPreconditionError(absl::StrCat(
+        "store.uri holds the catalog of ", DescribeCluster(cluster_id),
+        ", which neither etcd nor a node has shown. If that is another cluster, correct store.uri. "
+        "Otherwise there is no answer from ",
+        FormatNodeIds(members),
+        " with a copy: start one, or run `flashvec remove-node NODE "
+        "--force` for each if their state directories are lost")));
+  }
+  RETURN_IF_ERROR(store_status_);
+  Merge(records, cluster_id);
   corrupt_objects_ = catalog.corrupt_objects;
   has_read_store_ = true;
+  return absl::OkStatus();
 }
 
 pb::SyncMessage CatalogReplica::CreateMessage(uint64_t receiver_incarnation, LeaseTime now) const {
   pb::SyncMessage message;
   message.set_node_id(node_id_);
+  message.set_cluster_id(cluster_id_);
   message.set_incarnation(incarnation_);
   message.set_receiver_incarnation(receiver_incarnation);
   message.set_send_time_ns(now.time_since_epoch().count());
@@ -109,7 +197,11 @@ absl::Status CatalogReplica::ReceiveMessage(const pb::SyncMessage& message, Leas
   if (message.receiver_incarnation() != incarnation_) {
     return absl::FailedPreconditionError("receiver_incarnation is that of another process");
   }
-  Merge(DecodeRecords(message.records()));
+  const CatalogRecords records = DecodeRecords(message.records());
+  const uint64_t cluster_id =
+      message.cluster_id() != 0 ? message.cluster_id() : GetClusterId(records);
+  RETURN_IF_ERROR(CheckSender(message, cluster_id, records, now));
+  Merge(records, IsEmpty(records) ? 0 : cluster_id);
   PeerReport& peer = peers_[message.node_id()];
   peer.incarnation = message.incarnation();
   peer.send_time_ns = message.send_time_ns();
@@ -166,6 +258,9 @@ std::string CatalogReplica::DescribeMissingSource(LeaseTime now) const {
 
   if (has_granted(kLeaderId)) return "";
   if (!has_read_etcd_) return "etcd has not answered";
+  for (const absl::Status& status : {CheckStoreCluster(), store_status_}) {
+    if (!status.ok()) return std::string(status.message());
+  }
   for (const StoredCatalog::CorruptObject& object : corrupt_objects_) {
     if (CoversVersion(version_, object.version)) continue;
     return absl::StrCat("the object ", object.key,

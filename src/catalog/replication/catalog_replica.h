@@ -7,6 +7,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include <absl/status/status.h>
@@ -52,6 +53,8 @@ class CatalogReplica {
 
   const std::string& node_id() const { return node_id_; }
   bool is_leader() const { return node_id_ == kLeaderId; }
+  // From the disk, etcd or a peer; 0 until one of them has shown it.
+  uint64_t cluster_id() const { return cluster_id_; }
   // The newest version of each record that any source has shown.
   const CatalogRecords& records() const { return records_; }
   const CatalogVersion& version() const { return version_; }
@@ -59,13 +62,19 @@ class CatalogReplica {
   uint64_t generation() const { return generation_; }
   const PeerReport& GetPeerReport(const std::string& node_id) const;
 
-  // The first call of each must pass the result of a read that began after the construction.
-  void MergeEtcdRecords(const CatalogRecords& records);
-  void MergeStoredCatalog(const StoredCatalog& catalog);
+  // The first call of each must pass the result of a read that began after the construction. They
+  // merge nothing and return FAILED_PRECONDITION, naming the setting, unless the copy is known to
+  // be of this cluster.
+  absl::Status MergeEtcdRecords(const CatalogRecords& records);
+  absl::Status MergeStoredCatalog(const StoredCatalog& catalog);
+  bool has_read_etcd() const { return has_read_etcd_; }
+  // To be called with the store's owner before its catalog is read. Fails likewise.
+  absl::Status SetStoreClusterId(uint64_t cluster_id);
 
   pb::SyncMessage CreateRequest(const std::string& node_id, uint64_t incarnation, LeaseTime now);
   pb::SyncMessage CreateResponse(const pb::SyncMessage& request, LeaseTime now) const;
-  // Takes a request or a response. Returns FAILED_PRECONDITION if it is for another process.
+  // Takes a request or a response. Returns FAILED_PRECONDITION if it is for another process or from
+  // another cluster.
   absl::Status ReceiveMessage(const pb::SyncMessage& message, LeaseTime now);
   // The time between two requests to `node_id`; zero if the next is needed as soon as possible.
   Duration GetSyncInterval(const std::string& node_id, LeaseTime now) const;
@@ -93,11 +102,21 @@ class CatalogReplica {
   void ConfirmLeadership(LeaseTime request_time) { confirmation_time_ = request_time; }
   // For leaders: the operator has given up the copy of `node_id`.
   void MarkNodeLost(const std::string& node_id) { lost_nodes_.insert(node_id); }
+  // Whether only the store has shown a catalog, which may therefore be another cluster's. It is
+  // merged once etcd or a node shows the same cluster, or all of its members are marked as lost.
+  bool is_store_unconfirmed() const { return is_store_unconfirmed_; }
   // The cluster record without the lost members.
   pb::ClusterRecord GetRemainingCluster() const;
 
  private:
-  void Merge(const CatalogRecords& records);
+  // Adopts `cluster_id` unless it is 0.
+  void Merge(const CatalogRecords& records, uint64_t cluster_id);
+  // Checks that a copy with `cluster_id` and `version`, from `source`, can be of this cluster.
+  absl::Status CheckSameCluster(std::string_view source, uint64_t cluster_id,
+                                const CatalogVersion& version) const;
+  absl::Status CheckStoreCluster() const;
+  absl::Status CheckSender(const pb::SyncMessage& message, uint64_t cluster_id,
+                           const CatalogRecords& records, LeaseTime now) const;
   pb::SyncMessage CreateMessage(uint64_t receiver_incarnation, LeaseTime now) const;
   // Returns an empty string if nothing prevents the establishment.
   std::string DescribeMissingSource(LeaseTime now) const;
@@ -109,12 +128,17 @@ class CatalogReplica {
 
   CatalogRecords records_;
   CatalogVersion version_;
+  uint64_t cluster_id_;
   uint64_t generation_ = 0;
   CatalogVersion applied_version_;
   std::map<std::string, PeerReport> peers_;
 
   bool has_read_etcd_ = false;
   bool has_read_store_ = false;
+  uint64_t store_cluster_id_ = 0;
+  bool is_store_unconfirmed_ = false;
+  // The result of the last MergeStoredCatalog.
+  absl::Status store_status_;
   std::vector<StoredCatalog::CorruptObject> corrupt_objects_;
   NodeIdSet lost_nodes_;
   absl::Status establishment_status_ = absl::UnavailableError("");

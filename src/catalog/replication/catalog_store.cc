@@ -18,6 +18,7 @@
 namespace flashvec {
 namespace {
 
+constexpr std::string_view kCatalogPrefix = "catalog";
 constexpr std::string_view kClusterPrefix = "catalog/cluster";
 constexpr std::string_view kIndexPrefix = "catalog/indexes";
 // An operator can return to an older object by deleting a corrupt one.
@@ -99,11 +100,20 @@ absl::StatusOr<StoredCatalog> ReadStoredCatalog(ObjectStore& store) {
 
 absl::Status WriteStoredCatalog(ObjectStore& store, const CatalogRecords& records,
                                 const CatalogVersion& stored_version) {
-  const pb::CatalogRecords changes = EncodeRecords(records, stored_version);
-  if (changes.has_cluster()) RETURN_IF_ERROR(WriteRecord(store, kClusterPrefix, changes.cluster()));
+  ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects, store.List(kCatalogPrefix));
+  CatalogVersion listed_version;
+  for (const ObjectInfo& object : objects) {
+    const std::vector<std::string> components = absl::StrSplit(object.key, '/');
+    const std::string name = components.size() == 4 ? components[2] : kClusterRecordName;
+    const RecordVersion version = FindRecordVersion(stored_version, name);
+    if (ParseObjectName(components.back()) == version) listed_version[name] = version;
+  }
+  const pb::CatalogRecords changes = EncodeRecords(records, listed_version);
   for (const pb::IndexRecord& index : changes.indexes()) {
     RETURN_IF_ERROR(WriteRecord(store, absl::StrCat(kIndexPrefix, "/", index.name()), index));
   }
+  // Last, so that a copy with a cluster id has every record from before its assignment.
+  if (changes.has_cluster()) RETURN_IF_ERROR(WriteRecord(store, kClusterPrefix, changes.cluster()));
   return absl::OkStatus();
 }
 

@@ -32,7 +32,8 @@ struct StoredCatalog {
 
 absl::StatusOr<StoredCatalog> ReadStoredCatalog(ObjectStore& store);
 
-// Writes the records that are newer than in `stored_version`, and deletes their oldest objects.
+// Writes the records that are newer than in `stored_version` or whose objects the store has lost
+// since, and deletes their oldest objects.
 absl::Status WriteStoredCatalog(ObjectStore& store, const CatalogRecords& records,
                                 const CatalogVersion& stored_version);
 

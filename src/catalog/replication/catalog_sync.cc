@@ -6,10 +6,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/records.h"
 #include "flashvec/internal/catalog_sync.grpc.pb.h"
 #include "rpc/grpc/grpc_channel.h"
 #include "storage/objects/object_ref.h"
 #include "util/hash.h"
+#include "util/status.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -17,6 +19,19 @@ namespace {
 
 constexpr Duration kMinSyncDelay = std::chrono::milliseconds(1);
 constexpr Duration kTickInterval = std::chrono::milliseconds(100);
+
+// A cluster that has no id yet recognizes its store by any of its manifests.
+absl::Status CheckStoreHasVersions(ObjectStore& store, const CatalogRecords& records) {
+  absl::Status status;
+  for (const auto& [name, index] : records.indexes) {
+    for (const auto& [number, version] : index->versions()) {
+      status = ReadObjectRef(store, GetManifestRef(version)).status();
+      if (status.ok() || absl::IsUnavailable(status)) return status;
+    }
+  }
+  return AddContext(status,
+                    "store.uri has no version of this cluster, so it is unmounted or wrong");
+}
 
 }  // namespace
 
@@ -123,6 +138,26 @@ bool CatalogSync::WaitUntil(absl::FunctionRef<bool(const CatalogReplica&, LeaseT
   std::unique_lock lock(mutex_);
   return replica_updated_.WaitUntil(lock, stop_token, Clock::now() + timeout,
                                     [&] { return condition(replica_, GetLeaseTime()); });
+}
+
+absl::StatusOr<CatalogVersion> CatalogSync::MergeStore(ObjectStore& store,
+                                                       const std::stop_token& stop_token) {
+  const auto has_read_etcd = [](const CatalogReplica& replica, LeaseTime) {
+    return replica.has_read_etcd();
+  };
+  if (!WaitUntil(has_read_etcd, kLeaseDuration, stop_token)) {
+    return absl::UnavailableError("etcd has not shown this cluster's catalog");
+  }
+  ASSIGN_OR_RETURN(const uint64_t cluster_id, store.ReadClusterId());
+  absl::Status status;
+  Update(
+      [&](CatalogReplica& replica, LeaseTime) { status = replica.SetStoreClusterId(cluster_id); });
+  RETURN_IF_ERROR(status);
+  ASSIGN_OR_RETURN(const StoredCatalog catalog, ReadStoredCatalog(store));
+  if (cluster_id == 0) RETURN_IF_ERROR(CheckStoreHasVersions(store, GetRecords()));
+  Update([&](CatalogReplica& replica, LeaseTime) { status = replica.MergeStoredCatalog(catalog); });
+  RETURN_IF_ERROR(status);
+  return GetCatalogVersion(catalog.records);
 }
 
 std::vector<std::shared_ptr<grpc::Channel>> CatalogSync::ListLiveChannels() {

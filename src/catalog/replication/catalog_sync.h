@@ -57,6 +57,10 @@ class CatalogSync {
   bool WaitUntil(absl::FunctionRef<bool(const CatalogReplica&, LeaseTime now)> condition,
                  Duration timeout, const std::stop_token& stop_token);
 
+  // Merges the copy in `store` into the replica and returns its version. Fails if `store` is
+  // unreachable or not known to be this cluster's.
+  absl::StatusOr<CatalogVersion> MergeStore(ObjectStore& store, const std::stop_token& stop_token);
+
   // Returns the verified contents of the denylist object `ref`, from `store` or else from a peer.
   // A `ref` of size 0 needs no object.
   absl::StatusOr<std::string> ReadDenylist(ObjectStore& store, const pb::ObjectRef& ref);

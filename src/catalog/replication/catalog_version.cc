@@ -32,6 +32,14 @@ bool CoversVersion(const CatalogVersion& version, const CatalogVersion& other) {
   });
 }
 
+uint64_t GetClusterId(const CatalogRecords& records) {
+  uint64_t cluster_id = records.cluster->cluster_id();
+  for (const auto& [name, index] : records.indexes) {
+    if (cluster_id == 0) cluster_id = index->cluster_id();
+  }
+  return cluster_id;
+}
+
 bool MergeRecords(const CatalogRecords& update, CatalogRecords& records) {
   bool has_changed = MergeEntry(update.cluster, records.cluster);
   for (const auto& [name, index] : update.indexes) {

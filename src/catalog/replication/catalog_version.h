@@ -34,6 +34,9 @@ RecordVersion FindRecordVersion(const CatalogVersion& version, const std::string
 // Whether every record is at least as new in `version` as in `other`.
 bool CoversVersion(const CatalogVersion& version, const CatalogVersion& other);
 
+// The cluster id in `records`, or 0 if all were written before the cluster had one.
+uint64_t GetClusterId(const CatalogRecords& records);
+
 // Replaces each record of `records` that is newer in `update`. Returns whether there was one.
 bool MergeRecords(const CatalogRecords& update, CatalogRecords& records);
 

@@ -1,6 +1,8 @@
 #include "catalog/replication/leader_rules.h"
 
 #include <algorithm>
+#include <iterator>
+#include <vector>
 
 namespace flashvec {
 namespace {
@@ -31,16 +33,25 @@ std::optional<pb::ClusterRecord> PlanMemberChange(const Catalog& catalog,
   const NodeIdSet old_members(catalog.cluster->members().begin(), catalog.cluster->members().end());
   NodeIdSet members = old_members;
   for (const auto& [node_id, node] : catalog.nodes) {
-    if (catalog.IsNodeAvailable(node_id) && is_running(node_id)) members.insert(node_id);
+    if (catalog.IsNodeRunning(node_id) && is_running(node_id)) members.insert(node_id);
   }
-  std::erase_if(members, [&](const std::string& node_id) {
-    const auto reports_silence = [&](const std::string& id) {
-      return leader.GetPeerReport(id).silent_members.contains(node_id);
-    };
-    return !catalog.IsNodeAvailable(node_id) &&
-           HasQuorum(*catalog.cluster, Quorum::kWrite, reports_silence) &&
-           leader.GetSilenceDuration(node_id, now) >= std::max(eviction_delay, kFencingDelay);
-  });
+  std::vector<std::string> evicted_members;
+  std::ranges::copy_if(
+      members, std::back_inserter(evicted_members), [&](const std::string& node_id) {
+        const auto reports_silence = [&](const std::string& id) {
+          return leader.GetPeerReport(id).silent_members.contains(node_id);
+        };
+        const Duration down_duration = std::max(leader.GetSilenceDuration(node_id, now),
+                                                GetDownDuration(*catalog.cluster, node_id));
+        return !catalog.IsNodeRunning(node_id) &&
+               HasQuorum(*catalog.cluster, Quorum::kWrite, reports_silence) &&
+               leader.IsSilent(node_id, now) && down_duration >= eviction_delay;
+      });
+  // An even number of members has the write quorum of one more, which counts again if it returns.
+  if (!evicted_members.empty() && (members.size() - evicted_members.size()) % 2 == 0) {
+    evicted_members.pop_back();
+  }
+  for (const std::string& node_id : evicted_members) members.erase(node_id);
   if (members == old_members) return std::nullopt;
   pb::ClusterRecord cluster = *catalog.cluster;
   BeginMemberChange(members, cluster);

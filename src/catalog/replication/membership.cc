@@ -42,6 +42,11 @@ void EraseStoppedMember(std::string_view node_id, pb::ClusterRecord& cluster) {
   EraseNode(*cluster.mutable_previous_members(), node_id);
 }
 
+Duration GetDownDuration(const pb::ClusterRecord& cluster, std::string_view node_id) {
+  const auto entry = cluster.down_seconds().find(node_id);
+  return entry == cluster.down_seconds().end() ? Duration::zero() : FromSeconds(entry->second);
+}
+
 std::string FormatNodeIds(const NodeIdSet& node_ids) {
   return absl::StrCat(node_ids.size() == 1 ? "node " : "nodes ", absl::StrJoin(node_ids, ", "));
 }

@@ -9,6 +9,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "flashvec/internal/catalog.pb.h"
+#include "util/clock.h"
 
 namespace flashvec {
 
@@ -42,6 +43,9 @@ void BeginMemberChange(const NodeIdSet& members, pb::ClusterRecord& cluster);
 
 // Removes a member without a quorum. Safe only if its process has stopped.
 void EraseStoppedMember(std::string_view node_id, pb::ClusterRecord& cluster);
+
+// See ClusterRecord.down_seconds.
+Duration GetDownDuration(const pb::ClusterRecord& cluster, std::string_view node_id);
 
 // Returns "node a" or "nodes a, b".
 std::string FormatNodeIds(const NodeIdSet& node_ids);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include <absl/log/check.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 
@@ -243,9 +244,9 @@ void CatalogSimulation::DeliverPacket(Packet packet) {
 void CatalogSimulation::ExchangeMessages(const std::string& name, Memory& memory) {
   CatalogReplica& replica = memory.replica;
   const LeaseTime now = GetLocalTime(name);
-  if (CanReach(name, kEtcd) && DrawEvent(0.3)) replica.MergeEtcdRecords(etcd_);
+  if (CanReach(name, kEtcd) && DrawEvent(0.3)) CHECK_OK(replica.MergeEtcdRecords(etcd_));
   if (!replica.is_established() && CanReach(name, kStore) && DrawEvent(0.3)) {
-    replica.MergeStoredCatalog(store_);
+    CHECK_OK(replica.MergeStoredCatalog(store_));
   }
   replica.UpdateEstablishment(now);
   for (const auto& [peer, incarnation] : registered_incarnations_) {
@@ -309,7 +310,7 @@ void CatalogSimulation::RunLeader(const std::string& name, Memory& memory) {
     }
   }
   if (!is_confirmed || !replica.is_established()) return;
-  replica.MergeEtcdRecords(etcd_);
+  CHECK_OK(replica.MergeEtcdRecords(etcd_));
   if (!memory.is_recovered) {
     RecoverCatalog(memory);
   } else if (!CoversVersion(GetCatalogVersion(etcd_), replica.version())) {
@@ -326,7 +327,7 @@ void CatalogSimulation::WriteRecord(Memory& memory, Record record, CatalogEntry<
   entry.record = std::make_shared<Record>(std::move(record));
   transition_count_ += std::is_same_v<Record, pb::ClusterRecord>;
   etcd_history_.push_back({etcd_.cluster, etcd_.indexes});
-  memory.replica.MergeEtcdRecords(etcd_);
+  CHECK_OK(memory.replica.MergeEtcdRecords(etcd_));
 }
 
 void CatalogSimulation::RecoverCatalog(Memory& memory) {

@@ -231,6 +231,13 @@ absl::StatusOr<Config> UpdateLayout(const fs::path& directory, const LayoutOptio
         "etcd.endpoints does not match local_cluster.etcd_peer_addresses in " +
         config_path.string());
   }
+  // The directory of a store that has been in use is missing only if its share is unmounted.
+  const absl::StatusOr<Config> stored_config = LoadConfig({config_path});
+  if (config.etcd.endpoints.empty() ||
+      (stored_config.ok() && stored_config->store.uri != config.store.uri)) {
+    config.store.create_directory = true;
+    RETURN_IF_ERROR(ObjectStore::Open(config.store).status());
+  }
   RETURN_IF_ERROR(AddProcesses(directory, options, config, ports));
 
   const toml::table stored_document = document;

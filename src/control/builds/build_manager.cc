@@ -18,6 +18,7 @@
 #include "util/name.h"
 #include "util/periodic_thread.h"
 #include "util/random_id.h"
+#include "util/release.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -188,6 +189,7 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
   pb::BuildRecord record;
   record.set_request_id(request.request_id());
   record.set_request_hash(HashRequest(request));
+  record.set_release(GetRelease());
   record.set_should_publish(!request.no_publish());
   v1::BuildInfo& info = *record.mutable_info();
   info.set_index(request.index());

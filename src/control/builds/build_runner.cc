@@ -10,6 +10,7 @@
 #include "control/builds/stage_runner.h"
 #include "control/fleet/build_log.h"
 #include "storage/objects/version_files.h"
+#include "util/release.h"
 #include "util/status_macros.h"
 #include "util/utf8.h"
 
@@ -99,6 +100,11 @@ absl::Status BuildRunner::AdvanceToFinalState() {
 }
 
 absl::Status BuildRunner::ProduceVersion() {
+  if (initial_record_.release() != GetRelease()) {
+    return absl::FailedPreconditionError(
+        "the build was started by " + DescribeRelease(initial_record_.release()) +
+        ", whose task outputs this controller cannot use; repeat the build");
+  }
   const std::stop_token stop_token = work_stop_.get_token();
   ASSIGN_OR_RETURN(const pb::BuildSpec spec, CreateBuildSpec(*request_, build_.record()));
   std::vector<pb::TaskResult> results;

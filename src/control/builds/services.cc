@@ -2,11 +2,13 @@
 
 #include <utility>
 
+#include "build/worker.h"
 #include "control/fleet/command_tracker.h"
 #include "flashvec/internal/worker_service.grpc.pb.h"
 #include "flashvec/v1/build_service.grpc.pb.h"
 #include "rpc/grpc/grpc_server.h"
 #include "rpc/grpc/grpc_status.h"
+#include "util/release.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -81,6 +83,24 @@ class BuildService final : public v1::BuildService::Service {
   CommandTracker cancel_calls_{16};
 };
 
+pb::ControllerIdentity GetControllerIdentity(BuildManager& manager) {
+  pb::ControllerIdentity identity;
+  identity.set_release(GetRelease());
+  identity.set_cluster_id(manager.context().store.required_cluster_id());
+  return identity;
+}
+
+// A worker before 0.4.0 does not compare the releases itself. This lists it with the error.
+absl::Status CheckWorkerRelease(const pb::WorkerIdentity& worker, BuildManager& manager) {
+  absl::Status status = CheckSameRelease(worker.release(), GetRelease());
+  if (status.ok()) return status;
+  pb::HeartbeatRequest heartbeat;
+  *heartbeat.mutable_worker() = worker;
+  heartbeat.mutable_worker()->set_error(status.message());
+  manager.dispatcher().HandleHeartbeat(heartbeat);
+  return status;
+}
+
 // Deletes itself when gRPC is done with the call.
 class PollReactor final : public grpc::ServerUnaryReactor {
  public:
@@ -90,6 +110,7 @@ class PollReactor final : public grpc::ServerUnaryReactor {
         poll_id_(manager_->dispatcher().StartPoll(
             request.worker(), [this, &response](pb::AcquireTaskResponse result) {
               response = std::move(result);
+              *response.mutable_controller() = GetControllerIdentity(*manager_);
               Finish(grpc::Status::OK);
             })) {}
 
@@ -110,6 +131,8 @@ class WorkerService final : public pb::WorkerService::CallbackService {
                                         pb::AcquireTaskResponse* response) override {
     auto manager = manager_.Get(*context, Role::kCluster);
     if (!manager.ok()) return FinishCall(*context, manager.status());
+    const absl::Status status = CheckWorkerRelease(request->worker(), **manager);
+    if (!status.ok()) return FinishCall(*context, status);
     return new PollReactor(*std::move(manager), *request, *response);
   }
 
@@ -117,7 +140,10 @@ class WorkerService final : public pb::WorkerService::CallbackService {
                                       const pb::HeartbeatRequest* request,
                                       pb::HeartbeatResponse* response) override {
     const auto manager = manager_.Get(*context, Role::kCluster);
-    if (manager.ok()) *response = (*manager)->dispatcher().HandleHeartbeat(*request);
+    if (manager.ok()) {
+      *response = (*manager)->dispatcher().HandleHeartbeat(*request);
+      *response->mutable_controller() = GetControllerIdentity(**manager);
+    }
     return FinishCall(*context, manager.status());
   }
 

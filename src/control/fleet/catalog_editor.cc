@@ -37,12 +37,21 @@ void CatalogEditor::AcceptWatchedCatalog(const Catalog& catalog) {
   MergeIntoReplica(catalog);
   sync_.SetPeers(catalog);
   const std::lock_guard lock(mutex_);
-  catalog_ = catalog;
+  catalog_.silent_nodes = std::exchange(catalog_, catalog).silent_nodes;
+  state_changed_.NotifyAll();
+}
+
+void CatalogEditor::SetSilentNodes(NodeIdSet node_ids) {
+  const std::lock_guard lock(mutex_);
+  if (node_ids == catalog_.silent_nodes) return;
+  catalog_.silent_nodes = std::move(node_ids);
   state_changed_.NotifyAll();
 }
 
 void CatalogEditor::MergeIntoReplica(const CatalogRecords& records) {
-  sync_.Update([&](CatalogReplica& replica, LeaseTime) { replica.MergeEtcdRecords(records); });
+  // Another cluster's records can appear only with a replaced etcd, which ends the term.
+  sync_.Update(
+      [&](CatalogReplica& replica, LeaseTime) { replica.MergeEtcdRecords(records).IgnoreError(); });
 }
 
 // Revisions do not reveal every snapshot: one from before etcd was emptied can have a higher one.
@@ -83,17 +92,20 @@ void CatalogEditor::SetRecoveryStatus(absl::Status status) {
 absl::StatusOr<Catalog> CatalogEditor::ReadUnchecked() {
   ASSIGN_OR_RETURN(Catalog catalog, ReadCatalog(etcd_));
   MergeIntoReplica(catalog);
+  const std::lock_guard lock(mutex_);
+  catalog.silent_nodes = catalog_.silent_nodes;
   return catalog;
 }
 
+absl::Status CatalogEditor::WaitForRecovery(TimePoint start_time) {
+  std::unique_lock lock(mutex_);
+  state_changed_.WaitUntil(lock, GetStopToken(), start_time + kRecoveryTimeout,
+                           [this] { return recovery_status_.ok(); });
+  return stop_source_.stop_requested() ? CreateTermEndedError() : recovery_status_;
+}
+
 absl::StatusOr<Catalog> CatalogEditor::Read() {
-  {
-    std::unique_lock lock(mutex_);
-    state_changed_.WaitUntil(lock, GetStopToken(), start_time_ + kRecoveryTimeout,
-                             [this] { return recovery_status_.ok(); });
-    if (stop_source_.stop_requested()) return CreateTermEndedError();
-    RETURN_IF_ERROR(recovery_status_);
-  }
+  RETURN_IF_ERROR(WaitForRecovery(start_time_));
   const CatalogRecords known_records = sync_.GetRecords();
   ASSIGN_OR_RETURN(Catalog catalog, ReadUnchecked());
   RETURN_IF_ERROR(CheckForRegression(known_records, catalog));
@@ -129,6 +141,10 @@ absl::StatusOr<CatalogEntry<Record>> CatalogEditor::WriteRecord(const std::strin
                                                                 const CatalogEntry<Record>& entry,
                                                                 Record record) {
   if (google::protobuf::util::MessageDifferencer::Equals(*entry, record)) return entry;
+  if (record.cluster_id() == 0) {
+    record.set_cluster_id(
+        sync_.Read([](const CatalogReplica& replica, LeaseTime) { return replica.cluster_id(); }));
+  }
   {
     const std::lock_guard lock(mutex_);
     uint64_t& change_count = last_change_counts_[key];

@@ -41,6 +41,8 @@ class CatalogEditor {
   // For the recovery: Read and the Edit methods fail with `status` until it is OK.
   void SetRecoveryStatus(absl::Status status);
   absl::StatusOr<Catalog> ReadUnchecked();
+  // Returns the recovery status once it is OK, or a few seconds after `start_time`.
+  absl::Status WaitForRecovery(TimePoint start_time = Clock::now());
 
   // A linearizable read. In the first seconds of a term it waits for the recovery.
   absl::StatusOr<Catalog> Read();
@@ -50,6 +52,9 @@ class CatalogEditor {
   absl::StatusOr<Catalog> WaitUntil(absl::FunctionRef<bool(const Catalog&)> condition,
                                     TimePoint deadline, const std::stop_token& stop_token = {});
   Catalog GetWatchedCopy() const;
+
+  // Sets Catalog::silent_nodes in all later results.
+  void SetSilentNodes(NodeIdSet node_ids);
 
   // Returns ABORTED if a condition of `transaction` does not hold.
   absl::StatusOr<EtcdRevision> Commit(EtcdTransaction transaction);

@@ -4,11 +4,13 @@
 #include <string>
 #include <utility>
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <spdlog/spdlog.h>
 
 #include "catalog/records.h"
 #include "catalog/replication/leader_rules.h"
+#include "storage/objects/object_store.h"
 #include "util/random_id.h"
 #include "util/status_macros.h"
 
@@ -27,6 +29,7 @@ constexpr Duration kAcknowledgementTimeout = kFencingDelay + seconds(3);
 // An acknowledgement needs no copy in the store, but waits this long for one.
 constexpr Duration kOptionalStoreTimeout = seconds(1);
 constexpr Duration kStoreTimeout = seconds(10);
+constexpr Duration kMaxDownUpdateInterval = seconds(5);
 
 void AdvanceCounters(pb::IndexRecord& index) {
   constexpr uint64_t kGap = CatalogLeader::kRestoreGap;
@@ -42,10 +45,14 @@ void AdvanceCounters(pb::IndexRecord& index) {
 CatalogLeader::CatalogLeader(EtcdClient& etcd, LeaderFence fence, ObjectStore& store,
                              const Security& security, Duration eviction_delay)
     : eviction_delay_(eviction_delay),
-      sync_({kLeaderId, GenerateRandomId(), std::nullopt, GetLeaseTime()}, security),
+      sync_({kLeaderId, GenerateRandomId(), std::nullopt, GetLeaseTime()}, security,
+            [&store](const CatalogReplica& replica) {
+              store.RequireClusterId(replica.cluster_id());
+            }),
       editor_(etcd, std::move(fence), sync_),
       mirror_(sync_, store),
       confirmation_thread_(kLeaderGrantPeriod / 4, [this] { ConfirmLeadership(); }),
+      silence_thread_(kPollInterval, [this] { UpdateSilentNodes(editor_.GetWatchedCopy()); }),
       term_thread_([this] { RunTerm(); }) {}
 
 void CatalogLeader::ConfirmLeadership() {
@@ -80,7 +87,11 @@ absl::Status CatalogLeader::RecoverCatalog() {
     status = replica.establishment_status();
     return status.ok();
   };
-  if (!sync_.WaitUntil(is_established, kSyncInterval, stop_token_)) return status;
+  if (!sync_.WaitUntil(is_established, kSyncInterval, stop_token_)) {
+    const absl::Status store_status = mirror_.GetLastStatus();
+    if (absl::StrContains(status.message(), store_status.message())) return status;
+    return absl::UnavailableError(absl::StrCat(status.message(), "; ", store_status.message()));
+  }
   ConfirmLeadership();
   RETURN_IF_ERROR(StartTerm());
 
@@ -101,6 +112,12 @@ absl::Status CatalogLeader::StartTerm() {
   auto [cluster, version] = sync_.Read([](const CatalogReplica& replica, LeaseTime) {
     return std::pair(replica.GetRemainingCluster(), replica.version());
   });
+  for (const auto& [node_id, node] : catalog.nodes) {
+    if (cluster.term() != 0 || node->cluster_id() == 0 || !catalog.IsNodeRunning(node_id)) continue;
+    return absl::UnavailableError(absl::StrCat("etcd and store.uri are empty, but node ", node_id,
+                                               " has the catalog of cluster ",
+                                               FormatClusterId(node->cluster_id())));
+  }
   // Before format 3, the record had no version and was only in etcd.
   if (cluster.term() == 0) cluster = *catalog.cluster;
   if (editor_.GetTerm() == 0 || cluster.term() != editor_.GetTerm()) {
@@ -131,6 +148,12 @@ absl::Status CatalogLeader::UpdateMembers() {
   if (GetCatalogVersion(catalog) != GetCatalogVersion(sync_.GetRecords())) {
     ASSIGN_OR_RETURN(catalog, editor_.Read());
   }
+  if (catalog.cluster->cluster_id() == 0 && mirror_.GetClusterId() != 0) {
+    pb::ClusterRecord cluster = *catalog.cluster;
+    cluster.set_cluster_id(mirror_.GetClusterId());
+    spdlog::info("the cluster id is {}", FormatClusterId(cluster.cluster_id()));
+    return editor_.WriteCluster(catalog.cluster, std::move(cluster));
+  }
   if (IsChangingMembers(*catalog.cluster)) {
     RETURN_IF_ERROR(AcknowledgeChanges());
     pb::ClusterRecord cluster = *catalog.cluster;
@@ -140,11 +163,38 @@ absl::Status CatalogLeader::UpdateMembers() {
   const auto cluster = sync_.Read([&](const CatalogReplica& replica, LeaseTime now) {
     return PlanMemberChange(catalog, replica, eviction_delay_, now);
   });
-  if (!cluster) return absl::OkStatus();
+  if (!cluster) return UpdateDownDurations(catalog);
   RETURN_IF_ERROR(editor_.WriteCluster(catalog.cluster, *cluster));
   spdlog::info("the catalog is replicated on {}",
                FormatNodeIds({cluster->members().begin(), cluster->members().end()}));
   return absl::OkStatus();
+}
+
+void CatalogLeader::UpdateSilentNodes(const Catalog& catalog) {
+  editor_.SetSilentNodes(sync_.Read([&](const CatalogReplica& replica, LeaseTime now) {
+    NodeIdSet node_ids;
+    for (const auto& [node_id, node] : catalog.nodes) {
+      if (replica.IsSilent(node_id, now)) node_ids.insert(node_id);
+    }
+    return node_ids;
+  }));
+}
+
+// The next leader continues from the recorded durations.
+absl::Status CatalogLeader::UpdateDownDurations(const Catalog& catalog) {
+  const Duration elapsed = Clock::now() - down_update_time_;
+  if (elapsed < std::min(eviction_delay_ / 10, kMaxDownUpdateInterval)) return absl::OkStatus();
+  down_update_time_ += elapsed;
+  pb::ClusterRecord cluster = *catalog.cluster;
+  cluster.clear_down_seconds();
+  for (const auto& [node_id, node] : catalog.nodes) {
+    if (catalog.IsNodeAvailable(node_id)) continue;
+    double& down_seconds = (*cluster.mutable_down_seconds())[node_id];
+    if (!catalog.cluster->down_seconds().contains(node_id)) continue;
+    down_seconds = catalog.cluster->down_seconds().at(node_id);
+    if (FromSeconds(down_seconds) < eviction_delay_) down_seconds += ToSeconds(elapsed);
+  }
+  return editor_.WriteCluster(catalog.cluster, std::move(cluster));
 }
 
 absl::StatusOr<Catalog> CatalogLeader::ProbeMembers() {

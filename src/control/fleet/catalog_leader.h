@@ -48,14 +48,19 @@ class CatalogLeader {
   absl::Status StartTerm();
   absl::Status RestoreIndexes();
   absl::Status UpdateMembers();
+  void UpdateSilentNodes(const Catalog& catalog);
+  absl::Status UpdateDownDurations(const Catalog& catalog);
   void ConfirmLeadership();
 
   const Duration eviction_delay_;
+  // Used only by `term_thread_`.
+  TimePoint down_update_time_ = Clock::now();
   CatalogSync sync_;
   CatalogEditor editor_;
   const std::stop_token stop_token_ = editor_.GetStopToken();
   StoreMirror mirror_;
   PeriodicThread confirmation_thread_;
+  PeriodicThread silence_thread_;
   std::jthread term_thread_;
 };
 

@@ -45,12 +45,17 @@ bool HasLoadedEverything(const pb::NodeRecord& node, const pb::IndexRecord& inde
   });
 }
 
+bool IsUnreachable(const pb::NodeRecord& node, const Catalog& catalog) {
+  return catalog.IsNodeRunning(node.id()) && !catalog.IsNodeAvailable(node.id()) &&
+         catalog.silent_nodes.contains(node.id());
+}
+
 v1::NodeState GetNodeState(const pb::NodeRecord& node, const Catalog& catalog, bool has_replicas) {
-  if (!catalog.IsNodeAvailable(node.id())) return v1::NODE_STATE_DOWN;
+  if (!catalog.IsNodeRunning(node.id()) || IsUnreachable(node, catalog)) return v1::NODE_STATE_DOWN;
   if (catalog.IsNodeDraining(node.id())) {
     return has_replicas ? v1::NODE_STATE_DRAINING : v1::NODE_STATE_DRAINED;
   }
-  const bool is_ready = node.catalog_error().empty() && node.degraded_shards().empty() &&
+  const bool is_ready = catalog.IsNodeAvailable(node.id()) && node.degraded_shards().empty() &&
                         std::ranges::all_of(catalog.indexes, [&](const auto& index) {
                           return HasLoadedEverything(node, *index.second);
                         });
@@ -66,6 +71,10 @@ v1::NodeInfo DescribeNode(const pb::NodeRecord& node, const Catalog& catalog) {
   *info.mutable_addresses() = node.addresses();
   info.set_drive_capacity_bytes(node.drive_capacity_bytes());
   *info.mutable_failed_drives() = node.failed_drives();
+  if (IsUnreachable(node, catalog)) {
+    info.add_errors("the node is running, but does not answer the controller at " +
+                    node.addresses().grpc());
+  }
   if (!node.catalog_error().empty()) info.add_errors(node.catalog_error());
   for (const pb::LoadFailure& failure : node.failures()) info.add_errors(failure.error().message());
   for (const auto& [name, index] : catalog.indexes) {

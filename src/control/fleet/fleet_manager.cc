@@ -42,7 +42,8 @@ class EtcdFleetManager final : public FleetManager {
   absl::StatusOr<uint64_t> ReserveVersion(std::string_view index, uint32_t shard_count,
                                           pb::BuildLogEntry build) override {
     RETURN_IF_ERROR(ValidateName("index", index));
-    RETURN_IF_ERROR(leader_.StoreIndexes().status());
+    ASSIGN_OR_RETURN(const Catalog catalog, leader_.StoreIndexes());
+    RETURN_IF_ERROR(catalog.CheckNodesReadFormat(kFormatVersion));
     const auto reserve = [&](pb::IndexRecord& record) {
       record.set_last_reserved_version(record.last_reserved_version() + 1);
       build.set_version(record.last_reserved_version());

@@ -137,13 +137,18 @@ absl::Status DeleteNode(CatalogLeader& leader, const v1::RemoveNodeRequest& requ
   if (request.force()) {
     // The recovery may be waiting for this node.
     ASSIGN_OR_RETURN(const Catalog catalog, editor.ReadUnchecked());
-    if (!catalog.IsNodeAvailable(node_id)) {
-      if (IsListedAsMember(*leader.sync().GetRecords().cluster, node_id)) {
+    const bool is_running = catalog.IsNodeRunning(node_id);
+    const bool is_store_unconfirmed = leader.sync().Read(
+        [](const CatalogReplica& replica, LeaseTime) { return replica.is_store_unconfirmed(); });
+    if (!is_running || (is_store_unconfirmed && catalog.FindNode(node_id)->cluster_id() == 0)) {
+      if (is_store_unconfirmed || IsListedAsMember(*leader.sync().GetRecords().cluster, node_id)) {
         const std::lock_guard lock(lost_members.mutex);
         lost_members.node_ids.insert(node_id);
       }
       leader.sync().Update(
           [&](CatalogReplica& replica, LeaseTime) { replica.MarkNodeLost(node_id); });
+      // A running node has lost only its copy, and is a member again after the recovery.
+      if (is_running) return editor.WaitForRecovery();
     }
   }
   ASSIGN_OR_RETURN(const Catalog catalog, editor.Read());
@@ -153,7 +158,7 @@ absl::Status DeleteNode(CatalogLeader& leader, const v1::RemoveNodeRequest& requ
     const std::lock_guard lock(lost_members.mutex);
     if (!lost_members.node_ids.contains(node_id)) return CreateMissingNodeError(node_id);
   }
-  const bool is_available = catalog.IsNodeAvailable(node_id);
+  const bool is_available = catalog.IsNodeRunning(node_id);
   const bool has_rejoined =
       is_repeated && (is_available || ContainsNode(catalog.cluster->members(), node_id));
   if (has_rejoined) return absl::OkStatus();

@@ -6,6 +6,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "catalog/records.h"
+#include "catalog/replication/membership.h"
 #include "control/fleet/publication.h"
 #include "control/fleet/retention.h"
 #include "util/status_macros.h"
@@ -204,7 +205,9 @@ PlacementNodes Reconciler::CollectNodes(const Catalog& catalog, TimePoint now) {
       if (!ListShardsWithoutSpace(*catalog.FindNode(node_id)).empty()) full_times_[node_id] = now;
       node.is_full = full_times_.contains(node_id) && now - full_times_[node_id] < kFullNodeBackoff;
     } else {
-      const TimePoint down_time = down_times_.try_emplace(node_id, now).first->second;
+      const Duration recorded_duration = GetDownDuration(*catalog.cluster, node_id);
+      const TimePoint down_time =
+          down_times_.try_emplace(node_id, now - recorded_duration).first->second;
       node.is_leaving |= now - down_time >= options_.node_replacement_delay;
     }
   }
@@ -215,6 +218,9 @@ void Reconciler::AdvancePublication(pb::IndexRecord& index, uint64_t version,
                                     const Catalog& catalog, const absl::Status& quorum_status,
                                     PlacementNodes& nodes, PublicationTimer& timer,
                                     TimePoint now) const {
+  const absl::Status format_status =
+      catalog.CheckNodesReadFormat(index.versions().at(version).format_version());
+  if (!format_status.ok()) return RefusePublication(index, version, format_status);
   if (FindPlacements(index, version).empty()) {
     const absl::Status status = PlacePendingVersion(index, version, options_.replica_count, nodes);
     if (absl::IsResourceExhausted(status)) {

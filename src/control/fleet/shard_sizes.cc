@@ -2,25 +2,40 @@
 
 #include <algorithm>
 
+#include "catalog/records.h"
+#include "catalog/replication/membership.h"
+#include "control/fleet/placement.h"
+
 namespace flashvec {
 
 ShardSizes ComputeShardSizes(const FleetOptions& options, const Catalog& catalog) {
-  uint32_t node_count = 0;
-  uint64_t capacity_bytes = 0;
+  PlacementNodes nodes;
   for (const auto& [node_id, node] : catalog.nodes) {
-    // A node that is down now will probably be back while the version is served.
-    if (catalog.IsNodeDraining(node_id)) continue;
-    ++node_count;
-    capacity_bytes += node->drive_capacity_bytes();
+    // A member that went down only recently will probably be back while the version is served.
+    const bool may_return =
+        ContainsNode(catalog.cluster->members(), node_id) &&
+        GetDownDuration(*catalog.cluster, node_id) < options.node_replacement_delay;
+    const bool is_available = catalog.IsNodeAvailable(node_id);
+    if (catalog.IsNodeDraining(node_id) || (!is_available && !may_return)) continue;
+    nodes[node_id] = {.is_available = is_available, .capacity_bytes = node->drive_capacity_bytes()};
   }
-  uint64_t free_bytes = capacity_bytes;
-  for (const auto& [name, index] : catalog.indexes) {
-    for (const auto& [shard_id, placement] : index->placements()) {
-      free_bytes -= std::min(free_bytes, placement.list_bytes() * placement.nodes().size());
-    }
+  for (const auto& [name, index] : catalog.indexes) AddReplicaBytes(*index, nodes);
+  // Without a majority, nothing is published until the others return.
+  const bool has_majority = HasQuorum(*catalog.cluster, Quorum::kWrite, [&](const std::string& id) {
+    return catalog.IsNodeAvailable(id);
+  });
+  uint64_t capacity_bytes = 0;
+  uint64_t free_bytes = 0;
+  for (auto& [node_id, node] : nodes) {
+    node.is_available |= !has_majority;
+    if (!node.is_available) continue;
+    capacity_bytes += node.capacity_bytes;
+    free_bytes += node.capacity_bytes - std::min(node.capacity_bytes, node.assigned_bytes);
   }
+  const uint32_t node_count = nodes.size();
   // A publication holds three versions, and the fourth quarter is for failures and hot shards.
-  const uint64_t version_bytes = std::min(capacity_bytes / 4, free_bytes / 2);
+  const uint64_t version_bytes = std::min(
+      {capacity_bytes / 4, free_bytes / 2, node_count * ComputeMaxReplicaBytes(nodes, node_count)});
   return {.shard_count = node_count <= options.replica_count
                              ? 1
                              : node_count * std::max(options.shards_per_node, 1U),

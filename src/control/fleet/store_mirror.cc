@@ -5,6 +5,8 @@
 #include <absl/strings/str_cat.h>
 #include <spdlog/spdlog.h>
 
+#include "storage/objects/object_store.h"
+#include "util/random_id.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -21,6 +23,7 @@ StoreMirror::StoreMirror(CatalogSync& sync, ObjectStore& store)
           {
             const std::lock_guard lock(mutex_);
             last_status_ = status;
+            if (!status.ok()) stored_version_.reset();
             version_stored_.NotifyAll();
           }
           if (!status.ok() && SleepUnlessStopped(kRetryInterval, stop_token)) {
@@ -30,22 +33,37 @@ StoreMirror::StoreMirror(CatalogSync& sync, ObjectStore& store)
       }) {}
 
 absl::Status StoreMirror::MirrorNextChange(const std::stop_token& stop_token) {
-  CatalogRecords records;
+  CatalogVersion version;
   if (stored_version_) {
     const auto has_changed = [this](const CatalogReplica& replica, LeaseTime) {
-      return replica.version() != stored_version_;
+      return replica.is_established() && replica.version() != stored_version_;
     };
     if (!sync_.WaitUntil(has_changed, kRetryInterval, stop_token)) return absl::OkStatus();
-    records = sync_.GetRecords();
+    if (cluster_id_ == 0) RETURN_IF_ERROR(ClaimStore());
+    const CatalogRecords records = sync_.GetRecords();
+    version = GetCatalogVersion(records);
     RETURN_IF_ERROR(WriteStoredCatalog(store_, records, *stored_version_));
   } else {
-    ASSIGN_OR_RETURN(const StoredCatalog catalog, ReadStoredCatalog(store_));
-    sync_.Update([&](CatalogReplica& replica, LeaseTime) { replica.MergeStoredCatalog(catalog); });
-    records = catalog.records;
+    ASSIGN_OR_RETURN(version, sync_.MergeStore(store_, stop_token));
   }
   const std::lock_guard lock(mutex_);
-  stored_version_ = GetCatalogVersion(records);
+  stored_version_ = std::move(version);
   return absl::OkStatus();
+}
+
+absl::Status StoreMirror::ClaimStore() {
+  ASSIGN_OR_RETURN(uint64_t cluster_id, store_.ReadClusterId());
+  if (cluster_id == 0) {
+    cluster_id = GenerateRandomId() | 1;
+    RETURN_IF_ERROR(store_.WriteClusterId(cluster_id));
+  }
+  cluster_id_ = cluster_id;
+  return absl::OkStatus();
+}
+
+absl::Status StoreMirror::GetLastStatus() {
+  const std::lock_guard lock(mutex_);
+  return last_status_;
 }
 
 absl::Status StoreMirror::WaitUntilStored(const CatalogVersion& version, TimePoint deadline,

@@ -1,6 +1,8 @@
 // Keeps the object store's copy of the catalog as new as the leader's replica.
 #pragma once
 
+#include <atomic>
+#include <cstdint>
 #include <mutex>
 #include <optional>
 #include <stop_token>
@@ -12,8 +14,8 @@
 
 namespace flashvec {
 
-// A background thread merges the stored catalog into the replica once, and then writes every
-// change of the replica. Thread-safe.
+// A background thread merges the stored catalog into the replica, at first and after an error, and
+// writes every change of the established replica. Thread-safe.
 class StoreMirror {
  public:
   // The arguments must outlive the object.
@@ -23,11 +25,19 @@ class StoreMirror {
   absl::Status WaitUntilStored(const CatalogVersion& version, TimePoint deadline,
                                const std::stop_token& stop_token);
 
+  // The store's owner, or 0 before the first write. A store without one gets a new id.
+  uint64_t GetClusterId() const { return cluster_id_; }
+  // The result of the last access to the store.
+  absl::Status GetLastStatus();
+
  private:
+  absl::Status ClaimStore();
   absl::Status MirrorNextChange(const std::stop_token& stop_token);
 
   CatalogSync& sync_;
   ObjectStore& store_;
+
+  std::atomic<uint64_t> cluster_id_ = 0;
 
   std::mutex mutex_;
   SteadyConditionVariable version_stored_;

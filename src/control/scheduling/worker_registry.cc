@@ -18,7 +18,7 @@ constexpr std::chrono::minutes kDownWorkerRetention(5);
 v1::WorkerState GetState(const WorkerRegistry::Entry& entry, uint32_t attempt_count,
                          TimePoint now) {
   if (now >= entry.down_time) return v1::WORKER_STATE_DOWN;
-  if (now < entry.quarantine_end_time) return v1::WORKER_STATE_QUARANTINED;
+  if (entry.refuses_tasks || now < entry.quarantine_end_time) return v1::WORKER_STATE_QUARANTINED;
   return attempt_count > 0 ? v1::WORKER_STATE_BUSY : v1::WORKER_STATE_IDLE;
 }
 
@@ -28,11 +28,13 @@ void WorkerRegistry::RecordContact(const pb::WorkerIdentity& worker, TimePoint n
   const auto [position, is_new] = entries_.try_emplace(worker.session_id());
   Entry& entry = position->second;
   entry.down_time = now + options_.task_lease;
+  entry.refuses_tasks = !worker.error().empty();
+  if (entry.refuses_tasks) entry.info.set_last_error(worker.error());
+  entry.thread_count = entry.refuses_tasks ? 0 : worker.thread_count();
   if (!is_new) return;
   entry.info.set_id(worker.id());
   entry.info.set_host(worker.host());
   entry.info.set_pid(worker.pid());
-  entry.thread_count = worker.thread_count();
 }
 
 void WorkerRegistry::RecordDisconnect(uint64_t session_id, TimePoint now) {
@@ -70,7 +72,7 @@ void WorkerRegistry::ClearFailures() {
 bool WorkerRegistry::HasHealthyWorker(TimePoint now) const {
   return std::ranges::any_of(entries_, [&](const auto& session_and_entry) {
     const Entry& entry = session_and_entry.second;
-    return now < entry.down_time && now >= entry.quarantine_end_time &&
+    return now < entry.down_time && now >= entry.quarantine_end_time && !entry.refuses_tasks &&
            entry.consecutive_failure_count == 0;
   });
 }

@@ -20,6 +20,8 @@ class WorkerRegistry {
   struct Entry {
     v1::WorkerInfo info;
     uint32_t thread_count = 0;
+    // See WorkerIdentity.error.
+    bool refuses_tasks = false;
     TimePoint down_time;
     TimePoint quarantine_end_time;
     uint32_t consecutive_failure_count = 0;

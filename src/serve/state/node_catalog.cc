@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "serve/state/retry_state.h"
+#include "storage/objects/object_store.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 
@@ -27,6 +28,7 @@ NodeCatalog::NodeCatalog(const pb::NodeRecord& identity, std::filesystem::path s
       disk_thread_(std::bind_front(&NodeCatalog::SaveInstalledRecords, this)) {}
 
 void NodeCatalog::ObserveReplica(const CatalogReplica& replica) {
+  store_.RequireClusterId(replica.cluster_id());
   const std::lock_guard lock(mutex_);
   if (std::exchange(latest_generation_, replica.generation()) != replica.generation() ||
       latest_.establishment_status != replica.establishment_status()) {
@@ -72,10 +74,8 @@ void NodeCatalog::ReadStoreUntilEstablished(const std::stop_token& stop_token) {
   };
   RetryState retry;
   do {
-    const absl::StatusOr<StoredCatalog> catalog = ReadStoredCatalog(store_);
-    retry.RecordAttempt(AddContext(catalog.status(), "cannot read the catalog"), Clock::now());
-    if (!catalog.ok()) continue;
-    sync_.Update([&](CatalogReplica& replica, LeaseTime) { replica.MergeStoredCatalog(*catalog); });
+    const absl::Status status = sync_.MergeStore(store_, stop_token).status();
+    retry.RecordAttempt(AddContext(status, "cannot read the catalog"), Clock::now());
   } while (!sync_.WaitUntil(is_established, kRetryInterval, stop_token) &&
            !stop_token.stop_requested());
 }

@@ -19,6 +19,7 @@
 #include "serve/state/node_catalog.h"
 #include "serve/state/node_registration.h"
 #include "serve/state/view_builder.h"
+#include "storage/objects/version_files.h"
 #include "util/name.h"
 #include "util/periodic_thread.h"
 #include "util/random_id.h"
@@ -41,6 +42,7 @@ pb::NodeRecord CreateIdentity(const NodeStateOptions& options) {
   record.set_id(options.node_id);
   record.set_zone(options.zone);
   record.set_pid(getpid());
+  record.set_max_format_version(kFormatVersion);
   record.set_incarnation(GenerateRandomId());
   *record.mutable_addresses() = options.addresses;
   return record;
@@ -131,8 +133,13 @@ class CatalogNodeState final : public NodeState {
 
  private:
   void AcceptCatalog(const Catalog& catalog) {
+    absl::Status status;
     node_catalog_.sync().Update(
-        [&](CatalogReplica& replica, LeaseTime) { replica.MergeEtcdRecords(catalog); });
+        [&](CatalogReplica& replica, LeaseTime) { status = replica.MergeEtcdRecords(catalog); });
+    if (std::exchange(etcd_status_, status) != status && !status.ok()) {
+      spdlog::error("ignoring the catalog in etcd: {}", status.message());
+    }
+    if (!status.ok()) return;
     auto copy = std::make_shared<const Catalog>(catalog);
     const std::lock_guard lock(mutex_);
     latest_catalog_.swap(copy);
@@ -170,6 +177,7 @@ class CatalogNodeState final : public NodeState {
       node_catalog_.MarkInstalled(snapshot);
     }
     node_catalog_.sync().SetPeers(catalog_);
+    record.set_cluster_id(GetClusterId(snapshot.records));
     record.set_catalog_error(catalog_status.message());
     if (std::exchange(catalog_status_, catalog_status) != catalog_status) {
       spdlog::info(
@@ -257,6 +265,8 @@ class CatalogNodeState final : public NodeState {
   // Used only by `refresh_thread_`.
   Catalog catalog_;
   absl::Status catalog_status_;
+  // Used only by `watcher_`.
+  absl::Status etcd_status_;
   // Used only by `drive_monitor_thread_`.
   DriveMonitor drive_monitor_;
   // When `view_` was installed.

@@ -6,7 +6,7 @@
 namespace flashvec {
 
 BuiltVersion::BuiltVersion() {
-  store = ObjectStore::Open({.uri = directory.path() / "store"}).value();
+  store = ObjectStore::Open({.uri = directory.path() / "store", .create_directory = true}).value();
   pb::BuildSpec spec = WriteBuildInput(directory.path(), kL2, vectors);
   spec.set_shard_count(kShardCount);
   spec.set_partition_vector_count(500);

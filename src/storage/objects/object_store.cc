@@ -6,9 +6,12 @@
 #include <utility>
 
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
+#include <arrow/buffer.h>
 #include <arrow/filesystem/filesystem.h>
 #include <arrow/filesystem/localfs.h>
 #include <arrow/io/interfaces.h>
@@ -23,6 +26,9 @@ namespace flashvec {
 namespace {
 
 constexpr std::string_view kS3Scheme = "s3://";
+constexpr std::string_view kClusterIdKey = "cluster-id";
+// 16 hexadecimal digits, and any white space that an editor has added.
+constexpr int64_t kMaxClusterIdBytes = 64;
 
 absl::Status ValidateKey(std::string_view key) {
   for (const std::string_view component : absl::StrSplit(key, '/')) {
@@ -94,8 +100,34 @@ class ArrowStore : public ObjectStore {
       if (!info.IsFile()) continue;
       objects.push_back({info.path().substr(root_.size() + 1), static_cast<uint64_t>(info.size())});
     }
+    RETURN_IF_ERROR(objects.empty() ? VerifyClusterId() : CheckOwnership());
     std::ranges::sort(objects, {}, &ObjectInfo::key);
     return objects;
+  }
+
+  absl::StatusOr<uint64_t> ReadClusterId() override {
+    if (std::error_code error; !is_remote() && !std::filesystem::is_directory(root_, error)) {
+      return absl::UnavailableError(
+          absl::StrCat("the directory ", root_,
+                       " of store.uri is missing; mount it, or create it for a new cluster"));
+    }
+    const auto info = filesystem_->GetFileInfo(absl::StrCat(root_, "/", kClusterIdKey));
+    RETURN_IF_ERROR(ToUnavailable(info.status()));
+    if (!info->IsFile()) return 0;
+    const auto file = filesystem_->OpenInputFile(*info);
+    RETURN_IF_ERROR(ToUnavailable(file.status()));
+    const auto text = (*file)->Read(kMaxClusterIdBytes);
+    RETURN_IF_ERROR(ToUnavailable(text.status()));
+    uint64_t cluster_id = 0;
+    if (absl::SimpleHexAtoi((*text)->ToString(), &cluster_id)) return cluster_id;
+    return absl::UnavailableError(absl::StrCat("the object ", kClusterIdKey, " of store.uri ",
+                                               root_, " is not a hexadecimal number; delete it"));
+  }
+
+  // A share can be unmounted at any time, while a bucket would cost two requests for each check.
+  absl::Status CheckOwnership() override {
+    if (is_remote() && verified_cluster_id_ == required_cluster_id()) return absl::OkStatus();
+    return VerifyClusterId();
   }
 
   absl::StatusOr<InputFile> ResolveInput(std::string_view uri) override {
@@ -119,12 +151,35 @@ class ArrowStore : public ObjectStore {
     return absl::StrCat(root_, "/", key);
   }
 
+  absl::StatusOr<std::string> GetWritablePath(std::string_view key) {
+    RETURN_IF_ERROR(CheckOwnership());
+    return GetPath(key);
+  }
+
  private:
-  absl::StatusOr<uint64_t> GetSize(std::string_view key) const {
+  absl::Status VerifyClusterId() {
+    const uint64_t required_id = required_cluster_id();
+    if (required_id == 0 && is_remote()) return absl::OkStatus();
+    ASSIGN_OR_RETURN(const uint64_t cluster_id, ReadClusterId());
+    verified_cluster_id_ = cluster_id;
+    if (required_id == 0 || cluster_id == required_id) return absl::OkStatus();
+    if (cluster_id != 0) {
+      return absl::UnavailableError(
+          absl::StrFormat("store.uri %s belongs to cluster %s, not to this cluster %s", root_,
+                          FormatClusterId(cluster_id), FormatClusterId(required_id)));
+    }
+    return absl::UnavailableError(absl::StrFormat(
+        "store.uri %s has no object %s, so it is unmounted or not this cluster's store; if it "
+        "replaces that store, create the object with the text %s",
+        root_, kClusterIdKey, FormatClusterId(required_id)));
+  }
+
+  absl::StatusOr<uint64_t> GetSize(std::string_view key) {
     ASSIGN_OR_RETURN(const std::string path, GetPath(key));
     const auto info = filesystem_->GetFileInfo(path);
     RETURN_IF_ERROR(ToUnavailable(info.status()));
     if (!info->IsFile()) {
+      RETURN_IF_ERROR(VerifyClusterId());
       return absl::NotFoundError(absl::StrCat("object ", key, " does not exist"));
     }
     return info->size();
@@ -134,6 +189,7 @@ class ArrowStore : public ObjectStore {
   const std::string root_;
   // For inputs. An error unless S3 is configured.
   const absl::StatusOr<std::shared_ptr<arrow::fs::FileSystem>> s3_filesystem_;
+  std::atomic<uint64_t> verified_cluster_id_ = 0;
 };
 
 class DirectoryStore final : public ArrowStore {
@@ -141,21 +197,13 @@ class DirectoryStore final : public ArrowStore {
   using ArrowStore::ArrowStore;
 
   absl::StatusOr<std::unique_ptr<ObjectWriter>> Create(std::string_view key) override {
-    ASSIGN_OR_RETURN(const std::string path, GetPath(key));
+    ASSIGN_OR_RETURN(const std::string path, GetWritablePath(key));
     return CreateDurableFile(root(), path);
-  }
-
-  // A store whose directory is gone must not look empty, as if it had no catalog backup.
-  absl::StatusOr<std::vector<ObjectInfo>> List(std::string_view prefix) override {
-    if (std::error_code error; !std::filesystem::is_directory(root(), error)) {
-      return absl::UnavailableError(absl::StrCat("object store directory ", root(), " is missing"));
-    }
-    return ArrowStore::List(prefix);
   }
 
   // Also removes the directories that become empty, since a build leaves one for each attempt.
   absl::Status Delete(std::string_view key) override {
-    ASSIGN_OR_RETURN(const std::string path, GetPath(key));
+    ASSIGN_OR_RETURN(const std::string path, GetWritablePath(key));
     RETURN_IF_ERROR(IgnoreIfMissing(filesystem().DeleteFile(path), path));
     std::filesystem::path directory = std::filesystem::path(path).parent_path();
     std::error_code not_empty;
@@ -166,7 +214,7 @@ class DirectoryStore final : public ArrowStore {
   }
 
   absl::Status DeleteAll(std::string_view prefix) override {
-    ASSIGN_OR_RETURN(const std::string path, GetPath(prefix));
+    ASSIGN_OR_RETURN(const std::string path, GetWritablePath(prefix));
     return IgnoreIfMissing(filesystem().DeleteDir(path), path);
   }
 
@@ -219,19 +267,19 @@ class S3Store final : public ArrowStore {
         max_object_bytes_(max_object_bytes) {}
 
   absl::StatusOr<std::unique_ptr<ObjectWriter>> Create(std::string_view key) override {
-    ASSIGN_OR_RETURN(const std::string path, GetPath(key));
+    ASSIGN_OR_RETURN(const std::string path, GetWritablePath(key));
     auto stream = filesystem().OpenOutputStream(path);
     RETURN_IF_ERROR(ToUnavailable(stream.status()));
     return std::make_unique<S3ObjectWriter>(*std::move(stream), max_object_bytes_);
   }
 
   absl::Status DeleteAll(std::string_view prefix) override {
-    ASSIGN_OR_RETURN(const std::string path, GetPath(prefix));
+    ASSIGN_OR_RETURN(const std::string path, GetWritablePath(prefix));
     return deleter_.DeletePrefix(path);
   }
 
   absl::Status Delete(std::string_view key) override {
-    ASSIGN_OR_RETURN(const std::string path, GetPath(key));
+    ASSIGN_OR_RETURN(const std::string path, GetWritablePath(key));
     return deleter_.DeleteObject(path);
   }
 
@@ -258,11 +306,13 @@ absl::StatusOr<std::shared_ptr<ObjectStore>> ObjectStore::Open(const ObjectStore
         absl::StrCat("object store URI '", uri, "' is neither a directory nor an s3:// URI"));
   }
   std::error_code error;
-  std::filesystem::create_directories(uri, error);
-  const std::filesystem::path root = error ? "" : std::filesystem::canonical(uri, error);
+  if (options.create_directory) std::filesystem::create_directories(uri, error);
+  std::filesystem::path root = std::filesystem::absolute(uri);
+  if (!error) root = std::filesystem::weakly_canonical(root, error);
+  if (!root.has_filename()) root = root.parent_path();
   if (error) {
     return absl::UnavailableError(
-        absl::StrCat("cannot create object store directory ", uri, ": ", error.message()));
+        absl::StrCat("cannot open object store directory ", uri, ": ", error.message()));
   }
   return std::make_shared<DirectoryStore>(std::make_shared<arrow::fs::LocalFileSystem>(), root,
                                           std::move(s3_filesystem));
@@ -273,5 +323,15 @@ absl::Status ObjectStore::Write(std::string_view key, std::string_view bytes) {
   RETURN_IF_ERROR(writer->Append(bytes));
   return writer->Commit();
 }
+
+absl::Status ObjectStore::WriteClusterId(uint64_t cluster_id) {
+  return Write(kClusterIdKey, FormatClusterId(cluster_id) + "\n");
+}
+
+void ObjectStore::RequireClusterId(uint64_t cluster_id) {
+  if (cluster_id != 0) required_cluster_id_ = cluster_id;
+}
+
+std::string FormatClusterId(uint64_t cluster_id) { return absl::StrFormat("%016x", cluster_id); }
 
 }  // namespace flashvec

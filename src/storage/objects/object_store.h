@@ -1,6 +1,7 @@
 // The shared store of build outputs and published versions: a directory or an S3 bucket.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <limits>
 #include <memory>
@@ -47,9 +48,11 @@ struct S3Options {
 };
 
 struct ObjectStoreOptions {
-  // A directory, which is created if missing, or s3://bucket[/prefix] of an existing bucket.
+  // A directory, or s3://bucket[/prefix] of an existing bucket.
   std::string uri;
   S3Options s3;
+  // Only for a store that is known to be new: a missing directory may be an unmounted share.
+  bool create_directory = false;
 };
 
 struct ObjectInfo {
@@ -109,6 +112,22 @@ class ObjectStore {
 
   // Create, Append and Commit.
   absl::Status Write(std::string_view key, std::string_view bytes);
+
+  // The object `cluster-id` names the cluster that owns the store. Reading returns 0 without it.
+  virtual absl::StatusOr<uint64_t> ReadClusterId() { return 0; }
+  absl::Status WriteClusterId(uint64_t cluster_id);
+
+  // From now on, a store that `cluster_id` does not own is UNAVAILABLE: nothing is written or
+  // deleted, and no object is reported missing. 0 has no effect.
+  void RequireClusterId(uint64_t cluster_id);
+  uint64_t required_cluster_id() const { return required_cluster_id_; }
+  // Returns that error, which names the setting, also for a missing directory.
+  virtual absl::Status CheckOwnership() { return absl::OkStatus(); }
+
+ private:
+  std::atomic<uint64_t> required_cluster_id_ = 0;
 };
+
+std::string FormatClusterId(uint64_t cluster_id);
 
 }  // namespace flashvec

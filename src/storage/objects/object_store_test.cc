@@ -37,9 +37,10 @@ class ObjectStoreTest : public ::testing::TestWithParam<std::string> {
   static void TearDownTestSuite() { minio.reset(); }
 
   void SetUp() override {
-    const ObjectStoreOptions options = GetParam() == "s3"
-                                           ? minio->GetStoreOptions(directory_.path().filename())
-                                           : ObjectStoreOptions{.uri = directory_.path() / "store"};
+    const ObjectStoreOptions options =
+        GetParam() == "s3"
+            ? minio->GetStoreOptions(directory_.path().filename())
+            : ObjectStoreOptions{.uri = directory_.path() / "store", .create_directory = true};
     ASSERT_OK_AND_ASSIGN(store_, ObjectStore::Open(options));
   }
 
@@ -143,7 +144,8 @@ TEST(ObjectStoreOptionsTest, NamesWhatIsMissing) {
 
 TEST(DirectoryStoreTest, AMissingDirectoryIsNotAnEmptyStore) {
   const TemporaryDirectory directory;
-  ASSERT_OK_AND_ASSIGN(const auto store, ObjectStore::Open({.uri = directory.path() / "store"}));
+  ASSERT_OK_AND_ASSIGN(const auto store, ObjectStore::Open({.uri = directory.path() / "store",
+                                                            .create_directory = true}));
   std::filesystem::remove(directory.path() / "store");
   EXPECT_THAT(store->List("catalog"), IsError(StatusCode::kUnavailable, "is missing"));
 }

@@ -1,0 +1,100 @@
+#include "catalog/replication/catalog_replica.h"
+
+#include <memory>
+
+#include <gtest/gtest.h>
+
+#include "util/testing/status_assertions.h"
+
+namespace flashvec {
+namespace {
+
+constexpr auto kFailedPrecondition = absl::StatusCode::kFailedPrecondition;
+constexpr uint64_t kNoId = 0;
+constexpr uint64_t kOwnId = 1;
+constexpr uint64_t kForeignId = 2;
+constexpr uint64_t kLeaderIncarnation = 10;
+constexpr uint64_t kNodeIncarnation = 11;
+
+// A cluster of the node "a", with one index.
+CatalogRecords CreateRecords(uint64_t cluster_id, uint64_t term) {
+  pb::CatalogRecords message;
+  message.mutable_cluster()->set_cluster_id(cluster_id);
+  message.mutable_cluster()->set_term(term);
+  message.mutable_cluster()->add_members("a");
+  pb::IndexRecord& index = *message.add_indexes();
+  index.set_name("items");
+  index.set_cluster_id(cluster_id);
+  index.set_term(term);
+  return DecodeRecords(message);
+}
+
+class ClusterIdentityTest : public ::testing::Test {
+ protected:
+  pb::SyncMessage CreateResponseOfNode(const CatalogRecords& disk_copy) {
+    const CatalogReplica node("a", kNodeIncarnation, disk_copy, now_);
+    return node.CreateResponse(leader_.CreateRequest("a", kNodeIncarnation, now_), now_);
+  }
+
+  LeaseTime now_;
+  CatalogReplica leader_{kLeaderId, kLeaderIncarnation, std::nullopt, now_};
+};
+
+TEST_F(ClusterIdentityTest, NewerCopiesOfAnotherClusterAreRefusedWithOrWithoutAnId) {
+  ASSERT_OK(leader_.MergeEtcdRecords(CreateRecords(kOwnId, 5)));
+  const CatalogVersion version = leader_.version();
+  for (const uint64_t cluster_id : {kForeignId, kNoId}) {
+    const CatalogRecords foreign = CreateRecords(cluster_id, 9);
+    EXPECT_THAT(leader_.MergeEtcdRecords(foreign), IsError(kFailedPrecondition, "etcd.endpoints"));
+    EXPECT_THAT(leader_.MergeStoredCatalog({foreign}), IsError(kFailedPrecondition, "store.uri"));
+    EXPECT_THAT(leader_.ReceiveMessage(CreateResponseOfNode(foreign), now_),
+                IsError(kFailedPrecondition, "the sender"));
+  }
+  EXPECT_EQ(leader_.version(), version);
+}
+
+TEST_F(ClusterIdentityTest, CopiesFromBeforeTheAssignmentOfTheIdAreAccepted) {
+  CatalogReplica node("a", kNodeIncarnation, CreateRecords(kNoId, 4), now_);
+  EXPECT_OK(node.MergeEtcdRecords(CreateRecords(kOwnId, 5)));
+  EXPECT_OK(node.MergeEtcdRecords(CreateRecords(kNoId, 3)));
+  EXPECT_OK(node.MergeEtcdRecords({}));
+  EXPECT_EQ(node.cluster_id(), kOwnId);
+}
+
+TEST_F(ClusterIdentityTest, ANodeOfAnEarlierReleaseRestoresTheIdAfterTheLossOfEtcd) {
+  ASSERT_OK(leader_.MergeEtcdRecords({}));
+  ASSERT_OK(leader_.SetStoreClusterId(kOwnId));
+  pb::SyncMessage response = CreateResponseOfNode(CreateRecords(kOwnId, 5));
+  response.clear_cluster_id();
+  EXPECT_OK(leader_.ReceiveMessage(response, now_));
+  EXPECT_EQ(leader_.cluster_id(), kOwnId);
+}
+
+TEST_F(ClusterIdentityTest, WithoutAnIdInEtcdTheStoreAndANodeMustAgree) {
+  const CatalogRecords own = CreateRecords(kOwnId, 5);
+  ASSERT_OK(leader_.MergeEtcdRecords(CreateRecords(kNoId, 3)));
+  ASSERT_OK(leader_.SetStoreClusterId(kOwnId));
+  EXPECT_THAT(leader_.MergeStoredCatalog({own}), IsError(kFailedPrecondition, "remove-node"));
+  now_ += 2 * kEstablishmentGracePeriod;
+  EXPECT_FALSE(
+      leader_.ReceiveMessage(CreateResponseOfNode(CreateRecords(kForeignId, 9)), now_).ok());
+  leader_.UpdateEstablishment(now_);
+  EXPECT_FALSE(leader_.is_established());
+
+  EXPECT_OK(leader_.ReceiveMessage(CreateResponseOfNode(own), now_));
+  EXPECT_OK(leader_.MergeStoredCatalog({own}));
+  leader_.UpdateEstablishment(now_);
+  EXPECT_OK(leader_.establishment_status());
+  EXPECT_EQ(leader_.version(), GetCatalogVersion(own));
+}
+
+TEST_F(ClusterIdentityTest, TheNodesRestoreTheIdWithoutEtcdAndTheStore) {
+  ASSERT_OK(leader_.MergeEtcdRecords({}));
+  now_ += kEstablishmentGracePeriod;
+  EXPECT_OK(leader_.ReceiveMessage(CreateResponseOfNode(CreateRecords(kOwnId, 5)), now_));
+  leader_.UpdateEstablishment(now_);
+  EXPECT_OK(leader_.establishment_status());
+}
+
+}  // namespace
+}  // namespace flashvec

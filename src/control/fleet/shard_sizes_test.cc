@@ -1,0 +1,78 @@
+#include "control/fleet/shard_sizes.h"
+
+#include <memory>
+#include <string>
+
+#include <gtest/gtest.h>
+
+#include "storage/objects/version_files.h"
+#include "util/testing/status_assertions.h"
+
+namespace flashvec {
+namespace {
+
+constexpr uint64_t kCapacityBytes = 1000;
+constexpr uint64_t kShardId = 1;
+
+// Four available nodes.
+class NodeAvailabilityTest : public ::testing::Test {
+ protected:
+  NodeAvailabilityTest() {
+    catalog_.cluster.record = cluster_;
+    for (const char* node_id : {"a", "b", "c", "d"}) {
+      AddRunningNode(node_id);
+      cluster_->add_members(node_id);
+    }
+  }
+
+  pb::NodeRecord& AddRunningNode(const std::string& node_id) {
+    const auto node = std::make_shared<pb::NodeRecord>();
+    node->set_id(node_id);
+    node->set_max_format_version(kFormatVersion);
+    node->set_drive_capacity_bytes(kCapacityBytes);
+    node->add_loaded_items(kShardId);
+    catalog_.nodes[node_id].record = node;
+    catalog_.leased_nodes.insert(node_id);
+    return *node;
+  }
+
+  uint64_t ComputeVersionBytes() const {
+    return ComputeShardSizes(options_, catalog_).max_overlapping_bytes * options_.replica_count;
+  }
+
+  const FleetOptions options_;
+  const std::shared_ptr<pb::ClusterRecord> cluster_ = std::make_shared<pb::ClusterRecord>();
+  Catalog catalog_;
+};
+
+TEST_F(NodeAvailabilityTest, AReplicaIsReadyOnlyOnAReachableMemberWithAServingLease) {
+  AddRunningNode("removed");
+  AddRunningNode("b").set_catalog_error("no lease");
+  catalog_.silent_nodes.insert("c");
+  EXPECT_TRUE(catalog_.IsReplicaReady("a", kShardId));
+  for (const char* node_id : {"removed", "b", "c"}) {
+    EXPECT_FALSE(catalog_.IsReplicaReady(node_id, kShardId)) << node_id;
+  }
+}
+
+TEST_F(NodeAvailabilityTest, ANodeOfFormat2ServesWithoutBeingAMemberAndBlocksNewerFormats) {
+  AddRunningNode("a").clear_max_format_version();
+  EXPECT_OK(catalog_.CheckNodesReadFormat(3));
+  AddRunningNode("old").clear_max_format_version();
+  EXPECT_TRUE(catalog_.IsReplicaReady("old", kShardId));
+  EXPECT_OK(catalog_.CheckNodesReadFormat(2));
+  EXPECT_THAT(catalog_.CheckNodesReadFormat(3),
+              IsError(absl::StatusCode::kFailedPrecondition, "upgrade old first"));
+}
+
+TEST_F(NodeAvailabilityTest, SizesOmitTheSpaceOfDownNodesAndLaterTheNodes) {
+  EXPECT_EQ(ComputeVersionBytes(), kCapacityBytes);
+  catalog_.leased_nodes.erase("d");
+  EXPECT_EQ(ComputeVersionBytes(), 3 * kCapacityBytes / 4);
+  EXPECT_EQ(ComputeShardSizes(options_, catalog_).node_count, 4);
+  (*cluster_->mutable_down_seconds())["d"] = ToSeconds(options_.node_replacement_delay);
+  EXPECT_EQ(ComputeShardSizes(options_, catalog_).node_count, 3);
+}
+
+}  // namespace
+}  // namespace flashvec

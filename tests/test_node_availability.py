@@ -1,0 +1,93 @@
+"""Replicas, build sizes and leadership count only the processes that can do their part."""
+
+import contextlib
+import signal
+
+import pytest
+
+import flashvec
+from harness import generate_dataset, wait_until
+from harness.served_index import ServedIndex
+from serving_faults.proxied_cluster import ProxiedCluster
+
+SETTINGS = {"node.lease_ttl_s": 2, "controller.leader_ttl_s": 2}
+OPTIONS = {"workers": 1, "drives_per_node": 1}
+
+
+@pytest.fixture(scope="module")
+def dataset(tmp_path_factory):
+    return generate_dataset(tmp_path_factory.mktemp("dataset"), 4000, dimension=16)
+
+
+def list_assigned_nodes(index):
+    return {name for shard in index.get_served_shards() for name in shard.assigned_nodes}
+
+
+def test_added_nodes_that_cannot_be_reached_get_no_replica(start_cluster, dataset):
+    cluster = start_cluster(nodes=3, settings=SETTINGS, **OPTIONS)
+    index = ServedIndex(cluster, dataset)
+    index.build_version()
+    added_nodes = ["node3", "node4", "node5"]
+    cluster.start(nodes=6, only=["node0"])
+    for name in added_nodes:
+        # The nodes listen only on 127.0.0.1.
+        path = cluster.directory / name / "config.toml"
+        path.write_text(path.read_text().replace("[node]", "[node]\nadvertised_host = '127.0.0.2'"))
+    cluster.restart(*added_nodes, wait=False)
+    wait_until(lambda: len(index.admin.get_status().nodes) == 6)
+
+    version = index.build_version()
+    assert list_assigned_nodes(index) == {"node0", "node1", "node2"}
+    assert index.check_queries("node0") == version
+    index.wait_for_node_state("node3", "DOWN")
+    assert "does not answer the controller at 127.0.0.2" in index.get_node("node3").errors[0]
+
+
+def test_replaced_node_restores_the_majority_when_it_returns(start_cluster, dataset):
+    settings = SETTINGS | {"controller.node_replacement_delay_s": 8}
+    cluster = start_cluster(nodes=3, settings=settings, **OPTIONS)
+    index = ServedIndex(cluster, dataset)
+    index.build_version()
+    cluster.kill("node2")
+    wait_until(lambda: "node2" not in list_assigned_nodes(index))
+    index.admin.deny_ids(index.name, [0])
+    cluster.kill("node1")
+    cluster.restart("node2")
+    index.admin.deny_ids(index.name, [1])
+    assert index.check_queries("node2") == 1
+
+
+def test_replacement_delay_continues_across_changes_of_leader(start_cluster, dataset):
+    settings = SETTINGS | {"controller.node_replacement_delay_s": 10}
+    cluster = start_cluster(nodes=3, settings=settings, **OPTIONS)
+    index = ServedIndex(cluster, dataset)
+    index.build_version()
+    cluster.kill("node2")
+
+    def is_replaced_in_short_term():
+        cluster.kill("controller0", signal.SIGTERM)
+        cluster.restart("controller0")
+        with contextlib.suppress(AssertionError):
+            return wait_until(lambda: "node2" not in list_assigned_nodes(index), timeout=4)
+
+    wait_until(is_replaced_in_short_term, timeout=90)
+
+
+def test_standby_replaces_a_leader_that_is_cut_off_from_the_store(tmp_path, dataset):
+    with ProxiedCluster(tmp_path, controllers=2, **OPTIONS) as cluster:
+        index = ServedIndex(cluster, dataset)
+        index.build_version()
+
+        def is_leader(name):
+            address = cluster.read_config(name)["controller"]["address"]
+            with (
+                contextlib.suppress(flashvec.UnavailableError),
+                flashvec.AdminClient(address, failover_timeout=0) as admin,
+            ):
+                return bool(admin.get_status().nodes)
+            return False
+
+        standby, leader = sorted(cluster.list_processes("controller"), key=is_leader)
+        with cluster.disconnect_store(leader):
+            wait_until(lambda: is_leader(standby), timeout=90)
+            assert index.admin.deny_ids(index.name, [0]).denied_id_count == 1
