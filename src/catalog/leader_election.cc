@@ -4,6 +4,7 @@
 #include <thread>
 #include <utility>
 
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include "util/status_macros.h"
@@ -15,6 +16,7 @@ using std::chrono::seconds;
 
 constexpr char kLeaderKey[] = "election/controller";
 constexpr char kLivenessKey[] = "election/liveness";
+constexpr char kRankKey[] = "election/rank";
 constexpr std::chrono::milliseconds kExtensionInterval(100);
 
 // The lease and the grace period add up to `ttl`.
@@ -49,9 +51,31 @@ absl::StatusOr<std::unique_ptr<Leadership>> Leadership::TryAcquire(
                    client.Commit(EtcdTransaction()
                                      .IfAbsent(kLeaderKey)
                                      .Put(kLeaderKey, candidate_name)
+                                     .Delete(kRankKey)
                                      .Put(kLivenessKey, "", lease->id())));
   return std::unique_ptr<Leadership>(
       new Leadership(client, ttl, {kLeaderKey, revision, regression_count}, std::move(lease)));
+}
+
+absl::Status Leadership::EndTermOfLowerRank(EtcdClient& client,
+                                            absl::FunctionRef<int()> measure_rank) {
+  ASSIGN_OR_RETURN(const std::optional<EtcdEntry> report, client.Get(kRankKey));
+  int rank = 0;
+  if (!report || !absl::SimpleAtoi(report->value, &rank) || measure_rank() <= rank) {
+    return absl::AbortedError("the leader has reported no lower rank");
+  }
+  const auto deletion = EtcdTransaction()
+                            .IfModRevision(kRankKey, report->mod_revision)
+                            .Delete(kRankKey)
+                            .Delete(kLeaderKey);
+  return client.Commit(deletion).status();
+}
+
+absl::Status Leadership::ReportRank(EtcdClient& client, const LeaderFence& fence,
+                                    std::optional<int> rank) {
+  EtcdTransaction transaction = rank ? EtcdTransaction().Put(kRankKey, std::to_string(*rank))
+                                     : EtcdTransaction().Delete(kRankKey);
+  return client.Commit(transaction.IfLeader(fence)).status();
 }
 
 Leadership::Leadership(EtcdClient& client, seconds ttl, LeaderFence fence,

@@ -4,8 +4,10 @@
 #include <atomic>
 #include <chrono>
 #include <memory>
+#include <optional>
 #include <string>
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
 #include "catalog/etcd_client.h"
@@ -29,6 +31,13 @@ class Leadership {
                                                                 const std::string& candidate_name,
                                                                 std::chrono::seconds ttl);
   ~Leadership();
+
+  // Ends the present term if its leader has reported a rank below `measure_rank()`, which is called
+  // only if there is a report. Otherwise returns ABORTED.
+  static absl::Status EndTermOfLowerRank(EtcdClient& client, absl::FunctionRef<int()> measure_rank);
+  // Lets a candidate with a higher rank end the term of `fence`. std::nullopt withdraws the report.
+  static absl::Status ReportRank(EtcdClient& client, const LeaderFence& fence,
+                                 std::optional<int> rank);
 
   const LeaderFence& fence() const { return fence_; }
 

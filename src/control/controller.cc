@@ -1,5 +1,6 @@
 #include "control/controller.h"
 
+#include <algorithm>
 #include <future>
 #include <optional>
 #include <thread>
@@ -12,6 +13,7 @@
 #include "control/builds/build_manager.h"
 #include "control/builds/live_traffic.h"
 #include "control/builds/services.h"
+#include "control/connectivity_probe.h"
 #include "control/drift/drift_monitor.h"
 #include "control/fleet/admin_service.h"
 #include "rpc/grpc/grpc_server.h"
@@ -25,6 +27,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kCampaignInterval(250);
 constexpr std::chrono::seconds kTermCheckInterval(1);
+constexpr std::chrono::seconds kConnectivityCheckInterval(2);
 constexpr std::chrono::milliseconds kShutdownGracePeriod(200);
 // Every worker process has a connection.
 constexpr int kMaxConnectionCount = 50000;
@@ -52,6 +55,7 @@ class ElectedController final : public Controller {
         security_(std::move(security)),
         etcd_(etcd),
         store_(std::move(store)),
+        connectivity_(etcd_, *security_, store_),
         admin_service_(CreateAdminService(fleet_, *security_)),
         build_service_(CreateBuildService(builds_, *security_)),
         worker_service_(CreateWorkerService(builds_, *security_)) {}
@@ -78,6 +82,9 @@ class ElectedController final : public Controller {
   void RunCampaigns(const std::stop_token& stop_token) {
     // Controllers on different hosts usually have the same wildcard address.
     const std::string name = address() + " on " + GetHostName();
+    // Its probes take seconds, which must not delay the replacement of a dead leader.
+    const std::jthread standby_thread(
+        [this](const std::stop_token& stop) { ReplaceCutOffLeaders(stop); });
     absl::Status previous_status;
     do {
       auto leadership = Leadership::TryAcquire(etcd_, name, options_.leader_ttl);
@@ -87,6 +94,35 @@ class ElectedController final : public Controller {
         spdlog::info("controller {} is not the leader: {}", address(), status.message());
       }
     } while (SleepUnlessStopped(kCampaignInterval, stop_token));
+  }
+
+  void ReplaceCutOffLeaders(const std::stop_token& stop_token) {
+    const auto measure_rank = [&] { return MeasureStableRank(stop_token); };
+    while (SleepUnlessStopped(kConnectivityCheckInterval, stop_token)) {
+      if (fleet_.Get().ok() || !Leadership::EndTermOfLowerRank(etcd_, measure_rank).ok()) continue;
+      spdlog::warn("ended the term of the leader, which is cut off from the nodes or the store");
+    }
+  }
+
+  // After an outage that affected all controllers, the leader withdraws its report meanwhile.
+  int MeasureStableRank(const std::stop_token& stop_token) {
+    const int rank = connectivity_.MeasureRank(stop_token).value_or(0);
+    if (!SleepUnlessStopped(kConnectivityCheckInterval, stop_token)) return 0;
+    return std::min(rank, connectivity_.MeasureRank(stop_token).value_or(0));
+  }
+
+  void ReportConnectivity(const LeaderFence& fence, const std::stop_token& stop_token) {
+    int previous_rank = ConnectivityProbe::kMaxRank;
+    std::optional<int> reported_rank = previous_rank;
+    while (SleepUnlessStopped(kConnectivityCheckInterval, stop_token)) {
+      const int measured_rank = connectivity_.MeasureRank(stop_token).value_or(previous_rank);
+      // One lost probe ends no term.
+      const int rank = std::max(measured_rank, std::exchange(previous_rank, measured_rank));
+      if (rank == reported_rank || stop_token.stop_requested()) continue;
+      const absl::Status status = Leadership::ReportRank(
+          etcd_, fence, rank == ConnectivityProbe::kMaxRank ? std::nullopt : std::optional(rank));
+      reported_rank = status.ok() ? std::optional(rank) : std::nullopt;
+    }
   }
 
   // Returns the reason why the term ended. Its thread may still wait for calls to the object store,
@@ -105,6 +141,10 @@ class ElectedController final : public Controller {
   void LeadAndStop(std::unique_ptr<Leadership> leadership, const std::stop_token& stop_token,
                    std::promise<absl::Status> end_reason) {
     spdlog::info("controller {} is the leader", address());
+    std::jthread connectivity_thread(
+        [this, fence = leadership->fence()](const std::stop_token& stop) {
+          ReportConnectivity(fence, stop);
+        });
     const auto fleet =
         FleetManager::Start(options_.fleet, etcd_, leadership->fence(), *store_, *security_);
     fleet_.Exchange(fleet);
@@ -118,6 +158,7 @@ class ElectedController final : public Controller {
       drift_monitor.emplace(options_.drift, **builds, *traffic);
       status = MaintainEtcdUntilTermEnds(*leadership, stop_token);
     }
+    connectivity_thread.request_stop();
     fleet_.Exchange(nullptr);
     builds_.Exchange(nullptr);
     fleet->Stop();
@@ -149,6 +190,7 @@ class ElectedController final : public Controller {
   const std::shared_ptr<const Security> security_;
   EtcdClient& etcd_;
   const std::shared_ptr<ObjectStore> store_;
+  ConnectivityProbe connectivity_;
   LeaderScoped<FleetManager> fleet_;
   LeaderScoped<BuildManager> builds_;
   const std::unique_ptr<grpc::Service> admin_service_;

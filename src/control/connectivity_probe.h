@@ -1,0 +1,54 @@
+// Measures what a controller can reach, so that a standby can replace a leader that is cut off from
+// the nodes or the store but not from etcd.
+#pragma once
+
+#include <cstdint>
+#include <future>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <stop_token>
+#include <string>
+
+#include <absl/status/statusor.h>
+
+#include "catalog/catalog.h"
+#include "rpc/security.h"
+#include "storage/objects/object_store.h"
+
+namespace grpc {
+class Channel;
+}  // namespace grpc
+
+namespace flashvec {
+
+// Thread-safe.
+class ConnectivityProbe {
+ public:
+  // Every command needs a write quorum of the nodes, and only some need the store.
+  static constexpr int kStoreRank = 1;
+  static constexpr int kQuorumRank = 2;
+  static constexpr int kMaxRank = kStoreRank + kQuorumRank;
+
+  // The references must outlive the object.
+  ConnectivityProbe(EtcdClient& etcd, const Security& security, std::shared_ptr<ObjectStore> store);
+
+  // Returns the sum of the ranks of what answers within a few seconds. Fails if etcd does.
+  absl::StatusOr<int> MeasureRank(const std::stop_token& stop_token);
+
+ private:
+  bool ProbeQuorum(const Catalog& catalog, const std::stop_token& stop_token);
+  bool ProbeStore(uint64_t cluster_id, const std::stop_token& stop_token);
+
+  EtcdClient& etcd_;
+  const Security& security_;
+  const std::shared_ptr<ObjectStore> store_;
+
+  std::mutex mutex_;
+  // By address.
+  std::map<std::string, std::shared_ptr<grpc::Channel>> channels_;
+  // Valid while a read is unanswered. Its thread is detached, because it cannot be cancelled.
+  std::future<absl::StatusOr<uint64_t>> store_read_;
+};
+
+}  // namespace flashvec
