@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import flashvec
-from harness import generate_dataset, wait_until
+from harness import generate_dataset, run_command, wait_until
 from harness.served_index import ServedIndex
 
 SETTINGS = {"node.lease_ttl_s": 2, "controller.leader_ttl_s": 2}
@@ -195,3 +195,40 @@ def test_empty_store_is_written_only_once_it_has_the_cluster_id_and_then_whole(i
     wait_until(
         lambda: all((store / "catalog/indexes" / name).exists() for name in ("items", "other"))
     )
+
+
+def test_controller_of_a_restored_backup_does_not_command_the_original_nodes(index, start_cluster):
+    cluster = index.cluster
+    copy = start_cluster(**OPTIONS, only=["etcd0"], timeout_s=0)
+    copy.stop()
+    cluster.pause("etcd0")
+    for directory in ("etcd0/data", "store"):
+        shutil.rmtree(copy.directory / directory, ignore_errors=True)
+        run_command(
+            "cp", "-a", cluster.directory / directory, copy.directory / directory, check=False
+        )
+    cluster.resume("etcd0")
+    copy.restart("etcd0", "controller0", wait=False)
+    wait_for_refusal(copy, "waits for the catalog to be saved on nodes node0, node1")
+    index.check_intact()
+
+
+def test_second_process_with_the_id_of_a_member_joins_only_after_its_removal(index):
+    cluster = index.cluster
+    cluster.pause("node1")
+    index.wait_for_node_state("node1", "DOWN")
+    cluster.start(nodes=3, only=["node0"])
+    path = cluster.directory / "node2/config.toml"
+    path.write_text(path.read_text().replace("'node2'", "'node1'"))
+    cluster.restart("node2", wait=False)
+
+    def is_refused():
+        assert index.get_node("node1").pid == cluster.get_pid("node1")
+        return "node.id node1 belongs to the member" in cluster.read_log("node2")
+
+    wait_until(is_refused)
+    cluster.kill("node1")
+    cluster.run("remove-node", "node1", force=True)
+    wait_until(lambda: len(index.admin.get_status().nodes) == 2)
+    index.wait_for_node_state("node1", "READY")
+    assert index.check_queries("node2") == 1

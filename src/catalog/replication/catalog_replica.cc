@@ -201,6 +201,13 @@ absl::Status CatalogReplica::ReceiveMessage(const pb::SyncMessage& message, Leas
   const uint64_t cluster_id =
       message.cluster_id() != 0 ? message.cluster_id() : GetClusterId(records);
   RETURN_IF_ERROR(CheckSender(message, cluster_id, records, now));
+  // A node learns a term only from etcd or a peer. A controller of any other term may lead another
+  // etcd that was restored from this cluster's snapshot, so it is answered and has no effect.
+  if (message.node_id() == kLeaderId &&
+      FindRecordVersion(DecodeVersion(message.known_versions()), kClusterRecordName).term !=
+          records_.cluster->term()) {
+    return absl::OkStatus();
+  }
   Merge(records, IsEmpty(records) ? 0 : cluster_id);
   PeerReport& peer = peers_[message.node_id()];
   peer.incarnation = message.incarnation();

@@ -53,6 +53,7 @@ class CatalogReplica {
 
   const std::string& node_id() const { return node_id_; }
   bool is_leader() const { return node_id_ == kLeaderId; }
+  bool has_disk_copy() const { return has_disk_copy_; }
   // From the disk, etcd or a peer; 0 until one of them has shown it.
   uint64_t cluster_id() const { return cluster_id_; }
   // The newest version of each record that any source has shown.

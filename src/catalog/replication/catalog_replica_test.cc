@@ -88,6 +88,24 @@ TEST_F(ClusterIdentityTest, WithoutAnIdInEtcdTheStoreAndANodeMustAgree) {
   EXPECT_EQ(leader_.version(), GetCatalogVersion(own));
 }
 
+TEST_F(ClusterIdentityTest, ANodeObeysOnlyAControllerWhoseTermItsEtcdHasShown) {
+  CatalogReplica node("a", kNodeIncarnation, CreateRecords(kOwnId, 5), now_);
+  const CatalogRecords newer = CreateRecords(kOwnId, 6);
+  ASSERT_OK(leader_.MergeEtcdRecords(newer));
+  const auto exchange_messages = [&] {
+    for (int round = 0; round < 2; ++round) {
+      const pb::SyncMessage request = leader_.CreateRequest("a", kNodeIncarnation, now_);
+      ASSERT_OK(node.ReceiveMessage(request, now_));
+      ASSERT_OK(leader_.ReceiveMessage(node.CreateResponse(request, now_), now_));
+    }
+  };
+  exchange_messages();
+  EXPECT_EQ(node.version(), GetCatalogVersion(CreateRecords(kOwnId, 5)));
+  ASSERT_OK(node.MergeEtcdRecords({.cluster = newer.cluster}));
+  exchange_messages();
+  EXPECT_EQ(node.version(), GetCatalogVersion(newer));
+}
+
 TEST_F(ClusterIdentityTest, TheNodesRestoreTheIdWithoutEtcdAndTheStore) {
   ASSERT_OK(leader_.MergeEtcdRecords({}));
   now_ += kEstablishmentGracePeriod;

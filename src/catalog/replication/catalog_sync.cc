@@ -47,11 +47,17 @@ void CatalogSync::SetPeers(const Catalog& catalog) {
     const pb::NodeRecord* node = catalog.FindNode(entry.first);
     return node == nullptr || node->incarnation() != entry.second.incarnation;
   });
+  std::set<uint64_t> replaced_incarnations;
   for (const auto& [node_id, node] : catalog.nodes) {
     if (node_id != replica_.node_id() && !links_.contains(node_id)) {
       ConnectLink(*node, links_[node_id]);
     }
+    replaced_incarnations.insert(node->replaced_incarnations().begin(),
+                                 node->replaced_incarnations().end());
+    replaced_incarnations.erase(node->incarnation());
   }
+  const std::lock_guard replica_lock(mutex_);
+  replaced_incarnations_ = std::move(replaced_incarnations);
 }
 
 void CatalogSync::ConnectLink(const pb::NodeRecord& node, Link& link) {
@@ -103,7 +109,9 @@ void CatalogSync::RunLink(const std::string& node_id, const Link& link,
 absl::StatusOr<pb::SyncMessage> CatalogSync::AnswerRequest(const pb::SyncMessage& request) {
   absl::Status status;
   Update([&](CatalogReplica& replica, LeaseTime now) {
-    status = replica.ReceiveMessage(request, now);
+    status = replaced_incarnations_.contains(request.incarnation())
+                 ? absl::FailedPreconditionError("another process has replaced the sender")
+                 : replica.ReceiveMessage(request, now);
   });
   RETURN_IF_ERROR(status);
   return Read([&](const CatalogReplica& replica, LeaseTime now) {

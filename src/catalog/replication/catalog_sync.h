@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <stop_token>
 #include <string>
 #include <thread>
@@ -35,6 +36,7 @@ class CatalogSync {
   // Makes the nodes of `catalog` the peers.
   void SetPeers(const Catalog& catalog);
 
+  // Refuses a process that another with the same node id has replaced.
   absl::StatusOr<pb::SyncMessage> AnswerRequest(const pb::SyncMessage& request);
 
   // Sends a request to every peer now.
@@ -82,6 +84,7 @@ class CatalogSync {
   mutable std::mutex mutex_;
   CatalogReplica replica_;
   SteadyConditionVariable replica_updated_;
+  std::set<uint64_t> replaced_incarnations_;
   bool had_recent_leader_grant_ = false;
   uint64_t sync_request_count_ = 0;
   SteadyConditionVariable sync_requested_;

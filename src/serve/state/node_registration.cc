@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include <absl/strings/str_cat.h>
 #include <google/protobuf/util/message_differencer.h>
 
 #include "catalog/records.h"
@@ -43,6 +44,19 @@ void SetOrderFields(const std::optional<pb::NodeRecord>& previous, const pb::Nod
 }
 
 }  // namespace
+
+absl::Status CheckNodeIdIsFree(const pb::NodeRecord& identity, const Catalog& catalog) {
+  const pb::NodeRecord* registered = catalog.FindNode(identity.id());
+  if (registered == nullptr || registered->is_withdrawn() ||
+      registered->addresses().grpc() == identity.addresses().grpc() ||
+      !ContainsNode(catalog.cluster->members(), identity.id())) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(absl::StrCat(
+      "node.id ", identity.id(), " belongs to the member at ", registered->addresses().grpc(),
+      ", which may still be running; use a new id, or run `flashvec remove-node ", identity.id(),
+      "`"));
+}
 
 NodeRegistration::NodeRegistration(EtcdClient& etcd, std::chrono::seconds lease_ttl,
                                    std::function<pb::LoadReport(Duration)> take_load_report)

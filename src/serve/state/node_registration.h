@@ -50,4 +50,8 @@ class NodeRegistration {
   std::jthread thread_;
 };
 
+// For a process that has no copy of the catalog and has not registered. Returns FAILED_PRECONDITION
+// if a member with its id may still run at another address: both would count as that one member.
+absl::Status CheckNodeIdIsFree(const pb::NodeRecord& identity, const Catalog& catalog);
+
 }  // namespace flashvec

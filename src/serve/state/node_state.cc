@@ -134,10 +134,14 @@ class CatalogNodeState final : public NodeState {
  private:
   void AcceptCatalog(const Catalog& catalog) {
     absl::Status status;
-    node_catalog_.sync().Update(
-        [&](CatalogReplica& replica, LeaseTime) { status = replica.MergeEtcdRecords(catalog); });
+    node_catalog_.sync().Update([&](CatalogReplica& replica, LeaseTime) {
+      if (!replica.has_disk_copy() && !replica.has_read_etcd()) {
+        status = CheckNodeIdIsFree(identity_, catalog);
+      }
+      if (status.ok()) status = replica.MergeEtcdRecords(catalog);
+    });
     if (std::exchange(etcd_status_, status) != status && !status.ok()) {
-      spdlog::error("ignoring the catalog in etcd: {}", status.message());
+      spdlog::error("this node does not join the cluster in etcd: {}", status.message());
     }
     if (!status.ok()) return;
     auto copy = std::make_shared<const Catalog>(catalog);
