@@ -311,6 +311,11 @@ LeaseTime CatalogReplica::ComputeLeaseExpiry() const {
   return grant_time + kLeaseDuration;
 }
 
+bool CatalogReplica::IsNewCluster() const {
+  return has_read_etcd_ && IsEmpty(records_) && !peers_.empty() &&
+         std::ranges::all_of(peers_, [](const auto& peer) { return peer.second.was_read; });
+}
+
 pb::ClusterRecord CatalogReplica::GetRemainingCluster() const {
   pb::ClusterRecord cluster = *records_.cluster;
   for (const std::string& node_id : lost_nodes_) EraseStoppedMember(node_id, cluster);

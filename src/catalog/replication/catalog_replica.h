@@ -106,6 +106,8 @@ class CatalogReplica {
   // Whether only the store has shown a catalog, which may therefore be another cluster's. It is
   // merged once etcd or a node shows the same cluster, or all of its members are marked as lost.
   bool is_store_unconfirmed() const { return is_store_unconfirmed_; }
+  // Whether etcd and every registered node, of which there is at least one, have no catalog.
+  bool IsNewCluster() const;
   // The cluster record without the lost members.
   pb::ClusterRecord GetRemainingCluster() const;
 

@@ -44,6 +44,11 @@ absl::Status StoreMirror::MirrorNextChange(const std::stop_token& stop_token) {
     version = GetCatalogVersion(records);
     RETURN_IF_ERROR(WriteStoredCatalog(store_, records, *stored_version_));
   } else {
+    if (store_.required_cluster_id() == 0 &&
+        sync_.Read(
+            [](const CatalogReplica& replica, LeaseTime) { return replica.IsNewCluster(); })) {
+      RETURN_IF_ERROR(store_.CreateDirectory());
+    }
     ASSIGN_OR_RETURN(version, sync_.MergeStore(store_, stop_token));
   }
   const std::lock_guard lock(mutex_);

@@ -107,9 +107,9 @@ class ArrowStore : public ObjectStore {
 
   absl::StatusOr<uint64_t> ReadClusterId() override {
     if (std::error_code error; !is_remote() && !std::filesystem::is_directory(root_, error)) {
-      return absl::UnavailableError(
-          absl::StrCat("the directory ", root_,
-                       " of store.uri is missing; mount it, or create it for a new cluster"));
+      return absl::UnavailableError(absl::StrCat(
+          "the directory ", root_,
+          " of store.uri is missing; mount it, or start a node if the cluster is new"));
     }
     const auto info = filesystem_->GetFileInfo(absl::StrCat(root_, "/", kClusterIdKey));
     RETURN_IF_ERROR(ToUnavailable(info.status()));
@@ -200,6 +200,8 @@ class DirectoryStore final : public ArrowStore {
     ASSIGN_OR_RETURN(const std::string path, GetWritablePath(key));
     return CreateDurableFile(root(), path);
   }
+
+  absl::Status CreateDirectory() override { return ToUnavailable(filesystem().CreateDir(root())); }
 
   // Also removes the directories that become empty, since a build leaves one for each attempt.
   absl::Status Delete(std::string_view key) override {
@@ -306,16 +308,17 @@ absl::StatusOr<std::shared_ptr<ObjectStore>> ObjectStore::Open(const ObjectStore
         absl::StrCat("object store URI '", uri, "' is neither a directory nor an s3:// URI"));
   }
   std::error_code error;
-  if (options.create_directory) std::filesystem::create_directories(uri, error);
-  std::filesystem::path root = std::filesystem::absolute(uri);
-  if (!error) root = std::filesystem::weakly_canonical(root, error);
+  std::filesystem::path root =
+      std::filesystem::weakly_canonical(std::filesystem::absolute(uri), error);
   if (!root.has_filename()) root = root.parent_path();
   if (error) {
     return absl::UnavailableError(
         absl::StrCat("cannot open object store directory ", uri, ": ", error.message()));
   }
-  return std::make_shared<DirectoryStore>(std::make_shared<arrow::fs::LocalFileSystem>(), root,
-                                          std::move(s3_filesystem));
+  auto store = std::make_shared<DirectoryStore>(std::make_shared<arrow::fs::LocalFileSystem>(),
+                                                root, std::move(s3_filesystem));
+  if (options.create_directory) RETURN_IF_ERROR(store->CreateDirectory());
+  return store;
 }
 
 absl::Status ObjectStore::Write(std::string_view key, std::string_view bytes) {

@@ -113,6 +113,9 @@ class ObjectStore {
   // Create, Append and Commit.
   absl::Status Write(std::string_view key, std::string_view bytes);
 
+  // See ObjectStoreOptions::create_directory. Has no effect on a bucket.
+  virtual absl::Status CreateDirectory() { return absl::OkStatus(); }
+
   // The object `cluster-id` names the cluster that owns the store. Reading returns 0 without it.
   virtual absl::StatusOr<uint64_t> ReadClusterId() { return 0; }
   absl::Status WriteClusterId(uint64_t cluster_id);
