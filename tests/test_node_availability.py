@@ -23,6 +23,27 @@ def list_assigned_nodes(index):
     return {name for shard in index.get_served_shards() for name in shard.assigned_nodes}
 
 
+def advertise_wrong_host(cluster, node_name):
+    """The node listens only on 127.0.0.1."""
+    path = cluster.directory / node_name / "config.toml"
+    path.write_text(path.read_text().replace("[node]", "[node]\nadvertised_host = '127.0.0.2'"))
+
+
+def test_member_that_restarts_unreachable_is_never_ready(start_cluster, dataset):
+    cluster = start_cluster(nodes=3, settings=SETTINGS, **OPTIONS)
+    index = ServedIndex(cluster, dataset)
+    index.build_version()
+    cluster.kill("node2", signal.SIGTERM)
+    advertise_wrong_host(cluster, "node2")
+    log_size = len(cluster.read_log("node2"))
+    cluster.restart("node2", wait=False)
+    wait_until(lambda: "holds a serving lease" in cluster.read_log("node2")[log_size:])
+    assert index.build_version() == index.check_queries("node0")
+    node = index.get_node("node2")
+    assert node.ready_shard_count == 0
+    assert "does not answer the controller" in node.errors[0]
+
+
 def test_added_nodes_that_cannot_be_reached_get_no_replica(start_cluster, dataset):
     cluster = start_cluster(nodes=3, settings=SETTINGS, **OPTIONS)
     index = ServedIndex(cluster, dataset)
@@ -30,9 +51,7 @@ def test_added_nodes_that_cannot_be_reached_get_no_replica(start_cluster, datase
     added_nodes = ["node3", "node4", "node5"]
     cluster.start(nodes=6, only=["node0"])
     for name in added_nodes:
-        # The nodes listen only on 127.0.0.1.
-        path = cluster.directory / name / "config.toml"
-        path.write_text(path.read_text().replace("[node]", "[node]\nadvertised_host = '127.0.0.2'"))
+        advertise_wrong_host(cluster, name)
     cluster.restart(*added_nodes, wait=False)
     wait_until(lambda: len(index.admin.get_status().nodes) == 6)
 

@@ -16,6 +16,7 @@ constexpr Duration kStepDuration = milliseconds(100);
 constexpr Duration kLeaderTtl = seconds(2);
 constexpr Duration kEvictionDelay = seconds(6);
 constexpr char kIndexName[] = "items";
+constexpr uint64_t kClusterId = 1;
 
 // The ascending ids of the changes that `index` contains.
 auto& GetChangeIds(pb::IndexRecord& index) {
@@ -246,7 +247,8 @@ void CatalogSimulation::ExchangeMessages(const std::string& name, Memory& memory
   const LeaseTime now = GetLocalTime(name);
   if (CanReach(name, kEtcd) && DrawEvent(0.3)) CHECK_OK(replica.MergeEtcdRecords(etcd_));
   if (!replica.is_established() && CanReach(name, kStore) && DrawEvent(0.3)) {
-    CHECK_OK(replica.MergeStoredCatalog(store_));
+    replica.SetStoreClusterId(kClusterId).IgnoreError();
+    replica.MergeStoredCatalog(store_).IgnoreError();
   }
   replica.UpdateEstablishment(now);
   for (const auto& [peer, incarnation] : registered_incarnations_) {
@@ -322,6 +324,7 @@ void CatalogSimulation::RunLeader(const std::string& name, Memory& memory) {
 
 template <typename Record>
 void CatalogSimulation::WriteRecord(Memory& memory, Record record, CatalogEntry<Record>& entry) {
+  record.set_cluster_id(kClusterId);
   record.set_term(memory.term);
   record.set_change_count(record.change_count() + 1);
   entry.record = std::make_shared<Record>(std::move(record));

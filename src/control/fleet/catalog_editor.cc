@@ -41,7 +41,21 @@ void CatalogEditor::AcceptWatchedCatalog(const Catalog& catalog) {
   state_changed_.NotifyAll();
 }
 
-void CatalogEditor::SetSilentNodes(NodeIdSet node_ids) {
+NodeIdSet CatalogEditor::ListSilentNodes(const Catalog& catalog) const {
+  return sync_.Read([&](const CatalogReplica& replica, LeaseTime now) {
+    NodeIdSet node_ids;
+    for (const auto& [node_id, node] : catalog.nodes) {
+      if (replica.IsSilent(node_id, now) ||
+          replica.GetPeerReport(node_id).incarnation != node->incarnation()) {
+        node_ids.insert(node_id);
+      }
+    }
+    return node_ids;
+  });
+}
+
+void CatalogEditor::UpdateSilentNodes() {
+  NodeIdSet node_ids = ListSilentNodes(GetWatchedCopy());
   const std::lock_guard lock(mutex_);
   if (node_ids == catalog_.silent_nodes) return;
   catalog_.silent_nodes = std::move(node_ids);
@@ -92,8 +106,7 @@ void CatalogEditor::SetRecoveryStatus(absl::Status status) {
 absl::StatusOr<Catalog> CatalogEditor::ReadUnchecked() {
   ASSIGN_OR_RETURN(Catalog catalog, ReadCatalog(etcd_));
   MergeIntoReplica(catalog);
-  const std::lock_guard lock(mutex_);
-  catalog.silent_nodes = catalog_.silent_nodes;
+  catalog.silent_nodes = ListSilentNodes(catalog);
   return catalog;
 }
 

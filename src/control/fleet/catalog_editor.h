@@ -53,8 +53,8 @@ class CatalogEditor {
                                     TimePoint deadline, const std::stop_token& stop_token = {});
   Catalog GetWatchedCopy() const;
 
-  // Sets Catalog::silent_nodes in all later results.
-  void SetSilentNodes(NodeIdSet node_ids);
+  // Updates Catalog::silent_nodes of the watched copy.
+  void UpdateSilentNodes();
 
   // Returns ABORTED if a condition of `transaction` does not hold.
   absl::StatusOr<EtcdRevision> Commit(EtcdTransaction transaction);
@@ -77,6 +77,7 @@ class CatalogEditor {
 
  private:
   void AcceptWatchedCatalog(const Catalog& catalog);
+  NodeIdSet ListSilentNodes(const Catalog& catalog) const;
   void MergeIntoReplica(const CatalogRecords& records);
   // Ends the term if etcd has lost data since it held `earlier`.
   absl::Status CheckForRegression(const CatalogRecords& earlier, const CatalogRecords& later);

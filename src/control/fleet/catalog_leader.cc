@@ -52,7 +52,7 @@ CatalogLeader::CatalogLeader(EtcdClient& etcd, LeaderFence fence, ObjectStore& s
       editor_(etcd, std::move(fence), sync_),
       mirror_(sync_, store),
       confirmation_thread_(kLeaderGrantPeriod / 4, [this] { ConfirmLeadership(); }),
-      silence_thread_(kPollInterval, [this] { UpdateSilentNodes(editor_.GetWatchedCopy()); }),
+      silence_thread_(kPollInterval, [this] { editor_.UpdateSilentNodes(); }),
       term_thread_([this] { RunTerm(); }) {}
 
 void CatalogLeader::ConfirmLeadership() {
@@ -66,6 +66,7 @@ void CatalogLeader::RunTerm() {
   absl::Status previous_status;
   while (true) {
     const absl::Status status = RecoverCatalog();
+    editor_.UpdateSilentNodes();
     editor_.SetRecoveryStatus(status.ok() ? status : absl::UnavailableError(status.message()));
     if (status.ok()) break;
     if (!SleepUnlessStopped(kRetryInterval, stop_token_)) return;
@@ -168,16 +169,6 @@ absl::Status CatalogLeader::UpdateMembers() {
   spdlog::info("the catalog is replicated on {}",
                FormatNodeIds({cluster->members().begin(), cluster->members().end()}));
   return absl::OkStatus();
-}
-
-void CatalogLeader::UpdateSilentNodes(const Catalog& catalog) {
-  editor_.SetSilentNodes(sync_.Read([&](const CatalogReplica& replica, LeaseTime now) {
-    NodeIdSet node_ids;
-    for (const auto& [node_id, node] : catalog.nodes) {
-      if (replica.IsSilent(node_id, now)) node_ids.insert(node_id);
-    }
-    return node_ids;
-  }));
 }
 
 // The next leader continues from the recorded durations.

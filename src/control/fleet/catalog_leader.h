@@ -48,7 +48,6 @@ class CatalogLeader {
   absl::Status StartTerm();
   absl::Status RestoreIndexes();
   absl::Status UpdateMembers();
-  void UpdateSilentNodes(const Catalog& catalog);
   absl::Status UpdateDownDurations(const Catalog& catalog);
   void ConfirmLeadership();
 

@@ -256,12 +256,11 @@ void Placer::RestoreShard(ShardSet shards, pb::ShardPlacement& shard, bool is_lo
     AddReplica(shard, node_id);
     remaining_nodes.push_back(std::move(node_id));
   }
-  if (!has_optional_replicas) return;
   // Without a replacement, a draining node keeps its replica.
   if (!remaining_nodes.empty() && remaining_nodes.size() >= required_count) {
     for (const std::string& node_id : leaving_nodes) RetireReplica(shard, node_id);
   }
-  if (remaining_nodes.size() > target_count) {
+  if (has_optional_replicas && remaining_nodes.size() > target_count) {
     const NodeLoads loads = ComputeNodeLoads(shards);
     RetireReplica(shard, std::ranges::max(remaining_nodes, {}, [&](const std::string& node_id) {
                     return std::tuple(!nodes_.at(node_id).is_available,
