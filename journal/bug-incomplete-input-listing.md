@@ -12,4 +12,4 @@ parses an empty body as an empty page. Arrow's local listing omits entries whose
 XML into a retried error, which also protects the listings of the store. Local directories are read entry by
 entry, and a dangling link fails the build. So does a named pipe, which would block its reader.
 
-**Test.** `S3ListingTest`, `InputListingTest.RefusesDanglingLinksAndNamedPipes`.
+**Test.** `S3ResponseTest`, `InputListingTest.RefusesDanglingLinksAndNamedPipes`.

@@ -1,11 +1,15 @@
 #include "storage/objects/s3_http_client.h"
 
+#include <algorithm>
 #include <iterator>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_split.h>
 #include <aws/core/http/HttpClientFactory.h>
 #include <aws/core/http/HttpResponse.h>
 #include <aws/core/http/curl/CurlHttpClient.h>
@@ -30,7 +34,34 @@ bool IsMalformedListing(const http::HttpRequest& request, const http::HttpRespon
   const std::string body(std::istreambuf_iterator<char>(stream), {});
   stream.seekg(0);
   stream.clear();
-  return !absl::StrContains(body, is_not_found ? "<Code>NoSuch" : "ListBucket");
+  return !absl::StrContains(body, is_not_found ? "<Code>NoSuch" : "</ListBucket");
+}
+
+// The size of the first range in a header value such as "bytes=0-9" or "bytes 0-9/20", or 0.
+int64_t ParseRangeSize(std::string_view value) {
+  const std::vector<std::string_view> fields = absl::StrSplit(value, absl::ByAnyChar("= -/"));
+  int64_t first = 0;
+  int64_t last = 0;
+  const bool is_valid = fields.size() >= 3 && absl::SimpleAtoi(fields[1], &first) &&
+                        absl::SimpleAtoi(fields[2], &last);
+  return is_valid ? last - first + 1 : 0;
+}
+
+// curl accepts a connection that closes before Content-Length. Arrow would then take the object for
+// empty, or report the unfilled part of its buffer as read.
+bool IsTruncatedRead(const http::HttpRequest& request, const http::HttpResponse& response) {
+  if (response.HasClientError() || static_cast<int>(response.GetResponseCode()) / 100 != 2)
+    return false;
+  if (request.GetMethod() == http::HttpMethod::HTTP_HEAD) {
+    // The response for a bucket has no length.
+    const std::string path = request.GetUri().GetPath();
+    return std::ranges::count(path, '/') > 1 && !path.ends_with('/') &&
+           !response.HasHeader("content-length");
+  }
+  if (!request.HasHeader("range")) return false;
+  return response.GetResponseBody().tellp() <
+         ParseRangeSize(response.HasHeader("content-range") ? response.GetHeader("content-range")
+                                                            : request.GetHeaderValue("range"));
 }
 
 class S3HttpClient final : public http::CurlHttpClient {
@@ -46,11 +77,12 @@ class S3HttpClient final : public http::CurlHttpClient {
         code == http::HttpResponseCode::TOO_MANY_REQUESTS) {
       response->SetClientErrorType(Aws::Client::CoreErrors::SLOW_DOWN);
       response->SetClientErrorMessage(absl::StrCat("HTTP status ", static_cast<int>(code)));
-    } else if (IsMalformedListing(*request, *response)) {
+    } else if (IsMalformedListing(*request, *response) || IsTruncatedRead(*request, *response)) {
       // The SDK retries this type.
       response->SetClientErrorType(Aws::Client::CoreErrors::NETWORK_CONNECTION);
-      response->SetClientErrorMessage(absl::StrCat(
-          "the response with HTTP status ", static_cast<int>(code), " is not an S3 listing"));
+      response->SetClientErrorMessage(absl::StrCat("the response with HTTP status ",
+                                                   static_cast<int>(code),
+                                                   " is incomplete or not from S3"));
     }
     return response;
   }

@@ -4,8 +4,9 @@ namespace flashvec {
 
 // Makes the AWS SDK report every 503 and 429 response as SLOW_DOWN. Arrow shows a retry strategy
 // only the SDK's error type, which is otherwise lost if the service has its own error code, or if
-// the error's body is longer than the requested range. Also makes it retry a listing whose response
-// is not from S3. Call it once, after initializing the SDK and before creating a client.
+// the error's body is longer than the requested range. Also makes it retry a listing or read whose
+// response is incomplete or not from S3. Call it once, after initializing the SDK and before
+// creating a client.
 void InstallS3HttpClient();
 
 }  // namespace flashvec
