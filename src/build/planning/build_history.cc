@@ -10,6 +10,7 @@
 
 #include "build/task/build_error.h"
 #include "build/task/task_limits.h"
+#include "build/task/task_objects.h"
 #include "storage/objects/object_ref.h"
 #include "util/hash.h"
 #include "util/parallel.h"
@@ -192,7 +193,7 @@ absl::StatusOr<std::vector<pb::TaskSummary>> BuildHistory::ReadSummaries(
 absl::StatusOr<pb::ObjectRef> BuildHistory::WritePlanObject(std::string_view name,
                                                             std::string_view bytes) const {
   return WriteObject(store_,
-                     absl::StrCat(spec_.object_prefix(), "/plan/", name, "-",
+                     absl::StrCat(spec_.object_prefix(), kPlanDirectory, name, "-",
                                   absl::Hex(HashBytes(bytes), absl::kZeroPad16)),
                      bytes);
 }

@@ -56,6 +56,11 @@ absl::Status AttributeDataLoss(const absl::Status& status, const pb::TaskId& pro
 absl::Status AttributeDamagedObject(const absl::Status& status, std::string_view object_prefix) {
   const std::optional<std::string> key = GetDamagedObjectKey(status);
   if (!key || status.GetPayload(kDamagedTaskPayload)) return status;
+  if (key->starts_with(absl::StrCat(object_prefix, kPlanDirectory))) {
+    pb::TaskId planner;
+    planner.set_stage(kPlannerStage);
+    return SetDamagedTask(status, planner);
+  }
   const std::optional<pb::TaskId> producer = FindProducer(object_prefix, *key);
   return producer ? AttributeDataLoss(status, *producer) : status;
 }

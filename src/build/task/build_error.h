@@ -2,6 +2,7 @@
 // on the code and on the payload that AttributeDataLoss adds.
 #pragma once
 
+#include <cstdint>
 #include <string_view>
 
 #include <absl/status/status.h>
@@ -9,6 +10,8 @@
 #include "flashvec/internal/worker_service.pb.h"
 
 namespace flashvec {
+
+inline constexpr uint32_t kPlannerStage = UINT32_MAX;
 
 enum class BuildErrorAction {
   // The store or the worker failed. Try again, a bounded number of times.
@@ -22,7 +25,8 @@ enum class BuildErrorAction {
 
 struct BuildErrorClass {
   BuildErrorAction action = BuildErrorAction::kRetry;
-  // Set for kRecompute.
+  // Set for kRecompute. For an object of the planner, its stage is kPlannerStage, and no result is
+  // discarded: planning the running stage again rewrites the object.
   pb::TaskId damaged_task;
 };
 
@@ -32,8 +36,8 @@ BuildErrorClass ClassifyBuildError(const absl::Status& error);
 // kRecompute for `producer`.
 absl::Status AttributeDataLoss(const absl::Status& status, const pb::TaskId& producer);
 
-// Applies AttributeDataLoss if `status` is about an object that a task of the build with
-// `object_prefix` wrote; see GetDamagedObjectKey.
+// Applies AttributeDataLoss if `status` is about an object that the planner or a task of the build
+// with `object_prefix` wrote; see GetDamagedObjectKey.
 absl::Status AttributeDamagedObject(const absl::Status& status, std::string_view object_prefix);
 
 // Carry an error, with its classification, from a worker to the controller.

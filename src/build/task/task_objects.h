@@ -17,6 +17,8 @@
 namespace flashvec {
 
 inline constexpr std::string_view kMainObjectName = "output";
+// Follows the object prefix in the keys of the planner's objects.
+inline constexpr std::string_view kPlanDirectory = "/plan/";
 
 bool IsTransient(const pb::Blob& blob);
 

@@ -147,7 +147,7 @@ class LocalScheduler {
     for (const absl::Status& error : errors) {
       const auto [action, damaged_task] = ClassifyBuildError(error);
       if (action == BuildErrorAction::kFail) return error;
-      if (action == BuildErrorAction::kRecompute &&
+      if (action == BuildErrorAction::kRecompute && damaged_task.stage() != kPlannerStage &&
           stages_[damaged_task.stage()].pending_tasks.insert(damaged_task.index()).second) {
         ++build_.recomputed_task_count;
         error_count_ = 0;

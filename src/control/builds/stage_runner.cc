@@ -175,14 +175,20 @@ class StageRunner {
   }
 
   absl::Status DiscardDamagedResult(const absl::Status& error) {
-    const pb::TaskId task = ClassifyBuildError(error).damaged_task;
-    if (!results_.Contains(task)) return AddContext(error, "cannot recompute an uncommitted task");
+    pb::TaskId task = ClassifyBuildError(error).damaged_task;
+    const bool is_plan_object = task.stage() == kPlannerStage;
+    if (is_plan_object) {
+      task.set_index(results_.GetCompleteStages().size());
+    } else if (!results_.Contains(task)) {
+      return AddContext(error, "cannot recompute an uncommitted task");
+    }
     if (++recomputation_counts_[{task.stage(), task.index()}] > kMaxRecomputationsPerTask) {
       return AddContext(error,
                         absl::StrFormat("the output is still damaged after %d recomputations",
                                         kMaxRecomputationsPerTask));
     }
     spdlog::warn("{}: recomputing a task: {}", spec_.object_prefix(), error.message());
+    if (is_plan_object) return absl::OkStatus();
     build_.info().mutable_stages(task.stage())->set_last_error(SanitizeMessage(error.message()));
     return DiscardResults({&task, 1});
   }
