@@ -148,6 +148,8 @@ TEST_F(DenseReaderTest, ReadsWrittenVectorsAcrossChunks) {
 
 TEST_F(DenseReaderTest, RejectsAnUnfinishedFile) {
   const std::filesystem::path path = directory_.path() / "a.fbin";
+  EXPECT_THAT(MatrixWriter<float>::Create(path, 2, uint64_t{1} << 32),
+              IsError(absl::StatusCode::kOutOfRange, "at most 4294967295 rows"));
   ASSERT_OK(MatrixWriter<float>::Create(path, 2)->AppendRows(std::vector<float>{1, 2}));
   EXPECT_THAT(ReadVectors(MakeLocalFile(path.string())), IsInvalid("the dimension is 0"));
   EXPECT_THAT(WriteVectors(directory_.path() / "missing" / "a.fbin", Matrix(1, 1)),

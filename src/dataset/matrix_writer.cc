@@ -19,6 +19,12 @@ void WriteValues(std::ofstream& stream, std::span<const Element> values) {
   stream.write(reinterpret_cast<const char*>(values.data()), values.size_bytes());
 }
 
+absl::Status CheckRowCount(const std::filesystem::path& path, uint64_t row_count) {
+  if (row_count <= std::numeric_limits<uint32_t>::max()) return absl::OkStatus();
+  return absl::OutOfRangeError(
+      absl::StrCat(path.string(), ": the format holds at most 4294967295 rows, not ", row_count));
+}
+
 }  // namespace
 
 template <typename Element>
@@ -27,8 +33,9 @@ MatrixWriter<Element>::MatrixWriter(const std::filesystem::path& path, size_t co
 
 template <typename Element>
 absl::StatusOr<MatrixWriter<Element>> MatrixWriter<Element>::Create(
-    const std::filesystem::path& path, size_t column_count) {
+    const std::filesystem::path& path, size_t column_count, uint64_t expected_row_count) {
   CHECK_GE(column_count, 1U);
+  RETURN_IF_ERROR(CheckRowCount(path, expected_row_count));
   MatrixWriter writer(path, column_count);
   // A column count of 0 marks the file as unfinished.
   WriteValues<uint32_t>(writer.stream_, Header{0, 0});
@@ -40,10 +47,7 @@ template <typename Element>
 absl::Status MatrixWriter<Element>::AppendRows(std::span<const Element> values) {
   CHECK_EQ(values.size() % column_count_, 0U);
   row_count_ += values.size() / column_count_;
-  if (row_count_ > std::numeric_limits<uint32_t>::max()) {
-    return absl::OutOfRangeError(
-        absl::StrCat(path_.string(), ": the format holds at most 4294967295 rows"));
-  }
+  RETURN_IF_ERROR(CheckRowCount(path_, row_count_));
   WriteValues(stream_, values);
   return GetStreamStatus();
 }

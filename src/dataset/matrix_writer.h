@@ -18,9 +18,9 @@ namespace flashvec {
 template <typename Element>
 class MatrixWriter {
  public:
-  // Replaces the file at `path`.
-  static absl::StatusOr<MatrixWriter> Create(const std::filesystem::path& path,
-                                             size_t column_count);
+  // Replaces the file at `path`, unless `expected_row_count` is beyond the limit of AppendRows.
+  static absl::StatusOr<MatrixWriter> Create(const std::filesystem::path& path, size_t column_count,
+                                             uint64_t expected_row_count = 0);
 
   // `values` holds whole rows. Returns OUT_OF_RANGE beyond the format's limit of 2^32 - 1 rows.
   absl::Status AppendRows(std::span<const Element> values);

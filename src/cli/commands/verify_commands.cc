@@ -47,7 +47,8 @@ absl::StatusOr<CommandResult> RunExportIds(const GlobalOptions& global,
     return absl::InvalidArgumentError("--output must end in .u64bin: " + arguments.output.string());
   }
   ASSIGN_OR_RETURN(const StoredVersion version, OpenVersion(global, arguments.selector));
-  ASSIGN_OR_RETURN(auto writer, MatrixWriter<uint64_t>::Create(arguments.output, 1));
+  ASSIGN_OR_RETURN(auto writer, MatrixWriter<uint64_t>::Create(arguments.output, 1,
+                                                               version.manifest.vector_count()));
   uint64_t id_count = 0;
   RETURN_IF_ERROR(ExportPrimaryIds(*version.store, version.manifest, arguments.thread_count,
                                    [&](std::span<const uint64_t> ids) {
