@@ -101,6 +101,9 @@ TEST_F(ExportChecksTest, RefusesIncompleteExports) {
       {"us.parquet de.json.gz", "de.json.gz looks like part of the export"},
       {"000000_0 000002_0", "part 1 of"},
       {"x/0.npy x/1.npy x/2.npy y/0.npy y/2.npy", "y/* is missing"},
+      {"x=1/part-0.npy x=1/part-2.npy x=2/part-0.npy x=2/part-1.npy", "x=1/part-* is missing"},
+      {"x=1/part-00000.npy x=1/.part-00001.npy.crc x=2/part-00001.npy",
+       "part 1 has no vector file"},
       {"e0.npy .e1.npy.Xy3abc", "part 1 has no vector file"},
       {"part-0.parquet .part-1.parquet.crc _SUCCESS", "part 1 has no vector file"},
       {"e0.npy e1.csv", "e1.csv"},
@@ -118,13 +121,24 @@ TEST_F(ExportChecksTest, RefusesIncompleteExports) {
   }
 }
 
+TEST_F(ExportChecksTest, IgnoresTheSuccessMarkerOfAnEarlierJob) {
+  const std::filesystem::path root = directory_.path() / "export";
+  const auto yesterday = std::filesystem::file_time_type::clock::now() - std::chrono::hours(24);
+  WriteExport("_SUCCESS day=2/part-0.npy day=2/part-2.npy");
+  std::filesystem::last_write_time(root / "_SUCCESS", yesterday);
+  EXPECT_THAT(CheckPattern("export/day=2"), IsInvalid("part 1 of"));
+  std::filesystem::create_directories(root / "_temporary/0");
+  EXPECT_THAT(CheckPattern("export/day=2"), IsInvalid("_temporary is uncommitted"));
+}
+
 TEST_F(ExportChecksTest, AcceptsCompleteExportsAndTheirSubsets) {
   for (const char* names : {
            "a.npy README.md labels.csv metadata/model.metadata.json",
            "a.npy _temporary/0/a.npy _SUCCESS",
            "part-00000.parquet part-00002.parquet _SUCCESS",
            "x=1/part-0.parquet x=2/part-3.parquet _SUCCESS",
-           "x=1/part-0.npy x=1/part-2.npy x=2/part-0.npy x=2/part-1.npy",
+           "x=1/part-00000.npy x=1/part-00002.npy x=2/part-00000.npy x=2/part-00001.npy",
+           "x=1/part.0.npy x=1/part.2.npy x=2/part.0.npy x=2/part.1.npy",
            "x/0-of-3.npy y/1-of-3.npy x/2-of-3.npy",
            "1-of-2.npy 2-of-2.npy",
            "part-0.npy part-0.npy.md5 part-0.txt .part-0.npy.crc ._part-0.npy",

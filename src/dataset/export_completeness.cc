@@ -1,7 +1,9 @@
 #include "dataset/export_completeness.h"
 
 #include <algorithm>
+#include <chrono>
 #include <filesystem>
+#include <optional>
 #include <regex>
 #include <set>
 
@@ -20,6 +22,8 @@ using arrow::fs::FileInfo;
 using std::filesystem::path;
 
 constexpr char kSuccessMarker[] = "_SUCCESS";
+// A copy may write the marker before the parts. An older marker is that of an earlier job.
+constexpr auto kMaxMarkerLeadTime = std::chrono::minutes(30);
 
 absl::Status MakeIncompleteError(std::string_view evidence) {
   return absl::InvalidArgumentError(
@@ -60,10 +64,11 @@ absl::StatusOr<bool> PrecedesCommit(const InputListing& listing, const path& dir
     selector.recursive = true;
     auto listed_files = FromArrow(listing.filesystem().GetFileInfo(selector));
     if (absl::IsNotFound(listed_files.status())) return true;
-    ASSIGN_OR_RETURN(files, std::move(listed_files));
+    RETURN_IF_ERROR(listed_files.status());
+    files.insert(files.end(), listed_files->begin(), listed_files->end());
   }
-  return std::ranges::none_of(
-      files, [&](const FileInfo& file) { return file.IsFile() && file.mtime() > marker->mtime(); });
+  return std::ranges::none_of(files,
+                              [&](const FileInfo& file) { return file.mtime() > marker->mtime(); });
 }
 
 absl::Status CheckCommitted(const InputListing& listing) {
@@ -102,12 +107,14 @@ absl::Status CheckPartNumbers(const InputListing& listing) {
 
   std::vector<PartFile> files;
   for (const auto& [directory, entries] : listing.entries_by_directory()) {
-    const bool is_committed =
-        std::ranges::any_of(GetJobDirectories(directory), [&](const path& job_directory) {
-          return FindEntry(listing, job_directory, kSuccessMarker) != nullptr;
-        });
+    std::optional<arrow::fs::TimePoint> commit_time;
+    for (const path& job_directory : GetJobDirectories(directory)) {
+      const FileInfo* marker = FindEntry(listing, job_directory, kSuccessMarker);
+      if (marker != nullptr && commit_time < marker->mtime()) commit_time = marker->mtime();
+    }
     for (const FileInfo& entry : entries) {
       if (entry.IsDirectory()) continue;
+      const bool is_committed = commit_time >= entry.mtime() - kMaxMarkerLeadTime;
       files.push_back({directory, entry.base_name(), get_kind(entry), is_committed});
     }
   }
@@ -152,7 +159,7 @@ absl::Status MakeSkippedDataError(std::string_view file_path) {
   return absl::InvalidArgumentError(absl::StrCat(
       file_path,
       " looks like part of the export, but would be skipped for its extension; convert "
-      "or rename it, or leave it out with a glob as --input or with --allow-incomplete-export"));
+      "or rename it, or leave it out with a glob or with --allow-incomplete-export"));
 }
 
 absl::Status CheckExportIsComplete(InputListing& listing) {

@@ -8,6 +8,7 @@
 #include <system_error>
 #include <utility>
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
@@ -46,7 +47,9 @@ absl::StatusOr<bool> IsVectorFile(const std::shared_ptr<FileSystem>& filesystem,
   const absl::StatusOr<FileFormat> format = DetectFileFormat(file.path(), source);
   if (absl::IsInvalidArgument(format.status())) return false;
   RETURN_IF_ERROR(format.status());
-  return *format == FileFormat::kParquet;
+  // JSON under a name without a number, such as "metadata", is probably not data.
+  return *format == FileFormat::kParquet ||
+         (source.size() > 0 && std::ranges::any_of(file.base_name(), absl::ascii_isdigit));
 }
 
 // Skipping a compressed vector file, as other files are skipped, would drop its rows silently.
@@ -101,6 +104,12 @@ absl::StatusOr<InputListing::Entries> ListRemoteDirectory(FileSystem& filesystem
   selector.base_dir = directory;
   absl::StatusOr<InputListing::Entries> entries = FromArrow(filesystem.GetFileInfo(selector));
   if (absl::IsNotFound(entries.status())) return InputListing::Entries();
+  RETURN_IF_ERROR(entries.status());
+  for (const FileInfo& entry : *entries) {
+    if (absl::StripSuffix(entry.path(), "/") != directory) continue;
+    return absl::InvalidArgumentError(
+        directory + "//: keys with two consecutive slashes cannot be read; rename them");
+  }
   return entries;
 }
 
@@ -135,7 +144,12 @@ InputListing::InputListing(std::shared_ptr<FileSystem> filesystem)
     : filesystem_(std::move(filesystem)) {}
 
 absl::StatusOr<std::vector<std::string>> InputListing::ExpandPattern(const std::string& pattern) {
-  ASSIGN_OR_RETURN(const FileInfo literal, FromArrow(filesystem_->GetFileInfo(pattern)));
+  ASSIGN_OR_RETURN(FileInfo literal, FromArrow(filesystem_->GetFileInfo(pattern)));
+  // Some tools mark an S3 directory with an empty object of its name.
+  if (literal.IsFile() && literal.size() == 0 && filesystem_->type_name() != "local") {
+    ASSIGN_OR_RETURN(const auto children, ListDirectory(pattern));
+    if (!children.empty()) literal.set_type(arrow::fs::FileType::Directory);
+  }
   if (literal.IsFile()) return std::vector{selected_paths_.emplace_back(literal.path())};
   Entries matches = {literal};
   if (literal.type() == arrow::fs::FileType::NotFound) {

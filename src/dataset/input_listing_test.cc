@@ -1,5 +1,8 @@
 #include <sys/stat.h>
 
+#include <arrow/filesystem/localfs.h>
+#include <arrow/result.h>
+
 #include "dataset/testing/reader_fixture.h"
 
 namespace flashvec {
@@ -79,6 +82,40 @@ TEST_F(InputListingTest, SelectsPartsWithoutAnExtensionAndJsonParts) {
   EXPECT_THAT(ExpandToNames("spark"), ElementsAre("spark/part-00000.json"));
   EXPECT_THAT(ExpandToNames("plain"), ElementsAre("plain/items.json"));
   EXPECT_THAT(ReadBytes("000001_0", "ORC"), IsInvalid("must be Parquet or JSON Lines"));
+}
+
+TEST_F(InputListingTest, SelectsNumberedJsonLinesWithoutAnExtension) {
+  for (const char* name : {"d/part-0f-0", "d/part-af-0", "d/metadata"}) WriteFile(name, "{}");
+  EXPECT_THAT(ExpandToNames("d"), ElementsAre("d/part-0f-0", "d/part-af-0"));
+}
+
+TEST_F(InputListingTest, HandlesS3MarkerObjectsAndEmptyKeyComponents) {
+  // Answers as Arrow does for the keys "marked", "marked/a.npy" and "slashes//a.npy".
+  class BucketFileSystem : public arrow::fs::LocalFileSystem {
+   public:
+    std::string type_name() const override { return "s3"; }
+    using LocalFileSystem::GetFileInfo;
+    arrow::Result<arrow::fs::FileInfo> GetFileInfo(const std::string& path) override {
+      if (!path.ends_with("marked")) return LocalFileSystem::GetFileInfo(path);
+      arrow::fs::FileInfo marker(path, arrow::fs::FileType::File);
+      marker.set_size(0);
+      return marker;
+    }
+    arrow::Result<arrow::fs::FileInfoVector> GetFileInfo(
+        const arrow::fs::FileSelector& selector) override {
+      if (!selector.base_dir.ends_with("slashes")) return LocalFileSystem::GetFileInfo(selector);
+      return arrow::fs::FileInfoVector{
+          arrow::fs::FileInfo(selector.base_dir, arrow::fs::FileType::Directory)};
+    }
+  };
+  const auto filesystem = std::make_shared<BucketFileSystem>();
+  const InputFile file = WriteFile("marked/a.npy", "");
+  WriteFile("slashes/a.npy", "");
+  ASSERT_OK_AND_ASSIGN(const auto files,
+                       ExpandInputPattern({filesystem, MakePattern("marked").path}));
+  EXPECT_THAT(files, ElementsAre(testing::Field(&InputFile::path, file.path)));
+  EXPECT_THAT(ExpandInputPattern({filesystem, MakePattern("*/*.npy").path}),
+              IsInvalid("slashes//"));
 }
 
 TEST_F(InputListingTest, PrefersAFileWithTheLiteralName) {

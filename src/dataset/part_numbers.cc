@@ -31,14 +31,22 @@ struct Part {
   size_t digit_count = 0;
 };
 
+std::string StripHiddenPrefix(const std::string& name) {
+  return name.substr(std::min(name.find_first_not_of("._"), name.size()));
+}
+
+bool IsHadoopPart(const Part& part) {
+  return part.declared_count == 0 && part.digit_count >= kMinCounterDigitCount &&
+         IsPartName(StripHiddenPrefix(part.file->name));
+}
+
 // Any number in a name may be the part number, so a file joins one series for each. The key of a
 // series is the text before the number.
 std::map<std::string, std::vector<Part>> GroupByPrefix(std::span<const PartFile> files) {
   static const std::regex kNumber(R"((\d+)(?:[-_.]?of[-_.]?(\d+))?(?![[:alnum:]]))");
   std::map<std::string, std::vector<Part>> series;
   for (const PartFile& file : files) {
-    const std::string name =
-        file.name.substr(std::min(file.name.find_first_not_of("._"), file.name.size()));
+    const std::string name = StripHiddenPrefix(file.name);
     for (std::sregex_iterator match(name.begin(), name.end(), kNumber), end; match != end;
          ++match) {
       uint32_t number = 0;
@@ -54,7 +62,8 @@ std::map<std::string, std::vector<Part>> GroupByPrefix(std::span<const PartFile>
 
 // Directories hold separate exports if they repeat a number. Otherwise, or if they are the
 // partitions of a job whose tasks each write to some of them, they share one.
-std::map<std::string, std::vector<Part>> GroupByExport(std::span<const Part> series) {
+std::map<std::string, std::vector<Part>> GroupByExport(std::string_view prefix,
+                                                       std::span<const Part> series) {
   std::map<uint64_t, std::string_view> directory_by_number;
   const bool repeats_number = std::ranges::any_of(series, [&](const Part& part) {
     const std::string& directory = part.file->directory;
@@ -63,8 +72,9 @@ std::map<std::string, std::vector<Part>> GroupByExport(std::span<const Part> ser
   std::map<std::string, std::vector<Part>> exports;
   for (const Part& part : series) {
     const std::string& directory = part.file->directory;
-    const bool is_shared =
-        !repeats_number || (part.declared_count == 0 && IsPartitionDirectory(directory));
+    // Spark, Hive and Dask number tasks. pyarrow, DuckDB and Polars number each partition's files.
+    const bool is_task_number = prefix == "part." || IsHadoopPart(part);
+    const bool is_shared = !repeats_number || (is_task_number && IsPartitionDirectory(directory));
     exports[is_shared ? "" : directory].push_back(part);
   }
   return exports;
@@ -97,10 +107,7 @@ bool ArePartNumbers(const std::string& prefix, const Part& part,
 // The names of Hadoop, Spark and Hive count from 0. Others may count from 0 or 1.
 uint64_t GetFirstRequiredNumber(const std::string& prefix, const Part& part) {
   static const std::regex kHadoopPrefix("(part-([mr]-)?)?");
-  const bool counts_from_zero =
-      part.declared_count == 0 && part.digit_count >= kMinCounterDigitCount &&
-      IsPartName(part.file->name) && std::regex_match(prefix, kHadoopPrefix);
-  return counts_from_zero ? 0 : 1;
+  return IsHadoopPart(part) && std::regex_match(prefix, kHadoopPrefix) ? 0 : 1;
 }
 
 std::optional<std::string> FindGap(const std::string& prefix, std::span<const Part> parts) {
@@ -119,15 +126,18 @@ std::optional<std::string> FindGap(const std::string& prefix, std::span<const Pa
 
   const uint64_t declared_count = selected->declared_count;
   std::set<uint64_t> numbers;
-  std::set<uint64_t> readable_numbers;
+  std::set<std::pair<std::string_view, uint64_t>> readable_parts;
   for (const Part& part : parts) {
     if (part.declared_count != declared_count) continue;
     numbers.insert(part.number);
-    if (part.file->kind != Kind::kUnreadable) readable_numbers.insert(part.number);
+    if (part.file->kind != Kind::kUnreadable)
+      readable_parts.emplace(part.file->directory, part.number);
   }
   if (declared_count == 0 && !ArePartNumbers(prefix, *selected, numbers)) return std::nullopt;
   for (const Part& part : parts) {
-    if (part.declared_count != declared_count || readable_numbers.contains(part.number)) continue;
+    if (part.declared_count != declared_count ||
+        readable_parts.contains({part.file->directory, part.number}))
+      continue;
     return absl::StrFormat("part %d has no vector file, only %s/%s", part.number,
                            part.file->directory, part.file->name);
   }
@@ -154,7 +164,7 @@ bool IsPartitionDirectory(const std::string& directory) {
 
 std::optional<std::string> FindMissingPart(std::span<const PartFile> files) {
   for (const auto& [prefix, series] : GroupByPrefix(files)) {
-    for (const auto& [directory, parts] : GroupByExport(series)) {
+    for (const auto& [directory, parts] : GroupByExport(prefix, series)) {
       if (auto description = FindGap(prefix, parts)) return description;
     }
   }
