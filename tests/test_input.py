@@ -223,7 +223,7 @@ def test_unreadable_embedding_column_is_not_replaced_by_another_list(cluster, tm
 
 
 def test_partition_values_of_mixed_types_are_strings(cluster, tmp_path):
-    for month, rows in (("09", slice(60)), ("10", slice(60, None))):
+    for month, rows in (("09", slice(60)), ("10", slice(60, 80)), ("NULL", slice(80, None))):
         columns = {"id": IDS[rows], "v": list(VECTORS[rows])}
         write_table(tmp_path / f"month={month}/a.parquet", columns)
     cluster.build("months", tmp_path, attribute_columns="month", **OPTIONS)
@@ -231,6 +231,9 @@ def test_partition_values_of_mixed_types_are_strings(cluster, tmp_path):
         "months", VECTORS[70], k=1, filter={"month": "10"}, timeout=60
     )
     assert list(result.ids) == [IDS[70]]
+    other_months = {"month": {"$nin": ["09"]}}
+    result = cluster.connect().search("months", VECTORS[90], k=1, filter=other_months, timeout=60)
+    assert result.ids[0] in IDS[60:80]
 
 
 def test_parquet_page_beyond_the_worker_memory_is_refused(cluster, tmp_path):
@@ -239,3 +242,33 @@ def test_parquet_page_beyond_the_worker_memory_is_refused(cluster, tmp_path):
     options = {"compression": "zstd", "use_dictionary": False, "data_page_size": 1 << 30}
     pq.write_table(pa.table({"v": vectors}), path, **options)
     assert "pages are too large" in get_refusal(cluster, path, worker_memory_mb=256)
+
+
+def test_null_id_does_not_turn_the_ids_into_row_indices(cluster, tmp_path):
+    for first_row, name, convert in (
+        ({}, "ID", int),
+        ({"sku": None}, "sku", int),
+        ({"sku": 7.0}, "sku", float),
+    ):
+        rows = [first_row] + [{name: convert(item_id)} for item_id in IDS[1:]]
+        path = tmp_path / "a.jsonl"
+        path.write_text("\n".join(json.dumps({**row, "v": [1, 2]}) for row in rows))
+        assert f"could be in '{name}'" in get_refusal(cluster, path)
+    columns = {"rating": [float(row % 5) for row in ROW_INDICES], "v": list(VECTORS)}
+    path = write_table(tmp_path / "a.parquet", {"sku": [None, *map(float, IDS[1:])], **columns})
+    assert "could be in 'sku';" in get_refusal(cluster, path)
+    np.save(tmp_path / "a.npy", VECTORS)
+    assert "--id-column needs" in get_refusal(cluster, tmp_path / "a.npy", id_column="sku")
+
+
+def test_search_refuses_query_parts_that_are_misordered_or_missing(cluster, tmp_path):
+    cluster.build("items", write_table(tmp_path / "a.parquet", {"v": list(VECTORS)}), **OPTIONS)
+    queries = tmp_path / "queries"
+    for number, part in enumerate(np.split(VECTORS, 12)):
+        write_table(queries / f"part-{number}.parquet", {"v": list(part)})
+    options = {"queries": queries, "k": 1, "output": tmp_path / "results.jsonl"}
+    assert "--file-order" in cluster.run_failing("search", "items", **options)
+    rows = cluster.search("items", queries, 1, file_order="numeric")
+    assert [row["ids"][0] for row in rows] == ROW_INDICES
+    (queries / "part-1.parquet").unlink()
+    assert "part 1 of" in cluster.run_failing("search", "items", file_order="numeric", **options)

@@ -51,7 +51,7 @@ absl::Status CheckFileOrderIsUnambiguous(std::span<const std::string> paths) {
         path < next_path || MakeCollationKey(path) < MakeCollationKey(next_path);
     if (!is_text_order || !HasDecreasingNumber(path, next_path)) continue;
     return absl::InvalidArgumentError(absl::StrFormat(
-        "the ids depend on the order of the input files, which is ambiguous: %s precedes %s as "
+        "the row indices depend on the order of the files, which is ambiguous: %s precedes %s as "
         "text, but follows it by number; pass --file-order numeric (2 before 10) or --file-order "
         "listed (10 before 2)",
         path, next_path));

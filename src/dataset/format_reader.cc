@@ -1,6 +1,7 @@
 #include "dataset/format_reader.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include <absl/log/check.h>
 #include <absl/strings/match.h>
@@ -77,7 +78,8 @@ std::optional<std::string> FindPartitionKey(std::string_view path, std::string_v
   if (position == std::string_view::npos) return std::nullopt;
   path.remove_prefix(position + prefix.size());
   const std::string value = arrow::util::UriUnescape(path.substr(0, path.find('/')));
-  if (value == "__HIVE_DEFAULT_PARTITION__") return std::string();
+  // DuckDB writes the second.
+  if (value == "__HIVE_DEFAULT_PARTITION__" || value == "NULL") return std::string();
   if (std::ranges::count(options.string_partition_columns, column) > 0) return MakeStringKey(value);
   if (value == "true" || value == "false") return MakeBooleanKey(value == "true");
   if (int64_t number = 0; absl::SimpleAtoi(value, &number) && absl::StrCat(number) == value) {
@@ -125,6 +127,18 @@ void AppendEvenRanges(const RowRange& rows, uint64_t max_row_count, std::vector<
   }
 }
 
+bool AreDistinctIntegers(std::vector<double> values) {
+  std::erase_if(values, [](double value) { return std::isnan(value); });
+  std::ranges::sort(values);
+  return values.size() > 1 && std::ranges::adjacent_find(values) == values.end() &&
+         std::ranges::all_of(values, [](double value) { return value == std::trunc(value); });
+}
+
+std::string DescribeIdCandidates(std::span<const std::string> names) {
+  return absl::StrCat("the ids could be in '", absl::StrJoin(names, "' or '"),
+                      "'; pass --id-column NAME, or --row-index-ids to use row indices as ids");
+}
+
 absl::Status CheckEmbeddingIsUnambiguous(std::span<const ColumnDescription> columns,
                                          std::string_view selected_name) {
   const int selected_rank = RankEmbeddingName(selected_name);
@@ -143,7 +157,13 @@ absl::Status CheckEmbeddingIsUnambiguous(std::span<const ColumnDescription> colu
 
 absl::StatusOr<ColumnSelection> SelectColumns(std::span<const ColumnDescription> columns,
                                               const VectorReaderOptions& options) {
-  const std::string& embedding_name = options.embedding_column;
+  const bool has_preferred_column =
+      std::ranges::any_of(columns, [&](const ColumnDescription& column) {
+        return column.is_number_list && column.name == options.preferred_embedding_column;
+      });
+  const std::string& embedding_name = has_preferred_column && options.embedding_column.empty()
+                                          ? options.preferred_embedding_column
+                                          : options.embedding_column;
   const std::vector<size_t> embeddings = FindColumns(columns, [&](const ColumnDescription& column) {
     return column.is_number_list && (embedding_name.empty() || column.name == embedding_name);
   });

@@ -68,6 +68,15 @@ struct ColumnDescription {
   bool contains_vector = false;
 };
 
+// pandas converts an integer column with a null to floating point. Such a column can hold ids if
+// its values in this many first rows pass AreDistinctIntegers.
+inline constexpr uint64_t kIdSampleRowCount = 256;
+// Ignores NaN. False for fewer than two values.
+bool AreDistinctIntegers(std::vector<double> values);
+
+// The advice for input without a column "id" whose columns `names` could hold the ids.
+std::string DescribeIdCandidates(std::span<const std::string> names);
+
 struct ColumnSelection {
   size_t embedding_index = 0;
   std::optional<size_t> id_index;

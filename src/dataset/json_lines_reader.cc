@@ -1,7 +1,9 @@
 // Reads JSON Lines through simdjson. Blank lines are not rows.
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include <absl/strings/str_cat.h>
@@ -28,6 +30,10 @@ std::optional<uint64_t> DecodeId(simdjson::dom::element element) {
   if (element.get(unsigned_id) == simdjson::SUCCESS) return unsigned_id;
   if (element.get(signed_id) == simdjson::SUCCESS) return signed_id;
   return std::nullopt;
+}
+
+bool CanHoldId(simdjson::dom::element value) {
+  return value.is_string() || value.is_object() || DecodeId(value).has_value();
 }
 
 struct AttributeField {
@@ -125,10 +131,9 @@ class JsonLinesReader final : public VectorReader {
 
     std::vector<ColumnDescription> columns;
     for (const auto [name, value] : object) {
-      columns.push_back(
-          {.name = std::string(name),
-           .is_number_list = ContainsNumbers(value) || IsSparkVector(value),
-           .can_hold_ids = value.is_string() || value.is_object() || DecodeId(value).has_value()});
+      columns.push_back({.name = std::string(name),
+                         .is_number_list = ContainsNumbers(value) || IsSparkVector(value),
+                         .can_hold_ids = CanHoldId(value)});
     }
     ASSIGN_OR_RETURN(const ColumnSelection selection, SelectColumns(columns, options));
     embedding_field_ = columns[selection.embedding_index].name;
@@ -144,7 +149,13 @@ class JsonLinesReader final : public VectorReader {
     ASSIGN_OR_RETURN(const Embedding embedding, GetEmbedding(0, object));
     schema_.dimension = embedding.dimension;
     RETURN_IF_ERROR(ValidateDimension(schema_.dimension));
-    return CheckOtherFields(0, object);
+    RETURN_IF_ERROR(CheckOtherFields(0, object));
+    if (ignores_ids_ || schema_.has_ids || !schema_.id_candidates.empty()) return absl::OkStatus();
+    non_id_fields_.insert(options.attribute_columns.begin(), options.attribute_columns.end());
+    for (const auto [name, value] : object) {
+      if (!value.is_null()) non_id_fields_.emplace(name);
+    }
+    return AddFloatIdCandidates(options);
   }
 
   const VectorSchema& schema() const override { return schema_; }
@@ -195,6 +206,36 @@ class JsonLinesReader final : public VectorReader {
     if (error == simdjson::SUCCESS) return object;
     return MakeRowError(row, absl::StrCat("expected one JSON object on the line, in UTF-8 (",
                                           simdjson::error_message(error), ")"));
+  }
+
+  absl::Status AddFloatIdCandidates(const VectorReaderOptions& options) {
+    std::map<std::string, std::vector<double>> values_by_field;
+    LineCursor cursor(source_, 0);
+    for (uint64_t row = 0; row < kIdSampleRowCount; ++row) {
+      ASSIGN_OR_RETURN(const std::string_view line, cursor.ReadLine());
+      if (line.empty()) break;
+      ASSIGN_OR_RETURN(const simdjson::dom::object object, ParseObject(row, line));
+      for (const auto [name, value] : object) {
+        if (value.is_number())
+          values_by_field[std::string(name)].push_back(value.get_double().value_unsafe());
+      }
+    }
+    for (const std::string& name : options.attribute_columns) values_by_field.erase(name);
+    for (const auto& [name, values] : values_by_field) {
+      if (AreDistinctIntegers(values)) schema_.id_candidates.push_back(name);
+    }
+    return absl::OkStatus();
+  }
+
+  // The field with the ids may be null or missing in the first row.
+  absl::Status CheckNoNewIdCandidate(uint64_t row, simdjson::dom::object object) const {
+    if (!schema_.id_candidates.empty()) return absl::OkStatus();
+    for (const auto [name, value] : object) {
+      if (non_id_fields_.contains(name) || !CanHoldId(value)) continue;
+      return MakeRowError(
+          row, "row 0 has no id, but " + DescribeIdCandidates(std::vector{std::string(name)}));
+    }
+    return absl::OkStatus();
   }
 
   // The field with the embeddings may be null or missing in the first row.
@@ -251,7 +292,7 @@ class JsonLinesReader final : public VectorReader {
     if (has_id != schema_.has_ids) {
       return MakeRowError(has_id ? 0 : row, absl::StrCat("field '", id_field_, "' is missing"));
     }
-    if (!has_id) return absl::OkStatus();
+    if (!has_id) return CheckNoNewIdCandidate(row, object);
     const std::optional<uint64_t> id = DecodeId(element);
     if (!id) {
       return MakeRowError(
@@ -267,6 +308,8 @@ class JsonLinesReader final : public VectorReader {
   VectorSchema schema_{.element_type = ElementType::kFloat64};
   std::string embedding_field_;
   std::string id_field_ = "id";
+  // If the first row has no id: the attributes, and its fields that are not null.
+  std::set<std::string, std::less<>> non_id_fields_;
   bool ignores_ids_ = false;
   bool is_embedding_field_inferred_ = false;
   bool accepts_invalid_vectors_ = false;

@@ -135,6 +135,8 @@ class ParquetReader final : public VectorReader {
     // pandas cannot infer the column types of a part without rows.
     if (table_.row_count() == 0) return absl::OkStatus();
     RETURN_IF_ERROR(ResolveColumns(options));
+    if (!schema_.has_ids && !options.ignores_ids)
+      RETURN_IF_ERROR(AddFloatIdCandidates(source, options));
     for (const std::string& name : options.attribute_columns) {
       RETURN_IF_ERROR(OpenAttributeColumn(path, source, name, options));
     }
@@ -198,6 +200,27 @@ class ParquetReader final : public VectorReader {
     schema_.id_candidates = std::move(selection.id_candidates);
     if (const auto& index = table_.range_index(); index && index->IsRowCounter()) {
       schema_.row_counter_start = index->start;
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status AddFloatIdCandidates(const ByteSource& source, const VectorReaderOptions& options) {
+    for (size_t index = 0; index < table_.fields().size(); ++index) {
+      const arrow::Field& field = *table_.fields()[index];
+      if (field.type()->id() != arrow::Type::DOUBLE ||
+          std::ranges::count(options.attribute_columns, field.name()) > 0 ||
+          std::ranges::count(schema_.id_candidates, field.name()) > 0)
+        continue;
+      ParquetTable column;
+      RETURN_IF_ERROR(column.Open(source));
+      column.SelectValueColumn(index);
+      std::vector<double> values;
+      for (uint64_t row = 0; row < std::min(column.row_count(), kIdSampleRowCount); ++row) {
+        ASSIGN_OR_RETURN(const ArrowCell cell, column.ReadValue(row));
+        if (cell.array->IsNull(cell.index)) continue;
+        values.push_back(static_cast<const arrow::DoubleArray&>(*cell.array).Value(cell.index));
+      }
+      if (AreDistinctIntegers(std::move(values))) schema_.id_candidates.push_back(field.name());
     }
     return absl::OkStatus();
   }

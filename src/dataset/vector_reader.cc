@@ -26,11 +26,18 @@ absl::StatusOr<T> AddPathToError(absl::StatusOr<T> result, std::string_view path
 absl::StatusOr<std::unique_ptr<VectorReader>> OpenFormatReader(const InputFile& file,
                                                                const VectorReaderOptions& options) {
   ASSIGN_OR_RETURN(const ByteSource source, ByteSource::Open(file));
+  if (options.expected_file_bytes && source.size() != *options.expected_file_bytes) {
+    return absl::UnavailableError(absl::StrFormat("the size changed from %d to %d bytes",
+                                                  *options.expected_file_bytes, source.size()));
+  }
   ASSIGN_OR_RETURN(const FileFormat format, DetectFileFormat(file.path, source));
   if (format == FileFormat::kParquet) return OpenParquetReader(file.path, source, options);
   if (format == FileFormat::kJsonLines) return OpenJsonLinesReader(file.path, source, options);
   if (!options.attribute_columns.empty()) {
     return absl::InvalidArgumentError("--attribute-columns needs Parquet or JSON Lines input");
+  }
+  if (!options.id_column.empty()) {
+    return absl::InvalidArgumentError("--id-column needs Parquet or JSON Lines input; pass --ids");
   }
   return OpenDenseReader(source, format);
 }
@@ -115,6 +122,12 @@ absl::StatusOr<VectorBatch> ReadVectors(const InputFile& pattern,
                                         const VectorReaderOptions& options,
                                         uint64_t max_row_count) {
   ASSIGN_OR_RETURN(const std::vector<InputFile> files, ExpandInputPattern(pattern));
+  return ReadVectorFiles(files, options, max_row_count);
+}
+
+absl::StatusOr<VectorBatch> ReadVectorFiles(std::span<const InputFile> files,
+                                            const VectorReaderOptions& options,
+                                            uint64_t max_row_count) {
   VectorBatch result;
   for (const InputFile& file : files) {
     ASSIGN_OR_RETURN(const auto reader, VectorReader::Open(file, options));

@@ -13,6 +13,8 @@
 #include <cstdint>
 #include <limits>
 #include <memory>
+#include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -38,6 +40,8 @@ struct VectorReaderOptions {
   // Parquet and JSON Lines. Empty selects "id" if the file has it. Negative ids are stored as
   // their 64-bit two's complement.
   std::string id_column;
+  // Takes the place of an empty `embedding_column` if the file has such a list of numbers.
+  std::string preferred_embedding_column;
   // Neither selects nor validates an id column.
   bool ignores_ids = false;
   // Parquet and JSON Lines. A field that a JSON row lacks is null.
@@ -46,6 +50,8 @@ struct VectorReaderOptions {
   std::vector<std::string> string_partition_columns;
   // Returns vectors that CanonicalizeVector refuses, for a caller that reports them one by one.
   bool accepts_invalid_vectors = false;
+  // If set, a file of another size is UNAVAILABLE.
+  std::optional<uint64_t> expected_file_bytes;
   // Parquet. A file whose pages need more memory to decode a column is RESOURCE_EXHAUSTED.
   int64_t max_decoder_bytes = std::numeric_limits<int64_t>::max();
 };
@@ -108,5 +114,8 @@ absl::StatusOr<std::vector<InputFile>> ExpandInputPattern(const InputFile& patte
 absl::StatusOr<VectorBatch> ReadVectors(
     const InputFile& pattern, const VectorReaderOptions& options = {},
     uint64_t max_row_count = std::numeric_limits<uint64_t>::max());
+absl::StatusOr<VectorBatch> ReadVectorFiles(std::span<const InputFile> files,
+                                            const VectorReaderOptions& options,
+                                            uint64_t max_row_count);
 
 }  // namespace flashvec

@@ -6,6 +6,7 @@
 
 #include <absl/strings/str_format.h>
 
+#include "build/task/task_limits.h"
 #include "index/attributes/attribute_tuple.h"
 #include "index/attributes/group_summary.h"
 #include "index/encoding/packed_ids.h"
@@ -15,6 +16,8 @@ namespace flashvec {
 namespace {
 
 constexpr size_t kQuantileCount = 128;
+// The sample and every codec that the train task tries hold the values; 11 copies were measured.
+constexpr uint64_t kDictionaryCopyCount = 12;
 
 // `codes` are [row, column].
 void SetQuantiles(std::span<const uint64_t> codes, AttributeColumns& columns) {
@@ -64,11 +67,16 @@ absl::StatusOr<AttributeColumns> AttributeCollector::BuildColumns(const TaskCont
   RETURN_IF_ERROR(context.ReadBlobs(context.blobs().Find(pb::BLOB_ATTRIBUTE_KEYS), import_keys));
   AttributeColumns columns;
   size_t bit_count = 0;
+  uint64_t dictionary_bytes = 0;
   for (const DictionaryBuilder& builder : builders_) {
     pb::AttributeColumn& column = *columns.Add();
     ASSIGN_OR_RETURN(column, builder.BuildColumn());
     bit_count += GetIdWidth(column.max_code());
+    dictionary_bytes += column.ByteSizeLong();
   }
+  RETURN_IF_ERROR(RequireWorkerMemory(context.spec(), /*thread_count=*/1,
+                                      kDictionaryCopyCount * dictionary_bytes,
+                                      "the distinct values of --attribute-columns"));
   SetQuantiles(EncodeAttributes(columns, context.GetVectorFormat(), sample), columns);
   if (bit_count <= kMaxAttributeBitCount) return columns;
   return absl::InvalidArgumentError(

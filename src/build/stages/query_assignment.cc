@@ -47,7 +47,8 @@ absl::Status PinQueryLog(TaskContext& context, const pb::BuildLayout& layout) {
   options.set_allow_incomplete_export(true);
   options.set_allow_table_files(true);
   std::vector<std::string> warnings;
-  ASSIGN_OR_RETURN(const pb::Snapshot log, PinSnapshot(log_spec, context.store(), warnings));
+  ASSIGN_OR_RETURN(const pb::Snapshot log, PinSnapshot(log_spec, context.store(), warnings,
+                                                       context.spec().embedding_column()));
   return context.WriteMessage(pb::BLOB_QUERY_LOG, 0, log);
 }
 

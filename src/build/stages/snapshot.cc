@@ -9,11 +9,11 @@
 
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
-#include <absl/strings/str_join.h>
 #include <arrow/filesystem/filesystem.h>
 
 #include "build/planning/build_layout.h"
 #include "build/stages/input_files.h"
+#include "build/stages/parallel_decoding.h"
 #include "build/task/stored_rows.h"
 #include "build/verification/multiset_digest.h"
 #include "dataset/arrow_status.h"
@@ -68,9 +68,9 @@ absl::Status CheckFileUnchanged(const pb::PinnedFile& pinned, ObjectStore& store
                                                     " after the build read it"));
 }
 
-absl::StatusOr<std::unique_ptr<VectorReader>> OpenReader(const pb::Snapshot& snapshot,
-                                                         const std::string& uri, ObjectStore& store,
-                                                         int64_t max_decoder_bytes = INT64_MAX) {
+absl::StatusOr<std::unique_ptr<VectorReader>> OpenReader(
+    const pb::Snapshot& snapshot, const std::string& uri, ObjectStore& store,
+    int64_t max_decoder_bytes = INT64_MAX, std::optional<uint64_t> expected_file_bytes = {}) {
   ASSIGN_OR_RETURN(const InputFile file, store.ResolveInput(uri));
   const auto& attributes = snapshot.attribute_columns();
   const auto& string_columns = snapshot.string_partition_columns();
@@ -79,9 +79,11 @@ absl::StatusOr<std::unique_ptr<VectorReader>> OpenReader(const pb::Snapshot& sna
       file, {.metric = kL2,
              .embedding_column = snapshot.embedding_column(),
              .id_column = snapshot.id_column(),
+             .preferred_embedding_column = snapshot.preferred_embedding_column(),
              .ignores_ids = snapshot.ignores_id_column(),
              .attribute_columns = {attributes.begin(), attributes.end()},
              .string_partition_columns = {string_columns.begin(), string_columns.end()},
+             .expected_file_bytes = expected_file_bytes,
              .max_decoder_bytes = max_decoder_bytes});
 }
 
@@ -94,7 +96,8 @@ struct InspectedFile {
 absl::Status InspectFile(const pb::Snapshot& snapshot, const std::string& uri, ObjectStore& store,
                          int64_t max_decoder_bytes, InspectedFile& result) {
   ASSIGN_OR_RETURN(*result.file.mutable_file(), PinFile(uri, store));
-  ASSIGN_OR_RETURN(const auto reader, OpenReader(snapshot, uri, store, max_decoder_bytes));
+  ASSIGN_OR_RETURN(const auto reader,
+                   OpenReader(snapshot, uri, store, max_decoder_bytes, result.file.file().size()));
   result.schema = reader->schema();
   if (result.schema.dimension == 0) return absl::OkStatus();
   ASSIGN_OR_RETURN(const auto ranges, reader->SplitRows(GetRangeRowCount(result.schema.dimension)));
@@ -107,24 +110,6 @@ absl::Status InspectFile(const pb::Snapshot& snapshot, const std::string& uri, O
     result.row_count += range.row_count;
   }
   return absl::OkStatus();
-}
-
-// Opening a Parquet file decodes its first page, which may be a whole row group. The threads share
-// half of `memory_bytes`, and the files that need more are opened again by fewer threads.
-absl::StatusOr<std::vector<InspectedFile>> InspectFiles(const pb::Snapshot& snapshot,
-                                                        const std::vector<std::string>& uris,
-                                                        uint64_t memory_bytes, ObjectStore& store) {
-  std::vector<InspectedFile> files(uris.size());
-  std::vector<absl::Status> statuses(uris.size(), absl::ResourceExhaustedError(""));
-  for (size_t thread_count = kFileThreadCount; thread_count > 0; thread_count /= 4) {
-    const auto max_decoder_bytes = static_cast<int64_t>(memory_bytes / 2 / thread_count);
-    RunInParallel(uris.size(), thread_count, [&](size_t index) {
-      if (!absl::IsResourceExhausted(statuses[index])) return;
-      statuses[index] = InspectFile(snapshot, uris[index], store, max_decoder_bytes, files[index]);
-    });
-  }
-  for (const absl::Status& status : statuses) RETURN_IF_ERROR(status);
-  return files;
 }
 
 // An attribute has one type, so month=10 is a string if month=01 is.
@@ -147,9 +132,8 @@ absl::Status CheckNoIdCandidates(const std::string& uri, const VectorSchema& sch
     names.emplace_back(kUnnamedPandasIndex);
   }
   if (names.empty()) return absl::OkStatus();
-  return absl::InvalidArgumentError(absl::StrCat(
-      uri, " has no column 'id', but the ids could be in '", absl::StrJoin(names, "' or '"),
-      "'; pass --id-column NAME, or --row-index-ids to use row indices as ids"));
+  return absl::InvalidArgumentError(
+      absl::StrCat(uri, " has no column 'id', but ", DescribeIdCandidates(names)));
 }
 
 absl::Status AppendFile(InspectedFile inspected, pb::Snapshot& snapshot) {
@@ -194,10 +178,12 @@ absl::Status CheckRowPositions(const pb::Snapshot& snapshot, v1::FileOrder file_
                                                   : absl::OkStatus();
 }
 
-// A .json file next to other vector files is metadata, unless it has vectors like theirs.
+// A JSON file next to other vector files is metadata, unless it has vectors like theirs.
 absl::Status CheckHoldsNoVectors(const pb::Snapshot& snapshot, const std::string& uri,
                                  ObjectStore& store) {
-  if (!absl::EndsWithIgnoreCase(uri, ".json")) return absl::OkStatus();
+  if (HasExtension(uri) && !absl::EndsWithIgnoreCase(uri, ".json")) return absl::OkStatus();
+  // Opening a named pipe would block.
+  if (absl::IsNotFound(PinFile(uri, store).status())) return absl::OkStatus();
   const auto reader = OpenReader(snapshot, uri, store);
   if (absl::IsInvalidArgument(reader.status())) return absl::OkStatus();
   RETURN_IF_ERROR(reader.status());
@@ -277,8 +263,10 @@ absl::Status ReadStoredSnapshot(const pb::Snapshot& snapshot, Metric metric, Obj
 }  // namespace
 
 absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore& store,
-                                         std::vector<std::string>& warnings) {
+                                         std::vector<std::string>& warnings,
+                                         std::string_view preferred_embedding_column) {
   pb::Snapshot snapshot;
+  snapshot.set_preferred_embedding_column(preferred_embedding_column);
   snapshot.set_embedding_column(spec.embedding_column());
   snapshot.set_id_column(spec.id_column());
   const v1::InputOptions& options = spec.input_options();
@@ -291,10 +279,12 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore&
   snapshot.set_ignores_id_column(!spec.ids_file().empty() || options.use_row_index_ids());
   ASSIGN_OR_RETURN(const InputUris uris, ListInputFiles(spec, store));
   FindStringPartitionColumns(uris.selected, snapshot);
-  const uint64_t memory_bytes =
-      spec.worker_memory_bytes() > 0 ? spec.worker_memory_bytes() : UINT64_MAX;
-  ASSIGN_OR_RETURN(std::vector<InspectedFile> files,
-                   InspectFiles(snapshot, uris.selected, memory_bytes, store));
+  std::vector<InspectedFile> files(uris.selected.size());
+  RETURN_IF_ERROR(DecodeInParallel(files.size(), kFileThreadCount, spec.worker_memory_bytes(),
+                                   [&](size_t index, int64_t max_decoder_bytes) {
+                                     return InspectFile(snapshot, uris.selected[index], store,
+                                                        max_decoder_bytes, files[index]);
+                                   }));
   for (InspectedFile& file : files) {
     if (file.row_count == 0) {
       *snapshot.add_empty_files() = file.file.file();

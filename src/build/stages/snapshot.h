@@ -21,7 +21,8 @@ namespace flashvec {
 // unless they agree with each other and with the id file and have at least one row, or if the ids
 // are ambiguous; see docs/input.md. Adds to `warnings` if it skips files.
 absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore& store,
-                                         std::vector<std::string>& warnings);
+                                         std::vector<std::string>& warnings,
+                                         std::string_view preferred_embedding_column = "");
 
 absl::Status CheckSnapshotUnchanged(const pb::Snapshot& snapshot, ObjectStore& store);
 

@@ -43,13 +43,11 @@ void AddQueryOptions(CLI::App& command, QueryArguments& arguments) {
       ->check(CLI::IsMember({"native", "grpc"}));
 }
 
-absl::StatusOr<Matrix> ReadQueries(const QueryArguments& arguments, bool accepts_invalid_vectors) {
-  ASSIGN_OR_RETURN(VectorBatch batch,
-                   ReadVectors(MakeLocalFile(arguments.queries_file),
-                               {.embedding_column = arguments.embedding_column,
-                                .ignores_ids = true,
-                                .accepts_invalid_vectors = accepts_invalid_vectors},
-                               arguments.max_query_count));
+absl::StatusOr<Matrix> ReadQueries(const QueryArguments& arguments) {
+  ASSIGN_OR_RETURN(VectorBatch batch, ReadVectors(MakeLocalFile(arguments.queries_file),
+                                                  {.embedding_column = arguments.embedding_column,
+                                                   .ignores_ids = true},
+                                                  arguments.max_query_count));
   return std::move(batch.vectors);
 }
 

@@ -28,8 +28,6 @@ struct QueryArguments {
 
 void AddQueryOptions(CLI::App& command, QueryArguments& arguments);
 
-// See VectorReaderOptions for `accepts_invalid_vectors`.
-absl::StatusOr<Matrix> ReadQueries(const QueryArguments& arguments,
-                                   bool accepts_invalid_vectors = false);
+absl::StatusOr<Matrix> ReadQueries(const QueryArguments& arguments);
 
 }  // namespace flashvec

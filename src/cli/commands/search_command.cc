@@ -1,4 +1,5 @@
 // search: answers a file of queries.
+#include <algorithm>
 #include <deque>
 #include <filesystem>
 #include <future>
@@ -10,6 +11,9 @@
 #include "cli/commands/id_arguments.h"
 #include "cli/commands/query_arguments.h"
 #include "cli/output/result_writer.h"
+#include "dataset/export_completeness.h"
+#include "dataset/file_order.h"
+#include "dataset/input_listing.h"
 #include "dataset/vector_reader.h"
 #include "util/status.h"
 #include "util/status_macros.h"
@@ -24,6 +28,8 @@ struct SearchArguments {
   size_t concurrency = 8;
   std::string exclude_ids_file;
   std::string id_column;
+  std::string file_order;
+  bool allows_incomplete_export = false;
   std::filesystem::path output;
   bool has_details = false;
 };
@@ -47,25 +53,45 @@ CommandResult MakeResult(const SearchArguments& arguments, size_t query_count, s
                                                             failed_count, query_count))};
 }
 
-absl::Status CheckOutputIsNotInput(const SearchArguments& arguments) {
+// A result is identified only by the index of its query, so a missing or misplaced file would
+// attribute results to other queries.
+absl::StatusOr<std::vector<InputFile>> ListQueryFiles(const SearchArguments& arguments) {
+  const InputFile pattern = MakeLocalFile(arguments.query.queries_file);
+  InputListing listing(pattern.filesystem);
+  ASSIGN_OR_RETURN(std::vector<std::string> paths, listing.ExpandPattern(pattern.path));
+  if (!arguments.allows_incomplete_export && paths[0] != pattern.path)
+    RETURN_IF_ERROR(CheckExportIsComplete(listing));
+  if (arguments.file_order.empty()) RETURN_IF_ERROR(CheckFileOrderIsUnambiguous(paths));
+  if (arguments.file_order == "numeric") std::ranges::stable_sort(paths, {}, MakeNumericSortKey);
+  std::vector<InputFile> files;
+  files.reserve(paths.size());
+  for (const std::string& path : paths) files.push_back({pattern.filesystem, path});
+  return files;
+}
+
+absl::Status CheckOutputIsNotInput(const SearchArguments& arguments,
+                                   std::span<const InputFile> query_files) {
   const auto check_file = [&](const std::string& path, std::string_view option) {
     if (std::error_code missing; !std::filesystem::equivalent(arguments.output, path, missing))
       return absl::OkStatus();
     return absl::InvalidArgumentError(
         absl::StrFormat("--output would overwrite %s: %s", option, arguments.output));
   };
-  ASSIGN_OR_RETURN(const auto files,
-                   ExpandInputPattern(MakeLocalFile(arguments.query.queries_file)));
-  for (const InputFile& file : files) RETURN_IF_ERROR(check_file(file.path, "--queries"));
+  for (const InputFile& file : query_files) RETURN_IF_ERROR(check_file(file.path, "--queries"));
   return check_file(arguments.exclude_ids_file, "--exclude-ids");
 }
 
 absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
                                         const SearchArguments& arguments) {
-  RETURN_IF_ERROR(CheckOutputIsNotInput(arguments));
+  ASSIGN_OR_RETURN(const std::vector<InputFile> query_files, ListQueryFiles(arguments));
+  RETURN_IF_ERROR(CheckOutputIsNotInput(arguments, query_files));
   ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
-  ASSIGN_OR_RETURN(const Matrix queries,
-                   ReadQueries(arguments.query, /*accepts_invalid_vectors=*/true));
+  const VectorReaderOptions options{.embedding_column = arguments.query.embedding_column,
+                                    .ignores_ids = true,
+                                    .accepts_invalid_vectors = true};
+  ASSIGN_OR_RETURN(const VectorBatch batch,
+                   ReadVectorFiles(query_files, options, arguments.query.max_query_count));
+  const Matrix& queries = batch.vectors;
   ASSIGN_OR_RETURN(const auto exclude_ids,
                    ReadIdArguments({}, arguments.exclude_ids_file, arguments.id_column));
   ASSIGN_OR_RETURN(const auto transport, cluster.ConnectToNodes(arguments.query.front_end, 1));
@@ -117,6 +143,12 @@ void AddSearchCommand(CommandLine& command_line) {
                      "Ids that no answer may contain, as text, CSV, Parquet, .u64bin or .npy");
   command.add_option("--id-column", arguments.id_column,
                      "The column of --exclude-ids (default: id, or the only one)");
+  command
+      .add_option("--file-order", arguments.file_order,
+                  "The order of the query files: part-2 before part-10, or after it")
+      ->check(CLI::IsMember({"numeric", "listed"}));
+  command.add_flag("--allow-incomplete-export", arguments.allows_incomplete_export,
+                   "Accept query files with temporary files or gaps in their part numbers");
   command.add_option("--concurrency", arguments.concurrency, "Queries in flight")
       ->check(CLI::Range(1, 4096));
 }
