@@ -209,6 +209,18 @@ def test_file_reached_twice_through_a_link_is_refused(cluster, tmp_path):
     assert f"twice, also as {path}" in get_refusal(cluster, tmp_path / "day1")
 
 
+def test_parent_of_a_link_is_that_of_its_target(cluster, tmp_path):
+    path = write_table(tmp_path / "day2/vectors/a.parquet", {"v": list(VECTORS)})
+    np.save(tmp_path / "day2/ids.npy", IDS)
+    np.save(tmp_path / "ids.npy", ROW_INDICES)
+    (tmp_path / "current").symlink_to("day2/vectors")
+    ids_path = tmp_path / "current/../ids.npy"
+    assert build_and_search_ids(cluster, path, ids=ids_path) == IDS
+    with flashvec.AdminClient.from_config(cluster.config_path) as admin:
+        admin.build("items", path, "l2", ids=ids_path, use_raw_encoding=True)
+    assert search_ids(cluster) == IDS
+
+
 def test_unreadable_embedding_column_is_not_replaced_by_another_list(cluster, tmp_path):
     rows = VECTORS.tolist()
     for name, embeddings in (
