@@ -95,13 +95,12 @@ bool FlashvecStartSearch(ClientHandle* handle, const char* request, size_t reque
                          const CompletionQueueHandle* queue, uint64_t tag) {
   const std::lock_guard client_lock(handle->mutex);
   if (handle->client == nullptr) return false;
-  handle->client->SearchSerialized({request, request_size},
-                                   [queue = *queue, tag](SearchResult result) {
-                                     const std::lock_guard lock(queue->mutex);
-                                     queue->entries.push_back({tag, std::move(result)});
-                                     if (queue->entries.size() == 1)
-                                       eventfd_write(queue->event.get(), 1);
-                                   });
+  const auto push_result = [queue = *queue, tag](SearchResult result) {
+    const std::lock_guard lock(queue->mutex);
+    queue->entries.push_back({tag, std::move(result)});
+    if (queue->entries.size() == 1) eventfd_write(queue->event.get(), 1);
+  };
+  handle->client->SearchSerialized({request, request_size}, push_result);
   return true;
 }
 

@@ -141,6 +141,10 @@ Task<> ClientThread::RunQuery(v1::SearchRequest request, Route route, TimePoint 
   std::move(report_cancellation).Cancel();
   SearchResult result =
       call.status.ok() ? AcceptAnswer(request, route, response) : CreateErrorResult(call.status);
+  // AcceptAnswer may have waited for the lock of `routes_`.
+  if (result.ok() && loop_.GetTime() > deadline) {
+    result = CreateErrorResult(absl::DeadlineExceededError("no answer before the deadline"));
+  }
   result.attempt_count = call.attempt_count;
   on_result(std::move(result));
 }

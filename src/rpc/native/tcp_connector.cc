@@ -39,6 +39,7 @@ class LookupCache : public asio::execution_context::service {
     }
   };
 
+  // NOLINTNEXTLINE(bugprone-throwing-static-initialization): the constructor is empty.
   static inline asio::execution_context::id id;
 
   explicit LookupCache(asio::execution_context& context) : service(context) {}
