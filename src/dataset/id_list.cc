@@ -70,8 +70,9 @@ absl::StatusOr<Ids> ReadParquetIds(const ByteSource& source, const IdListOptions
   if (ids.empty()) return ids;
   std::vector<ColumnDescription> columns = table.DescribeColumns();
   // pandas also stores consecutive ids as a range.
-  if (const auto& index = table.range_index(); index && index->start != 0)
+  if (const auto& index = table.range_index(); index && index->start != 0) {
     columns.back().can_hold_ids = true;
+  }
   ASSIGN_OR_RETURN(const IdColumnSelection selection, SelectIdColumn(columns, options));
   if (selection.row_counter_index) {
     ParquetTable counter;

@@ -119,8 +119,9 @@ std::string_view StripCompressionExtension(std::string_view path) {
   for (const std::string_view extension :
        {".7z", ".br", ".bz2", ".bzip2", ".deflate", ".gz", ".gzip", ".lz", ".lz4", ".lzma", ".lzo",
         ".snappy", ".sz", ".xz", ".z", ".zip", ".zlib", ".zst", ".zstd"}) {
-    if (absl::EndsWithIgnoreCase(path, extension))
+    if (absl::EndsWithIgnoreCase(path, extension)) {
       return path.substr(0, path.size() - extension.size());
+    }
   }
   return path;
 }

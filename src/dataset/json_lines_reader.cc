@@ -73,8 +73,9 @@ size_t GetMaxNumberListSize(simdjson::dom::element element) {
   size_t size = 0;
   if (simdjson::dom::array array; element.get(array) == simdjson::SUCCESS) {
     if (ContainsNumbers(element)) return array.size();
-    for (const simdjson::dom::element value : array)
+    for (const simdjson::dom::element value : array) {
       size = std::max(size, GetMaxNumberListSize(value));
+    }
   } else if (simdjson::dom::object object; element.get(object) == simdjson::SUCCESS) {
     for (const auto field : object) size = std::max(size, GetMaxNumberListSize(field.value));
   }
@@ -216,8 +217,9 @@ class JsonLinesReader final : public VectorReader {
       if (line.empty()) break;
       ASSIGN_OR_RETURN(const simdjson::dom::object object, ParseObject(row, line));
       for (const auto [name, value] : object) {
-        if (value.is_number())
+        if (value.is_number()) {
           values_by_field[std::string(name)].push_back(value.get_double().value_unsafe());
+        }
       }
     }
     for (const std::string& name : options.attribute_columns) values_by_field.erase(name);

@@ -135,8 +135,9 @@ class ParquetReader final : public VectorReader {
     // pandas cannot infer the column types of a part without rows.
     if (table_.row_count() == 0) return absl::OkStatus();
     RETURN_IF_ERROR(ResolveColumns(options));
-    if (!schema_.has_ids && !options.ignores_ids)
+    if (!schema_.has_ids && !options.ignores_ids) {
       RETURN_IF_ERROR(AddFloatIdCandidates(source, options));
+    }
     for (const std::string& name : options.attribute_columns) {
       RETURN_IF_ERROR(OpenAttributeColumn(path, source, name, options));
     }
@@ -209,8 +210,9 @@ class ParquetReader final : public VectorReader {
       const arrow::Field& field = *table_.fields()[index];
       if (field.type()->id() != arrow::Type::DOUBLE ||
           std::ranges::count(options.attribute_columns, field.name()) > 0 ||
-          std::ranges::count(schema_.id_candidates, field.name()) > 0)
+          std::ranges::count(schema_.id_candidates, field.name()) > 0) {
         continue;
+      }
       ParquetTable column;
       RETURN_IF_ERROR(column.Open(source));
       column.SelectValueColumn(index);

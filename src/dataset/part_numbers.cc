@@ -98,8 +98,9 @@ bool ArePartNumbers(const std::string& prefix, const Part& part,
     return min_step <= kMaxPartNumberStep &&
            (is_padded || first_number < kMaxPartNumberStep * numbers.size());
   }
-  if (part.digit_count == 2 && first_number > 0 && std::regex_search(prefix, kDatePrefix))
+  if (part.digit_count == 2 && first_number > 0 && std::regex_search(prefix, kDatePrefix)) {
     return false;
+  }
   if (min_step == 1) return first_number <= 1 || is_padded;
   return first_number <= 1 && *numbers.rbegin() < 2 * numbers.size();
 }
@@ -130,14 +131,16 @@ std::optional<std::string> FindGap(const std::string& prefix, std::span<const Pa
   for (const Part& part : parts) {
     if (part.declared_count != declared_count) continue;
     numbers.insert(part.number);
-    if (part.file->kind != Kind::kUnreadable)
+    if (part.file->kind != Kind::kUnreadable) {
       readable_parts.emplace(part.file->directory, part.number);
+    }
   }
   if (declared_count == 0 && !ArePartNumbers(prefix, *selected, numbers)) return std::nullopt;
   for (const Part& part : parts) {
     if (part.declared_count != declared_count ||
-        readable_parts.contains({part.file->directory, part.number}))
+        readable_parts.contains({part.file->directory, part.number})) {
       continue;
+    }
     return absl::StrFormat("part %d has no vector file, only %s/%s", part.number,
                            part.file->directory, part.file->name);
   }

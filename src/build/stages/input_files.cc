@@ -40,8 +40,9 @@ absl::Status CheckQueriesAreNotItems(const pb::BuildSpec& spec,
   ASSIGN_OR_RETURN(const InputFile pattern, store.ResolveInput(queries));
   ASSIGN_OR_RETURN(const auto paths, InputListing(pattern.filesystem).ExpandPattern(pattern.path));
   std::set<std::string> query_files;
-  for (const std::string& path : paths)
+  for (const std::string& path : paths) {
     query_files.insert(GetFileIdentity(GetScheme(queries) + path));
+  }
 
   std::vector<std::string> item_uris;
   std::vector<std::string> query_uris;
@@ -70,8 +71,9 @@ std::string GetFileIdentity(const std::string& uri) {
   struct stat status{};
   if (!uri.starts_with('/') || stat(uri.c_str(), &status) != 0) return uri;
   // Some network filesystems, which have no hard links, repeat inode numbers.
-  if (S_ISREG(status.st_mode) && status.st_nlink > 1)
+  if (S_ISREG(status.st_mode) && status.st_nlink > 1) {
     return absl::StrCat(status.st_dev, ":", status.st_ino);
+  }
   std::error_code error;
   const std::filesystem::path path = std::filesystem::canonical(uri, error);
   return error ? uri : path.string();

@@ -24,8 +24,9 @@ inline absl::Status DecodeInParallel(size_t count, size_t max_thread_count, uint
     const int64_t max_decoder_bytes =
         memory_bytes > 0 ? static_cast<int64_t>(memory_bytes / 2 / thread_count) : INT64_MAX;
     RunInParallel(count, thread_count, [&](size_t index) {
-      if (absl::IsResourceExhausted(statuses[index]))
+      if (absl::IsResourceExhausted(statuses[index])) {
         statuses[index] = decode(index, max_decoder_bytes);
+      }
     });
   }
   for (const absl::Status& status : statuses) RETURN_IF_ERROR(status);

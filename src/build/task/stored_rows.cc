@@ -53,8 +53,9 @@ absl::StatusOr<VectorBatch> DecodeStoredRows(std::string_view segment, size_t di
   std::vector<std::string_view> payloads;
   while (!segment.empty()) {
     ASSIGN_OR_RETURN(const Record record, ConsumeRecord(segment));
-    if (record.payload.size() < format.payload_bytes())
+    if (record.payload.size() < format.payload_bytes()) {
       return MakeMalformedRecordError("a stored row is truncated");
+    }
     payloads.push_back(record.payload);
   }
   VectorBatch rows;

@@ -59,8 +59,9 @@ absl::StatusOr<PartitionAudit> AuditPartition(ObjectStore& store, const Codec& c
                                               const pb::ObjectRef& group_blocks,
                                               const PartitionRows* rows) {
   RowById row_by_id;
-  for (uint32_t row = 0; rows != nullptr && row < rows->ids.size(); ++row)
+  for (uint32_t row = 0; rows != nullptr && row < rows->ids.size(); ++row) {
     row_by_id[rows->ids[row]] = row;
+  }
   ASSIGN_OR_RETURN(const std::string bytes, ReadObjectRef(store, lists));
   PartitionAudit audit;
   std::vector<uint16_t> primary_counts;

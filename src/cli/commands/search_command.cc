@@ -59,8 +59,9 @@ absl::StatusOr<std::vector<InputFile>> ListQueryFiles(const SearchArguments& arg
   const InputFile pattern = MakeLocalFile(arguments.query.queries_file);
   InputListing listing(pattern.filesystem);
   ASSIGN_OR_RETURN(std::vector<std::string> paths, listing.ExpandPattern(pattern.path));
-  if (!arguments.allows_incomplete_export && paths[0] != pattern.path)
+  if (!arguments.allows_incomplete_export && paths[0] != pattern.path) {
     RETURN_IF_ERROR(CheckExportIsComplete(listing));
+  }
   if (arguments.file_order.empty()) RETURN_IF_ERROR(CheckFileOrderIsUnambiguous(paths));
   if (arguments.file_order == "numeric") std::ranges::stable_sort(paths, {}, MakeNumericSortKey);
   std::vector<InputFile> files;
@@ -72,8 +73,9 @@ absl::StatusOr<std::vector<InputFile>> ListQueryFiles(const SearchArguments& arg
 absl::Status CheckOutputIsNotInput(const SearchArguments& arguments,
                                    std::span<const InputFile> query_files) {
   const auto check_file = [&](const std::string& path, std::string_view option) {
-    if (std::error_code missing; !std::filesystem::equivalent(arguments.output, path, missing))
+    if (std::error_code missing; !std::filesystem::equivalent(arguments.output, path, missing)) {
       return absl::OkStatus();
+    }
     return absl::InvalidArgumentError(
         absl::StrFormat("--output would overwrite %s: %s", option, arguments.output));
   };

@@ -50,8 +50,9 @@ int64_t ParseRangeSize(std::string_view value) {
 // curl accepts a connection that closes before Content-Length. Arrow would then take the object for
 // empty, or report the unfilled part of its buffer as read.
 bool IsTruncatedRead(const http::HttpRequest& request, const http::HttpResponse& response) {
-  if (response.HasClientError() || static_cast<int>(response.GetResponseCode()) / 100 != 2)
+  if (response.HasClientError() || static_cast<int>(response.GetResponseCode()) / 100 != 2) {
     return false;
+  }
   if (request.GetMethod() == http::HttpMethod::HTTP_HEAD) {
     // The response for a bucket has no length.
     const std::string path = request.GetUri().GetPath();
