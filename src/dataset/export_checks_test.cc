@@ -146,6 +146,7 @@ TEST_F(ExportChecksTest, AcceptsCompleteExportsAndTheirSubsets) {
            "2027-01-01.npy 2027-01-02.npy 2027-01-04.npy 20270101.npy 20270104.npy",
            "0a1f.parquet 1b2e.parquet 3c4d.parquet",
            "category_3.npy category_7.npy",
+           "000000_0 000001_0 20270108_120000_00012_abcde.parquet",
            "category_1.npy category_7.npy notes.txt.gz",
            "20270101_00.npy 20270101_06.npy 20270101_12.npy",
            "part-1.npy part-2.npy items-00001.npy items-00002.npy",

@@ -22,6 +22,8 @@ using Kind = PartFile::Kind;
 constexpr uint64_t kMaxPartNumberStep = 9;
 // Hadoop, Spark, Hive and Beam pad a file counter to at least this many digits.
 constexpr size_t kMinCounterDigitCount = 5;
+// A larger number is a date, a timestamp or a hash.
+constexpr uint32_t kMaxPartNumber = 9'999'999;
 
 struct Part {
   const PartFile* file = nullptr;
@@ -51,7 +53,7 @@ std::map<std::string, std::vector<Part>> GroupByPrefix(std::span<const PartFile>
          ++match) {
       uint32_t number = 0;
       uint32_t declared_count = 0;
-      if (!absl::SimpleAtoi(match->str(1), &number)) continue;
+      if (!absl::SimpleAtoi(match->str(1), &number) || number > kMaxPartNumber) continue;
       if ((*match)[2].matched && !absl::SimpleAtoi(match->str(2), &declared_count)) continue;
       series[name.substr(0, match->position())].push_back(
           {&file, number, declared_count, match->str(1).size()});
