@@ -148,7 +148,7 @@ class ElectedController final : public Controller {
     const auto fleet =
         FleetManager::Start(options_.fleet, etcd_, leadership->fence(), *store_, *security_);
     fleet_.Exchange(fleet);
-    const auto traffic = std::make_shared<LiveTraffic>(security_, fleet);
+    const auto traffic = std::make_shared<LiveTraffic>(security_, fleet, *store_);
     const auto builds =
         BuildManager::Start(options_.build, etcd_, leadership->fence(), *store_, fleet, traffic);
     absl::Status status = builds.status();

@@ -6,9 +6,12 @@
 #include <spdlog/spdlog.h>
 
 #include "build/calibration/calibration.h"
+#include "build/space/space_change.h"
+#include "catalog/records.h"
 #include "control/builds/sample_merging.h"
 #include "flashvec/internal/audit_service.grpc.pb.h"
 #include "rpc/grpc/grpc_channel.h"
+#include "storage/objects/version_files.h"
 #include "util/parallel.h"
 #include "util/status_macros.h"
 
@@ -41,6 +44,21 @@ std::vector<Response> CallNodes(std::span<const std::shared_ptr<grpc::Channel>> 
     responses[i].Clear();
   });
   return responses;
+}
+
+// Null if `cluster` has no such version.
+const v1::VersionSummary* FindServingSummary(const v1::ClusterStatus& cluster,
+                                             const std::string& index_name,
+                                             const std::string& model_tag) {
+  const auto index = std::ranges::find(cluster.indexes(), index_name, &v1::IndexInfo::name);
+  if (index == cluster.indexes().end()) return nullptr;
+  for (const v1::VersionInfo& version : index->versions()) {
+    if (version.state() == v1::VERSION_STATE_SERVING &&
+        version.summary().model_tag() == model_tag) {
+      return &version.summary();
+    }
+  }
+  return nullptr;
 }
 
 }  // namespace
@@ -91,14 +109,25 @@ absl::StatusOr<pb::LiveQueries> LiveTraffic::FetchQueries(const std::string& ind
                                                           const std::string& model_tag,
                                                           TrafficPeriod period) {
   ASSIGN_OR_RETURN(const v1::ClusterStatus cluster, fleet_->GetClusterStatus());
+  const v1::VersionSummary* served = FindServingSummary(cluster, index, model_tag);
+  if (served == nullptr) return pb::LiveQueries();
   const auto channels = GetChannels(cluster);
   pb::GetLiveQueriesRequest request;
   request.set_index(index);
   request.set_model_tag(model_tag);
   request.set_max_query_count(GetNodeSampleSize(kMaxCalibrationQueryCount, channels.size()));
   request.set_is_recent(period == TrafficPeriod::kLastSeconds);
-  return MergeLiveQueries(CallNodes(channels, &pb::AuditService::Stub::GetLiveQueries, request),
-                          kMaxCalibrationQueryCount);
+  auto samples = CallNodes(channels, &pb::AuditService::Stub::GetLiveQueries, request);
+
+  const auto manifest = ReadManifest(store_, GetManifestRef(*served));
+  // A build must be able to replace such a version.
+  if (IsMissingOrDamaged(manifest.status())) return pb::LiveQueries();
+  RETURN_IF_ERROR(manifest.status());
+  // A node keeps the sample of an earlier space until it answers a query in the current one.
+  std::erase_if(samples, [&](const pb::LiveQueries& sample) {
+    return sample.has_space_version() && sample.space_version() != manifest->space_version();
+  });
+  return MergeLiveQueries(samples, kMaxCalibrationQueryCount);
 }
 
 }  // namespace flashvec

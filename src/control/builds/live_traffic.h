@@ -14,6 +14,7 @@
 #include "control/fleet/fleet_manager.h"
 #include "flashvec/internal/audit_service.pb.h"
 #include "rpc/security.h"
+#include "storage/objects/object_store.h"
 #include "util/clock.h"
 
 namespace grpc {
@@ -30,8 +31,10 @@ enum class TrafficPeriod { kLastHours, kLastSeconds };
 // A node that does not answer within a second is left out. Thread-safe.
 class LiveTraffic {
  public:
-  LiveTraffic(std::shared_ptr<const Security> security, std::shared_ptr<FleetManager> fleet)
-      : security_(std::move(security)), fleet_(std::move(fleet)) {}
+  // `store` must outlive this object.
+  LiveTraffic(std::shared_ptr<const Security> security, std::shared_ptr<FleetManager> fleet,
+              ObjectStore& store)
+      : security_(std::move(security)), fleet_(std::move(fleet)), store_(store) {}
 
   // Sends `request` to every node in `cluster`, and returns the streams of which any has answers.
   std::set<StreamKey> ReportAudits(const v1::ClusterStatus& cluster,
@@ -43,6 +46,8 @@ class LiveTraffic {
   absl::StatusOr<pb::AnswerSample> TakeAnswers(pb::TakeAnswersRequest request);
 
   // A weighted sample of the cluster's queries, of the size that a build uses if there are enough.
+  // It has only queries in the embedding space of the version that `model_tag` serves, and is empty
+  // without such a version. Also returns the errors of the store.
   absl::StatusOr<pb::LiveQueries> FetchQueries(const std::string& index,
                                                const std::string& model_tag,
                                                TrafficPeriod period = TrafficPeriod::kLastHours);
@@ -53,6 +58,7 @@ class LiveTraffic {
 
   const std::shared_ptr<const Security> security_;
   const std::shared_ptr<FleetManager> fleet_;
+  ObjectStore& store_;
   std::mutex mutex_;
   std::map<std::string, std::shared_ptr<grpc::Channel>> channel_by_address_;
 };

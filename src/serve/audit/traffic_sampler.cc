@@ -71,8 +71,10 @@ class TrafficSampler::Stream {
 
   pb::LiveQueries GetQueries(const pb::GetLiveQueriesRequest& request) {
     const std::lock_guard lock(mutex_);
-    return (request.is_recent() ? recent_queries_ : queries_)
-        .GetQueries(request.max_query_count(), Clock::now());
+    const QueryReservoir& reservoir = request.is_recent() ? recent_queries_ : queries_;
+    pb::LiveQueries queries = reservoir.GetQueries(request.max_query_count(), Clock::now());
+    queries.set_space_version(space_version_);
+    return queries;
   }
 
  private:
