@@ -1,7 +1,9 @@
 #include "build/calibration/gate_round.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -11,12 +13,16 @@
 #include "build/calibration/exclusion_curve.h"
 #include "build/calibration/recall_gate.h"
 #include "index/routing/centroid_block.h"
+#include "util/portable_math.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
 
 using Samples = std::span<const pb::QuerySample* const>;
+
+// For each retry, the factor for the counts of the knots at which the gate measured a shortfall.
+constexpr std::array kRetryCountFactors = {1.05, 1.1, 1.2, 1.5, 2.0, 2.0};
 
 // The knots, and the points between them where interpolation is least accurate.
 std::vector<uint32_t> GetGateKs(const pb::ProbeModel& model) {
@@ -28,6 +34,43 @@ std::vector<uint32_t> GetGateKs(const pb::ProbeModel& model) {
     ks.push_back(knot.k());
   }
   return ks;
+}
+
+// The measured values of k below the range, in ascending order.
+std::vector<uint32_t> GetKsBelowRange(const pb::ProbeModel& model) {
+  std::vector<uint32_t> ks;
+  const uint32_t min_k = model.knots(0).k();
+  for (uint32_t k = 1; k < min_k; k *= 10) {
+    ks.push_back(k);
+    if (3 * k < min_k) ks.push_back(3 * k);
+  }
+  return ks;
+}
+
+// Adds the knots that determine the counts of `k` to `indices`.
+void AddKnotIndices(const pb::ProbeModel& model, uint32_t k, std::set<uint32_t>& indices) {
+  const auto upper = std::ranges::lower_bound(model.knots(), k, {}, &pb::ProbeKnot::k);
+  indices.insert(upper - model.knots().begin());
+  if (upper->k() > k) indices.insert(upper - model.knots().begin() - 1);
+}
+
+void ScaleCounts(double factor, pb::ProbeKnot& knot) {
+  const auto increase = static_cast<float>(PortableLog2(factor));
+  pb::ProbeLink& link = *knot.mutable_link();
+  for (float& log_count : *link.mutable_log_counts()) log_count += increase;
+  link.set_min_log_count(link.min_log_count() + increase);
+  knot.set_max_list_count(static_cast<uint32_t>(std::ceil(factor * knot.max_list_count())));
+  knot.set_group_count(static_cast<uint32_t>(std::ceil(factor * knot.group_count())));
+}
+
+void RaiseKnots(const std::set<uint32_t>& indices, pb::CalibrationState& state) {
+  uint32_t min_group_count = 0;
+  for (uint32_t index = 0; pb::ProbeKnot& knot : *state.mutable_model()->mutable_knots()) {
+    if (indices.contains(index++)) ScaleCounts(kRetryCountFactors[state.gate_retry_count()], knot);
+    min_group_count = std::max(min_group_count, knot.group_count());
+    knot.set_group_count(min_group_count);
+  }
+  state.set_gate_retry_count(state.gate_retry_count() + 1);
 }
 
 // Makes every k in the interval that contains `k` use the interval's upper knot, by inserting a
@@ -73,10 +116,24 @@ void ReportRoutingBytes(Samples samples, int curve_index, pb::RecallAtK& result)
   result.set_routing_bytes_mean(total_bytes / samples.size());
 }
 
+// Such a k already reads the lists of a larger one, so only more bits would raise its recall.
+uint32_t FindMaxRefusedK(Samples samples, const pb::CalibrationState& state,
+                         int first_curve_index) {
+  const std::vector<uint32_t> ks = GetKsBelowRange(state.model());
+  uint32_t min_accepted_k = state.model().knots(0).k();
+  for (int i = std::ssize(ks) - 1; i >= 0; min_accepted_k = ks[i--]) {
+    if (IsRecallIntervalBelow(state.report().promise().target(),
+                              CollectOutcomes(samples, first_curve_index + i))) {
+      return min_accepted_k - 1;
+    }
+  }
+  return 0;
+}
+
 }  // namespace
 
-// A sample has one curve for each of GetGateKs, and a last one for the smallest k with the most
-// exclusions. Each has at most one point.
+// A sample has one curve for each of GetGateKs, one for the smallest k with the most exclusions,
+// and one for each of GetKsBelowRange. Each has at most one point.
 absl::Status MeasureGateOutcomes(const pb::CalibrationState& state, const ProbeModel& model,
                                  size_t query_index, QueryEvaluator& evaluator,
                                  pb::QuerySample& sample) {
@@ -91,6 +148,10 @@ absl::Status MeasureGateOutcomes(const pb::CalibrationState& state, const ProbeM
     curve.set_denied_count(answer.excluded_count);
     AddOutcome(evaluator.ScoreAnswer(ks[i], answer), curve);
   }
+  for (const uint32_t k : GetKsBelowRange(model.proto())) {
+    ASSIGN_OR_RETURN(const LocalAnswer answer, evaluator.SearchWithModel(k, model));
+    AddOutcome(evaluator.ScoreAnswer(k, answer), *sample.add_curves());
+  }
 
   const uint32_t excluded_count =
       GetMaxExcludedCount(state.report().promise(), state.vector_count());
@@ -103,7 +164,7 @@ absl::Status MeasureGateOutcomes(const pb::CalibrationState& state, const ProbeM
   ASSIGN_OR_RETURN(
       const SearchOutcome outcome,
       evaluator.EvaluateExclusions(ks.front(), evaluator.ListNearestIds(excluded_count), model));
-  AddOutcome(outcome, *sample.mutable_curves()->rbegin());
+  AddOutcome(outcome, *sample.mutable_curves(std::ssize(ks)));
   return absl::OkStatus();
 }
 
@@ -112,6 +173,7 @@ absl::StatusOr<bool> ApplyGate(Samples samples, pb::CalibrationState& state) {
   const pb::RecallPromise& promise = state.report().promise();
   report.set_query_count(state.query_count());
   const std::vector<uint32_t> ks = GetGateKs(state.model());
+  report.set_max_refused_k(FindMaxRefusedK(samples, state, std::ssize(ks) + 1));
   bool has_passed = true;
   for (int i = 0; i < std::ssize(ks); ++i) {
     // The model is calibrated for fewer denied ids, as it is for exclusions.
@@ -135,8 +197,21 @@ absl::StatusOr<bool> ApplyGate(Samples samples, pb::CalibrationState& state) {
                           promise.max_excluded_ids(), result.status().message()));
     }
   }
-  if (has_passed) *state.mutable_report() = std::move(report);
-  return has_passed;
+  if (!has_passed) return false;
+
+  std::set<uint32_t> raised_knot_indices;
+  for (const pb::RecallAtK& row : report.results()) {
+    const absl::Status status = CheckMeasuredRecall(promise, row);
+    if (status.ok()) continue;
+    if (state.gate_retry_count() >= kRetryCountFactors.size()) return status;
+    AddKnotIndices(state.model(), row.k(), raised_knot_indices);
+  }
+  if (!raised_knot_indices.empty()) {
+    RaiseKnots(raised_knot_indices, state);
+    return false;
+  }
+  *state.mutable_report() = std::move(report);
+  return true;
 }
 
 }  // namespace flashvec

@@ -16,9 +16,10 @@ absl::Status MeasureGateOutcomes(const pb::CalibrationState& state, const ProbeM
                                  size_t query_index, QueryEvaluator& evaluator,
                                  pb::QuerySample& sample);
 
-// Returns true, and completes the report of `state`, if the model passed. Returns false if it
-// failed only between knots, as happens when the list count saturates at a k near the vector count;
-// `state` then has a model that reads more there. Errors are those of FinishCalibrationRound.
+// Returns true, and completes the report of `state`, if every measurement keeps the promise.
+// Returns false if one falls short within sampling noise, or only between knots, as happens when
+// the list count saturates at a k near the vector count; `state` then has a model that reads more
+// there. Errors are those of FinishCalibrationRound.
 absl::StatusOr<bool> ApplyGate(std::span<const pb::QuerySample* const> samples,
                                pb::CalibrationState& state);
 

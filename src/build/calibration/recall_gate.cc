@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <string>
 #include <vector>
 
 #include <absl/strings/str_format.h>
@@ -61,6 +62,30 @@ MeanRecall ComputeWeightedRecall(std::span<const SearchOutcome> outcomes) {
 }
 
 }  // namespace
+
+absl::Status CheckMeasuredRecall(const pb::RecallPromise& promise, const pb::RecallAtK& row) {
+  std::string finding;
+  if (IsRecallBelow(row.recall_mean(), promise.target())) {
+    finding = absl::StrFormat("a mean recall of %.4f", row.recall_mean());
+  } else if (row.k() >= kTailRuleMinK && IsRecallBelow(kMaxTailShare, row.tail_share())) {
+    finding = absl::StrFormat("a recall below %g for %.2f%% of the queries",
+                              promise.target() - kTailRecallGap, 100 * row.tail_share());
+  } else if (IsRecallBelow(row.on_target_share(), promise.quantile())) {
+    finding = absl::StrFormat("that only %.2f%% of the queries reach the target",
+                              100 * row.on_target_share());
+  } else {
+    return absl::OkStatus();
+  }
+  return absl::OutOfRangeError(
+      absl::StrFormat("no list count keeps the recall promise with target %g at k=%d; with the "
+                      "most lists tried, the gate measures %s",
+                      promise.target(), row.k(), finding));
+}
+
+bool IsRecallIntervalBelow(double target, std::span<const SearchOutcome> outcomes) {
+  const MeanRecall recall = ComputeWeightedRecall(outcomes);
+  return IsRecallBelow(recall.mean + kIntervalStandardErrorCount * recall.standard_error, target);
+}
 
 absl::Status CheckRecallNearDeniedIds(double target, uint32_t k,
                                       std::span<const SearchOutcome> outcomes) {

@@ -17,6 +17,13 @@ namespace flashvec {
 absl::StatusOr<pb::RecallAtK> CheckRecallAtK(const pb::RecallPromise& promise, uint32_t k,
                                              std::span<const SearchOutcome> outcomes);
 
+// Returns OUT_OF_RANGE if a figure of `row`, a result of CheckRecallAtK, is beyond its limit,
+// however slightly.
+absl::Status CheckMeasuredRecall(const pb::RecallPromise& promise, const pb::RecallAtK& row);
+
+// Whether the 95% interval of the mean recall of `outcomes`, which is not empty, is below `target`.
+bool IsRecallIntervalBelow(double target, std::span<const SearchOutcome> outcomes);
+
 // Returns OUT_OF_RANGE if `outcomes`, those of the queries whose results denied ids displaced, are
 // significantly below `target`. Such queries already read more lists, so they need more bits.
 absl::Status CheckRecallNearDeniedIds(double target, uint32_t k,

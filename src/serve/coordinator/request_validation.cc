@@ -23,6 +23,13 @@ absl::Status ValidateSearchRequest(const pb::VersionManifest& manifest,
         absl::StrFormat("k is %d; the k range of index \"%s\" is %d:%d", request.k(),
                         manifest.index(), promise.min_k(), promise.max_k()));
   }
+  if (const uint32_t max_refused_k = manifest.recall_report().max_refused_k();
+      request.k() <= max_refused_k) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "k is %d; index \"%s\" misses its recall target for k up to %d, so build it with a "
+        "--k-range that includes k instead of %d:%d",
+        request.k(), manifest.index(), max_refused_k, promise.min_k(), promise.max_k()));
+  }
   const uint32_t max_excluded_ids =
       promise.has_max_excluded_ids() ? promise.max_excluded_ids() : kMaxExcludeIdCount;
   if (std::cmp_greater(request.exclude_ids_size(), max_excluded_ids)) {

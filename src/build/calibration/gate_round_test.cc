@@ -1,0 +1,66 @@
+#include "build/calibration/gate_round.h"
+
+#include <vector>
+
+#include "build/calibration/calibration.h"
+#include "util/testing/status_assertions.h"
+
+namespace flashvec {
+namespace {
+
+class GateRoundTest : public testing::Test {
+ protected:
+  GateRoundTest() {
+    pb::RecallPromise promise;
+    promise.set_target(0.9);
+    promise.set_min_k(1000);
+    promise.set_max_k(1000);
+    state_ = StartCalibration(promise, kL2, pb::QUERY_SOURCE_FILE, 6000, 1'000'000);
+    pb::ProbeKnot& knot = *state_.mutable_model()->mutable_knots(0);
+    knot.set_max_list_count(64);
+    knot.mutable_link()->add_log_counts(6);
+  }
+
+  // Of 1,000 queries, `low_count` have `low_recall` at k = 1,000 and the others `high_recall`.
+  absl::StatusOr<bool> ApplyGateToRecalls(size_t low_count, float low_recall, float high_recall) {
+    constexpr int kMaxCurveCount = 16;
+    std::vector<pb::QuerySample> samples(1000);
+    std::vector<const pb::QuerySample*> pointers;
+    for (pb::QuerySample& sample : samples) {
+      sample.set_weight(1);
+      while (sample.curves_size() < kMaxCurveCount) {
+        pb::RecallCurve& curve = *sample.add_curves();
+        curve.add_list_counts(64);
+        curve.add_routing_bytes(0);
+        curve.add_recalls(1);
+      }
+      sample.mutable_curves(0)->set_recalls(0,
+                                            pointers.size() < low_count ? low_recall : high_recall);
+      pointers.push_back(&sample);
+    }
+    return ApplyGate(pointers, state_);
+  }
+
+  pb::CalibrationState state_;
+};
+
+TEST_F(GateRoundTest, RaisesTheListCountsUntilTheMeasuredMeanReachesTheTarget) {
+  EXPECT_FALSE(ApplyGateToRecalls(510, 0.85F, 0.95F).value());
+  EXPECT_GT(state_.model().knots(0).link().log_counts(0), 6);
+  ASSERT_TRUE(ApplyGateToRecalls(490, 0.85F, 0.95F).value());
+  EXPECT_NEAR(state_.report().results(0).recall_mean(), 0.901, 1e-6);
+}
+
+TEST_F(GateRoundTest, FailsAfterBoundedRetriesIfTheTailStaysAboveOnePercent) {
+  for (int retry = 0; retry < 6; ++retry) {
+    const uint32_t previous_count = state_.model().knots(0).max_list_count();
+    ASSERT_FALSE(ApplyGateToRecalls(11, 0.7F, 0.95F).value());
+    EXPECT_GT(state_.model().knots(0).max_list_count(), previous_count);
+  }
+  EXPECT_THAT(ApplyGateToRecalls(11, 0.7F, 0.95F),
+              IsError(absl::StatusCode::kOutOfRange, "below 0.8 for 1.10%"));
+  EXPECT_TRUE(ApplyGateToRecalls(10, 0.7F, 0.95F).value());
+}
+
+}  // namespace
+}  // namespace flashvec
