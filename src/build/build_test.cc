@@ -262,7 +262,9 @@ TEST_F(BuildTest, RecalibrationSharesTheListsOfItsBase) {
   EXPECT_THAT(build.stages, Not(HasStage("pack")));
   EXPECT_EQ(build.manifest.version(), 2);
   EXPECT_EQ(build.manifest.list_set_id(), base.manifest.list_set_id());
-  EXPECT_EQ(ListVersionKeys(build.manifest), ListVersionKeys(base.manifest));
+  std::vector<std::string> expected_keys = ListVersionKeys(base.manifest);
+  expected_keys.push_back(build.manifest.query_sample().key());
+  EXPECT_THAT(ListVersionKeys(build.manifest), testing::UnorderedElementsAreArray(expected_keys));
   EXPECT_EQ(build.manifest.recall_report().query_source(), pb::QUERY_SOURCE_LIVE_SAMPLE);
 }
 
@@ -283,6 +285,8 @@ TEST_F(BuildTest, RecalibratesReshardsAndRebuildsWithoutTheInputFiles) {
   std::filesystem::remove(base_spec.inputs(0));
 
   pb::BuildSpec spec = MakeRecalibrationSpec(base, MakeGaussianMatrix(500, 8, 2));
+  // The rebuild would inherit them.
+  spec.clear_live_queries();
   spec.set_reshard(true);
   spec.set_shard_count(2);
   ASSERT_OK_AND_ASSIGN(const LocalBuild resharded, Build(spec));

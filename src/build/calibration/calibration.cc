@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <vector>
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/log/check.h>
 #include <absl/strings/str_format.h>
+#include <absl/types/span.h>
 
 #include "build/calibration/difficulty_regression.h"
 #include "build/calibration/exclusion_curve.h"
@@ -77,9 +79,7 @@ absl::Status MeasureFitCurves(const pb::CalibrationState& state, const ProbeMode
   // The largest k comes first, so that most lists are fetched in one batch.
   for (int i = state.model().knots_size() - 1; i >= 0; --i) {
     const pb::ProbeKnot& knot = state.model().knots(i);
-    if (sample.weight() < kFrequentQueryWeight && !IsQueryMeasured(state, query_index, knot.k())) {
-      continue;
-    }
+    if (!IsQueryMeasured(state, query_index, knot.k())) continue;
     ASSIGN_OR_RETURN(*sample.mutable_curves(i),
                      MeasureFitCurve(state.report().promise(), model, knot, evaluator));
   }
@@ -93,11 +93,16 @@ Matrix CollectVectors(Samples samples) {
 }
 
 // Returns one query, without a curve or affinities, for each of `samples`.
-std::vector<FitQuery> ClusterQueries(Samples samples) {
+std::vector<FitQuery> ClusterQueries(Samples samples, const pb::CalibrationState& state) {
   const Clustering clustering = RunKMeans(CollectVectors(samples), kQueryClusterCount, /*seed=*/1);
   std::vector<FitQuery> queries(samples.size());
+  absl::flat_hash_map<absl::Span<const float>, uint32_t> first_index_by_vector;
   for (size_t i = 0; i < samples.size(); ++i) {
     queries[i] = {.weight = samples[i]->weight(), .cluster = clustering.assignments[i]};
+    // Equal base vectors are different queries, since each omits its own id.
+    if (state.report().query_source() == pb::QUERY_SOURCE_BASE_VECTORS) continue;
+    const auto [entry, is_new] = first_index_by_vector.try_emplace(samples[i]->vector(), i);
+    if (!is_new) queries[i].repeat_id = queries[entry->second].repeat_id = entry->second;
   }
   return queries;
 }
@@ -153,7 +158,7 @@ absl::Status FitFinalModel(Samples samples, pb::CalibrationState& state) {
       std::max(kMinAnchorLimit, kMaxAnchorValueCount / samples[0]->vector_size());
   *model.mutable_anchors() = TrainQueryAnchors(
       CollectVectors(samples), std::min(anchor_limit, samples.size() / kQueriesPerAnchor));
-  std::vector<FitQuery> queries = ClusterQueries(samples);
+  std::vector<FitQuery> queries = ClusterQueries(samples, state);
   std::vector<std::vector<float>> affinities(samples.size());
   for (size_t i = 0; i < samples.size(); ++i) {
     ComputeAffinities(model.anchors(), state.metric(), samples[i]->vector(), affinities[i]);
@@ -167,7 +172,7 @@ absl::Status FitFinalModel(Samples samples, pb::CalibrationState& state) {
 }
 
 absl::Status FitExclusions(Samples samples, pb::CalibrationState& state) {
-  const std::vector<FitQuery> queries = ClusterQueries(samples);
+  const std::vector<FitQuery> queries = ClusterQueries(samples, state);
   const std::vector<ExclusionCase> cases = GetExclusionCases(state);
   for (int i = 0; i < std::ssize(cases); ++i) {
     RETURN_IF_ERROR(FitExclusionPoint(state.report().promise(), cases[i].excluded_count,
@@ -300,6 +305,11 @@ absl::StatusOr<pb::CalibrationState> FinishCalibrationRound(
   std::vector<const pb::QuerySample*> samples;
   for (const pb::CalibrationSamples& block : blocks) {
     for (const pb::QuerySample& sample : block.queries()) samples.push_back(&sample);
+  }
+  if (samples.size() != state.query_count()) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("the measure stage delivered %d samples; expected %d", samples.size(),
+                        state.query_count()));
   }
   ASSIGN_OR_RETURN(const pb::CalibrationRound round, ReduceRound(samples, next));
   EnterRound(round, next);

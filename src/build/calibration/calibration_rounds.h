@@ -15,10 +15,6 @@ inline constexpr size_t kCalibrationBlockSize = 100;
 inline constexpr size_t kMinCalibrationQueryCount = 3 * kCalibrationBlockSize;
 inline constexpr size_t kMaxCalibrationQueryCount = 6000;
 
-// A query whose weight is at least this multiple of the mean belongs in the fit round, which
-// measures it at every k.
-inline constexpr float kFrequentQueryWeight = 4;
-
 // How many sample queries to use for an index of `vector_count` vectors. Fewer queries, down to
 // kMinCalibrationQueryCount, keep the promise with a larger margin.
 size_t GetCalibrationQueryCount(const pb::RecallPromise& promise, uint64_t vector_count);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "flashvec/internal/calibration.pb.h"
@@ -16,6 +17,8 @@ struct FitQuery {
   double weight = 1;                       // The relative request rate.
   uint32_t cluster = 0;                    // Below kQueryClusterCount.
   std::span<const float> affinities;       // To the anchors of the model.
+  // The same for all repeats of a frequent query.
+  std::optional<uint32_t> repeat_id;
 };
 
 }  // namespace flashvec

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <numeric>
 
 #include "index/recall_promise.h"
@@ -15,6 +16,10 @@ constexpr size_t kMinStratumSize = 15;
 // The lowest of many noisy means is far below its true value, so the estimate for a cluster
 // includes this many queries with the overall mean.
 constexpr double kClusterPriorQueryCount = 50;
+// The audit tests a kind of query from 2% of the requests, and a round's share is an estimate.
+constexpr double kMinFrequentQueryShare = 0.015;
+// The largest ratio between the values of k of two adjacent knots.
+constexpr double kMaxKnotRatio = 10.0 / 3;
 // The lists that a share needs also raise the mean, so a share counts as more violated.
 constexpr double kShareSlackScale = 10;
 
@@ -24,12 +29,24 @@ double GetMinRecallSlack(std::span<const double> recalls, double level) {
   return std::ranges::min(recalls) - (level + (1 - level) / 3);
 }
 
+// A recall moves in steps of 1 / k, so 0.9 takes all of 9 results but only 9 of 10. Returns the
+// highest recall that the target takes at any k whose counts depend on those of `k`.
+double GetRoundedTarget(const pb::RecallPromise& promise, uint32_t k) {
+  double level = promise.target();
+  const double max_k = std::min<double>(promise.max_k(), kMaxKnotRatio * k);
+  for (uint32_t other_k = std::max(promise.min_k(), static_cast<uint32_t>(k / kMaxKnotRatio) + 1);
+       other_k <= max_k; ++other_k) {
+    level = std::max(level, std::ceil((promise.target() - 1e-9) * other_k) / other_k);
+  }
+  return level;
+}
+
 }  // namespace
 
 std::vector<ShareRequirement> GetShareRequirements(const pb::RecallPromise& promise, uint32_t k) {
   std::vector<ShareRequirement> shares;
   if (k >= kTailRuleMinK) shares.push_back({promise.target() - kTailRecallGap, 1 - kMaxTailShare});
-  if (promise.quantile() > 0) shares.push_back({promise.target(), promise.quantile()});
+  if (promise.quantile() > 0) shares.push_back({GetRoundedTarget(promise, k), promise.quantile()});
   return shares;
 }
 
@@ -57,6 +74,22 @@ RequirementChecker::RequirementChecker(std::span<const FitQuery> queries,
   std::erase_if(strata_, [](const Stratum& stratum) {
     return stratum.query_indices.size() < kMinStratumSize;
   });
+  FindFrequentQueries();
+}
+
+void RequirementChecker::FindFrequentQueries() {
+  std::map<uint32_t, FrequentQuery> query_by_repeat_id;
+  for (size_t i = 0; i < queries_.size(); ++i) {
+    if (const std::optional<uint32_t> repeat_id = queries_[i].repeat_id) {
+      const auto [entry, is_new] = query_by_repeat_id.try_emplace(*repeat_id, FrequentQuery{i});
+      entry->second.request_share += queries_[i].weight / total_weight_;
+      if (!is_new) continue;
+    }
+    distinct_indices_.push_back(i);
+  }
+  for (const auto& [repeat_id, query] : query_by_repeat_id) {
+    if (query.request_share >= kMinFrequentQueryShare) frequent_queries_.push_back(query);
+  }
 }
 
 std::vector<double> RequirementChecker::ComputeSlacks(std::span<const double> recalls) const {
@@ -103,6 +136,12 @@ void RequirementChecker::AppendStratumSlacks(std::span<const double> recalls, do
     slacks.push_back(mean_slack + (deviation - 2 * std::min(0.0, margin)) * 2 * size /
                                       std::max(2 * size, other_count));
   }
+  // The recall of one query has no sampling error.
+  for (const auto& [index, share] : frequent_queries_) {
+    const double max_recall = *queries_[index].curve->recalls().rbegin();
+    slacks.push_back(recalls[index] - std::min(requirements_.GetStratumRecall(),
+                                               max_recall - requirements_.GetStratumGap()));
+  }
 }
 
 // Of the lower of the unweighted and the weighted mean. The most frequent queries are all in the
@@ -110,9 +149,9 @@ void RequirementChecker::AppendStratumSlacks(std::span<const double> recalls, do
 double RequirementChecker::GetLowerBound(std::span<const double> values,
                                          const Margin& margin) const {
   SampleMoments moments;
+  for (const size_t i : distinct_indices_) moments.AddValue(values[i]);
   double weighted_mean = 0;
   for (size_t i = 0; i < values.size(); ++i) {
-    moments.AddValue(values[i]);
     weighted_mean += values[i] * queries_[i].weight / total_weight_;
   }
   const double weighted_shortfall = std::max(0.0, moments.GetMean() - weighted_mean);

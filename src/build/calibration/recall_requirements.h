@@ -33,7 +33,8 @@ struct RecallRequirements {
   Margin share_margin;
   // If set, every stratum reaches GetStratumRecall by this many standard errors, which may be
   // negative, and the mean holds if the share of any one stratum triples. The strata are the
-  // clusters, each fifth by difficulty, and the hardest twentieth.
+  // clusters, each fifth by difficulty, and the hardest twentieth. A query with a fiftieth of the
+  // requests also reaches it, as far as any list count does.
   std::optional<double> stratum_error_count;
 
   // How far the promise lets the mean of a stratum fall below `mean_recall`.
@@ -60,6 +61,12 @@ class RequirementChecker {
     std::vector<size_t> query_indices;
   };
 
+  struct FrequentQuery {
+    size_t query_index = 0;
+    double request_share = 0;
+  };
+
+  void FindFrequentQueries();
   double GetLowerBound(std::span<const double> values, const Margin& margin) const;
   void AppendStratumSlacks(std::span<const double> recalls, double error_count, double mean_slack,
                            std::vector<double>& slacks) const;
@@ -67,6 +74,9 @@ class RequirementChecker {
   const std::span<const FitQuery> queries_;
   const RecallRequirements& requirements_;
   std::vector<Stratum> strata_;
+  // Without the repeats of a query.
+  std::vector<size_t> distinct_indices_;
+  std::vector<FrequentQuery> frequent_queries_;
   double total_weight_ = 0;
 };
 

@@ -63,8 +63,8 @@ absl::StatusOr<bool> CanSkipLess(BuildHistory& history) {
   if (history.CountStages(pb::STAGE_SHARD) == 0) return false;
   ASSIGN_OR_RETURN(const size_t failure_count, history.CountFailedCalibrations());
   ASSIGN_OR_RETURN(const StageOutput* output, history.GetOutput(pb::STAGE_SHARD));
-  ASSIGN_OR_RETURN(const auto cut,
-                   history.reader().ReadMessage<pb::ShardCut>(output->blobs.Get(pb::BLOB_SHARDS)));
+  ASSIGN_OR_RETURN(const pb::Blob cut_blob, output->blobs.FindUnique(pb::BLOB_SHARDS));
+  ASSIGN_OR_RETURN(const auto cut, history.reader().ReadMessage<pb::ShardCut>(cut_blob));
   return cut.shards_size() > 1 && failure_count < kMaxCalibrationAttempts;
 }
 
@@ -77,9 +77,20 @@ absl::StatusOr<bool> CanRaisePrecision(BuildHistory& history) {
          history.CountStages(pb::STAGE_RAISE_PRECISION) < kMaxPrecisionStep;
 }
 
+absl::Status SetQuerySample(BuildHistory& history, pb::VersionManifest& manifest) {
+  manifest.clear_query_sample();
+  if (history.layout().query_source() == pb::QUERY_SOURCE_BASE_VECTORS) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const StageOutput* pin, history.GetOutput(pb::STAGE_PIN));
+  ASSIGN_OR_RETURN(const pb::Blob sample, pin->blobs.FindUnique(pb::BLOB_QUERY_SAMPLE));
+  *manifest.mutable_query_sample() = history.reader().GetObjectRef(sample);
+  // This read gets a damaged sample recomputed.
+  return history.reader().Read(sample).status();
+}
+
 absl::StatusOr<StagePlan> FinishBuild(BuildHistory& history, const pb::CalibrationState& state) {
   ASSIGN_OR_RETURN(pb::VersionManifest manifest, AssembleDraftManifest(history));
   RETURN_IF_ERROR(AddPartitionGraph(history, manifest));
+  RETURN_IF_ERROR(SetQuerySample(history, manifest));
   *manifest.mutable_probe_model() = state.model();
   *manifest.mutable_recall_report() = state.report();
   StagePlan plan{.name = "done", .progress_begin = 1, .progress_end = 1};
@@ -108,7 +119,10 @@ absl::StatusOr<StagePlan> PlanMeasureStage(BuildHistory& history) {
     task.set_key_count(std::min(layout.queries_per_task(), end_query - query));
     *task.mutable_manifest() = manifest;
     AddBlobs(state_blob, task);
-    AddBlob(train->blobs.Get(pb::BLOB_QUERY_BLOCK, query - query % kQueryBlockSize), task);
+    ASSIGN_OR_RETURN(
+        const pb::Blob block,
+        train->blobs.FindUnique(pb::BLOB_QUERY_BLOCK, query - query % kQueryBlockSize));
+    AddBlob(block, task);
     AddBlobs(assign->blobs.Find(pb::BLOB_NEIGHBORS, GetNeighborKey(layout, query)), task);
   }
   return stage.Finish();

@@ -1,4 +1,3 @@
-#include <optional>
 #include <string>
 
 #include <absl/strings/str_cat.h>
@@ -16,12 +15,6 @@
 namespace flashvec {
 namespace {
 
-// The space of the served version, if the input is in another.
-struct OtherSpace {
-  // Empty if the version has none.
-  pb::RowSample sample;
-};
-
 absl::StatusOr<pb::RowSample> CollectRowSample(const TaskContext& context) {
   ASSIGN_OR_RETURN(const VectorRecords rows, context.ReadVectors(pb::BLOB_SAMPLED_ROWS));
   pb::RowSample sample;
@@ -33,31 +26,44 @@ absl::StatusOr<pb::RowSample> CollectRowSample(const TaskContext& context) {
   return sample;
 }
 
-// Sets the summary's space_version to that of the served version if `sample` is in its space.
-absl::StatusOr<std::optional<OtherSpace>> CompareWithServedVersion(TaskContext& context,
-                                                                   const pb::RowSample& sample) {
-  const pb::BuildSpec& spec = context.spec();
-  if (spec.has_rebuilt_manifest()) {
-    ASSIGN_OR_RETURN(const auto rebuilt, ReadManifest(context.store(), spec.rebuilt_manifest()));
-    context.summary().set_space_version(rebuilt.space_version());
+// Empty if the version has none.
+absl::StatusOr<pb::RowSample> ReadRowSample(const TaskContext& context,
+                                            const pb::VersionManifest& manifest) {
+  pb::RowSample sample;
+  if (manifest.has_row_sample()) {
+    RETURN_IF_ERROR(ReadMessage(context.store(), manifest.row_sample(), sample));
   }
-  if (!spec.has_served_manifest()) return std::nullopt;
-  ASSIGN_OR_RETURN(const auto served, ReadManifest(context.store(), spec.served_manifest()));
-  ASSIGN_OR_RETURN(const std::string evidence, FindSpaceChange(context.store(), served, sample));
-  if (evidence.empty()) {
-    context.summary().set_space_version(served.space_version());
-    return std::nullopt;
-  }
-  if (spec.requires_served_space()) return MakeSpaceChangeError(served.version(), evidence);
-  OtherSpace other;
-  if (served.has_row_sample()) {
-    RETURN_IF_ERROR(ReadMessage(context.store(), served.row_sample(), other.sample));
-  }
-  return other;
+  return sample;
 }
 
-absl::Status CheckQueryFile(const TaskContext& context, const pb::RowSample& sample,
-                            const std::optional<OtherSpace>& other) {
+// Returns whether `sample` is in another space than the served or rebuilt version, and sets its
+// `previous_space`. Otherwise the summary gets the space_version of that version.
+absl::StatusOr<bool> CompareWithServedVersion(TaskContext& context, pb::RowSample& sample) {
+  const pb::BuildSpec& spec = context.spec();
+  const bool is_rebuild = spec.has_rebuilt_manifest();
+  if (!is_rebuild && !spec.has_served_manifest()) return false;
+  ASSIGN_OR_RETURN(
+      const auto served,
+      ReadManifest(context.store(), is_rebuild ? spec.rebuilt_manifest() : spec.served_manifest()));
+  std::string evidence;
+  if (!is_rebuild) {
+    ASSIGN_OR_RETURN(evidence, FindSpaceChange(context.store(), served, sample));
+  }
+  if (evidence.empty()) {
+    context.summary().set_space_version(served.space_version());
+  } else if (spec.requires_served_space()) {
+    return MakeSpaceChangeError(served.version(), evidence);
+  }
+  absl::StatusOr<pb::RowSample> served_sample = ReadRowSample(context, served);
+  if (IsMissingOrDamaged(served_sample.status())) return !evidence.empty();
+  RETURN_IF_ERROR(served_sample.status());
+  *sample.mutable_previous_space() =
+      evidence.empty() ? served_sample->previous_space() : *served_sample;
+  sample.mutable_previous_space()->clear_previous_space();
+  return !evidence.empty();
+}
+
+absl::Status CheckQueryFile(const TaskContext& context, const pb::RowSample& sample) {
   const pb::BuildSpec& spec = context.spec();
   if (context.layout().query_source() != pb::QUERY_SOURCE_FILE || spec.allow_unrelated_queries()) {
     return absl::OkStatus();
@@ -65,12 +71,12 @@ absl::Status CheckQueryFile(const TaskContext& context, const pb::RowSample& sam
   ASSIGN_OR_RETURN(const auto message, context.ReadMessage<pb::FloatMatrix>(pb::BLOB_QUERY_SAMPLE));
   const MatrixView queries = ViewFloatMatrix(message);
   const bool prefers_served =
-      other && other->sample.dimension() == sample.dimension() &&
-      DoQueriesPreferOtherRows(queries, ViewRows(sample), ViewRows(other->sample));
+      sample.has_previous_space() && sample.previous_space().dimension() == sample.dimension() &&
+      DoQueriesPreferOtherRows(queries, ViewRows(sample), ViewRows(sample.previous_space()));
   if (!prefers_served && !AreQueriesUnrelated(queries, ViewRows(sample))) return absl::OkStatus();
   return absl::FailedPreconditionError(absl::StrCat(
       "the queries in ", spec.queries_file(), " are not in the embedding space of the vectors: ",
-      prefers_served ? "they match the served version, which is in another space"
+      prefers_served ? "they match the served version or an earlier one, which is in another space"
                      : "they match them no better than randomly rotated queries do",
       "; pass --queries from the model that produced the vectors, or --allow-unrelated-queries if "
       "callers do send such queries"));
@@ -79,11 +85,8 @@ absl::Status CheckQueryFile(const TaskContext& context, const pb::RowSample& sam
 // A recalibration has no new rows, so only its queries can be from another space.
 absl::Status CheckRecalibration(const TaskContext& context) {
   ASSIGN_OR_RETURN(const auto base, ReadManifest(context.store(), context.spec().base_manifest()));
-  pb::RowSample sample;
-  if (base.has_row_sample()) {
-    RETURN_IF_ERROR(ReadMessage(context.store(), base.row_sample(), sample));
-  }
-  return CheckQueryFile(context, sample, std::nullopt);
+  ASSIGN_OR_RETURN(const pb::RowSample sample, ReadRowSample(context, base));
+  return CheckQueryFile(context, sample);
 }
 
 }  // namespace
@@ -117,21 +120,21 @@ absl::Status RunCheckSpaceTask(TaskContext& context) {
   layout = context.layout();
   if (context.spec().has_base_manifest()) return CheckRecalibration(context);
 
-  ASSIGN_OR_RETURN(const pb::RowSample sample, CollectRowSample(context));
+  ASSIGN_OR_RETURN(pb::RowSample sample, CollectRowSample(context));
   context.summary().set_space_version(context.spec().version());
-  absl::StatusOr<std::optional<OtherSpace>> other = CompareWithServedVersion(context, sample);
+  absl::StatusOr<bool> is_other_space = CompareWithServedVersion(context, sample);
   // The version may have expired. The publication compares with the one that is served then.
-  if (IsMissingOrDamaged(other.status())) other = std::optional(OtherSpace());
-  RETURN_IF_ERROR(other.status());
+  if (IsMissingOrDamaged(is_other_space.status())) is_other_space = true;
+  RETURN_IF_ERROR(is_other_space.status());
 
-  if (other->has_value() && layout.query_source() == pb::QUERY_SOURCE_LIVE_SAMPLE) {
+  if (*is_other_space && layout.query_source() == pb::QUERY_SOURCE_LIVE_SAMPLE) {
     layout.set_query_source(pb::QUERY_SOURCE_BASE_VECTORS);
     layout.set_query_count(
         GetCalibrationQueryCount(context.spec().promise(), layout.vector_count()));
     RETURN_IF_ERROR(CheckQuerySource(context.spec(), layout,
                                      "the nodes' live sample is from another embedding space"));
   }
-  RETURN_IF_ERROR(CheckQueryFile(context, sample, *other));
+  RETURN_IF_ERROR(CheckQueryFile(context, sample));
   return context.WriteMessage(pb::BLOB_ROW_SAMPLE, 0, sample);
 }
 

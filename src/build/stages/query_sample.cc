@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdint>
-#include <iterator>
-#include <numeric>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include <absl/container/flat_hash_set.h>
@@ -12,10 +12,12 @@
 
 #include "build/calibration/calibration_rounds.h"
 #include "build/planning/build_layout.h"
+#include "build/space/space_change.h"
 #include "build/stages/query_file.h"
-#include "build/stages/weighted_row_sampler.h"
+#include "build/stages/query_split.h"
 #include "build/task/float_matrix.h"
 #include "flashvec/internal/audit_service.pb.h"
+#include "index/clustering/score_space.h"
 #include "index/clustering/shard_design.h"
 #include "storage/objects/object_ref.h"
 #include "storage/objects/version_files.h"
@@ -28,95 +30,180 @@ namespace {
 constexpr uint64_t kMinRowsPerTrainedQuery = 12;
 constexpr uint64_t kMaxTrainedQueryCount = 16'000'000;
 
-void ReadLiveQueries(const pb::LiveQueries& queries, Metric metric, size_t dimension,
-                     RowConsumer consume) {
-  if (queries.dimension() != dimension) return;
-  Matrix rows(MatrixView(queries.values().data(), queries.values().size() / dimension, dimension));
-  for (int row = 0; std::cmp_less(row, rows.row_count()); ++row) {
-    const float weight = row < queries.weights_size() ? queries.weights(row) : 1;
+void AppendQuery(std::span<const float> query, double weight, WeightedRows& log) {
+  log.rows.AppendRow(query);
+  log.weights.push_back(static_cast<float>(weight));
+}
+
+// `weights` may be empty. Omits invalid rows.
+WeightedRows CanonicalizeQueries(Metric metric, MatrixView queries,
+                                 std::span<const float> weights) {
+  WeightedRows valid{.rows = Matrix(0, queries.dimension())};
+  Matrix rows(queries);
+  for (size_t row = 0; row < rows.row_count(); ++row) {
+    const float weight = row < weights.size() ? weights[row] : 1;
     if (weight > 0 && std::isfinite(weight) && CanonicalizeVector(metric, rows.row(row)).ok()) {
-      consume(rows.row(row), weight);
+      AppendQuery(rows.row(row), weight, valid);
     }
   }
+  return valid;
 }
 
-// A repeated query is drawn once, since it could otherwise be both in the fit and in the gate.
-absl::StatusOr<WeightedRows> SampleQueries(const WeightedRows& log, size_t max_count,
-                                           const pb::QueryHashes& omitted = {}) {
-  const auto read_rows = [&](RowConsumer consume) {
-    for (size_t row = 0; row < log.weights.size(); ++row) {
-      if (std::ranges::binary_search(omitted.hashes(), HashRow(log.rows.row(row)))) continue;
-      consume(log.rows.row(row), log.weights[row]);
-    }
+absl::StatusOr<WeightedRows> ReadLiveQueries(const TaskContext& context, size_t dimension) {
+  const pb::BuildSpec& spec = context.spec();
+  pb::LiveQueries queries;
+  if (spec.has_live_queries()) {
+    RETURN_IF_ERROR(ReadMessage(context.store(), spec.live_queries(), queries));
+  }
+  if (queries.dimension() != dimension) return WeightedRows();
+  return CanonicalizeQueries(
+      spec.metric(), {queries.values().data(), queries.values().size() / dimension, dimension},
+      queries.weights());
+}
+
+// The calibration queries of the version that the build replaces.
+absl::StatusOr<WeightedRows> ReadStoredSample(const TaskContext& context,
+                                              const pb::ObjectRef& manifest_ref, size_t dimension) {
+  const pb::BuildSpec& spec = context.spec();
+  ASSIGN_OR_RETURN(const pb::VersionManifest manifest, ReadManifest(context.store(), manifest_ref));
+  if (!manifest.has_query_sample() || manifest.model_tag() != spec.model_tag())
+    return WeightedRows();
+  pb::FloatMatrix sample;
+  RETURN_IF_ERROR(ReadMessage(context.store(), manifest.query_sample(), sample));
+  if (sample.dimension() != dimension || manifest.metric() != spec.metric()) return WeightedRows();
+  return CanonicalizeQueries(spec.metric(), ViewFloatMatrix(sample), sample.row_weights());
+}
+
+// The version that a recalibration or a rebuild starts from, or null.
+const pb::ObjectRef* FindBaseManifest(const pb::BuildSpec& spec) {
+  if (spec.has_base_manifest()) return &spec.base_manifest();
+  return spec.has_rebuilt_manifest() ? &spec.rebuilt_manifest() : nullptr;
+}
+
+// The nodes lose their live sample when they restart.
+absl::StatusOr<WeightedRows> ReadLiveOrStoredSample(const TaskContext& context, size_t dimension) {
+  const pb::BuildSpec& spec = context.spec();
+  ASSIGN_OR_RETURN(WeightedRows live, ReadLiveQueries(context, dimension));
+  const pb::ObjectRef* base = FindBaseManifest(spec);
+  if (live.weights.size() >= kMinCalibrationQueryCount ||
+      (base == nullptr && !spec.has_served_manifest())) {
+    return live;
+  }
+  auto stored =
+      ReadStoredSample(context, base != nullptr ? *base : spec.served_manifest(), dimension);
+  // The served version may have expired.
+  if (base == nullptr && IsMissingOrDamaged(stored.status())) return live;
+  if (stored.ok() && stored->weights.empty()) return live;
+  return stored;
+}
+
+// Base vectors must not replace the real queries of a version's calibration.
+absl::Status CheckBaseVectorsSuffice(const TaskContext& context) {
+  const pb::ObjectRef* base = FindBaseManifest(context.spec());
+  if (base == nullptr) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const pb::VersionManifest manifest, ReadManifest(context.store(), *base));
+  if (manifest.recall_report().query_source() == pb::QUERY_SOURCE_BASE_VECTORS)
     return absl::OkStatus();
-  };
-  return SampleWeightedRows(read_rows, log.rows.dimension(), max_count);
-}
-
-// Moves the frequent queries, at most a quarter of all, to the second third, which the fit
-// measures.
-pb::FloatMatrix ArrangeForCalibration(const WeightedRows& sample) {
-  std::vector<size_t> rows(sample.weights.size());
-  std::iota(rows.begin(), rows.end(), 0);
-  const auto frequent_rows = std::ranges::stable_partition(
-      rows, [&](size_t row) { return sample.weights[row] < kFrequentQueryWeight; });
-  std::rotate(rows.begin() + std::ssize(rows) / 3, frequent_rows.begin(), rows.end());
-  pb::FloatMatrix queries = ToFloatMatrix(GatherRows(sample.rows, rows));
-  for (const size_t row : rows) queries.add_row_weights(sample.weights[row]);
-  return queries;
+  return absl::FailedPreconditionError(
+      absl::StrCat("version ", manifest.version(),
+                   " was calibrated on real queries, and fewer than ", kMinCalibrationQueryCount,
+                   " are available now; pass a sample of query vectors with --queries"));
 }
 
 // Shards fit the queries that they were designed for. The calibration queries must therefore be
 // unseen, apart from their first third if the log has few others.
-absl::Status WriteTrafficSample(TaskContext& context, const WeightedRows& log,
-                                MatrixView calibration_queries) {
-  const size_t dimension = calibration_queries.dimension();
-  const size_t calibration_count = calibration_queries.row_count();
-  absl::flat_hash_set<uint64_t> held_out_hashes;
-  const bool is_log_small = log.weights.size() < 2 * calibration_count;
-  for (size_t row = is_log_small ? calibration_count / 3 : 0; row < calibration_count; ++row) {
-    held_out_hashes.insert(HashRow(calibration_queries.row(row)));
+absl::Status WriteTrafficSample(TaskContext& context, const QuerySplitter& splitter,
+                                std::span<const QueryGroup> held_out_groups, size_t dimension) {
+  std::vector<uint32_t> rows = splitter.ListRowsOutside(held_out_groups, &GroupRadii::user);
+  const size_t max_count = GetMaxDesignQueryCount(dimension);
+  ASSIGN_OR_RETURN(WeightedRows traffic, splitter.DrawRows(rows, max_count));
+  if (traffic.weights.size() < std::min(max_count, held_out_groups.size())) {
+    rows = splitter.ListRowsOutside(held_out_groups.subspan(held_out_groups.size() / 3),
+                                    &GroupRadii::user);
+    ASSIGN_OR_RETURN(traffic, splitter.DrawRows(rows, max_count));
   }
-  const size_t traffic_count = GetMaxDesignQueryCount(dimension);
-  ASSIGN_OR_RETURN(const WeightedRows sample,
-                   SampleQueries(log, calibration_count + traffic_count));
-  Matrix traffic(0, dimension);
-  for (size_t row = 0; row < sample.rows.row_count(); ++row) {
-    const std::span<const float> query = sample.rows.row(row);
-    if (!held_out_hashes.contains(HashRow(query))) traffic.AppendRow(query);
-  }
-  return context.WriteBlob(pb::BLOB_TRAFFIC_SAMPLE, 0, ToFloatMatrix(traffic).SerializeAsString());
+  return context.WriteMessage(pb::BLOB_TRAFFIC_SAMPLE, 0, ToFloatMatrix(traffic.rows));
 }
 
-pb::QueryHashes ChooseTrainedQueries(MatrixView log, MatrixView calibration_queries,
+// `rows` are in ascending order of their hashes.
+pb::QueryHashes ChooseTrainedQueries(MatrixView log, std::vector<uint32_t> rows,
                                      uint64_t vector_count) {
-  const auto sort_hashes = [](MatrixView queries) {
-    std::vector<uint64_t> hashes(queries.row_count());
-    for (size_t row = 0; row < hashes.size(); ++row) hashes[row] = HashRow(queries.row(row));
-    std::ranges::sort(hashes);
-    hashes.erase(std::ranges::unique(hashes).begin(), hashes.end());
-    return hashes;
-  };
-  std::vector<uint64_t> hashes;
-  std::ranges::set_difference(sort_hashes(log), sort_hashes(calibration_queries),
-                              std::back_inserter(hashes));
-  hashes.resize(
-      std::min({hashes.size(), vector_count / kMinRowsPerTrainedQuery, kMaxTrainedQueryCount}));
+  rows.resize(
+      std::min({rows.size(), vector_count / kMinRowsPerTrainedQuery, kMaxTrainedQueryCount}));
   pb::QueryHashes trained;
-  trained.mutable_hashes()->Assign(hashes.begin(), hashes.end());
+  for (const uint32_t row : rows) trained.add_hashes(HashRow(log.row(row)));
+  if (!rows.empty()) trained.set_vectors(QuantizeRows(GatherRows(log, rows)).SerializeAsString());
   return trained;
 }
 
-// Those of the lists that a recalibration shares, and none for new lists.
-absl::StatusOr<pb::QueryHashes> ReadTrainedQueries(const TaskContext& context) {
+absl::StatusOr<pb::QueryHashes> ReadTrainedQueries(const TaskContext& context,
+                                                   const pb::ObjectRef& manifest_ref) {
   pb::QueryHashes trained;
-  if (!context.spec().has_base_manifest()) return trained;
-  ASSIGN_OR_RETURN(const pb::VersionManifest base,
-                   ReadManifest(context.store(), context.spec().base_manifest()));
-  if (base.has_trained_queries()) {
-    RETURN_IF_ERROR(ReadMessage(context.store(), base.trained_queries(), trained));
+  ASSIGN_OR_RETURN(const pb::VersionManifest manifest, ReadManifest(context.store(), manifest_ref));
+  if (manifest.has_trained_queries()) {
+    RETURN_IF_ERROR(ReadMessage(context.store(), manifest.trained_queries(), trained));
   }
   return trained;
+}
+
+// Passes the stored approximation of each query whose hash is not in `omitted_hashes` to `consume`,
+// with the weight 0.
+absl::Status DecodeTrainedQueries(Metric metric, const pb::QueryHashes& trained,
+                                  const absl::flat_hash_set<uint64_t>& omitted_hashes,
+                                  RowConsumer consume) {
+  pb::QuantizedRows vectors;
+  if (!vectors.ParseFromString(trained.vectors()) ||
+      vectors.scales_size() > trained.hashes_size()) {
+    return absl::DataLossError("the vectors of trained_queries are malformed");
+  }
+  for (uint32_t row = 0; std::cmp_less(row, vectors.scales_size()); ++row) {
+    if (omitted_hashes.contains(trained.hashes(static_cast<int>(row)))) continue;
+    Matrix query = DecodeRows(vectors, {&row, 1});
+    if (CanonicalizeVector(metric, query.row(0)).ok()) consume(query.row(0), 0);
+  }
+  return absl::OkStatus();
+}
+
+// Appends the trained queries of the lists that a recalibration shares to `log`, unless it has
+// them. Returns the ascending hashes of all trained queries; none for new lists.
+absl::StatusOr<std::vector<uint64_t>> AppendTrainedQueries(const TaskContext& context,
+                                                           WeightedRows& log) {
+  const pb::BuildSpec& spec = context.spec();
+  if (!spec.has_base_manifest()) return std::vector<uint64_t>();
+  ASSIGN_OR_RETURN(const pb::QueryHashes trained,
+                   ReadTrainedQueries(context, spec.base_manifest()));
+  std::vector<uint64_t> hashes(trained.hashes().begin(), trained.hashes().end());
+  absl::flat_hash_set<uint64_t> logged_hashes;
+  for (size_t row = 0; row < log.weights.size(); ++row)
+    logged_hashes.insert(HashRow(log.rows.row(row)));
+  RETURN_IF_ERROR(DecodeTrainedQueries(spec.metric(), trained, logged_hashes,
+                                       [&](std::span<const float> query, double weight) {
+                                         AppendQuery(query, weight, log);
+                                         hashes.push_back(HashRow(query));
+                                       }));
+  std::ranges::sort(hashes);
+  return hashes;
+}
+
+absl::Status ReportTooFewQueries(TaskContext& context, size_t drawn_count,
+                                 bool has_trained_queries) {
+  const std::string message =
+      drawn_count >= kMinCalibrationQueryCount
+          ? absl::StrCat("most of the ", drawn_count,
+                         " sampled queries are near duplicates of those that the lists were "
+                         "trained on, and calibration needs ",
+                         kMinCalibrationQueryCount, " others")
+          : absl::StrCat("the query sample has ", drawn_count, " distinct valid queries",
+                         has_trained_queries ? " that the lists were not trained on" : "",
+                         ", and calibration needs ", kMinCalibrationQueryCount);
+  const pb::BuildSpec& spec = context.spec();
+  const bool has_sample = !spec.queries_file().empty() || spec.has_live_queries();
+  if (has_sample && spec.has_base_manifest()) {
+    return absl::FailedPreconditionError(message + "; pass more with --queries");
+  }
+  RETURN_IF_ERROR(CheckBaseVectorsSuffice(context));
+  if (has_sample) context.summary().add_warnings(message + ", so it uses base vectors");
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -124,53 +211,47 @@ absl::StatusOr<pb::QueryHashes> ReadTrainedQueries(const TaskContext& context) {
 absl::Status ReadQueries(size_t dimension, const TaskContext& context, RowConsumer consume) {
   const pb::BuildSpec& spec = context.spec();
   if (spec.queries_file().empty()) {
-    pb::LiveQueries queries;
-    RETURN_IF_ERROR(ReadMessage(context.store(), spec.live_queries(), queries));
-    ReadLiveQueries(queries, spec.metric(), dimension, consume);
-    return absl::OkStatus();
+    ASSIGN_OR_RETURN(const WeightedRows sample, ReadLiveOrStoredSample(context, dimension));
+    for (size_t row = 0; row < sample.weights.size(); ++row)
+      consume(sample.rows.row(row), sample.weights[row]);
+    if (!spec.has_rebuilt_manifest()) return absl::OkStatus();
+    // The live sample is too small to replace the log that the lists were trained on.
+    ASSIGN_OR_RETURN(const auto trained, ReadTrainedQueries(context, spec.rebuilt_manifest()));
+    return DecodeTrainedQueries(spec.metric(), trained, {}, consume);
   }
-  ASSIGN_OR_RETURN(const InputFile pattern, context.store().ResolveInput(spec.queries_file()));
-  ASSIGN_OR_RETURN(const Matrix queries, ReadQueryFiles(pattern, spec.metric(), dimension));
-  for (size_t row = 0; row < queries.row_count(); ++row) consume(queries.row(row), 1);
-  return absl::OkStatus();
+  return ReadQueryLog(spec, context.store(), dimension,
+                      [&](std::span<const float> query) { consume(query, 1); });
 }
 
 absl::Status WriteQuerySamples(TaskContext& context, pb::BuildLayout& layout) {
   const pb::BuildSpec& spec = context.spec();
-  if (spec.queries_file().empty() && !spec.has_live_queries()) return absl::OkStatus();
   WeightedRows log{.rows = Matrix(0, layout.dimension())};
-  RETURN_IF_ERROR(
-      ReadQueries(layout.dimension(), context, [&](std::span<const float> query, double weight) {
-        log.rows.AppendRow(query);
-        log.weights.push_back(static_cast<float>(weight));
-      }));
-  ASSIGN_OR_RETURN(const pb::QueryHashes trained, ReadTrainedQueries(context));
-  ASSIGN_OR_RETURN(const WeightedRows sample, SampleQueries(log, layout.query_count(), trained));
-  if (sample.rows.row_count() < kMinCalibrationQueryCount) {
-    const std::string message =
-        absl::StrCat("the query sample has ", sample.rows.row_count(), " distinct valid queries",
-                     trained.hashes().empty() ? "" : " that the lists were not trained on",
-                     ", and calibration needs ", kMinCalibrationQueryCount);
-    if (spec.has_base_manifest()) {
-      return absl::FailedPreconditionError(message + "; pass more with --queries");
-    }
-    context.summary().add_warnings(message + ", so it uses base vectors");
-    return absl::OkStatus();
-  }
+  RETURN_IF_ERROR(ReadQueries(
+      layout.dimension(), context,
+      [&](std::span<const float> query, double weight) { AppendQuery(query, weight, log); }));
+  ASSIGN_OR_RETURN(const std::vector<uint64_t> trained_hashes, AppendTrainedQueries(context, log));
+  const QuerySplitter splitter(spec.metric(), log, trained_hashes);
+  ASSIGN_OR_RETURN(const CalibrationSample sample,
+                   splitter.DrawCalibrationSample(layout.query_count()));
+  if (sample.groups.empty())
+    return ReportTooFewQueries(context, sample.drawn_count, !trained_hashes.empty());
+  RETURN_IF_ERROR(context.CheckCancelled());
 
   layout.set_query_source(spec.queries_file().empty() ? pb::QUERY_SOURCE_LIVE_SAMPLE
                                                       : pb::QUERY_SOURCE_FILE);
-  layout.set_query_count(sample.rows.row_count());
-  const pb::FloatMatrix queries = ArrangeForCalibration(sample);
-  RETURN_IF_ERROR(context.WriteBlob(pb::BLOB_QUERY_SAMPLE, 0, queries.SerializeAsString()));
+  layout.set_query_count(sample.groups.size());
+  pb::FloatMatrix queries = ToFloatMatrix(GatherRows(log.rows, sample.ListRows()));
+  queries.mutable_row_weights()->Assign(sample.weights.begin(), sample.weights.end());
+  RETURN_IF_ERROR(context.WriteMessage(pb::BLOB_QUERY_SAMPLE, 0, queries));
   if (!spec.has_base_manifest()) {
-    RETURN_IF_ERROR(
-        context.WriteMessage(pb::BLOB_TRAINED_QUERIES, 0,
-                             ChooseTrainedQueries(log.rows, sample.rows, layout.vector_count())));
+    RETURN_IF_ERROR(context.WriteMessage(
+        pb::BLOB_TRAINED_QUERIES, 0,
+        ChooseTrainedQueries(log.rows, splitter.ListRowsOutside(sample.groups, &GroupRadii::region),
+                             layout.vector_count())));
   }
   const bool designs_shards =
       spec.shard_count() > 1 && (!spec.has_base_manifest() || spec.reshard());
-  return designs_shards ? WriteTrafficSample(context, log, ViewFloatMatrix(queries))
+  return designs_shards ? WriteTrafficSample(context, splitter, sample.groups, layout.dimension())
                         : absl::OkStatus();
 }
 

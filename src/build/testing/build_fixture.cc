@@ -67,6 +67,7 @@ std::string BuildFixture::DescribeContents(pb::VersionManifest manifest) {
   // Like the snapshot, it records whether the ids were explicit.
   manifest.clear_row_sample();
   manifest.clear_trained_queries();
+  manifest.clear_query_sample();
   manifest.clear_build_options();
   manifest.mutable_stored_rows()->clear_snapshot();
   manifest.mutable_stored_rows()->clear_object_keys();

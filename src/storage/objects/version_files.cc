@@ -87,6 +87,7 @@ absl::StatusOr<std::string> ReadLists(ObjectStore& store, const pb::VersionManif
 std::vector<std::string> ListVersionKeys(const pb::VersionManifest& manifest) {
   std::set<std::string> keys = {manifest.router().key(), manifest.snapshot().key()};
   if (manifest.has_trained_queries()) keys.insert(manifest.trained_queries().key());
+  if (manifest.has_query_sample()) keys.insert(manifest.query_sample().key());
   if (manifest.has_row_sample()) keys.insert(manifest.row_sample().key());
   if (manifest.has_partition_graph()) keys.insert(manifest.partition_graph().key());
   for (const pb::PartitionManifest& partition : manifest.partitions()) {
