@@ -128,6 +128,43 @@ def test_recall_returns_after_a_region_is_denied_and_allow_restores_its_rows(clu
     assert nearest_id in client.search("items", queries[0], k=10, timeout=60).ids
 
 
+def test_drift_is_corrected_while_takedowns_keep_arriving(cluster, tmp_path):
+    random = np.random.default_rng(1)
+    base, sample = generate_mix(random, 10_000, 10_000), generate_mix(random, 2000, 0)
+    options = {"k_range": "100:100", "max_excluded_ids": 0, "encoding": "raw"}
+    build_and_delete_input(cluster, tmp_path, base, sample, **options)
+    client, admin = cluster.connect(), cluster.connect_admin()
+    first_ids = itertools.count(len(base), 1000)
+
+    def deny_ids_and_check_version():
+        admin.deny_ids("items", next(first_ids) + np.arange(1000))
+        results = client.search_batch("items", generate_mix(random, 0, 200), k=100, timeout=60)
+        return results[-1].version > 1
+
+    wait_until(deny_ids_and_check_version, timeout=300)
+    assert_promise_holds(measure_recalls(client, base, generate_mix(random, 0, 400), 100)[0], 100)
+
+
+def test_mild_drift_of_generated_queries_is_corrected(cluster, tmp_path):
+    usual = generate_dataset(tmp_path / "usual", 30_000, dimension=64)
+    hard = generate_dataset(tmp_path / "hard", 1, dimension=64, query_count=3000, query_hardness=1)
+    options = {"k_range": "300:300", "max_excluded_ids": 0, "encoding": "raw"}
+    cluster.build("items", usual.base_path, "ip", queries=usual.learn_path, **options)
+    client = cluster.connect()
+    recalls, _ = measure_recalls(client, usual.base, hard.queries, 300)
+
+    # The traffic narrows to the most queries whose mean recall is 0.02 below the target.
+    order = np.argsort(recalls, kind="stable")
+    means = np.cumsum(recalls[order]) / np.arange(1, len(order) + 1)
+    traffic = hard.queries[np.sort(order[means < TARGET - 0.02])]
+    assert len(traffic) > 300
+    send_until_version_changes(client, traffic, 300, 1)
+    wait_until(
+        lambda: measure_recalls(client, usual.base, traffic, 300)[0].mean() >= TARGET - 0.01,
+        timeout=300,
+    )
+
+
 def test_burst_does_not_replace_the_live_sample(start_cluster, tmp_path):
     cluster = start_cluster(nodes=1, workers=4, settings={"node.queries_per_recall_audit": 0})
     random = np.random.default_rng(1)

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <map>
 #include <numeric>
 #include <ranges>
 #include <string_view>
@@ -49,13 +50,15 @@ struct DistinctAnswers {
   double effective_count = 0;
 };
 
+std::string_view GetQueryBytes(const AuditedAnswer& answer) {
+  return {reinterpret_cast<const char*>(answer.query.data()), answer.query.size() * sizeof(float)};
+}
+
 DistinctAnswers RemoveRepeats(std::span<const AuditedAnswer> answers) {
   DistinctAnswers distinct;
   absl::flat_hash_map<std::string_view, double> counts;
   for (const AuditedAnswer& answer : std::views::reverse(answers)) {
-    const std::string_view bytes(reinterpret_cast<const char*>(answer.query.data()),
-                                 answer.query.size() * sizeof(float));
-    if (++counts[bytes] == 1) distinct.answers.push_back(&answer);
+    if (++counts[GetQueryBytes(answer)] == 1) distinct.answers.push_back(&answer);
   }
   double squared_sum = 0;
   for (const auto& [bytes, count] : counts) squared_sum += count * count;
@@ -67,6 +70,10 @@ SampleMoments GetRecallMoments(std::span<const AuditedAnswer* const> answers) {
   SampleMoments recalls;
   for (const AuditedAnswer* answer : answers) recalls.AddValue(answer->recall);
   return recalls;
+}
+
+size_t GetKindSize(double share, size_t query_count) {
+  return std::max(kMinKindSize, static_cast<size_t>(share * static_cast<double>(query_count)));
 }
 
 RecallViolation MakeViolation(std::string description,
@@ -107,6 +114,28 @@ std::optional<RecallViolation> CheckShareBelow(const Answers& answers, uint32_t 
                        low_answers);
 }
 
+// One query with the share of the smallest kind is a kind. Reports all that miss the target.
+std::optional<RecallViolation> CheckFrequentQueries(const Answers& requests, double target) {
+  std::map<std::string_view, Answers> answers_by_query;
+  for (const AuditedAnswer* answer : requests)
+    answers_by_query[GetQueryBytes(*answer)].push_back(answer);
+  Answers low_answers;
+  for (const auto& [bytes, answers] : answers_by_query) {
+    if (answers.size() < GetKindSize(kKindShares.front(), requests.size())) continue;
+    // They differ only by k, exclusions, denials and filters.
+    const SampleMoments recalls = GetRecallMoments(answers);
+    if (IsRecallBelow(recalls.GetMean() + kKindStandardErrorCount * recalls.GetStandardError(),
+                      target - kKindTolerance)) {
+      low_answers.insert(low_answers.end(), answers.begin(), answers.end());
+    }
+  }
+  if (low_answers.empty()) return std::nullopt;
+  return MakeViolation(
+      absl::StrFormat("%d of %d requests repeat frequent queries and have a mean recall of %.3f",
+                      low_answers.size(), requests.size(), GetRecallMoments(low_answers).GetMean()),
+      low_answers);
+}
+
 // Returns the indices below `count` in ascending order of `get_key`.
 std::vector<size_t> SortIndices(size_t count, absl::FunctionRef<double(size_t)> get_key) {
   std::vector<size_t> indices(count);
@@ -125,10 +154,6 @@ Matrix GetQueryPoints(const Answers& answers, Metric metric) {
     }
   }
   return points;
-}
-
-size_t GetKindSize(double share, size_t query_count) {
-  return std::max(kMinKindSize, static_cast<size_t>(share * static_cast<double>(query_count)));
 }
 
 // No ordering depends on the recall of its own answers, so the mean of a kind is unbiased.
@@ -199,21 +224,24 @@ std::optional<RecallViolation> FindRecallViolation(std::span<const AuditedAnswer
   if (distinct.size() < kMinQueryCount) return std::nullopt;
   const double target = version.recall().target();
   const SampleMoments query_recalls = GetRecallMoments(distinct);
-  SampleMoments request_recalls;
-  for (const AuditedAnswer& answer : answers) request_recalls.AddValue(answer.recall);
+  Answers requests;
+  for (const AuditedAnswer& answer : answers) requests.push_back(&answer);
+  const auto check_shares = [&](const Answers& counted) {
+    auto violation =
+        CheckShareBelow(counted, kTailRuleMinK, target - kTailRecallGap, kMaxTailShare);
+    if (violation || version.recall().quantile() == 0) return violation;
+    return CheckShareBelow(counted, 1, target, 1 - version.recall().quantile());
+  };
 
   // Those that name the affected queries come first.
   std::optional<RecallViolation> violation = CheckKinds(distinct, version.metric(), target);
-  if (!violation) {
-    violation = CheckShareBelow(distinct, kTailRuleMinK, target - kTailRecallGap, kMaxTailShare);
-  }
-  if (!violation && version.recall().quantile() > 0) {
-    violation = CheckShareBelow(distinct, 1, target, 1 - version.recall().quantile());
-  }
+  if (!violation) violation = check_shares(distinct);
+  if (!violation) violation = CheckFrequentQueries(requests, target);
+  if (!violation) violation = check_shares(requests);
   if (!violation) violation = CheckMean(query_recalls, query_recalls.GetStandardError(), target);
   if (violation) return violation;
-  return CheckMean(request_recalls, std::sqrt(query_recalls.GetVariance() / effective_count),
-                   target);
+  return CheckMean(GetRecallMoments(requests),
+                   std::sqrt(query_recalls.GetVariance() / effective_count), target);
 }
 
 }  // namespace flashvec

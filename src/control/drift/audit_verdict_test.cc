@@ -67,6 +67,23 @@ TEST_F(AuditVerdictTest, OneRepeatedQueryIsNoEvidenceButManyActiveUsersAre) {
   EXPECT_THAT(GetViolation().description, HasSubstr("answers have a mean"));
 }
 
+TEST_F(AuditVerdictTest, NamesOneQueryWithTwoPercentOfTheRequests) {
+  AddAnswers(3920, 0.92);
+  answers_.resize(4000, {.query = std::vector<float>(8, 0.5F), .k = 10, .recall = 0.8});
+  const RecallViolation violation = GetViolation();
+  EXPECT_THAT(violation.description, HasSubstr("80 of 4000 requests"));
+  EXPECT_THAT(violation.queries.values(), testing::Each(0.5F));
+}
+
+TEST_F(AuditVerdictTest, TailRuleCountsARepeatedQueryByItsRequests) {
+  AddAnswers(3880, 0.92);
+  for (const float value : {0.1F, 0.2F, 0.3F}) {
+    answers_.insert(answers_.end(), 40,
+                    {.query = std::vector<float>(8, value), .k = 1000, .recall = 0.6});
+  }
+  EXPECT_THAT(GetViolation().description, HasSubstr("120 of 4000 queries"));
+}
+
 TEST_F(AuditVerdictTest, DetectsAViolatedTailRuleOnlyForLargeK) {
   AddAnswers(1940, 0.92);
   AddAnswers(60, 0.7);

@@ -14,10 +14,6 @@
 namespace flashvec {
 namespace {
 
-constexpr Duration kMaxRecalibrationInterval = std::chrono::hours(6);
-// A correction has helped if no other is needed for this long after the backoff allows one.
-constexpr Duration kBackoffResetTime = std::chrono::hours(2);
-
 // The sample of a correction keeps the usual traffic, since the change may be a burst. The affected
 // queries have a share of their own, or a small kind would hardly change the model.
 constexpr double kUsualTrafficWeight = 0.4;
@@ -54,20 +50,21 @@ DriftCorrector::DriftCorrector(const DriftOptions& options, BuildManager& builds
       builds_(builds),
       traffic_(traffic),
       index_(std::move(index)),
-      model_tag_(std::move(model_tag)) {}
+      model_tag_(std::move(model_tag)),
+      backoff_(options.min_recalibration_interval) {}
 
 absl::Status DriftCorrector::AdvanceCorrection(const v1::VersionInfo& version,
                                                const std::optional<RecallViolation>& violation) {
   if (std::exchange(version_, version.version()) != version.version()) {
     detection_time_.reset();
     // Any other build may have new data, or another embedding space.
-    if (std::exchange(build_version_, 0) != version_) ResetBackoff();
+    if (std::exchange(build_version_, 0) != version_) backoff_.ClearCorrections();
   }
   TrackViolation(version, violation);
   if (build_version_ != 0) return FollowStartedBuild(version);
   const TimePoint now = Clock::now();
   if (!detection_time_ || now < *detection_time_ + options_.min_audit_interval ||
-      now < earliest_start_time_.value_or(now)) {
+      !backoff_.IsCorrectionDue(affected_queries_, now)) {
     return absl::OkStatus();
   }
   return StartRecalibration();
@@ -93,13 +90,8 @@ absl::Status DriftCorrector::StartRecalibration() {
     return absl::OkStatus();
   }
   const TimePoint now = Clock::now();
-  if (!earliest_start_time_ || now > *earliest_start_time_ + kBackoffResetTime) {
-    interval_ = Duration::zero();
-    corrected_queries_.Clear();
-  }
-  interval_ = std::max(options_.min_recalibration_interval,
-                       std::min(2 * interval_, kMaxRecalibrationInterval));
-  earliest_start_time_ = now + interval_;
+  if (backoff_.HasExpired(now)) corrected_queries_.Clear();
+  backoff_.RecordCorrection(affected_queries_, now);
   ScaleWeights(1, affected_queries_);
   corrected_queries_ = MergeLiveQueries(std::array{corrected_queries_, affected_queries_},
                                         kMaxCalibrationQueryCount);
@@ -117,8 +109,10 @@ absl::Status DriftCorrector::FollowStartedBuild(const v1::VersionInfo& version) 
   }
   build_version_ = 0;
   RETURN_IF_ERROR(started_build.status());
+  // New lists also help if the gate refuses, or if the old ones were trained on most live queries.
+  const auto code = static_cast<absl::StatusCode>(started_build->error_code());
   const bool is_out_of_reach =
-      started_build->error_code() == static_cast<int>(absl::StatusCode::kOutOfRange);
+      code == absl::StatusCode::kOutOfRange || code == absl::StatusCode::kFailedPrecondition;
   if (is_rebuild_ || !is_out_of_reach || !options_.rebuild_if_out_of_reach || !detection_time_) {
     return absl::OkStatus();
   }
@@ -150,7 +144,7 @@ absl::Status DriftCorrector::StartBuild(v1::StartBuildRequest request) {
                        kMaxCalibrationQueryCount);
   if (CountLiveQueries(queries) < kMinCalibrationQueryCount) {
     // Nothing was spent, so the backoff need not grow.
-    interval_ = Duration::zero();
+    backoff_.ResetInterval();
     return absl::OkStatus();
   }
 

@@ -11,6 +11,7 @@
 #include "control/builds/build_manager.h"
 #include "control/builds/live_traffic.h"
 #include "control/drift/audit_verdict.h"
+#include "control/drift/correction_backoff.h"
 #include "control/drift/drift_options.h"
 #include "util/clock.h"
 
@@ -27,9 +28,6 @@ class DriftCorrector {
   // on `version`, the served one.
   absl::Status AdvanceCorrection(const v1::VersionInfo& version,
                                  const std::optional<RecallViolation>& violation);
-
-  // For a new cause of drift, which earlier corrections say nothing about.
-  void ResetBackoff() { earliest_start_time_.reset(); }
 
  private:
   void TrackViolation(const v1::VersionInfo& version,
@@ -55,8 +53,7 @@ class DriftCorrector {
   // The build that was started for `version_`, until it has been seen to end; otherwise 0.
   uint64_t build_version_ = 0;
   bool is_rebuild_ = false;
-  std::optional<TimePoint> earliest_start_time_;
-  Duration interval_{0};
+  CorrectionBackoff backoff_;
 };
 
 }  // namespace flashvec

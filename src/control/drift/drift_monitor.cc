@@ -70,7 +70,7 @@ absl::Status DriftMonitor::UpdateStream(const v1::IndexInfo& index, const v1::Ve
     state.auditor =
         std::make_unique<VersionAuditor>(options_, builds_.context(), traffic_, index, version);
   }
-  if (state.auditor->TrackDenylistSize(index.denied_id_count())) state.corrector.ResetBackoff();
+  state.auditor->TrackDenylistSize(index.denied_id_count());
   // After a rollback, the operator decides what is published next.
   if (version.is_publication_held()) return absl::OkStatus();
   return state.corrector.AdvanceCorrection(version, state.auditor->violation());

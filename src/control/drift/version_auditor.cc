@@ -53,17 +53,15 @@ VersionAuditor::VersionAuditor(const DriftOptions& options, const BuildContext& 
   report_.set_version(version.version());
 }
 
-bool VersionAuditor::TrackDenylistSize(uint64_t denied_id_count) {
+void VersionAuditor::TrackDenylistSize(uint64_t denied_id_count) {
   const auto [min_count, max_count] = std::minmax(denied_id_count, window_denied_id_count_);
-  if (max_count - min_count < kLargeDenylistChange) return false;
+  if (max_count - min_count < kLargeDenylistChange) return;
   window_denied_id_count_ = denied_id_count;
-  window_.clear();
-  violation_.reset();
+  answer_count_since_change_ = 0;
   // The nodes first need answers from the new revision.
   if (!std::exchange(may_start_early_, true)) {
     early_due_time_ = std::max(early_due_time_, Clock::now() + options_.min_audit_interval / 2);
   }
-  return true;
 }
 
 bool VersionAuditor::IsAuditDue() const {
@@ -155,13 +153,16 @@ void VersionAuditor::EvaluateBatch(std::vector<AuditedAnswer> batch) {
   // It is in the order of the nodes.
   Random(window_.size()).Shuffle(batch);
   // The window would dilute a sudden change, and one batch may be too small to show a slight one.
-  std::optional<RecallViolation> batch_violation = FindRecallViolation(batch, summary_);
+  violation_ = FindRecallViolation(batch, summary_);
+  answer_count_since_change_ += batch.size();
   std::ranges::move(batch, std::back_inserter(window_));
   if (window_.size() > kMaxWindowSize) {
     window_.erase(window_.begin(), window_.end() - kMaxWindowSize);
   }
-  violation_ =
-      batch_violation ? std::move(batch_violation) : FindRecallViolation(window_, summary_);
+  if (!violation_ && answer_count_since_change_ < window_.size()) {
+    violation_ = FindRecallViolation(std::span(window_).last(answer_count_since_change_), summary_);
+  }
+  if (!violation_) violation_ = FindRecallViolation(window_, summary_);
 
   SampleMoments recalls;
   for (const AuditedAnswer& answer : window_) recalls.AddValue(answer.recall);

@@ -27,9 +27,9 @@ class VersionAuditor {
   VersionAuditor(const DriftOptions& options, const BuildContext& context, LiveTraffic& traffic,
                  const v1::IndexInfo& index, const v1::VersionInfo& version);
 
-  // Returns true if the denylist has grown or shrunk so much that earlier audits no longer apply.
-  // They are then discarded, and the next audit may start early.
-  bool TrackDenylistSize(uint64_t denied_id_count);
+  // If the denylist has grown or shrunk much, the next audit may start early, and the answers from
+  // then on are also judged without the earlier ones.
+  void TrackDenylistSize(uint64_t denied_id_count);
 
   bool IsAuditDue() const;
 
@@ -55,6 +55,8 @@ class VersionAuditor {
   // The latest audited answers, oldest batch first.
   std::vector<AuditedAnswer> window_;
   uint64_t window_denied_id_count_;
+  // The number of answers that were audited since the last large change of the denylist.
+  size_t answer_count_since_change_ = 0;
   v1::RecallAudit report_;
   std::optional<RecallViolation> violation_;
 
