@@ -1,0 +1,17 @@
+"""Open bugs of the recall promise; see the known issues in README.md."""
+
+import numpy as np
+import pytest
+
+from harness.recall import assert_promise_holds, measure_recalls
+from test_drift import build_and_delete_input, generate_mix
+
+
+@pytest.mark.xfail(reason="calibration covers only the regions of its query sample", strict=True)
+def test_region_that_the_log_lacks_reaches_the_target_before_any_audit(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, workers=2, settings={"node.queries_per_recall_audit": 0})
+    random = np.random.default_rng(1)
+    base, log = generate_mix(random, 10_000, 10_000), generate_mix(random, 2000, 0)
+    build_and_delete_input(cluster, tmp_path, base, log, k_range="100:100", max_excluded_ids=0)
+    recalls, _ = measure_recalls(cluster.connect(), base, generate_mix(random, 0, 200), 100)
+    assert_promise_holds(recalls, 100)
