@@ -32,11 +32,36 @@ absl::Status PrintResult(const absl::StatusOr<CommandResult>& result, bool print
   return result->status;
 }
 
+// CLI11 would read an integer with a leading zero as octal.
+void ParseIntegersAsDecimal(CLI::App& command) {
+  const auto strip_leading_zeros = [](std::string text) {
+    if (!text.empty() && std::ranges::all_of(text, absl::ascii_isdigit)) {
+      text.erase(0, std::min(text.find_first_not_of('0'), text.size() - 1));
+    }
+    return text;
+  };
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type_name = option->get_type_name();
+    if (type_name.starts_with("INT") || type_name.starts_with("UINT")) {
+      option->transform(strip_leading_zeros);
+    }
+  }
+  for (CLI::App* subcommand : command.get_subcommands([](CLI::App*) { return true; })) {
+    ParseIntegersAsDecimal(*subcommand);
+  }
+}
+
 }  // namespace
 
 CommandLine::CommandLine()
     : root_("A sharded vector search engine that keeps its index on flash.", "flashvec") {
-  root_.set_version_flag("--version", "flashvec " + std::string(GetRelease()));
+  root_.set_version_flag("--version", [this] {
+    // Otherwise the command would exit with 0 without having run.
+    if (!root_.get_subcommands().empty()) {
+      throw CLI::ValidationError("--version", "this command has no such option");
+    }
+    return "flashvec " + std::string(GetRelease());
+  });
   root_.require_subcommand(1);
   root_.fallthrough();
   root_.option_defaults()->always_capture_default();
@@ -63,6 +88,7 @@ CLI::App& CommandLine::AddSubcommand(CLI::App& parent, std::string name, std::st
 }
 
 int CommandLine::Run(int argc, const char* const* argv) {
+  ParseIntegersAsDecimal(root_);
   try {
     root_.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
