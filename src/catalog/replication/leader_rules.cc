@@ -1,8 +1,6 @@
 #include "catalog/replication/leader_rules.h"
 
 #include <algorithm>
-#include <iterator>
-#include <vector>
 
 namespace flashvec {
 namespace {
@@ -35,28 +33,32 @@ std::optional<pb::ClusterRecord> PlanMemberChange(const Catalog& catalog,
   for (const auto& [node_id, node] : catalog.nodes) {
     if (catalog.IsNodeRunning(node_id) && is_running(node_id)) members.insert(node_id);
   }
-  std::vector<std::string> evicted_members;
-  std::ranges::copy_if(
-      members, std::back_inserter(evicted_members), [&](const std::string& node_id) {
-        const auto reports_silence = [&](const std::string& id) {
-          return leader.GetPeerReport(id).silent_members.contains(node_id);
-        };
-        const Duration down_duration = std::max(leader.GetSilenceDuration(node_id, now),
-                                                GetDownDuration(*catalog.cluster, node_id));
-        return !catalog.IsNodeRunning(node_id) &&
-               HasQuorum(*catalog.cluster, Quorum::kWrite, reports_silence) &&
-               leader.IsSilent(node_id, now) && down_duration >= eviction_delay;
-      });
-  // An even number of members has the write quorum of one more, which counts again if it returns.
-  if (!evicted_members.empty() && (members.size() - evicted_members.size()) % 2 == 0) {
-    evicted_members.pop_back();
-  }
-  for (const std::string& node_id : evicted_members) members.erase(node_id);
+  std::erase_if(members, [&](const std::string& node_id) {
+    const auto reports_silence = [&](const std::string& id) {
+      return leader.GetPeerReport(id).silent_members.contains(node_id);
+    };
+    const Duration down_duration = std::max(leader.GetSilenceDuration(node_id, now),
+                                            GetDownDuration(*catalog.cluster, node_id));
+    return !catalog.IsNodeRunning(node_id) &&
+           HasQuorum(*catalog.cluster, Quorum::kWrite, reports_silence) &&
+           leader.IsSilent(node_id, now) && down_duration >= eviction_delay;
+  });
   if (members == old_members) return std::nullopt;
   pb::ClusterRecord cluster = *catalog.cluster;
   BeginMemberChange(members, cluster);
   if (!HasQuorum(cluster, Quorum::kWrite, is_running)) return std::nullopt;
   return cluster;
+}
+
+bool RetainMemberForOddCount(pb::ClusterRecord& cluster) {
+  NodeIdSet members(cluster.members().begin(), cluster.members().end());
+  const NodeIdSet previous_members(cluster.previous_members().begin(),
+                                   cluster.previous_members().end());
+  for (const std::string& node_id : previous_members) {
+    if (members.size() % 2 == 0) members.insert(node_id);
+  }
+  cluster.mutable_members()->Assign(members.begin(), members.end());
+  return members != previous_members;
 }
 
 bool Acknowledgement::HasApplied(const PeerReport& report) const {

@@ -18,12 +18,15 @@ bool IsTermAccepted(const CatalogReplica& leader, uint64_t term);
 NodeIdSet ListMembersOutsideTerm(const CatalogReplica& leader, uint64_t term);
 
 // Returns the record that begins to add the running nodes of `catalog` to the members, and to evict
-// those that have been down for `eviction_delay` if that lowers the write quorum. Returns nullopt
-// if there are none, or if too few nodes are running to complete the change. Requires that no
-// change is in progress.
+// those that have been down for `eviction_delay`. Returns nullopt if there are none, or if too few
+// nodes are running to complete the change. Requires that no change is in progress.
 std::optional<pb::ClusterRecord> PlanMemberChange(const Catalog& catalog,
                                                   const CatalogReplica& leader,
                                                   Duration eviction_delay, LeaseTime now);
+
+// Undoes one eviction of a planned change that leaves an even number of members. The write quorum
+// is the same, and the node counts again as soon as it returns. Returns whether a change remains.
+bool RetainMemberForOddCount(pb::ClusterRecord& cluster);
 
 // Tracks the records of one version of the leader's whole replica. Not thread-safe.
 class Acknowledgement {

@@ -161,10 +161,10 @@ absl::Status CatalogLeader::UpdateMembers() {
     cluster.clear_previous_members();
     return editor_.WriteCluster(catalog.cluster, std::move(cluster));
   }
-  const auto cluster = sync_.Read([&](const CatalogReplica& replica, LeaseTime now) {
+  auto cluster = sync_.Read([&](const CatalogReplica& replica, LeaseTime now) {
     return PlanMemberChange(catalog, replica, eviction_delay_, now);
   });
-  if (!cluster) return UpdateDownDurations(catalog);
+  if (!cluster || !RetainMemberForOddCount(*cluster)) return UpdateDownDurations(catalog);
   RETURN_IF_ERROR(editor_.WriteCluster(catalog.cluster, *cluster));
   spdlog::info("the catalog is replicated on {}",
                FormatNodeIds({cluster->members().begin(), cluster->members().end()}));
