@@ -279,7 +279,9 @@ std::string CatalogReplica::DescribeMissingSource(LeaseTime now) const {
   // Only the store distinguishes a new cluster from one whose etcd has lost the member list.
   if (!cluster.members().empty() && now - start_time_ >= kEstablishmentGracePeriod &&
       HasQuorum(cluster, Quorum::kRead, has_shown_copy)) {
-    return "";
+    // If every process has restarted, etcd and the disks may all be from one backup.
+    const bool has_established_member = std::ranges::any_of(cluster.members(), has_granted);
+    return has_read_store_ || has_established_member ? "" : "the object store has not answered";
   }
   return unread_members.empty() ? "the object store has not answered"
                                 : "no answer from " + FormatNodeIds(unread_members);

@@ -106,10 +106,17 @@ TEST_F(ClusterIdentityTest, ANodeObeysOnlyAControllerWhoseTermItsEtcdHasShown) {
   EXPECT_EQ(node.version(), GetCatalogVersion(newer));
 }
 
-TEST_F(ClusterIdentityTest, TheNodesRestoreTheIdWithoutEtcdAndTheStore) {
+TEST_F(ClusterIdentityTest, WithoutTheStoreOnlyAnEstablishedNodeRestoresTheCatalog) {
   ASSERT_OK(leader_.MergeEtcdRecords({}));
   now_ += kEstablishmentGracePeriod;
-  EXPECT_OK(leader_.ReceiveMessage(CreateResponseOfNode(CreateRecords(kOwnId, 5)), now_));
+  pb::SyncMessage response = CreateResponseOfNode(CreateRecords(kOwnId, 5));
+  EXPECT_OK(leader_.ReceiveMessage(response, now_));
+  leader_.UpdateEstablishment(now_);
+  EXPECT_THAT(leader_.establishment_status(),
+              IsError(absl::StatusCode::kUnavailable, "the object store has not answered"));
+
+  response.set_grants_lease(true);
+  EXPECT_OK(leader_.ReceiveMessage(response, now_));
   leader_.UpdateEstablishment(now_);
   EXPECT_OK(leader_.establishment_status());
 }

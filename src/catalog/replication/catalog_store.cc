@@ -51,12 +51,17 @@ absl::StatusOr<std::shared_ptr<Record>> ReadNewerRecord(ObjectStore& store, cons
                                                         StoredCatalog& catalog) {
   const std::string name = key.substr(key.rfind('/') + 1);
   const std::optional<RecordVersion> version = ParseObjectName(name);
-  if (version <= FindRecordVersion(GetCatalogVersion(catalog.records), record_name)) return nullptr;
+  const RecordVersion known_version =
+      FindRecordVersion(GetCatalogVersion(catalog.records), record_name);
+  // A controller of format 2 keeps the term in a later one's record, but omits it from the name.
+  if (!version || (version->term != 0 && version <= known_version)) return nullptr;
   ASSIGN_OR_RETURN(const std::string bytes, store.Read(key));
   auto record = std::make_shared<Record>();
-  if (record->ParseFromString(bytes) && GetObjectName(GetRecordVersion(*record), bytes) == name) {
-    return record;
+  if (record->ParseFromString(bytes) &&
+      GetObjectName(GetRecordVersion(*record), bytes).ends_with(name)) {
+    return GetRecordVersion(*record) > known_version ? record : nullptr;
   }
+  if (version <= known_version) return nullptr;
   spdlog::warn("the catalog object {} is corrupt", key);
   catalog.corrupt_objects.push_back({key, {{record_name, version.value()}}});
   return nullptr;
