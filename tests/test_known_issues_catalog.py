@@ -1,0 +1,33 @@
+"""Open bugs of the catalog protocol; see "Known issues" in README.md."""
+
+import contextlib
+import shutil
+
+import pytest
+
+import flashvec
+from harness import generate_dataset, wait_until
+from harness.served_index import ServedIndex
+from serving_faults.proxied_cluster import ProxiedCluster
+
+
+@pytest.mark.xfail(reason="a copy of a running node counts as its restart", strict=False)
+def test_partitioned_node_serves_no_id_that_a_copy_of_it_has_denied(tmp_path):
+    dataset = generate_dataset(tmp_path, 2000, dimension=16)
+    options = {"workers": 1, "drives_per_node": 1, "settings": {"node.lease_ttl_s": 2}}
+    with ProxiedCluster(tmp_path, nodes=2, **options) as cluster:
+        index = ServedIndex(cluster, dataset)
+        index.build_version()
+        denied_id = index.check_query(cluster.connect(), 0).ids[0]
+        with cluster.disconnect_etcd("node1"):
+            cluster.start(nodes=3, only=["node0"])
+            shutil.copytree(tmp_path / "node1/state", tmp_path / "node2/state")
+            path = tmp_path / "node2/config.toml"
+            path.write_text(path.read_text().replace("'node2'", "'node1'"))
+            cluster.restart("node2", wait=False)
+            wait_until(lambda: index.get_node("node1").pid != cluster.get_pid("node1"))
+            index.wait_for_node_state("node1", "READY")
+            index.admin.deny_ids(index.name, [denied_id])
+            with contextlib.suppress(flashvec.UnavailableError):
+                result = cluster.connect("node1").search(index.name, index.queries[0], 50)
+                assert denied_id not in result.ids
