@@ -135,6 +135,7 @@ absl::Status CatalogReplica::MergeStoredCatalog(const StoredCatalog& catalog) {
   is_store_unconfirmed_ =
       cluster_id_ == 0 && (cluster_id != 0 || IsEmpty(records_)) && !members.empty();
   store_status_ = CheckSameCluster("store.uri", cluster_id, GetCatalogVersion(records));
+  if (store_status_.ok()) corrupt_objects_ = catalog.corrupt_objects;
   if (is_store_unconfirmed_) {
     store_status_.Update(absl::FailedPreconditionError(absl::StrCat(
         "store.uri holds the catalog of ", DescribeCluster(cluster_id),
@@ -146,7 +147,6 @@ absl::Status CatalogReplica::MergeStoredCatalog(const StoredCatalog& catalog) {
   }
   RETURN_IF_ERROR(store_status_);
   Merge(records, cluster_id);
-  corrupt_objects_ = catalog.corrupt_objects;
   has_read_store_ = true;
   return absl::OkStatus();
 }
@@ -265,13 +265,13 @@ std::string CatalogReplica::DescribeMissingSource(LeaseTime now) const {
 
   if (has_granted(kLeaderId)) return "";
   if (!has_read_etcd_) return "etcd has not answered";
-  for (const absl::Status& status : {CheckStoreCluster(), store_status_}) {
-    if (!status.ok()) return std::string(status.message());
-  }
   for (const StoredCatalog::CorruptObject& object : corrupt_objects_) {
     if (CoversVersion(version_, object.version)) continue;
     return absl::StrCat("the object ", object.key,
                         " is corrupt, and neither etcd nor a reachable node has its contents");
+  }
+  for (const absl::Status& status : {CheckStoreCluster(), store_status_}) {
+    if (!status.ok()) return std::string(status.message());
   }
   const pb::ClusterRecord cluster = GetRemainingCluster();
   const NodeIdSet unread_members = ListMembersExcept(cluster, was_read);
