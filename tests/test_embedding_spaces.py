@@ -148,18 +148,15 @@ def test_rollback_holds_only_its_own_tag(cluster, index, old_model, new_model):
     assert not cluster.connect_admin().release(index, "old").is_publication_held
 
 
-@pytest.fixture
-def two_tags(cluster, index, old_model, new_model):
-    build_version(cluster, index, old_model.base_path, model_tag="old")
-    build_version(cluster, index, new_model.base_path, model_tag="new")
-
-
 def get_default_version(cluster, *arguments, **options):
     return cluster.run_json(*arguments, **options)["default_version"]
 
 
-@pytest.mark.usefixtures("two_tags")
-def test_unpublish_does_not_move_untagged_callers_to_another_space(cluster, index, old_model):
+def test_unpublish_does_not_move_untagged_callers_to_another_space(
+    cluster, index, old_model, new_model
+):
+    build_version(cluster, index, old_model.base_path, model_tag="old")
+    build_version(cluster, index, new_model.base_path, model_tag="new")
     cluster.run("unpublish", index, model_tag="old")
     with pytest.raises(flashvec.FailedPreconditionError, match="model_tag"):
         cluster.connect().search(index, old_model.queries[0], 50, timeout=60)
@@ -172,10 +169,15 @@ def test_unpublish_does_not_move_untagged_callers_to_another_space(cluster, inde
     assert get_answering_version(cluster, index, old_model) == 2
 
 
-@pytest.mark.usefixtures("two_tags")
-def test_allowed_move_of_untagged_callers_can_be_undone(cluster, index):
+@pytest.mark.parametrize("old_tag", ["old", ""])
+def test_allowed_move_of_untagged_callers_can_be_undone(
+    cluster, index, old_model, new_model, old_tag
+):
+    index += old_tag
+    build_version(cluster, index, old_model.base_path, model_tag=old_tag or None)
+    build_version(cluster, index, new_model.base_path, model_tag="new")
     admin = cluster.connect_admin()
-    assert admin.unpublish(index, "old", allow_space_change=True).default_version == 2
+    assert admin.unpublish(index, old_tag, allow_space_change=True).default_version == 2
     assert admin.publish(index, 1).default_version == 1
 
 

@@ -215,13 +215,16 @@ const pb::VersionRecord* FindCorrectedVersion(const pb::IndexRecord& index,
   return index.versions().contains(base_version) ? &index.versions().at(base_version) : nullptr;
 }
 
+bool UndoesUnpublish(const pb::IndexRecord& index, uint64_t version) {
+  const auto tag = index.unpublished_tags().find(GetSummary(index, version).model_tag());
+  return tag != index.unpublished_tags().end() && tag->second.last_served_version() == version;
+}
+
 absl::Status CheckReplacement(const pb::IndexRecord& index, uint64_t version,
                               const PublicationChecks& checks) {
   // The size of a version that has been served is not that of a partial export.
-  const auto unpublished = index.unpublished_tags().find(GetSummary(index, version).model_tag());
-  const bool was_served = GetTag(index, version).previous_version() == version ||
-                          (unpublished != index.unpublished_tags().end() &&
-                           unpublished->second.last_served_version() == version);
+  const bool was_served =
+      GetTag(index, version).previous_version() == version || UndoesUnpublish(index, version);
   if (!checks.allow_shrink && !was_served) RETURN_IF_ERROR(CheckVectorCount(index, version));
   if (!checks.space) return absl::OkStatus();
   if (checks.space->served_version != FindComparedVersion(index, version)) {
@@ -369,7 +372,9 @@ absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRec
 
 uint64_t FindComparedVersion(const pb::IndexRecord& index, uint64_t version) {
   if (!index.versions().contains(version)) return 0;
-  uint64_t other_version = FindServedVersion(index, GetSummary(index, version).model_tag());
+  const std::string& model_tag = GetSummary(index, version).model_tag();
+  if (model_tag.empty() && UndoesUnpublish(index, version)) return 0;
+  uint64_t other_version = FindServedVersion(index, model_tag);
   if (other_version == 0) other_version = FindFormerDefaultVersion(index, version);
   if (!index.versions().contains(other_version)) return 0;
   return HaveSameKnownSpace(index, version, other_version) ? 0 : other_version;
