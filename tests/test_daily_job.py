@@ -2,13 +2,17 @@
 
 import asyncio
 import os
+import re
 import shutil
 import subprocess
+import sys
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import flashvec
-from harness import generate_dataset
+from harness import BINARY, REPOSITORY, generate_dataset, read_matrix, run_command
 from harness.command import ENVIRONMENT, make_command
 
 K = 50
@@ -112,6 +116,42 @@ def test_every_client_can_query_a_canary(cluster, dataset):
     admin.rollback("canary")
     with pytest.raises(flashvec.FailedPreconditionError):
         get_version(version=2)
+
+
+def test_repeated_tutorial_job_respects_later_builds_and_rollbacks(cluster, dataset, tmp_path):
+    tutorial = (REPOSITORY / "docs/tutorial.md").read_text()
+    (job,) = re.findall(r"daily_job.py <<'END'\n(.*?)END", tutorial, re.S)
+    paths = {
+        "items": dataset.base_path,
+        "query_log": dataset.learn_path,
+        "queries": dataset.query_path,
+    }
+    for name, path in paths.items():
+        table = pa.table({"embedding": list(read_matrix(path))})
+        pq.write_table(table, tmp_path / f"{name}.parquet")
+    # These options shorten the builds, and keep the recall far above the limit of the job.
+    job = job.replace("--no-publish", "--no-publish --encoding raw --recall-target 0.97")
+    environment = ENVIRONMENT | {
+        "PATH": f"{BINARY.parent}:{os.environ['PATH']}",
+        "FLASHVEC_CONFIG": str(cluster.config_path),
+    }
+
+    def run_job(day):
+        """Returns the exit code and the states of the versions."""
+        process = run_command(
+            sys.executable, "-c", job, day, cwd=tmp_path, env=environment, check=False
+        )
+        print(process.stderr)
+        versions = cluster.run_json("versions", "items")["versions"]
+        return process.returncode, [version["state"] for version in versions]
+
+    for _ in range(2):
+        assert run_job(1) == (0, ["serving"])
+    assert run_job(2) == (0, ["standby", "serving"])
+    assert run_job(1) == (1, ["standby", "serving"])
+    for command in ("rollback", "release"):
+        cluster.run(command, "items")
+        assert run_job(2) == (1, ["serving", "rolled_back"])
 
 
 def test_builds_and_versions_show_the_input(cluster, dataset):
