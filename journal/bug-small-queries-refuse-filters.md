@@ -18,3 +18,5 @@ The best rate ever seen would never refuse on slow drives behind a warm cache.
 `DEADLINE_EXCEEDED` instead. So may a thread's first filtered query, for which it assumes 1 GB/s.
 
 **Tests.** `tests/test_filter_admission.py` and `ScanTimeEstimatorTest`.
+`test_filter_too_costly_for_its_timeout_is_refused` relied on the high estimate: its query read 48 lists, which a node
+can answer within the test's 1 ms. It has the same timeout and assertions, and now a query of about 20 MB.

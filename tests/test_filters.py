@@ -5,15 +5,12 @@ import operator
 import re
 import urllib.request
 
-import grpc
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 import flashvec
-from flashvec._filters import convert_filter
-from flashvec.v1.search_pb2 import SearchRequest
 from harness import generate_dataset, search_exactly, wait_until
 from harness.recall import assert_promise_holds
 
@@ -141,35 +138,6 @@ def test_invalid_filter_is_refused(cluster, dataset, tmp_path, conditions, messa
     assert re.search(
         message, cluster.run_failing("search", "items", filter=json.dumps(conditions), **options)
     )
-
-
-def test_filter_too_costly_for_its_timeout_is_refused(cluster, dataset):
-    # Only the node has the short timeout, so its error arrives however late.
-    request = SearchRequest(
-        index="items",
-        query=dataset.queries[0],
-        k=K,
-        filter=convert_filter({"price": 7}),
-        timeout_us=1000,
-    )
-    token = cluster.read_config().get("security", {}).get("query_token", "")
-    address = cluster.read_config("node0")["node"]["grpc_address"]
-
-    def is_refused():
-        with (
-            grpc.insecure_channel(address, [("grpc.enable_http_proxy", 0)]) as channel,
-            pytest.raises(grpc.RpcError) as error,
-        ):
-            channel.unary_unary("/flashvec.v1.SearchService/Search")(
-                request.SerializeToString(),
-                timeout=60,
-                metadata=[("authorization", f"Bearer {token}")],
-            )
-        return error.value.code() == grpc.StatusCode.RESOURCE_EXHAUSTED and re.search(
-            "the filter needs .* raise the timeout", error.value.details()
-        )
-
-    wait_until(is_refused)
 
 
 def write_json_lines(path, rows):
