@@ -92,13 +92,12 @@ absl::Status MeasureCurve(double target, const ProbeModel& model, LocalSearcher&
   return absl::OkStatus();
 }
 
-absl::Status MeasureOutcome(const ProbeModel& model, LocalSearcher& searcher, QuerySpec query,
-                            QueryEvaluator& evaluator, pb::FilterCurve& result) {
-  query.k = result.k();
-  ASSIGN_OR_RETURN(const FilteredRanking* ranking, searcher.RankFilteredLists(model, query));
-  if (ranking == nullptr) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const SearchOutcome outcome,
-                   evaluator.EvaluateLists(query.k, ranking->GetLists(ranking->budget())));
+// Scores the answer that a node would give, after any further scans.
+absl::Status MeasureOutcome(const ProbeModel& model, QueryEvaluator& evaluator,
+                            pb::FilterCurve& result) {
+  ASSIGN_OR_RETURN(const LocalAnswer answer, evaluator.SearchWithModel(result.k(), model));
+  if (answer.is_refused) return absl::OkStatus();
+  const SearchOutcome outcome = evaluator.ScoreAnswer(result.k(), answer);
   result.mutable_curve()->add_list_counts(outcome.list_count);
   result.mutable_curve()->add_recalls(outcome.recall);
   return absl::OkStatus();
@@ -235,7 +234,7 @@ absl::Status MeasureFilterCases(const pb::CalibrationState& state, const ProbeMo
             searcher.codec().ToProto().attributes(static_cast<int>(filter_case.kind)).name());
       }
       RETURN_IF_ERROR(state.round() == pb::CALIBRATION_ROUND_GATE
-                          ? MeasureOutcome(model, searcher, query, evaluator, curve)
+                          ? MeasureOutcome(model, evaluator, curve)
                           : MeasureCurve(state.report().promise().target(), model, searcher, query,
                                          evaluator, curve));
     }

@@ -119,6 +119,12 @@ CodeRange FindCodeRange(const pb::AttributeColumn& column, const std::string& mi
   return {CountSmallerValues(column, min_key), CountSmallerValues(column, max_key + '\0')};
 }
 
+size_t GetBucketCount(const AttributeColumns& columns, const pb::AttributeColumn& column) {
+  constexpr size_t kMaxTotalBucketCount = 96;
+  return std::min<size_t>(
+      {column.max_code(), kMaxBucketCount, kMaxTotalBucketCount / columns.size()});
+}
+
 double EstimateRowShare(const pb::AttributeColumn& column, const ColumnFilter& filter) {
   // The share of the codes counts like one more quantile, which ranks the rarest conditions.
   double count = 0;
@@ -151,6 +157,9 @@ void CodeFilter::AddCondition(const AttributeColumns& columns, int column_index,
     column = columns_.insert(column, {column_index, {{0, columns[column_index].max_code()}}});
   }
   column->ranges = IntersectRanges(column->ranges, ranges);
+  column->is_fragmented =
+      column->ranges.size() > 1 &&
+      columns[column_index].max_code() > GetBucketCount(columns, columns[column_index]);
   if (!HasValueLists(columns[column_index])) return;
   if (const double share = EstimateRowShare(columns[column_index], *column);
       !value_group_ || share < value_group_share_) {

@@ -43,7 +43,13 @@ struct ColumnFilter {
 
   int column_index = 0;
   std::vector<CodeRange> ranges;  // Non-empty, disjoint and ascending.
+  // See CodeFilter::IsFragmented.
+  bool is_fragmented = false;
 };
+
+// The buckets in a list's histogram of one attribute; see group_summary.h.
+inline constexpr size_t kMaxBucketCount = 32;
+size_t GetBucketCount(const AttributeColumns& columns, const pb::AttributeColumn& column);
 
 // The share of all rows that `filter` accepts, to about 1%.
 double EstimateRowShare(const pb::AttributeColumn& column, const ColumnFilter& filter);
@@ -70,6 +76,10 @@ class CodeFilter {
 
   // Whether some column has no value that meets its conditions.
   bool IsUnsatisfiable() const;
+
+  // Whether it accepts several ranges of a column that has several values per histogram bucket. The
+  // histograms then say little about which lists have eligible entries.
+  bool IsFragmented() const { return std::ranges::any_of(columns_, &ColumnFilter::is_fragmented); }
 
   // `codes` has one element for each attribute of the version.
   bool MatchesRow(std::span<const uint64_t> codes) const;

@@ -17,9 +17,6 @@
 namespace flashvec {
 namespace {
 
-// Of one attribute, and of all.
-constexpr size_t kMaxBucketCount = 32;
-constexpr size_t kMaxTotalBucketCount = 96;
 // A bucket at the level v holds the share (v / kMaxLevel)^2 of the list capacity.
 constexpr size_t kLevelBits = 4;
 constexpr uint32_t kMaxLevel = 15;
@@ -48,8 +45,7 @@ struct ColumnSection {
 struct SummaryLayout {
   explicit SummaryLayout(const AttributeColumns& columns) {
     for (const pb::AttributeColumn& column : columns) {
-      const auto bucket_count = std::min<size_t>(
-          {column.max_code(), kMaxBucketCount, kMaxTotalBucketCount / columns.size()});
+      const size_t bucket_count = GetBucketCount(columns, column);
       const size_t code_bits = GetIdWidth(column.max_code());
       const size_t samples_offset = list_bytes + GetPackedIdBytes(bucket_count, kLevelBits);
       sections.push_back({(column.max_code() - 1) / bucket_count + 1, bucket_count, code_bits,
@@ -189,7 +185,7 @@ struct GroupSummary {
 
 // Returns the least share that the histogram of a condition allows.
 float BoundEligibleShare(std::span<const SummaryCondition> conditions, const char* summary,
-                         GroupSummary& group) {
+                         SampleCounts& samples) {
   float bound = HUGE_VALF;
   const SummaryCondition* tightest = conditions.data();
   for (const SummaryCondition& condition : conditions) {
@@ -200,11 +196,11 @@ float BoundEligibleShare(std::span<const SummaryCondition> conditions, const cha
   }
   for (size_t sample = 0; bound > 0 && sample < kSamplesPerList; ++sample) {
     if (!tightest->IsSampleInBuckets(summary, sample)) continue;
-    ++group.samples.trial_count;
+    ++samples.trial_count;
     const auto accepts_sample = [&](const auto& other) {
       return other.AcceptsSample(summary, sample);
     };
-    if (std::ranges::all_of(conditions, accepts_sample)) ++group.samples.match_count;
+    if (std::ranges::all_of(conditions, accepts_sample)) ++samples.match_count;
   }
   return bound;
 }
@@ -219,6 +215,26 @@ float EstimateMatchRate(std::span<const GroupSummary> groups) {
   }
   const float error = std::sqrt(total.match_count * (1 - total.match_count / total.trial_count));
   return std::max(total.match_count - error, 0.1F) / total.trial_count;
+}
+
+// A filter that excludes the values near the query matches less in the best lists than in the rest
+// of their groups. Lowers the rates of each range of ranks whose samples show that beyond noise.
+void CorrectMatchRatesByRank(std::span<const SampleCounts> samples, std::span<float> match_rates) {
+  constexpr size_t kFirstRangeSize = 8;
+  constexpr float kStandardErrorCount = 2;
+  for (size_t begin = 0, end = 0; begin < samples.size(); begin = end) {
+    end = std::min(samples.size(), std::max(kFirstRangeSize, 2 * begin));
+    float match_count = 0;
+    float expected_count = 0;
+    float variance = 0;
+    for (size_t i = begin; i < end; ++i) {
+      match_count += samples[i].match_count;
+      expected_count += samples[i].trial_count * match_rates[i];
+      variance += samples[i].trial_count * match_rates[i] * std::max(0.0F, 1 - match_rates[i]);
+    }
+    if (match_count >= expected_count - kStandardErrorCount * std::sqrt(variance)) continue;
+    for (size_t i = begin; i < end; ++i) match_rates[i] *= (match_count + 1) / (expected_count + 1);
+  }
 }
 
 // Returns the group of each of `lists`. The search has no branch, since their order is random.
@@ -277,6 +293,7 @@ void EstimateEligibleShares(const Codec& codec, const CodeFilter& filter,
   std::ranges::sort(groups, {}, &GroupSummary::first_list);
 
   shares.clear();
+  std::vector<SampleCounts> list_samples;
   std::vector<GroupSummary*> list_groups = FindGroups(groups, lists);
   for (size_t i = 0; i < lists.size(); ++i) {
     if (const size_t next = i + kPrefetchDistance; next < lists.size()) {
@@ -286,20 +303,27 @@ void EstimateEligibleShares(const Codec& codec, const CodeFilter& filter,
     GroupSummary& group = *list_groups[i];
     if (group.ExcludesValueList(id - group.first_list)) continue;
     const size_t offset = layout.GetListOffset(id - group.first_list);
+    SampleCounts samples;
     const float bound =
-        group.bytes == nullptr ? 1 : BoundEligibleShare(conditions, &group.bytes[offset], group);
+        group.bytes == nullptr ? 1 : BoundEligibleShare(conditions, &group.bytes[offset], samples);
+    group.samples.trial_count += samples.trial_count;
+    group.samples.match_count += samples.match_count;
     if (bound == 0 && group.value_filter != nullptr) continue;
     lists[shares.size()] = lists[i];
     list_groups[shares.size()] = &group;
     shares.push_back(bound);
+    list_samples.push_back(samples);
   }
   lists.resize(shares.size());
 
   const float prior_trial_count = kPriorMatchCount / EstimateMatchRate(groups);
+  std::vector<float> match_rates(shares.size());
   for (size_t i = 0; i < shares.size(); ++i) {
     const auto [trial_count, match_count] = list_groups[i]->samples;
-    shares[i] *= (match_count + kPriorMatchCount) / (trial_count + prior_trial_count);
+    match_rates[i] = (match_count + kPriorMatchCount) / (trial_count + prior_trial_count);
   }
+  if (filter.IsFragmented()) CorrectMatchRatesByRank(list_samples, match_rates);
+  for (size_t i = 0; i < shares.size(); ++i) shares[i] *= match_rates[i];
 }
 
 }  // namespace flashvec

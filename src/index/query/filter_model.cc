@@ -14,6 +14,9 @@ namespace {
 // For a kind of which calibration had too few queries. Value lists have no copies, and need more.
 constexpr uint32_t kDefaultBudget = 4 * kUnitFilterBudget;
 constexpr uint32_t kDefaultValueListBudget = 64 * kUnitFilterBudget;
+// Calibration samples no fragmented filter. With this margin, few of them need a further scan
+// unless they exclude the query's neighborhood.
+constexpr double kFragmentedLogMargin = 0.5;
 
 float ComputeLogRatio(double numerator, double denominator) {
   // The argument order maps NaN, which equal or infinite scores cause, to the lower limit.
@@ -159,8 +162,22 @@ uint32_t PredictFilterBudget(const pb::ProbeModel& model, const CodeFilter& filt
   };
   for (const ColumnFilter& column : filter.columns()) add_kind(column.column_index);
   if (filter.columns().size() > 1) add_kind(kConjunctionKind);
-  if (log_budget) return RoundListCount(*log_budget);
+  if (log_budget) {
+    return RoundListCount(*log_budget + (filter.IsFragmented() ? kFragmentedLogMargin : 0));
+  }
   return uses_value_lists ? kDefaultValueListBudget : kDefaultBudget;
+}
+
+bool IsWithinCalibration(const pb::ProbeModel& model, const CodeFilter& filter,
+                         bool uses_value_lists, size_t k, const FilterFeatures& features) {
+  const uint32_t kind =
+      filter.columns().size() > 1 ? kConjunctionKind : filter.columns().front().column_index;
+  for (const pb::FilterKnot& knot : model.filter_knots()) {
+    if (knot.kind() != kind || knot.uses_value_lists() != uses_value_lists || knot.k() < k)
+      continue;
+    return features.back() <= *knot.max_features().rbegin();
+  }
+  return false;
 }
 
 }  // namespace flashvec

@@ -50,4 +50,8 @@ bool IsValidFilterKnot(const pb::FilterKnot& knot);
 uint32_t PredictFilterBudget(const pb::ProbeModel& model, const CodeFilter& filter,
                              bool uses_value_lists, size_t k, const FilterFeatures& features);
 
+// Whether a knot of the filter's kind, at `k` or above, was fitted to results as deep as these.
+bool IsWithinCalibration(const pb::ProbeModel& model, const CodeFilter& filter,
+                         bool uses_value_lists, size_t k, const FilterFeatures& features);
+
 }  // namespace flashvec

@@ -88,13 +88,36 @@ bool FilteredRanking::AddRanking(ListRanking& ranking, size_t unfiltered_list_co
     query_.budget = PredictFilterBudget(routing_.probe_model->proto(), *query_.filter,
                                         uses_value_lists_, query_.probe_k, features_);
   }
+  return WidenForBudget();
+}
+
+bool FilteredRanking::IsCalibrated() const {
+  return !query_.filter->IsFragmented() &&
+         IsWithinCalibration(routing_.probe_model->proto(), *query_.filter, uses_value_lists_,
+                             query_.probe_k, features_);
+}
+
+bool FilteredRanking::RaiseListCount(size_t min_list_count) {
+  query_.min_list_count = min_list_count;
+  return WidenForBudget();
+}
+
+bool FilteredRanking::WidenForBudget() {
   if (IsWideEnough(query_.budget)) return true;
   Widen(GetRankedMass(GetMass(query_.budget)));
   return false;
 }
 
+double FilteredRanking::GetMass(uint32_t budget) const {
+  const double mass = unfiltered_mass_ * budget / kUnitFilterBudget;
+  const size_t count = std::min(query_.min_list_count, masses_.size());
+  if (count == 0) return mass;
+  return std::max(mass, masses_[count - 1] * (static_cast<double>(query_.min_list_count) / count));
+}
+
 std::span<const ScoredList> FilteredRanking::GetLists(uint32_t budget) const {
-  return std::span(lists_).first(needs_all_lists_ ? lists_.size() : CountLists(GetMass(budget)));
+  if (needs_all_lists_ || query_.min_list_count >= lists_.size()) return lists_;
+  return std::span(lists_).first(std::max(CountLists(GetMass(budget)), query_.min_list_count));
 }
 
 bool FilteredRanking::IsWideEnough(uint32_t budget) const {

@@ -28,11 +28,14 @@ class FilteredRanking {
     size_t group_count = 0;
     // If positive, replaces the prediction.
     uint32_t budget = 0;
+    // Applies whatever the budget.
+    size_t min_list_count = 0;
   };
 
   // What `routing` and `query` point to must stay alive until the last call.
   void Start(const RoutingData& routing, const Query& query);
 
+  const CodeFilter& filter() const { return *query_.filter; }
   RankingOptions GetOptions() const;
   // The lists that GetOptions() covers, approximately.
   size_t width() const { return width_; }
@@ -45,6 +48,13 @@ class FilteredRanking {
   uint32_t budget() const { return query_.budget; }
   const FilterFeatures& features() const { return features_; }
   bool uses_value_lists() const { return uses_value_lists_; }
+  bool is_complete() const { return is_complete_; }
+  std::span<const EligibleList> eligible_lists() const { return eligible_lists_; }
+  // Whether calibration has measured filters like this one.
+  bool IsCalibrated() const;
+
+  // Returns whether the lists are still chosen. If not, continue to rank.
+  bool RaiseListCount(size_t min_list_count);
 
   // Best first. Empty only if no row is eligible.
   std::span<const ScoredList> GetLists(uint32_t budget) const;
@@ -61,7 +71,9 @@ class FilteredRanking {
   // The mass that a ranking needs if a query reads `mass`.
   double GetRankedMass(double mass) const;
   void Widen(double needed_mass);
-  double GetMass(uint32_t budget) const { return unfiltered_mass_ * budget / kUnitFilterBudget; }
+  // Returns whether the ranking was wide enough already.
+  bool WidenForBudget();
+  double GetMass(uint32_t budget) const;
   double GetTotalMass() const { return masses_.empty() ? 0 : masses_.back(); }
   // The shortest prefix of `lists_` with `mass`, or all.
   size_t CountLists(double mass) const;

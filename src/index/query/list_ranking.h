@@ -20,6 +20,7 @@ struct RoutingData {
   uint64_t vector_count = 0;
   SkipLimits skip_limits;
   std::span<const float> distance_origin;  // Codec::GetDistanceOrigin.
+  const pb::RecallPromise* promise = &pb::RecallPromise::default_instance();
 };
 
 // Finds the best `group_count` groups and returns the shards to ask for them. Replaces `groups`

@@ -29,7 +29,7 @@ absl::StatusOr<std::vector<ScoredList>> LocalSearcher::FindCandidates(
 absl::StatusOr<const FilteredRanking*> LocalSearcher::RankFilteredLists(const ProbeModel& model,
                                                                         const QuerySpec& query) {
   for (StartPlan(model, query); plan_.step() == QueryPlan::Step::kScoreGroups; plan_.Advance()) {
-    if (plan_.filtered_ranking().width() > kMaxRankedListCount) return nullptr;
+    if (plan_.ExceedsRankingLimit()) return nullptr;
     for (ShardTask* task : plan_.tasks()) RETURN_IF_ERROR(RunScoreTask(query.vector, *task));
   }
   return &plan_.filtered_ranking();
@@ -54,6 +54,7 @@ void LocalSearcher::StartPlan(const ProbeModel& model, const QuerySpec& query) {
 
 absl::StatusOr<LocalAnswer> LocalSearcher::RunPlan(std::span<const float> query) {
   for (; plan_.step() != QueryPlan::Step::kDone; plan_.Advance()) {
+    if (plan_.ExceedsRankingLimit()) return LocalAnswer{.is_refused = true};
     scans_.resize(std::max(scans_.size(), plan_.tasks().size()));
     for (size_t i = 0; i < plan_.tasks().size(); ++i) {
       ShardTask& task = *plan_.tasks()[i];
@@ -97,6 +98,8 @@ absl::Status LocalSearcher::RunScanTask(std::span<const float> query, ResumableS
   }
   scan.lists = task.lists;
   scan.scanner.Finish(task.result);
+  if (task.filter != nullptr)
+    scan.scanner.ComputeStatistics(task.lists, task.result, task.statistics);
   return absl::OkStatus();
 }
 

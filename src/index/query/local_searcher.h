@@ -37,6 +37,8 @@ struct LocalAnswer {
   size_t scan_step_count = 0;
   // The excluded and denied ids that precede the last result.
   size_t excluded_count = 0;
+  // See QueryPlan::ExceedsRankingLimit. The answer is then empty.
+  bool is_refused = false;
 };
 
 // Not thread-safe; use one per thread. Errors are those of the source.

@@ -49,6 +49,14 @@ void QueryPlan::Start(const RoutingData& routing, QuerySpec query) {
     budget_.excluded_count += denied_count;
   }
   budget_.result_count = std::max(budget_.result_count, model.GetMinResultCount(budget_.probe_k));
+  if (query_.filter != nullptr) {
+    const size_t sample_size = GetMinSampleSize(*routing.promise);
+    budget_.result_count += sample_size - std::min(sample_size, query_.k);
+    if (query_.filter->IsFragmented()) {
+      budget_.probe_k = std::max(budget_.probe_k, sample_size);
+      budget_.min_filtered_list_count = sample_size;
+    }
+  }
 
   SkipLimits& skip_limits = routing_.skip_limits;
   skip_limits.max_skipped_share *= model.GetSkipScale(budget_.probe_k);
@@ -94,6 +102,7 @@ void QueryPlan::Reset(const RoutingData& routing, QuerySpec query) {
   answer_.ids.clear();
   answer_.distances.clear();
   scans_.Clear();
+  convergence_check_.Clear();
   scanned_list_count_ = 0;
   scan_step_count_ = 0;
 }
@@ -112,7 +121,8 @@ void QueryPlan::PlanScoring(const ShardList& homes) {
   filtered_ranking_.Start(routing_, {.filter = query_.filter,
                                      .probe_k = budget_.probe_k,
                                      .group_count = options.group_count,
-                                     .budget = budget_.filter_budget});
+                                     .budget = budget_.filter_budget,
+                                     .min_list_count = budget_.min_filtered_list_count});
   StartRanking(homes, filtered_ranking_.GetOptions());
 }
 
@@ -125,11 +135,15 @@ void QueryPlan::ChooseStepAfterScoring() {
   if (query_.filter == nullptr) {
     if (RaiseProbeKOfOutlier()) return PlanScoring(homes());
     PlanScans(candidates().first(CountListsToScan()));
-  } else if (filtered_ranking_.AddRanking(ranking_, CountListsToScan())) {
-    PlanScans(filtered_ranking_.GetLists(filtered_ranking_.budget()));
   } else {
-    StartRanking(homes(), filtered_ranking_.GetOptions());
+    PlanFilteredStep(filtered_ranking_.AddRanking(ranking_, CountListsToScan()));
   }
+}
+
+void QueryPlan::PlanFilteredStep(bool are_lists_chosen) {
+  if (!are_lists_chosen) return StartRanking(homes(), filtered_ranking_.GetOptions());
+  convergence_check_.AddLists(filtered_ranking_);
+  PlanScans(filtered_ranking_.GetLists(filtered_ranking_.budget()));
 }
 
 bool QueryPlan::RaiseProbeKOfOutlier() {
@@ -159,12 +173,16 @@ void QueryPlan::PlanScans(std::span<const ScoredList> lists) {
     scans_.AddGroups(task, ranking_.GetThreshold(lists.size()), budget_.result_count);
   }
   EnterStep(Step::kScanLists, scans_.tasks().subspan(finished_count));
-  if (pending_tasks_.empty()) FinishAnswer();
+  if (pending_tasks_.empty()) CheckConvergence();
 }
 
 void QueryPlan::MergeResults() {
   ++scan_step_count_;
   for (const ShardTask* task : pending_tasks_) scanned_list_count_ += task->lists.size();
+  MergeScans(query_.k, answer_);
+}
+
+void QueryPlan::MergeScans(size_t k, MergedResult& merged) {
   bool has_own_id = false;
   const auto is_excluded = [&](uint64_t id) {
     has_own_id |= id == query_.own_id;
@@ -172,9 +190,9 @@ void QueryPlan::MergeResults() {
            (query_.denied_count > 0 && query_.is_denied(id));
   };
   const bool has_exclusions = query_.own_id || !exclude_ids_.empty() || query_.denied_count > 0;
-  scans_.MergeResults(query_.k, has_exclusions ? IdPredicate(is_excluded) : std::nullopt,
-                      duplicate_rule_, answer_);
-  if (has_own_id) --answer_.excluded_count;
+  scans_.MergeResults(k, has_exclusions ? IdPredicate(is_excluded) : std::nullopt, duplicate_rule_,
+                      merged);
+  if (has_own_id) --merged.excluded_count;
 }
 
 void QueryPlan::ChooseStepAfterScan() {
@@ -187,7 +205,7 @@ void QueryPlan::ChooseStepAfterScan() {
   const bool needs_more_lists =
       answer_.excluded_count > budget_.excluded_count + k / kResultsPerToleratedDenial;
   if (has_fixed_lists_ || !(needs_more_results || is_short || needs_more_lists)) {
-    return FinishAnswer();
+    return CheckConvergence();
   }
   if (answer_.excluded_count > budget_.excluded_count) {
     budget_.excluded_count = answer_.excluded_count;
@@ -201,6 +219,26 @@ void QueryPlan::ChooseStepAfterScan() {
   }
   if (needs_more_results || is_short) DiscardScans();
   PlanScoring(homes());
+}
+
+void QueryPlan::CheckConvergence() {
+  if (query_.filter == nullptr || has_fixed_lists_ || scans_.tasks().empty() ||
+      HasScannedAllRows()) {
+    return FinishAnswer();
+  }
+  const size_t sample_size = GetMinSampleSize(*routing_.promise);
+  MergedResult sample;
+  if (query_.k < sample_size) MergeScans(sample_size, sample);
+  const size_t list_count =
+      convergence_check_.ChooseListCount({.promise = *routing_.promise,
+                                          .ranking = filtered_ranking_,
+                                          .scans = scans_.tasks(),
+                                          .nearest = query_.k < sample_size ? sample : answer_,
+                                          .k = query_.k,
+                                          .exclude_ids = exclude_ids_});
+  if (list_count == 0) return FinishAnswer();
+  budget_.min_filtered_list_count = list_count;
+  PlanFilteredStep(filtered_ranking_.RaiseListCount(list_count));
 }
 
 bool QueryPlan::HasScannedAllRows() const {
@@ -221,6 +259,7 @@ void QueryPlan::RaiseUnprovenLimits() {
 // which at least doubles it, so the plan terminates.
 void QueryPlan::DiscardScans() {
   scans_.Clear();
+  convergence_check_.Clear();
   budget_.min_primary_count = budget_.result_count;
   routing_.skip_limits = {};
 }

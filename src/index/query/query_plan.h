@@ -11,6 +11,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "index/query/convergence_check.h"
 #include "index/query/filtered_ranking.h"
 #include "index/query/list_ranking.h"
 #include "index/query/scan_set.h"
@@ -49,8 +50,8 @@ struct QuerySpec {
 // Nearly every query takes one kScoreGroups step and one kScanLists step. If a shard's limit may
 // have cut off a result, its scan is repeated with a higher one. If the scans held too few eligible
 // ids, the plan raises its budget and takes both steps again. A query with a filter may take
-// several kScoreGroups steps before its scan. Every decision depends on the arguments of Start
-// alone.
+// several kScoreGroups steps before its scan, and scans further lists while its ConvergenceCheck
+// fails. Every decision depends on the arguments of Start alone.
 //
 // Not thread-safe. A plan keeps its buffers, so reuse it for later queries.
 class QueryPlan {
@@ -88,6 +89,11 @@ class QueryPlan {
 
   // Of the last Start with a filter.
   const FilteredRanking& filtered_ranking() const { return filtered_ranking_; }
+  // Whether the current step must be refused; see kMaxRankedListCount.
+  bool ExceedsRankingLimit() const {
+    return query_.filter != nullptr && step_ == Step::kScoreGroups &&
+           filtered_ranking_.width() > kMaxRankedListCount;
+  }
 
   // min(k, eligible rows) ids, once the plan is done.
   const MergedResult& answer() const { return answer_; }
@@ -109,6 +115,8 @@ class QueryPlan {
     size_t min_primary_count = 0;
     // If positive, replaces the predicted budget of the filter.
     uint32_t filter_budget = 0;
+    // The fewest lists that a query with a filter reads.
+    size_t min_filtered_list_count = 0;
   };
 
   void Reset(const RoutingData& routing, QuerySpec query);
@@ -119,9 +127,13 @@ class QueryPlan {
   bool RaiseProbeKOfOutlier();
   size_t CountListsToScan() const;
   bool HasScannedAllRows() const;
+  void PlanFilteredStep(bool are_lists_chosen);
   void PlanScans(std::span<const ScoredList> lists);
   void MergeResults();
+  void MergeScans(size_t k, MergedResult& merged);
   void ChooseStepAfterScan();
+  // Finishes the answer, or plans further lists for a filter.
+  void CheckConvergence();
   void RaiseUnprovenLimits();
   void DiscardScans();
   void EnterStep(Step step, std::span<ShardTask> tasks);
@@ -143,6 +155,7 @@ class QueryPlan {
   ListRanking ranking_;
   FilteredRanking filtered_ranking_;
   ScanSet scans_;
+  ConvergenceCheck convergence_check_;
   DuplicateRule duplicate_rule_ = DuplicateRule::kMean;
   MergedResult answer_;
 

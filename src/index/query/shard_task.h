@@ -55,9 +55,11 @@ struct ShardTask {
   // calling SelectLists. A node that only receives that choice calls SetSelectedLists.
   std::optional<ScoreThreshold> threshold;
 
-  // If set, the scan applies it, and ScoreBlocks also sets the `eligible_shares` of `candidates`.
+  // If set, the scan applies it and sets `statistics`, and ScoreBlocks also sets the
+  // `eligible_shares` of `candidates`.
   const CodeFilter* filter = nullptr;
   std::vector<float> eligible_shares;
+  ScanStatistics statistics;
 };
 
 // The `limit` of a scan whose lists have `weight` of the `total_weight` of a query's lists.

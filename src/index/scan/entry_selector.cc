@@ -6,6 +6,7 @@
 #include <limits>
 #include <span>
 
+#include <absl/container/flat_hash_map.h>
 #include <hwy/contrib/sort/vqsort.h>
 
 #include "index/encoding/list_layout.h"
@@ -74,7 +75,7 @@ void EntrySelector::AddList(uint64_t packed_list_id, size_t entry_count, const c
   std::ranges::fill(distances.subspan(entry_count), kInfinity);
   for (size_t i = 0; i < distances.size(); i += kSampleStride) sample_.push_back(distances[i]);
   std::memcpy(&free_space_[distances.size()], packed_ids, GetPackedIdBytes(entry_count, id_bits_));
-  lists_.push_back({packed_list_id, distances});
+  lists_.push_back({packed_list_id, distances, entry_count});
   entry_count_ += entry_count;
   const size_t size = GetStoredSize(entry_count);
   free_space_ = free_space_.subspan(size);
@@ -99,11 +100,35 @@ void EntrySelector::Select(size_t limit, ShardResult& result) {
                     ? SelectKey(sample_, static_cast<size_t>(rank))
                     : kMaxDistance;
     AddEntries(min_distance, threshold, averager);
+    max_selected_distance_ = threshold;
     const auto id_count = static_cast<double>(averager.ids().size());
     if (id_count >= target_id_count) break;
     entry_count *= 1.05 * target_id_count / id_count;
   }
   SelectNearest({averager.ids(), averager.ComputeMeans()}, limit, result);
+}
+
+void EntrySelector::ComputeStatistics(std::span<const ListId> lists, size_t list_capacity,
+                                      std::span<const uint64_t> ids,
+                                      ScanStatistics& statistics) const {
+  absl::flat_hash_map<uint64_t, uint32_t> result_indices(ids.size());
+  for (uint32_t i = 0; i < ids.size(); ++i) result_indices.emplace(ids[i], i);
+  statistics.first_list_indices.assign(ids.size(), 0);
+  statistics.measured_shares.assign(lists.size(), 0);
+  // Descending, so that the first list of an id is written last.
+  for (auto index = static_cast<uint32_t>(lists.size()); index-- > 0;) {
+    const uint64_t list_id = lists[index].Pack();
+    const auto list = std::ranges::lower_bound(lists_, list_id, {}, &StoredList::packed_list_id);
+    if (list == lists_.end() || list->packed_list_id != list_id) continue;
+    statistics.measured_shares[index] = static_cast<float>(list->entry_count) / list_capacity;
+    const std::span distances = list->distances;
+    const auto* packed_ids = reinterpret_cast<const char*>(distances.data() + distances.size());
+    for (size_t entry = 0; entry < list->entry_count; ++entry) {
+      if (distances[entry] > max_selected_distance_) continue;
+      const auto result = result_indices.find(ReadPackedId(packed_ids, id_bits_, entry));
+      if (result != result_indices.end()) statistics.first_list_indices[result->second] = index;
+    }
+  }
 }
 
 void EntrySelector::AddEntries(float min_distance, float max_distance,

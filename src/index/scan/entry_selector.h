@@ -7,6 +7,7 @@
 
 #include "index/scan/copy_averager.h"
 #include "index/scan/merge.h"
+#include "index/types.h"
 
 namespace flashvec {
 
@@ -31,11 +32,16 @@ class EntrySelector {
   // Overwrites `result` with the `limit` nearest ids of the lists added since Reset, in order.
   void Select(size_t limit, ShardResult& result);
 
+  // `ids` are the result of the last Select. `lists` include every list that was added.
+  void ComputeStatistics(std::span<const ListId> lists, size_t list_capacity,
+                         std::span<const uint64_t> ids, ScanStatistics& statistics) const;
+
  private:
   // The padded distances of a list, which its packed ids follow.
   struct StoredList {
     uint64_t packed_list_id;
     std::span<const float> distances;
+    size_t entry_count;
   };
 
   // Adds the entries with a distance in [min_distance, max_distance] to `averager`.
@@ -45,6 +51,8 @@ class EntrySelector {
 
   size_t id_bits_ = 0;
   size_t entry_count_ = 0;
+  // The last Select averaged the entries up to this distance.
+  float max_selected_distance_ = 0;
   std::vector<StoredList> lists_;
   std::vector<std::vector<float>> chunks_;
   // The unused end of the last chunk.

@@ -21,6 +21,14 @@ struct ShardResult {
   bool is_truncated = false;
 };
 
+// What a filtered scan found in which of its lists.
+struct ScanStatistics {
+  // For each id of the ShardResult, the index of the first list that has it.
+  std::vector<uint32_t> first_list_indices;
+  // For each list, its eligible entries as a share of the list capacity.
+  std::vector<float> measured_shares;
+};
+
 // A ShardResult that is stored elsewhere, for example in a reply message.
 struct ShardResultView {
   std::span<const uint64_t> ids;

@@ -84,6 +84,11 @@ void ShardScanner::Scan(std::span<const char> list, std::span<const char> next_d
 
 void ShardScanner::Finish(ShardResult& result) { state_->selector.Select(state_->limit, result); }
 
+void ShardScanner::ComputeStatistics(std::span<const ListId> lists, const ShardResult& result,
+                                     ScanStatistics& statistics) const {
+  state_->selector.ComputeStatistics(lists, state_->codec->list_capacity(), result.ids, statistics);
+}
+
 void ShardScanner::ReleaseEntries() { state_->selector.Reset(/*id_bits=*/0); }
 
 }  // namespace flashvec

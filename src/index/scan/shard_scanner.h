@@ -7,6 +7,7 @@
 
 #include "index/encoding/codec.h"
 #include "index/scan/merge.h"
+#include "index/types.h"
 
 namespace flashvec {
 
@@ -39,6 +40,10 @@ class ShardScanner {
   // Overwrites `result`, reusing its capacity, with min(limit, distinct ids scanned) entries. The
   // query may continue with further lists; the next Finish then covers all lists since Reset.
   void Finish(ShardResult& result);
+
+  // `result` is that of the last Finish, and `lists` are the scanned ones, in any order.
+  void ComputeStatistics(std::span<const ListId> lists, const ShardResult& result,
+                         ScanStatistics& statistics) const;
 
   // Ends the query, and lets the thread's other scanners reuse the memory of its entries.
   void ReleaseEntries();

@@ -1,6 +1,7 @@
 #include "serve/coordinator/filter_cost.h"
 
 #include <algorithm>
+#include <chrono>
 
 #include <absl/strings/str_format.h>
 
@@ -10,8 +11,9 @@ namespace {
 constexpr std::string_view kRemedies =
     "lower k, widen the filter, or build with --selective-attribute or from only these rows";
 
-// Ranking a list takes about as long as reading this many bytes.
+// Ranking a list takes about as long as reading this many bytes, unless the drives are slow.
 constexpr size_t kBytesPerRankedList = 200;
+constexpr Duration kMaxTimePerRankedList = std::chrono::nanoseconds(200);
 
 }  // namespace
 
@@ -19,15 +21,16 @@ absl::Status CheckFilterCost(const QueryPlan& plan, size_t list_bytes, ScanTimeE
                              TimePoint now, TimePoint deadline) {
   const bool is_ranking = plan.step() == QueryPlan::Step::kScoreGroups;
   size_t list_count = is_ranking ? plan.filtered_ranking().width() : 0;
-  if (list_count > kMaxRankedListCount) {
+  if (plan.ExceedsRankingLimit()) {
     return absl::ResourceExhaustedError(
         absl::StrFormat("the filter matches too few rows in the query's nearest %d lists; %s",
                         kMaxRankedListCount, kRemedies));
   }
   // The shards read in parallel.
   for (const ShardTask* task : plan.tasks()) list_count = std::max(list_count, task->lists.size());
-  const Duration time =
+  Duration time =
       estimator.EstimateTime(list_count * (is_ranking ? kBytesPerRankedList : list_bytes));
+  if (is_ranking) time = std::min<Duration>(time, list_count * kMaxTimePerRankedList);
   const Duration remaining_time = deadline - now;
   if (time <= remaining_time) return absl::OkStatus();
   if (remaining_time > Duration::zero()) estimator.RecordRefusal(now);

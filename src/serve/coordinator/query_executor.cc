@@ -31,6 +31,10 @@ absl::Status ReadTaskOutput(const pb::ShardResponse& response, bool is_scan, Sha
     task.result.ids.assign(response.ids().begin(), response.ids().end());
     task.result.distances.assign(response.distances().begin(), response.distances().end());
     task.result.is_truncated = response.is_truncated();
+    task.statistics.first_list_indices.assign(response.first_list_indices().begin(),
+                                              response.first_list_indices().end());
+    task.statistics.measured_shares.assign(response.measured_shares().begin(),
+                                           response.measured_shares().end());
     return absl::OkStatus();
   }
   task.eligible_shares.assign(response.eligible_shares().begin(), response.eligible_shares().end());

@@ -64,6 +64,7 @@ Task<absl::StatusOr<ReadCost>> ShardSearcher::ScanLists(ShardScope scope,
     CO_RETURN_IF_ERROR(co_await lists_.FetchLists(scope, read.missing_ids, scan_list));
   }
   scanner->Finish(task.result);
+  if (task.filter != nullptr) scanner->ComputeStatistics(task.lists, task.result, task.statistics);
   scanner->ReleaseEntries();
   context_.counters.RecordEvent(Event::kListScanned, task.lists.size());
   co_return read.cost;

@@ -45,7 +45,8 @@ class VersionData {
             .shard_map = &shard_map_,
             .vector_count = manifest_.vector_count(),
             .skip_limits = SkipLimits::FromManifest(manifest_),
-            .distance_origin = codec_.GetDistanceOrigin()};
+            .distance_origin = codec_.GetDistanceOrigin(),
+            .promise = &manifest_.promise()};
   }
 
   // Returns null for a filter without conditions, or the errors of CodeFilter::Compile.

@@ -63,7 +63,8 @@ LocalSearcher StoreIndexSource::CreateSearcher() {
            .shard_map = &shard_map_,
            .vector_count = manifest_.vector_count(),
            .skip_limits = SkipLimits::FromManifest(manifest_),
-           .distance_origin = codec_.GetDistanceOrigin()},
+           .distance_origin = codec_.GetDistanceOrigin(),
+           .promise = &manifest_.promise()},
           *this};
 }
 

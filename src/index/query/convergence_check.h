@@ -1,0 +1,65 @@
+// Decides from the scans of a filtered query whether they have probably found its neighbors.
+//
+// The *late share* of a query is the share of its results that only the second half of its lists
+// has. The lists that it did not read hold about half as many, whatever the filter and the data.
+// See journal/bug-filter-excludes-near-values.md.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "flashvec/internal/probe_model.pb.h"
+#include "index/query/filtered_ranking.h"
+#include "index/query/shard_task.h"
+
+namespace flashvec {
+
+// The fewest results, and the fewest lists, whose late share is precise enough for `promise`.
+size_t GetMinSampleSize(const pb::RecallPromise& promise);
+
+// Not thread-safe.
+class ConvergenceCheck {
+ public:
+  struct Inputs {
+    const pb::RecallPromise& promise;
+    const FilteredRanking& ranking;
+    // The finished scans of the added lists, and their first max(k, GetMinSampleSize) results.
+    std::span<const ShardTask> scans;
+    const MergedResult& nearest;
+    size_t k;
+    const absl::flat_hash_set<uint64_t>& exclude_ids;
+  };
+
+  void Clear();
+
+  // Appends the chosen lists of `ranking` that it does not have yet.
+  void AddLists(const FilteredRanking& ranking);
+
+  // Returns the number of lists that the query should read in all, or 0 if its answer is final. It
+  // is also final if a scan has no statistics, because a node of release 0.3.0 ran it.
+  size_t ChooseListCount(const Inputs& inputs);
+
+ private:
+  struct AddedList {
+    uint32_t position = 0;  // In the order of addition.
+    float estimated_share = 0;
+  };
+  // The ids that only the second half of the lists has.
+  struct LateCounts {
+    double result_count = 0;
+    double excluded_count = 0;
+  };
+
+  // The part of the lists' estimated mass that each of them really has.
+  double ComputeConfirmedShare(std::span<const ShardTask> scans) const;
+  LateCounts CountLateIds(const Inputs& inputs) const;
+
+  absl::flat_hash_map<ListId, AddedList> lists_;
+  bool has_failed_ = false;
+};
+
+}  // namespace flashvec

@@ -1,0 +1,142 @@
+"""Recall under filters that are unlike those that a build samples."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from harness import search_exactly
+from harness.recall import assert_promise_holds
+
+ROW_COUNT = 60_000
+BRAND_COUNT = 600
+DIMENSION = 24
+MAX_EXCLUDED_COUNT = 500
+
+
+def write_input(directory, vectors, queries, **attributes):
+    """Returns the path of the rows, and the options of a build with `queries` and `attributes`."""
+    table = pa.table({"id": np.arange(len(vectors)), "embedding": list(vectors), **attributes})
+    pq.write_table(table, directory / "items.parquet")
+    np.save(directory / "queries.npy", queries)
+    options = {"queries": directory / "queries.npy", "attribute_columns": ",".join(attributes)}
+    return directory / "items.parquet", options
+
+
+def generate_vectors(generator, centers, count, deviation):
+    """Returns the vectors, and the index of the center of each."""
+    indices = generator.integers(len(centers), size=count)
+    return generator.normal(centers[indices], deviation).astype(np.float32), indices
+
+
+class Items:
+    """The rows of a brand are similar, and prices are independent of the vectors."""
+
+    def __init__(self):
+        generator = np.random.default_rng(7)
+        centers = generator.standard_normal((BRAND_COUNT, DIMENSION))
+        self.vectors, self.brands = generate_vectors(generator, centers, ROW_COUNT, 0.6)
+        queries, _ = generate_vectors(generator, centers, 3200, 0.6)
+        self.build_queries, self.queries = np.split(queries, [3000])
+        self.prices = generator.integers(100, size=ROW_COUNT)
+
+    def measure_recall(self, client, query, k, conditions, is_eligible):
+        ids = np.flatnonzero(is_eligible)
+        exact_rows, _ = search_exactly(self.vectors[ids], [query], k)
+        result = client.search("items", query, k, filter=conditions, timeout=60)
+        return np.isin(ids[exact_rows[0]], result.ids).mean()
+
+    def list_nearest_brands(self, query):
+        rows, _ = search_exactly(self.vectors, [query], 500)
+        return np.unique(self.brands[rows]).tolist()
+
+
+@pytest.fixture(scope="module")
+def items():
+    return Items()
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster, tmp_path_factory, items):
+    cluster = start_module_cluster(nodes=6, settings={"node.queries_per_recall_audit": 0})
+    path, options = write_input(
+        tmp_path_factory.mktemp("data"), items.vectors, items.build_queries,
+        brand=items.brands, price=items.prices,
+    )  # fmt: skip
+    cluster.build(
+        "items", path, k_range="1:100", max_excluded_ids=MAX_EXCLUDED_COUNT, encoding="raw",
+        copies=4, partition_vectors=4000, shards=3, shard_overlap=1, **options,
+    )  # fmt: skip
+    return cluster
+
+
+@pytest.mark.parametrize("k", [1, 10, 100])
+def test_excluding_the_nearest_brands_keeps_the_promise(cluster, items, k):
+    client = cluster.connect()
+    recalls = []
+    for query in items.queries[:100]:
+        brands = items.list_nearest_brands(query)
+        conditions = {"brand": {"$nin": brands}}
+        is_eligible = ~np.isin(items.brands, brands)
+        recalls.append(items.measure_recall(client, query, k, conditions, is_eligible))
+    assert_promise_holds(np.array(recalls), k)
+
+
+@pytest.mark.parametrize("k", [1, 10])
+def test_a_rare_value_keeps_the_promise(cluster, items, k):
+    client = cluster.connect()
+    recalls = [
+        items.measure_recall(client, query, k, {"brand": brand}, items.brands == brand)
+        for brand, query in enumerate(items.queries)
+    ]
+    assert_promise_holds(np.array(recalls), k)
+
+
+def test_successive_pages_of_a_filter_keep_the_promise(cluster, items):
+    client = cluster.connect()
+    k = 50
+    recalls = []
+    for query in items.queries[:60]:
+        options = {"filter": {"price": {"$lt": 10}}, "exclude_ids": [], "timeout": 60}
+        while len(options["exclude_ids"]) < MAX_EXCLUDED_COUNT:
+            options["exclude_ids"] += client.search("items", query, k, **options).ids.tolist()
+        ids = np.setdiff1d(np.flatnonzero(items.prices < 10), options["exclude_ids"])
+        exact_rows, _ = search_exactly(items.vectors[ids], [query], k)
+        result = client.search("items", query, k, **options)
+        recalls.append(np.isin(ids[exact_rows[0]], result.ids).mean())
+    assert_promise_holds(np.array(recalls), k)
+
+
+@pytest.mark.parametrize("k", [1, 10])
+def test_a_set_of_distant_brands_keeps_the_promise(cluster, items, k):
+    client = cluster.connect()
+    generator = np.random.default_rng(k)
+    recalls = []
+    for query in items.queries:
+        brands = generator.choice(BRAND_COUNT, 3).tolist()
+        is_eligible = np.isin(items.brands, brands)
+        recalls.append(
+            items.measure_recall(client, query, k, {"brand": {"$in": brands}}, is_eligible)
+        )
+    assert_promise_holds(np.array(recalls), k)
+
+
+def test_further_scans_give_the_same_answer_on_every_node(cluster, items):
+    clients = [cluster.connect(f"node{index}") for index in range(6)]
+    for query in items.queries[:20]:
+        conditions = {"brand": {"$nin": items.list_nearest_brands(query)}}
+        results = [
+            client.search("items", query, 100, filter=conditions, timeout=60) for client in clients
+        ]
+        assert len({tuple(result.ids) for result in results}) == 1
+
+
+def test_the_gate_passes_a_small_index_whose_first_scans_are_short(cluster, tmp_path):
+    generator = np.random.default_rng(11)
+    centers = generator.standard_normal((40, 32))
+    vectors, queries = np.split(generate_vectors(generator, centers, 6000, 1)[0], 2)
+    sizes = generator.choice(["s", "m", "l", "xl", "xxl"], 3000, p=[0.2, 0.45, 0.2, 0.1, 0.05])
+    path, options = write_input(tmp_path, vectors, queries, size=sizes)
+    cluster.build("small", path, "cosine", **options)
+    result = cluster.connect().search("small", queries[0], 1000, filter={"size": "s"}, timeout=60)
+    assert sorted(result.ids) == np.flatnonzero(sizes == "s").tolist()
