@@ -284,3 +284,24 @@ def test_search_refuses_query_parts_that_are_misordered_or_missing(cluster, tmp_
     assert [row["ids"][0] for row in rows] == ROW_INDICES
     (queries / "part-1.parquet").unlink()
     assert "part 1 of" in cluster.run_failing("search", "items", file_order="numeric", **options)
+
+
+def test_embedding_column_also_selects_the_column_of_the_query_log(cluster, tmp_path):
+    path = write_table(tmp_path / "a.parquet", {"id": IDS, "v": list(VECTORS)})
+    queries = np.random.default_rng(1).normal(size=(400, 4))
+    log = write_table(tmp_path / "log.parquet", {"clicked_ids": [[1]] * 400, "v": list(queries)})
+    assert build_and_search_ids(cluster, path, queries=log, embedding_column="v") == IDS
+
+
+def test_query_sample_and_attributes_beyond_the_worker_memory_are_refused(cluster, tmp_path):
+    path = write_table(tmp_path / "a.parquet", {"v": list(VECTORS)})
+    # A sparse file of 256 MiB.
+    log = tmp_path / "log.npy"
+    np.lib.format.open_memmap(log, "w+", np.float32, (16 << 20, 4)).flush()
+    assert "queries of --queries" in get_refusal(cluster, path, queries=log, worker_memory_mb=256)
+
+    row_count = 100_000
+    vectors = pa.FixedSizeListArray.from_arrays(np.arange(row_count, dtype=np.float32), 1)
+    write_table(path, {"title": [f"{row:0250}" for row in range(row_count)], "v": vectors})
+    refusal = get_refusal(cluster, path, attribute_columns="title", worker_memory_mb=256)
+    assert "values of --attribute-columns" in refusal

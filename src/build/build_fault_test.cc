@@ -421,7 +421,7 @@ TEST_F(BuildFaultTest, SummaryWithoutItsBlobsFailsTheBuild) {
     RewriteSummary(*store_, results[0], [](pb::TaskSummary& summary) { summary.clear_blobs(); });
   };
   for (const char* stage : {"pin", "scan", "check-space", "train", "assign", "store-rows", "search",
-                            "cluster", "price", "spill", "pack", "verify"}) {
+                            "cluster", "price", "spill", "pack", "verify", "shard", "measure"}) {
     EXPECT_FALSE(BuildWithFault(stage, clear_blobs).ok()) << stage;
   }
 }

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include <absl/log/check.h>
 #include <absl/strings/str_format.h>
 
 namespace flashvec {
@@ -50,12 +49,6 @@ absl::StatusOr<pb::Blob> BlobSet::FindUnique(pb::BlobKind kind, uint32_t key) co
   return absl::FailedPreconditionError(
       absl::StrFormat("the task outputs have %d blobs of kind %s with key %d; expected 1",
                       blobs.size(), pb::BlobKind_Name(kind), key));
-}
-
-const pb::Blob& BlobSet::Get(pb::BlobKind kind, uint32_t key) const {
-  const BlobSpan blobs = Find(kind, key);
-  CHECK_EQ(blobs.size(), 1) << pb::BlobKind_Name(kind) << " with key " << key;
-  return blobs.front();
 }
 
 }  // namespace flashvec

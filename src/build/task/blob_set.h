@@ -41,8 +41,6 @@ class BlobSet {
   BlobSpan Find(pb::BlobKind kind, uint32_t first_key, uint32_t key_count = 1) const;
   // Returns FAILED_PRECONDITION unless there is exactly one such blob.
   absl::StatusOr<pb::Blob> FindUnique(pb::BlobKind kind, uint32_t key = 0) const;
-  // There must be exactly one such blob.
-  const pb::Blob& Get(pb::BlobKind kind, uint32_t key = 0) const;
 
  private:
   std::vector<pb::Blob> blobs_;

@@ -58,7 +58,7 @@ TEST_F(TaskContextTest, NamesTheProducerOfACorruptBlobInsideARequest) {
   const std::string& key = input_.producers(0).summary().key();
   const BlobSet blobs({input_.blobs().begin(), input_.blobs().end()});
   std::string object = store_.Read(key).value();
-  object[blobs.Get(pb::BLOB_LIST_STATE, 2).offset() + 1] ^= 1;
+  object[blobs.FindUnique(pb::BLOB_LIST_STATE, 2)->offset() + 1] ^= 1;
   ASSERT_OK(store_.Write(key, object));
 
   const auto error = ClassifyBuildError(ReadSmallMessages().status());
