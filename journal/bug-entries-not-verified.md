@@ -19,4 +19,7 @@ under which swapped neighbors pass. **Limit.** A defect that the encoder repeats
 its unit tests and the recall gate. `flashvec verify` cannot repeat this step, because a version does not keep
 the spill copies.
 
+**Measured.** In one build of 150,000 x 128 on a busy machine, `verify` took 0.6 CPU seconds and `pack` 1.0;
+with 0.3.0 they took 0.1 and 0.5. The store's peak was 6.39 times the input, against 6.35. Nothing larger was run.
+
 **Test.** `SwappedEntriesTest`.
