@@ -1,10 +1,8 @@
-"""Open bugs of the clients and listeners; README.md describes them."""
+"""Open bugs of the clients; README.md describes them."""
 
 import asyncio
 import contextlib
-import http.client
 import signal
-import socket
 import time
 
 import pytest
@@ -36,19 +34,6 @@ def test_outcome_arrives_by_the_deadline_while_the_caller_stalls(cluster, datase
             return time.monotonic() - start_time
 
     assert asyncio.run(measure_latency()) <= 0.1
-
-
-@pytest.mark.xfail(reason="idle connections occupy the HTTP listener's threads", strict=False)
-def test_metrics_are_served_beside_idle_connections(cluster):
-    address = cluster.read_config("node0")["node"]["http_address"]
-    host, port = address.rsplit(":", 1)
-    with contextlib.ExitStack() as stack:
-        for _ in range(80):
-            stack.enter_context(socket.create_connection((host, int(port)), timeout=60))
-        connection = http.client.HTTPConnection(address, timeout=5)
-        stack.callback(connection.close)
-        connection.request("GET", "/metrics")
-        assert connection.getresponse().status in (200, 401)
 
 
 @pytest.mark.xfail(reason="no replica can answer while the only running one stalls", strict=True)

@@ -185,6 +185,19 @@ def test_http_listeners_require_a_token_for_data(secured):
         assert statuses == [401, 401, 200], path
 
 
+@pytest.mark.parametrize("process", ["node", "controller"])
+def test_metrics_are_served_beside_idle_and_incomplete_requests(secured, process):
+    address = getattr(secured, process)["http_address"]
+    with contextlib.ExitStack() as stack:
+        for _ in range(8):
+            connection = stack.enter_context(connect_socket(address, secured.tls_context))
+            connection.sendall(b"GET /metrics HTTP/1.1\r\n")
+        # More than the listener's limit of 256 connections.
+        for _ in range(300):
+            stack.enter_context(connect_socket(address))
+        assert get_http_status(address, "/metrics", secured.tls_context, TOKENS["query"]) == 200
+
+
 def test_etcd_requires_a_client_certificate(secured):
     config = secured.cluster.read_config()
     with_certificate = ssl.create_default_context(cafile=secured.certificate_path)

@@ -4,42 +4,32 @@
 
 #include <httplib.h>
 
+#include "cli/monitoring/http_listener.h"
 #include "rpc/address.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
 
-constexpr size_t kThreadCount = 4;
-constexpr size_t kMaxQueuedConnectionCount = 64;
-constexpr time_t kIoTimeoutSeconds = 2;
+// The library's parser and router without its listener, which needs a thread for each connection.
+class RequestProcessor : public httplib::Server {
+ public:
+  RequestProcessor() {
+    set_payload_max_length(1);
+    set_default_headers({{"Cache-Control", "no-store"},
+                         {"Content-Security-Policy",
+                          "default-src 'self'; form-action 'none'; frame-ancestors 'none'"},
+                         {"X-Content-Type-Options", "nosniff"}});
+  }
 
-std::unique_ptr<httplib::Server> CreateServer(const SecurityOptions& security) {
-  std::unique_ptr<httplib::Server> server =
-      security.tls_certificate_file.empty()
-          ? std::make_unique<httplib::Server>()
-          : std::make_unique<httplib::SSLServer>(security.tls_certificate_file.c_str(),
-                                                 security.tls_key_file.c_str());
-  server->new_task_queue = [] {
-    return new httplib::ThreadPool(kThreadCount, kThreadCount, kMaxQueuedConnectionCount);
-  };
-  // The library's default, SO_REUSEPORT, would let two processes share one port unnoticed.
-  server->set_socket_options([](int socket) {
-    const int enable = 1;
-    setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &enable, sizeof(enable));
-  });
-  // An idle connection would occupy a thread.
-  server->set_keep_alive_max_count(1);
-  server->set_keep_alive_timeout(kIoTimeoutSeconds);
-  server->set_read_timeout(kIoTimeoutSeconds);
-  server->set_write_timeout(kIoTimeoutSeconds);
-  server->set_payload_max_length(1);
-  server->set_default_headers({{"Cache-Control", "no-store"},
-                               {"Content-Security-Policy",
-                                "default-src 'self'; form-action 'none'; frame-ancestors 'none'"},
-                               {"X-Content-Type-Options", "nosniff"}});
-  return server;
-}
+  std::string CreateResponse(const std::string& request) {
+    httplib::detail::BufferStream stream;
+    stream.write(request.data(), request.size());
+    bool is_closed = false;
+    process_request(stream, "", 0, "", 0, /*close_connection=*/true, is_closed, nullptr);
+    return stream.get_buffer().substr(request.size());
+  }
+};
 
 void AnswerRequest(const HttpRoute& route, const Security& security,
                    const httplib::Request& request, httplib::Response& response) {
@@ -69,24 +59,22 @@ absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Start(
     const std::vector<HttpRoute>& routes) {
   RETURN_IF_ERROR(security->CheckListenAddress(address));
   ASSIGN_OR_RETURN(const HostPort host_port, ParseHostPort(address));
-  std::unique_ptr<httplib::Server> server = CreateServer(security->options());
+  const auto server = std::make_shared<RequestProcessor>();
   for (const HttpRoute& route : routes) {
     server->Get(route.path, [route, security](const auto& request, auto& response) {
       AnswerRequest(route, *security, request, response);
     });
   }
-  if (!server->bind_to_port(host_port.host, host_port.port)) {
-    return absl::UnavailableError("cannot listen for HTTP on " + address);
+  try {
+    return std::unique_ptr<HttpServer>(new HttpServer(std::make_unique<HttpListener>(
+        host_port, *security, std::bind_front(&RequestProcessor::CreateResponse, server))));
+  } catch (const std::system_error& error) {
+    return absl::UnavailableError("cannot listen for HTTP on " + address + ": " + error.what());
   }
-  return std::unique_ptr<HttpServer>(new HttpServer(std::move(server)));
 }
 
-HttpServer::HttpServer(std::unique_ptr<httplib::Server> server)
-    : server_(std::move(server)), thread_([this] { server_->listen_after_bind(); }) {
-  // A server that is not yet running would ignore stop().
-  server_->wait_until_ready();
-}
+HttpServer::HttpServer(std::unique_ptr<HttpListener> listener) : listener_(std::move(listener)) {}
 
-HttpServer::~HttpServer() { server_->stop(); }
+HttpServer::~HttpServer() = default;
 
 }  // namespace flashvec

@@ -5,18 +5,15 @@
 #include <functional>
 #include <memory>
 #include <string>
-#include <thread>
 #include <vector>
 
 #include <absl/status/statusor.h>
 
 #include "rpc/security.h"
 
-namespace httplib {
-class Server;
-}
-
 namespace flashvec {
+
+class HttpListener;
 
 struct HttpRoute {
   std::string path;
@@ -35,14 +32,13 @@ class HttpServer {
                                                            std::shared_ptr<const Security> security,
                                                            const std::vector<HttpRoute>& routes);
 
-  // Waits for the running requests.
+  // Waits for the running `get_body` calls, and closes the connections.
   ~HttpServer();
 
  private:
-  explicit HttpServer(std::unique_ptr<httplib::Server> server);
+  explicit HttpServer(std::unique_ptr<HttpListener> listener);
 
-  std::unique_ptr<httplib::Server> server_;
-  std::jthread thread_;
+  std::unique_ptr<HttpListener> listener_;
 };
 
 }  // namespace flashvec
