@@ -19,6 +19,14 @@ constexpr size_t kResultsPerToleratedDenial = 50;
 // An easy query may skip at most twice the manifest's `home_skipped_share`.
 constexpr double kMinSkipDifficulty = 0.5;
 
+// This many results fit in one message with their ScanStatistics, and exceed the largest k plus the
+// most excluded and denied ids.
+constexpr size_t kMaxScanResultCount = 1'115'000;
+
+size_t DoubleResultCount(size_t count) {
+  return count < kMaxScanResultCount ? std::min(2 * count, kMaxScanResultCount) : 2 * count;
+}
+
 // The denied ids that the shards' limits allow for among the k nearest: twice their expected
 // number, plus slack for takedowns of similar items.
 size_t EstimateDeniedResults(const QuerySpec& query, uint64_t vector_count) {
@@ -212,7 +220,7 @@ void QueryPlan::ChooseStepAfterScan() {
     budget_.probe_k =
         std::max(budget_.probe_k, routing_.probe_model->GetProbeK(k, answer_.excluded_count));
   }
-  if (needs_more_results) budget_.result_count = 2 * needed_result_count;
+  if (needs_more_results) budget_.result_count = DoubleResultCount(needed_result_count);
   if (query_.filter != nullptr && is_short) {
     budget_.filter_budget =
         std::min<uint64_t>(uint64_t{4} * filtered_ranking_.budget(), kUnlimitedFilterBudget);
@@ -250,7 +258,7 @@ void QueryPlan::RaiseUnprovenLimits() {
   pending_tasks_.clear();
   for (const size_t index : answer_.unproven_shards) {
     ShardTask& task = scans_.tasks()[index];
-    task.limit = std::max(budget_.result_count, 2 * task.limit);
+    task.limit = std::max(budget_.result_count, DoubleResultCount(task.limit));
     pending_tasks_.push_back(&task);
   }
 }
@@ -275,6 +283,12 @@ void QueryPlan::FinishAnswer() {
   if (routing_.distance_origin.empty()) return;
   const float offset = ComputeDistance(kInnerProduct, query_.vector, routing_.distance_origin);
   for (float& distance : answer_.distances) distance += offset;
+  // Rounding makes some distinct distances equal.
+  const std::span<const float> distances = answer_.distances;
+  for (size_t begin = 0, end = 0; begin < distances.size(); begin = end) {
+    for (++end; end < distances.size() && distances[end] == distances[begin];) ++end;
+    std::ranges::sort(std::span(answer_.ids).subspan(begin, end - begin));
+  }
 }
 
 }  // namespace flashvec

@@ -109,6 +109,46 @@ class QueryPlanTest : public ::testing::Test {
   QueryPlan plan_;
 };
 
+TEST_F(QueryPlanTest, OrdersByIdTheDistancesThatTheOriginMakesEqual) {
+  const ProbeModel model = ProbeModel::CreateFixed(/*group_count=*/1, /*list_count=*/1);
+  const std::array query = {1.F};
+  const std::array origin = {-0x1p24F};
+  plan_.Start({&router_, &model, &shard_map_, kPartitionCount * kListSize, {}, origin},
+              {.vector = query, .k = 3});
+  for (ShardTask* task : plan_.tasks()) ScoreTask(*task);
+  plan_.Advance();
+  plan_.tasks().front()->result = {.ids = {9, 8, 7}, .distances = {0.25, 0.5, 4}};
+  plan_.Advance();
+  EXPECT_THAT(plan_.answer().distances, ElementsAre(0x1p24F, 0x1p24F, 0x1p24F + 4));
+  EXPECT_THAT(plan_.answer().ids, ElementsAre(8, 9, 7));
+}
+
+TEST_F(QueryPlanTest, TheResultsOfAScanFitInAMessageUnderTheLargestDenylist) {
+  constexpr size_t kDeniedCount = 1'000'000;
+  constexpr size_t kMaxMessageBytes = size_t{16} << 20;
+  const ProbeModel model = ProbeModel::CreateFixed(/*group_count=*/1, /*list_count=*/1);
+  for (const size_t k : {size_t{1000}, size_t{kMaxK}}) {
+    plan_.Start(
+        {&router_, &model, &shard_map_, /*vector_count=*/100 * kDeniedCount},
+        {.vector = kQuery, .k = k, .denied_count = kDeniedCount, .is_denied = [](uint64_t id) {
+           return id < kDeniedCount;
+         }});
+    for (; plan_.step() != QueryPlan::Step::kDone; plan_.Advance()) {
+      for (ShardTask* task : plan_.tasks()) {
+        if (plan_.step() == QueryPlan::Step::kScoreGroups) {
+          ScoreTask(*task);
+          continue;
+        }
+        ASSERT_LT(task->limit * (sizeof(uint64_t) + sizeof(float)), kMaxMessageBytes);
+        // Shard 0 has all rows.
+        const std::vector<uint64_t> ids = MakeIdRange(0, task->shard == 0 ? task->limit : 0);
+        task->result = {ids, std::vector<float>(ids.begin(), ids.end()), !ids.empty()};
+      }
+    }
+    EXPECT_EQ(plan_.answer().ids, MakeIdRange(kDeniedCount, k));
+  }
+}
+
 TEST_F(QueryPlanTest, ThresholdSavesTheScoringTaskOfTheOtherShard) {
   EXPECT_THAT(RunPlan(/*list_count=*/5, {.k = 450}), ElementsAre(2, 2));
   EXPECT_THAT(RunPlan(/*list_count=*/5, {.k = 450}, /*uses_threshold=*/true), ElementsAre(1, 2));
