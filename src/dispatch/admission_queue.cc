@@ -57,12 +57,19 @@ absl::Status CreateRefusal(std::string_view reason, Duration wait, Duration rema
 
 bool AdmissionQueue::SpendCredit(double wait_share, Duration timeout) {
   const double service_seconds = ToSeconds(EstimateServiceTime(mean_query_bytes_));
+  const double timeout_ms = ToMilliseconds(timeout);
+  const int class_count = static_cast<int>(spent_credit_seconds_.size());
+  const int timeout_class = std::clamp(std::ilogb(timeout_ms), 0, class_count - 1);
   const double max_wait_share =
       std::max(kMinWaitShare, kMinQueueLength * service_seconds / ToSeconds(timeout)) +
-      (kMaxCreditSeconds - spent_credit_seconds_) / kCreditSecondsPerTimeout;
+      (kMaxCreditSeconds - spent_credit_seconds_[timeout_class]) / kCreditSecondsPerTimeout;
   const bool may_wait = wait_share <= std::min(max_wait_share, kMaxWaitShare);
-  const double cost = service_seconds * ((may_wait ? wait_share : 1) - kTargetWaitShare);
-  spent_credit_seconds_ = std::clamp(spent_credit_seconds_ + cost, 0.0, kMaxCreditSeconds);
+  for (int i = 0; i < class_count; ++i) {
+    double share = may_wait ? wait_share : 1;
+    if (i > timeout_class) share = std::min(1.0, wait_share * timeout_ms / (1 << i));
+    const double cost = service_seconds * (share - kTargetWaitShare);
+    spent_credit_seconds_[i] = std::clamp(spent_credit_seconds_[i] + cost, 0.0, kMaxCreditSeconds);
+  }
   return may_wait;
 }
 

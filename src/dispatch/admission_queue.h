@@ -2,6 +2,7 @@
 // journal/dispatcher.md.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <tuple>
@@ -64,7 +65,9 @@ class AdmissionQueue {
   size_t waiting_count_ = 0;
   size_t interactive_bytes_ = 0;
   TimePoint shared_until_;
-  double spent_credit_seconds_ = 0;
+  // Element i applies to timeouts from 2^i ms. A wait that is long for one timeout is no overload
+  // for a longer one.
+  std::array<double, 9> spent_credit_seconds_ = {};
 
   // What a query reads on this thread, on average.
   double mean_query_bytes_ = 1e6;

@@ -65,6 +65,13 @@ TEST_F(AdmissionQueueTest, ShortensTheQueueOnlyDuringASustainedOverload) {
   EXPECT_GE(CountAdmittedQueries(20), 11);
 }
 
+TEST_F(AdmissionQueueTest, ShortTimeoutsDoNotShortenTheQueueForLongerOnes) {
+  AddQueries(3, Priority::kInteractive, milliseconds(10));
+  AddQueries(1000, Priority::kInteractive, milliseconds(4));
+  requests_.clear();
+  EXPECT_GE(CountAdmittedQueries(20), 11);
+}
+
 TEST_F(AdmissionQueueTest, LongTimeoutsDoNotDelayShortOnes) {
   EXPECT_FALSE(AddQueries(50, Priority::kInteractive, milliseconds(200)).status);
   EXPECT_TRUE(AddQueries(10, Priority::kInteractive, milliseconds(20)).HasStarted());
