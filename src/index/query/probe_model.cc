@@ -238,8 +238,15 @@ double ProbeModel::GetOutlierFactor(size_t k, double best_list_score) const {
   // The argument order maps NaN to 0.
   const double excess = std::max(0.0, (best_list_score - proto_.min_outlier_score()) / range);
   if (excess == 0) return 1;
-  return std::min(std::lerp(1.0, kMaxOutlierFactor, std::min(1.0, excess)),
-                  std::max(1.0, kMaxOutlierListCount / GetCandidateLimit(k)));
+  double max_factor = std::max(1.0, kMaxOutlierListCount / GetCandidateLimit(k));
+  // The candidate limit jumps above each knot, which must not lower the probe k.
+  for (const pb::ProbeKnot& knot : proto_.knots()) {
+    if (knot.k() >= k) break;
+    const double probe_k =
+        std::floor(kMaxOutlierListCount / GetCandidateLimit(knot.k()) * knot.k());
+    max_factor = std::max(max_factor, (probe_k + 0.5) / static_cast<double>(k));
+  }
+  return std::min(std::lerp(1.0, kMaxOutlierFactor, std::min(1.0, excess)), max_factor);
 }
 
 size_t ProbeModel::GetProbeK(size_t k, size_t excluded_count) const {

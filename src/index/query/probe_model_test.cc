@@ -181,5 +181,22 @@ TEST(ProbeModelTest, RaisesTheProbeKOnlyBeyondTheScoresOfTheSample) {
   EXPECT_EQ(get_factor(5), 3);
 }
 
+TEST(OutlierFactorTest, TheProbeKNeverFallsAsKGrows) {
+  pb::ProbeModel proto = ProbeModel::CreateFixed(/*group_count=*/8, /*list_count=*/200).proto();
+  proto.mutable_anchors();
+  proto.set_max_outlier_score(1);
+  proto.mutable_knots(0)->set_k(100);
+  proto.mutable_knots(0)->set_feature_list_count(300);
+  pb::ProbeKnot& upper = *proto.add_knots();
+  upper = proto.knots(0);
+  upper.set_k(200);
+  upper.set_feature_list_count(500);
+  const ProbeModel model = ProbeModel::FromProto(proto).value();
+  const auto get_probe_k = [&](size_t k) {
+    return static_cast<size_t>(model.GetOutlierFactor(k, /*best_list_score=*/1) * k);
+  };
+  for (size_t k = 1; k < 400; ++k) EXPECT_GE(get_probe_k(k + 1), get_probe_k(k)) << k;
+}
+
 }  // namespace
 }  // namespace flashvec
