@@ -6,6 +6,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness import search_exactly
+from harness.paging import measure_last_page_recalls
 from harness.recall import assert_promise_holds
 
 ROW_COUNT = 60_000
@@ -93,18 +94,12 @@ def test_a_rare_value_keeps_the_promise(cluster, items, k):
 
 
 def test_successive_pages_of_a_filter_keep_the_promise(cluster, items):
-    client = cluster.connect()
-    k = 50
-    recalls = []
-    for query in items.queries[:60]:
-        options = {"filter": {"price": {"$lt": 10}}, "exclude_ids": [], "timeout": 60}
-        while len(options["exclude_ids"]) < MAX_EXCLUDED_COUNT:
-            options["exclude_ids"] += client.search("items", query, k, **options).ids.tolist()
-        ids = np.setdiff1d(np.flatnonzero(items.prices < 10), options["exclude_ids"])
-        exact_rows, _ = search_exactly(items.vectors[ids], [query], k)
-        result = client.search("items", query, k, **options)
-        recalls.append(np.isin(ids[exact_rows[0]], result.ids).mean())
-    assert_promise_holds(np.array(recalls), k)
+    ids = np.flatnonzero(items.prices < 10)
+    recalls = measure_last_page_recalls(
+        cluster.connect(), items.vectors[ids], ids, items.queries[:40], "l2",
+        k=10, page_count=51, filter={"price": {"$lt": 10}},
+    )  # fmt: skip
+    assert_promise_holds(recalls, 10)
 
 
 @pytest.mark.parametrize("k", [1, 10])

@@ -14,6 +14,8 @@ namespace flashvec {
 namespace {
 
 constexpr uint32_t kExcludedCountStep = 4;
+// Page p allows only 1 / p of the miss rate, which soon needs nearly every list.
+constexpr uint32_t kMaxPageCount = 32;
 // A curve ends at this multiple of its first list count, but not below kMinListLimit.
 constexpr size_t kMaxListRatio = 16;
 constexpr size_t kMinListLimit = 512;
@@ -49,9 +51,17 @@ class ExclusionScorer {
   size_t ranking_index_ = 0;
 };
 
+// The recall of the page of `ranking` that follows its first `excluded_count` ids.
+double ComputePageRecall(const QueryEvaluator& evaluator, std::span<const uint64_t> ranking,
+                         const ExclusionCase& exclusion) {
+  const auto excluded_ids =
+      ranking.first(std::min<size_t>(exclusion.excluded_count, ranking.size()));
+  return ExclusionScorer(evaluator, excluded_ids, exclusion.k).ComputeRecall(ranking, exclusion.k);
+}
+
 struct OpenCurve {
   ExclusionCase exclusion;
-  ExclusionScorer* scorer = nullptr;
+  ExclusionScorer* scorer = nullptr;  // Null for kSuccessivePages.
   pb::RecallCurve* curve = nullptr;
   std::vector<size_t> list_counts;  // For each point.
 
@@ -95,6 +105,9 @@ std::vector<ExclusionCase> ListExclusionCases(const pb::ProbeModel& model,
       if (count < max_excluded_count && count * kExcludedCountStep <= k) break;
       cases.push_back({i, k, count, ExcludedSet::kNearestRows});
       cases.push_back({i, k, count, ExcludedSet::kPreviousAnswer});
+      if (count > k && count <= kMaxPageCount * k) {
+        cases.push_back({i, k, count, ExcludedSet::kSuccessivePages});
+      }
     }
   }
   std::ranges::reverse(cases);
@@ -109,6 +122,10 @@ absl::Status MeasureExclusionCurves(double target, const ProbeModel& model,
   for (const ExclusionCase& exclusion : cases) {
     const std::pair key(exclusion.excluded_count, exclusion.excluded_set);
     // The first case of each key has its largest k.
+    if (exclusion.excluded_set == ExcludedSet::kSuccessivePages) {
+      open_curves.push_back({.exclusion = exclusion, .curve = sample.add_curves()});
+      continue;
+    }
     if (!scorers.contains(key)) {
       ASSIGN_OR_RETURN(const auto ids, ListExcludedIds(model, exclusion, evaluator));
       scorers.try_emplace(key, evaluator, ids, exclusion.k);
@@ -136,8 +153,9 @@ absl::Status MeasureExclusionCurves(double target, const ProbeModel& model,
     for (OpenCurve& open : measured) {
       if (open.list_counts.empty()) open.curve->set_first_list_count(ranking.scanned_list_count);
       open.curve->add_list_counts(probe_k);
-      open.curve->add_recalls(
-          static_cast<float>(open.scorer->ComputeRecall(ranking.ids, open.exclusion.k)));
+      open.curve->add_recalls(static_cast<float>(
+          open.scorer != nullptr ? open.scorer->ComputeRecall(ranking.ids, open.exclusion.k)
+                                 : ComputePageRecall(evaluator, ranking.ids, open.exclusion)));
       open.list_counts.push_back(std::max(ranking.scanned_list_count, previous_list_count));
     }
     const bool has_read_all_lists =

@@ -14,12 +14,15 @@
 
 namespace flashvec {
 
-// The two costliest sets of ids that a request can exclude.
+// The costliest sets of ids that a request can exclude.
 enum class ExcludedSet {
   // The results lie where distances are dense, which needs precise codes.
   kNearestRows,
   // The remaining neighbors include those that an ordinary search misses, which needs many lists.
   kPreviousAnswer,
+  // Earlier pages read nearly the same lists, so all that these miss among k + e rows counts among
+  // k.
+  kSuccessivePages,
 };
 
 struct ExclusionCase {
