@@ -11,4 +11,7 @@ after the sort, which rounds distinct distances to equal ones.
 **Fix.** The ids of each run of equal distances are sorted after that addition. The set of ids does not change. It costs
 one pass over the answer, on these indexes only.
 
+**Failed attempt.** Sorting the rankings of calibration too failed a build whose distances were nearly all equal, because
+calibration takes their prefixes for the answers to a smaller k. They keep the exact order.
+
 **Test.** `QueryPlanTest.OrdersByIdTheDistancesThatTheOriginMakesEqual`.

@@ -22,8 +22,8 @@ constexpr double kMinConfirmedShare = 0.65;
 // late share exceeds this multiple of the limit by this many standard errors.
 constexpr double kCalibratedLimitRatio = 1.8;
 constexpr double kCalibratedStandardErrorCount = 2;
-// Calibration measures filters without excluded or denied ids.
-constexpr size_t kResultsPerToleratedExclusion = 20;
+// Calibration measures filters without excluded or denied ids. The probe k allows for a few.
+constexpr size_t kResultsPerToleratedExclusion = 4;
 
 // The limit after a failed check, and the late share that further lists are chosen for, as
 // multiples of the first limit. Such results lie deep, where the codes misrank more of them.

@@ -122,7 +122,8 @@ void QueryPlan::PlanScoring(const ShardList& homes) {
       .min_primary_count = std::max(budget_.min_primary_count, query_.k + budget_.excluded_count),
       .candidate_limit = budget_.min_primary_count > 0 ? std::numeric_limits<uint32_t>::max()
                                                        : model.GetCandidateLimit(budget_.probe_k),
-      .may_defer_shards = model.proto().uses_score_threshold() && scan_step_count_ == 0};
+      .may_defer_shards = model.proto().uses_score_threshold() && budget_.min_primary_count == 0 &&
+                          (scan_step_count_ == 0 || HasManyDeniedResults())};
   if (query_.filter == nullptr) return StartRanking(homes, options);
   // The groups that a home lacks may have all eligible rows.
   routing_.skip_limits = {};
@@ -226,6 +227,8 @@ void QueryPlan::ChooseStepAfterScan() {
         std::min<uint64_t>(uint64_t{4} * filtered_ranking_.budget(), kUnlimitedFilterBudget);
   }
   if (needs_more_results || is_short) DiscardScans();
+  // Allows deferred shards again. The plan terminates, since `excluded_count` has grown.
+  if (!is_short && needs_more_lists && HasManyDeniedResults()) budget_.min_primary_count = 0;
   PlanScoring(homes());
 }
 
@@ -247,6 +250,12 @@ void QueryPlan::CheckConvergence() {
   if (list_count == 0) return FinishAnswer();
   budget_.min_filtered_list_count = list_count;
   PlanFilteredStep(filtered_ranking_.RaiseListCount(list_count));
+}
+
+// The lists must then be chosen as for a request with that many exclusions, which calibration has
+// measured with deferred shards. Those scan their lists again.
+bool QueryPlan::HasManyDeniedResults() const {
+  return budget_.excluded_count > exclude_ids_.size() + query_.k / 4;
 }
 
 bool QueryPlan::HasScannedAllRows() const {
@@ -283,6 +292,8 @@ void QueryPlan::FinishAnswer() {
   if (routing_.distance_origin.empty()) return;
   const float offset = ComputeDistance(kInnerProduct, query_.vector, routing_.distance_origin);
   for (float& distance : answer_.distances) distance += offset;
+  // Calibration takes a prefix of such an answer for the answer to a smaller k.
+  if (has_fixed_lists_) return;
   // Rounding makes some distinct distances equal.
   const std::span<const float> distances = answer_.distances;
   for (size_t begin = 0, end = 0; begin < distances.size(); begin = end) {

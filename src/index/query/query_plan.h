@@ -103,7 +103,7 @@ class QueryPlan {
   size_t scan_step_count() const { return scan_step_count_; }
 
  private:
-  // What the scans must provide. It never falls during a query.
+  // What the scans must provide. Only `min_primary_count` can fall during a query.
   struct Budget {
     // The excluded and denied ids among the results that `probe_k` allows for.
     size_t excluded_count = 0;
@@ -126,6 +126,7 @@ class QueryPlan {
   // Returns whether the groups must be scored again.
   bool RaiseProbeKOfOutlier();
   size_t CountListsToScan() const;
+  bool HasManyDeniedResults() const;
   bool HasScannedAllRows() const;
   void PlanFilteredStep(bool are_lists_chosen);
   void PlanScans(std::span<const ScoredList> lists);

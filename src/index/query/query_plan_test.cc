@@ -185,6 +185,16 @@ TEST_F(QueryPlanTest, ReadsOnlyAdditionalListsForExpectedDenials) {
   EXPECT_EQ(plan_.scanned_list_count(), 13);
 }
 
+TEST_F(QueryPlanTest, DefersShardsForManyDenialsAsForExclusions) {
+  const std::vector<size_t> task_counts = RunPlan(
+      /*list_count=*/10,
+      {.k = 300, .denied_count = 3200, .is_denied = [](uint64_t id) { return id % 2 == 0; }},
+      /*uses_threshold=*/true);
+  // Both scoring steps have only the task of the home.
+  EXPECT_THAT(task_counts, ElementsAre(1, 2, 1, 2));
+  EXPECT_EQ(plan_.answer().ids.back(), 599);
+}
+
 TEST_F(QueryPlanTest, FindsTheIdsBehindADeniedRegion) {
   RunPlan(/*list_count=*/2,
           {.k = 50, .denied_count = 1000, .is_denied = [](uint64_t id) { return id < 1000; }},
