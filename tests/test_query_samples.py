@@ -122,6 +122,17 @@ def test_log_of_the_previous_model_is_refused_by_every_later_calibration(cluster
     cluster.run("recalibrate", "items", model_tag="new", queries=new.learn_path)
 
 
+def test_one_very_long_row_does_not_raise_the_reads_under_inner_product(cluster, tmp_path):
+    dataset = generate_dataset(tmp_path, 20_000)
+    base, read_counts = np.array(dataset.base), []
+    for scale in (1, 1e7):
+        base[0] *= scale
+        base_path = write_matrix(tmp_path / "rows.fbin", base)
+        cluster.build("items", base_path, "ip", queries=dataset.learn_path, **OPTIONS)
+        read_counts.append(get_recall_report(cluster)["results"][0]["reads_mean"])
+    assert read_counts[1] < 2 * read_counts[0]
+
+
 def test_k_below_the_range_is_refused_only_where_it_misses_the_target(cluster, tmp_path):
     random = np.random.default_rng(1)
     vectors = np.float32(random.normal(size=(2500, 32)))

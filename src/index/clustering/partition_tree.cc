@@ -8,6 +8,7 @@
 #include <absl/log/check.h>
 #include <absl/strings/str_format.h>
 
+#include "index/clustering/score_space.h"
 #include "index/kernels/kmeans.h"
 #include "index/routing/cell_geometry.h"
 #include "index/routing/centroid_tree.h"
@@ -109,7 +110,11 @@ Cells TrainPartitionCells(MatrixView sample, uint32_t partition_count, uint64_t 
   std::vector<uint32_t> rows = SeparateFrequentVectors(sample, rows_per_partition, cells);
   const size_t remaining_count = count - cells.size();
   for (uint32_t row = 0; rows.size() < remaining_count; ++row) rows.push_back(row);
-  const Matrix points = GatherRows(sample, rows);
+  Matrix points = GatherRows(sample, rows);
+  if (const auto inliers = ListInlierRows(points);
+      inliers.size() < rows.size() && inliers.size() >= remaining_count) {
+    points = GatherRows(points, inliers);
+  }
   Matrix buffer;
   const Clustering clustering =
       RunKMeans(AppendNorms(points, norm_weight, buffer), remaining_count, seed);

@@ -7,9 +7,11 @@
 #include <numeric>
 #include <utility>
 
+#include "index/kernels/dense_kernels.h"
 #include "index/kernels/kmeans.h"
 #include "index/kernels/selection.h"
 #include "index/routing/cell_geometry.h"
+#include "util/sample_statistics.h"
 
 namespace flashvec {
 namespace {
@@ -75,9 +77,24 @@ std::vector<uint32_t> MakeIndexRange(size_t count) {
   return indices;
 }
 
+std::vector<uint32_t> ListInlierRows(MatrixView rows) {
+  std::vector<uint32_t> indices = MakeIndexRange(rows.row_count());
+  if (indices.empty()) return indices;
+  std::vector<double> norms(indices.size());
+  for (const uint32_t row : indices) norms[row] = std::sqrt(ComputeSquaredNorm(rows.row(row)));
+  const double max_norm =
+      GetQuantile(norms, 0.5) * std::max(100.0, 0.1 * static_cast<double>(norms.size()));
+  if (max_norm > 0) std::erase_if(indices, [&](uint32_t row) { return norms[row] > max_norm; });
+  return indices;
+}
+
 std::vector<float> ComputeCenter(MatrixView rows) {
   std::vector<float> center(rows.dimension());
-  if (rows.row_count() > 0) ComputeMean(rows, center);
+  if (const auto inliers = ListInlierRows(rows); inliers.size() < rows.row_count()) {
+    ComputeMean(GatherRows(rows, inliers), center);
+  } else if (!inliers.empty()) {
+    ComputeMean(rows, center);
+  }
   return center;
 }
 

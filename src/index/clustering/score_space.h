@@ -19,6 +19,11 @@ namespace flashvec {
 std::vector<uint32_t> MakeIndexRange(size_t count);
 
 // Zero if there are no `rows`.
+// Returns the indices of `rows`, without each row that has over 100 times the median norm and would
+// alone move the mean by over a tenth of that norm.
+std::vector<uint32_t> ListInlierRows(MatrixView rows);
+
+// The mean of ListInlierRows.
 std::vector<float> ComputeCenter(MatrixView rows);
 
 pb::QuantizedRows QuantizeRows(MatrixView rows);

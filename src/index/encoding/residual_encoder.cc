@@ -13,6 +13,7 @@
 #include "index/encoding/direction_quantizer.h"
 #include "index/encoding/residual_format.h"
 #include "index/encoding/transform.h"
+#include "util/portable_math.h"
 
 namespace flashvec {
 namespace {
@@ -78,6 +79,7 @@ uint32_t FindNearestTransform(std::span<const Transform> transforms, const Vecto
 VectorXf WriteReference(const VectorXf& mean, ResidualHeader& header, char* output) {
   header.reference_scale = mean.cwiseAbs().maxCoeff() / INT16_MAX;
   VectorXf reference = VectorXf::Zero(mean.size());
+  std::fill_n(output, mean.size() * sizeof(int16_t), 0);
   if (!std::isnormal(header.reference_scale)) return reference;
   for (Eigen::Index i = 0; i < mean.size(); ++i) {
     const auto code = static_cast<int16_t>(std::lround(mean[i] / header.reference_scale));
@@ -114,14 +116,29 @@ Residuals ComputeResiduals(Metric metric, Matrix transformed, const VectorXf& re
   return residuals;
 }
 
+// Inner product only. The radial components have a linear scale, whose step one very long vector
+// can make larger than the error of a code for a whole typical vector.
+bool IsRadialStepTooLarge(const Codec& codec, const Residuals& residuals,
+                          const VectorXf& reference) {
+  const size_t factor_bytes = codec.ToProto().factor_bytes();
+  const size_t bits = 8 * factor_bytes - GetMagnitudeBits(kInnerProduct, factor_bytes);
+  const auto [min, max] = std::ranges::minmax(residuals.radial_components);
+  const double typical_norm = reference.cast<double>().norm() + FindMedian(residuals.norms);
+  return (max - min) / ((1U << bits) - 1) >
+         typical_norm * PortableExp2(-codec.GetBitsPerDimension());
+}
+
 // Quantizes the bit pattern of magnitude + median, which is nearly logarithmic. Unlike a linear
 // scale, it keeps its precision for typical entries in a list that also holds an outlier.
 std::vector<uint32_t> QuantizeMagnitudes(const std::vector<double>& magnitudes, size_t bits,
                                          ResidualHeader& header) {
-  // The lower bound limits the range to 16 octaves if most magnitudes are zero.
+  // The lower bound limits the range to 16 octaves if most magnitudes are zero, or are the rounding
+  // error of the reference point.
   const double max_magnitude = std::ranges::max(magnitudes);
+  const double median = FindMedian(magnitudes);
+  const bool has_lower_bound = median == 0 || header.reference_scale > 0;
   header.magnitude_offset =
-      static_cast<float>(std::max(FindMedian(magnitudes), max_magnitude / 65536));
+      static_cast<float>(has_lower_bound ? std::max(median, max_magnitude / 65536) : median);
   const auto get_position = [&header](double magnitude) {
     return std::bit_cast<uint32_t>(static_cast<float>(magnitude) + header.magnitude_offset) -
            std::bit_cast<uint32_t>(header.magnitude_offset);
@@ -189,7 +206,13 @@ ResidualHeader EncodeResidualEntries(const Codec& codec, MatrixView vectors, cha
 
   const VectorXf reference =
       WriteReference(transformed_mean, header, list + layout.reference_offset);
-  const Residuals residuals = ComputeResiduals(codec.metric(), std::move(transformed), reference);
+  Residuals residuals = ComputeResiduals(codec.metric(), transformed, reference);
+  if (codec.metric() == kInnerProduct && IsRadialStepTooLarge(codec, residuals, reference)) {
+    // Without a reference point, the lengths are all in the magnitudes, whose scale is logarithmic.
+    const VectorXf origin =
+        WriteReference(VectorXf::Zero(reference.size()), header, list + layout.reference_offset);
+    residuals = ComputeResiduals(kInnerProduct, std::move(transformed), origin);
+  }
   const std::vector<double> gains = QuantizeDirections(codec, residuals.directions, header, list);
   WriteFactors(codec, residuals, gains, header, list + layout.factors_offset);
   return header;

@@ -38,7 +38,7 @@ class PlainScorer {
                      LoadUnaligned<int16_t>(list + codec.layout().reference_offset + 2 * i);
     }
     const double product = ComputeDotProduct(residual_, reference);
-    const double squared_norm = ComputeDotProduct(reference, reference);
+    const double squared_norm = std::max(ComputeDotProduct(reference, reference), 1e-300);
     const bool is_inner_product = codec.metric() == kInnerProduct;
     for (size_t i = 0; i < reference.size(); ++i) {
       residual_[i] -= reference[i] * (is_inner_product ? product / squared_norm : 1);
