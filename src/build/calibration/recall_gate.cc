@@ -91,11 +91,17 @@ absl::Status CheckRecallNearDeniedIds(double target, uint32_t k,
                                       std::span<const SearchOutcome> outcomes) {
   constexpr size_t kMinQueryCount = 20;
   constexpr double kStandardErrorCount = 3;
-  if (outcomes.size() < kMinQueryCount) return absl::OkStatus();
+  constexpr double kSmallSampleSignificance = 0.01;
+  if (outcomes.empty()) return absl::OkStatus();
   const MeanRecall recall = ComputeWeightedRecall(outcomes);
-  if (!IsRecallBelow(recall.mean + kStandardErrorCount * recall.standard_error, target)) {
-    return absl::OkStatus();
-  }
+  // The standard error of a small sample is unreliable. Its recalls vary most if each is 0 or 1.
+  const auto miss_count = static_cast<size_t>((1 - recall.mean) * outcomes.size());
+  const bool is_below_target =
+      outcomes.size() < kMinQueryCount
+          ? GetBinomialTailProbability(miss_count, outcomes.size(), 1 - target) <
+                kSmallSampleSignificance
+          : IsRecallBelow(recall.mean + kStandardErrorCount * recall.standard_error, target);
+  if (!is_below_target) return absl::OkStatus();
   return absl::OutOfRangeError(
       absl::StrFormat("the codes are too coarse for the denylist at k=%d: %d held-out queries near "
                       "denied ids have a mean recall of %.4f, below the target of %g",

@@ -46,6 +46,15 @@ TEST(RecallGateTest, RefusesEachKindOfShortfall) {
               IsRefusal("recall below 0.9"));
 }
 
+TEST(RecallGateTest, RefusesFewQueriesWithALowRecallNearDeniedIds) {
+  const auto check_recalls = [](size_t count, float recall) {
+    return CheckRecallNearDeniedIds(0.9, 10, std::vector(count, SearchOutcome{.recall = recall}));
+  };
+  EXPECT_THAT(check_recalls(12, 0.4F), IsError(absl::StatusCode::kOutOfRange, "denylist"));
+  EXPECT_OK(check_recalls(12, 0.85F));
+  EXPECT_OK(check_recalls(1, 0));
+}
+
 // The exact probability of a refusal if each query has `low_recall` with `low_probability`, and
 // otherwise a recall of 1.
 double GetRefusalProbability(const pb::RecallPromise& promise, uint32_t k, float low_recall,
