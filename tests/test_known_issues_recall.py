@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from harness import generate_dataset
 from harness.recall import assert_promise_holds, measure_recalls
 from test_drift import build_and_delete_input, generate_mix
 
@@ -15,3 +16,14 @@ def test_region_that_the_log_lacks_reaches_the_target_before_any_audit(start_clu
     build_and_delete_input(cluster, tmp_path, base, log, k_range="100:100", max_excluded_ids=0)
     recalls, _ = measure_recalls(cluster.connect(), base, generate_mix(random, 0, 200), 100)
     assert_promise_holds(recalls, 100)
+
+
+@pytest.mark.xfail(reason="no version has a sample of that model's space", strict=True)
+def test_log_of_a_similar_model_that_was_never_served_is_refused(start_cluster, tmp_path):
+    other, own = (
+        generate_dataset(tmp_path / str(seed), 3000, dimension=64, seed=seed) for seed in (1, 2)
+    )
+    options = {"input": own.base_path, "metric": "ip", "k_range": "100:100", "max_excluded_ids": 0}
+    cluster = start_cluster(nodes=1, workers=2)
+    error = cluster.run_failing("build", "items", queries=other.learn_path, **options)
+    assert "not in the embedding space" in error

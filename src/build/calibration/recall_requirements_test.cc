@@ -21,6 +21,16 @@ double ComputeMinSlack(size_t miss_count) {
       RequirementChecker(queries, difficulties, requirements).ComputeSlacks(recalls));
 }
 
+TEST(RecallRequirementsTest, QuantileAllowsForTheRoundingBetweenKnots) {
+  pb::RecallPromise promise;
+  promise.set_target(0.9);
+  promise.set_quantile(0.9);
+  promise.set_min_k(10);
+  promise.set_max_k(100);
+  EXPECT_DOUBLE_EQ(GetShareRequirements(promise, 10)[0].recall_level, 18.0 / 19);
+  EXPECT_DOUBLE_EQ(GetShareRequirements(promise, 100)[0].recall_level, 36.0 / 39);
+}
+
 TEST(RecallRequirementsTest, LeastMarginAllowsForTheNoiseOfASmallStratum) {
   EXPECT_GE(ComputeMinSlack(2), 0);
   EXPECT_LT(ComputeMinSlack(5), 0);
