@@ -173,8 +173,9 @@ bool IsWithinCalibration(const pb::ProbeModel& model, const CodeFilter& filter,
   const uint32_t kind =
       filter.columns().size() > 1 ? kConjunctionKind : filter.columns().front().column_index;
   for (const pb::FilterKnot& knot : model.filter_knots()) {
-    if (knot.kind() != kind || knot.uses_value_lists() != uses_value_lists || knot.k() < k)
+    if (knot.kind() != kind || knot.uses_value_lists() != uses_value_lists || knot.k() < k) {
       continue;
+    }
     return features.back() <= *knot.max_features().rbegin();
   }
   return false;

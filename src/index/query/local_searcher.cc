@@ -98,8 +98,9 @@ absl::Status LocalSearcher::RunScanTask(std::span<const float> query, ResumableS
   }
   scan.lists = task.lists;
   scan.scanner.Finish(task.result);
-  if (task.filter != nullptr)
+  if (task.filter != nullptr) {
     scan.scanner.ComputeStatistics(task.lists, task.result, task.statistics);
+  }
   return absl::OkStatus();
 }
 
