@@ -10,6 +10,8 @@ documented undo was `NOT_FOUND`.
 **Fix.** The index records the last served version of an unpublished tag, which is exempt from expiry and,
 when published again, from the check of the vector count.
 
+The first form kept that record after the tag was served again, as an independent tester of the fix (a model) found.
+
 **Cost.** One more stored version for each unpublished tag.
 
 **Tests.** `ReconcilerTest.KeepsTheLastServedVersionOfAnUnpublishedTag`.

@@ -12,6 +12,10 @@ default for any later version.
 are otherwise refused. Only the undo of the `unpublish` moves them back from another tag. Refusing `unpublish`
 itself was rejected, since it would fail the documented model change even where every caller names its tag.
 
+An independent tester of the fix (a model) found gaps in its first form. It recognized the undo by the default
+tag's name, which other commands overwrite and which outlived a later change of space; the unpublished tag now
+records its successor. It also took a deleted version for a match, which is now a refusal.
+
 **Cost.** Untagged callers that switch models at `unpublish` need the option.
 
 **Tests.** `tests/test_embedding_spaces.py`, from

@@ -164,6 +164,7 @@ def test_unpublish_does_not_move_untagged_callers_to_another_space(
     assert get_answering_version(cluster, index, old_model) == 1
 
     cluster.run("unpublish", index, model_tag="old", delete_versions=True)
+    assert "--allow-space-change" in get_build_error(cluster, index, new_model.base_path)
     assert get_default_version(cluster, "publish", index, 2) == 0
     cluster.run("publish", index, 2, allow_space_change=True)
     assert get_answering_version(cluster, index, old_model) == 2

@@ -16,6 +16,11 @@ bool AffectsDefaultVersion(const pb::IndexRecord& index, std::string_view model_
   return default_version == 0 || default_version == tag->second.current_version();
 }
 
+bool HasModelTag(const pb::IndexRecord& index, uint64_t version, std::string_view model_tag) {
+  return index.versions().contains(version) &&
+         index.versions().at(version).summary().model_tag() == model_tag;
+}
+
 uint64_t GetLastDefaultVersion(const pb::IndexRecord& index) {
   const uint64_t default_version = FindServedVersion(index, "");
   return default_version != 0 ? default_version : index.last_default_version();
@@ -40,12 +45,9 @@ absl::Status ReplaceDefaultTag(pb::IndexRecord& index, std::string_view model_ta
   if (allowed_change && allowed_change != FindDefaultVersionChange(index, model_tag)) {
     return absl::UnavailableError("a served version changed while embedding spaces were compared");
   }
-  // The name stays until another tag is added, so that a publication can undo the change.
-  if (!model_tag.empty() && FindServedVersion(index, "") != 0) SetDefaultTag(index, model_tag);
+  index.set_last_default_version(GetLastDefaultVersion(index));
   if (allowed_change) {
-    index.clear_last_default_version();
-  } else {
-    index.set_last_default_version(GetLastDefaultVersion(index));
+    SetDefaultTag(index, index.versions().at(allowed_change->new_version).summary().model_tag());
   }
   return absl::OkStatus();
 }
@@ -53,28 +55,43 @@ absl::Status ReplaceDefaultTag(pb::IndexRecord& index, std::string_view model_ta
 uint64_t FindFormerDefaultVersion(const pb::IndexRecord& index, uint64_t version) {
   const pb::VersionRecord& record = index.versions().at(version);
   const std::string& model_tag = record.summary().model_tag();
-  const bool was_default_tag = model_tag == index.default_model_tag();
   if (index.has_last_default_version()) {
-    const bool is_only_tag =
-        std::all_of(index.tags().begin(), index.tags().end(),
-                    [](const auto& tag) { return tag.second.current_version() == 0; });
-    return model_tag.empty() || was_default_tag || is_only_tag ? index.last_default_version() : 0;
+    const bool is_candidate = model_tag.empty() || !ServesAnyTag(index) ||
+                              HasModelTag(index, index.last_default_version(), model_tag);
+    return is_candidate ? index.last_default_version() : 0;
   }
   // The requests have moved to another tag, so only the undo of the `unpublish` moves them back.
-  if (!was_default_tag) return 0;
-  const auto unpublished = index.unpublished_tags().find(model_tag);
-  if (unpublished == index.unpublished_tags().end()) {
-    // Release 0.3.0 did not record the last served version.
+  const auto entry = index.unpublished_tags().find(model_tag);
+  if (entry == index.unpublished_tags().end()) {
+    // Release 0.3.0 kept only the name of an unpublished default tag.
     const bool was_served = record.was_publication_requested() && !record.has_refusal() &&
                             !index.tags().contains(model_tag);
-    return was_served ? version : 0;
+    return was_served && !model_tag.empty() && model_tag == index.default_model_tag() ? version : 0;
   }
-  return version <= unpublished->second.last_reserved_version()
-             ? unpublished->second.last_served_version()
-             : 0;
+  const pb::UnpublishedTag& tag = entry->second;
+  const bool is_undo = version <= tag.last_reserved_version() && tag.has_successor_model_tag() &&
+                       HasModelTag(index, FindServedVersion(index, ""), tag.successor_model_tag());
+  return is_undo ? tag.last_served_version() : 0;
+}
+
+bool ServesAnyTag(const pb::IndexRecord& index) {
+  return std::any_of(index.tags().begin(), index.tags().end(),
+                     [](const auto& tag) { return tag.second.current_version() != 0; });
+}
+
+void ClearSuccessorTag(pb::IndexRecord& index, std::string_view model_tag) {
+  for (auto& [name, tag] : *index.mutable_unpublished_tags()) {
+    if (tag.successor_model_tag() == model_tag) tag.clear_successor_model_tag();
+  }
 }
 
 void SetDefaultTag(pb::IndexRecord& index, std::string_view model_tag) {
+  for (auto& [name, tag] : *index.mutable_unpublished_tags()) {
+    if (tag.last_served_version() != 0 &&
+        tag.last_served_version() == index.last_default_version()) {
+      tag.set_successor_model_tag(model_tag);
+    }
+  }
   index.set_default_model_tag(model_tag);
   index.clear_last_default_version();
   for (auto& [name, tag] : *index.mutable_tags()) tag.clear_is_pending_default();

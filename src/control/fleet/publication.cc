@@ -85,13 +85,25 @@ void CancelPendingVersion(pb::IndexRecord& index, pb::TagRecord& tag, std::strin
   ClearPendingVersion(tag);
 }
 
+// Whether the records alone show that the two versions are in one embedding space.
+bool HaveSameKnownSpace(const pb::IndexRecord& index, uint64_t left, uint64_t right) {
+  const auto refers_to = [&](uint64_t version, uint64_t other_version) {
+    const pb::VersionRecord& record = index.versions().at(version);
+    const uint64_t other_build = GetSummary(index, other_version).build_version();
+    return other_build == record.summary().build_version() ||
+           other_build == record.rebuilt_version() ||
+           other_build == record.same_space_build_version();
+  };
+  return refers_to(left, right) || refers_to(right, left);
+}
+
 // Whether requests without a tag return to the tag of `version`, which is not served.
 bool RestoresDefaultTag(const pb::IndexRecord& index, uint64_t version,
                         const std::optional<SpaceComparison>& space) {
   if (GetTag(index, version).current_version() != 0) return false;
   const uint64_t former_version = FindFormerDefaultVersion(index, version);
-  if (!space) return former_version != 0;
-  return index.versions().contains(former_version) && space->refusal.ok();
+  if (!index.versions().contains(former_version)) return false;
+  return space ? space->refusal.ok() : HaveSameKnownSpace(index, version, former_version);
 }
 
 void StartPublication(pb::IndexRecord& index, uint64_t version,
@@ -185,18 +197,6 @@ absl::Status CheckVectorCount(const pb::IndexRecord& index, uint64_t version) {
       version, vector_count, kMaxShrinkPercent, served_count, current_version));
 }
 
-// Whether the records alone show that the two versions are in one embedding space.
-bool HaveSameKnownSpace(const pb::IndexRecord& index, uint64_t left, uint64_t right) {
-  const auto refers_to = [&](uint64_t version, uint64_t other_version) {
-    const pb::VersionRecord& record = index.versions().at(version);
-    const uint64_t other_build = GetSummary(index, other_version).build_version();
-    return other_build == record.summary().build_version() ||
-           other_build == record.rebuilt_version() ||
-           other_build == record.same_space_build_version();
-  };
-  return refers_to(left, right) || refers_to(right, left);
-}
-
 void RecordSameSpace(pb::IndexRecord& index, uint64_t version,
                      const std::optional<SpaceComparison>& space) {
   if (!space || !space->refusal.ok() || !index.versions().contains(space->served_version)) return;
@@ -230,6 +230,12 @@ absl::Status CheckReplacement(const pb::IndexRecord& index, uint64_t version,
   if (checks.space->served_version != FindComparedVersion(index, version)) {
     return absl::UnavailableError(
         "the served version changed while embedding spaces were compared");
+  }
+  if (GetSummary(index, version).model_tag().empty() && index.has_last_default_version() &&
+      !index.versions().contains(index.last_default_version()) && ServesAnyTag(index)) {
+    return absl::FailedPreconditionError(
+        "the version that requests without a model tag last reached has been deleted, so its "
+        "embedding space is unknown; build with a --model-tag, or pass --allow-space-change");
   }
   // A tag that is added may be in any space; see RestoresDefaultTag.
   const bool adds_tag = GetTag(index, version).current_version() == 0 &&
@@ -373,7 +379,9 @@ absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRec
 uint64_t FindComparedVersion(const pb::IndexRecord& index, uint64_t version) {
   if (!index.versions().contains(version)) return 0;
   const std::string& model_tag = GetSummary(index, version).model_tag();
-  if (model_tag.empty() && UndoesUnpublish(index, version)) return 0;
+  if (UndoesUnpublish(index, version) && FindFormerDefaultVersion(index, version) == version) {
+    return 0;
+  }
   uint64_t other_version = FindServedVersion(index, model_tag);
   if (other_version == 0) other_version = FindFormerDefaultVersion(index, version);
   if (!index.versions().contains(other_version)) return 0;
@@ -456,13 +464,17 @@ void CompletePublication(pb::IndexRecord& index, uint64_t version) {
   if (pending_tag.is_pending_canary()) return tag.set_canary_version(version);
   const std::string& model_tag = GetSummary(index, version).model_tag();
   const uint64_t default_version = FindServedVersion(index, "");
-  if (pending_tag.is_pending_default()) {
+  const bool keeps_space = tag.current_version() == 0
+                               ? pending_tag.is_pending_default()
+                               : HaveSameKnownSpace(index, version, tag.current_version());
+  if (!keeps_space) ClearSuccessorTag(index, model_tag);
+  index.mutable_unpublished_tags()->erase(model_tag);
+  if (pending_tag.is_pending_default() || (model_tag.empty() && default_version == 0)) {
     SetDefaultTag(index, model_tag);
   } else if (default_version != 0 && tag.current_version() == 0) {
     // Requests without a tag stay with their model when a tag is added.
     index.set_default_model_tag(GetSummary(index, default_version).model_tag());
   }
-  if (model_tag.empty()) index.clear_last_default_version();
   const uint64_t build_version = GetSummary(index, version).build_version();
   if (DisplacesRollbackVersion(index, version)) {
     tag.set_previous_version(tag.current_version());
@@ -612,13 +624,13 @@ absl::Status UnpublishTag(pb::IndexRecord& index, std::string_view model_tag,
                           const std::optional<DefaultVersionChange>& allowed_change) {
   const auto entry = index.mutable_tags()->find(model_tag);
   if (entry == index.mutable_tags()->end()) return CreateUnknownTagError(index, model_tag);
-  RETURN_IF_ERROR(ReplaceDefaultTag(index, model_tag, allowed_change));
   CancelPendingVersion(index, entry->second, "its model tag was unpublished");
   pb::UnpublishedTag& unpublished = (*index.mutable_unpublished_tags())[model_tag];
   unpublished.set_last_reserved_version(index.last_reserved_version());
   if (const uint64_t version = entry->second.current_version(); version != 0) {
     unpublished.set_last_served_version(version);
   }
+  RETURN_IF_ERROR(ReplaceDefaultTag(index, model_tag, allowed_change));
   index.mutable_tags()->erase(entry);
   index.set_epoch(index.epoch() + 1);
   return absl::OkStatus();

@@ -381,6 +381,23 @@ TEST_F(ReconcilerTest, UntaggedRequestsStayWithTheFirstTag) {
   EXPECT_EQ(FindServedVersion(index_, ""), 3);
 }
 
+TEST_F(ReconcilerTest, UntaggedRequestsReturnOnlyFromTheSpaceThatTheyMovedTo) {
+  for (const char* model_tag : {"blue", "green"}) {
+    ASSERT_OK(PublishAutomatically(RegisterVersion({.model_tag = model_tag})));
+  }
+  v1::PublishRequest request;
+  request.set_allow_space_change(true);
+  // A publication without a comparison counts as a change of its tag's space.
+  for (const std::string model_tag : {"red", "green"}) {
+    ASSERT_OK(UnpublishTag(index_, "blue"));
+    ASSERT_OK(PublishManually(2, request));
+    EXPECT_EQ(FindServedVersion(index_, ""), 2);
+    ASSERT_OK(PublishAutomatically(RegisterVersion({.model_tag = model_tag})));
+    ASSERT_OK(PublishManually(1));
+    EXPECT_EQ(FindServedVersion(index_, ""), model_tag == "red" ? 1 : 4);
+  }
+}
+
 TEST_F(ReconcilerTest, AHoldOfAllTagsCanBeReleasedForOne) {
   for (const char* model_tag : {"a", "b"}) {
     ASSERT_OK(PublishAutomatically(RegisterVersion({.model_tag = model_tag})));
@@ -465,6 +482,9 @@ TEST_F(ReconcilerTest, KeepsTheLastServedVersionOfAnUnpublishedTag) {
   RunRounds();
   EXPECT_THAT(ListVersions(), ElementsAre(1, 5, 6, 7));
   EXPECT_OK(PublishManually(1));
+  ReleaseHold(index_, {});
+  PublishVersions(2);
+  EXPECT_THAT(ListVersions(), ElementsAre(5, 6, 7, 8, 9));
 }
 
 TEST_F(ReconcilerTest, CorrectionsOfDriftDoNotDisplaceStoredBuilds) {
