@@ -2,7 +2,7 @@
 
 Found by an independent tester of the core (a model).
 
-**Symptom.** With `--recall-quantile 0.9`, too few queries reached the target at a k such as 19.
+**Symptom.** With `--recall-quantile 0.9`, only 86% of the queries reached the target at k = 19.
 
 **Cause.** Recall moves in steps of 1 / k. A target of 0.9 takes 9 of 10 and 27 of 30 results, but 18 of 19.
 

@@ -201,7 +201,7 @@ absl::StatusOr<bool> ApplyGate(Samples samples, pb::CalibrationState& state) {
 
   std::set<uint32_t> raised_knot_indices;
   for (const pb::RecallAtK& row : report.results()) {
-    const absl::Status status = CheckMeasuredRecall(promise, row);
+    absl::Status status = CheckMeasuredRecall(promise, row);
     if (status.ok()) continue;
     if (state.gate_retry_count() >= kRetryCountFactors.size()) return status;
     AddKnotIndices(state.model(), row.k(), raised_knot_indices);

@@ -66,8 +66,9 @@ absl::StatusOr<WeightedRows> ReadStoredSample(const TaskContext& context,
                                               const pb::ObjectRef& manifest_ref, size_t dimension) {
   const pb::BuildSpec& spec = context.spec();
   ASSIGN_OR_RETURN(const pb::VersionManifest manifest, ReadManifest(context.store(), manifest_ref));
-  if (!manifest.has_query_sample() || manifest.model_tag() != spec.model_tag())
+  if (!manifest.has_query_sample() || manifest.model_tag() != spec.model_tag()) {
     return WeightedRows();
+  }
   pb::FloatMatrix sample;
   RETURN_IF_ERROR(ReadMessage(context.store(), manifest.query_sample(), sample));
   if (sample.dimension() != dimension || manifest.metric() != spec.metric()) return WeightedRows();
@@ -102,8 +103,9 @@ absl::Status CheckBaseVectorsSuffice(const TaskContext& context) {
   const pb::ObjectRef* base = FindBaseManifest(context.spec());
   if (base == nullptr) return absl::OkStatus();
   ASSIGN_OR_RETURN(const pb::VersionManifest manifest, ReadManifest(context.store(), *base));
-  if (manifest.recall_report().query_source() == pb::QUERY_SOURCE_BASE_VECTORS)
+  if (manifest.recall_report().query_source() == pb::QUERY_SOURCE_BASE_VECTORS) {
     return absl::OkStatus();
+  }
   return absl::FailedPreconditionError(
       absl::StrCat("version ", manifest.version(),
                    " was calibrated on real queries, and fewer than ", kMinCalibrationQueryCount,
@@ -174,8 +176,9 @@ absl::StatusOr<std::vector<uint64_t>> AppendTrainedQueries(const TaskContext& co
                    ReadTrainedQueries(context, spec.base_manifest()));
   std::vector<uint64_t> hashes(trained.hashes().begin(), trained.hashes().end());
   absl::flat_hash_set<uint64_t> logged_hashes;
-  for (size_t row = 0; row < log.weights.size(); ++row)
+  for (size_t row = 0; row < log.weights.size(); ++row) {
     logged_hashes.insert(HashRow(log.rows.row(row)));
+  }
   RETURN_IF_ERROR(DecodeTrainedQueries(spec.metric(), trained, logged_hashes,
                                        [&](std::span<const float> query, double weight) {
                                          AppendQuery(query, weight, log);
@@ -212,8 +215,9 @@ absl::Status ReadQueries(size_t dimension, const TaskContext& context, RowConsum
   const pb::BuildSpec& spec = context.spec();
   if (spec.queries_file().empty()) {
     ASSIGN_OR_RETURN(const WeightedRows sample, ReadLiveOrStoredSample(context, dimension));
-    for (size_t row = 0; row < sample.weights.size(); ++row)
+    for (size_t row = 0; row < sample.weights.size(); ++row) {
       consume(sample.rows.row(row), sample.weights[row]);
+    }
     if (!spec.has_rebuilt_manifest()) return absl::OkStatus();
     // The live sample is too small to replace the log that the lists were trained on.
     ASSIGN_OR_RETURN(const auto trained, ReadTrainedQueries(context, spec.rebuilt_manifest()));
@@ -233,8 +237,9 @@ absl::Status WriteQuerySamples(TaskContext& context, pb::BuildLayout& layout) {
   const QuerySplitter splitter(spec.metric(), log, trained_hashes);
   ASSIGN_OR_RETURN(const CalibrationSample sample,
                    splitter.DrawCalibrationSample(layout.query_count()));
-  if (sample.groups.empty())
+  if (sample.groups.empty()) {
     return ReportTooFewQueries(context, sample.drawn_count, !trained_hashes.empty());
+  }
   RETURN_IF_ERROR(context.CheckCancelled());
 
   layout.set_query_source(spec.queries_file().empty() ? pb::QUERY_SOURCE_LIVE_SAMPLE

@@ -74,8 +74,9 @@ CalibrationSample RemoveNearDuplicates(CalibrationSample sample,
     }
   }
   const auto fill_sample = [&](std::vector<size_t>& source, size_t min_count) {
-    for (; kept.size() < min_count && !source.empty(); source.pop_back())
+    for (; kept.size() < min_count && !source.empty(); source.pop_back()) {
       kept.push_back(source.back());
+    }
   };
   const size_t untrained_count = kept.size() + duplicates.size();
   // Chance alone does not put half of a sample near trained queries.
@@ -165,8 +166,9 @@ absl::StatusOr<WeightedRows> QuerySplitter::DrawRows(std::span<const uint32_t> r
   for (const uint32_t row : rows) hashes.insert(hashes_[row]);
   const auto read_rows = [&](RowConsumer consume) {
     for (size_t row = 0; row < hashes_.size(); ++row) {
-      if (log_.weights[row] > 0 && hashes.contains(hashes_[row]))
+      if (log_.weights[row] > 0 && hashes.contains(hashes_[row])) {
         consume(log_.rows.row(row), log_.weights[row]);
+      }
     }
     return absl::OkStatus();
   };

@@ -47,8 +47,9 @@ TEST_P(RecurringUserTest, RecalibrationOmitsTheUsersWithATrainedQuery) {
   const WeightedRows log = MakeLog(1000, rows_per_user, relative_change);
   const auto draw_sample = [&](size_t trained_user_count) {
     std::vector<uint64_t> hashes(trained_user_count);
-    for (size_t user = 0; user < hashes.size(); ++user)
+    for (size_t user = 0; user < hashes.size(); ++user) {
       hashes[user] = HashRow(log.rows.row(user * rows_per_user));
+    }
     std::ranges::sort(hashes);
     return QuerySplitter(kL2, log, hashes).DrawCalibrationSample(700).value().ListRows();
   };

@@ -117,8 +117,9 @@ std::optional<RecallViolation> CheckShareBelow(const Answers& answers, uint32_t 
 // One query with the share of the smallest kind is a kind. Reports all that miss the target.
 std::optional<RecallViolation> CheckFrequentQueries(const Answers& requests, double target) {
   std::map<std::string_view, Answers> answers_by_query;
-  for (const AuditedAnswer* answer : requests)
+  for (const AuditedAnswer* answer : requests) {
     answers_by_query[GetQueryBytes(*answer)].push_back(answer);
+  }
   Answers low_answers;
   for (const auto& [bytes, answers] : answers_by_query) {
     if (answers.size() < GetKindSize(kKindShares.front(), requests.size())) continue;

@@ -37,8 +37,9 @@ TEST_F(CorrectionBackoffTest, IntervalStaysMinimalWhileEachCorrectionHelps) {
 }
 
 TEST_F(CorrectionBackoffTest, IntervalDoublesOnlyForTheQueriesThatWereCorrected) {
-  for (const int expected : {0, 1, 2, 4})
+  for (const int expected : {0, 1, 2, 4}) {
     EXPECT_EQ(StartCorrection(MakeQueries(expected, 100)), expected);
+  }
   EXPECT_EQ(StartCorrection(MakeQueries(10, 0)), 1);
   for (const int expected : {1, 1, 2}) EXPECT_EQ(StartCorrection({}), expected);
   EXPECT_EQ(StartCorrection(MakeQueries(10, 0)), 4);
