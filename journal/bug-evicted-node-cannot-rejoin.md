@@ -12,3 +12,9 @@ member then needed both.
 before.
 
 **Tests.** `test_replaced_node_restores_the_majority_when_it_returns`.
+
+**Second attempt.** A tester of the fix (a model) showed that the retained dead member blocked all changes
+once another node was retired. A drain now evicts it (`test_node_can_be_retired_after_another_was_lost`).
+Still open: five members shrink to three, and the two evicted nodes then cannot outvote two of those. Both
+sets cannot be quorums, because they are disjoint. Never evicting would instead let lost nodes accumulate
+until no change succeeds. `tests/test_known_issues_catalog.py` shows it.

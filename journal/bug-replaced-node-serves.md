@@ -15,3 +15,8 @@ told from a restart; with one or two members, a first process that still runs th
 
 **Tests.** `test_second_process_with_the_id_of_a_member_joins_only_after_its_removal`;
 `tests/test_known_issues_catalog.py` shows the rest.
+
+**Second attempt.** A tester of the fix (a model) showed that `remove-node` deletes the record that names the
+replaced process, which then got leases again. Peers now grant a lease only to the registered process
+(`CatalogSyncTest`). The tester also showed the open case with a host name that moves to a new machine. A
+machine identity in the node's record is the next fix to try.

@@ -13,3 +13,7 @@ controller of any other term. Cost: a new leader needs one node that reaches etc
 
 **Tests.** `test_controller_of_a_restored_backup_does_not_command_the_original_nodes` and
 `ClusterIdentityTest.ANodeObeysOnlyAControllerWhoseTermItsEtcdHasShown`.
+
+**Second attempt.** A tester of the fix (a model) showed that the copy's leader merged the original's next
+term from a node's response, and was then obeyed. A leader now sends records and grants only under a term from
+its own etcd (`ALeaderSendsNoRecordsUnderATermThatItsEtcdLacks`).

@@ -31,3 +31,26 @@ def test_partitioned_node_serves_no_id_that_a_copy_of_it_has_denied(tmp_path):
             with contextlib.suppress(flashvec.UnavailableError):
                 result = cluster.connect("node1").search(index.name, index.queries[0], 50)
                 assert denied_id not in result.ids
+
+
+@pytest.mark.xfail(
+    reason="evicted nodes need a majority of the members to rejoin",
+    raises=flashvec.FailedPreconditionError,
+    strict=False,
+)
+def test_three_of_five_nodes_suffice_after_two_of_them_were_evicted(start_cluster, tmp_path):
+    settings = {"node.lease_ttl_s": 2, "controller.node_replacement_delay_s": 2}
+    cluster = start_cluster(nodes=5, workers=1, drives_per_node=1, settings=settings)
+    index = ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16))
+    index.build_version()
+    log_size = len(cluster.read_log("controller0"))
+    for name in ("node3", "node4"):
+        cluster.kill(name)
+    wait_until(lambda: "node1, node2\n" in cluster.read_log("controller0")[log_size:])
+    index.admin.deny_ids(index.name, [0])
+    for name in ("node1", "node2"):
+        cluster.kill(name)
+    cluster.restart("node3", "node4", wait=False)
+    for name in ("node3", "node4"):
+        wait_until(lambda name=name: index.get_node(name).pid == cluster.get_pid(name))
+    assert index.admin.deny_ids(index.name, [1]).denied_id_count == 2

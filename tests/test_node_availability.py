@@ -76,6 +76,22 @@ def test_replaced_node_restores_the_majority_when_it_returns(start_cluster, data
     assert index.check_queries("node2") == 1
 
 
+def test_node_can_be_retired_after_another_was_lost(start_cluster, dataset):
+    settings = SETTINGS | {"controller.node_replacement_delay_s": 8}
+    cluster = start_cluster(nodes=3, settings=settings, replicas=1, **OPTIONS)
+    index = ServedIndex(cluster, dataset)
+    index.build_version()
+    cluster.kill("node2")
+    wait_until(lambda: "node2" not in list_assigned_nodes(index))
+    log_size = len(cluster.read_log("controller0"))
+    cluster.run("drain", "node1")
+    wait_until(lambda: "on nodes node0, node1\n" in cluster.read_log("controller0")[log_size:], 30)
+    index.admin.deny_ids(index.name, [0])
+    cluster.kill("node1", signal.SIGTERM)
+    cluster.run("remove-node", "node1")
+    assert index.admin.deny_ids(index.name, [1]).denied_id_count == 2
+
+
 def test_replacement_delay_continues_across_changes_of_leader(start_cluster, dataset):
     settings = SETTINGS | {"controller.node_replacement_delay_s": 10}
     cluster = start_cluster(nodes=3, settings=settings, **OPTIONS)

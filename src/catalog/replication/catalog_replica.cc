@@ -119,6 +119,7 @@ absl::Status CatalogReplica::MergeEtcdRecords(const CatalogRecords& records) {
       CheckSameCluster("etcd.endpoints", GetClusterId(records), GetCatalogVersion(records)));
   Merge(records, GetClusterId(records));
   has_read_etcd_ = true;
+  etcd_term_ = std::max(etcd_term_, records.cluster->term());
   return absl::OkStatus();
 }
 
@@ -159,8 +160,9 @@ pb::SyncMessage CatalogReplica::CreateMessage(uint64_t receiver_incarnation, Lea
   message.set_receiver_incarnation(receiver_incarnation);
   message.set_send_time_ns(now.time_since_epoch().count());
   message.set_has_disk_copy(has_disk_copy_);
-  message.set_grants_lease(is_established() &&
-                           (!is_leader() || now < confirmation_time_ + kLeaderGrantPeriod));
+  message.set_grants_lease(
+      is_established() &&
+      (!is_leader() || (HasOwnTerm() && now < confirmation_time_ + kLeaderGrantPeriod)));
   EncodeVersion(version_, *message.mutable_known_versions());
   EncodeVersion(applied_version_, *message.mutable_applied_versions());
   const NodeIdSet silent_members = ListMembersExcept(*records_.cluster, [&](const std::string& id) {
@@ -178,7 +180,7 @@ pb::SyncMessage CatalogReplica::CreateRequest(const std::string& node_id, uint64
   request.set_echoed_time_ns(peer.send_time_ns);
   // Nodes only pull, or each would send every change to all others. Pushing once per report keeps
   // records that exceed the size limit of a request from failing every later request.
-  if (is_leader() && peer.known_version) {
+  if (is_leader() && HasOwnTerm() && peer.known_version) {
     *request.mutable_records() = EncodeRecords(records_, *peer.known_version);
     peer.known_version.reset();
   }

@@ -118,6 +118,8 @@ class CatalogReplica {
   absl::Status CheckSameCluster(std::string_view source, uint64_t cluster_id,
                                 const CatalogVersion& version) const;
   absl::Status CheckStoreCluster() const;
+  // False for a leader that has merged another leader's term, under which nodes would obey it.
+  bool HasOwnTerm() const { return records_.cluster->term() == etcd_term_; }
   absl::Status CheckSender(const pb::SyncMessage& message, uint64_t cluster_id,
                            const CatalogRecords& records, LeaseTime now) const;
   pb::SyncMessage CreateMessage(uint64_t receiver_incarnation, LeaseTime now) const;
@@ -137,6 +139,8 @@ class CatalogReplica {
   std::map<std::string, PeerReport> peers_;
 
   bool has_read_etcd_ = false;
+  // The highest term of a cluster record in this replica's own etcd.
+  uint64_t etcd_term_ = 0;
   bool has_read_store_ = false;
   uint64_t store_cluster_id_ = 0;
   bool is_store_unconfirmed_ = false;

@@ -106,6 +106,14 @@ TEST_F(ClusterIdentityTest, ANodeObeysOnlyAControllerWhoseTermItsEtcdHasShown) {
   EXPECT_EQ(node.version(), GetCatalogVersion(newer));
 }
 
+TEST_F(ClusterIdentityTest, ALeaderSendsNoRecordsUnderATermThatItsEtcdLacks) {
+  ASSERT_OK(leader_.MergeEtcdRecords(CreateRecords(kOwnId, 6)));
+  CatalogRecords disk_copy = CreateRecords(kOwnId, 5);
+  disk_copy.cluster = CreateRecords(kOwnId, 7).cluster;
+  ASSERT_OK(leader_.ReceiveMessage(CreateResponseOfNode(disk_copy), now_));
+  EXPECT_EQ(leader_.CreateRequest("a", kNodeIncarnation, now_).records().indexes_size(), 0);
+}
+
 TEST_F(ClusterIdentityTest, WithoutTheStoreOnlyAnEstablishedNodeRestoresTheCatalog) {
   ASSERT_OK(leader_.MergeEtcdRecords({}));
   now_ += kEstablishmentGracePeriod;

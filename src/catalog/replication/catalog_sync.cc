@@ -47,17 +47,15 @@ void CatalogSync::SetPeers(const Catalog& catalog) {
     const pb::NodeRecord* node = catalog.FindNode(entry.first);
     return node == nullptr || node->incarnation() != entry.second.incarnation;
   });
-  std::set<uint64_t> replaced_incarnations;
+  std::set<uint64_t> incarnations;
   for (const auto& [node_id, node] : catalog.nodes) {
     if (node_id != replica_.node_id() && !links_.contains(node_id)) {
       ConnectLink(*node, links_[node_id]);
     }
-    replaced_incarnations.insert(node->replaced_incarnations().begin(),
-                                 node->replaced_incarnations().end());
-    replaced_incarnations.erase(node->incarnation());
+    incarnations.insert(node->incarnation());
   }
   const std::lock_guard replica_lock(mutex_);
-  replaced_incarnations_ = std::move(replaced_incarnations);
+  registered_incarnations_ = std::move(incarnations);
 }
 
 void CatalogSync::ConnectLink(const pb::NodeRecord& node, Link& link) {
@@ -109,13 +107,16 @@ void CatalogSync::RunLink(const std::string& node_id, const Link& link,
 absl::StatusOr<pb::SyncMessage> CatalogSync::AnswerRequest(const pb::SyncMessage& request) {
   absl::Status status;
   Update([&](CatalogReplica& replica, LeaseTime now) {
-    status = replaced_incarnations_.contains(request.incarnation())
-                 ? absl::FailedPreconditionError("another process has replaced the sender")
-                 : replica.ReceiveMessage(request, now);
+    status = replica.ReceiveMessage(request, now);
   });
   RETURN_IF_ERROR(status);
   return Read([&](const CatalogReplica& replica, LeaseTime now) {
-    return replica.CreateResponse(request, now);
+    pb::SyncMessage response = replica.CreateResponse(request, now);
+    if (request.node_id() != kLeaderId &&
+        !registered_incarnations_.contains(request.incarnation())) {
+      response.clear_grants_lease();
+    }
+    return response;
   });
 }
 

@@ -36,7 +36,7 @@ class CatalogSync {
   // Makes the nodes of `catalog` the peers.
   void SetPeers(const Catalog& catalog);
 
-  // Refuses a process that another with the same node id has replaced.
+  // Grants a lease only to the registered process of a node id, for which acknowledgements wait.
   absl::StatusOr<pb::SyncMessage> AnswerRequest(const pb::SyncMessage& request);
 
   // Sends a request to every peer now.
@@ -84,7 +84,7 @@ class CatalogSync {
   mutable std::mutex mutex_;
   CatalogReplica replica_;
   SteadyConditionVariable replica_updated_;
-  std::set<uint64_t> replaced_incarnations_;
+  std::set<uint64_t> registered_incarnations_;
   bool had_recent_leader_grant_ = false;
   uint64_t sync_request_count_ = 0;
   SteadyConditionVariable sync_requested_;

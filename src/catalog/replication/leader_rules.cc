@@ -51,6 +51,8 @@ std::optional<pb::ClusterRecord> PlanMemberChange(const Catalog& catalog,
 }
 
 bool RetainMemberForOddCount(pb::ClusterRecord& cluster) {
+  // Once a draining node has stopped, too few may be running for the eviction.
+  if (!cluster.draining_nodes().empty()) return true;
   NodeIdSet members(cluster.members().begin(), cluster.members().end());
   const NodeIdSet previous_members(cluster.previous_members().begin(),
                                    cluster.previous_members().end());
