@@ -1,4 +1,4 @@
-"""Input that is misread because it has the same bytes as valid input with another meaning."""
+"""Open bugs of input files; see "Known issues" in README.md."""
 
 import numpy as np
 import pytest
@@ -26,3 +26,11 @@ def test_header_of_an_unnamed_series_is_not_denied(cluster, tmp_path):
     (tmp_path / "series.csv").write_text("0\n17\n")
     cluster.run("deny", "items", ids=tmp_path / "series.csv")
     assert cluster.search("items", tmp_path / "items.npy", 1)[0]["ids"] == [0]
+
+
+@pytest.mark.xfail(reason="all ids of a command are sent in one request", strict=True)
+def test_allow_accepts_a_list_of_three_million_ids(cluster, tmp_path):
+    np.save(tmp_path / "items.npy", VECTORS)
+    cluster.build("allowed", tmp_path / "items.npy", **OPTIONS)
+    np.save(tmp_path / "ids.npy", np.arange(3_000_000, dtype=np.uint64) + (1 << 60))
+    cluster.run("allow", "allowed", ids=tmp_path / "ids.npy")
