@@ -63,7 +63,7 @@ absl::StatusOr<LocalPartition> PartitionCopier::RestoreGroups(uint32_t partition
   }
   const uint64_t list_count = extent.lists.block_count() - block_count;
   std::string bytes(block_count * version_.codec().list_bytes(), 0);
-  RETURN_IF_ERROR(drives_.ReadBlocks(extent.lists.LocateRange(list_count, block_count), bytes));
+  RETURN_IF_ERROR(drives_.ReadBlocks(extent.lists.LocateRange(list_count, block_count), bytes, priority_));
   bytes.resize(extent.stored_group_bytes);
   ASSIGN_OR_RETURN(const uint64_t checksum, ByteReader(bytes).ReadValue<uint64_t>());
   const std::string_view message_bytes = std::string_view(bytes).substr(sizeof(checksum));
@@ -98,7 +98,7 @@ absl::Status PartitionCopier::WriteGroups(uint32_t partition, GroupMask groups,
     blocks.append(bytes, (block - contents.CountLists()) * block_bytes, block_bytes);
   }
   blocks.resize(locations.size() * block_bytes);
-  return drives_.WriteBlocks(locations, blocks);
+  return drives_.WriteBlocks(locations, blocks, priority_);
 }
 
 absl::Status PartitionCopier::CopyLists(const LocalPartition& partition,
@@ -113,6 +113,12 @@ absl::Status PartitionCopier::VerifyLists(const LocalPartition& partition,
                                           uint32_t max_list_count) const {
   const auto is_sampled = [&](uint32_t block) { return block < max_list_count; };
   return ForEachBatch(partition, is_sampled, [this](Batch& batch) { return VerifyBatch(batch); });
+}
+
+bool PartitionCopier::IsListIntact(const LocalPartition& partition, ListId list_id) const {
+  Batch batch{.ids = {list_id},
+              .locations = {partition.lists.Locate(partition.FindBlock(list_id).value())}};
+  return VerifyBatch(batch).ok();
 }
 
 absl::Status PartitionCopier::RepairLists(const LocalPartition& partition,
@@ -179,14 +185,14 @@ absl::Status PartitionCopier::CopyBatch(Batch& batch) const {
     batch.buffer += lists;
     begin = end;
   }
-  RETURN_IF_ERROR(drives_.WriteBlocks(batch.locations, batch.buffer));
+  RETURN_IF_ERROR(drives_.WriteBlocks(batch.locations, batch.buffer, priority_));
   return VerifyBatch(batch);
 }
 
 absl::Status PartitionCopier::VerifyBatch(Batch& batch) const {
   const size_t list_bytes = version_.codec().list_bytes();
   batch.buffer.resize(batch.locations.size() * list_bytes);
-  RETURN_IF_ERROR(drives_.ReadBlocks(batch.locations, batch.buffer));
+  RETURN_IF_ERROR(drives_.ReadBlocks(batch.locations, batch.buffer, priority_));
   for (size_t i = 0; i < batch.ids.size(); ++i) {
     RETURN_IF_ERROR(VerifyList(version_.codec(), version_.list_set_id(), batch.ids[i],
                                std::span(batch.buffer).subspan(i * list_bytes, list_bytes)));

@@ -25,8 +25,8 @@ class PartitionCopier {
  public:
   // The references must outlive the copier.
   PartitionCopier(const VersionData& version, ObjectStore& store, DriveArray& drives,
-                  std::stop_token stop_token)
-      : version_(version), store_(store), drives_(drives), stop_token_(std::move(stop_token)) {}
+                  TransferPriority priority, std::stop_token stop_token)
+      : version_(version), store_(store), drives_(drives), priority_(priority), stop_token_(std::move(stop_token)) {}
 
   // Reads the `groups` of `partition` from the store. The result has no extent yet.
   absl::StatusOr<LocalPartition> DownloadGroups(uint32_t partition, GroupMask groups) const;
@@ -50,6 +50,9 @@ class PartitionCopier {
   // Returns DATA_LOSS if one of the first `max_list_count` lists of `partition` is damaged.
   absl::Status VerifyLists(const LocalPartition& partition, uint32_t max_list_count) const;
 
+  // Requires that `partition` holds `list_id`.
+  bool IsListIntact(const LocalPartition& partition, ListId list_id) const;
+
   // Verifies all lists or only `block`, and rewrites the damaged ones in place. Queries may read
   // the extent meanwhile: an intact list is only ever overwritten with the same bytes.
   absl::Status RepairLists(const LocalPartition& partition,
@@ -71,6 +74,7 @@ class PartitionCopier {
   const VersionData& version_;
   ObjectStore& store_;
   DriveArray& drives_;
+  const TransferPriority priority_;
   const std::stop_token stop_token_;
 };
 

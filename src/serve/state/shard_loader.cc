@@ -155,10 +155,12 @@ void ShardLoader::RunStep(uint64_t shard_id, const std::stop_token& stop_token) 
   Slot& slot = slots_.at(shard_id);
   const std::shared_ptr<const LocalShard> old_shard = slot.replica->local_shard();
   const bool is_urgent = slot.replica->HasUrgentWork();
-  const auto run_step = [&] {
-    return slot.replica->RunStep(*slot.assignment.version, resources_, stop_token);
-  };
   const bool is_needed = slot.assignment.is_serving && is_urgent;
+  ReplicaResources resources = resources_;
+  if (is_needed && old_shard != nullptr) resources.priority = TransferPriority::kRepair;
+  const auto run_step = [&] {
+    return slot.replica->RunStep(*slot.assignment.version, resources, stop_token);
+  };
   const absl::Status status =
       is_needed ? run_step() : RunBehindQueries(resources_.drives, run_step);
   if (absl::IsCancelled(status)) return;
@@ -171,7 +173,7 @@ void ShardLoader::RunStep(uint64_t shard_id, const std::stop_token& stop_token) 
     layouts_.SaveLayout(shard_id, slot.replica->partitions());
     slot.last_save_time = slot.last_step_time;
   }
-  if (slot.replica->local_shard() != old_shard) {
+  if (slot.replica->local_shard() != old_shard && !slot.replica->IsDegraded()) {
     spdlog::info("loaded {}", DescribeShard(slot.assignment));
   }
   if (!is_urgent && !slot.replica->HasWork()) {

@@ -274,5 +274,19 @@ TEST_F(ShardLoaderTest, ARestartReleasesShardsThatAreNoLongerAssigned) {
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(layout_directory_.path()), {}), 1);
 }
 
+TEST_F(RestartTest, ReportsOfMovedListsDoNotDegradeTheShardAgain) {
+  ASSERT_NO_FATAL_FAILURE(RunUntilServed(*GetVersion().store));
+  allocator_->SetDriveEnabled(2, false);
+  replica_->SetFailedDrives({2});
+  while (replica_->HasWork()) ASSERT_OK(RunStep(*GetVersion().store));
+  // Queries that started before the move still read drive 2.
+  for (const ListId list_id : ListListIds(*old_shard_)) {
+    if (old_shard_->FindList(list_id)->drive == 2) replica_->AddDamagedList(list_id);
+  }
+  EXPECT_FALSE(replica_->IsDegraded());
+  ASSERT_OK(RunStep(*GetVersion().store));
+  EXPECT_FALSE(replica_->HasWork());
+}
+
 }  // namespace
 }  // namespace flashvec

@@ -36,15 +36,10 @@ ShardReplica::ShardReplica(const VersionData& version, uint32_t shard,
 }
 
 void ShardReplica::AddDamagedList(ListId list_id) {
-  if (local_shard_ == nullptr || !local_shard_->FindList(list_id) ||
-      pending_partitions_.contains(list_id.partition) || !damaged_lists_.insert(list_id).second) {
-    return;
+  if (local_shard_ != nullptr && local_shard_->FindList(list_id) &&
+      !pending_partitions_.contains(list_id.partition) && !damaged_lists_.contains(list_id)) {
+    reported_lists_.insert(list_id);
   }
-  if (++damaged_list_count_ < kDamagedListsPerScrub) return;
-  damaged_list_count_ = 0;
-  damaged_lists_.clear();
-  restored_partitions_.clear();
-  for (const auto& [partition, contents] : partitions_) pending_partitions_.insert(partition);
 }
 
 void ShardReplica::SetFailedDrives(std::vector<uint32_t> failed_drives) {
@@ -57,14 +52,21 @@ void ShardReplica::SetFailedDrives(std::vector<uint32_t> failed_drives) {
   for (const auto& [partition, contents] : partitions_) {
     if (UsesFailedDrive(contents->lists)) pending_partitions_.insert(partition);
   }
-  std::erase_if(damaged_lists_,
-                [this](ListId list_id) { return pending_partitions_.contains(list_id.partition); });
+  const auto is_pending = [this](ListId id) { return pending_partitions_.contains(id.partition); };
+  std::erase_if(reported_lists_, is_pending);
+  std::erase_if(damaged_lists_, is_pending);
 }
 
 absl::Status ShardReplica::RunStep(const VersionData& version, const ReplicaResources& resources,
                                    const std::stop_token& stop_token) {
-  const PartitionCopier copier(version, resources.store, resources.drives, stop_token);
-  if (!damaged_lists_.empty()) return RepairDamagedLists(copier);
+  const PartitionCopier copier(version, resources.store, resources.drives, resources.priority, stop_token);
+  if (!reported_lists_.empty() || !damaged_lists_.empty()) {
+    const bool was_degraded = IsDegraded();
+    VerifyDamageReports(copier);
+    RETURN_IF_ERROR(RepairDamagedLists(copier));
+    // Reports may precede every step, so they must not suspend a scrub or a move.
+    if (!was_degraded) return absl::OkStatus();
+  }
   const auto load = [&](uint32_t partition) {
     return LoadPartition(partition, version, copier, resources.allocator);
   };
@@ -77,13 +79,29 @@ absl::Status ShardReplica::RunStep(const VersionData& version, const ReplicaReso
   } else {
     RestorePartitions(version, copier, resources);
   }
-  if (pending_partitions_.empty()) local_shard_ = std::make_shared<const LocalShard>(partitions_);
+  // Queries must stop reading the old extents of the partitions that have been moved.
+  if (pending_partitions_.empty() || (IsDegraded() && local_shard_->partitions() != partitions_)) {
+    local_shard_ = std::make_shared<const LocalShard>(partitions_);
+  }
   return status;
 }
 
 bool ShardReplica::UsesFailedDrive(const StripedExtent& extent) const {
   return std::ranges::any_of(failed_drives_,
                              [&](uint32_t drive) { return extent.UsesDrive(drive); });
+}
+
+void ShardReplica::VerifyDamageReports(const PartitionCopier& copier) {
+  for (const ListId list_id : std::exchange(reported_lists_, {})) {
+    if (copier.IsListIntact(*partitions_.at(list_id.partition), list_id)) continue;
+    damaged_lists_.insert(list_id);
+    if (++damaged_list_count_ < kDamagedListsPerScrub) continue;
+    damaged_list_count_ = 0;
+    damaged_lists_.clear();
+    restored_partitions_.clear();
+    for (const auto& [partition, contents] : partitions_) pending_partitions_.insert(partition);
+    return;
+  }
 }
 
 absl::Status ShardReplica::RepairDamagedLists(const PartitionCopier& copier) {

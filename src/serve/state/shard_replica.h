@@ -25,6 +25,7 @@ struct ReplicaResources {
   size_t thread_count = 1;
   // The bytes of a shard's lists that are verified after a restart before the shard is served.
   uint64_t restart_sample_bytes = 0;
+  TransferPriority priority = TransferPriority::kBackground;
 };
 
 // Not thread-safe.
@@ -45,16 +46,17 @@ class ShardReplica {
 
   bool HasWork() const { return HasUrgentWork() || !restored_partitions_.empty(); }
   // Any work but the verification after a restart.
-  bool HasUrgentWork() const { return !pending_partitions_.empty() || !damaged_lists_.empty(); }
+  bool HasUrgentWork() const { return !pending_partitions_.empty() || !reported_lists_.empty() || !damaged_lists_.empty(); }
   bool HasUnverifiedExtents() const { return !unverified_extents_.empty(); }
   // Loaded, but being scrubbed or moved off a failed drive.
   bool IsDegraded() const { return local_shard_ != nullptr && !pending_partitions_.empty(); }
 
+  // The report may concern a list's former extent or another shard's copy, so it is verified first.
   void AddDamagedList(ListId list_id);
   // Schedules a move of the lists that are on one of `failed_drives`.
   void SetFailedDrives(std::vector<uint32_t> failed_drives);
 
-  // Repairs the reported lists, or loads, scrubs or moves some partitions. `version` is
+  // Repairs the reported lists, and loads, scrubs or moves some partitions. `version` is
   // any version with this shard. Work that fails stays pending.
   absl::Status RunStep(const VersionData& version, const ReplicaResources& resources,
                        const std::stop_token& stop_token);
@@ -63,6 +65,7 @@ class ShardReplica {
   using PartitionResult = absl::StatusOr<std::shared_ptr<const LocalPartition>>;
 
   bool UsesFailedDrive(const StripedExtent& extent) const;
+  void VerifyDamageReports(const PartitionCopier& copier);
   absl::Status RepairDamagedLists(const PartitionCopier& copier);
   absl::Status ProcessPartitions(std::set<uint32_t>& queue, size_t thread_count,
                                  absl::FunctionRef<PartitionResult(uint32_t)> process);
@@ -81,6 +84,8 @@ class ShardReplica {
   LocalShard::PartitionMap partitions_;
   std::shared_ptr<const LocalShard> local_shard_;
 
+  // Before and after their verification.
+  std::set<ListId> reported_lists_;
   std::set<ListId> damaged_lists_;
   // Since the last scrub began.
   size_t damaged_list_count_ = 0;

@@ -23,6 +23,7 @@ using std::chrono::milliseconds;
 constexpr Duration kQueryActivityPeriod = milliseconds(200);
 // The share of each drive's time that background transfers occupy meanwhile.
 constexpr double kBackgroundTimeShare = 0.05;
+constexpr double kRepairTimeShare = 0.5;
 // A query's read can wait behind one background transfer, which is sized to take this long.
 constexpr double kTransferSecondsUnderLoad = 0.5e-3;
 constexpr double kTransferSecondsWhenIdle = 2e-3;
@@ -31,7 +32,7 @@ constexpr size_t kMaxTransferBytes = size_t{1} << 20;
 // A transfer that appears slower has mostly waited for a core or for a stalled drive.
 constexpr double kMinTransferBytesPerSecond = 20e6;
 constexpr double kThroughputSampleWeight = 1.0 / 16;
-// A transfer waits at most this long for an idle drive, so saturation cannot stop a repair.
+// A transfer waits at most this long for an idle drive, so saturation cannot stop a download.
 constexpr Duration kMaxIdleWait = milliseconds(25);
 
 }  // namespace
@@ -82,9 +83,9 @@ std::vector<DriveStatistics> DriveArray::GetStatistics() const {
 }
 
 absl::Status DriveArray::WriteBlocks(std::span<const DriveLocation> locations,
-                                     std::string_view blocks) {
+                                     std::string_view blocks, TransferPriority priority) {
   return RunTransfers(
-      locations, blocks.size(), [&](const Transfer& transfer, std::span<char> buffer) {
+      locations, blocks.size(), priority, [&](const Transfer& transfer, std::span<char> buffer) {
         const size_t block_bytes = blocks.size() / locations.size();
         for (size_t i = 0; i < transfer.block_indices.size(); ++i) {
           std::memcpy(&buffer[i * block_bytes], &blocks[transfer.block_indices[i] * block_bytes],
@@ -95,9 +96,9 @@ absl::Status DriveArray::WriteBlocks(std::span<const DriveLocation> locations,
 }
 
 absl::Status DriveArray::ReadBlocks(std::span<const DriveLocation> locations,
-                                    std::span<char> blocks) {
+                                    std::span<char> blocks, TransferPriority priority) {
   return RunTransfers(
-      locations, blocks.size(), [&](const Transfer& transfer, std::span<char> buffer) {
+      locations, blocks.size(), priority, [&](const Transfer& transfer, std::span<char> buffer) {
         RETURN_IF_ERROR(drives_[transfer.start.drive]->Read(transfer.start.offset, buffer));
         const size_t block_bytes = blocks.size() / locations.size();
         for (size_t i = 0; i < transfer.block_indices.size(); ++i) {
@@ -159,20 +160,23 @@ std::vector<DriveArray::Transfer> DriveArray::PlanTransfers(
   return transfers;
 }
 
-void DriveArray::WaitForBackgroundTurn(uint32_t drive, size_t byte_count) {
+void DriveArray::WaitForBackgroundTurn(uint32_t drive, size_t byte_count, TransferPriority priority) {
   if (!AreQueriesActive()) {
     std::this_thread::sleep_for(drives_[drive]->limiter().GetBacklog(Clock::now()) -
                                 kMaxDriveBacklog);
     return;
   }
+  const bool is_repair = priority == TransferPriority::kRepair;
+  const double time_share = is_repair ? kRepairTimeShare : kBackgroundTimeShare;
   const DriveProfile pace{.bytes_per_second =
-                              std::min(kBackgroundTimeShare * transfer_bytes_per_second_,
+                              std::min(time_share * transfer_bytes_per_second_,
                                        options_.background_bytes_per_second)};
   std::unique_lock lock(pacing_mutex_);
   const TimePoint start_time = std::max(next_transfer_times_[drive], Clock::now());
   next_transfer_times_[drive] = start_time + pace.GetServiceTime(byte_count);
   lock.unlock();
   std::this_thread::sleep_until(start_time);
+  if (is_repair) return;
   const TimePoint wait_limit = Clock::now() + kMaxIdleWait;
   for (TimePoint now = Clock::now(); now < wait_limit; now = Clock::now()) {
     const Duration delay = drives_[drive]->GetQueueDelay(now);
@@ -191,7 +195,7 @@ void DriveArray::RecordTransferTime(size_t byte_count, Duration transfer_time) {
 }
 
 absl::Status DriveArray::RunTransfers(
-    std::span<const DriveLocation> locations, size_t total_bytes,
+    std::span<const DriveLocation> locations, size_t total_bytes, TransferPriority priority,
     absl::FunctionRef<absl::Status(const Transfer&, std::span<char>)> execute) {
   if (locations.empty()) return absl::OkStatus();
   CHECK_EQ(total_bytes % (locations.size() * kDrivePageBytes), 0U);
@@ -206,7 +210,7 @@ absl::Status DriveArray::RunTransfers(
   for (const Transfer& transfer : PlanTransfers(locations, block_bytes)) {
     Drive& drive = *drives_[transfer.start.drive];
     const size_t byte_count = transfer.block_indices.size() * block_bytes;
-    WaitForBackgroundTurn(transfer.start.drive, byte_count);
+    WaitForBackgroundTurn(transfer.start.drive, byte_count, priority);
     completion_time = std::max(completion_time, drive.limiter().Reserve(Clock::now(), byte_count));
     const Duration service_time = profile().GetServiceTime(byte_count);
     drive.AddStatistics({.busy_time = service_time});

@@ -62,6 +62,10 @@ struct DriveStatistics {
   int64_t overdue_transfer_count = 0;
 };
 
+// Selects the share of each drive's time that blocking transfers occupy while queries read.
+// kRepair is for lists that queries already need.
+enum class TransferPriority { kBackground, kRepair };
+
 // Thread-safe.
 class DriveArray {
  public:
@@ -84,10 +88,10 @@ class DriveArray {
   // blocks that are adjacent on a drive share a transfer, so pass GetBatchBytes() at a time.
   // An error names the drive and increases its `error_count`, except RESOURCE_EXHAUSTED from a
   // full file system.
-  absl::Status WriteBlocks(std::span<const DriveLocation> locations, std::string_view blocks);
+  absl::Status WriteBlocks(std::span<const DriveLocation> locations, std::string_view blocks, TransferPriority priority = TransferPriority::kBackground);
 
   // The inverse of WriteBlocks.
-  absl::Status ReadBlocks(std::span<const DriveLocation> locations, std::span<char> blocks);
+  absl::Status ReadBlocks(std::span<const DriveLocation> locations, std::span<char> blocks, TransferPriority priority = TransferPriority::kBackground);
 
   // The preferred size of the next WriteBlocks or ReadBlocks. It grows with the drives' throughput.
   size_t GetBatchBytes() const;
@@ -112,11 +116,11 @@ class DriveArray {
   std::vector<Transfer> PlanTransfers(std::span<const DriveLocation> locations,
                                       size_t block_bytes) const;
   // Blocks until a background transfer of `byte_count` bytes may start on `drive`.
-  void WaitForBackgroundTurn(uint32_t drive, size_t byte_count);
+  void WaitForBackgroundTurn(uint32_t drive, size_t byte_count, TransferPriority priority);
   void RecordTransferTime(size_t byte_count, Duration transfer_time);
   // Calls `execute` for each planned transfer in its turn, with an aligned buffer of its size.
   absl::Status RunTransfers(
-      std::span<const DriveLocation> locations, size_t total_bytes,
+      std::span<const DriveLocation> locations, size_t total_bytes, TransferPriority priority,
       absl::FunctionRef<absl::Status(const Transfer&, std::span<char> buffer)> execute);
 
   const DriveArrayOptions options_;

@@ -10,6 +10,7 @@
 
 #include <gtest/gtest.h>
 
+#include "storage/drives/drive.h"
 #include "storage/drives/extent_allocator.h"
 #include "storage/testing/test_drives.h"
 #include "util/file_descriptor.h"
@@ -119,6 +120,19 @@ TEST(DriveArrayTest, RefusesABlockDeviceThatIsInUse) {
   ASSERT_GE(claim.get(), 0);
   EXPECT_THAT(DriveArray::Open({.paths = {path}}),
               IsError(absl::StatusCode::kFailedPrecondition, "mounted"));
+}
+
+TEST(DriveArrayTest, RepairIsNotLimitedToTheBackgroundShareOfASaturatedDrive) {
+  // 4,096 transfers, each of which would wait 25 ms with kBackground.
+  constexpr int kTransferCount = 4096;
+  TestDrives drives(1, kCapacity, kReferenceDriveProfile);
+  const TimePoint start = Clock::now();
+  drives.array().RecordQueryActivity(start + std::chrono::hours(1));
+  drives.array().GetDrive(0).AddQueuedTime(std::chrono::hours(1));
+  const std::vector<DriveLocation> locations(kTransferCount);
+  std::string blocks(kTransferCount * kPage, 0);
+  ASSERT_OK(drives.array().ReadBlocks(locations, blocks, TransferPriority::kRepair));
+  EXPECT_LT(Clock::now() - start, kTransferCount * std::chrono::milliseconds(25));
 }
 
 }  // namespace
