@@ -97,24 +97,24 @@ class FreeSpaceMap {
 
   absl::StatusOr<std::vector<DriveLocation>> Allocate(const ExtentShape& shape) {
     const std::lock_guard lock(mutex_);
-    ASSIGN_OR_RETURN(std::vector<DriveLocation> stripes, ListEmptiestDrivesLocked());
-    // The first stripes are the longest, so this evens out the drives.
-    stripes.resize(std::min<uint64_t>(stripes.size(), shape.GetUnitCount()));
-    for (size_t i = 0; i < stripes.size(); ++i) {
-      ASSIGN_OR_RETURN(stripes[i].offset,
-                       FindSpaceLocked(stripes[i].drive, shape.GetStripeBytes(i, stripes.size())));
+    // The first stripes are the longest, so this order evens out the drives.
+    ASSIGN_OR_RETURN(const std::vector<DriveLocation> drives, ListEmptiestDrivesLocked());
+    const uint64_t byte_count = shape.block_count * shape.block_bytes;
+    if (byte_count > GetFreeBytesLocked()) return CreateSpaceErrorLocked(byte_count);
+    // Shorter stripes fit where the free space is unequal or fragmented.
+    for (uint64_t limit = drives.size();; limit *= 2) {
+      const uint64_t stripe_count = std::min(limit, shape.GetUnitCount());
+      if (auto stripes = TakeStripesLocked(drives, shape, stripe_count)) return *std::move(stripes);
+      if (stripe_count == shape.GetUnitCount()) return CreateSpaceErrorLocked(byte_count);
     }
-    CHECK_OK(TakeLocked(stripes, shape));
-    return stripes;
   }
 
   absl::StatusOr<DriveLocation> AllocateStripe(uint64_t byte_count) {
     const std::lock_guard lock(mutex_);
     ASSIGN_OR_RETURN(const std::vector<DriveLocation> drives, ListEmptiestDrivesLocked());
-    DriveLocation stripe = drives.front();
-    ASSIGN_OR_RETURN(stripe.offset, FindSpaceLocked(stripe.drive, byte_count));
-    CHECK(drives_[stripe.drive].ranges.Take(stripe.offset, byte_count));
-    return stripe;
+    const auto stripes = TakeStripesLocked(drives, {.block_count = 1, .block_bytes = byte_count}, 1);
+    if (!stripes) return CreateSpaceErrorLocked(byte_count);
+    return stripes->front();
   }
 
   absl::Status Take(std::span<const DriveLocation> stripes, const ExtentShape& shape) {
@@ -139,11 +139,7 @@ class FreeSpaceMap {
 
   uint64_t GetFreeBytes() const {
     const std::lock_guard lock(mutex_);
-    uint64_t free_bytes = 0;
-    for (const DriveSpace& drive : drives_) {
-      if (drive.is_enabled) free_bytes += drive.ranges.free_bytes();
-    }
-    return free_bytes;
+    return GetFreeBytesLocked();
   }
 
   std::vector<DriveAllocation> GetAllocations() const {
@@ -173,12 +169,41 @@ class FreeSpaceMap {
     return locations;
   }
 
-  absl::StatusOr<uint64_t> FindSpaceLocked(uint32_t drive, uint64_t byte_count) const {
-    const FreeRanges& ranges = drives_[drive].ranges;
-    if (const std::optional<uint64_t> offset = ranges.FindSpace(byte_count)) return *offset;
+  uint64_t GetFreeBytesLocked() const {
+    uint64_t free_bytes = 0;
+    for (const DriveSpace& drive : drives_) {
+      if (drive.is_enabled) free_bytes += drive.ranges.free_bytes();
+    }
+    return free_bytes;
+  }
+
+  absl::Status CreateSpaceErrorLocked(uint64_t byte_count) const {
     return absl::ResourceExhaustedError(
-        absl::StrCat("not enough drive space: drive ", drive, " needs ", byte_count,
-                     " contiguous bytes and has ", ranges.free_bytes(), " bytes free"));
+        absl::StrCat("not enough drive space: ", byte_count, " bytes do not fit into the ",
+                     GetFreeBytesLocked(), " free bytes of the enabled drives"));
+  }
+
+  // Assigns the stripes to `drives` in rotation, skipping a drive without a large enough range.
+  // Takes either all stripes or none.
+  std::optional<std::vector<DriveLocation>> TakeStripesLocked(std::span<const DriveLocation> drives,
+      const ExtentShape& shape, size_t stripe_count) {
+    std::vector<DriveLocation> stripes(stripe_count);
+    size_t next_index = 0;
+    for (size_t i = 0; i < stripe_count; ++i) {
+      const uint64_t byte_count = shape.GetStripeBytes(i, stripe_count);
+      std::optional<uint64_t> offset;
+      for (size_t attempt = 0; !offset && attempt < drives.size(); ++attempt) {
+        stripes[i].drive = drives[next_index++ % drives.size()].drive;
+        offset = drives_[stripes[i].drive].ranges.FindSpace(byte_count);
+      }
+      if (!offset) {
+        FreeLocked(stripes, i, shape);
+        return std::nullopt;
+      }
+      stripes[i].offset = *offset;
+      CHECK(drives_[stripes[i].drive].ranges.Take(*offset, byte_count));
+    }
+    return stripes;
   }
 
   absl::Status TakeLocked(std::span<const DriveLocation> stripes, const ExtentShape& shape) {

@@ -27,8 +27,7 @@ class StripedExtent {
   uint64_t block_count() const { return block_count_; }
   uint64_t block_bytes() const { return block_bytes_; }
 
-  // The start of each stripe, which is one contiguous range. Only ExtentAllocator::Relocate puts
-  // two on one drive.
+  // The start of each stripe, which is one contiguous range. A drive may hold several.
   std::span<const DriveLocation> stripes() const { return stripes_; }
 
   // Requires block_index < block_count().
@@ -68,8 +67,8 @@ class ExtentAllocator {
   explicit ExtentAllocator(std::span<const uint64_t> capacities);
 
   // Stripes `block_count` blocks of `block_bytes` (a multiple of kDrivePageBytes) over all enabled
-  // drives; with fewer units than drives, over the emptiest. Each drive must have one contiguous
-  // range for its share, so allocate a partition at a time, not a shard. Returns
+  // drives; with fewer units than drives, over the emptiest. The share of a drive that lacks
+  // space goes to the others, in shorter stripes if necessary. Returns
   // RESOURCE_EXHAUSTED, with the bytes needed and free, and then allocates nothing.
   absl::StatusOr<StripedExtent> Allocate(uint64_t block_count, uint64_t block_bytes);
 

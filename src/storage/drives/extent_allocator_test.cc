@@ -116,5 +116,20 @@ TEST(ExtentAllocatorTest, RefusesInvalidReservations) {
   EXPECT_EQ(allocator.GetFreeBytes(), 300 * kPage);
 }
 
+TEST(ExtentAllocatorTest, FillsDrivesOfUnequalSizes) {
+  constexpr uint64_t kUnequalCapacities[] = {16 * kPage, 400 * kPage, 96 * kPage, 128 * kPage};
+  for (const uint64_t block_count : {16, 64, 320, 640}) {
+    ExtentAllocator allocator(kUnequalCapacities);
+    ExtentAllocator restarted_allocator(kUnequalCapacities);
+    std::vector<StripedExtent> extents;
+    while (allocator.GetFreeBytes() > 0) {
+      ASSERT_OK_AND_ASSIGN(const StripedExtent extent, allocator.Allocate(block_count, kPage));
+      ASSERT_OK_AND_ASSIGN(const StripedExtent reserved,
+                           restarted_allocator.Reserve(extent.stripes(), block_count, kPage));
+      extents.insert(extents.end(), {extent, reserved});
+    }
+  }
+}
+
 }  // namespace
 }  // namespace flashvec
