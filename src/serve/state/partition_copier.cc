@@ -1,5 +1,6 @@
 #include "serve/state/partition_copier.h"
 
+#include <set>
 #include <vector>
 
 #include <absl/strings/str_cat.h>
@@ -186,13 +187,31 @@ absl::Status PartitionCopier::CopyBatch(Batch& batch) const {
     begin = end;
   }
   RETURN_IF_ERROR(drives_.WriteBlocks(batch.locations, batch.buffer, priority_));
-  return VerifyBatch(batch);
+  std::string stored_lists(batch.buffer.size(), 0);
+  RETURN_IF_ERROR(drives_.ReadBlocks(batch.locations, stored_lists, priority_));
+  // A failed checksum alone could also be the fault of the object store.
+  const size_t list_bytes = version_.codec().list_bytes();
+  std::set<uint32_t> faulty_drives;
+  for (size_t i = 0; i < batch.ids.size(); ++i) {
+    const size_t offset = i * list_bytes;
+    if (stored_lists.compare(offset, list_bytes, batch.buffer, offset, list_bytes) != 0) {
+      faulty_drives.insert(batch.locations[i].drive);
+    }
+  }
+  for (const uint32_t drive : faulty_drives) drives_.RecordError(drive);
+  batch.buffer.swap(stored_lists);
+  return VerifyChecksums(batch);
 }
 
 absl::Status PartitionCopier::VerifyBatch(Batch& batch) const {
   const size_t list_bytes = version_.codec().list_bytes();
   batch.buffer.resize(batch.locations.size() * list_bytes);
   RETURN_IF_ERROR(drives_.ReadBlocks(batch.locations, batch.buffer, priority_));
+  return VerifyChecksums(batch);
+}
+
+absl::Status PartitionCopier::VerifyChecksums(const Batch& batch) const {
+  const size_t list_bytes = version_.codec().list_bytes();
   for (size_t i = 0; i < batch.ids.size(); ++i) {
     RETURN_IF_ERROR(VerifyList(version_.codec(), version_.list_set_id(), batch.ids[i],
                                std::span(batch.buffer).subspan(i * list_bytes, list_bytes)));

@@ -70,6 +70,7 @@ class PartitionCopier {
                             absl::FunctionRef<absl::Status(Batch&)> process) const;
   absl::Status CopyBatch(Batch& batch) const;
   absl::Status VerifyBatch(Batch& batch) const;
+  absl::Status VerifyChecksums(const Batch& batch) const;
 
   const VersionData& version_;
   ObjectStore& store_;

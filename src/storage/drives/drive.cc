@@ -81,6 +81,11 @@ absl::StatusOr<FileDescriptor> OpenExclusively(const std::filesystem::path& path
   return file;
 }
 
+bool IsBlockDevice(int descriptor) {
+  struct stat file_status{};
+  return ::fstat(descriptor, &file_status) == 0 && S_ISBLK(file_status.st_mode);
+}
+
 void AddToTotals(const DriveStatistics& increase, DriveStatistics& totals) {
   totals.read_count += increase.read_count;
   totals.bytes_read += increase.bytes_read;
@@ -130,7 +135,9 @@ absl::Status Drive::Write(uint64_t offset, std::span<const char> buffer) {
       return ::pwrite(descriptor(), buffer.data(), buffer.size(), static_cast<off_t>(offset));
     });
     if (result <= 0) {
-      const int error_number = result < 0 ? static_cast<int>(-result) : EIO;
+      int error_number = result < 0 ? static_cast<int>(-result) : EIO;
+      // Linux sets the capacity of a dead or removed device to 0.
+      if (error_number == ENOSPC && IsBlockDevice(descriptor())) error_number = ENXIO;
       // A full file system under a sparse file is not a fault of the drive.
       if (error_number != ENOSPC && error_number != EDQUOT) AddStatistics({.error_count = 1});
       return absl::ErrnoToStatus(error_number, absl::StrCat("drive ", path_.string(),

@@ -109,6 +109,8 @@ absl::Status DriveArray::ReadBlocks(std::span<const DriveLocation> locations,
       });
 }
 
+void DriveArray::RecordError(uint32_t drive) { drives_[drive]->AddStatistics({.error_count = 1}); }
+
 void DriveArray::SetExtraLatency(uint32_t drive, Duration latency) {
   drives_.at(drive)->limiter().SetExtraLatency(latency);
 }

@@ -93,6 +93,9 @@ class DriveArray {
   // The inverse of WriteBlocks.
   absl::Status ReadBlocks(std::span<const DriveLocation> locations, std::span<char> blocks, TransferPriority priority = TransferPriority::kBackground);
 
+  // Increases the `error_count` of a drive that has returned other bytes than were just written.
+  void RecordError(uint32_t drive);
+
   // The preferred size of the next WriteBlocks or ReadBlocks. It grows with the drives' throughput.
   size_t GetBatchBytes() const;
 
