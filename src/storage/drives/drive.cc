@@ -113,27 +113,25 @@ absl::StatusOr<std::unique_ptr<Drive>> Drive::Open(const std::filesystem::path& 
 Drive::Drive(std::filesystem::path path, FileDescriptor file, uint64_t capacity_bytes,
              const DriveArrayOptions& options)
     : path_(std::move(path)),
-      file_(std::move(file)),
+      file_(std::make_shared<FileDescriptor>(std::move(file))),
       capacity_bytes_(capacity_bytes),
       limiter_(options.profile) {}
 
-int64_t Drive::RunBlockingTransfer(absl::FunctionRef<int64_t()> system_call) {
-  std::unique_lock lock(mutex_);
-  const auto start_time = blocking_transfer_start_times_.insert(Clock::now());
-  lock.unlock();
-  int64_t result = system_call();
-  if (result < 0) result = -errno;
-  lock.lock();
-  blocking_transfer_start_times_.erase(start_time);
-  return result;
+absl::StatusOr<TransferThread::Result> Drive::RunBlockingTransfer(std::function<int64_t()> system_call) {
+  if (const auto result = transfer_thread_.RunCall(std::move(system_call))) return *result;
+  return absl::UnavailableError(
+      absl::StrCat("drive ", path_.string(), ": a read or write does not complete"));
 }
 
-absl::Status Drive::Write(uint64_t offset, std::span<const char> buffer) {
+absl::StatusOr<Duration> Drive::Write(uint64_t offset, const std::shared_ptr<char>& buffer, size_t byte_count) {
+  Duration duration{0};
   // After a short write, the next one reports the cause.
-  while (!buffer.empty()) {
-    const int64_t result = RunBlockingTransfer([&] {
-      return ::pwrite(descriptor(), buffer.data(), buffer.size(), static_cast<off_t>(offset));
-    });
+  for (size_t written_bytes = 0; written_bytes < byte_count;) {
+    const auto write_remainder = [=, file = file_] {
+      return ::pwrite(file->get(), buffer.get() + written_bytes, byte_count - written_bytes, static_cast<off_t>(offset));
+    };
+    ASSIGN_OR_RETURN(const TransferThread::Result transfer, RunBlockingTransfer(write_remainder));
+    const int64_t result = transfer.value;
     if (result <= 0) {
       int error_number = result < 0 ? static_cast<int>(-result) : EIO;
       // Linux sets the capacity of a dead or removed device to 0.
@@ -144,20 +142,23 @@ absl::Status Drive::Write(uint64_t offset, std::span<const char> buffer) {
                                                             ": cannot write at offset ", offset));
     }
     AddStatistics({.bytes_written = static_cast<uint64_t>(result)});
-    buffer = buffer.subspan(result);
+    written_bytes += result;
     offset += result;
+    duration += transfer.duration;
   }
-  return absl::OkStatus();
+  return duration;
 }
 
-absl::Status Drive::Read(uint64_t offset, std::span<char> buffer) {
-  const int64_t result = RunBlockingTransfer([&] {
-    return ::pread(descriptor(), buffer.data(), buffer.size(), static_cast<off_t>(offset));
-  });
-  const bool is_complete = std::cmp_equal(result, buffer.size());
-  AddStatistics({.background_bytes_read = static_cast<uint64_t>(std::max<ssize_t>(result, 0)),
+absl::StatusOr<Duration> Drive::Read(uint64_t offset, const std::shared_ptr<char>& buffer, size_t byte_count) {
+  const auto read_buffer = [=, file = file_] {
+    return ::pread(file->get(), buffer.get(), byte_count, static_cast<off_t>(offset));
+  };
+  ASSIGN_OR_RETURN(const TransferThread::Result transfer, RunBlockingTransfer(read_buffer));
+  const bool is_complete = std::cmp_equal(transfer.value, byte_count);
+  AddStatistics({.background_bytes_read = static_cast<uint64_t>(std::max<ssize_t>(transfer.value, 0)),
                  .error_count = is_complete ? 0U : 1U});
-  return is_complete ? absl::OkStatus() : CreateReadError(offset, buffer.size(), result);
+  if (!is_complete) return CreateReadError(offset, byte_count, transfer.value);
+  return transfer.duration;
 }
 
 absl::Status Drive::CreateReadError(uint64_t offset, size_t byte_count, int64_t result) const {
@@ -190,10 +191,7 @@ DriveStatistics Drive::GetStatistics() const {
     const std::lock_guard lock(part.mutex);
     AddToTotals(part.totals, statistics);
   }
-  const std::lock_guard lock(mutex_);
-  statistics.overdue_transfer_count +=
-      std::distance(blocking_transfer_start_times_.begin(),
-                    blocking_transfer_start_times_.upper_bound(Clock::now() - kTransferTimeout));
+  statistics.overdue_transfer_count += transfer_thread_.HasOverdueCall() ? 1 : 0;
   return statistics;
 }
 

@@ -7,13 +7,12 @@
 #include <filesystem>
 #include <memory>
 #include <mutex>
-#include <set>
-#include <span>
 
 #include <absl/status/statusor.h>
 
 #include "storage/drives/drive_array.h"
 #include "storage/drives/drive_limiter.h"
+#include "storage/drives/transfer_thread.h"
 #include "util/file_descriptor.h"
 #include "util/prefetch.h"
 
@@ -30,7 +29,7 @@ class Drive {
   static absl::StatusOr<std::unique_ptr<Drive>> Open(const std::filesystem::path& path,
                                                      const DriveArrayOptions& options);
 
-  int descriptor() const { return file_.get(); }
+  int descriptor() const { return file_->get(); }
   uint64_t capacity_bytes() const { return capacity_bytes_; }
   DriveLimiter& limiter() { return limiter_; }
 
@@ -44,9 +43,10 @@ class Drive {
     return limiter_.GetBacklog(now) + Duration(queued_ticks_.load());
   }
 
-  // Blocking transfers that bypass the limiter. `buffer` is page-aligned.
-  absl::Status Write(uint64_t offset, std::span<const char> buffer);
-  absl::Status Read(uint64_t offset, std::span<char> buffer);
+  // Blocking transfers that bypass the limiter. `buffer` is page-aligned. They return the time in
+  // the kernel, or UNAVAILABLE if the drive hangs, after which `buffer` must not be reused.
+  absl::StatusOr<Duration> Write(uint64_t offset, const std::shared_ptr<char>& buffer, size_t byte_count);
+  absl::StatusOr<Duration> Read(uint64_t offset, const std::shared_ptr<char>& buffer, size_t byte_count);
 
   // Describes a read whose `result`, a byte count or a negated errno, is not `byte_count`.
   absl::Status CreateReadError(uint64_t offset, size_t byte_count, int64_t result) const;
@@ -67,11 +67,10 @@ class Drive {
   Drive(std::filesystem::path path, FileDescriptor file, uint64_t capacity_bytes,
         const DriveArrayOptions& options);
 
-  // Runs `system_call`, and returns its byte count or its negated errno.
-  int64_t RunBlockingTransfer(absl::FunctionRef<int64_t()> system_call);
+  absl::StatusOr<TransferThread::Result> RunBlockingTransfer(std::function<int64_t()> system_call);
 
   const std::filesystem::path path_;
-  const FileDescriptor file_;
+  const std::shared_ptr<const FileDescriptor> file_;
   const uint64_t capacity_bytes_;
   DriveLimiter limiter_;
   std::atomic<Duration::rep> queued_ticks_ = 0;
@@ -79,8 +78,7 @@ class Drive {
   std::array<CpuStatistics, 128> cpu_statistics_;
   std::atomic<TimePoint> last_busy_time_{};
 
-  mutable std::mutex mutex_;
-  std::multiset<TimePoint> blocking_transfer_start_times_;
+  TransferThread transfer_thread_{kTransferTimeout};
 };
 
 }  // namespace flashvec

@@ -85,27 +85,27 @@ std::vector<DriveStatistics> DriveArray::GetStatistics() const {
 absl::Status DriveArray::WriteBlocks(std::span<const DriveLocation> locations,
                                      std::string_view blocks, TransferPriority priority) {
   return RunTransfers(
-      locations, blocks.size(), priority, [&](const Transfer& transfer, std::span<char> buffer) {
+      locations, blocks.size(), priority, [&](const Transfer& transfer, const std::shared_ptr<char>& buffer) {
         const size_t block_bytes = blocks.size() / locations.size();
         for (size_t i = 0; i < transfer.block_indices.size(); ++i) {
-          std::memcpy(&buffer[i * block_bytes], &blocks[transfer.block_indices[i] * block_bytes],
+          std::memcpy(buffer.get() + i * block_bytes, &blocks[transfer.block_indices[i] * block_bytes],
                       block_bytes);
         }
-        return drives_[transfer.start.drive]->Write(transfer.start.offset, buffer);
+        return drives_[transfer.start.drive]->Write(transfer.start.offset, buffer, transfer.block_indices.size() * block_bytes);
       });
 }
 
 absl::Status DriveArray::ReadBlocks(std::span<const DriveLocation> locations,
                                     std::span<char> blocks, TransferPriority priority) {
   return RunTransfers(
-      locations, blocks.size(), priority, [&](const Transfer& transfer, std::span<char> buffer) {
-        RETURN_IF_ERROR(drives_[transfer.start.drive]->Read(transfer.start.offset, buffer));
+      locations, blocks.size(), priority, [&](const Transfer& transfer, const std::shared_ptr<char>& buffer) -> absl::StatusOr<Duration> {
         const size_t block_bytes = blocks.size() / locations.size();
+        ASSIGN_OR_RETURN(const Duration duration, drives_[transfer.start.drive]->Read(transfer.start.offset, buffer, transfer.block_indices.size() * block_bytes));
         for (size_t i = 0; i < transfer.block_indices.size(); ++i) {
-          std::memcpy(&blocks[transfer.block_indices[i] * block_bytes], &buffer[i * block_bytes],
+          std::memcpy(&blocks[transfer.block_indices[i] * block_bytes], buffer.get() + i * block_bytes,
                       block_bytes);
         }
-        return absl::OkStatus();
+        return duration;
       });
 }
 
@@ -198,11 +198,11 @@ void DriveArray::RecordTransferTime(size_t byte_count, Duration transfer_time) {
 
 absl::Status DriveArray::RunTransfers(
     std::span<const DriveLocation> locations, size_t total_bytes, TransferPriority priority,
-    absl::FunctionRef<absl::Status(const Transfer&, std::span<char>)> execute) {
+    absl::FunctionRef<absl::StatusOr<Duration>(const Transfer&, const std::shared_ptr<char>&)> execute) {
   if (locations.empty()) return absl::OkStatus();
   CHECK_EQ(total_bytes % (locations.size() * kDrivePageBytes), 0U);
   const size_t block_bytes = total_bytes / locations.size();
-  const std::unique_ptr<char, decltype(&std::free)> buffer(
+  const std::shared_ptr<char> buffer(
       static_cast<char*>(std::aligned_alloc(
           kDrivePageBytes, std::clamp(kMaxTransferBytes, block_bytes, total_bytes))),
       &std::free);
@@ -216,10 +216,9 @@ absl::Status DriveArray::RunTransfers(
     completion_time = std::max(completion_time, drive.limiter().Reserve(Clock::now(), byte_count));
     const Duration service_time = profile().GetServiceTime(byte_count);
     drive.AddStatistics({.busy_time = service_time});
-    const TimePoint start_time = Clock::now();
-    RETURN_IF_ERROR(execute(transfer, {buffer.get(), byte_count}));
+    ASSIGN_OR_RETURN(const Duration duration, execute(transfer, buffer));
     RecordTransferTime(byte_count,
-                       service_time > Duration::zero() ? service_time : Clock::now() - start_time);
+                       service_time > Duration::zero() ? service_time : duration);
   }
   std::this_thread::sleep_until(completion_time);
   return absl::OkStatus();

@@ -87,7 +87,7 @@ class DriveArray {
   // kDrivePageBytes), to locations[i]. `blocks` needs no alignment. The drives work in parallel and
   // blocks that are adjacent on a drive share a transfer, so pass GetBatchBytes() at a time.
   // An error names the drive and increases its `error_count`, except RESOURCE_EXHAUSTED from a
-  // full file system.
+  // full file system and UNAVAILABLE from a hung drive.
   absl::Status WriteBlocks(std::span<const DriveLocation> locations, std::string_view blocks, TransferPriority priority = TransferPriority::kBackground);
 
   // The inverse of WriteBlocks.
@@ -122,9 +122,10 @@ class DriveArray {
   void WaitForBackgroundTurn(uint32_t drive, size_t byte_count, TransferPriority priority);
   void RecordTransferTime(size_t byte_count, Duration transfer_time);
   // Calls `execute` for each planned transfer in its turn, with an aligned buffer of its size.
+  // `execute` returns the transfer's time in the kernel.
   absl::Status RunTransfers(
       std::span<const DriveLocation> locations, size_t total_bytes, TransferPriority priority,
-      absl::FunctionRef<absl::Status(const Transfer&, std::span<char> buffer)> execute);
+      absl::FunctionRef<absl::StatusOr<Duration>(const Transfer&, const std::shared_ptr<char>& buffer)> execute);
 
   const DriveArrayOptions options_;
   const std::vector<std::unique_ptr<Drive>> drives_;

@@ -2,19 +2,25 @@
 
 #include <fcntl.h>
 #include <linux/loop.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <atomic>
+#include <csignal>
 #include <filesystem>
 #include <string>
+#include <thread>
 
 #include <gtest/gtest.h>
 
 #include "storage/drives/drive.h"
 #include "storage/drives/extent_allocator.h"
+#include "storage/testing/loop_device.h"
 #include "storage/testing/test_drives.h"
 #include "util/file_descriptor.h"
 #include "util/testing/status_assertions.h"
+#include "util/testing/wait_until.h"
 
 namespace flashvec {
 namespace {
@@ -106,15 +112,9 @@ TEST(DriveArrayTest, BatchSizeFollowsTheThroughputOfTheDrives) {
 // A mount claims its device in the same way as O_EXCL.
 TEST(DriveArrayTest, RefusesABlockDeviceThatIsInUse) {
   const TestDrives files(1, kCapacity);
-  const FileDescriptor backing_file(::open(files.options().paths[0].c_str(), O_RDWR | O_CLOEXEC));
-  const FileDescriptor control(::open("/dev/loop-control", O_RDWR | O_CLOEXEC));
-  const std::string path = "/dev/loop" + std::to_string(::ioctl(control.get(), LOOP_CTL_GET_FREE));
-  const FileDescriptor device(::open(path.c_str(), O_RDWR | O_CLOEXEC));
-  const loop_config config{.fd = static_cast<uint32_t>(backing_file.get()),
-                           .info = {.lo_flags = LO_FLAGS_AUTOCLEAR}};
-  if (::ioctl(device.get(), LOOP_CONFIGURE, &config) != 0) {
-    GTEST_SKIP() << "this process cannot create a loop device";
-  }
+  const auto device = LoopDevice::AttachFile(files.options().paths[0]);
+  if (!device) GTEST_SKIP() << "this process cannot create a loop device";
+  const std::filesystem::path& path = device->path;
   EXPECT_OK(DriveArray::Open({.paths = {path}}).status());
   const FileDescriptor claim(::open(path.c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));
   ASSERT_GE(claim.get(), 0);
@@ -133,6 +133,41 @@ TEST(DriveArrayTest, RepairIsNotLimitedToTheBackgroundShareOfASaturatedDrive) {
   std::string blocks(kTransferCount * kPage, 0);
   ASSERT_OK(drives.array().ReadBlocks(locations, blocks, TransferPriority::kRepair));
   EXPECT_LT(Clock::now() - start, kTransferCount * std::chrono::milliseconds(25));
+}
+
+TEST(DriveArrayTest, WriteToADeviceThatLostItsCapacityIsADriveError) {
+  const TestDrives files(1, kCapacity);
+  const auto device = LoopDevice::AttachFile(files.options().paths[0]);
+  if (!device) GTEST_SKIP() << "this process cannot create a loop device";
+  ASSERT_OK_AND_ASSIGN(const auto drives, DriveArray::Open({.paths = {device->path}}));
+  std::filesystem::resize_file(files.options().paths[0], 0);
+  ASSERT_EQ(::ioctl(device->descriptor.get(), LOOP_SET_CAPACITY), 0);
+  const DriveLocation location;
+  const absl::Status status = drives->WriteBlocks({&location, 1}, std::string(kPage, 'x'));
+  EXPECT_FALSE(status.ok() || absl::IsResourceExhausted(status)) << status;
+  EXPECT_EQ(drives->GetStatistics()[0].error_count, 1U);
+}
+
+// A signal handler suspends the caller at the return from a system call, as a preemption does.
+TEST(DriveArrayTest, SuspendedCallerDoesNotMakeItsTransferOverdue) {
+  static std::atomic<bool> is_suspended;
+  TestDrives drives(1, kCapacity);
+  const auto previous_handler = std::signal(SIGUSR1, [](int) {
+    for (is_suspended = true; is_suspended;) ::poll(nullptr, 0, 1);
+  });
+  std::jthread caller([&](const std::stop_token& stop_token) {
+    const std::vector<DriveLocation> locations(64);
+    std::string blocks(locations.size() * kPage, 0);
+    while (!stop_token.stop_requested()) drives.array().ReadBlocks(locations, blocks).IgnoreError();
+  });
+  const auto get_statistics = [&] { return drives.array().GetStatistics()[0]; };
+  EXPECT_TRUE(WaitUntil([&] { return get_statistics().background_bytes_read > 0; }));
+  ::pthread_kill(caller.native_handle(), SIGUSR1);
+  EXPECT_TRUE(WaitUntil([] { return is_suspended.load(); }));
+  std::this_thread::sleep_for(kTransferTimeout);
+  EXPECT_TRUE(WaitUntil([&] { return get_statistics().overdue_transfer_count == 0; }));
+  is_suspended = false;
+  std::signal(SIGUSR1, previous_handler);
 }
 
 }  // namespace
