@@ -34,6 +34,8 @@ class AioQueue : public IoQueue {
     }
   }
 
+  bool BlocksOnFullDevice() const override { return true; }
+
  private:
   void SubmitRequests(std::vector<IoCompletion>& completions) {
     for (size_t i = 0; i < requests_.size(); ++i) pointers_[i] = &requests_[i];

@@ -4,11 +4,14 @@
 #include <linux/magic.h>
 #include <sched.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
+#include <fstream>
+#include <limits>
 #include <system_error>
 #include <utility>
 
@@ -86,6 +89,30 @@ bool IsBlockDevice(int descriptor) {
   return ::fstat(descriptor, &file_status) == 0 && S_ISBLK(file_status.st_mode);
 }
 
+// Returns the smallest nr_requests of the device at `sysfs_path`, which may be a partition, and of
+// the devices that it is stacked on.
+size_t ReadRequestLimit(const std::filesystem::path& sysfs_path) {
+  size_t limit = std::numeric_limits<size_t>::max();
+  for (const char* name : {"queue/nr_requests", "../queue/nr_requests"}) {
+    size_t request_count = 0;
+    std::ifstream(sysfs_path / name) >> request_count;
+    if (request_count > 0) limit = request_count;
+  }
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator(sysfs_path / "slaves", ignored)) {
+    limit = std::min(limit, ReadRequestLimit(entry.path()));
+  }
+  return limit;
+}
+
+// Unlimited for a file system without a block device, such as tmpfs.
+size_t ReadDeviceQueueDepth(int descriptor) {
+  struct stat file_status{};
+  ::fstat(descriptor, &file_status);
+  const dev_t device = S_ISBLK(file_status.st_mode) ? file_status.st_rdev : file_status.st_dev;
+  return ReadRequestLimit(absl::StrCat("/sys/dev/block/", major(device), ":", minor(device)));
+}
+
 void AddToTotals(const DriveStatistics& increase, DriveStatistics& totals) {
   totals.read_count += increase.read_count;
   totals.bytes_read += increase.bytes_read;
@@ -115,6 +142,7 @@ Drive::Drive(std::filesystem::path path, FileDescriptor file, uint64_t capacity_
     : path_(std::move(path)),
       file_(std::make_shared<FileDescriptor>(std::move(file))),
       capacity_bytes_(capacity_bytes),
+      device_queue_depth_(ReadDeviceQueueDepth(descriptor())),
       limiter_(options.profile) {}
 
 absl::StatusOr<TransferThread::Result> Drive::RunBlockingTransfer(std::function<int64_t()> system_call) {

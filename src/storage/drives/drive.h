@@ -33,6 +33,15 @@ class Drive {
   uint64_t capacity_bytes() const { return capacity_bytes_; }
   DriveLimiter& limiter() { return limiter_; }
 
+  // Counts the readers whose IoQueue blocks on a full device.
+  void AddBlockingReaders(int change) { blocking_reader_count_ += change; }
+
+  // The reads that each of them may have in flight. Half of the device's queue remains for reads
+  // that the kernel splits, and for blocking transfers.
+  size_t GetBlockingReaderQueueDepth() const {
+    return std::max<size_t>(device_queue_depth_ / 2 / blocking_reader_count_.load(), 1);
+  }
+
   // Tracks the service time of the reads that wait in the queues of all serving threads.
   void AddQueuedTime(Duration change) {
     if (change != Duration::zero()) queued_ticks_ += change.count();
@@ -72,6 +81,8 @@ class Drive {
   const std::filesystem::path path_;
   const std::shared_ptr<const FileDescriptor> file_;
   const uint64_t capacity_bytes_;
+  const size_t device_queue_depth_;
+  std::atomic<int> blocking_reader_count_ = 0;
   DriveLimiter limiter_;
   std::atomic<Duration::rep> queued_ticks_ = 0;
 

@@ -31,6 +31,9 @@ class IoQueue {
 
   // Submits the added reads and appends the finished ones to `completions`, without waiting.
   virtual void Poll(std::vector<IoCompletion>& completions) = 0;
+
+  // Whether Poll does wait while a device's request queue is full.
+  virtual bool BlocksOnFullDevice() const { return false; }
 };
 
 // `descriptors` has one file per drive; they and `buffer_memory` must outlive the queue. The first

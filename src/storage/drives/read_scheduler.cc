@@ -47,7 +47,25 @@ ReadScheduler::ReadScheduler(DriveArray& drives, const DriveReaderOptions& optio
       io_queue_(std::move(io_queue)),
       max_issued_bytes_(buffers_->memory().size() / drives.drive_count()),
       max_in_flight_count_(std::max<size_t>(options.queue_depth / drives.drive_count(), 1)),
-      queues_(drives.drive_count()) {}
+      blocks_on_full_device_(io_queue_->BlocksOnFullDevice()),
+      queues_(drives.drive_count()) {
+  AddBlockingReaders(1);
+}
+
+ReadScheduler::~ReadScheduler() { AddBlockingReaders(-1); }
+
+void ReadScheduler::AddBlockingReaders(int change) {
+  if (!blocks_on_full_device_) return;
+  for (uint32_t drive = 0; drive < queues_.size(); ++drive) {
+    drives_.GetDrive(drive).AddBlockingReaders(change);
+  }
+}
+
+bool ReadScheduler::IsQueueFull(uint32_t drive) const {
+  const size_t read_count = queues_[drive].in_flight_count;
+  return read_count == max_in_flight_count_ || in_flight_count_ == options_.queue_depth ||
+         (blocks_on_full_device_ && read_count >= drives_.GetDrive(drive).GetBlockingReaderQueueDepth());
+}
 
 absl::StatusOr<ReadScheduler::BatchId> ReadScheduler::Submit(ReadBatch request, TimePoint now) {
   const std::span<const DriveLocation> locations = std::exchange(request.locations, {});
@@ -261,9 +279,7 @@ ReadScheduler::IssueLimit ReadScheduler::IssueTransfer(const std::shared_ptr<Bat
   DriveQueue& queue = queues_[drive];
   DriveLimiter& limiter = drives_.GetDrive(drive).limiter();
   if (limiter.GetBacklog(now) >= kMaxDriveBacklog) return IssueLimit::kDriveBacklog;
-  if (queue.in_flight_count == max_in_flight_count_ || in_flight_count_ == options_.queue_depth) {
-    return IssueLimit::kQueueDepth;
-  }
+  if (IsQueueFull(drive)) return IssueLimit::kQueueDepth;
   const std::span<Block> blocks = batch->GetNextRun(drive);
   const size_t byte_count = blocks.size() * batch->request.read_bytes;
   const bool exceeds_share = queue.issued_bytes + byte_count > max_issued_bytes_;

@@ -35,6 +35,7 @@ class ReadScheduler {
   // `io_queue` reads into the memory of `buffers`.
   ReadScheduler(DriveArray& drives, const DriveReaderOptions& options,
                 std::unique_ptr<ReadBufferPool> buffers, std::unique_ptr<IoQueue> io_queue);
+  ~ReadScheduler();
 
   absl::StatusOr<BatchId> Submit(ReadBatch request, TimePoint now);
   void Cancel(BatchId id);
@@ -130,6 +131,8 @@ class ReadScheduler {
   // there is none.
   bool PromoteFollower(const Block& block);
 
+  void AddBlockingReaders(int change);
+  bool IsQueueFull(uint32_t drive) const;
   void PollKernel();
   IssueLimit IssueTransfers(TimePoint now);
   // Issues the next run of `batch` on `drive`, or returns what prevents that.
@@ -157,6 +160,7 @@ class ReadScheduler {
   // the others.
   const size_t max_issued_bytes_;
   const size_t max_in_flight_count_;
+  const bool blocks_on_full_device_;
 
   std::vector<DriveQueue> queues_;
   // The unfinished batches, in the order of their deadlines.
