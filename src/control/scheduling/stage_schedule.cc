@@ -23,8 +23,6 @@ constexpr Duration kMaxRetryDelay = std::chrono::seconds(30);
 constexpr uint32_t kMaxPermanentFailures = 2;
 // Preemption alone is unlikely to hit one task this often; a task that crashes its worker does.
 constexpr uint32_t kMaxLosses = 25;
-// S3 scales a prefix within minutes. A store that lets no task finish for this long is down.
-constexpr std::chrono::minutes kThrottlingTimeout(60);
 
 constexpr size_t kMaxAttemptsPerTask = 3;
 // An overloaded store makes every attempt slow, and unlimited backups would add to its load.
@@ -101,10 +99,14 @@ std::optional<pb::Assignment> StageSchedule::StartAttempt(const Candidate& worke
   return assignment;
 }
 
+bool StageSchedule::AllowsRetry(const Candidate& worker, size_t task_index) const {
+  return worker.allows_retry({GetThreadCount(task_index), tasks_[task_index].permanent_failure_sessions});
+}
+
 std::optional<size_t> StageSchedule::TakePendingTask(const Candidate& worker) {
   const auto position = std::ranges::find_if(pending_tasks_, [&](size_t task_index) {
     return GetThreadCount(task_index) <= worker.idle_thread_count &&
-           (worker.allow_failed_task || tasks_[task_index].failure_count == 0);
+           (tasks_[task_index].failure_count == 0 || AllowsRetry(worker, task_index));
   });
   if (position == pending_tasks_.end()) return std::nullopt;
   const size_t task_index = *position;
@@ -115,6 +117,8 @@ std::optional<size_t> StageSchedule::TakePendingTask(const Candidate& worker) {
 std::optional<size_t> StageSchedule::TakeStragglerTask(const Candidate& worker) {
   const auto position = std::ranges::find_if(straggler_tasks_, [&](size_t task_index) {
     if (GetThreadCount(task_index) > worker.idle_thread_count) return false;
+    const std::vector<uint64_t>& failed_sessions = tasks_[task_index].permanent_failure_sessions;
+    if (std::ranges::count(failed_sessions, worker.session_id) != 0) return false;
     return std::ranges::none_of(tasks_[task_index].attempt_ids, [&](uint64_t attempt_id) {
       return attempts_.at(attempt_id).session_id == worker.session_id;
     });
@@ -135,6 +139,7 @@ StageSchedule::Outcome StageSchedule::EndAttempt(const pb::AttemptReport& report
   Attempt& attempt = attempts_.at(report.attempt_id());
   attempt.cpu_seconds = report.cpu_seconds();
   const size_t task_index = attempt.task_index;
+  const uint64_t session_id = attempt.session_id;
   const absl::Status status = GetAttemptStatus(report, tasks_[task_index].task, attempt.prefix);
   if (status.ok()) {
     winning_durations_.push_back(now - attempt.start_time);
@@ -142,7 +147,7 @@ StageSchedule::Outcome StageSchedule::EndAttempt(const pb::AttemptReport& report
     winning_cpu_seconds_ += attempt.cpu_seconds;
   }
   RemoveAttempt(report.attempt_id(), /*has_won=*/status.ok(), now);
-  if (!status.ok()) return HandleError(task_index, status, now);
+  if (!status.ok()) return HandleError(task_index, session_id, status, now);
   throttling_start_time_.reset();
   update_.results.push_back(report.result());
   FinishTask(task_index, now);
@@ -168,7 +173,7 @@ void StageSchedule::FinishTask(size_t task_index, TimePoint now) {
   --unfinished_task_count_;
 }
 
-StageSchedule::Outcome StageSchedule::HandleError(size_t task_index, const absl::Status& error,
+StageSchedule::Outcome StageSchedule::HandleError(size_t task_index, uint64_t session_id, const absl::Status& error,
                                                   TimePoint now) {
   if (absl::IsCancelled(error)) {
     HandleLoss(task_index);
@@ -190,7 +195,8 @@ StageSchedule::Outcome StageSchedule::HandleError(size_t task_index, const absl:
   TaskState& state = tasks_[task_index];
   ++state.failure_count;
   const bool is_permanent = action == BuildErrorAction::kFail;
-  if (is_permanent && ++state.permanent_failure_count >= kMaxPermanentFailures) {
+  if (is_permanent) state.permanent_failure_sessions.push_back(session_id);
+  if (state.permanent_failure_sessions.size() >= kMaxPermanentFailures) {
     failure_.Update(error);
   } else if (state.failure_count >= options_.max_task_failures) {
     failure_.Update(AddContext(

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <limits>
 #include <optional>
 #include <set>
@@ -15,6 +16,7 @@
 #include <absl/status/status.h>
 
 #include "control/scheduling/build_options.h"
+#include "control/scheduling/retry_policy.h"
 #include "flashvec/internal/worker_service.pb.h"
 #include "flashvec/v1/build_service.pb.h"
 #include "util/clock.h"
@@ -23,6 +25,8 @@ namespace flashvec {
 
 inline constexpr int kHeartbeatsPerLease = 10;
 inline constexpr uint32_t kNoAssignableTask = std::numeric_limits<uint32_t>::max();
+// S3 scales a prefix within minutes. A store that allows no progress for this long is down.
+inline constexpr std::chrono::minutes kThrottlingTimeout(60);
 
 // What has happened since the previous StageSchedule::TakeUpdate.
 struct StageUpdate {
@@ -57,7 +61,7 @@ class StageSchedule {
     uint64_t session_id = 0;
     uint32_t idle_thread_count = 1;
     // Whether it may get a task that has failed before.
-    bool allow_failed_task = true;
+    std::function<bool(const FailedTask&)> allows_retry = [](const FailedTask&) { return true; };
   };
 
   enum class Outcome { kSucceeded, kFailed, kNotWorkerFault };
@@ -94,17 +98,18 @@ class StageSchedule {
     pb::Task task;
     std::vector<uint64_t> attempt_ids;
     uint32_t failure_count = 0;
-    uint32_t permanent_failure_count = 0;
+    std::vector<uint64_t> permanent_failure_sessions;
     uint32_t loss_count = 0;
     uint32_t throttled_count = 0;
   };
 
   uint32_t GetThreadCount(size_t task_index) const;
+  bool AllowsRetry(const Candidate& worker, size_t task_index) const;
   std::optional<size_t> TakePendingTask(const Candidate& worker);
   std::optional<size_t> TakeStragglerTask(const Candidate& worker);
   void RemoveAttempt(uint64_t attempt_id, bool has_won, TimePoint now);
   void FinishTask(size_t task_index, TimePoint now);
-  Outcome HandleError(size_t task_index, const absl::Status& error, TimePoint now);
+  Outcome HandleError(size_t task_index, uint64_t session_id, const absl::Status& error, TimePoint now);
   void HandleThrottling(size_t task_index, const absl::Status& error, TimePoint now);
   void HandleLoss(size_t task_index);
   void FindStragglers(TimePoint now);

@@ -64,6 +64,7 @@ absl::Status TaskDispatcher::RunStage(StageSchedule schedule, const std::stop_to
 uint64_t TaskDispatcher::StartPoll(const pb::WorkerIdentity& worker, PollCallback callback) {
   const std::lock_guard lock(mutex_);
   workers_.RecordContact(worker, UpdateTime());
+  workers_.RecordPoll(worker.session_id());
   const uint64_t poll_id = next_poll_id_++;
   polls_[poll_id] = {.session_id = worker.session_id(),
                      .end_time = now_ + std::min(options_.task_lease / 3, kMaxPollDuration),
@@ -92,6 +93,8 @@ pb::HeartbeatResponse TaskDispatcher::HandleHeartbeat(const pb::HeartbeatRequest
       response.add_revoked_attempt_ids(attempt.attempt_id());
     }
   }
+  const auto& revoked_ids = response.revoked_attempt_ids();
+  workers_.RecordRevokedAttempts(request.worker().session_id(), {revoked_ids.begin(), revoked_ids.end()});
   return response;
 }
 
@@ -164,6 +167,7 @@ void TaskDispatcher::AssignTasks() {
   }
 
   auto idle_thread_counts = CountIdleThreads();
+  std::optional<RetryPolicy> retry_policy;
   while (true) {
     std::erase_if(idle_workers, [&, min_count = GetMinThreadCount()](const IdleWorker& worker) {
       return idle_thread_counts[worker.session_id] < min_count;
@@ -172,10 +176,12 @@ void TaskDispatcher::AssignTasks() {
     const auto position = std::ranges::min_element(idle_workers, IsPreferred);
     const IdleWorker worker = *position;
     idle_workers.erase(position);
-    // Faulty workers fail quickly and are always idle, so they could use up a task's retries.
-    const bool allow_failed_task = worker.failure_count == 0 || !workers_.HasHealthyWorker(now_);
+    const auto allows_retry = [&](const FailedTask& task) {
+      if (!retry_policy) retry_policy = workers_.CreateRetryPolicy(now_);
+      return retry_policy->AllowsRetry(worker.session_id, worker.failure_count == 0, task);
+    };
     uint32_t& idle_thread_count = idle_thread_counts[worker.session_id];
-    if (auto assignment = StartAttempt({worker.session_id, idle_thread_count, allow_failed_task})) {
+    if (auto assignment = StartAttempt({worker.session_id, idle_thread_count, allows_retry})) {
       idle_thread_count -= 1 + assignment->task().extra_thread_count();
       ++*worker.host_attempt_count;
       EndPoll(worker.poll_id, std::move(assignment));

@@ -174,5 +174,52 @@ TEST_F(TaskDispatcherTest, ListsWorkerAsDownAfterDisconnectUntilItIsReplaced) {
   EXPECT_EQ(dispatcher_.ListWorkers()[0].state(), v1::WORKER_STATE_IDLE);
 }
 
+TEST_F(TaskDispatcherTest, RetryDoesNotWaitForAWorkerThatIsBlockedInARevokedAttempt) {
+  const pb::WorkerIdentity blocked_worker = CreateWorker(1, "blocked");
+  const pb::WorkerIdentity other_worker = CreateWorker(2, "other");
+  std::optional<BackgroundStage> stage(std::in_place, dispatcher_, "first", 1);
+  const pb::Assignment blocked_attempt = AcquireTask(blocked_worker);
+  stage.emplace(dispatcher_, "second", 1);
+  for (int heartbeat = 0; heartbeat < 2; ++heartbeat) {
+    ASSERT_TRUE(IsRevoked(blocked_worker, blocked_attempt));
+  }
+  dispatcher_.HandleReport(CreateFakeReport(AcquireTask(other_worker), absl::UnavailableError("HTTP 500")));
+  EXPECT_TRUE(AcquireTask(other_worker).has_task());
+  EXPECT_EQ(dispatcher_.ListWorkers()[0].state(), v1::WORKER_STATE_BUSY);
+}
+
+TEST_F(TaskDispatcherTest, RetryDoesNotWaitForAWorkerWithTooFewThreads) {
+  std::vector<pb::Task> tasks = CreateFakeTasks(1);
+  tasks[0].set_extra_thread_count(1);
+  const BackgroundStage stage(dispatcher_, "stage", tasks);
+  StartPoll(CreateWorker(1, "small"));
+  pb::WorkerIdentity large_worker = CreateWorker(2, "large");
+  large_worker.set_thread_count(2);
+  auto first_poll = StartPoll(large_worker);
+  auto second_poll = StartPoll(large_worker);
+  dispatcher_.HandleReport(CreateFakeReport(first_poll.get().assignment(), absl::NotFoundError("no such file")));
+  StartPoll(large_worker);
+  EXPECT_TRUE(second_poll.get().has_assignment());
+}
+
+TEST_F(TaskDispatcherTest, WorkerConfirmsItsOwnPermanentErrorOnlyIfNoOtherWorkerAcceptsTasks) {
+  const BackgroundStage stage(dispatcher_, "stage", 3);
+  const pb::WorkerIdentity faulty_worker = CreateWorker(1, "faulty");
+  const pb::WorkerIdentity other_worker = CreateWorker(2, "other");
+  const pb::Assignment other_attempt = AcquireTask(other_worker);
+  const pb::Assignment failing_attempt = AcquireTask(faulty_worker);
+  const pb::Assignment succeeding_attempt = AcquireTask(faulty_worker);
+  dispatcher_.HandleReport(CreateFakeReport(failing_attempt, absl::NotFoundError("no such mount")));
+  dispatcher_.HandleReport(CreateFakeReport(succeeding_attempt));
+  EXPECT_FALSE(AcquireTask(faulty_worker).has_task());
+
+  dispatcher_.HandleReport(CreateFakeReport(other_attempt));
+  pb::HeartbeatRequest refusal;
+  *refusal.mutable_worker() = other_worker;
+  refusal.mutable_worker()->set_error("the store is not mounted");
+  dispatcher_.HandleHeartbeat(refusal);
+  EXPECT_TRUE(AcquireTask(faulty_worker).has_task());
+}
+
 }  // namespace
 }  // namespace flashvec

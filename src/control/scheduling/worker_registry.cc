@@ -19,7 +19,7 @@ v1::WorkerState GetState(const WorkerRegistry::Entry& entry, uint32_t attempt_co
                          TimePoint now) {
   if (now >= entry.down_time) return v1::WORKER_STATE_DOWN;
   if (entry.refuses_tasks || now < entry.quarantine_end_time) return v1::WORKER_STATE_QUARANTINED;
-  return attempt_count > 0 ? v1::WORKER_STATE_BUSY : v1::WORKER_STATE_IDLE;
+  return attempt_count + entry.blocked_thread_count > 0 ? v1::WORKER_STATE_BUSY : v1::WORKER_STATE_IDLE;
 }
 
 }  // namespace
@@ -39,6 +39,14 @@ void WorkerRegistry::RecordContact(const pb::WorkerIdentity& worker, TimePoint n
 
 void WorkerRegistry::RecordDisconnect(uint64_t session_id, TimePoint now) {
   entries_.at(session_id).down_time = now;
+}
+
+void WorkerRegistry::RecordRevokedAttempts(uint64_t session_id, std::vector<uint64_t> attempt_ids) {
+  Entry& entry = entries_.at(session_id);
+  entry.blocked_thread_count = std::ranges::count_if(attempt_ids, [&](uint64_t attempt_id) {
+    return std::ranges::count(entry.revoked_attempt_ids, attempt_id) != 0;
+  });
+  entry.revoked_attempt_ids = std::move(attempt_ids);
 }
 
 void WorkerRegistry::RecordSuccess(uint64_t session_id) {
@@ -69,12 +77,15 @@ void WorkerRegistry::ClearFailures() {
   }
 }
 
-bool WorkerRegistry::HasHealthyWorker(TimePoint now) const {
-  return std::ranges::any_of(entries_, [&](const auto& session_and_entry) {
-    const Entry& entry = session_and_entry.second;
-    return now < entry.down_time && now >= entry.quarantine_end_time && !entry.refuses_tasks &&
-           entry.consecutive_failure_count == 0;
-  });
+RetryPolicy WorkerRegistry::CreateRetryPolicy(TimePoint now) const {
+  std::vector<RetryPolicy::Worker> workers;
+  for (const auto& [session_id, entry] : entries_) {
+    if (now >= entry.down_time || now < entry.quarantine_end_time || entry.refuses_tasks) continue;
+    const uint32_t thread_count = std::max(entry.thread_count, 1U);
+    workers.push_back({session_id, thread_count - std::min(thread_count, entry.blocked_thread_count),
+                       entry.consecutive_failure_count == 0});
+  }
+  return RetryPolicy(std::move(workers));
 }
 
 uint32_t WorkerRegistry::GetMaxThreadCount(TimePoint now) const {

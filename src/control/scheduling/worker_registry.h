@@ -8,6 +8,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "control/scheduling/build_options.h"
+#include "control/scheduling/retry_policy.h"
 #include "flashvec/internal/worker_service.pb.h"
 #include "flashvec/v1/build_service.pb.h"
 #include "util/clock.h"
@@ -25,6 +26,10 @@ class WorkerRegistry {
     TimePoint down_time;
     TimePoint quarantine_end_time;
     uint32_t consecutive_failure_count = 0;
+    // Of its last heartbeat.
+    std::vector<uint64_t> revoked_attempt_ids;
+    // The attempts among them that an earlier heartbeat's response has failed to stop.
+    uint32_t blocked_thread_count = 0;
   };
 
   explicit WorkerRegistry(const BuildControlOptions& options) : options_(options) {}
@@ -35,14 +40,16 @@ class WorkerRegistry {
   const Entry& GetEntry(uint64_t session_id) const { return entries_.at(session_id); }
   // Marks the worker DOWN until its next contact.
   void RecordDisconnect(uint64_t session_id, TimePoint now);
+  void RecordRevokedAttempts(uint64_t session_id, std::vector<uint64_t> attempt_ids);
+  // A worker without attempts sends no heartbeats, so a poll resets `blocked_thread_count`.
+  void RecordPoll(uint64_t session_id) { entries_.at(session_id).blocked_thread_count = 0; }
   void RecordSuccess(uint64_t session_id);
   void RecordFailure(uint64_t session_id, std::string_view error, TimePoint now);
 
   // Ends every quarantine. A failed build shows that the errors were not the workers' fault.
   void ClearFailures();
 
-  // Whether there is a live worker whose last attempt did not fail.
-  bool HasHealthyWorker(TimePoint now) const;
+  RetryPolicy CreateRetryPolicy(TimePoint now) const;
 
   // Of the largest live worker; at least 1.
   uint32_t GetMaxThreadCount(TimePoint now) const;
