@@ -100,7 +100,8 @@ std::optional<pb::Assignment> StageSchedule::StartAttempt(const Candidate& worke
 }
 
 bool StageSchedule::AllowsRetry(const Candidate& worker, size_t task_index) const {
-  return worker.allows_retry({GetThreadCount(task_index), tasks_[task_index].permanent_failure_sessions});
+  return worker.allows_retry(
+      {GetThreadCount(task_index), tasks_[task_index].permanent_failure_sessions});
 }
 
 std::optional<size_t> StageSchedule::TakePendingTask(const Candidate& worker) {
@@ -173,8 +174,8 @@ void StageSchedule::FinishTask(size_t task_index, TimePoint now) {
   --unfinished_task_count_;
 }
 
-StageSchedule::Outcome StageSchedule::HandleError(size_t task_index, uint64_t session_id, const absl::Status& error,
-                                                  TimePoint now) {
+StageSchedule::Outcome StageSchedule::HandleError(size_t task_index, uint64_t session_id,
+                                                  const absl::Status& error, TimePoint now) {
   if (absl::IsCancelled(error)) {
     HandleLoss(task_index);
     return Outcome::kNotWorkerFault;

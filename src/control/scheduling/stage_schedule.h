@@ -109,7 +109,8 @@ class StageSchedule {
   std::optional<size_t> TakeStragglerTask(const Candidate& worker);
   void RemoveAttempt(uint64_t attempt_id, bool has_won, TimePoint now);
   void FinishTask(size_t task_index, TimePoint now);
-  Outcome HandleError(size_t task_index, uint64_t session_id, const absl::Status& error, TimePoint now);
+  Outcome HandleError(size_t task_index, uint64_t session_id, const absl::Status& error,
+                      TimePoint now);
   void HandleThrottling(size_t task_index, const absl::Status& error, TimePoint now);
   void HandleLoss(size_t task_index);
   void FindStragglers(TimePoint now);

@@ -129,7 +129,8 @@ TEST_F(StageScheduleTest, RetriesWithBackoffAndThenFailsWithTheCause) {
               Outcome::kFailed);
     EXPECT_FALSE(StartAttempt());
     AdvanceTime(seconds(30));
-    EXPECT_FALSE(schedule_->StartAttempt({.session_id = 100, .allows_retry = [](const FailedTask&) { return false; }}, now_));
+    EXPECT_FALSE(schedule_->StartAttempt(
+        {.session_id = 100, .allows_retry = [](const FailedTask&) { return false; }}, now_));
   }
   EXPECT_THAT(schedule_->failure(), IsError(StatusCode::kUnavailable, "8 times: store is down"));
 }

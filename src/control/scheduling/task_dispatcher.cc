@@ -94,7 +94,8 @@ pb::HeartbeatResponse TaskDispatcher::HandleHeartbeat(const pb::HeartbeatRequest
     }
   }
   const auto& revoked_ids = response.revoked_attempt_ids();
-  workers_.RecordRevokedAttempts(request.worker().session_id(), {revoked_ids.begin(), revoked_ids.end()});
+  workers_.RecordRevokedAttempts(request.worker().session_id(),
+                                 {revoked_ids.begin(), revoked_ids.end()});
   return response;
 }
 

@@ -183,7 +183,8 @@ TEST_F(TaskDispatcherTest, RetryDoesNotWaitForAWorkerThatIsBlockedInARevokedAtte
   for (int heartbeat = 0; heartbeat < 2; ++heartbeat) {
     ASSERT_TRUE(IsRevoked(blocked_worker, blocked_attempt));
   }
-  dispatcher_.HandleReport(CreateFakeReport(AcquireTask(other_worker), absl::UnavailableError("HTTP 500")));
+  dispatcher_.HandleReport(
+      CreateFakeReport(AcquireTask(other_worker), absl::UnavailableError("HTTP 500")));
   EXPECT_TRUE(AcquireTask(other_worker).has_task());
   EXPECT_EQ(dispatcher_.ListWorkers()[0].state(), v1::WORKER_STATE_BUSY);
 }
@@ -197,7 +198,8 @@ TEST_F(TaskDispatcherTest, RetryDoesNotWaitForAWorkerWithTooFewThreads) {
   large_worker.set_thread_count(2);
   auto first_poll = StartPoll(large_worker);
   auto second_poll = StartPoll(large_worker);
-  dispatcher_.HandleReport(CreateFakeReport(first_poll.get().assignment(), absl::NotFoundError("no such file")));
+  dispatcher_.HandleReport(
+      CreateFakeReport(first_poll.get().assignment(), absl::NotFoundError("no such file")));
   StartPoll(large_worker);
   EXPECT_TRUE(second_poll.get().has_assignment());
 }

@@ -19,7 +19,8 @@ v1::WorkerState GetState(const WorkerRegistry::Entry& entry, uint32_t attempt_co
                          TimePoint now) {
   if (now >= entry.down_time) return v1::WORKER_STATE_DOWN;
   if (entry.refuses_tasks || now < entry.quarantine_end_time) return v1::WORKER_STATE_QUARANTINED;
-  return attempt_count + entry.blocked_thread_count > 0 ? v1::WORKER_STATE_BUSY : v1::WORKER_STATE_IDLE;
+  return attempt_count + entry.blocked_thread_count > 0 ? v1::WORKER_STATE_BUSY
+                                                        : v1::WORKER_STATE_IDLE;
 }
 
 }  // namespace
@@ -82,7 +83,8 @@ RetryPolicy WorkerRegistry::CreateRetryPolicy(TimePoint now) const {
   for (const auto& [session_id, entry] : entries_) {
     if (now >= entry.down_time || now < entry.quarantine_end_time || entry.refuses_tasks) continue;
     const uint32_t thread_count = std::max(entry.thread_count, 1U);
-    workers.push_back({session_id, thread_count - std::min(thread_count, entry.blocked_thread_count),
+    workers.push_back({session_id,
+                       thread_count - std::min(thread_count, entry.blocked_thread_count),
                        entry.consecutive_failure_count == 0});
   }
   return RetryPolicy(std::move(workers));

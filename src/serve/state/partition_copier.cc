@@ -64,7 +64,8 @@ absl::StatusOr<LocalPartition> PartitionCopier::RestoreGroups(uint32_t partition
   }
   const uint64_t list_count = extent.lists.block_count() - block_count;
   std::string bytes(block_count * version_.codec().list_bytes(), 0);
-  RETURN_IF_ERROR(drives_.ReadBlocks(extent.lists.LocateRange(list_count, block_count), bytes, priority_));
+  RETURN_IF_ERROR(
+      drives_.ReadBlocks(extent.lists.LocateRange(list_count, block_count), bytes, priority_));
   bytes.resize(extent.stored_group_bytes);
   ASSIGN_OR_RETURN(const uint64_t checksum, ByteReader(bytes).ReadValue<uint64_t>());
   const std::string_view message_bytes = std::string_view(bytes).substr(sizeof(checksum));

@@ -26,7 +26,11 @@ class PartitionCopier {
   // The references must outlive the copier.
   PartitionCopier(const VersionData& version, ObjectStore& store, DriveArray& drives,
                   TransferPriority priority, std::stop_token stop_token)
-      : version_(version), store_(store), drives_(drives), priority_(priority), stop_token_(std::move(stop_token)) {}
+      : version_(version),
+        store_(store),
+        drives_(drives),
+        priority_(priority),
+        stop_token_(std::move(stop_token)) {}
 
   // Reads the `groups` of `partition` from the store. The result has no extent yet.
   absl::StatusOr<LocalPartition> DownloadGroups(uint32_t partition, GroupMask groups) const;

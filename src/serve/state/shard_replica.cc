@@ -59,7 +59,8 @@ void ShardReplica::SetFailedDrives(std::vector<uint32_t> failed_drives) {
 
 absl::Status ShardReplica::RunStep(const VersionData& version, const ReplicaResources& resources,
                                    const std::stop_token& stop_token) {
-  const PartitionCopier copier(version, resources.store, resources.drives, resources.priority, stop_token);
+  const PartitionCopier copier(version, resources.store, resources.drives, resources.priority,
+                               stop_token);
   if (!reported_lists_.empty() || !damaged_lists_.empty()) {
     const bool was_degraded = IsDegraded();
     VerifyDamageReports(copier);

@@ -46,7 +46,9 @@ class ShardReplica {
 
   bool HasWork() const { return HasUrgentWork() || !restored_partitions_.empty(); }
   // Any work but the verification after a restart.
-  bool HasUrgentWork() const { return !pending_partitions_.empty() || !reported_lists_.empty() || !damaged_lists_.empty(); }
+  bool HasUrgentWork() const {
+    return !pending_partitions_.empty() || !reported_lists_.empty() || !damaged_lists_.empty();
+  }
   bool HasUnverifiedExtents() const { return !unverified_extents_.empty(); }
   // Loaded, but being scrubbed or moved off a failed drive.
   bool IsDegraded() const { return local_shard_ != nullptr && !pending_partitions_.empty(); }

@@ -145,18 +145,21 @@ Drive::Drive(std::filesystem::path path, FileDescriptor file, uint64_t capacity_
       device_queue_depth_(ReadDeviceQueueDepth(descriptor())),
       limiter_(options.profile) {}
 
-absl::StatusOr<TransferThread::Result> Drive::RunBlockingTransfer(std::function<int64_t()> system_call) {
+absl::StatusOr<TransferThread::Result> Drive::RunBlockingTransfer(
+    std::function<int64_t()> system_call) {
   if (const auto result = transfer_thread_.RunCall(std::move(system_call))) return *result;
   return absl::UnavailableError(
       absl::StrCat("drive ", path_.string(), ": a read or write does not complete"));
 }
 
-absl::StatusOr<Duration> Drive::Write(uint64_t offset, const std::shared_ptr<char>& buffer, size_t byte_count) {
+absl::StatusOr<Duration> Drive::Write(uint64_t offset, const std::shared_ptr<char>& buffer,
+                                      size_t byte_count) {
   Duration duration{0};
   // After a short write, the next one reports the cause.
   for (size_t written_bytes = 0; written_bytes < byte_count;) {
     const auto write_remainder = [=, file = file_] {
-      return ::pwrite(file->get(), buffer.get() + written_bytes, byte_count - written_bytes, static_cast<off_t>(offset));
+      return ::pwrite(file->get(), buffer.get() + written_bytes, byte_count - written_bytes,
+                      static_cast<off_t>(offset));
     };
     ASSIGN_OR_RETURN(const TransferThread::Result transfer, RunBlockingTransfer(write_remainder));
     const int64_t result = transfer.value;
@@ -177,14 +180,16 @@ absl::StatusOr<Duration> Drive::Write(uint64_t offset, const std::shared_ptr<cha
   return duration;
 }
 
-absl::StatusOr<Duration> Drive::Read(uint64_t offset, const std::shared_ptr<char>& buffer, size_t byte_count) {
+absl::StatusOr<Duration> Drive::Read(uint64_t offset, const std::shared_ptr<char>& buffer,
+                                     size_t byte_count) {
   const auto read_buffer = [=, file = file_] {
     return ::pread(file->get(), buffer.get(), byte_count, static_cast<off_t>(offset));
   };
   ASSIGN_OR_RETURN(const TransferThread::Result transfer, RunBlockingTransfer(read_buffer));
   const bool is_complete = std::cmp_equal(transfer.value, byte_count);
-  AddStatistics({.background_bytes_read = static_cast<uint64_t>(std::max<ssize_t>(transfer.value, 0)),
-                 .error_count = is_complete ? 0U : 1U});
+  AddStatistics(
+      {.background_bytes_read = static_cast<uint64_t>(std::max<ssize_t>(transfer.value, 0)),
+       .error_count = is_complete ? 0U : 1U});
   if (!is_complete) return CreateReadError(offset, byte_count, transfer.value);
   return transfer.duration;
 }

@@ -54,8 +54,10 @@ class Drive {
 
   // Blocking transfers that bypass the limiter. `buffer` is page-aligned. They return the time in
   // the kernel, or UNAVAILABLE if the drive hangs, after which `buffer` must not be reused.
-  absl::StatusOr<Duration> Write(uint64_t offset, const std::shared_ptr<char>& buffer, size_t byte_count);
-  absl::StatusOr<Duration> Read(uint64_t offset, const std::shared_ptr<char>& buffer, size_t byte_count);
+  absl::StatusOr<Duration> Write(uint64_t offset, const std::shared_ptr<char>& buffer,
+                                 size_t byte_count);
+  absl::StatusOr<Duration> Read(uint64_t offset, const std::shared_ptr<char>& buffer,
+                                size_t byte_count);
 
   // Describes a read whose `result`, a byte count or a negated errno, is not `byte_count`.
   absl::Status CreateReadError(uint64_t offset, size_t byte_count, int64_t result) const;

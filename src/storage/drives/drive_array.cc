@@ -85,28 +85,34 @@ std::vector<DriveStatistics> DriveArray::GetStatistics() const {
 absl::Status DriveArray::WriteBlocks(std::span<const DriveLocation> locations,
                                      std::string_view blocks, TransferPriority priority) {
   return RunTransfers(
-      locations, blocks.size(), priority, [&](const Transfer& transfer, const std::shared_ptr<char>& buffer) {
+      locations, blocks.size(), priority,
+      [&](const Transfer& transfer, const std::shared_ptr<char>& buffer) {
         const size_t block_bytes = blocks.size() / locations.size();
         for (size_t i = 0; i < transfer.block_indices.size(); ++i) {
-          std::memcpy(buffer.get() + i * block_bytes, &blocks[transfer.block_indices[i] * block_bytes],
-                      block_bytes);
+          std::memcpy(buffer.get() + i * block_bytes,
+                      &blocks[transfer.block_indices[i] * block_bytes], block_bytes);
         }
-        return drives_[transfer.start.drive]->Write(transfer.start.offset, buffer, transfer.block_indices.size() * block_bytes);
+        return drives_[transfer.start.drive]->Write(transfer.start.offset, buffer,
+                                                    transfer.block_indices.size() * block_bytes);
       });
 }
 
 absl::Status DriveArray::ReadBlocks(std::span<const DriveLocation> locations,
                                     std::span<char> blocks, TransferPriority priority) {
-  return RunTransfers(
-      locations, blocks.size(), priority, [&](const Transfer& transfer, const std::shared_ptr<char>& buffer) -> absl::StatusOr<Duration> {
-        const size_t block_bytes = blocks.size() / locations.size();
-        ASSIGN_OR_RETURN(const Duration duration, drives_[transfer.start.drive]->Read(transfer.start.offset, buffer, transfer.block_indices.size() * block_bytes));
-        for (size_t i = 0; i < transfer.block_indices.size(); ++i) {
-          std::memcpy(&blocks[transfer.block_indices[i] * block_bytes], buffer.get() + i * block_bytes,
-                      block_bytes);
-        }
-        return duration;
-      });
+  return RunTransfers(locations, blocks.size(), priority,
+                      [&](const Transfer& transfer,
+                          const std::shared_ptr<char>& buffer) -> absl::StatusOr<Duration> {
+                        const size_t block_bytes = blocks.size() / locations.size();
+                        ASSIGN_OR_RETURN(const Duration duration,
+                                         drives_[transfer.start.drive]->Read(
+                                             transfer.start.offset, buffer,
+                                             transfer.block_indices.size() * block_bytes));
+                        for (size_t i = 0; i < transfer.block_indices.size(); ++i) {
+                          std::memcpy(&blocks[transfer.block_indices[i] * block_bytes],
+                                      buffer.get() + i * block_bytes, block_bytes);
+                        }
+                        return duration;
+                      });
 }
 
 void DriveArray::RecordError(uint32_t drive) { drives_[drive]->AddStatistics({.error_count = 1}); }
@@ -162,7 +168,8 @@ std::vector<DriveArray::Transfer> DriveArray::PlanTransfers(
   return transfers;
 }
 
-void DriveArray::WaitForBackgroundTurn(uint32_t drive, size_t byte_count, TransferPriority priority) {
+void DriveArray::WaitForBackgroundTurn(uint32_t drive, size_t byte_count,
+                                       TransferPriority priority) {
   if (!AreQueriesActive()) {
     std::this_thread::sleep_for(drives_[drive]->limiter().GetBacklog(Clock::now()) -
                                 kMaxDriveBacklog);
@@ -170,9 +177,8 @@ void DriveArray::WaitForBackgroundTurn(uint32_t drive, size_t byte_count, Transf
   }
   const bool is_repair = priority == TransferPriority::kRepair;
   const double time_share = is_repair ? kRepairTimeShare : kBackgroundTimeShare;
-  const DriveProfile pace{.bytes_per_second =
-                              std::min(time_share * transfer_bytes_per_second_,
-                                       options_.background_bytes_per_second)};
+  const DriveProfile pace{.bytes_per_second = std::min(time_share * transfer_bytes_per_second_,
+                                                       options_.background_bytes_per_second)};
   std::unique_lock lock(pacing_mutex_);
   const TimePoint start_time = std::max(next_transfer_times_[drive], Clock::now());
   next_transfer_times_[drive] = start_time + pace.GetServiceTime(byte_count);
@@ -198,7 +204,8 @@ void DriveArray::RecordTransferTime(size_t byte_count, Duration transfer_time) {
 
 absl::Status DriveArray::RunTransfers(
     std::span<const DriveLocation> locations, size_t total_bytes, TransferPriority priority,
-    absl::FunctionRef<absl::StatusOr<Duration>(const Transfer&, const std::shared_ptr<char>&)> execute) {
+    absl::FunctionRef<absl::StatusOr<Duration>(const Transfer&, const std::shared_ptr<char>&)>
+        execute) {
   if (locations.empty()) return absl::OkStatus();
   CHECK_EQ(total_bytes % (locations.size() * kDrivePageBytes), 0U);
   const size_t block_bytes = total_bytes / locations.size();
@@ -217,8 +224,7 @@ absl::Status DriveArray::RunTransfers(
     const Duration service_time = profile().GetServiceTime(byte_count);
     drive.AddStatistics({.busy_time = service_time});
     ASSIGN_OR_RETURN(const Duration duration, execute(transfer, buffer));
-    RecordTransferTime(byte_count,
-                       service_time > Duration::zero() ? service_time : duration);
+    RecordTransferTime(byte_count, service_time > Duration::zero() ? service_time : duration);
   }
   std::this_thread::sleep_until(completion_time);
   return absl::OkStatus();

@@ -88,10 +88,12 @@ class DriveArray {
   // blocks that are adjacent on a drive share a transfer, so pass GetBatchBytes() at a time.
   // An error names the drive and increases its `error_count`, except RESOURCE_EXHAUSTED from a
   // full file system and UNAVAILABLE from a hung drive.
-  absl::Status WriteBlocks(std::span<const DriveLocation> locations, std::string_view blocks, TransferPriority priority = TransferPriority::kBackground);
+  absl::Status WriteBlocks(std::span<const DriveLocation> locations, std::string_view blocks,
+                           TransferPriority priority = TransferPriority::kBackground);
 
   // The inverse of WriteBlocks.
-  absl::Status ReadBlocks(std::span<const DriveLocation> locations, std::span<char> blocks, TransferPriority priority = TransferPriority::kBackground);
+  absl::Status ReadBlocks(std::span<const DriveLocation> locations, std::span<char> blocks,
+                          TransferPriority priority = TransferPriority::kBackground);
 
   // Increases the `error_count` of a drive that has returned other bytes than were just written.
   void RecordError(uint32_t drive);
@@ -123,9 +125,11 @@ class DriveArray {
   void RecordTransferTime(size_t byte_count, Duration transfer_time);
   // Calls `execute` for each planned transfer in its turn, with an aligned buffer of its size.
   // `execute` returns the transfer's time in the kernel.
-  absl::Status RunTransfers(
-      std::span<const DriveLocation> locations, size_t total_bytes, TransferPriority priority,
-      absl::FunctionRef<absl::StatusOr<Duration>(const Transfer&, const std::shared_ptr<char>& buffer)> execute);
+  absl::Status RunTransfers(std::span<const DriveLocation> locations, size_t total_bytes,
+                            TransferPriority priority,
+                            absl::FunctionRef<absl::StatusOr<Duration>(
+                                const Transfer&, const std::shared_ptr<char>& buffer)>
+                                execute);
 
   const DriveArrayOptions options_;
   const std::vector<std::unique_ptr<Drive>> drives_;

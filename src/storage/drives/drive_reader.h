@@ -31,8 +31,9 @@ struct DriveReaderOptions {
   IoInterface io_interface = IoInterface::kPreferIoUring;
   // Memory for reads in flight; at least kMaxReadBytes. It counts against RLIMIT_MEMLOCK.
   size_t buffer_bytes = size_t{4} << 20;
-  // Bound on the reads in the kernel, at most 512, divided evenly among the drives. Linux AIO blocks
-  // while a device's request queue (nr_requests) is full, so its readers also share half of that.
+  // Bound on the reads in the kernel, at most 512, divided evenly among the drives. Linux AIO
+  // blocks while a device's request queue (nr_requests) is full, so its readers also share half of
+  // that.
   size_t queue_depth = 192;
   // Bound on the unfinished reads of all batches.
   size_t max_pending_read_count = 65536;

@@ -112,7 +112,8 @@ class FreeSpaceMap {
   absl::StatusOr<DriveLocation> AllocateStripe(uint64_t byte_count) {
     const std::lock_guard lock(mutex_);
     ASSIGN_OR_RETURN(const std::vector<DriveLocation> drives, ListEmptiestDrivesLocked());
-    const auto stripes = TakeStripesLocked(drives, {.block_count = 1, .block_bytes = byte_count}, 1);
+    const auto stripes =
+        TakeStripesLocked(drives, {.block_count = 1, .block_bytes = byte_count}, 1);
     if (!stripes) return CreateSpaceErrorLocked(byte_count);
     return stripes->front();
   }
@@ -186,7 +187,8 @@ class FreeSpaceMap {
   // Assigns the stripes to `drives` in rotation, skipping a drive without a large enough range.
   // Takes either all stripes or none.
   std::optional<std::vector<DriveLocation>> TakeStripesLocked(std::span<const DriveLocation> drives,
-      const ExtentShape& shape, size_t stripe_count) {
+                                                              const ExtentShape& shape,
+                                                              size_t stripe_count) {
     std::vector<DriveLocation> stripes(stripe_count);
     size_t next_index = 0;
     for (size_t i = 0; i < stripe_count; ++i) {

@@ -64,7 +64,8 @@ void ReadScheduler::AddBlockingReaders(int change) {
 bool ReadScheduler::IsQueueFull(uint32_t drive) const {
   const size_t read_count = queues_[drive].in_flight_count;
   return read_count == max_in_flight_count_ || in_flight_count_ == options_.queue_depth ||
-         (blocks_on_full_device_ && read_count >= drives_.GetDrive(drive).GetBlockingReaderQueueDepth());
+         (blocks_on_full_device_ &&
+          read_count >= drives_.GetDrive(drive).GetBlockingReaderQueueDepth());
 }
 
 absl::StatusOr<ReadScheduler::BatchId> ReadScheduler::Submit(ReadBatch request, TimePoint now) {

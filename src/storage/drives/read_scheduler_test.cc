@@ -16,9 +16,14 @@ class HungAioQueue : public IoQueue {
  public:
   explicit HungAioQueue(size_t& read_count) : read_count_(read_count) {}
 
-  void AddRead(const DriveLocation& /*location*/, std::span<char> /*buffer*/, void* /*tag*/) override { ++read_count_; }
+  void AddRead(const DriveLocation& /*location*/, std::span<char> /*buffer*/,
+               void* /*tag*/) override {
+    ++read_count_;
+  }
   void Poll(std::vector<IoCompletion>& /*completions*/) override {}
-  bool BlocksOnFullDevice() const override { return CreateAioQueue({}).value()->BlocksOnFullDevice(); }
+  bool BlocksOnFullDevice() const override {
+    return CreateAioQueue({}).value()->BlocksOnFullDevice();
+  }
 
  private:
   size_t& read_count_;
@@ -37,7 +42,8 @@ TEST(ReadSchedulerTest, AioReadersTogetherDoNotFillTheQueueOfAHungDevice) {
   size_t read_count = 0;
   std::deque<ReadScheduler> schedulers;
   for (size_t i = 0; i < kReaderCount; ++i) {
-    schedulers.emplace_back(*drives, DriveReaderOptions(), std::make_unique<ReadBufferPool>(kMaxReadBytes),
+    schedulers.emplace_back(*drives, DriveReaderOptions(),
+                            std::make_unique<ReadBufferPool>(kMaxReadBytes),
                             std::make_unique<HungAioQueue>(read_count));
   }
   const std::vector<DriveLocation> locations(request_limit);

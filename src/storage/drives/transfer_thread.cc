@@ -38,7 +38,8 @@ TransferThread::~TransferThread() {
   state_->start_time.load() == TimePoint::max() ? thread_.join() : thread_.detach();
 }
 
-std::optional<TransferThread::Result> TransferThread::RunCall(std::function<int64_t()> system_call) {
+std::optional<TransferThread::Result> TransferThread::RunCall(
+    std::function<int64_t()> system_call) {
   if (HasHungCall()) return std::nullopt;
   std::promise<Result> promise;
   std::future<Result> future = promise.get_future();

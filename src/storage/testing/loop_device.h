@@ -20,7 +20,8 @@ struct LoopDevice {
   static std::optional<LoopDevice> AttachFile(const std::filesystem::path& backing_path) {
     const FileDescriptor backing_file(::open(backing_path.c_str(), O_RDWR | O_CLOEXEC));
     const FileDescriptor control(::open("/dev/loop-control", O_RDWR | O_CLOEXEC));
-    const std::string path = "/dev/loop" + std::to_string(::ioctl(control.get(), LOOP_CTL_GET_FREE));
+    const std::string path =
+        "/dev/loop" + std::to_string(::ioctl(control.get(), LOOP_CTL_GET_FREE));
     FileDescriptor device(::open(path.c_str(), O_RDWR | O_CLOEXEC));
     const loop_config config{.fd = static_cast<uint32_t>(backing_file.get()),
                              .info = {.lo_flags = LO_FLAGS_AUTOCLEAR}};
