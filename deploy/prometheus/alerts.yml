@@ -23,9 +23,10 @@ groups:
           summary: "{{ $value | humanizePercentage }} of queries fail with {{ $labels.code }}"
 
       # Queries that never reach a node's coordinator, as with a wrong token or certificate.
+      # Scrapes then usually fail too, which leaves the first sum empty.
       - alert: FlashvecAnswersStopped
         expr: |
-          sum(rate(flashvec_queries_total{code="OK"}[2m])) == 0
+          (sum(rate(flashvec_queries_total{code="OK"}[2m])) or vector(0)) == 0
           and sum(rate(flashvec_queries_total{code="OK"}[1h])) > 1
         for: 1m
         labels: { severity: critical }

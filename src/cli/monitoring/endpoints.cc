@@ -40,6 +40,7 @@ absl::StatusOr<ControllerSnapshot> FetchSnapshot(const ClusterConnection& cluste
   const LeaderCallOptions one_attempt{.request_timeout = std::chrono::seconds(3),
                                       .retry_timeout = Duration::zero()};
   ControllerSnapshot snapshot;
+  snapshot.min_replica_count = static_cast<int>(cluster.config().controller.fleet.replica_count);
   ASSIGN_OR_RETURN(snapshot.status, cluster.GetClusterStatus(one_attempt));
   ASSIGN_OR_RETURN(snapshot.workers, cluster.ListWorkers(one_attempt));
   ASSIGN_OR_RETURN(snapshot.builds, cluster.ListBuilds("", one_attempt));

@@ -131,48 +131,56 @@ void AddStateCounts(const std::string& name, const std::string& help,
 }
 
 void AddServedVersionMetrics(const std::string& index, const v1::VersionInfo& version,
-                             MetricSet& metrics) {
+                             int min_replica_count, MetricSet& metrics) {
   const v1::VersionSummary& summary = version.summary();
   const Labels labels = {{"index", index}, {"model_tag", summary.model_tag()}};
   metrics.AddValue("served_version", "The version that queries reach.", version.version(), labels);
-  metrics.AddValue("served_version_timestamp_seconds", "When that version was created.",
+  metrics.AddValue("served_version_timestamp_seconds", "When its input was first indexed.",
                    summary.creation_unix_seconds(), labels);
   metrics.AddValue("served_vectors", "Vectors in that version.", summary.vector_count(), labels);
   metrics.AddValue("recall_target", "The promised mean recall.", summary.recall().target(), labels);
   const auto& shards = version.shards();
   metrics.AddValue("shards_unavailable", "Shards without a ready replica.",
                    std::ranges::count(shards, 0, &v1::ShardInfo::ready_nodes_size), labels);
-  const auto lacks_replicas = [](const v1::ShardInfo& shard) {
-    return shard.ready_nodes_size() < shard.assigned_nodes_size();
+  const auto lacks_replicas = [&](const v1::ShardInfo& shard) {
+    return shard.ready_nodes_size() < std::max(shard.assigned_nodes_size(), min_replica_count);
   };
-  metrics.AddValue("shards_degraded", "Shards with fewer ready than assigned replicas.",
+  metrics.AddValue("shards_degraded", "Shards with fewer ready than assigned or required replicas.",
                    std::ranges::count_if(shards, lacks_replicas), labels);
 }
 
-void AddIndexMetrics(const v1::IndexInfo& index, MetricSet& metrics) {
+void AddIndexMetrics(const v1::IndexInfo& index, int min_replica_count, MetricSet& metrics) {
   const Labels labels = {{"index", index.name()}};
   metrics.AddValue("publication_held", "1 from a rollback until the release.",
                    index.is_publication_held(), labels);
   metrics.AddValue("denied_ids", "The size of the denylist.", index.denied_id_count(), labels);
   for (const v1::VersionInfo& version : index.versions()) {
     if (version.state() == v1::VERSION_STATE_SERVING) {
-      AddServedVersionMetrics(index.name(), version, metrics);
+      AddServedVersionMetrics(index.name(), version, min_replica_count, metrics);
     }
   }
 }
 
+bool HasFailed(const v1::BuildInfo& build) {
+  return build.error_code() != 0 && build.state() != v1::BUILD_STATE_CANCELLED;
+}
+
 void AddBuildMetrics(const v1::ListBuildsResponse& builds, MetricSet& metrics) {
   std::map<std::pair<std::string, std::string>, const v1::BuildInfo*> newest_builds;
+  // A recalibration, reshard or rebuild has no input, and does not replace a failed build's data.
+  std::map<std::pair<std::string, std::string>, bool> has_input_build_failed;
   for (const v1::BuildInfo& build : builds.builds()) {
     newest_builds[{build.index(), build.model_tag()}] = &build;
+    if (build.input().empty()) continue;
+    has_input_build_failed[{build.index(), build.model_tag()}] = HasFailed(build);
   }
   for (const auto& [key, build] : newest_builds) {
     const Labels labels = {{"index", key.first}, {"model_tag", key.second}};
     const bool has_ended = build->state() >= v1::BUILD_STATE_PUBLISHED;
     metrics.AddValue("build_running", "1 until the newest build ends.", !has_ended, labels);
-    metrics.AddValue("build_failed", "1 if it failed or its publication was refused.",
-                     build->error_code() != 0 && build->state() != v1::BUILD_STATE_CANCELLED,
-                     labels);
+    metrics.AddValue("build_failed",
+                     "1 if it, or the newest build of an input, failed or was refused.",
+                     HasFailed(*build) || has_input_build_failed[key], labels);
     metrics.AddValue("build_progress_ratio", "From 0 to 1.", build->progress(), labels);
     metrics.AddValue("build_elapsed_seconds", "Its duration.", build->elapsed_seconds(), labels);
     metrics.AddValue("build_cpu_seconds", "Its worker CPU time.", build->cpu_seconds(), labels);
@@ -204,7 +212,9 @@ std::string FormatControllerMetrics(const ControllerSnapshot& snapshot, const Se
     metrics.AddValue("node_assigned_bytes", "Drive space of the assigned replicas.",
                      node.drive_assigned_bytes(), labels);
   }
-  for (const v1::IndexInfo& index : snapshot.status.indexes()) AddIndexMetrics(index, metrics);
+  for (const v1::IndexInfo& index : snapshot.status.indexes()) {
+    AddIndexMetrics(index, snapshot.min_replica_count, metrics);
+  }
   AddBuildMetrics(snapshot.builds, metrics);
   return metrics.Serialize();
 }

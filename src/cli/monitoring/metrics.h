@@ -15,6 +15,8 @@ struct ControllerSnapshot {
   v1::ClusterStatus status;
   v1::ListWorkersResponse workers;
   v1::ListBuildsResponse builds;
+  // The setting controller.replicas.
+  int min_replica_count = 0;
 };
 
 // Both add the memory and the certificates of the calling process.

@@ -1,0 +1,61 @@
+"""The alert rules in a real Prometheus, with each minute shortened to a second."""
+
+import http.server
+import json
+import re
+import shutil
+import subprocess
+import threading
+import time
+
+import pytest
+
+from harness import REPOSITORY, wait_until
+
+
+class RequestHandler(http.server.BaseHTTPRequestHandler):
+    """Serves the metrics of a busy node, and receives alerts as Alertmanager does."""
+
+    def do_GET(self):
+        self.server.scrape_count += 1
+        self.send_response(self.server.scrape_status)
+        self.send_header("Content-Type", "text/plain; version=0.0.4")
+        self.end_headers()
+        self.wfile.write(b'flashvec_queries_total{code="OK"} %f\n' % (1e6 * time.monotonic()))
+
+    def do_POST(self):
+        alerts = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        self.server.alert_names.update(alert["labels"]["alertname"] for alert in alerts)
+        self.send_response(200)
+        self.end_headers()
+
+
+@pytest.mark.skipif(not shutil.which("prometheus"), reason="prometheus is not on PATH")
+def test_answers_stopped_fires_when_scrapes_fail_too(tmp_path):
+    server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), RequestHandler)
+    server.scrape_count, server.scrape_status, server.alert_names = 0, 200, set()
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    rules = (REPOSITORY / "deploy/prometheus/alerts.yml").read_text()
+    (tmp_path / "alerts.yml").write_text(re.sub(r"(\d)m\b", r"\1s", rules))
+    targets = {"static_configs": [{"targets": [f"127.0.0.1:{server.server_port}"]}]}
+    config = {
+        "global": {"scrape_interval": "500ms", "evaluation_interval": "500ms"},
+        "rule_files": ["alerts.yml"],
+        "scrape_configs": [{"job_name": "flashvec-node"} | targets],
+        "alerting": {"alertmanagers": [targets]},
+    }
+    (tmp_path / "prometheus.yml").write_text(json.dumps(config))
+    command = [
+        "prometheus",
+        "--config.file=prometheus.yml",
+        "--storage.tsdb.path=data",
+        "--web.listen-address=127.0.0.1:0",
+    ]
+    with server, subprocess.Popen(command, cwd=tmp_path) as prometheus:
+        try:
+            wait_until(lambda: server.scrape_count >= 6)
+            server.scrape_status = 401
+            wait_until(lambda: "FlashvecAnswersStopped" in server.alert_names)
+        finally:
+            prometheus.kill()
+            server.shutdown()
