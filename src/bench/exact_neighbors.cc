@@ -20,7 +20,8 @@ namespace flashvec {
 absl::StatusOr<GroundTruth> ComputeExactNeighbors(ObjectStore& store,
                                                   const pb::VersionManifest& manifest,
                                                   MatrixView queries, size_t k, size_t thread_count,
-                                                  const v1::Filter& filter) {
+                                                  const v1::Filter& filter,
+                                                  absl::FunctionRef<bool(uint64_t id)> is_denied) {
   const AttributeColumns& attributes = manifest.codec().attributes();
   ASSIGN_OR_RETURN(const CodeFilter code_filter, CodeFilter::Compile(attributes, filter));
   const Metric metric = manifest.metric();
@@ -39,8 +40,8 @@ absl::StatusOr<GroundTruth> ComputeExactNeighbors(ObjectStore& store,
   }
   ASSIGN_OR_RETURN(const pb::Snapshot snapshot, ReadVersionSnapshot(store, manifest));
   RETURN_IF_ERROR(ReadSnapshot(snapshot, metric, store, [&](const InputBatch& batch) {
-    const VectorBatch rows = SelectEligibleRows(batch, EncodeAttributes(attributes, batch),
-                                                code_filter, [](uint64_t /*id*/) { return false; });
+    const VectorBatch rows =
+        SelectEligibleRows(batch, EncodeAttributes(attributes, batch), code_filter, is_denied);
     if (rows.ids.empty()) return absl::OkStatus();
     RunInParallel(searches.size(), thread_count,
                   [&](size_t index) { searches[index].AddVectors(rows.vectors, rows.ids); });

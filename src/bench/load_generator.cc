@@ -74,6 +74,7 @@ class LoadRun {
     if (!result.ok()) {
       std::call_once(first_error_flag_, [&] { first_error_ = result.error_message; });
     } else if (request.perturbation_seed == 0 && request.query_index < answers_.size() &&
+               (options_.scored_version == 0 || result.version == options_.scored_version) &&
                !has_answer_[request.query_index].test_and_set()) {
       answers_[request.query_index] = {request.k, std::move(result.ids)};
     }

@@ -25,6 +25,8 @@ struct LoadOptions {
   size_t thread_count = 1;
   // An answer is kept for each query with a lower index, for scoring after the run.
   size_t scored_query_count = 0;
+  // Unless 0, answers of other versions are not kept.
+  uint64_t scored_version = 0;
 };
 
 struct RequestOutcome {

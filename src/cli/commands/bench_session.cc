@@ -8,6 +8,8 @@
 #include <absl/time/clock.h>
 
 #include "bench/exact_neighbors.h"
+#include "catalog/denylist.h"
+#include "catalog/replication/catalog_store.h"
 #include "client/filter_message.h"
 #include "dataset/ground_truth.h"
 #include "util/parallel.h"
@@ -37,12 +39,37 @@ absl::Status CheckWorkload(const v1::VersionSummary& version, MatrixView queries
   return absl::OkStatus();
 }
 
+absl::StatusOr<Denylist> ReadDenylist(const ClusterConnection& cluster, const std::string& index) {
+  ASSIGN_OR_RETURN(const v1::IndexInfo info, cluster.GetIndex(index));
+  if (info.denied_id_count() == 0) return Denylist();
+  RETURN_IF_ERROR(RequireSetting(!cluster.config().store.uri.empty(), "store.uri"));
+  ASSIGN_OR_RETURN(const auto store, ObjectStore::Open(cluster.config().store));
+  ASSIGN_OR_RETURN(const StoredCatalog catalog, ReadStoredCatalog(*store));
+  const auto record = catalog.records.indexes.find(index);
+  if (record == catalog.records.indexes.end()) {
+    return absl::NotFoundError("the catalog in store.uri has no index " + index);
+  }
+  return Denylist::Read(*store, record->second->denylist());
+}
+
+// A report without recall would be judged by its latency alone.
+absl::Status CheckVersionHasAnswered(const RecordedRun& run) {
+  const auto other_answer = std::ranges::find_if(run.load.outcomes, [&](const auto& outcome) {
+    return outcome.code == ErrorCode::kOk && outcome.version != run.version.version();
+  });
+  if (!run.recalls.empty() || other_answer == run.load.outcomes.end()) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "the ground truth is that of version %d, but version %d has answered; run bench again",
+      run.version.version(), other_answer->version));
+}
+
 absl::StatusOr<GroundTruth> SearchVersionExactly(const StoredVersion& version, MatrixView queries,
-                                                 size_t k, const v1::Filter& filter) {
+                                                 size_t k, const v1::Filter& filter,
+                                                 const Denylist& denylist) {
   std::cerr << absl::StreamFormat("Computing the exact neighbors of %d queries among %d vectors\n",
                                   queries.row_count(), version.manifest.vector_count());
   return ComputeExactNeighbors(*version.store, version.manifest, queries, k, GetAvailableCpuCount(),
-                               filter);
+                               filter, [&](uint64_t id) { return denylist.Contains(id); });
 }
 
 }  // namespace
@@ -94,12 +121,16 @@ absl::Status BenchSession::LoadGroundTruth(const ClusterConnection& cluster) {
                options_.scored_query_count.value_or(has_file ? SIZE_MAX : kDefaultExactQueryCount));
   if (query_count == 0 || options_.is_control) return absl::OkStatus();
   const size_t max_k = options_.workload.max_k;
+  const absl::StatusOr<Denylist> denylist = ReadDenylist(cluster, options_.query.index);
+  RETURN_IF_ERROR(
+      AddContext(denylist.status(),
+                 "cannot read the denylist, which recall depends on (or pass --recall-queries 0)"));
 
   if (!has_file) {
     ASSIGN_OR_RETURN(const StoredVersion stored,
                      cluster.OpenVersion({options_.query.index, version_.version()}));
     auto exact = SearchVersionExactly(stored, queries_.SliceRows(0, query_count), max_k,
-                                      CreateFilterMessage(options_.query.filter));
+                                      CreateFilterMessage(options_.query.filter), *denylist);
     RETURN_IF_ERROR(AddContext(exact.status(),
                                "cannot compute ground truth from the stored vectors (pass "
                                "--groundtruth, or --recall-queries 0)"));
@@ -116,6 +147,9 @@ absl::Status BenchSession::LoadGroundTruth(const ClusterConnection& cluster) {
         absl::StrFormat("%s has %d neighbors per query, but k is up to %d",
                         options_.ground_truth_file, neighbor_count, max_k));
   }
+  for (std::vector<ExactNeighbor>& neighbors : ground_truth_) {
+    std::erase_if(neighbors, [&](const auto& neighbor) { return denylist->Contains(neighbor.id); });
+  }
   return absl::OkStatus();
 }
 
@@ -127,7 +161,8 @@ LoadOptions BenchSession::GetLoadOptions(Duration default_timeout) const {
           .filter = options_.query.filter,
           .timeout = options_.timeout.value_or(default_timeout),
           .thread_count = options_.thread_count,
-          .scored_query_count = ground_truth_.size()};
+          .scored_query_count = ground_truth_.size(),
+          .scored_version = version_.version()};
 }
 
 absl::StatusOr<BenchReport> BenchSession::RunPoisson(double rate_qps, Duration duration) {
@@ -190,6 +225,7 @@ absl::StatusOr<BenchReport> BenchSession::Measure(absl::FunctionRef<LoadRecord()
   run.load = send_load();
   run.stats_after = collector_.Collect();
   run.recalls = ScoreAnswers(run.load.answers, ground_truth_);
+  if (!ground_truth_.empty()) RETURN_IF_ERROR(CheckVersionHasAnswered(run));
   if (!options_.run_file.empty()) RETURN_IF_ERROR(WriteRecordedRun(options_.run_file, run));
   return CreateBenchReport(run, options_.report);
 }
