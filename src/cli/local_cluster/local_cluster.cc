@@ -14,6 +14,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "cli/cluster_connection.h"
+#include "cli/local_cluster/stored_ports.h"
 #include "cli/output/proto_json.h"
 #include "flashvec/v1/node_service.grpc.pb.h"
 #include "rpc/grpc/grpc_channel.h"
@@ -195,6 +196,15 @@ absl::StatusOr<std::vector<LocalProcessState>> StartLocalCluster(
   ASSIGN_OR_RETURN(const FileDescriptor lock, LockDirectory(absolute_directory));
 
   std::deque<ReservedPort> ports;
+  // UpdateLayout creates a missing file, and reports an invalid one.
+  const absl::StatusOr<Config> stored_config =
+      LoadConfig({GetClusterConfigPath(absolute_directory)});
+  if (stored_config.ok() &&
+      stored_config->etcd.endpoints.size() ==
+          stored_config->local_cluster.etcd_peer_addresses.size() &&
+      CountRunning(ListProcesses(absolute_directory, *stored_config)) == 0) {
+    RETURN_IF_ERROR(ReserveStoredPorts(absolute_directory, *stored_config, ports));
+  }
   ASSIGN_OR_RETURN(const Config config, UpdateLayout(absolute_directory, options.layout, ports));
   const std::vector<LocalProcess> processes = ListProcesses(absolute_directory, config);
   ASSIGN_OR_RETURN(auto selection, SelectProcesses(processes, options.process_names));

@@ -32,10 +32,6 @@ std::string GetProcessName(ProcessRole role, size_t index) {
   return absl::StrCat(kPrefixes[static_cast<size_t>(role)], index);
 }
 
-fs::path GetProcessConfigPath(const fs::path& directory, const std::string& name) {
-  return directory / name / "config.toml";
-}
-
 toml::table MakeInitialDocument() {
   return toml::table{{"store", toml::table{{"uri", "store"}}},
                      {"node", toml::table{{"drive_profile", "reference"},
@@ -217,6 +213,10 @@ std::vector<uint32_t> SelectNodeCpus(const Config& config, size_t node_index) {
 }  // namespace
 
 fs::path GetClusterConfigPath(const fs::path& directory) { return directory / "cluster.toml"; }
+
+fs::path GetProcessConfigPath(const fs::path& directory, const std::string& name) {
+  return directory / name / "config.toml";
+}
 
 absl::StatusOr<Config> UpdateLayout(const fs::path& directory, const LayoutOptions& options,
                                     std::deque<ReservedPort>& ports) {

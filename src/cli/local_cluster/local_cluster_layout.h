@@ -47,6 +47,8 @@ struct LayoutOptions {
 };
 
 std::filesystem::path GetClusterConfigPath(const std::filesystem::path& directory);
+std::filesystem::path GetProcessConfigPath(const std::filesystem::path& directory,
+                                           const std::string& name);
 
 // Creates or extends the cluster in `directory`, an absolute path, and returns its configuration.
 // The ports of new listeners are appended to `ports`. A cluster never shrinks, and its number of

@@ -1,0 +1,28 @@
+"""A stopped local cluster starts again although other programs have taken its ports."""
+
+import contextlib
+import re
+import socket
+
+from harness import generate_dataset
+
+
+def occupy_ports(addresses, stack):
+    for port in set(re.findall(r"127\.0\.0\.1:(\d+)", addresses)):
+        # An error means that the port is already in use.
+        with contextlib.suppress(OSError):
+            stack.enter_context(socket.create_server(("127.0.0.1", int(port))))
+
+
+def test_up_replaces_the_ports_that_are_in_use(start_cluster, tmp_path):
+    cluster = start_cluster()
+    dataset = generate_dataset(tmp_path, 2000, dimension=16, query_count=5)
+    cluster.build("items", dataset.base_path, k_range="10:10", recall_target=0.8, encoding="raw")
+    expected_ids = [row["ids"] for row in cluster.search("items", dataset.query_path, 10)]
+    cluster.stop()
+    with contextlib.ExitStack() as stack:
+        occupy_ports("".join(path.read_text() for path in cluster.directory.rglob("*.toml")), stack)
+        cluster.start()
+        assert [
+            row["ids"] for row in cluster.search("items", dataset.query_path, 10)
+        ] == expected_ids
