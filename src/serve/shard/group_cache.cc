@@ -24,4 +24,18 @@ void GroupCache::Insert(uint64_t list_set_id, GroupId id,
   }
 }
 
+void GroupCache::RetainListSets(std::set<uint64_t> list_set_ids) {
+  // Destroyed after the lock is released, since queries wait for it.
+  std::vector<std::shared_ptr<const GroupBlock>> removed_blocks;
+  const std::lock_guard lock(mutex_);
+  if (list_set_ids == retained_list_set_ids_) return;
+  retained_list_set_ids_ = std::move(list_set_ids);
+  std::erase_if(insertion_order_, [&](const Key& key) {
+    if (retained_list_set_ids_.contains(key.first)) return false;
+    removed_blocks.push_back(std::move(blocks_.extract(key).mapped()));
+    byte_count_ -= removed_blocks.back()->GetMemoryBytes();
+    return true;
+  });
+}
+
 }  // namespace flashvec

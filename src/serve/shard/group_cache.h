@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <set>
 #include <shared_mutex>
 #include <utility>
 #include <vector>
@@ -36,6 +37,8 @@ class GroupCache {
   // Replaces the cached ones among `groups.missing_ids` with their blocks.
   void FindGroups(uint64_t list_set_id, GroupSet& groups);
   void Insert(uint64_t list_set_id, GroupId id, const std::shared_ptr<const GroupBlock>& block);
+  // Frees the blocks of all other list sets, unless `list_set_ids` are those of the previous call.
+  void RetainListSets(std::set<uint64_t> list_set_ids);
 
  private:
   using Key = std::pair<uint64_t, uint64_t>;
@@ -44,6 +47,7 @@ class GroupCache {
   std::shared_mutex mutex_;
   absl::flat_hash_map<Key, std::shared_ptr<const GroupBlock>> blocks_;
   std::deque<Key> insertion_order_;
+  std::set<uint64_t> retained_list_set_ids_;
   size_t byte_count_ = 0;
 };
 

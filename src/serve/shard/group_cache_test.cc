@@ -45,5 +45,16 @@ TEST(GroupCacheTest, EvictsTheOldestBlocksAndKeepsBlocksInUse) {
   EXPECT_EQ(used_groups.blocks.at(0)->first_list().index, 7);
 }
 
+TEST(GroupCacheTest, FreesTheBlocksAndTheCapacityOfAnUnloadedListSet) {
+  GroupCache cache(2 * CreateBlock(0)->GetMemoryBytes());
+  const std::shared_ptr<const GroupBlock> unloaded_block = CreateBlock(0);
+  cache.Insert(kListSetId, {0, 0}, CreateBlock(0));
+  cache.Insert(kListSetId + 1, {0, 0}, unloaded_block);
+  cache.RetainListSets({kListSetId});
+  EXPECT_EQ(unloaded_block.use_count(), 1);
+  cache.Insert(kListSetId, {1, 0}, CreateBlock(0));
+  EXPECT_EQ(FindGroups(cache, kListSetId, {{0, 0}, {1, 0}}).blocks.size(), 2);
+}
+
 }  // namespace
 }  // namespace flashvec
