@@ -1,5 +1,8 @@
 #include "serve/state/shard_loader.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <filesystem>
 #include <string>
 
@@ -7,6 +10,7 @@
 
 #include "index/encoding/list_format.h"
 #include "serve/testing/built_version.h"
+#include "storage/drives/drive.h"
 #include "storage/testing/test_drives.h"
 #include "util/testing/status_assertions.h"
 #include "util/testing/temporary_directory.h"
@@ -286,6 +290,19 @@ TEST_F(RestartTest, ReportsOfMovedListsDoNotDegradeTheShardAgain) {
   EXPECT_FALSE(replica_->IsDegraded());
   ASSERT_OK(RunStep(*GetVersion().store));
   EXPECT_FALSE(replica_->HasWork());
+}
+
+TEST_F(ShardLoaderTest, WrongReadBackIsAnErrorOfItsDriveOnly) {
+  drives_.emplace(kDriveCount, 4 * GetBytesPerDrive(0, kDriveCount));
+  const FileDescriptor zero_device(::open("/dev/zero", O_RDWR | O_CLOEXEC));
+  ASSERT_GE(::dup2(zero_device.get(), drives_->array().GetDrive(0).descriptor()), 0);
+  StartLoader();
+  ASSERT_TRUE(
+      WaitUntil([&] { return absl::IsDataLoss(AssignShard(0)[GetShardId(0)].retry.error); }));
+  const std::vector<DriveStatistics> statistics = drives_->array().GetStatistics();
+  for (uint32_t drive = 0; drive < kDriveCount; ++drive) {
+    EXPECT_EQ(statistics[drive].error_count > 0, drive == 0);
+  }
 }
 
 }  // namespace
