@@ -1,6 +1,7 @@
 """Exports as users write them give the right index, or are refused with the option to pass."""
 
 import json
+import os
 
 import numpy as np
 import pyarrow as pa
@@ -227,11 +228,23 @@ def test_unreadable_embedding_column_is_not_replaced_by_another_list(cluster, tm
         ("embedding", [[row] for row in rows]),
         ("embedding", [json.dumps(row) for row in rows]),
         ("title_embedding", [row.tobytes() for row in VECTORS]),
+        ("embedding_json", [json.dumps(row) for row in rows]),
+        ("model", pa.StructArray.from_arrays([pa.array(list(VECTORS.astype(np.int8)))], ["v"])),
         ("output", [{"model": "m", "values": row} for row in rows]),
     ):
         path = write_table(tmp_path / "a.parquet", {"id": IDS, name: embeddings, "bbox": rows})
         assert "set --embedding-column" in get_refusal(cluster, path)
     assert build_and_search_ids(cluster, path, embedding_column="bbox") == IDS
+
+
+def test_metadata_and_an_empty_staging_directory_of_a_copy_are_ignored(cluster, tmp_path):
+    write_table(tmp_path / "a.parquet", {"id": IDS, "v": list(VECTORS)})
+    (tmp_path / "manifest-20270108").write_text('{"files": ["a.parquet"]}\n')
+    (tmp_path / "_SUCCESS").touch()
+    (tmp_path / "_temporary").mkdir()
+    copy_time = (tmp_path / "_SUCCESS").stat().st_mtime + 1
+    os.utime(tmp_path / "_temporary", (copy_time, copy_time))
+    assert build_and_search_ids(cluster, tmp_path) == IDS
 
 
 def test_partition_values_of_mixed_types_are_strings(cluster, tmp_path):

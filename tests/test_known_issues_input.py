@@ -19,6 +19,14 @@ def test_export_without_its_last_part_is_refused(cluster, tmp_path):
     cluster.run_failing("build", "partial", input=tmp_path, **OPTIONS)
 
 
+@pytest.mark.xfail(reason="another job's part has the same number", strict=True)
+def test_export_of_two_jobs_with_a_missing_part_is_refused(cluster, tmp_path):
+    for name, part in zip(("00000-a", "00000-b", "00001-a"), np.split(VECTORS, 3), strict=True):
+        np.save(tmp_path / f"part-{name}.npy", part)
+    (tmp_path / ".part-00001-b.npy.crc").touch()
+    cluster.run_failing("build", "appended", input=tmp_path, **OPTIONS)
+
+
 @pytest.mark.xfail(reason="the header of an unnamed pandas Series is a valid id", strict=True)
 def test_header_of_an_unnamed_series_is_not_denied(cluster, tmp_path):
     np.save(tmp_path / "items.npy", VECTORS)

@@ -32,6 +32,7 @@ bool IsComment(std::string_view line, char delimiter) {
 struct Dialect {
   char delimiter = ',';
   size_t field_count = 1;
+  bool starts_with_id = false;
 };
 
 Dialect DetectDialect(std::string_view first_line) {
@@ -116,6 +117,15 @@ bool ContainsSeveralRows(std::string_view row, const Dialect& dialect) {
   return false;
 }
 
+// Whether `comment` may be a row whose first field is text that starts with "# ".
+bool MayBeRow(std::string_view comment, const Dialect& dialect) {
+  const std::vector<std::string_view> fields = absl::StrSplit(comment, dialect.delimiter);
+  return dialect.field_count > 1 && !dialect.starts_with_id &&
+         fields.size() >= dialect.field_count &&
+         std::any_of(fields.begin() + 1, fields.end(),
+                     [](std::string_view field) { return ParseId(TrimField(field)).ok(); });
+}
+
 absl::Status ConsumeRows(LineCursor& cursor, uint64_t& row_number,
                          absl::FunctionRef<absl::Status(CsvRow)> consume) {
   Dialect dialect;
@@ -124,13 +134,19 @@ absl::Status ConsumeRows(LineCursor& cursor, uint64_t& row_number,
   while (true) {
     ASSIGN_OR_RETURN(row, cursor.ReadLine());
     if (row.empty()) return absl::OkStatus();
-    if (IsComment(row, dialect.delimiter)) continue;
+    if (IsComment(row, dialect.delimiter)) {
+      if (!MayBeRow(row, dialect)) continue;
+      return absl::InvalidArgumentError(
+          absl::StrCat("the line \"", absl::CHexEscape(row.substr(0, 64)),
+                       "\" may be a comment or a row; delete it, or quote its first field"));
+    }
     if (row_number == 1) dialect = DetectDialect(row);
     if (dialect.field_count > kMaxFieldCount) {
       return absl::InvalidArgumentError(absl::StrCat("the first row has ", dialect.field_count,
                                                      " fields; the limit is ", kMaxFieldCount));
     }
     RETURN_IF_ERROR(SplitRow(dialect.delimiter, cursor, row, fields));
+    if (row_number == 1) dialect.starts_with_id = absl::EqualsIgnoreCase(fields.front(), "id");
     if (ContainsSeveralRows(row, dialect)) return MakeQuoteError();
     if (fields.size() != dialect.field_count) {
       return absl::InvalidArgumentError(absl::StrCat("Expected ", dialect.field_count,

@@ -67,8 +67,10 @@ absl::StatusOr<bool> PrecedesCommit(const InputListing& listing, const path& dir
     RETURN_IF_ERROR(listed_files.status());
     files.insert(files.end(), listed_files->begin(), listed_files->end());
   }
-  return std::ranges::none_of(files,
-                              [&](const FileInfo& file) { return file.mtime() > marker->mtime(); });
+  return std::ranges::none_of(files, [&](const FileInfo& file) {
+    return file.mtime() >
+           (file.IsDirectory() ? marker->mtime() + kMaxMarkerLeadTime : marker->mtime());
+  });
 }
 
 absl::Status CheckCommitted(const InputListing& listing) {
@@ -88,6 +90,23 @@ absl::Status CheckCommitted(const InputListing& listing) {
       if (is_obsolete) continue;
       return MakeIncompleteError(
           absl::StrCat(entry.path(), " is uncommitted, with no later ", kSuccessMarker));
+    }
+  }
+  return absl::OkStatus();
+}
+
+// rsync writes NAME as ".NAME.XXXXXX", and renames it when it is complete.
+absl::Status CheckCopiesAreFinished(const InputListing& listing) {
+  static const std::regex kTemporaryName(R"(\.(.+)\.[[:alnum:]]{6})");
+  for (const auto& [directory, entries] : listing.entries_by_directory()) {
+    for (const FileInfo& entry : entries) {
+      const std::string name = entry.base_name();
+      std::smatch match;
+      if (IsPartitionDirectory(directory) && std::regex_match(name, match, kTemporaryName) &&
+          GetFileFormat(match.str(1)).ok() &&
+          FindEntry(listing, directory, match.str(1)) == nullptr) {
+        return MakeIncompleteError(entry.path() + " is a temporary file");
+      }
     }
   }
   return absl::OkStatus();
@@ -171,7 +190,8 @@ absl::Status CheckExportIsComplete(InputListing& listing) {
   }
   RETURN_IF_ERROR(CheckCommitted(listing));
   RETURN_IF_ERROR(CheckSkippedFiles(listing));
-  return CheckPartNumbers(listing);
+  RETURN_IF_ERROR(CheckPartNumbers(listing));
+  return CheckCopiesAreFinished(listing);
 }
 
 }  // namespace flashvec

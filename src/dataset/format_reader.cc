@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <regex>
 
 #include <absl/log/check.h>
 #include <absl/strings/match.h>
@@ -28,10 +29,16 @@ std::vector<size_t> FindColumns(std::span<const ColumnDescription> columns, Pred
 }
 
 // 2 for a name such as "embedding", 1 for one such as "title_embedding", and otherwise 0.
-int RankEmbeddingName(std::string_view name) {
+int RankEmbeddingName(std::string_view column_name) {
+  static const std::regex kSuffix(R"((_(v?\d+|json|str|string|bytes|blob|b64|base64))+$)",
+                                  std::regex::icase);
+  const std::string stem = std::regex_replace(std::string(column_name), kSuffix, "");
+  std::string_view name = stem;
   if (absl::EndsWithIgnoreCase(name, "s")) name.remove_suffix(1);
   for (const std::string_view word : {"embedding", "embed", "emb", "vector", "vec"}) {
-    if (absl::EndsWithIgnoreCase(name, word)) return name.size() == word.size() ? 2 : 1;
+    if (absl::EndsWithIgnoreCase(name, word)) {
+      return name.size() == word.size() && stem == column_name ? 2 : 1;
+    }
   }
   return 0;
 }

@@ -8,12 +8,19 @@ namespace {
 using testing::ElementsAre;
 using IdListTest = ReaderFixture;
 
+TEST_F(IdListTest, RefusesALineThatMayBeACommentOrARow) {
+  for (const char* text :
+       {"reason,id\nspam,7\n# spam,21\n", "title,id\n# 1 Best Seller,7\nb,8\n"}) {
+    EXPECT_THAT(ReadIdList(WriteFile("ids.csv", text)), IsInvalid("may be a comment or a row"));
+  }
+}
+
 TEST_F(IdListTest, ReadsTextAsItIsSaved) {
   for (const char* text :
        {"7\n-1", "\xef\xbb\xbf 7 \r\n\r\n18446744073709551615\r\n", "# a, b\n7\n# c\n-1\n",
         "item_id\n7\n-1\n", ",item_id\n0,7\n1,-1\n", "Reason; ID\n\"a;\nb\"; \"7\"\n;\nc;-1\n",
         "id\tcount\n7\t1\n \n-1\t2\n", "7\r-1\r", "7\n# see,\"ticket\n-1\n",
-        "reason,id\nspam,7\n# spam,21\nspam,-1\n", "# day, source\nid,reason\n7,a\n# 21,b\n-1,c\n",
+        "id,count\n7,1\n# 21,2\n-1,3\n", "# day, source\nid,reason\n7,a\n# 21,b\n-1,c\n",
         "id,title\n7,27\" monitor\n-1,\"New\" edition\n",
         "id,note\n7,\"a \"\"b\"\",\n12\n# c\"\n-1,d\n",
         "note\ttitle\tid\n\t# 1\t7\n\"# 2\"\t\t-1\n"}) {

@@ -47,9 +47,18 @@ absl::StatusOr<bool> IsVectorFile(const std::shared_ptr<FileSystem>& filesystem,
   const absl::StatusOr<FileFormat> format = DetectFileFormat(file.path(), source);
   if (absl::IsInvalidArgument(format.status())) return false;
   RETURN_IF_ERROR(format.status());
+  if (*format == FileFormat::kParquet) return true;
   // JSON under a name without a number, such as "metadata", is probably not data.
-  return *format == FileFormat::kParquet ||
-         (source.size() > 0 && std::ranges::any_of(file.base_name(), absl::ascii_isdigit));
+  const std::string name = file.base_name();
+  if (source.size() == 0 || std::ranges::none_of(name, absl::ascii_isdigit)) return false;
+  // Nor is a small file without a list of numbers, such as "schema_v2".
+  constexpr uint64_t kMaxMetadataBytes = 1 << 20;
+  if (name.starts_with("part") || IsPartName(name) || source.size() > kMaxMetadataBytes) {
+    return true;
+  }
+  ASSIGN_OR_RETURN(const std::string text, source.ReadString(0, source.size()));
+  static const std::regex kNumberList(R"(\[\s{0,64}-?\d)");
+  return std::regex_search(text, kNumberList);
 }
 
 // Skipping a compressed vector file, as other files are skipped, would drop its rows silently.

@@ -48,13 +48,14 @@ std::optional<ScalarType> GetComponentType(const std::shared_ptr<arrow::DataType
   return GetListScalarType(type->field(3)->type());
 }
 
-// Whether `type` has a list of fractions at any depth.
+// Whether `type` has a list of fractions or of 8-bit integers at any depth.
 bool ContainsFractionList(const std::shared_ptr<arrow::DataType>& type) {
   const arrow::DataType& storage_type = GetStorageType(type);
   return std::ranges::any_of(storage_type.fields(), [&](const auto& field) {
     const arrow::Type::type id = field->type()->id();
     return (storage_type.id() != arrow::Type::STRUCT &&
-            (arrow::is_floating(id) || arrow::is_decimal(id))) ||
+            (arrow::is_floating(id) || arrow::is_decimal(id) || id == arrow::Type::INT8 ||
+             id == arrow::Type::UINT8)) ||
            ContainsFractionList(field->type());
   });
 }

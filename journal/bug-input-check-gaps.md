@@ -1,0 +1,14 @@
+# The stricter input checks skipped rows, missed cases and refused complete exports
+
+**Found by** an independent tester of the input fixes (a model).
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| `deny` skipped CSV rows with titles such as `# 1 Best Seller` | Every line that starts with `# ` was a comment | Such a line with all fields and an id is refused as ambiguous | `IdListTest.RefusesALineThatMayBeACommentOrARow` |
+| A partition whose only part was rsync's temporary file was left out | Temporary files were found only within a series of numbers | They are refused in any partition | `ExportChecksTest.RefusesIncompleteExports` |
+| `bbox` was indexed beside `embedding_json` or a nested int8 list | Only a name's end and lists of fractions counted | Both count | `test_unreadable_embedding_column_is_not_replaced_by_another_list` |
+| An export with a JSON file `manifest-20270108`, or a copied empty `_temporary`, was refused | The file was taken for a part, and the directory for a new job | Both are ignored | `test_metadata_and_an_empty_staging_directory_of_a_copy_are_ignored` |
+
+Still open: where two jobs appended to one directory, one's part stands in for the other's missing part
+(`test_export_of_two_jobs_with_a_missing_part_is_refused`, an expected failure). Numbers with gaps, such as
+`category_1`, `_2` and `_7`, cannot be told from missing parts, and need `--allow-incomplete-export` or a `_SUCCESS`.
