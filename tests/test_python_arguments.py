@@ -69,3 +69,16 @@ def test_bytes_text_and_boolean_masks_are_not_ids(ids):
 def test_times_are_not_converted_to_integers(value):
     with pytest.raises(InvalidArgumentError, match="signed 64-bit integer"):
         convert_filter({"released": {"$lt": value}})
+
+
+@pytest.mark.parametrize(
+    "ids", [np.array([[700, 7], [800, 8]]), {0: 700}, np.ma.array([700, 800], mask=[0, 1])]
+)
+def test_ids_mixed_with_other_integers_are_refused(ids):
+    with pytest.raises(TypeError, match="the list of ids has"):
+        convert_ids(ids)
+
+
+def test_filter_values_may_be_a_pyarrow_array():
+    expected = convert_filter({"country": {"$in": ["us"]}})
+    assert convert_filter({"country": {"$in": pa.array(["us"])}}) == expected

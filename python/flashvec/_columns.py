@@ -1,6 +1,6 @@
 """Reads an argument that is a collection of scalars."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 import numpy as np
@@ -9,14 +9,15 @@ import numpy as np
 def list_column_values(name: str, values: Iterable[Any]) -> list[Any]:
     """Returns the elements of `values`, or the rows of a table with one column.
 
-    Raises TypeError, with `name` as the parameter, for text, bytes and a table of several columns.
+    Raises TypeError, with `name` as the parameter, for text, bytes, a mapping or several columns.
     """
     is_byte_view = isinstance(values, memoryview) and values.itemsize == 1
-    if is_byte_view or isinstance(values, str | bytes | bytearray):
+    if is_byte_view or isinstance(values, str | bytes | bytearray | Mapping):
         raise TypeError(f"{name} has type {type(values).__name__}; expected a list or an array")
     shape: tuple[int, ...] = getattr(values, "shape", ())
     if len(shape) != 2:
-        return list(values)
+        # A pyarrow array yields its own scalars.
+        return list(values.to_pylist() if hasattr(values, "to_pylist") else values)
     # Iterating over a table yields its column labels or its columns.
     if shape[1] != 1:
         raise TypeError(f"{name} has {shape[1]} columns; select one")

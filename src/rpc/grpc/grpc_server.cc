@@ -15,6 +15,7 @@
 #include <grpcpp/server_builder.h>
 #include <asio/executor_work_guard.hpp>
 
+#include "rpc/address.h"
 #include "rpc/grpc/grpc_deadline.h"
 #include "rpc/grpc/grpc_session.h"
 #include "rpc/grpc/grpc_status.h"
@@ -113,18 +114,27 @@ absl::StatusOr<std::unique_ptr<GrpcServer>> GrpcServer::Start(
     thread.thread = std::jthread([&context = thread.context] { context.run(); });
   }
   // An eighth of the descriptors is left for files and outgoing connections.
-  const RpcServerOptions listener_options = {
-      .address = options.address,
+  RpcServerOptions listener_options = {
       .limits = {.max_message_bytes = static_cast<size_t>(options.max_request_bytes),
                  .max_pending_output_bytes = kMaxPendingOutputBytes},
       .max_connection_count =
           std::min<size_t>(options.max_connection_count, sysconf(_SC_OPEN_MAX) / 8 * 7)};
-  RpcService service = {.create_http2_session = CreateGrpcSessionFactory(
-                            {.relay_channels = server->CreateRelayChannels()})};
+  const RpcService service = {.create_http2_session = CreateGrpcSessionFactory(
+                                  {.relay_channels = server->CreateRelayChannels()})};
   const std::shared_ptr<const Security> unowned_security(std::shared_ptr<void>(), &security);
-  ASSIGN_OR_RETURN(front_end->listener, RpcServer::Start(listener_options, unowned_security,
-                                                         std::move(service), contexts));
-  server->address_ = front_end->listener->address();
+  ASSIGN_OR_RETURN(HostPort address, ParseHostPort(options.address));
+  const auto start_listener = [&](const std::string& host) {
+    listener_options.address = HostPort{host, address.port}.ToString();
+    return RpcServer::Start(listener_options, unowned_security, service, contexts);
+  };
+  // As in gRPC, the wildcard includes IPv6 where the host has it.
+  const bool is_wildcard = address.host == "0.0.0.0";
+  auto listener = start_listener(is_wildcard ? "::" : address.host);
+  if (is_wildcard && !listener.ok()) listener = start_listener(address.host);
+  ASSIGN_OR_RETURN(front_end->listener, std::move(listener));
+  ASSIGN_OR_RETURN(const HostPort bound_address, ParseHostPort(front_end->listener->address()));
+  address.port = bound_address.port;
+  server->address_ = address.ToString();
   server->front_end_ = std::move(front_end);
   return server;
 }

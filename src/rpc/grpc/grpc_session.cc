@@ -55,6 +55,8 @@ struct Stream {
   TimePoint deadline;
   RoleSet roles;
   bool is_public = false;
+  // Only reflection takes more than one request.
+  bool is_reflection = false;
   bool uses_shared_limit = false;
   // Set for a relayed call of the public API.
   const google::protobuf::Descriptor* request_type = nullptr;
@@ -293,6 +295,7 @@ class GrpcSession final : public Http2Session {
         path == "/grpc.health.v1.Health/Check" || path == "/grpc.health.v1.Health/Watch";
     if (path.starts_with("/grpc.health.") || path.starts_with("/grpc.reflection.")) {
       RETURN_IF_ERROR(AdmitPublicCall(stream));
+      stream.is_reflection = !is_health_check;
       const auto& reflection_channel =
           roles.ok() ? channels.authenticated_reflection : channels.unauthenticated_reflection;
       StartRelayedCall(stream, is_health_check ? channels.services : reflection_channel);
@@ -354,7 +357,9 @@ class GrpcSession final : public Http2Session {
       if (stream.request_type != nullptr) {
         RETURN_IF_ERROR(CheckRequestEncoding(*stream.request_type, *message));
       }
-      stream.has_request = true;
+      if (std::exchange(stream.has_request, true) && stream.relayed_call && !stream.is_reflection) {
+        return absl::InvalidArgumentError("the call has more than one request message");
+      }
       if (stream.relayed_call) {
         stream.relayed_call->WriteMessage(*message);
       } else if (const auto method = std::exchange(stream.native_method, std::nullopt)) {

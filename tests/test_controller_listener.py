@@ -1,0 +1,39 @@
+"""The addresses and the request streams that a controller's gRPC listener accepts."""
+
+import contextlib
+import socket
+
+import grpc
+import pytest
+
+import flashvec
+
+
+@pytest.fixture(scope="module")
+def port(start_module_cluster):
+    """Of a controller that listens on 0.0.0.0."""
+    settings = {"security.allow_insecure": True}
+    cluster = start_module_cluster(nodes=1, workers=0, settings=settings)
+    address = cluster.read_config("controller0")["controller"]["address"]
+    port = address.rpartition(":")[2]
+    path = cluster.directory / "controller0/config.toml"
+    path.write_text(path.read_text().replace(address, f"0.0.0.0:{port}"))
+    cluster.kill("controller0")
+    cluster.restart("controller0")
+    return port
+
+
+def test_wildcard_address_includes_each_address_family_of_the_host(port):
+    hosts = ["127.0.0.1"]
+    with contextlib.suppress(OSError), socket.create_server(("::1", 0), family=socket.AF_INET6):
+        hosts.append("[::1]")
+    for host in hosts:
+        with flashvec.AdminClient(f"{host}:{port}") as admin:
+            assert admin.get_status().nodes
+
+
+def test_second_request_of_a_health_watch_ends_the_call(port):
+    with grpc.insecure_channel(f"127.0.0.1:{port}", [("grpc.enable_http_proxy", 0)]) as channel:
+        watch = channel.stream_stream("/grpc.health.v1.Health/Watch")
+        with pytest.raises(grpc.RpcError, match="more than one request message"):
+            list(watch(iter([b""] * 2), timeout=30))
