@@ -173,6 +173,14 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
     const std::shared_ptr<const ServingView> view = state->GetView();
     for (const auto& thread : threads_) thread->PostView(view);
     grpc_server_->SetServing(!is_stopping_ && view->IsCurrent());
+    if (group_cache_ == nullptr) return;
+    std::set<uint64_t> list_set_ids;
+    for (const auto& [name, index] : view->indexes) {
+      for (const auto& [number, version] : index.versions) {
+        list_set_ids.insert(version.data->list_set_id());
+      }
+    }
+    group_cache_->RetainListSets(std::move(list_set_ids));
   }
 
   NodeOptions options_;

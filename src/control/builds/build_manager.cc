@@ -196,6 +196,8 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
   info.set_model_tag(request.model_tag());
   info.set_state(v1::BUILD_STATE_RUNNING);
   info.set_start_unix_seconds(std::time(nullptr));
+  // Before the request inherits inputs: the metrics identify a build of stored vectors by none.
+  info.set_input(DescribeInputs(request.inputs()));
   if (request.recalibrate() || request.rebuild()) {
     RETURN_IF_ERROR(SelectBaseVersion(index, request, record));
   } else {
@@ -207,7 +209,6 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
   record.set_replica_count(sizes.replica_count);
   record.set_max_overlapping_bytes(sizes.max_overlapping_bytes);
   record.set_max_extra_thread_count(dispatcher_.GetMaxThreadCount() - 1);
-  info.set_input(DescribeInputs(request.inputs()));
 
   const pb::BuildLogEntry log_entry = CreateBuildLogEntry(record);
   // Validation uses a placeholder version, since an invalid request must not create the index.

@@ -15,6 +15,7 @@
 #include "build/task/build_error.h"
 #include "build/task/task_objects.h"
 #include "control/builds/committed_results.h"
+#include "storage/objects/s3_retry.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 #include "util/utf8.h"
@@ -71,12 +72,24 @@ class StageRunner {
     const BuildErrorAction action = ClassifyBuildError(error).action;
     if (action == BuildErrorAction::kFail) return error;
     if (action == BuildErrorAction::kRecompute) return DiscardDamagedResult(error);
+    if (IsS3ThrottlingError(error)) return HandleThrottling(error);
     if (++planning_failure_count_ >= context_.options.max_task_failures) {
       return AddContext(error,
                         absl::StrFormat("planning failed %d times", planning_failure_count_));
     }
     spdlog::warn("cannot plan {}: {}", spec_.object_prefix(), error.ToString());
     SleepUnlessStopped(GetRetryDelay(context_.options, planning_failure_count_), stop_token_);
+    return absl::OkStatus();
+  }
+
+  absl::Status HandleThrottling(const absl::Status& error) {
+    if (throttled_count_++ == 0) throttling_start_time_ = Clock::now();
+    if (Clock::now() - throttling_start_time_ >= kThrottlingTimeout) {
+      return AddContext(error, absl::StrFormat("the store has throttled planning for %d minutes",
+                                               kThrottlingTimeout.count()));
+    }
+    spdlog::warn("planning of {} is throttled: {}", spec_.object_prefix(), error.ToString());
+    SleepUnlessStopped(GetRetryDelay(context_.options, throttled_count_), stop_token_);
     return absl::OkStatus();
   }
 
@@ -91,6 +104,7 @@ class StageRunner {
       if (!producers->empty()) return RestoreInputs(stage_index, *producers);
     }
     planning_failure_count_ = 0;
+    throttled_count_ = 0;
     collector_.StartStage(plan, stop_token_);
     StageSchedule schedule(context_.options, GetStagePrefix(spec_.object_prefix(), stage_index),
                            std::move(plan.tasks), build_.info().stages(stage_index));
@@ -229,6 +243,8 @@ class StageRunner {
   TransientCollector collector_;
   TimePoint last_update_time_;
   uint32_t planning_failure_count_ = 0;
+  uint32_t throttled_count_ = 0;
+  TimePoint throttling_start_time_;
   // By stage and task index.
   std::map<std::pair<uint32_t, uint32_t>, int> recomputation_counts_;
   // By the index of the stage that needed the inputs.

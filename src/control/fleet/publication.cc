@@ -370,6 +370,8 @@ absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRec
   if (const pb::VersionRecord* base = FindCorrectedVersion(index, record)) {
     record.set_registration_change_count(base->registration_change_count());
     record.set_same_space_build_version(base->same_space_build_version());
+    // The alert on stale versions needs the age of the vectors.
+    record.mutable_summary()->set_creation_unix_seconds(base->summary().creation_unix_seconds());
   }
   (*index.mutable_versions())[version] = std::move(record);
   AdvanceBuildState(index, version, pb::BuildLogEntry::STATE_REGISTERED);
