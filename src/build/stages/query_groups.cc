@@ -13,8 +13,10 @@
 namespace flashvec {
 namespace {
 
-// A group's radius is at most half the root mean square distance of its center from all queries.
-constexpr double kMaxSquaredRadiusShare = 0.25;
+// A group's squared radius is at most this share of the mean squared distance of its center from
+// all queries. Above kMaxUserShare it is half of that, so that ordinary topics still train the
+// lists.
+constexpr double kMaxSquaredRadiusShare = 0.5;
 constexpr size_t kMeanDistanceRowCount = 1024;
 // A group ends where kGapBinCount more bins, a factor of 1.19 in distance, multiply the number of
 // queries by at most kMaxGapGrowth. For independent queries of intrinsic dimension d, that factor
@@ -53,8 +55,11 @@ class DistanceHistogram {
     for (int bin = 0; bin + kGapBinCount < kBinCount; previous_count = totals[bin++]) {
       const uint32_t count = totals[bin];
       if (count == previous_count || totals[bin + kGapBinCount] > kMaxGapGrowth * count) continue;
-      radii.region = GetUpperBound(bin);
-      if (count <= max_user_size) radii.user = radii.region;
+      if (count <= max_user_size) {
+        radii.user = radii.region = GetUpperBound(bin);
+      } else if (bin + kGapBinCount + kBinsPerOctave < kBinCount) {
+        radii.region = GetUpperBound(bin);
+      }
     }
     return radii;
   }
@@ -62,6 +67,7 @@ class DistanceHistogram {
  private:
   static constexpr int kBinCount = 512;
   static constexpr int kBinShift = 19;
+  static constexpr int kBinsPerOctave = 1 << (23 - kBinShift);
   // Keeps the bounds of all bins finite.
   static constexpr double kRadiusLimit = std::numeric_limits<float>::max() / 4;
 

@@ -38,7 +38,8 @@ TEST_P(RecurringUserTest, NoUserIsInBothCalibrationAndTraining) {
   EXPECT_GE(users.size(), rows_per_user == 2 ? 550 : 690);
 
   const auto trained_rows = splitter.ListRowsOutside(sample.groups, &GroupRadii::region);
-  EXPECT_EQ(trained_rows.size(), (1000 - users.size()) * rows_per_user);
+  // A few users are near each other by chance.
+  EXPECT_GE(trained_rows.size(), (995 - users.size()) * rows_per_user);
   for (const uint32_t row : trained_rows) ASSERT_FALSE(users.contains(row / rows_per_user));
 }
 
@@ -62,12 +63,20 @@ TEST_P(RecurringUserTest, RecalibrationOmitsTheUsersWithATrainedQuery) {
 INSTANTIATE_TEST_SUITE_P(RowsPerUserAndChange, RecurringUserTest,
                          testing::Combine(testing::Values(2, 50), testing::Values(0.01F, 0.3F)));
 
-TEST(QuerySplitTest, KeepsAllIndependentQueries) {
+TEST(QuerySplitTest, FindsUsersWhoseQueriesHaveACosineOfThreeQuarters) {
+  const WeightedRows log = MakeLog(500, 20, 0.58F);
+  const QuerySplitter splitter(kInnerProduct, log, {});
+  ASSERT_OK_AND_ASSIGN(const CalibrationSample sample, splitter.DrawCalibrationSample(3000));
+  EXPECT_LT(splitter.ListRowsOutside(sample.groups, &GroupRadii::region).size(),
+            log.weights.size() / 10);
+}
+
+TEST(QuerySplitTest, KeepsIndependentQueries) {
   const WeightedRows log = MakeLog(2000, 1, 0);
   const QuerySplitter splitter(kL2, log, {});
   ASSERT_OK_AND_ASSIGN(const CalibrationSample sample, splitter.DrawCalibrationSample(600));
   EXPECT_EQ(sample.groups.size(), 600);
-  EXPECT_EQ(splitter.ListRowsOutside(sample.groups, &GroupRadii::region).size(), 1400);
+  EXPECT_GE(splitter.ListRowsOutside(sample.groups, &GroupRadii::region).size(), 1390);
 }
 
 TEST(QuerySplitTest, EveryPartOfTheSampleHasAFrequentQueryByItsRequests) {
