@@ -12,6 +12,10 @@ every k below the next of those values, and name `--k-range`. Stored versions ke
 keeps sampling noise from refusing a healthy k on some days; it lets a shortfall of up to about 0.02 pass at k = 1 with 1,000 gate
 queries, and more with fewer.
 
+A tester of this fix found 0.24 at k = 10 with the 1,000 nearest rows excluded. The gate therefore also measures each such k with
+exclusion counts a factor of 3 apart, on 33 to 500 queries, and nodes refuse more than the last count without a shortfall.
+
 **Cost.** A caller with a k below the range can be refused after a build.
 
-**Test.** `test_k_below_the_range_is_refused_only_where_it_misses_the_target`.
+**Tests.** `test_k_below_the_range_is_refused_only_where_it_misses_the_target`,
+`test_k_below_the_range_accepts_only_the_exclusions_that_keep_the_target`.

@@ -151,3 +151,15 @@ def test_k_below_the_range_is_refused_only_where_it_misses_the_target(cluster, t
     with pytest.raises(flashvec.InvalidArgumentError, match="--k-range that includes k"):
         client.search("items", queries[0], 1, timeout=60)
     assert_promise_holds(measure_recalls(client, base, queries, 500)[0], 500)
+
+
+def test_k_below_the_range_accepts_only_the_exclusions_that_keep_the_target(cluster, tmp_path):
+    base = generate_unit_vectors(0, 10_000)
+    options = {"k_range": "1000:1000", "max_excluded_ids": 1000, "bits_per_dimension": 6}
+    cluster.build("items", write_matrix(tmp_path / "base.fbin", base), "cosine", **options)
+    client, excluded_ids = cluster.connect(), np.arange(1000)
+    with pytest.raises(flashvec.InvalidArgumentError, match="exclude_ids has 1000 ids; at k = 10"):
+        client.search("items", base[0], 10, exclude_ids=excluded_ids, timeout=60)
+    for k, count in ((10, 3), (1000, 1000)):
+        result = client.search("items", base[0], k, exclude_ids=excluded_ids[:count], timeout=60)
+        assert len(result.ids) == k

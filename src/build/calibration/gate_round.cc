@@ -11,7 +11,9 @@
 
 #include "build/calibration/calibration_rounds.h"
 #include "build/calibration/exclusion_curve.h"
+#include "build/calibration/recall_curve.h"
 #include "build/calibration/recall_gate.h"
+#include "index/recall_promise.h"
 #include "index/routing/centroid_block.h"
 #include "util/portable_math.h"
 #include "util/status_macros.h"
@@ -99,6 +101,7 @@ std::vector<SearchOutcome> CollectOutcomes(Samples samples, int curve_index,
                                            uint32_t min_denied_count = 0) {
   std::vector<SearchOutcome> outcomes;
   for (const pb::QuerySample* sample : samples) {
+    if (curve_index >= sample->curves_size()) continue;
     const pb::RecallCurve& curve = sample->curves(curve_index);
     if (curve.recalls().empty() || curve.denied_count() < min_denied_count) continue;
     outcomes.push_back({curve.list_counts(0), curve.recalls(0), sample->weight()});
@@ -130,10 +133,71 @@ uint32_t FindMaxRefusedK(Samples samples, const pb::CalibrationState& state,
   return 0;
 }
 
+// The numbers of excluded ids that are measured below the range, in ascending order.
+std::vector<uint32_t> ListExcludedCounts(const pb::CalibrationState& state) {
+  std::vector<uint32_t> counts;
+  for (uint32_t count = GetMaxExcludedCount(state.report().promise(), state.vector_count());
+       count > 0; count /= 3) {
+    counts.insert(counts.begin(), count);
+  }
+  return counts;
+}
+
+// Appends a curve for each of ListExcludedCounts, each of the two excluded sets and each of
+// GetKsBelowRange. The answer for such a k is a prefix of that for a larger one.
+absl::Status MeasureExclusionsBelowRange(const pb::CalibrationState& state, const ProbeModel& model,
+                                         QueryEvaluator& evaluator, pb::QuerySample& sample) {
+  const std::vector<uint32_t> ks = GetKsBelowRange(model.proto());
+  if (ks.empty()) return absl::OkStatus();
+  for (const uint32_t count : ListExcludedCounts(state)) {
+    ASSIGN_OR_RETURN(const LocalAnswer previous, evaluator.SearchWithModel(count, model));
+    for (const std::vector<uint64_t>& ids : {evaluator.ListNearestIds(count), previous.ids}) {
+      ASSIGN_OR_RETURN(const LocalAnswer answer,
+                       evaluator.SearchWithExclusions(ks.back(), ids, model));
+      const RecallScorer scorer = evaluator.CreateScorer(ks.back(), {ids.begin(), ids.end()});
+      for (const uint32_t k : ks) {
+        const auto prefix = std::span(answer.ids).first(std::min<size_t>(k, answer.ids.size()));
+        AddOutcome({.recall = static_cast<float>(scorer.ComputeRecall(prefix, k))},
+                   *sample.add_curves());
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+// `first_curve_index` is that of MeasureExclusionsBelowRange, in the samples that have its curves.
+void ReportExclusionLimits(Samples samples, const pb::CalibrationState& state,
+                           int first_curve_index, pb::RecallReport& report) {
+  const std::vector<uint32_t> ks = GetKsBelowRange(state.model());
+  const double target = report.promise().target();
+  for (size_t i = 0; i < ks.size(); ++i) {
+    const auto has_shortfall = [&](size_t curve_index) {
+      const auto outcomes = CollectOutcomes(samples, static_cast<int>(curve_index));
+      if (outcomes.empty()) return false;
+      if (ks[i] < kMinSmoothK) return IsRecallIntervalBelow(target, outcomes);
+      const auto row = CheckRecallAtK(report.promise(), ks[i], outcomes);
+      return !row.ok() || IsRecallBelow(row->recall_mean(), target);
+    };
+    pb::ExclusionLimit& limit = *report.add_exclusion_limits();
+    limit.set_k(ks[i]);
+    limit.set_max_excluded_ids(kMaxExcludeIdCount);
+    size_t curve_index = first_curve_index + i;
+    for (uint32_t previous_count = 0; const uint32_t count : ListExcludedCounts(state)) {
+      if (has_shortfall(curve_index) || has_shortfall(curve_index + ks.size())) {
+        limit.set_max_excluded_ids(previous_count);
+        break;
+      }
+      previous_count = count;
+      curve_index += 2 * ks.size();
+    }
+  }
+}
+
 }  // namespace
 
 // A sample has one curve for each of GetGateKs, one for the smallest k with the most exclusions,
-// and one for each of GetKsBelowRange. Each has at most one point.
+// one for each of GetKsBelowRange, and possibly those of MeasureExclusionsBelowRange. Each has at
+// most one point.
 absl::Status MeasureGateOutcomes(const pb::CalibrationState& state, const ProbeModel& model,
                                  size_t query_index, QueryEvaluator& evaluator,
                                  pb::QuerySample& sample) {
@@ -165,7 +229,7 @@ absl::Status MeasureGateOutcomes(const pb::CalibrationState& state, const ProbeM
       const SearchOutcome outcome,
       evaluator.EvaluateExclusions(ks.front(), evaluator.ListNearestIds(excluded_count), model));
   AddOutcome(outcome, *sample.mutable_curves(std::ssize(ks)));
-  return absl::OkStatus();
+  return MeasureExclusionsBelowRange(state, model, evaluator, sample);
 }
 
 absl::StatusOr<bool> ApplyGate(Samples samples, pb::CalibrationState& state) {
@@ -174,6 +238,8 @@ absl::StatusOr<bool> ApplyGate(Samples samples, pb::CalibrationState& state) {
   report.set_query_count(state.query_count());
   const std::vector<uint32_t> ks = GetGateKs(state.model());
   report.set_max_refused_k(FindMaxRefusedK(samples, state, std::ssize(ks) + 1));
+  ReportExclusionLimits(samples, state,
+                        std::ssize(ks) + 1 + std::ssize(GetKsBelowRange(state.model())), report);
   bool has_passed = true;
   for (int i = 0; i < std::ssize(ks); ++i) {
     // The model is calibrated for fewer denied ids, as it is for exclusions.

@@ -28,11 +28,16 @@ absl::StatusOr<SearchOutcome> QueryEvaluator::EvaluateLists(size_t k,
   return outcome;
 }
 
-absl::StatusOr<SearchOutcome> QueryEvaluator::EvaluateExclusions(
+absl::StatusOr<LocalAnswer> QueryEvaluator::SearchWithExclusions(
     size_t k, std::span<const uint64_t> excluded_ids, const ProbeModel& model) {
   QuerySpec query = MakeQuery(k);
   query.exclude_ids = excluded_ids;
-  ASSIGN_OR_RETURN(const LocalAnswer answer, searcher_.Search(model, query));
+  return searcher_.Search(model, query);
+}
+
+absl::StatusOr<SearchOutcome> QueryEvaluator::EvaluateExclusions(
+    size_t k, std::span<const uint64_t> excluded_ids, const ProbeModel& model) {
+  ASSIGN_OR_RETURN(const LocalAnswer answer, SearchWithExclusions(k, excluded_ids, model));
   const RecallScorer scorer = CreateScorer(k, {excluded_ids.begin(), excluded_ids.end()});
   return SearchOutcome{.list_count = static_cast<uint32_t>(answer.scanned_list_count),
                        .recall = static_cast<float>(scorer.ComputeRecall(answer.ids, k))};

@@ -47,6 +47,10 @@ class QueryEvaluator {
   absl::StatusOr<SearchOutcome> EvaluateExclusions(size_t k, std::span<const uint64_t> excluded_ids,
                                                    const ProbeModel& model);
 
+  // Likewise, and returns the answer.
+  absl::StatusOr<LocalAnswer> SearchWithExclusions(size_t k, std::span<const uint64_t> excluded_ids,
+                                                   const ProbeModel& model);
+
   // Reads the lists that `model` chooses for `probe_k`.
   absl::StatusOr<LocalAnswer> SearchWithProbeK(size_t k, size_t probe_k, const ProbeModel& model);
 

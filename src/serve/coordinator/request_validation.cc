@@ -7,8 +7,27 @@
 #include "index/metric.h"
 #include "index/recall_promise.h"
 #include "util/status.h"
+#include "util/status_macros.h"
 
 namespace flashvec {
+namespace {
+
+absl::Status CheckExclusionsBelowRange(const pb::VersionManifest& manifest,
+                                       const v1::SearchRequest& request) {
+  if (request.k() >= manifest.promise().min_k()) return absl::OkStatus();
+  uint64_t max_count = kMaxExcludeIdCount;
+  for (const pb::ExclusionLimit& limit : manifest.recall_report().exclusion_limits()) {
+    if (limit.k() == 0 || limit.k() > request.k()) break;
+    max_count = uint64_t{limit.max_excluded_ids()} * request.k() / limit.k();
+  }
+  if (std::cmp_less_equal(request.exclude_ids_size(), max_count)) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      absl::StrFormat("exclude_ids has %d ids; at k = %d, index \"%s\" keeps its recall target "
+                      "with up to %d, so build it with a --k-range that includes k",
+                      request.exclude_ids_size(), request.k(), manifest.index(), max_count));
+}
+
+}  // namespace
 
 absl::Status ValidateSearchRequest(const pb::VersionManifest& manifest,
                                    v1::SearchRequest& request) {
@@ -37,6 +56,7 @@ absl::Status ValidateSearchRequest(const pb::VersionManifest& manifest,
         "exclude_ids has %d ids; the limit is %d, the --max-excluded-ids of index \"%s\"",
         request.exclude_ids_size(), max_excluded_ids, manifest.index()));
   }
+  RETURN_IF_ERROR(CheckExclusionsBelowRange(manifest, request));
   const std::span<float> query(request.mutable_query()->mutable_data(), manifest.dimension());
   return AddContext(CanonicalizeVector(manifest.metric(), query), "query");
 }
