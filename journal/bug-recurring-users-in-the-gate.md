@@ -9,7 +9,7 @@ users got 0.82 to 0.86.
 calibration query, so calibration measured the recall of trained queries.
 
 **Fix.** Each sampled query gets a histogram of its distances to the log. Its group ends at the largest distance, up
-to half the typical one, where 1.19 times that distance holds at most 1.5 times the queries. Independent queries of
+to 0.7 of the typical one, where 1.19 times that distance holds at most 1.5 times the queries. Independent queries of
 intrinsic dimension d would grow by 1.19^d. Groups are held out whole from training and the shard design, and count
 once in calibration. A version stores its trained queries, so that later calibrations omit their groups too.
 
@@ -32,6 +32,12 @@ Each row is one build of 150,000 rows, with 1,500 other users at k = 1,000. A re
 
 **Cost.** 1 to 3% more reads with an ordinary log, whose chance groups are also held out. The `pin` task compares
 the sample with the whole log, and a version stores one byte for each dimension of a trained query.
+
+A tester of this fix found 0.83 to 0.86 with changes of 58 to 65%, since groups first ended at half the typical distance. Those
+cases now get 0.900 and 0.905. The table predates that change.
+
+**Open.** With 500 users and changes of 85%, no gap separates the users, and others get 0.881 where the gate reports 0.906.
+`test_users_without_a_gap_between_them_do_not_leak_into_the_gate` is an expected failure.
 
 **Limits.** In the last row, 1.4% of the others were below 0.80: 20 users are no sample of the traffic, but look like
 20 dense topics. A recalibration keeps a group with over 1% of the queries even if some were trained on, because drift
