@@ -133,8 +133,9 @@ absl::Status CatalogReplica::MergeStoredCatalog(const StoredCatalog& catalog) {
   const uint64_t cluster_id = GetClusterId(records);
   const NodeIdSet members = ListMembersExcept(
       *records.cluster, [&](const std::string& id) { return lost_nodes_.contains(id); });
+  const bool may_replace_indexes = cluster_id != 0 && !records.indexes.empty();
   is_store_unconfirmed_ =
-      cluster_id_ == 0 && (cluster_id != 0 || IsEmpty(records_)) && !members.empty();
+      cluster_id_ == 0 && (may_replace_indexes || IsEmpty(records_)) && !members.empty();
   store_status_ = CheckSameCluster("store.uri", cluster_id, GetCatalogVersion(records));
   if (store_status_.ok()) corrupt_objects_ = catalog.corrupt_objects;
   if (is_store_unconfirmed_) {

@@ -163,7 +163,10 @@ absl::StatusOr<CatalogVersion> CatalogSync::MergeStore(ObjectStore& store,
       [&](CatalogReplica& replica, LeaseTime) { status = replica.SetStoreClusterId(cluster_id); });
   RETURN_IF_ERROR(status);
   ASSIGN_OR_RETURN(const StoredCatalog catalog, ReadStoredCatalog(store));
-  if (cluster_id == 0) RETURN_IF_ERROR(CheckStoreHasVersions(store, GetRecords()));
+  const CatalogRecords records = GetRecords();
+  if (cluster_id == 0 || (GetClusterId(records) == 0 && catalog.records.indexes.empty())) {
+    RETURN_IF_ERROR(CheckStoreHasVersions(store, records));
+  }
   Update([&](CatalogReplica& replica, LeaseTime) { status = replica.MergeStoredCatalog(catalog); });
   RETURN_IF_ERROR(status);
   return GetCatalogVersion(catalog.records);
