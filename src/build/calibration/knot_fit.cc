@@ -66,6 +66,13 @@ absl::StatusOr<ProbePolicy> ChoosePolicyWithMargin(decltype(ChooseProbePolicy)& 
     return usual && usual->cost <= kMaxMarginCostRatio * reduced->cost ? *usual : *reduced;
   }
   if (const auto minimal = choose_policy(kMinMargin, kMinMargin, -1)) return *minimal;
+  if (promise.quantile() > 0 && promise.max_k() > 0) {
+    // The curves may end below the rounded target. The gate then checks the k between knots.
+    pb::RecallPromise unrounded = promise;
+    unrounded.clear_max_k();
+    return ChoosePolicyWithMargin(search, unrounded, k, queries, difficulties,
+                                  usual_stratum_error_count);
+  }
   return absl::OutOfRangeError(absl::StrFormat(
       "no list count keeps the recall promise with target %g at k=%d; with the most lists tried, "
       "%d sample queries have a mean recall of %.3f",

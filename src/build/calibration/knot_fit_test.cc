@@ -138,6 +138,19 @@ TEST(KnotFitTest, KeepsTheTargetWithExclusionsForAClusterThatMissesMoreOften) {
   EXPECT_GE(cluster_recalls.GetMean(), 0.89);
 }
 
+TEST(KnotFitTest, FitsAQuantileToCurvesThatEndBelowTheRoundedTarget) {
+  pb::RecallPromise promise;
+  promise.set_target(0.9);
+  promise.set_quantile(0.99);
+  promise.set_min_k(10);
+  promise.set_max_k(100);
+  Random random(1);
+  const SimulatedQuery query(random, /*max_recall=*/0.945);
+  pb::ProbeKnot knot;
+  knot.set_k(100);
+  EXPECT_OK(FitFinalKnot(promise, std::vector(100, FitQuery{.curve = &query.curve()}), knot));
+}
+
 TEST(KnotFitTest, ReportsATargetBeyondTheCodesPrecision) {
   EXPECT_THAT(FitAndApply(10, 400, 0, /*max_recall=*/0.89),
               IsError(absl::StatusCode::kOutOfRange, "at k=10"));

@@ -221,9 +221,12 @@ absl::StatusOr<pb::RecallCurve> MeasureFitCurve(const pb::RecallPromise& promise
     return recall == 1 || list_count >= max_list_count ||
            (list_count >= pilot_count * 3 / 2 && !IsRecallBelow(recall, tail_level));
   }));
+  // A quantile needs single queries above the target, for its rounding and its margin.
+  const double sufficient_recall =
+      promise.quantile() > 0 ? (2 + promise.target()) / 3 : promise.target();
   RETURN_IF_ERROR(builder.ExtendUpward(1, [&](size_t list_count, float recall) {
     return recall == 1 || list_count >= max_list_count ||
-           (is_smooth && (!IsRecallBelow(recall, promise.target()) ||
+           (is_smooth && (!IsRecallBelow(recall, sufficient_recall) ||
                           builder.HasStoppedGrowing(promise.target())));
   }));
   RETURN_IF_ERROR(builder.ExtendDownward(step_divisor, [&](size_t /*list_count*/, float recall) {
