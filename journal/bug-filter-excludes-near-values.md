@@ -27,6 +27,11 @@ Codes cost another 0.02 to 0.07. For a target of 0.9, a query reads more above 0
 calibration covers its filter, and the scan confirms the estimated shares, the limit is 0.29 plus two standard errors
 instead. Such queries nearly always keep one batch, and stored versions their answers.
 
+A second tester (a model) then found 0.82 to 0.88 for a `$nin` of the nearest of 12 or 20 categories, whose histograms are
+exact. Several ranges therefore also get the strict limit if the nearest lists have under half of their overall share. One
+range that lies away from the query gets 1.41 times the budget instead, which raised the worst case from 0.879 to 0.894,
+with a standard error of 0.006.
+
 A shard on release 0.3.0 reports no statistics, so during an upgrade a query that uses one reads no further batch.
 
 ## Failed attempts
@@ -36,12 +41,13 @@ A shard on release 0.3.0 reports no statistics, so during an upgrade a query tha
 | Relying on the correction before the read | It lowered the further batches for the brands of 100 rows from 60% to 24% on `rec`, but for 1,000 rows only from 98% to 96% |
 | Reading more if fewer entries match than estimated | The ratio was 0.77 at a recall of 0.71, and 0.76 at 0.97 |
 | One limit of 0.2 for all filters | 15% to 38% of ordinary queries read a second batch, and one `$nin` had only 0.906 |
+| The strict limit for every filter whose matches rank late | 57% to 87% of the queries of plain ranges read a second batch, and stored versions changed their answers |
 | The late share of a small k alone | Too noisy: even 16 results gave 0.79 to 0.86 at k = 1. It uses 40 results |
 
 ## Cost
 
 Each row has 200,000 to 300,000 rows, 2,000 brands from k-means, and 50 to 200 unseen queries, searched on the same
-stored version before and after. The raw `rec` index has a new seed, and was first searched after the limits were fixed.
+stored version before and after. The raw `rec` index has a new seed, and was first searched after the limits of the late share were fixed.
 The 10M preset was not measured.
 
 | Index, k | Filter | Recall before | After | MB before | After | Further batch |

@@ -12,5 +12,8 @@ interactive traffic, a batch query started only behind 0.5 ms of work, and only 
 share of theirs, so traffic with one timeout behaves as before. A batch query now
 [starts when earlier reads complete](bug-admission-lost-wakeup.md).
 
+**Result.** In one run each on a shared machine, 0.6% of the 20 ms queries were refused. Batch queries reached 0.77 of the
+saturation rate instead of 0.45, and 0.7% were refused instead of 4% to 10%. The remaining refusals are unexplained.
+
 **Tests.** `AdmissionQueueTest.ShortTimeoutsDoNotShortenTheQueueForLongerOnes`. The overload scenarios of `SimulationTest` pass
 unchanged.

@@ -31,7 +31,7 @@ def generate_vectors(generator, centers, count, deviation):
 
 
 class Items:
-    """The rows of a brand are similar, and prices are independent of the vectors."""
+    """The rows of a brand or a category are similar, and prices are independent."""
 
     def __init__(self):
         generator = np.random.default_rng(7)
@@ -40,6 +40,7 @@ class Items:
         queries, _ = generate_vectors(generator, centers, 3200, 0.6)
         self.build_queries, self.queries = np.split(queries, [3000])
         self.prices = generator.integers(100, size=ROW_COUNT)
+        self.categories = (self.vectors @ centers[:30].T).argmax(axis=1)
 
     def measure_recall(self, client, query, k, conditions, is_eligible):
         ids = np.flatnonzero(is_eligible)
@@ -62,7 +63,7 @@ def cluster(start_module_cluster, tmp_path_factory, items):
     cluster = start_module_cluster(nodes=6, settings={"node.queries_per_recall_audit": 0})
     path, options = write_input(
         tmp_path_factory.mktemp("data"), items.vectors, items.build_queries,
-        brand=items.brands, price=items.prices,
+        brand=items.brands, price=items.prices, category=items.categories,
     )  # fmt: skip
     cluster.build(
         "items", path, k_range="1:100", max_excluded_ids=MAX_EXCLUDED_COUNT, encoding="raw",
@@ -113,6 +114,18 @@ def test_a_set_of_distant_brands_keeps_the_promise(cluster, items, k):
         recalls.append(
             items.measure_recall(client, query, k, {"brand": {"$in": brands}}, is_eligible)
         )
+    assert_promise_holds(np.array(recalls), k)
+
+
+@pytest.mark.parametrize("k", [10, 100])
+def test_excluding_the_nearest_of_few_categories_keeps_the_promise(cluster, items, k):
+    client = cluster.connect()
+    nearest_rows, _ = search_exactly(items.vectors, items.queries, 300)
+    recalls = []
+    for query, categories in zip(items.queries, items.categories[nearest_rows], strict=True):
+        conditions = {"category": {"$nin": np.unique(categories).tolist()}}
+        is_eligible = ~np.isin(items.categories, categories)
+        recalls.append(items.measure_recall(client, query, k, conditions, is_eligible))
     assert_promise_holds(np.array(recalls), k)
 
 

@@ -160,10 +160,10 @@ void CodeFilter::AddCondition(const AttributeColumns& columns, int column_index,
   column->is_fragmented =
       column->ranges.size() > 1 &&
       columns[column_index].max_code() > GetBucketCount(columns, columns[column_index]);
+  column->row_share = EstimateRowShare(columns[column_index], *column);
   if (!HasValueLists(columns[column_index])) return;
-  if (const double share = EstimateRowShare(columns[column_index], *column);
-      !value_group_ || share < value_group_share_) {
-    value_group_share_ = share;
+  if (!value_group_ || column->row_share < value_group_share_) {
+    value_group_share_ = column->row_share;
     value_group_ = std::count_if(columns.begin(), columns.begin() + column_index, HasValueLists);
   }
 }

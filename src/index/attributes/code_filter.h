@@ -45,6 +45,7 @@ struct ColumnFilter {
   std::vector<CodeRange> ranges;  // Non-empty, disjoint and ascending.
   // See CodeFilter::IsFragmented.
   bool is_fragmented = false;
+  double row_share = 1;  // See EstimateRowShare.
 };
 
 // The buckets in a list's histogram of one attribute; see group_summary.h.

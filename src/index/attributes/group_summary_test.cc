@@ -66,7 +66,7 @@ TEST(GroupSummaryTest, SharesEstimateTheEligibleEntriesAndExcludeNone) {
                                                {{0, {{1, 3}}}, {1, {{0, 5000}}}}};
   for (const std::vector<ColumnFilter>& conditions : filters) {
     CodeFilter filter;
-    for (const auto& [column, ranges, is_fragmented] : conditions) {
+    for (const auto& [column, ranges, is_fragmented, row_share] : conditions) {
       filter.AddCondition(codec.ToProto().attributes(), column, ranges);
     }
     std::vector<float> shares;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "index/attributes/code_filter.h"
 #include "util/portable_math.h"
 
 namespace flashvec {
@@ -31,7 +30,7 @@ constexpr double kRepeatedLimitRatio = 0.7;
 constexpr double kTargetLimitRatio = 0.5;
 
 // The late share of the first result, relative to that of a sample, whose other results lie
-// deeper. They hardly do if a fragmented filter excludes the query's neighborhood.
+// deeper. They hardly do if the filter excludes the query's neighborhood.
 constexpr double kMinAnswerLateRatio = 0.65;
 
 // Twice the lists lower a large late share, or the base-2 logarithm of a small one, by about this
@@ -88,7 +87,7 @@ size_t ConvergenceCheck::ChooseListCount(const Inputs& inputs) {
   double result_share = result_count * kMinExpectedMissCount >= sample_size
                             ? late.result_count / result_count
                             : kUnknownLateShare;
-  if (!ranking.filter().IsFragmented()) {
+  if (!ranking.MayExcludeNeighborhood()) {
     result_share *= std::lerp(kMinAnswerLateRatio, 1.0, std::min(1.0, k / result_count));
   }
   // Excluded ids are usually earlier pages, and the rows that those missed now count among k.

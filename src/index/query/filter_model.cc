@@ -15,8 +15,19 @@ namespace {
 constexpr uint32_t kDefaultBudget = 4 * kUnitFilterBudget;
 constexpr uint32_t kDefaultValueListBudget = 64 * kUnitFilterBudget;
 // Calibration samples no fragmented filter. With this margin, few of them need a further scan
-// unless they exclude the query's neighborhood.
-constexpr double kFragmentedLogMargin = 0.5;
+// unless they exclude the query's neighborhood. It also applies to a query outside its filter's
+// region.
+constexpr double kUncalibratedLogMargin = 0.5;
+
+// The indices of Prefix::GetLogDisplacement and GetLogSparsity among the features.
+constexpr size_t kQuarterDisplacementIndex = 5;
+constexpr size_t kWholeSparsityIndex = 9;
+
+// Whether the filter selects a region of the space that the query is not in. Calibration averages
+// such queries with those inside the region, which have a higher recall.
+bool IsOutsideRegion(const FilterFeatures& features) {
+  return features[kWholeSparsityIndex] < 2 && features[kQuarterDisplacementIndex] > 1;
+}
 
 float ComputeLogRatio(double numerator, double denominator) {
   // The argument order maps NaN, which equal or infinite scores cause, to the lower limit.
@@ -163,7 +174,9 @@ uint32_t PredictFilterBudget(const pb::ProbeModel& model, const CodeFilter& filt
   for (const ColumnFilter& column : filter.columns()) add_kind(column.column_index);
   if (filter.columns().size() > 1) add_kind(kConjunctionKind);
   if (log_budget) {
-    return RoundListCount(*log_budget + (filter.IsFragmented() ? kFragmentedLogMargin : 0));
+    const bool needs_margin =
+        filter.IsFragmented() || (!uses_value_lists && IsOutsideRegion(features));
+    return RoundListCount(*log_budget + (needs_margin ? kUncalibratedLogMargin : 0));
   }
   return uses_value_lists ? kDefaultValueListBudget : kDefaultBudget;
 }

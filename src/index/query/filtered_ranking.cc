@@ -32,6 +32,9 @@ constexpr double kFeatureMassRatio = 1.5;
 // Above this eligible share of the nearest lists, their copies save more reads than value lists do.
 constexpr double kMaxShareForValueLists = 0.2;
 
+// Below this multiple of its share of all rows, a filter avoids the query's nearest lists.
+constexpr double kMinLocalShareRatio = 0.5;
+
 }  // namespace
 
 void FilteredRanking::Start(const RoutingData& routing, const Query& query) {
@@ -91,8 +94,16 @@ bool FilteredRanking::AddRanking(ListRanking& ranking, size_t unfiltered_list_co
   return WidenForBudget();
 }
 
+bool FilteredRanking::MayExcludeNeighborhood() const {
+  double row_share = 1;
+  for (const ColumnFilter& column : query_.filter->columns()) row_share *= column.row_share;
+  const auto has_gap = [](const ColumnFilter& column) { return column.ranges.size() > 1; };
+  return query_.filter->IsFragmented() || (std::ranges::any_of(query_.filter->columns(), has_gap) &&
+                                           local_share_ < kMinLocalShareRatio * row_share);
+}
+
 bool FilteredRanking::IsCalibrated() const {
-  return !query_.filter->IsFragmented() &&
+  return !MayExcludeNeighborhood() &&
          IsWithinCalibration(routing_.probe_model->proto(), *query_.filter, uses_value_lists_,
                              query_.probe_k, features_);
 }

@@ -35,7 +35,6 @@ class FilteredRanking {
   // What `routing` and `query` point to must stay alive until the last call.
   void Start(const RoutingData& routing, const Query& query);
 
-  const CodeFilter& filter() const { return *query_.filter; }
   RankingOptions GetOptions() const;
   // The lists that GetOptions() covers, approximately.
   size_t width() const { return width_; }
@@ -50,6 +49,8 @@ class FilteredRanking {
   bool uses_value_lists() const { return uses_value_lists_; }
   bool is_complete() const { return is_complete_; }
   std::span<const EligibleList> eligible_lists() const { return eligible_lists_; }
+  // Whether the filter may have been chosen to exclude the values near the query.
+  bool MayExcludeNeighborhood() const;
   // Whether calibration has measured filters like this one.
   bool IsCalibrated() const;
 
