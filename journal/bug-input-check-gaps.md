@@ -8,7 +8,12 @@
 | A partition whose only part was rsync's temporary file was left out | Temporary files were found only within a series of numbers | They are refused in any partition | `ExportChecksTest.RefusesIncompleteExports` |
 | `bbox` was indexed beside `embedding_json` or a nested int8 list | Only a name's end and lists of fractions counted | Both count | `test_unreadable_embedding_column_is_not_replaced_by_another_list` |
 | An export with a JSON file `manifest-20270108`, or a copied empty `_temporary`, was refused | The file was taken for a part, and the directory for a new job | Both are ignored | `test_metadata_and_an_empty_staging_directory_of_a_copy_are_ignored` |
+| `--queries export/type=user` was indexed with `--input export` | Partition values counted as part numbers | A whole partition is refused | `test_partition_of_queries_is_not_indexed` |
+| `search` skipped `feed.json` and `feed.jsonl.1`, which shifted later results | Only builds inspected skipped files | `search` does too, and numbered names are refused | `test_search_skips_no_file_of_queries` |
 
-Still open: where two jobs appended to one directory, one's part stands in for the other's missing part
+A partition attribute still changes from string to integer when `month=09` leaves the input
+(`test_partition_attribute_keeps_its_type_between_builds`, an expected failure).
+
+Also open: where two jobs appended to one directory, one's part stands in for the other's missing part
 (`test_export_of_two_jobs_with_a_missing_part_is_refused`, an expected failure). Numbers with gaps, such as
 `category_1`, `_2` and `_7`, cannot be told from missing parts, and need `--allow-incomplete-export` or a `_SUCCESS`.

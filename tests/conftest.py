@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 
 import pytest
 
@@ -59,24 +60,30 @@ def pytest_runtest_makereport():
 
 
 @contextlib.contextmanager
-def open_cluster_factory(tmp_path_factory):
+def open_cluster_factory(tmp_path_factory, session):
+    failure_count, directories = session.testsfailed, []
     with contextlib.ExitStack() as stack:
 
         def start_cluster(**options):
-            return stack.enter_context(Cluster(tmp_path_factory.mktemp("cluster"), **options))
+            directories.append(tmp_path_factory.mktemp("cluster"))
+            return stack.enter_context(Cluster(directories[-1], **options))
 
         yield start_cluster
+    # The clusters of all tests together take tens of GB.
+    if session.testsfailed == failure_count:
+        for directory in directories:
+            shutil.rmtree(directory, ignore_errors=True)
 
 
 @pytest.fixture
-def start_cluster(tmp_path_factory):
+def start_cluster(tmp_path_factory, request):
     """Starts clusters with the options of `Cluster`, and stops them after the test."""
-    with open_cluster_factory(tmp_path_factory) as factory:
+    with open_cluster_factory(tmp_path_factory, request.session) as factory:
         yield factory
 
 
 @pytest.fixture(scope="module")
-def start_module_cluster(tmp_path_factory):
+def start_module_cluster(tmp_path_factory, request):
     """The same for clusters that the tests of one file share."""
-    with open_cluster_factory(tmp_path_factory) as factory:
+    with open_cluster_factory(tmp_path_factory, request.session) as factory:
         yield factory

@@ -299,6 +299,25 @@ def test_search_refuses_query_parts_that_are_misordered_or_missing(cluster, tmp_
     assert "part 1 of" in cluster.run_failing("search", "items", file_order="numeric", **options)
 
 
+@pytest.mark.parametrize("name", ["feed.json", "feed", "feed.jsonl.1"])
+def test_search_skips_no_file_of_queries(cluster, tmp_path, name):
+    queries = tmp_path / "queries"
+    queries.mkdir()
+    for path in (queries / "ads.jsonl", queries / name):
+        path.write_text(json.dumps({"v": VECTORS[0].tolist()}))
+    error = cluster.run_failing(
+        "search", "items", queries=queries, k=1, output=tmp_path / "r.jsonl"
+    )
+    assert f"{name} looks like part of the export" in error
+
+
+def test_partition_of_queries_is_not_indexed(cluster, tmp_path):
+    for kind in ("item", "user"):
+        write_table(tmp_path / f"type={kind}/part-0.parquet", {"v": list(VECTORS)})
+    error = get_refusal(cluster, tmp_path, queries=tmp_path / "type=user")
+    assert "includes the query file" in error
+
+
 def test_embedding_column_also_selects_the_column_of_the_query_log(cluster, tmp_path):
     path = write_table(tmp_path / "a.parquet", {"id": IDS, "v": list(VECTORS)})
     queries = np.random.default_rng(1).normal(size=(400, 4))

@@ -1,6 +1,8 @@
 """Open bugs of input files; see "Known issues" in README.md."""
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 VECTORS = np.random.default_rng(0).normal(size=(120, 4)).astype(np.float32)
@@ -42,3 +44,14 @@ def test_allow_accepts_a_list_of_three_million_ids(cluster, tmp_path):
     cluster.build("allowed", tmp_path / "items.npy", **OPTIONS)
     np.save(tmp_path / "ids.npy", np.arange(3_000_000, dtype=np.uint64) + (1 << 60))
     cluster.run("allow", "allowed", ids=tmp_path / "ids.npy")
+
+
+@pytest.mark.xfail(reason="each build infers a partition column's type anew", strict=True)
+def test_partition_attribute_keeps_its_type_between_builds(cluster, tmp_path):
+    for month in ("09", "10", "11"):
+        (tmp_path / f"month={month}").mkdir()
+        pq.write_table(pa.table({"v": list(VECTORS)}), tmp_path / f"month={month}/a.parquet")
+    for months in (("09", "10"), ("10", "11")):
+        inputs = [tmp_path / f"month={month}" for month in months]
+        cluster.build("months", inputs, attribute_columns="month", **OPTIONS)
+    assert cluster.connect().search("months", VECTORS[0], 1, filter={"month": "10"}).ids == [0]

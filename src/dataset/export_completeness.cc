@@ -146,6 +146,8 @@ absl::Status CheckSkippedFiles(const InputListing& listing) {
   static const std::regex kTemporaryExtension(
       R"(\.(te?mp|part|partial|incomplete|inprogress|crdownload|gstmp|_COPYING_))");
   static const std::regex kDataExtension(R"(\.(arrow|avro|feather|h5|hdf5|npz|orc|tfrecords?))");
+  // A rotated log, or a shard whose number follows the extension.
+  static const std::regex kNumberedDataName(R"(.*\.(parquet|jsonl)[-.]\d+(-of-\d+)?)");
   std::set<path> selected_stems;
   for (const std::string& selected_path : listing.selected_paths()) {
     selected_stems.insert({path(selected_path), path(selected_path).replace_extension()});
@@ -165,7 +167,7 @@ absl::Status CheckSkippedFiles(const InputListing& listing) {
         original != file.path() && (GetFileFormat(original.string()).ok() ||
                                     (extension == ".gz" && !original.has_extension()));
     if (is_compressed_data || std::regex_match(original.extension().string(), kDataExtension) ||
-        IsPartName(file.base_name())) {
+        IsPartName(file.base_name()) || std::regex_match(file.base_name(), kNumberedDataName)) {
       return MakeSkippedDataError(file.path());
     }
   }

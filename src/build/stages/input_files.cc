@@ -10,6 +10,7 @@
 
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
+#include <absl/strings/strip.h>
 
 #include "dataset/export_completeness.h"
 #include "dataset/file_order.h"
@@ -54,8 +55,10 @@ absl::Status CheckQueriesAreNotItems(const pb::BuildSpec& spec,
   if (item_uris.empty() || query_uris.empty()) return absl::OkStatus();
   std::set<std::string> item_series;
   for (const std::string& uri : item_uris) item_series.insert(MaskPartNumbers(uri));
+  // A whole partition, such as "type=user", may hold another kind of vector.
+  const bool is_partition = IsPartitionDirectory(std::string(absl::StripSuffix(queries, "/")));
   for (const std::string& uri : query_uris) {
-    if (item_series.contains(MaskPartNumbers(uri))) continue;
+    if (!is_partition && item_series.contains(MaskPartNumbers(uri))) continue;
     return absl::InvalidArgumentError(
         absl::StrFormat("the input includes the query file %s; move it or select the items with a "
                         "glob, or to index "

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include <absl/log/check.h>
 #include <absl/strings/str_cat.h>
 
 #include "build/run_task.h"

@@ -61,6 +61,14 @@ absl::StatusOr<std::vector<InputFile>> ListQueryFiles(const SearchArguments& arg
   ASSIGN_OR_RETURN(std::vector<std::string> paths, listing.ExpandPattern(pattern.path));
   if (!arguments.allows_incomplete_export && paths[0] != pattern.path) {
     RETURN_IF_ERROR(CheckExportIsComplete(listing));
+    for (const auto& file : listing.skipped_files()) {
+      // Opening a named pipe would block.
+      if (!file.IsFile()) continue;
+      const auto reader = VectorReader::Open(
+          {pattern.filesystem, file.path()},
+          {.embedding_column = arguments.query.embedding_column, .ignores_ids = true});
+      if (reader.ok()) return MakeSkippedDataError(file.path());
+    }
   }
   if (arguments.file_order.empty()) RETURN_IF_ERROR(CheckFileOrderIsUnambiguous(paths));
   if (arguments.file_order == "numeric") std::ranges::stable_sort(paths, {}, MakeNumericSortKey);
