@@ -15,6 +15,7 @@
 #include "dataset/export_completeness.h"
 #include "dataset/file_order.h"
 #include "dataset/input_listing.h"
+#include "dataset/part_numbers.h"
 #include "dataset/table_format.h"
 #include "util/status_macros.h"
 
