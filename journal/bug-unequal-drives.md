@@ -9,6 +9,9 @@ tools (a model).
 capacities.
 
 **Fix.** A stripe that does not fit goes to the next drive, and the stripes are halved until all fit. The
-layout format is unchanged. Once a small drive is full, the others get more of the reads.
+layout format is unchanged. A second tester (a model) showed that one large drive then got whole partitions,
+and 46% of queries were refused. So a node uses and reports at most its median drive's size on each drive,
+which leaves at least half of them to share every partition. The rest of a larger drive is unused.
 
-**Test.** `ExtentAllocatorTest.FillsDrivesOfUnequalSizes`.
+**Test.** `ExtentAllocatorTest.FillsDrivesOfUnequalSizes` and
+`DriveArrayTest.EveryExtentOfUnequalDrivesUsesAtLeastHalfOfThem`.

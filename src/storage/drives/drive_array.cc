@@ -72,6 +72,10 @@ std::vector<uint64_t> DriveArray::GetCapacities() const {
   std::vector<uint64_t> capacities;
   capacities.reserve(drives_.size());
   for (const auto& drive : drives_) capacities.push_back(drive->capacity_bytes());
+  std::vector<uint64_t> sorted_capacities = capacities;
+  std::ranges::sort(sorted_capacities);
+  const uint64_t median_capacity = sorted_capacities[sorted_capacities.size() / 2];
+  for (uint64_t& capacity : capacities) capacity = std::min(capacity, median_capacity);
   return capacities;
 }
 

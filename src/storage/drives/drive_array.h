@@ -79,7 +79,8 @@ class DriveArray {
   uint32_t drive_count() const { return static_cast<uint32_t>(drives_.size()); }
   const DriveProfile& profile() const { return options_.profile; }
 
-  // One element per drive.
+  // One element per drive. Capacities are limited to their median, so that at least half of the
+  // drives share the reads of the lists that are written last.
   std::vector<uint64_t> GetCapacities() const;
   std::vector<DriveStatistics> GetStatistics() const;
 

@@ -170,5 +170,25 @@ TEST(DriveArrayTest, SuspendedCallerDoesNotMakeItsTransferOverdue) {
   std::signal(SIGUSR1, previous_handler);
 }
 
+TEST(DriveArrayTest, EveryExtentOfUnequalDrivesUsesAtLeastHalfOfThem) {
+  const TestDrives files(4, kPage);
+  const auto& paths = files.options().paths;
+  constexpr size_t kPageCounts[] = {32, 128, 128, 1024};
+  for (size_t i = 0; i < paths.size(); ++i) {
+    std::filesystem::resize_file(paths[i], kPageCounts[i] * kPage);
+  }
+  ASSERT_OK_AND_ASSIGN(const auto drives, DriveArray::Open({.paths = paths}));
+  ExtentAllocator allocator(drives->GetCapacities());
+  std::vector<StripedExtent> extents;
+  while (allocator.GetFreeBytes() > 0) {
+    ASSERT_OK_AND_ASSIGN(extents.emplace_back(), allocator.Allocate(32, kPage));
+    int drive_count = 0;
+    for (uint32_t drive = 0; drive < paths.size(); ++drive) {
+      drive_count += extents.back().UsesDrive(drive) ? 1 : 0;
+    }
+    EXPECT_GE(drive_count, 2);
+  }
+}
+
 }  // namespace
 }  // namespace flashvec
