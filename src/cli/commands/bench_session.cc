@@ -148,7 +148,16 @@ absl::Status BenchSession::LoadGroundTruth(const ClusterConnection& cluster) {
                         options_.ground_truth_file, neighbor_count, max_k));
   }
   for (std::vector<ExactNeighbor>& neighbors : ground_truth_) {
+    // A shorter row has every neighbor that matches the filter.
+    const bool is_truncated =
+        neighbors.size() >= max_k && neighbors.size() < version_.summary().vector_count();
     std::erase_if(neighbors, [&](const auto& neighbor) { return denylist->Contains(neighbor.id); });
+    if (is_truncated && neighbors.size() < max_k) {
+      return absl::InvalidArgumentError(
+          absl::StrFormat("%s has a query with %d neighbors that are not denied, but k is up to "
+                          "%d; omit --groundtruth",
+                          options_.ground_truth_file, neighbors.size(), max_k));
+    }
   }
   return absl::OkStatus();
 }
