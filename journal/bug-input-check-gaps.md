@@ -11,6 +11,9 @@
 | `--queries export/type=user` was indexed with `--input export` | Partition values counted as part numbers | A whole partition is refused | `test_partition_of_queries_is_not_indexed` |
 | `search` skipped `feed.json` and `feed.jsonl.1`, which shifted later results | Only builds inspected skipped files | `search` does too, and numbered names are refused | `test_search_skips_no_file_of_queries` |
 
+A second tester (a model) found two side effects, both corrected and tested in `tests/test_input.py`: a part with only
+null embeddings was taken for metadata, and `search` took metadata with any list of numbers for queries.
+
 A partition attribute still changes from string to integer when `month=09` leaves the input
 (`test_partition_attribute_keeps_its_type_between_builds`, an expected failure).
 

@@ -7,6 +7,7 @@ import grpc
 import pytest
 
 import flashvec
+from harness.command import make_command, run_command
 
 
 @pytest.fixture(scope="module")
@@ -37,3 +38,19 @@ def test_second_request_of_a_health_watch_ends_the_call(port):
         watch = channel.stream_stream("/grpc.health.v1.Health/Watch")
         with pytest.raises(grpc.RpcError, match="more than one request message"):
             list(watch(iter([b""] * 2), timeout=30))
+
+
+def test_wildcard_address_includes_ipv4_where_ipv6_sockets_exclude_it(tmp_path):
+    unshare = ("unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-ec")
+    setup = "ip link set lo up; echo 1 > /proc/sys/net/ipv6/bindv6only"
+    if run_command(*unshare, setup, check=False).returncode != 0:
+        pytest.skip("needs root, namespaces and IPv6")
+    command = make_command("cluster", "up", directory=tmp_path, nodes=1, workers=0, timeout_s=60)
+    script = f"""{setup}
+        "$@" --set security.allow_insecure=true
+        sed -i "s/^address = '127.0.0.1/address = '0.0.0.0/" controller0/config.toml
+        grep -q 0.0.0.0 controller0/config.toml
+        "$1" cluster down --directory .
+        "$@"
+    """
+    run_command(*unshare, script, "-", *command, cwd=tmp_path)

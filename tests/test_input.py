@@ -311,6 +311,19 @@ def test_search_skips_no_file_of_queries(cluster, tmp_path, name):
     assert f"{name} looks like part of the export" in error
 
 
+def test_search_skips_metadata_with_a_list_of_another_length(cluster, tmp_path):
+    path = write_table(tmp_path / "export/a.parquet", {"id": IDS, "v": list(VECTORS)})
+    build_and_search_ids(cluster, path)
+    (path.parent / "metadata.json").write_text('{"shape": [120, 4]}')
+    assert [row["ids"][0] for row in cluster.search("items", path.parent, 1)] == IDS
+
+
+def test_extensionless_part_with_only_null_embeddings_is_not_skipped(cluster, tmp_path):
+    write_table(tmp_path / "a.parquet", {"id": IDS, "v": list(VECTORS)})
+    (tmp_path / "20270108_101500_00007_abcde_f3").write_text('{"id": 1, "v": null}\n')
+    assert "abcde_f3" in get_refusal(cluster, tmp_path)
+
+
 def test_partition_of_queries_is_not_indexed(cluster, tmp_path):
     for kind in ("item", "user"):
         write_table(tmp_path / f"type={kind}/part-0.parquet", {"v": list(VECTORS)})

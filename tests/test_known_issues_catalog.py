@@ -1,8 +1,9 @@
-"""Open bugs of the catalog protocol; see "Known issues" in README.md."""
+"""Open bugs of the catalog; see "Known issues" in README.md."""
 
 import contextlib
 import shutil
 
+import numpy as np
 import pytest
 
 import flashvec
@@ -54,3 +55,16 @@ def test_three_of_five_nodes_suffice_after_two_of_them_were_evicted(start_cluste
     for name in ("node3", "node4"):
         wait_until(lambda name=name: index.get_node(name).pid == cluster.get_pid(name))
     assert index.admin.deny_ids(index.name, [1]).denied_id_count == 2
+
+
+@pytest.mark.xfail(reason="a build of the retired tag forgets where its callers moved", strict=True)
+def test_undo_of_unpublish_returns_untagged_requests_after_another_build(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1)
+    for seed, model_tag in enumerate(("blue", "green")):
+        vectors = np.random.default_rng(seed).normal(size=(1000, 16)) + 3 * seed
+        np.save(tmp_path / f"{model_tag}.npy", vectors.astype(np.float32))
+        cluster.build("items", tmp_path / f"{model_tag}.npy", model_tag=model_tag, k_range="1:2")
+    cluster.run("unpublish", "items", model_tag="blue", allow_space_change=True)
+    cluster.build("items", tmp_path / "blue.npy", model_tag="blue", k_range="1:2")
+    cluster.run("publish", "items", 1)
+    assert cluster.run_json("versions", "items")["default_version"] == 1

@@ -53,7 +53,8 @@ absl::StatusOr<bool> IsVectorFile(const std::shared_ptr<FileSystem>& filesystem,
   if (source.size() == 0 || std::ranges::none_of(name, absl::ascii_isdigit)) return false;
   // Nor is a small file without a list of numbers, such as "schema_v2".
   constexpr uint64_t kMaxMetadataBytes = 1 << 20;
-  if (name.starts_with("part") || IsPartName(name) || source.size() > kMaxMetadataBytes) {
+  if (name.starts_with("part") || absl::ascii_isdigit(name[0]) || IsPartName(name) ||
+      source.size() > kMaxMetadataBytes) {
     return true;
   }
   ASSIGN_OR_RETURN(const std::string text, source.ReadString(0, source.size()));

@@ -61,13 +61,21 @@ absl::StatusOr<std::vector<InputFile>> ListQueryFiles(const SearchArguments& arg
   ASSIGN_OR_RETURN(std::vector<std::string> paths, listing.ExpandPattern(pattern.path));
   if (!arguments.allows_incomplete_export && paths[0] != pattern.path) {
     RETURN_IF_ERROR(CheckExportIsComplete(listing));
+    const auto read_dimension = [&](const std::string& path) -> size_t {
+      const auto reader = VectorReader::Open(
+          {pattern.filesystem, path},
+          {.embedding_column = arguments.query.embedding_column, .ignores_ids = true});
+      return reader.ok() ? (*reader)->schema().dimension : 0;
+    };
+    size_t dimension = 0;
+    for (const std::string& path : paths) {
+      if (dimension == 0) dimension = read_dimension(path);
+    }
     for (const auto& file : listing.skipped_files()) {
       // Opening a named pipe would block.
-      if (!file.IsFile()) continue;
-      const auto reader = VectorReader::Open(
-          {pattern.filesystem, file.path()},
-          {.embedding_column = arguments.query.embedding_column, .ignores_ids = true});
-      if (reader.ok()) return MakeSkippedDataError(file.path());
+      if (dimension != 0 && file.IsFile() && read_dimension(file.path()) == dimension) {
+        return MakeSkippedDataError(file.path());
+      }
     }
   }
   if (arguments.file_order.empty()) RETURN_IF_ERROR(CheckFileOrderIsUnambiguous(paths));

@@ -7,6 +7,7 @@
 #include <absl/log/check.h>
 #include <absl/strings/str_cat.h>
 #include <spdlog/spdlog.h>
+#include <asio/ip/v6_only.hpp>
 #include <asio/post.hpp>
 #include <asio/use_future.hpp>
 
@@ -54,7 +55,7 @@ class RpcServer::Listener : public std::enable_shared_from_this<Listener> {
   // Throws std::system_error.
   Listener(std::shared_ptr<ServerState> state, const HostPort& address)
       : state_(std::move(state)),
-        acceptor_(GetContext(), ResolveAddress(address)),
+        acceptor_(CreateAcceptor(ResolveAddress(address))),
         endpoint_(acceptor_.local_endpoint()),
         retry_timer_(GetContext()) {}
 
@@ -86,6 +87,16 @@ class RpcServer::Listener : public std::enable_shared_from_this<Listener> {
     return *tcp::resolver(GetContext())
                 .resolve(address.host, absl::StrCat(address.port), tcp::resolver::passive)
                 .begin();
+  }
+
+  tcp::acceptor CreateAcceptor(const tcp::endpoint& endpoint) const {
+    tcp::acceptor acceptor(GetContext(), endpoint.protocol());
+    acceptor.set_option(tcp::acceptor::reuse_address(true));
+    // The default depends on net.ipv6.bindv6only.
+    if (endpoint.address().is_v6()) acceptor.set_option(asio::ip::v6_only(false));
+    acceptor.bind(endpoint);
+    acceptor.listen();
+    return acceptor;
   }
 
   // The usual cause, the limit on file descriptors, would make an immediate retry spin.
