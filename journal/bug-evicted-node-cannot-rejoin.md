@@ -18,3 +18,6 @@ once another node was retired. A drain now evicts it (`test_node_can_be_retired_
 Still open: five members shrink to three, and the two evicted nodes then cannot outvote two of those. Both
 sets cannot be quorums, because they are disjoint. Never evicting would instead let lost nodes accumulate
 until no change succeeds. `tests/test_known_issues_catalog.py` shows it.
+
+A second tester (a model) showed that the retained member still blocks changes if the other node is removed without
+`drain`, which 0.3.0 allowed. That case has no test yet.

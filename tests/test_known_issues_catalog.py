@@ -57,14 +57,32 @@ def test_three_of_five_nodes_suffice_after_two_of_them_were_evicted(start_cluste
     assert index.admin.deny_ids(index.name, [1]).denied_id_count == 2
 
 
+def build_model(cluster, model_tag, seed, **options):
+    """Each seed has its own embedding space."""
+    path = cluster.directory / f"model{seed}.npy"
+    vectors = np.random.default_rng(seed).normal(size=(1000, 16)) + 3 * seed
+    np.save(path, vectors.astype(np.float32))
+    cluster.build("items", path, model_tag=model_tag, k_range="1:2", **options)
+
+
 @pytest.mark.xfail(reason="a build of the retired tag forgets where its callers moved", strict=True)
-def test_undo_of_unpublish_returns_untagged_requests_after_another_build(start_cluster, tmp_path):
+def test_undo_of_unpublish_returns_untagged_requests_after_another_build(start_cluster):
     cluster = start_cluster(nodes=1)
-    for seed, model_tag in enumerate(("blue", "green")):
-        vectors = np.random.default_rng(seed).normal(size=(1000, 16)) + 3 * seed
-        np.save(tmp_path / f"{model_tag}.npy", vectors.astype(np.float32))
-        cluster.build("items", tmp_path / f"{model_tag}.npy", model_tag=model_tag, k_range="1:2")
+    build_model(cluster, "blue", 0)
+    build_model(cluster, "green", 1)
     cluster.run("unpublish", "items", model_tag="blue", allow_space_change=True)
-    cluster.build("items", tmp_path / "blue.npy", model_tag="blue", k_range="1:2")
+    build_model(cluster, "blue", 0)
     cluster.run("publish", "items", 1)
     assert cluster.run_json("versions", "items")["default_version"] == 1
+
+
+@pytest.mark.xfail(reason="a rollback does not count as a change of space", strict=True)
+def test_retired_tag_takes_no_untagged_requests_after_a_rollback_to_another_space(start_cluster):
+    cluster = start_cluster(nodes=1)
+    build_model(cluster, "blue", 0)
+    build_model(cluster, "green", 1)
+    build_model(cluster, "green", 2, allow_space_change=True)
+    cluster.run("unpublish", "items", model_tag="blue", allow_space_change=True)
+    cluster.run("rollback", "items", model_tag="green")
+    cluster.run("publish", "items", 1)
+    assert cluster.run_json("versions", "items")["default_version"] == 2

@@ -107,6 +107,7 @@ TEST_F(ExportChecksTest, RefusesIncompleteExports) {
       {"e0.npy .e1.npy.Xy3abc", "part 1 has no vector file"},
       {"part-0.parquet .part-1.parquet.crc _SUCCESS", "part 1 has no vector file"},
       {"x=1/part-0.parquet x=2/.part-0.parquet.Ab3xYz", "Ab3xYz is a temporary file"},
+      {"us/part-0.parquet za/.part-0.parquet.Ab3xYz", "Ab3xYz is a temporary file"},
       {"e0.npy e1.csv", "e1.csv"},
       {"a.npy b.npy.tmp", "b.npy.tmp is a temporary file"},
       {"a.parquet b.orc", "b.orc looks like part of the export"},

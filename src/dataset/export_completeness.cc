@@ -102,7 +102,8 @@ absl::Status CheckCopiesAreFinished(const InputListing& listing) {
     for (const FileInfo& entry : entries) {
       const std::string name = entry.base_name();
       std::smatch match;
-      if (IsPartitionDirectory(directory) && std::regex_match(name, match, kTemporaryName) &&
+      if (std::regex_match(name, match, kTemporaryName) &&
+          (IsPartitionDirectory(directory) || IsPartName(match.str(1))) &&
           GetFileFormat(match.str(1)).ok() &&
           FindEntry(listing, directory, match.str(1)) == nullptr) {
         return MakeIncompleteError(entry.path() + " is a temporary file");
