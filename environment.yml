@@ -37,6 +37,7 @@ dependencies:
   - etcd
   - grpcurl
   - minio-server
+  - prometheus
   # Tests and linters
   - benchmark
   - gmock
