@@ -98,8 +98,9 @@ class IsolatedCluster(FaultCluster):
         """`prefix` is a command that runs the rest of its arguments, such as `env`."""
         options = {"directory": self.directory, "only": process_name, "timeout_s": 0}
         command = [*prefix, *make_command("cluster", "up", **options)]
-        group_id = self._group_ids[process_name]
-        subprocess.run(command, env=ENVIRONMENT, group=group_id, check=True, capture_output=True)
+        # With `group=`, Python would call fork(), which deadlocks while a thread uses OpenBLAS.
+        group_prefix = ["setpriv", f"--regid={self._group_ids[process_name]}", "--keep-groups"]
+        subprocess.run([*group_prefix, *command], env=ENVIRONMENT, check=True, capture_output=True)
 
     def _read_ports(self):
         config = self.read_config()
