@@ -311,6 +311,15 @@ def test_search_skips_no_file_of_queries(cluster, tmp_path, name):
     assert f"{name} looks like part of the export" in error
 
 
+def test_search_skips_no_queries_beside_an_empty_file(cluster, tmp_path):
+    queries = tmp_path / "queries"
+    queries.mkdir()
+    (queries / "a.json").write_text(json.dumps({"v": VECTORS[0].tolist()}))
+    (queries / "b.jsonl").touch()
+    options = {"queries": queries, "k": 1, "output": tmp_path / "results.jsonl"}
+    assert "a.json looks like part" in cluster.run_failing("search", "items", **options)
+
+
 def test_search_skips_metadata_with_a_list_of_another_length(cluster, tmp_path):
     path = write_table(tmp_path / "export/a.parquet", {"id": IDS, "v": list(VECTORS)})
     build_and_search_ids(cluster, path)

@@ -55,3 +55,22 @@ def test_partition_attribute_keeps_its_type_between_builds(cluster, tmp_path):
         inputs = [tmp_path / f"month={month}" for month in months]
         cluster.build("months", inputs, attribute_columns="month", **OPTIONS)
     assert cluster.connect().search("months", VECTORS[0], 1, filter={"month": "10"}).ids == [0]
+
+
+@pytest.mark.xfail(reason="a lone temporary file is recognized only under some names", strict=True)
+def test_directory_with_only_a_temporary_file_is_refused(cluster, tmp_path):
+    for name in ("us", "za"):
+        (tmp_path / name).mkdir()
+    np.save(tmp_path / "us/data_0.npy", VECTORS)
+    (tmp_path / "za/.data_0.npy.Ab3xYz").touch()
+    cluster.run_failing("build", "copied", input=tmp_path, **OPTIONS)
+
+
+@pytest.mark.xfail(reason="a skipped file is judged by its first row", strict=True)
+def test_search_skips_no_json_file_with_a_null_first_row(cluster, tmp_path):
+    queries = tmp_path / "queries"
+    queries.mkdir()
+    np.save(queries / "b.npy", VECTORS)
+    cluster.build("searched", queries / "b.npy", **OPTIONS)
+    (queries / "a.json").write_text('{"v": null}\n{"v": [1, 2, 3, 4]}\n')
+    cluster.run_failing("search", "searched", queries=queries, k=1, output=tmp_path / "r.jsonl")

@@ -73,7 +73,8 @@ absl::StatusOr<std::vector<InputFile>> ListQueryFiles(const SearchArguments& arg
     }
     for (const auto& file : listing.skipped_files()) {
       // Opening a named pipe would block.
-      if (dimension != 0 && file.IsFile() && read_dimension(file.path()) == dimension) {
+      const size_t skipped_dimension = file.IsFile() ? read_dimension(file.path()) : 0;
+      if (skipped_dimension != 0 && (dimension == 0 || skipped_dimension == dimension)) {
         return MakeSkippedDataError(file.path());
       }
     }
