@@ -10,6 +10,7 @@ from flashvec._connection import Credentials
 from flashvec.v1.search_pb2 import SearchRequest
 from harness import generate_dataset
 
+SEARCH_METHOD = "/flashvec.v1.SearchService/Search"
 TIMEOUT_SECONDS = 16
 HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 SETTINGS, GOAWAY = 4, 7
@@ -21,9 +22,7 @@ def test_node_finishes_a_call_that_runs_for_seconds_after_sigterm(start_cluster,
     cluster.build("items", dataset.base_path, k_range="1:10")
     address = cluster.read_config("node0")["node"]["grpc_address"]
     with Credentials(None, None, False).open_channel(address) as channel:
-        search = channel.unary_unary(
-            "/flashvec.v1.SearchService/Search", SearchRequest.SerializeToString
-        )
+        search = channel.unary_unary(SEARCH_METHOD, SearchRequest.SerializeToString)
         fields = {"index": "items", "query": dataset.queries[0], "k": 10}
         assert search(SearchRequest(**fields), timeout=60)
         # The node waits for `min_epoch` during a quarter of the timeout, at any CPU speed.
@@ -32,6 +31,23 @@ def test_node_finishes_a_call_that_runs_for_seconds_after_sigterm(start_cluster,
         os.kill(cluster.get_pid("node0"), signal.SIGTERM)
         assert call.code() == grpc.StatusCode.UNAVAILABLE
         assert "behind the client" in call.details()
+
+
+def test_stopping_node_does_not_renew_its_serving_lease(start_cluster, tmp_path):
+    """Every change waits for the lease of a node that the leader cannot reach."""
+    cluster = start_cluster(nodes=3, workers=1)
+    dataset = generate_dataset(tmp_path, 2000)
+    cluster.build("items", dataset.base_path, k_range="1:10")
+    address = cluster.read_config("node0")["node"]["grpc_address"]
+    with Credentials(None, None, False).open_channel(address) as channel:
+        search = channel.unary_unary(SEARCH_METHOD, SearchRequest.SerializeToString)
+        fields = {"index": "items", "query": dataset.queries[0], "k": 10}
+        assert search(SearchRequest(**fields), timeout=60)
+        # Keeps the node running for 15 s, after which it reports its last reason to refuse.
+        call = search.future(SearchRequest(**fields, min_epoch=1000), timeout=60)
+        assert search(SearchRequest(**fields), timeout=60)
+        os.kill(cluster.get_pid("node0"), signal.SIGTERM)
+        assert "serving lease" in call.details()
 
 
 def test_first_goaway_admits_the_calls_that_are_in_flight(start_cluster):

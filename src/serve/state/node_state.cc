@@ -129,6 +129,8 @@ class CatalogNodeState final : public NodeState {
     lock.unlock();
     withdrawal_registered_.WaitForNotificationWithTimeout(kWithdrawalTimeout);
     std::this_thread::sleep_for(kWithdrawalMargin);
+    has_withdrawn_ = true;
+    change_signal_.Notify();
   }
 
  private:
@@ -180,7 +182,10 @@ class CatalogNodeState final : public NodeState {
       InstallView(std::move(view));
       node_catalog_.MarkInstalled(snapshot);
     }
-    node_catalog_.sync().SetPeers(catalog_);
+    // The leader cannot reach a node whose listeners are closed. If that node still renewed its
+    // lease, every change would have to wait for the lease's duration.
+    const Catalog empty_catalog;
+    node_catalog_.sync().SetPeers(has_withdrawn_ ? empty_catalog : catalog_);
     record.set_cluster_id(GetClusterId(snapshot.records));
     record.set_catalog_error(catalog_status.message());
     if (std::exchange(catalog_status_, catalog_status) != catalog_status) {
@@ -265,6 +270,8 @@ class CatalogNodeState final : public NodeState {
   std::shared_ptr<const Catalog> latest_catalog_;
   std::vector<uint32_t> failed_drives_;
   bool is_withdrawing_ = false;
+  // Set when Withdraw returns.
+  std::atomic<bool> has_withdrawn_ = false;
 
   // Used only by `refresh_thread_`.
   Catalog catalog_;
