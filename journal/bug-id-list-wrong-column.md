@@ -13,8 +13,6 @@ field count. Any text was a header, even with no row after it.
 Comments are skipped before parsing. A single line without rows must be an id name or `--id-column`.
 
 **Cost.** A filtered frame with one column `item_id` now needs `--id-column`: only the name tells it from
-`seller_id`. **Not decidable.** pandas writes the header `0` for an unnamed `Series`, and that file has the
-bytes of a plain list that starts with id 0. Refusing it would refuse every sorted list with row index 0.
-`--id-column 0` now selects that header.
+`seller_id`. The header `0` has [its own file](bug-pandas-header-zero.md).
 
 **Test.** `IdListTest`, and `test_id_lists_as_text_csv_and_parquet` in `tests/test_input.py`.

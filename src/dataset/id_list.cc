@@ -122,7 +122,23 @@ absl::Status CheckEmptyList(std::span<const ColumnDescription> columns,
                    "'; a list without ids needs the header 'id', or that of --id-column"));
 }
 
-absl::StatusOr<Ids> ReadTextIds(const ByteSource& source, const IdListOptions& options) {
+// pandas writes the header "0" for a Series or column without a name. The row is an id if the file
+// is not named as a table, repeats that id, or goes on to count from it.
+absl::Status CheckFirstIdIsNotHeader(std::string_view path, const Ids& ids) {
+  const bool is_table =
+      absl::EndsWithIgnoreCase(path, ".csv") || absl::EndsWithIgnoreCase(path, ".tsv");
+  const bool is_sequence = ids.size() > 2 && ids[1] == 1 && ids[2] == 2;
+  if (!is_table || ids[0] != 0 || is_sequence || std::ranges::count(ids, 0) > 1) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(
+      "the first row '0' may be an id, or the header that pandas gives a column without a name; "
+      "pass --id-column 0 if it is the header, and otherwise add the header 'id' or name the file "
+      "*.txt");
+}
+
+absl::StatusOr<Ids> ReadTextIds(std::string_view path, const ByteSource& source,
+                                const IdListOptions& options) {
   Ids ids;
   std::vector<ColumnDescription> columns;
   IdColumnSelection selection;
@@ -148,6 +164,7 @@ absl::StatusOr<Ids> ReadTextIds(const ByteSource& source, const IdListOptions& o
     return CheckIdCount(ids.size(), options);
   }));
   if (ids.empty()) RETURN_IF_ERROR(CheckEmptyList(columns, options));
+  if (columns.empty()) RETURN_IF_ERROR(CheckFirstIdIsNotHeader(path, ids));
   return ids;
 }
 
@@ -155,7 +172,7 @@ absl::StatusOr<Ids> ReadTableIds(const InputFile& file, const IdListOptions& opt
   ASSIGN_OR_RETURN(const ByteSource source, ByteSource::Open(file));
   const absl::StatusOr<FileFormat> format = DetectFileFormat(file.path, source);
   if (!format.ok() || (source.size() == 0 && !HasExtension(file.path))) {
-    return ReadTextIds(source, options);
+    return ReadTextIds(file.path, source, options);
   }
   if (*format == FileFormat::kParquet) return ReadParquetIds(source, options);
   return absl::InvalidArgumentError("an id list must be text, CSV, Parquet, .u64bin or .npy");

@@ -1,0 +1,16 @@
+# The header of an unnamed pandas `Series` was denied as id 0
+
+**Found by** an independent tester of builds (a model).
+
+**Symptom.** `Series([17]).to_csv("ids.csv", index=False)` writes `0` and `17`, and `deny` denied both.
+
+**Cause.** The header is a valid id.
+
+**Fix.** A `.csv` or `.tsv` file whose first row is `0` is refused, with `--id-column 0` and the header `id` as the two
+remedies. It is read if 0 recurs, since both readings then agree, or if it continues with 1 and 2.
+
+**What remains.** The `Series` 1, 2, 3 has the bytes of the list 0, 1, 2, 3, and a `Series` saved as `.txt` those of a text
+list that starts with 0. Any reader treats the two files of such a pair alike, so it misreads one or refuses the other,
+which is valid by the manual. The ordinary lists are kept.
+
+**Test.** `IdListTest.RefusesAFirstRowThatMayBeTheHeaderOfAnUnnamedSeries`; `tests/test_known_issues_input.py` shows the rest.
