@@ -14,9 +14,5 @@
 A second tester (a model) found two side effects, both corrected and tested in `tests/test_input.py`: a part with only
 null embeddings was taken for metadata, and `search` took metadata with any list of numbers for queries.
 
-A partition attribute still changes from string to integer when `month=09` leaves the input
-(`test_partition_attribute_keeps_its_type_between_builds`, an expected failure).
-
-Also open: where two jobs appended to one directory, one's part stands in for the other's missing part
-(`test_export_of_two_jobs_with_a_missing_part_is_refused`, an expected failure). Numbers with gaps, such as
-`category_1`, `_2` and `_7`, cannot be told from missing parts, and need `--allow-incomplete-export` or a `_SUCCESS`.
+Their other finds have their own files: [partition types](bug-partition-type-changes.md),
+[appended jobs](bug-temporary-parts-omitted.md) and [keys with gaps](bug-complete-exports-refused.md).

@@ -11,9 +11,7 @@ numbers were missing.
 **Fix.** A month or day has two digits and is not 0. Two adjacent numbers make a series, however sparse. Names
 of Hadoop, Spark and Hive must start at 0, and other counters of five or more digits at 0 or 1.
 
-**Cost.** Keys such as `category_1`, `category_2`, `category_17`, and a series from `part-00001`, now need
-`_SUCCESS` or `--allow-incomplete-export`. **Not decidable.** Parts 0 to 8 of ten are, file for file, a
-complete export of nine, and parts 1 to 9 one that counts from 1. Requiring `_SUCCESS` would refuse every
-export of pandas, pyarrow and DuckDB, which write none.
+**Cost.** Sparse [keys after an unknown word](bug-complete-exports-refused.md), and a series from `part-00001`, now need
+`_SUCCESS` or `--allow-incomplete-export`. A [missing last part](bug-missing-last-part.md) needs other evidence.
 
 **Test.** `ExportChecksTest.RefusesIncompleteExports`; `tests/test_known_issues_input.py` shows what remains.

@@ -1,4 +1,4 @@
-// The checks for table formats and incomplete exports, which look only at names and times.
+// The checks for table formats and incomplete exports, which read no vector file.
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
@@ -120,6 +120,105 @@ TEST_F(ExportChecksTest, RefusesIncompleteExports) {
   WriteExport("day=1/a.npy _temporary/0/day=1/b.npy");
   for (const char* pattern : {"export/day=1", "export/*/*.npy", "export/day=1/*.npy"}) {
     EXPECT_THAT(CheckPattern(pattern), IsInvalid("--allow-incomplete-export")) << pattern;
+  }
+}
+
+TEST_F(ExportChecksTest, RefusesAFileThatExistsOnlyUnderADerivedName) {
+  for (const char* name :
+       {".data_0.parquet.Ab3xYz", ".items.npy.qwerty", ".000000_0.Ab3xYz", ".part-00000.Ab3xYz",
+        ".20270108_101500_00007_abcde_f3.Ab3xYz", ".~tmp~/part-0.parquet", ".rsync-partial/b.npy",
+        "_tmp/x=1/b.npy", "b.parquet.6eF0b5dA", "b.parquet.3f9a.partial", ".b.parquet.tmp",
+        ".tmp-b.parquet", ".part-00000.npy.crc"}) {
+    WriteExport(absl::StrCat("us/000000_0 us/part-00000.npy za/", name, " _SUCCESS"));
+    for (const char* pattern : {"export", "export/", "export/*/*", "export/**/*", "ex*"}) {
+      EXPECT_THAT(CheckPattern(pattern), IsInvalid(name)) << pattern;
+    }
+    EXPECT_OK(CheckPattern("export/us"));
+  }
+  WriteExport("items_us.npy .items_za.npy.Ab3xYz users.npy");
+  EXPECT_THAT(CheckPattern("export/items*.npy"), IsInvalid("is a temporary file"));
+  EXPECT_OK(CheckPattern("export/users*.npy"));
+  WriteExport("us.npy us.npy.md5 za.npy.md5");
+  EXPECT_THAT(CheckPattern("export"), IsInvalid("za.npy is missing"));
+}
+
+TEST_F(ExportChecksTest, IgnoresFilesThatAreRenamedOrHiddenOnPurpose) {
+  for (const char* name :
+       {"_b.npy", ".b.npy", "._b.npy", "b.npy.bak", "b.npy.backup", "b.npy~", ".b.npy.old",
+        ".b.jsonl.swp", ".a.npy.Ab3xYz", ".tmp.a.npy", ".~tmp~/a.npy", "_old/b.npy", ".tmp/log.txt",
+        ".ipynb_checkpoints/b-checkpoint.jsonl", "_templates/b.jsonl", "._SUCCESS.crc",
+        ".part-00000-0a1b2c3d-c000.snappy.parquet.crc"}) {
+    WriteExport(absl::StrCat("a.npy ", name));
+    EXPECT_EQ(CheckPattern("export"), absl::OkStatus()) << name;
+  }
+  WriteExport("day=1/.part-00000.npy.crc day=2/part-00000.npy day=2/.part-00000.npy.crc");
+  std::filesystem::last_write_time(
+      directory_.path() / "export/day=1/.part-00000.npy.crc",
+      std::filesystem::file_time_type::clock::now() - std::chrono::hours(24));
+  EXPECT_OK(CheckPattern("export"));
+}
+
+TEST_F(ExportChecksTest, CountsThePartsOfEachAppendedJob) {
+  const std::string first_job =
+      "part-00000-0a1b2c3d.npy part-00001-0a1b2c3d.npy part-00002-0a1b2c3d.npy ";
+  const std::pair<const char*, const char*> second_jobs[] = {
+      {"part-00000-ffee0011.npy part-00002-ffee0011.npy", "part 1 of"},
+      {"part-00001-ffee0011.npy", "part 0 of"},
+      {"part-00000-ffee0011.npy .part-00001-ffee0011.npy.crc _SUCCESS", "ffee0011.npy.crc"},
+      {".part-00000-ffee0011.npy.crc _SUCCESS", "ffee0011.npy.crc"},
+  };
+  for (const auto& [names, message] : second_jobs) {
+    WriteExport(first_job + names);
+    EXPECT_THAT(CheckPattern("export"), IsInvalid(message)) << names;
+  }
+  WriteExport(first_job + "part-00000-ffee0011.npy");
+  EXPECT_OK(CheckPattern("export"));
+  WriteExport("part-00000-0a1b2c3d.npy part-00001-1b2c3d4e.npy part-00000-2c3d4e5f.npy");
+  EXPECT_OK(CheckPattern("export"));
+}
+
+TEST_F(ExportChecksTest, RefusesAnExportWithoutAFileThatItsManifestLists) {
+  const std::pair<const char*, const char*> manifests[] = {
+      {"_SUCCESS", R"({"filenames": ["/t/day=7/x=1/part-0.npy", "/t/day=7/x=%3A/part-0.npy"]})"},
+      {"_SUCCESS", R"({"filenames": ["gs://b/x=1/part-0.npy", "gs://b/x=%253A/part-0.npy"]})"},
+      {"x=%3A/_committed_7", R"({"added": ["part-0.npy"], "removed": ["part-1.npy"]})"},
+      {"manifest", R"({"entries": [{"url": "s3://b/t/x=%3A/part-0.npy"}]})"},
+  };
+  for (const auto& [name, text] : manifests) {
+    SCOPED_TRACE(text);
+    WriteExport("x=1/part-0.npy");
+    WriteFile(absl::StrCat("export/", name), text);
+    EXPECT_THAT(CheckPattern("export"), IsInvalid("x=%3A/part-0.npy is missing"));
+    EXPECT_OK(CheckPattern("export/x=1"));
+    WriteFile("export/x=%3A/part-0.npy", "");
+    EXPECT_OK(CheckPattern("export"));
+    WriteExport("renamed.npy");
+    WriteFile(absl::StrCat("export/", name), text);
+    EXPECT_OK(CheckPattern("export"));
+  }
+}
+
+TEST_F(ExportChecksTest, RefusesTheFilesOfFailedAndOverwrittenDatabricksJobs) {
+  WriteExport("_started_1 part-00000-tid-1-a.npy part-00000-tid-2-a.npy _committed_2 _SUCCESS");
+  EXPECT_THAT(CheckPattern("export"), IsInvalid("tid-1-a.npy is uncommitted"));
+  WriteFile("export/_committed_1", R"({"added": ["part-00000-tid-1-a.npy"]})");
+  WriteFile("export/_committed_2", R"({"removed": ["part-00000-tid-1-a.npy"]})");
+  EXPECT_THAT(CheckPattern("export"), IsInvalid("_committed_2 has removed"));
+  std::filesystem::remove(directory_.path() / "export/part-00000-tid-1-a.npy");
+  EXPECT_OK(CheckPattern("export"));
+}
+
+TEST_F(ExportChecksTest, AcceptsKeysAndTaskNumbersWithGaps) {
+  for (const char* names : {
+           "category_1.npy category_2.npy category_7.npy",
+           "items-store-0.npy items-store-1.npy items-store-40.npy",
+           "c=us/7_000000_000000-0.npy c=us/7_000001_000000-0.npy c=us/7_000002_000000-0.npy "
+           "c=is/7_000000_000000-0.npy c=is/7_000002_000000-0.npy",
+           "c=us/rank0.npy c=us/rank1.npy c=us/rank2.npy c=is/rank0.npy c=is/rank2.npy",
+           "c=us/part-00007.npy c=is/part-00012.npy c=za/part-00137.npy",
+       }) {
+    WriteExport(names);
+    EXPECT_EQ(CheckPattern("export"), absl::OkStatus()) << names;
   }
 }
 

@@ -1,18 +1,21 @@
 #include "dataset/export_completeness.h"
 
 #include <algorithm>
-#include <chrono>
 #include <filesystem>
 #include <optional>
 #include <regex>
 #include <set>
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/strip.h>
 
 #include "dataset/arrow_status.h"
 #include "dataset/file_format.h"
+#include "dataset/json_inspection.h"
+#include "dataset/missing_files.h"
 #include "dataset/part_numbers.h"
+#include "util/status.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -21,10 +24,6 @@ namespace {
 using arrow::fs::FileInfo;
 using std::filesystem::path;
 
-constexpr char kSuccessMarker[] = "_SUCCESS";
-// A copy may write the marker before the parts. An older marker is that of an earlier job.
-constexpr auto kMaxMarkerLeadTime = std::chrono::minutes(30);
-
 absl::Status MakeIncompleteError(std::string_view evidence) {
   return absl::InvalidArgumentError(
       absl::StrCat("the export looks incomplete: ", evidence,
@@ -32,14 +31,11 @@ absl::Status MakeIncompleteError(std::string_view evidence) {
                    "the vector files that are there"));
 }
 
-// Returns null unless `directory` has been listed and has the entry `name`.
-const FileInfo* FindEntry(const InputListing& listing, const path& directory,
-                          std::string_view name) {
-  const auto listed = listing.entries_by_directory().find(directory);
-  if (listed == listing.entries_by_directory().end()) return nullptr;
-  const InputListing::Entries& entries = listed->second;
-  const auto entry = std::ranges::lower_bound(entries, name, {}, &FileInfo::base_name);
-  return entry != entries.end() && entry->base_name() == name ? &*entry : nullptr;
+absl::Status MakeSkippedDataError(std::string_view file_path) {
+  return absl::InvalidArgumentError(absl::StrCat(
+      file_path,
+      " looks like part of the export, but would be skipped for its extension; convert "
+      "or rename it, or leave it out with a glob or with --allow-incomplete-export"));
 }
 
 // Returns the directories that can hold the markers of the job that wrote to `directory`: itself,
@@ -55,17 +51,12 @@ std::vector<path> GetJobDirectories(const path& directory) {
 // A job that has committed may leave the files of failed attempts, which are older than its marker.
 absl::StatusOr<bool> PrecedesCommit(const InputListing& listing, const path& directory,
                                     const FileInfo& entry) {
-  const FileInfo* marker = FindEntry(listing, directory, kSuccessMarker);
+  const FileInfo* marker = listing.FindEntry(directory / kSuccessMarker);
   if (marker == nullptr) return false;
   std::vector<FileInfo> files = {entry};
   if (entry.IsDirectory()) {
-    arrow::fs::FileSelector selector;
-    selector.base_dir = entry.path();
-    selector.recursive = true;
-    auto listed_files = FromArrow(listing.filesystem().GetFileInfo(selector));
-    if (absl::IsNotFound(listed_files.status())) return true;
-    RETURN_IF_ERROR(listed_files.status());
-    files.insert(files.end(), listed_files->begin(), listed_files->end());
+    ASSIGN_OR_RETURN(const auto listed_files, listing.ListRecursively(entry.path()));
+    files.insert(files.end(), listed_files.begin(), listed_files.end());
   }
   return std::ranges::none_of(files, [&](const FileInfo& file) {
     return file.mtime() >
@@ -73,41 +64,38 @@ absl::StatusOr<bool> PrecedesCommit(const InputListing& listing, const path& dir
   });
 }
 
+// Databricks marks both ends of a transaction, and writes its parts under their final names.
+bool IsOpenTransaction(const InputListing& listing, const path& directory, std::string_view id) {
+  return listing.FindEntry(directory / absl::StrCat("_started_", id)) != nullptr &&
+         listing.FindEntry(directory / absl::StrCat("_committed_", id)) == nullptr;
+}
+
+absl::Status CheckPartsAreCommitted(const InputListing& listing) {
+  static const std::regex kTransactionId(R"(-tid-(\d+)-)");
+  for (const path file : listing.selected_paths()) {
+    const std::string name = file.filename();
+    if (std::smatch match; std::regex_search(name, match, kTransactionId) &&
+                           IsOpenTransaction(listing, file.parent_path(), match.str(1))) {
+      return MakeIncompleteError(
+          absl::StrCat(file.native(), " is uncommitted, with no _committed_", match.str(1)));
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status CheckCommitted(const InputListing& listing) {
-  // Hadoop, Spark, Hive, the S3A committers and Flink.
-  static const std::regex kStagingName(
-      R"(_temporary|\.(spark|hive)-staging.*|_(task_)?tmp\..*|__magic.*|\..*\.inprogress.*)");
   for (const auto& [directory, entries] : listing.entries_by_directory()) {
     for (const FileInfo& entry : entries) {
       const std::string name = entry.base_name();
-      // Databricks marks both ends of a transaction.
       if (std::string_view id = name; absl::ConsumePrefix(&id, "_started_")) {
-        if (FindEntry(listing, directory, absl::StrCat("_committed_", id)) != nullptr) continue;
-      } else if (!std::regex_match(name, kStagingName)) {
+        if (!IsOpenTransaction(listing, directory, id)) continue;
+      } else if (!IsJobStagingName(name)) {
         continue;
       }
       ASSIGN_OR_RETURN(const bool is_obsolete, PrecedesCommit(listing, directory, entry));
       if (is_obsolete) continue;
       return MakeIncompleteError(
           absl::StrCat(entry.path(), " is uncommitted, with no later ", kSuccessMarker));
-    }
-  }
-  return absl::OkStatus();
-}
-
-// rsync writes NAME as ".NAME.XXXXXX", and renames it when it is complete.
-absl::Status CheckCopiesAreFinished(const InputListing& listing) {
-  static const std::regex kTemporaryName(R"(\.(.+)\.[[:alnum:]]{6})");
-  for (const auto& [directory, entries] : listing.entries_by_directory()) {
-    for (const FileInfo& entry : entries) {
-      const std::string name = entry.base_name();
-      std::smatch match;
-      if (std::regex_match(name, match, kTemporaryName) &&
-          (IsPartitionDirectory(directory) || IsPartName(match.str(1))) &&
-          GetFileFormat(match.str(1)).ok() &&
-          FindEntry(listing, directory, match.str(1)) == nullptr) {
-        return MakeIncompleteError(entry.path() + " is a temporary file");
-      }
     }
   }
   return absl::OkStatus();
@@ -129,7 +117,7 @@ absl::Status CheckPartNumbers(const InputListing& listing) {
   for (const auto& [directory, entries] : listing.entries_by_directory()) {
     std::optional<arrow::fs::TimePoint> commit_time;
     for (const path& job_directory : GetJobDirectories(directory)) {
-      const FileInfo* marker = FindEntry(listing, job_directory, kSuccessMarker);
+      const FileInfo* marker = listing.FindEntry(job_directory / kSuccessMarker);
       if (marker != nullptr && commit_time < marker->mtime()) commit_time = marker->mtime();
     }
     for (const FileInfo& entry : entries) {
@@ -177,11 +165,20 @@ absl::Status CheckSkippedFiles(const InputListing& listing) {
 
 }  // namespace
 
-absl::Status MakeSkippedDataError(std::string_view file_path) {
-  return absl::InvalidArgumentError(absl::StrCat(
-      file_path,
-      " looks like part of the export, but would be skipped for its extension; convert "
-      "or rename it, or leave it out with a glob or with --allow-incomplete-export"));
+absl::Status CheckHoldsNoVectors(const InputFile& skipped_file, const VectorSchema& schema) {
+  const std::string& file_path = skipped_file.path;
+  if (HasExtension(file_path) && !absl::EndsWithIgnoreCase(file_path, ".json")) {
+    return absl::OkStatus();
+  }
+  ASSIGN_OR_RETURN(const FileInfo info, FromArrow(skipped_file.filesystem->GetFileInfo(file_path)));
+  // Opening a named pipe would block.
+  if (!info.IsFile()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const ByteSource source, ByteSource::Open(skipped_file));
+  const absl::Status format_status = DetectFileFormat(file_path, source).status();
+  if (absl::IsInvalidArgument(format_status)) return absl::OkStatus();
+  const auto has_vectors = ContainsJsonVectors(source, schema.embedding_column, schema.dimension);
+  RETURN_IF_ERROR(AddContext(has_vectors.status(), file_path));
+  return *has_vectors ? MakeSkippedDataError(file_path) : absl::OkStatus();
 }
 
 absl::Status CheckExportIsComplete(InputListing& listing) {
@@ -192,9 +189,11 @@ absl::Status CheckExportIsComplete(InputListing& listing) {
     }
   }
   RETURN_IF_ERROR(CheckCommitted(listing));
+  RETURN_IF_ERROR(CheckPartsAreCommitted(listing));
   RETURN_IF_ERROR(CheckSkippedFiles(listing));
   RETURN_IF_ERROR(CheckPartNumbers(listing));
-  return CheckCopiesAreFinished(listing);
+  ASSIGN_OR_RETURN(const std::optional<std::string> description, FindMissingFile(listing));
+  return description ? MakeIncompleteError(*description) : absl::OkStatus();
 }
 
 }  // namespace flashvec

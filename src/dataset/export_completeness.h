@@ -1,11 +1,10 @@
 // Recognizes an export that is still being written, that failed, or that was copied in part.
 #pragma once
 
-#include <string_view>
-
 #include <absl/status/status.h>
 
 #include "dataset/input_listing.h"
+#include "dataset/vector_reader.h"
 
 namespace flashvec {
 
@@ -13,7 +12,8 @@ namespace flashvec {
 // part, or have data files that would be skipped. A subset of a complete export is valid.
 absl::Status CheckExportIsComplete(InputListing& listing);
 
-// The error for a skipped file that seems to hold vectors.
-absl::Status MakeSkippedDataError(std::string_view file_path);
+// A JSON file next to other vector files is metadata, unless it has vectors like theirs, which
+// `schema` describes. Returns INVALID_ARGUMENT if `skipped_file` has.
+absl::Status CheckHoldsNoVectors(const InputFile& skipped_file, const VectorSchema& schema);
 
 }  // namespace flashvec

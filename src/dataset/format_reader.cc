@@ -89,7 +89,9 @@ std::optional<std::string> FindPartitionKey(std::string_view path, std::string_v
   if (value == "__HIVE_DEFAULT_PARTITION__" || value == "NULL") return std::string();
   if (std::ranges::count(options.string_partition_columns, column) > 0) return MakeStringKey(value);
   if (value == "true" || value == "false") return MakeBooleanKey(value == "true");
-  if (int64_t number = 0; absl::SimpleAtoi(value, &number) && absl::StrCat(number) == value) {
+  const bool is_integer_column = std::ranges::count(options.integer_partition_columns, column) > 0;
+  if (int64_t number = 0;
+      absl::SimpleAtoi(value, &number) && (is_integer_column || absl::StrCat(number) == value)) {
     return MakeIntegerKey(number);
   }
   return MakeStringKey(value);
@@ -134,11 +136,26 @@ void AppendEvenRanges(const RowRange& rows, uint64_t max_row_count, std::vector<
   }
 }
 
-bool AreDistinctIntegers(std::vector<double> values) {
-  std::erase_if(values, [](double value) { return std::isnan(value); });
-  std::ranges::sort(values);
-  return values.size() > 1 && std::ranges::adjacent_find(values) == values.end() &&
-         std::ranges::all_of(values, [](double value) { return value == std::trunc(value); });
+void FloatIdSample::AddValue(uint64_t row, double value) {
+  if (IsComplete()) return;
+  has_null_ |= std::isnan(value) || row != value_count_;
+  if (std::isnan(value)) return;
+  has_fraction_ = value != std::trunc(value);
+  distinct_values_.insert(value);
+  ++value_count_;
+}
+
+bool FloatIdSample::CanHoldIds() const {
+  const size_t min_distinct_percent = has_null_ ? 50 : 90;
+  return !has_fraction_ && distinct_values_.size() > 1 &&
+         distinct_values_.size() * 100 >= value_count_ * min_distinct_percent;
+}
+
+std::string DescribeQueryColumnConflict(std::string_view name, std::string_view other_name) {
+  return absl::StrFormat(
+      "the queries could be in '%s' or '%s', since --embedding-column names the column of the "
+      "items; pass --queries with only one of these columns",
+      name, other_name);
 }
 
 std::string DescribeIdCandidates(std::span<const std::string> names) {
@@ -176,7 +193,10 @@ absl::StatusOr<ColumnSelection> SelectColumns(std::span<const ColumnDescription>
   });
   if (embeddings.size() > 1) {
     return MakeColumnError(columns,
-                           "several columns hold lists of numbers, so set --embedding-column");
+                           absl::StrCat("several columns hold lists of numbers, so ",
+                                        options.preferred_embedding_column.empty()
+                                            ? "set --embedding-column"
+                                            : "pass --queries with only that of the queries"));
   }
   if (embeddings.empty()) {
     const std::string name = embedding_name.empty() ? "" : " named '" + embedding_name + "'";
@@ -184,9 +204,6 @@ absl::StatusOr<ColumnSelection> SelectColumns(std::span<const ColumnDescription>
   }
 
   ColumnSelection selection{embeddings[0]};
-  if (embedding_name.empty()) {
-    RETURN_IF_ERROR(CheckEmbeddingIsUnambiguous(columns, columns[embeddings[0]].name));
-  }
   if (options.ignores_ids) return selection;
   ASSIGN_OR_RETURN(selection.id_index, FindIdColumn(columns, options.id_column));
   if (selection.id_index) return selection;

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -68,11 +69,29 @@ struct ColumnDescription {
   bool contains_vector = false;
 };
 
-// pandas converts an integer column with a null to floating point. Such a column can hold ids if
-// its values in this many first rows pass AreDistinctIntegers.
-inline constexpr uint64_t kIdSampleRowCount = 256;
-// Ignores NaN. False for fewer than two values.
-bool AreDistinctIntegers(std::vector<double> values);
+// The number of non-null values by which a column is judged.
+inline constexpr size_t kColumnSampleSize = 256;
+
+// The first non-null values of a floating-point column, to which pandas converts an integer column
+// with a null.
+class FloatIdSample {
+ public:
+  // `row` increases. NaN and omitted rows are nulls.
+  void AddValue(uint64_t row, double value);
+  // Whether AddValue ignores further values.
+  bool IsComplete() const { return has_fraction_ || value_count_ == kColumnSampleSize; }
+  // True for whole numbers of which nine tenths are distinct, or half in a column with a null.
+  bool CanHoldIds() const;
+
+ private:
+  std::set<double> distinct_values_;
+  size_t value_count_ = 0;
+  bool has_null_ = false;
+  bool has_fraction_ = false;
+};
+
+// The advice for a query log with vectors of one dimension in two columns.
+std::string DescribeQueryColumnConflict(std::string_view name, std::string_view other_name);
 
 // The advice for input without a column "id" whose columns `names` could hold the ids.
 std::string DescribeIdCandidates(std::span<const std::string> names);
@@ -96,7 +115,8 @@ absl::StatusOr<std::optional<size_t>> FindIdColumn(std::span<const ColumnDescrip
 absl::Status CheckEmbeddingIsUnambiguous(std::span<const ColumnDescription> columns,
                                          std::string_view selected_name);
 
-// Applies the column rules of VectorReaderOptions. Errors list the available columns.
+// Applies the column rules of VectorReaderOptions, except those for ambiguous embeddings, which
+// depend on the values. Errors list the available columns.
 absl::StatusOr<ColumnSelection> SelectColumns(std::span<const ColumnDescription> columns,
                                               const VectorReaderOptions& options);
 

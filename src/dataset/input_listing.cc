@@ -17,6 +17,7 @@
 
 #include "dataset/arrow_status.h"
 #include "dataset/file_format.h"
+#include "dataset/json_inspection.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 
@@ -33,33 +34,46 @@ constexpr int kMaxDirectoryDepth = 16;
 
 bool HasJsonExtension(std::string_view name) { return absl::EndsWithIgnoreCase(name, ".json"); }
 
-bool IsVectorFileName(const std::string& name) {
-  if (HasJsonExtension(name) || !HasExtension(name)) return IsPartName(name);
-  const absl::StatusOr<FileFormat> format = GetFileFormat(name);
-  return format.ok() && *format != FileFormat::kU64bin;
+enum class FileClass {
+  kOther,
+  kVectors,
+  // JSON under a name with a digit and no extension. It is a part if a vector file has a similar
+  // name, and otherwise metadata, such as "20270108_manifest".
+  kJsonWithoutList,
+  kJsonWithOneList,
+};
+
+absl::StatusOr<FileClass> ClassifyFile(const InputListing& listing, const FileInfo& file) {
+  const std::string name = file.base_name();
+  if (IsVectorFileName(name)) return FileClass::kVectors;
+  if (HasExtension(name) || !file.IsFile()) return FileClass::kOther;
+  ASSIGN_OR_RETURN(const ByteSource source, listing.OpenFile(file.path()));
+  const absl::StatusOr<FileFormat> format = DetectFileFormat(file.path(), source);
+  if (absl::IsInvalidArgument(format.status())) return FileClass::kOther;
+  RETURN_IF_ERROR(format.status());
+  if (*format == FileFormat::kParquet) return FileClass::kVectors;
+  // JSON under a name without a number, such as "metadata", is probably not data.
+  if (source.size() == 0 || std::ranges::none_of(name, absl::ascii_isdigit)) {
+    return FileClass::kOther;
+  }
+  if (name.starts_with("part") && !absl::ascii_isalpha(name[4])) return FileClass::kVectors;
+  ASSIGN_OR_RETURN(const size_t row_count, CountJsonRowsWithNumberList(source, /*max_count=*/2));
+  if (row_count == 0) return FileClass::kJsonWithoutList;
+  return row_count == 1 ? FileClass::kJsonWithOneList : FileClass::kVectors;
 }
 
-absl::StatusOr<bool> IsVectorFile(const std::shared_ptr<FileSystem>& filesystem,
-                                  const FileInfo& file) {
-  if (IsVectorFileName(file.base_name())) return true;
-  if (HasExtension(file.path()) || !file.IsFile()) return false;
-  ASSIGN_OR_RETURN(const ByteSource source, ByteSource::Open({filesystem, file.path()}));
-  const absl::StatusOr<FileFormat> format = DetectFileFormat(file.path(), source);
-  if (absl::IsInvalidArgument(format.status())) return false;
-  RETURN_IF_ERROR(format.status());
-  if (*format == FileFormat::kParquet) return true;
-  // JSON under a name without a number, such as "metadata", is probably not data.
-  const std::string name = file.base_name();
-  if (source.size() == 0 || std::ranges::none_of(name, absl::ascii_isdigit)) return false;
-  // Nor is a small file without a list of numbers, such as "schema_v2".
-  constexpr uint64_t kMaxMetadataBytes = 1 << 20;
-  if (name.starts_with("part") || absl::ascii_isdigit(name[0]) || IsPartName(name) ||
-      source.size() > kMaxMetadataBytes) {
-    return true;
+std::vector<std::string> SplitPath(std::string_view path) {
+  return absl::StrSplit(path, '/', absl::SkipEmpty());
+}
+
+// Whether the components `glob` match `path` or one of its ancestors.
+bool MatchesGlob(std::span<const std::string> glob, std::span<const std::string> path) {
+  if (glob.empty() || path.empty()) return glob.empty();
+  if (glob[0] == "**") {
+    return MatchesGlob(glob.subspan(1), path) || MatchesGlob(glob, path.subspan(1));
   }
-  ASSIGN_OR_RETURN(const std::string text, source.ReadString(0, source.size()));
-  static const std::regex kNumberList(R"(\[\s{0,64}-?\d)");
-  return std::regex_search(text, kNumberList);
+  return fnmatch(glob[0].c_str(), path[0].c_str(), 0) == 0 &&
+         MatchesGlob(glob.subspan(1), path.subspan(1));
 }
 
 // Skipping a compressed vector file, as other files are skipped, would drop its rows silently.
@@ -146,6 +160,18 @@ bool IsPartName(const std::string& name) {
   return std::regex_search(name, kPartName);
 }
 
+bool IsVectorFileName(const std::string& name) {
+  if (HasJsonExtension(name) || !HasExtension(name)) return IsPartName(name);
+  const absl::StatusOr<FileFormat> format = GetFileFormat(name);
+  return format.ok() && *format != FileFormat::kU64bin;
+}
+
+std::string MaskPartNumbers(const std::string& path) {
+  static const std::regex kVariableText(
+      R"(=[^/]*/|(^|[-_./])[0-9a-f]{4,}(?![[:alnum:]])|[-_./]?\d+)");
+  return std::regex_replace(path, kVariableText, "#");
+}
+
 bool IsAccessDenied(const absl::Status& status) {
   return absl::StrContains(status.message(), "AWS Error ACCESS_DENIED") ||
          absl::StrContains(status.message(), std::generic_category().message(EACCES));
@@ -165,6 +191,9 @@ absl::StatusOr<std::vector<std::string>> InputListing::ExpandPattern(const std::
   Entries matches = {literal};
   if (literal.type() == arrow::fs::FileType::NotFound) {
     ASSIGN_OR_RETURN(matches, MatchGlob(pattern));
+    expanded_globs_.push_back(pattern);
+  } else {
+    expanded_directories_.emplace(absl::StripSuffix(literal.path(), "/"));
   }
   if (matches.empty()) return absl::NotFoundError(pattern + ": no such file or directory");
 
@@ -193,6 +222,34 @@ absl::StatusOr<std::span<const FileInfo>> InputListing::ListDirectory(std::strin
   return entries_by_directory_[path];
 }
 
+absl::StatusOr<InputListing::Entries> InputListing::ListRecursively(
+    const std::string& directory) const {
+  arrow::fs::FileSelector selector;
+  selector.base_dir = directory;
+  selector.recursive = true;
+  absl::StatusOr<Entries> entries = FromArrow(filesystem_->GetFileInfo(selector));
+  if (absl::IsNotFound(entries.status())) return Entries();
+  return entries;
+}
+
+const FileInfo* InputListing::FindEntry(const std::filesystem::path& path) const {
+  const auto listed = entries_by_directory_.find(path.parent_path());
+  if (listed == entries_by_directory_.end()) return nullptr;
+  const Entries& entries = listed->second;
+  const std::string name = path.filename();
+  const auto entry = std::ranges::lower_bound(entries, name, {}, &FileInfo::base_name);
+  return entry != entries.end() && entry->base_name() == name ? &*entry : nullptr;
+}
+
+bool InputListing::MatchesPattern(const std::filesystem::path& path) const {
+  for (auto parent = path.parent_path(); parent.has_filename(); parent = parent.parent_path()) {
+    if (expanded_directories_.contains(parent)) return true;
+  }
+  return std::ranges::any_of(expanded_globs_, [&](const std::string& glob) {
+    return MatchesGlob(SplitPath(glob), SplitPath(path.native()));
+  });
+}
+
 // Lists only the directories from the first component with a wildcard on.
 absl::StatusOr<InputListing::Entries> InputListing::MatchGlob(const std::string& glob) {
   const size_t wildcard = glob.find_first_of(kGlobCharacters);
@@ -200,9 +257,7 @@ absl::StatusOr<InputListing::Entries> InputListing::MatchGlob(const std::string&
   if (wildcard == std::string::npos || separator == std::string::npos) return Entries();
   Entries matches = {
       FileInfo(glob.substr(0, std::max<size_t>(separator, 1)), arrow::fs::FileType::Directory)};
-  const std::vector<std::string> components =
-      absl::StrSplit(glob.substr(separator), '/', absl::SkipEmpty());
-  for (const std::string& component : components) {
+  for (const std::string& component : SplitPath(glob.substr(separator))) {
     if (component != "**" && absl::StrContains(component, "**")) {
       return absl::InvalidArgumentError(glob +
                                         ": ** must be a whole path component, as in **/*.parquet");
@@ -248,27 +303,39 @@ absl::Status InputListing::CollectFiles(const FileInfo& entry, int depth, Entrie
 }
 
 absl::StatusOr<std::vector<std::string>> InputListing::SelectVectorFiles(const Entries& files) {
-  std::vector<std::string> paths;
-  Entries other_files;
+  std::vector<FileClass> classes;
+  std::set<std::string> name_masks;
+  bool has_json_extension = false;
   for (const FileInfo& file : files) {
-    ASSIGN_OR_RETURN(const bool is_vector_file, IsVectorFile(filesystem_, file));
+    ASSIGN_OR_RETURN(classes.emplace_back(), ClassifyFile(*this, file));
+    const bool is_vector_file = classes.back() == FileClass::kVectors;
+    has_json_extension |= HasJsonExtension(file.path());
     // Opening a named pipe would block.
     if (!file.IsFile() && (is_vector_file || HasJsonExtension(file.path()))) {
       return absl::InvalidArgumentError(file.path() + ": not a regular file");
     }
     if (is_vector_file) {
-      paths.push_back(file.path());
+      name_masks.insert(MaskPartNumbers(file.base_name()));
     } else {
       RETURN_IF_ERROR(CheckNotCompressed(*filesystem_, file));
-      other_files.push_back(file);
     }
   }
-  const bool selects_json_files = paths.empty();
-  for (FileInfo& file : other_files) {
-    if (selects_json_files && HasJsonExtension(file.path())) {
+  const bool selects_json_files = name_masks.empty();
+  for (size_t i = 0; selects_json_files && !has_json_extension && i < files.size(); ++i) {
+    if (classes[i] == FileClass::kJsonWithOneList) {
+      name_masks.insert(MaskPartNumbers(files[i].base_name()));
+    }
+  }
+  std::vector<std::string> paths;
+  for (size_t i = 0; i < files.size(); ++i) {
+    const FileInfo& file = files[i];
+    const bool is_selected = classes[i] == FileClass::kOther
+                                 ? selects_json_files && HasJsonExtension(file.path())
+                                 : name_masks.contains(MaskPartNumbers(file.base_name()));
+    if (is_selected) {
       paths.push_back(file.path());
     } else {
-      skipped_files_.push_back(std::move(file));
+      skipped_files_.push_back(file);
     }
   }
   return paths;

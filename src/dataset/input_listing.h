@@ -1,8 +1,11 @@
 // Finds the vector files that a file name, directory or glob selects.
 #pragma once
 
+#include <chrono>
+#include <filesystem>
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -11,13 +14,25 @@
 #include <absl/status/statusor.h>
 #include <arrow/filesystem/filesystem.h>
 
+#include "dataset/byte_source.h"
+
 namespace flashvec {
+
+inline constexpr char kSuccessMarker[] = "_SUCCESS";
+// A copy may write a marker or checksum before the parts. An older one is that of an earlier job.
+inline constexpr auto kMaxMarkerLeadTime = std::chrono::minutes(30);
 
 // Whether the name starts with '.' or '_', as those of markers and uncommitted output do.
 bool IsHidden(const arrow::fs::FileInfo& entry);
 
 // Whether `name` is one that Hadoop, Spark or Hive gives an output file: part-00000* or 000000_0*.
 bool IsPartName(const std::string& name);
+
+// Whether a file with this name holds vectors, whatever its content and the other files.
+bool IsVectorFileName(const std::string& name);
+
+// Replaces partition values, hashes and numbers, in which the paths of one export's parts differ.
+std::string MaskPartNumbers(const std::string& path);
 
 // Returns `path` without the extension of a compression format, such as ".gz", if it has one.
 std::string_view StripCompressionExtension(std::string_view path);
@@ -45,6 +60,19 @@ class InputListing {
   // is NOT_FOUND.
   absl::StatusOr<std::span<const arrow::fs::FileInfo>> ListDirectory(std::string_view directory);
 
+  // Returns everything below `directory`, and does not remember it. Empty if that is missing.
+  absl::StatusOr<Entries> ListRecursively(const std::string& directory) const;
+
+  // Returns null unless the directory of `path` has been listed and has that entry.
+  const arrow::fs::FileInfo* FindEntry(const std::filesystem::path& path) const;
+
+  // Whether an expanded directory or glob would select a vector file at `path`.
+  bool MatchesPattern(const std::filesystem::path& path) const;
+
+  absl::StatusOr<ByteSource> OpenFile(const std::string& path) const {
+    return ByteSource::Open({filesystem_, path});
+  }
+
   arrow::fs::FileSystem& filesystem() const { return *filesystem_; }
   // The results of all calls of ExpandPattern, and the visible files that they left out.
   const std::vector<std::string>& selected_paths() const { return selected_paths_; }
@@ -63,6 +91,8 @@ class InputListing {
   std::shared_ptr<arrow::fs::FileSystem> filesystem_;
   std::vector<std::string> selected_paths_;
   Entries skipped_files_;
+  std::set<std::string> expanded_directories_;
+  std::vector<std::string> expanded_globs_;
   std::map<std::string, Entries> entries_by_directory_;
 };
 

@@ -89,6 +89,16 @@ TEST_F(InputListingTest, SelectsNumberedJsonLinesWithoutAnExtension) {
   EXPECT_THAT(ExpandToNames("d"), ElementsAre("d/part-0f-0", "d/part-af-0"));
 }
 
+TEST_F(InputListingTest, SkipsNumberedJsonMetadataWithoutAnExtension) {
+  WriteFile("d/20270108_00007_0a1b", "{\"v\": [1]}\n{\"v\": [2]}\n");
+  WriteFile("d/20270108_00007_2c3d", "{\"v\": [3]}\n");
+  WriteFile("d/20270108_manifest", R"({"files": ["a"]})");
+  WriteFile("d/20270108_schema", "{\n\"shape\": [3, 1]\n}");
+  WriteFile("d/20270108_log", "{\"step\": 1}\n{\"step\": 2}\n");
+  EXPECT_THAT(ExpandToNames("d"), ElementsAre("d/20270108_00007_0a1b", "d/20270108_00007_2c3d"));
+  EXPECT_THAT(ExpandToNames("d/*[dt]"), ElementsAre("d/20270108_00007_2c3d"));
+}
+
 TEST_F(InputListingTest, HandlesS3MarkerObjectsAndEmptyKeyComponents) {
   // Answers as Arrow does for the keys "marked", "marked/a.npy" and "slashes//a.npy".
   class BucketFileSystem : public arrow::fs::LocalFileSystem {

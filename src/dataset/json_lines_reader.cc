@@ -11,6 +11,7 @@
 
 #include "dataset/format_reader.h"
 #include "dataset/json_text.h"
+#include "dataset/json_values.h"
 #include "dataset/line_cursor.h"
 #include "dataset/scalar_type.h"
 #include "index/attributes/attribute_tuple.h"
@@ -57,15 +58,13 @@ absl::StatusOr<std::string> DecodeAttributeKey(simdjson::dom::object object,
       "the value is nested; expected a string, an integer or a boolean");
 }
 
-// One finite number suffices, so that an invalid component is reported as such.
-bool ContainsNumbers(simdjson::dom::element element) {
+bool IsIntegerList(simdjson::dom::element element) {
   simdjson::dom::array array;
   if (element.get(array) != simdjson::SUCCESS) return false;
   for (const simdjson::dom::element value : array) {
-    double number = 0;
-    if (value.get(number) == simdjson::SUCCESS && std::abs(number) != kJsonInfinity) return true;
+    if (!value.is_int64() && !value.is_uint64()) return false;
   }
-  return false;
+  return true;
 }
 
 // The size of the longest list of numbers at any depth of `element`.
@@ -80,11 +79,6 @@ size_t GetMaxNumberListSize(simdjson::dom::element element) {
     for (const auto field : object) size = std::max(size, GetMaxNumberListSize(field.value));
   }
   return size;
-}
-
-// {"type": 1, "values": [...]}, or {"type": 0, "size": n, "indices": [...], "values": [...]}.
-bool IsSparkVector(simdjson::dom::element element) {
-  return element.is_object() && element["type"].is_int64() && element["values"].is_array();
 }
 
 struct Embedding {
@@ -142,7 +136,9 @@ class JsonLinesReader final : public VectorReader {
     if (schema_.has_ids) id_field_ = columns[*selection.id_index].name;
     schema_.id_candidates = selection.id_candidates;
     ignores_ids_ = options.ignores_ids;
+    schema_.embedding_column = embedding_field_;
     is_embedding_field_inferred_ = options.embedding_column.empty();
+    is_embedding_field_preferred_ = embedding_field_ == options.preferred_embedding_column;
     accepts_invalid_vectors_ = options.accepts_invalid_vectors;
     for (const std::string& name : options.attribute_columns) {
       attribute_fields_.push_back({name, FindPartitionKey(path, name, options).value_or("")});
@@ -156,7 +152,7 @@ class JsonLinesReader final : public VectorReader {
     for (const auto [name, value] : object) {
       if (!value.is_null()) non_id_fields_.emplace(name);
     }
-    return AddFloatIdCandidates(options);
+    return absl::OkStatus();
   }
 
   const VectorSchema& schema() const override { return schema_; }
@@ -194,39 +190,37 @@ class JsonLinesReader final : public VectorReader {
     return batch;
   }
 
- private:
-  // The result is valid until the next call.
-  absl::StatusOr<simdjson::dom::object> ParseObject(uint64_t row, std::string_view line) {
-    simdjson::dom::object object;
-    simdjson::error_code error =
-        parser_.parse(line.data(), line.size(), /*realloc_if_needed=*/false).get(object);
-    if (error != simdjson::SUCCESS) {
-      const simdjson::padded_string json(ReplaceNonFiniteNumbers(line));
-      error = parser_.parse(json).get(object);
-    }
-    if (error == simdjson::SUCCESS) return object;
-    return MakeRowError(row, absl::StrCat("expected one JSON object on the line, in UTF-8 (",
-                                          simdjson::error_message(error), ")"));
-  }
-
-  absl::Status AddFloatIdCandidates(const VectorReaderOptions& options) {
-    std::map<std::string, std::vector<double>> values_by_field;
+  absl::StatusOr<std::vector<std::string>> FindFloatIdCandidates() override {
+    // Bounds the memory if the field names are themselves data.
+    constexpr size_t kMaxFieldCount = 1024;
+    std::map<std::string, FloatIdSample> samples;
     LineCursor cursor(source_, 0);
-    for (uint64_t row = 0; row < kIdSampleRowCount; ++row) {
+    for (uint64_t row = 0; samples.size() <= kMaxFieldCount; ++row) {
       ASSIGN_OR_RETURN(const std::string_view line, cursor.ReadLine());
       if (line.empty()) break;
       ASSIGN_OR_RETURN(const simdjson::dom::object object, ParseObject(row, line));
       for (const auto [name, value] : object) {
-        if (value.is_number()) {
-          values_by_field[std::string(name)].push_back(value.get_double().value_unsafe());
-        }
+        if (!value.is_number() && !value.is_null()) continue;
+        samples[std::string(name)].AddValue(
+            row, value.is_null() ? NAN : value.get_double().value_unsafe());
       }
     }
-    for (const std::string& name : options.attribute_columns) values_by_field.erase(name);
-    for (const auto& [name, values] : values_by_field) {
-      if (AreDistinctIntegers(values)) schema_.id_candidates.push_back(name);
+    for (const AttributeField& field : attribute_fields_) samples.erase(field.name);
+    std::vector<std::string> names;
+    for (const auto& [name, sample] : samples) {
+      if (sample.CanHoldIds()) names.push_back(name);
     }
-    return absl::OkStatus();
+    return names;
+  }
+
+ private:
+  // The result is valid until the next call.
+  absl::StatusOr<simdjson::dom::object> ParseObject(uint64_t row, std::string_view line) {
+    simdjson::dom::object object;
+    const simdjson::error_code error = ParseJson(parser_, line).get(object);
+    if (error == simdjson::SUCCESS) return object;
+    return MakeRowError(row, absl::StrCat("expected one JSON object on the line, in UTF-8 (",
+                                          simdjson::error_message(error), ")"));
   }
 
   // The field with the ids may be null or missing in the first row.
@@ -240,9 +234,20 @@ class JsonLinesReader final : public VectorReader {
     return absl::OkStatus();
   }
 
+  absl::Status CheckNoOtherVector(uint64_t row, simdjson::dom::object object) const {
+    for (const auto [name, value] : object) {
+      if (name == embedding_field_ || GetVectorDimension(value) != schema_.dimension) continue;
+      // A list of ids may have that length by chance.
+      if (IsIntegerList(value) && !IsIntegerList(object[embedding_field_].value_unsafe())) continue;
+      return MakeRowError(row, DescribeQueryColumnConflict(embedding_field_, name));
+    }
+    return absl::OkStatus();
+  }
+
   // The field with the embeddings may be null or missing in the first row.
   absl::Status CheckOtherFields(uint64_t row, simdjson::dom::object object) const {
     if (!is_embedding_field_inferred_) return absl::OkStatus();
+    if (is_embedding_field_preferred_) return CheckNoOtherVector(row, object);
     std::vector<ColumnDescription> columns;
     for (const auto [name, value] : object) {
       columns.push_back({.name = std::string(name),
@@ -314,6 +319,7 @@ class JsonLinesReader final : public VectorReader {
   std::set<std::string, std::less<>> non_id_fields_;
   bool ignores_ids_ = false;
   bool is_embedding_field_inferred_ = false;
+  bool is_embedding_field_preferred_ = false;
   bool accepts_invalid_vectors_ = false;
   std::vector<AttributeField> attribute_fields_;
 };

@@ -1,6 +1,8 @@
 // Reads an embedding column and an id column from Parquet, through Arrow.
 #include <algorithm>
+#include <cmath>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include <absl/strings/str_cat.h>
@@ -48,15 +50,17 @@ std::optional<ScalarType> GetComponentType(const std::shared_ptr<arrow::DataType
   return GetListScalarType(type->field(3)->type());
 }
 
-// Whether `type` has a list of fractions or of 8-bit integers at any depth.
-bool ContainsFractionList(const std::shared_ptr<arrow::DataType>& type) {
+bool IsFractionType(arrow::Type::type id) {
+  return arrow::is_floating(id) || arrow::is_decimal(id);
+}
+
+// Whether `type` has a list whose elements satisfy `is_element_type`, at any depth.
+bool ContainsList(const std::shared_ptr<arrow::DataType>& type,
+                  bool (*is_element_type)(arrow::Type::type)) {
   const arrow::DataType& storage_type = GetStorageType(type);
   return std::ranges::any_of(storage_type.fields(), [&](const auto& field) {
-    const arrow::Type::type id = field->type()->id();
-    return (storage_type.id() != arrow::Type::STRUCT &&
-            (arrow::is_floating(id) || arrow::is_decimal(id) || id == arrow::Type::INT8 ||
-             id == arrow::Type::UINT8)) ||
-           ContainsFractionList(field->type());
+    return (storage_type.id() != arrow::Type::STRUCT && is_element_type(field->type()->id())) ||
+           ContainsList(field->type(), is_element_type);
   });
 }
 
@@ -74,12 +78,32 @@ ListRow GetListRow(const arrow::Array& lists, int64_t row) {
   };
   switch (lists.type_id()) {
     case arrow::Type::LIST:
+    case arrow::Type::MAP:
       return get_row(static_cast<const arrow::ListArray&>(lists));
     case arrow::Type::LARGE_LIST:
       return get_row(static_cast<const arrow::LargeListArray&>(lists));
     default:
       return get_row(static_cast<const arrow::FixedSizeListArray&>(lists));
   }
+}
+
+// The size of the longest list of numbers at any depth of `cell`.
+int64_t GetMaxNumberListSize(const ArrowCell& cell) {
+  const arrow::Array& array = GetStorageArray(cell.array);
+  if (array.IsNull(cell.index)) return 0;
+  int64_t size = 0;
+  if (array.type_id() == arrow::Type::STRUCT) {
+    for (const auto& field : static_cast<const arrow::StructArray&>(array).fields()) {
+      size = std::max(size, GetMaxNumberListSize({field.get(), cell.index}));
+    }
+  } else if (arrow::is_list_like(array.type_id())) {
+    const ListRow list = GetListRow(array, cell.index);
+    if (arrow::is_numeric(list.values->type_id())) return list.length;
+    for (int64_t i = 0; i < list.length; ++i) {
+      size = std::max(size, GetMaxNumberListSize({list.values, list.offset + i}));
+    }
+  }
+  return size;
 }
 
 struct Embedding {
@@ -130,21 +154,23 @@ struct AttributeSource {
 
 class ParquetReader final : public VectorReader {
  public:
-  absl::Status Initialize(std::string_view path, const ByteSource& source,
-                          const VectorReaderOptions& options) {
-    RETURN_IF_ERROR(table_.Open(source, options.max_decoder_bytes));
+  explicit ParquetReader(ByteSource source) : source_(std::move(source)) {}
+
+  absl::Status Initialize(std::string_view path, const VectorReaderOptions& options) {
+    RETURN_IF_ERROR(table_.Open(source_, options.max_decoder_bytes));
     // pandas cannot infer the column types of a part without rows.
     if (table_.row_count() == 0) return absl::OkStatus();
     RETURN_IF_ERROR(ResolveColumns(options));
-    if (!schema_.has_ids && !options.ignores_ids) {
-      RETURN_IF_ERROR(AddFloatIdCandidates(source, options));
-    }
     for (const std::string& name : options.attribute_columns) {
-      RETURN_IF_ERROR(OpenAttributeColumn(path, source, name, options));
+      RETURN_IF_ERROR(OpenAttributeColumn(path, name, options));
     }
     ASSIGN_OR_RETURN(const Embedding embedding, ReadEmbedding(0));
     schema_.dimension = embedding.dimension;
-    return ValidateDimension(schema_.dimension);
+    RETURN_IF_ERROR(ValidateDimension(schema_.dimension));
+    if (!options.embedding_column.empty()) return absl::OkStatus();
+    return schema_.embedding_column == options.preferred_embedding_column
+               ? CheckNoOtherVectors(options)
+               : CheckOtherColumns(options);
   }
 
   const VectorSchema& schema() const override { return schema_; }
@@ -184,16 +210,48 @@ class ParquetReader final : public VectorReader {
     return result;
   }
 
+  absl::StatusOr<std::vector<std::string>> FindFloatIdCandidates() override {
+    std::vector<std::string> names;
+    for (size_t index = 0; index < table_.fields().size(); ++index) {
+      const arrow::Field& field = *table_.fields()[index];
+      const bool is_double = field.type()->id() == arrow::Type::DOUBLE;
+      if ((!is_double && field.type()->id() != arrow::Type::FLOAT) ||
+          std::ranges::count(attributes_, field.name(), &AttributeSource::name) > 0) {
+        continue;
+      }
+      ParquetTable column;
+      RETURN_IF_ERROR(column.Open(source_));
+      column.SelectValueColumn(index);
+      FloatIdSample sample;
+      for (uint64_t row = 0; row < column.row_count() && !sample.IsComplete(); ++row) {
+        ASSIGN_OR_RETURN(const ArrowCell cell, column.ReadValue(row));
+        const arrow::ArrayData& data = *cell.array->data();
+        sample.AddValue(row, cell.array->IsNull(cell.index) ? NAN
+                             : is_double                    ? data.GetValues<double>(1)[cell.index]
+                                                            : data.GetValues<float>(1)[cell.index]);
+      }
+      if (sample.CanHoldIds()) names.push_back(field.name());
+    }
+    return names;
+  }
+
  private:
-  absl::Status ResolveColumns(const VectorReaderOptions& options) {
+  std::vector<ColumnDescription> DescribeColumns() const {
     const arrow::FieldVector& fields = table_.fields();
     std::vector<ColumnDescription> columns = table_.DescribeColumns();
     for (size_t i = 0; i < fields.size(); ++i) {
       columns[i].is_number_list = GetComponentType(fields[i]->type()).has_value();
       columns[i].can_encode_vector = !arrow::is_primitive(fields[i]->type()->id());
-      columns[i].contains_vector = ContainsFractionList(fields[i]->type());
+      columns[i].contains_vector = ContainsList(fields[i]->type(), IsFractionType) ||
+                                   ContainsList(fields[i]->type(), arrow::is_integer);
     }
-    ASSIGN_OR_RETURN(ColumnSelection selection, SelectColumns(columns, options));
+    return columns;
+  }
+
+  absl::Status ResolveColumns(const VectorReaderOptions& options) {
+    const arrow::FieldVector& fields = table_.fields();
+    ASSIGN_OR_RETURN(ColumnSelection selection, SelectColumns(DescribeColumns(), options));
+    schema_.embedding_column = fields[selection.embedding_index]->name();
     ASSIGN_OR_RETURN(schema_.element_type,
                      GetElementType(*GetComponentType(fields[selection.embedding_index]->type())));
     table_.SelectValueColumn(selection.embedding_index);
@@ -206,30 +264,59 @@ class ParquetReader final : public VectorReader {
     return absl::OkStatus();
   }
 
-  absl::Status AddFloatIdCandidates(const ByteSource& source, const VectorReaderOptions& options) {
-    for (size_t index = 0; index < table_.fields().size(); ++index) {
-      const arrow::Field& field = *table_.fields()[index];
-      if (field.type()->id() != arrow::Type::DOUBLE ||
-          std::ranges::count(options.attribute_columns, field.name()) > 0 ||
-          std::ranges::count(schema_.id_candidates, field.name()) > 0) {
+  // Returns the distinct results of GetMaxNumberListSize for the first rows that have a list.
+  absl::StatusOr<std::set<size_t>> SampleListSizes(size_t column_index,
+                                                   const VectorReaderOptions& options) const {
+    ParquetTable column;
+    RETURN_IF_ERROR(column.Open(source_, options.max_decoder_bytes));
+    column.SelectValueColumn(column_index);
+    std::set<size_t> sizes;
+    for (uint64_t row = 0, count = 0; row < column.row_count() && count < kColumnSampleSize;
+         ++row) {
+      ASSIGN_OR_RETURN(const ArrowCell cell, column.ReadValue(row));
+      const int64_t size = GetMaxNumberListSize(cell);
+      if (size == 0) continue;
+      sizes.insert(size);
+      ++count;
+    }
+    return sizes;
+  }
+
+  // Nested integers are quantized embeddings, unless their lists are shorter than the selected
+  // ones, as those of colors and category ids are.
+  absl::Status CheckOtherColumns(const VectorReaderOptions& options) const {
+    std::vector<ColumnDescription> columns = DescribeColumns();
+    if (CheckEmbeddingIsUnambiguous(columns, schema_.embedding_column).ok())
+      return absl::OkStatus();
+    for (size_t i = 0; i < table_.fields().size(); ++i) {
+      if (!columns[i].contains_vector || columns[i].is_number_list ||
+          ContainsList(table_.fields()[i]->type(), IsFractionType)) {
         continue;
       }
-      ParquetTable column;
-      RETURN_IF_ERROR(column.Open(source));
-      column.SelectValueColumn(index);
-      std::vector<double> values;
-      for (uint64_t row = 0; row < std::min(column.row_count(), kIdSampleRowCount); ++row) {
-        ASSIGN_OR_RETURN(const ArrowCell cell, column.ReadValue(row));
-        if (cell.array->IsNull(cell.index)) continue;
-        values.push_back(static_cast<const arrow::DoubleArray&>(*cell.array).Value(cell.index));
+      ASSIGN_OR_RETURN(const std::set<size_t> sizes, SampleListSizes(i, options));
+      columns[i].contains_vector = !sizes.empty() && *sizes.begin() >= schema_.dimension;
+    }
+    return CheckEmbeddingIsUnambiguous(columns, schema_.embedding_column);
+  }
+
+  absl::Status CheckNoOtherVectors(const VectorReaderOptions& options) const {
+    for (size_t i = 0; i < table_.fields().size(); ++i) {
+      const arrow::Field& field = *table_.fields()[i];
+      const std::optional<ScalarType> type = GetComponentType(field.type());
+      if (field.name() == schema_.embedding_column ||
+          !(type ? GetElementType(*type).ok() : ContainsList(field.type(), IsFractionType))) {
+        continue;
       }
-      if (AreDistinctIntegers(std::move(values))) schema_.id_candidates.push_back(field.name());
+      ASSIGN_OR_RETURN(const std::set<size_t> sizes, SampleListSizes(i, options));
+      if (sizes != std::set{schema_.dimension}) continue;
+      return absl::InvalidArgumentError(
+          DescribeQueryColumnConflict(schema_.embedding_column, field.name()));
     }
     return absl::OkStatus();
   }
 
-  absl::Status OpenAttributeColumn(std::string_view path, const ByteSource& source,
-                                   const std::string& name, const VectorReaderOptions& options) {
+  absl::Status OpenAttributeColumn(std::string_view path, const std::string& name,
+                                   const VectorReaderOptions& options) {
     const arrow::FieldVector& fields = table_.fields();
     const auto field = std::ranges::find(fields, name, &arrow::Field::name);
     AttributeSource& attribute = attributes_.emplace_back(name);
@@ -239,7 +326,7 @@ class ParquetReader final : public VectorReader {
       return MakeColumnError(table_.DescribeColumns(),
                              absl::StrCat("no column is named '", name, "'"));
     }
-    RETURN_IF_ERROR(attribute.table.Open(source));
+    RETURN_IF_ERROR(attribute.table.Open(source_));
     attribute.table.SelectValueColumn(field - fields.begin());
     return absl::OkStatus();
   }
@@ -282,6 +369,7 @@ class ParquetReader final : public VectorReader {
     return ExpandSparseVector(row, indices, values, output);
   }
 
+  const ByteSource source_;
   ParquetTable table_;
   std::vector<AttributeSource> attributes_;
   VectorSchema schema_;
@@ -291,8 +379,8 @@ class ParquetReader final : public VectorReader {
 
 absl::StatusOr<std::unique_ptr<VectorReader>> OpenParquetReader(
     std::string_view path, const ByteSource& source, const VectorReaderOptions& options) {
-  auto reader = std::make_unique<ParquetReader>();
-  RETURN_IF_ERROR(reader->Initialize(path, source, options));
+  auto reader = std::make_unique<ParquetReader>(source);
+  RETURN_IF_ERROR(reader->Initialize(path, options));
   return reader;
 }
 

@@ -31,6 +31,8 @@ struct Part {
   // The N of "-of-N", or 0.
   uint64_t declared_count = 0;
   size_t digit_count = 0;
+  // The rest of the name.
+  std::string suffix;
 };
 
 std::string StripHiddenPrefix(const std::string& name) {
@@ -56,15 +58,26 @@ std::map<std::string, std::vector<Part>> GroupByPrefix(std::span<const PartFile>
       if (!absl::SimpleAtoi(match->str(1), &number) || number > kMaxPartNumber) continue;
       if ((*match)[2].matched && !absl::SimpleAtoi(match->str(2), &declared_count)) continue;
       series[name.substr(0, match->position())].push_back(
-          {&file, number, declared_count, match->str(1).size()});
+          {&file, number, declared_count, match->str(1).size(), match->suffix()});
     }
   }
   return series;
 }
 
+// Spark, Hive, Dask and Ray number their tasks, and may append a file counter. pyarrow, DuckDB and
+// Polars number each partition's files.
+bool IsTaskNumber(const std::string& prefix, const Part& part) {
+  static const std::regex kTaskPrefix(
+      R"(^part\.$|(task|rank|worker|host|node|gpu|process|thread)[-_.]?$)", std::regex::icase);
+  static const std::regex kFileCounter(R"([-_]\d{1,6}(\.|$))");
+  return IsHadoopPart(part) ||
+         (part.declared_count == 0 &&
+          (std::regex_search(prefix, kTaskPrefix) || std::regex_search(part.suffix, kFileCounter)));
+}
+
 // Directories hold separate exports if they repeat a number. Otherwise, or if they are the
 // partitions of a job whose tasks each write to some of them, they share one.
-std::map<std::string, std::vector<Part>> GroupByExport(std::string_view prefix,
+std::map<std::string, std::vector<Part>> GroupByExport(const std::string& prefix,
                                                        std::span<const Part> series) {
   std::map<uint64_t, std::string_view> directory_by_number;
   const bool repeats_number = std::ranges::any_of(series, [&](const Part& part) {
@@ -74,19 +87,45 @@ std::map<std::string, std::vector<Part>> GroupByExport(std::string_view prefix,
   std::map<std::string, std::vector<Part>> exports;
   for (const Part& part : series) {
     const std::string& directory = part.file->directory;
-    // Spark, Hive and Dask number tasks. pyarrow, DuckDB and Polars number each partition's files.
-    const bool is_task_number = prefix == "part." || IsHadoopPart(part);
-    const bool is_shared = !repeats_number || (is_task_number && IsPartitionDirectory(directory));
+    const bool is_shared =
+        !repeats_number || (IsPartitionDirectory(directory) && IsTaskNumber(prefix, part));
     exports[is_shared ? "" : directory].push_back(part);
   }
   return exports;
 }
 
+// Spark's job id follows the number. Returns the parts of each job if several have appended to one
+// export, and nothing if the ids are those of single files.
+std::map<std::string, std::vector<Part>> GroupByJob(std::span<const Part> parts) {
+  static const std::regex kJobId("^-(tid-)?[0-9a-f]{8,}");
+  std::map<std::string, std::vector<Part>> jobs;
+  std::map<uint64_t, std::string> job_by_number;
+  bool repeats_id = false;
+  bool repeats_number = false;
+  for (const Part& part : parts) {
+    std::smatch id;
+    if (!IsHadoopPart(part) || !std::regex_search(part.suffix, id, kJobId)) continue;
+    std::vector<Part>& job = jobs[id.str()];
+    job.push_back(part);
+    repeats_id |= part.number != job[0].number;
+    repeats_number |= job_by_number.emplace(part.number, id.str()).first->second != id.str();
+  }
+  if (!repeats_id || !repeats_number) jobs.clear();
+  return jobs;
+}
+
 // Whether `numbers`, which follow `prefix`, count files from 0 or 1. `part` has one of them.
-bool ArePartNumbers(const std::string& prefix, const Part& part,
-                    const std::set<uint64_t>& numbers) {
+// `spans_partitions` is true if their files are in several partition directories.
+bool ArePartNumbers(const std::string& prefix, const Part& part, const std::set<uint64_t>& numbers,
+                    bool spans_partitions) {
   static const std::regex kPartPrefix(R"((part(-[mr])?|shard|chunk|batch|rank)[-_. ]?$)",
                                       std::regex::icase);
+  // The number after such a word is a value of that column.
+  static const std::regex kKeyPrefix(
+      "(^|[^a-z])(account|brand|campaign|cat|category|channel|city|class|cluster|country|customer|"
+      "department|genre|group|id|key|label|language|market|merchant|region|segment|seller|shop|"
+      "site|store|tenant|topic|type|vendor|zone)[-_. ]?$|=$",
+      std::regex::icase);
   // 2048 is a dimension more often than a year.
   static const std::regex kDatePrefix(R"((^|\D)(?!2048)(19|20)\d\d[-_.](\d\d[-_.])?$)");
   uint64_t min_step = UINT64_MAX;
@@ -96,6 +135,9 @@ bool ArePartNumbers(const std::string& prefix, const Part& part,
   const uint64_t first_number = *numbers.begin();
   // A date, a time or a job number has fewer leading zeros.
   const bool is_padded = part.digit_count >= kMinCounterDigitCount && first_number < 1000;
+  const uint64_t last_number = *numbers.rbegin();
+  // A job that is shuffled by the partition column has rows in only a few of its tasks.
+  if (spans_partitions && last_number >= kMaxPartNumberStep * (numbers.size() - 1)) return false;
   if (std::regex_search(prefix, kPartPrefix)) {
     return min_step <= kMaxPartNumberStep &&
            (is_padded || first_number < kMaxPartNumberStep * numbers.size());
@@ -103,8 +145,9 @@ bool ArePartNumbers(const std::string& prefix, const Part& part,
   if (part.digit_count == 2 && first_number > 0 && std::regex_search(prefix, kDatePrefix)) {
     return false;
   }
-  if (min_step == 1) return first_number <= 1 || is_padded;
-  return first_number <= 1 && *numbers.rbegin() < 2 * numbers.size();
+  if (min_step == 1 && !std::regex_search(prefix, kKeyPrefix))
+    return first_number <= 1 || is_padded;
+  return first_number <= 1 && last_number < 2 * numbers.size();
 }
 
 // The names of Hadoop, Spark and Hive count from 0. Others may count from 0 or 1.
@@ -113,7 +156,9 @@ uint64_t GetFirstRequiredNumber(const std::string& prefix, const Part& part) {
   return IsHadoopPart(part) && std::regex_match(prefix, kHadoopPrefix) ? 0 : 1;
 }
 
-std::optional<std::string> FindGap(const std::string& prefix, std::span<const Part> parts) {
+// `is_appended_job` is true for a result of GroupByJob.
+std::optional<std::string> FindGap(const std::string& prefix, std::span<const Part> parts,
+                                   bool is_appended_job) {
   const Part* selected = nullptr;
   bool is_committed = true;
   for (const Part& part : parts) {
@@ -137,7 +182,14 @@ std::optional<std::string> FindGap(const std::string& prefix, std::span<const Pa
       readable_parts.emplace(part.file->directory, part.number);
     }
   }
-  if (declared_count == 0 && !ArePartNumbers(prefix, *selected, numbers)) return std::nullopt;
+  const std::string& directory = selected->file->directory;
+  const bool is_partition = IsPartitionDirectory(directory);
+  const bool spans_partitions = is_partition && std::ranges::any_of(parts, [&](const Part& part) {
+                                  return part.file->directory != directory;
+                                });
+  const bool is_series = declared_count != 0 || (is_appended_job && !is_partition) ||
+                         ArePartNumbers(prefix, *selected, numbers, spans_partitions);
+  if (!is_series) return std::nullopt;
   for (const Part& part : parts) {
     if (part.declared_count != declared_count ||
         readable_parts.contains({part.file->directory, part.number})) {
@@ -150,7 +202,8 @@ std::optional<std::string> FindGap(const std::string& prefix, std::span<const Pa
 
   uint64_t missing_number = GetFirstRequiredNumber(prefix, *selected);
   while (numbers.contains(missing_number)) ++missing_number;
-  const std::string series = absl::StrFormat("%s/%s*", selected->file->directory, prefix);
+  const std::string series =
+      absl::StrFormat("%s/%s*%s", directory, prefix, is_appended_job ? selected->suffix : "");
   const bool has_gap = missing_number < *numbers.rbegin();
   if (numbers.size() < declared_count) {
     return absl::StrFormat("%s has %d of %d parts, and part %s%d is missing", series,
@@ -170,7 +223,10 @@ bool IsPartitionDirectory(const std::string& directory) {
 std::optional<std::string> FindMissingPart(std::span<const PartFile> files) {
   for (const auto& [prefix, series] : GroupByPrefix(files)) {
     for (const auto& [directory, parts] : GroupByExport(prefix, series)) {
-      if (auto description = FindGap(prefix, parts)) return description;
+      if (auto description = FindGap(prefix, parts, /*is_appended_job=*/false)) return description;
+      for (const auto& [id, job_parts] : GroupByJob(parts)) {
+        if (auto gap = FindGap(prefix, job_parts, /*is_appended_job=*/true)) return gap;
+      }
     }
   }
   return std::nullopt;

@@ -62,6 +62,10 @@ class CanonicalizingReader final : public VectorReader {
     return AddPathToError(ReadCanonicalRows(range), path_);
   }
 
+  absl::StatusOr<std::vector<std::string>> FindFloatIdCandidates() override {
+    return AddPathToError(reader_->FindFloatIdCandidates(), path_);
+  }
+
  private:
   absl::StatusOr<VectorBatch> ReadCanonicalRows(const RowRange& range) {
     ASSIGN_OR_RETURN(VectorBatch batch, reader_->ReadRows(range));

@@ -40,7 +40,8 @@ struct VectorReaderOptions {
   // Parquet and JSON Lines. Empty selects "id" if the file has it. Negative ids are stored as
   // their 64-bit two's complement.
   std::string id_column;
-  // Takes the place of an empty `embedding_column` if the file has such a list of numbers.
+  // Takes the place of an empty `embedding_column` if the file has such a list of numbers. For a
+  // query log, which is refused if another column has vectors of the same dimension.
   std::string preferred_embedding_column;
   // Neither selects nor validates an id column.
   bool ignores_ids = false;
@@ -48,6 +49,8 @@ struct VectorReaderOptions {
   std::vector<std::string> attribute_columns;
   // The attributes whose partition directories hold strings, even where a value reads as a number.
   std::vector<std::string> string_partition_columns;
+  // Those whose directories hold integers, even with leading zeros.
+  std::vector<std::string> integer_partition_columns;
   // Returns vectors that CanonicalizeVector refuses, for a caller that reports them one by one.
   bool accepts_invalid_vectors = false;
   // If set, a file of another size is UNAVAILABLE.
@@ -60,6 +63,8 @@ struct VectorSchema {
   ElementType element_type = ElementType::kFloat32;
   // 1 to kMaxDimension; 0 only for a file without rows whose format does not state it.
   size_t dimension = 0;
+  // Empty in a format without columns, and in a file without rows.
+  std::string embedding_column;
   bool has_ids = false;
   // If no id column was found: the columns that could hold ids under another name.
   std::vector<std::string> id_candidates;
@@ -104,6 +109,12 @@ class VectorReader {
   // Reads a range that SplitRows returned for this file, or a prefix of one. In every format but
   // JSON Lines, any other range within the file is also valid.
   virtual absl::StatusOr<VectorBatch> ReadRows(const RowRange& range) = 0;
+
+  // Returns the columns, other than attributes, whose floating-point values could be ids. Scans
+  // the whole of a JSON Lines file.
+  virtual absl::StatusOr<std::vector<std::string>> FindFloatIdCandidates() {
+    return std::vector<std::string>();
+  }
 };
 
 // Returns the files that `pattern.path` names; see InputListing::ExpandPattern.

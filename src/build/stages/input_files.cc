@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <filesystem>
 #include <map>
-#include <regex>
 #include <set>
 
 #include <absl/strings/str_cat.h>
@@ -23,12 +22,6 @@ namespace flashvec {
 namespace {
 
 std::string GetScheme(const std::string& uri) { return uri.starts_with('/') ? "" : "s3://"; }
-
-// The parts of one export have paths that differ only in partition values, hashes and numbers.
-std::string MaskPartNumbers(const std::string& uri) {
-  static const std::regex kVariableText(R"(=[^/]*/|[-_./][0-9a-f]{4,}(?![[:alnum:]])|[-_./]?\d+)");
-  return std::regex_replace(uri, kVariableText, "#");
-}
 
 // The whole input, a file that --input names, or a numbered part may serve as the query sample. Any
 // other query file is probably not of items.

@@ -7,11 +7,11 @@
 #include <set>
 #include <utility>
 
-#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <arrow/filesystem/filesystem.h>
 
 #include "build/planning/build_layout.h"
+#include "build/space/space_change.h"
 #include "build/stages/input_files.h"
 #include "build/stages/parallel_decoding.h"
 #include "build/task/stored_rows.h"
@@ -24,6 +24,7 @@
 #include "dataset/pandas_index.h"
 #include "dataset/vector_reader.h"
 #include "index/attributes/attribute_tuple.h"
+#include "storage/objects/version_files.h"
 #include "util/parallel.h"
 #include "util/status.h"
 #include "util/status_macros.h"
@@ -74,6 +75,7 @@ absl::StatusOr<std::unique_ptr<VectorReader>> OpenReader(
   ASSIGN_OR_RETURN(const InputFile file, store.ResolveInput(uri));
   const auto& attributes = snapshot.attribute_columns();
   const auto& string_columns = snapshot.string_partition_columns();
+  const auto& integer_columns = snapshot.integer_partition_columns();
   // kL2 leaves the values as they are stored.
   return VectorReader::Open(
       file, {.metric = kL2,
@@ -83,6 +85,7 @@ absl::StatusOr<std::unique_ptr<VectorReader>> OpenReader(
              .ignores_ids = snapshot.ignores_id_column(),
              .attribute_columns = {attributes.begin(), attributes.end()},
              .string_partition_columns = {string_columns.begin(), string_columns.end()},
+             .integer_partition_columns = {integer_columns.begin(), integer_columns.end()},
              .expected_file_bytes = expected_file_bytes,
              .max_decoder_bytes = max_decoder_bytes});
 }
@@ -100,6 +103,10 @@ absl::Status InspectFile(const pb::Snapshot& snapshot, const std::string& uri, O
                    OpenReader(snapshot, uri, store, max_decoder_bytes, result.file.file().size()));
   result.schema = reader->schema();
   if (result.schema.dimension == 0) return absl::OkStatus();
+  if (!snapshot.ignores_id_column() && !result.schema.has_ids &&
+      result.schema.id_candidates.empty()) {
+    ASSIGN_OR_RETURN(result.schema.id_candidates, reader->FindFloatIdCandidates());
+  }
   ASSIGN_OR_RETURN(const auto ranges, reader->SplitRows(GetRangeRowCount(result.schema.dimension)));
   for (const RowRange& range : ranges) {
     pb::SnapshotRange& pinned = *result.file.add_ranges();
@@ -112,15 +119,51 @@ absl::Status InspectFile(const pb::Snapshot& snapshot, const std::string& uri, O
   return absl::OkStatus();
 }
 
-// An attribute has one type, so month=10 is a string if month=01 is.
-void FindStringPartitionColumns(const std::vector<std::string>& uris, pb::Snapshot& snapshot) {
+// Returns the type name of each attribute of the served version, which may have expired.
+absl::StatusOr<std::map<std::string, std::string_view>> ReadServedAttributeTypes(
+    const pb::BuildSpec& spec, ObjectStore& store) {
+  std::map<std::string, std::string_view> types;
+  if (!spec.has_served_manifest() || spec.input_options().attribute_columns().empty()) return types;
+  const auto manifest = ReadManifest(store, spec.served_manifest());
+  if (IsMissingOrDamaged(manifest.status())) return types;
+  RETURN_IF_ERROR(manifest.status());
+  for (const pb::AttributeColumn& column : manifest->codec().attributes()) {
+    for (const std::string& key : column.keys()) {
+      if (!key.empty()) types[column.name()] = GetKeyTypeName(key);
+    }
+  }
+  return types;
+}
+
+// An attribute has one type, so month=10 is a string if month=01 is. Callers' filters have the
+// type of the served version, which is kept if it can represent all directories.
+void ChoosePartitionTypes(const std::vector<std::string>& uris,
+                          std::map<std::string, std::string_view> served_types,
+                          pb::Snapshot& snapshot, std::vector<std::string>& warnings) {
   for (const std::string& column : snapshot.attribute_columns()) {
+    const VectorReaderOptions integer_options{.integer_partition_columns = {column}};
     std::set<std::string_view> type_names;
+    std::set<std::string> keys;
+    std::set<std::string> integer_keys;
     for (const std::string& uri : uris) {
       const std::string key = FindPartitionKey(uri, column).value_or("");
-      if (!key.empty()) type_names.insert(GetKeyTypeName(key));
+      if (key.empty()) continue;
+      type_names.insert(GetKeyTypeName(key));
+      keys.insert(key);
+      const std::string integer_key = FindPartitionKey(uri, column, integer_options).value_or("");
+      if (IsIntegerKey(integer_key)) integer_keys.insert(integer_key);
     }
-    if (type_names.size() > 1) snapshot.add_string_partition_columns(column);
+    const std::string_view served_type = served_types[column];
+    if (served_type == "integer" && integer_keys.size() == keys.size()) {
+      snapshot.add_integer_partition_columns(column);
+    } else if (served_type == "string" || type_names.size() > 1 || type_names.contains("string")) {
+      snapshot.add_string_partition_columns(column);
+      if (served_type.empty() || served_type == "string") continue;
+      warnings.push_back(absl::StrCat("the directories of attribute '", column,
+                                      "' hold strings, but the served version has the type ",
+                                      served_type,
+                                      "; filters must use the type of the new version"));
+    }
   }
 }
 
@@ -176,19 +219,6 @@ absl::Status CheckRowPositions(const pb::Snapshot& snapshot, v1::FileOrder file_
   }
   return file_order == v1::FILE_ORDER_UNSPECIFIED ? CheckFileOrderIsUnambiguous(uris)
                                                   : absl::OkStatus();
-}
-
-// A JSON file next to other vector files is metadata, unless it has vectors like theirs.
-absl::Status CheckHoldsNoVectors(const pb::Snapshot& snapshot, const std::string& uri,
-                                 ObjectStore& store) {
-  if (HasExtension(uri) && !absl::EndsWithIgnoreCase(uri, ".json")) return absl::OkStatus();
-  // Opening a named pipe would block.
-  if (absl::IsNotFound(PinFile(uri, store).status())) return absl::OkStatus();
-  const auto reader = OpenReader(snapshot, uri, store);
-  if (absl::IsInvalidArgument(reader.status())) return absl::OkStatus();
-  RETURN_IF_ERROR(reader.status());
-  return (*reader)->schema().dimension == snapshot.dimension() ? MakeSkippedDataError(uri)
-                                                               : absl::OkStatus();
 }
 
 absl::Status PinIdFile(const std::string& uri, ObjectStore& store, pb::Snapshot& snapshot) {
@@ -278,17 +308,20 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore&
   }
   snapshot.set_ignores_id_column(!spec.ids_file().empty() || options.use_row_index_ids());
   ASSIGN_OR_RETURN(const InputUris uris, ListInputFiles(spec, store));
-  FindStringPartitionColumns(uris.selected, snapshot);
+  ASSIGN_OR_RETURN(auto served_types, ReadServedAttributeTypes(spec, store));
+  ChoosePartitionTypes(uris.selected, std::move(served_types), snapshot, warnings);
   std::vector<InspectedFile> files(uris.selected.size());
   RETURN_IF_ERROR(DecodeInParallel(files.size(), kFileThreadCount, spec.worker_memory_bytes(),
                                    [&](size_t index, int64_t max_decoder_bytes) {
                                      return InspectFile(snapshot, uris.selected[index], store,
                                                         max_decoder_bytes, files[index]);
                                    }));
+  VectorSchema schema;
   for (InspectedFile& file : files) {
     if (file.row_count == 0) {
       *snapshot.add_empty_files() = file.file.file();
     } else {
+      if (schema.embedding_column.empty()) schema = file.schema;
       RETURN_IF_ERROR(AppendFile(std::move(file), snapshot));
     }
   }
@@ -299,8 +332,9 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore&
   if (!spec.ids_file().empty()) RETURN_IF_ERROR(PinIdFile(spec.ids_file(), store, snapshot));
   if (uris.skipped.empty()) return snapshot;
   if (!options.allow_incomplete_export()) {
-    RETURN_IF_ERROR(ForEachFile(uris.skipped.size(), [&](size_t index) {
-      return CheckHoldsNoVectors(snapshot, uris.skipped[index], store);
+    RETURN_IF_ERROR(ForEachFile(uris.skipped.size(), [&](size_t index) -> absl::Status {
+      ASSIGN_OR_RETURN(const InputFile file, store.ResolveInput(uris.skipped[index]));
+      return CheckHoldsNoVectors(file, schema);
     }));
   }
   warnings.push_back(absl::StrCat(

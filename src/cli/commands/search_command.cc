@@ -3,6 +3,7 @@
 #include <deque>
 #include <filesystem>
 #include <future>
+#include <iostream>
 
 #include <absl/strings/str_format.h>
 
@@ -55,29 +56,28 @@ CommandResult MakeResult(const SearchArguments& arguments, size_t query_count, s
 
 // A result is identified only by the index of its query, so a missing or misplaced file would
 // attribute results to other queries.
-absl::StatusOr<std::vector<InputFile>> ListQueryFiles(const SearchArguments& arguments) {
+absl::StatusOr<std::vector<InputFile>> ListQueryFiles(const SearchArguments& arguments,
+                                                      const VectorReaderOptions& options) {
   const InputFile pattern = MakeLocalFile(arguments.query.queries_file);
   InputListing listing(pattern.filesystem);
   ASSIGN_OR_RETURN(std::vector<std::string> paths, listing.ExpandPattern(pattern.path));
   if (!arguments.allows_incomplete_export && paths[0] != pattern.path) {
     RETURN_IF_ERROR(CheckExportIsComplete(listing));
-    const auto read_dimension = [&](const std::string& path) -> size_t {
-      const auto reader = VectorReader::Open(
-          {pattern.filesystem, path},
-          {.embedding_column = arguments.query.embedding_column, .ignores_ids = true});
-      return reader.ok() ? (*reader)->schema().dimension : 0;
-    };
-    size_t dimension = 0;
-    for (const std::string& path : paths) {
-      if (dimension == 0) dimension = read_dimension(path);
+    VectorSchema schema;
+    for (size_t i = 0; i < paths.size() && schema.dimension == 0; ++i) {
+      ASSIGN_OR_RETURN(const auto reader,
+                       VectorReader::Open({pattern.filesystem, paths[i]}, options));
+      schema = reader->schema();
     }
     for (const auto& file : listing.skipped_files()) {
-      // Opening a named pipe would block.
-      const size_t skipped_dimension = file.IsFile() ? read_dimension(file.path()) : 0;
-      if (skipped_dimension != 0 && (dimension == 0 || skipped_dimension == dimension)) {
-        return MakeSkippedDataError(file.path());
-      }
+      RETURN_IF_ERROR(CheckHoldsNoVectors({pattern.filesystem, file.path()}, schema));
     }
+  }
+  if (const auto& skipped_files = listing.skipped_files(); !skipped_files.empty()) {
+    std::cerr << absl::StreamFormat(
+        "Warning: skipped %d of the files of --queries for lack of a vector file extension, such "
+        "as %s\n",
+        skipped_files.size(), skipped_files[0].path());
   }
   if (arguments.file_order.empty()) RETURN_IF_ERROR(CheckFileOrderIsUnambiguous(paths));
   if (arguments.file_order == "numeric") std::ranges::stable_sort(paths, {}, MakeNumericSortKey);
@@ -102,12 +102,12 @@ absl::Status CheckOutputIsNotInput(const SearchArguments& arguments,
 
 absl::StatusOr<CommandResult> RunSearch(const GlobalOptions& global,
                                         const SearchArguments& arguments) {
-  ASSIGN_OR_RETURN(const std::vector<InputFile> query_files, ListQueryFiles(arguments));
-  RETURN_IF_ERROR(CheckOutputIsNotInput(arguments, query_files));
-  ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
   const VectorReaderOptions options{.embedding_column = arguments.query.embedding_column,
                                     .ignores_ids = true,
                                     .accepts_invalid_vectors = true};
+  ASSIGN_OR_RETURN(const std::vector<InputFile> query_files, ListQueryFiles(arguments, options));
+  RETURN_IF_ERROR(CheckOutputIsNotInput(arguments, query_files));
+  ASSIGN_OR_RETURN(const ClusterConnection cluster, ClusterConnection::Create(global));
   ASSIGN_OR_RETURN(const VectorBatch batch,
                    ReadVectorFiles(query_files, options, arguments.query.max_query_count));
   const Matrix& queries = batch.vectors;

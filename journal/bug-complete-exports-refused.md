@@ -1,0 +1,16 @@
+# The stricter checks refused complete exports that 0.3.0 built
+
+**Found by** independent testers of the input fixes (models).
+
+| Export | Cause | Fix |
+| --- | --- | --- |
+| Partitions of Ray (`7_000002_000000-0`) or of `rank2`, where a task had no row of a small partition | Only the numbers of Spark, Hive and Dask were pooled over partitions | So is any number that a file counter follows, or a word such as `rank` precedes |
+| Spark partitions with only parts 7, 12 and 137 | Two close numbers made a series | Sparse numbers across partitions are no series, as in 0.3.0 |
+| `category_1`, `_2` and `_7` | Likewise | Sparse numbers after a common name of a key column are keys |
+| JSON metadata named `20270108_manifest` | A leading digit made it a part | It is a part only with vectors in two rows, or beside a part of a similar name |
+
+`category_{1,2,7}` and an interrupted `data_{1,2,7}` differ only in the word, so no rule without a list of words can tell
+them apart. An unknown word is refused, since the other error would lose rows silently.
+
+**Test.** `ExportChecksTest.AcceptsKeysAndTaskNumbersWithGaps`, and
+`InputListingTest.SkipsNumberedJsonMetadataWithoutAnExtension`.

@@ -1,0 +1,121 @@
+#include "dataset/export_manifest.h"
+
+#include <algorithm>
+#include <set>
+#include <string>
+
+#include <arrow/buffer.h>
+#include <arrow/io/memory.h>
+#include <arrow/util/uri.h>
+#include <parquet/exception.h>
+#include <parquet/file_reader.h>
+#include <parquet/metadata.h>
+#include <simdjson.h>
+
+#include "dataset/part_numbers.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+using arrow::fs::FileInfo;
+using std::filesystem::path;
+
+// Parsing takes about ten times as much memory.
+constexpr int64_t kMaxManifestBytes = int64_t{16} << 20;
+
+// Returns the string at the JSON pointer `element_pointer` of each element of the array `field`.
+std::set<std::string> ParseJsonStrings(const std::string& text, std::string_view field,
+                                       std::string_view element_pointer = "") {
+  simdjson::dom::parser parser;
+  simdjson::dom::array elements;
+  std::set<std::string> strings;
+  if (parser.parse(text)[field].get(elements) != simdjson::SUCCESS) return strings;
+  for (const simdjson::dom::element element : elements) {
+    if (std::string_view value;
+        element.at_pointer(element_pointer).get(value) == simdjson::SUCCESS) {
+      strings.emplace(value);
+    }
+  }
+  return strings;
+}
+
+std::set<std::string> ParseRowGroupPaths(const std::string& bytes) {
+  std::set<std::string> paths;
+  try {
+    const auto metadata = parquet::ReadMetaData(
+        std::make_shared<arrow::io::BufferReader>(std::make_shared<arrow::Buffer>(bytes)));
+    for (int group = 0; group < metadata->num_row_groups(); ++group) {
+      paths.insert(metadata->RowGroup(group)->ColumnChunk(0)->file_path());
+    }
+  } catch (const parquet::ParquetException&) {
+    return {};
+  }
+  return paths;
+}
+
+// The export may have been copied since `original_path` was recorded. Returns its file name with
+// the partition directories from the first one whose column partitions `entries`.
+path GetRelativePath(const path& original_path, const InputListing::Entries& entries) {
+  path relative_path = original_path.filename();
+  path suffix = relative_path;
+  for (path parent = original_path.parent_path(); IsPartitionDirectory(parent);
+       parent = parent.parent_path()) {
+    const std::string name = parent.filename();
+    suffix = name / suffix;
+    const std::string prefix = name.substr(0, name.find('=') + 1);
+    const auto entry = std::ranges::lower_bound(entries, prefix, {}, &FileInfo::base_name);
+    if (entry != entries.end() && entry->base_name().starts_with(prefix)) relative_path = suffix;
+  }
+  return relative_path;
+}
+
+}  // namespace
+
+absl::StatusOr<ExportManifest> ReadExportManifest(const InputListing& listing,
+                                                  const FileInfo& entry) {
+  const std::string name = entry.base_name();
+  const bool is_manifest = name == kSuccessMarker || name == "_metadata" ||
+                           name.starts_with("_committed_") || name.ends_with("manifest");
+  ExportManifest manifest;
+  if (!is_manifest || !entry.IsFile() || entry.size() == 0 || entry.size() > kMaxManifestBytes) {
+    return manifest;
+  }
+  ASSIGN_OR_RETURN(const ByteSource source, listing.OpenFile(entry.path()));
+  ASSIGN_OR_RETURN(const std::string bytes, source.ReadString(0, source.size()));
+
+  const path directory = path(entry.path()).parent_path();
+  const auto add_path = [&](const path& relative_path) {
+    manifest.added_paths.push_back(directory / relative_path.lexically_normal());
+  };
+  const auto add_original_path = [&](const path& original_path) {
+    const auto listed = listing.entries_by_directory().find(directory);
+    if (listed == listing.entries_by_directory().end()) return;
+    add_path(GetRelativePath(original_path, listed->second));
+  };
+  if (name == kSuccessMarker) {
+    // The S3A committers write paths, and the manifest committer URIs.
+    for (const std::string& file : ParseJsonStrings(bytes, "filenames")) {
+      add_original_path(file.starts_with('/') ? file : arrow::util::UriUnescape(file));
+    }
+  } else if (name == "_metadata") {
+    // The caller of pyarrow sets these paths, which are relative only by convention.
+    for (const std::string& file : ParseRowGroupPaths(bytes)) {
+      if (file.empty()) continue;
+      const path first_component = *path(file).lexically_normal().begin();
+      const bool is_relative =
+          first_component != "/" && listing.FindEntry(directory / first_component) != nullptr;
+      is_relative ? add_path(file) : add_original_path(file);
+    }
+  } else {
+    for (const std::string& url : ParseJsonStrings(bytes, "entries", "/url"))
+      add_original_path(url);
+    for (const std::string& file : ParseJsonStrings(bytes, "added")) add_path(file);
+    for (const std::string& file : ParseJsonStrings(bytes, "removed")) {
+      manifest.removed_paths.push_back(directory / file);
+    }
+  }
+  return manifest;
+}
+
+}  // namespace flashvec

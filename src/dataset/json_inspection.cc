@@ -1,0 +1,72 @@
+#include "dataset/json_inspection.h"
+
+#include <absl/functional/function_ref.h>
+#include <simdjson.h>
+
+#include "dataset/json_values.h"
+#include "dataset/line_cursor.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+using simdjson::dom::element;
+using FieldPredicate = absl::FunctionRef<bool(std::string_view name, element value)>;
+
+size_t CountMatchingRows(element document, FieldPredicate matches) {
+  size_t count = 0;
+  if (simdjson::dom::array rows; document.get(rows) == simdjson::SUCCESS) {
+    for (const element row : rows) count += CountMatchingRows(row, matches);
+  } else if (simdjson::dom::object row; document.get(row) == simdjson::SUCCESS) {
+    for (const auto [name, value] : row) {
+      if (matches(name, value)) return 1;
+    }
+  }
+  return count;
+}
+
+absl::StatusOr<size_t> CountMatchingRows(const ByteSource& source, size_t max_count,
+                                         FieldPredicate matches) {
+  simdjson::dom::parser parser;
+  element document;
+  if (source.size() <= kMaxLineBytes) {
+    simdjson::padded_string text(source.size());
+    RETURN_IF_ERROR(source.ReadInto(0, {text.data(), text.size()}));
+    if (ParseJson(parser, text).get(document) == simdjson::SUCCESS) {
+      return std::min(CountMatchingRows(document, matches), max_count);
+    }
+  }
+  size_t count = 0;
+  for (LineCursor cursor(source, 0); count < max_count;) {
+    const absl::StatusOr<std::string_view> line = cursor.ReadLine();
+    // No row exceeds kMaxLineBytes.
+    if (absl::IsInvalidArgument(line.status())) break;
+    RETURN_IF_ERROR(line.status());
+    if (line->empty()) break;
+    if (ParseJson(parser, *line).get(document) == simdjson::SUCCESS) {
+      count += CountMatchingRows(document, matches);
+    }
+  }
+  return std::min(count, max_count);
+}
+
+}  // namespace
+
+absl::StatusOr<size_t> CountJsonRowsWithNumberList(const ByteSource& source, size_t max_count) {
+  return CountMatchingRows(source, max_count, [](std::string_view, element value) {
+    return GetVectorDimension(value) > 0;
+  });
+}
+
+absl::StatusOr<bool> ContainsJsonVectors(const ByteSource& source, std::string_view embedding_field,
+                                         size_t dimension) {
+  ASSIGN_OR_RETURN(const size_t count,
+                   CountMatchingRows(source, 1, [&](std::string_view name, element value) {
+                     const size_t size = GetVectorDimension(value);
+                     if (name == embedding_field) return size > 0 || value.is_null();
+                     return size > 0 && (dimension == 0 || size == dimension);
+                   }));
+  return count > 0;
+}
+
+}  // namespace flashvec

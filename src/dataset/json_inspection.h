@@ -1,0 +1,22 @@
+// Tells JSON files that hold rows of vectors from metadata. A row is an object that is a line, the
+// whole file, or an element of either. Malformed lines are ignored.
+#pragma once
+
+#include <cstddef>
+#include <string_view>
+
+#include <absl/status/statusor.h>
+
+#include "dataset/byte_source.h"
+
+namespace flashvec {
+
+// Returns the number of rows with a field that is a list of numbers, up to `max_count`.
+absl::StatusOr<size_t> CountJsonRowsWithNumberList(const ByteSource& source, size_t max_count);
+
+// Whether a row has a list of `dimension` numbers, or a list or null in `embedding_field`. With a
+// `dimension` of 0, any list of numbers counts.
+absl::StatusOr<bool> ContainsJsonVectors(const ByteSource& source, std::string_view embedding_field,
+                                         size_t dimension);
+
+}  // namespace flashvec

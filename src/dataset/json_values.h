@@ -1,0 +1,25 @@
+// Parses JSON through simdjson, and recognizes the values that can be vectors.
+#pragma once
+
+#include <cstddef>
+#include <string_view>
+
+#include <simdjson.h>
+
+namespace flashvec {
+
+// Also accepts what ReplaceNonFiniteNumbers rewrites. `text` must be followed by the padding that
+// simdjson requires. The result is valid until `parser` is used again.
+simdjson::simdjson_result<simdjson::dom::element> ParseJson(simdjson::dom::parser& parser,
+                                                            std::string_view text);
+
+// One finite number suffices, so that an invalid component is reported as such.
+bool ContainsNumbers(simdjson::dom::element element);
+
+// {"type": 1, "values": [...]}, or {"type": 0, "size": n, "indices": [...], "values": [...]}.
+bool IsSparkVector(simdjson::dom::element element);
+
+// Returns 0 unless `element` is a list of numbers or a Spark ML vector.
+size_t GetVectorDimension(simdjson::dom::element element);
+
+}  // namespace flashvec

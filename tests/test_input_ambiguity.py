@@ -1,0 +1,124 @@
+"""No guess about a file, a column or a type omits or replaces rows."""
+
+import json
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+VECTORS = np.random.default_rng(0).normal(size=(400, 4)).astype(np.float32)
+IDS = list(range(1000, 1400))
+OPTIONS = {"metric": "l2", "encoding": "raw", "k_range": "1:2"}
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(nodes=1)
+
+
+def get_refusal(cluster, inputs, **options):
+    return cluster.run_failing("build", "refused", input=inputs, **OPTIONS, **options)
+
+
+def write_columns(path, columns):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    table = pa.table(columns)
+    if path.suffix == ".parquet":
+        pq.write_table(table, path)
+    else:
+        path.write_text("\n".join(map(json.dumps, table.to_pylist())))
+    return path
+
+
+def test_export_of_two_jobs_with_a_missing_part_is_refused(cluster, tmp_path):
+    for name in ("00000-a", "00000-b", "00001-a"):
+        np.save(tmp_path / f"part-{name}.npy", VECTORS)
+    (tmp_path / ".part-00001-b.npy.crc").touch()
+    assert "part-00001-b.npy is missing" in get_refusal(cluster, tmp_path)
+
+
+def test_directory_with_only_a_temporary_file_is_refused(cluster, tmp_path):
+    for name in ("us", "za"):
+        (tmp_path / name).mkdir()
+    np.save(tmp_path / "us/data_0.npy", VECTORS)
+    (tmp_path / "za/.data_0.npy.Ab3xYz").touch()
+    assert "Ab3xYz is a temporary file" in get_refusal(cluster, tmp_path)
+
+
+def test_last_part_that_the_parquet_summary_lists_is_required(cluster, tmp_path):
+    table = pa.table({"id": IDS, "v": list(VECTORS), "country": ["us", "za"] * 200})
+    footers = []
+    options = {"basename_template": "part-{i}.parquet", "metadata_collector": footers}
+    pq.write_to_dataset(table, tmp_path, partition_cols=["country"], **options)
+    schema = table.drop_columns("country").schema
+    pq.write_metadata(schema, tmp_path / "_metadata", metadata_collector=footers)
+    assert cluster.build("summarized", tmp_path, **OPTIONS)["vector_count"] == len(IDS)
+    (tmp_path / "country=za/part-0.parquet").unlink()
+    (tmp_path / "country=za").rmdir()
+    assert "country=za/part-0.parquet is missing" in get_refusal(cluster, tmp_path)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        '{"v": null}\n{"v": [1, 2, 3, 4]}\n',
+        '{"w": [1]}\n{"w": [1, 2, 3, 4]}\n',
+        '{"v": [1, 2]}\n',
+        '[\n{"v":\n[1, 2, 3, 4]}\n]\n',
+    ],
+)
+def test_json_file_of_rows_is_not_skipped_for_its_first_row(cluster, tmp_path, text):
+    directory = write_columns(tmp_path / "rows/b.jsonl", {"v": list(VECTORS)}).parent
+    (directory / "a.json").write_text(text)
+    options = {"queries": directory, "k": 1, "output": tmp_path / "results.jsonl"}
+    assert "a.json looks like part" in cluster.run_failing("search", "items", **options)
+    assert "a.json looks like part" in get_refusal(cluster, directory)
+
+
+def test_nested_integers_are_embeddings_unless_their_lists_are_shorter(cluster, tmp_path):
+    path = tmp_path / "a.parquet"
+    for nested_list in ({"embedding": list(range(16))}, [list(range(16))]):
+        nested_lists = [None] * 300 + [nested_list] * 100
+        write_columns(path, {"id": IDS, "model": nested_lists, "bbox": list(VECTORS)})
+        assert "set --embedding-column" in get_refusal(cluster, path)
+    colors = pa.array([[[1, 2, 3]]] * 400, pa.list_(pa.list_(pa.uint8())))
+    history = [{"clicked_ids": list(range(row % 9))} for row in IDS]
+    write_columns(path, {"id": IDS, "colors": colors, "history": history, "x": list(VECTORS)})
+    assert cluster.build("colors", path, **OPTIONS)["vector_count"] == len(IDS)
+
+
+@pytest.mark.parametrize("name", ["a.parquet", "a.jsonl"])
+def test_floating_point_ids_do_not_become_row_indices(cluster, tmp_path, name):
+    skus = list(map(float, IDS))
+    columns = {"rating": [None, 1.0, 2.0, 5.0] * 100, "v": list(VECTORS)}
+    for values in ([None, skus[2], *skus[2:]], [None] * 300 + skus[300:], [skus[1], *skus[1:]]):
+        path = write_columns(tmp_path / name, {"sku": values, **columns})
+        assert "could be in 'sku';" in get_refusal(cluster, path)
+    assert cluster.build("rated", write_columns(path, columns), **OPTIONS)["vector_count"] == 400
+
+
+@pytest.mark.parametrize("name", ["log.parquet", "log.jsonl"])
+def test_item_column_of_a_query_log_is_not_taken_for_the_queries(cluster, tmp_path, name):
+    items = write_columns(tmp_path / "items.parquet", {"id": IDS, "v": list(VECTORS)})
+    queries = list(np.random.default_rng(1).normal(size=VECTORS.shape))
+    log = write_columns(tmp_path / name, {"user": queries, "v": list(VECTORS)})
+    options = {"queries": log, "embedding_column": "v"}
+    assert "could be in 'v' or 'user'" in get_refusal(cluster, items, **options)
+    other_lists = {"clicked_ids": [[1, 2, 3, 4]] * 400, "location": [[0.5, 1.5]] * 400}
+    write_columns(log, {"v": queries, **other_lists})
+    assert cluster.build("logged", items, **OPTIONS, **options)["vector_count"] == len(IDS)
+
+
+@pytest.mark.parametrize(
+    ("index", "months", "value"),
+    [("strings", ["09", "10", "11"], "11"), ("integers", ["11", "12", "01"], 1)],
+)
+def test_partition_attribute_keeps_its_type_between_builds(cluster, tmp_path, index, months, value):
+    inputs = [tmp_path / f"month={month}" for month in months]
+    for directory in inputs:
+        write_columns(directory / "a.parquet", {"v": list(VECTORS)})
+    for window in (inputs[:2], inputs[1:]):
+        cluster.build(index, window, attribute_columns="month", **OPTIONS)
+    result = cluster.connect().search(index, VECTORS[0], 1, filter={"month": value}, timeout=60)
+    assert result.ids[0] >= len(VECTORS)
