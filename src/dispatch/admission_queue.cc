@@ -16,7 +16,8 @@ using std::chrono::milliseconds;
 // arrival: its size is known at once, and its scans on other nodes wait concurrently.
 constexpr Duration kMaxRunningWork = milliseconds(16);
 // The same for batch requests within kInteractiveTrafficGap of an interactive one. Their planning
-// and shared reads are not preempted, so each running one delays the interactive requests.
+// and shared reads are not preempted, so each running one delays the interactive requests. A thread
+// that would otherwise be idle exceeds it; see StartThrottledRequest.
 constexpr Duration kMaxSharedBatchWork = microseconds(500);
 constexpr Duration kInteractiveTrafficGap = milliseconds(100);
 
@@ -41,6 +42,15 @@ constexpr double kCreditSecondsPerTimeout = 0.05;
 constexpr double kMinWaitShare = 0.1;
 constexpr double kMinQueueLength = 2;
 
+// The longest timeout of each class, in ms. Ten classes span a factor of ten, so the usual timeouts
+// of 10, 20 and 50 ms stay in their class when they lose some time in transit. The last class also
+// has all longer timeouts.
+constexpr auto kClassTimeoutsMs = [] {
+  std::array<double, AdmissionQueue::kTimeoutClassCount> timeouts_ms = {1};
+  for (size_t i = 1; i < timeouts_ms.size(); ++i) timeouts_ms[i] = 1.26 * timeouts_ms[i - 1];
+  return timeouts_ms;
+}();
+
 // About 50 ms of a reference node's reads.
 constexpr double kWindowBytes = 64e6;
 constexpr size_t kMeanQueryCount = 64;
@@ -58,15 +68,16 @@ absl::Status CreateRefusal(std::string_view reason, Duration wait, Duration rema
 bool AdmissionQueue::SpendCredit(double wait_share, Duration timeout) {
   const double service_seconds = ToSeconds(EstimateServiceTime(mean_query_bytes_));
   const double timeout_ms = ToMilliseconds(timeout);
-  const int class_count = static_cast<int>(spent_credit_seconds_.size());
-  const int timeout_class = std::clamp(std::ilogb(timeout_ms), 0, class_count - 1);
+  const size_t timeout_class =
+      std::lower_bound(kClassTimeoutsMs.begin(), kClassTimeoutsMs.end() - 1, timeout_ms) -
+      kClassTimeoutsMs.begin();
   const double max_wait_share =
       std::max(kMinWaitShare, kMinQueueLength * service_seconds / ToSeconds(timeout)) +
       (kMaxCreditSeconds - spent_credit_seconds_[timeout_class]) / kCreditSecondsPerTimeout;
   const bool may_wait = wait_share <= std::min(max_wait_share, kMaxWaitShare);
-  for (int i = 0; i < class_count; ++i) {
+  for (size_t i = 0; i < kTimeoutClassCount; ++i) {
     double share = may_wait ? wait_share : 1;
-    if (i > timeout_class) share = std::min(1.0, wait_share * timeout_ms / (1 << i));
+    if (i > timeout_class) share = std::min(1.0, wait_share * timeout_ms / kClassTimeoutsMs[i]);
     const double cost = service_seconds * (share - kTargetWaitShare);
     spent_credit_seconds_[i] = std::clamp(spent_credit_seconds_[i] + cost, 0.0, kMaxCreditSeconds);
   }
@@ -81,6 +92,24 @@ void AdmissionQueue::StartWaitingTickets() {
     if (ticket->is_waiting_) ticket->started_.Notify();
     ticket->SetWaiting(false);
     byte_count += ticket->byte_count_;
+  }
+}
+
+AdmissionTicket* AdmissionQueue::FindThrottledTicket() const {
+  if (waiting_count_ == 0) return nullptr;
+  size_t byte_count = 0;
+  for (const auto& [position, ticket] : tickets_) {
+    if (EstimateServiceTime(byte_count) > kMaxRunningWork) break;
+    if (ticket->is_waiting_) return ticket;
+    byte_count += ticket->byte_count_;
+  }
+  return nullptr;
+}
+
+void AdmissionQueue::StartThrottledRequest() {
+  if (AdmissionTicket* ticket = FindThrottledTicket()) {
+    ticket->started_.Notify();
+    ticket->SetWaiting(false);
   }
 }
 

@@ -37,6 +37,7 @@ class AdmissionQueue {
  public:
   // A query is refused behind this many requests, and a scan behind four times as many.
   static constexpr size_t kMaxWaitingCount = 1024;
+  static constexpr size_t kTimeoutClassCount = 26;
 
   explicit AdmissionQueue(EventLoop& loop) : loop_(loop) {}
 
@@ -46,6 +47,12 @@ class AdmissionQueue {
   Duration EstimateServiceTime(double byte_count) const {
     return FromSeconds(byte_count * window_seconds_ / window_bytes_);
   }
+
+  // Beside interactive traffic, batch requests run about one at a time, which leaves the thread
+  // idle while that one waits for the drives or for another node. The first method returns whether
+  // a request waits for that reason alone. If so, the thread calls the second instead of sleeping.
+  bool HasThrottledRequest() const { return FindThrottledTicket() != nullptr; }
+  void StartThrottledRequest();
 
  private:
   friend class AdmissionTicket;
@@ -57,6 +64,7 @@ class AdmissionQueue {
   // Must follow every decrease of a ticket's bytes. The ticket may then wait for another node,
   // whose own tickets may wait for a request in this queue.
   void StartWaitingTickets();
+  AdmissionTicket* FindThrottledTicket() const;
 
   EventLoop& loop_;
   // Both waiting and running ones.
@@ -65,9 +73,8 @@ class AdmissionQueue {
   size_t waiting_count_ = 0;
   size_t interactive_bytes_ = 0;
   TimePoint shared_until_;
-  // Element i applies to timeouts from 2^i ms. A wait that is long for one timeout is no overload
-  // for a longer one.
-  std::array<double, 9> spent_credit_seconds_ = {};
+  // By class of timeouts. A wait that is long for one timeout is no overload for a longer one.
+  std::array<double, kTimeoutClassCount> spent_credit_seconds_ = {};
 
   // What a query reads on this thread, on average.
   double mean_query_bytes_ = 1e6;

@@ -72,6 +72,13 @@ TEST_F(AdmissionQueueTest, ShortTimeoutsDoNotShortenTheQueueForLongerOnes) {
   EXPECT_GE(CountAdmittedQueries(20), 11);
 }
 
+TEST_F(AdmissionQueueTest, TimeoutsWithinAFactorOfTwoDoNotShareTheirCredit) {
+  AddQueries(3, Priority::kInteractive, milliseconds(15));
+  AddQueries(1000, Priority::kInteractive, milliseconds(9));
+  requests_.clear();
+  EXPECT_TRUE(AddQueries(8, Priority::kInteractive, milliseconds(15)).HasStarted());
+}
+
 TEST_F(AdmissionQueueTest, LongTimeoutsDoNotDelayShortOnes) {
   EXPECT_FALSE(AddQueries(50, Priority::kInteractive, milliseconds(200)).status);
   EXPECT_TRUE(AddQueries(10, Priority::kInteractive, milliseconds(20)).HasStarted());
@@ -115,6 +122,17 @@ TEST_F(AdmissionQueueTest, RunsOneBatchQueryAtATimeOnlyBesideInteractiveTraffic)
   requests_.clear();
   simulator_.RunFor(seconds(1));
   EXPECT_TRUE(AddQueries(10, Priority::kBatch, seconds(2)).HasStarted());
+}
+
+TEST_F(AdmissionQueueTest, AnIdleThreadStartsBatchQueriesUpToTheLimitOfRunningWork) {
+  CountAdmittedQueries(1);
+  AddQueries(100, Priority::kBatch, seconds(2));
+  queue_.StartThrottledRequest();
+  simulator_.RunFor(milliseconds(1));
+  EXPECT_EQ(std::ranges::count_if(requests_, &Request::HasStarted), 2);
+  while (queue_.HasThrottledRequest()) queue_.StartThrottledRequest();
+  simulator_.RunFor(milliseconds(1));
+  EXPECT_EQ(std::ranges::count_if(requests_, &Request::HasStarted), 17);
 }
 
 TEST_F(AdmissionQueueTest, StartsAWaitingRequestWhenEarlierReadsComplete) {

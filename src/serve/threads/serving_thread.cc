@@ -22,11 +22,7 @@ absl::StatusOr<std::vector<std::unique_ptr<ServingThread>>> ServingThread::Start
     ASSIGN_OR_RETURN(auto drive_reader,
                      DriveReader::Create(*io, *options.drives, options.drive_reader));
     threads[index].reset(new ServingThread(options, std::move(io), std::move(drive_reader)));
-    threads[index]->thread_ = std::jthread([&io = threads[index]->io()] {
-      pthread_setname_np(pthread_self(), "serving");
-      const auto work_guard = asio::make_work_guard(io);
-      io.run();
-    });
+    threads[index]->thread_ = std::jthread([&thread = *threads[index]] { thread.RunEventLoop(); });
     return absl::OkStatus();
   };
   for (size_t index = 0; index < count; ++index) {
@@ -41,6 +37,18 @@ absl::StatusOr<std::vector<std::unique_ptr<ServingThread>>> ServingThread::Start
 }
 
 ServingThread::~ServingThread() { Stop(); }
+
+void ServingThread::RunEventLoop() {
+  pthread_setname_np(pthread_self(), "serving");
+  const auto work_guard = asio::make_work_guard(io());
+  while (!io().stopped()) {
+    if (!context_.admission.HasThrottledRequest()) {
+      io().run_one();
+    } else if (io().poll_one() == 0) {
+      context_.admission.StartThrottledRequest();
+    }
+  }
+}
 
 void ServingThread::PostView(std::shared_ptr<const ServingView> view) {
   asio::post(io(), [this, view = std::move(view)]() mutable {

@@ -41,6 +41,8 @@ class ServingThread {
                 std::unique_ptr<DriveReader> drive_reader)
       : context_{options, std::move(io), std::move(drive_reader)} {}
 
+  void RunEventLoop();
+
   // Each member uses only those above it.
   ThreadContext context_;
   ShardSearcher searcher_{context_};

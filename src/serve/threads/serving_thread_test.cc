@@ -57,6 +57,10 @@ class QueryPathTest : public ::testing::Test {
           cache_bytes, /*drive_count=*/2, thread_count));
     }
     for (uint32_t node = 0; node < kNodeCount; ++node) PostView(node, MakeView(node));
+    // A connection attempt could otherwise time out while a test pauses its node.
+    for (const auto& node : nodes_) {
+      ASSERT_TRUE(WaitUntil([&] { return node->CountResponsivePeers() == kNodeCount - 1; }));
+    }
   }
 
   // Member m of a node's view is the node m positions after it.
@@ -412,6 +416,32 @@ TEST_F(QueryPathTest, AdmitsAnInteractiveQueryBehindBatchQueries) {
   // Whether it also meets its deadline depends on the machine.
   EXPECT_NE(search.get().status().code(), StatusCode::kResourceExhausted);
   for (auto& batch_search : batch_searches) EXPECT_OK(batch_search.get());
+}
+
+TEST_F(QueryPathTest, StartsABatchQueryWhileInteractiveQueriesWaitForTheDrives) {
+  StartNodes();
+  ServingView view = MakeView(0);
+  for (const uint32_t shard : {0, 1}) {
+    view.indexes["test"].versions.at(1).shards[shard].replicas = {kLocalMember};
+  }
+  PostView(0, std::move(view));
+  for (const uint32_t drive : {0, 1}) {
+    nodes_[0]->drives().SetExtraLatency(drive, std::chrono::minutes(10));
+  }
+  v1::SearchRequest interactive_request = MakeRequestWithHome(0);
+  interactive_request.set_priority(v1::PRIORITY_INTERACTIVE);
+  // The pause lets each query replace its reservation with the bytes of its lists.
+  while (DecodeLoad(nodes_[0]->GetLoadWord()) < std::chrono::milliseconds(1)) {
+    nodes_[0]->StartSearch(interactive_request);
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+  WaitForResponsivePeers(2);
+
+  // It is forwarded once it starts, and so needs none of the drives.
+  v1::SearchRequest batch_request = MakeRequestWithHome(2);
+  batch_request.set_candidate_node_count(1);
+  nodes_[0]->StartSearch(batch_request);
+  EXPECT_TRUE(WaitUntil([&] { return nodes_[0]->GetEventCount("forwarded_queries") > 0; }));
 }
 
 TEST_F(QueryPathTest, EightThreadsShareABurstAndGiveTheSameAnswers) {
