@@ -50,11 +50,19 @@ SearchResult CreateErrorResult(const absl::Status& error) {
   return {.code = ToErrorCode(error.code()), .error_message = std::string(error.message())};
 }
 
+ClientThread::ClientThread(const ClientOptions& options,
+                           const std::shared_ptr<const Security>& security, RouteDirectory& routes)
+    : max_pending_query_count_(options.max_pending_query_count / options.thread_count),
+      routes_(routes),
+      backend_failover_(loop_, dispatcher_, options.addresses.size(),
+                        [this, security](const std::string& address) {
+                          return RpcChannel::Create(context_, address, security, kChannelOptions);
+                        }) {}
+
 absl::StatusOr<std::unique_ptr<ClientThread>> ClientThread::Start(
     const ClientOptions& options, const std::shared_ptr<const Security>& security,
     RouteDirectory& routes) {
-  std::unique_ptr<ClientThread> thread(
-      new ClientThread(options.max_pending_query_count / options.thread_count, routes));
+  std::unique_ptr<ClientThread> thread(new ClientThread(options, security, routes));
   for (NodeIndex node = 0; node < options.addresses.size(); ++node) {
     ASSIGN_OR_RETURN(auto channel, RpcChannel::Create(thread->context_, options.addresses[node],
                                                       security, kChannelOptions));
@@ -93,17 +101,11 @@ bool ClientThread::AreNodesIdentified() {
 }
 
 Task<> ClientThread::TrackNodeKey(NodeIndex node) {
-  pb::GetNodeKeyRequest request;
-  pb::GetNodeKeyResponse response;
   for (bool is_first_attempt = true;; is_first_attempt = false) {
-    const CallResult result =
-        co_await dispatcher_.Call({.method = pb::NODE_METHOD_GET_NODE_KEY,
-                                   .replicas = {&node, 1},
-                                   .deadline = loop_.GetTime() + kNodeKeyLifetime},
-                                  request, response);
-    if (result.status.ok()) node_keys_[node] = response.node_key();
+    const auto key = co_await FetchNodeKey(dispatcher_, node, loop_.GetTime() + kNodeKeyLifetime);
+    if (key) node_keys_[node] = key;
     if (is_first_attempt) ++attempted_node_count_;
-    co_await loop_.SleepFor(result.status.ok() ? kNodeKeyLifetime : kNodeKeyRetryDelay);
+    co_await loop_.SleepFor(key ? kNodeKeyLifetime : kNodeKeyRetryDelay);
   }
 }
 
@@ -137,7 +139,7 @@ Task<> ClientThread::RunQuery(v1::SearchRequest request, Route route, TimePoint 
                             .deadline = GetExpiryTime(loop_.GetTime(), deadline),
                             .waits_for_failover = true,
                             .requires_current_server = RequiresCurrentServer(request)};
-  const CallResult call = co_await dispatcher_.Call(options, request, response);
+  const CallResult call = co_await backend_failover_.CallSearch(options, request, response);
   std::move(report_cancellation).Cancel();
   SearchResult result =
       call.status.ok() ? AcceptAnswer(request, route, response) : CreateErrorResult(call.status);

@@ -9,6 +9,7 @@
 #include <thread>
 #include <vector>
 
+#include "client/backend_failover.h"
 #include "client/route_directory.h"
 
 namespace flashvec {
@@ -43,8 +44,8 @@ class ClientThread {
   bool AreNodesIdentified();
 
  private:
-  ClientThread(size_t max_pending_query_count, RouteDirectory& routes)
-      : max_pending_query_count_(max_pending_query_count), routes_(routes) {}
+  ClientThread(const ClientOptions& options, const std::shared_ptr<const Security>& security,
+               RouteDirectory& routes);
 
   Task<> RunQuery(v1::SearchRequest request, Route route, TimePoint deadline,
                   ResultCallback on_result);
@@ -59,6 +60,7 @@ class ClientThread {
   asio::io_context context_{1};
   AsioEventLoop loop_{context_};
   Dispatcher dispatcher_{loop_, std::random_device()()};
+  BackendFailover backend_failover_;
   bool is_cancelled_ = false;
   // 0, 1, ..., and the key of the node that last answered at each address.
   std::vector<NodeIndex> all_nodes_;

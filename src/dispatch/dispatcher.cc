@@ -15,8 +15,6 @@ using std::chrono::milliseconds;
 
 // A request that crashes nodes must not reach all of them.
 constexpr size_t kMaxDeliveredAttemptCount = 3;
-// Also counts the attempts on paused and refusing nodes, of which a failed zone has many.
-constexpr size_t kMaxTotalAttemptCount = 8;
 // Covers several reconnections of a channel, of which a load balancer may send some to a dead node.
 constexpr Duration kReconnectionTimeout = std::chrono::seconds(1);
 // A channel replaces a connection that is silent for this long, unless its process was paused.
@@ -375,6 +373,12 @@ class Dispatcher::PendingCall {
 void Dispatcher::SetChannel(NodeIndex node, std::unique_ptr<Channel> channel) {
   if (node >= endpoints_.size()) endpoints_.resize(node + 1);
   endpoints_[node] = channel != nullptr ? std::make_shared<Endpoint>(std::move(channel)) : nullptr;
+}
+
+bool Dispatcher::IsRefusing(NodeIndex node, MethodNumber method) const {
+  const Endpoint* endpoint = FindEndpoint(node);
+  return endpoint != nullptr && endpoint->channel().IsConnected() &&
+         endpoint->IsCircuitOpen(method);
 }
 
 const Channel* Dispatcher::FindChannel(NodeIndex node) const {

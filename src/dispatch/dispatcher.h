@@ -23,6 +23,10 @@ namespace flashvec {
 // Chosen by the owner of a dispatcher; the values should be small.
 using NodeIndex = uint32_t;
 
+// Of one call. It includes the attempts on paused and refusing nodes, of which a failed zone has
+// many.
+inline constexpr size_t kMaxTotalAttemptCount = 8;
+
 enum class DispatchEvent {
   // A further attempt started beside a slow one.
   kHedge,
@@ -72,9 +76,15 @@ class Dispatcher {
 
   // Null removes the node. Pending attempts keep the previous channel.
   void SetChannel(NodeIndex node, std::unique_ptr<Channel> channel);
+  // Both nodes must have a channel.
+  void SwapChannels(NodeIndex first, NodeIndex second) {
+    endpoints_[first].swap(endpoints_[second]);
+  }
   // Returns null for a node without a channel.
   const Channel* FindChannel(NodeIndex node) const;
   Health GetHealth(NodeIndex node) const;
+  // Whether `node` is connected, and its last reply to `method` was UNAVAILABLE.
+  bool IsRefusing(NodeIndex node, MethodNumber method) const;
 
   // Each attempt sets the `timeout_us` of `request`, if it has one, to the remaining time.
   // `response` is valid if the status is OK.
