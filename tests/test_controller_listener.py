@@ -40,17 +40,33 @@ def test_second_request_of_a_health_watch_ends_the_call(port):
             list(watch(iter([b""] * 2), timeout=30))
 
 
-def test_wildcard_address_includes_ipv4_where_ipv6_sockets_exclude_it(tmp_path):
+def run_with_controller_host(directory, host, setup, check_command=""):
+    """In new namespaces, runs `setup`, starts a cluster and runs `check_command`."""
     unshare = ("unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-ec")
-    setup = "ip link set lo up; echo 1 > /proc/sys/net/ipv6/bindv6only"
-    if run_command(*unshare, setup, check=False).returncode != 0:
+    setup = f"ip link set lo up; ip address show lo | grep -q ::1; {setup}"
+    if run_command(*unshare, setup, check=False, cwd=directory).returncode != 0:
         pytest.skip("needs root, namespaces and IPv6")
-    command = make_command("cluster", "up", directory=tmp_path, nodes=1, workers=0, timeout_s=60)
+    command = make_command("cluster", "up", directory=directory, nodes=1, workers=0, timeout_s=60)
     script = f"""{setup}
         "$@" --set security.allow_insecure=true
-        sed -i "s/^address = '127.0.0.1/address = '0.0.0.0/" controller0/config.toml
-        grep -q 0.0.0.0 controller0/config.toml
+        sed -i "s/^address = '127.0.0.1/address = '{host}/" controller0/config.toml
+        grep -q {host} controller0/config.toml
         "$1" cluster down --directory .
         "$@"
+        {check_command}
     """
-    run_command(*unshare, script, "-", *command, cwd=tmp_path)
+    run_command(*unshare, script, "-", *command, cwd=directory)
+
+
+def test_wildcard_address_includes_ipv4_where_ipv6_sockets_exclude_it(tmp_path):
+    run_with_controller_host(tmp_path, "0.0.0.0", "echo 1 > /proc/sys/net/ipv6/bindv6only")
+
+
+def test_host_name_includes_each_of_its_local_addresses(tmp_path):
+    (tmp_path / "hosts").write_text("127.0.0.1 localhost\n::1 localhost\n")
+    check_command = """
+        port=$(sed -n "s/^address = 'localhost:\\(.*\\)'/\\1/p" controller0/config.toml)
+        grpcurl -plaintext "127.0.0.1:$port" list
+        grpcurl -plaintext "[::1]:$port" list
+    """
+    run_with_controller_host(tmp_path, "localhost", "mount --bind hosts /etc/hosts", check_command)

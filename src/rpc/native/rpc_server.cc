@@ -1,6 +1,7 @@
 #include "rpc/native/rpc_server.h"
 
 #include <algorithm>
+#include <set>
 #include <thread>
 #include <utility>
 
@@ -53,9 +54,9 @@ void StartSession(const std::shared_ptr<ServerState>& state, size_t thread_index
 class RpcServer::Listener : public std::enable_shared_from_this<Listener> {
  public:
   // Throws std::system_error.
-  Listener(std::shared_ptr<ServerState> state, const HostPort& address)
+  Listener(std::shared_ptr<ServerState> state, const tcp::endpoint& endpoint)
       : state_(std::move(state)),
-        acceptor_(CreateAcceptor(ResolveAddress(address))),
+        acceptor_(CreateAcceptor(endpoint)),
         endpoint_(acceptor_.local_endpoint()),
         retry_timer_(GetContext()) {}
 
@@ -82,12 +83,6 @@ class RpcServer::Listener : public std::enable_shared_from_this<Listener> {
 
  private:
   asio::io_context& GetContext() const { return *state_->threads.front().context; }
-
-  tcp::endpoint ResolveAddress(const HostPort& address) const {
-    return *tcp::resolver(GetContext())
-                .resolve(address.host, absl::StrCat(address.port), tcp::resolver::passive)
-                .begin();
-  }
 
   tcp::acceptor CreateAcceptor(const tcp::endpoint& endpoint) const {
     tcp::acceptor acceptor(GetContext(), endpoint.protocol());
@@ -155,16 +150,32 @@ absl::StatusOr<std::unique_ptr<RpcServer>> RpcServer::Start(
 absl::StatusOr<std::string> RpcServer::AddListener(const std::string& address) {
   RETURN_IF_ERROR(state_->security->CheckListenAddress(address));
   ASSIGN_OR_RETURN(HostPort host_port, ParseHostPort(address));
-  std::shared_ptr<Listener> listener;
-  try {
-    listener = std::make_shared<Listener>(state_, host_port);
-  } catch (const std::system_error& error) {
-    return absl::UnavailableError(absl::StrCat("cannot listen on ", address, ": ", error.what()));
+  asio::io_context& context = *state_->threads.front().context;
+  asio::error_code error;
+  std::set<asio::ip::address> bound_addresses;
+  for (const auto& entry : tcp::resolver(context).resolve(
+           host_port.host, absl::StrCat(host_port.port), tcp::resolver::passive, error)) {
+    const tcp::endpoint endpoint(entry.endpoint().address(), host_port.port);
+    if (bound_addresses.contains(endpoint.address())) continue;
+    try {
+      auto listener = std::make_shared<Listener>(state_, endpoint);
+      bound_addresses.insert(endpoint.address());
+      host_port.port = listener->GetPort();
+      listeners_.push_back(listener);
+      asio::post(context, [listener = std::move(listener)] { listener->Accept(); });
+    } catch (const std::system_error& bind_error) {
+      // A name may also have addresses of other hosts, or of a disabled address family.
+      error = bind_error.code();
+      if (error != asio::error::address_in_use) continue;
+      if (bound_addresses.empty()) break;
+      spdlog::warn("cannot listen on {} of {}: {}", endpoint.address().to_string(), address,
+                   error.message());
+    }
   }
-  host_port.port = listener->GetPort();
-  listeners_.push_back(listener);
-  asio::post(*state_->threads.front().context,
-             [listener = std::move(listener)] { listener->Accept(); });
+  if (bound_addresses.empty()) {
+    return absl::UnavailableError(
+        absl::StrCat("cannot listen on ", address, ": ", error.message()));
+  }
   return host_port.ToString();
 }
 
