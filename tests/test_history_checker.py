@@ -287,19 +287,11 @@ def test_other_violation(history, event, promise):
     assert find_violated_promises(history) == {promise}
 
 
-@pytest.mark.parametrize(
-    ("client", "code", "time", "promises"),
-    [
-        ("grpc node", "UNAVAILABLE", 42, set()),
-        ("grpc node", "UNAVAILABLE", 50, {"explicit error"}),
-        ("grpc node", "RESOURCE_EXHAUSTED", 42, {"explicit error"}),
-        ("python", "UNAVAILABLE", 42, {"explicit error"}),
-    ],
-)
-def test_only_a_raw_call_to_a_stopping_node_may_be_cancelled(history, client, code, time, promises):
+@pytest.mark.parametrize("client", ["grpc node", "python"])
+def test_cancelled_call_is_a_violation_even_if_the_node_is_stopping(history, client):
     history.add_event(events.Search(client, 0, 41, 41, "CANCELLED"))
-    history.add_event(events.Search(client, 0, time, time, code))
-    assert find_violated_promises(history) == promises
+    history.add_event(events.Search(client, 0, 42, 42, "UNAVAILABLE"))
+    assert find_violated_promises(history) == {"explicit error"}
 
 
 @pytest.mark.parametrize(

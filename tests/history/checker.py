@@ -17,8 +17,6 @@ from history.workload import ID_STRIDE, QUERY_COUNT
 
 # The errors that docs/api.md allows for a valid request.
 TRANSIENT_CODES = ("DEADLINE_EXCEEDED", "RESOURCE_EXHAUSTED", "UNAVAILABLE")
-# A node that cancelled a call by shutting down must be unreachable within this time.
-SHUTDOWN_SECONDS = 5
 # A correct index fails the recall check with a probability of about 0.00003.
 RECALL_STANDARD_ERRORS = 4
 
@@ -209,20 +207,9 @@ class Checker:
                 yield f"{search.end_time - deadline:.3f} s after its deadline: {search}"
 
     def _check_error_codes(self) -> Iterator[str]:
-        next_unavailable_times: dict[str, float] = collections.defaultdict(lambda: math.inf)
-        for search in reversed(self._searches):
-            # gRPC itself cancels a call that arrives as the server stops listening.
-            is_shutdown = (
-                search.code == "CANCELLED"
-                and search.client.startswith(RAW_CLIENT_PREFIX)
-                and next_unavailable_times[search.client] < search.end_time + SHUTDOWN_SECONDS
-            )
-            if search.code not in ("OK", *TRANSIENT_CODES) and not is_shutdown:
+        for search in self._searches:
+            if search.code not in ("OK", *TRANSIENT_CODES):
                 yield f"a valid request failed permanently: {search}"
-            if search.code == "UNAVAILABLE":
-                next_unavailable_times[search.client] = search.start_time
-            elif search.code == "OK":
-                next_unavailable_times[search.client] = math.inf
 
     def _check_client_epochs(self) -> Iterator[str]:
         """A session has one request in flight, so its events are in the order of its requests."""
