@@ -3,6 +3,7 @@
 
 #include <numeric>
 #include <set>
+#include <thread>
 
 #include <absl/strings/str_cat.h>
 #include <gmock/gmock.h>
@@ -36,7 +37,9 @@ class HotSpotTest : public ::testing::Test {
       nodes_[node]->thread().PostView(CreateView(node));
       nodes_[node]->thread().IsIdle();
     }
-    ASSERT_TRUE(WaitUntil([&] { return nodes_[0]->CountResponsivePeers() == kNodeCount - 1; }));
+    for (const auto& node : nodes_) {
+      ASSERT_TRUE(WaitUntil([&] { return node->CountResponsivePeers() == kNodeCount - 1; }));
+    }
     expected_ = nodes_[0]->StartSearch(CreateRequest(1)).get().value();
   }
 
@@ -72,12 +75,15 @@ class HotSpotTest : public ::testing::Test {
 
   // Sends `node` simultaneous queries, checks their answers, and returns the nodes that these name.
   // By default, each query stands for so many that the region needs every node.
-  std::set<uint32_t> SendBurst(uint32_t node, uint32_t candidate_node_count = 100'000) {
+  // The node installs `next_view` after the queries have pinned their view.
+  std::set<uint32_t> SendBurst(uint32_t node, uint32_t candidate_node_count = 100'000,
+                               const std::shared_ptr<const ServingView>& next_view = nullptr) {
     nodes_[node]->Pause();
     std::vector<std::future<absl::StatusOr<v1::SearchResponse>>> searches(10);
     for (auto& search : searches) {
       search = nodes_[node]->StartSearch(CreateRequest(candidate_node_count));
     }
+    if (next_view != nullptr) nodes_[node]->thread().PostView(next_view);
     nodes_[node]->Resume();
     std::set<uint32_t> named_nodes;
     for (auto& search : searches) {
@@ -90,6 +96,13 @@ class HotSpotTest : public ::testing::Test {
       }
     }
     return named_nodes;
+  }
+
+  bool WaitForCopy(uint32_t node) {
+    return WaitUntil([&] {
+      SendBurst(node);
+      return nodes_[node]->GetEventCount("regions_copied") > 0;
+    });
   }
 
   std::vector<std::unique_ptr<InProcessNode>> nodes_;
@@ -106,12 +119,7 @@ TEST_F(HotSpotTest, AnswersNameTheResponsiveNodesAsCacheReplicas) {
 
 TEST_F(HotSpotTest, CacheReplicasGiveTheSameAnswerWithoutTheHome) {
   StartNodes();
-  for (uint32_t node = 1; node < kNodeCount; ++node) {
-    ASSERT_TRUE(WaitUntil([&] {
-      SendBurst(node);
-      return nodes_[node]->GetEventCount("regions_copied") > 0;
-    }));
-  }
+  for (uint32_t node = 1; node < kNodeCount; ++node) ASSERT_TRUE(WaitForCopy(node));
   nodes_[0]->StopListening();
   for (uint32_t node = 1; node < kNodeCount; ++node) SendBurst(node);
 }
@@ -125,10 +133,7 @@ TEST_F(HotSpotTest, AFinishedCopyReleasesItsView) {
     return view;
   };
   const std::weak_ptr<const ServingView> copied_view = post_view(1);
-  ASSERT_TRUE(WaitUntil([&] {
-    SendBurst(1);
-    return nodes_[1]->GetEventCount("regions_copied") > 0;
-  }));
+  ASSERT_TRUE(WaitForCopy(1));
   ASSERT_FALSE(copied_view.expired());
   post_view(2);
   EXPECT_TRUE(WaitUntil([&] { return copied_view.expired(); }));
@@ -154,6 +159,47 @@ TEST_F(HotSpotTest, NeitherOneQueryNorANodeWithoutACacheCopiesBlocks) {
   EXPECT_EQ(nodes_[1]->GetEventCount("blocks_fetched"), 0);
   for (int i = 0; i < 5; ++i) SendBurst(2, /*candidate_node_count=*/1);
   EXPECT_EQ(nodes_[2]->GetEventCount("blocks_fetched"), 0);
+}
+
+TEST_F(HotSpotTest, NamesNoCacheReplicaOnceTheRegionIsCold) {
+  StartNodes();
+  ASSERT_TRUE(WaitUntil([&] { return SendBurst(0) == std::set<uint32_t>{1, 2, 3, 4}; }));
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  EXPECT_THAT(nodes_[0]->StartSearch(CreateRequest(100'000)).get().value().cache_replica_keys(),
+              IsEmpty());
+}
+
+TEST_F(HotSpotTest, CopiesSpreadToNodesThatWerePausedWhenTheRegionBecameHot) {
+  StartNodes();
+  for (const uint32_t node : {2, 3, 4}) nodes_[node]->Pause();
+  for (const uint32_t node : {1, 2, 3}) {
+    nodes_[node]->Resume();
+    ASSERT_TRUE(WaitForCopy(node));
+  }
+  nodes_[0]->StopListening();
+  for (const uint32_t node : {1, 2, 3}) SendBurst(node);
+  // Only the replicas of a shard supply its blocks.
+  nodes_[4]->Resume();
+  EXPECT_TRUE(absl::IsUnavailable(nodes_[4]->StartSearch(CreateRequest(1)).get().status()));
+}
+
+TEST_F(HotSpotTest, ACacheReplicaNeedsNeitherAnotherNodeNorADrive) {
+  StartNodes();
+  EXPECT_TRUE(WaitUntil([&] {
+    SendBurst(1);
+    const v1::SearchCost cost = nodes_[1]->StartSearch(CreateRequest(1)).get().value().cost();
+    return cost.node_count() == 1 && cost.drive_reads() == 0;
+  }));
+}
+
+TEST_F(HotSpotTest, AQueryMayHavePinnedItsViewBeforeACacheReplicaJoined) {
+  StartNodes();
+  const auto old_view = std::make_shared<ServingView>(*CreateView(0));
+  old_view->members.resize(2);
+  EXPECT_TRUE(WaitUntil([&] {
+    nodes_[0]->thread().PostView(old_view);
+    return SendBurst(0, 100'000, /*next_view=*/CreateView(0)) == std::set<uint32_t>{1, 2, 3, 4};
+  }));
 }
 
 TEST(HotRegionTrackerTest, MeasuresTheRateOfFrequentRegionsOnly) {
