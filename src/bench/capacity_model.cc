@@ -162,6 +162,38 @@ std::vector<ResourceDemand> ComputeDemands(const CapacityModel& model, const Fle
   return demands;
 }
 
+absl::StatusOr<FleetEstimate> FindSmallestCluster(const CapacityModel& model) {
+  const uint32_t spare_count = model.requirements.spare_server_count;
+  // The cost of a query grows with the cluster, so each estimate is a lower bound of the next.
+  double server_count = std::max(kMinServerCount, spare_count + 1);
+  while (server_count <= kMaxServerCount) {
+    FleetEstimate estimate = model.EstimateFleet(static_cast<uint32_t>(server_count));
+    const double required_count = std::ceil(estimate.demands.front().server_count) + spare_count;
+    if (required_count <= server_count) return estimate;
+    server_count = required_count;
+  }
+  return absl::OutOfRangeError(
+      absl::StrCat("the requirements need more than ", kMaxServerCount, " servers"));
+}
+
+// Sustains the rate with clusters of the measured size, or of the least size that holds the index.
+std::optional<FleetEstimate> ReplicateCluster(const CapacityModel& model) {
+  const uint32_t spare_count = model.requirements.spare_server_count;
+  const std::vector<ResourceDemand> demands = ComputeDemands(model, {});
+  const auto capacity = std::ranges::find(demands, false, &ResourceDemand::is_throughput);
+  const double cluster_size =
+      std::ceil(std::max(model.reference.node_count, capacity->server_count + spare_count));
+  if (cluster_size <= spare_count || cluster_size > kMaxServerCount) return std::nullopt;
+  FleetEstimate fleet = model.EstimateFleet(static_cast<uint32_t>(cluster_size));
+  const double cluster_count = std::ceil(model.requirements.rate_qps / fleet.goodput_qps);
+  if (cluster_count * cluster_size > kMaxServerCount) return std::nullopt;
+  fleet.cluster_count = static_cast<uint32_t>(cluster_count);
+  fleet.server_count *= fleet.cluster_count;
+  fleet.goodput_qps *= cluster_count;
+  fleet.saturation_qps *= cluster_count;
+  return fleet;
+}
+
 }  // namespace
 
 GrowthModel FitGrowthModel(std::span<const CostMeasurement> measurements, GrowthModel defaults) {
@@ -200,17 +232,10 @@ FleetEstimate CapacityModel::EstimateFleet(uint32_t server_count) const {
 }
 
 absl::StatusOr<FleetEstimate> CapacityModel::FindSmallestFleet() const {
-  // The cost of a query grows with the fleet, so each estimate is a lower bound of the next.
-  double server_count = std::max(kMinServerCount, requirements.spare_server_count + 1);
-  while (server_count <= kMaxServerCount) {
-    FleetEstimate estimate = EstimateFleet(static_cast<uint32_t>(server_count));
-    const double required_count =
-        std::ceil(estimate.demands.front().server_count) + requirements.spare_server_count;
-    if (required_count <= server_count) return estimate;
-    server_count = required_count;
-  }
-  return absl::OutOfRangeError(
-      absl::StrCat("the requirements need more than ", kMaxServerCount, " servers"));
+  absl::StatusOr<FleetEstimate> cluster = FindSmallestCluster(*this);
+  std::optional<FleetEstimate> fleet = ReplicateCluster(*this);
+  if (!fleet || (cluster.ok() && cluster->server_count < 2 * fleet->server_count)) return cluster;
+  return *std::move(fleet);
 }
 
 }  // namespace flashvec

@@ -85,6 +85,8 @@ struct ResourceDemand {
 struct FleetEstimate {
   // Includes the spares.
   uint32_t server_count = 0;
+  // Independent clusters of equal size, each with the whole index and its own spares.
+  uint32_t cluster_count = 1;
   double reads_per_query = 0;
   double bytes_per_query = 0;
   double cpu_ms_per_query = 0;
@@ -103,10 +105,11 @@ struct CapacityModel {
   ServerHardware hardware;
   FleetRequirements requirements;
 
-  // `server_count` must exceed the spare count.
+  // For one cluster. `server_count` must exceed the spare count.
   FleetEstimate EstimateFleet(uint32_t server_count) const;
 
   // Returns the smallest fleet that sustains the rate, or OUT_OF_RANGE beyond a million servers.
+  // It has several clusters only if the fan-out in one would at least double the servers.
   absl::StatusOr<FleetEstimate> FindSmallestFleet() const;
 };
 

@@ -20,6 +20,7 @@ struct PlanArguments {
   KRange k_range;
   ServerHardware hardware;
   std::optional<uint32_t> server_count;
+  std::optional<double> utilization;
   GrowthModel growth;
   std::optional<double> size_exponent;
   std::optional<double> fan_out_exponent;
@@ -27,8 +28,33 @@ struct PlanArguments {
   std::optional<double> fixed_cpu_ms;
 };
 
+Json ReadReport(const std::filesystem::path& path) {
+  return Json::parse(std::ifstream(path), nullptr, /*allow_exceptions=*/false);
+}
+
+// Returns the lowest ratio of goodput to saturation rate that `bench --find-goodput` has measured.
+absl::StatusOr<std::optional<double>> ReadMeasuredUtilization(const PlanArguments& arguments) {
+  std::optional<double> utilization;
+  for (const std::filesystem::path& path : arguments.measurement_files) {
+    const Json report = ReadReport(path);
+    const auto get_rate = [&](const char* name) {
+      return report.contains(name) && report[name].is_number() ? report[name].get<double>() : 0;
+    };
+    if (get_rate("saturation_qps") <= 0) continue;
+    if (get_rate("goodput_qps") <= 0) {
+      return absl::InvalidArgumentError(
+          path.string() +
+          " has a goodput_qps of 0, so no rate held the service level; measure "
+          "again, or pass --utilization");
+    }
+    utilization = std::min(utilization.value_or(arguments.requirements.max_utilization),
+                           get_rate("goodput_qps") / get_rate("saturation_qps"));
+  }
+  return utilization;
+}
+
 absl::StatusOr<CostMeasurement> ReadMeasurement(const std::filesystem::path& path) {
-  const Json report = Json::parse(std::ifstream(path), nullptr, /*allow_exceptions=*/false);
+  const Json report = ReadReport(path);
   CostMeasurement measurement;
   const std::pair<const char*, double*> fields[] = {
       {"/index/vector_count", &measurement.vector_count},
@@ -87,13 +113,15 @@ struct EstimateRange {
 };
 
 CommandResult FormatPlan(const CapacityModel& model, const EstimateRange& range,
-                         bool is_fleet_fixed) {
+                         bool is_fleet_fixed, bool is_utilization_assumed) {
   const auto& [fleet, best, worst] = range;
   const GrowthModel& growth = model.growth;
   const double size_ratio = model.requirements.vector_count / model.reference.vector_count;
   CommandResult result{
       .json = {{"servers", fleet.server_count},
                {"servers_range", {best.server_count, worst.server_count}},
+               {"clusters", fleet.cluster_count},
+               {"utilization", model.requirements.max_utilization},
                {"binding_resource", fleet.demands.front().name},
                {"goodput_qps", fleet.goodput_qps},
                {"saturation_qps", fleet.saturation_qps},
@@ -118,14 +146,25 @@ CommandResult FormatPlan(const CapacityModel& model, const EstimateRange& range,
     result.json["goodput_qps_range"] = {worst.goodput_qps, best.goodput_qps};
     range_text = absl::StrFormat("%.0f to %.0f queries/s", worst.goodput_qps, best.goodput_qps);
   }
+  std::string conditions;
+  if (fleet.cluster_count > 1) {
+    absl::StrAppendFormat(&conditions, "They must form %d clusters, each with the whole index.\n",
+                          fleet.cluster_count);
+  }
+  if (is_utilization_assumed) {
+    absl::StrAppendFormat(&conditions,
+                          "This assumes that the service level holds at %.0f%% utilization; "
+                          "bench --find-goodput measures that limit.\n",
+                          100 * model.requirements.max_utilization);
+  }
   result.text = absl::StrFormat(
       "%d servers sustain %.0f queries/s with %d down, and saturate at %.0f. The binding resource "
-      "is %s.\n"
+      "is %s.\n%s"
       "Per query: %.2f MB in %.0f reads, %.2f ms of CPU, %.2f nodes.\n"
       "This is an extrapolation to %.3g times the measured size, with reads growing as size^%.3f.\n"
       "Range: %s, for exponents from %.3f to %.3f.\n\n%s",
       fleet.server_count, fleet.goodput_qps, model.requirements.spare_server_count,
-      fleet.saturation_qps, fleet.demands.front().name, fleet.bytes_per_query / 1e6,
+      fleet.saturation_qps, fleet.demands.front().name, conditions, fleet.bytes_per_query / 1e6,
       fleet.reads_per_query, fleet.cpu_ms_per_query, fleet.nodes_per_query, size_ratio,
       growth.size_exponent, range_text, growth.min_size_exponent, growth.max_size_exponent,
       FormatTable(rows));
@@ -133,7 +172,12 @@ CommandResult FormatPlan(const CapacityModel& model, const EstimateRange& range,
 }
 
 absl::StatusOr<CommandResult> RunPlan(const GlobalOptions&, const PlanArguments& arguments) {
-  ASSIGN_OR_RETURN(const CapacityModel model, BuildModel(arguments));
+  ASSIGN_OR_RETURN(CapacityModel model, BuildModel(arguments));
+  std::optional<double> utilization = arguments.utilization;
+  if (!utilization) {
+    ASSIGN_OR_RETURN(utilization, ReadMeasuredUtilization(arguments));
+  }
+  if (utilization) model.requirements.max_utilization = *utilization;
   if (arguments.server_count && *arguments.server_count <= model.requirements.spare_server_count) {
     return absl::InvalidArgumentError("--servers must exceed --spare-servers");
   }
@@ -147,7 +191,7 @@ absl::StatusOr<CommandResult> RunPlan(const GlobalOptions&, const PlanArguments&
   ASSIGN_OR_RETURN(range.expected, estimate_fleet(model.growth.size_exponent));
   ASSIGN_OR_RETURN(range.best, estimate_fleet(model.growth.min_size_exponent));
   ASSIGN_OR_RETURN(range.worst, estimate_fleet(model.growth.max_size_exponent));
-  return FormatPlan(model, range, arguments.server_count.has_value());
+  return FormatPlan(model, range, arguments.server_count.has_value(), !utilization.has_value());
 }
 
 CLI::Option* AddQuantity(CLI::App& command, const std::string& name, double& field,
@@ -162,7 +206,9 @@ void AddRequirementOptions(CLI::App& command, PlanArguments& arguments) {
   AddQuantity(command, "--dimension", requirements.dimension, "Default: as measured");
   AddKRangeOption(command, "-k", arguments.k_range, "Default: as measured");
   command.add_option("--servers", arguments.server_count, "Predict the goodput of this fleet");
-  command.add_option("--utilization", requirements.max_utilization, "Goodput / saturation rate")
+  command
+      .add_option("--utilization", arguments.utilization,
+                  "Goodput / saturation rate (default: that of bench --find-goodput, at most 0.7)")
       ->check(MakeRangeValidator(0.01, 1));
   command.add_option("--versions", requirements.version_count, "Loaded at one time")
       ->check(CLI::Range(1, 64));
