@@ -76,7 +76,7 @@ class LoadRun {
     } else if (request.perturbation_seed == 0 && request.query_index < answers_.size() &&
                (options_.scored_version == 0 || result.version == options_.scored_version) &&
                !has_answer_[request.query_index].test_and_set()) {
-      answers_[request.query_index] = {request.k, std::move(result.ids)};
+      answers_[request.query_index] = {request.k, std::move(result.ids), result.denylist_revision};
     }
   }
 

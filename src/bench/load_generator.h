@@ -45,6 +45,7 @@ struct KeptAnswer {
   // 0 if the query was not answered.
   uint32_t k = 0;
   std::vector<uint64_t> ids;
+  uint64_t denylist_revision = 0;
 };
 
 struct LoadRecord {

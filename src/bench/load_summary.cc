@@ -71,7 +71,7 @@ std::vector<QueryRecall> ScoreAnswers(std::span<const KeptAnswer> answers,
                                       const GroundTruth& ground_truth) {
   std::vector<QueryRecall> recalls;
   for (uint32_t query_index = 0; query_index < answers.size(); ++query_index) {
-    const auto& [k, ids] = answers[query_index];
+    const auto& [k, ids, denylist_revision] = answers[query_index];
     if (k == 0) continue;
     recalls.push_back(
         {query_index, k, RecallScorer(ground_truth[query_index]).ComputeRecall(ids, k)});
@@ -79,12 +79,15 @@ std::vector<QueryRecall> ScoreAnswers(std::span<const KeptAnswer> answers,
   return recalls;
 }
 
-RecallSummary SummarizeRecall(std::span<const QueryRecall> query_recalls, double recall_target) {
+RecallSummary SummarizeRecall(std::span<const QueryRecall> query_recalls, double recall_target,
+                              double recall_quantile) {
   std::vector<double> recalls;
   size_t large_k_count = 0;
   size_t tail_count = 0;
+  size_t below_target_count = 0;
   for (const QueryRecall& query : query_recalls) {
     recalls.push_back(query.recall);
+    below_target_count += IsRecallBelow(query.recall, recall_target);
     if (query.k >= kTailRuleMinK) {
       ++large_k_count;
       tail_count += IsRecallBelow(recalls.back(), recall_target - kTailRecallGap);
@@ -94,10 +97,14 @@ RecallSummary SummarizeRecall(std::span<const QueryRecall> query_recalls, double
   const double mean = ComputeMean(recalls);
   const double tail_probability =
       GetBinomialTailProbability(tail_count, large_k_count, kMaxTailShare);
+  const bool meets_quantile =
+      recall_quantile == 0 || GetBinomialTailProbability(below_target_count, recalls.size(),
+                                                         1 - recall_quantile) >= kSignificanceLevel;
   return {.query_count = recalls.size(),
           .mean = mean,
           .p01 = GetQuantile(recalls, 0.01),
-          .meets_promise = mean >= recall_target && tail_probability >= kSignificanceLevel};
+          .meets_promise =
+              mean >= recall_target && tail_probability >= kSignificanceLevel && meets_quantile};
 }
 
 absl::Status WriteTimeline(const std::filesystem::path& path, const LoadRecord& record,

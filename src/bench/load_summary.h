@@ -68,11 +68,13 @@ struct RecallSummary {
   double mean = 0;
   double p01 = 0;
   // The mean reaches the target, and the sample is consistent, at 95% confidence, with at most 1%
-  // of the queries with k >= 1,000 falling more than 0.10 below it. False for an empty sample.
+  // of the queries with k >= 1,000 falling more than 0.10 below it, and with the share
+  // `recall_quantile` reaching it. False for an empty sample.
   bool meets_promise = false;
 };
 
-RecallSummary SummarizeRecall(std::span<const QueryRecall> query_recalls, double recall_target);
+RecallSummary SummarizeRecall(std::span<const QueryRecall> query_recalls, double recall_target,
+                              double recall_quantile = 0);
 
 // Writes a CSV file with one row for each `interval` of scheduled send time.
 absl::Status WriteTimeline(const std::filesystem::path& path, const LoadRecord& record,

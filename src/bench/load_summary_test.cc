@@ -69,6 +69,14 @@ TEST(RecallSummaryTest, JudgesTheMeanAndTheTail) {
   EXPECT_FALSE(SummarizeRecall({}, 0.9).meets_promise);
 }
 
+TEST(RecallSummaryTest, JudgesTheQuantile) {
+  std::vector<QueryRecall> recalls(1000, {.k = 10, .recall = 1});
+  for (size_t query = 0; query < 200; ++query) recalls[query].recall = 0.8;
+  EXPECT_TRUE(SummarizeRecall(recalls, 0.9).meets_promise);
+  EXPECT_TRUE(SummarizeRecall(recalls, 0.9, /*recall_quantile=*/0.8).meets_promise);
+  EXPECT_FALSE(SummarizeRecall(recalls, 0.9, /*recall_quantile=*/0.9).meets_promise);
+}
+
 TEST(TimelineTest, GroupsRequestsByScheduledTime) {
   const LoadRecord record{
       .outcomes = {{.request = {milliseconds(10)}, .latency = milliseconds(300), .node_count = 2},

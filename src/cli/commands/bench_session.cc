@@ -2,13 +2,13 @@
 
 #include <algorithm>
 #include <iostream>
+#include <iterator>
 #include <utility>
 
 #include <absl/strings/str_format.h>
 #include <absl/time/clock.h>
 
 #include "bench/exact_neighbors.h"
-#include "catalog/denylist.h"
 #include "catalog/replication/catalog_store.h"
 #include "client/filter_message.h"
 #include "dataset/ground_truth.h"
@@ -39,19 +39,6 @@ absl::Status CheckWorkload(const v1::VersionSummary& version, MatrixView queries
   return absl::OkStatus();
 }
 
-absl::StatusOr<Denylist> ReadDenylist(const ClusterConnection& cluster, const std::string& index) {
-  ASSIGN_OR_RETURN(const v1::IndexInfo info, cluster.GetIndex(index));
-  if (info.denied_id_count() == 0) return Denylist();
-  RETURN_IF_ERROR(RequireSetting(!cluster.config().store.uri.empty(), "store.uri"));
-  ASSIGN_OR_RETURN(const auto store, ObjectStore::Open(cluster.config().store));
-  ASSIGN_OR_RETURN(const StoredCatalog catalog, ReadStoredCatalog(*store));
-  const auto record = catalog.records.indexes.find(index);
-  if (record == catalog.records.indexes.end()) {
-    return absl::NotFoundError("the catalog in store.uri has no index " + index);
-  }
-  return Denylist::Read(*store, record->second->denylist());
-}
-
 // A report without recall would be judged by its latency alone.
 absl::Status CheckVersionHasAnswered(const RecordedRun& run) {
   const auto other_answer = std::ranges::find_if(run.load.outcomes, [&](const auto& outcome) {
@@ -74,8 +61,12 @@ absl::StatusOr<GroundTruth> SearchVersionExactly(const StoredVersion& version, M
 
 }  // namespace
 
-BenchSession::BenchSession(MatrixView queries, BenchOptions options, NodeStatsCollector collector)
-    : queries_(queries), options_(std::move(options)), collector_(std::move(collector)) {}
+BenchSession::BenchSession(const ClusterConnection& cluster, MatrixView queries,
+                           BenchOptions options, NodeStatsCollector collector)
+    : cluster_(&cluster),
+      queries_(queries),
+      options_(std::move(options)),
+      collector_(std::move(collector)) {}
 
 absl::StatusOr<BenchSession> BenchSession::Create(const ClusterConnection& cluster,
                                                   MatrixView queries, BenchOptions options) {
@@ -87,10 +78,10 @@ absl::StatusOr<BenchSession> BenchSession::Create(const ClusterConnection& clust
   ASSIGN_OR_RETURN(const auto addresses, cluster.ListNodeAddresses(FrontEnd::kGrpc));
   ASSIGN_OR_RETURN(auto collector, NodeStatsCollector::Create(addresses, cluster.security()));
 
-  BenchSession session(queries, std::move(options), std::move(collector));
+  BenchSession session(cluster, queries, std::move(options), std::move(collector));
   session.version_ = version;
   RETURN_IF_ERROR(session.CountThreads());
-  RETURN_IF_ERROR(session.LoadGroundTruth(cluster));
+  RETURN_IF_ERROR(session.LoadGroundTruth());
   ASSIGN_OR_RETURN(session.transport_, cluster.ConnectToNodes(session.options_.query.front_end,
                                                               session.options_.thread_count));
   session.transport_->WaitUntilRoutesLoaded(session.options_.query.index,
@@ -114,23 +105,40 @@ absl::Status BenchSession::CountThreads() {
   return absl::OkStatus();
 }
 
-absl::Status BenchSession::LoadGroundTruth(const ClusterConnection& cluster) {
+absl::Status BenchSession::LoadDenylist() {
+  const std::string& index = options_.query.index;
+  ASSIGN_OR_RETURN(const v1::IndexInfo info, cluster_->GetIndex(index));
+  denylist_ = Denylist();
+  denylist_revision_ = info.denylist_revision();
+  if (info.denied_id_count() == 0) return absl::OkStatus();
+  RETURN_IF_ERROR(RequireSetting(!cluster_->config().store.uri.empty(), "store.uri"));
+  ASSIGN_OR_RETURN(const auto store, ObjectStore::Open(cluster_->config().store));
+  ASSIGN_OR_RETURN(const StoredCatalog catalog, ReadStoredCatalog(*store));
+  const auto record = catalog.records.indexes.find(index);
+  if (record == catalog.records.indexes.end()) {
+    return absl::NotFoundError("the catalog in store.uri has no index " + index);
+  }
+  denylist_revision_ = record->second->denylist_revision();
+  ASSIGN_OR_RETURN(denylist_, Denylist::Read(*store, record->second->denylist()));
+  return absl::OkStatus();
+}
+
+absl::Status BenchSession::LoadGroundTruth() {
   const bool has_file = !options_.ground_truth_file.empty();
   const size_t query_count =
       std::min(queries_.row_count(),
                options_.scored_query_count.value_or(has_file ? SIZE_MAX : kDefaultExactQueryCount));
   if (query_count == 0 || options_.is_control) return absl::OkStatus();
   const size_t max_k = options_.workload.max_k;
-  const absl::StatusOr<Denylist> denylist = ReadDenylist(cluster, options_.query.index);
   RETURN_IF_ERROR(
-      AddContext(denylist.status(),
+      AddContext(LoadDenylist(),
                  "cannot read the denylist, which recall depends on (or pass --recall-queries 0)"));
 
   if (!has_file) {
     ASSIGN_OR_RETURN(const StoredVersion stored,
-                     cluster.OpenVersion({options_.query.index, version_.version()}));
+                     cluster_->OpenVersion({options_.query.index, version_.version()}));
     auto exact = SearchVersionExactly(stored, queries_.SliceRows(0, query_count), max_k,
-                                      CreateFilterMessage(options_.query.filter), *denylist);
+                                      CreateFilterMessage(options_.query.filter), denylist_);
     RETURN_IF_ERROR(AddContext(exact.status(),
                                "cannot compute ground truth from the stored vectors (pass "
                                "--groundtruth, or --recall-queries 0)"));
@@ -148,10 +156,10 @@ absl::Status BenchSession::LoadGroundTruth(const ClusterConnection& cluster) {
                         options_.ground_truth_file, neighbor_count, max_k));
   }
   for (std::vector<ExactNeighbor>& neighbors : ground_truth_) {
-    // A shorter row has every neighbor that matches the filter.
+    // A shorter row may have every neighbor that matches the filter; AppendRecalls checks that.
     const bool is_truncated =
         neighbors.size() >= max_k && neighbors.size() < version_.summary().vector_count();
-    std::erase_if(neighbors, [&](const auto& neighbor) { return denylist->Contains(neighbor.id); });
+    std::erase_if(neighbors, [&](const auto& neighbor) { return denylist_.Contains(neighbor.id); });
     if (is_truncated && neighbors.size() < max_k) {
       return absl::InvalidArgumentError(
           absl::StrFormat("%s has a query with %d neighbors that are not denied, but k is up to "
@@ -160,6 +168,51 @@ absl::Status BenchSession::LoadGroundTruth(const ClusterConnection& cluster) {
     }
   }
   return absl::OkStatus();
+}
+
+absl::Status BenchSession::AppendRecalls(std::span<const KeptAnswer> answers,
+                                         std::vector<QueryRecall>& recalls) const {
+  for (size_t query = 0; query < answers.size() && !options_.ground_truth_file.empty(); ++query) {
+    if (answers[query].ids.size() <= ground_truth_[query].size()) continue;
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "%s has %d neighbors of query %d that are not denied, but its answer has %d ids; omit "
+        "--groundtruth",
+        options_.ground_truth_file, ground_truth_[query].size(), query, answers[query].ids.size()));
+  }
+  std::ranges::copy(ScoreAnswers(answers, ground_truth_), std::back_inserter(recalls));
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<QueryRecall>> BenchSession::ScoreRun(std::vector<KeptAnswer> answers) {
+  std::vector<KeptAnswer> later_answers(answers.size());
+  bool has_later_answer = false;
+  for (size_t query = 0; query < answers.size(); ++query) {
+    if (answers[query].k == 0 || answers[query].denylist_revision == denylist_revision_) continue;
+    std::swap(answers[query], later_answers[query]);
+    has_later_answer = true;
+  }
+  std::vector<QueryRecall> recalls;
+  RETURN_IF_ERROR(AppendRecalls(answers, recalls));
+  if (!has_later_answer) return recalls;
+
+  const Denylist earlier_denylist = std::move(denylist_);
+  RETURN_IF_ERROR(LoadGroundTruth());
+  const bool is_change_undone = earlier_denylist == denylist_;
+  const auto was_denied = [&](const ExactNeighbor& neighbor) {
+    return earlier_denylist.Contains(neighbor.id);
+  };
+  for (size_t query = 0; query < answers.size(); ++query) {
+    KeptAnswer& answer = later_answers[query];
+    if (answer.k == 0 || answer.denylist_revision == denylist_revision_) continue;
+    // The revisions in between are not stored. An answer without the ids that were denied after it
+    // is one for a smaller k, but one that lacks a neighbor that was allowed after it has no truth.
+    answer.k -= std::erase_if(answer.ids, [&](uint64_t id) { return denylist_.Contains(id); });
+    if (is_change_undone || std::ranges::any_of(ground_truth_[query], was_denied)) answer = {};
+  }
+  RETURN_IF_ERROR(AppendRecalls(later_answers, recalls));
+  if (!recalls.empty()) return recalls;
+  return absl::FailedPreconditionError(
+      "the denylist has changed so that no answer can be scored; run bench again");
 }
 
 LoadOptions BenchSession::GetLoadOptions(Duration default_timeout) const {
@@ -233,7 +286,7 @@ absl::StatusOr<BenchReport> BenchSession::Measure(absl::FunctionRef<LoadRecord()
   run.start_time = absl::Now();
   run.load = send_load();
   run.stats_after = collector_.Collect();
-  run.recalls = ScoreAnswers(run.load.answers, ground_truth_);
+  ASSIGN_OR_RETURN(run.recalls, ScoreRun(std::move(run.load.answers)));
   if (!ground_truth_.empty()) RETURN_IF_ERROR(CheckVersionHasAnswered(run));
   if (!options_.run_file.empty()) RETURN_IF_ERROR(WriteRecordedRun(options_.run_file, run));
   return CreateBenchReport(run, options_.report);

@@ -14,6 +14,7 @@
 #include <absl/time/time.h>
 
 #include "bench/load_generator.h"
+#include "catalog/denylist.h"
 #include "cli/cluster_connection.h"
 #include "cli/commands/query_arguments.h"
 #include "cli/output/bench_report.h"
@@ -56,19 +57,29 @@ class BenchSession {
   absl::StatusOr<BenchReport> RunSaturation(size_t concurrency, Duration duration);
 
  private:
-  BenchSession(MatrixView queries, BenchOptions options, NodeStatsCollector collector);
+  BenchSession(const ClusterConnection& cluster, MatrixView queries, BenchOptions options,
+               NodeStatsCollector collector);
 
   absl::Status CountThreads();
-  absl::Status LoadGroundTruth(const ClusterConnection& cluster);
+  absl::Status LoadDenylist();
+  absl::Status LoadGroundTruth();
+  absl::Status AppendRecalls(std::span<const KeptAnswer> answers,
+                             std::vector<QueryRecall>& recalls) const;
+  // Loads the ground truth again if the denylist has changed.
+  absl::StatusOr<std::vector<QueryRecall>> ScoreRun(std::vector<KeptAnswer> answers);
   LoadOptions GetLoadOptions(Duration default_timeout) const;
   absl::Status WaitForStartTime();
   absl::StatusOr<BenchReport> Measure(absl::FunctionRef<LoadRecord()> send_load);
 
+  const ClusterConnection* cluster_;
   MatrixView queries_;
   BenchOptions options_;
   NodeStatsCollector collector_;
   std::unique_ptr<SearchTransport> transport_;
   GroundTruth ground_truth_;
+  // The ids that `ground_truth_` omits.
+  Denylist denylist_;
+  uint64_t denylist_revision_ = 0;
   v1::VersionInfo version_;
   size_t serving_thread_count_ = 0;
 };

@@ -136,7 +136,8 @@ absl::StatusOr<BenchReport> CreateBenchReport(const RecordedRun& run,
                      .first_error = run.load.first_error};
   report.goodput_qps = report.latency.on_time_count / report.duration_seconds;
   if (!run.recalls.empty()) {
-    report.recall = SummarizeRecall(run.recalls, run.version.summary().recall().target());
+    const v1::RecallSummary& promise = run.version.summary().recall();
+    report.recall = SummarizeRecall(run.recalls, promise.target(), promise.quantile());
   }
   if (!options.timeline_file.empty()) {
     RETURN_IF_ERROR(WriteTimeline(options.timeline_file, run.load, options.timeline_interval,
