@@ -53,6 +53,16 @@ def check_published_version(cluster, build, reference):
     cluster.run("verify", "items")
 
 
+def start_killed_workers(cluster, cleanup, reference_build):
+    """Starts workers that are killed at every step of each stage of `reference_build`."""
+    task_counts = [stage["task_count"] for stage in reference_build["stages"]]
+    address = cluster.read_config()["cluster"]["controllers"][0]
+    channel = cleanup.enter_context(open_channel(address))
+    return FaultyWorkers(
+        cluster, cleanup, "kill", random.Random(SEED), task_counts, lambda: channel
+    )
+
+
 def pair_faults():
     controller_faults = random.Random(SEED).sample(CONTROLLER_FAULTS, len(CONTROLLER_FAULTS))
     return list(zip(WORKER_FAULTS, controller_faults, strict=True))
@@ -84,6 +94,24 @@ def test_faults_at_every_point_change_no_list(
         *(("index", ordinal) for ordinal in range(INDEX_WRITE_COUNT)),
     }
     assert controllers.unfenced_commits == []
+
+
+def test_killed_workers_change_no_list_of_a_build_with_default_options(
+    start_cluster, build_options
+):
+    options = {name: build_options[name] for name in ("input", "ids", "metric")}
+    cluster = start_cluster(nodes=1, workers=1, settings=SETTINGS)
+    first_build = cluster.run_json("build", "reference", no_publish=True, **options)
+    expected = read_stored_version(cluster, first_build)
+    cluster.kill("worker0")
+    with contextlib.ExitStack() as cleanup:
+        workers = start_killed_workers(cluster, cleanup, first_build)
+        build = cluster.run_json("build", "items", **options)
+    assert len(workers.injected_points) == len(build["stages"]) * len(PROTOCOL_STEPS)
+    version = read_stored_version(cluster, build)
+    assert sorted(version.primary_ids) == sorted(IDS.tolist())
+    assert version.partition_bytes == expected.partition_bytes
+    cluster.run("verify", "items")
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
@@ -119,11 +147,8 @@ def test_worker_faults_change_no_answer_of_the_served_version(
         return [(result.version, result.ids.tolist()) for result in results]
 
     expected = search_all()
-    task_counts = [stage["task_count"] for stage in reference[0]["stages"]]
     with contextlib.ExitStack() as cleanup:
-        address = cluster.read_config()["cluster"]["controllers"][0]
-        channel = cleanup.enter_context(open_channel(address))
-        FaultyWorkers(cluster, cleanup, "kill", random.Random(SEED), task_counts, lambda: channel)
+        start_killed_workers(cluster, cleanup, reference[0])
         build = cluster.spawn("build", "items", no_publish=True, **build_options)
         while build.poll() is None:
             assert search_all() == expected
