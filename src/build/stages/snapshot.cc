@@ -14,6 +14,7 @@
 #include "build/space/space_change.h"
 #include "build/stages/input_files.h"
 #include "build/stages/parallel_decoding.h"
+#include "build/task/build_error.h"
 #include "build/task/stored_rows.h"
 #include "build/verification/multiset_digest.h"
 #include "dataset/arrow_status.h"
@@ -64,9 +65,7 @@ absl::Status CheckFileUnchanged(const pb::PinnedFile& pinned, ObjectStore& store
       current->modification_time_ns() == pinned.modification_time_ns()) {
     return absl::OkStatus();
   }
-  return absl::FailedPreconditionError(absl::StrCat("input file ", pinned.uri(),
-                                                    current.ok() ? " changed" : " was deleted",
-                                                    " after the build read it"));
+  return MakeChangedInputError(pinned.uri(), /*is_deleted=*/!current.ok());
 }
 
 absl::StatusOr<std::unique_ptr<VectorReader>> OpenReader(

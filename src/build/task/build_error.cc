@@ -4,6 +4,7 @@
 #include <string>
 
 #include <absl/strings/cord.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 
 #include "build/task/task_objects.h"
@@ -16,6 +17,8 @@ namespace {
 
 // A serialized TaskId.
 constexpr std::string_view kDamagedTaskPayload = "flashvec/damaged-task";
+
+constexpr std::string_view kChangedInputText = " after the build read it";
 
 absl::Status SetDamagedTask(absl::Status status, const pb::TaskId& task) {
   status.SetPayload(kDamagedTaskPayload, task.SerializeAsCord());
@@ -44,6 +47,15 @@ BuildErrorClass ClassifyBuildError(const absl::Status& error) {
       break;
   }
   return result;
+}
+
+absl::Status MakeChangedInputError(std::string_view uri, bool is_deleted) {
+  return absl::FailedPreconditionError(absl::StrCat(
+      "input file ", uri, is_deleted ? " was deleted" : " changed", kChangedInputText));
+}
+
+bool IsMissingInputError(const absl::Status& error) {
+  return absl::IsNotFound(error) || absl::StrContains(error.message(), kChangedInputText);
 }
 
 absl::Status AttributeDataLoss(const absl::Status& status, const pb::TaskId& producer) {

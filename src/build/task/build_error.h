@@ -32,6 +32,13 @@ struct BuildErrorClass {
 
 BuildErrorClass ClassifyBuildError(const absl::Status& error);
 
+// The FAILED_PRECONDITION for an input file that differs from its pinned state.
+absl::Status MakeChangedInputError(std::string_view uri, bool is_deleted);
+
+// Whether `error` says that an input file is missing or has changed, as it seems to a worker that
+// lacks the input's mount.
+bool IsMissingInputError(const absl::Status& error);
+
 // Returns `status` unchanged unless it is DATA_LOSS, in which case the result is classified as
 // kRecompute for `producer`.
 absl::Status AttributeDataLoss(const absl::Status& status, const pb::TaskId& producer);

@@ -23,10 +23,14 @@ RetryPolicy::RetryPolicy(std::vector<Worker> workers) : workers_(std::move(worke
   std::ranges::copy_if(workers_, std::back_inserter(healthy_workers_), &Worker::is_healthy);
 }
 
+bool RetryPolicy::HasUntriedWorker(const FailedTask& task) const {
+  return HasCapableWorker(workers_, task.thread_count, task.permanent_failure_sessions);
+}
+
 bool RetryPolicy::AllowsRetry(uint64_t session_id, bool is_healthy, const FailedTask& task) const {
   std::span<const uint64_t> excluded_sessions = task.permanent_failure_sessions;
   if (std::ranges::count(excluded_sessions, session_id) != 0) {
-    if (HasCapableWorker(workers_, task.thread_count, excluded_sessions)) return false;
+    if (HasUntriedWorker(task)) return false;
     excluded_sessions = {};
   }
   return is_healthy || !HasCapableWorker(healthy_workers_, task.thread_count, excluded_sessions);

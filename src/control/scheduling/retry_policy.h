@@ -31,6 +31,9 @@ class RetryPolicy {
   // Prefers a worker without a permanent error for `task`, and then a healthy one.
   bool AllowsRetry(uint64_t session_id, bool is_healthy, const FailedTask& task) const;
 
+  // Whether a worker without a permanent error for `task` can run it.
+  bool HasUntriedWorker(const FailedTask& task) const;
+
  private:
   // Both by descending `thread_count`.
   std::vector<Worker> workers_;

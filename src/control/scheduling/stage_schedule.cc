@@ -19,7 +19,7 @@ namespace flashvec {
 namespace {
 
 constexpr Duration kMaxRetryDelay = std::chrono::seconds(30);
-// One worker's permanent error may be its own, such as a missing mount, so it must be repeated.
+// One worker's permanent error may be its own, so it must be repeated.
 constexpr uint32_t kMaxPermanentFailures = 2;
 // Preemption alone is unlikely to hit one task this often; a task that crashes its worker does.
 constexpr uint32_t kMaxLosses = 25;
@@ -99,16 +99,35 @@ std::optional<pb::Assignment> StageSchedule::StartAttempt(const Candidate& worke
   return assignment;
 }
 
-bool StageSchedule::AllowsRetry(const Candidate& worker, size_t task_index) const {
-  return worker.allows_retry(
-      {GetThreadCount(task_index), tasks_[task_index].permanent_failure_sessions});
+FailedTask StageSchedule::DescribeFailures(size_t task_index) const {
+  return {GetThreadCount(task_index), tasks_[task_index].permanent_failure_sessions};
+}
+
+bool StageSchedule::CanRunTask(const Candidate& worker, size_t task_index) const {
+  return GetThreadCount(task_index) <= worker.idle_thread_count &&
+         (tasks_[task_index].failure_count == 0 ||
+          worker.allows_retry(DescribeFailures(task_index)));
+}
+
+bool StageSchedule::HasPendingTask(const Candidate& worker) const {
+  return !IsFinished() && std::ranges::any_of(pending_tasks_, [&](size_t task_index) {
+    return CanRunTask(worker, task_index);
+  });
+}
+
+void StageSchedule::ConfirmMissingInputs(
+    absl::FunctionRef<bool(const FailedTask&)> has_untried_worker) {
+  for (const auto& [task_index, error] : missing_input_errors_) {
+    if (tasks_[task_index].attempt_ids.empty() &&
+        !has_untried_worker(DescribeFailures(task_index))) {
+      failure_.Update(error);
+    }
+  }
 }
 
 std::optional<size_t> StageSchedule::TakePendingTask(const Candidate& worker) {
-  const auto position = std::ranges::find_if(pending_tasks_, [&](size_t task_index) {
-    return GetThreadCount(task_index) <= worker.idle_thread_count &&
-           (tasks_[task_index].failure_count == 0 || AllowsRetry(worker, task_index));
-  });
+  const auto position = std::ranges::find_if(
+      pending_tasks_, [&](size_t task_index) { return CanRunTask(worker, task_index); });
   if (position == pending_tasks_.end()) return std::nullopt;
   const size_t task_index = *position;
   pending_tasks_.erase(position);
@@ -171,6 +190,7 @@ void StageSchedule::RemoveAttempt(uint64_t attempt_id, bool has_won, TimePoint n
 void StageSchedule::FinishTask(size_t task_index, TimePoint now) {
   const std::vector<uint64_t>& attempt_ids = tasks_[task_index].attempt_ids;
   while (!attempt_ids.empty()) RemoveAttempt(attempt_ids.back(), /*has_won=*/false, now);
+  missing_input_errors_.erase(task_index);
   --unfinished_task_count_;
 }
 
@@ -197,7 +217,11 @@ StageSchedule::Outcome StageSchedule::HandleError(size_t task_index, uint64_t se
   ++state.failure_count;
   const bool is_permanent = action == BuildErrorAction::kFail;
   if (is_permanent) state.permanent_failure_sessions.push_back(session_id);
-  if (state.permanent_failure_sessions.size() >= kMaxPermanentFailures) {
+  const bool is_repeated =
+      is_permanent && state.permanent_failure_sessions.size() >= kMaxPermanentFailures;
+  // Several workers may lack the input's mount.
+  if (is_repeated && IsMissingInputError(error)) missing_input_errors_[task_index] = error;
+  if (is_repeated && !IsMissingInputError(error)) {
     failure_.Update(error);
   } else if (state.failure_count >= options_.max_task_failures) {
     failure_.Update(AddContext(

@@ -7,12 +7,14 @@
 #include <deque>
 #include <functional>
 #include <limits>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 #include <absl/status/status.h>
 
 #include "control/scheduling/build_options.h"
@@ -77,6 +79,13 @@ class StageSchedule {
   // Assigns a task without a running attempt, or else a backup of a straggler on another worker.
   std::optional<pb::Assignment> StartAttempt(const Candidate& worker, TimePoint now);
 
+  // Whether StartAttempt would give `worker` a task without a running attempt.
+  bool HasPendingTask(const Candidate& worker) const;
+
+  // Fails the schedule if workers have repeatedly found a task's input missing, and
+  // `has_untried_worker` is false for it.
+  void ConfirmMissingInputs(absl::FunctionRef<bool(const FailedTask&)> has_untried_worker);
+
   // In these two, the attempt must be in `attempts()`.
   void RenewLease(uint64_t attempt_id, double cpu_seconds, TimePoint now);
   Outcome EndAttempt(const pb::AttemptReport& report, TimePoint now);
@@ -104,7 +113,8 @@ class StageSchedule {
   };
 
   uint32_t GetThreadCount(size_t task_index) const;
-  bool AllowsRetry(const Candidate& worker, size_t task_index) const;
+  FailedTask DescribeFailures(size_t task_index) const;
+  bool CanRunTask(const Candidate& worker, size_t task_index) const;
   std::optional<size_t> TakePendingTask(const Candidate& worker);
   std::optional<size_t> TakeStragglerTask(const Candidate& worker);
   void RemoveAttempt(uint64_t attempt_id, bool has_won, TimePoint now);
@@ -125,6 +135,8 @@ class StageSchedule {
   std::set<std::pair<TimePoint, size_t>> delayed_tasks_;
   absl::flat_hash_map<uint64_t, Attempt> attempts_;
 
+  // By the index of an unfinished task; see ConfirmMissingInputs.
+  std::map<size_t, absl::Status> missing_input_errors_;
   std::vector<size_t> straggler_tasks_;
   std::vector<Duration> winning_durations_;
   double winning_seconds_ = 0;

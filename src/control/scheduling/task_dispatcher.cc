@@ -152,6 +152,15 @@ TimePoint TaskDispatcher::UpdateTime() {
 }
 
 void TaskDispatcher::AssignTasks() {
+  std::optional<RetryPolicy> retry_policy;
+  const auto get_retry_policy = [&]() -> const RetryPolicy& {
+    if (!retry_policy) retry_policy = workers_.CreateRetryPolicy(now_);
+    return *retry_policy;
+  };
+  for (StageSchedule* schedule : schedules_) {
+    schedule->ConfirmMissingInputs(
+        [&](const FailedTask& task) { return get_retry_policy().HasUntriedWorker(task); });
+  }
   if (polls_.empty() || GetMinThreadCount() == kNoAssignableTask) return;
   absl::node_hash_map<std::string_view, uint32_t> host_attempt_counts;
   if (polls_.size() > 1) {
@@ -168,7 +177,18 @@ void TaskDispatcher::AssignTasks() {
   }
 
   auto idle_thread_counts = CountIdleThreads();
-  std::optional<RetryPolicy> retry_policy;
+  const auto make_candidate = [&](uint64_t session_id, uint32_t thread_count) {
+    return StageSchedule::Candidate{
+        session_id, thread_count, [&, session_id](const FailedTask& task) {
+          const bool is_healthy = workers_.GetEntry(session_id).consecutive_failure_count == 0;
+          return get_retry_policy().AllowsRetry(session_id, is_healthy, task);
+        }};
+  };
+  const auto needs_worker = [&](const StageSchedule& schedule, uint64_t session_id) {
+    const WorkerRegistry::Entry& entry = workers_.GetEntry(session_id);
+    return now_ >= entry.quarantine_end_time &&
+           schedule.HasPendingTask(make_candidate(session_id, entry.CountUnblockedThreads()));
+  };
   while (true) {
     std::erase_if(idle_workers, [&, min_count = GetMinThreadCount()](const IdleWorker& worker) {
       return idle_thread_counts[worker.session_id] < min_count;
@@ -177,12 +197,19 @@ void TaskDispatcher::AssignTasks() {
     const auto position = std::ranges::min_element(idle_workers, IsPreferred);
     const IdleWorker worker = *position;
     idle_workers.erase(position);
-    const auto allows_retry = [&](const FailedTask& task) {
-      if (!retry_policy) retry_policy = workers_.CreateRetryPolicy(now_);
-      return retry_policy->AllowsRetry(worker.session_id, worker.failure_count == 0, task);
-    };
     uint32_t& idle_thread_count = idle_thread_counts[worker.session_id];
-    if (auto assignment = StartAttempt({worker.session_id, idle_thread_count, allows_retry})) {
+    // A task of several threads would starve if other builds took each thread that becomes idle, so
+    // it reserves the capable worker with the most idle threads.
+    const auto is_reserved = [&](const StageSchedule& schedule) {
+      return needs_worker(schedule, worker.session_id) &&
+             std::ranges::none_of(idle_thread_counts, [&](const auto& other) {
+               return std::tie(other.second, other.first) >
+                          std::tie(idle_thread_count, worker.session_id) &&
+                      needs_worker(schedule, other.first);
+             });
+    };
+    if (auto assignment =
+            StartAttempt(make_candidate(worker.session_id, idle_thread_count), is_reserved)) {
       idle_thread_count -= 1 + assignment->task().extra_thread_count();
       ++*worker.host_attempt_count;
       EndPoll(worker.poll_id, std::move(assignment));
@@ -211,7 +238,9 @@ absl::flat_hash_map<uint64_t, uint32_t> TaskDispatcher::CountIdleThreads() const
   return counts;
 }
 
-std::optional<pb::Assignment> TaskDispatcher::StartAttempt(const StageSchedule::Candidate& worker) {
+std::optional<pb::Assignment> TaskDispatcher::StartAttempt(
+    const StageSchedule::Candidate& worker,
+    absl::FunctionRef<bool(const StageSchedule&)> is_reserved) {
   std::ranges::stable_sort(
       schedules_, {}, [](const StageSchedule* schedule) { return schedule->attempts().size(); });
   for (auto position = schedules_.begin(); position != schedules_.end(); ++position) {
@@ -220,6 +249,7 @@ std::optional<pb::Assignment> TaskDispatcher::StartAttempt(const StageSchedule::
       std::rotate(position, position + 1, schedules_.end());
       return assignment;
     }
+    if (is_reserved(**position)) break;
   }
   return std::nullopt;
 }

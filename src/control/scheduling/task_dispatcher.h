@@ -68,7 +68,10 @@ class TaskDispatcher {
   uint32_t GetMinThreadCount() const;
   // By session: the threads that poll, less those whose memory a running attempt uses.
   absl::flat_hash_map<uint64_t, uint32_t> CountIdleThreads() const;
-  std::optional<pb::Assignment> StartAttempt(const StageSchedule::Candidate& worker);
+  // Tries the schedules by ascending attempt count, up to one for which `is_reserved` is true.
+  std::optional<pb::Assignment> StartAttempt(
+      const StageSchedule::Candidate& worker,
+      absl::FunctionRef<bool(const StageSchedule&)> is_reserved);
   void EndPoll(uint64_t poll_id, std::optional<pb::Assignment> assignment);
   StageSchedule* FindSchedule(uint64_t attempt_id) const;
   absl::flat_hash_map<uint64_t, uint32_t> CountAttemptsBySession() const;

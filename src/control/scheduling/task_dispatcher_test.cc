@@ -4,6 +4,7 @@
 #include <future>
 #include <set>
 
+#include "build/task/build_error.h"
 #include "control/testing/fake_tasks.h"
 #include "util/testing/status_assertions.h"
 #include "util/testing/wait_until.h"
@@ -221,6 +222,59 @@ TEST_F(TaskDispatcherTest, WorkerConfirmsItsOwnPermanentErrorOnlyIfNoOtherWorker
   refusal.mutable_worker()->set_error("the store is not mounted");
   dispatcher_.HandleHeartbeat(refusal);
   EXPECT_TRUE(AcquireTask(faulty_worker).has_task());
+}
+
+TEST_F(TaskDispatcherTest, MissingInputFailsAStageOnlyIfEveryWorkerLacksIt) {
+  const absl::Status missing = absl::NotFoundError("/mnt/a: no such file or directory");
+  const absl::Status deleted = MakeChangedInputError("/mnt/a", /*is_deleted=*/true);
+  const pb::WorkerIdentity last_worker = CreateWorker(100, "last");
+  pb::HeartbeatRequest heartbeat;
+  *heartbeat.mutable_worker() = last_worker;
+  dispatcher_.HandleHeartbeat(heartbeat);
+  for (const absl::Status& last_status : {missing, absl::OkStatus()}) {
+    BackgroundStage stage(dispatcher_, "stage", 1);
+    for (uint64_t session_id = 1; session_id < kOptions.max_task_failures; ++session_id) {
+      const pb::Assignment assignment = AcquireTask(CreateWorker(session_id, "unmounted"));
+      ASSERT_TRUE(assignment.has_task());
+      dispatcher_.HandleReport(CreateFakeReport(assignment, session_id < 4 ? deleted : missing));
+    }
+    dispatcher_.HandleReport(CreateFakeReport(AcquireTask(last_worker), last_status));
+    EXPECT_EQ(stage.WaitForResultCount().status().code(), last_status.code());
+  }
+}
+
+TEST_F(TaskDispatcherTest, MissingInputFailsAStageWhenTheLastOtherWorkerStopsAcceptingTasks) {
+  pb::HeartbeatRequest heartbeat;
+  *heartbeat.mutable_worker() = CreateWorker(100, "last");
+  dispatcher_.HandleHeartbeat(heartbeat);
+  BackgroundStage stage(dispatcher_, "stage", 1);
+  for (const uint64_t session_id : {1, 2}) {
+    dispatcher_.HandleReport(CreateFakeReport(AcquireTask(CreateWorker(session_id, "worker")),
+                                              absl::NotFoundError("no such file")));
+  }
+  heartbeat.mutable_worker()->set_error("the store is not mounted");
+  dispatcher_.HandleHeartbeat(heartbeat);
+  EXPECT_THAT(stage.WaitForResultCount(), IsError(absl::StatusCode::kNotFound, "no such file"));
+}
+
+TEST_F(TaskDispatcherTest, SmallTasksOfAnotherBuildDoNotStarveALargeTask) {
+  pb::WorkerIdentity worker = CreateWorker(1, "worker");
+  worker.set_thread_count(2);
+  const BackgroundStage small_stage(dispatcher_, "small", 1000);
+  const pb::Assignment first_attempt = AcquireTask(worker);
+  const pb::Assignment second_attempt = AcquireTask(worker);
+  std::vector<pb::Task> tasks = CreateFakeTasks(2);
+  for (pb::Task& task : tasks) task.set_extra_thread_count(1);
+  const BackgroundStage large_stage(dispatcher_, "large", tasks);
+
+  dispatcher_.HandleReport(CreateFakeReport(first_attempt));
+  auto first_poll = StartPoll(worker);
+  dispatcher_.HandleReport(CreateFakeReport(second_attempt));
+  auto second_poll = StartPoll(worker);
+  const pb::Assignment large_attempt = first_poll.get().assignment();
+  ASSERT_THAT(large_attempt.attempt_prefix(), testing::StartsWith("large"));
+  dispatcher_.HandleReport(CreateFakeReport(large_attempt));
+  EXPECT_THAT(second_poll.get().assignment().attempt_prefix(), testing::StartsWith("small"));
 }
 
 }  // namespace

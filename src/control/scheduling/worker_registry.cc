@@ -25,6 +25,11 @@ v1::WorkerState GetState(const WorkerRegistry::Entry& entry, uint32_t attempt_co
 
 }  // namespace
 
+uint32_t WorkerRegistry::Entry::CountUnblockedThreads() const {
+  const uint32_t total_count = std::max(thread_count, 1U);
+  return total_count - std::min(total_count, blocked_thread_count);
+}
+
 void WorkerRegistry::RecordContact(const pb::WorkerIdentity& worker, TimePoint now) {
   const auto [position, is_new] = entries_.try_emplace(worker.session_id());
   Entry& entry = position->second;
@@ -82,10 +87,8 @@ RetryPolicy WorkerRegistry::CreateRetryPolicy(TimePoint now) const {
   std::vector<RetryPolicy::Worker> workers;
   for (const auto& [session_id, entry] : entries_) {
     if (now >= entry.down_time || now < entry.quarantine_end_time || entry.refuses_tasks) continue;
-    const uint32_t thread_count = std::max(entry.thread_count, 1U);
-    workers.push_back({session_id,
-                       thread_count - std::min(thread_count, entry.blocked_thread_count),
-                       entry.consecutive_failure_count == 0});
+    workers.push_back(
+        {session_id, entry.CountUnblockedThreads(), entry.consecutive_failure_count == 0});
   }
   return RetryPolicy(std::move(workers));
 }

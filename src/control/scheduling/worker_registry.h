@@ -30,6 +30,8 @@ class WorkerRegistry {
     std::vector<uint64_t> revoked_attempt_ids;
     // The attempts among them that an earlier heartbeat's response has failed to stop.
     uint32_t blocked_thread_count = 0;
+
+    uint32_t CountUnblockedThreads() const;
   };
 
   explicit WorkerRegistry(const BuildControlOptions& options) : options_(options) {}
