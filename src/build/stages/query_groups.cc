@@ -5,42 +5,70 @@
 #include <bit>
 #include <limits>
 #include <numeric>
+#include <utility>
 
 #include "index/kernels/dense_kernels.h"
+#include "index/kernels/exact_search.h"
+#include "index/kernels/kmeans.h"
 #include "index/kernels/selection.h"
 #include "index/query/query_anchors.h"
 
 namespace flashvec {
 namespace {
 
-// A group's squared radius is at most this share of the mean squared distance of its center from
-// all queries. Above kMaxUserShare it is half of that, so that ordinary topics still train the
-// lists.
-constexpr double kMaxSquaredRadiusShare = 0.5;
-constexpr size_t kMeanDistanceRowCount = 1024;
-// A group ends where kGapBinCount more bins, a factor of 1.19 in distance, multiply the number of
-// queries by at most kMaxGapGrowth. For independent queries of intrinsic dimension d, that factor
-// is 1.19^d.
-constexpr int kGapBinCount = 8;
+// Above `max_user_share`, the limit of the squared radius is halved, so that ordinary topics still
+// train the lists.
+constexpr GapRule kNearDuplicateRule = {.max_squared_radius_share = 0.5,
+                                        .gap_bin_count = 8,
+                                        .max_user_share = 0.01,
+                                        .min_query_count = 2};
+// The gap multiplies the number of queries by at most this. For independent queries of intrinsic
+// dimension d, the factor of 8 bins is 1.19^d.
 constexpr double kMaxGapGrowth = 1.5;
-constexpr double kMaxUserShare = 0.01;
+constexpr size_t kMeanDistanceRowCount = 1024;
+
+// Mean shift moves a center to the mean of its nearest queries, among those nearest to its start.
+constexpr size_t kLocalMeanQueryCount = 8;
+constexpr size_t kMeanShiftCandidateCount = 128;
+constexpr int kMeanShiftIterationCount = 3;
+// A query with two others within this share of its mean squared distance is in no wide group.
+constexpr double kMinWideSquaredDistanceShare = 0.2;
+constexpr GapRule kWideGroupRule = {.max_squared_radius_share = 0.8,
+                                    .gap_bin_count = 4,
+                                    .max_user_share = 0.05,
+                                    .min_query_count = kLocalMeanQueryCount + 1};
+// Topics put up to half of an ordinary log in wide groups.
+constexpr double kMinWideGroupShare = 0.6;
 
 // The packed rows stay in the L2 cache while a batch of centers passes over them.
 constexpr size_t kPackedValueCount = size_t{64} * 1024;
 constexpr size_t kCenterBatchSize = 512;
 constexpr size_t kKernelBatchSize = 32;
+constexpr size_t kSearchBatchSize = 4096;
 
 template <typename Value>
 std::span<const Value> GetBatch(std::span<const Value> values, size_t first, size_t max_size) {
   return values.subspan(first, std::min(max_size, values.size() - first));
 }
 
+void ApplyMeanShift(MatrixView candidates, std::span<float> center) {
+  for (int iteration = 0; iteration < kMeanShiftIterationCount; ++iteration) {
+    const GroundTruth nearest =
+        SearchExactly(kL2, candidates, {center.data(), 1, center.size()}, kLocalMeanQueryCount);
+    Matrix members(0, center.size());
+    for (const ExactNeighbor& neighbor : nearest[0]) members.AppendRow(candidates.row(neighbor.id));
+    ComputeMean(members, center);
+  }
+}
+
 // Counts the squared distances from one center, in 16 bins for each power of 2.
 class DistanceHistogram {
  public:
-  explicit DistanceHistogram(double max_radius)
-      : first_bin_(std::max(0, GetBin(static_cast<float>(std::min(max_radius, kRadiusLimit))) +
-                                   kGapBinCount + 1 - kBinCount)) {}
+  DistanceHistogram(const GapRule& rule, double mean_distance)
+      : rule_(rule),
+        first_bin_(std::max(0, GetBin(static_cast<float>(std::min(
+                                   rule.max_squared_radius_share * mean_distance, kRadiusLimit))) +
+                                   rule.gap_bin_count + 1 - kBinCount)) {}
 
   float GetMaxDistance() const { return GetUpperBound(kBinCount - 1); }
 
@@ -52,12 +80,14 @@ class DistanceHistogram {
     std::partial_sum(counts_.begin(), counts_.end(), totals.begin());
     GroupRadii radii;
     uint32_t previous_count = 1;
-    for (int bin = 0; bin + kGapBinCount < kBinCount; previous_count = totals[bin++]) {
+    for (int bin = 0; bin + rule_.gap_bin_count < kBinCount; previous_count = totals[bin++]) {
       const uint32_t count = totals[bin];
-      if (count == previous_count || totals[bin + kGapBinCount] > kMaxGapGrowth * count) continue;
+      if (count == previous_count || count < rule_.min_query_count ||
+          totals[bin + rule_.gap_bin_count] > kMaxGapGrowth * count)
+        continue;
       if (count <= max_user_size) {
         radii.user = radii.region = GetUpperBound(bin);
-      } else if (bin + kGapBinCount + kBinsPerOctave < kBinCount) {
+      } else if (bin + rule_.gap_bin_count + kBinsPerOctave < kBinCount) {
         radii.region = GetUpperBound(bin);
       }
     }
@@ -77,6 +107,7 @@ class DistanceHistogram {
     return std::bit_cast<float>(((first_bin_ + bin + 1) << kBinShift) - 1);
   }
 
+  GapRule rule_;
   int first_bin_;
   std::array<uint32_t, kBinCount> counts_{};
 };
@@ -89,20 +120,19 @@ Matrix QueryGroupFinder::GatherNormalizedRows(std::span<const uint32_t> rows) co
   return result;
 }
 
-void QueryGroupFinder::VisitDistances(std::span<const uint32_t> center_rows,
-                                      std::span<const uint32_t> rows, DistanceVisitor visit) const {
-  if (center_rows.empty()) return;
-  const Matrix centers = GatherNormalizedRows(center_rows);
+void QueryGroupFinder::VisitDistances(MatrixView centers, std::span<const uint32_t> rows,
+                                      DistanceVisitor visit) const {
+  if (centers.row_count() == 0) return;
   const size_t block_size = std::clamp<size_t>(kPackedValueCount / queries_.dimension(), 64, 1024);
   std::vector<float> distances(kKernelBatchSize * block_size);
   PackedVectors block;
   for (size_t first_row = 0; first_row < rows.size(); first_row += block_size) {
     block.Assign(GatherNormalizedRows(GetBatch(rows, first_row, block_size)));
-    for (size_t center = 0; center < center_rows.size(); ++center) {
+    for (size_t center = 0; center < centers.row_count(); ++center) {
       const size_t offset = center % kKernelBatchSize;
       if (offset == 0) {
-        const size_t count = std::min(kKernelBatchSize, center_rows.size() - center);
-        ComputePairs(PairFunction::kSquaredDistance, centers.view().SliceRows(center, count), block,
+        const size_t count = std::min(kKernelBatchSize, centers.row_count() - center);
+        ComputePairs(PairFunction::kSquaredDistance, centers.SliceRows(center, count), block,
                      distances);
       }
       visit(center, first_row, std::span(distances).subspan(offset * block.size(), block.size()));
@@ -110,40 +140,82 @@ void QueryGroupFinder::VisitDistances(std::span<const uint32_t> center_rows,
   }
 }
 
-std::vector<QueryGroup> QueryGroupFinder::FindGroups(
-    std::span<const uint32_t> center_rows, std::span<const uint32_t> distinct_rows) const {
+std::vector<double> QueryGroupFinder::ComputeMeanDistances(
+    MatrixView centers, std::span<const uint32_t> distinct_rows) const {
   std::vector<uint32_t> spaced_rows(std::min(kMeanDistanceRowCount, distinct_rows.size()));
   for (size_t i = 0; i < spaced_rows.size(); ++i) {
     spaced_rows[i] = distinct_rows[i * distinct_rows.size() / spaced_rows.size()];
   }
-  const double max_user_size = kMaxUserShare * static_cast<double>(distinct_rows.size());
-  std::vector<QueryGroup> groups;
+  std::vector<double> means(centers.row_count());
+  VisitDistances(
+      centers, spaced_rows, [&](size_t center, size_t, std::span<const float> distances) {
+        means[center] = std::accumulate(distances.begin(), distances.end(), means[center]);
+      });
+  for (double& mean : means) mean /= static_cast<double>(spaced_rows.size());
+  return means;
+}
+
+std::vector<GroupRadii> QueryGroupFinder::FindRadii(MatrixView centers,
+                                                    std::span<const uint32_t> distinct_rows,
+                                                    const GapRule& rule) const {
+  std::vector<DistanceHistogram> histograms;
+  histograms.reserve(centers.row_count());
+  for (const double mean : ComputeMeanDistances(centers, distinct_rows)) {
+    histograms.emplace_back(rule, mean);
+  }
   Selector selector;
-  for (size_t first = 0; first < center_rows.size(); first += kCenterBatchSize) {
-    const auto batch = GetBatch(center_rows, first, kCenterBatchSize);
-    std::vector<double> sums(batch.size());
-    VisitDistances(
-        batch, spaced_rows, [&](size_t center, size_t, std::span<const float> distances) {
-          sums[center] = std::accumulate(distances.begin(), distances.end(), sums[center]);
-        });
-    std::vector<DistanceHistogram> histograms;
-    histograms.reserve(batch.size());
-    for (const double sum : sums) {
-      histograms.emplace_back(kMaxSquaredRadiusShare * sum /
-                              static_cast<double>(spaced_rows.size()));
-    }
-    VisitDistances(
-        batch, distinct_rows, [&](size_t center, size_t, std::span<const float> distances) {
-          DistanceHistogram& histogram = histograms[center];
-          for (const uint32_t i : selector.SelectAtMost(distances, histogram.GetMaxDistance())) {
-            histogram.AddDistance(distances[i]);
-          }
-        });
-    for (size_t center = 0; center < batch.size(); ++center) {
-      groups.push_back({batch[center], histograms[center].FindRadii(max_user_size)});
+  VisitDistances(
+      centers, distinct_rows, [&](size_t center, size_t, std::span<const float> distances) {
+        DistanceHistogram& histogram = histograms[center];
+        for (const uint32_t i : selector.SelectAtMost(distances, histogram.GetMaxDistance())) {
+          histogram.AddDistance(distances[i]);
+        }
+      });
+  std::vector<GroupRadii> radii(histograms.size());
+  std::ranges::transform(histograms, radii.begin(), [&](const DistanceHistogram& histogram) {
+    return histogram.FindRadii(rule.max_user_share * static_cast<double>(distinct_rows.size()));
+  });
+  return radii;
+}
+
+std::vector<QueryGroup> QueryGroupFinder::FindGroups(
+    std::span<const uint32_t> center_rows, std::span<const uint32_t> distinct_rows) const {
+  std::vector<QueryGroup> groups;
+  while (groups.size() < center_rows.size()) {
+    const Matrix centers =
+        GatherNormalizedRows(GetBatch(center_rows, groups.size(), kCenterBatchSize));
+    for (const GroupRadii& radii : FindRadii(centers, distinct_rows, kNearDuplicateRule)) {
+      groups.push_back({center_rows[groups.size()], radii});
     }
   }
   return groups;
+}
+
+bool QueryGroupFinder::HasMostlyWideGroups(std::span<const uint32_t> distinct_rows) const {
+  const Matrix centers = GatherNormalizedRows(GetBatch(distinct_rows, 0, kCenterBatchSize));
+  ExactSearch search(kL2, centers, kMeanShiftCandidateCount);
+  for (size_t first = 0; first < distinct_rows.size(); first += kSearchBatchSize) {
+    search.AddVectors(GatherNormalizedRows(GetBatch(distinct_rows, first, kSearchBatchSize)),
+                      first);
+  }
+  const GroundTruth neighbors = std::move(search).Finish();
+  Matrix local_means(centers.view());
+  for (size_t i = 0; i < neighbors.size(); ++i) {
+    std::vector<uint32_t> rows;
+    for (const ExactNeighbor& neighbor : neighbors[i]) rows.push_back(distinct_rows[neighbor.id]);
+    ApplyMeanShift(GatherNormalizedRows(rows), local_means.row(i));
+  }
+  const std::vector<GroupRadii> radii = FindRadii(local_means, distinct_rows, kWideGroupRule);
+  const std::vector<double> mean_distances = ComputeMeanDistances(centers, distinct_rows);
+  double member_count = 0;
+  for (size_t i = 0; i < neighbors.size(); ++i) {
+    // The first neighbor is the center itself.
+    if (neighbors[i][2].distance > kMinWideSquaredDistanceShare * mean_distances[i] &&
+        ComputeDistance(kL2, centers.row(i), local_means.row(i)) < radii[i].user) {
+      ++member_count;
+    }
+  }
+  return member_count >= kMinWideGroupShare * static_cast<double>(neighbors.size());
 }
 
 void QueryGroupFinder::VisitMembers(std::span<const QueryGroup> groups, float GroupRadii::* radius,
@@ -158,7 +230,8 @@ void QueryGroupFinder::VisitMembers(std::span<const QueryGroup> groups, float Gr
   }
   Selector selector;
   VisitDistances(
-      center_rows, rows, [&](size_t center, size_t first_row, std::span<const float> distances) {
+      GatherNormalizedRows(center_rows), rows,
+      [&](size_t center, size_t first_row, std::span<const float> distances) {
         const size_t group = group_indices[center];
         for (const uint32_t i : selector.SelectAtMost(distances, groups[group].radii.*radius)) {
           visit(group, first_row + i);

@@ -251,7 +251,7 @@ absl::Status WriteQuerySamples(TaskContext& context, pb::BuildLayout& layout) {
   if (!spec.has_base_manifest()) {
     RETURN_IF_ERROR(context.WriteMessage(
         pb::BLOB_TRAINED_QUERIES, 0,
-        ChooseTrainedQueries(log.rows, splitter.ListRowsOutside(sample.groups, &GroupRadii::region),
+        ChooseTrainedQueries(log.rows, splitter.ListTrainingRows(sample.groups),
                              layout.vector_count())));
   }
   const bool designs_shards =

@@ -211,4 +211,10 @@ std::vector<uint32_t> QuerySplitter::ListRowsOutside(std::span<const QueryGroup>
   return rows;
 }
 
+std::vector<uint32_t> QuerySplitter::ListTrainingRows(std::span<const QueryGroup> groups) const {
+  // A single wide group cannot be distinguished from a topic, so the decision is for the whole log.
+  if (finder_.HasMostlyWideGroups(distinct_rows_)) return {};
+  return ListRowsOutside(groups, &GroupRadii::region);
+}
+
 }  // namespace flashvec

@@ -42,6 +42,10 @@ class QuerySplitter {
   std::vector<uint32_t> ListRowsOutside(std::span<const QueryGroup> groups,
                                         float GroupRadii::* radius) const;
 
+  // The rows that may train the lists if `groups`, which are not empty, calibrate them. In the
+  // order of ListRowsOutside.
+  std::vector<uint32_t> ListTrainingRows(std::span<const QueryGroup> groups) const;
+
   // SampleWeightedRows among `rows`, a result of ListRowsOutside.
   absl::StatusOr<WeightedRows> DrawRows(std::span<const uint32_t> rows, size_t max_count) const;
 

@@ -71,12 +71,19 @@ TEST(QuerySplitTest, FindsUsersWhoseQueriesHaveACosineOfThreeQuarters) {
             log.weights.size() / 10);
 }
 
+TEST(QuerySplitTest, UsersWithoutAGapBetweenTheirQueriesDoNotTrainTheLists) {
+  const WeightedRows log = MakeLog(200, 30, 0.9F);
+  const QuerySplitter splitter(kInnerProduct, log, {});
+  ASSERT_OK_AND_ASSIGN(const CalibrationSample sample, splitter.DrawCalibrationSample(1000));
+  EXPECT_THAT(splitter.ListTrainingRows(sample.groups), testing::IsEmpty());
+}
+
 TEST(QuerySplitTest, KeepsIndependentQueries) {
   const WeightedRows log = MakeLog(2000, 1, 0);
   const QuerySplitter splitter(kL2, log, {});
   ASSERT_OK_AND_ASSIGN(const CalibrationSample sample, splitter.DrawCalibrationSample(600));
   EXPECT_EQ(sample.groups.size(), 600);
-  EXPECT_GE(splitter.ListRowsOutside(sample.groups, &GroupRadii::region).size(), 1390);
+  EXPECT_GE(splitter.ListTrainingRows(sample.groups).size(), 1390);
 }
 
 TEST(QuerySplitTest, EveryPartOfTheSampleHasAFrequentQueryByItsRequests) {
