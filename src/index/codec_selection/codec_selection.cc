@@ -61,6 +61,16 @@ bool SupportsExclusions(Metric metric, const CodecRequirements& requirements,
   return GetExclusionMissFactor(requirements) * miss_rate <= GetMissBudget(requirements);
 }
 
+// A query outside the sample reads lists until routing misses little, and so more copies than in a
+// SampleIndex. For a few neighbors, routing still takes part of the budget. Every request pays for
+// precision, so there is no margin; see journal/bug-region-absent-from-log.md.
+bool SupportsUnsampledQueries(const CodecRequirements& requirements,
+                              const MissRates& code_miss_rates) {
+  const double miss_rate =
+      requirements.min_k < 10 ? code_miss_rates.at_k_1 : code_miss_rates.at_k_10;
+  return 0.8 * miss_rate <= (requirements.min_k < 100 ? 0.7 : 1) * GetMissBudget(requirements);
+}
+
 // Returns a value proportional to the bytes read per query, with each decade of k weighted equally.
 // The entries that a query scans grow like (list capacity / routing miss rate^3)^(1/4).
 // journal/codec-pilot.md compares this model with real indexes.
@@ -85,7 +95,7 @@ double GetPaddedBits(const Codec& codec) {
 
 struct Measurement {
   double bits = 0;
-  MissRates miss_rates;
+  MissRatesByQuerySet miss_rates;
 };
 
 // Measures at a precision where misses are frequent enough to count but far from saturation.
@@ -100,13 +110,13 @@ absl::StatusOr<Measurement> MeasureLoss(const Codec& trained, const SampleIndex&
     options.bits_per_dimension = bits;
     ASSIGN_OR_RETURN(const Codec codec, ResizeCodec(trained, options));
     measurement = {GetPaddedBits(codec), index.MeasureMissRates(codec)};
-    if (measurement.miss_rates.at_k_1 <= kMaxMissRate) break;
+    if (measurement.miss_rates.sampled.at_k_1 <= kMaxMissRate) break;
   }
   return measurement;
 }
 
 // The odds of a miss are proportional to the estimates' error, which each bit divides by 1.8.
-MissRates PredictMissRates(const Measurement& measurement, double bits) {
+MissRatesByQuerySet PredictMissRates(const Measurement& measurement, double bits) {
   const double factor_per_quarter_bit = ComputeFourthRoot(bits > measurement.bits ? 1 / 1.8 : 1.8);
   double factor = 1;
   for (int64_t i = std::lround(4 * std::abs(bits - measurement.bits)); i > 0; --i) {
@@ -115,7 +125,9 @@ MissRates PredictMissRates(const Measurement& measurement, double bits) {
   const auto scale_odds = [factor](double rate) {
     return rate * factor / (rate * factor + 1 - rate);
   };
-  return {scale_odds(measurement.miss_rates.at_k_1), scale_odds(measurement.miss_rates.at_k_10)};
+  const auto& [sampled, unsampled] = measurement.miss_rates;
+  return {{scale_odds(sampled.at_k_1), scale_odds(sampled.at_k_10)},
+          {scale_odds(unsampled.at_k_1), scale_odds(unsampled.at_k_10)}};
 }
 
 absl::StatusOr<Codec> ResizeToRaw(const Codec& trained, CodecOptions options) {
@@ -134,8 +146,9 @@ absl::StatusOr<Codec> FindCheapestCodec(const Codec& trained, const SampleIndex&
        options.bits_per_dimension += 0.25) {
     const absl::StatusOr<Codec> codec = ResizeCodec(trained, options);
     if (!codec.ok()) break;  // The entries no longer fit in the requested list size.
-    const MissRates miss_rates = PredictMissRates(measurement, GetPaddedBits(*codec));
-    const double cost = EstimateCost(*codec, requirements, miss_rates);
+    const auto [sampled, unsampled] = PredictMissRates(measurement, GetPaddedBits(*codec));
+    if (!SupportsUnsampledQueries(requirements, unsampled)) continue;
+    const double cost = EstimateCost(*codec, requirements, sampled);
     if (cost < best_cost) {
       best = codec;
       best_cost = cost;

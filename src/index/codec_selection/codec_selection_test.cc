@@ -33,6 +33,16 @@ TEST_F(CodecSelectionTest, MoreExclusionsGetMoreBitsUpToRaw) {
   EXPECT_EQ(ChooseBits({.max_excluded_count = 10'000}), 32);
 }
 
+TEST_F(CodecSelectionTest, QueriesOutsideAnEasySampleGetEnoughBits) {
+  // At k = 1, a query that equals a row finds it with the coarsest codes.
+  const MatrixView queries = sample_.view().SliceRows(0, 100);
+  Matrix sample(sample_.view());
+  for (int copy = 0; copy < 4; ++copy) sample.AppendRows(queries);
+  const CodecRequirements requirements{.min_k = 1, .max_k = 1};
+  ASSERT_OK_AND_ASSIGN(const Codec codec, ChooseCodec(sample, queries, {}, requirements));
+  EXPECT_GE(codec.GetBitsPerDimension(), ChooseBits(requirements) - 1);
+}
+
 TEST_F(CodecSelectionTest, EveryPrecisionStepAddsBitsUpToRaw) {
   double previous_bits = 0;
   for (uint32_t step = 0; step <= kMaxPrecisionStep; ++step) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "index/encoding/list_format.h"
 #include "index/kernels/exact_search.h"
@@ -19,6 +20,8 @@ constexpr size_t kMaxComponentCount = 4'000'000;
 constexpr size_t kMaxRowCount = 32'000;
 constexpr size_t kMinQueryCount = 100;
 constexpr size_t kMaxQueryCount = 2000;
+constexpr size_t kHeldOutRowCount = 1000;
+constexpr size_t kNegatedQueryCount = 500;
 constexpr size_t kNeighborCount = 20;
 
 constexpr size_t kCellSize = 160;
@@ -38,21 +41,44 @@ std::vector<std::vector<char>> EncodeCell(const Codec& codec, MatrixView vectors
   return lists;
 }
 
+Matrix NegateRows(Matrix rows) {
+  for (size_t row = 0; row < rows.row_count(); ++row) {
+    for (float& value : rows.row(row)) value = -value;
+  }
+  return rows;
+}
+
 }  // namespace
 
 SampleIndex::SampleIndex(MatrixView sample, MatrixView queries, const CodecOptions& options)
     : metric_(options.metric), thread_count_(options.thread_count) {
   const bool has_queries = queries.row_count() >= kMinQueryCount;
-  const size_t held_out_count = has_queries ? 0 : std::min(sample.row_count() / 4, kMaxQueryCount);
+  const size_t held_out_count =
+      std::min(sample.row_count() / 4, has_queries ? kHeldOutRowCount : kMaxQueryCount);
   const size_t max_row_count = std::min(kMaxRowCount, kMaxComponentCount / sample.dimension());
   vectors_ = SampleRows(sample, max_row_count + held_out_count, options.seed);
   const size_t row_count = vectors_.row_count() - held_out_count;
-  query_vectors_ =
-      SampleRows(has_queries ? queries : vectors_.view().SliceRows(row_count, held_out_count),
-                 kMaxQueryCount, options.seed);
+  const Matrix held_out_rows(vectors_.view().SliceRows(row_count, held_out_count));
   vectors_.ResizeRows(row_count);
   BuildCells(options.seed);
-  neighbors_ = SearchExactly(metric_, vectors_, query_vectors_, kNeighborCount);
+  sampled_queries_ = CreateQuerySet(
+      SampleRows(has_queries ? queries : held_out_rows.view(), kMaxQueryCount, options.seed));
+  const MatrixView rows =
+      held_out_rows.view().SliceRows(0, std::min(held_out_count, kHeldOutRowCount));
+  const size_t cluster_count = std::max<size_t>(1, rows.row_count() / kMinQueryCount);
+  const Clustering clustering = RunKMeans(rows, cluster_count, options.seed);
+  for (const auto& members : ListClusterMembers(clustering.assignments, cluster_count)) {
+    if (2 * members.size() < kMinQueryCount) continue;
+    unsampled_query_sets_.push_back(CreateQuerySet(GatherRows(rows, members)));
+  }
+  if (metric_ == kL2) return;
+  unsampled_query_sets_.push_back(CreateQuerySet(
+      NegateRows(SampleRows(sampled_queries_.vectors, kNegatedQueryCount, options.seed))));
+}
+
+SampleIndex::QuerySet SampleIndex::CreateQuerySet(Matrix queries) const {
+  GroundTruth neighbors = SearchExactly(metric_, vectors_, queries, kNeighborCount);
+  return {std::move(queries), std::move(neighbors)};
 }
 
 void SampleIndex::BuildCells(uint64_t seed) {
@@ -72,24 +98,35 @@ void SampleIndex::BuildCells(uint64_t seed) {
   }
 }
 
-MissRates SampleIndex::MeasureMissRates(const Codec& codec) const {
+MissRatesByQuerySet SampleIndex::MeasureMissRates(const Codec& codec) const {
   std::vector<std::vector<List>> cell_lists(cell_rows_.size());
   RunInParallel(cell_lists.size(), thread_count_, [&](size_t cell) {
     cell_lists[cell] = EncodeCell(codec, vectors_, cell, cell_rows_[cell]);
   });
-  return {MeasureMissRate(codec, cell_lists, 1), MeasureMissRate(codec, cell_lists, 10)};
+  const auto measure_rates = [&](const QuerySet& queries) {
+    return MissRates{MeasureMissRate(codec, cell_lists, queries, 1),
+                     MeasureMissRate(codec, cell_lists, queries, 10)};
+  };
+  MissRatesByQuerySet result{.sampled = measure_rates(sampled_queries_)};
+  for (const QuerySet& queries : unsampled_query_sets_) {
+    const MissRates rates = measure_rates(queries);
+    result.unsampled = {std::max(result.unsampled.at_k_1, rates.at_k_1),
+                        std::max(result.unsampled.at_k_10, rates.at_k_10)};
+  }
+  return result;
 }
 
 double SampleIndex::MeasureMissRate(const Codec& codec,
-                                    std::span<const std::vector<List>> cell_lists, size_t k) const {
+                                    std::span<const std::vector<List>> cell_lists,
+                                    const QuerySet& queries, size_t k) const {
   ShardScanner scanner;
   ShardResult result;
   // Observing no miss does not show that fewer bits would cause none.
   double miss_count = 0.5;
-  for (size_t i = 0; i < neighbors_.size(); ++i) {
-    const std::span<const float> query = query_vectors_.row(i);
+  for (size_t i = 0; i < queries.neighbors.size(); ++i) {
+    const std::span<const float> query = queries.vectors.row(i);
     std::set<uint32_t> cells;
-    for (const ExactNeighbor& neighbor : neighbors_[i]) {
+    for (const ExactNeighbor& neighbor : queries.neighbors[i]) {
       cells.insert(row_cells_[neighbor.id].begin(), row_cells_[neighbor.id].end());
     }
     scanner.Reset(codec, query, k);
@@ -97,12 +134,13 @@ double SampleIndex::MeasureMissRate(const Codec& codec,
       for (const List& list : cell_lists[cell]) scanner.Scan(list);
     }
     scanner.Finish(result);
-    const float bound = ComputeDistance(metric_, query, vectors_.row(neighbors_[i][k - 1].id));
+    const float bound =
+        ComputeDistance(metric_, query, vectors_.row(queries.neighbors[i][k - 1].id));
     for (const uint64_t row : result.ids) {
       miss_count += ComputeDistance(metric_, query, vectors_.row(row)) > bound ? 1 : 0;
     }
   }
-  return miss_count / static_cast<double>(k * neighbors_.size() + 1);
+  return miss_count / static_cast<double>(k * queries.neighbors.size() + 1);
 }
 
 }  // namespace flashvec

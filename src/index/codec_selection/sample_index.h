@@ -18,6 +18,13 @@ struct MissRates {
   double at_k_10 = 0;
 };
 
+struct MissRatesByQuerySet {
+  MissRates sampled;
+  // The highest rates of the sets that substitute for traffic outside the sample: each k-means
+  // cluster of held-out rows, and the negated queries unless the metric is l2.
+  MissRates unsampled;
+};
+
 // The sample is much sparser than the input, but the lists hold as many vectors as real ones. Both
 // the quantization error and the gaps between neighbors' distances scale with the lists' radius, so
 // the loss carries over, as long as k is a tiny share of the sample. Results depend neither on the
@@ -32,21 +39,27 @@ class SampleIndex {
   SampleIndex(MatrixView sample, MatrixView queries, const CodecOptions& options);
 
   // `codec` has ids of at least 32 bits.
-  MissRates MeasureMissRates(const Codec& codec) const;
+  MissRatesByQuerySet MeasureMissRates(const Codec& codec) const;
 
  private:
   using List = std::vector<char>;
 
+  struct QuerySet {
+    Matrix vectors;
+    // For each query, its exact neighbors up to some distance beyond the largest k.
+    GroundTruth neighbors;
+  };
+
+  QuerySet CreateQuerySet(Matrix queries) const;
   void BuildCells(uint64_t seed);
   double MeasureMissRate(const Codec& codec, std::span<const std::vector<List>> cell_lists,
-                         size_t k) const;
+                         const QuerySet& queries, size_t k) const;
 
   Metric metric_;
   size_t thread_count_;
   Matrix vectors_;
-  Matrix query_vectors_;
-  // For each query, its exact neighbors up to some distance beyond the largest k.
-  GroundTruth neighbors_;
+  QuerySet sampled_queries_;
+  std::vector<QuerySet> unsampled_query_sets_;
   // Several independent partitions of the vectors, which stand in for spilled copies.
   std::vector<std::vector<uint32_t>> cell_rows_;
   std::vector<std::vector<uint32_t>> row_cells_;
