@@ -15,6 +15,7 @@
 #include "build/calibration/knot_fit.h"
 #include "build/calibration/query_evaluator.h"
 #include "build/calibration/recall_curve.h"
+#include "build/calibration/sample_bounds.h"
 #include "index/kernels/kmeans.h"
 #include "index/query/query_anchors.h"
 #include "index/recall_promise.h"
@@ -81,7 +82,8 @@ absl::Status MeasureFitCurves(const pb::CalibrationState& state, const ProbeMode
     const pb::ProbeKnot& knot = state.model().knots(i);
     if (!IsQueryMeasured(state, query_index, knot.k())) continue;
     ASSIGN_OR_RETURN(*sample.mutable_curves(i),
-                     MeasureFitCurve(state.report().promise(), model, knot, evaluator));
+                     MeasureFitCurve(state.report().promise(), model, knot,
+                                     state.has_extended_curves(), evaluator));
   }
   return absl::OkStatus();
 }
@@ -127,7 +129,8 @@ void FitPilotModel(Samples samples, pb::CalibrationState& state) {
     pb::ProbeKnot& knot = *model.mutable_knots(i);
     FitPilotKnot(promise, model.difficulty(), SelectCurves(samples, queries, i), knot);
     min_group_count = std::max(min_group_count, knot.group_count());
-    knot.set_group_count(min_group_count);
+    knot.set_group_count(min_group_count *
+                         (state.has_extended_curves() ? kCurveExtensionFactor : 1));
   }
   // The penalty saves lists where results come from many groups, and costs some elsewhere.
   SampleMoments gains;
@@ -151,13 +154,14 @@ void FitOutlierScores(Samples samples, pb::ProbeModel& model) {
   model.set_max_outlier_score(min_score + (min_score - GetQuantile(scores, 0.5)) / 4);
 }
 
-absl::Status FitFinalModel(Samples samples, pb::CalibrationState& state) {
+absl::Status FitFinalModel(Samples samples, bool accepts_saturation, pb::CalibrationState& state) {
   pb::ProbeModel& model = *state.mutable_model();
   FitOutlierScores(samples, model);
   const size_t anchor_limit =
       std::max(kMinAnchorLimit, kMaxAnchorValueCount / samples[0]->vector_size());
   *model.mutable_anchors() = TrainQueryAnchors(
       CollectVectors(samples), std::min(anchor_limit, samples.size() / kQueriesPerAnchor));
+  *model.mutable_sample_bounds() = FitSampleBounds(samples, model.anchors());
   std::vector<FitQuery> queries = ClusterQueries(samples, state);
   std::vector<std::vector<float>> affinities(samples.size());
   for (size_t i = 0; i < samples.size(); ++i) {
@@ -166,24 +170,26 @@ absl::Status FitFinalModel(Samples samples, pb::CalibrationState& state) {
   }
   for (int i = 0; i < model.knots_size(); ++i) {
     RETURN_IF_ERROR(FitFinalKnot(state.report().promise(), SelectCurves(samples, queries, i),
-                                 *model.mutable_knots(i)));
+                                 *model.mutable_knots(i), accepts_saturation));
   }
   return absl::OkStatus();
 }
 
-absl::Status FitExclusions(Samples samples, pb::CalibrationState& state) {
+absl::Status FitExclusions(Samples samples, bool accepts_saturation, pb::CalibrationState& state) {
   const std::vector<FitQuery> queries = ClusterQueries(samples, state);
   const std::vector<ExclusionCase> cases = GetExclusionCases(state);
   for (int i = 0; i < std::ssize(cases); ++i) {
-    RETURN_IF_ERROR(FitExclusionPoint(state.report().promise(), cases[i].excluded_count,
-                                      SelectCurves(samples, queries, i),
-                                      *state.mutable_model()->mutable_knots(cases[i].knot_index)));
+    RETURN_IF_ERROR(FitExclusionPoint(
+        state.report().promise(), cases[i].excluded_count, SelectCurves(samples, queries, i),
+        *state.mutable_model()->mutable_knots(cases[i].knot_index), accepts_saturation));
   }
+  state.mutable_model()->set_calibrated_page_count(kMaxPageCount);
   return absl::OkStatus();
 }
 
 // Updates the model or the report of `state`, and returns the next round.
-absl::StatusOr<pb::CalibrationRound> ReduceRound(Samples samples, pb::CalibrationState& state) {
+absl::StatusOr<pb::CalibrationRound> ReduceRound(Samples samples, bool accepts_saturation,
+                                                 pb::CalibrationState& state) {
   const pb::CalibrationRound round_after_exclusions =
       samples[0]->has_filters() ? pb::CALIBRATION_ROUND_FILTERS : pb::CALIBRATION_ROUND_GATE;
   switch (state.round()) {
@@ -191,11 +197,11 @@ absl::StatusOr<pb::CalibrationRound> ReduceRound(Samples samples, pb::Calibratio
       FitPilotModel(samples, state);
       return pb::CALIBRATION_ROUND_FIT;
     case pb::CALIBRATION_ROUND_FIT:
-      RETURN_IF_ERROR(FitFinalModel(samples, state));
+      RETURN_IF_ERROR(FitFinalModel(samples, accepts_saturation, state));
       return GetExclusionCases(state).empty() ? round_after_exclusions
                                               : pb::CALIBRATION_ROUND_EXCLUSIONS;
     case pb::CALIBRATION_ROUND_EXCLUSIONS:
-      RETURN_IF_ERROR(FitExclusions(samples, state));
+      RETURN_IF_ERROR(FitExclusions(samples, accepts_saturation, state));
       return round_after_exclusions;
     case pb::CALIBRATION_ROUND_FILTERS:
       RETURN_IF_ERROR(FitFilterKnots(samples, state));
@@ -216,8 +222,8 @@ absl::Status MeasureQuery(const pb::CalibrationState& state, const ProbeModel& m
     case pb::CALIBRATION_ROUND_FIT:
       return MeasureFitCurves(state, model, query_index, evaluator, sample);
     case pb::CALIBRATION_ROUND_EXCLUSIONS:
-      return MeasureExclusionCurves(promise.target(), model, GetExclusionCases(state), evaluator,
-                                    sample);
+      return MeasureExclusionCurves(promise.target(), state.has_extended_curves(), model,
+                                    GetExclusionCases(state), evaluator, sample);
     default:
       return MeasureGateOutcomes(state, model, query_index, evaluator, sample);
   }
@@ -285,6 +291,7 @@ absl::StatusOr<pb::CalibrationSamples> MeasureCalibrationQueries(
     sample.set_weight(queries.weights.empty() ? 1 : queries.weights[i]);
     sample.mutable_vector()->Assign(query.vector.begin(), query.vector.end());
     NormalizeQuery(state.metric(), {sample.mutable_vector()->mutable_data(), query.vector.size()});
+    sample.set_has_raw_encoding(searcher.codec().encoding() == kRawEncoding);
     sample.set_has_filters(!searcher.codec().ToProto().attributes().empty());
     if (!queries.filter_cases.empty()) {
       RETURN_IF_ERROR(MeasureFilterCases(state, model, searcher,
@@ -299,7 +306,8 @@ absl::StatusOr<pb::CalibrationSamples> MeasureCalibrationQueries(
 }
 
 absl::StatusOr<pb::CalibrationState> FinishCalibrationRound(
-    const pb::CalibrationState& state, std::span<const pb::CalibrationSamples> blocks) {
+    const pb::CalibrationState& state, std::span<const pb::CalibrationSamples> blocks,
+    bool is_last_attempt) {
   CHECK_NE(state.round(), pb::CALIBRATION_ROUND_DONE);
   pb::CalibrationState next = state;
   std::vector<const pb::QuerySample*> samples;
@@ -311,8 +319,19 @@ absl::StatusOr<pb::CalibrationState> FinishCalibrationRound(
         absl::StrFormat("the measure stage delivered %d samples; expected %d", samples.size(),
                         state.query_count()));
   }
-  ASSIGN_OR_RETURN(const pb::CalibrationRound round, ReduceRound(samples, next));
-  EnterRound(round, next);
+  // With exact distances, enough groups and lists reach any target.
+  const bool can_extend_curves =
+      is_last_attempt && samples[0]->has_raw_encoding() && !state.has_extended_curves();
+  const absl::StatusOr<pb::CalibrationRound> round =
+      ReduceRound(samples, is_last_attempt && !can_extend_curves, next);
+  if (absl::IsOutOfRange(round.status()) && can_extend_curves) {
+    next = StartCalibration(state.report().promise(), state.metric(), state.report().query_source(),
+                            state.total_query_count(), state.vector_count());
+    next.set_has_extended_curves(true);
+    return next;
+  }
+  RETURN_IF_ERROR(round.status());
+  EnterRound(*round, next);
   return next;
 }
 

@@ -66,10 +66,12 @@ absl::StatusOr<pb::CalibrationSamples> MeasureCalibrationQueries(const pb::Calib
                                                                  const CalibrationQueries& queries,
                                                                  const std::stop_token& stop_token);
 
-// Returns the next state. `blocks` are the samples of the whole round, in query order. Errors:
+// Returns the next state. `blocks` are the samples of the whole round, in query order.
+// `is_last_attempt` means that the caller has no remedy for OUT_OF_RANGE. Errors:
 //   OUT_OF_RANGE         no list count reaches the target; codes with more bits may.
 //   FAILED_PRECONDITION  the gate refuses the version; the message gives k and the recall.
 absl::StatusOr<pb::CalibrationState> FinishCalibrationRound(
-    const pb::CalibrationState& state, std::span<const pb::CalibrationSamples> blocks);
+    const pb::CalibrationState& state, std::span<const pb::CalibrationSamples> blocks,
+    bool is_last_attempt = false);
 
 }  // namespace flashvec

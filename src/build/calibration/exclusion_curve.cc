@@ -14,8 +14,6 @@ namespace flashvec {
 namespace {
 
 constexpr uint32_t kExcludedCountStep = 4;
-// Page p allows only 1 / p of the miss rate, which soon needs nearly every list.
-constexpr uint32_t kMaxPageCount = 32;
 // A curve ends at this multiple of its first list count, but not below kMinListLimit.
 constexpr size_t kMaxListRatio = 16;
 constexpr size_t kMinListLimit = 512;
@@ -65,12 +63,14 @@ struct OpenCurve {
   pb::RecallCurve* curve = nullptr;
   std::vector<size_t> list_counts;  // For each point.
 
-  bool IsComplete(double target) const {
+  bool IsComplete(double target, bool is_extended) const {
     if (list_counts.empty()) return false;
     const size_t last = list_counts.size() - 1;
     const double miss_rate = 1 - target;
     if (!IsRecallBelow(curve->recalls(last), 1 - miss_rate / 3)) return true;
-    if (list_counts[last] >= std::max(kMinListLimit, kMaxListRatio * list_counts[0])) return true;
+    const size_t list_limit = std::max(kMinListLimit, kMaxListRatio * list_counts[0]);
+    if (is_extended) return list_counts[last] >= kCurveExtensionFactor * list_limit;
+    if (list_counts[last] >= list_limit) return true;
     // Quantization keeps some neighbors out of reach.
     const auto half =
         std::ranges::upper_bound(list_counts, list_counts[last] / 2) - list_counts.begin();
@@ -114,7 +114,7 @@ std::vector<ExclusionCase> ListExclusionCases(const pb::ProbeModel& model,
   return cases;
 }
 
-absl::Status MeasureExclusionCurves(double target, const ProbeModel& model,
+absl::Status MeasureExclusionCurves(double target, bool is_extended, const ProbeModel& model,
                                     std::span<const ExclusionCase> cases, QueryEvaluator& evaluator,
                                     pb::QuerySample& sample) {
   std::map<std::pair<uint32_t, ExcludedSet>, ExclusionScorer> scorers;
@@ -162,7 +162,8 @@ absl::Status MeasureExclusionCurves(double target, const ProbeModel& model,
         is_extrapolated && ranking.scanned_list_count == previous_list_count;
     previous_list_count = ranking.scanned_list_count;
     std::erase_if(open_curves, [&](const OpenCurve& open) {
-      return open.IsComplete(target) || (has_read_all_lists && !open.list_counts.empty());
+      return open.IsComplete(target, is_extended) ||
+             (has_read_all_lists && !open.list_counts.empty());
     });
   }
   return absl::OkStatus();

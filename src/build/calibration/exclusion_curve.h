@@ -14,6 +14,9 @@
 
 namespace flashvec {
 
+// Page p allows only 1 / p of the miss rate, which soon needs nearly every list.
+inline constexpr uint32_t kMaxPageCount = 32;
+
 // The costliest sets of ids that a request can exclude.
 enum class ExcludedSet {
   // The results lie where distances are dense, which needs precise codes.
@@ -42,8 +45,9 @@ std::vector<ExclusionCase> ListExclusionCases(const pb::ProbeModel& model,
                                               uint32_t max_excluded_count);
 
 // Appends to `sample` one curve for each of `cases`, a result of ListExclusionCases. The
-// `list_counts` of these curves are values of the probe k.
-absl::Status MeasureExclusionCurves(double target, const ProbeModel& model,
+// `list_counts` of these curves are values of the probe k. `is_extended` is
+// CalibrationState.has_extended_curves.
+absl::Status MeasureExclusionCurves(double target, bool is_extended, const ProbeModel& model,
                                     std::span<const ExclusionCase> cases, QueryEvaluator& evaluator,
                                     pb::QuerySample& sample);
 

@@ -7,7 +7,9 @@
 #include <utility>
 #include <vector>
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/strings/str_format.h>
+#include <absl/types/span.h>
 
 #include "build/calibration/calibration_rounds.h"
 #include "build/calibration/exclusion_curve.h"
@@ -75,6 +77,17 @@ void RaiseKnots(const std::set<uint32_t>& indices, pb::CalibrationState& state) 
   state.set_gate_retry_count(state.gate_retry_count() + 1);
 }
 
+// The gate measures exclusions only at the smallest k, and all exclusion points share their
+// queries.
+void RaiseExclusionPoints(double factor, pb::ProbeModel& model) {
+  for (pb::ProbeKnot& knot : *model.mutable_knots()) {
+    for (pb::ExclusionPoint& point : *knot.mutable_exclusions()) {
+      point.set_probe_k(
+          static_cast<uint32_t>(std::min<double>(std::ceil(factor * point.probe_k()), UINT32_MAX)));
+    }
+  }
+}
+
 // Makes every k in the interval that contains `k` use the interval's upper knot, by inserting a
 // copy of it at the start. Returns false if `k` is a knot or the interval already uses it.
 bool DisableInterpolation(uint32_t k, pb::ProbeModel& model) {
@@ -99,12 +112,15 @@ void AddOutcome(const SearchOutcome& outcome, pb::RecallCurve& curve) {
 
 std::vector<SearchOutcome> CollectOutcomes(Samples samples, int curve_index,
                                            uint32_t min_denied_count = 0) {
+  absl::flat_hash_map<absl::Span<const float>, size_t> count_by_vector;
+  for (const pb::QuerySample* sample : samples) ++count_by_vector[sample->vector()];
   std::vector<SearchOutcome> outcomes;
   for (const pb::QuerySample* sample : samples) {
     if (curve_index >= sample->curves_size()) continue;
     const pb::RecallCurve& curve = sample->curves(curve_index);
     if (curve.recalls().empty() || curve.denied_count() < min_denied_count) continue;
-    outcomes.push_back({curve.list_counts(0), curve.recalls(0), sample->weight()});
+    outcomes.push_back({curve.list_counts(0), curve.recalls(0), sample->weight(),
+                        count_by_vector[sample->vector()] > 1});
   }
   return outcomes;
 }
@@ -222,13 +238,16 @@ absl::Status MeasureGateOutcomes(const pb::CalibrationState& state, const ProbeM
   const QueryRange exclusion_queries =
       GetRoundQueries(state.report().promise(), pb::CALIBRATION_ROUND_EXCLUSIONS,
                       state.total_query_count(), state.vector_count());
-  if (excluded_count == 0 || query_index - state.first_query() >= exclusion_queries.size() / 3) {
+  const size_t gate_index = query_index - state.first_query();
+  const size_t measured_count = exclusion_queries.size() / 3;
+  if (excluded_count == 0 || gate_index >= std::max(measured_count, kCalibrationBlockSize)) {
     return absl::OkStatus();
   }
   ASSIGN_OR_RETURN(
       const SearchOutcome outcome,
       evaluator.EvaluateExclusions(ks.front(), evaluator.ListNearestIds(excluded_count), model));
   AddOutcome(outcome, *sample.mutable_curves(std::ssize(ks)));
+  if (gate_index >= measured_count) return absl::OkStatus();
   return MeasureExclusionsBelowRange(state, model, evaluator, sample);
 }
 
@@ -256,11 +275,16 @@ absl::StatusOr<bool> ApplyGate(Samples samples, pb::CalibrationState& state) {
     ReportRoutingBytes(samples, i, *result);
     *report.add_results() = *std::move(result);
   }
+  const bool can_retry = state.gate_retry_count() < kRetryCountFactors.size();
+  bool has_exclusion_shortfall = false;
   if (const auto outcomes = CollectOutcomes(samples, std::ssize(ks)); !outcomes.empty()) {
-    if (const auto result = CheckRecallAtK(promise, ks.front(), outcomes); !result.ok()) {
+    const auto row = CheckRecallAtK(promise, ks.front(), outcomes);
+    const absl::Status status = row.ok() ? CheckMeasuredRecall(promise, *row) : row.status();
+    has_exclusion_shortfall = !status.ok();
+    if (has_exclusion_shortfall && !(row.ok() && can_retry)) {
       return absl::OutOfRangeError(
           absl::StrFormat("with %d excluded ids (see --max-excluded-ids): %s",
-                          promise.max_excluded_ids(), result.status().message()));
+                          promise.max_excluded_ids(), status.message()));
     }
   }
   if (!has_passed) return false;
@@ -269,10 +293,13 @@ absl::StatusOr<bool> ApplyGate(Samples samples, pb::CalibrationState& state) {
   for (const pb::RecallAtK& row : report.results()) {
     absl::Status status = CheckMeasuredRecall(promise, row);
     if (status.ok()) continue;
-    if (state.gate_retry_count() >= kRetryCountFactors.size()) return status;
+    if (!can_retry) return status;
     AddKnotIndices(state.model(), row.k(), raised_knot_indices);
   }
-  if (!raised_knot_indices.empty()) {
+  if (has_exclusion_shortfall) {
+    RaiseExclusionPoints(kRetryCountFactors[state.gate_retry_count()], *state.mutable_model());
+  }
+  if (has_exclusion_shortfall || !raised_knot_indices.empty()) {
     RaiseKnots(raised_knot_indices, state);
     return false;
   }

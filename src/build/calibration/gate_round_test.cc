@@ -22,26 +22,30 @@ class GateRoundTest : public testing::Test {
   }
 
   // Of 1,000 queries, `low_count` have `low_recall` at k = 1,000 and the others `high_recall`.
-  absl::StatusOr<bool> ApplyGateToRecalls(size_t low_count, float low_recall, float high_recall) {
+  absl::StatusOr<bool> ApplyGateToRecalls(size_t low_count, float low_recall, float high_recall,
+                                          int curve_index = 0) {
     constexpr int kMaxCurveCount = 16;
     std::vector<pb::QuerySample> samples(1000);
     std::vector<const pb::QuerySample*> pointers;
     for (pb::QuerySample& sample : samples) {
       sample.set_weight(1);
+      sample.add_vector(static_cast<float>(std::max(pointers.size() + 1, repeat_count_)));
       while (sample.curves_size() < kMaxCurveCount) {
         pb::RecallCurve& curve = *sample.add_curves();
         curve.add_list_counts(64);
         curve.add_routing_bytes(0);
         curve.add_recalls(1);
       }
-      sample.mutable_curves(0)->set_recalls(0,
-                                            pointers.size() < low_count ? low_recall : high_recall);
+      sample.mutable_curves(curve_index)
+          ->set_recalls(0, pointers.size() < low_count ? low_recall : high_recall);
       pointers.push_back(&sample);
     }
     return ApplyGate(pointers, state_);
   }
 
   pb::CalibrationState state_;
+  // The first this many queries have the same vector.
+  size_t repeat_count_ = 0;
 };
 
 TEST_F(GateRoundTest, RaisesTheListCountsUntilTheMeasuredMeanReachesTheTarget) {
@@ -60,6 +64,23 @@ TEST_F(GateRoundTest, FailsAfterBoundedRetriesIfTheTailStaysAboveOnePercent) {
   EXPECT_THAT(ApplyGateToRecalls(11, 0.7F, 0.95F),
               IsError(absl::StatusCode::kOutOfRange, "below 0.8 for 1.10%"));
   EXPECT_TRUE(ApplyGateToRecalls(10, 0.7F, 0.95F).value());
+}
+
+TEST_F(GateRoundTest, RaisesTheProbeKUntilTheMeanWithExclusionsReachesTheTarget) {
+  constexpr int kExclusionCurveIndex = 1;
+  state_.mutable_model()->mutable_knots(0)->add_exclusions()->set_probe_k(4000);
+  EXPECT_FALSE(ApplyGateToRecalls(510, 0.85F, 0.95F, kExclusionCurveIndex).value());
+  EXPECT_GT(state_.model().knots(0).exclusions(0).probe_k(), 4000);
+  EXPECT_EQ(state_.model().knots(0).max_list_count(), 64);
+  EXPECT_TRUE(ApplyGateToRecalls(490, 0.85F, 0.95F, kExclusionCurveIndex).value());
+}
+
+TEST_F(GateRoundTest, RetriesIfOnlyAFrequentQueryIsFarBelowTheTarget) {
+  EXPECT_THAT(ApplyGateToRecalls(400, 0.6F, 0.95F),
+              IsError(absl::StatusCode::kFailedPrecondition, "fails the recall gate"));
+  repeat_count_ = 400;
+  EXPECT_FALSE(ApplyGateToRecalls(400, 0.6F, 0.95F).value());
+  EXPECT_GT(state_.model().knots(0).max_list_count(), 64);
 }
 
 }  // namespace

@@ -53,30 +53,37 @@ absl::StatusOr<ProbePolicy> ChoosePolicyWithMargin(decltype(ChooseProbePolicy)& 
                                                    const pb::RecallPromise& promise, uint32_t k,
                                                    Queries queries,
                                                    std::span<const double> difficulties,
-                                                   double usual_stratum_error_count) {
+                                                   double usual_stratum_error_count,
+                                                   bool accepts_saturation) {
   const auto choose_policy = [&](Margin mean_margin, Margin share_margin,
-                                 double stratum_error_count) {
+                                 double stratum_error_count, bool is_saturation_accepted = false) {
     return search(queries, difficulties,
                   {promise.target(), GetShareRequirements(promise, k), mean_margin, share_margin,
-                   stratum_error_count});
+                   stratum_error_count, is_saturation_accepted});
   };
   const auto usual = choose_policy(kUsualMargin, kUsualMargin, usual_stratum_error_count);
   if (usual && k < kMinSmoothK) return *usual;
   if (const auto reduced = choose_policy(kUsualMargin, kMinMargin, usual_stratum_error_count - 1)) {
     return usual && usual->cost <= kMaxMarginCostRatio * reduced->cost ? *usual : *reduced;
   }
-  if (const auto minimal = choose_policy(kMinMargin, kMinMargin, -1)) return *minimal;
+  if (const auto minimal = choose_policy(kMinMargin, kMinMargin, 0, accepts_saturation)) {
+    return *minimal;
+  }
   if (promise.quantile() > 0 && promise.max_k() > 0) {
     // The curves may end below the rounded target. The gate then checks the k between knots.
     pb::RecallPromise unrounded = promise;
     unrounded.clear_max_k();
     return ChoosePolicyWithMargin(search, unrounded, k, queries, difficulties,
-                                  usual_stratum_error_count);
+                                  usual_stratum_error_count, accepts_saturation);
   }
+  const double max_recall = GetMaxMeanRecall(queries);
   return absl::OutOfRangeError(absl::StrFormat(
       "no list count keeps the recall promise with target %g at k=%d; with the most lists tried, "
-      "%d sample queries have a mean recall of %.3f",
-      promise.target(), k, queries.size(), GetMaxMeanRecall(queries)));
+      "%d sample queries have a mean recall of %.3f%s",
+      promise.target(), k, queries.size(), max_recall,
+      max_recall < promise.target()
+          ? ""
+          : ", but its confidence bound, a quantile or one kind of query is below its limit"));
 }
 
 void SetListCounts(const pb::ProbeRegression& difficulty, const ProbePolicy& policy,
@@ -113,30 +120,33 @@ void FitPilotKnot(const pb::RecallPromise& promise, const pb::ProbeRegression& g
   SetListCounts(fit.regression, *policy, knot);
 }
 
-absl::Status FitFinalKnot(const pb::RecallPromise& promise, Queries queries, pb::ProbeKnot& knot) {
+absl::Status FitFinalKnot(const pb::RecallPromise& promise, Queries queries, pb::ProbeKnot& knot,
+                          bool accepts_saturation) {
   std::optional<double> tail_level;
   if (knot.k() >= kTailRuleMinK && queries.size() >= kMinTailFitQueryCount) {
     tail_level = promise.target() - kTailRecallGap;
   }
   const DifficultyRegression fit =
       FitDifficultyRegression(queries, GetReachableRecall(queries, promise.target()), tail_level);
-  ASSIGN_OR_RETURN(const ProbePolicy policy,
-                   ChoosePolicyWithMargin(ChooseProbePolicy, promise, knot.k(), queries,
-                                          fit.held_out_predictions, kStratumErrorCount));
+  ASSIGN_OR_RETURN(
+      const ProbePolicy policy,
+      ChoosePolicyWithMargin(ChooseProbePolicy, promise, knot.k(), queries,
+                             fit.held_out_predictions, kStratumErrorCount, accepts_saturation));
   knot.set_feature_list_count(GetFinalFeatureListCount(knot));
   SetListCounts(fit.regression, policy, knot);
   return absl::OkStatus();
 }
 
 absl::Status FitExclusionPoint(const pb::RecallPromise& promise, uint32_t excluded_count,
-                               Queries queries, pb::ProbeKnot& knot) {
+                               Queries queries, pb::ProbeKnot& knot, bool accepts_saturation) {
   std::vector<double> difficulties(queries.size());
   std::ranges::transform(queries, difficulties.begin(), [](const FitQuery& query) {
     return PortableLog2(query.curve->first_list_count());
   });
   // The lists of a probe k already follow each query's difficulty.
-  const absl::StatusOr<ProbePolicy> policy = ChoosePolicyWithMargin(
-      ChooseConstantPolicy, promise, knot.k(), queries, difficulties, kExclusionStratumErrorCount);
+  const absl::StatusOr<ProbePolicy> policy =
+      ChoosePolicyWithMargin(ChooseConstantPolicy, promise, knot.k(), queries, difficulties,
+                             kExclusionStratumErrorCount, accepts_saturation);
   RETURN_IF_ERROR(
       AddContext(policy.status(),
                  absl::StrFormat("with %d excluded ids (see --max-excluded-ids)", excluded_count)));

@@ -10,7 +10,8 @@
 
 namespace flashvec {
 
-// In all functions, `knot` has its k, and there are at least two `queries`.
+// In all functions, `knot` has its k, and there are at least two `queries`. For
+// `accepts_saturation`, see RecallRequirements.
 
 // Sets the routing budget of `knot`, and list counts that are near the final ones.
 // `group_difficulty` is a result of FitGroupDifficultyRegression.
@@ -20,12 +21,13 @@ void FitPilotKnot(const pb::RecallPromise& promise, const pb::ProbeRegression& g
 // Replaces the list counts of `knot` by the cheapest that keep `promise` with a statistical margin.
 // Returns OUT_OF_RANGE if none do.
 absl::Status FitFinalKnot(const pb::RecallPromise& promise, std::span<const FitQuery> queries,
-                          pb::ProbeKnot& knot);
+                          pb::ProbeKnot& knot, bool accepts_saturation = false);
 
 // Adds the exclusion point for `excluded_count` to `knot`, or raises it, so that `queries`, whose
 // curves are from MeasureExclusionCurves, keep `promise`. `knot` has no point for a larger count.
 // Returns OUT_OF_RANGE if no probe k suffices.
 absl::Status FitExclusionPoint(const pb::RecallPromise& promise, uint32_t excluded_count,
-                               std::span<const FitQuery> queries, pb::ProbeKnot& knot);
+                               std::span<const FitQuery> queries, pb::ProbeKnot& knot,
+                               bool accepts_saturation = false);
 
 }  // namespace flashvec

@@ -91,7 +91,7 @@ TEST(KnotFitTest, KeepsThePromiseWithASmallMargin) {
   EXPECT_LE(result.tail_share, kMaxTailShare);
   // The mean need is 128 * exp(ln(2)^2 / 2) = 163, and a fixed count needs 285 for the tail rule.
   EXPECT_LE(result.list_count, 1.03 * 163);
-  EXPECT_GE(result.hard_query_recalls.GetMean(), 0.898);
+  EXPECT_GE(result.hard_query_recalls.GetMean(), 0.9);
 }
 
 TEST(KnotFitTest, KeepsThePromiseWithFewQueries) {
@@ -149,6 +149,24 @@ TEST(KnotFitTest, FitsAQuantileToCurvesThatEndBelowTheRoundedTarget) {
   pb::ProbeKnot knot;
   knot.set_k(100);
   EXPECT_OK(FitFinalKnot(promise, std::vector(100, FitQuery{.curve = &query.curve()}), knot));
+}
+
+// The rounding of float32 can swap two results of an exhaustive search of raw lists.
+TEST(KnotFitTest, OneUnreachableResultDoesNotFailAHighTargetWithASmallSample) {
+  pb::RecallPromise promise;
+  promise.set_target(0.99);
+  std::vector<pb::RecallCurve> curves(200);
+  std::vector<FitQuery> queries;
+  for (pb::RecallCurve& curve : curves) {
+    curve.set_first_list_count(10);
+    curve.add_list_counts(1000);
+    curve.add_recalls(queries.empty() ? 29.0F / 30 : 1);
+    queries.push_back({.curve = &curve});
+  }
+  pb::ProbeKnot knot;
+  knot.set_k(30);
+  ASSERT_OK(FitExclusionPoint(promise, 100, queries, knot, /*accepts_saturation=*/true));
+  EXPECT_GE(knot.exclusions(0).probe_k(), 990);
 }
 
 TEST(KnotFitTest, ReportsATargetBeyondTheCodesPrecision) {

@@ -49,7 +49,7 @@ class PolicySearch {
       : difficulties_(difficulties.begin(), difficulties.end()),
         checker_(queries, difficulties, requirements) {
     for (const FitQuery& query : queries) {
-      curves_.emplace_back(*query.curve);
+      curves_.emplace_back(*query.curve, /*is_stepwise=*/query.repeat_id.has_value());
       max_log_count_ = std::max(max_log_count_, PortableLog2(*query.curve->list_counts().rbegin()));
     }
   }
@@ -186,11 +186,12 @@ std::optional<ProbePolicy> ChooseProbePolicy(std::span<const FitQuery> queries,
                                              std::span<const double> difficulties,
                                              const RecallRequirements& requirements) {
   const PolicySearch search(queries, difficulties, requirements);
-  // A small sample cannot tell all kinds of query apart, so none of them starts below the target.
+  // A small sample cannot tell all kinds of query apart, so all of them start above the target.
   const bool is_sample_small = queries.size() < kMaxLinkPointCount * kQueriesPerLinkPoint;
-  const double recall = is_sample_small && requirements.stratum_error_count
-                            ? requirements.mean_recall + requirements.GetStratumGap() / 2
-                            : requirements.GetStratumRecall();
+  double recall = requirements.mean_recall;
+  if (is_sample_small && requirements.stratum_error_count) {
+    recall += std::min(0.005, (1 - recall) / 10);
+  }
   return search.RaiseUntilSufficient(search.FitEqualRecallPolicy(recall));
 }
 

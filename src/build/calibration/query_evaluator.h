@@ -17,6 +17,8 @@ struct SearchOutcome {
   uint32_t list_count = 0;
   float recall = 0;
   float weight = 1;  // The relative request rate of the query.
+  // Other outcomes have the same query, so they are not independent.
+  bool is_repeated = false;
 };
 
 // Answers one query in several ways with the serving code, and scores each answer. Errors are

@@ -88,6 +88,8 @@ class CurveBuilder {
         ComputeProbeFeatures(candidates_.first(std::min(candidates_.size(), feature_list_count_)));
     curve.mutable_features()->Assign(features.begin(), features.end());
     curve.set_best_list_score(candidates_[0].score);
+    const ProbeFeatures best_features = ComputeBestListFeatures(candidates_);
+    curve.mutable_best_list_features()->Assign(best_features.begin(), best_features.end());
     for (const auto& [list_count, recall] : recall_by_list_count_) {
       curve.add_list_counts(list_count);
       curve.add_recalls(recall);
@@ -198,9 +200,10 @@ uint32_t GetFinalFeatureListCount(const pb::ProbeKnot& pilot_knot) {
 
 absl::StatusOr<pb::RecallCurve> MeasureFitCurve(const pb::RecallPromise& promise,
                                                 const ProbeModel& model, const pb::ProbeKnot& knot,
-                                                QueryEvaluator& evaluator) {
+                                                bool is_extended, QueryEvaluator& evaluator) {
   const uint32_t k = knot.k();
-  const size_t limit = std::min(GetListLimit(k), 8 * model.GetCandidateLimit(k));
+  const size_t max_list_ratio = is_extended ? 8 * kCurveExtensionFactor : 8;
+  const size_t limit = std::min(GetListLimit(k), max_list_ratio * model.GetCandidateLimit(k));
   ASSIGN_OR_RETURN(const std::vector<ScoredList> candidates,
                    evaluator.FindCandidates(model, knot.group_count(), limit));
   const size_t pilot_count = model.CountLists(k, candidates);
@@ -216,18 +219,17 @@ absl::StatusOr<pb::RecallCurve> MeasureFitCurve(const pb::RecallPromise& promise
   // The few queries in the tail decide the count of many, and their curves often stay flat and then
   // jump, so they get small steps throughout.
   const double tail_level = k >= kTailRuleMinK ? promise.target() - kTailRecallGap : 0;
-  const size_t max_list_count = 8 * pilot_count;
+  const size_t max_list_count = max_list_ratio * pilot_count;
   RETURN_IF_ERROR(builder.ExtendUpward(step_divisor, [&](size_t list_count, float recall) {
     return recall == 1 || list_count >= max_list_count ||
            (list_count >= pilot_count * 3 / 2 && !IsRecallBelow(recall, tail_level));
   }));
-  // A quantile needs single queries above the target, for its rounding and its margin.
-  const double sufficient_recall =
-      promise.quantile() > 0 ? (2 + promise.target()) / 3 : promise.target();
+  // The margins of a quantile and of the hardest queries need single queries above the target.
+  const double sufficient_recall = (2 + promise.target()) / 3;
   RETURN_IF_ERROR(builder.ExtendUpward(1, [&](size_t list_count, float recall) {
     return recall == 1 || list_count >= max_list_count ||
            (is_smooth && (!IsRecallBelow(recall, sufficient_recall) ||
-                          builder.HasStoppedGrowing(promise.target())));
+                          (!is_extended && builder.HasStoppedGrowing(promise.target()))));
   }));
   RETURN_IF_ERROR(builder.ExtendDownward(step_divisor, [&](size_t /*list_count*/, float recall) {
     return IsRecallBelow(recall, promise.target());

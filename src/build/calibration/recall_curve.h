@@ -18,6 +18,10 @@ inline constexpr uint32_t kMinSmoothK = 100;
 inline constexpr std::array<uint32_t, 10> kPilotGroupCounts = {8,   16,  32,  64,  96,
                                                                144, 216, 324, 512, 1024};
 
+// The factor for the group counts and for the limits of the list counts; see
+// CalibrationState.has_extended_curves.
+inline constexpr uint32_t kCurveExtensionFactor = 8;
+
 // The strength that the pilot compares with none.
 inline constexpr float kRedundancyPenalty = 0.5F;
 
@@ -34,6 +38,6 @@ uint32_t GetFinalFeatureListCount(const pb::ProbeKnot& pilot_knot);
 // enough in both directions for the fit to choose another count.
 absl::StatusOr<pb::RecallCurve> MeasureFitCurve(const pb::RecallPromise& promise,
                                                 const ProbeModel& model, const pb::ProbeKnot& knot,
-                                                QueryEvaluator& evaluator);
+                                                bool is_extended, QueryEvaluator& evaluator);
 
 }  // namespace flashvec

@@ -61,6 +61,31 @@ MeanRecall ComputeWeightedRecall(std::span<const SearchOutcome> outcomes) {
   return {mean, deviations.GetStandardError() / weights.GetMean()};
 }
 
+// The shortfall of one frequent query is no evidence against the model, so repeats are omitted.
+absl::Status CheckSignificantShortfall(const pb::RecallPromise& promise, uint32_t k,
+                                       std::span<const SearchOutcome> outcomes) {
+  std::vector<SearchOutcome> independent_outcomes;
+  std::vector<double> recalls;
+  for (const SearchOutcome& outcome : outcomes) {
+    if (outcome.is_repeated) continue;
+    independent_outcomes.push_back(outcome);
+    recalls.push_back(outcome.recall);
+  }
+  if (recalls.empty()) return absl::OkStatus();
+  const MeanRecall recall = ComputeWeightedRecall(independent_outcomes);
+  const double target = promise.target();
+  if (IsRecallBelow(recall.mean + kRejectionStandardErrorCount * recall.standard_error, target)) {
+    return MakeRefusal(k, absl::StrFormat("%d held-out queries have a mean recall of %.4f, below "
+                                          "the target of %g",
+                                          recalls.size(), recall.mean, target));
+  }
+  if (k >= kTailRuleMinK) {
+    RETURN_IF_ERROR(CheckShareBelow(k, recalls, target - kTailRecallGap, kMaxTailShare));
+  }
+  return promise.quantile() > 0 ? CheckShareBelow(k, recalls, target, 1 - promise.quantile())
+                                : absl::OkStatus();
+}
+
 }  // namespace
 
 absl::Status CheckMeasuredRecall(const pb::RecallPromise& promise, const pb::RecallAtK& row) {
@@ -121,18 +146,7 @@ absl::StatusOr<pb::RecallAtK> CheckRecallAtK(const pb::RecallPromise& promise, u
   }
 
   const double target = promise.target();
-  if (IsRecallBelow(recall.mean + kRejectionStandardErrorCount * recall.standard_error, target)) {
-    return MakeRefusal(k, absl::StrFormat("%d held-out queries have a mean recall of %.4f, below "
-                                          "the target of %g",
-                                          recalls.size(), recall.mean, target));
-  }
-  if (k >= kTailRuleMinK) {
-    RETURN_IF_ERROR(CheckShareBelow(k, recalls, target - kTailRecallGap, kMaxTailShare));
-  }
-  if (promise.quantile() > 0) {
-    RETURN_IF_ERROR(CheckShareBelow(k, recalls, target, 1 - promise.quantile()));
-  }
-
+  RETURN_IF_ERROR(CheckSignificantShortfall(promise, k, outcomes));
   const auto get_share_below = [&](double level) {
     return static_cast<double>(CountRecallsBelow(recalls, level)) /
            static_cast<double>(recalls.size());

@@ -22,12 +22,10 @@ constexpr double kMinFrequentQueryShare = 0.015;
 constexpr double kMaxKnotRatio = 10.0 / 3;
 // The lists that a share needs also raise the mean, so a share counts as more violated.
 constexpr double kShareSlackScale = 10;
-
-// A few hundred queries cannot bound a rate of 1% however good they are, so a sample in which every
-// query exceeds `level` by a third of the remaining recall is also accepted.
-double GetMinRecallSlack(std::span<const double> recalls, double level) {
-  return std::ranges::min(recalls) - (level + (1 - level) / 3);
-}
+// A recall within this share of the allowed miss rate of its maximum is saturated.
+constexpr double kSaturationMissShare = 0.05;
+// A one-sided test at 95% confidence.
+constexpr double kSaturatedStratumErrorCount = 1.645;
 
 // A recall moves in steps of 1 / k, so 0.9 takes all of 9 results but only 9 of 10. Returns the
 // highest recall that the target takes at any k whose counts depend on those of `k`.
@@ -50,15 +48,23 @@ std::vector<ShareRequirement> GetShareRequirements(const pb::RecallPromise& prom
   return shares;
 }
 
-double RecallRequirements::GetStratumGap() const { return std::min(0.01, (1 - mean_recall) / 5); }
+double RequirementChecker::Stratum::EstimateMean(std::span<const double> recalls,
+                                                 double overall_mean) const {
+  double sum = prior_query_count * overall_mean;
+  for (const size_t i : query_indices) sum += recalls[i];
+  return sum / GetQueryCount();
+}
 
 RequirementChecker::RequirementChecker(std::span<const FitQuery> queries,
                                        std::span<const double> difficulties,
                                        const RecallRequirements& requirements)
-    : queries_(queries), requirements_(requirements), strata_(kQueryClusterCount) {
+    : queries_(queries),
+      requirements_(requirements),
+      strata_(kQueryClusterCount, {.prior_query_count = kClusterPriorQueryCount}) {
   for (size_t i = 0; i < queries.size(); ++i) {
     strata_[queries[i].cluster].query_indices.push_back(i);
     total_weight_ += queries[i].weight;
+    max_recalls_.push_back(*queries[i].curve->recalls().rbegin());
   }
   std::vector<size_t> order(queries.size());
   std::iota(order.begin(), order.end(), 0);
@@ -66,10 +72,10 @@ RequirementChecker::RequirementChecker(std::span<const FitQuery> queries,
   if (difficulties[order.front()] < difficulties[order.back()]) {
     const ptrdiff_t count = std::ssize(order);
     for (int i = 0; i < 5; ++i) {
-      strata_.push_back({Stratum::Kind::kFifth,
-                         {order.begin() + count * i / 5, order.begin() + count * (i + 1) / 5}});
+      strata_.push_back(
+          {.query_indices = {order.begin() + count * i / 5, order.begin() + count * (i + 1) / 5}});
     }
-    strata_.push_back({Stratum::Kind::kHardestTwentieth, {order.end() - count / 20, order.end()}});
+    strata_.push_back({.query_indices = {order.end() - count / 20, order.end()}});
   }
   std::erase_if(strata_, [](const Stratum& stratum) {
     return stratum.query_indices.size() < kMinStratumSize;
@@ -94,60 +100,71 @@ void RequirementChecker::FindFrequentQueries() {
 
 std::vector<double> RequirementChecker::ComputeSlacks(std::span<const double> recalls) const {
   const double target = requirements_.mean_recall;
-  const double mean_slack = std::max(GetLowerBound(recalls, requirements_.mean_margin) - target,
-                                     GetMinRecallSlack(recalls, target));
-  std::vector<double> slacks = {mean_slack};
+  const Margin& margin = requirements_.mean_margin;
+  const double measured_bound = GetLowerBound(recalls, margin, /*assumes_unseen_failure=*/false);
+  std::vector<double> slacks = {
+      std::max(GetLowerBound(recalls, margin) - target,
+               GetMinRecallSlack(recalls, target, measured_bound - target))};
   for (const auto& [level, share] : requirements_.shares) {
     std::vector<double> successes(recalls.size());
     for (size_t i = 0; i < recalls.size(); ++i) {
       successes[i] = IsRecallBelow(recalls[i], level) ? 0 : 1;
     }
-    slacks.push_back(kShareSlackScale *
-                     std::max(GetLowerBound(successes, requirements_.share_margin) - share,
-                              GetMinRecallSlack(recalls, level)));
+    slacks.push_back(
+        kShareSlackScale *
+        std::max(GetLowerBound(successes, requirements_.share_margin) - share,
+                 GetMinRecallSlack(recalls, level, GetLowerBound(successes, {}) - share)));
   }
   if (requirements_.stratum_error_count) {
-    AppendStratumSlacks(recalls, *requirements_.stratum_error_count, mean_slack, slacks);
+    AppendStratumSlacks(recalls, *requirements_.stratum_error_count, slacks);
   }
   return slacks;
 }
 
+double RequirementChecker::GetReachableRecall(double level, double max_recall) const {
+  if (!IsRecallBelow(max_recall, level)) return level;
+  return max_recall - kSaturationMissShare * (1 - requirements_.mean_recall);
+}
+
+// A few hundred queries cannot bound a rate of 1% however good they are, so a sample in which every
+// query exceeds `level` by a third of the remaining recall is also accepted.
+double RequirementChecker::GetMinRecallSlack(std::span<const double> recalls, double level,
+                                             double measured_slack) const {
+  const double min_recall = level + (1 - level) / 3;
+  if (!requirements_.accepts_saturation) return std::ranges::min(recalls) - min_recall;
+  double slack = measured_slack;
+  for (size_t i = 0; i < recalls.size(); ++i) {
+    slack = std::min(slack, recalls[i] - GetReachableRecall(min_recall, max_recalls_[i]));
+  }
+  return slack;
+}
+
 void RequirementChecker::AppendStratumSlacks(std::span<const double> recalls, double error_count,
-                                             double mean_slack, std::vector<double>& slacks) const {
+                                             std::vector<double>& slacks) const {
+  const double target = requirements_.mean_recall;
   SampleMoments overall;
   for (const double recall : recalls) overall.AddValue(recall);
+  const double max_mean = std::accumulate(max_recalls_.begin(), max_recalls_.end(), 0.0) /
+                          static_cast<double>(max_recalls_.size());
   for (const Stratum& stratum : strata_) {
-    double deviation_sum = 0;
-    for (const size_t i : stratum.query_indices) deviation_sum += recalls[i] - overall.GetMean();
-    const auto size = static_cast<double>(stratum.query_indices.size());
-    const double count =
-        size + (stratum.kind == Stratum::Kind::kCluster ? kClusterPriorQueryCount : 0);
-    const double deviation = deviation_sum / count;
-    const double margin = error_count * std::sqrt(overall.GetVariance() / count);
-    // The recall of the hardest twentieth can be nearly flat in its list count, which sets the tail
-    // latency, so it gets the whole gap.
+    const double standard_error = std::sqrt(overall.GetVariance() / stratum.GetQueryCount());
     const double min_recall =
-        stratum.kind == Stratum::Kind::kHardestTwentieth
-            ? requirements_.mean_recall - requirements_.GetStratumGap() + std::min(0.0, margin)
-            : requirements_.GetStratumRecall() + margin;
-    slacks.push_back(overall.GetMean() + deviation - min_recall);
-    const double other_count = static_cast<double>(recalls.size()) - size;
-    // `mean_slack` already has a margin, so a negative one allows for the noise of the deviation.
-    slacks.push_back(mean_slack + (deviation - 2 * std::min(0.0, margin)) * 2 * size /
-                                      std::max(2 * size, other_count));
+        requirements_.accepts_saturation
+            ? std::max(GetReachableRecall(target, stratum.EstimateMean(max_recalls_, max_mean)),
+                       target - kSaturatedStratumErrorCount * standard_error)
+            : target + error_count * standard_error;
+    slacks.push_back(stratum.EstimateMean(recalls, overall.GetMean()) - min_recall);
   }
   // The recall of one query has no sampling error.
   for (const auto& [index, share] : frequent_queries_) {
-    const double max_recall = *queries_[index].curve->recalls().rbegin();
-    slacks.push_back(recalls[index] - std::min(requirements_.GetStratumRecall(),
-                                               max_recall - requirements_.GetStratumGap()));
+    slacks.push_back(recalls[index] - GetReachableRecall(target, max_recalls_[index]));
   }
 }
 
 // Of the lower of the unweighted and the weighted mean. The most frequent queries are all in the
 // sample, so their weights add no sampling error.
-double RequirementChecker::GetLowerBound(std::span<const double> values,
-                                         const Margin& margin) const {
+double RequirementChecker::GetLowerBound(std::span<const double> values, const Margin& margin,
+                                         bool assumes_unseen_failure) const {
   SampleMoments moments;
   for (const size_t i : distinct_indices_) moments.AddValue(values[i]);
   double weighted_mean = 0;
@@ -156,7 +173,7 @@ double RequirementChecker::GetLowerBound(std::span<const double> values,
   }
   const double weighted_shortfall = std::max(0.0, moments.GetMean() - weighted_mean);
   // One more query, with no recall, stands for the rare failures that the sample may lack.
-  if (margin.standard_error_count > 0) moments.AddValue(0);
+  if (assumes_unseen_failure && margin.standard_error_count > 0) moments.AddValue(0);
   const double inverse_count =
       1 / static_cast<double>(moments.count()) + 1 / margin.fresh_query_count;
   return moments.GetMean() - weighted_shortfall -

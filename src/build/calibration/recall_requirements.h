@@ -31,16 +31,14 @@ struct RecallRequirements {
   std::vector<ShareRequirement> shares;
   Margin mean_margin;
   Margin share_margin;
-  // If set, every stratum reaches GetStratumRecall by this many standard errors, which may be
-  // negative, and the mean holds if the share of any one stratum triples. The strata are the
-  // clusters, each fifth by difficulty, and the hardest twentieth. A query with a fiftieth of the
-  // requests also reaches it, as far as any list count does.
+  // If set, every stratum reaches `mean_recall` by this many standard errors, so the mean holds for
+  // any mix of them. The strata are the clusters, each fifth by difficulty, and the hardest
+  // twentieth. A query with a fiftieth of the requests also reaches it, if any list count does.
   std::optional<double> stratum_error_count;
-
-  // How far the promise lets the mean of a stratum fall below `mean_recall`.
-  double GetStratumGap() const;
-  // Leaves part of that gap for sampling errors, and for other divisions of the queries.
-  double GetStratumRecall() const { return mean_recall - 0.6 * GetStratumGap(); }
+  // A query or stratum is saturated if more lists would hardly raise its recall. Also accepts a
+  // saturated stratum whose shortfall is within sampling error, and saturated queries below the
+  // level that all of a small sample must otherwise reach.
+  bool accepts_saturation = false;
 };
 
 class RequirementChecker {
@@ -55,10 +53,14 @@ class RequirementChecker {
 
  private:
   struct Stratum {
-    enum class Kind { kCluster, kFifth, kHardestTwentieth };
-
-    Kind kind = Kind::kCluster;
+    // The estimate of its mean includes this many queries with the overall mean.
+    double prior_query_count = 0;
     std::vector<size_t> query_indices;
+
+    double GetQueryCount() const {
+      return prior_query_count + static_cast<double>(query_indices.size());
+    }
+    double EstimateMean(std::span<const double> recalls, double overall_mean) const;
   };
 
   struct FrequentQuery {
@@ -67,13 +69,21 @@ class RequirementChecker {
   };
 
   void FindFrequentQueries();
-  double GetLowerBound(std::span<const double> values, const Margin& margin) const;
-  void AppendStratumSlacks(std::span<const double> recalls, double error_count, double mean_slack,
+  double GetLowerBound(std::span<const double> values, const Margin& margin,
+                       bool assumes_unseen_failure = true) const;
+  double GetReachableRecall(double level, double max_recall) const;
+  // For a requirement with `level`, which holds by `measured_slack` if the sample lacks no
+  // failures.
+  double GetMinRecallSlack(std::span<const double> recalls, double level,
+                           double measured_slack) const;
+  void AppendStratumSlacks(std::span<const double> recalls, double error_count,
                            std::vector<double>& slacks) const;
 
   const std::span<const FitQuery> queries_;
   const RecallRequirements& requirements_;
   std::vector<Stratum> strata_;
+  // For each query, with the most lists.
+  std::vector<double> max_recalls_;
   // Without the repeats of a query.
   std::vector<size_t> distinct_indices_;
   std::vector<FrequentQuery> frequent_queries_;

@@ -5,35 +5,55 @@
 
 #include <gtest/gtest.h>
 
+#include "index/recall_promise.h"
+
 namespace flashvec {
 namespace {
 
-// Of 100 queries at k = 1, all of whose misses are in one fifth, under the least margin.
-double ComputeMinSlack(size_t miss_count) {
-  const std::vector<FitQuery> queries(100);
+// Under the least margin. `recalls` are in ascending order of difficulty, and more lists would
+// raise each to at least `max_recall`.
+bool MeetsRequirements(const std::vector<double>& recalls, double max_recall,
+                       bool accepts_saturation) {
+  std::vector<pb::RecallCurve> curves(recalls.size());
+  std::vector<FitQuery> queries;
+  for (pb::RecallCurve& curve : curves) {
+    curve.add_recalls(static_cast<float>(std::max(recalls[queries.size()], max_recall)));
+    queries.push_back({.curve = &curve});
+  }
   std::vector<double> difficulties(queries.size());
   std::iota(difficulties.begin(), difficulties.end(), 0);
-  std::vector<double> recalls(queries.size(), 1);
+  const RecallRequirements requirements{.mean_recall = 0.9,
+                                        .mean_margin = {1.645},
+                                        .stratum_error_count = 0,
+                                        .accepts_saturation = accepts_saturation};
+  const RequirementChecker checker(queries, difficulties, requirements);
+  return !IsRecallBelow(std::ranges::min(checker.ComputeSlacks(recalls)), 0);
+}
+
+// Of 100 queries at k = 1, all of whose misses are in one fifth.
+std::vector<double> CreateRecallsWithMisses(size_t miss_count) {
+  std::vector<double> recalls(100, 1);
   std::fill_n(recalls.begin(), miss_count, 0);
-  const RecallRequirements requirements{
-      .mean_recall = 0.9, .mean_margin = {1.645}, .stratum_error_count = -1};
-  return std::ranges::min(
-      RequirementChecker(queries, difficulties, requirements).ComputeSlacks(recalls));
+  return recalls;
 }
 
-TEST(RecallRequirementsTest, QuantileAllowsForTheRoundingBetweenKnots) {
-  pb::RecallPromise promise;
-  promise.set_target(0.9);
-  promise.set_quantile(0.9);
-  promise.set_min_k(10);
-  promise.set_max_k(100);
-  EXPECT_DOUBLE_EQ(GetShareRequirements(promise, 10)[0].recall_level, 18.0 / 19);
-  EXPECT_DOUBLE_EQ(GetShareRequirements(promise, 100)[0].recall_level, 36.0 / 39);
+TEST(RecallRequirementsTest, HardestTwentiethMustReachTheTarget) {
+  std::vector<double> recalls(2000, 0.92);
+  std::fill_n(recalls.rbegin(), 100, 0.898);
+  for (const bool accepts_saturation : {false, true}) {
+    EXPECT_FALSE(MeetsRequirements(recalls, /*max_recall=*/1, accepts_saturation));
+    EXPECT_FALSE(MeetsRequirements(recalls, /*max_recall=*/0, accepts_saturation));
+  }
+  std::fill_n(recalls.rbegin(), 100, 0.9);
+  EXPECT_TRUE(MeetsRequirements(recalls, /*max_recall=*/1, /*accepts_saturation=*/false));
 }
 
-TEST(RecallRequirementsTest, LeastMarginAllowsForTheNoiseOfASmallStratum) {
-  EXPECT_GE(ComputeMinSlack(2), 0);
-  EXPECT_LT(ComputeMinSlack(5), 0);
+TEST(RecallRequirementsTest, AllowsForNoiseOnlyIfNeitherListsNorBitsCanBeAdded) {
+  EXPECT_TRUE(MeetsRequirements(CreateRecallsWithMisses(2), /*max_recall=*/0, false));
+  EXPECT_FALSE(MeetsRequirements(CreateRecallsWithMisses(3), /*max_recall=*/0, false));
+  EXPECT_FALSE(MeetsRequirements(CreateRecallsWithMisses(3), /*max_recall=*/1, true));
+  EXPECT_TRUE(MeetsRequirements(CreateRecallsWithMisses(3), /*max_recall=*/0, true));
+  EXPECT_FALSE(MeetsRequirements(CreateRecallsWithMisses(4), /*max_recall=*/0, true));
 }
 
 }  // namespace

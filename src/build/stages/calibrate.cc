@@ -59,13 +59,14 @@ absl::StatusOr<pb::CalibrationSamples> MeasureQueries(const TaskContext& context
   return MeasureCalibrationQueries(state, searcher, queries, context.stop_token());
 }
 
-absl::StatusOr<bool> CanSkipLess(BuildHistory& history) {
+// `pending_failure_count` counts failed calibrations that `history` does not have yet.
+absl::StatusOr<bool> CanSkipLess(BuildHistory& history, size_t pending_failure_count = 0) {
   if (history.CountStages(pb::STAGE_SHARD) == 0) return false;
   ASSIGN_OR_RETURN(const size_t failure_count, history.CountFailedCalibrations());
   ASSIGN_OR_RETURN(const StageOutput* output, history.GetOutput(pb::STAGE_SHARD));
   ASSIGN_OR_RETURN(const pb::Blob cut_blob, output->blobs.FindUnique(pb::BLOB_SHARDS));
   ASSIGN_OR_RETURN(const auto cut, history.reader().ReadMessage<pb::ShardCut>(cut_blob));
-  return cut.shards_size() > 1 && failure_count < kMaxCalibrationAttempts;
+  return cut.shards_size() > 1 && failure_count + pending_failure_count < kMaxCalibrationAttempts;
 }
 
 absl::StatusOr<bool> CanRaisePrecision(BuildHistory& history) {
@@ -158,7 +159,10 @@ absl::StatusOr<StagePlan> PlanCalibrateStage(BuildHistory& history) {
   ASSIGN_OR_RETURN(const BlobSpan state_blob, FindStateBlob(history));
   ASSIGN_OR_RETURN(const pb::Blob snapshot, GetSnapshotBlob(history));
   StageBuilder stage(history, pb::STAGE_CALIBRATE);
+  ASSIGN_OR_RETURN(const bool can_skip_less, CanSkipLess(history, /*pending_failure_count=*/1));
+  ASSIGN_OR_RETURN(const bool can_raise_precision, CanRaisePrecision(history));
   pb::TaskInput& task = stage.AddTask(pb::TASK_CALIBRATE);
+  task.set_is_last_calibration_attempt(!can_skip_less && !can_raise_precision);
   AddBlobs(state_blob, task);
   AddBlobs(measure->blobs.Find(pb::BLOB_RECALL_SAMPLES), task);
   // This may be the last stage of the build.
@@ -170,7 +174,8 @@ absl::Status RunCalibrateTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const pb::CalibrationState state, ReadState(context));
   ASSIGN_OR_RETURN(const auto samples,
                    context.ReadMessages<pb::CalibrationSamples>(pb::BLOB_RECALL_SAMPLES));
-  const absl::StatusOr<pb::CalibrationState> next = FinishCalibrationRound(state, samples);
+  const absl::StatusOr<pb::CalibrationState> next =
+      FinishCalibrationRound(state, samples, context.input().is_last_calibration_attempt());
   if (absl::IsOutOfRange(next.status())) {
     LOG(WARNING) << "calibration failed: " << next.status().message();
     context.summary().set_unreachable_target(next.status().message());

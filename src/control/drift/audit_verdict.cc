@@ -29,7 +29,9 @@ constexpr std::array kKindShares = {0.02, 0.05, 0.2};
 constexpr size_t kMinKindSize = 16;
 // About 200 kinds are tested at once.
 constexpr double kKindStandardErrorCount = 4.5;
-// What calibration allows a kind to lack.
+// Calibration brings a kind with this share to the target. A smaller one may lack kKindTolerance,
+// since a recalibration might not raise it.
+constexpr double kMinCalibratedKindShare = 0.05;
 constexpr double kKindTolerance = 0.01;
 constexpr size_t kNeighborhoodCount = 64;
 // The queries from which the isolation of all others is measured.
@@ -204,7 +206,8 @@ std::optional<RecallViolation> CheckKinds(const Answers& answers, Metric metric,
       const auto kind = std::span(ordering.answers).first(GetKindSize(share, answers.size()));
       const SampleMoments recalls = GetRecallMoments(kind);
       const double variance = std::max(min_variance, recalls.GetVariance());
-      const double score = (target - kKindTolerance - recalls.GetMean()) /
+      const double tolerance = share < kMinCalibratedKindShare ? kKindTolerance : 0;
+      const double score = (target - tolerance - recalls.GetMean()) /
                            std::sqrt(variance / static_cast<double>(kind.size()));
       if (score <= max_score) continue;
       max_score = score;

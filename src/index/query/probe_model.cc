@@ -25,6 +25,8 @@ constexpr size_t kMinScaledGroupCount = 8;
 // Beyond the last exclusion point. The answer consists of the farthest results of the scan, which
 // it misses more often than the average result, so each excluded id counts several times.
 constexpr double kProbeKPerExcludedId = 3;
+// No knot has a smaller `feature_list_count`, so these features hardly depend on k.
+constexpr size_t kBestListCount = 64;
 
 // Evaluates a per-knot quantity at any k, as a power law between the two nearest knots.
 class KnotInterpolator {
@@ -141,6 +143,20 @@ double EvaluateRegression(const pb::ProbeRegression& regression, std::span<const
   return sum;
 }
 
+ProbeFeatures ComputeBestListFeatures(std::span<const ScoredList> candidates) {
+  return ComputeProbeFeatures(candidates.first(std::min(candidates.size(), kBestListCount)));
+}
+
+double ComputeFeatureDistance(const pb::SampleBounds& bounds,
+                              std::span<const float> best_list_features) {
+  double distance = 0;
+  for (const pb::ProbeRegression& component : bounds.whitened_features()) {
+    const double value = EvaluateRegression(component, best_list_features);
+    distance += value * value;
+  }
+  return distance;
+}
+
 double ApplyLink(const pb::ProbeLink& link, double prediction) {
   const auto& inputs = link.predictions();
   const auto& outputs = link.log_counts();
@@ -185,6 +201,11 @@ absl::StatusOr<ProbeModel> ProbeModel::FromProto(const pb::ProbeModel& proto) {
   if (anchors.count() > 0 &&
       !(anchors.bandwidth() > 0 && std::ranges::all_of(anchors.values(), is_in_range))) {
     return absl::InvalidArgumentError("the probe model has malformed anchors");
+  }
+  for (const pb::ProbeRegression& component : proto.sample_bounds().whitened_features()) {
+    if (!IsValidRegression(component, 0)) {
+      return absl::InvalidArgumentError("the probe model has malformed sample_bounds");
+    }
   }
   const auto is_valid_regression = [&](const pb::ProbeRegression& regression) {
     return IsValidRegression(regression, anchors.count());
@@ -247,6 +268,17 @@ double ProbeModel::GetOutlierFactor(size_t k, double best_list_score) const {
     max_factor = std::max(max_factor, (probe_k + 0.5) / static_cast<double>(k));
   }
   return std::min(std::lerp(1.0, kMaxOutlierFactor, std::min(1.0, excess)), max_factor);
+}
+
+bool ProbeModel::IsOutsideSample(float anchor_distance,
+                                 std::span<const ScoredList> candidates) const {
+  if (!proto_.has_sample_bounds()) return false;
+  const pb::SampleBounds& bounds = proto_.sample_bounds();
+  if (anchor_distance > bounds.max_anchor_distance()) return true;
+  return !candidates.empty() &&
+         (candidates[0].score > bounds.max_best_list_score() ||
+          ComputeFeatureDistance(bounds, ComputeBestListFeatures(candidates)) >
+              bounds.max_feature_distance());
 }
 
 size_t ProbeModel::GetProbeK(size_t k, size_t excluded_count) const {

@@ -10,6 +10,7 @@
 #include <absl/status/statusor.h>
 
 #include "flashvec/internal/probe_model.pb.h"
+#include "index/query/probe_features.h"
 #include "index/routing/group_block.h"
 #include "index/routing/router.h"
 
@@ -42,6 +43,11 @@ class ProbeModel {
   // sample queries were. Calibration says nothing about such a query, and it tends to need more
   // lists.
   double GetOutlierFactor(size_t k, double best_list_score) const;
+
+  // Whether calibration has seen hardly any query like this one, so that the counts of this model
+  // may be far too low for it. `anchor_distance` is the result of ComputeAffinities. `candidates`
+  // are those of CountLists, or empty for a query with a filter.
+  bool IsOutsideSample(float anchor_distance, std::span<const ScoredList> candidates) const;
 
   // The k whose groups and lists keep the promise for `k` results after `excluded_count` ids.
   size_t GetProbeK(size_t k, size_t excluded_count) const;
@@ -86,6 +92,9 @@ inline bool UsesFormat2Rules(const pb::ProbeModel& model) { return !model.has_an
 // for each weight of `regression`, and logarithms are to base 2.
 double EvaluateRegression(const pb::ProbeRegression& regression, std::span<const float> features,
                           std::span<const float> affinities = {});
+ProbeFeatures ComputeBestListFeatures(std::span<const ScoredList> candidates);
+double ComputeFeatureDistance(const pb::SampleBounds& bounds,
+                              std::span<const float> best_list_features);
 double ApplyLink(const pb::ProbeLink& link, double prediction);
 size_t RoundListCount(double log_count);
 double ClampDifficulty(double log_difficulty);

@@ -45,11 +45,11 @@ pb::QueryAnchors TrainQueryAnchors(MatrixView queries, size_t anchor_count) {
   return anchors;
 }
 
-void ComputeAffinities(const pb::QueryAnchors& anchors, Metric metric, std::span<const float> query,
-                       std::vector<float>& affinities) {
+float ComputeAffinities(const pb::QueryAnchors& anchors, Metric metric,
+                        std::span<const float> query, std::vector<float>& affinities) {
   // The minimum keeps a manifest whose anchors have another dimension from reading out of bounds.
   affinities.resize(std::min<size_t>(anchors.count(), anchors.values().size() / query.size()));
-  if (affinities.empty()) return;
+  if (affinities.empty()) return 0;
   thread_local std::vector<float> normalized_query;
   normalized_query.assign(query.begin(), query.end());
   NormalizeQuery(metric, normalized_query);
@@ -64,6 +64,7 @@ void ComputeAffinities(const pb::QueryAnchors& anchors, Metric metric, std::span
     sum += value;
   }
   for (float& value : affinities) value /= sum;
+  return static_cast<float>(min_distance);
 }
 
 }  // namespace flashvec

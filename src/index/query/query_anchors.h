@@ -21,8 +21,9 @@ void NormalizeQuery(Metric metric, std::span<float> query);
 pb::QueryAnchors TrainQueryAnchors(MatrixView queries, size_t anchor_count);
 
 // Replaces `affinities` with one value for each anchor. They are not negative and sum to 1. `query`
-// is canonical and has the dimension of the anchors. Results are identical on every CPU.
-void ComputeAffinities(const pb::QueryAnchors& anchors, Metric metric, std::span<const float> query,
-                       std::vector<float>& affinities);
+// is canonical and has the dimension of the anchors. Returns the squared distance to the nearest
+// anchor, or 0 if there is none. Results are identical on every CPU.
+float ComputeAffinities(const pb::QueryAnchors& anchors, Metric metric,
+                        std::span<const float> query, std::vector<float>& affinities);
 
 }  // namespace flashvec

@@ -1,0 +1,115 @@
+#include "build/calibration/sample_bounds.h"
+
+#include <algorithm>
+#include <vector>
+
+#include <Eigen/Cholesky>
+
+#include "index/kernels/dense_kernels.h"
+#include "index/query/probe_features.h"
+#include "index/query/probe_model.h"
+#include "util/sample_statistics.h"
+
+namespace flashvec {
+namespace {
+
+using Eigen::MatrixXd;
+using Eigen::VectorXd;
+using Samples = std::span<const pb::QuerySample* const>;
+
+constexpr size_t kFoldCount = 10;
+// Is added to the variance of each feature, so that a change of 1% never exceeds the bound.
+constexpr double kFeatureVarianceFloor = 2e-4;
+constexpr double kMinFeatureDistanceBound = kProbeFeatureCount;
+
+// Estimates the distance that each query would have if the anchors had been trained without it.
+std::vector<double> ComputeHeldOutAnchorDistances(Samples samples,
+                                                  const pb::QueryAnchors& anchors) {
+  std::vector<double> min_distances;
+  std::vector<size_t> anchor_indices;
+  std::vector<double> member_counts(anchors.count());
+  std::vector<float> distances(anchors.count());
+  for (const pb::QuerySample* sample : samples) {
+    ComputePairsTransposed(PairFunction::kSquaredDistance, sample->vector(),
+                           anchors.values().data(), distances.size(), distances.data());
+    const auto nearest = std::ranges::min_element(distances);
+    min_distances.push_back(*nearest);
+    ++member_counts[anchor_indices.emplace_back(nearest - distances.begin())];
+  }
+  for (size_t i = 0; i < samples.size(); ++i) {
+    const double member_count = std::max(2.0, member_counts[anchor_indices[i]]);
+    const double ratio = member_count / (member_count - 1);
+    min_distances[i] *= ratio * ratio;
+  }
+  return min_distances;
+}
+
+// Omits the samples whose index modulo kFoldCount is `held_out_fold`.
+pb::SampleBounds FitFeatureDistribution(Samples samples, size_t held_out_fold) {
+  std::vector<float> values;
+  for (size_t i = 0; i < samples.size(); ++i) {
+    if (i % kFoldCount == held_out_fold) continue;
+    for (const pb::RecallCurve& curve : samples[i]->curves()) {
+      values.insert(values.end(), curve.best_list_features().begin(),
+                    curve.best_list_features().end());
+    }
+  }
+  const auto column_count = static_cast<Eigen::Index>(values.size() / kProbeFeatureCount);
+  MatrixXd features =
+      Eigen::Map<Eigen::MatrixXf>(values.data(), kProbeFeatureCount, column_count).cast<double>();
+  const VectorXd means = features.rowwise().mean();
+  features.colwise() -= means;
+  const MatrixXd identity = MatrixXd::Identity(kProbeFeatureCount, kProbeFeatureCount);
+  MatrixXd covariance = kFeatureVarianceFloor * identity;
+  covariance.selfadjointView<Eigen::Lower>().rankUpdate(features,
+                                                        1 / static_cast<double>(column_count));
+  const MatrixXd whitening = covariance.llt().matrixL().solve(identity);
+
+  pb::SampleBounds bounds;
+  for (Eigen::Index row = 0; row < means.size(); ++row) {
+    pb::ProbeRegression& component = *bounds.add_whitened_features();
+    component.set_intercept(static_cast<float>(-whitening.row(row).dot(means)));
+    for (const double weight : whitening.row(row)) {
+      component.add_weights(static_cast<float>(weight));
+    }
+  }
+  return bounds;
+}
+
+// The largest distance of each query over its values of k, by cross-validation.
+std::vector<double> ComputeHeldOutFeatureDistances(Samples samples) {
+  std::vector<double> distances(samples.size(), kMinFeatureDistanceBound);
+  for (size_t fold = 0; fold < kFoldCount; ++fold) {
+    const pb::SampleBounds bounds = FitFeatureDistribution(samples, fold);
+    for (size_t i = fold; i < samples.size(); i += kFoldCount) {
+      for (const pb::RecallCurve& curve : samples[i]->curves()) {
+        if (curve.recalls().empty()) continue;
+        distances[i] =
+            std::max(distances[i], ComputeFeatureDistance(bounds, curve.best_list_features()));
+      }
+    }
+  }
+  return distances;
+}
+
+}  // namespace
+
+pb::SampleBounds FitSampleBounds(Samples samples, const pb::QueryAnchors& anchors) {
+  constexpr double kQuantile = 1 - kOutsideSampleShare;
+  std::vector<const pb::QuerySample*> measured_samples;
+  std::vector<double> scores;
+  for (const pb::QuerySample* sample : samples) {
+    if (sample->curves(0).recalls().empty()) continue;
+    measured_samples.push_back(sample);
+    scores.push_back(sample->curves(0).best_list_score());
+  }
+  pb::SampleBounds bounds = FitFeatureDistribution(measured_samples, /*held_out_fold=*/kFoldCount);
+  bounds.set_max_feature_distance(
+      GetQuantile(ComputeHeldOutFeatureDistances(measured_samples), kQuantile));
+  bounds.set_max_anchor_distance(
+      GetQuantile(ComputeHeldOutAnchorDistances(samples, anchors), kQuantile));
+  bounds.set_max_best_list_score(GetQuantile(scores, kQuantile));
+  return bounds;
+}
+
+}  // namespace flashvec
