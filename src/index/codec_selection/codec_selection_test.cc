@@ -38,9 +38,10 @@ TEST_F(CodecSelectionTest, QueriesOutsideAnEasySampleGetEnoughBits) {
   const MatrixView queries = sample_.view().SliceRows(0, 100);
   Matrix sample(sample_.view());
   for (int copy = 0; copy < 4; ++copy) sample.AppendRows(queries);
-  const CodecRequirements requirements{.min_k = 1, .max_k = 1};
-  ASSERT_OK_AND_ASSIGN(const Codec codec, ChooseCodec(sample, queries, {}, requirements));
-  EXPECT_GE(codec.GetBitsPerDimension(), ChooseBits(requirements) - 1);
+  const CodecOptions options{.max_id = UINT32_MAX};
+  ASSERT_OK_AND_ASSIGN(const Codec codec, ChooseCodec(sample, queries, options, {.max_k = 1}));
+  const SampleIndex index(sample_, /*queries=*/{}, options);
+  EXPECT_LT(index.MeasureMissRates(codec).sampled.at_k_1, 0.1);
 }
 
 TEST_F(CodecSelectionTest, EveryPrecisionStepAddsBitsUpToRaw) {
