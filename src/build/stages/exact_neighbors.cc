@@ -22,10 +22,11 @@ namespace {
 
 static_assert(kQueryBlockSize % kCalibrationBlockSize == 0);
 
-// A sampled filter matches at least this share of the rows, and this many of the core sample.
+// A sampled filter matches at least this share of the rows, and about this many.
 constexpr double kMinFilterShare = 1.0 / 1024;
 constexpr size_t kMinFilterRowCount = 32;
-// It is measured up to the k whose results lie among about this many nearest rows.
+// It is measured at the smallest k, and up to the k whose results lie among about this many nearest
+// rows.
 constexpr uint64_t kMaxFilterDepth = 320'000;
 
 GroundTruthSpec GetSpec(const TaskContext& context, size_t query) {
@@ -98,9 +99,10 @@ void AppendBounds(const TaskContext& context, MatrixView queries, const VectorRe
 
 // Spreads the shares of successive filters evenly, and densest where queries are cheap.
 double ChooseFilterShare(const TaskContext& context, uint32_t filter_index) {
-  const double max_depth = std::min(context.layout().vector_count() / 2 + 1, kMaxFilterDepth);
+  // The answer to a filter with up to k matches is exact.
+  const auto row_count = static_cast<double>(context.layout().vector_count() + 1);
   const double min_share =
-      std::clamp(context.spec().promise().min_k() / max_depth, kMinFilterShare, 0.25);
+      std::clamp(context.spec().promise().min_k() / row_count, kMinFilterShare, 0.25);
   const double position = std::fmod((filter_index + 1) * std::numbers::phi, 1);
   return PortableExp2(position * std::sqrt(position) * PortableLog2(min_share));
 }
@@ -123,7 +125,7 @@ absl::Status AddSampledFilters(const TaskContext& context, const VectorRecords& 
     for (const uint32_t kind : sampler.ListKinds()) {
       pb::SampledFilter filter = sampler.SampleFilter(kind, share, CombineHashes(query, kind));
       const std::vector<size_t> rows = keys.FindMatchingRows(filter);
-      if (rows.size() < kMinFilterRowCount) continue;
+      if (rows.size() * layout.vector_count() < kMinFilterRowCount * keys.row_count()) continue;
       filter.set_first_query(query);
       filter.set_max_k(std::clamp<uint64_t>(kMaxFilterDepth * rows.size() / keys.row_count(),
                                             promise.min_k(), promise.max_k()));
