@@ -144,4 +144,9 @@ FieldAllocation AllocateFields(std::span<const QuadStatistics> quads, size_t wor
   return allocation;
 }
 
+QuadVariances InferQuadVariances(size_t width, float first_scale) {
+  const float deviation = first_scale / kLevelScales[width - 1][0];
+  return {.value = deviation * deviation, .error = deviation * deviation * kDistortions[width]};
+}
+
 }  // namespace flashvec

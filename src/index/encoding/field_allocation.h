@@ -31,4 +31,13 @@ struct FieldAllocation {
 FieldAllocation AllocateFields(std::span<const QuadStatistics> quads, size_t word_count,
                                size_t max_field_count);
 
+// Of each dimension of a quad, in the units of its fields' scales.
+struct QuadVariances {
+  float value = 0;
+  float error = 0;
+};
+
+// For a quad to which AllocateFields gave 1 to kMaxQuadWidth bits, and `first_scale` in layer 0.
+QuadVariances InferQuadVariances(size_t width, float first_scale);
+
 }  // namespace flashvec

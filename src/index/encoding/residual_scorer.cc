@@ -398,6 +398,8 @@ void ScoreResidualList(const Codec& codec, const ListHeader& header, const char*
   } else {
     SubtractReference(query, list + layout.reference_offset, scratch.query_residual, plan);
   }
+  scratch.reference_distance = plan.reference_distance;
+  scratch.radial_component = plan.radial_component;
   UnpackFields(list + layout.fields_offset, scratch, plan);
   QuantizeWeights(ComputeWeights(plan.header.field_count, scratch), scratch, plan);
   // Each vector of a tile occupies registers for its trellis state and for one or two sums.

@@ -17,6 +17,10 @@ class ResidualScorer {
   // The buffers that scoring one list overwrites.
   struct Scratch {
     std::vector<float> query_residual;
+    // The query's distance to the reference point and, under the inner product, its component
+    // along that point.
+    float reference_distance = 0;
+    float radial_component = 0;
     // For each field: the offset of its column from the first code word, the arguments of its
     // TrellisDecoder, its first dimension and its scale.
     std::vector<uint32_t> column_offsets;
@@ -37,6 +41,9 @@ class ResidualScorer {
   // `distances` up to the next multiple of kMaxLaneCount. Prefetches `next_data` meanwhile.
   void ScoreList(const ListHeader& header, const char* list, std::span<const char> next_data,
                  float* distances);
+
+  // That of the last ScoreList call for a list with entries.
+  const Scratch& scratch() const { return scratch_; }
 
  private:
   // Transforms the query on first use. A query's lists use only a few of the transforms.

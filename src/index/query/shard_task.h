@@ -48,6 +48,8 @@ struct ShardTask {
   // Step::kScanLists: `result` = the nearest `limit` ids of `lists`, from a ShardScanner.
   std::vector<ListId> lists;
   ShardResult result;
+  // See ShardScanner::Reset.
+  bool estimates_errors = false;
 
   size_t limit = 0;
 

@@ -22,6 +22,9 @@ class EntryFilter {
   // valid until the next call.
   const char* CompactEntries(const Codec& codec, const char* list, float* distances);
 
+  // The indices of those entries, ascending.
+  const std::vector<uint32_t>& positions() const { return positions_; }
+
  private:
   std::vector<uint32_t> positions_;
   std::vector<uint64_t> packed_ids_;

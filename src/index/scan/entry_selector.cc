@@ -11,6 +11,7 @@
 
 #include "index/encoding/list_layout.h"
 #include "index/encoding/packed_ids.h"
+#include "index/scan/weighted_averager.h"
 #include "util/grow_to.h"
 #include "util/prefetch.h"
 
@@ -47,6 +48,7 @@ void EntrySelector::Reset(size_t id_bits) {
   }
   lists_.clear();
   sample_.clear();
+  errors_ = std::vector<float>();
 }
 
 size_t EntrySelector::GetStoredSize(size_t entry_count) const {
@@ -70,12 +72,14 @@ float* EntrySelector::ReserveDistances(size_t entry_count) {
   return free_space_.data();
 }
 
-void EntrySelector::AddList(uint64_t packed_list_id, size_t entry_count, const char* packed_ids) {
+void EntrySelector::AddList(uint64_t packed_list_id, size_t entry_count, const char* packed_ids,
+                            std::span<const float> errors) {
   const std::span distances = free_space_.first(RoundUp(entry_count, kMaxLaneCount));
   std::ranges::fill(distances.subspan(entry_count), kInfinity);
   for (size_t i = 0; i < distances.size(); i += kSampleStride) sample_.push_back(distances[i]);
   std::memcpy(&free_space_[distances.size()], packed_ids, GetPackedIdBytes(entry_count, id_bits_));
-  lists_.push_back({packed_list_id, distances, entry_count});
+  lists_.push_back({packed_list_id, distances, entry_count, errors_.size()});
+  errors_.insert(errors_.end(), errors.begin(), errors.end());
   entry_count_ += entry_count;
   const size_t size = GetStoredSize(entry_count);
   free_space_ = free_space_.subspan(size);
@@ -105,7 +109,25 @@ void EntrySelector::Select(size_t limit, ShardResult& result) {
     if (id_count >= target_id_count) break;
     entry_count *= 1.05 * target_id_count / id_count;
   }
+  if (!errors_.empty()) return SelectByWeightedMeans(limit, result);
   SelectNearest({averager.ids(), averager.ComputeMeans()}, limit, result);
+}
+
+void EntrySelector::SelectByWeightedMeans(size_t limit, ShardResult& result) const {
+  WeightedAverager averager(std::min(2 * limit, entry_count_));
+  for (const bool adds_ids : {true, false}) {
+    for (const auto& [list_id, distances, entry_count, first_error_index] : lists_) {
+      const auto* packed_ids = reinterpret_cast<const char*>(distances.data() + distances.size());
+      for (size_t i = 0; i < entry_count; ++i) {
+        if ((distances[i] <= max_selected_distance_) != adds_ids) continue;
+        const uint64_t id = ReadPackedId(packed_ids, id_bits_, i);
+        if (adds_ids || averager.ContainsId(id)) {
+          averager.AddEstimate(id, distances[i], errors_[first_error_index + i]);
+        }
+      }
+    }
+  }
+  averager.SelectNearest(limit, kInfinity, result);
 }
 
 void EntrySelector::ComputeStatistics(std::span<const ListId> lists, size_t list_capacity,

@@ -27,7 +27,9 @@ class EntrySelector {
   float* ReserveDistances(size_t entry_count);
 
   // Adds the list whose distances were just written. They are finite and at most kMaxDistance.
-  void AddList(uint64_t packed_list_id, size_t entry_count, const char* packed_ids);
+  // Either all lists have `errors` or none. With them, Select uses a WeightedAverager.
+  void AddList(uint64_t packed_list_id, size_t entry_count, const char* packed_ids,
+               std::span<const float> errors = {});
 
   // Overwrites `result` with the `limit` nearest ids of the lists added since Reset, in order.
   void Select(size_t limit, ShardResult& result);
@@ -42,10 +44,13 @@ class EntrySelector {
     uint64_t packed_list_id;
     std::span<const float> distances;
     size_t entry_count;
+    size_t first_error_index;
   };
 
   // Adds the entries with a distance in [min_distance, max_distance] to `averager`.
   void AddEntries(float min_distance, float max_distance, CopyAverager& averager) const;
+  // Averages all copies of the ids that have one up to `max_selected_distance_`.
+  void SelectByWeightedMeans(size_t limit, ShardResult& result) const;
   // Returns the elements of a chunk that a list of `entry_count` entries occupies.
   size_t GetStoredSize(size_t entry_count) const;
 
@@ -59,6 +64,7 @@ class EntrySelector {
   std::span<float> free_space_;
   // Every kSampleStride-th distance, in any order.
   std::vector<float> sample_;
+  std::vector<float> errors_;
 };
 
 }  // namespace flashvec

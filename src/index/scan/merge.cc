@@ -9,6 +9,7 @@
 
 #include "index/kernels/selection.h"
 #include "index/scan/id_table.h"
+#include "index/scan/weighted_averager.h"
 #include "index/types.h"
 
 namespace flashvec {
@@ -55,6 +56,19 @@ ShardResultView SortEntries(std::span<const ShardResultView> results, DuplicateR
   thread_local std::vector<Estimates> estimates;
   thread_local std::vector<float> distances;
   thread_local ShardResult sorted;
+  const auto has_errors = [](const ShardResultView& result) {
+    return result.ids.empty() || !result.errors.empty();
+  };
+  if (entry_count > 0 && std::ranges::all_of(results, has_errors)) {
+    WeightedAverager averager(entry_count);
+    for (const ShardResultView& result : results) {
+      for (size_t i = 0; i < result.ids.size(); ++i) {
+        averager.AddEstimate(result.ids[i], result.distances[i], result.GetError(i));
+      }
+    }
+    averager.SelectNearest(entry_count, FindProvenDistance(results), sorted);
+    return ShardResultView::FromResult(sorted);
+  }
   // Each id is inserted once or twice, which does not repay the clearing of a sparser table.
   id_table.Reset(entry_count / 2);
   estimates.assign(entry_count, {});
@@ -109,6 +123,7 @@ void SelectNearest(const ShardResultView& entries, size_t limit, ShardResult& re
   result.ids.resize(limit);
   result.distances.assign(distances.data(), distances.data() + limit);
   result.is_truncated = order.size() > limit;
+  result.errors.clear();
 }
 
 void MergeShardResults(std::span<const ShardResultView> results, size_t k, IdPredicate is_excluded,
@@ -117,6 +132,7 @@ void MergeShardResults(std::span<const ShardResultView> results, size_t k, IdPre
   const ShardResultView entries = SortEntries(results, rule);
   merged.ids.clear();
   merged.distances.clear();
+  merged.errors.clear();
   merged.excluded_count = 0;
   // Copies the runs between excluded ids.
   for (size_t begin = 0; begin < entries.ids.size() && merged.ids.size() < k;) {
@@ -126,6 +142,9 @@ void MergeShardResults(std::span<const ShardResultView> results, size_t k, IdPre
     const std::span distances = entries.distances.subspan(begin, run_end - ids.begin());
     merged.ids.insert(merged.ids.end(), ids.begin(), run_end);
     merged.distances.insert(merged.distances.end(), distances.begin(), distances.end());
+    for (size_t i = 0; !entries.errors.empty() && i < distances.size(); ++i) {
+      merged.errors.push_back(entries.GetError(begin + i));
+    }
     if (run_end != ids.end()) ++merged.excluded_count;
     begin += distances.size() + 1;
   }

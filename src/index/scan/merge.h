@@ -19,6 +19,9 @@ struct ShardResult {
   // Whether the shard may have omitted ids. Every omitted id follows every returned one in
   // (distance, id) order, so the largest returned pair bounds all of them.
   bool is_truncated = false;
+  // Empty, or the standard errors of the distances. If it is shorter than `ids`, each element
+  // applies to an equal part of them.
+  std::vector<float> errors;
 };
 
 // What a filtered scan found in which of its lists.
@@ -34,20 +37,25 @@ struct ShardResultView {
   std::span<const uint64_t> ids;
   std::span<const float> distances;  // As many as `ids`.
   bool is_truncated = false;
+  std::span<const float> errors;
+
+  float GetError(size_t index) const { return errors[index * errors.size() / ids.size()]; }
 
   static ShardResultView FromResult(const ShardResult& result) {
-    return {result.ids, result.distances, result.is_truncated};
+    return {result.ids, result.distances, result.is_truncated, result.errors};
   }
 };
 
-// Overwrites `result` with the first `limit` >= 1 of `entries` in (distance, id) order.
-// Thread-safe.
+// Overwrites `result` with the first `limit` >= 1 of `entries` in (distance, id) order, without
+// errors. Thread-safe.
 void SelectNearest(const ShardResultView& entries, size_t limit, ShardResult& result);
 
 struct MergedResult {
   // At most k distinct ids in (distance, id) order.
   std::vector<uint64_t> ids;
   std::vector<float> distances;
+  // The standard errors of the distances, if all results have errors.
+  std::vector<float> errors;
   // The distinct excluded ids that precede the k-th result, or all of them if there is no k-th.
   size_t excluded_count = 0;
   // The indices of the truncated results whose omitted ids could belong to the answer. The answer
@@ -59,7 +67,7 @@ struct MergedResult {
 // std::nullopt is false for every id, and saves the calls.
 using IdPredicate = std::optional<absl::FunctionRef<bool(uint64_t)>>;
 
-// The distance of an id that is in several results.
+// The distance of an id that is in several results. If all have errors, it is a weighted kMean.
 enum class DuplicateRule {
   kSmallest,
   // More precise. It stays below the end of every truncated result if the smallest one does, so it

@@ -8,6 +8,7 @@
 
 #include "index/encoding/list_layout.h"
 #include "index/encoding/raw_encoding.h"
+#include "index/encoding/residual_error.h"
 #include "index/encoding/residual_scorer.h"
 #include "index/scan/entry_filter.h"
 #include "index/scan/entry_selector.h"
@@ -33,6 +34,8 @@ struct ShardScanner::State {
   std::vector<float> query;
   size_t limit = 0;
   const CodeFilter* filter = nullptr;
+  bool estimates_errors = false;
+  std::vector<float> errors;  // Of the current list.
   EntryFilter entry_filter;
   ResidualScorer residual_scorer;
   const Codec* scorer_codec = nullptr;  // Of its last Reset in this query.
@@ -45,13 +48,15 @@ ShardScanner::ShardScanner(ShardScanner&&) noexcept = default;
 ShardScanner& ShardScanner::operator=(ShardScanner&&) noexcept = default;
 
 void ShardScanner::Reset(const Codec& codec, std::span<const float> query, size_t limit,
-                         const CodeFilter* filter) {
+                         const CodeFilter* filter, bool estimates_errors) {
   CHECK_EQ(query.size(), codec.dimension());
   CHECK_GE(limit, 1U);
   state_->codec = &codec;
   state_->query.assign(query.begin(), query.end());
   state_->limit = limit;
   state_->filter = filter;
+  state_->estimates_errors = estimates_errors;
+  state_->errors.clear();
   state_->scorer_codec = nullptr;
   state_->selector.Reset(codec.id_bits());
 }
@@ -68,18 +73,29 @@ void ShardScanner::Scan(std::span<const char> list, std::span<const char> next_d
     if (entry_count == 0) return;
   }
   float* distances = state_->selector.ReserveDistances(header.entry_count);
+  std::vector<float>& errors = state_->errors;
   if (codec.encoding() == kResidualEncoding) {
     if (std::exchange(state_->scorer_codec, &codec) != &codec) {
       state_->residual_scorer.Reset(codec, state_->query);
     }
     state_->residual_scorer.ScoreList(header, list.data(), next_data, distances);
+    if (state_->estimates_errors) {
+      errors.resize(header.entry_count);
+      if (errors.empty()) return;
+      EstimateResidualErrors(codec, list.data(), state_->residual_scorer.scratch(),
+                             {distances, errors.size()}, errors);
+      for (size_t i = 0; state_->filter != nullptr && i < entry_count; ++i) {
+        errors[i] = errors[state_->entry_filter.positions()[i]];
+      }
+      errors.resize(entry_count);
+    }
   } else {
     ScoreRawEntries(codec, state_->query, list.data(), header.entry_count, distances);
   }
   const char* ids = state_->filter != nullptr
                         ? state_->entry_filter.CompactEntries(codec, list.data(), distances)
                         : list.data() + codec.layout().ids_offset;
-  state_->selector.AddList(header.packed_list_id, entry_count, ids);
+  state_->selector.AddList(header.packed_list_id, entry_count, ids, errors);
 }
 
 void ShardScanner::Finish(ShardResult& result) { state_->selector.Select(state_->limit, result); }

@@ -71,14 +71,23 @@ Task<CallResult> PeerClient::CallShard(ShardScope scope, pb::NodeMethod method,
 Task<absl::StatusOr<pb::ShardResponse>> PeerClient::FetchBlocks(ShardScope scope,
                                                                 pb::NodeMethod method,
                                                                 PackedIds ids) {
-  const int block_count = ids.size();
-  pb::ShardRequest request;
-  *request.mutable_block_ids() = std::move(ids);
-  pb::ShardResponse response;
-  CO_RETURN_IF_ERROR((co_await CallShard(scope, method, std::move(request), response)).status);
-  if (response.blocks_size() == block_count) co_return response;
-  co_return absl::DataLossError(absl::StrFormat("a replica returned %d blocks instead of %d",
-                                                response.blocks_size(), block_count));
+  // Far below the transport's message limit, whatever the size of the last block.
+  constexpr uint32_t kMaxResponseBytes = 2 << 20;
+  pb::ShardResponse result;
+  while (result.blocks_size() < ids.size()) {
+    pb::ShardRequest request;
+    request.mutable_block_ids()->Assign(ids.begin() + result.blocks_size(), ids.end());
+    request.set_max_response_bytes(kMaxResponseBytes);
+    const int block_count = request.block_ids_size();
+    pb::ShardResponse response;
+    CO_RETURN_IF_ERROR((co_await CallShard(scope, method, std::move(request), response)).status);
+    if (response.blocks().empty() || response.blocks_size() > block_count) {
+      co_return absl::DataLossError(absl::StrFormat("a replica returned %d blocks instead of %d",
+                                                    response.blocks_size(), block_count));
+    }
+    for (std::string& block : *response.mutable_blocks()) result.add_blocks(std::move(block));
+  }
+  co_return result;
 }
 
 }  // namespace flashvec

@@ -1,5 +1,6 @@
 #include "serve/shard/shard_service.h"
 
+#include <algorithm>
 #include <chrono>
 #include <utility>
 
@@ -12,6 +13,8 @@ using ResponseTask = Task<absl::StatusOr<pb::ShardResponse>>;
 
 // Half of the transport's message limit.
 constexpr size_t kMaxFetchBytes = size_t{8} << 20;
+// A larger result has only a sample of its errors, so that it fits in a message.
+constexpr size_t kMaxErrorCount = 32'768;
 
 absl::Status CheckNoBlockIsMissing(const ShardScope& scope, size_t missing_count) {
   if (missing_count == 0) return absl::OkStatus();
@@ -28,7 +31,9 @@ ResponseTask RunTask(ShardSearcher& searcher, ShardScope scope, pb::NodeMethod m
         request.query_size(), request.limit(), codec.dimension()));
   }
   CO_ASSIGN_OR_RETURN(const auto filter, scope.data().CompileFilter(request.filter()));
-  ShardTask task{.limit = request.limit(), .filter = filter.get()};
+  ShardTask task{.estimates_errors = request.estimates_errors(),
+                 .limit = request.limit(),
+                 .filter = filter.get()};
   const ScoreThreshold threshold{request.max_score(), request.max_list_count()};
   if (threshold.max_list_count > 0) task.threshold = threshold;
   pb::ShardResponse response;
@@ -61,6 +66,11 @@ ResponseTask RunTask(ShardSearcher& searcher, ShardScope scope, pb::NodeMethod m
   response.mutable_ids()->Assign(task.result.ids.begin(), task.result.ids.end());
   response.mutable_distances()->Assign(task.result.distances.begin(), task.result.distances.end());
   response.set_is_truncated(task.result.is_truncated);
+  const std::vector<float>& errors = task.result.errors;
+  const size_t error_count = std::min(errors.size(), kMaxErrorCount);
+  for (size_t i = 0; i < error_count; ++i) {
+    response.add_errors(errors[i * errors.size() / error_count]);
+  }
   const auto& [first_list_indices, measured_shares] = task.statistics;
   response.mutable_first_list_indices()->Assign(first_list_indices.begin(),
                                                 first_list_indices.end());
@@ -72,11 +82,14 @@ ResponseTask RunTask(ShardSearcher& searcher, ShardScope scope, pb::NodeMethod m
 
 absl::StatusOr<pb::ShardResponse> SerializeGroups(const ShardSearcher& searcher,
                                                   const ShardScope& scope,
-                                                  std::span<const uint64_t> ids) {
-  const GroupSet groups = searcher.FindGroups(scope, UnpackBlockIds<GroupId>(ids));
+                                                  const pb::ShardRequest& request) {
+  const GroupSet groups = searcher.FindGroups(scope, UnpackBlockIds<GroupId>(request.block_ids()));
   RETURN_IF_ERROR(CheckNoBlockIsMissing(scope, groups.missing_ids.size()));
   pb::ShardResponse response;
-  for (const GroupBlock* block : groups.blocks) response.add_blocks(block->Serialize());
+  for (size_t byte_count = 0; const GroupBlock* block : groups.blocks) {
+    byte_count += (*response.add_blocks() = block->Serialize()).size();
+    if (request.max_response_bytes() > 0 && byte_count >= request.max_response_bytes()) break;
+  }
   return response;
 }
 
@@ -120,7 +133,7 @@ ResponseTask AnswerShardRequest(ShardSearcher& searcher, pb::NodeMethod method,
                         request.shard(), request.version(), request.index()));
   }
   if (method == pb::NODE_METHOD_FETCH_GROUPS) {
-    co_return SerializeGroups(searcher, scope, request.block_ids());
+    co_return SerializeGroups(searcher, scope, request);
   }
   if (method == pb::NODE_METHOD_FETCH_LISTS) {
     co_return co_await CopyLists(searcher, scope, UnpackBlockIds<ListId>(request.block_ids()));
