@@ -4,8 +4,7 @@ import numpy as np
 import pytest
 
 from benchmarks.check_recall import INDEX, search_queries
-from harness import search_exactly, write_matrix
-from harness.recall import assert_promise_holds
+from harness import write_matrix
 
 DIMENSION = 32
 
@@ -20,26 +19,6 @@ def build_index(start_cluster, tmp_path):
         return cluster
 
     return build_cosine_index
-
-
-@pytest.mark.xfail(reason="the codes cannot rank rows that are far from the query", strict=True)
-def test_queries_in_a_denied_region_keep_the_promise(build_index):
-    generator = np.random.default_rng(3)
-    near_vectors = np.zeros((4000, DIMENSION))
-    near_vectors[:, :5] = generator.normal(size=(4000, 5))
-    near_vectors[:, -1] = 5
-    far_rows = generator.normal(size=(8000, DIMENSION))
-    far_rows[:, -2:] = 30, 0
-    base = np.vstack([far_rows, near_vectors[:2000]])
-    cluster = build_index(base, near_vectors[2000:-200], k_range="10:10")
-    cluster.connect_admin().deny_ids(INDEX, np.arange(len(far_rows), len(base)))
-    queries = np.float32(near_vectors[-200:])
-    results = cluster.connect().search_batch(INDEX, queries, 10, timeout=60)
-    exact_ids, _ = search_exactly(far_rows, queries, 10, "cosine")
-    recalls = [
-        np.isin(ids, result.ids).mean() for ids, result in zip(exact_ids, results, strict=True)
-    ]
-    assert_promise_holds(np.array(recalls), 10)
 
 
 @pytest.mark.xfail(

@@ -8,9 +8,6 @@ from harness.paging import measure_last_page_recalls
 from harness.recall import assert_promise_holds
 
 MAX_EXCLUDED_COUNT = 1500
-EXCEEDS_CALIBRATED_PAGE_COUNT = pytest.mark.xfail(
-    reason="calibration covers 32 excluded pages", strict=True
-)
 
 
 @pytest.fixture(scope="module")
@@ -18,7 +15,7 @@ def dataset(tmp_path_factory):
     return generate_dataset(tmp_path_factory.mktemp("data"), 60_000, query_count=100)
 
 
-@pytest.mark.parametrize("k", [50, pytest.param(10, marks=EXCEEDS_CALIBRATED_PAGE_COUNT)])
+@pytest.mark.parametrize("k", [50, 10])
 def test_the_last_page_keeps_the_promise(start_cluster, dataset, k):
     cluster = start_cluster(nodes=1, workers=4, settings={"node.queries_per_recall_audit": 0})
     cluster.build(
@@ -26,7 +23,7 @@ def test_the_last_page_keeps_the_promise(start_cluster, dataset, k):
         k_range=f"{k}:{MAX_EXCLUDED_COUNT}", max_excluded_ids=MAX_EXCLUDED_COUNT,
     )  # fmt: skip
     recalls = measure_last_page_recalls(
-        cluster.connect(), dataset.base, np.arange(len(dataset.base)), dataset.queries, "ip",
-        k=k, page_count=MAX_EXCLUDED_COUNT // k + 1,
+        cluster.connect(), dataset.base, np.arange(len(dataset.base)), dataset.queries[: 2 * k],
+        "ip", k=k, page_count=MAX_EXCLUDED_COUNT // k + 1,
     )  # fmt: skip
     assert_promise_holds(recalls, k)

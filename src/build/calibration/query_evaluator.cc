@@ -32,6 +32,7 @@ absl::StatusOr<LocalAnswer> QueryEvaluator::SearchWithExclusions(
     size_t k, std::span<const uint64_t> excluded_ids, const ProbeModel& model) {
   QuerySpec query = MakeQuery(k);
   query.exclude_ids = excluded_ids;
+  query.may_exclude_pages = false;
   return searcher_.Search(model, query);
 }
 

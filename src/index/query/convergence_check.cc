@@ -40,11 +40,6 @@ constexpr double kLogLateSharePerDoubling = 1.5;
 constexpr double kMinGrowth = 1.5;
 constexpr double kMaxGrowth = 8;
 
-double GetMissRate(const pb::RecallPromise& promise) {
-  // With a quantile, single queries must reach the target, and not only their mean.
-  return (1 - promise.target()) * (promise.quantile() > 0 ? kRepeatedLimitRatio : 1);
-}
-
 // Leaves part of the miss rate to the errors of the codes. A late share approaches 0.5, not 1, as
 // the recall approaches 0.
 double GetLateShareLimit(const pb::RecallPromise& promise) {
@@ -60,6 +55,11 @@ bool HasStatistics(const ShardTask& scan) {
 }
 
 }  // namespace
+
+double GetMissRate(const pb::RecallPromise& promise) {
+  // With a quantile, single queries must reach the target, and not only their mean.
+  return (1 - promise.target()) * (promise.quantile() > 0 ? kRepeatedLimitRatio : 1);
+}
 
 size_t GetMinSampleSize(const pb::RecallPromise& promise) {
   return std::llround(kMinExpectedMissCount / std::clamp(1 - promise.target(), 0.01, 0.1));
@@ -78,7 +78,7 @@ void ConvergenceCheck::AddLists(const FilteredRanking& ranking) {
 }
 
 size_t ConvergenceCheck::ChooseListCount(const Inputs& inputs) {
-  const auto& [promise, ranking, scans, nearest, k, exclude_ids] = inputs;
+  const auto& [promise, ranking, scans, nearest, k, exclude_ids, is_outside_sample] = inputs;
   if (nearest.ids.empty() || !std::ranges::all_of(scans, HasStatistics)) return 0;
   const auto list_count = static_cast<double>(lists_.size());
   const auto result_count = static_cast<double>(nearest.ids.size());
@@ -99,7 +99,8 @@ size_t ConvergenceCheck::ChooseListCount(const Inputs& inputs) {
 
   const double limit = GetLateShareLimit(promise);
   if (!has_failed_ && nearest.excluded_count * kResultsPerToleratedExclusion <= result_count &&
-      ranking.IsCalibrated() && ComputeConfirmedShare(scans) >= kMinConfirmedShare) {
+      !is_outside_sample && ranking.IsCalibrated() &&
+      ComputeConfirmedShare(scans) >= kMinConfirmedShare) {
     const double calibrated_limit = kCalibratedLimitRatio * limit;
     const double standard_error =
         std::sqrt(calibrated_limit * (1 - calibrated_limit) / result_count);

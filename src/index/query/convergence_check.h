@@ -18,6 +18,9 @@
 
 namespace flashvec {
 
+// The share of its neighbors that a query which checks its own scans may miss.
+double GetMissRate(const pb::RecallPromise& promise);
+
 // The fewest results, and the fewest lists, whose late share is precise enough for `promise`.
 size_t GetMinSampleSize(const pb::RecallPromise& promise);
 
@@ -32,6 +35,8 @@ class ConvergenceCheck {
     const MergedResult& nearest;
     size_t k;
     const absl::flat_hash_set<uint64_t>& exclude_ids;
+    // See ProbeModel::IsOutsideSample.
+    bool is_outside_sample;
   };
 
   void Clear();

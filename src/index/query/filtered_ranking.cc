@@ -94,12 +94,16 @@ bool FilteredRanking::AddRanking(ListRanking& ranking, size_t unfiltered_list_co
   return WidenForBudget();
 }
 
-bool FilteredRanking::MayExcludeNeighborhood() const {
+bool FilteredRanking::AvoidsNearestLists() const {
   double row_share = 1;
   for (const ColumnFilter& column : query_.filter->columns()) row_share *= column.row_share;
+  return local_share_ < kMinLocalShareRatio * row_share;
+}
+
+bool FilteredRanking::MayExcludeNeighborhood() const {
   const auto has_gap = [](const ColumnFilter& column) { return column.ranges.size() > 1; };
-  return query_.filter->IsFragmented() || (std::ranges::any_of(query_.filter->columns(), has_gap) &&
-                                           local_share_ < kMinLocalShareRatio * row_share);
+  return query_.filter->IsFragmented() ||
+         (std::ranges::any_of(query_.filter->columns(), has_gap) && AvoidsNearestLists());
 }
 
 bool FilteredRanking::IsCalibrated() const {

@@ -49,6 +49,8 @@ class FilteredRanking {
   bool uses_value_lists() const { return uses_value_lists_; }
   bool is_complete() const { return is_complete_; }
   std::span<const EligibleList> eligible_lists() const { return eligible_lists_; }
+  // Whether the query's nearest lists have far fewer matches than the average list.
+  bool AvoidsNearestLists() const;
   // Whether the filter may have been chosen to exclude the values near the query.
   bool MayExcludeNeighborhood() const;
   // Whether calibration has measured filters like this one.

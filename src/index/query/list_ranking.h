@@ -21,6 +21,8 @@ struct RoutingData {
   SkipLimits skip_limits;
   std::span<const float> distance_origin;  // Codec::GetDistanceOrigin.
   const pb::RecallPromise* promise = &pb::RecallPromise::default_instance();
+  // False for the raw encoding.
+  bool has_distance_errors = false;
 };
 
 // Finds the best `group_count` groups and returns the shards to ask for them. Replaces `groups`

@@ -63,11 +63,14 @@ absl::StatusOr<LocalAnswer> LocalSearcher::RunPlan(std::span<const float> query)
                           : RunScanTask(query, scans_[i], task));
     }
   }
-  return LocalAnswer{.ids = plan_.answer().ids,
-                     .distances = plan_.answer().distances,
-                     .scanned_list_count = plan_.scanned_list_count(),
+  LocalAnswer answer{.scanned_list_count = plan_.scanned_list_count(),
                      .scan_step_count = plan_.scan_step_count(),
-                     .excluded_count = plan_.answer().excluded_count};
+                     .excluded_count = plan_.answer().excluded_count,
+                     .is_refused = plan_.IsTooImprecise()};
+  if (answer.is_refused) return answer;
+  answer.ids = plan_.answer().ids;
+  answer.distances = plan_.answer().distances;
+  return answer;
 }
 
 absl::Status LocalSearcher::RunScoreTask(std::span<const float> query, ShardTask& task) {
@@ -83,9 +86,10 @@ absl::Status LocalSearcher::RunScanTask(std::span<const float> query, ResumableS
     task.SelectLists();
   }
   if (scan.limit != task.limit || scan.filter != task.filter ||
-      !std::ranges::equal(scan.query, query) ||
+      scan.estimates_errors != task.estimates_errors || !std::ranges::equal(scan.query, query) ||
       std::ranges::mismatch(scan.lists, task.lists).in1 != scan.lists.end()) {
-    scan.scanner.Reset(codec_, query, task.limit, task.filter);
+    scan.scanner.Reset(codec_, query, task.limit, task.filter, task.estimates_errors);
+    scan.estimates_errors = task.estimates_errors;
     scan.filter = task.filter;
     scan.query.assign(query.begin(), query.end());
     scan.limit = task.limit;

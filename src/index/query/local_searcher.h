@@ -37,7 +37,7 @@ struct LocalAnswer {
   size_t scan_step_count = 0;
   // The excluded and denied ids that precede the last result.
   size_t excluded_count = 0;
-  // See QueryPlan::ExceedsRankingLimit. The answer is then empty.
+  // See QueryPlan::ExceedsRankingLimit and IsTooImprecise. The answer is then empty.
   bool is_refused = false;
 };
 
@@ -46,7 +46,9 @@ class LocalSearcher {
  public:
   // `routing` needs no probe model. What it points to, and `source`, must outlive the searcher.
   LocalSearcher(Codec codec, const RoutingData& routing, IndexSource& source)
-      : codec_(std::move(codec)), routing_(routing), source_(source) {}
+      : codec_(std::move(codec)), routing_(routing), source_(source) {
+    routing_.has_distance_errors = codec_.encoding() != kRawEncoding;
+  }
 
   absl::StatusOr<LocalAnswer> Search(const ProbeModel& model, const QuerySpec& query);
 
@@ -77,6 +79,7 @@ class LocalSearcher {
     std::vector<float> query;
     size_t limit = 0;
     const CodeFilter* filter = nullptr;
+    bool estimates_errors = false;
     std::vector<ListId> lists;
   };
 

@@ -7,6 +7,7 @@
 #include <absl/log/check.h>
 
 #include "index/attributes/code_filter.h"
+#include "index/query/precision_check.h"
 #include "index/query/query_anchors.h"
 
 namespace flashvec {
@@ -15,6 +16,9 @@ namespace {
 // One denied id among this many results lowers recall by less than the margin of calibration, and
 // causes no additional reads.
 constexpr size_t kResultsPerToleratedDenial = 50;
+
+// Beyond this, even evenly scattered denials make a query check its lists.
+constexpr size_t kMaxExcludedPerResult = 4;
 
 // An easy query may skip at most twice the manifest's `home_skipped_share`.
 constexpr double kMinSkipDifficulty = 0.5;
@@ -36,6 +40,18 @@ size_t EstimateDeniedResults(const QuerySpec& query, uint64_t vector_count) {
                             2 * std::min<uint64_t>(expected_count, k) + k / 50 + 8);
 }
 
+// The most ids of earlier pages that calibration has excluded at `k`, or at the knot below it.
+size_t CountCalibratedPageIds(const pb::ProbeModel& model, size_t k) {
+  auto knot = std::ranges::upper_bound(model.knots(), k, {}, &pb::ProbeKnot::k);
+  if (knot != model.knots().begin()) --knot;
+  size_t count = k;
+  for (const pb::ExclusionPoint& point : knot->exclusions()) {
+    if (point.excluded_count() > size_t{model.calibrated_page_count()} * knot->k()) break;
+    count = std::max(k, point.excluded_count() * std::min<size_t>(k, knot->k()) / knot->k());
+  }
+  return count;
+}
+
 }  // namespace
 
 void QueryPlan::Start(const RoutingData& routing, QuerySpec query) {
@@ -46,7 +62,8 @@ void QueryPlan::Start(const RoutingData& routing, QuerySpec query) {
   duplicate_rule_ =
       UsesFormat2Rules(model.proto()) ? DuplicateRule::kSmallest : DuplicateRule::kMean;
   difficulty_ = model.PredictDifficulty(nearest_groups_);
-  ComputeAffinities(model.proto().anchors(), routing.router->metric(), query_.vector, affinities_);
+  anchor_distance_ = ComputeAffinities(model.proto().anchors(), routing.router->metric(),
+                                       query_.vector, affinities_);
 
   budget_.probe_k =
       query_.fixed_probe_k.value_or(model.GetProbeK(query_.k, budget_.excluded_count));
@@ -111,6 +128,12 @@ void QueryPlan::Reset(const RoutingData& routing, QuerySpec query) {
   answer_.distances.clear();
   scans_.Clear();
   convergence_check_.Clear();
+  repetition_check_ = {};
+  needs_convergence_check_ = false;
+  has_distant_filter_ = false;
+  estimates_errors_ = false;
+  is_too_imprecise_ = false;
+  code_miss_rate_ = 0;
   scanned_list_count_ = 0;
   scan_step_count_ = 0;
 }
@@ -118,11 +141,15 @@ void QueryPlan::Reset(const RoutingData& routing, QuerySpec query) {
 void QueryPlan::PlanScoring(const ShardList& homes) {
   const ProbeModel& model = *routing_.probe_model;
   const RankingOptions options = {
-      .group_count = model.GetGroupCount(budget_.probe_k, difficulty_),
+      .group_count =
+          std::max(budget_.min_group_count, model.GetGroupCount(budget_.probe_k, difficulty_)),
       .min_primary_count = std::max(budget_.min_primary_count, query_.k + budget_.excluded_count),
-      .candidate_limit = budget_.min_primary_count > 0 ? std::numeric_limits<uint32_t>::max()
-                                                       : model.GetCandidateLimit(budget_.probe_k),
+      .candidate_limit =
+          budget_.min_primary_count > 0
+              ? std::numeric_limits<uint32_t>::max()
+              : std::max(budget_.min_list_count, model.GetCandidateLimit(budget_.probe_k)),
       .may_defer_shards = model.proto().uses_score_threshold() && budget_.min_primary_count == 0 &&
+                          budget_.min_list_count == 0 &&
                           (scan_step_count_ == 0 || HasManyDeniedResults())};
   if (query_.filter == nullptr) return StartRanking(homes, options);
   // The groups that a home lacks may have all eligible rows.
@@ -142,6 +169,8 @@ void QueryPlan::StartRanking(const ShardList& homes, const RankingOptions& optio
 
 void QueryPlan::ChooseStepAfterScoring() {
   if (query_.filter == nullptr) {
+    needs_convergence_check_ |=
+        may_be_outlier_ && routing_.probe_model->IsOutsideSample(anchor_distance_, candidates());
     if (RaiseProbeKOfOutlier()) return PlanScoring(homes());
     PlanScans(candidates().first(CountListsToScan()));
   } else {
@@ -151,6 +180,12 @@ void QueryPlan::ChooseStepAfterScoring() {
 
 void QueryPlan::PlanFilteredStep(bool are_lists_chosen) {
   if (!are_lists_chosen) return StartRanking(homes(), filtered_ranking_.GetOptions());
+  if (scan_step_count_ == 0 && filtered_ranking_.AvoidsNearestLists() &&
+      !filtered_ranking_.IsCalibrated() && routing_.has_distance_errors) {
+    has_distant_filter_ = true;
+    estimates_errors_ = true;
+    budget_.result_count += GetPrecisionSampleSize(query_.k) - query_.k;
+  }
   convergence_check_.AddLists(filtered_ranking_);
   PlanScans(filtered_ranking_.GetLists(filtered_ranking_.budget()));
 }
@@ -172,7 +207,8 @@ size_t QueryPlan::CountListsToScan() const {
        primary_count < budget_.min_primary_count && count < lists.size();) {
     primary_count += lists[count++].primary_count;
   }
-  return std::max(count, model.CountLists(budget_.probe_k, lists.first(model_limit), affinities_));
+  return std::max({count, std::min(budget_.min_list_count, lists.size()),
+                   model.CountLists(budget_.probe_k, lists.first(model_limit), affinities_)});
 }
 
 void QueryPlan::PlanScans(std::span<const ScoredList> lists) {
@@ -212,6 +248,7 @@ void QueryPlan::ChooseStepAfterScan() {
 
   const bool is_short = answer_.ids.size() < k && !HasScannedAllRows();
   const bool needs_more_lists =
+      !repetition_check_.has_scans() &&
       answer_.excluded_count > budget_.excluded_count + k / kResultsPerToleratedDenial;
   if (has_fixed_lists_ || !(needs_more_results || is_short || needs_more_lists)) {
     return CheckConvergence();
@@ -233,23 +270,99 @@ void QueryPlan::ChooseStepAfterScan() {
 }
 
 void QueryPlan::CheckConvergence() {
-  if (query_.filter == nullptr || has_fixed_lists_ || scans_.tasks().empty() ||
-      HasScannedAllRows()) {
-    return FinishAnswer();
-  }
+  if (has_fixed_lists_ || scans_.tasks().empty()) return FinishAnswer();
+  const size_t list_count = ChooseFilteredListCount();
+  if (list_count == 0) return CheckUncalibratedAnswer();
+  budget_.min_filtered_list_count = list_count;
+  PlanFilteredStep(filtered_ranking_.RaiseListCount(list_count));
+}
+
+size_t QueryPlan::ChooseFilteredListCount() {
+  if (query_.filter == nullptr || repetition_check_.has_scans() || HasScannedAllRows()) return 0;
   const size_t sample_size = GetMinSampleSize(*routing_.promise);
   MergedResult sample;
   if (query_.k < sample_size) MergeScans(sample_size, sample);
-  const size_t list_count =
-      convergence_check_.ChooseListCount({.promise = *routing_.promise,
-                                          .ranking = filtered_ranking_,
-                                          .scans = scans_.tasks(),
-                                          .nearest = query_.k < sample_size ? sample : answer_,
-                                          .k = query_.k,
-                                          .exclude_ids = exclude_ids_});
-  if (list_count == 0) return FinishAnswer();
-  budget_.min_filtered_list_count = list_count;
-  PlanFilteredStep(filtered_ranking_.RaiseListCount(list_count));
+  return convergence_check_.ChooseListCount(
+      {.promise = *routing_.promise,
+       .ranking = filtered_ranking_,
+       .scans = scans_.tasks(),
+       .nearest = query_.k < sample_size ? sample : answer_,
+       .k = query_.k,
+       .exclude_ids = exclude_ids_,
+       .is_outside_sample = routing_.probe_model->IsOutsideSample(anchor_distance_, {})});
+}
+
+void QueryPlan::CheckUncalibratedAnswer() {
+  const pb::RecallPromise& promise = *routing_.promise;
+  const size_t k = query_.k;
+  needs_convergence_check_ |= ExceedsCalibratedPages();
+  // Further results can only lower the displacement, so most queries need no second merge.
+  const bool may_be_displaced =
+      IsDisplacedBeyondCalibration(promise, k, exclude_ids_.size(), answer_, answer_);
+  // A short answer has every eligible row.
+  if (answer_.ids.size() < k ||
+      !(needs_convergence_check_ || has_distant_filter_ || may_be_displaced)) {
+    return FinishAnswer();
+  }
+  MergedResult sample;
+  MergeScans(GetPrecisionSampleSize(k), sample);
+  const bool is_displaced =
+      IsDisplacedBeyondCalibration(promise, k, exclude_ids_.size(), answer_, sample);
+  // The few eligible entries of a denied region's lists are copies of distant rows.
+  needs_convergence_check_ |=
+      may_be_displaced && sample.excluded_count > kMaxExcludedPerResult * sample.ids.size();
+  const size_t sample_depth = GetPrecisionSampleSize(k) + sample.excluded_count;
+  const bool is_sample_truncated = sample.ids.size() < GetPrecisionSampleSize(k) &&
+                                   sample_depth > budget_.result_count &&
+                                   budget_.result_count < kMaxScanResultCount;
+  if (estimates_errors_) MergeScans(budget_.result_count, sample);
+  code_miss_rate_ = EstimateCodeMissRate(sample, k);
+  // The ConvergenceCheck of a filter leaves about half of the miss rate to the codes.
+  needs_convergence_check_ |= is_displaced || code_miss_rate_ > GetMissRate(promise) / 2;
+  if (needs_convergence_check_) {
+    MergeScans(std::max(k, GetMinSampleSize(promise)), sample);
+    const bool has_converged = repetition_check_.AddScans({.promise = promise,
+                                                           .scans = scans_.tasks(),
+                                                           .nearest = sample,
+                                                           .k = k,
+                                                           .probe_k = budget_.probe_k,
+                                                           .exclude_ids = exclude_ids_,
+                                                           .code_miss_rate = code_miss_rate_});
+    const bool lacks_errors = routing_.has_distance_errors && !estimates_errors_;
+    if (lacks_errors || is_sample_truncated || !(has_converged || HasScannedAllRows())) {
+      return RepeatWithTwiceTheLists(2 * std::max(sample_depth, GetMinSampleSize(promise)));
+    }
+  }
+  is_too_imprecise_ =
+      (is_displaced || has_distant_filter_) && IsCodeMissRateTooHigh(promise, k, code_miss_rate_);
+  FinishAnswer();
+}
+
+bool QueryPlan::ExceedsCalibratedPages() const {
+  const size_t count = std::min(answer_.excluded_count, exclude_ids_.size());
+  return query_.may_exclude_pages && count > query_.k &&
+         count > CountCalibratedPageIds(routing_.probe_model->proto(), query_.k);
+}
+
+// One scan of all lists is more precise than a further one, whose cutoff would keep only the
+// underestimated copies of rows that the earlier scans have rejected.
+void QueryPlan::RepeatWithTwiceTheLists(size_t min_result_count) {
+  size_t list_count = 0;
+  for (const ShardTask& task : scans_.tasks()) list_count += task.lists.size();
+  if (query_.filter != nullptr) {
+    budget_.min_filtered_list_count = 2 * list_count;
+  } else {
+    budget_.min_list_count = 2 * list_count;
+    budget_.min_group_count = 2 * groups().size();
+  }
+  budget_.result_count =
+      std::max(budget_.result_count, std::min(min_result_count, kMaxScanResultCount));
+  DiscardScans();
+  // The lists had enough ids already, and a primary count would lift the candidate limit.
+  budget_.min_primary_count = 0;
+  estimates_errors_ = routing_.has_distance_errors;
+  if (query_.filter == nullptr) return PlanScoring(homes());
+  PlanFilteredStep(filtered_ranking_.RaiseListCount(budget_.min_filtered_list_count));
 }
 
 // The lists must then be chosen as for a request with that many exclusions, which calibration has
@@ -284,7 +397,11 @@ void QueryPlan::DiscardScans() {
 void QueryPlan::EnterStep(Step step, std::span<ShardTask> tasks) {
   step_ = step;
   pending_tasks_.clear();
-  for (ShardTask& task : tasks) pending_tasks_.emplace_back(&task)->filter = query_.filter;
+  for (ShardTask& task : tasks) {
+    task.filter = query_.filter;
+    task.estimates_errors = estimates_errors_;
+    pending_tasks_.push_back(&task);
+  }
 }
 
 void QueryPlan::FinishAnswer() {

@@ -14,6 +14,7 @@
 #include "index/query/convergence_check.h"
 #include "index/query/filtered_ranking.h"
 #include "index/query/list_ranking.h"
+#include "index/query/repetition_check.h"
 #include "index/query/scan_set.h"
 
 namespace flashvec {
@@ -32,6 +33,8 @@ struct QuerySpec {
   std::optional<uint64_t> own_id;
   // For calibration. Reads exactly the lists of this k, so the answer may hold fewer than k ids.
   std::optional<size_t> fixed_probe_k;
+  // False only for calibration, which knows that its `exclude_ids` are not successive pages.
+  bool may_exclude_pages = true;
 
   // Optional. Has at least one condition.
   const CodeFilter* filter = nullptr;
@@ -51,7 +54,9 @@ struct QuerySpec {
 // have cut off a result, its scan is repeated with a higher one. If the scans held too few eligible
 // ids, the plan raises its budget and takes both steps again. A query with a filter may take
 // several kScoreGroups steps before its scan, and scans further lists while its ConvergenceCheck
-// fails. Every decision depends on the arguments of Start alone.
+// fails. A query that calibration does not cover is repeated until its RepetitionCheck passes. It
+// is refused if denials or its filter leave only rows that the codes cannot rank. Every decision
+// depends on the arguments of Start alone.
 //
 // Not thread-safe. A plan keeps its buffers, so reuse it for later queries.
 class QueryPlan {
@@ -91,9 +96,14 @@ class QueryPlan {
   const FilteredRanking& filtered_ranking() const { return filtered_ranking_; }
   // Whether the current step must be refused; see kMaxRankedListCount.
   bool ExceedsRankingLimit() const {
-    return query_.filter != nullptr && step_ == Step::kScoreGroups &&
-           filtered_ranking_.width() > kMaxRankedListCount;
+    return step_ == Step::kScoreGroups &&
+           (query_.filter != nullptr ? filtered_ranking_.width() : budget_.min_list_count) >
+               kMaxRankedListCount;
   }
+  // Whether the answer must be refused, once the plan is done; see precision_check.h.
+  bool IsTooImprecise() const { return is_too_imprecise_; }
+  // The last result of EstimateCodeMissRate, or 0.
+  double code_miss_rate() const { return code_miss_rate_; }
 
   // min(k, eligible rows) ids, once the plan is done.
   const MergedResult& answer() const { return answer_; }
@@ -117,6 +127,9 @@ class QueryPlan {
     uint32_t filter_budget = 0;
     // The fewest lists that a query with a filter reads.
     size_t min_filtered_list_count = 0;
+    // Positive in the repetition of a query.
+    size_t min_list_count = 0;
+    size_t min_group_count = 0;
   };
 
   void Reset(const RoutingData& routing, QuerySpec query);
@@ -133,8 +146,14 @@ class QueryPlan {
   void MergeResults();
   void MergeScans(size_t k, MergedResult& merged);
   void ChooseStepAfterScan();
-  // Finishes the answer, or plans further lists for a filter.
+  // Finishes the answer, or plans further lists.
   void CheckConvergence();
+  // See ConvergenceCheck::ChooseListCount.
+  size_t ChooseFilteredListCount();
+  // Finishes the answer, or repeats the query.
+  void CheckUncalibratedAnswer();
+  bool ExceedsCalibratedPages() const;
+  void RepeatWithTwiceTheLists(size_t min_result_count);
   void RaiseUnprovenLimits();
   void DiscardScans();
   void EnterStep(Step step, std::span<ShardTask> tasks);
@@ -145,18 +164,27 @@ class QueryPlan {
   absl::flat_hash_set<uint64_t> exclude_ids_;
   bool has_fixed_lists_ = false;
   bool may_be_outlier_ = false;
+  // Once set, the answer is final only when `repetition_check_` passes.
+  bool needs_convergence_check_ = false;
+  // The filter avoids the query's nearest lists, and calibration has measured none like it.
+  bool has_distant_filter_ = false;
+  bool estimates_errors_ = false;
+  bool is_too_imprecise_ = false;
+  double code_miss_rate_ = 0;
   uint64_t region_ = 0;
 
   // The inputs of the probe model.
   std::vector<ScoredGroup> nearest_groups_;
   double difficulty_ = 1;
   std::vector<float> affinities_;
+  float anchor_distance_ = 0;
 
   Budget budget_;
   ListRanking ranking_;
   FilteredRanking filtered_ranking_;
   ScanSet scans_;
   ConvergenceCheck convergence_check_;
+  RepetitionCheck repetition_check_;
   DuplicateRule duplicate_rule_ = DuplicateRule::kMean;
   MergedResult answer_;
 

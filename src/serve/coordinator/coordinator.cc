@@ -20,6 +20,7 @@ constexpr Duration kVersionPollInterval = std::chrono::milliseconds(1);
 // The node that forwarded the query has the version, and can coordinate instead.
 constexpr Duration kMaxForwardedVersionWait = std::chrono::milliseconds(2);
 constexpr Duration kBlockCopyTimeout = std::chrono::milliseconds(500);
+constexpr Duration kTimingScanTimeout = std::chrono::milliseconds(100);
 // For a request without a priority.
 constexpr Duration kMaxInteractiveTimeout = std::chrono::milliseconds(250);
 
@@ -59,6 +60,17 @@ void WriteZeroResponse(const PinnedVersion& pinned, uint32_t k, v1::SearchRespon
   response.mutable_distances()->Resize(static_cast<int>(k), 0);
 }
 
+absl::Status CreatePrecisionError(const Query& query, const QueryPlan& plan) {
+  const bool has_filter = query.filter != nullptr;
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "the codes of index \"%s\" are too coarse to rank the rows that remain near the query after "
+      "%s%d denied or excluded ids: recall would be about %.2f, and the target is %g; %sbuild it "
+      "with more --bits-per-dimension or with --encoding raw",
+      query.request.index(), has_filter ? "the filter and " : "", plan.answer().excluded_count,
+      1 - plan.code_miss_rate(), query.pinned.data().manifest().promise().target(),
+      has_filter ? "" : "run `flashvec rebuild`, or "));
+}
+
 }  // namespace
 
 SearchTask Coordinator::Search(v1::SearchRequest request, SearchOptions options) {
@@ -84,7 +96,9 @@ SearchTask Coordinator::Search(v1::SearchRequest request, SearchOptions options)
         status.code(), now - query.arrival_time);
   }
   v1::SearchResponse response = std::move(query.response);
-  if (query.is_hot && query.lacks_blocks && block_copies_.GetRunningCount() == 0) {
+  if (query.timing_scan) {
+    timing_scans_.AddTask(RunTimingScan(std::move(query)));
+  } else if (query.is_hot && query.lacks_blocks && block_copies_.GetRunningCount() == 0) {
     block_copies_.AddTask(CopyBlocks(std::move(query)));
   }
   CO_RETURN_IF_ERROR(status);
@@ -96,6 +110,16 @@ Task<> Coordinator::CopyBlocks(Query query) {
   query.deadline = context_.loop.GetTime() + kBlockCopyTimeout;
   const absl::Status status = co_await ExecuteQuery(query, /*may_forward=*/false);
   if (status.ok()) context_.counters.RecordEvent(Event::kRegionCopied);
+}
+
+Task<> Coordinator::RunTimingScan(Query query) {
+  ShardTask task = query.timing_scan.value_or(ShardTask());
+  query.deadline = context_.loop.GetTime() + kTimingScanTimeout;
+  AdmissionTicket ticket(context_.admission, query.priority, query.deadline);
+  ticket.StartReading(task.lists.size() * query.pinned.data().codec().list_bytes());
+  // A scan that misses its deadline also yields a sample.
+  (co_await searcher_.ScanLists(query.CreateScope(task.shard), query.request.query(), task, ticket))
+      .IgnoreError();
 }
 
 Task<absl::Status> Coordinator::AnswerQuery(Query& query) {
@@ -139,9 +163,13 @@ Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
 
   for (; plan->step() != QueryPlan::Step::kDone; plan->Advance()) {
     if (query.filter != nullptr) {
-      CO_RETURN_IF_ERROR(CheckFilterCost(*plan, version.codec().list_bytes(),
-                                         searcher_.GetScanTimeEstimator(version.codec()),
-                                         context_.loop.GetTime(), query.deadline));
+      CO_RETURN_IF_ERROR(CheckFilterCost(
+          *plan, searcher_.GetScanTimeEstimator(version.codec(), *plan->tasks().front()),
+          context_.loop.GetTime(), query));
+    } else if (plan->ExceedsRankingLimit()) {
+      co_return absl::ResourceExhaustedError(absl::StrFormat(
+          "after %d denied or excluded ids, the query needs over %d lists for the recall target",
+          plan->answer().excluded_count, kMaxRankedListCount));
     }
     if (plan->step() == QueryPlan::Step::kScanLists && plan->scan_step_count() > 0) {
       context_.counters.RecordEvent(Event::kRepeatedScan);
@@ -150,6 +178,18 @@ Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
   }
   if (query.copies_blocks) co_return absl::OkStatus();
   executor.WriteResponse();
+  const auto& current_versions = query.pinned.index->current_versions;
+  const auto current = current_versions.find(version.manifest().model_tag());
+  const bool is_current = current != current_versions.end() && current->second == version.version();
+  if (plan->IsTooImprecise()) {
+    // The audit scores it as an empty answer, which starts a rebuild. That adds no bits for a
+    // filter.
+    query.response.clear_ids();
+    if (is_current && query.filter == nullptr) {
+      recorder_.RecordAnswer(version.manifest(), query.request, query.response);
+    }
+    co_return CreatePrecisionError(query, *plan);
+  }
   // The client spreads the region's queries over its candidates, so each one stands for that many.
   const Duration service_time = context_.admission.EstimateServiceTime(
       plan->scanned_list_count() * version.codec().list_bytes());
@@ -159,7 +199,7 @@ Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
       query.CreateScope(plan->home()).route().replicas);
   query.response.mutable_cache_replica_keys()->Assign(keys.begin(), keys.end());
   if (!keys.empty()) context_.counters.RecordEvent(Event::kHotRegion);
-  if (query.request.version() == 0) {
+  if (is_current) {
     recorder_.RecordAnswer(version.manifest(), query.request, query.response);
   }
   co_return absl::OkStatus();

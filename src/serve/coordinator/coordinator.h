@@ -33,6 +33,7 @@ class Coordinator {
   absl::Status PinVersion(Query& query) const;
   Task<absl::Status> ExecuteQuery(Query& query, bool may_forward);
   Task<> CopyBlocks(Query query);
+  Task<> RunTimingScan(Query query);
 
   ShardSearcher& searcher_;
   ThreadContext& context_ = searcher_.context();
@@ -43,6 +44,7 @@ class Coordinator {
   size_t running_query_count_ = 0;
   // At most one. A finished Task would keep its Query, and so every version of the pinned view.
   TaskGroup block_copies_;
+  TaskGroup timing_scans_;
 };
 
 }  // namespace flashvec

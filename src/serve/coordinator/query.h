@@ -1,8 +1,10 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "flashvec/v1/search.pb.h"
+#include "index/query/shard_task.h"
 #include "serve/peers/shard_scope.h"
 
 namespace flashvec {
@@ -35,6 +37,8 @@ struct Query {
   PinnedVersion pinned;
   // That of `request`, if it has one, for the pinned version.
   std::unique_ptr<const CodeFilter> filter;
+  // A scan that runs after the query's refusal, only to update the ScanTimeEstimator.
+  std::optional<ShardTask> timing_scan;
   v1::SearchResponse response;
 };
 

@@ -31,6 +31,7 @@ absl::Status ReadTaskOutput(const pb::ShardResponse& response, bool is_scan, Sha
     task.result.ids.assign(response.ids().begin(), response.ids().end());
     task.result.distances.assign(response.distances().begin(), response.distances().end());
     task.result.is_truncated = response.is_truncated();
+    task.result.errors.assign(response.errors().begin(), response.errors().end());
     task.statistics.first_list_indices.assign(response.first_list_indices().begin(),
                                               response.first_list_indices().end());
     task.statistics.measured_shares.assign(response.measured_shares().begin(),
@@ -124,6 +125,7 @@ Task<absl::Status> QueryExecutor::RunRemotely(ShardTask& task) {
       method == pb::NODE_METHOD_SCAN_LISTS ? PackBlockIds(task.lists) : PackBlockIds(task.groups);
   *request.mutable_query() = query_.request.query();
   request.set_limit(task.limit);
+  request.set_estimates_errors(task.estimates_errors);
   if (task.filter != nullptr) *request.mutable_filter() = query_.request.filter();
   if (task.threshold) {
     request.set_max_score(task.threshold->max_score);

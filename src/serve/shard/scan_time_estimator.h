@@ -18,9 +18,9 @@ class ScanTimeEstimator {
 
   void AddSample(const ServiceTimeSample& sample);
 
-  // A refused query yields no sample. Continued refusals therefore lower the estimate until a query
-  // is accepted, whose sample then replaces it.
-  void RecordRefusal(TimePoint now);
+  // A refused query yields no sample. During continued refusals, this periodically returns true.
+  // The caller should then time a scan, whose sample replaces the estimate.
+  bool RecordRefusal(TimePoint now);
 
  private:
   static constexpr double kInitialWindowBytes = 1e5;
@@ -29,7 +29,7 @@ class ScanTimeEstimator {
   double window_bytes_ = kInitialWindowBytes;
   double window_seconds_ = kInitialWindowBytes / 1e9;
   // Unset until a refusal follows the latest sample.
-  std::optional<TimePoint> next_decay_time_;
+  std::optional<TimePoint> next_sample_time_;
 };
 
 }  // namespace flashvec

@@ -51,10 +51,10 @@ Task<absl::StatusOr<ReadCost>> ShardSearcher::ScanLists(ShardScope scope,
   // Also if the scan misses its deadline or is cancelled.
   const absl::Cleanup record_service_time = [&] {
     if (task.filter == nullptr) return;
-    GetScanTimeEstimator(scope.data().codec()).AddSample(ticket.TakeServiceTimeSample());
+    GetScanTimeEstimator(scope.data().codec(), task).AddSample(ticket.TakeServiceTimeSample());
   };
   const auto scanner = scanners_.AcquireObject();
-  scanner->Reset(scope.data().codec(), query, task.limit, task.filter);
+  scanner->Reset(scope.data().codec(), query, task.limit, task.filter, task.estimates_errors);
   const auto scan_list = [&](size_t /*index*/, std::string_view list, std::string_view next_data) {
     scanner->Scan(list, next_data);
   };

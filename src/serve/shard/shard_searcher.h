@@ -2,7 +2,7 @@
 
 #include <map>
 #include <span>
-#include <utility>
+#include <tuple>
 
 #include "index/query/query_plan.h"
 #include "index/scan/shard_scanner.h"
@@ -21,8 +21,9 @@ class ShardSearcher {
   ThreadContext& context() { return context_; }
   ListLoader& lists() { return lists_; }
   // For filtered scans.
-  ScanTimeEstimator& GetScanTimeEstimator(const Codec& codec) {
-    return scan_time_estimators_[{codec.list_bytes(), codec.list_capacity()}];
+  ScanTimeEstimator& GetScanTimeEstimator(const Codec& codec, const ShardTask& task) {
+    return scan_time_estimators_[{codec.list_bytes(), codec.list_capacity(),
+                                  task.estimates_errors}];
   }
 
   // Looks in this node's shards and its cache. The blocks of its shards are in the order of `ids`.
@@ -40,8 +41,9 @@ class ShardSearcher {
   GroupCache* const group_cache_ = context_.options.group_cache;
   ListLoader lists_{context_};
   ObjectPool<ShardScanner> scanners_{/*max_idle_count=*/32};
-  // By the bytes and the entries of a list, which successive versions of an index usually share.
-  std::map<std::pair<size_t, size_t>, ScanTimeEstimator> scan_time_estimators_;
+  // By the bytes and the entries of a list, which successive versions of an index usually share,
+  // and by ShardTask::estimates_errors.
+  std::map<std::tuple<size_t, size_t, bool>, ScanTimeEstimator> scan_time_estimators_;
 };
 
 }  // namespace flashvec

@@ -46,7 +46,8 @@ class VersionData {
             .vector_count = manifest_.vector_count(),
             .skip_limits = SkipLimits::FromManifest(manifest_),
             .distance_origin = codec_.GetDistanceOrigin(),
-            .promise = &manifest_.promise()};
+            .promise = &manifest_.promise(),
+            .has_distance_errors = codec().encoding() != kRawEncoding};
   }
 
   // Returns null for a filter without conditions, or the errors of CodeFilter::Compile.

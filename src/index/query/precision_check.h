@@ -1,0 +1,29 @@
+// Decides from a query's results whether the codes can rank them. A build chooses the precision for
+// results near their queries, and denials or a filter can leave only distant rows at nearly equal
+// distances. See journal/bug-denied-region.md.
+#pragma once
+
+#include <cstddef>
+
+#include "flashvec/internal/probe_model.pb.h"
+#include "index/scan/merge.h"
+
+namespace flashvec {
+
+// The fewest results that `sample` should have in the functions below.
+size_t GetPrecisionSampleSize(size_t k);
+
+// Whether excluded and denied ids displace `answer` farther than the build has allowed for. Ids
+// that are as frequent beyond the answer do not count, since they also thin out its competitors.
+bool IsDisplacedBeyondCalibration(const pb::RecallPromise& promise, size_t k,
+                                  size_t exclude_id_count, const MergedResult& answer,
+                                  const MergedResult& sample);
+
+// The expected share of the first `k` results that are there only because of the errors of their
+// distances. It is 0 if `sample` has no errors.
+double EstimateCodeMissRate(const MergedResult& sample, size_t k);
+
+// Whether `code_miss_rate` rules out the recall target, beyond the noise of its estimate.
+bool IsCodeMissRateTooHigh(const pb::RecallPromise& promise, size_t k, double code_miss_rate);
+
+}  // namespace flashvec
