@@ -80,6 +80,18 @@ def test_live_sample_is_used_only_in_its_own_space(cluster, index, old_model, ne
     assert "live sample is from another embedding space" in error
 
 
+def test_requests_that_name_the_serving_version_are_sampled(cluster, index, old_model):
+    build_version(cluster, index, old_model.base_path)
+    cluster.run("load", index, build_version(cluster, index, old_model.base_path, no_publish=True))
+    client = cluster.connect()
+    for version, is_sampled in ((2, False), (1, True)):
+        for query in read_matrix(old_model.learn_path)[:400]:
+            client.search(index, query, k=50, timeout=60, version=version)
+            time.sleep(0.006)
+        summary = cluster.build(index, old_model.base_path, no_publish=True, **OPTIONS)["summary"]
+        assert summary["recall"]["is_verified_on_base_vectors_only"] != is_sampled
+
+
 def test_another_dimension_needs_an_option(cluster, index, old_model, tmp_path):
     build_version(cluster, index, old_model.base_path)
     path = write_matrix(tmp_path / "narrow.fbin", np.array(old_model.base[:, :16]))
@@ -180,6 +192,38 @@ def test_allowed_move_of_untagged_callers_can_be_undone(
     admin = cluster.connect_admin()
     assert admin.unpublish(index, old_tag, allow_space_change=True).default_version == 2
     assert admin.publish(index, 1).default_version == 1
+
+
+@pytest.mark.parametrize("command", ["build-old", "build-new", "unpublish-new"])
+def test_undo_returns_untagged_callers_after_another_command(
+    cluster, index, old_model, new_model, command
+):
+    index += command
+    build_version(cluster, index, old_model.base_path, model_tag="old")
+    build_version(cluster, index, new_model.base_path, model_tag="new")
+    cluster.run("unpublish", index, model_tag="old", allow_space_change=True)
+    if command == "build-old":
+        build_version(cluster, index, old_model.base_path, model_tag="old")
+        assert get_default_version(cluster, "versions", index) == 2
+    elif command == "build-new":
+        build_version(cluster, index, new_model.base_path, model_tag="new", allow_space_change=True)
+    else:
+        cluster.run("unpublish", index, model_tag="new")
+    cluster.run("publish", index, 1)
+    assert get_answering_version(cluster, index, old_model) == 1
+
+
+def test_undo_needs_an_option_after_a_rollback_to_another_space(
+    cluster, index, old_model, new_model
+):
+    build_version(cluster, index, old_model.base_path, model_tag="blue")
+    build_version(cluster, index, new_model.base_path, model_tag="green")
+    build_version(cluster, index, old_model.base_path, model_tag="green", allow_space_change=True)
+    assert get_default_version(cluster, "unpublish", index, model_tag="blue") == 3
+    cluster.run("rollback", index, model_tag="green")
+    assert get_default_version(cluster, "publish", index, 1) == 2
+    cluster.run("publish", index, 1, allow_space_change=True)
+    assert get_answering_version(cluster, index, old_model) == 1
 
 
 def test_reused_tag_name_does_not_move_untagged_callers(cluster, index, old_model, new_model):

@@ -115,7 +115,8 @@ v1::IndexInfo DescribeIndex(const pb::IndexRecord& index, const Catalog& catalog
     version_info.set_version(version);
     version_info.set_state(GetVersionState(index, version));
     version_info.set_is_publication_held(IsPublicationHeld(index, record.summary().model_tag()));
-    version_info.set_refusal(record.refusal().message());
+    version_info.set_refusal(
+        (record.has_refusal() ? record.refusal() : record.load_refusal()).message());
     *version_info.mutable_summary() = record.summary();
     if (version_info.state() == v1::VERSION_STATE_STORED) continue;
     for (const pb::ShardRecord& shard : record.shards()) {

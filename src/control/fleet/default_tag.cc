@@ -4,6 +4,7 @@
 #include <string>
 
 #include "catalog/records.h"
+#include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
@@ -26,6 +27,46 @@ uint64_t GetLastDefaultVersion(const pb::IndexRecord& index) {
   return default_version != 0 ? default_version : index.last_default_version();
 }
 
+const std::string& GetModelTag(const pb::IndexRecord& index, uint64_t version) {
+  return index.versions().at(version).summary().model_tag();
+}
+
+bool IsTagServed(const pb::IndexRecord& index, std::string_view model_tag) {
+  const auto tag = index.tags().find(model_tag);
+  return tag != index.tags().end() && tag->second.current_version() != 0;
+}
+
+// Release 0.3.0 kept only the name of an unpublished default tag.
+void MigrateFormerDefaultTag(pb::IndexRecord& index) {
+  const std::string& model_tag = index.default_model_tag();
+  if (model_tag.empty() || index.has_last_default_version() || IsTagServed(index, model_tag)) {
+    return;
+  }
+  const auto tag = index.tags().find(model_tag);
+  const bool is_publishing = tag != index.tags().end() && !tag->second.is_pending_canary();
+  const uint64_t pending_version = is_publishing ? tag->second.pending_version() : 0;
+  uint64_t source_version = 0;
+  for (const auto& [version, record] : index.versions()) {
+    if (record.summary().model_tag() == model_tag && record.was_publication_requested() &&
+        !record.has_refusal() && version != pending_version) {
+      source_version = std::max(source_version, version);
+    }
+  }
+  if (FindServedVersion(index, "") == 0) index.set_last_default_version(source_version);
+  if (source_version == 0) return;
+  pb::FormerDefaultTag& former_tag = (*index.mutable_former_default_tags())[model_tag];
+  former_tag.set_source_version(source_version);
+  former_tag.set_target_version(GetLastDefaultVersion(index));
+  former_tag.set_last_reserved_version(source_version);
+}
+
+void SetDefaultTag(pb::IndexRecord& index, const std::string& model_tag) {
+  index.mutable_former_default_tags()->erase(model_tag);
+  index.set_default_model_tag(model_tag);
+  index.clear_last_default_version();
+  for (auto& [name, tag] : *index.mutable_tags()) tag.clear_is_pending_default();
+}
+
 }  // namespace
 
 std::optional<DefaultVersionChange> FindDefaultVersionChange(const pb::IndexRecord& index,
@@ -45,33 +86,55 @@ absl::Status ReplaceDefaultTag(pb::IndexRecord& index, std::string_view model_ta
   if (allowed_change && allowed_change != FindDefaultVersionChange(index, model_tag)) {
     return absl::UnavailableError("a served version changed while embedding spaces were compared");
   }
-  index.set_last_default_version(GetLastDefaultVersion(index));
-  if (allowed_change) {
-    SetDefaultTag(index, index.versions().at(allowed_change->new_version).summary().model_tag());
+  MigrateFormerDefaultTag(index);
+  if (const uint64_t version = FindServedVersion(index, ""); version != 0) {
+    pb::FormerDefaultTag& former_tag = (*index.mutable_former_default_tags())[model_tag];
+    former_tag.set_source_version(version);
+    former_tag.set_target_version(version);
+    former_tag.set_last_reserved_version(index.last_reserved_version());
   }
+  index.set_last_default_version(GetLastDefaultVersion(index));
+  if (allowed_change) MoveUntaggedRequests(index, allowed_change->new_version);
   return absl::OkStatus();
 }
 
-uint64_t FindFormerDefaultVersion(const pb::IndexRecord& index, uint64_t version) {
-  const pb::VersionRecord& record = index.versions().at(version);
-  const std::string& model_tag = record.summary().model_tag();
-  if (index.has_last_default_version()) {
-    const bool is_candidate = model_tag.empty() || !ServesAnyTag(index) ||
-                              HasModelTag(index, index.last_default_version(), model_tag);
-    return is_candidate ? index.last_default_version() : 0;
+bool HaveSameKnownSpace(const pb::IndexRecord& index, uint64_t left, uint64_t right) {
+  if (!index.versions().contains(left) || !index.versions().contains(right)) return left == right;
+  const auto refers_to = [&](uint64_t version, uint64_t other_version) {
+    const pb::VersionRecord& record = index.versions().at(version);
+    const uint64_t other_build = index.versions().at(other_version).summary().build_version();
+    return other_build == record.summary().build_version() ||
+           other_build == record.rebuilt_version() ||
+           other_build == record.same_space_build_version();
+  };
+  return refers_to(left, right) || refers_to(right, left);
+}
+
+absl::StatusOr<bool> RestoresDefaultTag(pb::IndexRecord index, const v1::PublishRequest& request,
+                                        SpaceComparator compare_spaces) {
+  if (IsTagServed(index, "")) return false;
+  MigrateFormerDefaultTag(index);
+  const auto have_same_space = [&](uint64_t left, uint64_t right) -> absl::StatusOr<bool> {
+    if (HaveSameKnownSpace(index, left, right)) return true;
+    if (!index.versions().contains(left) || !index.versions().contains(right)) return false;
+    return compare_spaces(left, right);
+  };
+  const uint64_t version = request.version();
+  const std::string& model_tag = GetModelTag(index, version);
+  const uint64_t last_version = GetLastDefaultVersion(index);
+  const auto entry = index.former_default_tags().find(model_tag);
+  if (entry != index.former_default_tags().end() &&
+      version <= entry->second.last_reserved_version()) {
+    ASSIGN_OR_RETURN(bool is_undo, have_same_space(entry->second.source_version(), version));
+    if (is_undo && !request.allow_space_change()) {
+      ASSIGN_OR_RETURN(is_undo, have_same_space(entry->second.target_version(), last_version));
+    }
+    if (is_undo) return true;
   }
-  // The requests have moved to another tag, so only the undo of the `unpublish` moves them back.
-  const auto entry = index.unpublished_tags().find(model_tag);
-  if (entry == index.unpublished_tags().end()) {
-    // Release 0.3.0 kept only the name of an unpublished default tag.
-    const bool was_served = record.was_publication_requested() && !record.has_refusal() &&
-                            !index.tags().contains(model_tag);
-    return was_served && !model_tag.empty() && model_tag == index.default_model_tag() ? version : 0;
-  }
-  const pb::UnpublishedTag& tag = entry->second;
-  const bool is_undo = version <= tag.last_reserved_version() && tag.has_successor_model_tag() &&
-                       HasModelTag(index, FindServedVersion(index, ""), tag.successor_model_tag());
-  return is_undo ? tag.last_served_version() : 0;
+  const bool can_end_refusal =
+      !model_tag.empty() && index.has_last_default_version() &&
+      (!ServesAnyTag(index) || HasModelTag(index, last_version, model_tag));
+  return can_end_refusal ? have_same_space(last_version, version) : false;
 }
 
 bool ServesAnyTag(const pb::IndexRecord& index) {
@@ -79,22 +142,33 @@ bool ServesAnyTag(const pb::IndexRecord& index) {
                      [](const auto& tag) { return tag.second.current_version() != 0; });
 }
 
-void ClearSuccessorTag(pb::IndexRecord& index, std::string_view model_tag) {
-  for (auto& [name, tag] : *index.mutable_unpublished_tags()) {
-    if (tag.successor_model_tag() == model_tag) tag.clear_successor_model_tag();
+void UpdateDefaultTag(pb::IndexRecord& index, uint64_t version, bool restores_default_tag) {
+  MigrateFormerDefaultTag(index);
+  const std::string& model_tag = GetModelTag(index, version);
+  const uint64_t default_version = FindServedVersion(index, "");
+  if (restores_default_tag) {
+    SetDefaultTag(index, model_tag);
+  } else if (model_tag.empty()) {
+    MoveUntaggedRequests(index, version);
+  } else if (default_version != 0 && !IsTagServed(index, model_tag)) {
+    // Requests without a tag stay with their model when a tag is added.
+    index.set_default_model_tag(GetModelTag(index, default_version));
+  }
+  // The old target can then expire, and a model's daily drift does not add up to a change of space.
+  for (auto& [name, former_tag] : *index.mutable_former_default_tags()) {
+    if (HaveSameKnownSpace(index, former_tag.target_version(), version)) {
+      former_tag.set_target_version(version);
+    }
   }
 }
 
-void SetDefaultTag(pb::IndexRecord& index, std::string_view model_tag) {
-  for (auto& [name, tag] : *index.mutable_unpublished_tags()) {
-    if (tag.last_served_version() != 0 &&
-        tag.last_served_version() == index.last_default_version()) {
-      tag.set_successor_model_tag(model_tag);
+void MoveUntaggedRequests(pb::IndexRecord& index, uint64_t version) {
+  for (auto& [name, former_tag] : *index.mutable_former_default_tags()) {
+    if (former_tag.source_version() == index.last_default_version()) {
+      former_tag.set_target_version(version);
     }
   }
-  index.set_default_model_tag(model_tag);
-  index.clear_last_default_version();
-  for (auto& [name, tag] : *index.mutable_tags()) tag.clear_is_pending_default();
+  SetDefaultTag(index, GetModelTag(index, version));
 }
 
 }  // namespace flashvec

@@ -1,12 +1,14 @@
-// Decides which model tag the requests without a tag reach. They move to another embedding space
-// only if a command allows that. Pure functions of an index record.
+// Decides which model tag the requests without a tag reach. They change their embedding space only
+// by a command that allows it, or by the undo of that command while they are still in the space to
+// which it moved them. Pure functions of an index record.
 #pragma once
 
 #include <cstdint>
 #include <optional>
 #include <string_view>
 
-#include <absl/status/status.h>
+#include <absl/functional/function_ref.h>
+#include <absl/status/statusor.h>
 
 #include "flashvec/internal/catalog.pb.h"
 
@@ -25,23 +27,30 @@ struct DefaultVersionChange {
 std::optional<DefaultVersionChange> FindDefaultVersionChange(const pb::IndexRecord& index,
                                                              std::string_view model_tag);
 
-// To be called while `model_tag` is in both `tags` and `unpublished_tags`. If requests without a
-// tag are affected, they are refused unless there is an `allowed_change`. Returns UNAVAILABLE if
+// To be called before `model_tag` is erased from `tags`. If requests without a tag
+// are affected, they are refused unless there is an `allowed_change`. Returns UNAVAILABLE if
 // that is no longer the result of FindDefaultVersionChange.
 absl::Status ReplaceDefaultTag(pb::IndexRecord& index, std::string_view model_tag,
                                const std::optional<DefaultVersionChange>& allowed_change);
 
-// For a `version` whose tag is not served: its publication moves requests without a tag to it if it
-// is in the embedding space of the result, which may have been deleted. 0 if they never move.
-uint64_t FindFormerDefaultVersion(const pb::IndexRecord& index, uint64_t version);
+// Whether the records alone show that two versions are in one embedding space.
+bool HaveSameKnownSpace(const pb::IndexRecord& index, uint64_t left, uint64_t right);
+
+// Returns whether two existing versions are in one embedding space.
+using SpaceComparator =
+    absl::FunctionRef<absl::StatusOr<bool>(uint64_t old_version, uint64_t new_version)>;
+
+// Whether the publication of request.version(), which must exist, returns requests without a tag to
+// the embedding space from which an `unpublish` took them. Errors are those of `compare_spaces`.
+absl::StatusOr<bool> RestoresDefaultTag(pb::IndexRecord index, const v1::PublishRequest& request,
+                                        SpaceComparator compare_spaces);
 
 bool ServesAnyTag(const pb::IndexRecord& index);
 
-// To be called when `model_tag` may have changed its embedding space. Its requests without a tag
-// then no longer return to the tag from which it took them over.
-void ClearSuccessorTag(pb::IndexRecord& index, std::string_view model_tag);
+// To be called before `version` becomes current, with the result of RestoresDefaultTag.
+void UpdateDefaultTag(pb::IndexRecord& index, uint64_t version, bool restores_default_tag);
 
-// Makes requests without a tag reach `model_tag`, also if they were refused.
-void SetDefaultTag(pb::IndexRecord& index, std::string_view model_tag);
+// Makes requests without a tag reach the tag of `version`, in whatever space.
+void MoveUntaggedRequests(pb::IndexRecord& index, uint64_t version);
 
 }  // namespace flashvec

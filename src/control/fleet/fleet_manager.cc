@@ -149,13 +149,13 @@ class EtcdFleetManager final : public FleetManager {
     ASSIGN_OR_RETURN(const pb::IndexRecord* index, GetExistingIndex(catalog, request.index()));
     // A store error must not become the result of a publication that an earlier call has started.
     const auto version = index->versions().find(request.version());
-    std::optional<SpaceComparison> space = SpaceComparison();
+    PublicationChecks checks = {request.allow_shrink(), SpaceComparison()};
     if (version != index->versions().end() && !version->second.was_publication_requested()) {
-      ASSIGN_OR_RETURN(space, CompareWithServedSpace(store_, catalog, request));
+      ASSIGN_OR_RETURN(checks.space, CompareWithServedSpace(store_, catalog, request));
+      ASSIGN_OR_RETURN(checks.space_matches, CompareWithFormerSpaces(store_, catalog, request));
     }
     const auto edit = [&](pb::IndexRecord& record) {
-      return RequestAutomaticPublication(record, request.version(),
-                                         {request.allow_shrink(), space});
+      return RequestAutomaticPublication(record, request.version(), checks);
     };
     ASSIGN_OR_RETURN(const IndexEntry entry, editor_.EditIndex(request.index(), edit));
     return FinishPublication(*entry, request, stop_token).status();
@@ -200,9 +200,11 @@ class EtcdFleetManager final : public FleetManager {
                                         std::stop_token stop_token) override {
     const auto request_publication = [&](const Catalog& catalog) -> absl::StatusOr<IndexEntry> {
       ASSIGN_OR_RETURN(const auto space, CompareWithServedSpace(store_, catalog, request));
-      return editor_.EditIndexOnce(
-          request.index(), RequestKey(request),
-          [&](pb::IndexRecord& record) { return RequestPublication(record, request, space); });
+      ASSIGN_OR_RETURN(const auto matches, CompareWithFormerSpaces(store_, catalog, request));
+      return editor_.EditIndexOnce(request.index(), RequestKey(request),
+                                   [&](pb::IndexRecord& record) {
+                                     return RequestPublication(record, request, space, matches);
+                                   });
     };
     ASSIGN_OR_RETURN(const IndexEntry entry,
                      CommitRequest(request.index(), RequestKey(request), request_publication));

@@ -56,7 +56,6 @@ bool DisplacesRollbackVersion(const pb::IndexRecord& index, uint64_t version) {
 }
 
 void RecordRefusal(pb::IndexRecord& index, uint64_t version, const absl::Status& reason) {
-  index.mutable_versions()->at(version).clear_waiting_requests();
   *index.mutable_versions()->at(version).mutable_refusal() = ToErrorRecord(AddContext(
       reason, absl::StrFormat("version %d of \"%s\" was not published", version, index.name())));
 }
@@ -79,46 +78,59 @@ bool DisplacesCanary(const pb::IndexRecord& index, uint64_t version) {
          served_build != index.versions().at(version).rebuilt_version();
 }
 
-void CancelPendingVersion(pb::IndexRecord& index, pb::TagRecord& tag, std::string_view reason) {
-  if (tag.pending_version() == 0) return;
-  RecordRefusal(index, tag.pending_version(), absl::FailedPreconditionError(reason));
+// Leaves displaced_canary_version to the next pending version, or to ReloadDisplacedCanary.
+void EndPendingVersion(pb::IndexRecord& index, pb::TagRecord& tag, const absl::Status& reason) {
+  const uint64_t version = tag.pending_version();
+  if (version == 0) return;
+  if (!tag.is_pending_canary()) RecordRefusal(index, version, reason);
+  pb::VersionRecord& record = index.mutable_versions()->at(version);
+  record.clear_waiting_requests();
+  *record.mutable_load_refusal() = ToErrorRecord(AddContext(
+      reason, absl::StrFormat("version %d of \"%s\" was not loaded", version, index.name())));
+  const uint64_t canary_version = tag.displaced_canary_version();
   ClearPendingVersion(tag);
+  tag.set_displaced_canary_version(canary_version);
 }
 
-// Whether the records alone show that the two versions are in one embedding space.
-bool HaveSameKnownSpace(const pb::IndexRecord& index, uint64_t left, uint64_t right) {
-  const auto refers_to = [&](uint64_t version, uint64_t other_version) {
-    const pb::VersionRecord& record = index.versions().at(version);
-    const uint64_t other_build = GetSummary(index, other_version).build_version();
-    return other_build == record.summary().build_version() ||
-           other_build == record.rebuilt_version() ||
-           other_build == record.same_space_build_version();
-  };
-  return refers_to(left, right) || refers_to(right, left);
+void CancelPendingVersion(pb::IndexRecord& index, pb::TagRecord& tag, std::string_view reason) {
+  EndPendingVersion(index, tag, absl::FailedPreconditionError(reason));
 }
 
-// Whether requests without a tag return to the tag of `version`, which is not served.
-bool RestoresDefaultTag(const pb::IndexRecord& index, uint64_t version,
-                        const std::optional<SpaceComparison>& space) {
-  if (GetTag(index, version).current_version() != 0) return false;
-  const uint64_t former_version = FindFormerDefaultVersion(index, version);
-  if (!index.versions().contains(former_version)) return false;
-  return space ? space->refusal.ok() : HaveSameKnownSpace(index, version, former_version);
+void ReloadDisplacedCanary(pb::TagRecord& tag) {
+  if (tag.pending_version() != 0) return;
+  const uint64_t canary_version = tag.displaced_canary_version();
+  tag.clear_displaced_canary_version();
+  if (canary_version == 0 || canary_version == tag.current_version()) return;
+  tag.set_pending_version(canary_version);
+  tag.set_is_pending_canary(true);
 }
 
-void StartPublication(pb::IndexRecord& index, uint64_t version,
-                      const std::optional<SpaceComparison>& space) {
-  const bool restores_default_tag = RestoresDefaultTag(index, version, space);
+void StartPublication(pb::IndexRecord& index, const v1::PublishRequest& request,
+                      bool restores_default_tag) {
+  const uint64_t version = request.version();
   pb::TagRecord& tag = GetMutableTag(index, version);
   if (tag.pending_version() != version) {
     CancelPendingVersion(index, tag, absl::StrFormat("version %d superseded it", version));
   }
-  if (tag.current_version() != version) tag.set_pending_version(version);
-  pb::VersionRecord& record = index.mutable_versions()->at(version);
+  if (tag.displaced_canary_version() == version) tag.clear_displaced_canary_version();
   tag.clear_is_pending_canary();
-  if (restores_default_tag) tag.set_is_pending_default(true);
+  pb::VersionRecord& record = index.mutable_versions()->at(version);
   record.set_was_publication_requested(true);
   record.clear_refusal();
+  record.clear_load_refusal();
+  if (tag.current_version() != version) {
+    tag.set_pending_version(version);
+    if (restores_default_tag) tag.set_is_pending_default(true);
+    return;
+  }
+  ReloadDisplacedCanary(tag);
+  const uint64_t default_version = FindServedVersion(index, "");
+  if (restores_default_tag) {
+    UpdateDefaultTag(index, version, restores_default_tag);
+  } else if (request.allow_space_change() && default_version == 0) {
+    MoveUntaggedRequests(index, version);
+  }
+  if (FindServedVersion(index, "") != default_version) index.set_epoch(index.epoch() + 1);
 }
 
 void AddWaitingRequest(pb::IndexRecord& index, uint64_t version, uint64_t id_hash) {
@@ -145,7 +157,7 @@ void EraseTagIfUnused(pb::IndexRecord& index, uint64_t version) {
 
 absl::Status LoadCanary(pb::IndexRecord& index, uint64_t version) {
   pb::TagRecord& tag = GetMutableTag(index, version);
-  index.mutable_versions()->at(version).clear_refusal();
+  index.mutable_versions()->at(version).clear_load_refusal();
   if (tag.current_version() == version || tag.pending_version() == version) return absl::OkStatus();
   if (tag.canary_version() == version &&
       (tag.pending_version() == 0 || !DisplacesCanary(index, tag.pending_version()))) {
@@ -158,6 +170,7 @@ absl::Status LoadCanary(pb::IndexRecord& index, uint64_t version) {
   }
   CancelPendingVersion(index, tag, absl::StrFormat("version %d superseded it", version));
   if (tag.canary_version() == version) return absl::OkStatus();
+  if (tag.displaced_canary_version() == version) tag.clear_displaced_canary_version();
   tag.set_pending_version(version);
   tag.set_is_pending_canary(true);
   return absl::OkStatus();
@@ -168,6 +181,7 @@ absl::Status UnloadCanary(pb::IndexRecord& index, uint64_t version) {
   if (tag.displaced_canary_version() == version) tag.clear_displaced_canary_version();
   const bool is_pending = tag.pending_version() == version;
   if (is_pending) CancelPendingVersion(index, tag, "it was unloaded");
+  ReloadDisplacedCanary(tag);
   if (tag.canary_version() == version) {
     tag.clear_canary_version();
     index.set_epoch(index.epoch() + 1);
@@ -221,12 +235,13 @@ bool UndoesUnpublish(const pb::IndexRecord& index, uint64_t version) {
 }
 
 absl::Status CheckReplacement(const pb::IndexRecord& index, uint64_t version,
-                              const PublicationChecks& checks) {
+                              const PublicationChecks& checks, bool restores_default_tag) {
   // The size of a version that has been served is not that of a partial export.
   const bool was_served =
       GetTag(index, version).previous_version() == version || UndoesUnpublish(index, version);
   if (!checks.allow_shrink && !was_served) RETURN_IF_ERROR(CheckVectorCount(index, version));
-  if (!checks.space) return absl::OkStatus();
+  const bool replaces_version = GetTag(index, version).current_version() != 0;
+  if (!checks.space || (restores_default_tag && !replaces_version)) return absl::OkStatus();
   if (checks.space->served_version != FindComparedVersion(index, version)) {
     return absl::UnavailableError(
         "the served version changed while embedding spaces were compared");
@@ -237,10 +252,21 @@ absl::Status CheckReplacement(const pb::IndexRecord& index, uint64_t version,
         "the version that requests without a model tag last reached has been deleted, so its "
         "embedding space is unknown; build with a --model-tag, or pass --allow-space-change");
   }
-  // A tag that is added may be in any space; see RestoresDefaultTag.
-  const bool adds_tag = GetTag(index, version).current_version() == 0 &&
-                        !GetSummary(index, version).model_tag().empty();
-  return adds_tag ? absl::OkStatus() : checks.space->refusal;
+  return checks.space->refusal;
+}
+
+// An error leaves `index` unchanged.
+absl::Status CheckAndStartPublication(pb::IndexRecord& index, const v1::PublishRequest& request,
+                                      const PublicationChecks& checks) {
+  const auto find_match = [&](uint64_t left, uint64_t right) -> absl::StatusOr<bool> {
+    const auto match = checks.space_matches.find({left, right});
+    if (match != checks.space_matches.end()) return match->second;
+    return absl::UnavailableError("a served version changed while embedding spaces were compared");
+  };
+  ASSIGN_OR_RETURN(const bool restores_default_tag, RestoresDefaultTag(index, request, find_match));
+  RETURN_IF_ERROR(CheckReplacement(index, request.version(), checks, restores_default_tag));
+  StartPublication(index, request, restores_default_tag);
+  return absl::OkStatus();
 }
 
 absl::Status CheckAutomaticPublication(const pb::IndexRecord& index, uint64_t version) {
@@ -381,11 +407,8 @@ absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRec
 uint64_t FindComparedVersion(const pb::IndexRecord& index, uint64_t version) {
   if (!index.versions().contains(version)) return 0;
   const std::string& model_tag = GetSummary(index, version).model_tag();
-  if (UndoesUnpublish(index, version) && FindFormerDefaultVersion(index, version) == version) {
-    return 0;
-  }
   uint64_t other_version = FindServedVersion(index, model_tag);
-  if (other_version == 0) other_version = FindFormerDefaultVersion(index, version);
+  if (other_version == 0 && model_tag.empty()) other_version = index.last_default_version();
   if (!index.versions().contains(other_version)) return 0;
   return HaveSameKnownSpace(index, version, other_version) ? 0 : other_version;
 }
@@ -396,11 +419,12 @@ absl::Status RequestAutomaticPublication(pb::IndexRecord& index, uint64_t versio
   pb::VersionRecord& record = index.mutable_versions()->at(version);
   if (record.was_publication_requested()) return absl::OkStatus();
   absl::Status status = CheckAutomaticPublication(index, version);
-  if (status.ok()) status = CheckReplacement(index, version, checks);
+  v1::PublishRequest request;
+  request.set_version(version);
+  if (status.ok()) status = CheckAndStartPublication(index, request, checks);
   if (absl::IsUnavailable(status)) return status;
   if (status.ok()) {
     RecordSameSpace(index, version, checks.space);
-    StartPublication(index, version, checks.space);
   } else {
     record.set_was_publication_requested(true);
     RecordRefusal(index, version, status);
@@ -409,7 +433,8 @@ absl::Status RequestAutomaticPublication(pb::IndexRecord& index, uint64_t versio
 }
 
 absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest& request,
-                                const std::optional<SpaceComparison>& space) {
+                                const std::optional<SpaceComparison>& space,
+                                const SpaceMatches& space_matches) {
   const uint64_t version = request.version();
   RETURN_IF_ERROR(CheckVersionExists(index, version));
   if (!v1::PublishMode_IsValid(request.mode())) {
@@ -422,13 +447,8 @@ absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest
   if (request.mode() == v1::PUBLISH_MODE_LOAD) {
     RETURN_IF_ERROR(LoadCanary(index, version));
   } else {
-    RETURN_IF_ERROR(CheckReplacement(index, version, {request.allow_shrink(), space}));
-    StartPublication(index, version, space);
-    if (request.allow_space_change() && !IsPending(index, version) &&
-        FindServedVersion(index, "") == 0) {
-      SetDefaultTag(index, GetSummary(index, version).model_tag());
-      index.set_epoch(index.epoch() + 1);
-    }
+    RETURN_IF_ERROR(
+        CheckAndStartPublication(index, request, {request.allow_shrink(), space, space_matches}));
   }
   RecordSameSpace(index, version, space);
   if (!IsPending(index, version)) return absl::OkStatus();
@@ -457,26 +477,15 @@ bool UnloadDisplacedCanary(pb::IndexRecord& index, uint64_t version) {
 void CompletePublication(pb::IndexRecord& index, uint64_t version) {
   CompleteWaitingRequests(index, version);
   pb::TagRecord& tag = GetMutableTag(index, version);
-  const pb::TagRecord pending_tag = tag;
+  const bool is_canary = tag.is_pending_canary();
   if (tag.canary_version() == version || DisplacesCanary(index, version)) {
     tag.clear_canary_version();
   }
+  if (!is_canary) UpdateDefaultTag(index, version, tag.is_pending_default());
   ClearPendingVersion(tag);
   index.set_epoch(index.epoch() + 1);
-  if (pending_tag.is_pending_canary()) return tag.set_canary_version(version);
-  const std::string& model_tag = GetSummary(index, version).model_tag();
-  const uint64_t default_version = FindServedVersion(index, "");
-  const bool keeps_space = tag.current_version() == 0
-                               ? pending_tag.is_pending_default()
-                               : HaveSameKnownSpace(index, version, tag.current_version());
-  if (!keeps_space) ClearSuccessorTag(index, model_tag);
-  index.mutable_unpublished_tags()->erase(model_tag);
-  if (pending_tag.is_pending_default() || (model_tag.empty() && default_version == 0)) {
-    SetDefaultTag(index, model_tag);
-  } else if (default_version != 0 && tag.current_version() == 0) {
-    // Requests without a tag stay with their model when a tag is added.
-    index.set_default_model_tag(GetSummary(index, default_version).model_tag());
-  }
+  if (is_canary) return tag.set_canary_version(version);
+  index.mutable_unpublished_tags()->erase(GetSummary(index, version).model_tag());
   const uint64_t build_version = GetSummary(index, version).build_version();
   if (DisplacesRollbackVersion(index, version)) {
     tag.set_previous_version(tag.current_version());
@@ -488,15 +497,14 @@ void CompletePublication(pb::IndexRecord& index, uint64_t version) {
 }
 
 void RefusePublication(pb::IndexRecord& index, uint64_t version, const absl::Status& reason) {
-  RecordRefusal(index, version, reason);
   pb::TagRecord& tag = GetMutableTag(index, version);
-  const uint64_t canary_version = tag.displaced_canary_version();
-  ClearPendingVersion(tag);
-  if (index.versions().contains(canary_version) && LoadCanary(index, canary_version).ok()) {
-    absl::StrAppend(index.mutable_versions()->at(version).mutable_refusal()->mutable_message(),
-                    "; it needed the drive space of canary ", canary_version,
-                    ", which is being loaded again");
+  std::string message(reason.message());
+  if (tag.displaced_canary_version() != 0) {
+    absl::StrAppend(&message, "; it needed the drive space of canary ",
+                    tag.displaced_canary_version(), ", which is being loaded again");
   }
+  EndPendingVersion(index, tag, {reason.code(), message});
+  ReloadDisplacedCanary(tag);
   EraseTagIfUnused(index, version);
 }
 
@@ -513,8 +521,11 @@ std::optional<absl::Status> FindRequestResult(const pb::IndexRecord& index,
                                               const v1::PublishRequest& request) {
   const uint64_t version = request.version();
   absl::Status result = GetPublicationResult(index, version);
+  if (request.mode() == v1::PUBLISH_MODE_LOAD && index.versions().contains(version)) {
+    result = FromErrorRecord(index.versions().at(version).load_refusal());
+  }
   if (request.request_id().empty()) {
-    return IsPending(index, version) ? std::nullopt : std::optional(result);
+    return result.ok() && IsPending(index, version) ? std::nullopt : std::optional(result);
   }
   const uint64_t id_hash = HashBytes(request.request_id());
   if (std::ranges::count(index.request_log().incomplete_publications(), id_hash) == 0) {
@@ -604,6 +615,7 @@ absl::Status RollBackVersion(pb::IndexRecord& index, std::string_view model_tag,
   tag.set_previous_version(withdrawn_version);
   tag.set_is_rolled_back(true);
   if (tag.canary_version() == tag.current_version()) tag.clear_canary_version();
+  ReloadDisplacedCanary(tag);
   if (!IsPublicationHeld(index, entry->first)) index.add_held_model_tags(entry->first);
   index.set_epoch(index.epoch() + 1);
   return absl::OkStatus();
@@ -651,6 +663,7 @@ absl::Status DeleteTag(pb::IndexRecord& index, std::string_view model_tag,
   pb::UnpublishedTag& unpublished = (*index.mutable_unpublished_tags())[model_tag];
   unpublished.clear_last_served_version();
   unpublished.set_last_reserved_version(index.last_reserved_version());
+  index.mutable_former_default_tags()->erase(model_tag);
   if (index.default_model_tag() == model_tag) index.clear_default_model_tag();
   v1::ReleaseRequest release;
   release.set_model_tag(model_tag);
@@ -668,6 +681,7 @@ void ClearIndex(pb::IndexRecord& index) {
   index.clear_default_model_tag();
   index.clear_last_default_version();
   index.clear_unpublished_tags();
+  index.clear_former_default_tags();
   index.clear_denylist();
   index.clear_staged_denylist();
   index.clear_tags();

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include <absl/status/status.h>
@@ -41,10 +42,15 @@ struct SpaceComparison {
   absl::Status refusal;
 };
 
+// The comparisons that RestoresDefaultTag needs, by the arguments of its SpaceComparator. An edit
+// returns UNAVAILABLE if it needs another one.
+using SpaceMatches = std::map<std::pair<uint64_t, uint64_t>, bool>;
+
 struct PublicationChecks {
   bool allow_shrink = false;
   // Absent if a change of embedding space is allowed.
   std::optional<SpaceComparison> space;
+  SpaceMatches space_matches;
 };
 
 // The version whose embedding space `version` must share to take over its requests. 0 if there is
@@ -57,7 +63,8 @@ absl::Status RequestAutomaticPublication(pb::IndexRecord& index, uint64_t versio
 
 // Makes request.version() pending, unless it is current, or unloads it; see v1.PublishMode.
 absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest& request,
-                                const std::optional<SpaceComparison>& space = std::nullopt);
+                                const std::optional<SpaceComparison>& space = std::nullopt,
+                                const SpaceMatches& space_matches = {});
 
 // These free drive space for the pending `version`: that of the rollback version if a request has
 // discard_rollback_version, and that of the canary that `version` replaces, if there is one.

@@ -20,8 +20,10 @@ void LogChanges(const pb::IndexRecord& old_index, const pb::IndexRecord& index) 
   for (const auto& [model_tag, old_tag] : old_index.tags()) {
     const uint64_t version = old_tag.pending_version();
     if (!index.versions().contains(version)) continue;
-    if (index.versions().at(version).has_refusal()) {
-      spdlog::warn("{}", index.versions().at(version).refusal().message());
+    const pb::VersionRecord& record = index.versions().at(version);
+    if (record.has_load_refusal()) {
+      spdlog::warn(
+          "{}", (old_tag.is_pending_canary() ? record.load_refusal() : record.refusal()).message());
     } else if (index.tags().at(model_tag).current_version() == version) {
       spdlog::info("index {} serves version {} at epoch {}", index.name(), version, index.epoch());
     }

@@ -2,6 +2,7 @@
 #include "control/fleet/reconciler.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 #include <gtest/gtest.h>
@@ -110,6 +111,13 @@ class ReconcilerTest : public ::testing::Test {
     v1::PublishRequest request;
     request.set_mode(mode);
     return PublishManually(version, request);
+  }
+
+  absl::Status ApplyUnload(uint64_t version) {
+    v1::PublishRequest request;
+    request.set_version(version);
+    request.set_mode(v1::PUBLISH_MODE_UNLOAD);
+    return RequestPublication(index_, request);
   }
 
   void PublishVersions(int count) {
@@ -381,23 +389,6 @@ TEST_F(ReconcilerTest, UntaggedRequestsStayWithTheFirstTag) {
   EXPECT_EQ(FindServedVersion(index_, ""), 3);
 }
 
-TEST_F(ReconcilerTest, UntaggedRequestsReturnOnlyFromTheSpaceThatTheyMovedTo) {
-  for (const char* model_tag : {"blue", "green"}) {
-    ASSERT_OK(PublishAutomatically(RegisterVersion({.model_tag = model_tag})));
-  }
-  v1::PublishRequest request;
-  request.set_allow_space_change(true);
-  // A publication without a comparison counts as a change of its tag's space.
-  for (const std::string model_tag : {"red", "green"}) {
-    ASSERT_OK(UnpublishTag(index_, "blue"));
-    ASSERT_OK(PublishManually(2, request));
-    EXPECT_EQ(FindServedVersion(index_, ""), 2);
-    ASSERT_OK(PublishAutomatically(RegisterVersion({.model_tag = model_tag})));
-    ASSERT_OK(PublishManually(1));
-    EXPECT_EQ(FindServedVersion(index_, ""), model_tag == "red" ? 1 : 4);
-  }
-}
-
 TEST_F(ReconcilerTest, AHoldOfAllTagsCanBeReleasedForOne) {
   for (const char* model_tag : {"a", "b"}) {
     ASSERT_OK(PublishAutomatically(RegisterVersion({.model_tag = model_tag})));
@@ -545,6 +536,53 @@ TEST_F(ReconcilerTest, ACanaryYieldsItsSpaceAndIsLoadedAgainAfterARefusal) {
   RefusePublication(index_, 4, absl::FailedPreconditionError("no replica can load it"));
   RunRounds();
   EXPECT_EQ(index_.tags().at("").canary_version(), 3);
+}
+
+TEST_F(ReconcilerTest, ADisplacedCanaryIsLoadedAgainHoweverThePublicationEnds) {
+  SetDriveCapacity(7);
+  PublishVersions(2);
+  ASSERT_OK(PublishInMode(RegisterVersion(), v1::PUBLISH_MODE_LOAD));
+  ASSERT_OK(RequestAutomaticPublication(index_, RegisterVersion()));
+  RunRound();
+  const pb::IndexRecord displaced_index = index_;
+  ASSERT_THAT(ListLoadedVersions(index_), ElementsAre(2, 1, 4));
+  const std::map<std::string, std::function<absl::Status()>> commands = {
+      {"unload", [&] { return ApplyUnload(4); }},
+      {"rollback", [&] { return RollBackVersion(index_, "", catalog_); }},
+      {"publish the served version", [&] { return PublishManually(2); }},
+      {"supersede and unload", [&] {
+         RETURN_IF_ERROR(RequestAutomaticPublication(index_, RegisterVersion()));
+         return ApplyUnload(5);
+       }}};
+  for (const auto& [name, run_command] : commands) {
+    index_ = displaced_index;
+    ASSERT_OK(run_command());
+    RunRounds();
+    EXPECT_EQ(index_.tags().at("").canary_version(), 3) << name;
+  }
+}
+
+TEST_F(ReconcilerTest, LoadingACanaryKeepsTheResultOfItsPublication) {
+  PublishVersions(3);
+  const uint64_t version = RegisterVersion({.vector_count = 50});
+  ASSERT_THAT(PublishAutomatically(version), IsError(kFailedPrecondition, "fewer"));
+  v1::PublishRequest request;
+  request.set_version(version);
+  request.set_mode(v1::PUBLISH_MODE_LOAD);
+  request.set_request_id("first");
+  ASSERT_OK(RequestPublication(index_, request));
+  EXPECT_EQ(FindRequestResult(index_, request), std::nullopt);
+  RunRounds();
+  EXPECT_EQ(FindRequestResult(index_, request), absl::OkStatus());
+  EXPECT_THAT(GetPublicationResult(index_, version), IsError(kFailedPrecondition, "fewer"));
+
+  request.set_version(1);
+  request.set_request_id("second");
+  ASSERT_OK(RequestPublication(index_, request));
+  RefusePublication(index_, 1, absl::FailedPreconditionError("damaged"));
+  EXPECT_THAT(FindRequestResult(index_, request).value_or(absl::OkStatus()),
+              IsError(kFailedPrecondition, "damaged"));
+  EXPECT_OK(GetPublicationResult(index_, 1));
 }
 
 TEST_F(ReconcilerTest, ACanarySurvivesARebuildAfterDrift) {

@@ -25,6 +25,9 @@ std::set<uint64_t> ListProtectedVersions(const pb::IndexRecord& index) {
   for (const auto& [name, tag] : index.unpublished_tags()) {
     versions.insert(tag.last_served_version());
   }
+  for (const auto& [name, tag] : index.former_default_tags()) {
+    versions.insert({tag.source_version(), tag.target_version()});
+  }
   return versions;
 }
 

@@ -17,6 +17,14 @@ absl::StatusOr<std::string> CompareVersions(ObjectStore& store, const pb::Versio
   return FindSpaceChange(store, served_manifest, manifest);
 }
 
+absl::Status CreateComparisonError(uint64_t served_version, uint64_t version,
+                                   const absl::Status& cause) {
+  return absl::FailedPreconditionError(
+      absl::StrCat("the embedding spaces of version ", version, " and the served version ",
+                   served_version, " cannot be compared: ", cause.message(),
+                   "; see `flashvec verify`, or pass --allow-space-change"));
+}
+
 }  // namespace
 
 absl::StatusOr<std::optional<SpaceComparison>> CompareWithServedSpace(
@@ -31,16 +39,35 @@ absl::StatusOr<std::optional<SpaceComparison>> CompareWithServedSpace(
   const absl::StatusOr<std::string> difference = CompareVersions(
       store, index->versions().at(served_version), index->versions().at(request.version()));
   if (IsMissingOrDamaged(difference.status())) {
-    return SpaceComparison{
-        served_version,
-        absl::FailedPreconditionError(absl::StrCat(
-            "the embedding spaces of version ", request.version(), " and the served version ",
-            served_version, " cannot be compared: ", difference.status().message(),
-            "; see `flashvec verify`, or pass --allow-space-change"))};
+    return SpaceComparison{served_version, CreateComparisonError(served_version, request.version(),
+                                                                 difference.status())};
   }
   RETURN_IF_ERROR(difference.status());
   if (difference->empty()) return SpaceComparison{served_version};
   return SpaceComparison{served_version, MakeSpaceChangeError(served_version, *difference)};
+}
+
+absl::StatusOr<SpaceMatches> CompareWithFormerSpaces(ObjectStore& store, const Catalog& catalog,
+                                                     const v1::PublishRequest& request) {
+  SpaceMatches matches;
+  const pb::IndexRecord* index = catalog.FindIndex(request.index());
+  if (request.mode() != v1::PUBLISH_MODE_SERVE || index == nullptr ||
+      !index->versions().contains(request.version())) {
+    return matches;
+  }
+  const auto compare_spaces = [&](uint64_t left, uint64_t right) -> absl::StatusOr<bool> {
+    const absl::StatusOr<std::string> difference =
+        CompareVersions(store, index->versions().at(left), index->versions().at(right));
+    if (difference.ok()) return matches[{left, right}] = difference->empty();
+    if (!IsMissingOrDamaged(difference.status())) return difference.status();
+    // Requests that stay refused get no wrong answer.
+    if (request.allow_space_change() || FindServedVersion(*index, "") == 0) {
+      return matches[{left, right}] = false;
+    }
+    return CreateComparisonError(left, right, difference.status());
+  };
+  RETURN_IF_ERROR(RestoresDefaultTag(*index, request, compare_spaces).status());
+  return matches;
 }
 
 absl::Status CheckSameSpace(ObjectStore& store, const pb::IndexRecord& index,

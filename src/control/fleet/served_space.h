@@ -15,6 +15,10 @@ namespace flashvec {
 absl::StatusOr<std::optional<SpaceComparison>> CompareWithServedSpace(
     ObjectStore& store, const Catalog& catalog, const v1::PublishRequest& request);
 
+// Makes the comparisons that decide whether `request` moves the requests without a tag.
+absl::StatusOr<SpaceMatches> CompareWithFormerSpaces(ObjectStore& store, const Catalog& catalog,
+                                                     const v1::PublishRequest& request);
+
 // Returns OK only if the two versions of `change` exist and are found to share an embedding space.
 absl::Status CheckSameSpace(ObjectStore& store, const pb::IndexRecord& index,
                             const DefaultVersionChange& change);
