@@ -10,13 +10,23 @@ without limit with two.
 
 **Fix.** A process without a disk copy does not join under the id of a member that is registered at another
 address and has not shut down, and peers grant no lease to a replaced process. Cost: such a replacement needs
-`remove-node` or a new id. A second process with the same address or a copy of the state directory cannot be
-told from a restart; with one or two members, a first process that still runs then keeps its lease.
+`remove-node` or a new id.
 
-**Tests.** `test_second_process_with_the_id_of_a_member_joins_only_after_its_removal`;
-`tests/test_known_issues_catalog.py` shows the rest.
+**Tests.** `test_second_process_with_the_id_of_a_member_joins_only_after_its_removal`.
 
 **Second attempt.** A tester of the fix (a model) showed that `remove-node` deletes the record that names the
 replaced process, which then got leases again. Peers now grant a lease only to the registered process
-(`CatalogSyncTest`). The tester also showed the open case with a host name that moves to a new machine. A
-machine identity in the node's record is the next fix to try.
+(`CatalogSyncTest`).
+
+**Third attempt.** The tester also showed that an equal host name, or a copy of the state directory, passed for a
+restart. A node's record now has its boot id, PID namespace, machine id, network devices and the identity of its locked
+state directory, and [a restart needs evidence](../docs/catalog.md#one-process-for-each-node-id). Without it, the new
+process waits for `remove-node`, or for a majority of other members to end the old lease. A replaced process no longer
+takes its record back when the partition ends. `tests/test_node_replacement.py` and `ProcessLocationTest` show it;
+reboots are tested only with constructed records.
+
+Cost: after a crash, a node of a cluster of one or two that moves to other hardware needs `remove-node --force`, and so
+do hosts that are all restored on new machines beside an etcd snapshot.
+
+**Limits.** A block-level clone with the same or no visible network devices has exactly the inputs of a rebooted
+machine, which must join. A process also finds no record if etcd was emptied during the partition.

@@ -5,6 +5,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "serve/state/node_registration.h"
 #include "serve/state/retry_state.h"
 #include "storage/objects/object_store.h"
 #include "util/status.h"
@@ -15,11 +16,23 @@ namespace {
 
 constexpr std::chrono::seconds kRetryInterval(1);
 
+// Whether an earlier process with the id of `replica` can no longer renew its lease. A member
+// grants one only to the latest process that it knows.
+bool IsPredecessorExcluded(const CatalogReplica& replica) {
+  const pb::ClusterRecord& cluster = *replica.records().cluster;
+  const auto has_granted = [&](const std::string& node_id) {
+    return replica.GetPeerReport(node_id).grant_time != LeaseTime::min();
+  };
+  return HasQuorum(cluster, Quorum::kWrite, has_granted) ||
+         ListMembersExcept(cluster, has_granted) == NodeIdSet{replica.node_id()};
+}
+
 }  // namespace
 
 NodeCatalog::NodeCatalog(const pb::NodeRecord& identity, std::filesystem::path state_directory,
                          const Security& security, ObjectStore& store, WakeSignal& change_signal)
-    : directory_(std::move(state_directory)),
+    : identity_(identity),
+      directory_(std::move(state_directory)),
       store_(store),
       change_signal_(change_signal),
       sync_({identity.id(), identity.incarnation(), directory_.ReadRecords(), GetLeaseTime()},
@@ -36,6 +49,25 @@ void NodeCatalog::ObserveReplica(const CatalogReplica& replica) {
     change_signal_.Notify();
   }
   latest_.lease->expiry = replica.ComputeLeaseExpiry();
+  if (fencing_delay_ != Duration::zero() && replica.has_read_etcd() &&
+      IsPredecessorExcluded(replica)) {
+    fencing_end_time_ = GetLeaseTime() + std::exchange(fencing_delay_, Duration::zero());
+  }
+}
+
+absl::Status NodeCatalog::MergeEtcdCatalog(const Catalog& catalog) {
+  const auto merge_catalog = [&](CatalogReplica& replica) -> absl::Status {
+    if (!replica.has_read_etcd()) {
+      ASSIGN_OR_RETURN(const Duration fencing_delay,
+                       CheckNodeIdIsFree(identity_, replica.has_disk_copy(), catalog));
+      const std::lock_guard lock(mutex_);
+      fencing_delay_ = fencing_delay;
+    }
+    return replica.MergeEtcdRecords(catalog);
+  };
+  absl::Status status;
+  sync_.Update([&](CatalogReplica& replica, LeaseTime) { status = merge_catalog(replica); });
+  return status;
 }
 
 NodeCatalog::Snapshot NodeCatalog::GetSnapshot() const {
@@ -56,6 +88,7 @@ void NodeCatalog::SaveInstalledRecords(const std::stop_token& stop_token) {
   RetryState retry;
   while (install_signal_.WaitForNotification(kRetryInterval, stop_token)) {
     std::unique_lock lock(mutex_);
+    if (fencing_delay_ != Duration::zero() || GetLeaseTime() < fencing_end_time_) continue;
     const CatalogRecords records = installed_.records;
     lock.unlock();
     if (CoversVersion(saved_version, GetCatalogVersion(records))) continue;

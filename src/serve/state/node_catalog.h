@@ -35,6 +35,9 @@ class NodeCatalog {
   CatalogSync& sync() { return sync_; }
   const CatalogDirectory& directory() const { return directory_; }
 
+  // Merges what the watch of etcd has delivered. After an error, the node must not register.
+  absl::Status MergeEtcdCatalog(const Catalog& catalog);
+
   Snapshot GetSnapshot() const;
 
   // To be called once the serving threads have been sent a view of `snapshot`. Revokes the lease of
@@ -49,6 +52,7 @@ class NodeCatalog {
   void ReadStoreUntilEstablished(const std::stop_token& stop_token);
   void SaveInstalledRecords(const std::stop_token& stop_token);
 
+  const pb::NodeRecord& identity_;
   const CatalogDirectory directory_;
   ObjectStore& store_;
   WakeSignal& change_signal_;
@@ -58,6 +62,10 @@ class NodeCatalog {
   Snapshot latest_;
   uint64_t latest_generation_ = UINT64_MAX;
   Snapshot installed_;
+  // The result of CheckNodeIdIsFree, until enough members know this process.
+  Duration fencing_delay_ = Duration::zero();
+  // Until then a replaced process may serve, so no records are reported as applied.
+  LeaseTime fencing_end_time_ = LeaseTime::min();
 
   CatalogSync sync_;
   std::jthread store_thread_;

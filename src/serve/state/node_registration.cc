@@ -6,6 +6,9 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include "catalog/records.h"
+#include "catalog/replication/lease_clock.h"
+#include "catalog/replication/membership.h"
+#include "serve/state/process_location.h"
 #include "serve/state/retry_state.h"
 #include "util/status.h"
 #include "util/status_macros.h"
@@ -43,19 +46,45 @@ void SetOrderFields(const std::optional<pb::NodeRecord>& previous, const pb::Nod
   }
 }
 
+// A process that was replaced during a partition must not take its id back afterwards.
+absl::Status CheckNotReplaced(EtcdClient& etcd, const pb::NodeRecord& record) {
+  ASSIGN_OR_RETURN(const std::optional<EtcdEntry> entry, etcd.Get(GetNodeKey(record.id())));
+  pb::NodeRecord registered;
+  if (!entry || !registered.ParseFromString(entry->value) || !HasReplaced(registered, record)) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(
+      absl::StrCat("process ", registered.pid(), " at ", registered.addresses().grpc(),
+                   " has taken over node.id ", record.id(), "; stop this process"));
+}
+
 }  // namespace
 
-absl::Status CheckNodeIdIsFree(const pb::NodeRecord& identity, const Catalog& catalog) {
+absl::StatusOr<Duration> CheckNodeIdIsFree(const pb::NodeRecord& identity, bool has_disk_copy,
+                                           const Catalog& catalog) {
   const pb::NodeRecord* registered = catalog.FindNode(identity.id());
   if (registered == nullptr || registered->is_withdrawn() ||
-      registered->addresses().grpc() == identity.addresses().grpc() ||
       !ContainsNode(catalog.cluster->members(), identity.id())) {
-    return absl::OkStatus();
+    return Duration::zero();
+  }
+  const bool may_be_restart =
+      has_disk_copy || registered->addresses().grpc() == identity.addresses().grpc();
+  if (may_be_restart &&
+      (!registered->has_location() || HasProcessStopped(*registered, identity.location()))) {
+    return Duration::zero();
+  }
+  // The members that reach etcd grant no lease to the old process once they see the new record.
+  const auto reaches_etcd = [&](const std::string& id) { return catalog.IsNodeRunning(id); };
+  if (may_be_restart && !reaches_etcd(identity.id()) &&
+      HasQuorum(*catalog.cluster, Quorum::kWrite, reaches_etcd)) {
+    return kFencingDelay;
   }
   return absl::FailedPreconditionError(absl::StrCat(
       "node.id ", identity.id(), " belongs to the member at ", registered->addresses().grpc(),
-      ", which may still be running; use a new id, or run `flashvec remove-node ", identity.id(),
-      "`"));
+      ", whose process ", registered->pid(),
+      " did not shut down and may still be running; use a new id, or check that it has stopped and "
+      "run `flashvec remove-node ",
+      identity.id(), " --force`"));
 }
 
 NodeRegistration::NodeRegistration(EtcdClient& etcd, std::chrono::seconds lease_ttl,
@@ -93,6 +122,7 @@ absl::Status NodeRegistration::WriteChanges() {
     written_report_.Clear();
     ASSIGN_OR_RETURN(lease_, EtcdLease::Grant(etcd_, lease_ttl_));
   }
+  if (!written_record_) RETURN_IF_ERROR(CheckNotReplaced(etcd_, record));
   const TimePoint now = Clock::now();
   if (!written_record_ || !MessageDifferencer::Equals(*written_record_, record) ||
       (!is_in_catalog && now - record_time_ >= kRewriteInterval)) {

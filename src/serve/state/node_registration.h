@@ -50,8 +50,10 @@ class NodeRegistration {
   std::jthread thread_;
 };
 
-// For a process that has no copy of the catalog and has not registered. Returns FAILED_PRECONDITION
-// if a member with its id may still run at another address: both would count as that one member.
-absl::Status CheckNodeIdIsFree(const pb::NodeRecord& identity, const Catalog& catalog);
+// For a process that has not registered. Returns FAILED_PRECONDITION while another process may
+// serve as the member with its id, since this one would acknowledge changes for both. Otherwise
+// returns for how long the other process may hold a lease once the members know this one.
+absl::StatusOr<Duration> CheckNodeIdIsFree(const pb::NodeRecord& identity, bool has_disk_copy,
+                                           const Catalog& catalog);
 
 }  // namespace flashvec

@@ -18,6 +18,7 @@
 #include "serve/state/idle_priority.h"
 #include "serve/state/node_catalog.h"
 #include "serve/state/node_registration.h"
+#include "serve/state/process_location.h"
 #include "serve/state/view_builder.h"
 #include "storage/objects/version_files.h"
 #include "util/name.h"
@@ -37,7 +38,8 @@ constexpr std::chrono::milliseconds kWithdrawalMargin(200);
 // A lack of space can last for the grace period of the shards that the new ones replace.
 constexpr std::chrono::seconds kPersistentFailureMargin(2);
 
-pb::NodeRecord CreateIdentity(const NodeStateOptions& options) {
+pb::NodeRecord CreateIdentity(const NodeStateOptions& options,
+                              const FileDescriptor& directory_lock) {
   pb::NodeRecord record;
   record.set_id(options.node_id);
   record.set_zone(options.zone);
@@ -45,6 +47,7 @@ pb::NodeRecord CreateIdentity(const NodeStateOptions& options) {
   record.set_max_format_version(kFormatVersion);
   record.set_incarnation(GenerateRandomId());
   *record.mutable_addresses() = options.addresses;
+  *record.mutable_location() = GetProcessLocation(directory_lock);
   return record;
 }
 
@@ -55,7 +58,8 @@ class CatalogNodeState final : public NodeState {
   CatalogNodeState(NodeStateOptions options, const Security& security, EtcdClient& etcd,
                    ObjectStore& store, DriveArray& drives)
       : options_(std::move(options)),
-        identity_(CreateIdentity(options_)),
+        directory_lock_(LockDirectory(options_.state_directory)),
+        identity_(CreateIdentity(options_, directory_lock_)),
         drives_(drives),
         view_(std::make_shared<const ServingView>(
             ServingView{.members = {{.id = options_.node_id}}})),
@@ -135,13 +139,7 @@ class CatalogNodeState final : public NodeState {
 
  private:
   void AcceptCatalog(const Catalog& catalog) {
-    absl::Status status;
-    node_catalog_.sync().Update([&](CatalogReplica& replica, LeaseTime) {
-      if (!replica.has_disk_copy() && !replica.has_read_etcd()) {
-        status = CheckNodeIdIsFree(identity_, catalog);
-      }
-      if (status.ok()) status = replica.MergeEtcdRecords(catalog);
-    });
+    const absl::Status status = node_catalog_.MergeEtcdCatalog(catalog);
     if (std::exchange(etcd_status_, status) != status && !status.ok()) {
       spdlog::error("this node does not join the cluster in etcd: {}", status.message());
     }
@@ -257,6 +255,7 @@ class CatalogNodeState final : public NodeState {
   }
 
   const NodeStateOptions options_;
+  const FileDescriptor directory_lock_;
   const pb::NodeRecord identity_;
   DriveArray& drives_;
   WakeSignal change_signal_;

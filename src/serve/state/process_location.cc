@@ -1,0 +1,107 @@
+#include "serve/state/process_location.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <csignal>
+#include <fstream>
+#include <string>
+#include <system_error>
+
+#include <absl/strings/match.h>
+
+#include "util/hash.h"
+
+namespace flashvec {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Returns an empty string if `path` is unreadable.
+std::string ReadFirstLine(const fs::path& path) {
+  std::string line;
+  std::getline(std::ifstream(path), line);
+  return line;
+}
+
+// `pid` belonged to an earlier process in the caller's PID namespace.
+bool HasPidExited(pid_t pid) {
+  const bool is_zombie =
+      absl::StrContains(ReadFirstLine("/proc/" + std::to_string(pid) + "/stat"), ") Z ");
+  return pid == getpid() || is_zombie || (kill(pid, 0) != 0 && errno == ESRCH);
+}
+
+// Device numbers can change at a reboot, and are not compared.
+bool HaveSameDirectory(const pb::ProcessLocation& left, const pb::ProcessLocation& right) {
+  return left.directory_inode() != 0 && left.directory_inode() == right.directory_inode() &&
+         left.directory_birth_time_ns() == right.directory_birth_time_ns();
+}
+
+// A process in a container's network namespace sees no device.
+bool HaveDifferentHardware(const pb::ProcessLocation& left, const pb::ProcessLocation& right) {
+  const auto& addresses = left.hardware_addresses();
+  return !addresses.empty() && !right.hardware_addresses().empty() &&
+         std::ranges::find_first_of(addresses, right.hardware_addresses()) == addresses.end();
+}
+
+}  // namespace
+
+FileDescriptor LockDirectory(const fs::path& directory) {
+  FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (descriptor.get() >= 0 && flock(descriptor.get(), LOCK_EX | LOCK_NB) == 0) return descriptor;
+  return FileDescriptor(-1);
+}
+
+pb::ProcessLocation GetProcessLocation(const FileDescriptor& state_directory) {
+  pb::ProcessLocation location;
+  std::error_code ignored_error;
+  location.set_boot_id(ReadFirstLine("/proc/sys/kernel/random/boot_id"));
+  location.set_pid_namespace(fs::read_symlink("/proc/self/ns/pid", ignored_error).string());
+  if (const std::string machine_id = ReadFirstLine("/etc/machine-id"); !machine_id.empty()) {
+    location.set_machine_id_hash(HashBytes(machine_id));
+  }
+  for (const auto& entry : fs::directory_iterator("/sys/class/net", ignored_error)) {
+    const fs::path& path = entry.path();
+    // 0 is NET_ADDR_PERM.
+    if (fs::exists(path / "device", ignored_error) &&
+        ReadFirstLine(path / "addr_assign_type") == "0") {
+      location.add_hardware_addresses(ReadFirstLine(path / "address"));
+    }
+  }
+  struct statx attributes = {};
+  if (statx(state_directory.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &attributes) == 0) {
+    location.set_directory_device(makedev(attributes.stx_dev_major, attributes.stx_dev_minor));
+    location.set_directory_inode(attributes.stx_ino);
+    location.set_directory_birth_time_ns(attributes.stx_btime.tv_sec * 1'000'000'000 +
+                                         attributes.stx_btime.tv_nsec);
+  }
+  return location;
+}
+
+bool HasProcessStopped(const pb::NodeRecord& predecessor, const pb::ProcessLocation& location) {
+  const pb::ProcessLocation& old_location = predecessor.location();
+  const bool has_same_directory = HaveSameDirectory(old_location, location);
+  if (old_location.boot_id() == location.boot_id() && !location.boot_id().empty()) {
+    // The predecessor held the directory's lock.
+    if (has_same_directory && old_location.directory_device() == location.directory_device()) {
+      return true;
+    }
+    return !location.pid_namespace().empty() &&
+           old_location.pid_namespace() == location.pid_namespace() &&
+           HasPidExited(static_cast<pid_t>(predecessor.pid()));
+  }
+  // The machine has rebooted, unless this is another one. All containers of an image can have the
+  // same machine id, so that counts only together with a network device.
+  const bool has_same_machine_id = location.machine_id_hash() != 0 &&
+                                   old_location.machine_id_hash() == location.machine_id_hash() &&
+                                   !old_location.hardware_addresses().empty() &&
+                                   !location.hardware_addresses().empty();
+  return (has_same_directory || has_same_machine_id) &&
+         !HaveDifferentHardware(old_location, location);
+}
+
+}  // namespace flashvec

@@ -1,0 +1,21 @@
+// Distinguishes the restart of a node from a second process with its id.
+#pragma once
+
+#include <filesystem>
+
+#include "flashvec/internal/catalog.pb.h"
+#include "util/file_descriptor.h"
+
+namespace flashvec {
+
+// The lock ends with the descriptor, which is negative if `directory` cannot be locked.
+FileDescriptor LockDirectory(const std::filesystem::path& directory);
+
+// `state_directory` is a result of LockDirectory, which must stay open while the node runs.
+pb::ProcessLocation GetProcessLocation(const FileDescriptor& state_directory);
+
+// Whether the calling process, which is at `location`, can establish that the earlier process of
+// `predecessor` has stopped.
+bool HasProcessStopped(const pb::NodeRecord& predecessor, const pb::ProcessLocation& location);
+
+}  // namespace flashvec

@@ -1,0 +1,96 @@
+"""A node is replaced while its process still runs, or removed while another node is lost."""
+
+import shutil
+import signal
+
+import grpc
+import pytest
+
+import flashvec
+from harness import generate_dataset, wait_until
+from harness.served_index import ServedIndex
+from serving_faults.proxied_cluster import ProxiedCluster
+
+OPTIONS = {"workers": 1, "drives_per_node": 1, "settings": {"node.lease_ttl_s": 2}}
+
+
+@pytest.fixture(scope="module")
+def dataset(tmp_path_factory):
+    return generate_dataset(tmp_path_factory.mktemp("dataset"), 2000, dimension=16)
+
+
+def start_copy(cluster, node_count):
+    """Starts a further process with the id and the state of node1, and returns its name."""
+    name = f"node{node_count}"
+    cluster.start(nodes=node_count + 1, only=["node0"])
+    cluster.pause("node1")
+    shutil.copytree(cluster.directory / "node1/state", cluster.directory / name / "state")
+    cluster.resume("node1")
+    path = cluster.directory / name / "config.toml"
+    path.write_text(path.read_text().replace(f"'{name}'", "'node1'"))
+    cluster.restart(name, wait=False)
+    return name
+
+
+def test_copy_of_one_of_two_nodes_joins_only_after_the_original_has_stopped(tmp_path, dataset):
+    with ProxiedCluster(tmp_path, nodes=2, **OPTIONS) as cluster:
+        index = ServedIndex(cluster, dataset)
+        index.build_version()
+        with cluster.disconnect_etcd("node1"):
+            index.wait_for_node_state("node1", "DOWN")
+            name = start_copy(cluster, 2)
+
+            def is_refused():
+                assert index.get_node("node1").pid == cluster.get_pid("node1")
+                return "node.id node1 belongs to the member" in cluster.read_log(name)
+
+            wait_until(is_refused)
+            with pytest.raises(flashvec.FailedPreconditionError, match="node1"):
+                index.admin.deny_ids(index.name, [0])
+            cluster.kill("node1")
+        cluster.kill(name)
+        cluster.restart(name, wait=False)
+        wait_until(lambda: index.get_node("node1").pid == cluster.get_pid(name))
+        index.wait_for_node_state("node1", "READY")
+        assert index.admin.deny_ids(index.name, [0]).denied_id_count == 1
+
+
+def test_copy_of_one_of_three_nodes_ends_the_lease_of_the_original(tmp_path, dataset):
+    with ProxiedCluster(tmp_path, nodes=3, **OPTIONS) as cluster:
+        index = ServedIndex(cluster, dataset)
+        index.build_version()
+        with cluster.disconnect_etcd("node1"):
+            index.wait_for_node_state("node1", "DOWN")
+            name = start_copy(cluster, 3)
+            wait_until(lambda: index.get_node("node1").pid == cluster.get_pid(name))
+            index.wait_for_node_state("node1", "READY")
+            index.admin.deny_ids(index.name, [0])
+            assert not is_serving(cluster, "node1")
+        wait_until(lambda: "has taken over node.id node1" in cluster.read_log("node1"))
+        assert index.get_node("node1").pid == cluster.get_pid(name)
+        # The copy is now needed for the majority.
+        cluster.kill("node2")
+        assert index.admin.deny_ids(index.name, [1]).denied_id_count == 2
+
+
+def is_serving(cluster, name):
+    address = cluster.read_config(name)["node"]["grpc_address"]
+    with grpc.insecure_channel(address, [("grpc.enable_http_proxy", 0)]) as channel:
+        # A HealthCheckResponse with the status SERVING.
+        return channel.unary_unary("/grpc.health.v1.Health/Check")(b"", timeout=60) == b"\x08\x01"
+
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL])
+def test_node_can_be_removed_without_drain_after_another_was_lost(
+    start_cluster, dataset, stop_signal
+):
+    cluster = start_cluster(nodes=3, **OPTIONS)
+    index = ServedIndex(cluster, dataset)
+    index.build_version()
+    cluster.kill("node2")
+    cluster.kill("node1", stop_signal)
+    index.wait_for_node_state("node1", "DOWN")
+    cluster.run("remove-node", "node1", force=stop_signal == signal.SIGKILL)
+    assert index.admin.deny_ids(index.name, [0]).denied_id_count == 1
+    cluster.restart("node2")
+    index.wait_for_node_state("node2", "READY")
