@@ -15,9 +15,18 @@ before.
 
 **Second attempt.** A tester of the fix (a model) showed that the retained dead member blocked all changes
 once another node was retired. A drain now evicts it (`test_node_can_be_retired_after_another_was_lost`).
-Still open: five members shrink to three, and the two evicted nodes then cannot outvote two of those. Both
-sets cannot be quorums, because they are disjoint. Never evicting would instead let lost nodes accumulate
-until no change succeeds. `tests/test_known_issues_catalog.py` shows it.
 
-A second tester (a model) showed that the retained member still blocks changes if the other node is removed without
-`drain`, which 0.3.0 allowed. That case has no test yet.
+**Third attempt.** A second tester (a model) showed that the retained member still blocked changes if the other node was
+removed without `drain`, which 0.3.0 allowed. A stopped node grants no lease, so `remove-node` now counts it towards the
+quorum of a change that evicts both (`test_node_can_be_removed_without_drain_after_another_was_lost`).
+
+**Open with five nodes.** Members A to E shrink to A, B and C. Then B and C fail, D and E return, and changes are refused
+although three of five run. No fix keeps the other guarantees:
+
+1. Once D and E are replaced, B and C must keep serving if the controllers and then A fail.
+2. B and C cannot tell that from a partition with A, D, E and the controller on the other side.
+3. That side cannot tell the partition from the failure of B and C. If it acknowledged a denial, they would serve the id.
+
+Never evicting gives up the first point: three permanent failures, however far apart, would block all changes, and stop
+all queries at the next change of leader. `remove-node --force` supplies the missing fact.
+`tests/test_known_issues_catalog.py` shows the case.

@@ -1,6 +1,7 @@
 #include "catalog/replication/membership.h"
 
 #include <algorithm>
+#include <utility>
 
 #include <absl/log/check.h>
 #include <absl/strings/str_cat.h>
@@ -14,7 +15,11 @@ bool HasQuorum(const pb::ClusterRecord& cluster, Quorum quorum, NodePredicate pr
   const auto has_quorum_of = [&](const NodeIdList& members) {
     const int min_count =
         quorum == Quorum::kRead ? (members.size() + 1) / 2 : members.size() / 2 + 1;
-    return members.empty() || std::ranges::count_if(members, predicate) >= min_count;
+    const auto is_counted = [&](const std::string& node_id) {
+      return predicate(node_id) ||
+             (quorum == Quorum::kWrite && ContainsNode(cluster.stopped_members(), node_id));
+    };
+    return members.empty() || std::ranges::count_if(members, is_counted) >= min_count;
   };
   return has_quorum_of(cluster.members()) && has_quorum_of(cluster.previous_members());
 }
@@ -34,12 +39,27 @@ bool IsFullMember(const pb::ClusterRecord& cluster, std::string_view node_id) {
 void BeginMemberChange(const NodeIdSet& members, pb::ClusterRecord& cluster) {
   CHECK(!IsChangingMembers(cluster));
   *cluster.mutable_previous_members() = cluster.members();
+  cluster.clear_stopped_members();
   cluster.mutable_members()->Assign(members.begin(), members.end());
 }
 
 void EraseStoppedMember(std::string_view node_id, pb::ClusterRecord& cluster) {
   EraseNode(*cluster.mutable_members(), node_id);
   EraseNode(*cluster.mutable_previous_members(), node_id);
+}
+
+void RemoveStoppedMember(const std::string& node_id, NodePredicate is_running,
+                         pb::ClusterRecord& cluster) {
+  pb::ClusterRecord changed_cluster = cluster;
+  EraseStoppedMember(node_id, cluster);
+  if (IsChangingMembers(changed_cluster) || HasQuorum(cluster, Quorum::kWrite, is_running)) return;
+  const NodeIdSet members =
+      ListMembersExcept(cluster, [&](const std::string& id) { return !is_running(id); });
+  BeginMemberChange(members, changed_cluster);
+  changed_cluster.add_stopped_members(node_id);
+  if (!members.empty() && HasQuorum(changed_cluster, Quorum::kWrite, is_running)) {
+    cluster = std::move(changed_cluster);
+  }
 }
 
 Duration GetDownDuration(const pb::ClusterRecord& cluster, std::string_view node_id) {

@@ -25,6 +25,7 @@ enum class Quorum {
 };
 
 // Whether the members that satisfy `predicate` form a `quorum`. True if there are no members.
+// ClusterRecord.stopped_members count towards a write quorum.
 bool HasQuorum(const pb::ClusterRecord& cluster, Quorum quorum, NodePredicate predicate);
 
 // The previous and new members that do not satisfy `predicate`.
@@ -43,6 +44,11 @@ void BeginMemberChange(const NodeIdSet& members, pb::ClusterRecord& cluster);
 
 // Removes a member without a quorum. Safe only if its process has stopped.
 void EraseStoppedMember(std::string_view node_id, pb::ClusterRecord& cluster);
+
+// Like EraseStoppedMember, unless that leaves no running write quorum although the running members
+// and `node_id` form one. It then begins a change that also evicts the members that are down.
+void RemoveStoppedMember(const std::string& node_id, NodePredicate is_running,
+                         pb::ClusterRecord& cluster);
 
 // See ClusterRecord.down_seconds.
 Duration GetDownDuration(const pb::ClusterRecord& cluster, std::string_view node_id);

@@ -159,6 +159,7 @@ absl::Status CatalogLeader::UpdateMembers() {
     RETURN_IF_ERROR(AcknowledgeChanges());
     pb::ClusterRecord cluster = *catalog.cluster;
     cluster.clear_previous_members();
+    cluster.clear_stopped_members();
     return editor_.WriteCluster(catalog.cluster, std::move(cluster));
   }
   auto cluster = sync_.Read([&](const CatalogReplica& replica, LeaseTime now) {

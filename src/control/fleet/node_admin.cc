@@ -53,30 +53,41 @@ absl::Status CreateRunningNodeError(const std::string& node_id) {
       "node \"%s\" is running; drain and stop it, or wait until its lease expires", node_id));
 }
 
-// Returns whether a write quorum is running, which can end the lease of `node_id`.
-absl::StatusOr<bool> ProbeOtherMembers(CatalogLeader& leader, const std::string& node_id) {
+struct ProbeResult {
+  // A write quorum is running, which can end the lease of another member.
+  bool has_quorum = false;
+  NodeIdSet running_members;
+};
+
+absl::StatusOr<ProbeResult> ProbeOtherMembers(CatalogLeader& leader, const std::string& node_id) {
   const LeaseTime start_time = GetLeaseTime();
   const absl::Status status = leader.ProbeMembers().status();
   if (!absl::IsFailedPrecondition(status)) RETURN_IF_ERROR(status);
-  const bool has_answered = leader.sync().Read([&](const CatalogReplica& replica, LeaseTime) {
-    return replica.GetPeerReport(node_id).echoed_time >= start_time;
-  });
-  if (has_answered) return CreateRunningNodeError(node_id);
-  return status.ok();
+  return leader.sync().Read(
+      [&](const CatalogReplica& replica, LeaseTime) -> absl::StatusOr<ProbeResult> {
+        const auto is_missing = [&](const std::string& id) {
+          return replica.GetPeerReport(id).echoed_time < start_time;
+        };
+        if (!is_missing(node_id)) return CreateRunningNodeError(node_id);
+        return ProbeResult{status.ok(), ListMembersExcept(*replica.records().cluster, is_missing)};
+      });
 }
 
-absl::Status EraseMember(const std::string& node_id, bool has_quorum, bool is_stopped,
+absl::Status EraseMember(const std::string& node_id, const ProbeResult& probe, bool is_stopped,
                          pb::ClusterRecord& cluster) {
   EraseNode(*cluster.mutable_draining_nodes(), node_id);
   NodeIdSet members(cluster.members().begin(), cluster.members().end());
   if (members.erase(node_id) == 0 && !ContainsNode(cluster.previous_members(), node_id)) {
     return absl::OkStatus();
   }
-  if (has_quorum) {
+  if (probe.has_quorum) {
     if (IsChangingMembers(cluster)) return absl::UnavailableError("the members are changing");
     BeginMemberChange(members, cluster);
   } else if (is_stopped) {
-    EraseStoppedMember(node_id, cluster);
+    const auto is_running = [&](const std::string& id) {
+      return probe.running_members.contains(id);
+    };
+    RemoveStoppedMember(node_id, is_running, cluster);
   } else {
     return absl::FailedPreconditionError(
         absl::StrFormat("too few nodes are running to ensure that node \"%s\" no longer answers "
@@ -163,16 +174,15 @@ absl::Status DeleteNode(CatalogLeader& leader, const v1::RemoveNodeRequest& requ
       is_repeated && (is_available || ContainsNode(catalog.cluster->members(), node_id));
   if (has_rejoined) return absl::OkStatus();
   if (is_available) return CreateRunningNodeError(node_id);
-  ASSIGN_OR_RETURN(const bool has_quorum, ProbeOtherMembers(leader, node_id));
+  ASSIGN_OR_RETURN(const ProbeResult probe, ProbeOtherMembers(leader, node_id));
   RETURN_IF_ERROR(editor.EditCluster([&](pb::ClusterRecord& cluster) {
     return key.ExecuteOnce(*cluster.mutable_request_log(), [&] {
-      return EraseMember(node_id, has_quorum, request.force() || HasShutDown(catalog, node_id),
-                         cluster);
+      return EraseMember(node_id, probe, request.force() || HasShutDown(catalog, node_id), cluster);
     });
   }));
   RETURN_IF_ERROR(EraseReplicas(editor, catalog, node_id));
   RETURN_IF_ERROR(editor.Commit(EtcdTransaction().Delete(GetNodeKey(node_id))).status());
-  return has_quorum ? leader.AcknowledgeChanges() : leader.StoreClusterRecord();
+  return probe.has_quorum ? leader.AcknowledgeChanges() : leader.StoreClusterRecord();
 }
 
 }  // namespace flashvec
