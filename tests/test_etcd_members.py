@@ -3,7 +3,10 @@
 import json
 import time
 
+import pytest
+
 from harness import generate_dataset, wait_until
+from harness.etcd_data import restart_etcd_empty
 
 PASSWORD = "etcd-password-5f1c9a7e3b"
 LEADER_TTL_SECONDS = 5
@@ -37,7 +40,8 @@ def test_controller_keeps_its_term_across_a_pause_of_the_etcd_leader(start_clust
     assert count_terms(cluster) == expected_term_count
 
 
-def test_authentication_is_enabled_on_a_running_cluster(start_cluster, tmp_path):
+@pytest.fixture
+def authenticated_cluster(start_cluster):
     settings = {"etcd.user": "flashvec", "etcd.password": PASSWORD}
     cluster = start_cluster(nodes=1, workers=1, settings=settings)
     for command in [
@@ -49,6 +53,20 @@ def test_authentication_is_enabled_on_a_running_cluster(start_cluster, tmp_path)
         "auth enable",
     ]:
         cluster.run_etcdctl(*command.split())
+    return cluster
+
+
+def test_catalog_is_restored_after_the_loss_of_an_etcd_with_authentication(
+    authenticated_cluster, tmp_path
+):
+    cluster = authenticated_cluster
+    cluster.build("items", generate_dataset(tmp_path, 1000).base_path, k_range="1:10")
+    restart_etcd_empty(cluster)
+    assert cluster.connect_admin().deny_ids("items", [0]).denied_id_count == 1
+
+
+def test_authentication_is_enabled_on_a_running_cluster(authenticated_cluster, tmp_path):
+    cluster = authenticated_cluster
     dataset = generate_dataset(tmp_path, 1000)
     cluster.build("items", dataset.base_path, k_range="1:10")
 

@@ -102,6 +102,12 @@ grpc::Status EtcdEndpoints::SendRequest(const EtcdMember& member, gpr_timespec d
     return request(member, context);
   };
   grpc::Status status = send_once();
+  if (status.error_code() == grpc::DEADLINE_EXCEEDED) {
+    // etcd waits for the Raft index in a token before it validates it, and a restore resets the
+    // index.
+    const std::lock_guard lock(token_mutex_);
+    token_.clear();
+  }
   if (!IsAuthenticationError(status)) return status;
   if (!options_.user.empty()) {
     status = RenewToken(member, deadline);
