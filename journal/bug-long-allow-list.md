@@ -1,4 +1,4 @@
-# `allow` fails for a list of millions of ids
+# `allow` failed for a list of millions of ids
 
 **Found by** an independent tester of the clients and connectors (a model).
 
@@ -7,6 +7,9 @@ have 10,000,000.
 
 **Cause.** All ids are sent in one request, which is limited to 16 MiB.
 
-**Fix.** None yet. Several requests would need one request id and one outcome.
+**Fix.** The controller accepts 77 MiB for this one method from a caller with the admin token, so the list stays one
+change with one request id. Several requests could have failed halfway.
 
-**Tests.** `test_allow_accepts_a_list_of_three_million_ids`, an expected failure.
+**Cost.** The controller holds a few copies of up to 80 MB during such a call.
+
+**Tests.** `test_ten_million_ids_are_one_change`, for the CLI and Python.

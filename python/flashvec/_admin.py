@@ -11,6 +11,7 @@ import grpc
 from google.protobuf.message import Message
 
 from flashvec._connection import (
+    MAX_DENYLIST_REQUEST_BYTES,
     Credentials,
     PathLike,
     get_security_arguments,
@@ -314,13 +315,17 @@ class AdminClient:
     def deny_ids(self, index: str, ids: Ids, *, request_id: str = "") -> admin_pb.IndexInfo:
         """Removes `ids` from the answer to every later query."""
         request = admin_pb.UpdateDenylistRequest(
-            index=index, deny_ids=convert_ids(ids).tolist(), request_id=request_id
+            index=index,
+            deny_ids=convert_ids(ids, MAX_DENYLIST_REQUEST_BYTES).tolist(),
+            request_id=request_id,
         )
         return self._change_index("UpdateDenylist", request)
 
     def allow_ids(self, index: str, ids: Ids, *, request_id: str = "") -> admin_pb.IndexInfo:
         request = admin_pb.UpdateDenylistRequest(
-            index=index, allow_ids=convert_ids(ids).tolist(), request_id=request_id
+            index=index,
+            allow_ids=convert_ids(ids, MAX_DENYLIST_REQUEST_BYTES).tolist(),
+            request_id=request_id,
         )
         return self._change_index("UpdateDenylist", request)
 

@@ -109,7 +109,7 @@ def _convert_id(value: SupportsIndex) -> int:
     return integer % 2**64
 
 
-def convert_ids(ids: Ids) -> npt.NDArray[np.uint64]:
+def convert_ids(ids: Ids, max_request_bytes: int = MAX_REQUEST_BYTES) -> npt.NDArray[np.uint64]:
     """Returns little-endian uint64; a negative id becomes its two's complement."""
     if isinstance(ids, np.ndarray) and ids.dtype.kind in "iu":
         if ids.squeeze().ndim > 1:
@@ -122,9 +122,9 @@ def convert_ids(ids: Ids) -> npt.NDArray[np.uint64]:
         values = list_column_values("the list of ids", ids)
         array = np.array([_convert_id(value) for value in values], dtype="<u8")
     # The transport would report RESOURCE_EXHAUSTED, which callers take for overload and retry.
-    if array.nbytes >= MAX_REQUEST_BYTES:
+    if array.nbytes >= max_request_bytes:
         raise InvalidArgumentError(
-            f"{array.size} ids exceed the {MAX_REQUEST_BYTES} bytes of a request"
+            f"{array.size} ids exceed the {max_request_bytes} bytes of a request"
         )
     return array
 

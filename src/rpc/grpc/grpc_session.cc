@@ -70,6 +70,7 @@ struct Stream {
   std::string input;
   size_t charged_bytes = 0;
   size_t received_bytes = 0;
+  size_t max_request_bytes = kMaxPublicRequestBytes;
 
   std::string output;
   size_t output_offset = 0;
@@ -304,6 +305,10 @@ class GrpcSession final : public Http2Session {
     ASSIGN_OR_RETURN(stream.roles, roles);
     // The handler checks the role too, but only after its request has been parsed.
     if (path.starts_with("/flashvec.pb.")) RETURN_IF_ERROR(stream.roles.Require(Role::kCluster));
+    const LargeRequestMethod& large_method = shared_->options.large_request_method;
+    stream.max_request_bytes = path == large_method.path && stream.roles.Require(Role::kAdmin).ok()
+                                   ? large_method.max_request_bytes
+                                   : connection_.options().limits.max_message_bytes;
     const auto& native_methods = shared_->options.native_methods;
     if (const auto method = native_methods.find(path); method != native_methods.end()) {
       stream.native_method = method->second;
@@ -343,8 +348,7 @@ class GrpcSession final : public Http2Session {
   }
 
   absl::Status ReadMessages(Stream& stream, std::string_view bytes) {
-    const size_t max_bytes =
-        stream.is_public ? kMaxPublicRequestBytes : connection_.options().limits.max_message_bytes;
+    const size_t max_bytes = stream.max_request_bytes;
     stream.received_bytes += bytes.size();
     if (stream.received_bytes > kGrpcPrefixBytes + max_bytes) {
       return absl::ResourceExhaustedError(
