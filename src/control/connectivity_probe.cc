@@ -17,6 +17,9 @@ namespace {
 constexpr Duration kProbeTimeout = std::chrono::seconds(3);
 constexpr Duration kPollInterval = std::chrono::milliseconds(10);
 constexpr size_t kProbeThreadCount = 32;
+constexpr char kProbeKey[] = "write-probe";
+// Too large for a file system to store in the inode.
+constexpr size_t kProbeBytes = 4096;
 
 bool ProbeNode(const std::shared_ptr<grpc::Channel>& channel, const std::stop_token& stop_token) {
   grpc::ClientContext context;
@@ -29,17 +32,27 @@ bool ProbeNode(const std::shared_ptr<grpc::Channel>& channel, const std::stop_to
          grpc::StatusCode::NOT_FOUND;
 }
 
+bool CanAccessStore(ObjectStore& store, uint64_t cluster_id, bool should_write) {
+  const absl::StatusOr<uint64_t> store_cluster_id = store.ReadClusterId();
+  if (!store_cluster_id.ok() || cluster_id == 0) return store_cluster_id.ok();
+  if (*store_cluster_id != cluster_id) return false;
+  return !should_write ||
+         (store.Write(kProbeKey, std::string(kProbeBytes, 0)).ok() && store.Delete(kProbeKey).ok());
+}
+
 }  // namespace
 
 ConnectivityProbe::ConnectivityProbe(EtcdClient& etcd, const Security& security,
                                      std::shared_ptr<ObjectStore> store)
     : etcd_(etcd), security_(security), store_(std::move(store)) {}
 
-absl::StatusOr<int> ConnectivityProbe::MeasureRank(const std::stop_token& stop_token) {
+absl::StatusOr<int> ConnectivityProbe::MeasureRank(bool is_leader,
+                                                   const std::stop_token& stop_token) {
   const std::lock_guard lock(mutex_);
   ASSIGN_OR_RETURN(const Catalog catalog, ReadCatalog(etcd_));
+  const bool should_write = !is_leader || store_->has_write_failed();
   return (ProbeQuorum(catalog, stop_token) ? kQuorumRank : 0) +
-         (ProbeStore(catalog.cluster->cluster_id(), stop_token) ? kStoreRank : 0);
+         (ProbeStore(catalog.cluster->cluster_id(), should_write, stop_token) ? kStoreRank : 0);
 }
 
 bool ConnectivityProbe::ProbeQuorum(const Catalog& catalog, const std::stop_token& stop_token) {
@@ -63,18 +76,20 @@ bool ConnectivityProbe::ProbeQuorum(const Catalog& catalog, const std::stop_toke
                    [&](const std::string& node_id) { return reached_nodes.contains(node_id); });
 }
 
-bool ConnectivityProbe::ProbeStore(uint64_t cluster_id, const std::stop_token& stop_token) {
-  if (!store_read_.valid()) {
-    std::packaged_task read([store = store_] { return store->ReadClusterId(); });
-    store_read_ = read.get_future();
-    std::thread(std::move(read)).detach();
+bool ConnectivityProbe::ProbeStore(uint64_t cluster_id, bool should_write,
+                                   const std::stop_token& stop_token) {
+  if (!store_probe_.valid()) {
+    std::packaged_task probe([store = store_, cluster_id, should_write] {
+      return CanAccessStore(*store, cluster_id, should_write);
+    });
+    store_probe_ = probe.get_future();
+    std::thread(std::move(probe)).detach();
   }
   const TimePoint deadline = Clock::now() + kProbeTimeout;
-  while (store_read_.wait_for(Duration::zero()) != std::future_status::ready) {
+  while (store_probe_.wait_for(Duration::zero()) != std::future_status::ready) {
     if (Clock::now() >= deadline || !SleepUnlessStopped(kPollInterval, stop_token)) return false;
   }
-  const absl::StatusOr<uint64_t> store_cluster_id = store_read_.get();
-  return store_cluster_id.ok() && (cluster_id == 0 || *store_cluster_id == cluster_id);
+  return store_probe_.get();
 }
 
 }  // namespace flashvec

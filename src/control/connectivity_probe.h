@@ -34,11 +34,12 @@ class ConnectivityProbe {
   ConnectivityProbe(EtcdClient& etcd, const Security& security, std::shared_ptr<ObjectStore> store);
 
   // Returns the sum of the ranks of what answers within a few seconds. Fails if etcd does.
-  absl::StatusOr<int> MeasureRank(const std::stop_token& stop_token);
+  // The store must also accept a write, which a leader tries only after one has failed.
+  absl::StatusOr<int> MeasureRank(bool is_leader, const std::stop_token& stop_token);
 
  private:
   bool ProbeQuorum(const Catalog& catalog, const std::stop_token& stop_token);
-  bool ProbeStore(uint64_t cluster_id, const std::stop_token& stop_token);
+  bool ProbeStore(uint64_t cluster_id, bool should_write, const std::stop_token& stop_token);
 
   EtcdClient& etcd_;
   const Security& security_;
@@ -47,8 +48,8 @@ class ConnectivityProbe {
   std::mutex mutex_;
   // By address.
   std::map<std::string, std::shared_ptr<grpc::Channel>> channels_;
-  // Valid while a read is unanswered. Its thread is detached, because it cannot be cancelled.
-  std::future<absl::StatusOr<uint64_t>> store_read_;
+  // Valid while a probe is unanswered. Its thread is detached, because it cannot be cancelled.
+  std::future<bool> store_probe_;
 };
 
 }  // namespace flashvec

@@ -31,6 +31,9 @@ constexpr std::chrono::seconds kConnectivityCheckInterval(2);
 constexpr std::chrono::milliseconds kShutdownGracePeriod(200);
 // Every worker process has a connection.
 constexpr int kMaxConnectionCount = 50000;
+constexpr char kUpdateDenylistPath[] = "/flashvec.v1.AdminService/UpdateDenylist";
+// Holds the 10,000,000 ids of the longest id list, which are then one change with one request id.
+constexpr int kMaxDenylistRequestBytes = 77 << 20;
 
 absl::Status ValidateOptions(const ControllerOptions& options) {
   const BuildControlOptions& build = options.build;
@@ -69,9 +72,11 @@ class ElectedController final : public Controller {
   absl::Status StartListeningAndCampaigning() {
     ASSIGN_OR_RETURN(
         server_,
-        GrpcServer::Start(
-            {.address = options_.address, .max_connection_count = kMaxConnectionCount}, *security_,
-            {admin_service_.get(), build_service_.get(), worker_service_.get()}));
+        GrpcServer::Start({.address = options_.address,
+                           .large_request_method = {kUpdateDenylistPath, kMaxDenylistRequestBytes},
+                           .max_connection_count = kMaxConnectionCount},
+                          *security_,
+                          {admin_service_.get(), build_service_.get(), worker_service_.get()}));
     campaign_thread_ = std::jthread([this](const std::stop_token& stop) { RunCampaigns(stop); });
     return absl::OkStatus();
   }
@@ -106,16 +111,17 @@ class ElectedController final : public Controller {
 
   // After an outage that affected all controllers, the leader withdraws its report meanwhile.
   int MeasureStableRank(const std::stop_token& stop_token) {
-    const int rank = connectivity_.MeasureRank(stop_token).value_or(0);
+    const int rank = connectivity_.MeasureRank(/*is_leader=*/false, stop_token).value_or(0);
     if (!SleepUnlessStopped(kConnectivityCheckInterval, stop_token)) return 0;
-    return std::min(rank, connectivity_.MeasureRank(stop_token).value_or(0));
+    return std::min(rank, connectivity_.MeasureRank(/*is_leader=*/false, stop_token).value_or(0));
   }
 
   void ReportConnectivity(const LeaderFence& fence, const std::stop_token& stop_token) {
     int previous_rank = ConnectivityProbe::kMaxRank;
     std::optional<int> reported_rank = previous_rank;
     while (SleepUnlessStopped(kConnectivityCheckInterval, stop_token)) {
-      const int measured_rank = connectivity_.MeasureRank(stop_token).value_or(previous_rank);
+      const int measured_rank =
+          connectivity_.MeasureRank(/*is_leader=*/true, stop_token).value_or(previous_rank);
       // One lost probe ends no term.
       const int rank = std::max(measured_rank, std::exchange(previous_rank, measured_rank));
       if (rank == reported_rank || stop_token.stop_requested()) continue;

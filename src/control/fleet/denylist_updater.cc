@@ -19,6 +19,9 @@ namespace {
 // How long a staged denylist waits for all available members, and for a write quorum.
 constexpr std::chrono::seconds kStragglerTimeout(2);
 constexpr std::chrono::seconds kLoadTimeout(7);
+// For this long after a node has missed kStragglerTimeout, updates wait for it only if it has
+// loaded the current denylist. A later wait lets a slow node catch up with continuous updates.
+constexpr std::chrono::seconds kStragglerBackoff(30);
 
 std::string GetRevisionPrefix(std::string_view index) {
   return absl::StrCat("catalog/denylists/", index);
@@ -93,14 +96,24 @@ absl::Status DenylistUpdater::WaitUntilLoaded(const IndexEntry& staged) {
     return catalog.revision >= staged.mod_revision &&
            HasQuorum(*catalog.cluster, Quorum::kWrite, has_loaded);
   };
+  const TimePoint start_time = Clock::now();
+  std::erase_if(straggler_times_,
+                [&](const auto& entry) { return start_time - entry.second >= kStragglerBackoff; });
+  const auto is_awaited = [&](const pb::NodeRecord& node) {
+    return !straggler_times_.contains(node.id()) ||
+           HasLoadedItem(node, staged->denylist().checksum());
+  };
   const auto have_all_loaded = [&](const Catalog& catalog) {
     return has_quorum_loaded(catalog) &&
            std::ranges::none_of(lagging_members, [&](const std::string& node_id) {
-             return catalog.IsNodeAvailable(node_id);
+             return catalog.IsNodeAvailable(node_id) && is_awaited(*catalog.FindNode(node_id));
            });
   };
-  const TimePoint start_time = Clock::now();
-  editor_.WaitUntil(have_all_loaded, start_time + kStragglerTimeout).IgnoreError();
+  if (!editor_.WaitUntil(have_all_loaded, start_time + kStragglerTimeout).ok()) {
+    spdlog::warn("{} did not load the denylist of index {} within {} s",
+                 FormatNodeIds(lagging_members), staged->name(), kStragglerTimeout.count());
+    for (const std::string& node_id : lagging_members) straggler_times_[node_id] = Clock::now();
+  }
   absl::Status status = editor_.WaitUntil(has_quorum_loaded, start_time + kLoadTimeout).status();
   if (!absl::IsDeadlineExceeded(status)) return status;
   return absl::FailedPreconditionError(

@@ -2,7 +2,9 @@
 // etcd's request size limit; the index record holds its reference.
 #pragma once
 
+#include <map>
 #include <mutex>
+#include <string>
 
 #include <absl/status/statusor.h>
 
@@ -41,6 +43,8 @@ class DenylistUpdater {
   CatalogSync& sync_;
   ObjectStore& store_;
   std::mutex mutex_;
+  // By node id: when a wait for the node last timed out.
+  std::map<std::string, TimePoint> straggler_times_;
 };
 
 }  // namespace flashvec

@@ -322,9 +322,13 @@ absl::StatusOr<std::shared_ptr<ObjectStore>> ObjectStore::Open(const ObjectStore
 }
 
 absl::Status ObjectStore::Write(std::string_view key, std::string_view bytes) {
-  ASSIGN_OR_RETURN(const std::unique_ptr<ObjectWriter> writer, Create(key));
-  RETURN_IF_ERROR(writer->Append(bytes));
-  return writer->Commit();
+  absl::Status status = [&]() -> absl::Status {
+    ASSIGN_OR_RETURN(const std::unique_ptr<ObjectWriter> writer, Create(key));
+    RETURN_IF_ERROR(writer->Append(bytes));
+    return writer->Commit();
+  }();
+  has_write_failed_ = !status.ok();
+  return status;
 }
 
 absl::Status ObjectStore::WriteClusterId(uint64_t cluster_id) {

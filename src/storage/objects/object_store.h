@@ -112,6 +112,8 @@ class ObjectStore {
 
   // Create, Append and Commit.
   absl::Status Write(std::string_view key, std::string_view bytes);
+  // Whether the last call of Write returned an error.
+  bool has_write_failed() const { return has_write_failed_; }
 
   // See ObjectStoreOptions::create_directory. Has no effect on a bucket.
   virtual absl::Status CreateDirectory() { return absl::OkStatus(); }
@@ -129,6 +131,7 @@ class ObjectStore {
 
  private:
   std::atomic<uint64_t> required_cluster_id_ = 0;
+  std::atomic<bool> has_write_failed_ = false;
 };
 
 std::string FormatClusterId(uint64_t cluster_id);
