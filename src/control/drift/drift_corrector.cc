@@ -8,6 +8,7 @@
 #include <spdlog/spdlog.h>
 
 #include "build/calibration/calibration.h"
+#include "catalog/records.h"
 #include "control/builds/sample_merging.h"
 #include "util/status_macros.h"
 
@@ -103,9 +104,10 @@ absl::Status DriftCorrector::StartRecalibration() {
 absl::Status DriftCorrector::FollowStartedBuild(const v1::VersionInfo& version) {
   const auto started_build = builds_.GetBuild(MakeBuildRequest(index_, build_version_));
   if (started_build.ok() && !IsFinal(started_build->state())) return absl::OkStatus();
-  // `version` was read before the publication.
   if (started_build.ok() && started_build->state() == v1::BUILD_STATE_PUBLISHED) {
-    return absl::OkStatus();
+    // Either `version` was read before the publication, or an operator has published it again.
+    ASSIGN_OR_RETURN(const pb::IndexRecord index, builds_.context().fleet.ReadIndexRecord(index_));
+    if (FindServedVersion(index, model_tag_) != version_) return absl::OkStatus();
   }
   build_version_ = 0;
   RETURN_IF_ERROR(started_build.status());
