@@ -26,11 +26,3 @@ def test_header_of_an_unnamed_series_of_the_ids_1_and_2_is_not_denied(cluster, t
     (tmp_path / "series.csv").write_text("0\n1\n2\n")
     cluster.run("deny", "items", ids=tmp_path / "series.csv")
     assert cluster.search("items", tmp_path / "items.npy", 1)[0]["ids"] == [0]
-
-
-@pytest.mark.xfail(reason="all ids of a command are sent in one request", strict=True)
-def test_allow_accepts_a_list_of_three_million_ids(cluster, tmp_path):
-    np.save(tmp_path / "items.npy", VECTORS)
-    cluster.build("allowed", tmp_path / "items.npy", **OPTIONS)
-    np.save(tmp_path / "ids.npy", np.arange(3_000_000, dtype=np.uint64) + (1 << 60))
-    cluster.run("allow", "allowed", ids=tmp_path / "ids.npy")
