@@ -15,6 +15,7 @@
 #include <grpcpp/server_builder.h>
 #include <asio/executor_work_guard.hpp>
 
+#include "grpc/health/v1/health.pb.h"
 #include "rpc/address.h"
 #include "rpc/grpc/grpc_deadline.h"
 #include "rpc/grpc/grpc_session.h"
@@ -158,6 +159,8 @@ GrpcServer::GrpcServer(const GrpcServerOptions& options,
                        const std::vector<grpc::Service*>& services) {
   static std::once_flag health_service_enabled;
   std::call_once(health_service_enabled, grpc::EnableDefaultHealthCheckService, true);
+  // Links the health service's descriptor into the program, for reflection.
+  CHECK(grpc::health::v1::HealthCheckRequest::descriptor() != nullptr);
   ReflectingServerBuilder builder(options);
   for (grpc::Service* service : services) builder.RegisterService(service);
   server_ = builder.BuildAndStart();
