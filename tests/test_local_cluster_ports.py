@@ -4,7 +4,7 @@ import contextlib
 import re
 import socket
 
-from harness import generate_dataset
+from harness import generate_dataset, run_flashvec
 
 
 def occupy_ports(addresses, stack):
@@ -26,3 +26,24 @@ def test_up_replaces_the_ports_that_are_in_use(start_cluster, tmp_path):
         assert [
             row["ids"] for row in cluster.search("items", dataset.query_path, 10)
         ] == expected_ids
+
+
+def test_up_replaces_peer_ports_of_an_etcd_with_three_members(start_cluster):
+    cluster = start_cluster(nodes=1, workers=0, etcd_members=3)
+    cluster.run_etcdctl("put", "key", "stored")
+
+    def stop_and_occupy(members, stack):
+        cluster.stop()
+        addresses = cluster.read_config()["local_cluster"]["etcd_peer_addresses"]
+        occupy_ports(" ".join(addresses[member] for member in members), stack)
+
+    # After the second round no member has its first port, so etcd must have recorded the new ones.
+    for members in ([0, 1], [2]):
+        with contextlib.ExitStack() as stack:
+            stop_and_occupy(members, stack)
+            cluster.start()
+            assert "stored" in cluster.run_etcdctl("get", "key").stdout
+    with contextlib.ExitStack() as stack:
+        stop_and_occupy([0, 1, 2], stack)
+        result = run_flashvec("cluster", "up", directory=cluster.directory, check=False)
+        assert result.returncode == 1 and "etcd_peer_addresses are in use" in result.stderr

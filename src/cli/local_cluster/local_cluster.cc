@@ -14,6 +14,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "cli/cluster_connection.h"
+#include "cli/local_cluster/etcd_peers.h"
 #include "cli/local_cluster/stored_ports.h"
 #include "cli/output/proto_json.h"
 #include "flashvec/v1/node_service.grpc.pb.h"
@@ -150,7 +151,7 @@ class Launcher {
         }
       }
     }
-    return absl::OkStatus();
+    return ports_.empty() ? absl::OkStatus() : UpdateEtcdPeerUrls(cluster_);
   }
 
   absl::Status CheckNode(const v1::NodeInfo* node) const {

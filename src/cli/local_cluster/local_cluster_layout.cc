@@ -165,21 +165,17 @@ absl::StatusOr<std::string> FindEtcd() {
   return absl::NotFoundError("etcd is neither beside the flashvec binary nor on PATH");
 }
 
+std::string GetEtcdUrl(const Config& config, const std::string& address) {
+  return (config.security.tls_ca_file.empty() ? "http://" : "https://") + address;
+}
+
 absl::StatusOr<std::vector<std::string>> GetEtcdArguments(const fs::path& directory,
                                                           const Config& config,
                                                           const LocalProcess& process) {
   const SecurityOptions& security = config.security;
-  const bool uses_tls = !security.tls_ca_file.empty();
-  const std::string scheme = uses_tls ? "https://" : "http://";
-  const std::vector<std::string>& peers = config.local_cluster.etcd_peer_addresses;
-  std::vector<std::string> members;
-  members.reserve(peers.size());
-  for (const std::string& peer : peers) {
-    members.push_back(
-        absl::StrCat(GetProcessName(ProcessRole::kEtcd, members.size()), "=", scheme, peer));
-  }
-  const std::string client_url = scheme + config.etcd.endpoints[process.index];
-  const std::string peer_url = scheme + peers[process.index];
+  const auto peer_urls = GetEtcdPeerUrls(config);
+  const std::string client_url = GetEtcdUrl(config, config.etcd.endpoints[process.index]);
+  const std::string& peer_url = peer_urls.at(process.name);
   ASSIGN_OR_RETURN(const std::string etcd, FindEtcd());
   std::vector<std::string> arguments = {
       etcd, "--name=" + process.name, "--data-dir=" + (directory / process.name / "data").string(),
@@ -190,8 +186,8 @@ absl::StatusOr<std::vector<std::string>> GetEtcdArguments(const fs::path& direct
       "--snapshot-count=5000", "--listen-client-urls=" + client_url,
       "--advertise-client-urls=" + client_url, "--listen-peer-urls=" + peer_url,
       "--initial-advertise-peer-urls=" + peer_url,
-      "--initial-cluster=" + absl::StrJoin(members, ",")};
-  if (!uses_tls) return arguments;
+      "--initial-cluster=" + absl::StrJoin(peer_urls, ",", absl::PairFormatter("="))};
+  if (security.tls_ca_file.empty()) return arguments;
   for (const std::string prefix : {"--", "--peer-"}) {
     arguments.push_back(prefix + "client-cert-auth");
     arguments.push_back(prefix + "trusted-ca-file=" + security.tls_ca_file.string());
@@ -270,6 +266,14 @@ absl::StatusOr<std::string> GetStatusPageUrl(const fs::path& directory) {
                                                     GetProcessConfigPath(directory, name)}));
   return absl::StrCat(config.security.tls_certificate_file.empty() ? "http://" : "https://",
                       config.controller_http_address, "/");
+}
+
+std::map<std::string, std::string> GetEtcdPeerUrls(const Config& config) {
+  std::map<std::string, std::string> urls;
+  for (const std::string& address : config.local_cluster.etcd_peer_addresses) {
+    urls.emplace(GetProcessName(ProcessRole::kEtcd, urls.size()), GetEtcdUrl(config, address));
+  }
+  return urls;
 }
 
 absl::StatusOr<LaunchOptions> GetLaunchOptions(const fs::path& directory, const Config& config,

@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <deque>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -65,5 +66,8 @@ absl::StatusOr<std::string> GetStatusPageUrl(const std::filesystem::path& direct
 // Returns NOT_FOUND if `process` is etcd and that is neither beside this binary nor on PATH.
 absl::StatusOr<LaunchOptions> GetLaunchOptions(const std::filesystem::path& directory,
                                                const Config& config, const LocalProcess& process);
+
+// Maps the name of each etcd member to the URL on which it listens for the others.
+std::map<std::string, std::string> GetEtcdPeerUrls(const Config& config);
 
 }  // namespace flashvec

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/strip.h>
 #include <spdlog/spdlog.h>
 
@@ -23,7 +24,7 @@ using Documents = std::map<std::filesystem::path, toml::table>;
 std::set<std::string> ListListenerAddresses(const Config& config, const Documents& documents) {
   std::set<std::string> addresses(config.etcd.endpoints.begin(), config.etcd.endpoints.end());
   const auto& peer_addresses = config.local_cluster.etcd_peer_addresses;
-  if (peer_addresses.size() == 1) addresses.insert(peer_addresses.front());
+  addresses.insert(peer_addresses.begin(), peer_addresses.end());
   for (const auto& [path, document] : documents) {
     for (const char* key : {"controller.address", "controller.http_address", "node.native_address",
                             "node.grpc_address", "node.http_address"}) {
@@ -82,6 +83,15 @@ absl::Status ReserveStoredPorts(const std::filesystem::path& directory, const Co
     } else {
       unavailable_addresses.insert(address);
     }
+  }
+  const auto& peer_addresses = config.local_cluster.etcd_peer_addresses;
+  if (peer_addresses.size() > 1 && std::ranges::all_of(peer_addresses, [&](const auto& address) {
+        return unavailable_addresses.contains(address);
+      })) {
+    return absl::FailedPreconditionError(
+        "the etcd members cannot reach each other, because all of "
+        "local_cluster.etcd_peer_addresses are in use; free one of " +
+        absl::StrJoin(peer_addresses, ", "));
   }
   for (const std::string& address : unavailable_addresses) {
     RETURN_IF_ERROR(ReplaceAddress(address, ports.emplace_back().GetAddress(), documents));

@@ -12,7 +12,7 @@
 namespace flashvec {
 
 // Adds the port of each listener to `ports`. One that another program has taken is replaced in the
-// files, except a peer port of an etcd with several members, which etcd's data records.
+// files. An etcd with several members needs one of its peer ports; see UpdateEtcdPeerUrls.
 // `config` is the contents of cluster.toml. No process of the cluster may be running.
 absl::Status ReserveStoredPorts(const std::filesystem::path& directory, const Config& config,
                                 std::deque<ReservedPort>& ports);
