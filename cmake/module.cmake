@@ -43,6 +43,10 @@ function(flashvec_add_module name)
     flashvec_use_precompiled_header(${name}_test)
     add_test(NAME ${name} COMMAND ${name}_test)
     set_tests_properties(${name} PROPERTIES ENVIRONMENT AWS_EC2_METADATA_DISABLED=true TIMEOUT 1800)
+    # In CI, a test that lacks what it needs fails instead of being skipped.
+    if(NOT "$ENV{CI}" STREQUAL "")
+      set_tests_properties(${name} PROPERTIES FAIL_REGULAR_EXPRESSION "\\[  SKIPPED \\]")
+    endif()
   endif()
 
   foreach(source ${benchmarks})

@@ -27,7 +27,17 @@ def link_client_library():
         link.symlink_to(os.path.relpath(build_directory / "src/client" / link.name, link.parent))
 
 
-if "PYTEST_XDIST_WORKER" not in os.environ:
+def enter_network_namespace():
+    """Keeps parallel tests from taking the ports of a stopped cluster. Needs root and `ip`."""
+    if shutil.which("ip"):
+        with contextlib.suppress(PermissionError):
+            os.unshare(os.CLONE_NEWNET)
+            run_command("ip", "link", "set", "lo", "up")
+
+
+if "PYTEST_XDIST_WORKER" in os.environ:
+    enter_network_namespace()
+else:
     link_client_library()
 
 # By default every node of a small cluster would hold all of a small index, and no query would need
