@@ -7,7 +7,10 @@
 **Cause.** With `node.preallocate_drives = false`, a node reports the nominal size of its drive files. The
 controller learns the truth only from a failed download.
 
-**Open,** and no fix was tried. Several nodes may share one file system, so none knows its share. Preallocated
-drives, the default outside local clusters, are not affected.
+**Fix.** A node measures its sparse files once a second, and reports their allocated blocks plus the file system's
+free space, if that is less. A change under a sixteenth is not reported. Nodes that share a file system each
+count all of its free space, so a download can still fail; the replica then moves, as before.
 
-**Test.** An expected failure in `tests/test_known_issues_nodes.py`.
+**Test.** `test_capacity_of_sparse_drives_follows_the_free_space`. In
+`test_node_with_full_drives_does_not_block_a_publication` the node would now get no replica, so its drive file
+owns unusable blocks, which makes it report space. Its assertions are unchanged.

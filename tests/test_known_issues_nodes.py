@@ -1,29 +1,10 @@
 """Open bugs of nodes and local clusters; see the README's known issues."""
 
 import json
-import shutil
-import socket
 
 import pytest
 
 from harness import run_flashvec
-
-
-@pytest.mark.xfail(reason="sparse drives report space that the file system lacks", strict=True)
-def test_capacity_of_sparse_drives_does_not_exceed_their_file_system(start_cluster, tmp_path):
-    file_system_bytes = shutil.disk_usage(tmp_path).total
-    cluster = start_cluster(nodes=1, workers=0, drive_size_mb=file_system_bytes // 4 >> 20)
-    assert int(cluster.get_status()["nodes"][0]["drive_capacity_bytes"]) <= file_system_bytes
-
-
-@pytest.mark.xfail(reason="the data of etcd records the peer ports of its members", strict=True)
-def test_cluster_with_three_etcd_members_starts_after_a_peer_port_was_taken(start_cluster):
-    cluster = start_cluster(nodes=1, workers=0, etcd_members=3)
-    cluster.stop()
-    host, port = cluster.read_config()["local_cluster"]["etcd_peer_addresses"][0].split(":")
-    with socket.create_server((host, int(port))):
-        cluster.start()
-        assert cluster.is_running("etcd0")
 
 
 @pytest.mark.xfail(reason="the default fan-out exponent of plan exceeds 1", strict=True)

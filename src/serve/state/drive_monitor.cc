@@ -71,13 +71,20 @@ bool DriveMonitor::AddSample(std::span<const DriveStatistics> statistics, TimePo
   const std::vector<uint32_t> old_failed_drives = GetFailedDrives();
   const bool is_error_window_over = now - error_window_start_ >= kErrorWindow;
   if (is_error_window_over) error_window_start_ = now;
+  const size_t stalled_count = std::ranges::count_if(statistics, [](const DriveStatistics& drive) {
+    return drive.overdue_transfer_count > 0 || drive.is_probe_pending;
+  });
+  const bool is_common_stall = stalled_count > drives_.size() / 3;
+  needs_probes_ = false;
   for (size_t i = 0; i < drives_.size(); ++i) {
     DriveHealth& drive = drives_[i];
     if (drive.failure_time <= now - kExclusionTime) drive.failure_time.reset();
     drive.window_error_count = statistics[i].error_count - drive.initial_error_count;
     if (is_error_window_over) drive.initial_error_count = statistics[i].error_count;
     const bool is_overdue = statistics[i].overdue_transfer_count > 0;
-    drive.overdue_sample_count = is_overdue ? drive.overdue_sample_count + 1 : 0;
+    drive.overdue_sample_count =
+        is_overdue && !is_common_stall ? drive.overdue_sample_count + 1 : 0;
+    needs_probes_ |= is_overdue && !drive.failure_time;
   }
   const auto exclude_drives = [&](std::vector<uint32_t> suspects, std::string_view reason) {
     std::erase_if(suspects, [this](uint32_t drive) { return drives_[drive].failure_time; });

@@ -22,6 +22,10 @@ class DriveMonitor {
   // Takes the statistics of all drives, at any interval. Returns whether the failed drives changed.
   bool AddSample(std::span<const DriveStatistics> statistics, TimePoint now);
 
+  // True while a drive in service has an overdue transfer. Loading waits for one drive at a time,
+  // so only Drive::StartProbe on the others can show whether they stall too.
+  bool NeedsProbes() const { return needs_probes_; }
+
   // Ascending. At most a third of the drives: if more misbehave, the cause is not in the drives.
   std::vector<uint32_t> GetFailedDrives() const;
 
@@ -33,7 +37,7 @@ class DriveMonitor {
     uint64_t window_error_count = 0;
     // Weighted, and consecutive among the windows in which the drive had a request.
     double slow_window_count = 0;
-    // Consecutive samples with an overdue transfer.
+    // Consecutive samples with an overdue transfer, in which the other drives responded.
     uint64_t overdue_sample_count = 0;
     std::optional<TimePoint> failure_time;
   };
@@ -42,6 +46,7 @@ class DriveMonitor {
   std::vector<uint32_t> FindSlowDrives(std::span<const DriveStatistics> statistics, TimePoint now);
 
   std::vector<DriveHealth> drives_;
+  bool needs_probes_ = false;
   TimePoint error_window_start_;
   TimePoint latency_window_start_;
 };

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cmath>
 #include <mutex>
+#include <numeric>
 #include <system_error>
 #include <thread>
 #include <utility>
@@ -20,6 +22,7 @@
 #include "serve/state/node_registration.h"
 #include "serve/state/process_location.h"
 #include "serve/state/view_builder.h"
+#include "storage/drives/drive.h"
 #include "storage/objects/version_files.h"
 #include "util/name.h"
 #include "util/periodic_thread.h"
@@ -30,6 +33,9 @@ namespace flashvec {
 namespace {
 
 constexpr std::chrono::milliseconds kDriveSampleInterval(250);
+constexpr std::chrono::seconds kCapacitySampleInterval(1);
+// A smaller relative change of the capacity is not worth a write to etcd.
+constexpr double kMinCapacityChange = 1.0 / 16;
 constexpr std::chrono::milliseconds kViewReleaseInterval(100);
 constexpr std::chrono::milliseconds kLeasePollInterval(50);
 constexpr absl::Duration kWithdrawalTimeout = absl::Seconds(2);
@@ -63,6 +69,7 @@ class CatalogNodeState final : public NodeState {
         drives_(drives),
         view_(std::make_shared<const ServingView>(
             ServingView{.members = {{.id = options_.node_id}}})),
+        drive_capacities_(drives.MeasureUsableCapacities()),
         node_catalog_(identity_, options_.state_directory, security, store, change_signal_),
         denylist_loader_(
             [this](const pb::ObjectRef& ref) { return node_catalog_.LoadDenylist(ref); },
@@ -79,6 +86,7 @@ class CatalogNodeState final : public NodeState {
                       [this](Duration interval) { return TakeLoadReport(interval); }),
         watcher_(WatchCatalog(etcd, [this](const Catalog& catalog) { AcceptCatalog(catalog); })),
         drive_monitor_thread_(kDriveSampleInterval, [this] { SampleDrives(); }),
+        capacity_thread_(kCapacitySampleInterval, [this] { SampleCapacities(); }),
         view_release_thread_(kViewReleaseInterval, [this] { ReleaseUnusedViews(); }),
         lease_poll_thread_(kLeasePollInterval,
                            [this] {
@@ -151,10 +159,25 @@ class CatalogNodeState final : public NodeState {
   }
 
   void SampleDrives() {
-    if (!drive_monitor_.AddSample(drives_.GetStatistics(), Clock::now())) return;
+    const bool has_changed = drive_monitor_.AddSample(drives_.GetStatistics(), Clock::now());
+    if (drive_monitor_.NeedsProbes()) {
+      for (uint32_t i = 0; i < drives_.drive_count(); ++i) drives_.GetDrive(i).StartProbe();
+    }
+    if (!has_changed) return;
     shard_loader_.SetFailedDrives(drive_monitor_.GetFailedDrives());
     const std::lock_guard lock(mutex_);
     failed_drives_ = drive_monitor_.GetFailedDrives();
+    change_signal_.Notify();
+  }
+
+  void SampleCapacities() {
+    std::vector<uint64_t> capacities = drives_.MeasureUsableCapacities();
+    const double total = std::accumulate(capacities.begin(), capacities.end(), 0.0);
+    const std::lock_guard lock(mutex_);
+    const double old_total =
+        std::accumulate(drive_capacities_.begin(), drive_capacities_.end(), 0.0);
+    if (std::abs(total - old_total) <= kMinCapacityChange * old_total) return;
+    drive_capacities_ = std::move(capacities);
     change_signal_.Notify();
   }
 
@@ -202,10 +225,9 @@ class CatalogNodeState final : public NodeState {
     pb::NodeRecord record = identity_;
     record.set_is_withdrawn(is_withdrawing_);
     record.mutable_failed_drives()->Assign(failed_drives_.begin(), failed_drives_.end());
-    const std::vector<uint64_t> capacities = drives_.GetCapacities();
-    for (uint32_t drive = 0; drive < capacities.size(); ++drive) {
+    for (uint32_t drive = 0; drive < drive_capacities_.size(); ++drive) {
       if (std::ranges::count(failed_drives_, drive) != 0) continue;
-      record.set_drive_capacity_bytes(record.drive_capacity_bytes() + capacities[drive]);
+      record.set_drive_capacity_bytes(record.drive_capacity_bytes() + drive_capacities_[drive]);
     }
     return record;
   }
@@ -267,6 +289,7 @@ class CatalogNodeState final : public NodeState {
   std::vector<std::shared_ptr<const ServingView>> replaced_views_;
   // As etcd last delivered it; null before the first contact.
   std::shared_ptr<const Catalog> latest_catalog_;
+  std::vector<uint64_t> drive_capacities_;
   std::vector<uint32_t> failed_drives_;
   bool is_withdrawing_ = false;
   // Set when Withdraw returns.
@@ -289,6 +312,7 @@ class CatalogNodeState final : public NodeState {
   NodeRegistration registration_;
   std::unique_ptr<EtcdWatcher> watcher_;
   PeriodicThread drive_monitor_thread_;
+  PeriodicThread capacity_thread_;
   PeriodicThread view_release_thread_;
   PeriodicThread lease_poll_thread_;
   std::jthread refresh_thread_;

@@ -28,7 +28,7 @@ ShardLoader::ShardLoader(const Options& options, ObjectStore& store, DriveArray&
                          WakeSignal& change_signal)
     : unload_grace_period_(options.unload_grace_period),
       change_signal_(change_signal),
-      allocator_(drives.GetCapacities()),
+      allocator_(drives.GetCapacities(), drives.GetSizes()),
       resources_{store, drives, allocator_, options.thread_count, options.restart_sample_bytes},
       layouts_(options.layout_directory),
       thread_([this](const std::stop_token& stop_token) { RunUntilStopped(stop_token); }) {}

@@ -145,6 +145,18 @@ Drive::Drive(std::filesystem::path path, FileDescriptor file, uint64_t capacity_
       device_queue_depth_(ReadDeviceQueueDepth(descriptor())),
       limiter_(options.profile) {}
 
+std::optional<FileSpace> Drive::ReadFileSpace() const {
+  struct stat file_status{};
+  struct statfs file_system{};
+  if (::fstat(descriptor(), &file_status) != 0 || !S_ISREG(file_status.st_mode) ||
+      ::fstatfs(descriptor(), &file_system) != 0 || file_system.f_blocks == 0) {
+    return std::nullopt;
+  }
+  return FileSpace{.device = file_status.st_dev,
+                   .allocated_bytes = static_cast<uint64_t>(file_status.st_blocks) * S_BLKSIZE,
+                   .available_bytes = file_system.f_bavail * file_system.f_frsize};
+}
+
 absl::StatusOr<TransferThread::Result> Drive::RunBlockingTransfer(
     std::function<int64_t()> system_call) {
   if (const auto result = transfer_thread_.RunCall(std::move(system_call))) return *result;
@@ -194,6 +206,18 @@ absl::StatusOr<Duration> Drive::Read(uint64_t offset, const std::shared_ptr<char
   return transfer.duration;
 }
 
+void Drive::StartProbe() {
+  if (is_probe_pending_->exchange(true)) return;
+  // All writes of a drive run on this thread, so none falls between these two calls.
+  transfer_thread_.StartCall([file = file_, is_pending = is_probe_pending_] {
+    alignas(kDrivePageBytes) std::array<char, kDrivePageBytes> page{};
+    int64_t result = ::pread(file->get(), page.data(), page.size(), 0);
+    if (result == std::ssize(page)) result = ::pwrite(file->get(), page.data(), page.size(), 0);
+    *is_pending = false;
+    return result;
+  });
+}
+
 absl::Status Drive::CreateReadError(uint64_t offset, size_t byte_count, int64_t result) const {
   return absl::DataLossError(absl::StrCat(
       "drive ", path_.string(), ": cannot read ", byte_count, " bytes at offset ", offset, ": ",
@@ -225,6 +249,7 @@ DriveStatistics Drive::GetStatistics() const {
     AddToTotals(part.totals, statistics);
   }
   statistics.overdue_transfer_count += transfer_thread_.HasOverdueCall() ? 1 : 0;
+  statistics.is_probe_pending = *is_probe_pending_;
   return statistics;
 }
 

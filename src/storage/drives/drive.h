@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <memory>
 #include <mutex>
+#include <optional>
 
 #include <absl/status/statusor.h>
 
@@ -23,6 +24,13 @@ namespace flashvec {
 // occupied elsewhere, and lets a typical query issue all its reads at once.
 inline constexpr Duration kMaxDriveBacklog = std::chrono::milliseconds(2);
 
+// The space of a regular file, and of the file system on `device` that holds it.
+struct FileSpace {
+  uint64_t device = 0;
+  uint64_t allocated_bytes = 0;
+  uint64_t available_bytes = 0;
+};
+
 // Thread-safe.
 class Drive {
  public:
@@ -32,6 +40,9 @@ class Drive {
   int descriptor() const { return file_->get(); }
   uint64_t capacity_bytes() const { return capacity_bytes_; }
   DriveLimiter& limiter() { return limiter_; }
+
+  // Returns nullopt for a block device, and for a file system that reports no size.
+  std::optional<FileSpace> ReadFileSpace() const;
 
   // Counts the readers whose IoQueue blocks on a full device.
   void AddBlockingReaders(int change) { blocking_reader_count_ += change; }
@@ -58,6 +69,10 @@ class Drive {
                                  size_t byte_count);
   absl::StatusOr<Duration> Read(uint64_t offset, const std::shared_ptr<char>& buffer,
                                 size_t byte_count);
+
+  // Reads the first page and writes it back, without waiting; see `is_probe_pending`. A frozen file
+  // system stalls only the write.
+  void StartProbe();
 
   // Describes a read whose `result`, a byte count or a negated errno, is not `byte_count`.
   absl::Status CreateReadError(uint64_t offset, size_t byte_count, int64_t result) const;
@@ -91,6 +106,9 @@ class Drive {
   std::array<CpuStatistics, 128> cpu_statistics_;
   std::atomic<TimePoint> last_busy_time_{};
 
+  // Shared with the probe, which may outlive the drive.
+  const std::shared_ptr<std::atomic<bool>> is_probe_pending_ =
+      std::make_shared<std::atomic<bool>>();
   TransferThread transfer_thread_{kTransferTimeout};
 };
 

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstdlib>
 #include <cstring>
+#include <map>
 #include <numeric>
 #include <thread>
 #include <utility>
@@ -68,14 +69,40 @@ DriveArray::DriveArray(DriveArrayOptions options, std::vector<std::unique_ptr<Dr
 
 DriveArray::~DriveArray() = default;
 
+std::vector<uint64_t> DriveArray::GetSizes() const {
+  std::vector<uint64_t> sizes;
+  sizes.reserve(drives_.size());
+  for (const auto& drive : drives_) sizes.push_back(drive->capacity_bytes());
+  return sizes;
+}
+
 std::vector<uint64_t> DriveArray::GetCapacities() const {
-  std::vector<uint64_t> capacities;
-  capacities.reserve(drives_.size());
-  for (const auto& drive : drives_) capacities.push_back(drive->capacity_bytes());
+  std::vector<uint64_t> capacities = GetSizes();
   std::vector<uint64_t> sorted_capacities = capacities;
   std::ranges::sort(sorted_capacities);
   const uint64_t median_capacity = sorted_capacities[sorted_capacities.size() / 2];
   for (uint64_t& capacity : capacities) capacity = std::min(capacity, median_capacity);
+  return capacities;
+}
+
+std::vector<uint64_t> DriveArray::MeasureUsableCapacities() const {
+  std::vector<uint64_t> capacities = GetCapacities();
+  if (options_.preallocate) return capacities;
+  std::map<uint32_t, FileSpace> files;
+  std::map<uint64_t, uint64_t> missing_bytes_by_device;
+  for (uint32_t drive = 0; drive < drive_count(); ++drive) {
+    const std::optional<FileSpace> file = drives_[drive]->ReadFileSpace();
+    if (!file || file->allocated_bytes >= capacities[drive]) continue;
+    files[drive] = *file;
+    missing_bytes_by_device[file->device] += capacities[drive] - file->allocated_bytes;
+  }
+  for (const auto& [drive, file] : files) {
+    const double share =
+        static_cast<double>(file.available_bytes) / missing_bytes_by_device[file.device];
+    if (share >= 1) continue;
+    capacities[drive] = file.allocated_bytes +
+                        static_cast<uint64_t>(share * (capacities[drive] - file.allocated_bytes));
+  }
   return capacities;
 }
 

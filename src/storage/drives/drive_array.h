@@ -60,6 +60,8 @@ struct DriveStatistics {
   Duration total_read_latency{0};
   // Not a total: the reads and writes that are in flight now and older than kTransferTimeout.
   int64_t overdue_transfer_count = 0;
+  // Whether the transfers of Drive::StartProbe are still in flight.
+  bool is_probe_pending = false;
 };
 
 // Selects the share of each drive's time that blocking transfers occupy while queries read.
@@ -79,9 +81,14 @@ class DriveArray {
   uint32_t drive_count() const { return static_cast<uint32_t>(drives_.size()); }
   const DriveProfile& profile() const { return options_.profile; }
 
-  // One element per drive. Capacities are limited to their median, so that at least half of the
-  // drives share the reads of the lists that are written last.
+  // These have one element per drive.
+  std::vector<uint64_t> GetSizes() const;
+  // Limits the sizes to their median, so that at least half of the drives share the reads of the
+  // lists that are written last.
   std::vector<uint64_t> GetCapacities() const;
+  // Also limits each sparse file to its allocated blocks and its share of its file system's free
+  // space. May wait for the file system.
+  std::vector<uint64_t> MeasureUsableCapacities() const;
   std::vector<DriveStatistics> GetStatistics() const;
 
   // Writes block i of `blocks`, which holds locations.size() blocks of one size (a multiple of

@@ -19,15 +19,17 @@ namespace {
 // The free ranges of one drive.
 class FreeRanges {
  public:
-  explicit FreeRanges(uint64_t capacity) : capacity_(capacity), ends_{{0, capacity}} {}
+  // Only Take can use the bytes between `capacity` and `size`.
+  FreeRanges(uint64_t capacity, uint64_t size)
+      : capacity_(capacity), free_bytes_(capacity), ends_{{0, size}} {}
 
-  uint64_t free_bytes() const { return capacity_ - allocation_.allocated_bytes; }
+  uint64_t free_bytes() const { return free_bytes_; }
   const DriveAllocation& allocation() const { return allocation_; }
 
   // Returns the lowest offset that fits, which keeps a sparse file small.
   std::optional<uint64_t> FindSpace(uint64_t size) const {
     for (const auto& [begin, end] : ends_) {
-      if (end - begin >= size) return begin;
+      if (CountUsableBytes(begin, end) >= size) return begin;
     }
     return std::nullopt;
   }
@@ -41,6 +43,7 @@ class FreeRanges {
     ends_.erase(range);
     if (begin < offset) ends_[begin] = offset;
     if (offset + size < end) ends_[offset + size] = end;
+    free_bytes_ -= CountUsableBytes(offset, offset + size);
     allocation_.allocated_bytes += size;
     ++allocation_.stripe_count;
     return true;
@@ -49,6 +52,7 @@ class FreeRanges {
   // The range is that of an earlier Take.
   void Free(uint64_t offset, uint64_t size) {
     uint64_t end = offset + size;
+    free_bytes_ += CountUsableBytes(offset, end);
     if (const auto next = ends_.extract(end)) end = next.mapped();
     const auto next = ends_.lower_bound(offset);
     if (next != ends_.begin() && std::prev(next)->second == offset) offset = std::prev(next)->first;
@@ -58,7 +62,12 @@ class FreeRanges {
   }
 
  private:
+  uint64_t CountUsableBytes(uint64_t begin, uint64_t end) const {
+    return std::min(end, capacity_) - std::min(begin, capacity_);
+  }
+
   uint64_t capacity_;
+  uint64_t free_bytes_;
   // Maps the start of each maximal free range to its end.
   std::map<uint64_t, uint64_t> ends_;
   DriveAllocation allocation_;
@@ -91,8 +100,10 @@ struct ExtentShape {
 
 class FreeSpaceMap {
  public:
-  explicit FreeSpaceMap(std::span<const uint64_t> capacities) {
-    for (const uint64_t capacity : capacities) drives_.push_back({.ranges = FreeRanges(capacity)});
+  FreeSpaceMap(std::span<const uint64_t> capacities, std::span<const uint64_t> sizes) {
+    for (size_t i = 0; i < capacities.size(); ++i) {
+      drives_.push_back({.ranges = FreeRanges(capacities[i], sizes[i])});
+    }
   }
 
   absl::StatusOr<std::vector<DriveLocation>> Allocate(const ExtentShape& shape) {
@@ -261,8 +272,9 @@ bool StripedExtent::UsesDrive(uint32_t drive) const {
   return std::ranges::find(stripes_, drive, &DriveLocation::drive) != stripes_.end();
 }
 
-ExtentAllocator::ExtentAllocator(std::span<const uint64_t> capacities)
-    : free_space_(std::make_shared<FreeSpaceMap>(capacities)) {}
+ExtentAllocator::ExtentAllocator(std::span<const uint64_t> capacities,
+                                 std::span<const uint64_t> sizes)
+    : free_space_(std::make_shared<FreeSpaceMap>(capacities, sizes)) {}
 
 absl::StatusOr<StripedExtent> ExtentAllocator::Allocate(uint64_t block_count,
                                                         uint64_t block_bytes) {

@@ -63,8 +63,11 @@ struct DriveAllocation {
 // Thread-safe.
 class ExtentAllocator {
  public:
-  // `capacities` has the bytes of each drive, as from DriveArray::GetCapacities.
-  explicit ExtentAllocator(std::span<const uint64_t> capacities);
+  // `capacities` has the bytes of each drive, as from DriveArray::GetCapacities. Reserve may also
+  // use the rest of `sizes`, since the capacities of an earlier process may have been larger.
+  ExtentAllocator(std::span<const uint64_t> capacities, std::span<const uint64_t> sizes);
+  explicit ExtentAllocator(std::span<const uint64_t> capacities)
+      : ExtentAllocator(capacities, capacities) {}
 
   // Stripes `block_count` blocks of `block_bytes` (a multiple of kDrivePageBytes) over all enabled
   // drives; with fewer units than drives, over the emptiest. The share of a drive that lacks

@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <cerrno>
-#include <future>
 #include <utility>
 
 #include <asio/executor_work_guard.hpp>
@@ -38,9 +37,8 @@ TransferThread::~TransferThread() {
   state_->start_time.load() == TimePoint::max() ? thread_.join() : thread_.detach();
 }
 
-std::optional<TransferThread::Result> TransferThread::RunCall(
+std::future<TransferThread::Result> TransferThread::StartCall(
     std::function<int64_t()> system_call) {
-  if (HasHungCall()) return std::nullopt;
   std::promise<Result> promise;
   std::future<Result> future = promise.get_future();
   asio::post(state_->context, [&state = *state_, system_call = std::move(system_call),
@@ -52,6 +50,13 @@ std::optional<TransferThread::Result> TransferThread::RunCall(
     state.start_time = TimePoint::max();
     promise.set_value({value, Clock::now() - start_time});
   });
+  return future;
+}
+
+std::optional<TransferThread::Result> TransferThread::RunCall(
+    std::function<int64_t()> system_call) {
+  if (HasHungCall()) return std::nullopt;
+  std::future<Result> future = StartCall(std::move(system_call));
   int overdue_count = 0;
   while (future.wait_for(timeout_ / kOverdueCheckCount) != std::future_status::ready) {
     const TimePoint start_time = state_->start_time;

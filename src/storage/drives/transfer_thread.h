@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <future>
 #include <memory>
 #include <optional>
 #include <thread>
@@ -29,6 +30,9 @@ class TransferThread {
   // Returns nullopt if this or an earlier call is hung. `system_call` may then still run, though
   // before every later call, so it must own its file and its buffer.
   std::optional<Result> RunCall(std::function<int64_t()> system_call);
+
+  // Submits `system_call` without waiting for it.
+  std::future<Result> StartCall(std::function<int64_t()> system_call);
 
   bool HasOverdueCall() const;
 
