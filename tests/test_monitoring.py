@@ -84,6 +84,21 @@ def test_allocated_drive_space_is_that_of_the_assigned_replicas(cluster):
     assert sum_series(metrics, "flashvec_drive_allocated_extents") >= len(NODE_NAMES)
 
 
+def test_replaced_and_dropped_versions_free_all_their_drive_space(start_cluster, dataset):
+    cluster = start_cluster()
+
+    def sum_allocations():
+        metrics = scrape_metrics(cluster, *NODE_NAMES)
+        return sum(value for name, value in metrics.items() if "drive_allocated" in name)
+
+    for _ in range(3):
+        cluster.build("items", dataset.base_path, k_range="100:100", encoding="raw")
+        cluster.search("items", dataset.query_path, 100)
+    assert sum_allocations() > 0
+    cluster.run("drop", "items")
+    wait_until(lambda: sum_allocations() == 0)
+
+
 def test_alerts_dashboard_and_manual_match_the_exported_metrics(cluster, dataset):
     def scrape_after_audit():
         cluster.search("items", dataset.query_path, 100)
