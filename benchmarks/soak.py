@@ -146,7 +146,6 @@ def run_soak(cluster: SoakCluster, options: argparse.Namespace) -> list[dict[str
         # 6,000 distinct queries within minutes.
         bench_command = cluster.make_command(
             "bench", INDEX, "--queries", queries_path, "--rate", options.rate, "-k", "100:300",
-        "--max-excluded-ids", 0,
             "--duration-s", ROUND_SECONDS, "--timeout-ms", 5000, "--recall-queries", 0,
             "--front-end", ("native", "grpc")[round_index % 2], "--zipf", 0, "--seed", round_index,
         )  # fmt: skip
