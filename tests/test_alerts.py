@@ -22,6 +22,7 @@ class RequestHandler(http.server.BaseHTTPRequestHandler):
         self.send_header("Content-Type", "text/plain; version=0.0.4")
         self.end_headers()
         self.wfile.write(b'flashvec_queries_total{code="OK"} %f\n' % (1e6 * time.monotonic()))
+        self.wfile.write(b'flashvec_nodes{state="down"} %d\n' % self.server.down_node_count)
 
     def do_POST(self):
         alerts = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
@@ -30,10 +31,13 @@ class RequestHandler(http.server.BaseHTTPRequestHandler):
         self.end_headers()
 
 
-@pytest.mark.skipif(not shutil.which("prometheus"), reason="prometheus is not on PATH")
-def test_answers_stopped_fires_when_scrapes_fail_too(tmp_path):
+@pytest.fixture
+def server(tmp_path):
+    if not shutil.which("prometheus"):
+        pytest.skip("prometheus is not on PATH")
     server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), RequestHandler)
     server.scrape_count, server.scrape_status, server.alert_names = 0, 200, set()
+    server.down_node_count = 0
     threading.Thread(target=server.serve_forever, daemon=True).start()
     rules = (REPOSITORY / "deploy/prometheus/alerts.yml").read_text()
     (tmp_path / "alerts.yml").write_text(re.sub(r"(\d)m\b", r"\1s", rules))
@@ -54,8 +58,18 @@ def test_answers_stopped_fires_when_scrapes_fail_too(tmp_path):
     with server, subprocess.Popen(command, cwd=tmp_path) as prometheus:
         try:
             wait_until(lambda: server.scrape_count >= 6)
-            server.scrape_status = 401
-            wait_until(lambda: "FlashvecAnswersStopped" in server.alert_names)
+            yield server
         finally:
             prometheus.kill()
             server.shutdown()
+
+
+def test_answers_stopped_fires_when_scrapes_fail_too(server):
+    server.scrape_status = 401
+    wait_until(lambda: "FlashvecAnswersStopped" in server.alert_names)
+
+
+def test_node_down_fires_for_a_node_that_can_be_scraped(server):
+    assert "FlashvecNodeDown" not in server.alert_names
+    server.down_node_count = 1
+    wait_until(lambda: "FlashvecNodeDown" in server.alert_names)

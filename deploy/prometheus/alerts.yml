@@ -81,6 +81,14 @@ groups:
         annotations:
           summary: "Node {{ $labels.instance }} is down"
 
+      # A node that cannot join the cluster can still be scraped.
+      - alert: FlashvecNodeDown
+        expr: max(flashvec_nodes{state="down"}) > (count(up{job="flashvec-node"} == 0) or vector(0))
+        for: 2m
+        labels: { severity: warning, source: controller }
+        annotations:
+          summary: "{{ $value }} nodes are down; see `flashvec status`"
+
       - alert: FlashvecNoLeadingController
         expr: max(up{job="flashvec-controller"}) == 0
         for: 5m
