@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "index/codec_selection/sample_index.h"
 #include "index/testing/list_fixtures.h"
 #include "util/testing/status_assertions.h"
 
