@@ -225,6 +225,13 @@ std::optional<RecallViolation> CheckKinds(const Answers& answers, Metric metric,
 std::optional<RecallViolation> FindRecallViolation(std::span<const AuditedAnswer> answers,
                                                    const v1::VersionSummary& version) {
   const auto [distinct, effective_count] = RemoveRepeats(answers);
+  Answers refused = distinct;
+  std::erase_if(refused, [](const AuditedAnswer* answer) { return !answer->is_refused; });
+  if (!refused.empty()) {
+    return MakeViolation(
+        absl::StrFormat("the codes are too coarse for %d refused queries", refused.size()),
+        refused);
+  }
   if (distinct.size() < kMinQueryCount) return std::nullopt;
   const double target = version.recall().target();
   const SampleMoments query_recalls = GetRecallMoments(distinct);

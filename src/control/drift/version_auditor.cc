@@ -124,7 +124,8 @@ absl::StatusOr<std::vector<AuditedAnswer>> VersionAuditor::ScoreBatch(
                      .k = answer.k(),
                      .excluded_id_count = static_cast<uint32_t>(answer.exclude_ids().size()),
                      .list_count = answer.list_count(),
-                     .recall = recalls[batch.size()]});
+                     .recall = recalls[batch.size()],
+                     .is_refused = answer.ids().empty() && recalls[batch.size()] == 0});
   }
   return batch;
 }
