@@ -166,6 +166,7 @@ void Connection::WriteOutput() {
     if (error) self->HandleSocketError(error);
     ClearOutputBuffer(self->active_output_);
     self->WriteOutput();
+    if (self->IsOpen()) self->OnOutputWritten();
   };
   asio::async_write(socket_, asio::buffer(active_output_), GetMaxTransferBytes,
                     std::move(on_written));

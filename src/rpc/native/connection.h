@@ -42,6 +42,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void AppendOutput(std::string_view bytes);
   void WriteOutput();
 
+  size_t GetPendingOutputBytes() const { return active_output_.size() + queued_output_.size(); }
+
   // Discards unsent output and delivers no more frames. The first reason is the one reported.
   void Close(absl::Status reason);
 
@@ -51,6 +53,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   virtual void OnFrame(const Frame& frame) = 0;
   // The input cannot be parsed, and the rest of it will be discarded.
   virtual void OnProtocolError(const absl::Status& error) = 0;
+  // Called when GetPendingOutputBytes has decreased.
+  virtual void OnOutputWritten() {}
   // Called once for a started connection, last.
   virtual void OnClosed(const absl::Status& reason) = 0;
 

@@ -1,6 +1,7 @@
 #include "rpc/native/rpc_channel.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -53,6 +54,10 @@ class RpcChannel::Session : public std::enable_shared_from_this<Session> {
   friend class RpcChannel;
   class Link;
 
+  bool HasOutputSpace() const;
+  absl::Status SendOrQueueRequest(const FrameHeader& header,
+                                  const google::protobuf::MessageLite& request);
+  void SendQueuedRequests();
   void HandleBytesReceived();
   void HandleFrame(const Frame& frame);
   // Fails the pending calls and schedules the next attempt.
@@ -87,6 +92,8 @@ class RpcChannel::Session : public std::enable_shared_from_this<Session> {
   bool is_server_outdated_ = false;
 
   absl::flat_hash_map<CallId, ReplyCallback> calls_;
+  // The frames of those calls that wait for space in the output of `link_`.
+  std::map<CallId, std::pair<FrameHeader, std::string>> queued_requests_;
   CallId last_call_id_ = kNoCallId;
 
   bool is_ping_pending_ = false;
@@ -115,6 +122,9 @@ class RpcChannel::Session::Link : public Connection {
   }
   void OnFrame(const Frame& frame) override {
     if (const auto session = GetSession()) session->HandleFrame(frame);
+  }
+  void OnOutputWritten() override {
+    if (const auto session = GetSession()) session->SendQueuedRequests();
   }
   void OnProtocolError(const absl::Status& error) override {
     Close(absl::UnavailableError(error.message()));
@@ -177,7 +187,7 @@ CallId RpcChannel::Session::Call(MethodNumber method, const google::protobuf::Me
   const CallId id = ++last_call_id_;
   calls_.emplace(id, std::move(on_reply));
   const FrameHeader header{.type = FrameType::kRequest, .method = method, .call_id = id};
-  absl::Status status = link_ ? link_->SendMessage(header, request) : disconnect_reason_;
+  absl::Status status = link_ ? SendOrQueueRequest(header, request) : disconnect_reason_;
   if (status.ok()) {
     ExpectAnswer();
   } else {
@@ -188,9 +198,32 @@ CallId RpcChannel::Session::Call(MethodNumber method, const google::protobuf::Me
   return id;
 }
 
+// Leaves space for the largest request and for other frames.
+bool RpcChannel::Session::HasOutputSpace() const {
+  return link_->GetPendingOutputBytes() <= options_.limits.max_pending_output_bytes / 4;
+}
+
+absl::Status RpcChannel::Session::SendOrQueueRequest(const FrameHeader& header,
+                                                     const google::protobuf::MessageLite& request) {
+  // SendMessage refuses a request above max_message_bytes.
+  if ((queued_requests_.empty() && HasOutputSpace()) ||
+      request.ByteSizeLong() > options_.limits.max_message_bytes) {
+    return link_->SendMessage(header, request);
+  }
+  queued_requests_[header.call_id] = {header, request.SerializeAsString()};
+  return absl::OkStatus();
+}
+
+void RpcChannel::Session::SendQueuedRequests() {
+  while (!queued_requests_.empty() && HasOutputSpace()) {
+    const auto entry = queued_requests_.extract(queued_requests_.begin());
+    link_->SendFrame(entry.mapped().first, entry.mapped().second);
+  }
+}
+
 void RpcChannel::Session::Cancel(CallId id) {
   const auto call = calls_.extract(id);
-  if (!call || !link_) return;
+  if (!call || !link_ || queued_requests_.erase(id) > 0) return;
   link_->SendFrame({.type = FrameType::kCancel, .call_id = id});
   ExpectAnswer();
 }
@@ -250,6 +283,7 @@ void RpcChannel::Session::Disconnect(const absl::Status& reason) {
   disconnect_reason_ = AddContext(reason, address_);
   std::exchange(link_, nullptr)->Close(disconnect_reason_);
   connector_ = nullptr;
+  queued_requests_.clear();
   failed_attempt_count_ += !is_connected_;
   is_connected_ = false;
   Schedule(ComputeBackoff(options_.min_reconnect_delay, options_.max_reconnect_delay,

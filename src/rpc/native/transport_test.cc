@@ -439,6 +439,24 @@ TEST_F(TransportTest, ClosesAConnectionThatDoesNotReadItsReplies) {
   RunUntil([&] { return server_->GetConnectionCount() == 0; });
 }
 
+TEST_F(TransportTest, QueuesRequestsThatExceedTheOutputLimitAndDropsCancelledOnes) {
+  channel_options_.limits.max_pending_output_bytes = 2 << 20;
+  StartServer();
+  const auto channel = Connect();
+  std::vector<Reply> replies(64);
+  CallId last_id = kNoCallId;
+  for (size_t i = 0; i < replies.size(); ++i) {
+    last_id = StartCall(*channel, kEcho, std::string(100'000 + i, 'x'), replies[i]);
+  }
+  channel->Cancel(last_id);
+  ASSERT_OK(Call(*channel, kEcho).status());
+  for (size_t i = 0; i + 1 < replies.size(); ++i) {
+    ASSERT_OK(replies[i].value().status());
+    EXPECT_EQ(replies[i].value()->size(), 100'000 + i);
+  }
+  EXPECT_EQ(echo_count_, 64);
+}
+
 TEST(RpcServerTest, SpreadsConnectionsOverThreadsAndRefusesAUsedPort) {
   std::array<asio::io_context, 2> contexts;
   asio::io_context client_context;
