@@ -34,13 +34,13 @@ class ServedIndex:
         self._first_ids = {}
         self._answers = {}
 
-    def build_version(self, **options):
+    def build_version(self, base_options=BUILD_OPTIONS, **options):
         """Returns the number of the new version. `options` are those of AdminClient.build."""
         self._build_count += 1
         first_id = self._build_count * ID_STRIDE
         ids_path = self.cluster.directory / f"{self.name}-{first_id}.u64bin"
         write_matrix(ids_path, first_id + np.arange(self._row_count, dtype=np.uint64)[:, None])
-        options = {"ids": ids_path, **BUILD_OPTIONS, **options}
+        options = {"ids": ids_path, **base_options, **options}
         version = self.admin.start_build(
             self.name, self._dataset.base_path, "l2", **options
         ).version
@@ -48,10 +48,10 @@ class ServedIndex:
         self.admin.wait_for_build(self.name, version)
         return version
 
-    def check_query(self, client, query_index, **options):
+    def check_query(self, client, query_index, timeout=QUERY_TIMEOUT_SECONDS, **options):
         """Returns the result after checking it against the version that it names."""
         query = self.queries[query_index]
-        result = client.search(self.name, query, K, timeout=QUERY_TIMEOUT_SECONDS, **options)
+        result = client.search(self.name, query, K, timeout=timeout, **options)
         assert len(set(result.ids.tolist())) == K
         assert set(result.ids // ID_STRIDE * ID_STRIDE) == {self._first_ids[result.version]}
         answer = (result.ids.tolist(), result.distances.tolist())
