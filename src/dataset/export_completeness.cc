@@ -135,22 +135,25 @@ absl::Status CheckSkippedFiles(const InputListing& listing) {
   static const std::regex kTemporaryExtension(
       R"(\.(te?mp|part|partial|incomplete|inprogress|crdownload|gstmp|_COPYING_))");
   static const std::regex kDataExtension(R"(\.(arrow|avro|feather|h5|hdf5|npz|orc|tfrecords?))");
-  // A rotated log, or a shard whose number follows the extension.
+  // A shard whose number follows the extension.
   static const std::regex kNumberedDataName(R"(.*\.(parquet|jsonl)[-.]\d+(-of-\d+)?)");
+  // Unlike a dated copy of a Parquet file, it has other rows than the current file of its name.
+  static const std::regex kRotatedLogName(R"(.*\.(jsonl|ndjson)[-._]\d[-_.T\d]*)");
   std::set<path> selected_stems;
   for (const std::string& selected_path : listing.selected_paths()) {
     selected_stems.insert({path(selected_path), path(selected_path).replace_extension()});
   }
   for (const FileInfo& file : listing.skipped_files()) {
-    if (selected_stems.contains(file.path()) ||
-        selected_stems.contains(path(file.path()).replace_extension())) {
-      continue;
+    if (selected_stems.contains(file.path())) continue;
+    const path original = StripCompressionExtension(file.path());
+    if (std::regex_match(original.filename().string(), kRotatedLogName)) {
+      return MakeSkippedDataError(file.path());
     }
+    if (selected_stems.contains(path(file.path()).replace_extension())) continue;
     const std::string extension = path(file.path()).extension();
     if (std::regex_match(extension, kTemporaryExtension)) {
       return MakeIncompleteError(file.path() + " is a temporary file");
     }
-    const path original = StripCompressionExtension(file.path());
     // Neither can be inspected for vectors. Trino gives compressed JSON no other extension.
     const bool is_compressed_data =
         original != file.path() && (GetFileFormat(original.string()).ok() ||

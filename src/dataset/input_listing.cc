@@ -123,11 +123,17 @@ absl::StatusOr<InputListing::Entries> ListLocalDirectory(FileSystem& filesystem,
 // With `allow_not_found`, Arrow would take HTTP status 404 on any page for the end of the listing.
 // Without it that is UNAVAILABLE, and only a prefix without keys is NOT_FOUND.
 absl::StatusOr<InputListing::Entries> ListRemoteDirectory(FileSystem& filesystem,
-                                                          const std::string& directory) {
+                                                          const std::string& directory,
+                                                          bool is_listed_by_parent) {
   arrow::fs::FileSelector selector;
   selector.base_dir = directory;
   absl::StatusOr<InputListing::Entries> entries = FromArrow(filesystem.GetFileInfo(selector));
-  if (absl::IsNotFound(entries.status())) return InputListing::Entries();
+  if (absl::IsNotFound(entries.status())) {
+    if (!is_listed_by_parent) return InputListing::Entries();
+    return absl::NotFoundError(directory +
+                               "/ is listed, but has no keys; it is being deleted, or its name has "
+                               "an XML entity such as &#xD; and must be changed");
+  }
   RETURN_IF_ERROR(entries.status());
   for (const FileInfo& entry : *entries) {
     if (absl::StripSuffix(entry.path(), "/") != directory) continue;
@@ -213,9 +219,12 @@ absl::StatusOr<std::vector<std::string>> InputListing::ExpandPattern(const std::
 absl::StatusOr<std::span<const FileInfo>> InputListing::ListDirectory(std::string_view directory) {
   const std::string path(directory == "/" ? directory : absl::StripSuffix(directory, "/"));
   if (!entries_by_directory_.contains(path)) {
-    ASSIGN_OR_RETURN(Entries entries, filesystem_->type_name() == "local"
-                                          ? ListLocalDirectory(*filesystem_, path)
-                                          : ListRemoteDirectory(*filesystem_, path));
+    const FileInfo* entry = FindEntry(path);
+    ASSIGN_OR_RETURN(
+        Entries entries,
+        filesystem_->type_name() == "local"
+            ? ListLocalDirectory(*filesystem_, path)
+            : ListRemoteDirectory(*filesystem_, path, entry != nullptr && entry->IsDirectory()));
     std::ranges::sort(entries, FileInfo::ByPath());
     entries_by_directory_[path] = std::move(entries);
   }

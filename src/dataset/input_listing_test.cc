@@ -128,6 +128,22 @@ TEST_F(InputListingTest, HandlesS3MarkerObjectsAndEmptyKeyComponents) {
               IsInvalid("slashes//"));
 }
 
+TEST_F(InputListingTest, RefusesAListedS3PrefixWithoutKeys) {
+  class BucketFileSystem : public arrow::fs::LocalFileSystem {
+   public:
+    std::string type_name() const override { return "s3"; }
+    using LocalFileSystem::GetFileInfo;
+    arrow::Result<arrow::fs::FileInfoVector> GetFileInfo(
+        const arrow::fs::FileSelector& selector) override {
+      if (selector.base_dir.ends_with("x=2")) std::filesystem::remove_all(selector.base_dir);
+      return LocalFileSystem::GetFileInfo(selector);
+    }
+  };
+  for (const char* name : {"d/x=1/a.npy", "d/x=2/a.npy"}) WriteFile(name, "");
+  EXPECT_THAT(ExpandInputPattern({std::make_shared<BucketFileSystem>(), MakePattern("d").path}),
+              IsError(absl::StatusCode::kNotFound, "x=2/ is listed, but has no keys"));
+}
+
 TEST_F(InputListingTest, PrefersAFileWithTheLiteralName) {
   WriteFile("a[1] é.npy", "");
   WriteFile("a1 é.npy", "");
