@@ -10,16 +10,20 @@
 #include <absl/strings/str_format.h>
 #include <absl/strings/str_join.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "build/run_task.h"
 #include "build/task/build_error.h"
+#include "build/task/message_validation.h"
 #include "build/task/record_format.h"
 #include "build/task/task_objects.h"
 #include "build/testing/build_fixture.h"
 #include "build/verification/verify_version.h"
 #include "dataset/testing/dataset_files.h"
 #include "flashvec/internal/build_task.pb.h"
+#include "flashvec/internal/calibration.pb.h"
+#include "flashvec/internal/clustering.pb.h"
 #include "index/encoding/list_layout.h"
 #include "index/encoding/packed_ids.h"
 #include "storage/objects/version_files.h"
@@ -123,6 +127,30 @@ void RewriteBlob(ObjectStore& store, pb::TaskResult& result, pb::BlobKind kind,
   });
 }
 
+// Replaces the first blob of `kind` by a changed copy, with valid checksums.
+template <typename Message>
+void ReplaceMessage(ObjectStore& store, StageResults& results, pb::BlobKind kind,
+                    const std::function<void(Message&)>& change) {
+  for (pb::TaskResult& result : results) {
+    pb::TaskSummary summary;
+    ASSERT_OK(ReadMessage(store, result.summary(), summary));
+    const auto blob = std::ranges::find(*summary.mutable_blobs(), kind, &pb::Blob::kind);
+    if (blob == summary.mutable_blobs()->end()) continue;
+    std::string output = ReadOutput(store, result);
+    Message message;
+    ASSERT_TRUE(message.ParseFromString(output.substr(blob->offset(), blob->size())));
+    change(message);
+    const std::string bytes = message.SerializeAsString();
+    blob->set_offset(result.summary().offset());
+    blob->set_size(bytes.size());
+    blob->set_checksum(HashBytes(bytes));
+    WriteOutput(store, result, output.insert(blob->offset(), bytes));
+    result.mutable_summary()->set_offset(blob->offset() + blob->size());
+    RewriteSummary(store, result, [&](pb::TaskSummary& stored) { stored = summary; });
+    return;
+  }
+}
+
 class BuildFaultTest : public BuildFixture {
  protected:
   // Two shuffle passes, an id check and several tasks in most stages.
@@ -137,6 +165,13 @@ class BuildFaultTest : public BuildFixture {
     return Build(spec_, {.on_stage_complete = [&](const StagePlan& plan, StageResults& results) {
                    if (plan.name == stage) fault(results);
                  }});
+  }
+
+  template <typename Message>
+  absl::StatusOr<LocalBuild> BuildWithChangedMessage(const std::string& stage, pb::BlobKind kind,
+                                                     const std::function<void(Message&)>& change) {
+    return BuildWithFault(
+        stage, [&](StageResults& results) { ReplaceMessage(*store_, results, kind, change); });
   }
 
   pb::BuildSpec spec_;
@@ -412,6 +447,50 @@ TEST_F(BuildFaultTest, MalformedBlobUnderAValidChecksumFailsTheBuild) {
       };
       EXPECT_FALSE(BuildWithFault(stage, fill_blob).ok()) << pb::BlobKind_Name(kind);
     }
+  }
+}
+
+TEST_F(BuildFaultTest, MessageWithInconsistentSizesFailsTheBuild) {
+  const auto is_refused = IsError(StatusCode::kFailedPrecondition, "inconsistent sizes");
+  EXPECT_THAT(
+      BuildWithChangedMessage<pb::Codec>("train", pb::BLOB_CODEC, &pb::Codec::clear_list_capacity),
+      is_refused);
+  EXPECT_THAT(BuildWithChangedMessage<pb::QueryBlock>(
+                  "train", pb::BLOB_QUERY_BLOCK,
+                  [](pb::QueryBlock& block) { block.mutable_vectors()->set_dimension(2); }),
+              is_refused);
+  EXPECT_THAT(BuildWithChangedMessage<pb::QuantizedRows>("store-rows", pb::BLOB_PARTITION_SAMPLE,
+                                                         &pb::QuantizedRows::clear_center),
+              is_refused);
+  EXPECT_THAT(BuildWithChangedMessage<pb::ListState>("cluster", pb::BLOB_LIST_STATE,
+                                                     &pb::ListState::clear_biases),
+              is_refused);
+}
+
+// An open bug; see "Known issues" in README.md. Calibration reads the curves of every sample.
+TEST(ValidateTaskMessageTest, ExpectedFailureRefusesASampleWithoutCurves) {
+  pb::TaskInput input;
+  input.mutable_layout()->set_dimension(4);
+  pb::CalibrationSamples samples;
+  samples.add_queries()->add_curves();
+  samples.add_queries();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(ValidateTaskMessage(samples, input).ok()), "");
+}
+
+TEST_F(BuildFaultTest, InconsistentPinDoesNotAbortThePlanner) {
+  EXPECT_THAT(
+      BuildWithChangedMessage<pb::Snapshot>("pin", pb::BLOB_SNAPSHOT, &pb::Snapshot::clear_files),
+      IsError(StatusCode::kFailedPrecondition, "no task for stage scan"));
+  for (const auto clear_field :
+       {&pb::BuildLayout::clear_query_count, &pb::BuildLayout::clear_queries_per_task,
+        &pb::BuildLayout::clear_partition_count}) {
+    const auto change_layout = [&](StageResults& results) {
+      RewriteSummary(*store_, results[0], [&](pb::TaskSummary& summary) {
+        std::invoke(clear_field, summary.mutable_layout());
+      });
+    };
+    EXPECT_THAT(BuildWithFault("pin", change_layout),
+                IsError(StatusCode::kFailedPrecondition, "BuildLayout"));
   }
 }
 

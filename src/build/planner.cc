@@ -181,7 +181,11 @@ absl::StatusOr<StagePlan> PlanNextStage(const pb::BuildSpec& spec,
   RETURN_IF_ERROR(history.Initialize());
   if (complete_stages.empty()) return PlanPinStage(history);
   ASSIGN_OR_RETURN(StagePlan shuffle, PlanShuffleStage(history));
-  return shuffle.tasks.empty() ? PlanSuccessor(history) : std::move(shuffle);
+  if (!shuffle.tasks.empty()) return shuffle;
+  ASSIGN_OR_RETURN(StagePlan plan, PlanSuccessor(history));
+  if (plan.manifest || !plan.tasks.empty()) return plan;
+  return absl::FailedPreconditionError(
+      "the outputs of the earlier stages leave no task for stage " + plan.name);
 }
 
 }  // namespace flashvec

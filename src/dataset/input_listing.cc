@@ -9,6 +9,7 @@
 #include <utility>
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
@@ -130,7 +131,7 @@ absl::StatusOr<InputListing::Entries> ListRemoteDirectory(FileSystem& filesystem
   absl::StatusOr<InputListing::Entries> entries = FromArrow(filesystem.GetFileInfo(selector));
   if (absl::IsNotFound(entries.status())) {
     if (!is_listed_by_parent) return InputListing::Entries();
-    return absl::NotFoundError(directory +
+    return absl::NotFoundError(absl::Utf8SafeCEscape(directory) +
                                "/ is listed, but has no keys; it is being deleted, or its name has "
                                "an XML entity such as &#xD; and must be changed");
   }

@@ -8,7 +8,9 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_replace.h>
 
+#include "build/calibration/calibration_rounds.h"
 #include "build/task/build_error.h"
+#include "build/task/record_format.h"
 #include "build/task/task_limits.h"
 #include "build/task/task_objects.h"
 #include "storage/objects/object_ref.h"
@@ -45,6 +47,16 @@ uint64_t ComputeFingerprint(const StageResults& results) {
   return hash;
 }
 
+absl::Status ValidateLayout(const pb::BuildLayout& layout) {
+  if (layout.vector_count() > 0 && layout.dimension() > 0 && layout.partition_count() > 0 &&
+      layout.core_sample_count() > 0 && layout.queries_per_task() > 0 &&
+      layout.query_count() >= kMinCalibrationQueryCount &&
+      (layout.coarse_cluster_count() <= 1 || layout.tree_sample_count() > 0)) {
+    return absl::OkStatus();
+  }
+  return MakeMalformedRecordError("a count of the BuildLayout is too small");
+}
+
 }  // namespace
 
 std::string GetStageName(pb::StageKind kind) {
@@ -73,7 +85,7 @@ absl::Status BuildHistory::Initialize() {
   if (stages_.empty()) return absl::OkStatus();
   ASSIGN_OR_RETURN(const StageOutput* output, GetOutput({pb::STAGE_PIN, pb::STAGE_CHECK_SPACE}));
   layout_ = output->summaries[0].layout();
-  return absl::OkStatus();
+  return ValidateLayout(layout_);
 }
 
 absl::Status BuildHistory::CheckFingerprint(const pb::TaskResult& result) const {

@@ -39,7 +39,7 @@ absl::Status LoadMessages(TaskContext& context, pb::BlobKind kind,
   }
   std::ranges::sort(blobs, {}, &pb::Blob::key);
   return context.ReadBlobs(blobs, [&](const pb::Blob& blob, const std::string& bytes) {
-    return ParseTaskMessage(bytes, messages[blob.key()]);
+    return context.ParseMessage(bytes, messages[blob.key()]);
   });
 }
 
@@ -58,7 +58,7 @@ absl::StatusOr<std::vector<Message>> ReceiveMessages(const TaskContext& context,
                                                      uint32_t partition) {
   std::vector<Message> messages;
   RETURN_IF_ERROR(context.ReadRecords(context.blobs().Find(kind, partition), [&](Record record) {
-    return ParseTaskMessage(record.payload, messages.emplace_back());
+    return context.ParseMessage(record.payload, messages.emplace_back());
   }));
   return messages;
 }

@@ -128,6 +128,9 @@ absl::StatusOr<ShardUnits> ReadShardUnits(ObjectStore& store, const pb::ObjectRe
                                           ShardUnits::Granularity granularity) {
   pb::PartitionGraph graph;
   RETURN_IF_ERROR(ReadMessage(store, partition_graph, graph));
+  if (std::cmp_not_equal(graph.partitions_size(), router.partition_count())) {
+    return MakeMalformedRecordError("the PartitionGraph and the router differ in partition count");
+  }
   ShardUnits units(granularity);
   for (pb::PartitionSummary& partition : *graph.mutable_partitions()) {
     const uint32_t group_count = router.GetGroupCount(units.partition_count());

@@ -19,6 +19,9 @@ absl::StatusOr<pb::Blob> GetSnapshotBlob(BuildHistory& history) {
 absl::StatusOr<std::vector<pb::Snapshot>> ReadSnapshotParts(BuildHistory& history) {
   ASSIGN_OR_RETURN(const pb::Blob blob, GetSnapshotBlob(history));
   ASSIGN_OR_RETURN(const auto snapshot, history.reader().ReadMessage<pb::Snapshot>(blob));
+  if (snapshot.dimension() != history.layout().dimension()) {
+    return MakeMalformedRecordError("the Snapshot and the BuildLayout differ in dimension");
+  }
   return SplitSnapshot(snapshot, GetInputTaskRowCount(snapshot.vector_count()));
 }
 

@@ -100,6 +100,12 @@ absl::Status TaskContext::ForEachKey(absl::FunctionRef<absl::Status(uint32_t)> p
   return absl::OkStatus();
 }
 
+absl::Status TaskContext::ParseMessage(std::string_view bytes,
+                                       google::protobuf::Message& message) const {
+  RETURN_IF_ERROR(ParseTaskMessage(bytes, message));
+  return ValidateTaskMessage(message, input_);
+}
+
 absl::StatusOr<pb::Blob> TaskContext::FindBlob(pb::BlobKind kind, uint32_t key) {
   return directories_.at(kind).FindBlob(key, reader_);
 }

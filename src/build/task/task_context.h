@@ -16,6 +16,7 @@
 #include "build/task/blob_directory.h"
 #include "build/task/blob_reader.h"
 #include "build/task/blob_set.h"
+#include "build/task/message_validation.h"
 #include "build/task/record_format.h"
 #include "flashvec/internal/build_task.pb.h"
 #include "storage/objects/object_store.h"
@@ -58,11 +59,16 @@ class TaskContext {
   // Calls `process` for each key of the task and returns the first error.
   absl::Status ForEachKey(absl::FunctionRef<absl::Status(uint32_t)> process) const;
 
+  // ParseTaskMessage and ValidateTaskMessage.
+  absl::Status ParseMessage(std::string_view bytes, google::protobuf::Message& message) const;
+
   // Reads the only input blob of `kind` and `key`.
   template <typename Message>
   absl::StatusOr<Message> ReadMessage(pb::BlobKind kind, uint32_t key = 0) const {
     ASSIGN_OR_RETURN(const pb::Blob blob, blobs_.FindUnique(kind, key));
-    return reader_.ReadMessage<Message>(blob);
+    ASSIGN_OR_RETURN(Message message, reader_.ReadMessage<Message>(blob));
+    RETURN_IF_ERROR(ValidateTaskMessage(message, input_));
+    return message;
   }
 
   // Reads all input blobs of `kind`, in key order.
@@ -70,7 +76,7 @@ class TaskContext {
   absl::StatusOr<std::vector<Message>> ReadMessages(pb::BlobKind kind) const {
     std::vector<Message> messages;
     RETURN_IF_ERROR(ReadBlobs(blobs_.Find(kind), [&](const pb::Blob&, const std::string& bytes) {
-      return ParseTaskMessage(bytes, messages.emplace_back());
+      return ParseMessage(bytes, messages.emplace_back());
     }));
     return messages;
   }
