@@ -152,6 +152,15 @@ void SetDistantCenter(MatrixView sample, pb::Codec& proto) {
   }
 }
 
+float ComputeMedianNorm(MatrixView sample) {
+  std::vector<double> squares(sample.row_count());
+  for (size_t row = 0; row < squares.size(); ++row) {
+    squares[row] = ComputeSquaredNorm(sample.row(row));
+  }
+  std::ranges::nth_element(squares, squares.begin() + std::ssize(squares) / 2);
+  return static_cast<float>(std::sqrt(squares[squares.size() / 2]));
+}
+
 pb::Codec MakeValueListProto(pb::Codec proto) {
   proto.set_code_words(proto.value_list_code_words());
   proto.clear_value_list_code_words();
@@ -206,7 +215,10 @@ double Codec::GetBitsPerDimension() const {
 absl::StatusOr<Codec> TrainCodec(MatrixView sample, const CodecOptions& options) {
   if (sample.row_count() == 0) return absl::InvalidArgumentError("sample has no rows");
   ASSIGN_OR_RETURN(pb::Codec proto, ChooseShape(sample.dimension(), options));
-  if (options.metric == kInnerProduct) SetDistantCenter(sample, proto);
+  if (options.metric == kInnerProduct) {
+    SetDistantCenter(sample, proto);
+    proto.set_median_norm(ComputeMedianNorm(sample));
+  }
   if (options.encoding == kResidualEncoding) {
     for (pb::Transform& transform : TrainTransforms(sample, options.seed, options.thread_count)) {
       *proto.add_transforms() = std::move(transform);
@@ -218,6 +230,7 @@ absl::StatusOr<Codec> TrainCodec(MatrixView sample, const CodecOptions& options)
 absl::StatusOr<Codec> ResizeCodec(const Codec& trained, const CodecOptions& options) {
   ASSIGN_OR_RETURN(pb::Codec proto, ChooseShape(trained.dimension(), options));
   *proto.mutable_center() = trained.ToProto().center();
+  proto.set_median_norm(trained.ToProto().median_norm());
   if (options.encoding == kResidualEncoding) {
     *proto.mutable_transforms() = trained.ToProto().transforms();
   }

@@ -129,7 +129,8 @@ std::vector<double> ComputeGains(const QuadMatrix& directions, const QuadMatrix&
 }  // namespace
 
 std::vector<double> QuantizeDirections(const Codec& codec, MatrixView directions,
-                                       ResidualHeader& header, char* list) {
+                                       ResidualHeader& header, char* list,
+                                       std::span<const float> code_scales) {
   const size_t entry_count = directions.row_count();
   const QuadMatrix values = ArrangeByQuad(directions);
   const std::vector<QuadStatistics> quads = MeasureQuads(codec.metric(), values, entry_count);
@@ -141,7 +142,9 @@ std::vector<double> QuantizeDirections(const Codec& codec, MatrixView directions
   std::memcpy(list + codec.layout().fields_offset, allocation.fields.data(),
               allocation.fields.size() * sizeof(Field));
 
-  const ArrayXf scales = RepeatByEntry(ComputeEntryScales(quads, allocation, values));
+  ArrayXf entry_scales = ComputeEntryScales(quads, allocation, values);
+  for (Eigen::Index entry = 0; const float scale : code_scales) entry_scales[entry++] *= scale;
+  const ArrayXf scales = RepeatByEntry(entry_scales);
   const QuadMatrix targets = values.rowwise() * scales.transpose();
   QuadMatrix errors = targets;
   const std::vector<uint8_t> codes = QuantizeFields(quads, allocation, errors);

@@ -116,26 +116,41 @@ Residuals ComputeResiduals(Metric metric, Matrix transformed, const VectorXf& re
   return residuals;
 }
 
+// The smallest norm whose distances must be precise: that of the list's shortest vector, unless
+// most vectors of the index are longer.
+double FindMinRelevantNorm(const Codec& codec, MatrixView vectors) {
+  double min_norm = HUGE_VAL;
+  for (size_t row = 0; row < vectors.row_count(); ++row) {
+    min_norm = std::min(min_norm, MapVector(vectors.row(row)).cast<double>().norm());
+  }
+  const double median_norm = codec.ToProto().median_norm();
+  return median_norm > 0 ? std::max(min_norm, median_norm) : HUGE_VAL;
+}
+
 // Inner product only. The radial components have a linear scale, whose step one very long vector
-// can make larger than the error of a code for a whole typical vector.
-bool IsRadialStepTooLarge(const Codec& codec, const Residuals& residuals,
-                          const VectorXf& reference) {
+// can make larger than the error of a code for a whole typical vector. Many such vectors also move
+// the reference point far from the others.
+bool IsReferenceTooCoarse(const Codec& codec, const Residuals& residuals, const VectorXf& reference,
+                          double min_norm) {
+  constexpr double kMaxNormRatio = 8;
   const size_t factor_bytes = codec.ToProto().factor_bytes();
   const size_t bits = 8 * factor_bytes - GetMagnitudeBits(kInnerProduct, factor_bytes);
   const auto [min, max] = std::ranges::minmax(residuals.radial_components);
   const double typical_norm = reference.cast<double>().norm() + FindMedian(residuals.norms);
-  return (max - min) / ((1U << bits) - 1) >
-         typical_norm * PortableExp2(-codec.GetBitsPerDimension());
+  return typical_norm > kMaxNormRatio * min_norm ||
+         (max - min) / ((1U << bits) - 1) >
+             typical_norm * PortableExp2(-codec.GetBitsPerDimension());
 }
 
 // Quantizes the bit pattern of magnitude + median, which is nearly logarithmic. Unlike a linear
 // scale, it keeps its precision for typical entries in a list that also holds an outlier.
-std::vector<uint32_t> QuantizeMagnitudes(const std::vector<double>& magnitudes, size_t bits,
-                                         ResidualHeader& header) {
+// `max_median` replaces a larger median.
+std::vector<uint32_t> QuantizeMagnitudes(const std::vector<double>& magnitudes, double max_median,
+                                         size_t bits, ResidualHeader& header) {
   // The lower bound limits the range to 16 octaves if most magnitudes are zero, or are the rounding
   // error of the reference point.
   const double max_magnitude = std::ranges::max(magnitudes);
-  const double median = FindMedian(magnitudes);
+  const double median = std::min(FindMedian(magnitudes), max_median);
   const bool has_lower_bound = median == 0 || header.reference_scale > 0;
   header.magnitude_offset =
       static_cast<float>(has_lower_bound ? std::max(median, max_magnitude / 65536) : median);
@@ -167,9 +182,11 @@ std::vector<uint32_t> QuantizeCoefficients(std::span<const double> coefficients,
 }
 
 // `gains` scale each code so that its inner product with its own direction is 1, which makes the
-// estimate unbiased (Gao and Long, RaBitQ, 2024).
-void WriteFactors(const Codec& codec, const Residuals& residuals, std::span<const double> gains,
-                  ResidualHeader& header, char* output) {
+// estimate unbiased (Gao and Long, RaBitQ, 2024). Returns each magnitude divided by its rounded
+// value.
+std::vector<float> WriteFactors(const Codec& codec, const Residuals& residuals,
+                                std::span<const double> gains, double max_median_norm,
+                                ResidualHeader& header, char* output) {
   std::vector<double> magnitudes = residuals.norms;
   std::vector<double> coefficients = residuals.radial_components;
   for (size_t i = 0; i < gains.size(); ++i) {
@@ -181,7 +198,8 @@ void WriteFactors(const Codec& codec, const Residuals& residuals, std::span<cons
   }
   const size_t factor_bytes = codec.ToProto().factor_bytes();
   const size_t low_bits = GetMagnitudeBits(codec.metric(), factor_bytes);
-  const auto low_codes = QuantizeMagnitudes(magnitudes, low_bits, header);
+  const auto low_codes =
+      QuantizeMagnitudes(magnitudes, max_median_norm * std::ranges::max(gains), low_bits, header);
   const auto high_codes = QuantizeCoefficients(coefficients, 8 * factor_bytes - low_bits, header);
   for (size_t byte = 0; byte < factor_bytes; ++byte) {
     char* column = output + byte * codec.list_capacity();
@@ -189,6 +207,12 @@ void WriteFactors(const Codec& codec, const Residuals& residuals, std::span<cons
       column[i] = static_cast<char>((high_codes[i] << low_bits | low_codes[i]) >> 8 * byte);
     }
   }
+  std::vector<float> ratios(gains.size(), 1);
+  for (size_t i = 0; i < gains.size(); ++i) {
+    const float rounded = DecodeMagnitude(header, low_codes[i]);
+    if (rounded > 0) ratios[i] = static_cast<float>(magnitudes[i] / rounded);
+  }
+  return ratios;
 }
 
 }  // namespace
@@ -207,14 +231,25 @@ ResidualHeader EncodeResidualEntries(const Codec& codec, MatrixView vectors, cha
   const VectorXf reference =
       WriteReference(transformed_mean, header, list + layout.reference_offset);
   Residuals residuals = ComputeResiduals(codec.metric(), transformed, reference);
-  if (codec.metric() == kInnerProduct && IsRadialStepTooLarge(codec, residuals, reference)) {
+  const bool is_inner_product = codec.metric() == kInnerProduct;
+  const double min_norm = is_inner_product ? FindMinRelevantNorm(codec, vectors) : HUGE_VAL;
+  const bool uses_origin =
+      is_inner_product && IsReferenceTooCoarse(codec, residuals, reference, min_norm);
+  if (uses_origin) {
     // Without a reference point, the lengths are all in the magnitudes, whose scale is logarithmic.
     const VectorXf origin =
         WriteReference(VectorXf::Zero(reference.size()), header, list + layout.reference_offset);
     residuals = ComputeResiduals(kInnerProduct, std::move(transformed), origin);
   }
   const std::vector<double> gains = QuantizeDirections(codec, residuals.directions, header, list);
-  WriteFactors(codec, residuals, gains, header, list + layout.factors_offset);
+  const std::vector<float> ratios =
+      WriteFactors(codec, residuals, gains, uses_origin ? min_norm : HUGE_VAL, header,
+                   list + layout.factors_offset);
+  if (uses_origin) {
+    // The steps of such a wide scale exceed the error of a code, so the codes absorb the rounding.
+    std::fill(list + ListLayout::kCodesOffset, list + layout.factors_offset, 0);
+    QuantizeDirections(codec, residuals.directions, header, list, ratios);
+  }
   return header;
 }
 

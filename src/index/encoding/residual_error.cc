@@ -1,7 +1,6 @@
 #include "index/encoding/residual_error.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 #include <limits>
 #include <vector>
@@ -77,11 +76,6 @@ void EstimateResidualErrors(const Codec& codec, const char* list,
   const size_t factor_bytes = codec.ToProto().factor_bytes();
   const size_t magnitude_bits = GetMagnitudeBits(metric, factor_bytes);
   const auto* columns = reinterpret_cast<const uint8_t*>(list + codec.layout().factors_offset);
-  const auto decode_magnitude = [&header](uint32_t code) -> double {
-    const auto offset_bits = std::bit_cast<uint32_t>(header.magnitude_offset);
-    return std::bit_cast<float>(offset_bits + code * header.magnitude_step) -
-           header.magnitude_offset;
-  };
   const double distance_scale = metric == kCosine ? 0.5 : 1;
   for (size_t i = 0; i < distances.size(); ++i) {
     uint32_t factors = 0;
@@ -89,8 +83,8 @@ void EstimateResidualErrors(const Codec& codec, const char* list,
       factors = factors << 8 | columns[byte * capacity + i];
     }
     const uint32_t magnitude_code = factors & ((1U << magnitude_bits) - 1);
-    const double rounded_magnitude = decode_magnitude(magnitude_code);
-    const double magnitude_step = decode_magnitude(magnitude_code + 1) - rounded_magnitude;
+    const double rounded_magnitude = DecodeMagnitude(header, magnitude_code);
+    const double magnitude_step = DecodeMagnitude(header, magnitude_code + 1) - rounded_magnitude;
     const double magnitude = std::max(rounded_magnitude, magnitude_step / 2);
     const double coefficient =
         header.coefficient_min + double{header.coefficient_step} * (factors >> magnitude_bits);

@@ -42,6 +42,11 @@ constexpr size_t GetMagnitudeBits(Metric metric, size_t factor_bytes) {
   return metric == kInnerProduct ? 4 * factor_bytes - 1 : 4 * factor_bytes + 2;
 }
 
+inline float DecodeMagnitude(const ResidualHeader& header, uint32_t code) {
+  const auto offset_bits = std::bit_cast<uint32_t>(header.magnitude_offset);
+  return std::bit_cast<float>(offset_bits + code * header.magnitude_step) - header.magnitude_offset;
+}
+
 // The size of the field table. More fields would rarely be used, and each one costs scan time.
 inline size_t GetMaxFieldCount(const pb::Codec& codec) {
   const size_t quad_count = GetQuadCount(codec.dimension());
