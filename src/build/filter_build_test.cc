@@ -78,6 +78,7 @@ TEST_F(FilterBuildTest, OneScanOfFewListsKeepsThePromise) {
   const RangeCondition conditions[] = {
       {kPrice, 0, 499},    {kPrice, 130, 229},    {kPrice, 7, 26}, {kRegion, 0, 999},
       {kRegion, 128, 999}, {kRegion, -999, -205}, {kPrice, 7, 7}};
+  size_t further_scan_count = 0;
   for (const auto& [column, min_value, max_value] : conditions) {
     SCOPED_TRACE(absl::StrFormat("column %d from %d to %d", column, min_value, max_value));
     CodeFilter filter;
@@ -93,12 +94,16 @@ TEST_F(FilterBuildTest, OneScanOfFewListsKeepsThePromise) {
     const GroundTruth exact_neighbors = std::move(exact_search).Finish();
 
     double recall_sum = 0;
+    double first_scan_recall_sum = 0;
     size_t list_count = 0;
-    size_t further_scan_count = 0;
     for (size_t i = 0; i < kQueryCount; ++i) {
-      ASSERT_OK_AND_ASSIGN(
-          LocalAnswer answer,
-          searcher.Search(model, {.vector = queries.row(i), .k = kK, .filter = &filter}));
+      QuerySpec query = {.vector = queries.row(i), .k = kK, .filter = &filter};
+      ASSERT_OK_AND_ASSIGN(LocalAnswer answer, searcher.Search(model, query));
+      query.fixed_probe_k = kK;
+      ASSERT_OK_AND_ASSIGN(const LocalAnswer first_scan, searcher.Search(model, query));
+      ASSERT_EQ(first_scan.scan_step_count, 1);
+      ASSERT_EQ(first_scan.ids.size(), exact_neighbors[i].size());
+      first_scan_recall_sum += RecallScorer(exact_neighbors[i]).ComputeRecall(first_scan.ids, kK);
       further_scan_count += answer.scan_step_count - 1;
       ASSERT_EQ(answer.ids.size(), exact_neighbors[i].size());
       recall_sum += RecallScorer(exact_neighbors[i]).ComputeRecall(answer.ids, kK);
@@ -106,11 +111,12 @@ TEST_F(FilterBuildTest, OneScanOfFewListsKeepsThePromise) {
       std::ranges::sort(answer.ids);
       ASSERT_TRUE(std::ranges::includes(ids, answer.ids));
     }
-    EXPECT_LE(further_scan_count, kQueryCount / 100);
+    EXPECT_GE(first_scan_recall_sum / kQueryCount, 0.9);
     EXPECT_GE(recall_sum / kQueryCount, 0.9);
     EXPECT_LE(list_count / kQueryCount,
               ids.size() < kK ? index_list_count : index_list_count * 2 / 3);
   }
+  EXPECT_LE(further_scan_count, std::size(conditions) * kQueryCount / 100);
 
   // A budget that is far too low costs further scans, but no id.
   CodeFilter filter;
