@@ -37,6 +37,7 @@ absl::StatusOr<const FilteredRanking*> LocalSearcher::RankFilteredLists(const Pr
 
 absl::StatusOr<LocalAnswer> LocalSearcher::SearchLists(const QuerySpec& query,
                                                        std::span<const ScoredList> lists) {
+  if (lists.empty()) return absl::FailedPreconditionError("lists is empty");
   plan_.StartWithLists(routing_, query, lists);
   return RunPlan(query.vector);
 }

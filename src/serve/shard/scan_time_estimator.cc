@@ -7,6 +7,8 @@ namespace {
 
 // A few large scans.
 constexpr double kMaxWindowBytes = 32e6;
+// Negligible beside one sample.
+constexpr double kExpiredWindowBytes = 1e4;
 constexpr Duration kMaxSampleAge = std::chrono::milliseconds(500);
 
 }  // namespace
@@ -25,8 +27,8 @@ void ScanTimeEstimator::AddSample(const ServiceTimeSample& sample) {
 bool ScanTimeEstimator::RecordRefusal(TimePoint now) {
   if (!next_sample_time_) next_sample_time_ = now + kMaxSampleAge;
   if (now < *next_sample_time_) return false;
-  window_seconds_ *= kInitialWindowBytes / window_bytes_;
-  window_bytes_ = kInitialWindowBytes;
+  window_seconds_ *= kExpiredWindowBytes / window_bytes_;
+  window_bytes_ = kExpiredWindowBytes;
   next_sample_time_ = now + kMaxSampleAge;
   return true;
 }
