@@ -7,7 +7,7 @@ another dimension. A build omitted its rows with only a warning.
 
 **Cause.** Both opened a skipped file as input, which reads one row, and took any error for a sign of metadata.
 
-**Fix.** One check serves both. It reads every row, also of a JSON array, and refuses the file if one has a list of the
+**Fix.** One check serves both. It reads every row, also of a JSON array or after a byte order mark, and refuses the file if one has a list of the
 input's dimension, or a list or null in the embedding column. `search` also warns of skipped files.
 
 **Cost.** A skipped JSON file without vectors is read whole.

@@ -177,8 +177,6 @@ absl::Status CheckHoldsNoVectors(const InputFile& skipped_file, const VectorSche
   // Opening a named pipe would block.
   if (!info.IsFile()) return absl::OkStatus();
   ASSIGN_OR_RETURN(const ByteSource source, ByteSource::Open(skipped_file));
-  const absl::Status format_status = DetectFileFormat(file_path, source).status();
-  if (absl::IsInvalidArgument(format_status)) return absl::OkStatus();
   const auto has_vectors = ContainsJsonVectors(source, schema.embedding_column, schema.dimension);
   RETURN_IF_ERROR(AddContext(has_vectors.status(), file_path));
   return *has_vectors ? MakeSkippedDataError(file_path) : absl::OkStatus();

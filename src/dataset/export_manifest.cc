@@ -108,8 +108,9 @@ absl::StatusOr<ExportManifest> ReadExportManifest(const InputListing& listing,
       is_relative ? add_path(file) : add_original_path(file);
     }
   } else {
-    for (const std::string& url : ParseJsonStrings(bytes, "entries", "/url"))
+    for (const std::string& url : ParseJsonStrings(bytes, "entries", "/url")) {
       add_original_path(url);
+    }
     for (const std::string& file : ParseJsonStrings(bytes, "added")) add_path(file);
     for (const std::string& file : ParseJsonStrings(bytes, "removed")) {
       manifest.removed_paths.push_back(directory / file);

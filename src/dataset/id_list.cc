@@ -94,7 +94,9 @@ bool IsColumnName(std::string_view field) {
   const auto is_letter = [](char byte) {
     return absl::ascii_isalpha(byte) || !absl::ascii_isascii(byte);
   };
-  return std::ranges::any_of(field, is_letter) && !absl::StrContains("0123456789+-.", field[0]) &&
+  const bool starts_with_fullwidth_digit = field.substr(0, 3) >= "０" && field.substr(0, 3) <= "９";
+  return !starts_with_fullwidth_digit && std::ranges::any_of(field, is_letter) &&
+         !absl::StrContains("0123456789+-.", field[0]) &&
          std::ranges::count_if(field, absl::ascii_isdigit) <= 1;
 }
 

@@ -63,6 +63,7 @@ TEST_F(IdListTest, RefusesAmbiguousAndMalformedText) {
       {"1,2\n3,4\n", "2 fields and no header"},
       {"1,spam\n", "2 fields and no header"},
       {"12x\n7\n", "a.csv: Row #1: id '12x'"},
+      {"１２\n7\n", "a.csv: Row #1: id"},
       {"B00123\n7\n", "id 'B00123'"},
       {"id\n1.23457E+18\n", "Row #2: id '1.23457E+18'"},
       {"id\n7\n1,234\n", "Expected 1 columns, got 2"},

@@ -1,6 +1,7 @@
 #include "dataset/json_inspection.h"
 
 #include <absl/functional/function_ref.h>
+#include <absl/strings/match.h>
 #include <simdjson.h>
 
 #include "dataset/json_values.h"
@@ -42,7 +43,8 @@ absl::StatusOr<size_t> CountMatchingRows(const ByteSource& source, size_t max_co
     // No row exceeds kMaxLineBytes.
     if (absl::IsInvalidArgument(line.status())) break;
     RETURN_IF_ERROR(line.status());
-    if (line->empty()) break;
+    const bool is_binary = absl::StrContains(*line, '\0');
+    if (line->empty() || is_binary) break;
     if (ParseJson(parser, *line).get(document) == simdjson::SUCCESS) {
       count += CountMatchingRows(document, matches);
     }

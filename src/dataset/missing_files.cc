@@ -36,7 +36,7 @@ bool IsChecksumSuffix(const std::string& suffix) {
 // A person who sets a file aside appends words and numbers, as in ".bak2". Any other suffix is a
 // program's, as are the random ones of rsync (hidden) and of the AWS CLI (hexadecimal).
 bool IsTemporarySuffix(const std::string& suffix, bool is_hidden) {
-  static const std::regex kWords(R"(([-_.~]([A-Z]?[a-z]+|[A-Z]+)?\d*)+)");
+  static const std::regex kWords(R"(\d{0,4}([-_.~]([A-Z]?[a-z]+|[A-Z]+)?\d*)+)");
   static const std::regex kTransferWord(
       R"(tmp|temp(?!l)|part|incomplete|inprogress|copying|(down|up)load|^\.(?!\d+$)[0-9a-f]{8}$)",
       std::regex::icase);
@@ -87,8 +87,9 @@ class MissingFileFinder {
     const bool has_unrecorded_file = std::ranges::any_of(
         selected_paths_, [&](const path& file) { return !record_by_path_.contains(file); });
     for (const auto& [file, record] : record_by_path_) {
-      if (removal_by_path_.contains(file) || !IsMissing(file) || IsObsolete(*record, file))
+      if (removal_by_path_.contains(file) || !IsMissing(file) || IsObsolete(*record, file)) {
         continue;
+      }
       // The only part of a job is often given another name.
       if (has_unrecorded_file && !HasSimilarName(file.filename())) continue;
       return absl::StrCat(file.native(), " is missing, although ", record->path(), " records it");
@@ -107,13 +108,17 @@ class MissingFileFinder {
   }
 
   // A shell expands a glob to the files that exist, so the parts beside those count too.
-  bool IsMissing(const path& file) const {
-    if (listing_.FindEntry(file) != nullptr || !CanBeVectorFile(file.filename())) return false;
+  bool IsInInput(const path& file) const {
     return listing_.MatchesPattern(file) ||
            (oldest_time_by_directory_.contains(file.parent_path()) &&
             (file.filename().native().starts_with("part") ||
              IsPartitionDirectory(file.parent_path())) &&
             HasSimilarName(file.filename()));
+  }
+
+  bool IsMissing(const path& file) const {
+    return listing_.FindEntry(file) == nullptr && CanBeVectorFile(file.filename()) &&
+           IsInInput(file);
   }
 
   // Whether `record` is of an earlier export, whose `file` was deleted or replaced.
@@ -176,10 +181,14 @@ class MissingFileFinder {
 
   absl::StatusOr<Description> InspectDirectory(const FileInfo& directory) const {
     if (!IsHidden(directory) || !IsTemporaryName(directory.base_name())) return std::nullopt;
+    const path parent = path(directory.path()).parent_path();
+    // A directory outside the input may be large or unreadable.
+    if (selected_paths_.empty() || !IsInInput(parent / selected_paths_.begin()->filename())) {
+      return std::nullopt;
+    }
     const auto files = listing_.ListRecursively(directory.path());
     if (IsAccessDenied(files.status())) return std::nullopt;
     RETURN_IF_ERROR(files.status());
-    const path parent = path(directory.path()).parent_path();
     for (const FileInfo& file : *files) {
       if (file.IsFile() &&
           IsMissing(parent / path(file.path()).lexically_relative(directory.path()))) {

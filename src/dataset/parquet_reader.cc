@@ -286,8 +286,9 @@ class ParquetReader final : public VectorReader {
   // ones, as those of colors and category ids are.
   absl::Status CheckOtherColumns(const VectorReaderOptions& options) const {
     std::vector<ColumnDescription> columns = DescribeColumns();
-    if (CheckEmbeddingIsUnambiguous(columns, schema_.embedding_column).ok())
+    if (CheckEmbeddingIsUnambiguous(columns, schema_.embedding_column).ok()) {
       return absl::OkStatus();
+    }
     for (size_t i = 0; i < table_.fields().size(); ++i) {
       if (!columns[i].contains_vector || columns[i].is_number_list ||
           ContainsList(table_.fields()[i]->type(), IsFractionType)) {

@@ -145,8 +145,9 @@ bool ArePartNumbers(const std::string& prefix, const Part& part, const std::set<
   if (part.digit_count == 2 && first_number > 0 && std::regex_search(prefix, kDatePrefix)) {
     return false;
   }
-  if (min_step == 1 && !std::regex_search(prefix, kKeyPrefix))
+  if (min_step == 1 && !std::regex_search(prefix, kKeyPrefix)) {
     return first_number <= 1 || is_padded;
+  }
   return first_number <= 1 && last_number < 2 * numbers.size();
 }
 
