@@ -6,6 +6,8 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <array>
+#include <charconv>
 #include <csignal>
 #include <deque>
 #include <fstream>
@@ -20,7 +22,19 @@ namespace {
 
 constexpr size_t kLogTailLineCount = 5;
 
-// Runs between fork and exec in a process that had threads, so it may only make system calls.
+// Both functions run between fork and exec in a process that had threads, so they may only make
+// system calls.
+
+// With kernel.sched_autogroup_enabled, each session is a scheduling group, and the niceness of a
+// process counts only within its group.
+void SetAutogroupNiceness(int niceness) {
+  const FileDescriptor file(open("/proc/self/autogroup", O_WRONLY | O_CLOEXEC));
+  std::array<char, 16> text{};
+  const size_t size = std::to_chars(text.begin(), text.end(), niceness).ptr - text.data();
+  // Without privileges, the kernel accepts one such change every 100 ms.
+  while (write(file.get(), text.data(), size) < 0 && errno == EAGAIN) usleep(10'000);
+}
+
 [[noreturn]] void ExecuteChild(const LaunchOptions& options, char* const* argv, int log) {
   setsid();
   dup2(open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
@@ -28,6 +42,7 @@ constexpr size_t kLogTailLineCount = 5;
   dup2(log, STDERR_FILENO);
   for (const int descriptor : options.inherited_descriptors) fcntl(descriptor, F_SETFD, 0);
   setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + options.niceness);
+  if (options.niceness != 0) SetAutogroupNiceness(options.niceness);
 
   cpu_set_t cpus;
   CPU_ZERO(&cpus);
