@@ -40,6 +40,16 @@ def test_second_request_of_a_health_watch_ends_the_call(port):
             list(watch(iter([b""] * 2), timeout=30))
 
 
+def test_grpcurl_describes_every_service(port):
+    output = run_command("grpcurl", "-plaintext", f"127.0.0.1:{port}", "describe").stdout
+    services = run_command("grpcurl", "-plaintext", f"127.0.0.1:{port}", "list").stdout.split()
+    assert "flashvec.v1.AdminService" in services
+    for service in services:
+        assert f"{service} is a service" in output
+    check_arguments = ("-plaintext", f"127.0.0.1:{port}", "grpc.health.v1.Health/Check")
+    assert '"SERVING"' in run_command("grpcurl", *check_arguments).stdout
+
+
 def run_with_controller_host(directory, host, setup, check_command=""):
     """In new namespaces, runs `setup`, starts a cluster and runs `check_command`."""
     unshare = ("unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-ec")
