@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <span>
+#include <thread>
 
 #include <spdlog/spdlog.h>
 
@@ -20,6 +21,12 @@ namespace {
 
 constexpr Duration kCallTimeout = std::chrono::seconds(1);
 constexpr size_t kMaxConcurrentCalls = 16;
+
+// A serving thread of the node copies and sends each response, and answers no query meanwhile.
+constexpr uint32_t kAnswerPageBytes = 128 << 10;
+constexpr Duration kAnswerPageInterval = std::chrono::milliseconds(5);
+// Longer than kCallTimeout, because a failure loses the sample.
+constexpr Duration kRemainingPagesTimeout = std::chrono::seconds(10);
 
 // Four times a node's even share allows for repeats and for uneven traffic.
 size_t GetNodeSampleSize(size_t cluster_sample_size, size_t node_count) {
@@ -44,6 +51,26 @@ std::vector<Response> CallNodes(std::span<const std::shared_ptr<grpc::Channel>> 
     responses[i].Clear();
   });
   return responses;
+}
+
+// Completes `sample`, which is the response to `request`, or clears it if a call fails.
+void AppendRemainingPages(const std::shared_ptr<grpc::Channel>& channel,
+                          pb::TakeAnswersRequest request, pb::AnswerSample& sample) {
+  const TimePoint deadline = Clock::now() + kRemainingPagesTimeout;
+  while (sample.next_page_token() != 0) {
+    std::this_thread::sleep_for(kAnswerPageInterval);
+    request.set_page_token(sample.next_page_token());
+    sample.clear_next_page_token();
+    grpc::ClientContext context;
+    SetCallTimeout(context, deadline - Clock::now());
+    pb::AnswerSample page;
+    if (pb::AuditService::Stub(channel).TakeAnswers(&context, request, &page).ok() &&
+        !page.answers().empty()) {
+      sample.MergeFrom(page);
+    } else {
+      sample.Clear();
+    }
+  }
 }
 
 // Null if `cluster` has no such version.
@@ -101,7 +128,10 @@ absl::StatusOr<pb::AnswerSample> LiveTraffic::TakeAnswers(pb::TakeAnswersRequest
   const auto channels = GetChannels(cluster);
   const size_t max_answer_count = request.max_answer_count();
   request.set_max_answer_count(GetNodeSampleSize(max_answer_count, channels.size()));
+  request.set_page_bytes(kAnswerPageBytes);
   auto samples = CallNodes(channels, &pb::AuditService::Stub::TakeAnswers, request);
+  RunInParallel(channels.size(), kMaxConcurrentCalls,
+                [&](size_t i) { AppendRemainingPages(channels[i], request, samples[i]); });
   return MergeAnswerSamples(samples, max_answer_count);
 }
 

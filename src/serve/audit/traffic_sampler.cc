@@ -28,6 +28,25 @@ constexpr size_t kMaxRecentQueryCount = 3000;
 // build finds the sample of an index that is queried once a day.
 constexpr Duration kStreamRetention = std::chrono::hours(48);
 
+// A `page_bytes` of 0 is unlimited.
+pb::AnswerSample RemoveFirstPage(pb::AnswerSample& sample, size_t page_bytes) {
+  auto& answers = *sample.mutable_answers();
+  auto page_end = answers.begin();
+  for (size_t byte_count = 0; page_end != answers.end() && byte_count < page_bytes; ++page_end) {
+    byte_count += page_end->ByteSizeLong();
+  }
+  sample.clear_next_page_token();
+  if (page_bytes == 0 || page_end == answers.end()) return std::exchange(sample, {});
+
+  sample.set_next_page_token(GenerateRandomId() | 1);
+  pb::AnswerSample page;
+  page.set_population_size(sample.population_size());
+  page.set_next_page_token(sample.next_page_token());
+  std::move(answers.begin(), page_end, RepeatedPtrFieldBackInserter(page.mutable_answers()));
+  answers.erase(answers.begin(), page_end);
+  return page;
+}
+
 }  // namespace
 
 // The traffic of one index and model tag. Thread-safe.
@@ -66,7 +85,12 @@ class TrafficSampler::Stream {
 
   pb::AnswerSample TakeAnswers(const pb::TakeAnswersRequest& request) {
     const std::lock_guard lock(mutex_);
-    return answers_.TakeAnswers(request);
+    if (request.page_token() == 0) {
+      unsent_sample_ = answers_.TakeAnswers(request);
+    } else if (request.page_token() != unsent_sample_.next_page_token()) {
+      return {};
+    }
+    return RemoveFirstPage(unsent_sample_, request.page_bytes());
   }
 
   pb::LiveQueries GetQueries(const pb::GetLiveQueriesRequest& request) {
@@ -93,6 +117,7 @@ class TrafficSampler::Stream {
     queries_.Clear();
     recent_queries_.Clear();
     answers_ = {};
+    unsent_sample_ = {};
   }
 
   // Every request reads it, so it has its own cache line.
@@ -105,6 +130,8 @@ class TrafficSampler::Stream {
   QueryReservoir queries_{kMaxQueryCount, kHalfLife};
   QueryReservoir recent_queries_{kMaxRecentQueryCount, kRecentHalfLife};
   AnswerReservoir answers_;
+  // The remaining pages of the last TakeAnswers.
+  pb::AnswerSample unsent_sample_;
 };
 
 void TrafficSampler::Recorder::RecordAnswer(const pb::VersionManifest& manifest,

@@ -1,5 +1,7 @@
 #include "serve/audit/traffic_sampler.h"
 
+#include <set>
+
 #include <gmock/gmock.h>
 
 namespace flashvec {
@@ -59,6 +61,30 @@ TEST_F(TrafficSamplerTest, KeepsTheRequestAndTheAnswerUntilTheyAreTaken) {
   EXPECT_THAT(sample.answers(0).ids(), ElementsAre(8, 3));
   EXPECT_THAT(sampler_.ReportAudits({}).pending_streams(), IsEmpty());
   EXPECT_EQ(CountQueries(), 1);
+}
+
+TEST_F(TrafficSamplerTest, ReturnsEachAnswerInOnePageOfBoundedSize) {
+  response_.mutable_ids()->Resize(1000, 0);
+  RecordAnswers(100);
+  pb::TakeAnswersRequest request;
+  request.set_index("items");
+  request.set_max_answer_count(1000);
+  request.set_page_bytes(20'000);
+  std::multiset<float> queries;
+  do {
+    const pb::AnswerSample page = sampler_.TakeAnswers(request);
+    EXPECT_LE(page.answers_size(), 3);
+    EXPECT_EQ(page.population_size(), 100);
+    for (const pb::SampledAnswer& answer : page.answers()) queries.insert(answer.query(0));
+    if (request.page_token() != 0) {
+      EXPECT_THAT(sampler_.TakeAnswers(request).answers(), IsEmpty());
+    }
+    request.set_page_token(page.next_page_token());
+    RecordAnswers(1);
+  } while (request.page_token() != 0);
+  EXPECT_THAT(queries, SizeIs(100));
+  for (int query = 1; query <= 100; ++query) EXPECT_EQ(queries.count(query), 1);
+  EXPECT_THAT(TakeAnswers().answers(), SizeIs(34));
 }
 
 TEST_F(TrafficSamplerTest, SamplesEveryIndexOfARotatingClient) {
