@@ -97,6 +97,7 @@ class StageSchedule {
 
   // True once every task has a result or a damaged input, or `failure()` is not OK.
   bool IsFinished() const { return unfinished_task_count_ == 0 || !failure_.ok(); }
+  const std::string& stage_prefix() const { return stage_prefix_; }
   const absl::Status& failure() const { return failure_; }
   const absl::flat_hash_map<uint64_t, Attempt>& attempts() const { return attempts_; }
 

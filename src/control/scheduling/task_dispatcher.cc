@@ -105,9 +105,11 @@ void TaskDispatcher::HandleReport(const pb::AttemptReport& report) {
   if (schedule == nullptr) return;
   const uint64_t session_id = schedule->attempts().at(report.attempt_id()).session_id;
   const StageSchedule::Outcome outcome = schedule->EndAttempt(report, UpdateTime());
-  if (outcome == StageSchedule::Outcome::kSucceeded) workers_.RecordSuccess(session_id);
+  if (outcome == StageSchedule::Outcome::kSucceeded) {
+    workers_.RecordSuccess(session_id, schedule->stage_prefix());
+  }
   if (outcome == StageSchedule::Outcome::kFailed) {
-    workers_.RecordFailure(session_id, report.error(), now_);
+    workers_.RecordFailure(session_id, schedule->stage_prefix(), report.error(), now_);
   }
   if (schedule->IsFinished()) stage_finished_.NotifyAll();
   AssignTasks();
@@ -152,14 +154,10 @@ TimePoint TaskDispatcher::UpdateTime() {
 }
 
 void TaskDispatcher::AssignTasks() {
-  std::optional<RetryPolicy> retry_policy;
-  const auto get_retry_policy = [&]() -> const RetryPolicy& {
-    if (!retry_policy) retry_policy = workers_.CreateRetryPolicy(now_);
-    return *retry_policy;
-  };
+  retry_policies_.clear();
   for (StageSchedule* schedule : schedules_) {
     schedule->ConfirmMissingInputs(
-        [&](const FailedTask& task) { return get_retry_policy().HasUntriedWorker(task); });
+        [&](const FailedTask& task) { return GetRetryPolicy(*schedule).HasUntriedWorker(task); });
   }
   if (polls_.empty() || GetMinThreadCount() == kNoAssignableTask) return;
   absl::node_hash_map<std::string_view, uint32_t> host_attempt_counts;
@@ -168,27 +166,23 @@ void TaskDispatcher::AssignTasks() {
       host_attempt_counts[workers_.GetEntry(session_id).info.host()] += attempt_count;
     }
   }
+  std::vector<std::string_view> stages_with_tasks;
+  for (const StageSchedule* schedule : schedules_) {
+    if (schedule->GetMinThreadCount() == kNoAssignableTask) continue;
+    stages_with_tasks.push_back(schedule->stage_prefix());
+  }
   std::vector<IdleWorker> idle_workers;
   for (const auto& [poll_id, poll] : polls_) {
     const WorkerRegistry::Entry& entry = workers_.GetEntry(poll.session_id);
-    if (now_ < entry.quarantine_end_time) continue;
+    const auto is_quarantined = [&](std::string_view stage_prefix) {
+      return entry.IsQuarantined(stage_prefix, now_);
+    };
+    if (std::ranges::all_of(stages_with_tasks, is_quarantined)) continue;
     idle_workers.push_back({poll_id, poll.session_id, entry.consecutive_failure_count,
                             &host_attempt_counts[entry.info.host()]});
   }
 
   auto idle_thread_counts = CountIdleThreads();
-  const auto make_candidate = [&](uint64_t session_id, uint32_t thread_count) {
-    return StageSchedule::Candidate{
-        session_id, thread_count, [&, session_id](const FailedTask& task) {
-          const bool is_healthy = workers_.GetEntry(session_id).consecutive_failure_count == 0;
-          return get_retry_policy().AllowsRetry(session_id, is_healthy, task);
-        }};
-  };
-  const auto needs_worker = [&](const StageSchedule& schedule, uint64_t session_id) {
-    const WorkerRegistry::Entry& entry = workers_.GetEntry(session_id);
-    return now_ >= entry.quarantine_end_time &&
-           schedule.HasPendingTask(make_candidate(session_id, entry.CountUnblockedThreads()));
-  };
   while (true) {
     std::erase_if(idle_workers, [&, min_count = GetMinThreadCount()](const IdleWorker& worker) {
       return idle_thread_counts[worker.session_id] < min_count;
@@ -197,20 +191,8 @@ void TaskDispatcher::AssignTasks() {
     const auto position = std::ranges::min_element(idle_workers, IsPreferred);
     const IdleWorker worker = *position;
     idle_workers.erase(position);
-    uint32_t& idle_thread_count = idle_thread_counts[worker.session_id];
-    // A task of several threads would starve if other builds took each thread that becomes idle, so
-    // it reserves the capable worker with the most idle threads.
-    const auto is_reserved = [&](const StageSchedule& schedule) {
-      return needs_worker(schedule, worker.session_id) &&
-             std::ranges::none_of(idle_thread_counts, [&](const auto& other) {
-               return std::tie(other.second, other.first) >
-                          std::tie(idle_thread_count, worker.session_id) &&
-                      needs_worker(schedule, other.first);
-             });
-    };
-    if (auto assignment =
-            StartAttempt(make_candidate(worker.session_id, idle_thread_count), is_reserved)) {
-      idle_thread_count -= 1 + assignment->task().extra_thread_count();
+    if (auto assignment = StartAttempt(worker.session_id, idle_thread_counts)) {
+      idle_thread_counts[worker.session_id] -= 1 + assignment->task().extra_thread_count();
       ++*worker.host_attempt_count;
       EndPoll(worker.poll_id, std::move(assignment));
     }
@@ -238,18 +220,52 @@ absl::flat_hash_map<uint64_t, uint32_t> TaskDispatcher::CountIdleThreads() const
   return counts;
 }
 
+const RetryPolicy& TaskDispatcher::GetRetryPolicy(const StageSchedule& schedule) {
+  if (!retry_policies_.contains(&schedule)) {
+    retry_policies_.emplace(&schedule, workers_.CreateRetryPolicy(schedule.stage_prefix(), now_));
+  }
+  return retry_policies_.at(&schedule);
+}
+
+StageSchedule::Candidate TaskDispatcher::MakeCandidate(const StageSchedule& schedule,
+                                                       uint64_t session_id, uint32_t thread_count) {
+  const WorkerRegistry::Entry& entry = workers_.GetEntry(session_id);
+  const bool is_healthy = entry.consecutive_failure_count == 0;
+  return {session_id, entry.IsQuarantined(schedule.stage_prefix(), now_) ? 0 : thread_count,
+          [=, this, &schedule](const FailedTask& task) {
+            return GetRetryPolicy(schedule).AllowsRetry(session_id, is_healthy, task);
+          }};
+}
+
+// A task of several threads would starve if other builds took each thread that becomes idle, so it
+// reserves the capable worker with the most idle threads.
+bool TaskDispatcher::IsWorkerReserved(
+    const StageSchedule& schedule, uint64_t session_id,
+    const absl::flat_hash_map<uint64_t, uint32_t>& idle_thread_counts) {
+  const auto is_capable = [&](uint64_t id) {
+    return schedule.HasPendingTask(
+        MakeCandidate(schedule, id, workers_.GetEntry(id).CountUnblockedThreads()));
+  };
+  const std::pair rank(idle_thread_counts.at(session_id), session_id);
+  return is_capable(session_id) && std::ranges::none_of(idle_thread_counts, [&](const auto& other) {
+           return std::pair(other.second, other.first) > rank && is_capable(other.first);
+         });
+}
+
 std::optional<pb::Assignment> TaskDispatcher::StartAttempt(
-    const StageSchedule::Candidate& worker,
-    absl::FunctionRef<bool(const StageSchedule&)> is_reserved) {
+    uint64_t session_id, const absl::flat_hash_map<uint64_t, uint32_t>& idle_thread_counts) {
   std::ranges::stable_sort(
       schedules_, {}, [](const StageSchedule* schedule) { return schedule->attempts().size(); });
   for (auto position = schedules_.begin(); position != schedules_.end(); ++position) {
-    if (auto assignment = (*position)->StartAttempt(worker, now_)) {
+    StageSchedule& schedule = **position;
+    const auto worker = MakeCandidate(schedule, session_id, idle_thread_counts.at(session_id));
+    if (worker.idle_thread_count == 0) continue;
+    if (auto assignment = schedule.StartAttempt(worker, now_)) {
       // Stages with equally many attempts take turns, which matters with a single worker.
       std::rotate(position, position + 1, schedules_.end());
       return assignment;
     }
-    if (is_reserved(**position)) break;
+    if (IsWorkerReserved(schedule, session_id, idle_thread_counts)) break;
   }
   return std::nullopt;
 }

@@ -68,10 +68,16 @@ class TaskDispatcher {
   uint32_t GetMinThreadCount() const;
   // By session: the threads that poll, less those whose memory a running attempt uses.
   absl::flat_hash_map<uint64_t, uint32_t> CountIdleThreads() const;
-  // Tries the schedules by ascending attempt count, up to one for which `is_reserved` is true.
+  // Valid until the next call of AssignTasks.
+  const RetryPolicy& GetRetryPolicy(const StageSchedule& schedule);
+  // It has no threads if its quarantine covers `schedule`.
+  StageSchedule::Candidate MakeCandidate(const StageSchedule& schedule, uint64_t session_id,
+                                         uint32_t thread_count);
+  // `idle_thread_counts` is a result of CountIdleThreads in these two.
+  bool IsWorkerReserved(const StageSchedule& schedule, uint64_t session_id,
+                        const absl::flat_hash_map<uint64_t, uint32_t>& idle_thread_counts);
   std::optional<pb::Assignment> StartAttempt(
-      const StageSchedule::Candidate& worker,
-      absl::FunctionRef<bool(const StageSchedule&)> is_reserved);
+      uint64_t session_id, const absl::flat_hash_map<uint64_t, uint32_t>& idle_thread_counts);
   void EndPoll(uint64_t poll_id, std::optional<pb::Assignment> assignment);
   StageSchedule* FindSchedule(uint64_t attempt_id) const;
   absl::flat_hash_map<uint64_t, uint32_t> CountAttemptsBySession() const;
@@ -81,6 +87,7 @@ class TaskDispatcher {
   SteadyConditionVariable stage_finished_;
   WorkerRegistry workers_;
   std::vector<StageSchedule*> schedules_;
+  std::map<const StageSchedule*, RetryPolicy> retry_policies_;
   // In order of arrival, which is also the order of `end_time`.
   std::map<uint64_t, Poll> polls_;
   uint64_t next_poll_id_ = 0;

@@ -153,6 +153,25 @@ TEST_F(TaskDispatcherTest, QuarantinesFailingWorkerWithoutFailingTheStage) {
   EXPECT_FALSE(quarantined_poll.get().has_assignment());
 }
 
+TEST_F(TaskDispatcherTest, QuarantineCoversOtherBuildsOnlyAfterAnotherWorkerHasSucceeded) {
+  const BackgroundStage failing_stage(dispatcher_, "failing", 10);
+  const pb::WorkerIdentity worker = CreateWorker(1, "worker");
+  const pb::Assignment other_attempt = AcquireTask(CreateWorker(2, "other"));
+  for (int failure = 0; failure < 3; ++failure) {
+    dispatcher_.HandleReport(
+        CreateFakeReport(AcquireTask(worker), absl::UnavailableError("HTTP 403")));
+  }
+  const BackgroundStage healthy_stage(dispatcher_, "healthy", 10);
+  for (int task = 0; task < 3; ++task) {
+    ASSERT_THAT(AcquireTask(worker).attempt_prefix(), testing::StartsWith("healthy"));
+  }
+
+  dispatcher_.HandleReport(CreateFakeReport(other_attempt));
+  auto poll = StartPoll(worker);
+  dispatcher_.Stop();
+  EXPECT_FALSE(poll.get().has_assignment());
+}
+
 TEST_F(TaskDispatcherTest, SharesWorkersEquallyBetweenBuilds) {
   const BackgroundStage large(dispatcher_, "large", 1000);
   const BackgroundStage small(dispatcher_, "small", 10);

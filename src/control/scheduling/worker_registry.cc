@@ -30,6 +30,10 @@ uint32_t WorkerRegistry::Entry::CountUnblockedThreads() const {
   return total_count - std::min(total_count, blocked_thread_count);
 }
 
+bool WorkerRegistry::Entry::IsQuarantined(std::string_view stage_prefix, TimePoint now) const {
+  return now < quarantine_end_time && (is_fault_confirmed || failed_stages.contains(stage_prefix));
+}
+
 void WorkerRegistry::RecordContact(const pb::WorkerIdentity& worker, TimePoint now) {
   const auto [position, is_new] = entries_.try_emplace(worker.session_id());
   Entry& entry = position->second;
@@ -55,16 +59,26 @@ void WorkerRegistry::RecordRevokedAttempts(uint64_t session_id, std::vector<uint
   entry.revoked_attempt_ids = std::move(attempt_ids);
 }
 
-void WorkerRegistry::RecordSuccess(uint64_t session_id) {
+void WorkerRegistry::RecordSuccess(uint64_t session_id, std::string_view stage_prefix) {
   Entry& entry = entries_.at(session_id);
   entry.info.set_succeeded_attempt_count(entry.info.succeeded_attempt_count() + 1);
   entry.consecutive_failure_count = 0;
+  for (auto& [other_id, other] : entries_) {
+    other.is_fault_confirmed |=
+        other_id != session_id && other.failed_stages.contains(stage_prefix);
+  }
 }
 
-void WorkerRegistry::RecordFailure(uint64_t session_id, std::string_view error, TimePoint now) {
+void WorkerRegistry::RecordFailure(uint64_t session_id, std::string_view stage_prefix,
+                                   std::string_view error, TimePoint now) {
   Entry& entry = entries_.at(session_id);
   entry.info.set_failed_attempt_count(entry.info.failed_attempt_count() + 1);
   entry.info.set_last_error(error);
+  if (now >= entry.quarantine_end_time) {
+    entry.failed_stages.clear();
+    entry.is_fault_confirmed = false;
+  }
+  entry.failed_stages.emplace(stage_prefix);
   // The other threads' attempts started before the quarantine, so they must not extend it.
   if (now < entry.quarantine_end_time) return;
   if (++entry.consecutive_failure_count < kFailuresBeforeQuarantine) return;
@@ -83,10 +97,12 @@ void WorkerRegistry::ClearFailures() {
   }
 }
 
-RetryPolicy WorkerRegistry::CreateRetryPolicy(TimePoint now) const {
+RetryPolicy WorkerRegistry::CreateRetryPolicy(std::string_view stage_prefix, TimePoint now) const {
   std::vector<RetryPolicy::Worker> workers;
   for (const auto& [session_id, entry] : entries_) {
-    if (now >= entry.down_time || now < entry.quarantine_end_time || entry.refuses_tasks) continue;
+    if (now >= entry.down_time || entry.IsQuarantined(stage_prefix, now) || entry.refuses_tasks) {
+      continue;
+    }
     workers.push_back(
         {session_id, entry.CountUnblockedThreads(), entry.consecutive_failure_count == 0});
   }

@@ -2,6 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <set>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -26,12 +29,18 @@ class WorkerRegistry {
     TimePoint down_time;
     TimePoint quarantine_end_time;
     uint32_t consecutive_failure_count = 0;
+    // The stages that it has failed in since the failure that began its quarantine. Every worker
+    // may get their errors, so the quarantine covers other stages only once another worker has
+    // succeeded in one of them.
+    std::set<std::string, std::less<>> failed_stages;
+    bool is_fault_confirmed = false;
     // Of its last heartbeat.
     std::vector<uint64_t> revoked_attempt_ids;
     // The attempts among them that an earlier heartbeat's response has failed to stop.
     uint32_t blocked_thread_count = 0;
 
     uint32_t CountUnblockedThreads() const;
+    bool IsQuarantined(std::string_view stage_prefix, TimePoint now) const;
   };
 
   explicit WorkerRegistry(const BuildControlOptions& options) : options_(options) {}
@@ -45,13 +54,14 @@ class WorkerRegistry {
   void RecordRevokedAttempts(uint64_t session_id, std::vector<uint64_t> attempt_ids);
   // A worker without attempts sends no heartbeats, so a poll resets `blocked_thread_count`.
   void RecordPoll(uint64_t session_id) { entries_.at(session_id).blocked_thread_count = 0; }
-  void RecordSuccess(uint64_t session_id);
-  void RecordFailure(uint64_t session_id, std::string_view error, TimePoint now);
+  void RecordSuccess(uint64_t session_id, std::string_view stage_prefix);
+  void RecordFailure(uint64_t session_id, std::string_view stage_prefix, std::string_view error,
+                     TimePoint now);
 
   // Ends every quarantine. A failed build shows that the errors were not the workers' fault.
   void ClearFailures();
 
-  RetryPolicy CreateRetryPolicy(TimePoint now) const;
+  RetryPolicy CreateRetryPolicy(std::string_view stage_prefix, TimePoint now) const;
 
   // Of the largest live worker; at least 1.
   uint32_t GetMaxThreadCount(TimePoint now) const;

@@ -13,7 +13,7 @@ TEST(WorkerRegistryTest, ConcurrentFailuresDoubleTheQuarantineOnce) {
   registry.RecordContact(worker, now);
   for (const int factor : {1, 2, 4}) {
     for (int thread = 0; thread < 8; ++thread) {
-      registry.RecordFailure(worker.session_id(), "the store is full", now);
+      registry.RecordFailure(worker.session_id(), "stage", "the store is full", now);
     }
     now += factor * options.quarantine_duration;
     EXPECT_EQ(registry.GetEntry(worker.session_id()).quarantine_end_time, now);
