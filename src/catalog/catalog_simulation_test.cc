@@ -98,6 +98,25 @@ TEST(CatalogSimulationTest, ANodeThatReachesOnlyItsPeersKeepsServing) {
   EXPECT_OK(simulation.violation());
 }
 
+TEST(CatalogSimulationTest, ANodeThatReachesOnlyTheControllersServesAfterAChangeOfLeader) {
+  CatalogSimulation simulation(3, 0);
+  simulation.EnableRelayedTerms();
+  simulation.Run(seconds(1));
+  for (const char* name : {"n1", "n2", CatalogSimulation::kEtcd}) simulation.CutLink("n0", name);
+  for (const char* name : {"c0", "c1"}) simulation.Crash(name);
+  EXPECT_TRUE(AcknowledgesChange(simulation, seconds(60)));
+  EXPECT_THAT(simulation.ListServingNodes(), SizeIs(3));
+}
+
+TEST(CatalogSimulationTest, RelayedTermsLoseNoAcknowledgedChange) {
+  for (uint64_t seed = 0; seed < GetSeedCount(); ++seed) {
+    CatalogSimulation simulation(GetNodeCount(seed), seed);
+    simulation.EnableRelayedTerms();
+    simulation.RunWithRandomFaults(kFaultDuration);
+    ASSERT_OK(simulation.violation()) << "seed " << seed;
+  }
+}
+
 class PlantedBugTest : public ::testing::TestWithParam<PlantedBug> {};
 
 TEST_P(PlantedBugTest, TheSimulationFindsAViolation) {

@@ -170,6 +170,12 @@ pb::SyncMessage CatalogReplica::CreateMessage(uint64_t receiver_incarnation, Lea
     return id == node_id_ || !IsSilent(id, now);
   });
   message.mutable_silent_members()->Assign(silent_members.begin(), silent_members.end());
+  if (!is_leader() || !HasOwnTerm()) return message;
+  for (const auto& [id, peer] : peers_) {
+    if (FindRecordVersion(peer.applied_version, kClusterRecordName).term == etcd_term_) {
+      message.add_term_incarnations(peer.incarnation);
+    }
+  }
   return message;
 }
 
@@ -196,6 +202,18 @@ pb::SyncMessage CatalogReplica::CreateResponse(const pb::SyncMessage& request,
   return response;
 }
 
+// A node accepts a term only if its etcd or one of its peers has it. A controller of any other term
+// may lead another etcd that was restored from this cluster's snapshot, so it is answered and has
+// no effect. The nodes of such a copy have other incarnations.
+bool CatalogReplica::HasTrustedTerm(const pb::SyncMessage& leader_message) const {
+  const uint64_t term =
+      FindRecordVersion(DecodeVersion(leader_message.known_versions()), kClusterRecordName).term;
+  const auto is_registered = [this](uint64_t incarnation) { return IsRegistered(incarnation); };
+  return term == records_.cluster->term() ||
+         (term > records_.cluster->term() &&
+          std::ranges::any_of(leader_message.term_incarnations(), is_registered));
+}
+
 absl::Status CatalogReplica::ReceiveMessage(const pb::SyncMessage& message, LeaseTime now) {
   if (message.receiver_incarnation() != incarnation_) {
     return absl::FailedPreconditionError("receiver_incarnation is that of another process");
@@ -204,13 +222,7 @@ absl::Status CatalogReplica::ReceiveMessage(const pb::SyncMessage& message, Leas
   const uint64_t cluster_id =
       message.cluster_id() != 0 ? message.cluster_id() : GetClusterId(records);
   RETURN_IF_ERROR(CheckSender(message, cluster_id, records, now));
-  // A node learns a term only from etcd or a peer. A controller of any other term may lead another
-  // etcd that was restored from this cluster's snapshot, so it is answered and has no effect.
-  if (message.node_id() == kLeaderId &&
-      FindRecordVersion(DecodeVersion(message.known_versions()), kClusterRecordName).term !=
-          records_.cluster->term()) {
-    return absl::OkStatus();
-  }
+  if (message.node_id() == kLeaderId && !HasTrustedTerm(message)) return absl::OkStatus();
   Merge(records, IsEmpty(records) ? 0 : cluster_id);
   PeerReport& peer = peers_[message.node_id()];
   peer.incarnation = message.incarnation();

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -72,6 +73,14 @@ class CatalogReplica {
   // To be called with the store's owner before its catalog is read. Fails likewise.
   absl::Status SetStoreClusterId(uint64_t cluster_id);
 
+  // The node processes that this replica's own etcd has last shown.
+  void SetRegisteredIncarnations(std::set<uint64_t> incarnations) {
+    registered_incarnations_ = std::move(incarnations);
+  }
+  bool IsRegistered(uint64_t incarnation) const {
+    return registered_incarnations_.contains(incarnation);
+  }
+
   pb::SyncMessage CreateRequest(const std::string& node_id, uint64_t incarnation, LeaseTime now);
   pb::SyncMessage CreateResponse(const pb::SyncMessage& request, LeaseTime now) const;
   // Takes a request or a response. Returns FAILED_PRECONDITION if it is for another process or from
@@ -122,6 +131,7 @@ class CatalogReplica {
   bool HasOwnTerm() const { return records_.cluster->term() == etcd_term_; }
   absl::Status CheckSender(const pb::SyncMessage& message, uint64_t cluster_id,
                            const CatalogRecords& records, LeaseTime now) const;
+  bool HasTrustedTerm(const pb::SyncMessage& leader_message) const;
   pb::SyncMessage CreateMessage(uint64_t receiver_incarnation, LeaseTime now) const;
   // Returns an empty string if nothing prevents the establishment.
   std::string DescribeMissingSource(LeaseTime now) const;
@@ -137,6 +147,7 @@ class CatalogReplica {
   uint64_t generation_ = 0;
   CatalogVersion applied_version_;
   std::map<std::string, PeerReport> peers_;
+  std::set<uint64_t> registered_incarnations_;
 
   bool has_read_etcd_ = false;
   // The highest term of a cluster record in this replica's own etcd.

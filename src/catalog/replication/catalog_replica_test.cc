@@ -36,6 +36,14 @@ class ClusterIdentityTest : public ::testing::Test {
     return node.CreateResponse(leader_.CreateRequest("a", kNodeIncarnation, now_), now_);
   }
 
+  void ExchangeMessages(CatalogReplica& node, uint64_t incarnation = kNodeIncarnation) {
+    for (int round = 0; round < 2; ++round) {
+      const pb::SyncMessage request = leader_.CreateRequest(node.node_id(), incarnation, now_);
+      ASSERT_OK(node.ReceiveMessage(request, now_));
+      ASSERT_OK(leader_.ReceiveMessage(node.CreateResponse(request, now_), now_));
+    }
+  }
+
   LeaseTime now_;
   CatalogReplica leader_{kLeaderId, kLeaderIncarnation, std::nullopt, now_};
 };
@@ -92,18 +100,30 @@ TEST_F(ClusterIdentityTest, ANodeObeysOnlyAControllerWhoseTermItsEtcdHasShown) {
   CatalogReplica node("a", kNodeIncarnation, CreateRecords(kOwnId, 5), now_);
   const CatalogRecords newer = CreateRecords(kOwnId, 6);
   ASSERT_OK(leader_.MergeEtcdRecords(newer));
-  const auto exchange_messages = [&] {
-    for (int round = 0; round < 2; ++round) {
-      const pb::SyncMessage request = leader_.CreateRequest("a", kNodeIncarnation, now_);
-      ASSERT_OK(node.ReceiveMessage(request, now_));
-      ASSERT_OK(leader_.ReceiveMessage(node.CreateResponse(request, now_), now_));
-    }
-  };
-  exchange_messages();
+  ExchangeMessages(node);
   EXPECT_EQ(node.version(), GetCatalogVersion(CreateRecords(kOwnId, 5)));
   ASSERT_OK(node.MergeEtcdRecords({.cluster = newer.cluster}));
-  exchange_messages();
+  ExchangeMessages(node);
   EXPECT_EQ(node.version(), GetCatalogVersion(newer));
+}
+
+TEST_F(ClusterIdentityTest, ANodeAcceptsATermThatARegisteredPeerHasSaved) {
+  constexpr uint64_t kPeerIncarnation = 12;
+  constexpr uint64_t kCopyIncarnation = 13;
+  const CatalogRecords newer = CreateRecords(kOwnId, 6);
+  ASSERT_OK(leader_.MergeEtcdRecords(newer));
+  CatalogReplica node("a", kNodeIncarnation, CreateRecords(kOwnId, 5), now_);
+  node.SetRegisteredIncarnations({kNodeIncarnation, kPeerIncarnation});
+  for (const uint64_t incarnation : {kCopyIncarnation, kPeerIncarnation}) {
+    for (const bool has_saved_term : {false, true}) {
+      CatalogReplica peer("b", incarnation, CreateRecords(kOwnId, has_saved_term ? 6 : 5), now_);
+      peer.MarkApplied(peer.version());
+      ExchangeMessages(peer, incarnation);
+      ExchangeMessages(node);
+      EXPECT_EQ(node.version() == leader_.version(),
+                incarnation == kPeerIncarnation && has_saved_term);
+    }
+  }
 }
 
 TEST_F(ClusterIdentityTest, ALeaderSendsNoRecordsUnderATermThatItsEtcdLacks) {

@@ -1,6 +1,7 @@
 #include "catalog/replication/catalog_sync.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -55,7 +56,7 @@ void CatalogSync::SetPeers(const Catalog& catalog) {
     incarnations.insert(node->incarnation());
   }
   const std::lock_guard replica_lock(mutex_);
-  registered_incarnations_ = std::move(incarnations);
+  replica_.SetRegisteredIncarnations(std::move(incarnations));
 }
 
 void CatalogSync::ConnectLink(const pb::NodeRecord& node, Link& link) {
@@ -112,8 +113,7 @@ absl::StatusOr<pb::SyncMessage> CatalogSync::AnswerRequest(const pb::SyncMessage
   RETURN_IF_ERROR(status);
   return Read([&](const CatalogReplica& replica, LeaseTime now) {
     pb::SyncMessage response = replica.CreateResponse(request, now);
-    if (request.node_id() != kLeaderId &&
-        !registered_incarnations_.contains(request.incarnation())) {
+    if (request.node_id() != kLeaderId && !replica.IsRegistered(request.incarnation())) {
       response.clear_grants_lease();
     }
     return response;

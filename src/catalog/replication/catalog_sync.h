@@ -5,7 +5,6 @@
 #include <map>
 #include <memory>
 #include <mutex>
-#include <set>
 #include <stop_token>
 #include <string>
 #include <thread>
@@ -84,7 +83,6 @@ class CatalogSync {
   mutable std::mutex mutex_;
   CatalogReplica replica_;
   SteadyConditionVariable replica_updated_;
-  std::set<uint64_t> registered_incarnations_;
   bool had_recent_leader_grant_ = false;
   uint64_t sync_request_count_ = 0;
   SteadyConditionVariable sync_requested_;

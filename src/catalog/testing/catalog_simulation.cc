@@ -1,6 +1,7 @@
 #include "catalog/testing/catalog_simulation.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include <absl/log/check.h>
 #include <absl/strings/str_cat.h>
@@ -265,6 +266,10 @@ void CatalogSimulation::RunNode(const std::string& name, Memory& memory) {
     registered_incarnations_[name] = memory.incarnation;
     etcd_.nodes.try_emplace(name);
     etcd_.leased_nodes.insert(name);
+    const auto incarnations = std::views::values(registered_incarnations_);
+    if (are_terms_relayed_) {
+      memory.replica.SetRegisteredIncarnations({incarnations.begin(), incarnations.end()});
+    }
   }
   CatalogReplica& replica = memory.replica;
   View& view = memory.view;

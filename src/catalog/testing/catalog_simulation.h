@@ -41,6 +41,9 @@ class CatalogSimulation {
   // Returns with all processes running, and all nodes as members.
   CatalogSimulation(int node_count, uint64_t seed, PlantedBug bug = PlantedBug::kNone);
 
+  // Nodes then know the registered processes, and so accept a term that one of those has saved.
+  void EnableRelayedTerms() { are_terms_relayed_ = true; }
+
   void Run(Duration duration);
   void RunWithRandomFaults(Duration duration);
 
@@ -124,6 +127,7 @@ class CatalogSimulation {
   Random random_;
   Duration time_{0};
   uint64_t last_id_ = 0;
+  bool are_terms_relayed_ = false;
   bool is_network_slow_ = false;
   // Counts the rare steps of the protocol: the writes of the cluster record.
   uint64_t transition_count_ = 0;
