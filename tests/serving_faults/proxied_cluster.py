@@ -28,7 +28,7 @@ class ProxyHandler(socketserver.BaseRequestHandler):
                         return
                     if not (data := source.recv(1 << 16)):
                         return
-                    if self.server.is_read_only and data.startswith((b"PUT ", b"POST ")):
+                    if self.server.refuses_uploads and data.startswith(b"PUT "):
                         return
                     destinations[source].sendall(data)
 
@@ -37,7 +37,7 @@ class TcpProxy(socketserver.ThreadingTCPServer):
     """A connection that is used while `forwarding_event` is clear stalls, and closes afterwards."""
 
     daemon_threads = True
-    is_read_only = False
+    refuses_uploads = False
 
     def __init__(self, target_address):
         super().__init__(("127.0.0.1", 0), ProxyHandler)
@@ -114,8 +114,8 @@ class ProxiedCluster(Cluster):
         """By default, from all nodes and controllers."""
         return stop_forwarding([self._store_proxies[name] for name in names or self._store_proxies])
 
-    def make_store_read_only(self, name):
-        self._store_proxies[name].is_read_only = True
+    def refuse_store_uploads(self, name):
+        self._store_proxies[name].refuses_uploads = True
 
     def save_etcd_disks(self):
         members = self.list_processes("etcd")

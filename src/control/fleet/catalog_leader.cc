@@ -45,6 +45,7 @@ void AdvanceCounters(pb::IndexRecord& index) {
 CatalogLeader::CatalogLeader(EtcdClient& etcd, LeaderFence fence, ObjectStore& store,
                              const Security& security, Duration eviction_delay)
     : eviction_delay_(eviction_delay),
+      store_(store),
       sync_({kLeaderId, GenerateRandomId(), std::nullopt, GetLeaseTime()}, security,
             [&store](const CatalogReplica& replica) {
               store.RequireClusterId(replica.cluster_id());
@@ -248,6 +249,18 @@ absl::StatusOr<Catalog> CatalogLeader::StoreIndexes() {
   RETURN_IF_ERROR(mirror_.WaitUntilStored(version, Clock::now() + kStoreTimeout, stop_token_));
   // This fails if the store, read only now, had a record that etcd has lost.
   RETURN_IF_ERROR(editor_.Read().status());
+  return catalog;
+}
+
+absl::StatusOr<Catalog> CatalogLeader::ReadDurableIndexes() {
+  absl::StatusOr<Catalog> stored_catalog = StoreIndexes();
+  // A full store accepts no record until garbage is collected, but must still be readable.
+  if (!absl::IsUnavailable(stored_catalog.status()) || !store_.has_write_failed() ||
+      !sync_.MergeStore(store_, stop_token_).ok()) {
+    return stored_catalog;
+  }
+  ASSIGN_OR_RETURN(Catalog catalog, editor_.Read());
+  RETURN_IF_ERROR(AcknowledgeChanges().ok() ? editor_.Read().status() : stored_catalog.status());
   return catalog;
 }
 

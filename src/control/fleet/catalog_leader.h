@@ -39,6 +39,8 @@ class CatalogLeader {
   // For the changes that concern builds and no query. Returns the catalog once its index records
   // are also in the store, which makes them durable without the nodes.
   absl::StatusOr<Catalog> StoreIndexes();
+  // The same, but acknowledged records suffice if the store refuses writes.
+  absl::StatusOr<Catalog> ReadDurableIndexes();
   // Likewise for the cluster record.
   absl::Status StoreClusterRecord();
 
@@ -52,6 +54,7 @@ class CatalogLeader {
   void ConfirmLeadership();
 
   const Duration eviction_delay_;
+  ObjectStore& store_;
   // Used only by `term_thread_`.
   TimePoint down_update_time_ = Clock::now();
   CatalogSync sync_;

@@ -175,7 +175,7 @@ class EtcdFleetManager final : public FleetManager {
 
   absl::StatusOr<std::vector<pb::ObjectRef>> ListRetainedManifests() override {
     // A restore must not bring back a version whose objects the caller then deletes.
-    ASSIGN_OR_RETURN(const Catalog catalog, leader_.StoreIndexes());
+    ASSIGN_OR_RETURN(const Catalog catalog, leader_.ReadDurableIndexes());
     std::vector<pb::ObjectRef> manifests;
     for (const auto& [name, index] : catalog.indexes) {
       for (const auto& [version, record] : index->versions()) {
