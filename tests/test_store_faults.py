@@ -2,8 +2,10 @@
 
 import contextlib
 import re
+import shutil
 import signal
 
+import pyarrow.fs
 import pytest
 
 import flashvec
@@ -25,7 +27,7 @@ def test_standby_replaces_a_leader_that_cannot_write_to_the_store(tmp_path, data
         index = ServedIndex(cluster, dataset)
         index.build_version()
         cluster.restart("controller1")
-        cluster.make_store_read_only("controller0")
+        cluster.refuse_store_uploads("controller0")
 
         def deny_id():
             with contextlib.suppress(flashvec.FlashvecError):
@@ -66,3 +68,55 @@ def test_documented_steps_replace_a_lost_store(start_cluster, dataset):
     cluster.kill("node0")
     cluster.restart("node0")
     assert index.check_queries("node0") == version
+
+
+@pytest.mark.parametrize("keeps_manifest", [False, True])
+def test_repeated_build_replaces_a_version_whose_objects_are_lost(
+    start_cluster, dataset, keeps_manifest
+):
+    cluster = start_cluster(nodes=1, settings={"node.unload_grace_period_s": 1}, **OPTIONS)
+    options = {"queries": dataset.learn_path, "k_range": "1:10", "allow_space_change": True}
+    manifest_key = cluster.build("items", dataset.base_path, **options)["summary"]["manifest_key"]
+    cluster.kill("node0")
+    store = cluster.directory / "store"
+    if keeps_manifest:
+        keys = re.findall(rb"builds/[\w/-]+/output", (store / manifest_key).read_bytes())
+        # An object with lists is named again for their group blocks.
+        paths = [store / key.decode() for key in keys if keys.count(key) > 1]
+        max(paths, key=lambda path: path.stat().st_size).unlink()
+    else:
+        (store / manifest_key).parent.parent.rename(cluster.directory / "lost-objects")
+    shutil.rmtree(cluster.directory / "node0/state")
+    cluster.restart("node0", wait=False)
+    wait_until(lambda: "does not exist" in str(cluster.get_status()["nodes"]))
+    cluster.build("items", dataset.base_path, **options)
+    assert cluster.connect().search("items", dataset.queries[0], 10, timeout=60).version == 2
+
+
+def test_drain_fails_if_the_replacement_cannot_load_a_shard(start_cluster, dataset):
+    cluster = start_cluster(nodes=1, settings={"node.unload_grace_period_s": 1}, **OPTIONS)
+    ServedIndex(cluster, dataset).build_version()
+    (cluster.directory / "store/builds").rename(cluster.directory / "lost-objects")
+    cluster.start(nodes=2, timeout_s=0)
+    wait_until(lambda: "nodes node0, node1" in cluster.read_log("controller0"))
+    wait_until(lambda: cluster.run("drain", "node0", detach=True, check=False).returncode == 0)
+    error = cluster.run_failing("drain", "node0")
+    assert "node1" in error
+    assert "does not exist" in error
+
+
+def test_garbage_is_collected_while_the_store_refuses_writes(tmp_path, dataset):
+    with ProxiedCluster(
+        tmp_path, nodes=1, settings={"controller.garbage_collection_interval_s": 1}, **OPTIONS
+    ) as cluster:
+        index = ServedIndex(cluster, dataset)
+        index.build_version()
+
+        def count_objects():
+            selector = pyarrow.fs.FileSelector("builds", recursive=True, allow_not_found=True)
+            return sum(info.is_file for info in cluster.store.get_file_info(selector))
+
+        assert count_objects() > 0
+        cluster.refuse_store_uploads("controller0")
+        index.admin.drop_index(index.name)
+        wait_until(lambda: count_objects() == 0, timeout=90)

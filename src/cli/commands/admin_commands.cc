@@ -100,10 +100,16 @@ absl::StatusOr<CommandResult> RunDrain(const GlobalOptions& global,
     // A move that is in progress may free drive space.
     const bool is_any_node_loading =
         std::ranges::count(status->nodes(), v1::NODE_STATE_LOADING, &v1::NodeInfo::state) != 0;
-    if (node.unmoved_shard_count() == 0) placement_deadline = Clock::now() + kDrainPlacementTimeout;
+    if (node.unmoved_shard_count() == 0 && !node.has_failed_replacement()) {
+      placement_deadline = Clock::now() + kDrainPlacementTimeout;
+    }
     if (Clock::now() < placement_deadline) continue;
     const std::string message = absl::StrCat(
         "node ", node.id(), " is still draining: ", absl::StrJoin(node.errors(), "; "));
+    if (node.has_failed_replacement()) {
+      return absl::FailedPreconditionError(message +
+                                           "; correct that, or undo the drain with --cancel");
+    }
     if (!is_any_node_loading) {
       return absl::ResourceExhaustedError(message +
                                           "; add or start nodes, or undo the drain with --cancel");

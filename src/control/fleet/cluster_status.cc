@@ -8,6 +8,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "catalog/records.h"
+#include "control/fleet/publication.h"
 
 namespace flashvec {
 namespace {
@@ -48,6 +49,31 @@ bool HasLoadedEverything(const pb::NodeRecord& node, const pb::IndexRecord& inde
 bool IsUnreachable(const pb::NodeRecord& node, const Catalog& catalog) {
   return catalog.IsNodeRunning(node.id()) && !catalog.IsNodeAvailable(node.id()) &&
          catalog.silent_nodes.contains(node.id());
+}
+
+// Returns a persistent loading failure that keeps a replica on the draining node `node_id`.
+absl::Status CheckReplacements(const std::string& node_id, const Catalog& catalog) {
+  absl::Status status;
+  if (!catalog.IsNodeDraining(node_id)) return status;
+  for (const auto& [name, index] : catalog.indexes) {
+    for (const uint64_t version : ListLoadedVersions(*index)) {
+      const pb::VersionRecord& record = index->versions().at(version);
+      for (const pb::ShardRecord& shard : record.shards()) {
+        const auto placement = index->placements().find(shard.id());
+        if (placement == index->placements().end() ||
+            !ContainsNode(placement->second.retiring_nodes(), node_id)) {
+          continue;
+        }
+        for (const std::string& other_id : placement->second.nodes()) {
+          const pb::NodeRecord* other = catalog.FindNode(other_id);
+          if (other == nullptr || catalog.IsReplicaReady(other_id, shard.id())) continue;
+          status.Update(
+              FindPersistentFailure(*other, {record.summary().manifest_checksum(), shard.id()}));
+        }
+      }
+    }
+  }
+  return status;
 }
 
 v1::NodeState GetNodeState(const pb::NodeRecord& node, const Catalog& catalog, bool has_replicas) {
@@ -94,6 +120,10 @@ v1::NodeInfo DescribeNode(const pb::NodeRecord& node, const Catalog& catalog) {
     info.add_errors(
         absl::StrCat(info.unmoved_shard_count(),
                      " shards wait for another available node with enough drive space"));
+  }
+  if (const absl::Status status = CheckReplacements(node.id(), catalog); !status.ok()) {
+    info.set_has_failed_replacement(true);
+    info.add_errors(status.message());
   }
   info.set_state(GetNodeState(node, catalog, info.assigned_shard_count() > 0));
   return info;

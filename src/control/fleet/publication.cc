@@ -320,21 +320,30 @@ absl::Status FindLoadFailure(const pb::NodeRecord& node, const std::vector<uint6
   return absl::OkStatus();
 }
 
-absl::Status FindPersistentFailure(const pb::NodeRecord& node,
-                                   const std::vector<uint64_t>& item_ids) {
-  return FindLoadFailure(node, item_ids, /*must_be_persistent=*/true);
+// Two versions share either all of their shards or none.
+bool HasSharedShards(const pb::IndexRecord& index, uint64_t version) {
+  return std::ranges::any_of(ListLoadedVersions(index), [&](uint64_t other_version) {
+    return other_version != version &&
+           std::ranges::equal(index.versions().at(version).shards(),
+                              index.versions().at(other_version).shards(), {}, &pb::ShardRecord::id,
+                              &pb::ShardRecord::id);
+  });
 }
 
 // Returns whether a replica of the shard can serve it, or an error if all have failed to load it.
+// If it `is_shared`, a node without the manifest has tried only the objects of another version.
 absl::StatusOr<bool> CheckShardLoaded(uint64_t manifest_id, uint64_t shard_id,
-                                      const pb::ShardPlacement& placement, const Catalog& catalog) {
+                                      const pb::ShardPlacement& placement, const Catalog& catalog,
+                                      bool is_shared = false) {
   absl::Status failure;
   bool may_become_ready = false;
   for (const std::string& node_id : ListReplicaNodes(placement)) {
     const pb::NodeRecord* node = catalog.FindNode(node_id);
     if (node == nullptr) continue;
     if (catalog.IsReplicaReady(node_id, shard_id) && HasLoadedItem(*node, manifest_id)) return true;
-    const absl::Status node_failure = FindPersistentFailure(*node, {manifest_id, shard_id});
+    std::vector<uint64_t> item_ids = {manifest_id};
+    if (!is_shared || HasLoadedItem(*node, manifest_id)) item_ids.push_back(shard_id);
+    const absl::Status node_failure = FindPersistentFailure(*node, item_ids);
     may_become_ready |= node_failure.ok();
     failure.Update(node_failure);
   }
@@ -540,6 +549,11 @@ std::optional<absl::Status> FindRequestResult(const pb::IndexRecord& index,
                       version, index.name()));
 }
 
+absl::Status FindPersistentFailure(const pb::NodeRecord& node,
+                                   const std::vector<uint64_t>& item_ids) {
+  return FindLoadFailure(node, item_ids, /*must_be_persistent=*/true);
+}
+
 LoadingProgress GetLoadingProgress(const pb::IndexRecord& index, uint64_t version,
                                    const Catalog& catalog) {
   LoadingProgress progress{.has_every_shard = true, .has_every_node = true};
@@ -566,12 +580,13 @@ LoadingProgress GetLoadingProgress(const pb::IndexRecord& index, uint64_t versio
       (has_loaded_shards || std::ranges::all_of(progress.unfinished_nodes, has_failed));
   const pb::TagRecord& tag = GetTag(index, version);
   progress.has_every_node |= version == tag.previous_version() || version == tag.canary_version();
+  const bool has_shared_shards = HasSharedShards(index, version);
   const pb::VersionRecord& record = index.versions().at(version);
   for (const pb::ShardRecord& shard : record.shards()) {
     if (shard.list_bytes() == 0) continue;
     const absl::StatusOr<bool> is_loaded =
         CheckShardLoaded(record.summary().manifest_checksum(), shard.id(),
-                         index.placements().at(shard.id()), catalog);
+                         index.placements().at(shard.id()), catalog, has_shared_shards);
     if (!is_loaded.ok()) return {.failure = is_loaded.status()};
     progress.has_every_shard &= *is_loaded;
     if (!*is_loaded) progress.missing_shard_ids.push_back(shard.id());

@@ -22,6 +22,20 @@ std::string DescribeShard(const ShardAssignment& assignment) {
                          assignment.version->version(), assignment.version->manifest().index());
 }
 
+std::vector<const VersionData*> ListSourceVersions(const ShardAssignment& assignment) {
+  std::vector<const VersionData*> versions = {assignment.version.get()};
+  for (const auto& version : assignment.fallback_versions) versions.push_back(version.get());
+  return versions;
+}
+
+// Earlier failures then must not refuse the publication of the added version.
+bool AddsSourceVersion(const ShardAssignment& old_assignment, const ShardAssignment& assignment) {
+  const std::vector<const VersionData*> old_versions = ListSourceVersions(old_assignment);
+  return std::ranges::any_of(ListSourceVersions(assignment), [&](const VersionData* version) {
+    return std::ranges::count(old_versions, version) == 0;
+  });
+}
+
 }  // namespace
 
 ShardLoader::ShardLoader(const Options& options, ObjectStore& store, DriveArray& drives,
@@ -35,6 +49,12 @@ ShardLoader::ShardLoader(const Options& options, ObjectStore& store, DriveArray&
 
 ShardStatuses ShardLoader::AssignShards(ShardAssignments assignments) {
   const std::lock_guard lock(mutex_);
+  for (auto& [shard_id, status] : statuses_) {
+    if (assignments_ && assignments_->contains(shard_id) && assignments.contains(shard_id) &&
+        AddsSourceVersion(assignments_->at(shard_id), assignments.at(shard_id))) {
+      status.retry = {};
+    }
+  }
   assignments_ = std::move(assignments);
   work_signal_.Notify();
   return statuses_;
@@ -100,6 +120,7 @@ void ShardLoader::ApplyAssignments(const ShardAssignments& assignments) {
     Slot& slot = slots_[shard_id];
     slot.unload_time.reset();
     if (assignment.version == nullptr) continue;
+    if (AddsSourceVersion(slot.assignment, assignment)) slot.retry = {};
     slot.assignment = assignment;
     if (!slot.replica) {
       slot.replica.emplace(*assignment.version, assignment.shard,
@@ -158,12 +179,13 @@ void ShardLoader::RunStep(uint64_t shard_id, const std::stop_token& stop_token) 
   const bool is_needed = slot.assignment.is_serving && is_urgent;
   ReplicaResources resources = resources_;
   if (is_needed && old_shard != nullptr) resources.priority = TransferPriority::kRepair;
-  const auto run_step = [&] {
-    return slot.replica->RunStep(*slot.assignment.version, resources, stop_token);
-  };
+  const std::vector<const VersionData*> versions = ListSourceVersions(slot.assignment);
+  const VersionData& version = *versions[slot.failed_step_count % versions.size()];
+  const auto run_step = [&] { return slot.replica->RunStep(version, resources, stop_token); };
   const absl::Status status =
       is_needed ? run_step() : RunBehindQueries(resources_.drives, run_step);
   if (absl::IsCancelled(status)) return;
+  slot.failed_step_count += !status.ok();
   slot.last_step_time = Clock::now();
   slot.retry.RecordAttempt(AddContext(status, "cannot load " + DescribeShard(slot.assignment)),
                            slot.last_step_time);

@@ -25,6 +25,8 @@ struct ShardAssignment {
   uint32_t shard = 0;
   // Shards of current versions are loaded before all others, which also yield the CPU to queries.
   bool is_serving = false;
+  // Further versions with this shard, whose objects are tried after a failure.
+  std::vector<std::shared_ptr<const VersionData>> fallback_versions;
 };
 
 struct ShardStatus {
@@ -76,6 +78,8 @@ class ShardLoader {
     TimePoint last_step_time;
     TimePoint last_save_time;
     RetryState retry;
+    // Selects one of the versions of `assignment` in turn.
+    size_t failed_step_count = 0;
   };
 
   void RunUntilStopped(const std::stop_token& stop_token);

@@ -167,9 +167,15 @@ ShardAssignments ListAssignedShards(const Catalog& catalog, std::string_view nod
           continue;
         }
         // Of the versions that share a shard, the most urgent comes first.
-        assignments.try_emplace(placement->first,
-                                versions.at(record.summary().manifest_checksum()).value, shard,
-                                IsCurrentVersion(*index, version));
+        ShardAssignment& assignment = assignments[placement->first];
+        assignment.shard = shard;
+        assignment.is_serving |= IsCurrentVersion(*index, version);
+        const auto& data = versions.at(record.summary().manifest_checksum()).value;
+        if (assignment.version == nullptr) {
+          assignment.version = data;
+        } else if (data != nullptr) {
+          assignment.fallback_versions.push_back(data);
+        }
       }
     }
   }
