@@ -24,14 +24,11 @@ def send_until_version_changes(client, queries, k, version):
     def has_version_changed():
         return client.search_batch("items", next(batches), k=k, timeout=60)[0].version > version
 
-    wait_until(has_version_changed, timeout=300)
+    wait_until(has_version_changed, timeout=81)
 
 
 def generate_region(random, count, axis, intrinsic_dimension):
-    """Returns unit vectors around an axis. A higher `intrinsic_dimension` is harder.
-
-    It is also tighter, so that its queries are no outliers and only an audit can detect them.
-    """
+    """Returns unit vectors around an axis. A higher `intrinsic_dimension` is harder."""
     vectors = np.zeros((count, 32), np.float32)
     vectors[:, :intrinsic_dimension] = random.normal(size=(count, intrinsic_dimension))
     vectors[:, axis] = intrinsic_dimension
@@ -54,42 +51,65 @@ def build_and_delete_input(cluster, directory, base, sample, metric="cosine", **
     (directory / "base.fbin").unlink()
 
 
-@pytest.mark.parametrize("metric", ["cosine", "ip"])
-def test_recalibration_restores_recall_after_queries_get_harder(cluster, tmp_path, metric):
+def build_with_missed_topic(cluster, directory, k, metric="cosine", build_count=1, **options):
+    """Builds raw lists. Returns their rows, and 5,400 queries of a topic that misses the target.
+
+    The topic is within the bounds of the query sample, so only an audit can detect it.
+    """
     random = np.random.default_rng(1)
-    base, queries = generate_mix(random, 30_000, 30_000), generate_mix(random, 0, 400)
+    base, sample = np.split(generate_mix(random, 0, 32_000), [30_000])
     if metric == "ip":
         base *= random.uniform(1, 1.02, (len(base), 1))
-    for _ in range(2):
-        sample = generate_mix(random, 2000, 0)
-        build_and_delete_input(
-            cluster, tmp_path, base, sample, metric, k_range="30:30", encoding="raw"
-        )
+    options |= {"k_range": f"{k}:{k}", "encoding": "raw"}
+    for _ in range(build_count):
+        build_and_delete_input(cluster, directory, base, sample, metric, **options)
+    client = cluster.connect()
+
+    def generate_topic(center, query_count):
+        return np.float32(center + 0.002 * random.normal(size=(query_count, len(center))))
+
+    centers = generate_mix(random, 0, 30)
+    for _ in range(8):
+        queries = np.concatenate([generate_topic(center, 8) for center in centers])
+        means = measure_recalls(client, base, queries, k)[0].reshape(-1, 8).mean(axis=1)
+        center = centers[means.argmin()]
+        if means.min() < TARGET - 0.07:
+            break
+        centers = center + 0.008 * random.normal(size=centers.shape)
+    topic = generate_topic(center, 5400)
+    assert means.min() < TARGET - 0.03
+    print("DBG", _, means.min(), measure_recalls(client, base, topic[:50], k))
+    return base, topic
+
+
+@pytest.mark.parametrize("metric", ["cosine", "ip"])
+def test_recalibration_restores_recall_after_queries_get_harder(cluster, tmp_path, metric):
+    base, topic = build_with_missed_topic(cluster, tmp_path, 30, metric, build_count=2)
     # The next day's export.
     write_matrix(tmp_path / "base.fbin", base[::-1])
     client = cluster.connect()
-    recalls, versions = measure_recalls(client, base, queries, 30)
-    assert versions == {2}
-    assert recalls.mean() < TARGET - 0.02
-
-    send_until_version_changes(client, generate_mix(random, 0, 5000), 30, 2)
-    assert_promise_holds(measure_recalls(client, base, queries, 30)[0], 30)
+    send_until_version_changes(client, topic[400:], 30, 2)
+    assert_promise_holds(measure_recalls(client, base, topic[:400], 30)[0], 30)
     versions = cluster.get_versions_by_state("items")
     assert versions["serving"]["summary"]["build_version"] == 2
     assert versions["standby"]["version"] == 1
 
 
+def build_with_distant_queries(cluster, directory, k):
+    """Returns the rows, and 5,400 queries that are over 10 times their radius away from them."""
+    random = np.random.default_rng(1)
+    base, sample = np.split(generate_mix(random, 0, 22_000), [20_000])
+    options = {"k_range": f"{k}:{k}", "max_excluded_ids": 0}
+    build_and_delete_input(cluster, directory, base, sample, "l2", **options)
+    return base, -generate_mix(random, 0, 5400)
+
+
 @pytest.mark.parametrize("k", [1, 10])
 def test_rebuild_restores_recall_when_the_codes_are_too_coarse(cluster, tmp_path, k):
-    random = np.random.default_rng(1)
-    base = generate_mix(random, 10_000, 10_000)
-    # At k = 1, a query that equals an item finds it with the coarsest codes.
-    sample = base[:2000] if k == 1 else generate_mix(random, 2000, 0)
-    build_and_delete_input(cluster, tmp_path, base, sample, k_range=f"{k}:{k}", max_excluded_ids=0)
-
+    base, queries = build_with_distant_queries(cluster, tmp_path, k)
     client = cluster.connect()
-    send_until_version_changes(client, generate_mix(random, 0, 5000), k, 1)
-    assert_promise_holds(measure_recalls(client, base, generate_mix(random, 0, 400), k)[0], k)
+    send_until_version_changes(client, queries[400:], k, 1)
+    assert_promise_holds(measure_recalls(client, base, queries[:400], k)[0], k)
     versions = cluster.get_versions_by_state("items")
     assert versions["serving"]["summary"]["build_version"] == versions["serving"]["version"]
     assert versions["standby"]["version"] == 1
@@ -97,17 +117,14 @@ def test_rebuild_restores_recall_when_the_codes_are_too_coarse(cluster, tmp_path
 
 @pytest.mark.parametrize(("share", "k"), [(0.02, 100), (0.05, 1000)])
 def test_small_kind_of_query_that_misses_the_target_is_corrected(cluster, tmp_path, share, k):
-    random = np.random.default_rng(1)
-    base, hard_queries = generate_mix(random, 30_000, 30_000), generate_mix(random, 0, 200)
-    options = {"k_range": f"{k}:{k}", "encoding": "raw"}
-    build_and_delete_input(cluster, tmp_path, base, generate_mix(random, 2000, 0), **options)
-    client = cluster.connect()
-    assert measure_recalls(client, base, hard_queries[:10], k)[0].mean() < TARGET - 0.03
-
-    hard_count = round(20_000 * share)
-    send_until_version_changes(client, generate_mix(random, 20_000 - hard_count, hard_count), k, 1)
-    assert measure_recalls(client, base, hard_queries, k)[0].mean() >= TARGET - 0.01
-    assert_promise_holds(measure_recalls(client, base, generate_mix(random, 200, 0), k)[0], k)
+    base, topic = build_with_missed_topic(cluster, tmp_path, k)
+    client, random = cluster.connect(), np.random.default_rng(2)
+    traffic = generate_mix(random, 0, 20_000)
+    topic_count = round(len(traffic) * share)
+    traffic[:topic_count] = topic[-topic_count:]
+    send_until_version_changes(client, random.permutation(traffic), k, 1)
+    assert measure_recalls(client, base, topic[:200], k)[0].mean() >= TARGET - 0.01
+    assert_promise_holds(measure_recalls(client, base, generate_mix(random, 0, 1000), k)[0], k)
 
 
 def test_recall_returns_after_a_region_is_denied_and_allow_restores_its_rows(cluster, tmp_path):
@@ -130,7 +147,7 @@ def test_recall_returns_after_a_region_is_denied_and_allow_restores_its_rows(clu
                 results[row] = client.search("items", query, k=10, timeout=60)
         return results
 
-    wait_until(lambda: any(r.version > 1 for r in search_each_query().values()), timeout=300)
+    wait_until(lambda: any(r.version > 1 for r in search_each_query().values()), timeout=61)
     # A refused query has the recall 0.
     recalls, exact_ids = np.zeros(len(queries)), search_exactly(eligible_base, queries, 10, "ip")[0]
     for row, result in search_each_query().items():
@@ -143,20 +160,27 @@ def test_recall_returns_after_a_region_is_denied_and_allow_restores_its_rows(clu
 
 
 def test_drift_is_corrected_while_takedowns_keep_arriving(cluster, tmp_path):
-    random = np.random.default_rng(1)
-    base, sample = generate_mix(random, 10_000, 10_000), generate_mix(random, 2000, 0)
-    options = {"k_range": "100:100", "max_excluded_ids": 0, "encoding": "raw"}
-    build_and_delete_input(cluster, tmp_path, base, sample, **options)
+    base, topic = build_with_missed_topic(cluster, tmp_path, 100, max_excluded_ids=0)
+    batches = itertools.cycle(np.split(topic[400:], 25))
     client, admin = cluster.connect(), cluster.connect_admin()
     first_ids = itertools.count(len(base), 1000)
 
     def deny_ids_and_check_version():
         admin.deny_ids("items", next(first_ids) + np.arange(1000))
-        results = client.search_batch("items", generate_mix(random, 0, 200), k=100, timeout=60)
+        results = client.search_batch("items", next(batches), k=100, timeout=60)
         return results[-1].version > 1
 
-    wait_until(deny_ids_and_check_version, timeout=300)
-    assert_promise_holds(measure_recalls(client, base, generate_mix(random, 0, 400), 100)[0], 100)
+    wait_until(deny_ids_and_check_version, timeout=61)
+    assert_promise_holds(measure_recalls(client, base, topic[:400], 100)[0], 100)
+
+
+def test_drift_is_corrected_again_after_its_correction_was_undone(cluster, tmp_path):
+    _, topic = build_with_missed_topic(cluster, tmp_path, 30, max_excluded_ids=0)
+    client, admin = cluster.connect(), cluster.connect_admin()
+    send_until_version_changes(client, topic, 30, 1)
+    # This usually precedes the controller's next check of the served version.
+    admin.publish("items", 1)
+    send_until_version_changes(client, topic, 30, 1)
 
 
 def test_mild_drift_of_generated_queries_is_corrected(cluster, tmp_path):
@@ -175,7 +199,7 @@ def test_mild_drift_of_generated_queries_is_corrected(cluster, tmp_path):
     send_until_version_changes(client, traffic, 300, 1)
     wait_until(
         lambda: measure_recalls(client, usual.base, traffic, 300)[0].mean() >= TARGET - 0.01,
-        timeout=300,
+        timeout=61,
     )
 
 

@@ -17,6 +17,11 @@ using Eigen::MatrixXd;
 using Eigen::VectorXd;
 using Samples = std::span<const pb::QuerySample* const>;
 
+// The quantiles of held-out queries at the bounds. The features detect most regions that the sample
+// lacks, and a query beyond a bound reads at least three times the lists.
+constexpr double kFeatureQuantile = 0.995;
+constexpr double kDistanceQuantile = 0.998;
+
 constexpr size_t kFoldCount = 10;
 // Is added to the variance of each feature, so that a change of 1% never exceeds the bound.
 constexpr double kFeatureVarianceFloor = 2e-4;
@@ -95,7 +100,6 @@ std::vector<double> ComputeHeldOutFeatureDistances(Samples samples) {
 }  // namespace
 
 pb::SampleBounds FitSampleBounds(Samples samples, const pb::QueryAnchors& anchors) {
-  constexpr double kQuantile = 1 - kOutsideSampleShare;
   std::vector<const pb::QuerySample*> measured_samples;
   std::vector<double> scores;
   for (const pb::QuerySample* sample : samples) {
@@ -105,10 +109,10 @@ pb::SampleBounds FitSampleBounds(Samples samples, const pb::QueryAnchors& anchor
   }
   pb::SampleBounds bounds = FitFeatureDistribution(measured_samples, /*held_out_fold=*/kFoldCount);
   bounds.set_max_feature_distance(
-      GetQuantile(ComputeHeldOutFeatureDistances(measured_samples), kQuantile));
+      GetQuantile(ComputeHeldOutFeatureDistances(measured_samples), kFeatureQuantile));
   bounds.set_max_anchor_distance(
-      GetQuantile(ComputeHeldOutAnchorDistances(samples, anchors), kQuantile));
-  bounds.set_max_best_list_score(GetQuantile(scores, kQuantile));
+      GetQuantile(ComputeHeldOutAnchorDistances(samples, anchors), kDistanceQuantile));
+  bounds.set_max_best_list_score(GetQuantile(scores, kDistanceQuantile));
   return bounds;
 }
 

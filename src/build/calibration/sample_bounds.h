@@ -8,9 +8,6 @@
 
 namespace flashvec {
 
-// The share of further queries like the sample that exceeds each bound.
-inline constexpr double kOutsideSampleShare = 0.002;
-
 // `samples` are at least two of the fit round, and `anchors` were trained on their vectors.
 pb::SampleBounds FitSampleBounds(std::span<const pb::QuerySample* const> samples,
                                  const pb::QueryAnchors& anchors);

@@ -1,0 +1,57 @@
+"""Queries unlike the calibration sample reach the recall target before any audit."""
+
+import numpy as np
+import pytest
+
+from harness import generate_dataset
+from harness.recall import assert_promise_holds, measure_recalls
+from test_drift import build_and_delete_input, generate_mix
+from test_query_samples import perturb_rows
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(nodes=1, workers=2, settings={"node.queries_per_recall_audit": 0})
+
+
+@pytest.mark.parametrize("metric", ["l2", "cosine", "ip"])
+def test_region_that_the_log_lacks_reaches_the_target(cluster, tmp_path, metric):
+    random = np.random.default_rng(1)
+    base, log = generate_mix(random, 10_000, 10_000), generate_mix(random, 2000, 0)
+    options = {"k_range": "1:100", "max_excluded_ids": 0}
+    build_and_delete_input(cluster, tmp_path, base, log, metric, **options)
+    client = cluster.connect()
+    for k in (1, 10, 100):
+        assert_promise_holds(measure_recalls(client, base, generate_mix(random, 0, 200), k)[0], k)
+
+    # The log's own region keeps about the minimum of 8 lists.
+    report = cluster.get_versions_by_state("items")["serving"]["summary"]["recall"]
+    assert max(row["reads_mean"] for row in report["results"]) < 12
+
+
+def test_log_of_a_similar_model_does_not_lower_the_recall_of_real_queries(cluster, tmp_path):
+    own, other = (
+        generate_dataset(tmp_path / str(seed), 50_000, dimension=64, query_count=500, seed=seed)
+        for seed in (1, 2)
+    )
+    options = {"k_range": "300:300", "max_excluded_ids": 0}
+    cluster.build("items", own.base_path, "ip", queries=other.learn_path, **options)
+    assert_promise_holds(measure_recalls(cluster.connect(), own.base, own.queries, 300)[0], 300)
+
+
+def test_negated_queries_reach_the_target(cluster, tmp_path):
+    dataset = generate_dataset(tmp_path, 50_000, dimension=64, query_count=1000)
+    options = {"k_range": "10:300", "max_excluded_ids": 0}
+    cluster.build("items", dataset.base_path, "ip", queries=dataset.learn_path, **options)
+    recalls, _ = measure_recalls(cluster.connect(), dataset.base, -dataset.queries, 10)
+    assert_promise_holds(recalls, 10)
+
+
+def test_users_without_a_gap_between_them_do_not_leak_into_the_gate(cluster, tmp_path):
+    random = np.random.default_rng(1)
+    vectors = np.float32(random.normal(size=(20_500, 96)))
+    vectors /= np.linalg.norm(vectors, axis=1, keepdims=True)
+    base, other_users, logged_users = np.split(vectors, [20_000, 20_400])
+    log = perturb_rows(random, np.repeat(logged_users, 30, axis=0), 1.0)
+    build_and_delete_input(cluster, tmp_path, base, log, k_range="100:100", max_excluded_ids=0)
+    assert_promise_holds(measure_recalls(cluster.connect(), base, other_users, 100)[0], 100)
