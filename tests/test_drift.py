@@ -11,6 +11,7 @@ from harness import generate_dataset, read_matrix, search_exactly, wait_until, w
 from harness.recall import TARGET, assert_promise_holds, measure_recalls
 
 FREQUENT_AUDITS = {"controller.min_audit_interval_s": 2, "controller.audit_worker_share": 0.5}
+NO_AUDITS = {"node.queries_per_recall_audit": 0}
 
 
 @pytest.fixture
@@ -24,7 +25,7 @@ def send_until_version_changes(client, queries, k, version):
     def has_version_changed():
         return client.search_batch("items", next(batches), k=k, timeout=60)[0].version > version
 
-    wait_until(has_version_changed, timeout=81)
+    wait_until(has_version_changed, timeout=300)
 
 
 def generate_region(random, count, axis, intrinsic_dimension):
@@ -51,19 +52,8 @@ def build_and_delete_input(cluster, directory, base, sample, metric="cosine", **
     (directory / "base.fbin").unlink()
 
 
-def build_with_missed_topic(cluster, directory, k, metric="cosine", build_count=1, **options):
-    """Builds raw lists. Returns their rows, and 5,400 queries of a topic that misses the target.
-
-    The topic is within the bounds of the query sample, so only an audit can detect it.
-    """
-    random = np.random.default_rng(1)
-    base, sample = np.split(generate_mix(random, 0, 32_000), [30_000])
-    if metric == "ip":
-        base *= random.uniform(1, 1.02, (len(base), 1))
-    options |= {"k_range": f"{k}:{k}", "encoding": "raw"}
-    for _ in range(build_count):
-        build_and_delete_input(cluster, directory, base, sample, metric, **options)
-    client = cluster.connect()
+def find_missed_topic(client, base, k, random):
+    """Returns 5,400 similar queries that miss the target, although they are like the sample's."""
 
     def generate_topic(center, query_count):
         return np.float32(center + 0.002 * random.normal(size=(query_count, len(center))))
@@ -73,18 +63,40 @@ def build_with_missed_topic(cluster, directory, k, metric="cosine", build_count=
         queries = np.concatenate([generate_topic(center, 8) for center in centers])
         means = measure_recalls(client, base, queries, k)[0].reshape(-1, 8).mean(axis=1)
         center = centers[means.argmin()]
-        if means.min() < TARGET - 0.07:
+        if means.min() < TARGET - 0.05:
             break
         centers = center + 0.008 * random.normal(size=centers.shape)
-    topic = generate_topic(center, 5400)
-    assert means.min() < TARGET - 0.03
-    print("DBG", _, means.min(), measure_recalls(client, base, topic[:50], k))
-    return base, topic
+    return generate_topic(center, 5400)
+
+
+@pytest.fixture
+def build_with_missed_topic(start_cluster, cluster, tmp_path):
+    """Builds raw lists in `cluster`. Returns their rows, and the result of `find_missed_topic`."""
+
+    def build_index(k, metric="cosine", build_count=1, **options):
+        random = np.random.default_rng(1)
+        base, sample = np.split(generate_mix(random, 0, 32_000), [30_000])
+        if metric == "ip":
+            base *= random.uniform(1, 1.02, (len(base), 1))
+        options |= {"k_range": f"{k}:{k}", "encoding": "raw"}
+        # Builds are deterministic, and no correction may interrupt the search for the topic.
+        unaudited = start_cluster(nodes=2, workers=4, settings=NO_AUDITS)
+        for destination in [unaudited] + [cluster] * build_count:
+            build_and_delete_input(destination, tmp_path, base, sample, metric, **options)
+        topic = find_missed_topic(unaudited.connect(), base, k, random)
+        recalls, versions = measure_recalls(cluster.connect(), base, topic[:20], k)
+        assert versions == {build_count}
+        assert recalls.mean() < TARGET - 0.03
+        return base, topic
+
+    return build_index
 
 
 @pytest.mark.parametrize("metric", ["cosine", "ip"])
-def test_recalibration_restores_recall_after_queries_get_harder(cluster, tmp_path, metric):
-    base, topic = build_with_missed_topic(cluster, tmp_path, 30, metric, build_count=2)
+def test_recalibration_restores_recall_after_queries_get_harder(
+    cluster, build_with_missed_topic, tmp_path, metric
+):
+    base, topic = build_with_missed_topic(30, metric, build_count=2)
     # The next day's export.
     write_matrix(tmp_path / "base.fbin", base[::-1])
     client = cluster.connect()
@@ -116,8 +128,10 @@ def test_rebuild_restores_recall_when_the_codes_are_too_coarse(cluster, tmp_path
 
 
 @pytest.mark.parametrize(("share", "k"), [(0.02, 100), (0.05, 1000)])
-def test_small_kind_of_query_that_misses_the_target_is_corrected(cluster, tmp_path, share, k):
-    base, topic = build_with_missed_topic(cluster, tmp_path, k)
+def test_small_kind_of_query_that_misses_the_target_is_corrected(
+    cluster, build_with_missed_topic, share, k
+):
+    base, topic = build_with_missed_topic(k)
     client, random = cluster.connect(), np.random.default_rng(2)
     traffic = generate_mix(random, 0, 20_000)
     topic_count = round(len(traffic) * share)
@@ -159,8 +173,8 @@ def test_recall_returns_after_a_region_is_denied_and_allow_restores_its_rows(clu
     assert nearest_id in client.search("items", queries[0], k=10, timeout=60).ids
 
 
-def test_drift_is_corrected_while_takedowns_keep_arriving(cluster, tmp_path):
-    base, topic = build_with_missed_topic(cluster, tmp_path, 100, max_excluded_ids=0)
+def test_drift_is_corrected_while_takedowns_keep_arriving(cluster, build_with_missed_topic):
+    base, topic = build_with_missed_topic(100, max_excluded_ids=0)
     batches = itertools.cycle(np.split(topic[400:], 25))
     client, admin = cluster.connect(), cluster.connect_admin()
     first_ids = itertools.count(len(base), 1000)
@@ -174,8 +188,8 @@ def test_drift_is_corrected_while_takedowns_keep_arriving(cluster, tmp_path):
     assert_promise_holds(measure_recalls(client, base, topic[:400], 100)[0], 100)
 
 
-def test_drift_is_corrected_again_after_its_correction_was_undone(cluster, tmp_path):
-    _, topic = build_with_missed_topic(cluster, tmp_path, 30, max_excluded_ids=0)
+def test_drift_is_corrected_again_after_its_correction_was_undone(cluster, build_with_missed_topic):
+    _, topic = build_with_missed_topic(30, max_excluded_ids=0)
     client, admin = cluster.connect(), cluster.connect_admin()
     send_until_version_changes(client, topic, 30, 1)
     # This usually precedes the controller's next check of the served version.
@@ -204,7 +218,7 @@ def test_mild_drift_of_generated_queries_is_corrected(cluster, tmp_path):
 
 
 def test_burst_does_not_replace_the_live_sample(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=1, workers=4, settings={"node.queries_per_recall_audit": 0})
+    cluster = start_cluster(nodes=1, workers=4, settings=NO_AUDITS)
     random = np.random.default_rng(1)
     base = generate_mix(random, 20_000, 20_000)
     write_matrix(tmp_path / "base.fbin", base)

@@ -4,12 +4,12 @@ import pytest
 
 from harness import generate_dataset
 from harness.recall import assert_promise_holds, measure_recalls
-from test_drift import build_with_distant_queries
+from test_drift import NO_AUDITS, build_with_distant_queries
 
 
 @pytest.mark.xfail(reason="the codes are too coarse for these queries until a rebuild", strict=True)
 def test_queries_far_from_all_rows_reach_the_target_before_any_audit(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=1, workers=2, settings={"node.queries_per_recall_audit": 0})
+    cluster = start_cluster(nodes=1, workers=2, settings=NO_AUDITS)
     base, queries = build_with_distant_queries(cluster, tmp_path, 10)
     assert_promise_holds(measure_recalls(cluster.connect(), base, queries[:200], 10)[0], 10)
 

@@ -8,9 +8,13 @@ from harness.recall import assert_promise_holds, measure_recalls
 
 
 @pytest.mark.parametrize(
-    "build_options", [{}, {"k_range": "1:1000", "max_excluded_ids": 0}], ids=["default", "quantized"]
+    "build_options",
+    [{}, {"k_range": "1:1000", "max_excluded_ids": 0}],
+    ids=["default", "quantized"],
 )
-def test_inner_product_with_log_normal_norms_and_negative_scores(start_cluster, tmp_path, build_options):
+def test_inner_product_with_log_normal_norms_and_negative_scores(
+    start_cluster, tmp_path, build_options
+):
     cluster = start_cluster(nodes=2, workers=4)
     dataset = generate_dataset(tmp_path, 50_000, query_count=400, norm_sigma=1)
     base, learn, queries = np.array(dataset.base), read_matrix(dataset.learn_path), dataset.queries
@@ -24,9 +28,7 @@ def test_inner_product_with_log_normal_norms_and_negative_scores(start_cluster, 
     write_matrix(tmp_path / "log.fbin", learn)
 
     options = {"queries": tmp_path / "log.fbin", "allow_unrelated_queries": True}
-    cluster.build(
-        "items", tmp_path / "items.fbin", "ip", **build_options, **options
-    )
+    cluster.build("items", tmp_path / "items.fbin", "ip", **build_options, **options)
     client = cluster.connect()
     for k in (1, 10, 100, 537, 1000):
         assert_promise_holds(measure_recalls(client, base, queries, k)[0], k)

@@ -5,13 +5,13 @@ import pytest
 
 from harness import generate_dataset
 from harness.recall import assert_promise_holds, measure_recalls
-from test_drift import build_and_delete_input, generate_mix
+from test_drift import NO_AUDITS, build_and_delete_input, generate_mix
 from test_query_samples import perturb_rows
 
 
 @pytest.fixture
 def cluster(start_cluster):
-    return start_cluster(nodes=1, workers=2, settings={"node.queries_per_recall_audit": 0})
+    return start_cluster(nodes=1, workers=2, settings=NO_AUDITS)
 
 
 @pytest.mark.parametrize("metric", ["l2", "cosine", "ip"])
