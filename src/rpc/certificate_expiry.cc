@@ -1,5 +1,6 @@
 #include "rpc/certificate_expiry.h"
 
+#include <algorithm>
 #include <ctime>
 #include <memory>
 #include <set>
@@ -8,24 +9,47 @@
 #include <absl/time/clock.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
+#include <openssl/x509v3.h>
 
 #include "rpc/tls_material.h"
 
 namespace flashvec {
 namespace {
 
-std::set<absl::Time> ParseExpiryTimes(const std::string& pem) {
+using Certificates = std::vector<std::shared_ptr<X509>>;
+
+Certificates ParseCertificates(const std::string& pem) {
   const std::unique_ptr<BIO, decltype(&BIO_free)> input(
       BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
-  std::set<absl::Time> expiry_times;
+  Certificates certificates;
   while (X509* certificate = PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr)) {
-    if (std::tm time{}; ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time) == 1) {
-      expiry_times.insert(absl::FromTM(time, absl::UTCTimeZone()));
-    }
-    X509_free(certificate);
+    certificates.emplace_back(certificate, X509_free);
   }
   // OpenSSL reports the end of the input as an error.
   ERR_clear_error();
+  return certificates;
+}
+
+// Omits each authority that has issued one of another name, which then signs the hosts'
+// certificates.
+Certificates SelectSigningAuthorities(const Certificates& authorities) {
+  Certificates selection = authorities;
+  std::erase_if(selection, [&](const auto& issuer) {
+    return std::ranges::any_of(authorities, [&](const auto& subject) {
+      return X509_subject_name_cmp(issuer.get(), subject.get()) != 0 &&
+             X509_check_issued(issuer.get(), subject.get()) == X509_V_OK;
+    });
+  });
+  return selection;
+}
+
+std::set<absl::Time> ParseExpiryTimes(const Certificates& certificates) {
+  std::set<absl::Time> expiry_times;
+  for (const auto& certificate : certificates) {
+    if (std::tm time{}; ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &time) == 1) {
+      expiry_times.insert(absl::FromTM(time, absl::UTCTimeZone()));
+    }
+  }
   return expiry_times;
 }
 
@@ -33,10 +57,13 @@ std::set<absl::Time> ParseExpiryTimes(const std::string& pem) {
 
 std::vector<CertificateExpiry> ListCertificateExpiries(const Security& security) {
   std::vector<CertificateExpiry> expiries;
-  if (const auto times = ParseExpiryTimes(security.tls().certificate_pem); !times.empty()) {
+  const Certificates chain = ParseCertificates(security.tls().certificate_pem);
+  if (const auto times = ParseExpiryTimes(chain); !times.empty()) {
     expiries.push_back({"tls_certificate_file", *times.begin()});
   }
-  if (const auto times = ParseExpiryTimes(security.tls().ca_pem); !times.empty()) {
+  const Certificates authorities =
+      SelectSigningAuthorities(ParseCertificates(security.tls().ca_pem));
+  if (const auto times = ParseExpiryTimes(authorities); !times.empty()) {
     expiries.push_back({"tls_ca_file", *times.rbegin()});
   }
   return expiries;

@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include <absl/time/clock.h>
 #include <gtest/gtest.h>
 
 #include "rpc/address.h"
@@ -152,6 +153,16 @@ TEST(SecurityTest, ChainExpiresWithItsEarliestCertificateAndAuthoritiesWithTheLa
   EXPECT_OK(check_expiry({.tls_ca_file = valid.GetOptions().tls_certificate_file}));
   EXPECT_THAT(check_expiry(valid.GetOptions()),
               IsError(StatusCode::kFailedPrecondition, "tls_certificate_file expired"));
+}
+
+TEST(SecurityTest, RootDoesNotHideTheExpiryOfItsIntermediateAuthority) {
+  const TestCertificate root;
+  const TestCertificate intermediate("DNS:localhost", &root, std::chrono::hours(1));
+  const std::filesystem::path path = root.GetOptions().tls_ca_file;
+  std::ofstream(path, std::ios::app)
+      << std::ifstream(intermediate.GetOptions().tls_ca_file).rdbuf();
+  const auto expiries = ListCertificateExpiries(*Security::Load({.tls_ca_file = path}).value());
+  EXPECT_LT(expiries.at(0).expiry_time, absl::Now() + absl::Hours(2));
 }
 
 }  // namespace
