@@ -48,6 +48,21 @@ def test_reshard_keeps_the_build_failure_and_the_age_of_the_vectors(cluster, dat
     assert read_metric(cluster, "served_version_timestamp_seconds") > timestamp
 
 
+def test_publish_and_drop_clear_the_build_failure(cluster, dataset):
+    options = {"input": dataset.base_path, "metric": "l2", **BUILD_OPTIONS}
+    cluster.run("build", "items", **options)
+    cluster.run("rollback", "items")
+    cluster.run_failing("build", "items", **options)
+    assert read_metric(cluster, "build_failed") == 1
+    cluster.run("publish", "items", 3)
+    assert read_metric(cluster, "build_failed") == 0
+
+    cluster.run_failing("build", "other", input="/absent/base.fbin", metric="l2")
+    assert read_metric(cluster, "build_failed") == 1
+    cluster.run("drop", "other")
+    assert read_metric(cluster, "build_failed") == 0
+
+
 def test_shard_is_degraded_after_its_replica_was_removed(cluster):
     assert read_metric(cluster, "shards_degraded") == 0
     cluster.kill("node1", signal.SIGTERM)

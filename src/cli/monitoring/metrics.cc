@@ -161,18 +161,26 @@ void AddIndexMetrics(const v1::IndexInfo& index, int min_replica_count, MetricSe
   }
 }
 
-bool HasFailed(const v1::BuildInfo& build) {
-  return build.error_code() != 0 && build.state() != v1::BUILD_STATE_CANCELLED;
+// A failure no longer counts after `drop`, or once the refused version has been published.
+bool HasFailed(const v1::BuildInfo& build, const v1::ClusterStatus& status) {
+  if (build.error_code() == 0 || build.state() == v1::BUILD_STATE_CANCELLED) return false;
+  const auto index = std::ranges::find(status.indexes(), build.index(), &v1::IndexInfo::name);
+  if (index == status.indexes().end()) return false;
+  return std::ranges::none_of(index->versions(), [&](const v1::VersionInfo& version) {
+    return version.version() == build.version() && (version.state() == v1::VERSION_STATE_SERVING ||
+                                                    version.state() == v1::VERSION_STATE_STANDBY);
+  });
 }
 
-void AddBuildMetrics(const v1::ListBuildsResponse& builds, MetricSet& metrics) {
+void AddBuildMetrics(const v1::ListBuildsResponse& builds, const v1::ClusterStatus& status,
+                     MetricSet& metrics) {
   std::map<std::pair<std::string, std::string>, const v1::BuildInfo*> newest_builds;
   // A recalibration, reshard or rebuild has no input, and does not replace a failed build's data.
   std::map<std::pair<std::string, std::string>, bool> has_input_build_failed;
   for (const v1::BuildInfo& build : builds.builds()) {
     newest_builds[{build.index(), build.model_tag()}] = &build;
     if (build.input().empty()) continue;
-    has_input_build_failed[{build.index(), build.model_tag()}] = HasFailed(build);
+    has_input_build_failed[{build.index(), build.model_tag()}] = HasFailed(build, status);
   }
   for (const auto& [key, build] : newest_builds) {
     const Labels labels = {{"index", key.first}, {"model_tag", key.second}};
@@ -180,7 +188,7 @@ void AddBuildMetrics(const v1::ListBuildsResponse& builds, MetricSet& metrics) {
     metrics.AddValue("build_running", "1 until the newest build ends.", !has_ended, labels);
     metrics.AddValue("build_failed",
                      "1 if it, or the newest build of an input, failed or was refused.",
-                     HasFailed(*build) || has_input_build_failed[key], labels);
+                     HasFailed(*build, status) || has_input_build_failed[key], labels);
     metrics.AddValue("build_progress_ratio", "From 0 to 1.", build->progress(), labels);
     metrics.AddValue("build_elapsed_seconds", "Its duration.", build->elapsed_seconds(), labels);
     metrics.AddValue("build_cpu_seconds", "Its worker CPU time.", build->cpu_seconds(), labels);
@@ -215,7 +223,7 @@ std::string FormatControllerMetrics(const ControllerSnapshot& snapshot, const Se
   for (const v1::IndexInfo& index : snapshot.status.indexes()) {
     AddIndexMetrics(index, snapshot.min_replica_count, metrics);
   }
-  AddBuildMetrics(snapshot.builds, metrics);
+  AddBuildMetrics(snapshot.builds, snapshot.status, metrics);
   return metrics.Serialize();
 }
 
