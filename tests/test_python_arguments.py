@@ -72,7 +72,13 @@ def test_times_are_not_converted_to_integers(value):
 
 
 @pytest.mark.parametrize(
-    "ids", [np.array([[700, 7], [800, 8]]), {0: 700}, np.ma.array([700, 800], mask=[0, 1])]
+    "ids",
+    [
+        np.array([[700, 7], [800, 8]]),
+        np.array([[700, 7]]),
+        {0: 700},
+        np.ma.array([700, 800], mask=[0, 1]),
+    ],
 )
 def test_ids_mixed_with_other_integers_are_refused(ids):
     with pytest.raises(TypeError, match="the list of ids has"):

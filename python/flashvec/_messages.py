@@ -112,8 +112,8 @@ def _convert_id(value: SupportsIndex) -> int:
 def convert_ids(ids: Ids, max_request_bytes: int = MAX_REQUEST_BYTES) -> npt.NDArray[np.uint64]:
     """Returns little-endian uint64; a negative id becomes its two's complement."""
     if isinstance(ids, np.ndarray) and ids.dtype.kind in "iu":
-        if ids.squeeze().ndim > 1:
-            raise TypeError(f"the list of ids has {ids.shape[-1]} columns; select one")
+        if ids.ndim > 1 and ids.size != len(ids):
+            raise TypeError(f"the list of ids has {ids.size // len(ids)} columns; select one")
         if np.ma.is_masked(ids):
             raise TypeError("the list of ids has masked values")
         array = ids.ravel().astype("<u8", copy=False)
