@@ -50,6 +50,12 @@ def test_grpcurl_describes_every_service(port):
     assert '"SERVING"' in run_command("grpcurl", *check_arguments).stdout
 
 
+def test_health_check_accepts_the_name_of_a_service(port):
+    request = '{"service": "flashvec.v1.AdminService"}'
+    arguments = ("-plaintext", "-d", request, f"127.0.0.1:{port}", "grpc.health.v1.Health/Check")
+    assert '"SERVING"' in run_command("grpcurl", *arguments).stdout
+
+
 def run_with_controller_host(directory, host, setup, check_command=""):
     """In new namespaces, runs `setup`, starts a cluster and runs `check_command`."""
     unshare = ("unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-ec")

@@ -11,6 +11,7 @@
 #include <absl/log/check.h>
 #include <grpcpp/ext/proto_server_reflection_plugin.h>
 #include <grpcpp/health_check_service_interface.h>
+#include <grpcpp/impl/server_initializer.h>
 #include <grpcpp/resource_quota.h>
 #include <grpcpp/server_builder.h>
 #include <asio/executor_work_guard.hpp>
@@ -47,6 +48,11 @@ class ReflectingServerBuilder : public grpc::ServerBuilder {
     AddChannelArgument("grpc.server.max_pending_requests", options.max_connection_count);
     AddChannelArgument("grpc.server.max_pending_requests_hard_limit", options.max_connection_count);
     SetOption(std::make_unique<PluginOption>(*this));
+  }
+
+  // Requires BuildAndStart.
+  const std::vector<std::string>& GetServiceNames() const {
+    return *listed_server_->GetServiceList();
   }
 
   // Requires BuildAndStart, whose server must outlive the result.
@@ -165,6 +171,10 @@ GrpcServer::GrpcServer(const GrpcServerOptions& options,
   for (grpc::Service* service : services) builder.RegisterService(service);
   server_ = builder.BuildAndStart();
   CHECK(server_ != nullptr);
+  // SetServing changes the status of all registered names.
+  for (const std::string& name : builder.GetServiceNames()) {
+    server_->GetHealthCheckService()->SetServingStatus(name, true);
+  }
   authenticated_reflection_server_ = builder.StartReflectionServer();
   unauthenticated_reflection_server_ = builder.StartReflectionServer();
 }
