@@ -13,7 +13,8 @@ k, without exclusions and with the most, it prints one row:
 The audit's figure follows the first row, whose answers it samples.
 
 The exit status is 1 if a row fails: its recall or tripled recall is below the target, or a cell or
-fifth is more than 0.01 below it. These limits do not allow for the sampling noise of a small k.
+fifth is more than three standard errors below it. The first two limits do not allow for the
+sampling noise of a small k.
 """
 
 import argparse
@@ -43,7 +44,7 @@ from benchmarks.run_benchmark import (
 from flashvec.v1 import search_pb2
 
 TARGET = 0.9
-PART_TOLERANCE = 0.01
+PART_STANDARD_ERROR_COUNT = 3
 CELL_COUNT = 20
 MIN_AUDITED_QUERY_COUNT = 300
 HEADER = "     k excluded        recall  error   gate   tail   cell  fifth tripled   lists     MB"
@@ -109,8 +110,10 @@ def report_row(
     cell_recall = min(recalls[part].mean() for part in cell_parts)
     fifth_recall = min(recalls[part].mean() for part in fifths)
     tripled_recall = min(compute_tripled_recall(recalls, part) for part in cell_parts + fifths)
-    has_passed = bool(
-        tripled_recall >= TARGET and min(cell_recall, fifth_recall) >= TARGET - PART_TOLERANCE
+    has_passed = tripled_recall >= TARGET and all(
+        recalls[part].mean() + PART_STANDARD_ERROR_COUNT * recalls.std() / np.sqrt(len(part))
+        >= TARGET
+        for part in cell_parts + fifths
     )
     print(
         f"{label:22} {recalls.mean():.4f} {recalls.std() / np.sqrt(len(recalls)):.4f}",

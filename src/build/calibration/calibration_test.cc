@@ -91,6 +91,23 @@ TEST_F(CalibrationTest, ReachesEachTargetOnUnseenQueriesBetweenKnots) {
   }
 }
 
+TEST_F(CalibrationTest, OnlyQueriesUnlikeTheSampleReadASecondBatch) {
+  ASSERT_NO_FATAL_FAILURE(BuildGeneratedIndex());
+  ASSERT_OK_AND_ASSIGN(const auto state, RunUntilRound(pb::CALIBRATION_ROUND_DONE));
+  ASSERT_OK_AND_ASSIGN(const ProbeModel model, ProbeModel::FromProto(state.model()));
+  LocalSearcher searcher = source_->CreateSearcher();
+  const auto count_repeated_searches = [&](float offset) {
+    size_t count = 0;
+    for (size_t i = kQueryCount; i < 2 * kQueryCount; ++i) {
+      for (float& value : queries_.row(i)) value += offset;
+      count += searcher.Search(model, {queries_.row(i), 100}).value().scan_step_count > 1 ? 1 : 0;
+    }
+    return count;
+  };
+  EXPECT_LE(count_repeated_searches(0), kQueryCount / 40);
+  EXPECT_EQ(count_repeated_searches(1), kQueryCount);
+}
+
 TEST_F(CalibrationTest, DoesNotDependOnTheDivisionIntoBlocks) {
   ASSERT_NO_FATAL_FAILURE(BuildGeneratedIndex());
   ASSERT_OK_AND_ASSIGN(const auto first, RunUntilRound(pb::CALIBRATION_ROUND_DONE, 100));

@@ -16,6 +16,7 @@
 #include "index/kernels/exact_search.h"
 #include "index/recall_promise.h"
 #include "util/matrix.h"
+#include "util/random.h"
 #include "util/sample_statistics.h"
 
 namespace flashvec {
@@ -46,7 +47,7 @@ struct Ordering {
 };
 
 struct DistinctAnswers {
-  // The newest answer to each query.
+  // The newest answer to each query, in random order.
   Answers answers;
   // The number of independent answers whose mean would be as precise as that of all answers.
   double effective_count = 0;
@@ -62,6 +63,8 @@ DistinctAnswers RemoveRepeats(std::span<const AuditedAnswer> answers) {
   for (const AuditedAnswer& answer : std::views::reverse(answers)) {
     if (++counts[GetQueryBytes(answer)] == 1) distinct.answers.push_back(&answer);
   }
+  // Frequent queries would otherwise come first among the ties of every ordering.
+  Random(/*seed=*/1).Shuffle(distinct.answers);
   double squared_sum = 0;
   for (const auto& [bytes, count] : counts) squared_sum += count * count;
   distinct.effective_count = std::pow(answers.size(), 2) / std::max(squared_sum, 1.0);

@@ -106,6 +106,12 @@ TEST_F(AuditVerdictTest, NamesARegionWithTwoPercentOfTheTraffic) {
   EXPECT_GT(violation.queries.values(0), 5);
 }
 
+TEST_F(AuditVerdictTest, NamesAHardFifthThatIsSlightlyBelowTheTarget) {
+  AddAnswers(3200, 0.91);
+  for (AuditedAnswer& answer : AddAnswers(800, 0.891)) answer.list_count = 500;
+  EXPECT_THAT(GetViolation().description, HasSubstr("with the most lists"));
+}
+
 TEST_F(AuditVerdictTest, NamesRequestsWithExclusions) {
   AddAnswers(3920, 0.92);
   for (AuditedAnswer& answer : AddAnswers(80, 0.86)) answer.excluded_id_count = 3000;
