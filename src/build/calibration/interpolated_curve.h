@@ -27,8 +27,9 @@ class InterpolatedCurve {
     const auto upper = std::ranges::lower_bound(counts, list_count, std::less<>()) - counts.begin();
     if (upper == counts.size()) return recalls[upper - 1];
     if (upper == 0) return recalls[0] * list_count / counts[0];
-    if (is_stepwise_ && list_count < counts[upper])
+    if (is_stepwise_ && list_count < counts[upper]) {
       return std::min(recalls[upper - 1], recalls[upper]);
+    }
     const double lower_weight = (log_counts_[upper] - PortableLog2(list_count)) /
                                 (log_counts_[upper] - log_counts_[upper - 1]);
     return recalls[upper] + lower_weight * (recalls[upper - 1] - recalls[upper]);

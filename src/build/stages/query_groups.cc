@@ -83,8 +83,9 @@ class DistanceHistogram {
     for (int bin = 0; bin + rule_.gap_bin_count < kBinCount; previous_count = totals[bin++]) {
       const uint32_t count = totals[bin];
       if (count == previous_count || count < rule_.min_query_count ||
-          totals[bin + rule_.gap_bin_count] > kMaxGapGrowth * count)
+          totals[bin + rule_.gap_bin_count] > kMaxGapGrowth * count) {
         continue;
+      }
       if (count <= max_user_size) {
         radii.user = radii.region = GetUpperBound(bin);
       } else if (bin + rule_.gap_bin_count + kBinsPerOctave < kBinCount) {
