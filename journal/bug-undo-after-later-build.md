@@ -15,6 +15,9 @@ records the version that the callers left and one in the space that they were mo
 an earlier version of that tag moves them back if it is in the first space and they are still in the second. Both are
 compared in the store unless the records show it, and `--allow-space-change` waives the second condition.
 
+A tester of this fix (a model) showed that the entry for an `unpublish` of 0.3.0 was derived again at each command, which
+hid a later change of space. It is now derived once, and the enumeration also starts from such a record.
+
 **Cost.** The two versions do not expire. The second is the served one unless a later publication was not compared.
 
 **Tests.** `DefaultTagTest` checks every sequence of 4 of 27 commands against a model that knows the true spaces. It

@@ -36,30 +36,6 @@ bool IsTagServed(const pb::IndexRecord& index, std::string_view model_tag) {
   return tag != index.tags().end() && tag->second.current_version() != 0;
 }
 
-// Release 0.3.0 kept only the name of an unpublished default tag.
-void MigrateFormerDefaultTag(pb::IndexRecord& index) {
-  const std::string& model_tag = index.default_model_tag();
-  if (model_tag.empty() || index.has_last_default_version() || IsTagServed(index, model_tag)) {
-    return;
-  }
-  const auto tag = index.tags().find(model_tag);
-  const bool is_publishing = tag != index.tags().end() && !tag->second.is_pending_canary();
-  const uint64_t pending_version = is_publishing ? tag->second.pending_version() : 0;
-  uint64_t source_version = 0;
-  for (const auto& [version, record] : index.versions()) {
-    if (record.summary().model_tag() == model_tag && record.was_publication_requested() &&
-        !record.has_refusal() && version != pending_version) {
-      source_version = std::max(source_version, version);
-    }
-  }
-  if (FindServedVersion(index, "") == 0) index.set_last_default_version(source_version);
-  if (source_version == 0) return;
-  pb::FormerDefaultTag& former_tag = (*index.mutable_former_default_tags())[model_tag];
-  former_tag.set_source_version(source_version);
-  former_tag.set_target_version(GetLastDefaultVersion(index));
-  former_tag.set_last_reserved_version(source_version);
-}
-
 void SetDefaultTag(pb::IndexRecord& index, const std::string& model_tag) {
   index.mutable_former_default_tags()->erase(model_tag);
   index.set_default_model_tag(model_tag);
@@ -140,6 +116,30 @@ absl::StatusOr<bool> RestoresDefaultTag(pb::IndexRecord index, const v1::Publish
 bool ServesAnyTag(const pb::IndexRecord& index) {
   return std::any_of(index.tags().begin(), index.tags().end(),
                      [](const auto& tag) { return tag.second.current_version() != 0; });
+}
+
+void MigrateFormerDefaultTag(pb::IndexRecord& index) {
+  const std::string& model_tag = index.default_model_tag();
+  if (model_tag.empty() || index.has_last_default_version() || IsTagServed(index, model_tag) ||
+      index.former_default_tags().contains(model_tag)) {
+    return;
+  }
+  const auto tag = index.tags().find(model_tag);
+  const bool is_publishing = tag != index.tags().end() && !tag->second.is_pending_canary();
+  const uint64_t pending_version = is_publishing ? tag->second.pending_version() : 0;
+  uint64_t source_version = 0;
+  for (const auto& [version, record] : index.versions()) {
+    if (record.summary().model_tag() == model_tag && record.was_publication_requested() &&
+        !record.has_refusal() && version != pending_version) {
+      source_version = std::max(source_version, version);
+    }
+  }
+  if (FindServedVersion(index, "") == 0) index.set_last_default_version(source_version);
+  if (source_version == 0) return;
+  pb::FormerDefaultTag& former_tag = (*index.mutable_former_default_tags())[model_tag];
+  former_tag.set_source_version(source_version);
+  former_tag.set_target_version(GetLastDefaultVersion(index));
+  former_tag.set_last_reserved_version(source_version);
 }
 
 void UpdateDefaultTag(pb::IndexRecord& index, uint64_t version, bool restores_default_tag) {

@@ -47,6 +47,10 @@ absl::StatusOr<bool> RestoresDefaultTag(pb::IndexRecord index, const v1::Publish
 
 bool ServesAnyTag(const pb::IndexRecord& index);
 
+// Release 0.3.0 kept only the name of an unpublished default tag. This adds its FormerDefaultTag,
+// and must precede a change of a current version. The other functions here call it themselves.
+void MigrateFormerDefaultTag(pb::IndexRecord& index);
+
 // To be called before `version` becomes current, with the result of RestoresDefaultTag.
 void UpdateDefaultTag(pb::IndexRecord& index, uint64_t version, bool restores_default_tag);
 

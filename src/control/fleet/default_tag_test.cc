@@ -244,19 +244,22 @@ TEST(DefaultTagTest, TheUndoOutlastsDailyBuildsOfBothTags) {
   }
 }
 
-TEST(DefaultTagTest, UndoesAnUnpublishOfAnEarlierRelease) {
-  for (const bool has_later_build : {false, true}) {
-    SimulatedIndex index = CreateIndexWithRetiredTag();
-    index.record.clear_former_default_tags();
-    index.record.clear_unpublished_tags();
-    index.record.set_default_model_tag("blue");
-    if (has_later_build) {
-      ASSERT_OK(index.RunCommand({"build", "blue", 0}));
-    }
-    EXPECT_EQ(index.GetDefaultVersion(), 2);
-    ASSERT_OK(index.RunCommand({.name = "publish", .version = 1}));
-    EXPECT_EQ(index.GetDefaultVersion(), 1);
+TEST(DefaultTagTest, TheRuleHoldsAfterAnUnpublishOfAnEarlierRelease) {
+  SimulatedIndex index;
+  ReferenceModel model;
+  for (const Command& command : std::vector<Command>{{"build", "blue", 0},
+                                                     {"build", "green", 2},
+                                                     {"build", "green", 1, true},
+                                                     {"unpublish", "blue", 0, true}}) {
+    ASSERT_OK(index.RunCommand(command));
+    model.ApplyCommand(command, index);
   }
+  index.record.clear_former_default_tags();
+  index.record.clear_unpublished_tags();
+  index.record.set_default_model_tag("blue");
+  int undo_count = 0;
+  CheckSequences(index, model, 3, "upgrade", undo_count);
+  EXPECT_GT(undo_count, 100);
 }
 
 }  // namespace

@@ -625,6 +625,7 @@ absl::Status RollBackVersion(pb::IndexRecord& index, std::string_view model_tag,
                         index.name(), tag.previous_version()));
   }
   CancelPendingVersion(index, tag, "a rollback cancelled it");
+  MigrateFormerDefaultTag(index);
   const uint64_t withdrawn_version = tag.current_version();
   tag.set_current_version(tag.previous_version());
   tag.set_previous_version(withdrawn_version);

@@ -104,7 +104,7 @@ class ReconcilerTest : public ::testing::Test {
     request.set_version(version);
     RETURN_IF_ERROR(RequestPublication(index_, request));
     RunRounds();
-    return GetPublicationResult(index_, version);
+    return FindRequestResult(index_, request).value_or(absl::OkStatus());
   }
 
   absl::Status PublishInMode(uint64_t version, v1::PublishMode mode) {
