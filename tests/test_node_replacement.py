@@ -1,5 +1,7 @@
 """A node is replaced while its process still runs, or removed while another node is lost."""
 
+import base64
+import json
 import shutil
 import signal
 
@@ -8,6 +10,7 @@ import pytest
 
 import flashvec
 from harness import generate_dataset, wait_until
+from harness.etcd_data import restart_etcd_from_snapshot, save_etcd_snapshot
 from harness.served_index import ServedIndex
 from serving_faults.proxied_cluster import ProxiedCluster
 
@@ -94,3 +97,18 @@ def test_node_can_be_removed_without_drain_after_another_was_lost(
     assert index.admin.deny_ids(index.name, [0]).denied_id_count == 1
     cluster.restart("node2")
     index.wait_for_node_state("node2", "READY")
+
+
+def test_etcd_snapshot_does_not_bring_back_a_removed_node(start_cluster):
+    cluster = start_cluster(nodes=3, **OPTIONS)
+    save_etcd_snapshot(cluster)
+    cluster.kill("node2", signal.SIGTERM)
+    cluster.run("remove-node", "node2")
+
+    def read_cluster_record():
+        output = cluster.run_etcdctl("get", "/flashvec/serving/cluster", "-w=json").stdout
+        return base64.b64decode(json.loads(output)["kvs"][0]["value"])
+
+    wait_until(lambda: b"node2" not in read_cluster_record())
+    restart_etcd_from_snapshot(cluster)
+    assert [node["id"] for node in cluster.get_status()["nodes"]] == ["node0", "node1"]

@@ -40,6 +40,11 @@ void AdvanceCounters(pb::IndexRecord& index) {
   index.set_denylist_revision(index.denylist_revision() + kGap);
 }
 
+// An evicted node stays in `down_seconds` until it is removed.
+bool ListsNode(const pb::ClusterRecord& cluster, const std::string& node_id) {
+  return ContainsNode(cluster.members(), node_id) || cluster.down_seconds().contains(node_id);
+}
+
 }  // namespace
 
 CatalogLeader::CatalogLeader(EtcdClient& etcd, LeaderFence fence, ObjectStore& store,
@@ -122,6 +127,14 @@ absl::Status CatalogLeader::StartTerm() {
   }
   // Before format 3, the record had no version and was only in etcd.
   if (cluster.term() == 0) cluster = *catalog.cluster;
+  // An etcd snapshot has the records of the nodes that were removed after it.
+  const CatalogRecords records = sync_.GetRecords();
+  for (const auto& [node_id, node] : catalog.nodes) {
+    if (GetRecordVersion(*records.cluster) > GetRecordVersion(*catalog.cluster) &&
+        ListsNode(*catalog.cluster, node_id) && !ListsNode(*records.cluster, node_id)) {
+      RETURN_IF_ERROR(editor_.Commit(EtcdTransaction().Delete(GetNodeKey(node_id))).status());
+    }
+  }
   if (editor_.GetTerm() == 0 || cluster.term() != editor_.GetTerm()) {
     editor_.SetTerm(ChooseNextTerm(version, static_cast<uint32_t>(GenerateRandomId())));
   }

@@ -76,6 +76,7 @@ absl::StatusOr<ProbeResult> ProbeOtherMembers(CatalogLeader& leader, const std::
 absl::Status EraseMember(const std::string& node_id, const ProbeResult& probe, bool is_stopped,
                          pb::ClusterRecord& cluster) {
   EraseNode(*cluster.mutable_draining_nodes(), node_id);
+  cluster.mutable_down_seconds()->erase(node_id);
   NodeIdSet members(cluster.members().begin(), cluster.members().end());
   if (members.erase(node_id) == 0 && !ContainsNode(cluster.previous_members(), node_id)) {
     return absl::OkStatus();
