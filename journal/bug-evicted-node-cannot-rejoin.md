@@ -5,7 +5,7 @@
 **How it showed.** One node was evicted, a second died and the first returned. It refused all queries, and
 `deny` failed.
 
-**Cause.** Two members have the same write quorum as three, so the eviction gained nothing, and adding a
+**Cause.** Two members have the same write quorum as three, so the eviction gained nothing for changes, and adding a
 member then needed both.
 
 **Fix.** An automatic eviction never leaves an even number of members. The node's replicas are replaced as
@@ -19,6 +19,10 @@ once another node was retired. A drain now evicts it (`test_node_can_be_retired_
 **Third attempt.** A second tester (a model) showed that the retained member still blocked changes if the other node was
 removed without `drain`, which 0.3.0 allowed. A stopped node grants no lease, so `remove-node` now counts it towards the
 quorum of a change that evicts both (`test_node_can_be_removed_without_drain_after_another_was_lost`).
+
+**Cost.** A third tester (a model) showed that the read quorum stays 2. If the second node fails while there is no
+leader, the last one refuses queries, where 0.3.0 served. By the argument below, the two cases exclude each other.
+`remove-node` of the lost node restores the old behavior. `tests/test_known_issues_catalog.py` shows it.
 
 **Open with five nodes.** Members A to E shrink to A, B and C. Then B and C fail, D and E return, and changes are refused
 although three of five run. No fix keeps the other guarantees:

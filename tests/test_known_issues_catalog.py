@@ -1,5 +1,7 @@
 """Open bugs of the catalog; see "Known issues" in README.md."""
 
+import time
+
 import pytest
 
 import flashvec
@@ -28,3 +30,27 @@ def test_three_of_five_nodes_suffice_after_two_of_them_were_evicted(start_cluste
     for name in ("node3", "node4"):
         wait_until(lambda name=name: index.get_node(name).pid == cluster.get_pid(name))
     assert index.admin.deny_ids(index.name, [1]).denied_id_count == 2
+
+
+@pytest.mark.xfail(
+    reason="the lost one of three nodes counts until it is removed",
+    raises=flashvec.FlashvecError,
+    strict=True,
+)
+def test_last_node_serves_without_a_controller_long_after_the_first_was_lost(
+    start_cluster, tmp_path
+):
+    settings = {"node.lease_ttl_s": 2, "controller.node_replacement_delay_s": 8}
+    cluster = start_cluster(nodes=3, workers=1, drives_per_node=1, replicas=3, settings=settings)
+    index = ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16))
+    index.build_version()
+    cluster.kill("node2")
+    wait_until(
+        lambda: all("node2" not in shard.assigned_nodes for shard in index.get_served_shards())
+    )
+    index.admin.deny_ids(index.name, [0])
+    for name in ("controller0", "node1"):
+        cluster.kill(name)
+    # Longer than a serving lease.
+    time.sleep(6)
+    cluster.connect("node0").search(index.name, index.queries[0], 50, timeout=5)
