@@ -1,6 +1,7 @@
 #include "build/calibration/calibration_rounds.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace flashvec {
 namespace {
@@ -12,10 +13,18 @@ size_t RoundDownToBlocks(size_t query_count) {
   return std::max<size_t>(query_count / kCalibrationBlockSize, 1) * kCalibrationBlockSize;
 }
 
+// The queries whose results at the smallest k have 8 misses at the recall target. With fewer, one
+// miss can put the confidence bound of the mean below the target.
+uint64_t GetMinRoundQueryCount(const pb::RecallPromise& promise) {
+  const double miss_rate = std::max(1 - promise.target(), 0.01);
+  return std::llround(8 / (miss_rate * std::max(promise.min_k(), 1U)));
+}
+
 // These searches are the costliest. A wider margin costs little in a small index, and the recall of
 // one query is noisy only at a small k.
 size_t GetExclusionQueryCount(const pb::RecallPromise& promise, uint64_t vector_count) {
-  return std::min<uint64_t>(vector_count / 200, promise.min_k() < 100 ? 1500 : kTailRuleQueryCount);
+  return std::min<uint64_t>(std::max(vector_count / 200, GetMinRoundQueryCount(promise)),
+                            promise.min_k() < 100 ? 1500 : kTailRuleQueryCount);
 }
 
 }  // namespace
@@ -25,8 +34,9 @@ size_t GetCalibrationQueryCount(const pb::RecallPromise& promise, uint64_t vecto
   constexpr uint64_t kMaxNeighborCount = 60'000'000;
   const size_t min_count =
       std::clamp<uint64_t>(vector_count / 4, kMinCalibrationQueryCount, kTailRuleQueryCount);
-  const uint64_t count =
-      std::min(vector_count / 25, kMaxNeighborCount / std::max(promise.max_k(), 1U));
+  const uint64_t count = std::min(
+      std::max(vector_count / 25, std::min(vector_count, 3 * GetMinRoundQueryCount(promise))),
+      kMaxNeighborCount / std::max(promise.max_k(), 1U));
   // More queries narrow the margins and tell more kinds of query apart, and add little to a large
   // build.
   const uint64_t max_count = kMaxCalibrationQueryCount * (vector_count >= 10'000'000 ? 2 : 1);

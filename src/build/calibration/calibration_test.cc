@@ -108,6 +108,18 @@ TEST_F(CalibrationTest, OnlyQueriesUnlikeTheSampleReadASecondBatch) {
   EXPECT_EQ(count_repeated_searches(1), kQueryCount);
 }
 
+TEST(CalibrationQueryCountTest, HighTargetAtASmallKGetsMoreQueriesInASmallIndex) {
+  const auto count_exclusion_queries = [](double target) {
+    pb::RecallPromise promise;
+    promise.set_target(target);
+    promise.set_min_k(1);
+    const size_t query_count = GetCalibrationQueryCount(promise, 2000);
+    return GetRoundQueries(promise, pb::CALIBRATION_ROUND_EXCLUSIONS, query_count, 2000).size();
+  };
+  EXPECT_EQ(count_exclusion_queries(0.9), 100);
+  EXPECT_EQ(count_exclusion_queries(0.98), 400);
+}
+
 TEST_F(CalibrationTest, DoesNotDependOnTheDivisionIntoBlocks) {
   ASSERT_NO_FATAL_FAILURE(BuildGeneratedIndex());
   ASSERT_OK_AND_ASSIGN(const auto first, RunUntilRound(pb::CALIBRATION_ROUND_DONE, 100));
