@@ -333,8 +333,9 @@ void QueryPlan::CheckUncalibratedAnswer() {
       return RepeatWithTwiceTheLists(2 * std::max(sample_depth, GetMinSampleSize(promise)));
     }
   }
-  is_too_imprecise_ =
-      (is_displaced || has_distant_filter_) && IsCodeMissRateTooHigh(promise, k, code_miss_rate_);
+  // No automatic rebuild ends the refusals of a filter, so they need stronger evidence.
+  is_too_imprecise_ = (is_displaced && code_miss_rate_ > 1 - promise.target()) ||
+                      (has_distant_filter_ && IsCodeMissRateTooHigh(promise, k, code_miss_rate_));
   FinishAnswer();
 }
 
