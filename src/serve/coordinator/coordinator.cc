@@ -161,7 +161,8 @@ Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
     if (status) co_return *status;
   }
 
-  for (; plan->step() != QueryPlan::Step::kDone; plan->Advance()) {
+  const auto advance_plan = [&plan] { plan->Advance(); };
+  while (plan->step() != QueryPlan::Step::kDone) {
     if (query.filter != nullptr) {
       CO_RETURN_IF_ERROR(CheckFilterCost(
           *plan, searcher_.GetScanTimeEstimator(version.codec(), *plan->tasks().front()),
@@ -175,6 +176,13 @@ Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
       context_.counters.RecordEvent(Event::kRepeatedScan);
     }
     CO_RETURN_IF_ERROR(co_await executor.RunStep());
+    if (std::ranges::any_of(plan->tasks(),
+                            [](const ShardTask* task) { return IsLongTask(*task); })) {
+      CO_RETURN_IF_ERROR(
+          co_await searcher_.offloader().RunComputation(advance_plan, query.deadline));
+    } else {
+      advance_plan();
+    }
   }
   if (query.copies_blocks) co_return absl::OkStatus();
   executor.WriteResponse();

@@ -39,8 +39,15 @@ Task<absl::Status> ShardSearcher::ScoreGroups(ShardScope scope, std::span<const 
                                               ShardTask& task) {
   GroupSet groups = FindGroups(scope, task.groups);
   if (!groups.missing_ids.empty()) CO_RETURN_IF_ERROR(co_await FetchMissingGroups(scope, groups));
-  task.ScoreBlocks(scope.data().codec(), scope.data().probe_model().proto().redundancy_penalty(),
-                   query, groups.blocks);
+  const auto score_blocks = [&] {
+    task.ScoreBlocks(scope.data().codec(), scope.data().probe_model().proto().redundancy_penalty(),
+                     query, groups.blocks);
+  };
+  if (IsLongTask(task)) {
+    CO_RETURN_IF_ERROR(co_await offloader_.RunComputation(score_blocks, scope.deadline));
+  } else {
+    score_blocks();
+  }
   if (task.threshold) task.SelectLists();
   co_return absl::OkStatus();
 }
@@ -48,10 +55,13 @@ Task<absl::Status> ShardSearcher::ScoreGroups(ShardScope scope, std::span<const 
 Task<absl::StatusOr<ReadCost>> ShardSearcher::ScanLists(ShardScope scope,
                                                         std::span<const float> query,
                                                         ShardTask& task, AdmissionTicket& ticket) {
+  Duration selection_time{0};
   // Also if the scan misses its deadline or is cancelled.
   const absl::Cleanup record_service_time = [&] {
     if (task.filter == nullptr) return;
-    GetScanTimeEstimator(scope.data().codec(), task).AddSample(ticket.TakeServiceTimeSample());
+    ServiceTimeSample sample = ticket.TakeServiceTimeSample();
+    sample.duration += selection_time;
+    GetScanTimeEstimator(scope.data().codec(), task).AddSample(sample);
   };
   const auto scanner = scanners_.AcquireObject();
   scanner->Reset(scope.data().codec(), query, task.limit, task.filter, task.estimates_errors);
@@ -63,8 +73,23 @@ Task<absl::StatusOr<ReadCost>> ShardSearcher::ScanLists(ShardScope scope,
   if (!read.missing_ids.empty()) {
     CO_RETURN_IF_ERROR(co_await lists_.FetchLists(scope, read.missing_ids, scan_list));
   }
-  scanner->Finish(task.result);
-  if (task.filter != nullptr) scanner->ComputeStatistics(task.lists, task.result, task.statistics);
+  const auto select_results = [&](ShardTask& output) {
+    const TimePoint start_time = task.filter != nullptr ? Clock::now() : TimePoint();
+    scanner->Finish(output.result);
+    if (task.filter == nullptr) return;
+    scanner->ComputeStatistics(task.lists, output.result, output.statistics);
+    selection_time = Clock::now() - start_time;
+  };
+  if (IsLongTask(task)) {
+    // A hedge may write the output of `task` meanwhile.
+    ShardTask output;
+    const auto select_output = [&] { select_results(output); };
+    CO_RETURN_IF_ERROR(co_await offloader_.RunComputation(select_output, scope.deadline));
+    task.result = std::move(output.result);
+    task.statistics = std::move(output.statistics);
+  } else {
+    select_results(task);
+  }
   scanner->ReleaseEntries();
   context_.counters.RecordEvent(Event::kListScanned, task.lists.size());
   co_return read.cost;

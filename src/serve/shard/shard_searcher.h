@@ -6,6 +6,7 @@
 
 #include "index/query/query_plan.h"
 #include "index/scan/shard_scanner.h"
+#include "serve/shard/computation_offloader.h"
 #include "serve/shard/list_loader.h"
 #include "serve/shard/scan_time_estimator.h"
 #include "util/object_pool.h"
@@ -20,6 +21,7 @@ class ShardSearcher {
 
   ThreadContext& context() { return context_; }
   ListLoader& lists() { return lists_; }
+  ComputationOffloader& offloader() { return offloader_; }
   // For filtered scans.
   ScanTimeEstimator& GetScanTimeEstimator(const Codec& codec, const ShardTask& task) {
     return scan_time_estimators_[{codec.list_bytes(), codec.list_capacity(),
@@ -40,6 +42,7 @@ class ShardSearcher {
   ThreadContext& context_;
   GroupCache* const group_cache_ = context_.options.group_cache;
   ListLoader lists_{context_};
+  ComputationOffloader offloader_{context_.loop};
   ObjectPool<ShardScanner> scanners_{/*max_idle_count=*/32};
   // By the bytes and the entries of a list, which successive versions of an index usually share,
   // and by ShardTask::estimates_errors.
