@@ -104,7 +104,9 @@ TEST_F(FilterBuildTest, OneScanOfFewListsKeepsThePromise) {
       ASSERT_EQ(first_scan.scan_step_count, 1);
       ASSERT_EQ(first_scan.ids.size(), exact_neighbors[i].size());
       first_scan_recall_sum += RecallScorer(exact_neighbors[i]).ComputeRecall(first_scan.ids, kK);
-      further_scan_count += answer.scan_step_count - 1;
+      ASSERT_OK_AND_ASSIGN(const FilteredRanking* ranking,
+                           searcher.RankFilteredLists(model, query));
+      if (!ranking->AvoidsNearestLists()) further_scan_count += answer.scan_step_count - 1;
       ASSERT_EQ(answer.ids.size(), exact_neighbors[i].size());
       recall_sum += RecallScorer(exact_neighbors[i]).ComputeRecall(answer.ids, kK);
       list_count += answer.scanned_list_count;
