@@ -1,13 +1,10 @@
 """Queries whose nearest rows are all denied or filtered out."""
 
-import contextlib
-
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-import flashvec
 from harness import search_exactly, write_matrix
 from harness.recall import assert_promise_holds
 
@@ -34,39 +31,27 @@ def generate_regions(tmp_path):
     return np.vstack([far_rows, near_vectors[:2000]]), log_path, near_vectors[-200:]
 
 
-def measure_answered_recalls(client, index, base, queries, **options):
-    """The recall among the far rows of each query that is not refused."""
+def assert_far_rows_keep_the_promise(client, index, base, queries, **options):
     exact_ids, _ = search_exactly(base[:FAR_ROW_COUNT], queries, K, "cosine")
-    recalls = []
-    for query, expected_ids in zip(queries, exact_ids, strict=True):
-        with contextlib.suppress(flashvec.FailedPreconditionError):
-            result = client.search(index, query, K, timeout=60, **options)
-            recalls.append(np.isin(expected_ids, result.ids).mean())
-    return np.array(recalls)
+    results = client.search_batch(index, queries, K, concurrency=4, timeout=60, **options)
+    recalls = [
+        np.isin(ids, result.ids).mean() for ids, result in zip(exact_ids, results, strict=True)
+    ]
+    assert_promise_holds(np.array(recalls), K)
 
 
 @pytest.mark.parametrize("shard_count", [1, 3])
-def test_rows_that_the_codes_cannot_rank_are_refused_until_the_next_build(
-    cluster, tmp_path, shard_count
-):
+def test_queries_in_a_denied_region_keep_the_promise(cluster, tmp_path, shard_count):
     index = f"denied{shard_count}"
     base, log_path, queries = generate_regions(tmp_path)
     path = write_matrix(tmp_path / "base.fbin", base)
     options = {"queries": log_path, "shards": shard_count, "partition_vectors": 2000, **OPTIONS}
-    cluster.build(index, path, "cosine", bits_per_dimension=2, **options)
-    cluster.connect_admin().deny_ids(index, np.arange(FAR_ROW_COUNT, len(base)))
-    client = cluster.connect()
-    for query in queries:
-        with pytest.raises(flashvec.FailedPreconditionError, match=r"too coarse .* 2000 denied"):
-            client.search(index, query, K, timeout=60)
-
     cluster.build(index, path, "cosine", **options)
-    recalls = measure_answered_recalls(client, index, base, queries)
-    assert len(recalls) >= 0.95 * len(queries)
-    assert_promise_holds(recalls, K)
+    cluster.connect_admin().deny_ids(index, np.arange(FAR_ROW_COUNT, len(base)))
+    assert_far_rows_keep_the_promise(cluster.connect(), index, base, queries)
 
 
-def test_a_filter_that_leaves_only_distant_rows_gets_no_imprecise_answer(cluster, tmp_path):
+def test_a_filter_that_leaves_only_distant_rows_keeps_the_promise(cluster, tmp_path):
     base, log_path, queries = generate_regions(tmp_path)
     ids = np.arange(len(base))
     # Every range that calibration samples has near rows, which have the odd brands.
@@ -75,14 +60,7 @@ def test_a_filter_that_leaves_only_distant_rows_gets_no_imprecise_answer(cluster
     pq.write_table(pa.table({"id": ids, "embedding": list(base), "brand": brands}), path)
     options = {"queries": log_path, "attribute_columns": "brand", **OPTIONS}
     conditions = {"brand": {"$nin": brands[FAR_ROW_COUNT:].tolist()}}
-    client = cluster.connect()
-
-    cluster.build("filtered", path, "cosine", bits_per_dimension=2, **options)
-    for query in queries:
-        with pytest.raises(flashvec.FailedPreconditionError, match=r"too coarse .* the filter"):
-            client.search("filtered", query, K, filter=conditions, timeout=60)
-
-    cluster.build("filtered", path, "cosine", encoding="raw", **options)
-    recalls = measure_answered_recalls(client, "filtered", base, queries, filter=conditions)
-    assert len(recalls) == len(queries)
-    assert_promise_holds(recalls, K)
+    cluster.build("filtered", path, "cosine", **options)
+    assert_far_rows_keep_the_promise(
+        cluster.connect(), "filtered", base, queries, filter=conditions
+    )

@@ -1,12 +1,10 @@
 """The live query sample, and the correction of drift with no operator action."""
 
-import contextlib
 import itertools
 
 import numpy as np
 import pytest
 
-import flashvec
 from harness import generate_dataset, read_matrix, search_exactly, wait_until, write_matrix
 from harness.recall import TARGET, assert_promise_holds, measure_recalls
 
@@ -145,28 +143,17 @@ def test_recall_returns_after_a_region_is_denied_and_allow_restores_its_rows(clu
     random = np.random.default_rng(1)
     base, sample = generate_mix(random, 3000, 10_000), generate_mix(random, 2000, 0)
     build_and_delete_input(cluster, tmp_path, base, sample, k_range="10:10", max_excluded_ids=0)
-    denied_ids = np.flatnonzero(base[:, 30])
-    queries = generate_mix(random, 400, 0)
+    center = generate_mix(random, 0, 1)
+    denied_ids = search_exactly(base, center, 3000)[0][0]
+    queries, traffic = np.split(np.float32(random.normal(center, 0.0002, (5000, 32))), [400])
     client, admin = cluster.connect(), cluster.connect_admin()
     admin.deny_ids("items", denied_ids)
     eligible_base = base.copy()
     eligible_base[denied_ids] = 0
-    with pytest.raises(flashvec.FailedPreconditionError, match="too coarse"):
-        client.search_batch("items", queries, k=10, timeout=60)
+    assert measure_recalls(client, eligible_base, queries[:100], 10)[0].mean() < TARGET - 0.02
 
-    def search_each_query():
-        results = {}
-        for row, query in enumerate(queries):
-            with contextlib.suppress(flashvec.FailedPreconditionError):
-                results[row] = client.search("items", query, k=10, timeout=60)
-        return results
-
-    wait_until(lambda: any(r.version > 1 for r in search_each_query().values()), timeout=61)
-    # A refused query has the recall 0.
-    recalls, exact_ids = np.zeros(len(queries)), search_exactly(eligible_base, queries, 10, "ip")[0]
-    for row, result in search_each_query().items():
-        recalls[row] = np.isin(result.ids, exact_ids[row]).mean()
-    assert_promise_holds(recalls, 10)
+    send_until_version_changes(client, traffic, 10, 1)
+    assert_promise_holds(measure_recalls(client, eligible_base, queries, 10)[0], 10)
     admin.allow_ids("items", denied_ids)
     nearest_id = search_exactly(base, queries[:1], 1)[0][0, 0]
     assert nearest_id in denied_ids

@@ -287,16 +287,6 @@ def test_other_violation(history, event, promise):
     assert find_violated_promises(history) == {promise}
 
 
-@pytest.mark.parametrize(
-    ("time", "id_count", "promises"),
-    [(41, 9, set()), (20, 9, {"explicit error"}), (41, 0, {"explicit error"})],
-)
-def test_only_denials_explain_a_precision_refusal(history, time, id_count, promises):
-    message = f"the codes are too coarse to rank the rows after {id_count} denied or excluded ids"
-    history.add_event(events.Search("python", 0, time, time, "FAILED_PRECONDITION", message))
-    assert find_violated_promises(history) == promises
-
-
 @pytest.mark.parametrize("client", ["grpc node", "python"])
 def test_cancelled_call_is_a_violation_even_if_the_node_is_stopping(history, client):
     history.add_event(events.Search(client, 0, 41, 41, "CANCELLED"))

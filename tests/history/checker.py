@@ -5,7 +5,6 @@ import collections
 import functools
 import itertools
 import math
-import re
 import statistics
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
@@ -45,19 +44,12 @@ def split_by_kind(values: list[float]) -> list[list[float]]:
     return [values[start : start + QUERY_COUNT] for start in range(0, len(values), QUERY_COUNT)]
 
 
-def is_precision_refusal(search: Search) -> bool:
-    """Whether denials have left only rows that the codes cannot rank; see docs/recall.md."""
-    pattern = r"too coarse .* [1-9]\d* denied or excluded ids"
-    return search.code == "FAILED_PRECONDITION" and bool(re.search(pattern, search.message))
-
-
 def list_failover_searches(history: History) -> list[Search]:
     return [
         search
         for search in history.get_events(Search)
         if search.timeout == events.FAILOVER_SEARCH_TIMEOUT_SECONDS
         and not search.client.startswith(RAW_CLIENT_PREFIX)
-        and not is_precision_refusal(search)
     ]
 
 
@@ -215,11 +207,7 @@ class Checker:
                 yield f"{search.end_time - deadline:.3f} s after its deadline: {search}"
 
     def _check_error_codes(self) -> Iterator[str]:
-        denials = self._history.get_events(events.Denial)
-        first_denial_time = min((denial.start_time for denial in denials), default=math.inf)
         for search in self._searches:
-            if is_precision_refusal(search) and search.end_time > first_denial_time:
-                continue
             if search.code not in ("OK", *TRANSIENT_CODES):
                 yield f"a valid request failed permanently: {search}"
 

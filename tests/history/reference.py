@@ -53,21 +53,15 @@ def record_reference_answers(target: Target, history: History) -> None:
                 recalls = []
                 for request in sorted(requests):
                     query, kind = workload.requests[request]
-                    try:
-                        result = client.search(
-                            index,
-                            query,
-                            kind.k,
-                            filter=kind.filter,
-                            exclude_ids=kind.excluded_ids,
-                            timeout=QUERY_TIMEOUT_SECONDS,
-                            min_epoch=epoch,
-                        )
-                    except flashvec.FailedPreconditionError:
-                        if not batches:
-                            raise
-                        # The codes cannot rank the remaining rows, so no answer is correct.
-                        continue
+                    result = client.search(
+                        index,
+                        query,
+                        kind.k,
+                        filter=kind.filter,
+                        exclude_ids=kind.excluded_ids,
+                        timeout=QUERY_TIMEOUT_SECONDS,
+                        min_epoch=epoch,
+                    )
                     answer = history.add_answer(result.ids, result.distances)
                     history.add_event(ReferenceAnswer(snapshot, list(batches), request, answer))
                     exact_ids = workload.exact_ids[snapshot][request]

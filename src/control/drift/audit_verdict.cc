@@ -142,6 +142,24 @@ std::optional<RecallViolation> CheckFrequentQueries(const Answers& requests, dou
       low_answers);
 }
 
+std::optional<RecallViolation> CheckQueriesNearDeniedIds(Answers answers, double target) {
+  std::erase_if(answers, [](const AuditedAnswer* answer) { return !answer->is_near_denied_ids; });
+  if (answers.empty()) return std::nullopt;
+  // At the target, a query's misses are binomial, and its miss rate varies by about a third.
+  double variance_sum = 0;
+  for (const AuditedAnswer* answer : answers) {
+    variance_sum += (1 - target) * (target / answer->k + (1 - target) / 9);
+  }
+  const double standard_error = std::sqrt(variance_sum) / static_cast<double>(answers.size());
+  const double mean = GetRecallMoments(answers).GetMean();
+  if (!IsRecallBelow(mean + kStandardErrorCount * standard_error, target - kKindTolerance)) {
+    return std::nullopt;
+  }
+  return MakeViolation(absl::StrFormat("the %d queries near denied ids have a mean recall of %.3f",
+                                       answers.size(), mean),
+                       answers);
+}
+
 // Returns the indices below `count` in ascending order of `get_key`.
 std::vector<size_t> SortIndices(size_t count, absl::FunctionRef<double(size_t)> get_key) {
   std::vector<size_t> indices(count);
@@ -228,15 +246,9 @@ std::optional<RecallViolation> CheckKinds(const Answers& answers, Metric metric,
 std::optional<RecallViolation> FindRecallViolation(std::span<const AuditedAnswer> answers,
                                                    const v1::VersionSummary& version) {
   const auto [distinct, effective_count] = RemoveRepeats(answers);
-  Answers refused = distinct;
-  std::erase_if(refused, [](const AuditedAnswer* answer) { return !answer->is_refused; });
-  if (!refused.empty()) {
-    return MakeViolation(
-        absl::StrFormat("the codes are too coarse for %d refused queries", refused.size()),
-        refused);
-  }
-  if (distinct.size() < kMinQueryCount) return std::nullopt;
   const double target = version.recall().target();
+  if (auto violation = CheckQueriesNearDeniedIds(distinct, target)) return violation;
+  if (distinct.size() < kMinQueryCount) return std::nullopt;
   const SampleMoments query_recalls = GetRecallMoments(distinct);
   Answers requests;
   for (const AuditedAnswer& answer : answers) requests.push_back(&answer);

@@ -19,8 +19,7 @@ struct AuditedAnswer {
   uint32_t excluded_id_count = 0;
   uint32_t list_count = 0;
   double recall = 0;
-  // The node refused the query, because the codes are too coarse for it.
-  bool is_refused = false;
+  bool is_near_denied_ids = false;
 };
 
 struct RecallViolation {
@@ -35,7 +34,7 @@ struct RecallViolation {
 // recall, or those at one end of the order by k, by exclusions, by lists read or by the distance
 // from other queries. One query with 2% of the requests is also a kind. The mean and the shares
 // count both distinct queries and requests. `answers` must be in an order that does not depend on
-// their recall. Any refused query is a violation.
+// their recall. The queries near denied ids are a kind, however few they are.
 std::optional<RecallViolation> FindRecallViolation(std::span<const AuditedAnswer> answers,
                                                    const v1::VersionSummary& version);
 

@@ -48,6 +48,13 @@ TEST_F(AuditVerdictTest, AcceptsNoiseAroundAHealthyMean) {
   }
 }
 
+TEST_F(AuditVerdictTest, DetectsASingleQueryNearDeniedIds) {
+  AddAnswers(2000, 0.91)[0].is_near_denied_ids = true;
+  EXPECT_EQ(GetViolation().description, "none");
+  std::ranges::find_if(answers_, &AuditedAnswer::is_near_denied_ids)->recall = 0.7;
+  EXPECT_THAT(GetViolation().description, HasSubstr("near denied ids"));
+}
+
 TEST_F(AuditVerdictTest, DetectsASmallShortfallOfTheMean) {
   AddAnswers(1000, 0.894);
   EXPECT_THAT(GetViolation().description, HasSubstr("1000 answers have a mean"));

@@ -125,7 +125,7 @@ absl::StatusOr<std::vector<AuditedAnswer>> VersionAuditor::ScoreBatch(
                      .excluded_id_count = static_cast<uint32_t>(answer.exclude_ids().size()),
                      .list_count = answer.list_count(),
                      .recall = recalls[batch.size()],
-                     .is_refused = answer.ids().empty() && recalls[batch.size()] == 0});
+                     .is_near_denied_ids = answer.is_near_denied_ids()});
   }
   return batch;
 }

@@ -64,14 +64,11 @@ absl::StatusOr<LocalAnswer> LocalSearcher::RunPlan(std::span<const float> query)
                           : RunScanTask(query, scans_[i], task));
     }
   }
-  LocalAnswer answer{.scanned_list_count = plan_.scanned_list_count(),
+  return LocalAnswer{.ids = plan_.answer().ids,
+                     .distances = plan_.answer().distances,
+                     .scanned_list_count = plan_.scanned_list_count(),
                      .scan_step_count = plan_.scan_step_count(),
-                     .excluded_count = plan_.answer().excluded_count,
-                     .is_refused = plan_.IsTooImprecise()};
-  if (answer.is_refused) return answer;
-  answer.ids = plan_.answer().ids;
-  answer.distances = plan_.answer().distances;
-  return answer;
+                     .excluded_count = plan_.answer().excluded_count};
 }
 
 absl::Status LocalSearcher::RunScoreTask(std::span<const float> query, ShardTask& task) {

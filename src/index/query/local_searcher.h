@@ -37,7 +37,7 @@ struct LocalAnswer {
   size_t scan_step_count = 0;
   // The excluded and denied ids that precede the last result.
   size_t excluded_count = 0;
-  // See QueryPlan::ExceedsRankingLimit and IsTooImprecise. The answer is then empty.
+  // See QueryPlan::ExceedsRankingLimit. The answer is then empty.
   bool is_refused = false;
 };
 

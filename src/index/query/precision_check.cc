@@ -90,10 +90,4 @@ double EstimateCodeMissRate(const MergedResult& sample, size_t k) {
   return std::min(1.0, miss_count / static_cast<double>(k));
 }
 
-bool IsCodeMissRateTooHigh(const pb::RecallPromise& promise, size_t k, double code_miss_rate) {
-  const size_t window_size = k / 4 + GetWindowRadius(k);
-  const double relative_error = 1 / std::sqrt(static_cast<double>(window_size));
-  return code_miss_rate > (1 - promise.target()) * (1 + 1.5 * relative_error);
-}
-
 }  // namespace flashvec

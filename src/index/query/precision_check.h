@@ -23,7 +23,4 @@ bool IsDisplacedBeyondCalibration(const pb::RecallPromise& promise, size_t k,
 // distances. It is 0 if `sample` has no errors.
 double EstimateCodeMissRate(const MergedResult& sample, size_t k);
 
-// Whether `code_miss_rate` rules out the recall target, beyond the noise of its estimate.
-bool IsCodeMissRateTooHigh(const pb::RecallPromise& promise, size_t k, double code_miss_rate);
-
 }  // namespace flashvec

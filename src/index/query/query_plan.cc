@@ -132,7 +132,6 @@ void QueryPlan::Reset(const RoutingData& routing, QuerySpec query) {
   needs_convergence_check_ = false;
   has_distant_filter_ = false;
   estimates_errors_ = false;
-  is_too_imprecise_ = false;
   code_miss_rate_ = 0;
   scanned_list_count_ = 0;
   scan_step_count_ = 0;
@@ -333,9 +332,6 @@ void QueryPlan::CheckUncalibratedAnswer() {
       return RepeatWithTwiceTheLists(2 * std::max(sample_depth, GetMinSampleSize(promise)));
     }
   }
-  // No automatic rebuild ends the refusals of a filter, so they need stronger evidence.
-  is_too_imprecise_ = (is_displaced && code_miss_rate_ > 1 - promise.target()) ||
-                      (has_distant_filter_ && IsCodeMissRateTooHigh(promise, k, code_miss_rate_));
   FinishAnswer();
 }
 

@@ -54,9 +54,8 @@ struct QuerySpec {
 // have cut off a result, its scan is repeated with a higher one. If the scans held too few eligible
 // ids, the plan raises its budget and takes both steps again. A query with a filter may take
 // several kScoreGroups steps before its scan, and scans further lists while its ConvergenceCheck
-// fails. A query that calibration does not cover is repeated until its RepetitionCheck passes. It
-// is refused if denials or its filter leave only rows that the codes cannot rank. Every decision
-// depends on the arguments of Start alone.
+// fails. A query that calibration does not cover is repeated until its RepetitionCheck passes.
+// Every decision depends on the arguments of Start alone.
 //
 // Not thread-safe. A plan keeps its buffers, so reuse it for later queries.
 class QueryPlan {
@@ -100,10 +99,8 @@ class QueryPlan {
            (query_.filter != nullptr ? filtered_ranking_.width() : budget_.min_list_count) >
                kMaxRankedListCount;
   }
-  // Whether the answer must be refused, once the plan is done; see precision_check.h.
-  bool IsTooImprecise() const { return is_too_imprecise_; }
-  // The last result of EstimateCodeMissRate, or 0.
-  double code_miss_rate() const { return code_miss_rate_; }
+  // Whether the plan, once done, has found the codes too coarse for the recall target.
+  bool IsTooImprecise() const { return code_miss_rate_ > 1 - routing_.promise->target(); }
 
   // min(k, eligible rows) ids, once the plan is done.
   const MergedResult& answer() const { return answer_; }
@@ -169,7 +166,6 @@ class QueryPlan {
   // The filter avoids the query's nearest lists, and calibration has measured none like it.
   bool has_distant_filter_ = false;
   bool estimates_errors_ = false;
-  bool is_too_imprecise_ = false;
   double code_miss_rate_ = 0;
   uint64_t region_ = 0;
 

@@ -13,8 +13,8 @@ constexpr size_t kMaxBytes = size_t{16} << 20;
 }  // namespace
 
 void AnswerReservoir::AddAnswer(const v1::SearchRequest& request,
-                                const v1::SearchResponse& response, double answer_count,
-                                Random& random) {
+                                const v1::SearchResponse& response, bool is_near_denied_ids,
+                                double answer_count, Random& random) {
   if (response.version() != version_ || response.denylist_revision() != denylist_revision_) {
     if (response.epoch() < epoch_) return;
     *this = {};
@@ -33,6 +33,7 @@ void AnswerReservoir::AddAnswer(const v1::SearchRequest& request,
   if (request.has_filter()) *answer.mutable_filter() = request.filter();
   *answer.mutable_ids() = response.ids();
   answer.set_list_count(response.cost().lists_scanned());
+  answer.set_is_near_denied_ids(is_near_denied_ids);
   byte_count_ += answer.ByteSizeLong();
   while (answers_by_rank_.size() > kMaxAnswerCount || byte_count_ > kMaxBytes) {
     const auto last = answers_by_rank_.extract(std::prev(answers_by_rank_.end()));

@@ -60,8 +60,8 @@ class TrafficSampler::Stream {
 
   // Does nothing if another thread uses the stream.
   void AddSample(const pb::VersionManifest& manifest, const v1::SearchRequest& request,
-                 const v1::SearchResponse& response, uint32_t request_count,
-                 uint32_t queries_per_audit) {
+                 const v1::SearchResponse& response, bool is_near_denied_ids,
+                 uint32_t request_count, uint32_t queries_per_audit) {
     const std::unique_lock lock(mutex_, std::try_to_lock);
     if (!lock.owns_lock()) return;
     const TimePoint now = Clock::now();
@@ -72,7 +72,8 @@ class TrafficSampler::Stream {
     queries_.AddQuery(request.query(), request_count, now, random_);
     recent_queries_.AddQuery(request.query(), request_count, now, random_);
     if (queries_per_audit > 0 && random_.NextBelow(queries_per_audit) < request_count) {
-      answers_.AddAnswer(request, response, std::max(request_count, queries_per_audit), random_);
+      answers_.AddAnswer(request, response, is_near_denied_ids,
+                         std::max(request_count, queries_per_audit), random_);
     }
   }
 
@@ -136,12 +137,13 @@ class TrafficSampler::Stream {
 
 void TrafficSampler::Recorder::RecordAnswer(const pb::VersionManifest& manifest,
                                             const v1::SearchRequest& request,
-                                            const v1::SearchResponse& response) {
+                                            const v1::SearchResponse& response,
+                                            bool is_near_denied_ids) {
   Stream*& stream = stream_by_key_hash_[absl::HashOf(manifest.index(), manifest.model_tag())];
   if (stream == nullptr) stream = &sampler_->GetStream(manifest.index(), manifest.model_tag());
   const uint32_t request_count = stream->GetRequestsPerSample();
   if (random_.NextBelow(request_count) != 0) return;
-  stream->AddSample(manifest, request, response, request_count,
+  stream->AddSample(manifest, request, response, is_near_denied_ids, request_count,
                     sampler_->options_.queries_per_audit);
 }
 

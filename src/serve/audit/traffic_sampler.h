@@ -37,7 +37,7 @@ class TrafficSampler {
     // For every answered query, with its canonical vector. About 1,000 calls a second for each
     // index and model tag write to shared memory. Only the first call for each may wait for a lock.
     void RecordAnswer(const pb::VersionManifest& manifest, const v1::SearchRequest& request,
-                      const v1::SearchResponse& response);
+                      const v1::SearchResponse& response, bool is_near_denied_ids = false);
 
    private:
     TrafficSampler* sampler_;

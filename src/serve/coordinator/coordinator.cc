@@ -60,15 +60,11 @@ void WriteZeroResponse(const PinnedVersion& pinned, uint32_t k, v1::SearchRespon
   response.mutable_distances()->Resize(static_cast<int>(k), 0);
 }
 
-absl::Status CreatePrecisionError(const Query& query, const QueryPlan& plan) {
-  const bool has_filter = query.filter != nullptr;
-  return absl::FailedPreconditionError(absl::StrFormat(
-      "the codes of index \"%s\" are too coarse to rank the rows that remain near the query after "
-      "%s%d denied or excluded ids: recall would be about %.2f, and the target is %g; %sbuild it "
-      "with more --bits-per-dimension or with --encoding raw",
-      query.request.index(), has_filter ? "the filter and " : "", plan.answer().excluded_count,
-      1 - plan.code_miss_rate(), query.pinned.data().manifest().promise().target(),
-      has_filter ? "" : "run `flashvec rebuild`, or "));
+// A correction adds bits only for queries without a filter and with a k in the range.
+bool IsNearDeniedIds(const Query& query, const MergedResult& answer) {
+  const v1::SearchRequest& request = query.request;
+  return answer.excluded_count > request.exclude_ids_size() + size_t{request.k()} &&
+         query.filter == nullptr && request.k() >= query.pinned.data().manifest().promise().min_k();
 }
 
 }  // namespace
@@ -186,18 +182,7 @@ Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
   }
   if (query.copies_blocks) co_return absl::OkStatus();
   executor.WriteResponse();
-  const auto& current_versions = query.pinned.index->current_versions;
-  const auto current = current_versions.find(version.manifest().model_tag());
-  const bool is_current = current != current_versions.end() && current->second == version.version();
-  if (plan->IsTooImprecise()) {
-    // The audit scores it as an empty answer, which starts a rebuild. That adds no bits for a
-    // filter.
-    query.response.clear_ids();
-    if (is_current && query.filter == nullptr) {
-      recorder_.RecordAnswer(version.manifest(), query.request, query.response);
-    }
-    co_return CreatePrecisionError(query, *plan);
-  }
+  if (plan->IsTooImprecise()) context_.counters.RecordEvent(Event::kImpreciseAnswer);
   // The client spreads the region's queries over its candidates, so each one stands for that many.
   const Duration service_time = context_.admission.EstimateServiceTime(
       plan->scanned_list_count() * version.codec().list_bytes());
@@ -207,8 +192,11 @@ Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
       query.CreateScope(plan->home()).route().replicas);
   query.response.mutable_cache_replica_keys()->Assign(keys.begin(), keys.end());
   if (!keys.empty()) context_.counters.RecordEvent(Event::kHotRegion);
-  if (is_current) {
-    recorder_.RecordAnswer(version.manifest(), query.request, query.response);
+  const auto& current_versions = query.pinned.index->current_versions;
+  const auto current = current_versions.find(version.manifest().model_tag());
+  if (current != current_versions.end() && current->second == version.version()) {
+    recorder_.RecordAnswer(version.manifest(), query.request, query.response,
+                           IsNearDeniedIds(query, plan->answer()));
   }
   co_return absl::OkStatus();
 }

@@ -31,6 +31,7 @@ enum class Event {
   kBlockFetched,
   kHotRegion,
   kRegionCopied,
+  kImpreciseAnswer,
   kCount,
 };
 

@@ -10,8 +10,8 @@ namespace {
 
 constexpr Duration kPollInterval = std::chrono::microseconds(200);
 
-constexpr size_t kMinGroupCount = 2048;
-constexpr size_t kMinListCount = 4096;
+constexpr size_t kMinGroupCount = 8192;
+constexpr size_t kMinListCount = 8192;
 constexpr size_t kMinResultCount = 200'000;
 
 }  // namespace
