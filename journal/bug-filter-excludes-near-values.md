@@ -30,7 +30,8 @@ instead. Such queries nearly always keep one batch, and stored versions their an
 A second tester (a model) then found 0.82 to 0.88 for a `$nin` of the nearest of 12 or 20 categories, whose histograms are
 exact. Several ranges therefore also get the strict limit if the nearest lists have under half of their overall share. One
 range that lies away from the query gets 1.41 times the budget instead, which raised the worst case from 0.879 to 0.894,
-with a standard error of 0.006.
+with a standard error of 0.006. Ranges chosen to avoid the query's neighbors still had 0.880 on other data, so their
+limit is now 0.16 plus half a standard error. No query shows whether its range was chosen so, and all that lie away from it pay.
 
 A shard on release 0.3.0 reports no statistics, so during an upgrade a query that uses one reads no further batch.
 
@@ -72,4 +73,6 @@ The 10M preset was not measured.
 On raw `rec`, the lowest mean of all 71 pairs of filter and k was 0.905.
 
 **Test.** `test_excluding_the_nearest_brands_keeps_the_promise` in `tests/test_filter_recall.py`.
-`FilterBuildTest.OneScanOfFewListsKeepsThePromise` now allows a second scan for one query in 100; one of its 700 has it.
+`FilterBuildTest.OneScanOfFewListsKeepsThePromise` once required one scan for every query. It now requires that the first scan
+alone has k ids and keeps the target, for every range. Its limit on further scans only bounds their cost: one in 100 of the queries with
+matches nearby, of which 2 have one.

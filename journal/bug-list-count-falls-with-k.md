@@ -9,8 +9,17 @@ shards read the lists up to a score, which is estimated from the home's lists an
 
 **Fix, in part.** The cap never falls below that at a lower knot, so outliers just above a knot read more lists.
 
-**Open.** Of 100 random queries on six shards, 6 still read fewer lists at some k + 1, by at most 1.4%. The second cause is
-the likely one. Removing it means asking every shard for scores, which costs each sharded query a round trip and changes
-the answers of stored versions.
+**Open.** The model's count never falls, but `lists_scanned` can, for two reasons. Deferred shards read up to a score. And a query
+that [checks its own results](bug-successive-pages.md) may need one doubling less at a larger k. Both were removed on trial, with six shards of `text`
+and k from 1,000 to 3,000 in steps of 40:
+
+| Variant | Real queries whose count falls, of 60 | Random ones | Largest fall |
+| --- | --- | --- | --- |
+| As released | 2 | 3 | 56% |
+| No repetition outside the sample | 1 | 0 | 20% |
+| Nor deferred shards | 0 | 0 | None |
+
+The last variant was rejected. Without the repetitions, queries outside the sample miss the recall target. Without deferral, every query
+of several shards takes another round trip, and stored versions change their answers: recall fell from 0.929 to 0.908.
 
 **Tests.** `OutlierFactorTest.TheProbeKNeverFallsAsKGrows`, and an expected failure in `tests/test_known_issues_queries.py`.
