@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <numbers>
 #include <optional>
 #include <string>
 #include <utility>
@@ -14,7 +13,6 @@
 #include "build/task/float_matrix.h"
 #include "index/kernels/exact_search.h"
 #include "util/hash.h"
-#include "util/portable_math.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -22,8 +20,7 @@ namespace {
 
 static_assert(kQueryBlockSize % kCalibrationBlockSize == 0);
 
-// A sampled filter matches at least this share of the rows, and about this many.
-constexpr double kMinFilterShare = 1.0 / 1024;
+// A sampled filter matches at least about this many rows.
 constexpr size_t kMinFilterRowCount = 32;
 // It is measured at the smallest k, and up to the k whose results lie among about this many nearest
 // rows.
@@ -97,16 +94,6 @@ void AppendBounds(const TaskContext& context, MatrixView queries, const VectorRe
   }
 }
 
-// Spreads the shares of successive filters evenly, and densest where queries are cheap.
-double ChooseFilterShare(const TaskContext& context, uint32_t filter_index) {
-  // The answer to a filter with up to k matches is exact.
-  const auto row_count = static_cast<double>(context.layout().vector_count() + 1);
-  const double min_share =
-      std::clamp(context.spec().promise().min_k() / row_count, kMinFilterShare, 0.25);
-  const double position = std::fmod((filter_index + 1) * std::numbers::phi, 1);
-  return PortableExp2(position * std::sqrt(position) * PortableLog2(min_share));
-}
-
 absl::Status AddSampledFilters(const TaskContext& context, const VectorRecords& sample,
                                pb::QueryBlock& block) {
   const pb::BuildLayout& layout = context.layout();
@@ -121,7 +108,8 @@ absl::Status AddSampledFilters(const TaskContext& context, const VectorRecords& 
     const uint32_t query = context.input().first_key() + offset;
     if (!HasSampledFilters(query, layout.query_count(), layout.vector_count())) continue;
     RETURN_IF_ERROR(context.CheckCancelled());
-    const double share = ChooseFilterShare(context, query / kQueriesPerFilter);
+    const double share =
+        ChooseFilterShare(promise.min_k(), layout.vector_count(), query / kQueriesPerFilter);
     for (const uint32_t kind : sampler.ListKinds()) {
       pb::SampledFilter filter = sampler.SampleFilter(kind, share, CombineHashes(query, kind));
       const std::vector<size_t> rows = keys.FindMatchingRows(filter);

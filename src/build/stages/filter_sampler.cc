@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <cmath>
 #include <iterator>
+#include <numbers>
 #include <numeric>
 
 #include "index/query/filter_model.h"
 #include "util/hash.h"
+#include "util/portable_math.h"
 
 namespace flashvec {
 namespace {
@@ -40,6 +42,15 @@ std::vector<size_t> KeyTable::FindMatchingRows(const pb::SampledFilter& filter) 
     if (MatchesRow(filter, row)) rows.push_back(row);
   }
   return rows;
+}
+
+double ChooseFilterShare(uint32_t min_k, uint64_t vector_count, uint32_t filter_index) {
+  constexpr double kMinFilterShare = 1.0 / 1024;
+  // The answer to a filter with up to k matches is exact.
+  const double min_share =
+      std::clamp(min_k / static_cast<double>(vector_count + 1), kMinFilterShare, 0.25);
+  const double position = std::fmod((filter_index + 1) * std::numbers::phi, 1);
+  return PortableExp2(position * std::sqrt(position) * PortableLog2(min_share));
 }
 
 FilterSampler::FilterSampler(const KeyTable& table)

@@ -29,6 +29,9 @@ class KeyTable {
   std::vector<std::vector<std::string_view>> columns_;
 };
 
+// Spreads the shares of successive filters evenly, and densest where queries are cheap.
+double ChooseFilterShare(uint32_t min_k, uint64_t vector_count, uint32_t filter_index);
+
 class FilterSampler {
  public:
   // `table` must outlive the sampler.
