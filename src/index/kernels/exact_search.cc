@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 #include <limits>
 #include <numeric>
@@ -37,6 +38,15 @@ double SumTerms(std::span<const float> left, std::span<const float> right, Funct
   return sum;
 }
 
+// Unit vectors are rounded to float32, so further bits of their distance would order equal cosines.
+constexpr int kCosineDistanceBitCount = 20;
+
+double RoundCosineDistance(double distance) {
+  constexpr uint64_t kUnit = uint64_t{1}
+                             << (std::numeric_limits<double>::digits - kCosineDistanceBitCount);
+  return std::bit_cast<double>((std::bit_cast<uint64_t>(distance) + kUnit / 2) & ~(kUnit - 1));
+}
+
 double ComputeMaxNorm(MatrixView vectors) {
   double squared_norm = 0;
   for (size_t row = 0; row < vectors.row_count(); ++row) {
@@ -51,7 +61,7 @@ double ComputeMaxNorm(MatrixView vectors) {
 float GetFloat32Threshold(Metric metric, MatrixView query, double max_norm, double distance) {
   constexpr double kUnderflowError = 1e-30;
   const double relative_error = static_cast<double>(query.dimension() + 4) * 0x1p-23;
-  if (metric == kCosine) distance *= 2;
+  if (metric == kCosine) distance *= 2 * (1 + 1.0 / (1 << kCosineDistanceBitCount));
   const double magnitude = metric == kInnerProduct ? ComputeMaxNorm(query) * max_norm : distance;
   return static_cast<float>(distance + relative_error * magnitude + kUnderflowError);
 }
@@ -64,7 +74,7 @@ double ComputeExactDistance(Metric metric, std::span<const float> left,
     return -SumTerms(left, right, [](double a, double b) { return a * b; });
   }
   const double sum = SumTerms(left, right, [](double a, double b) { return (a - b) * (a - b); });
-  return metric == kCosine ? sum / 2 : sum;
+  return metric == kCosine ? RoundCosineDistance(sum / 2) : sum;
 }
 
 ExactNeighbor KeepNearest(size_t k, size_t max_tie_count, std::vector<ExactNeighbor>& neighbors) {

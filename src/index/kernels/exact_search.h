@@ -12,7 +12,8 @@
 
 namespace flashvec {
 
-// The distance between canonical vectors that ExactSearch reports.
+// The distance between canonical vectors that ExactSearch reports. Under cosine it has 20
+// significant bits.
 double ComputeExactDistance(Metric metric, std::span<const float> left,
                             std::span<const float> right);
 

@@ -34,6 +34,24 @@ TEST(RecallScorerTest, CountsTiesWithTheKthDistanceAsHits) {
   EXPECT_EQ(scorer.ComputeRecall(Ids{10}, 2), 0.5);
 }
 
+TEST(RecallScorerTest, RoundingOfUnitVectorsBreaksNoCosineTie) {
+  constexpr size_t kRowCount = 100;
+  Matrix vectors(kRowCount + 1, 3);
+  for (size_t row = 0; row < kRowCount; ++row) {
+    vectors.row(row)[0] = 1;
+    vectors.row(row)[1] = static_cast<float>(row);
+    ASSERT_TRUE(CanonicalizeVector(kCosine, vectors.row(row)).ok());
+  }
+  // Orthogonal to all other rows.
+  vectors.row(kRowCount)[2] = 1;
+  const RecallScorer scorer(SearchExactly(kCosine, vectors.view().SliceRows(0, kRowCount),
+                                          vectors.view().SliceRows(kRowCount, 1), 10,
+                                          kMaxTieCount)[0]);
+  for (uint64_t first_id = 0; first_id < kRowCount; first_id += 10) {
+    EXPECT_EQ(scorer.ComputeRecall(MakeIdRange(first_id, 10), 10), 1);
+  }
+}
+
 TEST(RecallScorerTest, LimitsKToTheExactNeighbors) {
   EXPECT_EQ(RecallScorer(Neighbors{{1, 10}}).ComputeRecall(Ids{10}, 1000), 1);
   EXPECT_EQ(RecallScorer(Neighbors{}).ComputeRecall({}, 5), 1);

@@ -286,7 +286,7 @@ TEST(RawScanTest, DistancesStayPreciseWithManyDimensions) {
   for (const Neighbor& neighbor :
        ScanLists(codec, vectors.row(0), EncodeRows(codec, vectors), 64)) {
     error_sum += std::abs(neighbor.distance -
-                          ComputeExactDistance(kCosine, vectors.row(0), vectors.row(neighbor.id)));
+                          ComputeExactDistance(kL2, vectors.row(0), vectors.row(neighbor.id)) / 2);
   }
   EXPECT_LT(error_sum / 64, 2e-7);
 }
