@@ -132,7 +132,7 @@ absl::StatusOr<std::string> SearchForRows(ObjectStore& store, const pb::VersionM
   }
   if (found_count >= kSearchedRowCount / 8) return "";
   pb::Snapshot snapshot;
-  RETURN_IF_ERROR(ReadMessage(store, version.snapshot(), snapshot));
+  RETURN_IF_ERROR(ReadMessageWithRetries(store, version.snapshot(), snapshot));
   const bool has_stable_ids = snapshot.has_ids() && sample.has_explicit_ids();
   if (!has_stable_ids && isolated_count < kSearchedRowCount * 3 / 4) return "";
   return absl::StrFormat("only %d of %d sampled rows are found by a search of version %d",
@@ -142,7 +142,7 @@ absl::StatusOr<std::string> SearchForRows(ObjectStore& store, const pb::VersionM
 absl::StatusOr<pb::RowSample> ReadRowSample(ObjectStore& store,
                                             const pb::VersionManifest& version) {
   pb::RowSample sample;
-  RETURN_IF_ERROR(ReadMessage(store, version.row_sample(), sample));
+  RETURN_IF_ERROR(ReadMessageWithRetries(store, version.row_sample(), sample));
   return sample;
 }
 

@@ -31,7 +31,7 @@ absl::StatusOr<pb::RowSample> ReadRowSample(const TaskContext& context,
                                             const pb::VersionManifest& manifest) {
   pb::RowSample sample;
   if (manifest.has_row_sample()) {
-    RETURN_IF_ERROR(ReadMessage(context.store(), manifest.row_sample(), sample));
+    RETURN_IF_ERROR(ReadMessageWithRetries(context.store(), manifest.row_sample(), sample));
   }
   return sample;
 }

@@ -1,6 +1,8 @@
 #include "storage/objects/object_ref.h"
 
 #include <algorithm>
+#include <chrono>
+#include <thread>
 #include <vector>
 
 #include <absl/strings/str_cat.h>
@@ -26,6 +28,15 @@ absl::Status CheckChecksum(const pb::ObjectRef& ref, uint64_t checksum) {
   return SetDamagedObjectKey(
       absl::DataLossError(absl::StrCat("checksum mismatch in object ", ref.key(), " at offset ",
                                        ref.offset(), ", size ", ref.size())),
+      ref.key());
+}
+
+absl::Status ParseMessage(const pb::ObjectRef& ref, std::string_view bytes,
+                          google::protobuf::MessageLite& message) {
+  if (message.ParseFromString(bytes)) return absl::OkStatus();
+  return SetDamagedObjectKey(
+      absl::DataLossError(absl::StrCat("object ", ref.key(), " has no ", message.GetTypeName(),
+                                       " at offset ", ref.offset())),
       ref.key());
 }
 
@@ -118,11 +129,19 @@ absl::Status VerifyObjectRef(ObjectStore& store, const pb::ObjectRef& ref) {
 absl::Status ReadMessage(ObjectStore& store, const pb::ObjectRef& ref,
                          google::protobuf::MessageLite& message) {
   ASSIGN_OR_RETURN(const std::string bytes, ReadObjectRef(store, ref));
-  if (message.ParseFromString(bytes)) return absl::OkStatus();
-  return SetDamagedObjectKey(
-      absl::DataLossError(absl::StrCat("object ", ref.key(), " has no ", message.GetTypeName(),
-                                       " at offset ", ref.offset())),
-      ref.key());
+  return ParseMessage(ref, bytes, message);
+}
+
+absl::Status ReadMessageWithRetries(ObjectStore& store, const pb::ObjectRef& ref,
+                                    google::protobuf::MessageLite& message) {
+  absl::StatusOr<std::string> bytes = ReadObjectRef(store, ref);
+  for (const int delay_ms : {100, 400}) {
+    if (!store.is_remote() || !absl::IsDataLoss(bytes.status())) break;
+    std::this_thread::sleep_for(std::chrono::milliseconds(delay_ms));
+    bytes = ReadObjectRef(store, ref);
+  }
+  RETURN_IF_ERROR(bytes.status());
+  return ParseMessage(ref, *bytes, message);
 }
 
 absl::StatusOr<std::string> SerializeMessage(const google::protobuf::MessageLite& message) {

@@ -42,6 +42,11 @@ absl::Status VerifyObjectRef(ObjectStore& store, const pb::ObjectRef& ref);
 absl::Status ReadMessage(ObjectStore& store, const pb::ObjectRef& ref,
                          google::protobuf::MessageLite& message);
 
+// For an object that callers proceed without if it is missing or damaged. Confirms such a result of
+// a remote store by two more reads within 0.5 s.
+absl::Status ReadMessageWithRetries(ObjectStore& store, const pb::ObjectRef& ref,
+                                    google::protobuf::MessageLite& message);
+
 // Returns RESOURCE_EXHAUSTED beyond kMaxMessageBytes, where SerializeAsString would return an empty
 // string, which is a valid message.
 absl::StatusOr<std::string> SerializeMessage(const google::protobuf::MessageLite& message);

@@ -21,20 +21,36 @@ namespace {
 namespace http = Aws::Http;
 using RateLimiter = Aws::Utils::RateLimits::RateLimiterInterface;
 
-// A gateway may answer with an empty body, or with a 404 of its own. The SDK and Arrow would take
-// either for the last page of the listing.
-bool IsMalformedListing(const http::HttpRequest& request, const http::HttpResponse& response) {
-  const http::HttpResponseCode code = response.GetResponseCode();
-  const bool is_not_found = code == http::HttpResponseCode::NOT_FOUND;
-  if (response.HasClientError() || (static_cast<int>(code) / 100 != 2 && !is_not_found) ||
-      !absl::StrContains(request.GetQueryString(), "list-type=2")) {
-    return false;
-  }
+std::string ReadBody(const http::HttpResponse& response) {
   Aws::IOStream& stream = response.GetResponseBody();
-  const std::string body(std::istreambuf_iterator<char>(stream), {});
+  std::string body(std::istreambuf_iterator<char>(stream), {});
   stream.seekg(0);
   stream.clear();
-  return !absl::StrContains(body, is_not_found ? "<Code>NoSuch" : "</ListBucket");
+  return body;
+}
+
+// A gateway may answer with an empty body, or with a page or a 404 of its own. The SDK and Arrow
+// would take that for the last page of a listing, for an object or its absence, or for a write.
+bool IsGatewayResponse(const http::HttpRequest& request, const http::HttpResponse& response) {
+  const http::HttpResponseCode code = response.GetResponseCode();
+  const bool is_not_found = code == http::HttpResponseCode::NOT_FOUND;
+  if (response.HasClientError() || (static_cast<int>(code) / 100 != 2 && !is_not_found)) {
+    return false;
+  }
+  if (absl::StrContains(request.GetQueryString(), "list-type=2")) {
+    return !absl::StrContains(ReadBody(response), is_not_found ? "<Code>NoSuch" : "</ListBucket");
+  }
+  // Requests for credentials have no signed payload.
+  if (!request.HasHeader("x-amz-content-sha256") || !response.HasHeader("content-type")) {
+    return false;
+  }
+  const std::string& type = response.GetHeader("content-type");
+  const bool is_page =
+      type.starts_with("text/html") || (is_not_found && type.starts_with("text/plain"));
+  return is_page && std::ranges::none_of(response.GetHeaders(), [](const auto& header) {
+           return header.first.starts_with("x-amz") || header.first.starts_with("x-goog") ||
+                  header.first == "x-guploader-uploadid" || header.first == "etag";
+         });
 }
 
 // The size of the first range in a header value such as "bytes=0-9" or "bytes 0-9/20", or 0.
@@ -78,7 +94,7 @@ class S3HttpClient final : public http::CurlHttpClient {
         code == http::HttpResponseCode::TOO_MANY_REQUESTS) {
       response->SetClientErrorType(Aws::Client::CoreErrors::SLOW_DOWN);
       response->SetClientErrorMessage(absl::StrCat("HTTP status ", static_cast<int>(code)));
-    } else if (IsMalformedListing(*request, *response) || IsTruncatedRead(*request, *response)) {
+    } else if (IsGatewayResponse(*request, *response) || IsTruncatedRead(*request, *response)) {
       // The SDK retries this type.
       response->SetClientErrorType(Aws::Client::CoreErrors::NETWORK_CONNECTION);
       response->SetClientErrorMessage(absl::StrCat("the response with HTTP status ",

@@ -5,7 +5,9 @@
 #include <gtest/gtest.h>
 #include <httplib.h>
 
+#include "storage/objects/object_ref.h"
 #include "storage/objects/object_store.h"
+#include "storage/objects/version_files.h"
 #include "util/testing/status_assertions.h"
 
 namespace flashvec {
@@ -49,6 +51,35 @@ TEST_F(S3ResponseTest, RetriesARangeWhoseBodyIsShort) {
     ASSERT_OK_AND_ASSIGN(const std::string bytes, store->ReadRange("a", 0, object.size()));
     EXPECT_EQ(bytes, object);
   }
+}
+
+TEST_F(S3ResponseTest, RetriesAReadThatAGatewayAnswersWithAnErrorPage) {
+  std::atomic<int> fault_status = 0;
+  const auto store = OpenStore([&](const httplib::Request& request, httplib::Response& response) {
+    const_cast<httplib::Request&>(request).ranges.clear();
+    if (fault_status == 0) return response.set_content("0123", "text/plain");
+    response.status = fault_status.exchange(0);
+    response.set_content("<p/>", "text/html");
+  });
+  for (const int status : {200, 404}) {
+    fault_status = status;
+    EXPECT_EQ(store->ReadRange("a", 0, 4).value_or(""), "0123") << status;
+    fault_status = status;
+    EXPECT_EQ(store->Read("a").value_or(""), "0123") << status;
+  }
+}
+
+TEST_F(S3ResponseTest, RetriesAManifestThatIsBrieflyDamaged) {
+  pb::VersionManifest manifest;
+  manifest.set_format_version(1000);
+  const std::string bytes = manifest.SerializeAsString();
+  std::atomic<int> request_count = 0;
+  const auto store = OpenStore([&](const httplib::Request&, httplib::Response& response) {
+    response.set_content(++request_count > 2 ? bytes : std::string(bytes.size(), ' '),
+                         "application/octet-stream");
+  });
+  EXPECT_THAT(ReadManifest(*store, MakeObjectRef("a", 0, bytes)),
+              IsError(absl::StatusCode::kFailedPrecondition, "format version 1000"));
 }
 
 TEST_F(S3ResponseTest, RetriesAListingPageThatAGatewayAnswers) {

@@ -36,7 +36,7 @@ absl::Status ValidateManifest(const pb::VersionManifest& manifest) {
 
 absl::StatusOr<pb::VersionManifest> ReadManifest(ObjectStore& store, const pb::ObjectRef& ref) {
   pb::VersionManifest manifest;
-  RETURN_IF_ERROR(ReadMessage(store, ref, manifest));
+  RETURN_IF_ERROR(ReadMessageWithRetries(store, ref, manifest));
   if (manifest.format_version() < 1 || manifest.format_version() > kFormatVersion) {
     return absl::FailedPreconditionError(
         absl::StrCat("manifest ", ref.key(), " has format version ", manifest.format_version(),
