@@ -1,5 +1,6 @@
 """No guess about a file, a column or a type omits or replaces rows."""
 
+import base64
 import json
 
 import numpy as np
@@ -86,6 +87,18 @@ def test_nested_integers_are_embeddings_unless_their_lists_are_shorter(cluster, 
     history = [{"clicked_ids": list(range(row % 9))} for row in IDS]
     write_columns(path, {"id": IDS, "colors": colors, "history": history, "x": list(VECTORS)})
     assert cluster.build("colors", path, **OPTIONS)["vector_count"] == len(IDS)
+
+
+def test_unused_column_of_a_type_that_arrow_lacks_is_ignored(cluster, tmp_path):
+    table = pa.table({"id": IDS, "v": list(VECTORS), "digest": pa.array(IDS, pa.int16())})
+    schemas = [table.schema, table.schema.set(2, pa.field("digest", pa.int32()))]
+    # The two differ only in the bit width, which Polars sets to 128 for its Int128.
+    byte_pairs = zip(*(schema.serialize().to_pybytes() for schema in schemas), strict=True)
+    stored_schema = bytes(left if left == right else 128 for left, right in byte_pairs)
+    with pq.ParquetWriter(tmp_path / "a.parquet", table.schema, store_schema=False) as writer:
+        writer.write_table(table)
+        writer.add_key_value_metadata({"ARROW:schema": base64.b64encode(stored_schema)})
+    assert cluster.build("digests", tmp_path, **OPTIONS)["vector_count"] == len(IDS)
 
 
 @pytest.mark.parametrize("name", ["a.parquet", "a.jsonl"])

@@ -111,6 +111,8 @@ TEST_F(ExportChecksTest, RefusesIncompleteExports) {
       {"a.jsonl a.jsonl.1", "a.jsonl.1 looks like part of the export"},
       {"a.jsonl a.jsonl.2.gz", "a.jsonl.2.gz looks like part of the export"},
       {"a.ndjson a.ndjson.2027-01-07_23", "_23 looks like part of the export"},
+      {"a.json a.json-20270108.gz", "a.json-20270108.gz looks like part of the export"},
+      {"a.jsonl a.jsonl.2027-01-08T10:00Z", "00Z looks like part of the export"},
       {"e0.npy e1.csv", "e1.csv"},
       {"a.npy b.npy.tmp", "b.npy.tmp is a temporary file"},
       {"a.parquet b.orc", "b.orc looks like part of the export"},
@@ -218,12 +220,30 @@ TEST_F(ExportChecksTest, RefusesToSkipExtensionlessVectorsAfterAByteOrderMarkOrI
   }
 }
 
+TEST_F(ExportChecksTest, SkipsJsonStatisticsAndShapes) {
+  for (const char* text : {"{\n\"mean\": [1, 2, 3]\n}", R"({"v": [1200, 3]})"}) {
+    EXPECT_OK(
+        CheckHoldsNoVectors(WriteFile("a.json", text), {.dimension = 3, .embedding_column = "v"}));
+  }
+}
+
+TEST_F(ExportChecksTest, FindsTheFilesOfAManifestInSubdirectoriesOfAnyName) {
+  WriteExport("us/part-0.npy za/2027/part-0.npy");
+  WriteFile("export/_SUCCESS",
+            R"({"filenames": ["/us/t/us/part-0.npy", "/us/t/za/2027/part-0.npy"]})");
+  EXPECT_OK(CheckPattern("export"));
+  EXPECT_OK(CheckPattern("export/u*"));
+  std::filesystem::remove(directory_.path() / "export/za/2027/part-0.npy");
+  EXPECT_THAT(CheckPattern("export"), IsInvalid("export/za/2027/part-0.npy is missing"));
+}
+
 TEST_F(ExportChecksTest, AcceptsKeysAndTaskNumbersWithGaps) {
   for (const char* names : {
            "category_1.npy category_2.npy category_7.npy",
            "items-store-0.npy items-store-1.npy items-store-40.npy",
            "c=a/7_00_0-0.npy c=a/7_01_0-0.npy c=a/7_02_0-0.npy c=b/7_00_0-0.npy c=b/7_02_0-0.npy",
            "c=us/rank0.npy c=us/rank1.npy c=us/rank2.npy c=is/rank0.npy c=is/rank2.npy",
+           "c=us/part-00001.npy c=is/part-00002.npy c=us/part-00003.npy",
            "c=us/part-00007.npy c=is/part-00012.npy c=za/part-00137.npy",
        }) {
     WriteExport(names);
@@ -245,6 +265,7 @@ TEST_F(ExportChecksTest, AcceptsCompleteExportsAndTheirSubsets) {
   for (const char* names : {
            "a.npy README.md labels.csv metadata/model.metadata.json",
            "a.npy _temporary/0/a.npy _SUCCESS",
+           "a.npy config.json config.json.1",
            "part-00000.parquet part-00002.parquet _SUCCESS",
            "x=1/part-0.parquet x=2/part-3.parquet _SUCCESS",
            "x=1/part-00000.npy x=1/part-00002.npy x=2/part-00000.npy x=2/part-00001.npy",

@@ -138,15 +138,20 @@ absl::Status CheckSkippedFiles(const InputListing& listing) {
   // A shard whose number follows the extension.
   static const std::regex kNumberedDataName(R"(.*\.(parquet|jsonl)[-.]\d+(-of-\d+)?)");
   // Unlike a dated copy of a Parquet file, it has other rows than the current file of its name.
-  static const std::regex kRotatedLogName(R"(.*\.(jsonl|ndjson)[-._]\d[-_.T\d]*)");
+  static const std::regex kRotatedLogName(R"(.*\.(jsonl?|ndjson)[-._]\d[-+_.: TZ\d]*)");
   std::set<path> selected_stems;
+  bool has_json_file = false;
   for (const std::string& selected_path : listing.selected_paths()) {
+    has_json_file |= absl::StrContains(path(selected_path).extension().native(), "json");
     selected_stems.insert({path(selected_path), path(selected_path).replace_extension()});
   }
   for (const FileInfo& file : listing.skipped_files()) {
     if (selected_stems.contains(file.path())) continue;
     const path original = StripCompressionExtension(file.path());
-    if (std::regex_match(original.filename().string(), kRotatedLogName)) {
+    const std::string original_name = original.filename();
+    // Beside other formats, .json is metadata.
+    if (std::smatch match; std::regex_match(original_name, match, kRotatedLogName) &&
+                           (has_json_file || match.str(1) != "json")) {
       return MakeSkippedDataError(file.path());
     }
     if (selected_stems.contains(path(file.path()).replace_extension())) continue;

@@ -54,18 +54,32 @@ std::set<std::string> ParseRowGroupPaths(const std::string& bytes) {
   return paths;
 }
 
-// The export may have been copied since `original_path` was recorded. Returns its file name with
-// the partition directories from the first one whose column partitions `entries`.
-path GetRelativePath(const path& original_path, const InputListing::Entries& entries) {
+// Whether `entries` have the directory `name`, or a partition of the same column.
+bool HasSimilarDirectory(const InputListing::Entries& entries, const std::string& name) {
+  const bool is_partition = IsPartitionDirectory(name);
+  const std::string prefix = is_partition ? name.substr(0, name.find('=') + 1) : name;
+  const auto entry = std::ranges::lower_bound(entries, prefix, {}, &FileInfo::base_name);
+  return entry != entries.end() && entry->IsDirectory() &&
+         (is_partition ? entry->base_name().starts_with(prefix) : entry->base_name() == name);
+}
+
+// The export in `directory` may have been copied since `original_path` was recorded. Returns a
+// suffix of that path that starts with one of its subdirectories: one that exists, or else the
+// shortest. Without such a suffix, returns the file name.
+path GetRelativePath(const InputListing& listing, const path& directory,
+                     const path& original_path) {
+  const InputListing::Entries& entries = listing.entries_by_directory().at(directory);
   path relative_path = original_path.filename();
   path suffix = relative_path;
-  for (path parent = original_path.parent_path(); IsPartitionDirectory(parent);
+  for (path parent = original_path.parent_path(); parent.has_filename();
        parent = parent.parent_path()) {
-    const std::string name = parent.filename();
-    suffix = name / suffix;
-    const std::string prefix = name.substr(0, name.find('=') + 1);
-    const auto entry = std::ranges::lower_bound(entries, prefix, {}, &FileInfo::base_name);
-    if (entry != entries.end() && entry->base_name().starts_with(prefix)) relative_path = suffix;
+    suffix = parent.filename() / suffix;
+    if (!HasSimilarDirectory(entries, parent.filename())) continue;
+    if (listing.FindEntry(directory / suffix) != nullptr) return suffix;
+    if (!relative_path.has_parent_path() &&
+        listing.FindEntry(directory / relative_path) == nullptr) {
+      relative_path = suffix;
+    }
   }
   return relative_path;
 }
@@ -89,9 +103,8 @@ absl::StatusOr<ExportManifest> ReadExportManifest(const InputListing& listing,
     manifest.added_paths.push_back(directory / relative_path.lexically_normal());
   };
   const auto add_original_path = [&](const path& original_path) {
-    const auto listed = listing.entries_by_directory().find(directory);
-    if (listed == listing.entries_by_directory().end()) return;
-    add_path(GetRelativePath(original_path, listed->second));
+    if (!listing.entries_by_directory().contains(directory)) return;
+    add_path(GetRelativePath(listing, directory, original_path));
   };
   if (name == kSuccessMarker) {
     // The S3A committers write paths, and the manifest committer URIs.

@@ -14,6 +14,12 @@ namespace {
 using simdjson::dom::element;
 using FieldPredicate = absl::FunctionRef<bool(std::string_view name, element value)>;
 
+bool IsMatrixShape(element value, size_t dimension) {
+  uint64_t column_count = 0;
+  return dimension > 2 && GetVectorDimension(value) == 2 && value.at(0).is_uint64() &&
+         value.at(1).get(column_count) == simdjson::SUCCESS && column_count == dimension;
+}
+
 size_t CountMatchingRows(element document, FieldPredicate matches) {
   size_t count = 0;
   if (simdjson::dom::array rows; document.get(rows) == simdjson::SUCCESS) {
@@ -33,7 +39,7 @@ absl::StatusOr<size_t> CountMatchingRows(const ByteSource& source, size_t max_co
   if (source.size() <= kMaxLineBytes) {
     simdjson::padded_string text(source.size());
     RETURN_IF_ERROR(source.ReadInto(0, {text.data(), text.size()}));
-    if (ParseJson(parser, text).get(document) == simdjson::SUCCESS) {
+    if (ParseJson(parser, text).get(document) == simdjson::SUCCESS && document.is_array()) {
       return std::min(CountMatchingRows(document, matches), max_count);
     }
   }
@@ -65,7 +71,9 @@ absl::StatusOr<bool> ContainsJsonVectors(const ByteSource& source, std::string_v
   ASSIGN_OR_RETURN(const size_t count,
                    CountMatchingRows(source, 1, [&](std::string_view name, element value) {
                      const size_t size = GetVectorDimension(value);
-                     if (name == embedding_field) return size > 0 || value.is_null();
+                     if (name == embedding_field) {
+                       return value.is_null() || (size > 0 && !IsMatrixShape(value, dimension));
+                     }
                      return size > 0 && (dimension == 0 || size == dimension);
                    }));
   return count > 0;

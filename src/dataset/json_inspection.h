@@ -1,5 +1,5 @@
-// Tells JSON files that hold rows of vectors from metadata. A row is an object that is a line, the
-// whole file, or an element of either. Malformed lines are ignored.
+// Tells JSON files that hold rows of vectors from metadata. A row is an object that is a line, or
+// an element of an array that is a line or the whole file. Malformed lines are ignored.
 #pragma once
 
 #include <cstddef>

@@ -122,10 +122,23 @@ absl::Status ParquetTable::Open(const ByteSource& source, int64_t max_decoder_by
   parquet::ArrowReaderProperties arrow_properties;
   arrow_properties.set_pre_buffer(false);
   arrow_properties.set_batch_size(kDecodeBatchRowCount);
-  parquet::arrow::FileReaderBuilder builder;
-  RETURN_IF_ERROR(FromParquet(builder.Open(source.arrow_file(), file_properties)));
-  RETURN_IF_ERROR(FromParquet(
-      builder.memory_pool(capped_pool_.get())->properties(arrow_properties)->Build(&file_)));
+  std::shared_ptr<parquet::FileMetaData> footer;
+  const auto open_file = [&] {
+    parquet::arrow::FileReaderBuilder builder;
+    ARROW_RETURN_NOT_OK(builder.Open(source.arrow_file(), file_properties, footer));
+    footer = builder.raw_reader()->metadata();
+    return builder.memory_pool(capped_pool_.get())->properties(arrow_properties)->Build(&file_);
+  };
+  arrow::Status status = open_file();
+  // The writer's Arrow schema may have a type that Arrow lacks, such as the Int128 of Polars. The
+  // Parquet schema suffices, but the library has no option to ignore the other.
+  if (status.IsNotImplemented() && footer != nullptr && footer->key_value_metadata() != nullptr &&
+      std::const_pointer_cast<arrow::KeyValueMetadata>(footer->key_value_metadata())
+          ->Delete("ARROW:schema")
+          .ok()) {
+    status = open_file();
+  }
+  RETURN_IF_ERROR(FromParquet(status));
 
   const parquet::FileMetaData& metadata = *file_->parquet_reader()->metadata();
   for (int group = 0; group < metadata.num_row_groups(); ++group) {
