@@ -25,6 +25,11 @@ process waits for `remove-node`, or for a majority of other members to end the o
 takes its record back when the partition ends. `tests/test_node_replacement.py` and `ProcessLocationTest` show it;
 reboots are tested only with constructed records.
 
+A tester of that attempt (a model) showed three gaps. A removed process that resumed beside its replacement shared the
+id, so the cluster record now keeps the removed incarnations. A replaced process got an unlimited lease once two members
+remained, so it now stays without one and peers refuse it. A restart skipped the wait for the old lease, which is now in
+the node's record.
+
 Cost: after a crash, a node of a cluster of one or two that moves to other hardware needs `remove-node --force`, and so
 do hosts that are all restored on new machines beside an etcd snapshot.
 

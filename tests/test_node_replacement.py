@@ -22,6 +22,12 @@ def dataset(tmp_path_factory):
     return generate_dataset(tmp_path_factory.mktemp("dataset"), 2000, dimension=16)
 
 
+def start_as_node1(cluster, name):
+    path = cluster.directory / name / "config.toml"
+    path.write_text(path.read_text().replace(f"'{name}'", "'node1'"))
+    cluster.restart(name, wait=False)
+
+
 def start_copy(cluster, node_count):
     """Starts a further process with the id and the state of node1, and returns its name."""
     name = f"node{node_count}"
@@ -29,9 +35,7 @@ def start_copy(cluster, node_count):
     cluster.pause("node1")
     shutil.copytree(cluster.directory / "node1/state", cluster.directory / name / "state")
     cluster.resume("node1")
-    path = cluster.directory / name / "config.toml"
-    path.write_text(path.read_text().replace(f"'{name}'", "'node1'"))
-    cluster.restart(name, wait=False)
+    start_as_node1(cluster, name)
     return name
 
 
@@ -66,6 +70,9 @@ def test_copy_of_one_of_three_nodes_ends_the_lease_of_the_original(tmp_path, dat
             index.wait_for_node_state("node1", "DOWN")
             name = start_copy(cluster, 3)
             wait_until(lambda: index.get_node("node1").pid == cluster.get_pid(name))
+            cluster.kill(name)
+            cluster.restart(name, wait=False)
+            wait_until(lambda: index.get_node("node1").pid == cluster.get_pid(name))
             index.wait_for_node_state("node1", "READY")
             index.admin.deny_ids(index.name, [0])
             assert not is_serving(cluster, "node1")
@@ -74,6 +81,26 @@ def test_copy_of_one_of_three_nodes_ends_the_lease_of_the_original(tmp_path, dat
         # The copy is now needed for the majority.
         cluster.kill("node2")
         assert index.admin.deny_ids(index.name, [1]).denied_id_count == 2
+
+
+def test_removed_process_never_serves_again_beside_its_replacement(start_cluster, dataset):
+    cluster = start_cluster(nodes=3, **OPTIONS)
+    index = ServedIndex(cluster, dataset)
+    index.build_version()
+    cluster.start(nodes=4, only=["node0"])
+    cluster.pause("node1")
+    wait_until(lambda: cluster.run("remove-node", "node1", check=False).returncode == 0)
+    start_as_node1(cluster, "node3")
+    wait_until(lambda: len(index.admin.get_status().nodes) == 3)
+    index.wait_for_node_state("node1", "READY")
+    cluster.resume("node1")
+    wait_until(lambda: "has taken over node.id node1" in cluster.read_log("node1"), timeout=60)
+    # Either of two members serves alone.
+    cluster.kill("node2", signal.SIGTERM)
+    cluster.run("remove-node", "node2")
+    index.admin.deny_ids(index.name, [0])
+    assert index.get_node("node1").pid == cluster.get_pid("node3")
+    assert not is_serving(cluster, "node1")
 
 
 def is_serving(cluster, name):

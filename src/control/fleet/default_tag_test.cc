@@ -118,8 +118,9 @@ class ReferenceModel {
   }
 
   bool IsUndo(const Command& command, const SimulatedIndex& index) const {
-    if (!index.spaces.contains(command.version) || (model_tag_.empty() && !is_refused_))
+    if (!index.spaces.contains(command.version) || (model_tag_.empty() && !is_refused_)) {
       return false;
+    }
     const auto move = moves_.find(index.GetModelTag(command.version));
     return move != moves_.end() && command.version <= move->second.last_version &&
            index.spaces.at(command.version) == move->second.source_space &&
@@ -140,8 +141,9 @@ class ReferenceModel {
     }
     if (!is_refused_ || served_versions_.size() != 1) return;
     const uint64_t version = served_versions_.begin()->second;
-    if (command.allow_space_change || index.spaces.at(version) == space_)
+    if (command.allow_space_change || index.spaces.at(version) == space_) {
       MoveToVersion(version, index);
+    }
   }
 
   void MoveToVersion(uint64_t version, const SimulatedIndex& index) {
@@ -169,11 +171,13 @@ std::vector<Command> ListCommands() {
   for (const bool allow_space_change : {false, true}) {
     for (const char* model_tag : {"", "blue", "green"}) {
       commands.push_back({"unpublish", model_tag, 0, allow_space_change});
-      for (const int space : {0, 1})
+      for (const int space : {0, 1}) {
         commands.push_back({"build", model_tag, space, allow_space_change});
+      }
     }
-    for (const uint64_t version : {1, 2, 3})
+    for (const uint64_t version : {1, 2, 3}) {
       commands.push_back({"publish", "", 0, allow_space_change, version});
+    }
   }
   commands.push_back({"build", "green", 2, true});
   return commands;

@@ -99,6 +99,13 @@ absl::Status EraseMember(const std::string& node_id, const ProbeResult& probe, b
   return absl::OkStatus();
 }
 
+void AddRemovedIncarnation(const pb::NodeRecord& node, pb::ClusterRecord& cluster) {
+  constexpr int kMaxIncarnationCount = 32;
+  auto& incarnations = *cluster.mutable_removed_incarnations();
+  if (incarnations.size() >= kMaxIncarnationCount) incarnations.erase(incarnations.begin());
+  incarnations.Add(node.incarnation());
+}
+
 absl::Status EraseReplicas(CatalogEditor& editor, const Catalog& catalog,
                            const std::string& node_id) {
   const auto erase_replicas = [&](pb::IndexRecord& index) {
@@ -178,6 +185,7 @@ absl::Status DeleteNode(CatalogLeader& leader, const v1::RemoveNodeRequest& requ
   ASSIGN_OR_RETURN(const ProbeResult probe, ProbeOtherMembers(leader, node_id));
   RETURN_IF_ERROR(editor.EditCluster([&](pb::ClusterRecord& cluster) {
     return key.ExecuteOnce(*cluster.mutable_request_log(), [&] {
+      if (const auto* node = catalog.FindNode(node_id)) AddRemovedIncarnation(*node, cluster);
       return EraseMember(node_id, probe, request.force() || HasShutDown(catalog, node_id), cluster);
     });
   }));

@@ -5,6 +5,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/records.h"
 #include "serve/state/node_registration.h"
 #include "serve/state/retry_state.h"
 #include "storage/objects/object_store.h"
@@ -48,7 +49,7 @@ void NodeCatalog::ObserveReplica(const CatalogReplica& replica) {
     latest_ = {replica.establishment_status(), replica.records()};
     change_signal_.Notify();
   }
-  latest_.lease->expiry = replica.ComputeLeaseExpiry();
+  latest_.lease->expiry = is_replaced_ ? LeaseTime::min() : replica.ComputeLeaseExpiry();
   if (fencing_delay_ != Duration::zero() && replica.has_read_etcd() &&
       IsPredecessorExcluded(replica)) {
     fencing_end_time_ = GetLeaseTime() + std::exchange(fencing_delay_, Duration::zero());
@@ -56,6 +57,11 @@ void NodeCatalog::ObserveReplica(const CatalogReplica& replica) {
 }
 
 absl::Status NodeCatalog::MergeEtcdCatalog(const Catalog& catalog) {
+  if (const auto* registered = catalog.FindNode(identity_.id());
+      registered != nullptr && HasReplaced(*registered, identity_)) {
+    const std::lock_guard lock(mutex_);
+    is_replaced_ = true;
+  }
   const auto merge_catalog = [&](CatalogReplica& replica) -> absl::Status {
     if (!replica.has_read_etcd()) {
       ASSIGN_OR_RETURN(const Duration fencing_delay,
@@ -68,6 +74,11 @@ absl::Status NodeCatalog::MergeEtcdCatalog(const Catalog& catalog) {
   absl::Status status;
   sync_.Update([&](CatalogReplica& replica, LeaseTime) { status = merge_catalog(replica); });
   return status;
+}
+
+bool NodeCatalog::IsFencingPredecessor() const {
+  const std::lock_guard lock(mutex_);
+  return fencing_delay_ != Duration::zero() || GetLeaseTime() < fencing_end_time_;
 }
 
 NodeCatalog::Snapshot NodeCatalog::GetSnapshot() const {
@@ -85,10 +96,13 @@ void NodeCatalog::MarkInstalled(const Snapshot& snapshot) {
 
 void NodeCatalog::SaveInstalledRecords(const std::stop_token& stop_token) {
   CatalogVersion saved_version;
+  bool was_fencing = false;
   RetryState retry;
   while (install_signal_.WaitForNotification(kRetryInterval, stop_token)) {
+    const bool is_fencing = IsFencingPredecessor();
+    if (std::exchange(was_fencing, is_fencing) != is_fencing) change_signal_.Notify();
+    if (is_fencing) continue;
     std::unique_lock lock(mutex_);
-    if (fencing_delay_ != Duration::zero() || GetLeaseTime() < fencing_end_time_) continue;
     const CatalogRecords records = installed_.records;
     lock.unlock();
     if (CoversVersion(saved_version, GetCatalogVersion(records))) continue;

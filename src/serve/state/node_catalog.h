@@ -38,6 +38,9 @@ class NodeCatalog {
   // Merges what the watch of etcd has delivered. After an error, the node must not register.
   absl::Status MergeEtcdCatalog(const Catalog& catalog);
 
+  // See NodeRecord.is_fencing_predecessor.
+  bool IsFencingPredecessor() const;
+
   Snapshot GetSnapshot() const;
 
   // To be called once the serving threads have been sent a view of `snapshot`. Revokes the lease of
@@ -62,6 +65,8 @@ class NodeCatalog {
   Snapshot latest_;
   uint64_t latest_generation_ = UINT64_MAX;
   Snapshot installed_;
+  // Another process has taken over the id, so this one never holds a lease again.
+  bool is_replaced_ = false;
   // The result of CheckNodeIdIsFree, until enough members know this process.
   Duration fencing_delay_ = Duration::zero();
   // Until then a replaced process may serve, so no records are reported as applied.

@@ -46,32 +46,20 @@ void SetOrderFields(const std::optional<pb::NodeRecord>& previous, const pb::Nod
   }
 }
 
-// A process that was replaced during a partition must not take its id back afterwards.
-absl::Status CheckNotReplaced(EtcdClient& etcd, const pb::NodeRecord& record) {
-  ASSIGN_OR_RETURN(const std::optional<EtcdEntry> entry, etcd.Get(GetNodeKey(record.id())));
-  pb::NodeRecord registered;
-  if (!entry || !registered.ParseFromString(entry->value) || !HasReplaced(registered, record)) {
-    return absl::OkStatus();
-  }
-  return absl::FailedPreconditionError(
-      absl::StrCat("process ", registered.pid(), " at ", registered.addresses().grpc(),
-                   " has taken over node.id ", record.id(), "; stop this process"));
-}
-
 }  // namespace
 
 absl::StatusOr<Duration> CheckNodeIdIsFree(const pb::NodeRecord& identity, bool has_disk_copy,
                                            const Catalog& catalog) {
   const pb::NodeRecord* registered = catalog.FindNode(identity.id());
-  if (registered == nullptr || registered->is_withdrawn() ||
-      !ContainsNode(catalog.cluster->members(), identity.id())) {
+  if (registered == nullptr || !ContainsNode(catalog.cluster->members(), identity.id())) {
     return Duration::zero();
   }
   const bool may_be_restart =
       has_disk_copy || registered->addresses().grpc() == identity.addresses().grpc();
-  if (may_be_restart &&
-      (!registered->has_location() || HasProcessStopped(*registered, identity.location()))) {
-    return Duration::zero();
+  const bool is_restart = may_be_restart && (!registered->has_location() ||
+                                             HasProcessStopped(*registered, identity.location()));
+  if (is_restart || registered->is_withdrawn()) {
+    return registered->is_fencing_predecessor() ? kFencingDelay : Duration::zero();
   }
   // The members that reach etcd grant no lease to the old process once they see the new record.
   const auto reaches_etcd = [&](const std::string& id) { return catalog.IsNodeRunning(id); };
@@ -102,6 +90,8 @@ NodeRegistration::NodeRegistration(EtcdClient& etcd, std::chrono::seconds lease_
 bool NodeRegistration::SetRecord(pb::NodeRecord record, const Catalog& catalog) {
   const pb::NodeRecord* registered = catalog.FindNode(record.id());
   const std::lock_guard lock(mutex_);
+  if (registered != nullptr) CheckReplacement(*registered, record);
+  if (!record_) *record.mutable_replaced_incarnations() = catalog.cluster->removed_incarnations();
   SetOrderFields(record_, registered, record);
   record_ = record;
   is_in_catalog_ = registered != nullptr && MessageDifferencer::Equals(*registered, record) &&
@@ -110,8 +100,17 @@ bool NodeRegistration::SetRecord(pb::NodeRecord record, const Catalog& catalog) 
   return is_in_catalog_;
 }
 
+void NodeRegistration::CheckReplacement(const pb::NodeRecord& registered,
+                                        const pb::NodeRecord& record) {
+  if (!HasReplaced(registered, record)) return;
+  replacement_status_.Update(absl::FailedPreconditionError(
+      absl::StrCat("process ", registered.pid(), " at ", registered.addresses().grpc(),
+                   " has taken over node.id ", record.id(), "; stop this process")));
+}
+
 absl::Status NodeRegistration::WriteChanges() {
   std::unique_lock lock(mutex_);
+  RETURN_IF_ERROR(replacement_status_);
   if (!record_) return absl::OkStatus();
   const pb::NodeRecord record = *record_;
   const bool is_in_catalog = is_in_catalog_;
@@ -122,7 +121,14 @@ absl::Status NodeRegistration::WriteChanges() {
     written_report_.Clear();
     ASSIGN_OR_RETURN(lease_, EtcdLease::Grant(etcd_, lease_ttl_));
   }
-  if (!written_record_) RETURN_IF_ERROR(CheckNotReplaced(etcd_, record));
+  // After a partition, the watch may not have shown the replacement yet.
+  if (!written_record_) {
+    ASSIGN_OR_RETURN(const std::optional<EtcdEntry> entry, etcd_.Get(GetNodeKey(record.id())));
+    const std::lock_guard status_lock(mutex_);
+    pb::NodeRecord registered;
+    if (entry && registered.ParseFromString(entry->value)) CheckReplacement(registered, record);
+    RETURN_IF_ERROR(replacement_status_);
+  }
   const TimePoint now = Clock::now();
   if (!written_record_ || !MessageDifferencer::Equals(*written_record_, record) ||
       (!is_in_catalog && now - record_time_ >= kRewriteInterval)) {

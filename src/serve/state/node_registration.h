@@ -28,6 +28,8 @@ class NodeRegistration {
   bool SetRecord(pb::NodeRecord record, const Catalog& catalog);
 
  private:
+  // Updates `replacement_status_`. Requires `mutex_`.
+  void CheckReplacement(const pb::NodeRecord& registered, const pb::NodeRecord& record);
   absl::Status WriteChanges();
 
   EtcdClient& etcd_;
@@ -38,6 +40,8 @@ class NodeRegistration {
   std::mutex mutex_;
   std::optional<pb::NodeRecord> record_;
   bool is_in_catalog_ = false;
+  // An error once another process has taken over the id. Nothing is written from then on.
+  absl::Status replacement_status_;
 
   // Used only by the thread.
   std::unique_ptr<EtcdLease> lease_;

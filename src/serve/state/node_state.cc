@@ -207,6 +207,7 @@ class CatalogNodeState final : public NodeState {
     // lease, every change would have to wait for the lease's duration.
     const Catalog empty_catalog;
     node_catalog_.sync().SetPeers(has_withdrawn_ ? empty_catalog : catalog_);
+    record.set_is_fencing_predecessor(node_catalog_.IsFencingPredecessor());
     record.set_cluster_id(GetClusterId(snapshot.records));
     record.set_catalog_error(catalog_status.message());
     if (std::exchange(catalog_status_, catalog_status) != catalog_status) {
