@@ -13,8 +13,8 @@ row beyond those is missed by every page. All misses among the nearest k + e row
 
 Beyond the largest e that calibration has measured with pages, a query checks itself, if that many excluded ids precede its
 answer. It is repeated with twice the lists and groups, none skipped. The ids that are new, excluded or not, predict those
-that are still missing, and it stops when these are few compared with k. Versions of 0.3.0 or earlier do so from the third
-page, and lists of 0.2.0 whenever exclusions displace about k / 4 results.
+that are still missing, and it stops when these are few compared with k. Versions of 0.3.0 do so from the sixth
+page (the fifth has 0.915 to 0.949 on `text` and generated rows, for k from 10 to 1,000), and lists of 0.2.0 whenever exclusions displace about k / 4 results.
 
 | Case | Before | After | Lists before | After |
 | --- | --- | --- | --- | --- |

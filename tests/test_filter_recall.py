@@ -1,5 +1,7 @@
 """Recall under filters that are unlike those that a build samples."""
 
+import itertools
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -148,3 +150,18 @@ def test_the_gate_passes_a_small_index_whose_first_scans_are_short(cluster, tmp_
     cluster.build("small", path, "cosine", **options)
     result = cluster.connect().search("small", queries[0], 1000, filter={"size": "s"}, timeout=60)
     assert sorted(result.ids) == np.flatnonzero(sizes == "s").tolist()
+
+
+def test_a_range_that_avoids_the_nearest_categories_keeps_the_promise(cluster, items):
+    client = cluster.connect()
+    generator = np.random.default_rng(1)
+    queries = np.float32(generator.normal(np.repeat(items.queries, 3, axis=0), 0.1))
+    nearest_rows, _ = search_exactly(items.vectors, queries, 100)
+    recalls = []
+    for query, categories in zip(queries, items.categories[nearest_rows], strict=True):
+        bounds = [-1, *np.unique(categories).tolist(), 30]
+        lower, upper = max(itertools.pairwise(bounds), key=lambda gap: gap[1] - gap[0])
+        conditions = {"category": {"$gt": lower, "$lt": upper}}
+        is_eligible = (items.categories > lower) & (items.categories < upper)
+        recalls.append(items.measure_recall(client, query, 10, conditions, is_eligible))
+    assert_promise_holds(np.array(recalls), 10)
