@@ -12,7 +12,7 @@ Only a defective worker writes such outputs.
 **Fix.** The planner validates the layout, and refuses a stage without tasks. A task compares the sizes in each message
 that it reads with each other and with the layout.
 
-**Still open.** Of 1,360 such changes, none now aborts the planner, but 43 still abort a worker or exceed the trial's time
+**Still open.** Of 1,392 such changes, none now aborts the planner, but 30 still abort a worker or exceed the trial's time
 limit. Most are indices or counts that only a second message contradicts, in the clustering and in calibration. The build
 then fails after the task has lost 25 workers.
 

@@ -462,6 +462,9 @@ TEST_F(BuildFaultTest, MessageWithInconsistentSizesFailsTheBuild) {
   EXPECT_THAT(BuildWithChangedMessage<pb::QuantizedRows>("store-rows", pb::BLOB_PARTITION_SAMPLE,
                                                          &pb::QuantizedRows::clear_center),
               is_refused);
+  EXPECT_THAT(BuildWithChangedMessage<pb::ListModel>("cluster", pb::BLOB_MODEL,
+                                                     &pb::ListModel::clear_primary_lists),
+              is_refused);
   EXPECT_THAT(BuildWithChangedMessage<pb::ListState>("cluster", pb::BLOB_LIST_STATE,
                                                      &pb::ListState::clear_biases),
               is_refused);

@@ -1,6 +1,9 @@
 #include "build/task/message_validation.h"
 
+#include <algorithm>
 #include <cstdint>
+#include <numeric>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -17,6 +20,10 @@ namespace {
 using google::protobuf::DynamicCastMessage;
 using google::protobuf::FieldDescriptor;
 using google::protobuf::Message;
+
+int64_t SumCounts(std::span<const uint32_t> counts) {
+  return std::accumulate(counts.begin(), counts.end(), int64_t{0});
+}
 
 // Ignores nested messages.
 bool HasConsistentSizes(const Message& message, const pb::TaskInput& input) {
@@ -47,11 +54,18 @@ bool HasConsistentSizes(const Message& message, const pb::TaskInput& input) {
            state->prices_size() == state->biases_size();
   }
   if (const auto* model = DynamicCastMessage<pb::ListModel>(&message)) {
-    return model->center_size() == dimension;
+    const auto is_row = [&](uint32_t row) {
+      return std::cmp_less(row, model->primary_lists_size());
+    };
+    return model->center_size() == dimension && std::ranges::all_of(model->needed_rows(), is_row) &&
+           model->hot_list_count() <= SumCounts(model->group_sizes());
+  }
+  if (const auto* choices = DynamicCastMessage<pb::SampledChoices>(&message)) {
+    return SumCounts(choices->list_counts()) == choices->lists_size();
   }
   if (const auto* results = DynamicCastMessage<pb::SampledResults>(&message)) {
-    return results->rows().empty() ||
-           (results->center_size() == dimension && !results->partitions().empty());
+    if (results->rows().empty()) return results->subsets().empty();
+    return results->center_size() == dimension && !results->partitions().empty();
   }
   if (const auto* cells = DynamicCastMessage<pb::PartitionCells>(&message)) {
     return cells->radii_size() * dimension == cells->centroids().values_size();
