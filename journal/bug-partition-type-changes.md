@@ -8,6 +8,8 @@ From `11,12` to `12,01`, so was every integer filter.
 **Cause.** Each build inferred the type from its own directories.
 
 **Fix.** `pin` keeps the served version's type if that can represent all directories: `10` as a string, or `01` as an
-integer. Otherwise, as for `month=unknown`, the values can only be strings, and the build warns.
+integer. A stray `month=unknown` at first made the attribute a string, which every later build then kept, as another
+tester (a model) showed. Such a build now fails, as in 0.3.0.
 
-**Test.** `test_partition_attribute_keeps_its_type_between_builds` in `tests/test_input_ambiguity.py`.
+**Test.** `test_partition_attribute_keeps_its_type_between_builds` and
+`test_stray_partition_does_not_change_the_served_type` in `tests/test_input_ambiguity.py`.

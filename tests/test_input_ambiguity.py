@@ -135,3 +135,11 @@ def test_partition_attribute_keeps_its_type_between_builds(cluster, tmp_path, in
         cluster.build(index, window, attribute_columns="month", **OPTIONS)
     result = cluster.connect().search(index, VECTORS[0], 1, filter={"month": value}, timeout=60)
     assert result.ids[0] >= len(VECTORS)
+
+
+def test_stray_partition_does_not_change_the_served_type(cluster, tmp_path):
+    options = {"input": tmp_path, "attribute_columns": "category", **OPTIONS}
+    write_columns(tmp_path / "category=1/a.parquet", {"v": list(VECTORS)})
+    cluster.run("build", "stray", **options)
+    write_columns(tmp_path / "category=unknown/a.parquet", {"v": list(VECTORS)})
+    assert "served version's type integer" in cluster.run_failing("build", "stray", **options)

@@ -155,13 +155,13 @@ void ChoosePartitionTypes(const std::vector<std::string>& uris,
     const std::string_view served_type = served_types[column];
     if (served_type == "integer" && integer_keys.size() == keys.size()) {
       snapshot.add_integer_partition_columns(column);
-    } else if (served_type == "string" || type_names.size() > 1 || type_names.contains("string")) {
+    } else if (served_type == "string" || (served_type.empty() && type_names.size() > 1)) {
       snapshot.add_string_partition_columns(column);
-      if (served_type.empty() || served_type == "string") continue;
-      warnings.push_back(absl::StrCat("the directories of attribute '", column,
-                                      "' hold strings, but the served version has the type ",
-                                      served_type,
-                                      "; filters must use the type of the new version"));
+    } else if (!served_type.empty() && type_names.size() > type_names.count(served_type)) {
+      // Mixed types then fail the build, so a stray directory cannot change the type for good.
+      warnings.push_back(absl::StrCat(
+          "not all directories of attribute '", column, "' have the served version's type ",
+          served_type, "; correct them, or store the attribute as a column to change its type"));
     }
   }
 }
