@@ -5,7 +5,16 @@ Found by a review of the tests (a model).
 `test_drift.py` had replaced its mild drift by a large synthetic one. The old scenario now has a recall of 0.912, so it starts no
 correction. `test_mild_drift_of_generated_queries_is_corrected` narrows generated traffic to a mean of 0.88 instead.
 
-`test_burst_does_not_replace_the_live_sample` failed once with 0.893. Its burst is 73% of the sample, which leaves about 110 other
-queries among the 400 that a small index measures. In 16 calibrations on such samples, those queries got 0.902 to 0.915, with a mean of
-0.908 and a deviation of 0.0035. With a similar error from the test's own 200 queries, 0.893 is about three deviations low, and
-within the 0.01 that a kind of query may lack. Sampling noise is the likely cause; the failure did not recur, and nothing was changed.
+`test_burst_does_not_replace_the_live_sample` failed once with 0.893, against a limit of about 0.895. Its burst is 73% of the sample, which leaves about 110 other
+queries among the 400 that a small index measures, and the nodes draw them anew in each run. The easy burst carried the mean, and
+the other queries [could lack 0.006](bug-hard-queries-below-target.md). The test was right, and is unchanged.
+
+| 20 runs | Mean | Deviation | Lowest | Deviations above the limit |
+| --- | --- | --- | --- | --- |
+| 0.3.0 | 0.9055 | 0.0038 | 0.898 | 2.8, or one failure in about 400 |
+| Every kind reaches the target | 0.9101 | 0.0027 | 0.906 | 5.5 |
+
+The `ip` test with log-normal norms had gained `--max-excluded-ids 0`. It now also runs with default options.
+
+Since [a region that the log lacks](bug-region-absent-from-log.md) needs no correction, the tests of drift now search for a topic within the
+sample's bounds that misses the target.

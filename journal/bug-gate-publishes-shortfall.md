@@ -13,6 +13,6 @@ groups or adds bits. A wider margin for all builds would have cost [about 10% mo
 **Cost.** More reads and one more gate round for each retry, most often with a small sample. The retries reuse the gate's
 queries, so a figure just above its limit is slightly optimistic.
 
-**Unchanged.** The hardest twentieth may lack 0.01 with no margin, and the least margin allows for the noise of a small stratum.
+[Hard queries and exclusions](bug-hard-queries-below-target.md) were corrected later.
 
 **Test.** `GateRoundTest`.

@@ -36,8 +36,21 @@ the sample with the whole log, and a version stores one byte for each dimension 
 A tester of this fix found 0.83 to 0.86 with changes of 58 to 65%, since groups first ended at half the typical distance. Those
 cases now get 0.900 and 0.905. The table predates that change.
 
-**Open.** With 500 users and changes of 85%, no gap separates the users, and others get 0.881 where the gate reports 0.906.
-`test_users_without_a_gap_between_them_do_not_leak_into_the_gate` is an expected failure.
+**Wide groups.** With 500 users and changes of 85%, no gap separates the users' queries, and others got 0.881 where the gate reported 0.906.
+A query has half the squared distance to its user's mean, so the gap is now also measured around a center that mean shift finds. Topics put 23% to 52% of
+ordinary logs of 3,000 or more queries in such groups, against 65% to 100% for 120 or 500 users with changes of 70% to 100%. Holding them out one by one would
+therefore cost every log much of its training. From 60%, the whole log trains nothing.
+
+| `text`, another seed | Own users | Others |
+| --- | --- | --- |
+| 500 users, 85% | 0.907 | 0.907 |
+| 100% | 0.906 | 0.905 |
+| 125% | 0.908 | 0.901 |
+| 160% | 0.907 | 0.900 |
+| 100 users, 125% | 0.907 | 0.940 |
+
+Beyond 100% the test fails, but the leak shrinks, or [the bounds of the sample](bug-region-absent-from-log.md) detect the other users. No test can be complete:
+a log of few users with large changes is also a log of independent queries about few topics. Such logs read 20% to 60% more lists without their training.
 
 **Limits.** In the last row, 1.4% of the others were below 0.80: 20 users are no sample of the traffic, but look like
 20 dense topics. A recalibration keeps a group with over 1% of the queries even if some were trained on, because drift

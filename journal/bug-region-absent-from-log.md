@@ -1,15 +1,58 @@
-# A region that the log lacks misses the target (open)
+# A region that the log lacks missed the target
 
 Found by the developers, and measured by an independent tester (all models).
 
-**Symptom.** Of two synthetic regions of 20,000 rows, the one that the log lacks gets 0.67 at k = 100 until an audit corrects it.
-Negated queries at 2% of the traffic on 150,000 rows of `rec` get 0.867, and 0.899 after the correction. Their
-[first case](training-reach.md#traffic-unlike-the-log), with 10M rows, has not been rerun.
+**Symptom.** Of two synthetic regions of 20,000 rows, the one that the log lacks got 0.67 at k = 100 until an audit corrected it.
+Negated queries got 0.87 on `rec`. The quarter of `rec`'s users farthest from a log of 60% of them got 0.72.
 
-**Cause.** The probe model extrapolates. Its rule for outliers looks at the distance to the best list, which is small in a dense region.
+**Causes.** The probe model extrapolated, and its rule for outliers saw only the distance to the best list, which is small in a dense
+region. The codes were also chosen for the log alone: with 16 times the lists, that region stopped at 0.897, and negated queries on `text` at 0.885.
 
-**Attempt.** Appending 200 random base vectors to the log of 2,000 raised the region to 0.895, with lists of the same size.
-That experiment is not built in. Each stand-in must omit its own id, stay out of the gate's report, and never fail a build whose real
-queries are served. Under `ip`, items [say nothing about users](embedding-spaces.md), so it would not help negated queries.
+## Fix
 
-**Test.** The expected failure `test_region_that_the_log_lacks_reaches_the_target_before_any_audit`.
+Calibration stores three bounds. A query beyond one reads four times its lists, within the model's limit. If it is also beyond the whole
+sample, it repeats its search with twice the lists and groups until few results are new.
+
+| Bound | Held-out queries beyond it | Detects, at a bound of 1% |
+| --- | --- | --- |
+| The distance to the nearest anchor | 0.2% | 43% of those `rec` users, 65% of such `text` queries |
+| The Mahalanobis distance of the features of the best 64 lists | 0.5% | 72% of those `rec` users |
+| The score of the best list | 0.2% | 97% to 100% of negated queries |
+
+The undetected queries of such traffic are its easier ones, and the detected ones end near 0.96, so the mean holds.
+
+The codec pilot also measures each of up to ten clusters of held-out rows and, under `ip` and `cosine`, the negated queries. Their codes may
+use the whole miss budget, or 70% of it below k = 100. Real indexes lost 0.64 to 0.85 of what the pilot measured for them.
+
+Each row is one build of at most 150,000 rows with a seed that did not choose the signals, and 300 queries.
+
+| Traffic | k | Before, other seed | After | Lists, relative to the log's queries |
+| --- | --- | --- | --- | --- |
+| The second synthetic region | 100 | 0.673 | 0.981 | 11 |
+| The same as 5% of the rows, `ip` | 10 | | 0.929 | 29 |
+| The farthest quarter of `rec`'s users | 1,000 | 0.717 | 0.903 | 0.8 |
+| Of `text`'s queries | 1,000 | 0.870 | 0.931 | 1.8 |
+| Negated, `rec` | 1,000 | 0.868 | 0.947 | 30 |
+| Negated, `text` | 1,000 | 0.837 | 0.933 | 22 |
+| | 10 | 0.764 | 0.920 | 65 |
+
+## Rejected
+
+| Option | Why |
+| --- | --- |
+| Appending 200 rows to the log | 0.895 for the region, and items [say nothing about users](embedding-spaces.md) under `ip` |
+| Repeating the search beyond the inner bounds | Built. A tester (a model) found that the 99.9th percentile of ordinary queries rose from 321 to 1,236 lists |
+| That with bounds of 1% each | The log's own queries would read 12% to 20% more, in a replay |
+| The features of the nearest groups, which need no scoring step | They detected 17% of those `rec` users |
+| The late share of every query's scan | It detected no negated query, and every scan would pay for the statistics |
+| A margin in the codes for negated queries | 5 bits instead of 4, and 20% to 25% more bytes for every query of `rec` and `text` |
+
+**Cost.** About 1% of the log's own queries read more lists, and under 0.1% further batches if the fit has thousands. `text` gets 4 bits instead of 3.5, and the two synthetic regions 5.6 instead of 2.4.
+See [the totals](cost-of-corrections.md).
+
+**Open.** A query much farther from all rows than they are from each other can need more bits than any substitute shows: 0.66 at k = 10
+under `l2`, and 0.64 at k = 1 under `cosine`, until the audit's rebuild. A shift that stays within all three bounds is also left to the audit:
+0.88 for `text` queries without the noise of 85% that their log had.
+
+**Tests.** `test_unsampled_queries.py`, `OnlyQueriesUnlikeTheSampleReadASecondBatch`, `QueriesOutsideAnEasySampleGetEnoughBits`, and the
+expected failure `test_queries_far_from_all_rows_reach_the_target_before_any_audit`.
