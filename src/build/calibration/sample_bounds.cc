@@ -1,6 +1,7 @@
 #include "build/calibration/sample_bounds.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include <Eigen/Cholesky>
@@ -17,10 +18,14 @@ using Eigen::MatrixXd;
 using Eigen::VectorXd;
 using Samples = std::span<const pb::QuerySample* const>;
 
-// The quantiles of held-out queries at the bounds. The features detect most regions that the sample
-// lacks, and a query beyond a bound reads at least three times the lists.
+// The quantiles of held-out queries at the inner limits. The features detect most regions that the
+// sample lacks.
 constexpr double kFeatureQuantile = 0.995;
 constexpr double kDistanceQuantile = 0.998;
+// The distance of an outer limit from the median, relative to that of the sample's maximum. A few
+// erroneous queries must not disable it, so it is also limited relative to the inner limit.
+constexpr double kOuterRatioToMaximum = 1.05;
+constexpr double kMaxOuterRatioToInner = 5;
 
 constexpr size_t kFoldCount = 10;
 // Is added to the variance of each feature, so that a change of 1% never exceeds the bound.
@@ -97,6 +102,14 @@ std::vector<double> ComputeHeldOutFeatureDistances(Samples samples) {
   return distances;
 }
 
+// Returns the inner and the outer limit.
+std::pair<double, double> ComputeLimits(const std::vector<double>& values, double inner_quantile) {
+  const double median = GetQuantile(values, 0.5);
+  const double inner_limit = GetQuantile(values, inner_quantile);
+  return {inner_limit, median + std::min(kOuterRatioToMaximum * (std::ranges::max(values) - median),
+                                         kMaxOuterRatioToInner * (inner_limit - median))};
+}
+
 }  // namespace
 
 pb::SampleBounds FitSampleBounds(Samples samples, const pb::QueryAnchors& anchors) {
@@ -108,11 +121,19 @@ pb::SampleBounds FitSampleBounds(Samples samples, const pb::QueryAnchors& anchor
     scores.push_back(sample->curves(0).best_list_score());
   }
   pb::SampleBounds bounds = FitFeatureDistribution(measured_samples, /*held_out_fold=*/kFoldCount);
-  bounds.set_max_feature_distance(
-      GetQuantile(ComputeHeldOutFeatureDistances(measured_samples), kFeatureQuantile));
-  bounds.set_max_anchor_distance(
-      GetQuantile(ComputeHeldOutAnchorDistances(samples, anchors), kDistanceQuantile));
-  bounds.set_max_best_list_score(GetQuantile(scores, kDistanceQuantile));
+  const auto [inner_feature, outer_feature] =
+      ComputeLimits(ComputeHeldOutFeatureDistances(measured_samples), kFeatureQuantile);
+  const auto [inner_anchor, outer_anchor] =
+      ComputeLimits(ComputeHeldOutAnchorDistances(samples, anchors), kDistanceQuantile);
+  const auto [inner_score, outer_score] = ComputeLimits(scores, kDistanceQuantile);
+  pb::SampleLimits& inner = *bounds.mutable_inner_limits();
+  inner.set_max_feature_distance(inner_feature);
+  inner.set_max_anchor_distance(inner_anchor);
+  inner.set_max_best_list_score(inner_score);
+  pb::SampleLimits& outer = *bounds.mutable_outer_limits();
+  outer.set_max_feature_distance(outer_feature);
+  outer.set_max_anchor_distance(outer_anchor);
+  outer.set_max_best_list_score(outer_score);
   return bounds;
 }
 

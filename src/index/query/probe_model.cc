@@ -270,15 +270,19 @@ double ProbeModel::GetOutlierFactor(size_t k, double best_list_score) const {
   return std::min(std::lerp(1.0, kMaxOutlierFactor, std::min(1.0, excess)), max_factor);
 }
 
-bool ProbeModel::IsOutsideSample(float anchor_distance,
-                                 std::span<const ScoredList> candidates) const {
-  if (!proto_.has_sample_bounds()) return false;
+SampleCoverage ProbeModel::GetSampleCoverage(float anchor_distance,
+                                             std::span<const ScoredList> candidates) const {
   const pb::SampleBounds& bounds = proto_.sample_bounds();
-  if (anchor_distance > bounds.max_anchor_distance()) return true;
-  return !candidates.empty() &&
-         (candidates[0].score > bounds.max_best_list_score() ||
-          ComputeFeatureDistance(bounds, ComputeBestListFeatures(candidates)) >
-              bounds.max_feature_distance());
+  if (!bounds.has_inner_limits()) return SampleCoverage::kDense;
+  const auto exceeds_limits = [&](const pb::SampleLimits& limits) {
+    if (anchor_distance > limits.max_anchor_distance()) return true;
+    return !candidates.empty() &&
+           (candidates[0].score > limits.max_best_list_score() ||
+            ComputeFeatureDistance(bounds, ComputeBestListFeatures(candidates)) >
+                limits.max_feature_distance());
+  };
+  if (!exceeds_limits(bounds.inner_limits())) return SampleCoverage::kDense;
+  return exceeds_limits(bounds.outer_limits()) ? SampleCoverage::kNone : SampleCoverage::kSparse;
 }
 
 size_t ProbeModel::GetProbeK(size_t k, size_t excluded_count) const {

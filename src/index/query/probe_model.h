@@ -16,6 +16,10 @@
 
 namespace flashvec {
 
+// How many queries like a given one calibration has seen. With few or none, the counts of the model
+// may be far too low.
+enum class SampleCoverage { kDense, kSparse, kNone };
+
 // `k` is a result of GetProbeK in every other method. Below the calibrated range, counts are those
 // of its smallest k. Above it, they grow in proportion to `k`, which is conservative.
 //
@@ -44,10 +48,10 @@ class ProbeModel {
   // lists.
   double GetOutlierFactor(size_t k, double best_list_score) const;
 
-  // Whether calibration has seen hardly any query like this one, so that the counts of this model
-  // may be far too low for it. `anchor_distance` is the result of ComputeAffinities. `candidates`
-  // are those of CountLists, or empty for a query with a filter.
-  bool IsOutsideSample(float anchor_distance, std::span<const ScoredList> candidates) const;
+  // `anchor_distance` is the result of ComputeAffinities. `candidates` are those of CountLists, or
+  // empty for a query with a filter.
+  SampleCoverage GetSampleCoverage(float anchor_distance,
+                                   std::span<const ScoredList> candidates) const;
 
   // The k whose groups and lists keep the promise for `k` results after `excluded_count` ids.
   size_t GetProbeK(size_t k, size_t excluded_count) const;

@@ -20,6 +20,9 @@ constexpr size_t kResultsPerToleratedDenial = 50;
 // Beyond this, even evenly scattered denials make a query check its lists.
 constexpr size_t kMaxExcludedPerResult = 4;
 
+// For the list count of a query with SampleCoverage::kSparse, within the limit of the model.
+constexpr size_t kSparseListFactor = 4;
+
 // An easy query may skip at most twice the manifest's `home_skipped_share`.
 constexpr double kMinSkipDifficulty = 0.5;
 
@@ -44,10 +47,13 @@ size_t EstimateDeniedResults(const QuerySpec& query, uint64_t vector_count) {
 size_t CountCalibratedPageIds(const pb::ProbeModel& model, size_t k) {
   auto knot = std::ranges::upper_bound(model.knots(), k, {}, &pb::ProbeKnot::k);
   if (knot != model.knots().begin()) --knot;
-  size_t count = k;
+  // The calibration for one previous answer also covers a few pages; see
+  // journal/bug-successive-pages.md.
+  constexpr size_t kMinCoveredPageCount = 4;
+  size_t count = knot->exclusions().empty() || k < knot->k() ? k : kMinCoveredPageCount * k;
   for (const pb::ExclusionPoint& point : knot->exclusions()) {
     if (point.excluded_count() > size_t{model.calibrated_page_count()} * knot->k()) break;
-    count = std::max(k, point.excluded_count() * std::min<size_t>(k, knot->k()) / knot->k());
+    count = std::max(count, point.excluded_count() * std::min<size_t>(k, knot->k()) / knot->k());
   }
   return count;
 }
@@ -168,8 +174,7 @@ void QueryPlan::StartRanking(const ShardList& homes, const RankingOptions& optio
 
 void QueryPlan::ChooseStepAfterScoring() {
   if (query_.filter == nullptr) {
-    needs_convergence_check_ |=
-        may_be_outlier_ && routing_.probe_model->IsOutsideSample(anchor_distance_, candidates());
+    if (may_be_outlier_) ApplySampleCoverage();
     if (RaiseProbeKOfOutlier()) return PlanScoring(homes());
     PlanScans(candidates().first(CountListsToScan()));
   } else {
@@ -189,6 +194,16 @@ void QueryPlan::PlanFilteredStep(bool are_lists_chosen) {
   PlanScans(filtered_ranking_.GetLists(filtered_ranking_.budget()));
 }
 
+void QueryPlan::ApplySampleCoverage() {
+  const SampleCoverage coverage =
+      routing_.probe_model->GetSampleCoverage(anchor_distance_, candidates());
+  needs_convergence_check_ |= coverage == SampleCoverage::kNone;
+  if (coverage == SampleCoverage::kSparse) {
+    budget_.sparse_list_count =
+        std::min(kSparseListFactor * CountListsToScan(), candidates().size());
+  }
+}
+
 bool QueryPlan::RaiseProbeKOfOutlier() {
   if (!std::exchange(may_be_outlier_, false) || candidates().empty()) return false;
   const double factor =
@@ -206,8 +221,9 @@ size_t QueryPlan::CountListsToScan() const {
        primary_count < budget_.min_primary_count && count < lists.size();) {
     primary_count += lists[count++].primary_count;
   }
-  return std::max({count, std::min(budget_.min_list_count, lists.size()),
-                   model.CountLists(budget_.probe_k, lists.first(model_limit), affinities_)});
+  return std::max(
+      {count, std::min(std::max(budget_.min_list_count, budget_.sparse_list_count), lists.size()),
+       model.CountLists(budget_.probe_k, lists.first(model_limit), affinities_)});
 }
 
 void QueryPlan::PlanScans(std::span<const ScoredList> lists) {
@@ -288,7 +304,8 @@ size_t QueryPlan::ChooseFilteredListCount() {
        .nearest = query_.k < sample_size ? sample : answer_,
        .k = query_.k,
        .exclude_ids = exclude_ids_,
-       .is_outside_sample = routing_.probe_model->IsOutsideSample(anchor_distance_, {})});
+       .is_outside_sample = routing_.probe_model->GetSampleCoverage(anchor_distance_, {}) !=
+                            SampleCoverage::kDense});
 }
 
 void QueryPlan::CheckUncalibratedAnswer() {

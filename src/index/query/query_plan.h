@@ -124,6 +124,8 @@ class QueryPlan {
     uint32_t filter_budget = 0;
     // The fewest lists that a query with a filter reads.
     size_t min_filtered_list_count = 0;
+    // The fewest lists that a query with SampleCoverage::kSparse reads.
+    size_t sparse_list_count = 0;
     // Positive in the repetition of a query.
     size_t min_list_count = 0;
     size_t min_group_count = 0;
@@ -133,6 +135,7 @@ class QueryPlan {
   void PlanScoring(const ShardList& homes);
   void StartRanking(const ShardList& homes, const RankingOptions& options);
   void ChooseStepAfterScoring();
+  void ApplySampleCoverage();
   // Returns whether the groups must be scored again.
   bool RaiseProbeKOfOutlier();
   size_t CountListsToScan() const;
