@@ -1,4 +1,4 @@
-// Fits the bounds with which ProbeModel::IsOutsideSample recognizes a query that calibration does
+// Fits the bounds with which ProbeModel::GetSampleCoverage recognizes a query that calibration does
 // not cover. See journal/bug-region-absent-from-log.md.
 #pragma once
 

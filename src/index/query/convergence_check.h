@@ -35,7 +35,7 @@ class ConvergenceCheck {
     const MergedResult& nearest;
     size_t k;
     const absl::flat_hash_set<uint64_t>& exclude_ids;
-    // See ProbeModel::IsOutsideSample.
+    // See ProbeModel::GetSampleCoverage.
     bool is_outside_sample;
   };
 
