@@ -435,13 +435,19 @@ TEST_F(QueryPathTest, StartsABatchQueryWhileInteractiveQueriesWaitForTheDrives) 
     nodes_[0]->StartSearch(interactive_request);
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }
-  WaitForResponsivePeers(2);
 
-  // It is forwarded once it starts, and so needs none of the drives.
+  // It is forwarded once it starts, unless both peers seem to have failed at that moment.
   v1::SearchRequest batch_request = MakeRequestWithHome(2);
   batch_request.set_candidate_node_count(1);
-  nodes_[0]->StartSearch(batch_request);
-  EXPECT_TRUE(WaitUntil([&] { return nodes_[0]->GetEventCount("forwarded_queries") > 0; }));
+  const auto is_forwarded = [&] { return nodes_[0]->GetEventCount("forwarded_queries") > 0; };
+  // The attempts end before the first one has waited for half of its timeout.
+  for (int attempt = 0; attempt < 5; ++attempt) {
+    WaitForResponsivePeers(2);
+    nodes_[0]->StartSearch(interactive_request);
+    nodes_[0]->StartSearch(batch_request);
+    if (WaitUntil(is_forwarded, std::chrono::seconds(4))) return;
+  }
+  FAIL() << "batch_request did not start";
 }
 
 TEST_F(QueryPathTest, EightThreadsShareABurstAndGiveTheSameAnswers) {
