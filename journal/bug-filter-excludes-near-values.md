@@ -30,8 +30,8 @@ instead. Such queries nearly always keep one batch, and stored versions their an
 A second tester (a model) then found 0.82 to 0.88 for a `$nin` of the nearest of 12 or 20 categories, whose histograms are
 exact. Several ranges therefore also get the strict limit if the nearest lists have under half of their overall share. One
 range that lies away from the query gets 1.41 times the budget instead, which raised the worst case from 0.879 to 0.894,
-with a standard error of 0.006. Ranges chosen to avoid the query's neighbors still had 0.880 on other data, so their
-limit is now 0.16 plus half a standard error. No query shows whether its range was chosen so, and all that lie away from it pay.
+with a standard error of 0.006. Ranges chosen to avoid the query's neighbors still had 0.880 on other data, and one distant
+category 0.84, so they now get the strict limit and at least 40 lists. No query shows whether its range was chosen so, and all that lie away from it pay.
 
 A shard on release 0.3.0 reports no statistics, so during an upgrade a query that uses one reads no further batch.
 

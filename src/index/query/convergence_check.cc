@@ -21,9 +21,6 @@ constexpr double kMinConfirmedShare = 0.65;
 // late share exceeds this multiple of the limit by this many standard errors.
 constexpr double kCalibratedLimitRatio = 1.8;
 constexpr double kCalibratedStandardErrorCount = 2;
-// Calibration averages the queries outside a range with those inside, which have a higher recall.
-// A caller may send only the former, so their late share may hardly exceed the limit itself.
-constexpr double kDistantStandardErrorCount = 0.5;
 // Calibration measures filters without excluded or denied ids. The probe k allows for a few.
 constexpr size_t kResultsPerToleratedExclusion = 4;
 
@@ -101,16 +98,15 @@ size_t ConvergenceCheck::ChooseListCount(const Inputs& inputs) {
   }
 
   const double limit = GetLateShareLimit(promise);
+  // Calibration averages the queries outside a range with those inside, which have a higher recall,
+  // and a caller may send only the former.
   if (!has_failed_ && nearest.excluded_count * kResultsPerToleratedExclusion <= result_count &&
-      !is_outside_sample && ranking.IsCalibrated() &&
+      !is_outside_sample && ranking.IsCalibrated() && !ranking.AvoidsNearestLists() &&
       ComputeConfirmedShare(scans) >= kMinConfirmedShare) {
-    const bool is_distant = ranking.AvoidsNearestLists();
-    const double calibrated_limit = is_distant ? limit : kCalibratedLimitRatio * limit;
-    const double error_count =
-        is_distant ? kDistantStandardErrorCount : kCalibratedStandardErrorCount;
+    const double calibrated_limit = kCalibratedLimitRatio * limit;
     const double standard_error =
         std::sqrt(calibrated_limit * (1 - calibrated_limit) / result_count);
-    if (late_share <= calibrated_limit + error_count * standard_error) return 0;
+    if (late_share <= calibrated_limit + kCalibratedStandardErrorCount * standard_error) return 0;
   } else if (late_share <= (has_failed_ ? kRepeatedLimitRatio * limit : limit)) {
     return lists_.size() < sample_size ? sample_size : 0;
   }

@@ -8,6 +8,7 @@
 
 #include "index/attributes/code_filter.h"
 #include "index/kernels/sort_key.h"
+#include "index/query/convergence_check.h"
 
 namespace flashvec {
 namespace {
@@ -90,6 +91,10 @@ bool FilteredRanking::AddRanking(ListRanking& ranking, size_t unfiltered_list_co
   if (query_.budget == 0) {
     query_.budget = PredictFilterBudget(routing_.probe_model->proto(), *query_.filter,
                                         uses_value_lists_, query_.probe_k, features_);
+    // The ConvergenceCheck would otherwise read these lists in a further batch.
+    if (AvoidsNearestLists()) {
+      query_.min_list_count = std::max(query_.min_list_count, GetMinSampleSize(*routing_.promise));
+    }
   }
   return WidenForBudget();
 }
