@@ -29,6 +29,15 @@ def test_region_that_the_log_lacks_reaches_the_target(cluster, tmp_path, metric)
     assert max(row["reads_mean"] for row in report["results"]) < 12
 
 
+def test_region_with_few_queries_in_the_log_reaches_the_target(cluster, tmp_path):
+    random = np.random.default_rng(1)
+    base, log = generate_mix(random, 20_000, 20_000), generate_mix(random, 1985, 15)
+    build_and_delete_input(cluster, tmp_path, base, log, k_range="10:100", max_excluded_ids=0)
+    client = cluster.connect()
+    for k in (10, 100):
+        assert_promise_holds(measure_recalls(client, base, generate_mix(random, 0, 200), k)[0], k)
+
+
 def test_log_of_a_similar_model_does_not_lower_the_recall_of_real_queries(cluster, tmp_path):
     own, other = (
         generate_dataset(tmp_path / str(seed), 50_000, dimension=64, query_count=500, seed=seed)

@@ -12,6 +12,7 @@
 #include "build/calibration/exclusion_curve.h"
 #include "build/calibration/filter_round.h"
 #include "build/calibration/gate_round.h"
+#include "build/calibration/interpolated_curve.h"
 #include "build/calibration/knot_fit.h"
 #include "build/calibration/query_evaluator.h"
 #include "build/calibration/recall_curve.h"
@@ -154,6 +155,22 @@ void FitOutlierScores(Samples samples, pb::ProbeModel& model) {
   model.set_max_outlier_score(min_score + (min_score - GetQuantile(scores, 0.5)) / 4);
 }
 
+// At the knots for which `sample` has a curve.
+SampleMoments ComputeFittedRecalls(const pb::ProbeModel& model, const pb::QuerySample& sample,
+                                   std::span<const float> affinities) {
+  SampleMoments recalls;
+  for (int i = 0; i < model.knots_size(); ++i) {
+    const pb::ProbeKnot& knot = model.knots(i);
+    const pb::RecallCurve& curve = sample.curves(i);
+    if (curve.recalls().empty()) continue;
+    const double prediction = EvaluateRegression(knot.regressions(0), curve.features(), affinities);
+    const size_t list_count =
+        std::min<size_t>(RoundListCount(ApplyLink(knot.link(), prediction)), knot.max_list_count());
+    recalls.AddValue(InterpolatedCurve(curve).GetRecall(static_cast<double>(list_count)));
+  }
+  return recalls;
+}
+
 absl::Status FitFinalModel(Samples samples, bool accepts_saturation, pb::CalibrationState& state) {
   pb::ProbeModel& model = *state.mutable_model();
   FitOutlierScores(samples, model);
@@ -161,7 +178,6 @@ absl::Status FitFinalModel(Samples samples, bool accepts_saturation, pb::Calibra
       std::max(kMinAnchorLimit, kMaxAnchorValueCount / samples[0]->vector_size());
   *model.mutable_anchors() = TrainQueryAnchors(
       CollectVectors(samples), std::min(anchor_limit, samples.size() / kQueriesPerAnchor));
-  *model.mutable_sample_bounds() = FitSampleBounds(samples, model.anchors());
   std::vector<FitQuery> queries = ClusterQueries(samples, state);
   std::vector<std::vector<float>> affinities(samples.size());
   for (size_t i = 0; i < samples.size(); ++i) {
@@ -172,6 +188,12 @@ absl::Status FitFinalModel(Samples samples, bool accepts_saturation, pb::Calibra
     RETURN_IF_ERROR(FitFinalKnot(state.report().promise(), SelectCurves(samples, queries, i),
                                  *model.mutable_knots(i), accepts_saturation));
   }
+  std::vector<SampleMoments> recalls(samples.size());
+  for (size_t i = 0; i < samples.size(); ++i) {
+    recalls[i] = ComputeFittedRecalls(model, *samples[i], affinities[i]);
+  }
+  *model.mutable_sample_bounds() =
+      FitSampleBounds(samples, model.anchors(), recalls, state.report().promise().target());
   return absl::OkStatus();
 }
 

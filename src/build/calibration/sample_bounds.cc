@@ -7,9 +7,9 @@
 #include <Eigen/Cholesky>
 
 #include "index/kernels/dense_kernels.h"
+#include "index/kernels/exact_search.h"
 #include "index/query/probe_features.h"
 #include "index/query/probe_model.h"
-#include "util/sample_statistics.h"
 
 namespace flashvec {
 namespace {
@@ -26,6 +26,11 @@ constexpr double kDistanceQuantile = 0.998;
 // erroneous queries must not disable it, so it is also limited relative to the inner limit.
 constexpr double kOuterRatioToMaximum = 1.05;
 constexpr double kMaxOuterRatioToInner = 5;
+
+// A query is in a missed region if this many nearest ones, including itself, exceed the allowed
+// miss rate by this factor on average.
+constexpr size_t kRegionQueryCount = 4;
+constexpr double kMissedRegionMissRatio = 1.25;
 
 constexpr size_t kFoldCount = 10;
 // Is added to the variance of each feature, so that a change of 1% never exceeds the bound.
@@ -102,6 +107,34 @@ std::vector<double> ComputeHeldOutFeatureDistances(Samples samples) {
   return distances;
 }
 
+// The measured samples outside missed regions; at least half of the measured ones.
+std::vector<const pb::QuerySample*> SelectCoveredSamples(Samples samples,
+                                                         std::span<const SampleMoments> recalls,
+                                                         double target) {
+  std::vector<size_t> indices;
+  Matrix vectors(0, samples[0]->vector_size());
+  for (size_t i = 0; i < samples.size(); ++i) {
+    if (samples[i]->curves(0).recalls().empty()) continue;
+    indices.push_back(i);
+    vectors.AppendRow(samples[i]->vector());
+  }
+  std::vector<double> region_recalls;
+  for (const auto& neighbors : SearchExactly(kL2, vectors, vectors, kRegionQueryCount)) {
+    SampleMoments region;
+    for (const ExactNeighbor& neighbor : neighbors) {
+      region.AddValue(recalls[indices[neighbor.id]].GetMean());
+    }
+    region_recalls.push_back(region.GetMean());
+  }
+  const double min_recall =
+      std::min(1 - kMissedRegionMissRatio * (1 - target), GetQuantile(region_recalls, 0.5));
+  std::vector<const pb::QuerySample*> covered;
+  for (size_t i = 0; i < indices.size(); ++i) {
+    if (region_recalls[i] >= min_recall) covered.push_back(samples[indices[i]]);
+  }
+  return covered;
+}
+
 // Returns the inner and the outer limit.
 std::pair<double, double> ComputeLimits(const std::vector<double>& values, double inner_quantile) {
   const double median = GetQuantile(values, 0.5);
@@ -112,17 +145,16 @@ std::pair<double, double> ComputeLimits(const std::vector<double>& values, doubl
 
 }  // namespace
 
-pb::SampleBounds FitSampleBounds(Samples samples, const pb::QueryAnchors& anchors) {
-  std::vector<const pb::QuerySample*> measured_samples;
+pb::SampleBounds FitSampleBounds(Samples samples, const pb::QueryAnchors& anchors,
+                                 std::span<const SampleMoments> recalls, double target) {
+  const auto covered_samples = SelectCoveredSamples(samples, recalls, target);
   std::vector<double> scores;
   for (const pb::QuerySample* sample : samples) {
-    if (sample->curves(0).recalls().empty()) continue;
-    measured_samples.push_back(sample);
-    scores.push_back(sample->curves(0).best_list_score());
+    if (!sample->curves(0).recalls().empty()) scores.push_back(sample->curves(0).best_list_score());
   }
-  pb::SampleBounds bounds = FitFeatureDistribution(measured_samples, /*held_out_fold=*/kFoldCount);
+  pb::SampleBounds bounds = FitFeatureDistribution(covered_samples, /*held_out_fold=*/kFoldCount);
   const auto [inner_feature, outer_feature] =
-      ComputeLimits(ComputeHeldOutFeatureDistances(measured_samples), kFeatureQuantile);
+      ComputeLimits(ComputeHeldOutFeatureDistances(covered_samples), kFeatureQuantile);
   const auto [inner_anchor, outer_anchor] =
       ComputeLimits(ComputeHeldOutAnchorDistances(samples, anchors), kDistanceQuantile);
   const auto [inner_score, outer_score] = ComputeLimits(scores, kDistanceQuantile);
