@@ -3,9 +3,10 @@
 import numpy as np
 import pytest
 
-from harness import generate_dataset
+from harness import generate_dataset, search_exactly
 from harness.recall import assert_promise_holds, measure_recalls
 from test_drift import NO_AUDITS, build_and_delete_input, generate_mix
+from test_filter_recall import write_input
 from test_query_samples import perturb_rows
 
 
@@ -29,13 +30,25 @@ def test_region_that_the_log_lacks_reaches_the_target(cluster, tmp_path, metric)
     assert max(row["reads_mean"] for row in report["results"]) < 12
 
 
-def test_region_with_few_queries_in_the_log_reaches_the_target(cluster, tmp_path):
+def measure_rare_region(cluster, directory, logged_count):
+    """Returns its recalls at k = 10 without and with a filter. The log has 2,000 queries."""
     random = np.random.default_rng(1)
-    base, log = generate_mix(random, 20_000, 20_000), generate_mix(random, 1985, 15)
-    build_and_delete_input(cluster, tmp_path, base, log, k_range="10:100", max_excluded_ids=0)
+    base, queries = generate_mix(random, 20_000, 20_000), generate_mix(random, 0, 300)
+    log = generate_mix(random, 2000 - logged_count, logged_count)
+    prices = random.integers(10, size=len(base))
+    path, options = write_input(directory, base, log, price=prices)
+    cluster.build("items", path, "cosine", k_range="10:100", max_excluded_ids=0, **options)
     client = cluster.connect()
-    for k in (10, 100):
-        assert_promise_holds(measure_recalls(client, base, generate_mix(random, 0, 200), k)[0], k)
+    results = client.search_batch("items", queries, 10, filter={"price": {"$lt": 5}}, timeout=60)
+    exact_ids, _ = search_exactly(base * (prices < 5)[:, None], queries, 10, "ip")
+    pairs = zip(results, exact_ids, strict=True)
+    filtered_recalls = np.array([np.isin(result.ids, ids).mean() for result, ids in pairs])
+    return measure_recalls(client, base, queries, 10)[0], filtered_recalls
+
+
+def test_region_with_few_queries_in_the_log_reaches_the_target(cluster, tmp_path):
+    for recalls in measure_rare_region(cluster, tmp_path, 10):
+        assert_promise_holds(recalls, 10)
 
 
 def test_log_of_a_similar_model_does_not_lower_the_recall_of_real_queries(cluster, tmp_path):

@@ -48,8 +48,7 @@ class ProbeModel {
   // lists.
   double GetOutlierFactor(size_t k, double best_list_score) const;
 
-  // `anchor_distance` is the result of ComputeAffinities. `candidates` are those of CountLists, or
-  // empty for a query with a filter.
+  // `anchor_distance` is the result of ComputeAffinities. `candidates` are those of CountLists.
   SampleCoverage GetSampleCoverage(float anchor_distance,
                                    std::span<const ScoredList> candidates) const;
 

@@ -74,6 +74,7 @@ void QueryPlan::Start(const RoutingData& routing, QuerySpec query) {
   budget_.probe_k =
       query_.fixed_probe_k.value_or(model.GetProbeK(query_.k, budget_.excluded_count));
   may_be_outlier_ = !has_fixed_lists_;
+  sample_coverage_.reset();
   if (UsesFormat2Rules(model.proto())) {
     const size_t denied_count = EstimateDeniedResults(query_, routing.vector_count);
     budget_.probe_k += denied_count;
@@ -173,8 +174,8 @@ void QueryPlan::StartRanking(const ShardList& homes, const RankingOptions& optio
 }
 
 void QueryPlan::ChooseStepAfterScoring() {
+  if (!sample_coverage_.has_value()) ApplySampleCoverage();
   if (query_.filter == nullptr) {
-    if (may_be_outlier_) ApplySampleCoverage();
     if (RaiseProbeKOfOutlier()) return PlanScoring(homes());
     PlanScans(candidates().first(CountListsToScan()));
   } else {
@@ -195,10 +196,11 @@ void QueryPlan::PlanFilteredStep(bool are_lists_chosen) {
 }
 
 void QueryPlan::ApplySampleCoverage() {
-  const SampleCoverage coverage =
-      routing_.probe_model->GetSampleCoverage(anchor_distance_, candidates());
-  needs_convergence_check_ |= coverage == SampleCoverage::kNone;
-  if (coverage == SampleCoverage::kSparse) {
+  sample_coverage_ = routing_.probe_model->GetSampleCoverage(anchor_distance_, candidates());
+  // A filter has its own ConvergenceCheck.
+  if (has_fixed_lists_ || query_.filter != nullptr) return;
+  needs_convergence_check_ |= sample_coverage_ == SampleCoverage::kNone;
+  if (sample_coverage_ == SampleCoverage::kSparse) {
     budget_.sparse_list_count =
         std::min(kSparseListFactor * CountListsToScan(), candidates().size());
   }
@@ -304,8 +306,7 @@ size_t QueryPlan::ChooseFilteredListCount() {
        .nearest = query_.k < sample_size ? sample : answer_,
        .k = query_.k,
        .exclude_ids = exclude_ids_,
-       .is_outside_sample = routing_.probe_model->GetSampleCoverage(anchor_distance_, {}) !=
-                            SampleCoverage::kDense});
+       .is_outside_sample = sample_coverage_ != SampleCoverage::kDense});
 }
 
 void QueryPlan::CheckUncalibratedAnswer() {

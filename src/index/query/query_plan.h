@@ -177,6 +177,8 @@ class QueryPlan {
   double difficulty_ = 1;
   std::vector<float> affinities_;
   float anchor_distance_ = 0;
+  // Set by the first scoring step, which never ranks value lists.
+  std::optional<SampleCoverage> sample_coverage_;
 
   Budget budget_;
   ListRanking ranking_;
