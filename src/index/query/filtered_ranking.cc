@@ -36,6 +36,11 @@ constexpr double kMaxShareForValueLists = 0.2;
 // Below this multiple of its share of all rows, a filter avoids the query's nearest lists.
 constexpr double kMinLocalShareRatio = 0.5;
 
+// The budget is fitted to all queries together, and the unfiltered list count to each kind of
+// query. A filter reads at least this multiple of that count, or as many entries if that takes
+// fewer lists.
+constexpr double kMinListRatio = 1.5;
+
 }  // namespace
 
 void FilteredRanking::Start(const RoutingData& routing, const Query& query) {
@@ -91,6 +96,11 @@ bool FilteredRanking::AddRanking(ListRanking& ranking, size_t unfiltered_list_co
   if (query_.budget == 0) {
     query_.budget = PredictFilterBudget(routing_.probe_model->proto(), *query_.filter,
                                         uses_value_lists_, query_.probe_k, features_);
+    // Models of release 0.3.0 keep their answers.
+    if (!uses_value_lists_ && routing_.probe_model->proto().has_sample_bounds()) {
+      const double count = unfiltered_mass_ / std::max(local_share_, 1 / kMinListRatio);
+      query_.min_list_count = std::max(query_.min_list_count, static_cast<size_t>(count));
+    }
     // The ConvergenceCheck would otherwise read these lists in a further batch.
     if (AvoidsNearestLists()) {
       query_.min_list_count = std::max(query_.min_list_count, GetMinSampleSize(*routing_.promise));
