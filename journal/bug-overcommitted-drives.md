@@ -7,10 +7,13 @@
 **Cause.** With `node.preallocate_drives = false`, a node reports the nominal size of its drive files. The
 controller learns the truth only from a failed download.
 
-**Fix.** A node measures its sparse files once a second, and reports their allocated blocks plus the file system's
-free space, if that is less. A change under a sixteenth is not reported. Nodes that share a file system each
-count all of its free space, so a download can still fail; the replica then moves, as before.
+**Fix.** A node measures its sparse files once a second: their allocated blocks plus the file system's free
+space. `status` shows that capacity, and a replica is moved to a node without room only if no other can take it.
+A change under a sixteenth is not reported. Nodes that share a file system each count all of its free space, and
+a new version is placed by nominal sizes, so a download can still fail; the replica then moves.
 
-**Test.** `test_capacity_of_sparse_drives_follows_the_free_space`. In
-`test_node_with_full_drives_does_not_block_a_publication` the node would now get no replica, so its drive file
-owns unusable blocks, which makes it report space. Its assertions are unchanged.
+**Failed attempt.** At first the measurement replaced the nominal size. A tester (a model) showed that one full
+disk then blocked publications on as many nodes as replicas, where a failed download does not.
+
+**Tests.** `test_capacity_of_sparse_drives_follows_the_free_space` and
+`PlacementTest.LostReplicasAvoidAnOvercommittedNode`.

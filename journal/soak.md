@@ -137,3 +137,13 @@ Descriptors, threads, extents, keys and store entries did not grow.
 
 One more hour at 6a9eb1f, on two cores, had 1,146 cycles and answered all 718,952 queries. The nodes' heaps gained
 0.6 to 0.7 KiB per cycle and their resident memory 2.8 to 5.1, and they held 96 extents in all 60 samples.
+
+## With the corrections of 0.4.0
+
+Seventy minutes at c831180 with the drive fixes of d675a6c, `--vectors 2000 --rate 200` and no thread caches, on a loaded
+machine: 1,681 cycles, and all 838,685 queries answered. Threads, descriptors, extents, keys and store entries did not grow.
+
+One node ran under jemalloc's sampling profiler. Between about cycles 300 and 900 it gained 0.34 MB: half in the sample of
+queries, and half in the catalog's logs of request ids, which are full after 1,000 cycles. From then on, the other two nodes
+gained 0.6 ± 0.4 and 0.5 ± 0.5 KiB per cycle, and the controller 1.3 ± 0.8 (two standard errors). **The profile did not
+attribute that remainder:** its snapshots differ by more, depending on the versions that are loaded.

@@ -368,13 +368,9 @@ def test_node_with_full_drives_does_not_block_a_publication(start_index, tmp_pat
     if run_command(*UNSHARE_COMMAND, "true", check=False).returncode != 0:
         pytest.skip("needs user and mount namespaces")
     index = start_index(drive_directory=tmp_path / "drives")
-    # A fourth node has its sparse drive on a file system with one free page. It reports space
-    # nevertheless, because the drive's file owns the other pages, at an offset that is never used.
+    # A fourth node has its sparse drive on a file system of one page.
     (tmp_path / "drives/node3").mkdir()
-    script = (
-        'mount -t tmpfs -o size=262148k none "$0" && fallocate -o 4GiB -l 256MiB "$0/drive0"'
-        ' && exec "$@"'
-    )
+    script = 'mount -t tmpfs -o size=4k none "$0" && exec "$@"'
     command = make_command("cluster", "up", directory=tmp_path, nodes=4, timeout_s=0)
     run_command(*UNSHARE_COMMAND, "sh", "-c", script, tmp_path / "drives/node3", *command)
     wait_until(lambda: len(index.admin.get_status().nodes) == 4)

@@ -43,7 +43,10 @@ def test_up_replaces_peer_ports_of_an_etcd_with_three_members(start_cluster):
             stop_and_occupy(members, stack)
             cluster.start()
             assert "stored" in cluster.run_etcdctl("get", "key").stdout
-    with contextlib.ExitStack() as stack:
-        stop_and_occupy([0, 1, 2], stack)
-        result = run_flashvec("cluster", "up", directory=cluster.directory, check=False)
+    for members, options in (([0, 1, 2], {}), ([0], {"timeout_s": 0})):
+        with contextlib.ExitStack() as stack:
+            stop_and_occupy(members, stack)
+            result = run_flashvec(
+                "cluster", "up", directory=cluster.directory, check=False, **options
+            )
         assert result.returncode == 1 and "etcd_peer_addresses are in use" in result.stderr

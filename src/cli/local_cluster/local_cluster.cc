@@ -204,7 +204,10 @@ absl::StatusOr<std::vector<LocalProcessState>> StartLocalCluster(
       stored_config->etcd.endpoints.size() ==
           stored_config->local_cluster.etcd_peer_addresses.size() &&
       CountRunning(ListProcesses(absolute_directory, *stored_config)) == 0) {
-    RETURN_IF_ERROR(ReserveStoredPorts(absolute_directory, *stored_config, ports));
+    const bool can_update_peers =
+        options.process_names.empty() && options.ready_timeout > Duration::zero();
+    RETURN_IF_ERROR(
+        ReserveStoredPorts(absolute_directory, *stored_config, can_update_peers, ports));
   }
   ASSIGN_OR_RETURN(const Config config, UpdateLayout(absolute_directory, options.layout, ports));
   const std::vector<LocalProcess> processes = ListProcesses(absolute_directory, config);

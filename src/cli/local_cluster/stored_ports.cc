@@ -8,6 +8,7 @@
 #include <utility>
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/strip.h>
 #include <spdlog/spdlog.h>
@@ -60,7 +61,7 @@ absl::Status ReplaceAddress(const std::string& old_address, const std::string& n
 }  // namespace
 
 absl::Status ReserveStoredPorts(const std::filesystem::path& directory, const Config& config,
-                                std::deque<ReservedPort>& ports) {
+                                bool can_update_peers, std::deque<ReservedPort>& ports) {
   Documents documents;
   documents.try_emplace(GetClusterConfigPath(directory));
   for (const LocalProcess& process : ListProcesses(directory, config)) {
@@ -85,13 +86,13 @@ absl::Status ReserveStoredPorts(const std::filesystem::path& directory, const Co
     }
   }
   const auto& peer_addresses = config.local_cluster.etcd_peer_addresses;
-  if (peer_addresses.size() > 1 && std::ranges::all_of(peer_addresses, [&](const auto& address) {
-        return unavailable_addresses.contains(address);
-      })) {
-    return absl::FailedPreconditionError(
-        "the etcd members cannot reach each other, because all of "
-        "local_cluster.etcd_peer_addresses are in use; free one of " +
-        absl::StrJoin(peer_addresses, ", "));
+  const size_t taken_count = std::ranges::count_if(
+      peer_addresses, [&](const auto& address) { return unavailable_addresses.contains(address); });
+  if (peer_addresses.size() > 1 && taken_count >= (can_update_peers ? peer_addresses.size() : 1)) {
+    return absl::FailedPreconditionError(absl::StrCat(
+        taken_count, " of local_cluster.etcd_peer_addresses are in use (",
+        absl::StrJoin(peer_addresses, ", "),
+        "); replacing them needs a free one, and `cluster up` without --only or --timeout-s 0"));
   }
   for (const std::string& address : unavailable_addresses) {
     RETURN_IF_ERROR(ReplaceAddress(address, ports.emplace_back().GetAddress(), documents));

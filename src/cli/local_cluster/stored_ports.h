@@ -12,9 +12,10 @@
 namespace flashvec {
 
 // Adds the port of each listener to `ports`. One that another program has taken is replaced in the
-// files. An etcd with several members needs one of its peer ports; see UpdateEtcdPeerUrls.
-// `config` is the contents of cluster.toml. No process of the cluster may be running.
+// files. An etcd with several members needs all its peer ports, or one with `can_update_peers`; see
+// UpdateEtcdPeerUrls. `config` is the contents of cluster.toml. No process of the cluster may be
+// running.
 absl::Status ReserveStoredPorts(const std::filesystem::path& directory, const Config& config,
-                                std::deque<ReservedPort>& ports);
+                                bool can_update_peers, std::deque<ReservedPort>& ports);
 
 }  // namespace flashvec

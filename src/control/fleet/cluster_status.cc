@@ -95,7 +95,7 @@ v1::NodeInfo DescribeNode(const pb::NodeRecord& node, const Catalog& catalog) {
   info.set_id(node.id());
   info.set_pid(node.pid());
   *info.mutable_addresses() = node.addresses();
-  info.set_drive_capacity_bytes(node.drive_capacity_bytes());
+  info.set_drive_capacity_bytes(node.drive_capacity_bytes() - node.overcommitted_bytes());
   *info.mutable_failed_drives() = node.failed_drives();
   if (IsUnreachable(node, catalog)) {
     info.add_errors("the node is running, but does not answer the controller at " +

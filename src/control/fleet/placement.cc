@@ -207,7 +207,9 @@ std::string Placer::ChooseNode(ShardSet shards, const pb::ShardPlacement& shard,
   };
   std::string best_id;
   for (const auto& [node_id, node] : nodes_) {
-    if ((node.is_full && !allow_full_nodes) || !CanAccept(shard, node_id, max_fill_ratio)) continue;
+    if ((node.MayLackSpace(shard.list_bytes()) && !allow_full_nodes) ||
+        !CanAccept(shard, node_id, max_fill_ratio))
+      continue;
     if (best_id.empty() || get_cost(node_id) < get_cost(best_id)) best_id = node_id;
   }
   return best_id;
@@ -273,7 +275,8 @@ void Placer::SpreadOverZones(ShardSet shards, pb::ShardPlacement& shard) {
   const size_t replica_count = shard.nodes().size();
   if (replica_count < 2 || CountZoneReplicas(shard, shard.nodes(0)) < replica_count) return;
   const auto can_add_zone = [&](const auto& entry) {
-    return entry.second.zone != nodes_.at(shard.nodes(0)).zone && !entry.second.is_full &&
+    return entry.second.zone != nodes_.at(shard.nodes(0)).zone &&
+           !entry.second.MayLackSpace(shard.list_bytes()) &&
            CanAccept(shard, entry.first, kMaxFillRatio);
   };
   if (std::ranges::any_of(nodes_, can_add_zone)) {

@@ -16,14 +16,21 @@ namespace flashvec {
 struct PlacementNode {
   // New replicas go only to nodes that are available and not leaving.
   bool AcceptsReplicas() const { return is_available && !is_leaving; }
+  // Such a node gets only a missing replica that no other node can take.
+  bool MayLackSpace(uint64_t list_bytes) const {
+    return is_full ||
+           (overcommitted_bytes > 0 &&
+            assigned_bytes + retiring_bytes + list_bytes + overcommitted_bytes > capacity_bytes);
+  }
 
   bool is_available = false;
   // Draining, or down for longer than the replacement delay.
   bool is_leaving = false;
-  // Has lately had less space than `capacity_bytes` implies, so it gets only a missing replica
-  // that no other node can take.
+  // Has lately had less space than `capacity_bytes` implies.
   bool is_full = false;
   uint64_t capacity_bytes = 0;
+  // See pb::NodeRecord.
+  uint64_t overcommitted_bytes = 0;
   // Of the replicas of all indexes.
   uint64_t assigned_bytes = 0;
   uint64_t retiring_bytes = 0;

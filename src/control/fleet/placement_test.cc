@@ -319,5 +319,15 @@ TEST_F(PlacementTest, ANodeThatWasFullTakesAReplicaThatNoOtherCan) {
   EXPECT_THAT(shards[0]->nodes(), ElementsAre("n00", "n02"));
 }
 
+TEST_F(PlacementTest, LostReplicasAvoidAnOvercommittedNode) {
+  AddNodes(2);
+  const Shards shards = PlaceShards(1);
+  AddNodes(2);
+  nodes_.at("n02").overcommitted_bytes = nodes_.at("n02").capacity_bytes - kShardBytes / 2;
+  nodes_.at("n01").is_leaving = true;
+  placer_.RestoreReplicas(shards, /*is_loading=*/false);
+  EXPECT_THAT(shards[0]->nodes(), ElementsAre("n00", "n03"));
+}
+
 }  // namespace
 }  // namespace flashvec

@@ -202,6 +202,7 @@ PlacementNodes Reconciler::CollectNodes(const Catalog& catalog, TimePoint now) {
     if (const auto* record = catalog.FindNode(node_id)) node.zone = record->zone();
     if (node.is_available) {
       node.capacity_bytes = catalog.FindNode(node_id)->drive_capacity_bytes();
+      node.overcommitted_bytes = catalog.FindNode(node_id)->overcommitted_bytes();
       if (!ListShardsWithoutSpace(*catalog.FindNode(node_id)).empty()) full_times_[node_id] = now;
       node.is_full = full_times_.contains(node_id) && now - full_times_[node_id] < kFullNodeBackoff;
     } else {

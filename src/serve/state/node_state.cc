@@ -69,7 +69,7 @@ class CatalogNodeState final : public NodeState {
         drives_(drives),
         view_(std::make_shared<const ServingView>(
             ServingView{.members = {{.id = options_.node_id}}})),
-        drive_capacities_(drives.MeasureUsableCapacities()),
+        usable_capacities_(drives.MeasureUsableCapacities()),
         node_catalog_(identity_, options_.state_directory, security, store, change_signal_),
         denylist_loader_(
             [this](const pb::ObjectRef& ref) { return node_catalog_.LoadDenylist(ref); },
@@ -175,9 +175,9 @@ class CatalogNodeState final : public NodeState {
     const double total = std::accumulate(capacities.begin(), capacities.end(), 0.0);
     const std::lock_guard lock(mutex_);
     const double old_total =
-        std::accumulate(drive_capacities_.begin(), drive_capacities_.end(), 0.0);
+        std::accumulate(usable_capacities_.begin(), usable_capacities_.end(), 0.0);
     if (std::abs(total - old_total) <= kMinCapacityChange * old_total) return;
-    drive_capacities_ = std::move(capacities);
+    usable_capacities_ = std::move(capacities);
     change_signal_.Notify();
   }
 
@@ -226,9 +226,12 @@ class CatalogNodeState final : public NodeState {
     pb::NodeRecord record = identity_;
     record.set_is_withdrawn(is_withdrawing_);
     record.mutable_failed_drives()->Assign(failed_drives_.begin(), failed_drives_.end());
-    for (uint32_t drive = 0; drive < drive_capacities_.size(); ++drive) {
+    const std::vector<uint64_t> capacities = drives_.GetCapacities();
+    for (uint32_t drive = 0; drive < capacities.size(); ++drive) {
       if (std::ranges::count(failed_drives_, drive) != 0) continue;
-      record.set_drive_capacity_bytes(record.drive_capacity_bytes() + drive_capacities_[drive]);
+      record.set_drive_capacity_bytes(record.drive_capacity_bytes() + capacities[drive]);
+      record.set_overcommitted_bytes(record.overcommitted_bytes() + capacities[drive] -
+                                     usable_capacities_[drive]);
     }
     return record;
   }
@@ -290,7 +293,7 @@ class CatalogNodeState final : public NodeState {
   std::vector<std::shared_ptr<const ServingView>> replaced_views_;
   // As etcd last delivered it; null before the first contact.
   std::shared_ptr<const Catalog> latest_catalog_;
-  std::vector<uint64_t> drive_capacities_;
+  std::vector<uint64_t> usable_capacities_;
   std::vector<uint32_t> failed_drives_;
   bool is_withdrawing_ = false;
   // Set when Withdraw returns.
