@@ -5,6 +5,7 @@ import pytest
 from harness import generate_dataset
 from harness.recall import assert_promise_holds, measure_recalls
 from test_drift import NO_AUDITS, build_with_distant_queries
+from test_unsampled_queries import measure_rare_region
 
 
 @pytest.mark.xfail(reason="the codes are too coarse for these queries until a rebuild", strict=True)
@@ -23,3 +24,10 @@ def test_log_of_a_similar_model_that_was_never_served_is_refused(start_cluster, 
     cluster = start_cluster(nodes=1, workers=2)
     error = cluster.run_failing("build", "items", queries=other.learn_path, **options)
     assert "not in the embedding space" in error
+
+
+@pytest.mark.xfail(reason="the filter round has too few queries to fit a rare region", strict=False)
+def test_hard_region_with_a_small_share_of_the_log_reaches_the_target(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, workers=2, settings=NO_AUDITS)
+    for recalls in measure_rare_region(cluster, tmp_path, 50):
+        assert_promise_holds(recalls, 10)
