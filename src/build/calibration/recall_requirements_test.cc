@@ -56,5 +56,15 @@ TEST(RecallRequirementsTest, AllowsForNoiseOnlyIfNeitherListsNorBitsCanBeAdded) 
   EXPECT_FALSE(MeetsRequirements(CreateRecallsWithMisses(4), /*max_recall=*/0, true));
 }
 
+TEST(RecallRequirementsTest, QuantileAllowsForTheRoundingBetweenKnots) {
+  pb::RecallPromise promise;
+  promise.set_target(0.9);
+  promise.set_quantile(0.9);
+  promise.set_min_k(10);
+  promise.set_max_k(100);
+  EXPECT_DOUBLE_EQ(GetShareRequirements(promise, 10)[0].recall_level, 18.0 / 19);
+  EXPECT_DOUBLE_EQ(GetShareRequirements(promise, 100)[0].recall_level, 36.0 / 39);
+}
+
 }  // namespace
 }  // namespace flashvec
