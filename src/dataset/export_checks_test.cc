@@ -241,7 +241,8 @@ TEST_F(ExportChecksTest, AcceptsKeysAndTaskNumbersWithGaps) {
   for (const char* names : {
            "category_1.npy category_2.npy category_7.npy",
            "items-store-0.npy items-store-1.npy items-store-40.npy",
-           "c=a/7_00_0-0.npy c=a/7_01_0-0.npy c=a/7_02_0-0.npy c=b/7_00_0-0.npy c=b/7_02_0-0.npy",
+           ("c=us/7_000000_000000-0.npy c=us/7_000001_000000-0.npy c=us/7_000002_000000-0.npy "
+            "c=is/7_000000_000000-0.npy c=is/7_000002_000000-0.npy"),
            "c=us/rank0.npy c=us/rank1.npy c=us/rank2.npy c=is/rank0.npy c=is/rank2.npy",
            "c=us/part-00001.npy c=is/part-00002.npy c=us/part-00003.npy",
            "c=us/part-00007.npy c=is/part-00012.npy c=za/part-00137.npy",
