@@ -22,4 +22,7 @@ and k from 1,000 to 3,000 in steps of 40:
 The last variant was rejected. Without the repetitions, queries outside the sample miss the recall target. Without deferral, every query
 of several shards takes another round trip, and stored versions change their answers: recall fell from 0.929 to 0.908.
 
+The decision to repeat cannot cheaply be made independent of k: it tests the k results themselves. A count for all k would have to be
+that of the largest, which under the default range gives a query for k = 1 the lists of k = 10,000.
+
 **Tests.** `OutlierFactorTest.TheProbeKNeverFallsAsKGrows`, and an expected failure in `tests/test_known_issues_queries.py`.
