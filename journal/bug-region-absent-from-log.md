@@ -21,6 +21,10 @@ sample, it repeats its search with twice the lists and groups until few results 
 
 The undetected queries of such traffic are its easier ones, and the detected ones end near 0.96, so the mean holds.
 
+A tester (a model) found that 10 logged queries of the hard region among 2,000 brought the bug back: they widened the bounds, but were too few to be fitted.
+The bound of the features now omits every query whose four nearest ones miss over 1.25 times the allowed rate with the fitted model. That gives 0.98 for up to 0.5% of the log,
+also with a filter, and 0.87 to 0.97 for 1.5% to 3%, which is below the smallest calibrated kind and still open.
+
 The codec pilot also measures each of up to ten clusters of held-out rows and, under `ip` and `cosine`, the negated queries. Their codes may
 use the whole miss budget, or 70% of it below k = 100. Real indexes lost 0.64 to 0.85 of what the pilot measured for them.
 
@@ -55,4 +59,4 @@ under `l2`, and 0.64 at k = 1 under `cosine`, until the audit's rebuild. A shift
 0.88 for `text` queries without the noise of 85% that their log had.
 
 **Tests.** `test_unsampled_queries.py`, `OnlyQueriesUnlikeTheSampleReadASecondBatch`, `QueriesOutsideAnEasySampleGetEnoughBits`, and the
-expected failure `test_queries_far_from_all_rows_reach_the_target_before_any_audit`.
+expected failures in `test_known_issues_recall.py`.

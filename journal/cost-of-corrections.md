@@ -16,3 +16,27 @@ A run was 10 s of `bench --rate 1000` and 10 s of `bench --saturate`.
 The host was busy in all runs but the first, so the times show neither a cost nor its absence. Refused queries inflate
 the costs per answer; the runs with few of them differ by 1.5% in bytes. Recall was 0.910 to 0.911 throughout. The one
 build of each took 366 and 357 CPU seconds. [The filters' entry](bug-filter-excludes-near-values.md) has their cost.
+
+## Bytes per query
+
+Each cell is MB per query at 2627e21 / now, from one build of each with `--k-range 1000:3000 --max-excluded-ids 1000`. The first three rows are
+`benchmarks.check_recall` with 2,000 queries at a66d35d. The others are `benchmarks.check_filters` with 200 queries and k from 1,000 to 3,000, at a66d35d.
+
+| Request | All of `rec` | All of `text` | 10M preset |
+| --- | --- | --- | --- |
+| k = 1,000 | 0.66 / 0.84 | 0.46 / 0.51 | 0.28 / 0.31 |
+| k = 3,000 | 1.30 / 1.46 | 0.85 / 0.95 | 0.63 / 0.69 |
+| k = 1,000 without the previous answer | 2.78 / 4.16 | 1.99 / 1.99 | 1.24 / 1.91 |
+| With attributes, no filter | 1.13 / 1.31 | 0.77 / 0.87 | 0.49 / 0.55 |
+| 50% by an independent price | 1.97 / 2.19 | 1.27 / 1.32 | 0.98 / 1.08 |
+| 10% | 5.04 / 4.08 | 1.88 / 1.70 | 7.31 / 7.25 |
+| 1% | 2.31 / 1.93 | 1.29 / 1.08 | 3.74 / 3.31 |
+| A country with 10% | 3.68 / 3.42 | 1.84 / 2.35 | 7.21 / 6.85 |
+| 50% by topic | 5.83 / 6.09 | 8.04 / 9.61 | 7.75 / 7.25 |
+| 10% by topic | 6.28 / 6.52 | 6.67 / 7.67 | 17.72 / 15.35 |
+
+The unfiltered increase combines [the target for hard queries](bug-hard-queries-below-target.md) with [the bounds of the sample and finer codes](bug-region-absent-from-log.md).
+The lowest mean recall of any filter was 0.906, and the largest share below 0.80 was 3%.
+
+Before any correction, 500 negated queries at k = 1,000 had a recall of 0.932, 0.924 and 0.931, and read 56, 44 and 6 MB.
+The last is [the case that once stayed at 0.877](training-reach.md#traffic-unlike-the-log).

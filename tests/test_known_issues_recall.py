@@ -26,8 +26,8 @@ def test_log_of_a_similar_model_that_was_never_served_is_refused(start_cluster, 
     assert "not in the embedding space" in error
 
 
-@pytest.mark.xfail(reason="the filter round has too few queries to fit a rare region", strict=False)
+@pytest.mark.xfail(reason="the fit has no stratum for a region under 5% of the log", strict=False)
 def test_hard_region_with_a_small_share_of_the_log_reaches_the_target(start_cluster, tmp_path):
     cluster = start_cluster(nodes=1, workers=2, settings=NO_AUDITS)
-    for recalls in measure_rare_region(cluster, tmp_path, 50):
-        assert_promise_holds(recalls, 10)
+    for logged_count in (30, 40, 60):
+        assert_promise_holds(measure_rare_region(cluster, tmp_path, logged_count)[0], 10)
