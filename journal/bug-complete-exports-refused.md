@@ -6,7 +6,6 @@
 | --- | --- | --- |
 | Partitions of Ray (`7_000002_000000-0`) or of `rank2`, where a task had no row of a small partition | Only the numbers of Spark, Hive and Dask were pooled over partitions | So is any number that a file counter follows, or a word such as `rank` precedes |
 | Spark partitions with only parts 7, 12 and 137 | Two close numbers made a series | Sparse numbers across partitions are no series, as in 0.3.0 |
-| Spark partitions without part 0 | Spark's names had to count from 0 | Not across partitions |
 | A manifest with absolute paths into `us/`; an indented `stats.json`; `{"embedding": [1200, 8]}` | The new checks knew only partition directories, and took both files for rows | Any subdirectory is resolved, and neither file is a row |
 | `category_1`, `_2` and `_7` | Likewise | Sparse numbers after a common name of a key column are keys |
 | JSON metadata named `20270108_manifest` | A leading digit made it a part | It is a part only with vectors in two rows, or beside a part of a similar name |
@@ -15,7 +14,8 @@
 them apart. An unknown word is refused, since the other error would lose rows silently.
 
 Spark's dynamic partition overwrite writes no `_SUCCESS`, so an empty task among dense numbers looks like a lost part.
-0.3.0 refuses that export too.
+0.3.0 refuses that export too, unless the task is the first. Accepting a missing part 0 again was undone, since a tester
+(a model) then had 1,800 of 2,400 rows published.
 
 **Test.** `ExportChecksTest.AcceptsKeysAndTaskNumbersWithGaps`, `SkipsJsonStatisticsAndShapes` and
 `FindsTheFilesOfAManifestInSubdirectoriesOfAnyName`; `InputListingTest.SkipsNumberedJsonMetadataWithoutAnExtension`.

@@ -94,6 +94,7 @@ TEST_F(ExportChecksTest, RefusesIncompleteExports) {
       {"data_0.npy data_1.npy data_2.npy data_9.npy", "part 3 of"},
       {"part-0.npy part-2.npy part-199.npy", "part 1 of"},
       {"part-00001.npy part-00002.npy", "part 0 of"},
+      {"c=us/part-00001.npy c=is/part-00002.npy", "part 0 of"},
       {"000001_0 000002_0", "part 0 of"},
       {"items-00002.npy items-00003.npy", "part 1 of"},
       {"us.parquet de.parquet.gzip", "de.parquet.gzip: compressed"},
@@ -235,6 +236,8 @@ TEST_F(ExportChecksTest, FindsTheFilesOfAManifestInSubdirectoriesOfAnyName) {
   EXPECT_OK(CheckPattern("export/u*"));
   std::filesystem::remove(directory_.path() / "export/za/2027/part-0.npy");
   EXPECT_THAT(CheckPattern("export"), IsInvalid("export/za/2027/part-0.npy is missing"));
+  std::filesystem::remove_all(directory_.path() / "export/za");
+  EXPECT_THAT(CheckPattern("export/*/*"), IsInvalid("export/za/2027/part-0.npy is missing"));
 }
 
 TEST_F(ExportChecksTest, AcceptsKeysAndTaskNumbersWithGaps) {
@@ -244,7 +247,6 @@ TEST_F(ExportChecksTest, AcceptsKeysAndTaskNumbersWithGaps) {
            ("c=us/7_000000_000000-0.npy c=us/7_000001_000000-0.npy c=us/7_000002_000000-0.npy "
             "c=is/7_000000_000000-0.npy c=is/7_000002_000000-0.npy"),
            "c=us/rank0.npy c=us/rank1.npy c=us/rank2.npy c=is/rank0.npy c=is/rank2.npy",
-           "c=us/part-00001.npy c=is/part-00002.npy c=us/part-00003.npy",
            "c=us/part-00007.npy c=is/part-00012.npy c=za/part-00137.npy",
        }) {
     WriteExport(names);

@@ -1,9 +1,11 @@
 #include "dataset/export_manifest.h"
 
 #include <algorithm>
+#include <optional>
 #include <set>
 #include <string>
 
+#include <absl/strings/strip.h>
 #include <arrow/buffer.h>
 #include <arrow/io/memory.h>
 #include <arrow/util/uri.h>
@@ -84,6 +86,29 @@ path GetRelativePath(const InputListing& listing, const path& directory,
   return relative_path;
 }
 
+// The files that exist also locate those whose whole subdirectory is missing.
+std::vector<path> GetRelativePaths(const InputListing& listing, const path& directory,
+                                   const std::vector<path>& original_paths) {
+  std::vector<path> relative_paths;
+  if (!listing.entries_by_directory().contains(directory)) return relative_paths;
+  std::optional<std::string_view> original_prefix;
+  for (const path& original : original_paths) {
+    const path& relative =
+        relative_paths.emplace_back(GetRelativePath(listing, directory, original));
+    if (listing.FindEntry(directory / relative) == nullptr) continue;
+    original_prefix = absl::StripSuffix(original.native(), relative.native());
+  }
+  if (!original_prefix) return relative_paths;
+  for (size_t i = 0; i < original_paths.size(); ++i) {
+    std::string_view suffix = original_paths[i].native();
+    if (listing.FindEntry(directory / relative_paths[i]) == nullptr &&
+        absl::ConsumePrefix(&suffix, *original_prefix)) {
+      relative_paths[i] = suffix;
+    }
+  }
+  return relative_paths;
+}
+
 }  // namespace
 
 absl::StatusOr<ExportManifest> ReadExportManifest(const InputListing& listing,
@@ -102,10 +127,8 @@ absl::StatusOr<ExportManifest> ReadExportManifest(const InputListing& listing,
   const auto add_path = [&](const path& relative_path) {
     manifest.added_paths.push_back(directory / relative_path.lexically_normal());
   };
-  const auto add_original_path = [&](const path& original_path) {
-    if (!listing.entries_by_directory().contains(directory)) return;
-    add_path(GetRelativePath(listing, directory, original_path));
-  };
+  std::vector<path> original_paths;
+  const auto add_original_path = [&](const path& original) { original_paths.push_back(original); };
   if (name == kSuccessMarker) {
     // The S3A committers write paths, and the manifest committer URIs.
     for (const std::string& file : ParseJsonStrings(bytes, "filenames")) {
@@ -129,6 +152,7 @@ absl::StatusOr<ExportManifest> ReadExportManifest(const InputListing& listing,
       manifest.removed_paths.push_back(directory / file);
     }
   }
+  std::ranges::for_each(GetRelativePaths(listing, directory, original_paths), add_path);
   return manifest;
 }
 

@@ -201,8 +201,7 @@ std::optional<std::string> FindGap(const std::string& prefix, std::span<const Pa
   }
   if (declared_count == 0 && is_committed) return std::nullopt;
 
-  // Spark writes an empty part 0 only for an export without partitions.
-  uint64_t missing_number = spans_partitions ? 1 : GetFirstRequiredNumber(prefix, *selected);
+  uint64_t missing_number = GetFirstRequiredNumber(prefix, *selected);
   while (numbers.contains(missing_number)) ++missing_number;
   const std::string series =
       absl::StrFormat("%s/%s*%s", directory, prefix, is_appended_job ? selected->suffix : "");
