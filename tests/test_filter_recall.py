@@ -167,8 +167,12 @@ def test_a_range_that_avoids_the_nearest_categories_keeps_the_promise(cluster, i
     assert_promise_holds(np.array(recalls), 10)
 
 
-def test_a_filter_keeps_the_promise_in_a_small_region_of_the_log(start_cluster, tmp_path):
-    generator = np.random.default_rng(2)
+# The second filter reads value lists.
+@pytest.mark.parametrize(("seed", "price_count", "price_limit"), [(2, 10, 5), (4, 100, 12)])
+def test_a_filter_keeps_the_promise_in_a_small_region_of_the_log(
+    start_cluster, tmp_path, seed, price_count, price_limit
+):
+    generator = np.random.default_rng(seed)
 
     def generate_mix(easy_count, hard_count):
         vectors = generator.standard_normal((easy_count + hard_count, 32), np.float32)
@@ -177,14 +181,14 @@ def test_a_filter_keeps_the_promise_in_a_small_region_of_the_log(start_cluster, 
         return generator.permutation(vectors)
 
     vectors, queries = generate_mix(20_000, 20_000), generate_mix(0, 200)
-    prices = generator.integers(10, size=len(vectors))
+    prices = generator.integers(price_count, size=len(vectors))
     path, options = write_input(tmp_path, vectors, generate_mix(1880, 120), price=prices)
     cluster = start_cluster(settings={"node.queries_per_recall_audit": 0})
     cluster.build("items", path, "cosine", k_range="10:100", max_excluded_ids=0, **options)
     results = cluster.connect().search_batch(
-        "items", queries, 10, filter={"price": {"$lt": 5}}, timeout=60
+        "items", queries, 10, filter={"price": {"$lt": price_limit}}, timeout=60
     )
-    ids = np.flatnonzero(prices < 5)
+    ids = np.flatnonzero(prices < price_limit)
     exact_ids = ids[search_exactly(vectors[ids], queries, 10, "cosine")[0]]
     recalls = [
         np.isin(result.ids, row).mean() for result, row in zip(results, exact_ids, strict=True)

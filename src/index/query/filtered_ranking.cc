@@ -97,12 +97,13 @@ bool FilteredRanking::AddRanking(ListRanking& ranking, size_t unfiltered_list_co
     query_.budget = PredictFilterBudget(routing_.probe_model->proto(), *query_.filter,
                                         uses_value_lists_, query_.probe_k, features_);
     // Models of release 0.3.0 keep their answers.
-    if (!uses_value_lists_ && routing_.probe_model->proto().has_sample_bounds()) {
+    const bool has_min_count = routing_.probe_model->proto().has_sample_bounds();
+    if (has_min_count && !uses_value_lists_) {
       const double count = unfiltered_mass_ / std::max(local_share_, 1 / kMinListRatio);
       query_.min_list_count = std::max(query_.min_list_count, static_cast<size_t>(count));
     }
-    // The ConvergenceCheck would otherwise read these lists in a further batch.
-    if (AvoidsNearestLists()) {
+    // The ConvergenceCheck cannot detect a shortfall in fewer lists.
+    if (AvoidsNearestLists() || (has_min_count && uses_value_lists_)) {
       query_.min_list_count = std::max(query_.min_list_count, GetMinSampleSize(*routing_.promise));
     }
   }
