@@ -36,5 +36,18 @@ TEST(ResidualErrorTest, PredictsTheErrorsOfTheDistances) {
   }
 }
 
+// A node sends a result unchanged, or an answer would depend on which of its shards are remote.
+TEST(ResidualErrorTest, ALargeResultHasOnlyASampleOfItsErrors) {
+  const Matrix rows = MakeAnisotropicVectors(kL2, 40'000, 8, 1);
+  ASSERT_OK_AND_ASSIGN(const Codec codec, TrainCodec(rows, {}));
+  ShardScanner scanner;
+  scanner.Reset(codec, rows.row(0), rows.row_count(), nullptr, /*estimates_errors=*/true);
+  for (const std::string& list : EncodeRows(codec, rows)) scanner.Scan(list);
+  ShardResult result;
+  scanner.Finish(result);
+  EXPECT_EQ(result.ids.size(), rows.row_count());
+  EXPECT_EQ(result.errors.size(), 32'768);
+}
+
 }  // namespace
 }  // namespace flashvec

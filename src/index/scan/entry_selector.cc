@@ -27,6 +27,9 @@ constexpr size_t kSampleStride = kMaxLaneCount;
 // The lists that passed through after a list have evicted its distances and ids from the L2 cache.
 constexpr size_t kPrefetchDistanceLists = 4;
 
+// A larger result has only a sample of its errors, so that it fits in a message.
+constexpr size_t kMaxErrorCount = 32'768;
+
 constexpr size_t kMinChunkSize = 16384;
 constexpr size_t kMaxIdleChunkCount = 256;
 thread_local std::vector<std::vector<float>> idle_chunks;
@@ -128,6 +131,10 @@ void EntrySelector::SelectByWeightedMeans(size_t limit, ShardResult& result) con
     }
   }
   averager.SelectNearest(limit, kInfinity, result);
+  std::vector<float>& errors = result.errors;
+  const size_t error_count = std::min(errors.size(), kMaxErrorCount);
+  for (size_t i = 0; i < error_count; ++i) errors[i] = errors[i * errors.size() / error_count];
+  errors.resize(error_count);
 }
 
 void EntrySelector::ComputeStatistics(std::span<const ListId> lists, size_t list_capacity,

@@ -1,6 +1,5 @@
 #include "serve/shard/shard_service.h"
 
-#include <algorithm>
 #include <chrono>
 #include <utility>
 
@@ -13,8 +12,6 @@ using ResponseTask = Task<absl::StatusOr<pb::ShardResponse>>;
 
 // Half of the transport's message limit.
 constexpr size_t kMaxFetchBytes = size_t{8} << 20;
-// A larger result has only a sample of its errors, so that it fits in a message.
-constexpr size_t kMaxErrorCount = 32'768;
 
 absl::Status CheckNoBlockIsMissing(const ShardScope& scope, size_t missing_count) {
   if (missing_count == 0) return absl::OkStatus();
@@ -66,11 +63,7 @@ ResponseTask RunTask(ShardSearcher& searcher, ShardScope scope, pb::NodeMethod m
   response.mutable_ids()->Assign(task.result.ids.begin(), task.result.ids.end());
   response.mutable_distances()->Assign(task.result.distances.begin(), task.result.distances.end());
   response.set_is_truncated(task.result.is_truncated);
-  const std::vector<float>& errors = task.result.errors;
-  const size_t error_count = std::min(errors.size(), kMaxErrorCount);
-  for (size_t i = 0; i < error_count; ++i) {
-    response.add_errors(errors[i * errors.size() / error_count]);
-  }
+  response.mutable_errors()->Assign(task.result.errors.begin(), task.result.errors.end());
   const auto& [first_list_indices, measured_shares] = task.statistics;
   response.mutable_first_list_indices()->Assign(first_list_indices.begin(),
                                                 first_list_indices.end());
