@@ -34,11 +34,12 @@ std::string ReadBody(const http::HttpResponse& response) {
 bool IsGatewayResponse(const http::HttpRequest& request, const http::HttpResponse& response) {
   const http::HttpResponseCode code = response.GetResponseCode();
   const bool is_not_found = code == http::HttpResponseCode::NOT_FOUND;
-  if (response.HasClientError() || (static_cast<int>(code) / 100 != 2 && !is_not_found)) {
-    return false;
-  }
+  // A page that exceeds the buffer of a range is a client error, which the SDK would not retry.
+  if (static_cast<int>(code) / 100 == 5) return response.HasClientError();
+  if (static_cast<int>(code) / 100 != 2 && !is_not_found) return false;
   if (absl::StrContains(request.GetQueryString(), "list-type=2")) {
-    return !absl::StrContains(ReadBody(response), is_not_found ? "<Code>NoSuch" : "</ListBucket");
+    return !response.HasClientError() &&
+           !absl::StrContains(ReadBody(response), is_not_found ? "<Code>NoSuch" : "</ListBucket");
   }
   // Requests for credentials have no signed payload.
   if (!request.HasHeader("x-amz-content-sha256") || !response.HasHeader("content-type")) {

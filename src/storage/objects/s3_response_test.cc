@@ -54,14 +54,17 @@ TEST_F(S3ResponseTest, RetriesARangeWhoseBodyIsShort) {
 }
 
 TEST_F(S3ResponseTest, RetriesAReadThatAGatewayAnswersWithAnErrorPage) {
+  std::atomic<size_t> page_bytes = 0;
   std::atomic<int> fault_status = 0;
   const auto store = OpenStore([&](const httplib::Request& request, httplib::Response& response) {
     const_cast<httplib::Request&>(request).ranges.clear();
     if (fault_status == 0) return response.set_content("0123", "text/plain");
     response.status = fault_status.exchange(0);
-    response.set_content("<p/>", "text/html");
+    response.set_content(std::string(page_bytes, ' '), "text/html");
   });
-  for (const int status : {200, 404}) {
+  const std::pair<int, int> faults[] = {{200, 4}, {404, 4}, {200, 999}, {404, 999}, {502, 999}};
+  for (const auto& [status, byte_count] : faults) {
+    page_bytes = byte_count;
     fault_status = status;
     EXPECT_EQ(store->ReadRange("a", 0, 4).value_or(""), "0123") << status;
     fault_status = status;
