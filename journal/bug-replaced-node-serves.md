@@ -34,4 +34,6 @@ Cost: after a crash, a node of a cluster of one or two that moves to other hardw
 do hosts that are all restored on new machines beside an etcd snapshot.
 
 **Limits.** A block-level clone with the same or no visible network devices has exactly the inputs of a rebooted
-machine, which must join. A process also finds no record if etcd was emptied during the partition.
+machine, which must join. The cluster record keeps each member's process for after a loss of etcd, but a replacement
+that starts while etcd is still empty joins unchecked: the leader needs its registration to recover. The next fix to try
+is to withhold its acknowledgements until the check can run. `tests/test_known_issues_catalog.py` shows that case.

@@ -1,11 +1,14 @@
 """Open bugs of the catalog; see "Known issues" in README.md."""
 
+import shutil
 import time
 
 import pytest
 
 import flashvec
 from harness import generate_dataset, wait_until
+from harness.etcd_data import restart_etcd_empty
+from harness.node_copies import start_as_node1
 from harness.served_index import ServedIndex
 
 
@@ -54,3 +57,33 @@ def test_last_node_serves_without_a_controller_long_after_the_first_was_lost(
     # Longer than a serving lease.
     time.sleep(6)
     cluster.connect("node0").search(index.name, index.queries[0], 50, timeout=5)
+
+
+@pytest.mark.xfail(reason="an empty etcd has no record of the earlier process", strict=True)
+def test_copy_that_starts_while_etcd_is_empty_acknowledges_no_denial(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, workers=1, drives_per_node=1)
+    ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16)).build_version()
+    cluster.start(nodes=3, only=["node0"])
+    cluster.kill("controller0")
+    # With two members, its lease outlasts the pause.
+    cluster.pause("node1")
+    restart_etcd_empty(cluster)
+    shutil.copytree(cluster.directory / "node1/state", cluster.directory / "node2/state")
+    start_as_node1(cluster, "node2")
+    command = ("get", "/flashvec/", "--prefix", "--keys-only")
+    wait_until(lambda: "node1" in cluster.run_etcdctl(*command, check=False).stdout)
+    cluster.restart("controller0")
+    cluster.run_failing("deny", "items", 0)
+
+
+@pytest.mark.xfail(reason="no command replaces a denylist as a whole", strict=True)
+def test_ids_can_be_denied_again_after_every_copy_of_the_denylist_is_lost(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, workers=1, drives_per_node=1)
+    ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16)).build_version()
+    cluster.run("deny", "items", 0)
+    cluster.kill("node0")
+    for directory in ("node0/state", "store/catalog/denylists"):
+        shutil.rmtree(cluster.directory / directory)
+    cluster.restart("node0", wait=False)
+    wait_until(lambda: "denylists" in str(cluster.get_status()["nodes"]))
+    cluster.run("deny", "items", 0)

@@ -10,7 +10,8 @@ import pytest
 
 import flashvec
 from harness import generate_dataset, wait_until
-from harness.etcd_data import restart_etcd_from_snapshot, save_etcd_snapshot
+from harness.etcd_data import restart_etcd_empty, restart_etcd_from_snapshot, save_etcd_snapshot
+from harness.node_copies import start_as_node1, start_copy
 from harness.served_index import ServedIndex
 from serving_faults.proxied_cluster import ProxiedCluster
 
@@ -20,23 +21,6 @@ OPTIONS = {"workers": 1, "drives_per_node": 1, "settings": {"node.lease_ttl_s": 
 @pytest.fixture(scope="module")
 def dataset(tmp_path_factory):
     return generate_dataset(tmp_path_factory.mktemp("dataset"), 2000, dimension=16)
-
-
-def start_as_node1(cluster, name):
-    path = cluster.directory / name / "config.toml"
-    path.write_text(path.read_text().replace(f"'{name}'", "'node1'"))
-    cluster.restart(name, wait=False)
-
-
-def start_copy(cluster, node_count):
-    """Starts a further process with the id and the state of node1, and returns its name."""
-    name = f"node{node_count}"
-    cluster.start(nodes=node_count + 1, only=["node0"])
-    cluster.pause("node1")
-    shutil.copytree(cluster.directory / "node1/state", cluster.directory / name / "state")
-    cluster.resume("node1")
-    start_as_node1(cluster, name)
-    return name
 
 
 def test_copy_of_one_of_two_nodes_joins_only_after_the_original_has_stopped(tmp_path, dataset):
@@ -103,6 +87,30 @@ def test_removed_process_never_serves_again_beside_its_replacement(start_cluster
     assert not is_serving(cluster, "node1")
 
 
+def test_copy_does_not_join_after_a_restore_of_an_empty_etcd(start_cluster):
+    cluster = start_cluster(nodes=2, **OPTIONS)
+    address = cluster.read_config("node1")["node"]["grpc_address"].encode()
+    wait_until(lambda: address in read_cluster_record(cluster))
+    # An acknowledgement shows that the nodes have that record.
+    cluster.run("drain", "node0", cancel=True)
+    cluster.start(nodes=3, only=["node0"])
+    cluster.pause("node1")
+    restart_etcd_empty(cluster)
+    cluster.get_status()
+    shutil.copytree(cluster.directory / "node1/state", cluster.directory / "node2/state")
+    start_as_node1(cluster, "node2")
+    wait_until(lambda: "node.id node1 belongs to" in cluster.read_log("node2"), timeout=60)
+    assert "node1" not in [node["id"] for node in cluster.get_status()["nodes"]]
+    cluster.kill("node1")
+    cluster.run("remove-node", "node1", force=True)
+    wait_until(lambda: [node["state"] for node in cluster.get_status()["nodes"]] == ["ready"] * 2)
+
+
+def read_cluster_record(cluster):
+    output = cluster.run_etcdctl("get", "/flashvec/serving/cluster", "-w=json").stdout
+    return base64.b64decode(json.loads(output)["kvs"][0]["value"])
+
+
 def is_serving(cluster, name):
     address = cluster.read_config(name)["node"]["grpc_address"]
     with grpc.insecure_channel(address, [("grpc.enable_http_proxy", 0)]) as channel:
@@ -131,11 +139,6 @@ def test_etcd_snapshot_does_not_bring_back_a_removed_node(start_cluster):
     save_etcd_snapshot(cluster)
     cluster.kill("node2", signal.SIGTERM)
     cluster.run("remove-node", "node2")
-
-    def read_cluster_record():
-        output = cluster.run_etcdctl("get", "/flashvec/serving/cluster", "-w=json").stdout
-        return base64.b64decode(json.loads(output)["kvs"][0]["value"])
-
-    wait_until(lambda: b"node2" not in read_cluster_record())
+    wait_until(lambda: b"node2" not in read_cluster_record(cluster))
     restart_etcd_from_snapshot(cluster)
     assert [node["id"] for node in cluster.get_status()["nodes"]] == ["node0", "node1"]

@@ -81,6 +81,12 @@ const pb::NodeRecord* Catalog::FindNode(std::string_view node_id) const {
   return entry == nodes.end() ? nullptr : entry->second.record.get();
 }
 
+const pb::NodeRecord* Catalog::FindLastProcess(std::string_view node_id) const {
+  if (const pb::NodeRecord* node = FindNode(node_id)) return node;
+  const auto entry = cluster->node_processes().find(node_id);
+  return entry == cluster->node_processes().end() ? nullptr : &entry->second;
+}
+
 bool Catalog::IsNodeRunning(std::string_view node_id) const {
   const pb::NodeRecord* node = FindNode(node_id);
   return node != nullptr && !node->is_withdrawn() && leased_nodes.contains(node_id);

@@ -54,6 +54,8 @@ struct Catalog : CatalogRecords {
   // Both return null if there is no such record.
   const pb::IndexRecord* FindIndex(std::string_view name) const;
   const pb::NodeRecord* FindNode(std::string_view node_id) const;
+  // FindNode, or else the entry of ClusterRecord.node_processes.
+  const pb::NodeRecord* FindLastProcess(std::string_view node_id) const;
 
   // True if the node holds its lease in etcd and is not shutting down.
   bool IsNodeRunning(std::string_view node_id) const;

@@ -45,6 +45,21 @@ bool ListsNode(const pb::ClusterRecord& cluster, const std::string& node_id) {
   return ContainsNode(cluster.members(), node_id) || cluster.down_seconds().contains(node_id);
 }
 
+void UpdateNodeProcesses(const Catalog& catalog, pb::ClusterRecord& cluster) {
+  cluster.clear_node_processes();
+  for (const std::string& node_id : cluster.members()) {
+    const pb::NodeRecord* node = catalog.FindLastProcess(node_id);
+    if (node == nullptr || !node->has_location()) continue;
+    pb::NodeRecord& process = (*cluster.mutable_node_processes())[node_id];
+    process.set_pid(node->pid());
+    process.set_incarnation(node->incarnation());
+    process.mutable_addresses()->set_grpc(node->addresses().grpc());
+    process.set_is_withdrawn(node->is_withdrawn());
+    process.set_is_fencing_predecessor(node->is_fencing_predecessor());
+    *process.mutable_location() = node->location();
+  }
+}
+
 }  // namespace
 
 CatalogLeader::CatalogLeader(EtcdClient& etcd, LeaderFence fence, ObjectStore& store,
@@ -192,6 +207,7 @@ absl::Status CatalogLeader::UpdateDownDurations(const Catalog& catalog) {
   if (elapsed < std::min(eviction_delay_ / 10, kMaxDownUpdateInterval)) return absl::OkStatus();
   down_update_time_ += elapsed;
   pb::ClusterRecord cluster = *catalog.cluster;
+  UpdateNodeProcesses(catalog, cluster);
   cluster.clear_down_seconds();
   for (const auto& [node_id, node] : catalog.nodes) {
     if (catalog.IsNodeAvailable(node_id)) continue;

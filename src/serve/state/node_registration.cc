@@ -50,7 +50,7 @@ void SetOrderFields(const std::optional<pb::NodeRecord>& previous, const pb::Nod
 
 absl::StatusOr<Duration> CheckNodeIdIsFree(const pb::NodeRecord& identity, bool has_disk_copy,
                                            const Catalog& catalog) {
-  const pb::NodeRecord* registered = catalog.FindNode(identity.id());
+  const pb::NodeRecord* registered = catalog.FindLastProcess(identity.id());
   if (registered == nullptr || !ContainsNode(catalog.cluster->members(), identity.id())) {
     return Duration::zero();
   }
@@ -92,7 +92,7 @@ bool NodeRegistration::SetRecord(pb::NodeRecord record, const Catalog& catalog) 
   const std::lock_guard lock(mutex_);
   if (registered != nullptr) CheckReplacement(*registered, record);
   if (!record_) *record.mutable_replaced_incarnations() = catalog.cluster->removed_incarnations();
-  SetOrderFields(record_, registered, record);
+  SetOrderFields(record_, record_ ? registered : catalog.FindLastProcess(record.id()), record);
   record_ = record;
   is_in_catalog_ = registered != nullptr && MessageDifferencer::Equals(*registered, record) &&
                    catalog.leased_nodes.contains(record.id());
