@@ -28,7 +28,8 @@ reboots are tested only with constructed records.
 A tester of that attempt (a model) showed three gaps. A removed process that resumed beside its replacement shared the
 id, so the cluster record now keeps the removed incarnations. A replaced process got an unlimited lease once two members
 remained, so it now stays without one and peers refuse it. A restart skipped the wait for the old lease, which is now in
-the node's record.
+the node's record. A further tester (a model) showed that a removed process without etcd never learned of its
+replacement, so a process that the cluster record lists as removed holds no lease.
 
 Cost: after a crash, a node of a cluster of one or two that moves to other hardware needs `remove-node --force`, and so
 do hosts that are all restored on new machines beside an etcd snapshot.

@@ -312,6 +312,10 @@ bool CatalogReplica::IsSilent(const std::string& node_id, LeaseTime now) const {
 
 LeaseTime CatalogReplica::ComputeLeaseExpiry() const {
   if (!is_established() || !IsFullMember(*records_.cluster, node_id_)) return LeaseTime::min();
+  // The member with this id is then another process.
+  if (std::ranges::count(records_.cluster->removed_incarnations(), incarnation_) != 0) {
+    return LeaseTime::min();
+  }
   const auto has_quorum_since = [&](LeaseTime time) {
     return HasQuorum(*records_.cluster, Quorum::kRead, [&](const std::string& id) {
       return id == node_id_ || GetPeerReport(id).grant_time >= time;

@@ -126,6 +126,19 @@ TEST_F(ClusterIdentityTest, ANodeAcceptsATermThatARegisteredPeerHasSaved) {
   }
 }
 
+TEST_F(ClusterIdentityTest, ARemovedProcessHasNoLeaseAlthoughItsIdIsAMember) {
+  for (const bool is_removed : {false, true}) {
+    pb::CatalogRecords message = EncodeRecords(CreateRecords(kOwnId, 5));
+    message.mutable_cluster()->add_removed_incarnations(is_removed ? kNodeIncarnation : 1);
+    const CatalogRecords records = DecodeRecords(message);
+    CatalogReplica node("a", kNodeIncarnation, records, now_);
+    ASSERT_OK(node.MergeEtcdRecords(records));
+    ASSERT_OK(node.MergeStoredCatalog({records}));
+    node.UpdateEstablishment(now_);
+    EXPECT_EQ(node.ComputeLeaseExpiry() > now_, !is_removed);
+  }
+}
+
 TEST_F(ClusterIdentityTest, ALeaderSendsNoRecordsUnderATermThatItsEtcdLacks) {
   ASSERT_OK(leader_.MergeEtcdRecords(CreateRecords(kOwnId, 6)));
   CatalogRecords disk_copy = CreateRecords(kOwnId, 5);

@@ -49,7 +49,11 @@ void UpdateNodeProcesses(const Catalog& catalog, pb::ClusterRecord& cluster) {
   cluster.clear_node_processes();
   for (const std::string& node_id : cluster.members()) {
     const pb::NodeRecord* node = catalog.FindLastProcess(node_id);
-    if (node == nullptr || !node->has_location()) continue;
+    if (node == nullptr) continue;
+    // A removed process may rejoin unless another has taken its id.
+    auto& removed = *cluster.mutable_removed_incarnations();
+    removed.erase(std::remove(removed.begin(), removed.end(), node->incarnation()), removed.end());
+    if (!node->has_location()) continue;
     pb::NodeRecord& process = (*cluster.mutable_node_processes())[node_id];
     process.set_pid(node->pid());
     process.set_incarnation(node->incarnation());
@@ -195,6 +199,7 @@ absl::Status CatalogLeader::UpdateMembers() {
     return PlanMemberChange(catalog, replica, eviction_delay_, now);
   });
   if (!cluster || !RetainMemberForOddCount(*cluster)) return UpdateDownDurations(catalog);
+  UpdateNodeProcesses(catalog, *cluster);
   RETURN_IF_ERROR(editor_.WriteCluster(catalog.cluster, *cluster));
   spdlog::info("the catalog is replicated on {}",
                FormatNodeIds({cluster->members().begin(), cluster->members().end()}));
