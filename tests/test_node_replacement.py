@@ -101,9 +101,13 @@ def test_copy_does_not_join_after_a_restore_of_an_empty_etcd(start_cluster):
     start_as_node1(cluster, "node2")
     wait_until(lambda: "node.id node1 belongs to" in cluster.read_log("node2"), timeout=60)
     assert "node1" not in [node["id"] for node in cluster.get_status()["nodes"]]
-    cluster.kill("node1")
+    cluster.kill("node2")
     cluster.run("remove-node", "node1", force=True)
+    wait_until(lambda: address not in read_cluster_record(cluster))
+    cluster.restart("node2", wait=False)
     wait_until(lambda: [node["state"] for node in cluster.get_status()["nodes"]] == ["ready"] * 2)
+    cluster.resume("node1")
+    wait_until(lambda: "has taken over node.id node1" in cluster.read_log("node1"), timeout=60)
 
 
 def read_cluster_record(cluster):

@@ -185,7 +185,9 @@ absl::Status DeleteNode(CatalogLeader& leader, const v1::RemoveNodeRequest& requ
   ASSIGN_OR_RETURN(const ProbeResult probe, ProbeOtherMembers(leader, node_id));
   RETURN_IF_ERROR(editor.EditCluster([&](pb::ClusterRecord& cluster) {
     return key.ExecuteOnce(*cluster.mutable_request_log(), [&] {
-      if (const auto* node = catalog.FindNode(node_id)) AddRemovedIncarnation(*node, cluster);
+      if (const auto* node = catalog.FindLastProcess(node_id)) {
+        AddRemovedIncarnation(*node, cluster);
+      }
       return EraseMember(node_id, probe, request.force() || HasShutDown(catalog, node_id), cluster);
     });
   }));
