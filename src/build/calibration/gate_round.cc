@@ -111,7 +111,7 @@ void AddOutcome(const SearchOutcome& outcome, pb::RecallCurve& curve) {
 }
 
 std::vector<SearchOutcome> CollectOutcomes(Samples samples, int curve_index,
-                                           uint32_t min_denied_count = 0) {
+                                           uint64_t min_denied_count = 0) {
   absl::flat_hash_map<absl::Span<const float>, size_t> count_by_vector;
   for (const pb::QuerySample* sample : samples) ++count_by_vector[sample->vector()];
   std::vector<SearchOutcome> outcomes;
@@ -123,6 +123,17 @@ std::vector<SearchOutcome> CollectOutcomes(Samples samples, int curve_index,
                         count_by_vector[sample->vector()] > 1});
   }
   return outcomes;
+}
+
+// Tests each doubling of `min_denied_count`, since the many queries with few denied results would
+// otherwise hide those of a denied topic.
+absl::Status CheckDenialStrata(double target, uint32_t k, Samples samples, int curve_index,
+                               uint64_t min_denied_count) {
+  for (;; min_denied_count *= 2) {
+    const auto outcomes = CollectOutcomes(samples, curve_index, min_denied_count);
+    if (outcomes.empty()) return absl::OkStatus();
+    RETURN_IF_ERROR(CheckRecallNearDeniedIds(target, k, outcomes));
+  }
 }
 
 void ReportRoutingBytes(Samples samples, int curve_index, pb::RecallAtK& result) {
@@ -263,8 +274,7 @@ absl::StatusOr<bool> ApplyGate(Samples samples, pb::CalibrationState& state) {
   for (int i = 0; i < std::ssize(ks); ++i) {
     // The model is calibrated for fewer denied ids, as it is for exclusions.
     const uint32_t min_denied_count = std::max(promise.max_excluded_ids(), ks[i] / 4) + 1;
-    RETURN_IF_ERROR(CheckRecallNearDeniedIds(promise.target(), ks[i],
-                                             CollectOutcomes(samples, i, min_denied_count)));
+    RETURN_IF_ERROR(CheckDenialStrata(promise.target(), ks[i], samples, i, min_denied_count));
     absl::StatusOr<pb::RecallAtK> result =
         CheckRecallAtK(promise, ks[i], CollectOutcomes(samples, i));
     if (!result.ok()) {

@@ -38,6 +38,9 @@ class GateRoundTest : public testing::Test {
       }
       sample.mutable_curves(curve_index)
           ->set_recalls(0, pointers.size() < low_count ? low_recall : high_recall);
+      if (pointers.size() < denied_counts_.size()) {
+        sample.mutable_curves(0)->set_denied_count(denied_counts_[pointers.size()]);
+      }
       pointers.push_back(&sample);
     }
     return ApplyGate(pointers, state_);
@@ -46,6 +49,8 @@ class GateRoundTest : public testing::Test {
   pb::CalibrationState state_;
   // The first this many queries have the same vector.
   size_t repeat_count_ = 0;
+  // Of the first queries.
+  std::vector<uint32_t> denied_counts_;
 };
 
 TEST_F(GateRoundTest, RaisesTheListCountsUntilTheMeasuredMeanReachesTheTarget) {
@@ -81,6 +86,14 @@ TEST_F(GateRoundTest, RetriesIfOnlyAFrequentQueryIsFarBelowTheTarget) {
   repeat_count_ = 400;
   EXPECT_FALSE(ApplyGateToRecalls(400, 0.6F, 0.95F).value());
   EXPECT_GT(state_.model().knots(0).max_list_count(), 64);
+}
+
+TEST_F(GateRoundTest, QueriesWithFewDeniedResultsDoNotHideADeniedTopic) {
+  denied_counts_.assign(5, 8000);
+  denied_counts_.resize(200, 300);
+  EXPECT_THAT(ApplyGateToRecalls(5, 0.81F, 0.95F),
+              IsError(absl::StatusCode::kOutOfRange, "too coarse for the denylist"));
+  EXPECT_TRUE(ApplyGateToRecalls(5, 0.89F, 0.95F).value());
 }
 
 }  // namespace

@@ -117,13 +117,17 @@ absl::Status CheckRecallNearDeniedIds(double target, uint32_t k,
   constexpr size_t kMinQueryCount = 20;
   constexpr double kStandardErrorCount = 3;
   constexpr double kSmallSampleSignificance = 0.01;
-  if (outcomes.empty()) return absl::OkStatus();
+  // The promise does not cover single queries.
+  if (outcomes.size() < 3) return absl::OkStatus();
   const MeanRecall recall = ComputeWeightedRecall(outcomes);
-  // The standard error of a small sample is unreliable. Its recalls vary most if each is 0 or 1.
-  const auto miss_count = static_cast<size_t>((1 - recall.mean) * outcomes.size());
+  // The standard error of a small sample is unreliable. The misses of one query are correlated, so
+  // it counts as at most this many independent results.
+  constexpr uint32_t kMaxTrialsPerQuery = 25;
+  const size_t trial_count = outcomes.size() * std::min(k, kMaxTrialsPerQuery);
+  const auto miss_count = static_cast<size_t>((1 - recall.mean) * trial_count);
   const bool is_below_target =
       outcomes.size() < kMinQueryCount
-          ? GetBinomialTailProbability(miss_count, outcomes.size(), 1 - target) <
+          ? GetBinomialTailProbability(miss_count, trial_count, 1 - target) <
                 kSmallSampleSignificance
           : IsRecallBelow(recall.mean + kStandardErrorCount * recall.standard_error, target);
   if (!is_below_target) return absl::OkStatus();
