@@ -6,6 +6,7 @@
 
 **Cause.** The metric read only the build records, which are kept for a week.
 
-**Fix.** It ignores a build whose version is serving or on standby, or whose index no longer exists.
+**Fix.** It ignores a build whose version is served, also after a recalibration, or whose index no longer exists. If a dropped
+index is built again under another tag, the old failure counts again until its record expires.
 
 **Test.** `test_publish_and_drop_clear_the_build_failure`.

@@ -7,6 +7,7 @@ intermediate expired.
 
 **Cause.** The file's certificates counted as alternatives, of which the latest decides.
 
-**Fix.** One that has issued another of them is no alternative.
+**Fix.** The metric follows the issuers of the process's own certificate. A first attempt only ignored each authority
+that had issued another, which a tester (a model) showed to fail with two intermediates or an unused one.
 
 **Test.** `SecurityTest.RootDoesNotHideTheExpiryOfItsIntermediateAuthority`.

@@ -56,6 +56,9 @@ def test_publish_and_drop_clear_the_build_failure(cluster, dataset):
     assert read_metric(cluster, "build_failed") == 1
     cluster.run("publish", "items", 3)
     assert read_metric(cluster, "build_failed") == 0
+    cluster.run("release", "items")
+    cluster.run("recalibrate", "items", queries=dataset.learn_path)
+    assert read_metric(cluster, "build_failed") == 0
 
     cluster.run_failing("build", "other", input="/absent/base.fbin", metric="l2")
     assert read_metric(cluster, "build_failed") == 1

@@ -30,17 +30,22 @@ Certificates ParseCertificates(const std::string& pem) {
   return certificates;
 }
 
-// Omits each authority that has issued one of another name, which then signs the hosts'
-// certificates.
-Certificates SelectSigningAuthorities(const Certificates& authorities) {
-  Certificates selection = authorities;
-  std::erase_if(selection, [&](const auto& issuer) {
-    return std::ranges::any_of(authorities, [&](const auto& subject) {
-      return X509_subject_name_cmp(issuer.get(), subject.get()) != 0 &&
-             X509_check_issued(issuer.get(), subject.get()) == X509_V_OK;
-    });
+// Returns the issuer of `certificate` among `authorities`, its issuer, and so on. Of several
+// certificates of one authority, the latest counts.
+Certificates FindIssuers(std::shared_ptr<X509> certificate, Certificates authorities) {
+  std::ranges::sort(authorities, [](const auto& left, const auto& right) {
+    return ASN1_TIME_compare(X509_get0_notAfter(left.get()), X509_get0_notAfter(right.get())) > 0;
   });
-  return selection;
+  Certificates issuers;
+  do {
+    const auto issuer = std::ranges::find_if(authorities, [&](const auto& authority) {
+      return X509_check_issued(authority.get(), certificate.get()) == X509_V_OK;
+    });
+    if (issuer == authorities.end()) break;
+    certificate = issuers.emplace_back(*issuer);
+    authorities.erase(issuer);
+  } while (X509_self_signed(certificate.get(), /*verify_signature=*/0) != 1);
+  return issuers;
 }
 
 std::set<absl::Time> ParseExpiryTimes(const Certificates& certificates) {
@@ -61,9 +66,12 @@ std::vector<CertificateExpiry> ListCertificateExpiries(const Security& security)
   if (const auto times = ParseExpiryTimes(chain); !times.empty()) {
     expiries.push_back({"tls_certificate_file", *times.begin()});
   }
-  const Certificates authorities =
-      SelectSigningAuthorities(ParseCertificates(security.tls().ca_pem));
-  if (const auto times = ParseExpiryTimes(authorities); !times.empty()) {
+  const Certificates authorities = ParseCertificates(security.tls().ca_pem);
+  const auto issuer_times =
+      ParseExpiryTimes(chain.empty() ? chain : FindIssuers(chain.back(), authorities));
+  if (!issuer_times.empty()) {
+    expiries.push_back({"tls_ca_file", *issuer_times.begin()});
+  } else if (const auto times = ParseExpiryTimes(authorities); !times.empty()) {
     expiries.push_back({"tls_ca_file", *times.rbegin()});
   }
   return expiries;

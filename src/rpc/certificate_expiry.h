@@ -18,7 +18,7 @@ struct CertificateExpiry {
 };
 
 // Has an element for each file that is set. A chain expires with the earliest of its certificates,
-// and a set of authorities with the latest that has not issued another of them.
+// and a set of authorities with the earliest that this chain depends on, or else with the latest.
 std::vector<CertificateExpiry> ListCertificateExpiries(const Security& security);
 
 // Returns FAILED_PRECONDITION, with the option and the time, if one of the files has expired.

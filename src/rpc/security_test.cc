@@ -161,8 +161,14 @@ TEST(SecurityTest, RootDoesNotHideTheExpiryOfItsIntermediateAuthority) {
   const std::filesystem::path path = root.GetOptions().tls_ca_file;
   std::ofstream(path, std::ios::app)
       << std::ifstream(intermediate.GetOptions().tls_ca_file).rdbuf();
-  const auto expiries = ListCertificateExpiries(*Security::Load({.tls_ca_file = path}).value());
-  EXPECT_LT(expiries.at(0).expiry_time, absl::Now() + absl::Hours(2));
+  const auto get_authority_expiry = [&](const TestCertificate& issuer) {
+    const TestCertificate host("DNS:localhost", &issuer);
+    SecurityOptions options = host.GetOptions();
+    options.tls_ca_file = path;
+    return ListCertificateExpiries(*Security::Load(options).value()).at(1).expiry_time;
+  };
+  EXPECT_LT(get_authority_expiry(intermediate), absl::Now() + absl::Hours(2));
+  EXPECT_GT(get_authority_expiry(root), absl::Now() + absl::Hours(2));
 }
 
 }  // namespace

@@ -166,9 +166,17 @@ bool HasFailed(const v1::BuildInfo& build, const v1::ClusterStatus& status) {
   if (build.error_code() == 0 || build.state() == v1::BUILD_STATE_CANCELLED) return false;
   const auto index = std::ranges::find(status.indexes(), build.index(), &v1::IndexInfo::name);
   if (index == status.indexes().end()) return false;
+  // Times are whole seconds, and the previous build may have ended in the second of this start.
+  const int64_t min_creation_seconds =
+      build.start_unix_seconds() + (build.elapsed_seconds() >= 2 ? 1 : 0);
   return std::ranges::none_of(index->versions(), [&](const v1::VersionInfo& version) {
-    return version.version() == build.version() && (version.state() == v1::VERSION_STATE_SERVING ||
-                                                    version.state() == v1::VERSION_STATE_STANDBY);
+    if (version.state() != v1::VERSION_STATE_SERVING ||
+        version.summary().model_tag() != build.model_tag())
+      return false;
+    // A recalibration of the refused version keeps its creation time.
+    return version.version() == build.version() ||
+           (build.state() == v1::BUILD_STATE_STORED && version.version() > build.version() &&
+            version.summary().creation_unix_seconds() >= min_creation_seconds);
   });
 }
 
