@@ -17,6 +17,21 @@ The host was busy in all runs but the first, so the times show neither a cost no
 the costs per answer; the runs with few of them differ by 1.5% in bytes. Recall was 0.910 to 0.911 throughout. The one
 build of each took 366 and 357 CPU seconds. [The filters' entry](bug-filter-excludes-near-values.md) has their cost.
 
+## On a quiet host
+
+The same method with 2627e21 and f71d665, k from 1,000 to 3,000, and the drives in memory. No run waited over 0.2 s for the host.
+
+| Run | Commit | Mean ms | Refused | MB per answer | CPU ms per answer | Saturated queries/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 2627e21 | 1.20 | 0 | 0.470 | 0.86 | 9,291 |
+| 1 | f71d665 | 1.24 | 0 | 0.498 | 0.91 | 8,658 |
+| 2 | 2627e21 | 1.30 | 3 | 0.470 | 0.92 | 8,668 |
+| 2 | f71d665 | 1.34 | 0 | 0.498 | 0.96 | 8,615 |
+| 3 | 2627e21 | 1.20 | 1 | 0.470 | 0.86 | 9,284 |
+| 3 | f71d665 | 1.21 | 0 | 0.498 | 0.89 | 8,653 |
+
+The corrections cost 6% in bytes and 7% of the median saturated rate.
+
 ## Bytes per query
 
 Each cell is MB per query at 2627e21 / now, from one build of each with `--k-range 1000:3000 --max-excluded-ids 1000`. The first three rows are
