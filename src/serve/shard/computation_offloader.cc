@@ -13,12 +13,15 @@ constexpr Duration kPollInterval = std::chrono::microseconds(200);
 constexpr size_t kMinGroupCount = 8192;
 constexpr size_t kMinListCount = 8192;
 constexpr size_t kMinResultCount = 200'000;
+// Weighted means take a hash lookup for every entry, and several for every result.
+constexpr size_t kWeightedCostRatio = 32;
 
 }  // namespace
 
 bool IsLongTask(const ShardTask& task) {
-  return task.groups.size() >= kMinGroupCount || task.lists.size() >= kMinListCount ||
-         (!task.lists.empty() && task.limit >= kMinResultCount);
+  const size_t cost_ratio = task.estimates_errors ? kWeightedCostRatio : 1;
+  return task.groups.size() >= kMinGroupCount || cost_ratio * task.lists.size() >= kMinListCount ||
+         (!task.lists.empty() && cost_ratio * task.limit >= kMinResultCount);
 }
 
 Task<absl::Status> ComputationOffloader::RunComputation(absl::FunctionRef<void()> computation,

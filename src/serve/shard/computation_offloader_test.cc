@@ -30,5 +30,12 @@ TEST(ComputationOffloaderTest, TheLoopRunsDuringAComputationAndTheNextOneWaits) 
   EXPECT_EQ(run_count, 1);
 }
 
+TEST(ComputationOffloaderTest, TheRepetitionOfAScanInADeniedRegionIsLong) {
+  ShardTask task{.lists = std::vector<ListId>(1000), .limit = 20'000};
+  EXPECT_FALSE(IsLongTask(task));
+  task.estimates_errors = true;
+  EXPECT_TRUE(IsLongTask(task));
+}
+
 }  // namespace
 }  // namespace flashvec
