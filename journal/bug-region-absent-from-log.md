@@ -56,7 +56,8 @@ See [the totals](cost-of-corrections.md).
 
 **Open.** A query much farther from all rows than they are from each other can need more bits than any substitute shows: 0.66 at k = 10
 under `l2`, and 0.64 at k = 1 under `cosine`, until the audit's rebuild. A shift that stays within all three bounds is also left to the audit:
-0.88 for `text` queries without the noise of 85% that their log had.
+0.88 for `text` queries without the noise of 85% that their log had. On all of `text`, negated queries get 0.890, with 4.2% below 0.80.
+They had 0.924 while every query beyond an inner bound repeated its search.
 
 **Tests.** `test_unsampled_queries.py`, `OnlyQueriesUnlikeTheSampleReadASecondBatch`, `QueriesOutsideAnEasySampleGetEnoughBits`, and the
 expected failures in `test_known_issues_recall.py`.
