@@ -35,13 +35,13 @@ The corrections cost 6% in bytes and 7% of the median saturated rate.
 ## Bytes per query
 
 Each cell is MB per query at 2627e21 / now, from one build of each with `--k-range 1000:3000 --max-excluded-ids 1000`. The first three rows are
-`benchmarks.check_recall` with 2,000 queries at a66d35d. The others are `benchmarks.check_filters` with 200 queries and k from 1,000 to 3,000, at a66d35d.
+`benchmarks.check_recall` with 2,000 queries at 30c72fa. The others are `benchmarks.check_filters` with 200 queries and k from 1,000 to 3,000, at a66d35d.
 
 | Request | All of `rec` | All of `text` | 10M preset |
 | --- | --- | --- | --- |
-| k = 1,000 | 0.66 / 0.84 | 0.46 / 0.51 | 0.28 / 0.31 |
-| k = 3,000 | 1.30 / 1.46 | 0.85 / 0.95 | 0.63 / 0.69 |
-| k = 1,000 without the previous answer | 2.78 / 4.16 | 1.99 / 1.99 | 1.24 / 1.91 |
+| k = 1,000 | 0.66 / 0.72 | 0.46 / 0.50 | 0.28 / 0.29 |
+| k = 3,000 | 1.30 / 1.37 | 0.85 / 0.94 | 0.63 / 0.66 |
+| k = 1,000 without the previous answer | 2.78 / 3.91 | 1.99 / 1.94 | 1.24 / 1.83 |
 | With attributes, no filter | 1.13 / 1.31 | 0.77 / 0.87 | 0.49 / 0.55 |
 | 50% by an independent price | 1.97 / 2.19 | 1.27 / 1.32 | 0.98 / 1.08 |
 | 10% | 5.04 / 4.08 | 1.88 / 1.70 | 7.31 / 7.25 |
@@ -53,5 +53,5 @@ Each cell is MB per query at 2627e21 / now, from one build of each with `--k-ran
 The unfiltered increase combines [the target for hard queries](bug-hard-queries-below-target.md) with [the bounds of the sample and finer codes](bug-region-absent-from-log.md).
 The lowest mean recall of any filter was 0.906, and the largest share below 0.80 was 3%.
 
-Before any correction, 500 negated queries at k = 1,000 had a recall of 0.932, 0.924 and 0.931, and read 56, 44 and 6 MB.
+Before any correction, 500 negated queries at k = 1,000 had a recall of 0.931, 0.890 and 0.907, and read 56, 36 and 2 MB.
 The last is [the case that once stayed at 0.877](training-reach.md#traffic-unlike-the-log).
