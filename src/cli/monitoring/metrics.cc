@@ -171,8 +171,9 @@ bool HasFailed(const v1::BuildInfo& build, const v1::ClusterStatus& status) {
       build.start_unix_seconds() + (build.elapsed_seconds() >= 2 ? 1 : 0);
   return std::ranges::none_of(index->versions(), [&](const v1::VersionInfo& version) {
     if (version.state() != v1::VERSION_STATE_SERVING ||
-        version.summary().model_tag() != build.model_tag())
+        version.summary().model_tag() != build.model_tag()) {
       return false;
+    }
     // A recalibration of the refused version keeps its creation time.
     return version.version() == build.version() ||
            (build.state() == v1::BUILD_STATE_STORED && version.version() > build.version() &&

@@ -208,8 +208,9 @@ std::string Placer::ChooseNode(ShardSet shards, const pb::ShardPlacement& shard,
   std::string best_id;
   for (const auto& [node_id, node] : nodes_) {
     if ((node.MayLackSpace(shard.list_bytes()) && !allow_full_nodes) ||
-        !CanAccept(shard, node_id, max_fill_ratio))
+        !CanAccept(shard, node_id, max_fill_ratio)) {
       continue;
+    }
     if (best_id.empty() || get_cost(node_id) < get_cost(best_id)) best_id = node_id;
   }
   return best_id;
