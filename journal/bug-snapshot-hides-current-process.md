@@ -3,7 +3,8 @@
 **Found by** an independent tester of the fixes (a model).
 
 **Symptom.** A node restarts after a snapshot and hangs. etcd is restored, and the node is removed and replaced. When
-it resumes, the replacement stops serving. No wrong answer was seen.
+it resumes, the replacement stops serving. If the snapshot shows the node as stopped, a copy of it also
+joins beside the partitioned original, which then serves denied ids.
 
 **Cause.** `FindLastProcess` prefers the snapshot's node record, so `remove-node` records the wrong incarnation.
 

@@ -1,5 +1,7 @@
 """Open bugs of input files; see "Known issues" in README.md."""
 
+import json
+
 import numpy as np
 import pytest
 
@@ -26,3 +28,11 @@ def test_header_of_an_unnamed_series_of_the_ids_1_and_2_is_not_denied(cluster, t
     (tmp_path / "series.csv").write_text("0\n1\n2\n")
     cluster.run("deny", "items", ids=tmp_path / "series.csv")
     assert cluster.search("items", tmp_path / "items.npy", 1)[0]["ids"] == [0]
+
+
+@pytest.mark.xfail(reason="both recorded paths resolve to the remaining file", strict=True)
+def test_lost_part_with_the_name_of_another_is_refused(cluster, tmp_path):
+    paths = [tmp_path / "part-0.npy", tmp_path / "late/part-0.npy"]
+    np.save(paths[0], VECTORS)
+    (tmp_path / "_SUCCESS").write_text(json.dumps({"filenames": list(map(str, paths))}))
+    cluster.run_failing("build", "lost", input=tmp_path, **OPTIONS)

@@ -2,6 +2,7 @@
 #include <thread>
 
 #include <absl/strings/str_cat.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <httplib.h>
 
@@ -51,6 +52,18 @@ TEST_F(S3ResponseTest, RetriesARangeWhoseBodyIsShort) {
     ASSERT_OK_AND_ASSIGN(const std::string bytes, store->ReadRange("a", 0, object.size()));
     EXPECT_EQ(bytes, object);
   }
+}
+
+// An expected failure; see "Known issues" in README.md.
+TEST_F(S3ResponseTest, RetriesALongPageWithStatus408) {
+  std::atomic<bool> has_failed = false;
+  const auto store = OpenStore([&](const httplib::Request& request, httplib::Response& response) {
+    const_cast<httplib::Request&>(request).ranges.clear();
+    if (has_failed.exchange(true)) return response.set_content("0123", "text/plain");
+    response.status = 408;
+    response.set_content(std::string(999, ' '), "text/html");
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(store->ReadRange("a", 0, 4).value_or(""), "0123"), "0123");
 }
 
 TEST_F(S3ResponseTest, RetriesAReadThatAGatewayAnswersWithAnErrorPage) {
