@@ -4,8 +4,10 @@
 
 **Symptom.** A manifest listed `part-0.parquet` and `late/part-0.parquet`. Without `late/`, 300 of 600 rows were published.
 
-**Cause.** An export may have been copied, so `GetRelativePath` matches a suffix of each recorded path. Both match one file.
+**Cause.** An export may have been copied, so a suffix of each recorded path was looked up separately. Both matched one file.
 
-**Open,** and no fix was tried. If two paths match one file, their longest common directory could serve as the prefix.
+**Fix.** One prefix is removed from all paths of a manifest: the common directory under which most of them exist. A path that
+is then missing may still match by a shorter suffix, as after a copy into one directory, but only a file that no other path has.
 
-**Test.** An expected failure in `tests/test_known_issues_input.py`.
+**Test.** `ExportChecksTest.MatchesAFileWithOnlyOnePathOfAManifest` and `FindsTheFilesOfAManifestThatHaveDifferentPrefixes`;
+`test_lost_part_with_the_name_of_another_is_refused`.

@@ -60,6 +60,16 @@ def test_last_part_that_the_parquet_summary_lists_is_required(cluster, tmp_path)
     assert "country=za/part-0.parquet is missing" in get_refusal(cluster, tmp_path)
 
 
+def test_lost_part_with_the_name_of_another_is_refused(cluster, tmp_path):
+    table = pa.table({"id": IDS, "v": list(VECTORS)})
+    footers = []
+    for name in ("late/part-0.parquet", "part-0.parquet"):
+        pq.write_table(table, tmp_path / "part-0.parquet", metadata_collector=footers)
+        footers[-1].set_file_path(name)
+    pq.write_metadata(table.schema, tmp_path / "_metadata", metadata_collector=footers)
+    assert "late/part-0.parquet is missing" in get_refusal(cluster, tmp_path)
+
+
 @pytest.mark.parametrize(
     "text",
     [

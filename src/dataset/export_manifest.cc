@@ -1,7 +1,7 @@
 #include "dataset/export_manifest.h"
 
 #include <algorithm>
-#include <optional>
+#include <climits>
 #include <set>
 #include <string>
 
@@ -65,45 +65,68 @@ bool HasSimilarDirectory(const InputListing::Entries& entries, const std::string
          (is_partition ? entry->base_name().starts_with(prefix) : entry->base_name() == name);
 }
 
-// The export in `directory` may have been copied since `original_path` was recorded. Returns a
-// suffix of that path that starts with one of its subdirectories: one that exists, or else the
-// shortest. Without such a suffix, returns the file name.
-path GetRelativePath(const InputListing& listing, const path& directory,
-                     const path& original_path) {
-  const InputListing::Entries& entries = listing.entries_by_directory().at(directory);
-  path relative_path = original_path.filename();
-  path suffix = relative_path;
-  for (path parent = original_path.parent_path(); parent.has_filename();
-       parent = parent.parent_path()) {
-    suffix = parent.filename() / suffix;
-    if (!HasSimilarDirectory(entries, parent.filename())) continue;
-    if (listing.FindEntry(directory / suffix) != nullptr) return suffix;
-    if (!relative_path.has_parent_path() &&
-        listing.FindEntry(directory / relative_path) == nullptr) {
-      relative_path = suffix;
-    }
+// Returns `file` without its first 0, 1, 2, ... directories. The last element is its name.
+std::vector<path> ListSuffixes(const path& file) {
+  std::vector<path> suffixes = {file.filename()};
+  for (path parent = file.parent_path(); parent.has_filename(); parent = parent.parent_path()) {
+    suffixes.push_back(parent.filename() / suffixes.back());
   }
-  return relative_path;
+  std::ranges::reverse(suffixes);
+  return suffixes;
 }
 
-// The files that exist also locate those whose whole subdirectory is missing.
-std::vector<path> GetRelativePaths(const InputListing& listing, const path& directory,
-                                   const std::vector<path>& original_paths) {
-  std::vector<path> relative_paths;
-  if (!listing.entries_by_directory().contains(directory)) return relative_paths;
-  std::optional<std::string_view> original_prefix;
-  for (const path& original : original_paths) {
-    const path& relative =
-        relative_paths.emplace_back(GetRelativePath(listing, directory, original));
-    if (listing.FindEntry(directory / relative) == nullptr) continue;
-    original_prefix = absl::StripSuffix(original.native(), relative.native());
+// Leading directories of all recorded paths, which may be where the export was written.
+struct RecordedPrefix {
+  // The paths that, without the prefix, name an existing file, or start with a similar directory.
+  size_t existing_file_count = 0;
+  size_t similar_directory_count = 0;
+  size_t depth = 0;
+
+  auto operator<=>(const RecordedPrefix&) const = default;
+};
+
+// Returns the greatest prefix. `recorded_paths` must not be empty.
+RecordedPrefix FindRecordedPrefix(const InputListing& listing, const path& directory,
+                                  const std::set<path>& recorded_paths) {
+  const InputListing::Entries& entries = listing.entries_by_directory().at(directory);
+  const std::vector<path> first_suffixes = ListSuffixes(*recorded_paths.begin());
+  std::vector<RecordedPrefix> prefixes(first_suffixes.size());
+  for (const path& recorded_path : recorded_paths) {
+    const std::vector<path> suffixes = ListSuffixes(recorded_path);
+    for (size_t depth = 0; depth < prefixes.size(); ++depth) {
+      const path first_component = *suffixes[depth].begin();
+      RecordedPrefix& prefix = prefixes[depth];
+      prefix.depth = depth;
+      if (listing.FindEntry(directory / suffixes[depth]) != nullptr) ++prefix.existing_file_count;
+      if (HasSimilarDirectory(entries, first_component)) ++prefix.similar_directory_count;
+      if (depth + 1 == suffixes.size() || first_component != *first_suffixes[depth].begin()) {
+        prefixes.resize(depth + 1);
+      }
+    }
   }
-  if (!original_prefix) return relative_paths;
-  for (size_t i = 0; i < original_paths.size(); ++i) {
-    std::string_view suffix = original_paths[i].native();
-    if (listing.FindEntry(directory / relative_paths[i]) == nullptr &&
-        absl::ConsumePrefix(&suffix, *original_prefix)) {
-      relative_paths[i] = suffix;
+  return std::ranges::max(prefixes);
+}
+
+// The export may have been copied to `directory` since its paths were recorded. Returns a distinct
+// suffix of each, so that no file stands for two of them.
+std::set<path> GetRelativePaths(const InputListing& listing, const path& directory,
+                                const std::set<path>& recorded_paths) {
+  std::set<path> relative_paths;
+  if (recorded_paths.empty() || !listing.entries_by_directory().contains(directory)) return {};
+  const RecordedPrefix prefix = FindRecordedPrefix(listing, directory, recorded_paths);
+  for (const path& file : recorded_paths) relative_paths.insert(ListSuffixes(file)[prefix.depth]);
+
+  // A file may also have been moved up, or be recorded under another prefix by an appending job.
+  const bool is_flat = prefix.existing_file_count == 0 && prefix.similar_directory_count == 0;
+  for (const path& file : std::set(relative_paths)) {
+    if (listing.FindEntry(directory / file) != nullptr) continue;
+    for (const path& suffix : ListSuffixes(file)) {
+      const bool is_candidate = listing.FindEntry(directory / suffix) != nullptr ||
+                                (is_flat && !suffix.has_parent_path());
+      if (is_candidate && relative_paths.insert(suffix).second) {
+        relative_paths.erase(file);
+        break;
+      }
     }
   }
   return relative_paths;
@@ -127,8 +150,11 @@ absl::StatusOr<ExportManifest> ReadExportManifest(const InputListing& listing,
   const auto add_path = [&](const path& relative_path) {
     manifest.added_paths.push_back(directory / relative_path.lexically_normal());
   };
-  std::vector<path> original_paths;
-  const auto add_original_path = [&](const path& original) { original_paths.push_back(original); };
+  std::set<path> original_paths;
+  const auto add_original_path = [&](const path& original) {
+    const path file = original.lexically_normal().relative_path();
+    if (file.has_filename() && file.native().size() < PATH_MAX) original_paths.insert(file);
+  };
   if (name == kSuccessMarker) {
     // The S3A committers write paths, and the manifest committer URIs.
     for (const std::string& file : ParseJsonStrings(bytes, "filenames")) {
@@ -136,13 +162,7 @@ absl::StatusOr<ExportManifest> ReadExportManifest(const InputListing& listing,
     }
   } else if (name == "_metadata") {
     // The caller of pyarrow sets these paths, which are relative only by convention.
-    for (const std::string& file : ParseRowGroupPaths(bytes)) {
-      if (file.empty()) continue;
-      const path first_component = *path(file).lexically_normal().begin();
-      const bool is_relative =
-          first_component != "/" && listing.FindEntry(directory / first_component) != nullptr;
-      is_relative ? add_path(file) : add_original_path(file);
-    }
+    std::ranges::for_each(ParseRowGroupPaths(bytes), add_original_path);
   } else {
     for (const std::string& url : ParseJsonStrings(bytes, "entries", "/url")) {
       add_original_path(url);
