@@ -7,10 +7,10 @@
 **Cause.** The header is a valid id.
 
 **Fix.** A `.csv` or `.tsv` file whose first row is `0` is refused, with `--id-column 0` and the header `id` as the two
-remedies. It is read if 0 recurs, since both readings then agree, or if it continues with 1 and 2.
+remedies. It is read if 0 recurs, since both readings then agree. An exception for files that continue with 1 and 2 was
+removed: the `Series` 1, 2, 3 has the bytes of the list 0, 1, 2, 3, and the manual has always required a header of CSV.
 
-**What remains.** The `Series` 1, 2, 3 has the bytes of the list 0, 1, 2, 3, and a `Series` saved as `.txt` those of a text
-list that starts with 0. Any reader treats the two files of such a pair alike, so it misreads one or refuses the other,
-which is valid by the manual. The ordinary lists are kept.
+**What remains.** A `Series` saved as `.txt` has the bytes of a text list that starts with 0. Any reader treats the two
+alike, so it misreads one or refuses the other, which is valid by the manual. The ordinary lists are kept.
 
 **Test.** `IdListTest.RefusesAFirstRowThatMayBeTheHeaderOfAnUnnamedSeries`; `tests/test_known_issues_input.py` shows the rest.

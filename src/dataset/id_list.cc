@@ -125,14 +125,11 @@ absl::Status CheckEmptyList(std::span<const ColumnDescription> columns,
 }
 
 // pandas writes the header "0" for a Series or column without a name. The row is an id if the file
-// is not named as a table, repeats that id, or goes on to count from it.
+// is not named as a table. If the file repeats that id, both readings agree.
 absl::Status CheckFirstIdIsNotHeader(std::string_view path, const Ids& ids) {
   const bool is_table =
       absl::EndsWithIgnoreCase(path, ".csv") || absl::EndsWithIgnoreCase(path, ".tsv");
-  const bool is_sequence = ids.size() > 2 && ids[1] == 1 && ids[2] == 2;
-  if (!is_table || ids[0] != 0 || is_sequence || std::ranges::count(ids, 0) > 1) {
-    return absl::OkStatus();
-  }
+  if (!is_table || ids[0] != 0 || std::ranges::count(ids, 0) > 1) return absl::OkStatus();
   return absl::InvalidArgumentError(
       "the first row '0' may be an id, or the header that pandas gives a column without a name; "
       "pass --id-column 0 if it is the header, and otherwise add the header 'id' or name the file "

@@ -16,11 +16,11 @@ TEST_F(IdListTest, RefusesALineThatMayBeACommentOrARow) {
 }
 
 TEST_F(IdListTest, RefusesAFirstRowThatMayBeTheHeaderOfAnUnnamedSeries) {
-  for (const char* text : {"0\n17\n", "0\r\n", "0\n1\n7\n"}) {
+  for (const char* text : {"0\n17\n", "0\r\n", "0\n1\n7\n", "0\n1\n2\n9"}) {
     EXPECT_THAT(ReadIdList(WriteFile("ids.CSV", text)), IsInvalid("--id-column 0"));
     EXPECT_EQ(ReadIdList(WriteFile("ids.txt", text))->front(), 0U);
   }
-  EXPECT_THAT(ReadIdList(WriteFile("ids.csv", "0\n1\n2\n9")).value(), ElementsAre(0, 1, 2, 9));
+  EXPECT_THAT(ReadIdList(WriteFile("ids.txt", "0\n1\n2\n9")).value(), ElementsAre(0, 1, 2, 9));
   EXPECT_THAT(ReadIdList(WriteFile("ids.csv", "0\n7\n0")).value(), ElementsAre(0, 7, 0));
   EXPECT_THAT(ReadIdList(WriteFile("ids.csv", "id\n0\n7")).value(), ElementsAre(0, 7));
 }
