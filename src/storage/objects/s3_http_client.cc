@@ -31,13 +31,15 @@ std::string ReadBody(const http::HttpResponse& response) {
 
 // A gateway may answer with an empty body, or with a page or a 404 of its own. The SDK and Arrow
 // would take that for the last page of a listing, for an object or its absence, or for a write.
+// Nor does the status of its page say whether the error is permanent.
 bool IsGatewayResponse(const http::HttpRequest& request, const http::HttpResponse& response) {
   const http::HttpResponseCode code = response.GetResponseCode();
   const bool is_not_found = code == http::HttpResponseCode::NOT_FOUND;
-  // A page that exceeds the buffer of a range is a client error, which the SDK would not retry.
-  if (static_cast<int>(code) / 100 == 5) return response.HasClientError();
-  if (static_cast<int>(code) / 100 != 2 && !is_not_found) return false;
-  if (absl::StrContains(request.GetQueryString(), "list-type=2")) {
+  const bool is_error = static_cast<int>(code) >= 400 && !is_not_found;
+  // A body that exceeds the buffer of a range is a client error, which the SDK would not retry.
+  if (is_error && response.HasClientError()) return true;
+  if (static_cast<int>(code) / 100 != 2 && !is_not_found && !is_error) return false;
+  if (!is_error && absl::StrContains(request.GetQueryString(), "list-type=2")) {
     return !response.HasClientError() &&
            !absl::StrContains(ReadBody(response), is_not_found ? "<Code>NoSuch" : "</ListBucket");
   }
@@ -96,11 +98,12 @@ class S3HttpClient final : public http::CurlHttpClient {
       response->SetClientErrorType(Aws::Client::CoreErrors::SLOW_DOWN);
       response->SetClientErrorMessage(absl::StrCat("HTTP status ", static_cast<int>(code)));
     } else if (IsGatewayResponse(*request, *response) || IsTruncatedRead(*request, *response)) {
-      // The SDK retries this type.
-      response->SetClientErrorType(Aws::Client::CoreErrors::NETWORK_CONNECTION);
+      // Callers ignore denied access outside their input, which a gateway may enforce too.
+      response->SetClientErrorType(code == http::HttpResponseCode::FORBIDDEN
+                                       ? Aws::Client::CoreErrors::ACCESS_DENIED
+                                       : Aws::Client::CoreErrors::NETWORK_CONNECTION);
       response->SetClientErrorMessage(absl::StrCat("the response with HTTP status ",
-                                                   static_cast<int>(code),
-                                                   " is incomplete or not from S3"));
+                                                   static_cast<int>(code), kGatewayErrorSuffix));
     }
     return response;
   }

@@ -2,6 +2,9 @@
 
 namespace flashvec {
 
+// Ends the message of an error that must be retried, whatever its type.
+inline constexpr char kGatewayErrorSuffix[] = " is incomplete or not from S3";
+
 // Makes the AWS SDK report every 503 and 429 response as SLOW_DOWN. Arrow shows a retry strategy
 // only the SDK's error type, which is otherwise lost if the service has its own error code, or if
 // the error's body is longer than the requested range. Also makes it retry a listing or read whose

@@ -2,7 +2,6 @@
 #include <thread>
 
 #include <absl/strings/str_cat.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <httplib.h>
 
@@ -54,16 +53,19 @@ TEST_F(S3ResponseTest, RetriesARangeWhoseBodyIsShort) {
   }
 }
 
-// An expected failure; see "Known issues" in README.md.
-TEST_F(S3ResponseTest, RetriesALongPageWithStatus408) {
-  std::atomic<bool> has_failed = false;
+TEST_F(S3ResponseTest, ReportsAPersistentStatus403AsDeniedAccess) {
+  std::atomic<const char*> content_type;
   const auto store = OpenStore([&](const httplib::Request& request, httplib::Response& response) {
     const_cast<httplib::Request&>(request).ranges.clear();
-    if (has_failed.exchange(true)) return response.set_content("0123", "text/plain");
-    response.status = 408;
-    response.set_content(std::string(999, ' '), "text/html");
+    if (request.method == "HEAD") return response.set_content("0123", "text/plain");
+    response.status = 403;
+    response.set_content(std::string(999, ' '), content_type.load());
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(store->ReadRange("a", 0, 4).value_or(""), "0123"), "0123");
+  for (const char* type : {"text/html", "application/xml"}) {
+    content_type = type;
+    EXPECT_THAT(store->ReadRange("a", 0, 4),
+                IsError(absl::StatusCode::kUnavailable, "AWS Error ACCESS_DENIED"));
+  }
 }
 
 TEST_F(S3ResponseTest, RetriesAReadThatAGatewayAnswersWithAnErrorPage) {
@@ -75,13 +77,15 @@ TEST_F(S3ResponseTest, RetriesAReadThatAGatewayAnswersWithAnErrorPage) {
     response.status = fault_status.exchange(0);
     response.set_content(std::string(page_bytes, ' '), "text/html");
   });
-  const std::pair<int, int> faults[] = {{200, 4}, {404, 4}, {200, 999}, {404, 999}, {502, 999}};
-  for (const auto& [status, byte_count] : faults) {
-    page_bytes = byte_count;
-    fault_status = status;
-    EXPECT_EQ(store->ReadRange("a", 0, 4).value_or(""), "0123") << status;
-    fault_status = status;
-    EXPECT_EQ(store->Read("a").value_or(""), "0123") << status;
+  for (const int status : {200, 400, 403, 404, 408, 502, 520}) {
+    for (const size_t byte_count : {4, 999}) {
+      SCOPED_TRACE(absl::StrCat("HTTP status ", status, ", ", byte_count, " bytes"));
+      page_bytes = byte_count;
+      fault_status = status;
+      EXPECT_EQ(store->ReadRange("a", 0, 4).value_or(""), "0123");
+      fault_status = status;
+      EXPECT_EQ(store->Read("a").value_or(""), "0123");
+    }
   }
 }
 

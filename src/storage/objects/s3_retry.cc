@@ -7,6 +7,7 @@
 #include <arrow/filesystem/s3fs.h>
 #include <aws/core/client/CoreErrors.h>
 
+#include "storage/objects/s3_http_client.h"
 #include "util/random_id.h"
 
 namespace flashvec {
@@ -24,7 +25,8 @@ class RetryStrategy final : public arrow::fs::S3RetryStrategy {
 
   bool ShouldRetry(const AWSErrorDetail& error, int64_t retry_count) override {
     if (error.error_type != static_cast<int>(Aws::Client::CoreErrors::SLOW_DOWN)) {
-      return error.should_retry && retry_count + 1 < max_attempts_;
+      return (error.should_retry || error.message.ends_with(kGatewayErrorSuffix)) &&
+             retry_count + 1 < max_attempts_;
     }
     // The interface has no state for a request, so the elapsed time is estimated.
     return retry_count * GetMaxDelayMs(retry_count) / 2 < throttling_timeout_ms_;
