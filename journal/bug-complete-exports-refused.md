@@ -14,8 +14,14 @@
 them apart. An unknown word is refused, since the other error would lose rows silently.
 
 Spark's dynamic partition overwrite writes no `_SUCCESS`, so an empty task among dense numbers looks like a lost part.
-0.3.0 refuses that export too, unless the task is the first. Accepting a missing part 0 again was undone, since a tester
-(a model) then had 1,800 of 2,400 rows published.
+0.3.0 refuses that export too, unless the task is the first. Accepting every missing part 0 again was undone, since a tester
+(a model) then had 1,800 of 2,400 rows published. Two layouts are now told apart:
 
-**Test.** `ExportChecksTest.AcceptsKeysAndTaskNumbersWithGaps`, `SkipsJsonStatisticsAndShapes` and
+| Layout without part 0 | Result | Why |
+| --- | --- | --- |
+| One task wrote each partition, as after `repartition("country")` | Built, unless a partition directory is empty | A hash assigns the tasks, so with m values and n tasks a complete export lacks part 0 with probability (1 - 1/n)^m. A loss would be that of a whole directory, which no writer's names reveal in general |
+| A partition has files of several tasks | Refused; the message names `_SUCCESS` | A job that fails under Hadoop's second commit algorithm leaves the same names, so the right result cannot be known |
+
+**Test.** `ExportChecksTest.AcceptsKeysAndTaskNumbersWithGaps`, `SkipsJsonStatisticsAndShapes`,
+`RequiresPartZeroOfSparkPartitionsOnlyIfOneOfThemMayLackIt` and
 `FindsTheFilesOfAManifestInSubdirectoriesOfAnyName`; `InputListingTest.SkipsNumberedJsonMetadataWithoutAnExtension`.

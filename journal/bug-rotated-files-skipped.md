@@ -6,6 +6,10 @@
 
 **Cause.** A skipped file counted as a copy if its name without the extension was selected.
 
-**Fix.** JSON Lines with a number or date after the extension, compressed or not, is refused before that exemption applies.
+**Fix.** JSON with a number or date after the extension is read, through gzip if necessary, and refused if a row has a vector.
+A compressed file that cannot be read whole is refused too.
 
-**Test.** `ExportChecksTest.RefusesIncompleteExports`.
+A first fix went by the name alone. It refused `config.json.1` beside JSON Lines, which 0.3.0 had built, and still skipped the
+rows of `items.json.1` beside Parquet.
+
+**Test.** `ExportChecksTest.SkipsRotatedOrCompressedJsonOnlyIfItHasNoVectors` and `RefusesCompressedJsonThatCannotBeInspectedWhole`.

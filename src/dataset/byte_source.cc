@@ -3,6 +3,7 @@
 #include <absl/strings/str_format.h>
 #include <arrow/filesystem/filesystem.h>
 #include <arrow/io/interfaces.h>
+#include <arrow/io/memory.h>
 
 #include "dataset/arrow_status.h"
 #include "util/status_macros.h"
@@ -13,6 +14,11 @@ absl::StatusOr<ByteSource> ByteSource::Open(const InputFile& file) {
   ASSIGN_OR_RETURN(auto arrow_file, FromArrow(file.filesystem->OpenInputFile(file.path)));
   ASSIGN_OR_RETURN(const int64_t size, FromArrow(arrow_file->GetSize()));
   return ByteSource(std::move(arrow_file), size);
+}
+
+ByteSource ByteSource::CreateFromString(std::string bytes) {
+  const uint64_t size = bytes.size();
+  return {arrow::io::BufferReader::FromString(std::move(bytes)), size};
 }
 
 absl::Status ByteSource::CheckRange(uint64_t offset, uint64_t byte_count) const {

@@ -21,6 +21,7 @@ namespace flashvec {
 class ByteSource {
  public:
   static absl::StatusOr<ByteSource> Open(const InputFile& file);
+  static ByteSource CreateFromString(std::string bytes);
 
   // The size in bytes when the file was opened.
   uint64_t size() const { return size_; }

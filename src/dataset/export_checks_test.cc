@@ -1,8 +1,11 @@
 // The checks for table formats and incomplete exports, which read no vector file.
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
+#include <absl/strings/substitute.h>
 #include <arrow/filesystem/localfs.h>
+#include <arrow/util/compression.h>
 #include <arrow/util/io_util.h>
 
 #include "dataset/export_completeness.h"
@@ -11,6 +14,14 @@
 
 namespace flashvec {
 namespace {
+
+std::string CompressWithGzip(std::string_view text) {
+  const auto codec = arrow::util::Codec::Create(arrow::Compression::GZIP).ValueOrDie();
+  const auto* input = reinterpret_cast<const uint8_t*>(text.data());
+  std::vector<uint8_t> output(codec->MaxCompressedLen(std::ssize(text), input));
+  output.resize(*codec->Compress(std::ssize(text), input, std::ssize(output), output.data()));
+  return {output.begin(), output.end()};
+}
 
 class ExportChecksTest : public ReaderFixture {
  protected:
@@ -29,7 +40,12 @@ class ExportChecksTest : public ReaderFixture {
     InputListing listing(file.filesystem);
     RETURN_IF_ERROR(listing.ExpandPattern(file.path).status());
     RETURN_IF_ERROR(CheckNotInTable(listing));
-    return CheckExportIsComplete(listing);
+    RETURN_IF_ERROR(CheckExportIsComplete(listing));
+    for (const auto& skipped_file : listing.skipped_files()) {
+      RETURN_IF_ERROR(CheckHoldsNoVectors({file.filesystem, skipped_file.path()},
+                                          {.dimension = 2, .embedding_column = "v"}));
+    }
+    return absl::OkStatus();
   }
 };
 
@@ -100,6 +116,7 @@ TEST_F(ExportChecksTest, RefusesIncompleteExports) {
       {"us.parquet de.parquet.gzip", "de.parquet.gzip: compressed"},
       {"us.parquet de.jsonl.ZSTD", "de.jsonl.ZSTD: compressed"},
       {"us.parquet de.json.gz", "de.json.gz looks like part of the export"},
+      {"us.parquet de.json.xz", "de.json.xz looks like part of the export"},
       {"000000_0 000002_0", "part 1 of"},
       {"x/0.npy x/1.npy x/2.npy y/0.npy y/2.npy", "y/* is missing"},
       {"x=1/part-0.npy x=1/part-2.npy x=2/part-0.npy x=2/part-1.npy", "x=1/part-* is missing"},
@@ -109,11 +126,9 @@ TEST_F(ExportChecksTest, RefusesIncompleteExports) {
       {"part-0.parquet .part-1.parquet.crc _SUCCESS", "part 1 has no vector file"},
       {"x=1/part-0.parquet x=2/.part-0.parquet.Ab3xYz", "Ab3xYz is a temporary file"},
       {"us/part-0.parquet za/.part-0.parquet.Ab3xYz", "Ab3xYz is a temporary file"},
-      {"a.jsonl a.jsonl.1", "a.jsonl.1 looks like part of the export"},
       {"a.jsonl a.jsonl.2.gz", "a.jsonl.2.gz looks like part of the export"},
-      {"a.ndjson a.ndjson.2027-01-07_23", "_23 looks like part of the export"},
+      {"a.jsonl a.jsonl.2.zst", "a.jsonl.2.zst looks like part of the export"},
       {"a.json a.json-20270108.gz", "a.json-20270108.gz looks like part of the export"},
-      {"a.jsonl a.jsonl.2027-01-08T10:00Z", "00Z looks like part of the export"},
       {"e0.npy e1.csv", "e1.csv"},
       {"a.npy b.npy.tmp", "b.npy.tmp is a temporary file"},
       {"a.parquet b.orc", "b.orc looks like part of the export"},
@@ -238,6 +253,95 @@ TEST_F(ExportChecksTest, FindsTheFilesOfAManifestInSubdirectoriesOfAnyName) {
   EXPECT_THAT(CheckPattern("export"), IsInvalid("export/za/2027/part-0.npy is missing"));
   std::filesystem::remove_all(directory_.path() / "export/za");
   EXPECT_THAT(CheckPattern("export/*/*"), IsInvalid("export/za/2027/part-0.npy is missing"));
+}
+
+TEST_F(ExportChecksTest, MatchesAFileWithOnlyOnePathOfAManifest) {
+  for (const char* lost_directory : {"late/", "x=1/", "t/", "late/us/"}) {
+    const std::string lost_path = absl::StrCat(lost_directory, "part-0.npy");
+    for (const char* prefix : {"/t/", "/t/t/", "s3://b/t/", "", "./"}) {
+      SCOPED_TRACE(prefix + lost_path);
+      WriteExport(absl::StrCat("part-0.npy us/part-0.npy ", lost_path));
+      WriteFile("export/_SUCCESS",
+                absl::Substitute(R"({"filenames": ["$0part-0.npy", "$0us/part-0.npy", "$0$1"]})",
+                                 prefix, lost_path));
+      EXPECT_OK(CheckPattern("export"));
+      std::filesystem::remove_all(directory_.path() / "export" /
+                                  *std::filesystem::path(lost_path).begin());
+      for (const char* pattern : {"export", "export/**/*.npy"}) {
+        EXPECT_THAT(CheckPattern(pattern), IsInvalid("export/" + lost_path + " is missing"));
+      }
+      EXPECT_OK(CheckPattern("export/*.npy"));
+    }
+  }
+}
+
+TEST_F(ExportChecksTest, FindsTheFilesOfAManifestThatHaveDifferentPrefixes) {
+  const std::pair<const char*, const char*> exports[] = {
+      {"part-0.npy part-1.npy", R"("/t/us/part-0.npy", "/t/za/part-1.npy")"},
+      {"part-0.npy part-1.npy", R"("/t/part-0.npy", "/t/./part-0.npy", "/u/v/part-1.npy")"},
+      {"x=1/part-1.npy part-1.npy", R"("x=1/part-1.npy", "/t/part-1.npy")"},
+  };
+  for (const auto& [names, paths] : exports) {
+    SCOPED_TRACE(paths);
+    WriteExport(names);
+    WriteFile("export/_SUCCESS", absl::StrCat(R"({"filenames": [)", paths, "]}"));
+    EXPECT_OK(CheckPattern("export"));
+    std::filesystem::remove(directory_.path() / "export/part-1.npy");
+    EXPECT_THAT(CheckPattern("export"), IsInvalid("part-1.npy is missing"));
+  }
+}
+
+TEST_F(ExportChecksTest, SkipsRotatedOrCompressedJsonOnlyIfItHasNoVectors) {
+  const std::pair<const char*, std::string> exports[] = {
+      {"a.jsonl", "a.jsonl.1"},
+      {"a.jsonl", "a.jsonl.2.gz"},
+      {"a.ndjson", "a.ndjson.2027-01-07_23"},
+      {"a.json", "a.json-20270108.gz"},
+      {"a.jsonl", "a.jsonl.2027-01-08T10:00Z"},
+      {"a.jsonl config.json", "config.json.1"},
+      {"a.jsonl config.json", "config.json.2.gz"},
+      {"a.jsonl", "metrics.jsonl.1"},
+      {"a.parquet", "config.json.1"},
+      {"a.parquet", "config.json.gz"},
+  };
+  for (const auto& [names, name] : exports) {
+    const auto check_with_text = [&](const std::string& text) {
+      WriteExport(names);
+      WriteFile("export/" + name, name.ends_with(".gz") ? CompressWithGzip(text) : text);
+      return CheckPattern("export");
+    };
+    for (const char* text : {"", "{\n\"layers\": [8, 4, 2]\n}\n"}) {
+      EXPECT_EQ(check_with_text(text), absl::OkStatus()) << name;
+    }
+    EXPECT_THAT(check_with_text("{}\n{\"v\": [1, 2]}\n"), IsInvalid(name + " looks like part"));
+  }
+}
+
+TEST_F(ExportChecksTest, RefusesCompressedJsonThatCannotBeInspectedWhole) {
+  const std::string long_file = CompressWithGzip(std::string(5 << 20, '\n'));
+  for (const std::string& bytes : {long_file, long_file.substr(0, 100),
+                                   CompressWithGzip("{}\n") + CompressWithGzip(R"({"v": [1]})")}) {
+    WriteExport("a.json");
+    WriteFile("export/a.json.gz", bytes);
+    EXPECT_OK(CheckPattern("export"));
+    WriteFile("export/b.json.gz", bytes);
+    EXPECT_THAT(CheckPattern("export"), IsInvalid("b.json.gz looks like part"));
+  }
+}
+
+TEST_F(ExportChecksTest, RequiresPartZeroOfSparkPartitionsOnlyIfOneOfThemMayLackIt) {
+  const auto check_parts = [&](std::initializer_list<std::string_view> names) {
+    const std::string suffix = "-0a1b2c3d-4e5f.c000.snappy.parquet";
+    WriteExport(absl::StrJoin(names, suffix + " ") + suffix);
+    return CheckPattern("export");
+  };
+  EXPECT_THAT(check_parts({"c=us/part-00001", "c=us/part-00002", "c=is/part-00002"}),
+              IsInvalid("part 0 of"));
+  EXPECT_THAT(check_parts({"c=us/part-00001", "c=is/part-00003"}), IsInvalid("part 2 of"));
+  EXPECT_OK(check_parts({"c=us/part-00003", "c=is/part-00008"}));
+  EXPECT_OK(check_parts({"c=us/part-00001", "c=is/part-00002", "c=za/part-00002"}));
+  std::filesystem::create_directory(directory_.path() / "export/c=de");
+  EXPECT_THAT(CheckPattern("export"), IsInvalid("part 0 of"));
 }
 
 TEST_F(ExportChecksTest, AcceptsKeysAndTaskNumbersWithGaps) {

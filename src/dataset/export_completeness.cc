@@ -9,10 +9,14 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/strip.h>
+#include <arrow/buffer.h>
+#include <arrow/io/compressed.h>
+#include <arrow/util/compression.h>
 
 #include "dataset/arrow_status.h"
 #include "dataset/file_format.h"
 #include "dataset/json_inspection.h"
+#include "dataset/line_cursor.h"
 #include "dataset/missing_files.h"
 #include "dataset/part_numbers.h"
 #include "util/status.h"
@@ -114,7 +118,9 @@ absl::Status CheckPartNumbers(const InputListing& listing) {
   };
 
   std::vector<PartFile> files;
+  bool has_empty_partition = false;
   for (const auto& [directory, entries] : listing.entries_by_directory()) {
+    has_empty_partition |= entries.empty() && IsPartitionDirectory(directory);
     std::optional<arrow::fs::TimePoint> commit_time;
     for (const path& job_directory : GetJobDirectories(directory)) {
       const FileInfo* marker = listing.FindEntry(job_directory / kSuccessMarker);
@@ -126,8 +132,34 @@ absl::Status CheckPartNumbers(const InputListing& listing) {
       files.push_back({directory, entry.base_name(), get_kind(entry), is_committed});
     }
   }
-  const std::optional<std::string> description = FindMissingPart(files);
+  const std::optional<std::string> description = FindMissingPart(files, has_empty_partition);
   return description ? MakeIncompleteError(*description) : absl::OkStatus();
+}
+
+// Unlike a dated copy of a Parquet file, it has other rows than the current file of its name.
+bool IsRotatedJsonName(const path& file) {
+  static const std::regex kRotatedName(R"(.*\.(jsonl?|ndjson)[-._]\d[-+_.: TZ\d]*)");
+  return std::regex_match(file.filename().native().c_str(), kRotatedName);
+}
+
+// Whether the name is that of JSON that may be rows or metadata, which CheckHoldsNoVectors reads.
+bool IsInspectedJsonName(std::string_view file_path) {
+  const std::string_view original = absl::StripSuffix(file_path, ".gz");
+  return absl::EndsWithIgnoreCase(original, ".json") || IsRotatedJsonName(original);
+}
+
+// Returns nothing if `source` is malformed, or too large to be metadata.
+absl::StatusOr<std::optional<ByteSource>> DecompressMetadata(const ByteSource& source) {
+  if (source.size() == 0 || source.size() > kMaxLineBytes) return std::nullopt;
+  ASSIGN_OR_RETURN(std::string bytes, source.ReadString(0, source.size()));
+  ASSIGN_OR_RETURN(const auto codec,
+                   FromArrow(arrow::util::Codec::Create(arrow::Compression::GZIP)));
+  ASSIGN_OR_RETURN(const auto stream,
+                   FromArrow(arrow::io::CompressedInputStream::Make(
+                       codec.get(), ByteSource::CreateFromString(std::move(bytes)).arrow_file())));
+  const auto text = stream->Read(kMaxLineBytes);
+  if (!text.ok() || (*text)->size() == kMaxLineBytes) return std::nullopt;
+  return ByteSource::CreateFromString((*text)->ToString());
 }
 
 // A skipped file is harmless if it is not data, or if a selected file has the same stem.
@@ -137,8 +169,7 @@ absl::Status CheckSkippedFiles(const InputListing& listing) {
   static const std::regex kDataExtension(R"(\.(arrow|avro|feather|h5|hdf5|npz|orc|tfrecords?))");
   // A shard whose number follows the extension.
   static const std::regex kNumberedDataName(R"(.*\.(parquet|jsonl)[-.]\d+(-of-\d+)?)");
-  // Unlike a dated copy of a Parquet file, it has other rows than the current file of its name.
-  static const std::regex kRotatedLogName(R"(.*\.(jsonl?|ndjson)[-._]\d[-+_.: TZ\d]*)");
+  static const std::regex kJsonLinesExtension(R"(\.(jsonl|ndjson))");
   std::set<path> selected_stems;
   bool has_json_file = false;
   for (const std::string& selected_path : listing.selected_paths()) {
@@ -146,12 +177,11 @@ absl::Status CheckSkippedFiles(const InputListing& listing) {
     selected_stems.insert({path(selected_path), path(selected_path).replace_extension()});
   }
   for (const FileInfo& file : listing.skipped_files()) {
-    if (selected_stems.contains(file.path())) continue;
+    if (selected_stems.contains(file.path()) || IsInspectedJsonName(file.path())) continue;
     const path original = StripCompressionExtension(file.path());
-    const std::string original_name = original.filename();
     // Beside other formats, .json is metadata.
-    if (std::smatch match; std::regex_match(original_name, match, kRotatedLogName) &&
-                           (has_json_file || match.str(1) != "json")) {
+    if (IsRotatedJsonName(original) &&
+        (has_json_file || std::regex_search(file.base_name(), kJsonLinesExtension))) {
       return MakeSkippedDataError(file.path());
     }
     if (selected_stems.contains(path(file.path()).replace_extension())) continue;
@@ -175,13 +205,20 @@ absl::Status CheckSkippedFiles(const InputListing& listing) {
 
 absl::Status CheckHoldsNoVectors(const InputFile& skipped_file, const VectorSchema& schema) {
   const std::string& file_path = skipped_file.path;
-  if (HasExtension(file_path) && !absl::EndsWithIgnoreCase(file_path, ".json")) {
-    return absl::OkStatus();
-  }
-  ASSIGN_OR_RETURN(const FileInfo info, FromArrow(skipped_file.filesystem->GetFileInfo(file_path)));
+  if (HasExtension(file_path) && !IsInspectedJsonName(file_path)) return absl::OkStatus();
+  arrow::fs::FileSystem& filesystem = *skipped_file.filesystem;
+  ASSIGN_OR_RETURN(const FileInfo info, FromArrow(filesystem.GetFileInfo(file_path)));
   // Opening a named pipe would block.
   if (!info.IsFile()) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const ByteSource source, ByteSource::Open(skipped_file));
+  ASSIGN_OR_RETURN(ByteSource source, ByteSource::Open(skipped_file));
+  if (std::string_view original = file_path; absl::ConsumeSuffix(&original, ".gz")) {
+    // A decompressed copy is itself selected or inspected.
+    ASSIGN_OR_RETURN(const FileInfo copy, FromArrow(filesystem.GetFileInfo(std::string(original))));
+    if (copy.IsFile()) return absl::OkStatus();
+    ASSIGN_OR_RETURN(const std::optional<ByteSource> text, DecompressMetadata(source));
+    if (!text) return MakeSkippedDataError(file_path);
+    source = *text;
+  }
   const auto has_vectors = ContainsJsonVectors(source, schema.embedding_column, schema.dimension);
   RETURN_IF_ERROR(AddContext(has_vectors.status(), file_path));
   return *has_vectors ? MakeSkippedDataError(file_path) : absl::OkStatus();

@@ -12,8 +12,9 @@ namespace flashvec {
 // part, or have data files that would be skipped. A subset of a complete export is valid.
 absl::Status CheckExportIsComplete(InputListing& listing);
 
-// A JSON file next to other vector files is metadata, unless it has vectors like theirs, which
-// `schema` describes. Returns INVALID_ARGUMENT if `skipped_file` has.
+// A JSON file next to other vector files, also a rotated or gzip-compressed one, is metadata unless
+// it has vectors like theirs, which `schema` describes. Returns INVALID_ARGUMENT if `skipped_file`
+// has.
 absl::Status CheckHoldsNoVectors(const InputFile& skipped_file, const VectorSchema& schema);
 
 }  // namespace flashvec

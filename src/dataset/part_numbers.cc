@@ -20,6 +20,8 @@ using Kind = PartFile::Kind;
 
 // Numbers that are all further apart are row offsets or keys.
 constexpr uint64_t kMaxPartNumberStep = 9;
+// The task numbers of partitions are no series if they are this far apart on average.
+constexpr uint64_t kSparseMeanStep = 8;
 // Hadoop, Spark, Hive and Beam pad a file counter to at least this many digits.
 constexpr size_t kMinCounterDigitCount = 5;
 // A larger number is a date, a timestamp or a hash.
@@ -94,21 +96,37 @@ std::map<std::string, std::vector<Part>> GroupByExport(const std::string& prefix
   return exports;
 }
 
-// Spark's job id follows the number. Returns the parts of each job if several have appended to one
-// export, and nothing if the ids are those of single files.
-std::map<std::string, std::vector<Part>> GroupByJob(std::span<const Part> parts) {
+// Spark's job id follows the number. Returns an empty string for the name of another writer.
+std::string GetJobId(const Part& part) {
   static const std::regex kJobId("^-(tid-)?[0-9a-f]{8,}");
+  std::smatch id;
+  return IsHadoopPart(part) && std::regex_search(part.suffix, id, kJobId) ? id.str() : "";
+}
+
+// Whether one task of a Spark job wrote each partition, as after a shuffle by the partition column.
+bool HasOneTaskPerPartition(std::span<const Part> parts) {
+  std::map<std::pair<std::string, std::string>, uint64_t> task_numbers;
+  return std::ranges::all_of(parts, [&](const Part& part) {
+    const std::pair key(part.file->directory, GetJobId(part));
+    return !key.second.empty() &&
+           task_numbers.emplace(key, part.number).first->second == part.number;
+  });
+}
+
+// Returns the parts of each job if several have appended to one export, and nothing if the ids are
+// those of single files.
+std::map<std::string, std::vector<Part>> GroupByJob(std::span<const Part> parts) {
   std::map<std::string, std::vector<Part>> jobs;
   std::map<uint64_t, std::string> job_by_number;
   bool repeats_id = false;
   bool repeats_number = false;
   for (const Part& part : parts) {
-    std::smatch id;
-    if (!IsHadoopPart(part) || !std::regex_search(part.suffix, id, kJobId)) continue;
-    std::vector<Part>& job = jobs[id.str()];
+    const std::string id = GetJobId(part);
+    if (id.empty()) continue;
+    std::vector<Part>& job = jobs[id];
     job.push_back(part);
     repeats_id |= part.number != job[0].number;
-    repeats_number |= job_by_number.emplace(part.number, id.str()).first->second != id.str();
+    repeats_number |= job_by_number.emplace(part.number, id).first->second != id;
   }
   if (!repeats_id || !repeats_number) jobs.clear();
   return jobs;
@@ -137,7 +155,7 @@ bool ArePartNumbers(const std::string& prefix, const Part& part, const std::set<
   const bool is_padded = part.digit_count >= kMinCounterDigitCount && first_number < 1000;
   const uint64_t last_number = *numbers.rbegin();
   // A job that is shuffled by the partition column has rows in only a few of its tasks.
-  if (spans_partitions && last_number >= kMaxPartNumberStep * (numbers.size() - 1)) return false;
+  if (spans_partitions && last_number >= kSparseMeanStep * (numbers.size() - 1)) return false;
   if (std::regex_search(prefix, kPartPrefix)) {
     return min_step <= kMaxPartNumberStep &&
            (is_padded || first_number < kMaxPartNumberStep * numbers.size());
@@ -159,7 +177,7 @@ uint64_t GetFirstRequiredNumber(const std::string& prefix, const Part& part) {
 
 // `is_appended_job` is true for a result of GroupByJob.
 std::optional<std::string> FindGap(const std::string& prefix, std::span<const Part> parts,
-                                   bool is_appended_job) {
+                                   bool is_appended_job, bool has_empty_partition) {
   const Part* selected = nullptr;
   bool is_committed = true;
   for (const Part& part : parts) {
@@ -201,7 +219,10 @@ std::optional<std::string> FindGap(const std::string& prefix, std::span<const Pa
   }
   if (declared_count == 0 && is_committed) return std::nullopt;
 
-  uint64_t missing_number = GetFirstRequiredNumber(prefix, *selected);
+  // A hash of each partition's value then selects its task, and often none selects task 0.
+  const bool is_shuffled =
+      spans_partitions && !has_empty_partition && HasOneTaskPerPartition(parts);
+  uint64_t missing_number = is_shuffled ? 1 : GetFirstRequiredNumber(prefix, *selected);
   while (numbers.contains(missing_number)) ++missing_number;
   const std::string series =
       absl::StrFormat("%s/%s*%s", directory, prefix, is_appended_job ? selected->suffix : "");
@@ -212,7 +233,9 @@ std::optional<std::string> FindGap(const std::string& prefix, std::span<const Pa
                            has_gap || numbers.contains(0) ? "" : "0 or ", missing_number);
   }
   if (!has_gap) return std::nullopt;
-  return absl::StrFormat("part %d of %s is missing", missing_number, series);
+  return absl::StrFormat(
+      "part %d of %s is missing%s", missing_number, series,
+      IsHadoopPart(*selected) ? ", and no _SUCCESS shows that its task had no rows" : "");
 }
 
 }  // namespace
@@ -221,12 +244,17 @@ bool IsPartitionDirectory(const std::string& directory) {
   return directory.find('=', directory.rfind('/') + 1) != std::string::npos;
 }
 
-std::optional<std::string> FindMissingPart(std::span<const PartFile> files) {
+std::optional<std::string> FindMissingPart(std::span<const PartFile> files,
+                                           bool has_empty_partition) {
   for (const auto& [prefix, series] : GroupByPrefix(files)) {
     for (const auto& [directory, parts] : GroupByExport(prefix, series)) {
-      if (auto description = FindGap(prefix, parts, /*is_appended_job=*/false)) return description;
+      if (auto gap = FindGap(prefix, parts, /*is_appended_job=*/false, has_empty_partition)) {
+        return gap;
+      }
       for (const auto& [id, job_parts] : GroupByJob(parts)) {
-        if (auto gap = FindGap(prefix, job_parts, /*is_appended_job=*/true)) return gap;
+        if (auto gap = FindGap(prefix, job_parts, /*is_appended_job=*/true, has_empty_partition)) {
+          return gap;
+        }
       }
     }
   }

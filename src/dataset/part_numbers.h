@@ -28,7 +28,8 @@ struct PartFile {
 bool IsPartitionDirectory(const std::string& directory);
 
 // Describes a part that is missing from a numbered series with a selected file. Dates, row offsets
-// and hashes are not such series.
-std::optional<std::string> FindMissingPart(std::span<const PartFile> files);
+// and hashes are not such series. `has_empty_partition` is true if a partition directory is empty.
+std::optional<std::string> FindMissingPart(std::span<const PartFile> files,
+                                           bool has_empty_partition);
 
 }  // namespace flashvec
