@@ -3,7 +3,7 @@
 import os
 import time
 import uuid
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, Literal, Self, TypeVar
 
@@ -11,7 +11,6 @@ import grpc
 from google.protobuf.message import Message
 
 from flashvec._connection import (
-    MAX_DENYLIST_REQUEST_BYTES,
     Credentials,
     PathLike,
     get_security_arguments,
@@ -48,6 +47,9 @@ _REQUEST_TIMEOUT_SECONDS = 15.0
 # Publish answers only when the nodes have loaded the version.
 _PUBLISH_TIMEOUT_SECONDS = 24 * 3600.0
 _RETRY_DELAY_SECONDS = 0.1
+# The limits of one denylist request, and of all requests of StreamDenylistUpdate.
+_MAX_REQUEST_ID_COUNT = 2_000_000
+_MAX_STREAM_BYTES = 77 << 20
 # The errors of attempts that reached no leader, as in src/rpc/grpc/leader_channel.cc.
 _UNSENT_PREFIXES = (
     "this controller is not the leader",
@@ -77,6 +79,28 @@ def _resolve_location(location: PathLike | None) -> str:
     for component in Path(text).absolute().parts:
         path = path.resolve().parent if component == ".." else path / component
     return str(path)
+
+
+def _split_denylist_update(request: admin_pb.UpdateDenylistRequest) -> Iterator[bytes]:
+    for field in ("deny_ids", "allow_ids"):
+        ids = getattr(request, field)
+        for start in range(0, len(ids), _MAX_REQUEST_ID_COUNT):
+            chunk = {field: ids[start : start + _MAX_REQUEST_ID_COUNT]}
+            yield admin_pb.UpdateDenylistRequest(**chunk).SerializeToString()
+    yield admin_pb.UpdateDenylistRequest(
+        index=request.index, request_id=request.request_id
+    ).SerializeToString()
+
+
+def _send_request(channel: grpc.Channel, method: str, request: Message, **options: Any) -> Any:
+    """Streams a denylist update that does not fit in one request."""
+    if (
+        isinstance(request, admin_pb.UpdateDenylistRequest)
+        and len(request.deny_ids) + len(request.allow_ids) > _MAX_REQUEST_ID_COUNT
+    ):
+        send = channel.stream_unary("/flashvec.v1.AdminService/StreamDenylistUpdate")
+        return send(_split_denylist_update(request), **options)
+    return channel.unary_unary(f"/flashvec.v1.{method}")(request.SerializeToString(), **options)
 
 
 class AdminClient:
@@ -316,7 +340,7 @@ class AdminClient:
         """Removes `ids` from the answer to every later query."""
         request = admin_pb.UpdateDenylistRequest(
             index=index,
-            deny_ids=convert_ids(ids, MAX_DENYLIST_REQUEST_BYTES).tolist(),
+            deny_ids=convert_ids(ids, _MAX_STREAM_BYTES).tolist(),
             request_id=request_id,
         )
         return self._change_index("UpdateDenylist", request)
@@ -324,7 +348,7 @@ class AdminClient:
     def allow_ids(self, index: str, ids: Ids, *, request_id: str = "") -> admin_pb.IndexInfo:
         request = admin_pb.UpdateDenylistRequest(
             index=index,
-            allow_ids=convert_ids(ids, MAX_DENYLIST_REQUEST_BYTES).tolist(),
+            allow_ids=convert_ids(ids, _MAX_STREAM_BYTES).tolist(),
             request_id=request_id,
         )
         return self._change_index("UpdateDenylist", request)
@@ -402,10 +426,12 @@ class AdminClient:
         is_outcome_unknown = False
         while True:
             leader_index = self._leader_index
-            send = self._channels[leader_index].unary_unary(f"/flashvec.v1.{method}")
+            channel = self._channels[leader_index]
             try:
                 return response_type.FromString(
-                    send(request.SerializeToString(), timeout=timeout, metadata=self._metadata)
+                    _send_request(
+                        channel, method, request, timeout=timeout, metadata=self._metadata
+                    )
                 )
             except grpc.RpcError as error:
                 code, message = error.code(), error.details() or ""

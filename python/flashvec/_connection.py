@@ -16,8 +16,6 @@ PathLike = str | os.PathLike[str]
 
 # The servers' limit.
 MAX_REQUEST_BYTES = 16 << 20
-# That of UpdateDenylist, which holds 10,000,000 ids.
-MAX_DENYLIST_REQUEST_BYTES = 77 << 20
 
 _CHANNEL_OPTIONS = (
     ("grpc.enable_http_proxy", 0),
@@ -26,7 +24,7 @@ _CHANNEL_OPTIONS = (
     ("grpc.max_reconnect_backoff_ms", 1000),
     ("grpc.dns_min_time_between_resolutions_ms", 1000),
     ("grpc.max_receive_message_length", 64 << 20),
-    ("grpc.max_send_message_length", MAX_DENYLIST_REQUEST_BYTES),
+    ("grpc.max_send_message_length", MAX_REQUEST_BYTES),
     ("grpc.use_local_subchannel_pool", 1),
     # Ends the calls to a paused or unreachable server, among them Publish, which may take hours.
     ("grpc.keepalive_time_ms", 6000),

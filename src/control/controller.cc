@@ -31,9 +31,6 @@ constexpr std::chrono::seconds kConnectivityCheckInterval(2);
 constexpr std::chrono::milliseconds kShutdownGracePeriod(200);
 // Every worker process has a connection.
 constexpr int kMaxConnectionCount = 50000;
-constexpr char kUpdateDenylistPath[] = "/flashvec.v1.AdminService/UpdateDenylist";
-// Holds the 10,000,000 ids of the longest id list, which are then one change with one request id.
-constexpr int kMaxDenylistRequestBytes = 77 << 20;
 
 absl::Status ValidateOptions(const ControllerOptions& options) {
   const BuildControlOptions& build = options.build;
@@ -72,11 +69,9 @@ class ElectedController final : public Controller {
   absl::Status StartListeningAndCampaigning() {
     ASSIGN_OR_RETURN(
         server_,
-        GrpcServer::Start({.address = options_.address,
-                           .large_request_method = {kUpdateDenylistPath, kMaxDenylistRequestBytes},
-                           .max_connection_count = kMaxConnectionCount},
-                          *security_,
-                          {admin_service_.get(), build_service_.get(), worker_service_.get()}));
+        GrpcServer::Start(
+            {.address = options_.address, .max_connection_count = kMaxConnectionCount}, *security_,
+            {admin_service_.get(), build_service_.get(), worker_service_.get()}));
     campaign_thread_ = std::jthread([this](const std::stop_token& stop) { RunCampaigns(stop); });
     return absl::OkStatus();
   }

@@ -1,5 +1,7 @@
 // The commands that change what is served, and where.
+#include <algorithm>
 #include <iostream>
+#include <span>
 #include <thread>
 
 #include <absl/strings/str_cat.h>
@@ -64,6 +66,37 @@ std::pair<CLI::App&, Request&> AddIndexCall(CommandLine& command_line, const std
   return entry;
 }
 
+// Streams an update that does not fit in one request.
+class DenylistStub {
+ public:
+  explicit DenylistStub(const std::shared_ptr<grpc::Channel>& channel) : stub_(channel) {}
+
+  grpc::Status UpdateDenylist(grpc::ClientContext* context,
+                              const v1::UpdateDenylistRequest& request, v1::IndexInfo* response) {
+    const bool is_deny = request.allow_ids().empty();
+    std::span<const uint64_t> ids = is_deny ? request.deny_ids() : request.allow_ids();
+    if (ids.size() <= kMaxRequestIdCount) return stub_.UpdateDenylist(context, request, response);
+    const auto writer = stub_.StreamDenylistUpdate(context, response);
+    while (!ids.empty()) {
+      const auto chunk_ids = ids.first(std::min(ids.size(), kMaxRequestIdCount));
+      ids = ids.subspan(chunk_ids.size());
+      v1::UpdateDenylistRequest chunk;
+      (is_deny ? chunk.mutable_deny_ids() : chunk.mutable_allow_ids())
+          ->Add(chunk_ids.begin(), chunk_ids.end());
+      chunk.set_request_id(request.request_id());
+      if (ids.empty()) chunk.set_index(request.index());
+      if (!writer->Write(chunk)) break;
+    }
+    writer->WritesDone();
+    return writer->Finish();
+  }
+
+ private:
+  static constexpr size_t kMaxRequestIdCount = 2'000'000;
+
+  Admin stub_;
+};
+
 template <bool kIsDeny>
 absl::StatusOr<CommandResult> RunDenylistUpdate(const GlobalOptions& global,
                                                 const DenylistArguments& arguments) {
@@ -76,7 +109,7 @@ absl::StatusOr<CommandResult> RunDenylistUpdate(const GlobalOptions& global,
   request.set_index(arguments.index);
   request.set_request_id(arguments.request_id);
   (kIsDeny ? request.mutable_deny_ids() : request.mutable_allow_ids())->Add(ids.begin(), ids.end());
-  return RunIndexCall<&Admin::UpdateDenylist>(global, request);
+  return RunIndexCall<&DenylistStub::UpdateDenylist>(global, request);
 }
 
 absl::StatusOr<CommandResult> RunDrain(const GlobalOptions& global,

@@ -75,6 +75,18 @@ class AdminService final : public v1::AdminService::Service {
                          [&](FleetManager& fleet) { return fleet.UpdateDenylist(*request); });
   }
 
+  grpc::Status StreamDenylistUpdate(grpc::ServerContext* context,
+                                    grpc::ServerReader<v1::UpdateDenylistRequest>* reader,
+                                    v1::IndexInfo* response) override {
+    v1::UpdateDenylistRequest request;
+    v1::UpdateDenylistRequest chunk;
+    while (request.index().empty() && reader->Read(&chunk)) request.MergeFrom(chunk);
+    if (request.index().empty() || reader->Read(&chunk)) {
+      return {grpc::INVALID_ARGUMENT, "the last request, and no other, must set `index`"};
+    }
+    return UpdateDenylist(context, &request, response);
+  }
+
   grpc::Status DrainNode(grpc::ServerContext* context, const v1::DrainNodeRequest* request,
                          v1::NodeInfo* response) override {
     return HandleCommand(*context, other_calls_, *request, *response,

@@ -40,8 +40,7 @@ std::string_view FindHeader(const Metadata& metadata, const char* name) {
 class ReflectingServerBuilder : public grpc::ServerBuilder {
  public:
   explicit ReflectingServerBuilder(const GrpcServerOptions& options) {
-    SetMaxReceiveMessageSize(
-        std::max(options.max_request_bytes, options.large_request_method.max_request_bytes));
+    SetMaxReceiveMessageSize(options.max_request_bytes);
     SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(options.max_thread_count));
     // By default gRPC cancels calls when more than 1,000 wait for a handler, as they do when all
     // clients call at once.
@@ -128,8 +127,7 @@ absl::StatusOr<std::unique_ptr<GrpcServer>> GrpcServer::Start(
       .max_connection_count =
           std::min<size_t>(options.max_connection_count, sysconf(_SC_OPEN_MAX) / 8 * 7)};
   const RpcService service = {.create_http2_session = CreateGrpcSessionFactory(
-                                  {.relay_channels = server->CreateRelayChannels(),
-                                   .large_request_method = options.large_request_method})};
+                                  {.relay_channels = server->CreateRelayChannels()})};
   const std::shared_ptr<const Security> unowned_security(std::shared_ptr<void>(), &security);
   ASSIGN_OR_RETURN(HostPort address, ParseHostPort(options.address));
   const auto start_listener = [&](const std::string& host) {

@@ -16,19 +16,11 @@ namespace flashvec {
 
 struct RelayChannels;
 
-// A method that accepts larger requests than the others from a caller with the admin role.
-struct LargeRequestMethod {
-  // "/package.Service/Method".
-  std::string path;
-  int max_request_bytes = 0;
-};
-
 struct GrpcServerOptions {
   // Port 0 selects a free port.
   std::string address = "127.0.0.1:0";
   // Larger requests fail with RESOURCE_EXHAUSTED.
   int max_request_bytes = 16 << 20;
-  LargeRequestMethod large_request_method;
   int max_connection_count = 20'000;
   // Bounds the threads of synchronous services; further calls fail with RESOURCE_EXHAUSTED.
   int max_thread_count = 256;

@@ -34,6 +34,8 @@ constexpr size_t kMaxPublicRequestBytes = size_t{16} << 10;
 // count toward a limit for all connections.
 constexpr size_t kGuaranteedPublicCallCount = 2;
 constexpr size_t kMaxSharedPublicCallCount = 1024;
+// All requests of a client-streaming call together. It holds the 10,000,000 ids of an id list.
+constexpr size_t kMaxClientStreamBytes = size_t{77} << 20;
 // The payload of the ping that follows the first GOAWAY.
 constexpr std::array<uint8_t, 8> kGoawayPingPayload = {1};
 
@@ -55,8 +57,9 @@ struct Stream {
   TimePoint deadline;
   RoleSet roles;
   bool is_public = false;
-  // Only reflection takes more than one request.
+  // Only these two kinds of call take more than one request.
   bool is_reflection = false;
+  bool is_client_streaming = false;
   bool uses_shared_limit = false;
   // Set for a relayed call of the public API.
   const google::protobuf::Descriptor* request_type = nullptr;
@@ -70,7 +73,6 @@ struct Stream {
   std::string input;
   size_t charged_bytes = 0;
   size_t received_bytes = 0;
-  size_t max_request_bytes = kMaxPublicRequestBytes;
 
   std::string output;
   size_t output_offset = 0;
@@ -101,11 +103,10 @@ bool IsRequestHeaders(const nghttp2_frame& frame) {
 }
 
 // Returns null unless `path` is that of a method of flashvec.v1.
-const google::protobuf::Descriptor* FindPublicRequestType(std::string_view path) {
+const google::protobuf::MethodDescriptor* FindPublicMethod(std::string_view path) {
   if (!path.starts_with("/flashvec.v1.")) return nullptr;
-  const auto* method = google::protobuf::DescriptorPool::generated_pool()->FindMethodByName(
+  return google::protobuf::DescriptorPool::generated_pool()->FindMethodByName(
       absl::StrReplaceAll(path.substr(1), {{"/", "."}}));
-  return method != nullptr ? method->input_type() : nullptr;
 }
 
 class GrpcSession final : public Http2Session {
@@ -273,6 +274,7 @@ class GrpcSession final : public Http2Session {
     Stream* stream = FindRunningStream(id);
     if (stream == nullptr) return;
     if (const absl::Status status = ReadMessages(*stream, bytes); !status.ok()) {
+      if (stream->is_client_streaming) stream->relayed_call->Cancel();
       ReleaseInput(*stream);
       FinishCall(*stream, status);
     }
@@ -305,15 +307,15 @@ class GrpcSession final : public Http2Session {
     ASSIGN_OR_RETURN(stream.roles, roles);
     // The handler checks the role too, but only after its request has been parsed.
     if (path.starts_with("/flashvec.pb.")) RETURN_IF_ERROR(stream.roles.Require(Role::kCluster));
-    const LargeRequestMethod& large_method = shared_->options.large_request_method;
-    stream.max_request_bytes = path == large_method.path && stream.roles.Require(Role::kAdmin).ok()
-                                   ? large_method.max_request_bytes
-                                   : connection_.options().limits.max_message_bytes;
     const auto& native_methods = shared_->options.native_methods;
     if (const auto method = native_methods.find(path); method != native_methods.end()) {
       stream.native_method = method->second;
     } else {
-      stream.request_type = FindPublicRequestType(path);
+      if (const auto* public_method = FindPublicMethod(path)) {
+        stream.request_type = public_method->input_type();
+        stream.is_client_streaming = public_method->client_streaming();
+        if (stream.is_client_streaming) RETURN_IF_ERROR(stream.roles.Require(Role::kAdmin));
+      }
       StartRelayedCall(stream, channels.services);
     }
     return absl::OkStatus();
@@ -348,11 +350,18 @@ class GrpcSession final : public Http2Session {
   }
 
   absl::Status ReadMessages(Stream& stream, std::string_view bytes) {
-    const size_t max_bytes = stream.max_request_bytes;
+    const size_t max_bytes =
+        stream.is_public ? kMaxPublicRequestBytes : connection_.options().limits.max_message_bytes;
+    const size_t max_call_bytes = stream.is_client_streaming ? kMaxClientStreamBytes : max_bytes;
     stream.received_bytes += bytes.size();
-    if (stream.received_bytes > kGrpcPrefixBytes + max_bytes) {
+    if (stream.received_bytes > kGrpcPrefixBytes + max_call_bytes) {
       return absl::ResourceExhaustedError(
-          absl::StrCat("the call's requests exceed the limit of ", max_bytes, " bytes"));
+          absl::StrCat("the call's requests exceed the limit of ", max_call_bytes, " bytes"));
+    }
+    // The handler keeps all requests. It must not receive the last one of a refused call.
+    if (stream.is_client_streaming) {
+      RETURN_IF_ERROR(
+          connection_.ChargeInput(stream.roles, stream.received_bytes, stream.charged_bytes));
     }
     stream.input.append(bytes);
     while (true) {
@@ -361,7 +370,8 @@ class GrpcSession final : public Http2Session {
       if (stream.request_type != nullptr) {
         RETURN_IF_ERROR(CheckRequestEncoding(*stream.request_type, *message));
       }
-      if (std::exchange(stream.has_request, true) && stream.relayed_call && !stream.is_reflection) {
+      if (std::exchange(stream.has_request, true) && stream.relayed_call && !stream.is_reflection &&
+          !stream.is_client_streaming) {
         return absl::InvalidArgumentError("the call has more than one request message");
       }
       if (stream.relayed_call) {
@@ -372,7 +382,7 @@ class GrpcSession final : public Http2Session {
       stream.input.erase(0, kGrpcPrefixBytes + message->size());
       stream.input.shrink_to_fit();
     }
-    if (stream.is_public) return absl::OkStatus();
+    if (stream.is_public || stream.is_client_streaming) return absl::OkStatus();
     return connection_.ChargeInput(stream.roles, stream.input.size(), stream.charged_bytes);
   }
 

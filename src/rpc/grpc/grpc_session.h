@@ -10,7 +10,6 @@
 #include <absl/container/flat_hash_map.h>
 #include <grpcpp/channel.h>
 
-#include "rpc/grpc/grpc_server.h"
 #include "rpc/native/rpc_server.h"
 
 namespace flashvec {
@@ -30,7 +29,6 @@ struct GrpcSessionOptions {
   // The unary methods that the RpcService answers, by path: "/package.Service/Method".
   absl::flat_hash_map<std::string, MethodNumber> native_methods;
   RelayChannels relay_channels;
-  LargeRequestMethod large_request_method;
 };
 
 // Returns a value for RpcService::create_http2_session.
