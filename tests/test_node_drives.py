@@ -72,7 +72,7 @@ def test_stall_of_all_drives_during_loading_fails_none(cluster, root_descriptor,
     assert "out of service" not in cluster.read_log("node0")
 
 
-def test_node_keeps_its_lists_when_added_drives_lower_the_median_size(start_cluster, tmp_path):
+def test_node_keeps_its_lists_and_capacity_when_small_drives_are_added(start_cluster, tmp_path):
     cluster = start_cluster(nodes=1, workers=1, drives_per_node=1, drive_size_mb=64)
     dataset = generate_dataset(tmp_path, 2000, dimension=16, query_count=5)
     cluster.build("items", dataset.base_path, **BUILD_OPTIONS)
@@ -92,3 +92,6 @@ def test_node_keeps_its_lists_when_added_drives_lower_the_median_size(start_clus
 
     wait_until(is_node_ready)
     assert [row["ids"] for row in cluster.search("items", dataset.query_path, 10)] == expected_ids
+    assert int(cluster.get_status()["nodes"][0]["drive_capacity_bytes"]) == (64 << 20) + 2 * 4096
+    cluster.build("items", dataset.base_path, **BUILD_OPTIONS)
+    assert {row["version"] for row in cluster.search("items", dataset.query_path, 10)} == {2}

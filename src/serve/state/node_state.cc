@@ -336,6 +336,7 @@ absl::StatusOr<std::unique_ptr<NodeState>> NodeState::Start(NodeStateOptions opt
                                                       options.state_directory.string(),
                                                       error.message()));
   }
+  drives.UpdateSizeLimit(options.state_directory / "drive-size-limit");
   return std::make_unique<CatalogNodeState>(std::move(options), security, etcd, store, drives);
 }
 

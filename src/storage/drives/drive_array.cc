@@ -13,6 +13,7 @@
 #include <absl/strings/str_cat.h>
 
 #include "storage/drives/drive.h"
+#include "storage/drives/drive_size_limit.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -65,9 +66,14 @@ absl::StatusOr<std::unique_ptr<DriveArray>> DriveArray::Open(const DriveArrayOpt
 DriveArray::DriveArray(DriveArrayOptions options, std::vector<std::unique_ptr<Drive>> drives)
     : options_(std::move(options)),
       drives_(std::move(drives)),
+      size_limit_(ComputeDriveSizeLimit(GetSizes())),
       next_transfer_times_(drives_.size()) {}
 
 DriveArray::~DriveArray() = default;
+
+void DriveArray::UpdateSizeLimit(const std::filesystem::path& record_path) {
+  size_limit_ = UpdateDriveSizeLimit(GetSizes(), record_path);
+}
 
 std::vector<uint64_t> DriveArray::GetSizes() const {
   std::vector<uint64_t> sizes;
@@ -78,10 +84,7 @@ std::vector<uint64_t> DriveArray::GetSizes() const {
 
 std::vector<uint64_t> DriveArray::GetCapacities() const {
   std::vector<uint64_t> capacities = GetSizes();
-  std::vector<uint64_t> sorted_capacities = capacities;
-  std::ranges::sort(sorted_capacities);
-  const uint64_t median_capacity = sorted_capacities[sorted_capacities.size() / 2];
-  for (uint64_t& capacity : capacities) capacity = std::min(capacity, median_capacity);
+  for (uint64_t& capacity : capacities) capacity = std::min(capacity, size_limit_);
   return capacities;
 }
 

@@ -81,10 +81,12 @@ class DriveArray {
   uint32_t drive_count() const { return static_cast<uint32_t>(drives_.size()); }
   const DriveProfile& profile() const { return options_.profile; }
 
+  // Applies UpdateDriveSizeLimit. Must precede every use of the capacities.
+  void UpdateSizeLimit(const std::filesystem::path& record_path);
+
   // These have one element per drive.
   std::vector<uint64_t> GetSizes() const;
-  // Limits the sizes to their median, so that at least half of the drives share the reads of the
-  // lists that are written last.
+  // The sizes up to the limit of drive_size_limit.h.
   std::vector<uint64_t> GetCapacities() const;
   // Also limits each sparse file to its allocated blocks and its share of its file system's free
   // space. May wait for the file system.
@@ -141,6 +143,7 @@ class DriveArray {
 
   const DriveArrayOptions options_;
   const std::vector<std::unique_ptr<Drive>> drives_;
+  uint64_t size_limit_;
   std::atomic<TimePoint> last_query_time_{};
   // A moving average over single background transfers.
   std::atomic<double> transfer_bytes_per_second_ = kReferenceDriveProfile.bytes_per_second;
