@@ -6,6 +6,6 @@
 
 **Cause.** Controllers had moved from gRPC's listener to the nodes', which bound only the first address of a name.
 
-**Fix.** The RPC listeners bind every address of the name that the host has.
+**Fix.** The RPC and HTTP listeners share one function, which binds every address of the name that the host has.
 
 **Test.** `test_host_name_includes_each_of_its_local_addresses`.

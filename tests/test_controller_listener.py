@@ -65,7 +65,7 @@ def run_with_controller_host(directory, host, setup, check_command=""):
     command = make_command("cluster", "up", directory=directory, nodes=1, workers=0, timeout_s=60)
     script = f"""{setup}
         "$@" --set security.allow_insecure=true
-        sed -i "s/^address = '127.0.0.1/address = '{host}/" controller0/config.toml
+        sed -i "s/address = '127.0.0.1/address = '{host}/" controller0/config.toml
         grep -q {host} controller0/config.toml
         "$1" cluster down --directory .
         "$@"
@@ -84,5 +84,13 @@ def test_host_name_includes_each_of_its_local_addresses(tmp_path):
         port=$(sed -n "s/^address = 'localhost:\\(.*\\)'/\\1/p" controller0/config.toml)
         grpcurl -plaintext "127.0.0.1:$port" list
         grpcurl -plaintext "[::1]:$port" list
+        port=$(sed -n "s/^http_address = 'localhost:\\(.*\\)'/\\1/p" controller0/config.toml)
+        for host in 127.0.0.1 ::1; do
+            python -c "if True:
+                import http.client
+                connection = http.client.HTTPConnection('$host', $port)
+                connection.request('GET', '/')
+                assert connection.getresponse().status == 200"
+        done
     """
     run_with_controller_host(tmp_path, "localhost", "mount --bind hosts /etc/hosts", check_command)

@@ -1,6 +1,7 @@
 #include "cli/monitoring/http_listener.h"
 
 #include <algorithm>
+#include <stdexcept>
 #include <utility>
 
 #include <asio/post.hpp>
@@ -8,6 +9,7 @@
 #include <asio/ssl/stream.hpp>
 #include <asio/write.hpp>
 
+#include "rpc/native/tcp_acceptors.h"
 #include "rpc/tls_material.h"
 
 namespace flashvec {
@@ -95,12 +97,9 @@ class HttpListener::Exchange : public std::enable_shared_from_this<Exchange> {
 };
 
 HttpListener::HttpListener(const HostPort& address, const Security& security, Handler handler)
-    : handler_(std::move(handler)),
-      acceptor_(context_,
-                tcp::resolver(context_)
-                    .resolve(address.host, std::to_string(address.port), tcp::resolver::passive)
-                    .begin()
-                    ->endpoint()) {
+    : handler_(std::move(handler)) {
+  auto sockets = OpenAcceptors(context_, address);
+  if (!sockets.ok()) throw std::runtime_error(std::string(sockets.status().message()));
   // The context of `security` would negotiate HTTP/2.
   if (const Security::TlsMaterial& tls = security.tls(); tls.server_context) {
     asio::ssl::context& tls_context = tls_context_.emplace(asio::ssl::context::tls_server);
@@ -108,20 +107,25 @@ HttpListener::HttpListener(const HostPort& address, const Security& security, Ha
     tls_context.use_certificate_chain(asio::buffer(tls.certificate_pem));
     tls_context.use_private_key(asio::buffer(tls.key_pem), asio::ssl::context::pem);
   }
-  AcceptConnection();
+  for (tcp::acceptor& socket : *sockets) {
+    acceptors_.push_back({std::move(socket), asio::steady_timer(context_)});
+    AcceptConnection(acceptors_.back());
+  }
   thread_ = std::jthread([this] { context_.run(); });
 }
 
-void HttpListener::AcceptConnection() {
-  acceptor_.async_accept([this](const asio::error_code& error, tcp::socket socket) {
-    if (error) {
-      retry_timer_.expires_after(kAcceptRetryDelay);
-      retry_timer_.async_wait([this](const asio::error_code&) { AcceptConnection(); });
-      return;
-    }
-    StartExchange(std::move(socket));
-    AcceptConnection();
-  });
+void HttpListener::AcceptConnection(Acceptor& acceptor) {
+  acceptor.socket.async_accept(
+      [this, &acceptor](const asio::error_code& error, tcp::socket socket) {
+        if (error) {
+          acceptor.retry_timer.expires_after(kAcceptRetryDelay);
+          acceptor.retry_timer.async_wait(
+              [this, &acceptor](const asio::error_code&) { AcceptConnection(acceptor); });
+          return;
+        }
+        StartExchange(std::move(socket));
+        AcceptConnection(acceptor);
+      });
 }
 
 void HttpListener::StartExchange(tcp::socket socket) {

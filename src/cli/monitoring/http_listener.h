@@ -26,7 +26,7 @@ class HttpListener {
   // on any of several threads.
   using Handler = std::function<std::string(const std::string& request)>;
 
-  // Throws std::system_error.
+  // Throws std::runtime_error.
   HttpListener(const HostPort& address, const Security& security, Handler handler);
   // Waits for the running handlers.
   ~HttpListener() { context_.stop(); }
@@ -35,14 +35,18 @@ class HttpListener {
   class Exchange;
   static constexpr size_t kHandlerThreadCount = 4;
 
-  void AcceptConnection();
+  struct Acceptor {
+    asio::ip::tcp::acceptor socket;
+    asio::steady_timer retry_timer;
+  };
+
+  void AcceptConnection(Acceptor& acceptor);
   void StartExchange(asio::ip::tcp::socket socket);
 
   const Handler handler_;
   std::optional<asio::ssl::context> tls_context_;
   asio::io_context context_{1};
-  asio::ip::tcp::acceptor acceptor_;
-  asio::steady_timer retry_timer_{context_};
+  std::list<Acceptor> acceptors_;
   // Oldest first.
   std::list<std::weak_ptr<Exchange>> exchanges_;
   asio::thread_pool handler_pool_{kHandlerThreadCount};

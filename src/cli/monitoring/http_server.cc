@@ -68,7 +68,7 @@ absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Start(
   try {
     return std::unique_ptr<HttpServer>(new HttpServer(std::make_unique<HttpListener>(
         host_port, *security, std::bind_front(&RequestProcessor::CreateResponse, server))));
-  } catch (const std::system_error& error) {
+  } catch (const std::runtime_error& error) {
     return absl::UnavailableError("cannot listen for HTTP on " + address + ": " + error.what());
   }
 }

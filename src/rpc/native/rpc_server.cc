@@ -1,19 +1,18 @@
 #include "rpc/native/rpc_server.h"
 
 #include <algorithm>
-#include <set>
 #include <thread>
 #include <utility>
 
 #include <absl/log/check.h>
 #include <absl/strings/str_cat.h>
 #include <spdlog/spdlog.h>
-#include <asio/ip/v6_only.hpp>
 #include <asio/post.hpp>
 #include <asio/use_future.hpp>
 
 #include "rpc/address.h"
 #include "rpc/native/server_session.h"
+#include "rpc/native/tcp_acceptors.h"
 #include "util/file_descriptor.h"
 #include "util/status_macros.h"
 
@@ -53,10 +52,9 @@ void StartSession(const std::shared_ptr<ServerState>& state, size_t thread_index
 // Runs on the first context.
 class RpcServer::Listener : public std::enable_shared_from_this<Listener> {
  public:
-  // Throws std::system_error.
-  Listener(std::shared_ptr<ServerState> state, const tcp::endpoint& endpoint)
+  Listener(std::shared_ptr<ServerState> state, tcp::acceptor acceptor)
       : state_(std::move(state)),
-        acceptor_(CreateAcceptor(endpoint)),
+        acceptor_(std::move(acceptor)),
         endpoint_(acceptor_.local_endpoint()),
         retry_timer_(GetContext()) {}
 
@@ -83,16 +81,6 @@ class RpcServer::Listener : public std::enable_shared_from_this<Listener> {
 
  private:
   asio::io_context& GetContext() const { return *state_->threads.front().context; }
-
-  tcp::acceptor CreateAcceptor(const tcp::endpoint& endpoint) const {
-    tcp::acceptor acceptor(GetContext(), endpoint.protocol());
-    acceptor.set_option(tcp::acceptor::reuse_address(true));
-    // The default depends on net.ipv6.bindv6only.
-    if (endpoint.address().is_v6()) acceptor.set_option(asio::ip::v6_only(false));
-    acceptor.bind(endpoint);
-    acceptor.listen();
-    return acceptor;
-  }
 
   // The usual cause, the limit on file descriptors, would make an immediate retry spin.
   void RetryAccept(const asio::error_code& error) {
@@ -151,30 +139,16 @@ absl::StatusOr<std::string> RpcServer::AddListener(const std::string& address) {
   RETURN_IF_ERROR(state_->security->CheckListenAddress(address));
   ASSIGN_OR_RETURN(HostPort host_port, ParseHostPort(address));
   asio::io_context& context = *state_->threads.front().context;
-  asio::error_code error;
-  std::set<asio::ip::address> bound_addresses;
-  for (const auto& entry : tcp::resolver(context).resolve(
-           host_port.host, absl::StrCat(host_port.port), tcp::resolver::passive, error)) {
-    const tcp::endpoint endpoint(entry.endpoint().address(), host_port.port);
-    if (bound_addresses.contains(endpoint.address())) continue;
-    try {
-      auto listener = std::make_shared<Listener>(state_, endpoint);
-      bound_addresses.insert(endpoint.address());
-      host_port.port = listener->GetPort();
-      listeners_.push_back(listener);
-      asio::post(context, [listener = std::move(listener)] { listener->Accept(); });
-    } catch (const std::system_error& bind_error) {
-      // A name may also have addresses of other hosts, or of a disabled address family.
-      error = bind_error.code();
-      if (error != asio::error::address_in_use) continue;
-      if (bound_addresses.empty()) break;
-      spdlog::warn("cannot listen on {} of {}: {}", endpoint.address().to_string(), address,
-                   error.message());
-    }
-  }
-  if (bound_addresses.empty()) {
+  auto acceptors = OpenAcceptors(context, host_port);
+  if (!acceptors.ok()) {
     return absl::UnavailableError(
-        absl::StrCat("cannot listen on ", address, ": ", error.message()));
+        absl::StrCat("cannot listen on ", address, ": ", acceptors.status().message()));
+  }
+  for (tcp::acceptor& acceptor : *acceptors) {
+    auto listener = std::make_shared<Listener>(state_, std::move(acceptor));
+    host_port.port = listener->GetPort();
+    listeners_.push_back(listener);
+    asio::post(context, [listener = std::move(listener)] { listener->Accept(); });
   }
   return host_port.ToString();
 }
