@@ -14,7 +14,8 @@ by a multiple of the rate. Lowering the exponent to 1 would not: the demand stil
 
 The limit of utilization is now the ratio of goodput to saturation rate of a `--find-goodput` measurement, which the
 manual's procedure includes. No constant can replace it: the recorded ratios are 0.37 and 0.47 on VMs, and 0.60 and 0.74
-on one machine. Without such a measurement `plan` keeps 70%, and says that it assumes it. The ratio of the ten VMs (an
+on one machine. Without such a measurement `plan` uses 45%, below the ratio of the 40 VMs, and says that it assumes it.
+Such a plan has about 1.55 times the servers of one at the former 70%. The ratio of the ten VMs (an
 earlier release) would have predicted 12,400 queries/s for the 40, where 15,600 held in one run of three. No new fleet was measured.
 
 **Test.** `tests/test_capacity_plan.py`.

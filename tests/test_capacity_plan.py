@@ -30,9 +30,9 @@ def run_plan(tmp_path, measurement, **options):
 
 
 def test_plan_of_a_large_fleet_does_not_diverge(tmp_path):
-    small_plan = run_plan(tmp_path, MEASUREMENT, rate=3000)
+    small_plan = run_plan(tmp_path, MEASUREMENT, rate=3000, utilization=0.7)
     for rate in (10**4, 10**6, 10**8):
-        plan = run_plan(tmp_path, MEASUREMENT, rate=rate)
+        plan = run_plan(tmp_path, MEASUREMENT, rate=rate, utilization=0.7)
         assert plan["servers"] <= small_plan["servers"] * rate / 3000
         assert plan["servers"] == 10 * plan["clusters"]
         assert plan["goodput_qps"] >= rate
@@ -45,3 +45,10 @@ def test_goodput_is_the_measured_share_of_the_saturation_rate(tmp_path):
     assert run_plan(tmp_path, measurement, **options)["goodput_qps"] == pytest.approx(1200)
     plan = run_plan(tmp_path, measurement, utilization=0.5, **options)
     assert plan["goodput_qps"] == pytest.approx(1500)
+
+
+def test_utilization_is_conservative_unless_it_was_measured(tmp_path):
+    # The service level was shown to hold on separate machines only up to 47%.
+    assert run_plan(tmp_path, MEASUREMENT, rate=1000)["utilization"] <= 0.47
+    measurement = MEASUREMENT | {"goodput_qps": 2700, "saturation_qps": 3000}
+    assert run_plan(tmp_path, measurement, rate=1000)["utilization"] == 0.7

@@ -66,8 +66,9 @@ struct FleetRequirements {
   double dimension = 0;
   double mean_k = 0;
   double rate_qps = 0;
-  // The share of a throughput limit that can be used within the latency targets.
-  double max_utilization = 0.7;
+  // The share of a throughput limit that can be used within the latency targets. The default is
+  // below the share at which they held on 40 VMs (journal/capacity-model.md).
+  double max_utilization = 0.45;
   // The served version, its rollback version and the one being loaded.
   uint32_t version_count = 3;
   // Servers that may be down.

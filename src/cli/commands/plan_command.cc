@@ -13,6 +13,9 @@
 namespace flashvec {
 namespace {
 
+// A fleet has more stalls and imbalance than the small cluster of a measurement.
+constexpr double kMaxMeasuredUtilization = 0.7;
+
 struct PlanArguments {
   std::vector<std::filesystem::path> measurement_files;
   // A dimension or mean_k of 0 selects that of the measurement.
@@ -47,7 +50,7 @@ absl::StatusOr<std::optional<double>> ReadMeasuredUtilization(const PlanArgument
           " has a goodput_qps of 0, so no rate held the service level; measure "
           "again, or pass --utilization");
     }
-    utilization = std::min(utilization.value_or(arguments.requirements.max_utilization),
+    utilization = std::min(utilization.value_or(kMaxMeasuredUtilization),
                            get_rate("goodput_qps") / get_rate("saturation_qps"));
   }
   return utilization;
@@ -208,7 +211,8 @@ void AddRequirementOptions(CLI::App& command, PlanArguments& arguments) {
   command.add_option("--servers", arguments.server_count, "Predict the goodput of this fleet");
   command
       .add_option("--utilization", arguments.utilization,
-                  "Goodput / saturation rate (default: that of bench --find-goodput, at most 0.7)")
+                  "Goodput / saturation rate (default: that of bench --find-goodput, at most 0.7; "
+                  "without one, 0.45)")
       ->check(MakeRangeValidator(0.01, 1));
   command.add_option("--versions", requirements.version_count, "Loaded at one time")
       ->check(CLI::Range(1, 64));
