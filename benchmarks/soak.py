@@ -27,7 +27,6 @@ import numpy as np
 from benchmarks.datasets.matrix_file import write_matrix
 
 INDEX = "soak"
-ROUND_SECONDS = 60
 # A node keeps a replaced version for 5 s, and a routing table for 10 s after its last request.
 SETTLE_SECONDS = 12
 SCRAPED_METRICS = ("heap_allocated_bytes", "drive_allocated_bytes", "drive_allocated_extents")
@@ -141,20 +140,23 @@ def run_soak(cluster: SoakCluster, options: argparse.Namespace) -> list[dict[str
     run_cycle(cluster, 0, options.vectors)
     cycle_count = 1
     samples = []
-    for round_index in range(math.ceil(options.duration_s / ROUND_SECONDS)):
+    settle_seconds = min(SETTLE_SECONDS, options.round_s / 2)
+    for round_index in range(math.ceil(options.duration_s / options.round_s)):
         # Each round opens new connections. New, uniformly drawn queries fill the nodes' sample of
         # 6,000 distinct queries within minutes.
         bench_command = cluster.make_command(
             "bench", INDEX, "--queries", queries_path, "--rate", options.rate, "-k", "100:300",
-            "--duration-s", ROUND_SECONDS, "--timeout-ms", 5000, "--recall-queries", 0,
+            "--duration-s", options.round_s, "--timeout-ms", 5000, "--recall-queries", 0,
             "--front-end", ("native", "grpc")[round_index % 2], "--zipf", 0, "--seed", round_index,
         )  # fmt: skip
         with subprocess.Popen(bench_command, stdout=subprocess.PIPE) as bench:
-            end_time = time.monotonic() + ROUND_SECONDS - SETTLE_SECONDS
-            while time.monotonic() < end_time:
+            end_time = time.monotonic() + options.round_s - settle_seconds
+            while True:
                 run_cycle(cluster, cycle_count, options.vectors)
                 cycle_count += 1
-            time.sleep(SETTLE_SECONDS)
+                if time.monotonic() >= end_time:
+                    break
+            time.sleep(settle_seconds)
             report = json.loads(bench.communicate()[0])
         samples.append({"cycle_count": cycle_count} | cluster.measure_usage())
         outcome = {key: report[key] for key in ("answered", "refused_by_code")}
@@ -166,6 +168,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--directory", type=Path, required=True, help="for the cluster's files")
     parser.add_argument("--duration-s", type=int, default=3600)
+    parser.add_argument(
+        "--round-s", type=int, default=60, help="below 24, rounds end before versions are unloaded"
+    )
     parser.add_argument("--vectors", type=int, default=50_000)
     parser.add_argument("--rate", type=float, default=100, help="queries/s")
     parser.add_argument(
@@ -173,8 +178,10 @@ def main() -> None:
     )
     parser.add_argument("--binary", default="flashvec")
     options = parser.parse_args()
-    if options.duration_s < 4 * ROUND_SECONDS:
-        parser.error(f"--duration-s must be at least {4 * ROUND_SECONDS}, got {options.duration_s}")
+    if options.duration_s < 4 * options.round_s:
+        parser.error(
+            f"--duration-s must be at least {4 * options.round_s}, got {options.duration_s}"
+        )
     cluster = SoakCluster(options.binary, options.directory.resolve())
     cluster.run(
         "cluster", "up", "--directory", cluster.directory, "--nodes", 3, "--workers", 2,

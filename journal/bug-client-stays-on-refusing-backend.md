@@ -13,4 +13,5 @@ Closing the old connection instead would fail the queries that a stopping node s
 
 **Cost.** While all nodes refuse, each client thread opens up to 8 connections in 2 s, and some errors arrive that much later.
 
-**Tests.** `tests/test_load_balancer.py` and `BackendFailoverTest`.
+**Tests.** `tests/test_load_balancer.py` and `BackendFailoverTest`. Of the latter, one case fails without the failover, and two
+without its limits on attempts and connections.

@@ -9,4 +9,4 @@ instead breaks a test that keeps its client across the restart.
 **Fix.** Each pytest worker has its own network namespace, if it runs as root, as in CI. A user whose two
 clusters collide in this way gets an error, and the next `cluster up` replaces the port.
 
-**Test.** None: the collision was not reproduced.
+**Test.** `test_pytest_worker_does_not_share_the_ports_of_another_process`. The collision itself was not reproduced.

@@ -8,4 +8,4 @@
 
 **Fix.** The option is removed.
 
-**Test.** None, since its shortest run takes four minutes. [soak.md](soak.md) has a run after the fix.
+**Test.** `test_soak_reports_the_resources_of_every_round`, with rounds of one second.

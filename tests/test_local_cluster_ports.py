@@ -1,10 +1,14 @@
 """A stopped local cluster starts again although other programs have taken its ports."""
 
 import contextlib
+import os
 import re
 import socket
+import sys
 
-from harness import generate_dataset, run_flashvec
+import pytest
+
+from harness import REPOSITORY, generate_dataset, run_command, run_flashvec
 
 
 def occupy_ports(addresses, stack):
@@ -50,3 +54,11 @@ def test_up_replaces_peer_ports_of_an_etcd_with_three_members(start_cluster):
                 "cluster", "up", directory=cluster.directory, check=False, **options
             )
         assert result.returncode == 1 and "etcd_peer_addresses are in use" in result.stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root for a network namespace")
+def test_pytest_worker_does_not_share_the_ports_of_another_process():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        script = f"import conftest, socket; socket.create_server({server.getsockname()})"
+        variables = ("PYTEST_XDIST_WORKER=gw0", f"PYTHONPATH={os.pathsep.join(sys.path)}")
+        run_command("env", *variables, sys.executable, "-c", script, cwd=REPOSITORY / "tests")

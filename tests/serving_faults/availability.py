@@ -11,8 +11,11 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from harness import generate_dataset
-from harness.served_index import QueryLoad, ServedIndex
+import numpy as np
+
+import flashvec
+from harness import generate_dataset, wait_until
+from harness.served_index import QUERY_TIMEOUT_SECONDS, K, QueryLoad, ServedIndex
 from serving_faults import faults
 from serving_faults.cluster import CONTROLLERS, ETCD_MEMBERS, NODES, IsolatedCluster
 from serving_faults.interactive_client import InteractiveClient
@@ -21,6 +24,9 @@ QUERY_INTERVAL_SECONDS = 0.05
 # Of the interactive queries of a round. A stall of the whole machine can expire all leases at once.
 MAX_UNAVAILABLE_SHARE = 0.01
 TOLERATED_UNAVAILABLE_COUNT = 10
+# One burst fits into a client's retry budget of 256, but a node's share of all bursts does not.
+BURST_QUERY_COUNT = 120
+BURST_COUNT = 20
 
 
 @dataclass(frozen=True)
@@ -65,6 +71,30 @@ def check_round(cluster, fault_round, interactive_clients, wait_for_batch_answer
     assert code_counts["UNAVAILABLE"] <= limit, code_counts
 
 
+def check_bursts_beside_a_refusing_node(cluster, index):
+    """A client that tries the node with each burst uses up its retry budget, as a slow one does."""
+    addresses = [cluster.read_config(name)["node"]["grpc_address"] for name in NODES[:2]]
+    queries = np.resize(index.queries, (BURST_QUERY_COUNT, index.queries.shape[1]))
+    node_client = cluster.connect("node0")
+
+    def is_node_refusing():
+        try:
+            node_client.search(index.name, queries[0], K, timeout=1)
+        except flashvec.FlashvecError as error:
+            return "serving lease" in str(error)
+        return False
+
+    with flashvec.Client(addresses) as client:
+        index.check_query(client, 0)
+        with partition_from_lease_grantors(cluster, "node0", None):
+            wait_until(is_node_refusing)
+            for _ in range(BURST_COUNT):
+                client.search_batch(
+                    index.name, queries, K, concurrency=len(queries), timeout=QUERY_TIMEOUT_SECONDS
+                )
+                time.sleep(0.15)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
@@ -85,6 +115,7 @@ def main():
         for fault_round in ROUNDS:
             check_round(cluster, fault_round, interactive_clients, wait_for_batch_answers)
             cluster.wait_until_healthy(indexes[0].admin)
+        check_bursts_beside_a_refusing_node(cluster, indexes[0])
 
 
 if __name__ == "__main__":

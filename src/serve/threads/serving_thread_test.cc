@@ -75,12 +75,16 @@ class QueryPathTest : public ::testing::Test {
         version.shards[shard].local = nodes_[node]->GetShard(shard);
       }
     }
-    view.indexes["test"] = {.name = "test",
-                            .epoch = kEpoch,
-                            .denylist = denylist_,
-                            .current_versions = {{"", 1}},
-                            .versions = {{1, version}}};
+    AddIndex("test", version, view);
     return view;
+  }
+
+  void AddIndex(const std::string& name, const LoadedVersion& version, ServingView& view) const {
+    view.indexes[name] = {.name = name,
+                          .epoch = kEpoch,
+                          .denylist = denylist_,
+                          .current_versions = {{"", 1}},
+                          .versions = {{1, version}}};
   }
 
   void PostView(uint32_t node, ServingView view) {
@@ -419,35 +423,37 @@ TEST_F(QueryPathTest, AdmitsAnInteractiveQueryBehindBatchQueries) {
 }
 
 TEST_F(QueryPathTest, StartsABatchQueryWhileInteractiveQueriesWaitForTheDrives) {
-  StartNodes();
-  ServingView view = MakeView(0);
-  for (const uint32_t shard : {0, 1}) {
-    view.indexes["test"].versions.at(1).shards[shard].replicas = {kLocalMember};
+  // One node holds all of index "test", so no step depends on a peer. No node holds index "empty".
+  InProcessNode& node = *nodes_.emplace_back(std::make_unique<InProcessNode>(
+      *GetVersion().store, GetVersion().data, std::vector<uint32_t>{0, 1, 2}, /*cache_bytes=*/0));
+  ServingView view{.has_catalog = true};
+  view.members.push_back({.peer_address = node.address()});
+  LoadedVersion version{.data = GetVersion().data, .shards = std::vector<ShardRoute>(kNodeCount)};
+  AddIndex("empty", version, view);
+  for (uint32_t shard = 0; shard < kNodeCount; ++shard) {
+    version.shards[shard].local = node.GetShard(shard);
+    version.shards[shard].replicas = {kLocalMember};
   }
+  AddIndex("test", version, view);
   PostView(0, std::move(view));
   for (const uint32_t drive : {0, 1}) {
-    nodes_[0]->drives().SetExtraLatency(drive, std::chrono::minutes(10));
+    node.drives().SetExtraLatency(drive, std::chrono::minutes(10));
   }
-  v1::SearchRequest interactive_request = MakeRequestWithHome(0);
+  v1::SearchRequest interactive_request = MakeRequest(0, 1000);
   interactive_request.set_priority(v1::PRIORITY_INTERACTIVE);
-  // The pause lets each query replace its reservation with the bytes of its lists.
-  while (DecodeLoad(nodes_[0]->GetLoadWord()) < std::chrono::milliseconds(1)) {
-    nodes_[0]->StartSearch(interactive_request);
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  while (DecodeLoad(node.GetLoadWord()) < std::chrono::milliseconds(2)) {
+    node.StartSearch(interactive_request);
   }
 
-  // It is forwarded once it starts, unless both peers seem to have failed at that moment.
-  v1::SearchRequest batch_request = MakeRequestWithHome(2);
-  batch_request.set_candidate_node_count(1);
-  const auto is_forwarded = [&] { return nodes_[0]->GetEventCount("forwarded_queries") > 0; };
-  // The attempts end before the first one has waited for half of its timeout.
-  for (int attempt = 0; attempt < 5; ++attempt) {
-    WaitForResponsivePeers(2);
-    nodes_[0]->StartSearch(interactive_request);
-    nodes_[0]->StartSearch(batch_request);
-    if (WaitUntil(is_forwarded, std::chrono::seconds(4))) return;
-  }
-  FAIL() << "batch_request did not start";
+  // It fails with UNAVAILABLE as soon as it starts, and with RESOURCE_EXHAUSTED if it never does.
+  v1::SearchRequest batch_request = MakeRequest(0, 1000);
+  batch_request.set_index("empty");
+  node.Pause();
+  node.StartSearch(interactive_request);
+  auto batch_search = node.StartSearch(batch_request);
+  node.Resume();
+  EXPECT_THAT(batch_search.get(), IsError(StatusCode::kUnavailable, "shard"));
+  EXPECT_GE(DecodeLoad(node.GetLoadWord()), std::chrono::milliseconds(1));
 }
 
 TEST_F(QueryPathTest, EightThreadsShareABurstAndGiveTheSameAnswers) {
