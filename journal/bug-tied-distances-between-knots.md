@@ -1,12 +1,29 @@
-# With many tied distances, a k between the gated values misses the target (open)
+# With many tied distances, a k between the knots missed the target
 
 Found by an independent tester of the recall fixes (a model).
 
-**Symptom.** On 2,300 to 2,600 multi-hot vectors, k = 200 to 240 gets 0.870 to 0.884, while k = 173 and 300 get 0.92 or more. With
-`--recall-quantile 0.9`, 6 of 9 such builds of 5,000 rows fail the gate at k = 18. Noise that breaks the ties removes both.
+**Symptom.** On 2,300 to 2,600 multi-hot vectors, k = 200 to 240 got 0.870 to 0.884, while k = 173 and 300 got 0.92 or more. With
+`--recall-quantile 0.9`, 6 of 9 such builds of 5,000 rows failed the gate at k = 18.
 
-**Probable cause.** Any tie at the k-th distance is a hit, so recall is lowest where a group of ties ends. Interpolation between knots assumes that the need is smooth in k.
+**Cause.** Any tie at the k-th distance is a hit. A query whose groups of ties end at 12 and 240 needs few lists at k = 100 and 300, and many
+at 240. Interpolation assumes that the need is smooth in k.
 
-No fix has been tried. The gate could score every prefix of its answers, and add a knot at the lowest.
+**Fix.** The pilot and the fit measure each query at the end of the group that contains the knot's k. If that group continues beyond the next
+knot, the previous knot is measured where the group begins. Every end of a group thus lies between two measurements that gain nothing from ties,
+or below one. A query without ties, and a range of one k, are measured as before.
 
-**Test.** The expected failure `test_every_k_reaches_the_target_with_many_tied_distances`.
+| 300 queries on multi-hot rows | Before | After | Without ties, by noise |
+| --- | --- | --- | --- |
+| 2,500 rows: lowest mean of 22 values of k; lists at k = 220 | 0.878; 9 | 0.974; 20 | 0.907; 32 |
+| 8,000 rows with 6 of 96 components | 0.925; 9 | 0.960; 23 | 0.907; 36 |
+| 5,000 rows, quantile 0.9: lowest share; lists | The build fails | 0.960; 12 | |
+| The same in 128 dimensions, from k = 1 | 0.917; 9 | 0.977; 121 | 0.957; 28 |
+
+Requests with 5 to 220 exclusions had 0.95 or more before and after, so their round is unchanged.
+
+**Rejected.** A gate of every k would have no margin, and only 100 queries in a small index. Breaking ties by id would demand 90% of
+thousands of duplicates, which no codes can rank.
+
+**Cost.** About twice the lists on such data. With a quantile and a k below 10, where no result may be missed, it can be far more, as in the last row.
+
+**Tests.** `test_tied_distances.py`, `TiedDistancesTest`.

@@ -17,6 +17,7 @@
 #include "build/calibration/query_evaluator.h"
 #include "build/calibration/recall_curve.h"
 #include "build/calibration/sample_bounds.h"
+#include "build/calibration/tied_distances.h"
 #include "index/kernels/kmeans.h"
 #include "index/query/query_anchors.h"
 #include "index/recall_promise.h"
@@ -78,12 +79,13 @@ absl::Status MeasureFitCurves(const pb::CalibrationState& state, const ProbeMode
                               size_t query_index, QueryEvaluator& evaluator,
                               pb::QuerySample& sample) {
   for (int i = 0; i < state.model().knots_size(); ++i) sample.add_curves();
+  const auto measured_ks = ChooseMeasuredKs(ListKnotKs(state.model()), evaluator.scorer());
   // The largest k comes first, so that most lists are fetched in one batch.
   for (int i = state.model().knots_size() - 1; i >= 0; --i) {
     const pb::ProbeKnot& knot = state.model().knots(i);
     if (!IsQueryMeasured(state, query_index, knot.k())) continue;
     ASSIGN_OR_RETURN(*sample.mutable_curves(i),
-                     MeasureFitCurve(state.report().promise(), model, knot,
+                     MeasureFitCurve(state.report().promise(), model, knot, measured_ks[i],
                                      state.has_extended_curves(), evaluator));
   }
   return absl::OkStatus();

@@ -56,6 +56,8 @@ class QueryEvaluator {
   // Reads the lists that `model` chooses for `probe_k`.
   absl::StatusOr<LocalAnswer> SearchWithProbeK(size_t k, size_t probe_k, const ProbeModel& model);
 
+  const RecallScorer& scorer() const { return scorer_; }
+
   SearchOutcome ScoreAnswer(size_t k, const LocalAnswer& answer) const;
 
   // The ids of the first `count` exact neighbors.

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "build/calibration/tied_distances.h"
 #include "index/query/probe_features.h"
 #include "index/recall_promise.h"
 #include "index/routing/centroid_block.h"
@@ -107,11 +108,11 @@ class CurveBuilder {
 
 // `previous_list_count` is the highest count of the curve at the next larger k, or 0.
 absl::StatusOr<pb::RecallCurve> MeasurePilotCurve(const pb::RecallPromise& promise,
-                                                  const pb::ProbeKnot& knot,
+                                                  const pb::ProbeKnot& knot, uint32_t measured_k,
                                                   std::span<const ScoredList> candidates,
                                                   size_t previous_list_count,
                                                   QueryEvaluator& evaluator) {
-  CurveBuilder builder(evaluator, knot.k(), knot.feature_list_count(), candidates);
+  CurveBuilder builder(evaluator, measured_k, knot.feature_list_count(), candidates);
   RETURN_IF_ERROR(builder.AddPoint(knot.k() / 128));
   // Quantization keeps some neighbors out of reach, so the first condition may never hold.
   const double sufficient_recall = (1 + promise.target()) / 2;
@@ -165,6 +166,12 @@ absl::Status MeasureRoutingLosses(double target, uint32_t k,
 
 }  // namespace
 
+std::vector<uint32_t> ListKnotKs(const pb::ProbeModel& model) {
+  std::vector<uint32_t> ks(model.knots_size());
+  std::ranges::transform(model.knots(), ks.begin(), &pb::ProbeKnot::k);
+  return ks;
+}
+
 absl::Status MeasurePilotCurves(const pb::RecallPromise& promise, const ProbeModel& model,
                                 QueryEvaluator& evaluator, pb::QuerySample& sample) {
   std::vector<std::vector<ScoredList>> candidates_by_budget;
@@ -178,12 +185,13 @@ absl::Status MeasurePilotCurves(const pb::RecallPromise& promise, const ProbeMod
   const ProbeFeatures group_features = ComputeGroupFeatures(evaluator.nearest_groups());
   const auto& knots = model.proto().knots();
   std::vector<pb::RecallCurve> curves(knots.size());
+  const auto measured_ks = ChooseMeasuredKs(ListKnotKs(model.proto()), evaluator.scorer());
   size_t previous_list_count = 0;
   for (int i = knots.size() - 1; i >= 0; --i) {
-    const pb::ProbeKnot& knot = knots[i];
-    ASSIGN_OR_RETURN(curves[i], MeasurePilotCurve(promise, knot, candidates_by_budget.back(),
-                                                  previous_list_count, evaluator));
-    RETURN_IF_ERROR(MeasureRoutingLosses(promise.target(), knot.k(), candidates_by_budget,
+    ASSIGN_OR_RETURN(
+        curves[i], MeasurePilotCurve(promise, knots[i], measured_ks[i], candidates_by_budget.back(),
+                                     previous_list_count, evaluator));
+    RETURN_IF_ERROR(MeasureRoutingLosses(promise.target(), measured_ks[i], candidates_by_budget,
                                          evaluator, curves[i]));
     curves[i].mutable_routing_bytes()->Assign(routing_bytes.begin(), routing_bytes.end());
     curves[i].mutable_group_features()->Assign(group_features.begin(), group_features.end());
@@ -200,7 +208,8 @@ uint32_t GetFinalFeatureListCount(const pb::ProbeKnot& pilot_knot) {
 
 absl::StatusOr<pb::RecallCurve> MeasureFitCurve(const pb::RecallPromise& promise,
                                                 const ProbeModel& model, const pb::ProbeKnot& knot,
-                                                bool is_extended, QueryEvaluator& evaluator) {
+                                                uint32_t measured_k, bool is_extended,
+                                                QueryEvaluator& evaluator) {
   const uint32_t k = knot.k();
   const size_t max_list_ratio = is_extended ? 8 * kCurveExtensionFactor : 8;
   const size_t limit = std::min(GetListLimit(k), max_list_ratio * model.GetCandidateLimit(k));
@@ -212,7 +221,7 @@ absl::StatusOr<pb::RecallCurve> MeasureFitCurve(const pb::RecallPromise& promise
   // conservative, at about 0.0005. Elsewhere, and at a small k, the sampling error is far larger.
   const bool is_smooth = k >= kMinSmoothK;
   const size_t step_divisor = is_smooth ? 4 : 2;
-  CurveBuilder builder(evaluator, k, GetFinalFeatureListCount(knot), candidates);
+  CurveBuilder builder(evaluator, measured_k, GetFinalFeatureListCount(knot), candidates);
   // A step upward scans only the additional lists, and a step downward all of them.
   const size_t first_count = pilot_count * 2 / 3;
   RETURN_IF_ERROR(builder.AddPoint(first_count));

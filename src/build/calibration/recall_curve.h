@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <vector>
 
 #include <absl/status/statusor.h>
 
@@ -25,6 +26,8 @@ inline constexpr uint32_t kCurveExtensionFactor = 8;
 // The strength that the pilot compares with none.
 inline constexpr float kRedundancyPenalty = 0.5F;
 
+std::vector<uint32_t> ListKnotKs(const pb::ProbeModel& model);
+
 // Appends to `sample` one curve for each knot of `model`, of which only k and the feature list
 // count are set. A curve extends until recall is well above the target or has stopped growing.
 absl::Status MeasurePilotCurves(const pb::RecallPromise& promise, const ProbeModel& model,
@@ -35,9 +38,11 @@ absl::Status MeasurePilotCurves(const pb::RecallPromise& promise, const ProbeMod
 uint32_t GetFinalFeatureListCount(const pb::ProbeKnot& pilot_knot);
 
 // Measures around the list count of the pilot's `model`, with that model's routing budget, far
-// enough in both directions for the fit to choose another count.
+// enough in both directions for the fit to choose another count. `measured_k` is the result of
+// ChooseMeasuredKs for `knot`.
 absl::StatusOr<pb::RecallCurve> MeasureFitCurve(const pb::RecallPromise& promise,
                                                 const ProbeModel& model, const pb::ProbeKnot& knot,
-                                                bool is_extended, QueryEvaluator& evaluator);
+                                                uint32_t measured_k, bool is_extended,
+                                                QueryEvaluator& evaluator);
 
 }  // namespace flashvec

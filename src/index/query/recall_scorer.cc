@@ -36,6 +36,17 @@ double RecallScorer::ComputeRecall(std::span<const uint64_t> ids, size_t k) cons
   return hit_count / static_cast<double>(k);
 }
 
+RecallScorer::TieGroup RecallScorer::FindTieGroup(size_t k) const {
+  TieGroup group;
+  for (const auto& [id, rank] : rank_by_id_) {
+    if (rank >= k) continue;
+    group.begin = std::max(group.begin, rank);
+    ++group.end;
+  }
+  if (sampled_ties_ && sampled_ties_->rank < k) group.end = UINT32_MAX;
+  return group;
+}
+
 double RecallScorer::EstimateUnlistedTieCount(const SampledTies& ties,
                                               std::span<const uint64_t> ids) const {
   double tie_count = 0;

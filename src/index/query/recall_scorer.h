@@ -33,6 +33,14 @@ class RecallScorer {
   // sample.
   double ComputeRecall(std::span<const uint64_t> ids, size_t k) const;
 
+  // The indices, among the eligible neighbors, of those at one distance.
+  struct TieGroup {
+    uint32_t begin = 0;
+    uint32_t end = 0;  // UINT32_MAX for more than kMaxTieCount ties.
+  };
+  // The group of the k-th eligible neighbor, or of the last if there are fewer.
+  TieGroup FindTieGroup(size_t k) const;
+
  private:
   // Ties of which the exact neighbors hold only those up to `last_neighbor`.
   struct SampledTies {
