@@ -17,4 +17,5 @@ the other queries [could lack 0.006](bug-hard-queries-below-target.md). The test
 The `ip` test with log-normal norms had gained `--max-excluded-ids 0`. It now also runs with default options.
 
 Since [a region that the log lacks](bug-region-absent-from-log.md) needs no correction, the tests of drift now search for a topic within the
-sample's bounds that misses the target.
+sample's bounds that misses the target. Testers (models) judged that narrower. `test_drift_to_another_region.py` therefore has the seven workloads of 0.3.0.
+None of them drifts any more, so each asserts the target before, during and after its traffic, and in the audit.

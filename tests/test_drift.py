@@ -105,18 +105,18 @@ def test_recalibration_restores_recall_after_queries_get_harder(
     assert versions["standby"]["version"] == 1
 
 
-def build_with_distant_queries(cluster, directory, k):
+def build_with_distant_queries(cluster, directory, k, **options):
     """Returns the rows, and 5,400 queries that are over 10 times their radius away from them."""
     random = np.random.default_rng(1)
     base, sample = np.split(generate_mix(random, 0, 22_000), [20_000])
-    options = {"k_range": f"{k}:{k}", "max_excluded_ids": 0}
+    options |= {"k_range": f"{k}:{k}", "max_excluded_ids": 0}
     build_and_delete_input(cluster, directory, base, sample, "l2", **options)
     return base, -generate_mix(random, 0, 5400)
 
 
 @pytest.mark.parametrize("k", [1, 10])
 def test_rebuild_restores_recall_when_the_codes_are_too_coarse(cluster, tmp_path, k):
-    base, queries = build_with_distant_queries(cluster, tmp_path, k)
+    base, queries = build_with_distant_queries(cluster, tmp_path, k, copies=8)
     client = cluster.connect()
     send_until_version_changes(client, queries[400:], k, 1)
     assert_promise_holds(measure_recalls(client, base, queries[:400], k)[0], k)
@@ -142,7 +142,9 @@ def test_small_kind_of_query_that_misses_the_target_is_corrected(
 def test_recall_returns_after_a_region_is_denied_and_allow_restores_its_rows(cluster, tmp_path):
     random = np.random.default_rng(1)
     base, sample = generate_mix(random, 3000, 10_000), generate_mix(random, 2000, 0)
-    build_and_delete_input(cluster, tmp_path, base, sample, k_range="10:10", max_excluded_ids=0)
+    build_and_delete_input(
+        cluster, tmp_path, base, sample, k_range="10:10", max_excluded_ids=0, copies=8
+    )
     center = generate_mix(random, 0, 1)
     denied_ids = search_exactly(base, center, 3000)[0][0]
     queries, traffic = np.split(np.float32(random.normal(center, 0.0002, (5000, 32))), [400])
