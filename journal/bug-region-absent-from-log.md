@@ -23,7 +23,7 @@ The undetected queries of such traffic are its easier ones, and the detected one
 
 A tester (a model) found that 10 logged queries of the hard region among 2,000 brought the bug back: they widened the bounds, but were too few to be fitted.
 The bound of the features now omits every query whose four nearest ones miss over 1.25 times the allowed rate with the fitted model. That gives 0.98 for up to 0.5% of the log,
-also with a filter, and 0.87 to 0.97 for 1.5% to 3%, which is below the smallest calibrated kind and still open.
+also with a filter. [The fit](bug-rare-hard-region.md) covers larger shares.
 
 The codec pilot also measures each of up to ten clusters of held-out rows and, under `ip` and `cosine`, the negated queries. Their codes may
 use the whole miss budget, or 70% of it below k = 100. Real indexes lost 0.64 to 0.85 of what the pilot measured for them.

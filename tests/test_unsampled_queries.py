@@ -46,8 +46,9 @@ def measure_rare_region(cluster, directory, logged_count):
     return measure_recalls(client, base, queries, 10)[0], filtered_recalls
 
 
-def test_region_with_few_queries_in_the_log_reaches_the_target(cluster, tmp_path):
-    for recalls in measure_rare_region(cluster, tmp_path, 10):
+@pytest.mark.parametrize("logged_count", [10, 30, 40, 60])
+def test_region_with_few_queries_in_the_log_reaches_the_target(cluster, tmp_path, logged_count):
+    for recalls in measure_rare_region(cluster, tmp_path, logged_count):
         assert_promise_holds(recalls, 10)
 
 

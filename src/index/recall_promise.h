@@ -14,6 +14,12 @@ inline constexpr double kMaxTailShare = 0.01;
 // The default and the upper limit of RecallPromise.max_excluded_ids.
 inline constexpr uint32_t kMaxExcludeIdCount = 10'000;
 
+// Of one query's recall, if the mean is `target`: its misses are binomial, and its miss rate varies
+// by about a third.
+inline double EstimateRecallVariance(double target, uint32_t k) {
+  return (1 - target) * (target / k + (1 - target) / 9);
+}
+
 // Tolerates the rounding of a recall to float32, so that 9 hits of 10 reach a level of 0.9.
 inline bool IsRecallBelow(double recall, double level) { return recall < level - 1e-6; }
 

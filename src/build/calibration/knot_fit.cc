@@ -49,17 +49,15 @@ double GetReachableRecall(Queries queries, double recall) {
 }
 
 // Returns OUT_OF_RANGE if no policy keeps `promise`.
-absl::StatusOr<ProbePolicy> ChoosePolicyWithMargin(decltype(ChooseProbePolicy)& search,
-                                                   const pb::RecallPromise& promise, uint32_t k,
-                                                   Queries queries,
-                                                   std::span<const double> difficulties,
-                                                   double usual_stratum_error_count,
-                                                   bool accepts_saturation) {
+absl::StatusOr<ProbePolicy> ChoosePolicyWithMargin(
+    decltype(ChooseProbePolicy)& search, const pb::RecallPromise& promise, uint32_t k,
+    Queries queries, std::span<const double> difficulties, double usual_stratum_error_count,
+    std::optional<double> rare_stratum_variance, bool accepts_saturation) {
   const auto choose_policy = [&](Margin mean_margin, Margin share_margin,
                                  double stratum_error_count, bool is_saturation_accepted = false) {
     return search(queries, difficulties,
                   {promise.target(), GetShareRequirements(promise, k), mean_margin, share_margin,
-                   stratum_error_count, is_saturation_accepted});
+                   stratum_error_count, is_saturation_accepted, rare_stratum_variance});
   };
   const auto usual = choose_policy(kUsualMargin, kUsualMargin, usual_stratum_error_count);
   if (usual && k < kMinSmoothK) return *usual;
@@ -74,7 +72,8 @@ absl::StatusOr<ProbePolicy> ChoosePolicyWithMargin(decltype(ChooseProbePolicy)& 
     pb::RecallPromise unrounded = promise;
     unrounded.clear_max_k();
     return ChoosePolicyWithMargin(search, unrounded, k, queries, difficulties,
-                                  usual_stratum_error_count, accepts_saturation);
+                                  usual_stratum_error_count, rare_stratum_variance,
+                                  accepts_saturation);
   }
   const double max_recall = GetMaxMeanRecall(queries);
   return absl::OutOfRangeError(absl::StrFormat(
@@ -128,10 +127,11 @@ absl::Status FitFinalKnot(const pb::RecallPromise& promise, Queries queries, pb:
   }
   const DifficultyRegression fit =
       FitDifficultyRegression(queries, GetReachableRecall(queries, promise.target()), tail_level);
-  ASSIGN_OR_RETURN(
-      const ProbePolicy policy,
-      ChoosePolicyWithMargin(ChooseProbePolicy, promise, knot.k(), queries,
-                             fit.held_out_predictions, kStratumErrorCount, accepts_saturation));
+  ASSIGN_OR_RETURN(const ProbePolicy policy,
+                   ChoosePolicyWithMargin(ChooseProbePolicy, promise, knot.k(), queries,
+                                          fit.held_out_predictions, kStratumErrorCount,
+                                          EstimateRecallVariance(promise.target(), knot.k()),
+                                          accepts_saturation));
   knot.set_feature_list_count(GetFinalFeatureListCount(knot));
   SetListCounts(fit.regression, policy, knot);
   return absl::OkStatus();
@@ -144,9 +144,9 @@ absl::Status FitExclusionPoint(const pb::RecallPromise& promise, uint32_t exclud
     return PortableLog2(query.curve->first_list_count());
   });
   // The lists of a probe k already follow each query's difficulty.
-  const absl::StatusOr<ProbePolicy> policy =
-      ChoosePolicyWithMargin(ChooseConstantPolicy, promise, knot.k(), queries, difficulties,
-                             kExclusionStratumErrorCount, accepts_saturation);
+  const absl::StatusOr<ProbePolicy> policy = ChoosePolicyWithMargin(
+      ChooseConstantPolicy, promise, knot.k(), queries, difficulties, kExclusionStratumErrorCount,
+      /*rare_stratum_variance=*/std::nullopt, accepts_saturation);
   RETURN_IF_ERROR(
       AddContext(policy.status(),
                  absl::StrFormat("with %d excluded ids (see --max-excluded-ids)", excluded_count)));

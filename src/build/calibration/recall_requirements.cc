@@ -16,6 +16,10 @@ constexpr size_t kMinStratumSize = 15;
 // The lowest of many noisy means is far below its true value, so the estimate for a cluster
 // includes this many queries with the overall mean.
 constexpr double kClusterPriorQueryCount = 50;
+constexpr size_t kMinRareStratumSize = 4;
+constexpr double kRareStratumErrorCount = 2;
+// Of the recall that more lists could add to the target.
+constexpr double kMaxRareMarginShare = 0.5;
 // The audit tests a kind of query from 2% of the requests, and a round's share is an estimate.
 constexpr double kMinFrequentQueryShare = 0.015;
 // The largest ratio between the values of k of two adjacent knots.
@@ -76,11 +80,30 @@ RequirementChecker::RequirementChecker(std::span<const FitQuery> queries,
           {.query_indices = {order.begin() + count * i / 5, order.begin() + count * (i + 1) / 5}});
     }
     strata_.push_back({.query_indices = {order.end() - count / 20, order.end()}});
+    if (requirements.rare_stratum_variance) {
+      FindRareStrata(order, *requirements.rare_stratum_variance);
+    }
   }
   std::erase_if(strata_, [](const Stratum& stratum) {
     return stratum.query_indices.size() < kMinStratumSize;
   });
   FindFrequentQueries();
+}
+
+void RequirementChecker::FindRareStrata(std::span<const size_t> order, double recall_variance) {
+  const double target = requirements_.mean_recall;
+  for (const double share : kRareStratumShares) {
+    const auto indices = order.last(std::lround(share * static_cast<double>(order.size())));
+    if (indices.size() < kMinRareStratumSize) return;
+    Stratum stratum{.query_indices = {indices.begin(), indices.end()}};
+    // The codes or the groups may limit the recall, and the lists near that limit gain little.
+    const double saturated_recall =
+        stratum.EstimateMean(max_recalls_, 0) - kSaturationMissShare * (1 - target);
+    const double margin =
+        std::min(kRareStratumErrorCount * std::sqrt(recall_variance / stratum.GetQueryCount()),
+                 kMaxRareMarginShare * (saturated_recall - target));
+    if (margin > 0) rare_strata_.push_back({std::move(stratum), target + margin});
+  }
 }
 
 void RequirementChecker::FindFrequentQueries() {
@@ -117,6 +140,9 @@ std::vector<double> RequirementChecker::ComputeSlacks(std::span<const double> re
   }
   if (requirements_.stratum_error_count) {
     AppendStratumSlacks(recalls, *requirements_.stratum_error_count, slacks);
+  }
+  for (const auto& [stratum, min_recall] : rare_strata_) {
+    slacks.push_back(stratum.EstimateMean(recalls, 0) - min_recall);
   }
   return slacks;
 }

@@ -1,6 +1,7 @@
 // The recall promise at one value of k, as conditions on the recalls of the sample queries.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <optional>
 #include <span>
@@ -25,6 +26,10 @@ struct Margin {
   double fresh_query_count = 1e30;
 };
 
+// The hardest queries, in strata that are too small to average out the error of the regression. A
+// rare region that is much harder than the others fills one of them.
+inline constexpr std::array kRareStratumShares = {0.04, 0.02, 0.01};
+
 // The mean and the shares must hold both for the distinct queries and for the weighted ones.
 struct RecallRequirements {
   double mean_recall = 0;
@@ -39,6 +44,8 @@ struct RecallRequirements {
   // saturated stratum whose shortfall is within sampling error, and saturated queries below the
   // level that all of a small sample must otherwise reach.
   bool accepts_saturation = false;
+  // If set, the variance of one query's recall, and each of kRareStratumShares has a margin for it.
+  std::optional<double> rare_stratum_variance;
 };
 
 class RequirementChecker {
@@ -68,6 +75,13 @@ class RequirementChecker {
     double request_share = 0;
   };
 
+  struct RareStratum {
+    Stratum stratum;
+    double min_recall = 0;
+  };
+
+  // `order` has the indices of all queries, the hardest last.
+  void FindRareStrata(std::span<const size_t> order, double recall_variance);
   void FindFrequentQueries();
   double GetLowerBound(std::span<const double> values, const Margin& margin,
                        bool assumes_unseen_failure = true) const;
@@ -82,6 +96,7 @@ class RequirementChecker {
   const std::span<const FitQuery> queries_;
   const RecallRequirements& requirements_;
   std::vector<Stratum> strata_;
+  std::vector<RareStratum> rare_strata_;
   // For each query, with the most lists.
   std::vector<double> max_recalls_;
   // Without the repeats of a query.

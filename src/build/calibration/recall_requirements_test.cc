@@ -13,7 +13,8 @@ namespace {
 // Under the least margin. `recalls` are in ascending order of difficulty, and more lists would
 // raise each to at least `max_recall`.
 bool MeetsRequirements(const std::vector<double>& recalls, double max_recall,
-                       bool accepts_saturation) {
+                       bool accepts_saturation,
+                       std::optional<double> rare_stratum_variance = std::nullopt) {
   std::vector<pb::RecallCurve> curves(recalls.size());
   std::vector<FitQuery> queries;
   for (pb::RecallCurve& curve : curves) {
@@ -25,7 +26,8 @@ bool MeetsRequirements(const std::vector<double>& recalls, double max_recall,
   const RecallRequirements requirements{.mean_recall = 0.9,
                                         .mean_margin = {1.645},
                                         .stratum_error_count = 0,
-                                        .accepts_saturation = accepts_saturation};
+                                        .accepts_saturation = accepts_saturation,
+                                        .rare_stratum_variance = rare_stratum_variance};
   const RequirementChecker checker(queries, difficulties, requirements);
   return !IsRecallBelow(std::ranges::min(checker.ComputeSlacks(recalls)), 0);
 }
@@ -46,6 +48,19 @@ TEST(RecallRequirementsTest, HardestTwentiethMustReachTheTarget) {
   }
   std::fill_n(recalls.rbegin(), 100, 0.9);
   EXPECT_TRUE(MeetsRequirements(recalls, /*max_recall=*/1, /*accepts_saturation=*/false));
+}
+
+TEST(RecallRequirementsTest, EasierQueriesDoNotCompensateForARareHardRegion) {
+  const double variance = EstimateRecallVariance(0.9, /*k=*/10);
+  for (const size_t region_size : {20, 30, 60}) {
+    std::vector<double> recalls(2000, 1);
+    std::fill_n(recalls.rbegin(), region_size, 0.91);
+    EXPECT_FALSE(MeetsRequirements(recalls, /*max_recall=*/1, false, variance));
+    // More lists would not help.
+    EXPECT_TRUE(MeetsRequirements(recalls, /*max_recall=*/0, false, variance));
+    std::fill_n(recalls.rbegin(), region_size, 0.95);
+    EXPECT_TRUE(MeetsRequirements(recalls, /*max_recall=*/1, false, variance));
+  }
 }
 
 TEST(RecallRequirementsTest, AllowsForNoiseOnlyIfNeitherListsNorBitsCanBeAdded) {

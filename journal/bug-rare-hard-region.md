@@ -1,0 +1,23 @@
+# A hard region with 1% to 5% of the log missed the target
+
+Found by an independent tester of the recall fixes (a model).
+
+**Symptom.** With 30 to 60 of a log's 2,000 queries in a region that needs five times the lists, that region got as little as 0.87 at k = 10.
+
+**Cause.** Such queries are too many for [the bounds of the sample](bug-region-absent-from-log.md). The regression aimed at exactly the target from 10 to 40
+of them, with a standard error of about 0.02. Their only stratum was the hardest twentieth, in which easy queries with a recall of 1 compensated. The limit
+of the list count also started at the need of the 94.5th percentile, which left the hardest 0.5% of `text` at 0.879 in the fit.
+
+**Fix.** The hardest 4%, 2% and 1% must each exceed the target by two standard errors, from a variance that depends only on k and the target. The margin
+is at most half of what more lists could add, so it never fails a build. The region now gets 0.93 or more.
+
+| 200,000 rows, k = 1,000, 4,000 unseen queries; before / after | `rec` | `text` |
+| --- | --- | --- |
+| Mean lists | 49.8 / 50.8 | 34.3 / 34.9 |
+| Their 99th percentile | 196 / 249 | 110 / 140 |
+| Recall of the fit's hardest 0.5% | 0.900 / 0.916 | 0.879 / 0.909 |
+
+**Rejected.** A margin only for strata that are twice as hard as the next queries would spare the 99th percentile, but a region that was 1.7 times
+harder had the same shortfall in the fit. Letting the hardest queries check themselves would triple their reads and add a batch.
+
+**Tests.** `test_region_with_few_queries_in_the_log_reaches_the_target`, `EasierQueriesDoNotCompensateForARareHardRegion`.
