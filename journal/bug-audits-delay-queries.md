@@ -22,5 +22,5 @@ second, and 0.13% with both. Each is one run of 25 s. Killing one worker and pau
 **Cost.** Taking a full sample takes about a second longer. Local builds are slower beside busy nodes. The query sample for a
 build is still one response, of 1.5 MB at 64 dimensions.
 
-**Tests.** `TrafficSamplerTest.ReturnsEachAnswerInOnePageOfBoundedSize`, `tests/test_audit.py` for the reassembly, and
+**Tests.** `TrafficSamplerTest.ReturnsEachAnswerInOnePageOfBoundedSize`, `LiveTrafficTest` and `tests/test_audit.py` for the reassembly, and
 `tests/test_worker_priority.py`.

@@ -8,7 +8,8 @@ Found by an independent tester of daily operation (a model).
 correction.
 
 **Fix.** Both stay. The answers since the change are also judged by themselves, so earlier ones cannot dilute them. The
-same case reached 0.919 after 20 s.
+same case reached 0.919 after 20 s. Its traffic no longer drifts, so it was repeated with a narrow topic that misses the target. Release 0.3.0 stayed
+at 0.744 through 13 detections, and the fix went from 0.781 to 0.949 in 20 s.
 
 **Cost.** A violation that `allow` has ended may still start one recalibration.
 

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from harness import generate_dataset, search_exactly, wait_until, write_matrix
+from harness.cluster import format_settings
 
 K = 100
 
@@ -82,3 +83,19 @@ def test_audit_without_workers_is_reported_and_resumes(cluster, tmp_path):
     wait_until(lambda: search_and_read_failure() == 0)
     audit_directory = cluster.directory / cluster.read_config()["store"]["uri"] / "audits"
     wait_until(lambda: not any(files for _, _, files in audit_directory.walk()))
+
+
+def test_audit_fails_while_all_workers_refuse_tasks(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, workers=1, settings={"controller.min_audit_interval_s": 0.5})
+    queries = build_small_index(cluster, tmp_path, "items")
+    cluster.kill("worker0")
+    (tmp_path / "mount_point").mkdir()
+    cluster.spawn("worker", *format_settings({"store.uri": tmp_path / "mount_point"}))
+    wait_until(lambda: "quarantined" in cluster.run("--json", "status").stdout)
+    client = cluster.connect()
+
+    def search_and_read_failure():
+        client.search("items", queries[0], k=10, timeout=60)
+        return read_audit_metric(cluster, "audit_failed", "items")
+
+    wait_until(lambda: search_and_read_failure() == 1)

@@ -123,8 +123,8 @@ std::set<StreamKey> LiveTraffic::ReportAudits(const v1::ClusterStatus& cluster,
   return streams;
 }
 
-absl::StatusOr<pb::AnswerSample> LiveTraffic::TakeAnswers(pb::TakeAnswersRequest request) {
-  ASSIGN_OR_RETURN(const v1::ClusterStatus cluster, fleet_->GetClusterStatus());
+pb::AnswerSample LiveTraffic::TakeAnswers(const v1::ClusterStatus& cluster,
+                                          pb::TakeAnswersRequest request) {
   const auto channels = GetChannels(cluster);
   const size_t max_answer_count = request.max_answer_count();
   request.set_max_answer_count(GetNodeSampleSize(max_answer_count, channels.size()));

@@ -40,14 +40,12 @@ class LiveTraffic {
   std::set<StreamKey> ReportAudits(const v1::ClusterStatus& cluster,
                                    const pb::ReportAuditsRequest& request);
 
-  // The remaining methods return the errors of FleetManager.
-
   // AuditService.TakeAnswers for the cluster as a whole.
-  absl::StatusOr<pb::AnswerSample> TakeAnswers(pb::TakeAnswersRequest request);
+  pb::AnswerSample TakeAnswers(const v1::ClusterStatus& cluster, pb::TakeAnswersRequest request);
 
   // A weighted sample of the cluster's queries, of the size that a build uses if there are enough.
   // It has only queries in the embedding space of the version that `model_tag` serves, and is empty
-  // without such a version. Also returns the errors of the store.
+  // without such a version. Returns the errors of FleetManager and of the store.
   absl::StatusOr<pb::LiveQueries> FetchQueries(const std::string& index,
                                                const std::string& model_tag,
                                                TrafficPeriod period = TrafficPeriod::kLastHours);

@@ -62,4 +62,9 @@ void CorrectionBackoff::RecordCorrection(const pb::LiveQueries& affected_queries
   earliest_start_time_ = now + interval_;
 }
 
+void CorrectionBackoff::RecordOutage() {
+  interval_ /= 2;
+  earliest_start_time_ = last_start_time_ + min_interval_;
+}
+
 }  // namespace flashvec

@@ -22,6 +22,10 @@ class CorrectionBackoff {
 
   void RecordCorrection(const pb::LiveQueries& affected_queries, TimePoint now);
 
+  // An outage has prevented the last recorded correction, so it may be repeated after
+  // `min_interval`, and that does not double the interval.
+  void RecordOutage();
+
   // The interval after the next correction is `min_interval`.
   void ResetInterval() { interval_ = Duration::zero(); }
 

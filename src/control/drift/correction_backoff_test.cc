@@ -45,5 +45,14 @@ TEST_F(CorrectionBackoffTest, IntervalDoublesOnlyForTheQueriesThatWereCorrected)
   EXPECT_EQ(StartCorrection(MakeQueries(10, 0)), 4);
 }
 
+TEST_F(CorrectionBackoffTest, OutageDoesNotRaiseTheInterval) {
+  for (const int expected : {0, 1, 2}) EXPECT_EQ(StartCorrection({}), expected);
+  for (int attempt = 0; attempt < 5; ++attempt) {
+    backoff_.RecordOutage();
+    EXPECT_EQ(StartCorrection({}), 1);
+  }
+  EXPECT_EQ(StartCorrection({}), 4);
+}
+
 }  // namespace
 }  // namespace flashvec

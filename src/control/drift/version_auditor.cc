@@ -31,10 +31,15 @@ constexpr uint64_t kLargeDenylistChange = 1000;
 
 // UNAVAILABLE if there is none. Assumes that all workers have the threads of the largest.
 absl::StatusOr<size_t> CountWorkerThreads(TaskDispatcher& dispatcher) {
-  const size_t worker_count = std::ranges::count_if(
-      dispatcher.ListWorkers(),
-      [](const v1::WorkerInfo& worker) { return worker.state() != v1::WORKER_STATE_DOWN; });
-  if (worker_count == 0) return absl::UnavailableError("no worker is running");
+  const size_t worker_count =
+      std::ranges::count_if(dispatcher.ListWorkers(), [](const v1::WorkerInfo& worker) {
+        return worker.state() != v1::WORKER_STATE_DOWN &&
+               worker.state() != v1::WORKER_STATE_QUARANTINED;
+      });
+  if (worker_count == 0) {
+    return absl::UnavailableError(
+        "no worker is running, or all are quarantined; see `flashvec status`");
+  }
   return worker_count * dispatcher.GetMaxThreadCount();
 }
 
@@ -71,16 +76,19 @@ bool VersionAuditor::IsAuditDue() const {
 void VersionAuditor::RunAudit(const std::stop_token& stop_token) {
   const TimePoint start_time = Clock::now();
   attempt_seconds_ = 0;
+  cpu_seconds_ = 0;
   const absl::StatusOr<size_t> thread_count = CountWorkerThreads(context_.dispatcher);
   auto batch = thread_count.ok() ? ScoreBatch(stop_token) : thread_count.status();
   if (stop_token.stop_requested() || (batch.ok() && batch->empty())) return;
 
   const double budget_thread_count =
       options_.audit_worker_share * static_cast<double>(thread_count.value_or(1));
+  const double charged_seconds =
+      cost_estimator_.ChargeAudit(attempt_seconds_, cpu_seconds_, batch.ok());
   may_start_early_ = false;
   early_due_time_ = std::max(due_time_, start_time);
   due_time_ = early_due_time_ + std::max(options_.min_audit_interval,
-                                         FromSeconds(attempt_seconds_ / budget_thread_count));
+                                         FromSeconds(charged_seconds / budget_thread_count));
   if (!batch.ok() && report_.error().empty()) {
     spdlog::warn("cannot audit version {} of index {}: {}", report_.version(), report_.index(),
                  batch.status().message());
@@ -101,7 +109,8 @@ absl::StatusOr<std::vector<AuditedAnswer>> VersionAuditor::ScoreBatch(
   request.set_version(report_.version());
   request.set_denylist_revision(denylist.revision);
   request.set_max_answer_count(kMaxBatchSize);
-  ASSIGN_OR_RETURN(const pb::AnswerSample sample, traffic_.TakeAnswers(request));
+  ASSIGN_OR_RETURN(const v1::ClusterStatus cluster, context_.fleet.GetClusterStatus());
+  const pb::AnswerSample sample = traffic_.TakeAnswers(cluster, request);
   std::vector<AuditedAnswer> batch;
   if (sample.answers().empty()) return batch;
 
@@ -136,6 +145,7 @@ absl::StatusOr<StageResults> VersionAuditor::RunStage(StagePlan plan,
   v1::BuildStage statistics;
   statistics.set_name(plan.name);
   statistics.set_attempt_seconds(attempt_seconds_);
+  statistics.set_cpu_seconds(cpu_seconds_);
   StageSchedule schedule(context_.options, absl::StrCat(object_prefix, "/attempts/", plan.name),
                          std::move(plan.tasks), statistics);
   StageResults results;
@@ -143,6 +153,7 @@ absl::StatusOr<StageResults> VersionAuditor::RunStage(StagePlan plan,
       context_.dispatcher.RunStage(std::move(schedule), stop_token, [&](StageUpdate update) {
         std::ranges::move(update.results, std::back_inserter(results));
         attempt_seconds_ = update.statistics.attempt_seconds();
+        cpu_seconds_ = update.statistics.cpu_seconds();
         if (!update.damage_errors.empty()) return update.damage_errors.front();
         if (update.statistics.running_attempt_count() > 0) return absl::OkStatus();
         return CountWorkerThreads(context_.dispatcher).status();

@@ -14,6 +14,7 @@
 #include "build/planning/stage_plan.h"
 #include "control/builds/build_context.h"
 #include "control/builds/live_traffic.h"
+#include "control/drift/audit_cost.h"
 #include "control/drift/audit_verdict.h"
 #include "control/drift/drift_options.h"
 #include "util/clock.h"
@@ -62,6 +63,8 @@ class VersionAuditor {
 
   // The time that worker threads have spent on the running or the last audit.
   double attempt_seconds_ = 0;
+  double cpu_seconds_ = 0;
+  AuditCostEstimator cost_estimator_;
   // When the budget will have paid for all audits so far, and for all but the last.
   TimePoint due_time_;
   TimePoint early_due_time_;
