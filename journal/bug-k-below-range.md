@@ -15,7 +15,14 @@ queries, and more with fewer.
 A tester of this fix found 0.24 at k = 10 with the 1,000 nearest rows excluded. The gate therefore also measures each such k with
 exclusion counts a factor of 3 apart, on 33 to 500 queries, and nodes refuse more than the last count without a shortfall.
 
-**Cost.** A caller with a k below the range can be refused after a build.
+An automatic recalibration could then begin to refuse a k that its predecessor answered, with no operator to notice. That happened exactly when
+callers used that k and it missed the target. A correction now keeps the served version's limits. If audited answers below the range missed the
+target, its gate requires the measured mean, their exclusions and the queries near denied ids to reach it, and otherwise demands more bits. Only
+such answers do that: the measured limits vary between samples, so demanding all of the predecessor's would rebuild for requests that nobody sends.
+
+**Cost.** A caller with a k below the range can be refused after an operator's build. With `rebuild_on_drift = false` or fixed bits, a k
+that has drifted below the target is still answered, and only the audit reports it.
 
 **Tests.** `test_k_below_the_range_is_refused_only_where_it_misses_the_target`,
-`test_k_below_the_range_accepts_only_the_exclusions_that_keep_the_target`.
+`test_k_below_the_range_accepts_only_the_exclusions_that_keep_the_target`, `test_correction_keeps_answering_a_k_below_the_range`,
+`AuditedRequestsBelowTheRangeGetMoreBits`.

@@ -162,6 +162,29 @@ def test_recall_returns_after_a_region_is_denied_and_allow_restores_its_rows(clu
     assert nearest_id in client.search("items", queries[0], k=10, timeout=60).ids
 
 
+@pytest.mark.parametrize("may_rebuild", [True, False])
+def test_correction_keeps_answering_a_k_below_the_range(start_cluster, tmp_path, may_rebuild):
+    settings = FREQUENT_AUDITS | {"controller.rebuild_on_drift": may_rebuild}
+    cluster = start_cluster(nodes=1, workers=4, settings=settings)
+    random = np.random.default_rng(1)
+    # The log lacks a region whose items have 20 variants, which codes for k = 300 need not rank.
+    variants = random.normal(np.repeat(generate_mix(random, 0, 250), 20, axis=0), 0.0001)
+    variants /= np.linalg.norm(variants, axis=1, keepdims=True)
+    base, log = np.split(generate_region(random, 6000, 30, 30), [5000])
+    base = np.concatenate([base, np.float32(variants)])
+    build_and_delete_input(
+        cluster, tmp_path, base, log, k_range="300:300", max_excluded_ids=0, copies=8
+    )
+    client = cluster.connect()
+    queries, traffic = np.split(generate_mix(random, 0, 5400), [400])
+    assert measure_recalls(client, base, queries, 10)[0].mean() < TARGET - 0.02
+
+    send_until_version_changes(client, traffic, 10, 1)
+    recalls, _ = measure_recalls(client, base, queries, 10)
+    if may_rebuild:
+        assert_promise_holds(recalls, 10)
+
+
 def test_drift_is_corrected_while_takedowns_keep_arriving(cluster, build_with_missed_topic):
     base, topic = build_with_missed_topic(100, max_excluded_ids=0)
     batches = itertools.cycle(np.split(topic[400:], 25))

@@ -212,7 +212,8 @@ absl::Status FitExclusions(Samples samples, bool accepts_saturation, pb::Calibra
 }
 
 // Updates the model or the report of `state`, and returns the next round.
-absl::StatusOr<pb::CalibrationRound> ReduceRound(Samples samples, bool accepts_saturation,
+absl::StatusOr<pb::CalibrationRound> ReduceRound(Samples samples, const CalibrationAttempt& attempt,
+                                                 bool accepts_saturation,
                                                  pb::CalibrationState& state) {
   const pb::CalibrationRound round_after_exclusions =
       samples[0]->has_filters() ? pb::CALIBRATION_ROUND_FILTERS : pb::CALIBRATION_ROUND_GATE;
@@ -232,7 +233,7 @@ absl::StatusOr<pb::CalibrationRound> ReduceRound(Samples samples, bool accepts_s
       return pb::CALIBRATION_ROUND_GATE;
     default:
       RETURN_IF_ERROR(ApplyFilterGate(samples, state.report().promise()));
-      ASSIGN_OR_RETURN(const bool has_passed, ApplyGate(samples, state));
+      ASSIGN_OR_RETURN(const bool has_passed, ApplyGate(samples, attempt, state));
       return has_passed ? pb::CALIBRATION_ROUND_DONE : pb::CALIBRATION_ROUND_GATE;
   }
 }
@@ -331,7 +332,7 @@ absl::StatusOr<pb::CalibrationSamples> MeasureCalibrationQueries(
 
 absl::StatusOr<pb::CalibrationState> FinishCalibrationRound(
     const pb::CalibrationState& state, std::span<const pb::CalibrationSamples> blocks,
-    bool is_last_attempt) {
+    const CalibrationAttempt& attempt) {
   CHECK_NE(state.round(), pb::CALIBRATION_ROUND_DONE);
   pb::CalibrationState next = state;
   std::vector<const pb::QuerySample*> samples;
@@ -345,9 +346,9 @@ absl::StatusOr<pb::CalibrationState> FinishCalibrationRound(
   }
   // With exact distances, enough groups and lists reach any target.
   const bool can_extend_curves =
-      is_last_attempt && samples[0]->has_raw_encoding() && !state.has_extended_curves();
+      attempt.is_last && samples[0]->has_raw_encoding() && !state.has_extended_curves();
   const absl::StatusOr<pb::CalibrationRound> round =
-      ReduceRound(samples, is_last_attempt && !can_extend_curves, next);
+      ReduceRound(samples, attempt, attempt.is_last && !can_extend_curves, next);
   if (absl::IsOutOfRange(round.status()) && can_extend_curves) {
     next = StartCalibration(state.report().promise(), state.metric(), state.report().query_source(),
                             state.total_query_count(), state.vector_count());

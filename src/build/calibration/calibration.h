@@ -66,12 +66,20 @@ absl::StatusOr<pb::CalibrationSamples> MeasureCalibrationQueries(const pb::Calib
                                                                  const CalibrationQueries& queries,
                                                                  const std::stop_token& stop_token);
 
-// Returns the next state. `blocks` are the samples of the whole round, in query order.
-// `is_last_attempt` means that the caller has no remedy for OUT_OF_RANGE. Errors:
+struct CalibrationAttempt {
+  // The build has no remedy for OUT_OF_RANGE.
+  bool is_last = false;
+  // OUT_OF_RANGE leads to codes with more bits, in this build or in a rebuild that follows it.
+  bool can_add_bits = true;
+  // See DriftCorrection.missed_request.
+  pb::ExclusionLimit missed_request;
+};
+
+// Returns the next state. `blocks` are the samples of the whole round, in query order. Errors:
 //   OUT_OF_RANGE         no list count reaches the target; codes with more bits may.
 //   FAILED_PRECONDITION  the gate refuses the version; the message gives k and the recall.
 absl::StatusOr<pb::CalibrationState> FinishCalibrationRound(
     const pb::CalibrationState& state, std::span<const pb::CalibrationSamples> blocks,
-    bool is_last_attempt = false);
+    const CalibrationAttempt& attempt = {});
 
 }  // namespace flashvec

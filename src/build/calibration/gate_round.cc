@@ -127,12 +127,14 @@ std::vector<SearchOutcome> CollectOutcomes(Samples samples, int curve_index,
 
 // Tests each doubling of `min_denied_count`, since the many queries with few denied results would
 // otherwise hide those of a denied topic.
-absl::Status CheckDenialStrata(double target, uint32_t k, Samples samples, int curve_index,
-                               uint64_t min_denied_count) {
-  for (;; min_denied_count *= 2) {
+absl::Status CheckDenialStrata(const pb::RecallPromise& promise, uint32_t k, Samples samples,
+                               int curve_index, bool can_add_bits) {
+  // Within the range of k, the model is calibrated for fewer denied ids, as it is for exclusions.
+  const uint32_t calibrated_count = k < promise.min_k() ? 0 : promise.max_excluded_ids();
+  for (uint64_t min_denied_count = std::max(calibrated_count, k / 4) + 1;; min_denied_count *= 2) {
     const auto outcomes = CollectOutcomes(samples, curve_index, min_denied_count);
     if (outcomes.empty()) return absl::OkStatus();
-    RETURN_IF_ERROR(CheckRecallNearDeniedIds(target, k, outcomes));
+    RETURN_IF_ERROR(CheckRecallNearDeniedIds(promise.target(), k, outcomes, can_add_bits));
   }
 }
 
@@ -220,6 +222,31 @@ void ReportExclusionLimits(Samples samples, const pb::CalibrationState& state,
   }
 }
 
+// Returns OUT_OF_RANGE unless the values of k from that of `request` to the range keep the target.
+// `report` has its exclusion limits.
+absl::Status CheckMissedRequest(const pb::ExclusionLimit& request, Samples samples,
+                                int first_curve_index, const pb::RecallReport& report) {
+  if (request.k() == 0) return absl::OkStatus();
+  const pb::RecallPromise& promise = report.promise();
+  for (int i = report.exclusion_limits_size() - 1; i >= 0; --i) {
+    const pb::ExclusionLimit& limit = report.exclusion_limits(i);
+    const uint32_t k = limit.k();
+    RETURN_IF_ERROR(
+        CheckDenialStrata(promise, k, samples, first_curve_index + i, /*can_add_bits=*/true));
+    const uint64_t excluded_count = std::min<uint64_t>(
+        uint64_t{request.max_excluded_ids()} * k / request.k(), promise.max_excluded_ids());
+    if (limit.max_excluded_ids() < excluded_count ||
+        IsMeanRecallBelow(promise.target(), CollectOutcomes(samples, first_curve_index + i))) {
+      return absl::OutOfRangeError(absl::StrFormat(
+          "the codes are too coarse for the audited requests below --k-range: k=%d with up to %d "
+          "excluded ids misses the recall target of %g",
+          k, excluded_count, promise.target()));
+    }
+    if (k <= request.k()) break;
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 // A sample has one curve for each of GetGateKs, one for the smallest k with the most exclusions,
@@ -241,7 +268,9 @@ absl::Status MeasureGateOutcomes(const pb::CalibrationState& state, const ProbeM
   }
   for (const uint32_t k : GetKsBelowRange(model.proto())) {
     ASSIGN_OR_RETURN(const LocalAnswer answer, evaluator.SearchWithModel(k, model));
-    AddOutcome(evaluator.ScoreAnswer(k, answer), *sample.add_curves());
+    pb::RecallCurve& curve = *sample.add_curves();
+    curve.set_denied_count(answer.excluded_count);
+    AddOutcome(evaluator.ScoreAnswer(k, answer), curve);
   }
 
   const uint32_t excluded_count =
@@ -262,7 +291,8 @@ absl::Status MeasureGateOutcomes(const pb::CalibrationState& state, const ProbeM
   return MeasureExclusionsBelowRange(state, model, evaluator, sample);
 }
 
-absl::StatusOr<bool> ApplyGate(Samples samples, pb::CalibrationState& state) {
+absl::StatusOr<bool> ApplyGate(Samples samples, const CalibrationAttempt& attempt,
+                               pb::CalibrationState& state) {
   pb::RecallReport report = state.report();
   const pb::RecallPromise& promise = state.report().promise();
   report.set_query_count(state.query_count());
@@ -272,9 +302,7 @@ absl::StatusOr<bool> ApplyGate(Samples samples, pb::CalibrationState& state) {
                         std::ssize(ks) + 1 + std::ssize(GetKsBelowRange(state.model())), report);
   bool has_passed = true;
   for (int i = 0; i < std::ssize(ks); ++i) {
-    // The model is calibrated for fewer denied ids, as it is for exclusions.
-    const uint32_t min_denied_count = std::max(promise.max_excluded_ids(), ks[i] / 4) + 1;
-    RETURN_IF_ERROR(CheckDenialStrata(promise.target(), ks[i], samples, i, min_denied_count));
+    RETURN_IF_ERROR(CheckDenialStrata(promise, ks[i], samples, i, attempt.can_add_bits));
     absl::StatusOr<pb::RecallAtK> result =
         CheckRecallAtK(promise, ks[i], CollectOutcomes(samples, i));
     if (!result.ok()) {
@@ -312,6 +340,10 @@ absl::StatusOr<bool> ApplyGate(Samples samples, pb::CalibrationState& state) {
   if (has_exclusion_shortfall || !raised_knot_indices.empty()) {
     RaiseKnots(raised_knot_indices, state);
     return false;
+  }
+  if (attempt.can_add_bits) {
+    RETURN_IF_ERROR(
+        CheckMissedRequest(attempt.missed_request, samples, std::ssize(ks) + 1, report));
   }
   *state.mutable_report() = std::move(report);
   return true;

@@ -6,6 +6,7 @@
 
 #include <absl/status/statusor.h>
 
+#include "build/calibration/calibration.h"
 #include "build/calibration/query_evaluator.h"
 #include "flashvec/internal/calibration.pb.h"
 
@@ -21,6 +22,6 @@ absl::Status MeasureGateOutcomes(const pb::CalibrationState& state, const ProbeM
 // the list count saturates at a k near the vector count; `state` then has a model that reads more
 // there. Errors are those of FinishCalibrationRound.
 absl::StatusOr<bool> ApplyGate(std::span<const pb::QuerySample* const> samples,
-                               pb::CalibrationState& state);
+                               const CalibrationAttempt& attempt, pb::CalibrationState& state);
 
 }  // namespace flashvec

@@ -39,14 +39,15 @@ class GateRoundTest : public testing::Test {
       sample.mutable_curves(curve_index)
           ->set_recalls(0, pointers.size() < low_count ? low_recall : high_recall);
       if (pointers.size() < denied_counts_.size()) {
-        sample.mutable_curves(0)->set_denied_count(denied_counts_[pointers.size()]);
+        sample.mutable_curves(curve_index)->set_denied_count(denied_counts_[pointers.size()]);
       }
       pointers.push_back(&sample);
     }
-    return ApplyGate(pointers, state_);
+    return ApplyGate(pointers, attempt_, state_);
   }
 
   pb::CalibrationState state_;
+  CalibrationAttempt attempt_;
   // The first this many queries have the same vector.
   size_t repeat_count_ = 0;
   // Of the first queries.
@@ -94,6 +95,20 @@ TEST_F(GateRoundTest, QueriesWithFewDeniedResultsDoNotHideADeniedTopic) {
   EXPECT_THAT(ApplyGateToRecalls(5, 0.81F, 0.95F),
               IsError(absl::StatusCode::kOutOfRange, "too coarse for the denylist"));
   EXPECT_TRUE(ApplyGateToRecalls(5, 0.89F, 0.95F).value());
+}
+
+TEST_F(GateRoundTest, AuditedRequestsBelowTheRangeGetMoreBits) {
+  constexpr int kCurveIndexOfK10 = 4;
+  const auto is_too_coarse = IsError(absl::StatusCode::kOutOfRange, "codes are too coarse");
+  attempt_.missed_request.set_k(30);
+  EXPECT_TRUE(ApplyGateToRecalls(510, 0.85F, 0.95F, kCurveIndexOfK10).value());
+  state_.mutable_report()->clear_exclusion_limits();
+  attempt_.missed_request.set_k(20);
+  EXPECT_THAT(ApplyGateToRecalls(510, 0.85F, 0.95F, kCurveIndexOfK10), is_too_coarse);
+  denied_counts_.assign(30, 50);
+  EXPECT_THAT(ApplyGateToRecalls(30, 0.85F, 0.95F, kCurveIndexOfK10), is_too_coarse);
+  attempt_.can_add_bits = false;
+  EXPECT_TRUE(ApplyGateToRecalls(510, 0.85F, 0.95F, kCurveIndexOfK10).value());
 }
 
 }  // namespace

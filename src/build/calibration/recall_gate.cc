@@ -107,29 +107,41 @@ absl::Status CheckMeasuredRecall(const pb::RecallPromise& promise, const pb::Rec
                       promise.target(), row.k(), finding));
 }
 
+bool IsMeanRecallBelow(double target, std::span<const SearchOutcome> outcomes) {
+  return IsRecallBelow(ComputeWeightedRecall(outcomes).mean, target);
+}
+
 bool IsRecallIntervalBelow(double target, std::span<const SearchOutcome> outcomes) {
   const MeanRecall recall = ComputeWeightedRecall(outcomes);
   return IsRecallBelow(recall.mean + kIntervalStandardErrorCount * recall.standard_error, target);
 }
 
 absl::Status CheckRecallNearDeniedIds(double target, uint32_t k,
-                                      std::span<const SearchOutcome> outcomes) {
+                                      std::span<const SearchOutcome> outcomes, bool can_add_bits) {
   constexpr size_t kMinQueryCount = 20;
   constexpr double kStandardErrorCount = 3;
   constexpr double kSmallSampleSignificance = 0.01;
+  const size_t query_count = can_add_bits
+                                 ? outcomes.size()
+                                 : std::ranges::count(outcomes, false, &SearchOutcome::is_repeated);
   // The promise does not cover single queries.
-  if (outcomes.size() < 3) return absl::OkStatus();
+  if (query_count < 3) return absl::OkStatus();
   const MeanRecall recall = ComputeWeightedRecall(outcomes);
+  const auto is_mean_below = [&](double standard_error_count) {
+    return IsRecallBelow(recall.mean + standard_error_count * recall.standard_error, target);
+  };
   // The standard error of a small sample is unreliable. The misses of one query are correlated, so
   // it counts as at most this many independent results.
   constexpr uint32_t kMaxTrialsPerQuery = 25;
-  const size_t trial_count = outcomes.size() * std::min(k, kMaxTrialsPerQuery);
+  const size_t trial_count = query_count * std::min(k, kMaxTrialsPerQuery);
   const auto miss_count = static_cast<size_t>((1 - recall.mean) * trial_count);
+  // One query, however low its recall, lowers the mean by only one standard error.
   const bool is_below_target =
-      outcomes.size() < kMinQueryCount
-          ? GetBinomialTailProbability(miss_count, trial_count, 1 - target) <
-                kSmallSampleSignificance
-          : IsRecallBelow(recall.mean + kStandardErrorCount * recall.standard_error, target);
+      query_count < kMinQueryCount
+          ? is_mean_below(can_add_bits ? 2 : kRejectionStandardErrorCount) &&
+                GetBinomialTailProbability(miss_count, trial_count, 1 - target) <
+                    (can_add_bits ? kSmallSampleSignificance : kFalseRejectionProbability)
+          : is_mean_below(can_add_bits ? kStandardErrorCount : kRejectionStandardErrorCount);
   if (!is_below_target) return absl::OkStatus();
   return absl::OutOfRangeError(
       absl::StrFormat("the codes are too coarse for the denylist at k=%d: %d held-out queries near "

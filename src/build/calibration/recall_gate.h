@@ -21,12 +21,14 @@ absl::StatusOr<pb::RecallAtK> CheckRecallAtK(const pb::RecallPromise& promise, u
 // however slightly.
 absl::Status CheckMeasuredRecall(const pb::RecallPromise& promise, const pb::RecallAtK& row);
 
-// Whether the 95% interval of the mean recall of `outcomes`, which is not empty, is below `target`.
+// Whether the mean recall of `outcomes`, which is not empty, or its 95% interval is below `target`.
+bool IsMeanRecallBelow(double target, std::span<const SearchOutcome> outcomes);
 bool IsRecallIntervalBelow(double target, std::span<const SearchOutcome> outcomes);
 
 // Returns OUT_OF_RANGE if `outcomes`, those of the queries whose results denied ids displaced, are
 // significantly below `target`. Such queries already read more lists, so they need more bits.
+// Without `can_add_bits` the build would fail, which takes the evidence of CheckRecallAtK.
 absl::Status CheckRecallNearDeniedIds(double target, uint32_t k,
-                                      std::span<const SearchOutcome> outcomes);
+                                      std::span<const SearchOutcome> outcomes, bool can_add_bits);
 
 }  // namespace flashvec

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "util/random.h"
 #include "util/sample_statistics.h"
 #include "util/testing/status_assertions.h"
 
@@ -47,12 +48,38 @@ TEST(RecallGateTest, RefusesEachKindOfShortfall) {
 }
 
 TEST(RecallGateTest, RefusesFewQueriesWithALowRecallNearDeniedIds) {
-  const auto check_recalls = [](size_t count, float recall) {
-    return CheckRecallNearDeniedIds(0.9, 10, std::vector(count, SearchOutcome{.recall = recall}));
-  };
-  EXPECT_THAT(check_recalls(12, 0.4F), IsError(absl::StatusCode::kOutOfRange, "denylist"));
-  EXPECT_OK(check_recalls(12, 0.85F));
-  EXPECT_OK(check_recalls(1, 0));
+  for (const bool can_add_bits : {false, true}) {
+    const auto check_recalls = [&](size_t count, float recall) {
+      return CheckRecallNearDeniedIds(0.9, 10, std::vector(count, SearchOutcome{.recall = recall}),
+                                      can_add_bits);
+    };
+    EXPECT_THAT(check_recalls(12, 0.4F), IsError(absl::StatusCode::kOutOfRange, "denylist"));
+    EXPECT_OK(check_recalls(12, 0.85F));
+    EXPECT_OK(check_recalls(1, 0));
+  }
+}
+
+// A query whose nearest list is missed loses most of its results at once.
+TEST(RecallGateTest, FewHealthyQueriesNearDeniedIdsDoNotFailABuild) {
+  Random random(1);
+  int failure_count = 0;
+  for (int trial = 0; trial < 100'000; ++trial) {
+    std::vector<SearchOutcome> outcomes(3 + random.NextBelow(17));
+    for (SearchOutcome& outcome : outcomes) {
+      const uint64_t miss_percent = random.NextBelow(20) == 0 ? 50 : 6;
+      for (int i = 0; i < 10; ++i) {
+        outcome.recall += random.NextBelow(100) < miss_percent ? 0 : 0.1F;
+      }
+    }
+    failure_count +=
+        CheckRecallNearDeniedIds(0.9, 10, outcomes, /*can_add_bits=*/false).ok() ? 0 : 1;
+  }
+  EXPECT_LE(failure_count, 3);
+}
+
+TEST(RecallGateTest, OneQueryNearDeniedIdsDoesNotRaiseThePrecision) {
+  const std::vector<SearchOutcome> outcomes = {{.recall = 0.2F}, {.recall = 0.95F}, {.recall = 1}};
+  EXPECT_OK(CheckRecallNearDeniedIds(0.9, 100, outcomes, /*can_add_bits=*/true));
 }
 
 // The exact probability of a refusal if each query has `low_recall` with `low_probability`, and

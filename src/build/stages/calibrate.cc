@@ -9,6 +9,7 @@
 #include "build/planning/build_layout.h"
 #include "build/planning/stage_builder.h"
 #include "build/stages/draft_manifest.h"
+#include "build/stages/drift_correction.h"
 #include "build/stages/exact_neighbors.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
@@ -174,8 +175,7 @@ absl::Status RunCalibrateTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const pb::CalibrationState state, ReadState(context));
   ASSIGN_OR_RETURN(const auto samples,
                    context.ReadMessages<pb::CalibrationSamples>(pb::BLOB_RECALL_SAMPLES));
-  const absl::StatusOr<pb::CalibrationState> next =
-      FinishCalibrationRound(state, samples, context.input().is_last_calibration_attempt());
+  const absl::StatusOr<pb::CalibrationState> next = FinishCalibrationTask(context, state, samples);
   if (absl::IsOutOfRange(next.status())) {
     LOG(WARNING) << "calibration failed: " << next.status().message();
     context.summary().set_unreachable_target(next.status().message());

@@ -149,11 +149,12 @@ absl::StatusOr<v1::BuildInfo> BuildManager::StartBuild(const v1::StartBuildReque
   if (request.queries_file().empty()) {
     ASSIGN_OR_RETURN(live_queries, traffic_->FetchQueries(request.index(), request.model_tag()));
   }
-  return StartBuildWithQueries(request, live_queries);
+  return StartBuildWithQueries(request, live_queries, /*correction=*/std::nullopt);
 }
 
 absl::StatusOr<v1::BuildInfo> BuildManager::StartBuildWithQueries(
-    const v1::StartBuildRequest& request, const pb::LiveQueries& live_queries) {
+    const v1::StartBuildRequest& request, const pb::LiveQueries& live_queries,
+    const std::optional<pb::DriftCorrection>& correction) {
   RETURN_IF_ERROR(ValidateRequest(request));
   std::unique_lock lock(start_mutex_);
   ASSIGN_OR_RETURN(const uint64_t earlier_version, FindEarlierBuild(request));
@@ -167,7 +168,8 @@ absl::StatusOr<v1::BuildInfo> BuildManager::StartBuildWithQueries(
   absl::StatusOr<v1::IndexInfo> index = fleet_->GetIndex(request.index());
   if (absl::IsNotFound(index.status())) index.emplace();
   RETURN_IF_ERROR(index.status());
-  ASSIGN_OR_RETURN(const RunnerPointer runner, CreateBuild(request, *index, live_queries));
+  ASSIGN_OR_RETURN(const RunnerPointer runner,
+                   CreateBuild(request, *index, live_queries, correction));
   lock.unlock();
   return RequireSaved(runner->build().WaitUntilSaved(kSaveTimeout));
 }
@@ -184,12 +186,13 @@ absl::StatusOr<uint64_t> BuildManager::FindEarlierBuild(const v1::StartBuildRequ
 }
 
 absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
-    v1::StartBuildRequest request, const v1::IndexInfo& index,
-    const pb::LiveQueries& live_queries) {
+    v1::StartBuildRequest request, const v1::IndexInfo& index, const pb::LiveQueries& live_queries,
+    const std::optional<pb::DriftCorrection>& correction) {
   pb::BuildRecord record;
   record.set_request_id(request.request_id());
   record.set_request_hash(HashRequest(request));
   record.set_release(GetRelease());
+  if (correction) *record.mutable_correction() = *correction;
   record.set_should_publish(!request.no_publish());
   v1::BuildInfo& info = *record.mutable_info();
   info.set_index(request.index());

@@ -37,8 +37,9 @@ class BuildManager {
   const BuildContext& context() const { return context_; }
 
   // Starts a build that, without `request.queries_file`, calibrates on `live_queries`.
-  absl::StatusOr<v1::BuildInfo> StartBuildWithQueries(const v1::StartBuildRequest& request,
-                                                      const pb::LiveQueries& live_queries);
+  absl::StatusOr<v1::BuildInfo> StartBuildWithQueries(
+      const v1::StartBuildRequest& request, const pb::LiveQueries& live_queries,
+      const std::optional<pb::DriftCorrection>& correction);
 
   // The methods of BuildService; see proto/flashvec/v1/build_service.proto.
   absl::StatusOr<v1::BuildInfo> StartBuild(const v1::StartBuildRequest& request);
@@ -61,7 +62,8 @@ class BuildManager {
   absl::StatusOr<std::optional<v1::BuildInfo>> FindLostBuild(const v1::GetBuildRequest& request);
   absl::StatusOr<RunnerPointer> CreateBuild(v1::StartBuildRequest request,
                                             const v1::IndexInfo& index,
-                                            const pb::LiveQueries& live_queries);
+                                            const pb::LiveQueries& live_queries,
+                                            const std::optional<pb::DriftCorrection>& correction);
   absl::Status SelectBaseVersion(const v1::IndexInfo& index, v1::StartBuildRequest& request,
                                  pb::BuildRecord& record);
   absl::StatusOr<RunnerPointer> AddRunner(StoredBuild build,

@@ -47,6 +47,7 @@ absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& reque
   if (record.has_served_manifest()) *spec.mutable_served_manifest() = record.served_manifest();
   spec.set_requires_served_space(record.requires_served_space());
   if (record.has_live_queries()) *spec.mutable_live_queries() = record.live_queries();
+  if (record.has_correction()) *spec.mutable_correction() = record.correction();
 
   spec.set_index(request.index());
   spec.set_model_tag(request.model_tag());

@@ -145,10 +145,9 @@ std::optional<RecallViolation> CheckFrequentQueries(const Answers& requests, dou
 std::optional<RecallViolation> CheckQueriesNearDeniedIds(Answers answers, double target) {
   std::erase_if(answers, [](const AuditedAnswer* answer) { return !answer->is_near_denied_ids; });
   if (answers.empty()) return std::nullopt;
-  // At the target, a query's misses are binomial, and its miss rate varies by about a third.
   double variance_sum = 0;
   for (const AuditedAnswer* answer : answers) {
-    variance_sum += (1 - target) * (target / answer->k + (1 - target) / 9);
+    variance_sum += EstimateRecallVariance(target, answer->k);
   }
   const double standard_error = std::sqrt(variance_sum) / static_cast<double>(answers.size());
   const double mean = GetRecallMoments(answers).GetMean();
@@ -241,10 +240,8 @@ std::optional<RecallViolation> CheckKinds(const Answers& answers, Metric metric,
   return violation;
 }
 
-}  // namespace
-
-std::optional<RecallViolation> FindRecallViolation(std::span<const AuditedAnswer> answers,
-                                                   const v1::VersionSummary& version) {
+std::optional<RecallViolation> CheckAnswers(std::span<const AuditedAnswer> answers,
+                                            const v1::VersionSummary& version) {
   const auto [distinct, effective_count] = RemoveRepeats(answers);
   const double target = version.recall().target();
   if (auto violation = CheckQueriesNearDeniedIds(distinct, target)) return violation;
@@ -268,6 +265,39 @@ std::optional<RecallViolation> FindRecallViolation(std::span<const AuditedAnswer
   if (violation) return violation;
   return CheckMean(GetRecallMoments(requests),
                    std::sqrt(query_recalls.GetVariance() / effective_count), target);
+}
+
+pb::ExclusionLimit FindMissedRequest(std::span<const AuditedAnswer> answers,
+                                     const v1::VersionSummary& version) {
+  const double target = version.recall().target();
+  std::vector<AuditedAnswer> below_range;
+  SampleMoments recalls;
+  uint32_t min_k = UINT32_MAX;
+  double max_excluded_ratio = 0;
+  for (const AuditedAnswer& answer : answers) {
+    if (answer.k >= version.min_k()) continue;
+    below_range.push_back(answer);
+    recalls.AddValue(answer.recall);
+    if (!IsRecallBelow(answer.recall, target)) continue;
+    min_k = std::min(min_k, answer.k);
+    max_excluded_ratio = std::max(max_excluded_ratio, 1.0 * answer.excluded_id_count / answer.k);
+  }
+  pb::ExclusionLimit request;
+  if (min_k != UINT32_MAX &&
+      (IsRecallBelow(recalls.GetMean(), target) || CheckAnswers(below_range, version))) {
+    request.set_k(min_k);
+    request.set_max_excluded_ids(std::lround(max_excluded_ratio * min_k));
+  }
+  return request;
+}
+
+}  // namespace
+
+std::optional<RecallViolation> FindRecallViolation(std::span<const AuditedAnswer> answers,
+                                                   const v1::VersionSummary& version) {
+  std::optional<RecallViolation> violation = CheckAnswers(answers, version);
+  if (violation) violation->missed_request = FindMissedRequest(answers, version);
+  return violation;
 }
 
 }  // namespace flashvec

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "flashvec/internal/audit_service.pb.h"
+#include "flashvec/internal/probe_model.pb.h"
 #include "flashvec/v1/admin_service.pb.h"
 
 namespace flashvec {
@@ -27,6 +28,8 @@ struct RecallViolation {
   std::string description;
   // The queries of the kind that misses the target. Empty if the traffic as a whole does.
   pb::LiveQueries queries;
+  // See DriftCorrection.missed_request. Its k is 0 if there is none.
+  pb::ExclusionLimit missed_request;
 };
 
 // Checks the mean over all requests, the 1% rule, the promised quantile, and the mean of each kind

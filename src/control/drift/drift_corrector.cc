@@ -21,6 +21,12 @@ constexpr double kUsualTrafficWeight = 0.4;
 constexpr double kRecentTrafficWeight = 0.4;
 constexpr double kAffectedQueriesWeight = 0.2;
 
+// Of etcd, the store or the workers.
+bool IsOutage(absl::StatusCode code) {
+  return code == absl::StatusCode::kUnavailable || code == absl::StatusCode::kDeadlineExceeded ||
+         code == absl::StatusCode::kResourceExhausted || code == absl::StatusCode::kAborted;
+}
+
 v1::GetBuildRequest MakeBuildRequest(const std::string& index, uint64_t version) {
   v1::GetBuildRequest request;
   request.set_index(index);
@@ -78,6 +84,7 @@ void DriftCorrector::TrackViolation(const v1::VersionInfo& version,
     return;
   }
   affected_queries_ = violation->queries;
+  missed_request_ = violation->missed_request;
   if (detection_time_) return;
   spdlog::warn("version {} of index {} misses its recall target of {}: {}", version_, index_,
                version.summary().recall().target(), violation->description);
@@ -111,8 +118,10 @@ absl::Status DriftCorrector::FollowStartedBuild(const v1::VersionInfo& version) 
   }
   build_version_ = 0;
   RETURN_IF_ERROR(started_build.status());
-  // New lists also help if the gate refuses, or if the old ones were trained on most live queries.
   const auto code = static_cast<absl::StatusCode>(started_build->error_code());
+  // A rebuild is too costly to repeat without a backoff.
+  if (IsOutage(code) && !is_rebuild_) backoff_.RecordOutage();
+  // New lists also help if the gate refuses, or if the old ones were trained on most live queries.
   const bool is_out_of_reach =
       code == absl::StatusCode::kOutOfRange || code == absl::StatusCode::kFailedPrecondition;
   if (is_rebuild_ || !is_out_of_reach || !options_.rebuild_if_out_of_reach || !detection_time_) {
@@ -134,6 +143,12 @@ absl::Status DriftCorrector::FollowStartedBuild(const v1::VersionInfo& version) 
 }
 
 absl::Status DriftCorrector::StartBuild(v1::StartBuildRequest request) {
+  absl::Status status = StartBuildOnLiveQueries(std::move(request));
+  if (IsOutage(status.code())) backoff_.RecordOutage();
+  return status;
+}
+
+absl::Status DriftCorrector::StartBuildOnLiveQueries(v1::StartBuildRequest request) {
   ASSIGN_OR_RETURN(pb::LiveQueries usual, traffic_.FetchQueries(index_, model_tag_));
   ASSIGN_OR_RETURN(pb::LiveQueries recent,
                    traffic_.FetchQueries(index_, model_tag_, TrafficPeriod::kLastSeconds));
@@ -152,7 +167,11 @@ absl::Status DriftCorrector::StartBuild(v1::StartBuildRequest request) {
 
   request.set_index(index_);
   request.set_model_tag(model_tag_);
-  ASSIGN_OR_RETURN(const v1::BuildInfo build, builds_.StartBuildWithQueries(request, queries));
+  pb::DriftCorrection correction;
+  correction.set_may_rebuild(options_.rebuild_if_out_of_reach);
+  *correction.mutable_missed_request() = missed_request_;
+  ASSIGN_OR_RETURN(const v1::BuildInfo build,
+                   builds_.StartBuildWithQueries(request, queries, correction));
   build_version_ = build.version();
   is_rebuild_ = request.rebuild();
   spdlog::info("build {} {} version {} of index {} on {} live queries", build_version_,

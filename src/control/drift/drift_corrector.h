@@ -35,8 +35,9 @@ class DriftCorrector {
   absl::Status StartRecalibration();
   // Follows a recalibration that is out of reach by a rebuild.
   absl::Status FollowStartedBuild(const v1::VersionInfo& version);
-  // Does nothing if the nodes have too few queries.
+  // Both do nothing if the nodes have too few queries. The first also records an outage.
   absl::Status StartBuild(v1::StartBuildRequest request);
+  absl::Status StartBuildOnLiveQueries(v1::StartBuildRequest request);
 
   const DriftOptions& options_;
   BuildManager& builds_;
@@ -48,6 +49,7 @@ class DriftCorrector {
   std::optional<TimePoint> detection_time_;
   // Of the latest violation.
   pb::LiveQueries affected_queries_;
+  pb::ExclusionLimit missed_request_;
   // Of the corrections since the backoff began, so that one does not undo another.
   pb::LiveQueries corrected_queries_;
   // The build that was started for `version_`, until it has been seen to end; otherwise 0.

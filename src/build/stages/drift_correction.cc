@@ -1,0 +1,35 @@
+#include "build/stages/drift_correction.h"
+
+#include "index/encoding/codec.h"
+#include "storage/objects/version_files.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+
+absl::StatusOr<pb::CalibrationState> FinishCalibrationTask(
+    const TaskContext& context, const pb::CalibrationState& state,
+    std::span<const pb::CalibrationSamples> blocks) {
+  const pb::BuildSpec& spec = context.spec();
+  const bool is_last = context.input().is_last_calibration_attempt();
+  CalibrationAttempt attempt{.is_last = is_last, .can_add_bits = !is_last};
+  if (!spec.has_correction() || state.round() != pb::CALIBRATION_ROUND_GATE) {
+    return FinishCalibrationRound(state, blocks, attempt);
+  }
+
+  const bool is_recalibration = spec.has_base_manifest();
+  ASSIGN_OR_RETURN(const pb::VersionManifest served,
+                   ReadManifest(context.store(),
+                                is_recalibration ? spec.base_manifest() : spec.rebuilt_manifest()));
+  attempt.can_add_bits |= is_recalibration && spec.correction().may_rebuild() &&
+                          served.codec().encoding() != kRawEncoding &&
+                          served.build_options().bits_per_dimension() == 0;
+  attempt.missed_request = spec.correction().missed_request();
+  ASSIGN_OR_RETURN(pb::CalibrationState next, FinishCalibrationRound(state, blocks, attempt));
+  if (next.round() == pb::CALIBRATION_ROUND_DONE) {
+    next.mutable_report()->set_max_refused_k(served.recall_report().max_refused_k());
+    *next.mutable_report()->mutable_exclusion_limits() = served.recall_report().exclusion_limits();
+  }
+  return next;
+}
+
+}  // namespace flashvec

@@ -1,0 +1,17 @@
+// How calibration differs in a build that the audit started; see journal/bug-k-below-range.md.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include "build/calibration/calibration.h"
+#include "build/task/task_context.h"
+
+namespace flashvec {
+
+// Like FinishCalibrationRound, for the task of `context`. No operator sees the result of a
+// DriftCorrection, so its report keeps the served version's limits below the range of k.
+absl::StatusOr<pb::CalibrationState> FinishCalibrationTask(
+    const TaskContext& context, const pb::CalibrationState& state,
+    std::span<const pb::CalibrationSamples> blocks);
+
+}  // namespace flashvec
