@@ -145,3 +145,24 @@ def test_build_succeeds_after_the_version_that_it_is_compared_with_is_deleted(
     cluster.start()
     retained_keys = read_stored_version(cluster, cluster.run_json("attach", "items")).keys
     wait_until(lambda: list_build_keys(cluster) == retained_keys)
+
+
+def test_running_build_retains_the_version_that_it_is_compared_with(start_cluster, write_rows):
+    cluster = start_cluster(
+        nodes=1, workers=1, settings={"controller.garbage_collection_interval_s": 0.2}
+    )
+    input_path = write_rows(2000)
+    for _ in range(2):
+        cluster.build("items", input_path, model_tag="first", **OPTIONS)
+    standby_manifest, served_manifest = (
+        cluster.directory / "store" / version["summary"]["manifest_key"]
+        for version in cluster.run_json("versions", "items")["versions"]
+    )
+    cluster.kill("worker0")
+    version = start_build(cluster, input_path, model_tag="second")
+    cluster.run("unpublish", "items", model_tag="first", delete_versions=True)
+    # The collector scans the later builds first.
+    wait_until(lambda: not standby_manifest.exists())
+    assert served_manifest.exists()
+    cluster.run("cancel", "items", version)
+    wait_until(lambda: not served_manifest.exists())

@@ -148,6 +148,7 @@ absl::Status GarbageCollector::CollectGarbage(const std::stop_token& stop_token)
     if (IsFinal(record.info().state())) continue;
     if (record.has_manifest()) refs.push_back(record.manifest());
     if (record.has_base_manifest()) refs.push_back(record.base_manifest());
+    if (record.has_served_manifest()) refs.push_back(record.served_manifest());
   }
   absl::Status status = UpdateLiveManifests(refs);
   if (absl::IsUnavailable(status)) return status;
