@@ -6,7 +6,7 @@
 
 **Cause.** The metric read only the build records, which are kept for a week.
 
-**Fix.** It ignores a build whose version is served, also after a recalibration, or whose index no longer exists. If a dropped
-index is built again under another tag, the old failure counts again until its record expires.
+**Fix.** It ignores a build whose version is served, also after a recalibration, or that started before
+its index was last dropped. At first it tested whether the index exists, so a build under another tag brought the alert back.
 
 **Test.** `test_publish_and_drop_clear_the_build_failure`.

@@ -7,7 +7,8 @@ backup, queries, `deny`, `allow` and builds failed.
 
 **Cause.** Every update reads the previous revision, and no command replaces a denylist as a whole.
 
-**Fix.** None yet. Refusing queries is right while the denied ids are unknown, so recovery needs a new command that
-gives them up. The runbook now has an order of restoring that avoids the case.
+**Fix.** Refusing queries is right while the denied ids are unknown, so the operator must supply them:
+`deny --replace-lost-denylist`. The option acts only if the store reports the object as missing or damaged and no node
+supplies it. It is refused while a node that is down has a copy. A plain `deny` names the object, its size and the option.
 
-**Tests.** `test_ids_can_be_denied_again_after_every_copy_of_the_denylist_is_lost`, an expected failure.
+**Tests.** `test_ids_can_be_denied_again_after_every_copy_of_the_denylist_is_lost`.

@@ -22,9 +22,8 @@ quorum of a change that evicts both (`test_node_can_be_removed_without_drain_aft
 
 **Cost.** A third tester (a model) showed that the read quorum stays 2. If the second node fails while there is no
 leader, the last one refuses queries, where 0.3.0 served. By the argument below, the two cases exclude each other.
-`remove-node` of the lost node restores the old behavior. `tests/test_known_issues_catalog.py` shows it.
 
-**Open with five nodes.** Members A to E shrink to A, B and C. Then B and C fail, D and E return, and changes are refused
+**Five nodes.** Members A to E shrink to A, B and C. Then B and C fail, D and E return, and changes are refused
 although three of five run. No fix keeps the other guarantees:
 
 1. Once D and E are replaced, B and C must keep serving if the controllers and then A fail.
@@ -32,5 +31,18 @@ although three of five run. No fix keeps the other guarantees:
 3. That side cannot tell the partition from the failure of B and C. If it acknowledged a denial, they would serve the id.
 
 Never evicting gives up the first point: three permanent failures, however far apart, would block all changes, and stop
-all queries at the next change of leader. `remove-node --force` supplies the missing fact.
-`tests/test_known_issues_catalog.py` shows the case.
+all queries at the next change of leader.
+
+**Final design.** Queries outrank changes, so evictions are those of 0.3.0 again, and the last of three nodes serves.
+Two rules cover what the argument leaves possible, for any number of nodes:
+
+- A returned node serves without a vote, and acknowledgements wait for its lease.
+- A majority of all nodes replaces members that are known to have stopped: they have shut down, or their process has
+  exited on the leader's machine. A refused connection is no such evidence, since a firewall or proxy gives the same.
+
+`test_two_evicted_nodes_of_five_serve_when_they_return`, `test_last_node_serves_without_a_controller_long_after_the_first_was_lost`
+and the simulation show them. The simulation now calls the leader's own planning function. Its second fault mix evicts
+nodes one after another, and finds the planted one-step change of members at seed 3 instead of 232.
+
+**Open.** If the failed members are only silent, as when their machines are lost, changes need `remove-node --force`, as
+in 0.3.0. That supplies the missing fact. `tests/test_known_issues_catalog.py` shows the case.

@@ -8,7 +8,9 @@ starts after the controller has restored the catalog stays out, and changes are 
 **Cause.** Since cb60711 the cluster record names each member's process. It does not show their shutdown, because
 the controller stopped too. Half of the nodes restore that record, but a process on another host needs a majority.
 
-**Open.** That commit stays, because without it a replaced node served denied ids. A node could record its own
-shutdown in its state directory.
+**Fix.** A node records its shutdown in its state directory, so its successor [takes the vote](bug-replaced-node-serves.md)
+on any host and in any order. After a crash the nodes serve without a vote.
 
-**Test.** An expected failure in `tests/test_known_issues_restore.py`.
+**Cost.** Changes then need `remove-node --force`, because the old hosts may only be cut off.
+
+**Test.** `test_late_node_joins_a_cluster_that_has_moved_to_new_hosts`.

@@ -20,7 +20,7 @@ replaced process, which then got leases again. Peers now grant a lease only to t
 
 **Third attempt.** The tester also showed that an equal host name, or a copy of the state directory, passed for a
 restart. A node's record now has its boot id, PID namespace, machine id, network devices and the identity of its locked
-state directory, and [a restart needs evidence](../docs/catalog.md#one-process-for-each-node-id). Without it, the new
+state directory, and a restart needs evidence. Without it, the new
 process waits for `remove-node`, or for a majority of other members to end the old lease. A replaced process no longer
 takes its record back when the partition ends. `tests/test_node_replacement.py` and `ProcessLocationTest` show it;
 reboots are tested only with constructed records.
@@ -31,10 +31,27 @@ remained, so it now stays without one and peers refuse it. A restart skipped the
 the node's record. A further tester (a model) showed that a removed process without etcd never learned of its
 replacement, so a process that the cluster record lists as removed holds no lease.
 
-Cost: after a crash, a node of a cluster of one or two that moves to other hardware needs `remove-node --force`, and so
-do hosts that are all restored on new machines beside an etcd snapshot.
+**Redesign.** Further testers (models) showed that a copy joined unchecked while etcd was empty, and
+[two](bug-snapshot-hides-current-process.md) [more](bug-moved-cluster-refuses-late-nodes.md) gaps. All had one cause:
+quorums counted ids, and safety rested on one check at the start, against an etcd that may be old. Now the cluster record
+[names the process that votes](../docs/catalog.md#one-vote-for-each-node-id), and every lease and acknowledgement checks
+that name. A process that may be running loses its vote through the ordinary eviction, whose joint quorum was already
+simulated. This deleted the admission check, the list of removed incarnations, the fencing state of a starting node and
+the peers' lists of replaced processes. An empty replacement joins without `remove-node` again, as in 0.3.0, and a node
+that restarts while etcd is full serves again.
+
+Rejected: a list of all processes that may be running, for which the leader waits. It fails whenever an entry is lost,
+whereas a lost name only withholds a vote.
+
+**Cost.** Each restart writes the cluster record. Commands take 5.5 s just after a machine has rebooted without a
+shutdown, or a node was upgraded from 0.3.0. If the other members have no majority, changes need `remove-node --force`
+after a crashed node has moved to other hardware.
+
+**Tests.** `tests/test_node_replacement.py`, and the simulation with copies of nodes on two spare machines. Two of its
+first 5,000 seeds lost a change, both with one node after etcd, the store's copy and the voter's disk were all lost or old.
 
 **Limits.** A block-level clone with the same or no visible network devices has exactly the inputs of a rebooted
-machine, which must join. The cluster record keeps each member's process for after a loss of etcd, but a replacement
-that starts while etcd is still empty joins unchecked: the leader needs its registration to recover. The next fix to try
-is to withhold its acknowledgements until the check can run. `tests/test_known_issues_catalog.py` shows that case.
+machine, which must vote. Requiring the same address would block changes after a power failure wherever addresses are
+dynamic. The original's lease now ends unless it is cut off together with half of the members, which with one or two
+members it is alone. `ACloneEndsTheLeaseOfTheOriginalUnlessThatIsAReadQuorum` shows both outcomes. Likewise, a restart that only a lost etcd
+recorded leaves no trace by which a copy from before it could differ from a cluster that has moved.

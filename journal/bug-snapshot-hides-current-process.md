@@ -6,9 +6,10 @@
 it resumes, the replacement stops serving. If the snapshot shows the node as stopped, a copy of it also
 joins beside the partitioned original, which then serves denied ids.
 
-**Cause.** `FindLastProcess` prefers the snapshot's node record, so `remove-node` records the wrong incarnation.
+**Cause.** `FindLastProcess` preferred the snapshot's node record, so `remove-node` recorded the wrong incarnation.
 
-**Open,** and no fix was tried. A leader that restores a newer cluster record could delete the node records without a
-lease whose incarnation differs from it.
+**Fix.** Only the newest cluster record [names a member's process](bug-replaced-node-serves.md). A node record
+matters only if it claims that process's vote.
 
-**Test.** An expected failure in `tests/test_known_issues_restore.py`.
+**Tests.** `test_removed_process_does_not_take_its_id_back_after_a_snapshot` and
+`test_copy_gets_no_vote_from_a_shutdown_in_an_etcd_snapshot`.

@@ -213,7 +213,7 @@ def test_controller_of_a_restored_backup_does_not_command_the_original_nodes(ind
     index.check_intact()
 
 
-def test_second_process_with_the_id_of_a_member_joins_only_after_its_removal(index):
+def test_second_process_with_the_id_of_a_member_votes_only_after_its_removal(index):
     cluster = index.cluster
     cluster.pause("node1")
     index.wait_for_node_state("node1", "DOWN")
@@ -221,14 +221,10 @@ def test_second_process_with_the_id_of_a_member_joins_only_after_its_removal(ind
     path = cluster.directory / "node2/config.toml"
     path.write_text(path.read_text().replace("'node2'", "'node1'"))
     cluster.restart("node2", wait=False)
-
-    def is_refused():
-        assert index.get_node("node1").pid == cluster.get_pid("node1")
-        return "node.id node1 belongs to the member" in cluster.read_log("node2")
-
-    wait_until(is_refused)
-    cluster.kill("node1")
+    wait_until(lambda: index.get_node("node1").pid == cluster.get_pid("node2"))
+    assert "node.id node1 belongs to the member" in cluster.run_failing("deny", index.name, 0)
     cluster.run("remove-node", "node1", force=True)
-    wait_until(lambda: len(index.admin.get_status().nodes) == 2)
+    cluster.run("deny", index.name, 0)
+    cluster.kill("node1")
     index.wait_for_node_state("node1", "READY")
     assert index.check_queries("node2") == 1

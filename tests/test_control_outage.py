@@ -216,16 +216,19 @@ def test_published_build_is_not_reported_as_failed_after_an_etcd_snapshot(start_
     assert cluster.get_versions_by_state("items")["serving"]["version"] == 1
 
 
+def fill_etcd(cluster):
+    def write_filler():
+        return cluster.run_etcdctl("put", "filler", input="x" * (1 << 20), check=False).stderr
+
+    wait_until(lambda: "database space exceeded" in write_filler())
+
+
 def test_build_waits_while_etcd_is_full(start_cluster, tmp_path, monkeypatch):
     monkeypatch.setitem(ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(8 << 20))
     cluster = start_cluster(nodes=1, workers=0)
     dataset = generate_dataset(tmp_path, 2000, dimension=16)
     cluster.build("items", dataset.base_path, k_range="10:10", detach=True)
-
-    def write_filler():
-        return cluster.run_etcdctl("put", "filler", input="x" * (1 << 20), check=False).stderr
-
-    wait_until(lambda: "database space exceeded" in write_filler())
+    fill_etcd(cluster)
     cluster.start(workers=1)
     wait_until(lambda: "database space exceeded" in cluster.read_log("controller0"))
 
@@ -234,6 +237,19 @@ def test_build_waits_while_etcd_is_full(start_cluster, tmp_path, monkeypatch):
     cluster.run_etcdctl("defrag")
     cluster.run_etcdctl("alarm", "disarm")
     assert cluster.run_json("attach", "items")["state"] == "published"
+
+
+def test_restarted_node_serves_while_etcd_is_full(start_cluster, tmp_path, monkeypatch):
+    monkeypatch.setitem(ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(8 << 20))
+    cluster = start_cluster(nodes=3, workers=1, drives_per_node=1)
+    index = ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16))
+    index.build_version()
+    fill_etcd(cluster)
+    cluster.kill("node1")
+    log_size = len(cluster.read_log("node1"))
+    cluster.restart("node1", wait=False)
+    wait_until(lambda: "holds a serving lease" in cluster.read_log("node1")[log_size:], 60)
+    assert index.check_queries("node1") == 1
 
 
 def test_stopped_cluster_resumes_with_its_versions(index):

@@ -2,11 +2,13 @@
 
 import contextlib
 import signal
+import time
 
 import pytest
 
 import flashvec
 from harness import generate_dataset, wait_until
+from harness.evicted_nodes import return_evicted_nodes
 from harness.served_index import ServedIndex
 from serving_faults.proxied_cluster import ProxiedCluster
 
@@ -76,14 +78,45 @@ def test_replaced_node_restores_the_majority_when_it_returns(start_cluster, data
     assert index.check_queries("node2") == 1
 
 
+@pytest.mark.parametrize("have_stopped", [True, False])
+def test_two_evicted_nodes_of_five_serve_when_they_return(start_cluster, dataset, have_stopped):
+    index = return_evicted_nodes(start_cluster, dataset, have_stopped)
+    for name in ("node3", "node4"):
+        index.wait_for_node_state(name, "READY")
+        assert index.check_queries(name) == 1
+    if not have_stopped:
+        assert "nodes node1, node2 did not" in index.cluster.run_failing("deny", index.name, 1)
+        index.cluster.run("remove-node", "node1", force=True)
+        index.cluster.run("remove-node", "node2", force=True)
+    assert index.admin.deny_ids(index.name, [1]).denied_id_count == 2
+
+
+def test_last_node_serves_without_a_controller_long_after_the_first_was_lost(
+    start_cluster, dataset
+):
+    settings = SETTINGS | {"controller.node_replacement_delay_s": 8}
+    cluster = start_cluster(nodes=3, replicas=3, settings=settings, **OPTIONS)
+    index = ServedIndex(cluster, dataset)
+    index.build_version()
+    log_size = len(cluster.read_log("controller0"))
+    cluster.kill("node2")
+    wait_until(lambda: "on nodes node0, node1\n" in cluster.read_log("controller0")[log_size:], 60)
+    index.admin.deny_ids(index.name, [0])
+    for name in ("controller0", "node1"):
+        cluster.kill(name)
+    # Longer than a serving lease.
+    time.sleep(6)
+    assert index.check_queries("node0") == 1
+
+
 def test_node_can_be_retired_after_another_was_lost(start_cluster, dataset):
     settings = SETTINGS | {"controller.node_replacement_delay_s": 8}
     cluster = start_cluster(nodes=3, settings=settings, replicas=1, **OPTIONS)
     index = ServedIndex(cluster, dataset)
     index.build_version()
+    log_size = len(cluster.read_log("controller0"))
     cluster.kill("node2")
     wait_until(lambda: "node2" not in list_assigned_nodes(index))
-    log_size = len(cluster.read_log("controller0"))
     cluster.run("drain", "node1")
     wait_until(lambda: "on nodes node0, node1\n" in cluster.read_log("controller0")[log_size:], 30)
     index.admin.deny_ids(index.name, [0])

@@ -9,7 +9,7 @@ import grpc
 import pytest
 
 import flashvec
-from harness import generate_dataset, wait_until
+from harness import BINARY, generate_dataset, run_command, wait_until
 from harness.etcd_data import restart_etcd_empty, restart_etcd_from_snapshot, save_etcd_snapshot
 from harness.node_copies import start_as_node1, start_copy
 from harness.served_index import ServedIndex
@@ -23,20 +23,17 @@ def dataset(tmp_path_factory):
     return generate_dataset(tmp_path_factory.mktemp("dataset"), 2000, dimension=16)
 
 
-def test_copy_of_one_of_two_nodes_joins_only_after_the_original_has_stopped(tmp_path, dataset):
+def test_copy_of_one_of_two_nodes_votes_only_after_the_original_has_stopped(tmp_path, dataset):
     with ProxiedCluster(tmp_path, nodes=2, **OPTIONS) as cluster:
         index = ServedIndex(cluster, dataset)
         index.build_version()
         with cluster.disconnect_etcd("node1"):
             index.wait_for_node_state("node1", "DOWN")
             name = start_copy(cluster, 2)
-
-            def is_refused():
-                assert index.get_node("node1").pid == cluster.get_pid("node1")
-                return "node.id node1 belongs to the member" in cluster.read_log(name)
-
-            wait_until(is_refused)
-            with pytest.raises(flashvec.FailedPreconditionError, match="node1"):
+            wait_until(lambda: index.get_node("node1").pid == cluster.get_pid(name))
+            index.wait_for_node_state("node1", "READY")
+            assert index.check_queries(name) == 1
+            with pytest.raises(flashvec.FailedPreconditionError, match="remove-node node1"):
                 index.admin.deny_ids(index.name, [0])
             cluster.kill("node1")
         cluster.kill(name)
@@ -87,7 +84,7 @@ def test_removed_process_never_serves_again_beside_its_replacement(start_cluster
     assert not is_serving(cluster, "node1")
 
 
-def test_copy_does_not_join_after_a_restore_of_an_empty_etcd(start_cluster):
+def test_copy_does_not_vote_after_a_restore_of_an_empty_etcd(start_cluster):
     cluster = start_cluster(nodes=2, **OPTIONS)
     address = cluster.read_config("node1")["node"]["grpc_address"].encode()
     wait_until(lambda: address in read_cluster_record(cluster))
@@ -100,14 +97,93 @@ def test_copy_does_not_join_after_a_restore_of_an_empty_etcd(start_cluster):
     shutil.copytree(cluster.directory / "node1/state", cluster.directory / "node2/state")
     start_as_node1(cluster, "node2")
     wait_until(lambda: "node.id node1 belongs to" in cluster.read_log("node2"), timeout=60)
-    assert "node1" not in [node["id"] for node in cluster.get_status()["nodes"]]
-    cluster.kill("node2")
+    assert "node node1 did not answer" in cluster.run_failing("drain", "node0", cancel=True)
+    cluster.kill("node2", signal.SIGTERM)
+    assert "--force" in cluster.run_failing("remove-node", "node1")
     cluster.run("remove-node", "node1", force=True)
     wait_until(lambda: address not in read_cluster_record(cluster))
     cluster.restart("node2", wait=False)
     wait_until(lambda: [node["state"] for node in cluster.get_status()["nodes"]] == ["ready"] * 2)
     cluster.resume("node1")
     wait_until(lambda: "has taken over node.id node1" in cluster.read_log("node1"), timeout=60)
+
+
+def test_copy_that_starts_while_etcd_is_empty_acknowledges_no_denial(start_cluster, dataset):
+    cluster = start_cluster(nodes=2, **OPTIONS)
+    ServedIndex(cluster, dataset).build_version()
+    cluster.start(nodes=3, only=["node0"])
+    cluster.kill("controller0")
+    # With two members, its lease outlasts the pause.
+    cluster.pause("node1")
+    restart_etcd_empty(cluster)
+    shutil.copytree(cluster.directory / "node1/state", cluster.directory / "node2/state")
+    start_as_node1(cluster, "node2")
+    command = ("get", "/flashvec/", "--prefix", "--keys-only")
+    wait_until(lambda: "node1" in cluster.run_etcdctl(*command, check=False).stdout)
+    cluster.restart("controller0")
+    assert "remove-node node1 --force" in cluster.run_failing("deny", "items", 0)
+    # The original still has the vote.
+    cluster.resume("node1")
+    wait_until(lambda: "node.id node1 is in use" in cluster.read_log("node2"))
+    cluster.run("deny", "items", 0)
+
+
+def test_copy_gets_no_vote_from_a_shutdown_in_an_etcd_snapshot(start_cluster):
+    cluster = start_cluster(nodes=2, **OPTIONS)
+    cluster.start(nodes=3, only=["node0"])
+    cluster.kill("node1", signal.SIGTERM)
+    save_etcd_snapshot(cluster)
+    shutil.copytree(cluster.directory / "node1/state", cluster.directory / "node2/state")
+    cluster.restart("node1")
+    cluster.run("drain", "node0", cancel=True)
+    cluster.pause("node1")
+    restart_etcd_from_snapshot(cluster)
+    start_as_node1(cluster, "node2")
+    wait_until(lambda: "node.id node1 belongs to" in cluster.read_log("node2"))
+    assert "node node1 did not answer" in cluster.run_failing("drain", "node0", cancel=True)
+
+
+def test_removed_process_does_not_take_its_id_back_after_a_snapshot(start_cluster):
+    cluster = start_cluster(nodes=3, **OPTIONS)
+    cluster.start(nodes=4, only=["node0"])
+    save_etcd_snapshot(cluster)
+    cluster.kill("node1", signal.SIGTERM)
+    cluster.restart("node1")
+    cluster.pause("node1")
+    restart_etcd_from_snapshot(cluster)
+    wait_until(lambda: cluster.run("remove-node", "node1", check=False).returncode == 0)
+    start_as_node1(cluster, "node3")
+    wait_until(lambda: "holds a serving lease" in cluster.read_log("node3"))
+    cluster.resume("node1")
+    wait_until(lambda: "has taken over" in cluster.read_log("node1") + cluster.read_log("node3"))
+    assert "has taken over" not in cluster.read_log("node3")
+
+
+@pytest.mark.parametrize("has_shut_down", [True, False])
+def test_late_node_joins_a_cluster_that_has_moved_to_new_hosts(
+    start_cluster, tmp_path, has_shut_down
+):
+    cluster = start_cluster(nodes=2, **OPTIONS)
+    cluster.stop()
+    # Another PID namespace stands for the old hosts, and its end kills the remaining processes.
+    script = '"$0" cluster up --directory "$1"'
+    if has_shut_down:
+        script += ' && "$0" cluster down --directory "$1"'
+    unshare = ("unshare", "--map-root-user", "--pid", "--mount-proc", "--kill-child")
+    run_command(*unshare, "sh", "-c", script, BINARY, cluster.directory)
+    shutil.rmtree(cluster.directory / "etcd0/data")
+    for name in ("node0", "node1"):
+        state_directory = cluster.directory / name / "state"
+        shutil.copytree(state_directory.rename(tmp_path / name), state_directory)
+    cluster.restart("etcd0", "controller0", "node0")
+    cluster.restart("node1")
+    assert is_serving(cluster, "node1")
+    if not has_shut_down:
+        for name in ("node0", "node1"):
+            message = cluster.run_failing("drain", "node0", cancel=True)
+            assert f"remove-node {name} --force" in message
+            cluster.run("remove-node", name, force=True)
+    cluster.run("drain", "node0", cancel=True)
 
 
 def read_cluster_record(cluster):

@@ -64,6 +64,8 @@ def test_publish_and_drop_clear_the_build_failure(cluster, dataset):
     assert read_metric(cluster, "build_failed") == 1
     cluster.run("drop", "other")
     assert read_metric(cluster, "build_failed") == 0
+    cluster.run("build", "other", model_tag="second", **options)
+    assert read_metric(cluster, "build_failed") == 0
 
 
 def test_shard_is_degraded_after_its_replica_was_removed(cluster):

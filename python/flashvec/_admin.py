@@ -88,7 +88,9 @@ def _split_denylist_update(request: admin_pb.UpdateDenylistRequest) -> Iterator[
             chunk = {field: ids[start : start + _MAX_REQUEST_ID_COUNT]}
             yield admin_pb.UpdateDenylistRequest(**chunk).SerializeToString()
     yield admin_pb.UpdateDenylistRequest(
-        index=request.index, request_id=request.request_id
+        index=request.index,
+        request_id=request.request_id,
+        replace_lost_denylist=request.replace_lost_denylist,
     ).SerializeToString()
 
 
@@ -336,11 +338,17 @@ class AdminClient:
         request = admin_pb.DropIndexRequest(index=index, request_id=request_id)
         return self._change_index("DropIndex", request)
 
-    def deny_ids(self, index: str, ids: Ids, *, request_id: str = "") -> admin_pb.IndexInfo:
-        """Removes `ids` from the answer to every later query."""
+    def deny_ids(
+        self, index: str, ids: Ids, *, request_id: str = "", replace_lost_denylist: bool = False
+    ) -> admin_pb.IndexInfo:
+        """Removes `ids` from the answer to every later query.
+
+        With `replace_lost_denylist`, they become the whole denylist if all of its copies are lost.
+        """
         request = admin_pb.UpdateDenylistRequest(
             index=index,
             deny_ids=convert_ids(ids, _MAX_STREAM_BYTES).tolist(),
+            replace_lost_denylist=replace_lost_denylist,
             request_id=request_id,
         )
         return self._change_index("UpdateDenylist", request)

@@ -81,10 +81,9 @@ const pb::NodeRecord* Catalog::FindNode(std::string_view node_id) const {
   return entry == nodes.end() ? nullptr : entry->second.record.get();
 }
 
-const pb::NodeRecord* Catalog::FindLastProcess(std::string_view node_id) const {
-  if (const pb::NodeRecord* node = FindNode(node_id)) return node;
-  const auto entry = cluster->node_processes().find(node_id);
-  return entry == cluster->node_processes().end() ? nullptr : &entry->second;
+bool Catalog::HasNodeShutDown(std::string_view node_id) const {
+  const pb::NodeRecord* node = FindNode(node_id);
+  return node != nullptr && node->is_withdrawn() && !leased_nodes.contains(node_id);
 }
 
 bool Catalog::IsNodeRunning(std::string_view node_id) const {
@@ -96,8 +95,10 @@ bool Catalog::IsNodeAvailable(std::string_view node_id) const {
   if (!IsNodeRunning(node_id)) return false;
   const pb::NodeRecord& node = *FindNode(node_id);
   if (GetMaxFormatVersion(node) < kFirstReplicatedFormat) return true;
-  return ContainsNode(cluster->members(), node_id) && node.catalog_error().empty() &&
-         !silent_nodes.contains(node_id);
+  const bool may_hold_lease =
+      ContainsNode(cluster->members(), node_id) ||
+      cluster->nonvoter_leases() == pb::ClusterRecord::NONVOTER_LEASES_GRANTED;
+  return may_hold_lease && node.catalog_error().empty() && !silent_nodes.contains(node_id);
 }
 
 uint32_t Catalog::GetMaxFormatVersion(const pb::NodeRecord& node) const {

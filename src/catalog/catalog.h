@@ -54,12 +54,12 @@ struct Catalog : CatalogRecords {
   // Both return null if there is no such record.
   const pb::IndexRecord* FindIndex(std::string_view name) const;
   const pb::NodeRecord* FindNode(std::string_view node_id) const;
-  // FindNode, or else the entry of ClusterRecord.node_processes.
-  const pb::NodeRecord* FindLastProcess(std::string_view node_id) const;
 
   // True if the node holds its lease in etcd and is not shutting down.
   bool IsNodeRunning(std::string_view node_id) const;
-  // True if it can also serve: it is a member, has a serving lease and can be reached.
+  // True if the node has announced its shutdown and released its lease.
+  bool HasNodeShutDown(std::string_view node_id) const;
+  // True if the node is running, may hold a serving lease, has one and can be reached.
   bool IsNodeAvailable(std::string_view node_id) const;
   // The newest format that `node` reads.
   uint32_t GetMaxFormatVersion(const pb::NodeRecord& node) const;

@@ -100,7 +100,6 @@ TEST(CatalogSimulationTest, ANodeThatReachesOnlyItsPeersKeepsServing) {
 
 TEST(CatalogSimulationTest, ANodeThatReachesOnlyTheControllersServesAfterAChangeOfLeader) {
   CatalogSimulation simulation(3, 0);
-  simulation.EnableRelayedTerms();
   simulation.Run(seconds(1));
   for (const char* name : {"n1", "n2", CatalogSimulation::kEtcd}) simulation.CutLink("n0", name);
   for (const char* name : {"c0", "c1"}) simulation.Crash(name);
@@ -108,12 +107,85 @@ TEST(CatalogSimulationTest, ANodeThatReachesOnlyTheControllersServesAfterAChange
   EXPECT_THAT(simulation.ListServingNodes(), SizeIs(3));
 }
 
-TEST(CatalogSimulationTest, RelayedTermsLoseNoAcknowledgedChange) {
+TEST(CatalogSimulationTest, NoDuplicateOrEvictedProcessServesWithoutAnAcknowledgedChange) {
   for (uint64_t seed = 0; seed < GetSeedCount(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
     CatalogSimulation simulation(GetNodeCount(seed), seed);
-    simulation.EnableRelayedTerms();
+    simulation.EnableMembershipFaults();
     simulation.RunWithRandomFaults(kFaultDuration);
-    ASSERT_OK(simulation.violation()) << "seed " << seed;
+    simulation.EndFaults();
+    simulation.Run(seconds(10));
+    // `remove-node --force` may give up changes.
+    ASSERT_OK(simulation.violation());
+    simulation.StopCopies();
+    // Several changes of the members may follow each other, and each waits for the leases.
+    EXPECT_TRUE(AcknowledgesChange(simulation, seconds(60)));
+    EXPECT_THAT(simulation.ListServingNodes(), SizeIs(GetNodeCount(seed)));
+  }
+}
+
+TEST(CatalogSimulationTest, ACopyOfAPartitionedNodeServesAndVotesIfTheOthersHaveAMajority) {
+  for (int node_count = 1; node_count <= 6; ++node_count) {
+    CatalogSimulation simulation(node_count, 0);
+    simulation.EnableMembershipFaults();
+    simulation.Isolate("n0");
+    simulation.StartCopy("s0", "n0");
+    EXPECT_EQ(AcknowledgesChange(simulation, seconds(30)), node_count >= 3);
+    EXPECT_THAT(simulation.ListServingNodes(), ::testing::Contains("s0"));
+    if (node_count < 3) continue;
+    simulation.Crash("n1");
+    EXPECT_TRUE(AcknowledgesChange(simulation, seconds(15)));
+    EXPECT_OK(simulation.violation());
+  }
+}
+
+TEST(CatalogSimulationTest, ACloneEndsTheLeaseOfTheOriginalUnlessThatIsAReadQuorum) {
+  for (int node_count = 1; node_count <= 6; ++node_count) {
+    for (const bool is_isolated : {false, true}) {
+      CatalogSimulation simulation(node_count, 0);
+      simulation.EnableMembershipFaults();
+      if (is_isolated) simulation.Isolate("n0");
+      simulation.StartCopy("s0", "n0", /*is_clone=*/true);
+      EXPECT_TRUE(AcknowledgesChange(simulation, seconds(30)));
+      // An expected failure; see "Known issues" in README.md.
+      const bool is_known_issue = is_isolated && node_count <= 2;
+      EXPECT_EQ(simulation.violation().ok(), !is_known_issue) << node_count << " nodes";
+      EXPECT_THAT(simulation.ListServingNodes(), SizeIs(node_count + is_known_issue));
+    }
+  }
+}
+
+TEST(CatalogSimulationTest, TheLastOfThreeNodesServesWithoutAControllerAfterAnEviction) {
+  CatalogSimulation simulation(3, 0);
+  simulation.Crash("n2");
+  simulation.Run(seconds(30));
+  for (const char* name : {"c0", "c1", "n1"}) simulation.Isolate(name);
+  simulation.Run(seconds(30));
+  EXPECT_THAT(simulation.ListServingNodes(), ElementsAre("n0", "n1"));
+}
+
+TEST(CatalogSimulationTest, AReturningNodeReplacesAMemberThatShutDownAtAnyStageOfItsEviction) {
+  for (int step_count = 55; step_count < 100; ++step_count) {
+    CatalogSimulation simulation(3, 0);
+    simulation.Crash("n2");
+    simulation.Run(step_count * std::chrono::milliseconds(100));
+    simulation.ShutDown("n1");
+    simulation.StartProcess("n2");
+    EXPECT_TRUE(AcknowledgesChange(simulation, seconds(30))) << step_count;
+  }
+}
+
+TEST(CatalogSimulationTest, EvictedNodesServeWithoutAMajorityAndReplaceMembersThatHaveShutDown) {
+  for (const bool has_shut_down : {false, true}) {
+    CatalogSimulation simulation(5, 0);
+    for (const char* name : {"n3", "n4"}) simulation.Crash(name);
+    simulation.Run(seconds(30));
+    for (const char* name : {"n1", "n2"}) {
+      has_shut_down ? simulation.ShutDown(name) : simulation.Crash(name);
+    }
+    for (const char* name : {"n3", "n4"}) simulation.StartProcess(name);
+    EXPECT_EQ(AcknowledgesChange(simulation, seconds(30)), has_shut_down);
+    EXPECT_THAT(simulation.ListServingNodes(), ElementsAre("n0", "n3", "n4"));
   }
 }
 
@@ -121,9 +193,12 @@ class PlantedBugTest : public ::testing::TestWithParam<PlantedBug> {};
 
 TEST_P(PlantedBugTest, TheSimulationFindsAViolation) {
   for (uint64_t seed = 0; seed < GetSeedCount(); ++seed) {
-    CatalogSimulation simulation(GetNodeCount(seed), seed, GetParam());
-    simulation.RunWithRandomFaults(kFaultDuration);
-    if (!simulation.violation().ok()) return RecordProperty("seed", seed);
+    for (const bool has_membership_faults : {false, true}) {
+      CatalogSimulation simulation(GetNodeCount(seed), seed, GetParam());
+      if (has_membership_faults) simulation.EnableMembershipFaults();
+      simulation.RunWithRandomFaults(kFaultDuration);
+      if (!simulation.violation().ok()) return RecordProperty("seed", seed);
+    }
   }
   FAIL() << "no seed revealed the bug";
 }
@@ -134,7 +209,9 @@ INSTANTIATE_TEST_SUITE_P(
                       PlantedBug::kGrantWithoutConfirmingTheTerm, PlantedBug::kLeaseStartsAtReceipt,
                       PlantedBug::kOldViewKeepsItsLease, PlantedBug::kReportWithoutSaving,
                       PlantedBug::kRecoverWithoutNodes, PlantedBug::kChangeMembersInOneStep,
-                      PlantedBug::kClockRunsAtHalfSpeed));
+                      PlantedBug::kClockRunsAtHalfSpeed,
+                      PlantedBug::kPresumeThatAnEarlierProcessHasStopped,
+                      PlantedBug::kPresumeThatASilentMemberHasStopped));
 
 }  // namespace
 }  // namespace flashvec

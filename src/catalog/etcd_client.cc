@@ -207,4 +207,8 @@ absl::Status EtcdClient::Compact(EtcdRevision revision) {
   return absl::IsOutOfRange(status) ? absl::OkStatus() : status;
 }
 
+bool IsEtcdFull(const absl::Status& status) {
+  return status.message().ends_with("database space exceeded");
+}
+
 }  // namespace flashvec

@@ -156,4 +156,7 @@ class EtcdClient {
   RevisionTracker revisions_;
 };
 
+// Whether a write failed with `status` because etcd has exhausted its space quota.
+bool IsEtcdFull(const absl::Status& status);
+
 }  // namespace flashvec

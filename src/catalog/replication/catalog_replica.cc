@@ -41,14 +41,23 @@ std::string DescribeCluster(uint64_t cluster_id) {
                          : "cluster " + FormatClusterId(cluster_id);
 }
 
+// Whether `cluster` names the process `incarnation`, or the one whose vote it has taken over.
+bool IsNamedBy(const pb::ClusterRecord& cluster, const std::string& node_id, uint64_t incarnation,
+               uint64_t member_incarnation) {
+  const uint64_t expected_incarnation = GetMemberIncarnation(cluster, node_id);
+  return incarnation == expected_incarnation || member_incarnation == expected_incarnation;
+}
+
 }  // namespace
 
 CatalogReplica::CatalogReplica(std::string node_id, uint64_t incarnation,
-                               const std::optional<CatalogRecords>& disk_copy, LeaseTime now)
+                               const std::optional<CatalogRecords>& disk_copy, LeaseTime now,
+                               std::optional<ProcessSuccession> succession)
     : node_id_(std::move(node_id)),
       incarnation_(incarnation),
       has_disk_copy_(disk_copy.has_value()),
       start_time_(now),
+      succession_(std::move(succession)),
       records_(disk_copy.value_or(CatalogRecords())),
       version_(GetCatalogVersion(records_)),
       cluster_id_(GetClusterId(records_)) {
@@ -59,6 +68,25 @@ const PeerReport& CatalogReplica::GetPeerReport(const std::string& node_id) cons
   static const absl::NoDestructor<PeerReport> kNoReport;
   const auto peer = peers_.find(node_id);
   return peer == peers_.end() ? *kNoReport : peer->second;
+}
+
+bool CatalogReplica::IsVoter(const std::string& node_id, const pb::ClusterRecord& cluster) const {
+  const PeerReport& peer = GetPeerReport(node_id);
+  const uint64_t expected_incarnation = GetMemberIncarnation(cluster, node_id);
+  return (expected_incarnation != 0 && peer.incarnation == expected_incarnation) ||
+         (peer.role == pb::SyncMessage::ROLE_VOTING &&
+          peer.member_incarnation == expected_incarnation);
+}
+
+pb::SyncMessage::Role CatalogReplica::GetRole() const {
+  if (succession_) return succession_->role();
+  return IsNamedBy(*records_.cluster, node_id_, incarnation_, 0) ? pb::SyncMessage::ROLE_VOTING
+                                                                 : pb::SyncMessage::ROLE_NONVOTING;
+}
+
+void CatalogReplica::ObserveNodeRecords(const Catalog& catalog) {
+  succession_->ObserveEtcd(catalog);
+  succession_->Update(*records_.cluster);
 }
 
 absl::Status CatalogReplica::CheckSameCluster(std::string_view source, uint64_t cluster_id,
@@ -112,6 +140,7 @@ void CatalogReplica::Merge(const CatalogRecords& records, uint64_t cluster_id) {
   if (!MergeRecords(records, records_)) return;
   version_ = GetCatalogVersion(records_);
   ++generation_;
+  if (succession_) succession_->Update(*records_.cluster);
 }
 
 absl::Status CatalogReplica::MergeEtcdRecords(const CatalogRecords& records) {
@@ -158,6 +187,8 @@ pb::SyncMessage CatalogReplica::CreateMessage(uint64_t receiver_incarnation, Lea
   message.set_node_id(node_id_);
   message.set_cluster_id(cluster_id_);
   message.set_incarnation(incarnation_);
+  message.set_role(GetRole());
+  message.set_member_incarnation(GetMemberIncarnation(*records_.cluster, node_id_));
   message.set_receiver_incarnation(receiver_incarnation);
   message.set_send_time_ns(now.time_since_epoch().count());
   message.set_has_disk_copy(has_disk_copy_);
@@ -199,6 +230,12 @@ pb::SyncMessage CatalogReplica::CreateResponse(const pb::SyncMessage& request,
   pb::SyncMessage response = CreateMessage(request.incarnation(), now);
   response.set_echoed_time_ns(request.send_time_ns());
   *response.mutable_records() = EncodeRecords(records_, DecodeVersion(request.known_versions()));
+  // A replaced process of an earlier release would not give up its lease.
+  if (request.role() == pb::SyncMessage::ROLE_VOTING &&
+      !IsNamedBy(*records_.cluster, request.node_id(), request.incarnation(),
+                 request.member_incarnation())) {
+    response.clear_grants_lease();
+  }
   return response;
 }
 
@@ -208,7 +245,9 @@ pb::SyncMessage CatalogReplica::CreateResponse(const pb::SyncMessage& request,
 bool CatalogReplica::HasTrustedTerm(const pb::SyncMessage& leader_message) const {
   const uint64_t term =
       FindRecordVersion(DecodeVersion(leader_message.known_versions()), kClusterRecordName).term;
-  const auto is_registered = [this](uint64_t incarnation) { return IsRegistered(incarnation); };
+  const auto is_registered = [this](uint64_t incarnation) {
+    return registered_incarnations_.contains(incarnation);
+  };
   return term == records_.cluster->term() ||
          (term > records_.cluster->term() &&
           std::ranges::any_of(leader_message.term_incarnations(), is_registered));
@@ -225,7 +264,12 @@ absl::Status CatalogReplica::ReceiveMessage(const pb::SyncMessage& message, Leas
   if (message.node_id() == kLeaderId && !HasTrustedTerm(message)) return absl::OkStatus();
   Merge(records, IsEmpty(records) ? 0 : cluster_id);
   PeerReport& peer = peers_[message.node_id()];
-  peer.incarnation = message.incarnation();
+  if (std::exchange(peer.incarnation, message.incarnation()) != message.incarnation()) {
+    peer.known_version.reset();
+    peer.applied_version.clear();
+  }
+  peer.role = message.role();
+  peer.member_incarnation = message.member_incarnation();
   peer.send_time_ns = message.send_time_ns();
   peer.receive_time = now;
   if (!message.has_echoed_time_ns()) return absl::OkStatus();
@@ -238,7 +282,15 @@ absl::Status CatalogReplica::ReceiveMessage(const pb::SyncMessage& message, Leas
 
   peer.was_read = true;
   peer.has_disk_copy = message.has_disk_copy();
-  if (message.grants_lease()) peer.grant_time = std::max(peer.grant_time, peer.echoed_time);
+  if (!message.grants_lease()) return absl::OkStatus();
+  peer.grant_time = std::max(peer.grant_time, peer.echoed_time);
+  if (message.role() != pb::SyncMessage::ROLE_VOTING) return absl::OkStatus();
+  std::erase_if(peer.vote_times,
+                [&](const auto& vote) { return vote.second + kLeaseDuration < now; });
+  for (const uint64_t incarnation : {message.incarnation(), message.member_incarnation()}) {
+    LeaseTime& vote_time = peer.vote_times.try_emplace(incarnation, peer.echoed_time).first->second;
+    vote_time = std::max(vote_time, peer.echoed_time);
+  }
   return absl::OkStatus();
 }
 
@@ -258,7 +310,10 @@ bool CatalogReplica::HasRecentLeaderGrant(LeaseTime now) const {
 }
 
 void CatalogReplica::UpdateEstablishment(LeaseTime now) {
+  if (succession_) succession_->Update(*records_.cluster);
   if (is_established()) return;
+  const auto was_read = [&](const std::string& id) { return GetPeerReport(id).was_read; };
+  has_read_all_members_ = ListMembersExcept(GetRemainingCluster(), was_read).empty();
   const std::string reason = DescribeMissingSource(now);
   establishment_status_ =
       reason.empty() ? absl::OkStatus()
@@ -275,6 +330,9 @@ std::string CatalogReplica::DescribeMissingSource(LeaseTime now) const {
     return id == node_id_ || GetPeerReport(id).was_read;
   };
   const auto has_shown_copy = [&](const std::string& id) {
+    // A second process with a member's id may have an old copy.
+    const pb::SyncMessage::Role role = id == node_id_ ? GetRole() : GetPeerReport(id).role;
+    if (role == pb::SyncMessage::ROLE_NONVOTING && !has_read_store_) return false;
     return id == node_id_ ? has_disk_copy_ : GetPeerReport(id).has_disk_copy || has_granted(id);
   };
 
@@ -311,14 +369,19 @@ bool CatalogReplica::IsSilent(const std::string& node_id, LeaseTime now) const {
 }
 
 LeaseTime CatalogReplica::ComputeLeaseExpiry() const {
-  if (!is_established() || !IsFullMember(*records_.cluster, node_id_)) return LeaseTime::min();
-  // The member with this id is then another process.
-  if (std::ranges::count(records_.cluster->removed_incarnations(), incarnation_) != 0) {
-    return LeaseTime::min();
-  }
+  const pb::ClusterRecord& cluster = *records_.cluster;
+  const bool is_voting = GetRole() == pb::SyncMessage::ROLE_VOTING;
+  const bool may_hold_lease =
+      (is_voting && IsFullMember(cluster, node_id_)) ||
+      (cluster.nonvoter_leases() == pb::ClusterRecord::NONVOTER_LEASES_GRANTED &&
+       !cluster.members().empty() && !(succession_ && succession_->is_replaced()));
+  if (!is_established() || !may_hold_lease) return LeaseTime::min();
   const auto has_quorum_since = [&](LeaseTime time) {
-    return HasQuorum(*records_.cluster, Quorum::kRead, [&](const std::string& id) {
-      return id == node_id_ || GetPeerReport(id).grant_time >= time;
+    return HasQuorum(cluster, Quorum::kRead, [&](const std::string& id) {
+      if (id == node_id_) return is_voting;
+      const std::map<uint64_t, LeaseTime>& vote_times = GetPeerReport(id).vote_times;
+      const auto vote = vote_times.find(GetMemberIncarnation(cluster, id));
+      return vote != vote_times.end() && vote->second >= time;
     });
   };
   // With one or two members, every write quorum includes this node.

@@ -17,6 +17,7 @@
 #include "catalog/replication/catalog_version.h"
 #include "catalog/replication/lease_clock.h"
 #include "catalog/replication/membership.h"
+#include "catalog/replication/process_succession.h"
 
 namespace flashvec {
 
@@ -36,6 +37,10 @@ struct PeerReport {
   LeaseTime echoed_time = LeaseTime::min();
   // This replica has every record that the peer, which was established, had at this time.
   LeaseTime grant_time = LeaseTime::min();
+  // The same for the recent grants of voting processes, by each incarnation for which they count.
+  std::map<uint64_t, LeaseTime> vote_times;
+  pb::SyncMessage::Role role = pb::SyncMessage::ROLE_REGISTERING;
+  uint64_t member_incarnation = 0;
   // Since this replica started, it has had every record of the peer.
   bool was_read = false;
   bool has_disk_copy = false;
@@ -49,8 +54,10 @@ struct PeerReport {
 class CatalogReplica {
  public:
   // `incarnation` is unique to this object. `disk_copy` is what a node has last saved, if anything.
+  // Without `succession`, a node votes unless the cluster record names another process.
   CatalogReplica(std::string node_id, uint64_t incarnation,
-                 const std::optional<CatalogRecords>& disk_copy, LeaseTime now);
+                 const std::optional<CatalogRecords>& disk_copy, LeaseTime now,
+                 std::optional<ProcessSuccession> succession = std::nullopt);
 
   const std::string& node_id() const { return node_id_; }
   bool is_leader() const { return node_id_ == kLeaderId; }
@@ -63,6 +70,14 @@ class CatalogReplica {
   // Increases whenever `records` changes.
   uint64_t generation() const { return generation_; }
   const PeerReport& GetPeerReport(const std::string& node_id) const;
+  // Whether the process of that report counts in the quorums of `cluster`.
+  bool IsVoter(const std::string& node_id, const pb::ClusterRecord& cluster) const;
+  bool IsVoter(const std::string& node_id) const { return IsVoter(node_id, *records_.cluster); }
+
+  pb::SyncMessage::Role GetRole() const;
+  // Both require the constructor's `succession`.
+  const ProcessSuccession& succession() const { return *succession_; }
+  void ObserveNodeRecords(const Catalog& catalog);
 
   // The first call of each must pass the result of a read that began after the construction. They
   // merge nothing and return FAILED_PRECONDITION, naming the setting, unless the copy is known to
@@ -76,9 +91,6 @@ class CatalogReplica {
   // The node processes that this replica's own etcd has last shown.
   void SetRegisteredIncarnations(std::set<uint64_t> incarnations) {
     registered_incarnations_ = std::move(incarnations);
-  }
-  bool IsRegistered(uint64_t incarnation) const {
-    return registered_incarnations_.contains(incarnation);
   }
 
   pb::SyncMessage CreateRequest(const std::string& node_id, uint64_t incarnation, LeaseTime now);
@@ -101,6 +113,10 @@ class CatalogReplica {
 
   // Whether every grant that this replica or a predecessor has sent to `node_id` has expired.
   bool IsSilent(const std::string& node_id, LeaseTime now) const;
+  // Whether a node can hold a lease under a cluster record that this leader has not seen.
+  bool MayHaveMissedLeases(LeaseTime now) const {
+    return !has_read_all_members_ && now - start_time_ < kFencingDelay;
+  }
   Duration GetSilenceDuration(const std::string& node_id, LeaseTime now) const;
 
   // For nodes: until the result, `records` has every acknowledged change.
@@ -141,6 +157,7 @@ class CatalogReplica {
   const bool has_disk_copy_;
   const LeaseTime start_time_;
 
+  std::optional<ProcessSuccession> succession_;
   CatalogRecords records_;
   CatalogVersion version_;
   uint64_t cluster_id_;
@@ -153,6 +170,8 @@ class CatalogReplica {
   // The highest term of a cluster record in this replica's own etcd.
   uint64_t etcd_term_ = 0;
   bool has_read_store_ = false;
+  // At the establishment.
+  bool has_read_all_members_ = false;
   uint64_t store_cluster_id_ = 0;
   bool is_store_unconfirmed_ = false;
   // The result of the last MergeStoredCatalog.

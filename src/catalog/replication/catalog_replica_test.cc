@@ -129,7 +129,8 @@ TEST_F(ClusterIdentityTest, ANodeAcceptsATermThatARegisteredPeerHasSaved) {
 TEST_F(ClusterIdentityTest, ARemovedProcessHasNoLeaseAlthoughItsIdIsAMember) {
   for (const bool is_removed : {false, true}) {
     pb::CatalogRecords message = EncodeRecords(CreateRecords(kOwnId, 5));
-    message.mutable_cluster()->add_removed_incarnations(is_removed ? kNodeIncarnation : 1);
+    (*message.mutable_cluster()->mutable_node_processes())["a"].set_incarnation(
+        is_removed ? 1 : kNodeIncarnation);
     const CatalogRecords records = DecodeRecords(message);
     CatalogReplica node("a", kNodeIncarnation, records, now_);
     ASSERT_OK(node.MergeEtcdRecords(records));

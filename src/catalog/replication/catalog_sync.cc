@@ -49,18 +49,13 @@ void CatalogSync::SetPeers(const Catalog& catalog) {
     return node == nullptr || node->incarnation() != entry.second.incarnation;
   });
   std::set<uint64_t> incarnations;
-  std::set<std::pair<std::string, uint64_t>> replaced_incarnations;
   for (const auto& [node_id, node] : catalog.nodes) {
     if (node_id != replica_.node_id() && !links_.contains(node_id)) {
       ConnectLink(*node, links_[node_id]);
     }
     incarnations.insert(node->incarnation());
-    for (const uint64_t incarnation : node->replaced_incarnations()) {
-      replaced_incarnations.emplace(node_id, incarnation);
-    }
   }
   const std::lock_guard replica_lock(mutex_);
-  replaced_incarnations_ = std::move(replaced_incarnations);
   replica_.SetRegisteredIncarnations(std::move(incarnations));
 }
 
@@ -113,17 +108,11 @@ void CatalogSync::RunLink(const std::string& node_id, const Link& link,
 absl::StatusOr<pb::SyncMessage> CatalogSync::AnswerRequest(const pb::SyncMessage& request) {
   absl::Status status;
   Update([&](CatalogReplica& replica, LeaseTime now) {
-    status = replaced_incarnations_.contains({request.node_id(), request.incarnation()})
-                 ? absl::FailedPreconditionError("another process has taken over node_id")
-                 : replica.ReceiveMessage(request, now);
+    status = replica.ReceiveMessage(request, now);
   });
   RETURN_IF_ERROR(status);
   return Read([&](const CatalogReplica& replica, LeaseTime now) {
-    pb::SyncMessage response = replica.CreateResponse(request, now);
-    if (request.node_id() != kLeaderId && !replica.IsRegistered(request.incarnation())) {
-      response.clear_grants_lease();
-    }
-    return response;
+    return replica.CreateResponse(request, now);
   });
 }
 

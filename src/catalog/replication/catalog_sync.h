@@ -5,7 +5,6 @@
 #include <map>
 #include <memory>
 #include <mutex>
-#include <set>
 #include <stop_token>
 #include <string>
 #include <thread>
@@ -36,8 +35,6 @@ class CatalogSync {
   // Makes the nodes of `catalog` the peers.
   void SetPeers(const Catalog& catalog);
 
-  // Grants a lease only to the registered process of a node id, for which acknowledgements wait.
-  // Refuses a process that another has replaced.
   absl::StatusOr<pb::SyncMessage> AnswerRequest(const pb::SyncMessage& request);
 
   // Sends a request to every peer now.
@@ -85,8 +82,6 @@ class CatalogSync {
   mutable std::mutex mutex_;
   CatalogReplica replica_;
   SteadyConditionVariable replica_updated_;
-  // Each with its node id.
-  std::set<std::pair<std::string, uint64_t>> replaced_incarnations_;
   bool had_recent_leader_grant_ = false;
   uint64_t sync_request_count_ = 0;
   SteadyConditionVariable sync_requested_;

@@ -72,10 +72,10 @@ CatalogRecords DecodeRecords(const pb::CatalogRecords& message) {
   return records;
 }
 
-uint64_t ChooseNextTerm(const CatalogVersion& version, uint32_t random_bits) {
+uint64_t ChooseNextTerm(const CatalogVersion& version, uint32_t random_bits, uint32_t min_count) {
   uint64_t last_term = 0;
   for (const auto& [name, record] : version) last_term = std::max(last_term, record.term);
-  return ((last_term >> 32) + 1) << 32 | random_bits;
+  return std::max<uint64_t>((last_term >> 32) + 1, min_count) << 32 | random_bits;
 }
 
 }  // namespace flashvec

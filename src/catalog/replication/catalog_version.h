@@ -46,7 +46,8 @@ pb::CatalogRecords EncodeRecords(const CatalogRecords& records,
 CatalogRecords DecodeRecords(const pb::CatalogRecords& message);
 
 // Returns a term above all of `version`. `random_bits` distinguishes it from the term of a leader
-// whose writes etcd has lost.
-uint64_t ChooseNextTerm(const CatalogVersion& version, uint32_t random_bits);
+// whose writes etcd has lost. The upper 32 bits count the terms, and are at least `min_count`.
+uint64_t ChooseNextTerm(const CatalogVersion& version, uint32_t random_bits,
+                        uint32_t min_count = 0);
 
 }  // namespace flashvec

@@ -17,16 +17,21 @@ bool IsTermAccepted(const CatalogReplica& leader, uint64_t term);
 // The members that have not applied a cluster record of `term`.
 NodeIdSet ListMembersOutsideTerm(const CatalogReplica& leader, uint64_t term);
 
-// Returns the record that begins to add the running nodes of `catalog` to the members, and to evict
-// those that have been down for `eviction_delay`. Returns nullopt if there are none, or if too few
-// nodes are running to complete the change. Requires that no change is in progress.
-std::optional<pb::ClusterRecord> PlanMemberChange(const Catalog& catalog,
-                                                  const CatalogReplica& leader,
-                                                  Duration eviction_delay, LeaseTime now);
+// Returns the next cluster record, if one is due. It does one of these:
+// - names the successors of stopped processes;
+// - begins to add the running nodes of `catalog` to the members, and to evict those that have been
+//   down for `eviction_delay` or whose running process has no vote, if enough nodes are running to
+//   complete that;
+// - changes `nonvoter_leases`, so that the nodes serve that cannot get a vote.
+// `has_stopped` tells whether a node's registered process is known to have stopped. The result must
+// be written only while the node records of its `stopped_members` are those of `catalog`.
+std::optional<pb::ClusterRecord> PlanClusterChange(const Catalog& catalog,
+                                                   const CatalogReplica& leader,
+                                                   Duration eviction_delay,
+                                                   NodePredicate has_stopped, LeaseTime now);
 
-// Undoes one eviction of a planned change that leaves an even number of members. The write quorum
-// is the same, and the node counts again as soon as it returns. Returns whether a change remains.
-bool RetainMemberForOddCount(pb::ClusterRecord& cluster);
+// Returns the record that follows the acknowledgement of `cluster`, if any.
+std::optional<pb::ClusterRecord> FinishClusterChange(const pb::ClusterRecord& cluster);
 
 // Tracks the records of one version of the leader's whole replica. Not thread-safe.
 class Acknowledgement {
@@ -34,14 +39,14 @@ class Acknowledgement {
   Acknowledgement(CatalogVersion version, uint64_t term)
       : term_(term), version_(std::move(version)) {}
 
-  // Returns true once a write quorum has applied the records, and no other member holds a lease
+  // Returns true once a write quorum has applied the records, and no process holds a lease
   // without them. They are acknowledged if etcd confirms the term after that.
   bool CheckCompletion(const CatalogReplica& leader, LeaseTime now);
 
   NodeIdSet ListLaggingMembers(const CatalogReplica& leader) const;
 
  private:
-  bool HasApplied(const PeerReport& report) const;
+  bool HasApplied(const CatalogReplica& leader, const std::string& node_id) const;
 
   uint64_t term_;
   CatalogVersion version_;

@@ -46,6 +46,7 @@ void BeginMemberChange(const NodeIdSet& members, pb::ClusterRecord& cluster) {
 void EraseStoppedMember(std::string_view node_id, pb::ClusterRecord& cluster) {
   EraseNode(*cluster.mutable_members(), node_id);
   EraseNode(*cluster.mutable_previous_members(), node_id);
+  cluster.mutable_node_processes()->erase(node_id);
 }
 
 void RemoveStoppedMember(const std::string& node_id, NodePredicate is_running,
@@ -60,6 +61,29 @@ void RemoveStoppedMember(const std::string& node_id, NodePredicate is_running,
   if (!members.empty() && HasQuorum(changed_cluster, Quorum::kWrite, is_running)) {
     cluster = std::move(changed_cluster);
   }
+}
+
+uint64_t GetMemberIncarnation(const pb::ClusterRecord& cluster, std::string_view node_id) {
+  const auto entry = cluster.node_processes().find(node_id);
+  return entry == cluster.node_processes().end() ? 0 : entry->second.incarnation();
+}
+
+void AwaitNonvoterLeases(pb::ClusterRecord& cluster) {
+  cluster.set_nonvoter_leases(
+      std::max(cluster.nonvoter_leases(), pb::ClusterRecord::NONVOTER_LEASES_AWAITED));
+}
+
+std::string DescribeMissingVote(const pb::ClusterRecord& cluster, const std::string& node_id) {
+  const auto entry = cluster.node_processes().find(node_id);
+  const std::string process =
+      entry == cluster.node_processes().end()
+          ? ""
+          : absl::StrCat(" ", entry->second.pid(), " at ", entry->second.addresses().grpc());
+  return absl::StrCat(
+      "node.id ", node_id, " belongs to the member's earlier process", process,
+      ", which did not shut down and may still be running; unless the other members have a "
+      "majority, check that it has stopped and run `flashvec remove-node ",
+      node_id, " --force`");
 }
 
 Duration GetDownDuration(const pb::ClusterRecord& cluster, std::string_view node_id) {

@@ -2,6 +2,7 @@
 // be one of both the previous and the new members.
 #pragma once
 
+#include <cstdint>
 #include <set>
 #include <string>
 #include <string_view>
@@ -31,7 +32,7 @@ bool HasQuorum(const pb::ClusterRecord& cluster, Quorum quorum, NodePredicate pr
 // The previous and new members that do not satisfy `predicate`.
 NodeIdSet ListMembersExcept(const pb::ClusterRecord& cluster, NodePredicate predicate);
 
-// Whether `node_id` is a member that is neither joining nor leaving. Only these hold leases.
+// Whether `node_id` is a member that is neither joining nor leaving.
 bool IsFullMember(const pb::ClusterRecord& cluster, std::string_view node_id);
 
 inline bool IsChangingMembers(const pb::ClusterRecord& cluster) {
@@ -49,6 +50,15 @@ void EraseStoppedMember(std::string_view node_id, pb::ClusterRecord& cluster);
 // and `node_id` form one. It then begins a change that also evicts the members that are down.
 void RemoveStoppedMember(const std::string& node_id, NodePredicate is_running,
                          pb::ClusterRecord& cluster);
+
+// The process that votes for `node_id`, or 0 if `cluster` names none.
+uint64_t GetMemberIncarnation(const pb::ClusterRecord& cluster, std::string_view node_id);
+
+// Makes acknowledgements wait for the leases of processes without a vote.
+void AwaitNonvoterLeases(pb::ClusterRecord& cluster);
+
+// Explains why another process with `node_id` has no vote, and how it gets one.
+std::string DescribeMissingVote(const pb::ClusterRecord& cluster, const std::string& node_id);
 
 // See ClusterRecord.down_seconds.
 Duration GetDownDuration(const pb::ClusterRecord& cluster, std::string_view node_id);

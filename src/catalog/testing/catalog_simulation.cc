@@ -1,7 +1,6 @@
 #include "catalog/testing/catalog_simulation.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include <absl/log/check.h>
 #include <absl/strings/str_cat.h>
@@ -36,6 +35,7 @@ pb::IndexRecord CopyIndex(const CatalogRecords& records) {
 CatalogSimulation::CatalogSimulation(int node_count, uint64_t seed, PlantedBug bug)
     : bug_(bug), random_(seed) {
   for (int index = 0; index < node_count; ++index) node_names_.push_back(absl::StrCat("n", index));
+  for (const std::string& name : node_names_) processes_[name].node_id = name;
   process_names_ = node_names_;
   process_names_.insert(process_names_.end(), {"c0", "c1"});
   endpoint_names_ = process_names_;
@@ -46,6 +46,15 @@ CatalogSimulation::CatalogSimulation(int node_count, uint64_t seed, PlantedBug b
   if (bug == PlantedBug::kClockRunsAtHalfSpeed) processes_["n0"].clock_rate = 0.5;
   EndFaults();
   Run(seconds(15));
+}
+
+void CatalogSimulation::EnableMembershipFaults() {
+  has_membership_faults_ = true;
+  for (const char* name : {"s0", "s1"}) {
+    process_names_.emplace_back(name);
+    endpoint_names_.emplace_back(name);
+    processes_.try_emplace(name);
+  }
 }
 
 const std::string& CatalogSimulation::DrawName(const std::vector<std::string>& names) {
@@ -93,6 +102,35 @@ void CatalogSimulation::RunWithRandomFaults(Duration duration) {
 
 void CatalogSimulation::Crash(const std::string& name) { processes_.at(name).memory = nullptr; }
 
+void CatalogSimulation::ShutDown(const std::string& name) {
+  Process& process = processes_.at(name);
+  if (!IsRunning(name) || process.memory->record.incarnation() == 0) return Crash(name);
+  process.saved_process->set_is_withdrawn(true);
+  const pb::NodeRecord* node = etcd_.FindNode(process.node_id);
+  if (CanReach(name, kEtcd) && node != nullptr &&
+      node->incarnation() == process.memory->incarnation) {
+    etcd_.nodes[process.node_id].record = std::make_shared<pb::NodeRecord>(*process.saved_process);
+  }
+  Crash(name);
+}
+
+void CatalogSimulation::StartCopy(const std::string& name, const std::string& original,
+                                  bool is_clone) {
+  const Process& source = processes_.at(original);
+  Process& process = processes_.at(name);
+  process.is_clone = is_clone;
+  process.node_id = source.node_id;
+  process.disk_history = source.disk_history;
+  process.saved_process = source.saved_process;
+  StartProcess(name);
+}
+
+void CatalogSimulation::StopCopies() {
+  for (const char* name : {"s0", "s1"}) Crash(name);
+  for (const std::string& name : node_names_) StartProcess(name);
+  are_copies_stopped_ = true;
+}
+
 void CatalogSimulation::Isolate(const std::string& name) {
   for (const std::string& other_name : endpoint_names_) CutLink(name, other_name);
 }
@@ -110,7 +148,29 @@ void CatalogSimulation::EndFaults() {
   }
 }
 
+void CatalogSimulation::InjectMembershipFault() {
+  switch (random_.NextBelow(3)) {
+    case 0: {
+      const std::string& original = DrawName(node_names_);
+      return StartCopy(DrawEvent(0.5) ? "s0" : "s1", original);
+    }
+    case 1:
+      return ShutDown(DrawName(process_names_));
+    default:
+      // Evicts nodes one after another, and returns as they rejoin.
+      EndFaults();
+      do {
+        Isolate(DrawName(node_names_));
+        Run(kEvictionDelay + seconds(3));
+      } while (DrawEvent(0.6));
+      if (DrawEvent(0.5)) return;
+      EndFaults();
+      return RunUntilTransition(seconds(3));
+  }
+}
+
 void CatalogSimulation::InjectFault() {
+  if (has_membership_faults_ && DrawEvent(0.4)) InjectMembershipFault();
   switch (random_.NextBelow(10)) {
     case 0:
       return Crash(DrawName(process_names_));
@@ -162,7 +222,7 @@ void CatalogSimulation::LoseData() {
     store_.records = draw_old_state(etcd_history_);
   } else if (DrawEvent(0.6)) {
     damaged_copy_ = kEtcd;
-    static_cast<CatalogRecords&>(etcd_) = draw_old_state(etcd_history_);
+    etcd_ = draw_old_state(etcd_history_);
     leader_incarnation_ = 0;
   } else {
     damaged_copy_ = DrawName(node_names_);
@@ -180,10 +240,22 @@ void CatalogSimulation::LoseData() {
 void CatalogSimulation::StartProcess(const std::string& name) {
   Process& process = processes_.at(name);
   const uint64_t incarnation = ++last_id_;
+  std::optional<ProcessSuccession> succession;
+  if (process.node_id != kLeaderId) {
+    pb::NodeRecord identity;
+    identity.set_id(process.node_id);
+    identity.set_incarnation(incarnation);
+    identity.mutable_addresses()->set_grpc(name);
+    identity.mutable_location()->set_boot_id(name);
+    succession.emplace(identity, process.saved_process, [this, name](const pb::NodeRecord& other) {
+      return other.addresses().grpc() == name || processes_.at(name).is_clone ||
+             bug_ == PlantedBug::kPresumeThatAnEarlierProcessHasStopped;
+    });
+  }
   process.memory = std::make_unique<Memory>(
       Memory{.incarnation = incarnation,
-             .replica = {name.starts_with("n") ? name : kLeaderId, incarnation,
-                         process.disk_history.back(), GetLocalTime(name)}});
+             .replica = {process.node_id, incarnation, process.disk_history.back(),
+                         GetLocalTime(name), std::move(succession)}});
 }
 
 void CatalogSimulation::RunStep() {
@@ -202,6 +274,13 @@ void CatalogSimulation::RunStep() {
   }
 
   etcd_.leased_nodes.clear();
+  for (const auto& [node_id, node] : etcd_.nodes) {
+    const std::string& name = node->addresses().grpc();
+    if (IsRunning(name) && CanReach(name, kEtcd) &&
+        processes_[name].memory->incarnation == node->incarnation()) {
+      etcd_.leased_nodes.insert(node_id);
+    }
+  }
   for (const std::string& name : process_names_) {
     if (!IsRunning(name)) continue;
     Memory& memory = *processes_[name].memory;
@@ -246,31 +325,46 @@ void CatalogSimulation::DeliverPacket(Packet packet) {
 void CatalogSimulation::ExchangeMessages(const std::string& name, Memory& memory) {
   CatalogReplica& replica = memory.replica;
   const LeaseTime now = GetLocalTime(name);
-  if (CanReach(name, kEtcd) && DrawEvent(0.3)) CHECK_OK(replica.MergeEtcdRecords(etcd_));
+  if (CanReach(name, kEtcd) && DrawEvent(0.3)) {
+    CHECK_OK(replica.MergeEtcdRecords(etcd_));
+    if (!replica.is_leader()) RegisterNode(name, memory);
+  }
   if (!replica.is_established() && CanReach(name, kStore) && DrawEvent(0.3)) {
     replica.SetStoreClusterId(kClusterId).IgnoreError();
     replica.MergeStoredCatalog(store_).IgnoreError();
   }
   replica.UpdateEstablishment(now);
-  for (const auto& [peer, incarnation] : registered_incarnations_) {
+  for (const auto& [peer, node] : last_node_records_) {
     const Duration elapsed = time_ - memory.request_times[peer];
-    if (peer == name || elapsed < kSyncInterval / 4) continue;
+    if (peer == replica.node_id() || elapsed < kSyncInterval / 4) continue;
     if (elapsed < replica.GetSyncInterval(peer, now)) continue;
     memory.request_times[peer] = time_;
-    SendPacket({name, peer, true, replica.CreateRequest(peer, incarnation, now)});
+    SendPacket({name, node->addresses().grpc(), true,
+                replica.CreateRequest(peer, node->incarnation(), now)});
   }
 }
 
-void CatalogSimulation::RunNode(const std::string& name, Memory& memory) {
-  if (CanReach(name, kEtcd)) {
-    registered_incarnations_[name] = memory.incarnation;
-    etcd_.nodes.try_emplace(name);
-    etcd_.leased_nodes.insert(name);
-    const auto incarnations = std::views::values(registered_incarnations_);
-    if (are_terms_relayed_) {
-      memory.replica.SetRegisteredIncarnations({incarnations.begin(), incarnations.end()});
-    }
+void CatalogSimulation::RegisterNode(const std::string& name, Memory& memory) {
+  CatalogReplica& replica = memory.replica;
+  std::set<uint64_t> incarnations;
+  for (const auto& [node_id, node] : last_node_records_) incarnations.insert(node->incarnation());
+  replica.SetRegisteredIncarnations(std::move(incarnations));
+  replica.ObserveNodeRecords(etcd_);
+  memory.record = replica.succession().CreateRecord();
+  processes_.at(name).saved_process = memory.record;
+  if (!replica.succession().CheckMayRegister(etcd_).ok()) return;
+  const pb::NodeRecord* registered = etcd_.FindNode(replica.node_id());
+  if (registered != nullptr && registered->incarnation() != memory.incarnation) {
+    memory.replaced_incarnations.insert(registered->incarnation());
   }
+  memory.record.mutable_replaced_incarnations()->Assign(memory.replaced_incarnations.begin(),
+                                                        memory.replaced_incarnations.end());
+  etcd_.leased_nodes.insert(replica.node_id());
+  etcd_.nodes[replica.node_id()].record = std::make_shared<pb::NodeRecord>(memory.record);
+  last_node_records_[replica.node_id()] = etcd_.nodes[replica.node_id()];
+}
+
+void CatalogSimulation::RunNode(const std::string& name, Memory& memory) {
   CatalogReplica& replica = memory.replica;
   View& view = memory.view;
   if (!replica.is_established()) return;
@@ -322,8 +416,9 @@ void CatalogSimulation::RunLeader(const std::string& name, Memory& memory) {
     RecoverCatalog(memory);
   } else if (!CoversVersion(GetCatalogVersion(etcd_), replica.version())) {
     leader_incarnation_ = 0;
-  } else if (!memory.change && DrawEvent(0.3)) {
-    BeginChange(memory, now);
+  } else if (DrawEvent(0.3)) {
+    UpdateCluster(memory, now);
+    if (!memory.change) BeginChange(memory);
   }
 }
 
@@ -334,7 +429,7 @@ void CatalogSimulation::WriteRecord(Memory& memory, Record record, CatalogEntry<
   record.set_change_count(record.change_count() + 1);
   entry.record = std::make_shared<Record>(std::move(record));
   transition_count_ += std::is_same_v<Record, pb::ClusterRecord>;
-  etcd_history_.push_back({etcd_.cluster, etcd_.indexes});
+  etcd_history_.push_back(etcd_);
   CHECK_OK(memory.replica.MergeEtcdRecords(etcd_));
 }
 
@@ -352,13 +447,28 @@ void CatalogSimulation::RecoverCatalog(Memory& memory) {
   if (damaged_copy_ == kEtcd) damaged_copy_.clear();
 }
 
-void CatalogSimulation::BeginChange(Memory& memory, LeaseTime now) {
-  if (!IsChangingMembers(*etcd_.cluster)) {
-    if (auto cluster = PlanMemberChange(etcd_, memory.replica, kEvictionDelay, now)) {
-      if (bug_ == PlantedBug::kChangeMembersInOneStep) cluster->clear_previous_members();
-      WriteRecord(memory, *std::move(cluster), etcd_.cluster);
-    }
+void CatalogSimulation::UpdateCluster(Memory& memory, LeaseTime now) {
+  const auto has_stopped = [&](const std::string& node_id) {
+    return etcd_.HasNodeShutDown(node_id) ||
+           (bug_ == PlantedBug::kPresumeThatASilentMemberHasStopped &&
+            memory.replica.IsSilent(node_id, now));
+  };
+  if (auto cluster = PlanClusterChange(etcd_, memory.replica, kEvictionDelay, has_stopped, now)) {
+    if (bug_ == PlantedBug::kChangeMembersInOneStep) cluster->clear_previous_members();
+    WriteRecord(memory, *std::move(cluster), etcd_.cluster);
   }
+  if (!are_copies_stopped_) return;
+  for (const std::string& node_id : etcd_.leased_nodes) {
+    const pb::NodeRecord& node = *etcd_.FindNode(node_id);
+    const uint64_t incarnation = GetMemberIncarnation(*etcd_.cluster, node_id);
+    if (incarnation == 0 || incarnation == node.incarnation()) continue;
+    pb::ClusterRecord cluster = *etcd_.cluster;
+    (*cluster.mutable_node_processes())[node_id] = DescribeProcess(node);
+    WriteRecord(memory, std::move(cluster), etcd_.cluster);
+  }
+}
+
+void CatalogSimulation::BeginChange(Memory& memory) {
   uint64_t id = 0;
   if (!IsChangingMembers(*etcd_.cluster) || DrawEvent(0.3)) {
     id = ++last_id_;
@@ -366,20 +476,22 @@ void CatalogSimulation::BeginChange(Memory& memory, LeaseTime now) {
     GetChangeIds(index).Add(id);
     WriteRecord(memory, std::move(index), etcd_.indexes[kIndexName]);
   }
-  memory.change = Change{{memory.replica.version(), memory.term}, id};
+  memory.change =
+      Change{{memory.replica.version(), memory.term}, id, GetRecordVersion(*etcd_.cluster)};
 }
 
 void CatalogSimulation::FinishChange(Memory& memory, const Change& change) {
-  if (change.id != 0) return acknowledged_ids_.push_back(change.id);
-  pb::ClusterRecord cluster = *etcd_.cluster;
-  cluster.clear_previous_members();
-  WriteRecord(memory, std::move(cluster), etcd_.cluster);
+  if (change.id != 0) acknowledged_ids_.push_back(change.id);
+  if (change.cluster_version != GetRecordVersion(*etcd_.cluster)) return;
+  if (auto cluster = FinishClusterChange(*etcd_.cluster)) {
+    WriteRecord(memory, *std::move(cluster), etcd_.cluster);
+  }
 }
 
 // A paused node counts, because it may resume and answer a query at any instant.
 NodeIdSet CatalogSimulation::ListServingNodes() const {
   NodeIdSet names;
-  for (const std::string& name : node_names_) {
+  for (const std::string& name : process_names_) {
     const Memory* memory = processes_.at(name).memory.get();
     if (memory != nullptr && GetLocalTime(name) < memory->view.lease_expiry) names.insert(name);
   }

@@ -30,6 +30,8 @@ enum class PlantedBug {
   kRecoverWithoutNodes,
   kChangeMembersInOneStep,
   kClockRunsAtHalfSpeed,
+  kPresumeThatAnEarlierProcessHasStopped,
+  kPresumeThatASilentMemberHasStopped,
 };
 
 class CatalogSimulation {
@@ -41,8 +43,16 @@ class CatalogSimulation {
   // Returns with all processes running, and all nodes as members.
   CatalogSimulation(int node_count, uint64_t seed, PlantedBug bug = PlantedBug::kNone);
 
-  // Nodes then know the registered processes, and so accept a term that one of those has saved.
-  void EnableRelayedTerms() { are_terms_relayed_ = true; }
+  // The random faults then include shutdowns, outages that outlast the eviction delay, and
+  // processes with a node's id on the spare machines "s0" and "s1".
+  void EnableMembershipFaults();
+  // Starts a process with the id and a copy of the disk of the process `original`.
+  // A clone takes `original` for its own machine before a reboot.
+  void StartCopy(const std::string& name, const std::string& original, bool is_clone = false);
+  // The operator stops the spare machines, restarts the nodes and runs `remove-node --force`.
+  void StopCopies();
+  void StartProcess(const std::string& name);
+  void ShutDown(const std::string& name);
 
   void Run(Duration duration);
   void RunWithRandomFaults(Duration duration);
@@ -55,6 +65,7 @@ class CatalogSimulation {
   // Not OK once a node has held a lease without an acknowledged change.
   const absl::Status& violation() const { return violation_; }
   size_t GetAcknowledgedCount() const { return acknowledged_ids_.size(); }
+  // Returns process names.
   NodeIdSet ListServingNodes() const;
 
  private:
@@ -66,8 +77,9 @@ class CatalogSimulation {
 
   struct Change {
     Acknowledgement acknowledgement;
-    // 0 for a change of the members.
+    // 0 for a change of the cluster record.
     uint64_t id = 0;
+    RecordVersion cluster_version;
   };
 
   // What a crash erases.
@@ -76,6 +88,8 @@ class CatalogSimulation {
     CatalogReplica replica;
     std::map<std::string, Duration> request_times;
     // Of a node.
+    pb::NodeRecord record;
+    std::set<uint64_t> replaced_incarnations;
     View view;
     // Of a leader.
     uint64_t term = 0;
@@ -84,11 +98,14 @@ class CatalogSimulation {
   };
 
   struct Process {
+    std::string node_id = kLeaderId;
+    bool is_clone = false;
     double clock_rate = 1;
     Duration resume_time{0};
     std::unique_ptr<Memory> memory;
     // Every state of a node's disk; the last is the present one.
     std::vector<std::optional<CatalogRecords>> disk_history = {std::nullopt};
+    std::optional<pb::NodeRecord> saved_process;
   };
 
   struct Packet {
@@ -108,16 +125,18 @@ class CatalogSimulation {
   void RunUntilTransition(Duration max_duration);
   void InjectFault();
   void LoseData();
-  void StartProcess(const std::string& name);
+  void InjectMembershipFault();
 
   void RunStep();
   void SendPacket(Packet packet);
   void DeliverPacket(Packet packet);
   void ExchangeMessages(const std::string& name, Memory& memory);
+  void RegisterNode(const std::string& name, Memory& memory);
   void RunNode(const std::string& name, Memory& memory);
   void RunLeader(const std::string& name, Memory& memory);
   void RecoverCatalog(Memory& memory);
-  void BeginChange(Memory& memory, LeaseTime now);
+  void UpdateCluster(Memory& memory, LeaseTime now);
+  void BeginChange(Memory& memory);
   void FinishChange(Memory& memory, const Change& change);
   template <typename Record>
   void WriteRecord(Memory& memory, Record record, CatalogEntry<Record>& entry);
@@ -127,7 +146,8 @@ class CatalogSimulation {
   Random random_;
   Duration time_{0};
   uint64_t last_id_ = 0;
-  bool are_terms_relayed_ = false;
+  bool has_membership_faults_ = false;
+  bool are_copies_stopped_ = false;
   bool is_network_slow_ = false;
   // Counts the rare steps of the protocol: the writes of the cluster record.
   uint64_t transition_count_ = 0;
@@ -141,11 +161,12 @@ class CatalogSimulation {
   std::multimap<Duration, Packet> packets_;
 
   Catalog etcd_;
-  std::vector<CatalogRecords> etcd_history_ = {{}};
+  std::vector<Catalog> etcd_history_ = {{}};
   // The incarnation that passes etcd's fence, or 0.
   uint64_t leader_incarnation_ = 0;
   Duration leader_contact_time_{0};
-  std::map<std::string, uint64_t> registered_incarnations_;
+  // By node id. Processes keep these after a loss of etcd.
+  std::map<std::string, CatalogEntry<pb::NodeRecord>> last_node_records_;
   StoredCatalog store_;
   // The protocol tolerates the loss of one copy at a time. This names it until it is rewritten.
   std::string damaged_copy_;

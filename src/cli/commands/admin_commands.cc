@@ -31,6 +31,7 @@ struct DenylistArguments {
   std::vector<std::string> ids;
   std::string ids_file;
   std::string id_column;
+  bool replace_lost_denylist = false;
   std::string request_id;
 };
 
@@ -84,6 +85,7 @@ class DenylistStub {
       (is_deny ? chunk.mutable_deny_ids() : chunk.mutable_allow_ids())
           ->Add(chunk_ids.begin(), chunk_ids.end());
       chunk.set_request_id(request.request_id());
+      chunk.set_replace_lost_denylist(request.replace_lost_denylist());
       if (ids.empty()) chunk.set_index(request.index());
       if (!writer->Write(chunk)) break;
     }
@@ -108,6 +110,7 @@ absl::StatusOr<CommandResult> RunDenylistUpdate(const GlobalOptions& global,
   v1::UpdateDenylistRequest request;
   request.set_index(arguments.index);
   request.set_request_id(arguments.request_id);
+  request.set_replace_lost_denylist(arguments.replace_lost_denylist);
   (kIsDeny ? request.mutable_deny_ids() : request.mutable_allow_ids())->Add(ids.begin(), ids.end());
   return RunIndexCall<&DenylistStub::UpdateDenylist>(global, request);
 }
@@ -228,6 +231,9 @@ void AddDenylistCommands(CommandLine& command_line) {
     command.add_option("ID", arguments.ids)->default_str("");
     command.add_option("--ids", arguments.ids_file, "A text, CSV, Parquet, .u64bin or .npy file");
     command.add_option("--id-column", arguments.id_column, "Default: id, or the only column");
+    if (command.get_name() != "deny") continue;
+    command.add_flag("--replace-lost-denylist", arguments.replace_lost_denylist,
+                     "If every copy of the denylist is lost, deny only these ids");
   }
 }
 

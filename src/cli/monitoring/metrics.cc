@@ -165,7 +165,9 @@ void AddIndexMetrics(const v1::IndexInfo& index, int min_replica_count, MetricSe
 bool HasFailed(const v1::BuildInfo& build, const v1::ClusterStatus& status) {
   if (build.error_code() == 0 || build.state() == v1::BUILD_STATE_CANCELLED) return false;
   const auto index = std::ranges::find(status.indexes(), build.index(), &v1::IndexInfo::name);
-  if (index == status.indexes().end()) return false;
+  if (index == status.indexes().end() || build.version() <= index->last_dropped_version()) {
+    return false;
+  }
   // Times are whole seconds, and the previous build may have ended in the second of this start.
   const int64_t min_creation_seconds =
       build.start_unix_seconds() + (build.elapsed_seconds() >= 2 ? 1 : 0);

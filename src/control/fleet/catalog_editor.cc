@@ -152,7 +152,8 @@ absl::StatusOr<EtcdRevision> CatalogEditor::Commit(EtcdTransaction transaction) 
 template <typename Record>
 absl::StatusOr<CatalogEntry<Record>> CatalogEditor::WriteRecord(const std::string& key,
                                                                 const CatalogEntry<Record>& entry,
-                                                                Record record) {
+                                                                Record record,
+                                                                EtcdTransaction conditions) {
   if (google::protobuf::util::MessageDifferencer::Equals(*entry, record)) return entry;
   if (record.cluster_id() == 0) {
     record.set_cluster_id(
@@ -165,9 +166,10 @@ absl::StatusOr<CatalogEntry<Record>> CatalogEditor::WriteRecord(const std::strin
     record.set_change_count(change_count);
     record.set_term(term_);
   }
-  ASSIGN_OR_RETURN(const EtcdRevision revision, Commit(EtcdTransaction()
-                                                           .IfModRevision(key, entry.mod_revision)
-                                                           .Put(key, record.SerializeAsString())));
+  ASSIGN_OR_RETURN(
+      const EtcdRevision revision,
+      Commit(
+          conditions.IfModRevision(key, entry.mod_revision).Put(key, record.SerializeAsString())));
   return CatalogEntry<Record>{std::make_shared<Record>(std::move(record)), revision};
 }
 
@@ -180,8 +182,9 @@ absl::StatusOr<IndexEntry> CatalogEditor::WriteIndex(const IndexEntry& entry,
 }
 
 absl::Status CatalogEditor::WriteCluster(const CatalogEntry<pb::ClusterRecord>& entry,
-                                         pb::ClusterRecord record) {
-  ASSIGN_OR_RETURN(const auto result, WriteRecord(kClusterKey, entry, std::move(record)));
+                                         pb::ClusterRecord record, EtcdTransaction conditions) {
+  ASSIGN_OR_RETURN(const auto result,
+                   WriteRecord(kClusterKey, entry, std::move(record), std::move(conditions)));
   MergeIntoReplica({.cluster = result});
   return absl::OkStatus();
 }

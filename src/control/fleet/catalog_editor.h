@@ -62,7 +62,8 @@ class CatalogEditor {
   // These replace `entry` with `record`, unless they are equal, and return ABORTED if the key has
   // changed since `entry` was read.
   absl::StatusOr<IndexEntry> WriteIndex(const IndexEntry& entry, pb::IndexRecord record);
-  absl::Status WriteCluster(const CatalogEntry<pb::ClusterRecord>& entry, pb::ClusterRecord record);
+  absl::Status WriteCluster(const CatalogEntry<pb::ClusterRecord>& entry, pb::ClusterRecord record,
+                            EtcdTransaction conditions = {});
 
   // These read a record, apply `edit` and write the result, starting again after a conflict. The
   // result has this term even if `edit` changes nothing, so that no write of a former leader can
@@ -83,8 +84,8 @@ class CatalogEditor {
   absl::Status CheckForRegression(const CatalogRecords& earlier, const CatalogRecords& later);
   template <typename Record>
   absl::StatusOr<CatalogEntry<Record>> WriteRecord(const std::string& key,
-                                                   const CatalogEntry<Record>& entry,
-                                                   Record record);
+                                                   const CatalogEntry<Record>& entry, Record record,
+                                                   EtcdTransaction conditions = {});
 
   EtcdClient& etcd_;
   const LeaderFence fence_;

@@ -1,6 +1,7 @@
 #include "control/fleet/catalog_leader.h"
 
 #include <algorithm>
+#include <ctime>
 #include <string>
 #include <utility>
 
@@ -9,7 +10,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/records.h"
-#include "catalog/replication/leader_rules.h"
+#include "catalog/replication/process_location.h"
 #include "storage/objects/object_store.h"
 #include "util/random_id.h"
 #include "util/status_macros.h"
@@ -40,28 +41,32 @@ void AdvanceCounters(pb::IndexRecord& index) {
   index.set_denylist_revision(index.denylist_revision() + kGap);
 }
 
+// Any number of changes may have followed a backup, also under an earlier restore of it, but fewer
+// than one each millisecond.
+void AdvanceCountersPastBackup(pb::IndexRecord& index) {
+  const uint64_t unix_ms = std::chrono::system_clock::now().time_since_epoch() / milliseconds(1);
+  index.set_epoch(std::max(index.epoch(), unix_ms));
+  index.set_denylist_revision(std::max(index.denylist_revision(), unix_ms));
+}
+
+// Whether no member has kept the catalog, on its disk or in its process. etcd and the store may
+// then both be backups.
+bool HaveAllMembersLostTheCatalog(const CatalogReplica& replica, const Catalog& catalog) {
+  const pb::ClusterRecord& cluster = *replica.records().cluster;
+  const auto has_kept_catalog = [&](const std::string& node_id) {
+    const PeerReport& report = replica.GetPeerReport(node_id);
+    const pb::NodeRecord* node = catalog.FindNode(node_id);
+    // The cluster record names no process of an earlier release.
+    return report.incarnation != 0 &&
+           (report.has_disk_copy || (node != nullptr && !node->has_location()) ||
+            report.incarnation == GetMemberIncarnation(cluster, node_id));
+  };
+  return !cluster.members().empty() && std::ranges::none_of(cluster.members(), has_kept_catalog);
+}
+
 // An evicted node stays in `down_seconds` until it is removed.
 bool ListsNode(const pb::ClusterRecord& cluster, const std::string& node_id) {
   return ContainsNode(cluster.members(), node_id) || cluster.down_seconds().contains(node_id);
-}
-
-void UpdateNodeProcesses(const Catalog& catalog, pb::ClusterRecord& cluster) {
-  cluster.clear_node_processes();
-  for (const std::string& node_id : cluster.members()) {
-    const pb::NodeRecord* node = catalog.FindLastProcess(node_id);
-    if (node == nullptr) continue;
-    // A removed process may rejoin unless another has taken its id.
-    auto& removed = *cluster.mutable_removed_incarnations();
-    removed.erase(std::remove(removed.begin(), removed.end(), node->incarnation()), removed.end());
-    if (!node->has_location()) continue;
-    pb::NodeRecord& process = (*cluster.mutable_node_processes())[node_id];
-    process.set_pid(node->pid());
-    process.set_incarnation(node->incarnation());
-    process.mutable_addresses()->set_grpc(node->addresses().grpc());
-    process.set_is_withdrawn(node->is_withdrawn());
-    process.set_is_fencing_predecessor(node->is_fencing_predecessor());
-    *process.mutable_location() = node->location();
-  }
 }
 
 }  // namespace
@@ -70,6 +75,7 @@ CatalogLeader::CatalogLeader(EtcdClient& etcd, LeaderFence fence, ObjectStore& s
                              const Security& security, Duration eviction_delay)
     : eviction_delay_(eviction_delay),
       store_(store),
+      location_(GetProcessLocation(FileDescriptor(-1))),
       sync_({kLeaderId, GenerateRandomId(), std::nullopt, GetLeaseTime()}, security,
             [&store](const CatalogReplica& replica) {
               store.RequireClusterId(replica.cluster_id());
@@ -144,6 +150,9 @@ absl::Status CatalogLeader::StartTerm() {
                                                " has the catalog of cluster ",
                                                FormatClusterId(node->cluster_id())));
   }
+  is_restoring_backup_ |= sync_.Read([&](const CatalogReplica& replica, LeaseTime) {
+    return HaveAllMembersLostTheCatalog(replica, catalog);
+  });
   // Before format 3, the record had no version and was only in etcd.
   if (cluster.term() == 0) cluster = *catalog.cluster;
   // An etcd snapshot has the records of the nodes that were removed after it.
@@ -155,7 +164,11 @@ absl::Status CatalogLeader::StartTerm() {
     }
   }
   if (editor_.GetTerm() == 0 || cluster.term() != editor_.GetTerm()) {
-    editor_.SetTerm(ChooseNextTerm(version, static_cast<uint32_t>(GenerateRandomId())));
+    // A node whose copy was given up may return with any later term. Terms last over a second.
+    const bool has_given_up_copies =
+        is_restoring_backup_ || cluster.members_size() < records.cluster->members_size();
+    const auto min_count = static_cast<uint32_t>(has_given_up_copies ? std::time(nullptr) : 0);
+    editor_.SetTerm(ChooseNextTerm(version, static_cast<uint32_t>(GenerateRandomId()), min_count));
   }
   cluster.set_term(editor_.GetTerm());
   return editor_.WriteCluster(catalog.cluster, std::move(cluster));
@@ -166,11 +179,12 @@ absl::Status CatalogLeader::RestoreIndexes() {
   ASSIGN_OR_RETURN(Catalog catalog, editor_.ReadUnchecked());
   for (const auto& [name, newest] : records.indexes) {
     const IndexEntry& entry = catalog.indexes[name];
-    if (GetRecordVersion(*entry) >= GetRecordVersion(*newest)) continue;
+    if (!is_restoring_backup_ && GetRecordVersion(*entry) >= GetRecordVersion(*newest)) continue;
     spdlog::warn("etcd has lost changes of index {}; restoring it at epoch {}", name,
                  newest->epoch());
     pb::IndexRecord index = *newest;
     AdvanceCounters(index);
+    if (is_restoring_backup_) AdvanceCountersPastBackup(index);
     RETURN_IF_ERROR(editor_.WriteIndex(entry, std::move(index)).status());
   }
   return absl::OkStatus();
@@ -188,22 +202,44 @@ absl::Status CatalogLeader::UpdateMembers() {
     spdlog::info("the cluster id is {}", FormatClusterId(cluster.cluster_id()));
     return editor_.WriteCluster(catalog.cluster, std::move(cluster));
   }
-  if (IsChangingMembers(*catalog.cluster)) {
-    RETURN_IF_ERROR(AcknowledgeChanges());
-    pb::ClusterRecord cluster = *catalog.cluster;
-    cluster.clear_previous_members();
-    cluster.clear_stopped_members();
-    return editor_.WriteCluster(catalog.cluster, std::move(cluster));
-  }
+  const auto has_stopped = [&](const std::string& node_id) {
+    return catalog.HasNodeShutDown(node_id) ||
+           HasProcessExited(*catalog.FindNode(node_id), location_);
+  };
   auto cluster = sync_.Read([&](const CatalogReplica& replica, LeaseTime now) {
-    return PlanMemberChange(catalog, replica, eviction_delay_, now);
+    return PlanClusterChange(catalog, replica, eviction_delay_, has_stopped, now);
   });
-  if (!cluster || !RetainMemberForOddCount(*cluster)) return UpdateDownDurations(catalog);
-  UpdateNodeProcesses(catalog, *cluster);
-  RETURN_IF_ERROR(editor_.WriteCluster(catalog.cluster, *cluster));
-  spdlog::info("the catalog is replicated on {}",
-               FormatNodeIds({cluster->members().begin(), cluster->members().end()}));
+  if (!cluster) {
+    cluster = FinishClusterChange(*catalog.cluster);
+    return cluster ? WriteAfterAcknowledgement(catalog, *std::move(cluster))
+                   : UpdateDownDurations(catalog);
+  }
+  EtcdTransaction conditions;
+  for (const std::string& node_id : cluster->stopped_members()) {
+    conditions.IfModRevision(GetNodeKey(node_id), catalog.nodes[node_id].mod_revision);
+  }
+  RETURN_IF_ERROR(editor_.WriteCluster(catalog.cluster, *cluster, std::move(conditions)));
+  if (!std::ranges::equal(cluster->members(), catalog.cluster->members())) {
+    spdlog::info("the catalog is replicated on {}",
+                 FormatNodeIds({cluster->members().begin(), cluster->members().end()}));
+  }
   return absl::OkStatus();
+}
+
+// Does not wait, because the acknowledgement may depend on a further change of the record. The
+// write confirms the term.
+absl::Status CatalogLeader::WriteAfterAcknowledgement(const Catalog& catalog,
+                                                      pb::ClusterRecord cluster) {
+  const RecordVersion version = GetRecordVersion(*catalog.cluster);
+  if (std::exchange(awaited_version_, version) != version) {
+    acknowledgement_ = Acknowledgement(GetCatalogVersion(catalog), editor_.GetTerm());
+  }
+  const auto is_complete = [&](const CatalogReplica& replica, LeaseTime now) {
+    return acknowledgement_.CheckCompletion(replica, now);
+  };
+  if (!sync_.WaitUntil(is_complete, kPollInterval, stop_token_)) return absl::OkStatus();
+  if (!catalog.cluster->stopped_members().empty()) RETURN_IF_ERROR(StoreClusterRecord());
+  return editor_.WriteCluster(catalog.cluster, std::move(cluster));
 }
 
 // The next leader continues from the recorded durations.
@@ -212,7 +248,6 @@ absl::Status CatalogLeader::UpdateDownDurations(const Catalog& catalog) {
   if (elapsed < std::min(eviction_delay_ / 10, kMaxDownUpdateInterval)) return absl::OkStatus();
   down_update_time_ += elapsed;
   pb::ClusterRecord cluster = *catalog.cluster;
-  UpdateNodeProcesses(catalog, cluster);
   cluster.clear_down_seconds();
   for (const auto& [node_id, node] : catalog.nodes) {
     if (catalog.IsNodeAvailable(node_id)) continue;
@@ -230,7 +265,7 @@ absl::StatusOr<Catalog> CatalogLeader::ProbeMembers() {
   NodeIdSet missing_members;
   const auto have_members_answered = [&](const CatalogReplica& replica, LeaseTime now) {
     const auto has_answered = [&](const std::string& node_id) {
-      return replica.GetPeerReport(node_id).echoed_time >= start_time;
+      return replica.GetPeerReport(node_id).echoed_time >= start_time && replica.IsVoter(node_id);
     };
     const auto is_silent = [&](const std::string& node_id) {
       return replica.IsSilent(node_id, now);
@@ -243,9 +278,17 @@ absl::StatusOr<Catalog> CatalogLeader::ProbeMembers() {
   const bool has_quorum = sync_.WaitUntil(have_members_answered, kProbeTimeout, stop_token_);
   ASSIGN_OR_RETURN(Catalog catalog, editor_.Read());
   if (!has_quorum) {
-    return absl::FailedPreconditionError(
+    std::string message =
         absl::StrCat("a change needs more than half of the nodes, but ",
-                     FormatNodeIds(missing_members), " did not answer; nothing was changed"));
+                     FormatNodeIds(missing_members), " did not answer; nothing was changed");
+    sync_.Read([&](const CatalogReplica& replica, LeaseTime) {
+      for (const std::string& node_id : missing_members) {
+        if (replica.GetPeerReport(node_id).role != pb::SyncMessage::ROLE_NONVOTING) continue;
+        absl::StrAppend(&message, "; ", DescribeMissingVote(*catalog.cluster, node_id));
+        return;
+      }
+    });
+    return absl::FailedPreconditionError(message);
   }
   for (const std::string& node_id : missing_members) catalog.leased_nodes.erase(node_id);
   return catalog;
@@ -269,7 +312,8 @@ absl::Status CatalogLeader::AcknowledgeChanges() {
     return absl::UnknownError(absl::StrCat("the outcome is unknown: the change is in etcd, but ",
                                            FormatNodeIds(lagging_members), " did not apply it"));
   }
-  if (records.cluster->members().empty()) {
+  // After a loss of etcd, a stopped member that restarts may reach only the store.
+  if (records.cluster->members().empty() || !records.cluster->stopped_members().empty()) {
     return mirror_.WaitUntilStored(version, start_time + kStoreTimeout, stop_token_);
   }
   mirror_.WaitUntilStored(version, start_time + kOptionalStoreTimeout, stop_token_).IgnoreError();

@@ -7,6 +7,7 @@
 
 #include <absl/status/statusor.h>
 
+#include "catalog/replication/leader_rules.h"
 #include "control/fleet/catalog_editor.h"
 #include "control/fleet/store_mirror.h"
 
@@ -50,12 +51,18 @@ class CatalogLeader {
   absl::Status StartTerm();
   absl::Status RestoreIndexes();
   absl::Status UpdateMembers();
+  absl::Status WriteAfterAcknowledgement(const Catalog& catalog, pb::ClusterRecord cluster);
   absl::Status UpdateDownDurations(const Catalog& catalog);
   void ConfirmLeadership();
 
   const Duration eviction_delay_;
   ObjectStore& store_;
-  // Used only by `term_thread_`.
+  const pb::ProcessLocation location_;
+  // Used only by `term_thread_`. `acknowledgement_` is that of the cluster record
+  // `awaited_version_`.
+  RecordVersion awaited_version_;
+  Acknowledgement acknowledgement_{{}, 0};
+  bool is_restoring_backup_ = false;
   TimePoint down_update_time_ = Clock::now();
   CatalogSync sync_;
   CatalogEditor editor_;

@@ -32,6 +32,27 @@ std::string GetRevisionKey(std::string_view index, uint64_t revision, uint64_t c
   return absl::StrFormat("%s/%020d-%016x", GetRevisionPrefix(index), revision, checksum);
 }
 
+// For a denylist that neither the store nor a reachable node has; `read_status` is the store's
+// error.
+absl::Status CheckMayReplace(const v1::UpdateDenylistRequest& request, const Catalog& catalog,
+                             const absl::Status& read_status) {
+  if (!absl::IsNotFound(read_status) && !absl::IsDataLoss(read_status)) return read_status;
+  const pb::ObjectRef& ref = catalog.FindIndex(request.index())->denylist();
+  const std::string cause =
+      absl::StrFormat("no reachable copy of the denylist of %d ids remains (%s)",
+                      ref.size() / sizeof(uint64_t), read_status.message());
+  for (const auto& [node_id, node] : catalog.nodes) {
+    if (catalog.IsNodeAvailable(node_id) || !HasLoadedItem(*node, ref.checksum())) continue;
+    return absl::FailedPreconditionError(
+        absl::StrCat(cause, ", but node ", node_id,
+                     " has one; start it, or run `flashvec remove-node` if it is lost"));
+  }
+  if (request.replace_lost_denylist()) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      cause +
+      "; restore that object, or deny all ids that must stay denied with --replace-lost-denylist");
+}
+
 }  // namespace
 
 absl::StatusOr<IndexEntry> DenylistUpdater::UpdateDenylist(const v1::UpdateDenylistRequest& request,
@@ -39,13 +60,14 @@ absl::StatusOr<IndexEntry> DenylistUpdater::UpdateDenylist(const v1::UpdateDenyl
   const std::lock_guard lock(mutex_);
   ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
   ASSIGN_OR_RETURN(const pb::IndexRecord* index, GetExistingIndex(catalog, request.index()));
-  ASSIGN_OR_RETURN(const std::string old_bytes, sync_.ReadDenylist(store_, index->denylist()));
-  ASSIGN_OR_RETURN(const Denylist old_denylist, Denylist::Parse(old_bytes));
+  const absl::StatusOr<std::string> old_bytes = sync_.ReadDenylist(store_, index->denylist());
+  if (!old_bytes.ok()) RETURN_IF_ERROR(CheckMayReplace(request, catalog, old_bytes.status()));
+  ASSIGN_OR_RETURN(const Denylist old_denylist, Denylist::Parse(old_bytes.value_or("")));
   ASSIGN_OR_RETURN(const Denylist denylist,
                    old_denylist.Update(request.deny_ids(), request.allow_ids()));
   // An earlier attempt of the request may have held the mutex.
   ASSIGN_OR_RETURN(const bool is_repeated, key.IsRecorded(index->request_log()));
-  if (is_repeated || denylist == old_denylist) {
+  if (is_repeated || (old_bytes.ok() && denylist == old_denylist)) {
     return editor_.EditIndexOnce(index->name(), key,
                                  [](pb::IndexRecord&) { return absl::OkStatus(); });
   }

@@ -28,9 +28,12 @@ bool IsListedAsMember(const pb::ClusterRecord& cluster, const std::string& node_
          ContainsNode(cluster.previous_members(), node_id);
 }
 
+// The shutdown of a process without a vote says nothing about the member's process.
 bool HasShutDown(const Catalog& catalog, const std::string& node_id) {
-  const pb::NodeRecord* node = catalog.FindNode(node_id);
-  return node != nullptr && node->is_withdrawn() && !catalog.leased_nodes.contains(node_id);
+  if (!catalog.HasNodeShutDown(node_id)) return false;
+  const pb::NodeRecord& node = *catalog.FindNode(node_id);
+  const uint64_t incarnation = GetMemberIncarnation(*catalog.cluster, node_id);
+  return node.incarnation() == incarnation || ClaimsVoteOf(node, incarnation);
 }
 
 absl::Status CreateMissingNodeError(const std::string& node_id) {
@@ -99,11 +102,19 @@ absl::Status EraseMember(const std::string& node_id, const ProbeResult& probe, b
   return absl::OkStatus();
 }
 
-void AddRemovedIncarnation(const pb::NodeRecord& node, pb::ClusterRecord& cluster) {
-  constexpr int kMaxIncarnationCount = 32;
-  auto& incarnations = *cluster.mutable_removed_incarnations();
-  if (incarnations.size() >= kMaxIncarnationCount) incarnations.erase(incarnations.begin());
-  incarnations.Add(node.incarnation());
+// Gives the member's vote to the running process of `node`.
+absl::Status ReplaceMemberProcess(CatalogLeader& leader, const pb::NodeRecord& node,
+                                  const RequestKey& key) {
+  RETURN_IF_ERROR(leader.editor().EditCluster([&](pb::ClusterRecord& cluster) {
+    return key.ExecuteOnce(*cluster.mutable_request_log(), [&] {
+      if (IsListedAsMember(cluster, node.id())) {
+        (*cluster.mutable_node_processes())[node.id()] = DescribeProcess(node);
+        AwaitNonvoterLeases(cluster);
+      }
+      return absl::OkStatus();
+    });
+  }));
+  return leader.StoreClusterRecord();
 }
 
 absl::Status EraseReplicas(CatalogEditor& editor, const Catalog& catalog,
@@ -181,13 +192,16 @@ absl::Status DeleteNode(CatalogLeader& leader, const v1::RemoveNodeRequest& requ
   const bool has_rejoined =
       is_repeated && (is_available || ContainsNode(catalog.cluster->members(), node_id));
   if (has_rejoined) return absl::OkStatus();
-  if (is_available) return CreateRunningNodeError(node_id);
+  if (is_available) {
+    const pb::NodeRecord& node = *catalog.FindNode(node_id);
+    const bool lacks_vote = node.has_location() && IsListedAsMember(*catalog.cluster, node_id) &&
+                            node.incarnation() != GetMemberIncarnation(*catalog.cluster, node_id);
+    return request.force() && lacks_vote ? ReplaceMemberProcess(leader, node, key)
+                                         : CreateRunningNodeError(node_id);
+  }
   ASSIGN_OR_RETURN(const ProbeResult probe, ProbeOtherMembers(leader, node_id));
   RETURN_IF_ERROR(editor.EditCluster([&](pb::ClusterRecord& cluster) {
     return key.ExecuteOnce(*cluster.mutable_request_log(), [&] {
-      if (const auto* node = catalog.FindLastProcess(node_id)) {
-        AddRemovedIncarnation(*node, cluster);
-      }
       return EraseMember(node_id, probe, request.force() || HasShutDown(catalog, node_id), cluster);
     });
   }));

@@ -20,6 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kRecordsName[] = "catalog";
+constexpr char kProcessName[] = "process";
 constexpr char kDenylistExtension[] = ".denylist";
 constexpr size_t kChecksumLength = 16;
 
@@ -35,6 +36,24 @@ absl::Status WriteFile(const fs::path& path, std::string_view bytes) {
   ASSIGN_OR_RETURN(const auto writer, CreateDurableFile(path.parent_path(), path));
   RETURN_IF_ERROR(writer->Append(bytes));
   return writer->Commit();
+}
+
+template <typename Message>
+std::optional<Message> ReadMessage(const fs::path& path) {
+  const std::optional<std::string> contents = ReadFile(path);
+  if (!contents) return std::nullopt;
+  const std::string bytes = contents->substr(std::min(kChecksumLength, contents->size()));
+  Message message;
+  if (contents->starts_with(FormatChecksum(HashBytes(bytes))) && message.ParseFromString(bytes)) {
+    return message;
+  }
+  spdlog::warn("ignoring the corrupt file {}", path.string());
+  return std::nullopt;
+}
+
+absl::Status WriteMessage(const fs::path& path, const google::protobuf::Message& message) {
+  const std::string bytes = message.SerializeAsString();
+  return WriteFile(path, FormatChecksum(HashBytes(bytes)) + bytes);
 }
 
 void DeleteFiles(const fs::path& directory, std::string_view extension,
@@ -53,20 +72,21 @@ CatalogDirectory::CatalogDirectory(fs::path path) : path_(std::move(path)) {
 }
 
 std::optional<CatalogRecords> CatalogDirectory::ReadRecords() const {
-  const std::optional<std::string> contents = ReadFile(path_ / kRecordsName);
-  if (!contents) return std::nullopt;
-  const std::string bytes = contents->substr(std::min(kChecksumLength, contents->size()));
-  pb::CatalogRecords records;
-  if (contents->starts_with(FormatChecksum(HashBytes(bytes))) && records.ParseFromString(bytes)) {
-    return DecodeRecords(records);
-  }
-  spdlog::warn("ignoring the corrupt file {}", (path_ / kRecordsName).string());
-  return std::nullopt;
+  const auto records = ReadMessage<pb::CatalogRecords>(path_ / kRecordsName);
+  if (!records) return std::nullopt;
+  return DecodeRecords(*records);
 }
 
 absl::Status CatalogDirectory::WriteRecords(const CatalogRecords& records) const {
-  const std::string bytes = EncodeRecords(records).SerializeAsString();
-  return WriteFile(path_ / kRecordsName, FormatChecksum(HashBytes(bytes)) + bytes);
+  return WriteMessage(path_ / kRecordsName, EncodeRecords(records));
+}
+
+std::optional<pb::NodeRecord> CatalogDirectory::ReadProcess() const {
+  return ReadMessage<pb::NodeRecord>(path_ / kProcessName);
+}
+
+absl::Status CatalogDirectory::WriteProcess(const pb::NodeRecord& process) const {
+  return WriteMessage(path_ / kProcessName, process);
 }
 
 std::optional<std::string> CatalogDirectory::ReadDenylist(uint64_t checksum) const {

@@ -1,6 +1,7 @@
 // A node's durable copy of the catalog, in its state directory:
 //
 //   catalog             16 hexadecimal digits of the checksum of the rest, then pb::CatalogRecords
+//   process             the same with the pb::NodeRecord of the last process that ran here
 //   CHECKSUM.denylist   a denylist object
 #pragma once
 
@@ -24,6 +25,9 @@ class CatalogDirectory {
 
   std::optional<CatalogRecords> ReadRecords() const;
   absl::Status WriteRecords(const CatalogRecords& records) const;
+
+  std::optional<pb::NodeRecord> ReadProcess() const;
+  absl::Status WriteProcess(const pb::NodeRecord& process) const;
 
   std::optional<std::string> ReadDenylist(uint64_t checksum) const;
   absl::Status WriteDenylist(std::string_view bytes) const;

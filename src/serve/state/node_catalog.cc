@@ -3,10 +3,11 @@
 #include <functional>
 #include <utility>
 
+#include <google/protobuf/util/message_differencer.h>
 #include <spdlog/spdlog.h>
 
 #include "catalog/records.h"
-#include "serve/state/node_registration.h"
+#include "catalog/replication/process_location.h"
 #include "serve/state/retry_state.h"
 #include "storage/objects/object_store.h"
 #include "util/status.h"
@@ -15,17 +16,20 @@
 namespace flashvec {
 namespace {
 
+using google::protobuf::util::MessageDifferencer;
+
 constexpr std::chrono::seconds kRetryInterval(1);
 
-// Whether an earlier process with the id of `replica` can no longer renew its lease. A member
-// grants one only to the latest process that it knows.
-bool IsPredecessorExcluded(const CatalogReplica& replica) {
-  const pb::ClusterRecord& cluster = *replica.records().cluster;
-  const auto has_granted = [&](const std::string& node_id) {
-    return replica.GetPeerReport(node_id).grant_time != LeaseTime::min();
+CatalogReplica CreateReplica(const pb::NodeRecord& identity, const CatalogDirectory& directory) {
+  const std::optional<CatalogRecords> disk_copy = directory.ReadRecords();
+  const auto has_stopped = [&identity,
+                            has_disk_copy = disk_copy.has_value()](const pb::NodeRecord& process) {
+    if (process.has_location()) return HasProcessStopped(process, identity.location());
+    // An earlier release records no location.
+    return has_disk_copy || process.addresses().grpc() == identity.addresses().grpc();
   };
-  return HasQuorum(cluster, Quorum::kWrite, has_granted) ||
-         ListMembersExcept(cluster, has_granted) == NodeIdSet{replica.node_id()};
+  return {identity.id(), identity.incarnation(), disk_copy, GetLeaseTime(),
+          ProcessSuccession(identity, directory.ReadProcess(), has_stopped)};
 }
 
 }  // namespace
@@ -36,8 +40,8 @@ NodeCatalog::NodeCatalog(const pb::NodeRecord& identity, std::filesystem::path s
       directory_(std::move(state_directory)),
       store_(store),
       change_signal_(change_signal),
-      sync_({identity.id(), identity.incarnation(), directory_.ReadRecords(), GetLeaseTime()},
-            security, std::bind_front(&NodeCatalog::ObserveReplica, this)),
+      sync_(CreateReplica(identity, directory_), security,
+            std::bind_front(&NodeCatalog::ObserveReplica, this)),
       store_thread_(std::bind_front(&NodeCatalog::ReadStoreUntilEstablished, this)),
       disk_thread_(std::bind_front(&NodeCatalog::SaveInstalledRecords, this)) {}
 
@@ -49,36 +53,47 @@ void NodeCatalog::ObserveReplica(const CatalogReplica& replica) {
     latest_ = {replica.establishment_status(), replica.records()};
     change_signal_.Notify();
   }
-  latest_.lease->expiry = is_replaced_ ? LeaseTime::min() : replica.ComputeLeaseExpiry();
-  if (fencing_delay_ != Duration::zero() && replica.has_read_etcd() &&
-      IsPredecessorExcluded(replica)) {
-    fencing_end_time_ = GetLeaseTime() + std::exchange(fencing_delay_, Duration::zero());
+  latest_.lease->expiry = replica.ComputeLeaseExpiry();
+  if (pb::NodeRecord process = replica.succession().CreateRecord();
+      replica.has_read_etcd() && !MessageDifferencer::Equals(process, process_)) {
+    process_ = std::move(process);
+    change_signal_.Notify();
+    install_signal_.Notify();
+  }
+  const pb::ClusterRecord& cluster = *replica.records().cluster;
+  const bool lacks_vote = replica.has_read_etcd() && !replica.succession().is_replaced() &&
+                          replica.GetRole() == pb::SyncMessage::ROLE_NONVOTING &&
+                          IsFullMember(cluster, identity_.id());
+  if (!std::exchange(lacks_vote_, lacks_vote) && lacks_vote) {
+    spdlog::warn("this node does not count for changes: {}",
+                 DescribeMissingVote(cluster, identity_.id()));
   }
 }
 
 absl::Status NodeCatalog::MergeEtcdCatalog(const Catalog& catalog) {
-  if (const auto* registered = catalog.FindNode(identity_.id());
-      registered != nullptr && HasReplaced(*registered, identity_)) {
-    const std::lock_guard lock(mutex_);
-    is_replaced_ = true;
-  }
-  const auto merge_catalog = [&](CatalogReplica& replica) -> absl::Status {
-    if (!replica.has_read_etcd()) {
-      ASSIGN_OR_RETURN(const Duration fencing_delay,
-                       CheckNodeIdIsFree(identity_, replica.has_disk_copy(), catalog));
-      const std::lock_guard lock(mutex_);
-      fencing_delay_ = fencing_delay;
-    }
-    return replica.MergeEtcdRecords(catalog);
-  };
   absl::Status status;
-  sync_.Update([&](CatalogReplica& replica, LeaseTime) { status = merge_catalog(replica); });
+  sync_.Update([&](CatalogReplica& replica, LeaseTime) {
+    status = replica.MergeEtcdRecords(catalog);
+    if (status.ok()) replica.ObserveNodeRecords(catalog);
+  });
   return status;
 }
 
-bool NodeCatalog::IsFencingPredecessor() const {
-  const std::lock_guard lock(mutex_);
-  return fencing_delay_ != Duration::zero() || GetLeaseTime() < fencing_end_time_;
+absl::Status NodeCatalog::AddVoteClaim(const Catalog& catalog, pb::NodeRecord& record) const {
+  return sync_.Read([&](const CatalogReplica& replica, LeaseTime) {
+    const pb::NodeRecord process = replica.succession().CreateRecord();
+    if (process.has_predecessor_incarnation()) {
+      record.set_predecessor_incarnation(process.predecessor_incarnation());
+    }
+    *record.mutable_other_processes() = process.other_processes();
+    return replica.succession().CheckMayRegister(catalog);
+  });
+}
+
+void NodeCatalog::SkipRegistration(const pb::NodeRecord& record) {
+  Catalog catalog;
+  catalog.nodes[record.id()].record = std::make_shared<pb::NodeRecord>(record);
+  sync_.Update([&](CatalogReplica& replica, LeaseTime) { replica.ObserveNodeRecords(catalog); });
 }
 
 NodeCatalog::Snapshot NodeCatalog::GetSnapshot() const {
@@ -94,14 +109,25 @@ void NodeCatalog::MarkInstalled(const Snapshot& snapshot) {
   install_signal_.Notify();
 }
 
+// After a failure, a process on another machine may need `remove-node --force` to get the vote.
+void NodeCatalog::SaveProcess(pb::NodeRecord& saved_process, bool has_stopped) {
+  std::unique_lock lock(mutex_);
+  pb::NodeRecord process = process_;
+  lock.unlock();
+  if (process.incarnation() == 0) return;
+  process.set_is_withdrawn(has_stopped);
+  if (!MessageDifferencer::Equals(process, saved_process) &&
+      directory_.WriteProcess(process).ok()) {
+    saved_process = std::move(process);
+  }
+}
+
 void NodeCatalog::SaveInstalledRecords(const std::stop_token& stop_token) {
   CatalogVersion saved_version;
-  bool was_fencing = false;
+  pb::NodeRecord saved_process;
   RetryState retry;
   while (install_signal_.WaitForNotification(kRetryInterval, stop_token)) {
-    const bool is_fencing = IsFencingPredecessor();
-    if (std::exchange(was_fencing, is_fencing) != is_fencing) change_signal_.Notify();
-    if (is_fencing) continue;
+    SaveProcess(saved_process, /*has_stopped=*/false);
     std::unique_lock lock(mutex_);
     const CatalogRecords records = installed_.records;
     lock.unlock();
@@ -113,6 +139,7 @@ void NodeCatalog::SaveInstalledRecords(const std::stop_token& stop_token) {
     saved_version = GetCatalogVersion(records);
     sync_.Update([&](CatalogReplica& replica, LeaseTime) { replica.MarkApplied(saved_version); });
   }
+  SaveProcess(saved_process, /*has_stopped=*/true);
 }
 
 void NodeCatalog::ReadStoreUntilEstablished(const std::stop_token& stop_token) {

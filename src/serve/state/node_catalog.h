@@ -29,6 +29,7 @@ class NodeCatalog {
   };
 
   // `change_signal` is notified when the snapshot changes. The references must outlive the object.
+  // Destruction records in the state directory that the process no longer serves.
   NodeCatalog(const pb::NodeRecord& identity, std::filesystem::path state_directory,
               const Security& security, ObjectStore& store, WakeSignal& change_signal);
 
@@ -38,8 +39,11 @@ class NodeCatalog {
   // Merges what the watch of etcd has delivered. After an error, the node must not register.
   absl::Status MergeEtcdCatalog(const Catalog& catalog);
 
-  // See NodeRecord.is_fencing_predecessor.
-  bool IsFencingPredecessor() const;
+  // Adds this process's claim to its id's vote to `record`. Fails if another process has the id in
+  // `catalog`, which must have been merged. The node must then neither register nor call its peers.
+  absl::Status AddVoteClaim(const Catalog& catalog, pb::NodeRecord& record) const;
+  // Lets the process vote although etcd has no space for `record`.
+  void SkipRegistration(const pb::NodeRecord& record);
 
   Snapshot GetSnapshot() const;
 
@@ -53,6 +57,7 @@ class NodeCatalog {
  private:
   void ObserveReplica(const CatalogReplica& replica);
   void ReadStoreUntilEstablished(const std::stop_token& stop_token);
+  void SaveProcess(pb::NodeRecord& saved_process, bool has_stopped);
   void SaveInstalledRecords(const std::stop_token& stop_token);
 
   const pb::NodeRecord& identity_;
@@ -65,12 +70,9 @@ class NodeCatalog {
   Snapshot latest_;
   uint64_t latest_generation_ = UINT64_MAX;
   Snapshot installed_;
-  // Another process has taken over the id, so this one never holds a lease again.
-  bool is_replaced_ = false;
-  // The result of CheckNodeIdIsFree, until enough members know this process.
-  Duration fencing_delay_ = Duration::zero();
-  // Until then a replaced process may serve, so no records are reported as applied.
-  LeaseTime fencing_end_time_ = LeaseTime::min();
+  // The latest ProcessSuccession::CreateRecord and role.
+  pb::NodeRecord process_;
+  bool lacks_vote_ = false;
 
   CatalogSync sync_;
   std::jthread store_thread_;

@@ -19,29 +19,33 @@ namespace flashvec {
 class NodeRegistration {
  public:
   // `take_load_report` is called on that thread, about once a second, with the time since the
-  // previous call. `etcd` must outlive the object.
+  // previous call. `on_full_etcd` gets each record for which etcd has no space. `etcd` must outlive
+  // the object.
   NodeRegistration(EtcdClient& etcd, std::chrono::seconds lease_ttl,
-                   std::function<pb::LoadReport(Duration)> take_load_report);
+                   std::function<pb::LoadReport(Duration)> take_load_report,
+                   std::function<void(const pb::NodeRecord&)> on_full_etcd);
 
   // `catalog` is the latest that the node has seen. Returns true if it already contains `record`,
   // whose `change_count` and `replaced_incarnations` this assigns.
   bool SetRecord(pb::NodeRecord record, const Catalog& catalog);
+  // Revokes the lease, and writes nothing until the next SetRecord.
+  void Suspend();
 
  private:
-  // Updates `replacement_status_`. Requires `mutex_`.
-  void CheckReplacement(const pb::NodeRecord& registered, const pb::NodeRecord& record);
   absl::Status WriteChanges();
 
   EtcdClient& etcd_;
   const std::chrono::seconds lease_ttl_;
   const std::function<pb::LoadReport(Duration)> take_load_report_;
+  const std::function<void(const pb::NodeRecord&)> on_full_etcd_;
   WakeSignal work_signal_;
 
   std::mutex mutex_;
   std::optional<pb::NodeRecord> record_;
   bool is_in_catalog_ = false;
-  // An error once another process has taken over the id. Nothing is written from then on.
-  absl::Status replacement_status_;
+  bool is_suspended_ = true;
+  // Of the node's key in the `catalog` of SetRecord.
+  EtcdRevision mod_revision_ = 0;
 
   // Used only by the thread.
   std::unique_ptr<EtcdLease> lease_;
@@ -53,11 +57,5 @@ class NodeRegistration {
 
   std::jthread thread_;
 };
-
-// For a process that has not registered. Returns FAILED_PRECONDITION while another process may
-// serve as the member with its id, since this one would acknowledge changes for both. Otherwise
-// returns for how long the other process may hold a lease once the members know this one.
-absl::StatusOr<Duration> CheckNodeIdIsFree(const pb::NodeRecord& identity, bool has_disk_copy,
-                                           const Catalog& catalog);
 
 }  // namespace flashvec

@@ -16,11 +16,11 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/catalog.h"
+#include "catalog/replication/process_location.h"
 #include "serve/state/drive_monitor.h"
 #include "serve/state/idle_priority.h"
 #include "serve/state/node_catalog.h"
 #include "serve/state/node_registration.h"
-#include "serve/state/process_location.h"
 #include "serve/state/view_builder.h"
 #include "storage/drives/drive.h"
 #include "storage/objects/version_files.h"
@@ -82,8 +82,10 @@ class CatalogNodeState final : public NodeState {
         shard_loader_(
             {options_.state_directory, options_.unload_grace_period, options_.loader_thread_count},
             store, drives, change_signal_),
-        registration_(etcd, options_.lease_ttl,
-                      [this](Duration interval) { return TakeLoadReport(interval); }),
+        registration_(
+            etcd, options_.lease_ttl,
+            [this](Duration interval) { return TakeLoadReport(interval); },
+            [this](const pb::NodeRecord& record) { node_catalog_.SkipRegistration(record); }),
         watcher_(WatchCatalog(etcd, [this](const Catalog& catalog) { AcceptCatalog(catalog); })),
         drive_monitor_thread_(kDriveSampleInterval, [this] { SampleDrives(); }),
         capacity_thread_(kCapacitySampleInterval, [this] { SampleCapacities(); }),
@@ -203,11 +205,15 @@ class CatalogNodeState final : public NodeState {
       InstallView(std::move(view));
       node_catalog_.MarkInstalled(snapshot);
     }
+    const absl::Status id_status = node_catalog_.AddVoteClaim(*update, record);
+    if (std::exchange(id_status_, id_status) != id_status && !id_status.ok()) {
+      spdlog::error("this node does not register: {}", id_status.message());
+    }
     // The leader cannot reach a node whose listeners are closed. If that node still renewed its
     // lease, every change would have to wait for the lease's duration.
     const Catalog empty_catalog;
-    node_catalog_.sync().SetPeers(has_withdrawn_ ? empty_catalog : catalog_);
-    record.set_is_fencing_predecessor(node_catalog_.IsFencingPredecessor());
+    node_catalog_.sync().SetPeers(has_withdrawn_ || !id_status.ok() ? empty_catalog : catalog_);
+    if (!id_status.ok()) return registration_.Suspend();
     record.set_cluster_id(GetClusterId(snapshot.records));
     record.set_catalog_error(catalog_status.message());
     if (std::exchange(catalog_status_, catalog_status) != catalog_status) {
@@ -302,6 +308,7 @@ class CatalogNodeState final : public NodeState {
   // Used only by `refresh_thread_`.
   Catalog catalog_;
   absl::Status catalog_status_;
+  absl::Status id_status_;
   // Used only by `watcher_`.
   absl::Status etcd_status_;
   // Used only by `drive_monitor_thread_`.

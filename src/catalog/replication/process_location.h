@@ -14,6 +14,10 @@ FileDescriptor LockDirectory(const std::filesystem::path& directory);
 // `state_directory` is a result of LockDirectory, which must stay open while the node runs.
 pb::ProcessLocation GetProcessLocation(const FileDescriptor& state_directory);
 
+// Whether the process of `node` ran in the PID namespace of the caller's `location`, and has
+// exited.
+bool HasProcessExited(const pb::NodeRecord& node, const pb::ProcessLocation& location);
+
 // Whether the calling process, which is at `location`, can establish that the earlier process of
 // `predecessor` has stopped.
 bool HasProcessStopped(const pb::NodeRecord& predecessor, const pb::ProcessLocation& location);

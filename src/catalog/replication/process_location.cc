@@ -1,4 +1,4 @@
-#include "serve/state/process_location.h"
+#include "catalog/replication/process_location.h"
 
 #include <fcntl.h>
 #include <sys/file.h>
@@ -28,11 +28,15 @@ std::string ReadFirstLine(const fs::path& path) {
   return line;
 }
 
-// `pid` belonged to an earlier process in the caller's PID namespace.
+bool HaveSamePidNamespace(const pb::ProcessLocation& left, const pb::ProcessLocation& right) {
+  return !left.boot_id().empty() && left.boot_id() == right.boot_id() &&
+         !left.pid_namespace().empty() && left.pid_namespace() == right.pid_namespace();
+}
+
 bool HasPidExited(pid_t pid) {
   const bool is_zombie =
       absl::StrContains(ReadFirstLine("/proc/" + std::to_string(pid) + "/stat"), ") Z ");
-  return pid == getpid() || is_zombie || (kill(pid, 0) != 0 && errno == ESRCH);
+  return is_zombie || (kill(pid, 0) != 0 && errno == ESRCH);
 }
 
 // Device numbers can change at a reboot, and are not compared.
@@ -82,6 +86,11 @@ pb::ProcessLocation GetProcessLocation(const FileDescriptor& state_directory) {
   return location;
 }
 
+bool HasProcessExited(const pb::NodeRecord& node, const pb::ProcessLocation& location) {
+  return HaveSamePidNamespace(node.location(), location) &&
+         HasPidExited(static_cast<pid_t>(node.pid()));
+}
+
 bool HasProcessStopped(const pb::NodeRecord& predecessor, const pb::ProcessLocation& location) {
   const pb::ProcessLocation& old_location = predecessor.location();
   const bool has_same_directory = HaveSameDirectory(old_location, location);
@@ -90,9 +99,8 @@ bool HasProcessStopped(const pb::NodeRecord& predecessor, const pb::ProcessLocat
     if (has_same_directory && old_location.directory_device() == location.directory_device()) {
       return true;
     }
-    return !location.pid_namespace().empty() &&
-           old_location.pid_namespace() == location.pid_namespace() &&
-           HasPidExited(static_cast<pid_t>(predecessor.pid()));
+    const auto pid = static_cast<pid_t>(predecessor.pid());
+    return HaveSamePidNamespace(old_location, location) && (pid == getpid() || HasPidExited(pid));
   }
   // The machine has rebooted, unless this is another one. All containers of an image can have the
   // same machine id, so that counts only together with a network device.

@@ -1,4 +1,4 @@
-#include "serve/state/process_location.h"
+#include "catalog/replication/process_location.h"
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,15 @@
+# A removed node undid the changes after a restore from a backup
+
+**Found by** an independent tester of the operator's tools (a model).
+
+**Symptom.** After the store was restored and every node was removed with `--force`, one of them booted with its old disk.
+Its catalog replaced the cluster's: a later denial was undone, and the served version's objects were deleted.
+
+**Cause.** The restoring leader took the backup's term plus one, which is below the terms that followed the backup.
+
+**Fix.** A leader that recovers without the copies of removed members, or from a backup, counts its term from the Unix time
+in seconds. After a backup it also writes every index in that term.
+
+**Limit.** An index that was first built after the backup returns with such a node, without its objects, until it is dropped.
+
+**Test.** `test_removed_node_does_not_overwrite_a_restored_catalog`.

@@ -1,0 +1,102 @@
+"""Recovery after the loss of the nodes' state together with objects of the store."""
+
+import shutil
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import flashvec
+from harness import generate_dataset, wait_until
+from harness.etcd_data import restart_etcd_empty, restart_etcd_from_snapshot, save_etcd_snapshot
+from harness.served_index import ServedIndex
+
+
+def start_index(start_cluster, tmp_path, node_count=1):
+    settings = {"node.lease_ttl_s": 2, "controller.leader_ttl_s": 2}
+    cluster = start_cluster(nodes=node_count, workers=1, drives_per_node=1, settings=settings)
+    index = ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16))
+    index.build_version()
+    return index
+
+
+def test_ids_can_be_denied_again_after_every_copy_of_the_denylist_is_lost(start_cluster, tmp_path):
+    index = start_index(start_cluster, tmp_path)
+    cluster = index.cluster
+    client = cluster.connect()
+    ids = index.check_query(client, 0).ids.tolist()
+    cluster.run("deny", index.name, ids[0])
+    info = index.admin.deny_ids(index.name, [ids[1]], replace_lost_denylist=True)
+    assert info.denied_id_count == 2
+    cluster.kill("node0")
+    for directory in ("node0/state", "store/catalog/denylists"):
+        shutil.rmtree(cluster.directory / directory)
+    index.wait_for_node_state("node0", "DOWN")
+    cluster.restart("node0", wait=False)
+    wait_until(lambda: "denylists" in str(cluster.get_status()["nodes"]))
+
+    assert "--replace-lost-denylist" in cluster.run_failing("deny", index.name, ids[2])
+    with pytest.raises(flashvec.FlashvecError):
+        index.check_query(client, 0, timeout=1)
+    cluster.run("deny", index.name, *ids[:3], replace_lost_denylist=True)
+    index.wait_for_node_state("node0", "READY")
+    assert not set(index.check_query(client, 0).ids.tolist()) & set(ids[:3])
+    assert index.build_version() == 2
+
+
+def back_up_store(cluster):
+    cluster.pause("controller0")
+    shutil.copytree(cluster.directory / "store", cluster.directory / "backup")
+    cluster.resume("controller0")
+
+
+def restore_store(cluster):
+    """The state of node0 is lost too."""
+    for name in ("controller0", "node0"):
+        cluster.kill(name)
+    for directory in ("store", "node0/state"):
+        shutil.rmtree(cluster.directory / directory)
+    (cluster.directory / "backup").rename(cluster.directory / "store")
+
+
+def test_restored_backup_reuses_no_epoch_or_version(start_cluster, tmp_path):
+    index = start_index(start_cluster, tmp_path)
+    cluster = index.cluster
+    save_etcd_snapshot(cluster)
+    back_up_store(cluster)
+    lost_version = index.build_version()
+    client = cluster.connect()
+    lost_epoch = index.check_query(client, 0).epoch
+    restore_store(cluster)
+    restart_etcd_from_snapshot(cluster)
+    cluster.restart("controller0", "node0")
+
+    assert index.admin.get_index(index.name).epoch > lost_epoch + 1_000_000
+    assert index.check_query(client, 0).version == 1
+    assert index.build_version() > lost_version
+
+
+def test_removed_node_does_not_overwrite_a_restored_catalog(start_cluster, tmp_path):
+    index = start_index(start_cluster, tmp_path, node_count=2)
+    cluster = index.cluster
+    back_up_store(cluster)
+    for _ in range(2):
+        cluster.kill("controller0", signal.SIGTERM)
+        cluster.restart("controller0")
+    cluster.run("deny", index.name, 0)
+    cluster.kill("node1")
+    restore_store(cluster)
+    restart_etcd_empty(cluster)
+    cluster.restart("controller0", "node0", wait=False)
+
+    def remove_node(name):
+        options = {"force": True, "request_id": name, "check": False}
+        cluster.run("remove-node", name, **options)
+
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(remove_node, ("node0", "node1")))
+    index.wait_for_node_state("node0", "READY")
+    epoch = index.admin.deny_ids(index.name, [1, 2]).epoch
+    cluster.restart("node1")
+    info = index.admin.get_index(index.name)
+    assert (info.epoch, info.denied_id_count) == (epoch, 2)
