@@ -10,7 +10,6 @@
 #include <absl/strings/str_format.h>
 #include <absl/strings/str_join.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "build/run_task.h"
@@ -470,14 +469,14 @@ TEST_F(BuildFaultTest, MessageWithInconsistentSizesFailsTheBuild) {
               is_refused);
 }
 
-// An open bug; see "Known issues" in README.md. Calibration reads the curves of every sample.
-TEST(ValidateTaskMessageTest, ExpectedFailureRefusesASampleWithoutCurves) {
+TEST(ValidateTaskMessageTest, RefusesASampleWithoutAVector) {
   pb::TaskInput input;
   input.mutable_layout()->set_dimension(4);
   pb::CalibrationSamples samples;
-  samples.add_queries()->add_curves();
+  samples.add_queries()->mutable_vector()->Resize(4, 0);
+  EXPECT_OK(ValidateTaskMessage(samples, input));
   samples.add_queries();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(ValidateTaskMessage(samples, input).ok()), "");
+  EXPECT_FALSE(ValidateTaskMessage(samples, input).ok());
 }
 
 TEST_F(BuildFaultTest, InconsistentPinDoesNotAbortThePlanner) {

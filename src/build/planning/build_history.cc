@@ -9,6 +9,7 @@
 #include <absl/strings/str_replace.h>
 
 #include "build/calibration/calibration_rounds.h"
+#include "build/planning/build_layout.h"
 #include "build/task/build_error.h"
 #include "build/task/record_format.h"
 #include "build/task/task_limits.h"
@@ -26,6 +27,8 @@ constexpr size_t kSummaryReadThreadCount = 32;
 // The blobs of this many summaries exist twice.
 constexpr size_t kSummaryBatchSize = 4096;
 constexpr size_t kMinSerializedBlobBytes = 16;
+// Bounds the planner's memory. No calibration comes near it.
+constexpr size_t kMaxLayoutQueryCount = 1'000'000;
 
 // Returns DATA_LOSS for the task at (`stage`, `index`) unless `actual` names it.
 absl::Status CheckTaskId(const pb::TaskId& actual, size_t stage, size_t index) {
@@ -47,14 +50,17 @@ uint64_t ComputeFingerprint(const StageResults& results) {
   return hash;
 }
 
-absl::Status ValidateLayout(const pb::BuildLayout& layout) {
+absl::Status ValidateLayout(const pb::BuildSpec& spec, const pb::BuildLayout& layout) {
   if (layout.vector_count() > 0 && layout.dimension() > 0 && layout.partition_count() > 0 &&
       layout.core_sample_count() > 0 && layout.queries_per_task() > 0 &&
       layout.query_count() >= kMinCalibrationQueryCount &&
+      layout.query_count() <= kMaxLayoutQueryCount &&
+      layout.id_bucket_count() <= layout.vector_count() &&
+      (spec.has_base_manifest() || CheckManifestSize(spec, layout).ok()) &&
       (layout.coarse_cluster_count() <= 1 || layout.tree_sample_count() > 0)) {
     return absl::OkStatus();
   }
-  return MakeMalformedRecordError("a count of the BuildLayout is too small");
+  return MakeMalformedRecordError("a count of the BuildLayout is out of range");
 }
 
 }  // namespace
@@ -83,9 +89,12 @@ absl::Status BuildHistory::Initialize() {
     fingerprint_ = CombineHashes(fingerprint_, ComputeFingerprint(results));
   }
   if (stages_.empty()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const StageOutput* pin, GetOutput(pb::STAGE_PIN));
   ASSIGN_OR_RETURN(const StageOutput* output, GetOutput({pb::STAGE_PIN, pb::STAGE_CHECK_SPACE}));
-  layout_ = output->summaries[0].layout();
-  return ValidateLayout(layout_);
+  layout_ = pin->summaries[0].layout();
+  layout_.set_query_source(output->summaries[0].layout().query_source());
+  layout_.set_query_count(output->summaries[0].layout().query_count());
+  return ValidateLayout(spec_, layout_);
 }
 
 absl::Status BuildHistory::CheckFingerprint(const pb::TaskResult& result) const {

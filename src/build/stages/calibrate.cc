@@ -8,6 +8,7 @@
 #include "build/calibration/calibration.h"
 #include "build/planning/build_layout.h"
 #include "build/planning/stage_builder.h"
+#include "build/stages/calibration_validation.h"
 #include "build/stages/draft_manifest.h"
 #include "build/stages/drift_correction.h"
 #include "build/stages/exact_neighbors.h"
@@ -33,9 +34,13 @@ absl::StatusOr<BlobSpan> FindStateBlob(BuildHistory& history) {
 absl::StatusOr<pb::CalibrationState> ReadState(const BlobReader& reader, BlobSpan state,
                                                const pb::BuildSpec& spec,
                                                const pb::BuildLayout& layout) {
-  if (!state.empty()) return reader.ReadMessage<pb::CalibrationState>(state[0]);
-  return StartCalibration(spec.promise(), spec.metric(), layout.query_source(),
-                          layout.query_count(), layout.vector_count());
+  if (state.empty()) {
+    return StartCalibration(spec.promise(), spec.metric(), layout.query_source(),
+                            layout.query_count(), layout.vector_count());
+  }
+  ASSIGN_OR_RETURN(auto message, reader.ReadMessage<pb::CalibrationState>(state[0]));
+  RETURN_IF_ERROR(ValidateCalibrationState(message, layout));
+  return message;
 }
 
 absl::StatusOr<pb::CalibrationState> ReadState(const TaskContext& context) {
@@ -175,6 +180,7 @@ absl::Status RunCalibrateTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const pb::CalibrationState state, ReadState(context));
   ASSIGN_OR_RETURN(const auto samples,
                    context.ReadMessages<pb::CalibrationSamples>(pb::BLOB_RECALL_SAMPLES));
+  RETURN_IF_ERROR(ValidateRoundSamples(state, samples));
   const absl::StatusOr<pb::CalibrationState> next = FinishCalibrationTask(context, state, samples);
   if (absl::IsOutOfRange(next.status())) {
     LOG(WARNING) << "calibration failed: " << next.status().message();
@@ -196,7 +202,7 @@ absl::StatusOr<StagePlan> PlanAfterCalibrateStage(BuildHistory& history) {
     return absl::OutOfRangeError(output->summaries[0].unreachable_target());
   }
   ASSIGN_OR_RETURN(const auto state,
-                   history.reader().ReadMessage<pb::CalibrationState>(state_blob[0]));
+                   ReadState(history.reader(), state_blob, history.spec(), history.layout()));
   return state.round() == pb::CALIBRATION_ROUND_DONE ? FinishBuild(history, state)
                                                      : PlanMeasureStage(history);
 }

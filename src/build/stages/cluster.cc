@@ -13,6 +13,7 @@
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
 #include "index/clustering/list_prices.h"
+#include "index/clustering/message_consistency.h"
 #include "index/clustering/query_routes.h"
 #include "index/clustering/routing_shift.h"
 #include "util/status_macros.h"
@@ -93,9 +94,12 @@ absl::Status ForEachChoice(TaskContext& context,
                      context.ReadMessage<pb::ListModel>(pb::BLOB_MODEL, partition));
     ASSIGN_OR_RETURN(const ReceivedQueries queries,
                      ReceiveQueries(context, pb::BLOB_ROUTED_SUBSETS, partition, owned_queries));
+    RETURN_IF_ERROR(RequireConsistentMessage(pb::QuerySubset(), HaveRoutesOfOneLength(queries)));
     const ChoiceInputs inputs{model, queries, FindNeighbors(partition, queries), states};
     RETURN_IF_ERROR(
         LoadMessages(context, pb::BLOB_LIST_STATE, ListPartitions(inputs.neighbors), states));
+    RETURN_IF_ERROR(
+        RequireConsistentMessage(model, IsModelOfState(model, partition, states.at(partition))));
     return visit(inputs);
   });
 }
@@ -112,6 +116,9 @@ absl::Status UpdateLists(const ClusteringOptions& options, uint32_t partition,
                      context.ReadMessage<pb::RoutingShifts>(pb::BLOB_ROUTING_SHIFTS, partition));
     ASSIGN_OR_RETURN(const auto demands,
                      ReceiveMessages<pb::CopyDemand>(context, pb::BLOB_COPY_DEMANDS, partition));
+    RETURN_IF_ERROR(RequireConsistentMessage(model, IsModelOfState(model, partition, state) &&
+                                                        HasLists(model, demands) &&
+                                                        HasLists(model, shifts)));
     UpdatePrices(options, model, demands, state);
     TrainRouting(options.metric, model, demands, shifts, state);
   }
@@ -129,12 +136,17 @@ absl::Status SendRoutedQueries(TaskContext& context) {
                                        pb::BLOB_TRAINING_QUERIES, partition));
     ASSIGN_OR_RETURN(const auto results,
                      context.ReadMessage<pb::SampledResults>(pb::BLOB_SAMPLED_RESULTS, partition));
+    for (const pb::QuerySubset& subset : results.subsets()) {
+      RETURN_IF_ERROR(RequireConsistentMessage(subset, IsSubsetOfQueries(subset, queries)));
+    }
     if (RoutesQueries(context.input().round())) {
       RETURN_IF_ERROR(LoadMessages(context, pb::BLOB_LIST_STATE, results.partitions(), states));
       if (context.input().round() > 0) {
         RETURN_IF_ERROR(
             LoadMessages(context, pb::BLOB_SAMPLED_CHOICES, results.partitions(), choices));
       }
+      RETURN_IF_ERROR(
+          RequireConsistentMessage(results, CanRouteQueries(results, states, choices, queries)));
       RouteQueries(context.spec().metric(), results, states, choices, queries);
     }
     RETURN_IF_ERROR(SendMessages(DivideQueries(queries, results), writer));
@@ -277,6 +289,7 @@ absl::Status RunTrialTask(TaskContext& context) {
   RETURN_IF_ERROR(ForEachChoice(context, [&](const ChoiceInputs& inputs) -> absl::Status {
     ASSIGN_OR_RETURN(const auto rows, context.ReadMessage<pb::RowSubset>(pb::BLOB_TRIAL_ROWS,
                                                                          inputs.model.partition()));
+    RETURN_IF_ERROR(RequireConsistentMessage(rows, HasRows(inputs.model, rows)));
     const Trial trial = RunTrial(options, inputs, rows, context.input().round(), trial_count);
     RETURN_IF_ERROR(SendMessages(trial.demands, writer));
     return context.WriteMessage(pb::BLOB_SAMPLED_CHOICES, inputs.model.partition(), trial.choices);
@@ -289,6 +302,8 @@ absl::Status RunSpillTask(TaskContext& context) {
   RETURN_IF_ERROR(ForEachChoice(context, [&](const ChoiceInputs& inputs) -> absl::Status {
     ASSIGN_OR_RETURN(const VectorRecords records,
                      context.ReadVectors(pb::BLOB_STORED_ROWS, inputs.model.partition()));
+    RETURN_IF_ERROR(RequireConsistentMessage(
+        inputs.model, inputs.model.primary_lists_size() == std::ssize(records.ids)));
     return WriteProposals(inputs.model.partition(), records,
                           ProposeListEntries(context.spec().metric(), inputs, records.vectors),
                           writer, context);

@@ -12,6 +12,7 @@
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
 #include "build/stages/value_lists.h"
+#include "index/clustering/message_consistency.h"
 #include "index/encoding/list_format.h"
 #include "storage/objects/version_files.h"
 #include "util/hash.h"
@@ -82,6 +83,7 @@ absl::Status PackPartition(const Codec& codec, uint32_t partition, TaskContext& 
   ASSIGN_OR_RETURN(const auto model, context.ReadMessage<pb::ListModel>(pb::BLOB_MODEL, partition));
   ASSIGN_OR_RETURN(const auto shifts,
                    context.ReadMessage<pb::RoutingShifts>(pb::BLOB_ROUTING_SHIFTS, partition));
+  RETURN_IF_ERROR(RequireConsistentMessage(shifts, HasLists(model, shifts)));
   ASSIGN_OR_RETURN(ReceivedProposals received, ReadProposals(context, partition));
   RETURN_IF_ERROR(ValidateProposals(codec, model, received));
   const VectorRecords& records = received.records;

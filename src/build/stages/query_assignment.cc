@@ -11,6 +11,7 @@
 #include "build/stages/query_sample.h"
 #include "build/stages/stage_products.h"
 #include "build/task/float_matrix.h"
+#include "index/clustering/message_consistency.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -147,7 +148,7 @@ absl::StatusOr<ReceivedQueries> ReceiveQueries(TaskContext& context, pb::BlobKin
   std::vector<pb::QuerySubset> indexed_subsets;
   RETURN_IF_ERROR(context.ReadRecords(context.blobs().Find(kind, partition), [&](Record record) {
     pb::QuerySubset subset;
-    RETURN_IF_ERROR(ParseTaskMessage(record.payload, subset));
+    RETURN_IF_ERROR(context.ParseMessage(record.payload, subset));
     if (subset.has_queries()) {
       received.Add(std::move(subset), owned_queries);
     } else {
@@ -163,7 +164,11 @@ absl::StatusOr<ReceivedQueries> ReceiveQueries(TaskContext& context, pb::BlobKin
     std::vector<uint32_t> owners(batch.size());
     std::ranges::transform(batch, owners.begin(), &pb::QuerySubset::owner);
     RETURN_IF_ERROR(LoadMessages(context, pb::BLOB_TRAINING_QUERIES, owners, owned_queries));
-    for (pb::QuerySubset& subset : batch) received.Add(std::move(subset), owned_queries);
+    for (pb::QuerySubset& subset : batch) {
+      RETURN_IF_ERROR(RequireConsistentMessage(
+          subset, IsSubsetOfQueries(subset, owned_queries.at(subset.owner()))));
+      received.Add(std::move(subset), owned_queries);
+    }
   }
   return received;
 }

@@ -6,6 +6,7 @@
 #include "build/stages/query_assignment.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
+#include "index/clustering/message_consistency.h"
 #include "index/clustering/training_queries.h"
 #include "util/status_macros.h"
 
@@ -73,6 +74,10 @@ absl::Status RunSearchTask(TaskContext& context) {
     ASSIGN_OR_RETURN(const OwnedQueries queries, ReadOwnedQueries(context, tree, partition));
     RETURN_IF_ERROR(
         LoadMessages(context, pb::BLOB_PARTITION_SAMPLE, queries.searched_partitions, samples));
+    for (const uint32_t other : queries.searched_partitions) {
+      const pb::QuantizedRows& sample = samples.at(other);
+      RETURN_IF_ERROR(RequireConsistentMessage(sample, HasFiniteValues(sample)));
+    }
     const SampleSearch search =
         SearchSamples(context.spec().metric(), partition, queries, samples, long_rows);
     total_weight += search.query_weight;

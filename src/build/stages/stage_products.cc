@@ -19,8 +19,10 @@ absl::StatusOr<pb::Blob> GetSnapshotBlob(BuildHistory& history) {
 absl::StatusOr<std::vector<pb::Snapshot>> ReadSnapshotParts(BuildHistory& history) {
   ASSIGN_OR_RETURN(const pb::Blob blob, GetSnapshotBlob(history));
   ASSIGN_OR_RETURN(const auto snapshot, history.reader().ReadMessage<pb::Snapshot>(blob));
-  if (snapshot.dimension() != history.layout().dimension()) {
-    return MakeMalformedRecordError("the Snapshot and the BuildLayout differ in dimension");
+  if (snapshot.dimension() != history.layout().dimension() ||
+      snapshot.element_type() != history.layout().element_type()) {
+    return MakeMalformedRecordError(
+        "the Snapshot and the BuildLayout differ in dimension or element_type");
   }
   return SplitSnapshot(snapshot, GetInputTaskRowCount(snapshot.vector_count()));
 }
@@ -46,7 +48,10 @@ absl::StatusOr<PartitionTreeBlob> GetTreeBlob(BuildHistory& history) {
   ASSIGN_OR_RETURN(const StageOutput* output,
                    history.GetOutput({pb::STAGE_TRAIN, pb::STAGE_BUILD_TREE}));
   ASSIGN_OR_RETURN(const pb::Blob blob, output->blobs.FindUnique(pb::BLOB_TREE));
-  return PartitionTreeBlob{blob, output->summaries[blob.producer_index()].partition_count()};
+  const pb::TaskSummary& summary = output->summaries[blob.producer_index()];
+  // The tree has a centroid for each partition.
+  RETURN_IF_ERROR(RequireConsistentMessage(summary, summary.partition_count() <= blob.size()));
+  return PartitionTreeBlob{blob, summary.partition_count()};
 }
 
 absl::StatusOr<const BlobSet*> GetStoredRowBlobs(BuildHistory& history) {

@@ -1,17 +1,22 @@
 #include "build/task/message_validation.h"
 
 #include <algorithm>
+#include <climits>
+#include <cmath>
 #include <cstdint>
-#include <numeric>
 #include <span>
 #include <utility>
 #include <vector>
 
 #include <absl/strings/str_cat.h>
 
+#include "build/calibration/filter_round.h"
+#include "build/planning/build_layout.h"
 #include "build/task/record_format.h"
-#include "flashvec/internal/clustering.pb.h"
 #include "flashvec/internal/codec.pb.h"
+#include "index/clustering/message_consistency.h"
+#include "index/query/filter_model.h"
+#include "index/query/probe_features.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -21,8 +26,39 @@ using google::protobuf::DynamicCastMessage;
 using google::protobuf::FieldDescriptor;
 using google::protobuf::Message;
 
-int64_t SumCounts(std::span<const uint32_t> counts) {
-  return std::accumulate(counts.begin(), counts.end(), int64_t{0});
+bool AreVectorComponents(std::span<const float> values) {
+  return std::ranges::all_of(values,
+                             [](float value) { return std::abs(value) <= kMaxComponentMagnitude; });
+}
+
+bool IsConsistentFilter(const pb::SampledFilter& filter, int64_t query_count, int column_count) {
+  const auto has_column = [&](const pb::KeyRange& range) {
+    return std::cmp_less(range.column(), column_count);
+  };
+  return !filter.ranges().empty() && std::ranges::all_of(filter.ranges(), has_column) &&
+         filter.bound_ids_size() == kQueriesPerFilter &&
+         filter.bound_distances_size() == kQueriesPerFilter &&
+         filter.first_query() % kQueryBlockSize + kQueriesPerFilter <= query_count;
+}
+
+bool IsConsistentCurve(const pb::RecallCurve& curve, int feature_count) {
+  const auto is_empty_or_complete = [&](int size) { return size == 0 || size == feature_count; };
+  return curve.recalls_size() == curve.list_counts_size() &&
+         std::ranges::none_of(curve.recalls(), [](float recall) { return recall < 0; }) &&
+         is_empty_or_complete(curve.features_size()) &&
+         is_empty_or_complete(curve.group_features_size()) &&
+         is_empty_or_complete(curve.best_list_features_size());
+}
+
+bool IsConsistentSample(const pb::QuerySample& sample, int64_t dimension) {
+  return sample.vector_size() == dimension && AreVectorComponents(sample.vector()) &&
+         std::ranges::all_of(sample.curves(),
+                             [](const pb::RecallCurve& curve) {
+                               return IsConsistentCurve(curve, kProbeFeatureCount);
+                             }) &&
+         std::ranges::all_of(sample.filter_curves(), [](const pb::FilterCurve& filter) {
+           return IsConsistentCurve(filter.curve(), kFilterFeatureCount);
+         });
 }
 
 // Ignores nested messages.
@@ -35,37 +71,23 @@ bool HasConsistentSizes(const Message& message, const pb::TaskInput& input) {
            (matrix->row_weights().empty() ||
             (matrix->row_weights_size() == count && count >= input.layout().query_count()));
   }
-  if (const auto* rows = DynamicCastMessage<pb::QuantizedRows>(&message)) {
-    return std::cmp_equal(rows->codes().size(), rows->scales_size() * dimension) &&
-           (rows->scales().empty() || rows->center_size() == dimension);
-  }
   if (const auto* block = DynamicCastMessage<pb::QueryBlock>(&message)) {
     const int64_t count = block->vectors().values_size() / dimension;
-    return count > 0 && block->bound_ids_size() == count &&
-           block->bound_distances_size() == count &&
+    // The attributes of a recalibration are those of its base version.
+    const int column_count = input.spec().has_base_manifest()
+                                 ? INT_MAX
+                                 : input.spec().input_options().attribute_columns_size();
+    const auto is_consistent_filter = [&](const pb::SampledFilter& filter) {
+      return IsConsistentFilter(filter, count, column_count);
+    };
+    return count > 0 && AreVectorComponents(block->vectors().values()) &&
+           std::ranges::all_of(block->filters(), is_consistent_filter) &&
+           block->bound_ids_size() == count && block->bound_distances_size() == count &&
            (block->own_ids().empty() || block->own_ids_size() == count) &&
            (block->weights().empty() || block->weights_size() == count);
   }
-  if (const auto* queries = DynamicCastMessage<pb::TrainingQueries>(&message)) {
-    return queries->weights_size() == queries->vectors().scales_size();
-  }
-  if (const auto* state = DynamicCastMessage<pb::ListState>(&message)) {
-    return state->biases_size() == state->centroids().scales_size() &&
-           state->prices_size() == state->biases_size();
-  }
-  if (const auto* model = DynamicCastMessage<pb::ListModel>(&message)) {
-    const auto is_row = [&](uint32_t row) {
-      return std::cmp_less(row, model->primary_lists_size());
-    };
-    return model->center_size() == dimension && std::ranges::all_of(model->needed_rows(), is_row) &&
-           model->hot_list_count() <= SumCounts(model->group_sizes());
-  }
-  if (const auto* choices = DynamicCastMessage<pb::SampledChoices>(&message)) {
-    return SumCounts(choices->list_counts()) == choices->lists_size();
-  }
-  if (const auto* results = DynamicCastMessage<pb::SampledResults>(&message)) {
-    if (results->rows().empty()) return results->subsets().empty();
-    return results->center_size() == dimension && !results->partitions().empty();
+  if (const auto* sample = DynamicCastMessage<pb::QuerySample>(&message)) {
+    return IsConsistentSample(*sample, dimension);
   }
   if (const auto* cells = DynamicCastMessage<pb::PartitionCells>(&message)) {
     return cells->radii_size() * dimension == cells->centroids().values_size();
@@ -74,18 +96,21 @@ bool HasConsistentSizes(const Message& message, const pb::TaskInput& input) {
     return codec->dimension() == dimension && codec->list_capacity() > 0 &&
            codec->attributes_size() == input.spec().input_options().attribute_columns_size();
   }
-  return true;
+  return IsConsistentClusteringMessage(message, static_cast<int>(dimension));
 }
 
 }  // namespace
 
+absl::Status RequireConsistentMessage(const Message& message, bool is_consistent) {
+  if (is_consistent) return absl::OkStatus();
+  return MakeMalformedRecordError(
+      absl::StrCat("a ", message.GetTypeName(), " has inconsistent sizes, indices or values"));
+}
+
 absl::Status ValidateTaskMessage(const Message& message, const pb::TaskInput& input) {
   // The tasks of an audit have no layout.
   if (input.layout().dimension() == 0) return absl::OkStatus();
-  if (!HasConsistentSizes(message, input)) {
-    return MakeMalformedRecordError(
-        absl::StrCat("a ", message.GetTypeName(), " has inconsistent sizes"));
-  }
+  RETURN_IF_ERROR(RequireConsistentMessage(message, HasConsistentSizes(message, input)));
   const google::protobuf::Reflection& reflection = *message.GetReflection();
   std::vector<const FieldDescriptor*> fields;
   reflection.ListFields(message, &fields);
