@@ -203,6 +203,22 @@ def test_removing_a_crashed_one_of_two_nodes_needs_force_and_unblocks_commands(s
     assert index.check_queries("node0") == index.check_queries("node1") == 1
 
 
+def test_retry_of_a_forced_removal_does_not_remove_the_node_that_has_rejoined(start_cluster):
+    cluster = start_cluster(nodes=3, workers=0)
+    for name in ("node1", "node2"):
+        cluster.kill(name)
+
+    def get_states():
+        return {node["id"]: node["state"] for node in cluster.get_status()["nodes"]}
+
+    wait_until(lambda: list(get_states().values()).count("down") == 2)
+    cluster.run("remove-node", "node1", force=True, request_id="removal")
+    cluster.start()
+    cluster.run("remove-node", "node1", force=True, request_id="removal")
+    assert get_states()["node1"] == "ready"
+    assert "other arguments" in cluster.run_failing("remove-node", "node0", request_id="removal")
+
+
 def test_replicas_of_lost_nodes_are_recreated(start_index):
     index = start_index(nodes=4, settings={"controller.node_replacement_delay_s": 1})
     with QueryLoad(index, ("node2", "node3")) as load:

@@ -218,9 +218,8 @@ absl::Status CatalogEditor::EditCluster(absl::FunctionRef<absl::Status(pb::Clust
 absl::StatusOr<IndexEntry> CatalogEditor::EditIndexOnce(std::string_view name,
                                                         const RequestKey& request, IndexEdit edit) {
   const auto edit_once = [&](pb::IndexRecord& record) {
-    return request.ExecuteOnce(*record.mutable_request_log(), [&] {
-      return IsDropped(record) ? CreateMissingIndexError(name) : edit(record);
-    });
+    return request.ExecuteOnce(
+        record, [&] { return IsDropped(record) ? CreateMissingIndexError(name) : edit(record); });
   };
   // The request log outlives a drop.
   return EditIndex(name, edit_once, /*may_create=*/true);

@@ -106,7 +106,7 @@ absl::Status EraseMember(const std::string& node_id, const ProbeResult& probe, b
 absl::Status ReplaceMemberProcess(CatalogLeader& leader, const pb::NodeRecord& node,
                                   const RequestKey& key) {
   RETURN_IF_ERROR(leader.editor().EditCluster([&](pb::ClusterRecord& cluster) {
-    return key.ExecuteOnce(*cluster.mutable_request_log(), [&] {
+    return key.ExecuteOnce(cluster, [&] {
       if (IsListedAsMember(cluster, node.id())) {
         (*cluster.mutable_node_processes())[node.id()] = DescribeProcess(node);
         AwaitNonvoterLeases(cluster);
@@ -148,7 +148,7 @@ absl::StatusOr<v1::NodeInfo> SetNodeDraining(CatalogLeader& leader,
     RETURN_IF_ERROR(leader.ProbeMembers().status());
   }
   RETURN_IF_ERROR(leader.editor().EditCluster([&](pb::ClusterRecord& cluster) {
-    return key.ExecuteOnce(*cluster.mutable_request_log(), [&] {
+    return key.ExecuteOnce(cluster, [&] {
       EraseNode(*cluster.mutable_draining_nodes(), node_id);
       if (!request.cancel()) cluster.add_draining_nodes(node_id);
       return absl::OkStatus();
@@ -201,7 +201,7 @@ absl::Status DeleteNode(CatalogLeader& leader, const v1::RemoveNodeRequest& requ
   }
   ASSIGN_OR_RETURN(const ProbeResult probe, ProbeOtherMembers(leader, node_id));
   RETURN_IF_ERROR(editor.EditCluster([&](pb::ClusterRecord& cluster) {
-    return key.ExecuteOnce(*cluster.mutable_request_log(), [&] {
+    return key.ExecuteOnce(cluster, [&] {
       return EraseMember(node_id, probe, request.force() || HasShutDown(catalog, node_id), cluster);
     });
   }));

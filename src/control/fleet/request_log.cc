@@ -42,12 +42,7 @@ absl::StatusOr<bool> RequestKey::IsRecorded(const pb::RequestLog& log) const {
   return false;
 }
 
-absl::Status RequestKey::ExecuteOnce(pb::RequestLog& log,
-                                     absl::FunctionRef<absl::Status()> execute) const {
-  ASSIGN_OR_RETURN(const bool is_recorded, IsRecorded(log));
-  if (is_recorded) return absl::OkStatus();
-  RETURN_IF_ERROR(execute());
-  if (request_id_.empty()) return absl::OkStatus();
+void RequestKey::AppendToLog(pb::RequestLog& log) const {
   pb::RequestLog::Entries& entries = (*log.mutable_entries())[type_name_ + command_suffix_];
   if (entries.id_hashes_size() >= kRequestLogCapacity) {
     entries.mutable_id_hashes()->erase(entries.id_hashes().begin());
@@ -55,7 +50,6 @@ absl::Status RequestKey::ExecuteOnce(pb::RequestLog& log,
   }
   entries.add_id_hashes(HashBytes(request_id_));
   entries.add_request_hashes(request_hash_);
-  return absl::OkStatus();
 }
 
 }  // namespace flashvec

@@ -10,6 +10,7 @@
 
 #include "flashvec/internal/catalog.pb.h"
 #include "util/hash.h"
+#include "util/status_macros.h"
 
 namespace flashvec {
 
@@ -40,10 +41,20 @@ class RequestKey {
   // Returns INVALID_ARGUMENT if the id is too long, or if `log` has it for another request.
   absl::StatusOr<bool> IsRecorded(const pb::RequestLog& log) const;
 
-  // Unless the request is in `log`, calls `execute` and records the request if that succeeds.
-  absl::Status ExecuteOnce(pb::RequestLog& log, absl::FunctionRef<absl::Status()> execute) const;
+  // Unless the request is in the `request_log` of `record`, calls `execute` and logs the request if
+  // that succeeds. `execute` may assign to `record`, which invalidates references to its fields.
+  template <typename Record>
+  absl::Status ExecuteOnce(Record& record, absl::FunctionRef<absl::Status()> execute) const {
+    ASSIGN_OR_RETURN(const bool is_recorded, IsRecorded(record.request_log()));
+    if (is_recorded) return absl::OkStatus();
+    RETURN_IF_ERROR(execute());
+    if (!request_id_.empty()) AppendToLog(*record.mutable_request_log());
+    return absl::OkStatus();
+  }
 
  private:
+  void AppendToLog(pb::RequestLog& log) const;
+
   std::string type_name_;
   std::string command_suffix_;
   std::string request_id_;

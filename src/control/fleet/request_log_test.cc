@@ -11,16 +11,16 @@ namespace {
 // Records `rare_request` once, and then fills the log with `frequent_request`.
 template <typename Request>
 void ExpectSeparateLogs(Request rare_request, Request frequent_request) {
-  pb::RequestLog log;
+  pb::IndexRecord record;
   rare_request.set_request_id("rare");
-  ASSERT_OK(RequestKey(rare_request).ExecuteOnce(log, absl::OkStatus));
+  ASSERT_OK(RequestKey(rare_request).ExecuteOnce(record, absl::OkStatus));
   for (int count = 0; count <= kRequestLogCapacity; ++count) {
     frequent_request.set_request_id(absl::StrCat(count));
-    ASSERT_OK(RequestKey(frequent_request).ExecuteOnce(log, absl::OkStatus));
+    ASSERT_OK(RequestKey(frequent_request).ExecuteOnce(record, absl::OkStatus));
   }
-  EXPECT_TRUE(RequestKey(rare_request).IsRecorded(log).value());
+  EXPECT_TRUE(RequestKey(rare_request).IsRecorded(record.request_log()).value());
   frequent_request.set_request_id("0");
-  EXPECT_FALSE(RequestKey(frequent_request).IsRecorded(log).value());
+  EXPECT_FALSE(RequestKey(frequent_request).IsRecorded(record.request_log()).value());
 }
 
 TEST(RequestLogTest, CommandsWithOneRequestTypeDoNotEvictEachOther) {
