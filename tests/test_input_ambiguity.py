@@ -153,3 +153,15 @@ def test_stray_partition_does_not_change_the_served_type(cluster, tmp_path):
     cluster.run("build", "stray", **options)
     write_columns(tmp_path / "category=unknown/a.parquet", {"v": list(VECTORS)})
     assert "served version's type integer" in cluster.run_failing("build", "stray", **options)
+
+
+def test_directory_supplies_only_an_attribute_that_the_whole_json_file_lacks(cluster, tmp_path):
+    rows = [{"id": row, "v": vector.tolist()} for row, vector in enumerate(VECTORS)]
+    rows[199]["country"] = "us"
+    (tmp_path / "country=all").mkdir()
+    for name, part in (("a", rows[:200]), ("b", rows[200:])):
+        (tmp_path / f"country=all/{name}.jsonl").write_text("\n".join(map(json.dumps, part)))
+    cluster.build("nulls", tmp_path, attribute_columns="country", **OPTIONS)
+    with cluster.connect() as client:
+        result = client.search("nulls", VECTORS[0], 2, filter={"country": "all"}, timeout=60)
+    assert min(result.ids) >= 200

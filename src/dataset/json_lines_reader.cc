@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <simdjson.h>
 
@@ -39,14 +40,16 @@ bool CanHoldId(simdjson::dom::element value) {
 
 struct AttributeField {
   std::string name;
-  // For a row without the field.
+  // For a file without the field.
   std::string default_key;
 };
 
 absl::StatusOr<std::string> DecodeAttributeKey(simdjson::dom::object object,
-                                               const AttributeField& field) {
+                                               const AttributeField& field, bool file_has_field) {
   simdjson::dom::element value;
-  if (object[field.name].get(value) != simdjson::SUCCESS) return field.default_key;
+  if (object[field.name].get(value) != simdjson::SUCCESS) {
+    return file_has_field ? "" : field.default_key;
+  }
   if (value.is_null()) return std::string();
   if (value.is_bool()) return MakeBooleanKey(value.get_bool().value_unsafe());
   if (value.is_string()) return MakeStringKey(value.get_string().value_unsafe());
@@ -159,13 +162,17 @@ class JsonLinesReader final : public VectorReader {
 
   absl::StatusOr<std::vector<RowRange>> SplitRows(uint64_t max_row_count) override {
     std::vector<RowRange> ranges;
+    uint32_t stored_attribute_mask = 0;
     LineCursor cursor(source_, 0);
     for (uint64_t row = 0;; ++row) {
       ASSIGN_OR_RETURN(const std::string_view line, cursor.ReadLine());
-      if (line.empty()) return ranges;
+      if (line.empty()) break;
       if (row % max_row_count == 0) ranges.push_back({row, 0, cursor.line_offset()});
       ++ranges.back().row_count;
+      RETURN_IF_ERROR(AddStoredAttributes(row, line, stored_attribute_mask));
     }
+    for (RowRange& range : ranges) range.stored_attribute_mask = stored_attribute_mask;
+    return ranges;
   }
 
   absl::StatusOr<VectorBatch> ReadRows(const RowRange& range) override {
@@ -182,8 +189,10 @@ class JsonLinesReader final : public VectorReader {
       RETURN_IF_ERROR(CheckOtherFields(row, object));
       if (!ignores_ids_) RETURN_IF_ERROR(AppendId(row, object, batch.ids));
       if (!attribute_fields_.empty()) batch.attribute_tuples.emplace_back();
-      for (const AttributeField& field : attribute_fields_) {
-        RETURN_IF_ERROR(AppendAttribute(row, field.name, DecodeAttributeKey(object, field),
+      for (size_t index = 0; const AttributeField& field : attribute_fields_) {
+        const bool file_has_field = (range.stored_attribute_mask >> index++ & 1) != 0;
+        RETURN_IF_ERROR(AppendAttribute(row, field.name,
+                                        DecodeAttributeKey(object, field, file_has_field),
                                         batch.attribute_tuples.back()));
       }
     }
@@ -221,6 +230,20 @@ class JsonLinesReader final : public VectorReader {
     if (error == simdjson::SUCCESS) return object;
     return MakeRowError(row, absl::StrCat("expected one JSON object on the line, in UTF-8 (",
                                           simdjson::error_message(error), ")"));
+  }
+
+  // Updates a RowRange::stored_attribute_mask. Parses only a line that can have a new field.
+  absl::Status AddStoredAttributes(uint64_t row, std::string_view line, uint32_t& mask) {
+    for (size_t index = 0; index < attribute_fields_.size(); ++index) {
+      const auto& [name, default_key] = attribute_fields_[index];
+      if (default_key.empty() || (mask >> index & 1) != 0 ||
+          (!absl::StrContains(line, name) && !absl::StrContains(line, '\\'))) {
+        continue;
+      }
+      ASSIGN_OR_RETURN(const simdjson::dom::object object, ParseObject(row, line));
+      if (object[name].error() == simdjson::SUCCESS) mask |= 1U << index;
+    }
+    return absl::OkStatus();
   }
 
   // The field with the ids may be null or missing in the first row.

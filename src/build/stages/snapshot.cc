@@ -113,6 +113,7 @@ absl::Status InspectFile(const pb::Snapshot& snapshot, const std::string& uri, O
     pinned.set_row_count(range.row_count);
     pinned.set_byte_offset(range.byte_offset);
     pinned.set_continues_row_group(range.continues_row_group);
+    pinned.set_stored_attribute_mask(range.stored_attribute_mask);
     result.row_count += range.row_count;
   }
   return absl::OkStatus();
@@ -236,7 +237,8 @@ absl::StatusOr<InputBatch> ReadBatch(const pb::Snapshot& snapshot, const pb::Sna
                                      const pb::SnapshotRange& range, Metric metric,
                                      VectorReader& reader, ObjectStore& store) {
   ASSIGN_OR_RETURN(VectorBatch rows,
-                   reader.ReadRows({range.first_row(), range.row_count(), range.byte_offset()}));
+                   reader.ReadRows({range.first_row(), range.row_count(), range.byte_offset(),
+                                    range.continues_row_group(), range.stored_attribute_mask()}));
   InputBatch batch{file.first_row() + range.first_row(), std::move(rows.ids), rows.vectors,
                    std::move(rows.vectors), std::move(rows.attribute_tuples)};
   for (size_t row = 0; row < range.row_count(); ++row) {
