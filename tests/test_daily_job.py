@@ -153,6 +153,13 @@ def test_repeated_tutorial_job_respects_later_builds_and_rollbacks(cluster, data
         cluster.run(command, "items")
         assert run_job(2) == (1, ["serving", "rolled_back"])
 
+    # A rebuild of the old vectors gets a higher number than the interrupted job's version.
+    interrupted_job = job[: job.index("canary = ")]
+    run_command(sys.executable, "-c", interrupted_job, 3, cwd=tmp_path, env=environment)
+    cluster.run("rebuild", "items", queries=dataset.learn_path)
+    exit_code, states = run_job(3)
+    assert (exit_code, states[-2:]) == (0, ["serving", "standby"])
+
 
 def test_builds_and_versions_show_the_input(cluster, dataset):
     cluster.build("shown", [dataset.base_path, dataset.query_path], **OPTIONS)

@@ -9,6 +9,7 @@
 
 #include "catalog/records.h"
 #include "control/fleet/publication.h"
+#include "util/status.h"
 
 namespace flashvec {
 namespace {
@@ -51,7 +52,33 @@ bool IsUnreachable(const pb::NodeRecord& node, const Catalog& catalog) {
          catalog.silent_nodes.contains(node.id());
 }
 
-// Returns a persistent loading failure that keeps a replica on the draining node `node_id`.
+// Returns why the shard stays on its retiring nodes, unless it is only being loaded.
+absl::Status FindReplicaFailure(uint64_t manifest_id, uint64_t shard_id,
+                                const pb::ShardPlacement& placement, const Catalog& catalog) {
+  std::string down_node_id;
+  bool is_loading = false;
+  for (const std::string& node_id : placement.nodes()) {
+    if (catalog.IsReplicaReady(node_id, shard_id)) continue;
+    if (!catalog.IsNodeAvailable(node_id)) {
+      down_node_id = node_id;
+      continue;
+    }
+    is_loading = true;
+    for (const pb::LoadFailure& failure : catalog.FindNode(node_id)->failures()) {
+      const absl::Status error = FromErrorRecord(failure.error());
+      if ((failure.item_id() == manifest_id || failure.item_id() == shard_id) &&
+          (failure.is_persistent() || absl::IsUnavailable(error))) {
+        return AddContext(error, "node " + node_id);
+      }
+    }
+  }
+  if (is_loading || down_node_id.empty()) return absl::OkStatus();
+  return absl::UnavailableError(absl::StrCat(
+      "node ", down_node_id,
+      " is down, so a shard would have too few replicas until it is started or removed"));
+}
+
+// Returns a failure that keeps a replica on the draining node `node_id`.
 absl::Status CheckReplacements(const std::string& node_id, const Catalog& catalog) {
   absl::Status status;
   if (!catalog.IsNodeDraining(node_id)) return status;
@@ -64,12 +91,8 @@ absl::Status CheckReplacements(const std::string& node_id, const Catalog& catalo
             !ContainsNode(placement->second.retiring_nodes(), node_id)) {
           continue;
         }
-        for (const std::string& other_id : placement->second.nodes()) {
-          const pb::NodeRecord* other = catalog.FindNode(other_id);
-          if (other == nullptr || catalog.IsReplicaReady(other_id, shard.id())) continue;
-          status.Update(
-              FindPersistentFailure(*other, {record.summary().manifest_checksum(), shard.id()}));
-        }
+        status.Update(FindReplicaFailure(record.summary().manifest_checksum(), shard.id(),
+                                         placement->second, catalog));
       }
     }
   }
@@ -149,6 +172,7 @@ v1::IndexInfo DescribeIndex(const pb::IndexRecord& index, const Catalog& catalog
     version_info.set_refusal(
         (record.has_refusal() ? record.refusal() : record.load_refusal()).message());
     *version_info.mutable_summary() = record.summary();
+    version_info.mutable_summary()->set_input_version(GetInputVersion(record));
     if (version_info.state() == v1::VERSION_STATE_STORED) continue;
     for (const pb::ShardRecord& shard : record.shards()) {
       *version_info.add_shards() = DescribeShard(index, shard, catalog);

@@ -388,6 +388,12 @@ absl::Status CheckRecordCapacity(const pb::IndexRecord& index, uint32_t shard_co
       index.name(), index.versions_size(), record_bytes, shard_count, kMaxRecordBytes));
 }
 
+uint64_t GetInputVersion(const pb::VersionRecord& record) {
+  if (record.summary().input_version() != 0) return record.summary().input_version();
+  return record.rebuilt_version() != 0 ? record.rebuilt_version()
+                                       : record.summary().build_version();
+}
+
 absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRecord record) {
   if (index.versions().contains(version)) return absl::OkStatus();
   if (version <= index.last_dropped_version() || version > index.last_reserved_version()) {
@@ -407,6 +413,7 @@ absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRec
     record.set_same_space_build_version(base->same_space_build_version());
     // The alert on stale versions needs the age of the vectors.
     record.mutable_summary()->set_creation_unix_seconds(base->summary().creation_unix_seconds());
+    record.mutable_summary()->set_input_version(GetInputVersion(*base));
   }
   (*index.mutable_versions())[version] = std::move(record);
   AdvanceBuildState(index, version, pb::BuildLogEntry::STATE_REGISTERED);

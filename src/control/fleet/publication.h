@@ -30,6 +30,9 @@ inline uint64_t ComputeMinVectorCount(uint64_t served_count) {
 // could bring the record near the size at which etcd refuses every change, including a rollback.
 absl::Status CheckRecordCapacity(const pb::IndexRecord& index, uint32_t shard_count);
 
+// See VersionSummary. Only a rebuild or recalibration after 0.3.0 stores the field.
+uint64_t GetInputVersion(const pb::VersionRecord& record);
+
 // Does nothing if `version` is already recorded. Fails if the index was dropped after the number
 // was reserved, if record.recalibrated_version() does not exist, or if CheckRecordCapacity does.
 absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRecord record);

@@ -146,6 +146,18 @@ bool AreReplicasReady(uint64_t shard_id, const pb::ShardPlacement& placement,
          });
 }
 
+// Whether only down nodes lack the shard, and `min_count` others have it ready.
+bool AreRunningReplicasReady(uint64_t shard_id, const pb::ShardPlacement& placement,
+                             const Catalog& catalog, uint32_t min_count) {
+  uint32_t ready_count = 0;
+  for (const std::string& node_id : placement.nodes()) {
+    if (!catalog.IsNodeAvailable(node_id)) continue;
+    if (!catalog.IsReplicaReady(node_id, shard_id)) return false;
+    ++ready_count;
+  }
+  return ready_count >= min_count;
+}
+
 }  // namespace
 
 Reconciler::Reconciler(const FleetOptions& options)
@@ -283,8 +295,12 @@ void Reconciler::MaintainReplicas(pb::IndexRecord& index, uint64_t version, cons
     pb::ShardPlacement& placement = index.mutable_placements()->at(shard_id);
     if (AreReplicasReady(shard_id, placement, catalog)) {
       placement.clear_retiring_nodes();
-    } else {
-      is_settled = false;
+      continue;
+    }
+    is_settled = false;
+    if (!AreRunningReplicasReady(shard_id, placement, catalog, options_.replica_count)) continue;
+    for (const std::string& node_id : catalog.cluster->draining_nodes()) {
+      EraseNode(*placement.mutable_retiring_nodes(), node_id);
     }
   }
   if (is_settled && !IsPending(index, version)) placer.BalanceReplicas(shards);

@@ -667,6 +667,58 @@ TEST_F(ReconcilerTest, ADrainingNodeServesUntilItsReplacementsAreReady) {
   EXPECT_EQ(DescribeNode(nodes_.at("b"), catalog_).state(), v1::NODE_STATE_DRAINED);
 }
 
+TEST_F(ReconcilerTest, ADrainReportsAnUnreachableStoreOrADownReplica) {
+  PublishVersions(1);
+  const auto replicas = index_.placements().at(100).nodes();
+  auto cluster = std::make_shared<pb::ClusterRecord>();
+  cluster->add_draining_nodes(replicas[0]);
+  catalog_.cluster.record = cluster;
+  const auto describe_draining_node = [&] {
+    RunRounds();
+    return DescribeNode(nodes_.at(replicas[0]), catalog_);
+  };
+  for (const auto& error :
+       {absl::ResourceExhaustedError("space"), absl::UnavailableError("store")}) {
+    for (auto& [node_id, node] : nodes_) {
+      node.clear_failures();
+      FailItem(node_id, 100, error);
+      node.mutable_failures(0)->set_is_persistent(false);
+    }
+    EXPECT_EQ(describe_draining_node().has_failed_replacement(), absl::IsUnavailable(error));
+  }
+
+  for (auto& [node_id, node] : nodes_) node.clear_failures();
+  stalled_nodes_.clear();
+  KillNode(replicas[1]);
+  const v1::NodeInfo node = describe_draining_node();
+  EXPECT_EQ(node.state(), v1::NODE_STATE_DRAINING);
+  EXPECT_TRUE(node.has_failed_replacement());
+  EXPECT_THAT(node.errors(),
+              testing::Contains(testing::HasSubstr("node " + replicas[1] + " is down")));
+}
+
+TEST_F(ReconcilerTest, ADownNodeDoesNotDelayTheDrainOfAShardWithEnoughReadyReplicas) {
+  PublishVersions(1);
+  for (auto& [shard_id, placement] : *index_.mutable_placements()) {
+    placement.clear_nodes();
+    for (const char* node_id : {"a", "b", "c"}) placement.add_nodes(node_id);
+    placement.set_min_replica_count(3);
+  }
+  RunRound();
+  KillNode("c");
+  stalled_nodes_.insert("d");
+  auto cluster = std::make_shared<pb::ClusterRecord>();
+  cluster->add_draining_nodes("a");
+  catalog_.cluster.record = cluster;
+  RunRounds();
+  EXPECT_EQ(CountReplicas("a"), 4);
+  EXPECT_FALSE(DescribeNode(nodes_.at("a"), catalog_).has_failed_replacement());
+  stalled_nodes_.erase("d");
+  RunRounds();
+  EXPECT_EQ(DescribeNode(nodes_.at("a"), catalog_).state(), v1::NODE_STATE_DRAINED);
+  EXPECT_EQ(CountReplicas("c"), 4);
+}
+
 TEST_F(ReconcilerTest, AddsReplicasForSustainedLoadOnly) {
   PublishVersions(1);
   const std::vector<double> even_rates(4, 25e3);
