@@ -23,9 +23,11 @@ constexpr uint32_t kLargeStageTaskCount = 50;
 // Repeats `operation` while it returns UNAVAILABLE, until `stop_token` is triggered.
 absl::Status RetryWhileUnavailable(const std::stop_token& stop_token,
                                    absl::FunctionRef<absl::Status()> operation) {
+  absl::Status logged_status;
   while (true) {
     absl::Status status = operation();
     if (!absl::IsUnavailable(status) || !SleepUnlessStopped(kRetryDelay, stop_token)) return status;
+    if (std::exchange(logged_status, status) == status) continue;
     spdlog::warn("retrying a step of a build: {}", status.message());
   }
 }

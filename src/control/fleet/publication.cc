@@ -282,20 +282,24 @@ absl::Status CheckAutomaticPublication(const pb::IndexRecord& index, uint64_t ve
         "its model tag was unpublished during the build; `flashvec publish` serves it again");
   }
   const pb::TagRecord& tag = GetTag(index, version);
+  const bool is_being_replaced = tag.pending_version() != 0 && !tag.is_pending_canary();
+  // A correction leaves a canary in place, so its build retries until that has loaded.
+  absl::Status correction_status =
+      tag.pending_version() == 0
+          ? absl::OkStatus()
+          : absl::UnavailableError(absl::StrFormat("canary %d is loading", tag.pending_version()));
   if (const uint64_t base = index.versions().at(version).recalibrated_version(); base != 0) {
-    if (tag.current_version() == base && tag.pending_version() == 0) return absl::OkStatus();
+    if (tag.current_version() == base && !is_being_replaced) return correction_status;
     return absl::FailedPreconditionError(
         absl::StrFormat("it uses the lists of version %d, which another version replaces", base));
   }
   if (const uint64_t base = index.versions().at(version).rebuilt_version(); base != 0) {
-    if (GetServedBuildVersion(index, tag) == base && tag.pending_version() == 0) {
-      return absl::OkStatus();
-    }
+    if (GetServedBuildVersion(index, tag) == base && !is_being_replaced) return correction_status;
     return absl::FailedPreconditionError(
         absl::StrFormat("it rebuilds version %d, which another version replaces", base));
   }
   uint64_t newest_build = tag.newest_build_version();
-  if (tag.pending_version() != 0 && !tag.is_pending_canary()) {
+  if (is_being_replaced) {
     newest_build = std::max(newest_build, GetSummary(index, tag.pending_version()).build_version());
   }
   if (newest_build <= version) return absl::OkStatus();

@@ -438,6 +438,19 @@ TEST_F(ReconcilerTest, ACanarySurvivesARecalibrationButNotAnotherBuild) {
   EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(4, 3));
 }
 
+TEST_F(ReconcilerTest, ARecalibrationWaitsForALoadingCanary) {
+  PublishVersions(1);
+  v1::PublishRequest request;
+  request.set_version(RegisterVersion());
+  request.set_mode(v1::PUBLISH_MODE_LOAD);
+  ASSERT_OK(RequestPublication(index_, request));
+  const uint64_t version = RegisterVersion({.recalibrated_version = 1});
+  EXPECT_THAT(PublishAutomatically(version), IsError(absl::StatusCode::kUnavailable, "canary 2"));
+  RunRounds();
+  ASSERT_OK(PublishAutomatically(version));
+  EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(3, 2));
+}
+
 TEST_F(ReconcilerTest, ACanaryNeverDisplacesAPublication) {
   ASSERT_OK(PublishInMode(RegisterVersion(), v1::PUBLISH_MODE_LOAD));
   EXPECT_EQ(GetCurrentVersion(), 0);
