@@ -75,4 +75,4 @@ On raw `rec`, the lowest mean of all 71 pairs of filter and k was 0.905.
 **Test.** `test_excluding_the_nearest_brands_keeps_the_promise` in `tests/test_filter_recall.py`.
 `FilterBuildTest.OneScanOfFewListsKeepsThePromise` once required one scan for every query. It now requires that the first scan
 alone has k ids and keeps the target, for every range. Its limit on further scans only bounds their cost: one in 100 of the queries with
-matches nearby, of which 2 have one.
+matches nearby, and 3 in 100 of all. Of the 700 queries, 10 have one. No check of a single query is without such false alarms.

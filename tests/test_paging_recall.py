@@ -17,13 +17,14 @@ def dataset(tmp_path_factory):
 
 @pytest.mark.parametrize("k", [50, 10])
 def test_the_last_page_keeps_the_promise(start_cluster, dataset, k):
-    cluster = start_cluster(nodes=1, workers=4, settings={"node.queries_per_recall_audit": 0})
+    settings = {"node.queries_per_recall_audit": 0, "node.threads": 4}
+    cluster = start_cluster(nodes=1, workers=4, settings=settings)
     cluster.build(
         "items", dataset.base_path, "ip", queries=dataset.learn_path,
         k_range=f"{k}:{MAX_EXCLUDED_COUNT}", max_excluded_ids=MAX_EXCLUDED_COUNT,
     )  # fmt: skip
     recalls = measure_last_page_recalls(
-        cluster.connect(), dataset.base, np.arange(len(dataset.base)), dataset.queries[: 2 * k],
-        "ip", k=k, page_count=MAX_EXCLUDED_COUNT // k + 1,
+        cluster.connect(), dataset.base, np.arange(len(dataset.base)), dataset.queries, "ip",
+        k=k, page_count=MAX_EXCLUDED_COUNT // k + 1,
     )  # fmt: skip
     assert_promise_holds(recalls, k)

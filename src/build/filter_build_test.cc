@@ -79,6 +79,7 @@ TEST_F(FilterBuildTest, OneScanOfFewListsKeepsThePromise) {
       {kPrice, 0, 499},    {kPrice, 130, 229},    {kPrice, 7, 26}, {kRegion, 0, 999},
       {kRegion, 128, 999}, {kRegion, -999, -205}, {kPrice, 7, 7}};
   size_t further_scan_count = 0;
+  size_t single_scan_count = 0;
   for (const auto& [column, min_value, max_value] : conditions) {
     SCOPED_TRACE(absl::StrFormat("column %d from %d to %d", column, min_value, max_value));
     CodeFilter filter;
@@ -99,6 +100,7 @@ TEST_F(FilterBuildTest, OneScanOfFewListsKeepsThePromise) {
     for (size_t i = 0; i < kQueryCount; ++i) {
       QuerySpec query = {.vector = queries.row(i), .k = kK, .filter = &filter};
       ASSERT_OK_AND_ASSIGN(LocalAnswer answer, searcher.Search(model, query));
+      if (answer.scan_step_count == 1) ++single_scan_count;
       query.fixed_probe_k = kK;
       ASSERT_OK_AND_ASSIGN(const LocalAnswer first_scan, searcher.Search(model, query));
       ASSERT_EQ(first_scan.scan_step_count, 1);
@@ -119,6 +121,7 @@ TEST_F(FilterBuildTest, OneScanOfFewListsKeepsThePromise) {
               ids.size() < kK ? index_list_count : index_list_count * 2 / 3);
   }
   EXPECT_LE(further_scan_count, std::size(conditions) * kQueryCount / 100);
+  EXPECT_GE(single_scan_count, std::size(conditions) * kQueryCount * 97 / 100);
 
   // A budget that is far too low costs further scans, but no id.
   CodeFilter filter;
