@@ -54,10 +54,14 @@ Each row is one build of at most 150,000 rows with a seed that did not choose th
 **Cost.** About 1% of the log's own queries read more lists, and under 0.1% further batches if the fit has thousands. `text` gets 4 bits instead of 3.5, and the two synthetic regions 5.6 instead of 2.4.
 See [the totals](cost-of-corrections.md).
 
-**Open.** A query much farther from all rows than they are from each other can need more bits than any substitute shows: 0.66 at k = 10
-under `l2`, and 0.64 at k = 1 under `cosine`, until the audit's rebuild. A shift that stays within all three bounds is also left to the audit:
-0.88 for `text` queries without the noise of 85% that their log had. On all of `text`, negated queries get 0.890, with 4.2% below 0.80.
-They had 0.924 while every query beyond an inner bound repeated its search.
+**Negated queries on all of `text`** still got 0.890, with 4.2% below 0.80. A third of them were beyond an inner bound only, and their predicted count was already
+the model's limit, so they got no further list. Such a query now checks its results too, which gives 0.918 with 2% below 0.80. About 0.1% of the log's own queries
+then read 1,024 lists instead of about 300. With [precise lists](bug-denied-region.md) it is 0.957 with 0.5%, for 3.4 times the lists.
 
-**Tests.** `test_unsampled_queries.py`, `OnlyQueriesUnlikeTheSampleReadASecondBatch`, `QueriesOutsideAnEasySampleGetEnoughBits`, and the
+**Open.** Without precise lists, a query much farther from all rows than they are from each other can need more bits than any substitute shows: 0.66 at k = 10
+under `l2`, and 0.64 at k = 1 under `cosine`, until the audit's rebuild. A shift that stays within all three bounds is also left to the audit:
+0.88 for `text` queries without the noise of 85% that their log had.
+
+**Tests.** `test_unsampled_queries.py`, `OnlyQueriesUnlikeTheSampleReadASecondBatch`, `QueriesOutsideAnEasySampleGetEnoughBits`,
+`ASparseQueryChecksItsResultsIfTheModelLimitsItsLists`, `test_precise_lists.py`, and the
 expected failures in `test_known_issues_recall.py`.

@@ -1,8 +1,8 @@
 """The data that earlier releases stored opens and gives the same answers.
 
 The archives in data/ are frozen. Release 0.1.0 wrote cluster-0.1.0.tar.xz, in format 1, commit
-fabf74b cluster-format-2.tar.xz, and release 0.3.0 cluster-format-3.tar.xz. Each is from three nodes
-with two drives each:
+fabf74b cluster-format-2.tar.xz, release 0.3.0 cluster-format-3.tar.xz, and the commit that added it
+cluster-format-4.tar.xz. Each is from three nodes with two drives each:
 
     store/             two indexes in several shards, and their catalog backups
     node0/ to node2/   drive files and shard layouts
@@ -14,6 +14,10 @@ The index `items` is for inner product and has a denylist. `tagged` has a model 
 version 2 (L2) with version 1 (cosine, raw encoding) on standby. In format 2 the shards
 overlap, one holds a part of a partition, and the answers depend on the home penalties and on both
 skipped shares. In format 3 `items` has attributes, and filtered_answers.json the ids by filter.
+In format 4 both have a denylist, behind which queries read raw and residual precise lists.
+
+filtered-answers-0.3.0.jsonl has further answers of release 0.3.0 from its `items`, each with a
+recall of at least 0.95.
 """
 
 import base64
@@ -24,12 +28,15 @@ import tarfile
 
 import pytest
 
-from harness import generate_dataset, wait_until
+from harness import generate_dataset, read_matrix, wait_until
 from harness.command import REPOSITORY
 
 DATA_DIRECTORY = REPOSITORY / "tests" / "data"
 NODE_NAMES = ("node0", "node1", "node2")
-ARCHIVE_NAMES = ("cluster-0.1.0.tar.xz", "cluster-format-2.tar.xz", "cluster-format-3.tar.xz")
+ARCHIVE_NAMES = (
+    "cluster-0.1.0.tar.xz",
+    *(f"cluster-format-{number}.tar.xz" for number in (2, 3, 4)),
+)
 VERSIONS = [("items", 1), ("tagged", 1), ("tagged", 2)]
 
 
@@ -47,6 +54,11 @@ def cluster(start_cluster, release_directory):
     cluster = start_cluster(nodes=len(NODE_NAMES), drives_per_node=2, drive_size_mb=16)
     cluster.stop()
     shutil.rmtree(cluster.directory / "etcd0" / "data")
+    if (release_directory / "store" / "cluster-id").exists():
+        # The archive's cluster would refuse every catalog copy of this one.
+        shutil.rmtree(cluster.directory / "store" / "catalog")
+        for path in (f"{name}/state/catalog" for name in NODE_NAMES):
+            shutil.copy(release_directory / path, cluster.directory / path)
     shutil.copytree(release_directory / "store", cluster.directory / "store", dirs_exist_ok=True)
     return cluster
 
@@ -122,6 +134,18 @@ def test_etcd_records_and_drives_are_reused(cluster, release_directory):
     check_all_versions(cluster, release_directory)
     assert [path.stat().st_mtime_ns for path in drive_paths] == write_times
     assert list_builds(cluster) == VERSIONS
+
+
+@pytest.mark.parametrize("release_directory", ["cluster-format-3.tar.xz"], indirect=True)
+def test_correct_answers_keep_their_ids_if_the_query_reads_more(cluster, release_directory):
+    cluster.start()
+    cluster.run("publish", "items", 1)
+    client, queries = cluster.connect(), read_matrix(release_directory / "queries.fbin")
+    for line in (DATA_DIRECTORY / "filtered-answers-0.3.0.jsonl").read_text().splitlines():
+        answer = json.loads(line)
+        query, k = queries[answer["query_index"]], len(answer["ids"])
+        result = client.search("items", query, k, filter=answer["filter"], timeout=60)
+        assert result.ids.tolist() == answer["ids"]
 
 
 def test_configuration_keys_are_accepted(start_cluster):

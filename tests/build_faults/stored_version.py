@@ -59,8 +59,10 @@ def get_ids_offset(codec):
 
 def decode_primary_ids(manifest, data):
     _, magic, list_set_id, _, _, primary_count = LIST_HEADER.unpack_from(data)
-    assert (magic, list_set_id) == (b"FVL\x03", manifest.list_set_id)
     codec = manifest.codec
+    may_be_precise = primary_count == 0 and codec.HasField("precise_list_encoding")
+    assert magic == b"FVL\x03" or (magic == b"FVL\x04" and may_be_precise)
+    assert list_set_id == manifest.list_set_id
     packed_ids = int.from_bytes(data[get_ids_offset(codec) :], "little")
     return [(packed_ids >> (i * codec.id_bits)) % 2**codec.id_bits for i in range(primary_count)]
 

@@ -104,11 +104,14 @@ absl::Status AddAttributeSummaries(const Codec& codec, std::string_view lists,
                                    std::span<std::string> group_blocks) {
   const AttributeColumns& columns = codec.ToProto().attributes();
   if (columns.empty()) return absl::OkStatus();
-  // The last groups are those of the value lists, in the order of their columns.
+  // The last groups are those of the value lists, in the order of their columns, and then that of
+  // the precise lists.
   int column = columns.size();
   for (std::string& bytes : std::views::reverse(group_blocks)) {
     std::optional<int> value_column;
-    while (!value_column && column > 0) {
+    const bool is_precise =
+        codec.GetPreciseListCodec() != nullptr && &bytes == &group_blocks.back();
+    while (!is_precise && !value_column && column > 0) {
       if (HasValueLists(columns[--column])) value_column = column;
     }
     ASSIGN_OR_RETURN(GroupBlock block, GroupBlock::Parse(codec.dimension(), bytes));

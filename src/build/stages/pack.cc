@@ -41,7 +41,7 @@ uint64_t ComputeListSetId(const pb::BuildSpec& spec, const pb::MultisetDigest& r
 std::string EncodeLists(const Codec& codec, uint64_t list_set_id, const VectorRecords& records,
                         std::span<const uint64_t> attribute_codes,
                         std::span<const EntryProposal> proposals, const PartitionLayout& layout,
-                        pb::PartitionSummary& summary) {
+                        size_t first_precise_index, pb::PartitionSummary& summary) {
   std::string lists(layout.list_members.size() * codec.list_bytes(), '\0');
   std::vector<ListEntry> entries;
   for (uint32_t index = 0; index < layout.list_members.size(); ++index) {
@@ -54,7 +54,7 @@ std::string EncodeLists(const Codec& codec, uint64_t list_set_id, const VectorRe
     summary.set_entry_count(summary.entry_count() + entries.size());
     EncodeList(codec, list_set_id, {summary.partition(), index}, entries, records.vectors,
                std::span(lists).subspan(index * codec.list_bytes(), codec.list_bytes()),
-               attribute_codes);
+               attribute_codes, /*is_precise=*/index >= first_precise_index);
   }
   summary.set_list_count(layout.list_members.size());
   return lists;
@@ -93,12 +93,15 @@ absl::Status PackPartition(const Codec& codec, uint32_t partition, TaskContext& 
   const std::vector<uint64_t> attribute_codes =
       EncodeAttributes(codec.ToProto().attributes(), context.GetVectorFormat(), records);
   AppendValueLists(codec, partition, records.vectors, attribute_codes, proposals, layout);
+  const size_t first_precise_index = layout.list_members.size();
+  AppendPreciseLists(codec, partition, records.vectors, proposals, layout);
   RETURN_IF_ERROR(context.CheckCancelled());
 
   pb::PartitionSummary& summary = *context.summary().add_partitions();
   summary.set_partition(partition);
-  const std::string lists = EncodeLists(codec, context.input().list_set_id(), records,
-                                        attribute_codes, proposals, layout, summary);
+  const std::string lists =
+      EncodeLists(codec, context.input().list_set_id(), records, attribute_codes, proposals, layout,
+                  first_precise_index, summary);
   RETURN_IF_ERROR(context.WriteBlob(pb::BLOB_LISTS, partition, lists));
   RETURN_IF_ERROR(AddAttributeSummaries(codec, lists, layout.group_blocks));
 

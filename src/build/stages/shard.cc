@@ -23,10 +23,6 @@
 namespace flashvec {
 namespace {
 
-// Fewer cost a query more lists than the shards' overlap saves; see journal/shard-scheme.md.
-constexpr double kMinListCopies = 4;
-// With this many, a query reads no more lists than it would in shards.
-constexpr double kMinUnshardedListCopies = 6;
 // Allows for the error of a sampled pb::ListSpace.
 constexpr double kListSpaceMargin = 1.05;
 // For each vector of up to kBudgetDimension components: the RAM of each configured replica.
@@ -42,6 +38,32 @@ double ComputeFlashBytes(const pb::BuildSpec& spec, double scaled_vector_count) 
   const double bytes = kFlashBudgetBytes * scaled_vector_count;
   if (!spec.has_max_overlapping_bytes()) return bytes;
   return std::min(bytes, static_cast<double>(spec.max_overlapping_bytes()) * spec.replica_count());
+}
+
+struct ListBytes {
+  double hot_bytes_per_copy = 0;
+  // With the value lists, but not the precise ones.
+  double cold_bytes = 0;
+};
+
+ListBytes EstimateListBytes(uint64_t vector_count, const pb::Codec& codec,
+                            const pb::ListSpace& space) {
+  const double copy_bytes = kListSpaceMargin * codec.list_bytes() / codec.list_capacity() *
+                            static_cast<double>(vector_count);
+  const double value_bytes = copy_bytes * kCopiesPerValueListColumn *
+                             std::ranges::count_if(codec.attributes(), HasValueLists);
+  if (space.hot_entry_count() == 0) return {copy_bytes, value_bytes};
+  // The size of the lists of the index that one entry of the sample stands for.
+  const double entry_bytes = copy_bytes / static_cast<double>(space.row_count());
+  return {entry_bytes * static_cast<double>(space.hot_entry_count()) / ClusteringOptions().copies,
+          entry_bytes * static_cast<double>(space.cold_entry_count()) + value_bytes};
+}
+
+// The copies of the index that ResolveShardScheme would use without a limit of space.
+double CountUsefulIndexCopies(const pb::BuildSpec& spec) {
+  if (spec.shard_overlap() > 0) return spec.shard_overlap() * spec.replica_count();
+  if (spec.node_count() > 0) return spec.node_count();
+  return spec.replica_count() * std::max(1.0, spec.shard_count() / 2.0);
 }
 
 // The most copies of the index that the nodes together may hold.
@@ -90,19 +112,28 @@ absl::StatusOr<Matrix> ReadLoggedQueries(const TaskContext& context) {
 
 }  // namespace
 
+double ComputeCopiesBesidePreciseLists(const pb::BuildSpec& spec, uint64_t vector_count,
+                                       const pb::Codec& codec, const pb::ListSpace& space) {
+  const uint32_t capacity = MakePreciseListProto(codec).list_capacity();
+  if (capacity == 0) return 0;
+  const double precise_bytes =
+      kListSpaceMargin * codec.list_bytes() / capacity * static_cast<double>(vector_count);
+  const double scaled_vector_count = ScaleVectorCount(vector_count, codec.dimension());
+  const double max_bytes =
+      std::min(ComputeFlashBytes(spec, scaled_vector_count) / CountUsefulIndexCopies(spec),
+               kFlashBudgetBytes * scaled_vector_count / 2);
+  const auto [hot_bytes_per_copy, cold_bytes] = EstimateListBytes(vector_count, codec, space);
+  return (max_bytes - precise_bytes - cold_bytes) / hot_bytes_per_copy;
+}
+
 double ComputeMaxListCopies(const pb::BuildSpec& spec, uint64_t vector_count,
                             const pb::Codec& codec, const pb::ListSpace& space) {
+  if (codec.has_precise_list_encoding()) {
+    return std::max(kMinListCopies,
+                    ComputeCopiesBesidePreciseLists(spec, vector_count, codec, space));
+  }
   if (space.hot_entry_count() == 0) return HUGE_VAL;
-  // The size of the lists of the index that one entry of the sample stands for.
-  const double entry_bytes = kListSpaceMargin * codec.list_bytes() / codec.list_capacity() *
-                             static_cast<double>(vector_count) /
-                             static_cast<double>(space.row_count());
-  const double hot_bytes_per_copy =
-      entry_bytes * static_cast<double>(space.hot_entry_count()) / ClusteringOptions().copies;
-  const double value_copies =
-      kCopiesPerValueListColumn * std::ranges::count_if(codec.attributes(), HasValueLists);
-  const double cold_bytes = entry_bytes * (static_cast<double>(space.cold_entry_count()) +
-                                           value_copies * static_cast<double>(space.row_count()));
+  const auto [hot_bytes_per_copy, cold_bytes] = EstimateListBytes(vector_count, codec, space);
   const double node_bytes =
       ComputeFlashBytes(spec, ScaleVectorCount(vector_count, codec.dimension())) /
       spec.node_count();

@@ -9,9 +9,20 @@
 
 namespace flashvec {
 
-// The most ClusteringOptions::copies with which every node has room for all hot lists and its share
-// of the cold ones, or for all lists if that costs little. At least 4, and infinite if `space` has
-// no hot entries.
+// Fewer cost a query more lists than the shards' overlap saves; see journal/shard-scheme.md.
+inline constexpr double kMinListCopies = 4;
+// With this many, a query reads no more lists than it would in shards.
+inline constexpr double kMinUnshardedListCopies = 6;
+
+// The most ClusteringOptions::copies with which the precise lists of `codec` take no space from the
+// shards' replicas and overlap. May be negative. Without hot entries in `space`, all rows count as
+// hot.
+double ComputeCopiesBesidePreciseLists(const pb::BuildSpec& spec, uint64_t vector_count,
+                                       const pb::Codec& codec, const pb::ListSpace& space);
+
+// With precise lists, the above. Otherwise the most copies with which every node has room for all
+// hot lists and its share of the cold ones, or for all lists if that costs little. At least 4, and
+// infinite if `space` has no hot entries.
 double ComputeMaxListCopies(const pb::BuildSpec& spec, uint64_t vector_count,
                             const pb::Codec& codec, const pb::ListSpace& space);
 

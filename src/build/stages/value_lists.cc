@@ -141,4 +141,17 @@ void AppendValueLists(const Codec& codec, uint32_t partition, MatrixView vectors
   }
 }
 
+void AppendPreciseLists(const Codec& codec, uint32_t partition, MatrixView vectors,
+                        std::vector<EntryProposal>& proposals, PartitionLayout& layout) {
+  if (codec.GetPreciseListCodec() == nullptr) return;
+  Rows rows;
+  for (const EntryProposal& entry : proposals) {
+    if (entry.is_primary) rows.push_back(entry.row);
+  }
+  if (rows.empty()) return;
+  std::vector<Rows> lists;
+  AppendClusters(vectors, rows, codec.GetPreciseListCodec()->list_capacity(), lists);
+  AppendGroup(codec, partition, vectors, lists, proposals, layout);
+}
+
 }  // namespace flashvec

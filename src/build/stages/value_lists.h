@@ -22,4 +22,8 @@ void AppendValueLists(const Codec& codec, uint32_t partition, MatrixView vectors
                       std::span<const uint64_t> attribute_codes,
                       std::vector<EntryProposal>& proposals, PartitionLayout& layout);
 
+// The same for precise lists, which are like value lists with a single band; see precise_lists.h.
+void AppendPreciseLists(const Codec& codec, uint32_t partition, MatrixView vectors,
+                        std::vector<EntryProposal>& proposals, PartitionLayout& layout);
+
 }  // namespace flashvec

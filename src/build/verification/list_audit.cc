@@ -33,6 +33,12 @@ absl::Status CheckGroupBlocks(const pb::GroupBlocks& blocks, size_t dimension, u
                                           " disagree with the primary counts of its lists"));
 }
 
+pb::MultisetDigest DigestIds(std::span<const uint64_t> ids) {
+  pb::MultisetDigest digest;
+  for (const uint64_t id : ids) AddToDigest(id, digest);
+  return digest;
+}
+
 using RowById = absl::flat_hash_map<uint64_t, uint32_t>;
 
 // The encoding is lossy but deterministic, so only repeating it is an exact test.
@@ -47,7 +53,7 @@ bool EncodesRowsOfIds(const Codec& codec, uint64_t list_set_id, ListId list_id,
   }
   std::string expected_list(list.size(), '\0');
   EncodeList(codec, list_set_id, list_id, entries, rows.vectors, expected_list,
-             rows.attribute_codes);
+             rows.attribute_codes, ids.is_precise);
   return expected_list == std::string_view(list.data(), list.size());
 }
 
@@ -65,6 +71,7 @@ absl::StatusOr<PartitionAudit> AuditPartition(ObjectStore& store, const Codec& c
   ASSIGN_OR_RETURN(const std::string bytes, ReadObjectRef(store, lists));
   PartitionAudit audit;
   std::vector<uint16_t> primary_counts;
+  std::vector<uint64_t> precise_ids;
   for (uint32_t index = 0; index < bytes.size() / codec.list_bytes(); ++index) {
     const auto list = std::span(bytes).subspan(index * codec.list_bytes(), codec.list_bytes());
     const absl::Status status = VerifyList(codec, list_set_id, {partition, index}, list);
@@ -79,6 +86,13 @@ absl::StatusOr<PartitionAudit> AuditPartition(ObjectStore& store, const Codec& c
     std::ranges::copy(ids.primaries(), std::back_inserter(audit.primary_ids));
     audit.entry_count += ids.ids.size();
     primary_counts.push_back(ids.primary_count);
+    if (ids.is_precise) std::ranges::copy(ids.ids, std::back_inserter(precise_ids));
+  }
+  if (codec.GetPreciseListCodec() != nullptr &&
+      !AreDigestsEqual(DigestIds(precise_ids), DigestIds(audit.primary_ids))) {
+    return absl::FailedPreconditionError(absl::StrCat(
+        lists.key(), ": the ", precise_ids.size(), " ids in the precise lists of partition ",
+        partition, " are not its ", audit.primary_ids.size(), " primary ids"));
   }
   pb::GroupBlocks blocks;
   RETURN_IF_ERROR(ReadMessage(store, group_blocks, blocks));

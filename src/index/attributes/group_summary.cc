@@ -264,7 +264,7 @@ std::string SummarizeAttributes(const Codec& codec, std::string_view lists,
   for (size_t index = 0; index < list_count; ++index) {
     const char* list = &lists[index * codec.list_bytes()];
     const auto header = LoadUnaligned<ListHeader>(list);
-    const Codec& list_codec = codec.GetListCodec(header.primary_count);
+    const Codec& list_codec = codec.GetListCodec(header);
     SummarizeList(list_codec, layout, list, &summary[layout.GetListOffset(index)]);
     if (!value_column) continue;
     const char* codes = list + list_codec.layout().attribute_offsets[*value_column];
@@ -281,7 +281,8 @@ std::string SummarizeAttributes(const Codec& codec, std::string_view lists,
 
 void EstimateEligibleShares(const Codec& codec, const CodeFilter& filter,
                             std::span<const GroupBlock* const> blocks,
-                            std::vector<ScoredList>& lists, std::vector<float>& shares) {
+                            std::vector<ScoredList>& lists, std::vector<float>& shares,
+                            bool corrects_match_rates) {
   const SummaryLayout layout(codec.ToProto().attributes());
   std::vector<SummaryCondition> conditions;
   for (const ColumnFilter& column : filter.columns()) {
@@ -322,7 +323,7 @@ void EstimateEligibleShares(const Codec& codec, const CodeFilter& filter,
     const auto [trial_count, match_count] = list_groups[i]->samples;
     match_rates[i] = (match_count + kPriorMatchCount) / (trial_count + prior_trial_count);
   }
-  if (filter.IsFragmented()) CorrectMatchRatesByRank(list_samples, match_rates);
+  if (corrects_match_rates) CorrectMatchRatesByRank(list_samples, match_rates);
   for (size_t i = 0; i < shares.size(); ++i) shares[i] *= match_rates[i];
 }
 

@@ -70,6 +70,10 @@ absl::Status ValidateFields(const pb::Codec& proto) {
         CheckRange("factor_bytes", proto.factor_bytes(), kMinFactorBytes, kMaxFactorBytes));
     RETURN_IF_ERROR(CheckRange("the transform count", proto.transforms_size(), 1, UINT16_MAX));
   }
+  if (proto.has_precise_list_encoding() && proto.precise_list_encoding() != kRawEncoding) {
+    RETURN_IF_ERROR(CheckRange("precise_list_code_words", proto.precise_list_code_words(), 1,
+                               GetMaxCodeWords(proto.dimension())));
+  }
   return CheckRange("list_bytes", proto.list_bytes(), ComputeListLayout(proto).required_bytes,
                     kMaxListBytes);
 }
@@ -176,6 +180,7 @@ struct Codec::State {
   ListLayout layout;
   std::vector<Transform> transforms;  // Views of `proto`.
   std::optional<Codec> value_list_codec;
+  std::optional<Codec> precise_list_codec;
 };
 
 absl::StatusOr<Codec> Codec::FromProto(const pb::Codec& proto) {
@@ -189,12 +194,26 @@ absl::StatusOr<Codec> Codec::FromProto(const pb::Codec& proto) {
   if (proto.value_list_code_words() > 0) {
     ASSIGN_OR_RETURN(state->value_list_codec, FromProto(MakeValueListProto(proto)));
   }
+  if (proto.has_precise_list_encoding()) {
+    ASSIGN_OR_RETURN(state->precise_list_codec, FromProto(MakePreciseListProto(proto)));
+  }
   return Codec(std::move(state));
 }
 
 const Codec& Codec::GetValueListCodec() const {
   const std::optional<Codec>& codec = state_->value_list_codec;
   return codec ? *codec : *this;
+}
+
+const Codec* Codec::GetPreciseListCodec() const {
+  const std::optional<Codec>& codec = state_->precise_list_codec;
+  return codec ? &*codec : nullptr;
+}
+
+const Codec& Codec::GetListCodec(const ListHeader& header) const {
+  const Codec* codec = header.magic == kPreciseListMagic ? GetPreciseListCodec() : nullptr;
+  if (codec != nullptr) return *codec;
+  return header.primary_count > 0 ? *this : GetValueListCodec();
 }
 
 const pb::Codec& Codec::ToProto() const { return state_->proto; }
@@ -244,6 +263,14 @@ void RaiseValueListPrecision(double bits_per_dimension, pb::Codec& proto) {
   proto.set_value_list_code_words(
       std::min<size_t>(proto.code_words() + added_words, GetMaxCodeWords(proto.dimension())));
   if (MakeValueListProto(proto).list_capacity() == 0) proto.clear_value_list_code_words();
+}
+
+pb::Codec MakePreciseListProto(pb::Codec proto) {
+  proto.set_encoding(proto.precise_list_encoding());
+  proto.clear_precise_list_encoding();
+  if (proto.encoding() == kRawEncoding) proto.clear_transforms();
+  proto.set_value_list_code_words(proto.precise_list_code_words());
+  return MakeValueListProto(std::move(proto));
 }
 
 }  // namespace flashvec

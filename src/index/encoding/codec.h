@@ -25,6 +25,7 @@ inline constexpr size_t kMaxListBytes = size_t{1} << 20;
 inline constexpr size_t kMaxListCapacity = 65'535;
 inline constexpr double kMaxBitsPerDimension = 12;
 
+struct ListHeader;
 struct ListLayout;
 class Transform;
 
@@ -52,9 +53,10 @@ class Codec {
 
   // A list without primaries is a value list, which may have more precise codes and fewer entries.
   const Codec& GetValueListCodec() const;
-  const Codec& GetListCodec(size_t primary_count) const {
-    return primary_count > 0 ? *this : GetValueListCodec();
-  }
+  // Null if the version has no precise lists; see build/stages/precise_lists.h.
+  const Codec* GetPreciseListCodec() const;
+  // Uses `magic` and `primary_count` of `header`.
+  const Codec& GetListCodec(const ListHeader& header) const;
 
   // For the encoders and scorers in index/encoding.
   const ListLayout& layout() const;
@@ -94,5 +96,8 @@ absl::StatusOr<Codec> ResizeCodec(const Codec& trained, const CodecOptions& opti
 
 // Adds about `bits_per_dimension` to the codes of value lists, if they are residual and have room.
 void RaiseValueListPrecision(double bits_per_dimension, pb::Codec& proto);
+
+// The codec of the precise lists of `proto`. Its `list_capacity` may be 0.
+pb::Codec MakePreciseListProto(pb::Codec proto);
 
 }  // namespace flashvec

@@ -43,12 +43,13 @@ void WriteAttributeCodes(const Codec& codec, std::span<const ListEntry> entries,
 absl::Status CheckContents(const Codec& version_codec, uint64_t list_set_id, ListId list_id,
                            std::span<const char> list) {
   const auto header = LoadUnaligned<ListHeader>(list.data());
-  const Codec& codec = version_codec.GetListCodec(header.primary_count);
+  const Codec& codec = version_codec.GetListCodec(header);
   if (const uint32_t checksum = ComputeListChecksum(list); checksum != header.checksum) {
     return absl::DataLossError(
         absl::StrFormat("checksum is %08x; the header has %08x", checksum, header.checksum));
   }
-  if (header.magic != kListMagic && header.magic != kCrcListMagic) {
+  const bool is_precise = &codec == version_codec.GetPreciseListCodec();
+  if (header.magic != kListMagic && header.magic != kCrcListMagic && !is_precise) {
     return absl::DataLossError(
         absl::StrFormat("magic number is %08x; expected %08x", header.magic, kListMagic));
   }
@@ -73,9 +74,14 @@ absl::Status CheckContents(const Codec& version_codec, uint64_t list_set_id, Lis
 
 void EncodeList(const Codec& version_codec, uint64_t list_set_id, ListId list_id,
                 std::span<const ListEntry> entries, MatrixView vectors, std::span<char> list,
-                std::span<const uint64_t> attribute_codes) {
-  const Codec& codec =
-      version_codec.GetListCodec(std::ranges::count_if(entries, &ListEntry::is_primary));
+                std::span<const uint64_t> attribute_codes, bool is_precise) {
+  const auto primary_count = std::ranges::count_if(entries, &ListEntry::is_primary);
+  ListHeader header{.magic = is_precise ? kPreciseListMagic : kListMagic,
+                    .list_set_id = list_set_id,
+                    .packed_list_id = list_id.Pack(),
+                    .entry_count = static_cast<uint32_t>(entries.size()),
+                    .primary_count = static_cast<uint32_t>(primary_count)};
+  const Codec& codec = version_codec.GetListCodec(header);
   CHECK_EQ(attribute_codes.size(), vectors.row_count() * codec.ToProto().attributes_size());
   CHECK_EQ(list.size(), codec.list_bytes());
   CHECK_LE(entries.size(), codec.list_capacity());
@@ -83,16 +89,12 @@ void EncodeList(const Codec& version_codec, uint64_t list_set_id, ListId list_id
   std::ranges::sort(sorted, {},
                     [](const ListEntry& entry) { return std::pair(!entry.is_primary, entry.id); });
 
-  ListHeader header{.list_set_id = list_set_id,
-                    .packed_list_id = list_id.Pack(),
-                    .entry_count = static_cast<uint32_t>(sorted.size())};
   Matrix members(0, codec.dimension());
   members.ReserveRows(sorted.size());
   for (const ListEntry& entry : sorted) {
     CHECK_EQ(vectors.dimension(), codec.dimension());
     CHECK_LT(entry.row, vectors.row_count());
     members.AppendRow(vectors.row(entry.row));
-    header.primary_count += entry.is_primary ? 1 : 0;
   }
 
   std::ranges::fill(list, 0);
@@ -120,12 +122,13 @@ absl::Status VerifyList(const Codec& codec, uint64_t list_set_id, ListId list_id
 
 ListIds DecodeListIds(const Codec& version_codec, std::span<const char> list) {
   const auto header = LoadUnaligned<ListHeader>(list.data());
-  const Codec& codec = version_codec.GetListCodec(header.primary_count);
+  const Codec& codec = version_codec.GetListCodec(header);
   const size_t byte_count = GetPackedIdBytes(header.entry_count, codec.id_bits());
   std::vector<char> packed(byte_count + kPackedIdPadding);
   std::memcpy(packed.data(), list.data() + codec.layout().ids_offset, byte_count);
 
-  ListIds result{.primary_count = header.primary_count};
+  ListIds result{.primary_count = header.primary_count,
+                 .is_precise = header.magic == kPreciseListMagic};
   result.ids.reserve(header.entry_count);
   for (size_t i = 0; i < header.entry_count; ++i) {
     result.ids.push_back(ReadPackedId(packed.data(), codec.id_bits(), i));

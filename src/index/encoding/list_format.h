@@ -27,10 +27,11 @@ struct ListEntry {
 // Overwrites all codec.list_bytes() bytes of `list`. `entries` has at most codec.list_capacity()
 // elements, possibly none, with distinct ids that fit in codec.id_bits(). `vectors` are canonical.
 // The bytes depend neither on the order of `entries` nor on the CPU. `attribute_codes` are
-// [row of `vectors`, attribute]. `codec` is version_codec.GetListCodec for the entries.
+// [row of `vectors`, attribute]. `codec` is version_codec.GetListCodec for the entries and
+// `is_precise`.
 void EncodeList(const Codec& version_codec, uint64_t list_set_id, ListId list_id,
                 std::span<const ListEntry> entries, MatrixView vectors, std::span<char> list,
-                std::span<const uint64_t> attribute_codes = {});
+                std::span<const uint64_t> attribute_codes = {}, bool is_precise = false);
 
 // Returns DATA_LOSS, naming what differs, unless `list` has the codec's size, an intact checksum, a
 // well-formed header and the given identity. Any bytes are safe to pass, and bytes that it accepts
@@ -42,6 +43,7 @@ struct ListIds {
   // The primaries come first.
   std::vector<uint64_t> ids;
   size_t primary_count = 0;
+  bool is_precise = false;
 
   std::span<const uint64_t> primaries() const { return {ids.data(), primary_count}; }
 };

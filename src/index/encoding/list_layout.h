@@ -16,6 +16,8 @@ static_assert(std::endian::native == std::endian::little, "lists are little-endi
 
 // "FVL" and the format version.
 inline constexpr uint32_t kListMagic = 0x034c5646;
+// Marks a list of Codec::GetPreciseListCodec.
+inline constexpr uint32_t kPreciseListMagic = 0x044c5646;
 // The lists of formats 1 and 2 differ only in their checksum, which is CRC32C.
 inline constexpr uint32_t kCrcListMagic = 0x014c5646;
 

@@ -16,6 +16,8 @@ constexpr double kUnknownLateShare = 0.5;
 
 // The prediction of the budget relies on the estimated shares. Below this, they were wrong.
 constexpr double kMinConfirmedShare = 0.65;
+// The fewest lists that any query reads.
+constexpr size_t kNearestListCount = 8;
 
 // Calibration has shown that queries like this one keep the promise, so it reads more only if its
 // late share exceeds this multiple of the limit by this many standard errors.
@@ -117,6 +119,20 @@ size_t ConvergenceCheck::ChooseListCount(const Inputs& inputs) {
                PortableLog2(late_share / target_share) / kLogLateSharePerDoubling);
   const double growth = std::clamp<double>(PortableExp2(doubling_count), kMinGrowth, kMaxGrowth);
   return std::max(sample_size, static_cast<size_t>(std::ceil(growth * list_count)));
+}
+
+bool ConvergenceCheck::HasDistantResults(std::span<const ShardTask> scans, double row_share) const {
+  const size_t list_count = std::min(kNearestListCount, lists_.size());
+  double mass = 0;
+  for (const ShardTask& scan : scans) {
+    if (!HasStatistics(scan)) return false;
+    for (size_t i = 0; i < scan.lists.size(); ++i) {
+      if (lists_.at(scan.lists[i]).position < list_count) {
+        mass += scan.statistics.measured_shares[i];
+      }
+    }
+  }
+  return has_failed_ || mass < kMinConfirmedShare * row_share * static_cast<double>(list_count);
 }
 
 double ConvergenceCheck::ComputeConfirmedShare(std::span<const ShardTask> scans) const {

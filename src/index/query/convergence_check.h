@@ -40,6 +40,8 @@ class ConvergenceCheck {
   };
 
   void Clear();
+  // Keeps the stricter limit after a failed check.
+  void ClearLists() { lists_.clear(); }
 
   // Appends the chosen lists of `ranking` that it does not have yet.
   void AddLists(const FilteredRanking& ranking);
@@ -47,6 +49,10 @@ class ConvergenceCheck {
   // Returns the number of lists that the query should read in all, or 0 if its answer is final. It
   // is also final if a scan has no statistics, because a node of release 0.3.0 ran it.
   size_t ChooseListCount(const Inputs& inputs);
+
+  // Whether a check has failed, or the first lists of `scans` have clearly fewer matches than the
+  // `row_share` of the filter.
+  bool HasDistantResults(std::span<const ShardTask> scans, double row_share) const;
 
  private:
   struct AddedList {

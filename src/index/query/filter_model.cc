@@ -165,7 +165,8 @@ bool IsValidFilterKnot(const pb::FilterKnot& knot) {
 }
 
 uint32_t PredictFilterBudget(const pb::ProbeModel& model, const CodeFilter& filter,
-                             bool uses_value_lists, size_t k, const FilterFeatures& features) {
+                             bool uses_value_lists, size_t k, const FilterFeatures& features,
+                             bool adds_margin) {
   std::optional<double> log_budget;
   const auto add_kind = [&](uint32_t kind) {
     log_budget =
@@ -173,12 +174,13 @@ uint32_t PredictFilterBudget(const pb::ProbeModel& model, const CodeFilter& filt
   };
   for (const ColumnFilter& column : filter.columns()) add_kind(column.column_index);
   if (filter.columns().size() > 1) add_kind(kConjunctionKind);
-  if (log_budget) {
-    const bool needs_margin =
-        filter.IsFragmented() || (!uses_value_lists && IsOutsideRegion(features));
-    return RoundListCount(*log_budget + (needs_margin ? kUncalibratedLogMargin : 0));
-  }
+  if (log_budget) return RoundListCount(*log_budget + (adds_margin ? kUncalibratedLogMargin : 0));
   return uses_value_lists ? kDefaultValueListBudget : kDefaultBudget;
+}
+
+bool NeedsBudgetMargin(const CodeFilter& filter, bool uses_value_lists,
+                       const FilterFeatures& features) {
+  return filter.IsFragmented() || (!uses_value_lists && IsOutsideRegion(features));
 }
 
 bool IsWithinCalibration(const pb::ProbeModel& model, const CodeFilter& filter,

@@ -94,8 +94,11 @@ bool FilteredRanking::AddRanking(ListRanking& ranking, size_t unfiltered_list_co
     has_features_ = true;
   }
   if (query_.budget == 0) {
+    const bool adds_margin = !query_.uses_format_3_rules &&
+                             NeedsBudgetMargin(*query_.filter, uses_value_lists_, features_);
     query_.budget = PredictFilterBudget(routing_.probe_model->proto(), *query_.filter,
-                                        uses_value_lists_, query_.probe_k, features_);
+                                        uses_value_lists_, query_.probe_k, features_, adds_margin);
+    if (query_.uses_format_3_rules) return WidenForBudget();
     // Models of release 0.3.0 keep their answers.
     const bool has_min_count = routing_.probe_model->proto().has_sample_bounds();
     if (has_min_count && !uses_value_lists_) {
@@ -110,22 +113,39 @@ bool FilteredRanking::AddRanking(ListRanking& ranking, size_t unfiltered_list_co
   return WidenForBudget();
 }
 
-bool FilteredRanking::AvoidsNearestLists() const {
+double FilteredRanking::GetRowShare() const {
   double row_share = 1;
   for (const ColumnFilter& column : query_.filter->columns()) row_share *= column.row_share;
-  return local_share_ < kMinLocalShareRatio * row_share;
+  return row_share;
+}
+
+bool FilteredRanking::HasSeveralRanges() const {
+  return std::ranges::any_of(query_.filter->columns(),
+                             [](const ColumnFilter& column) { return column.ranges.size() > 1; });
+}
+
+bool FilteredRanking::AvoidsNearestLists() const {
+  return local_share_ < kMinLocalShareRatio * GetRowShare();
 }
 
 bool FilteredRanking::MayExcludeNeighborhood() const {
-  const auto has_gap = [](const ColumnFilter& column) { return column.ranges.size() > 1; };
-  return query_.filter->IsFragmented() ||
-         (std::ranges::any_of(query_.filter->columns(), has_gap) && AvoidsNearestLists());
+  return query_.filter->IsFragmented() || (HasSeveralRanges() && AvoidsNearestLists());
 }
 
 bool FilteredRanking::IsCalibrated() const {
   return !MayExcludeNeighborhood() &&
          IsWithinCalibration(routing_.probe_model->proto(), *query_.filter, uses_value_lists_,
                              query_.probe_k, features_);
+}
+
+bool FilteredRanking::MayLeaveOnlyDistantRows() const {
+  // The sampled entries cannot tell a small local share of a fragmented filter from 0.
+  return (AvoidsNearestLists() && !IsCalibrated()) ||
+         (query_.filter->IsFragmented() && local_share_ < kMaxShareForValueLists);
+}
+
+bool FilteredRanking::NeedsMargin() const {
+  return AvoidsNearestLists() || NeedsBudgetMargin(*query_.filter, uses_value_lists_, features_);
 }
 
 bool FilteredRanking::RaiseListCount(size_t min_list_count) {

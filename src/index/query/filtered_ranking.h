@@ -30,6 +30,8 @@ class FilteredRanking {
     uint32_t budget = 0;
     // Applies whatever the budget.
     size_t min_list_count = 0;
+    // Chooses the lists that release 0.3.0 reads.
+    bool uses_format_3_rules = false;
   };
 
   // What `routing` and `query` point to must stay alive until the last call.
@@ -49,12 +51,20 @@ class FilteredRanking {
   bool uses_value_lists() const { return uses_value_lists_; }
   bool is_complete() const { return is_complete_; }
   std::span<const EligibleList> eligible_lists() const { return eligible_lists_; }
+  // The share of all rows that the filter accepts, if its conditions are independent.
+  double GetRowShare() const;
+  // Whether the filter accepts several ranges of an attribute.
+  bool HasSeveralRanges() const;
   // Whether the query's nearest lists have far fewer matches than the average list.
   bool AvoidsNearestLists() const;
   // Whether the filter may have been chosen to exclude the values near the query.
   bool MayExcludeNeighborhood() const;
   // Whether calibration has measured filters like this one.
   bool IsCalibrated() const;
+  // Whether the results may be farther from the query than any that calibration has measured.
+  bool MayLeaveOnlyDistantRows() const;
+  // Whether the query reads more lists without `uses_format_3_rules`.
+  bool NeedsMargin() const;
 
   // Returns whether the lists are still chosen. If not, continue to rank.
   bool RaiseListCount(size_t min_list_count);

@@ -5,6 +5,8 @@
 #include <limits>
 #include <tuple>
 
+#include "index/attributes/attribute_dictionary.h"
+
 namespace flashvec {
 namespace {
 
@@ -25,6 +27,18 @@ ShardCover FindValueGroups(const RoutingData& routing, std::span<const float> qu
 }
 
 }  // namespace
+
+RoutingData CreateRoutingData(const pb::VersionManifest& manifest, const Codec& codec) {
+  const auto value_group_count = std::ranges::count_if(codec.ToProto().attributes(), HasValueLists);
+  return {.vector_count = manifest.vector_count(),
+          .skip_limits = SkipLimits::FromManifest(manifest),
+          .distance_origin = codec.GetDistanceOrigin(),
+          .promise = &manifest.promise(),
+          .has_distance_errors = codec.encoding() != kRawEncoding,
+          .precise_codec = codec.GetPreciseListCodec(),
+          .precise_group = static_cast<uint32_t>(value_group_count),
+          .keeps_format_3_answers = manifest.format_version() <= 3};
+}
 
 ShardCover FindCandidateGroups(const RoutingData& routing, std::span<const float> query,
                                const ShardList& homes, size_t group_count, size_t min_primary_count,
@@ -73,6 +87,17 @@ uint64_t ListRanking::CreateTasks(const ShardMap& map) {
     return std::tuple(task.is_home, task.weight, task.shard);
   });
   return total_weight;
+}
+
+void ListRanking::RemoveIneligibleLists() {
+  for (ShardTask& task : tasks()) {
+    size_t count = 0;
+    for (size_t i = 0; i < task.candidates.size(); ++i) {
+      if (task.eligible_shares[i] > 0) task.candidates[count++] = task.candidates[i];
+    }
+    task.candidates.resize(count);
+    std::erase(task.eligible_shares, 0.0F);
+  }
 }
 
 void ListRanking::MergeCandidates() {

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "index/encoding/codec.h"
 #include "index/query/probe_model.h"
 #include "index/query/shard_task.h"
 #include "index/routing/shard_map.h"
@@ -23,7 +24,15 @@ struct RoutingData {
   const pb::RecallPromise* promise = &pb::RecallPromise::default_instance();
   // False for the raw encoding.
   bool has_distance_errors = false;
+  // Codec::GetPreciseListCodec, and the RankingOptions::value_group of those lists.
+  const Codec* precise_codec = nullptr;
+  uint32_t precise_group = 0;
+  // Release 0.3.0 can serve the version, and its answers may change only if they are wrong.
+  bool keeps_format_3_answers = false;
 };
+
+// The result points into both arguments, and lacks the router, the probe model and the shard map.
+RoutingData CreateRoutingData(const pb::VersionManifest& manifest, const Codec& codec);
 
 // Finds the best `group_count` groups and returns the shards to ask for them. Replaces `groups`
 // with those that these shards hold, best first. A search that reaches every group skips none.
@@ -61,6 +70,8 @@ class ListRanking {
     return tasks_.tasks().subspan(scored_task_count_);
   }
 
+  // Optional, before MergeCandidates: removes the lists whose eligible share is 0.
+  void RemoveIneligibleLists();
   void MergeCandidates();
 
   // The best lists, ascending. With deferred shards, the others' lists are repeated, so that the

@@ -46,9 +46,7 @@ class LocalSearcher {
  public:
   // `routing` needs no probe model. What it points to, and `source`, must outlive the searcher.
   LocalSearcher(Codec codec, const RoutingData& routing, IndexSource& source)
-      : codec_(std::move(codec)), routing_(routing), source_(source) {
-    routing_.has_distance_errors = codec_.encoding() != kRawEncoding;
-  }
+      : codec_(std::move(codec)), routing_(routing), source_(source) {}
 
   absl::StatusOr<LocalAnswer> Search(const ProbeModel& model, const QuerySpec& query);
 

@@ -10,7 +10,8 @@ namespace {
 constexpr size_t kMinWindowRadius = 20;
 // The margin of calibration covers this many times the calibrated k plus excluded ids.
 constexpr double kToleratedDepthRatio = 1.25;
-// Scattered denials put this many ids before a few results by chance, and keep the mean recall.
+// Scattered denials of half of the rows put this many ids before a few results by chance, and keep
+// the mean recall.
 constexpr double kToleratedExcessCount = 8;
 // For a standard normal X, the integral of P(X > x) over x > 0. That probability is about
 // (1 - x / kNormalTailEnd)^2 / 2.
@@ -65,7 +66,7 @@ size_t GetPrecisionSampleSize(size_t k) { return k + 2 * GetWindowRadius(k); }
 
 bool IsDisplacedBeyondCalibration(const pb::RecallPromise& promise, size_t k,
                                   size_t exclude_id_count, const MergedResult& answer,
-                                  const MergedResult& sample) {
+                                  const MergedResult& sample, std::optional<double> denied_share) {
   const auto further_count = static_cast<double>(sample.ids.size() - answer.ids.size() + 1);
   const double further_excluded_count =
       static_cast<double>(sample.excluded_count) - static_cast<double>(answer.excluded_count);
@@ -77,8 +78,12 @@ bool IsDisplacedBeyondCalibration(const pb::RecallPromise& promise, size_t k,
   // Below the range of k, a request is valid only if the gate has measured its exclusions.
   const size_t calibrated_count =
       std::max(promise.has_max_excluded_ids() ? exclude_id_count : 0,
-               promise.max_excluded_ids() * k / std::max<size_t>(k, promise.min_k()));
-  return depth - 3 * standard_error - kToleratedExcessCount >
+               denied_share && k < promise.min_k()
+                   ? 0
+                   : promise.max_excluded_ids() * k / std::max<size_t>(k, promise.min_k()));
+  const double excess_count =
+      std::lerp(1.0, kToleratedExcessCount, std::min(1.0, 2 * denied_share.value_or(1)));
+  return depth - 3 * standard_error - excess_count >
          kToleratedDepthRatio * static_cast<double>(k + calibrated_count);
 }
 
@@ -88,6 +93,14 @@ double EstimateCodeMissRate(const MergedResult& sample, size_t k) {
   const double miss_count = std::clamp(kGapEstimateMargin * EstimateMissCountFromGaps(sample, k),
                                        max_miss_count / kMaxDensityRatio, max_miss_count);
   return std::min(1.0, miss_count / static_cast<double>(k));
+}
+
+double EstimateMaxCodeMissRate(const MergedResult& sample, size_t min_k, size_t k) {
+  double miss_rate = 0;
+  for (size_t count = std::clamp<size_t>(min_k, 1, k); count <= k; count *= 2) {
+    miss_rate = std::max(miss_rate, EstimateCodeMissRate(sample, count));
+  }
+  return miss_rate;
 }
 
 }  // namespace flashvec

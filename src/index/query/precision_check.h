@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 
 #include "flashvec/internal/probe_model.pb.h"
 #include "index/scan/merge.h"
@@ -15,12 +16,16 @@ size_t GetPrecisionSampleSize(size_t k);
 
 // Whether excluded and denied ids displace `answer` farther than the build has allowed for. Ids
 // that are as frequent beyond the answer do not count, since they also thin out its competitors.
+// `denied_share` is that of all rows, and makes the test stricter for a small k.
 bool IsDisplacedBeyondCalibration(const pb::RecallPromise& promise, size_t k,
                                   size_t exclude_id_count, const MergedResult& answer,
-                                  const MergedResult& sample);
+                                  const MergedResult& sample, std::optional<double> denied_share);
 
 // The expected share of the first `k` results that are there only because of the errors of their
 // distances. It is 0 if `sample` has no errors.
 double EstimateCodeMissRate(const MergedResult& sample, size_t k);
+
+// The largest such share for `min_k` and its doublings up to `k`, which never falls as `k` grows.
+double EstimateMaxCodeMissRate(const MergedResult& sample, size_t min_k, size_t k);
 
 }  // namespace flashvec

@@ -184,6 +184,7 @@ TEST(ProbeModelTest, RaisesTheProbeKOnlyBeyondTheScoresOfTheSample) {
 TEST(OutlierFactorTest, TheProbeKNeverFallsAsKGrows) {
   pb::ProbeModel proto = ProbeModel::CreateFixed(/*group_count=*/8, /*list_count=*/200).proto();
   proto.mutable_anchors();
+  proto.mutable_sample_bounds();
   proto.set_max_outlier_score(1);
   proto.mutable_knots(0)->set_k(100);
   proto.mutable_knots(0)->set_feature_list_count(300);

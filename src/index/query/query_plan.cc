@@ -1,12 +1,14 @@
 #include "index/query/query_plan.h"
 
 #include <algorithm>
+#include <bit>
 #include <limits>
 #include <utility>
 
 #include <absl/log/check.h>
 
 #include "index/attributes/code_filter.h"
+#include "index/query/answer_comparison.h"
 #include "index/query/precision_check.h"
 #include "index/query/query_anchors.h"
 
@@ -17,18 +19,11 @@ namespace {
 // causes no additional reads.
 constexpr size_t kResultsPerToleratedDenial = 50;
 
-// Beyond this, even evenly scattered denials make a query check its lists.
-constexpr size_t kMaxExcludedPerResult = 4;
-
 // For the list count of a query with SampleCoverage::kSparse, within the limit of the model.
 constexpr size_t kSparseListFactor = 4;
 
 // An easy query may skip at most twice the manifest's `home_skipped_share`.
 constexpr double kMinSkipDifficulty = 0.5;
-
-// This many results fit in one message with their ScanStatistics, and exceed the largest k plus the
-// most excluded and denied ids.
-constexpr size_t kMaxScanResultCount = 1'115'000;
 
 size_t DoubleResultCount(size_t count) {
   return count < kMaxScanResultCount ? std::min(2 * count, kMaxScanResultCount) : 2 * count;
@@ -41,21 +36,6 @@ size_t EstimateDeniedResults(const QuerySpec& query, uint64_t vector_count) {
   const uint64_t expected_count = k * query.denied_count / std::max<uint64_t>(vector_count, 1);
   return std::min<uint64_t>(query.denied_count,
                             2 * std::min<uint64_t>(expected_count, k) + k / 50 + 8);
-}
-
-// The most ids of earlier pages that calibration has excluded at `k`, or at the knot below it.
-size_t CountCalibratedPageIds(const pb::ProbeModel& model, size_t k) {
-  auto knot = std::ranges::upper_bound(model.knots(), k, {}, &pb::ProbeKnot::k);
-  if (knot != model.knots().begin()) --knot;
-  // The calibration for one previous answer also covers a few pages; see
-  // journal/bug-successive-pages.md.
-  constexpr size_t kMinCoveredPageCount = 4;
-  size_t count = knot->exclusions().empty() || k < knot->k() ? k : kMinCoveredPageCount * k;
-  for (const pb::ExclusionPoint& point : knot->exclusions()) {
-    if (point.excluded_count() > size_t{model.calibrated_page_count()} * knot->k()) break;
-    count = std::max(count, point.excluded_count() * std::min<size_t>(k, knot->k()) / knot->k());
-  }
-  return count;
 }
 
 }  // namespace
@@ -81,14 +61,8 @@ void QueryPlan::Start(const RoutingData& routing, QuerySpec query) {
     budget_.excluded_count += denied_count;
   }
   budget_.result_count = std::max(budget_.result_count, model.GetMinResultCount(budget_.probe_k));
-  if (query_.filter != nullptr) {
-    const size_t sample_size = GetMinSampleSize(*routing.promise);
-    budget_.result_count += sample_size - std::min(sample_size, query_.k);
-    if (query_.filter->IsFragmented()) {
-      budget_.probe_k = std::max(budget_.probe_k, sample_size);
-      budget_.min_filtered_list_count = sample_size;
-    }
-  }
+  uses_format_3_rules_ = routing.keeps_format_3_answers;
+  if (query_.filter != nullptr && !uses_format_3_rules_) RaiseFilterBudget();
 
   SkipLimits& skip_limits = routing_.skip_limits;
   skip_limits.max_skipped_share *= model.GetSkipScale(budget_.probe_k);
@@ -114,6 +88,7 @@ void QueryPlan::StartWithLists(const RoutingData& routing, QuerySpec query,
 void QueryPlan::Advance() {
   CHECK(step_ != Step::kDone);
   if (step_ == Step::kScoreGroups) {
+    if (uses_precise_lists_) return PlanPreciseScans();
     ranking_.MergeCandidates();
     ChooseStepAfterScoring();
   } else {
@@ -133,22 +108,42 @@ void QueryPlan::Reset(const RoutingData& routing, QuerySpec query) {
              .filter_budget = query_.fixed_filter_budget};
   answer_.ids.clear();
   answer_.distances.clear();
-  scans_.Clear();
-  convergence_check_.Clear();
+  ClearScans();
   repetition_check_ = {};
   needs_convergence_check_ = false;
   has_distant_filter_ = false;
   estimates_errors_ = false;
+  is_unsampled_ = false;
+  uses_precise_lists_ = false;
+  uses_format_3_rules_ = false;
+  format_3_answer_.ids.clear();
   code_miss_rate_ = 0;
   scanned_list_count_ = 0;
   scan_step_count_ = 0;
 }
 
+// The ConvergenceCheck needs this many results and lists.
+void QueryPlan::RaiseFilterBudget() {
+  const size_t sample_size = GetMinSampleSize(*routing_.promise);
+  budget_.result_count += sample_size - std::min(sample_size, query_.k);
+  if (query_.filter->IsFragmented()) {
+    budget_.probe_k = std::max(budget_.probe_k, sample_size);
+    budget_.min_filtered_list_count = sample_size;
+  }
+}
+
 void QueryPlan::PlanScoring(const ShardList& homes) {
+  if (uses_precise_lists_) {
+    return StartRanking(homes, {.group_count = budget_.min_group_count,
+                                .candidate_limit = budget_.min_list_count,
+                                .value_group = routing_.precise_group});
+  }
   const ProbeModel& model = *routing_.probe_model;
   const RankingOptions options = {
-      .group_count =
-          std::max(budget_.min_group_count, model.GetGroupCount(budget_.probe_k, difficulty_)),
+      .group_count = is_unsampled_
+                         ? model.GetGroupCount(/*k=*/1, difficulty_) + budget_.min_list_count
+                         : std::max(budget_.min_group_count,
+                                    model.GetGroupCount(budget_.probe_k, difficulty_)),
       .min_primary_count = std::max(budget_.min_primary_count, query_.k + budget_.excluded_count),
       .candidate_limit =
           budget_.min_primary_count > 0
@@ -164,7 +159,8 @@ void QueryPlan::PlanScoring(const ShardList& homes) {
                                      .probe_k = budget_.probe_k,
                                      .group_count = options.group_count,
                                      .budget = budget_.filter_budget,
-                                     .min_list_count = budget_.min_filtered_list_count});
+                                     .min_list_count = budget_.min_filtered_list_count,
+                                     .uses_format_3_rules = uses_format_3_rules_});
   StartRanking(homes, filtered_ranking_.GetOptions());
 }
 
@@ -174,7 +170,7 @@ void QueryPlan::StartRanking(const ShardList& homes, const RankingOptions& optio
 }
 
 void QueryPlan::ChooseStepAfterScoring() {
-  if (!sample_coverage_.has_value()) ApplySampleCoverage();
+  if (!sample_coverage_.has_value() && ApplySampleCoverage()) return PlanScoring(homes());
   if (query_.filter == nullptr) {
     if (RaiseProbeKOfOutlier()) return PlanScoring(homes());
     PlanScans(candidates().first(CountListsToScan()));
@@ -185,29 +181,48 @@ void QueryPlan::ChooseStepAfterScoring() {
 
 void QueryPlan::PlanFilteredStep(bool are_lists_chosen) {
   if (!are_lists_chosen) return StartRanking(homes(), filtered_ranking_.GetOptions());
-  if (scan_step_count_ == 0 && filtered_ranking_.AvoidsNearestLists() &&
-      !filtered_ranking_.IsCalibrated() && routing_.has_distance_errors) {
-    has_distant_filter_ = true;
-    estimates_errors_ = true;
-    budget_.result_count += GetPrecisionSampleSize(query_.k) - query_.k;
+  if (scans_.tasks().empty() && !uses_format_3_rules_ && !estimates_errors_ &&
+      NeedsFilterErrors()) {
+    EnableFilterErrors();
   }
   convergence_check_.AddLists(filtered_ranking_);
   PlanScans(filtered_ranking_.GetLists(filtered_ranking_.budget()));
 }
 
-void QueryPlan::ApplySampleCoverage() {
+bool QueryPlan::ApplySampleCoverage() {
   sample_coverage_ = routing_.probe_model->GetSampleCoverage(anchor_distance_, candidates());
   // A filter has its own ConvergenceCheck.
-  if (has_fixed_lists_ || query_.filter != nullptr) return;
-  needs_convergence_check_ |= sample_coverage_ == SampleCoverage::kNone;
-  if (sample_coverage_ == SampleCoverage::kSparse) {
+  if (has_fixed_lists_ || query_.filter != nullptr) return false;
+  if (sample_coverage_ == SampleCoverage::kDense) return false;
+  if (sample_coverage_ == SampleCoverage::kSparse && !ReachesCandidateLimit()) {
     budget_.sparse_list_count =
         std::min(kSparseListFactor * CountListsToScan(), candidates().size());
+    return false;
   }
+  budget_.min_list_count = std::bit_ceil(CountListsToScan());
+  budget_.result_count = std::max(
+      budget_.result_count, DoubleResultCount(GetPrecisionSampleSize(std::max(
+                                                  query_.k, GetMinCheckedK(*routing_.promise))) +
+                                              exclude_ids_.size()));
+  routing_.skip_limits = {};
+  is_unsampled_ = true;
+  needs_convergence_check_ = true;
+  estimates_errors_ = routing_.has_distance_errors;
+  return true;
+}
+
+// Tests every knot up to the probe k, so that a larger k never reads fewer lists.
+bool QueryPlan::ReachesCandidateLimit() const {
+  const ProbeModel& model = *routing_.probe_model;
+  const size_t max_k = std::max<size_t>(budget_.probe_k, model.proto().knots(0).k());
+  return std::ranges::any_of(model.proto().knots(), [&](const pb::ProbeKnot& knot) {
+    return knot.k() <= max_k && model.CountLists(knot.k(), candidates(), affinities_) >=
+                                    model.GetCandidateLimit(knot.k());
+  });
 }
 
 bool QueryPlan::RaiseProbeKOfOutlier() {
-  if (!std::exchange(may_be_outlier_, false) || candidates().empty()) return false;
+  if (!std::exchange(may_be_outlier_, false) || is_unsampled_ || candidates().empty()) return false;
   const double factor =
       routing_.probe_model->GetOutlierFactor(budget_.probe_k, candidates()[0].score);
   budget_.probe_k = static_cast<size_t>(factor * static_cast<double>(budget_.probe_k));
@@ -223,9 +238,23 @@ size_t QueryPlan::CountListsToScan() const {
        primary_count < budget_.min_primary_count && count < lists.size();) {
     primary_count += lists[count++].primary_count;
   }
+  if (is_unsampled_) return std::max(count, std::min(budget_.min_list_count, lists.size()));
+  if (!uses_format_3_rules_) {
+    count = std::max(count, std::min(budget_.discarded_list_count, lists.size()));
+  }
   return std::max(
       {count, std::min(std::max(budget_.min_list_count, budget_.sparse_list_count), lists.size()),
        model.CountLists(budget_.probe_k, lists.first(model_limit), affinities_)});
+}
+
+void QueryPlan::PlanPreciseScans() {
+  size_t list_count = 0;
+  for (const ShardTask& task : ranking_.tasks()) list_count += task.candidates.size();
+  has_all_precise_lists_ =
+      groups().size() < budget_.min_group_count && list_count < budget_.min_list_count;
+  if (query_.filter != nullptr) ranking_.RemoveIneligibleLists();
+  ranking_.MergeCandidates();
+  PlanScans(candidates());
 }
 
 void QueryPlan::PlanScans(std::span<const ScoredList> lists) {
@@ -263,9 +292,9 @@ void QueryPlan::ChooseStepAfterScan() {
   const bool needs_more_results = needed_result_count > budget_.result_count;
   if (!needs_more_results && !answer_.unproven_shards.empty()) return RaiseUnprovenLimits();
 
-  const bool is_short = answer_.ids.size() < k && !HasScannedAllRows();
+  const bool is_short = !uses_precise_lists_ && answer_.ids.size() < k && !HasScannedAllRows();
   const bool needs_more_lists =
-      !repetition_check_.has_scans() &&
+      !uses_precise_lists_ && !repetition_check_.has_scans() &&
       answer_.excluded_count > budget_.excluded_count + k / kResultsPerToleratedDenial;
   if (has_fixed_lists_ || !(needs_more_results || is_short || needs_more_lists)) {
     return CheckConvergence();
@@ -286,107 +315,14 @@ void QueryPlan::ChooseStepAfterScan() {
   PlanScoring(homes());
 }
 
-void QueryPlan::CheckConvergence() {
-  if (has_fixed_lists_ || scans_.tasks().empty()) return FinishAnswer();
-  const size_t list_count = ChooseFilteredListCount();
-  if (list_count == 0) return CheckUncalibratedAnswer();
-  budget_.min_filtered_list_count = list_count;
-  PlanFilteredStep(filtered_ranking_.RaiseListCount(list_count));
-}
-
-size_t QueryPlan::ChooseFilteredListCount() {
-  if (query_.filter == nullptr || repetition_check_.has_scans() || HasScannedAllRows()) return 0;
-  const size_t sample_size = GetMinSampleSize(*routing_.promise);
-  MergedResult sample;
-  if (query_.k < sample_size) MergeScans(sample_size, sample);
-  return convergence_check_.ChooseListCount(
-      {.promise = *routing_.promise,
-       .ranking = filtered_ranking_,
-       .scans = scans_.tasks(),
-       .nearest = query_.k < sample_size ? sample : answer_,
-       .k = query_.k,
-       .exclude_ids = exclude_ids_,
-       .is_outside_sample = sample_coverage_ != SampleCoverage::kDense});
-}
-
-void QueryPlan::CheckUncalibratedAnswer() {
-  const pb::RecallPromise& promise = *routing_.promise;
-  const size_t k = query_.k;
-  needs_convergence_check_ |= ExceedsCalibratedPages();
-  // Further results can only lower the displacement, so most queries need no second merge.
-  const bool may_be_displaced =
-      IsDisplacedBeyondCalibration(promise, k, exclude_ids_.size(), answer_, answer_);
-  // A short answer has every eligible row.
-  if (answer_.ids.size() < k ||
-      !(needs_convergence_check_ || has_distant_filter_ || may_be_displaced)) {
-    return FinishAnswer();
-  }
-  MergedResult sample;
-  MergeScans(GetPrecisionSampleSize(k), sample);
-  const bool is_displaced =
-      IsDisplacedBeyondCalibration(promise, k, exclude_ids_.size(), answer_, sample);
-  // The few eligible entries of a denied region's lists are copies of distant rows.
-  needs_convergence_check_ |=
-      may_be_displaced && sample.excluded_count > kMaxExcludedPerResult * sample.ids.size();
-  const size_t sample_depth = GetPrecisionSampleSize(k) + sample.excluded_count;
-  const bool is_sample_truncated = sample.ids.size() < GetPrecisionSampleSize(k) &&
-                                   sample_depth > budget_.result_count &&
-                                   budget_.result_count < kMaxScanResultCount;
-  if (estimates_errors_) MergeScans(budget_.result_count, sample);
-  code_miss_rate_ = EstimateCodeMissRate(sample, k);
-  // The ConvergenceCheck of a filter leaves about half of the miss rate to the codes.
-  needs_convergence_check_ |= is_displaced || code_miss_rate_ > GetMissRate(promise) / 2;
-  if (needs_convergence_check_) {
-    MergeScans(std::max(k, GetMinSampleSize(promise)), sample);
-    const bool has_converged = repetition_check_.AddScans({.promise = promise,
-                                                           .scans = scans_.tasks(),
-                                                           .nearest = sample,
-                                                           .k = k,
-                                                           .probe_k = budget_.probe_k,
-                                                           .exclude_ids = exclude_ids_,
-                                                           .code_miss_rate = code_miss_rate_});
-    const bool lacks_errors = routing_.has_distance_errors && !estimates_errors_;
-    if (lacks_errors || is_sample_truncated || !(has_converged || HasScannedAllRows())) {
-      return RepeatWithTwiceTheLists(2 * std::max(sample_depth, GetMinSampleSize(promise)));
-    }
-  }
-  FinishAnswer();
-}
-
-bool QueryPlan::ExceedsCalibratedPages() const {
-  const size_t count = std::min(answer_.excluded_count, exclude_ids_.size());
-  return query_.may_exclude_pages && count > query_.k &&
-         count > CountCalibratedPageIds(routing_.probe_model->proto(), query_.k);
-}
-
-// One scan of all lists is more precise than a further one, whose cutoff would keep only the
-// underestimated copies of rows that the earlier scans have rejected.
-void QueryPlan::RepeatWithTwiceTheLists(size_t min_result_count) {
-  size_t list_count = 0;
-  for (const ShardTask& task : scans_.tasks()) list_count += task.lists.size();
-  if (query_.filter != nullptr) {
-    budget_.min_filtered_list_count = 2 * list_count;
-  } else {
-    budget_.min_list_count = 2 * list_count;
-    budget_.min_group_count = 2 * groups().size();
-  }
-  budget_.result_count =
-      std::max(budget_.result_count, std::min(min_result_count, kMaxScanResultCount));
-  DiscardScans();
-  // The lists had enough ids already, and a primary count would lift the candidate limit.
-  budget_.min_primary_count = 0;
-  estimates_errors_ = routing_.has_distance_errors;
-  if (query_.filter == nullptr) return PlanScoring(homes());
-  PlanFilteredStep(filtered_ranking_.RaiseListCount(budget_.min_filtered_list_count));
-}
-
 // The lists must then be chosen as for a request with that many exclusions, which calibration has
 // measured with deferred shards. Those scan their lists again.
 bool QueryPlan::HasManyDeniedResults() const {
-  return budget_.excluded_count > exclude_ids_.size() + query_.k / 4;
+  return !uses_format_3_rules_ && budget_.excluded_count > exclude_ids_.size() + query_.k / 4;
 }
 
 bool QueryPlan::HasScannedAllRows() const {
+  if (uses_precise_lists_) return has_all_precise_lists_;
   return query_.filter != nullptr ? filtered_ranking_.IsExhaustive(filtered_ranking_.budget())
                                   : scans_.primary_count() >= routing_.vector_count;
 }
@@ -400,11 +336,16 @@ void QueryPlan::RaiseUnprovenLimits() {
   }
 }
 
+void QueryPlan::ClearScans() {
+  scans_.Clear();
+  convergence_check_.Clear();
+}
+
 // The next scans hold `result_count` primaries. They cannot be short unless that count is too low,
 // which at least doubles it, so the plan terminates.
 void QueryPlan::DiscardScans() {
-  scans_.Clear();
-  convergence_check_.Clear();
+  if (query_.filter == nullptr) budget_.discarded_list_count = scans_.CountLists();
+  ClearScans();
   budget_.min_primary_count = budget_.result_count;
   routing_.skip_limits = {};
 }
@@ -414,6 +355,8 @@ void QueryPlan::EnterStep(Step step, std::span<ShardTask> tasks) {
   pending_tasks_.clear();
   for (ShardTask& task : tasks) {
     task.filter = query_.filter;
+    task.corrects_match_rates =
+        query_.filter != nullptr && query_.filter->IsFragmented() && !uses_format_3_rules_;
     task.estimates_errors = estimates_errors_;
     pending_tasks_.push_back(&task);
   }
@@ -421,6 +364,7 @@ void QueryPlan::EnterStep(Step step, std::span<ShardTask> tasks) {
 
 void QueryPlan::FinishAnswer() {
   step_ = Step::kDone;
+  if (ReachesTarget(*routing_.promise, format_3_answer_, answer_)) answer_ = format_3_answer_;
   if (routing_.distance_origin.empty()) return;
   const float offset = ComputeDistance(kInnerProduct, query_.vector, routing_.distance_origin);
   for (float& distance : answer_.distances) distance += offset;

@@ -19,6 +19,10 @@
 
 namespace flashvec {
 
+// This many results fit in one message with their ScanStatistics, and exceed the largest k plus
+// the most excluded and denied ids.
+inline constexpr size_t kMaxScanResultCount = 1'115'000;
+
 struct QuerySpec {
   std::span<const float> vector;  // Canonical.
   size_t k = 0;
@@ -54,8 +58,13 @@ struct QuerySpec {
 // have cut off a result, its scan is repeated with a higher one. If the scans held too few eligible
 // ids, the plan raises its budget and takes both steps again. A query with a filter may take
 // several kScoreGroups steps before its scan, and scans further lists while its ConvergenceCheck
-// fails. A query that calibration does not cover is repeated until its RepetitionCheck passes.
+// fails. A query that calibration does not cover is repeated until its RepetitionCheck passes,
+// and with the precise lists if the codes cannot rank its results.
 // Every decision depends on the arguments of Start alone.
+//
+// With RoutingData::keeps_format_3_answers, the plan first computes the answer of release 0.3.0. It
+// then continues as above, and returns the first answer unless the final one shows that it misses
+// the target.
 //
 // Not thread-safe. A plan keeps its buffers, so reuse it for later queries.
 class QueryPlan {
@@ -95,9 +104,9 @@ class QueryPlan {
   const FilteredRanking& filtered_ranking() const { return filtered_ranking_; }
   // Whether the current step must be refused; see kMaxRankedListCount.
   bool ExceedsRankingLimit() const {
-    return step_ == Step::kScoreGroups &&
-           (query_.filter != nullptr ? filtered_ranking_.width() : budget_.min_list_count) >
-               kMaxRankedListCount;
+    return step_ == Step::kScoreGroups && (query_.filter != nullptr && !uses_precise_lists_
+                                               ? filtered_ranking_.width()
+                                               : budget_.min_list_count) > kMaxRankedListCount;
   }
   // Whether the plan, once done, has found the codes too coarse for the recall target.
   bool IsTooImprecise() const { return code_miss_rate_ > 1 - routing_.promise->target(); }
@@ -126,35 +135,52 @@ class QueryPlan {
     size_t min_filtered_list_count = 0;
     // The fewest lists that a query with SampleCoverage::kSparse reads.
     size_t sparse_list_count = 0;
+    // Those of the last discarded scans without a filter. Deferred shards can read far more lists
+    // than the model counts, and calibration relies on that.
+    size_t discarded_list_count = 0;
     // Positive in the repetition of a query.
     size_t min_list_count = 0;
     size_t min_group_count = 0;
   };
 
   void Reset(const RoutingData& routing, QuerySpec query);
+  void RaiseFilterBudget();
   void PlanScoring(const ShardList& homes);
   void StartRanking(const ShardList& homes, const RankingOptions& options);
   void ChooseStepAfterScoring();
-  void ApplySampleCoverage();
-  // Returns whether the groups must be scored again.
+  // Both return whether the groups must be scored again.
+  bool ApplySampleCoverage();
   bool RaiseProbeKOfOutlier();
+  // Whether the limit of the model may have cut its predicted list count.
+  bool ReachesCandidateLimit() const;
   size_t CountListsToScan() const;
   bool HasManyDeniedResults() const;
   bool HasScannedAllRows() const;
   void PlanFilteredStep(bool are_lists_chosen);
+  void PlanPreciseScans();
   void PlanScans(std::span<const ScoredList> lists);
   void MergeResults();
   void MergeScans(size_t k, MergedResult& merged);
   void ChooseStepAfterScan();
   // Finishes the answer, or plans further lists.
   void CheckConvergence();
+  // Continues with the current rules, and saves the answer if those need further scans.
+  void EndFormat3Rules();
+  // Whether the filter may leave only distant rows, or the query is outside the sample.
+  bool NeedsFilterErrors() const;
+  // Whether only the finished scans show the former.
+  bool LacksFilterErrors() const;
+  void EnableFilterErrors();
   // See ConvergenceCheck::ChooseListCount.
   size_t ChooseFilteredListCount();
   // Finishes the answer, or repeats the query.
   void CheckUncalibratedAnswer();
   bool ExceedsCalibratedPages() const;
   void RepeatWithTwiceTheLists(size_t min_result_count);
+  void DoubleListBudget();
+  void SwitchToPreciseLists();
   void RaiseUnprovenLimits();
+  void ClearScans();
   void DiscardScans();
   void EnterStep(Step step, std::span<ShardTask> tasks);
   void FinishAnswer();
@@ -166,9 +192,15 @@ class QueryPlan {
   bool may_be_outlier_ = false;
   // Once set, the answer is final only when `repetition_check_` passes.
   bool needs_convergence_check_ = false;
-  // The filter avoids the query's nearest lists, and calibration has measured none like it.
+  // Set by EnableFilterErrors.
   bool has_distant_filter_ = false;
   bool estimates_errors_ = false;
+  // The query has no filter and is outside the sample. Its list counts are powers of 2, and each
+  // scan adds to the earlier ones, so that the lists of its last check do not depend on k.
+  bool is_unsampled_ = false;
+  bool uses_precise_lists_ = false;
+  bool has_all_precise_lists_ = false;
+  bool uses_format_3_rules_ = false;
   double code_miss_rate_ = 0;
   uint64_t region_ = 0;
 
@@ -188,6 +220,8 @@ class QueryPlan {
   RepetitionCheck repetition_check_;
   DuplicateRule duplicate_rule_ = DuplicateRule::kMean;
   MergedResult answer_;
+  // Empty unless further scans may replace it.
+  MergedResult format_3_answer_;
 
   Step step_ = Step::kDone;
   std::vector<ShardTask*> pending_tasks_;

@@ -1,6 +1,8 @@
 #include "index/query/query_plan.h"
 
 #include <array>
+#include <functional>
+#include <map>
 #include <numeric>
 
 #include <gmock/gmock.h>
@@ -91,14 +93,19 @@ class QueryPlanTest : public ::testing::Test {
     proto.mutable_knots(0)->set_feature_list_count(2 * list_count);
     proto.mutable_anchors();
     proto.set_uses_score_threshold(uses_threshold);
+    if (edit_model_) edit_model_(proto);
     const ProbeModel model = ProbeModel::FromProto(proto).value();
     query.vector = kQuery;
-    plan_.Start({&router_, &model, &shard_map_, kPartitionCount * kListSize}, query);
+    RoutingData routing{&router_, &model, &shard_map_, kPartitionCount * kListSize};
+    routing.promise = &promise_;
+    routing.keeps_format_3_answers = keeps_format_3_answers_;
+    plan_.Start(routing, query);
     std::vector<size_t> task_counts;
     for (; plan_.step() != QueryPlan::Step::kDone; plan_.Advance()) {
       task_counts.push_back(plan_.tasks().size());
       for (ShardTask* task : plan_.tasks()) {
         (plan_.step() == QueryPlan::Step::kScoreGroups ? ScoreTask : ScanTask)(*task);
+        if (edit_scan_ && plan_.step() == QueryPlan::Step::kScanLists) edit_scan_(*task);
       }
     }
     return task_counts;
@@ -106,6 +113,10 @@ class QueryPlanTest : public ::testing::Test {
 
   const Router router_ = CreateRouter();
   ShardMap shard_map_ = CreateDisjointShards();
+  pb::RecallPromise promise_;
+  bool keeps_format_3_answers_ = false;
+  std::function<void(pb::ProbeModel&)> edit_model_;
+  std::function<void(ShardTask&)> edit_scan_;
   QueryPlan plan_;
 };
 
@@ -195,11 +206,59 @@ TEST_F(QueryPlanTest, DefersShardsForManyDenialsAsForExclusions) {
   EXPECT_EQ(plan_.answer().ids.back(), 599);
 }
 
+TEST_F(QueryPlanTest, ARepeatedScanHasAtLeastTheListsOfTheDiscardedOne) {
+  std::map<size_t, size_t> list_counts_by_step;
+  edit_scan_ = [&](ShardTask& task) {
+    // The deferred shard selects more lists than the model counts.
+    if (plan_.scan_step_count() == 0 && !task.is_home) task.lists.resize(20, task.lists.back());
+    list_counts_by_step[plan_.scan_step_count()] += task.lists.size();
+  };
+  RunPlan(/*list_count=*/8,
+          {.k = 200, .denied_count = 40, .is_denied = [](uint64_t id) { return id < 40; }},
+          /*uses_threshold=*/true);
+  EXPECT_EQ(plan_.answer().ids, MakeIdRange(40, 200));
+  ASSERT_GT(list_counts_by_step.size(), 1);
+  EXPECT_GE(list_counts_by_step.rbegin()->second, list_counts_by_step[0]);
+}
+
 TEST_F(QueryPlanTest, FindsTheIdsBehindADeniedRegion) {
   RunPlan(/*list_count=*/2,
           {.k = 50, .denied_count = 1000, .is_denied = [](uint64_t id) { return id < 1000; }},
           /*uses_threshold=*/true);
   EXPECT_THAT(plan_.answer().ids, ElementsAreArray(MakeIdRange(1000, 50)));
+}
+
+TEST_F(QueryPlanTest, ALatePageOfFormat3ChangesOnlyIfItMissesTheTarget) {
+  promise_.set_target(0.9);
+  keeps_format_3_answers_ = true;
+  const std::vector<uint64_t> excluded_ids = MakeIdRange(0, 600);
+  for (const uint64_t missed_count : {10, 11}) {
+    // The first scans have other rows in place of the first results.
+    edit_scan_ = [&](ShardTask& task) {
+      for (uint64_t& id : task.result.ids) {
+        if (plan_.scan_step_count() == 0 && id >= 600 && id < 600 + missed_count) id += 10'000;
+      }
+    };
+    RunPlan(/*list_count=*/1, {.k = 100, .exclude_ids = excluded_ids});
+    EXPECT_GT(plan_.scan_step_count(), 1);
+    EXPECT_EQ(plan_.answer().ids.front(), missed_count == 10 ? 10'600 : 600);
+  }
+}
+
+// As a third of the negated queries of the dataset `text` are.
+TEST_F(QueryPlanTest, ASparseQueryChecksItsResultsIfTheModelLimitsItsLists) {
+  promise_.set_target(0.9);
+  for (const uint32_t candidate_limit : {16, 4}) {
+    edit_model_ = [&](pb::ProbeModel& model) {
+      model.mutable_knots(0)->set_feature_list_count(candidate_limit);
+      pb::SampleBounds& bounds = *model.mutable_sample_bounds();
+      bounds.mutable_inner_limits()->set_max_best_list_score(-1);
+      bounds.mutable_outer_limits()->set_max_anchor_distance(HUGE_VAL);
+    };
+    RunPlan(/*list_count=*/4, {.k = 50});
+    EXPECT_EQ(plan_.scan_step_count(), candidate_limit == 16 ? 1 : 2);
+    EXPECT_EQ(plan_.scanned_list_count(), candidate_limit == 16 ? 16 : 8);
+  }
 }
 
 TEST_F(QueryPlanTest, ReturnsAllIdsIfKIsLarger) {

@@ -7,6 +7,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include <absl/container/flat_hash_set.h>
@@ -15,6 +16,9 @@
 #include "index/query/shard_task.h"
 
 namespace flashvec {
+
+// A query outside the sample with a smaller k reads the lists of this one.
+size_t GetMinCheckedK(const pb::RecallPromise& promise);
 
 // Not thread-safe.
 class RepetitionCheck {
@@ -25,6 +29,9 @@ class RepetitionCheck {
     std::span<const ShardTask> scans;
     const MergedResult& nearest;
     size_t k;
+    // If set, the answer must also be final for every k from this one on, so that a larger k never
+    // stops earlier. At least GetMinSampleSize.
+    std::optional<size_t> min_k;
     size_t probe_k;
     const absl::flat_hash_set<uint64_t>& exclude_ids;
     // The result of EstimateCodeMissRate.

@@ -12,6 +12,12 @@ void ScanSet::Clear() {
   primary_count_ = 0;
 }
 
+size_t ScanSet::CountLists() const {
+  size_t count = 0;
+  for (const ShardTask& task : tasks()) count += task.lists.size();
+  return count;
+}
+
 void ScanSet::AddLists(std::span<const ScoredList> lists, size_t result_count) {
   scanned_lists_.clear();
   for (const ShardTask& task : tasks()) {

@@ -17,6 +17,8 @@ class ScanSet {
  public:
   // Adding scans appends to it, and invalidates it.
   std::span<ShardTask> tasks() { return tasks_.tasks(); }
+  std::span<const ShardTask> tasks() const { return tasks_.tasks(); }
+  size_t CountLists() const;
 
   // Of the lists of AddLists. The scans hold at least this many distinct ids.
   uint64_t primary_count() const { return primary_count_; }

@@ -28,7 +28,8 @@ void ShardTask::ScoreBlocks(const Codec& codec, float redundancy_penalty,
   ScoreGroups(codec.metric(), query, blocks, GetCandidateLimit(), candidates,
               {redundancy_penalty, codec.list_capacity()});
   if (filter != nullptr) {
-    EstimateEligibleShares(codec, *filter, blocks, candidates, eligible_shares);
+    EstimateEligibleShares(codec, *filter, blocks, candidates, eligible_shares,
+                           corrects_match_rates);
   }
 }
 

@@ -60,6 +60,8 @@ struct ShardTask {
   // If set, the scan applies it and sets `statistics`, and ScoreBlocks also sets the
   // `eligible_shares` of `candidates`.
   const CodeFilter* filter = nullptr;
+  // See EstimateEligibleShares.
+  bool corrects_match_rates = false;
   std::vector<float> eligible_shares;
   ScanStatistics statistics;
 };

@@ -65,7 +65,7 @@ void ShardScanner::Scan(std::span<const char> list, std::span<const char> next_d
   CHECK_EQ(list.size(), state_->codec->list_bytes());
   PrefetchPageStarts(next_data);
   const auto header = LoadUnaligned<ListHeader>(list.data());
-  const Codec& codec = state_->codec->GetListCodec(header.primary_count);
+  const Codec& codec = state_->codec->GetListCodec(header);
   size_t entry_count = header.entry_count;
   if (state_->filter != nullptr) {
     entry_count =

@@ -126,6 +126,7 @@ Task<absl::Status> QueryExecutor::RunRemotely(ShardTask& task) {
   *request.mutable_query() = query_.request.query();
   request.set_limit(task.limit);
   request.set_estimates_errors(task.estimates_errors);
+  request.set_corrects_match_rates(task.corrects_match_rates);
   if (task.filter != nullptr) *request.mutable_filter() = query_.request.filter();
   if (task.threshold) {
     request.set_max_score(task.threshold->max_score);

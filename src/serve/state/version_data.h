@@ -40,14 +40,11 @@ class VersionData {
   const ProbeModel& probe_model() const { return probe_model_; }
 
   RoutingData GetRoutingData() const {
-    return {.router = &router_,
-            .probe_model = &probe_model_,
-            .shard_map = &shard_map_,
-            .vector_count = manifest_.vector_count(),
-            .skip_limits = SkipLimits::FromManifest(manifest_),
-            .distance_origin = codec_.GetDistanceOrigin(),
-            .promise = &manifest_.promise(),
-            .has_distance_errors = codec().encoding() != kRawEncoding};
+    RoutingData routing = CreateRoutingData(manifest_, codec_);
+    routing.router = &router_;
+    routing.probe_model = &probe_model_;
+    routing.shard_map = &shard_map_;
+    return routing;
   }
 
   // Returns null for a filter without conditions, or the errors of CodeFilter::Compile.

@@ -58,14 +58,10 @@ StoreIndexSource::StoreIndexSource(ObjectStore& store, const pb::VersionManifest
 }
 
 LocalSearcher StoreIndexSource::CreateSearcher() {
-  return {codec_,
-          {.router = &router_->router(),
-           .shard_map = &shard_map_,
-           .vector_count = manifest_.vector_count(),
-           .skip_limits = SkipLimits::FromManifest(manifest_),
-           .distance_origin = codec_.GetDistanceOrigin(),
-           .promise = &manifest_.promise()},
-          *this};
+  RoutingData routing = CreateRoutingData(manifest_, codec_);
+  routing.router = &router_->router();
+  routing.shard_map = &shard_map_;
+  return {codec_, routing, *this};
 }
 
 absl::StatusOr<std::vector<const GroupBlock*>> StoreIndexSource::GetGroupBlocks(

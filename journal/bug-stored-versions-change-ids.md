@@ -1,0 +1,21 @@
+# Correct answers of stored versions changed
+
+**Found by** independent testers of upgrades (models).
+
+**Symptom.** Filtered queries and later pages of a version of 0.3.0 got other ids from an upgraded node, also where their recall had sufficed.
+During the upgrade they differed by entry node.
+
+**Cause.** The corrections of recall read more lists for every query of a kind that might miss the target, and returned what those found.
+
+**Fix.** For a version up to format 3, the plan first follows the rules of 0.3.0, and a shard corrects match rates only on request. The plan then continues with
+the current rules, and returns the first answer if that has the target's share of the final one. New versions have format 4, so no node of 0.3.0 serves one.
+
+Release 0.3.0 built three indexes of 60,000 rows of `text` and `rec`, and answered 86 kinds of request with filters, pages and denials. Of its 6,002 answers that reached
+the target, 7 changed, each with a recall of at most 0.92: the final answer is itself an estimate. Of the others, 1,425 were corrected.
+
+**Cost.** Until the version is recalibrated, a filtered query with a k below 40 scans its first lists twice, and one that gets a margin takes one more batch.
+
+**Open.** A node of 0.3.0 cannot correct an answer, so during the upgrade a wrong answer is corrected on some routes and not on others. Delaying the
+corrections until the last node is upgraded would only move that change to another moment.
+
+**Tests.** `test_correct_answers_keep_their_ids_if_the_query_reads_more`, `ALatePageOfFormat3ChangesOnlyIfItMissesTheTarget`.
