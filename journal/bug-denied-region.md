@@ -27,7 +27,7 @@ The tester's case now has 0.946 without a rebuild.
 **Cost.** Such a query reads at least three times as many lists as before, and the tester's reads its small index about twice.
 With 30% or 70% of the rows denied at random, the check rarely applies. Queries without denied results are unchanged.
 
-## Open: dense distances, until the rebuild
+## Dense distances
 
 With the nearest rows of each query denied in 100,000 rows of `text`, built for k = 1,000 and no exclusions. The codes were
 still sized for the log alone:
@@ -40,10 +40,39 @@ still sized for the log alone:
 | 10,000 | 0.866 | 0.112 | 3,722 |
 | 30,000 | 0.669 | 0.259 | 7,429 |
 
-No query logic can raise the last two. A node has only the codes, and rows whose distances differ by less than the error
+No query logic can raise the last two from these codes, since rows whose distances differ by less than the error
 can be in either order under the same codes. Nor can a default precision: the density at the cutoff grows with the
 denied rows, each doubling costs about one bit, and a denylist may have a million ids. Only the raw encoding covers that, and
-a default build has it. Other builds have the low recall until they are rebuilt, which the audit starts.
+a default build has it. With 30,000 denied, 3.5, 5.5 and 7 bits gave 0.674, 0.892 and 0.951, and an ordinary query read 0.23, 0.35 and 0.43 MB.
+The stored vectors have the bits, but nodes must serve without the store.
+
+**Fix: precise lists.** Each partition gets one more copy of its rows, raw or with up to 12 bits, in a group like those of value lists.
+A query whose codes are estimated to cause over 60% of the allowed misses searches those instead, with twice the lists until few results
+are new. This needs format 4. Each row below is one build on three nodes, with 12 to 80 queries; most "before" figures are from another sample of the rows.
+
+| 100,000 rows, no exclusions | k | `text` before | After | `rec` before | After |
+| --- | --- | --- | --- | --- | --- |
+| 10,000 denied | 1,000 | 0.887 | 0.990 | 0.831 | 0.995 |
+| 30,000 denied | 1,000 | 0.740 | 0.990 | 0.667 | 0.989 |
+| 60 denied | 10 | 0.875 | 0.968 | 0.882 | 0.950 |
+| 1,000 denied | 10 | | 0.927 | | 0.905 |
+| 3,000 denied | 10 | | 0.832 | | 0.710 |
+| Not the brands of the nearest 1,000 | 10 | 0.865 | 0.968 | 0.782 | 0.954 |
+| Of the nearest 10,000 | 10 | 0.725 | 0.953 | 0.705 | 0.956 |
+
+On all of `text` with one node, 30,000 denied rows gave 0.728 without precise lists and 0.987 with them, for 2.1 times the lists.
+
+Two causes hid the need. The estimated shares of a `$nin` often missed that it excludes the nearest rows, which left `rec` at 0.864, so the
+measured shares of its first lists now count too. And eight denied results were tolerated as chance, although at k = 1 ten of them gave 0.76.
+With precise lists, that tolerance follows the denied share of the rows.
+
+**Cost.** They take the flash of up to four copies. An ordinary query at k = 1,000 read 63.3 lists instead of 61.5 on all of `text`,
+and 62.1 instead of 62.5 on 500,000 rows of `rec` with three nodes. A query that two to four denied rows displace at a k up to 10 reads 4 to 20 times its lists.
+
+**Open: versions without them.** Their three replicas would take 330 of the 1,150 bytes per vector at 64 dimensions, and 660 at 128. That was not built for
+a fleet: in [the shard design's measurements](shard-scheme.md), 380 bytes less already cost 40 nodes 28% of their goodput, and `rec` keeps only
+58% of its queries on one of 20 nodes. So a build adds them only if they take nothing from replicas or overlap. Other versions, and results
+beyond about 100 k rows at 12 bits, have the low recall until they are rebuilt, which the audit starts.
 
 A rebuild adds no bits for a filter or for a k below the range. The gate could demand them, but a denial near a few queries
 would then raise the precision for a k = 1 that no caller uses.
@@ -51,6 +80,6 @@ would then raise the precision for a k = 1 that no caller uses.
 **Tried and removed: refusing such queries** with `FAILED_PRECONDITION`. A takedown then made valid requests fail, also 6% of
 a region whose mean recall was 0.93. Where half of the queries were refused, the others still had only 0.86 to 0.90.
 
-**Tests.** `tests/test_denied_regions.py`, `ResidualErrorTest`, `RefusesFewQueriesWithALowRecallNearDeniedIds`,
+**Tests.** `tests/test_denied_regions.py`, `tests/test_precise_lists.py`, `PreciseListsTest`, `ResidualErrorTest`, `RefusesFewQueriesWithALowRecallNearDeniedIds`,
 `DetectsASingleQueryNearDeniedIds`, and an expected failure in `tests/test_known_issues_queries.py`. The denial test of
 `tests/test_drift.py` now denies a topic's nearest rows, because its earlier case needs no rebuild.

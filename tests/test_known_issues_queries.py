@@ -4,8 +4,9 @@ import numpy as np
 import pytest
 
 from benchmarks.check_recall import INDEX, search_queries
-from harness import search_exactly, write_matrix
+from harness import write_matrix
 from harness.recall import assert_promise_holds
+from test_precise_lists import build_gaussian_index, measure_denied_recalls
 
 DIMENSION = 32
 
@@ -23,21 +24,10 @@ def build_index(start_cluster, tmp_path):
 
 
 @pytest.mark.xfail(reason="only a rebuild adds the bits for so dense distances", strict=True)
-def test_queries_keep_the_promise_as_soon_as_their_nearest_rows_are_denied(build_index):
-    generator = np.random.default_rng(3)
-    base = generator.normal(size=(10_000, DIMENSION))
-    cluster = build_index(base, generator.normal(size=(1000, DIMENSION)), k_range="10:10")
-    denied_ids = search_exactly(base, base[:1], 3000, "cosine")[0][0]
-    cluster.connect_admin().deny_ids(INDEX, denied_ids)
-    queries = np.float32(generator.normal(base[0], 0.02, (50, DIMENSION)))
-    results = cluster.connect().search_batch(INDEX, queries, 10, timeout=60)
-    ids = np.setdiff1d(np.arange(len(base)), denied_ids)
-    exact_rows, _ = search_exactly(base[ids], queries, 10, "cosine")
-    recalls = [
-        np.isin(ids[rows], result.ids).mean()
-        for rows, result in zip(exact_rows, results, strict=True)
-    ]
-    assert_promise_holds(np.array(recalls), 10)
+def test_a_version_without_precise_lists_keeps_the_promise_after_denials(start_cluster, tmp_path):
+    cluster = start_cluster(settings={"node.queries_per_recall_audit": 0})
+    base = build_gaussian_index(cluster, tmp_path, copies=8)
+    assert_promise_holds(measure_denied_recalls(cluster, base), 10)
 
 
 @pytest.mark.xfail(

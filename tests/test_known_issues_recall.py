@@ -8,9 +8,9 @@ from test_drift import NO_AUDITS, build_with_distant_queries
 
 
 @pytest.mark.xfail(reason="the codes are too coarse for these queries until a rebuild", strict=True)
-def test_queries_far_from_all_rows_reach_the_target_before_any_audit(start_cluster, tmp_path):
+def test_queries_far_from_all_rows_reach_the_target_without_precise_lists(start_cluster, tmp_path):
     cluster = start_cluster(nodes=1, workers=2, settings=NO_AUDITS)
-    base, queries = build_with_distant_queries(cluster, tmp_path, 10)
+    base, queries = build_with_distant_queries(cluster, tmp_path, 10, copies=8)
     assert_promise_holds(measure_recalls(cluster.connect(), base, queries[:200], 10)[0], 10)
 
 

@@ -5,6 +5,7 @@
 #include "build/planning/build_layout.h"
 #include "build/planning/stage_builder.h"
 #include "build/stages/attributes.h"
+#include "build/stages/precise_lists.h"
 #include "build/stages/stage_products.h"
 #include "build/stages/stages.h"
 #include "build/stages/value_lists.h"
@@ -47,7 +48,9 @@ absl::Status WriteTree(Cells cells, TaskContext& context) {
 }
 
 // Normalized vectors are no longer integers.
-pb::RawType GetRawType(Metric metric, ElementType element_type) {
+pb::RawType GetRawType(const TaskContext& context) {
+  const Metric metric = context.spec().metric();
+  const auto element_type = static_cast<ElementType>(context.layout().element_type());
   if (metric != kCosine && element_type == ElementType::kUint8) return pb::RAW_TYPE_UINT8;
   if (metric != kCosine && element_type == ElementType::kInt8) return pb::RAW_TYPE_INT8;
   return pb::RAW_TYPE_FLOAT32;
@@ -60,8 +63,7 @@ absl::StatusOr<Codec> FitCodec(const TaskContext& context, const VectorRecords& 
                        .encoding = spec.encoding(),
                        .max_id = context.input().max_id(),
                        .list_bytes = spec.list_bytes()};
-  options.raw_type =
-      GetRawType(spec.metric(), static_cast<ElementType>(context.layout().element_type()));
+  options.raw_type = GetRawType(context);
   ASSIGN_OR_RETURN(options.attributes, AttributeCollector(spec).BuildColumns(context, records));
   if (spec.bits_per_dimension() > 0) {
     options.bits_per_dimension = spec.bits_per_dimension();
@@ -113,6 +115,7 @@ absl::Status RunTrainCodecTask(TaskContext& context) {
   ASSIGN_OR_RETURN(const Codec codec, FitCodec(context, sample));
   pb::Codec proto = codec.ToProto();
   ChooseValueLists(context.spec(), proto);
+  ChoosePreciseLists(context.spec(), context.layout().vector_count(), GetRawType(context), proto);
   return context.WriteMessage(pb::BLOB_CODEC, 0, proto);
 }
 

@@ -1,0 +1,79 @@
+"""Queries whose results the codes cannot rank reach the recall target before any audit."""
+
+import numpy as np
+import pytest
+
+from harness import search_exactly
+from harness.recall import assert_promise_holds, measure_recalls
+from test_drift import NO_AUDITS, build_and_delete_input, build_with_distant_queries
+from test_filter_recall import write_input
+
+DIMENSION = 32
+K = 10
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(nodes=3, settings=NO_AUDITS)
+
+
+def generate_rows_and_log():
+    return np.split(np.float32(np.random.default_rng(3).normal(size=(11_000, DIMENSION))), [10_000])
+
+
+def build_gaussian_index(cluster, directory, **options):
+    """Returns the rows."""
+    base, log = generate_rows_and_log()
+    options |= {"k_range": f"{K}:{K}", "max_excluded_ids": 0}
+    build_and_delete_input(cluster, directory, base, log, **options)
+    return base
+
+
+def list_nearest_ids(base):
+    return search_exactly(base, base[:1], 3000, "cosine")[0][0]
+
+
+def measure_remaining_recalls(cluster, base, **options):
+    """Returns the recalls of queries near row 0, among the rows that list_nearest_ids omits."""
+    queries = np.float32(np.random.default_rng(4).normal(base[0], 0.02, (50, DIMENSION)))
+    results, other_results = (
+        cluster.connect(node).search_batch("items", queries, K, timeout=60, **options)
+        for node in ("node0", "node1")
+    )
+    assert [row.ids.tolist() for row in results] == [row.ids.tolist() for row in other_results]
+    ids = np.setdiff1d(np.arange(len(base)), list_nearest_ids(base))
+    exact_rows, _ = search_exactly(base[ids], queries, K, "cosine")
+    pairs = zip(exact_rows, results, strict=True)
+    return np.array([np.isin(ids[rows], result.ids).mean() for rows, result in pairs])
+
+
+def measure_denied_recalls(cluster, base):
+    cluster.connect_admin().deny_ids("items", list_nearest_ids(base))
+    return measure_remaining_recalls(cluster, base)
+
+
+def test_queries_keep_the_promise_as_soon_as_their_nearest_rows_are_denied(cluster, tmp_path):
+    base = build_gaussian_index(cluster, tmp_path)
+    assert_promise_holds(measure_denied_recalls(cluster, base), K)
+    for command in ("recalibrate", "reshard", "rebuild"):
+        cluster.connect_admin().allow_ids("items", list_nearest_ids(base))
+        cluster.run(command, "items")
+        cluster.run("verify", "items")
+        assert_promise_holds(measure_denied_recalls(cluster, base), K)
+
+
+def test_a_filter_that_removes_the_nearest_rows_keeps_the_promise(cluster, tmp_path):
+    base, log = generate_rows_and_log()
+    brands = 2 * (np.arange(len(base)) % 500)
+    brands[list_nearest_ids(base)] += 1
+    path, options = write_input(tmp_path, base, log, brand=brands)
+    options |= {"k_range": f"{K}:{K}", "max_excluded_ids": 0, "partition_vectors": 2000}
+    cluster.build("items", path, "cosine", **options)
+    conditions = {"brand": {"$nin": list(range(1, 1000, 2))}}
+    assert_promise_holds(measure_remaining_recalls(cluster, base, filter=conditions), K)
+
+
+@pytest.mark.parametrize("k", [1, 10])
+def test_queries_far_from_all_rows_reach_the_target(cluster, tmp_path, k):
+    base, queries = build_with_distant_queries(cluster, tmp_path, k)
+    assert_promise_holds(measure_recalls(cluster.connect(), base, queries[:200], k)[0], k)
