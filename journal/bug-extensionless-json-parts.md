@@ -7,6 +7,6 @@
 **Cause.** Only Parquet was recognized by content. JSON needed a name of Hadoop or Hive.
 
 **Fix.** JSON is also selected if its name has a digit. Under other names, such as `metadata`, it is skipped,
-and refused if it holds vectors of the input's dimension.
+and refused if it holds vectors of the input's dimension. Without other vector files, several rows of vectors suffice.
 
-**Test.** `InputListingTest.SelectsNumberedJsonLinesWithoutAnExtension`.
+**Test.** `InputListingTest.SelectsNumberedJsonLinesWithoutAnExtension` and `SelectsUnnumberedJsonLinesWithoutOtherVectorFiles`.

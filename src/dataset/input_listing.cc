@@ -41,6 +41,7 @@ enum class FileClass {
   // JSON under a name with a digit and no extension. It is a part if a vector file has a similar
   // name, and otherwise metadata, such as "20270108_manifest".
   kJsonWithoutList,
+  // Also several rows under a name without a digit. It is data if no other file is.
   kJsonWithOneList,
 };
 
@@ -53,12 +54,14 @@ absl::StatusOr<FileClass> ClassifyFile(const InputListing& listing, const FileIn
   if (absl::IsInvalidArgument(format.status())) return FileClass::kOther;
   RETURN_IF_ERROR(format.status());
   if (*format == FileFormat::kParquet) return FileClass::kVectors;
-  // JSON under a name without a number, such as "metadata", is probably not data.
-  if (source.size() == 0 || std::ranges::none_of(name, absl::ascii_isdigit)) {
-    return FileClass::kOther;
+  if (source.size() == 0) return FileClass::kOther;
+  const bool has_digit = std::ranges::any_of(name, absl::ascii_isdigit);
+  if (has_digit && name.starts_with("part") && !absl::ascii_isalpha(name[4])) {
+    return FileClass::kVectors;
   }
-  if (name.starts_with("part") && !absl::ascii_isalpha(name[4])) return FileClass::kVectors;
   ASSIGN_OR_RETURN(const size_t row_count, CountJsonRowsWithNumberList(source, /*max_count=*/2));
+  // JSON under a name without a number, such as "metadata", is less likely to be data.
+  if (!has_digit) return row_count > 1 ? FileClass::kJsonWithOneList : FileClass::kOther;
   if (row_count == 0) return FileClass::kJsonWithoutList;
   return row_count == 1 ? FileClass::kJsonWithOneList : FileClass::kVectors;
 }

@@ -99,6 +99,14 @@ TEST_F(InputListingTest, SkipsNumberedJsonMetadataWithoutAnExtension) {
   EXPECT_THAT(ExpandToNames("d/*[dt]"), ElementsAre("d/20270108_00007_2c3d"));
 }
 
+TEST_F(InputListingTest, SelectsUnnumberedJsonLinesWithoutOtherVectorFiles) {
+  for (const char* name : {"d/de", "d/us"}) WriteFile(name, "{\"v\": [1]}\n{\"v\": [2]}\n");
+  WriteFile("d/metadata", R"({"shape": [4, 1]})");
+  EXPECT_THAT(ExpandToNames("d"), ElementsAre("d/de", "d/us"));
+  WriteFile("d/a.npy", "");
+  EXPECT_THAT(ExpandToNames("d"), ElementsAre("d/a.npy"));
+}
+
 TEST_F(InputListingTest, HandlesS3MarkerObjectsAndEmptyKeyComponents) {
   // Answers as Arrow does for the keys "marked", "marked/a.npy" and "slashes//a.npy".
   class BucketFileSystem : public arrow::fs::LocalFileSystem {
