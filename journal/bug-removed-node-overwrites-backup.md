@@ -7,9 +7,11 @@ Its catalog replaced the cluster's: a later denial was undone, and the served ve
 
 **Cause.** The restoring leader took the backup's term plus one, which is below the terms that followed the backup.
 
-**Fix.** A leader that recovers without the copies of removed members, or from a backup, counts its term from the Unix time
-in seconds. After a backup it also writes every index in that term.
+**Fix.** Every leader counts its term from at least the Unix time in seconds. Doing so only after `--force` missed
+hosts that were restored together with their state directories, which no process can detect. After a detected restore,
+the leader also writes every index in its term.
 
 **Limit.** An index that was first built after the backup returns with such a node, without its objects, until it is dropped.
 
-**Test.** `test_removed_node_does_not_overwrite_a_restored_catalog`.
+**Test.** `test_removed_node_does_not_overwrite_a_restored_catalog` and
+`test_intact_node_does_not_overwrite_hosts_that_were_restored`.

@@ -76,13 +76,37 @@ def test_restored_backup_reuses_no_epoch_or_version(start_cluster, tmp_path):
     assert index.build_version() > lost_version
 
 
+def change_leader_twice(cluster):
+    for _ in range(2):
+        cluster.kill("controller0", signal.SIGTERM)
+        cluster.restart("controller0")
+
+
+def test_intact_node_does_not_overwrite_hosts_that_were_restored(start_cluster, tmp_path):
+    index = start_index(start_cluster, tmp_path, node_count=3)
+    cluster = index.cluster
+    cluster.stop()
+    directories = ("etcd0/data", "store", "node0/state", "node1/state")
+    for directory in directories:
+        shutil.copytree(cluster.directory / directory, tmp_path / "hosts" / directory)
+    cluster.start()
+    change_leader_twice(cluster)
+    cluster.run("deny", index.name, 0)
+    cluster.stop()
+    for directory in directories:
+        shutil.rmtree(cluster.directory / directory)
+        shutil.copytree(tmp_path / "hosts" / directory, cluster.directory / directory)
+    cluster.restart("etcd0", "controller0", "node0", "node1")
+    index.admin.deny_ids(index.name, [1, 2])
+    cluster.restart("node2")
+    assert index.admin.get_index(index.name).denied_id_count == 2
+
+
 def test_removed_node_does_not_overwrite_a_restored_catalog(start_cluster, tmp_path):
     index = start_index(start_cluster, tmp_path, node_count=2)
     cluster = index.cluster
     back_up_store(cluster)
-    for _ in range(2):
-        cluster.kill("controller0", signal.SIGTERM)
-        cluster.restart("controller0")
+    change_leader_twice(cluster)
     cluster.run("deny", index.name, 0)
     cluster.kill("node1")
     restore_store(cluster)

@@ -166,7 +166,8 @@ def test_late_node_joins_a_cluster_that_has_moved_to_new_hosts(
     cluster = start_cluster(nodes=2, **OPTIONS)
     cluster.stop()
     # Another PID namespace stands for the old hosts, and its end kills the remaining processes.
-    script = '"$0" cluster up --directory "$1"'
+    # The delay covers a periodic update of the cluster record.
+    script = '"$0" cluster up --directory "$1" && sleep 6'
     if has_shut_down:
         script += ' && "$0" cluster down --directory "$1"'
     unshare = ("unshare", "--map-root-user", "--pid", "--mount-proc", "--kill-child")

@@ -164,10 +164,8 @@ absl::Status CatalogLeader::StartTerm() {
     }
   }
   if (editor_.GetTerm() == 0 || cluster.term() != editor_.GetTerm()) {
-    // A node whose copy was given up may return with any later term. Terms last over a second.
-    const bool has_given_up_copies =
-        is_restoring_backup_ || cluster.members_size() < records.cluster->members_size();
-    const auto min_count = static_cast<uint32_t>(has_given_up_copies ? std::time(nullptr) : 0);
+    // After the restore of a backup, a node may return with any term that followed it.
+    const auto min_count = static_cast<uint32_t>(std::time(nullptr));
     editor_.SetTerm(ChooseNextTerm(version, static_cast<uint32_t>(GenerateRandomId()), min_count));
   }
   cluster.set_term(editor_.GetTerm());
