@@ -133,6 +133,19 @@ def test_one_very_long_row_does_not_raise_the_reads_under_inner_product(cluster,
     assert read_counts[1] < 2 * read_counts[0]
 
 
+@pytest.mark.parametrize(("metric", "scale"), [("l2", 1e10), ("ip", 1e-44)])
+def test_few_queries_with_an_extreme_norm_are_omitted(cluster, tmp_path, metric, scale):
+    dataset = generate_dataset(tmp_path, 15_000)
+    log = np.array(read_matrix(dataset.learn_path)[:2000])
+    log[:80] *= scale
+    options = {"k_range": "1000:1000", "max_excluded_ids": 0}
+    options["queries"] = write_matrix(tmp_path / "log.fbin", log)
+    build = cluster.build("items", dataset.base_path, metric, **options)
+    assert any("omits 80 sample queries" in warning for warning in build["warnings"])
+    # The raw encoding would need 4 copies of 128 bytes.
+    assert build["summary"]["list_bytes"] < 400 * len(dataset.base)
+
+
 def test_k_below_the_range_is_refused_only_where_it_misses_the_target(cluster, tmp_path):
     random = np.random.default_rng(1)
     vectors = np.float32(random.normal(size=(2500, 32)))

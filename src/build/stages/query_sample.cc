@@ -13,6 +13,7 @@
 #include "build/calibration/calibration_rounds.h"
 #include "build/planning/build_layout.h"
 #include "build/space/space_change.h"
+#include "build/stages/extreme_queries.h"
 #include "build/stages/query_file.h"
 #include "build/stages/query_split.h"
 #include "build/task/float_matrix.h"
@@ -233,6 +234,11 @@ absl::Status WriteQuerySamples(TaskContext& context, pb::BuildLayout& layout) {
   RETURN_IF_ERROR(ReadQueries(
       layout.dimension(), context,
       [&](std::span<const float> query, double weight) { AppendQuery(query, weight, log); }));
+  if (const size_t removed_count = RemoveExtremeQueries(spec.metric(), log); removed_count > 0) {
+    context.summary().add_warnings(absl::StrCat(
+        "calibration omits ", removed_count,
+        " sample queries whose norm is extreme; float32 distances may not rank their neighbors"));
+  }
   ASSIGN_OR_RETURN(const std::vector<uint64_t> trained_hashes, AppendTrainedQueries(context, log));
   const QuerySplitter splitter(spec.metric(), log, trained_hashes);
   ASSIGN_OR_RETURN(const CalibrationSample sample,
