@@ -45,9 +45,12 @@ struct FilterMargin {
   double filter_deviation_count = 0;
   // Is added to the base-2 logarithm of the budget.
   double extra_offset = 0;
+  // See RecallRequirements. A curve can end on a plateau just above the target.
+  bool accepts_saturation = false;
 };
 // Where quantization or a small sample leaves no room for one margin, the fit takes the next.
-constexpr FilterMargin kMargins[] = {{{2.33, 2000}, 3}, {{1.645}, 2.33}, {{}, 1.645, 1}};
+constexpr FilterMargin kMargins[] = {
+    {{2.33, 2000}, 3}, {{1.645}, 2.33}, {{}, 1.645, 1}, {{}, 1.645, 1, true}};
 
 // The ends of the range, and the powers of 10 that are well within it.
 std::vector<uint32_t> GetFilterKs(const pb::ProbeModel& model) {
@@ -162,7 +165,8 @@ std::optional<double> FindOffset(const pb::RecallPromise& promise, const FilterM
                                  const KnotSample& sample, std::span<const double> predictions) {
   RecallRequirements requirements{.shares = GetShareRequirements(promise, sample.knot.k()),
                                   .mean_margin = margin.margin,
-                                  .share_margin = {.standard_error_count = 1}};
+                                  .share_margin = {.standard_error_count = 1},
+                                  .accepts_saturation = margin.accepts_saturation};
   for (ShareRequirement& share : requirements.shares) {
     if (sample.knot.uses_value_lists()) {
       share.recall_level += kValueListTailMargin * (1 - share.recall_level);
