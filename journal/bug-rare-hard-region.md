@@ -8,8 +8,8 @@ Found by an independent tester of the recall fixes (a model).
 of them, with a standard error of about 0.02. Their only stratum was the hardest twentieth, in which easy queries with a recall of 1 compensated. The limit
 of the list count also started at the need of the 94.5th percentile, which left the hardest 0.5% of `text` at 0.879 in the fit.
 
-**Fix.** The hardest 4%, 2% and 1% must each exceed the target by two standard errors, from a variance that depends only on k and the target. The margin
-is at most half of what more lists could add, so it never fails a build. The region now gets 0.93 or more.
+**Fix.** The hardest 8%, 4%, 2% and 1% must each exceed the target by two standard errors, from a variance that depends only on k and the target. The margin
+is at most half of what more lists could add, so it never fails a build.
 
 | 200,000 rows, k = 1,000, 4,000 unseen queries; before / after | `rec` | `text` |
 | --- | --- | --- |

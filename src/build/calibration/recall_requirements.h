@@ -28,7 +28,7 @@ struct Margin {
 
 // The hardest queries, in strata that are too small to average out the error of the regression. A
 // rare region that is much harder than the others fills one of them.
-inline constexpr std::array kRareStratumShares = {0.04, 0.02, 0.01};
+inline constexpr std::array kRareStratumShares = {0.08, 0.04, 0.02, 0.01};
 
 // The mean and the shares must hold both for the distinct queries and for the weighted ones.
 struct RecallRequirements {
