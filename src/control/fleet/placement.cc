@@ -136,6 +136,22 @@ void Placer::BalanceReplicas(ShardSet shards) {
   }
 }
 
+std::string Placer::RemoveReplica(pb::ShardPlacement& shard,
+                                  absl::FunctionRef<bool(const std::string&)> is_ready) {
+  std::string removed_id = std::ranges::max(shard.nodes(), {}, [&](const std::string& node_id) {
+    const PlacementNode& node = nodes_.at(node_id);
+    return std::tuple(!is_ready(node_id), node.is_leaving, CountZoneReplicas(shard, node_id),
+                      -GetFreeBytes(node));
+  });
+  EraseNode(*shard.mutable_nodes(), removed_id);
+  nodes_.at(removed_id).assigned_bytes -= shard.list_bytes();
+  return removed_id;
+}
+
+void Placer::ReturnReplica(pb::ShardPlacement& shard, const std::string& node_id) {
+  if (CanAccept(shard, node_id, kMaxFillRatio)) AddReplica(shard, node_id);
+}
+
 size_t Placer::GetReplicaCount(const pb::ShardPlacement& shard) const {
   return std::max(replica_count_, shard.min_replica_count());
 }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/status.h>
 
 #include "flashvec/internal/catalog.pb.h"
@@ -68,6 +69,14 @@ class Placer {
   // Moves at most one replica of each shard, if that evens out the version's load or, at no cost
   // to that, the bytes of all indexes.
   void BalanceReplicas(ShardSet shards);
+
+  // Frees the space of one replica at once, and returns its node. It prefers one that is not ready,
+  // then one on a leaving node, in the zone with the most replicas, and on the fullest node.
+  std::string RemoveReplica(pb::ShardPlacement& shard,
+                            absl::FunctionRef<bool(const std::string& node_id)> is_ready);
+
+  // Undoes RemoveReplica if the node can still accept the replica.
+  void ReturnReplica(pb::ShardPlacement& shard, const std::string& node_id);
 
  private:
   using NodeLoads = std::map<std::string, double, std::less<>>;

@@ -9,6 +9,7 @@
 #include "catalog/replication/membership.h"
 #include "control/fleet/publication.h"
 #include "control/fleet/retention.h"
+#include "control/fleet/standby_space.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -91,16 +92,24 @@ absl::Status PlaceAfterUnloading(pb::IndexRecord reduced_index, uint64_t version
   return absl::OkStatus();
 }
 
-// Unloads other versions only if the pending `version` then fits.
-absl::Status PlacePendingVersion(pb::IndexRecord& index, uint64_t version, uint32_t replica_count,
+// Unloads other replicas only if the pending `version` then fits. `index` is one of `indexes`.
+absl::Status PlacePendingVersion(std::span<pb::IndexRecord> indexes, pb::IndexRecord& index,
+                                 uint64_t version, const Catalog& catalog, uint32_t replica_count,
                                  PlacementNodes& nodes) {
-  pb::IndexRecord reduced_index = index;
-  UnloadDiscardedVersion(reduced_index, version);
-  absl::Status status = PlaceAfterUnloading(reduced_index, version, replica_count, index, nodes);
-  if (!absl::IsResourceExhausted(status) || !UnloadDisplacedCanary(reduced_index, version)) {
-    return status;
+  absl::Status status;
+  for (const bool displaces_canary : {false, true}) {
+    const auto place_version = [&] {
+      pb::IndexRecord reduced_index = index;
+      UnloadDiscardedVersion(reduced_index, version);
+      if (displaces_canary && !UnloadDisplacedCanary(reduced_index, version)) return status;
+      return PlaceAfterUnloading(std::move(reduced_index), version, replica_count, index, nodes);
+    };
+    status = place_version();
+    if (!absl::IsResourceExhausted(status)) break;
+    status = PlaceInStandbySpace(catalog, replica_count, indexes, nodes, place_version);
+    if (!absl::IsResourceExhausted(status)) break;
   }
-  return PlaceAfterUnloading(std::move(reduced_index), version, replica_count, index, nodes);
+  return status;
 }
 
 // Moves one replica of each missing shard to a node that has finished loading. The first replica
@@ -177,18 +186,28 @@ std::vector<pb::IndexRecord> Reconciler::ReconcileIndexes(const Catalog& catalog
   }
 
   Placer placer(options_.replica_count, nodes);
-  const PublicationTimers old_timers = std::exchange(publication_timers_, {});
-  for (pb::IndexRecord& index : indexes) {
+  std::erase_if(publication_timers_, [&](const auto& timer) {
+    const pb::IndexRecord* index = catalog.FindIndex(timer.first.first);
+    return index == nullptr || !IsPending(*index, timer.first.second);
+  });
+  for (auto entry = indexes.begin(); entry != indexes.end(); ++entry) {
+    pb::IndexRecord& index = *entry;
+    bool has_placed_version = false;
     for (const uint64_t version : ListLoadedVersions(index)) {
       MaintainReplicas(index, version, catalog, nodes, placer);
       if (!IsPending(index, version)) continue;
       const std::pair key(index.name(), version);
-      PublicationTimer& timer = publication_timers_[key];
-      timer = old_timers.contains(key) ? old_timers.at(key) : PublicationTimer{.start_time = now};
-      AdvancePublication(index, version, catalog, quorum_status, nodes, timer, now);
+      PublicationTimer& timer =
+          publication_timers_.try_emplace(key, PublicationTimer{.start_time = now}).first->second;
+      has_placed_version |=
+          AdvancePublication(indexes, index, version, catalog, quorum_status, nodes, timer, now);
     }
     DeleteUnusedPlacements(index);
     ExpireVersions(index, options_.stored_version_count);
+    if (!has_placed_version) continue;
+    // Its write must follow those of the records that gave it space, and starts the next pass.
+    std::rotate(entry, entry + 1, indexes.end());
+    break;
   }
   return indexes;
 }
@@ -227,22 +246,33 @@ PlacementNodes Reconciler::CollectNodes(const Catalog& catalog, TimePoint now) {
   return nodes;
 }
 
-void Reconciler::AdvancePublication(pb::IndexRecord& index, uint64_t version,
-                                    const Catalog& catalog, const absl::Status& quorum_status,
-                                    PlacementNodes& nodes, PublicationTimer& timer,
-                                    TimePoint now) const {
+bool Reconciler::AdvancePublication(std::span<pb::IndexRecord> indexes, pb::IndexRecord& index,
+                                    uint64_t version, const Catalog& catalog,
+                                    const absl::Status& quorum_status, PlacementNodes& nodes,
+                                    PublicationTimer& timer, TimePoint now) const {
   const absl::Status format_status =
       catalog.CheckNodesReadFormat(index.versions().at(version).format_version());
-  if (!format_status.ok()) return RefusePublication(index, version, format_status);
-  if (FindPlacements(index, version).empty()) {
-    const absl::Status status = PlacePendingVersion(index, version, options_.replica_count, nodes);
-    if (absl::IsResourceExhausted(status)) {
-      RefusePublication(index, version, status);
-    } else if (!status.ok() && now - timer.start_time >= options_.straggler_timeout) {
-      RefusePublication(index, version, absl::FailedPreconditionError(status.message()));
-    }
-    return;
+  if (!format_status.ok()) {
+    RefusePublication(index, version, format_status);
+    return false;
   }
+  if (!FindPlacements(index, version).empty()) {
+    AdvanceLoading(index, version, catalog, quorum_status, nodes, timer, now);
+    return false;
+  }
+  const absl::Status status =
+      PlacePendingVersion(indexes, index, version, catalog, options_.replica_count, nodes);
+  if (absl::IsResourceExhausted(status)) {
+    RefusePublication(index, version, status);
+  } else if (!status.ok() && now - timer.start_time >= options_.straggler_timeout) {
+    RefusePublication(index, version, absl::FailedPreconditionError(status.message()));
+  }
+  return status.ok();
+}
+
+void Reconciler::AdvanceLoading(pb::IndexRecord& index, uint64_t version, const Catalog& catalog,
+                                const absl::Status& quorum_status, PlacementNodes& nodes,
+                                PublicationTimer& timer, TimePoint now) const {
   UnloadDiscardedVersion(index, version);
   const LoadingProgress progress = GetLoadingProgress(index, version, catalog);
   const TimePoint straggler_deadline =

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <map>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -42,9 +43,15 @@ class Reconciler {
   using PublicationTimers = std::map<std::pair<std::string, uint64_t>, PublicationTimer>;
 
   PlacementNodes CollectNodes(const Catalog& catalog, TimePoint now);
-  void AdvancePublication(pb::IndexRecord& index, uint64_t version, const Catalog& catalog,
+  // `index` is one of `indexes`. Returns whether it has placed `version`, which may have taken
+  // space from the others.
+  bool AdvancePublication(std::span<pb::IndexRecord> indexes, pb::IndexRecord& index,
+                          uint64_t version, const Catalog& catalog,
                           const absl::Status& quorum_status, PlacementNodes& nodes,
                           PublicationTimer& timer, TimePoint now) const;
+  void AdvanceLoading(pb::IndexRecord& index, uint64_t version, const Catalog& catalog,
+                      const absl::Status& quorum_status, PlacementNodes& nodes,
+                      PublicationTimer& timer, TimePoint now) const;
   void MaintainReplicas(pb::IndexRecord& index, uint64_t version, const Catalog& catalog,
                         const PlacementNodes& nodes, Placer& placer) const;
 

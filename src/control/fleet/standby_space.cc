@@ -1,0 +1,71 @@
+#include "control/fleet/standby_space.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+namespace flashvec {
+namespace {
+
+struct RemovedReplica {
+  pb::IndexRecord* index;
+  uint64_t shard_id;
+  std::string node_id;
+};
+
+// A recalibration shares the shards of its source.
+std::set<uint64_t> ListStandbyShards(const pb::IndexRecord& index) {
+  std::set<uint64_t> standby_ids;
+  std::set<uint64_t> other_ids;
+  const auto add_shard_ids = [&](uint64_t version, std::set<uint64_t>& ids) {
+    if (version == 0) return;
+    for (const auto& shard : index.versions().at(version).shards()) ids.insert(shard.id());
+  };
+  for (const auto& [model_tag, tag] : index.tags()) {
+    add_shard_ids(tag.previous_version(), standby_ids);
+    add_shard_ids(tag.current_version(), other_ids);
+    add_shard_ids(tag.pending_version(), other_ids);
+    add_shard_ids(tag.canary_version(), other_ids);
+  }
+  std::erase_if(standby_ids, [&](uint64_t id) {
+    return other_ids.contains(id) || !index.placements().contains(id);
+  });
+  return standby_ids;
+}
+
+}  // namespace
+
+absl::Status PlaceInStandbySpace(const Catalog& catalog, uint32_t replica_count,
+                                 std::span<pb::IndexRecord> indexes, PlacementNodes& nodes,
+                                 absl::FunctionRef<absl::Status()> place_version) {
+  std::vector<pb::IndexRecord> original_indexes(indexes.begin(), indexes.end());
+  PlacementNodes original_nodes = nodes;
+  Placer placer(replica_count, nodes);
+  std::vector<RemovedReplica> removed_replicas;
+  for (pb::IndexRecord& index : indexes) {
+    for (const uint64_t shard_id : ListStandbyShards(index)) {
+      pb::ShardPlacement& shard = index.mutable_placements()->at(shard_id);
+      const auto is_ready = [&](const std::string& node_id) {
+        return catalog.IsReplicaReady(node_id, shard_id);
+      };
+      while (std::cmp_greater(shard.nodes_size(), replica_count)) {
+        removed_replicas.push_back({&index, shard_id, placer.RemoveReplica(shard, is_ready)});
+      }
+    }
+  }
+  if (absl::Status status = place_version(); !status.ok()) {
+    std::ranges::move(original_indexes, indexes.begin());
+    nodes = std::move(original_nodes);
+    return status;
+  }
+  for (const auto& [index, shard_id, node_id] : std::views::reverse(removed_replicas)) {
+    if (!index->placements().contains(shard_id)) continue;
+    placer.ReturnReplica(index->mutable_placements()->at(shard_id), node_id);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace flashvec
