@@ -13,6 +13,10 @@ namespace {
 
 // An output buffer that a burst has grown beyond this is freed.
 constexpr size_t kMaxRetainedOutputBytes = size_t{1} << 20;
+// So is one whose capacity exceeds this multiple of each write of a period. A connection would
+// otherwise keep the capacity of its largest burst for as long as it is open.
+constexpr size_t kMaxCapacityRatio = 4;
+constexpr size_t kWritesPerPeriod = 64;
 
 void ClearOutputBuffer(std::string& buffer) {
   buffer.clear();
@@ -164,12 +168,23 @@ void Connection::WriteOutput() {
   if (active_output_.empty()) return;
   auto on_written = [self = shared_from_this()](const asio::error_code& error, size_t) {
     if (error) self->HandleSocketError(error);
-    ClearOutputBuffer(self->active_output_);
+    self->FinishWrite();
     self->WriteOutput();
     if (self->IsOpen()) self->OnOutputWritten();
   };
   asio::async_write(socket_, asio::buffer(active_output_), GetMaxTransferBytes,
                     std::move(on_written));
+}
+
+void Connection::FinishWrite() {
+  max_write_bytes_ = std::max(max_write_bytes_, active_output_.size());
+  ClearOutputBuffer(active_output_);
+  if (++write_count_ < kWritesPerPeriod) return;
+  for (std::string* buffer : {&active_output_, &queued_output_}) {
+    if (buffer->capacity() > kMaxCapacityRatio * max_write_bytes_) buffer->shrink_to_fit();
+  }
+  write_count_ = 0;
+  max_write_bytes_ = 0;
 }
 
 void Connection::EncryptOutput() {

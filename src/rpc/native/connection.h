@@ -43,6 +43,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void WriteOutput();
 
   size_t GetPendingOutputBytes() const { return active_output_.size() + queued_output_.size(); }
+  size_t GetOutputCapacity() const { return active_output_.capacity() + queued_output_.capacity(); }
 
   // Discards unsent output and delivers no more frames. The first reason is the one reported.
   void Close(absl::Status reason);
@@ -80,6 +81,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   char* ExtendOutput(size_t byte_count);
   char* AppendFrame(const FrameHeader& header, size_t payload_bytes);
   void EncryptOutput();
+  void FinishWrite();
   void HandleSocketError(const asio::error_code& error);
 
   ConnectionLimits limits_;
@@ -89,6 +91,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Frames accumulate in the first buffer while the second is being written.
   std::string queued_output_;
   std::string active_output_;
+  // Since FinishWrite last compared the capacities of the buffers with `max_write_bytes_`.
+  size_t write_count_ = 0;
+  size_t max_write_bytes_ = 0;
   bool is_started_ = false;
   bool is_discarding_input_ = false;
   absl::Status close_reason_;
