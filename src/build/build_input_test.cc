@@ -13,8 +13,10 @@
 
 #include "build/stages/snapshot.h"
 #include "build/task/build_error.h"
+#include "build/task/stored_rows.h"
 #include "build/testing/build_fixture.h"
 #include "dataset/testing/dataset_files.h"
+#include "storage/objects/object_ref.h"
 #include "storage/testing/minio_server.h"
 
 namespace flashvec {
@@ -205,6 +207,35 @@ TEST_F(BuildInputTest, ParquetInS3BuildsTheSameVersionAsALocalFile) {
   const auto delete_part = [&] { ASSERT_OK(store_->Delete("export/part-0300.parquet")); };
   EXPECT_THAT(Build(spec, RunAfterStage("scan", delete_part)),
               IsError(StatusCode::kFailedPrecondition, "part-0300.parquet was deleted"));
+}
+
+TEST_F(BuildInputTest, ReadsTheAmbiguousInputOfAVersionWithoutStoredRows) {
+  const pb::BuildSpec matrix_spec = *NormalizeBuildSpec(MakeSpec(kL2, MakeGaussianMatrix(2, 4)));
+  pb::BuildSpec json_spec = matrix_spec;
+  json_spec.set_embedding_column("v");
+  json_spec.set_inputs(
+      0, WriteInputFile(GetPath("a.jsonl"),
+                        "{\"v\": [1, 2], \"embedding\": null}\n{\"v\": [3, 4], \"sku\": 7}")
+             .path);
+  json_spec.mutable_input_options()->set_use_row_index_ids(true);
+  for (const auto& [spec, id_column] : {std::pair(matrix_spec, "id"), std::pair(json_spec, "")}) {
+    std::vector<std::string> warnings;
+    ASSERT_OK_AND_ASSIGN(pb::Snapshot snapshot, PinSnapshot(spec, *store_, warnings));
+    // Release 0.2.0 accepted these options.
+    snapshot.set_id_column(id_column);
+    snapshot.clear_embedding_column();
+    snapshot.clear_ignores_id_column();
+    const auto check_batch = [](const InputBatch& batch) {
+      EXPECT_EQ(batch.ids, MakeRowIndices(2));
+      return absl::OkStatus();
+    };
+    EXPECT_FALSE(ReadSnapshot(snapshot, kL2, *store_, check_batch).ok());
+    pb::VersionManifest manifest;
+    ASSERT_OK_AND_ASSIGN(*manifest.mutable_snapshot(),
+                         WriteObject(*store_, "snapshot", snapshot.SerializeAsString()));
+    ASSERT_OK_AND_ASSIGN(snapshot, ReadVersionSnapshot(*store_, manifest));
+    EXPECT_OK(ReadSnapshot(snapshot, kL2, *store_, check_batch));
+  }
 }
 
 }  // namespace

@@ -141,6 +141,7 @@ class JsonLinesReader final : public VectorReader {
     ignores_ids_ = options.ignores_ids;
     schema_.embedding_column = embedding_field_;
     is_embedding_field_inferred_ = options.embedding_column.empty();
+    accepts_ambiguous_columns_ = options.accepts_ambiguous_columns;
     is_embedding_field_preferred_ = embedding_field_ == options.preferred_embedding_column;
     accepts_invalid_vectors_ = options.accepts_invalid_vectors;
     for (const std::string& name : options.attribute_columns) {
@@ -248,7 +249,7 @@ class JsonLinesReader final : public VectorReader {
 
   // The field with the ids may be null or missing in the first row.
   absl::Status CheckNoNewIdCandidate(uint64_t row, simdjson::dom::object object) const {
-    if (!schema_.id_candidates.empty()) return absl::OkStatus();
+    if (!schema_.id_candidates.empty() || accepts_ambiguous_columns_) return absl::OkStatus();
     for (const auto [name, value] : object) {
       if (non_id_fields_.contains(name) || !CanHoldId(value)) continue;
       return MakeRowError(
@@ -269,7 +270,7 @@ class JsonLinesReader final : public VectorReader {
 
   // The field with the embeddings may be null or missing in the first row.
   absl::Status CheckOtherFields(uint64_t row, simdjson::dom::object object) const {
-    if (!is_embedding_field_inferred_) return absl::OkStatus();
+    if (!is_embedding_field_inferred_ || accepts_ambiguous_columns_) return absl::OkStatus();
     if (is_embedding_field_preferred_) return CheckNoOtherVector(row, object);
     std::vector<ColumnDescription> columns;
     for (const auto [name, value] : object) {
@@ -344,6 +345,7 @@ class JsonLinesReader final : public VectorReader {
   bool is_embedding_field_inferred_ = false;
   bool is_embedding_field_preferred_ = false;
   bool accepts_invalid_vectors_ = false;
+  bool accepts_ambiguous_columns_ = false;
   std::vector<AttributeField> attribute_fields_;
 };
 

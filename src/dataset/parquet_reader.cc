@@ -167,7 +167,9 @@ class ParquetReader final : public VectorReader {
     ASSIGN_OR_RETURN(const Embedding embedding, ReadEmbedding(0));
     schema_.dimension = embedding.dimension;
     RETURN_IF_ERROR(ValidateDimension(schema_.dimension));
-    if (!options.embedding_column.empty()) return absl::OkStatus();
+    if (!options.embedding_column.empty() || options.accepts_ambiguous_columns) {
+      return absl::OkStatus();
+    }
     return schema_.embedding_column == options.preferred_embedding_column
                ? CheckNoOtherVectors(options)
                : CheckOtherColumns(options);

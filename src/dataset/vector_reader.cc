@@ -36,7 +36,7 @@ absl::StatusOr<std::unique_ptr<VectorReader>> OpenFormatReader(const InputFile& 
   if (!options.attribute_columns.empty()) {
     return absl::InvalidArgumentError("--attribute-columns needs Parquet or JSON Lines input");
   }
-  if (!options.id_column.empty()) {
+  if (!options.id_column.empty() && !options.accepts_ambiguous_columns) {
     return absl::InvalidArgumentError("--id-column needs Parquet or JSON Lines input; pass --ids");
   }
   return OpenDenseReader(source, format);

@@ -53,6 +53,9 @@ struct VectorReaderOptions {
   std::vector<std::string> integer_partition_columns;
   // Returns vectors that CanonicalizeVector refuses, for a caller that reports them one by one.
   bool accepts_invalid_vectors = false;
+  // For the input of an existing version, which a release with fewer checks may have built. Refuses
+  // neither other possible id or embedding columns, nor `id_column` for a matrix.
+  bool accepts_ambiguous_columns = false;
   // If set, a file of another size is UNAVAILABLE.
   std::optional<uint64_t> expected_file_bytes;
   // Parquet. A file whose pages need more memory to decode a column is RESOURCE_EXHAUSTED.

@@ -85,6 +85,7 @@ absl::StatusOr<std::unique_ptr<VectorReader>> OpenReader(
              .attribute_columns = {attributes.begin(), attributes.end()},
              .string_partition_columns = {string_columns.begin(), string_columns.end()},
              .integer_partition_columns = {integer_columns.begin(), integer_columns.end()},
+             .accepts_ambiguous_columns = snapshot.accepts_ambiguous_columns(),
              .expected_file_bytes = expected_file_bytes,
              .max_decoder_bytes = max_decoder_bytes});
 }

@@ -43,6 +43,7 @@ absl::StatusOr<pb::Snapshot> ReadVersionSnapshot(ObjectStore& store,
   RETURN_IF_ERROR(ReadMessage(
       store, manifest.has_stored_rows() ? manifest.stored_rows().snapshot() : manifest.snapshot(),
       snapshot));
+  snapshot.set_accepts_ambiguous_columns(!snapshot.is_stored());
   return snapshot;
 }
 
