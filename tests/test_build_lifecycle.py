@@ -140,7 +140,9 @@ def test_build_succeeds_after_the_version_that_it_is_compared_with_is_deleted(
     cluster.kill("worker0")
     start_build(cluster, input_path, model_tag="new")
     cluster.run("unpublish", "items", model_tag="old", delete_versions=True)
-    wait_until(lambda: old_keys.isdisjoint(list_build_keys(cluster)))
+    # Garbage collection would retain them until the build ends.
+    for key in old_keys:
+        (cluster.directory / "store" / key).unlink()
 
     cluster.start()
     retained_keys = read_stored_version(cluster, cluster.run_json("attach", "items")).keys
