@@ -59,7 +59,7 @@ class FilterBuildTest : public BuildFixture {
     return spec;
   }
 
-  const Matrix vectors_ = MakeGaussianMatrix(kRowCount + kQueryCount, kDimension);
+  Matrix vectors_ = MakeGaussianMatrix(kRowCount + kQueryCount, kDimension);
 };
 
 TEST_F(FilterBuildTest, OneScanOfFewListsKeepsThePromise) {
@@ -132,6 +132,45 @@ TEST_F(FilterBuildTest, OneScanOfFewListsKeepsThePromise) {
           model, {.vector = queries.row(0), .k = 20, .filter = &filter, .fixed_filter_budget = 1}));
   EXPECT_GT(answer.scan_step_count, 1);
   EXPECT_EQ(answer.ids.size(), 20);
+}
+
+// The fit of value lists sees few queries of their tail, so its budget varies between samples.
+TEST_F(FilterBuildTest, ValueListsKeepTheTailRuleWithALowBudget) {
+  constexpr uint32_t kLargeK = 1000;
+  constexpr int64_t kMaxPrice = 179;
+  vectors_ = MakeGaussianMatrix(kRowCount + kQueryCount, 48);
+  pb::BuildSpec spec = WriteInput();
+  spec.set_encoding(pb::ENCODING_RAW);
+  spec.set_copies(1);
+  spec.mutable_promise()->set_min_k(kLargeK);
+  spec.mutable_promise()->set_max_k(kLargeK);
+  ASSERT_OK_AND_ASSIGN(const LocalBuild build, Build(spec));
+  ASSERT_OK_AND_ASSIGN(const auto source, StoreIndexSource::Open(*store_, build.manifest));
+  ASSERT_OK_AND_ASSIGN(const auto model, ProbeModel::FromProto(build.manifest.probe_model()));
+  LocalSearcher searcher = source->CreateSearcher();
+  const AttributeColumns& columns = build.manifest.codec().attributes();
+  CodeFilter filter;
+  filter.AddCondition(
+      columns, kPrice,
+      {FindCodeRange(columns[kPrice], MakeIntegerKey(0), MakeIntegerKey(kMaxPrice))});
+  std::vector<uint64_t> ids = MakeRowIndices(kRowCount);
+  std::erase_if(ids, [&](uint64_t id) { return GetValue(kPrice, id) > kMaxPrice; });
+  const MatrixView queries = MatrixView(vectors_).SliceRows(kRowCount, kQueryCount);
+  ExactSearch exact_search(kL2, queries, kLargeK);
+  exact_search.AddVectors(GatherRows(vectors_, ids), ids);
+  const GroundTruth exact_neighbors = std::move(exact_search).Finish();
+
+  for (uint32_t budget = kUnitFilterBudget / 16; budget < kUnitFilterBudget / 2;
+       budget += budget / 12) {
+    size_t tail_count = 0;
+    for (size_t i = 0; i < kQueryCount; ++i) {
+      const QuerySpec query = {
+          .vector = queries.row(i), .k = kLargeK, .filter = &filter, .fixed_filter_budget = budget};
+      ASSERT_OK_AND_ASSIGN(const LocalAnswer answer, searcher.Search(model, query));
+      if (RecallScorer(exact_neighbors[i]).ComputeRecall(answer.ids, kLargeK) < 0.8) ++tail_count;
+    }
+    EXPECT_LE(tail_count, kQueryCount / 100) << "budget " << budget;
+  }
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "index/recall_promise.h"
 #include "util/portable_math.h"
 
 namespace flashvec {
@@ -105,7 +106,9 @@ size_t ConvergenceCheck::ChooseListCount(const Inputs& inputs) {
   if (!has_failed_ && nearest.excluded_count * kResultsPerToleratedExclusion <= result_count &&
       !is_outside_sample && ranking.IsCalibrated() && !ranking.AvoidsNearestLists() &&
       ComputeConfirmedShare(scans) >= kMinConfirmedShare) {
-    const double calibrated_limit = kCalibratedLimitRatio * limit;
+    // The recall of value lists has a long tail, of which calibration sees only a few queries.
+    const bool has_uncertain_tail = k >= kTailRuleMinK && ranking.uses_value_lists();
+    const double calibrated_limit = (has_uncertain_tail ? 1 : kCalibratedLimitRatio) * limit;
     const double standard_error =
         std::sqrt(calibrated_limit * (1 - calibrated_limit) / result_count);
     if (late_share <= calibrated_limit + kCalibratedStandardErrorCount * standard_error) return 0;
