@@ -16,6 +16,7 @@
 #include "build/calibration/knot_fit.h"
 #include "build/calibration/query_evaluator.h"
 #include "build/calibration/recall_curve.h"
+#include "build/calibration/recall_requirements.h"
 #include "build/calibration/sample_bounds.h"
 #include "build/calibration/tied_distances.h"
 #include "index/kernels/kmeans.h"
@@ -157,6 +158,14 @@ void FitOutlierScores(Samples samples, pb::ProbeModel& model) {
   model.set_max_outlier_score(min_score + (min_score - GetQuantile(scores, 0.5)) / 4);
 }
 
+// `queries` are the result of ClusterQueries.
+void StoreFrequentQueries(Samples samples, std::span<const FitQuery> queries,
+                          pb::QueryAnchors& anchors) {
+  for (const size_t index : FindFrequentQueries(queries)) {
+    anchors.mutable_frequent_queries()->MergeFrom(samples[index]->vector());
+  }
+}
+
 // At the knots for which `sample` has a curve.
 SampleMoments ComputeFittedRecalls(const pb::ProbeModel& model, const pb::QuerySample& sample,
                                    std::span<const float> affinities) {
@@ -181,6 +190,7 @@ absl::Status FitFinalModel(Samples samples, bool accepts_saturation, pb::Calibra
   *model.mutable_anchors() = TrainQueryAnchors(
       CollectVectors(samples), std::min(anchor_limit, samples.size() / kQueriesPerAnchor));
   std::vector<FitQuery> queries = ClusterQueries(samples, state);
+  if (samples[0]->has_filters()) StoreFrequentQueries(samples, queries, *model.mutable_anchors());
   std::vector<std::vector<float>> affinities(samples.size());
   for (size_t i = 0; i < samples.size(); ++i) {
     ComputeAffinities(model.anchors(), state.metric(), samples[i]->vector(), affinities[i]);

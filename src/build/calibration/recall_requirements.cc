@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 #include <numeric>
+#include <set>
 
 #include "index/recall_promise.h"
 #include "util/sample_statistics.h"
@@ -52,6 +53,22 @@ std::vector<ShareRequirement> GetShareRequirements(const pb::RecallPromise& prom
   return shares;
 }
 
+std::vector<size_t> FindFrequentQueries(std::span<const FitQuery> queries) {
+  double total_weight = 0;
+  std::map<uint32_t, double> weight_by_repeat_id;
+  for (const FitQuery& query : queries) {
+    total_weight += query.weight;
+    if (query.repeat_id) weight_by_repeat_id[*query.repeat_id] += query.weight;
+  }
+  std::vector<size_t> indices;
+  for (const auto& [repeat_id, weight] : weight_by_repeat_id) {
+    if (weight < kMinFrequentQueryShare * total_weight) continue;
+    indices.push_back(std::ranges::find(queries, repeat_id, &FitQuery::repeat_id) -
+                      queries.begin());
+  }
+  return indices;
+}
+
 double RequirementChecker::Stratum::EstimateMean(std::span<const double> recalls,
                                                  double overall_mean) const {
   double sum = prior_query_count * overall_mean;
@@ -65,10 +82,13 @@ RequirementChecker::RequirementChecker(std::span<const FitQuery> queries,
     : queries_(queries),
       requirements_(requirements),
       strata_(kQueryClusterCount, {.prior_query_count = kClusterPriorQueryCount}) {
+  std::set<uint32_t> repeat_ids;
   for (size_t i = 0; i < queries.size(); ++i) {
     strata_[queries[i].cluster].query_indices.push_back(i);
     total_weight_ += queries[i].weight;
     max_recalls_.push_back(*queries[i].curve->recalls().rbegin());
+    const std::optional<uint32_t> repeat_id = queries[i].repeat_id;
+    if (!repeat_id || repeat_ids.insert(*repeat_id).second) distinct_indices_.push_back(i);
   }
   std::vector<size_t> order(queries.size());
   std::iota(order.begin(), order.end(), 0);
@@ -87,7 +107,7 @@ RequirementChecker::RequirementChecker(std::span<const FitQuery> queries,
   std::erase_if(strata_, [](const Stratum& stratum) {
     return stratum.query_indices.size() < kMinStratumSize;
   });
-  FindFrequentQueries();
+  frequent_indices_ = FindFrequentQueries(queries);
 }
 
 void RequirementChecker::FindRareStrata(std::span<const size_t> order, double recall_variance) {
@@ -103,21 +123,6 @@ void RequirementChecker::FindRareStrata(std::span<const size_t> order, double re
         std::min(kRareStratumErrorCount * std::sqrt(recall_variance / stratum.GetQueryCount()),
                  kMaxRareMarginShare * (saturated_recall - target));
     if (margin > 0) rare_strata_.push_back({std::move(stratum), target + margin});
-  }
-}
-
-void RequirementChecker::FindFrequentQueries() {
-  std::map<uint32_t, FrequentQuery> query_by_repeat_id;
-  for (size_t i = 0; i < queries_.size(); ++i) {
-    if (const std::optional<uint32_t> repeat_id = queries_[i].repeat_id) {
-      const auto [entry, is_new] = query_by_repeat_id.try_emplace(*repeat_id, FrequentQuery{i});
-      entry->second.request_share += queries_[i].weight / total_weight_;
-      if (!is_new) continue;
-    }
-    distinct_indices_.push_back(i);
-  }
-  for (const auto& [repeat_id, query] : query_by_repeat_id) {
-    if (query.request_share >= kMinFrequentQueryShare) frequent_queries_.push_back(query);
   }
 }
 
@@ -182,7 +187,7 @@ void RequirementChecker::AppendStratumSlacks(std::span<const double> recalls, do
     slacks.push_back(stratum.EstimateMean(recalls, overall.GetMean()) - min_recall);
   }
   // The recall of one query has no sampling error.
-  for (const auto& [index, share] : frequent_queries_) {
+  for (const size_t index : frequent_indices_) {
     slacks.push_back(recalls[index] - GetReachableRecall(target, max_recalls_[index]));
   }
 }

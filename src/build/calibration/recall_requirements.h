@@ -19,6 +19,9 @@ struct ShareRequirement {
 
 std::vector<ShareRequirement> GetShareRequirements(const pb::RecallPromise& promise, uint32_t k);
 
+// The first index of each query that has enough of the requests to be a kind of its own.
+std::vector<size_t> FindFrequentQueries(std::span<const FitQuery> queries);
+
 // A requirement must hold by this many standard errors of the difference between the calibration
 // sample and a fresh sample of `fresh_query_count` queries. 0 means no margin.
 struct Margin {
@@ -70,11 +73,6 @@ class RequirementChecker {
     double EstimateMean(std::span<const double> recalls, double overall_mean) const;
   };
 
-  struct FrequentQuery {
-    size_t query_index = 0;
-    double request_share = 0;
-  };
-
   struct RareStratum {
     Stratum stratum;
     double min_recall = 0;
@@ -82,7 +80,6 @@ class RequirementChecker {
 
   // `order` has the indices of all queries, the hardest last.
   void FindRareStrata(std::span<const size_t> order, double recall_variance);
-  void FindFrequentQueries();
   double GetLowerBound(std::span<const double> values, const Margin& margin,
                        bool assumes_unseen_failure = true) const;
   double GetReachableRecall(double level, double max_recall) const;
@@ -101,7 +98,7 @@ class RequirementChecker {
   std::vector<double> max_recalls_;
   // Without the repeats of a query.
   std::vector<size_t> distinct_indices_;
-  std::vector<FrequentQuery> frequent_queries_;
+  std::vector<size_t> frequent_indices_;
   double total_weight_ = 0;
 };
 

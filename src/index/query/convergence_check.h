@@ -35,7 +35,7 @@ class ConvergenceCheck {
     const MergedResult& nearest;
     size_t k;
     const absl::flat_hash_set<uint64_t>& exclude_ids;
-    // See ProbeModel::GetSampleCoverage.
+    // The mean of the sample does not cover the query; see GetSampleCoverage and IsFrequentQuery.
     bool is_outside_sample;
   };
 

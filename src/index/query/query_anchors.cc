@@ -16,6 +16,17 @@ namespace {
 constexpr size_t kBandwidthRank = 8;
 constexpr double kLogAffinityRatio = 3;
 
+// Squared, and relative to the squared norm of the query.
+constexpr double kMaxRoundingDistance = 1e-12;
+
+// Valid until the thread's next call.
+std::span<const float> CopyNormalizedQuery(Metric metric, std::span<const float> query) {
+  thread_local std::vector<float> normalized_query;
+  normalized_query.assign(query.begin(), query.end());
+  NormalizeQuery(metric, normalized_query);
+  return normalized_query;
+}
+
 }  // namespace
 
 void NormalizeQuery(Metric metric, std::span<float> query) {
@@ -50,11 +61,8 @@ float ComputeAffinities(const pb::QueryAnchors& anchors, Metric metric,
   // The minimum keeps a manifest whose anchors have another dimension from reading out of bounds.
   affinities.resize(std::min<size_t>(anchors.count(), anchors.values().size() / query.size()));
   if (affinities.empty()) return 0;
-  thread_local std::vector<float> normalized_query;
-  normalized_query.assign(query.begin(), query.end());
-  NormalizeQuery(metric, normalized_query);
-  ComputePairsTransposed(PairFunction::kSquaredDistance, normalized_query, anchors.values().data(),
-                         affinities.size(), affinities.data());
+  ComputePairsTransposed(PairFunction::kSquaredDistance, CopyNormalizedQuery(metric, query),
+                         anchors.values().data(), affinities.size(), affinities.data());
   const double min_distance = std::ranges::min(affinities);
   float sum = 0;
   for (float& value : affinities) {
@@ -65,6 +73,17 @@ float ComputeAffinities(const pb::QueryAnchors& anchors, Metric metric,
   }
   for (float& value : affinities) value /= sum;
   return static_cast<float>(min_distance);
+}
+
+bool IsFrequentQuery(const pb::QueryAnchors& anchors, Metric metric, std::span<const float> query) {
+  std::span<const float> values = anchors.frequent_queries();
+  if (values.empty()) return false;
+  query = CopyNormalizedQuery(metric, query);
+  const double max_distance = kMaxRoundingDistance * -ComputeDistance(kInnerProduct, query, query);
+  for (; values.size() >= query.size(); values = values.subspan(query.size())) {
+    if (ComputeSquaredDistance(query, values.first(query.size())) <= max_distance) return true;
+  }
+  return false;
 }
 
 }  // namespace flashvec

@@ -26,4 +26,7 @@ pb::QueryAnchors TrainQueryAnchors(MatrixView queries, size_t anchor_count);
 float ComputeAffinities(const pb::QueryAnchors& anchors, Metric metric,
                         std::span<const float> query, std::vector<float>& affinities);
 
+// Whether the canonical `query` is one of the `frequent_queries`, apart from rounding.
+bool IsFrequentQuery(const pb::QueryAnchors& anchors, Metric metric, std::span<const float> query);
+
 }  // namespace flashvec

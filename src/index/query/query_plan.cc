@@ -22,6 +22,11 @@ constexpr size_t kResultsPerToleratedDenial = 50;
 // For the list count of a query with SampleCoverage::kSparse, within the limit of the model.
 constexpr size_t kSparseListFactor = 4;
 
+// No other queries average out the misses of a frequent one under its filter. It reads the lists of
+// twice its k, and of this multiple of GetMinSampleSize unless that is far above the range of k.
+constexpr size_t kFrequentSampleFactor = 8;
+constexpr size_t kMaxFrequentRangeFactor = 4;
+
 // An easy query may skip at most twice the manifest's `home_skipped_share`.
 constexpr double kMinSkipDifficulty = 0.5;
 
@@ -114,6 +119,7 @@ void QueryPlan::Reset(const RoutingData& routing, QuerySpec query) {
   has_distant_filter_ = false;
   estimates_errors_ = false;
   is_unsampled_ = false;
+  is_frequent_ = false;
   uses_precise_lists_ = false;
   uses_format_3_rules_ = false;
   format_3_answer_.ids.clear();
@@ -129,6 +135,15 @@ void QueryPlan::RaiseFilterBudget() {
   if (query_.filter->IsFragmented()) {
     budget_.probe_k = std::max(budget_.probe_k, sample_size);
     budget_.min_filtered_list_count = sample_size;
+  }
+  is_frequent_ =
+      query_.fixed_filter_budget == 0 && IsFrequentQuery(routing_.probe_model->proto().anchors(),
+                                                         routing_.router->metric(), query_.vector);
+  if (is_frequent_) {
+    const size_t min_probe_k =
+        std::min(kFrequentSampleFactor * sample_size,
+                 kMaxFrequentRangeFactor * routing_.probe_model->GetMaxKnotK());
+    budget_.probe_k = std::max(2 * budget_.probe_k, min_probe_k);
   }
 }
 

@@ -190,6 +190,8 @@ class QueryPlan {
   absl::flat_hash_set<uint64_t> exclude_ids_;
   bool has_fixed_lists_ = false;
   bool may_be_outlier_ = false;
+  // The query has a filter, and is one of QueryAnchors.frequent_queries.
+  bool is_frequent_ = false;
   // Once set, the answer is final only when `repetition_check_` passes.
   bool needs_convergence_check_ = false;
   // Set by EnableFilterErrors.

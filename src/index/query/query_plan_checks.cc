@@ -103,7 +103,7 @@ size_t QueryPlan::ChooseFilteredListCount() {
        .nearest = query_.k < sample_size ? sample : answer_,
        .k = query_.k,
        .exclude_ids = exclude_ids_,
-       .is_outside_sample = sample_coverage_ != SampleCoverage::kDense});
+       .is_outside_sample = is_frequent_ || sample_coverage_ != SampleCoverage::kDense});
 }
 
 void QueryPlan::CheckUncalibratedAnswer() {

@@ -1,0 +1,24 @@
+# A frequent query missed the target under a filter (partly fixed)
+
+Suspected by an independent tester, and reproduced by a developer (both models).
+
+**Symptom.** A vector with 3% of the log got as little as 0.5 under one filter, and 0.88 over many. No recalibration could change that.
+
+**Cause.** The fit of filters keeps the mean of all queries. A frequent query has other neighbors under each filter, and nothing averages out its misses.
+
+**Fix.** A model with attributes stores its frequent queries. With a filter, these read the lists of twice their k, and of at least k = 320 at the default target, and
+get the strict check of their scan.
+
+The share of pairs of a query and a filter below 0.89, for 12 frequent queries, 40 ranges and 100,000 rows, at k = 10 / 100 / 1,000:
+
+| | `rec` | `text`, with a new seed |
+| --- | --- | --- |
+| Before | 6.5% / 6.2% / 3.1% | 4.0% / 1.0% / 0.4% |
+| Only the strict check | 4.0% / 4.8% / 3.1% | |
+| After | 1.9% / 0 / 0 | 0.4% / 0 / 0 |
+
+**Open.** One pair is a single query, whose recall is not promised. The lowest now has 0.8 at k = 10.
+
+**Cost.** Further lists for those few vectors under filters, and a comparison with each for every filtered query.
+
+**Test.** `test_frequent_queries_reach_the_target_under_nearly_every_filter`.
