@@ -42,7 +42,7 @@ Two rules cover what the argument leaves possible, for any number of nodes:
 
 `test_two_evicted_nodes_of_five_serve_when_they_return`, `test_last_node_serves_without_a_controller_long_after_the_first_was_lost`
 and the simulation show them. The simulation now calls the leader's own planning function. Its second fault mix evicts
-nodes one after another, and finds the planted one-step change of members at seed 3 instead of 232.
+nodes one after another, and finds the planted one-step change of members at seed 2 instead of 232.
 
 **Open.** If the failed members are only silent, as when their machines are lost, changes need `remove-node --force`, as
 in 0.3.0. That supplies the missing fact. `tests/test_known_issues_catalog.py` shows the case.

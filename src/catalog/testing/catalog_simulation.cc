@@ -222,6 +222,8 @@ void CatalogSimulation::LoseData() {
     store_.records = draw_old_state(etcd_history_);
   } else if (DrawEvent(0.6)) {
     damaged_copy_ = kEtcd;
+    // A copy of a node is already an old disk, and only the store covers a second loss.
+    if (has_membership_faults_) MergeRecords(etcd_, store_.records);
     etcd_ = draw_old_state(etcd_history_);
     leader_incarnation_ = 0;
   } else {
@@ -400,14 +402,15 @@ void CatalogSimulation::RunLeader(const std::string& name, Memory& memory) {
     if (damaged_copy_ == kStore && is_confirmed && memory.is_recovered) damaged_copy_.clear();
   }
 
-  if (memory.change) {
-    Change& change = *memory.change;
+  for (std::optional<Change>* pending_change : {&memory.change, &memory.cluster_change}) {
+    if (!*pending_change) continue;
+    Change& change = **pending_change;
     const bool is_complete = change.acknowledgement.CheckCompletion(replica, now) ||
                              (bug_ == PlantedBug::kAcknowledgeWithoutFencing &&
                               change.acknowledgement.CheckCompletion(replica, now + kFencingDelay));
     if (is_complete && is_confirmed) {
       FinishChange(memory, change);
-      memory.change.reset();
+      pending_change->reset();
     }
   }
   if (!is_confirmed || !replica.is_established()) return;
@@ -418,7 +421,7 @@ void CatalogSimulation::RunLeader(const std::string& name, Memory& memory) {
     leader_incarnation_ = 0;
   } else if (DrawEvent(0.3)) {
     UpdateCluster(memory, now);
-    if (!memory.change) BeginChange(memory);
+    BeginChange(memory);
   }
 }
 
@@ -469,19 +472,20 @@ void CatalogSimulation::UpdateCluster(Memory& memory, LeaseTime now) {
 }
 
 void CatalogSimulation::BeginChange(Memory& memory) {
-  uint64_t id = 0;
-  if (!IsChangingMembers(*etcd_.cluster) || DrawEvent(0.3)) {
-    id = ++last_id_;
-    pb::IndexRecord index = CopyIndex(etcd_);
-    GetChangeIds(index).Add(id);
-    WriteRecord(memory, std::move(index), etcd_.indexes[kIndexName]);
+  const RecordVersion version = GetRecordVersion(*etcd_.cluster);
+  if (!memory.cluster_change || memory.cluster_change->cluster_version != version) {
+    memory.cluster_change = Change{{memory.replica.version(), memory.term}, 0, version};
   }
-  memory.change =
-      Change{{memory.replica.version(), memory.term}, id, GetRecordVersion(*etcd_.cluster)};
+  if (memory.change) return;
+  const uint64_t id = ++last_id_;
+  pb::IndexRecord index = CopyIndex(etcd_);
+  GetChangeIds(index).Add(id);
+  WriteRecord(memory, std::move(index), etcd_.indexes[kIndexName]);
+  memory.change = Change{{memory.replica.version(), memory.term}, id};
 }
 
 void CatalogSimulation::FinishChange(Memory& memory, const Change& change) {
-  if (change.id != 0) acknowledged_ids_.push_back(change.id);
+  if (change.id != 0) return acknowledged_ids_.push_back(change.id);
   if (change.cluster_version != GetRecordVersion(*etcd_.cluster)) return;
   if (auto cluster = FinishClusterChange(*etcd_.cluster)) {
     WriteRecord(memory, *std::move(cluster), etcd_.cluster);

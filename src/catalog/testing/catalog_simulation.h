@@ -95,6 +95,8 @@ class CatalogSimulation {
     uint64_t term = 0;
     bool is_recovered = false;
     std::optional<Change> change;
+    // As in CatalogLeader, it proceeds beside the commands.
+    std::optional<Change> cluster_change;
   };
 
   struct Process {
