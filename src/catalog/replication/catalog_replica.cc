@@ -79,6 +79,10 @@ bool CatalogReplica::IsVoter(const std::string& node_id, const pb::ClusterRecord
 }
 
 pb::SyncMessage::Role CatalogReplica::GetRole() const {
+  // The record that names this process arrives with every change that it has missed.
+  if (has_lacked_vote_ && succession_ && succession_->member_incarnation() != incarnation_) {
+    return std::max(succession_->role(), pb::SyncMessage::ROLE_REGISTERING);
+  }
   if (succession_) return succession_->role();
   return IsNamedBy(*records_.cluster, node_id_, incarnation_, 0) ? pb::SyncMessage::ROLE_VOTING
                                                                  : pb::SyncMessage::ROLE_NONVOTING;
@@ -86,7 +90,7 @@ pb::SyncMessage::Role CatalogReplica::GetRole() const {
 
 void CatalogReplica::ObserveNodeRecords(const Catalog& catalog) {
   succession_->ObserveEtcd(catalog);
-  succession_->Update(*records_.cluster);
+  UpdateSuccession();
 }
 
 absl::Status CatalogReplica::CheckSameCluster(std::string_view source, uint64_t cluster_id,
@@ -140,7 +144,7 @@ void CatalogReplica::Merge(const CatalogRecords& records, uint64_t cluster_id) {
   if (!MergeRecords(records, records_)) return;
   version_ = GetCatalogVersion(records_);
   ++generation_;
-  if (succession_) succession_->Update(*records_.cluster);
+  UpdateSuccession();
 }
 
 absl::Status CatalogReplica::MergeEtcdRecords(const CatalogRecords& records) {
@@ -309,8 +313,14 @@ bool CatalogReplica::HasRecentLeaderGrant(LeaseTime now) const {
   return now < GetPeerReport(kLeaderId).grant_time + 3 * kLeaderSyncInterval;
 }
 
+void CatalogReplica::UpdateSuccession() {
+  if (!succession_) return;
+  has_lacked_vote_ |= is_established() && succession_->role() == pb::SyncMessage::ROLE_NONVOTING;
+  succession_->Update(*records_.cluster);
+}
+
 void CatalogReplica::UpdateEstablishment(LeaseTime now) {
-  if (succession_) succession_->Update(*records_.cluster);
+  UpdateSuccession();
   if (is_established()) return;
   const auto was_read = [&](const std::string& id) { return GetPeerReport(id).was_read; };
   has_read_all_members_ = ListMembersExcept(GetRemainingCluster(), was_read).empty();

@@ -137,6 +137,7 @@ class CatalogReplica {
   pb::ClusterRecord GetRemainingCluster() const;
 
  private:
+  void UpdateSuccession();
   // Adopts `cluster_id` unless it is 0.
   void Merge(const CatalogRecords& records, uint64_t cluster_id);
   // Checks that a copy with `cluster_id` and `version`, from `source`, can be of this cluster.
@@ -158,6 +159,8 @@ class CatalogReplica {
   const LeaseTime start_time_;
 
   std::optional<ProcessSuccession> succession_;
+  // Another process may have acknowledged changes for this id since the establishment.
+  bool has_lacked_vote_ = false;
   CatalogRecords records_;
   CatalogVersion version_;
   uint64_t cluster_id_;

@@ -140,6 +140,36 @@ TEST_F(ClusterIdentityTest, ARemovedProcessHasNoLeaseAlthoughItsIdIsAMember) {
   }
 }
 
+TEST_F(ClusterIdentityTest, AProcessThatRanBesideTheVoterWaitsUntilTheLeaderNamesIt) {
+  pb::NodeRecord identity;
+  identity.set_id("a");
+  identity.set_incarnation(kNodeIncarnation);
+  identity.mutable_location()->set_boot_id("boot");
+  pb::CatalogRecords message = EncodeRecords(CreateRecords(kOwnId, 5));
+  pb::NodeRecord& voter = (*message.mutable_cluster()->mutable_node_processes())["a"];
+  voter.set_incarnation(1);
+  bool has_voter_stopped = false;
+  const auto has_stopped = [&](const pb::NodeRecord&) { return has_voter_stopped; };
+  const CatalogRecords records = DecodeRecords(message);
+  CatalogReplica node("a", kNodeIncarnation, records, now_,
+                      ProcessSuccession(identity, std::nullopt, has_stopped));
+  ASSERT_OK(node.MergeEtcdRecords(records));
+  ASSERT_OK(node.MergeStoredCatalog({records}));
+  node.UpdateEstablishment(now_);
+
+  has_voter_stopped = true;
+  node.UpdateEstablishment(now_);
+  Catalog catalog;
+  catalog.nodes["a"].record = std::make_shared<pb::NodeRecord>(node.succession().CreateRecord());
+  node.ObserveNodeRecords(catalog);
+  EXPECT_LT(node.ComputeLeaseExpiry(), now_);
+
+  voter.set_incarnation(kNodeIncarnation);
+  message.mutable_cluster()->set_change_count(1);
+  ASSERT_OK(node.MergeEtcdRecords(DecodeRecords(message)));
+  EXPECT_GT(node.ComputeLeaseExpiry(), now_);
+}
+
 TEST_F(ClusterIdentityTest, ALeaderSendsNoRecordsUnderATermThatItsEtcdLacks) {
   ASSERT_OK(leader_.MergeEtcdRecords(CreateRecords(kOwnId, 6)));
   CatalogRecords disk_copy = CreateRecords(kOwnId, 5);
