@@ -54,6 +54,28 @@ def test_audit_equals_exact_search_with_exclusions_and_denials(cluster, tmp_path
     assert audited_recall < 0.99
 
 
+def test_audit_keeps_the_answers_before_a_denial_but_not_before_an_allow(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, workers=1, settings={"controller.min_audit_interval_s": 0.5})
+    dataset = generate_dataset(tmp_path, 500, dimension=8, query_count=200)
+    cluster.build("items", dataset.base_path, k_range=f"{K}:{K}", encoding="raw")
+    client, admin = cluster.connect(), cluster.connect_admin()
+    # No audit takes the answers meanwhile.
+    cluster.kill("worker0")
+    wait_until(lambda: all(worker["state"] == "down" for worker in cluster.get_status()["workers"]))
+    admin.deny_ids("items", np.arange(250))
+    client.search_batch("items", dataset.queries[:100], k=K, timeout=60)
+    admin.allow_ids("items", np.arange(250))
+    for denied_id, queries in enumerate(np.split(dataset.queries[100:], 2)):
+        for query in queries:
+            client.search("items", query, k=K, timeout=60)
+        admin.deny_ids("items", [denied_id])
+
+    cluster.restart("worker0")
+    wait_until(lambda: read_audit_metric(cluster, "audited_queries", "items"), timeout=60)
+    assert 95 <= read_audit_metric(cluster, "audited_queries", "items") <= 100
+    assert read_audit_metric(cluster, "audited_recall", "items") > 0.9
+
+
 def test_every_index_of_a_rotating_client_is_audited(cluster, tmp_path):
     indexes = ["a", "b", "c", "d"]
     for index in indexes:

@@ -125,6 +125,22 @@ def test_rebuild_restores_recall_when_the_codes_are_too_coarse(cluster, tmp_path
     assert versions["standby"]["version"] == 1
 
 
+def test_long_audit_of_another_index_does_not_delay_a_correction(start_cluster, tmp_path):
+    settings = {"controller.min_audit_interval_s": 5, "controller.task_lease_s": 300}
+    cluster = start_cluster(nodes=1, workers=1, settings=settings)
+    _, queries = build_with_distant_queries(cluster, tmp_path, 10, copies=8)
+    cluster.build("other", tmp_path / "sample.fbin", k_range="10:10", max_excluded_ids=0)
+    client = cluster.connect()
+    # A correction needs 300 distinct queries.
+    client.search_batch("items", -queries[:400], k=10, timeout=60)
+    client.search_batch("items", queries[:100], k=10, timeout=60)
+    wait_until(lambda: "misses its recall target" in cluster.read_log("controller0"))
+    cluster.pause("worker0")
+    client.search("other", queries[0], k=10, timeout=60)
+    wait_until(lambda: "recalibrates version 1" in cluster.read_log("controller0"), timeout=60)
+    cluster.resume("worker0")
+
+
 @pytest.mark.parametrize(("share", "k"), [(0.02, 100), (0.05, 1000)])
 def test_small_kind_of_query_that_misses_the_target_is_corrected(
     cluster, build_with_missed_topic, share, k

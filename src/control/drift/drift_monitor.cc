@@ -39,10 +39,31 @@ absl::Status DriftMonitor::CheckServedVersions(const std::stop_token& stop_token
     if (report.query_count() > 0 || !report.error().empty()) *request.add_audits() = report;
   }
   const std::set<StreamKey> pending_streams = traffic_.ReportAudits(cluster, request);
+  // An audit of a large index takes minutes.
+  TimePoint next_poll_time = Clock::now() + kPollInterval;
+  const auto poll_corrections = [&] {
+    if (Clock::now() < next_poll_time) return;
+    status.Update(AdvanceCorrections());
+    next_poll_time = Clock::now() + kPollInterval;
+  };
   for (const auto& [key, state] : states_) {
     if (stop_token.stop_requested()) break;
     if (pending_streams.contains(key) && state.auditor->IsAuditDue()) {
-      state.auditor->RunAudit(stop_token);
+      state.auditor->RunAudit(stop_token, poll_corrections);
+    }
+  }
+  return status;
+}
+
+absl::Status DriftMonitor::AdvanceCorrections() {
+  ASSIGN_OR_RETURN(const v1::ClusterStatus cluster, builds_.context().fleet.GetClusterStatus());
+  absl::Status status;
+  for (const v1::IndexInfo& index : cluster.indexes()) {
+    for (const v1::VersionInfo& version : index.versions()) {
+      const auto entry = states_.find({index.name(), version.summary().model_tag()});
+      if (entry == states_.end() || version.state() != v1::VERSION_STATE_SERVING) continue;
+      if (entry->second.auditor->report().version() != version.version()) continue;
+      status.Update(entry->second.AdvanceCorrection(version));
     }
   }
   return status;
@@ -71,9 +92,13 @@ absl::Status DriftMonitor::UpdateStream(const v1::IndexInfo& index, const v1::Ve
         std::make_unique<VersionAuditor>(options_, builds_.context(), traffic_, index, version);
   }
   state.auditor->TrackDenylistSize(index.denied_id_count());
+  return state.AdvanceCorrection(version);
+}
+
+absl::Status DriftMonitor::StreamState::AdvanceCorrection(const v1::VersionInfo& version) {
   // After a rollback, the operator decides what is published next.
   if (version.is_publication_held()) return absl::OkStatus();
-  return state.corrector.AdvanceCorrection(version, state.auditor->violation());
+  return corrector.AdvanceCorrection(version, auditor->violation());
 }
 
 }  // namespace flashvec

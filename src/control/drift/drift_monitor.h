@@ -25,6 +25,8 @@ class DriftMonitor {
 
  private:
   struct StreamState {
+    absl::Status AdvanceCorrection(const v1::VersionInfo& version);
+
     DriftCorrector corrector;
     std::unique_ptr<VersionAuditor> auditor;
   };
@@ -32,6 +34,8 @@ class DriftMonitor {
   void MonitorUntilStopped(const std::stop_token& stop_token);
   absl::Status CheckServedVersions(const std::stop_token& stop_token);
   // Makes `states_` match the served versions of `cluster`, and advances their corrections.
+  // Like UpdateStreams, but replaces no auditor, so an audit may be running.
+  absl::Status AdvanceCorrections();
   absl::Status UpdateStreams(const v1::ClusterStatus& cluster);
   absl::Status UpdateStream(const v1::IndexInfo& index, const v1::VersionInfo& version,
                             StreamState& state);

@@ -28,6 +28,7 @@ constexpr size_t kMaxBatchSize = 2000;
 // A kind with 2% of the traffic has 80 answers.
 constexpr size_t kMaxWindowSize = 4000;
 constexpr uint64_t kLargeDenylistChange = 1000;
+constexpr uint32_t kResultsPerLaterDenial = 50;
 
 // UNAVAILABLE if there is none. Assumes that all workers have the threads of the largest.
 absl::StatusOr<size_t> CountWorkerThreads(TaskDispatcher& dispatcher) {
@@ -41,6 +42,15 @@ absl::StatusOr<size_t> CountWorkerThreads(TaskDispatcher& dispatcher) {
         "no worker is running, or all are quarantined; see `flashvec status`");
   }
   return worker_count * dispatcher.GetMaxThreadCount();
+}
+
+// An answer from before a denial, less the denied ids, is an answer for a smaller k.
+void RemoveDeniedIds(const Denylist& denylist, pb::SampledAnswer& answer) {
+  auto& ids = *answer.mutable_ids();
+  const auto removed =
+      std::ranges::remove_if(ids, [&](uint64_t id) { return denylist.Contains(id); });
+  answer.set_k(answer.k() - removed.size());
+  ids.erase(removed.begin(), removed.end());
 }
 
 }  // namespace
@@ -73,12 +83,13 @@ bool VersionAuditor::IsAuditDue() const {
   return Clock::now() >= (may_start_early_ ? early_due_time_ : due_time_);
 }
 
-void VersionAuditor::RunAudit(const std::stop_token& stop_token) {
+void VersionAuditor::RunAudit(const std::stop_token& stop_token,
+                              absl::FunctionRef<void()> on_progress) {
   const TimePoint start_time = Clock::now();
   attempt_seconds_ = 0;
   cpu_seconds_ = 0;
   const absl::StatusOr<size_t> thread_count = CountWorkerThreads(context_.dispatcher);
-  auto batch = thread_count.ok() ? ScoreBatch(stop_token) : thread_count.status();
+  auto batch = thread_count.ok() ? ScoreBatch(stop_token, on_progress) : thread_count.status();
   if (stop_token.stop_requested() || (batch.ok() && batch->empty())) return;
 
   const double budget_thread_count =
@@ -101,16 +112,17 @@ void VersionAuditor::RunAudit(const std::stop_token& stop_token) {
 }
 
 absl::StatusOr<std::vector<AuditedAnswer>> VersionAuditor::ScoreBatch(
-    const std::stop_token& stop_token) {
+    const std::stop_token& stop_token, absl::FunctionRef<void()> on_progress) {
   ASSIGN_OR_RETURN(const DenylistRevision denylist, context_.fleet.GetDenylist(report_.index()));
   pb::TakeAnswersRequest request;
   request.set_index(report_.index());
   request.set_model_tag(report_.model_tag());
   request.set_version(report_.version());
   request.set_denylist_revision(denylist.revision);
+  request.set_earlier_revision_count(denylist.subset_revision_count);
   request.set_max_answer_count(kMaxBatchSize);
   ASSIGN_OR_RETURN(const v1::ClusterStatus cluster, context_.fleet.GetClusterStatus());
-  const pb::AnswerSample sample = traffic_.TakeAnswers(cluster, request);
+  pb::AnswerSample sample = traffic_.TakeAnswers(cluster, request);
   std::vector<AuditedAnswer> batch;
   if (sample.answers().empty()) return batch;
 
@@ -121,27 +133,39 @@ absl::StatusOr<std::vector<AuditedAnswer>> VersionAuditor::ScoreBatch(
   const std::string prefix = absl::StrCat(kAuditPrefix, "/", absl::Hex(GenerateRandomId()));
   ASSIGN_OR_RETURN(const pb::ObjectRef denylist_copy,
                    CopyDenylist(context_.store, denylist.ref, prefix));
+  pb::AnswerSample scored_sample;
+  ASSIGN_OR_RETURN(const Denylist denied_ids, Denylist::Read(context_.store, denylist_copy));
+  for (pb::SampledAnswer& answer : *sample.mutable_answers()) {
+    const uint32_t requested_k = answer.k();
+    if (answer.has_denylist_revision() && answer.denylist_revision() < denylist.revision) {
+      RemoveDeniedIds(denied_ids, answer);
+    }
+    // With more denied results, the query would have read more lists.
+    if (requested_k - answer.k() > requested_k / kResultsPerLaterDenial) continue;
+    batch.push_back({.query = {answer.query().begin(), answer.query().end()},
+                     .k = requested_k,
+                     .excluded_id_count = static_cast<uint32_t>(answer.exclude_ids().size()),
+                     .list_count = answer.list_count(),
+                     .is_near_denied_ids = answer.is_near_denied_ids()});
+    *scored_sample.add_answers() = std::move(answer);
+  }
+  if (batch.empty()) return batch;
+
   ASSIGN_OR_RETURN(const auto manifest, ReadManifest(context_.store, GetManifestRef(summary_)));
   const auto run_stage = [&](StagePlan plan) {
-    return RunStage(std::move(plan), prefix, stop_token);
+    return RunStage(std::move(plan), prefix, stop_token, on_progress);
   };
   ASSIGN_OR_RETURN(
       const std::vector<double> recalls,
-      ScoreAnswers(manifest, denylist_copy, sample, context_.store, prefix, run_stage));
-  for (const pb::SampledAnswer& answer : sample.answers()) {
-    batch.push_back({.query = {answer.query().begin(), answer.query().end()},
-                     .k = answer.k(),
-                     .excluded_id_count = static_cast<uint32_t>(answer.exclude_ids().size()),
-                     .list_count = answer.list_count(),
-                     .recall = recalls[batch.size()],
-                     .is_near_denied_ids = answer.is_near_denied_ids()});
-  }
+      ScoreAnswers(manifest, denylist_copy, scored_sample, context_.store, prefix, run_stage));
+  for (size_t i = 0; i < batch.size(); ++i) batch[i].recall = recalls[i];
   return batch;
 }
 
 absl::StatusOr<StageResults> VersionAuditor::RunStage(StagePlan plan,
                                                       const std::string& object_prefix,
-                                                      const std::stop_token& stop_token) {
+                                                      const std::stop_token& stop_token,
+                                                      absl::FunctionRef<void()> on_progress) {
   v1::BuildStage statistics;
   statistics.set_name(plan.name);
   statistics.set_attempt_seconds(attempt_seconds_);
@@ -151,6 +175,7 @@ absl::StatusOr<StageResults> VersionAuditor::RunStage(StagePlan plan,
   StageResults results;
   RETURN_IF_ERROR(
       context_.dispatcher.RunStage(std::move(schedule), stop_token, [&](StageUpdate update) {
+        on_progress();
         std::ranges::move(update.results, std::back_inserter(results));
         attempt_seconds_ = update.statistics.attempt_seconds();
         cpu_seconds_ = update.statistics.cpu_seconds();

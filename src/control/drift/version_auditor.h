@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
 #include "build/planning/stage_plan.h"
@@ -35,17 +36,19 @@ class VersionAuditor {
   bool IsAuditDue() const;
 
   // Takes the nodes' sampled answers and blocks until the workers have scored them. A failure
-  // appears in `report()`.
-  void RunAudit(const std::stop_token& stop_token);
+  // appears in `report()`. Meanwhile it calls `on_progress` about 10 times a second.
+  void RunAudit(const std::stop_token& stop_token, absl::FunctionRef<void()> on_progress);
 
   const v1::RecallAudit& report() const { return report_; }
   // As of the last successful audit.
   const std::optional<RecallViolation>& violation() const { return violation_; }
 
  private:
-  absl::StatusOr<std::vector<AuditedAnswer>> ScoreBatch(const std::stop_token& stop_token);
+  absl::StatusOr<std::vector<AuditedAnswer>> ScoreBatch(const std::stop_token& stop_token,
+                                                        absl::FunctionRef<void()> on_progress);
   absl::StatusOr<StageResults> RunStage(StagePlan plan, const std::string& object_prefix,
-                                        const std::stop_token& stop_token);
+                                        const std::stop_token& stop_token,
+                                        absl::FunctionRef<void()> on_progress);
   void EvaluateBatch(std::vector<AuditedAnswer> batch);
 
   const DriftOptions& options_;

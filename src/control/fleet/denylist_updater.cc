@@ -73,16 +73,30 @@ absl::StatusOr<IndexEntry> DenylistUpdater::UpdateDenylist(const v1::UpdateDenyl
   }
 
   ASSIGN_OR_RETURN(const pb::ObjectRef ref, StageDenylist(*index, denylist));
-  return editor_.EditIndexOnce(index->name(), key, [&](pb::IndexRecord& record) {
-    if (record.denylist_revision() != index->denylist_revision()) {
-      return absl::UnavailableError("the denylist changed during the update");
-    }
-    *record.mutable_denylist() = ref;
-    record.clear_staged_denylist();
-    record.set_denylist_revision(record.denylist_revision() + 1);
-    record.set_epoch(record.epoch() + 1);
-    return absl::OkStatus();
-  });
+  absl::StatusOr<IndexEntry> entry =
+      editor_.EditIndexOnce(index->name(), key, [&](pb::IndexRecord& record) {
+        if (record.denylist_revision() != index->denylist_revision()) {
+          return absl::UnavailableError("the denylist changed during the update");
+        }
+        *record.mutable_denylist() = ref;
+        record.clear_staged_denylist();
+        record.set_denylist_revision(record.denylist_revision() + 1);
+        record.set_epoch(record.epoch() + 1);
+        return absl::OkStatus();
+      });
+  if (entry.ok() && old_bytes.ok() && request.allow_ids().empty()) {
+    const uint64_t first_revision = index->denylist_revision() - CountSubsetRevisions(*index);
+    const std::lock_guard growth_lock(growth_mutex_);
+    growth_ranges_[index->name()] = {first_revision, index->denylist_revision() + 1};
+  }
+  return entry;
+}
+
+uint64_t DenylistUpdater::CountSubsetRevisions(const pb::IndexRecord& index) {
+  const std::lock_guard lock(growth_mutex_);
+  const auto range = growth_ranges_.find(index.name());
+  if (range == growth_ranges_.end() || range->second.last != index.denylist_revision()) return 0;
+  return range->second.last - range->second.first;
 }
 
 absl::StatusOr<pb::ObjectRef> DenylistUpdater::StageDenylist(const pb::IndexRecord& index,

@@ -27,6 +27,9 @@ class DenylistUpdater {
   absl::StatusOr<IndexEntry> UpdateDenylist(const v1::UpdateDenylistRequest& request,
                                             const RequestKey& key);
 
+  // See DenylistRevision::subset_revision_count. Does not wait for an update.
+  uint64_t CountSubsetRevisions(const pb::IndexRecord& index);
+
   // Rewrites the object of `ref` from a node's copy if it is missing or damaged.
   absl::Status RepairRevision(const pb::ObjectRef& ref);
 
@@ -45,6 +48,14 @@ class DenylistUpdater {
   std::mutex mutex_;
   // By node id: when a wait for the node last timed out.
   std::map<std::string, TimePoint> straggler_times_;
+
+  struct RevisionRange {
+    uint64_t first = 0;
+    uint64_t last = 0;
+  };
+  std::mutex growth_mutex_;
+  // By index: the latest consecutive revisions between which no id was allowed.
+  std::map<std::string, RevisionRange> growth_ranges_;
 };
 
 }  // namespace flashvec

@@ -114,7 +114,8 @@ class EtcdFleetManager final : public FleetManager {
     ASSIGN_OR_RETURN(const pb::IndexRecord* record, GetExistingIndex(catalog, index));
     // The caller's read of the object reports the error.
     denylist_updater_.RepairRevision(record->denylist()).IgnoreError();
-    return DenylistRevision{record->denylist_revision(), record->denylist()};
+    return DenylistRevision{record->denylist_revision(), record->denylist(),
+                            denylist_updater_.CountSubsetRevisions(*record)};
   }
 
   absl::Status MaintainDenylistObjects() override {

@@ -33,6 +33,8 @@ struct DenylistRevision {
   uint64_t revision = 0;
   // For Denylist::Read. The object is deleted two revisions later.
   pb::ObjectRef ref;
+  // This many revisions before it are known to have only ids that it also has.
+  uint64_t subset_revision_count = 0;
 };
 
 // Exists for one term of leadership. Thread-safe. Any method returns UNAVAILABLE if etcd or the

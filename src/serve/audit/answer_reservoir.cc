@@ -1,5 +1,6 @@
 #include "serve/audit/answer_reservoir.h"
 
+#include <cmath>
 #include <iterator>
 #include <ranges>
 #include <utility>
@@ -17,7 +18,9 @@ void AnswerReservoir::AddAnswer(const v1::SearchRequest& request,
                                 double answer_count, Random& random) {
   if (response.version() != version_ || response.denylist_revision() != denylist_revision_) {
     if (response.epoch() < epoch_) return;
-    *this = {};
+    // In a full reservoir, earlier answers would hide the effect of a denial. Clearing any other
+    // would leave almost no answers while takedowns keep arriving.
+    if (response.version() != version_ || std::isfinite(rank_limit_)) *this = {};
     epoch_ = response.epoch();
     version_ = response.version();
     denylist_revision_ = response.denylist_revision();
@@ -34,6 +37,7 @@ void AnswerReservoir::AddAnswer(const v1::SearchRequest& request,
   *answer.mutable_ids() = response.ids();
   answer.set_list_count(response.cost().lists_scanned());
   answer.set_is_near_denied_ids(is_near_denied_ids);
+  answer.set_denylist_revision(denylist_revision_);
   byte_count_ += answer.ByteSizeLong();
   while (answers_by_rank_.size() > kMaxAnswerCount || byte_count_ > kMaxBytes) {
     const auto last = answers_by_rank_.extract(std::prev(answers_by_rank_.end()));
@@ -44,8 +48,14 @@ void AnswerReservoir::AddAnswer(const v1::SearchRequest& request,
 
 pb::AnswerSample AnswerReservoir::TakeAnswers(const pb::TakeAnswersRequest& request) {
   pb::AnswerSample sample;
-  if (request.version() == version_ && request.denylist_revision() == denylist_revision_) {
-    sample.set_population_size(population_size_);
+  if (request.version() == version_ && !empty()) {
+    const double answer_weight = population_size_ / static_cast<double>(answers_by_rank_.size());
+    std::erase_if(answers_by_rank_, [&](const auto& entry) {
+      const uint64_t revision = entry.second.denylist_revision();
+      return revision > request.denylist_revision() ||
+             revision + request.earlier_revision_count() < request.denylist_revision();
+    });
+    sample.set_population_size(answer_weight * static_cast<double>(answers_by_rank_.size()));
     for (auto& [rank, answer] : answers_by_rank_ | std::views::take(request.max_answer_count())) {
       *sample.add_answers() = std::move(answer);
     }

@@ -11,8 +11,8 @@
 
 namespace flashvec {
 
-// A uniform sample of the answers of one index and model tag, from the version and the denylist
-// revision of its latest epoch. Holds at most 1,000 answers and 16 MiB. Not thread-safe.
+// A uniform sample of the answers of one index and model tag, from the version of its latest epoch.
+// Holds at most 1,000 answers and 16 MiB. Not thread-safe.
 class AnswerReservoir {
  public:
   // The answer stands for `answer_count` answers.
