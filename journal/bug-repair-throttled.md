@@ -13,4 +13,8 @@ less drive time meanwhile. Forwarding every query away from a degraded entry nod
 has no local fallback, so a paused peer would fail queries that need no damaged list. The fleet fault test was
 not repeated.
 
-**Test.** `DriveArrayTest.RepairIsNotLimitedToTheBackgroundShareOfASaturatedDrive`.
+Another tester (a model) noticed that a node which found the damage during its restart still used 5%, because it did
+not serve the shard yet. Lists from before a restart now count as a repair too.
+
+**Tests.** `DriveArrayTest.RepairIsNotLimitedToTheBackgroundShareOfASaturatedDrive` and
+`RestartTest.DamageIsARepairBeforeTheShardIsServedButADownloadIsNot`.

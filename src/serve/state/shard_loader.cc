@@ -178,7 +178,7 @@ void ShardLoader::RunStep(uint64_t shard_id, const std::stop_token& stop_token) 
   const bool is_urgent = slot.replica->HasUrgentWork();
   const bool is_needed = slot.assignment.is_serving && is_urgent;
   ReplicaResources resources = resources_;
-  if (is_needed && old_shard != nullptr) resources.priority = TransferPriority::kRepair;
+  if (is_needed && slot.replica->IsRepairing()) resources.priority = TransferPriority::kRepair;
   const std::vector<const VersionData*> versions = ListSourceVersions(slot.assignment);
   const VersionData& version = *versions[slot.failed_step_count % versions.size()];
   const auto run_step = [&] { return slot.replica->RunStep(version, resources, stop_token); };

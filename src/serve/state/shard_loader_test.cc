@@ -251,6 +251,18 @@ TEST_F(RestartTest, VerifiesEverythingFirstIfASampledListIsDamaged) {
   ExpectIntactWhenServed();
 }
 
+TEST_F(RestartTest, DamageIsARepairBeforeTheShardIsServedButADownloadIsNot) {
+  DamageList(*old_shard_, ListListIds(*old_shard_).front());
+  ASSERT_OK(RunStep(*GetVersion().store));
+  ASSERT_EQ(replica_->local_shard(), nullptr);
+  while (replica_->local_shard() == nullptr) {
+    EXPECT_TRUE(replica_->IsRepairing());
+    ASSERT_OK(RunStep(*GetVersion().store));
+  }
+  EXPECT_FALSE(replica_->IsRepairing());
+  EXPECT_FALSE(ShardReplica(*GetVersion().data, 0, {}).IsRepairing());
+}
+
 TEST_F(RestartTest, VerifiesEverythingFirstIfCentroidsAreDamaged) {
   const LocalPartition& contents = *old_shard_->partitions().begin()->second;
   const DriveLocation location = contents.lists.Locate(contents.CountLists());

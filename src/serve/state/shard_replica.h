@@ -50,6 +50,10 @@ class ShardReplica {
     return !pending_partitions_.empty() || !reported_lists_.empty() || !damaged_lists_.empty();
   }
   bool HasUnverifiedExtents() const { return !unverified_extents_.empty(); }
+  // Whether the urgent work restores lists that this node has held, also before a restart.
+  bool IsRepairing() const {
+    return HasUrgentWork() && (local_shard_ != nullptr || HasUnverifiedExtents());
+  }
   // Loaded, but being scrubbed or moved off a failed drive.
   bool IsDegraded() const { return local_shard_ != nullptr && !pending_partitions_.empty(); }
 
