@@ -55,3 +55,26 @@ The lowest mean recall of any filter was 0.906, and the largest share below 0.80
 
 Before any correction, 500 negated queries at k = 1,000 had a recall of 0.931, 0.890 and 0.907, and read 56, 36 and 2 MB.
 The last is [the case that once stayed at 0.877](training-reach.md#traffic-unlike-the-log).
+
+## Overload and batch jobs
+
+[The manual](../docs/benchmarks.md#overload-and-batch-jobs) has the method. Cells list the three runs in order.
+
+| | 2627e21 | bf724a5 |
+| --- | --- | --- |
+| Closed loop, queries/s | 7,422, 9,546, 7,320 | 6,586, 6,484, 11,472 |
+| 4x: answers/s | 7,387, 7,520, 7,382 | 7,198, 7,320, 9,031 |
+| Recovery, s | 0, 0.05, 0.2 | 0.1, 0.2, 0 |
+| 2x through gRPC: answers/s | 8,430, 7,590, 7,525 | 7,836, 7,265, 6,383 |
+| Recovery, s | 0, 0.2, 0.05 | 0.05, 0.05, 2.0 |
+| Missed beside a batch job on the same index, % | 0, 0.027, 0.027 | 0.143, 0.066, 0.212 |
+| On another | 0, 0, 0 | 0.246, 0.153, 0.597 |
+
+The machine's speed varied, most within the last run of bf724a5, whose closed loop fell from 11,472 to 6,672 before the slow recovery.
+Overload is still refused at a mean of about 4 ms, but **interactive queries beside a batch job missed the service level in five
+measurements of six**; on 20 nodes, c993c23 had missed at most 0.001%. Two corrections contribute:
+
+- [Queries beyond the sample's outer bounds](bug-region-absent-from-log.md). Without a batch job, 20 of 21,000 queries missed 20 ms, and
+  none at 2627e21. On an idle cluster those 20 read 512 to 4,352 lists in 15 to 86 ms, against 129 to 439 lists in 2 to 7 ms.
+- [Batch queries that use an idle thread](bug-refusals-below-saturation.md). The job raised the interactive mean from 1.5 to 2.6 ms,
+  against 1.4 to 1.8 ms at 2627e21.
