@@ -13,9 +13,11 @@ is at most half of what more lists could add, so it never fails a build.
 
 | 200,000 rows, k = 1,000, 4,000 unseen queries; before / after | `rec` | `text` |
 | --- | --- | --- |
-| Mean lists | 49.8 / 50.8 | 34.3 / 34.9 |
-| Their 99th percentile | 196 / 249 | 110 / 140 |
-| Recall of the fit's hardest 0.5% | 0.900 / 0.916 | 0.879 / 0.909 |
+| MB per query | 0.407 / 0.416 | 0.280 / 0.290 |
+| The same at k = 3,000 | 0.899 / 0.917 | 0.602 / 0.605 |
+| The 99th percentile of the lists | 190 / 243 | 121 / 137 |
+
+Each is one build with a new seed, by c2d9792 and by 1f33bf3, which also has other fixes of the query path. A new synthetic region with 1% to 7% of the log got 0.92 to 0.98.
 
 **Rejected.** A margin only for strata that are twice as hard as the next queries would spare the 99th percentile, but a region that was 1.7 times
 harder had the same shortfall in the fit. Letting the hardest queries check themselves would triple their reads and add a batch.

@@ -24,6 +24,6 @@ Requests with 5 to 220 exclusions had 0.95 or more before and after, so their ro
 **Rejected.** A gate of every k would have no margin, and only 100 queries in a small index. Breaking ties by id would demand 90% of
 thousands of duplicates, which no codes can rank.
 
-**Cost.** About twice the lists on such data. With a quantile and a k below 10, where no result may be missed, it can be far more, as in the last row.
+**Cost.** About twice the lists on such data. With a quantile, two of seven builds read over 100 lists, as in the last row.
 
 **Tests.** `test_tied_distances.py`, `TiedDistancesTest`.

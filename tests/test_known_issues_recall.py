@@ -1,10 +1,17 @@
 """Open bugs of the recall promise; see the known issues in README.md."""
 
+import numpy as np
 import pytest
 
 from harness import generate_dataset
 from harness.recall import assert_promise_holds, measure_recalls
-from test_drift import NO_AUDITS, build_with_distant_queries
+from test_drift import (
+    NO_AUDITS,
+    build_and_delete_input,
+    build_with_distant_queries,
+    find_missed_topic,
+    generate_mix,
+)
 
 
 @pytest.mark.xfail(reason="the codes are too coarse for these queries until a rebuild", strict=True)
@@ -23,3 +30,14 @@ def test_log_of_a_similar_model_that_was_never_served_is_refused(start_cluster, 
     cluster = start_cluster(nodes=1, workers=2)
     error = cluster.run_failing("build", "items", queries=other.learn_path, **options)
     assert "not in the embedding space" in error
+
+
+@pytest.mark.xfail(reason="only an audit detects a shift within the sample's bounds", strict=True)
+def test_narrow_topic_like_the_sample_reaches_the_target_before_any_audit(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, workers=2, settings=NO_AUDITS)
+    random = np.random.default_rng(1)
+    base, sample = np.split(generate_mix(random, 0, 32_000), [30_000])
+    build_and_delete_input(cluster, tmp_path, base, sample, k_range="100:100", max_excluded_ids=0)
+    client = cluster.connect()
+    topic = find_missed_topic(client, base, 100, random)
+    assert_promise_holds(measure_recalls(client, base, topic[:200], 100)[0], 100)
