@@ -58,6 +58,10 @@ See [the totals](cost-of-corrections.md).
 the model's limit, so they got no further list. Such a query now checks its results too, which gives 0.918 with 2% below 0.80. About 0.1% of the log's own queries
 then read 1,024 lists instead of about 300. With [precise lists](bug-denied-region.md) it is 0.957 with 0.5%, for 3.4 times the lists.
 
+Those figures are with error estimates for such queries too, with which 512 lists take 20 ms, so 0.24% of a benchmark's requests missed their deadline. Within the
+outer bounds the check now runs without them, in about 6 ms. On 1 million rows, the affected generated queries get 0.932 (0.902 without the check), and
+all negated `text` queries 0.927 (0.929 with errors).
+
 **Open.** Without precise lists, a query much farther from all rows than they are from each other can need more bits than any substitute shows: 0.66 at k = 10
 under `l2`, and 0.64 at k = 1 under `cosine`, until the audit's rebuild. A shift that stays within all three bounds is also left to the audit:
 0.88 for `text` queries without the noise of 85% that their log had.

@@ -222,7 +222,9 @@ bool QueryPlan::ApplySampleCoverage() {
   routing_.skip_limits = {};
   is_unsampled_ = true;
   needs_convergence_check_ = true;
-  estimates_errors_ = routing_.has_distance_errors;
+  // The codes suffice within the outer bounds, and errors would cost an ordinary query its
+  // deadline.
+  estimates_errors_ = routing_.has_distance_errors && sample_coverage_ == SampleCoverage::kNone;
   return true;
 }
 

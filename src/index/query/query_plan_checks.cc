@@ -158,7 +158,8 @@ void QueryPlan::CheckUncalibratedAnswer() {
                                                            .probe_k = budget_.probe_k,
                                                            .exclude_ids = exclude_ids_,
                                                            .code_miss_rate = max_code_miss_rate});
-    const bool lacks_errors = routing_.has_distance_errors && !estimates_errors_;
+    const bool lacks_errors = routing_.has_distance_errors && !estimates_errors_ &&
+                              (!is_unsampled_ || is_displaced || ExceedsCalibratedPages());
     const bool needs_more_lists = !has_converged && !HasScannedAllRows();
     if (lacks_errors || is_sample_truncated ||
         (needs_more_lists && !is_unsampled_ && !uses_precise_lists_)) {

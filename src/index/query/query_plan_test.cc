@@ -98,6 +98,7 @@ class QueryPlanTest : public ::testing::Test {
     query.vector = kQuery;
     RoutingData routing{&router_, &model, &shard_map_, kPartitionCount * kListSize};
     routing.promise = &promise_;
+    routing.has_distance_errors = has_distance_errors_;
     routing.keeps_format_3_answers = keeps_format_3_answers_;
     plan_.Start(routing, query);
     std::vector<size_t> task_counts;
@@ -114,6 +115,7 @@ class QueryPlanTest : public ::testing::Test {
   const Router router_ = CreateRouter();
   ShardMap shard_map_ = CreateDisjointShards();
   pb::RecallPromise promise_;
+  bool has_distance_errors_ = false;
   bool keeps_format_3_answers_ = false;
   std::function<void(pb::ProbeModel&)> edit_model_;
   std::function<void(ShardTask&)> edit_scan_;
@@ -248,6 +250,8 @@ TEST_F(QueryPlanTest, ALatePageOfFormat3ChangesOnlyIfItMissesTheTarget) {
 // As a third of the negated queries of the dataset `text` are.
 TEST_F(QueryPlanTest, ASparseQueryChecksItsResultsIfTheModelLimitsItsLists) {
   promise_.set_target(0.9);
+  has_distance_errors_ = true;
+  edit_scan_ = [](const ShardTask& task) { EXPECT_FALSE(task.estimates_errors); };
   for (const uint32_t candidate_limit : {16, 4}) {
     edit_model_ = [&](pb::ProbeModel& model) {
       model.mutable_knots(0)->set_feature_list_count(candidate_limit);
