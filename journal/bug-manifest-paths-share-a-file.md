@@ -8,6 +8,8 @@
 
 **Fix.** One prefix is removed from all paths of a manifest: the common directory under which most of them exist. A path that
 is then missing may still match by a shorter suffix, as after a copy into one directory, but only a file that no other path has.
+A relative path into an existing directory keeps its prefix, and a missing file is also expected beside its recorded siblings.
+Without those two rules, a tester (a model) had 300 of 400 rows published.
 
 **Test.** `ExportChecksTest.MatchesAFileWithOnlyOnePathOfAManifest` and `FindsTheFilesOfAManifestThatHaveDifferentPrefixes`;
 `test_lost_part_with_the_name_of_another_is_refused`.

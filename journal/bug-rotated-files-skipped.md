@@ -10,6 +10,7 @@
 A compressed file that cannot be read whole is refused too.
 
 A first fix went by the name alone. It refused `config.json.1` beside JSON Lines, which 0.3.0 had built, and still skipped the
-rows of `items.json.1` beside Parquet.
+rows of `items.json.1` beside Parquet. The second took rows that did not parse, as after `copytruncate`, for no rows; a tester
+(a model) had 300 of 600 published. Such a file must now be valid JSON without a vector at any depth.
 
 **Test.** `ExportChecksTest.SkipsRotatedOrCompressedJsonOnlyIfItHasNoVectors` and `RefusesCompressedJsonThatCannotBeInspectedWhole`.

@@ -317,11 +317,41 @@ TEST_F(ExportChecksTest, SkipsRotatedOrCompressedJsonOnlyIfItHasNoVectors) {
   }
 }
 
+TEST_F(ExportChecksTest, RefusesRotatedOrCompressedJsonThatIsMalformedOrHasNestedVectors) {
+  for (const std::string& text : std::vector<std::string>{
+           std::string(9, '\0') + R"({"v": [1, 2]})", R"({"v": {"0": [1, 2]}})",
+           "{\n\"v\": [1, 2]\n}\n{\n}", "{\"v\": [1, 2], \"t\": \"\xe9\"}",
+           "{\"v\": \"AAAA\"}\n{\"v\": \"AAAB\"}"}) {
+    WriteExport("a.jsonl a.jsonl.1 b.json");
+    for (const std::string name : {"b.json.gz", "a.jsonl.1.gz", "a.jsonl.1"}) {
+      WriteFile("export/" + name, name.ends_with(".gz") ? CompressWithGzip(text) : text);
+      EXPECT_THAT(CheckPattern("export"), IsInvalid(name + " looks like part")) << text;
+    }
+  }
+}
+
+TEST_F(ExportChecksTest, FindsALostFileOfAGlobUnderTheSecondPrefixOfAManifest) {
+  WriteExport("c=us/part-0.npy");
+  WriteFile("export/_SUCCESS", R"({"filenames": ["/x/c=us/part-0.npy", "/y/c=de/part-0.npy"]})");
+  EXPECT_THAT(CheckPattern("export/c=*/*.npy"), IsInvalid("c=de/part-0.npy is missing"));
+  WriteExport("part-0.npy part-1.npy");
+  WriteFile("export/_SUCCESS",
+            R"({"filenames": ["/x/part-0.npy", "/y/part-1.npy", "/y/part-2.npy"]})");
+  EXPECT_THAT(CheckPattern("export/*.npy"), IsInvalid("part-2.npy is missing"));
+}
+
+TEST_F(ExportChecksTest, RemovesNoPrefixFromARelativePathIntoAnExistingDirectory) {
+  WriteExport("part-0.npy part-1.npy late/part-0.npy");
+  WriteFile("export/_SUCCESS", R"({"filenames": ["late/part-0.npy", "late/part-1.npy"]})");
+  EXPECT_THAT(CheckPattern("export"), IsInvalid("late/part-1.npy is missing"));
+}
+
 TEST_F(ExportChecksTest, RefusesCompressedJsonThatCannotBeInspectedWhole) {
   const std::string long_file = CompressWithGzip(std::string(5 << 20, '\n'));
   for (const std::string& bytes : {long_file, long_file.substr(0, 100),
                                    CompressWithGzip("{}\n") + CompressWithGzip(R"({"v": [1]})")}) {
     WriteExport("a.json");
+    WriteFile("export/a.json", "{}");
     WriteFile("export/a.json.gz", bytes);
     EXPECT_OK(CheckPattern("export"));
     WriteFile("export/b.json.gz", bytes);

@@ -214,10 +214,16 @@ absl::Status CheckHoldsNoVectors(const InputFile& skipped_file, const VectorSche
   if (std::string_view original = file_path; absl::ConsumeSuffix(&original, ".gz")) {
     // A decompressed copy is itself selected or inspected.
     ASSIGN_OR_RETURN(const FileInfo copy, FromArrow(filesystem.GetFileInfo(std::string(original))));
-    if (copy.IsFile()) return absl::OkStatus();
+    if (copy.IsFile() && copy.size() > 0 && !IsRotatedJsonName(original)) return absl::OkStatus();
     ASSIGN_OR_RETURN(const std::optional<ByteSource> text, DecompressMetadata(source));
     if (!text) return MakeSkippedDataError(file_path);
     source = *text;
+  }
+  // A rotated or compressed file is more often data, so it must be shown to be metadata.
+  if (HasExtension(file_path) && !absl::EndsWithIgnoreCase(file_path, ".json")) {
+    const auto is_metadata = IsJsonMetadata(source, schema.embedding_column, schema.dimension);
+    RETURN_IF_ERROR(AddContext(is_metadata.status(), file_path));
+    if (!*is_metadata) return MakeSkippedDataError(file_path);
   }
   const auto has_vectors = ContainsJsonVectors(source, schema.embedding_column, schema.dimension);
   RETURN_IF_ERROR(AddContext(has_vectors.status(), file_path));

@@ -77,6 +77,8 @@ std::vector<path> ListSuffixes(const path& file) {
 
 // Leading directories of all recorded paths, which may be where the export was written.
 struct RecordedPrefix {
+  // False if a path without the prefix is also recorded as it is.
+  bool is_distinct = true;
   // The paths that, without the prefix, name an existing file, or start with a similar directory.
   size_t existing_file_count = 0;
   size_t similar_directory_count = 0;
@@ -87,7 +89,8 @@ struct RecordedPrefix {
 
 // Returns the greatest prefix. `recorded_paths` must not be empty.
 RecordedPrefix FindRecordedPrefix(const InputListing& listing, const path& directory,
-                                  const std::set<path>& recorded_paths) {
+                                  const std::set<path>& recorded_paths,
+                                  const std::set<path>& exact_paths) {
   const InputListing::Entries& entries = listing.entries_by_directory().at(directory);
   const std::vector<path> first_suffixes = ListSuffixes(*recorded_paths.begin());
   std::vector<RecordedPrefix> prefixes(first_suffixes.size());
@@ -97,6 +100,7 @@ RecordedPrefix FindRecordedPrefix(const InputListing& listing, const path& direc
       const path first_component = *suffixes[depth].begin();
       RecordedPrefix& prefix = prefixes[depth];
       prefix.depth = depth;
+      prefix.is_distinct &= !exact_paths.contains(suffixes[depth]);
       if (listing.FindEntry(directory / suffixes[depth]) != nullptr) ++prefix.existing_file_count;
       if (HasSimilarDirectory(entries, first_component)) ++prefix.similar_directory_count;
       if (depth + 1 == suffixes.size() || first_component != *first_suffixes[depth].begin()) {
@@ -108,23 +112,42 @@ RecordedPrefix FindRecordedPrefix(const InputListing& listing, const path& direc
 }
 
 // The export may have been copied to `directory` since its paths were recorded. Returns a distinct
-// suffix of each, so that no file stands for two of them.
+// suffix of each, so that no file stands for two of them, and `exact_paths`. A missing file may
+// have two possible locations.
 std::set<path> GetRelativePaths(const InputListing& listing, const path& directory,
-                                const std::set<path>& recorded_paths) {
-  std::set<path> relative_paths;
-  if (recorded_paths.empty() || !listing.entries_by_directory().contains(directory)) return {};
-  const RecordedPrefix prefix = FindRecordedPrefix(listing, directory, recorded_paths);
-  for (const path& file : recorded_paths) relative_paths.insert(ListSuffixes(file)[prefix.depth]);
+                                const std::set<path>& recorded_paths,
+                                const std::set<path>& exact_paths) {
+  std::set<path> relative_paths = exact_paths;
+  if (recorded_paths.empty() || !listing.entries_by_directory().contains(directory)) {
+    return relative_paths;
+  }
+  const RecordedPrefix prefix = FindRecordedPrefix(listing, directory, recorded_paths, exact_paths);
+  std::vector<path> missing_paths;
+  for (const path& recorded_path : recorded_paths) {
+    const path& file = *relative_paths.insert(ListSuffixes(recorded_path)[prefix.depth]).first;
+    if (listing.FindEntry(directory / file) == nullptr) missing_paths.push_back(file);
+  }
 
   // A file may also have been moved up, or be recorded under another prefix by an appending job.
-  const bool is_flat = prefix.existing_file_count == 0 && prefix.similar_directory_count == 0;
-  for (const path& file : std::set(relative_paths)) {
-    if (listing.FindEntry(directory / file) != nullptr) continue;
+  std::set<std::pair<path, path>> moved_directories;
+  for (const path& file : missing_paths) {
     for (const path& suffix : ListSuffixes(file)) {
-      const bool is_candidate = listing.FindEntry(directory / suffix) != nullptr ||
-                                (is_flat && !suffix.has_parent_path());
-      if (is_candidate && relative_paths.insert(suffix).second) {
+      if (listing.FindEntry(directory / suffix) != nullptr &&
+          relative_paths.insert(suffix).second) {
         relative_paths.erase(file);
+        moved_directories.emplace(file.parent_path(), suffix.parent_path());
+        break;
+      }
+    }
+  }
+  const InputListing::Entries& entries = listing.entries_by_directory().at(directory);
+  const bool is_flat = prefix.existing_file_count == 0 && prefix.similar_directory_count == 0;
+  for (const path& file : missing_paths) {
+    if (!relative_paths.contains(file)) continue;
+    for (const path& suffix : ListSuffixes(file)) {
+      if (moved_directories.contains({file.parent_path(), suffix.parent_path()}) ||
+          HasSimilarDirectory(entries, *suffix.begin()) || (is_flat && !suffix.has_parent_path())) {
+        relative_paths.insert(suffix);
         break;
       }
     }
@@ -151,9 +174,13 @@ absl::StatusOr<ExportManifest> ReadExportManifest(const InputListing& listing,
     manifest.added_paths.push_back(directory / relative_path.lexically_normal());
   };
   std::set<path> original_paths;
+  std::set<path> exact_paths;
   const auto add_original_path = [&](const path& original) {
     const path file = original.lexically_normal().relative_path();
-    if (file.has_filename() && file.native().size() < PATH_MAX) original_paths.insert(file);
+    if (!file.has_filename() || file.native().size() >= PATH_MAX) return;
+    const bool is_exact =
+        original.is_relative() && listing.FindEntry(directory / *file.begin()) != nullptr;
+    (is_exact ? exact_paths : original_paths).insert(file);
   };
   if (name == kSuccessMarker) {
     // The S3A committers write paths, and the manifest committer URIs.
@@ -172,7 +199,8 @@ absl::StatusOr<ExportManifest> ReadExportManifest(const InputListing& listing,
       manifest.removed_paths.push_back(directory / file);
     }
   }
-  std::ranges::for_each(GetRelativePaths(listing, directory, original_paths), add_path);
+  std::ranges::for_each(GetRelativePaths(listing, directory, original_paths, exact_paths),
+                        add_path);
   return manifest;
 }
 

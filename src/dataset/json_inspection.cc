@@ -58,7 +58,42 @@ absl::StatusOr<size_t> CountMatchingRows(const ByteSource& source, size_t max_co
   return std::min(count, max_count);
 }
 
+bool ContainsNumberList(element value, size_t dimension) {
+  const size_t size = GetVectorDimension(value);
+  bool is_found = size > 0 && (dimension == 0 || size == dimension);
+  if (simdjson::dom::array array; value.get(array) == simdjson::SUCCESS) {
+    for (const element child : array) is_found |= ContainsNumberList(child, dimension);
+  } else if (simdjson::dom::object object; value.get(object) == simdjson::SUCCESS) {
+    for (const auto field : object) is_found |= ContainsNumberList(field.value, dimension);
+  }
+  return is_found;
+}
+
 }  // namespace
+
+absl::StatusOr<bool> IsJsonMetadata(const ByteSource& source, std::string_view embedding_field,
+                                    size_t dimension) {
+  simdjson::dom::parser parser;
+  element document;
+  if (source.size() <= kMaxLineBytes) {
+    simdjson::padded_string text(source.size());
+    RETURN_IF_ERROR(source.ReadInto(0, {text.data(), text.size()}));
+    if (ParseJson(parser, text).get(document) == simdjson::SUCCESS) {
+      return !ContainsNumberList(document, dimension);
+    }
+  }
+  for (LineCursor cursor(source, 0);;) {
+    const absl::StatusOr<std::string_view> line = cursor.ReadLine();
+    if (absl::IsInvalidArgument(line.status())) return false;
+    RETURN_IF_ERROR(line.status());
+    if (line->empty()) return true;
+    if (ParseJson(parser, *line).get(document) != simdjson::SUCCESS ||
+        ContainsNumberList(document, dimension) ||
+        document[embedding_field].error() == simdjson::SUCCESS) {
+      return false;
+    }
+  }
+}
 
 absl::StatusOr<size_t> CountJsonRowsWithNumberList(const ByteSource& source, size_t max_count) {
   return CountMatchingRows(source, max_count, [](std::string_view, element value) {

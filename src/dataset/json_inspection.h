@@ -19,4 +19,9 @@ absl::StatusOr<size_t> CountJsonRowsWithNumberList(const ByteSource& source, siz
 absl::StatusOr<bool> ContainsJsonVectors(const ByteSource& source, std::string_view embedding_field,
                                          size_t dimension);
 
+// Whether the file, or each of its lines, is valid JSON without a list of `dimension` numbers at
+// any depth. None of several lines may have `embedding_field`.
+absl::StatusOr<bool> IsJsonMetadata(const ByteSource& source, std::string_view embedding_field,
+                                    size_t dimension);
+
 }  // namespace flashvec
