@@ -13,9 +13,13 @@ the current rules, and returns the first answer if that has the target's share o
 Release 0.3.0 built three indexes of 60,000 rows of `text` and `rec`, and answered 86 kinds of request with filters, pages and denials. Of its 6,002 answers that reached
 the target, 7 changed, each with a recall of at most 0.92: the final answer is itself an estimate. Of the others, 1,425 were corrected.
 
+A tester of this fix (a model) found a tenth of the correct answers replaced at a k below the range, behind 900 exclusions. There, a result within
+three standard errors of the last one now counts as a hit, and none is replaced. Within the range that could keep answers below the target.
+
 **Cost.** Until the version is recalibrated, a filtered query with a k below 40 scans its first lists twice, and one that gets a margin takes one more batch.
 
 **Open.** A node of 0.3.0 cannot correct an answer, so during the upgrade a wrong answer is corrected on some routes and not on others. Delaying the
 corrections until the last node is upgraded would only move that change to another moment.
 
-**Tests.** `test_correct_answers_keep_their_ids_if_the_query_reads_more`, `ALatePageOfFormat3ChangesOnlyIfItMissesTheTarget`.
+**Tests.** `test_correct_answers_keep_their_ids_if_the_query_reads_more`, `ALatePageOfFormat3ChangesOnlyIfItMissesTheTarget`,
+`AnswerComparisonTest`, and the expected failure `test_an_answer_exactly_at_the_target_keeps_its_ids`.

@@ -148,6 +148,18 @@ def test_correct_answers_keep_their_ids_if_the_query_reads_more(cluster, release
         assert result.ids.tolist() == answer["ids"]
 
 
+@pytest.mark.xfail(reason="further scans only estimate the recall of an answer", strict=True)
+@pytest.mark.parametrize("release_directory", ["cluster-format-3.tar.xz"], indirect=True)
+def test_an_answer_exactly_at_the_target_keeps_its_ids(cluster, release_directory):
+    cluster.start()
+    cluster.run("publish", "items", 1)
+    query = read_matrix(release_directory / "queries.fbin")[4]
+    conditions = {"price": {"$nin": [7, 38, 57]}}
+    result = cluster.connect().search("items", query, 10, filter=conditions, timeout=60)
+    # The answer of release 0.3.0, with a recall of 0.9.
+    assert result.ids.tolist() == [4197, 4145, 4130, 882, 2093, 3735, 3738, 3226, 3875, 938]
+
+
 def test_configuration_keys_are_accepted(start_cluster):
     cluster = start_cluster(nodes=1, workers=0)
     # Later files override earlier ones, so the addresses are those of the cluster.
