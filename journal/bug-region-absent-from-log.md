@@ -64,7 +64,10 @@ all negated `text` queries 0.927 (0.929 with errors).
 
 **Open.** Without precise lists, a query much farther from all rows than they are from each other can need more bits than any substitute shows: 0.66 at k = 10
 under `l2`, and 0.64 at k = 1 under `cosine`, until the audit's rebuild. A shift that stays within all three bounds is also left to the audit:
-0.88 for `text` queries without the noise of 85% that their log had.
+0.83 for a narrow topic that a search for a low recall found.
+
+Queries without the noise of 85% that their log had are nearer to their best list than the sample, so that score also has a lower inner bound. At k = 1,000, it raised
+100,000 rows of `text` from 0.883 to 0.901, and 60,000 of `rec` from 0.892 to 0.907, for 0.4% more lists of ordinary queries. 3.3% of those `rec` queries, instead of 7.3%, stay below 0.80.
 
 **Tests.** `test_unsampled_queries.py`, `OnlyQueriesUnlikeTheSampleReadASecondBatch`, `QueriesOutsideAnEasySampleGetEnoughBits`,
 `ASparseQueryChecksItsResultsIfTheModelLimitsItsLists`, `test_precise_lists.py`, and the

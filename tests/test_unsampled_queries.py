@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from harness import generate_dataset, search_exactly
-from harness.recall import assert_promise_holds, measure_recalls
+from harness.recall import TARGET, assert_promise_holds, measure_recalls
 from test_drift import NO_AUDITS, build_and_delete_input, generate_mix
 from test_filter_recall import write_input
 from test_query_samples import perturb_rows
@@ -78,3 +78,14 @@ def test_users_without_a_gap_between_them_do_not_leak_into_the_gate(cluster, tmp
     log = perturb_rows(random, np.repeat(logged_users, 30, axis=0), 1.0)
     build_and_delete_input(cluster, tmp_path, base, log, k_range="100:100", max_excluded_ids=0)
     assert_promise_holds(measure_recalls(cluster.connect(), base, other_users, 100)[0], 100)
+
+
+def test_queries_nearer_to_the_rows_than_a_noisy_log_keep_the_tail_rule(cluster, tmp_path):
+    rows = generate_dataset(tmp_path / "rows", 30_000, dimension=64, seed=3).base
+    rows = rows / np.linalg.norm(rows, axis=1, keepdims=True)
+    base, log, queries = np.split(rows, [27_700, 29_700])
+    log = perturb_rows(np.random.default_rng(1), log, 0.85)
+    build_and_delete_input(cluster, tmp_path, base, log, k_range="1000:1000", max_excluded_ids=0)
+    recalls, _ = measure_recalls(cluster.connect(), base, queries, 1000)
+    assert recalls.mean() >= TARGET
+    assert np.mean(recalls < TARGET - 0.1) <= 0.01

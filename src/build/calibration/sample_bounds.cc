@@ -162,6 +162,7 @@ pb::SampleBounds FitSampleBounds(Samples samples, const pb::QueryAnchors& anchor
   inner.set_max_feature_distance(inner_feature);
   inner.set_max_anchor_distance(inner_anchor);
   inner.set_max_best_list_score(inner_score);
+  inner.set_min_best_list_score(GetQuantile(scores, 1 - kDistanceQuantile));
   pb::SampleLimits& outer = *bounds.mutable_outer_limits();
   outer.set_max_feature_distance(outer_feature);
   outer.set_max_anchor_distance(outer_anchor);

@@ -279,6 +279,8 @@ SampleCoverage ProbeModel::GetSampleCoverage(float anchor_distance,
     if (anchor_distance > limits.max_anchor_distance()) return true;
     return !candidates.empty() &&
            (candidates[0].score > limits.max_best_list_score() ||
+            (limits.has_min_best_list_score() &&
+             candidates[0].score < limits.min_best_list_score()) ||
             ComputeFeatureDistance(bounds, ComputeBestListFeatures(candidates)) >
                 limits.max_feature_distance());
   };
