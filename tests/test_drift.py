@@ -178,8 +178,8 @@ def test_recall_returns_after_a_region_is_denied_and_allow_restores_its_rows(clu
     assert nearest_id in client.search("items", queries[0], k=10, timeout=60).ids
 
 
-@pytest.mark.parametrize("may_rebuild", [True, False])
-def test_correction_keeps_answering_a_k_below_the_range(start_cluster, tmp_path, may_rebuild):
+def measure_corrected_k_below_range(start_cluster, tmp_path, may_rebuild):
+    """Returns the recalls at k = 10 after the correction of an index for k = 300."""
     settings = FREQUENT_AUDITS | {"controller.rebuild_on_drift": may_rebuild}
     cluster = start_cluster(nodes=1, workers=4, settings=settings)
     random = np.random.default_rng(1)
@@ -196,7 +196,13 @@ def test_correction_keeps_answering_a_k_below_the_range(start_cluster, tmp_path,
     assert measure_recalls(client, base, queries, 10)[0].mean() < TARGET - 0.02
 
     send_until_version_changes(client, traffic, 10, 1)
-    recalls, _ = measure_recalls(client, base, queries, 10)
+    return measure_recalls(client, base, queries, 10)[0]
+
+
+@pytest.mark.parametrize("may_rebuild", [True, False])
+def test_correction_keeps_answering_a_k_below_the_range(start_cluster, tmp_path, may_rebuild):
+    recalls = measure_corrected_k_below_range(start_cluster, tmp_path, may_rebuild)
+    assert len(recalls) == 400
     if may_rebuild:
         assert_promise_holds(recalls, 10)
 
