@@ -44,5 +44,10 @@ Two rules cover what the argument leaves possible, for any number of nodes:
 and the simulation show them. The simulation now calls the leader's own planning function. Its second fault mix evicts
 nodes one after another, and finds the planted one-step change of members at seed 2 instead of 232.
 
-**Open.** If the failed members are only silent, as when their machines are lost, changes need `remove-node --force`, as
+A tester of that design (a model) had a running member evicted, which then served denied ids. It had restarted while etcd
+was full, or before a snapshot was restored, so etcd showed only its predecessor's shutdown. A successor now deletes that
+record from a full etcd before it votes, and a leader trusts only the stop of a process that has answered it
+(`test_restarted_node_serves_while_etcd_is_full`, `AShutdownBeforeTheTermDoesNotCountTowardsAnEviction`).
+
+**Open.** If the failed members stopped before the leader's term or are only silent, as when their machines are lost, changes need `remove-node --force`, as
 in 0.3.0. That supplies the missing fact. `tests/test_known_issues_catalog.py` shows the case.

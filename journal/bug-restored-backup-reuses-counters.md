@@ -10,7 +10,12 @@ refused as ahead of the nodes, and the next build had the number of a lost one.
 **Fix.** A leader also advances them if no member has kept the catalog. Epochs and denylist revisions then reach at least
 the Unix time in milliseconds, which also orders two restores of one backup.
 
-**Limits.** A backup that includes the state directories has exactly the contents of a stopped cluster. Two restores of one
-backup give the same version numbers.
+A tester of the fix (a model) showed that a node which restarted before the leader counted as intact, and that two
+restores of one backup gave the same version numbers. A copy now counts only in the state directory that the cluster record
+names, which also detects restored directories. Version numbers reach the Unix time in seconds.
+
+**Open.** Files or disk snapshots that are restored into the same directories leave exactly the state of a stopped cluster.
+Advancing the counters at every start of a whole cluster would fail its running builds.
+`tests/test_known_issues_catalog.py` shows the case.
 
 **Test.** `test_restored_backup_reuses_no_epoch_or_version`.

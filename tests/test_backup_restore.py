@@ -73,7 +73,7 @@ def test_restored_backup_reuses_no_epoch_or_version(start_cluster, tmp_path):
 
     assert index.admin.get_index(index.name).epoch > lost_epoch + 1_000_000
     assert index.check_query(client, 0).version == 1
-    assert index.build_version() > lost_version
+    assert index.build_version() > lost_version + 1_000_000
 
 
 def change_leader_twice(cluster):
@@ -97,7 +97,7 @@ def test_intact_node_does_not_overwrite_hosts_that_were_restored(start_cluster, 
         shutil.rmtree(cluster.directory / directory)
         shutil.copytree(tmp_path / "hosts" / directory, cluster.directory / directory)
     cluster.restart("etcd0", "controller0", "node0", "node1")
-    index.admin.deny_ids(index.name, [1, 2])
+    assert index.admin.deny_ids(index.name, [1, 2]).epoch > 1_000_000
     cluster.restart("node2")
     assert index.admin.get_index(index.name).denied_id_count == 2
 

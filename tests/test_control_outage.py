@@ -223,6 +223,13 @@ def fill_etcd(cluster):
     wait_until(lambda: "database space exceeded" in write_filler())
 
 
+def free_etcd_space(cluster):
+    deletion = json.loads(cluster.run_etcdctl("del", "filler", "--write-out=json").stdout)
+    cluster.run_etcdctl("compact", "--physical", deletion["header"]["revision"])
+    cluster.run_etcdctl("defrag")
+    cluster.run_etcdctl("alarm", "disarm")
+
+
 def test_build_waits_while_etcd_is_full(start_cluster, tmp_path, monkeypatch):
     monkeypatch.setitem(ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(8 << 20))
     cluster = start_cluster(nodes=1, workers=0)
@@ -232,24 +239,27 @@ def test_build_waits_while_etcd_is_full(start_cluster, tmp_path, monkeypatch):
     cluster.start(workers=1)
     wait_until(lambda: "database space exceeded" in cluster.read_log("controller0"))
 
-    deletion = json.loads(cluster.run_etcdctl("del", "filler", "--write-out=json").stdout)
-    cluster.run_etcdctl("compact", "--physical", deletion["header"]["revision"])
-    cluster.run_etcdctl("defrag")
-    cluster.run_etcdctl("alarm", "disarm")
+    free_etcd_space(cluster)
     assert cluster.run_json("attach", "items")["state"] == "published"
 
 
-def test_restarted_node_serves_while_etcd_is_full(start_cluster, tmp_path, monkeypatch):
+@pytest.mark.parametrize("node_count", [2, 3])
+def test_restarted_node_serves_while_etcd_is_full(start_cluster, tmp_path, monkeypatch, node_count):
     monkeypatch.setitem(ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(8 << 20))
-    cluster = start_cluster(nodes=3, workers=1, drives_per_node=1)
+    cluster = start_cluster(nodes=node_count, workers=1, drives_per_node=1)
     index = ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16))
     index.build_version()
+    cluster.kill("node1", signal.SIGTERM if node_count == 2 else signal.SIGKILL)
     fill_etcd(cluster)
-    cluster.kill("node1")
     log_size = len(cluster.read_log("node1"))
     cluster.restart("node1", wait=False)
     wait_until(lambda: "holds a serving lease" in cluster.read_log("node1")[log_size:], 60)
     assert index.check_queries("node1") == 1
+    if node_count == 2:
+        # Its lease has no end, so its predecessor's shutdown must no longer count.
+        cluster.pause("node1")
+        free_etcd_space(cluster)
+        assert "--force" in cluster.run_failing("remove-node", "node1")
 
 
 def test_stopped_cluster_resumes_with_its_versions(index):

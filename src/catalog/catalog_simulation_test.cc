@@ -175,6 +175,18 @@ TEST(CatalogSimulationTest, AReturningNodeReplacesAMemberThatShutDownAtAnyStageO
   }
 }
 
+// A restored etcd may lack the record of a successor.
+TEST(CatalogSimulationTest, AShutdownBeforeTheTermDoesNotCountTowardsAnEviction) {
+  CatalogSimulation simulation(3, 0);
+  simulation.Crash("n2");
+  simulation.Run(seconds(30));
+  simulation.ShutDown("n1");
+  for (const char* name : {"c0", "c1"}) simulation.Crash(name);
+  simulation.StartProcess("n2");
+  EXPECT_FALSE(AcknowledgesChange(simulation, seconds(30)));
+  EXPECT_THAT(simulation.ListServingNodes(), ElementsAre("n0", "n2"));
+}
+
 TEST(CatalogSimulationTest, EvictedNodesServeWithoutAMajorityAndReplaceMembersThatHaveShutDown) {
   for (const bool has_shut_down : {false, true}) {
     CatalogSimulation simulation(5, 0);

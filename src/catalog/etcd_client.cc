@@ -196,6 +196,15 @@ absl::Status EtcdClient::RevokeLease(EtcdLeaseId lease) {
   });
 }
 
+absl::Status EtcdClient::DeleteKey(const std::string& key) {
+  etcd::DeleteRangeRequest request;
+  request.set_key(key_prefix_ + key);
+  etcd::IgnoredResponse response;
+  return endpoints_->Call(Retry::kUnlessSent, [&](const EtcdMember& member, auto& context) {
+    return member.kv->DeleteRange(&context, request, &response);
+  });
+}
+
 absl::Status EtcdClient::Compact(EtcdRevision revision) {
   etcd::CompactRequest request;
   request.set_revision(revision);

@@ -134,6 +134,9 @@ class EtcdClient {
   absl::Status RefreshLease(EtcdLeaseId lease, Duration member_timeout = Duration::max());
   absl::Status RevokeLease(EtcdLeaseId lease);
 
+  // Unlike a transaction, this succeeds while etcd is full.
+  absl::Status DeleteKey(const std::string& key);
+
   // Discards the history before `revision`, of all keys in etcd. OK if already discarded.
   absl::Status Compact(EtcdRevision revision);
 

@@ -65,11 +65,15 @@ std::optional<pb::ClusterRecord> PlanSuccessions(const Catalog& catalog,
   return cluster;
 }
 
-NodeIdSet ListStoppedMembers(const Catalog& catalog, NodePredicate has_stopped) {
+// Only a process that has answered this leader counts. A loss of etcd, and with it of a successor's
+// record, would have ended the term.
+NodeIdSet ListStoppedMembers(const Catalog& catalog, const CatalogReplica& leader,
+                             NodePredicate has_stopped) {
   return ListMembersExcept(*catalog.cluster, [&](const std::string& node_id) {
     const pb::NodeRecord* node = catalog.FindNode(node_id);
     return node == nullptr ||
            node->incarnation() != GetMemberIncarnation(*catalog.cluster, node_id) ||
+           node->incarnation() != leader.GetPeerReport(node_id).incarnation ||
            !has_stopped(node_id);
   });
 }
@@ -111,7 +115,7 @@ std::optional<pb::ClusterRecord> PlanMemberChange(const Catalog& catalog,
                                                   NodePredicate has_stopped, LeaseTime now) {
   const pb::ClusterRecord& old_cluster = *catalog.cluster;
   if (IsChangingMembers(old_cluster)) {
-    const NodeIdSet stopped_nodes = ListStoppedMembers(catalog, has_stopped);
+    const NodeIdSet stopped_nodes = ListStoppedMembers(catalog, leader, has_stopped);
     if (CanCompleteChange(old_cluster, leader, stopped_nodes, now)) return std::nullopt;
     return EvictStoppedMembers(old_cluster, leader, stopped_nodes, now);
   }
@@ -142,7 +146,7 @@ std::optional<pb::ClusterRecord> PlanMemberChange(const Catalog& catalog,
   pb::ClusterRecord cluster = old_cluster;
   BeginMemberChange(members, cluster);
   for (const std::string& node_id : added_nodes) NameProcess(*catalog.FindNode(node_id), cluster);
-  const NodeIdSet stopped_nodes = ListStoppedMembers(catalog, has_stopped);
+  const NodeIdSet stopped_nodes = ListStoppedMembers(catalog, leader, has_stopped);
   if (CanCompleteChange(cluster, leader, stopped_nodes, now)) return cluster;
   // Only a majority of all nodes begins such a change.
   const size_t voter_count = ListRunningVoters(cluster, leader, stopped_nodes, now).size();

@@ -39,12 +39,6 @@ bool HasPidExited(pid_t pid) {
   return is_zombie || (kill(pid, 0) != 0 && errno == ESRCH);
 }
 
-// Device numbers can change at a reboot, and are not compared.
-bool HaveSameDirectory(const pb::ProcessLocation& left, const pb::ProcessLocation& right) {
-  return left.directory_inode() != 0 && left.directory_inode() == right.directory_inode() &&
-         left.directory_birth_time_ns() == right.directory_birth_time_ns();
-}
-
 // A process in a container's network namespace sees no device.
 bool HaveDifferentHardware(const pb::ProcessLocation& left, const pb::ProcessLocation& right) {
   const auto& addresses = left.hardware_addresses();
@@ -53,6 +47,12 @@ bool HaveDifferentHardware(const pb::ProcessLocation& left, const pb::ProcessLoc
 }
 
 }  // namespace
+
+// Device numbers can change at a reboot, and are not compared.
+bool HaveSameDirectory(const pb::ProcessLocation& left, const pb::ProcessLocation& right) {
+  return left.directory_inode() != 0 && left.directory_inode() == right.directory_inode() &&
+         left.directory_birth_time_ns() == right.directory_birth_time_ns();
+}
 
 FileDescriptor LockDirectory(const fs::path& directory) {
   FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));

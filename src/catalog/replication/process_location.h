@@ -14,6 +14,9 @@ FileDescriptor LockDirectory(const std::filesystem::path& directory);
 // `state_directory` is a result of LockDirectory, which must stay open while the node runs.
 pb::ProcessLocation GetProcessLocation(const FileDescriptor& state_directory);
 
+// False for a state directory and a copy of its files.
+bool HaveSameDirectory(const pb::ProcessLocation& left, const pb::ProcessLocation& right);
+
 // Whether the process of `node` ran in the PID namespace of the caller's `location`, and has
 // exited.
 bool HasProcessExited(const pb::NodeRecord& node, const pb::ProcessLocation& location);

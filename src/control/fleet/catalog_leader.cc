@@ -42,24 +42,32 @@ void AdvanceCounters(pb::IndexRecord& index) {
 }
 
 // Any number of changes may have followed a backup, also under an earlier restore of it, but fewer
-// than one each millisecond.
+// than one each millisecond, and fewer than one build each second.
 void AdvanceCountersPastBackup(pb::IndexRecord& index) {
   const uint64_t unix_ms = std::chrono::system_clock::now().time_since_epoch() / milliseconds(1);
+  const bool is_dropped = IsDropped(index);
+  index.set_last_reserved_version(std::max(index.last_reserved_version(), unix_ms / 1000));
+  index.set_last_restored_version(index.last_reserved_version());
+  if (is_dropped) index.set_last_dropped_version(index.last_reserved_version());
   index.set_epoch(std::max(index.epoch(), unix_ms));
   index.set_denylist_revision(std::max(index.denylist_revision(), unix_ms));
 }
 
-// Whether no member has kept the catalog, on its disk or in its process. etcd and the store may
-// then both be backups.
+// Whether no member has kept the catalog, in its process or its original state directory. etcd and
+// the store may then both be backups.
 bool HaveAllMembersLostTheCatalog(const CatalogReplica& replica, const Catalog& catalog) {
   const pb::ClusterRecord& cluster = *replica.records().cluster;
   const auto has_kept_catalog = [&](const std::string& node_id) {
     const PeerReport& report = replica.GetPeerReport(node_id);
     const pb::NodeRecord* node = catalog.FindNode(node_id);
+    const uint64_t incarnation = GetMemberIncarnation(cluster, node_id);
+    if (report.incarnation == 0) return false;
     // The cluster record names no process of an earlier release.
-    return report.incarnation != 0 &&
-           (report.has_disk_copy || (node != nullptr && !node->has_location()) ||
-            report.incarnation == GetMemberIncarnation(cluster, node_id));
+    if (report.incarnation == incarnation || (node != nullptr && !node->has_location()))
+      return true;
+    return report.has_disk_copy &&
+           (incarnation == 0 || node == nullptr ||
+            HaveSameDirectory(cluster.node_processes().at(node_id).location(), node->location()));
   };
   return !cluster.members().empty() && std::ranges::none_of(cluster.members(), has_kept_catalog);
 }

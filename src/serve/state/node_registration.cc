@@ -58,9 +58,7 @@ NodeRegistration::NodeRegistration(EtcdClient& etcd, std::chrono::seconds lease_
           // After ABORTED, the watch delivers the newer record.
           if (absl::IsAborted(status)) continue;
           retry.RecordAttempt(AddContext(status, "cannot register the node"), Clock::now());
-          if (!IsEtcdFull(status)) continue;
-          const std::lock_guard lock(mutex_);
-          if (record_) on_full_etcd_(*record_);
+          if (IsEtcdFull(status)) ClaimWithoutSpace().IgnoreError();
         }
       }) {}
 
@@ -69,6 +67,8 @@ bool NodeRegistration::SetRecord(pb::NodeRecord record, const Catalog& catalog) 
   const std::lock_guard lock(mutex_);
   SetOrderFields(record_, registered, record);
   is_suspended_ = false;
+  is_other_process_registered_ =
+      registered != nullptr && registered->incarnation() != record.incarnation();
   mod_revision_ = registered == nullptr ? 0 : catalog.nodes.at(record.id()).mod_revision;
   record_ = record;
   is_in_catalog_ = registered != nullptr && MessageDifferencer::Equals(*registered, record) &&
@@ -80,6 +80,18 @@ bool NodeRegistration::SetRecord(pb::NodeRecord record, const Catalog& catalog) 
 void NodeRegistration::Suspend() {
   const std::lock_guard lock(mutex_);
   is_suspended_ = true;
+}
+
+// A full etcd accepts deletions. The predecessor's record would show that the member has stopped.
+absl::Status NodeRegistration::ClaimWithoutSpace() {
+  std::unique_lock lock(mutex_);
+  if (!record_ || !record_->has_predecessor_incarnation()) return absl::OkStatus();
+  const pb::NodeRecord record = *record_;
+  const bool must_delete = is_other_process_registered_;
+  lock.unlock();
+  if (must_delete) RETURN_IF_ERROR(etcd_.DeleteKey(GetNodeKey(record.id())));
+  on_full_etcd_(record);
+  return absl::OkStatus();
 }
 
 absl::Status NodeRegistration::WriteChanges() {

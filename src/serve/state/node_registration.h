@@ -33,6 +33,7 @@ class NodeRegistration {
 
  private:
   absl::Status WriteChanges();
+  absl::Status ClaimWithoutSpace();
 
   EtcdClient& etcd_;
   const std::chrono::seconds lease_ttl_;
@@ -46,6 +47,7 @@ class NodeRegistration {
   bool is_suspended_ = true;
   // Of the node's key in the `catalog` of SetRecord.
   EtcdRevision mod_revision_ = 0;
+  bool is_other_process_registered_ = false;
 
   // Used only by the thread.
   std::unique_ptr<EtcdLease> lease_;
