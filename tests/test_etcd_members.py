@@ -1,6 +1,7 @@
 """A cluster whose etcd elects a new leader or requires a user and password."""
 
 import json
+import shutil
 import time
 
 import pytest
@@ -85,3 +86,17 @@ def test_authentication_is_enabled_on_a_running_cluster(authenticated_cluster, t
         line = next(line for line in controller.stderr if "is not the leader" in line)
         assert "etcd.password" in line
         assert expected_cause in line
+
+
+def test_catalog_is_restored_after_two_of_three_members_are_lost(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, workers=1, drives_per_node=1, etcd_members=3)
+    input_path = generate_dataset(tmp_path, 2000, dimension=16).base_path
+    cluster.build("items", input_path, k_range="10:10")
+    cluster.run("deny", "items", 0)
+    # The runbook also empties the surviving member.
+    for name in ("etcd1", "etcd2", "etcd0"):
+        cluster.kill(name)
+        shutil.rmtree(cluster.directory / name / "data")
+    cluster.start()
+    assert cluster.build("items", input_path, k_range="10:10")["state"] == "published"
+    assert cluster.run_json("versions", "items")["denied_id_count"] == 1
