@@ -58,3 +58,4 @@ machine, which must vote. Requiring the same address would block changes after a
 dynamic. The original's lease now ends unless it is cut off together with half of the members, which with one or two
 members it is alone. `ACloneEndsTheLeaseOfTheOriginalUnlessThatIsAReadQuorum` shows both outcomes. Likewise, a restart that only a lost etcd
 recorded leaves no trace by which a copy from before it could differ from a cluster that has moved.
+`tests/test_known_issues_restore.py` shows that case.

@@ -16,6 +16,6 @@ names, which also detects restored directories. Version numbers reach the Unix t
 
 **Open.** Files or disk snapshots that are restored into the same directories leave exactly the state of a stopped cluster.
 Advancing the counters at every start of a whole cluster would fail its running builds.
-`tests/test_known_issues_catalog.py` shows the case.
+`tests/test_known_issues_restore.py` shows the case.
 
 **Test.** `test_restored_backup_reuses_no_epoch_or_version`.

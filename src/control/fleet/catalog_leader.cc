@@ -63,8 +63,9 @@ bool HaveAllMembersLostTheCatalog(const CatalogReplica& replica, const Catalog& 
     const uint64_t incarnation = GetMemberIncarnation(cluster, node_id);
     if (report.incarnation == 0) return false;
     // The cluster record names no process of an earlier release.
-    if (report.incarnation == incarnation || (node != nullptr && !node->has_location()))
+    if (report.incarnation == incarnation || (node != nullptr && !node->has_location())) {
       return true;
+    }
     return report.has_disk_copy &&
            (incarnation == 0 || node == nullptr ||
             HaveSameDirectory(cluster.node_processes().at(node_id).location(), node->location()));

@@ -1,0 +1,58 @@
+"""Open bugs after a restore of etcd or a backup; see "Known issues" in README.md."""
+
+import shutil
+import signal
+
+import pytest
+
+import flashvec
+from harness import generate_dataset, wait_until
+from harness.etcd_data import restart_etcd_empty
+from harness.node_copies import start_as_node1
+from harness.served_index import ServedIndex
+
+
+@pytest.mark.xfail(
+    reason="only the lost etcd recorded the restart", raises=pytest.fail.Exception, strict=True
+)
+def test_copy_from_before_a_restart_without_a_leader_acknowledges_no_denial(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(nodes=2, workers=1, drives_per_node=1)
+    index = ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16))
+    index.build_version()
+    cluster.start(nodes=3, only=["node0"])
+    for name in ("controller0", "node1"):
+        cluster.kill(name, signal.SIGTERM)
+    shutil.copytree(cluster.directory / "node1/state", cluster.directory / "node2/state")
+    log_size = len(cluster.read_log("node1"))
+    cluster.restart("node1", wait=False)
+    wait_until(lambda: "holds a serving lease" in cluster.read_log("node1")[log_size:])
+    # With two members, its lease outlasts the pause.
+    cluster.pause("node1")
+    restart_etcd_empty(cluster)
+    start_as_node1(cluster, "node2")
+    cluster.restart("controller0")
+    wait_until(lambda: "holds a serving lease" in cluster.read_log("node2"))
+    with pytest.raises(flashvec.FailedPreconditionError):
+        index.admin.deny_ids(index.name, [0])
+
+
+@pytest.mark.xfail(reason="such a restore looks like a restart", raises=AssertionError, strict=True)
+def test_backup_that_is_restored_into_the_same_state_directory_reuses_no_epoch(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(nodes=1, workers=1, drives_per_node=1)
+    index = ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16))
+    index.build_version()
+    cluster.stop()
+    for directory in ("etcd0/data", "store", "node0/state"):
+        shutil.copytree(cluster.directory / directory, tmp_path / "backup" / directory)
+    cluster.start()
+    lost_epoch = index.admin.deny_ids(index.name, [0]).epoch
+    cluster.stop()
+    for directory in ("etcd0/data", "store"):
+        shutil.rmtree(cluster.directory / directory)
+    shutil.copytree(tmp_path / "backup", cluster.directory, dirs_exist_ok=True)
+    cluster.start()
+    assert index.admin.deny_ids(index.name, [1]).epoch > lost_epoch
