@@ -165,3 +165,21 @@ def test_directory_supplies_only_an_attribute_that_the_whole_json_file_lacks(clu
     with cluster.connect() as client:
         result = client.search("nulls", VECTORS[0], 2, filter={"country": "all"}, timeout=60)
     assert min(result.ids) >= 200
+
+
+def test_ids_of_a_pandas_index_without_columns_are_denied(cluster, tmp_path):
+    cluster.build("ranges", write_columns(tmp_path / "a.parquet", {"v": list(VECTORS)}), **OPTIONS)
+
+    def write_range_index(name, step):
+        index = {"kind": "range", "name": name, "start": 0, "stop": 2 * step, "step": step}
+        metadata = {"pandas": json.dumps({"index_columns": [index]})}
+        pq.write_table(pa.table({}, metadata=metadata), tmp_path / "ids.parquet")
+        return tmp_path / "ids.parquet"
+
+    assert (
+        cluster.run_json("deny", "ranges", ids=write_range_index("id", 25))["denied_id_count"] == 2
+    )
+    assert cluster.run_json("allow", "ranges", 0, 25)["denied_id_count"] == 0
+    assert "set --id-column" in cluster.run_failing(
+        "deny", "ranges", ids=write_range_index(None, 1)
+    )

@@ -62,9 +62,27 @@ absl::Status CheckRowCounter(const absl::StatusOr<uint64_t>& value, uint64_t row
                             kUnnamedPandasIndex, " for it, or to the other column"));
 }
 
+// A DataFrame without columns is written without rows, so only the metadata has its ids.
+absl::StatusOr<Ids> ListRangeIndexIds(const PandasRangeIndex& index,
+                                      std::span<const ColumnDescription> columns,
+                                      const IdListOptions& options) {
+  RETURN_IF_ERROR(CheckIdCount(index.CountValues(), options));
+  Ids ids(index.CountValues());
+  if (ids.empty()) return ids;
+  RETURN_IF_ERROR(SelectIdColumn(columns, options).status());
+  if (index.IsRowCounter() && options.id_column.empty()) {
+    return MakeColumnError(columns, "the unnamed index may only count rows, so set --id-column");
+  }
+  for (size_t row = 0; row < ids.size(); ++row) ids[row] = index.GetValue(row);
+  return ids;
+}
+
 absl::StatusOr<Ids> ReadParquetIds(const ByteSource& source, const IdListOptions& options) {
   ParquetTable table;
   RETURN_IF_ERROR(table.Open(source));
+  if (const auto& index = table.range_index(); index && table.fields().empty()) {
+    return ListRangeIndexIds(*index, table.DescribeColumns(), options);
+  }
   RETURN_IF_ERROR(CheckIdCount(table.row_count(), options));
   Ids ids(table.row_count());
   if (ids.empty()) return ids;
