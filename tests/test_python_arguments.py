@@ -6,7 +6,7 @@ import pytest
 
 from flashvec import InvalidArgumentError
 from flashvec._filters import convert_filter
-from flashvec._messages import convert_ids
+from flashvec._messages import convert_ids, create_request_encoder
 
 
 class DataFrameStub:
@@ -88,3 +88,10 @@ def test_ids_mixed_with_other_integers_are_refused(ids):
 def test_filter_values_may_be_a_pyarrow_array():
     expected = convert_filter({"country": {"$in": ["us"]}})
     assert convert_filter({"country": {"$in": pa.array(["us"])}}) == expected
+
+
+@pytest.mark.parametrize(("dimension", "id_count"), [(5_000_000, 0), (128, (2 << 20) - 1)])
+def test_oversized_search_is_an_invalid_argument(dimension, id_count):
+    encode_request = create_request_encoder("items", 1, exclude_ids=np.arange(id_count))
+    with pytest.raises(InvalidArgumentError, match=f"dimension {dimension}"):
+        encode_request(np.ones(dimension, np.float32))

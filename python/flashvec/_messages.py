@@ -168,7 +168,13 @@ def create_request_encoder(
 
     def encode_request(query: Vectors) -> bytes:
         request.query = query.tobytes()
-        return bytes(request.SerializeToString())
+        message = bytes(request.SerializeToString())
+        if len(message) > MAX_REQUEST_BYTES:
+            raise InvalidArgumentError(
+                f"a query of dimension {query.size} with {len(request.exclude_ids) // 8} "
+                f"exclude_ids exceeds the {MAX_REQUEST_BYTES} bytes of a request"
+            )
+        return message
 
     return encode_request
 

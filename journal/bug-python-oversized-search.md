@@ -1,0 +1,11 @@
+# An oversized search in Python looked like overload
+
+**Found by** an independent tester of the clients and connectors (a model).
+
+**Symptom.** A request over 16 MiB raised `RESOURCE_EXHAUSTED`, which callers may retry.
+
+**Cause.** The client checked only the size of `exclude_ids`.
+
+**Fix.** It checks the serialized request, and raises `InvalidArgumentError`.
+
+**Test.** `test_oversized_search_is_an_invalid_argument`.
