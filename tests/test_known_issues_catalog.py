@@ -3,8 +3,9 @@
 import pytest
 
 import flashvec
-from harness import generate_dataset
+from harness import generate_dataset, wait_until
 from harness.evicted_nodes import return_evicted_nodes
+from harness.served_index import ServedIndex
 
 
 @pytest.mark.xfail(
@@ -15,4 +16,25 @@ from harness.evicted_nodes import return_evicted_nodes
 def test_three_of_five_nodes_suffice_after_two_of_them_were_evicted(start_cluster, tmp_path):
     dataset = generate_dataset(tmp_path, 2000, dimension=16)
     index = return_evicted_nodes(start_cluster, dataset, have_stopped=False)
+    assert index.admin.deny_ids(index.name, [1]).denied_id_count == 2
+
+
+@pytest.mark.xfail(
+    reason="the silent one of two members may still be serving",
+    raises=flashvec.FailedPreconditionError,
+    strict=True,
+)
+def test_two_of_three_nodes_suffice_after_one_of_them_was_evicted(start_cluster, tmp_path):
+    settings = {"node.lease_ttl_s": 2, "controller.node_replacement_delay_s": 2}
+    cluster = start_cluster(nodes=3, workers=1, drives_per_node=1, settings=settings)
+    index = ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16))
+    index.build_version()
+    log_size = len(cluster.read_log("controller0"))
+    cluster.kill("node2")
+    wait_until(lambda: "on nodes node0, node1\n" in cluster.read_log("controller0")[log_size:])
+    cluster.run("deny", index.name, 0)
+    # Like a lost machine, a paused process gives no evidence that it has stopped.
+    cluster.pause("node1")
+    cluster.restart("node2", wait=False)
+    wait_until(lambda: index.get_node("node2").pid == cluster.get_pid("node2"))
     assert index.admin.deny_ids(index.name, [1]).denied_id_count == 2

@@ -217,8 +217,10 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
   // Validation uses a placeholder version, since an invalid request must not create the index.
   SetVersion(1, log_entry.object_prefix_id(), record);
   RETURN_IF_ERROR(CreateBuildSpec(request, record).status());
-  ASSIGN_OR_RETURN(const uint64_t version,
-                   fleet_->ReserveVersion(request.index(), record.shard_count(), log_entry));
+  ASSIGN_OR_RETURN(
+      const uint64_t version,
+      fleet_->ReserveVersion(request.index(), record.shard_count(), log_entry,
+                             std::max(record.base_version(), record.rebuilt_version())));
   SetVersion(version, log_entry.object_prefix_id(), record);
   if (CountLiveQueries(live_queries) > 0) {
     ASSIGN_OR_RETURN(*record.mutable_live_queries(),

@@ -40,11 +40,14 @@ class EtcdFleetManager final : public FleetManager {
   void Stop() override { editor_.Stop(); }
 
   absl::StatusOr<uint64_t> ReserveVersion(std::string_view index, uint32_t shard_count,
-                                          pb::BuildLogEntry build) override {
+                                          pb::BuildLogEntry build, uint64_t base_version) override {
     RETURN_IF_ERROR(ValidateName("index", index));
     ASSIGN_OR_RETURN(const Catalog catalog, leader_.StoreIndexes());
     RETURN_IF_ERROR(catalog.CheckNodesReadFormat(kFormatVersion));
     const auto reserve = [&](pb::IndexRecord& record) {
+      if (base_version != 0 && base_version <= record.last_dropped_version()) {
+        return absl::NotFoundError(absl::StrCat("index ", index, " was dropped"));
+      }
       record.set_last_reserved_version(record.last_reserved_version() + 1);
       build.set_version(record.last_reserved_version());
       AppendBuildLogEntry(record, build);

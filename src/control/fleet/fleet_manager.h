@@ -54,8 +54,10 @@ class FleetManager {
   // Creates `index` if needed, and returns a number above all that it has had. INVALID_ARGUMENT
   // if `index` fails ValidateName, and RESOURCE_EXHAUSTED if its record has no capacity for a
   // version of `shard_count` shards. Adds `build`, with that number, to the index's build log.
+  // NOT_FOUND if the build has a `base_version`, and the index has since been dropped.
   virtual absl::StatusOr<uint64_t> ReserveVersion(std::string_view index, uint32_t shard_count,
-                                                  pb::BuildLogEntry build) = 0;
+                                                  pb::BuildLogEntry build,
+                                                  uint64_t base_version) = 0;
 
   // Returns the manifest of `version` if it is registered. Otherwise CANCELLED if the build was
   // cancelled, and FAILED_PRECONDITION if `index` was restored after `version` was reserved: the

@@ -28,7 +28,7 @@ class FleetManagerTest : public ::testing::Test {
  protected:
   void SetUp() override {
     StartTerm();
-    ASSERT_OK(fleet_->ReserveVersion("items", 1, {}));
+    ASSERT_OK(fleet_->ReserveVersion("items", 1, {}, 0));
   }
 
   void StartTerm() {
@@ -73,13 +73,13 @@ TEST_F(FleetManagerTest, ADeposedLeaderChangesNothing) {
   ASSERT_OK(fleet_->Release(release));
   const std::shared_ptr<FleetManager> old_fleet = fleet_;
   StartTerm();
-  EXPECT_THAT(old_fleet->ReserveVersion("items", 1, {}),
+  EXPECT_THAT(old_fleet->ReserveVersion("items", 1, {}, 0),
               IsError(absl::StatusCode::kUnavailable, "leader"));
   EXPECT_THAT(old_fleet->DropIndex(CreateDropRequest()),
               IsError(absl::StatusCode::kUnavailable, "leader"));
   // A second release writes nothing, so only its acknowledgement checks the term.
   EXPECT_THAT(old_fleet->Release(release), IsError(absl::StatusCode::kUnavailable, "leader"));
-  EXPECT_EQ(fleet_->ReserveVersion("items", 1, {}).value_or(0), 2);
+  EXPECT_EQ(fleet_->ReserveVersion("items", 1, {}, 0).value_or(0), 2);
 }
 
 TEST_F(FleetManagerTest, ANewTermRestoresNothingIfEtcdIsIntact) {
@@ -96,7 +96,7 @@ TEST_F(FleetManagerTest, AnAcknowledgedDenialSurvivesTheLossOfEtcd) {
   ASSERT_OK_AND_ASSIGN(const v1::IndexInfo info, DenyId(8));
   EXPECT_EQ(info.denied_id_count(), 2);
   EXPECT_EQ(info.epoch(), CatalogLeader::kRestoreGap + 2);
-  EXPECT_EQ(fleet_->ReserveVersion("items", 1, {}).value_or(0), CatalogLeader::kRestoreGap + 2);
+  EXPECT_EQ(fleet_->ReserveVersion("items", 1, {}, 0).value_or(0), CatalogLeader::kRestoreGap + 2);
 }
 
 TEST_F(FleetManagerTest, ABackupReplacesTheRecordOfAnOlderEtcdSnapshot) {
@@ -133,7 +133,7 @@ TEST_F(FleetManagerTest, ARepeatedRequestChangesNothingAlsoAfterARestore) {
   ASSERT_OK(DenyId(7, "first"));
   ASSERT_OK(fleet_->DropIndex(CreateDropRequest()));
   ASSERT_OK(fleet_->DropIndex(CreateDropRequest()));
-  ASSERT_OK(fleet_->ReserveVersion("items", 1, {}));
+  ASSERT_OK(fleet_->ReserveVersion("items", 1, {}, 0));
   ASSERT_OK(DenyId(8));
   ReplaceCatalog({});
   ASSERT_OK(fleet_->DropIndex(CreateDropRequest()));
@@ -164,7 +164,7 @@ TEST_F(FleetManagerTest, ADroppedIndexStaysDroppedAfterARestore) {
   EXPECT_THAT(ListObjects("catalog/denylists"), IsEmpty());
   ReplaceCatalog({});
   EXPECT_THAT(fleet_->GetIndex("items"), IsError(absl::StatusCode::kNotFound, "items"));
-  ASSERT_OK(fleet_->ReserveVersion("items", 1, {}));
+  ASSERT_OK(fleet_->ReserveVersion("items", 1, {}, 0));
   EXPECT_GT(fleet_->GetIndex("items").value().epoch(), 2);
 }
 
@@ -172,6 +172,14 @@ TEST_F(FleetManagerTest, KeepsABoundedNumberOfBackupsAndDenylists) {
   for (uint64_t id = 0; id < 10; ++id) ASSERT_OK(DenyId(id));
   EXPECT_THAT(ListObjects("catalog/indexes"), SizeIs(3));
   EXPECT_THAT(ListObjects("catalog/denylists"), SizeIs(2));
+}
+
+TEST_F(FleetManagerTest, ACorrectionDoesNotCreateADroppedIndexAgain) {
+  ASSERT_OK(fleet_->ReserveVersion("items", 1, {}, /*base_version=*/1));
+  ASSERT_OK(fleet_->DropIndex(CreateDropRequest()));
+  const auto is_not_found = IsError(absl::StatusCode::kNotFound, "items");
+  EXPECT_THAT(fleet_->ReserveVersion("items", 1, {}, /*base_version=*/1), is_not_found);
+  EXPECT_THAT(fleet_->GetIndex("items"), is_not_found);
 }
 
 }  // namespace
