@@ -7,7 +7,8 @@
 **Cause.** A page that exceeds the requested range is a client error. `IsGatewayResponse` retried it only for 2xx, 404 and 5xx.
 The SDK did not retry short pages with status 400, 403 or 520 either.
 
-**Fix.** An error of any status is retried if its body was cut off, or if it is a page without the headers of S3. Status 403
+**Fix.** An error of any status is retried if its body was cut off, or if it is a page without the headers of S3.
+So is any response with a status from 520, which only gateways use. Status 403
 keeps the type `ACCESS_DENIED`, so a gateway that forbids the directories above an input still fails no build.
 
 **Cost.** A gateway's permanent refusal is reported after five attempts, or about 0.4 s.

@@ -38,6 +38,8 @@ bool IsGatewayResponse(const http::HttpRequest& request, const http::HttpRespons
   const bool is_error = static_cast<int>(code) >= 400 && !is_not_found;
   // A body that exceeds the buffer of a range is a client error, which the SDK would not retry.
   if (is_error && response.HasClientError()) return true;
+  // S3 has no such status, and the SDK retries only some of them.
+  if (static_cast<int>(code) >= 520) return true;
   if (static_cast<int>(code) / 100 != 2 && !is_not_found && !is_error) return false;
   if (!is_error && absl::StrContains(request.GetQueryString(), "list-type=2")) {
     return !response.HasClientError() &&

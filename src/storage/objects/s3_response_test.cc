@@ -89,6 +89,15 @@ TEST_F(S3ResponseTest, RetriesAReadThatAGatewayAnswersWithAnErrorPage) {
   }
 }
 
+TEST_F(S3ResponseTest, RetriesAServerErrorWithoutABody) {
+  std::atomic<bool> has_failed = false;
+  const auto store = OpenStore([&](const httplib::Request&, httplib::Response& response) {
+    if (has_failed.exchange(true)) return response.set_content("0123", "text/plain");
+    response.status = 520;
+  });
+  EXPECT_EQ(store->ReadRange("a", 0, 4).value_or(""), "0123");
+}
+
 TEST_F(S3ResponseTest, RetriesAManifestThatIsBrieflyDamaged) {
   pb::VersionManifest manifest;
   manifest.set_format_version(1000);
