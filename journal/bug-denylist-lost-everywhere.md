@@ -9,6 +9,7 @@ backup, queries, `deny`, `allow` and builds failed.
 
 **Fix.** Refusing queries is right while the denied ids are unknown, so the operator must supply them:
 `deny --replace-lost-denylist`. The option acts only if the store reports the object as missing or damaged and no node
-supplies it. It is refused while a node that is down has a copy. A plain `deny` names the object, its size and the option.
+supplies it. It is refused while a node that is down has a copy, and while any member is down, since a tester (a model)
+showed that a restored etcd hides such a copy. A plain `deny` names the object, its size and the option.
 
 **Tests.** `test_ids_can_be_denied_again_after_every_copy_of_the_denylist_is_lost`.

@@ -124,3 +124,16 @@ def test_removed_node_does_not_overwrite_a_restored_catalog(start_cluster, tmp_p
     cluster.restart("node1")
     info = index.admin.get_index(index.name)
     assert (info.epoch, info.denied_id_count) == (epoch, 2)
+
+
+def test_denylist_is_not_replaced_while_a_member_is_down(start_cluster, tmp_path):
+    index = start_index(start_cluster, tmp_path, node_count=3)
+    cluster = index.cluster
+    cluster.run("deny", index.name, 0)
+    cluster.kill("node2", signal.SIGTERM)
+    # As after the loss of etcd.
+    cluster.run_etcdctl("del", "/flashvec/serving/nodes/node2")
+    for path in cluster.directory.glob("node[01]/state/*.denylist"):
+        path.unlink()
+    shutil.rmtree(cluster.directory / "store/catalog/denylists")
+    assert "node node2" in cluster.run_failing("deny", index.name, 1, replace_lost_denylist=True)

@@ -47,6 +47,14 @@ absl::Status CheckMayReplace(const v1::UpdateDenylistRequest& request, const Cat
         absl::StrCat(cause, ", but node ", node_id,
                      " has one; start it, or run `flashvec remove-node` if it is lost"));
   }
+  // A restored etcd does not show what they have loaded.
+  const NodeIdSet down_members = ListMembersExcept(
+      *catalog.cluster, [&](const std::string& id) { return catalog.IsNodeAvailable(id); });
+  if (!down_members.empty()) {
+    return absl::FailedPreconditionError(
+        absl::StrCat(cause, ", but ", FormatNodeIds(down_members),
+                     " may have one; start each, or run `flashvec remove-node` if it is lost"));
+  }
   if (request.replace_lost_denylist()) return absl::OkStatus();
   return absl::FailedPreconditionError(
       cause +
