@@ -7,7 +7,7 @@
 **Cause.** The group cache evicted only at its capacity, since a rewrite of the query path had lost the
 eviction by version.
 
-**Fix.** A new view frees the groups of list sets that it lacks. The soak was not repeated, and it showed some
-growth before that rewrite too, so the heap may still not be flat.
+**Fix.** A new view frees the groups of list sets that it lacks. [A profile](soak.md#attribution-by-call-stack)
+attributes the remaining growth.
 
 **Test.** `GroupCacheTest.FreesTheBlocksAndTheCapacityOfAnUnloadedListSet`.

@@ -101,3 +101,14 @@ without a corpus, no input had been a valid home table, or a filter with rows to
 table, and the second decodes its conditions from lines of text. In another 120 s, the filter, routing, gRPC session and
 file reader fuzzers ran 341,000, 1.4 million, 17,000 and 91,000 inputs and found nothing. The session's fuzzer is slow, and
 rarely gets as far as a reply. Parquet columns and the JSON of `--filter`, which libraries parse, have no fuzzer.
+
+## With the corrections of 0.4.0
+
+Again only parts of the suite ran, and every test that finished passed.
+
+| Commit | Preset | Tests | Reports |
+| --- | --- | --- | --- |
+| c2d9792, with the drive and HTTP fixes | TSan | The unit tests of `util`, `storage`, `rpc`, `dispatch`, `catalog` without its simulations, `control`, `serve` and `client`; 70 cluster tests of faults, audits, shutdowns and commands | **[A use after free](bug-remove-node-uses-freed-log.md)**, in two controllers |
+| bf724a5 | ASan, UBSan | The unit tests of `dataset`, `rpc`, `dispatch`, `control`, `serve` and `client`; 123 cluster tests, after which the run of 158 was stopped | 0 |
+| 9f96707 | TSan | 26 cluster tests of node replacement, restores, audits and shutdowns, including the removals above | 0 |
+| a15ce69 | ASan, UBSan | 36 cluster tests of precise lists, restores, compatibility and ambiguous input | 0 |

@@ -147,3 +147,22 @@ One node ran under jemalloc's sampling profiler. Between about cycles 300 and 90
 queries, and half in the catalog's logs of request ids, which are full after 1,000 cycles. From then on, the other two nodes
 gained 0.6 ± 0.4 and 0.5 ± 0.5 KiB per cycle, and the controller 1.3 ± 0.8 (two standard errors). **The profile did not
 attribute that remainder:** its snapshots differ by more, depending on the versions that are loaded.
+
+## Attribution by call stack
+
+heaptrack recorded every allocation of one node and the controller, with `--vectors 1000 --rate 100`. Taking each stack's minimum of
+live bytes over five minutes removes the loaded versions. Cells are KB at about cycles 320 and 1,180. Every query was answered.
+
+| Owner | Limit | c2d9792 | bf724a5 |
+| --- | --- | --- | --- |
+| Node: output buffers of connections | Was 1 MiB for each buffer; now four times the recent writes | 539, 1,026 | 135, 135 |
+| The index's logs of request ids | 1,000 for each command; constant from then on in both runs | 54, 159 | 59, 163 |
+| Input buffers of connections | 256 KiB each | 66, 131 | 66, 131 |
+| The scanners' distances | The largest scan | 131, 197 | 131, 197 |
+| gRPC's read buffers | The library's; they also shrink | 148, 82 | 82, 262 |
+| The whole node | | 10,255, 10,953 | 9,886, 10,355 |
+| The whole controller | Only the same logs grow steadily | 2,954, 3,022 | 2,980, 2,954 |
+
+The largest part was a defect: a long-lived connection kept the capacity of its largest burst. It now frees a buffer that
+64 writes have not used, which `ConnectionTest` covers. Apart from the logs, no stack grows with each build. The others rise in steps
+when a larger message or query arrives, so the node's total still grew, and neither run (1,751 and 1,316 cycles) shows it flat.
