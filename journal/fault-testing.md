@@ -327,7 +327,7 @@ at a load average of about 500, and include raw calls whose deadline gRPC itself
 
 One run at eec35c4 with seed 3, two-core nodes, 4,000 unrecorded queries/s and a tolerance of 0.1 s. After the schedule,
 three wall clocks were stepped by 5 minutes, and all nodes and etcd members lost power together. Each node held 75 to 142 MB,
-with a list cache of 4 MiB. **No answer was wrong, but the check of availability failed, and has been neither fixed nor repeated.**
+with a list cache of 4 MiB. **No answer was wrong, but the check of availability failed, and has not been repeated on VMs.**
 
 | | 500,000 rows, 3 shards, one operator | 125,000 rows, 9 shards, racing operators |
 | --- | --- | --- |
@@ -346,6 +346,26 @@ The causes below are inferences; no fault-free period or saturation rate was mea
   after the store had returned, so the pause probably hit the only intact replica. The shard has about 60 MB. Repair uses only
   idle CPU time and 5% of the drives' time, which leaves a loaded node impaired for long.
 - Replaying about 60 denylists on a reference index takes two minutes for each snapshot, one request at a time.
+
+### In 23 network namespaces
+
+These runs used one 32-core machine, with the same seed, load, timing and limits, and drives in memory. No answer was wrong.
+
+| Commit | CPUs per node | Rounds above their limit, of 36 | Note |
+| --- | --- | --- | --- |
+| ea43c54 | 2 | 0 | The repair ended 7 s before the pause |
+| eae6bd3 | 1 | **12**, and one gRPC outcome was 0.96 s late | Other work shared the CPUs: even those of killed nodes were 100% busy |
+| a15ce69 | 1 | 0 | 10 of 33,833 counted queries failed |
+
+After the last schedule, its cluster got the test's unrecorded mix for 7 s at each rate, with a timeout of 0.5 s:
+
+| Offered queries/s | 4,000 | 5,200 | 6,500 | 8,000 | 10,000 | 13,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Answered per second | 3,985 | 5,185 | 6,491 | 7,240 | 8,172 | 6,751 |
+| Mean CPU use of the nodes | 65% | 81% | 94% | 100% | 100% | 100% |
+
+Nine one-CPU nodes thus saturate at 7,200 to 8,200 queries/s (7,500 at eae6bd3), and six at about 5,000 in proportion. The test offers
+4,000 and up to 1,100 recorded ones. Without a zone it has no headroom, so nodes that lose part of their CPU must refuse queries.
 
 ### Upgrade
 
