@@ -143,6 +143,25 @@ def test_copy_gets_no_vote_from_a_shutdown_in_an_etcd_snapshot(start_cluster):
     assert "node node1 did not answer" in cluster.run_failing("drain", "node0", cancel=True)
 
 
+def test_remove_node_does_not_trust_a_shutdown_in_an_etcd_snapshot(start_cluster):
+    settings = {"node.lease_ttl_s": 2, "controller.leader_ttl_s": 2}
+    cluster = start_cluster(nodes=2, workers=0, drives_per_node=1, settings=settings)
+    for name in ("node1", "controller0"):
+        cluster.kill(name, signal.SIGTERM)
+    save_etcd_snapshot(cluster)
+    log_size = len(cluster.read_log("node1"))
+    cluster.restart("node1", wait=False)
+    wait_until(lambda: "holds a serving lease" in cluster.read_log("node1")[log_size:])
+    # With two members, its lease outlasts the pause.
+    cluster.pause("node1")
+    restart_etcd_from_snapshot(cluster)
+    cluster.restart("controller0", wait=False)
+    wait_until(lambda: cluster.run("status", check=False).returncode == 0)
+    assert "shutdown precedes the leader's term" in cluster.run_failing("remove-node", "node1")
+    cluster.kill("node1")
+    cluster.run("remove-node", "node1", force=True)
+
+
 def test_removed_process_does_not_take_its_id_back_after_a_snapshot(start_cluster):
     cluster = start_cluster(nodes=3, **OPTIONS)
     cluster.start(nodes=4, only=["node0"])

@@ -36,6 +36,28 @@ bool HasShutDown(const Catalog& catalog, const std::string& node_id) {
   return node.incarnation() == incarnation || ClaimsVoteOf(node, incarnation);
 }
 
+// Returns OK if no process can hold a lease as the member `node_id`.
+absl::Status CheckMemberHasStopped(CatalogLeader& leader, const Catalog& catalog,
+                                   const std::string& node_id) {
+  const bool has_shut_down = HasShutDown(catalog, node_id);
+  // A restore of etcd can lose the record of a successor, but ends the term.
+  const uint64_t answering_incarnation =
+      leader.sync().Read([&](const CatalogReplica& replica, LeaseTime) {
+        return replica.GetPeerReport(node_id).incarnation;
+      });
+  if (has_shut_down && catalog.FindNode(node_id)->incarnation() == answering_incarnation) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "too few nodes are running to ensure that node \"%s\" no longer answers queries%s; check "
+      "that "
+      "its process has stopped, and pass --force",
+      node_id,
+      has_shut_down ? " (its shutdown precedes the leader's term, and a restored etcd would not "
+                      "show a later start)"
+                    : ""));
+}
+
 absl::Status CreateMissingNodeError(const std::string& node_id) {
   return absl::NotFoundError(absl::StrFormat("node \"%s\" does not exist", node_id));
 }
@@ -76,8 +98,8 @@ absl::StatusOr<ProbeResult> ProbeOtherMembers(CatalogLeader& leader, const std::
       });
 }
 
-absl::Status EraseMember(const std::string& node_id, const ProbeResult& probe, bool is_stopped,
-                         pb::ClusterRecord& cluster) {
+absl::Status EraseMember(const std::string& node_id, const ProbeResult& probe,
+                         const absl::Status& stop_status, pb::ClusterRecord& cluster) {
   EraseNode(*cluster.mutable_draining_nodes(), node_id);
   cluster.mutable_down_seconds()->erase(node_id);
   NodeIdSet members(cluster.members().begin(), cluster.members().end());
@@ -87,17 +109,12 @@ absl::Status EraseMember(const std::string& node_id, const ProbeResult& probe, b
   if (probe.has_quorum) {
     if (IsChangingMembers(cluster)) return absl::UnavailableError("the members are changing");
     BeginMemberChange(members, cluster);
-  } else if (is_stopped) {
+  } else {
+    RETURN_IF_ERROR(stop_status);
     const auto is_running = [&](const std::string& id) {
       return probe.running_members.contains(id);
     };
     RemoveStoppedMember(node_id, is_running, cluster);
-  } else {
-    return absl::FailedPreconditionError(
-        absl::StrFormat("too few nodes are running to ensure that node \"%s\" no longer answers "
-                        "queries; check that "
-                        "its process has stopped, and pass --force",
-                        node_id));
   }
   return absl::OkStatus();
 }
@@ -200,10 +217,13 @@ absl::Status DeleteNode(CatalogLeader& leader, const v1::RemoveNodeRequest& requ
                                          : CreateRunningNodeError(node_id);
   }
   ASSIGN_OR_RETURN(const ProbeResult probe, ProbeOtherMembers(leader, node_id));
+  // The node may have started during the probe.
+  ASSIGN_OR_RETURN(const Catalog current_catalog, editor.Read());
+  const absl::Status stop_status =
+      request.force() ? absl::OkStatus() : CheckMemberHasStopped(leader, current_catalog, node_id);
   RETURN_IF_ERROR(editor.EditCluster([&](pb::ClusterRecord& cluster) {
-    return key.ExecuteOnce(cluster, [&] {
-      return EraseMember(node_id, probe, request.force() || HasShutDown(catalog, node_id), cluster);
-    });
+    return key.ExecuteOnce(cluster,
+                           [&] { return EraseMember(node_id, probe, stop_status, cluster); });
   }));
   RETURN_IF_ERROR(EraseReplicas(editor, catalog, node_id));
   RETURN_IF_ERROR(editor.Commit(EtcdTransaction().Delete(GetNodeKey(node_id))).status());
