@@ -11,10 +11,11 @@ from harness import generate_dataset, wait_until
 from harness.etcd_data import restart_etcd_empty, restart_etcd_from_snapshot, save_etcd_snapshot
 from harness.served_index import ServedIndex
 
+SETTINGS = {"node.lease_ttl_s": 2, "controller.leader_ttl_s": 2}
+
 
 def start_index(start_cluster, tmp_path, node_count=1):
-    settings = {"node.lease_ttl_s": 2, "controller.leader_ttl_s": 2}
-    cluster = start_cluster(nodes=node_count, workers=1, drives_per_node=1, settings=settings)
+    cluster = start_cluster(nodes=node_count, workers=1, drives_per_node=1, settings=SETTINGS)
     index = ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16))
     index.build_version()
     return index
@@ -74,6 +75,37 @@ def test_restored_backup_reuses_no_epoch_or_version(start_cluster, tmp_path):
     assert index.admin.get_index(index.name).epoch > lost_epoch + 1_000_000
     assert index.check_query(client, 0).version == 1
     assert index.build_version() > lost_version + 1_000_000
+
+
+@pytest.mark.parametrize("is_dropped_in_backup", [False, True])
+def test_index_that_was_created_after_the_backup_reuses_no_epoch_or_version(
+    start_cluster, tmp_path, is_dropped_in_backup
+):
+    cluster = start_cluster(nodes=1, workers=1, drives_per_node=1, settings=SETTINGS)
+    index = ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16))
+    if is_dropped_in_backup:
+        index.build_version()
+        index.admin.drop_index(index.name)
+    save_etcd_snapshot(cluster)
+    back_up_store(cluster)
+    lost_version = index.build_version()
+    client = cluster.connect()
+    nearest_id = int(index.check_query(client, 0).ids[0])
+    index.admin.deny_ids(index.name, [nearest_id])
+    lost_epoch = index.check_query(client, 0).epoch
+    restore_store(cluster)
+    restart_etcd_from_snapshot(cluster)
+    cluster.restart("controller0", "node0")
+    # The leader that creates the index is not the one that detected the restore.
+    change_leader_twice(cluster)
+
+    assert cluster.get_status()["indexes"] == []
+    assert index.build_version() > lost_version + 1_000_000
+    result = index.check_query(client, 0)
+    assert result.epoch > lost_epoch + 1_000_000
+    nearest_id = int(result.ids[0])
+    index.admin.deny_ids(index.name, [nearest_id])
+    assert nearest_id not in index.check_query(client, 0).ids
 
 
 def change_leader_twice(cluster):

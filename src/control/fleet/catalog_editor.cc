@@ -26,6 +26,18 @@ absl::Status CreateTermEndedError() {
   return absl::UnavailableError("this controller is no longer the leader");
 }
 
+// Any number of changes may have followed a backup, also under an earlier restore of it, but fewer
+// than one each millisecond, and fewer than one build each second.
+void AdvanceCountersPastBackup(const pb::ClusterRecord& cluster, pb::IndexRecord& index) {
+  const uint64_t unix_ms = cluster.restore_unix_ms();
+  const bool is_dropped = IsDropped(index);
+  index.set_last_reserved_version(std::max(index.last_reserved_version(), unix_ms / 1000));
+  index.set_last_restored_version(index.last_reserved_version());
+  if (is_dropped) index.set_last_dropped_version(index.last_reserved_version());
+  index.set_epoch(std::max(index.epoch(), unix_ms));
+  index.set_denylist_revision(std::max(index.denylist_revision(), unix_ms));
+}
+
 CatalogEditor::CatalogEditor(EtcdClient& etcd, LeaderFence fence, CatalogSync& sync)
     : etcd_(etcd),
       fence_(std::move(fence)),
@@ -195,8 +207,10 @@ absl::StatusOr<IndexEntry> CatalogEditor::EditIndex(std::string_view name, Index
   while (true) {
     ASSIGN_OR_RETURN(Catalog catalog, Read());
     if (!may_create) RETURN_IF_ERROR(GetExistingIndex(catalog, name).status());
+    const bool is_new = !catalog.indexes.contains(name);
     const IndexEntry& entry = catalog.indexes[std::string(name)];
     pb::IndexRecord record = *entry;
+    if (is_new) AdvanceCountersPastBackup(*catalog.cluster, record);
     record.set_name(name);
     record.set_term(GetTerm());
     RETURN_IF_ERROR(edit(record));

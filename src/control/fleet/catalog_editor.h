@@ -106,6 +106,9 @@ class CatalogEditor {
 
 absl::Status CreateTermEndedError();
 
+// Raises the counters of `index` above all that were used before `cluster.restore_unix_ms`.
+void AdvanceCountersPastBackup(const pb::ClusterRecord& cluster, pb::IndexRecord& index);
+
 // Returns INVALID_ARGUMENT for an invalid `name`, and NOT_FOUND for a missing or dropped index.
 absl::StatusOr<const pb::IndexRecord*> GetExistingIndex(const Catalog& catalog,
                                                         std::string_view name);

@@ -41,16 +41,8 @@ void AdvanceCounters(pb::IndexRecord& index) {
   index.set_denylist_revision(index.denylist_revision() + kGap);
 }
 
-// Any number of changes may have followed a backup, also under an earlier restore of it, but fewer
-// than one each millisecond, and fewer than one build each second.
-void AdvanceCountersPastBackup(pb::IndexRecord& index) {
-  const uint64_t unix_ms = std::chrono::system_clock::now().time_since_epoch() / milliseconds(1);
-  const bool is_dropped = IsDropped(index);
-  index.set_last_reserved_version(std::max(index.last_reserved_version(), unix_ms / 1000));
-  index.set_last_restored_version(index.last_reserved_version());
-  if (is_dropped) index.set_last_dropped_version(index.last_reserved_version());
-  index.set_epoch(std::max(index.epoch(), unix_ms));
-  index.set_denylist_revision(std::max(index.denylist_revision(), unix_ms));
+uint64_t GetUnixMilliseconds() {
+  return std::chrono::system_clock::now().time_since_epoch() / milliseconds(1);
 }
 
 // Whether no member has kept the catalog, in its process or its original state directory. etcd and
@@ -178,6 +170,9 @@ absl::Status CatalogLeader::StartTerm() {
     editor_.SetTerm(ChooseNextTerm(version, static_cast<uint32_t>(GenerateRandomId()), min_count));
   }
   cluster.set_term(editor_.GetTerm());
+  if (is_restoring_backup_) {
+    cluster.set_restore_unix_ms(std::max(cluster.restore_unix_ms(), GetUnixMilliseconds()));
+  }
   return editor_.WriteCluster(catalog.cluster, std::move(cluster));
 }
 
@@ -191,7 +186,7 @@ absl::Status CatalogLeader::RestoreIndexes() {
                  newest->epoch());
     pb::IndexRecord index = *newest;
     AdvanceCounters(index);
-    if (is_restoring_backup_) AdvanceCountersPastBackup(index);
+    if (is_restoring_backup_) AdvanceCountersPastBackup(*records.cluster, index);
     RETURN_IF_ERROR(editor_.WriteIndex(entry, std::move(index)).status());
   }
   return absl::OkStatus();
