@@ -20,9 +20,12 @@ callers used that k and it missed the target. A correction now keeps the served 
 target, its gate requires the measured mean, their exclusions and the queries near denied ids to reach it, and otherwise demands more bits. Only
 such answers do that: the measured limits vary between samples, so demanding all of the predecessor's would rebuild for requests that nobody sends.
 
-**Cost.** A caller with a k below the range can be refused after an operator's build. With `rebuild_on_drift = false` or fixed bits, a k
-that has drifted below the target is still answered, and only the audit reports it.
+With `rebuild_on_drift = false` or fixed bits, such a k then stayed at 0.80 for good. A correction that cannot add bits therefore takes its gate's
+limit, if audited requests beyond that limit missed the target.
+
+**Cost.** A caller with a k below the range can be refused after an operator's build, or after a correction that cannot add bits. The gate measures
+the mean of the correction's sample, so such a correction does not refuse a k that only a small share of the traffic misses.
 
 **Tests.** `test_k_below_the_range_is_refused_only_where_it_misses_the_target`,
 `test_k_below_the_range_accepts_only_the_exclusions_that_keep_the_target`, `test_correction_keeps_answering_a_k_below_the_range`,
-`AuditedRequestsBelowTheRangeGetMoreBits`.
+`test_correction_that_cannot_add_bits_refuses_the_missed_k_below_the_range`, `AuditedRequestsBelowTheRangeGetMoreBits`.

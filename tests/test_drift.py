@@ -5,6 +5,7 @@ import itertools
 import numpy as np
 import pytest
 
+import flashvec
 from harness import generate_dataset, read_matrix, search_exactly, wait_until, write_matrix
 from harness.recall import TARGET, assert_promise_holds, measure_recalls
 
@@ -178,10 +179,8 @@ def test_recall_returns_after_a_region_is_denied_and_allow_restores_its_rows(clu
     assert nearest_id in client.search("items", queries[0], k=10, timeout=60).ids
 
 
-def measure_corrected_k_below_range(start_cluster, tmp_path, may_rebuild):
-    """Returns the recalls at k = 10 after the correction of an index for k = 300."""
-    settings = FREQUENT_AUDITS | {"controller.rebuild_on_drift": may_rebuild}
-    cluster = start_cluster(nodes=1, workers=4, settings=settings)
+def build_with_missed_k_below_range(cluster, directory, **options):
+    """Builds for k = 300. Returns the rows, and queries and traffic with a low recall at k = 10."""
     random = np.random.default_rng(1)
     # The log lacks a region whose items have 20 variants, which codes for k = 300 need not rank.
     variants = random.normal(np.repeat(generate_mix(random, 0, 250), 20, axis=0), 0.0001)
@@ -189,22 +188,37 @@ def measure_corrected_k_below_range(start_cluster, tmp_path, may_rebuild):
     base, log = np.split(generate_region(random, 6000, 30, 30), [5000])
     base = np.concatenate([base, np.float32(variants)])
     build_and_delete_input(
-        cluster, tmp_path, base, log, k_range="300:300", max_excluded_ids=0, copies=8
+        cluster, directory, base, log, k_range="300:300", max_excluded_ids=0, **options
     )
     client = cluster.connect()
     queries, traffic = np.split(generate_mix(random, 0, 5400), [400])
     assert measure_recalls(client, base, queries, 10)[0].mean() < TARGET - 0.02
+    return base, queries, traffic
 
+
+def test_correction_keeps_answering_a_k_below_the_range(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, workers=4, settings=FREQUENT_AUDITS)
+    base, queries, traffic = build_with_missed_k_below_range(cluster, tmp_path, copies=8)
+    client = cluster.connect()
     send_until_version_changes(client, traffic, 10, 1)
-    return measure_recalls(client, base, queries, 10)[0]
+    assert_promise_holds(measure_recalls(client, base, queries, 10)[0], 10)
 
 
-@pytest.mark.parametrize("may_rebuild", [True, False])
-def test_correction_keeps_answering_a_k_below_the_range(start_cluster, tmp_path, may_rebuild):
-    recalls = measure_corrected_k_below_range(start_cluster, tmp_path, may_rebuild)
-    assert len(recalls) == 400
-    if may_rebuild:
-        assert_promise_holds(recalls, 10)
+@pytest.mark.parametrize(
+    ("may_rebuild", "options"), [(False, {"copies": 8}), (True, {"bits_per_dimension": 5})]
+)
+def test_correction_that_cannot_add_bits_refuses_the_missed_k_below_the_range(
+    start_cluster, tmp_path, may_rebuild, options
+):
+    settings = FREQUENT_AUDITS | {"controller.rebuild_on_drift": may_rebuild}
+    cluster = start_cluster(nodes=1, workers=4, settings=settings)
+    base, queries, traffic = build_with_missed_k_below_range(cluster, tmp_path, **options)
+    client = cluster.connect()
+    with pytest.raises(flashvec.InvalidArgumentError, match="--k-range"):
+        send_until_version_changes(client, traffic, 10, 1)
+    recalls, versions = measure_recalls(client, base, queries, 300)
+    assert min(versions) > 1
+    assert_promise_holds(recalls, 300)
 
 
 def test_drift_is_corrected_while_takedowns_keep_arriving(cluster, build_with_missed_topic):

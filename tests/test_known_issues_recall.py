@@ -11,7 +11,6 @@ from test_drift import (
     build_with_distant_queries,
     find_missed_topic,
     generate_mix,
-    measure_corrected_k_below_range,
 )
 
 
@@ -42,9 +41,3 @@ def test_narrow_topic_like_the_sample_reaches_the_target_before_any_audit(start_
     client = cluster.connect()
     topic = find_missed_topic(client, base, 100, random)
     assert_promise_holds(measure_recalls(client, base, topic[:200], 100)[0], 100)
-
-
-@pytest.mark.xfail(reason="only a rebuild adds bits, and a correction refuses no k", strict=True)
-def test_k_below_the_range_reaches_the_target_after_drift_without_rebuilds(start_cluster, tmp_path):
-    recalls = measure_corrected_k_below_range(start_cluster, tmp_path, may_rebuild=False)
-    assert_promise_holds(recalls, 10)

@@ -25,9 +25,16 @@ absl::StatusOr<pb::CalibrationState> FinishCalibrationTask(
                           served.build_options().bits_per_dimension() == 0;
   attempt.missed_request = spec.correction().missed_request();
   ASSIGN_OR_RETURN(pb::CalibrationState next, FinishCalibrationRound(state, blocks, attempt));
-  if (next.round() == pb::CALIBRATION_ROUND_DONE) {
-    next.mutable_report()->set_max_refused_k(served.recall_report().max_refused_k());
-    *next.mutable_report()->mutable_exclusion_limits() = served.recall_report().exclusion_limits();
+  if (next.round() != pb::CALIBRATION_ROUND_DONE) return next;
+
+  const pb::ExclusionLimit& missed = attempt.missed_request;
+  const bool may_refuse = missed.k() > 0 && !attempt.can_add_bits;
+  pb::RecallReport& report = *next.mutable_report();
+  if (!may_refuse || report.max_refused_k() < missed.k()) {
+    report.set_max_refused_k(served.recall_report().max_refused_k());
+  }
+  if (!may_refuse || missed.max_excluded_ids() == 0) {
+    *report.mutable_exclusion_limits() = served.recall_report().exclusion_limits();
   }
   return next;
 }
