@@ -146,6 +146,23 @@ def test_few_queries_with_an_extreme_norm_are_omitted(cluster, tmp_path, metric,
     assert build["summary"]["list_bytes"] < 400 * len(dataset.base)
 
 
+@pytest.mark.parametrize(
+    ("distinct_count", "repeat_count", "is_omitted"), [(2, 200, False), (40, 1, True)]
+)
+def test_omission_of_extreme_norms_is_limited_by_their_share_of_the_requests(
+    cluster, tmp_path, distinct_count, repeat_count, is_omitted
+):
+    base_path = write_matrix(tmp_path / "base.fbin", generate_unit_vectors(1, 3000))
+    cluster.build("items", base_path, "l2", **OPTIONS)
+    usual = np.repeat(generate_unit_vectors(2, 400), 5, axis=0)
+    extreme = np.repeat(2000 * generate_unit_vectors(3, distinct_count), repeat_count, axis=0)
+    client = cluster.connect()
+    for query in np.random.default_rng(4).permutation(np.concatenate([usual, extreme])):
+        client.search("items", query, k=K, timeout=60)
+    warnings = cluster.build("items", base_path, "l2", **OPTIONS)["warnings"]
+    assert any("norm is extreme" in warning for warning in warnings) == is_omitted
+
+
 def test_k_below_the_range_is_refused_only_where_it_misses_the_target(cluster, tmp_path):
     random = np.random.default_rng(1)
     vectors = np.float32(random.normal(size=(2500, 32)))

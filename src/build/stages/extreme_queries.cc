@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+#include <span>
 #include <vector>
-
-#include "util/sample_statistics.h"
 
 namespace flashvec {
 namespace {
@@ -16,6 +16,19 @@ constexpr double kMaxNormRatio = 0x1p10;
 // Under the inner product, only underflow matters.
 constexpr double kMinNormRatio = 0x1p-64;
 
+double GetWeightedQuantile(std::span<const double> values, std::span<const float> weights,
+                           double share) {
+  std::vector<size_t> indices(values.size());
+  std::iota(indices.begin(), indices.end(), 0);
+  std::ranges::sort(indices, {}, [&](size_t index) { return values[index]; });
+  double remaining_weight = share * std::accumulate(weights.begin(), weights.end(), 0.0);
+  for (const size_t index : indices) {
+    remaining_weight -= weights[index];
+    if (remaining_weight < 0) return values[index];
+  }
+  return values[indices.back()];
+}
+
 }  // namespace
 
 size_t RemoveExtremeQueries(Metric metric, WeightedRows& log) {
@@ -25,8 +38,9 @@ size_t RemoveExtremeQueries(Metric metric, WeightedRows& log) {
     for (const double value : log.rows.row(row)) norms[row] += value * value;
     norms[row] = std::sqrt(norms[row]);
   }
-  const double max_norm = kMaxNormRatio * GetQuantile(norms, 1 - kMaxRemovedShare);
-  const double min_norm = kMinNormRatio * GetQuantile(norms, kMaxRemovedShare);
+  const double max_norm =
+      kMaxNormRatio * GetWeightedQuantile(norms, log.weights, 1 - kMaxRemovedShare);
+  const double min_norm = kMinNormRatio * GetWeightedQuantile(norms, log.weights, kMaxRemovedShare);
   const auto is_extreme = [&](double norm) {
     return metric == kL2 ? max_norm > 0 && norm > max_norm : norm > 0 && norm < min_norm;
   };
