@@ -76,6 +76,33 @@ def test_audit_keeps_the_answers_before_a_denial_but_not_before_an_allow(start_c
     assert read_audit_metric(cluster, "audited_recall", "items") > 0.9
 
 
+def test_audit_scores_answers_with_a_small_k_whose_results_were_denied_later(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(nodes=1, workers=1, settings={"controller.min_audit_interval_s": 0.5})
+    random = np.random.default_rng(1)
+    base = np.float32(random.normal(size=(5000, 32)))
+    base_path = write_matrix(tmp_path / "base.fbin", base)
+    options = {"k_range": "20:20", "max_excluded_ids": 0, "recall_target": 0.6, "copies": 1}
+    cluster.build("items", base_path, "l2", **options)
+    client = cluster.connect()
+    cluster.kill("worker0")
+    wait_until(lambda: all(worker["state"] == "down" for worker in cluster.get_status()["workers"]))
+    topic = random.normal(base[0], 0.2, (100, 32))
+    queries = np.float32(np.concatenate([topic, -topic[:20]]))
+    answers = [client.search("items", query, k=20, timeout=60).ids for query in queries]
+    assert sum(0 in ids for ids in answers) > 90
+    pairs = zip(answers, search_exactly(base, queries, 20, "l2")[0], strict=True)
+    recall = np.mean([np.isin(ids, exact_ids).mean() for ids, exact_ids in pairs])
+    assert recall < 0.95
+    cluster.connect_admin().deny_ids("items", [0])
+
+    cluster.restart("worker0")
+    wait_until(lambda: read_audit_metric(cluster, "audited_queries", "items"), timeout=60)
+    assert read_audit_metric(cluster, "audited_queries", "items") == len(queries)
+    assert read_audit_metric(cluster, "audited_recall", "items") == pytest.approx(recall, abs=0.002)
+
+
 def test_every_index_of_a_rotating_client_is_audited(cluster, tmp_path):
     indexes = ["a", "b", "c", "d"]
     for index in indexes:

@@ -28,7 +28,6 @@ constexpr size_t kMaxBatchSize = 2000;
 // A kind with 2% of the traffic has 80 answers.
 constexpr size_t kMaxWindowSize = 4000;
 constexpr uint64_t kLargeDenylistChange = 1000;
-constexpr uint32_t kResultsPerLaterDenial = 50;
 
 // UNAVAILABLE if there is none. Assumes that all workers have the threads of the largest.
 absl::StatusOr<size_t> CountWorkerThreads(TaskDispatcher& dispatcher) {
@@ -140,8 +139,8 @@ absl::StatusOr<std::vector<AuditedAnswer>> VersionAuditor::ScoreBatch(
     if (answer.has_denylist_revision() && answer.denylist_revision() < denylist.revision) {
       RemoveDeniedIds(denied_ids, answer);
     }
-    // With more denied results, the query would have read more lists.
-    if (requested_k - answer.k() > requested_k / kResultsPerLaterDenial) continue;
+    // The score would mostly consist of assumed hits.
+    if (2 * answer.k() < requested_k) continue;
     batch.push_back({.query = {answer.query().begin(), answer.query().end()},
                      .k = requested_k,
                      .excluded_id_count = static_cast<uint32_t>(answer.exclude_ids().size()),
@@ -158,7 +157,11 @@ absl::StatusOr<std::vector<AuditedAnswer>> VersionAuditor::ScoreBatch(
   ASSIGN_OR_RETURN(
       const std::vector<double> recalls,
       ScoreAnswers(manifest, denylist_copy, scored_sample, context_.store, prefix, run_stage));
-  for (size_t i = 0; i < batch.size(); ++i) batch[i].recall = recalls[i];
+  for (int i = 0; i < scored_sample.answers_size(); ++i) {
+    // Results that were denied later count as hits, so a denial never lowers an earlier score.
+    const double scored_k = scored_sample.answers(i).k();
+    batch[i].recall = recalls[i] + (1 - recalls[i]) * (1 - scored_k / batch[i].k);
+  }
   return batch;
 }
 
