@@ -3,9 +3,16 @@
 import numpy as np
 import pytest
 
+from build_faults.stored_version import get_store_directory, parse_message
 from harness import search_exactly
 from harness.recall import assert_promise_holds, measure_recalls
-from test_drift import NO_AUDITS, build_and_delete_input, build_with_distant_queries
+from test_drift import (
+    FREQUENT_AUDITS,
+    NO_AUDITS,
+    build_and_delete_input,
+    build_with_distant_queries,
+    send_until_version_changes,
+)
 from test_filter_recall import write_input
 
 DIMENSION = 32
@@ -60,6 +67,26 @@ def test_queries_keep_the_promise_as_soon_as_their_nearest_rows_are_denied(clust
         cluster.run(command, "items")
         cluster.run("verify", "items")
         assert_promise_holds(measure_denied_recalls(cluster, base), K)
+
+
+def test_a_rebuild_restores_recall_when_the_precise_lists_are_too_coarse(start_cluster, tmp_path):
+    # At 64 dimensions, the precise lists are not raw.
+    cluster = start_cluster(nodes=2, workers=4, settings=FREQUENT_AUDITS)
+    generator = np.random.default_rng(5)
+    vectors = np.float32(generator.normal(size=(17_000, 64)))
+    base, log = np.split(vectors / np.linalg.norm(vectors, axis=1, keepdims=True), [16_000])
+    build_and_delete_input(cluster, tmp_path, base, log, k_range=f"{K}:{K}", max_excluded_ids=0)
+    denied_ids = search_exactly(base, base[:1], 7000)[0][0]
+    queries, traffic = np.split(np.float32(generator.normal(base[0], 0.0002, (1100, 64))), [100])
+    cluster.connect_admin().deny_ids("items", denied_ids)
+    base[denied_ids] = 0
+    client = cluster.connect()
+    key = cluster.get_versions_by_state("items")["serving"]["summary"]["manifest_key"]
+    data = (get_store_directory(cluster) / key).read_bytes()
+    assert parse_message("flashvec.pb.VersionManifest", data).codec.precise_list_code_words > 0
+    assert measure_recalls(client, base, queries, K)[0].mean() < 0.88
+    send_until_version_changes(client, traffic, K, 1)
+    assert_promise_holds(measure_recalls(client, base, queries, K)[0], K)
 
 
 def test_a_filter_that_removes_the_nearest_rows_keeps_the_promise(cluster, tmp_path):
