@@ -69,10 +69,15 @@ With precise lists, that tolerance follows the denied share of the rows.
 **Cost.** They take the flash of up to four copies. An ordinary query at k = 1,000 read 63.3 lists instead of 61.5 on all of `text`,
 and 62.1 instead of 62.5 on 500,000 rows of `rec` with three nodes. A query that two to four denied rows displace at a k up to 10 reads 4 to 20 times its lists.
 
-**Open: versions without them.** Their three replicas would take 330 of the 1,150 bytes per vector at 64 dimensions, and 660 at 128. That was not built for
-a fleet: in [the shard design's measurements](shard-scheme.md), 380 bytes less already cost 40 nodes 28% of their goodput, and `rec` keeps only
-58% of its queries on one of 20 nodes. So a build adds them only if they take nothing from replicas or overlap. Other versions, and results
-beyond about 100 k rows at 12 bits, have the low recall until they are rebuilt, which the audit starts.
+**Fleets.** A build first added them only if every node kept room for the whole version within 1,150 bytes per vector in total, which excluded fleets of over 3 or 4 nodes.
+It now also adds them if three replicas fit. Behind 3,000 of 12,000 Gaussian rows, denied or filtered, k = 10 rose from 0.77-0.78 to 0.96-0.97 on 6 and on 9 nodes.
+The space of a version is unchanged, so the overlap pays: three replicas of them take 330 bytes per vector at 64 dimensions, and 660 at 128.
+In [the shard design's measurements](shard-scheme.md), 380 bytes less cost 40 nodes 28% of their goodput. This change's own goodput was not measured.
+
+**Open: versions without them.** Those, and results beyond about 100 k rows at 12 bits, have the low recall until they are rebuilt, which the audit starts.
+
+**Open: a filter that removes about 100 k nearest rows.** With a `$nin` filter that removes 1,000 of those Gaussian rows, k = 10 gets 0.70 to 0.74 despite
+precise lists, also on three nodes. Denying the same rows gives 0.97. The cause is unknown.
 
 A rebuild adds no bits for a filter or for a k below the range. The gate could demand them, but a denial near a few queries
 would then raise the precision for a k = 1 that no caller uses.
@@ -80,6 +85,6 @@ would then raise the precision for a k = 1 that no caller uses.
 **Tried and removed: refusing such queries** with `FAILED_PRECONDITION`. A takedown then made valid requests fail, also 6% of
 a region whose mean recall was 0.93. Where half of the queries were refused, the others still had only 0.86 to 0.90.
 
-**Tests.** `tests/test_denied_regions.py`, `tests/test_precise_lists.py`, `PreciseListsTest`, `ResidualErrorTest`, `RefusesFewQueriesWithALowRecallNearDeniedIds`,
+**Tests.** `tests/test_denied_regions.py`, `tests/test_precise_lists.py`, `tests/test_precise_list_space.py`, `PreciseListsTest`, `ResidualErrorTest`, `RefusesFewQueriesWithALowRecallNearDeniedIds`,
 `DetectsASingleQueryNearDeniedIds`, and an expected failure in `tests/test_known_issues_queries.py`. The denial test of
 `tests/test_drift.py` now denies a topic's nearest rows, because its earlier case needs no rebuild.

@@ -12,6 +12,7 @@ from test_drift import (
     find_missed_topic,
     generate_mix,
 )
+from test_precise_list_space import FILTER, build_with_removed_rows
 
 
 @pytest.mark.xfail(reason="the codes are too coarse for these queries until a rebuild", strict=True)
@@ -41,3 +42,10 @@ def test_narrow_topic_like_the_sample_reaches_the_target_before_any_audit(start_
     client = cluster.connect()
     topic = find_missed_topic(client, base, 100, random)
     assert_promise_holds(measure_recalls(client, base, topic[:200], 100)[0], 100)
+
+
+@pytest.mark.xfail(reason="the precise lists do not correct this answer", strict=False)
+def test_filter_that_removes_1000_nearest_rows_keeps_the_promise(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, settings=NO_AUDITS)
+    _, check_recall = build_with_removed_rows(cluster, tmp_path, 48, 1000)
+    check_recall(filter=FILTER)

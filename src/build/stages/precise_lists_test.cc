@@ -46,7 +46,16 @@ TEST_F(ChoosePreciseListsTest, ChoosesTheHighestPrecisionThatFitsOnEveryNode) {
   spec_.set_node_count(3);
   EXPECT_GE(ChooseBits(128), 6);
   EXPECT_LT(ChooseBits(128), 12);
+}
+
+TEST_F(ChoosePreciseListsTest, TakesSpaceFromTheDefaultOverlapButNotFromReplicas) {
   spec_.set_node_count(40);
+  EXPECT_EQ(ChooseBits(32), 32);
+  EXPECT_EQ(ChooseBits(64), 12);
+  spec_.set_shard_overlap(10);
+  EXPECT_EQ(ChooseBits(32), 0);
+  spec_.clear_shard_overlap();
+  spec_.set_replica_count(20);
   EXPECT_EQ(ChooseBits(32), 0);
 }
 

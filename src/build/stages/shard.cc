@@ -27,6 +27,8 @@ namespace {
 constexpr double kListSpaceMargin = 1.05;
 // For each vector of up to kBudgetDimension components: the RAM of each configured replica.
 constexpr double kMemoryCapBytes = 8;
+// ChooseShardScheme gives a shard this many replicas before it adds overlap.
+constexpr double kMinReservedReplicaCount = 3;
 
 // The number of vectors, in those of at most kBudgetDimension components.
 double ScaleVectorCount(uint64_t vector_count, uint32_t dimension) {
@@ -57,13 +59,6 @@ ListBytes EstimateListBytes(uint64_t vector_count, const pb::Codec& codec,
   const double entry_bytes = copy_bytes / static_cast<double>(space.row_count());
   return {entry_bytes * static_cast<double>(space.hot_entry_count()) / ClusteringOptions().copies,
           entry_bytes * static_cast<double>(space.cold_entry_count()) + value_bytes};
-}
-
-// The copies of the index that ResolveShardScheme would use without a limit of space.
-double CountUsefulIndexCopies(const pb::BuildSpec& spec) {
-  if (spec.shard_overlap() > 0) return spec.shard_overlap() * spec.replica_count();
-  if (spec.node_count() > 0) return spec.node_count();
-  return spec.replica_count() * std::max(1.0, spec.shard_count() / 2.0);
 }
 
 // The most copies of the index that the nodes together may hold.
@@ -112,16 +107,28 @@ absl::StatusOr<Matrix> ReadLoggedQueries(const TaskContext& context) {
 
 }  // namespace
 
+double CountUsefulIndexCopies(const pb::BuildSpec& spec) {
+  if (spec.shard_overlap() > 0) return spec.shard_overlap() * spec.replica_count();
+  if (spec.node_count() > 0) return spec.node_count();
+  return spec.replica_count() * std::max(1.0, spec.shard_count() / 2.0);
+}
+
+double CountRequiredIndexCopies(const pb::BuildSpec& spec) {
+  const double useful_count = CountUsefulIndexCopies(spec);
+  if (spec.shard_overlap() > 0) return useful_count;
+  return std::min(useful_count, std::max<double>(spec.replica_count(), kMinReservedReplicaCount));
+}
+
 double ComputeCopiesBesidePreciseLists(const pb::BuildSpec& spec, uint64_t vector_count,
-                                       const pb::Codec& codec, const pb::ListSpace& space) {
+                                       const pb::Codec& codec, const pb::ListSpace& space,
+                                       double index_copy_count) {
   const uint32_t capacity = MakePreciseListProto(codec).list_capacity();
   if (capacity == 0) return 0;
   const double precise_bytes =
       kListSpaceMargin * codec.list_bytes() / capacity * static_cast<double>(vector_count);
   const double scaled_vector_count = ScaleVectorCount(vector_count, codec.dimension());
-  const double max_bytes =
-      std::min(ComputeFlashBytes(spec, scaled_vector_count) / CountUsefulIndexCopies(spec),
-               kFlashBudgetBytes * scaled_vector_count / 2);
+  const double max_bytes = std::min(ComputeFlashBytes(spec, scaled_vector_count) / index_copy_count,
+                                    kFlashBudgetBytes * scaled_vector_count / 2);
   const auto [hot_bytes_per_copy, cold_bytes] = EstimateListBytes(vector_count, codec, space);
   return (max_bytes - precise_bytes - cold_bytes) / hot_bytes_per_copy;
 }
@@ -130,7 +137,8 @@ double ComputeMaxListCopies(const pb::BuildSpec& spec, uint64_t vector_count,
                             const pb::Codec& codec, const pb::ListSpace& space) {
   if (codec.has_precise_list_encoding()) {
     return std::max(kMinListCopies,
-                    ComputeCopiesBesidePreciseLists(spec, vector_count, codec, space));
+                    ComputeCopiesBesidePreciseLists(spec, vector_count, codec, space,
+                                                    CountUsefulIndexCopies(spec)));
   }
   if (space.hot_entry_count() == 0) return HUGE_VAL;
   const auto [hot_bytes_per_copy, cold_bytes] = EstimateListBytes(vector_count, codec, space);

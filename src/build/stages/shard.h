@@ -14,15 +14,22 @@ inline constexpr double kMinListCopies = 4;
 // With this many, a query reads no more lists than it would in shards.
 inline constexpr double kMinUnshardedListCopies = 6;
 
-// The most ClusteringOptions::copies with which the precise lists of `codec` take no space from the
-// shards' replicas and overlap. May be negative. Without hot entries in `space`, all rows count as
-// hot.
-double ComputeCopiesBesidePreciseLists(const pb::BuildSpec& spec, uint64_t vector_count,
-                                       const pb::Codec& codec, const pb::ListSpace& space);
+// The copies of the index that ResolveShardScheme would use without a limit of space.
+double CountUsefulIndexCopies(const pb::BuildSpec& spec);
 
-// With precise lists, the above. Otherwise the most copies with which every node has room for all
-// hot lists and its share of the cold ones, or for all lists if that costs little. At least 4, and
-// infinite if `space` has no hot entries.
+// Of those, the copies for the shards' replicas and for an explicit `shard_overlap`.
+double CountRequiredIndexCopies(const pb::BuildSpec& spec);
+
+// The most ClusteringOptions::copies with which `index_copy_count` copies of the index, including
+// the precise lists of `codec`, fit the drive space of a version. May be negative. Without hot
+// entries in `space`, all rows count as hot.
+double ComputeCopiesBesidePreciseLists(const pb::BuildSpec& spec, uint64_t vector_count,
+                                       const pb::Codec& codec, const pb::ListSpace& space,
+                                       double index_copy_count);
+
+// With precise lists, the above for CountUsefulIndexCopies. Otherwise the most copies with which
+// every node has room for all hot lists and its share of the cold ones, or for all lists if that
+// costs little. At least 4, and infinite if `space` has no hot entries.
 double ComputeMaxListCopies(const pb::BuildSpec& spec, uint64_t vector_count,
                             const pb::Codec& codec, const pb::ListSpace& space);
 
