@@ -1,0 +1,43 @@
+"""Open bugs while etcd's quota is exhausted; see "Known issues" in README.md."""
+
+import signal
+import time
+
+import pytest
+
+import flashvec
+from harness import generate_dataset, wait_until
+from harness.command import ENVIRONMENT
+from harness.served_index import ServedIndex
+from test_control_outage import fill_etcd
+
+
+def restart_node(cluster, name, timeout_s):
+    """Returns whether the new process gets a serving lease within `timeout_s`."""
+    cluster.kill(name, signal.SIGTERM)
+    log_size = len(cluster.read_log(name))
+    cluster.restart(name, wait=False)
+    deadline = time.monotonic() + timeout_s
+
+    def has_lease():
+        return "holds a serving lease" in cluster.read_log(name)[log_size:]
+
+    wait_until(lambda: has_lease() or time.monotonic() > deadline, timeout_s + 60)
+    return has_lease()
+
+
+@pytest.mark.xfail(
+    reason="sync messages go only to the processes that etcd lists",
+    raises=flashvec.FlashvecError,
+    strict=True,
+)
+def test_nodes_serve_after_a_rolling_restart(start_cluster, tmp_path, monkeypatch):
+    monkeypatch.setitem(ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(8 << 20))
+    cluster = start_cluster(nodes=3, workers=1, drives_per_node=1)
+    index = ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16))
+    index.build_version()
+    fill_etcd(cluster)
+    assert restart_node(cluster, "node0", timeout_s=60)
+    assert restart_node(cluster, "node1", timeout_s=60)
+    restart_node(cluster, "node2", timeout_s=10)
+    assert index.check_queries("node2") == 1
