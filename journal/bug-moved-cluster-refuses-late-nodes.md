@@ -14,3 +14,4 @@ on any host and in any order. After a crash the nodes serve without a vote.
 **Cost.** Changes then need `remove-node --force`, because the old hosts may only be cut off.
 
 **Test.** `test_late_node_joins_a_cluster_that_has_moved_to_new_hosts`.
+`KnownIssueChangesNeedForceAfterACrashedMajorityHasMoved` shows the cost.

@@ -13,3 +13,6 @@ shown one of them. The leader of a restored copy can name only the copy's proces
 sees exactly what such a copy would send, and still refuses queries.
 
 **Tests.** `ClusterIdentityTest.ANodeAcceptsATermThatARegisteredPeerHasSaved`.
+
+`KnownIssueANodeIgnoresANewLeaderIfAllItsUnreachablePeersHaveRestarted` shows the case that remains. The node then knows no process
+that the leader names, exactly as for a controller of a restored copy of the cluster.

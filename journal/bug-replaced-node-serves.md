@@ -49,7 +49,7 @@ after a crashed node has moved to other hardware.
 
 **Tests.** `tests/test_node_replacement.py`, and the simulation with copies of nodes on two spare machines. Two of its
 first 5,000 seeds lost a change, both with one node after etcd, the store's copy and the voter's disk were all lost or old.
-That is beyond the promise of durability, so this fault mix now keeps the store current when it loses etcd.
+That is [beyond the promise of durability](bug-simulation-loses-change.md).
 Seed 8,880 then showed a real gap: a copy that had waited without a vote took it after the original's shutdown and a loss
 of etcd, without the latest change. Such a process now votes only once the leader names it.
 

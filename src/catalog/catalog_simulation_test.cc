@@ -108,6 +108,8 @@ TEST(CatalogSimulationTest, ANodeThatReachesOnlyTheControllersServesAfterAChange
 }
 
 TEST(CatalogSimulationTest, NoDuplicateOrEvictedProcessServesWithoutAnAcknowledgedChange) {
+  size_t change_count = 0;
+  size_t excluded_count = 0;
   for (uint64_t seed = 0; seed < GetSeedCount(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     CatalogSimulation simulation(GetNodeCount(seed), seed);
@@ -121,7 +123,12 @@ TEST(CatalogSimulationTest, NoDuplicateOrEvictedProcessServesWithoutAnAcknowledg
     // Several changes of the members may follow each other, and each waits for the leases.
     EXPECT_TRUE(AcknowledgesChange(simulation, seconds(60)));
     EXPECT_THAT(simulation.ListServingNodes(), SizeIs(GetNodeCount(seed)));
+    change_count += simulation.GetAcknowledgedCount();
+    excluded_count += simulation.GetExcludedChangeCount();
   }
+  EXPECT_LT(excluded_count, change_count / 100);
+  RecordProperty("change_count", change_count);
+  RecordProperty("excluded_count", excluded_count);
 }
 
 TEST(CatalogSimulationTest, ACopyOfAPartitionedNodeServesAndVotesIfTheOthersHaveAMajority) {
@@ -199,6 +206,30 @@ TEST(CatalogSimulationTest, EvictedNodesServeWithoutAMajorityAndReplaceMembersTh
     EXPECT_EQ(AcknowledgesChange(simulation, seconds(30)), has_shut_down);
     EXPECT_THAT(simulation.ListServingNodes(), ElementsAre("n0", "n3", "n4"));
   }
+}
+
+// An expected failure; see "Known issues" in README.md. n0 reaches the leader, and should serve.
+TEST(CatalogSimulationTest, KnownIssueANodeIgnoresANewLeaderIfAllItsUnreachablePeersHaveRestarted) {
+  CatalogSimulation simulation(3, 0);
+  simulation.Run(seconds(1));
+  for (const char* name : {"n1", "n2", CatalogSimulation::kEtcd}) simulation.CutLink("n0", name);
+  for (const char* name : {"n1", "n2"}) simulation.StartProcess(name);
+  for (const char* name : {"c0", "c1"}) simulation.Crash(name);
+  EXPECT_TRUE(AcknowledgesChange(simulation, seconds(60)));
+  EXPECT_THAT(simulation.ListServingNodes(), ElementsAre("n1", "n2"));
+  EXPECT_OK(simulation.violation());
+}
+
+// An expected failure; see "Known issues" in README.md. The first change should be acknowledged.
+TEST(CatalogSimulationTest, KnownIssueChangesNeedForceAfterACrashedMajorityHasMoved) {
+  CatalogSimulation simulation(3, 0);
+  simulation.EnableMembershipFaults();
+  for (const char* name : {"n0", "n1"}) simulation.Crash(name);
+  simulation.StartCopy("s0", "n0");
+  simulation.StartCopy("s1", "n1");
+  EXPECT_FALSE(AcknowledgesChange(simulation, seconds(60)));
+  EXPECT_THAT(simulation.ListServingNodes(), ElementsAre("n2", "s0", "s1"));
+  EXPECT_OK(simulation.violation());
 }
 
 class PlantedBugTest : public ::testing::TestWithParam<PlantedBug> {};

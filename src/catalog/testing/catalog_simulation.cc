@@ -222,8 +222,6 @@ void CatalogSimulation::LoseData() {
     store_.records = draw_old_state(etcd_history_);
   } else if (DrawEvent(0.6)) {
     damaged_copy_ = kEtcd;
-    // A copy of a node is already an old disk, and only the store covers a second loss.
-    if (has_membership_faults_) MergeRecords(etcd_, store_.records);
     etcd_ = draw_old_state(etcd_history_);
     leader_incarnation_ = 0;
   } else {
@@ -293,7 +291,27 @@ void CatalogSimulation::RunStep() {
       RunNode(name, memory);
     }
   }
+  if (has_membership_faults_ && damaged_copy_ == kEtcd) ExcludeChangesAfterTripleLoss();
   CheckInvariant();
+}
+
+// A copy of a node that registers in place of the voter is that member with an old disk. A change
+// that this disk, etcd and the store all lack is beyond the promise of durability.
+void CatalogSimulation::ExcludeChangesAfterTripleLoss() {
+  const auto has_change = [](const CatalogRecords& records, uint64_t id) {
+    pb::IndexRecord index = CopyIndex(records);
+    return std::ranges::binary_search(GetChangeIds(index), id);
+  };
+  for (const auto& [node_id, node] : last_node_records_) {
+    const Memory* memory = processes_.at(node->addresses().grpc()).memory.get();
+    if (memory == nullptr || memory->incarnation != node->incarnation()) continue;
+    const CatalogRecords& voter_disk = voter_disks_[node_id];
+    if (CoversVersion(memory->replica.version(), GetCatalogVersion(voter_disk))) continue;
+    excluded_change_count_ += std::erase_if(acknowledged_ids_, [&](uint64_t id) {
+      return !has_change(store_.records, id) && !has_change(etcd_, id) &&
+             !has_change(memory->replica.records(), id) && has_change(voter_disk, id);
+    });
+  }
 }
 
 void CatalogSimulation::SendPacket(Packet packet) {
@@ -385,6 +403,9 @@ void CatalogSimulation::RunNode(const std::string& name, Memory& memory) {
     history.emplace_back(records);
   }
   replica.MarkApplied(version);
+  if (replica.succession().role() == pb::SyncMessage::ROLE_VOTING) {
+    MergeRecords(records, voter_disks_[replica.node_id()]);
+  }
   if (damaged_copy_ == name) damaged_copy_.clear();
 }
 

@@ -64,7 +64,9 @@ class CatalogSimulation {
 
   // Not OK once a node has held a lease without an acknowledged change.
   const absl::Status& violation() const { return violation_; }
-  size_t GetAcknowledgedCount() const { return acknowledged_ids_.size(); }
+  size_t GetAcknowledgedCount() const { return acknowledged_ids_.size() + excluded_change_count_; }
+  // The acknowledged changes that violation() ignores, because three copies lacked them at once.
+  size_t GetExcludedChangeCount() const { return excluded_change_count_; }
   // Returns process names.
   NodeIdSet ListServingNodes() const;
 
@@ -142,6 +144,7 @@ class CatalogSimulation {
   void FinishChange(Memory& memory, const Change& change);
   template <typename Record>
   void WriteRecord(Memory& memory, Record record, CatalogEntry<Record>& entry);
+  void ExcludeChangesAfterTripleLoss();
   void CheckInvariant();
 
   const PlantedBug bug_;
@@ -172,8 +175,11 @@ class CatalogSimulation {
   StoredCatalog store_;
   // The protocol tolerates the loss of one copy at a time. This names it until it is rewritten.
   std::string damaged_copy_;
+  // By node id: the newest records that a process has saved while it had the vote.
+  std::map<std::string, CatalogRecords> voter_disks_;
 
   std::vector<uint64_t> acknowledged_ids_;
+  size_t excluded_change_count_ = 0;
   absl::Status violation_;
 };
 
