@@ -60,6 +60,12 @@ void RecordRefusal(pb::IndexRecord& index, uint64_t version, const absl::Status&
       reason, absl::StrFormat("version %d of \"%s\" was not published", version, index.name())));
 }
 
+void RefuseAutomaticPublication(pb::IndexRecord& index, uint64_t version,
+                                const absl::Status& reason) {
+  index.mutable_versions()->at(version).set_was_publication_requested(true);
+  RecordRefusal(index, version, reason);
+}
+
 void ClearPendingVersion(pb::TagRecord& tag) {
   tag.clear_pending_version();
   tag.clear_is_pending_canary();
@@ -188,6 +194,12 @@ absl::Status UnloadCanary(pb::IndexRecord& index, uint64_t version) {
   } else if (!is_pending && std::ranges::count(ListLoadedVersions(index), version) != 0) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "version %d of index \"%s\" is not a canary and is not loading", version, index.name()));
+  }
+  // The build may not have requested its publication yet, as while a canary is loading.
+  const pb::VersionRecord& record = index.versions().at(version);
+  const pb::BuildLogEntry* build = FindBuildLogEntry(index, version);
+  if (build != nullptr && build->should_publish() && !record.was_publication_requested()) {
+    RefuseAutomaticPublication(index, version, absl::FailedPreconditionError("it was unloaded"));
   }
   EraseTagIfUnused(index, version);
   return absl::OkStatus();
@@ -436,8 +448,7 @@ uint64_t FindComparedVersion(const pb::IndexRecord& index, uint64_t version) {
 absl::Status RequestAutomaticPublication(pb::IndexRecord& index, uint64_t version,
                                          const PublicationChecks& checks) {
   RETURN_IF_ERROR(CheckVersionExists(index, version));
-  pb::VersionRecord& record = index.mutable_versions()->at(version);
-  if (record.was_publication_requested()) return absl::OkStatus();
+  if (index.versions().at(version).was_publication_requested()) return absl::OkStatus();
   absl::Status status = CheckAutomaticPublication(index, version);
   v1::PublishRequest request;
   request.set_version(version);
@@ -446,8 +457,7 @@ absl::Status RequestAutomaticPublication(pb::IndexRecord& index, uint64_t versio
   if (status.ok()) {
     RecordSameSpace(index, version, checks.space);
   } else {
-    record.set_was_publication_requested(true);
-    RecordRefusal(index, version, status);
+    RefuseAutomaticPublication(index, version, status);
   }
   return absl::OkStatus();
 }

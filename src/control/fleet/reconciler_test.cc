@@ -451,6 +451,23 @@ TEST_F(ReconcilerTest, ARecalibrationWaitsForALoadingCanary) {
   EXPECT_THAT(ListLoadedVersions(index_), ElementsAre(3, 2));
 }
 
+TEST_F(ReconcilerTest, UnloadStopsAnAutomaticPublicationThatHasNotStarted) {
+  PublishVersions(1);
+  const uint64_t version = RegisterVersion({.recalibrated_version = 1});
+  pb::BuildLogEntry& build = *index_.add_build_log();
+  build.set_version(version);
+  ASSERT_OK(ApplyUnload(version));
+  EXPECT_FALSE(index_.versions().at(version).has_refusal());
+
+  build.set_should_publish(true);
+  ASSERT_OK(ApplyUnload(version));
+  EXPECT_THAT(PublishAutomatically(version),
+              IsError(absl::StatusCode::kFailedPrecondition, "it was unloaded"));
+  EXPECT_EQ(GetCurrentVersion(), 1);
+  ASSERT_OK(PublishManually(version));
+  EXPECT_EQ(GetCurrentVersion(), version);
+}
+
 TEST_F(ReconcilerTest, ACanaryNeverDisplacesAPublication) {
   ASSERT_OK(PublishInMode(RegisterVersion(), v1::PUBLISH_MODE_LOAD));
   EXPECT_EQ(GetCurrentVersion(), 0);
