@@ -15,6 +15,10 @@ namespace {
 // is itself an estimate, so at least this share of the variance is assumed to remain.
 constexpr double kMinOrthogonalShare = 0.1;
 
+// The 16-bit coefficients of a Transform change an inner product by about this share. That error
+// differs between transforms, and dominates for rows far from the origin.
+constexpr double kRelativeTransformError = 0x1p-16;
+
 double ComputeSquare(double value) { return value * value; }
 
 // Of the inner product of the query's residual r and a code y.
@@ -77,6 +81,9 @@ void EstimateResidualErrors(const Codec& codec, const char* list,
   const size_t magnitude_bits = GetMagnitudeBits(metric, factor_bytes);
   const auto* columns = reinterpret_cast<const uint8_t*>(list + codec.layout().factors_offset);
   const double distance_scale = metric == kCosine ? 0.5 : 1;
+  const double transform_variance =
+      metric == kInnerProduct ? ComputeSquare(kRelativeTransformError * scratch.reference_distance)
+                              : 0;
   for (size_t i = 0; i < distances.size(); ++i) {
     uint32_t factors = 0;
     for (size_t byte = factor_bytes; byte-- > 0;) {
@@ -107,8 +114,8 @@ void EstimateResidualErrors(const Codec& codec, const char* list,
     const double orthogonal_square =
         std::max(kMinOrthogonalShare * ComputeSquare(gain),
                  ComputeSquare(gain) - ComputeSquare(term) / product.max_square);
-    const double variance =
-        orthogonal_square * product.error_variance + std::max(0.0, rounding_square) / 12;
+    const double variance = orthogonal_square * product.error_variance +
+                            std::max(0.0, rounding_square) / 12 + transform_variance;
     errors[i] = static_cast<float>(std::min<double>(
         kMaxDistance,
         std::max<double>(std::numeric_limits<float>::min(), distance_scale * std::sqrt(variance))));

@@ -171,6 +171,8 @@ class QueryPlan {
   // Whether only the finished scans show the former.
   bool LacksFilterErrors() const;
   void EnableFilterErrors();
+  // Whether the filter removes the query's nearest rows; see ScanStatistics::displacement.
+  bool IsDisplacedByFilter() const;
   // See ConvergenceCheck::ChooseListCount.
   size_t ChooseFilteredListCount();
   // Finishes the answer, or repeats the query.

@@ -7,6 +7,7 @@
 #include "index/query/answer_comparison.h"
 #include "index/query/precision_check.h"
 #include "index/query/query_plan.h"
+#include "index/recall_promise.h"
 
 namespace flashvec {
 namespace {
@@ -17,6 +18,11 @@ constexpr size_t kMaxExcludedPerResult = 4;
 // A query reads the precise lists if its codes cause more than this share of the promise's miss
 // rate.
 constexpr double kMaxCodeMissShare = 0.6;
+
+// A filter that is independent of the distances rarely has this displacement by chance. The margin
+// of calibration covers one more for every kResultsPerDisplacedRow results.
+constexpr size_t kMaxRandomDisplacement = 12;
+constexpr size_t kResultsPerDisplacedRow = 2;
 
 // The most ids of earlier pages that calibration has excluded at `k`, or at the knot below it.
 size_t CountCalibratedPageIds(const pb::ProbeModel& model, size_t k) {
@@ -44,6 +50,10 @@ void QueryPlan::CheckConvergence() {
   if (has_fixed_lists_ || scans_.tasks().empty()) return FinishAnswer();
   if (uses_format_3_rules_) return EndFormat3Rules();
   size_t list_count = ChooseFilteredListCount();
+  // Calibration covers neither case. A repetition could replace correct answers of format 3.
+  if (query_.filter != nullptr && !routing_.keeps_format_3_answers) {
+    needs_convergence_check_ |= sample_coverage_ == SampleCoverage::kNone || IsDisplacedByFilter();
+  }
   if (LacksFilterErrors()) {
     list_count = std::max(list_count, scans_.CountLists());
     EnableFilterErrors();
@@ -75,6 +85,12 @@ void QueryPlan::EndFormat3Rules() {
 }
 
 bool QueryPlan::NeedsFilterErrors() const {
+  // Value lists lack the rejected rows, so their scans cannot measure a displacement.
+  if (routing_.has_distance_errors && !routing_.keeps_format_3_answers &&
+      query_.k < kTailRuleMinK && filtered_ranking_.uses_value_lists() &&
+      filtered_ranking_.AvoidsNearestLists()) {
+    return true;
+  }
   return routing_.has_distance_errors &&
          (sample_coverage_ == SampleCoverage::kNone || filtered_ranking_.MayLeaveOnlyDistantRows());
 }
@@ -89,6 +105,13 @@ void QueryPlan::EnableFilterErrors() {
   has_distant_filter_ = true;
   estimates_errors_ = true;
   budget_.result_count += GetPrecisionSampleSize(query_.k) - query_.k;
+}
+
+bool QueryPlan::IsDisplacedByFilter() const {
+  const size_t limit = kMaxRandomDisplacement + query_.k / kResultsPerDisplacedRow;
+  return std::ranges::any_of(scans_.tasks(), [limit](const ShardTask& scan) {
+    return scan.statistics.displacement > static_cast<float>(limit);
+  });
 }
 
 size_t QueryPlan::ChooseFilteredListCount() {

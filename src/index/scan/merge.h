@@ -30,6 +30,9 @@ struct ScanStatistics {
   std::vector<uint32_t> first_list_indices;
   // For each list, its eligible entries as a share of the list capacity.
   std::vector<float> measured_shares;
+  // The rejected entries that precede the first result, as the number of results that they would
+  // yield at the match rate just after it. About 1 if the filter is independent of the distances.
+  float displacement = 0;
 };
 
 // A ShardResult that is stored elsewhere, for example in a reply message.

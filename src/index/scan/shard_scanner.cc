@@ -27,6 +27,23 @@ namespace {
   }
 }
 
+// The results that determine the match rate for ScanStatistics::displacement.
+constexpr size_t kMatchRateSampleSize = 40;
+
+float ComputeDisplacement(std::span<const float> entry_distances, const ShardResult& result) {
+  if (result.distances.size() < kMatchRateSampleSize) return 0;
+  const float first_distance = result.distances.front();
+  const float last_distance = result.distances[kMatchRateSampleSize - 1];
+  size_t preceding_count = 0;
+  size_t total_count = 0;
+  for (const float distance : entry_distances) {
+    preceding_count += distance < first_distance ? 1 : 0;
+    total_count += distance <= last_distance ? 1 : 0;
+  }
+  return static_cast<float>(kMatchRateSampleSize * preceding_count) /
+         static_cast<float>(std::max(kMatchRateSampleSize, total_count - preceding_count));
+}
+
 }  // namespace
 
 struct ShardScanner::State {
@@ -37,6 +54,8 @@ struct ShardScanner::State {
   bool estimates_errors = false;
   std::vector<float> errors;  // Of the current list.
   EntryFilter entry_filter;
+  // With a filter: of all entries of the lists that have an eligible one.
+  std::vector<float> entry_distances;
   ResidualScorer residual_scorer;
   const Codec* scorer_codec = nullptr;  // Of its last Reset in this query.
   EntrySelector selector;
@@ -57,6 +76,7 @@ void ShardScanner::Reset(const Codec& codec, std::span<const float> query, size_
   state_->filter = filter;
   state_->estimates_errors = estimates_errors;
   state_->errors.clear();
+  state_->entry_distances.clear();
   state_->scorer_codec = nullptr;
   state_->selector.Reset(codec.id_bits());
 }
@@ -92,6 +112,10 @@ void ShardScanner::Scan(std::span<const char> list, std::span<const char> next_d
   } else {
     ScoreRawEntries(codec, state_->query, list.data(), header.entry_count, distances);
   }
+  if (state_->filter != nullptr) {
+    state_->entry_distances.insert(state_->entry_distances.end(), distances,
+                                   distances + header.entry_count);
+  }
   const char* ids = state_->filter != nullptr
                         ? state_->entry_filter.CompactEntries(codec, list.data(), distances)
                         : list.data() + codec.layout().ids_offset;
@@ -103,8 +127,12 @@ void ShardScanner::Finish(ShardResult& result) { state_->selector.Select(state_-
 void ShardScanner::ComputeStatistics(std::span<const ListId> lists, const ShardResult& result,
                                      ScanStatistics& statistics) const {
   state_->selector.ComputeStatistics(lists, state_->codec->list_capacity(), result.ids, statistics);
+  statistics.displacement = ComputeDisplacement(state_->entry_distances, result);
 }
 
-void ShardScanner::ReleaseEntries() { state_->selector.Reset(/*id_bits=*/0); }
+void ShardScanner::ReleaseEntries() {
+  state_->selector.Reset(/*id_bits=*/0);
+  state_->entry_distances = std::vector<float>();
+}
 
 }  // namespace flashvec

@@ -36,6 +36,7 @@ absl::Status ReadTaskOutput(const pb::ShardResponse& response, bool is_scan, Sha
                                               response.first_list_indices().end());
     task.statistics.measured_shares.assign(response.measured_shares().begin(),
                                            response.measured_shares().end());
+    task.statistics.displacement = response.displacement();
     return absl::OkStatus();
   }
   task.eligible_shares.assign(response.eligible_shares().begin(), response.eligible_shares().end());

@@ -1,0 +1,72 @@
+"""Queries whose results are more distant than calibration has measured check themselves."""
+
+import numpy as np
+import pytest
+
+from harness import search_exactly, write_matrix
+from harness.recall import assert_promise_holds
+from test_drift import NO_AUDITS
+from test_filter_recall import write_input
+from test_precise_lists import K, generate_rows_and_log
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(nodes=3, settings=NO_AUDITS)
+
+
+def measure_filtered_recalls(cluster, base, queries, is_eligible, conditions):
+    ids = np.flatnonzero(is_eligible)
+    exact_rows, _ = search_exactly(base[ids], queries, K, "l2")
+    results, other_results = (
+        cluster.connect(node).search_batch("items", queries, K, timeout=60, filter=conditions)
+        for node in ("node0", "node1")
+    )
+    assert [row.ids.tolist() for row in results] == [row.ids.tolist() for row in other_results]
+    pairs = zip(exact_rows, results, strict=True)
+    return np.array([np.isin(ids[rows], result.ids).mean() for rows, result in pairs])
+
+
+def build_l2_index(cluster, directory, base, log, **attributes):
+    path, options = write_input(directory, base, log, **attributes)
+    options |= {"k_range": f"{K}:{K}", "max_excluded_ids": 20, "partition_vectors": 2000}
+    cluster.build("items", path, "l2", **options)
+
+
+@pytest.mark.parametrize(("center_count", "removed_count"), [(1, 3000), (10, 300)])
+def test_a_boolean_filter_that_removes_the_nearest_rows_keeps_the_promise(
+    cluster, tmp_path, center_count, removed_count
+):
+    base, log = generate_rows_and_log()
+    nearest_ids, _ = search_exactly(base, base[:center_count], removed_count, "l2")
+    is_near = np.isin(np.arange(len(base)), nearest_ids)
+    build_l2_index(cluster, tmp_path, base, log, is_near=is_near)
+    queries = np.float32(np.random.default_rng(4).normal(base[np.arange(50) % center_count], 0.02))
+    recalls = measure_filtered_recalls(cluster, base, queries, ~is_near, {"is_near": False})
+    assert_promise_holds(recalls, K)
+
+
+def test_filtered_queries_far_from_all_rows_reach_the_target(cluster, tmp_path):
+    vectors = np.float32(np.random.default_rng(5).normal(size=(13_000, 70)))
+    base, log, queries = np.split(vectors, [12_000, 12_800])
+    prices = np.arange(len(base)) % 1000
+    build_l2_index(cluster, tmp_path, base, log, price=prices)
+    conditions = {"price": {"$lt": 500}}
+    recalls = measure_filtered_recalls(cluster, base, 10 * queries, prices < 500, conditions)
+    assert_promise_holds(recalls, K)
+
+
+def test_denials_keep_the_promise_for_inner_products_far_from_the_origin(cluster, tmp_path):
+    generator = np.random.default_rng(107)
+    base, log, _ = np.split(np.float32(generator.normal(300, 1, (12_900, 30))), [12_000, 12_800])
+    queries = np.float32(generator.normal(base[0], 0.03, (40, 30)))
+    options = {"k_range": "10:30", "max_excluded_ids": 20, "partition_vectors": 2000}
+    options["queries"] = write_matrix(tmp_path / "queries.fbin", log)
+    cluster.build("items", write_matrix(tmp_path / "base.fbin", base), "ip", **options)
+    denied_ids = np.argsort(-np.float64(base) @ base[0])[:200]
+    cluster.connect_admin().deny_ids("items", denied_ids)
+    base[denied_ids] = 0
+    exact_ids = np.argsort(-np.float64(queries) @ base.T)[:, :10]
+    results = cluster.connect().search_batch("items", queries, 10, timeout=60)
+    pairs = zip(exact_ids, results, strict=True)
+    assert_promise_holds(np.array([np.isin(ids, result.ids).mean() for ids, result in pairs]), 10)
