@@ -356,8 +356,10 @@ These runs used one 32-core machine, with the same seed, load, timing and limits
 | ea43c54 | 2 | 0 | The repair ended 7 s before the pause |
 | eae6bd3 | 1 | **12**, and one gRPC outcome was 0.96 s late | Other work shared the CPUs: even those of killed nodes were 100% busy |
 | a15ce69 | 1 | 0 | 10 of 33,833 counted queries failed |
+| 4830612 | 2 | 0 | The repair ended 4 s before the pause |
+| 4830612 | 2 | 0, but **one `deadline` violation** | Its cause is not traced. The repair ended 6 s before the pause |
 
-After the last schedule, its cluster got the test's unrecorded mix for 7 s at each rate, with a timeout of 0.5 s:
+After the schedule at a15ce69, its cluster got the test's unrecorded mix for 7 s at each rate, with a timeout of 0.5 s:
 
 | Offered queries/s | 4,000 | 5,200 | 6,500 | 8,000 | 10,000 | 13,000 |
 | --- | --- | --- | --- | --- | --- | --- |
