@@ -109,6 +109,24 @@ def test_last_node_serves_without_a_controller_long_after_the_first_was_lost(
     assert index.check_queries("node0") == 1
 
 
+def test_controller_reports_only_a_finished_eviction(start_cluster, dataset):
+    settings = SETTINGS | {"controller.node_replacement_delay_s": 8}
+    cluster = start_cluster(nodes=3, replicas=3, settings=settings, **OPTIONS)
+    index = ServedIndex(cluster, dataset)
+    index.build_version()
+    log_size = len(cluster.read_log("controller0"))
+    cluster.kill("node2")
+    wait_until(
+        lambda: "on nodes node0, node1\n" in cluster.read_log("controller0")[log_size:],
+        poll_interval=0.001,
+    )
+    for name in ("controller0", "node1"):
+        cluster.kill(name)
+    # Longer than a serving lease. Before the eviction has finished, node0 needs a second node.
+    time.sleep(6)
+    assert index.check_queries("node0") == 1
+
+
 def test_node_can_be_retired_after_another_was_lost(start_cluster, dataset):
     settings = SETTINGS | {"controller.node_replacement_delay_s": 8}
     cluster = start_cluster(nodes=3, settings=settings, replicas=1, **OPTIONS)

@@ -52,10 +52,10 @@ def run_flashvec(*arguments, check=True, **options):
     return run_command(*make_command(*arguments, **options), check=check)
 
 
-def wait_until(condition, timeout=120):
+def wait_until(condition, timeout=120, poll_interval=0.05):
     """Polls `condition` and returns its first true value."""
     deadline = time.monotonic() + timeout
     while not (value := condition()):
         assert time.monotonic() < deadline, f"{condition} was not true within {timeout} s"
-        time.sleep(0.05)
+        time.sleep(poll_interval)
     return value

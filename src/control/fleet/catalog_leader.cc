@@ -70,6 +70,10 @@ bool ListsNode(const pb::ClusterRecord& cluster, const std::string& node_id) {
   return ContainsNode(cluster.members(), node_id) || cluster.down_seconds().contains(node_id);
 }
 
+std::string FormatMembers(const pb::ClusterRecord& cluster) {
+  return FormatNodeIds({cluster.members().begin(), cluster.members().end()});
+}
+
 }  // namespace
 
 CatalogLeader::CatalogLeader(EtcdClient& etcd, LeaderFence fence, ObjectStore& store,
@@ -213,8 +217,7 @@ absl::Status CatalogLeader::UpdateMembers() {
   });
   if (!cluster) {
     cluster = FinishClusterChange(*catalog.cluster);
-    return cluster ? WriteAfterAcknowledgement(catalog, *std::move(cluster))
-                   : UpdateDownDurations(catalog);
+    return cluster ? WriteAfterAcknowledgement(catalog, *cluster) : UpdateDownDurations(catalog);
   }
   EtcdTransaction conditions;
   for (const std::string& node_id : cluster->stopped_members()) {
@@ -222,8 +225,7 @@ absl::Status CatalogLeader::UpdateMembers() {
   }
   RETURN_IF_ERROR(editor_.WriteCluster(catalog.cluster, *cluster, std::move(conditions)));
   if (!std::ranges::equal(cluster->members(), catalog.cluster->members())) {
-    spdlog::info("the catalog is replicated on {}",
-                 FormatNodeIds({cluster->members().begin(), cluster->members().end()}));
+    spdlog::info("changing the members to {}", FormatMembers(*cluster));
   }
   return absl::OkStatus();
 }
@@ -231,7 +233,7 @@ absl::Status CatalogLeader::UpdateMembers() {
 // Does not wait, because the acknowledgement may depend on a further change of the record. The
 // write confirms the term.
 absl::Status CatalogLeader::WriteAfterAcknowledgement(const Catalog& catalog,
-                                                      pb::ClusterRecord cluster) {
+                                                      const pb::ClusterRecord& cluster) {
   const RecordVersion version = GetRecordVersion(*catalog.cluster);
   if (std::exchange(awaited_version_, version) != version) {
     acknowledgement_ = Acknowledgement(GetCatalogVersion(catalog), editor_.GetTerm());
@@ -241,7 +243,11 @@ absl::Status CatalogLeader::WriteAfterAcknowledgement(const Catalog& catalog,
   };
   if (!sync_.WaitUntil(is_complete, kPollInterval, stop_token_)) return absl::OkStatus();
   if (!catalog.cluster->stopped_members().empty()) RETURN_IF_ERROR(StoreClusterRecord());
-  return editor_.WriteCluster(catalog.cluster, std::move(cluster));
+  RETURN_IF_ERROR(editor_.WriteCluster(catalog.cluster, cluster));
+  if (IsChangingMembers(*catalog.cluster)) {
+    spdlog::info("the catalog is replicated on {}", FormatMembers(cluster));
+  }
+  return absl::OkStatus();
 }
 
 // The next leader continues from the recorded durations.

@@ -51,7 +51,7 @@ class CatalogLeader {
   absl::Status StartTerm();
   absl::Status RestoreIndexes();
   absl::Status UpdateMembers();
-  absl::Status WriteAfterAcknowledgement(const Catalog& catalog, pb::ClusterRecord cluster);
+  absl::Status WriteAfterAcknowledgement(const Catalog& catalog, const pb::ClusterRecord& cluster);
   absl::Status UpdateDownDurations(const Catalog& catalog);
   void ConfirmLeadership();
 
