@@ -4,8 +4,13 @@
 
 **How it showed.** With the ids 0, 1 and 2 in the index, `deny` exited with 0 and denied the values of `price`.
 
-**Cause.** `SelectIdColumn` takes such an index for row numbers, and accepts the only column under any name.
+**Cause.** `ReadParquetIds` took such an index for row numbers, and accepted the only column under any name.
 
-**Fix.** Open. None was tried.
+**Fix.** As in CSV, the index is ignored only if the column is named like an id. Otherwise `--id-column` must choose.
 
-**Tests.** None.
+**Cost.** A frame with a default index and one column such as `video` now needs `--id-column`.
+
+**What remains.** With the ids 0, 1, 2 in the index and a column `seller_id`, the file has the bytes of an ordinary list of
+seller ids. Any reader treats the two alike. The ordinary lists are kept.
+
+**Tests.** `IdListTest.IgnoresAPandasRangeFromZeroOnlyBesideAnIdName`; `tests/test_known_issues_input.py` shows the rest.

@@ -1,6 +1,10 @@
 """Open bugs of input files; see "Known issues" in README.md."""
 
+import json
+
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 VECTORS = np.random.default_rng(0).normal(size=(120, 4)).astype(np.float32)
@@ -26,3 +30,16 @@ def test_header_of_an_unnamed_series_in_a_text_file_is_not_denied(cluster, tmp_p
     (tmp_path / "series.txt").write_text("0\n1\n2\n")
     cluster.run("deny", "items", ids=tmp_path / "series.txt")
     assert cluster.search("items", tmp_path / "items.npy", 1)[0]["ids"] == [0]
+
+
+@pytest.mark.xfail(
+    reason="the file has the bytes of a list of seller ids", raises=AssertionError, strict=True
+)
+def test_id_column_beside_the_ids_from_zero_in_a_pandas_index_is_not_denied(cluster, tmp_path):
+    np.save(tmp_path / "items.npy", VECTORS)
+    cluster.build("sellers", tmp_path / "items.npy", **OPTIONS)
+    index = {"kind": "range", "name": None, "start": 0, "stop": 2, "step": 1}
+    metadata = {"pandas": json.dumps({"index_columns": [index]})}
+    pq.write_table(pa.table({"seller_id": [70, 90]}, metadata=metadata), tmp_path / "ids.parquet")
+    cluster.run("deny", "sellers", ids=tmp_path / "ids.parquet")
+    assert cluster.search("sellers", tmp_path / "items.npy", 1)[0]["ids"] != [0]

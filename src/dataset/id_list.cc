@@ -28,10 +28,12 @@ absl::Status CheckIdCount(uint64_t id_count, const IdListOptions& options) {
       absl::StrCat("the file exceeds the limit of ", options.max_id_count, " ids"));
 }
 
-// Whether the last word of `name` is "id" or "ids", as in "item_id" and "itemId" but not "is_paid".
+// Whether the last word of `name` is "id" or "ids", as in "item_id" and "itemId" but not "is_paid",
+// or the whole name is a synonym.
 bool IsIdName(const std::string& name) {
-  static const std::regex kIdName(R"((\w{1,64}[-_. ])?[iI][dD]s?|\w{0,64}[a-z]I[dD]s?)");
-  return std::regex_match(name, kIdName);
+  static const std::regex kIdName(R"((\w{1,64}[-_. ])?[iI][dD][sS]?|\w{0,64}[a-z]I[dD]s?)");
+  static const std::regex kSynonym("(item|itemid|sku)s?", std::regex::icase);
+  return std::regex_match(name, kIdName) || std::regex_match(name, kSynonym);
 }
 
 struct IdColumnSelection {
@@ -87,10 +89,8 @@ absl::StatusOr<Ids> ReadParquetIds(const ByteSource& source, const IdListOptions
   Ids ids(table.row_count());
   if (ids.empty()) return ids;
   std::vector<ColumnDescription> columns = table.DescribeColumns();
-  // pandas also stores consecutive ids as a range.
-  if (const auto& index = table.range_index(); index && index->start != 0) {
-    columns.back().can_hold_ids = true;
-  }
+  // pandas also stores consecutive ids as a range, which may start at 0.
+  if (table.range_index()) columns.back().can_hold_ids = true;
   ASSIGN_OR_RETURN(const IdColumnSelection selection, SelectIdColumn(columns, options));
   if (selection.row_counter_index) {
     ParquetTable counter;
@@ -172,6 +172,12 @@ absl::StatusOr<Ids> ReadTextIds(std::string_view path, const ByteSource& source,
     if (columns.empty() && fields.size() > 1) {
       return absl::InvalidArgumentError(absl::StrCat(
           fields.size(), " fields and no header; write one id per line, or name a column 'id'"));
+    }
+    // pandas names the first column "0" in a file without a header.
+    if (columns.empty() && !options.id_column.empty() && options.id_column != "0") {
+      return absl::InvalidArgumentError(
+          absl::StrCat("no header names the column '", options.id_column,
+                       "' of --id-column; omit the option if every line is an id"));
     }
     // A trailing delimiter also makes an unnamed column, of empty fields.
     if (const auto index = selection.row_counter_index; index && !fields[*index].empty()) {

@@ -1,5 +1,8 @@
 #include "dataset/id_list.h"
 
+#include <arrow/api.h>
+#include <arrow/json/from_string.h>
+
 #include "dataset/testing/reader_fixture.h"
 
 namespace flashvec {
@@ -23,6 +26,30 @@ TEST_F(IdListTest, RefusesAFirstRowThatMayBeTheHeaderOfAnUnnamedSeries) {
   EXPECT_THAT(ReadIdList(WriteFile("ids.txt", "0\n1\n2\n9")).value(), ElementsAre(0, 1, 2, 9));
   EXPECT_THAT(ReadIdList(WriteFile("ids.csv", "0\n7\n0")).value(), ElementsAre(0, 7, 0));
   EXPECT_THAT(ReadIdList(WriteFile("ids.csv", "id\n0\n7")).value(), ElementsAre(0, 7));
+}
+
+TEST_F(IdListTest, RefusesAnIdColumnThatAFileWithoutAHeaderLacks) {
+  const InputFile file = WriteFile("ids.txt", "2027\n7\n");
+  EXPECT_THAT(ReadIdList(file, {"item_id"}), IsInvalid("no header names the column 'item_id'"));
+  EXPECT_THAT(ReadIdList(file, {"0"}).value(), ElementsAre(2027, 7));
+}
+
+TEST_F(IdListTest, IgnoresAPandasRangeFromZeroOnlyBesideAnIdName) {
+  const auto write_frame = [&](const std::string& column_name) {
+    const auto metadata = arrow::key_value_metadata(
+        {"pandas"}, {R"({"index_columns": [{"name": null, "start": 0, "stop": 2, "step": 1}]})"});
+    const auto table = arrow::Table::Make(
+        arrow::schema({arrow::field(column_name, arrow::int64())}, metadata),
+        {*arrow::json::ArrayFromJSONString(arrow::int64(), "[70, 90]")});
+    return WriteFile("ids.parquet", EncodeParquet(*table, 2));
+  };
+  const InputFile prices = write_frame("price");
+  EXPECT_THAT(ReadIdList(prices), IsInvalid("set --id-column"));
+  EXPECT_THAT(ReadIdList(prices, {"__index_level_0__"}).value(), ElementsAre(0, 1));
+  EXPECT_THAT(ReadIdList(prices, {"price"}).value(), ElementsAre(70, 90));
+  for (const char* name : {"id", "item_id", "videoId", "ITEM_IDS", "itemid", "item", "SKU"}) {
+    EXPECT_THAT(ReadIdList(write_frame(name)).value(), ElementsAre(70, 90)) << name;
+  }
 }
 
 TEST_F(IdListTest, ReadsTextAsItIsSaved) {
