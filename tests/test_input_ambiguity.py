@@ -155,16 +155,40 @@ def test_stray_partition_does_not_change_the_served_type(cluster, tmp_path):
     assert "served version's type integer" in cluster.run_failing("build", "stray", **options)
 
 
-def test_directory_supplies_only_an_attribute_that_the_whole_json_file_lacks(cluster, tmp_path):
-    rows = [{"id": row, "v": vector.tolist()} for row, vector in enumerate(VECTORS)]
-    rows[199]["country"] = "us"
-    (tmp_path / "country=all").mkdir()
-    for name, part in (("a", rows[:200]), ("b", rows[200:])):
-        (tmp_path / f"country=all/{name}.jsonl").write_text("\n".join(map(json.dumps, part)))
-    cluster.build("nulls", tmp_path, attribute_columns="country", **OPTIONS)
+@pytest.mark.parametrize("extension", ["jsonl", "parquet"])
+def test_directory_supplies_an_attribute_unless_a_file_below_it_has_other_values(
+    cluster, tmp_path, extension
+):
+    stored_countries = {
+        "country=all/a": ["all"] * 49 + ["us"],
+        "country=all/b": None,
+        "country=any/a": ["any"] * 49 + [None],
+        "country=any/b": None,
+        "country=de/a": ["de"] * 50,
+        "country=de/b": None,
+        "country=za/a": None,
+    }
+    for index, (name, countries) in enumerate(stored_countries.items()):
+        rows = range(50 * index, 50 * index + 50)
+        columns = {"id": list(rows), "v": list(VECTORS[rows]), "shop": [1] * 50}
+        if countries:
+            columns["country"] = countries
+        path = write_columns(tmp_path / f"{name}.{extension}", columns)
+        if extension == "jsonl":
+            path.write_text(path.read_text().replace(', "country": null', ""))
+    options = OPTIONS | {"k_range": "1:400", "attribute_columns": "shop,country"}
+    cluster.build(extension, tmp_path, **options)
+    expected_ids = {
+        "all": range(49),
+        "any": range(100, 149),
+        "de": range(200, 300),
+        "za": range(300, 350),
+    }
     with cluster.connect() as client:
-        result = client.search("nulls", VECTORS[0], 2, filter={"country": "all"}, timeout=60)
-    assert min(result.ids) >= 200
+        for country, ids in expected_ids.items():
+            condition = {"country": country}
+            result = client.search(extension, VECTORS[0], 400, filter=condition, timeout=60)
+            assert sorted(result.ids) == list(ids)
 
 
 def test_ids_of_a_pandas_index_without_columns_are_denied(cluster, tmp_path):

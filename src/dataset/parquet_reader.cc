@@ -192,6 +192,7 @@ class ParquetReader final : public VectorReader {
     AppendEvenRanges(pending, max_row_count, ranges);
     for (RowRange& range : ranges) {
       range.continues_row_group = !std::ranges::binary_search(group_starts, range.first_row);
+      range.stored_attribute_mask = stored_attribute_mask_;
     }
     return ranges;
   }
@@ -204,7 +205,7 @@ class ParquetReader final : public VectorReader {
       const uint64_t row = range.first_row + i;
       RETURN_IF_ERROR(DecodeEmbedding(row, result.vectors.row(i)));
       if (!attributes_.empty()) {
-        RETURN_IF_ERROR(ReadAttributes(row, result.attribute_tuples.emplace_back()));
+        RETURN_IF_ERROR(ReadAttributes(row, range.stored_attribute_mask, result.attribute_tuples.emplace_back()));
       }
       if (!schema_.has_ids) continue;
       ASSIGN_OR_RETURN(result.ids[i], table_.ReadId(row));
@@ -322,6 +323,9 @@ class ParquetReader final : public VectorReader {
                                    const VectorReaderOptions& options) {
     const arrow::FieldVector& fields = table_.fields();
     const auto field = std::ranges::find(fields, name, &arrow::Field::name);
+    if (field != fields.end() && FindPartitionKey(path, name, options)) {
+      stored_attribute_mask_ |= 1U << attributes_.size();
+    }
     AttributeSource& attribute = attributes_.emplace_back(name);
     if (field == fields.end()) {
       attribute.partition_key = FindPartitionKey(path, name, options);
@@ -334,10 +338,11 @@ class ParquetReader final : public VectorReader {
     return absl::OkStatus();
   }
 
-  absl::Status ReadAttributes(uint64_t row, std::string& tuple) {
-    for (auto& [name, table, partition_key] : attributes_) {
+  absl::Status ReadAttributes(uint64_t row, uint32_t stored_attribute_mask, std::string& tuple) {
+    for (size_t index = 0; auto& [name, table, partition_key] : attributes_) {
+      const bool ignores_directory = (stored_attribute_mask >> index++ & 1) != 0;
       if (partition_key) {
-        RETURN_IF_ERROR(AppendAttribute(row, name, *partition_key, tuple));
+        RETURN_IF_ERROR(AppendAttribute(row, name, ignores_directory ? "" : *partition_key, tuple));
         continue;
       }
       ASSIGN_OR_RETURN(const ArrowCell cell, table.ReadValue(row));
@@ -375,6 +380,7 @@ class ParquetReader final : public VectorReader {
   const ByteSource source_;
   ParquetTable table_;
   std::vector<AttributeSource> attributes_;
+  uint32_t stored_attribute_mask_ = 0;
   VectorSchema schema_;
 };
 

@@ -84,7 +84,8 @@ struct RowRange {
   // Whether `first_row` is inside a Parquet row group. A reader that has not just read the range
   // before must then decode the group from its start.
   bool continues_row_group = false;
-  // JSON Lines: bit i is set if attribute i has a partition directory, but the file has the field.
+  // Bit i is set if attribute i has a partition directory, but the file has the column or field. A
+  // row without a value is then null. A caller may set the bit for a file that lacks it.
   uint32_t stored_attribute_mask = 0;
 
   bool operator==(const RowRange&) const = default;
