@@ -1,11 +1,13 @@
-# A 0.2.0 version with `--ids` cannot be rebuilt
+# New column rules blocked the rebuild of versions of 0.2.0
 
-**Found by** an independent tester of input files (a model).
+**Found by** an independent tester of the input fixes (a model); the last two cases by a developer (a model) who compared the readers.
 
-**How it showed.** With an `id` column in the Parquet input, `recalibrate` and `rebuild` report a changed schema.
+**Symptom.** `recalibrate` and `rebuild` refused an unchanged file that had an `id` column beside `--ids`, a Spark ML vector
+beside the flat list, or a pandas range index named `id`.
 
-**Cause.** `OpenReader` does not ignore that column for a snapshot with an ids file.
+**Cause.** Such a version has no stored rows, so its files are read again. The current readers selected columns that 0.2.0 had not.
 
-**Fix.** Open. Ignoring it worked, but was part of [a change that was left out](bug-skipped-files-hold-rows.md).
+**Fix.** An id file makes the readers ignore id columns. For such a version they select neither Spark ML vectors nor range indices.
+The matrix readers and the validation of vectors have not changed, and versions of 0.3.0 read only their stored rows.
 
-**Tests.** None.
+**Test.** `BuildInputTest.SelectsTheColumnsThatBuiltAVersionWithoutStoredRows`.

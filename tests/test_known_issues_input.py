@@ -1,6 +1,7 @@
 """Open bugs of input files; see "Known issues" in README.md."""
 
 import json
+import lzma
 
 import numpy as np
 import pyarrow as pa
@@ -43,3 +44,28 @@ def test_id_column_beside_the_ids_from_zero_in_a_pandas_index_is_not_denied(clus
     pq.write_table(pa.table({"seller_id": [70, 90]}, metadata=metadata), tmp_path / "ids.parquet")
     cluster.run("deny", "sellers", ids=tmp_path / "ids.parquet")
     assert cluster.search("sellers", tmp_path / "items.npy", 1)[0]["ids"] != [0]
+
+
+@pytest.mark.xfail(reason="a failed job leaves the same files", strict=True)
+def test_spark_partitions_with_an_empty_first_task_and_no_marker_are_built(cluster, tmp_path):
+    names = ["c=de/part-00001", "c=de/part-00002", "c=us/part-00002"]
+    for name, part in zip(names, np.split(VECTORS, 3), strict=True):
+        (tmp_path / name).parent.mkdir(exist_ok=True)
+        np.save(tmp_path / f"{name}-0a1b2c3d.npy", part)
+    assert cluster.build("spark", tmp_path, **OPTIONS)["vector_count"] == len(VECTORS)
+
+
+@pytest.mark.xfail(reason="Arrow has no codec for .xz", strict=True)
+def test_truncated_copy_of_an_xz_file_is_refused(cluster, tmp_path):
+    lines = [json.dumps({"v": vector.tolist()}) + "\n" for vector in VECTORS]
+    (tmp_path / "a.jsonl.xz").write_bytes(lzma.compress("".join(lines).encode()))
+    (tmp_path / "a.jsonl").write_text("".join(lines[:100]))
+    cluster.run_failing("build", "truncated", input=tmp_path, **OPTIONS)
+
+
+@pytest.mark.xfail(reason="the file may be unrelated to the export", strict=True)
+def test_extensionless_json_beside_other_input_is_built(cluster, tmp_path):
+    lines = [json.dumps({"id": row, "v": v.tolist()}) + "\n" for row, v in enumerate(VECTORS)]
+    (tmp_path / "us.jsonl").write_text("".join(lines[:60]))
+    (tmp_path / "de").write_text("".join(lines[60:]))
+    assert cluster.build("mixed", tmp_path, **OPTIONS)["vector_count"] == len(VECTORS)

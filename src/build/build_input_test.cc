@@ -8,6 +8,7 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 #include <arrow/api.h>
+#include <arrow/json/from_string.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -234,6 +235,55 @@ TEST_F(BuildInputTest, ReadsTheAmbiguousInputOfAVersionWithoutStoredRows) {
     ASSERT_OK_AND_ASSIGN(*manifest.mutable_snapshot(),
                          WriteObject(*store_, "snapshot", snapshot.SerializeAsString()));
     ASSERT_OK_AND_ASSIGN(snapshot, ReadVersionSnapshot(*store_, manifest));
+    EXPECT_OK(ReadSnapshot(snapshot, kL2, *store_, check_batch));
+  }
+}
+
+TEST_F(BuildInputTest, SelectsTheColumnsThatBuiltAVersionWithoutStoredRows) {
+  const std::string ids_path = GetPath("ids.u64bin");
+  ASSERT_OK(WriteIds(ids_path, std::vector<uint64_t>{9}));
+  const auto encode_table = [](const std::string& integer_column) {
+    const auto list_type = arrow::list(arrow::float32());
+    const auto spark_type = arrow::struct_({{"type", arrow::int8()},
+                                            {"size", arrow::int32()},
+                                            {"indices", arrow::list(arrow::int32())},
+                                            {"values", list_type}});
+    const auto rows = arrow::json::ArrayFromJSONString(
+        arrow::struct_({{integer_column, arrow::int64()}, {"v", list_type}, {"ml", spark_type}}),
+        "[[7, [1, 2], [1, null, null, [3, 4]]]]");
+    const auto table =
+        *arrow::Table::FromRecordBatches({*arrow::RecordBatch::FromStructArray(*rows)});
+    const auto metadata = arrow::key_value_metadata(
+        {"pandas"}, {R"({"index_columns": [{"name": "ID", "start": 5, "stop": 6, "step": 1}]})"});
+    return EncodeParquet(*table->ReplaceSchemaMetadata(metadata), 1);
+  };
+  const std::string json = R"({"id": 7, "v": [1, 2], "ml": {"type": 1, "values": [3, 4]}})";
+  const std::tuple<std::string, std::string, uint64_t> inputs[] = {
+      {"a.jsonl", json, 7},
+      {"a.jsonl", json, 9},
+      {"a.parquet", encode_table("id"), 7},
+      {"a.parquet", encode_table("id"), 9},
+      {"a.parquet", encode_table("price"), 0}};
+  for (const auto& [name, bytes, expected_id] : inputs) {
+    SCOPED_TRACE(absl::StrCat(name, " ", expected_id));
+    pb::BuildSpec spec = *NormalizeBuildSpec(MakeSpec(kL2, MakeGaussianMatrix(2, 4)));
+    spec.set_inputs(0, WriteInputFile(GetPath(name), bytes).path);
+    spec.set_embedding_column("v");
+    if (expected_id == 7) spec.set_id_column("id");
+    if (expected_id == 9) spec.set_ids_file(ids_path);
+    spec.mutable_input_options()->set_use_row_index_ids(expected_id == 0);
+    std::vector<std::string> warnings;
+    ASSERT_OK_AND_ASSIGN(pb::Snapshot snapshot, PinSnapshot(spec, *store_, warnings));
+    // Release 0.2.0 made the same selection without these fields.
+    snapshot.clear_embedding_column();
+    snapshot.clear_id_column();
+    snapshot.clear_ignores_id_column();
+    snapshot.set_accepts_ambiguous_columns(true);
+    const auto check_batch = [&](const InputBatch& batch) {
+      EXPECT_THAT(batch.ids, testing::ElementsAre(expected_id));
+      EXPECT_EQ(batch.stored_vectors.row(0)[0], 1);
+      return absl::OkStatus();
+    };
     EXPECT_OK(ReadSnapshot(snapshot, kL2, *store_, check_batch));
   }
 }

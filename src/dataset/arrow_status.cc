@@ -20,4 +20,8 @@ absl::Status FromArrow(const arrow::Status& status) {
                                 std::generic_category().message(error_number));
 }
 
+bool IsTransportError(const arrow::Status& status) {
+  return status.detail() != nullptr || status.message().find("AWS Error") != std::string::npos;
+}
+
 }  // namespace flashvec

@@ -14,6 +14,10 @@ namespace flashvec {
 // RESOURCE_EXHAUSTED, and the rest is INVALID_ARGUMENT.
 absl::Status FromArrow(const arrow::Status& status);
 
+// Whether `status` has an operating system or S3 cause. Decoders report corrupt content as an I/O
+// error too.
+bool IsTransportError(const arrow::Status& status);
+
 template <typename T>
 absl::StatusOr<T> FromArrow(arrow::Result<T> result) {
   if (!result.ok()) return FromArrow(result.status());

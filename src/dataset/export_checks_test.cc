@@ -15,12 +15,16 @@
 namespace flashvec {
 namespace {
 
-std::string CompressWithGzip(std::string_view text) {
-  const auto codec = arrow::util::Codec::Create(arrow::Compression::GZIP).ValueOrDie();
+std::string CompressText(std::string_view text, arrow::Compression::type compression) {
+  const auto codec = arrow::util::Codec::Create(compression).ValueOrDie();
   const auto* input = reinterpret_cast<const uint8_t*>(text.data());
   std::vector<uint8_t> output(codec->MaxCompressedLen(std::ssize(text), input));
   output.resize(*codec->Compress(std::ssize(text), input, std::ssize(output), output.data()));
   return {output.begin(), output.end()};
+}
+
+std::string CompressWithGzip(std::string_view text) {
+  return CompressText(text, arrow::Compression::GZIP);
 }
 
 class ExportChecksTest : public ReaderFixture {
@@ -230,7 +234,8 @@ TEST_F(ExportChecksTest, RefusesTheFilesOfFailedAndOverwrittenDatabricksJobs) {
 }
 
 TEST_F(ExportChecksTest, RefusesToSkipExtensionlessVectorsAfterAByteOrderMarkOrInAnArray) {
-  for (const char* text : {"\xef\xbb\xbf{\"v\": [1, 2]}", R"([{"v": [1, 2]}])"}) {
+  for (const char* text :
+       {"\xef\xbb\xbf{\"v\": [1, 2]}", R"([{"v": [1, 2]}])", "{}\r{\"v\": [1, 2]}"}) {
     EXPECT_THAT(CheckHoldsNoVectors(WriteFile("feed", text), {.dimension = 2}),
                 IsInvalid("looks like part of the export"));
   }
@@ -353,9 +358,86 @@ TEST_F(ExportChecksTest, RefusesCompressedJsonThatCannotBeInspectedWhole) {
     WriteExport("a.json");
     WriteFile("export/a.json", "{}");
     WriteFile("export/a.json.gz", bytes);
+    EXPECT_THAT(CheckPattern("export"), IsInvalid("a.json.gz"));
+    WriteFile("export/a.json.gz", CompressWithGzip("{}"));
     EXPECT_OK(CheckPattern("export"));
     WriteFile("export/b.json.gz", bytes);
     EXPECT_THAT(CheckPattern("export"), IsInvalid("b.json.gz looks like part"));
+  }
+}
+
+TEST_F(ExportChecksTest, SkipsACompressedCopyOnlyIfItsOriginalHasAllOfItsRows) {
+  // The difference is beyond the first block that is compared.
+  const std::string first_row = R"({"v": [1, 2]})" + std::string(5 << 20, '\n');
+  const std::string rows = first_row + "{\"v\": [3, 4]}\n";
+  const std::pair<std::string, std::string> copies[] = {
+      {".gz", CompressWithGzip(first_row) + CompressWithGzip(rows.substr(first_row.size()))},
+      {".zst", CompressText(rows, arrow::Compression::ZSTD)}};
+  for (const std::string name : {"a.json", "a.jsonl", "a.fvecs", "000000_0"}) {
+    for (const auto& [extension, bytes] : copies) {
+      const std::string compressed_name = name + extension;
+      const auto check_with_original = [&](const std::string& text) {
+        WriteExport(name);
+        WriteFile("export/" + name, text);
+        WriteFile("export/" + compressed_name, bytes);
+        return CheckPattern("export");
+      };
+      EXPECT_OK(check_with_original(rows));
+      EXPECT_OK(check_with_original(rows + "{\"v\": [5, 6]}\n"));
+      for (const std::string& text : {std::string(), first_row, first_row + "{\"v\": [5, 6]}\n"}) {
+        EXPECT_THAT(check_with_original(text), IsInvalid(compressed_name));
+      }
+    }
+  }
+  WriteExport("a.jsonl");
+  WriteFile("export/a.jsonl.xz", std::string(1000, 'x'));
+  EXPECT_THAT(CheckPattern("export"), IsInvalid("a.jsonl.xz"));
+  WriteFile("export/a.jsonl", rows);
+  EXPECT_OK(CheckPattern("export"));
+}
+
+TEST_F(ExportChecksTest, InspectsCompressedJsonThatDiffersFromItsOriginal) {
+  WriteExport("a.parquet");
+  WriteFile("export/b.json", R"({"v": [1)");
+  WriteFile("export/b.json.gz", CompressWithGzip(R"({"v": [1, 2]})"));
+  EXPECT_THAT(CheckPattern("export"), IsInvalid("b.json.gz"));
+  WriteFile("export/b.json.gz", CompressWithGzip(R"({"epochs": 3})"));
+  EXPECT_OK(CheckPattern("export"));
+}
+
+TEST_F(ExportChecksTest, RefusesToSkipJsonWithVectorsInStrings) {
+  const auto check_file = [&](std::string_view name, std::string_view text) {
+    return CheckHoldsNoVectors(WriteFile(name, text), {.dimension = 3, .embedding_column = "v"});
+  };
+  for (const char* name : {"b.json.1", "b.jsonl.1", "b.json", "feed"}) {
+    for (const char* value : {R"("[1, 2.5, -3e-2]")", R"("[1.  2.\n 3.]")", R"("1;2;3")",
+                              R"(["1", "2", "3"])", R"("AACAPwAAAEAAAEBA")"}) {
+      for (const std::string& text : {absl::Substitute(R"({"id": 1, "v": $0})", value),
+                                      absl::Substitute("[\n{\"v\": $0},\n{\"v\": $0}\n]", value)}) {
+        EXPECT_THAT(check_file(name, text), IsInvalid("looks like part")) << name << text;
+      }
+    }
+    for (const char* text :
+         {R"({"v": "text-embedding-3-small"})", R"({"v": "word2vec"})",
+          R"({"v": "SentenceTransformers"})", R"({"v": "float32[3]"})", R"x({"v": "(1200, 3)"})x",
+          R"({"v": {"size": 3, "revision": "0a1b2c3d0a1b2c3d"}})"}) {
+      EXPECT_EQ(check_file(name, text), absl::OkStatus()) << name << text;
+    }
+  }
+  for (const char* text :
+       {R"({"data": [{"v": "AACAPwAAAEAAAEBA"}]})", R"([{"v": "?"}, {"v": "?"}])",
+        R"({"v": {"0": "AACAPwAAAEAAAEBA"}})", R"({"17": "[1.5, 2, 3]"})"}) {
+    EXPECT_THAT(check_file("b.json.1", text), IsInvalid("looks like part")) << text;
+  }
+}
+
+TEST_F(ExportChecksTest, RefusesToSkipALongOrTruncatedArrayOfRows) {
+  const std::string row = "{\"tags\": {},\n\"v\": [1, 2]}";
+  for (const std::string& text : {absl::StrCat("[", row, ",", std::string(5 << 20, ' '), row, "]"),
+                                  absl::StrCat("[", row, ", {")}) {
+    EXPECT_THAT(CheckHoldsNoVectors(WriteFile("b.json", text), {.dimension = 2}),
+                IsInvalid("looks like part"));
+    EXPECT_OK(CheckHoldsNoVectors(WriteFile("b.json", text), {.dimension = 3}));
   }
 }
 

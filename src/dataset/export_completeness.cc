@@ -9,14 +9,11 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/strip.h>
-#include <arrow/buffer.h>
-#include <arrow/io/compressed.h>
-#include <arrow/util/compression.h>
 
 #include "dataset/arrow_status.h"
+#include "dataset/compressed_file.h"
 #include "dataset/file_format.h"
 #include "dataset/json_inspection.h"
-#include "dataset/line_cursor.h"
 #include "dataset/missing_files.h"
 #include "dataset/part_numbers.h"
 #include "util/status.h"
@@ -148,18 +145,27 @@ bool IsInspectedJsonName(std::string_view file_path) {
   return absl::EndsWithIgnoreCase(original, ".json") || IsRotatedJsonName(original);
 }
 
-// Returns nothing if `source` is malformed, or too large to be metadata.
-absl::StatusOr<std::optional<ByteSource>> DecompressMetadata(const ByteSource& source) {
-  if (source.size() == 0 || source.size() > kMaxLineBytes) return std::nullopt;
-  ASSIGN_OR_RETURN(std::string bytes, source.ReadString(0, source.size()));
-  ASSIGN_OR_RETURN(const auto codec,
-                   FromArrow(arrow::util::Codec::Create(arrow::Compression::GZIP)));
-  ASSIGN_OR_RETURN(const auto stream,
-                   FromArrow(arrow::io::CompressedInputStream::Make(
-                       codec.get(), ByteSource::CreateFromString(std::move(bytes)).arrow_file())));
-  const auto text = stream->Read(kMaxLineBytes);
-  if (!text.ok() || (*text)->size() == kMaxLineBytes) return std::nullopt;
-  return ByteSource::CreateFromString((*text)->ToString());
+// Returns nothing unless `file` is compressed and beside its original, and otherwise whether the
+// original has all of its rows. A format that states its length needs no such check.
+absl::StatusOr<std::optional<bool>> CompareWithOriginal(const InputFile& file) {
+  const std::string original_path(StripCompressionExtension(file.path));
+  if (original_path == file.path) return std::nullopt;
+  if (HasExtension(original_path)) {
+    const absl::StatusOr<FileFormat> format = GetFileFormat(original_path);
+    if (!format.ok() || (*format != FileFormat::kJsonLines && *format != FileFormat::kFvecs &&
+                         *format != FileFormat::kBvecs)) {
+      return std::nullopt;
+    }
+  }
+  ASSIGN_OR_RETURN(const auto infos,
+                   FromArrow(file.filesystem->GetFileInfo(std::vector{file.path, original_path})));
+  if (!std::ranges::all_of(infos, &FileInfo::IsFile)) return std::nullopt;
+  ASSIGN_OR_RETURN(const ByteSource compressed, ByteSource::Open(file));
+  ASSIGN_OR_RETURN(const ByteSource original, ByteSource::Open({file.filesystem, original_path}));
+  const auto is_copy =
+      IsCompressedCopy(compressed, file.path.substr(original_path.size()), original);
+  RETURN_IF_ERROR(AddContext(is_copy.status(), file.path));
+  return std::optional(*is_copy);
 }
 
 // A skipped file is harmless if it is not data, or if a selected file has the same stem.
@@ -201,9 +207,7 @@ absl::Status CheckSkippedFiles(const InputListing& listing) {
   return absl::OkStatus();
 }
 
-}  // namespace
-
-absl::Status CheckHoldsNoVectors(const InputFile& skipped_file, const VectorSchema& schema) {
+absl::Status CheckJsonHoldsNoVectors(const InputFile& skipped_file, const VectorSchema& schema) {
   const std::string& file_path = skipped_file.path;
   if (HasExtension(file_path) && !IsInspectedJsonName(file_path)) return absl::OkStatus();
   arrow::fs::FileSystem& filesystem = *skipped_file.filesystem;
@@ -211,10 +215,7 @@ absl::Status CheckHoldsNoVectors(const InputFile& skipped_file, const VectorSche
   // Opening a named pipe would block.
   if (!info.IsFile()) return absl::OkStatus();
   ASSIGN_OR_RETURN(ByteSource source, ByteSource::Open(skipped_file));
-  if (std::string_view original = file_path; absl::ConsumeSuffix(&original, ".gz")) {
-    // A decompressed copy is itself selected or inspected.
-    ASSIGN_OR_RETURN(const FileInfo copy, FromArrow(filesystem.GetFileInfo(std::string(original))));
-    if (copy.IsFile() && copy.size() > 0 && !IsRotatedJsonName(original)) return absl::OkStatus();
+  if (file_path.ends_with(".gz")) {
     ASSIGN_OR_RETURN(const std::optional<ByteSource> text, DecompressMetadata(source));
     if (!text) return MakeSkippedDataError(file_path);
     source = *text;
@@ -228,6 +229,23 @@ absl::Status CheckHoldsNoVectors(const InputFile& skipped_file, const VectorSche
   const auto has_vectors = ContainsJsonVectors(source, schema.embedding_column, schema.dimension);
   RETURN_IF_ERROR(AddContext(has_vectors.status(), file_path));
   return *has_vectors ? MakeSkippedDataError(file_path) : absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status CheckHoldsNoVectors(const InputFile& skipped_file, const VectorSchema& schema) {
+  ASSIGN_OR_RETURN(const std::optional<bool> is_copy, CompareWithOriginal(skipped_file));
+  if (!is_copy.has_value()) return CheckJsonHoldsNoVectors(skipped_file, schema);
+  // The original is itself selected or inspected.
+  if (*is_copy) return absl::OkStatus();
+  if (IsInspectedJsonName(skipped_file.path)) {
+    absl::Status status = CheckJsonHoldsNoVectors(skipped_file, schema);
+    if (!absl::IsInvalidArgument(status)) return status;
+  }
+  return absl::InvalidArgumentError(absl::StrCat(
+      skipped_file.path, " looks like part of the export: it is malformed or has data that ",
+      StripCompressionExtension(skipped_file.path),
+      " lacks; decompress it again, or omit it with a glob or with --allow-incomplete-export"));
 }
 
 absl::Status CheckExportIsComplete(InputListing& listing) {

@@ -14,7 +14,7 @@ absl::Status CheckExportIsComplete(InputListing& listing);
 
 // A JSON file next to other vector files, also a rotated or gzip-compressed one, is metadata unless
 // it has vectors like theirs, which `schema` describes. Returns INVALID_ARGUMENT if `skipped_file`
-// has.
+// has, or if it is compressed and has data that the decompressed file beside it lacks.
 absl::Status CheckHoldsNoVectors(const InputFile& skipped_file, const VectorSchema& schema);
 
 }  // namespace flashvec

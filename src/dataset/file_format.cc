@@ -8,6 +8,7 @@
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_join.h>
 
+#include "dataset/json_text.h"
 #include "util/status_macros.h"
 
 namespace flashvec {
@@ -47,10 +48,10 @@ bool HasExtension(std::string_view path) {
 absl::StatusOr<FileFormat> DetectFileFormat(std::string_view path, const ByteSource& source) {
   if (HasExtension(path)) return GetFileFormat(path);
   ASSIGN_OR_RETURN(const std::string magic,
-                   source.ReadString(0, std::min<uint64_t>(source.size(), 4)));
-  if (magic == "PAR1") return FileFormat::kParquet;
+                   source.ReadString(0, std::min<uint64_t>(source.size(), 64)));
+  if (magic.starts_with("PAR1")) return FileFormat::kParquet;
   // Hive writes an empty file for a bucket without rows.
-  if (magic.empty() || magic.starts_with('{')) return FileFormat::kJsonLines;
+  if (magic.empty() || StripJsonPreamble(magic).starts_with('{')) return FileFormat::kJsonLines;
   return absl::InvalidArgumentError("a file without an extension must be Parquet or JSON Lines");
 }
 

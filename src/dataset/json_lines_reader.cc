@@ -129,9 +129,11 @@ class JsonLinesReader final : public VectorReader {
 
     std::vector<ColumnDescription> columns;
     for (const auto [name, value] : object) {
-      columns.push_back({.name = std::string(name),
-                         .is_number_list = ContainsNumbers(value) || IsSparkVector(value),
-                         .can_hold_ids = CanHoldId(value)});
+      columns.push_back(
+          {.name = std::string(name),
+           .is_number_list = ContainsNumbers(value) ||
+                             (IsSparkVector(value) && !options.accepts_ambiguous_columns),
+           .can_hold_ids = CanHoldId(value)});
     }
     ASSIGN_OR_RETURN(const ColumnSelection selection, SelectColumns(columns, options));
     embedding_field_ = columns[selection.embedding_index].name;

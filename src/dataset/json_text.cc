@@ -3,6 +3,7 @@
 #include <cmath>
 #include <cstdint>
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/strip.h>
@@ -65,6 +66,10 @@ std::string ReplaceNonFiniteNumbers(std::string_view json) {
     }
   }
   return result;
+}
+
+std::string_view StripJsonPreamble(std::string_view json) {
+  return absl::StripLeadingAsciiWhitespace(absl::StripPrefix(json, "\xef\xbb\xbf"));
 }
 
 }  // namespace flashvec

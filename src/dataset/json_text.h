@@ -12,4 +12,7 @@ inline constexpr double kJsonInfinity = 1e308;
 // kJsonInfinity, integers beyond 64 bits as fractions, and unpaired surrogates as U+FFFD.
 std::string ReplaceNonFiniteNumbers(std::string_view json);
 
+// Removes a leading byte order mark and whitespace, which the parser ignores.
+std::string_view StripJsonPreamble(std::string_view json);
+
 }  // namespace flashvec

@@ -253,7 +253,15 @@ class ParquetReader final : public VectorReader {
 
   absl::Status ResolveColumns(const VectorReaderOptions& options) {
     const arrow::FieldVector& fields = table_.fields();
-    ASSIGN_OR_RETURN(ColumnSelection selection, SelectColumns(DescribeColumns(), options));
+    std::vector<ColumnDescription> columns = DescribeColumns();
+    if (options.accepts_ambiguous_columns) {
+      // A pandas range index follows the fields.
+      columns.resize(fields.size());
+      for (size_t i = 0; i < fields.size(); ++i) {
+        columns[i].is_number_list = GetListScalarType(fields[i]->type()).has_value();
+      }
+    }
+    ASSIGN_OR_RETURN(ColumnSelection selection, SelectColumns(columns, options));
     schema_.embedding_column = fields[selection.embedding_index]->name();
     ASSIGN_OR_RETURN(schema_.element_type,
                      GetElementType(*GetComponentType(fields[selection.embedding_index]->type())));

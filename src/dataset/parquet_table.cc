@@ -37,9 +37,7 @@ absl::Status FromParquet(const arrow::Status& status) {
         "its pages are too large for the memory limit; export it with smaller row groups, or raise "
         "--worker-memory-mb");
   }
-  const bool is_transport_error =
-      status.detail() != nullptr || status.message().find("AWS Error") != std::string::npos;
-  if (status.ok() || is_transport_error) return FromArrow(status);
+  if (status.ok() || IsTransportError(status)) return FromArrow(status);
   return absl::InvalidArgumentError(status.message());
 }
 

@@ -54,7 +54,8 @@ struct VectorReaderOptions {
   // Returns vectors that CanonicalizeVector refuses, for a caller that reports them one by one.
   bool accepts_invalid_vectors = false;
   // For the input of an existing version, which a release with fewer checks may have built. Refuses
-  // neither other possible id or embedding columns, nor `id_column` for a matrix.
+  // neither other possible id or embedding columns, nor `id_column` for a matrix. Like that
+  // release, selects neither a Spark ML vector nor a pandas range index.
   bool accepts_ambiguous_columns = false;
   // If set, a file of another size is UNAVAILABLE.
   std::optional<uint64_t> expected_file_bytes;

@@ -78,12 +78,14 @@ VectorReaderOptions MakeReaderOptions(const pb::Snapshot& snapshot) {
   const auto& attributes = snapshot.attribute_columns();
   const auto& string_columns = snapshot.string_partition_columns();
   const auto& integer_columns = snapshot.integer_partition_columns();
+  // A snapshot of release 0.2.0 lacks `ignores_id_column`.
+  const bool ignores_ids = snapshot.ignores_id_column() || snapshot.has_ids_file();
   // kL2 leaves the values as they are stored.
   return {.metric = kL2,
           .embedding_column = snapshot.embedding_column(),
           .id_column = snapshot.id_column(),
           .preferred_embedding_column = snapshot.preferred_embedding_column(),
-          .ignores_ids = snapshot.ignores_id_column(),
+          .ignores_ids = ignores_ids,
           .attribute_columns = {attributes.begin(), attributes.end()},
           .string_partition_columns = {string_columns.begin(), string_columns.end()},
           .integer_partition_columns = {integer_columns.begin(), integer_columns.end()},

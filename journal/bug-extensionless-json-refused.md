@@ -1,0 +1,12 @@
+# Extensionless JSON Lines is refused beside other vector files
+
+**Found by** a developer (a model) who compared the manual with the promises.
+
+**Symptom.** A directory with `us.parquet` and the JSON Lines file `de` is refused. Naming `de` in `--input` too builds it.
+
+**Cause.** Neither the name nor the content tells such a file from unrelated vectors, such as those of users.
+
+**Open.** Reading it if it has the id and embedding columns of the other files was tried. A review (a model) showed that this
+silently indexes unrelated files, so the refusal stays.
+
+**Test.** `test_extensionless_json_beside_other_input_is_built`, expected to fail.
