@@ -38,9 +38,9 @@ TEST_F(IdListTest, IgnoresAPandasRangeFromZeroOnlyBesideAnIdName) {
   const auto write_frame = [&](const std::string& column_name) {
     const auto metadata = arrow::key_value_metadata(
         {"pandas"}, {R"({"index_columns": [{"name": null, "start": 0, "stop": 2, "step": 1}]})"});
-    const auto table = arrow::Table::Make(
-        arrow::schema({arrow::field(column_name, arrow::int64())}, metadata),
-        {*arrow::json::ArrayFromJSONString(arrow::int64(), "[70, 90]")});
+    const auto table =
+        arrow::Table::Make(arrow::schema({arrow::field(column_name, arrow::int64())}, metadata),
+                           {*arrow::json::ArrayFromJSONString(arrow::int64(), "[70, 90]")});
     return WriteFile("ids.parquet", EncodeParquet(*table, 2));
   };
   const InputFile prices = write_frame("price");

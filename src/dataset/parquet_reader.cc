@@ -205,7 +205,8 @@ class ParquetReader final : public VectorReader {
       const uint64_t row = range.first_row + i;
       RETURN_IF_ERROR(DecodeEmbedding(row, result.vectors.row(i)));
       if (!attributes_.empty()) {
-        RETURN_IF_ERROR(ReadAttributes(row, range.stored_attribute_mask, result.attribute_tuples.emplace_back()));
+        RETURN_IF_ERROR(ReadAttributes(row, range.stored_attribute_mask,
+                                       result.attribute_tuples.emplace_back()));
       }
       if (!schema_.has_ids) continue;
       ASSIGN_OR_RETURN(result.ids[i], table_.ReadId(row));
