@@ -1,11 +1,30 @@
-# Skipped files can hold rows
+# Skipped files held rows
 
-**Found by** an independent tester of input files (a model).
+**Found by** an independent tester of input files (a model), and by reading the input checks (models).
 
-**How it showed.** A truncated `b.jsonl` beside its complete archive published 700 of 800 rows. The README lists the other cases.
+**How it showed.** A truncated `b.jsonl` beside its complete archive published 700 of 800 rows, with only a "skipped" warning. So did:
 
-**Cause.** `IsCompressedCopy` compares only names and sizes, and `IsJsonMetadata` misses some layouts of rows.
+- `a.parquet.gz` or `a.gz` with other rows than `a.parquet`, and extensionless gzip beside plain parts;
+- JSON beside other input that was UTF-16, nested, column-oriented, concatenated, truncated or over 4 MiB in one array, that had
+  vectors as text or base64, or whose lines ended with a bare carriage return.
 
-**Fix.** Open. An attempt covered four codecs and vectors as strings. It was left out because a review found that it would also index unrelated extensionless files.
+**Cause.** The existence of a decompressed file counted as proof that it was complete, and JSON was searched only for the layouts
+that the reader supports.
 
-**Tests.** None.
+**Fix.** A file whose name allows rows is skipped only if its content shows that it has none of its own:
+
+| File | Evidence |
+| --- | --- |
+| gzip, zlib, bzip2, Brotli, LZ4, Zstandard | It decompresses to a prefix of the file beside it, or to JSON metadata |
+| zip, xz | The sizes and CRCs in its index match the files beside it. Arrow has no codec for them |
+| Other compressed and extensionless binary files | None, so they are refused |
+| JSON and extensionless text | A lexical scan, which depends on neither layout nor encoding, finds no vector in the embedding field, and only a few vectors with distinct names, such as `mean` and `std` |
+
+The embedding field's name alone does not count, since `{"embedding": "word2vec"}` is a common configuration.
+
+**Cost.** `pin` decompresses each copy and reads its original once more, and reads skipped JSON twice. An outdated archive, a
+`.7z` or `.snappy` copy, an extensionless binary file and a JSON matrix of the input's dimension, such as centroids, are now refused.
+
+**Tests.** `tests/test_skipped_files.py`; in `ExportChecksTest`, `SkipsACompressedCopyOnlyIfItsOriginalHasAllOfItsRows`,
+`InspectsCompressedJsonThatDiffersFromItsOriginal`, `RefusesToSkipJsonWithVectorsInStrings` and `RefusesToSkipALongOrTruncatedArrayOfRows`.
+`RefusesCompressedJsonThatCannotBeInspectedWhole` had asserted the bug, and now expects the refusal.

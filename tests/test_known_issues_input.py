@@ -1,7 +1,6 @@
 """Open bugs of input files; see "Known issues" in README.md."""
 
 import json
-import lzma
 
 import numpy as np
 import pyarrow as pa
@@ -53,14 +52,6 @@ def test_spark_partitions_with_an_empty_first_task_and_no_marker_are_built(clust
         (tmp_path / name).parent.mkdir(exist_ok=True)
         np.save(tmp_path / f"{name}-0a1b2c3d.npy", part)
     assert cluster.build("spark", tmp_path, **OPTIONS)["vector_count"] == len(VECTORS)
-
-
-@pytest.mark.xfail(reason="Arrow has no codec for .xz", strict=True)
-def test_truncated_copy_of_an_xz_file_is_refused(cluster, tmp_path):
-    lines = [json.dumps({"v": vector.tolist()}) + "\n" for vector in VECTORS]
-    (tmp_path / "a.jsonl.xz").write_bytes(lzma.compress("".join(lines).encode()))
-    (tmp_path / "a.jsonl").write_text("".join(lines[:100]))
-    cluster.run_failing("build", "truncated", input=tmp_path, **OPTIONS)
 
 
 @pytest.mark.xfail(reason="the file may be unrelated to the export", strict=True)

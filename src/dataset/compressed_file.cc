@@ -1,17 +1,25 @@
 #include "dataset/compressed_file.h"
 
+#include <algorithm>
+#include <filesystem>
+#include <iterator>
 #include <memory>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include <absl/functional/function_ref.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_cat.h>
 #include <arrow/buffer.h>
 #include <arrow/io/buffered.h>
 #include <arrow/io/compressed.h>
 #include <arrow/util/compression.h>
 
+#include "dataset/archive_index.h"
 #include "dataset/arrow_status.h"
+#include "dataset/file_format.h"
+#include "dataset/input_listing.h"
 #include "dataset/line_cursor.h"
 #include "util/status_macros.h"
 
@@ -21,14 +29,21 @@ namespace {
 using arrow::Compression;
 
 constexpr int64_t kBlockBytes = int64_t{4} << 20;
-// Bounds the headers of an archive of one file.
-constexpr uint64_t kMaxArchiveOverheadBytes = 512;
 
+// The gzip codec also reads zlib, which Hadoop names .deflate.
 constexpr std::pair<std::string_view, Compression::type> kCompressionsByExtension[] = {
-    {".br", Compression::BROTLI}, {".bz2", Compression::BZ2},   {".bzip2", Compression::BZ2},
-    {".gz", Compression::GZIP},   {".gzip", Compression::GZIP}, {".zst", Compression::ZSTD},
+    {".br", Compression::BROTLI},     {".bz2", Compression::BZ2},   {".bzip2", Compression::BZ2},
+    {".deflate", Compression::GZIP},  {".gz", Compression::GZIP},   {".gzip", Compression::GZIP},
+    {".lz4", Compression::LZ4_FRAME}, {".zlib", Compression::GZIP}, {".zst", Compression::ZSTD},
     {".zstd", Compression::ZSTD},
 };
+
+std::optional<Compression::type> FindCompression(std::string_view file_path) {
+  for (const auto& [extension, compression] : kCompressionsByExtension) {
+    if (absl::EndsWithIgnoreCase(file_path, extension)) return compression;
+  }
+  return std::nullopt;
+}
 
 // Returns false if `source` is malformed, or as soon as `accept_block` does.
 absl::StatusOr<bool> DecompressBlocks(
@@ -50,35 +65,97 @@ absl::StatusOr<bool> DecompressBlocks(
   }
 }
 
+absl::StatusOr<bool> DecompressesToPrefix(const ByteSource& compressed,
+                                          Compression::type compression, const ByteSource& copy) {
+  uint64_t offset = 0;
+  const auto compare_block = [&](std::string_view block) -> absl::StatusOr<bool> {
+    if (block.size() > copy.size() - offset) return false;
+    ASSIGN_OR_RETURN(const std::string bytes, copy.ReadString(offset, block.size()));
+    offset += block.size();
+    return bytes == block;
+  };
+  return DecompressBlocks(compressed, compression, compare_block);
+}
+
+// Returns the paths that the content of `file` may have been decompressed to.
+std::vector<std::string> ListCopyPaths(const InputFile& file) {
+  const std::string stem(StripCompressionExtension(file.path));
+  std::vector<std::string> paths = {stem};
+  if (HasExtension(stem)) return paths;
+  for (const std::string_view extension : ListFormatExtensions()) {
+    paths.push_back(absl::StrCat(stem, extension));
+  }
+  return paths;
+}
+
+// Whether `is_copy` accepts one of the regular files among `paths`.
+absl::StatusOr<bool> ContainsCopy(
+    const InputFile& compressed_file, std::span<const std::string> paths,
+    absl::FunctionRef<absl::StatusOr<bool>(const ByteSource&)> is_copy) {
+  for (const std::string& path : paths) {
+    ASSIGN_OR_RETURN(const auto info, FromArrow(compressed_file.filesystem->GetFileInfo(path)));
+    if (!info.IsFile()) continue;
+    ASSIGN_OR_RETURN(const ByteSource copy, ByteSource::Open({compressed_file.filesystem, path}));
+    ASSIGN_OR_RETURN(const bool is_accepted, is_copy(copy));
+    if (is_accepted) return true;
+  }
+  return false;
+}
+
+absl::StatusOr<bool> IsZipExtracted(const InputFile& file, const ByteSource& source) {
+  using std::filesystem::path;
+  const absl::StatusOr<std::vector<ZipMember>> members = ListZipMembers(source);
+  if (absl::IsDataLoss(members.status())) return false;
+  RETURN_IF_ERROR(members.status());
+  const path stem = StripCompressionExtension(file.path);
+  for (const ZipMember& member : *members) {
+    const path name = path(member.name).lexically_normal().relative_path();
+    if (member.content.size == 0 || IsHidden(arrow::fs::FileInfo(name)) ||
+        !CanHoldVectors(member.name)) {
+      continue;
+    }
+    // Some tools extract into a directory named like the archive, or omit the member's directories.
+    std::vector<std::string> paths = {stem.parent_path() / name, stem / name,
+                                      stem.parent_path() / name.filename()};
+    std::ranges::move(ListCopyPaths(file), std::back_inserter(paths));
+    ASSIGN_OR_RETURN(const bool is_extracted,
+                     ContainsCopy(file, paths, [&](const ByteSource& copy) {
+                       return StartsWithBlocks(copy, {&member.content, 1});
+                     }));
+    if (!is_extracted) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
-absl::StatusOr<std::optional<ByteSource>> DecompressMetadata(const ByteSource& source) {
-  if (source.size() == 0 || source.size() > kMaxLineBytes) return std::nullopt;
+absl::StatusOr<std::optional<ByteSource>> DecompressMetadata(std::string_view path,
+                                                             const ByteSource& source) {
+  const std::optional<Compression::type> compression = FindCompression(path);
+  if (!compression || source.size() == 0 || source.size() > kMaxLineBytes) return std::nullopt;
   std::string text;
   ASSIGN_OR_RETURN(const bool is_complete,
-                   DecompressBlocks(source, Compression::GZIP, [&](std::string_view block) {
+                   DecompressBlocks(source, *compression, [&](std::string_view block) {
                      return text.append(block).size() < kMaxLineBytes;
                    }));
   if (!is_complete) return std::nullopt;
   return ByteSource::CreateFromString(std::move(text));
 }
 
-absl::StatusOr<bool> IsCompressedCopy(const ByteSource& compressed, std::string_view extension,
-                                      const ByteSource& original) {
-  uint64_t offset = 0;
-  const auto compare_block = [&](std::string_view block) -> absl::StatusOr<bool> {
-    if (block.size() > original.size() - offset) return false;
-    ASSIGN_OR_RETURN(const std::string bytes, original.ReadString(offset, block.size()));
-    offset += block.size();
-    return bytes == block;
-  };
-  for (const auto& [known_extension, compression] : kCompressionsByExtension) {
-    if (absl::EqualsIgnoreCase(extension, known_extension)) {
-      return DecompressBlocks(compressed, compression, compare_block);
-    }
+absl::StatusOr<bool> HasDecompressedCopy(const InputFile& file, const ByteSource& source) {
+  if (absl::EndsWithIgnoreCase(file.path, ".zip")) return IsZipExtracted(file, source);
+  if (absl::EndsWithIgnoreCase(file.path, ".xz")) {
+    const absl::StatusOr<std::vector<ChecksummedBlock>> blocks = ListXzBlocks(source);
+    if (absl::IsDataLoss(blocks.status())) return false;
+    RETURN_IF_ERROR(blocks.status());
+    return ContainsCopy(file, ListCopyPaths(file),
+                        [&](const ByteSource& copy) { return StartsWithBlocks(copy, *blocks); });
   }
-  // Incompressible bytes grow, by a factor that depends on the format.
-  return compressed.size() <= 2 * original.size() + kMaxArchiveOverheadBytes;
+  const std::optional<Compression::type> compression = FindCompression(file.path);
+  if (!compression) return false;
+  return ContainsCopy(file, ListCopyPaths(file), [&](const ByteSource& copy) {
+    return DecompressesToPrefix(source, *compression, copy);
+  });
 }
 
 }  // namespace flashvec

@@ -7,15 +7,18 @@
 #include <absl/status/statusor.h>
 
 #include "dataset/byte_source.h"
+#include "dataset/input_file.h"
 
 namespace flashvec {
 
-// Returns nothing if `source` is not valid gzip, or too large to be metadata.
-absl::StatusOr<std::optional<ByteSource>> DecompressMetadata(const ByteSource& source);
+// Returns nothing if `source` is malformed or too large to be metadata, or if there is no codec for
+// the extension of `path`.
+absl::StatusOr<std::optional<ByteSource>> DecompressMetadata(std::string_view path,
+                                                             const ByteSource& source);
 
-// Whether `compressed`, whose format `extension` names, is valid and decompresses to a prefix of
-// `original`. For a format without a codec, such as .xz, only the sizes are compared.
-absl::StatusOr<bool> IsCompressedCopy(const ByteSource& compressed, std::string_view extension,
-                                      const ByteSource& original);
+// Whether the content of `file`, which is open as `source`, is a prefix of a file beside it: a.npy
+// for a.npy.gz or a.gz. In a zip file, that must hold for each member whose name allows vectors.
+// False if the format cannot be verified.
+absl::StatusOr<bool> HasDecompressedCopy(const InputFile& file, const ByteSource& source);
 
 }  // namespace flashvec

@@ -389,11 +389,18 @@ TEST_F(ExportChecksTest, SkipsACompressedCopyOnlyIfItsOriginalHasAllOfItsRows) {
       }
     }
   }
-  WriteExport("a.jsonl");
-  WriteFile("export/a.jsonl.xz", std::string(1000, 'x'));
-  EXPECT_THAT(CheckPattern("export"), IsInvalid("a.jsonl.xz"));
-  WriteFile("export/a.jsonl", rows);
-  EXPECT_OK(CheckPattern("export"));
+}
+
+TEST_F(ExportChecksTest, RefusesAMalformedArchiveAndOneWithoutACodec) {
+  const std::string padding(40, '\xff');
+  for (const std::string name : {"a.jsonl.xz", "a.jsonl.zip", "a.jsonl.7z", "b.zip"}) {
+    for (const std::string& bytes : {std::string(), padding + "\4YZ", "PK\5\6" + padding,
+                                     "PK\6\7" + padding.substr(24) + "PK\5\6"}) {
+      WriteExport("a.jsonl");
+      WriteFile("export/" + name, bytes);
+      EXPECT_THAT(CheckPattern("export"), IsInvalid(name + " looks like part"));
+    }
+  }
 }
 
 TEST_F(ExportChecksTest, InspectsCompressedJsonThatDiffersFromItsOriginal) {
@@ -434,7 +441,7 @@ TEST_F(ExportChecksTest, RefusesToSkipJsonWithVectorsInStrings) {
 TEST_F(ExportChecksTest, RefusesToSkipALongOrTruncatedArrayOfRows) {
   const std::string row = "{\"tags\": {},\n\"v\": [1, 2]}";
   for (const std::string& text : {absl::StrCat("[", row, ",", std::string(5 << 20, ' '), row, "]"),
-                                  absl::StrCat("[", row, ", {")}) {
+                                  absl::StrCat("[", row, ",", row, ", {")}) {
     EXPECT_THAT(CheckHoldsNoVectors(WriteFile("b.json", text), {.dimension = 2}),
                 IsInvalid("looks like part"));
     EXPECT_OK(CheckHoldsNoVectors(WriteFile("b.json", text), {.dimension = 3}));

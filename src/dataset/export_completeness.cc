@@ -6,6 +6,7 @@
 #include <regex>
 #include <set>
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/strip.h>
@@ -109,8 +110,8 @@ absl::Status CheckPartNumbers(const InputListing& listing) {
   for (const FileInfo& file : listing.skipped_files()) skipped_paths.insert(file.path());
   const auto get_kind = [&](const FileInfo& file) {
     if (selected_paths.contains(file.path())) return PartFile::Kind::kSelected;
-    const bool is_readable = !IsHidden(file) && !skipped_paths.contains(file.path()) &&
-                             (!HasExtension(file.path()) || GetFileFormat(file.path()).ok());
+    const bool is_readable =
+        !IsHidden(file) && !skipped_paths.contains(file.path()) && CanHoldVectors(file.path());
     return is_readable ? PartFile::Kind::kUnselected : PartFile::Kind::kUnreadable;
   };
 
@@ -143,29 +144,6 @@ bool IsRotatedJsonName(const path& file) {
 bool IsInspectedJsonName(std::string_view file_path) {
   const std::string_view original = absl::StripSuffix(file_path, ".gz");
   return absl::EndsWithIgnoreCase(original, ".json") || IsRotatedJsonName(original);
-}
-
-// Returns nothing unless `file` is compressed and beside its original, and otherwise whether the
-// original has all of its rows. A format that states its length needs no such check.
-absl::StatusOr<std::optional<bool>> CompareWithOriginal(const InputFile& file) {
-  const std::string original_path(StripCompressionExtension(file.path));
-  if (original_path == file.path) return std::nullopt;
-  if (HasExtension(original_path)) {
-    const absl::StatusOr<FileFormat> format = GetFileFormat(original_path);
-    if (!format.ok() || (*format != FileFormat::kJsonLines && *format != FileFormat::kFvecs &&
-                         *format != FileFormat::kBvecs)) {
-      return std::nullopt;
-    }
-  }
-  ASSIGN_OR_RETURN(const auto infos,
-                   FromArrow(file.filesystem->GetFileInfo(std::vector{file.path, original_path})));
-  if (!std::ranges::all_of(infos, &FileInfo::IsFile)) return std::nullopt;
-  ASSIGN_OR_RETURN(const ByteSource compressed, ByteSource::Open(file));
-  ASSIGN_OR_RETURN(const ByteSource original, ByteSource::Open({file.filesystem, original_path}));
-  const auto is_copy =
-      IsCompressedCopy(compressed, file.path.substr(original_path.size()), original);
-  RETURN_IF_ERROR(AddContext(is_copy.status(), file.path));
-  return std::optional(*is_copy);
 }
 
 // A skipped file is harmless if it is not data, or if a selected file has the same stem.
@@ -207,45 +185,65 @@ absl::Status CheckSkippedFiles(const InputListing& listing) {
   return absl::OkStatus();
 }
 
-absl::Status CheckJsonHoldsNoVectors(const InputFile& skipped_file, const VectorSchema& schema) {
-  const std::string& file_path = skipped_file.path;
-  if (HasExtension(file_path) && !IsInspectedJsonName(file_path)) return absl::OkStatus();
-  arrow::fs::FileSystem& filesystem = *skipped_file.filesystem;
-  ASSIGN_OR_RETURN(const FileInfo info, FromArrow(filesystem.GetFileInfo(file_path)));
-  // Opening a named pipe would block.
-  if (!info.IsFile()) return absl::OkStatus();
-  ASSIGN_OR_RETURN(ByteSource source, ByteSource::Open(skipped_file));
-  if (file_path.ends_with(".gz")) {
-    ASSIGN_OR_RETURN(const std::optional<ByteSource> text, DecompressMetadata(source));
-    if (!text) return MakeSkippedDataError(file_path);
-    source = *text;
+// Text has no control characters but those from tab to carriage return, and escape.
+absl::StatusOr<bool> IsBinaryFile(const ByteSource& source) {
+  ASSIGN_OR_RETURN(const std::string head,
+                   source.ReadString(0, std::min<uint64_t>(source.size(), 512)));
+  const bool is_utf16 = head.starts_with("\xff\xfe") || head.starts_with("\xfe\xff");
+  return !is_utf16 && std::ranges::any_of(head, [](unsigned char byte) {
+    return byte < ' ' && !absl::ascii_isspace(byte) && byte != '\x1b';
+  });
+}
+
+// With `requires_valid_json`, the file may hold vectors unless it is shown to be JSON metadata.
+absl::StatusOr<bool> MayHoldVectors(const ByteSource& source, const VectorSchema& schema,
+                                    bool requires_valid_json) {
+  if (requires_valid_json) {
+    ASSIGN_OR_RETURN(const bool is_metadata,
+                     IsJsonMetadata(source, schema.embedding_column, schema.dimension));
+    if (!is_metadata) return true;
   }
-  // A rotated or compressed file is more often data, so it must be shown to be metadata.
-  if (HasExtension(file_path) && !absl::EndsWithIgnoreCase(file_path, ".json")) {
-    const auto is_metadata = IsJsonMetadata(source, schema.embedding_column, schema.dimension);
-    RETURN_IF_ERROR(AddContext(is_metadata.status(), file_path));
-    if (!*is_metadata) return MakeSkippedDataError(file_path);
+  return ContainsJsonVectors(source, schema.embedding_column, schema.dimension);
+}
+
+absl::StatusOr<bool> MayHoldOwnRows(const InputFile& file, const VectorSchema& schema) {
+  ASSIGN_OR_RETURN(const ByteSource source, ByteSource::Open(file));
+  if (StripCompressionExtension(file.path) != file.path) {
+    // The copy is itself selected or inspected.
+    ASSIGN_OR_RETURN(const bool has_copy, HasDecompressedCopy(file, source));
+    if (has_copy) return false;
+    ASSIGN_OR_RETURN(const std::optional<ByteSource> text, DecompressMetadata(file.path, source));
+    if (!text) return true;
+    return MayHoldVectors(*text, schema, /*requires_valid_json=*/true);
   }
-  const auto has_vectors = ContainsJsonVectors(source, schema.embedding_column, schema.dimension);
-  RETURN_IF_ERROR(AddContext(has_vectors.status(), file_path));
-  return *has_vectors ? MakeSkippedDataError(file_path) : absl::OkStatus();
+  if (!HasExtension(file.path)) {
+    ASSIGN_OR_RETURN(const bool is_binary, IsBinaryFile(source));
+    if (is_binary) return true;
+  }
+  // A rotated file is more often data than metadata.
+  return MayHoldVectors(source, schema, /*requires_valid_json=*/IsRotatedJsonName(file.path));
 }
 
 }  // namespace
 
 absl::Status CheckHoldsNoVectors(const InputFile& skipped_file, const VectorSchema& schema) {
-  ASSIGN_OR_RETURN(const std::optional<bool> is_copy, CompareWithOriginal(skipped_file));
-  if (!is_copy.has_value()) return CheckJsonHoldsNoVectors(skipped_file, schema);
-  // The original is itself selected or inspected.
-  if (*is_copy) return absl::OkStatus();
-  if (IsInspectedJsonName(skipped_file.path)) {
-    absl::Status status = CheckJsonHoldsNoVectors(skipped_file, schema);
-    if (!absl::IsInvalidArgument(status)) return status;
-  }
+  const std::string& file_path = skipped_file.path;
+  const std::string_view original = StripCompressionExtension(file_path);
+  if (!CanHoldVectors(original) && !IsRotatedJsonName(original)) return absl::OkStatus();
+  // An id file has no vectors.
+  if (absl::EndsWithIgnoreCase(original, ".u64bin")) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const FileInfo info, FromArrow(skipped_file.filesystem->GetFileInfo(file_path)));
+  // Opening a named pipe would block.
+  if (!info.IsFile()) return absl::OkStatus();
+  const absl::StatusOr<bool> has_rows = MayHoldOwnRows(skipped_file, schema);
+  RETURN_IF_ERROR(AddContext(has_rows.status(), file_path));
+  if (!*has_rows) return absl::OkStatus();
+  if (original == file_path) return MakeSkippedDataError(file_path);
   return absl::InvalidArgumentError(absl::StrCat(
-      skipped_file.path, " looks like part of the export: it is malformed or has data that ",
-      StripCompressionExtension(skipped_file.path),
-      " lacks; decompress it again, or omit it with a glob or with --allow-incomplete-export"));
+      file_path,
+      " looks like part of the export, and cannot be verified as a compressed copy of the files "
+      "beside it; decompress and remove it, or omit it with a glob or with "
+      "--allow-incomplete-export"));
 }
 
 absl::Status CheckExportIsComplete(InputListing& listing) {

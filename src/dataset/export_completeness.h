@@ -12,9 +12,8 @@ namespace flashvec {
 // part, or have data files that would be skipped. A subset of a complete export is valid.
 absl::Status CheckExportIsComplete(InputListing& listing);
 
-// A JSON file next to other vector files, also a rotated or gzip-compressed one, is metadata unless
-// it has vectors like theirs, which `schema` describes. Returns INVALID_ARGUMENT if `skipped_file`
-// has, or if it is compressed and has data that the decompressed file beside it lacks.
+// Returns INVALID_ARGUMENT if `skipped_file` is JSON, extensionless or a compressed vector file,
+// and may have rows that no other file has. `schema` describes the vectors of the selected files.
 absl::Status CheckHoldsNoVectors(const InputFile& skipped_file, const VectorSchema& schema);
 
 }  // namespace flashvec

@@ -30,12 +30,18 @@ absl::StatusOr<FileFormat> GetFileFormat(std::string_view path) {
   for (const auto& [extension, format] : kFormatsByExtension) {
     if (absl::EndsWithIgnoreCase(path, extension)) return format;
   }
-  const auto append_extension = [](std::string* output, const auto& entry) {
-    output->append(entry.first);
-  };
-  return absl::InvalidArgumentError(
-      absl::StrCat("unsupported file extension; expected one of ",
-                   absl::StrJoin(kFormatsByExtension, " ", append_extension)));
+  return absl::InvalidArgumentError(absl::StrCat("unsupported file extension; expected one of ",
+                                                 absl::StrJoin(ListFormatExtensions(), " ")));
+}
+
+std::vector<std::string_view> ListFormatExtensions() {
+  std::vector<std::string_view> extensions;
+  for (const auto& [extension, format] : kFormatsByExtension) extensions.push_back(extension);
+  return extensions;
+}
+
+bool CanHoldVectors(std::string_view path) {
+  return !HasExtension(path) || GetFileFormat(path).ok();
 }
 
 bool HasExtension(std::string_view path) {
