@@ -21,4 +21,10 @@ the store for an acknowledgement would break the promise that a rollback needs n
 conditions hold for that change. 15,000 seeds of 1 to 6 nodes pass, with 37 of 1,935,681 acknowledged changes excluded, and the ten
 planted bugs are still found.
 
+**Review.** An independent tester (a model) found the fault test of 0.3.0 unchanged, but the exclusion too wide. It counted what a
+voter had reported as saved, so the planted bug `kReportWithoutSaving` showed in none of 600 seeds with membership faults, instead of 3. It now
+counts the voter's disk, and that bug must be found in both fault mixes. Each planted bug of 0.3.0 must again be found without membership
+faults, and the limit of excluded changes is 0.01% instead of 1%. The default 600 seeds exclude none of 78,154. The exclusion still
+ignores the other members' disks, so it can remove a change that no process lacks, as in seed 1,658.
+
 **Test.** `NoDuplicateOrEvictedProcessServesWithoutAnAcknowledgedChange`.

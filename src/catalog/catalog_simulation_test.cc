@@ -126,7 +126,7 @@ TEST(CatalogSimulationTest, NoDuplicateOrEvictedProcessServesWithoutAnAcknowledg
     change_count += simulation.GetAcknowledgedCount();
     excluded_count += simulation.GetExcludedChangeCount();
   }
-  EXPECT_LT(excluded_count, change_count / 100);
+  EXPECT_LT(excluded_count, change_count / 10'000);
   RecordProperty("change_count", change_count);
   RecordProperty("excluded_count", excluded_count);
 }
@@ -232,18 +232,20 @@ TEST(CatalogSimulationTest, KnownIssueChangesNeedForceAfterACrashedMajorityHasMo
   EXPECT_OK(simulation.violation());
 }
 
+void ExpectViolation(PlantedBug bug, bool has_membership_faults) {
+  for (uint64_t seed = 0; seed < GetSeedCount(); ++seed) {
+    CatalogSimulation simulation(GetNodeCount(seed), seed, bug);
+    if (has_membership_faults) simulation.EnableMembershipFaults();
+    simulation.RunWithRandomFaults(kFaultDuration);
+    if (!simulation.violation().ok()) return ::testing::Test::RecordProperty("seed", seed);
+  }
+  FAIL() << "no seed revealed the bug";
+}
+
 class PlantedBugTest : public ::testing::TestWithParam<PlantedBug> {};
 
 TEST_P(PlantedBugTest, TheSimulationFindsAViolation) {
-  for (uint64_t seed = 0; seed < GetSeedCount(); ++seed) {
-    for (const bool has_membership_faults : {false, true}) {
-      CatalogSimulation simulation(GetNodeCount(seed), seed, GetParam());
-      if (has_membership_faults) simulation.EnableMembershipFaults();
-      simulation.RunWithRandomFaults(kFaultDuration);
-      if (!simulation.violation().ok()) return RecordProperty("seed", seed);
-    }
-  }
-  FAIL() << "no seed revealed the bug";
+  ExpectViolation(GetParam(), /*has_membership_faults=*/false);
 }
 
 INSTANTIATE_TEST_SUITE_P(
@@ -252,9 +254,19 @@ INSTANTIATE_TEST_SUITE_P(
                       PlantedBug::kGrantWithoutConfirmingTheTerm, PlantedBug::kLeaseStartsAtReceipt,
                       PlantedBug::kOldViewKeepsItsLease, PlantedBug::kReportWithoutSaving,
                       PlantedBug::kRecoverWithoutNodes, PlantedBug::kChangeMembersInOneStep,
-                      PlantedBug::kClockRunsAtHalfSpeed,
-                      PlantedBug::kPresumeThatAnEarlierProcessHasStopped,
-                      PlantedBug::kPresumeThatASilentMemberHasStopped));
+                      PlantedBug::kClockRunsAtHalfSpeed));
+
+class PlantedMembershipBugTest : public ::testing::TestWithParam<PlantedBug> {};
+
+TEST_P(PlantedMembershipBugTest, TheSimulationFindsAViolation) {
+  ExpectViolation(GetParam(), /*has_membership_faults=*/true);
+}
+
+// kReportWithoutSaving shows that the exclusion of triple losses hides no loss of a saved change.
+INSTANTIATE_TEST_SUITE_P(CatalogSimulation, PlantedMembershipBugTest,
+                         ::testing::Values(PlantedBug::kPresumeThatAnEarlierProcessHasStopped,
+                                           PlantedBug::kPresumeThatASilentMemberHasStopped,
+                                           PlantedBug::kReportWithoutSaving));
 
 }  // namespace
 }  // namespace flashvec

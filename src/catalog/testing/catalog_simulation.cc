@@ -403,8 +403,8 @@ void CatalogSimulation::RunNode(const std::string& name, Memory& memory) {
     history.emplace_back(records);
   }
   replica.MarkApplied(version);
-  if (replica.succession().role() == pb::SyncMessage::ROLE_VOTING) {
-    MergeRecords(records, voter_disks_[replica.node_id()]);
+  if (replica.succession().role() == pb::SyncMessage::ROLE_VOTING && history.back()) {
+    MergeRecords(*history.back(), voter_disks_[replica.node_id()]);
   }
   if (damaged_copy_ == name) damaged_copy_.clear();
 }
