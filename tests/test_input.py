@@ -336,7 +336,27 @@ def test_extensionless_part_with_only_null_embeddings_is_not_skipped(cluster, tm
 def test_partition_of_queries_is_not_indexed(cluster, tmp_path):
     for kind in ("item", "user"):
         write_table(tmp_path / f"type={kind}/part-0.parquet", {"v": list(VECTORS)})
-    error = get_refusal(cluster, tmp_path, queries=tmp_path / "type=user")
+    for pattern in ("type=user", "type=user/*.parquet", "type=user/part-0.parquet"):
+        error = get_refusal(cluster, tmp_path, queries=tmp_path / pattern)
+        assert "includes the query file" in error
+    queries = write_table(tmp_path / "type=user/part-1.parquet", {"v": list(VECTORS)})
+    assert "includes the query file" in get_refusal(cluster, tmp_path, queries=queries)
+
+
+def test_one_part_but_not_all_parts_of_a_partition_may_be_the_query_sample(cluster, tmp_path):
+    names = ["tower=a/part-0", "tower=a/part-1", "tower=b/part-0"]
+    for name, part in zip(names, np.split(VECTORS, 3), strict=True):
+        write_table(tmp_path / f"{name}.parquet", {"v": list(part)})
+    error = get_refusal(cluster, tmp_path, queries=tmp_path / "tower=a/*.parquet")
+    assert "includes the query file" in error
+    queries = tmp_path / "tower=a/part-1.parquet"
+    assert build_and_search_ids(cluster, tmp_path, queries=queries) == ROW_INDICES
+
+
+def test_query_file_that_a_shell_glob_names_is_not_indexed(cluster, tmp_path):
+    for name in ("log.npy", "vectors.npy"):
+        np.save(tmp_path / name, VECTORS)
+    error = get_refusal(cluster, sorted(tmp_path.glob("*.npy")), queries=tmp_path / "log.npy")
     assert "includes the query file" in error
 
 

@@ -121,6 +121,19 @@ def test_floating_point_ids_do_not_become_row_indices(cluster, tmp_path, name):
     assert cluster.build("rated", write_columns(path, columns), **OPTIONS)["vector_count"] == 400
 
 
+@pytest.mark.parametrize("name", ["a.parquet", "a.jsonl"])
+def test_ids_that_are_an_attribute_do_not_become_row_indices(cluster, tmp_path, name):
+    columns = {"seller_id": [row // 4 for row in IDS], "price": IDS, "v": list(VECTORS)}
+    options = {"attribute_columns": "seller_id,price,item_id"}
+    for ids in (list(map(str, IDS)), [None, *map(float, IDS[1:])], IDS):
+        path = write_columns(tmp_path / name, {"item_id": ids, **columns})
+        assert "could be in 'item_id';" in get_refusal(cluster, path, **options)
+    for id_option in ({"id_column": "item_id"}, {"row_index_ids": True}):
+        cluster.build("attributes", path, **OPTIONS, **options, **id_option)
+    write_columns(path, columns)
+    cluster.build("attributes", path, attribute_columns="seller_id,price", **OPTIONS)
+
+
 @pytest.mark.parametrize("name", ["log.parquet", "log.jsonl"])
 def test_item_column_of_a_query_log_is_not_taken_for_the_queries(cluster, tmp_path, name):
     items = write_columns(tmp_path / "items.parquet", {"id": IDS, "v": list(VECTORS)})

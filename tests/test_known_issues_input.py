@@ -60,3 +60,12 @@ def test_extensionless_json_beside_other_input_is_built(cluster, tmp_path):
     (tmp_path / "us.jsonl").write_text("".join(lines[:60]))
     (tmp_path / "de").write_text("".join(lines[60:]))
     assert cluster.build("mixed", tmp_path, **OPTIONS)["vector_count"] == len(VECTORS)
+
+
+@pytest.mark.xfail(
+    reason="only the name tells ids from prices or times", raises=AssertionError, strict=True
+)
+def test_ids_in_an_attribute_of_an_unusual_name_are_refused(cluster, tmp_path):
+    table = pa.table({"listing": range(1000, 1000 + len(VECTORS)), "v": list(VECTORS)})
+    pq.write_table(table, tmp_path / "a.parquet")
+    cluster.run_failing("build", "listings", input=tmp_path, attribute_columns="listing", **OPTIONS)

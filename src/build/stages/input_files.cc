@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <filesystem>
 #include <map>
+#include <regex>
 #include <set>
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 #include <absl/strings/strip.h>
@@ -23,15 +25,32 @@ namespace {
 
 std::string GetScheme(const std::string& uri) { return uri.starts_with('/') ? "" : "s3://"; }
 
-// The whole input, a file that --input names, or a numbered part may serve as the query sample. Any
-// other query file is probably not of items.
+// Whether a partition directory of `uri` may hold another kind of vector than `item_uris`: it has
+// none of them, or it is named like "type=user" and lacks some.
+bool IsInQueryPartition(const std::string& uri, const std::vector<std::string>& item_uris) {
+  static const std::regex kQueryValue("=(users?|query|queries)$", std::regex::icase);
+  for (size_t end = uri.find('/'); end != std::string::npos; end = uri.find('/', end + 1)) {
+    const std::string directory = uri.substr(0, end);
+    if (!IsPartitionDirectory(directory)) continue;
+    // Other partitions may precede it, as in day=1/type=user and day=2/type=user.
+    const std::string component = uri.substr(0, end + 1).substr(directory.rfind('/'));
+    const auto is_inside = [&](const std::string& item_uri) {
+      return absl::StrContains(item_uri, component);
+    };
+    if (std::regex_search(directory, kQueryValue) ? !std::ranges::all_of(item_uris, is_inside)
+                                                  : std::ranges::none_of(item_uris, is_inside)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// The whole input or a numbered part may serve as the query sample. Any other query file is
+// probably not of items, even if --input names it: a shell names each match of a glob.
 absl::Status CheckQueriesAreNotItems(const pb::BuildSpec& spec,
                                      const std::vector<std::string>& uris, ObjectStore& store) {
   const std::string& queries = spec.queries_file();
   if (queries.empty()) return absl::OkStatus();
-  std::set<std::string> named_inputs;
-  for (const std::string& input : spec.inputs()) named_inputs.insert(GetFileIdentity(input));
-  if (named_inputs.contains(GetFileIdentity(queries))) return absl::OkStatus();
   ASSIGN_OR_RETURN(const InputFile pattern, store.ResolveInput(queries));
   ASSIGN_OR_RETURN(const auto paths, InputListing(pattern.filesystem).ExpandPattern(pattern.path));
   std::set<std::string> query_files;
@@ -42,9 +61,7 @@ absl::Status CheckQueriesAreNotItems(const pb::BuildSpec& spec,
   std::vector<std::string> item_uris;
   std::vector<std::string> query_uris;
   for (const std::string& uri : uris) {
-    const std::string identity = GetFileIdentity(uri);
-    const bool is_query_file = query_files.contains(identity) && !named_inputs.contains(identity);
-    (is_query_file ? query_uris : item_uris).push_back(uri);
+    (query_files.contains(GetFileIdentity(uri)) ? query_uris : item_uris).push_back(uri);
   }
   if (item_uris.empty() || query_uris.empty()) return absl::OkStatus();
   std::set<std::string> item_series;
@@ -52,11 +69,13 @@ absl::Status CheckQueriesAreNotItems(const pb::BuildSpec& spec,
   // A whole partition, such as "type=user", may hold another kind of vector.
   const bool is_partition = IsPartitionDirectory(std::string(absl::StripSuffix(queries, "/")));
   for (const std::string& uri : query_uris) {
-    if (!is_partition && item_series.contains(MaskPartNumbers(uri))) continue;
+    if (!is_partition && item_series.contains(MaskPartNumbers(uri)) &&
+        !IsInQueryPartition(uri, item_uris)) {
+      continue;
+    }
     return absl::InvalidArgumentError(
-        absl::StrFormat("the input includes the query file %s; move it or select the items with a "
-                        "glob, or to index "
-                        "it, list each file in --input",
+        absl::StrFormat("the input includes the query file %s; move it or select only the items, "
+                        "or to index it, pass a copy of it as --queries",
                         uri));
   }
   return absl::OkStatus();

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <atomic>
 #include <map>
 #include <numeric>
 #include <set>
@@ -13,7 +12,9 @@
 
 #include "build/planning/build_layout.h"
 #include "build/space/space_change.h"
+#include "build/stages/input_attributes.h"
 #include "build/stages/input_files.h"
+#include "build/stages/input_reader.h"
 #include "build/stages/parallel_decoding.h"
 #include "build/task/build_error.h"
 #include "build/task/stored_rows.h"
@@ -34,9 +35,6 @@
 
 namespace flashvec {
 namespace {
-
-// The threads mostly wait for the filesystem.
-constexpr size_t kFileThreadCount = 16;
 
 // Returns the error with the lowest index.
 absl::Status ForEachFile(size_t file_count, absl::FunctionRef<absl::Status(size_t)> process) {
@@ -67,39 +65,6 @@ absl::Status CheckFileUnchanged(const pb::PinnedFile& pinned, ObjectStore& store
     return absl::OkStatus();
   }
   return MakeChangedInputError(pinned.uri(), /*is_deleted=*/!current.ok());
-}
-
-RowRange MakeRowRange(const pb::SnapshotRange& range) {
-  return {range.first_row(), range.row_count(), range.byte_offset(), range.continues_row_group(),
-          range.stored_attribute_mask()};
-}
-
-VectorReaderOptions MakeReaderOptions(const pb::Snapshot& snapshot) {
-  const auto& attributes = snapshot.attribute_columns();
-  const auto& string_columns = snapshot.string_partition_columns();
-  const auto& integer_columns = snapshot.integer_partition_columns();
-  // A snapshot of release 0.2.0 lacks `ignores_id_column`.
-  const bool ignores_ids = snapshot.ignores_id_column() || snapshot.has_ids_file();
-  // kL2 leaves the values as they are stored.
-  return {.metric = kL2,
-          .embedding_column = snapshot.embedding_column(),
-          .id_column = snapshot.id_column(),
-          .preferred_embedding_column = snapshot.preferred_embedding_column(),
-          .ignores_ids = ignores_ids,
-          .attribute_columns = {attributes.begin(), attributes.end()},
-          .string_partition_columns = {string_columns.begin(), string_columns.end()},
-          .integer_partition_columns = {integer_columns.begin(), integer_columns.end()},
-          .accepts_ambiguous_columns = snapshot.accepts_ambiguous_columns()};
-}
-
-absl::StatusOr<std::unique_ptr<VectorReader>> OpenReader(
-    const pb::Snapshot& snapshot, const std::string& uri, ObjectStore& store,
-    int64_t max_decoder_bytes = INT64_MAX, std::optional<uint64_t> expected_file_bytes = {}) {
-  ASSIGN_OR_RETURN(const InputFile file, store.ResolveInput(uri));
-  VectorReaderOptions options = MakeReaderOptions(snapshot);
-  options.expected_file_bytes = expected_file_bytes;
-  options.max_decoder_bytes = max_decoder_bytes;
-  return VectorReader::Open(file, options);
 }
 
 struct InspectedFile {
@@ -178,72 +143,6 @@ void ChoosePartitionTypes(const std::vector<std::string>& uris,
           served_type, "; correct them, or store the attribute as a column to change its type"));
     }
   }
-}
-
-// Whether attribute `column_index` of a row of `files` is null, or differs from `directory_key` and
-// has its type. Different types, as of 9 and month=09, may denote one value.
-absl::StatusOr<bool> ContradictsDirectory(const pb::Snapshot& snapshot,
-                                          std::span<pb::SnapshotFile* const> files,
-                                          int column_index, std::string_view directory_key,
-                                          ObjectStore& store, uint64_t memory_bytes) {
-  std::atomic<bool> is_contradicted = false;
-  const auto scan_file = [&](size_t index, int64_t max_decoder_bytes) -> absl::Status {
-    if (is_contradicted) return absl::OkStatus();
-    const pb::PinnedFile& file = files[index]->file();
-    ASSIGN_OR_RETURN(const auto reader,
-                     OpenReader(snapshot, file.uri(), store, max_decoder_bytes, file.size()));
-    for (const pb::SnapshotRange& range : files[index]->ranges()) {
-      if (is_contradicted) break;
-      ASSIGN_OR_RETURN(const VectorBatch batch, reader->ReadRows(MakeRowRange(range)));
-      for (std::string_view tuple : batch.attribute_tuples) {
-        for (int i = 0; i < column_index; ++i) ConsumeKey(tuple);
-        const std::string_view key = ConsumeKey(tuple);
-        if (key.empty() ||
-            (key != directory_key && GetKeyTypeName(key) == GetKeyTypeName(directory_key))) {
-          is_contradicted = true;
-        }
-      }
-    }
-    return absl::OkStatus();
-  };
-  RETURN_IF_ERROR(DecodeInParallel(files.size(), kFileThreadCount, memory_bytes, scan_file));
-  return is_contradicted.load();
-}
-
-// A directory such as country=all is not a partition if a file below it stores other values. The
-// attribute is then null in the files that lack it, however the rows are divided into files.
-absl::Status IgnoreContradictedDirectories(ObjectStore& store, uint64_t memory_bytes,
-                                           pb::Snapshot& snapshot) {
-  struct DirectoryFiles {
-    std::vector<pb::SnapshotFile*> with_attribute;
-    std::vector<pb::SnapshotFile*> without_attribute;
-  };
-  const VectorReaderOptions options = MakeReaderOptions(snapshot);
-  for (int column_index = 0; column_index < snapshot.attribute_columns_size(); ++column_index) {
-    const uint32_t bit = 1U << column_index;
-    std::map<std::string, DirectoryFiles> files_by_key;
-    for (pb::SnapshotFile& file : *snapshot.mutable_files()) {
-      const std::optional<std::string> key =
-          FindPartitionKey(file.file().uri(), snapshot.attribute_columns(column_index), options);
-      if (!key || key->empty()) continue;
-      const bool is_stored = (file.ranges(0).stored_attribute_mask() & bit) != 0;
-      DirectoryFiles& files = files_by_key[*key];
-      (is_stored ? files.with_attribute : files.without_attribute).push_back(&file);
-    }
-    for (const auto& [key, files] : files_by_key) {
-      if (files.with_attribute.empty() || files.without_attribute.empty()) continue;
-      ASSIGN_OR_RETURN(const bool is_contradicted,
-                       ContradictsDirectory(snapshot, files.with_attribute, column_index, key,
-                                            store, memory_bytes));
-      if (!is_contradicted) continue;
-      for (pb::SnapshotFile* file : files.without_attribute) {
-        for (pb::SnapshotRange& range : *file->mutable_ranges()) {
-          range.set_stored_attribute_mask(range.stored_attribute_mask() | bit);
-        }
-      }
-    }
-  }
-  return absl::OkStatus();
 }
 
 // Row indices must not silently replace ids that a file holds under another name.
@@ -408,6 +307,7 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore&
   }
   if (!snapshot.has_ids()) RETURN_IF_ERROR(CheckRowPositions(snapshot, options.file_order()));
   if (!spec.ids_file().empty()) RETURN_IF_ERROR(PinIdFile(spec.ids_file(), store, snapshot));
+  RETURN_IF_ERROR(CheckAttributesHoldNoIds(snapshot, store, spec.worker_memory_bytes()));
   RETURN_IF_ERROR(IgnoreContradictedDirectories(store, spec.worker_memory_bytes(), snapshot));
   if (uris.skipped.empty()) return snapshot;
   if (!options.allow_incomplete_export()) {

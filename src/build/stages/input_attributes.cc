@@ -1,0 +1,154 @@
+#include "build/stages/input_attributes.h"
+
+#include <algorithm>
+#include <atomic>
+#include <iterator>
+#include <map>
+#include <regex>
+#include <set>
+#include <span>
+
+#include <absl/strings/str_cat.h>
+
+#include "build/stages/input_reader.h"
+#include "build/stages/parallel_decoding.h"
+#include "dataset/format_reader.h"
+#include "index/attributes/attribute_tuple.h"
+#include "util/status_macros.h"
+
+namespace flashvec {
+namespace {
+
+// Large enough for a foreign key, such as seller_id, to repeat.
+constexpr uint64_t kIdSampleRowCount = 16384;
+
+std::string_view GetKey(std::string_view tuple, int column_index) {
+  for (int i = 0; i < column_index; ++i) ConsumeKey(tuple);
+  return ConsumeKey(tuple);
+}
+
+// Prices and times are distinct too, so the name must suggest an id.
+bool IsIdentifierName(const std::string& name) {
+  static const std::regex kSuffix(
+      "(id|idx|index|key|pk|no|nr|num|number|code|sku|ean|upc|gtin|item|product|video)s?$",
+      std::regex::icase);
+  return std::regex_search(name, kSuffix);
+}
+
+absl::StatusOr<std::vector<std::string>> ReadFirstTuples(const pb::Snapshot& snapshot,
+                                                         ObjectStore& store,
+                                                         int64_t max_decoder_bytes) {
+  std::vector<std::string> tuples;
+  for (const pb::SnapshotFile& file : snapshot.files()) {
+    ASSIGN_OR_RETURN(const auto reader, OpenReader(snapshot, file.file().uri(), store,
+                                                   max_decoder_bytes, file.file().size()));
+    for (const pb::SnapshotRange& range : file.ranges()) {
+      ASSIGN_OR_RETURN(VectorBatch batch, reader->ReadRows(MakeRowRange(range)));
+      std::ranges::move(batch.attribute_tuples, std::back_inserter(tuples));
+      if (tuples.size() >= kIdSampleRowCount) return tuples;
+    }
+  }
+  return tuples;
+}
+
+// Whether nine tenths of the values that are not null are distinct.
+bool HasDistinctValues(std::span<const std::string> tuples, int column_index) {
+  std::set<std::string_view> keys;
+  size_t value_count = 0;
+  for (const std::string& tuple : tuples) {
+    const std::string_view key = GetKey(tuple, column_index);
+    if (key.empty()) continue;
+    keys.insert(key);
+    ++value_count;
+  }
+  return keys.size() > 1 && keys.size() * 10 >= value_count * 9;
+}
+
+// Whether attribute `column_index` of a row of `files` is null, or differs from `directory_key` and
+// has its type. Different types, as of 9 and month=09, may denote one value.
+absl::StatusOr<bool> ContradictsDirectory(const pb::Snapshot& snapshot,
+                                          std::span<pb::SnapshotFile* const> files,
+                                          int column_index, std::string_view directory_key,
+                                          ObjectStore& store, uint64_t memory_bytes) {
+  std::atomic<bool> is_contradicted = false;
+  const auto scan_file = [&](size_t index, int64_t max_decoder_bytes) -> absl::Status {
+    if (is_contradicted) return absl::OkStatus();
+    const pb::PinnedFile& file = files[index]->file();
+    ASSIGN_OR_RETURN(const auto reader,
+                     OpenReader(snapshot, file.uri(), store, max_decoder_bytes, file.size()));
+    for (const pb::SnapshotRange& range : files[index]->ranges()) {
+      if (is_contradicted) break;
+      ASSIGN_OR_RETURN(const VectorBatch batch, reader->ReadRows(MakeRowRange(range)));
+      for (const std::string& tuple : batch.attribute_tuples) {
+        const std::string_view key = GetKey(tuple, column_index);
+        if (key.empty() ||
+            (key != directory_key && GetKeyTypeName(key) == GetKeyTypeName(directory_key))) {
+          is_contradicted = true;
+        }
+      }
+    }
+    return absl::OkStatus();
+  };
+  RETURN_IF_ERROR(DecodeInParallel(files.size(), kFileThreadCount, memory_bytes, scan_file));
+  return is_contradicted.load();
+}
+
+}  // namespace
+
+absl::Status CheckAttributesHoldNoIds(const pb::Snapshot& snapshot, ObjectStore& store,
+                                      uint64_t memory_bytes) {
+  const auto& columns = snapshot.attribute_columns();
+  if (snapshot.has_ids() || snapshot.ignores_id_column() ||
+      std::ranges::none_of(columns, IsIdentifierName)) {
+    return absl::OkStatus();
+  }
+  const auto check_sample = [&](size_t, int64_t max_decoder_bytes) -> absl::Status {
+    ASSIGN_OR_RETURN(const auto tuples, ReadFirstTuples(snapshot, store, max_decoder_bytes));
+    std::vector<std::string> names;
+    for (int index = 0; index < columns.size(); ++index) {
+      if (IsIdentifierName(columns[index]) && HasDistinctValues(tuples, index)) {
+        names.push_back(columns[index]);
+      }
+    }
+    if (names.empty()) return absl::OkStatus();
+    return absl::InvalidArgumentError(absl::StrCat(
+        snapshot.files(0).file().uri(), " has no column 'id', but ", DescribeIdCandidates(names)));
+  };
+  return DecodeInParallel(/*count=*/1, /*max_thread_count=*/1, memory_bytes, check_sample);
+}
+
+absl::Status IgnoreContradictedDirectories(ObjectStore& store, uint64_t memory_bytes,
+                                           pb::Snapshot& snapshot) {
+  struct DirectoryFiles {
+    std::vector<pb::SnapshotFile*> with_attribute;
+    std::vector<pb::SnapshotFile*> without_attribute;
+  };
+  const VectorReaderOptions options = MakeReaderOptions(snapshot);
+  for (int column_index = 0; column_index < snapshot.attribute_columns_size(); ++column_index) {
+    const uint32_t bit = 1U << column_index;
+    std::map<std::string, DirectoryFiles> files_by_key;
+    for (pb::SnapshotFile& file : *snapshot.mutable_files()) {
+      const std::optional<std::string> key =
+          FindPartitionKey(file.file().uri(), snapshot.attribute_columns(column_index), options);
+      if (!key || key->empty()) continue;
+      const bool is_stored = (file.ranges(0).stored_attribute_mask() & bit) != 0;
+      DirectoryFiles& files = files_by_key[*key];
+      (is_stored ? files.with_attribute : files.without_attribute).push_back(&file);
+    }
+    for (const auto& [key, files] : files_by_key) {
+      if (files.with_attribute.empty() || files.without_attribute.empty()) continue;
+      ASSIGN_OR_RETURN(const bool is_contradicted,
+                       ContradictsDirectory(snapshot, files.with_attribute, column_index, key,
+                                            store, memory_bytes));
+      if (!is_contradicted) continue;
+      for (pb::SnapshotFile* file : files.without_attribute) {
+        for (pb::SnapshotRange& range : *file->mutable_ranges()) {
+          range.set_stored_attribute_mask(range.stored_attribute_mask() | bit);
+        }
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace flashvec

@@ -1,0 +1,24 @@
+// The decisions about attributes that depend on their values in all files of a snapshot.
+// `memory_bytes` is as in DecodeInParallel.
+#pragma once
+
+#include <cstdint>
+
+#include <absl/status/status.h>
+
+#include "flashvec/internal/snapshot.pb.h"
+#include "storage/objects/object_store.h"
+
+namespace flashvec {
+
+// Returns INVALID_ARGUMENT if row indices would be the ids by default, although an attribute is
+// named like an id and has mostly distinct values.
+absl::Status CheckAttributesHoldNoIds(const pb::Snapshot& snapshot, ObjectStore& store,
+                                      uint64_t memory_bytes);
+
+// A directory such as country=all is not a partition if a file below it stores other values. The
+// attribute is then null in the files that lack it, however the rows are divided into files.
+absl::Status IgnoreContradictedDirectories(ObjectStore& store, uint64_t memory_bytes,
+                                           pb::Snapshot& snapshot);
+
+}  // namespace flashvec
