@@ -112,14 +112,15 @@ uint32_t Catalog::GetMaxFormatVersion(const pb::NodeRecord& node) const {
 absl::Status Catalog::CheckNodesReadFormat(uint32_t format_version) const {
   std::vector<std::string_view> node_ids;
   for (const auto& [node_id, node] : nodes) {
-    if (IsNodeRunning(node_id) && GetMaxFormatVersion(*node) < format_version) {
-      node_ids.push_back(node_id);
-    }
+    // A member without a lease may only be paused or cut off.
+    const bool may_run = IsNodeRunning(node_id) ||
+                         (!node->is_withdrawn() && ContainsNode(cluster->members(), node_id));
+    if (may_run && GetMaxFormatVersion(*node) < format_version) node_ids.push_back(node_id);
   }
   if (node_ids.empty()) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      absl::StrCat("nodes of an earlier release cannot read format ", format_version, "; upgrade ",
-                   absl::StrJoin(node_ids, ", "), " first"));
+  return absl::FailedPreconditionError(absl::StrCat(
+      "nodes of an earlier release cannot read format ", format_version, "; upgrade ",
+      absl::StrJoin(node_ids, ", "), " first, or remove a lost node with remove-node"));
 }
 
 bool Catalog::IsNodeDraining(std::string_view node_id) const {

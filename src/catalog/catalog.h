@@ -63,7 +63,8 @@ struct Catalog : CatalogRecords {
   bool IsNodeAvailable(std::string_view node_id) const;
   // The newest format that `node` reads.
   uint32_t GetMaxFormatVersion(const pb::NodeRecord& node) const;
-  // Returns FAILED_PRECONDITION, naming them, if running nodes cannot read `format_version`.
+  // Returns FAILED_PRECONDITION, naming them, if running nodes or members that have not shut down
+  // cannot read `format_version`.
   absl::Status CheckNodesReadFormat(uint32_t format_version) const;
   bool IsNodeDraining(std::string_view node_id) const;
   // True if the node is available and holds an intact copy of the shard.

@@ -65,6 +65,20 @@ TEST_F(NodeAvailabilityTest, ANodeOfFormat2ServesWithoutBeingAMemberAndBlocksNew
               IsError(absl::StatusCode::kFailedPrecondition, "upgrade old first"));
 }
 
+TEST_F(NodeAvailabilityTest, ASilentMemberOfFormat3BlocksNewerFormatsUntilItsShutdownOrEviction) {
+  pb::NodeRecord& node = AddRunningNode("d");
+  node.clear_max_format_version();
+  catalog_.leased_nodes.erase("d");
+  EXPECT_OK(catalog_.CheckNodesReadFormat(3));
+  EXPECT_THAT(catalog_.CheckNodesReadFormat(4),
+              IsError(absl::StatusCode::kFailedPrecondition, "upgrade d first"));
+  node.set_is_withdrawn(true);
+  EXPECT_OK(catalog_.CheckNodesReadFormat(4));
+  node.set_is_withdrawn(false);
+  cluster_->mutable_members()->RemoveLast();
+  EXPECT_OK(catalog_.CheckNodesReadFormat(4));
+}
+
 TEST_F(NodeAvailabilityTest, SizesOmitTheSpaceOfDownNodesAndLaterTheNodes) {
   EXPECT_EQ(ComputeVersionBytes(), kCapacityBytes);
   catalog_.leased_nodes.erase("d");
