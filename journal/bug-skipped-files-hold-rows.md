@@ -22,6 +22,9 @@ that the reader supports.
 
 The embedding field's name alone does not count, since `{"embedding": "word2vec"}` is a common configuration.
 
+**What remains.** JSON with one field for each component looks like a table of metrics, and files such as `b.csv` or `b.tar.gz` are
+not opened. Both are skipped with the warning; `tests/test_known_issues_input.py` shows the first.
+
 **Cost.** `pin` decompresses each copy and reads its original once more, and reads skipped JSON twice. An outdated archive, a
 `.7z` or `.snappy` copy, an extensionless binary file and a JSON matrix of the input's dimension, such as centroids, are now refused.
 

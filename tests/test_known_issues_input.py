@@ -69,3 +69,13 @@ def test_ids_in_an_attribute_of_an_unusual_name_are_refused(cluster, tmp_path):
     table = pa.table({"listing": range(1000, 1000 + len(VECTORS)), "v": list(VECTORS)})
     pq.write_table(table, tmp_path / "a.parquet")
     cluster.run_failing("build", "listings", input=tmp_path, attribute_columns="listing", **OPTIONS)
+
+
+@pytest.mark.xfail(
+    reason="a table of metrics has the same layout", raises=AssertionError, strict=True
+)
+def test_json_with_one_field_for_each_component_is_not_skipped(cluster, tmp_path):
+    np.save(tmp_path / "a.npy", VECTORS[:60])
+    rows = [dict(zip("wxyz", vector.tolist(), strict=True)) for vector in VECTORS[60:]]
+    (tmp_path / "b.json").write_text(json.dumps(rows))
+    cluster.run_failing("build", "components", input=tmp_path, **OPTIONS)
