@@ -1,6 +1,7 @@
 // The checks for table formats and incomplete exports, which read no vector file.
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
+#include <absl/strings/str_format.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/substitute.h>
@@ -461,6 +462,22 @@ TEST_F(ExportChecksTest, RequiresPartZeroOfSparkPartitionsOnlyIfOneOfThemMayLack
   EXPECT_OK(check_parts({"c=us/part-00001", "c=is/part-00002", "c=za/part-00002"}));
   std::filesystem::create_directory(directory_.path() / "export/c=de");
   EXPECT_THAT(CheckPattern("export"), IsInvalid("part 0 of"));
+}
+
+TEST_F(ExportChecksTest, FindsAGapAmongHexadecimalParts) {
+  std::vector<std::string> names;
+  for (int number = 0; number < 180; ++number) {
+    names.push_back(absl::StrFormat("c=us/%08x.parquet", number));
+    if (number < 3) names.push_back(absl::StrFormat("c=de/%08x.parquet", number));
+    if (number < 20) names.push_back(absl::StrFormat("decimal/%08d.parquet", number));
+  }
+  WriteExport(absl::StrJoin(names, " "));
+  EXPECT_OK(CheckPattern("export"));
+  EXPECT_OK(CheckPattern("export/c=us/*[0-9].parquet"));
+  for (const std::string stem : {"000000a0", "00000010", "0000000c", "00000000"}) {
+    std::filesystem::remove(directory_.path() / "export/c=us" / (stem + ".parquet"));
+    EXPECT_THAT(CheckPattern("export"), IsInvalid("part " + stem + " of"));
+  }
 }
 
 TEST_F(ExportChecksTest, AcceptsKeysAndTaskNumbersWithGaps) {

@@ -5,6 +5,8 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_format.h>
 
+#include "dataset/part_numbers.h"
+
 namespace flashvec {
 namespace {
 
@@ -30,9 +32,14 @@ bool HasDecreasingNumber(std::string_view path, std::string_view next_path) {
 }  // namespace
 
 std::string MakeNumericSortKey(std::string_view path) {
+  const std::string_view name = path.substr(path.rfind('/') + 1);
+  // Padded digits sort by value in any base.
+  const size_t stem_size = GetHexadecimalStem(name).size();
   std::string key;
   while (!path.empty()) {
-    const size_t digit_count = std::min(path.find_first_not_of(kDigits), path.size());
+    const size_t digit_count = stem_size > 0 && path.size() == name.size()
+                                   ? stem_size
+                                   : std::min(path.find_first_not_of(kDigits), path.size());
     if (digit_count > 0 && digit_count < kPaddedDigitCount) {
       key.append(kPaddedDigitCount - digit_count, '0');
     }

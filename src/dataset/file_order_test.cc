@@ -16,6 +16,16 @@ TEST(FileOrderTest, SortsNumbersByValue) {
   EXPECT_EQ(paths, (Paths{"c", "d2/p", "d2/p2", "d2/p09", "d2/p10", "d10/p1"}));
 }
 
+TEST(FileOrderTest, KeepsTheOrderOfHexadecimalParts) {
+  const Paths expected_paths = {"d2/00000001.pq", "d2/00000009.pq", "d2/0000000a.pq",
+                                "d2/00000010.pq", "d2/0000001f.pq", "d2/000000a1.pq",
+                                "d10/00000000.pq"};
+  Paths paths(expected_paths.rbegin(), expected_paths.rend());
+  std::ranges::sort(paths, {}, MakeNumericSortKey);
+  EXPECT_EQ(paths, expected_paths);
+  EXPECT_OK(CheckFileOrderIsUnambiguous(paths));
+}
+
 TEST(FileOrderTest, RefusesOnlyNumbersThatWereSortedAsText) {
   for (const Paths& paths :
        {Paths{"p-1.npy", "p-10.npy", "p-2.npy"}, Paths{"p-10.npy", "p-1.npy", "p-2.npy"},

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_format.h>
 
@@ -35,6 +36,7 @@ struct Part {
   size_t digit_count = 0;
   // The rest of the name.
   std::string suffix;
+  bool is_hexadecimal = false;
 };
 
 std::string StripHiddenPrefix(const std::string& name) {
@@ -50,9 +52,25 @@ bool IsHadoopPart(const Part& part) {
 // series is the text before the number.
 std::map<std::string, std::vector<Part>> GroupByPrefix(std::span<const PartFile> files) {
   static const std::regex kNumber(R"((\d+)(?:[-_.]?of[-_.]?(\d+))?(?![[:alnum:]]))");
+  std::set<std::string_view> hexadecimal_directories;
+  for (const PartFile& file : files) {
+    if (std::ranges::any_of(GetHexadecimalStem(file.name), absl::ascii_isalpha)) {
+      hexadecimal_directories.insert(file.directory);
+    }
+  }
   std::map<std::string, std::vector<Part>> series;
   for (const PartFile& file : files) {
     const std::string name = StripHiddenPrefix(file.name);
+    const std::string_view stem = GetHexadecimalStem(name);
+    if (uint32_t number = 0;
+        hexadecimal_directories.contains(file.directory) && absl::SimpleHexAtoi(stem, &number)) {
+      series[""].push_back({.file = &file,
+                            .number = number,
+                            .digit_count = stem.size(),
+                            .suffix = name.substr(stem.size()),
+                            .is_hexadecimal = true});
+      continue;
+    }
     for (std::sregex_iterator match(name.begin(), name.end(), kNumber), end; match != end;
          ++match) {
       uint32_t number = 0;
@@ -169,9 +187,10 @@ bool ArePartNumbers(const std::string& prefix, const Part& part, const std::set<
   return first_number <= 1 && last_number < 2 * numbers.size();
 }
 
-// The names of Hadoop, Spark and Hive count from 0. Others may count from 0 or 1.
+// The names of Hadoop, Spark, Hive and Polars count from 0. Others may count from 0 or 1.
 uint64_t GetFirstRequiredNumber(const std::string& prefix, const Part& part) {
   static const std::regex kHadoopPrefix("(part-([mr]-)?)?");
+  if (part.is_hexadecimal) return 0;
   return IsHadoopPart(part) && std::regex_match(prefix, kHadoopPrefix) ? 0 : 1;
 }
 
@@ -233,6 +252,9 @@ std::optional<std::string> FindGap(const std::string& prefix, std::span<const Pa
                            has_gap || numbers.contains(0) ? "" : "0 or ", missing_number);
   }
   if (!has_gap) return std::nullopt;
+  if (selected->is_hexadecimal) {
+    return absl::StrFormat("part %08x of %s is missing", missing_number, series);
+  }
   return absl::StrFormat(
       "part %d of %s is missing%s", missing_number, series,
       IsHadoopPart(*selected) ? ", and no _SUCCESS shows that its task had no rows" : "");
@@ -242,6 +264,14 @@ std::optional<std::string> FindGap(const std::string& prefix, std::span<const Pa
 
 bool IsPartitionDirectory(const std::string& directory) {
   return directory.find('=', directory.rfind('/') + 1) != std::string::npos;
+}
+
+std::string_view GetHexadecimalStem(std::string_view name) {
+  const std::string_view stem = name.substr(0, name.find('.'));
+  // Unlike a hash or a date, a counter has leading zeros.
+  const bool is_counter = stem.size() == 8 && stem.starts_with("000") &&
+                          std::ranges::all_of(stem, absl::ascii_isxdigit);
+  return is_counter ? stem : "";
 }
 
 std::optional<std::string> FindMissingPart(std::span<const PartFile> files,

@@ -4,6 +4,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <string_view>
 
 namespace flashvec {
 
@@ -26,6 +27,10 @@ struct PartFile {
 
 // Whether the last component of `directory` has the form column=value.
 bool IsPartitionDirectory(const std::string& directory);
+
+// Polars names its parts 00000009.parquet, 0000000a.parquet and so on. Returns the digits of such a
+// file name, which may also be decimal, and an empty string for another name.
+std::string_view GetHexadecimalStem(std::string_view name);
 
 // Describes a part that is missing from a numbered series with a selected file. Dates, row offsets
 // and hashes are not such series. `has_empty_partition` is true if a partition directory is empty.
