@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <limits>
 #include <memory>
 #include <string>
 #include <vector>
@@ -58,18 +59,28 @@ bool IsGatewayResponse(const http::HttpRequest& request, const http::HttpRespons
          });
 }
 
-// The size of the first range in a header value such as "bytes=0-9" or "bytes 0-9/20", or 0.
-int64_t ParseRangeSize(std::string_view value) {
-  const std::vector<std::string_view> fields = absl::StrSplit(value, absl::ByAnyChar("= -/"));
+struct ByteRange {
   int64_t first = 0;
-  int64_t last = 0;
-  const bool is_valid = fields.size() >= 3 && absl::SimpleAtoi(fields[1], &first) &&
-                        absl::SimpleAtoi(fields[2], &last);
-  return is_valid ? last - first + 1 : 0;
+  int64_t last = -1;
+  int64_t object_size = std::numeric_limits<int64_t>::max();
+};
+
+// The first range in a header value such as "bytes=0-9" or "bytes 0-9/20", or an empty one.
+ByteRange ParseRange(std::string_view value) {
+  const std::vector<std::string_view> fields = absl::StrSplit(value, absl::ByAnyChar("= -/"));
+  ByteRange range;
+  if (fields.size() < 3 || !absl::SimpleAtoi(fields[1], &range.first) ||
+      !absl::SimpleAtoi(fields[2], &range.last)) {
+    return {};
+  }
+  if (int64_t size = 0; fields.size() > 3 && absl::SimpleAtoi(fields[3], &size)) {
+    range.object_size = size;
+  }
+  return range;
 }
 
-// curl accepts a connection that closes before Content-Length. Arrow would then take the object for
-// empty, or report the unfilled part of its buffer as read.
+// curl accepts a connection that closes before Content-Length, and a response for another range.
+// Arrow would then take the object for empty, or report the unfilled part of its buffer as read.
 bool IsTruncatedRead(const http::HttpRequest& request, const http::HttpResponse& response) {
   if (response.HasClientError() || static_cast<int>(response.GetResponseCode()) / 100 != 2) {
     return false;
@@ -81,9 +92,13 @@ bool IsTruncatedRead(const http::HttpRequest& request, const http::HttpResponse&
            !response.HasHeader("content-length");
   }
   if (!request.HasHeader("range")) return false;
-  return response.GetResponseBody().tellp() <
-         ParseRangeSize(response.HasHeader("content-range") ? response.GetHeader("content-range")
-                                                            : request.GetHeaderValue("range"));
+  const ByteRange requested = ParseRange(request.GetHeaderValue("range"));
+  const ByteRange returned = response.HasHeader("content-range")
+                                 ? ParseRange(response.GetHeader("content-range"))
+                                 : requested;
+  return returned.first != requested.first ||
+         response.GetResponseBody().tellp() <
+             std::min(requested.last + 1, returned.object_size) - requested.first;
 }
 
 class S3HttpClient final : public http::CurlHttpClient {

@@ -53,6 +53,23 @@ TEST_F(S3ResponseTest, RetriesARangeWhoseBodyIsShort) {
   }
 }
 
+TEST_F(S3ResponseTest, RetriesAResponseForAnotherRange) {
+  const std::string object = "0123456789";
+  std::atomic<const httplib::Range*> substituted_range = nullptr;
+  const auto store = OpenStore([&](const httplib::Request& request, httplib::Response& response) {
+    if (const auto* range =
+            request.ranges.empty() ? nullptr : substituted_range.exchange(nullptr)) {
+      const_cast<httplib::Request&>(request).ranges = {*range};
+    }
+    response.set_content(object, "text/plain");
+  });
+  for (const httplib::Range range : {httplib::Range(2, 4), {0, 5}, {4, 9}, {6, 9}}) {
+    substituted_range = &range;
+    EXPECT_EQ(store->ReadRange("a", 2, 6).value_or(""), "234567") << range.first;
+    EXPECT_EQ(substituted_range, nullptr);
+  }
+}
+
 TEST_F(S3ResponseTest, ReportsAPersistentStatus403AsDeniedAccess) {
   std::atomic<const char*> content_type;
   const auto store = OpenStore([&](const httplib::Request& request, httplib::Response& response) {
