@@ -10,6 +10,9 @@ and `$nin` likewise excluded nothing. Bytes were read as one id each.
 **Fix.** One function reads every collection. An object with two axes is converted by NumPy if it has one column, and
 refused otherwise; text and bytes are refused.
 
+A tester of the clients (a model) later passed a frame with the index `id` and the column `report_count`, whose counts were denied.
+A frame whose index, but not its column, is named `id` or `item_id` is now refused as a list of ids. A `Series` is a selected column.
+
 **Cost.** None.
 
 **Test.** `tests/test_python_arguments.py`.

@@ -1,5 +1,7 @@
 """The conversion of id lists and filter values, which needs no cluster."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -12,8 +14,9 @@ from flashvec._messages import convert_ids, create_request_encoder
 class DataFrameStub:
     """Has the protocols of a pandas DataFrame, which iterates over its column labels."""
 
-    def __init__(self, columns):
+    def __init__(self, columns, index_name=None):
         self.columns = columns
+        self.index = SimpleNamespace(names=[index_name])
         self.shape = np.asarray(self).shape
 
     def __iter__(self):
@@ -28,6 +31,8 @@ class DataFrameStub:
     [
         DataFrameStub({0: [17, 2**62 + 1]}),
         DataFrameStub({"id": [17, 2**62 + 1]}),
+        DataFrameStub({"video": [17, 2**62 + 1]}, index_name="user_id"),
+        DataFrameStub({"item_id": [17, 2**62 + 1]}, index_name="id"),
         pa.table({"id": [17, 2**62 + 1]}),
         np.array([[17], [2**62 + 1]], object),
         memoryview(np.array([17, 2**62 + 1])),
@@ -35,6 +40,12 @@ class DataFrameStub:
 )
 def test_ids_are_the_values_of_a_single_column(ids):
     assert convert_ids(ids).tolist() == [17, 2**62 + 1]
+
+
+@pytest.mark.parametrize("index_name", ["id", "itemId"])
+def test_column_beside_an_index_of_ids_is_refused(index_name):
+    with pytest.raises(TypeError, match=f"index '{index_name}'"):
+        convert_ids(DataFrameStub({"report_count": [3, 5]}, index_name))
 
 
 @pytest.mark.parametrize("operator", ["$in", "$nin"])

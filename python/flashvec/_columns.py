@@ -1,9 +1,12 @@
 """Reads an argument that is a collection of scalars."""
 
+import re
 from collections.abc import Iterable, Mapping
 from typing import Any
 
 import numpy as np
+
+_ID_NAME = re.compile(r"(item_?)?ids?", re.IGNORECASE)
 
 
 def list_column_values(name: str, values: Iterable[Any]) -> list[Any]:
@@ -22,3 +25,17 @@ def list_column_values(name: str, values: Iterable[Any]) -> list[Any]:
     if shape[1] != 1:
         raise TypeError(f"{name} has {shape[1]} columns; select one")
     return list(np.asarray(values).ravel())
+
+
+def check_index_holds_no_ids(table: object) -> None:
+    """Raises TypeError for a pandas DataFrame with an index, but no column, named like the ids."""
+    index_names = getattr(getattr(table, "index", None), "names", None)
+    column_names = getattr(table, "columns", None)
+    if index_names is None or column_names is None:
+        return
+    id_names = [name for name in index_names if _ID_NAME.fullmatch(str(name))]
+    if id_names and not any(_ID_NAME.fullmatch(str(name)) for name in column_names):
+        raise TypeError(
+            f"the ids could be in the DataFrame's index {id_names[0]!r} or in its column; "
+            "pass the index or the column"
+        )

@@ -9,7 +9,7 @@ import numpy as np
 import numpy.typing as npt
 from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
 
-from flashvec._columns import list_column_values
+from flashvec._columns import check_index_holds_no_ids, list_column_values
 from flashvec._connection import MAX_REQUEST_BYTES
 from flashvec._errors import InvalidArgumentError
 from flashvec._filters import MAX_FILTER_BYTES, Filter, convert_filter
@@ -118,6 +118,7 @@ def convert_ids(ids: Ids, max_request_bytes: int = MAX_REQUEST_BYTES) -> npt.NDA
             raise TypeError("the list of ids has masked values")
         array = ids.ravel().astype("<u8", copy=False)
     else:
+        check_index_holds_no_ids(ids)
         # NumPy would convert a list that mixes negative and large ids to float64.
         values = list_column_values("the list of ids", ids)
         array = np.array([_convert_id(value) for value in values], dtype="<u8")
