@@ -1,14 +1,20 @@
-# Two successors can claim one vote while etcd is full
+# Two successors claimed one vote while etcd was full
 
-**State:** open, not reproduced, and without a test.
+**Found by** a model that read the code, and reproduced by a developer (a model).
 
-**Found by** a model that read the code.
+**Symptom.** One of two nodes shut down, and etcd's quota was exhausted. The node restarted and was paused, and a copy started
+with its `node.id`. Once etcd had space, `deny` succeeded, although the paused process held a lease without that denial.
 
-**Cause.** `NodeRegistration::ClaimWithoutSpace` deletes the predecessor's node record without comparing its revision, and
-then votes although etcd holds no claim. Two processes that start with one `node.id` can therefore both vote. If etcd regains
-space between one's failed write and its deletion, it can also delete the record that the other has just written.
+**Cause.** `NodeRegistration::ClaimWithoutSpace` let every successor vote although etcd held no claim, so neither knew of the other.
 
-**Options.** No fix was implemented. A revision check would close only the second case, since a later process finds no record
-to compare. The first is among the second processes that [cannot be told from a restart](../docs/catalog.md#one-vote-for-each-node-id).
+**Fix.** Only the process that holds the lock of the member's state directory votes without a record. Any other that finds etcd
+full gives up its claim, also for the time after etcd has space again. Deciding by who deletes the predecessor's record was
+rejected: a second restart finds no record, and the outcome of a deletion can be unknown.
 
-**Workaround.** Start at most one process for each `node.id` while etcd is full.
+**Cost.** A replacement that starts with another state directory while etcd is full does not serve until etcd has space. With one
+or two members, changes then need `remove-node --force`.
+
+**Remaining.** A copy that starts after etcd has space, while the restarted process is still cut off from it,
+[cannot be told from a restart](../docs/catalog.md#one-vote-for-each-node-id).
+
+**Tests.** The three tests with `full_etcd_cluster` in `tests/test_node_replacement.py`.

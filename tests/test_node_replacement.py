@@ -10,10 +10,12 @@ import pytest
 
 import flashvec
 from harness import BINARY, generate_dataset, run_command, wait_until
+from harness.command import ENVIRONMENT
 from harness.etcd_data import restart_etcd_empty, restart_etcd_from_snapshot, save_etcd_snapshot
 from harness.node_copies import start_as_node1, start_copy
 from harness.served_index import ServedIndex
 from serving_faults.proxied_cluster import ProxiedCluster
+from test_control_outage import fill_etcd, free_etcd_space
 
 OPTIONS = {"workers": 1, "drives_per_node": 1, "settings": {"node.lease_ttl_s": 2}}
 
@@ -125,6 +127,64 @@ def test_copy_that_starts_while_etcd_is_empty_acknowledges_no_denial(start_clust
     # The original still has the vote.
     cluster.resume("node1")
     wait_until(lambda: "node.id node1 is in use" in cluster.read_log("node2"))
+    cluster.run("deny", "items", 0)
+
+
+@pytest.fixture
+def full_etcd_cluster(start_cluster, dataset, monkeypatch):
+    """node1 has shut down, node2 has a copy of its state directory, and etcd is full."""
+    monkeypatch.setitem(ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(8 << 20))
+    cluster = start_cluster(nodes=2, **OPTIONS)
+    ServedIndex(cluster, dataset).build_version()
+    cluster.start(nodes=3, only=["node0"])
+    cluster.kill("node1", signal.SIGTERM)
+    shutil.copytree(cluster.directory / "node1/state", cluster.directory / "node2/state")
+    fill_etcd(cluster)
+    return cluster
+
+
+def restart_node1_until_leased(cluster):
+    log_size = len(cluster.read_log("node1"))
+    cluster.restart("node1", wait=False)
+    wait_until(lambda: "holds a serving lease" in cluster.read_log("node1")[log_size:])
+
+
+def start_copy_until_vote_is_decided(cluster):
+    start_as_node1(cluster, "node2")
+    messages = ("node.id node1 belongs to", "holds a serving lease")
+    wait_until(lambda: any(message in cluster.read_log("node2") for message in messages))
+
+
+def test_copy_gets_no_vote_beside_a_restart_that_a_full_etcd_did_not_record(full_etcd_cluster):
+    cluster = full_etcd_cluster
+    restart_node1_until_leased(cluster)
+    # With two members, its lease outlasts the pause.
+    cluster.pause("node1")
+    start_copy_until_vote_is_decided(cluster)
+    free_etcd_space(cluster)
+    wait_until(lambda: len(cluster.get_status()["nodes"]) == 2)
+    assert "node1" in cluster.run_failing("deny", "items", 0)
+    cluster.resume("node1")
+    wait_until(lambda: "node.id node1 is in use" in cluster.read_log("node2"))
+    wait_until(lambda: cluster.run("deny", "items", 0, check=False).returncode == 0)
+
+
+def test_copy_that_starts_first_while_etcd_is_full_holds_no_lease(full_etcd_cluster):
+    cluster = full_etcd_cluster
+    start_copy_until_vote_is_decided(cluster)
+    restart_node1_until_leased(cluster)
+    assert not is_serving(cluster, "node2")
+    cluster.kill("node1")
+    restart_node1_until_leased(cluster)
+
+
+def test_replacement_that_starts_while_etcd_is_full_votes_after_a_forced_removal(full_etcd_cluster):
+    cluster = full_etcd_cluster
+    start_copy_until_vote_is_decided(cluster)
+    free_etcd_space(cluster)
+    wait_until(lambda: [node["state"] for node in cluster.get_status()["nodes"]] == ["ready"] * 2)
+    assert "remove-node node1 --force" in cluster.run_failing("deny", "items", 0)
+    cluster.run("remove-node", "node1", force=True)
     cluster.run("deny", "items", 0)
 
 

@@ -93,6 +93,12 @@ void CatalogReplica::ObserveNodeRecords(const Catalog& catalog) {
   UpdateSuccession();
 }
 
+bool CatalogReplica::ObserveFullEtcd() {
+  const bool may_vote = succession_->ObserveFullEtcd(*records_.cluster);
+  UpdateSuccession();
+  return may_vote;
+}
+
 absl::Status CatalogReplica::CheckSameCluster(std::string_view source, uint64_t cluster_id,
                                               const CatalogVersion& version) const {
   if (cluster_id == cluster_id_) return absl::OkStatus();

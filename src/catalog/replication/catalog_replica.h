@@ -75,9 +75,11 @@ class CatalogReplica {
   bool IsVoter(const std::string& node_id) const { return IsVoter(node_id, *records_.cluster); }
 
   pb::SyncMessage::Role GetRole() const;
-  // Both require the constructor's `succession`.
+  // These three require the constructor's `succession`.
   const ProcessSuccession& succession() const { return *succession_; }
   void ObserveNodeRecords(const Catalog& catalog);
+  // See ProcessSuccession::ObserveFullEtcd.
+  bool ObserveFullEtcd();
 
   // The first call of each must pass the result of a read that began after the construction. They
   // merge nothing and return FAILED_PRECONDITION, naming the setting, unless the copy is known to

@@ -81,8 +81,8 @@ std::string DescribeMissingVote(const pb::ClusterRecord& cluster, const std::str
           : absl::StrCat(" ", entry->second.pid(), " at ", entry->second.addresses().grpc());
   return absl::StrCat(
       "node.id ", node_id, " belongs to the member's earlier process", process,
-      ", which did not shut down and may still be running; unless the other members have a "
-      "majority, check that it has stopped and run `flashvec remove-node ",
+      ", which may still be running or have restarted while etcd was full; unless the other "
+      "members have a majority, check that it has stopped and run `flashvec remove-node ",
       node_id, " --force`");
 }
 

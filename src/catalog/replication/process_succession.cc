@@ -8,6 +8,7 @@
 
 #include "catalog/records.h"
 #include "catalog/replication/membership.h"
+#include "catalog/replication/process_location.h"
 
 namespace flashvec {
 namespace {
@@ -93,6 +94,18 @@ void ProcessSuccession::ObserveEtcd(const Catalog& catalog) {
   AddRecord(*node, catalog.HasNodeShutDown(node->id()));
 }
 
+bool ProcessSuccession::ObserveFullEtcd(const pb::ClusterRecord& cluster) {
+  if (role_ == pb::SyncMessage::ROLE_NONVOTING) return false;
+  if (role_ == pb::SyncMessage::ROLE_VOTING || member_incarnation_ == 0) return true;
+  // Only one process at a time holds the lock of the member's state directory.
+  const pb::NodeRecord& member = cluster.node_processes().at(identity_.id());
+  if (HaveSameDirectory(member.location(), identity_.location()) && has_stopped_(member)) {
+    return true;
+  }
+  contested_incarnation_ = member_incarnation_;
+  return false;
+}
+
 void ProcessSuccession::Update(const pb::ClusterRecord& cluster) {
   member_incarnation_ = GetMemberIncarnation(cluster, identity_.id());
   if (is_replaced()) return;
@@ -117,7 +130,7 @@ void ProcessSuccession::Update(const pb::ClusterRecord& cluster) {
                        " has taken over node.id ", identity_.id(), "; stop this process"));
     }
   }
-  bool is_vote_free = !is_replaced();
+  bool is_vote_free = !is_replaced() && contested_incarnation_ != member_incarnation_;
   for (pb::NodeRecord& process : processes_) {
     if (process.is_withdrawn()) continue;
     const bool is_on_another_machine =

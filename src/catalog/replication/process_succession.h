@@ -34,6 +34,10 @@ class ProcessSuccession {
 
   // Update must follow.
   void ObserveEtcd(const Catalog& catalog);
+  // To be called when etcd has no space for this process's record. Returns whether the process may
+  // vote without it. Otherwise it no longer claims the vote of the process that `cluster` names.
+  // Update must follow.
+  bool ObserveFullEtcd(const pb::ClusterRecord& cluster);
   // To be called whenever the newest `cluster` record changes, and periodically.
   void Update(const pb::ClusterRecord& cluster);
 
@@ -65,6 +69,8 @@ class ProcessSuccession {
   uint64_t leased_incarnation_ = 0;
   // Those of `processes_` when the cluster record first named this process.
   std::optional<std::set<uint64_t>> earlier_incarnations_;
+  // The member whose vote another process may have claimed without a record in etcd.
+  std::optional<uint64_t> contested_incarnation_;
 
   uint64_t member_incarnation_ = 0;
   std::optional<uint64_t> predecessor_incarnation_;

@@ -90,6 +90,12 @@ absl::Status NodeCatalog::AddVoteClaim(const Catalog& catalog, pb::NodeRecord& r
   });
 }
 
+bool NodeCatalog::ObserveFullEtcd() {
+  bool may_vote = false;
+  sync_.Update([&](CatalogReplica& replica, LeaseTime) { may_vote = replica.ObserveFullEtcd(); });
+  return may_vote;
+}
+
 void NodeCatalog::SkipRegistration(const pb::NodeRecord& record) {
   Catalog catalog;
   catalog.nodes[record.id()].record = std::make_shared<pb::NodeRecord>(record);

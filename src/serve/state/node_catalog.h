@@ -42,6 +42,8 @@ class NodeCatalog {
   // Adds this process's claim to its id's vote to `record`. Fails if another process has the id in
   // `catalog`, which must have been merged. The node must then neither register nor call its peers.
   absl::Status AddVoteClaim(const Catalog& catalog, pb::NodeRecord& record) const;
+  // See ProcessSuccession::ObserveFullEtcd.
+  bool ObserveFullEtcd();
   // Lets the process vote although etcd has no space for `record`.
   void SkipRegistration(const pb::NodeRecord& record);
 

@@ -46,10 +46,12 @@ void SetOrderFields(const std::optional<pb::NodeRecord>& previous, const pb::Nod
 
 NodeRegistration::NodeRegistration(EtcdClient& etcd, std::chrono::seconds lease_ttl,
                                    std::function<pb::LoadReport(Duration)> take_load_report,
+                                   std::function<bool()> observe_full_etcd,
                                    std::function<void(const pb::NodeRecord&)> on_full_etcd)
     : etcd_(etcd),
       lease_ttl_(lease_ttl),
       take_load_report_(std::move(take_load_report)),
+      observe_full_etcd_(std::move(observe_full_etcd)),
       on_full_etcd_(std::move(on_full_etcd)),
       thread_([this](const std::stop_token& stop_token) {
         RetryState retry;
@@ -89,6 +91,7 @@ absl::Status NodeRegistration::ClaimWithoutSpace() {
   const pb::NodeRecord record = *record_;
   const bool must_delete = is_other_process_registered_;
   lock.unlock();
+  if (!observe_full_etcd_()) return absl::OkStatus();
   if (must_delete) RETURN_IF_ERROR(etcd_.DeleteKey(GetNodeKey(record.id())));
   on_full_etcd_(record);
   return absl::OkStatus();

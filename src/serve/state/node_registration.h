@@ -19,10 +19,12 @@ namespace flashvec {
 class NodeRegistration {
  public:
   // `take_load_report` is called on that thread, about once a second, with the time since the
-  // previous call. `on_full_etcd` gets each record for which etcd has no space. `etcd` must outlive
-  // the object.
+  // previous call. If etcd has no space for a record that claims a vote, `observe_full_etcd`
+  // returns whether the process may vote without it, and `on_full_etcd` then gets the record.
+  // `etcd` must outlive the object.
   NodeRegistration(EtcdClient& etcd, std::chrono::seconds lease_ttl,
                    std::function<pb::LoadReport(Duration)> take_load_report,
+                   std::function<bool()> observe_full_etcd,
                    std::function<void(const pb::NodeRecord&)> on_full_etcd);
 
   // `catalog` is the latest that the node has seen. Returns true if it already contains `record`,
@@ -38,6 +40,7 @@ class NodeRegistration {
   EtcdClient& etcd_;
   const std::chrono::seconds lease_ttl_;
   const std::function<pb::LoadReport(Duration)> take_load_report_;
+  const std::function<bool()> observe_full_etcd_;
   const std::function<void(const pb::NodeRecord&)> on_full_etcd_;
   WakeSignal work_signal_;
 

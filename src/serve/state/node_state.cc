@@ -85,6 +85,7 @@ class CatalogNodeState final : public NodeState {
         registration_(
             etcd, options_.lease_ttl,
             [this](Duration interval) { return TakeLoadReport(interval); },
+            [this] { return node_catalog_.ObserveFullEtcd(); },
             [this](const pb::NodeRecord& record) { node_catalog_.SkipRegistration(record); }),
         watcher_(WatchCatalog(etcd, [this](const Catalog& catalog) { AcceptCatalog(catalog); })),
         drive_monitor_thread_(kDriveSampleInterval, [this] { SampleDrives(); }),
