@@ -54,7 +54,10 @@ def test_audit_equals_exact_search_with_exclusions_and_denials(cluster, tmp_path
     assert audited_recall < 0.99
 
 
-def test_audit_keeps_the_answers_before_a_denial_but_not_before_an_allow(start_cluster, tmp_path):
+@pytest.mark.parametrize(("allowed_count", "audited_count"), [(250, 200), (1250, 100)])
+def test_audit_keeps_the_answers_before_a_denial_and_before_a_small_allow(
+    start_cluster, tmp_path, allowed_count, audited_count
+):
     cluster = start_cluster(nodes=1, workers=1, settings={"controller.min_audit_interval_s": 0.5})
     dataset = generate_dataset(tmp_path, 500, dimension=8, query_count=200)
     cluster.build("items", dataset.base_path, k_range=f"{K}:{K}", encoding="raw")
@@ -62,9 +65,13 @@ def test_audit_keeps_the_answers_before_a_denial_but_not_before_an_allow(start_c
     # No audit takes the answers meanwhile.
     cluster.kill("worker0")
     wait_until(lambda: all(worker["state"] == "down" for worker in cluster.get_status()["workers"]))
-    admin.deny_ids("items", np.arange(250))
-    client.search_batch("items", dataset.queries[:100], k=K, timeout=60)
-    admin.allow_ids("items", np.arange(250))
+    # Half of the rows, and ids that the index lacks.
+    allowed_ids = np.r_[:250, 500 : 250 + allowed_count]
+    admin.deny_ids("items", allowed_ids)
+    for query in dataset.queries[:100]:
+        client.search("items", query, k=K, timeout=60)
+    for ids in np.split(allowed_ids, 5):
+        admin.allow_ids("items", ids)
     for denied_id, queries in enumerate(np.split(dataset.queries[100:], 2)):
         for query in queries:
             client.search("items", query, k=K, timeout=60)
@@ -72,7 +79,9 @@ def test_audit_keeps_the_answers_before_a_denial_but_not_before_an_allow(start_c
 
     cluster.restart("worker0")
     wait_until(lambda: read_audit_metric(cluster, "audited_queries", "items"), timeout=60)
-    assert 95 <= read_audit_metric(cluster, "audited_queries", "items") <= 100
+    assert (
+        audited_count - 5 <= read_audit_metric(cluster, "audited_queries", "items") <= audited_count
+    )
     assert read_audit_metric(cluster, "audited_recall", "items") > 0.9
 
 

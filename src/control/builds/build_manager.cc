@@ -72,6 +72,8 @@ bool HasEnded(const BuildRunner& runner) {
 bool MustPublishBefore(const pb::BuildRecord& earlier, const pb::BuildRecord& later) {
   // A recalibration can replace only its base version, so it is exempt from the order.
   if (earlier.base_version() != 0 || later.base_version() != 0) return false;
+  // So can a rebuild, but its number would make an earlier build of newer vectors obsolete.
+  if (earlier.rebuilt_version() != 0) return false;
   return earlier.should_publish() && later.should_publish() &&
          earlier.info().index() == later.info().index() &&
          earlier.info().model_tag() == later.info().model_tag();
@@ -250,6 +252,7 @@ absl::Status BuildManager::SelectBaseVersion(const v1::IndexInfo& index,
     return absl::OkStatus();
   }
   record.set_rebuilt_version(served->summary().build_version());
+  record.set_rebuilt_shard_id(CreateVersionRecord(base, base_ref).shards(0).id());
   return absl::OkStatus();
 }
 

@@ -96,7 +96,8 @@ absl::Status BuildRunner::AdvanceToFinalState() {
   RETURN_IF_ERROR(RetryWhileUnavailable(term_stop_.get_token(), [&] {
     return context_.fleet.RegisterVersion(build_.record().manifest(),
                                           {.recalibrated_version = initial_record_.base_version(),
-                                           .rebuilt_version = initial_record_.rebuilt_version()});
+                                           .rebuilt_version = initial_record_.rebuilt_version(),
+                                           .rebuilt_shard_id = initial_record_.rebuilt_shard_id()});
   }));
   return PublishVersion(start_time);
 }

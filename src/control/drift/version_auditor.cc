@@ -5,6 +5,7 @@
 #include <utility>
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_cat.h>
 #include <spdlog/spdlog.h>
 
@@ -50,6 +51,19 @@ void RemoveDeniedIds(const Denylist& denylist, pb::SampledAnswer& answer) {
       std::ranges::remove_if(ids, [&](uint64_t id) { return denylist.Contains(id); });
   answer.set_k(answer.k() - removed.size());
   ids.erase(removed.begin(), removed.end());
+}
+
+// An answer from before an `allow` could not have those ids, so they must not count as misses.
+void ExcludeAllowedIds(const DenylistHistory& history, pb::SampledAnswer& answer) {
+  const auto first_entry = history.allowed_ids.upper_bound(answer.denylist_revision());
+  if (first_entry == history.allowed_ids.end()) return;
+  const absl::flat_hash_set<uint64_t> result_ids(answer.ids().begin(), answer.ids().end());
+  for (auto entry = first_entry; entry != history.allowed_ids.end(); ++entry) {
+    for (const uint64_t id : entry->second) {
+      // A result was denied only after the answer.
+      if (!result_ids.contains(id)) answer.add_exclude_ids(id);
+    }
+  }
 }
 
 }  // namespace
@@ -118,7 +132,7 @@ absl::StatusOr<std::vector<AuditedAnswer>> VersionAuditor::ScoreBatch(
   request.set_model_tag(report_.model_tag());
   request.set_version(report_.version());
   request.set_denylist_revision(denylist.revision);
-  request.set_earlier_revision_count(denylist.subset_revision_count);
+  request.set_earlier_revision_count(denylist.revision - denylist.history.first_revision);
   request.set_max_answer_count(kMaxBatchSize);
   ASSIGN_OR_RETURN(const v1::ClusterStatus cluster, context_.fleet.GetClusterStatus());
   pb::AnswerSample sample = traffic_.TakeAnswers(cluster, request);
@@ -136,14 +150,16 @@ absl::StatusOr<std::vector<AuditedAnswer>> VersionAuditor::ScoreBatch(
   ASSIGN_OR_RETURN(const Denylist denied_ids, Denylist::Read(context_.store, denylist_copy));
   for (pb::SampledAnswer& answer : *sample.mutable_answers()) {
     const uint32_t requested_k = answer.k();
+    const auto excluded_id_count = static_cast<uint32_t>(answer.exclude_ids().size());
     if (answer.has_denylist_revision() && answer.denylist_revision() < denylist.revision) {
       RemoveDeniedIds(denied_ids, answer);
+      ExcludeAllowedIds(denylist.history, answer);
     }
     // The score would mostly consist of assumed hits.
     if (2 * answer.k() < requested_k) continue;
     batch.push_back({.query = {answer.query().begin(), answer.query().end()},
                      .k = requested_k,
-                     .excluded_id_count = static_cast<uint32_t>(answer.exclude_ids().size()),
+                     .excluded_id_count = excluded_id_count,
                      .list_count = answer.list_count(),
                      .is_near_denied_ids = answer.is_near_denied_ids()});
     *scored_sample.add_answers() = std::move(answer);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include <absl/strings/str_cat.h>
@@ -22,6 +23,21 @@ constexpr std::chrono::seconds kLoadTimeout(7);
 // For this long after a node has missed kStragglerTimeout, updates wait for it only if it has
 // loaded the current denylist. A later wait lets a slow node catch up with continuous updates.
 constexpr std::chrono::seconds kStragglerBackoff(30);
+// An audit adds up to this many ids to the exclusions of each answer.
+constexpr size_t kMaxHistoryIdCount = 1000;
+
+// Drops the oldest revisions until `history` has at most kMaxHistoryIdCount allowed ids.
+void AppendRevision(std::vector<uint64_t> allowed_ids, DenylistHistory& history) {
+  ++history.last_revision;
+  if (!allowed_ids.empty()) history.allowed_ids[history.last_revision] = std::move(allowed_ids);
+  size_t id_count = 0;
+  for (const auto& [revision, ids] : history.allowed_ids) id_count += ids.size();
+  while (id_count > kMaxHistoryIdCount) {
+    const auto oldest = history.allowed_ids.extract(history.allowed_ids.begin());
+    history.first_revision = oldest.key();
+    id_count -= oldest.mapped().size();
+  }
+}
 
 std::string GetRevisionPrefix(std::string_view index) {
   return absl::StrCat("catalog/denylists/", index);
@@ -92,19 +108,23 @@ absl::StatusOr<IndexEntry> DenylistUpdater::UpdateDenylist(const v1::UpdateDenyl
         record.set_epoch(record.epoch() + 1);
         return absl::OkStatus();
       });
-  if (entry.ok() && old_bytes.ok() && request.allow_ids().empty()) {
-    const uint64_t first_revision = index->denylist_revision() - CountSubsetRevisions(*index);
-    const std::lock_guard growth_lock(growth_mutex_);
-    growth_ranges_[index->name()] = {first_revision, index->denylist_revision() + 1};
+  if (entry.ok() && old_bytes.ok()) {
+    std::vector<uint64_t> allowed_ids(request.allow_ids().begin(), request.allow_ids().end());
+    std::erase_if(allowed_ids, [&](uint64_t id) { return !old_denylist.Contains(id); });
+    DenylistHistory history = GetHistory(*index);
+    AppendRevision(std::move(allowed_ids), history);
+    const std::lock_guard history_lock(history_mutex_);
+    histories_[index->name()] = std::move(history);
   }
   return entry;
 }
 
-uint64_t DenylistUpdater::CountSubsetRevisions(const pb::IndexRecord& index) {
-  const std::lock_guard lock(growth_mutex_);
-  const auto range = growth_ranges_.find(index.name());
-  if (range == growth_ranges_.end() || range->second.last != index.denylist_revision()) return 0;
-  return range->second.last - range->second.first;
+DenylistHistory DenylistUpdater::GetHistory(const pb::IndexRecord& index) {
+  const uint64_t revision = index.denylist_revision();
+  const std::lock_guard lock(history_mutex_);
+  const auto entry = histories_.find(index.name());
+  if (entry != histories_.end() && entry->second.last_revision == revision) return entry->second;
+  return {.first_revision = revision, .last_revision = revision};
 }
 
 absl::StatusOr<pb::ObjectRef> DenylistUpdater::StageDenylist(const pb::IndexRecord& index,

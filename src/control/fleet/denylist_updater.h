@@ -10,6 +10,7 @@
 
 #include "catalog/denylist.h"
 #include "control/fleet/catalog_leader.h"
+#include "control/fleet/fleet_manager.h"
 #include "storage/objects/object_store.h"
 
 namespace flashvec {
@@ -27,8 +28,8 @@ class DenylistUpdater {
   absl::StatusOr<IndexEntry> UpdateDenylist(const v1::UpdateDenylistRequest& request,
                                             const RequestKey& key);
 
-  // See DenylistRevision::subset_revision_count. Does not wait for an update.
-  uint64_t CountSubsetRevisions(const pb::IndexRecord& index);
+  // Returns the known revisions up to that of `index`. Does not wait for an update.
+  DenylistHistory GetHistory(const pb::IndexRecord& index);
 
   // Rewrites the object of `ref` from a node's copy if it is missing or damaged.
   absl::Status RepairRevision(const pb::ObjectRef& ref);
@@ -49,13 +50,9 @@ class DenylistUpdater {
   // By node id: when a wait for the node last timed out.
   std::map<std::string, TimePoint> straggler_times_;
 
-  struct RevisionRange {
-    uint64_t first = 0;
-    uint64_t last = 0;
-  };
-  std::mutex growth_mutex_;
-  // By index: the latest consecutive revisions between which no id was allowed.
-  std::map<std::string, RevisionRange> growth_ranges_;
+  std::mutex history_mutex_;
+  // By index.
+  std::map<std::string, DenylistHistory> histories_;
 };
 
 }  // namespace flashvec

@@ -118,7 +118,7 @@ class EtcdFleetManager final : public FleetManager {
     // The caller's read of the object reports the error.
     denylist_updater_.RepairRevision(record->denylist()).IgnoreError();
     return DenylistRevision{record->denylist_revision(), record->denylist(),
-                            denylist_updater_.CountSubsetRevisions(*record)};
+                            denylist_updater_.GetHistory(*record)};
   }
 
   absl::Status MaintainDenylistObjects() override {
@@ -140,6 +140,7 @@ class EtcdFleetManager final : public FleetManager {
     pb::VersionRecord version = CreateVersionRecord(manifest, manifest_ref);
     version.set_recalibrated_version(origin.recalibrated_version);
     version.set_rebuilt_version(origin.rebuilt_version);
+    version.set_rebuilt_shard_id(origin.rebuilt_shard_id);
     const auto add_version = [&](pb::IndexRecord& record) {
       return AddVersion(record, manifest.version(), version);
     };

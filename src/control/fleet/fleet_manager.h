@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <stop_token>
@@ -27,14 +28,23 @@ namespace flashvec {
 struct VersionOrigin {
   uint64_t recalibrated_version = 0;
   uint64_t rebuilt_version = 0;
+  uint64_t rebuilt_shard_id = 0;
+};
+
+// The consecutive revisions of a denylist from `first_revision` to `last_revision`.
+struct DenylistHistory {
+  uint64_t first_revision = 0;
+  uint64_t last_revision = 0;
+  // By each revision after the first that has removed ids: those ids.
+  std::map<uint64_t, std::vector<uint64_t>> allowed_ids;
 };
 
 struct DenylistRevision {
   uint64_t revision = 0;
   // For Denylist::Read. The object is deleted two revisions later.
   pb::ObjectRef ref;
-  // This many revisions before it are known to have only ids that it also has.
-  uint64_t subset_revision_count = 0;
+  // Ends with `revision`.
+  DenylistHistory history;
 };
 
 // Exists for one term of leadership. Thread-safe. Any method returns UNAVAILABLE if etcd or the

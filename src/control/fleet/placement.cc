@@ -237,11 +237,25 @@ absl::Status Placer::CreateNoSpaceError(ShardSet shards, size_t replica_count) c
   for (const auto& [node_id, node] : nodes_) {
     free_bytes += GetFreeBytes(node);
   }
-  return absl::ResourceExhaustedError(absl::StrFormat(
+  const auto required_bytes = static_cast<double>(replica_count * SumListBytes(shards));
+  std::string message = absl::StrFormat(
       "too little drive space: %d replicas of %d shards need %.1f MB, and %d available nodes have "
-      "%.1f MB free; add nodes, or publish with --discard-rollback-version",
-      replica_count, shards.size(), replica_count * SumListBytes(shards) / 1e6,
-      CountAcceptingNodes(), free_bytes / 1e6));
+      "%.1f MB free",
+      replica_count, shards.size(), required_bytes / 1e6, CountAcceptingNodes(), free_bytes / 1e6);
+  if (required_bytes <= free_bytes) {
+    const uint64_t shard_bytes =
+        std::ranges::max(shards, {}, &pb::ShardPlacement::list_bytes)->list_bytes();
+    const auto has_space = [&](const auto& node) {
+      return GetFreeBytes(node.second) >= shard_bytes;
+    };
+    absl::StrAppendFormat(
+        &message,
+        ", but each replica of a shard needs its whole size on a separate node, and %d nodes have "
+        "the %.1f MB of the largest shard",
+        std::ranges::count_if(nodes_, has_space), shard_bytes / 1e6);
+  }
+  return absl::ResourceExhaustedError(message +
+                                      "; add nodes, or publish with --discard-rollback-version");
 }
 
 void Placer::RestoreShard(ShardSet shards, pb::ShardPlacement& shard, bool is_loading,

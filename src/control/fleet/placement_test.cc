@@ -145,6 +145,14 @@ TEST_F(PlacementTest, RefusesWithoutSpaceAndTakesNone) {
   EXPECT_EQ(GetReplicaCountRange(), std::pair(2UL, 2UL));
 }
 
+TEST_F(PlacementTest, RefusalExplainsFreeSpaceThatNoReplicaFits) {
+  AddNodes(1, 10 * kShardBytes);
+  AddNodes(2, kShardBytes / 2);
+  EXPECT_THAT(
+      placer_.PlaceShards(CreateShards(1)),
+      IsError(absl::StatusCode::kResourceExhausted, "on a separate node, and 1 nodes have"));
+}
+
 TEST_F(PlacementTest, AvoidsANodeWithoutSpace) {
   AddNodes(3);
   AddNodes(1, kShardBytes / 2);

@@ -281,6 +281,21 @@ absl::Status CheckAndStartPublication(pb::IndexRecord& index, const v1::PublishR
   return absl::OkStatus();
 }
 
+absl::Status CreateReplacedListsError(uint64_t base_version) {
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "it uses the lists of version %d, which another version replaces", base_version));
+}
+
+// Whether the served lists and shards are those from which the rebuild `version` started.
+bool ServesRebuiltShards(const pb::IndexRecord& index, uint64_t version) {
+  const pb::TagRecord& tag = GetTag(index, version);
+  const pb::VersionRecord& rebuild = index.versions().at(version);
+  if (GetServedBuildVersion(index, tag) != rebuild.rebuilt_version()) return false;
+  const auto& shards = index.versions().at(tag.current_version()).shards();
+  return rebuild.rebuilt_shard_id() == 0 ||
+         std::ranges::count(shards, rebuild.rebuilt_shard_id(), &pb::ShardRecord::id) != 0;
+}
+
 absl::Status CheckAutomaticPublication(const pb::IndexRecord& index, uint64_t version) {
   if (IsPublicationHeld(index, GetSummary(index, version).model_tag())) {
     return absl::FailedPreconditionError(
@@ -302,11 +317,10 @@ absl::Status CheckAutomaticPublication(const pb::IndexRecord& index, uint64_t ve
           : absl::UnavailableError(absl::StrFormat("canary %d is loading", tag.pending_version()));
   if (const uint64_t base = index.versions().at(version).recalibrated_version(); base != 0) {
     if (tag.current_version() == base && !is_being_replaced) return correction_status;
-    return absl::FailedPreconditionError(
-        absl::StrFormat("it uses the lists of version %d, which another version replaces", base));
+    return CreateReplacedListsError(base);
   }
   if (const uint64_t base = index.versions().at(version).rebuilt_version(); base != 0) {
-    if (GetServedBuildVersion(index, tag) == base && !is_being_replaced) return correction_status;
+    if (ServesRebuiltShards(index, version) && !is_being_replaced) return correction_status;
     return absl::FailedPreconditionError(
         absl::StrFormat("it rebuilds version %d, which another version replaces", base));
   }
@@ -419,7 +433,9 @@ absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRec
   RETURN_IF_ERROR(CheckRecordCapacity(index, record.shards_size()));
   uint64_t build_version = version;
   if (record.recalibrated_version() != 0) {
-    RETURN_IF_ERROR(CheckVersionExists(index, record.recalibrated_version()));
+    if (!index.versions().contains(record.recalibrated_version())) {
+      return CreateReplacedListsError(record.recalibrated_version());
+    }
     build_version = GetSummary(index, record.recalibrated_version()).build_version();
   }
   record.mutable_summary()->set_build_version(build_version);

@@ -531,6 +531,18 @@ TEST_F(ReconcilerTest, CorrectionsOfDriftDoNotDisplaceStoredBuilds) {
   EXPECT_THAT(ListVersions(), ElementsAre(1, 2, 4, 5, 14, 15));
 }
 
+TEST_F(ReconcilerTest, StoredBuildsDoNotExpireABuildBeforeItRequestsItsPublication) {
+  PublishVersions(1);
+  const uint64_t version = RegisterVersion();
+  pb::BuildLogEntry& build = *index_.add_build_log();
+  build.set_version(version);
+  build.set_should_publish(true);
+  build.set_state(pb::BuildLogEntry::STATE_REGISTERED);
+  for (int count = 0; count < 5; ++count) RegisterVersion();
+  RunRound();
+  EXPECT_OK(PublishAutomatically(version));
+}
+
 TEST_F(ReconcilerTest, ABuildThatStartedBeforeAnUnpublishIsNotPublished) {
   PublishVersions(1);
   const uint64_t version = RegisterVersion();

@@ -31,14 +31,35 @@ std::set<uint64_t> ListProtectedVersions(const pb::IndexRecord& index) {
   return versions;
 }
 
+bool IsCorrection(const pb::VersionRecord& record) {
+  return record.recalibrated_version() != 0 || record.rebuilt_version() != 0;
+}
+
 // Whether `version` is a recalibration or rebuild whose publication is still to start or was
 // refused.
 bool IsUnservedCorrection(const pb::IndexRecord& index, uint64_t version) {
   const pb::VersionRecord& record = index.versions().at(version);
-  if (record.recalibrated_version() == 0 && record.rebuilt_version() == 0) return false;
+  if (!IsCorrection(record)) return false;
   const pb::BuildLogEntry* build = FindBuildLogEntry(index, version);
   if (build != nullptr) return build->state() != pb::BuildLogEntry::STATE_PUBLISHED;
   return !record.was_publication_requested() || record.has_refusal();
+}
+
+// Whether `version` is the last build of its tag's input that is to be published, and neither it
+// nor a later build has been. Its runner needs the record to request the publication or read the
+// refusal.
+bool IsLatestUnpublishedBuild(const pb::IndexRecord& index, uint64_t version) {
+  const std::string& model_tag = index.versions().at(version).summary().model_tag();
+  const auto tag = index.tags().find(model_tag);
+  if (tag != index.tags().end() && tag->second.newest_build_version() >= version) return false;
+  for (const pb::BuildLogEntry& build : std::views::reverse(index.build_log())) {
+    const auto entry = index.versions().find(build.version());
+    if (!build.should_publish() || entry == index.versions().end()) continue;
+    const pb::VersionRecord& record = entry->second;
+    if (record.summary().model_tag() != model_tag || IsCorrection(record)) continue;
+    return build.version() == version && build.state() == pb::BuildLogEntry::STATE_REGISTERED;
+  }
+  return false;
 }
 
 // Orders the descending `versions` by input, newest first, and moves those to the end whose input
@@ -77,18 +98,18 @@ void ExpireVersions(pb::IndexRecord& index, uint32_t stored_version_count) {
   for (const auto& [version, record] : index.versions()) {
     if (protected_versions.contains(version)) {
       retained_inputs.insert(record.registration_change_count());
-    } else {
+    } else if (record.was_publication_requested() || !IsLatestUnpublishedBuild(index, version)) {
       version_groups[{record.summary().model_tag(), IsUnservedCorrection(index, version)}]
           .push_back(version);
     }
   }
-  // A version is unloaded between its registration and its publication.
+  // A correction is unloaded between its registration and its publication.
   const size_t kept_count = std::max(stored_version_count, 1U);
   for (auto& [group, versions] : version_groups) {
     std::ranges::sort(versions, std::greater<>());
     if (!group.second) SortByInput(index, retained_inputs, versions);
     for (const uint64_t version : versions | std::views::drop(kept_count)) {
-      index.mutable_versions()->erase(version);
+      if (!IsLatestUnpublishedBuild(index, version)) index.mutable_versions()->erase(version);
     }
   }
 }
