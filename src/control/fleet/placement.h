@@ -27,6 +27,8 @@ struct PlacementNode {
   bool is_available = false;
   // Draining, or down for longer than the replacement delay.
   bool is_leaving = false;
+  // Leaving only because it is down.
+  bool is_lost = false;
   // Has lately had less space than `capacity_bytes` implies.
   bool is_full = false;
   uint64_t capacity_bytes = 0;

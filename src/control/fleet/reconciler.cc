@@ -240,7 +240,8 @@ PlacementNodes Reconciler::CollectNodes(const Catalog& catalog, TimePoint now) {
       const Duration recorded_duration = GetDownDuration(*catalog.cluster, node_id);
       const TimePoint down_time =
           down_times_.try_emplace(node_id, now - recorded_duration).first->second;
-      node.is_leaving |= now - down_time >= options_.node_replacement_delay;
+      node.is_lost = !node.is_leaving && now - down_time >= options_.node_replacement_delay;
+      node.is_leaving |= node.is_lost;
     }
   }
   return nodes;

@@ -739,6 +739,27 @@ TEST_F(ReconcilerTest, ADrainReportsAnUnreachableStoreOrADownReplica) {
               testing::Contains(testing::HasSubstr("node " + replicas[1] + " is down")));
 }
 
+TEST_F(ReconcilerTest, ADrainKeepsItsReplicasUntilLostNodesAreRemoved) {
+  PublishVersions(1);
+  KillNode("c");
+  KillNode("d");
+  RunRound();
+  RunRound(FleetOptions().node_replacement_delay);
+  RunRounds();
+  auto cluster = std::make_shared<pb::ClusterRecord>();
+  cluster->add_draining_nodes("a");
+  catalog_.cluster.record = cluster;
+  RunRounds();
+  EXPECT_EQ(DescribeNode(nodes_.at("a"), catalog_).unmoved_shard_count(), 4);
+
+  for (const char* node_id : {"c", "d"}) {
+    nodes_.erase(node_id);
+    catalog_.nodes.erase(node_id);
+  }
+  RunRounds();
+  EXPECT_EQ(DescribeNode(nodes_.at("a"), catalog_).state(), v1::NODE_STATE_DRAINED);
+}
+
 TEST_F(ReconcilerTest, ADownNodeDoesNotDelayTheDrainOfAShardWithEnoughReadyReplicas) {
   PublishVersions(1);
   for (auto& [shard_id, placement] : *index_.mutable_placements()) {

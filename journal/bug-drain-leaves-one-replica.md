@@ -1,0 +1,13 @@
+# `drain` left one replica beside a lost node
+
+**Found by** an independent tester of the operator's tools (a model).
+
+**Symptom.** One of three nodes had been down for the replacement delay. `drain` of another succeeded, and left one replica.
+
+**Cause.** `Placer::RestoreShard` lowered the required replicas to the number of nodes that were neither draining nor lost.
+
+**Fix.** For a shard on a draining node, lost nodes count until they are removed.
+
+**Cost.** Such a drain needs `remove-node` of the lost node first.
+
+**Test.** `ReconcilerTest.ADrainKeepsItsReplicasUntilLostNodesAreRemoved`.
