@@ -5,6 +5,7 @@ import re
 
 import pytest
 
+import flashvec
 from harness import generate_dataset, wait_until
 from harness.etcd_data import restart_etcd_empty, restart_etcd_from_snapshot, save_etcd_snapshot
 
@@ -85,6 +86,22 @@ def test_build_reports_a_publication_that_outlives_the_data_of_etcd(start_cluste
     assert process.returncode == 0, error
     assert json.loads(output)["state"] == "published"
     assert cluster.run_json("versions", "items")["default_version"] == 1
+
+
+def test_recalibration_and_rebuild_refuse_settings_that_they_would_ignore(cluster, options):
+    cluster.run("build", "items", **options)
+    admin = cluster.connect_admin()
+    settings = {"recall_target": 0.9, "max_k": 20, "copies": 2, "shard_count": 2}
+    for name, value in settings.items():
+        with pytest.raises(flashvec.InvalidArgumentError, match=f"{name} is {value}, but"):
+            admin.recalibrate("items", **{name: value})
+    with pytest.raises(flashvec.InvalidArgumentError, match=r"version 1, which is 0\.8"):
+        admin.build("items", "/unused", "l2", rebuild=True, recall_target=0.97)
+
+    assert admin.recalibrate("items", recall_target=0.8, use_raw_encoding=True).version == 2
+    assert admin.reshard("items", shard_count=2).version == 3
+    for mode in ("recalibrate", "rebuild"):
+        assert not admin.build("items", "/unused", "l2", **{mode: True}).input
 
 
 def test_rebuild_keeps_the_shard_count(cluster, options):

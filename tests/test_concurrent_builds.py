@@ -36,6 +36,29 @@ def test_refused_build_keeps_its_version_beside_a_later_stored_build(start_clust
     wait_until(lambda: list_version_states(cluster) == {1: "standby", 3: "stored", 4: "serving"})
 
 
+def test_waiting_build_can_be_cancelled_during_a_store_outage(start_cluster, dataset, tmp_path):
+    cluster = start_cluster(nodes=1, workers=1)
+    cluster.build("items", dataset.base_path, **OPTIONS)
+
+    def list_build_states():
+        return [build["state"] for build in cluster.run_json("builds")["builds"]]
+
+    cluster.kill("node0")
+    for _ in range(2):
+        cluster.build("items", dataset.base_path, detach=True, **OPTIONS)
+    wait_until(lambda: list_version_states(cluster).get(2) == "loading")
+    wait_until(lambda: list_build_states()[2] == "waiting")
+    store_path = cluster.directory / "store"
+    unmounted_path = store_path.rename(tmp_path / "unmounted")
+    cluster.restart("node0", wait=False)
+    wait_until(lambda: cluster.run("unload", "items", 2, check=False).returncode == 0)
+    wait_until(lambda: "retrying a step of a build" in cluster.read_log("controller0"))
+    cancellation = cluster.spawn("cancel", "items", 3)
+    wait_until(lambda: cancellation.poll() is not None or list_build_states()[2] == "cancelled")
+    unmounted_path.rename(store_path)
+    assert "was cancelled" in cluster.run_failing("attach", "items", 3)
+
+
 def test_recalibration_of_an_expired_version_names_the_cause(start_cluster, dataset):
     cluster = start_cluster(nodes=1, workers=1, settings={"controller.stored_versions": 1})
     cluster.build("items", dataset.base_path, **OPTIONS)

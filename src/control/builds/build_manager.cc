@@ -201,11 +201,11 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
   info.set_model_tag(request.model_tag());
   info.set_state(v1::BUILD_STATE_RUNNING);
   info.set_start_unix_seconds(std::time(nullptr));
-  // Before the request inherits inputs: the metrics identify a build of stored vectors by none.
-  info.set_input(DescribeInputs(request.inputs()));
   if (request.recalibrate() || request.rebuild()) {
     RETURN_IF_ERROR(SelectBaseVersion(index, request, record));
   } else {
+    // The metrics identify a build of stored vectors by its lack of an input.
+    info.set_input(DescribeInputs(request.inputs()));
     SelectComparedVersion(request, index, record);
   }
   ASSIGN_OR_RETURN(const ShardSizes sizes, fleet_->ChooseShardSizes());
@@ -245,6 +245,9 @@ absl::Status BuildManager::SelectBaseVersion(const v1::IndexInfo& index,
   }
   const pb::ObjectRef base_ref = GetManifestRef(served->summary());
   ASSIGN_OR_RETURN(const pb::VersionManifest base, ReadManifest(context_.store, base_ref));
+  // A correction of drift passes the settings of the original build, which a reshard may have
+  // changed.
+  if (!record.has_correction()) RETURN_IF_ERROR(CheckInheritedSettings(base, request));
   InheritSettings(base, request);
   *record.mutable_base_manifest() = base_ref;
   if (request.recalibrate()) {

@@ -91,10 +91,20 @@ absl::Status BuildRunner::AdvanceToFinalState() {
     RETURN_IF_ERROR(DiscardLargeStages());
     RETURN_IF_ERROR(SaveState(v1::BUILD_STATE_WAITING));
   }
-  if (build_.info().state() == v1::BUILD_STATE_WAITING) RETURN_IF_ERROR(WaitForPredecessors());
+  const bool is_waiting = build_.info().state() == v1::BUILD_STATE_WAITING;
+  if (is_waiting) RETURN_IF_ERROR(WaitForPredecessors());
+  // `unload` needs a registered version, so the build waits for the store while `cancel` applies.
+  pb::VersionManifest manifest;
+  const std::stop_token stop_token = (is_waiting ? work_stop_ : term_stop_).get_token();
+  RETURN_IF_ERROR(RetryWhileUnavailable(stop_token, [&]() -> absl::Status {
+    ASSIGN_OR_RETURN(manifest, ReadManifest(context_.store, build_.record().manifest()));
+    return absl::OkStatus();
+  }));
+  if (stop_token.stop_requested()) return absl::CancelledError("the build was stopped");
+  if (is_waiting) RETURN_IF_ERROR(SaveState(v1::BUILD_STATE_PUBLISHING));
   const TimePoint start_time = Clock::now();
   RETURN_IF_ERROR(RetryWhileUnavailable(term_stop_.get_token(), [&] {
-    return context_.fleet.RegisterVersion(build_.record().manifest(),
+    return context_.fleet.RegisterVersion(manifest, build_.record().manifest(),
                                           {.recalibrated_version = initial_record_.base_version(),
                                            .rebuilt_version = initial_record_.rebuilt_version(),
                                            .rebuilt_shard_id = initial_record_.rebuilt_shard_id()});
@@ -164,7 +174,7 @@ absl::Status BuildRunner::WaitForPredecessors() {
     }
   }
   if (work_stop_.stop_requested()) return absl::CancelledError("the build was stopped");
-  return SaveState(v1::BUILD_STATE_PUBLISHING);
+  return absl::OkStatus();
 }
 
 absl::Status BuildRunner::PublishVersion(TimePoint start_time) {

@@ -1,6 +1,11 @@
 #include "control/builds/build_spec.h"
 
+#include <string>
 #include <utility>
+#include <vector>
+
+#include <absl/strings/str_format.h>
+#include <google/protobuf/text_format.h>
 
 #include "build/planner.h"
 
@@ -24,6 +29,28 @@ void InheritBuildOptions(const pb::VersionManifest& base, v1::StartBuildRequest&
   if (options.has_home_skipped_share()) {
     request.set_home_skipped_share(options.home_skipped_share());
   }
+}
+
+// Python's `start_build` always sends these four fields, so their defaults state no intent there.
+v1::StartBuildRequest ClearClientDefaults(v1::StartBuildRequest request) {
+  if (request.recall_target() == 0 || request.min_k() == 0 || request.max_k() == 0 ||
+      !request.has_max_excluded_ids()) {
+    return request;
+  }
+  if (request.recall_target() == 0.9) request.clear_recall_target();
+  if (request.min_k() == 1 && request.max_k() == 10'000) {
+    request.clear_min_k();
+    request.clear_max_k();
+  }
+  if (request.max_excluded_ids() == 10'000) request.clear_max_excluded_ids();
+  return request;
+}
+
+std::string FormatField(const v1::StartBuildRequest& request,
+                        const google::protobuf::FieldDescriptor* field) {
+  std::string text;
+  google::protobuf::TextFormat::PrintFieldValueToString(request, field, /*index=*/-1, &text);
+  return text;
 }
 
 }  // namespace
@@ -78,6 +105,45 @@ absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& reque
   if (request.has_home_skipped_share()) spec.set_home_skipped_share(request.home_skipped_share());
   spec.set_worker_memory_bytes(request.worker_memory_bytes());
   return NormalizeBuildSpec(std::move(spec));
+}
+
+absl::Status CheckInheritedSettings(const pb::VersionManifest& base,
+                                    const v1::StartBuildRequest& request) {
+  using Request = v1::StartBuildRequest;
+  std::vector<int> field_numbers = {Request::kRecallTargetFieldNumber,
+                                    Request::kRecallQuantileFieldNumber,
+                                    Request::kMinKFieldNumber,
+                                    Request::kMaxKFieldNumber,
+                                    Request::kMaxExcludedIdsFieldNumber,
+                                    Request::kUseRawEncodingFieldNumber,
+                                    Request::kCopiesFieldNumber,
+                                    Request::kListBytesFieldNumber,
+                                    Request::kBitsPerDimensionFieldNumber,
+                                    Request::kPartitionVectorCountFieldNumber};
+  if (!request.recalibrate()) field_numbers.push_back(Request::kHomeSkippedShareFieldNumber);
+  if (!request.recalibrate() || !request.reshard()) {
+    field_numbers.push_back(Request::kShardCountFieldNumber);
+    field_numbers.push_back(Request::kShardOverlapFieldNumber);
+  }
+  const Request requested = ClearClientDefaults(request);
+  // A rebuild keeps the options that `base` does not record.
+  Request inherited = request.recalibrate() ? Request() : requested;
+  InheritSettings(base, inherited);
+  for (const int number : field_numbers) {
+    const auto* field = Request::descriptor()->FindFieldByNumber(number);
+    if (!Request::GetReflection()->HasField(requested, field) ||
+        FormatField(requested, field) == FormatField(inherited, field)) {
+      continue;
+    }
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "%s is %s, but a %s keeps the setting of version %d, which is %s; omit it, or start a "
+        "build",
+        field->name(), FormatField(requested, field),
+        request.recalibrate() ? "recalibration" : "rebuild", base.version(),
+        Request::GetReflection()->HasField(inherited, field) ? FormatField(inherited, field)
+                                                             : "unset"));
+  }
+  return absl::OkStatus();
 }
 
 void InheritSettings(const pb::VersionManifest& base, v1::StartBuildRequest& request) {

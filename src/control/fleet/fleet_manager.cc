@@ -134,8 +134,8 @@ class EtcdFleetManager final : public FleetManager {
     return status;
   }
 
-  absl::Status RegisterVersion(const pb::ObjectRef& manifest_ref, VersionOrigin origin) override {
-    ASSIGN_OR_RETURN(const pb::VersionManifest manifest, ReadManifest(store_, manifest_ref));
+  absl::Status RegisterVersion(const pb::VersionManifest& manifest,
+                               const pb::ObjectRef& manifest_ref, VersionOrigin origin) override {
     RETURN_IF_ERROR(ValidateModelTag(manifest.model_tag()));
     pb::VersionRecord version = CreateVersionRecord(manifest, manifest_ref);
     version.set_recalibrated_version(origin.recalibrated_version);

@@ -98,8 +98,9 @@ class FleetManager {
   // Restores the lost denylist objects of all indexes, and deletes those that a drop has left.
   virtual absl::Status MaintainDenylistObjects() = 0;
 
-  // Records a finished version, whose index and number are in its manifest, as stored.
-  virtual absl::Status RegisterVersion(const pb::ObjectRef& manifest_ref, VersionOrigin origin) = 0;
+  // Records a finished version, whose index and number are in `manifest`, as stored.
+  virtual absl::Status RegisterVersion(const pb::VersionManifest& manifest,
+                                       const pb::ObjectRef& manifest_ref, VersionOrigin origin) = 0;
 
   // Publishes a registered version and waits until it is served. A version is published
   // automatically at most once, so a repeated call cannot undo a rollback. Errors:

@@ -1,0 +1,16 @@
+# A recalibration ignored `recall_target`
+
+**Found by** an independent tester of the clients (a model).
+
+**Symptom.** `AdminClient.recalibrate(recall_target=0.97)` published a version with the old target of 0.8. Other options of the
+promise, the lists and the shards were ignored too, and the build listed an input that it never read.
+
+**Cause.** `InheritSettings` overwrote those fields without comparing them.
+
+**Fix.** `CheckInheritedSettings` refuses a value that differs from the inherited one. Inputs and the metric are still accepted,
+because `start_build` requires them, but are not listed.
+
+**Cost.** `start_build` always sends a target, a k range and an exclusion limit. In a request with all of them, the default values
+therefore count as unset.
+
+**Test.** `test_recalibration_and_rebuild_refuse_settings_that_they_would_ignore`.
