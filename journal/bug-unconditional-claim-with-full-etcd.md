@@ -15,6 +15,7 @@ rejected: a second restart finds no record, and the outcome of a deletion can be
 or two members, changes then need `remove-node --force`.
 
 **Remaining.** A copy that starts after etcd has space, while the restarted process is still cut off from it,
-[cannot be told from a restart](../docs/catalog.md#one-vote-for-each-node-id).
+[cannot be told from a restart](../docs/catalog.md#one-vote-for-each-node-id). A missing node record is no evidence, because an
+emptied etcd has none either. `test_later_copy_gets_no_vote_beside_an_unrecorded_restart` is an expected failure.
 
 **Tests.** The three tests with `full_etcd_cluster` in `tests/test_node_replacement.py`.

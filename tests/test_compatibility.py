@@ -160,6 +160,22 @@ def test_an_answer_exactly_at_the_target_keeps_its_ids(cluster, release_director
     assert result.ids.tolist() == [4197, 4145, 4130, 882, 2093, 3735, 3738, 3226, 3875, 938]
 
 
+@pytest.mark.xfail(
+    reason="only an upgraded node corrects an answer below the target",
+    raises=AssertionError,
+    strict=True,
+)
+@pytest.mark.parametrize("release_directory", ["cluster-format-3.tar.xz"], indirect=True)
+def test_an_answer_below_the_target_equals_that_of_an_earlier_node(cluster, release_directory):
+    cluster.start()
+    cluster.run("publish", "items", 1)
+    query = read_matrix(release_directory / "queries.fbin")[28]
+    conditions = {"price": {"$nin": [7, 38, 57]}}
+    result = cluster.connect().search("items", query, 10, filter=conditions, timeout=60)
+    # The answer of an entry node that still runs release 0.3.0.
+    assert result.ids.tolist() == [4718, 4715, 2921, 1777, 137, 65, 4579, 3428, 3824, 3484]
+
+
 def test_configuration_keys_are_accepted(start_cluster):
     cluster = start_cluster(nodes=1, workers=0)
     # Later files override earlier ones, so the addresses are those of the cluster.
