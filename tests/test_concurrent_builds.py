@@ -1,8 +1,10 @@
 """Builds, recalibrations, reshards and rebuilds of one index that overlap in time."""
 
+import numpy as np
 import pytest
 
 from harness import generate_dataset, wait_until, write_matrix
+from test_drift import build_and_delete_input, find_missed_topic, generate_mix
 
 OPTIONS = {"k_range": "10:10", "recall_target": 0.8, "encoding": "raw"}
 
@@ -17,6 +19,12 @@ def list_version_states(cluster):
     return {version["version"]: version["state"] for version in versions}
 
 
+def damage_loading_manifest(cluster):
+    key = cluster.get_versions_by_state("items")["loading"]["summary"]["manifest_key"]
+    manifest_path = cluster.directory / "store" / key
+    manifest_path.write_bytes(manifest_path.read_bytes()[::-1])
+
+
 def test_refused_build_keeps_its_version_beside_a_later_stored_build(start_cluster, dataset):
     cluster = start_cluster(nodes=1, workers=1, settings={"controller.stored_versions": 1})
     cluster.build("items", dataset.base_path, **OPTIONS)
@@ -25,9 +33,7 @@ def test_refused_build_keeps_its_version_beside_a_later_stored_build(start_clust
     cluster.build("items", dataset.base_path, detach=True, **OPTIONS)
     wait_until(lambda: list_version_states(cluster).get(2) == "loading")
     cluster.build("items", dataset.base_path, no_publish=True, **OPTIONS)
-    key = cluster.get_versions_by_state("items")["loading"]["summary"]["manifest_key"]
-    manifest_path = cluster.directory / "store" / key
-    manifest_path.write_bytes(manifest_path.read_bytes()[::-1])
+    damage_loading_manifest(cluster)
     cluster.restart("node0", wait=False)
     assert "no replica can load it" in cluster.run_failing("attach", "items", 2)
     assert list_version_states(cluster) == {1: "serving", 2: "stored", 3: "stored"}
@@ -108,3 +114,32 @@ def test_rebuild_does_not_undo_a_concurrent_reshard(rebuilding_cluster):
     error = cluster.run("attach", "items", 2, check=False).stderr
     assert len(cluster.get_versions_by_state("items")["serving"]["shards"]) == 4
     assert "it rebuilds version 1" in error
+
+
+def test_refused_publication_of_a_correction_starts_no_rebuild(start_cluster, tmp_path):
+    settings = {"controller.min_audit_interval_s": 5, "controller.task_lease_s": 300}
+    cluster = start_cluster(nodes=1, workers=1, settings=settings | {"worker.threads": 4})
+    random = np.random.default_rng(1)
+    base, sample = np.split(generate_mix(random, 0, 32_000), [30_000])
+    build_and_delete_input(cluster, tmp_path, base, sample, k_range="30:30", encoding="raw")
+    client = cluster.connect()
+    # No correction may interrupt the search for the topic.
+    cluster.kill("worker0")
+    topic = find_missed_topic(client, base, 30, random)
+    client.search_batch("items", topic, k=30, timeout=60)
+    cluster.restart("worker0")
+
+    def wait_for_log_message(message):
+        wait_until(lambda: message in cluster.read_log("controller0"), timeout=300)
+
+    wait_for_log_message("misses its recall target")
+    cluster.pause("worker0")
+    wait_for_log_message("build 2 recalibrates version 1")
+    cluster.pause("node0")
+    cluster.resume("worker0")
+    wait_until(lambda: list_version_states(cluster).get(2) == "loading", timeout=300)
+    damage_loading_manifest(cluster)
+    cluster.resume("node0")
+    assert "no replica can load it" in cluster.run_failing("attach", "items", 2)
+    wait_for_log_message("build 3 re")
+    assert "build 3 recalibrates version 1" in cluster.read_log("controller0")

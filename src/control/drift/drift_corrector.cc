@@ -122,8 +122,10 @@ absl::Status DriftCorrector::FollowStartedBuild(const v1::VersionInfo& version) 
   // A rebuild is too costly to repeat without a backoff.
   if (IsOutage(code) && !is_rebuild_) backoff_.RecordOutage();
   // New lists also help if the gate refuses, or if the old ones were trained on most live queries.
+  // A stored version has passed the gate, and only its publication was refused.
   const bool is_out_of_reach =
-      code == absl::StatusCode::kOutOfRange || code == absl::StatusCode::kFailedPrecondition;
+      started_build->state() == v1::BUILD_STATE_FAILED &&
+      (code == absl::StatusCode::kOutOfRange || code == absl::StatusCode::kFailedPrecondition);
   if (is_rebuild_ || !is_out_of_reach || !options_.rebuild_if_out_of_reach || !detection_time_) {
     return absl::OkStatus();
   }
