@@ -134,6 +134,14 @@ def test_ids_that_are_an_attribute_do_not_become_row_indices(cluster, tmp_path, 
     cluster.build("attributes", path, attribute_columns="seller_id,price", **OPTIONS)
 
 
+def test_user_embeddings_are_not_indexed_with_the_items(cluster, tmp_path):
+    write_columns(tmp_path / "a.parquet", {"embedding": list(VECTORS)})
+    write_columns(tmp_path / "b.parquet", {"user_embedding": list(VECTORS)})
+    assert "vectors in 'user_embedding'" in get_refusal(cluster, tmp_path)
+    write_columns(tmp_path / "b.parquet", {"vector": list(VECTORS)})
+    assert cluster.build("renamed", tmp_path, **OPTIONS)["vector_count"] == 2 * len(VECTORS)
+
+
 @pytest.mark.parametrize("name", ["log.parquet", "log.jsonl"])
 def test_item_column_of_a_query_log_is_not_taken_for_the_queries(cluster, tmp_path, name):
     items = write_columns(tmp_path / "items.parquet", {"id": IDS, "v": list(VECTORS)})

@@ -464,6 +464,28 @@ TEST_F(ExportChecksTest, RequiresPartZeroOfSparkPartitionsOnlyIfOneOfThemMayLack
   EXPECT_THAT(CheckPattern("export"), IsInvalid("part 0 of"));
 }
 
+TEST_F(ExportChecksTest, CountsDirectoriesThatStateThePartCount) {
+  WriteExport("shard-0-of-3/x/a.npy shard-1-of-3/x/a.npy");
+  for (const char* pattern : {"export", "export/*/x/*.npy"}) {
+    EXPECT_THAT(CheckPattern(pattern), IsInvalid("has 2 of 3 parts")) << pattern;
+  }
+  WriteFile("export/shard-2-of-3/x/a.npy", "");
+  for (const char* pattern : {"export", "export/shard-[02]-*", "export/shard-1-of-3"}) {
+    EXPECT_EQ(CheckPattern(pattern), absl::OkStatus()) << pattern;
+  }
+  WriteExport("office_0/a.npy office_1/a.npy office_3/a.npy");
+  EXPECT_OK(CheckPattern("export"));
+}
+
+TEST_F(ExportChecksTest, RefusesToIgnoreThePartitionsOfAColumnThatStartsWithAnUnderscore) {
+  WriteExport("day=1/a.npy day=2/_bucket=1/a.npy");
+  EXPECT_THAT(CheckPattern("export"), IsInvalid("_bucket=1 looks like a partition"));
+  EXPECT_OK(CheckPattern("export/day=1"));
+  EXPECT_OK(CheckPattern("export/day=2/_*"));
+  WriteExport("_day=1/a.npy day=2/a.npy");
+  EXPECT_OK(CheckPattern("export"));
+}
+
 TEST_F(ExportChecksTest, FindsAGapAmongHexadecimalParts) {
   std::vector<std::string> names;
   for (int number = 0; number < 180; ++number) {

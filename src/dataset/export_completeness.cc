@@ -134,6 +134,44 @@ absl::Status CheckPartNumbers(const InputListing& listing) {
   return description ? MakeIncompleteError(*description) : absl::OkStatus();
 }
 
+// Checks directories such as shard-00001-of-00012, and partitions whose column starts with '_'.
+absl::Status CheckDirectoryNames(const InputListing& listing) {
+  std::set<path> selected_directories;
+  for (const path file : listing.selected_paths()) {
+    for (path parent = file.parent_path(); parent.has_filename(); parent = parent.parent_path()) {
+      if (!selected_directories.insert(parent).second) break;
+    }
+  }
+  const path part_name = path(listing.selected_paths().front()).filename();
+  std::vector<PartFile> parts;
+  for (const auto& [directory, entries] : listing.entries_by_directory()) {
+    for (const FileInfo& entry : entries) {
+      if (!entry.IsDirectory()) continue;
+      const std::string name = entry.base_name();
+      const bool is_selected = selected_directories.contains(entry.path());
+      if (absl::StrContains(name, "of")) {
+        const auto kind = is_selected ? PartFile::Kind::kSelected : PartFile::Kind::kUnselected;
+        parts.push_back({.directory = directory, .name = name, .kind = kind, .is_directory = true});
+      }
+      if (is_selected || !name.starts_with('_') || !IsPartitionDirectory(name) ||
+          !listing.MatchesPattern(entry.path() / part_name)) {
+        continue;
+      }
+      // Beside day=2, the directory _day=1 has been hidden on purpose.
+      const bool has_visible_partition = std::ranges::any_of(entries, [](const FileInfo& sibling) {
+        return !IsHidden(sibling) && sibling.IsDirectory() && IsPartitionDirectory(sibling.path());
+      });
+      if (has_visible_partition) continue;
+      return absl::InvalidArgumentError(absl::StrCat(
+          entry.path(),
+          " looks like a partition, but would be ignored for its '_'; name it in --input too, or "
+          "omit it with --allow-incomplete-export"));
+    }
+  }
+  const auto description = FindMissingPart(parts, /*has_empty_partition=*/false);
+  return description ? MakeIncompleteError(*description) : absl::OkStatus();
+}
+
 // Unlike a dated copy of a Parquet file, it has other rows than the current file of its name.
 bool IsRotatedJsonName(const path& file) {
   static const std::regex kRotatedName(R"(.*\.(jsonl?|ndjson)[-._]\d[-+_.: TZ\d]*)");
@@ -257,6 +295,7 @@ absl::Status CheckExportIsComplete(InputListing& listing) {
   RETURN_IF_ERROR(CheckPartsAreCommitted(listing));
   RETURN_IF_ERROR(CheckSkippedFiles(listing));
   RETURN_IF_ERROR(CheckPartNumbers(listing));
+  RETURN_IF_ERROR(CheckDirectoryNames(listing));
   ASSIGN_OR_RETURN(const std::optional<std::string> description, FindMissingFile(listing));
   return description ? MakeIncompleteError(*description) : absl::OkStatus();
 }

@@ -77,6 +77,7 @@ std::map<std::string, std::vector<Part>> GroupByPrefix(std::span<const PartFile>
       uint32_t declared_count = 0;
       if (!absl::SimpleAtoi(match->str(1), &number) || number > kMaxPartNumber) continue;
       if ((*match)[2].matched && !absl::SimpleAtoi(match->str(2), &declared_count)) continue;
+      if (file.is_directory && declared_count == 0) continue;
       series[name.substr(0, match->position())].push_back(
           {&file, number, declared_count, match->str(1).size(), match->suffix()});
     }

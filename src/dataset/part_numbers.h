@@ -23,6 +23,8 @@ struct PartFile {
   // Whether a _SUCCESS marker covers the file. Spark writes no file for an empty partition, so a
   // committed export may have gaps, unless its names state the part count.
   bool is_committed = false;
+  // A directory is a part only if its name states the part count.
+  bool is_directory = false;
 };
 
 // Whether the last component of `directory` has the form column=value.

@@ -1,0 +1,14 @@
+# Missing shard directories and partitions that start with `_` lost rows
+
+**Found by** an independent tester of the clients (a model), as leads.
+
+**How it showed.** An export without `shard-2-of-3/` was accepted, and `day=2/_bucket=1/` was omitted without a warning.
+
+**Cause.** Only the names of files were counted, and every name that starts with `_` was taken for a marker.
+
+**Fix.** Directories whose names state a part count are counted like files, if their parent is listed. A partition that starts with
+`_` is refused unless a visible partition is beside it. It is not read, since renaming is a common way to hide a partition.
+
+**Cost.** None.
+
+**Tests.** `ExportChecksTest.CountsDirectoriesThatStateThePartCount` and `RefusesToIgnoreThePartitionsOfAColumnThatStartsWithAnUnderscore`.
