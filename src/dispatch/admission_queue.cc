@@ -216,6 +216,12 @@ void AdmissionTicket::CompleteBytes(size_t byte_count, TimePoint now) {
   queue_.StartWaitingTickets();
 }
 
+void AdmissionTicket::ReserveTime(Duration duration) {
+  SetBytes(
+      static_cast<size_t>(ToSeconds(duration) * queue_.window_bytes_ / queue_.window_seconds_));
+  queue_.StartWaitingTickets();
+}
+
 void AdmissionTicket::ReleaseBytes() {
   SetBytes(0);
   queue_.StartWaitingTickets();

@@ -103,6 +103,8 @@ class AdmissionTicket {
   // Replaces the request's remaining work. A ticket that skipped admission may also call it.
   void StartReading(size_t byte_count);
   void CompleteBytes(size_t byte_count, TimePoint now);
+  // Replaces the remaining work with that of `duration`, for work other than reading lists.
+  void ReserveTime(Duration duration);
   // For a request that waits for another node, which is not this thread's load.
   void ReleaseBytes();
 

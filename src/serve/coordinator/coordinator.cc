@@ -174,8 +174,8 @@ Task<absl::Status> Coordinator::ExecuteQuery(Query& query, bool may_forward) {
     CO_RETURN_IF_ERROR(co_await executor.RunStep());
     if (std::ranges::any_of(plan->tasks(),
                             [](const ShardTask* task) { return IsLongTask(*task); })) {
-      CO_RETURN_IF_ERROR(
-          co_await searcher_.offloader().RunComputation(advance_plan, query.deadline));
+      CO_RETURN_IF_ERROR(co_await searcher_.offloader().RunComputation(advance_plan, query.priority,
+                                                                       query.deadline));
     } else {
       advance_plan();
     }

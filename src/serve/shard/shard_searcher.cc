@@ -44,7 +44,8 @@ Task<absl::Status> ShardSearcher::ScoreGroups(ShardScope scope, std::span<const 
                      query, groups.blocks);
   };
   if (IsLongTask(task)) {
-    CO_RETURN_IF_ERROR(co_await offloader_.RunComputation(score_blocks, scope.deadline));
+    CO_RETURN_IF_ERROR(
+        co_await offloader_.RunComputation(score_blocks, scope.priority, scope.deadline));
   } else {
     score_blocks();
   }
@@ -84,7 +85,8 @@ Task<absl::StatusOr<ReadCost>> ShardSearcher::ScanLists(ShardScope scope,
     // A hedge may write the output of `task` meanwhile.
     ShardTask output;
     const auto select_output = [&] { select_results(output); };
-    CO_RETURN_IF_ERROR(co_await offloader_.RunComputation(select_output, scope.deadline));
+    CO_RETURN_IF_ERROR(
+        co_await offloader_.RunComputation(select_output, scope.priority, scope.deadline));
     task.result = std::move(output.result);
     task.statistics = std::move(output.statistics);
   } else {

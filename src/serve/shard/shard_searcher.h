@@ -42,7 +42,7 @@ class ShardSearcher {
   ThreadContext& context_;
   GroupCache* const group_cache_ = context_.options.group_cache;
   ListLoader lists_{context_};
-  ComputationOffloader offloader_{context_.loop};
+  ComputationOffloader offloader_{context_.loop, context_.admission};
   ObjectPool<ShardScanner> scanners_{/*max_idle_count=*/32};
   // By the bytes and the entries of a list, which successive versions of an index usually share,
   // and by ShardTask::estimates_errors.
