@@ -6,6 +6,9 @@
 
 **Cause.** The client checked only the size of `exclude_ids`.
 
-**Fix.** It checks the serialized request, and raises `InvalidArgumentError`.
+**Fix.** It checks the serialized request, and raises `InvalidArgumentError`. A later tester (a model) suspected the same
+bug in the C++ client, which now has that check too.
 
-**Test.** `test_oversized_search_is_an_invalid_argument`.
+**Cost.** The C++ client computes the size of each request once more; the time was not measured.
+
+**Test.** `test_oversized_search_is_an_invalid_argument` and `ClientTest.RequestAboveTheMessageLimitIsAnInvalidArgument`.

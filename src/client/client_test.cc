@@ -206,6 +206,17 @@ TEST(ClientTest, DoesNotRetryOverloadWithoutARouteOrBadInput) {
   }
 }
 
+TEST(ClientTest, RequestAboveTheMessageLimitIsAnInvalidArgument) {
+  const FakeNode node(Answer);
+  Client client({.addresses = {node.address()}});
+  const std::vector<uint64_t> ids(3 << 20, UINT64_MAX);
+  SearchQuery query = kQuery;
+  query.exclude_ids = ids;
+  const SearchResult result = client.Search(query);
+  EXPECT_EQ(result.code, ErrorCode::kInvalidArgument);
+  EXPECT_THAT(result.error_message, testing::HasSubstr("3145728 exclude_ids"));
+}
+
 TEST(ClientTest, NeverReturnsAnOlderEpoch) {
   std::atomic<uint64_t> epoch = 5;
   std::atomic<uint64_t> min_epoch = 0;
