@@ -10,4 +10,4 @@
 
 **Cost.** `pin` searches each line of a partitioned JSON file for the attribute's name, and parses the lines that may have it.
 
-**Test.** `test_directory_supplies_an_attribute_unless_a_file_below_it_has_other_values`.
+**Test.** `test_directory_supplies_an_attribute_unless_its_files_have_only_other_values`.

@@ -177,17 +177,17 @@ def test_stray_partition_does_not_change_the_served_type(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("extension", ["jsonl", "parquet"])
-def test_directory_supplies_an_attribute_unless_a_file_below_it_has_other_values(
+def test_directory_supplies_an_attribute_unless_its_files_have_only_other_values(
     cluster, tmp_path, extension
 ):
     stored_countries = {
-        "country=all/a": ["all"] * 49 + ["us"],
-        "country=all/b": None,
-        "country=any/a": ["any"] * 49 + [None],
-        "country=any/b": None,
-        "country=de/a": ["de"] * 50,
-        "country=de/b": None,
-        "country=za/a": None,
+        "1/country=all/a": ["us"] * 49 + [None],
+        "1/country=all/b": None,
+        "1/country=de/a": ["de"] * 48 + [None, "us"],
+        "1/country=de/b": None,
+        "1/country=is/a": ["IS"] * 50,
+        "2/country=is/a": None,
+        "2/country=za/a": None,
     }
     for index, (name, countries) in enumerate(stored_countries.items()):
         rows = range(50 * index, 50 * index + 50)
@@ -198,11 +198,12 @@ def test_directory_supplies_an_attribute_unless_a_file_below_it_has_other_values
         if extension == "jsonl":
             path.write_text(path.read_text().replace(', "country": null', ""))
     options = OPTIONS | {"k_range": "1:400", "attribute_columns": "shop,country"}
-    cluster.build(extension, tmp_path, **options)
+    warnings = cluster.build(extension, tmp_path, **options)["warnings"]
+    assert f"country=all/b.{extension}" in str(warnings)
     expected_ids = {
-        "all": range(49),
-        "any": range(100, 149),
-        "de": range(200, 300),
+        "all": [],
+        "de": [*range(100, 148), *range(150, 200)],
+        "is": range(250, 300),
         "za": range(300, 350),
     }
     with cluster.connect() as client:

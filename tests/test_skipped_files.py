@@ -55,6 +55,7 @@ COMPRESSORS = {
     "a.jsonl.lz4": lambda content: pa.compress(content, "lz4", asbytes=True),
     "a.jsonl.xz": lzma.compress,
     "a.jsonl.zip": lambda content: encode_zip({"a.jsonl": content}),
+    "export-v1.2.zip": lambda content: encode_zip({"a.jsonl": content}),
     "a.xz": lambda content: lzma.compress(content, check=lzma.CHECK_CRC32),
     "export.zip": lambda content: encode_zip({"README.md": "Items", "out/a.jsonl": content}),
 }
@@ -95,6 +96,8 @@ OTHER_ROWS = ROWS[60:63]
 FILES_WITH_ROWS = {
     "gzip": gzip.compress(encode_lines(OTHER_ROWS)),
     "bzip2.bz2": bz2.compress(encode_lines(OTHER_ROWS)),
+    "items.2027-01-09.gz": gzip.compress(encode_lines(OTHER_ROWS)),
+    "nested.zip": encode_zip({"b.jsonl.gz": gzip.compress(encode_lines(OTHER_ROWS))}),
     "utf16": encode_lines(OTHER_ROWS).decode().encode("utf-16"),
     "utf16.json": encode_lines(OTHER_ROWS).decode().encode("utf-16-be"),
     "nested.json": json.dumps({"data": {"rows": OTHER_ROWS[:1]}}, indent=2).encode(),
@@ -132,6 +135,7 @@ def test_side_files_are_skipped(cluster, tmp_path):
         "README": "Items of Zürich\r\n".encode("utf-16"),
         "LICENSE": b"Apache-2.0\n\f",
         "windows.json": json.dumps(documents["config.json"]).encode("utf-16"),
+        "train.log.1.gz": gzip.compress(b"epoch 1"),
         "notes.txt.xz": lzma.compress(b"Items"),
         "plots.zip": encode_zip({"loss.png": b"\x89PNG", "__MACOSX/._loss": b"\0"}),
     }

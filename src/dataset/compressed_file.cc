@@ -81,7 +81,7 @@ absl::StatusOr<bool> DecompressesToPrefix(const ByteSource& compressed,
 std::vector<std::string> ListCopyPaths(const InputFile& file) {
   const std::string stem(StripCompressionExtension(file.path));
   std::vector<std::string> paths = {stem};
-  if (HasExtension(stem)) return paths;
+  if (GetFileFormat(stem).ok()) return paths;
   for (const std::string_view extension : ListFormatExtensions()) {
     paths.push_back(absl::StrCat(stem, extension));
   }
@@ -110,10 +110,9 @@ absl::StatusOr<bool> IsZipExtracted(const InputFile& file, const ByteSource& sou
   const path stem = StripCompressionExtension(file.path);
   for (const ZipMember& member : *members) {
     const path name = path(member.name).lexically_normal().relative_path();
-    if (member.content.size == 0 || IsHidden(arrow::fs::FileInfo(name)) ||
-        !CanHoldVectors(member.name)) {
-      continue;
-    }
+    const bool can_hold_rows =
+        CanHoldVectors(StripCompressionExtension(member.name)) || IsPartName(name.filename());
+    if (!can_hold_rows || member.content.size == 0 || IsHidden(arrow::fs::FileInfo(name))) continue;
     // Some tools extract into a directory named like the archive, or omit the member's directories.
     std::vector<std::string> paths = {stem.parent_path() / name, stem / name,
                                       stem.parent_path() / name.filename()};

@@ -223,6 +223,12 @@ absl::Status CheckSkippedFiles(const InputListing& listing) {
   return absl::OkStatus();
 }
 
+// Whether each period of the name starts a version or a date, as in "items-v1.2" but not "a.log.1".
+bool IsVersionedStem(const path& file) {
+  static const std::regex kVersionedStem(R"([^.]*(\.v?\d[^.]*)+)");
+  return std::regex_match(file.filename().string(), kVersionedStem);
+}
+
 // Text has no control characters but those from tab to carriage return, and escape.
 absl::StatusOr<bool> IsBinaryFile(const ByteSource& source) {
   ASSIGN_OR_RETURN(const std::string head,
@@ -267,7 +273,10 @@ absl::StatusOr<bool> MayHoldOwnRows(const InputFile& file, const VectorSchema& s
 absl::Status CheckHoldsNoVectors(const InputFile& skipped_file, const VectorSchema& schema) {
   const std::string& file_path = skipped_file.path;
   const std::string_view original = StripCompressionExtension(file_path);
-  if (!CanHoldVectors(original) && !IsRotatedJsonName(original)) return absl::OkStatus();
+  if (!CanHoldVectors(original) && !IsRotatedJsonName(original) &&
+      (original == file_path || !IsVersionedStem(original))) {
+    return absl::OkStatus();
+  }
   // An id file has no vectors.
   if (absl::EndsWithIgnoreCase(original, ".u64bin")) return absl::OkStatus();
   ASSIGN_OR_RETURN(const FileInfo info, FromArrow(skipped_file.filesystem->GetFileInfo(file_path)));

@@ -3,6 +3,8 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
+#include <vector>
 
 #include <absl/status/status.h>
 
@@ -16,9 +18,10 @@ namespace flashvec {
 absl::Status CheckAttributesHoldNoIds(const pb::Snapshot& snapshot, ObjectStore& store,
                                       uint64_t memory_bytes);
 
-// A directory such as country=all is not a partition if a file below it stores other values. The
+// A directory such as country=all is not a partition if its files store only other values. The
 // attribute is then null in the files that lack it, however the rows are divided into files.
 absl::Status IgnoreContradictedDirectories(ObjectStore& store, uint64_t memory_bytes,
-                                           pb::Snapshot& snapshot);
+                                           pb::Snapshot& snapshot,
+                                           std::vector<std::string>& warnings);
 
 }  // namespace flashvec

@@ -324,7 +324,8 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore&
   if (!snapshot.has_ids()) RETURN_IF_ERROR(CheckRowPositions(snapshot, options.file_order()));
   if (!spec.ids_file().empty()) RETURN_IF_ERROR(PinIdFile(spec.ids_file(), store, snapshot));
   RETURN_IF_ERROR(CheckAttributesHoldNoIds(snapshot, store, spec.worker_memory_bytes()));
-  RETURN_IF_ERROR(IgnoreContradictedDirectories(store, spec.worker_memory_bytes(), snapshot));
+  RETURN_IF_ERROR(
+      IgnoreContradictedDirectories(store, spec.worker_memory_bytes(), snapshot, warnings));
   if (uris.skipped.empty()) return snapshot;
   if (!options.allow_incomplete_export()) {
     RETURN_IF_ERROR(ForEachFile(uris.skipped.size(), [&](size_t index) -> absl::Status {
