@@ -8,11 +8,12 @@ promise". A scale of 1e4 tripled the lists.
 **Cause.** Float32 distances cannot rank the neighbors of such a query, and calibration demanded the target for them.
 
 **Fix.** The sample omits them, with a warning. Under `l2`, these are the norms over 1,024 times the 95th percentile. Under `ip`, they are the nonzero
-ones below 2^-64 of the 5th. That never removes a twentieth of the sample, the smallest kind that the promise covers. Scales of 500, 1e4 and 1e10 now give lists of the usual size.
+ones below 2^-64 of the 5th. Scales of 500, 1e4 and 1e10 now give lists of the usual size.
 
-Those percentiles first counted the distinct queries of a live sample. Two queries with 17% of the requests were then omitted, and 40 with 2% were kept.
-They now count requests.
+Counting distinct queries alone kept 40 extreme ones with 2% of the requests. Counting requests alone was a regression, which an independent tester
+(a model) found: a correction raises the weight of audited queries to 20%, so one vector with 1e8 times the norm and 3% of the requests failed every
+correction, and with 7% the daily build. A query is now omitted if it is extreme by either count, so the omitted ones can have over a twentieth of the requests.
 
 **Cost.** Such queries are still answered, like any other outside the sample. A log with more of them still fails.
 
-**Tests.** `test_few_queries_with_an_extreme_norm_are_omitted`, `test_omission_of_extreme_norms_is_limited_by_their_share_of_the_requests`.
+**Tests.** `test_few_queries_with_an_extreme_norm_are_omitted`, `test_extreme_norms_are_omitted_if_they_are_few_of_the_queries_or_of_the_requests`.

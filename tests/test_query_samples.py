@@ -147,20 +147,25 @@ def test_few_queries_with_an_extreme_norm_are_omitted(cluster, tmp_path, metric,
 
 
 @pytest.mark.parametrize(
-    ("distinct_count", "repeat_count", "is_omitted"), [(2, 200, False), (40, 1, True)]
+    ("distinct_count", "repeat_count", "scale"), [(2, 200, 2000), (40, 1, 2000), (1, 200, 1e8)]
 )
-def test_omission_of_extreme_norms_is_limited_by_their_share_of_the_requests(
-    cluster, tmp_path, distinct_count, repeat_count, is_omitted
+def test_extreme_norms_are_omitted_if_they_are_few_of_the_queries_or_of_the_requests(
+    cluster, tmp_path, distinct_count, repeat_count, scale
 ):
-    base_path = write_matrix(tmp_path / "base.fbin", generate_unit_vectors(1, 3000))
+    base = generate_unit_vectors(1, 3000)
+    base_path = write_matrix(tmp_path / "base.fbin", base)
     cluster.build("items", base_path, "l2", **OPTIONS)
     usual = np.repeat(generate_unit_vectors(2, 400), 5, axis=0)
-    extreme = np.repeat(2000 * generate_unit_vectors(3, distinct_count), repeat_count, axis=0)
+    extreme = scale * generate_unit_vectors(3, distinct_count)
+    traffic = np.concatenate([usual, np.repeat(extreme, repeat_count, axis=0)])
     client = cluster.connect()
-    for query in np.random.default_rng(4).permutation(np.concatenate([usual, extreme])):
+    for query in np.random.default_rng(4).permutation(traffic):
         client.search("items", query, k=K, timeout=60)
     warnings = cluster.build("items", base_path, "l2", **OPTIONS)["warnings"]
-    assert any("norm is extreme" in warning for warning in warnings) == is_omitted
+    assert any("norm is extreme" in warning for warning in warnings)
+    # At 1e8, float32 distances cannot rank the rows. All rows have norm 1, so l2 ranks as ip does.
+    if scale < 1e8:
+        assert measure_recalls(client, base, extreme, K)[0].min() >= TARGET
 
 
 def test_k_below_the_range_is_refused_only_where_it_misses_the_target(cluster, tmp_path):

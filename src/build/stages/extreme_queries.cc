@@ -6,6 +6,8 @@
 #include <span>
 #include <vector>
 
+#include "util/sample_statistics.h"
+
 namespace flashvec {
 namespace {
 
@@ -38,9 +40,13 @@ size_t RemoveExtremeQueries(Metric metric, WeightedRows& log) {
     for (const double value : log.rows.row(row)) norms[row] += value * value;
     norms[row] = std::sqrt(norms[row]);
   }
+  // One repeated query can have any weight, and a DriftCorrection raises that of affected ones.
   const double max_norm =
-      kMaxNormRatio * GetWeightedQuantile(norms, log.weights, 1 - kMaxRemovedShare);
-  const double min_norm = kMinNormRatio * GetWeightedQuantile(norms, log.weights, kMaxRemovedShare);
+      kMaxNormRatio * std::min(GetQuantile(norms, 1 - kMaxRemovedShare),
+                               GetWeightedQuantile(norms, log.weights, 1 - kMaxRemovedShare));
+  const double min_norm =
+      kMinNormRatio * std::max(GetQuantile(norms, kMaxRemovedShare),
+                               GetWeightedQuantile(norms, log.weights, kMaxRemovedShare));
   const auto is_extreme = [&](double norm) {
     return metric == kL2 ? max_norm > 0 && norm > max_norm : norm > 0 && norm < min_norm;
   };
