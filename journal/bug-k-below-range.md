@@ -23,9 +23,13 @@ such answers do that: the measured limits vary between samples, so demanding all
 With `rebuild_on_drift = false` or fixed bits, such a k then stayed at 0.80 for good. A correction that cannot add bits therefore takes its gate's
 limit, if audited requests beyond that limit missed the target.
 
-**Cost.** A caller with a k below the range can be refused after an operator's build, or after a correction that cannot add bits. The gate measures
-the mean of the correction's sample, so such a correction does not refuse a k that only a small share of the traffic misses.
+An independent tester (a model) then found that one hard query with 3% of the requests made such a correction refuse every k up to 29, at a mean recall of 0.98.
+Its gate gives the affected queries a weight of 20%. The mean of the audited requests below the range must now miss the target too.
+
+**Cost.** A caller with a k below the range can be refused after an operator's build, or after a correction that cannot add bits. Such a correction
+does not refuse a k that only a small share of the traffic misses.
 
 **Tests.** `test_k_below_the_range_is_refused_only_where_it_misses_the_target`,
 `test_k_below_the_range_accepts_only_the_exclusions_that_keep_the_target`, `test_correction_keeps_answering_a_k_below_the_range`,
-`test_correction_that_cannot_add_bits_refuses_the_missed_k_below_the_range`, `AuditedRequestsBelowTheRangeGetMoreBits`.
+`test_correction_that_cannot_add_bits_refuses_the_missed_k_below_the_range`, `test_correction_for_one_hard_query_keeps_answering_a_k_below_the_range`,
+`AuditedRequestsBelowTheRangeGetMoreBits`.

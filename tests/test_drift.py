@@ -221,6 +221,23 @@ def test_correction_that_cannot_add_bits_refuses_the_missed_k_below_the_range(
     assert_promise_holds(recalls, 300)
 
 
+def test_correction_for_one_hard_query_keeps_answering_a_k_below_the_range(cluster, tmp_path):
+    random = np.random.default_rng(1)
+    centers = random.normal(size=(100, 16))
+    rows = random.normal(centers[random.integers(100, size=17_000)], 0.6)
+    base, log, traffic = np.split(np.float32(rows), [10_000, 12_000])
+    # The codes cannot rank 200 variants of one row.
+    variants = np.float32(random.normal(np.repeat(base[:1], 200, axis=0), 0.0005))
+    options = {"k_range": "300:300", "max_excluded_ids": 0, "bits_per_dimension": 8}
+    build_and_delete_input(
+        cluster, tmp_path, np.concatenate([base, variants]), log, "l2", **options
+    )
+    traffic[::25] = random.normal(base[0], 0.3)
+    client = cluster.connect()
+    send_until_version_changes(client, traffic, 10, 1)
+    assert len(client.search("items", traffic[1], k=10, timeout=60).ids) == 10
+
+
 def test_drift_is_corrected_while_takedowns_keep_arriving(cluster, build_with_missed_topic):
     base, topic = build_with_missed_topic(100, max_excluded_ids=0)
     batches = itertools.cycle(np.split(topic[400:], 25))

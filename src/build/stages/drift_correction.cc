@@ -28,7 +28,8 @@ absl::StatusOr<pb::CalibrationState> FinishCalibrationTask(
   if (next.round() != pb::CALIBRATION_ROUND_DONE) return next;
 
   const pb::ExclusionLimit& missed = attempt.missed_request;
-  const bool may_refuse = missed.k() > 0 && !attempt.can_add_bits;
+  // The gate's sample gives the affected queries more weight than they have in the traffic.
+  const bool may_refuse = spec.correction().misses_mean_below_range() && !attempt.can_add_bits;
   pb::RecallReport& report = *next.mutable_report();
   if (!may_refuse || report.max_refused_k() < missed.k()) {
     report.set_max_refused_k(served.recall_report().max_refused_k());

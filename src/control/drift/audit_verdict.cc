@@ -291,12 +291,24 @@ pb::ExclusionLimit FindMissedRequest(std::span<const AuditedAnswer> answers,
   return request;
 }
 
+bool MissesMeanBelowRange(std::span<const AuditedAnswer> answers,
+                          const v1::VersionSummary& version) {
+  SampleMoments recalls;
+  for (const AuditedAnswer& answer : answers) {
+    if (answer.k < version.min_k()) recalls.AddValue(answer.recall);
+  }
+  return std::cmp_greater_equal(recalls.count(), kMinQueryCount) &&
+         CheckMean(recalls, recalls.GetStandardError(), version.recall().target()).has_value();
+}
+
 }  // namespace
 
 std::optional<RecallViolation> FindRecallViolation(std::span<const AuditedAnswer> answers,
                                                    const v1::VersionSummary& version) {
   std::optional<RecallViolation> violation = CheckAnswers(answers, version);
-  if (violation) violation->missed_request = FindMissedRequest(answers, version);
+  if (!violation) return std::nullopt;
+  violation->missed_request = FindMissedRequest(answers, version);
+  violation->misses_mean_below_range = MissesMeanBelowRange(answers, version);
   return violation;
 }
 

@@ -30,6 +30,8 @@ struct RecallViolation {
   pb::LiveQueries queries;
   // See DriftCorrection.missed_request. Its k is 0 if there is none.
   pb::ExclusionLimit missed_request;
+  // See DriftCorrection.misses_mean_below_range.
+  bool misses_mean_below_range = false;
 };
 
 // Checks the mean over all requests, the 1% rule, the promised quantile, and the mean of each kind

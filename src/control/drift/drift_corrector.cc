@@ -85,6 +85,7 @@ void DriftCorrector::TrackViolation(const v1::VersionInfo& version,
   }
   affected_queries_ = violation->queries;
   missed_request_ = violation->missed_request;
+  misses_mean_below_range_ = violation->misses_mean_below_range;
   if (detection_time_) return;
   spdlog::warn("version {} of index {} misses its recall target of {}: {}", version_, index_,
                version.summary().recall().target(), violation->description);
@@ -172,6 +173,7 @@ absl::Status DriftCorrector::StartBuildOnLiveQueries(v1::StartBuildRequest reque
   pb::DriftCorrection correction;
   correction.set_may_rebuild(options_.rebuild_if_out_of_reach);
   *correction.mutable_missed_request() = missed_request_;
+  correction.set_misses_mean_below_range(misses_mean_below_range_);
   ASSIGN_OR_RETURN(const v1::BuildInfo build,
                    builds_.StartBuildWithQueries(request, queries, correction));
   build_version_ = build.version();

@@ -50,6 +50,7 @@ class DriftCorrector {
   // Of the latest violation.
   pb::LiveQueries affected_queries_;
   pb::ExclusionLimit missed_request_;
+  bool misses_mean_below_range_ = false;
   // Of the corrections since the backoff began, so that one does not undo another.
   pb::LiveQueries corrected_queries_;
   // The build that was started for `version_`, until it has been seen to end; otherwise 0.
