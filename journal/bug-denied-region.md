@@ -74,10 +74,19 @@ It now also adds them if three replicas fit. Behind 3,000 of 12,000 Gaussian row
 The space of a version is unchanged, so the overlap pays: three replicas of them take 330 bytes per vector at 64 dimensions, and 660 at 128.
 In [the shard design's measurements](shard-scheme.md), 380 bytes less cost 40 nodes 28% of their goodput. This change's own goodput was not measured.
 
-**Open: versions without them.** Those, and results beyond about 100 k rows at 12 bits, have the low recall until they are rebuilt, which the audit starts.
+An independent tester (a model) found two regressions of that change:
 
-**Open: a filter that removes about 100 k nearest rows.** With a `$nin` filter that removes 1,000 of those Gaussian rows, k = 10 gets 0.70 to 0.74 despite
-precise lists, also on three nodes. Denying the same rows gives 0.97. The cause is unknown.
+- On 5 nodes, a version fell from 5 replicas to 2. Leftover nodes add replicas, so the shards need more than three copies. Precise lists
+  now exceed the budgets of flash and RAM rather than remove a replica, and are also added beyond them where value lists fill the budget.
+- With three indexes on small drives, every daily publication was refused from the sixth on. A standby version cannot give up precise lists as it can
+  [optional replicas](bug-optional-replicas-block-publication.md). A sharded version now gets them only if half of its drive space holds it and its budget.
+  A fleet of exactly four times the budget therefore has none.
+
+**Open:** five such indexes with `controller.replicas = 3` still fill drives that hold them without precise lists. The build does not know the other indexes' next versions.
+
+A summary's `list_bytes` adds up overlapping shards, so it approaches 1,150 / 2 bytes per vector with two replicas although one copy is sized for 383.
+
+**Open: versions without them.** Those, and results beyond about 100 k rows at 12 bits, have the low recall until they are rebuilt, which the audit starts.
 
 A rebuild adds no bits for a filter or for a k below the range. The gate could demand them, but a denial near a few queries
 would then raise the precision for a k = 1 that no caller uses.

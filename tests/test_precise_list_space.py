@@ -8,7 +8,7 @@ from build_faults.stored_version import get_store_directory, parse_message
 from harness import search_exactly, write_matrix
 from harness.recall import assert_promise_holds
 from test_drift import NO_AUDITS, build_and_delete_input
-from test_filter_recall import write_input
+from test_filter_recall import generate_vectors, write_input
 
 K = 10
 OPTIONS = {"k_range": f"{K}:{K}", "max_excluded_ids": 0}
@@ -60,12 +60,21 @@ def test_sharded_fleet_keeps_the_promise_behind_filtered_and_denied_rows(
     check_recall()
 
 
+def test_precise_lists_remove_no_replica(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=5, settings=NO_AUDITS | {"controller.shards_per_node": 0})
+    base, log = generate_rows_and_log(48)
+    build_and_delete_input(cluster, tmp_path, base, log, partition_vectors=2000, **OPTIONS)
+    manifest = read_manifest(cluster, "serving")
+    assert manifest.codec.HasField("precise_list_encoding")
+    assert [shard.min_replica_count for shard in manifest.shards] == [5]
+
+
 def test_daily_builds_with_precise_lists_keep_a_standby_version_on_small_drives(
     start_cluster, tmp_path
 ):
-    # A quarter of the drives is about the flash budget of one version.
+    # A quarter of the drives is about twice the flash budget of one version.
     settings = NO_AUDITS | {"node.unload_grace_period_s": 1}
-    cluster = start_cluster(nodes=6, drives_per_node=1, drive_size_mb=9, settings=settings)
+    cluster = start_cluster(nodes=6, drives_per_node=1, drive_size_mb=20, settings=settings)
     base, log = generate_rows_and_log(48)
     for shift in range(4):
         rows = np.roll(base, shift, axis=0)
@@ -74,6 +83,29 @@ def test_daily_builds_with_precise_lists_keep_a_standby_version_on_small_drives(
         manifest = read_manifest(cluster, state)
         assert manifest.version == version
         assert manifest.codec.HasField("precise_list_encoding")
+
+
+def run_daily_builds(start_cluster, directory, drive_size_mb, indexes):
+    """Builds each of `indexes` in turn on six nodes with three replicas. All must be published."""
+    settings = NO_AUDITS | {"node.unload_grace_period_s": 1, "controller.shards_per_node": 0}
+    cluster = start_cluster(
+        nodes=6, replicas=3, drives_per_node=1, drive_size_mb=drive_size_mb, settings=settings
+    )
+    generator = np.random.default_rng(1)
+    points, _ = generate_vectors(generator, generator.normal(size=(100, 16)), 6100, 0.6)
+    vectors = np.float32(generator.normal(points @ generator.normal(size=(16, 128)) / 4, 0.1))
+    base, log = np.split(vectors, [5500])
+    options = {"k_range": "300:300", "max_excluded_ids": 300}
+    options["queries"] = write_matrix(directory / "log.fbin", log)
+    for shift, index in enumerate(indexes):
+        base_path = write_matrix(directory / f"{shift}.fbin", base[shift:])
+        cluster.build(index, base_path, "l2", **options)
+    return cluster
+
+
+def test_daily_builds_of_three_indexes_fit_small_drives(start_cluster, tmp_path):
+    cluster = run_daily_builds(start_cluster, tmp_path, 5, "abcabca")
+    assert cluster.get_versions_by_state("a")["serving"]["version"] == 3
 
 
 def test_version_with_precise_lists_is_refused_once_the_drives_are_full(start_cluster, tmp_path):

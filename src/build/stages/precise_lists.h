@@ -10,8 +10,9 @@
 
 namespace flashvec {
 
-// Sets `precise_list_encoding` of `codec` if ComputeCopiesBesidePreciseLists is high enough, unless
-// `spec` sets the size of the lists. `codec` has its value lists, and `raw_type` fits the rows.
+// Sets `precise_list_encoding` of `codec` if ComputeCopiesBesidePreciseLists is high enough or
+// HasSpareDriveSpace, unless `spec` sets the size of the lists. `codec` has its value
+// lists, and `raw_type` fits the rows.
 void ChoosePreciseLists(const pb::BuildSpec& spec, uint64_t vector_count, pb::RawType raw_type,
                         pb::Codec& codec);
 

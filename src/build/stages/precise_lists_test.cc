@@ -59,6 +59,24 @@ TEST_F(ChoosePreciseListsTest, TakesSpaceFromTheDefaultOverlapButNotFromReplicas
   EXPECT_EQ(ChooseBits(32), 0);
 }
 
+TEST_F(ChoosePreciseListsTest, ExceedsTheFlashBudgetOnlyIfTheDrivesHaveSpace) {
+  spec_.set_node_count(40);
+  spec_.set_replica_count(6);
+  spec_.set_max_overlapping_bytes(600 * kVectorCount);
+  EXPECT_EQ(ChooseBits(128), 0);
+  spec_.set_max_overlapping_bytes(1200 * kVectorCount);
+  EXPECT_EQ(ChooseBits(128), 12);
+  EXPECT_EQ(ChooseBits(128, pb::RAW_TYPE_UINT8), 8);
+}
+
+TEST_F(ChoosePreciseListsTest, TakesSpaceFromTheOverlapOnlyWithTwiceTheFlashBudget) {
+  spec_.set_node_count(6);
+  spec_.set_max_overlapping_bytes(1200 * kVectorCount);
+  EXPECT_GT(ChooseBits(128), 0);
+  spec_.set_max_overlapping_bytes(1100 * kVectorCount);
+  EXPECT_EQ(ChooseBits(128), 0);
+}
+
 TEST_F(ChoosePreciseListsTest, AddsNoneOnSmallDrivesOrToListsOfAnExplicitSize) {
   spec_.set_max_overlapping_bytes(80 * kVectorCount);
   EXPECT_EQ(ChooseBits(32), 0);

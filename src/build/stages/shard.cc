@@ -29,17 +29,39 @@ constexpr double kListSpaceMargin = 1.05;
 constexpr double kMemoryCapBytes = 8;
 // ChooseShardScheme gives a shard this many replicas before it adds overlap.
 constexpr double kMinReservedReplicaCount = 3;
+// The share of a version's drive space that it may take if precise lists make it sharded. Its
+// required replicas then grow, and no later publication can reclaim those.
+constexpr double kMaxShardedDriveShare = 0.5;
 
 // The number of vectors, in those of at most kBudgetDimension components.
 double ScaleVectorCount(uint64_t vector_count, uint32_t dimension) {
   return static_cast<double>(vector_count) * std::max(1.0, dimension / kBudgetDimension);
 }
 
-// The drive space of a version on all nodes.
+// The space that the drives of all nodes have for a version.
+double GetDriveBytes(const pb::BuildSpec& spec) {
+  if (!spec.has_max_overlapping_bytes()) return HUGE_VAL;
+  return static_cast<double>(spec.max_overlapping_bytes()) * spec.replica_count();
+}
+
+// The part of that space that is within the flash budget.
 double ComputeFlashBytes(const pb::BuildSpec& spec, double scaled_vector_count) {
-  const double bytes = kFlashBudgetBytes * scaled_vector_count;
-  if (!spec.has_max_overlapping_bytes()) return bytes;
-  return std::min(bytes, static_cast<double>(spec.max_overlapping_bytes()) * spec.replica_count());
+  return std::min(kFlashBudgetBytes * scaled_vector_count, GetDriveBytes(spec));
+}
+
+// The fewest copies of the index with which ChooseShardScheme gives every shard its preferred
+// replicas. The factor keeps rounding from lowering the resulting overlap below 1.
+double CountReplicaCopies(const pb::BuildSpec& spec) {
+  if (spec.node_count() == 0 || spec.shard_overlap() > 0) return spec.replica_count();
+  return (1 + 1e-9) * spec.node_count() / CountShards(spec.node_count(), spec.replica_count());
+}
+
+// Of one copy of the index, or 0 if `codec` has no precise lists.
+double EstimatePreciseListBytes(uint64_t vector_count, const pb::Codec& codec) {
+  if (!codec.has_precise_list_encoding()) return 0;
+  const uint32_t capacity = MakePreciseListProto(codec).list_capacity();
+  if (capacity == 0) return 0;
+  return kListSpaceMargin * codec.list_bytes() / capacity * static_cast<double>(vector_count);
 }
 
 struct ListBytes {
@@ -74,8 +96,16 @@ double ChooseCopyCount(const pb::BuildSpec& spec, const pb::VersionManifest& lis
   const double vector_count = ScaleVectorCount(lists.vector_count(), lists.dimension());
   // Every node holds the router.
   const auto router_bytes = static_cast<double>(spec.shard_count() * lists.router().size());
-  return std::min(ComputeFlashBytes(spec, vector_count) / list_bytes,
-                  (kMemoryCapBytes * vector_count * replica_count - router_bytes) / centroid_bytes);
+  double copy_count =
+      std::min(kFlashBudgetBytes * vector_count / list_bytes,
+               (kMemoryCapBytes * vector_count * replica_count - router_bytes) / centroid_bytes);
+  // Precise lists exceed both budgets rather than remove a replica. Each list has one centroid.
+  const double precise_share =
+      EstimatePreciseListBytes(lists.vector_count(), lists.codec()) / list_bytes;
+  if (copy_count >= CountReplicaCopies(spec) * (1 - precise_share)) {
+    copy_count = std::max(copy_count, CountReplicaCopies(spec));
+  }
+  return std::min(copy_count, GetDriveBytes(spec) / list_bytes);
 }
 
 pb::ShardCut CreateSingleShard(const ShardScheme& scheme, uint32_t partition_count) {
@@ -122,15 +152,26 @@ double CountRequiredIndexCopies(const pb::BuildSpec& spec) {
 double ComputeCopiesBesidePreciseLists(const pb::BuildSpec& spec, uint64_t vector_count,
                                        const pb::Codec& codec, const pb::ListSpace& space,
                                        double index_copy_count) {
-  const uint32_t capacity = MakePreciseListProto(codec).list_capacity();
-  if (capacity == 0) return 0;
-  const double precise_bytes =
-      kListSpaceMargin * codec.list_bytes() / capacity * static_cast<double>(vector_count);
+  const double precise_bytes = EstimatePreciseListBytes(vector_count, codec);
+  if (precise_bytes == 0) return 0;
   const double scaled_vector_count = ScaleVectorCount(vector_count, codec.dimension());
   const double max_bytes = std::min(ComputeFlashBytes(spec, scaled_vector_count) / index_copy_count,
                                     kFlashBudgetBytes * scaled_vector_count / 2);
   const auto [hot_bytes_per_copy, cold_bytes] = EstimateListBytes(vector_count, codec, space);
   return (max_bytes - precise_bytes - cold_bytes) / hot_bytes_per_copy;
+}
+
+bool HasSpareDriveSpace(const pb::BuildSpec& spec, uint64_t vector_count, const pb::Codec& codec) {
+  double bytes = kFlashBudgetBytes * ScaleVectorCount(vector_count, codec.dimension());
+  if (codec.has_precise_list_encoding()) {
+    const auto [hot_bytes_per_copy, cold_bytes] =
+        EstimateListBytes(vector_count, codec, pb::ListSpace());
+    const double copy_bytes = kMinListCopies * hot_bytes_per_copy + cold_bytes +
+                              EstimatePreciseListBytes(vector_count, codec);
+    bytes = std::max(
+        bytes, copy_bytes * std::max(CountRequiredIndexCopies(spec), CountReplicaCopies(spec)));
+  }
+  return bytes <= kMaxShardedDriveShare * GetDriveBytes(spec);
 }
 
 double ComputeMaxListCopies(const pb::BuildSpec& spec, uint64_t vector_count,

@@ -27,9 +27,13 @@ double ComputeCopiesBesidePreciseLists(const pb::BuildSpec& spec, uint64_t vecto
                                        const pb::Codec& codec, const pb::ListSpace& space,
                                        double index_copy_count);
 
-// With precise lists, the above for CountUsefulIndexCopies. Otherwise the most copies with which
-// every node has room for all hot lists and its share of the cold ones, or for all lists if that
-// costs little. At least 4, and infinite if `space` has no hot entries.
+// Whether the drive space of a version is at least twice its flash budget, and twice the size of
+// its replicas with kMinListCopies if `codec` has precise lists.
+bool HasSpareDriveSpace(const pb::BuildSpec& spec, uint64_t vector_count, const pb::Codec& codec);
+
+// With precise lists, ComputeCopiesBesidePreciseLists for CountUsefulIndexCopies. Otherwise the
+// most copies with which every node has room for all hot lists and its share of the cold ones, or
+// for all lists if that costs little. At least 4, and infinite if `space` has no hot entries.
 double ComputeMaxListCopies(const pb::BuildSpec& spec, uint64_t vector_count,
                             const pb::Codec& codec, const pb::ListSpace& space);
 

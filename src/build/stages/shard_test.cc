@@ -39,6 +39,31 @@ TEST(ShardStageTest, DefaultCopiesKeepWithinTheFlashBudgetTheDrivesAndTheMemoryC
   EXPECT_NEAR(count_copies(), 6, 1e-3);
 }
 
+TEST(ShardStageTest, PreciseListsExceedTheFlashBudgetRatherThanRemoveAReplica) {
+  pb::VersionManifest lists;
+  lists.set_dimension(64);
+  lists.set_vector_count(1'000'000);
+  lists.add_partitions()->mutable_lists()->set_size(600'000'000);
+  pb::BuildSpec spec;
+  spec.set_node_count(6);
+  spec.set_replica_count(2);
+  EXPECT_EQ(ResolveShardScheme(spec, lists).shard_count, 6);
+  // About 280 of the 600 bytes per vector.
+  pb::Codec& codec = *lists.mutable_codec();
+  codec.set_dimension(64);
+  codec.set_id_bits(20);
+  codec.set_list_bytes(12'288);
+  codec.set_precise_list_encoding(kRawEncoding);
+  codec.set_raw_type(pb::RAW_TYPE_FLOAT32);
+  EXPECT_EQ(ResolveShardScheme(spec, lists).shard_count, 2);
+  EXPECT_NEAR(ResolveShardScheme(spec, lists).overlap, 1, 1e-6);
+  spec.set_node_count(10);
+  EXPECT_EQ(ResolveShardScheme(spec, lists).shard_count, 3);
+  spec.set_node_count(6);
+  spec.set_max_overlapping_bytes(800'000'000);
+  EXPECT_EQ(ResolveShardScheme(spec, lists).shard_count, 6);
+}
+
 TEST(ShardStageTest, ListCopiesLeaveEveryNodeRoomForAllHotLists) {
   pb::Codec codec;
   codec.set_dimension(64);
