@@ -23,6 +23,38 @@ Recall at k = 10 of 80 queries on the same stored version, before and after. `te
 **Cost.** Those queries read 1.5 to 17 times the bytes. Independent ranges read up to 13% more. Ranges of 2% or 10% that
 follow the vectors read up to 2.3 times as much at k = 1, 1.7 times at k = 10, and 2% more from k = 100. The CPU time was not measured.
 
-**Open.** `rec` behind 300 rows, and at k = 1 behind 50 (0.84). Versions of 0.3.0 are exempt, so that their correct answers keep their ids.
+## A few rows, and rows after the first result
 
-**Test.** `test_a_boolean_filter_that_removes_the_nearest_rows_keeps_the_promise`. No test isolates the rule for value lists.
+A developer (a model) found two gaps in that rule. Removing 3 or 10 rows gave 0.67 to 0.89 at k = 1. A filter that kept the 1 or 2 nearest rows and
+removed the next 50 or 300 gave 0.69 to 0.90 at k = 3, since only the rows before the first result counted.
+
+With precise lists, a scan now counts the distinct rejected rows before each result. The query checks itself if those before the k-th
+exceed the match rate after it by half, plus three standard errors. On the same stored versions of 100,000 rows, with 300 queries:
+
+| Ranks removed | k | `rec` | MB | `text` | MB | Generated | MB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 to 3 | 1 | 0.96, 0.99 | 0.6, 3.0 | 0.81, 0.98 | 0.08, 1.1 | 0.77, 0.97 | 0.08, 2.1 |
+| 1 to 10 | 1 | 0.81, 0.98 | 1.2, 3.2 | 0.88, 0.96 | 0.8, 1.6 | 0.67, 0.97 | 0.6, 2.4 |
+| 2 to 50 | 3 | 0.79, 0.96 | 0.7, 4.9 | 0.75, 0.98 | 0.3, 2.4 | 0.69, 0.97 | 0.4, 3.6 |
+| 3 to 300 | 10 | 0.78, 0.96 | 2.7, 6.7 | 0.76, 0.97 | 1.3, 3.3 | 0.88, 0.97 | 5.3, 7.3 |
+
+**Cost.** Independent ranges read up to 0.07 MB more at k <= 3, and the same from k = 10. Ranges that follow the vectors read up to 2.8 times as much
+at k <= 100 without calibrated exclusions (`text`, 0.83 to 2.3 MB), and the same at k = 1,000 with 1,000. The CPU time was not measured.
+
+## Value lists left no space for precise lists
+
+On three or more nodes, the value lists of an index with attributes took the flash budget, so it had no precise lists. A build now adds them beyond
+that budget [if the drives have spare space](bug-denied-region.md). With both changes and a new seed, `--k-range 1000:3000 --max-excluded-ids 1000`:
+
+| Ranks removed | k | `rec`, 3 nodes | MB | `text`, 6 nodes | MB |
+| --- | --- | --- | --- | --- | --- |
+| None, no filter | 1,000 | 0.912, 0.912 | 0.52, 0.52 | 0.906, 0.907 | 0.28, 0.28 |
+| 1 to 50 | 1 | 0.55, 0.95 | 2.7, 5.1 | 0.33, 0.95 | 1.3, 2.6 |
+| 1 to 300 | 10 | 0.55, 0.96 | 11.0, 7.2 | 0.57, 0.97 | 4.7, 4.2 |
+| 1 to 300 | 1 | 0.11, 0.85 | 11.7, 8.7 | 0.09, 0.81 | 5.1, 5.3 |
+| 1 to 10, and 70% at random | 1 | 0.88, 0.94 | 2.2, 5.6 | 0.87, 0.90 | 1.0, 2.8 |
+
+**Open.** At k = 1, 300 rows are beyond what 12 bits rank. Versions of 0.3.0 are exempt, so that their correct answers keep their ids.
+
+**Tests.** `tests/test_displaced_results.py`, `RejectedRowsDisplaceAnAnswerOnlyBeyondTheMatchRate`, and an expected failure in
+`tests/test_known_issues_recall.py`. No test isolates the rule for value lists.

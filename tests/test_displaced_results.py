@@ -6,7 +6,8 @@ import pytest
 from harness import search_exactly, write_matrix
 from harness.recall import assert_promise_holds
 from test_drift import NO_AUDITS
-from test_filter_recall import write_input
+from test_filter_recall import generate_vectors, write_input
+from test_precise_list_space import FILTER, build_with_removed_rows, read_manifest
 from test_precise_lists import K, generate_rows_and_log
 
 
@@ -15,11 +16,11 @@ def cluster(start_cluster):
     return start_cluster(nodes=3, settings=NO_AUDITS)
 
 
-def measure_filtered_recalls(cluster, base, queries, is_eligible, conditions):
+def measure_filtered_recalls(cluster, base, queries, is_eligible, conditions, k=K):
     ids = np.flatnonzero(is_eligible)
-    exact_rows, _ = search_exactly(base[ids], queries, K, "l2")
+    exact_rows, _ = search_exactly(base[ids], queries, k, "l2")
     results, other_results = (
-        cluster.connect(node).search_batch("items", queries, K, timeout=60, filter=conditions)
+        cluster.connect(node).search_batch("items", queries, k, timeout=60, filter=conditions)
         for node in ("node0", "node1")
     )
     assert [row.ids.tolist() for row in results] == [row.ids.tolist() for row in other_results]
@@ -27,9 +28,13 @@ def measure_filtered_recalls(cluster, base, queries, is_eligible, conditions):
     return np.array([np.isin(ids[rows], result.ids).mean() for rows, result in pairs])
 
 
-def build_l2_index(cluster, directory, base, log, **attributes):
+def build_l2_index(cluster, directory, base, log, max_excluded_ids=20, **attributes):
     path, options = write_input(directory, base, log, **attributes)
-    options |= {"k_range": f"{K}:{K}", "max_excluded_ids": 20, "partition_vectors": 2000}
+    options |= {
+        "k_range": f"{K}:{K}",
+        "max_excluded_ids": max_excluded_ids,
+        "partition_vectors": 2000,
+    }
     cluster.build("items", path, "l2", **options)
 
 
@@ -44,6 +49,36 @@ def test_a_boolean_filter_that_removes_the_nearest_rows_keeps_the_promise(
     queries = np.float32(np.random.default_rng(4).normal(base[np.arange(50) % center_count], 0.02))
     recalls = measure_filtered_recalls(cluster, base, queries, ~is_near, {"is_near": False})
     assert_promise_holds(recalls, K)
+
+
+def test_filter_that_removes_1000_nearest_rows_keeps_the_promise(cluster, tmp_path):
+    _, check_recall = build_with_removed_rows(cluster, tmp_path, 48, 1000)
+    check_recall(filter=FILTER)
+
+
+# On three nodes, the value lists leave no flash budget for the precise lists.
+@pytest.mark.parametrize("node_count", [2, 3])
+def test_filters_that_remove_rows_of_the_answer_keep_the_promise(
+    start_cluster, tmp_path, node_count
+):
+    settings = NO_AUDITS | {"controller.shards_per_node": 0}
+    cluster = start_cluster(nodes=node_count, settings=settings)
+    generator = np.random.default_rng(6)
+    vectors, _ = generate_vectors(generator, generator.normal(size=(30, 64)), 31_700, 0.8)
+    vectors *= np.arange(1, 65) ** -0.4
+    base, log, queries = np.split(vectors, [30_000, 31_500])
+    ids, (nearest_ids, _) = np.arange(len(base)), search_exactly(base, queries, 30)
+    # The k of the queries, and the ranks of the rows that their filter removes.
+    cases = {"first": (1, slice(0, 4)), "later": (3, slice(1, 30))}
+    flags = {name: np.isin(ids, nearest_ids[:, ranks]) for name, (_, ranks) in cases.items()}
+    attributes = {"price": ids % 1000, "size": ids % 101, **flags}
+    build_l2_index(cluster, tmp_path, base, log, max_excluded_ids=0, **attributes)
+    manifest = read_manifest(cluster, "serving")
+    assert all(column.lists_per_band > 0 for column in manifest.codec.attributes[:2])
+    assert len(manifest.shards) == 1, "expected a replica of the whole version on each node"
+    for name, (k, _) in cases.items():
+        recalls = measure_filtered_recalls(cluster, base, queries, ~flags[name], {name: False}, k)
+        assert_promise_holds(recalls, k)
 
 
 def test_filtered_queries_far_from_all_rows_reach_the_target(cluster, tmp_path):

@@ -50,7 +50,8 @@ double GetLateShareLimit(const pb::RecallPromise& promise) {
 }
 
 bool HasStatistics(const ShardTask& scan) {
-  const auto& [first_list_indices, measured_shares, displacement] = scan.statistics;
+  const auto& [first_list_indices, measured_shares, displacement, rejected_counts] =
+      scan.statistics;
   return first_list_indices.size() == scan.result.ids.size() &&
          measured_shares.size() == scan.lists.size() &&
          std::ranges::all_of(first_list_indices,

@@ -13,6 +13,8 @@ constexpr double kToleratedDepthRatio = 1.25;
 // Scattered denials of half of the rows put this many ids before a few results by chance, and keep
 // the mean recall.
 constexpr double kToleratedExcessCount = 8;
+// Like kToleratedDepthRatio, for the rows that a filter rejects.
+constexpr double kToleratedFilterDepthRatio = 1.5;
 // For a standard normal X, the integral of P(X > x) over x > 0. That probability is about
 // (1 - x / kNormalTailEnd)^2 / 2.
 constexpr double kNormalTailIntegral = 0.4;
@@ -85,6 +87,22 @@ bool IsDisplacedBeyondCalibration(const pb::RecallPromise& promise, size_t k,
       std::lerp(1.0, kToleratedExcessCount, std::min(1.0, 2 * denied_share.value_or(1)));
   return depth - 3 * standard_error - excess_count >
          kToleratedDepthRatio * static_cast<double>(k + calibrated_count);
+}
+
+bool IsDisplacedByRejectedRows(std::span<const uint32_t> rejected_counts, size_t result_count,
+                               double depth_ratio) {
+  if (result_count == 0 || rejected_counts.size() <= kMinWindowRadius) return false;
+  const size_t rank = std::min(result_count, rejected_counts.size() - kMinWindowRadius);
+  const size_t last_rank = std::min(GetPrecisionSampleSize(rank), rejected_counts.size());
+  const double rejected_count = rejected_counts[rank - 1];
+  const auto further_count = static_cast<double>(last_rank - rank);
+  // One added rejection keeps the standard error positive.
+  const double match_rate =
+      further_count / (further_count + rejected_counts[last_rank - 1] - rejected_count + 1);
+  const auto count = static_cast<double>(rank);
+  const double standard_error = std::sqrt(count * (1 - match_rate) * (1 + count / further_count));
+  return match_rate * (count + rejected_count) - 3 * standard_error >
+         kToleratedFilterDepthRatio * depth_ratio * count;
 }
 
 double EstimateCodeMissRate(const MergedResult& sample, size_t k) {

@@ -4,7 +4,9 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <optional>
+#include <span>
 
 #include "flashvec/internal/probe_model.pb.h"
 #include "index/scan/merge.h"
@@ -20,6 +22,15 @@ size_t GetPrecisionSampleSize(size_t k);
 bool IsDisplacedBeyondCalibration(const pb::RecallPromise& promise, size_t k,
                                   size_t exclude_id_count, const MergedResult& answer,
                                   const MergedResult& sample, std::optional<double> denied_share);
+
+// The results after the k-th that a filtered scan needs for the following test.
+inline constexpr size_t kMatchRateResultCount = 40;
+
+// Whether a filter rejects clearly more rows before the first `result_count` results of a scan than
+// its match rate after them explains, and than the codes allow for. They are sized for
+// `depth_ratio` >= 1 times as many rows. See ScanStatistics::rejected_counts.
+bool IsDisplacedByRejectedRows(std::span<const uint32_t> rejected_counts, size_t result_count,
+                               double depth_ratio);
 
 // The expected share of the first `k` results that are there only because of the errors of their
 // distances. It is 0 if `sample` has no errors.

@@ -131,7 +131,9 @@ void QueryPlan::Reset(const RoutingData& routing, QuerySpec query) {
 // The ConvergenceCheck needs this many results and lists.
 void QueryPlan::RaiseFilterBudget() {
   const size_t sample_size = GetMinSampleSize(*routing_.promise);
-  budget_.result_count += sample_size - std::min(sample_size, query_.k);
+  const size_t checked_count = std::max(
+      sample_size, query_.k + (routing_.precise_codec != nullptr ? kMatchRateResultCount : 0));
+  budget_.result_count += checked_count - query_.k;
   if (query_.filter->IsFragmented()) {
     budget_.probe_k = std::max(budget_.probe_k, sample_size);
     budget_.min_filtered_list_count = sample_size;

@@ -171,7 +171,7 @@ class QueryPlan {
   // Whether only the finished scans show the former.
   bool LacksFilterErrors() const;
   void EnableFilterErrors();
-  // Whether the filter removes the query's nearest rows; see ScanStatistics::displacement.
+  // Whether the filter removes the query's nearest rows; see ScanStatistics.
   bool IsDisplacedByFilter() const;
   // See ConvergenceCheck::ChooseListCount.
   size_t ChooseFilteredListCount();

@@ -109,9 +109,28 @@ void QueryPlan::EnableFilterErrors() {
 
 bool QueryPlan::IsDisplacedByFilter() const {
   const size_t limit = kMaxRandomDisplacement + query_.k / kResultsPerDisplacedRow;
-  return std::ranges::any_of(scans_.tasks(), [limit](const ShardTask& scan) {
-    return scan.statistics.displacement > static_cast<float>(limit);
-  });
+  // The scan with the most results of the answer.
+  std::span<const uint32_t> rejected_counts;
+  size_t result_count = 0;
+  for (const ShardTask& scan : scans_.tasks()) {
+    if (scan.statistics.displacement > static_cast<float>(limit)) return true;
+    if (answer_.ids.empty()) continue;
+    const size_t count = std::ranges::count_if(scan.result.distances, [&](float distance) {
+      return distance <= answer_.distances.back();
+    });
+    if (count <= result_count) continue;
+    rejected_counts = scan.statistics.rejected_counts;
+    result_count = count;
+  }
+  const pb::RecallPromise& promise = *routing_.promise;
+  const size_t k = query_.k;
+  const size_t calibrated_count = k < promise.min_k() ? 0 : promise.max_excluded_ids();
+  const double depth_ratio =
+      static_cast<double>(k + calibrated_count) / static_cast<double>(k + answer_.excluded_count);
+  // Results at the last distance are interchangeable.
+  return IsDisplacedByRejectedRows(rejected_counts,
+                                   std::min(result_count, k + answer_.excluded_count),
+                                   std::max(1.0, depth_ratio));
 }
 
 size_t QueryPlan::ChooseFilteredListCount() {

@@ -160,6 +160,25 @@ void EntrySelector::ComputeStatistics(std::span<const ListId> lists, size_t list
   }
 }
 
+size_t EntrySelector::CountEntries(float max_distance) const {
+  size_t count = 0;
+  for (const StoredList& list : lists_) {
+    for (const float distance : list.distances) count += distance <= max_distance ? 1 : 0;
+  }
+  return count;
+}
+
+std::vector<float> EntrySelector::ComputeSortedMeans(float max_distance) {
+  std::ranges::sort(lists_, {}, &StoredList::packed_list_id);
+  thread_local CopyAverager averager;
+  averager.Reset(CountEntries(max_distance));
+  AddEntries(-kInfinity, max_distance, averager);
+  const std::span<const float> unsorted_means = averager.ComputeMeans();
+  std::vector<float> means(unsorted_means.begin(), unsorted_means.end());
+  hwy::VQSort(means.data(), means.size(), hwy::SortAscending());
+  return means;
+}
+
 void EntrySelector::AddEntries(float min_distance, float max_distance,
                                CopyAverager& averager) const {
   for (size_t i = 0; i < lists_.size(); ++i) {

@@ -26,8 +26,9 @@ class EntrySelector {
   // Returns room for the distances of the next list, padded to a multiple of kMaxLaneCount.
   float* ReserveDistances(size_t entry_count);
 
-  // Adds the list whose distances were just written. They are finite and at most kMaxDistance.
-  // Either all lists have `errors` or none. With them, Select uses a WeightedAverager.
+  // Adds the list whose distances were just written. They are at most kMaxDistance, or infinite
+  // for an entry to ignore. Either all lists have `errors` or none. With them, Select uses a
+  // WeightedAverager.
   void AddList(uint64_t packed_list_id, size_t entry_count, const char* packed_ids,
                std::span<const float> errors = {});
 
@@ -37,6 +38,14 @@ class EntrySelector {
   // `ids` are the result of the last Select. `lists` include every list that was added.
   void ComputeStatistics(std::span<const ListId> lists, size_t list_capacity,
                          std::span<const uint64_t> ids, ScanStatistics& statistics) const;
+
+  // The last Select averaged the entries up to this distance.
+  float max_selected_distance() const { return max_selected_distance_; }
+
+  size_t CountEntries(float max_distance) const;
+
+  // Returns, in ascending order, each id's mean over its entries up to `max_distance`.
+  std::vector<float> ComputeSortedMeans(float max_distance);
 
  private:
   // The padded distances of a list, which its packed ids follow.
@@ -56,7 +65,6 @@ class EntrySelector {
 
   size_t id_bits_ = 0;
   size_t entry_count_ = 0;
-  // The last Select averaged the entries up to this distance.
   float max_selected_distance_ = 0;
   std::vector<StoredList> lists_;
   std::vector<std::vector<float>> chunks_;

@@ -33,6 +33,9 @@ struct ScanStatistics {
   // The rejected entries that precede the first result, as the number of results that they would
   // yield at the match rate just after it. About 1 if the filter is independent of the distances.
   float displacement = 0;
+  // For each id of the ShardResult, the distinct rejected rows that precede it. Empty if the index
+  // has no precise lists, the scan estimates errors, or either count exceeds a limit.
+  std::vector<uint32_t> rejected_counts;
 };
 
 // A ShardResult that is stored elsewhere, for example in a reply message.

@@ -1,6 +1,8 @@
 #include "index/scan/shard_scanner.h"
 
 #include <algorithm>
+#include <cmath>
+#include <limits>
 #include <utility>
 #include <vector>
 
@@ -27,19 +29,23 @@ namespace {
   }
 }
 
+constexpr float kInfinity = std::numeric_limits<float>::infinity();
+
 // The results that determine the match rate for ScanStatistics::displacement.
 constexpr size_t kMatchRateSampleSize = 40;
 
-float ComputeDisplacement(std::span<const float> entry_distances, const ShardResult& result) {
+// ScanStatistics::rejected_counts is limited to these, which bounds its message and its memory.
+constexpr size_t kMaxCountedResultCount = 32'768;
+constexpr size_t kMaxCountedEntryCount = 1 << 18;
+
+float ComputeDisplacement(const EntrySelector& eligible, const EntrySelector& rejected,
+                          const ShardResult& result) {
   if (result.distances.size() < kMatchRateSampleSize) return 0;
-  const float first_distance = result.distances.front();
-  const float last_distance = result.distances[kMatchRateSampleSize - 1];
-  size_t preceding_count = 0;
-  size_t total_count = 0;
-  for (const float distance : entry_distances) {
-    preceding_count += distance < first_distance ? 1 : 0;
-    total_count += distance <= last_distance ? 1 : 0;
-  }
+  const auto count_entries = [&](float max_distance) {
+    return eligible.CountEntries(max_distance) + rejected.CountEntries(max_distance);
+  };
+  const size_t preceding_count = count_entries(std::nextafter(result.distances[0], -kInfinity));
+  const size_t total_count = count_entries(result.distances[kMatchRateSampleSize - 1]);
   return static_cast<float>(kMatchRateSampleSize * preceding_count) /
          static_cast<float>(std::max(kMatchRateSampleSize, total_count - preceding_count));
 }
@@ -54,8 +60,8 @@ struct ShardScanner::State {
   bool estimates_errors = false;
   std::vector<float> errors;  // Of the current list.
   EntryFilter entry_filter;
-  // With a filter: of all entries of the lists that have an eligible one.
-  std::vector<float> entry_distances;
+  // With a filter: the other entries of the lists that have an eligible one.
+  EntrySelector rejected_entries;
   ResidualScorer residual_scorer;
   const Codec* scorer_codec = nullptr;  // Of its last Reset in this query.
   EntrySelector selector;
@@ -76,7 +82,7 @@ void ShardScanner::Reset(const Codec& codec, std::span<const float> query, size_
   state_->filter = filter;
   state_->estimates_errors = estimates_errors;
   state_->errors.clear();
-  state_->entry_distances.clear();
+  state_->rejected_entries.Reset(codec.id_bits());
   state_->scorer_codec = nullptr;
   state_->selector.Reset(codec.id_bits());
 }
@@ -113,8 +119,11 @@ void ShardScanner::Scan(std::span<const char> list, std::span<const char> next_d
     ScoreRawEntries(codec, state_->query, list.data(), header.entry_count, distances);
   }
   if (state_->filter != nullptr) {
-    state_->entry_distances.insert(state_->entry_distances.end(), distances,
-                                   distances + header.entry_count);
+    float* rejected_distances = state_->rejected_entries.ReserveDistances(header.entry_count);
+    std::copy_n(distances, header.entry_count, rejected_distances);
+    for (const uint32_t i : state_->entry_filter.positions()) rejected_distances[i] = kInfinity;
+    state_->rejected_entries.AddList(header.packed_list_id, header.entry_count,
+                                     list.data() + codec.layout().ids_offset);
   }
   const char* ids = state_->filter != nullptr
                         ? state_->entry_filter.CompactEntries(codec, list.data(), distances)
@@ -127,12 +136,23 @@ void ShardScanner::Finish(ShardResult& result) { state_->selector.Select(state_-
 void ShardScanner::ComputeStatistics(std::span<const ListId> lists, const ShardResult& result,
                                      ScanStatistics& statistics) const {
   state_->selector.ComputeStatistics(lists, state_->codec->list_capacity(), result.ids, statistics);
-  statistics.displacement = ComputeDisplacement(state_->entry_distances, result);
+  statistics.displacement = ComputeDisplacement(state_->selector, state_->rejected_entries, result);
+  statistics.rejected_counts.clear();
+  const float max_distance = state_->selector.max_selected_distance();
+  if (state_->codec->GetPreciseListCodec() == nullptr || state_->estimates_errors ||
+      result.ids.size() > kMaxCountedResultCount ||
+      state_->rejected_entries.CountEntries(max_distance) > kMaxCountedEntryCount) {
+    return;
+  }
+  const std::vector<float> means = state_->rejected_entries.ComputeSortedMeans(max_distance);
+  for (const float distance : result.distances) {
+    statistics.rejected_counts.push_back(std::ranges::lower_bound(means, distance) - means.begin());
+  }
 }
 
 void ShardScanner::ReleaseEntries() {
   state_->selector.Reset(/*id_bits=*/0);
-  state_->entry_distances = std::vector<float>();
+  state_->rejected_entries.Reset(/*id_bits=*/0);
 }
 
 }  // namespace flashvec

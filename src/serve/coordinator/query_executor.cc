@@ -37,6 +37,8 @@ absl::Status ReadTaskOutput(const pb::ShardResponse& response, bool is_scan, Sha
     task.statistics.measured_shares.assign(response.measured_shares().begin(),
                                            response.measured_shares().end());
     task.statistics.displacement = response.displacement();
+    task.statistics.rejected_counts.assign(response.rejected_counts().begin(),
+                                           response.rejected_counts().end());
     return absl::OkStatus();
   }
   task.eligible_shares.assign(response.eligible_shares().begin(), response.eligible_shares().end());
