@@ -21,4 +21,4 @@ The share of pairs of a query and a filter below 0.89, for 12 frequent queries, 
 
 **Cost.** Further lists for those few vectors under filters, and a comparison with each for every filtered query.
 
-**Test.** `test_frequent_queries_reach_the_target_under_nearly_every_filter`.
+**Test.** `test_frequent_queries_reach_the_target_under_nearly_every_filter`, and an expected failure in `tests/test_known_issues_recall.py`.

@@ -1,18 +1,26 @@
 """Open bugs of the recall promise; see the known issues in README.md."""
 
+import itertools
+
 import numpy as np
 import pytest
 
-from harness import generate_dataset
-from harness.recall import assert_promise_holds, measure_recalls
+import flashvec
+from harness import generate_dataset, search_exactly, wait_until
+from harness.recall import TARGET, assert_promise_holds, measure_recalls
 from test_drift import (
+    FREQUENT_AUDITS,
     NO_AUDITS,
     build_and_delete_input,
     build_with_distant_queries,
+    build_with_missed_k_below_range,
     find_missed_topic,
     generate_mix,
+    generate_region,
 )
-from test_precise_list_space import FILTER, build_with_removed_rows
+from test_filter_calibration import measure_range_recalls
+from test_filter_recall import generate_vectors, write_input
+from test_precise_list_space import OPTIONS, run_daily_builds
 
 
 @pytest.mark.xfail(reason="the codes are too coarse for these queries until a rebuild", strict=True)
@@ -44,8 +52,83 @@ def test_narrow_topic_like_the_sample_reaches_the_target_before_any_audit(start_
     assert_promise_holds(measure_recalls(client, base, topic[:200], 100)[0], 100)
 
 
-@pytest.mark.xfail(reason="the precise lists do not correct this answer", strict=False)
-def test_filter_that_removes_1000_nearest_rows_keeps_the_promise(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=3, settings=NO_AUDITS)
-    _, check_recall = build_with_removed_rows(cluster, tmp_path, 48, 1000)
-    check_recall(filter=FILTER)
+def generate_clustered_vectors(generator, row_count, dimension, center_count, deviation, decay):
+    """Dimension i is scaled by (i + 1) ** -decay."""
+    centers = generator.normal(size=(center_count, dimension))
+    vectors, _ = generate_vectors(generator, centers, row_count, deviation)
+    vectors *= np.arange(1, dimension + 1) ** -decay
+    return vectors
+
+
+@pytest.mark.xfail(reason="precise lists of 12 bits cannot rank these rows", strict=False)
+def test_filter_that_removes_1000_times_k_nearest_rows_keeps_the_promise(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, settings=NO_AUDITS)
+    generator = np.random.default_rng(6)
+    vectors = np.float32(generator.normal(size=(13_000, 64)))
+    base, log = np.split(vectors / np.linalg.norm(vectors, axis=1, keepdims=True), [12_000])
+    prices = np.arange(len(base)) % 99
+    prices[search_exactly(base, base[:1], 1000, "ip")[0]] = 99
+    path, options = write_input(tmp_path, base, log, price=prices)
+    cluster.build("items", path, "cosine", **options, **OPTIONS)
+    queries = np.float32(generator.normal(base[0], 0.0003, (200, 64)))
+    recalls = measure_range_recalls(cluster.connect(), base, queries, 1, "price", prices, 0, 99)
+    assert_promise_holds(recalls, 1)
+
+
+@pytest.mark.xfail(reason="calibration keeps the tail rule for the noisy queries", strict=False)
+def test_queries_without_the_noise_of_their_log_keep_the_tail_rule(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, settings=NO_AUDITS)
+    generator = np.random.default_rng(1)
+    vectors = generate_clustered_vectors(generator, 25_000, 64, 20, 0.7, 0.3)
+    vectors /= np.linalg.norm(vectors, axis=1, keepdims=True)
+    base, log, queries = np.split(vectors, [20_000, 23_000])
+    log = np.float32(generator.normal(log, 0.85 / np.sqrt(64)))
+    build_and_delete_input(cluster, tmp_path, base, log, k_range="1000:1000", max_excluded_ids=0)
+    assert_promise_holds(measure_recalls(cluster.connect(), base, queries, 1000)[0], 1000)
+
+
+@pytest.mark.xfail(reason="no calibration measures a single query and filter pair", strict=False)
+def test_frequent_queries_reach_the_target_under_every_filter(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, settings=NO_AUDITS)
+    generator = np.random.default_rng(1)
+    vectors = generate_clustered_vectors(generator, 21_512, 48, 10, 0.5, 0.4)
+    base, log, queries = np.split(vectors, [20_000, 21_500])
+    log = np.concatenate([log, np.repeat(queries, 80, axis=0)])
+    prices = generator.integers(100, size=len(base))
+    path, options = write_input(tmp_path, base, log, price=prices)
+    cluster.build("items", path, "ip", k_range="10:100", max_excluded_ids=0, **options)
+    client = cluster.connect()
+    recalls = [
+        measure_range_recalls(client, base, queries, 10, "price", prices, low, low + 50)
+        for low in range(50)
+    ]
+    assert np.min(recalls) >= TARGET - 0.011
+
+
+@pytest.mark.xfail(reason="the gate measures that k on the mean of all queries", strict=False)
+def test_k_below_the_range_that_a_small_share_misses_is_corrected_or_refused(
+    start_cluster, tmp_path
+):
+    settings = FREQUENT_AUDITS | {"controller.rebuild_on_drift": False}
+    cluster = start_cluster(nodes=1, workers=4, settings=settings)
+    base, queries, traffic = build_with_missed_k_below_range(cluster, tmp_path, copies=8)
+    usual = generate_region(np.random.default_rng(2), 4500, 30, 30)
+    batches = itertools.cycle(zip(np.split(usual, 50), np.split(traffic[:500], 50), strict=True))
+    client = cluster.connect()
+
+    def has_version_changed():
+        usual_batch, missed_batch = next(batches)
+        client.search_batch("items", missed_batch, k=10, timeout=60)
+        return client.search_batch("items", usual_batch, k=300, timeout=60)[0].version > 1
+
+    try:
+        wait_until(has_version_changed, timeout=120)
+        assert_promise_holds(measure_recalls(client, base, queries, 10)[0], 10)
+    except flashvec.InvalidArgumentError as error:
+        if "--k-range" not in str(error):
+            raise
+
+
+@pytest.mark.xfail(reason="a standby version cannot give up its precise lists", strict=False)
+def test_daily_builds_of_five_indexes_with_precise_lists_fit_the_drives(start_cluster, tmp_path):
+    run_daily_builds(start_cluster, tmp_path, 9, 2 * "abcde" + "a")
