@@ -10,7 +10,7 @@ another item.
 **Fix.** `pin` refuses the input if an attribute is named like an identifier, and nine tenths of its values in the first 16,384
 rows are distinct.
 
-**What remains.** Under a name such as `listing`, ids cannot be told from prices or times, which are ordinary attributes.
+**What remains.** Under a name such as `offer`, ids cannot be told from prices or times, which are ordinary attributes.
 
 **Cost.** `pin` reads those rows. A nearly unique `seller_id` in an input without ids needs `--row-index-ids`.
 

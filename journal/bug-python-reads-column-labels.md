@@ -11,7 +11,8 @@ and `$nin` likewise excluded nothing. Bytes were read as one id each.
 refused otherwise; text and bytes are refused.
 
 A tester of the clients (a model) later passed a frame with the index `id` and the column `report_count`, whose counts were denied.
-A frame whose index, but not its column, is named `id` or `item_id` is now refused as a list of ids. A `Series` is a selected column.
+A frame whose index is named more like an id than its column is now refused as a list of ids, and so is a result of `value_counts`.
+Any other `Series` is a selected column.
 
 **Cost.** None.
 

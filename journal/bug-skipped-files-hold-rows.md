@@ -15,15 +15,18 @@ that the reader supports.
 
 | File | Evidence |
 | --- | --- |
-| gzip, zlib, bzip2, Brotli, LZ4, Zstandard | It decompresses to a prefix of the file beside it, or to JSON metadata |
-| zip, xz | The sizes and CRCs in its index match the files beside it. Arrow has no codec for them |
+| gzip, zlib, bzip2, Brotli, LZ4, Zstandard | It decompresses to a prefix of the file beside it, or to metadata |
+| zip, xz | The sizes and CRCs in its index match the extracted files, except for members such as `LICENSE`. Arrow has no codec for them |
 | Other compressed and extensionless binary files | None, so they are refused |
-| JSON and extensionless text | A lexical scan, which depends on neither layout nor encoding, finds no vector in the embedding field, and only a few vectors with distinct names, such as `mean` and `std` |
+| JSON and extensionless text | A lexical scan, which depends on neither layout nor encoding, finds no vector in the embedding field, and only a few others of fractions, with distinct names or those of statistics |
 
 The embedding field's name alone does not count, since `{"embedding": "word2vec"}` is a common configuration.
 
-**What remains.** JSON with one field for each component looks like a table of metrics, and files such as `b.csv` or `b.tar.gz` are
-not opened. Both are skipped with the warning; `tests/test_known_issues_input.py` shows the first.
+An independent tester of the fix (a model) found archives with a version in their name unchecked, and eight ordinary side files
+refused, such as a zip extracted into another directory. The tests now have them.
+
+**What remains.** JSON with one field for each component looks like a table of metrics, nested integers in another field like ids, and files such as `b.csv` or `b.tar.gz` are
+not opened. These are skipped with the warning; `tests/test_known_issues_input.py` shows the first.
 
 **Cost.** `pin` decompresses each copy and reads its original once more, and reads skipped JSON twice. An outdated archive, a
 `.7z` or `.snappy` copy, an extensionless binary file and a JSON matrix of the input's dimension, such as centroids, are now refused.

@@ -123,15 +123,17 @@ def test_floating_point_ids_do_not_become_row_indices(cluster, tmp_path, name):
 
 @pytest.mark.parametrize("name", ["a.parquet", "a.jsonl"])
 def test_ids_that_are_an_attribute_do_not_become_row_indices(cluster, tmp_path, name):
-    columns = {"seller_id": [row // 4 for row in IDS], "price": IDS, "v": list(VECTORS)}
-    options = {"attribute_columns": "seller_id,price,item_id"}
+    columns = {"seller_id": [row // 4 for row in IDS], "max_bid": IDS, "v": list(VECTORS)}
+    columns["campaign_id"] = IDS[:4] + [None] * (len(IDS) - 4)
+    attributes = "seller_id,max_bid,campaign_id"
+    options = {"attribute_columns": f"{attributes},item_id"}
     for ids in (list(map(str, IDS)), [None, *map(float, IDS[1:])], IDS):
         path = write_columns(tmp_path / name, {"item_id": ids, **columns})
         assert "could be in 'item_id';" in get_refusal(cluster, path, **options)
     for id_option in ({"id_column": "item_id"}, {"row_index_ids": True}):
         cluster.build("attributes", path, **OPTIONS, **options, **id_option)
     write_columns(path, columns)
-    cluster.build("attributes", path, attribute_columns="seller_id,price", **OPTIONS)
+    cluster.build("attributes", path, attribute_columns=attributes, **OPTIONS)
 
 
 def test_user_embeddings_are_not_indexed_with_the_items(cluster, tmp_path):

@@ -66,9 +66,9 @@ def test_extensionless_json_beside_other_input_is_built(cluster, tmp_path):
     reason="only the name tells ids from prices or times", raises=AssertionError, strict=True
 )
 def test_ids_in_an_attribute_of_an_unusual_name_are_refused(cluster, tmp_path):
-    table = pa.table({"listing": range(1000, 1000 + len(VECTORS)), "v": list(VECTORS)})
+    table = pa.table({"offer": range(1000, 1000 + len(VECTORS)), "v": list(VECTORS)})
     pq.write_table(table, tmp_path / "a.parquet")
-    cluster.run_failing("build", "listings", input=tmp_path, attribute_columns="listing", **OPTIONS)
+    cluster.run_failing("build", "offers", input=tmp_path, attribute_columns="offer", **OPTIONS)
 
 
 @pytest.mark.xfail(

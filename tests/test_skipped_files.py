@@ -75,11 +75,11 @@ def test_zip64_archive_is_skipped_only_if_all_parts_are_extracted(cluster, tmp_p
     monkeypatch.setattr(zipfile, "ZIP64_LIMIT", 100)
     parts = {"us.jsonl": encode_lines(ROWS[:60]), "de.jsonl": encode_lines(ROWS[60:])}
     (tmp_path / "export.zip").write_bytes(encode_zip(parts))
-    (tmp_path / "export").mkdir()
+    (tmp_path / "data").mkdir()
     for name, content in parts.items():
         if name != "us.jsonl":
             assert_refused(cluster, tmp_path / "export.zip")
-        (tmp_path / "export" / name).write_bytes(content)
+        (tmp_path / "data" / name).write_bytes(content)
     assert count_built_rows(cluster, tmp_path) == len(ROWS)
 
 
@@ -124,6 +124,8 @@ def test_side_files_are_skipped(cluster, tmp_path):
         "schema.json": {"fields": [{"name": "v", "type": {"type": "array", "size": 8}}]},
         "config.json": {"v": "text-embedding-3-small", "loss": VECTORS[:, 0].tolist()},
         "neighbors.json": np.arange(1000, 1080).reshape(10, 8).tolist(),
+        "groups.json": {group: {"mean": ROWS[0]["v"]} for group in ("items", "users")},
+        "tags.json": [{"item": {"tags": list(range(row % 12))}} for row in range(100)],
         "titles.json": {row: f"Item {row}" for row in range(1000)},
         "manifest": {"files": [{"path": "a.parquet", "rows": 120}]},
     }
@@ -136,6 +138,9 @@ def test_side_files_are_skipped(cluster, tmp_path):
         "LICENSE": b"Apache-2.0\n\f",
         "windows.json": json.dumps(documents["config.json"]).encode("utf-16"),
         "train.log.1.gz": gzip.compress(b"epoch 1"),
+        "stdout": b"10%\b\b\b20%\n",
+        "stderr.bz2": bz2.compress(b"epoch 1"),
+        "model.zip": encode_zip({"LICENSE": "Apache-2.0", "model/config.json": "{}"}),
         "notes.txt.xz": lzma.compress(b"Items"),
         "plots.zip": encode_zip({"loss.png": b"\x89PNG", "__MACOSX/._loss": b"\0"}),
     }

@@ -6,7 +6,9 @@ from typing import Any
 
 import numpy as np
 
-_ID_NAME = re.compile(r"(item_?)?ids?", re.IGNORECASE)
+_ITEM_ID_NAME = re.compile(r"(item_?)?ids?|skus?", re.IGNORECASE)
+# The history of a user or session is indexed by its id, which is not that of an item.
+_OTHER_ID_NAME = re.compile(r"(?!(?i:user|query|request|session))\w+(_id|Id|ID)s?")
 
 
 def list_column_values(name: str, values: Iterable[Any]) -> list[Any]:
@@ -27,15 +29,22 @@ def list_column_values(name: str, values: Iterable[Any]) -> list[Any]:
     return list(np.asarray(values).ravel())
 
 
+def _rank_id_name(name: object) -> int:
+    return 2 if _ITEM_ID_NAME.fullmatch(str(name)) else bool(_OTHER_ID_NAME.fullmatch(str(name)))
+
+
 def check_index_holds_no_ids(table: object) -> None:
-    """Raises TypeError for a pandas DataFrame with an index, but no column, named like the ids."""
+    """Raises TypeError for a pandas object whose index is named more like ids than its values."""
     index_names = getattr(getattr(table, "index", None), "names", None)
     column_names = getattr(table, "columns", None)
+    # A Series is a column that the caller has selected, unless `value_counts` has named it.
+    if column_names is None and getattr(table, "name", None) in ("count", "proportion"):
+        column_names = []
     if index_names is None or column_names is None:
         return
-    id_names = [name for name in index_names if _ID_NAME.fullmatch(str(name))]
-    if id_names and not any(_ID_NAME.fullmatch(str(name)) for name in column_names):
+    index_name = max(index_names, key=_rank_id_name)
+    if _rank_id_name(index_name) > max(map(_rank_id_name, column_names), default=0):
         raise TypeError(
-            f"the ids could be in the DataFrame's index {id_names[0]!r} or in its column; "
-            "pass the index or the column"
+            f"the ids could be in the pandas index {index_name!r} or in the values; "
+            "pass the index, or the values as an array"
         )

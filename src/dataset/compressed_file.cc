@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <filesystem>
 #include <iterator>
+#include <map>
 #include <memory>
+#include <regex>
 #include <string>
 #include <utility>
 #include <vector>
@@ -102,20 +104,36 @@ absl::StatusOr<bool> ContainsCopy(
   return false;
 }
 
-absl::StatusOr<bool> IsZipExtracted(const InputFile& file, const ByteSource& source) {
+// The content of a member is not read, so it may hold rows unless it is a known kind of side file.
+bool CanMemberHoldRows(const std::string& name) {
+  static const std::regex kSideFileName(
+      "readme|licen[cs]e|notice|copying|authors|changelog|version|makefile|dockerfile|"
+      R"((.*[-_.])?(config|schema|meta(data)?|manifest|info|stat(istic)?s|tokenizer|vocab)\.json)",
+      std::regex::icase);
+  if (IsHidden(arrow::fs::FileInfo(name)) || std::regex_match(name, kSideFileName)) return false;
+  return CanHoldVectors(StripCompressionExtension(name)) || IsPartName(name);
+}
+
+absl::StatusOr<bool> IsZipExtracted(const InputFile& file, const ByteSource& source,
+                                    std::span<const std::string> selected_paths) {
   using std::filesystem::path;
   const absl::StatusOr<std::vector<ZipMember>> members = ListZipMembers(source);
   if (absl::IsDataLoss(members.status())) return false;
   RETURN_IF_ERROR(members.status());
   const path stem = StripCompressionExtension(file.path);
+  std::map<path, std::vector<std::string_view>> selected_paths_by_name;
+  for (const std::string& selected_path : selected_paths) {
+    selected_paths_by_name[path(selected_path).filename()].push_back(selected_path);
+  }
   for (const ZipMember& member : *members) {
     const path name = path(member.name).lexically_normal().relative_path();
-    const bool can_hold_rows =
-        CanHoldVectors(StripCompressionExtension(member.name)) || IsPartName(name.filename());
-    if (!can_hold_rows || member.content.size == 0 || IsHidden(arrow::fs::FileInfo(name))) continue;
+    if (member.content.size == 0 || !CanMemberHoldRows(name.filename())) continue;
     // Some tools extract into a directory named like the archive, or omit the member's directories.
     std::vector<std::string> paths = {stem.parent_path() / name, stem / name,
                                       stem.parent_path() / name.filename()};
+    for (const std::string_view selected_path : selected_paths_by_name[name.filename()]) {
+      if (selected_path.ends_with(name.native())) paths.emplace_back(selected_path);
+    }
     std::ranges::move(ListCopyPaths(file), std::back_inserter(paths));
     ASSIGN_OR_RETURN(const bool is_extracted,
                      ContainsCopy(file, paths, [&](const ByteSource& copy) {
@@ -141,8 +159,11 @@ absl::StatusOr<std::optional<ByteSource>> DecompressMetadata(std::string_view pa
   return ByteSource::CreateFromString(std::move(text));
 }
 
-absl::StatusOr<bool> HasDecompressedCopy(const InputFile& file, const ByteSource& source) {
-  if (absl::EndsWithIgnoreCase(file.path, ".zip")) return IsZipExtracted(file, source);
+absl::StatusOr<bool> HasDecompressedCopy(const InputFile& file, const ByteSource& source,
+                                         std::span<const std::string> selected_paths) {
+  if (absl::EndsWithIgnoreCase(file.path, ".zip")) {
+    return IsZipExtracted(file, source, selected_paths);
+  }
   if (absl::EndsWithIgnoreCase(file.path, ".xz")) {
     const absl::StatusOr<std::vector<ChecksummedBlock>> blocks = ListXzBlocks(source);
     if (absl::IsDataLoss(blocks.status())) return false;

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <optional>
+#include <span>
+#include <string>
 #include <string_view>
 
 #include <absl/status/statusor.h>
@@ -17,8 +19,9 @@ absl::StatusOr<std::optional<ByteSource>> DecompressMetadata(std::string_view pa
                                                              const ByteSource& source);
 
 // Whether the content of `file`, which is open as `source`, is a prefix of a file beside it: a.npy
-// for a.npy.gz or a.gz. In a zip file, that must hold for each member whose name allows vectors.
-// False if the format cannot be verified.
-absl::StatusOr<bool> HasDecompressedCopy(const InputFile& file, const ByteSource& source);
+// for a.npy.gz or a.gz. In a zip file, that must hold for each member whose name allows vectors,
+// and its copy may also be one of `selected_paths`. False if the format cannot be verified.
+absl::StatusOr<bool> HasDecompressedCopy(const InputFile& file, const ByteSource& source,
+                                         std::span<const std::string> selected_paths);
 
 }  // namespace flashvec

@@ -440,7 +440,7 @@ TEST_F(ExportChecksTest, RefusesToSkipJsonWithVectorsInStrings) {
 }
 
 TEST_F(ExportChecksTest, RefusesToSkipALongOrTruncatedArrayOfRows) {
-  const std::string row = "{\"tags\": {},\n\"v\": [1, 2]}";
+  const std::string row = "{\"tags\": {},\n\"v\": [1.5, 2]}";
   for (const std::string& text : {absl::StrCat("[", row, ",", std::string(5 << 20, ' '), row, "]"),
                                   absl::StrCat("[", row, ",", row, ", {")}) {
     EXPECT_THAT(CheckHoldsNoVectors(WriteFile("b.json", text), {.dimension = 2}),

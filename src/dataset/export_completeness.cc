@@ -6,7 +6,6 @@
 #include <regex>
 #include <set>
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/strip.h>
@@ -229,13 +228,13 @@ bool IsVersionedStem(const path& file) {
   return std::regex_match(file.filename().string(), kVersionedStem);
 }
 
-// Text has no control characters but those from tab to carriage return, and escape.
+// Text has no control characters but those from bell to carriage return, and escape.
 absl::StatusOr<bool> IsBinaryFile(const ByteSource& source) {
   ASSIGN_OR_RETURN(const std::string head,
                    source.ReadString(0, std::min<uint64_t>(source.size(), 512)));
   const bool is_utf16 = head.starts_with("\xff\xfe") || head.starts_with("\xfe\xff");
   return !is_utf16 && std::ranges::any_of(head, [](unsigned char byte) {
-    return byte < ' ' && !absl::ascii_isspace(byte) && byte != '\x1b';
+    return byte < '\a' || (byte > '\r' && byte < ' ' && byte != '\x1b');
   });
 }
 
@@ -250,27 +249,33 @@ absl::StatusOr<bool> MayHoldVectors(const ByteSource& source, const VectorSchema
   return ContainsJsonVectors(source, schema.embedding_column, schema.dimension);
 }
 
-absl::StatusOr<bool> MayHoldOwnRows(const InputFile& file, const VectorSchema& schema) {
-  ASSIGN_OR_RETURN(const ByteSource source, ByteSource::Open(file));
-  if (StripCompressionExtension(file.path) != file.path) {
+absl::StatusOr<bool> MayHoldOwnRows(const InputFile& file, const VectorSchema& schema,
+                                    std::span<const std::string> selected_paths) {
+  ASSIGN_OR_RETURN(ByteSource source, ByteSource::Open(file));
+  const std::string_view original = StripCompressionExtension(file.path);
+  const bool is_compressed = original != file.path;
+  if (is_compressed) {
     // The copy is itself selected or inspected.
-    ASSIGN_OR_RETURN(const bool has_copy, HasDecompressedCopy(file, source));
+    ASSIGN_OR_RETURN(const bool has_copy, HasDecompressedCopy(file, source, selected_paths));
     if (has_copy) return false;
     ASSIGN_OR_RETURN(const std::optional<ByteSource> text, DecompressMetadata(file.path, source));
     if (!text) return true;
-    return MayHoldVectors(*text, schema, /*requires_valid_json=*/true);
+    source = *text;
   }
-  if (!HasExtension(file.path)) {
+  if (!HasExtension(original) || IsVersionedStem(original)) {
     ASSIGN_OR_RETURN(const bool is_binary, IsBinaryFile(source));
     if (is_binary) return true;
   }
-  // A rotated file is more often data than metadata.
-  return MayHoldVectors(source, schema, /*requires_valid_json=*/IsRotatedJsonName(file.path));
+  // Rotated or compressed JSON is more often data than metadata.
+  const bool requires_valid_json =
+      IsRotatedJsonName(original) || (is_compressed && GetFileFormat(original).ok());
+  return MayHoldVectors(source, schema, requires_valid_json);
 }
 
 }  // namespace
 
-absl::Status CheckHoldsNoVectors(const InputFile& skipped_file, const VectorSchema& schema) {
+absl::Status CheckHoldsNoVectors(const InputFile& skipped_file, const VectorSchema& schema,
+                                 std::span<const std::string> selected_paths) {
   const std::string& file_path = skipped_file.path;
   const std::string_view original = StripCompressionExtension(file_path);
   if (!CanHoldVectors(original) && !IsRotatedJsonName(original) &&
@@ -282,7 +287,7 @@ absl::Status CheckHoldsNoVectors(const InputFile& skipped_file, const VectorSche
   ASSIGN_OR_RETURN(const FileInfo info, FromArrow(skipped_file.filesystem->GetFileInfo(file_path)));
   // Opening a named pipe would block.
   if (!info.IsFile()) return absl::OkStatus();
-  const absl::StatusOr<bool> has_rows = MayHoldOwnRows(skipped_file, schema);
+  const absl::StatusOr<bool> has_rows = MayHoldOwnRows(skipped_file, schema, selected_paths);
   RETURN_IF_ERROR(AddContext(has_rows.status(), file_path));
   if (!*has_rows) return absl::OkStatus();
   if (original == file_path) return MakeSkippedDataError(file_path);

@@ -1,6 +1,9 @@
 // Recognizes an export that is still being written, that failed, or that was copied in part.
 #pragma once
 
+#include <span>
+#include <string>
+
 #include <absl/status/status.h>
 
 #include "dataset/input_listing.h"
@@ -13,7 +16,9 @@ namespace flashvec {
 absl::Status CheckExportIsComplete(InputListing& listing);
 
 // Returns INVALID_ARGUMENT if `skipped_file` is JSON, extensionless or a compressed vector file,
-// and may have rows that no other file has. `schema` describes the vectors of the selected files.
-absl::Status CheckHoldsNoVectors(const InputFile& skipped_file, const VectorSchema& schema);
+// and may have rows that no other file has. `schema` describes the vectors of the selected files,
+// and `selected_paths` has those on the filesystem of `skipped_file`.
+absl::Status CheckHoldsNoVectors(const InputFile& skipped_file, const VectorSchema& schema,
+                                 std::span<const std::string> selected_paths = {});
 
 }  // namespace flashvec

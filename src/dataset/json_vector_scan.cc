@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <bit>
-#include <cmath>
 #include <cstdint>
+#include <regex>
 #include <set>
 #include <string>
 #include <utility>
@@ -38,6 +38,13 @@ bool IsBase64Vector(std::string_view text, size_t dimension) {
   if (std::ranges::all_of(text, absl::ascii_isxdigit)) return false;
   return text.size() % 4 == 0 && bytes.size() % dimension == 0 &&
          std::has_single_bit(bytes.size() / dimension);
+}
+
+bool IsStatisticName(const std::string& name) {
+  static const std::regex kStatisticName(
+      R"((\w{1,64}_)?(mean|avg|median|std(dev)?|var(iance)?|min|max|scale|bias))",
+      std::regex::icase);
+  return std::regex_match(name, kStatisticName);
 }
 
 // Does not track whether it is inside a string: a field name is the text between the last two
@@ -85,8 +92,7 @@ class VectorScanner {
     double number = 0;
     if (absl::SimpleAtod(token_, &number)) {
       ++number_count_;
-      has_fraction_ |= number != std::trunc(number);
-      exceeds_byte_ |= std::abs(number) > UINT8_MAX;
+      has_fraction_ |= absl::StrContains(token_, '.');
     } else {
       EndSequence();
     }
@@ -105,15 +111,15 @@ class VectorScanner {
 
   void EndSequence() {
     const size_t count = std::exchange(number_count_, 0);
-    const bool is_id_list = exceeds_byte_ && !has_fraction_;
-    exceeds_byte_ = has_fraction_ = false;
+    // Other fields have lists of ids or counts, of any length.
+    const bool has_fraction = std::exchange(has_fraction_, false);
     // A single number is a scalar.
     if (count < 2 || count % dimension_ != 0) return;
     if (IsInEmbeddingField()) {
       has_rows_ = true;
-    } else if (count == dimension_ && !is_id_list) {
-      has_rows_ |= has_numeric_name_ || !vector_fields_.insert(field_).second ||
-                   vector_fields_.size() > kMaxStatisticsVectorCount;
+    } else if (count == dimension_ && has_fraction) {
+      const bool is_repeated = !vector_fields_.insert(field_).second && !IsStatisticName(field_);
+      has_rows_ |= has_numeric_name_ || is_repeated || ++vector_count_ > kMaxStatisticsVectorCount;
     }
   }
 
@@ -128,10 +134,10 @@ class VectorScanner {
   std::string token_;
   std::string field_;
   std::set<std::string> vector_fields_;
+  size_t vector_count_ = 0;
   // These describe the current sequence of numbers.
   size_t number_count_ = 0;
   bool has_fraction_ = false;
-  bool exceeds_byte_ = false;
 };
 
 }  // namespace

@@ -11,9 +11,10 @@
 
 namespace flashvec {
 
-// Whether `source` has a vector of `dimension` in `embedding_field` at any depth, or more vectors
-// than statistics have: those are few, and have distinct names such as "mean" and "std". A vector
-// is a sequence of numbers, also inside strings, or in `embedding_field` base64.
+// Whether `source` has a vector of `dimension` in `embedding_field` at any depth, or other vectors
+// than statistics: those are few, and their names are distinct or like "mean" and "std". A vector
+// is a sequence of numbers, also inside strings. Integers and base64 count only in
+// `embedding_field`.
 absl::StatusOr<bool> ScanForVectorRows(const ByteSource& source, std::string_view embedding_field,
                                        size_t dimension);
 

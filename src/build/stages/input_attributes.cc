@@ -30,10 +30,12 @@ std::string_view GetKey(std::string_view tuple, int column_index) {
 
 // Prices and times are distinct too, so the name must suggest an id.
 bool IsIdentifierName(const std::string& name) {
-  static const std::regex kSuffix(
-      "(id|idx|index|key|pk|no|nr|num|number|code|sku|ean|upc|gtin|item|product|video)s?$",
+  static const std::regex kCamelCaseBoundary("([a-z])([A-Z])");
+  static const std::regex kLastWord(
+      "(^|[-_. ])((item|product|video|doc|ad|article|listing)(id)?|id|uid|idx|index|key|pk|no|nr|"
+      "num|number|code|sku|asin|ean|upc|gtin|isbn)s?$",
       std::regex::icase);
-  return std::regex_search(name, kSuffix);
+  return std::regex_search(std::regex_replace(name, kCamelCaseBoundary, "$1_$2"), kLastWord);
 }
 
 absl::StatusOr<std::vector<std::string>> ReadFirstTuples(const pb::Snapshot& snapshot,
@@ -52,17 +54,11 @@ absl::StatusOr<std::vector<std::string>> ReadFirstTuples(const pb::Snapshot& sna
   return tuples;
 }
 
-// Whether nine tenths of the values that are not null are distinct.
+// Whether nine tenths of the rows have distinct values.
 bool HasDistinctValues(std::span<const std::string> tuples, int column_index) {
   std::set<std::string_view> keys;
-  size_t value_count = 0;
-  for (const std::string& tuple : tuples) {
-    const std::string_view key = GetKey(tuple, column_index);
-    if (key.empty()) continue;
-    keys.insert(key);
-    ++value_count;
-  }
-  return keys.size() > 1 && keys.size() * 10 >= value_count * 9;
+  for (const std::string& tuple : tuples) keys.insert(GetKey(tuple, column_index));
+  return keys.size() > 1 && keys.size() * 10 >= tuples.size() * 9;
 }
 
 // Whether attribute `column_index` is never `directory_key` in `files`, but is another value of its

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include <absl/strings/str_cat.h>
+#include <absl/strings/strip.h>
 #include <arrow/filesystem/filesystem.h>
 
 #include "build/planning/build_layout.h"
@@ -328,9 +329,14 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore&
       IgnoreContradictedDirectories(store, spec.worker_memory_bytes(), snapshot, warnings));
   if (uris.skipped.empty()) return snapshot;
   if (!options.allow_incomplete_export()) {
+    std::vector<std::string> local_paths;
+    std::vector<std::string> s3_paths;
+    for (const std::string& uri : uris.selected) {
+      (uri.starts_with('/') ? local_paths : s3_paths).emplace_back(absl::StripPrefix(uri, "s3://"));
+    }
     RETURN_IF_ERROR(ForEachFile(uris.skipped.size(), [&](size_t index) -> absl::Status {
       ASSIGN_OR_RETURN(const InputFile file, store.ResolveInput(uris.skipped[index]));
-      return CheckHoldsNoVectors(file, schema);
+      return CheckHoldsNoVectors(file, schema, file.path.starts_with('/') ? local_paths : s3_paths);
     }));
   }
   warnings.push_back(absl::StrCat(
