@@ -6,7 +6,8 @@
 
 **Cause.** Only the names of files were counted, and every name that starts with `_` was taken for a marker.
 
-**Fix.** Directories whose names state a part count are counted like files, if their parent is listed. A partition that starts with
+**Fix.** Directories whose names state a part count are counted like files, if their parent is listed. After a tester (a model)
+tried the fix, one with only side files counts as missing, and names such as `week-1-of-2027` do not count. A partition that starts with
 `_` is refused unless a visible partition is beside it. It is not read, since renaming is a common way to hide a partition.
 
 **Cost.** None.

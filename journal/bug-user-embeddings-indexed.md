@@ -7,7 +7,7 @@
 **Cause.** Each file selects its own embedding column.
 
 **Fix.** `pin` refuses the input if only some of those columns are named after users or queries. Other differences are accepted,
-since a column may have been renamed between parts.
+since a column may have been renamed between parts. A query log is exempt.
 
 **Cost.** None.
 

@@ -142,6 +142,9 @@ def test_user_embeddings_are_not_indexed_with_the_items(cluster, tmp_path):
     assert "vectors in 'user_embedding'" in get_refusal(cluster, tmp_path)
     write_columns(tmp_path / "b.parquet", {"vector": list(VECTORS)})
     assert cluster.build("renamed", tmp_path, **OPTIONS)["vector_count"] == 2 * len(VECTORS)
+    for name in ("embedding", "query_embedding"):
+        write_columns(tmp_path / f"log/{name}.parquet", {name: list(VECTORS + 0.01)})
+    cluster.build("renamed_log", tmp_path / "a.parquet", queries=tmp_path / "log", **OPTIONS)
 
 
 @pytest.mark.parametrize("name", ["log.parquet", "log.jsonl"])

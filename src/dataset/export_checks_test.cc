@@ -469,11 +469,14 @@ TEST_F(ExportChecksTest, CountsDirectoriesThatStateThePartCount) {
   for (const char* pattern : {"export", "export/*/x/*.npy"}) {
     EXPECT_THAT(CheckPattern(pattern), IsInvalid("has 2 of 3 parts")) << pattern;
   }
+  WriteFile("export/shard-2-of-3/worker.log", "");
+  EXPECT_THAT(CheckPattern("export"), IsInvalid("part 2 has no vector file"));
   WriteFile("export/shard-2-of-3/x/a.npy", "");
   for (const char* pattern : {"export", "export/shard-[02]-*", "export/shard-1-of-3"}) {
     EXPECT_EQ(CheckPattern(pattern), absl::OkStatus()) << pattern;
   }
-  WriteExport("office_0/a.npy office_1/a.npy office_3/a.npy");
+  WriteExport(
+      "office_0/a.npy office_1/a.npy office_3/a.npy week-1-of-2027/a.npy c=part-1-of-2/a.npy");
   EXPECT_OK(CheckPattern("export"));
 }
 

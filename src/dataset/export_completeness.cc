@@ -133,6 +133,23 @@ absl::Status CheckPartNumbers(const InputListing& listing) {
   return description ? MakeIncompleteError(*description) : absl::OkStatus();
 }
 
+// True of shard-1-of-3 and items-00001-of-00012, but not of week-1-of-2027 or a partition's value.
+bool IsShardDirectoryName(const std::string& name) {
+  static const std::regex kShardName(
+      R"((^|(part|shard|chunk|batch|rank|worker|task|split)[-_.]?)\d+[-_.]?of[-_.]?\d|\d[-_.]?of[-_.]?0\d)",
+      std::regex::icase);
+  return !IsPartitionDirectory(name) && std::regex_search(name, kShardName);
+}
+
+// False if `directory` has not been listed.
+bool HasOnlySideFiles(const InputListing& listing, const std::string& directory) {
+  const auto listed = listing.entries_by_directory().find(directory);
+  return listed != listing.entries_by_directory().end() &&
+         std::ranges::none_of(listed->second, [](const FileInfo& entry) {
+           return !IsHidden(entry) && (entry.IsDirectory() || CanHoldVectors(entry.path()));
+         });
+}
+
 // Checks directories such as shard-00001-of-00012, and partitions whose column starts with '_'.
 absl::Status CheckDirectoryNames(const InputListing& listing) {
   std::set<path> selected_directories;
@@ -148,8 +165,10 @@ absl::Status CheckDirectoryNames(const InputListing& listing) {
       if (!entry.IsDirectory()) continue;
       const std::string name = entry.base_name();
       const bool is_selected = selected_directories.contains(entry.path());
-      if (absl::StrContains(name, "of")) {
-        const auto kind = is_selected ? PartFile::Kind::kSelected : PartFile::Kind::kUnselected;
+      if (IsShardDirectoryName(name)) {
+        const auto kind = is_selected                               ? PartFile::Kind::kSelected
+                          : HasOnlySideFiles(listing, entry.path()) ? PartFile::Kind::kUnreadable
+                                                                    : PartFile::Kind::kUnselected;
         parts.push_back({.directory = directory, .name = name, .kind = kind, .is_directory = true});
       }
       if (is_selected || !name.starts_with('_') || !IsPartitionDirectory(name) ||

@@ -285,11 +285,11 @@ absl::Status ReadStoredSnapshot(const pb::Snapshot& snapshot, Metric metric, Obj
 
 }  // namespace
 
-absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore& store,
-                                         std::vector<std::string>& warnings,
-                                         std::string_view preferred_embedding_column) {
+absl::StatusOr<pb::Snapshot> PinSnapshot(
+    const pb::BuildSpec& spec, ObjectStore& store, std::vector<std::string>& warnings,
+    std::optional<std::string_view> preferred_embedding_column) {
   pb::Snapshot snapshot;
-  snapshot.set_preferred_embedding_column(preferred_embedding_column);
+  snapshot.set_preferred_embedding_column(preferred_embedding_column.value_or(""));
   snapshot.set_embedding_column(spec.embedding_column());
   snapshot.set_id_column(spec.id_column());
   const v1::InputOptions& options = spec.input_options();
@@ -315,7 +315,7 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore&
       *snapshot.add_empty_files() = file.file.file();
     } else {
       if (schema.embedding_column.empty()) schema = file.schema;
-      RETURN_IF_ERROR(CheckSameKindOfEmbedding(file, schema));
+      if (!preferred_embedding_column) RETURN_IF_ERROR(CheckSameKindOfEmbedding(file, schema));
       RETURN_IF_ERROR(AppendFile(std::move(file), snapshot));
     }
   }

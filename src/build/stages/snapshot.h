@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,9 +21,10 @@ namespace flashvec {
 // Expands the inputs of `spec` and reads their headers. Returns INVALID_ARGUMENT, naming the files,
 // unless they agree with each other and with the id file and have at least one row, or if the ids
 // are ambiguous; see docs/input.md. Adds to `warnings` if it skips files.
-absl::StatusOr<pb::Snapshot> PinSnapshot(const pb::BuildSpec& spec, ObjectStore& store,
-                                         std::vector<std::string>& warnings,
-                                         std::string_view preferred_embedding_column = "");
+// `preferred_embedding_column` is set, possibly to an empty name, only for a query log.
+absl::StatusOr<pb::Snapshot> PinSnapshot(
+    const pb::BuildSpec& spec, ObjectStore& store, std::vector<std::string>& warnings,
+    std::optional<std::string_view> preferred_embedding_column = {});
 
 absl::Status CheckSnapshotUnchanged(const pb::Snapshot& snapshot, ObjectStore& store);
 
