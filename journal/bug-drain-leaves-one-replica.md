@@ -6,7 +6,7 @@
 
 **Cause.** `Placer::RestoreShard` lowered the required replicas to the number of nodes that were neither draining nor lost.
 
-**Fix.** For a shard on a draining node, lost nodes count until they are removed.
+**Fix.** Lost nodes count until they are removed.
 
 **Cost.** Such a drain needs `remove-node` of the lost node first.
 

@@ -270,13 +270,9 @@ void Placer::RestoreShard(ShardSet shards, pb::ShardPlacement& shard, bool is_lo
     (node.is_leaving || is_overfull ? leaving_nodes : remaining_nodes).push_back(node_id);
     has_available_node |= node.is_available;
   }
-  const bool is_draining = std::ranges::any_of(nodes_, [&](const auto& entry) {
-    return entry.second.is_available && entry.second.is_leaving && HasReplicaOn(shard, entry.first);
-  });
-  // Only the operator may shrink the fleet below `replica_count_`, so a drain counts lost nodes.
-  const size_t remaining_node_count = std::ranges::count_if(nodes_, [&](const auto& entry) {
-    return !entry.second.is_leaving || (is_draining && entry.second.is_lost);
-  });
+  // A lost node may return with its replicas, so only its removal lowers the required count.
+  const size_t remaining_node_count = std::ranges::count_if(
+      nodes_, [](const auto& entry) { return !entry.second.is_leaving || entry.second.is_lost; });
   const size_t required_count = std::min<size_t>(replica_count_, remaining_node_count);
   size_t target_count =
       has_optional_replicas ? GetReplicaCount(shard) + shard.extra_replica_count() : replica_count_;
@@ -294,7 +290,7 @@ void Placer::RestoreShard(ShardSet shards, pb::ShardPlacement& shard, bool is_lo
     AddReplica(shard, node_id);
     remaining_nodes.push_back(std::move(node_id));
   }
-  // Without a replacement, a draining node keeps its replica.
+  // Without a replacement, a leaving node keeps its replica.
   if (!remaining_nodes.empty() && remaining_nodes.size() >= required_count) {
     for (const std::string& node_id : leaving_nodes) RetireReplica(shard, node_id);
   }

@@ -224,6 +224,14 @@ PlacementNodes Reconciler::CollectNodes(const Catalog& catalog, TimePoint now) {
   std::erase_if(down_times_, [&](const auto& entry) {
     return catalog.IsNodeAvailable(entry.first) || !node_ids.contains(entry.first);
   });
+  // The replacement delay does not run while no node is available. Otherwise the first nodes to
+  // return would receive the replicas of all others.
+  if (outage_pass_time_) {
+    for (auto& [node_id, down_time] : down_times_) down_time += now - *outage_pass_time_;
+  }
+  const auto is_available = [&](const std::string& id) { return catalog.IsNodeAvailable(id); };
+  outage_pass_time_ =
+      std::ranges::any_of(node_ids, is_available) ? std::nullopt : std::optional(now);
 
   PlacementNodes nodes;
   for (const std::string& node_id : node_ids) {

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <utility>
@@ -59,6 +60,8 @@ class Reconciler {
   ShardLoadTracker load_tracker_;
   // By node id, for the nodes that are not available.
   std::map<std::string, TimePoint> down_times_;
+  // The time of the previous pass, if it found no available node.
+  std::optional<TimePoint> outage_pass_time_;
   // By node id: when the node last reported that a shard does not fit on its drives.
   std::map<std::string, TimePoint> full_times_;
   PublicationTimers publication_timers_;

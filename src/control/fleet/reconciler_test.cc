@@ -739,6 +739,32 @@ TEST_F(ReconcilerTest, ADrainReportsAnUnreachableStoreOrADownReplica) {
               testing::Contains(testing::HasSubstr("node " + replicas[1] + " is down")));
 }
 
+TEST_F(ReconcilerTest, NodesThatReturnOneByOneAfterATotalOutageKeepTheirReplicas) {
+  PublishVersions(1);
+  for (const auto& [node_id, node] : nodes_) KillNode(node_id);
+  RunRound();
+  RunRound(2 * FleetOptions().node_replacement_delay);
+  for (const char* node_id : {"a", "b", "c"}) {
+    AddNode(node_id);
+    stalled_nodes_.erase(node_id);
+    RunRounds();
+    for (const auto& [other_id, node] : nodes_) EXPECT_EQ(CountReplicas(other_id), 2);
+  }
+  RunRound(FleetOptions().node_replacement_delay);
+  RunRounds();
+  EXPECT_EQ(CountReplicas("d"), 0);
+}
+
+TEST_F(ReconcilerTest, LostNodesKeepTheirReplicasWhileTooFewNodesCanReplaceThem) {
+  PublishVersions(1);
+  for (const char* node_id : {"b", "c", "d"}) KillNode(node_id);
+  RunRound();
+  RunRound(FleetOptions().node_replacement_delay);
+  RunRounds();
+  EXPECT_EQ(CountReplicas("a"), 4);
+  for (const char* node_id : {"b", "c", "d"}) EXPECT_EQ(CountReplicas(node_id), 2);
+}
+
 TEST_F(ReconcilerTest, ADrainKeepsItsReplicasUntilLostNodesAreRemoved) {
   PublishVersions(1);
   KillNode("c");
