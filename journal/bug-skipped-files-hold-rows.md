@@ -17,7 +17,7 @@ that the reader supports.
 | --- | --- |
 | gzip, zlib, bzip2, Brotli, LZ4, Zstandard | It decompresses to a prefix of the file beside it, or to metadata |
 | zip, xz | The sizes and CRCs in its index match the extracted files, except for members such as `LICENSE`. Arrow has no codec for them |
-| Other compressed and extensionless binary files | None, so they are refused |
+| Other compressed files, and extensionless ones with the signature of a compression or data format | None, so they are refused |
 | JSON and extensionless text | A lexical scan, which depends on neither layout nor encoding, finds no vector in the embedding field, and only a few others of fractions, with distinct names or those of statistics |
 
 The embedding field's name alone does not count, since `{"embedding": "word2vec"}` is a common configuration.
@@ -29,7 +29,7 @@ refused, such as a zip extracted into another directory. The tests now have them
 not opened. These are skipped with the warning; `tests/test_known_issues_input.py` shows the first.
 
 **Cost.** `pin` decompresses each copy and reads its original once more, and reads skipped JSON twice. An outdated archive, a
-`.7z` or `.snappy` copy, an extensionless binary file and a JSON matrix of the input's dimension, such as centroids, are now refused.
+`.7z` or `.snappy` copy and a JSON matrix of the input's dimension, such as centroids, are now refused.
 
 **Tests.** `tests/test_skipped_files.py`; in `ExportChecksTest`, `SkipsACompressedCopyOnlyIfItsOriginalHasAllOfItsRows`,
 `InspectsCompressedJsonThatDiffersFromItsOriginal`, `RefusesToSkipJsonWithVectorsInStrings` and `RefusesToSkipALongOrTruncatedArrayOfRows`.

@@ -95,6 +95,9 @@ def test_compressed_parquet_is_skipped_only_if_it_has_the_same_rows(cluster, tmp
 OTHER_ROWS = ROWS[60:63]
 FILES_WITH_ROWS = {
     "gzip": gzip.compress(encode_lines(OTHER_ROWS)),
+    "xz": lzma.compress(encode_lines(OTHER_ROWS)),
+    "zstd": pa.compress(encode_lines(OTHER_ROWS), "zstd", asbytes=True),
+    "lz4": pa.compress(encode_lines(OTHER_ROWS), "lz4", asbytes=True),
     "bzip2.bz2": bz2.compress(encode_lines(OTHER_ROWS)),
     "items.2027-01-09.gz": gzip.compress(encode_lines(OTHER_ROWS)),
     "nested.zip": encode_zip({"b.jsonl.gz": gzip.compress(encode_lines(OTHER_ROWS))}),
@@ -138,6 +141,7 @@ def test_side_files_are_skipped(cluster, tmp_path):
         "LICENSE": b"Apache-2.0\n\f",
         "windows.json": json.dumps(documents["config.json"]).encode("utf-16"),
         "train.log.1.gz": gzip.compress(b"epoch 1"),
+        "model": b"\x80\4" + VECTORS.tobytes(),
         "stdout": b"10%\b\b\b20%\n",
         "stderr.bz2": bz2.compress(b"epoch 1"),
         "model.zip": encode_zip({"LICENSE": "Apache-2.0", "model/config.json": "{}"}),

@@ -257,6 +257,17 @@ absl::StatusOr<bool> IsBinaryFile(const ByteSource& source) {
   });
 }
 
+// Whether `source` starts like gzip, bzip2, xz, Zstandard, LZ4, Avro, ORC, Arrow or .npy.
+absl::StatusOr<bool> HasDataSignature(const ByteSource& source) {
+  static constexpr std::string_view kSignatures[] = {"\x1f\x8b",   "BZh",       "\3757zXZ",
+                                                     "(\xb5/\xfd", "\4\"M\x18", "Obj\1",
+                                                     "ORC",        "ARROW1",    "\x93NUMPY"};
+  ASSIGN_OR_RETURN(const std::string head,
+                   source.ReadString(0, std::min<uint64_t>(source.size(), 8)));
+  return std::ranges::any_of(
+      kSignatures, [&](std::string_view signature) { return head.starts_with(signature); });
+}
+
 // With `requires_valid_json`, the file may hold vectors unless it is shown to be JSON metadata.
 absl::StatusOr<bool> MayHoldVectors(const ByteSource& source, const VectorSchema& schema,
                                     bool requires_valid_json) {
@@ -283,7 +294,9 @@ absl::StatusOr<bool> MayHoldOwnRows(const InputFile& file, const VectorSchema& s
   }
   if (!HasExtension(original) || IsVersionedStem(original)) {
     ASSIGN_OR_RETURN(const bool is_binary, IsBinaryFile(source));
-    if (is_binary) return true;
+    ASSIGN_OR_RETURN(const bool has_data_signature, HasDataSignature(source));
+    // Another binary file without an extension is more often a model or a program.
+    if (is_binary && (is_compressed || has_data_signature)) return true;
   }
   // Rotated or compressed JSON is more often data than metadata.
   const bool requires_valid_json =
