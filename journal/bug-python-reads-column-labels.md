@@ -11,8 +11,8 @@ and `$nin` likewise excluded nothing. Bytes were read as one id each.
 refused otherwise; text and bytes are refused.
 
 A tester of the clients (a model) later passed a frame with the index `id` and the column `report_count`, whose counts were denied.
-A frame whose index is named more like an id than its column is now refused as a list of ids, and so is a result of `value_counts`.
-Any other `Series` is a selected column.
+A frame whose index is named more like an id than its column is now refused as a list of ids, and so is such a `Series` that is unnamed or of `value_counts`.
+Any other `Series` is a selected column. With names such as `video_id` and `seller_id` for both, the column is read, as the manual states.
 
 **Cost.** None.
 

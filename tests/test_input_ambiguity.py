@@ -130,6 +130,8 @@ def test_ids_that_are_an_attribute_do_not_become_row_indices(cluster, tmp_path, 
     for ids in (list(map(str, IDS)), [None, *map(float, IDS[1:])], IDS):
         path = write_columns(tmp_path / name, {"item_id": ids, **columns})
         assert "could be in 'item_id';" in get_refusal(cluster, path, **options)
+    other_path = write_columns(tmp_path / "other" / name, {"POSTID": IDS, "v": list(VECTORS)})
+    assert "could be in 'POSTID';" in get_refusal(cluster, other_path, attribute_columns="POSTID")
     for id_option in ({"id_column": "item_id"}, {"row_index_ids": True}):
         cluster.build("attributes", path, **OPTIONS, **options, **id_option)
     write_columns(path, columns)

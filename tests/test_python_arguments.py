@@ -46,9 +46,10 @@ def test_ids_are_the_values_of_a_single_column(ids):
 def test_column_beside_an_index_of_ids_is_refused(index_name):
     with pytest.raises(TypeError, match=f"index '{index_name}'"):
         convert_ids(DataFrameStub({"report_count": [3, 5]}, index_name))
-    counts = SimpleNamespace(name="count", index=SimpleNamespace(names=[index_name]))
-    with pytest.raises(TypeError, match=f"index '{index_name}'"):
-        convert_ids(counts)
+    for name in ("count", None):
+        counts = SimpleNamespace(name=name, index=SimpleNamespace(names=[index_name]))
+        with pytest.raises(TypeError, match=f"index '{index_name}'"):
+            convert_ids(counts)
 
 
 @pytest.mark.parametrize("operator", ["$in", "$nin"])

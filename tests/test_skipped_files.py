@@ -83,6 +83,19 @@ def test_zip64_archive_is_skipped_only_if_all_parts_are_extracted(cluster, tmp_p
     assert count_built_rows(cluster, tmp_path) == len(ROWS)
 
 
+def test_zip_is_skipped_beside_its_moved_or_decompressed_members(cluster, tmp_path):
+    parts = {"us.jsonl": encode_lines(ROWS[:60]), "de.jsonl": encode_lines(ROWS[60:])}
+    members = {
+        "root/x/us.jsonl": parts["us.jsonl"],
+        "de.jsonl.gz": gzip.compress(parts["de.jsonl"]),
+    }
+    (tmp_path / "export.zip").write_bytes(encode_zip(members))
+    (tmp_path / "x").mkdir()
+    for name, content in parts.items():
+        (tmp_path / "x" / name).write_bytes(content)
+    assert count_built_rows(cluster, tmp_path) == len(ROWS)
+
+
 @pytest.mark.parametrize("name", ["a.parquet.gz", "a.gz"])
 def test_compressed_parquet_is_skipped_only_if_it_has_the_same_rows(cluster, tmp_path, name):
     (tmp_path / "a.parquet").write_bytes(encode_parquet(ROWS[:60]))

@@ -37,8 +37,8 @@ def check_index_holds_no_ids(table: object) -> None:
     """Raises TypeError for a pandas object whose index is named more like ids than its values."""
     index_names = getattr(getattr(table, "index", None), "names", None)
     column_names = getattr(table, "columns", None)
-    # A Series is a column that the caller has selected, unless `value_counts` has named it.
-    if column_names is None and getattr(table, "name", None) in ("count", "proportion"):
+    # A Series is a column that the caller has selected, unless it is unnamed or of `value_counts`.
+    if column_names is None and getattr(table, "name", None) in (None, "count", "proportion"):
         column_names = []
     if index_names is None or column_names is None:
         return

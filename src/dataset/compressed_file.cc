@@ -128,12 +128,21 @@ absl::StatusOr<bool> IsZipExtracted(const InputFile& file, const ByteSource& sou
   for (const ZipMember& member : *members) {
     const path name = path(member.name).lexically_normal().relative_path();
     if (member.content.size == 0 || !CanMemberHoldRows(name.filename())) continue;
+    // The CRC of a compressed member says nothing about its decompressed copy.
+    const path decompressed_name = path(StripCompressionExtension(name.native())).filename();
+    if (decompressed_name != name.filename() &&
+        !selected_paths_by_name[decompressed_name].empty()) {
+      continue;
+    }
     // Some tools extract into a directory named like the archive, or omit the member's directories.
     std::vector<std::string> paths = {stem.parent_path() / name, stem / name,
                                       stem.parent_path() / name.filename()};
-    for (const std::string_view selected_path : selected_paths_by_name[name.filename()]) {
-      if (selected_path.ends_with(name.native())) paths.emplace_back(selected_path);
-    }
+    std::vector<std::string_view> namesakes = selected_paths_by_name[name.filename()];
+    // The likeliest copy is read first, whether or not the archive's root directory was kept.
+    const std::string suffix = name.native().substr(name.native().find('/') + 1);
+    std::ranges::stable_partition(
+        namesakes, [&](std::string_view namesake) { return namesake.ends_with(suffix); });
+    paths.insert(paths.end(), namesakes.begin(), namesakes.end());
     std::ranges::move(ListCopyPaths(file), std::back_inserter(paths));
     ASSIGN_OR_RETURN(const bool is_extracted,
                      ContainsCopy(file, paths, [&](const ByteSource& copy) {

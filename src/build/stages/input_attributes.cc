@@ -32,8 +32,8 @@ std::string_view GetKey(std::string_view tuple, int column_index) {
 bool IsIdentifierName(const std::string& name) {
   static const std::regex kCamelCaseBoundary("([a-z])([A-Z])");
   static const std::regex kLastWord(
-      "(^|[-_. ])((item|product|video|doc|ad|article|listing)(id)?|id|uid|idx|index|key|pk|no|nr|"
-      "num|number|code|sku|asin|ean|upc|gtin|isbn)s?$",
+      "(^|[-_. ])((?!(bid|paid|grid)s?$)[a-z]*id|item|product|video|doc|ad|article|listing|"
+      "idx|index|key|pk|no|nr|num|number|code|sku|asin|ean|upc|gtin|isbn)s?$",
       std::regex::icase);
   return std::regex_search(std::regex_replace(name, kCamelCaseBoundary, "$1_$2"), kLastWord);
 }
