@@ -143,6 +143,11 @@ v1::NodeInfo DescribeNode(const pb::NodeRecord& node, const Catalog& catalog) {
     info.add_errors(
         absl::StrCat(info.unmoved_shard_count(),
                      " shards wait for another available node with enough drive space"));
+    for (const auto& [other_id, other] : catalog.nodes) {
+      if (catalog.IsNodeAvailable(other_id) || catalog.IsNodeDraining(other_id)) continue;
+      info.add_errors(absl::StrCat(
+          "node ", other_id, " is down; start it, or run `flashvec remove-node` if it is lost"));
+    }
   }
   if (const absl::Status status = CheckReplacements(node.id(), catalog); !status.ok()) {
     info.set_has_failed_replacement(true);

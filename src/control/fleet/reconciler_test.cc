@@ -777,6 +777,8 @@ TEST_F(ReconcilerTest, ADrainKeepsItsReplicasUntilLostNodesAreRemoved) {
   catalog_.cluster.record = cluster;
   RunRounds();
   EXPECT_EQ(DescribeNode(nodes_.at("a"), catalog_).unmoved_shard_count(), 4);
+  EXPECT_THAT(DescribeNode(nodes_.at("a"), catalog_).errors(),
+              testing::Contains(testing::HasSubstr("node c is down")));
 
   for (const char* node_id : {"c", "d"}) {
     nodes_.erase(node_id);
