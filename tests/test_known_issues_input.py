@@ -6,9 +6,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from test_python_arguments import DataFrameStub
 
 from flashvec._messages import convert_ids
+from test_python_arguments import DataFrameStub
 
 VECTORS = np.random.default_rng(0).normal(size=(120, 4)).astype(np.float32)
 OPTIONS = {"metric": "l2", "encoding": "raw", "k_range": "1:2"}
