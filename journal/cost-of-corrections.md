@@ -30,7 +30,7 @@ The same method with 2627e21 and f71d665, k from 1,000 to 3,000, and the drives 
 | 3 | 2627e21 | 1.20 | 1 | 0.470 | 0.86 | 9,284 |
 | 3 | f71d665 | 1.21 | 0 | 0.498 | 0.89 | 8,653 |
 
-Two later comparisons list their three runs in order. Each run at 1,000 queries/s had 9,967 requests.
+Three later comparisons list their three runs in order. Each run at 1,000 queries/s had 9,967 requests.
 
 | Commit | Refused | MB per answer | Saturated queries/s | Saturated p99.9, ms |
 | --- | --- | --- | --- | --- |
@@ -38,8 +38,10 @@ Two later comparisons list their three runs in order. Each run at 1,000 queries/
 | eae6bd3 | 24, 24, 24 | 0.527 | 8,774, 8,774, 8,799 | 24.6, 25.1, 24.2 |
 | 2627e21 | 8, 8, 12 | 0.471 | 10,370, 10,451, 10,437 | 9.2, 8.4, 8.9 |
 | 49e167b | 0, 0, 0 | 0.517 | 9,074, 8,656, 9,669 | 12.6, 13.2, 10.4 |
+| 2627e21 | 6, 8, 5 | 0.470 | 10,965, 9,243, 10,192 | 7.9, 9.8, 8.5 |
+| a837261 | 0, 0, 0 | 0.517 | 9,063, 9,064, 9,253 | 12.6, 12.3, 11.3 |
 
-The tail of eae6bd3 came from error estimates that a15ce69 removed. At 49e167b, the corrections cost 10% in bytes and 13% of the median saturated rate.
+The tail of eae6bd3 came from error estimates that a15ce69 removed. The corrections cost 10% in bytes, and 13% of the median saturated rate at 49e167b and 11% at a837261.
 
 ## Bytes per query
 
