@@ -10,7 +10,7 @@ polled every millisecond, 4 of 12 runs failed: those in which `deny` took under 
 the three earlier members, so the refusal was right and the report was not. A change that cannot finish was reported as done too.
 
 **Fix.** The leader logs `changing the members to` at the start, and the former line once etcd has the finished change.
-The test is unchanged.
+The test keeps its steps and limits.
 
 **Test.** `test_controller_reports_only_a_finished_eviction` failed in 6 of 6 runs without the fix, and passed 16 of 16 with it.
 

@@ -91,16 +91,22 @@ def test_two_evicted_nodes_of_five_serve_when_they_return(start_cluster, dataset
     assert index.admin.deny_ids(index.name, [1]).denied_id_count == 2
 
 
-def test_last_node_serves_without_a_controller_long_after_the_first_was_lost(
-    start_cluster, dataset
-):
+def start_cluster_and_evict_node2(start_cluster, dataset, **wait_options):
     settings = SETTINGS | {"controller.node_replacement_delay_s": 8}
     cluster = start_cluster(nodes=3, replicas=3, settings=settings, **OPTIONS)
     index = ServedIndex(cluster, dataset)
     index.build_version()
     log_size = len(cluster.read_log("controller0"))
     cluster.kill("node2")
-    wait_until(lambda: "on nodes node0, node1\n" in cluster.read_log("controller0")[log_size:], 60)
+    line = "on nodes node0, node1\n"
+    wait_until(lambda: line in cluster.read_log("controller0")[log_size:], 60, **wait_options)
+    return cluster, index
+
+
+def test_last_node_serves_without_a_controller_long_after_the_first_was_lost(
+    start_cluster, dataset
+):
+    cluster, index = start_cluster_and_evict_node2(start_cluster, dataset)
     index.admin.deny_ids(index.name, [0])
     for name in ("controller0", "node1"):
         cluster.kill(name)
@@ -110,16 +116,7 @@ def test_last_node_serves_without_a_controller_long_after_the_first_was_lost(
 
 
 def test_controller_reports_only_a_finished_eviction(start_cluster, dataset):
-    settings = SETTINGS | {"controller.node_replacement_delay_s": 8}
-    cluster = start_cluster(nodes=3, replicas=3, settings=settings, **OPTIONS)
-    index = ServedIndex(cluster, dataset)
-    index.build_version()
-    log_size = len(cluster.read_log("controller0"))
-    cluster.kill("node2")
-    wait_until(
-        lambda: "on nodes node0, node1\n" in cluster.read_log("controller0")[log_size:],
-        poll_interval=0.001,
-    )
+    cluster, index = start_cluster_and_evict_node2(start_cluster, dataset, poll_interval=0.001)
     for name in ("controller0", "node1"):
         cluster.kill(name)
     # Longer than a serving lease. Before the eviction has finished, node0 needs a second node.

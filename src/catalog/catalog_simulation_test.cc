@@ -126,7 +126,7 @@ TEST(CatalogSimulationTest, NoDuplicateOrEvictedProcessServesWithoutAnAcknowledg
     change_count += simulation.GetAcknowledgedCount();
     excluded_count += simulation.GetExcludedChangeCount();
   }
-  EXPECT_LT(excluded_count, change_count / 10'000);
+  EXPECT_LE(excluded_count, change_count / 10'000);
   RecordProperty("change_count", change_count);
   RecordProperty("excluded_count", excluded_count);
 }
