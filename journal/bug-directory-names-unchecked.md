@@ -7,7 +7,8 @@
 **Cause.** Only the names of files were counted, and every name that starts with `_` was taken for a marker.
 
 **Fix.** Directories whose names state a part count are counted like files, if their parent is listed. After a tester (a model)
-tried the fix, one with only side files counts as missing, and names such as `week-1-of-2027` do not count. A partition that starts with
+tried the fix, one with only side files counts as missing unless it has `_SUCCESS`. A year, as in `week-1-of-2027`, is no part count, nor is
+a partition's value unless it is zero-padded or its column is named like `shard`. A partition that starts with
 `_` is refused unless a visible partition is beside it. It is not read, since renaming is a common way to hide a partition.
 
 **Cost.** None.

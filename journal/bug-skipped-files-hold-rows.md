@@ -26,8 +26,10 @@ An independent tester of the fix (a model) found archives with a version in thei
 refused, such as a zip extracted into another directory. The tests now have them.
 
 **What remains.** JSON with one field for each component looks like a table of metrics, nested integers in another field like ids, and files such as `b.csv` or `b.tar.gz` are
-not opened. These are skipped with the warning; `tests/test_known_issues_input.py` shows the first. A compressed member of a zip
-file is matched with its decompressed copy by name only.
+not opened. These are skipped with the warning; `tests/test_known_issues_input.py` shows the first.
+
+A compressed member of a zip file was at first matched with its decompressed copy by name. Another tester (a model) showed that one
+`data.jsonl` then covered the members of all directories. Its CRC says nothing about the copy, so such an archive is now refused.
 
 **Cost.** `pin` decompresses each copy and reads its original once more, and reads skipped JSON twice. An outdated archive, a
 `.7z` or `.snappy` copy and a JSON matrix of the input's dimension, such as centroids, are now refused.

@@ -83,17 +83,21 @@ def test_zip64_archive_is_skipped_only_if_all_parts_are_extracted(cluster, tmp_p
     assert count_built_rows(cluster, tmp_path) == len(ROWS)
 
 
-def test_zip_is_skipped_beside_its_moved_or_decompressed_members(cluster, tmp_path):
+def test_zip_is_skipped_beside_its_moved_members(cluster, tmp_path):
     parts = {"us.jsonl": encode_lines(ROWS[:60]), "de.jsonl": encode_lines(ROWS[60:])}
-    members = {
-        "root/x/us.jsonl": parts["us.jsonl"],
-        "de.jsonl.gz": gzip.compress(parts["de.jsonl"]),
-    }
+    members = {"root/x/us.jsonl": parts["us.jsonl"], "de.jsonl": parts["de.jsonl"]}
     (tmp_path / "export.zip").write_bytes(encode_zip(members))
     (tmp_path / "x").mkdir()
     for name, content in parts.items():
         (tmp_path / "x" / name).write_bytes(content)
     assert count_built_rows(cluster, tmp_path) == len(ROWS)
+
+
+def test_compressed_zip_member_is_not_matched_by_its_name(cluster, tmp_path):
+    (tmp_path / "a.jsonl").write_bytes(encode_lines(ROWS))
+    members = {"more/a.jsonl.gz": gzip.compress(encode_lines(OTHER_ROWS))}
+    (tmp_path / "export.zip").write_bytes(encode_zip(members))
+    assert_refused(cluster, tmp_path / "export.zip")
 
 
 @pytest.mark.parametrize("name", ["a.parquet.gz", "a.gz"])

@@ -128,12 +128,6 @@ absl::StatusOr<bool> IsZipExtracted(const InputFile& file, const ByteSource& sou
   for (const ZipMember& member : *members) {
     const path name = path(member.name).lexically_normal().relative_path();
     if (member.content.size == 0 || !CanMemberHoldRows(name.filename())) continue;
-    // The CRC of a compressed member says nothing about its decompressed copy.
-    const path decompressed_name = path(StripCompressionExtension(name.native())).filename();
-    if (decompressed_name != name.filename() &&
-        !selected_paths_by_name[decompressed_name].empty()) {
-      continue;
-    }
     // Some tools extract into a directory named like the archive, or omit the member's directories.
     std::vector<std::string> paths = {stem.parent_path() / name, stem / name,
                                       stem.parent_path() / name.filename()};

@@ -480,6 +480,21 @@ TEST_F(ExportChecksTest, CountsDirectoriesThatStateThePartCount) {
   EXPECT_OK(CheckPattern("export"));
 }
 
+TEST_F(ExportChecksTest, CountsDirectoriesOfAnyNameThatStateThePartCount) {
+  for (const char* files :
+       {"items-01-of-03/a.npy items-03-of-03/a.npy",
+        "embeddings_1_of_3/a.npy embeddings_3_of_3/a.npy", "shard=1-of-3/a.npy shard=3-of-3/a.npy",
+        "x=00001-of-00003/a.npy x=00003-of-00003/a.npy"}) {
+    WriteExport(files);
+    EXPECT_THAT(CheckPattern("export"), IsInvalid("has 2 of 3 parts")) << files;
+  }
+}
+
+TEST_F(ExportChecksTest, AcceptsACommittedShardDirectoryWithoutRows) {
+  WriteExport("shard-1-of-2/a.npy shard-2-of-2/_SUCCESS");
+  EXPECT_OK(CheckPattern("export"));
+}
+
 TEST_F(ExportChecksTest, RefusesToIgnoreThePartitionsOfAColumnThatStartsWithAnUnderscore) {
   WriteExport("day=1/a.npy day=2/_bucket=1/a.npy");
   EXPECT_THAT(CheckPattern("export"), IsInvalid("_bucket=1 looks like a partition"));

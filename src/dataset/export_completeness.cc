@@ -133,20 +133,24 @@ absl::Status CheckPartNumbers(const InputListing& listing) {
   return description ? MakeIncompleteError(*description) : absl::OkStatus();
 }
 
-// True of shard-1-of-3 and items-00001-of-00012, but not of week-1-of-2027 or a partition's value.
+// True of shard=1-of-3 and items-1-of-12, but not of week-1-of-2027 or campaign=top-1-of-3.
 bool IsShardDirectoryName(const std::string& name) {
   static const std::regex kShardName(
-      R"((^|(part|shard|chunk|batch|rank|worker|task|split)[-_.]?)\d+[-_.]?of[-_.]?\d|\d[-_.]?of[-_.]?0\d)",
+      R"((^|[-_.])(part|shard|chunk|batch|rank|worker|task|split)[-_.=]?\d+[-_.]?of[-_.]?\d|\d[-_.]?of[-_.]?0\d)",
       std::regex::icase);
-  return !IsPartitionDirectory(name) && std::regex_search(name, kShardName);
+  // 2048 is a part count more often than a year.
+  static const std::regex kPartCount(R"(\d[-_.]?of[-_.]?(?!(?!2048)(19|20)\d\d(?!\d))\d)");
+  return std::regex_search(name, kShardName) ||
+         (!IsPartitionDirectory(name) && std::regex_search(name, kPartCount));
 }
 
-// False if `directory` has not been listed.
+// False if `directory` has not been listed, or if its writer has committed it.
 bool HasOnlySideFiles(const InputListing& listing, const std::string& directory) {
   const auto listed = listing.entries_by_directory().find(directory);
   return listed != listing.entries_by_directory().end() &&
          std::ranges::none_of(listed->second, [](const FileInfo& entry) {
-           return !IsHidden(entry) && (entry.IsDirectory() || CanHoldVectors(entry.path()));
+           return entry.base_name() == kSuccessMarker ||
+                  (!IsHidden(entry) && (entry.IsDirectory() || CanHoldVectors(entry.path())));
          });
 }
 
