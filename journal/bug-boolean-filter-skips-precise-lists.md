@@ -29,7 +29,7 @@ A developer (a model) found two gaps in that rule. Removing 3 or 10 rows gave 0.
 removed the next 50 or 300 gave 0.69 to 0.90 at k = 3, since only the rows before the first result counted.
 
 With precise lists, a scan now counts the distinct rejected rows before each result. The query checks itself if those before the k-th
-exceed the match rate after it by half, plus three standard errors. On the same stored versions of 100,000 rows, with 300 queries:
+exceed the match rate after it by a quarter, plus three standard errors. With a limit of a half, on the same stored versions of 100,000 rows, with 300 queries:
 
 | Ranks removed | k | `rec` | MB | `text` | MB | Generated | MB |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -39,7 +39,15 @@ exceed the match rate after it by half, plus three standard errors. On the same 
 | 3 to 300 | 10 | 0.78, 0.96 | 2.7, 6.7 | 0.76, 0.97 | 1.3, 3.3 | 0.88, 0.97 | 5.3, 7.3 |
 
 **Cost.** Independent ranges read up to 0.07 MB more at k <= 3, and the same from k = 10. Ranges that follow the vectors read up to 2.8 times as much
-at k <= 100 without calibrated exclusions (`text`, 0.83 to 2.3 MB), and the same at k = 1,000 with 1,000. The CPU time was not measured.
+at k <= 100 without calibrated exclusions (`text`, 0.83 to 2.3 MB), and the same at k = 1,000 with 1,000.
+
+An independent tester (a model) found two faults in this rule:
+
+- Counting the rows doubled the CPU time of independent filters for 3% to 10% of the rows at k = 1,000 to 2,000. Above 4,096 rejected entries, a scan now
+  counts them only if they are 1.5 times as many as its overall match rate explains. The tester's case takes 1.2 times the CPU time that it took without
+  the rule (median of three noisy runs), and no measured recall changed. No test covers this limit.
+- The limit was a half, and grew with `--max-excluded-ids`, whose lists a filter does not get. At k = 1,000 on `text`, removing ranks 1 to 500, 4 to 1,000 or
+  4 to 2,000 gave 0.88, 0.87 and 0.88, with up to 20% below 0.80. It now gives 0.93, 0.96 and 0.96, with up to 1%. Ranges read up to 5% more.
 
 ## Value lists left no space for precise lists
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from harness import search_exactly, write_matrix
-from harness.recall import assert_promise_holds
+from harness.recall import TARGET, assert_promise_holds
 from test_drift import NO_AUDITS
 from test_filter_recall import generate_vectors, write_input
 from test_precise_list_space import FILTER, build_with_removed_rows, read_manifest
@@ -79,6 +79,39 @@ def test_filters_that_remove_rows_of_the_answer_keep_the_promise(
     for name, (k, _) in cases.items():
         recalls = measure_filtered_recalls(cluster, base, queries, ~flags[name], {name: False}, k)
         assert_promise_holds(recalls, k)
+
+
+def generate_clustered_vectors(generator, row_count, dimension, center_count, deviation, decay):
+    """Dimension i is scaled by (i + 1) ** -decay."""
+    centers = generator.normal(size=(center_count, dimension))
+    vectors, _ = generate_vectors(generator, centers, row_count, deviation)
+    vectors *= np.arange(1, dimension + 1) ** -decay
+    return vectors
+
+
+def test_filter_that_removes_over_k_rows_of_a_large_k_keeps_the_promise(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, settings=NO_AUDITS)
+    generator = np.random.default_rng(2)
+    vectors = generate_clustered_vectors(generator, 41_500, 48, 300, 0.6, 0.3)
+    vectors /= np.linalg.norm(vectors, axis=1, keepdims=True)
+    base, log = np.split(vectors, [40_000])
+    centers = log[:10]
+    flags = {
+        f"near{index}": np.isin(np.arange(len(base)), ids[3:])
+        for index, ids in enumerate(search_exactly(base, centers, 500, "ip")[0])
+    }
+    path, options = write_input(tmp_path, base, log[10:], **flags)
+    cluster.build("items", path, "cosine", k_range="300:300", max_excluded_ids=300, **options)
+    client, recalls = cluster.connect(), []
+    for center, (name, is_near) in zip(centers, flags.items(), strict=True):
+        queries, ids = (
+            np.float32(generator.normal(center, 0.01, (20, 48))),
+            np.flatnonzero(~is_near),
+        )
+        results = client.search_batch("items", queries, 300, filter={name: False}, timeout=60)
+        pairs = zip(results, search_exactly(base[ids], queries, 300, "ip")[0], strict=True)
+        recalls += [np.isin(result.ids, ids[rows]).mean() for result, rows in pairs]
+    assert np.mean(recalls) >= TARGET
 
 
 def test_filtered_queries_far_from_all_rows_reach_the_target(cluster, tmp_path):

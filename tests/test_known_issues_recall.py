@@ -8,6 +8,7 @@ import pytest
 import flashvec
 from harness import generate_dataset, search_exactly, wait_until
 from harness.recall import TARGET, assert_promise_holds, measure_recalls
+from test_displaced_results import generate_clustered_vectors
 from test_drift import (
     FREQUENT_AUDITS,
     NO_AUDITS,
@@ -19,7 +20,7 @@ from test_drift import (
     generate_region,
 )
 from test_filter_calibration import measure_range_recalls
-from test_filter_recall import generate_vectors, write_input
+from test_filter_recall import write_input
 from test_precise_list_space import OPTIONS, run_daily_builds
 
 
@@ -50,14 +51,6 @@ def test_narrow_topic_like_the_sample_reaches_the_target_before_any_audit(start_
     client = cluster.connect()
     topic = find_missed_topic(client, base, 100, random)
     assert_promise_holds(measure_recalls(client, base, topic[:200], 100)[0], 100)
-
-
-def generate_clustered_vectors(generator, row_count, dimension, center_count, deviation, decay):
-    """Dimension i is scaled by (i + 1) ** -decay."""
-    centers = generator.normal(size=(center_count, dimension))
-    vectors, _ = generate_vectors(generator, centers, row_count, deviation)
-    vectors *= np.arange(1, dimension + 1) ** -decay
-    return vectors
 
 
 @pytest.mark.xfail(reason="precise lists of 12 bits cannot rank these rows", strict=False)

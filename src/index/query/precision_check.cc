@@ -13,8 +13,6 @@ constexpr double kToleratedDepthRatio = 1.25;
 // Scattered denials of half of the rows put this many ids before a few results by chance, and keep
 // the mean recall.
 constexpr double kToleratedExcessCount = 8;
-// Like kToleratedDepthRatio, for the rows that a filter rejects.
-constexpr double kToleratedFilterDepthRatio = 1.5;
 // For a standard normal X, the integral of P(X > x) over x > 0. That probability is about
 // (1 - x / kNormalTailEnd)^2 / 2.
 constexpr double kNormalTailIntegral = 0.4;
@@ -89,8 +87,7 @@ bool IsDisplacedBeyondCalibration(const pb::RecallPromise& promise, size_t k,
          kToleratedDepthRatio * static_cast<double>(k + calibrated_count);
 }
 
-bool IsDisplacedByRejectedRows(std::span<const uint32_t> rejected_counts, size_t result_count,
-                               double depth_ratio) {
+bool IsDisplacedByRejectedRows(std::span<const uint32_t> rejected_counts, size_t result_count) {
   if (result_count == 0 || rejected_counts.size() <= kMinWindowRadius) return false;
   const size_t rank = std::min(result_count, rejected_counts.size() - kMinWindowRadius);
   const size_t last_rank = std::min(GetPrecisionSampleSize(rank), rejected_counts.size());
@@ -101,8 +98,7 @@ bool IsDisplacedByRejectedRows(std::span<const uint32_t> rejected_counts, size_t
       further_count / (further_count + rejected_counts[last_rank - 1] - rejected_count + 1);
   const auto count = static_cast<double>(rank);
   const double standard_error = std::sqrt(count * (1 - match_rate) * (1 + count / further_count));
-  return match_rate * (count + rejected_count) - 3 * standard_error >
-         kToleratedFilterDepthRatio * depth_ratio * count;
+  return match_rate * (count + rejected_count) - 3 * standard_error > kToleratedDepthRatio * count;
 }
 
 double EstimateCodeMissRate(const MergedResult& sample, size_t k) {

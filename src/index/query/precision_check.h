@@ -27,10 +27,9 @@ bool IsDisplacedBeyondCalibration(const pb::RecallPromise& promise, size_t k,
 inline constexpr size_t kMatchRateResultCount = 40;
 
 // Whether a filter rejects clearly more rows before the first `result_count` results of a scan than
-// its match rate after them explains, and than the codes allow for. They are sized for
-// `depth_ratio` >= 1 times as many rows. See ScanStatistics::rejected_counts.
-bool IsDisplacedByRejectedRows(std::span<const uint32_t> rejected_counts, size_t result_count,
-                               double depth_ratio);
+// its match rate after them explains. The calibrated exclusions do not raise that limit, since
+// a filter does not get their lists. See ScanStatistics::rejected_counts.
+bool IsDisplacedByRejectedRows(std::span<const uint32_t> rejected_counts, size_t result_count);
 
 // The expected share of the first `k` results that are there only because of the errors of their
 // distances. It is 0 if `sample` has no errors.

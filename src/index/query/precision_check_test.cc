@@ -22,22 +22,21 @@ TEST(PrecisionCheckTest, AFewDeniedResultsDisplaceASmallKUnlessManyRowsAreDenied
 
 TEST(PrecisionCheckTest, RejectedRowsDisplaceAnAnswerOnlyBeyondTheMatchRate) {
   // Each of 100 results follows `period` rejected rows, and result `gap_index` follows `gap` more.
-  const auto is_displaced = [](size_t k, uint32_t period, size_t gap_index, uint32_t gap,
-                               double depth_ratio) {
+  const auto is_displaced = [](size_t k, uint32_t period, size_t gap_index, uint32_t gap) {
     std::vector<uint32_t> counts;
     counts.reserve(100);
     for (uint32_t i = 0; i < 100; ++i) {
       counts.push_back((i + 1) * period + (i >= gap_index ? gap : 0));
     }
-    return IsDisplacedByRejectedRows(counts, k, depth_ratio);
+    return IsDisplacedByRejectedRows(counts, k);
   };
-  EXPECT_TRUE(is_displaced(1, 0, 0, 3, 1));
-  EXPECT_FALSE(is_displaced(1, 0, 0, 3, 10));
-  EXPECT_FALSE(is_displaced(1, 9, 0, 3, 1));
-  EXPECT_TRUE(is_displaced(10, 0, 2, 50, 1));
-  EXPECT_FALSE(is_displaced(2, 0, 2, 50, 1));
-  EXPECT_TRUE(is_displaced(100, 1, 50, 500, 1));
-  EXPECT_FALSE(IsDisplacedByRejectedRows({}, 1, 1));
+  EXPECT_TRUE(is_displaced(1, 0, 0, 3));
+  EXPECT_FALSE(is_displaced(1, 9, 0, 3));
+  EXPECT_TRUE(is_displaced(10, 0, 2, 50));
+  EXPECT_FALSE(is_displaced(2, 0, 2, 50));
+  EXPECT_TRUE(is_displaced(100, 1, 50, 500));
+  EXPECT_TRUE(is_displaced(60, 0, 3, 28));
+  EXPECT_FALSE(IsDisplacedByRejectedRows({}, 1));
 }
 
 }  // namespace

@@ -122,15 +122,9 @@ bool QueryPlan::IsDisplacedByFilter() const {
     rejected_counts = scan.statistics.rejected_counts;
     result_count = count;
   }
-  const pb::RecallPromise& promise = *routing_.promise;
-  const size_t k = query_.k;
-  const size_t calibrated_count = k < promise.min_k() ? 0 : promise.max_excluded_ids();
-  const double depth_ratio =
-      static_cast<double>(k + calibrated_count) / static_cast<double>(k + answer_.excluded_count);
   // Results at the last distance are interchangeable.
   return IsDisplacedByRejectedRows(rejected_counts,
-                                   std::min(result_count, k + answer_.excluded_count),
-                                   std::max(1.0, depth_ratio));
+                                   std::min(result_count, query_.k + answer_.excluded_count));
 }
 
 size_t QueryPlan::ChooseFilteredListCount() {

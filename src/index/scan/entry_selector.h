@@ -42,6 +42,8 @@ class EntrySelector {
   // The last Select averaged the entries up to this distance.
   float max_selected_distance() const { return max_selected_distance_; }
 
+  // Including the ignored ones.
+  size_t entry_count() const { return entry_count_; }
   size_t CountEntries(float max_distance) const;
 
   // Returns, in ascending order, each id's mean over its entries up to `max_distance`.

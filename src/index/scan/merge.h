@@ -34,7 +34,8 @@ struct ScanStatistics {
   // yield at the match rate just after it. About 1 if the filter is independent of the distances.
   float displacement = 0;
   // For each id of the ShardResult, the distinct rejected rows that precede it. Empty if the index
-  // has no precise lists, the scan estimates errors, or either count exceeds a limit.
+  // has no precise lists, the scan estimates errors, or either count exceeds a limit, which is
+  // low if the rejected entries are no nearer than the others.
   std::vector<uint32_t> rejected_counts;
 };
 

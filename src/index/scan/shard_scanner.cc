@@ -37,6 +37,22 @@ constexpr size_t kMatchRateSampleSize = 40;
 // ScanStatistics::rejected_counts is limited to these, which bounds its message and its memory.
 constexpr size_t kMaxCountedResultCount = 32'768;
 constexpr size_t kMaxCountedEntryCount = 1 << 18;
+// Above this many rejected entries, counting their rows would add noticeably to a scan's CPU time.
+// They are then counted only if they exceed this multiple of the expected number.
+constexpr size_t kMaxAlwaysCountedEntryCount = 4096;
+constexpr double kMinCountedEntryRatio = 1.5;
+
+// `rejected` has all entries, and ignores the eligible ones.
+bool ShouldCountRejectedRows(const EntrySelector& eligible, const EntrySelector& rejected) {
+  const size_t near_count = rejected.CountEntries(eligible.max_selected_distance());
+  if (near_count <= kMaxAlwaysCountedEntryCount) return true;
+  const double expected_count =
+      static_cast<double>(eligible.CountEntries(eligible.max_selected_distance())) *
+      static_cast<double>(rejected.entry_count() - eligible.entry_count()) /
+      static_cast<double>(eligible.entry_count());
+  return near_count <= kMaxCountedEntryCount &&
+         static_cast<double>(near_count) > kMinCountedEntryRatio * expected_count;
+}
 
 float ComputeDisplacement(const EntrySelector& eligible, const EntrySelector& rejected,
                           const ShardResult& result) {
@@ -141,7 +157,7 @@ void ShardScanner::ComputeStatistics(std::span<const ListId> lists, const ShardR
   const float max_distance = state_->selector.max_selected_distance();
   if (state_->codec->GetPreciseListCodec() == nullptr || state_->estimates_errors ||
       result.ids.size() > kMaxCountedResultCount ||
-      state_->rejected_entries.CountEntries(max_distance) > kMaxCountedEntryCount) {
+      !ShouldCountRejectedRows(state_->selector, state_->rejected_entries)) {
     return;
   }
   const std::vector<float> means = state_->rejected_entries.ComputeSortedMeans(max_distance);
