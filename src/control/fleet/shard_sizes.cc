@@ -9,21 +9,21 @@
 namespace flashvec {
 
 ShardSizes ComputeShardSizes(const FleetOptions& options, const Catalog& catalog) {
+  // Without a majority, nothing is published until the others return.
+  const bool has_majority = HasQuorum(*catalog.cluster, Quorum::kWrite, [&](const std::string& id) {
+    return catalog.IsNodeAvailable(id);
+  });
   PlacementNodes nodes;
   for (const auto& [node_id, node] : catalog.nodes) {
     // A member that went down only recently will probably be back while the version is served.
-    const bool may_return =
-        ContainsNode(catalog.cluster->members(), node_id) &&
-        GetDownDuration(*catalog.cluster, node_id) < options.node_replacement_delay;
+    const bool may_return = ContainsNode(catalog.cluster->members(), node_id) &&
+                            (!has_majority || GetDownDuration(*catalog.cluster, node_id) <
+                                                  options.node_replacement_delay);
     const bool is_available = catalog.IsNodeAvailable(node_id);
     if (catalog.IsNodeDraining(node_id) || (!is_available && !may_return)) continue;
     nodes[node_id] = {.is_available = is_available, .capacity_bytes = node->drive_capacity_bytes()};
   }
   for (const auto& [name, index] : catalog.indexes) AddReplicaBytes(*index, nodes);
-  // Without a majority, nothing is published until the others return.
-  const bool has_majority = HasQuorum(*catalog.cluster, Quorum::kWrite, [&](const std::string& id) {
-    return catalog.IsNodeAvailable(id);
-  });
   uint64_t capacity_bytes = 0;
   uint64_t free_bytes = 0;
   for (auto& [node_id, node] : nodes) {

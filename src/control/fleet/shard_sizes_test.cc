@@ -88,5 +88,14 @@ TEST_F(NodeAvailabilityTest, SizesOmitTheSpaceOfDownNodesAndLaterTheNodes) {
   EXPECT_EQ(ComputeShardSizes(options_, catalog_).node_count, 3);
 }
 
+TEST_F(NodeAvailabilityTest, SizesIncludeEveryMemberWhileAMajorityIsDownForLong) {
+  for (const char* node_id : {"b", "c", "d"}) {
+    catalog_.leased_nodes.erase(node_id);
+    (*cluster_->mutable_down_seconds())[node_id] = ToSeconds(options_.node_replacement_delay);
+  }
+  EXPECT_EQ(ComputeShardSizes(options_, catalog_).node_count, 4);
+  EXPECT_EQ(ComputeVersionBytes(), kCapacityBytes);
+}
+
 }  // namespace
 }  // namespace flashvec
