@@ -83,6 +83,7 @@ An independent tester (a model) found two regressions of that change:
   A fleet of exactly four times the budget therefore has none.
 
 **Open:** five such indexes with `controller.replicas = 3` still fill drives that hold them without precise lists. The build does not know the other indexes' next versions.
+So do four unsharded indexes on three nodes with three replicas, which 0.3.0 publishes with 265 instead of 366 bytes per vector. No fix was tried for that case.
 
 A summary's `list_bytes` adds up overlapping shards, so it approaches 1,150 / 2 bytes per vector with two replicas although one copy is sized for 383.
 
