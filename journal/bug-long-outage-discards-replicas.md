@@ -15,3 +15,4 @@ outage, the new one counts its whole duration: replicas then still move, but non
 
 **Tests.** `ReconcilerTest.NodesThatReturnOneByOneAfterATotalOutageKeepTheirReplicas` and
 `LostNodesKeepTheirReplicasWhileTooFewNodesCanReplaceThem`.
+`test_replicas_stay_after_a_change_of_leader_during_a_total_outage` is an expected failure.

@@ -14,3 +14,6 @@ because `start_build` requires them, but are not listed.
 therefore count as unset.
 
 **Test.** `test_recalibration_and_rebuild_refuse_settings_that_they_would_ignore`.
+
+**Remaining.** Input options such as `attribute_columns` are still ignored.
+`test_rebuild_refuses_input_options_that_it_would_ignore` is an expected failure.

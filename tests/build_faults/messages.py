@@ -10,6 +10,7 @@ from harness import REPOSITORY
 PROTO_FILES = [
     "etcd/etcd.proto",
     "flashvec/internal/build_record.proto",
+    "flashvec/internal/catalog.proto",
     "flashvec/internal/worker_service.proto",
 ]
 
