@@ -11,6 +11,10 @@ tried the fix, one with only side files counts as missing unless it has `_SUCCES
 a partition's value unless it is zero-padded or its column is named like `shard`. A partition that starts with
 `_` is refused unless a visible partition is beside it. It is not read, since renaming is a common way to hide a partition.
 
-**Cost.** None.
+**Cost.** A complete export is refused if its directories only look like parts, as `week-1-of-52` or `epoch-3-of-10`, or have different
+prefixes. A list of accepted prefixes was tried first, and published exports without `items-05-of-12`.
+
+**What remains.** A shard of which only `_SUCCESS` was copied looks like an empty one. Names such as `shard_id=2-of-3` and `ITEMS_2_OF_3` are not
+counted. `tests/test_known_issues_input.py` shows the first case and the cost.
 
 **Tests.** `ExportChecksTest.CountsDirectoriesThatStateThePartCount` and `RefusesToIgnoreThePartitionsOfAColumnThatStartsWithAnUnderscore`.

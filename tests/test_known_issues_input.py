@@ -90,3 +90,23 @@ def test_json_with_one_field_for_each_component_is_not_skipped(cluster, tmp_path
 def test_id_column_beside_an_index_of_ids_is_not_read_in_python():
     frame = DataFrameStub({"seller_id": [3, 5]}, index_name="video_id")
     assert convert_ids(frame).tolist() != [3, 5]
+
+
+def write_shard_directories(output_directory, names):
+    for name, vectors in zip(names, np.split(VECTORS, len(names)), strict=True):
+        (output_directory / name).mkdir()
+        np.save(output_directory / name / "part-0.npy", vectors)
+
+
+@pytest.mark.xfail(reason="a committed shard may be empty", raises=AssertionError, strict=True)
+def test_shard_directory_of_which_only_the_marker_was_copied_is_refused(cluster, tmp_path):
+    write_shard_directories(tmp_path, ["shard-1-of-3", "shard-2-of-3"])
+    (tmp_path / "shard-3-of-3").mkdir()
+    (tmp_path / "shard-3-of-3" / "_SUCCESS").touch()
+    cluster.run_failing("build", "marker", input=tmp_path, **OPTIONS)
+
+
+@pytest.mark.xfail(reason="the names state a part count", raises=AssertionError, strict=True)
+def test_directories_whose_number_is_no_part_number_are_built(cluster, tmp_path):
+    write_shard_directories(tmp_path, ["week-1-of-52", "week-2-of-52"])
+    cluster.build("weeks", tmp_path, **OPTIONS)
