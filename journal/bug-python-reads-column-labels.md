@@ -12,8 +12,11 @@ refused otherwise; text and bytes are refused.
 
 A tester of the clients (a model) later passed a frame with the index `id` and the column `report_count`, whose counts were denied.
 A frame whose index is named more like an id than its column is now refused as a list of ids, and so is such a `Series` that is unnamed or of `value_counts`.
-Any other `Series` is a selected column. With names such as `video_id` and `seller_id` for both, the column is read, as the manual states.
+Any other `Series` is a selected column.
 
-**Cost.** None.
+A frame indexed by `video_id` with the column `seller_id` still denied the sellers. Either name may be the item's, so it is refused too.
+Beside an index of ids, a frame's column is read only if it is named `id`, `item_id` or `sku`, or like the index.
+
+**Cost.** A frame of `video_id` that is indexed by `order_id` must be passed as `frame["video_id"]`. 0.3.0 raised `TypeError` for it too.
 
 **Test.** `tests/test_python_arguments.py`.

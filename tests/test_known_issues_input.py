@@ -7,9 +7,6 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from flashvec._messages import convert_ids
-from test_python_arguments import DataFrameStub
-
 VECTORS = np.random.default_rng(0).normal(size=(120, 4)).astype(np.float32)
 OPTIONS = {"metric": "l2", "encoding": "raw", "k_range": "1:2"}
 
@@ -82,14 +79,6 @@ def test_json_with_one_field_for_each_component_is_not_skipped(cluster, tmp_path
     rows = [dict(zip("wxyz", vector.tolist(), strict=True)) for vector in VECTORS[60:]]
     (tmp_path / "b.json").write_text(json.dumps(rows))
     cluster.run_failing("build", "components", input=tmp_path, **OPTIONS)
-
-
-@pytest.mark.xfail(
-    reason="a list of videos may be indexed by order_id", raises=AssertionError, strict=True
-)
-def test_id_column_beside_an_index_of_ids_is_not_read_in_python():
-    frame = DataFrameStub({"seller_id": [3, 5]}, index_name="video_id")
-    assert convert_ids(frame).tolist() != [3, 5]
 
 
 def write_shard_directories(output_directory, names):

@@ -33,6 +33,10 @@ class DataFrameStub:
         DataFrameStub({"id": [17, 2**62 + 1]}),
         DataFrameStub({"video": [17, 2**62 + 1]}, index_name="user_id"),
         DataFrameStub({"item_id": [17, 2**62 + 1]}, index_name="id"),
+        DataFrameStub({"id": [17, 2**62 + 1]}, index_name="seller_id"),
+        DataFrameStub({"video_id": [17, 2**62 + 1]}),
+        DataFrameStub({"video_id": [17, 2**62 + 1]}, index_name="video_id"),
+        DataFrameStub({"video_id": [17, 2**62 + 1]}, index_name="user_id"),
         pa.table({"id": [17, 2**62 + 1]}),
         np.array([[17], [2**62 + 1]], object),
         memoryview(np.array([17, 2**62 + 1])),
@@ -50,6 +54,14 @@ def test_column_beside_an_index_of_ids_is_refused(index_name):
         counts = SimpleNamespace(name=name, index=SimpleNamespace(names=[index_name]))
         with pytest.raises(TypeError, match=f"index '{index_name}'"):
             convert_ids(counts)
+
+
+@pytest.mark.parametrize(
+    ("index_name", "column_name"), [("video_id", "seller_id"), ("orderId", "videoId")]
+)
+def test_id_column_beside_an_index_of_other_ids_is_refused(index_name, column_name):
+    with pytest.raises(TypeError, match=f"index '{index_name}'"):
+        convert_ids(DataFrameStub({column_name: [3, 5]}, index_name))
 
 
 @pytest.mark.parametrize("operator", ["$in", "$nin"])

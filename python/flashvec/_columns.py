@@ -29,12 +29,12 @@ def list_column_values(name: str, values: Iterable[Any]) -> list[Any]:
     return list(np.asarray(values).ravel())
 
 
-def _rank_id_name(name: object) -> int:
-    return 2 if _ITEM_ID_NAME.fullmatch(str(name)) else bool(_OTHER_ID_NAME.fullmatch(str(name)))
+def _is_id_name(name: str) -> bool:
+    return bool(_ITEM_ID_NAME.fullmatch(name) or _OTHER_ID_NAME.fullmatch(name))
 
 
 def check_index_holds_no_ids(table: object) -> None:
-    """Raises TypeError for a pandas object whose index is named more like ids than its values."""
+    """Raises TypeError for a pandas object whose index may hold the ids instead of its values."""
     index_names = getattr(getattr(table, "index", None), "names", None)
     column_names = getattr(table, "columns", None)
     # A Series is a column that the caller has selected, unless it is unnamed or of `value_counts`.
@@ -42,8 +42,12 @@ def check_index_holds_no_ids(table: object) -> None:
         column_names = []
     if index_names is None or column_names is None:
         return
-    index_name = max(index_names, key=_rank_id_name)
-    if _rank_id_name(index_name) > max(map(_rank_id_name, column_names), default=0):
+    if any(_ITEM_ID_NAME.fullmatch(str(name)) for name in column_names):
+        return
+    # Of video_id and seller_id, either may be the item. `set_index(drop=False)` repeats a column.
+    for index_name in index_names:
+        if not _is_id_name(str(index_name)) or index_name in list(column_names):
+            continue
         raise TypeError(
             f"the ids could be in the pandas index {index_name!r} or in the values; "
             "pass the index, or the values as an array"
