@@ -87,14 +87,6 @@ def write_shard_directories(output_directory, names):
         np.save(output_directory / name / "part-0.npy", vectors)
 
 
-@pytest.mark.xfail(reason="a committed shard may be empty", raises=AssertionError, strict=True)
-def test_shard_directory_of_which_only_the_marker_was_copied_is_refused(cluster, tmp_path):
-    write_shard_directories(tmp_path, ["shard-1-of-3", "shard-2-of-3"])
-    (tmp_path / "shard-3-of-3").mkdir()
-    (tmp_path / "shard-3-of-3" / "_SUCCESS").touch()
-    cluster.run_failing("build", "marker", input=tmp_path, **OPTIONS)
-
-
 @pytest.mark.xfail(reason="the names state a part count", raises=AssertionError, strict=True)
 def test_directories_whose_number_is_no_part_number_are_built(cluster, tmp_path):
     write_shard_directories(tmp_path, ["week-1-of-52", "week-2-of-52"])

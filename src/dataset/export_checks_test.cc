@@ -490,9 +490,33 @@ TEST_F(ExportChecksTest, CountsDirectoriesOfAnyNameThatStateThePartCount) {
   }
 }
 
-TEST_F(ExportChecksTest, AcceptsACommittedShardDirectoryWithoutRows) {
-  WriteExport("shard-1-of-2/a.npy shard-2-of-2/_SUCCESS");
-  EXPECT_OK(CheckPattern("export"));
+TEST_F(ExportChecksTest, RefusesAShardDirectoryWithAMarkerAndNoVectorFile) {
+  for (const char* names : {
+           "shard-1-of-2/a.npy shard-2-of-2/_SUCCESS",
+           "shard-1-of-2/a.npy shard-2-of-2/_SUCCESS shard-2-of-2/stats.json",
+           "shard-1-of-2/x=1/a.npy shard-2-of-2/_SUCCESS shard-2-of-2/logs/worker.log",
+           "shard-0/a.npy shard-1/_SUCCESS",
+           "shard=0/a.npy shard=1/_SUCCESS",
+       }) {
+    WriteExport(names);
+    EXPECT_THAT(CheckPattern("export"), IsInvalid("has _SUCCESS but no vector file")) << names;
+  }
+  for (const char* name : {"x=1/_SUCCESS", "stats.json"}) {
+    WriteExport(absl::StrCat("shard-1-of-2/x=1/a.npy shard-2-of-2/", name));
+    EXPECT_THAT(CheckPattern("export"), IsInvalid("part 2 has no vector file")) << name;
+  }
+}
+
+TEST_F(ExportChecksTest, AcceptsEmptyPartFilesEmptyPartitionsAndUnselectedShards) {
+  for (const char* names : {
+           "hour=1/a.npy hour=2/_SUCCESS",
+           "x/a.npy logs/shard-0/_SUCCESS logs/shard-0/metrics.csv",
+           "shard-1-of-2/a.npy shard-2-of-2/part-00000.parquet shard-2-of-2/_SUCCESS",
+       }) {
+    WriteExport(names);
+    EXPECT_EQ(CheckPattern("export"), absl::OkStatus()) << names;
+    EXPECT_EQ(CheckPattern("export/*/a*"), absl::OkStatus()) << names;
+  }
 }
 
 TEST_F(ExportChecksTest, RefusesToIgnoreThePartitionsOfAColumnThatStartsWithAnUnderscore) {

@@ -102,11 +102,16 @@ absl::Status CheckCommitted(const InputListing& listing) {
   return absl::OkStatus();
 }
 
+std::set<std::string_view> GetSkippedPaths(const InputListing& listing) {
+  std::set<std::string_view> skipped_paths;
+  for (const FileInfo& file : listing.skipped_files()) skipped_paths.insert(file.path());
+  return skipped_paths;
+}
+
 absl::Status CheckPartNumbers(const InputListing& listing) {
   const std::set<path> selected_paths(listing.selected_paths().begin(),
                                       listing.selected_paths().end());
-  std::set<std::string_view> skipped_paths;
-  for (const FileInfo& file : listing.skipped_files()) skipped_paths.insert(file.path());
+  const std::set<std::string_view> skipped_paths = GetSkippedPaths(listing);
   const auto get_kind = [&](const FileInfo& file) {
     if (selected_paths.contains(file.path())) return PartFile::Kind::kSelected;
     const bool is_readable =
@@ -144,14 +149,26 @@ bool IsShardDirectoryName(const std::string& name) {
          (!IsPartitionDirectory(name) && std::regex_search(name, kPartCount));
 }
 
-// False if `directory` has not been listed, or if its writer has committed it.
-bool HasOnlySideFiles(const InputListing& listing, const std::string& directory) {
+// Includes subdirectories. False if one of them, or `directory`, has not been listed.
+bool HasOnlySideFiles(const InputListing& listing, const std::set<std::string_view>& skipped_paths,
+                      const std::string& directory) {
   const auto listed = listing.entries_by_directory().find(directory);
   return listed != listing.entries_by_directory().end() &&
-         std::ranges::none_of(listed->second, [](const FileInfo& entry) {
-           return entry.base_name() == kSuccessMarker ||
-                  (!IsHidden(entry) && (entry.IsDirectory() || CanHoldVectors(entry.path())));
+         std::ranges::all_of(listed->second, [&](const FileInfo& entry) {
+           if (IsHidden(entry)) return !entry.IsDirectory() || !IsPartitionDirectory(entry.path());
+           if (entry.IsDirectory()) return HasOnlySideFiles(listing, skipped_paths, entry.path());
+           return skipped_paths.contains(entry.path()) || !CanHoldVectors(entry.path());
          });
+}
+
+// An interrupted copy may have only the marker of a shard. Unlike a shard, a partition such as
+// hour=3 is often empty.
+bool IsCommittedShard(const InputListing& listing, const FileInfo& directory) {
+  static const std::regex kNumberedShardName(R"((^|[-_.])(part|shard)[-_.=]?\d+$)",
+                                             std::regex::icase);
+  const std::string name = directory.base_name();
+  return listing.FindEntry(path(directory.path()) / kSuccessMarker) != nullptr &&
+         (IsShardDirectoryName(name) || std::regex_search(name, kNumberedShardName));
 }
 
 // Checks directories such as shard-00001-of-00012, and partitions whose column starts with '_'.
@@ -163,16 +180,26 @@ absl::Status CheckDirectoryNames(const InputListing& listing) {
     }
   }
   const path part_name = path(listing.selected_paths().front()).filename();
+  const std::set<std::string_view> skipped_paths = GetSkippedPaths(listing);
   std::vector<PartFile> parts;
   for (const auto& [directory, entries] : listing.entries_by_directory()) {
     for (const FileInfo& entry : entries) {
       if (!entry.IsDirectory()) continue;
       const std::string name = entry.base_name();
       const bool is_selected = selected_directories.contains(entry.path());
+      const auto lacks_vector_files = [&] {
+        return !is_selected && HasOnlySideFiles(listing, skipped_paths, entry.path());
+      };
+      if (selected_directories.contains(directory) && IsCommittedShard(listing, entry) &&
+          lacks_vector_files()) {
+        return MakeIncompleteError(absl::StrCat(
+            entry.path(), " has ", kSuccessMarker,
+            " but no vector file, so the shard is either empty or not completely copied"));
+      }
       if (IsShardDirectoryName(name)) {
-        const auto kind = is_selected                               ? PartFile::Kind::kSelected
-                          : HasOnlySideFiles(listing, entry.path()) ? PartFile::Kind::kUnreadable
-                                                                    : PartFile::Kind::kUnselected;
+        const auto kind = is_selected            ? PartFile::Kind::kSelected
+                          : lacks_vector_files() ? PartFile::Kind::kUnreadable
+                                                 : PartFile::Kind::kUnselected;
         parts.push_back({.directory = directory, .name = name, .kind = kind, .is_directory = true});
       }
       if (is_selected || !name.starts_with('_') || !IsPartitionDirectory(name) ||
