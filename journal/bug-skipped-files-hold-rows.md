@@ -25,8 +25,8 @@ The embedding field's name alone does not count, since `{"embedding": "word2vec"
 An independent tester of the fix (a model) found archives with a version in their name unchecked, and eight ordinary side files
 refused, such as a zip extracted into another directory. The tests now have them.
 
-**What remains.** JSON with one field for each component looks like a table of metrics, nested integers in another field like ids, and files such as `b.csv` or `b.tar.gz` are
-not opened. These are skipped with the warning; `tests/test_known_issues_input.py` shows the first.
+**What remains.** Nested integers in another field look like ids, and are skipped with the warning.
+[Tables and tar files](bug-tables-and-tar-files-skipped.md) have their own check.
 
 A compressed member of a zip file was at first matched with its decompressed copy by name. Another tester (a model) showed that one
 `data.jsonl` then covered the members of all directories. Its CRC says nothing about the copy, so such an archive is now refused.

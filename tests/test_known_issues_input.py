@@ -71,14 +71,11 @@ def test_ids_in_an_attribute_of_an_unusual_name_are_refused(cluster, tmp_path):
     cluster.run_failing("build", "offers", input=tmp_path, attribute_columns="offer", **OPTIONS)
 
 
-@pytest.mark.xfail(
-    reason="a table of metrics has the same layout", raises=AssertionError, strict=True
-)
-def test_json_with_one_field_for_each_component_is_not_skipped(cluster, tmp_path):
+@pytest.mark.xfail(reason="Arrow has no codec for xz", raises=AssertionError, strict=True)
+def test_table_of_vectors_in_an_xz_file_is_not_skipped(cluster, tmp_path):
     np.save(tmp_path / "a.npy", VECTORS[:60])
-    rows = [dict(zip("wxyz", vector.tolist(), strict=True)) for vector in VECTORS[60:]]
-    (tmp_path / "b.json").write_text(json.dumps(rows))
-    cluster.run_failing("build", "components", input=tmp_path, **OPTIONS)
+    np.savetxt(tmp_path / "b.csv.xz", VECTORS[60:], delimiter=",")
+    cluster.run_failing("build", "compressed", input=tmp_path, **OPTIONS)
 
 
 def write_shard_directories(output_directory, names):

@@ -6,8 +6,11 @@ import gzip
 import io
 import json
 import lzma
+import re
+import tarfile
 import zipfile
 import zlib
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -38,6 +41,25 @@ def encode_zip(members):
         for name, content in members.items():
             archive.writestr(name, content)
     return output.getvalue()
+
+
+def encode_tar(members, mode="w:gz"):
+    with tarfile.open(fileobj=(output := io.BytesIO()), mode=mode) as archive:
+        for name, content in members.items():
+            member = tarfile.TarInfo(name)
+            member.size = len(content)
+            archive.addfile(member, io.BytesIO(content))
+    return output.getvalue()
+
+
+def encode_npy(vectors):
+    np.save(output := io.BytesIO(), vectors)
+    return output.getvalue()
+
+
+def encode_table(rows, header=None, delimiter=","):
+    lines = [header, *rows] if header else rows
+    return "".join(delimiter.join(map(str, line)) + "\n" for line in lines).encode()
 
 
 def assert_refused(cluster, path):
@@ -168,3 +190,116 @@ def test_side_files_are_skipped(cluster, tmp_path):
     for name, content in files.items():
         (tmp_path / name).write_bytes(content)
     assert count_built_rows(cluster, tmp_path) == len(ROWS)
+
+
+def encode_unsupported_files(vectors):
+    """Maps file names to `vectors` in formats that have no reader."""
+    names = ["id", *(f"e{index}" for index in range(vectors.shape[1]))]
+    rows = [[row, *vector] for row, vector in enumerate(vectors.tolist())]
+    table = encode_table(rows, names)
+    records = [dict(zip(names, row, strict=True)) for row in rows]
+    list_records = [{"id": row[0], "v": row[1:]} for row in rows]
+    columns = {name: {record["id"]: record[name] for record in records} for name in names}
+    return {
+        "header.csv": table,
+        "rotated.csv.1": table,
+        "plain.txt": encode_table(vectors.round(4), delimiter=" ").rstrip(),
+        "price.tsv": encode_table([[*row, 9.99] for row in rows], [*names, "price"], "\t"),
+        "decimal_comma.csv": table.replace(b",", b";").replace(b".", b","),
+        "utf16.csv": table.decode().replace("\n", "\r\n").encode("utf-16"),
+        "arrays.csv": encode_table(enumerate(f'"{vector}"' for vector in vectors), ["id", "v"]),
+        "table.csv.gz": gzip.compress(table),
+        "extensionless": encode_table(rows),
+        "records.json": json.dumps(records, indent=2, sort_keys=True).encode(),
+        "columns.json": json.dumps(columns).encode(),
+        "lines.tar.gz": encode_tar({"README": b"Items", "b.jsonl": encode_lines(list_records)}),
+        "parquet.tgz": encode_tar({"b.parquet": encode_parquet(list_records)}),
+        "table.tar": encode_tar({"labels.csv": b"id,label\n1,a", "b.csv": table}, "w"),
+    }
+
+
+@pytest.mark.parametrize("name", encode_unsupported_files(VECTORS))
+def test_table_or_tar_file_with_other_rows_is_refused(cluster, tmp_path, name):
+    (tmp_path / name).write_bytes(encode_unsupported_files(VECTORS[60:])[name])
+    for rows in (ROWS[:60], ROWS[:-1]):
+        (tmp_path / "a.parquet").write_bytes(encode_parquet(rows))
+        assert_refused(cluster, tmp_path / name)
+
+
+def test_tables_and_tar_files_with_only_selected_rows_are_skipped(cluster, tmp_path):
+    (tmp_path / "a.parquet").write_bytes(encode_parquet(ROWS))
+    (tmp_path / "unnormalized_sample.csv").write_bytes(encode_table(3 * VECTORS[::-2]))
+    for name, content in encode_unsupported_files(VECTORS).items():
+        (tmp_path / name).write_bytes(content)
+    assert count_built_rows(cluster, tmp_path) == len(ROWS)
+
+
+def test_tar_file_is_skipped_only_if_all_matrices_are_extracted(cluster, tmp_path):
+    parts = {"us.npy": encode_npy(VECTORS[:100]), "de.npy": encode_npy(VECTORS[100:])}
+    (tmp_path / "export.tar.gz").write_bytes(encode_tar(parts))
+    (tmp_path / "us.npy").write_bytes(parts["us.npy"])
+    assert_refused(cluster, tmp_path / "export.tar.gz")
+    (tmp_path / "de.npy").write_bytes(parts["de.npy"])
+    assert count_built_rows(cluster, tmp_path) == len(ROWS)
+
+
+def test_json_with_one_letter_for_each_component_is_refused(cluster, tmp_path):
+    np.save(tmp_path / "a.npy", VECTORS[:60, :4])
+    rows = [dict(zip("wxyz", vector, strict=True)) for vector in VECTORS[60:, :4].tolist()]
+    (tmp_path / "b.json").write_text(json.dumps(rows))
+    assert_refused(cluster, tmp_path / "b.json")
+
+
+def test_table_of_integers_is_refused_only_if_its_rows_are_byte_vectors(cluster, tmp_path):
+    vectors = np.random.default_rng(0).integers(256, size=(120, 32), dtype=np.uint8)
+    np.save(tmp_path / "a.npy", vectors[:60])
+    (tmp_path / "labels.csv").write_bytes(encode_table(vectors % 2))
+    (tmp_path / "neighbors.csv").write_bytes(encode_table(vectors.astype(int) * 7))
+    assert cluster.build("bytes", tmp_path, **OPTIONS)["vector_count"] == 60
+    (tmp_path / "b.csv").write_bytes(encode_table(vectors[60:]))
+    assert_refused(cluster, tmp_path / "b.csv")
+
+
+def test_side_tables_with_as_many_columns_as_the_dimension_are_skipped(cluster, tmp_path):
+    values = np.random.default_rng(1).random(VECTORS.shape).tolist()
+    names = ["id", "loss", "val_loss", "auc", "lr", "ctr", "recall@1", "recall@10", "recall@100"]
+    rows = [[row, *row_values] for row, row_values in enumerate(values)]
+    records = [dict(zip(names, row, strict=True)) for row in rows]
+    files = {
+        "metrics.csv": b"# Run 7\n" + encode_table(rows, names),
+        "metrics.json": json.dumps(records).encode(),
+        "classes.json": json.dumps({f"class_{row}": records[row] for row in range(8)}).encode(),
+        "ids.txt": encode_table([row] for row in range(120)),
+        "labels.tsv": encode_table([[row, "[new", 9.99] for row in range(120)], delimiter="\t"),
+        "neighbors.csv": encode_table(np.random.default_rng(1).integers(120, size=(120, 8))),
+        "distances.csv": encode_table(map(sorted, values)),
+        "mean_and_std.txt": encode_table(values[:2], delimiter=" "),
+        "projection.csv": encode_table([row[:3] for row in rows], ["id", "x", "y"]),
+    }
+    members = {"labels.parquet": encode_parquet(records), "ids.npy": encode_npy(np.arange(8))}
+    files["reports.tar.gz"] = encode_tar(files | members)
+    files["a.parquet"] = encode_parquet(ROWS)
+    for name, content in files.items():
+        (tmp_path / name).write_bytes(content)
+    assert count_built_rows(cluster, tmp_path) == len(ROWS)
+
+
+def test_archives_are_compared_within_the_worker_memory(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, workers=1)
+    input_directory = tmp_path / "input"
+    input_directory.mkdir()
+    header = np.array([1 << 16, 128], "<u4").tobytes()
+    content = header + bytes(32 << 20)
+    # At this level, the decompressor's window has 32 MiB.
+    archive = pa.Codec("zstd", compression_level=20).compress(content, asbytes=True)
+    for number in range(16):
+        (input_directory / f"part-{number:02}.fbin.zst").write_bytes(archive)
+        with (input_directory / f"part-{number:02}.fbin").open("wb") as file:
+            file.write(header)
+            file.truncate(len(content))
+    # Its refusal ends the build after all files have been compared.
+    (input_directory / "z.zip").touch()
+    options = {"input": input_directory, "worker_memory_mb": 256, **OPTIONS}
+    assert "z.zip looks like part" in cluster.run_failing("build", "items", **options)
+    status = Path(f"/proc/{cluster.get_pid('worker0')}/status").read_text()
+    assert int(re.search(r"VmHWM:\s*(\d+)", status)[1]) < 256 << 10

@@ -37,7 +37,8 @@ constexpr std::pair<std::string_view, Compression::type> kCompressionsByExtensio
     {".br", Compression::BROTLI},     {".bz2", Compression::BZ2},   {".bzip2", Compression::BZ2},
     {".deflate", Compression::GZIP},  {".gz", Compression::GZIP},   {".gzip", Compression::GZIP},
     {".lz4", Compression::LZ4_FRAME}, {".zlib", Compression::GZIP}, {".zst", Compression::ZSTD},
-    {".zstd", Compression::ZSTD},
+    {".zstd", Compression::ZSTD},     {".tbz2", Compression::BZ2},  {".tgz", Compression::GZIP},
+    {".tzst", Compression::ZSTD},
 };
 
 std::optional<Compression::type> FindCompression(std::string_view file_path) {
@@ -148,6 +149,21 @@ absl::StatusOr<bool> IsZipExtracted(const InputFile& file, const ByteSource& sou
 }
 
 }  // namespace
+
+absl::Status ReadDecompressedBlocks(std::string_view path, const ByteSource& source,
+                                    absl::FunctionRef<bool(std::string_view)> consume_block) {
+  if (const std::optional<Compression::type> compression = FindCompression(path)) {
+    return DecompressBlocks(source, *compression, consume_block).status();
+  }
+  if (StripCompressionExtension(path) != path) return absl::OkStatus();
+  for (uint64_t offset = 0; offset < source.size(); offset += kBlockBytes) {
+    ASSIGN_OR_RETURN(
+        const std::string block,
+        source.ReadString(offset, std::min<uint64_t>(kBlockBytes, source.size() - offset)));
+    if (!consume_block(block)) break;
+  }
+  return absl::OkStatus();
+}
 
 absl::StatusOr<std::optional<ByteSource>> DecompressMetadata(std::string_view path,
                                                              const ByteSource& source) {

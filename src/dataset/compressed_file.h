@@ -6,12 +6,18 @@
 #include <string>
 #include <string_view>
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
 #include "dataset/byte_source.h"
 #include "dataset/input_file.h"
 
 namespace flashvec {
+
+// Passes the content of `source` to `consume_block` until that returns false or the rest is
+// malformed. Passes nothing if `path` has the extension of a compression format without a codec.
+absl::Status ReadDecompressedBlocks(std::string_view path, const ByteSource& source,
+                                    absl::FunctionRef<bool(std::string_view)> consume_block);
 
 // Returns nothing if `source` is malformed or too large to be metadata, or if there is no codec for
 // the extension of `path`.

@@ -16,6 +16,7 @@
 #include "dataset/json_inspection.h"
 #include "dataset/missing_files.h"
 #include "dataset/part_numbers.h"
+#include "dataset/skipped_rows.h"
 #include "util/status.h"
 #include "util/status_macros.h"
 
@@ -335,10 +336,9 @@ absl::StatusOr<bool> MayHoldOwnRows(const InputFile& file, const VectorSchema& s
   return MayHoldVectors(source, schema, requires_valid_json);
 }
 
-}  // namespace
-
-absl::Status CheckHoldsNoVectors(const InputFile& skipped_file, const VectorSchema& schema,
-                                 std::span<const std::string> selected_paths) {
+// Inspects a file whose name, without a compression extension, may be that of a vector file.
+absl::Status CheckPossibleVectorFile(const InputFile& skipped_file, const VectorSchema& schema,
+                                     std::span<const std::string> selected_paths) {
   const std::string& file_path = skipped_file.path;
   const std::string_view original = StripCompressionExtension(file_path);
   if (!CanHoldVectors(original) && !IsRotatedJsonName(original) &&
@@ -359,6 +359,23 @@ absl::Status CheckHoldsNoVectors(const InputFile& skipped_file, const VectorSche
       " looks like part of the export, and cannot be verified as a compressed copy of the files "
       "beside it; decompress and remove it, or omit it with a glob or with "
       "--allow-incomplete-export"));
+}
+
+}  // namespace
+
+absl::Status CheckHoldsNoVectors(const InputFile& skipped_file, const VectorSchema& schema,
+                                 std::span<const std::string> selected_paths,
+                                 const VectorReaderOptions& options) {
+  RETURN_IF_ERROR(CheckPossibleVectorFile(skipped_file, schema, selected_paths));
+  const absl::StatusOr<bool> has_rows =
+      HasUnselectedRows(skipped_file, schema, selected_paths, options);
+  RETURN_IF_ERROR(AddContext(has_rows.status(), skipped_file.path));
+  if (!*has_rows) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrCat(
+      skipped_file.path, " looks like part of the export: it has vectors of dimension ",
+      schema.dimension,
+      " that were not found in the other files, but its format cannot be read; convert or extract "
+      "it, or omit it with a glob or with --allow-incomplete-export"));
 }
 
 absl::Status CheckExportIsComplete(InputListing& listing) {

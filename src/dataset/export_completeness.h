@@ -15,10 +15,12 @@ namespace flashvec {
 // part, or have data files that would be skipped. A subset of a complete export is valid.
 absl::Status CheckExportIsComplete(InputListing& listing);
 
-// Returns INVALID_ARGUMENT if `skipped_file` is JSON, extensionless or a compressed vector file,
-// and may have rows that no other file has. `schema` describes the vectors of the selected files,
-// and `selected_paths` has those on the filesystem of `skipped_file`.
+// Returns INVALID_ARGUMENT if `skipped_file` is JSON, delimited text, extensionless, a tar file or
+// a compressed vector file, and may have rows that no other file has. `schema` describes the
+// vectors of the selected files, which are opened with `options`. `selected_paths` has those on the
+// filesystem of `skipped_file`.
 absl::Status CheckHoldsNoVectors(const InputFile& skipped_file, const VectorSchema& schema,
-                                 std::span<const std::string> selected_paths = {});
+                                 std::span<const std::string> selected_paths = {},
+                                 const VectorReaderOptions& options = {});
 
 }  // namespace flashvec

@@ -19,7 +19,6 @@
 namespace flashvec {
 namespace {
 
-constexpr size_t kMaxStatisticsVectorCount = 16;
 // Exceeds the base64 of the largest vector.
 constexpr size_t kMaxTextBytes = size_t{64} << 10;
 

@@ -11,6 +11,8 @@
 
 namespace flashvec {
 
+inline constexpr size_t kMaxStatisticsVectorCount = 16;
+
 // Whether `source` has a vector of `dimension` in `embedding_field` at any depth, or other vectors
 // than statistics: those are few, and their names are distinct or like "mean" and "std". A vector
 // is a sequence of numbers, also inside strings. Integers and base64 count only in

@@ -283,6 +283,28 @@ absl::Status ReadStoredSnapshot(const pb::Snapshot& snapshot, Metric metric, Obj
   return absl::OkStatus();
 }
 
+absl::Status InspectSkippedFiles(const pb::Snapshot& snapshot, const InputUris& uris,
+                                 const VectorSchema& schema, ObjectStore& store,
+                                 uint64_t memory_bytes) {
+  // A Zstandard window takes up to 128 MiB, besides the buffers and the JSON parser.
+  constexpr uint64_t kThreadMemoryBytes = uint64_t{256} << 20;
+  std::vector<std::string> local_paths;
+  std::vector<std::string> s3_paths;
+  for (const std::string& uri : uris.selected) {
+    (uri.starts_with('/') ? local_paths : s3_paths).emplace_back(absl::StripPrefix(uri, "s3://"));
+  }
+  const auto inspect_file = [&](size_t index, int64_t max_decoder_bytes) -> absl::Status {
+    ASSIGN_OR_RETURN(const InputFile file, store.ResolveInput(uris.skipped[index]));
+    VectorReaderOptions options = MakeReaderOptions(snapshot);
+    options.max_decoder_bytes = max_decoder_bytes;
+    return CheckHoldsNoVectors(file, schema, file.path.starts_with('/') ? local_paths : s3_paths,
+                               options);
+  };
+  const size_t thread_count =
+      std::clamp<size_t>(memory_bytes / kThreadMemoryBytes, 1, kFileThreadCount);
+  return DecodeInParallel(uris.skipped.size(), thread_count, memory_bytes, inspect_file);
+}
+
 }  // namespace
 
 absl::StatusOr<pb::Snapshot> PinSnapshot(
@@ -329,15 +351,7 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(
       IgnoreContradictedDirectories(store, spec.worker_memory_bytes(), snapshot, warnings));
   if (uris.skipped.empty()) return snapshot;
   if (!options.allow_incomplete_export()) {
-    std::vector<std::string> local_paths;
-    std::vector<std::string> s3_paths;
-    for (const std::string& uri : uris.selected) {
-      (uri.starts_with('/') ? local_paths : s3_paths).emplace_back(absl::StripPrefix(uri, "s3://"));
-    }
-    RETURN_IF_ERROR(ForEachFile(uris.skipped.size(), [&](size_t index) -> absl::Status {
-      ASSIGN_OR_RETURN(const InputFile file, store.ResolveInput(uris.skipped[index]));
-      return CheckHoldsNoVectors(file, schema, file.path.starts_with('/') ? local_paths : s3_paths);
-    }));
+    RETURN_IF_ERROR(InspectSkippedFiles(snapshot, uris, schema, store, spec.worker_memory_bytes()));
   }
   warnings.push_back(absl::StrCat(
       "skipped ", uris.skipped.size(),

@@ -70,7 +70,8 @@ absl::StatusOr<std::vector<InputFile>> ListQueryFiles(const SearchArguments& arg
       schema = reader->schema();
     }
     for (const auto& file : listing.skipped_files()) {
-      RETURN_IF_ERROR(CheckHoldsNoVectors({pattern.filesystem, file.path()}, schema, paths));
+      RETURN_IF_ERROR(
+          CheckHoldsNoVectors({pattern.filesystem, file.path()}, schema, paths, options));
     }
   }
   if (const auto& skipped_files = listing.skipped_files(); !skipped_files.empty()) {
