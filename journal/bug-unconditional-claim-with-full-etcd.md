@@ -14,8 +14,6 @@ rejected: a second restart finds no record, and the outcome of a deletion can be
 **Cost.** A replacement that starts with another state directory while etcd is full does not serve until etcd has space. With one
 or two members, changes then need `remove-node --force`.
 
-**Remaining.** A copy that starts after etcd has space, while the restarted process is still cut off from it,
-[cannot be told from a restart](../docs/catalog.md#one-vote-for-each-node-id). A missing node record is no evidence, because an
-emptied etcd has none either. `test_later_copy_gets_no_vote_beside_an_unrecorded_restart` is an expected failure.
+A copy that starts only after etcd has space was [a separate bug](bug-copy-votes-beside-unrecorded-restart.md).
 
 **Tests.** The three tests with `full_etcd_cluster` in `tests/test_node_replacement.py`.

@@ -1,31 +1,13 @@
 """Open bugs while etcd's quota is exhausted; see "Known issues" in README.md."""
 
-import shutil
-import signal
-import time
-
 import pytest
 
 import flashvec
-from harness import generate_dataset, wait_until
+from harness import generate_dataset
 from harness.command import ENVIRONMENT
-from harness.node_copies import start_as_node1
 from harness.served_index import ServedIndex
-from test_control_outage import fill_etcd, free_etcd_space
-
-
-def restart_node(cluster, name, timeout_s):
-    """Returns whether the new process gets a serving lease within `timeout_s`."""
-    cluster.kill(name, signal.SIGTERM)
-    log_size = len(cluster.read_log(name))
-    cluster.restart(name, wait=False)
-    deadline = time.monotonic() + timeout_s
-
-    def has_lease():
-        return "holds a serving lease" in cluster.read_log(name)[log_size:]
-
-    wait_until(lambda: has_lease() or time.monotonic() > deadline, timeout_s + 60)
-    return has_lease()
+from test_control_outage import fill_etcd
+from test_full_etcd import restart_node
 
 
 @pytest.mark.xfail(
@@ -43,29 +25,3 @@ def test_nodes_serve_after_a_rolling_restart(start_cluster, tmp_path, monkeypatc
     assert restart_node(cluster, "node1", timeout_s=60)
     restart_node(cluster, "node2", timeout_s=10)
     assert index.check_queries("node2") == 1
-
-
-@pytest.mark.xfail(
-    reason="nothing has recorded the process that restarted while etcd was full",
-    raises=pytest.fail.Exception,
-    strict=True,
-)
-def test_later_copy_gets_no_vote_beside_an_unrecorded_restart(start_cluster, tmp_path, monkeypatch):
-    monkeypatch.setitem(ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(8 << 20))
-    cluster = start_cluster(nodes=2, workers=1, drives_per_node=1)
-    index = ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16))
-    index.build_version()
-    cluster.start(nodes=3, only=["node0"])
-    cluster.pause("node1")
-    shutil.copytree(cluster.directory / "node1/state", cluster.directory / "node2/state")
-    cluster.resume("node1")
-    fill_etcd(cluster)
-    assert restart_node(cluster, "node1", timeout_s=60)
-    # With two members, its lease outlasts the pause.
-    cluster.pause("node1")
-    free_etcd_space(cluster)
-    start_as_node1(cluster, "node2")
-    wait_until(lambda: "holds a serving lease" in cluster.read_log("node2"))
-    wait_until(lambda: [node["state"] for node in cluster.get_status()["nodes"]] == ["ready"] * 2)
-    with pytest.raises(flashvec.FailedPreconditionError):
-        index.admin.deny_ids(index.name, [0])

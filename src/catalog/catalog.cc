@@ -18,6 +18,7 @@ constexpr char kServingPrefix[] = "serving/";
 constexpr std::string_view kIndexPrefix = "serving/indexes/";
 constexpr std::string_view kNodePrefix = "serving/nodes/";
 constexpr std::string_view kNodeLeasePrefix = "serving/leases/";
+constexpr std::string_view kRegistrationPrefix = "serving/registered/";
 // The format of the first release whose nodes replicate the catalog.
 constexpr uint32_t kFirstReplicatedFormat = 3;
 
@@ -39,16 +40,23 @@ absl::Status ApplyToMap(const EtcdEvent& event, std::string_view name,
   return absl::OkStatus();
 }
 
+void ApplyToSet(const EtcdEvent& event, std::string_view node_id,
+                std::set<std::string, std::less<>>& node_ids) {
+  if (event.is_delete) {
+    node_ids.erase(std::string(node_id));
+  } else {
+    node_ids.emplace(node_id);
+  }
+}
+
 absl::Status ApplyEvent(const EtcdEvent& event, Catalog& catalog) {
   std::string_view key = event.entry.key;
   if (absl::ConsumePrefix(&key, kIndexPrefix)) return ApplyToMap(event, key, catalog.indexes);
   if (absl::ConsumePrefix(&key, kNodePrefix)) return ApplyToMap(event, key, catalog.nodes);
   if (absl::ConsumePrefix(&key, kNodeLeasePrefix)) {
-    if (event.is_delete) {
-      catalog.leased_nodes.erase(std::string(key));
-    } else {
-      catalog.leased_nodes.emplace(key);
-    }
+    ApplyToSet(event, key, catalog.leased_nodes);
+  } else if (absl::ConsumePrefix(&key, kRegistrationPrefix)) {
+    ApplyToSet(event, key, catalog.registered_nodes);
   } else if (key == kClusterKey) {
     // A deletion has an empty value.
     ASSIGN_OR_RETURN(catalog.cluster, ParseEntry<pb::ClusterRecord>(event.entry));
@@ -67,8 +75,16 @@ std::string GetNodeLeaseKey(std::string_view node_id) {
   return absl::StrCat(kNodeLeasePrefix, node_id);
 }
 
+std::string GetRegistrationKey(std::string_view node_id) {
+  return absl::StrCat(kRegistrationPrefix, node_id);
+}
+
 std::string GetLoadReportKey(std::string_view node_id) {
   return absl::StrCat(kLoadReportPrefix, node_id);
+}
+
+EtcdTransaction CreateNodeDeletion(std::string_view node_id) {
+  return EtcdTransaction().Delete(GetNodeKey(node_id)).Delete(GetRegistrationKey(node_id));
 }
 
 const pb::IndexRecord* Catalog::FindIndex(std::string_view name) const {
@@ -84,6 +100,10 @@ const pb::NodeRecord* Catalog::FindNode(std::string_view node_id) const {
 bool Catalog::HasNodeShutDown(std::string_view node_id) const {
   const pb::NodeRecord* node = FindNode(node_id);
   return node != nullptr && node->is_withdrawn() && !leased_nodes.contains(node_id);
+}
+
+bool Catalog::HasUnrecordedRestart(std::string_view node_id) const {
+  return registered_nodes.contains(node_id) && !nodes.contains(node_id);
 }
 
 bool Catalog::IsNodeRunning(std::string_view node_id) const {

@@ -4,6 +4,7 @@
 //   serving/indexes/NAME   pb::IndexRecord
 //   serving/nodes/ID       pb::NodeRecord
 //   serving/leases/ID      empty; exists while the node's lease does
+//   serving/registered/ID  empty; written with the node's record, see HasUnrecordedRestart
 //   load/ID                pb::LoadReport; changes often, so nodes do not watch it
 #pragma once
 
@@ -29,7 +30,11 @@ inline constexpr std::string_view kLoadReportPrefix = "load/";
 std::string GetIndexKey(std::string_view index);
 std::string GetNodeKey(std::string_view node_id);
 std::string GetNodeLeaseKey(std::string_view node_id);
+std::string GetRegistrationKey(std::string_view node_id);
 std::string GetLoadReportKey(std::string_view node_id);
+
+// Deletes the keys of `node_id` that have no lease.
+EtcdTransaction CreateNodeDeletion(std::string_view node_id);
 
 // An immutable record and the revision that a compare-and-swap on its key must name.
 template <typename Record>
@@ -59,6 +64,9 @@ struct Catalog : CatalogRecords {
   bool IsNodeRunning(std::string_view node_id) const;
   // True if the node has announced its shutdown and released its lease.
   bool HasNodeShutDown(std::string_view node_id) const;
+  // True if a process has deleted the node's record in order to vote while etcd was full, and none
+  // has registered since. A loss of etcd's data would also have removed the registration key.
+  bool HasUnrecordedRestart(std::string_view node_id) const;
   // True if the node is running, may hold a serving lease, has one and can be reached.
   bool IsNodeAvailable(std::string_view node_id) const;
   // The newest format that `node` reads.
@@ -73,6 +81,8 @@ struct Catalog : CatalogRecords {
   EtcdRevision revision = 0;
   std::map<std::string, CatalogEntry<pb::NodeRecord>, std::less<>> nodes;
   std::set<std::string, std::less<>> leased_nodes;
+  // The ids that have a registration key.
+  std::set<std::string, std::less<>> registered_nodes;
   // Only in the leader's copies: the nodes that do not answer it.
   std::set<std::string, std::less<>> silent_nodes;
 };

@@ -4,6 +4,8 @@
 
 #include <gtest/gtest.h>
 
+#include "util/status.h"
+#include "util/status_macros.h"
 #include "util/testing/status_assertions.h"
 
 namespace flashvec {
@@ -230,6 +232,27 @@ TEST(CatalogSimulationTest, KnownIssueChangesNeedForceAfterACrashedMajorityHasMo
   EXPECT_FALSE(AcknowledgesChange(simulation, seconds(60)));
   EXPECT_THAT(simulation.ListServingNodes(), ElementsAre("n2", "s0", "s1"));
   EXPECT_OK(simulation.violation());
+}
+
+// Returns the first violation of any seed.
+absl::Status SimulateQuotaFaults(PlantedBug bug) {
+  for (uint64_t seed = 0; seed < GetSeedCount() / 3; ++seed) {
+    CatalogSimulation simulation(GetNodeCount(seed), seed, bug);
+    simulation.EnableQuotaFaults();
+    simulation.RunWithRandomFaults(kFaultDuration);
+    simulation.EndFaults();
+    simulation.Run(seconds(10));
+    RETURN_IF_ERROR(AddContext(simulation.violation(), "seed " + std::to_string(seed)));
+    simulation.StopCopies();
+    EXPECT_TRUE(AcknowledgesChange(simulation, seconds(60))) << "seed " << seed;
+  }
+  return absl::OkStatus();
+}
+
+TEST(CatalogSimulationTest, NoUnrecordedProcessServesWithoutAnAcknowledgedChange) {
+  EXPECT_OK(SimulateQuotaFaults(PlantedBug::kNone));
+  EXPECT_THAT(SimulateQuotaFaults(PlantedBug::kDeleteRegistrationKey),
+              IsError(absl::StatusCode::kInternal, "serves without an acknowledged change"));
 }
 
 void ExpectViolation(PlantedBug bug, bool has_membership_faults) {

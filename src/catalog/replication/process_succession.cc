@@ -69,6 +69,7 @@ void ProcessSuccession::AddRecord(const pb::NodeRecord& node, bool has_stopped) 
                other.is_withdrawn() && !concurrent_incarnations_.contains(other.incarnation()));
   }
   AddProcess(node, has_stopped);
+  follows_unrecorded_restart_ |= node.follows_unrecorded_restart();
 }
 
 bool ProcessSuccession::IsStopped(uint64_t incarnation) const {
@@ -76,7 +77,14 @@ bool ProcessSuccession::IsStopped(uint64_t incarnation) const {
   return process != processes_.end() && process->is_withdrawn();
 }
 
+bool ProcessSuccession::HoldsMemberDirectory(const pb::ClusterRecord& cluster) const {
+  const pb::NodeRecord& member = cluster.node_processes().at(identity_.id());
+  return HaveSameDirectory(member.location(), identity_.location()) && has_stopped_(member);
+}
+
 void ProcessSuccession::ObserveEtcd(const Catalog& catalog) {
+  has_registration_key_ = catalog.registered_nodes.contains(identity_.id());
+  follows_unrecorded_restart_ |= catalog.HasUnrecordedRestart(identity_.id());
   leased_incarnation_ = 0;
   const pb::NodeRecord* node = catalog.FindNode(identity_.id());
   if (node == nullptr) return;
@@ -97,11 +105,8 @@ void ProcessSuccession::ObserveEtcd(const Catalog& catalog) {
 bool ProcessSuccession::ObserveFullEtcd(const pb::ClusterRecord& cluster) {
   if (role_ == pb::SyncMessage::ROLE_NONVOTING) return false;
   if (role_ == pb::SyncMessage::ROLE_VOTING || member_incarnation_ == 0) return true;
-  // Only one process at a time holds the lock of the member's state directory.
-  const pb::NodeRecord& member = cluster.node_processes().at(identity_.id());
-  if (HaveSameDirectory(member.location(), identity_.location()) && has_stopped_(member)) {
-    return true;
-  }
+  // Without the registration key, a later process could not detect the unrecorded vote.
+  if (HoldsMemberDirectory(cluster)) return has_registration_key_;
   contested_incarnation_ = member_incarnation_;
   return false;
 }
@@ -114,6 +119,7 @@ void ProcessSuccession::Update(const pb::ClusterRecord& cluster) {
     if (!earlier_incarnations_) {
       earlier_incarnations_.emplace(incarnations.begin(), incarnations.end());
     }
+    follows_unrecorded_restart_ = false;
     role_ = pb::SyncMessage::ROLE_VOTING;
     return;
   }
@@ -131,6 +137,9 @@ void ProcessSuccession::Update(const pb::ClusterRecord& cluster) {
     }
   }
   bool is_vote_free = !is_replaced() && contested_incarnation_ != member_incarnation_;
+  if (follows_unrecorded_restart_ && member_incarnation_ != 0) {
+    is_vote_free &= HoldsMemberDirectory(cluster);
+  }
   for (pb::NodeRecord& process : processes_) {
     if (process.is_withdrawn()) continue;
     const bool is_on_another_machine =
@@ -158,6 +167,7 @@ void ProcessSuccession::Update(const pb::ClusterRecord& cluster) {
 pb::NodeRecord ProcessSuccession::CreateRecord() const {
   pb::NodeRecord record = identity_;
   if (predecessor_incarnation_) record.set_predecessor_incarnation(*predecessor_incarnation_);
+  record.set_follows_unrecorded_restart(follows_unrecorded_restart_);
   auto excess_count =
       std::ranges::count_if(processes_, &pb::NodeRecord::is_withdrawn) - kMaxStoppedProcessCount;
   for (const pb::NodeRecord& process : processes_) {

@@ -47,7 +47,8 @@ class ProcessSuccession {
   // The cluster record named this process and now names a later one. This is permanent.
   bool is_replaced() const { return !replacement_status_.ok(); }
 
-  // DescribeProcess, with `predecessor_incarnation` and `other_processes`.
+  // DescribeProcess, with `predecessor_incarnation`, `other_processes` and
+  // `follows_unrecorded_restart`.
   pb::NodeRecord CreateRecord() const;
   // Returns FAILED_PRECONDITION if the process must not overwrite the node record in `catalog`.
   absl::Status CheckMayRegister(const Catalog& catalog) const;
@@ -56,6 +57,9 @@ class ProcessSuccession {
   void AddProcess(const pb::NodeRecord& node, bool has_stopped);
   void AddRecord(const pb::NodeRecord& node, bool has_stopped);
   bool IsStopped(uint64_t incarnation) const;
+  // Whether this process holds the lock of the named process's state directory, which only one
+  // can at a time. Requires that `cluster` names a process.
+  bool HoldsMemberDirectory(const pb::ClusterRecord& cluster) const;
 
   pb::NodeRecord identity_;
   StopPredicate has_stopped_;
@@ -71,6 +75,10 @@ class ProcessSuccession {
   std::optional<std::set<uint64_t>> earlier_incarnations_;
   // The member whose vote another process may have claimed without a record in etcd.
   std::optional<uint64_t> contested_incarnation_;
+  // See pb::NodeRecord.
+  bool follows_unrecorded_restart_ = false;
+  // As etcd has last shown it.
+  bool has_registration_key_ = false;
 
   uint64_t member_incarnation_ = 0;
   std::optional<uint64_t> predecessor_incarnation_;

@@ -57,6 +57,11 @@ void CatalogSimulation::EnableMembershipFaults() {
   }
 }
 
+void CatalogSimulation::EnableQuotaFaults() {
+  EnableMembershipFaults();
+  has_quota_faults_ = true;
+}
+
 const std::string& CatalogSimulation::DrawName(const std::vector<std::string>& names) {
   return names[random_.NextBelow(names.size())];
 }
@@ -107,7 +112,7 @@ void CatalogSimulation::ShutDown(const std::string& name) {
   if (!IsRunning(name) || process.memory->record.incarnation() == 0) return Crash(name);
   process.saved_process->set_is_withdrawn(true);
   const pb::NodeRecord* node = etcd_.FindNode(process.node_id);
-  if (CanReach(name, kEtcd) && node != nullptr &&
+  if (CanReach(name, kEtcd) && !is_etcd_full_ && node != nullptr &&
       node->incarnation() == process.memory->incarnation) {
     etcd_.nodes[process.node_id].record = std::make_shared<pb::NodeRecord>(*process.saved_process);
   }
@@ -142,6 +147,7 @@ void CatalogSimulation::CutLink(const std::string& name, const std::string& othe
 void CatalogSimulation::EndFaults() {
   cut_links_.clear();
   is_network_slow_ = false;
+  is_etcd_full_ = false;
   for (auto& [name, process] : processes_) process.resume_time = time_;
   for (const std::string& name : node_names_) {
     if (!IsRunning(name)) StartProcess(name);
@@ -167,6 +173,26 @@ void CatalogSimulation::InjectMembershipFault() {
       EndFaults();
       return RunUntilTransition(seconds(3));
   }
+}
+
+void CatalogSimulation::InjectQuotaFault() {
+  if (DrawEvent(0.5)) {
+    EndFaults();
+    Run(seconds(5));
+  }
+  const std::string& name = DrawName(node_names_);
+  ShutDown(name);
+  // The disk is copied before the restart, so it does not show the restarted process.
+  const std::string copy_name = DrawEvent(0.5) ? "s0" : "s1";
+  StartCopy(copy_name, name);
+  Crash(copy_name);
+  Run(milliseconds(random_.NextBelow(2000)));
+  is_etcd_full_ = true;
+  StartProcess(name);
+  Run(milliseconds(random_.NextBelow(5000)));
+  if (DrawEvent(0.5)) Isolate(name);
+  is_etcd_full_ = DrawEvent(0.5);
+  if (DrawEvent(0.5)) StartProcess(copy_name);
 }
 
 void CatalogSimulation::InjectFault() {
@@ -206,7 +232,7 @@ void CatalogSimulation::InjectFault() {
       is_network_slow_ = true;
       return;
     default:
-      return LoseData();
+      return has_quota_faults_ ? InjectQuotaFault() : LoseData();
   }
 }
 
@@ -247,6 +273,7 @@ void CatalogSimulation::StartProcess(const std::string& name) {
     identity.set_incarnation(incarnation);
     identity.mutable_addresses()->set_grpc(name);
     identity.mutable_location()->set_boot_id(name);
+    identity.mutable_location()->set_directory_inode(HashBytes(name));
     succession.emplace(identity, process.saved_process, [this, name](const pb::NodeRecord& other) {
       return other.addresses().grpc() == name || processes_.at(name).is_clone ||
              bug_ == PlantedBug::kPresumeThatAnEarlierProcessHasStopped;
@@ -266,7 +293,7 @@ void CatalogSimulation::RunStep() {
 
   if (time_ - leader_contact_time_ > kLeaderTtl) leader_incarnation_ = 0;
   const std::string candidate = DrawEvent(0.5) ? "c0" : "c1";
-  if (leader_incarnation_ == 0 && time_ >= processes_[candidate].resume_time &&
+  if (leader_incarnation_ == 0 && !is_etcd_full_ && time_ >= processes_[candidate].resume_time &&
       CanReach(candidate, kEtcd)) {
     StartProcess(candidate);
     leader_incarnation_ = processes_[candidate].memory->incarnation;
@@ -373,6 +400,7 @@ void CatalogSimulation::RegisterNode(const std::string& name, Memory& memory) {
   memory.record = replica.succession().CreateRecord();
   processes_.at(name).saved_process = memory.record;
   if (!replica.succession().CheckMayRegister(etcd_).ok()) return;
+  if (is_etcd_full_) return ClaimWithoutSpace(memory);
   const pb::NodeRecord* registered = etcd_.FindNode(replica.node_id());
   if (registered != nullptr && registered->incarnation() != memory.incarnation) {
     memory.replaced_incarnations.insert(registered->incarnation());
@@ -380,8 +408,24 @@ void CatalogSimulation::RegisterNode(const std::string& name, Memory& memory) {
   memory.record.mutable_replaced_incarnations()->Assign(memory.replaced_incarnations.begin(),
                                                         memory.replaced_incarnations.end());
   etcd_.leased_nodes.insert(replica.node_id());
+  etcd_.registered_nodes.insert(replica.node_id());
   etcd_.nodes[replica.node_id()].record = std::make_shared<pb::NodeRecord>(memory.record);
   last_node_records_[replica.node_id()] = etcd_.nodes[replica.node_id()];
+}
+
+void CatalogSimulation::ClaimWithoutSpace(Memory& memory) {
+  const pb::NodeRecord& record = memory.record;
+  if (!record.has_predecessor_incarnation() || !memory.replica.ObserveFullEtcd()) return;
+  const pb::NodeRecord* registered = etcd_.FindNode(record.id());
+  if (registered == nullptr || registered->incarnation() != record.incarnation() ||
+      !ClaimsVoteOf(*registered, record.predecessor_incarnation())) {
+    etcd_.nodes.erase(record.id());
+    etcd_.leased_nodes.erase(record.id());
+    if (bug_ == PlantedBug::kDeleteRegistrationKey) etcd_.registered_nodes.erase(record.id());
+  }
+  Catalog catalog;
+  catalog.nodes[record.id()].record = std::make_shared<pb::NodeRecord>(record);
+  memory.replica.ObserveNodeRecords(catalog);
 }
 
 void CatalogSimulation::RunNode(const std::string& name, Memory& memory) {
@@ -434,7 +478,7 @@ void CatalogSimulation::RunLeader(const std::string& name, Memory& memory) {
       pending_change->reset();
     }
   }
-  if (!is_confirmed || !replica.is_established()) return;
+  if (!is_confirmed || !replica.is_established() || is_etcd_full_) return;
   CHECK_OK(replica.MergeEtcdRecords(etcd_));
   if (!memory.is_recovered) {
     RecoverCatalog(memory);
@@ -507,7 +551,7 @@ void CatalogSimulation::BeginChange(Memory& memory) {
 
 void CatalogSimulation::FinishChange(Memory& memory, const Change& change) {
   if (change.id != 0) return acknowledged_ids_.push_back(change.id);
-  if (change.cluster_version != GetRecordVersion(*etcd_.cluster)) return;
+  if (is_etcd_full_ || change.cluster_version != GetRecordVersion(*etcd_.cluster)) return;
   if (auto cluster = FinishClusterChange(*etcd_.cluster)) {
     WriteRecord(memory, *std::move(cluster), etcd_.cluster);
   }

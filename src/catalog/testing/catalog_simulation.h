@@ -32,6 +32,7 @@ enum class PlantedBug {
   kClockRunsAtHalfSpeed,
   kPresumeThatAnEarlierProcessHasStopped,
   kPresumeThatASilentMemberHasStopped,
+  kDeleteRegistrationKey,
 };
 
 class CatalogSimulation {
@@ -46,6 +47,8 @@ class CatalogSimulation {
   // The random faults then include shutdowns, outages that outlast the eviction delay, and
   // processes with a node's id on the spare machines "s0" and "s1".
   void EnableMembershipFaults();
+  // Likewise, and restarts while etcd is full replace the losses of data.
+  void EnableQuotaFaults();
   // Starts a process with the id and a copy of the disk of the process `original`.
   // A clone takes `original` for its own machine before a reboot.
   void StartCopy(const std::string& name, const std::string& original, bool is_clone = false);
@@ -130,12 +133,14 @@ class CatalogSimulation {
   void InjectFault();
   void LoseData();
   void InjectMembershipFault();
+  void InjectQuotaFault();
 
   void RunStep();
   void SendPacket(Packet packet);
   void DeliverPacket(Packet packet);
   void ExchangeMessages(const std::string& name, Memory& memory);
   void RegisterNode(const std::string& name, Memory& memory);
+  void ClaimWithoutSpace(Memory& memory);
   void RunNode(const std::string& name, Memory& memory);
   void RunLeader(const std::string& name, Memory& memory);
   void RecoverCatalog(Memory& memory);
@@ -152,6 +157,8 @@ class CatalogSimulation {
   Duration time_{0};
   uint64_t last_id_ = 0;
   bool has_membership_faults_ = false;
+  bool has_quota_faults_ = false;
+  bool is_etcd_full_ = false;
   bool are_copies_stopped_ = false;
   bool is_network_slow_ = false;
   // Counts the rare steps of the protocol: the writes of the cluster record.

@@ -165,7 +165,7 @@ absl::Status CatalogLeader::StartTerm() {
   for (const auto& [node_id, node] : catalog.nodes) {
     if (GetRecordVersion(*records.cluster) > GetRecordVersion(*catalog.cluster) &&
         ListsNode(*catalog.cluster, node_id) && !ListsNode(*records.cluster, node_id)) {
-      RETURN_IF_ERROR(editor_.Commit(EtcdTransaction().Delete(GetNodeKey(node_id))).status());
+      RETURN_IF_ERROR(editor_.Commit(CreateNodeDeletion(node_id)).status());
     }
   }
   if (editor_.GetTerm() == 0 || cluster.term() != editor_.GetTerm()) {

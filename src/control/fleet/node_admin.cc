@@ -226,7 +226,7 @@ absl::Status DeleteNode(CatalogLeader& leader, const v1::RemoveNodeRequest& requ
                            [&] { return EraseMember(node_id, probe, stop_status, cluster); });
   }));
   RETURN_IF_ERROR(EraseReplicas(editor, catalog, node_id));
-  RETURN_IF_ERROR(editor.Commit(EtcdTransaction().Delete(GetNodeKey(node_id))).status());
+  RETURN_IF_ERROR(editor.Commit(CreateNodeDeletion(node_id)).status());
   return probe.has_quorum ? leader.AcknowledgeChanges() : leader.StoreClusterRecord();
 }
 

@@ -86,6 +86,7 @@ absl::Status NodeCatalog::AddVoteClaim(const Catalog& catalog, pb::NodeRecord& r
       record.set_predecessor_incarnation(process.predecessor_incarnation());
     }
     *record.mutable_other_processes() = process.other_processes();
+    record.set_follows_unrecorded_restart(process.follows_unrecorded_restart());
     return replica.succession().CheckMayRegister(catalog);
   });
 }

@@ -5,6 +5,7 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include "catalog/records.h"
+#include "catalog/replication/process_succession.h"
 #include "serve/state/retry_state.h"
 #include "util/status.h"
 #include "util/status_macros.h"
@@ -69,8 +70,9 @@ bool NodeRegistration::SetRecord(pb::NodeRecord record, const Catalog& catalog) 
   const std::lock_guard lock(mutex_);
   SetOrderFields(record_, registered, record);
   is_suspended_ = false;
-  is_other_process_registered_ =
-      registered != nullptr && registered->incarnation() != record.incarnation();
+  is_claim_registered_ = registered != nullptr &&
+                         registered->incarnation() == record.incarnation() &&
+                         ClaimsVoteOf(*registered, record.predecessor_incarnation());
   mod_revision_ = registered == nullptr ? 0 : catalog.nodes.at(record.id()).mod_revision;
   record_ = record;
   is_in_catalog_ = registered != nullptr && MessageDifferencer::Equals(*registered, record) &&
@@ -84,12 +86,13 @@ void NodeRegistration::Suspend() {
   is_suspended_ = true;
 }
 
-// A full etcd accepts deletions. The predecessor's record would show that the member has stopped.
+// A full etcd accepts deletions. The predecessor's record would show that the member has stopped,
+// and its absence shows the claim; see Catalog::HasUnrecordedRestart.
 absl::Status NodeRegistration::ClaimWithoutSpace() {
   std::unique_lock lock(mutex_);
   if (!record_ || !record_->has_predecessor_incarnation()) return absl::OkStatus();
   const pb::NodeRecord record = *record_;
-  const bool must_delete = is_other_process_registered_;
+  const bool must_delete = !is_claim_registered_;
   lock.unlock();
   if (!observe_full_etcd_()) return absl::OkStatus();
   if (must_delete) RETURN_IF_ERROR(etcd_.DeleteKey(GetNodeKey(record.id())));
@@ -121,6 +124,7 @@ absl::Status NodeRegistration::WriteChanges() {
     // The watch may not have shown another process's record yet.
     if (!written_record_) transaction.IfModRevision(GetNodeKey(record.id()), mod_revision);
     transaction.Put(GetNodeKey(record.id()), record.SerializeAsString())
+        .Put(GetRegistrationKey(record.id()), "")
         .Put(GetNodeLeaseKey(record.id()), "", lease_->id());
     written_record_.reset();
     RETURN_IF_ERROR(etcd_.Commit(transaction).status());

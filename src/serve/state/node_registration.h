@@ -50,7 +50,7 @@ class NodeRegistration {
   bool is_suspended_ = true;
   // Of the node's key in the `catalog` of SetRecord.
   EtcdRevision mod_revision_ = 0;
-  bool is_other_process_registered_ = false;
+  bool is_claim_registered_ = false;
 
   // Used only by the thread.
   std::unique_ptr<EtcdLease> lease_;

@@ -1,0 +1,66 @@
+"""Nodes restart while etcd's quota is exhausted."""
+
+import shutil
+import signal
+import time
+
+import pytest
+
+import flashvec
+from harness import generate_dataset, wait_until
+from harness.command import ENVIRONMENT
+from harness.node_copies import start_as_node1
+from harness.served_index import ServedIndex
+from test_control_outage import fill_etcd, free_etcd_space
+
+
+def restart_node(cluster, name, timeout_s):
+    """Returns whether the new process gets a serving lease within `timeout_s`."""
+    cluster.kill(name, signal.SIGTERM)
+    log_size = len(cluster.read_log(name))
+    cluster.restart(name, wait=False)
+    deadline = time.monotonic() + timeout_s
+
+    def has_lease():
+        return "holds a serving lease" in cluster.read_log(name)[log_size:]
+
+    wait_until(lambda: has_lease() or time.monotonic() > deadline, timeout_s + 60)
+    return has_lease()
+
+
+def test_later_copy_gets_no_vote_beside_an_unrecorded_restart(start_cluster, tmp_path, monkeypatch):
+    monkeypatch.setitem(ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(8 << 20))
+    cluster = start_cluster(nodes=2, workers=1, drives_per_node=1)
+    index = ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16))
+    index.build_version()
+    cluster.start(nodes=3, only=["node0"])
+    cluster.pause("node1")
+    shutil.copytree(cluster.directory / "node1/state", cluster.directory / "node2/state")
+    cluster.resume("node1")
+    fill_etcd(cluster)
+    assert restart_node(cluster, "node1", timeout_s=60)
+    # With two members, its lease outlasts the pause.
+    cluster.pause("node1")
+    free_etcd_space(cluster)
+    start_as_node1(cluster, "node2")
+    wait_until(lambda: "holds a serving lease" in cluster.read_log("node2"))
+    wait_until(lambda: [node["state"] for node in cluster.get_status()["nodes"]] == ["ready"] * 2)
+    with pytest.raises(flashvec.FailedPreconditionError):
+        index.admin.deny_ids(index.name, [0])
+
+    # The copy's record has replaced the evidence in etcd, and passes it to the next process.
+    cluster.kill("node2", signal.SIGTERM)
+    shutil.rmtree(cluster.directory / "node2/state")
+    cluster.restart("node2", wait=False)
+    wait_until(lambda: index.get_node("node1").pid == cluster.get_pid("node2"))
+    index.wait_for_node_state("node1", "READY")
+    with pytest.raises(flashvec.FailedPreconditionError, match="remove-node node1 --force"):
+        index.admin.deny_ids(index.name, [0])
+
+    # A restart in the member's state directory shows that the unrecorded process has stopped.
+    cluster.kill("node2", signal.SIGTERM)
+    cluster.kill("node1")
+    cluster.restart("node1", wait=False)
+    wait_until(lambda: index.get_node("node1").pid == cluster.get_pid("node1"))
+    index.wait_for_node_state("node1", "READY")
+    assert index.admin.deny_ids(index.name, [0]).denied_id_count == 1
