@@ -15,5 +15,6 @@ therefore count as unset.
 
 **Test.** `test_recalibration_and_rebuild_refuse_settings_that_they_would_ignore`.
 
-**Remaining.** Input options such as `attribute_columns` are still ignored.
-`test_rebuild_refuses_input_options_that_it_would_ignore` is an expected failure.
+**Input options.** The first fix left `ids_file`, the columns, the attributes, `file_order` and `use_row_index_ids` uncompared, and a
+rebuild ignored `reshard`. These are now refused too. A request that repeats the arguments of the original build is accepted, and so are
+the `allow_` options, which change no result. The test is `test_rebuild_refuses_input_options_that_it_would_ignore`.

@@ -104,6 +104,39 @@ def test_recalibration_and_rebuild_refuse_settings_that_they_would_ignore(cluste
         assert not admin.build("items", "/unused", "l2", **{mode: True}).input
 
 
+def test_rebuild_refuses_input_options_that_it_would_ignore(cluster, tmp_path):
+    rows = generate_dataset(tmp_path, 2000, dimension=16).base.tolist()
+    path = tmp_path / "items.jsonl"
+    records = ({"id": i, "embedding": row, "a": i % 2, "b": i % 3} for i, row in enumerate(rows))
+    path.write_text("\n".join(map(json.dumps, records)))
+    admin = cluster.connect_admin()
+    settings = {
+        "k_range": (10, 10),
+        "recall_target": 0.8,
+        "use_raw_encoding": True,
+        "id_column": "id",
+    }
+    admin.build("items", path, "l2", attribute_columns=["a", "b"], **settings)
+    arguments_by_field = {
+        "attribute_columns": {"attribute_columns": ["price"]},
+        "selective_attribute": {"selective_attribute": "a"},
+        "use_row_index_ids": {"row_index_ids": True},
+        "file_order": {"file_order": "numeric"},
+        "ids_file": {"ids": "/unused"},
+        "id_column": {"id_column": "a"},
+        "embedding_column": {"embedding_column": "other"},
+    }
+    for mode in ("recalibrate", "rebuild"):
+        for field, arguments in arguments_by_field.items():
+            with pytest.raises(flashvec.InvalidArgumentError, match=f"{field} is .*, but"):
+                admin.build("items", path, "l2", **arguments, **{mode: True})
+    with pytest.raises(flashvec.InvalidArgumentError, match="reshard is true, but"):
+        admin.build("items", path, "l2", rebuild=True, reshard=True)
+
+    settings |= {"attribute_columns": ["b", "a"], "allow_incomplete_export": True}
+    assert admin.build("items", path, "l2", rebuild=True, **settings).version == 2
+
+
 def test_rebuild_keeps_the_shard_count(cluster, options):
     def rebuild_and_count_shards():
         cluster.run("rebuild", "items")

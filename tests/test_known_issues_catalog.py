@@ -91,19 +91,3 @@ def test_replicas_stay_after_a_change_of_leader_during_a_total_outage(start_clus
     wait_until(lambda: not has_replica_on_node2() or time.monotonic() > deadline)
     if not has_replica_on_node2():
         pytest.fail("node2 was replaced within node_replacement_delay_s of the first node's return")
-
-
-@pytest.mark.xfail(
-    reason="inherited input options are overwritten without a comparison",
-    raises=pytest.fail.Exception,
-    strict=True,
-)
-def test_rebuild_refuses_input_options_that_it_would_ignore(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=1, workers=1)
-    dataset = generate_dataset(tmp_path, 2000, dimension=16)
-    index = ServedIndex(cluster, dataset)
-    index.build_version()
-    with pytest.raises(flashvec.InvalidArgumentError):
-        index.admin.build(
-            index.name, dataset.base_path, "l2", rebuild=True, attribute_columns=["price"]
-        )

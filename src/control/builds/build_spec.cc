@@ -1,13 +1,17 @@
 #include "control/builds/build_spec.h"
 
+#include <algorithm>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include <absl/strings/str_format.h>
+#include <absl/strings/str_join.h>
 #include <google/protobuf/text_format.h>
 
 #include "build/planner.h"
+#include "util/status_macros.h"
 
 namespace flashvec {
 namespace {
@@ -46,11 +50,21 @@ v1::StartBuildRequest ClearClientDefaults(v1::StartBuildRequest request) {
   return request;
 }
 
-std::string FormatField(const v1::StartBuildRequest& request,
-                        const google::protobuf::FieldDescriptor* field) {
-  std::string text;
-  google::protobuf::TextFormat::PrintFieldValueToString(request, field, /*index=*/-1, &text);
-  return text;
+// Returns nothing for an unset `field`. The values of a repeated one are sorted.
+std::optional<std::string> FormatField(const google::protobuf::Message& message,
+                                       const google::protobuf::FieldDescriptor* field) {
+  const google::protobuf::Reflection& reflection = *message.GetReflection();
+  const int value_count = field->is_repeated()
+                              ? reflection.FieldSize(message, field)
+                              : static_cast<int>(reflection.HasField(message, field));
+  if (value_count == 0) return std::nullopt;
+  std::vector<std::string> values(value_count);
+  for (int index = 0; index < value_count; ++index) {
+    google::protobuf::TextFormat::PrintFieldValueToString(
+        message, field, field->is_repeated() ? index : -1, &values[index]);
+  }
+  std::ranges::sort(values);
+  return absl::StrJoin(values, ", ");
 }
 
 }  // namespace
@@ -109,8 +123,17 @@ absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& reque
 
 absl::Status CheckInheritedSettings(const pb::VersionManifest& base,
                                     const v1::StartBuildRequest& request) {
+  if (request.reshard() && !request.recalibrate()) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "reshard is true, but a rebuild keeps the shard settings of version %d; omit it, and "
+        "reshard in a separate request",
+        base.version()));
+  }
   using Request = v1::StartBuildRequest;
-  std::vector<int> field_numbers = {Request::kRecallTargetFieldNumber,
+  std::vector<int> field_numbers = {Request::kIdsFileFieldNumber,
+                                    Request::kEmbeddingColumnFieldNumber,
+                                    Request::kIdColumnFieldNumber,
+                                    Request::kRecallTargetFieldNumber,
                                     Request::kRecallQuantileFieldNumber,
                                     Request::kMinKFieldNumber,
                                     Request::kMaxKFieldNumber,
@@ -129,21 +152,29 @@ absl::Status CheckInheritedSettings(const pb::VersionManifest& base,
   // A rebuild keeps the options that `base` does not record.
   Request inherited = request.recalibrate() ? Request() : requested;
   InheritSettings(base, inherited);
-  for (const int number : field_numbers) {
-    const auto* field = Request::descriptor()->FindFieldByNumber(number);
-    if (!Request::GetReflection()->HasField(requested, field) ||
-        FormatField(requested, field) == FormatField(inherited, field)) {
-      continue;
+  const auto check_fields = [&](const google::protobuf::Message& requested_message,
+                                const google::protobuf::Message& inherited_message,
+                                const std::vector<int>& numbers) {
+    for (const int number : numbers) {
+      const auto* field = requested_message.GetDescriptor()->FindFieldByNumber(number);
+      const std::optional<std::string> value = FormatField(requested_message, field);
+      const std::optional<std::string> inherited_value = FormatField(inherited_message, field);
+      if (!value || value == inherited_value) continue;
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "%s is %s, but a %s keeps the setting of version %d, which is %s; omit it, or start a "
+          "build",
+          field->name(), *value, request.recalibrate() ? "recalibration" : "rebuild",
+          base.version(), inherited_value.value_or("unset")));
     }
-    return absl::InvalidArgumentError(absl::StrFormat(
-        "%s is %s, but a %s keeps the setting of version %d, which is %s; omit it, or start a "
-        "build",
-        field->name(), FormatField(requested, field),
-        request.recalibrate() ? "recalibration" : "rebuild", base.version(),
-        Request::GetReflection()->HasField(inherited, field) ? FormatField(inherited, field)
-                                                             : "unset"));
-  }
-  return absl::OkStatus();
+    return absl::OkStatus();
+  };
+  RETURN_IF_ERROR(check_fields(requested, inherited, field_numbers));
+  // The `allow_` options only disable checks of input files, and change no result.
+  return check_fields(
+      requested.input_options(), inherited.input_options(),
+      {v1::InputOptions::kFileOrderFieldNumber, v1::InputOptions::kUseRowIndexIdsFieldNumber,
+       v1::InputOptions::kAttributeColumnsFieldNumber,
+       v1::InputOptions::kSelectiveAttributeFieldNumber});
 }
 
 void InheritSettings(const pb::VersionManifest& base, v1::StartBuildRequest& request) {

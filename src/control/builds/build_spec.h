@@ -12,8 +12,9 @@ namespace flashvec {
 absl::StatusOr<pb::BuildSpec> CreateBuildSpec(const v1::StartBuildRequest& request,
                                               const pb::BuildRecord& record);
 
-// Returns INVALID_ARGUMENT, naming the field, if the recalibration or rebuild `request` asks for a
-// recall promise, lists or shards other than those that it takes from its base version.
+// Returns INVALID_ARGUMENT, naming the field, if the recalibration or rebuild `request` asks for
+// ids, columns, a recall promise, lists or shards other than those that it takes from its base
+// version.
 absl::Status CheckInheritedSettings(const pb::VersionManifest& base,
                                     const v1::StartBuildRequest& request);
 
