@@ -8,9 +8,11 @@
 
 **Fix.** Lost nodes count until they are removed, and the refusal names them.
 
-**Cost.** Such a drain needs `remove-node` of the lost node first. A version that is published during the refused drain is still placed
-only on the other available nodes.
+**Cost.** Such a drain needs `remove-node` of the lost node first.
 
 **Test.** `ReconcilerTest.ADrainKeepsItsReplicasUntilLostNodesAreRemoved`.
 
-`test_new_version_has_two_replicas_during_a_refused_drain` is an expected failure for the version that is published meanwhile.
+**New versions.** A version that was published during the refused drain still got one replica, because a draining node accepted none.
+While fewer nodes accept replicas than a shard requires, a draining node with space now takes the missing one, and gives it up when
+another node returns. A node that is already drained takes none, because its operator may stop it.
+The test is `test_new_version_has_two_replicas_during_a_refused_drain`.

@@ -45,21 +45,6 @@ def test_two_of_three_nodes_suffice_after_one_of_them_was_evicted(start_cluster,
 
 
 @pytest.mark.xfail(
-    reason="a draining node gets no new replica", raises=pytest.fail.Exception, strict=True
-)
-def test_new_version_has_two_replicas_during_a_refused_drain(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=3, workers=1, drives_per_node=1)
-    index = ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16))
-    index.build_version()
-    cluster.kill("node1")
-    index.wait_for_node_state("node1", "DOWN")
-    cluster.run("drain", "node2", detach=True)
-    index.build_version()
-    if any(len(shard.assigned_nodes) < 2 for shard in index.get_served_shards()):
-        pytest.fail("a served shard has fewer than controller.replicas = 2 replicas")
-
-
-@pytest.mark.xfail(
     reason="the recorded down time includes an outage of all nodes",
     raises=pytest.fail.Exception,
     strict=True,

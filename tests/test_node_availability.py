@@ -174,3 +174,19 @@ def test_standby_replaces_a_leader_that_is_cut_off_from_the_store(tmp_path, data
         with cluster.disconnect_store(leader):
             wait_until(lambda: is_leader(standby), timeout=90)
             assert index.admin.deny_ids(index.name, [0]).denied_id_count == 1
+
+
+def test_new_version_has_two_replicas_during_a_refused_drain(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=3, workers=1, drives_per_node=1)
+    index = ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16))
+    index.build_version()
+    cluster.kill("node1")
+    index.wait_for_node_state("node1", "DOWN")
+    cluster.run("drain", "node2", detach=True)
+    index.build_version()
+    if any(len(shard.assigned_nodes) < 2 for shard in index.get_served_shards()):
+        pytest.fail("a served shard has fewer than controller.replicas = 2 replicas")
+    assert all(len(shard.ready_nodes) == 2 for shard in index.get_served_shards())
+    cluster.restart("node1", wait=False)
+    index.wait_for_node_state("node2", "DRAINED")
+    assert list_assigned_nodes(index) == {"node0", "node1"}

@@ -38,6 +38,12 @@ double GetFreeBytes(const PlacementNode& node) {
                   kMaxFillRatio * node.capacity_bytes - node.assigned_bytes - node.retiring_bytes);
 }
 
+bool HasSpaceFor(const PlacementNode& node, const pb::ShardPlacement& shard,
+                 double max_fill_ratio) {
+  return node.assigned_bytes + node.retiring_bytes + shard.list_bytes() <=
+         max_fill_ratio * node.capacity_bytes;
+}
+
 uint64_t SumListBytes(ShardSet shards) {
   uint64_t list_bytes = 0;
   for (const pb::ShardPlacement* shard : shards) list_bytes += shard->list_bytes();
@@ -205,9 +211,7 @@ bool Placer::CanAccept(const pb::ShardPlacement& shard, const std::string& node_
                        double max_fill_ratio) const {
   const PlacementNode& node = nodes_.at(node_id);
   if (!node.AcceptsReplicas() || ContainsNode(shard.nodes(), node_id)) return false;
-  return ContainsNode(shard.retiring_nodes(), node_id) ||
-         node.assigned_bytes + node.retiring_bytes + shard.list_bytes() <=
-             max_fill_ratio * node.capacity_bytes;
+  return ContainsNode(shard.retiring_nodes(), node_id) || HasSpaceFor(node, shard, max_fill_ratio);
 }
 
 std::string Placer::ChooseNode(ShardSet shards, const pb::ShardPlacement& shard,
@@ -290,6 +294,7 @@ void Placer::RestoreShard(ShardSet shards, pb::ShardPlacement& shard, bool is_lo
     AddReplica(shard, node_id);
     remaining_nodes.push_back(std::move(node_id));
   }
+  if (CountAcceptingNodes() < required_count) AddReplicasOnDrainingNodes(shard, required_count);
   // Without a replacement, a leaving node keeps its replica.
   if (!remaining_nodes.empty() && remaining_nodes.size() >= required_count) {
     for (const std::string& node_id : leaving_nodes) RetireReplica(shard, node_id);
@@ -300,6 +305,18 @@ void Placer::RestoreShard(ShardSet shards, pb::ShardPlacement& shard, bool is_lo
                     return std::tuple(!nodes_.at(node_id).is_available,
                                       CountZoneReplicas(shard, node_id), loads.at(node_id));
                   }));
+  }
+}
+
+void Placer::AddReplicasOnDrainingNodes(pb::ShardPlacement& shard, size_t required_count) {
+  for (const auto& [node_id, node] : nodes_) {
+    if (ListReplicaNodes(shard).size() >= required_count) return;
+    // A node without replicas is reported as drained, and may be stopped at any time.
+    const bool is_draining =
+        node.is_available && node.is_leaving && node.assigned_bytes + node.retiring_bytes > 0;
+    if (is_draining && !HasReplicaOn(shard, node_id) && HasSpaceFor(node, shard, kMaxFillRatio)) {
+      AddReplica(shard, node_id);
+    }
   }
 }
 

@@ -15,7 +15,7 @@
 namespace flashvec {
 
 struct PlacementNode {
-  // New replicas go only to nodes that are available and not leaving.
+  // New replicas go to nodes that are available and not leaving, unless those are too few.
   bool AcceptsReplicas() const { return is_available && !is_leaving; }
   // Such a node gets only a missing replica that no other node can take.
   bool MayLackSpace(uint64_t list_bytes) const {
@@ -102,6 +102,8 @@ class Placer {
   absl::Status CreateNoSpaceError(ShardSet shards, size_t replica_count) const;
   void RestoreShard(ShardSet shards, pb::ShardPlacement& shard, bool is_loading,
                     bool has_optional_replicas);
+  // Brings `shard` up to `required_count` replicas, on the nodes whose drain has not finished.
+  void AddReplicasOnDrainingNodes(pb::ShardPlacement& shard, size_t required_count);
   void SpreadOverZones(ShardSet shards, pb::ShardPlacement& shard);
   bool MoveBestReplica(ShardSet shards);
   void AddReplica(pb::ShardPlacement& shard, const std::string& node_id);
