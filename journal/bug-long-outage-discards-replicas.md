@@ -10,9 +10,12 @@ to the first few, and some shards kept only one. Killing that node then failed 9
 **Fix.** Lost nodes count towards the required replicas until they are removed, so a replica is given up only when
 `controller.replicas` others are ready. The replacement delay does not run while no node is available.
 
-**Cost.** A node that is lost in a total outage is replaced one delay after the first node returns. If the leader changes during the
-outage, the new one counts its whole duration: replicas then still move, but none is discarded early.
+**Cost.** A node that is lost in a total outage is replaced one delay after the first node returns.
+
+**After a change of leader.** Replicas still moved, because the new leader started from the cluster record's `down_seconds`, which included
+the outage. A leader that started during the outage also added the time for which its recovery had waited. `down_seconds` now stands still while no
+node is available, and a recovery counts for at most its grace period of 3 s.
 
 **Tests.** `ReconcilerTest.NodesThatReturnOneByOneAfterATotalOutageKeepTheirReplicas` and
 `LostNodesKeepTheirReplicasWhileTooFewNodesCanReplaceThem`.
-`test_replicas_stay_after_a_change_of_leader_during_a_total_outage` is an expected failure.
+`test_replicas_stay_after_a_change_of_leader_during_a_total_outage` changes the leader at the start and at the end of the outage.

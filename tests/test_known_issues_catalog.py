@@ -1,15 +1,11 @@
 """Open bugs of the catalog; see "Known issues" in README.md."""
 
-import time
-
 import pytest
 
 import flashvec
-from build_faults.stored_version import parse_message
 from harness import generate_dataset, wait_until
 from harness.evicted_nodes import return_evicted_nodes
 from harness.served_index import ServedIndex
-from test_node_replacement import read_cluster_record
 
 
 @pytest.mark.xfail(
@@ -42,37 +38,3 @@ def test_two_of_three_nodes_suffice_after_one_of_them_was_evicted(start_cluster,
     cluster.restart("node2", wait=False)
     wait_until(lambda: index.get_node("node2").pid == cluster.get_pid("node2"))
     assert index.admin.deny_ids(index.name, [1]).denied_id_count == 2
-
-
-@pytest.mark.xfail(
-    reason="the recorded down time includes an outage of all nodes",
-    raises=pytest.fail.Exception,
-    strict=True,
-)
-def test_replicas_stay_after_a_change_of_leader_during_a_total_outage(start_cluster, tmp_path):
-    delay_s = 20
-    settings = {"node.lease_ttl_s": 2, "controller.node_replacement_delay_s": delay_s}
-    cluster = start_cluster(nodes=3, workers=1, drives_per_node=1, settings=settings)
-    index = ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16))
-    index.build_version()
-
-    def has_replica_on_node2():
-        return any("node2" in shard.assigned_nodes for shard in index.get_served_shards())
-
-    def read_down_seconds():
-        record = parse_message("flashvec.pb.ClusterRecord", read_cluster_record(cluster))
-        return record.down_seconds["node2"]
-
-    assert has_replica_on_node2()
-    for name in ("node0", "node1", "node2"):
-        cluster.kill(name)
-    wait_until(lambda: read_down_seconds() >= delay_s)
-    cluster.kill("controller0")
-    cluster.restart("controller0", "node0", "node1", wait=False)
-    wait_until(lambda: cluster.run("status", check=False).returncode == 0)
-    for name in ("node0", "node1"):
-        index.wait_for_node_state(name, "READY")
-    deadline = time.monotonic() + delay_s / 2
-    wait_until(lambda: not has_replica_on_node2() or time.monotonic() > deadline)
-    if not has_replica_on_node2():
-        pytest.fail("node2 was replaced within node_replacement_delay_s of the first node's return")

@@ -7,10 +7,12 @@ import time
 import pytest
 
 import flashvec
+from build_faults.stored_version import parse_message
 from harness import generate_dataset, wait_until
 from harness.evicted_nodes import return_evicted_nodes
 from harness.served_index import ServedIndex
 from serving_faults.proxied_cluster import ProxiedCluster
+from test_node_replacement import read_cluster_record
 
 SETTINGS = {"node.lease_ttl_s": 2, "controller.leader_ttl_s": 2}
 OPTIONS = {"workers": 1, "drives_per_node": 1}
@@ -190,3 +192,47 @@ def test_new_version_has_two_replicas_during_a_refused_drain(start_cluster, tmp_
     cluster.restart("node1", wait=False)
     index.wait_for_node_state("node2", "DRAINED")
     assert list_assigned_nodes(index) == {"node0", "node1"}
+
+
+@pytest.mark.parametrize("is_leader_change_early", [False, True])
+def test_replicas_stay_after_a_change_of_leader_during_a_total_outage(
+    start_cluster, tmp_path, is_leader_change_early
+):
+    delay_s = 20
+    settings = {"node.lease_ttl_s": 2, "controller.node_replacement_delay_s": delay_s}
+    cluster = start_cluster(nodes=3, workers=1, drives_per_node=1, settings=settings)
+    index = ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16))
+    index.build_version()
+
+    def has_replica_on_node2():
+        return any("node2" in shard.assigned_nodes for shard in index.get_served_shards())
+
+    def read_down_seconds():
+        return parse_message("flashvec.pb.ClusterRecord", read_cluster_record(cluster)).down_seconds
+
+    def restart_controller():
+        # After SIGTERM, the next term starts without waiting for `controller.leader_ttl_s`.
+        cluster.kill("controller0", signal.SIGTERM if is_leader_change_early else signal.SIGKILL)
+        cluster.restart("controller0", wait=False)
+
+    assert has_replica_on_node2()
+    for name in ("node0", "node1", "node2"):
+        cluster.kill(name)
+    wait_until(lambda: "node2" in read_down_seconds())
+    if is_leader_change_early:
+        restart_controller()
+    # The duration of the outage.
+    time.sleep(1.2 * delay_s)
+    if not is_leader_change_early:
+        restart_controller()
+    cluster.restart("node0", "node1", wait=False)
+    wait_until(lambda: cluster.run("status", check=False).returncode == 0)
+    for name in ("node0", "node1"):
+        index.wait_for_node_state(name, "READY")
+    deadline = time.monotonic() + delay_s / 2
+    # A further leader would start from this value.
+    wait_until(lambda: read_down_seconds()["node2"] > 0)
+    assert read_down_seconds()["node2"] < delay_s
+    wait_until(lambda: not has_replica_on_node2() or time.monotonic() > deadline)
+    if not has_replica_on_node2():
+        pytest.fail("node2 was replaced within node_replacement_delay_s of the first node's return")

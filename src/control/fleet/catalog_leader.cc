@@ -108,6 +108,8 @@ void CatalogLeader::RunTerm() {
     if (!SleepUnlessStopped(kRetryInterval, stop_token_)) return;
     if (std::exchange(previous_status, status) != status) spdlog::warn("{}", status.message());
   }
+  // A longer recovery has waited for an outage to end, which must not count as a node's down time.
+  down_update_time_ = std::max(down_update_time_, Clock::now() - kEstablishmentGracePeriod);
   while (SleepUnlessStopped(kPollInterval, stop_token_)) {
     const absl::Status status = UpdateMembers();
     if (!status.ok() && !absl::IsAborted(status) &&
@@ -255,6 +257,9 @@ absl::Status CatalogLeader::UpdateDownDurations(const Catalog& catalog) {
   const Duration elapsed = Clock::now() - down_update_time_;
   if (elapsed < std::min(eviction_delay_ / 10, kMaxDownUpdateInterval)) return absl::OkStatus();
   down_update_time_ += elapsed;
+  // As in the Reconciler, the delay does not run while no node is available.
+  const bool has_available_node = std::ranges::any_of(
+      catalog.nodes, [&](const auto& node) { return catalog.IsNodeAvailable(node.first); });
   pb::ClusterRecord cluster = *catalog.cluster;
   cluster.clear_down_seconds();
   for (const auto& [node_id, node] : catalog.nodes) {
@@ -262,7 +267,9 @@ absl::Status CatalogLeader::UpdateDownDurations(const Catalog& catalog) {
     double& down_seconds = (*cluster.mutable_down_seconds())[node_id];
     if (!catalog.cluster->down_seconds().contains(node_id)) continue;
     down_seconds = catalog.cluster->down_seconds().at(node_id);
-    if (FromSeconds(down_seconds) < eviction_delay_) down_seconds += ToSeconds(elapsed);
+    if (has_available_node && FromSeconds(down_seconds) < eviction_delay_) {
+      down_seconds += ToSeconds(elapsed);
+    }
   }
   return editor_.WriteCluster(catalog.cluster, std::move(cluster));
 }
