@@ -1,26 +1,24 @@
-# A rolling restart while etcd is full fails every query
-
-**State:** open.
+# A rolling restart while etcd is full failed every query
 
 **Found by** an independent tester of the latest fixes (a model).
 
-**Symptom.** Four nodes restart one at a time with SIGTERM while etcd's quota is exhausted. The first three regain their
-leases. The fourth gets none within 10 s, and 24 of 24 queries are then refused. No answer is wrong.
+**Symptom.** Four nodes restarted one at a time with SIGTERM while etcd's quota was exhausted. The first three regained their
+leases. The fourth got none within 10 s, and 24 of 24 queries were then refused. No answer was wrong.
 
-**Cause, from reading the code.** `CatalogSync::SetPeers` connects only to the processes whose node records etcd shows, and
-`CatalogReplica::ReceiveMessage` refuses a message for another incarnation. A restarted node cannot write its record to a full
-etcd, so neither the leader nor a peer calls it. It renews its lease by calling the nodes that have not restarted. After the
-last restart no process can be called, and every lease expires. Keeping the predecessors' records would not help, because
-they name the old incarnations.
+**Cause.** `CatalogSync::SetPeers` connected only to the processes whose node records etcd showed, and
+`CatalogReplica::ReceiveMessage` refused a message for another incarnation. A restarted node cannot write its record to a full
+etcd, so nobody called it. After the last restart no process could be called, and every lease expired.
 
-**Options.** Neither was implemented.
+**Fix.** If etcd [shows an unrecorded restart](bug-copy-votes-beside-unrecorded-restart.md), the others call the address and incarnation
+that the cluster record names. Only the successor that votes without a record accepts such a message, and only without an echoed time, so
+it gets no lease from it. Later requests name the incarnation of its response. Its messages also carry its node record, which query routing needs.
+The rules for votes and quorums are unchanged.
 
-- Call the address that the cluster record names, and accept any incarnation there. The incarnation check is what separates
-  a cluster from a copy that was restored from its snapshot, so this needs a proof of succession in the sync message.
-- Distribute node records in sync messages. Query routing needs them too, because they list each node's shards.
+Calling that address whenever a record is missing was rejected: a cluster that is restored from a backup into an empty etcd would call the original's nodes.
 
-Both change the protocol, and the simulation does not model a full etcd, so it could not check them.
+**Cost.** A node record in each sync message of such a process, until etcd has space.
 
-**Workaround.** Free etcd's space and disarm its alarm before restarting nodes.
+**Remaining.** The cluster record names no process of 0.3.0, and no new address. An upgrade from 0.3.0, or a restart of all nodes with other
+addresses, therefore still needs space in etcd.
 
-**Test.** `test_nodes_serve_after_a_rolling_restart` in `tests/test_known_issues_full_etcd.py` is an expected failure.
+**Tests.** `test_nodes_serve_after_a_rolling_restart` and `test_restarted_nodes_route_queries_to_each_other`.

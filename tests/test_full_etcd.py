@@ -1,5 +1,6 @@
 """Nodes restart while etcd's quota is exhausted."""
 
+import contextlib
 import shutil
 import signal
 import time
@@ -10,8 +11,9 @@ import flashvec
 from harness import generate_dataset, wait_until
 from harness.command import ENVIRONMENT
 from harness.node_copies import start_as_node1
-from harness.served_index import ServedIndex
+from harness.served_index import QueryLoad, ServedIndex
 from test_control_outage import fill_etcd, free_etcd_space
+from test_node_replacement import is_serving
 
 
 def restart_node(cluster, name, timeout_s):
@@ -22,7 +24,9 @@ def restart_node(cluster, name, timeout_s):
     deadline = time.monotonic() + timeout_s
 
     def has_lease():
-        return "holds a serving lease" in cluster.read_log(name)[log_size:]
+        return "holds a serving lease" in cluster.read_log(name)[log_size:] and is_serving(
+            cluster, name
+        )
 
     wait_until(lambda: has_lease() or time.monotonic() > deadline, timeout_s + 60)
     return has_lease()
@@ -63,4 +67,46 @@ def test_later_copy_gets_no_vote_beside_an_unrecorded_restart(start_cluster, tmp
     cluster.restart("node1", wait=False)
     wait_until(lambda: index.get_node("node1").pid == cluster.get_pid("node1"))
     index.wait_for_node_state("node1", "READY")
+    assert index.admin.deny_ids(index.name, [0]).denied_id_count == 1
+
+
+def test_nodes_serve_after_a_rolling_restart(start_cluster, tmp_path, monkeypatch):
+    monkeypatch.setitem(ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(8 << 20))
+    cluster = start_cluster(nodes=3, workers=1, drives_per_node=1)
+    index = ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16))
+    index.build_version()
+    fill_etcd(cluster)
+    assert restart_node(cluster, "node0", timeout_s=60)
+    assert restart_node(cluster, "node1", timeout_s=60)
+    restart_node(cluster, "node2", timeout_s=10)
+    assert index.check_queries("node2") == 1
+
+
+def test_restarted_nodes_route_queries_to_each_other(start_cluster, tmp_path, monkeypatch):
+    monkeypatch.setitem(ENVIRONMENT, "ETCD_QUOTA_BACKEND_BYTES", str(8 << 20))
+    names = [f"node{number}" for number in range(5)]
+    cluster = start_cluster(nodes=len(names), workers=1, drives_per_node=1)
+    index = ServedIndex(cluster, generate_dataset(tmp_path, 4000, dimension=16))
+    index.build_version(shard_overlap=1)
+    assert all(len(shard.assigned_nodes) < len(names) for shard in index.get_served_shards())
+    fill_etcd(cluster)
+    for name, entry_name in zip(names, names[-1:] + names[:-1], strict=True):
+        with QueryLoad(index, [entry_name]) as load:
+            assert restart_node(cluster, name, timeout_s=60)
+            load.wait_for_answers(1)
+
+    # No process knows another's incarnation after a restart of all.
+    for name in ["controller0", *names]:
+        cluster.kill(name)
+    cluster.restart(*names, wait=False)
+
+    def is_answering(name):
+        with contextlib.suppress(flashvec.UnavailableError):
+            return index.check_queries(name) == 1
+
+    wait_until(lambda: all(map(is_answering, names)))
+    free_etcd_space(cluster)
+    cluster.restart("controller0")
+    for name in names:
+        index.wait_for_node_state(name, "READY")
     assert index.admin.deny_ids(index.name, [0]).denied_id_count == 1

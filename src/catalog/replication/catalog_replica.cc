@@ -5,6 +5,7 @@
 
 #include <absl/base/no_destructor.h>
 #include <absl/strings/str_cat.h>
+#include <google/protobuf/util/message_differencer.h>
 
 #include "catalog/records.h"
 #include "storage/objects/object_store.h"
@@ -12,6 +13,8 @@
 
 namespace flashvec {
 namespace {
+
+using google::protobuf::util::MessageDifferencer;
 
 constexpr Duration kLeaderSyncInterval = kSyncInterval / 2;
 // Keeps the connections between nodes open.
@@ -97,6 +100,34 @@ bool CatalogReplica::ObserveFullEtcd() {
   const bool may_vote = succession_->ObserveFullEtcd(*records_.cluster);
   UpdateSuccession();
   return may_vote;
+}
+
+bool CatalogReplica::SetUnregisteredRecord(const pb::NodeRecord* record) {
+  if (record == nullptr) return std::exchange(unregistered_record_, std::nullopt).has_value();
+  if (unregistered_record_ && MessageDifferencer::Equals(*unregistered_record_, *record)) {
+    return false;
+  }
+  unregistered_record_ = *record;
+  return true;
+}
+
+bool CatalogReplica::IsUnregisteredVoter() const {
+  return unregistered_record_ && GetRole() == pb::SyncMessage::ROLE_VOTING;
+}
+
+bool CatalogReplica::IsReceiverOf(const pb::SyncMessage& message) const {
+  if (message.receiver_incarnation() == incarnation_) return true;
+  // An echoed time would be one of the named process's clock. Without it, a message grants nothing.
+  return IsUnregisteredVoter() && !message.has_echoed_time_ns() &&
+         message.receiver_incarnation() == GetMemberIncarnation(*records_.cluster, node_id_);
+}
+
+void CatalogReplica::UpdateUnregisteredPeer(const pb::SyncMessage& message) {
+  if (!message.has_unregistered_record()) return;
+  std::shared_ptr<const pb::NodeRecord>& record = unregistered_peers_[message.node_id()];
+  if (record == nullptr || !MessageDifferencer::Equals(*record, message.unregistered_record())) {
+    record = std::make_shared<pb::NodeRecord>(message.unregistered_record());
+  }
 }
 
 absl::Status CatalogReplica::CheckSameCluster(std::string_view source, uint64_t cluster_id,
@@ -199,6 +230,7 @@ pb::SyncMessage CatalogReplica::CreateMessage(uint64_t receiver_incarnation, Lea
   message.set_incarnation(incarnation_);
   message.set_role(GetRole());
   message.set_member_incarnation(GetMemberIncarnation(*records_.cluster, node_id_));
+  if (IsUnregisteredVoter()) *message.mutable_unregistered_record() = *unregistered_record_;
   message.set_receiver_incarnation(receiver_incarnation);
   message.set_send_time_ns(now.time_since_epoch().count());
   message.set_has_disk_copy(has_disk_copy_);
@@ -264,7 +296,7 @@ bool CatalogReplica::HasTrustedTerm(const pb::SyncMessage& leader_message) const
 }
 
 absl::Status CatalogReplica::ReceiveMessage(const pb::SyncMessage& message, LeaseTime now) {
-  if (message.receiver_incarnation() != incarnation_) {
+  if (!IsReceiverOf(message)) {
     return absl::FailedPreconditionError("receiver_incarnation is that of another process");
   }
   const CatalogRecords records = DecodeRecords(message.records());
@@ -278,6 +310,7 @@ absl::Status CatalogReplica::ReceiveMessage(const pb::SyncMessage& message, Leas
     peer.known_version.reset();
     peer.applied_version.clear();
   }
+  UpdateUnregisteredPeer(message);
   peer.role = message.role();
   peer.member_incarnation = message.member_incarnation();
   peer.send_time_ns = message.send_time_ns();

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -26,6 +27,9 @@ inline constexpr char kLeaderId[] = "";
 
 // How long a starting replica waits for the store and for all members, before a quorum suffices.
 inline constexpr Duration kEstablishmentGracePeriod = std::chrono::seconds(3);
+
+// By node id.
+using NodeRecordMap = std::map<std::string, std::shared_ptr<const pb::NodeRecord>>;
 
 // What another participant has reported.
 struct PeerReport {
@@ -80,6 +84,12 @@ class CatalogReplica {
   void ObserveNodeRecords(const Catalog& catalog);
   // See ProcessSuccession::ObserveFullEtcd.
   bool ObserveFullEtcd();
+  // For nodes: `record` is the process's own while etcd shows an unrecorded restart of its id, and
+  // otherwise null. Returns whether it has changed.
+  bool SetUnregisteredRecord(const pb::NodeRecord* record);
+  // The last SyncMessage.unregistered_record of each peer. A pointer changes only with the
+  // contents.
+  const NodeRecordMap& GetUnregisteredPeers() const { return unregistered_peers_; }
 
   // The first call of each must pass the result of a read that began after the construction. They
   // merge nothing and return FAILED_PRECONDITION, naming the setting, unless the copy is known to
@@ -140,6 +150,9 @@ class CatalogReplica {
 
  private:
   void UpdateSuccession();
+  bool IsUnregisteredVoter() const;
+  bool IsReceiverOf(const pb::SyncMessage& message) const;
+  void UpdateUnregisteredPeer(const pb::SyncMessage& message);
   // Adopts `cluster_id` unless it is 0.
   void Merge(const CatalogRecords& records, uint64_t cluster_id);
   // Checks that a copy with `cluster_id` and `version`, from `source`, can be of this cluster.
@@ -170,6 +183,8 @@ class CatalogReplica {
   CatalogVersion applied_version_;
   std::map<std::string, PeerReport> peers_;
   std::set<uint64_t> registered_incarnations_;
+  std::optional<pb::NodeRecord> unregistered_record_;
+  NodeRecordMap unregistered_peers_;
 
   bool has_read_etcd_ = false;
   // The highest term of a cluster record in this replica's own etcd.

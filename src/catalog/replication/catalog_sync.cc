@@ -43,13 +43,18 @@ CatalogSync::CatalogSync(CatalogReplica replica, const Security& security, Obser
       tick_thread_(kTickInterval, [this] { Update([](CatalogReplica&, LeaseTime) {}); }) {}
 
 void CatalogSync::SetPeers(const Catalog& catalog) {
+  std::map<std::string, const pb::NodeRecord*> peers;
+  for (const auto& [node_id, node] : catalog.nodes) peers[node_id] = node.record.get();
+  for (const auto& [node_id, process] : catalog.cluster->node_processes()) {
+    if (catalog.HasUnrecordedRestart(node_id)) peers[node_id] = &process;
+  }
   const std::lock_guard lock(links_mutex_);
   std::erase_if(links_, [&](const auto& entry) {
-    const pb::NodeRecord* node = catalog.FindNode(entry.first);
-    return node == nullptr || node->incarnation() != entry.second.incarnation;
+    const auto peer = peers.find(entry.first);
+    return peer == peers.end() || peer->second->incarnation() != entry.second.incarnation;
   });
   std::set<uint64_t> incarnations;
-  for (const auto& [node_id, node] : catalog.nodes) {
+  for (const auto& [node_id, node] : peers) {
     if (node_id != replica_.node_id() && !links_.contains(node_id)) {
       ConnectLink(*node, links_[node_id]);
     }
@@ -76,11 +81,11 @@ void CatalogSync::RunLink(const std::string& node_id, const Link& link,
                           const std::stop_token& stop_token) {
   pb::CatalogSyncService::Stub stub(link.channel);
   Duration backoff = kMinSyncDelay;
+  uint64_t incarnation = link.incarnation;
   while (!stop_token.stop_requested()) {
     std::unique_lock lock(mutex_);
     const uint64_t request_count = sync_request_count_;
-    const pb::SyncMessage request =
-        replica_.CreateRequest(node_id, link.incarnation, GetLeaseTime());
+    const pb::SyncMessage request = replica_.CreateRequest(node_id, incarnation, GetLeaseTime());
     lock.unlock();
 
     grpc::ClientContext context;
@@ -92,6 +97,10 @@ void CatalogSync::RunLink(const std::string& node_id, const Link& link,
       Update([&](CatalogReplica& replica, LeaseTime now) {
         replica.ReceiveMessage(response, now).IgnoreError();
       });
+      // It differs from the link's if an unregistered successor has answered.
+      incarnation = response.incarnation();
+    } else {
+      incarnation = link.incarnation;
     }
 
     lock.lock();

@@ -32,7 +32,8 @@ class CatalogSync {
   // `on_update` is called after each Update and each message. `security` must outlive the object.
   CatalogSync(CatalogReplica replica, const Security& security, Observer on_update = nullptr);
 
-  // Makes the nodes of `catalog` the peers.
+  // Makes the nodes of `catalog` the peers. After an unrecorded restart, the peer is the successor
+  // at the address of the process that the cluster record names.
   void SetPeers(const Catalog& catalog);
 
   absl::StatusOr<pb::SyncMessage> AnswerRequest(const pb::SyncMessage& request);

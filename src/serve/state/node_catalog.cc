@@ -54,6 +54,10 @@ void NodeCatalog::ObserveReplica(const CatalogReplica& replica) {
     change_signal_.Notify();
   }
   latest_.lease->expiry = replica.ComputeLeaseExpiry();
+  if (unregistered_peers_ != replica.GetUnregisteredPeers()) {
+    unregistered_peers_ = replica.GetUnregisteredPeers();
+    change_signal_.Notify();
+  }
   if (pb::NodeRecord process = replica.succession().CreateRecord();
       replica.has_read_etcd() && !MessageDifferencer::Equals(process, process_)) {
     process_ = std::move(process);
@@ -101,6 +105,25 @@ void NodeCatalog::SkipRegistration(const pb::NodeRecord& record) {
   Catalog catalog;
   catalog.nodes[record.id()].record = std::make_shared<pb::NodeRecord>(record);
   sync_.Update([&](CatalogReplica& replica, LeaseTime) { replica.ObserveNodeRecords(catalog); });
+}
+
+void NodeCatalog::AnnounceRecord(const Catalog& catalog, const pb::NodeRecord& record) {
+  const bool is_unregistered = catalog.HasUnrecordedRestart(record.id());
+  bool has_changed = false;
+  sync_.Update([&](CatalogReplica& replica, LeaseTime) {
+    has_changed = replica.SetUnregisteredRecord(is_unregistered ? &record : nullptr);
+  });
+  if (has_changed) sync_.RequestSync();
+}
+
+Catalog NodeCatalog::AddUnregisteredPeers(const Catalog& etcd_catalog, Catalog catalog) const {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [node_id, record] : unregistered_peers_) {
+    if (!etcd_catalog.HasUnrecordedRestart(node_id)) continue;
+    catalog.nodes[node_id].record = record;
+    catalog.leased_nodes.insert(node_id);
+  }
+  return catalog;
 }
 
 NodeCatalog::Snapshot NodeCatalog::GetSnapshot() const {

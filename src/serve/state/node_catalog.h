@@ -47,6 +47,12 @@ class NodeCatalog {
   // Lets the process vote although etcd has no space for `record`.
   void SkipRegistration(const pb::NodeRecord& record);
 
+  // Sends this process's `record` to the peers while etcd's `catalog` shows an unrecorded restart.
+  void AnnounceRecord(const Catalog& catalog, const pb::NodeRecord& record);
+  // Adds the records that peers have sent in that way to `catalog`, where `etcd_catalog` lacks
+  // them.
+  Catalog AddUnregisteredPeers(const Catalog& etcd_catalog, Catalog catalog) const;
+
   Snapshot GetSnapshot() const;
 
   // To be called once the serving threads have been sent a view of `snapshot`. Revokes the lease of
@@ -75,6 +81,7 @@ class NodeCatalog {
   // The latest ProcessSuccession::CreateRecord and role.
   pb::NodeRecord process_;
   bool lacks_vote_ = false;
+  NodeRecordMap unregistered_peers_;
 
   CatalogSync sync_;
   std::jthread store_thread_;

@@ -199,7 +199,9 @@ class CatalogNodeState final : public NodeState {
       RecordLoadedState(state, options_.unload_grace_period + kPersistentFailureMargin, record);
       // Node records arrive only through etcd, and the other records also from peers.
       const bool is_watch_behind = GetCatalogVersion(*update) != GetCatalogVersion(catalog_);
-      ServingView view = BuildView(*GetView(), catalog_, state, record, is_watch_behind);
+      ServingView view =
+          BuildView(*GetView(), node_catalog_.AddUnregisteredPeers(*update, catalog_), state,
+                    record, is_watch_behind);
       view.lease = snapshot.lease;
       was_lease_valid_ = view.lease->IsValid();
       catalog_status = view.CheckLease();
@@ -212,8 +214,11 @@ class CatalogNodeState final : public NodeState {
     }
     // The leader cannot reach a node whose listeners are closed. If that node still renewed its
     // lease, every change would have to wait for the lease's duration.
-    const Catalog empty_catalog;
-    node_catalog_.sync().SetPeers(has_withdrawn_ || !id_status.ok() ? empty_catalog : catalog_);
+    Catalog peer_catalog = has_withdrawn_ || !id_status.ok() ? Catalog() : catalog_;
+    // MergeCatalogs keeps the record that a successor has deleted.
+    std::erase_if(peer_catalog.nodes,
+                  [&](const auto& node) { return update->HasUnrecordedRestart(node.first); });
+    node_catalog_.sync().SetPeers(peer_catalog);
     if (!id_status.ok()) return registration_.Suspend();
     record.set_cluster_id(GetClusterId(snapshot.records));
     record.set_catalog_error(catalog_status.message());
@@ -222,6 +227,7 @@ class CatalogNodeState final : public NodeState {
           "{}", catalog_status.ok() ? "this node holds a serving lease" : catalog_status.message());
     }
     // Only now, so that no node sends a sub-request for something that the view lacks.
+    node_catalog_.AnnounceRecord(*update, record);
     const bool is_registered = registration_.SetRecord(record, *update);
     if (is_registered && record.is_withdrawn() && !withdrawal_registered_.HasBeenNotified()) {
       withdrawal_registered_.Notify();
