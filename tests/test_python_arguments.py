@@ -64,6 +64,14 @@ def test_id_column_beside_an_index_of_other_ids_is_refused(index_name, column_na
         convert_ids(DataFrameStub({column_name: [3, 5]}, index_name))
 
 
+@pytest.mark.parametrize("index_name", ["item", "video", None])
+def test_value_counts_are_refused_under_any_index_name(index_name):
+    series = SimpleNamespace(name="count", index=SimpleNamespace(names=[index_name]))
+    for counts in (series, DataFrameStub({"count": [3, 5]}, index_name)):
+        with pytest.raises(TypeError, match=f"index {index_name!r}"):
+            convert_ids(counts)
+
+
 @pytest.mark.parametrize("operator", ["$in", "$nin"])
 def test_filter_values_are_the_values_of_a_single_column(operator):
     expected = convert_filter({"country": {operator: ["us", "de"]}})

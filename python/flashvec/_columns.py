@@ -8,7 +8,8 @@ import numpy as np
 
 _ITEM_ID_NAME = re.compile(r"(item_?)?ids?|skus?", re.IGNORECASE)
 # The history of a user or session is indexed by its id, which is not that of an item.
-_OTHER_ID_NAME = re.compile(r"(?!(?i:user|query|request|session))\w+(_id|Id|ID)s?")
+_OTHER_ID_NAME = re.compile(r"(?!(?i:user|query|request|session))\w+(_id|Id|ID)s?|items?")
+_COUNT_NAMES = ("count", "proportion")
 
 
 def list_column_values(name: str, values: Iterable[Any]) -> list[Any]:
@@ -37,16 +38,19 @@ def check_index_holds_no_ids(table: object) -> None:
     """Raises TypeError for a pandas object whose index may hold the ids instead of its values."""
     index_names = getattr(getattr(table, "index", None), "names", None)
     column_names = getattr(table, "columns", None)
+    series_name = getattr(table, "name", None)
     # A Series is a column that the caller has selected, unless it is unnamed or of `value_counts`.
-    if column_names is None and getattr(table, "name", None) in (None, "count", "proportion"):
-        column_names = []
+    if column_names is None and series_name in (None, *_COUNT_NAMES):
+        column_names = [series_name]
     if index_names is None or column_names is None:
         return
     if any(_ITEM_ID_NAME.fullmatch(str(name)) for name in column_names):
         return
+    has_counts = any(name in _COUNT_NAMES for name in column_names)
     # Of video_id and seller_id, either may be the item. `set_index(drop=False)` repeats a column.
     for index_name in index_names:
-        if not _is_id_name(str(index_name)) or index_name in list(column_names):
+        has_other_ids = _is_id_name(str(index_name)) and index_name not in list(column_names)
+        if not has_counts and not has_other_ids:
             continue
         raise TypeError(
             f"the ids could be in the pandas index {index_name!r} or in the values; "
