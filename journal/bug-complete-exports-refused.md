@@ -9,6 +9,9 @@
 | A manifest with absolute paths into `us/`; an indented `stats.json`; `{"embedding": [1200, 8]}` | The new checks knew only partition directories, and took both files for rows | Any subdirectory is resolved, and neither file is a row |
 | `category_1`, `_2` and `_7` | Likewise | Sparse numbers after a common name of a key column are keys |
 | JSON metadata named `20270108_manifest` | A leading digit made it a part | It is a part only with vectors in two rows, or beside a part of a similar name |
+| `{"mean": [...], "std": [...]}` on one line | The line counted as a row | Up to 16 vectors with such names are statistics in any layout |
+| A dangling link `debug.log` | Any link may be an unmounted directory | One with the extension of a log, script or configuration is skipped |
+| `groundtruth.npz` beside the queries of `search` | `search` got the checks of a build, for which `.npz` is data | The usual names of ground truth are skipped |
 
 `category_{1,2,7}` and an interrupted `data_{1,2,7}` differ only in the word, so no rule without a list of words can tell
 them apart. An unknown word is refused, since the other error would lose rows silently.
@@ -24,6 +27,7 @@ Spark's dynamic partition overwrite writes no `_SUCCESS`, so an empty task among
 
 The second layout stays open; `tests/test_known_issues_input.py` shows it.
 
-**Test.** `ExportChecksTest.AcceptsKeysAndTaskNumbersWithGaps`, `SkipsJsonStatisticsAndShapes`,
+**Test.** `ExportChecksTest.AcceptsKeysAndTaskNumbersWithGaps`, `SkipsJsonStatisticsAndShapes`, `SkipsOneLineOfStatisticsButNotManyRowsOfThatName`,
 `RequiresPartZeroOfSparkPartitionsOnlyIfOneOfThemMayLackIt` and
-`FindsTheFilesOfAManifestInSubdirectoriesOfAnyName`; `InputListingTest.SkipsNumberedJsonMetadataWithoutAnExtension`.
+`FindsTheFilesOfAManifestInSubdirectoriesOfAnyName`; `InputListingTest.SkipsNumberedJsonMetadataWithoutAnExtension`;
+`test_ground_truth_and_a_dangling_log_are_skipped` in `tests/test_skipped_files.py`.

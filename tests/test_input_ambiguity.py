@@ -161,6 +161,19 @@ def test_item_column_of_a_query_log_is_not_taken_for_the_queries(cluster, tmp_pa
     assert cluster.build("logged", items, **OPTIONS, **options)["vector_count"] == len(IDS)
 
 
+@pytest.mark.parametrize("name", ["log.parquet", "log.jsonl"])
+def test_nested_results_of_a_query_log_are_ignored(cluster, tmp_path, name):
+    items = write_columns(tmp_path / "items.parquet", {"id": IDS, "v": list(VECTORS)})
+    queries = list(np.random.default_rng(1).normal(size=VECTORS.shape))
+    for column, sizes in (("query", [4] * 400), ("x", [20] * 400), ("x", [20, 4, 2, 3] * 100)):
+        results = [{"ids": IDS[:size], "distances": [0.5] * size} for size in sizes]
+        log = write_columns(tmp_path / name, {column: queries, "results": results})
+        cluster.build("results", items, queries=log, **OPTIONS)
+    requests = [{"vector": query, "exclude_ids": IDS[:9]} for query in queries]
+    write_columns(log, {"clicked": list(VECTORS), "request": requests})
+    assert "pass --queries with only one" in get_refusal(cluster, items, queries=log)
+
+
 @pytest.mark.parametrize(
     ("index", "months", "value"),
     [("strings", ["09", "10", "11"], "11"), ("integers", ["11", "12", "01"], 1)],

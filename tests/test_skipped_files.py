@@ -192,6 +192,14 @@ def test_side_files_are_skipped(cluster, tmp_path):
     assert count_built_rows(cluster, tmp_path) == len(ROWS)
 
 
+def test_ground_truth_and_a_dangling_log_are_skipped(cluster, tmp_path):
+    np.save(tmp_path / "a.npy", VECTORS)
+    np.savez(tmp_path / "groundtruth.npz", np.arange(len(VECTORS)))
+    (tmp_path / "debug.log").symlink_to("deleted.log")
+    assert count_built_rows(cluster, tmp_path) == len(VECTORS)
+    assert len(cluster.search("items", tmp_path, 1)) == len(VECTORS)
+
+
 def encode_unsupported_files(vectors):
     """Maps file names to `vectors` in formats that have no reader."""
     names = ["id", *(f"e{index}" for index in range(vectors.shape[1]))]

@@ -249,6 +249,14 @@ TEST_F(ExportChecksTest, SkipsJsonStatisticsAndShapes) {
   }
 }
 
+TEST_F(ExportChecksTest, SkipsOneLineOfStatisticsButNotManyRowsOfThatName) {
+  const std::string line = "{\"mean\": [0.5, 2, 3], \"std\": [0.5, 1, 1]}\n";
+  EXPECT_OK(CheckHoldsNoVectors(WriteFile("a.json", line), {.dimension = 3}));
+  EXPECT_THAT(CheckHoldsNoVectors(WriteFile("a.json", absl::StrJoin(std::vector(9, line), "")),
+                                  {.dimension = 3}),
+              IsInvalid("looks like part"));
+}
+
 TEST_F(ExportChecksTest, FindsTheFilesOfAManifestInSubdirectoriesOfAnyName) {
   WriteExport("us/part-0.npy za/2027/part-0.npy");
   WriteFile("export/_SUCCESS",

@@ -239,6 +239,9 @@ absl::Status CheckSkippedFiles(const InputListing& listing) {
   static const std::regex kTemporaryExtension(
       R"(\.(te?mp|part|partial|incomplete|inprogress|crdownload|gstmp|_COPYING_))");
   static const std::regex kDataExtension(R"(\.(arrow|avro|feather|h5|hdf5|npz|orc|tfrecords?))");
+  static const std::regex kGroundTruthName(
+      R"((ground[-_]?truth|gt|neighbou?rs|distances)([-_.]?\d+)?\.(npz|h5|hdf5))",
+      std::regex::icase);
   // A shard whose number follows the extension.
   static const std::regex kNumberedDataName(R"(.*\.(parquet|jsonl)[-.]\d+(-of-\d+)?)");
   static const std::regex kJsonLinesExtension(R"(\.(jsonl|ndjson))");
@@ -265,8 +268,10 @@ absl::Status CheckSkippedFiles(const InputListing& listing) {
     const bool is_compressed_data =
         original != file.path() && (GetFileFormat(original.string()).ok() ||
                                     (extension == ".gz" && !original.has_extension()));
-    if (is_compressed_data || std::regex_match(original.extension().string(), kDataExtension) ||
-        IsPartName(file.base_name()) || std::regex_match(file.base_name(), kNumberedDataName)) {
+    const bool has_data_name = std::regex_match(original.extension().string(), kDataExtension) &&
+                               !std::regex_match(file.base_name(), kGroundTruthName);
+    if (is_compressed_data || has_data_name || IsPartName(file.base_name()) ||
+        std::regex_match(file.base_name(), kNumberedDataName)) {
       return MakeSkippedDataError(file.path());
     }
   }

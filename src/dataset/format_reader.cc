@@ -164,7 +164,9 @@ std::string DescribeIdCandidates(std::span<const std::string> names) {
 }
 
 absl::Status CheckEmbeddingIsUnambiguous(std::span<const ColumnDescription> columns,
-                                         std::string_view selected_name) {
+                                         std::string_view selected_name, bool is_query_log) {
+  // The results of a query may be as many as its components.
+  if (is_query_log && absl::EqualsIgnoreCase(selected_name, "query")) return absl::OkStatus();
   const int selected_rank = RankEmbeddingName(selected_name);
   for (const ColumnDescription& column : columns) {
     if (column.name == selected_name || !column.can_encode_vector) continue;
@@ -173,8 +175,10 @@ absl::Status CheckEmbeddingIsUnambiguous(std::span<const ColumnDescription> colu
     return MakeColumnError(
         columns,
         absl::StrFormat("the embeddings could be in '%s', or in '%s', which is not a flat list of "
-                        "numbers in every row; convert it, or set --embedding-column",
-                        selected_name, column.name));
+                        "numbers in every row; convert it, or %s",
+                        selected_name, column.name,
+                        is_query_log ? "pass --queries with only one of these columns"
+                                     : "set --embedding-column"));
   }
   return absl::OkStatus();
 }

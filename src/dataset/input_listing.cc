@@ -92,9 +92,15 @@ absl::Status CheckNotCompressed(FileSystem& filesystem, const FileInfo& file) {
                                  : ""));
 }
 
-// The target may be a directory of any name, or be on a volume that is not mounted.
+// The target may be on a volume that is not mounted, and may be a directory such as "v1.2" or
+// "items.db". Only the extension of a side file shows that it has no rows.
 absl::Status CheckNotDangling(const FileInfo& entry) {
-  if (entry.type() != arrow::fs::FileType::NotFound) return absl::OkStatus();
+  static const std::regex kSideFileName(
+      R"([^=]*\.(cfg|err|html|ini|lock|log|md|pid|png|py|sh|sock|toml|ya?ml))", std::regex::icase);
+  if (entry.type() != arrow::fs::FileType::NotFound ||
+      std::regex_match(entry.base_name(), kSideFileName)) {
+    return absl::OkStatus();
+  }
   return absl::NotFoundError(
       entry.path() +
       ": the target of this symbolic link does not exist; restore it, or remove the link");

@@ -63,6 +63,19 @@ TEST_F(InputListingTest, RefusesDanglingLinksAndNamedPipes) {
   EXPECT_THAT(ExpandInputPattern(MakePattern("log.jsonl")), IsInvalid("not a regular file"));
 }
 
+TEST_F(InputListingTest, SkipsADanglingLinkOnlyIfItIsNamedLikeASideFile) {
+  WriteFile("d/x/a.npy", "");
+  std::filesystem::create_symlink("deleted", directory_.path() / "d/debug.log");
+  for (const char* pattern : {"d", "d/*", "d/*/a.npy", "d/**/*.npy"}) {
+    EXPECT_THAT(ExpandToNames(pattern), ElementsAre("d/x/a.npy"));
+  }
+  for (const char* name : {"d/v1.2", "d/items.db", "d/b.npy", "d/source=web.log"}) {
+    std::filesystem::create_symlink("unmounted", directory_.path() / name);
+    EXPECT_THAT(ExpandInputPattern(MakePattern("d")), IsError(absl::StatusCode::kNotFound, name));
+    std::filesystem::remove(directory_.path() / name);
+  }
+}
+
 TEST_F(InputListingTest, RefusesToSkipACompressedFileWithoutItsOriginal) {
   for (const char* name : {"d/1.jsonl", "d/1.jsonl.gz", "d/notes.txt.gz"}) WriteFile(name, "");
   EXPECT_THAT(ExpandToNames("d"), ElementsAre("d/1.jsonl"));

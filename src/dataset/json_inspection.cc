@@ -108,14 +108,15 @@ absl::StatusOr<size_t> CountJsonRowsWithNumberList(const ByteSource& source, siz
 
 absl::StatusOr<bool> ContainsJsonVectors(const ByteSource& source, std::string_view embedding_field,
                                          size_t dimension) {
-  ASSIGN_OR_RETURN(const size_t count,
-                   CountMatchingRows(source, 1, [&](std::string_view name, element value) {
-                     const size_t size = GetVectorDimension(value);
-                     if (name == embedding_field) {
-                       return value.is_null() || (size > 0 && !IsMatrixShape(value, dimension));
-                     }
-                     return size > 0 && (dimension == 0 || size == dimension);
-                   }));
+  ASSIGN_OR_RETURN(
+      const size_t count, CountMatchingRows(source, 1, [&](std::string_view name, element value) {
+        const size_t size = GetVectorDimension(value);
+        if (name == embedding_field) {
+          return value.is_null() || (size > 0 && !IsMatrixShape(value, dimension));
+        }
+        return size > 0 &&
+               (dimension == 0 || (size == dimension && !IsStatisticName(std::string(name))));
+      }));
   if (count > 0) return true;
   return ScanForVectorRows(source, embedding_field, dimension);
 }

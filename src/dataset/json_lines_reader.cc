@@ -70,16 +70,19 @@ bool IsIntegerList(simdjson::dom::element element) {
   return true;
 }
 
-// The size of the longest list of numbers at any depth of `element`.
-size_t GetMaxNumberListSize(simdjson::dom::element element) {
+// The size of the longest list of numbers at any depth of `element`, ignoring those over
+// `max_size`.
+size_t GetMaxNumberListSize(simdjson::dom::element element, size_t max_size) {
   size_t size = 0;
   if (simdjson::dom::array array; element.get(array) == simdjson::SUCCESS) {
-    if (ContainsNumbers(element)) return array.size();
+    if (ContainsNumbers(element)) return array.size() <= max_size ? array.size() : 0;
     for (const simdjson::dom::element value : array) {
-      size = std::max(size, GetMaxNumberListSize(value));
+      size = std::max(size, GetMaxNumberListSize(value, max_size));
     }
   } else if (simdjson::dom::object object; element.get(object) == simdjson::SUCCESS) {
-    for (const auto field : object) size = std::max(size, GetMaxNumberListSize(field.value));
+    for (const auto field : object) {
+      size = std::max(size, GetMaxNumberListSize(field.value, max_size));
+    }
   }
   return size;
 }
@@ -145,6 +148,7 @@ class JsonLinesReader final : public VectorReader {
     is_embedding_field_inferred_ = options.embedding_column.empty();
     accepts_ambiguous_columns_ = options.accepts_ambiguous_columns;
     is_embedding_field_preferred_ = embedding_field_ == options.preferred_embedding_column;
+    is_query_log_ = options.is_query_log;
     accepts_invalid_vectors_ = options.accepts_invalid_vectors;
     for (const std::string& name : options.attribute_columns) {
       attribute_fields_.push_back({name, FindPartitionKey(path, name, options).value_or("")});
@@ -274,13 +278,17 @@ class JsonLinesReader final : public VectorReader {
   absl::Status CheckOtherFields(uint64_t row, simdjson::dom::object object) const {
     if (!is_embedding_field_inferred_ || accepts_ambiguous_columns_) return absl::OkStatus();
     if (is_embedding_field_preferred_) return CheckNoOtherVector(row, object);
+    // In a log, a list of varying size has that of a query in some row, so only row 0 is evidence.
+    const size_t max_size = !is_query_log_ ? SIZE_MAX : row == 0 ? schema_.dimension : 0;
     std::vector<ColumnDescription> columns;
     for (const auto [name, value] : object) {
-      columns.push_back({.name = std::string(name),
-                         .can_encode_vector = !value.is_number() && !value.is_bool(),
-                         .contains_vector = GetMaxNumberListSize(value) >= schema_.dimension});
+      columns.push_back(
+          {.name = std::string(name),
+           .can_encode_vector = !value.is_number() && !value.is_bool(),
+           .contains_vector = GetMaxNumberListSize(value, max_size) >= schema_.dimension});
     }
-    const absl::Status status = CheckEmbeddingIsUnambiguous(columns, embedding_field_);
+    const absl::Status status =
+        CheckEmbeddingIsUnambiguous(columns, embedding_field_, is_query_log_);
     return status.ok() ? status : MakeRowError(row, status.message());
   }
 
@@ -346,6 +354,7 @@ class JsonLinesReader final : public VectorReader {
   bool ignores_ids_ = false;
   bool is_embedding_field_inferred_ = false;
   bool is_embedding_field_preferred_ = false;
+  bool is_query_log_ = false;
   bool accepts_invalid_vectors_ = false;
   bool accepts_ambiguous_columns_ = false;
   std::vector<AttributeField> attribute_fields_;

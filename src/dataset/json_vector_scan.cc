@@ -39,13 +39,6 @@ bool IsBase64Vector(std::string_view text, size_t dimension) {
          std::has_single_bit(bytes.size() / dimension);
 }
 
-bool IsStatisticName(const std::string& name) {
-  static const std::regex kStatisticName(
-      R"((\w{1,64}_)?(mean|avg|median|std(dev)?|var(iance)?|min|max|scale|bias))",
-      std::regex::icase);
-  return std::regex_match(name, kStatisticName);
-}
-
 // Does not track whether it is inside a string: a field name is the text between the last two
 // quotes before a colon.
 class VectorScanner {
@@ -140,6 +133,13 @@ class VectorScanner {
 };
 
 }  // namespace
+
+bool IsStatisticName(const std::string& name) {
+  static const std::regex kStatisticName(
+      R"((\w{1,64}_)?(mean|avg|median|std(dev)?|var(iance)?|min|max|scale|bias))",
+      std::regex::icase);
+  return std::regex_match(name, kStatisticName);
+}
 
 absl::StatusOr<bool> ScanForVectorRows(const ByteSource& source, std::string_view embedding_field,
                                        size_t dimension) {

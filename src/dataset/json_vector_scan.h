@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstddef>
+#include <string>
 #include <string_view>
 
 #include <absl/status/statusor.h>
@@ -12,6 +13,9 @@
 namespace flashvec {
 
 inline constexpr size_t kMaxStatisticsVectorCount = 16;
+
+// True of names such as "mean", "std" and "item_max".
+bool IsStatisticName(const std::string& name);
 
 // Whether `source` has a vector of `dimension` in `embedding_field` at any depth, or other vectors
 // than statistics: those are few, and their names are distinct or like "mean" and "std". A vector

@@ -87,20 +87,20 @@ ListRow GetListRow(const arrow::Array& lists, int64_t row) {
   }
 }
 
-// The size of the longest list of numbers at any depth of `cell`.
-int64_t GetMaxNumberListSize(const ArrowCell& cell) {
+// The size of the longest list of numbers at any depth of `cell`, ignoring those over `max_size`.
+int64_t GetMaxNumberListSize(const ArrowCell& cell, int64_t max_size) {
   const arrow::Array& array = GetStorageArray(cell.array);
   if (array.IsNull(cell.index)) return 0;
   int64_t size = 0;
   if (array.type_id() == arrow::Type::STRUCT) {
     for (const auto& field : static_cast<const arrow::StructArray&>(array).fields()) {
-      size = std::max(size, GetMaxNumberListSize({field.get(), cell.index}));
+      size = std::max(size, GetMaxNumberListSize({field.get(), cell.index}, max_size));
     }
   } else if (arrow::is_list_like(array.type_id())) {
     const ListRow list = GetListRow(array, cell.index);
-    if (arrow::is_numeric(list.values->type_id())) return list.length;
+    if (arrow::is_numeric(list.values->type_id())) return list.length <= max_size ? list.length : 0;
     for (int64_t i = 0; i < list.length; ++i) {
-      size = std::max(size, GetMaxNumberListSize({list.values, list.offset + i}));
+      size = std::max(size, GetMaxNumberListSize({list.values, list.offset + i}, max_size));
     }
   }
   return size;
@@ -278,7 +278,8 @@ class ParquetReader final : public VectorReader {
 
   // Returns the distinct results of GetMaxNumberListSize for the first rows that have a list.
   absl::StatusOr<std::set<size_t>> SampleListSizes(size_t column_index,
-                                                   const VectorReaderOptions& options) const {
+                                                   const VectorReaderOptions& options,
+                                                   int64_t max_size = INT64_MAX) const {
     ParquetTable column;
     RETURN_IF_ERROR(column.Open(source_, options.max_decoder_bytes));
     column.SelectValueColumn(column_index);
@@ -286,7 +287,7 @@ class ParquetReader final : public VectorReader {
     for (uint64_t row = 0, count = 0; row < column.row_count() && count < kColumnSampleSize;
          ++row) {
       ASSIGN_OR_RETURN(const ArrowCell cell, column.ReadValue(row));
-      const int64_t size = GetMaxNumberListSize(cell);
+      const int64_t size = GetMaxNumberListSize(cell, max_size);
       if (size == 0) continue;
       sizes.insert(size);
       ++count;
@@ -298,18 +299,21 @@ class ParquetReader final : public VectorReader {
   // ones, as those of colors and category ids are.
   absl::Status CheckOtherColumns(const VectorReaderOptions& options) const {
     std::vector<ColumnDescription> columns = DescribeColumns();
-    if (CheckEmbeddingIsUnambiguous(columns, schema_.embedding_column).ok()) {
+    if (CheckEmbeddingIsUnambiguous(columns, schema_.embedding_column, options.is_query_log).ok()) {
       return absl::OkStatus();
     }
     for (size_t i = 0; i < table_.fields().size(); ++i) {
-      if (!columns[i].contains_vector || columns[i].is_number_list ||
-          ContainsList(table_.fields()[i]->type(), IsFractionType)) {
+      if (!columns[i].contains_vector || columns[i].is_number_list) continue;
+      if (options.is_query_log) {
+        ASSIGN_OR_RETURN(const auto sizes, SampleListSizes(i, options, schema_.dimension));
+        columns[i].contains_vector = sizes == std::set{schema_.dimension};
         continue;
       }
+      if (ContainsList(table_.fields()[i]->type(), IsFractionType)) continue;
       ASSIGN_OR_RETURN(const std::set<size_t> sizes, SampleListSizes(i, options));
       columns[i].contains_vector = !sizes.empty() && *sizes.begin() >= schema_.dimension;
     }
-    return CheckEmbeddingIsUnambiguous(columns, schema_.embedding_column);
+    return CheckEmbeddingIsUnambiguous(columns, schema_.embedding_column, options.is_query_log);
   }
 
   absl::Status CheckNoOtherVectors(const VectorReaderOptions& options) const {

@@ -43,6 +43,9 @@ struct VectorReaderOptions {
   // Takes the place of an empty `embedding_column` if the file has such a list of numbers. For a
   // query log, which is refused if another column has vectors of the same dimension.
   std::string preferred_embedding_column;
+  // The caller requires the dimension of the items, so a nested list of another size, such as the
+  // results of a query, is no alternative to the embedding column.
+  bool is_query_log = false;
   // Neither selects nor validates an id column.
   bool ignores_ids = false;
   // Parquet and JSON Lines. A field that a JSON row lacks is null.

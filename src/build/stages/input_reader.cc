@@ -20,6 +20,7 @@ VectorReaderOptions MakeReaderOptions(const pb::Snapshot& snapshot) {
           .embedding_column = snapshot.embedding_column(),
           .id_column = snapshot.id_column(),
           .preferred_embedding_column = snapshot.preferred_embedding_column(),
+          .is_query_log = snapshot.is_query_log(),
           .ignores_ids = ignores_ids,
           .attribute_columns = {attributes.begin(), attributes.end()},
           .string_partition_columns = {string_columns.begin(), string_columns.end()},

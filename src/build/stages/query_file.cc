@@ -81,8 +81,10 @@ absl::StatusOr<Matrix> ReadQueryFiles(const InputFile& pattern, Metric metric, s
                                       size_t max_value_count, const pb::BuildSpec& spec) {
   const size_t max_row_count = max_value_count / dimension;
   ASSIGN_OR_RETURN(const std::vector<InputFile> files, ExpandInputPattern(pattern));
-  const VectorReaderOptions options{
-      .metric = metric, .preferred_embedding_column = spec.embedding_column(), .ignores_ids = true};
+  const VectorReaderOptions options{.metric = metric,
+                                    .preferred_embedding_column = spec.embedding_column(),
+                                    .is_query_log = true,
+                                    .ignores_ids = true};
   std::vector<FileRange> ranges;
   for (const InputFile& file : files) {
     ASSIGN_OR_RETURN(const auto reader, OpenQueryFile(file, options, dimension));

@@ -312,6 +312,7 @@ absl::StatusOr<pb::Snapshot> PinSnapshot(
     std::optional<std::string_view> preferred_embedding_column) {
   pb::Snapshot snapshot;
   snapshot.set_preferred_embedding_column(preferred_embedding_column.value_or(""));
+  snapshot.set_is_query_log(preferred_embedding_column.has_value());
   snapshot.set_embedding_column(spec.embedding_column());
   snapshot.set_id_column(spec.id_column());
   const v1::InputOptions& options = spec.input_options();
