@@ -10,6 +10,7 @@ import flashvec
 from harness import generate_dataset, wait_until
 from harness.etcd_data import restart_etcd_empty, restart_etcd_from_snapshot, save_etcd_snapshot
 from harness.served_index import ServedIndex
+from test_node_replacement import is_serving
 
 SETTINGS = {"node.lease_ttl_s": 2, "controller.leader_ttl_s": 2}
 
@@ -134,13 +135,8 @@ def test_intact_node_does_not_overwrite_hosts_that_were_restored(start_cluster, 
     assert index.admin.get_index(index.name).denied_id_count == 2
 
 
-def test_removed_node_does_not_overwrite_a_restored_catalog(start_cluster, tmp_path):
-    index = start_index(start_cluster, tmp_path, node_count=2)
+def restore_without_node1(index):
     cluster = index.cluster
-    back_up_store(cluster)
-    change_leader_twice(cluster)
-    cluster.run("deny", index.name, 0)
-    cluster.kill("node1")
     restore_store(cluster)
     restart_etcd_empty(cluster)
     cluster.restart("controller0", "node0", wait=False)
@@ -152,10 +148,47 @@ def test_removed_node_does_not_overwrite_a_restored_catalog(start_cluster, tmp_p
     with ThreadPoolExecutor() as executor:
         list(executor.map(remove_node, ("node0", "node1")))
     index.wait_for_node_state("node0", "READY")
+
+
+def test_removed_node_does_not_overwrite_a_restored_catalog(start_cluster, tmp_path):
+    index = start_index(start_cluster, tmp_path, node_count=2)
+    cluster = index.cluster
+    back_up_store(cluster)
+    change_leader_twice(cluster)
+    cluster.run("deny", index.name, 0)
+    cluster.kill("node1")
+    restore_without_node1(index)
     epoch = index.admin.deny_ids(index.name, [1, 2]).epoch
     cluster.restart("node1")
     info = index.admin.get_index(index.name)
     assert (info.epoch, info.denied_id_count) == (epoch, 2)
+
+
+@pytest.mark.parametrize("has_objects", [False, True])
+def test_returning_node_adds_an_index_only_if_the_restored_store_has_it(
+    start_cluster, tmp_path, has_objects
+):
+    index = start_index(start_cluster, tmp_path, node_count=2)
+    cluster = index.cluster
+    back_up_store(cluster)
+    later_index = ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16), "ads")
+    later_index.build_version()
+    if has_objects:
+        paths = [cluster.directory / name / "builds/ads" for name in ("store", "backup")]
+        cluster.pause("controller0")
+        shutil.copytree(*paths)
+    cluster.kill("node1")
+    restore_without_node1(index)
+    cluster.restart("node1", wait=False)
+    wait_until(
+        lambda: cluster.run_etcdctl("get", "/flashvec/serving/indexes/ads", "--keys-only").stdout
+    )
+
+    names = [info.name for info in index.admin.get_status().indexes]
+    assert names == (["ads", "items"] if has_objects else ["items"])
+    wait_until(lambda: [node["state"] for node in cluster.get_status()["nodes"]] == ["ready"] * 2)
+    wait_until(lambda: is_serving(cluster, "node0") and is_serving(cluster, "node1"))
+    assert later_index.build_version() == later_index.check_queries()
 
 
 def test_denylist_is_not_replaced_while_a_member_is_down(start_cluster, tmp_path):

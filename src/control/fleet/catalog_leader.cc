@@ -1,7 +1,6 @@
 #include "control/fleet/catalog_leader.h"
 
 #include <algorithm>
-#include <ctime>
 #include <string>
 #include <utility>
 
@@ -11,6 +10,7 @@
 
 #include "catalog/records.h"
 #include "catalog/replication/process_location.h"
+#include "control/fleet/publication.h"
 #include "storage/objects/object_store.h"
 #include "util/random_id.h"
 #include "util/status_macros.h"
@@ -63,6 +63,19 @@ bool HaveAllMembersLostTheCatalog(const CatalogReplica& replica, const Catalog& 
             HaveSameDirectory(cluster.node_processes().at(node_id).location(), node->location()));
   };
   return !cluster.members().empty() && std::ranges::none_of(cluster.members(), has_kept_catalog);
+}
+
+// Whether `index` was last written before a backup was restored, and `store` has none of its
+// versions. False if `store` is unavailable.
+bool IsLostInRestore(const pb::IndexRecord& index, const pb::ClusterRecord& cluster,
+                     ObjectStore& store) {
+  const auto is_missing = [&](const auto& version) {
+    return absl::IsNotFound(store.Read(GetManifestRef(version.second).key()).status());
+  };
+  // The upper half of a term is at least the Unix time of its start; see StartTerm.
+  return index.term() >> 32 < cluster.restore_unix_ms() / 1000 && !index.versions().empty() &&
+         std::all_of(index.versions().begin(), index.versions().end(), is_missing) &&
+         store.ReadClusterId().value_or(0) != 0;
 }
 
 // An evicted node stays in `down_seconds` until it is removed.
@@ -170,14 +183,15 @@ absl::Status CatalogLeader::StartTerm() {
       RETURN_IF_ERROR(editor_.Commit(CreateNodeDeletion(node_id)).status());
     }
   }
+  const uint64_t unix_ms = GetUnixMilliseconds();
   if (editor_.GetTerm() == 0 || cluster.term() != editor_.GetTerm()) {
     // After the restore of a backup, a node may return with any term that followed it.
-    const auto min_count = static_cast<uint32_t>(std::time(nullptr));
+    const auto min_count = static_cast<uint32_t>(unix_ms / 1000);
     editor_.SetTerm(ChooseNextTerm(version, static_cast<uint32_t>(GenerateRandomId()), min_count));
   }
   cluster.set_term(editor_.GetTerm());
   if (is_restoring_backup_) {
-    cluster.set_restore_unix_ms(std::max(cluster.restore_unix_ms(), GetUnixMilliseconds()));
+    cluster.set_restore_unix_ms(std::max(cluster.restore_unix_ms(), unix_ms));
   }
   return editor_.WriteCluster(catalog.cluster, std::move(cluster));
 }
@@ -192,7 +206,15 @@ absl::Status CatalogLeader::RestoreIndexes() {
                  newest->epoch());
     pb::IndexRecord index = *newest;
     AdvanceCounters(index);
-    if (is_restoring_backup_) AdvanceCountersPastBackup(*records.cluster, index);
+    const bool is_lost = !is_restoring_backup_ && entry.mod_revision == 0 &&
+                         IsLostInRestore(index, *records.cluster, store_);
+    if (is_lost) {
+      spdlog::warn(
+          "dropping index {}: the restored backup has neither its record nor any of its versions",
+          name);
+      ClearIndex(index);
+    }
+    if (is_restoring_backup_ || is_lost) AdvanceCountersPastBackup(*records.cluster, index);
     RETURN_IF_ERROR(editor_.WriteIndex(entry, std::move(index)).status());
   }
   return absl::OkStatus();

@@ -1,0 +1,18 @@
+# After a restore, a returning node made every node fail its health check
+
+**Found by** an independent tester of the operator's tools (a model).
+
+**Symptom.** An index was first built after a backup. After that backup was restored, a retired node started with its old state directory.
+The index reappeared, and every node stayed `loading` and `NOT_SERVING` until it was dropped.
+
+**Cause.** The restoring leader writes every index of the backup in its term, but cannot know the names of later ones. Their records were
+therefore merged, and restored into etcd, although the store had none of their objects.
+
+**Fix.** The leader restores an index as dropped if etcd has no record of it, its record precedes the restore, and the store reports the
+manifest of each of its versions as missing. Ignoring such records in `MergeRecords` was rejected: leases require that a process has every record of
+its peers, and a move of all nodes to new hosts also counts as a restore, after which the index may be intact.
+
+**Remaining.** The nodes have the record until the leader's next term has dropped it. If the store is unavailable at that moment, or the
+restore [was not detected](bug-restored-backup-reuses-counters.md), the index stays until `flashvec drop`.
+
+**Test.** `test_returning_node_adds_an_index_only_if_the_restored_store_has_it`.
