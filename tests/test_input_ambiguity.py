@@ -60,6 +60,20 @@ def test_last_part_that_the_parquet_summary_lists_is_required(cluster, tmp_path)
     assert "country=za/part-0.parquet is missing" in get_refusal(cluster, tmp_path)
 
 
+@pytest.mark.parametrize("last_row_count", [200, 0])
+@pytest.mark.parametrize("has_page_index", [False, True])
+def test_concatenated_parquet_files_are_refused(cluster, tmp_path, has_page_index, last_row_count):
+    table = pa.table({"id": IDS, "title": ["PAR1PAR1"] * 400, "v": list(VECTORS)})
+    options = {"compression": "none", "row_group_size": 100, "write_page_index": has_page_index}
+    path = tmp_path / "a.parquet"
+    pq.write_table(table.slice(0, 200), path, **options)
+    assert cluster.build("single_file", path, **OPTIONS)["vector_count"] == 200
+    first_file = path.read_bytes()
+    pq.write_table(table.slice(200, last_row_count), path, **options)
+    path.write_bytes(first_file + path.read_bytes())
+    assert "concatenation of Parquet files" in get_refusal(cluster, path)
+
+
 def test_lost_part_with_the_name_of_another_is_refused(cluster, tmp_path):
     table = pa.table({"id": IDS, "v": list(VECTORS)})
     footers = []

@@ -4,6 +4,7 @@
 #include <limits>
 #include <utility>
 
+#include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_format.h>
 #include <arrow/array.h>
@@ -12,6 +13,7 @@
 #include <arrow/util/decimal.h>
 #include <arrow/util/key_value_metadata.h>
 #include <parquet/arrow/schema.h>
+#include <parquet/exception.h>
 #include <parquet/file_reader.h>
 #include <parquet/properties.h>
 
@@ -39,6 +41,53 @@ absl::Status FromParquet(const arrow::Status& status) {
   }
   if (status.ok() || IsTransportError(status)) return FromArrow(status);
   return absl::InvalidArgumentError(status.message());
+}
+
+// Returns the offset after the pages, page indexes and Bloom filters of the last row group.
+arrow::Result<uint64_t> GetDataEndOffset(const parquet::FileMetaData& footer) {
+  uint64_t end = 0;
+  if (footer.num_row_groups() == 0) return end;
+  const auto include_range = [&](uint64_t offset, uint64_t size) {
+    end = std::max(end, offset + size);
+  };
+  BEGIN_PARQUET_CATCH_EXCEPTIONS
+  const auto group = footer.RowGroup(footer.num_row_groups() - 1);
+  for (int i = 0; i < group->num_columns(); ++i) {
+    const auto chunk = group->ColumnChunk(i);
+    const bool has_dictionary = chunk->has_dictionary_page() && chunk->dictionary_page_offset() > 0;
+    include_range(has_dictionary ? chunk->dictionary_page_offset() : chunk->data_page_offset(),
+                  chunk->total_compressed_size());
+    include_range(chunk->bloom_filter_offset().value_or(0),
+                  chunk->bloom_filter_length().value_or(0));
+    for (const auto& index : {chunk->GetColumnIndexLocation(), chunk->GetOffsetIndexLocation()}) {
+      if (index) include_range(index->offset, index->length);
+    }
+  }
+  END_PARQUET_CATCH_EXCEPTIONS
+  return end;
+}
+
+// In concatenated files, the offsets of the last footer address the pages of the first file. The
+// bytes that this footer does not describe are then as many as those before the last file.
+absl::Status CheckNotConcatenated(const ByteSource& source, const parquet::FileMetaData& footer) {
+  // The magic numbers that end one file and start the next.
+  constexpr std::string_view kFileBoundary = "PAR1PAR1";
+  // The footer's size and the magic number follow the footer.
+  constexpr uint64_t kTrailerBytes = 8;
+  // Some writers add column metadata, or Bloom filters without a stated size.
+  constexpr uint64_t kMaxUndescribedBytes = uint64_t{2} << 20;
+  const arrow::Result<uint64_t> data_end = GetDataEndOffset(footer);
+  // The metadata of an unused column may be encrypted.
+  if (!data_end.ok()) return absl::OkStatus();
+  const uint64_t footer_offset = source.size() - kTrailerBytes - footer.size();
+  if (footer_offset <= *data_end) return absl::OkStatus();
+  const uint64_t end = footer_offset - *data_end + kFileBoundary.size() / 2;
+  const uint64_t byte_count = std::min(end, kMaxUndescribedBytes);
+  ASSIGN_OR_RETURN(const std::string bytes, source.ReadString(end - byte_count, byte_count));
+  if (!absl::StrContains(bytes, kFileBoundary)) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      "the file is a concatenation of Parquet files, and its footer describes only the last; pass "
+      "them as separate files");
 }
 
 // A column of the same name takes precedence.
@@ -137,6 +186,7 @@ absl::Status ParquetTable::Open(const ByteSource& source, int64_t max_decoder_by
     status = open_file();
   }
   RETURN_IF_ERROR(FromParquet(status));
+  RETURN_IF_ERROR(CheckNotConcatenated(source, *footer));
 
   const parquet::FileMetaData& metadata = *file_->parquet_reader()->metadata();
   for (int group = 0; group < metadata.num_row_groups(); ++group) {
