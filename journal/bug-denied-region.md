@@ -82,8 +82,7 @@ An independent tester (a model) found two regressions of that change:
   [optional replicas](bug-optional-replicas-block-publication.md). A sharded version now gets them only if half of its drive space holds it and its budget.
   A fleet of exactly four times the budget therefore has none.
 
-**Open:** five such indexes with `controller.replicas = 3` still fill drives that hold them without precise lists. The build does not know the other indexes' next versions.
-So do four unsharded indexes on three nodes with three replicas, which 0.3.0 publishes with 265 instead of 366 bytes per vector. No fix was tried for that case.
+More indexes still filled the drives, until their space was [derived from all indexes](bug-precise-lists-block-publication.md).
 
 A summary's `list_bytes` adds up overlapping shards, so it approaches 1,150 / 2 bytes per vector with two replicas although one copy is sized for 383.
 

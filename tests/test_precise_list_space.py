@@ -19,8 +19,8 @@ def generate_rows_and_log(dimension):
     return np.split(np.float32(np.random.default_rng(3).normal(size=(13_000, dimension))), [12_000])
 
 
-def read_manifest(cluster, state):
-    key = cluster.get_versions_by_state("items")[state]["summary"]["manifest_key"]
+def read_manifest(cluster, state, index="items"):
+    key = cluster.get_versions_by_state(index)[state]["summary"]["manifest_key"]
     data = (get_store_directory(cluster) / key).read_bytes()
     return parse_message("flashvec.pb.VersionManifest", data)
 
@@ -85,11 +85,15 @@ def test_daily_builds_with_precise_lists_keep_a_standby_version_on_small_drives(
         assert manifest.codec.HasField("precise_list_encoding")
 
 
-def run_daily_builds(start_cluster, directory, drive_size_mb, indexes):
-    """Builds each of `indexes` in turn on six nodes with three replicas. All must be published."""
+def run_daily_builds(start_cluster, directory, drive_size_mb, indexes, nodes=6, replicas=3):
+    """Builds each of `indexes` in turn. All must be published."""
     settings = NO_AUDITS | {"node.unload_grace_period_s": 1, "controller.shards_per_node": 0}
     cluster = start_cluster(
-        nodes=6, replicas=3, drives_per_node=1, drive_size_mb=drive_size_mb, settings=settings
+        nodes=nodes,
+        replicas=replicas,
+        drives_per_node=1,
+        drive_size_mb=drive_size_mb,
+        settings=settings,
     )
     generator = np.random.default_rng(1)
     points, _ = generate_vectors(generator, generator.normal(size=(100, 16)), 6100, 0.6)
@@ -106,6 +110,31 @@ def run_daily_builds(start_cluster, directory, drive_size_mb, indexes):
 def test_daily_builds_of_three_indexes_fit_small_drives(start_cluster, tmp_path):
     cluster = run_daily_builds(start_cluster, tmp_path, 5, "abcabca")
     assert cluster.get_versions_by_state("a")["serving"]["version"] == 3
+
+
+def read_precise_code_words(cluster, index):
+    return read_manifest(cluster, "serving", index).codec.precise_list_code_words
+
+
+def test_daily_builds_of_five_indexes_with_precise_lists_fit_the_drives(start_cluster, tmp_path):
+    cluster = run_daily_builds(start_cluster, tmp_path, 9, 2 * "abcde" + "a")
+    assert cluster.get_versions_by_state("a")["standby"]["version"] == 2
+
+
+@pytest.mark.parametrize("node_count", [2, 3])
+def test_daily_builds_of_four_unsharded_indexes_reduce_precise_lists_until_they_fit(
+    start_cluster, tmp_path, node_count
+):
+    # The drives hold nine versions without precise lists, or seven with them.
+    indexes = 3 * "abc" + "d" + "abcd" + "a"
+    cluster = run_daily_builds(start_cluster, tmp_path, 16, indexes, node_count, node_count)
+    for index in "abcd":
+        assert "standby" in cluster.get_versions_by_state(index)
+    reduced_word_count = read_precise_code_words(cluster, "a")
+    for index in "cd":
+        cluster.connect_admin().drop_index(index)
+    cluster.run("rebuild", "a", queries=tmp_path / "log.fbin")
+    assert read_precise_code_words(cluster, "a") > reduced_word_count
 
 
 def test_version_with_precise_lists_is_refused_once_the_drives_are_full(start_cluster, tmp_path):

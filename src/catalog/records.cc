@@ -134,6 +134,10 @@ pb::VersionRecord CreateVersionRecord(const pb::VersionManifest& manifest,
                                       const pb::ObjectRef& manifest_ref) {
   pb::VersionRecord record;
   record.set_format_version(manifest.format_version());
+  record.set_has_precise_lists(manifest.codec().has_precise_list_encoding());
+  for (const pb::PartitionManifest& partition : manifest.partitions()) {
+    record.set_copy_bytes(record.copy_bytes() + partition.lists().size());
+  }
   v1::VersionSummary& summary = *record.mutable_summary();
   summary.set_model_tag(manifest.model_tag());
   summary.set_input(DescribeInputs(manifest.source().inputs()));

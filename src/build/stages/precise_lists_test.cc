@@ -88,6 +88,17 @@ TEST_F(ChoosePreciseListsTest, AddsNoneOnSmallDrivesOrToListsOfAnExplicitSize) {
   EXPECT_EQ(ChooseBits(32), 0);
 }
 
+TEST_F(ChoosePreciseListsTest, LowersThePrecisionToFitTheSpaceThatOtherIndexesLeave) {
+  spec_.set_max_overlapping_bytes(10'000 * kVectorCount);
+  spec_.set_max_precise_copy_bytes(500 * kVectorCount);
+  EXPECT_EQ(ChooseBits(128), 12);
+  spec_.set_max_precise_copy_bytes(380 * kVectorCount);
+  EXPECT_GE(ChooseBits(128), 6);
+  EXPECT_LT(ChooseBits(128), 12);
+  spec_.set_max_precise_copy_bytes(300 * kVectorCount);
+  EXPECT_EQ(ChooseBits(128), 0);
+}
+
 constexpr size_t kRowCount = 6000;
 constexpr size_t kK = 10;
 

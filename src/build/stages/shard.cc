@@ -49,6 +49,12 @@ double ComputeFlashBytes(const pb::BuildSpec& spec, double scaled_vector_count) 
   return std::min(kFlashBudgetBytes * scaled_vector_count, GetDriveBytes(spec));
 }
 
+// The space for one copy of an index with precise lists that the other indexes leave.
+double GetMaxPreciseCopyBytes(const pb::BuildSpec& spec) {
+  if (!spec.has_max_precise_copy_bytes()) return HUGE_VAL;
+  return static_cast<double>(spec.max_precise_copy_bytes());
+}
+
 // The fewest copies of the index with which ChooseShardScheme gives every shard its preferred
 // replicas. The factor keeps rounding from lowering the resulting overlap below 1.
 double CountReplicaCopies(const pb::BuildSpec& spec) {
@@ -155,8 +161,9 @@ double ComputeCopiesBesidePreciseLists(const pb::BuildSpec& spec, uint64_t vecto
   const double precise_bytes = EstimatePreciseListBytes(vector_count, codec);
   if (precise_bytes == 0) return 0;
   const double scaled_vector_count = ScaleVectorCount(vector_count, codec.dimension());
-  const double max_bytes = std::min(ComputeFlashBytes(spec, scaled_vector_count) / index_copy_count,
-                                    kFlashBudgetBytes * scaled_vector_count / 2);
+  const double max_bytes =
+      std::min({ComputeFlashBytes(spec, scaled_vector_count) / index_copy_count,
+                kFlashBudgetBytes * scaled_vector_count / 2, GetMaxPreciseCopyBytes(spec)});
   const auto [hot_bytes_per_copy, cold_bytes] = EstimateListBytes(vector_count, codec, space);
   return (max_bytes - precise_bytes - cold_bytes) / hot_bytes_per_copy;
 }
@@ -168,6 +175,7 @@ bool HasSpareDriveSpace(const pb::BuildSpec& spec, uint64_t vector_count, const 
         EstimateListBytes(vector_count, codec, pb::ListSpace());
     const double copy_bytes = kMinListCopies * hot_bytes_per_copy + cold_bytes +
                               EstimatePreciseListBytes(vector_count, codec);
+    if (copy_bytes > GetMaxPreciseCopyBytes(spec)) return false;
     bytes = std::max(
         bytes, copy_bytes * std::max(CountRequiredIndexCopies(spec), CountReplicaCopies(spec)));
   }

@@ -21,14 +21,15 @@ double CountUsefulIndexCopies(const pb::BuildSpec& spec);
 double CountRequiredIndexCopies(const pb::BuildSpec& spec);
 
 // The most ClusteringOptions::copies with which `index_copy_count` copies of the index, including
-// the precise lists of `codec`, fit the drive space of a version. May be negative. Without hot
-// entries in `space`, all rows count as hot.
+// the precise lists of `codec`, fit the drive space of a version and `max_precise_copy_bytes`. May
+// be negative. Without hot entries in `space`, all rows count as hot.
 double ComputeCopiesBesidePreciseLists(const pb::BuildSpec& spec, uint64_t vector_count,
                                        const pb::Codec& codec, const pb::ListSpace& space,
                                        double index_copy_count);
 
 // Whether the drive space of a version is at least twice its flash budget, and twice the size of
-// its replicas with kMinListCopies if `codec` has precise lists.
+// its replicas with kMinListCopies if `codec` has precise lists. One copy must then also fit
+// `max_precise_copy_bytes`.
 bool HasSpareDriveSpace(const pb::BuildSpec& spec, uint64_t vector_count, const pb::Codec& codec);
 
 // With precise lists, ComputeCopiesBesidePreciseLists for CountUsefulIndexCopies. Otherwise the

@@ -208,11 +208,15 @@ absl::StatusOr<BuildManager::RunnerPointer> BuildManager::CreateBuild(
     info.set_input(DescribeInputs(request.inputs()));
     SelectComparedVersion(request, index, record);
   }
-  ASSIGN_OR_RETURN(const ShardSizes sizes, fleet_->ChooseShardSizes());
+  ASSIGN_OR_RETURN(const ShardSizes sizes,
+                   fleet_->ChooseShardSizes(request.index(), request.model_tag()));
   record.set_shard_count(request.shard_count() != 0 ? request.shard_count() : sizes.shard_count);
   record.set_node_count(request.shard_count() != 0 ? 0 : sizes.node_count);
   record.set_replica_count(sizes.replica_count);
   record.set_max_overlapping_bytes(sizes.max_overlapping_bytes);
+  if (sizes.max_precise_copy_bytes) {
+    record.set_max_precise_copy_bytes(*sizes.max_precise_copy_bytes);
+  }
   record.set_max_extra_thread_count(dispatcher_.GetMaxThreadCount() - 1);
 
   const pb::BuildLogEntry log_entry = CreateBuildLogEntry(record);

@@ -107,9 +107,10 @@ class EtcdFleetManager final : public FleetManager {
 
   absl::Status AcknowledgeChanges() override { return leader_.AcknowledgeChanges(); }
 
-  absl::StatusOr<ShardSizes> ChooseShardSizes() override {
+  absl::StatusOr<ShardSizes> ChooseShardSizes(std::string_view index,
+                                              std::string_view model_tag) override {
     ASSIGN_OR_RETURN(const Catalog catalog, editor_.Read());
-    return ComputeShardSizes(options_, catalog);
+    return ComputeShardSizes(options_, catalog, index, model_tag);
   }
 
   absl::StatusOr<DenylistRevision> GetDenylist(std::string_view index) override {

@@ -90,7 +90,8 @@ class FleetManager {
   // Returns OK once no query is answered without the changes that have been read so far.
   virtual absl::Status AcknowledgeChanges() = 0;
 
-  virtual absl::StatusOr<ShardSizes> ChooseShardSizes() = 0;
+  virtual absl::StatusOr<ShardSizes> ChooseShardSizes(std::string_view index,
+                                                      std::string_view model_tag) = 0;
 
   // Restores the denylist's object from a node if the store has lost it.
   virtual absl::StatusOr<DenylistRevision> GetDenylist(std::string_view index) = 0;

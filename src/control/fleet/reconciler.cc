@@ -7,6 +7,7 @@
 
 #include "catalog/records.h"
 #include "catalog/replication/membership.h"
+#include "control/fleet/precise_list_space.h"
 #include "control/fleet/publication.h"
 #include "control/fleet/retention.h"
 #include "control/fleet/standby_space.h"
@@ -17,6 +18,8 @@ namespace {
 
 // Balancing would otherwise return a replica to a node as soon as it has left for lack of space.
 constexpr std::chrono::minutes kFullNodeBackoff(30);
+// After a rollback, the version must still tolerate the failure of a node.
+constexpr uint32_t kMinStandbyReplicaCount = 2;
 
 std::set<uint64_t> ListShardsWithoutSpace(const pb::NodeRecord& node) {
   std::set<uint64_t> shard_ids;
@@ -92,24 +95,47 @@ absl::Status PlaceAfterUnloading(pb::IndexRecord reduced_index, uint64_t version
   return absl::OkStatus();
 }
 
+// Whether the pending `version` has precise lists, or would fit without the versions that do.
+bool IsBlockedByPreciseLists(std::span<const pb::IndexRecord> indexes, pb::IndexRecord index,
+                             uint64_t version, uint32_t replica_count,
+                             const PlacementNodes& nodes) {
+  if (index.versions().at(version).has_precise_lists()) return true;
+  PlacementNodes reduced_nodes = SubtractPreciseVersions(indexes, nodes);
+  Placer placer(replica_count, reduced_nodes);
+  return PlaceVersion(index, version, placer).ok();
+}
+
 // Unloads other replicas only if the pending `version` then fits. `index` is one of `indexes`.
 absl::Status PlacePendingVersion(std::span<pb::IndexRecord> indexes, pb::IndexRecord& index,
                                  uint64_t version, const Catalog& catalog, uint32_t replica_count,
                                  PlacementNodes& nodes) {
-  absl::Status status;
-  for (const bool displaces_canary : {false, true}) {
-    const auto place_version = [&] {
-      pb::IndexRecord reduced_index = index;
-      UnloadDiscardedVersion(reduced_index, version);
-      if (displaces_canary && !UnloadDisplacedCanary(reduced_index, version)) return status;
-      return PlaceAfterUnloading(std::move(reduced_index), version, replica_count, index, nodes);
-    };
-    status = place_version();
-    if (!absl::IsResourceExhausted(status)) break;
-    status = PlaceInStandbySpace(catalog, replica_count, indexes, nodes, place_version);
-    if (!absl::IsResourceExhausted(status)) break;
+  const auto try_placement = [&](uint32_t standby_replica_count, bool unloads_rollback_version) {
+    absl::Status status;
+    for (const bool displaces_canary : {false, true}) {
+      const auto place_version = [&] {
+        pb::IndexRecord reduced_index = index;
+        UnloadDiscardedVersion(reduced_index, version);
+        if (unloads_rollback_version) UnloadDisplacedRollbackVersion(reduced_index, version);
+        if (displaces_canary && !UnloadDisplacedCanary(reduced_index, version)) return status;
+        return PlaceAfterUnloading(std::move(reduced_index), version, replica_count, index, nodes);
+      };
+      status = place_version();
+      if (!absl::IsResourceExhausted(status)) break;
+      status = PlaceInStandbySpace(catalog, standby_replica_count, indexes, nodes, place_version);
+      if (!absl::IsResourceExhausted(status)) break;
+    }
+    return status;
+  };
+  absl::Status status = try_placement(replica_count, /*unloads_rollback_version=*/false);
+  if (!absl::IsResourceExhausted(status) ||
+      !IsBlockedByPreciseLists(indexes, index, version, replica_count, nodes)) {
+    return status;
   }
-  return status;
+  // Only publications free the space of precise lists, so a refusal would be permanent.
+  const uint32_t standby_replica_count = std::min(replica_count, kMinStandbyReplicaCount);
+  status = try_placement(standby_replica_count, /*unloads_rollback_version=*/false);
+  if (!absl::IsResourceExhausted(status)) return status;
+  return try_placement(standby_replica_count, /*unloads_rollback_version=*/true);
 }
 
 // Moves one replica of each missing shard to a node that has finished loading. The first replica

@@ -1,10 +1,12 @@
 #include "control/fleet/shard_sizes.h"
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include <gtest/gtest.h>
 
+#include "catalog/records.h"
 #include "storage/objects/version_files.h"
 #include "util/testing/status_assertions.h"
 
@@ -95,6 +97,58 @@ TEST_F(NodeAvailabilityTest, SizesIncludeEveryMemberWhileAMajorityIsDownForLong)
   }
   EXPECT_EQ(ComputeShardSizes(options_, catalog_).node_count, 4);
   EXPECT_EQ(ComputeVersionBytes(), kCapacityBytes);
+}
+
+// Two replicas leave 1,920 bytes for copies.
+class PreciseListSpaceTest : public NodeAvailabilityTest {
+ protected:
+  // Version 1 is served.
+  pb::IndexRecord& AddIndex(const std::string& name, uint64_t copy_bytes, bool has_precise_lists) {
+    const auto index = std::make_shared<pb::IndexRecord>();
+    pb::VersionRecord& version = (*index->mutable_versions())[1];
+    version.set_copy_bytes(copy_bytes);
+    version.set_has_precise_lists(has_precise_lists);
+    (*index->mutable_tags())[""].set_current_version(1);
+    catalog_.indexes[name].record = index;
+    return *index;
+  }
+
+  std::optional<uint64_t> ComputeLimit(const std::string& model_tag = "") const {
+    return ComputeShardSizes(options_, catalog_, "items", model_tag).max_precise_copy_bytes;
+  }
+};
+
+TEST_F(PreciseListSpaceTest, CountsTwoVersionsOfEachTagAndOnePublication) {
+  AddIndex("items", 300, /*has_precise_lists=*/false);
+  EXPECT_EQ(ComputeLimit(), 1920 / 3);
+  EXPECT_EQ(ComputeLimit("second"), 1920 / 5);
+  AddIndex("other", 600, /*has_precise_lists=*/true);
+  EXPECT_EQ(ComputeLimit(), 1920 / 5);
+}
+
+TEST_F(PreciseListSpaceTest, ReservesLittleForASmallIndex) {
+  AddIndex("other", 30, /*has_precise_lists=*/false);
+  EXPECT_EQ(ComputeLimit(), (1920 - 2 * 60) / 3);
+}
+
+TEST_F(PreciseListSpaceTest, ReservesTheWholeSizeOfARefusedVersionOfAnEarlierRelease) {
+  pb::IndexRecord& index = AddIndex("other", 0, /*has_precise_lists=*/false);
+  index.clear_tags();
+  pb::VersionRecord& version = index.mutable_versions()->at(1);
+  version.mutable_summary()->set_list_bytes(600);
+  EXPECT_EQ(ComputeLimit(), 1920 / 3);
+  *version.mutable_refusal() = ToErrorRecord(absl::ResourceExhaustedError("no space"));
+  EXPECT_EQ(ComputeLimit(), (1920 - 3 * 600) / 2);
+}
+
+TEST_F(PreciseListSpaceTest, HasNoLimitIfOmittingPreciseListsCannotSuffice) {
+  AddIndex("other", 700, /*has_precise_lists=*/false);
+  EXPECT_EQ(ComputeLimit(), std::nullopt);
+}
+
+TEST_F(PreciseListSpaceTest, ALargeNodeHoldsOnlyOneReplica) {
+  AddRunningNode("a").set_drive_capacity_bytes(100 * kCapacityBytes);
+  EXPECT_EQ(ComputeLimit(), 960);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "control/fleet/standby_space.h"
 
+#include <optional>
 #include <set>
 
 #include <absl/strings/str_cat.h>
@@ -47,6 +48,7 @@ class StandbySpaceTest : public ::testing::Test {
 
   void RegisterVersion(const std::string& name, uint64_t version, uint64_t list_bytes) {
     indexes_[name].set_name(name);
+    (*indexes_[name].mutable_versions())[version].mutable_summary()->set_build_version(version);
     pb::ShardRecord& shard = *(*indexes_[name].mutable_versions())[version].add_shards();
     shard.set_id(version);
     shard.set_list_bytes(list_bytes);
@@ -59,7 +61,7 @@ class StandbySpaceTest : public ::testing::Test {
       catalog_.indexes[name].record = std::make_shared<pb::IndexRecord>(index);
     }
     std::vector<std::string> names;
-    for (const pb::IndexRecord& index : reconciler_.ReconcileIndexes(catalog_, TimePoint())) {
+    for (const pb::IndexRecord& index : reconciler_->ReconcileIndexes(catalog_, TimePoint())) {
       indexes_[names.emplace_back(index.name())] = index;
     }
     return names;
@@ -77,7 +79,7 @@ class StandbySpaceTest : public ::testing::Test {
 
   Catalog catalog_;
   std::map<std::string, pb::IndexRecord> indexes_;
-  Reconciler reconciler_{{}};
+  std::optional<Reconciler> reconciler_{FleetOptions()};
 };
 
 TEST_F(StandbySpaceTest, StandbyKeepsReadyReplicasInTwoZonesAndRegainsTheOthers) {
@@ -125,6 +127,63 @@ TEST_F(StandbySpaceTest, KeepsAShardThatAlsoBelongsToAServedVersion) {
   RunRound();
   EXPECT_EQ(GetTag("a").pending_version(), 0);
   EXPECT_EQ(GetReplicas("b", 1).size(), kNodeCount);
+}
+
+// Version 1 has precise lists, and version 3 of the same index is pending.
+class PreciseStandbySpaceTest : public StandbySpaceTest {
+ protected:
+  PreciseStandbySpaceTest() {
+    GetVersion(1).set_has_precise_lists(true);
+    RequestThirdVersion("b");
+  }
+
+  pb::VersionRecord& GetVersion(uint64_t version) {
+    return indexes_["b"].mutable_versions()->at(version);
+  }
+
+  void RunRoundWithReplicas(uint32_t replica_count) {
+    FleetOptions options;
+    options.replica_count = replica_count;
+    reconciler_.emplace(options);
+    RunRound();
+  }
+
+  void ExpectRefusalWithoutUnloading() {
+    RunRoundWithReplicas(kNodeCount);
+    EXPECT_EQ(GetTag("b").pending_version(), 0);
+    ASSERT_EQ(GetTag("b").previous_version(), 1);
+    EXPECT_EQ(GetReplicas("b", 1).size(), kNodeCount);
+  }
+};
+
+TEST_F(PreciseStandbySpaceTest, StandbyKeepsTwoOfItsRequiredReplicas) {
+  RunRoundWithReplicas(kNodeCount - 2);
+  ASSERT_EQ(GetTag("b").pending_version(), 3);
+  ASSERT_EQ(GetTag("b").previous_version(), 1);
+  EXPECT_EQ(GetReplicas("b", 1).size(), 2);
+  EXPECT_EQ(GetReplicas("b", 2).size(), kNodeCount);
+}
+
+TEST_F(PreciseStandbySpaceTest, UnloadsTheDisplacedRollbackVersionIfTwoReplicasAreTooMany) {
+  RunRoundWithReplicas(kNodeCount);
+  ASSERT_EQ(GetTag("b").pending_version(), 3);
+  EXPECT_EQ(GetTag("b").previous_version(), 0);
+  EXPECT_EQ(GetReplicas("b", 3).size(), kNodeCount);
+}
+
+TEST_F(PreciseStandbySpaceTest, KeepsTheRollbackVersionWithoutPreciseLists) {
+  GetVersion(1).clear_has_precise_lists();
+  ExpectRefusalWithoutUnloading();
+}
+
+TEST_F(PreciseStandbySpaceTest, KeepsTheRollbackVersionForARebuildAfterDrift) {
+  GetVersion(3).set_rebuilt_version(2);
+  ExpectRefusalWithoutUnloading();
+}
+
+TEST_F(PreciseStandbySpaceTest, KeepsTheRollbackVersionForACanary) {
+  GetTag("b").set_is_pending_canary(true);
+  ExpectRefusalWithoutUnloading();
 }
 
 }  // namespace

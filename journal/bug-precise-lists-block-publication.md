@@ -1,0 +1,51 @@
+# Precise lists stopped the daily publications of several indexes
+
+**Found by** independent testers of precise lists (models).
+
+**Symptom.** With three or more indexes on drives that hold the versions of 0.3.0, every publication was refused with
+`too little drive space` from the second or third day on.
+
+**Causes.**
+
+- A build took up to a quarter of the drives for [precise lists](bug-denied-region.md), whatever the other indexes would need.
+- Only a publication frees a version's space, so full drives stayed full.
+
+## Fix
+
+**A limit from all indexes.** The drives must hold the required replicas of two versions for each model tag, and one more of the
+largest. A version with precise lists gets its max-min fair share of that space: it has fewer copies, then fewer bits, then no
+precise lists. Taking all spare space instead would let concurrent builds overcommit it. Overlap and optional replicas are not
+counted, since each build fits them to the free space. There is no limit if the other indexes cannot fit anyway.
+
+**Recovery.** No limit foresees an index that is added later, as each is on the first day. If precise lists block a version,
+standby versions go down to two replicas. If that is not enough, the rollback version that the publication would unload at its
+switch is unloaded at its start. A canary, a reshard and a rebuild after drift keep the rollback version.
+
+Refused builds of 5,500 vectors with 128 dimensions, on one drive for each node. One run each:
+
+| Nodes | Replicas | Drive, MiB | Indexes on each day | 0.3.0 | Before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 3 | 12 | 3, 3, 3, 3 | 3* | 6 | 0 |
+| 3 | 3 | 15 | 4, 4, 4, 4 | 4* | 9 | 0 |
+| 3 | 3 | 17 | 4, 4, 4, 4 | 0 | 8 | 0 |
+| 6 | 3 | 9 | 5, 5, 5, 5 | 11 | 11 | 0 |
+| 2 | 2 | 15 | 4, 4, 4, 4 | 4* | 11 | 1 |
+| 1 | 2 | 16 | 4, 4, 4, 4 | 4* | 10 | 1 |
+| 2 | 2 | 19 | 3, 3, 5, 5, 5 | 3* | 14 | 1 |
+| 3 | 3 | 26 | 4, 4, 4 | 0 | 0 | 0 |
+| 3 | 2 | 14 | 4, 4, 4, 4 | 0 | 0 | 0 |
+| 6 | 2 | 9 | 5, 5, 5, 5 | 0 | 0 | 0 |
+| 3 | 3 | 16 | 4, 4 with 0.3.0, then 4, 4, 4 | 3* | 0 | 0 |
+| 3 | 3 | 22 | The same, with concurrent builds after the upgrade | 0 | 0 | 0 |
+
+\* For fragmentation, although the versions fit. In the last five rows, the fix changed no version's bytes per vector.
+
+**Cost.** On such drives, versions have coarser precise lists or none. During a recovery, a rollback may have two replicas. If
+the rollback version was unloaded, there is no rollback until the switch, nor after a failure to load; `publish` still loads it.
+
+**Open.** With one or two replicas, a new index has no rollback version to unload, so its first or second version can be refused
+until the other indexes have been built again; in the table, until the next day. The alternatives are standby versions with a single replica, or other indexes without a
+rollback for a day. Both silently weaken a promise, so neither was built. An index that is never built again keeps its precise lists.
+
+**Tests.** `PreciseListSpaceTest`, `PreciseStandbySpaceTest`, `LowersThePrecisionToFitTheSpaceThatOtherIndexesLeave`, the daily builds
+in `tests/test_precise_list_space.py`, and an expected failure in `tests/test_known_issues_drive_space.py`.
