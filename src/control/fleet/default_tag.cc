@@ -36,6 +36,22 @@ bool IsTagServed(const pb::IndexRecord& index, std::string_view model_tag) {
   return tag != index.tags().end() && tag->second.current_version() != 0;
 }
 
+// The highest version that has been served under `model_tag`, or under any tag for nullopt, or 0.
+uint64_t FindLastPublishedVersion(const pb::IndexRecord& index,
+                                  std::optional<std::string_view> model_tag) {
+  uint64_t last_version = 0;
+  for (const auto& [version, record] : index.versions()) {
+    if (model_tag && record.summary().model_tag() != *model_tag) continue;
+    const auto tag = index.tags().find(record.summary().model_tag());
+    const bool is_publishing = tag != index.tags().end() && !tag->second.is_pending_canary() &&
+                               tag->second.pending_version() == version;
+    if (record.was_publication_requested() && !record.has_refusal() && !is_publishing) {
+      last_version = std::max(last_version, version);
+    }
+  }
+  return last_version;
+}
+
 void SetDefaultTag(pb::IndexRecord& index, const std::string& model_tag) {
   index.mutable_former_default_tags()->erase(model_tag);
   index.set_default_model_tag(model_tag);
@@ -45,6 +61,11 @@ void SetDefaultTag(pb::IndexRecord& index, const std::string& model_tag) {
 
 }  // namespace
 
+uint64_t FindLastDefaultVersion(pb::IndexRecord index) {
+  MigrateFormerDefaultTag(index);
+  return GetLastDefaultVersion(index);
+}
+
 std::optional<DefaultVersionChange> FindDefaultVersionChange(const pb::IndexRecord& index,
                                                              std::string_view model_tag) {
   if (!AffectsDefaultVersion(index, model_tag)) return std::nullopt;
@@ -53,7 +74,7 @@ std::optional<DefaultVersionChange> FindDefaultVersionChange(const pb::IndexReco
   remaining_index.clear_last_default_version();
   const uint64_t new_version = FindServedVersion(remaining_index, "");
   if (new_version == 0) return std::nullopt;
-  return DefaultVersionChange{GetLastDefaultVersion(index), new_version};
+  return DefaultVersionChange{FindLastDefaultVersion(index), new_version};
 }
 
 absl::Status ReplaceDefaultTag(pb::IndexRecord& index, std::string_view model_tag,
@@ -120,23 +141,20 @@ bool ServesAnyTag(const pb::IndexRecord& index) {
 
 void MigrateFormerDefaultTag(pb::IndexRecord& index) {
   const std::string& model_tag = index.default_model_tag();
-  if (model_tag.empty() || index.has_last_default_version() || IsTagServed(index, model_tag) ||
+  if (index.has_last_default_version() || IsTagServed(index, model_tag) ||
       index.former_default_tags().contains(model_tag)) {
     return;
   }
-  const auto tag = index.tags().find(model_tag);
-  const bool is_publishing = tag != index.tags().end() && !tag->second.is_pending_canary();
-  const uint64_t pending_version = is_publishing ? tag->second.pending_version() : 0;
-  uint64_t source_version = 0;
-  for (const auto& [version, record] : index.versions()) {
-    if (record.summary().model_tag() == model_tag && record.was_publication_requested() &&
-        !record.has_refusal() && version != pending_version) {
-      source_version = std::max(source_version, version);
-    }
+  uint64_t source_version = FindLastPublishedVersion(index, model_tag);
+  // The only tag of an index is the default one although default_model_tag is empty.
+  if (source_version == 0 && !ServesAnyTag(index)) {
+    source_version = FindLastPublishedVersion(index, std::nullopt);
   }
+  if (source_version == 0 && model_tag.empty()) return;
   if (FindServedVersion(index, "") == 0) index.set_last_default_version(source_version);
   if (source_version == 0) return;
-  pb::FormerDefaultTag& former_tag = (*index.mutable_former_default_tags())[model_tag];
+  pb::FormerDefaultTag& former_tag =
+      (*index.mutable_former_default_tags())[GetModelTag(index, source_version)];
   former_tag.set_source_version(source_version);
   former_tag.set_target_version(GetLastDefaultVersion(index));
   former_tag.set_last_reserved_version(source_version);

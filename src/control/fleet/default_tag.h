@@ -22,6 +22,9 @@ struct DefaultVersionChange {
   bool operator==(const DefaultVersionChange&) const = default;
 };
 
+// The version that requests without a tag reach or last reached, or 0. It may have been deleted.
+uint64_t FindLastDefaultVersion(pb::IndexRecord index);
+
 // How requests without a tag could move if `model_tag` were unpublished. Returns nullopt if they
 // are unaffected or have no tag to move to.
 std::optional<DefaultVersionChange> FindDefaultVersionChange(const pb::IndexRecord& index,
@@ -47,8 +50,9 @@ absl::StatusOr<bool> RestoresDefaultTag(pb::IndexRecord index, const v1::Publish
 
 bool ServesAnyTag(const pb::IndexRecord& index);
 
-// Release 0.3.0 kept only the name of an unpublished default tag. This adds its FormerDefaultTag,
-// and must precede a change of a current version. The other functions here call it themselves.
+// Release 0.3.0 kept at most the name of an unpublished default tag. This adds its
+// FormerDefaultTag, and must precede a change of a current version. The other functions here call
+// it themselves.
 void MigrateFormerDefaultTag(pb::IndexRecord& index);
 
 // To be called before `version` becomes current, with the result of RestoresDefaultTag.

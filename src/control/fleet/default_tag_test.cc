@@ -266,5 +266,51 @@ TEST(DefaultTagTest, TheRuleHoldsAfterAnUnpublishOfAnEarlierRelease) {
   EXPECT_GT(undo_count, 100);
 }
 
+// Release 0.3.0 records nothing about an unpublished tag.
+SimulatedIndex CreateUpgradedIndex(const std::vector<Command>& builds) {
+  SimulatedIndex index;
+  for (const Command& build : builds) EXPECT_OK(index.RunCommand(build));
+  index.record.mutable_tags()->erase(builds[0].model_tag);
+  return index;
+}
+
+TEST(DefaultTagTest, TheRuleHoldsAfterAnEarlierReleaseUnpublishedTheOnlyTag) {
+  for (const std::string old_tag : {"blue", ""}) {
+    const Command build{"build", old_tag, 0};
+    SimulatedIndex index;
+    ReferenceModel model;
+    for (const Command& command : {build, Command{"unpublish", old_tag}}) {
+      ASSERT_OK(index.RunCommand(command));
+      model.ApplyCommand(command, index);
+    }
+    int undo_count = 0;
+    CheckSequences(CreateUpgradedIndex({build}), model, 3, "old tag=" + old_tag, undo_count);
+    EXPECT_GT(undo_count, 100);
+  }
+}
+
+TEST(DefaultTagTest, TheRuleHoldsAfterAnEarlierReleaseRetiredTheVersionWithoutATag) {
+  const std::vector<Command> builds = {{"build", "", 0}, {"build", "green", 1}};
+  SimulatedIndex index;
+  ReferenceModel model;
+  for (const Command& command : {builds[0], builds[1], Command{"unpublish", "", 0, true}}) {
+    ASSERT_OK(index.RunCommand(command));
+    model.ApplyCommand(command, index);
+  }
+  int undo_count = 0;
+  CheckSequences(CreateUpgradedIndex(builds), model, 3, "upgrade", undo_count);
+  EXPECT_GT(undo_count, 100);
+}
+
+TEST(DefaultTagTest, APendingVersionOfAnotherTagWasNotUnpublished) {
+  SimulatedIndex index;
+  for (const char* model_tag : {"", "blue", "green"}) {
+    const uint64_t version = index.RegisterVersion({"build", model_tag});
+    ASSERT_OK(RequestAutomaticPublication(index.record, version, {}));
+  }
+  CompletePublication(index.record, 2);
+  EXPECT_EQ(index.GetDefaultVersion(), 2);
+}
+
 }  // namespace
 }  // namespace flashvec

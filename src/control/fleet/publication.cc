@@ -455,8 +455,8 @@ absl::Status AddVersion(pb::IndexRecord& index, uint64_t version, pb::VersionRec
 uint64_t FindComparedVersion(const pb::IndexRecord& index, uint64_t version) {
   if (!index.versions().contains(version)) return 0;
   const std::string& model_tag = GetSummary(index, version).model_tag();
-  uint64_t other_version = FindServedVersion(index, model_tag);
-  if (other_version == 0 && model_tag.empty()) other_version = index.last_default_version();
+  const uint64_t other_version =
+      model_tag.empty() ? FindLastDefaultVersion(index) : FindServedVersion(index, model_tag);
   if (!index.versions().contains(other_version)) return 0;
   return HaveSameKnownSpace(index, version, other_version) ? 0 : other_version;
 }
