@@ -206,7 +206,12 @@ absl::StatusOr<std::string> FindSpaceChange(ObjectStore& store, const pb::Versio
     return DescribeDimensions(served.dimension(), version.dimension());
   }
   const bool has_sample = version.has_row_sample();
-  if (!has_sample && !served.has_row_sample()) return "";
+  if (!has_sample && !served.has_row_sample()) {
+    if (served.model_tag() == version.model_tag()) return "";
+    return absl::NotFoundError(absl::StrFormat(
+        "versions %d and %d have different model tags, and format 1 or 2 stores no row sample",
+        served.version(), version.version()));
+  }
   ASSIGN_OR_RETURN(const pb::RowSample sample, ReadRowSample(store, has_sample ? version : served));
   return FindSpaceChange(store, has_sample ? served : version, sample);
 }

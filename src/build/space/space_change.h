@@ -23,7 +23,8 @@ std::string FindSpaceChange(const pb::RowSample& served, const pb::RowSample& sa
 absl::StatusOr<std::string> FindSpaceChange(ObjectStore& store, const pb::VersionManifest& served,
                                             const pb::RowSample& sample);
 
-// If neither version has a row sample, compares only their dimensions.
+// If neither version has a row sample, compares only their dimensions, and returns NOT_FOUND if
+// their model tags differ.
 absl::StatusOr<std::string> FindSpaceChange(ObjectStore& store, const pb::VersionManifest& served,
                                             const pb::VersionManifest& version);
 

@@ -101,6 +101,16 @@ TEST_F(StoredSpaceTest, SearchesAVersionWithoutARowSample) {
   }
 }
 
+TEST_F(StoredSpaceTest, CannotCompareTwoModelTagsWithoutARowSample) {
+  const pb::VersionManifest served;
+  pb::VersionManifest version;
+  EXPECT_EQ(FindSpaceChange(*store_, served, version).value(), "");
+  version.set_model_tag("green");
+  const absl::Status status = FindSpaceChange(*store_, served, version).status();
+  EXPECT_TRUE(IsMissingOrDamaged(status));
+  EXPECT_THAT(status.message(), HasSubstr("row sample"));
+}
+
 TEST(QueryFitTest, DetectsQueriesOfAnotherRotation) {
   EXPECT_TRUE(AreQueriesUnrelated(GenerateQueries(), GenerateItems({.rotation_seed = 1})));
   EXPECT_FALSE(
