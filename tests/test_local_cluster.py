@@ -29,6 +29,16 @@ def test_up_restarts_only_dead_processes_and_adds_new_ones(start_cluster):
     assert "cannot shrink" in process.stderr
 
 
+def test_added_nodes_get_the_stored_zone_and_drive_counts(start_cluster):
+    cluster = start_cluster(nodes=1, workers=0, zones=3, drives_per_node=2)
+    cluster.start(nodes=2)
+    cluster.start(drives_per_node=4)
+    cluster.start(nodes=3)
+    nodes = [cluster.read_config(f"node{number}")["node"] for number in range(3)]
+    assert [node.get("zone") for node in nodes] == ["zone0", "zone1", "zone2"]
+    assert [len(node["drives"]) for node in nodes] == [2, 2, 4]
+
+
 def test_roles_stop_gracefully_and_down_stops_paused_processes(start_cluster):
     cluster = start_cluster()
     for name in ("worker0", "node0", "controller0"):

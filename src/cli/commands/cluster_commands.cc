@@ -105,7 +105,7 @@ void AddUpCommand(CommandLine& command_line, CLI::App& parent) {
   auto [command, arguments] = command_line.AddCommand(
       "up",
       "Start the processes that are not running and wait until they are ready. Options and --set "
-      "are stored in DIR/cluster.toml and apply to the processes started from then on",
+      "are stored in --directory and apply to the processes started from then on",
       RunUp, &parent);
   LayoutOptions& layout = arguments.options.layout;
   command.add_option("--directory", arguments.directory, "Holds all files of the cluster")

@@ -21,6 +21,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint32_t kDefaultNodeCount = 2;
+constexpr uint32_t kDefaultDriveCount = 12;
 constexpr size_t kMaxDefaultWorkerCount = 16;
 // Drive files are sparse, so this costs nothing until lists are loaded.
 constexpr int64_t kDefaultDriveSizeMb = 8192;
@@ -107,6 +108,21 @@ absl::StatusOr<size_t> CountNewProcesses(std::string_view flag, std::optional<ui
                                                     existing_count, " and cannot shrink"));
 }
 
+// Returns the stored counts. They are not in cluster.toml, because a process of an earlier release
+// refuses unknown keys during a rolling upgrade.
+absl::StatusOr<toml::table> UpdateNodeLayout(const fs::path& directory,
+                                             const LayoutOptions& options) {
+  const fs::path path = directory / "layout.toml";
+  toml::table layout;
+  if (fs::exists(path)) {
+    ASSIGN_OR_RETURN(layout, ReadTomlFile(path));
+  }
+  if (options.drive_count) layout.insert_or_assign("drives_per_node", *options.drive_count);
+  if (options.zone_count) layout.insert_or_assign("zones", *options.zone_count);
+  if (options.drive_count || options.zone_count) RETURN_IF_ERROR(WriteTomlFile(path, layout));
+  return layout;
+}
+
 absl::Status AddProcesses(const fs::path& directory, const LayoutOptions& options, Config& config,
                           std::deque<ReservedPort>& ports) {
   const size_t member_count = config.local_cluster.etcd_peer_addresses.size();
@@ -126,13 +142,15 @@ absl::Status AddProcesses(const fs::path& directory, const LayoutOptions& option
       CountNewProcesses("--workers", options.worker_count, config.local_cluster.worker_count,
                         is_new ? std::min(GetAvailableCpuCount(), kMaxDefaultWorkerCount) : 0));
 
+  ASSIGN_OR_RETURN(const toml::table layout, UpdateNodeLayout(directory, options));
   LayoutBuilder builder(directory, config, ports);
   for (size_t count = is_new ? options.etcd_member_count.value_or(1) : 0; count > 0; --count) {
     builder.AddEtcdMember();
   }
   for (; controller_count > 0; --controller_count) RETURN_IF_ERROR(builder.AddController());
   for (; node_count > 0; --node_count) {
-    RETURN_IF_ERROR(builder.AddNode(options.drive_count, options.zone_count));
+    RETURN_IF_ERROR(builder.AddNode(layout["drives_per_node"].value_or(kDefaultDriveCount),
+                                    layout["zones"].value_or(1U)));
   }
   for (; worker_count > 0; --worker_count) RETURN_IF_ERROR(builder.AddWorker());
   return absl::OkStatus();

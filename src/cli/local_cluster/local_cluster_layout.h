@@ -1,5 +1,6 @@
 // The files of a local cluster:
 //   cluster.toml                                the settings that all processes and clients share
+//   layout.toml                                 the drive and zone counts of new nodes
 //   store/                                      the object store
 //   etcdN/, controllerN/, nodeN/, workerN/      `pid`, `log`, data and, except for etcd, a
 //                                               `config.toml` that is applied after cluster.toml
@@ -40,9 +41,9 @@ struct LayoutOptions {
   std::optional<uint32_t> node_count;
   std::optional<uint32_t> worker_count;
   // Of each new node.
-  uint32_t drive_count = 12;
+  std::optional<uint32_t> drive_count;
   // A new node with the number n is in zone n % `zone_count`.
-  uint32_t zone_count = 1;
+  std::optional<uint32_t> zone_count;
   // "section.key=value", stored in cluster.toml.
   std::vector<std::string> assignments;
 };
