@@ -114,6 +114,47 @@ def test_filter_that_removes_over_k_rows_of_a_large_k_keeps_the_promise(start_cl
     assert np.mean(recalls) >= TARGET
 
 
+def test_range_that_removes_k_rows_and_a_share_of_the_others_is_detected(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=2, settings=NO_AUDITS)
+    generator, k = np.random.default_rng(3), 3000
+    vectors = generate_clustered_vectors(generator, 60_600, 48, 300, 0.6, 0.3)
+    vectors /= np.linalg.norm(vectors, axis=1, keepdims=True)
+    base, log, queries = np.split(vectors, [60_000, 60_570])
+    tiers = generator.integers(10, size=(6, len(base)))
+    for index, ids in enumerate(search_exactly(base, queries, k)[0]):
+        tiers[index % len(tiers), ids[3:]] = 9
+    columns = {f"tier{index}": values for index, values in enumerate(tiers)}
+    path, options = write_input(tmp_path, base, log, **columns)
+    cluster.build("items", path, "l2", k_range=f"{k}:{k}", max_excluded_ids=0, **options)
+    recalls = [
+        measure_filtered_recalls(
+            cluster, base, queries[index :: len(tiers)], values < 9, {name: {"$lt": 9}}, k
+        )
+        for index, (name, values) in enumerate(columns.items())
+    ]
+    # A query that does not detect the removed rows is below the target.
+    assert np.quantile(np.concatenate(recalls), 0.05) >= TARGET
+
+
+def test_range_that_reads_value_lists_keeps_the_promise_behind_removed_rows(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(nodes=2, settings=NO_AUDITS)
+    generator = np.random.default_rng(8)
+    vectors = generate_clustered_vectors(generator, 61_600, 64, 10, 0.8, 0.4)
+    base, log, queries = np.split(vectors, [60_000, 61_500])
+    nearest_ids = np.unique(search_exactly(base, queries, 200)[0])
+    prices, sizes = generator.integers(100, size=(2, len(base)))
+    prices[nearest_ids] = generator.integers(90, 100, len(nearest_ids))
+    build_l2_index(cluster, tmp_path, base, log, max_excluded_ids=0, price=prices, size=sizes)
+    assert read_manifest(cluster, "serving").codec.attributes[0].lists_per_band > 0
+    for k in (1, 3):
+        for name, values in {"price": prices, "size": sizes}.items():
+            conditions = {name: {"$lt": 15}}
+            recalls = measure_filtered_recalls(cluster, base, queries, values < 15, conditions, k)
+            assert_promise_holds(recalls, k)
+
+
 def test_filtered_queries_far_from_all_rows_reach_the_target(cluster, tmp_path):
     vectors = np.float32(np.random.default_rng(5).normal(size=(13_000, 70)))
     base, log, queries = np.split(vectors, [12_000, 12_800])

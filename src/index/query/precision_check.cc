@@ -8,6 +8,9 @@ namespace {
 
 // The fewest results after the k-th that determine the density of distances there.
 constexpr size_t kMinWindowRadius = 20;
+// At least one in this many results determines a filter's match rate. With a fixed number, its
+// standard error would hide a displacement of 0.7 k at any k.
+constexpr size_t kResultsPerMatchRateResult = 16;
 // The margin of calibration covers this many times the calibrated k plus excluded ids.
 constexpr double kToleratedDepthRatio = 1.25;
 // Scattered denials of half of the rows put this many ids before a few results by chance, and keep
@@ -21,6 +24,9 @@ constexpr double kNormalTailEnd = 6 * kNormalTailIntegral;
 constexpr double kGapEstimateMargin = 3;
 // The density in the window relative to that at k = 1, if it grows exponentially with the distance.
 constexpr double kMaxDensityRatio = 4;
+// The distance per log rank of the first results, relative to that of later ones. Its median on
+// real data is about 0.7, and under 0.4 behind removed rows that lower the recall.
+constexpr double kMinFirstSlopeRatio = 0.55;
 
 size_t GetWindowRadius(size_t k) { return std::max(k / 4, kMinWindowRadius); }
 
@@ -60,6 +66,15 @@ double EstimateMissCountFromGaps(const MergedResult& sample, size_t k) {
   return crossing_count / 2;
 }
 
+// The growth of the distance per log rank, between two ranks that start at 1.
+double ComputeDistanceSlope(std::span<const float> distances, size_t first_rank, size_t last_rank) {
+  double log_ratio = 0;
+  for (size_t rank = first_rank; rank < last_rank; ++rank) {
+    log_ratio += 1 / static_cast<double>(rank);
+  }
+  return (double{distances[last_rank - 1]} - distances[first_rank - 1]) / log_ratio;
+}
+
 }  // namespace
 
 size_t GetPrecisionSampleSize(size_t k) { return k + 2 * GetWindowRadius(k); }
@@ -89,7 +104,9 @@ bool IsDisplacedBeyondCalibration(const pb::RecallPromise& promise, size_t k,
 
 bool IsDisplacedByRejectedRows(std::span<const uint32_t> rejected_counts, size_t result_count) {
   if (result_count == 0 || rejected_counts.size() <= kMinWindowRadius) return false;
-  const size_t rank = std::min(result_count, rejected_counts.size() - kMinWindowRadius);
+  const size_t min_further_count =
+      std::max(kMinWindowRadius, rejected_counts.size() / kResultsPerMatchRateResult);
+  const size_t rank = std::min(result_count, rejected_counts.size() - min_further_count);
   const size_t last_rank = std::min(GetPrecisionSampleSize(rank), rejected_counts.size());
   const double rejected_count = rejected_counts[rank - 1];
   const auto further_count = static_cast<double>(last_rank - rank);
@@ -99,6 +116,16 @@ bool IsDisplacedByRejectedRows(std::span<const uint32_t> rejected_counts, size_t
   const auto count = static_cast<double>(rank);
   const double standard_error = std::sqrt(count * (1 - match_rate) * (1 + count / further_count));
   return match_rate * (count + rejected_count) - 3 * standard_error > kToleratedDepthRatio * count;
+}
+
+bool HasDenseFirstResults(std::span<const float> distances, size_t k) {
+  const size_t count = distances.size();
+  if (count < 2 * kMinWindowRadius) return false;
+  // The minimum ignores one gap between clusters.
+  const double later_slope = std::min(ComputeDistanceSlope(distances, count / 4, count / 2),
+                                      ComputeDistanceSlope(distances, count / 2, count));
+  return ComputeDistanceSlope(distances, std::min(k, count / 8), count / 4) <
+         kMinFirstSlopeRatio * later_slope;
 }
 
 double EstimateCodeMissRate(const MergedResult& sample, size_t k) {

@@ -31,6 +31,10 @@ inline constexpr size_t kMatchRateResultCount = 40;
 // a filter does not get their lists. See ScanStatistics::rejected_counts.
 bool IsDisplacedByRejectedRows(std::span<const uint32_t> rejected_counts, size_t result_count);
 
+// Whether the ascending `distances` are denser near the k-th than their later ranks explain, as
+// behind removed rows. About a quarter of the other queries also pass this test.
+bool HasDenseFirstResults(std::span<const float> distances, size_t k);
+
 // The expected share of the first `k` results that are there only because of the errors of their
 // distances. It is 0 if `sample` has no errors.
 double EstimateCodeMissRate(const MergedResult& sample, size_t k);

@@ -1,5 +1,8 @@
 #include "index/query/precision_check.h"
 
+#include <cmath>
+#include <vector>
+
 #include <gtest/gtest.h>
 
 namespace flashvec {
@@ -37,6 +40,32 @@ TEST(PrecisionCheckTest, RejectedRowsDisplaceAnAnswerOnlyBeyondTheMatchRate) {
   EXPECT_TRUE(is_displaced(100, 1, 50, 500));
   EXPECT_TRUE(is_displaced(60, 0, 3, 28));
   EXPECT_FALSE(IsDisplacedByRejectedRows({}, 1));
+}
+
+TEST(PrecisionCheckTest, ALowMatchRateOfTheLastResultsDoesNotHideTheDisplacementOfALargeK) {
+  // 3,000 rejected rows precede the results, with one more for every fourth, or every second of the
+  // last 40.
+  std::vector<uint32_t> counts(3000 + kMatchRateResultCount);
+  for (uint32_t i = 0; i < counts.size(); ++i) {
+    counts[i] = 3000 + i / 4 + (i > 3000 ? (i - 3000) / 4 : 0);
+  }
+  EXPECT_TRUE(IsDisplacedByRejectedRows(counts, 3000));
+  for (uint32_t& count : counts) count -= 3000;
+  EXPECT_FALSE(IsDisplacedByRejectedRows(counts, 3000));
+}
+
+TEST(PrecisionCheckTest, FirstResultsAreDenseOnlyBehindRemovedRows) {
+  std::vector<float> distances(120);
+  for (size_t i = 0; i < distances.size(); ++i) distances[i] = std::log(static_cast<float>(i + 1));
+  EXPECT_FALSE(HasDenseFirstResults(distances, 1));
+  EXPECT_TRUE(HasDenseFirstResults(std::span(distances).subspan(20), 1));
+  EXPECT_FALSE(HasDenseFirstResults(std::span(distances).subspan(20, 10), 1));
+  EXPECT_FALSE(HasDenseFirstResults(std::vector<float>(120), 1));
+  // A gap between two clusters.
+  for (float& distance : std::span(distances).last(10)) distance += 100;
+  EXPECT_FALSE(HasDenseFirstResults(distances, 3));
+  distances.erase(distances.begin() + 1, distances.begin() + 40);
+  EXPECT_TRUE(HasDenseFirstResults(distances, 3));
 }
 
 }  // namespace

@@ -24,6 +24,12 @@ constexpr double kMaxCodeMissShare = 0.6;
 constexpr size_t kMaxRandomDisplacement = 12;
 constexpr size_t kResultsPerDisplacedRow = 2;
 
+// A filter that removes more of the nearest rows lowers the shares of the nearest lists, which
+// FilteredRanking::AvoidsNearestLists detects.
+constexpr double kMaxUndetectedRowCount = 1000;
+// The margin of value lists covers this displacement.
+constexpr size_t kToleratedValueListDisplacement = 4;
+
 // The most ids of earlier pages that calibration has excluded at `k`, or at the knot below it.
 size_t CountCalibratedPageIds(const pb::ProbeModel& model, size_t k) {
   auto knot = std::ranges::upper_bound(model.knots(), k, {}, &pb::ProbeKnot::k);
@@ -37,6 +43,33 @@ size_t CountCalibratedPageIds(const pb::ProbeModel& model, size_t k) {
     count = std::max(count, point.excluded_count() * std::min<size_t>(k, knot->k()) / knot->k());
   }
   return count;
+}
+
+bool ExpectsDistantResults(const RoutingData& routing, const QuerySpec& query,
+                           const FilteredRanking& ranking, std::optional<SampleCoverage> coverage) {
+  // Value lists lack the rejected rows, so their scans cannot measure a displacement.
+  if (!routing.keeps_format_3_answers && query.k < kTailRuleMinK && ranking.uses_value_lists() &&
+      ranking.AvoidsNearestLists()) {
+    return true;
+  }
+  return coverage == SampleCoverage::kNone || ranking.MayLeaveOnlyDistantRows();
+}
+
+// Whether the query reads value lists, and so few removed rows would lower its recall that only the
+// distances of its results can show them.
+bool MayHaveUndetectedDisplacement(const RoutingData& routing, const QuerySpec& query,
+                                   const FilteredRanking& ranking) {
+  const size_t limit = kToleratedValueListDisplacement + query.k / kResultsPerDisplacedRow;
+  return query.filter != nullptr && !routing.keeps_format_3_answers && ranking.uses_value_lists() &&
+         ranking.GetRowShare() * kMaxUndetectedRowCount > static_cast<double>(limit);
+}
+
+// Includes the excluded and denied ids, which have their own check.
+bool HasDenseResults(ScanSet& scans, size_t k, size_t result_count) {
+  MergedResult sample;
+  scans.MergeResults(std::min(result_count, GetPrecisionSampleSize(k) + kMatchRateResultCount),
+                     std::nullopt, DuplicateRule::kMean, sample);
+  return HasDenseFirstResults(sample.distances, k);
 }
 
 }  // namespace
@@ -54,7 +87,11 @@ void QueryPlan::CheckConvergence() {
   if (query_.filter != nullptr && !routing_.keeps_format_3_answers) {
     needs_convergence_check_ |= sample_coverage_ == SampleCoverage::kNone || IsDisplacedByFilter();
   }
-  if (LacksFilterErrors()) {
+  has_distant_filter_ |=
+      LacksFilterErrors() ||
+      (estimates_errors_ && MayHaveUndetectedDisplacement(routing_, query_, filtered_ranking_) &&
+       HasDenseResults(scans_, query_.k, budget_.result_count));
+  if (has_distant_filter_ && !estimates_errors_) {
     list_count = std::max(list_count, scans_.CountLists());
     EnableFilterErrors();
     scans_.Clear();
@@ -85,24 +122,20 @@ void QueryPlan::EndFormat3Rules() {
 }
 
 bool QueryPlan::NeedsFilterErrors() const {
-  // Value lists lack the rejected rows, so their scans cannot measure a displacement.
-  if (routing_.has_distance_errors && !routing_.keeps_format_3_answers &&
-      query_.k < kTailRuleMinK && filtered_ranking_.uses_value_lists() &&
-      filtered_ranking_.AvoidsNearestLists()) {
-    return true;
-  }
   return routing_.has_distance_errors &&
-         (sample_coverage_ == SampleCoverage::kNone || filtered_ranking_.MayLeaveOnlyDistantRows());
+         (ExpectsDistantResults(routing_, query_, filtered_ranking_, sample_coverage_) ||
+          MayHaveUndetectedDisplacement(routing_, query_, filtered_ranking_));
 }
 
 bool QueryPlan::LacksFilterErrors() const {
-  return query_.filter != nullptr && routing_.has_distance_errors && !estimates_errors_ &&
+  return query_.filter != nullptr && routing_.has_distance_errors && !has_distant_filter_ &&
          filtered_ranking_.HasSeveralRanges() &&
          convergence_check_.HasDistantResults(scans_.tasks(), filtered_ranking_.GetRowShare());
 }
 
 void QueryPlan::EnableFilterErrors() {
-  has_distant_filter_ = true;
+  has_distant_filter_ |=
+      ExpectsDistantResults(routing_, query_, filtered_ranking_, sample_coverage_);
   estimates_errors_ = true;
   budget_.result_count += GetPrecisionSampleSize(query_.k) - query_.k;
 }
@@ -122,6 +155,8 @@ bool QueryPlan::IsDisplacedByFilter() const {
     rejected_counts = scan.statistics.rejected_counts;
     result_count = count;
   }
+  // Such a query checks the errors of its codes instead.
+  if (has_distant_filter_) return false;
   // Results at the last distance are interchangeable.
   return IsDisplacedByRejectedRows(rejected_counts,
                                    std::min(result_count, query_.k + answer_.excluded_count));
@@ -132,6 +167,9 @@ size_t QueryPlan::ChooseFilteredListCount() {
   const size_t sample_size = GetMinSampleSize(*routing_.promise);
   MergedResult sample;
   if (query_.k < sample_size) MergeScans(sample_size, sample);
+  const bool has_dense_results =
+      MayHaveUndetectedDisplacement(routing_, query_, filtered_ranking_) &&
+      HasDenseResults(scans_, query_.k, budget_.result_count);
   return convergence_check_.ChooseListCount(
       {.promise = *routing_.promise,
        .ranking = filtered_ranking_,
@@ -139,7 +177,8 @@ size_t QueryPlan::ChooseFilteredListCount() {
        .nearest = query_.k < sample_size ? sample : answer_,
        .k = query_.k,
        .exclude_ids = exclude_ids_,
-       .is_outside_sample = is_frequent_ || sample_coverage_ != SampleCoverage::kDense});
+       .is_outside_sample =
+           has_dense_results || is_frequent_ || sample_coverage_ != SampleCoverage::kDense});
 }
 
 void QueryPlan::CheckUncalibratedAnswer() {

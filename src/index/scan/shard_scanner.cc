@@ -37,6 +37,8 @@ constexpr size_t kMatchRateSampleSize = 40;
 // ScanStatistics::rejected_counts is limited to these, which bounds its message and its memory.
 constexpr size_t kMaxCountedResultCount = 32'768;
 constexpr size_t kMaxCountedEntryCount = 1 << 18;
+// Of the queries that estimate errors, only those with a small k use the counts.
+constexpr size_t kMaxCountedResultCountWithErrors = 1024;
 // Above this many rejected entries, counting their rows would add noticeably to a scan's CPU time.
 // They are then counted only if they exceed this multiple of the expected number.
 constexpr size_t kMaxAlwaysCountedEntryCount = 4096;
@@ -46,12 +48,14 @@ constexpr double kMinCountedEntryRatio = 1.5;
 bool ShouldCountRejectedRows(const EntrySelector& eligible, const EntrySelector& rejected) {
   const size_t near_count = rejected.CountEntries(eligible.max_selected_distance());
   if (near_count <= kMaxAlwaysCountedEntryCount) return true;
-  const double expected_count =
-      static_cast<double>(eligible.CountEntries(eligible.max_selected_distance())) *
-      static_cast<double>(rejected.entry_count() - eligible.entry_count()) /
-      static_cast<double>(eligible.entry_count());
-  return near_count <= kMaxCountedEntryCount &&
-         static_cast<double>(near_count) > kMinCountedEntryRatio * expected_count;
+  if (near_count > kMaxCountedEntryCount) return false;
+  // Only the entries beyond the results determine the expected count, since the rows that the
+  // filter removes before them can be most of the scan's rejected entries.
+  const size_t far_count = rejected.entry_count() - eligible.entry_count() - near_count;
+  const size_t eligible_near_count = eligible.CountEntries(eligible.max_selected_distance());
+  const size_t eligible_far_count = eligible.entry_count() - eligible_near_count;
+  return static_cast<double>(near_count * eligible_far_count) >=
+         kMinCountedEntryRatio * static_cast<double>(far_count * eligible_near_count);
 }
 
 float ComputeDisplacement(const EntrySelector& eligible, const EntrySelector& rejected,
@@ -155,8 +159,9 @@ void ShardScanner::ComputeStatistics(std::span<const ListId> lists, const ShardR
   statistics.displacement = ComputeDisplacement(state_->selector, state_->rejected_entries, result);
   statistics.rejected_counts.clear();
   const float max_distance = state_->selector.max_selected_distance();
-  if (state_->codec->GetPreciseListCodec() == nullptr || state_->estimates_errors ||
-      result.ids.size() > kMaxCountedResultCount ||
+  if (state_->codec->GetPreciseListCodec() == nullptr ||
+      result.ids.size() >
+          (state_->estimates_errors ? kMaxCountedResultCountWithErrors : kMaxCountedResultCount) ||
       !ShouldCountRejectedRows(state_->selector, state_->rejected_entries)) {
     return;
   }
