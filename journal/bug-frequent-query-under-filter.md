@@ -17,7 +17,17 @@ The share of pairs of a query and a filter below 0.89, for 12 frequent queries, 
 | Only the strict check | 4.0% / 4.8% / 3.1% | |
 | After | 1.9% / 0 / 0 | 0.4% / 0 / 0 |
 
-**Open.** One pair is a single query, whose recall is not promised. The lowest now has 0.8 at k = 10.
+**Open.** One pair is a single query, whose recall is not promised. The lowest now has 0.8 at k = 10. The codes cause the rest: with 32 times
+the probe k, synthetic data still has 0.8. Each cell has the share of 600 pairs below 0.89 at k = 10, and their mean list count.
+
+| Attempt | Synthetic, two seeds | `rec` | `text` |
+| --- | --- | --- | --- |
+| None | 0, 136; 0.3%, 76 | 0, 185 | 2.0%, 88 |
+| Four times the probe k | 0.5%, 466; 0, 155 | 0, 577 | 0.3%, 351 |
+| Repeating the search, with precise lists from a third of the usual code error | 0, 299; 0, 223 | 0, 701 | 0.3%, 332 |
+| Always the precise lists | 0, 286; 0, 214 | 0, 498 | 0, 282 |
+
+None was kept. The last makes the most frequent queries, whose mean recall is 0.97 to 0.98, read 2 to 3 times the lists in several batches, and it needs a version with precise lists.
 
 **Cost.** Further lists for those few vectors under filters, and a comparison with each for every filtered query.
 

@@ -64,10 +64,18 @@ all negated `text` queries 0.927 (0.929 with errors).
 
 **Open.** Without precise lists, a query much farther from all rows than they are from each other can need more bits than any substitute shows: 0.66 at k = 10
 under `l2`, and 0.64 at k = 1 under `cosine`, until the audit's rebuild. A shift that stays within all three bounds is also left to the audit:
-0.83 for a narrow topic that a search for a low recall found.
+0.83 for a narrow topic that a search for a low recall found. The bounds do not detect it, so these attempts applied to every query, and were rejected for their cost.
+Each row has the result of such a search over 240 topics at k = 100, on 30,000 rows.
+
+| Lists | That topic | Ordinary queries | Their lists |
+| --- | --- | --- | --- |
+| As predicted | 0.843 | 0.930 | 22.5 |
+| 1.5 times as many | 0.869 | 0.970 | 33.0 |
+| Twice as many | 0.915 | 0.984 | 44.0 |
+| Doubled until few results are new | 0.943 | 0.992 | 62.7 |
 
 Queries without the noise of 85% that their log had are nearer to their best list than the sample, so that score also has a lower inner bound. At k = 1,000, it raised
-100,000 rows of `text` from 0.883 to 0.901, and 60,000 of `rec` from 0.892 to 0.907, for 0.4% more lists of ordinary queries. 3.3% of those `rec` queries, instead of 7.3%, stay below 0.80.
+100,000 rows of `text` from 0.883 to 0.901, and 60,000 of `rec` from 0.892 to 0.907, for 0.4% more lists of ordinary queries. 3.3% of those `rec` queries, instead of 7.3%, stayed below 0.80; see [the minimum list count](bug-noisy-log-tail.md).
 
 **Tests.** `test_unsampled_queries.py`, `OnlyQueriesUnlikeTheSampleReadASecondBatch`, `QueriesOutsideAnEasySampleGetEnoughBits`,
 `ASparseQueryChecksItsResultsIfTheModelLimitsItsLists`, `test_precise_lists.py`, and the

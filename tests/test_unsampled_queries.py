@@ -3,8 +3,9 @@
 import numpy as np
 import pytest
 
-from harness import generate_dataset, search_exactly
+from harness import compute_recall, generate_dataset, search_exactly
 from harness.recall import TARGET, assert_promise_holds, measure_recalls
+from test_displaced_results import generate_clustered_vectors
 from test_drift import NO_AUDITS, build_and_delete_input, generate_mix
 from test_filter_recall import write_input
 from test_query_samples import perturb_rows
@@ -89,3 +90,25 @@ def test_queries_nearer_to_the_rows_than_a_noisy_log_keep_the_tail_rule(cluster,
     recalls, _ = measure_recalls(cluster.connect(), base, queries, 1000)
     assert recalls.mean() >= TARGET
     assert np.mean(recalls < TARGET - 0.1) <= 0.01
+
+
+def test_queries_without_the_noise_of_their_log_keep_the_tail_rule(cluster, tmp_path):
+    generator = np.random.default_rng(1)
+    vectors = generate_clustered_vectors(generator, 25_000, 64, 20, 0.7, 0.3)
+    vectors /= np.linalg.norm(vectors, axis=1, keepdims=True)
+    base, log, queries = np.split(vectors, [20_000, 23_000])
+    log = np.float32(generator.normal(log, 0.85 / np.sqrt(64)))
+    build_and_delete_input(cluster, tmp_path, base, log, k_range="1000:1000", max_excluded_ids=0)
+    assert_promise_holds(measure_recalls(cluster.connect(), base, queries, 1000)[0], 1000)
+
+
+@pytest.mark.parametrize("offset", [0, 1000])
+def test_queries_near_the_mean_of_the_rows_reach_the_target(cluster, tmp_path, offset):
+    random = np.random.default_rng(1)
+    base, log = np.split(np.float32(random.normal(offset, 1, (31_500, 8))), [30_000])
+    mean = base.mean(axis=0, dtype=np.float64)
+    build_and_delete_input(cluster, tmp_path, base, log, "l2")
+    client, queries = cluster.connect(), np.float32(random.normal(mean, 0.02, (50, 8)))
+    for k in (10, 100):
+        answers = [result.ids for result in client.search_batch("items", queries, k, timeout=60)]
+        assert compute_recall(answers, search_exactly(base, queries, k)[0]) >= TARGET, f"k={k}"

@@ -38,6 +38,10 @@ constexpr double kMaxMarginCostRatio = 1.15;
 // The tail of a smaller sample has too few queries to learn from.
 constexpr size_t kMinTailFitQueryCount = 2000;
 
+// No query reads fewer lists than this quantile of the sample. The easier queries are too few to
+// verify the regression, which underestimates the lists of traffic that is nearer to the rows.
+constexpr double kMinListCountQuantile = 0.05;
+
 double GetMaxMeanRecall(Queries queries) {
   SampleMoments recalls;
   for (const FitQuery& query : queries) recalls.AddValue(*query.curve->recalls().rbegin());
@@ -134,6 +138,8 @@ absl::Status FitFinalKnot(const pb::RecallPromise& promise, Queries queries, pb:
                                           accepts_saturation));
   knot.set_feature_list_count(GetFinalFeatureListCount(knot));
   SetListCounts(fit.regression, policy, knot);
+  knot.mutable_link()->set_min_log_count(static_cast<float>(
+      policy.GetLogCount(GetQuantile(fit.held_out_predictions, kMinListCountQuantile))));
   return absl::OkStatus();
 }
 

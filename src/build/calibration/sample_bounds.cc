@@ -1,6 +1,7 @@
 #include "build/calibration/sample_bounds.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -10,6 +11,7 @@
 #include "index/kernels/exact_search.h"
 #include "index/query/probe_features.h"
 #include "index/query/probe_model.h"
+#include "index/query/query_anchors.h"
 
 namespace flashvec {
 namespace {
@@ -26,6 +28,9 @@ constexpr double kDistanceQuantile = 0.998;
 // erroneous queries must not disable it, so it is also limited relative to the inner limit.
 constexpr double kOuterRatioToMaximum = 1.05;
 constexpr double kMaxOuterRatioToInner = 5;
+// A query at the center of a cluster is at most half as far from it as from the nearest anchor.
+// Ordinary queries of a high intrinsic dimension never are.
+constexpr double kMaxCenterDistanceRatio = 0.25;
 
 // A query is in a missed region if this many nearest ones, including itself, exceed the allowed
 // miss rate by this factor on average.
@@ -57,6 +62,19 @@ std::vector<double> ComputeHeldOutAnchorDistances(Samples samples,
     min_distances[i] *= ratio * ratio;
   }
   return min_distances;
+}
+
+// A repeated query counts once, since a log may have the mean vector for every new user.
+double FitMinCenterDistanceRatio(Samples samples, const pb::QueryAnchors& anchors) {
+  std::set<double> ratios;
+  std::vector<float> affinities;
+  for (const pb::QuerySample* sample : samples) {
+    // The vector is already normalized.
+    const float distance = ComputeAffinities(anchors, kL2, sample->vector(), affinities);
+    ratios.insert(ComputeCenterDistanceRatio(anchors, kL2, sample->vector(), affinities, distance));
+  }
+  return std::min(kMaxCenterDistanceRatio,
+                  GetQuantile(std::vector(ratios.begin(), ratios.end()), 1 - kDistanceQuantile));
 }
 
 // Omits the samples whose index modulo kFoldCount is `held_out_fold`.
@@ -167,6 +185,7 @@ pb::SampleBounds FitSampleBounds(Samples samples, const pb::QueryAnchors& anchor
   outer.set_max_feature_distance(outer_feature);
   outer.set_max_anchor_distance(outer_anchor);
   outer.set_max_best_list_score(outer_score);
+  bounds.set_min_center_distance_ratio(FitMinCenterDistanceRatio(samples, anchors));
   return bounds;
 }
 

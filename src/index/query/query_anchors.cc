@@ -1,6 +1,7 @@
 #include "index/query/query_anchors.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include "index/kernels/dense_kernels.h"
@@ -18,6 +19,9 @@ constexpr double kLogAffinityRatio = 3;
 
 // Squared, and relative to the squared norm of the query.
 constexpr double kMaxRoundingDistance = 1e-12;
+
+// Most anchors have less, and hardly move the weighted mean.
+constexpr double kMinCenterAffinity = 1e-3;
 
 // Valid until the thread's next call.
 std::span<const float> CopyNormalizedQuery(Metric metric, std::span<const float> query) {
@@ -73,6 +77,26 @@ float ComputeAffinities(const pb::QueryAnchors& anchors, Metric metric,
   }
   for (float& value : affinities) value /= sum;
   return static_cast<float>(min_distance);
+}
+
+double ComputeCenterDistanceRatio(const pb::QueryAnchors& anchors, Metric metric,
+                                  std::span<const float> query, std::span<const float> affinities,
+                                  float anchor_distance) {
+  if (!std::isnormal(anchor_distance)) return 1;
+  query = CopyNormalizedQuery(metric, query);
+  thread_local std::vector<double> offset;
+  offset.assign(query.size(), 0);
+  const std::span<const float> values = anchors.values();
+  for (size_t anchor = 0; anchor < affinities.size(); ++anchor) {
+    const double affinity = affinities[anchor];
+    if (affinity < kMinCenterAffinity) continue;
+    for (size_t i = 0; i < query.size(); ++i) {
+      offset[i] += affinity * (values[i * affinities.size() + anchor] - query[i]);
+    }
+  }
+  double center_distance = 0;
+  for (const double component : offset) center_distance += component * component;
+  return center_distance / anchor_distance;
 }
 
 bool IsFrequentQuery(const pb::QueryAnchors& anchors, Metric metric, std::span<const float> query) {

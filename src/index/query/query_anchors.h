@@ -26,6 +26,13 @@ pb::QueryAnchors TrainQueryAnchors(MatrixView queries, size_t anchor_count);
 float ComputeAffinities(const pb::QueryAnchors& anchors, Metric metric,
                         std::span<const float> query, std::vector<float>& affinities);
 
+// The squared distance of `query` from the affinity-weighted mean of the anchors, divided by
+// `anchor_distance`. It is near 0 if anchors surround the query, as at the mean of a cluster, and
+// near 1 for most other queries. The last two arguments are the results of ComputeAffinities.
+double ComputeCenterDistanceRatio(const pb::QueryAnchors& anchors, Metric metric,
+                                  std::span<const float> query, std::span<const float> affinities,
+                                  float anchor_distance);
+
 // Whether the canonical `query` is one of the `frequent_queries`, apart from rounding.
 bool IsFrequentQuery(const pb::QueryAnchors& anchors, Metric metric, std::span<const float> query);
 

@@ -206,8 +206,19 @@ void QueryPlan::PlanFilteredStep(bool are_lists_chosen) {
   PlanScans(filtered_ranking_.GetLists(filtered_ranking_.budget()));
 }
 
+// Many lists are equidistant from such a query, so their scores hardly predict its neighbors.
+bool QueryPlan::IsAtClusterCenter() const {
+  const pb::ProbeModel& model = routing_.probe_model->proto();
+  const double min_ratio = model.sample_bounds().min_center_distance_ratio();
+  return min_ratio > 0 &&
+         ComputeCenterDistanceRatio(model.anchors(), routing_.router->metric(), query_.vector,
+                                    affinities_, anchor_distance_) < min_ratio;
+}
+
 bool QueryPlan::ApplySampleCoverage() {
-  sample_coverage_ = routing_.probe_model->GetSampleCoverage(anchor_distance_, candidates());
+  sample_coverage_ = IsAtClusterCenter()
+                         ? SampleCoverage::kNone
+                         : routing_.probe_model->GetSampleCoverage(anchor_distance_, candidates());
   // A filter has its own ConvergenceCheck.
   if (has_fixed_lists_ || query_.filter != nullptr) return false;
   if (sample_coverage_ == SampleCoverage::kDense) return false;

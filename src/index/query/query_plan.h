@@ -151,6 +151,8 @@ class QueryPlan {
   // Both return whether the groups must be scored again.
   bool ApplySampleCoverage();
   bool RaiseProbeKOfOutlier();
+  // See SampleBounds.min_center_distance_ratio.
+  bool IsAtClusterCenter() const;
   // Whether the limit of the model may have cut its predicted list count.
   bool ReachesCandidateLimit() const;
   size_t CountListsToScan() const;

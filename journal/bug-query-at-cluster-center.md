@@ -1,0 +1,30 @@
+# A query near the mean of the rows missed the target
+
+Seen once by an independent tester, and reproduced by a developer (both models).
+
+**Symptom.** Under `l2` with the default options, the mean of 30,000 Gaussian rows of 8 dimensions got 0.40 at k = 10 and 0.63 at k = 100. Centered rows got 0.80 at
+k = 100, and the scorer counted ties as hits, so neither rounding nor ties explain it. From 16 dimensions, and on `text` and `rec`, such queries reached the target on average.
+
+**Cause.** Many lists are about equally far from the center of a cluster, so the query needs several times the predicted count. With a low intrinsic
+dimension, its scores are within all [bounds of the sample](bug-region-absent-from-log.md).
+
+**Fix.** A further bound applies to the query's distance from the affinity-weighted mean of the anchors, relative to that from the nearest one. A query below the 0.2%
+quantile of the sample, and below half the distance, repeats its search until few results are new. Stored versions have no such bound, and keep their answers.
+
+Queries at 1% of the usual distance from the center, with a seed that did not choose the bound:
+
+| Data | k | Before | After | Lists of ordinary queries |
+| --- | --- | --- | --- | --- |
+| One Gaussian of 8 dimensions | 10 / 100 / 1,000 | 0.78 / 0.83 / 0.84 | 1.00 / 0.99 / 1.00 | Up to 1% more |
+| Three, with 200,000 rows | 10 / 100 | 0.89 / 0.72 | 0.99 / 0.99 | The same |
+| 8 principal components of `text` | 100 / 1,000 | 0.92 / 0.88 | 0.97 / 1.00 | The same |
+
+| Rejected | Why |
+| --- | --- |
+| Four times the lists in one batch | The first case got 0.70 |
+| A lower bound of the anchor distance | It does not detect the mean of one cluster |
+| A lower bound of the sum of squared affinities | It detects a third of the centers of three clusters |
+
+**Cost.** Up to about 0.2% of ordinary queries take a second batch. The center of a cluster with under about ten anchors is usually not detected, and is left to the audit.
+
+**Test.** `test_queries_near_the_mean_of_the_rows_reach_the_target`.
