@@ -14,6 +14,10 @@ Counting distinct queries alone kept 40 extreme ones with 2% of the requests. Co
 (a model) found: a correction raises the weight of audited queries to 20%, so one vector with 1e8 times the norm and 3% of the requests failed every
 correction, and with 7% the daily build. A query is now omitted if it is extreme by either count, so the omitted ones can have over a twentieth of the requests.
 
+A developer (a model) reproduced a further case. With 4.5% distinct queries scaled by 1e8, the audit added enough of them to a correction's sample to exceed a twentieth by both
+counts. The recalibration failed, and a needless rebuild followed. The controller now omits them first, by the limits of the usual traffic.
+
 **Cost.** Such queries are still answered, like any other outside the sample. A log with more of them still fails.
 
-**Tests.** `test_few_queries_with_an_extreme_norm_are_omitted`, `test_extreme_norms_are_omitted_if_they_are_few_of_the_queries_or_of_the_requests`.
+**Tests.** `test_few_queries_with_an_extreme_norm_are_omitted`, `test_extreme_norms_are_omitted_if_they_are_few_of_the_queries_or_of_the_requests`,
+`test_distinct_queries_with_an_extreme_norm_do_not_fail_a_correction`.

@@ -26,10 +26,15 @@ limit, if audited requests beyond that limit missed the target.
 An independent tester (a model) then found that one hard query with 3% of the requests made such a correction refuse every k up to 29, at a mean recall of 0.98.
 Its gate gives the affected queries a weight of 20%. The mean of the audited requests below the range must now miss the target too.
 
+If only a tenth of the traffic requested that k and got 0.80, the gate's mean over all queries still accepted it. A correction now carries a sample of the audited
+queries below the range, and its gate also tests the held-out queries nearest to them. On `text` with 20 variants of each item, shares of 2% to 9% at a recall of 0.70 to 0.81
+are refused under each metric. A topic that only lacked lists is still answered: 0.50 to 0.72 became 0.90 to 0.95 for three seeds.
+
 **Cost.** A caller with a k below the range can be refused after an operator's build, or after a correction that cannot add bits. Such a correction
-does not refuse a k that only a small share of the traffic misses.
+does not refuse a k whose requests reach the target on average. Under about 5% of the traffic, the refusal can take a further correction.
+The limits of exclusions are still measured on all queries.
 
 **Tests.** `test_k_below_the_range_is_refused_only_where_it_misses_the_target`,
 `test_k_below_the_range_accepts_only_the_exclusions_that_keep_the_target`, `test_correction_keeps_answering_a_k_below_the_range`,
 `test_correction_that_cannot_add_bits_refuses_the_missed_k_below_the_range`, `test_correction_for_one_hard_query_keeps_answering_a_k_below_the_range`,
-`AuditedRequestsBelowTheRangeGetMoreBits`.
+`test_k_below_the_range_that_a_small_share_misses_is_corrected_or_refused`, `AuditedRequestsBelowTheRangeGetMoreBits`.

@@ -8,6 +8,7 @@ import pytest
 import flashvec
 from harness import generate_dataset, read_matrix, search_exactly, wait_until, write_matrix
 from harness.recall import TARGET, assert_promise_holds, measure_recalls
+from test_audit import read_audit_metric
 
 FREQUENT_AUDITS = {"controller.min_audit_interval_s": 2, "controller.audit_worker_share": 0.5}
 NO_AUDITS = {"node.queries_per_recall_audit": 0}
@@ -219,6 +220,46 @@ def test_correction_that_cannot_add_bits_refuses_the_missed_k_below_the_range(
     recalls, versions = measure_recalls(client, base, queries, 300)
     assert min(versions) > 1
     assert_promise_holds(recalls, 300)
+
+
+def test_k_below_the_range_that_a_small_share_misses_is_corrected_or_refused(
+    start_cluster, tmp_path
+):
+    settings = FREQUENT_AUDITS | {"controller.rebuild_on_drift": False}
+    cluster = start_cluster(nodes=1, workers=4, settings=settings)
+    base, queries, traffic = build_with_missed_k_below_range(cluster, tmp_path, copies=8)
+    usual = generate_region(np.random.default_rng(2), 4500, 30, 30)
+    batches = itertools.cycle(zip(np.split(usual, 50), np.split(traffic[:500], 50), strict=True))
+    client = cluster.connect()
+
+    def has_version_changed():
+        usual_batch, missed_batch = next(batches)
+        client.search_batch("items", missed_batch, k=10, timeout=60)
+        return client.search_batch("items", usual_batch, k=300, timeout=60)[0].version > 1
+
+    try:
+        wait_until(has_version_changed, timeout=120)
+        assert_promise_holds(measure_recalls(client, base, queries, 10)[0], 10)
+    except flashvec.InvalidArgumentError as error:
+        if "--k-range" not in str(error):
+            raise
+
+
+def test_distinct_queries_with_an_extreme_norm_do_not_fail_a_correction(start_cluster, tmp_path):
+    settings = FREQUENT_AUDITS | {"controller.rebuild_on_drift": False}
+    cluster = start_cluster(nodes=1, workers=4, settings=settings)
+    random = np.random.default_rng(1)
+    base, log = np.split(generate_mix(random, 0, 6000), [5000])
+    build_and_delete_input(cluster, tmp_path, base, log, "l2", k_range="10:10", max_excluded_ids=0)
+    client = cluster.connect()
+    # The extreme queries are 4% of the requests, and a far larger share of the audited ones.
+    client.search_batch("items", generate_mix(random, 0, 24_000), k=10, timeout=60)
+    wait_until(lambda: read_audit_metric(cluster, "audited_queries", "items"))
+    client.search_batch("items", 1e8 * generate_mix(random, 0, 1000), k=10, timeout=60)
+    wait_until(lambda: client.search("items", log[0], k=10, timeout=60).version > 1, timeout=120)
+    recalls, versions = measure_recalls(client, base, generate_mix(random, 0, 200), 10)
+    assert versions == {2}
+    assert_promise_holds(recalls, 10)
 
 
 def test_correction_for_one_hard_query_keeps_answering_a_k_below_the_range(cluster, tmp_path):

@@ -1,23 +1,17 @@
 """Open bugs of the recall promise; see the known issues in README.md."""
 
-import itertools
-
 import numpy as np
 import pytest
 
-import flashvec
-from harness import generate_dataset, search_exactly, wait_until
+from harness import generate_dataset, search_exactly
 from harness.recall import TARGET, assert_promise_holds, measure_recalls
 from test_displaced_results import generate_clustered_vectors
 from test_drift import (
-    FREQUENT_AUDITS,
     NO_AUDITS,
     build_and_delete_input,
     build_with_distant_queries,
-    build_with_missed_k_below_range,
     find_missed_topic,
     generate_mix,
-    generate_region,
 )
 from test_filter_calibration import measure_range_recalls
 from test_filter_recall import write_input
@@ -68,18 +62,6 @@ def test_filter_that_removes_1000_times_k_nearest_rows_keeps_the_promise(start_c
     assert_promise_holds(recalls, 1)
 
 
-@pytest.mark.xfail(reason="calibration keeps the tail rule for the noisy queries", strict=False)
-def test_queries_without_the_noise_of_their_log_keep_the_tail_rule(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=1, settings=NO_AUDITS)
-    generator = np.random.default_rng(1)
-    vectors = generate_clustered_vectors(generator, 25_000, 64, 20, 0.7, 0.3)
-    vectors /= np.linalg.norm(vectors, axis=1, keepdims=True)
-    base, log, queries = np.split(vectors, [20_000, 23_000])
-    log = np.float32(generator.normal(log, 0.85 / np.sqrt(64)))
-    build_and_delete_input(cluster, tmp_path, base, log, k_range="1000:1000", max_excluded_ids=0)
-    assert_promise_holds(measure_recalls(cluster.connect(), base, queries, 1000)[0], 1000)
-
-
 @pytest.mark.xfail(reason="no calibration measures a single query and filter pair", strict=False)
 def test_frequent_queries_reach_the_target_under_every_filter(start_cluster, tmp_path):
     cluster = start_cluster(nodes=1, settings=NO_AUDITS)
@@ -96,30 +78,6 @@ def test_frequent_queries_reach_the_target_under_every_filter(start_cluster, tmp
         for low in range(50)
     ]
     assert np.min(recalls) >= TARGET - 0.011
-
-
-@pytest.mark.xfail(reason="the gate measures that k on the mean of all queries", strict=False)
-def test_k_below_the_range_that_a_small_share_misses_is_corrected_or_refused(
-    start_cluster, tmp_path
-):
-    settings = FREQUENT_AUDITS | {"controller.rebuild_on_drift": False}
-    cluster = start_cluster(nodes=1, workers=4, settings=settings)
-    base, queries, traffic = build_with_missed_k_below_range(cluster, tmp_path, copies=8)
-    usual = generate_region(np.random.default_rng(2), 4500, 30, 30)
-    batches = itertools.cycle(zip(np.split(usual, 50), np.split(traffic[:500], 50), strict=True))
-    client = cluster.connect()
-
-    def has_version_changed():
-        usual_batch, missed_batch = next(batches)
-        client.search_batch("items", missed_batch, k=10, timeout=60)
-        return client.search_batch("items", usual_batch, k=300, timeout=60)[0].version > 1
-
-    try:
-        wait_until(has_version_changed, timeout=120)
-        assert_promise_holds(measure_recalls(client, base, queries, 10)[0], 10)
-    except flashvec.InvalidArgumentError as error:
-        if "--k-range" not in str(error):
-            raise
 
 
 @pytest.mark.xfail(reason="a standby version cannot give up its precise lists", strict=False)

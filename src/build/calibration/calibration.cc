@@ -92,12 +92,6 @@ absl::Status MeasureFitCurves(const pb::CalibrationState& state, const ProbeMode
   return absl::OkStatus();
 }
 
-Matrix CollectVectors(Samples samples) {
-  Matrix vectors(0, samples[0]->vector_size());
-  for (const pb::QuerySample* sample : samples) vectors.AppendRow(sample->vector());
-  return vectors;
-}
-
 // Returns one query, without a curve or affinities, for each of `samples`.
 std::vector<FitQuery> ClusterQueries(Samples samples, const pb::CalibrationState& state) {
   const Clustering clustering = RunKMeans(CollectVectors(samples), kQueryClusterCount, /*seed=*/1);

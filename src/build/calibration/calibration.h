@@ -73,6 +73,8 @@ struct CalibrationAttempt {
   bool can_add_bits = true;
   // See DriftCorrection.missed_request.
   pb::ExclusionLimit missed_request;
+  // See DriftCorrection.queries_below_range.
+  std::span<const float> queries_below_range;
 };
 
 // Returns the next state. `blocks` are the samples of the whole round, in query order. Errors:

@@ -85,4 +85,10 @@ GroundTruthSpec GetGroundTruthSpec(const pb::RecallPromise& promise, size_t quer
   return {.depth = std::min(vector_count, depth), .skips_denied_ids = is_gate_query};
 }
 
+Matrix CollectVectors(std::span<const pb::QuerySample* const> samples) {
+  Matrix vectors(0, samples[0]->vector_size());
+  for (const pb::QuerySample* sample : samples) vectors.AppendRow(sample->vector());
+  return vectors;
+}
+
 }  // namespace flashvec

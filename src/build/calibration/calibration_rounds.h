@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "flashvec/internal/calibration.pb.h"
+#include "util/matrix.h"
 
 namespace flashvec {
 
@@ -45,5 +46,8 @@ struct GroundTruthSpec {
 // The result is the same for all queries of a block.
 GroundTruthSpec GetGroundTruthSpec(const pb::RecallPromise& promise, size_t query_index,
                                    size_t query_count, uint64_t vector_count);
+
+// `samples` are those of one round, and not empty.
+Matrix CollectVectors(std::span<const pb::QuerySample* const> samples);
 
 }  // namespace flashvec

@@ -15,6 +15,8 @@
 #include "build/calibration/exclusion_curve.h"
 #include "build/calibration/recall_curve.h"
 #include "build/calibration/recall_gate.h"
+#include "index/kernels/exact_search.h"
+#include "index/query/query_anchors.h"
 #include "index/recall_promise.h"
 #include "index/routing/centroid_block.h"
 #include "util/portable_math.h"
@@ -27,6 +29,9 @@ using Samples = std::span<const pb::QuerySample* const>;
 
 // For each retry, the factor for the counts of the knots at which the gate measured a shortfall.
 constexpr std::array kRetryCountFactors = {1.05, 1.1, 1.2, 1.5, 2.0, 2.0};
+
+// The standard error of fewer queries is too unreliable to refuse a k.
+constexpr size_t kMinBelowRangeSampleCount = 8;
 
 // The knots, and the points between them where interpolation is least accurate.
 std::vector<uint32_t> GetGateKs(const pb::ProbeModel& model) {
@@ -160,6 +165,24 @@ uint32_t FindMaxRefusedK(Samples samples, const pb::CalibrationState& state,
     }
   }
   return 0;
+}
+
+// Returns the samples that are the nearest to any of the canonical queries in `query_values`.
+std::vector<const pb::QuerySample*> FindNearestSamples(Samples samples, Metric metric,
+                                                       std::span<const float> query_values) {
+  if (query_values.empty()) return {};
+  const size_t dimension = samples[0]->vector_size();
+  Matrix queries(0, dimension);
+  for (; query_values.size() >= dimension; query_values = query_values.subspan(dimension)) {
+    queries.AppendRow(query_values.first(dimension));
+    NormalizeQuery(metric, queries.row(queries.row_count() - 1));
+  }
+  std::set<uint64_t> indices;
+  std::vector<const pb::QuerySample*> nearest_samples;
+  for (const auto& neighbors : SearchExactly(kL2, CollectVectors(samples), queries, 1)) {
+    if (indices.insert(neighbors[0].id).second) nearest_samples.push_back(samples[neighbors[0].id]);
+  }
+  return nearest_samples;
 }
 
 // The numbers of excluded ids that are measured below the range, in ascending order.
@@ -298,6 +321,13 @@ absl::StatusOr<bool> ApplyGate(Samples samples, const CalibrationAttempt& attemp
   report.set_query_count(state.query_count());
   const std::vector<uint32_t> ks = GetGateKs(state.model());
   report.set_max_refused_k(FindMaxRefusedK(samples, state, std::ssize(ks) + 1));
+  // The queries that request a k below the range may be a small share of `samples`.
+  const auto below_range_samples =
+      FindNearestSamples(samples, state.metric(), attempt.queries_below_range);
+  if (below_range_samples.size() >= kMinBelowRangeSampleCount) {
+    report.set_max_refused_k(std::max(
+        report.max_refused_k(), FindMaxRefusedK(below_range_samples, state, std::ssize(ks) + 1)));
+  }
   ReportExclusionLimits(samples, state,
                         std::ssize(ks) + 1 + std::ssize(GetKsBelowRange(state.model())), report);
   bool has_passed = true;

@@ -24,6 +24,7 @@ absl::StatusOr<pb::CalibrationState> FinishCalibrationTask(
                           served.codec().encoding() != kRawEncoding &&
                           served.build_options().bits_per_dimension() == 0;
   attempt.missed_request = spec.correction().missed_request();
+  attempt.queries_below_range = spec.correction().queries_below_range();
   ASSIGN_OR_RETURN(pb::CalibrationState next, FinishCalibrationRound(state, blocks, attempt));
   if (next.round() != pb::CALIBRATION_ROUND_DONE) return next;
 

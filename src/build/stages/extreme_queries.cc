@@ -31,34 +31,46 @@ double GetWeightedQuantile(std::span<const double> values, std::span<const float
   return values[indices.back()];
 }
 
+double ComputeNorm(std::span<const float> query) {
+  double squared_norm = 0;
+  for (const double value : query) squared_norm += value * value;
+  return std::sqrt(squared_norm);
+}
+
 }  // namespace
 
-size_t RemoveExtremeQueries(Metric metric, WeightedRows& log) {
-  if (log.weights.empty()) return 0;
-  std::vector<double> norms(log.weights.size());
-  for (size_t row = 0; row < norms.size(); ++row) {
-    for (const double value : log.rows.row(row)) norms[row] += value * value;
-    norms[row] = std::sqrt(norms[row]);
-  }
+QueryNormLimits::QueryNormLimits(Metric metric, MatrixView queries,
+                                 std::span<const float> weights) {
+  if (weights.empty()) return;
+  std::vector<double> norms(weights.size());
+  for (size_t row = 0; row < norms.size(); ++row) norms[row] = ComputeNorm(queries.row(row));
   // One repeated query can have any weight, and a DriftCorrection raises that of affected ones.
-  const double max_norm =
-      kMaxNormRatio * std::min(GetQuantile(norms, 1 - kMaxRemovedShare),
-                               GetWeightedQuantile(norms, log.weights, 1 - kMaxRemovedShare));
-  const double min_norm =
-      kMinNormRatio * std::max(GetQuantile(norms, kMaxRemovedShare),
-                               GetWeightedQuantile(norms, log.weights, kMaxRemovedShare));
-  const auto is_extreme = [&](double norm) {
-    return metric == kL2 ? max_norm > 0 && norm > max_norm : norm > 0 && norm < min_norm;
-  };
+  if (metric == kL2) {
+    max_norm_ = kMaxNormRatio * std::min(GetQuantile(norms, 1 - kMaxRemovedShare),
+                                         GetWeightedQuantile(norms, weights, 1 - kMaxRemovedShare));
+  } else {
+    min_norm_ = kMinNormRatio * std::max(GetQuantile(norms, kMaxRemovedShare),
+                                         GetWeightedQuantile(norms, weights, kMaxRemovedShare));
+  }
+}
+
+bool QueryNormLimits::IsExtremeQuery(std::span<const float> query) const {
+  const double norm = ComputeNorm(query);
+  return (max_norm_ > 0 && norm > max_norm_) || (norm > 0 && norm < min_norm_);
+}
+
+size_t RemoveExtremeQueries(Metric metric, WeightedRows& log) {
+  const QueryNormLimits limits(metric, log.rows, log.weights);
+  const size_t row_count = log.weights.size();
   size_t kept_count = 0;
-  for (size_t row = 0; row < norms.size(); ++row) {
-    if (is_extreme(norms[row])) continue;
+  for (size_t row = 0; row < row_count; ++row) {
+    if (limits.IsExtremeQuery(log.rows.row(row))) continue;
     if (kept_count < row) std::ranges::copy(log.rows.row(row), log.rows.row(kept_count).begin());
     log.weights[kept_count++] = log.weights[row];
   }
   log.rows.ResizeRows(kept_count);
   log.weights.resize(kept_count);
-  return norms.size() - kept_count;
+  return row_count - kept_count;
 }
 
 }  // namespace flashvec

@@ -37,6 +37,8 @@ constexpr double kKindTolerance = 0.01;
 constexpr size_t kNeighborhoodCount = 64;
 // The queries from which the isolation of all others is measured.
 constexpr size_t kReferenceQueryCount = 256;
+// The build's record in etcd and each of its tasks hold DriftCorrection.queries_below_range.
+constexpr size_t kMaxBelowRangeValueCount = 32'768;
 
 using Answers = std::vector<const AuditedAnswer*>;
 
@@ -297,8 +299,18 @@ bool MissesMeanBelowRange(std::span<const AuditedAnswer> answers,
   for (const AuditedAnswer& answer : answers) {
     if (answer.k < version.min_k()) recalls.AddValue(answer.recall);
   }
-  return std::cmp_greater_equal(recalls.count(), kMinQueryCount) &&
+  return std::cmp_greater_equal(recalls.count(), kMinKindSize) &&
          CheckMean(recalls, recalls.GetStandardError(), version.recall().target()).has_value();
+}
+
+std::vector<float> SampleQueriesBelowRange(std::span<const AuditedAnswer> answers, uint32_t min_k) {
+  std::vector<float> values;
+  for (const AuditedAnswer* answer : RemoveRepeats(answers).answers) {
+    if (answer->k >= min_k) continue;
+    if (values.size() + answer->query.size() > kMaxBelowRangeValueCount) break;
+    values.insert(values.end(), answer->query.begin(), answer->query.end());
+  }
+  return values;
 }
 
 }  // namespace
@@ -309,6 +321,9 @@ std::optional<RecallViolation> FindRecallViolation(std::span<const AuditedAnswer
   if (!violation) return std::nullopt;
   violation->missed_request = FindMissedRequest(answers, version);
   violation->misses_mean_below_range = MissesMeanBelowRange(answers, version);
+  if (violation->misses_mean_below_range) {
+    violation->queries_below_range = SampleQueriesBelowRange(answers, version.min_k());
+  }
   return violation;
 }
 

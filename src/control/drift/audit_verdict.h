@@ -32,6 +32,8 @@ struct RecallViolation {
   pb::ExclusionLimit missed_request;
   // See DriftCorrection.misses_mean_below_range.
   bool misses_mean_below_range = false;
+  // See DriftCorrection.queries_below_range.
+  std::vector<float> queries_below_range;
 };
 
 // Checks the mean over all requests, the 1% rule, the promised quantile, and the mean of each kind

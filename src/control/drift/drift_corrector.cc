@@ -8,6 +8,7 @@
 #include <spdlog/spdlog.h>
 
 #include "build/calibration/calibration.h"
+#include "build/stages/extreme_queries.h"
 #include "catalog/records.h"
 #include "control/builds/sample_merging.h"
 #include "util/status_macros.h"
@@ -49,6 +50,20 @@ absl::StatusOr<std::vector<v1::StartBuildRequest>> ListUnfinishedBuilds(
   return requests;
 }
 
+// Each of `queries` must have a weight.
+pb::LiveQueries OmitExtremeQueries(const QueryNormLimits& limits, const pb::LiveQueries& queries) {
+  const MatrixView rows(queries.values().data(), CountLiveQueries(queries), queries.dimension());
+  pb::LiveQueries kept;
+  kept.set_dimension(queries.dimension());
+  for (int row = 0; row < queries.weights_size(); ++row) {
+    const std::span<const float> query = rows.row(row);
+    if (limits.IsExtremeQuery(query)) continue;
+    kept.mutable_values()->Add(query.begin(), query.end());
+    kept.add_weights(queries.weights(row));
+  }
+  return kept;
+}
+
 }  // namespace
 
 DriftCorrector::DriftCorrector(const DriftOptions& options, BuildManager& builds,
@@ -67,6 +82,7 @@ absl::Status DriftCorrector::AdvanceCorrection(const v1::VersionInfo& version,
     // Any other build may have new data, or another embedding space.
     if (std::exchange(build_version_, 0) != version_) backoff_.ClearCorrections();
   }
+  metric_ = version.summary().metric();
   TrackViolation(version, violation);
   if (build_version_ != 0) return FollowStartedBuild(version);
   const TimePoint now = Clock::now();
@@ -86,6 +102,7 @@ void DriftCorrector::TrackViolation(const v1::VersionInfo& version,
   affected_queries_ = violation->queries;
   missed_request_ = violation->missed_request;
   misses_mean_below_range_ = violation->misses_mean_below_range;
+  queries_below_range_ = violation->queries_below_range;
   if (detection_time_) return;
   spdlog::warn("version {} of index {} misses its recall target of {}: {}", version_, index_,
                version.summary().recall().target(), violation->description);
@@ -159,9 +176,15 @@ absl::Status DriftCorrector::StartBuildOnLiveQueries(v1::StartBuildRequest reque
   ScaleWeights(kUsualTrafficWeight, usual);
   ScaleWeights(kRecentTrafficWeight, recent);
   ScaleWeights(kAffectedQueriesWeight, affected);
-  const pb::LiveQueries queries =
-      MergeLiveQueries(std::array{std::move(usual), std::move(recent), std::move(affected)},
-                       kMaxCalibrationQueryCount);
+  // The audit selects extreme queries, so the merged sample could have too many for the build to
+  // omit.
+  const QueryNormLimits limits(
+      metric_, MatrixView(usual.values().data(), CountLiveQueries(usual), usual.dimension()),
+      usual.weights());
+  const pb::LiveQueries queries = MergeLiveQueries(
+      std::array{OmitExtremeQueries(limits, usual), OmitExtremeQueries(limits, recent),
+                 OmitExtremeQueries(limits, affected)},
+      kMaxCalibrationQueryCount);
   if (CountLiveQueries(queries) < kMinCalibrationQueryCount) {
     // Nothing was spent, so the backoff need not grow.
     backoff_.ResetInterval();
@@ -174,6 +197,8 @@ absl::Status DriftCorrector::StartBuildOnLiveQueries(v1::StartBuildRequest reque
   correction.set_may_rebuild(options_.rebuild_if_out_of_reach);
   *correction.mutable_missed_request() = missed_request_;
   correction.set_misses_mean_below_range(misses_mean_below_range_);
+  correction.mutable_queries_below_range()->Assign(queries_below_range_.begin(),
+                                                   queries_below_range_.end());
   ASSIGN_OR_RETURN(const v1::BuildInfo build,
                    builds_.StartBuildWithQueries(request, queries, correction));
   build_version_ = build.version();

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include <absl/status/statusor.h>
 
@@ -46,11 +47,13 @@ class DriftCorrector {
   const std::string model_tag_;
 
   uint64_t version_ = 0;
+  v1::Metric metric_ = v1::METRIC_L2;
   std::optional<TimePoint> detection_time_;
   // Of the latest violation.
   pb::LiveQueries affected_queries_;
   pb::ExclusionLimit missed_request_;
   bool misses_mean_below_range_ = false;
+  std::vector<float> queries_below_range_;
   // Of the corrections since the backoff began, so that one does not undo another.
   pb::LiveQueries corrected_queries_;
   // The build that was started for `version_`, until it has been seen to end; otherwise 0.
