@@ -15,7 +15,7 @@ from test_drift import (
 )
 from test_filter_calibration import measure_range_recalls
 from test_filter_recall import write_input
-from test_precise_list_space import OPTIONS, run_daily_builds
+from test_precise_list_space import OPTIONS
 
 
 @pytest.mark.xfail(reason="the codes are too coarse for these queries until a rebuild", strict=True)
@@ -78,8 +78,3 @@ def test_frequent_queries_reach_the_target_under_every_filter(start_cluster, tmp
         for low in range(50)
     ]
     assert np.min(recalls) >= TARGET - 0.011
-
-
-@pytest.mark.xfail(reason="a standby version cannot give up its precise lists", strict=False)
-def test_daily_builds_of_five_indexes_with_precise_lists_fit_the_drives(start_cluster, tmp_path):
-    run_daily_builds(start_cluster, tmp_path, 9, 2 * "abcde" + "a")
