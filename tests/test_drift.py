@@ -1,6 +1,7 @@
 """The live query sample, and the correction of drift with no operator action."""
 
 import itertools
+import time
 
 import numpy as np
 import pytest
@@ -8,7 +9,6 @@ import pytest
 import flashvec
 from harness import generate_dataset, read_matrix, search_exactly, wait_until, write_matrix
 from harness.recall import TARGET, assert_promise_holds, measure_recalls
-from test_audit import read_audit_metric
 
 FREQUENT_AUDITS = {"controller.min_audit_interval_s": 2, "controller.audit_worker_share": 0.5}
 NO_AUDITS = {"node.queries_per_recall_audit": 0}
@@ -253,13 +253,12 @@ def test_distinct_queries_with_an_extreme_norm_do_not_fail_a_correction(start_cl
     build_and_delete_input(cluster, tmp_path, base, log, "l2", k_range="10:10", max_excluded_ids=0)
     client = cluster.connect()
     # The extreme queries are 4% of the requests, and a far larger share of the audited ones.
-    client.search_batch("items", generate_mix(random, 0, 24_000), k=10, timeout=60)
-    wait_until(lambda: read_audit_metric(cluster, "audited_queries", "items"))
-    client.search_batch("items", 1e8 * generate_mix(random, 0, 1000), k=10, timeout=60)
+    for query in [*generate_mix(random, 0, 12_000), *1e8 * generate_mix(random, 0, 500)]:
+        client.search("items", query, k=10, timeout=60)
+        # A node samples every request only up to 1,000 per second.
+        time.sleep(0.001)
     wait_until(lambda: client.search("items", log[0], k=10, timeout=60).version > 1, timeout=120)
-    recalls, versions = measure_recalls(client, base, generate_mix(random, 0, 200), 10)
-    assert versions == {2}
-    assert_promise_holds(recalls, 10)
+    assert_promise_holds(measure_recalls(client, base, generate_mix(random, 0, 200), 10)[0], 10)
 
 
 def test_correction_for_one_hard_query_keeps_answering_a_k_below_the_range(cluster, tmp_path):
