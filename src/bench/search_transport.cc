@@ -9,6 +9,7 @@
 
 #include "client/answer_validation.h"
 #include "client/filter_message.h"
+#include "client/request_size.h"
 #include "flashvec/internal/catalog_sync.grpc.pb.h"
 #include "flashvec/v1/search.grpc.pb.h"
 #include "rpc/grpc/grpc_channel.h"
@@ -111,6 +112,10 @@ class GrpcTransport final : public SearchTransport {
 
   void SendCall(size_t index, const std::shared_ptr<Call>& call) {
     const auto on_reply = [call](grpc::Status status) {
+      if (status.error_code() == grpc::RESOURCE_EXHAUSTED) {
+        const absl::Status size_status = ValidateRequestSize(call->request);
+        if (!size_status.ok()) status = ToGrpcStatus(size_status);
+      }
       if (status.ok()) status = ToGrpcStatus(ValidateAnswer(call->request, call->response));
       if (!status.ok()) call->response.Clear();
       call->on_result(MakeResult(status, call->response));

@@ -217,6 +217,23 @@ TEST(ClientTest, RequestAboveTheMessageLimitIsAnInvalidArgument) {
   EXPECT_THAT(result.error_message, testing::HasSubstr("3145728 exclude_ids"));
 }
 
+TEST(ClientTest, NoRequestNearTheMessageLimitIsReportedAsOverload) {
+  const FakeNode node(Answer);
+  Client client({.addresses = {node.address()}});
+  const std::vector<uint64_t> ids(2 << 20, UINT64_MAX);
+  SearchQuery query = kQuery;
+  query.timeout = std::chrono::seconds(60);
+  // The model tag covers the sizes between two counts of ids.
+  const std::string model_tag(sizeof(uint64_t), 'a');
+  for (size_t byte_count = ids.size() * sizeof(uint64_t);; --byte_count) {
+    query.exclude_ids = std::span(ids).first(byte_count / sizeof(uint64_t));
+    query.model_tag = std::string_view(model_tag).substr(0, 1 + byte_count % sizeof(uint64_t));
+    const SearchResult result = client.Search(query);
+    if (result.ok()) break;
+    ASSERT_EQ(result.code, ErrorCode::kInvalidArgument) << result.error_message;
+  }
+}
+
 TEST(ClientTest, NeverReturnsAnOlderEpoch) {
   std::atomic<uint64_t> epoch = 5;
   std::atomic<uint64_t> min_epoch = 0;

@@ -7,11 +7,11 @@
 
 #include <absl/algorithm/container.h>
 #include <absl/cleanup/cleanup.h>
-#include <absl/strings/str_format.h>
 #include <asio/packaged_task.hpp>
 #include <asio/post.hpp>
 
 #include "client/answer_validation.h"
+#include "client/request_size.h"
 #include "flashvec/internal/peer.pb.h"
 #include "rpc/native/rpc_channel.h"
 
@@ -116,12 +116,8 @@ void ClientThread::Search(v1::SearchRequest request, Route route, TimePoint dead
                         on_result = std::move(on_result)]() mutable {
     if (is_cancelled_) {
       on_result(CreateCancelledResult());
-    } else if (request.ByteSizeLong() > kChannelOptions.limits.max_message_bytes) {
-      // The transport would report RESOURCE_EXHAUSTED, which callers take for overload and retry.
-      on_result(CreateErrorResult(absl::InvalidArgumentError(absl::StrFormat(
-          "the request, with dimension %d and %d exclude_ids, exceeds the limit of %d bytes",
-          request.query_size(), request.exclude_ids_size(),
-          kChannelOptions.limits.max_message_bytes))));
+    } else if (const absl::Status status = ValidateRequestSize(request); !status.ok()) {
+      on_result(CreateErrorResult(status));
     } else if (queries_.GetRunningCount() >= max_pending_query_count_) {
       on_result(CreateErrorResult(
           absl::ResourceExhaustedError("the client has reached its max_pending_query_count")));
