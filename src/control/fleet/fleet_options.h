@@ -16,8 +16,8 @@ struct FleetOptions {
   uint32_t shards_per_node = 0;
   // How long a node may be down before its replicas are recreated on other nodes.
   Duration node_replacement_delay = std::chrono::minutes(5);
-  // How long a publication waits for the remaining live nodes once every shard has one replica.
-  // It waits at least as long again as that took.
+  // How long a publication waits for the remaining live nodes once every shard has one replica and
+  // a majority has finished. It waits at least as long again as that took.
   Duration straggler_timeout = std::chrono::seconds(30);
   // Unloaded versions of each model tag that stay in the object store; at least 1.
   uint32_t stored_version_count = 3;

@@ -20,6 +20,9 @@ namespace {
 constexpr std::chrono::minutes kFullNodeBackoff(30);
 // After a rollback, the version must still tolerate the failure of a node.
 constexpr uint32_t kMinStandbyReplicaCount = 2;
+// The wait for a majority, as a multiple of that for stragglers. A node with queries loads in 5% of
+// its drives' time, and so at least 20 times as long as an idle one.
+constexpr int kMajorityTimeoutFactor = 40;
 
 std::set<uint64_t> ListShardsWithoutSpace(const pb::NodeRecord& node) {
   std::set<uint64_t> shard_ids;
@@ -173,6 +176,51 @@ absl::Status MoveMissingShards(pb::IndexRecord& index, uint64_t version,
   return absl::OkStatus();
 }
 
+// The available nodes that have shards of `version` and have loaded all of them.
+size_t CountReadyNodes(const pb::IndexRecord& index, uint64_t version, const Catalog& catalog) {
+  return std::ranges::count_if(catalog.nodes, [&](const auto& entry) {
+    const std::vector<uint64_t> item_ids = ListRequiredItems(index, version, entry.first);
+    const auto is_loaded = [&](uint64_t item_id) { return HasLoadedItem(*entry.second, item_id); };
+    // The first item is the manifest.
+    return catalog.IsNodeAvailable(entry.first) && item_ids.size() > 1 &&
+           std::ranges::all_of(item_ids, is_loaded);
+  });
+}
+
+// Whether a switch to the pending `version` would move the queries to fewer nodes, and more than a
+// single node or a minority is unfinished.
+bool MustWaitForMajority(const pb::IndexRecord& index, uint64_t version,
+                         const LoadingProgress& progress, const Catalog& catalog) {
+  const pb::TagRecord& tag = index.tags().at(index.versions().at(version).summary().model_tag());
+  if (tag.current_version() == 0 || tag.is_pending_canary()) return false;
+  const size_t available_count = std::ranges::count_if(
+      catalog.nodes, [&](const auto& entry) { return catalog.IsNodeAvailable(entry.first); });
+  const size_t unfinished_count = progress.unfinished_nodes.size();
+  return unfinished_count > 1 && 2 * unfinished_count >= available_count &&
+         CountReadyNodes(index, version, catalog) <
+             CountReadyNodes(index, tag.current_version(), catalog);
+}
+
+bool HaveUnfinishedNodesFailed(const pb::IndexRecord& index, uint64_t version,
+                               const LoadingProgress& progress, const Catalog& catalog) {
+  return std::ranges::none_of(progress.unfinished_nodes, [&](const auto& entry) {
+    const std::vector<uint64_t> item_ids = ListRequiredItems(index, version, entry.first);
+    return FindPersistentFailure(*catalog.FindNode(entry.first), item_ids).ok();
+  });
+}
+
+absl::Status CreateUnfinishedNodesError(const LoadingProgress& progress) {
+  NodeIdSet node_ids;
+  absl::Status first_error;
+  for (const auto& [node_id, error] : progress.unfinished_nodes) {
+    node_ids.insert(node_id);
+    first_error.Update(error);
+  }
+  return absl::FailedPreconditionError(absl::StrCat(
+      FormatNodeIds(node_ids), " have not loaded it, so too few nodes would answer its queries",
+      first_error.ok() ? "" : ": ", first_error.message()));
+}
+
 bool AreReplicasReady(uint64_t shard_id, const pb::ShardPlacement& placement,
                       const Catalog& catalog) {
   return !placement.nodes().empty() &&
@@ -314,6 +362,14 @@ void Reconciler::AdvanceLoading(pb::IndexRecord& index, uint64_t version, const 
       now + std::max(options_.straggler_timeout, now - timer.start_time);
   if (!progress.failure.ok()) {
     RefusePublication(index, version, progress.failure);
+  } else if (progress.has_every_shard && quorum_status.ok() &&
+             MustWaitForMajority(index, version, progress, catalog)) {
+    timer.majority_deadline = std::min(timer.majority_deadline,
+                                       now + kMajorityTimeoutFactor * (straggler_deadline - now));
+    if (now >= timer.majority_deadline ||
+        HaveUnfinishedNodesFailed(index, version, progress, catalog)) {
+      RefusePublication(index, version, CreateUnfinishedNodesError(progress));
+    }
   } else if (progress.has_every_shard) {
     timer.deadline = std::min(timer.deadline, straggler_deadline);
     if (!quorum_status.ok()) {

@@ -40,6 +40,8 @@ class Reconciler {
     TimePoint deadline = TimePoint::max();
     // When the shards that only unfinished nodes hold get a replica elsewhere.
     TimePoint move_deadline = TimePoint::max();
+    // When a version that has every shard is refused if a majority has still not loaded it.
+    TimePoint majority_deadline = TimePoint::max();
   };
   using PublicationTimers = std::map<std::pair<std::string, uint64_t>, PublicationTimer>;
 

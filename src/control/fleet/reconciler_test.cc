@@ -29,6 +29,7 @@ struct VersionSpec {
   uint64_t vector_count = 100;
   uint64_t recalibrated_version = 0;
   uint64_t rebuilt_version = 0;
+  uint32_t min_replica_count = 0;
 };
 
 class ReconcilerTest : public ::testing::Test {
@@ -65,6 +66,7 @@ class ReconcilerTest : public ::testing::Test {
       shard_record.set_id(100 * (spec.recalibrated_version ? spec.recalibrated_version : version) +
                           shard);
       shard_record.set_list_bytes(kShardBytes);
+      shard_record.set_min_replica_count(spec.min_replica_count);
     }
     EXPECT_OK(AddVersion(index_, version, record));
     return version;
@@ -203,6 +205,60 @@ TEST_F(ReconcilerTest, StopsWaitingForAStragglerButNeverForAShard) {
   EXPECT_EQ(GetCurrentVersion(), 0);
   RunRound(seconds(1));
   EXPECT_EQ(GetCurrentVersion(), 1);
+}
+
+// Five nodes hold every shard of the served version 1. Only node a is able to load version 2.
+class LoadedMajorityTest : public ReconcilerTest {
+ protected:
+  LoadedMajorityTest() {
+    AddNode("e");
+    EXPECT_OK(PublishAutomatically(RegisterVersion({.min_replica_count = 5})));
+    RegisterVersion({.min_replica_count = 5});
+    stalled_nodes_ = {"b", "c", "d", "e"};
+  }
+};
+
+TEST_F(LoadedMajorityTest, TheStragglerTimeoutStartsWithAMajority) {
+  ASSERT_OK(PublishManually(2));
+  RunRound(options_.straggler_timeout);
+  ASSERT_EQ(GetCurrentVersion(), 1);
+  stalled_nodes_ = {"d", "e"};
+  RunRounds();
+  EXPECT_EQ(GetCurrentVersion(), 1);
+  RunRound(options_.straggler_timeout);
+  EXPECT_EQ(GetCurrentVersion(), 2);
+}
+
+TEST_F(LoadedMajorityTest, AStuckMajorityEndsInARefusal) {
+  ASSERT_OK(PublishManually(2));
+  RunRound(std::chrono::hours(1));
+  EXPECT_THAT(GetPublicationResult(index_, 2), IsError(kFailedPrecondition, "nodes b, c, d, e"));
+  EXPECT_EQ(GetCurrentVersion(), 1);
+}
+
+TEST_F(LoadedMajorityTest, AFailedMajorityIsRefusedWithoutWaiting) {
+  for (const char* node_id : {"b", "c", "d", "e"}) {
+    FailItem(node_id, 200, absl::DataLossError("bad list"));
+  }
+  EXPECT_THAT(PublishManually(2), IsError(kFailedPrecondition, "bad list"));
+}
+
+TEST_F(LoadedMajorityTest, ACanaryNeedsTheMajorityOnlyForItsPublication) {
+  ASSERT_OK(PublishInMode(2, v1::PUBLISH_MODE_LOAD));
+  RunRound(options_.straggler_timeout);
+  ASSERT_EQ(index_.tags().at("").canary_version(), 2);
+  ASSERT_OK(PublishManually(2));
+  EXPECT_EQ(GetCurrentVersion(), 1);
+  stalled_nodes_ = {"d", "e"};
+  RunRounds();
+  EXPECT_EQ(GetCurrentVersion(), 2);
+}
+
+TEST_F(LoadedMajorityTest, AVersionWithAsManyNodesAsTheServedOneNeedsNoMajority) {
+  for (const std::string& node_id : stalled_nodes_) nodes_[node_id].clear_loaded_items();
+  ASSERT_OK(PublishManually(2));
+  RunRound(options_.straggler_timeout);
+  EXPECT_EQ(GetCurrentVersion(), 2);
 }
 
 TEST_F(ReconcilerTest, RefusesAVersionThatNoReplicaCanLoad) {
