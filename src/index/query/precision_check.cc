@@ -115,7 +115,9 @@ bool IsDisplacedByRejectedRows(std::span<const uint32_t> rejected_counts, size_t
       further_count / (further_count + rejected_counts[last_rank - 1] - rejected_count + 1);
   const auto count = static_cast<double>(rank);
   const double standard_error = std::sqrt(count * (1 - match_rate) * (1 + count / further_count));
-  return match_rate * (count + rejected_count) - 3 * standard_error > kToleratedDepthRatio * count;
+  // Three standard errors would tolerate a first result at over three times its depth.
+  const double margin = (rank == 1 ? 2 : 3) * standard_error;
+  return match_rate * (count + rejected_count) - margin > kToleratedDepthRatio * count;
 }
 
 bool HasDenseFirstResults(std::span<const float> distances, size_t k) {

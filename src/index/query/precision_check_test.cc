@@ -35,6 +35,8 @@ TEST(PrecisionCheckTest, RejectedRowsDisplaceAnAnswerOnlyBeyondTheMatchRate) {
   };
   EXPECT_TRUE(is_displaced(1, 0, 0, 3));
   EXPECT_FALSE(is_displaced(1, 9, 0, 3));
+  EXPECT_TRUE(is_displaced(1, 1, 0, 4));
+  EXPECT_FALSE(is_displaced(1, 1, 0, 2));
   EXPECT_TRUE(is_displaced(10, 0, 2, 50));
   EXPECT_FALSE(is_displaced(2, 0, 2, 50));
   EXPECT_TRUE(is_displaced(100, 1, 50, 500));
