@@ -15,11 +15,14 @@
 **A limit from all indexes.** The drives must hold the required replicas of two versions for each model tag, and one more of the
 largest. A version with precise lists gets its max-min fair share of that space: it has fewer copies, then fewer bits, then no
 precise lists. Taking all spare space instead would let concurrent builds overcommit it. Overlap and optional replicas are not
-counted, since each build fits them to the free space. There is no limit if the other indexes cannot fit anyway.
+counted, since each build fits them to the free space. There is no limit if the other indexes cannot fit anyway, or if the version exceeds its share
+without precise lists. An independent tester of the fix (a model) had seen a filter's recall fall from 0.965 to 0.714 in that case, for no gain.
 
 **Recovery.** No limit foresees an index that is added later, as each is on the first day. If precise lists block a version,
-standby versions go down to two replicas. If that is not enough, the rollback version that the publication would unload at its
-switch is unloaded at its start. A canary, a reshard and a rebuild after drift keep the rollback version.
+standby versions go down to two replicas.
+
+**Tried and removed:** unloading the rollback version at the start of such a publication. It left no rollback during the loading or after a
+failure to load, so only `--discard-rollback-version` does that. The column "After" was measured with it.
 
 Refused builds of 5,500 vectors with 128 dimensions, on one drive for each node. One run each:
 
@@ -40,12 +43,11 @@ Refused builds of 5,500 vectors with 128 dimensions, on one drive for each node.
 
 \* For fragmentation, although the versions fit. In the last five rows, the fix changed no version's bytes per vector.
 
-**Cost.** On such drives, versions have coarser precise lists or none. During a recovery, a rollback may have two replicas. If
-the rollback version was unloaded, there is no rollback until the switch, nor after a failure to load; `publish` still loads it.
+**Cost.** On such drives, versions have coarser precise lists or none. During a recovery, a rollback may have two replicas.
 
-**Open.** With one or two replicas, a new index has no rollback version to unload, so its first or second version can be refused
-until the other indexes have been built again; in the table, until the next day. The alternatives are standby versions with a single replica, or other indexes without a
+**Open.** With one or two replicas, standby versions have no replica to give up. If versions that were built before other indexes existed fill the
+drives, publications are refused until one passes `--discard-rollback-version`, or the other indexes are built again. The alternatives are standby versions with a single replica, or other indexes without a
 rollback for a day. Both silently weaken a promise, so neither was built. An index that is never built again keeps its precise lists.
 
-**Tests.** `PreciseListSpaceTest`, `PreciseStandbySpaceTest`, `LowersThePrecisionToFitTheSpaceThatOtherIndexesLeave`, the daily builds
+**Tests.** `PreciseListSpaceTest`, `PreciseStandbySpaceTest`, `ChoosePreciseListsTest`, the daily builds
 in `tests/test_precise_list_space.py`, and an expected failure in `tests/test_known_issues_drive_space.py`.

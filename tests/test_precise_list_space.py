@@ -121,13 +121,12 @@ def test_daily_builds_of_five_indexes_with_precise_lists_fit_the_drives(start_cl
     assert cluster.get_versions_by_state("a")["standby"]["version"] == 2
 
 
-@pytest.mark.parametrize("node_count", [2, 3])
 def test_daily_builds_of_four_unsharded_indexes_reduce_precise_lists_until_they_fit(
-    start_cluster, tmp_path, node_count
+    start_cluster, tmp_path
 ):
     # The drives hold nine versions without precise lists, or seven with them.
     indexes = 3 * "abc" + "d" + "abcd" + "a"
-    cluster = run_daily_builds(start_cluster, tmp_path, 16, indexes, node_count, node_count)
+    cluster = run_daily_builds(start_cluster, tmp_path, 16, indexes, nodes=3)
     for index in "abcd":
         assert "standby" in cluster.get_versions_by_state(index)
     reduced_word_count = read_precise_code_words(cluster, "a")

@@ -99,6 +99,12 @@ TEST_F(ChoosePreciseListsTest, LowersThePrecisionToFitTheSpaceThatOtherIndexesLe
   EXPECT_EQ(ChooseBits(128), 0);
 }
 
+TEST_F(ChoosePreciseListsTest, KeepsThemIfTheVersionExceedsItsShareWithoutThem) {
+  spec_.set_max_overlapping_bytes(10'000 * kVectorCount);
+  spec_.set_max_precise_copy_bytes(100 * kVectorCount);
+  EXPECT_EQ(ChooseBits(128), 12);
+}
+
 constexpr size_t kRowCount = 6000;
 constexpr size_t kK = 10;
 

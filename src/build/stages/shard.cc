@@ -49,12 +49,6 @@ double ComputeFlashBytes(const pb::BuildSpec& spec, double scaled_vector_count) 
   return std::min(kFlashBudgetBytes * scaled_vector_count, GetDriveBytes(spec));
 }
 
-// The space for one copy of an index with precise lists that the other indexes leave.
-double GetMaxPreciseCopyBytes(const pb::BuildSpec& spec) {
-  if (!spec.has_max_precise_copy_bytes()) return HUGE_VAL;
-  return static_cast<double>(spec.max_precise_copy_bytes());
-}
-
 // The fewest copies of the index with which ChooseShardScheme gives every shard its preferred
 // replicas. The factor keeps rounding from lowering the resulting overlap below 1.
 double CountReplicaCopies(const pb::BuildSpec& spec) {
@@ -87,6 +81,17 @@ ListBytes EstimateListBytes(uint64_t vector_count, const pb::Codec& codec,
   const double entry_bytes = copy_bytes / static_cast<double>(space.row_count());
   return {entry_bytes * static_cast<double>(space.hot_entry_count()) / ClusteringOptions().copies,
           entry_bytes * static_cast<double>(space.cold_entry_count()) + value_bytes};
+}
+
+// The space for one copy of an index with precise lists that the other indexes leave. It is no
+// limit if the index exceeds it without them, since omitting them would then only lower the recall.
+double GetMaxPreciseCopyBytes(const pb::BuildSpec& spec, uint64_t vector_count,
+                              const pb::Codec& codec) {
+  const auto max_bytes = static_cast<double>(spec.max_precise_copy_bytes());
+  const auto [hot_bytes_per_copy, cold_bytes] =
+      EstimateListBytes(vector_count, codec, pb::ListSpace());
+  const double min_bytes = (kMinListCopies * hot_bytes_per_copy + cold_bytes) / kListSpaceMargin;
+  return spec.has_max_precise_copy_bytes() && min_bytes <= max_bytes ? max_bytes : HUGE_VAL;
 }
 
 // The most copies of the index that the nodes together may hold.
@@ -163,7 +168,8 @@ double ComputeCopiesBesidePreciseLists(const pb::BuildSpec& spec, uint64_t vecto
   const double scaled_vector_count = ScaleVectorCount(vector_count, codec.dimension());
   const double max_bytes =
       std::min({ComputeFlashBytes(spec, scaled_vector_count) / index_copy_count,
-                kFlashBudgetBytes * scaled_vector_count / 2, GetMaxPreciseCopyBytes(spec)});
+                kFlashBudgetBytes * scaled_vector_count / 2,
+                GetMaxPreciseCopyBytes(spec, vector_count, codec)});
   const auto [hot_bytes_per_copy, cold_bytes] = EstimateListBytes(vector_count, codec, space);
   return (max_bytes - precise_bytes - cold_bytes) / hot_bytes_per_copy;
 }
@@ -175,7 +181,7 @@ bool HasSpareDriveSpace(const pb::BuildSpec& spec, uint64_t vector_count, const 
         EstimateListBytes(vector_count, codec, pb::ListSpace());
     const double copy_bytes = kMinListCopies * hot_bytes_per_copy + cold_bytes +
                               EstimatePreciseListBytes(vector_count, codec);
-    if (copy_bytes > GetMaxPreciseCopyBytes(spec)) return false;
+    if (copy_bytes > GetMaxPreciseCopyBytes(spec, vector_count, codec)) return false;
     bytes = std::max(
         bytes, copy_bytes * std::max(CountRequiredIndexCopies(spec), CountReplicaCopies(spec)));
   }

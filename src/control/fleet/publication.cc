@@ -520,13 +520,6 @@ bool UnloadDisplacedCanary(pb::IndexRecord& index, uint64_t version) {
   return true;
 }
 
-void UnloadDisplacedRollbackVersion(pb::IndexRecord& index, uint64_t version) {
-  pb::TagRecord& tag = GetMutableTag(index, version);
-  if (!tag.is_pending_canary() && DisplacesRollbackVersion(index, version)) {
-    tag.clear_previous_version();
-  }
-}
-
 void CompletePublication(pb::IndexRecord& index, uint64_t version) {
   CompleteWaitingRequests(index, version);
   pb::TagRecord& tag = GetMutableTag(index, version);

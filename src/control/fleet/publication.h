@@ -74,9 +74,6 @@ absl::Status RequestPublication(pb::IndexRecord& index, const v1::PublishRequest
 void UnloadDiscardedVersion(pb::IndexRecord& index, uint64_t version);
 bool UnloadDisplacedCanary(pb::IndexRecord& index, uint64_t version);
 
-// Unloads the rollback version now if CompletePublication of the pending `version` would.
-void UnloadDisplacedRollbackVersion(pb::IndexRecord& index, uint64_t version);
-
 // Ends the publication of the pending `version`. RefusePublication reloads a displaced canary.
 void CompletePublication(pb::IndexRecord& index, uint64_t version);
 void RefusePublication(pb::IndexRecord& index, uint64_t version, const absl::Status& reason);

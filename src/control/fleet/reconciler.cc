@@ -112,13 +112,12 @@ bool IsBlockedByPreciseLists(std::span<const pb::IndexRecord> indexes, pb::Index
 absl::Status PlacePendingVersion(std::span<pb::IndexRecord> indexes, pb::IndexRecord& index,
                                  uint64_t version, const Catalog& catalog, uint32_t replica_count,
                                  PlacementNodes& nodes) {
-  const auto try_placement = [&](uint32_t standby_replica_count, bool unloads_rollback_version) {
+  const auto try_placement = [&](uint32_t standby_replica_count) {
     absl::Status status;
     for (const bool displaces_canary : {false, true}) {
       const auto place_version = [&] {
         pb::IndexRecord reduced_index = index;
         UnloadDiscardedVersion(reduced_index, version);
-        if (unloads_rollback_version) UnloadDisplacedRollbackVersion(reduced_index, version);
         if (displaces_canary && !UnloadDisplacedCanary(reduced_index, version)) return status;
         return PlaceAfterUnloading(std::move(reduced_index), version, replica_count, index, nodes);
       };
@@ -129,16 +128,13 @@ absl::Status PlacePendingVersion(std::span<pb::IndexRecord> indexes, pb::IndexRe
     }
     return status;
   };
-  absl::Status status = try_placement(replica_count, /*unloads_rollback_version=*/false);
+  absl::Status status = try_placement(replica_count);
   if (!absl::IsResourceExhausted(status) ||
       !IsBlockedByPreciseLists(indexes, index, version, replica_count, nodes)) {
     return status;
   }
   // Only publications free the space of precise lists, so a refusal would be permanent.
-  const uint32_t standby_replica_count = std::min(replica_count, kMinStandbyReplicaCount);
-  status = try_placement(standby_replica_count, /*unloads_rollback_version=*/false);
-  if (!absl::IsResourceExhausted(status)) return status;
-  return try_placement(standby_replica_count, /*unloads_rollback_version=*/true);
+  return try_placement(std::min(replica_count, kMinStandbyReplicaCount));
 }
 
 // Moves one replica of each missing shard to a node that has finished loading. The first replica

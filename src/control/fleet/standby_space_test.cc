@@ -147,13 +147,6 @@ class PreciseStandbySpaceTest : public StandbySpaceTest {
     reconciler_.emplace(options);
     RunRound();
   }
-
-  void ExpectRefusalWithoutUnloading() {
-    RunRoundWithReplicas(kNodeCount);
-    EXPECT_EQ(GetTag("b").pending_version(), 0);
-    ASSERT_EQ(GetTag("b").previous_version(), 1);
-    EXPECT_EQ(GetReplicas("b", 1).size(), kNodeCount);
-  }
 };
 
 TEST_F(PreciseStandbySpaceTest, StandbyKeepsTwoOfItsRequiredReplicas) {
@@ -164,26 +157,11 @@ TEST_F(PreciseStandbySpaceTest, StandbyKeepsTwoOfItsRequiredReplicas) {
   EXPECT_EQ(GetReplicas("b", 2).size(), kNodeCount);
 }
 
-TEST_F(PreciseStandbySpaceTest, UnloadsTheDisplacedRollbackVersionIfTwoReplicasAreTooMany) {
+TEST_F(PreciseStandbySpaceTest, KeepsTheRollbackVersionIfTwoReplicasAreTooMany) {
   RunRoundWithReplicas(kNodeCount);
-  ASSERT_EQ(GetTag("b").pending_version(), 3);
-  EXPECT_EQ(GetTag("b").previous_version(), 0);
-  EXPECT_EQ(GetReplicas("b", 3).size(), kNodeCount);
-}
-
-TEST_F(PreciseStandbySpaceTest, KeepsTheRollbackVersionWithoutPreciseLists) {
-  GetVersion(1).clear_has_precise_lists();
-  ExpectRefusalWithoutUnloading();
-}
-
-TEST_F(PreciseStandbySpaceTest, KeepsTheRollbackVersionForARebuildAfterDrift) {
-  GetVersion(3).set_rebuilt_version(2);
-  ExpectRefusalWithoutUnloading();
-}
-
-TEST_F(PreciseStandbySpaceTest, KeepsTheRollbackVersionForACanary) {
-  GetTag("b").set_is_pending_canary(true);
-  ExpectRefusalWithoutUnloading();
+  EXPECT_EQ(GetTag("b").pending_version(), 0);
+  ASSERT_EQ(GetTag("b").previous_version(), 1);
+  EXPECT_EQ(GetReplicas("b", 1).size(), kNodeCount);
 }
 
 }  // namespace
