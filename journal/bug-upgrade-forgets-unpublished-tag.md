@@ -3,16 +3,20 @@
 **Found by** an independent tester of the operator's tools (a model).
 
 **How it showed.** Release 0.3.0 unpublished an index's only tag. After the upgrade, a plain build of another model took the untagged
-callers, who got OK answers with a recall of 0.014. If 0.3.0 had retired the untagged model beside a tag, the undo was refused.
+callers, who got OK answers with a recall of 0.014.
 
-**Cause.** The migration recognized a retired default tag by `default_model_tag`, which is empty in both cases. Two comparisons of
+**Cause.** The migration recognized a retired default tag by `default_model_tag`, which is empty for an only tag. Two comparisons of
 spaces also read the record before its migration.
 
 **Fix.** The migration also finds the tag from the versions that have been served, and those comparisons use `FindLastDefaultVersion`.
 
-**Limit.** If 0.3.0 unpublished several tags, their order is not recorded. The default tag, or else the highest version, counts as the last.
-Nothing remains of a tag that it deleted.
+**Tried and removed:** an undo without `--allow-space-change` after 0.3.0 retired the untagged model beside a tag. An independent tester of the
+fix (a model) showed that the callers may have changed their space since, which is not recorded. Release 0.3.0 also needs the option there.
+
+**Open.** Release 0.3.0 keeps no record of a rollback or of the order of several `unpublish` commands, and nothing of a deleted tag. The highest version
+of the default tag, or else of any tag, counts as the last served. If that one was rolled back to another space, the callers are assigned to the
+wrong space. `RequestsStayInTheSpaceOfARollbackBeforeAnUnpublishOfAnEarlierRelease` is an expected failure.
 
 **Cost.** None.
 
-**Tests.** `DefaultTagTest.TheRuleHoldsAfterAnEarlierReleaseUnpublishedTheOnlyTag` and `...RetiredTheVersionWithoutATag`.
+**Tests.** `DefaultTagTest.TheRuleHoldsAfterAnEarlierReleaseUnpublishedTheOnlyTag` and `AnUntaggedVersionThatAnEarlierReleaseRetiredIsComparedWithTheServedOne`.

@@ -145,6 +145,8 @@ void MigrateFormerDefaultTag(pb::IndexRecord& index) {
       index.former_default_tags().contains(model_tag)) {
     return;
   }
+  // An untagged version is then compared with the one that the requests reach.
+  if (model_tag.empty() && FindServedVersion(index, "") != 0) return;
   uint64_t source_version = FindLastPublishedVersion(index, model_tag);
   // The only tag of an index is the default one although default_model_tag is empty.
   if (source_version == 0 && !ServesAnyTag(index)) {

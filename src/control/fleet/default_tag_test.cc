@@ -6,6 +6,7 @@
 #include <vector>
 
 #include <absl/strings/str_cat.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "catalog/records.h"
@@ -289,17 +290,19 @@ TEST(DefaultTagTest, TheRuleHoldsAfterAnEarlierReleaseUnpublishedTheOnlyTag) {
   }
 }
 
-TEST(DefaultTagTest, TheRuleHoldsAfterAnEarlierReleaseRetiredTheVersionWithoutATag) {
-  const std::vector<Command> builds = {{"build", "", 0}, {"build", "green", 1}};
-  SimulatedIndex index;
-  ReferenceModel model;
-  for (const Command& command : {builds[0], builds[1], Command{"unpublish", "", 0, true}}) {
-    ASSERT_OK(index.RunCommand(command));
-    model.ApplyCommand(command, index);
-  }
-  int undo_count = 0;
-  CheckSequences(CreateUpgradedIndex(builds), model, 3, "upgrade", undo_count);
-  EXPECT_GT(undo_count, 100);
+TEST(DefaultTagTest, AnUntaggedVersionThatAnEarlierReleaseRetiredIsComparedWithTheServedOne) {
+  SimulatedIndex index =
+      CreateUpgradedIndex({{"build", "", 0}, {"build", "green", 0}, {"build", "green", 1, true}});
+  EXPECT_TRUE(absl::IsFailedPrecondition(index.RunCommand({.name = "publish", .version = 1})));
+  EXPECT_EQ(index.GetDefaultVersion(), 3);
+}
+
+// An expected failure: release 0.3.0 does not record that version 2 was rolled back.
+TEST(DefaultTagTest, RequestsStayInTheSpaceOfARollbackBeforeAnUnpublishOfAnEarlierRelease) {
+  SimulatedIndex index =
+      CreateUpgradedIndex({{"build", "", 0}, {"build", "", 1, true}, {"rollback", ""}});
+  index.RunCommand({"build", "", 1}).IgnoreError();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(index.GetDefaultVersion(), 0), "GetDefaultVersion");
 }
 
 TEST(DefaultTagTest, APendingVersionOfAnotherTagWasNotUnpublished) {
