@@ -138,6 +138,7 @@ class Dispatcher::PendingCall {
     bool is_delivered = false;
     bool is_pending = true;
     bool has_connection_failed = false;
+    bool has_unavailable_reply = false;
   };
   struct Choice {
     Health health = Health::kHealthy;
@@ -277,6 +278,7 @@ class Dispatcher::PendingCall {
       reconnection_deadline_ = std::max(
           reconnection_deadline_, endpoint.RecordConnectionFailure(now) + kReconnectionTimeout);
     } else {
+      attempt.has_unavailable_reply = absl::IsUnavailable(reply.status());
       endpoint.RecordReply(options_.method, reply.status(), now);
     }
     if (IsIncompatible(endpoint) && !attempt.has_connection_failed) {
@@ -318,8 +320,9 @@ class Dispatcher::PendingCall {
     const std::optional<Choice> choice = ChooseNode(Health::kSuspected);
     if (attempts_.back().has_connection_failed) {
       StartFurtherAttempt(ChooseNode(Health::kDegraded), DispatchEvent::kFailover, /*cost=*/0);
-    } else if (choice && IsStillRefusing(attempts_.back())) {
-      // As for a silent node, an empty budget only delays the failover.
+    } else if (choice && attempts_.back().has_unavailable_reply) {
+      // As for a silent node, an empty budget only delays the failover, even if the node answers
+      // for other indexes. If all nodes have recently refused, there is no `choice`.
       StartFurtherAttempt(choice, DispatchEvent::kFailover, /*cost=*/is_first_half ? 1 : 0);
       has_used_free_failover_ = !is_first_half;
       return true;

@@ -163,6 +163,45 @@ TEST_F(DispatcherTest, AnswersABurstOfRefusalsThatExceedsTheRetryBudget) {
   EXPECT_EQ(answer_count_, calls.size());
 }
 
+TEST_F(DispatcherTest, FailsOverFromANodeThatAnswersOnlyOtherRequests) {
+  const CallOptions options{
+      .replicas = kFirstNode, .fallback_nodes = kNodes, .waits_for_failover = true};
+  // The first 300 calls exhaust the initial budget.
+  for (size_t i = 1; i <= 500; ++i) {
+    nodes_[0].reply = absl::UnavailableError("no replica of shard 1 answered");
+    const Task<> refused_call = StartCall(options, milliseconds(200));
+    simulator_.RunFor(milliseconds(5));
+    nodes_[0].reply = "";
+    Call({.replicas = kFirstNode});
+    simulator_.RunFor(milliseconds(200));
+    ASSERT_EQ(answer_count_, 2 * i);
+    ASSERT_EQ(nodes_[0].server.request_count(), 2 * i);
+  }
+}
+
+TEST_F(DispatcherTest, IntermittentRefusalsOfAllNodesAddAtMostATenthToTheLoad) {
+  for (const StatusCode code : {StatusCode::kUnavailable, StatusCode::kResourceExhausted}) {
+    const auto count_requests = [&] {
+      size_t request_count = 0;
+      for (const StubNode& node : nodes_) request_count += node.server.request_count();
+      return request_count;
+    };
+    size_t initial_request_count = 0;
+    // The first 2,000 calls exhaust the initial budget.
+    std::vector<Task<>> calls(4000);
+    for (size_t i = 0; i < calls.size(); ++i) {
+      for (StubNode& node : nodes_) {
+        node.reply = "";
+        if (i % 2 == 0) node.reply = absl::Status(code, "overloaded");
+      }
+      if (i == 2000) initial_request_count = count_requests();
+      calls[i] = StartCall(kClientOptions, milliseconds(20));
+      simulator_.RunFor(std::chrono::microseconds(300));
+    }
+    EXPECT_NEAR(count_requests() - initial_request_count, 2200, 2);
+  }
+}
+
 TEST_F(DispatcherTest, FindsTheOnlyNodeThatIsNotPaused) {
   for (const int timeout_ms : {50, 2000}) {
     for (int i = 0; i < 10; ++i) {
