@@ -13,16 +13,18 @@
 ## Fix
 
 **A limit from all indexes.** The drives must hold the required replicas of two versions for each model tag, and one more of the
-largest. A version with precise lists gets its max-min fair share of that space: it has fewer copies, then fewer bits, then no
-precise lists. Taking all spare space instead would let concurrent builds overcommit it. Overlap and optional replicas are not
-counted, since each build fits them to the free space. There is no limit if the other indexes cannot fit anyway, or if the version exceeds its share
-without precise lists. An independent tester of the fix (a model) had seen a filter's recall fall from 0.965 to 0.714 in that case, for no gain.
+largest. A version with precise lists gets its max-min fair share of that space: it has fewer copies, and then fewer
+bits. Taking all spare space instead would let concurrent builds overcommit it. Overlap and optional replicas are not
+counted, since each build fits them to the free space. There is no limit if the other indexes cannot fit anyway.
+
+The limit is never below the estimated size with 8 copies and no precise lists. At first a build could omit them, and an independent tester of the fix
+(a model) saw a filter's recall fall from 0.965 to 0.714, while further copies took the space that this freed.
 
 **Recovery.** No limit foresees an index that is added later, as each is on the first day. If precise lists block a version,
 standby versions go down to two replicas.
 
 **Tried and removed:** unloading the rollback version at the start of such a publication. It left no rollback during the loading or after a
-failure to load, so only `--discard-rollback-version` does that. The column "After" was measured with it.
+failure to load, so only `--discard-rollback-version` does that. The column "After" was measured with it and without that lower bound.
 
 Refused builds of 5,500 vectors with 128 dimensions, on one drive for each node. One run each:
 
@@ -45,8 +47,8 @@ Refused builds of 5,500 vectors with 128 dimensions, on one drive for each node.
 
 **Cost.** On such drives, versions have coarser precise lists or none. During a recovery, a rollback may have two replicas.
 
-**Open.** With one or two replicas, standby versions have no replica to give up. If versions that were built before other indexes existed fill the
-drives, publications are refused until one passes `--discard-rollback-version`, or the other indexes are built again. The alternatives are standby versions with a single replica, or other indexes without a
+**Open.** With one or two replicas, standby versions have no replica to give up. If versions with precise lists fill the
+drives, publications are refused until one passes `--discard-rollback-version`. The alternatives are standby versions with a single replica, or other indexes without a
 rollback for a day. Both silently weaken a promise, so neither was built. An index that is never built again keeps its precise lists.
 
 **Tests.** `PreciseListSpaceTest`, `PreciseStandbySpaceTest`, `ChoosePreciseListsTest`, the daily builds

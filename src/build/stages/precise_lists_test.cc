@@ -91,18 +91,17 @@ TEST_F(ChoosePreciseListsTest, AddsNoneOnSmallDrivesOrToListsOfAnExplicitSize) {
 TEST_F(ChoosePreciseListsTest, LowersThePrecisionToFitTheSpaceThatOtherIndexesLeave) {
   spec_.set_max_overlapping_bytes(10'000 * kVectorCount);
   spec_.set_max_precise_copy_bytes(500 * kVectorCount);
-  EXPECT_EQ(ChooseBits(128), 12);
-  spec_.set_max_precise_copy_bytes(380 * kVectorCount);
-  EXPECT_GE(ChooseBits(128), 6);
-  EXPECT_LT(ChooseBits(128), 12);
-  spec_.set_max_precise_copy_bytes(300 * kVectorCount);
-  EXPECT_EQ(ChooseBits(128), 0);
+  EXPECT_EQ(ChooseBits(32), 32);
+  spec_.set_max_precise_copy_bytes(180 * kVectorCount);
+  EXPECT_EQ(ChooseBits(32), 12);
 }
 
-TEST_F(ChoosePreciseListsTest, KeepsThemIfTheVersionExceedsItsShareWithoutThem) {
+TEST_F(ChoosePreciseListsTest, KeepsThoseThatFitTheSpaceOfTheDefaultCopies) {
   spec_.set_max_overlapping_bytes(10'000 * kVectorCount);
-  spec_.set_max_precise_copy_bytes(100 * kVectorCount);
-  EXPECT_EQ(ChooseBits(128), 12);
+  for (uint64_t bytes_per_vector = 0; bytes_per_vector <= 500; bytes_per_vector += 50) {
+    spec_.set_max_precise_copy_bytes(bytes_per_vector * kVectorCount);
+    EXPECT_EQ(ChooseBits(128), 12) << "bytes_per_vector=" << bytes_per_vector;
+  }
 }
 
 constexpr size_t kRowCount = 6000;

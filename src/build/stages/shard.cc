@@ -83,15 +83,15 @@ ListBytes EstimateListBytes(uint64_t vector_count, const pb::Codec& codec,
           entry_bytes * static_cast<double>(space.cold_entry_count()) + value_bytes};
 }
 
-// The space for one copy of an index with precise lists that the other indexes leave. It is no
-// limit if the index exceeds it without them, since omitting them would then only lower the recall.
+// The space for one copy of an index with precise lists that the other indexes leave, and at least
+// its size with the default copies and no precise lists, which they do not limit.
 double GetMaxPreciseCopyBytes(const pb::BuildSpec& spec, uint64_t vector_count,
                               const pb::Codec& codec) {
-  const auto max_bytes = static_cast<double>(spec.max_precise_copy_bytes());
+  if (!spec.has_max_precise_copy_bytes()) return HUGE_VAL;
   const auto [hot_bytes_per_copy, cold_bytes] =
       EstimateListBytes(vector_count, codec, pb::ListSpace());
-  const double min_bytes = (kMinListCopies * hot_bytes_per_copy + cold_bytes) / kListSpaceMargin;
-  return spec.has_max_precise_copy_bytes() && min_bytes <= max_bytes ? max_bytes : HUGE_VAL;
+  return std::max(static_cast<double>(spec.max_precise_copy_bytes()),
+                  ClusteringOptions().copies * hot_bytes_per_copy + cold_bytes);
 }
 
 // The most copies of the index that the nodes together may hold.
