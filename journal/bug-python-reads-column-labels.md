@@ -16,7 +16,8 @@ Any other `Series` is a selected column.
 
 A frame indexed by `video_id` with the column `seller_id` still denied the sellers. Either name may be the item's, so it is refused too.
 Beside an index of ids, a frame's column is read only if it is named `id`, `item_id` or `sku`, or like the index.
-Another tester of the clients (a model) denied the counts of `frame["video"].value_counts()`. Values named `count` are now refused under any index.
+Another tester of the clients (a model) denied the counts of `frame["video"].value_counts()`. Values named `count` are now refused under any index,
+and so is an unnamed `Series` with a named index, as from `groupby("video").size()`.
 
 **Cost.** A frame of `video_id` that is indexed by `order_id` must be passed as `frame["video_id"]`. 0.3.0 raised `TypeError` for it too.
 

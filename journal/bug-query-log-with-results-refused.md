@@ -7,7 +7,7 @@ named `--embedding-column`, which selects the column of the items.
 
 **Cause.** The check for embeddings in a nested list of any size also ran on logs, whose dimension is known.
 
-**Fix.** In a log, a nested list counts only if it has that dimension, in the first row of JSON or the first 256 lists of Parquet, and never
+**Fix.** In a log, a nested list counts only if it has that dimension in some row, and never
 beside a column `query`. The error says to export one column.
 
 **Test.** `test_nested_results_of_a_query_log_are_ignored` in `tests/test_input_ambiguity.py`.

@@ -13,6 +13,9 @@ No dependency reads tar, so its decompressed bytes are searched as one stream, f
 With two real datasets of dimension 64, 24 of 26 layouts from pandas and NumPy were refused if they had other rows, and 25 were skipped if
 they were copies. Of 22 side files, most of them with 64 columns or rows, 21 were skipped.
 
+A tester of the fix (a model) had complete inputs refused: beside a random sample of over a million rows, a rounded or unquantized copy,
+and a tar file with a table of tags. A file is now refused only after a search of the whole input, with a wider tolerance.
+
 **Cost.** A text matrix of the input's dimension, such as centroids, queries or a covariance, is refused, as it is in JSON. So is a copy under
 another name that has further rows or another order of components. One thread reads a copy whole.
 
@@ -20,7 +23,10 @@ another name that has further rows or another order of components. One thread re
 
 - a table or tar file in zip, xz or 7z, for which Arrow has no codec; refusing by name would refuse `labels.csv.zip`;
 - `.fbin` and `.fvecs`, which have no signature, and compressed files inside a tar file;
-- up to 16 rows without an `id`, which look like statistics, and components with unrelated names, which look like metrics;
+- up to 16 rows without an `id`, or as JSON Lines or `.npy` in a tar file, which look like statistics, and components with unrelated names, which look like metrics;
+- a text file beside an input of over 2^28 components plus 64 times its rows, since each file's search is bounded;
+- a table whose first or last component is always a whole number, which looks like an id or a label;
+- Parquet in a tar file, unless it has the input's embedding column;
 - a table with the stem of an input file, since a conversion may filter or transform the rows.
 
-**Tests.** `tests/test_skipped_files.py`; `tests/test_known_issues_input.py` shows the first open case.
+**Tests.** `tests/test_skipped_files.py`; `tests/test_known_issues_input.py` shows two open cases.

@@ -63,15 +63,17 @@ def test_last_part_that_the_parquet_summary_lists_is_required(cluster, tmp_path)
 @pytest.mark.parametrize("last_row_count", [200, 0])
 @pytest.mark.parametrize("has_page_index", [False, True])
 def test_concatenated_parquet_files_are_refused(cluster, tmp_path, has_page_index, last_row_count):
-    table = pa.table({"id": IDS, "title": ["PAR1PAR1"] * 400, "v": list(VECTORS)})
+    table = pa.table({"id": IDS, "v": list(VECTORS)})
     options = {"compression": "none", "row_group_size": 100, "write_page_index": has_page_index}
     path = tmp_path / "a.parquet"
     pq.write_table(table.slice(0, 200), path, **options)
     assert cluster.build("single_file", path, **OPTIONS)["vector_count"] == 200
     first_file = path.read_bytes()
     pq.write_table(table.slice(200, last_row_count), path, **options)
-    path.write_bytes(first_file + path.read_bytes())
-    assert "concatenation of Parquet files" in get_refusal(cluster, path)
+    last_file = path.read_bytes()
+    for separator in (b"", b"\n"):
+        path.write_bytes(first_file + separator + last_file)
+        assert "concatenation of Parquet files" in get_refusal(cluster, path)
 
 
 def test_lost_part_with_the_name_of_another_is_refused(cluster, tmp_path):
@@ -179,11 +181,12 @@ def test_item_column_of_a_query_log_is_not_taken_for_the_queries(cluster, tmp_pa
 def test_nested_results_of_a_query_log_are_ignored(cluster, tmp_path, name):
     items = write_columns(tmp_path / "items.parquet", {"id": IDS, "v": list(VECTORS)})
     queries = list(np.random.default_rng(1).normal(size=VECTORS.shape))
-    for column, sizes in (("query", [4] * 400), ("x", [20] * 400), ("x", [20, 4, 2, 3] * 100)):
+    for column, sizes in (("query", [4] * 400), ("x", [20] * 400), ("x", [20, 5, 2, 3] * 100)):
         results = [{"ids": IDS[:size], "distances": [0.5] * size} for size in sizes]
         log = write_columns(tmp_path / name, {column: queries, "results": results})
         cluster.build("results", items, queries=log, **OPTIONS)
     requests = [{"vector": query, "exclude_ids": IDS[:9]} for query in queries]
+    requests[0] = {"vector": None, "exclude_ids": IDS[:2]}
     write_columns(log, {"clicked": list(VECTORS), "request": requests})
     assert "pass --queries with only one" in get_refusal(cluster, items, queries=log)
 

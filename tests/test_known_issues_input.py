@@ -84,6 +84,21 @@ def write_shard_directories(output_directory, names):
         np.save(output_directory / name / "part-0.npy", vectors)
 
 
+@pytest.mark.xfail(reason="no name states a part count", raises=AssertionError, strict=True)
+def test_shard_with_only_a_marker_in_a_subdirectory_is_refused(cluster, tmp_path):
+    write_shard_directories(tmp_path, ["shard-0", "shard-1"])
+    (tmp_path / "shard-2/out").mkdir(parents=True)
+    (tmp_path / "shard-2/out/_SUCCESS").touch()
+    cluster.run_failing("build", "marker", input=tmp_path, **OPTIONS)
+
+
+@pytest.mark.xfail(reason="whole numbers look like labels", raises=AssertionError, strict=True)
+def test_table_whose_last_component_is_constant_is_not_skipped(cluster, tmp_path):
+    np.save(tmp_path / "a.npy", VECTORS[:60])
+    np.savetxt(tmp_path / "b.csv", np.c_[VECTORS[60:, :-1], np.ones(60)], delimiter=",")
+    cluster.run_failing("build", "constant", input=tmp_path, **OPTIONS)
+
+
 @pytest.mark.xfail(reason="the names state a part count", raises=AssertionError, strict=True)
 def test_directories_whose_number_is_no_part_number_are_built(cluster, tmp_path):
     write_shard_directories(tmp_path, ["week-1-of-52", "week-2-of-52"])

@@ -72,6 +72,11 @@ def test_value_counts_are_refused_under_any_index_name(index_name):
             convert_ids(counts)
 
 
+def test_group_sizes_are_refused():
+    with pytest.raises(TypeError, match="index 'video'"):
+        convert_ids(SimpleNamespace(name=None, index=SimpleNamespace(names=["video"])))
+
+
 @pytest.mark.parametrize("operator", ["$in", "$nin"])
 def test_filter_values_are_the_values_of_a_single_column(operator):
     expected = convert_filter({"country": {operator: ["us", "de"]}})

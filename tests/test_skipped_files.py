@@ -148,6 +148,7 @@ FILES_WITH_ROWS = {
     "flat.json": json.dumps({"v": VECTORS[60:].ravel().tolist()}, indent=0).encode(),
     "split.json": json.dumps({"data": [[row["id"], row["v"]] for row in OTHER_ROWS]}).encode(),
     "keys.json": json.dumps({f"sku{row['id']}": row["v"] for row in ROWS}, indent=2).encode(),
+    "pooled.json": encode_lines({"embedding_mean": row["v"]} for row in OTHER_ROWS),
     "concatenated.json": "".join(map(json.dumps, OTHER_ROWS)).encode(),
     "base64.json": json.dumps({"data": [{"v": base64.b64encode(VECTORS[60]).decode()}]}).encode(),
 }
@@ -240,6 +241,34 @@ def test_tables_and_tar_files_with_only_selected_rows_are_skipped(cluster, tmp_p
     for name, content in encode_unsupported_files(VECTORS).items():
         (tmp_path / name).write_bytes(content)
     assert count_built_rows(cluster, tmp_path) == len(ROWS)
+
+
+@pytest.mark.parametrize("name", ["rounded.csv", "unquantized.csv", "priced.csv", "tags.tar.gz"])
+def test_inexact_copy_or_table_of_tags_is_skipped(cluster, tmp_path, name):
+    vectors = np.random.default_rng(0).normal(size=(120, 32)).astype(np.float32) / 8
+    vectors[::2, 0] = 0
+    files = {
+        "rounded.csv": encode_table(vectors.round(2)),
+        "unquantized.csv": encode_table(vectors),
+        "priced.csv": encode_table([*vector, 9.99] for vector in vectors),
+        "tags.tar.gz": encode_tar({"tags.parquet": encode_parquet([{"tags": ["new"]}])}),
+    }
+    (tmp_path / name).write_bytes(files[name])
+    is_quantized = name == "unquantized.csv"
+    np.save(
+        tmp_path / "a.npy", (vectors * 127).round().astype(np.int8) if is_quantized else vectors
+    )
+    assert cluster.build(name, tmp_path, **OPTIONS)["vector_count"] == len(vectors)
+
+
+def test_sample_of_a_large_input_is_skipped(cluster, tmp_path):
+    vectors = np.lib.format.open_memmap(tmp_path / "a.npy", "w+", np.float32, (1_300_000, 8))
+    vectors[-len(VECTORS) :] = VECTORS
+    vectors.flush()
+    (tmp_path / "sample.csv").write_bytes(encode_table(VECTORS))
+    # The first refused file is reported, so this one ends the build after the sample's check.
+    (tmp_path / "z.zip").touch()
+    assert_refused(cluster, tmp_path / "z.zip")
 
 
 def test_tar_file_is_skipped_only_if_all_matrices_are_extracted(cluster, tmp_path):

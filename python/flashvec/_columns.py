@@ -7,8 +7,9 @@ from typing import Any
 import numpy as np
 
 _ITEM_ID_NAME = re.compile(r"(item_?)?ids?|skus?", re.IGNORECASE)
+_OTHER_ID_NAME = re.compile(r"\w+(_id|Id|ID)s?|items?")
 # The history of a user or session is indexed by its id, which is not that of an item.
-_OTHER_ID_NAME = re.compile(r"(?!(?i:user|query|request|session))\w+(_id|Id|ID)s?|items?")
+_REQUEST_NAME = re.compile(r"user|query|request|session", re.IGNORECASE)
 _COUNT_NAMES = ("count", "proportion")
 
 
@@ -31,7 +32,8 @@ def list_column_values(name: str, values: Iterable[Any]) -> list[Any]:
 
 
 def _is_id_name(name: str) -> bool:
-    return bool(_ITEM_ID_NAME.fullmatch(name) or _OTHER_ID_NAME.fullmatch(name))
+    is_id = _ITEM_ID_NAME.fullmatch(name) or _OTHER_ID_NAME.fullmatch(name)
+    return bool(is_id) and not _REQUEST_NAME.match(name)
 
 
 def check_index_holds_no_ids(table: object) -> None:
@@ -50,7 +52,13 @@ def check_index_holds_no_ids(table: object) -> None:
     # Of video_id and seller_id, either may be the item. `set_index(drop=False)` repeats a column.
     for index_name in index_names:
         has_other_ids = _is_id_name(str(index_name)) and index_name not in list(column_names)
-        if not has_counts and not has_other_ids:
+        # `groupby("video").size()` is an unnamed Series with a named index.
+        is_aggregate = (
+            list(column_names) == [None]
+            and index_name is not None
+            and not _REQUEST_NAME.match(str(index_name))
+        )
+        if not (has_counts or has_other_ids or is_aggregate):
             continue
         raise TypeError(
             f"the ids could be in the pandas index {index_name!r} or in the values; "

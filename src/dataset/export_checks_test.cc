@@ -505,6 +505,10 @@ TEST_F(ExportChecksTest, RefusesAShardDirectoryWithAMarkerAndNoVectorFile) {
            "shard-1-of-2/x=1/a.npy shard-2-of-2/_SUCCESS shard-2-of-2/logs/worker.log",
            "shard-0/a.npy shard-1/_SUCCESS",
            "shard=0/a.npy shard=1/_SUCCESS",
+           "shard_id=0/a.npy shard_id=1/_SUCCESS",
+           "shard-0.parquet/a.npy shard-1.parquet/_SUCCESS",
+           "chunk-0/a.npy chunk-1/_SUCCESS",
+           "rank0/a.npy rank1/_SUCCESS",
        }) {
     WriteExport(names);
     EXPECT_THAT(CheckPattern("export"), IsInvalid("has _SUCCESS but no vector file")) << names;

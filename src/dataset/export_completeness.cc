@@ -165,8 +165,8 @@ bool HasOnlySideFiles(const InputListing& listing, const std::set<std::string_vi
 // An interrupted copy may have only the marker of a shard. Unlike a shard, a partition such as
 // hour=3 is often empty.
 bool IsCommittedShard(const InputListing& listing, const FileInfo& directory) {
-  static const std::regex kNumberedShardName(R"((^|[-_.])(part|shard)[-_.=]?\d+$)",
-                                             std::regex::icase);
+  static const std::regex kNumberedShardName(
+      R"((^|[-_.])(part|shard|chunk|rank)(_?id)?[-_.=]?\d+(\.[a-z]+)?$)", std::regex::icase);
   const std::string name = directory.base_name();
   return listing.FindEntry(path(directory.path()) / kSuccessMarker) != nullptr &&
          (IsShardDirectoryName(name) || std::regex_search(name, kNumberedShardName));

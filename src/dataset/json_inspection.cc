@@ -118,6 +118,12 @@ absl::StatusOr<bool> ContainsJsonVectors(const ByteSource& source, std::string_v
                (dimension == 0 || (size == dimension && !IsStatisticName(std::string(name))));
       }));
   if (count > 0) return true;
+  // Statistics are one object. Several are rows, as of "embedding_mean" after mean pooling.
+  const auto is_vector = [&](std::string_view, element value) {
+    return dimension > 0 && GetVectorDimension(value) == dimension;
+  };
+  ASSIGN_OR_RETURN(const size_t object_count, CountMatchingRows(source, 2, is_vector));
+  if (object_count > 1) return true;
   return ScanForVectorRows(source, embedding_field, dimension);
 }
 

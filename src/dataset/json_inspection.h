@@ -15,8 +15,8 @@ namespace flashvec {
 absl::StatusOr<size_t> CountJsonRowsWithNumberList(const ByteSource& source, size_t max_count);
 
 // Whether a row has a list of `dimension` numbers, or a list or null in `embedding_field`. With a
-// `dimension` of 0, any list of numbers counts. Also true if ScanForVectorRows is, which alone
-// judges the fields that are named like statistics.
+// `dimension` of 0, any list of numbers counts. One row of statistics does not. Also true if
+// ScanForVectorRows is.
 absl::StatusOr<bool> ContainsJsonVectors(const ByteSource& source, std::string_view embedding_field,
                                          size_t dimension);
 

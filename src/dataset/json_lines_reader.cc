@@ -278,8 +278,7 @@ class JsonLinesReader final : public VectorReader {
   absl::Status CheckOtherFields(uint64_t row, simdjson::dom::object object) const {
     if (!is_embedding_field_inferred_ || accepts_ambiguous_columns_) return absl::OkStatus();
     if (is_embedding_field_preferred_) return CheckNoOtherVector(row, object);
-    // In a log, a list of varying size has that of a query in some row, so only row 0 is evidence.
-    const size_t max_size = !is_query_log_ ? SIZE_MAX : row == 0 ? schema_.dimension : 0;
+    const size_t max_size = is_query_log_ ? schema_.dimension : SIZE_MAX;
     std::vector<ColumnDescription> columns;
     for (const auto [name, value] : object) {
       columns.push_back(

@@ -306,7 +306,7 @@ class ParquetReader final : public VectorReader {
       if (!columns[i].contains_vector || columns[i].is_number_list) continue;
       if (options.is_query_log) {
         ASSIGN_OR_RETURN(const auto sizes, SampleListSizes(i, options, schema_.dimension));
-        columns[i].contains_vector = sizes == std::set{schema_.dimension};
+        columns[i].contains_vector = sizes.contains(schema_.dimension);
         continue;
       }
       if (ContainsList(table_.fields()[i]->type(), IsFractionType)) continue;

@@ -84,7 +84,9 @@ absl::Status CheckNotConcatenated(const ByteSource& source, const parquet::FileM
   const uint64_t end = footer_offset - *data_end + kFileBoundary.size() / 2;
   const uint64_t byte_count = std::min(end, kMaxUndescribedBytes);
   ASSIGN_OR_RETURN(const std::string bytes, source.ReadString(end - byte_count, byte_count));
-  if (!absl::StrContains(bytes, kFileBoundary)) return absl::OkStatus();
+  if (!absl::StrContains(bytes, kFileBoundary) && !absl::StrContains(bytes, "PAR1\nPAR1")) {
+    return absl::OkStatus();
+  }
   return absl::InvalidArgumentError(
       "the file is a concatenation of Parquet files, and its footer describes only the last; pass "
       "them as separate files");

@@ -27,11 +27,12 @@ using std::filesystem::path;
 // JSON and the members of an archive differ from each other.
 constexpr uint64_t kMaxTableProbeBytes = uint64_t{4} << 20;
 constexpr uint64_t kMaxContainerProbeBytes = uint64_t{256} << 20;
-// A sample is searched for in this many selected rows, besides twice the rows of its file.
-constexpr uint64_t kMinSearchedRowCount = 1'000'000;
+// Bound the search for one file's sample to seconds, plus a few times the cost of parsing the file.
+constexpr uint64_t kMinSearchedValueCount = uint64_t{1} << 28;
+constexpr uint64_t kSearchedRowsPerSkippedRow = 64;
 constexpr size_t kBatchValueCount = size_t{1} << 20;
-// For components of unit vectors. Covers rounding to float16 or to three decimal places.
-constexpr double kComponentTolerance = 1e-3;
+// For components of unit vectors. Covers a quantization to int8.
+constexpr double kComponentTolerance = 0.01;
 
 // Finds .npy and Parquet files of vectors in a byte stream by their signatures.
 class EmbeddedFileScanner {
@@ -42,8 +43,8 @@ class EmbeddedFileScanner {
   explicit EmbeddedFileScanner(const VectorSchema& schema)
       : shape_pattern_(absl::StrCat(R"('shape': \((\d{1,18}), )", schema.dimension, "\\)")) {
     // The Thrift encoding of a name in the schema of a Parquet footer.
-    const std::string name = schema.embedding_column.empty() ? "list" : schema.embedding_column;
-    column_marker_ = std::string{'\x18', static_cast<char>(name.size())} + name;
+    const std::string& name = schema.embedding_column;
+    if (!name.empty()) column_marker_ = std::string{'\x18', static_cast<char>(name.size())} + name;
   }
 
   void ScanBlock(std::string_view block) {
@@ -57,7 +58,7 @@ class EmbeddedFileScanner {
                                std::stoull(shape.str(1)) > kMaxStatisticsVectorCount) {
           prefixes_.emplace_back(prefix);
         }
-      } else if (prefix.starts_with("PAR1\x15")) {
+      } else if (!column_marker_.empty() && prefix.starts_with("PAR1\x15")) {
         parquet_prefix_ = prefix;
       } else if (!parquet_prefix_.empty() && prefix.starts_with(column_marker_)) {
         prefixes_.push_back(std::exchange(parquet_prefix_, {}));
@@ -93,39 +94,57 @@ absl::StatusOr<bool> ContainsAllPrefixes(const InputFile& skipped_file,
   return prefixes.empty();
 }
 
+// Returns the largest error of `values` if they have at most two decimal places, and otherwise 0.
+double EstimateRoundingError(std::span<const float> values) {
+  for (const double step : {1.0, 0.1, 0.01}) {
+    const auto is_multiple = [&](float value) {
+      return value == static_cast<float>(std::round(value / step) * step);
+    };
+    if (std::ranges::all_of(values, is_multiple)) return step / 2;
+  }
+  return 0;
+}
+
 // A conversion to another format may round and normalize a vector.
 class VectorDirection {
  public:
-  explicit VectorDirection(std::span<const float> values) : values_(values) {
+  explicit VectorDirection(std::span<const float> values, double rounding_error = 0)
+      : values_(values) {
     double squared_norm = 0;
     for (const double value : values) squared_norm += value * value;
     if (squared_norm > 0) scale_ = 1 / std::sqrt(squared_norm);
+    tolerance_ += rounding_error * scale_;
   }
 
   bool IsCloseTo(const VectorDirection& other) const {
     return std::ranges::equal(values_, other.values_, [&](double value, double other_value) {
-      return std::abs(value * scale_ - other_value * other.scale_) <= kComponentTolerance;
+      return std::abs(value * scale_ - other_value * other.scale_) <= tolerance_;
     });
   }
 
  private:
   std::span<const float> values_;
   double scale_ = 0;
+  double tolerance_ = kComponentTolerance;
 };
 
-absl::StatusOr<bool> ContainsAllRows(const InputFile& skipped_file,
-                                     std::span<const std::string> selected_paths,
-                                     VectorReaderOptions options, size_t dimension,
-                                     const TextRowSample& sample) {
+// False only if all selected rows have been searched.
+absl::StatusOr<bool> MayContainAllRows(const InputFile& skipped_file,
+                                       std::span<const std::string> selected_paths,
+                                       VectorReaderOptions options, size_t dimension,
+                                       const TextRowSample& sample) {
   // For each sampled row, the vectors that start at its possible offsets.
   std::vector<std::vector<VectorDirection>> missing_rows;
   for (const std::span<const float> row : sample.rows()) {
     auto& candidates = missing_rows.emplace_back();
     for (size_t offset = 0; offset + dimension <= row.size(); ++offset) {
-      candidates.emplace_back(row.subspan(offset, dimension));
+      candidates.emplace_back(row.subspan(offset, dimension),
+                              EstimateRoundingError(row.subspan(offset, dimension)));
     }
   }
   options.accepts_invalid_vectors = true;
+  const uint64_t max_row_count =
+      kMinSearchedValueCount / dimension + kSearchedRowsPerSkippedRow * sample.row_count();
   uint64_t searched_row_count = 0;
   for (const std::string& selected_path : selected_paths) {
     ASSIGN_OR_RETURN(const auto reader,
@@ -144,7 +163,7 @@ absl::StatusOr<bool> ContainsAllRows(const InputFile& skipped_file,
       }
       if (missing_rows.empty()) return true;
       searched_row_count += range.row_count;
-      if (searched_row_count > kMinSearchedRowCount + 2 * sample.row_count()) return false;
+      if (searched_row_count > max_row_count) return true;
     }
   }
   return false;
@@ -204,8 +223,8 @@ absl::StatusOr<bool> HasUnselectedRows(const InputFile& skipped_file, const Vect
                    ContainsAllPrefixes(skipped_file, selected_paths, file_scanner.prefixes()));
   if (!is_extracted) return true;
   if (!sample.has_ids() && sample.row_count() <= kMaxStatisticsVectorCount) return false;
-  ASSIGN_OR_RETURN(const bool is_copy, ContainsAllRows(skipped_file, selected_paths, options,
-                                                       schema.dimension, sample));
+  ASSIGN_OR_RETURN(const bool is_copy, MayContainAllRows(skipped_file, selected_paths, options,
+                                                         schema.dimension, sample));
   return !is_copy;
 }
 

@@ -166,7 +166,13 @@ void DelimitedTextScanner::EndToken() {
 }
 
 void DelimitedTextScanner::EndSequence() {
-  if (const auto values = FindVector(); MayBeVector(values)) sample_.AddRow(values, header_.has_id);
+  if (const auto values = FindVector(); MayBeVector(values)) {
+    // If `values` includes an adjacent column, the whole numbers at its other end are components.
+    const size_t offset = values.data() - numbers_.data();
+    const size_t start = offset - std::min(offset, kMaxAdjacentColumnCount);
+    const size_t end = std::min(offset + values.size() + kMaxAdjacentColumnCount, numbers_.size());
+    sample_.AddRow(std::span(numbers_).subspan(start, end - start), header_.has_id);
+  }
   numbers_.clear();
   is_bracketed_ = false;
 }
