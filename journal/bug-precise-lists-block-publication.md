@@ -45,7 +45,9 @@ Refused builds of 5,500 vectors with 128 dimensions, on one drive for each node.
 
 \* For fragmentation, although the versions fit. In the last five rows, the fix changed no version's bytes per vector.
 
-**Cost.** On such drives, versions have coarser precise lists or none. During a recovery, a rollback may have two replicas.
+The final code published four indexes for four days on the drives of 17, 26 and 14 MiB, and was refused on the third day with 19 MiB.
+
+**Cost.** On such drives, versions have fewer copies or coarser precise lists. During a recovery, a rollback may have two replicas.
 
 **Open.** With one or two replicas, standby versions have no replica to give up. If versions with precise lists fill the
 drives, publications are refused until one passes `--discard-rollback-version`. The alternatives are standby versions with a single replica, or other indexes without a
