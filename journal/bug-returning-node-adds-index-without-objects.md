@@ -8,11 +8,12 @@ The index reappeared, and every node stayed `loading` and `NOT_SERVING` until it
 **Cause.** The restoring leader writes every index of the backup in its term, but cannot know the names of later ones. Their records were
 therefore merged, and restored into etcd, although the store had none of their objects.
 
-**Fix.** The leader restores an index as dropped if etcd has no record of it, its record precedes the restore, and the store reports the
+**Fix.** The leader restores an index as unpublished if etcd has no record of it, its record precedes the restore, and the store reports the
 manifest of each of its versions as missing. Ignoring such records in `MergeRecords` was rejected: leases require that a process has every record of
 its peers, and a move of all nodes to new hosts also counts as a restore, after which the index may be intact.
+A first version of the fix dropped the index, which discarded its denials, and the objects of a store that was still being copied.
 
-**Remaining.** The nodes have the record until the leader's next term has dropped it. If the store is unavailable at that moment, or the
-restore [was not detected](bug-restored-backup-reuses-counters.md), the index stays until `flashvec drop`.
+**Remaining.** The nodes have the record until the leader's next term has unpublished it. If the store is unavailable at that moment, or the
+restore [was not detected](bug-restored-backup-reuses-counters.md), the index stays published until `unpublish` or `drop`.
 
-**Test.** `test_returning_node_adds_an_index_only_if_the_restored_store_has_it`.
+**Test.** `test_returning_node_publishes_an_index_only_if_the_restored_store_has_it`.

@@ -9,7 +9,7 @@ import pytest
 import flashvec
 from harness import generate_dataset, wait_until
 from harness.etcd_data import restart_etcd_empty, restart_etcd_from_snapshot, save_etcd_snapshot
-from harness.served_index import ServedIndex
+from harness.served_index import ID_STRIDE, K, ServedIndex
 from test_node_replacement import is_serving
 
 SETTINGS = {"node.lease_ttl_s": 2, "controller.leader_ttl_s": 2}
@@ -165,14 +165,17 @@ def test_removed_node_does_not_overwrite_a_restored_catalog(start_cluster, tmp_p
 
 
 @pytest.mark.parametrize("has_objects", [False, True])
-def test_returning_node_adds_an_index_only_if_the_restored_store_has_it(
+def test_returning_node_publishes_an_index_only_if_the_restored_store_has_it(
     start_cluster, tmp_path, has_objects
 ):
     index = start_index(start_cluster, tmp_path, node_count=2)
     cluster = index.cluster
     back_up_store(cluster)
-    later_index = ServedIndex(cluster, generate_dataset(tmp_path, 2000, dimension=16), "ads")
+    dataset = generate_dataset(tmp_path, 2000, dimension=16)
+    later_index = ServedIndex(cluster, dataset, "ads")
     later_index.build_version()
+    # This is an id of the next version, which is nearest to its own vector.
+    index.admin.deny_ids("ads", [2 * ID_STRIDE])
     if has_objects:
         paths = [cluster.directory / name / "builds/ads" for name in ("store", "backup")]
         cluster.pause("controller0")
@@ -184,11 +187,11 @@ def test_returning_node_adds_an_index_only_if_the_restored_store_has_it(
         lambda: cluster.run_etcdctl("get", "/flashvec/serving/indexes/ads", "--keys-only").stdout
     )
 
-    names = [info.name for info in index.admin.get_status().indexes]
-    assert names == (["ads", "items"] if has_objects else ["items"])
+    assert later_index.get_version_states() == {1: "SERVING" if has_objects else "STORED"}
     wait_until(lambda: [node["state"] for node in cluster.get_status()["nodes"]] == ["ready"] * 2)
     wait_until(lambda: is_serving(cluster, "node0") and is_serving(cluster, "node1"))
     assert later_index.build_version() == later_index.check_queries()
+    assert 2 * ID_STRIDE not in cluster.connect().search("ads", dataset.base[0], K, timeout=60).ids
 
 
 def test_denylist_is_not_replaced_while_a_member_is_down(start_cluster, tmp_path):

@@ -4,6 +4,7 @@
 #include <string>
 #include <utility>
 
+#include <absl/log/check.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_cat.h>
 #include <spdlog/spdlog.h>
@@ -76,6 +77,15 @@ bool IsLostInRestore(const pb::IndexRecord& index, const pb::ClusterRecord& clus
   return index.term() >> 32 < cluster.restore_unix_ms() / 1000 && !index.versions().empty() &&
          std::all_of(index.versions().begin(), index.versions().end(), is_missing) &&
          store.ReadClusterId().value_or(0) != 0;
+}
+
+void UnpublishAllTags(pb::IndexRecord& index) {
+  const bool has_untagged_version = index.tags().contains("");
+  while (!index.tags().empty()) {
+    CHECK_OK(UnpublishTag(index, std::string(index.tags().begin()->first)));
+  }
+  // The next untagged build cannot compare its embedding space with that of a missing version.
+  if (has_untagged_version) index.set_last_default_version(0);
 }
 
 // An evicted node stays in `down_seconds` until it is removed.
@@ -209,10 +219,8 @@ absl::Status CatalogLeader::RestoreIndexes() {
     const bool is_lost = !is_restoring_backup_ && entry.mod_revision == 0 &&
                          IsLostInRestore(index, *records.cluster, store_);
     if (is_lost) {
-      spdlog::warn(
-          "dropping index {}: the restored backup has neither its record nor any of its versions",
-          name);
-      ClearIndex(index);
+      spdlog::warn("unpublishing index {}: the restored store has none of its versions", name);
+      UnpublishAllTags(index);
     }
     if (is_restoring_backup_ || is_lost) AdvanceCountersPastBackup(*records.cluster, index);
     RETURN_IF_ERROR(editor_.WriteIndex(entry, std::move(index)).status());
