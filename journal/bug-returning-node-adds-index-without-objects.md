@@ -12,6 +12,8 @@ therefore merged, and restored into etcd, although the store had none of their o
 manifest of each of its versions as missing. Ignoring such records in `MergeRecords` was rejected: leases require that a process has every record of
 its peers, and a move of all nodes to new hosts also counts as a restore, after which the index may be intact.
 A first version of the fix dropped the index, which discarded its denials, and the objects of a store that was still being copied.
+A tester of it (a model) also showed that retries moved `restore_unix_ms` past the restoring term, so that later records seemed older than the restore.
+That time is now derived from the term.
 
 **Remaining.** The nodes have the record until the leader's next term has unpublished it. If the store is unavailable at that moment, or the
 restore [was not detected](bug-restored-backup-reuses-counters.md), the index stays published until `unpublish` or `drop`.

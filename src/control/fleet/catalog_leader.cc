@@ -193,14 +193,15 @@ absl::Status CatalogLeader::StartTerm() {
       RETURN_IF_ERROR(editor_.Commit(CreateNodeDeletion(node_id)).status());
     }
   }
-  const uint64_t unix_ms = GetUnixMilliseconds();
   if (editor_.GetTerm() == 0 || cluster.term() != editor_.GetTerm()) {
     // After the restore of a backup, a node may return with any term that followed it.
-    const auto min_count = static_cast<uint32_t>(unix_ms / 1000);
+    const auto min_count = static_cast<uint32_t>(GetUnixMilliseconds() / 1000);
     editor_.SetTerm(ChooseNextTerm(version, static_cast<uint32_t>(GenerateRandomId()), min_count));
   }
   cluster.set_term(editor_.GetTerm());
   if (is_restoring_backup_) {
+    // A retry keeps the term, whose records must not appear to precede the restore.
+    const uint64_t unix_ms = (cluster.term() >> 32) * 1000;
     cluster.set_restore_unix_ms(std::max(cluster.restore_unix_ms(), unix_ms));
   }
   return editor_.WriteCluster(catalog.cluster, std::move(cluster));
