@@ -11,6 +11,7 @@ standby version, and one that most nodes had failed to load, did not wait at all
 **Fix.** The timeout begins, or the pointer moves, only when a single node or a minority is unfinished. That condition does not apply to
 a first version, to the loading of a canary, or to a version that is ready on as many nodes as the served one. The publication is refused if
 all unfinished nodes have failed persistently, or after 40 times the timeout: nodes report no progress, and throttled loading takes 20 times as long.
+An independent tester of the fix (a model) showed that two short pauses of an unfinished node let the timeout expire, so it now restarts when that node returns.
 
 In one run each, the outage then had no refused query, and the publication finished once the store had returned. With the added node,
 the pointer moved with 4 of 4 replicas; 3 of 17,868 queries were refused, none near the switch.

@@ -360,6 +360,7 @@ void Reconciler::AdvanceLoading(pb::IndexRecord& index, uint64_t version, const 
     RefusePublication(index, version, progress.failure);
   } else if (progress.has_every_shard && quorum_status.ok() &&
              MustWaitForMajority(index, version, progress, catalog)) {
+    timer.deadline = TimePoint::max();
     timer.majority_deadline = std::min(timer.majority_deadline,
                                        now + kMajorityTimeoutFactor * (straggler_deadline - now));
     if (now >= timer.majority_deadline ||

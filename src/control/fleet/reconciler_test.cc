@@ -229,6 +229,17 @@ TEST_F(LoadedMajorityTest, TheStragglerTimeoutStartsWithAMajority) {
   EXPECT_EQ(GetCurrentVersion(), 2);
 }
 
+TEST_F(LoadedMajorityTest, TheStragglerTimeoutRestartsWhenUnfinishedNodesReturn) {
+  ASSERT_OK(PublishManually(2));
+  for (int outage = 0; outage < 2; ++outage) {
+    for (const char* node_id : {"b", "c", "d"}) KillNode(node_id);
+    RunRound();
+    for (const char* node_id : {"b", "c", "d"}) AddNode(node_id);
+    RunRound(options_.straggler_timeout);
+  }
+  EXPECT_EQ(GetCurrentVersion(), 1);
+}
+
 TEST_F(LoadedMajorityTest, AStuckMajorityEndsInARefusal) {
   ASSERT_OK(PublishManually(2));
   RunRound(std::chrono::hours(1));
