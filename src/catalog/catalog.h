@@ -83,7 +83,7 @@ struct Catalog : CatalogRecords {
   std::set<std::string, std::less<>> leased_nodes;
   // The ids that have a registration key.
   std::set<std::string, std::less<>> registered_nodes;
-  // Only in the leader's copies: the nodes that do not answer it, or that most others cannot reach.
+  // Only in the leader's copies: the nodes that do not answer it.
   std::set<std::string, std::less<>> silent_nodes;
 };
 

@@ -19,7 +19,6 @@
 #include "serve/frontend/grpc_services.h"
 #include "serve/frontend/native_service.h"
 #include "serve/state/version_data.h"
-#include "serve/threads/connection_monitor.h"
 #include "serve/threads/serving_thread.h"
 #include "util/check_range.h"
 #include "util/process_memory.h"
@@ -64,7 +63,6 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
       : options_(std::move(options)), security_(std::move(security)) {}
 
   ~NodeImpl() override {
-    connection_monitor_ = nullptr;
     is_stopping_ = true;
     PublishView();
     if (state_ != nullptr) state_->Withdraw();
@@ -87,12 +85,6 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
     ASSIGN_OR_RETURN(state_, NodeState::Start(options_.state, *security_, etcd, store, *drives_));
     published_state_ = state_.get();
     PublishView();
-    connection_monitor_ =
-        std::make_unique<ConnectionMonitor>(*threads_.front(), [this](pb::ConnectionReport report) {
-          state_->GetCatalog().sync().Update([&](CatalogReplica& replica, LeaseTime) {
-            replica.SetConnections(std::move(report));
-          });
-        });
     return absl::OkStatus();
   }
 
@@ -205,7 +197,6 @@ class NodeImpl final : public Node, v1::NodeService::CallbackService {
   std::atomic<NodeState*> published_state_ = nullptr;
   std::unique_ptr<NodeState> state_;
   std::vector<std::unique_ptr<ServingThread>> threads_;
-  std::unique_ptr<ConnectionMonitor> connection_monitor_;
 
   std::unique_ptr<RpcServer> rpc_server_;
   // Receives no calls; it makes reflection list the service.

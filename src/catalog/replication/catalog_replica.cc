@@ -231,7 +231,6 @@ pb::SyncMessage CatalogReplica::CreateMessage(uint64_t receiver_incarnation, Lea
   message.set_role(GetRole());
   message.set_member_incarnation(GetMemberIncarnation(*records_.cluster, node_id_));
   if (IsUnregisteredVoter()) *message.mutable_unregistered_record() = *unregistered_record_;
-  *message.mutable_connections() = connections_;
   message.set_receiver_incarnation(receiver_incarnation);
   message.set_send_time_ns(now.time_since_epoch().count());
   message.set_has_disk_copy(has_disk_copy_);
@@ -312,7 +311,6 @@ absl::Status CatalogReplica::ReceiveMessage(const pb::SyncMessage& message, Leas
     peer.applied_version.clear();
   }
   UpdateUnregisteredPeer(message);
-  peer.connections = message.connections();
   peer.role = message.role();
   peer.member_incarnation = message.member_incarnation();
   peer.send_time_ns = message.send_time_ns();

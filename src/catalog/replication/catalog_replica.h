@@ -52,7 +52,6 @@ struct PeerReport {
   std::optional<CatalogVersion> known_version;
   CatalogVersion applied_version;
   NodeIdSet silent_members;
-  pb::ConnectionReport connections;
 };
 
 // Not thread-safe.
@@ -136,8 +135,6 @@ class CatalogReplica {
   LeaseTime ComputeLeaseExpiry() const;
   // For nodes: `version` is on the disk, and no query starts without it.
   void MarkApplied(CatalogVersion version) { applied_version_ = std::move(version); }
-  // For nodes: see SyncMessage.connections.
-  void SetConnections(pb::ConnectionReport report) { connections_ = std::move(report); }
 
   // For leaders: etcd has confirmed the term, in answer to a request sent at `request_time`.
   void ConfirmLeadership(LeaseTime request_time) { confirmation_time_ = request_time; }
@@ -188,7 +185,6 @@ class CatalogReplica {
   std::set<uint64_t> registered_incarnations_;
   std::optional<pb::NodeRecord> unregistered_record_;
   NodeRecordMap unregistered_peers_;
-  pb::ConnectionReport connections_;
 
   bool has_read_etcd_ = false;
   // The highest term of a cluster record in this replica's own etcd.

@@ -195,26 +195,6 @@ NodeIdSet ListMembersOutsideTerm(const CatalogReplica& leader, uint64_t term) {
   });
 }
 
-bool IsDisconnectedFromPeers(const Catalog& catalog, const CatalogReplica& leader,
-                             const std::string& node_id, LeaseTime now) {
-  int connected_count = 0;
-  int disconnected_count = 0;
-  for (const auto& [peer_id, peer] : catalog.nodes) {
-    // Without etcd, a peer does not learn of new addresses.
-    if (peer_id == node_id || !catalog.IsNodeRunning(peer_id) ||
-        !IsAnswering(catalog, leader, peer_id, now)) {
-      continue;
-    }
-    const pb::ConnectionReport& report = leader.GetPeerReport(peer_id).connections;
-    if (ContainsNode(report.connected_nodes(), node_id)) {
-      ++connected_count;
-    } else if (report.is_complete()) {
-      ++disconnected_count;
-    }
-  }
-  return disconnected_count > connected_count;
-}
-
 std::optional<pb::ClusterRecord> PlanClusterChange(const Catalog& catalog,
                                                    const CatalogReplica& leader,
                                                    Duration eviction_delay,

@@ -17,11 +17,6 @@ bool IsTermAccepted(const CatalogReplica& leader, uint64_t term);
 // The members that have not applied a cluster record of `term`.
 NodeIdSet ListMembersOutsideTerm(const CatalogReplica& leader, uint64_t term);
 
-// Whether more of the other running nodes lack a connection to the peer address of `node_id` than
-// have one. The leader cannot test that address, which a firewall may close to controllers.
-bool IsDisconnectedFromPeers(const Catalog& catalog, const CatalogReplica& leader,
-                             const std::string& node_id, LeaseTime now);
-
 // Returns the next cluster record, if one is due. It does one of these:
 // - names the successors of stopped processes;
 // - begins to add the running nodes of `catalog` to the members, and to evict those that have been

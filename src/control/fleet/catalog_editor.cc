@@ -8,7 +8,6 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include "catalog/records.h"
-#include "catalog/replication/leader_rules.h"
 #include "util/name.h"
 #include "util/status_macros.h"
 
@@ -59,8 +58,7 @@ NodeIdSet CatalogEditor::ListSilentNodes(const Catalog& catalog) const {
     NodeIdSet node_ids;
     for (const auto& [node_id, node] : catalog.nodes) {
       if (replica.IsSilent(node_id, now) ||
-          replica.GetPeerReport(node_id).incarnation != node->incarnation() ||
-          IsDisconnectedFromPeers(catalog, replica, node_id, now)) {
+          replica.GetPeerReport(node_id).incarnation != node->incarnation()) {
         node_ids.insert(node_id);
       }
     }

@@ -122,8 +122,7 @@ v1::NodeInfo DescribeNode(const pb::NodeRecord& node, const Catalog& catalog) {
   *info.mutable_failed_drives() = node.failed_drives();
   if (IsUnreachable(node, catalog)) {
     info.add_errors("the node is running, but does not answer the controller at " +
-                    node.addresses().grpc() + ", or most other nodes at " +
-                    node.addresses().peer());
+                    node.addresses().grpc());
   }
   if (!node.catalog_error().empty()) info.add_errors(node.catalog_error());
   for (const pb::LoadFailure& failure : node.failures()) info.add_errors(failure.error().message());
