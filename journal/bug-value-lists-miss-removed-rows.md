@@ -25,6 +25,10 @@ With new seeds and builds of both datasets, all 54 cases with removed rows reach
 **Cost.** Independent filters that read value lists read on average up to 1.9 times the lists at k = 1, 1.5 times at k = 3, and 4% more from k = 10.
 Most of that is a few queries that read the precise lists.
 
+An independent tester of the fix (a model) measured more on 600,000 rows of `rec` with `--k-range 1000:3000`: 3.1 times the lists at k = 1, and 27% more
+at k = 10. With a share of 1%, k = 1 and 20 ms, 61 instead of 17 queries in 1,000 were refused, and none with the default range. The fix stays, because
+those are explicit errors and the bug gave wrong answers.
+
 **Rejected.** Checking the codes of every such query sends up to 20% of the independent ones to the precise lists at k = 1, and does not correct a larger k.
 Repeating a query because of its density alone left a recall of 0.90 at best, in a simulation with 5% false positives.
 

@@ -30,7 +30,7 @@ The same method with 2627e21 and f71d665, k from 1,000 to 3,000, and the drives 
 | 3 | 2627e21 | 1.20 | 1 | 0.470 | 0.86 | 9,284 |
 | 3 | f71d665 | 1.21 | 0 | 0.498 | 0.89 | 8,653 |
 
-Three later comparisons list their three runs in order. Each run at 1,000 queries/s had 9,967 requests.
+Four later comparisons list their three runs in order. Each run at 1,000 queries/s had 9,967 requests.
 
 | Commit | Refused | MB per answer | Saturated queries/s | Saturated p99.9, ms |
 | --- | --- | --- | --- | --- |
@@ -40,8 +40,11 @@ Three later comparisons list their three runs in order. Each run at 1,000 querie
 | 49e167b | 0, 0, 0 | 0.517 | 9,074, 8,656, 9,669 | 12.6, 13.2, 10.4 |
 | 2627e21 | 6, 8, 5 | 0.470 | 10,965, 9,243, 10,192 | 7.9, 9.8, 8.5 |
 | a837261 | 0, 0, 0 | 0.517 | 9,063, 9,064, 9,253 | 12.6, 12.3, 11.3 |
+| 2627e21 | 0, 0, 2 | 0.48 | 10,026, 10,640, 10,200 | 7.8, 8.6, 8.0 |
+| 7bd3c7d | 0, 0, 0 | 0.52 | 9,466, 9,240, 9,461 | 10.6, 11.1, 10.6 |
 
 The tail of eae6bd3 came from error estimates that a15ce69 removed. The corrections cost 10% in bytes, and 13% of the median saturated rate at 49e167b and 11% at a837261.
+The last comparison, with other generated queries, gave 8% and 7%.
 
 ## Bytes per query
 
